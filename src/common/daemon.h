@@ -1,0 +1,53 @@
+// What every daemon shares: --config, logging, signals, the TLS identity, /metrics and /healthz.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "common/http_server.h"
+#include "common/metrics.h"
+#include "common/tls_context.h"
+#include "proto/config.pb.h"
+
+namespace epochwall {
+
+class Daemon {
+ public:
+  explicit Daemon(proto::NodeConfig config);
+
+  // Serves the monitoring address and runs the loop until SIGTERM or SIGINT. SIGHUP reloads the certificates
+  // and whatever AddReloadHandler registered.
+  void Run();
+
+  // These three are called on the loop's thread.
+  void AddReloadHandler(std::function<void()> handler);
+  void AddMetricsSource(std::function<void(MetricsWriter&)> source);
+  // `check` returns what is wrong, or an empty string. /healthz answers 503 with that text, or 200.
+  void SetHealthCheck(std::function<std::string()> check);
+
+  const proto::NodeConfig& config() const { return config_; }
+  uint32_t local_address() const { return local_address_; }
+  EventLoop& loop() { return loop_; }
+  TlsContext& tls() { return tls_; }
+
+ private:
+  HttpResponse HandleMonitoringRequest(const HttpRequest& request);
+  void Reload();
+
+  proto::NodeConfig config_;
+  uint32_t local_address_;
+  EventLoop loop_;
+  TlsContext tls_;
+  std::vector<std::function<void()>> reload_handlers_;
+  std::vector<std::function<void(MetricsWriter&)>> metrics_sources_;
+  std::function<std::string()> health_check_;
+};
+
+// A daemon's main function: parses the command line, loads the configuration, creates state_dir and calls `run`,
+// which builds the service and calls Daemon::Run. Logs an exception from `run` and returns the exit code.
+int RunDaemonMain(int argc, char** argv, const std::string& description, const std::function<void(Daemon&)>& run);
+
+}  // namespace epochwall

@@ -1,0 +1,25 @@
+// HTTP requests and responses as plain values, so that handlers and their tests need no sockets.
+#pragma once
+
+#include <map>
+#include <string>
+
+namespace epochwall {
+
+// Names are lower case in received messages, and are sent as given.
+using HttpHeaders = std::map<std::string, std::string, std::less<>>;
+
+struct HttpRequest {
+  std::string method;
+  std::string target;  // Path and query, as on the wire.
+  HttpHeaders headers;
+  std::string body;
+};
+
+struct HttpResponse {
+  int status = 0;  // 0 from HttpClient: no response arrived, and `body` holds the reason.
+  HttpHeaders headers;
+  std::string body;
+};
+
+}  // namespace epochwall

@@ -1,0 +1,40 @@
+// A node's TLS identity and the certificate authority that it trusts.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "common/clock.h"
+#include "proto/config.pb.h"
+
+namespace boost::asio::ssl {
+class context;
+}
+
+namespace epochwall {
+
+// From a verified certificate: `name` is its common name and `role` its organizational unit.
+struct PeerIdentity {
+  std::string name;
+  std::string role;
+};
+
+// Thread-safe. Files are read at first use, so that a restarting switch forwards before it initializes TLS.
+class TlsContext {
+ public:
+  // An API client leaves certificate_file and key_file empty.
+  explicit TlsContext(proto::TlsFiles files);
+
+  // Rereads the files for new connections. Throws, and keeps the old identity, if they are invalid.
+  void Reload();
+  WallTime GetCertificateExpiry();
+  std::shared_ptr<boost::asio::ssl::context> GetAsioContext();
+
+ private:
+  proto::TlsFiles files_;
+  std::mutex mutex_;
+  std::shared_ptr<boost::asio::ssl::context> context_;
+};
+
+}  // namespace epochwall

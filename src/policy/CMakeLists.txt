@@ -1,0 +1,1 @@
+epochwall_component(policy DEPENDS epochwall_common)

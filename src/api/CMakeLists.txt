@@ -1,0 +1,1 @@
+epochwall_component(api DEPENDS epochwall_common Boost::url)

@@ -1,0 +1,23 @@
+// The authenticated sender of a request.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+
+namespace epochwall::api {
+
+// The operator's own project, which exists from the start and owns the shared address groups.
+inline constexpr TenantId kOperatorTenant{1};
+inline constexpr std::string_view kOperatorProjectId = "operator";
+
+struct Caller {
+  TenantId tenant{};  // The project's number.
+  std::string project_id;
+  std::string token_id;  // "operator" for the operator.
+
+  bool IsOperator() const { return tenant == kOperatorTenant; }
+};
+
+}  // namespace epochwall::api

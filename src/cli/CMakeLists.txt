@@ -1,0 +1,1 @@
+epochwall_component(cli PROGRAM epochwall DEPENDS epochwall_cluster)

@@ -1,0 +1,42 @@
+// The `epochwall` command. Each component registers its own subcommands.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "common/command_error.h"
+
+namespace epochwall {
+namespace {
+
+constexpr char kExitCodeHelp[] =
+    "Exit codes: 0 success; 1 refused, or a check found a problem; 2 bad arguments or input file;\n"
+    "3 no answer (whether a write took effect is unknown); 4 committed, but not enforced in time.";
+
+ExitCode ReportError(const std::exception& error, ExitCode exit_code) {
+  fmt::print(stderr, "epochwall: {}\n", error.what());
+  return exit_code;
+}
+
+ExitCode RunCommand(int argc, char** argv) {
+  CLI::App app("Epochwall: an overlay network whose stateful firewall changes rules under live traffic.", "epochwall");
+  app.set_version_flag("--version", "epochwall " EPOCHWALL_VERSION);
+  app.require_subcommand(1);
+  app.footer(kExitCodeHelp);
+  try {
+    app.parse(argc, argv);
+    return ExitCode::kSuccess;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kUsage;
+  } catch (const CommandError& error) {
+    return ReportError(error, error.exit_code());
+  } catch (const std::invalid_argument& error) {
+    return ReportError(error, ExitCode::kUsage);
+  } catch (const std::exception& error) {
+    return ReportError(error, ExitCode::kFailure);
+  }
+}
+
+}  // namespace
+}  // namespace epochwall
+
+int main(int argc, char** argv) { return static_cast<int>(epochwall::RunCommand(argc, argv)); }

@@ -1,0 +1,1 @@
+epochwall_component(lease DEPENDS epochwall_common)

@@ -1,0 +1,42 @@
+// Every timing of the epoch and lease protocol.
+#pragma once
+
+#include "common/clock.h"
+
+namespace epochwall::lease {
+
+// The promises rest on these three.
+
+// A committed edit is enforced everywhere this long after its commit.
+inline constexpr Duration kEnforcementDeadline = 2s;
+// A root lease's length. The margin to the deadline covers drift and a packet's way from the gate to the VM.
+inline constexpr Duration kLeaseDuration = 1800ms;
+// No clock's rate differs from real time by more than one part in this many.
+inline constexpr int kDriftDivisor = 1000;
+
+// The rest affect only availability and cost.
+
+inline constexpr Duration kRootInterval = 100ms;
+// A relay asks for etcd-write roots once its newest quorum root is this old.
+inline constexpr Duration kQuorumRootTimeout = 250ms;
+inline constexpr Duration kRenewalInterval = 200ms;
+// A switch tries another relay after this long without a fresh grant.
+inline constexpr Duration kFailoverTimeout = 400ms;
+// A grant with less time left is not fresh: its relay has stopped obtaining roots.
+inline constexpr Duration kFreshGrantRemaining = 1300ms;
+// A switch also asks its peers when no lease that it satisfies has this long left.
+inline constexpr Duration kPeerRequestRemaining = 1100ms;
+// The mean interval at which a switch on a fallback relay tries its preferred one.
+inline constexpr Duration kRebalanceInterval = 4s;
+// A link to a relay from a controller or another relay is reopened after this much silence.
+inline constexpr Duration kRelayLinkTimeout = 1s;
+inline constexpr Duration kReconnectDelay = 50ms;
+// A relay closes an accepted link after this much silence.
+inline constexpr Duration kAcceptedLinkTimeout = 5s;
+// A host is reachable if a relay has heard from it this recently.
+inline constexpr Duration kReachableTimeout = 1s;
+
+static_assert(kLeaseDuration + 2 * kLeaseDuration / kDriftDivisor < kEnforcementDeadline);
+static_assert(kFreshGrantRemaining > 2 * kFailoverTimeout + kRenewalInterval, "two failovers must fit in a lease");
+
+}  // namespace epochwall::lease

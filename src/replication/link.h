@@ -1,0 +1,48 @@
+// The boundary between the sans-I/O ends of control links and what carries their messages: LinkDriver in the daemons,
+// a virtual network in tests. A link delivers whole messages in order until it closes.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/clock.h"
+#include "common/tls_context.h"
+#include "proto/policy.pb.h"
+
+namespace epochwall::replication {
+
+// Never reused by a transport.
+enum class LinkId : uint64_t { kNone = 0 };
+
+// PeerIdentity::role. The name is the node's name, except that a switch's is its host_id.
+inline constexpr std::string_view kControllerRole = "controller";
+inline constexpr std::string_view kRelayRole = "relay";
+inline constexpr std::string_view kSwitchRole = "switch";
+
+// No call re-enters the LinkEndpoint. Send and Close ignore a link that has closed.
+class LinkTransport {
+ public:
+  virtual ~LinkTransport() = default;
+
+  // Send may follow at once. The link closes unless the peer proves to be the relay of that name.
+  virtual LinkId Connect(const proto::Relay& relay) = 0;
+  virtual void Send(LinkId link, std::string_view message) = 0;
+  // No event follows for `link`. Messages that were sent may be lost.
+  virtual void Close(LinkId link) = 0;
+};
+
+class LinkEndpoint {
+ public:
+  virtual ~LinkEndpoint() = default;
+
+  // Only a relay accepts links.
+  virtual void HandleAccept(Instant /*now*/, LinkId /*link*/, const PeerIdentity& /*peer*/) {}
+  virtual void HandleMessage(Instant now, LinkId link, std::string_view message) = 0;
+  // Also reports a failure to connect.
+  virtual void HandleClose(Instant now, LinkId link) = 0;
+  // Does the work that is due, and returns when to call it next; `now` means after other ready events.
+  // Call it at the start, after each batch of the events above, and at the returned time.
+  virtual Instant Poll(Instant now) = 0;
+};
+
+}  // namespace epochwall::replication

@@ -1,0 +1,58 @@
+// Runs a LinkEndpoint on an event loop, over mutual TLS.
+//
+//   LinkDriver driver(daemon.loop(), daemon.tls(), daemon.local_address());
+//   Subscriber subscriber(options, driver, owner);
+//   driver.Start(subscriber);
+#pragma once
+
+#include <memory>
+
+#include "absl/container/flat_hash_map.h"
+#include "common/event_loop.h"
+#include "common/message_link.h"
+#include "replication/link.h"
+
+namespace epochwall::replication {
+
+class LinkDriver final : public LinkTransport {
+ public:
+  LinkDriver(EventLoop& loop, TlsContext& tls, uint32_t local_address);
+
+  // Polls `endpoint` from now on, and gives it the events of all links. It must live while the loop runs.
+  void Start(LinkEndpoint& endpoint);
+  // Accepts links at `address`, and returns the bound address. Throws if it cannot be bound.
+  Endpoint Listen(Endpoint address);
+
+  LinkId Connect(const proto::Relay& relay) override;
+  void Send(LinkId link, std::string_view message) override;
+  void Close(LinkId link) override;
+
+ private:
+  MessageLink::Handlers MakeHandlers(LinkId link);
+  void HandleOpen(LinkId link, const std::string& relay_name);
+  void HandleClose(LinkId link);
+  void PostClose(LinkId link);
+  void RequestPoll();
+  void PollEndpoint();
+
+  struct Link {
+    std::unique_ptr<MessageLink> stream;
+    // An outgoing link's messages wait here until the peer's identity is checked.
+    bool is_verified = false;
+    std::vector<std::string> held_messages;
+  };
+
+  EventLoop& loop_;
+  TlsContext& tls_;
+  uint32_t local_address_;
+  LinkEndpoint* endpoint_ = nullptr;
+  absl::flat_hash_map<LinkId, Link> links_;
+  uint64_t last_link_number_ = 0;
+  std::unique_ptr<MessageListener> listener_;
+  Timer poll_timer_;
+  Instant poll_deadline_ = Instant::max();
+  bool is_poll_posted_ = false;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Posted handlers do nothing once it is gone.
+};
+
+}  // namespace epochwall::replication

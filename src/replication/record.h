@@ -1,0 +1,38 @@
+// Sealed log records. A record is serialized once, and its hash covers those bytes, which name the previous hash.
+// So two logs that agree on the hash of an epoch agree on everything up to it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/ids.h"
+#include "proto/log.pb.h"
+
+namespace epochwall::replication {
+
+inline constexpr uint32_t kRecordFormatVersion = 1;
+
+// The default is the start of every log.
+struct Position {
+  Epoch epoch = 0;
+  std::string hash;
+
+  bool operator==(const Position&) const = default;
+};
+
+struct SealedRecord {
+  proto::LogRecord record;
+  std::string bytes;
+  Position position;
+
+  bool Follows(const Position& previous) const {
+    return position.epoch == previous.epoch + 1 && record.previous_hash() == previous.hash;
+  }
+};
+
+// Sets the format version, epoch and previous hash of `record` so that it follows `previous`.
+SealedRecord SealRecord(const Position& previous, proto::LogRecord record);
+// Returns nothing if `bytes` is malformed or of another format version.
+std::optional<SealedRecord> ParseRecord(std::string bytes);
+
+}  // namespace epochwall::replication

@@ -1,0 +1,79 @@
+// The controller's end of the control links: pushes records to the relays and decides which epoch is committed.
+//
+// The owner gives it every record that etcd has, also while it is a standby, and it keeps the latest for relays that
+// have a gap. Only an active replicator connects. Nothing relies on there being just one: whatever a deposed controller
+// sends is in etcd too. Every call is made on one thread, and the owner may call back from inside its own methods.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/metrics.h"
+#include "replication/host_directory.h"
+#include "replication/link.h"
+#include "replication/record.h"
+
+namespace epochwall::replication {
+
+struct RelayStatus {
+  std::string name;
+  bool is_reachable = false;
+  Epoch head_epoch = 0;
+};
+
+class Replicator final : public LinkEndpoint {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+
+    // A majority of the relays hold `epoch` and all before it. Called at least once after each activation, even for 0.
+    virtual void HandleCommit(Instant now, Epoch epoch) = 0;
+    // Starts an etcd write (never a read, nor a write that has already started) and passes the log head that it returns
+    // to FinishRootWrite. A failed write needs no report.
+    virtual void StartRootWrite(Instant now, uint64_t write_id) = 0;
+    // One SNAPSHOT delta for every scope, as of the last Reset or Append.
+    virtual std::vector<proto::ScopeDelta> BuildSnapshot() = 0;
+    // A relay has `records`, which follow the head. The owner writes them to etcd and then calls Append. If etcd already
+    // has them, another controller is active. Repeated while a relay stays ahead.
+    virtual void HandleMissingRecords(Instant now, std::vector<SealedRecord> records) = 0;
+  };
+
+  struct Options {
+    std::string cluster_id;
+    std::vector<proto::Relay> relays;  // The configured set, until a put_relay_set replaces it.
+  };
+
+  Replicator(Options options, LinkTransport& transport, Owner& owner);
+  ~Replicator() override;
+
+  // Continues from a checkpoint, whose relay set is `relays` (empty if it has none). Relays that are behind it, as all
+  // are after a restore raised the generation, get a snapshot.
+  void Reset(Instant now, Position head, std::vector<proto::Relay> relays);
+  // `records` are in etcd and follow the head. They go out as one message, so pass a whole group commit.
+  void Append(Instant now, const std::vector<SealedRecord>& records);
+  // Activate once the head is etcd's.
+  void SetActive(Instant now, bool is_active);
+  void FinishRootWrite(Instant now, uint64_t write_id, Epoch head_epoch);
+
+  // Whether new records may be written to etcd: a majority of the relays have reported since activation, and none is
+  // ahead or diverged. The first HandleCommit comes when this first holds.
+  bool CanWrite() const;
+  // Why `relays` may not be the next relay set, or an empty string. Write it before checking another.
+  std::string CheckRelaySetChange(const std::vector<proto::Relay>& relays) const;
+
+  const Position& head() const;
+  Epoch committed_epoch() const;
+  const std::vector<proto::Relay>& relays() const;
+  HostDirectory& hosts();
+  std::vector<RelayStatus> ListRelayStatuses(Instant now) const;
+  // What is wrong (a diverged history, no majority), or an empty string.
+  std::string DescribeProblem(Instant now) const;
+  void WriteMetrics(MetricsWriter& writer) const;
+
+  void HandleMessage(Instant now, LinkId link, std::string_view message) override;
+  void HandleClose(Instant now, LinkId link) override;
+  Instant Poll(Instant now) override;
+};
+
+}  // namespace epochwall::replication

@@ -1,0 +1,65 @@
+// The switch's end of the control links: keeps the policy current and the leases renewed.
+//
+// Normally there is one link, to the relay that rendezvous hashing prefers for this host. When it stops granting fresh
+// leases, the subscriber opens links to the others in turn without closing it, and moves the subscription to the first
+// that grants one. The new relay resumes from the epoch and scopes that the switch holds. The same make-before-break
+// step returns the switch to its preferred relay later. Every call is made on one thread.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/metrics.h"
+#include "lease/lease_set.h"
+#include "proto/control.pb.h"
+#include "replication/link.h"
+#include "replication/record.h"
+
+namespace epochwall::replication {
+
+class Subscriber final : public LinkEndpoint {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+
+    // Applies `update` atomically, then calls FinishUpdate or FailUpdate, inside this call or later. Updates that arrive
+    // meanwhile are merged into the next. The epoch never decreases, and may stay the same.
+    virtual void ApplyUpdate(Instant now, proto::PolicyUpdate update) = 0;
+    // A relay's lease, for LeaseSet::Add. Its epoch may be above the applied one.
+    virtual void AddLease(Instant now, lease::Lease lease) = 0;
+    // Calls SendAnswer, inside this call or later.
+    virtual void HandleQuery(Instant now, uint64_t query_id, std::string_view payload) = 0;
+    virtual uint64_t GetConnectionCount() = 0;
+  };
+
+  struct Options {
+    std::string cluster_id;
+    std::string host_id;
+    std::vector<proto::Relay> relays;  // The cached policy's relay set, or else the configured one.
+    uint64_t seed = 0;                 // Must differ between starts.
+    // What the policy cache holds: the last cached update's position, and every scope as of that position.
+    Position position;
+    std::vector<ScopeId> scopes;
+  };
+
+  Subscriber(Options options, LinkTransport& transport, Owner& owner);
+  ~Subscriber() override;
+
+  void FinishUpdate(Instant now);
+  // The update could not be applied, and the applied epoch stays. Snapshots of all scopes will follow.
+  void FailUpdate(Instant now);
+  void SendAnswer(uint64_t query_id, std::string payload);
+
+  void HandleMessage(Instant now, LinkId link, std::string_view message) override;
+  void HandleClose(Instant now, LinkId link) override;
+  Instant Poll(Instant now) override;
+
+  // Empty while there is no subscription.
+  std::string GetRelayName() const;
+  // What is wrong, or an empty string.
+  std::string DescribeProblem(Instant now) const;
+  void WriteMetrics(MetricsWriter& writer) const;
+};
+
+}  // namespace epochwall::replication

@@ -22,7 +22,8 @@ struct LatencyHistogram {
   Duration sum{};
 };
 
-// Every name gets the prefix "epochwall_". A counter's name ends in "_total" and a histogram's in "_seconds".
+// Names get the prefix "epochwall_", except the standard "process_" ones.
+// A counter's name ends in "_total" and a histogram's in "_seconds".
 class MetricsWriter {
  public:
   using Labels = std::map<std::string, std::string>;

@@ -1,0 +1,138 @@
+#include "common/daemon.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "common/files.h"
+#include "common/logging.h"
+
+namespace epochwall {
+namespace {
+
+constexpr uint32_t kConfigFormatVersion = 1;
+
+uint32_t ParseNodeAddress(const std::string& text) {
+  const auto address = IpAddress::Parse(text);
+  if (!address || address->family != IpFamily::kV4) {
+    throw std::invalid_argument(fmt::format("address is '{}'; expected an IPv4 address", text));
+  }
+  return static_cast<uint32_t>(address->low);
+}
+
+proto::NodeConfig LoadConfig(const std::string& path) {
+  proto::NodeConfig config;
+  ReadJsonFile(path, config);
+  if (config.format_version() != kConfigFormatVersion) {
+    throw std::invalid_argument(
+        fmt::format("{}: format_version is {}; expected {}", path, config.format_version(), kConfigFormatVersion));
+  }
+  return config;
+}
+
+void AddProcessMetrics(MetricsWriter& writer) {
+  timespec cpu_time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
+  writer.AddCounter("process_cpu_seconds_total", "User and system CPU time.",
+                    ToSeconds(std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec)));
+  size_t total_page_count = 0;
+  size_t resident_page_count = 0;
+  std::istringstream(ReadFile("/proc/self/statm")) >> total_page_count >> resident_page_count;
+  writer.AddGauge("process_resident_memory_bytes", "Resident memory, with shared libraries and mapped files.",
+                  static_cast<double>(resident_page_count * getpagesize()));
+}
+
+// A relay holds one socket for each of its switches, often more than the usual soft limit of 1,024.
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+Daemon::Daemon(proto::NodeConfig config)
+    : config_(std::move(config)), local_address_(ParseNodeAddress(config_.address())), tls_(config_.tls()) {}
+
+void Daemon::Run() {
+  loop_.HandleSignal(SIGTERM, [this] { loop_.Stop(); });
+  loop_.HandleSignal(SIGINT, [this] { loop_.Stop(); });
+  loop_.HandleSignal(SIGHUP, [this] { Reload(); });
+  const HttpServer monitoring_server(
+      loop_,
+      {.address = Endpoint::ParseField("monitoring_address", config_.monitoring_address()),
+       .max_body_bytes = 1024,
+       .max_connection_count = 64},
+      [this](const HttpRequest& request, const HttpServer::Responder& respond) {
+        respond(HandleMonitoringRequest(request));
+      });
+  spdlog::info("started, version {}", EPOCHWALL_VERSION);
+  loop_.Run();
+  spdlog::info("stopping");
+}
+
+void Daemon::AddReloadHandler(std::function<void()> handler) { reload_handlers_.push_back(std::move(handler)); }
+
+void Daemon::AddMetricsSource(std::function<void(MetricsWriter&)> source) {
+  metrics_sources_.push_back(std::move(source));
+}
+
+void Daemon::SetHealthCheck(std::function<std::string()> check) { health_check_ = std::move(check); }
+
+HttpResponse Daemon::HandleMonitoringRequest(const HttpRequest& request) {
+  const HttpHeaders headers{{"Content-Type", "text/plain; version=0.0.4"}};
+  const std::string problem = health_check_ ? health_check_() : "";
+  if (request.target == "/healthz") {
+    return problem.empty() ? HttpResponse{200, headers, "ok\n"} : HttpResponse{503, headers, problem + "\n"};
+  }
+  if (request.target != "/metrics") return {404, headers, "expected /metrics or /healthz\n"};
+  MetricsWriter writer;
+  AddProcessMetrics(writer);
+  writer.AddGauge("build_info", "The running version.", 1, {{"version", EPOCHWALL_VERSION}});
+  writer.AddGauge("healthy", "1 if /healthz answers 200.", problem.empty() ? 1 : 0);
+  writer.AddGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
+                  ToSeconds(tls_.GetCertificateExpiry().time_since_epoch()));
+  for (const auto& source : metrics_sources_) source(writer);
+  return {200, headers, writer.Serialize()};
+}
+
+void Daemon::Reload() {
+  try {
+    tls_.Reload();
+    for (const auto& handler : reload_handlers_) handler();
+    spdlog::info("reloaded keys and certificates");
+  } catch (const std::exception& error) {
+    spdlog::error("reload failed: {}", error.what());
+  }
+}
+
+int RunDaemonMain(int argc, char** argv, const std::string& description, const std::function<void(Daemon&)>& run) {
+  CLI::App application(description);
+  std::string config_file;
+  application.add_option("--config", config_file, "The node's configuration file")->required();
+  application.set_version_flag("--version", EPOCHWALL_VERSION);
+  CLI11_PARSE(application, argc, argv);
+
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGHUP, SIG_IGN);  // Until Daemon::Run handles it.
+  RaiseDescriptorLimit();
+  InitializeLogging("", "");
+  try {
+    Daemon daemon(LoadConfig(config_file));
+    InitializeLogging(daemon.config().name(), daemon.config().log_level());
+    if (std::filesystem::create_directories(daemon.config().state_dir())) {
+      std::filesystem::permissions(daemon.config().state_dir(), std::filesystem::perms::owner_all);
+    }
+    run(daemon);
+    return 0;
+  } catch (const std::exception& error) {
+    spdlog::critical("{}", error.what());
+    return 1;
+  }
+}
+
+}  // namespace epochwall

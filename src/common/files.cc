@@ -1,0 +1,98 @@
+#include "common/files.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <google/protobuf/util/json_util.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <stdexcept>
+#include <system_error>
+
+#include "absl/cleanup/cleanup.h"
+#include "absl/strings/strip.h"
+
+namespace epochwall {
+namespace {
+
+void WriteOrThrow(const FileDescriptor& file, std::string_view contents, const std::string& operation) {
+  while (!contents.empty()) {
+    const ssize_t byte_count = write(file.get(), contents.data(), contents.size());
+    if (byte_count < 0 && errno != EINTR) ThrowSystemError(operation);
+    if (byte_count > 0) contents.remove_prefix(byte_count);
+  }
+}
+
+}  // namespace
+
+FileDescriptor::~FileDescriptor() {
+  if (is_open()) close(descriptor_);
+}
+
+void ThrowSystemError(const std::string& operation) {
+  throw std::system_error(errno, std::generic_category(), operation);
+}
+
+FileDescriptor OpenFile(const std::filesystem::path& path, int flags, mode_t mode) {
+  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, mode));
+  if (!file.is_open()) ThrowSystemError("cannot open " + path.string());
+  return file;
+}
+
+void WriteAll(const FileDescriptor& file, std::string_view contents) { WriteOrThrow(file, contents, "cannot write"); }
+
+std::string ReadFile(const std::filesystem::path& path) {
+  const FileDescriptor file = OpenFile(path, O_RDONLY);
+  struct stat status{};
+  fstat(file.get(), &status);
+  // Pipes and files in /proc report a size of 0.
+  std::string contents(status.st_size + 4096, '\0');
+  for (size_t size = 0;;) {
+    if (size == contents.size()) contents.resize(2 * size);
+    const ssize_t byte_count = read(file.get(), &contents[size], contents.size() - size);
+    if (byte_count < 0 && errno != EINTR) ThrowSystemError("cannot read " + path.string());
+    if (byte_count > 0) size += byte_count;
+    if (byte_count == 0) {
+      contents.resize(size);
+      return contents;
+    }
+  }
+}
+
+std::string ReadTextFile(const std::filesystem::path& path) {
+  return std::string(absl::StripPrefix(ReadFile(path), "\xEF\xBB\xBF"));
+}
+
+void WriteFileAtomically(const std::filesystem::path& path, std::string_view contents, mode_t mode, bool sync) {
+  const std::string operation = "cannot write " + path.string();
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file.is_open()) ThrowSystemError(operation);
+  absl::Cleanup remove_temporary = [&] { unlink(temporary_path.c_str()); };
+  WriteOrThrow(file, contents, operation);
+  if (fchmod(file.get(), mode) != 0 || (sync && fsync(file.get()) != 0) ||
+      rename(temporary_path.c_str(), path.c_str()) != 0) {
+    ThrowSystemError(operation);
+  }
+  std::move(remove_temporary).Cancel();
+  if (sync && fsync(OpenFile(std::filesystem::absolute(path).parent_path(), O_RDONLY).get()) != 0) {
+    ThrowSystemError(operation);
+  }
+}
+
+void ReadJsonFile(const std::filesystem::path& path, google::protobuf::Message& message) {
+  const auto status = google::protobuf::util::JsonStringToMessage(ReadTextFile(path), &message);
+  if (!status.ok()) throw std::invalid_argument(fmt::format("{}: {}", path.string(), status.message().ToString()));
+}
+
+std::string FormatJson(const google::protobuf::Message& message) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.add_whitespace = true;
+  options.preserve_proto_field_names = true;
+  std::string text;
+  const auto status = google::protobuf::util::MessageToJsonString(message, &text, options);
+  if (!status.ok()) throw std::invalid_argument(status.ToString());
+  return text;
+}
+
+}  // namespace epochwall

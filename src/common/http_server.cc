@@ -1,0 +1,206 @@
+#include "common/http_server.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/dispatch.hpp>
+#include <list>
+
+#include "common/http_codec.h"
+#include "common/stream.h"
+
+namespace epochwall {
+namespace {
+
+using boost::system::error_code;
+
+class Connection;
+using ConnectionList = std::list<std::shared_ptr<Connection>>;
+
+}  // namespace
+
+struct HttpServer::State {
+  State(EventLoop& event_loop, const Options& server_options, Handler request_handler);
+  ~State();
+
+  void EvictOverLimits();
+
+  EventLoop& loop;
+  Options options;
+  Handler handler;
+  ConnectionList waiting;  // For their clients, longest first.
+  ConnectionList handling;
+  size_t buffered_bytes = 0;
+  Acceptor acceptor;
+};
+
+namespace {
+
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(HttpServer::State& server, Stream::Socket socket)
+      : server_(&server), stream_(std::move(socket), server.options.tls), timer_(server.loop) {}
+
+  void Start() {
+    list_ = &server_->waiting;
+    position_ = list_->insert(list_->end(), shared_from_this());
+    WaitForClient();
+    stream_.Accept(/*require_certificate=*/false, [self = shared_from_this()](error_code error) {
+      if (error || self->server_ == nullptr) return self->Close();
+      self->StartRequest();
+    });
+  }
+
+  void Close() {
+    if (server_ == nullptr) return;
+    const auto self = shared_from_this();
+    SetBufferedBytes(0);
+    server_ = nullptr;
+    timer_.Cancel();
+    stream_.Close();
+    list_->erase(position_);
+  }
+
+  size_t buffered_bytes() const { return buffered_bytes_; }
+
+ private:
+  void MoveTo(ConnectionList& list) {
+    list.splice(list.end(), *list_, position_);
+    list_ = &list;
+  }
+
+  void WaitForClient() {
+    MoveTo(server_->waiting);
+    timer_.StartAfter(server_->options.io_timeout, [this] { Close(); });
+  }
+
+  void SetBufferedBytes(size_t byte_count) {
+    server_->buffered_bytes += byte_count - std::exchange(buffered_bytes_, byte_count);
+  }
+
+  void StartRequest() {
+    WaitForClient();
+    SetBufferedBytes(0);
+    sent_continue_ = false;
+    reader_.StartMessage(server_->options.max_body_bytes);
+    Parse({});
+  }
+
+  void Read(void (Connection::*consume)(std::string_view)) {
+    stream_.ReadSome(input_.data(), input_.size(), [self = shared_from_this(), consume](error_code error, size_t size) {
+      if (error || self->server_ == nullptr) return self->Close();
+      ((*self).*consume)({self->input_.data(), size});
+    });
+  }
+
+  void Write(std::string output, void (Connection::*next)()) {
+    output_ = std::move(output);
+    stream_.Write(output_, [self = shared_from_this(), next](error_code error) {
+      self->output_ = std::string();
+      if (error || self->server_ == nullptr) return self->Close();
+      ((*self).*next)();
+    });
+  }
+
+  void ReadRequest() { Read(&Connection::Parse); }
+  // Closing with unread input would reset the connection before the client has read the refusal.
+  void DrainInput() { Read(&Connection::DiscardInput); }
+  void DiscardInput(std::string_view) { DrainInput(); }
+
+  void Parse(std::string_view data) {
+    if (const error_code error = reader_.Feed(data)) return Refuse(error);
+    auto& parser = reader_.parser();
+    if (parser.is_done()) return Dispatch();
+    SetBufferedBytes(buffered_bytes_ + data.size());
+    server_->EvictOverLimits();
+    if (server_ == nullptr) return;
+    if (parser.is_header_done() && !sent_continue_ && boost::beast::iequals(parser.get()["Expect"], "100-continue")) {
+      sent_continue_ = true;
+      return Write("HTTP/1.1 100 Continue\r\n\r\n", &Connection::ReadRequest);
+    }
+    ReadRequest();
+  }
+
+  void Refuse(error_code error) {
+    HttpResponse response{400, {{"Content-Type", "text/plain"}}, fmt::format("invalid HTTP: {}\n", error.message())};
+    if (error == boost::beast::http::error::body_limit) {
+      response.status = 413;
+      response.body = fmt::format("request body exceeds the limit of {} bytes\n", server_->options.max_body_bytes);
+    } else if (error == boost::beast::http::error::header_limit) {
+      response.status = 431;
+      response.body = fmt::format("request headers exceed the limit of {} bytes\n", HttpReader<true>::kMaxHeaderBytes);
+    }
+    Write(SerializeResponse(response, /*keep_alive=*/false, /*include_body=*/true), &Connection::DrainInput);
+  }
+
+  void Dispatch() {
+    MoveTo(server_->handling);
+    timer_.Cancel();
+    auto& message = reader_.parser().get();
+    keep_alive_ = message.keep_alive();
+    is_head_ = message.method() == boost::beast::http::verb::head;
+    HttpRequest request{std::string(message.method_string()), std::string(message.target()), reader_.GetHeaders(),
+                        std::move(message.body())};
+    // A weak reference, because a responder may be destroyed on another thread.
+    server_->handler(std::move(request), [weak = weak_from_this(), &loop = server_->loop](HttpResponse response) {
+      boost::asio::dispatch(loop.context(), [weak, response = std::move(response)] {
+        if (const auto self = weak.lock()) self->Respond(response);
+      });
+    });
+  }
+
+  void Respond(const HttpResponse& response) {
+    if (server_ == nullptr) return;
+    WaitForClient();
+    SetBufferedBytes(response.body.size());
+    Write(SerializeResponse(response, keep_alive_, !is_head_),
+          keep_alive_ ? &Connection::StartRequest : &Connection::Close);
+    server_->EvictOverLimits();
+  }
+
+  HttpServer::State* server_;  // Null once closed.
+  ConnectionList* list_ = nullptr;
+  ConnectionList::iterator position_;
+  Stream stream_;
+  Timer timer_;
+  HttpReader<true> reader_;
+  std::array<char, 16384> input_;
+  std::string output_;
+  size_t buffered_bytes_ = 0;
+  bool sent_continue_ = false;
+  bool keep_alive_ = false;
+  bool is_head_ = false;
+};
+
+}  // namespace
+
+HttpServer::State::State(EventLoop& event_loop, const Options& server_options, Handler request_handler)
+    : loop(event_loop),
+      options(server_options),
+      handler(std::move(request_handler)),
+      acceptor(loop, options.address, [this](Stream::Socket socket) {
+        std::make_shared<Connection>(*this, std::move(socket))->Start();
+        EvictOverLimits();
+      }) {
+  if (options.tls != nullptr) options.tls->GetAsioContext();  // Reports invalid files now.
+}
+
+HttpServer::State::~State() {
+  while (!waiting.empty()) waiting.front()->Close();
+  while (!handling.empty()) handling.front()->Close();
+}
+
+void HttpServer::State::EvictOverLimits() {
+  while (!waiting.empty() && waiting.size() + handling.size() > options.max_connection_count) waiting.front()->Close();
+  for (auto next = waiting.begin(); next != waiting.end() && buffered_bytes > options.max_buffered_bytes;) {
+    Connection& connection = **next++;
+    if (connection.buffered_bytes() > 0) connection.Close();
+  }
+}
+
+HttpServer::HttpServer(EventLoop& loop, const Options& options, Handler handler)
+    : state_(std::make_shared<State>(loop, options, std::move(handler))) {}
+HttpServer::~HttpServer() = default;
+
+Endpoint HttpServer::GetLocalEndpoint() const { return state_->acceptor.GetLocalEndpoint(); }
+
+}  // namespace epochwall

@@ -1,0 +1,129 @@
+#include "common/stream.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/write.hpp>
+
+#include "common/logging.h"
+
+namespace epochwall {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+tcp::endpoint ToAsio(Endpoint endpoint) { return {asio::ip::address_v4(endpoint.address), endpoint.port}; }
+
+// Also sets close-on-exec, which Asio leaves off.
+void ConfigureSocket(Stream::Socket& socket) {
+  const int enabled = 1;
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
+  fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+}
+
+std::string GetSubjectField(const X509* certificate, int field_id) {
+  char text[256];
+  const int length = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), field_id, text, sizeof text);
+  return length > 0 ? std::string(text, length) : std::string();
+}
+
+}  // namespace
+
+Stream::Stream(Socket socket, TlsContext* tls) : socket_(std::move(socket)) {
+  if (tls == nullptr) return;
+  tls_context_ = tls->GetAsioContext();
+  tls_stream_.emplace(socket_, *tls_context_);
+}
+
+void Stream::Connect(uint32_t local_address, Endpoint remote, bool verify_address, Handler handler) {
+  error_code error;
+  error = socket_.open(tcp::v4(), error);
+  if (!error && local_address != 0) {
+    // Defers the choice of port to connect(), which can reuse one across destinations.
+    const int enabled = 1;
+    setsockopt(socket_.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &enabled, sizeof enabled);
+    error = socket_.bind(ToAsio({local_address, 0}), error);
+  }
+  if (error) return asio::post(socket_.get_executor(), [handler = std::move(handler), error] { handler(error); });
+  ConfigureSocket(socket_);
+  if (tls_stream_) {
+    tls_stream_->set_verify_mode(asio::ssl::verify_peer);
+    if (verify_address) {
+      X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_stream_->native_handle()),
+                                    IpAddress::FromV4(remote.address).ToString().c_str());
+    }
+  }
+  socket_.async_connect(ToAsio(remote), [this, handler = std::move(handler)](error_code connect_error) {
+    if (connect_error || !tls_stream_) return handler(connect_error);
+    tls_stream_->async_handshake(asio::ssl::stream_base::client, handler);
+  });
+}
+
+void Stream::Accept(bool require_certificate, Handler handler) {
+  ConfigureSocket(socket_);
+  if (!tls_stream_) return asio::post(socket_.get_executor(), [handler = std::move(handler)] { handler({}); });
+  if (require_certificate)
+    tls_stream_->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+  tls_stream_->async_handshake(asio::ssl::stream_base::server, std::move(handler));
+}
+
+void Stream::ReadSome(char* data, size_t size, ReadHandler handler) {
+  if (tls_stream_) return tls_stream_->async_read_some(asio::buffer(data, size), std::move(handler));
+  socket_.async_read_some(asio::buffer(data, size), std::move(handler));
+}
+
+void Stream::Write(std::string_view data, Handler handler) {
+  auto on_written = [handler = std::move(handler)](error_code error, size_t) { handler(error); };
+  if (tls_stream_) return asio::async_write(*tls_stream_, asio::buffer(data), std::move(on_written));
+  asio::async_write(socket_, asio::buffer(data), std::move(on_written));
+}
+
+void Stream::Close() {
+  error_code ignored;
+  ignored = socket_.close(ignored);
+}
+
+PeerIdentity Stream::GetPeerIdentity() {
+  const X509* const certificate = tls_stream_ ? SSL_get0_peer_certificate(tls_stream_->native_handle()) : nullptr;
+  if (certificate == nullptr) return {};
+  return {GetSubjectField(certificate, NID_commonName), GetSubjectField(certificate, NID_organizationalUnitName)};
+}
+
+bool Stream::IsReadable() {
+  pollfd request{socket_.native_handle(), POLLIN, 0};
+  return poll(&request, 1, 0) != 0;
+}
+
+Acceptor::Acceptor(EventLoop& loop, Endpoint address, std::function<void(Stream::Socket)> on_accept)
+    : acceptor_(loop.context()), on_accept_(std::move(on_accept)), retry_timer_(loop) {
+  try {
+    acceptor_ = tcp::acceptor(loop.context(), ToAsio(address));
+  } catch (const boost::system::system_error& error) {
+    throw std::runtime_error(fmt::format("cannot listen on {}: {}", address.ToString(), error.code().message()));
+  }
+  fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+  AcceptNext();
+}
+
+Endpoint Acceptor::GetLocalEndpoint() const {
+  const tcp::endpoint endpoint = acceptor_.local_endpoint();
+  return {endpoint.address().to_v4().to_uint(), endpoint.port()};
+}
+
+void Acceptor::AcceptNext() {
+  acceptor_.async_accept([this, lifetime = std::weak_ptr(lifetime_)](error_code error, Stream::Socket socket) {
+    if (lifetime.expired()) return;
+    if (error) {
+      // Typically out of descriptors; retrying at once would spin.
+      spdlog::warn("cannot accept on {}: {}", GetLocalEndpoint().ToString(), error.message());
+      return retry_timer_.StartAfter(100ms, [this] { AcceptNext(); });
+    }
+    AcceptNext();
+    on_accept_(std::move(socket));
+  });
+}
+
+}  // namespace epochwall

@@ -1,0 +1,61 @@
+#include "common/tls_context.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/ssl/context.hpp>
+#include <stdexcept>
+
+namespace epochwall {
+namespace {
+
+namespace ssl = boost::asio::ssl;
+
+std::shared_ptr<ssl::context> LoadContext(const proto::TlsFiles& files) {
+  auto context = std::make_shared<ssl::context>(ssl::context::tls);
+  SSL_CTX* const handle = context->native_handle();
+  SSL_CTX_set_min_proto_version(handle, TLS1_2_VERSION);
+  // A resumed session would skip the check of a rotated certificate.
+  SSL_CTX_set_num_tickets(handle, 0);
+  SSL_CTX_set_options(handle, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
+
+  boost::system::error_code error;
+  const auto check_file = [&error](const std::string& path) {
+    if (error) throw std::runtime_error(fmt::format("cannot load TLS file '{}': {}", path, error.message()));
+  };
+  error = context->load_verify_file(files.ca_file(), error);
+  check_file(files.ca_file());
+  if (!files.certificate_file().empty()) {
+    error = context->use_certificate_chain_file(files.certificate_file(), error);
+    check_file(files.certificate_file());
+    error = context->use_private_key_file(files.key_file(), ssl::context::pem, error);
+    check_file(files.key_file());
+  }
+  return context;
+}
+
+}  // namespace
+
+TlsContext::TlsContext(proto::TlsFiles files) : files_(std::move(files)) {}
+
+void TlsContext::Reload() {
+  auto context = LoadContext(files_);
+  const std::lock_guard lock(mutex_);
+  context_ = std::move(context);
+}
+
+std::shared_ptr<ssl::context> TlsContext::GetAsioContext() {
+  const std::lock_guard lock(mutex_);
+  if (!context_) context_ = LoadContext(files_);
+  return context_;
+}
+
+WallTime TlsContext::GetCertificateExpiry() {
+  const auto context = GetAsioContext();
+  const X509* const certificate = SSL_CTX_get0_certificate(context->native_handle());
+  std::tm expiry{};
+  if (certificate == nullptr || ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) != 1) return WallTime::max();
+  return WallClock::from_time_t(timegm(&expiry));
+}
+
+}  // namespace epochwall

@@ -1,0 +1,119 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "common/http_client.h"
+#include "common/http_server.h"
+#include "common/message_link.h"
+
+namespace epochwall {
+namespace {
+
+constexpr Endpoint kLoopback{INADDR_LOOPBACK, 0};
+
+// A self-signed certificate serves as its own authority.
+proto::TlsFiles CreateIdentity(const std::string& name) {
+  const std::string path = fmt::format("{}epochwall-{}-{}.pem", testing::TempDir(), getpid(), name);
+  const std::string command = fmt::format(
+      "openssl req -x509 -newkey ed25519 -nodes -subj /CN={0}/OU=relay -addext subjectAltName=IP:127.0.0.1 "
+      "-keyout {1} -out {1} 2>/dev/null",
+      name, path);
+  EXPECT_EQ(std::system(command.c_str()), 0);
+  proto::TlsFiles files;
+  files.set_ca_file(path);
+  files.set_certificate_file(path);
+  files.set_key_file(path);
+  return files;
+}
+
+class TransportTest : public testing::Test {
+ protected:
+  ~TransportTest() override { std::filesystem::remove(files_.ca_file()); }
+
+  EventLoop loop_;
+  proto::TlsFiles files_ = CreateIdentity("relay-0");
+  TlsContext tls_{files_};
+};
+
+TEST_F(TransportTest, LinkEchoesMessagesOfEverySizeInOrder) {
+  std::unique_ptr<MessageLink> accepted;
+  const MessageListener listener(loop_, tls_, kLoopback, [&](std::unique_ptr<MessageLink> link) {
+    accepted = std::move(link);
+    accepted->Start({.on_message = [&](std::string_view message) { accepted->Send(message); }});
+  });
+  std::vector<std::string> sent;
+  std::vector<std::string> received;
+  bool is_closed = false;
+  const auto link = MessageLink::Connect(loop_, tls_, INADDR_LOOPBACK, listener.GetLocalEndpoint(),
+                                         {.on_message = [&](std::string_view text) { received.emplace_back(text); },
+                                          .on_close = [&](std::string_view) { is_closed = true; }});
+  for (const size_t size : {0, 1, 16380, 16384, 16385, 3, 5'000'000, 40'000, 7}) {
+    link->Send(sent.emplace_back(size, static_cast<char>('a' + sent.size())));
+  }
+  ASSERT_TRUE(loop_.RunUntil([&] { return received.size() == sent.size(); }, 30s));
+  EXPECT_TRUE(received == sent);
+  EXPECT_EQ(accepted->peer().name, "relay-0");
+  EXPECT_EQ(link->peer().role, "relay");
+  accepted.reset();
+  EXPECT_TRUE(loop_.RunUntil([&] { return is_closed; }, 30s));
+}
+
+TEST_F(TransportTest, ListenerRefusesAClientWithoutATrustedCertificate) {
+  bool was_accepted = false;
+  const MessageListener listener(loop_, tls_, kLoopback, [&](auto) { was_accepted = true; });
+  proto::TlsFiles foreign = CreateIdentity("foreign");
+  foreign.set_ca_file(files_.ca_file());
+  proto::TlsFiles anonymous;
+  anonymous.set_ca_file(files_.ca_file());
+  for (const auto& files : {foreign, anonymous}) {
+    TlsContext client_tls(files);
+    bool is_closed = false;
+    const auto link = MessageLink::Connect(loop_, client_tls, 0, listener.GetLocalEndpoint(),
+                                           {.on_close = [&](std::string_view) { is_closed = true; }});
+    EXPECT_TRUE(loop_.RunUntil([&] { return is_closed; }, 30s));
+  }
+  EXPECT_FALSE(was_accepted);
+  std::filesystem::remove(foreign.key_file());
+}
+
+void EchoRequest(HttpRequest request, const HttpServer::Responder& respond) {
+  if (request.target != "/never") respond({200, {{"X-Echo", request.headers["x-value"]}}, request.body});
+}
+
+TEST_F(TransportTest, HttpQueuesRequestsBehindThePoolLimit) {
+  const HttpServer server(loop_, {.address = kLoopback, .tls = &tls_}, EchoRequest);
+  HttpClient client(loop_, {.server = server.GetLocalEndpoint(), .tls = &tls_, .max_connection_count = 2});
+  int response_count = 0;
+  for (int index = 0; index < 20; ++index) {
+    const std::string body(index * 10'000, 'x');
+    client.Send({"POST", "/", {{"X-Value", "a\r\nInjected: 1"}}, body}, 30s, [&, body](HttpResponse response) {
+      EXPECT_EQ(response.body, body);
+      EXPECT_EQ(response.headers["x-echo"], "a  Injected: 1");
+      ++response_count;
+    });
+  }
+  EXPECT_TRUE(loop_.RunUntil([&] { return response_count == 20; }, 30s));
+}
+
+TEST_F(TransportTest, HttpReportsLimitsAndTimeouts) {
+  const HttpServer server(loop_, {.address = kLoopback, .max_body_bytes = 100}, EchoRequest);
+  HttpClient client(loop_, {.server = server.GetLocalEndpoint()});
+  EXPECT_EQ(client.SendAndWait({"POST", "/", {}, std::string(10'000'000, 'x')}, 30s).status, 413);
+  EXPECT_EQ(client.SendAndWait({"GET", "/" + std::string(100'000, 'x')}, 30s).status, 431);
+  EXPECT_EQ(client.SendAndWait({"GET", "/never"}, 20ms).status, 0);
+  EXPECT_EQ(client.SendAndWait({"GET", "/"}, 30s).status, 200);
+}
+
+TEST_F(TransportTest, HttpEvictsIdleConnectionsForNewClients) {
+  const HttpServer server(loop_, {.address = kLoopback, .max_connection_count = 2}, EchoRequest);
+  std::vector<std::unique_ptr<HttpClient>> clients;
+  for (int index = 0; index < 5; ++index) {
+    clients.push_back(std::make_unique<HttpClient>(loop_, HttpClient::Options{.server = server.GetLocalEndpoint()}));
+    EXPECT_EQ(clients.back()->SendAndWait({"GET", "/"}, 30s).status, 200);
+  }
+  EXPECT_EQ(clients.front()->SendAndWait({"GET", "/"}, 30s).status, 200);
+}
+
+}  // namespace
+}  // namespace epochwall

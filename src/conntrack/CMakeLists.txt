@@ -1,0 +1,1 @@
+epochwall_component(conntrack DEPENDS epochwall_packet)

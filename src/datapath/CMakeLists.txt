@@ -1,0 +1,1 @@
+epochwall_component(datapath DEPENDS epochwall_conntrack epochwall_lease epochwall_policy)

@@ -1,0 +1,1 @@
+epochwall_component(packet DEPENDS epochwall_common)

@@ -30,9 +30,8 @@ struct Host {
 
 struct Port {
   bool OwnsAddress(const IpAddress& address) const {
-    return std::ranges::any_of(addresses, [&](const IpPrefix& prefix) {
-      return prefix.address == address || prefix.Contains(address);
-    });
+    return std::ranges::any_of(
+        addresses, [&](const IpPrefix& prefix) { return prefix.address == address || prefix.Contains(address); });
   }
 
   PortId id{};
@@ -51,6 +50,8 @@ enum class Direction : uint8_t { kIngress, kEgress };
 
 inline constexpr uint8_t kProtocolIcmp = 1;
 inline constexpr uint8_t kProtocolIcmpV6 = 58;
+
+constexpr bool IsIcmp(uint8_t protocol) { return protocol == kProtocolIcmp || protocol == kProtocolIcmpV6; }
 
 // What the rules see of a connection, in its original direction.
 struct Flow {

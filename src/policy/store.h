@@ -20,6 +20,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "policy/model.h"
 #include "policy/scope.h"
+#include "policy/subscriptions.h"
 #include "policy/verdict.h"
 #include "proto/policy.pb.h"
 
@@ -39,15 +40,9 @@ struct PortChange {
   HostNumber new_host{};  // 0 if removed or unbound.
 };
 
-struct Subscription {
-  auto operator<=>(const Subscription&) const = default;
-
-  HostNumber host{};
-  ScopeId scope{};
-};
-
 struct CommitResult {
-  std::vector<PortChange> port_changes;  // Sorted by port. A snapshot reports every port of its tenant.
+  std::vector<PortChange>
+      port_changes;  // One per port, grouped by tenant. A snapshot reports every port of its tenant.
   bool hosts_changed = false;
   bool relay_set_changed = false;
   // Role::kDistribute only; net changes, sorted.
@@ -65,7 +60,7 @@ class Store {
  public:
   enum class Role {
     kEnforce,     // Compiles classifiers, for ComputeVerdict.
-    kDistribute,  // Tracks which host must hold which scope; cannot compute verdicts.
+    kDistribute,  // Tracks which host must hold which scope; has no verdicts, last_change or address lookup.
   };
 
   explicit Store(Role role = Role::kEnforce);
@@ -76,7 +71,7 @@ class Store {
   // Deltas apply in order, and a scope may appear several times. An INCREMENTAL delta creates a missing scope, and
   // deleting what does not exist does nothing. Throws InvalidDelta.
   PreparedUpdate Prepare(const Deltas& deltas) const;
-  // Sets applied_epoch to `epoch`. If that lowers it, every scope counts as changed.
+  // Sets applied_epoch to `epoch`.
   CommitResult Commit(Epoch epoch, PreparedUpdate update);
   // Throws InvalidDelta, and then changes nothing.
   CommitResult Apply(Epoch epoch, const Deltas& deltas) { return Commit(epoch, Prepare(deltas)); }
@@ -84,8 +79,8 @@ class Store {
   void AdvanceTo(Epoch epoch) { applied_epoch_ = std::max(applied_epoch_, epoch); }
 
   Epoch applied_epoch() const { return applied_epoch_; }
-  // Rises with each Commit that frees a Port, Scope or Host. Until it does, pointers to them stay valid, and a put
-  // updates the object in place.
+  // Rises with each Commit that frees a Port or Scope (a Host is never freed). Until it does, pointers to them stay
+  // valid, and a put updates the object in place.
   uint64_t pointer_generation() const { return pointer_generation_; }
 
   const Port* FindPort(PortId id) const {

@@ -1,0 +1,66 @@
+#include "policy/store.h"
+
+#include "policy/store_state.h"
+
+namespace epochwall::policy {
+
+Store::Store(Role role) : state_(std::make_unique<State>(role)) {}
+Store::Store(Store&&) noexcept = default;
+Store& Store::operator=(Store&&) noexcept = default;
+Store::~Store() = default;
+
+const Scope* Store::FindScope(ScopeId id) const {
+  const auto found = state_->scopes.find(id);
+  return found == state_->scopes.end() ? nullptr : found->second.get();
+}
+
+const Host* Store::FindHost(HostNumber number) const { return state_->cluster.FindHost(number); }
+
+const Host* Store::FindHostById(std::string_view host_id) const { return state_->cluster.FindHostById(host_id); }
+
+const std::optional<proto::RelaySet>& Store::GetRelaySet() const { return state_->cluster.relay_set(); }
+
+std::vector<const Host*> Store::ListHosts() const { return state_->cluster.ListHosts(); }
+
+std::vector<const Port*> Store::ListPortsOnHost(HostNumber host) const {
+  std::vector<const Port*> ports;
+  for (const auto& [id, port] : ports_) {
+    if (port->host_number == host) ports.push_back(port);
+  }
+  std::ranges::sort(ports, {}, &Port::id);
+  return ports;
+}
+
+std::vector<ScopeId> Store::ListScopes() const {
+  std::vector<ScopeId> ids = {ScopeId::kCluster};
+  for (const auto& [id, scope] : state_->scopes) ids.push_back(id);
+  std::ranges::sort(ids);
+  return ids;
+}
+
+std::vector<ScopeId> Store::ListSharedGroups(TenantId tenant) const {
+  const Scope* const scope = FindScope(tenant);
+  return scope ? scope->ListSharedGroups() : std::vector<ScopeId>();
+}
+
+proto::ScopeDelta Store::ExportScope(ScopeId id) const {
+  proto::ScopeDelta delta;
+  delta.set_scope(ToNumber(id));
+  delta.set_kind(proto::ScopeDelta::SNAPSHOT);
+  if (id == ScopeId::kCluster) {
+    state_->cluster.Export(delta);
+  } else if (const Scope* const scope = FindScope(id)) {
+    scope->Export(delta);
+  } else {
+    delta.set_kind(proto::ScopeDelta::REMOVAL);
+  }
+  return delta;
+}
+
+std::vector<ScopeId> Store::ListScopesOfHost(HostNumber host) const { return state_->subscriptions.ListScopes(host); }
+
+std::vector<HostNumber> Store::ListHostsOfScope(ScopeId scope) const { return state_->subscriptions.ListHosts(scope); }
+
+bool Store::IsSubscribed(HostNumber host, ScopeId scope) const { return state_->subscriptions.Contains(host, scope); }
+
+}  // namespace epochwall::policy

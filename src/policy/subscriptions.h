@@ -1,0 +1,42 @@
+// Which host must hold which scope: the tenants that have a port on it, and the shared groups that those reference.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
+#include "common/ids.h"
+
+namespace epochwall::policy {
+
+struct Subscription {
+  auto operator<=>(const Subscription&) const = default;
+
+  HostNumber host{};
+  ScopeId scope{};
+};
+
+class Subscriptions {
+ public:
+  // `difference` is 1 for an addition and -1 for a removal.
+  void CountPort(TenantId tenant, HostNumber host, int difference);
+  void CountSharedGroup(TenantId tenant, ScopeId group, int difference);
+  // The net changes since the last call, sorted.
+  void TakeChanges(std::vector<Subscription>& added, std::vector<Subscription>& removed);
+
+  std::vector<ScopeId> ListScopes(HostNumber host) const;
+  std::vector<HostNumber> ListHosts(ScopeId scope) const;
+  bool Contains(HostNumber host, ScopeId scope) const { return by_host_.contains({host, scope}); }
+
+ private:
+  void CountSubscription(HostNumber host, ScopeId scope, int difference);
+
+  absl::btree_map<std::pair<TenantId, HostNumber>, int> port_counts_;
+  absl::btree_set<std::pair<TenantId, ScopeId>> shared_groups_;
+  absl::btree_map<std::pair<ScopeId, HostNumber>, int> by_scope_;  // The number of tenants that need the scope there.
+  absl::btree_set<std::pair<HostNumber, ScopeId>> by_host_;
+  absl::btree_map<Subscription, int> changes_;
+};
+
+}  // namespace epochwall::policy

@@ -24,7 +24,7 @@ void AppendHeaders(std::string& output, const HttpHeaders& headers) {
     if (std::ranges::any_of(std::array{"connection", "content-length", "expect", "transfer-encoding"}, is_named)) {
       continue;
     }
-    AppendWithoutLineBreaks(output, name + ": " + value);
+    AppendWithoutLineBreaks(output, fmt::format("{}: {}", name, value));
     output += "\r\n";
   }
 }

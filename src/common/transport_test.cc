@@ -99,7 +99,7 @@ TEST_F(TransportTest, HttpQueuesRequestsBehindThePoolLimit) {
 TEST_F(TransportTest, HttpReportsLimitsAndTimeouts) {
   const HttpServer server(loop_, {.address = kLoopback, .max_body_bytes = 100}, EchoRequest);
   HttpClient client(loop_, {.server = server.GetLocalEndpoint()});
-  EXPECT_EQ(client.SendAndWait({"POST", "/", {}, std::string(10'000'000, 'x')}, 30s).status, 413);
+  EXPECT_EQ(client.SendAndWait({"POST", "/", {}, std::string(8'000'000, 'x')}, 30s).status, 413);
   EXPECT_EQ(client.SendAndWait({"GET", "/" + std::string(100'000, 'x')}, 30s).status, 431);
   EXPECT_EQ(client.SendAndWait({"GET", "/never"}, 20ms).status, 0);
   EXPECT_EQ(client.SendAndWait({"GET", "/"}, 30s).status, 200);

@@ -28,7 +28,11 @@ std::vector<const Host*> Cluster::ListHosts() const {
   return hosts;
 }
 
-void Cluster::Apply(ClusterEdit& edit) {
+bool Cluster::Apply(ClusterEdit& edit) {
+  const bool has_moved_host = std::ranges::any_of(edit.hosts, [&](const auto& host) {
+    const auto found = records_.find(host.first);
+    return host.second && found != records_.end() && found->second.tunnel != host.second->tunnel;
+  });
   if (edit.replaces) {
     numbers_by_id_.clear();
     for (auto& [number, host] : records_) host = {.number = number};
@@ -41,6 +45,7 @@ void Cluster::Apply(ClusterEdit& edit) {
     if (definition) numbers_by_id_.emplace(host.host_id, number);
   }
   if (edit.relay_set) relay_set_ = edit.relay_set;
+  return has_moved_host;
 }
 
 void Cluster::Export(proto::ScopeDelta& snapshot) const {

@@ -22,8 +22,8 @@ class Cluster {
   std::vector<const Host*> ListHosts() const;
   const std::optional<proto::RelaySet>& relay_set() const { return relay_set_; }
 
-  // Consumes the values of `edit`.
-  void Apply(ClusterEdit& edit);
+  // Consumes the values of `edit`. Returns whether a record that ports may point to has a new tunnel address.
+  bool Apply(ClusterEdit& edit);
   void Export(proto::ScopeDelta& snapshot) const;
 
  private:

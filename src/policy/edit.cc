@@ -51,6 +51,7 @@ PortEdit DecodePort(const proto::Port& message) {
       .port_security_disabled = message.port_security_disabled(),
       .addresses = DecodePrefixes<decltype(Port::addresses)>("port.addresses", message.addresses()),
   })};
+  for (const uint64_t number : message.previous_hosts()) edit.port->previous_hosts.push_back(HostNumber{number});
   SecurityGroupIds& groups = edit.security_groups;
   for (const uint64_t number : message.security_groups()) {
     groups.push_back(DecodeId<SecurityGroupId>("port.security_groups", number));
@@ -205,6 +206,7 @@ void EncodePort(const Port& port, proto::Port& message) {
   message.set_host(ToNumber(port.host_number));
   for (const IpPrefix& prefix : port.addresses) message.add_addresses(prefix.Encode());
   for (const SecurityGroupId group : port.groups->ids) message.add_security_groups(ToNumber(group));
+  for (const HostNumber host : port.previous_hosts) message.add_previous_hosts(ToNumber(host));
   message.set_udp_address(EncodeEndpoint(port.udp_address));
   message.set_disabled(port.disabled);
   message.set_port_security_disabled(port.port_security_disabled);

@@ -44,6 +44,7 @@ struct Port {
   bool port_security_disabled = false;
   const GroupList* groups = nullptr;  // Shared by the tenant's ports that have the same security groups.
   absl::InlinedVector<IpPrefix, 1> addresses;
+  absl::InlinedVector<HostNumber, 1> previous_hosts;  // Where a migrated port's connections may still be.
 };
 
 enum class Direction : uint8_t { kIngress, kEgress };

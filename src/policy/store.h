@@ -6,8 +6,8 @@
 //
 // An edit never touches connections. It raises its tenant's last_change, and the datapath reclassifies an entry when
 // a packet finds the entry's verdict older than that. These edits leave last_change alone, because no verdict about
-// existing ports can differ: hosts, relays, quotas, a put that repeats the current value, an address group rewrite
-// that covers the same addresses, and a new port whose addresses had no owner.
+// existing ports can differ: hosts (except for a new tunnel address), relays, quotas, a put that repeats the current
+// value, an address group rewrite that covers the same addresses, and a new port whose addresses had no owner.
 //
 // Const methods may run concurrently with each other, never with Commit. No output depends on hash-table order.
 #pragma once

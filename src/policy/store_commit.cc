@@ -27,7 +27,9 @@ class Store::Committer {
   void CommitCluster(ClusterEdit& edit) {
     result_.hosts_changed = edit.replaces || !edit.hosts.empty();
     result_.relay_set_changed = edit.relay_set || (edit.replaces && state_.cluster.relay_set());
-    state_.cluster.Apply(edit);
+    if (!state_.cluster.Apply(edit)) return;
+    // No verdict differs, but connection entries cache their peer's tunnel address until they are revalidated.
+    for (const auto& [id, scope] : state_.scopes) scope->set_last_change(epoch_);
   }
 
   void EditScope(Scope& scope, ScopeEdit& edit) {

@@ -1,1 +1,1 @@
-epochwall_component(replication DEPENDS epochwall_common epochwall_lease absl::cord)
+epochwall_component(replication DEPENDS epochwall_common epochwall_lease epochwall_policy absl::cord)

@@ -14,7 +14,7 @@ namespace epochwall::replication {
 // Never reused by a transport.
 enum class LinkId : uint64_t { kNone = 0 };
 
-// PeerIdentity::role. The name is the node's name, except that a switch's is its host_id.
+// PeerIdentity::role. The name is the node's name, and the switch named "switch-X" serves the host "host-X".
 inline constexpr std::string_view kControllerRole = "controller";
 inline constexpr std::string_view kRelayRole = "relay";
 inline constexpr std::string_view kSwitchRole = "switch";

@@ -9,6 +9,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "common/event_loop.h"
+#include "common/ids.h"
 #include "common/message_link.h"
 #include "replication/link.h"
 

@@ -6,13 +6,17 @@
 // step returns the switch to its preferred relay later. Every call is made on one thread.
 #pragma once
 
+#include <map>
+#include <optional>
+#include <random>
 #include <string>
 #include <vector>
 
 #include "common/metrics.h"
-#include "lease/lease_set.h"
+#include "lease/nonce_book.h"
 #include "proto/control.pb.h"
 #include "replication/link.h"
+#include "replication/messages.h"
 #include "replication/record.h"
 
 namespace epochwall::replication {
@@ -44,7 +48,6 @@ class Subscriber final : public LinkEndpoint {
   };
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);
-  ~Subscriber() override;
 
   void FinishUpdate(Instant now);
   // The update could not be applied, and the applied epoch stays. Snapshots of all scopes will follow.
@@ -60,6 +63,62 @@ class Subscriber final : public LinkEndpoint {
   // What is wrong, or an empty string.
   std::string DescribeProblem(Instant now) const;
   void WriteMetrics(MetricsWriter& writer) const;
+
+ private:
+  struct Link {
+    std::string relay_name;
+    Instant heard_at = Instant::min();
+    MessageDecoder decoder;
+  };
+
+  void SetRelays(std::vector<proto::Relay> relays);
+  size_t GetRank(const std::string& relay_name) const;
+  bool IsFresh(Instant now) const;
+  void TryNextRelay(Instant now);
+  void Rebalance(Instant now);
+  void OpenLink(Instant now, const proto::Relay& relay);
+  void CloseLink(Instant now, LinkId link);
+  void CloseOtherLinks();
+  void AddSubscription(LinkId link, proto::ControlMessage& message);
+  void AddRenewal(Instant now, LinkId link, proto::ControlMessage& message);
+  void AddReport(proto::ControlMessage& message);
+  void HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant);
+  void HandleQuery(Instant now, const proto::RoutedQuery& query);
+  bool HandleUpdate(Instant now, proto::PolicyUpdate update);
+  void ApplyQueuedUpdate(Instant now);
+
+  Options options_;  // `relays` is in order of preference; `position` and `scopes` follow the received updates.
+  LinkTransport& transport_;
+  Owner& owner_;
+  std::mt19937_64 random_;
+  lease::NonceBook nonces_;
+
+  std::map<LinkId, Link> links_;
+  LinkId subscribed_link_ = LinkId::kNone;
+  size_t next_relay_index_ = 0;
+  size_t closed_link_count_ = 0;  // Since the last fresh grant.
+  Instant fresh_until_ = Instant::min();
+  Instant next_attempt_ = Instant::min();
+  Instant next_renewal_ = Instant::min();
+  Instant next_rebalance_ = Instant::min();
+  std::string last_refusal_;
+
+  struct PendingUpdate {
+    Position position;
+    Instant received_at;
+    bool needs_report = false;
+    bool has_deltas = false;
+  };
+  Position applied_;
+  std::optional<PendingUpdate> applying_;
+  std::optional<proto::PolicyUpdate> queued_update_;
+  Instant queued_at_;
+
+  std::map<uint64_t, std::pair<LinkId, uint64_t>> query_routes_;  // The link and request_id of each open query.
+  uint64_t last_query_id_ = 0;
+
+  uint64_t subscription_count_ = 0;
+  LatencyHistogram apply_latency_;
 };
 
 }  // namespace epochwall::replication

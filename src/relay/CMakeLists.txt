@@ -1,0 +1,1 @@
+epochwall_component(relay PROGRAM epochwall-relay DEPENDS epochwall_replication)

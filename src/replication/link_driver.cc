@@ -1,0 +1,123 @@
+#include "replication/link_driver.h"
+
+#include "common/logging.h"
+
+namespace epochwall::replication {
+namespace {
+
+// Flow control keeps a peer that reads far below this.
+constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
+
+}  // namespace
+
+LinkDriver::LinkDriver(EventLoop& loop, TlsContext& tls, uint32_t local_address)
+    : loop_(loop), tls_(tls), local_address_(local_address), poll_timer_(loop) {}
+
+void LinkDriver::Start(LinkEndpoint& endpoint) {
+  endpoint_ = &endpoint;
+  RequestPoll();
+}
+
+Endpoint LinkDriver::Listen(Endpoint address) {
+  listener_ = std::make_unique<MessageListener>(loop_, tls_, address, [this](std::unique_ptr<MessageLink> stream) {
+    const LinkId link{++last_link_number_};
+    const PeerIdentity peer = stream->peer();
+    stream->Start(MakeHandlers(link));
+    links_[link] = {std::move(stream), true};
+    endpoint_->HandleAccept(BootClock::now(), link, peer);
+  });
+  return listener_->GetLocalEndpoint();
+}
+
+LinkId LinkDriver::Connect(const proto::Relay& relay) {
+  const LinkId link{++last_link_number_};
+  Link& state = links_[link];
+  const std::optional<Endpoint> address = Endpoint::Parse(relay.address());
+  if (!address) {
+    spdlog::error("address '{}' of relay '{}' is not IP:PORT", relay.address(), relay.name());
+    PostClose(link);
+    return link;
+  }
+  MessageLink::Handlers handlers = MakeHandlers(link);
+  handlers.on_open = [this, link, name = relay.name()] { HandleOpen(link, name); };
+  state.stream = MessageLink::Connect(loop_, tls_, local_address_, *address, std::move(handlers));
+  return link;
+}
+
+void LinkDriver::Send(LinkId link, std::string_view message) {
+  const auto found = links_.find(link);
+  if (found == links_.end() || found->second.stream == nullptr) return;
+  Link& state = found->second;
+  if (!state.is_verified) {
+    state.held_messages.emplace_back(message);
+  } else if (state.stream->GetQueuedByteCount() > kMaxQueuedBytes) {
+    spdlog::warn("closing the link to '{}', which is not reading", state.stream->peer().name);
+    PostClose(link);
+  } else {
+    state.stream->Send(message);
+  }
+}
+
+void LinkDriver::Close(LinkId link) { links_.erase(link); }
+
+MessageLink::Handlers LinkDriver::MakeHandlers(LinkId link) {
+  MessageLink::Handlers handlers;
+  handlers.on_message = [this, link](std::string_view message) {
+    RequestPoll();
+    endpoint_->HandleMessage(BootClock::now(), link, message);
+  };
+  handlers.on_close = [this, link](std::string_view reason) {
+    spdlog::debug("control link {} closed: {}", ToNumber(link), reason);
+    HandleClose(link);
+  };
+  return handlers;
+}
+
+void LinkDriver::HandleOpen(LinkId link, const std::string& relay_name) {
+  Link& state = links_.at(link);
+  const PeerIdentity& peer = state.stream->peer();
+  if (peer.role != kRelayRole || peer.name != relay_name) {
+    spdlog::warn("expected relay '{}', but the certificate names {} '{}'", relay_name, peer.role, peer.name);
+    return HandleClose(link);
+  }
+  state.is_verified = true;
+  for (const std::string& message : std::exchange(state.held_messages, {})) state.stream->Send(message);
+}
+
+void LinkDriver::HandleClose(LinkId link) {
+  if (links_.erase(link) == 0) return;
+  RequestPoll();
+  endpoint_->HandleClose(BootClock::now(), link);
+}
+
+// Ends the link now and reports it later, because a transport call must not re-enter the endpoint.
+void LinkDriver::PostClose(LinkId link) {
+  links_.at(link).stream = nullptr;
+  loop_.Post([this, link, lifetime = std::weak_ptr(lifetime_)] {
+    if (!lifetime.expired()) HandleClose(link);
+  });
+}
+
+// The poll runs after the events that are ready, so one serves them all.
+void LinkDriver::RequestPoll() {
+  if (std::exchange(is_poll_posted_, true)) return;
+  loop_.Post([this, lifetime = std::weak_ptr(lifetime_)] {
+    if (lifetime.expired()) return;
+    is_poll_posted_ = false;
+    PollEndpoint();
+  });
+}
+
+void LinkDriver::PollEndpoint() {
+  const Instant now = BootClock::now();
+  const Instant deadline = endpoint_->Poll(now);
+  if (deadline <= now) return RequestPoll();
+  if (deadline == poll_deadline_) return;
+  poll_deadline_ = deadline;
+  poll_timer_.StartAt(deadline, [this] {
+    poll_deadline_ = Instant::max();
+    RequestPoll();
+  });
+}
+
+}  // namespace epochwall::replication

@@ -1,0 +1,89 @@
+#include "replication/messages.h"
+
+#include "common/message_link.h"
+
+namespace epochwall::replication {
+namespace {
+
+// 256 KiB per round trip is 100 MB/s at 2.4 ms.
+constexpr int kFragmentWindow = 4;
+
+}  // namespace
+
+proto::LogPosition EncodePosition(const Position& position) {
+  proto::LogPosition encoded;
+  encoded.set_epoch(position.epoch);
+  encoded.set_hash(position.hash);
+  return encoded;
+}
+
+Position DecodePosition(const proto::LogPosition& position) { return {position.epoch(), position.hash()}; }
+
+proto::ControlMessage MakeHello(const std::string& cluster_id) {
+  proto::ControlMessage message;
+  message.mutable_hello()->set_protocol_version(kProtocolVersion);
+  message.mutable_hello()->set_cluster_id(cluster_id);
+  return message;
+}
+
+std::optional<proto::ControlMessage> MessageDecoder::Decode(LinkTransport& transport, LinkId link,
+                                                            std::string_view bytes) {
+  proto::ControlMessage message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return std::nullopt;
+  if (!message.has_fragment()) return message;
+
+  if (joined_.size() + message.fragment().data().size() > kMaxLinkMessageBytes) return std::nullopt;
+  joined_ += message.fragment().data();
+  proto::ControlMessage ack;
+  ack.set_fragment_ack(true);
+  SendMessage(transport, link, ack);
+  if (!message.fragment().is_last()) return proto::ControlMessage();
+  if (!message.ParseFromString(std::exchange(joined_, {}))) return std::nullopt;
+  return message;
+}
+
+void FragmentSender::Send(LinkId link, absl::Cord message) {
+  if (message.size() > kFragmentBytes) {
+    transfers_[link].messages.push_back(std::move(message));
+    return;
+  }
+  const absl::string_view bytes = message.Flatten();
+  transport_.Send(link, {bytes.data(), bytes.size()});
+}
+
+void FragmentSender::HandleAck(LinkId link) {
+  const auto found = transfers_.find(link);
+  if (found == transfers_.end() || found->second.unacknowledged_count == 0) return;
+  if (--found->second.unacknowledged_count == 0 && found->second.messages.empty()) transfers_.erase(found);
+}
+
+bool FragmentSender::SendNextFragment() {
+  LinkId best_link = LinkId::kNone;
+  Transfer* best = nullptr;
+  for (auto& [link, transfer] : transfers_) {
+    if (transfer.messages.empty() || transfer.unacknowledged_count == kFragmentWindow) continue;
+    if (best == nullptr || transfer.messages.front().size() < best->messages.front().size()) {
+      best_link = link;
+      best = &transfer;
+    }
+  }
+  if (best == nullptr) return false;
+
+  absl::Cord& remaining = best->messages.front();
+  const size_t byte_count = std::min(remaining.size(), kFragmentBytes);
+  proto::ControlMessage message;
+  absl::CopyCordToString(remaining.Subcord(0, byte_count), message.mutable_fragment()->mutable_data());
+  remaining.RemovePrefix(byte_count);
+  message.mutable_fragment()->set_is_last(remaining.empty());
+  if (remaining.empty()) best->messages.pop_front();
+  ++best->unacknowledged_count;
+  SendMessage(transport_, best_link, message);
+  return true;
+}
+
+size_t FragmentSender::GetQueuedMessageCount(LinkId link) const {
+  const auto found = transfers_.find(link);
+  return found == transfers_.end() ? 0 : found->second.messages.size();
+}
+
+}  // namespace epochwall::replication

@@ -1,0 +1,62 @@
+// Encoding and decoding of control messages, and the fragmentation of large ones.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "absl/strings/cord.h"
+#include "proto/control.pb.h"
+#include "replication/link.h"
+#include "replication/record.h"
+
+namespace epochwall::replication {
+
+inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr size_t kFragmentBytes = size_t{64} << 10;
+
+proto::LogPosition EncodePosition(const Position& position);
+Position DecodePosition(const proto::LogPosition& position);
+proto::ControlMessage MakeHello(const std::string& cluster_id);
+
+inline void SendMessage(LinkTransport& transport, LinkId link, const proto::ControlMessage& message) {
+  transport.Send(link, message.SerializeAsString());
+}
+
+// Decodes what arrives on one link, acknowledging and joining fragments.
+class MessageDecoder {
+ public:
+  // Returns an empty message for a fragment that is not the last, and nothing if `bytes` is malformed.
+  std::optional<proto::ControlMessage> Decode(LinkTransport& transport, LinkId link, std::string_view bytes);
+  bool is_between_fragments() const { return !joined_.empty(); }
+
+ private:
+  std::string joined_;
+};
+
+// Sends large messages a fragment at a time. The sender's loop stays responsive, and a small window of unacknowledged
+// fragments keeps socket buffers short, so a lease grant on the same link waits for at most that window.
+class FragmentSender {
+ public:
+  explicit FragmentSender(LinkTransport& transport) : transport_(transport) {}
+
+  // A message of at most kFragmentBytes goes at once, and so may pass larger ones.
+  void Send(LinkId link, absl::Cord message);
+  void HandleAck(LinkId link);
+  void RemoveLink(LinkId link) { transfers_.erase(link); }
+  // Sends one fragment of the message that is closest to completion. Returns false if no window is open.
+  bool SendNextFragment();
+  size_t GetQueuedMessageCount(LinkId link) const;
+
+ private:
+  struct Transfer {
+    std::deque<absl::Cord> messages;
+    int unacknowledged_count = 0;
+  };
+
+  LinkTransport& transport_;
+  std::map<LinkId, Transfer> transfers_;
+};
+
+}  // namespace epochwall::replication

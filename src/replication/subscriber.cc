@@ -1,0 +1,290 @@
+#include "replication/subscriber.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/crypto.h"
+#include "lease/timings.h"
+
+namespace epochwall::replication {
+namespace {
+
+constexpr size_t kMaxOpenQueryCount = 1024;
+
+const proto::RelaySet* FindLastRelaySet(const proto::PolicyUpdate& update) {
+  const proto::RelaySet* relay_set = nullptr;
+  for (const proto::ScopeDelta& delta : update.deltas()) {
+    if (ScopeId{delta.scope()} != ScopeId::kCluster) continue;
+    for (const proto::Change& change : delta.changes()) {
+      if (change.has_put_relay_set()) relay_set = &change.put_relay_set();
+    }
+  }
+  return relay_set;
+}
+
+void MergeUpdate(proto::PolicyUpdate later, proto::PolicyUpdate& merged) {
+  merged.mutable_position()->Swap(later.mutable_position());
+  for (proto::ScopeDelta& delta : *later.mutable_deltas()) *merged.add_deltas() = std::move(delta);
+  if (later.has_scope_list()) merged.mutable_scope_list()->Swap(later.mutable_scope_list());
+  merged.set_needs_report(merged.needs_report() || later.needs_report());
+}
+
+}  // namespace
+
+Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
+    : options_(std::move(options)),
+      transport_(transport),
+      owner_(owner),
+      random_(options_.seed),
+      nonces_(random_()),
+      applied_(options_.position) {
+  if (options_.relays.empty()) throw std::invalid_argument("relays must not be empty");
+  SetRelays(std::move(options_.relays));
+}
+
+void Subscriber::FinishUpdate(Instant now) {
+  const PendingUpdate finished = *std::exchange(applying_, std::nullopt);
+  applied_ = finished.position;
+  if (finished.has_deltas) apply_latency_.Observe(now - finished.received_at);
+  if (finished.needs_report && subscribed_link_ != LinkId::kNone) {
+    proto::ControlMessage message;
+    AddReport(message);
+    SendMessage(transport_, subscribed_link_, message);
+  }
+  ApplyQueuedUpdate(now);
+}
+
+void Subscriber::FailUpdate(Instant now) {
+  applying_.reset();
+  queued_update_.reset();
+  options_.position = applied_;
+  options_.scopes.clear();
+  last_refusal_ = fmt::format("an update after epoch {} could not be applied", applied_.epoch);
+  if (subscribed_link_ != LinkId::kNone) CloseLink(now, subscribed_link_);
+  next_attempt_ = now + lease::kRenewalInterval;  // The snapshots may fail too.
+}
+
+void Subscriber::SendAnswer(uint64_t query_id, std::string payload) {
+  const auto route = query_routes_.extract(query_id);
+  if (route.empty()) return;
+  proto::ControlMessage message;
+  message.mutable_query_answer()->set_request_id(route.mapped().second);
+  message.mutable_query_answer()->set_payload(std::move(payload));
+  SendMessage(transport_, route.mapped().first, message);
+}
+
+void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
+  const auto found = links_.find(link);
+  if (found == links_.end()) return;
+  found->second.heard_at = now;
+  std::optional<proto::ControlMessage> message = found->second.decoder.Decode(transport_, link, bytes);
+  if (!message || !message->refusal().empty()) {
+    last_refusal_ = found->second.relay_name + ": " + (message ? message->refusal() : "malformed control message");
+    return CloseLink(now, link);
+  }
+  if (link == subscribed_link_) {
+    // Another relay would have to start a large update again.
+    if (found->second.decoder.is_between_fragments()) fresh_until_ = now + lease::kFailoverTimeout;
+    if (message->has_update() && !HandleUpdate(now, std::move(*message->mutable_update()))) return CloseLink(now, link);
+  }
+  if (message->has_query() && link == subscribed_link_) HandleQuery(now, message->query());
+  if (message->has_lease_grant()) HandleGrant(now, link, message->lease_grant());
+}
+
+void Subscriber::HandleClose(Instant now, LinkId link) { CloseLink(now, link); }
+
+Instant Subscriber::Poll(Instant now) {
+  if (now >= next_renewal_) {
+    next_renewal_ = now + lease::kRenewalInterval;
+    for (const auto& [link, state] : links_) {
+      proto::ControlMessage message;
+      AddRenewal(now, link, message);
+      SendMessage(transport_, link, message);
+    }
+    if (IsFresh(now) && now >= next_rebalance_) Rebalance(now);
+  }
+  if (!IsFresh(now) && now >= next_attempt_) TryNextRelay(now);
+  return std::min(next_renewal_, IsFresh(now) ? fresh_until_ : next_attempt_);
+}
+
+std::string Subscriber::GetRelayName() const {
+  return subscribed_link_ == LinkId::kNone ? "" : links_.at(subscribed_link_).relay_name;
+}
+
+std::string Subscriber::DescribeProblem(Instant now) const {
+  if (IsFresh(now)) return "";
+  return last_refusal_.empty() ? "no relay is granting leases" : fmt::format("no relay is usable ({})", last_refusal_);
+}
+
+void Subscriber::WriteMetrics(MetricsWriter& writer) const {
+  writer.AddCounter("switch_subscriptions_total", "Subscriptions to a relay: the first, failovers and rebalancing.",
+                    static_cast<double>(subscription_count_));
+  writer.AddHistogram("switch_update_apply_seconds", "From receiving a policy update to having applied it.",
+                      apply_latency_);
+}
+
+// Rendezvous hashing: a relay's switches scatter evenly when it fails, and a change of the set moves no others.
+void Subscriber::SetRelays(std::vector<proto::Relay> relays) {
+  std::ranges::sort(relays, {},
+                    [&](const proto::Relay& relay) { return ComputeSha256(options_.host_id + "/" + relay.name()); });
+  options_.relays = std::move(relays);
+  next_relay_index_ = 0;
+  next_rebalance_ = Instant::min();
+}
+
+// A relay that has left the set ranks last.
+size_t Subscriber::GetRank(const std::string& relay_name) const {
+  return std::ranges::find_if(options_.relays, [&](const proto::Relay& relay) { return relay.name() == relay_name; }) -
+         options_.relays.begin();
+}
+
+bool Subscriber::IsFresh(Instant now) const { return subscribed_link_ != LinkId::kNone && now < fresh_until_; }
+
+// Opens a link to the next relay in turn that is not answering on one already.
+void Subscriber::TryNextRelay(Instant now) {
+  next_attempt_ = now + lease::kFailoverTimeout;
+  const size_t relay_count = options_.relays.size();
+  for (size_t step = 0; step < relay_count; ++step) {
+    const proto::Relay& relay = options_.relays[next_relay_index_++ % relay_count];
+    const auto existing =
+        std::ranges::find_if(links_, [&](const auto& entry) { return entry.second.relay_name == relay.name(); });
+    if (existing != links_.end()) {
+      if (existing->second.heard_at > now - lease::kRelayLinkTimeout) continue;
+      CloseLink(now, existing->first);
+      next_attempt_ = now + lease::kFailoverTimeout;
+    }
+    return OpenLink(now, relay);
+  }
+}
+
+// Probes every relay that ranks above the current one; HandleGrant moves to the first that is fresh.
+void Subscriber::Rebalance(Instant now) {
+  const Duration jitter(random_() % lease::kRebalanceInterval.count());
+  next_rebalance_ = now + lease::kRebalanceInterval / 2 + jitter;
+  CloseOtherLinks();
+  const size_t rank = GetRank(GetRelayName());
+  for (size_t index = 0; index < rank; ++index) OpenLink(now, options_.relays[index]);
+}
+
+void Subscriber::OpenLink(Instant now, const proto::Relay& relay) {
+  const LinkId link = transport_.Connect(relay);
+  links_[link].relay_name = relay.name();
+  proto::ControlMessage message = MakeHello(options_.cluster_id);
+  *message.mutable_hello()->mutable_position() = EncodePosition(options_.position);
+  if (subscribed_link_ == LinkId::kNone) AddSubscription(link, message);  // Nothing to lose: save a round trip.
+  AddRenewal(now, link, message);
+  SendMessage(transport_, link, message);
+}
+
+void Subscriber::CloseLink(Instant now, LinkId link) {
+  if (links_.erase(link) == 0) return;
+  transport_.Close(link);
+  if (link == subscribed_link_) {
+    subscribed_link_ = LinkId::kNone;
+    fresh_until_ = Instant::min();
+  }
+  if (IsFresh(now)) return;
+  // The next relay is tried at once, until all have refused.
+  const bool has_tried_all = ++closed_link_count_ % options_.relays.size() == 0;
+  next_attempt_ = has_tried_all ? now + lease::kRenewalInterval : now;
+}
+
+void Subscriber::CloseOtherLinks() {
+  for (const auto& [link, state] : links_) {
+    if (link != subscribed_link_) transport_.Close(link);
+  }
+  std::erase_if(links_, [&](const auto& entry) { return entry.first != subscribed_link_; });
+}
+
+void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
+  subscribed_link_ = link;
+  ++subscription_count_;
+  proto::Subscription& subscription = *message.mutable_subscription();
+  subscription.set_host_id(options_.host_id);
+  *subscription.mutable_position() = EncodePosition(options_.position);
+  for (const ScopeId scope : options_.scopes) subscription.add_scopes(ToNumber(scope));
+}
+
+void Subscriber::AddRenewal(Instant now, LinkId link, proto::ControlMessage& message) {
+  message.mutable_lease_request()->set_nonce(nonces_.Issue(now));
+  if (link == subscribed_link_) AddReport(message);
+}
+
+void Subscriber::AddReport(proto::ControlMessage& message) {
+  message.mutable_report()->set_applied_epoch(applied_.epoch);
+  message.mutable_report()->set_connection_count(owner_.GetConnectionCount());
+}
+
+void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant) {
+  const std::optional<lease::Lease> lease =
+      nonces_.Redeem(now, grant.nonce(), {grant.epoch(), Duration(grant.remaining_nanoseconds())});
+  if (!lease) return;
+  owner_.AddLease(now, *lease);
+  const auto found = links_.find(link);
+  if (found == links_.end() || lease->expiry < now + lease::kFreshGrantRemaining) return;
+
+  const bool was_fresh = IsFresh(now);
+  if (link != subscribed_link_) {
+    const bool is_better = !was_fresh || (GetRank(found->second.relay_name) < GetRank(GetRelayName()) &&
+                                          !links_.at(subscribed_link_).decoder.is_between_fragments());
+    if (!is_better) return CloseLink(now, link);
+    proto::ControlMessage message;
+    AddSubscription(link, message);
+    AddReport(message);
+    SendMessage(transport_, link, message);
+    CloseOtherLinks();
+  }
+  if (!was_fresh) {
+    CloseOtherLinks();
+    next_rebalance_ = now + lease::kRebalanceInterval / 2 + Duration(random_() % lease::kRebalanceInterval.count());
+  }
+  fresh_until_ = now + lease::kFailoverTimeout;
+  next_attempt_ = Instant::min();
+  next_relay_index_ = GetRank(GetRelayName()) + 1;
+  closed_link_count_ = 0;
+  last_refusal_.clear();
+}
+
+void Subscriber::HandleQuery(Instant now, const proto::RoutedQuery& query) {
+  if (query_routes_.size() == kMaxOpenQueryCount) query_routes_.erase(query_routes_.begin());
+  query_routes_[++last_query_id_] = {subscribed_link_, query.request_id()};
+  owner_.HandleQuery(now, last_query_id_, query.payload());
+}
+
+bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
+  Position position = DecodePosition(update.position());
+  const Position& previous = options_.position;
+  if (update.base_epoch() != previous.epoch || (position.epoch <= previous.epoch && position != previous)) {
+    last_refusal_ = fmt::format("{}: its update from epoch {} to {} does not follow epoch {}", GetRelayName(),
+                                update.base_epoch(), position.epoch, previous.epoch);
+    return false;
+  }
+  options_.position = std::move(position);
+  if (update.has_scope_list()) {
+    options_.scopes.clear();
+    for (const uint64_t scope : update.scope_list().scopes()) options_.scopes.push_back(ScopeId{scope});
+  }
+  const proto::RelaySet* relay_set = FindLastRelaySet(update);
+  if (relay_set != nullptr && relay_set->relays_size() > 0) {
+    SetRelays({relay_set->relays().begin(), relay_set->relays().end()});
+  }
+
+  if (queued_update_) {
+    MergeUpdate(std::move(update), *queued_update_);
+  } else {
+    queued_update_ = std::move(update);
+    queued_at_ = now;
+  }
+  ApplyQueuedUpdate(now);
+  return true;
+}
+
+void Subscriber::ApplyQueuedUpdate(Instant now) {
+  if (applying_ || !queued_update_) return;
+  proto::PolicyUpdate update = *std::exchange(queued_update_, std::nullopt);
+  applying_ = {DecodePosition(update.position()), queued_at_, update.needs_report(), update.deltas_size() > 0};
+  owner_.ApplyUpdate(now, std::move(update));
+}
+
+}  // namespace epochwall::replication

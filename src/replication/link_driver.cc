@@ -98,7 +98,6 @@ void LinkDriver::PostClose(LinkId link) {
   });
 }
 
-// The poll runs after the events that are ready, so one serves them all.
 void LinkDriver::RequestPoll() {
   if (std::exchange(is_poll_posted_, true)) return;
   loop_.Post([this, lifetime = std::weak_ptr(lifetime_)] {

@@ -23,6 +23,8 @@ class LinkDriver final : public LinkTransport {
   void Start(LinkEndpoint& endpoint);
   // Accepts links at `address`, and returns the bound address. Throws if it cannot be bound.
   Endpoint Listen(Endpoint address);
+  // Polls the endpoint after the events that are ready, so one poll serves them all.
+  void RequestPoll();
 
   LinkId Connect(const proto::Relay& relay) override;
   void Send(LinkId link, std::string_view message) override;
@@ -33,7 +35,6 @@ class LinkDriver final : public LinkTransport {
   void HandleOpen(LinkId link, const std::string& relay_name);
   void HandleClose(LinkId link);
   void PostClose(LinkId link);
-  void RequestPoll();
   void PollEndpoint();
 
   struct Link {

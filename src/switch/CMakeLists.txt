@@ -1,0 +1,2 @@
+find_package(ZLIB REQUIRED)
+epochwall_component(switch DEPENDS epochwall_datapath epochwall_replication ZLIB::ZLIB)

@@ -1,0 +1,139 @@
+#include "switch/daemon/switch_daemon.h"
+
+#include "absl/strings/str_join.h"
+#include "common/crypto.h"
+#include "common/logging.h"
+#include "switch/daemon/switch_metrics.h"
+#include "switch/daemon/tunnel_key_file.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+// Under a stream of edits, the storage thread wakes and the cache lags by this much at most.
+constexpr Duration kStorageBatchInterval = 20ms;
+
+SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
+  if (!node.has_switch_()) throw std::invalid_argument("the configuration has no \"switch\" section");
+  const proto::SwitchConfig& config = node.switch_();
+  if (config.host_id().empty()) throw std::invalid_argument("switch.host_id is empty");
+  SwitchCore::Options options{
+      .datapath = {.cluster_id = node.cluster_id(),
+                   .host_id = config.host_id(),
+                   .tunnel_address = Endpoint::ParseField("switch.tunnel_address", config.tunnel_address()),
+                   .keys = ReadTunnelKeys(config.tunnel_key_file()),
+                   .seed = GenerateRandomNumber()},
+      .relays = {node.relays().begin(), node.relays().end()}};
+  if (config.max_connections() != 0) options.datapath.max_entries = config.max_connections();
+  return options;
+}
+
+std::filesystem::path GetStatePath(const Daemon& daemon, const char* name) {
+  return std::filesystem::path(daemon.config().state_dir()) / name;
+}
+
+}  // namespace
+
+SwitchDaemon::SwitchDaemon(Daemon& daemon)
+    : daemon_(daemon),
+      options_(MakeCoreOptions(daemon.config())),
+      policy_thread_(std::in_place, "policy", Duration::zero()),
+      storage_thread_(std::in_place, "storage", kStorageBatchInterval),
+      lock_(LockStateDirectory(daemon.config().state_dir())),
+      io_(daemon.loop(), Endpoint::ParseField("switch.vm_link_address", daemon.config().switch_().vm_link_address()),
+          options_.datapath.tunnel_address, *this),
+      state_file_(GetStatePath(daemon, "connections"),
+                  datapath::Datapath::GetMaxStorageSize(options_.datapath.max_entries)),
+      cache_file_(GetStatePath(daemon, "policy")),
+      links_(daemon.loop(), daemon.tls(), daemon.local_address()),
+      poll_timer_(daemon.loop()) {
+  // Initializing OpenSSL overlaps with loading the files. The first connection attempt reports a failure.
+  policy_thread_->Post([&daemon] {
+    try {
+      daemon.tls().GetAsioContext();
+    } catch (const std::exception& error) {
+      spdlog::error("cannot initialize TLS: {}", error.what());
+    }
+  });
+  core_.emplace(BootClock::now(), options_, SwitchCore::Dependencies{state_file_, cache_file_, io_, links_, *this});
+  const datapath::Status status = core_->datapath().GetStatus();
+  if (status.discarded_state_file) spdlog::warn("discarded a corrupt or foreign state file");
+  spdlog::info("loaded epoch {} and {} connections", core_->store().applied_epoch(), status.attached_entry_count);
+
+  daemon.AddReloadHandler([this] { core_->SetKeys(ReadTunnelKeys(daemon_.config().switch_().tunnel_key_file())); });
+  RegisterMonitoring();
+  links_.Start(*this);
+}
+
+// The queued jobs use the core, and the last of them complete the policy cache.
+SwitchDaemon::~SwitchDaemon() {
+  policy_thread_.reset();
+  storage_thread_.reset();
+}
+
+void SwitchDaemon::RunInBackground(BackgroundQueue queue, std::function<void()> work,
+                                   std::function<void(Instant)> finish) {
+  WorkerThread& thread = queue == BackgroundQueue::kPolicy ? *policy_thread_ : *storage_thread_;
+  if (!finish) return thread.Post(std::move(work));
+  thread.Post([this, work = std::move(work), finish = std::move(finish)] {
+    work();
+    daemon_.loop().Post([this, finish] {
+      finish(BootClock::now());
+      Poll(BootClock::now());
+    });
+  });
+}
+
+void SwitchDaemon::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) {
+  core_->ProcessVmFrames(now, frames);
+}
+
+void SwitchDaemon::ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) {
+  core_->ProcessTunnelDatagrams(now, datagrams);
+}
+
+void SwitchDaemon::FinishPass() { SchedulePoll(core_->GetNextDeadline()); }
+
+void SwitchDaemon::HandleMessage(Instant now, replication::LinkId link, std::string_view message) {
+  core_->HandleMessage(now, link, message);
+}
+
+void SwitchDaemon::HandleClose(Instant now, replication::LinkId link) { core_->HandleClose(now, link); }
+
+// Packets move the core's deadline too, so the timer is kept here instead of in the link driver.
+Instant SwitchDaemon::Poll(Instant now) {
+  const Instant deadline = core_->Poll(now);
+  io_.Flush();
+  SchedulePoll(deadline);
+  return Instant::max();
+}
+
+// A timer that is set too early stays: polling early is harmless, and cheaper than rearming after every pass.
+void SwitchDaemon::SchedulePoll(Instant deadline) {
+  if (deadline >= poll_deadline_) return;
+  poll_deadline_ = deadline;
+  poll_timer_.StartAt(std::max(deadline, Instant()), [this] {
+    poll_deadline_ = Instant::max();
+    Poll(BootClock::now());
+  });
+}
+
+void SwitchDaemon::RegisterMonitoring() {
+  daemon_.AddMetricsSource(
+      [this](MetricsWriter& writer) { WriteSwitchMetrics(BootClock::now(), *core_, io_, writer); });
+  daemon_.SetHealthCheck([this] {
+    std::vector<std::string> problems = core_->ListProblems(BootClock::now());
+    std::ranges::move(ListOwnProblems(), std::back_inserter(problems));
+    return absl::StrJoin(problems, "; ");
+  });
+  core_->SetStatusSource([this](proto::StatusAnswer& status) {
+    status.set_certificate_expiry_unix_seconds(WallClock::to_time_t(daemon_.tls().GetCertificateExpiry()));
+    for (std::string& problem : ListOwnProblems()) status.add_problems(std::move(problem));
+  });
+}
+
+std::vector<std::string> SwitchDaemon::ListOwnProblems() const {
+  if (state_file_.is_persistent()) return {};
+  return {"state_dir had no room for the state file: a restart will restore connections from the backups"};
+}
+
+}  // namespace epochwall::vswitch

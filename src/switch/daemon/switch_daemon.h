@@ -1,0 +1,51 @@
+// Connects a SwitchCore to real sockets, files, threads and clocks.
+//
+// Three threads: the event loop, which forwards packets and applies edits, and one for each BackgroundQueue.
+#pragma once
+
+#include "common/daemon.h"
+#include "replication/link_driver.h"
+#include "switch/daemon/state_directory.h"
+#include "switch/daemon/worker_thread.h"
+#include "switch/io/packet_io.h"
+#include "switch/switch_core.h"
+
+namespace epochwall::vswitch {
+
+class SwitchDaemon final : private Environment, private PacketProcessor, private replication::LinkEndpoint {
+ public:
+  // Throws if the configuration is invalid, or if state_dir or an address is in use.
+  explicit SwitchDaemon(Daemon& daemon);
+  ~SwitchDaemon() override;
+
+ private:
+  WallTime GetWallTime() override { return WallClock::now(); }
+  void RunInBackground(BackgroundQueue queue, std::function<void()> work, std::function<void(Instant)> finish) override;
+
+  void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) override;
+  void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) override;
+  void FinishPass() override;
+
+  void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;
+  void HandleClose(Instant now, replication::LinkId link) override;
+  Instant Poll(Instant now) override;
+
+  void SchedulePoll(Instant deadline);
+  void RegisterMonitoring();
+  std::vector<std::string> ListOwnProblems() const;
+
+  Daemon& daemon_;
+  const SwitchCore::Options options_;
+  std::optional<WorkerThread> policy_thread_;
+  std::optional<WorkerThread> storage_thread_;
+  FileDescriptor lock_;
+  PacketIo io_;
+  MappedStateFile state_file_;
+  DiskCacheFile cache_file_;
+  replication::LinkDriver links_;
+  std::optional<SwitchCore> core_;
+  Timer poll_timer_;
+  Instant poll_deadline_ = Instant::max();
+};
+
+}  // namespace epochwall::vswitch

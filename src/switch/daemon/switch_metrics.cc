@@ -1,0 +1,80 @@
+#include "switch/daemon/switch_metrics.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+using datapath::Counters;
+
+struct CounterDefinition {
+  const char* name;
+  const char* help;
+  uint64_t Counters::* field;
+};
+
+constexpr CounterDefinition kCounters[] = {
+    {"switch_vm_frames_total", "Frames received from VMs.", &Counters::vm_frames},
+    {"switch_tunnel_datagrams_total", "Datagrams received from other switches.", &Counters::tunnel_datagrams},
+    {"switch_forwarded_packets_total", "Packets sent to another switch.", &Counters::forwarded_packets},
+    {"switch_unverified_packets_total", "Packets forwarded without an entry.", &Counters::unverified_packets},
+    {"switch_delivered_packets_total", "Packets that passed the delivery gate.", &Counters::delivered_packets},
+    {"switch_redirected_packets_total", "Packets passed on to a migrated port.", &Counters::redirected_packets},
+    {"switch_admitted_connections_total", "Entries created by admission.", &Counters::admitted_connections},
+    {"switch_rebuilt_connections_total", "Entries rebuilt from the other end.", &Counters::rebuilt_connections},
+    {"switch_restored_connections_total", "Entries from a backup or a migration.", &Counters::restored_connections},
+    {"switch_expired_connections_total", "Entries removed by timeout.", &Counters::expired_connections},
+    {"switch_revalidations_total", "Entries reclassified after an edit.", &Counters::revalidations},
+    {"switch_adopted_stamps_total", "Verdicts taken from a newer stamp.", &Counters::adopted_stamps},
+    {"switch_orientation_changes_total", "Entries whose initiator was corrected.", &Counters::orientation_changes},
+    {"switch_peer_leases_total", "Leases obtained from other switches.", &Counters::peer_leases},
+};
+
+void WriteDatapathMetrics(const datapath::Datapath& datapath, MetricsWriter& writer) {
+  for (const CounterDefinition& counter : kCounters) {
+    writer.AddCounter(counter.name, counter.help, datapath.GetCounters().*counter.field);
+  }
+  const datapath::DropCounts drop_counts = datapath.GetDropCounts();
+  for (size_t index = 0; index < drop_counts.size(); ++index) {
+    const std::string reason(datapath::GetDropReasonName(static_cast<datapath::DropReason>(index)));
+    writer.AddCounter("switch_drops_total", "Packets that the datapath dropped.", drop_counts[index],
+                      {{"reason", reason}});
+  }
+  const datapath::Status status = datapath.GetStatus();
+  writer.AddGauge("switch_connections", "Entries in the connection table.", status.entry_count);
+  writer.AddGauge("switch_max_connections", "The connection table's limit.", status.max_entries);
+  writer.AddGauge("switch_attached_connections", "Entries found in the state file.", status.attached_entry_count);
+  writer.AddGauge("switch_missing_backups", "Backups without a target, or behind.", status.missing_backup_count);
+  writer.AddGauge("switch_restoring", "1 while entries are restored from the backups.", status.is_restoring);
+}
+
+void WriteLinkMetrics(const std::string& link, const PacketIo::LinkCounters& counters, MetricsWriter& writer) {
+  const MetricsWriter::Labels labels{{"link", link}};
+  writer.AddCounter("switch_sent_packets_total", "Packets that the kernel accepted.", counters.sent.packet_count,
+                    labels);
+  writer.AddCounter("switch_sent_messages_total", "Kernel messages, each of one or more packets.",
+                    counters.sent.message_count, labels);
+  writer.AddCounter("switch_send_failures_total", "Packets that the kernel refused.", counters.sent.failed_packet_count,
+                    labels);
+  writer.AddCounter("switch_voided_packets_total", "Packets whose lease expired between the gate and the send.",
+                    counters.sent.voided_packet_count, labels);
+  writer.AddCounter("switch_receive_overflows_total", "Messages lost to a full receive buffer.",
+                    counters.receive_drop_count, labels);
+}
+
+}  // namespace
+
+void WriteSwitchMetrics(Instant now, const SwitchCore& core, const PacketIo& io, MetricsWriter& writer) {
+  const Epoch applied_epoch = core.store().applied_epoch();
+  const std::optional<lease::Grant> grant = core.leases().FindGrant(now, applied_epoch);
+  writer.AddGauge("switch_applied_epoch", "The epoch that the switch enforces.", applied_epoch);
+  writer.AddGauge("switch_policy_ports", "Ports of the tenants that the switch holds.", core.store().GetPortCount());
+  writer.AddGauge("switch_admits_connections", "1 while a relay's lease covers the applied epoch.",
+                  core.leases().CanAdmit(now, applied_epoch));
+  writer.AddGauge("switch_lease_remaining_seconds", "Time left on the best lease that covers the applied epoch.",
+                  grant ? ToSeconds(grant->remaining) : 0);
+  WriteDatapathMetrics(core.datapath(), writer);
+  WriteLinkMetrics("vm", io.GetVmLinkCounters(), writer);
+  WriteLinkMetrics("tunnel", io.GetTunnelCounters(), writer);
+  core.subscriber().WriteMetrics(writer);
+}
+
+}  // namespace epochwall::vswitch

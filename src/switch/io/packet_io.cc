@@ -1,0 +1,57 @@
+#include "switch/io/packet_io.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+// The largest UDP payload on a 1,500-byte underlay. The VM link is loopback, and its frames are smaller anyway.
+constexpr size_t kMaxSegmentSize = 1472;
+// These bound how long a packet waits for its batch, and how long an edit waits for the thread.
+constexpr Duration kMaxReceiveTime = 400us;
+constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+
+}  // namespace
+
+PacketIo::PacketIo(EventLoop& loop, Endpoint vm_link_address, Endpoint tunnel_address, PacketProcessor& processor)
+    : processor_(processor),
+      vm_socket_(OpenUdpSocket(vm_link_address)),
+      tunnel_socket_(OpenUdpSocket(tunnel_address)),
+      vm_queue_(vm_socket_, kMaxSegmentSize, &guard_),
+      tunnel_queue_(tunnel_socket_, kMaxSegmentSize, nullptr),
+      vm_watcher_(loop, vm_socket_.get(), [this] { RunPass(vm_socket_, &PacketProcessor::ProcessVmFrames); }),
+      tunnel_watcher_(loop, tunnel_socket_.get(),
+                      [this] { RunPass(tunnel_socket_, &PacketProcessor::ProcessTunnelDatagrams); }) {}
+
+uint8_t* PacketIo::ReserveTunnel(Endpoint peer, size_t size, uint32_t flow_hash) {
+  return tunnel_queue_.Reserve(peer, size, flow_hash);
+}
+
+uint8_t* PacketIo::ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_hash, Instant deadline) {
+  vm_queue_.LimitDeadline(deadline);
+  return vm_queue_.Reserve(udp_address, size, flow_hash);
+}
+
+void PacketIo::Flush() {
+  vm_queue_.Flush();
+  tunnel_queue_.Flush();
+}
+
+void PacketIo::RunPass(const FileDescriptor& socket, ProcessMethod process) {
+  Instant end_time = Instant::max();
+  for (bool has_more = true; has_more;) {
+    datagrams_.clear();
+    has_more = receiver_.Receive(
+        socket, [this](Endpoint source, std::span<const uint8_t> bytes) { datagrams_.push_back({source, bytes}); });
+    if (datagrams_.empty()) break;
+    // Read after the packets, so that a pause cannot give them a time at which they had not arrived.
+    const Instant now = BootClock::now();
+    (processor_.*process)(now, datagrams_);
+    end_time = std::min(end_time, now + kMaxReceiveTime);
+    if (now >= end_time || IsBatchFull()) break;
+  }
+  Flush();
+  processor_.FinishPass();
+}
+
+bool PacketIo::IsBatchFull() const { return vm_queue_.GetByteCount() + tunnel_queue_.GetByteCount() >= kMaxBatchBytes; }
+
+}  // namespace epochwall::vswitch

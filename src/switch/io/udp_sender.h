@@ -1,0 +1,77 @@
+// Sends runs of equally sized datagrams as GSO messages, many messages to a system call.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "common/files.h"
+#include "common/ip_address.h"
+#include "switch/io/delivery_guard.h"
+
+namespace epochwall::vswitch {
+
+struct SendCounters {
+  uint64_t packet_count = 0;   // Accepted by the kernel.
+  uint64_t message_count = 0;  // packet_count / message_count is the mean GSO batch size.
+  uint64_t failed_packet_count = 0;
+  uint64_t voided_packet_count = 0;  // The delivery deadline passed first.
+};
+
+class UdpSender {
+ public:
+  static constexpr size_t kMaxMessageBytes = 65507;
+  // UDP_MAX_SEGMENTS of recent kernels. The sender falls back to the older limit when the kernel refuses this one.
+  static constexpr size_t kMaxSegmentCount = 128;
+
+  // No datagram is padded beyond `max_segment_size`. `guard` may be null if no deadline is ever set.
+  UdpSender(const FileDescriptor& socket, size_t max_segment_size, DeliveryGuard* guard);
+  UdpSender(const UdpSender&) = delete;
+
+  // Applies to everything that is sent from now on.
+  void SetDeadline(Instant deadline) { deadline_ = deadline; }
+  // Adds one message, with the packets zero-padded to `segment_size`. A single packet is not copied, and must stay
+  // valid until Flush. Several must respect max_segment_size(), max_segment_count() and kMaxMessageBytes.
+  void Add(Endpoint destination, std::span<const std::span<uint8_t>> packets, size_t segment_size);
+  void Flush();
+
+  size_t max_segment_size() const { return max_segment_size_; }
+  size_t max_segment_count() const { return max_segment_count_; }
+  const SendCounters& counters() const { return counters_; }
+
+ private:
+  static constexpr size_t kMaxMessageCount = 64;
+  // Small enough to be still in the L2 cache when the kernel copies from it.
+  static constexpr size_t kStagingBytes = size_t{128} << 10;
+
+  struct Slot {
+    sockaddr_in destination;
+    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(uint16_t))];
+    uint16_t segment_size;
+    uint16_t segment_count;
+  };
+
+  iovec CopyToStaging(std::span<const std::span<uint8_t>> packets, size_t segment_size);
+  template <typename Send>
+  int SendGuarded(std::span<iovec> buffers, Send&& send);
+  void HandleFailure(size_t index, int error);
+  void SendSegmentsSeparately(size_t index);
+
+  int socket_;
+  size_t max_segment_size_;
+  size_t max_segment_count_ = kMaxSegmentCount;
+  DeliveryGuard* guard_;
+  Instant deadline_ = Instant::max();
+  std::unique_ptr<uint8_t[]> staging_;
+  size_t staged_byte_count_ = 0;
+  size_t message_count_ = 0;
+  std::array<Slot, kMaxMessageCount> slots_{};
+  std::array<iovec, kMaxMessageCount> buffers_{};
+  std::array<mmsghdr, kMaxMessageCount> messages_{};
+  SendCounters counters_;
+};
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,80 @@
+#include "switch/io/udp_socket.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+
+namespace epochwall::vswitch {
+namespace {
+
+// A limit, not an allocation. It holds the packets that arrive while the process is descheduled.
+constexpr int kSocketBufferBytes = 16 << 20;
+constexpr size_t kMaxMessageBytes = 65536;
+// The odd number of cache lines keeps the buffers' first lines out of each other's cache sets.
+constexpr size_t kBufferStride = kMaxMessageBytes + 5 * 64;
+
+bool SetOption(const FileDescriptor& socket, int level, int name, int value) {
+  return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
+}
+
+// The forcing option needs CAP_NET_ADMIN. The plain one is capped at net.core.rmem_max or wmem_max.
+void SetBufferSize(const FileDescriptor& socket, int forcing_name, int plain_name) {
+  if (!SetOption(socket, SOL_SOCKET, forcing_name, kSocketBufferBytes)) {
+    SetOption(socket, SOL_SOCKET, plain_name, kSocketBufferBytes);
+  }
+}
+
+}  // namespace
+
+FileDescriptor OpenUdpSocket(Endpoint address) {
+  FileDescriptor result(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!result.is_open()) ThrowSystemError("create a UDP socket");
+  SetBufferSize(result, SO_RCVBUFFORCE, SO_RCVBUF);
+  SetBufferSize(result, SO_SNDBUFFORCE, SO_SNDBUF);
+  if (!SetOption(result, SOL_UDP, UDP_GRO, 1)) ThrowSystemError("enable UDP_GRO, which needs Linux 5.0");
+  const sockaddr_in socket_address = address.ToSocketAddress();
+  if (bind(result.get(), reinterpret_cast<const sockaddr*>(&socket_address), sizeof socket_address) != 0) {
+    ThrowSystemError("bind UDP address " + address.ToString());
+  }
+  return result;
+}
+
+Endpoint GetLocalEndpoint(const FileDescriptor& socket) {
+  sockaddr_in address{};
+  socklen_t length = sizeof address;
+  if (getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &length) != 0) ThrowSystemError("getsockname");
+  return Endpoint::FromSocketAddress(address);
+}
+
+uint64_t GetReceiveDropCount(const FileDescriptor& socket) {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t length = sizeof values;
+  getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &length);
+  return values[SK_MEMINFO_DROPS];
+}
+
+UdpReceiver::UdpReceiver() : storage_(std::make_unique_for_overwrite<uint8_t[]>(kMaxMessageCount * kBufferStride)) {
+  for (size_t index = 0; index < kMaxMessageCount; ++index) {
+    slots_[index].buffer = {&storage_[index * kBufferStride], kMaxMessageBytes};
+  }
+}
+
+size_t UdpReceiver::GetSegmentSize(const mmsghdr& message) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
+  if (control == nullptr || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) return message.msg_len;
+  int segment_size = 0;
+  std::memcpy(&segment_size, CMSG_DATA(control), sizeof segment_size);
+  return segment_size > 0 ? segment_size : message.msg_len;
+}
+
+size_t UdpReceiver::ReceiveMessages(const FileDescriptor& socket) {
+  // The kernel overwrote the lengths in the headers that the previous call used.
+  for (size_t index = 0; index < used_message_count_; ++index) {
+    Slot& slot = slots_[index];
+    messages_[index].msg_hdr = {&slot.source, sizeof slot.source, &slot.buffer, 1, slot.control, sizeof slot.control};
+  }
+  const int count = recvmmsg(socket.get(), messages_.data(), kMaxMessageCount, MSG_DONTWAIT, nullptr);
+  used_message_count_ = count > 0 ? count : 0;
+  return used_message_count_;
+}
+
+}  // namespace epochwall::vswitch

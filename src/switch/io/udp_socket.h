@@ -1,0 +1,64 @@
+// The UDP sockets of the VM link and the tunnel, and batched receiving with GRO.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <cstdint>
+#include <cstring>
+#include <memory>
+#include <span>
+
+#include "common/files.h"
+#include "common/ip_address.h"
+
+namespace epochwall::vswitch {
+
+// Returns a non-blocking socket with GRO and large buffers. Throws if `address` cannot be bound.
+FileDescriptor OpenUdpSocket(Endpoint address);
+Endpoint GetLocalEndpoint(const FileDescriptor& socket);
+// Datagrams, or whole GRO messages, that the kernel dropped because the receive buffer was full.
+uint64_t GetReceiveDropCount(const FileDescriptor& socket);
+
+// Receive buffers for one recvmmsg call. Only pages that datagrams reach become resident.
+class UdpReceiver {
+ public:
+  static constexpr size_t kMaxMessageCount = 32;
+
+  UdpReceiver();
+  UdpReceiver(const UdpReceiver&) = delete;
+
+  // Calls visit(source, bytes) for each datagram, with GRO messages split. The bytes are valid until the next call.
+  // Returns true if the socket may hold more.
+  template <typename Visitor>
+  bool Receive(const FileDescriptor& socket, Visitor&& visit) {
+    const size_t message_count = ReceiveMessages(socket);
+    for (size_t index = 0; index < message_count; ++index) {
+      const Endpoint source = Endpoint::FromSocketAddress(slots_[index].source);
+      const size_t segment_size = GetSegmentSize(messages_[index]);
+      std::span remaining(static_cast<uint8_t*>(slots_[index].buffer.iov_base), messages_[index].msg_len);
+      for (; remaining.size() > segment_size; remaining = remaining.subspan(segment_size)) {
+        visit(source, remaining.first(segment_size));
+      }
+      visit(source, remaining);
+    }
+    return message_count == kMaxMessageCount;
+  }
+
+ private:
+  struct Slot {
+    iovec buffer;
+    sockaddr_in source;
+    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))];
+  };
+
+  static size_t GetSegmentSize(const mmsghdr& message);
+  size_t ReceiveMessages(const FileDescriptor& socket);
+
+  std::unique_ptr<uint8_t[]> storage_;
+  std::array<Slot, kMaxMessageCount> slots_{};
+  std::array<mmsghdr, kMaxMessageCount> messages_{};
+  size_t used_message_count_ = kMaxMessageCount;
+};
+
+}  // namespace epochwall::vswitch

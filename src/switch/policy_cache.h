@@ -1,0 +1,68 @@
+// The policy on disk, so that a switch that restarts while cut off from the relays still forwards.
+//
+// The file is a sequence of records: a 32-bit length, a CRC-32 that continues the previous record's, and a payload.
+// The first payload names the format, the cluster and the host; each later one is a serialized PolicyUpdate. Because
+// the checksums are chained, every valid prefix is the whole policy at some epoch, so a torn or corrupt tail costs
+// only freshness. Nothing is synced: an old cache is safe, because leases decide which epochs may be acted on.
+//
+// Compaction replays the file itself instead of exporting the live policy, so it can run on any thread and never
+// delays an edit.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "proto/control.pb.h"
+
+namespace epochwall::vswitch {
+
+// A failed write returns false, and may have written a part.
+class CacheFile {
+ public:
+  virtual ~CacheFile() = default;
+
+  // Empty if the file is missing or unreadable.
+  virtual std::string Read() = 0;
+  virtual bool WriteAt(size_t offset, std::string_view bytes) = 0;
+  // Atomic: on failure the old contents stay.
+  virtual bool Replace(std::string_view contents) = 0;
+};
+
+// Not thread-safe.
+class PolicyCache {
+ public:
+  PolicyCache(CacheFile& file, std::string_view cluster_id, std::string_view host_id);
+
+  // Returns one update that leads from the empty policy to the cached one, or nothing if the file is missing, foreign
+  // or corrupt. Call it once, before Append.
+  std::optional<proto::PolicyUpdate> Load();
+  // Starts again from the empty policy, for a caller that could not apply what Load returned.
+  void Clear();
+  // Returns false if the file is now behind; a later call catches up.
+  bool Append(const proto::PolicyUpdate& update);
+  // As Load, for everything appended so far, written or not. Returns nothing if the file changed while in use.
+  std::optional<proto::PolicyUpdate> ReadHistory();
+
+ private:
+  struct Contents {
+    std::optional<proto::PolicyUpdate> update;
+    size_t valid_size = 0;
+    size_t base_size = 0;  // Up to the end of the first update.
+    uint32_t checksum = 0;
+  };
+
+  Contents Parse(std::string_view bytes) const;
+  void AddRecord(std::string_view payload);
+  bool Compact();
+
+  CacheFile& file_;
+  std::string header_;
+  size_t written_size_ = 0;  // The cache is this prefix of the file followed by `unwritten_`.
+  std::string unwritten_;
+  size_t base_size_ = 0;
+  uint32_t checksum_ = 0;
+  bool is_lost_ = false;  // The file changed while in use, and cannot be continued until the next start.
+};
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,118 @@
+#include "etcd/client.h"
+
+#include <fmt/format.h>
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/grpcpp.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
+
+#include <thread>
+
+#include "absl/container/flat_hash_map.h"
+#include "common/files.h"
+#include "common/ip_address.h"
+#include "etcd/socket_binding.h"
+
+namespace epochwall::etcd {
+namespace {
+
+using Message = google::protobuf::Message;
+using Stub = grpc::TemplatedGenericStub<Message, Message>;
+
+struct PendingCall {
+  grpc::ClientContext context;
+  std::unique_ptr<grpc::ClientAsyncResponseReader<Message>> reader;
+  grpc::Status status;
+  std::shared_ptr<Message> response;
+  std::function<void(const CallStatus&)> callback;
+};
+
+grpc::ChannelArguments MakeChannelArguments(uint32_t local_address) {
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(-1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200);
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 2000);  // In effect the connection timeout.
+  // After a partition, a new connection is ready long before TCP retransmits on the old one.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 1000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 3000);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  if (local_address != 0) BindOutgoingSockets(arguments, local_address);
+  return arguments;
+}
+
+}  // namespace
+
+// `calls` belongs to the loop's thread. The completion thread only passes tags on.
+struct Client::State {
+  void FinishCall(void* tag) {
+    const std::unique_ptr<PendingCall> call = std::move(calls.extract(tag).mapped());
+    CallStatus status;
+    if (!call->status.ok()) {
+      status.error =
+          fmt::format("gRPC status {}: {}", static_cast<int>(call->status.error_code()), call->status.error_message());
+    }
+    call->callback(status);
+  }
+
+  grpc::CompletionQueue completions;
+  std::thread completion_thread;
+  std::vector<Stub> stubs;
+  absl::flat_hash_map<void*, std::unique_ptr<PendingCall>> calls;
+};
+
+Client::Client(EventLoop& loop, Members members, proto::TlsFiles tls, uint32_t local_address)
+    : loop_(loop),
+      members_(std::move(members)),
+      tls_(std::move(tls)),
+      local_address_(local_address),
+      state_(std::make_shared<State>()) {
+  if (members_.empty()) throw std::invalid_argument("the configuration lists no etcd members");
+  Reconnect();
+  state_->completion_thread = std::thread([this, weak_state = std::weak_ptr(state_)] {
+    void* tag = nullptr;
+    bool is_ok = false;
+    while (state_->completions.Next(&tag, &is_ok)) {
+      loop_.Post([weak_state, tag] {
+        if (const auto state = weak_state.lock()) state->FinishCall(tag);
+      });
+    }
+  });
+}
+
+Client::~Client() {
+  for (auto& [tag, call] : state_->calls) call->context.TryCancel();
+  state_->completions.Shutdown();
+  state_->completion_thread.join();
+}
+
+void Client::Reconnect() {
+  const auto credentials = grpc::SslCredentials({.pem_root_certs = ReadFile(tls_.ca_file()),
+                                                 .pem_private_key = ReadFile(tls_.key_file()),
+                                                 .pem_cert_chain = ReadFile(tls_.certificate_file())});
+  std::vector<Stub> stubs;
+  for (const proto::EtcdMember& member : members_) {
+    const Endpoint address = Endpoint::ParseField("client_address", member.client_address());
+    stubs.emplace_back(
+        grpc::CreateCustomChannel("ipv4:" + address.ToString(), credentials, MakeChannelArguments(local_address_)));
+  }
+  state_->stubs = std::move(stubs);
+}
+
+void Client::StartCall(int member_index, const char* path, const Message& request, std::shared_ptr<Message> response,
+                       Duration timeout, std::function<void(const CallStatus&)> callback) {
+  auto owned_call = std::make_unique<PendingCall>();
+  PendingCall* call = owned_call.get();
+  state_->calls.emplace(call, std::move(owned_call));
+  call->response = std::move(response);
+  call->callback = std::move(callback);
+  call->context.set_deadline(
+      gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
+  call->reader = state_->stubs[member_index].PrepareUnaryCall(&call->context, path, request, &state_->completions);
+  call->reader->StartCall();
+  call->reader->Finish(call->response.get(), &call->status, call);
+}
+
+}  // namespace epochwall::etcd

@@ -1,0 +1,94 @@
+// Unary gRPC calls to the members of an etcd cluster, with mutual TLS. The interface hides gRPC.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "proto/config.pb.h"
+#include "proto/etcd.pb.h"
+
+namespace epochwall::etcd {
+
+namespace rpc = proto::etcd;
+
+template <typename Request, typename Response>
+struct Method {
+  const char* path;
+};
+
+inline constexpr Method<rpc::RangeRequest, rpc::RangeResponse> kRange{"/etcdserverpb.KV/Range"};
+inline constexpr Method<rpc::PutRequest, rpc::BasicResponse> kPut{"/etcdserverpb.KV/Put"};
+inline constexpr Method<rpc::DeleteRangeRequest, rpc::BasicResponse> kDeleteRange{"/etcdserverpb.KV/DeleteRange"};
+inline constexpr Method<rpc::TxnRequest, rpc::TxnResponse> kTxn{"/etcdserverpb.KV/Txn"};
+inline constexpr Method<rpc::EmptyRequest, rpc::MemberListResponse> kMemberList{"/etcdserverpb.Cluster/MemberList"};
+inline constexpr Method<rpc::MemberAddRequest, rpc::MemberAddResponse> kMemberAdd{"/etcdserverpb.Cluster/MemberAdd"};
+inline constexpr Method<rpc::MemberRequest, rpc::BasicResponse> kMemberRemove{"/etcdserverpb.Cluster/MemberRemove"};
+inline constexpr Method<rpc::MemberRequest, rpc::BasicResponse> kMemberPromote{"/etcdserverpb.Cluster/MemberPromote"};
+inline constexpr Method<rpc::EmptyRequest, rpc::StatusResponse> kStatus{"/etcdserverpb.Maintenance/Status"};
+inline constexpr Method<rpc::AlarmRequest, rpc::AlarmResponse> kAlarm{"/etcdserverpb.Maintenance/Alarm"};
+inline constexpr Method<rpc::EmptyRequest, rpc::BasicResponse> kDefragment{"/etcdserverpb.Maintenance/Defragment"};
+
+struct CallStatus {
+  std::string error;  // Empty on success. After an error, a write may or may not take effect.
+
+  bool IsOk() const { return error.empty(); }
+  bool IsOutOfSpace() const { return error.find("database space exceeded") != std::string::npos; }
+};
+
+class Client {
+ public:
+  using Members = google::protobuf::RepeatedPtrField<proto::EtcdMember>;
+
+  // Outgoing sockets are bound to the IPv4 address `local_address`, unless it is 0.
+  Client(EventLoop& loop, Members members, proto::TlsFiles tls, uint32_t local_address);
+  // Cancels outstanding calls without calling their callbacks.
+  ~Client();
+
+  // Calls `callback(CallStatus, Response&)` once, on the loop and never inside this call.
+  template <typename Request, typename Response, typename Callback>
+  void Call(int member_index, Method<Request, Response> method, const Request& request, Duration timeout,
+            Callback callback) {
+    auto response = std::make_shared<Response>();
+    StartCall(member_index, method.path, request, response, timeout,
+              [response, callback = std::move(callback)](const CallStatus& status) { callback(status, *response); });
+  }
+
+  // Runs the loop until the call ends, and returns nothing on failure. Not for use inside a handler.
+  template <typename Request, typename Response>
+  std::optional<Response> CallAndWait(int member_index, Method<Request, Response> method, const Request& request,
+                                      Duration timeout) {
+    std::optional<Response> result;
+    bool is_done = false;
+    Call(member_index, method, request, timeout, [&](const CallStatus& status, Response& response) {
+      if (status.IsOk()) result = std::move(response);
+      is_done = true;
+    });
+    while (!loop_.RunUntil([&] { return is_done; }, timeout)) {
+    }
+    return result;
+  }
+
+  // Rereads the TLS files and opens new connections for later calls.
+  void Reconnect();
+
+  const Members& members() const { return members_; }
+
+ private:
+  struct State;
+
+  void StartCall(int member_index, const char* path, const google::protobuf::Message& request,
+                 std::shared_ptr<google::protobuf::Message> response, Duration timeout,
+                 std::function<void(const CallStatus&)> callback);
+
+  EventLoop& loop_;
+  Members members_;
+  proto::TlsFiles tls_;
+  uint32_t local_address_;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace epochwall::etcd

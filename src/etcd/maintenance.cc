@@ -1,0 +1,144 @@
+#include "etcd/maintenance.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "absl/strings/numbers.h"
+#include "common/logging.h"
+#include "etcd/client.h"
+#include "etcd/disk_stamp.h"
+
+namespace epochwall::etcd {
+namespace {
+
+constexpr Duration kCallTimeout = 1s;
+constexpr Duration kStartupInterval = 50ms;
+constexpr Duration kSteadyInterval = 1s;
+constexpr Duration kDefragmentTimeout = 60s;
+// etcd allocates its log in 64 MiB files, one in advance, and grows its database in 16 MiB steps.
+constexpr int64_t kAlarmFreeBytes = int64_t{192} << 20;
+constexpr int64_t kResumeFreeBytes = int64_t{256} << 20;
+
+class Maintenance {
+ public:
+  explicit Maintenance(const Member& member)
+      : member_(member),
+        config_(member.config()),
+        client_(loop_, config_.etcd().members(), config_.tls(), member.local_address()) {}
+
+  // Returns the time until the next step.
+  Duration RunStep() {
+    const auto status = CallSelf(kStatus, {});
+    if (!status) {
+      client_.Reconnect();  // Also picks up rotated certificates.
+      return kStartupInterval;
+    }
+    std::filesystem::remove(config_.etcd().bootstrap_marker_file());
+    if (status->is_learner()) {
+      RequestPromotion(status->header().member_id());
+      return kStartupInterval;
+    }
+    ManageSpaceAlarm(*status);
+    AdvanceDiskStamp();
+    return kSteadyInterval;
+  }
+
+ private:
+  template <typename Request, typename Response>
+  std::optional<Response> CallSelf(Method<Request, Response> method, const Request& request,
+                                   Duration timeout = kCallTimeout) {
+    return client_.CallAndWait(member_.index(), method, request, timeout);
+  }
+
+  // A learner serves Status only once it has applied its own announcement, which follows every earlier entry.
+  void RequestPromotion(uint64_t member_id) {
+    rpc::MemberRequest request;
+    request.set_id(member_id);
+    for (const int index : member_.ListOtherIndexes()) {
+      if (!client_.CallAndWait(index, kMemberPromote, request, kCallTimeout)) continue;
+      spdlog::info("learner {:x} has caught up and now votes", member_id);
+      return;
+    }
+  }
+
+  // The disk is written first, so the published counter exceeds the disk's only if the disk went back in time.
+  void AdvanceDiskStamp() {
+    rpc::RangeRequest read;
+    read.set_key(GetDiskStampKey(config_.name()));
+    read.set_serializable(true);
+    const auto published = CallSelf(kRange, read);
+    if (!published) return;
+    uint64_t counter = 0;
+    if (!published->kvs().empty() && !absl::SimpleAtoi(published->kvs(0).value(), &counter)) counter = 0;
+    counter = std::max(counter, ReadDiskStamp(config_.state_dir()).value_or(0)) + 1;
+    WriteDiskStamp(config_.state_dir(), counter);
+
+    rpc::PutRequest put;
+    put.set_key(read.key());
+    put.set_value(std::to_string(counter));
+    CallSelf(kPut, put);
+  }
+
+  // The NOSPACE alarm, which etcd also raises at its quota, makes every member refuse writes until it is cleared.
+  void ManageSpaceAlarm(const rpc::StatusResponse& status) {
+    const uint64_t member_id = status.header().member_id();
+    const auto free_bytes = static_cast<int64_t>(std::filesystem::space(config_.state_dir()).available);
+    if (status.errors().empty()) {
+      if (free_bytes >= kAlarmFreeBytes) return;
+      spdlog::error("only {} MiB are free in {}: refusing writes", free_bytes >> 20, config_.state_dir());
+      SetSpaceAlarm(rpc::AlarmRequest::ACTIVATE, member_id);
+      return;
+    }
+    if (free_bytes < kResumeFreeBytes) return;
+    const int64_t resume_bytes = member_.GetQuotaBytes() / 10 * 9;
+    if (status.db_size() < resume_bytes) {
+      ClearSpaceAlarms(member_id);
+    } else if (status.db_size_in_use() < resume_bytes && free_bytes > status.db_size_in_use() + kAlarmFreeBytes) {
+      spdlog::warn("defragmenting: {} of {} MiB are in use", status.db_size_in_use() >> 20, status.db_size() >> 20);
+      CallSelf(kDefragment, {}, kDefragmentTimeout);
+    }
+  }
+
+  // Clears this member's alarm, and those of members that have since been replaced.
+  void ClearSpaceAlarms(uint64_t member_id) {
+    const auto alarms = CallSelf(kAlarm, {});
+    const auto list = CallSelf(kMemberList, {});
+    if (!alarms || !list) return;
+    for (const auto& alarm : alarms->alarms()) {
+      const bool is_listed = std::ranges::count(list->members(), alarm.member_id(), &rpc::Member::id) > 0;
+      if (alarm.alarm() != rpc::NOSPACE || (alarm.member_id() != member_id && is_listed)) continue;
+      spdlog::info("space is available again: clearing the alarm of member {:x}", alarm.member_id());
+      SetSpaceAlarm(rpc::AlarmRequest::DEACTIVATE, alarm.member_id());
+    }
+  }
+
+  void SetSpaceAlarm(rpc::AlarmRequest::Action action, uint64_t member_id) {
+    rpc::AlarmRequest request;
+    request.set_action(action);
+    request.set_member_id(member_id);
+    request.set_alarm(rpc::NOSPACE);
+    CallSelf(kAlarm, request);
+  }
+
+  const Member& member_;
+  const proto::NodeConfig& config_;
+  EventLoop loop_;
+  Client client_;
+};
+
+}  // namespace
+
+void RunMaintenance(const Member& member) {
+  Maintenance maintenance(member);
+  while (true) {
+    Duration interval = kSteadyInterval;
+    try {
+      interval = maintenance.RunStep();
+    } catch (const std::exception& error) {
+      spdlog::error("etcd maintenance failed: {}", error.what());
+    }
+    std::this_thread::sleep_for(interval);
+  }
+}
+
+}  // namespace epochwall::etcd

@@ -1,0 +1,41 @@
+// One etcd member's identity, files and command line, derived from the node's configuration.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "proto/config.pb.h"
+
+namespace epochwall::etcd {
+
+// Members, by index in the configuration, with which a member that has no data forms or joins the cluster.
+struct InitialCluster {
+  bool is_new = false;
+  std::vector<int> member_indexes;
+};
+
+class Member {
+ public:
+  // Throws std::invalid_argument if `config` does not describe an etcd member.
+  explicit Member(proto::NodeConfig config);
+
+  std::vector<std::string> BuildCommandLine(const InitialCluster& initial_cluster) const;
+  std::string GetPeerUrl(int member_index) const;
+  std::vector<int> ListOtherIndexes() const;
+  std::filesystem::path GetDataDirectory() const;
+  bool HasData() const;
+  int64_t GetQuotaBytes() const;
+
+  const proto::NodeConfig& config() const { return config_; }
+  int index() const { return index_; }
+  uint32_t local_address() const { return local_address_; }
+
+ private:
+  proto::NodeConfig config_;
+  int index_ = 0;
+  uint32_t local_address_ = 0;
+};
+
+}  // namespace epochwall::etcd

@@ -8,9 +8,14 @@ Host& Cluster::GetRecord(HostNumber number) {
   return host;
 }
 
-const Host* Cluster::FindHost(HostNumber number) const {
+const Host* Cluster::FindRecord(HostNumber number) const {
   const auto found = records_.find(number);
-  return found == records_.end() || found->second.host_id.empty() ? nullptr : &found->second;
+  return found == records_.end() ? nullptr : &found->second;
+}
+
+const Host* Cluster::FindHost(HostNumber number) const {
+  const Host* const host = FindRecord(number);
+  return host && !host->host_id.empty() ? host : nullptr;
 }
 
 const Host* Cluster::FindHostById(std::string_view host_id) const {

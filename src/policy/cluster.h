@@ -16,6 +16,7 @@ class Cluster {
   // Creates an undefined record if needed. Records are never freed, so ports can point to them whatever the order of
   // changes, and a host's new address needs no visit to its ports.
   Host& GetRecord(HostNumber number);
+  const Host* FindRecord(HostNumber number) const;
 
   const Host* FindHost(HostNumber number) const;
   const Host* FindHostById(std::string_view host_id) const;

@@ -25,9 +25,9 @@ IpPrefix DecodePrefix(std::string_view field, const std::string& bytes) {
   throw InvalidDelta(fmt::format("{} is 0x{}, which is no prefix", field, absl::BytesToHexString(bytes.substr(0, 32))));
 }
 
-template <typename Container>
-Container DecodePrefixes(std::string_view field, const google::protobuf::RepeatedPtrField<std::string>& list) {
-  Container prefixes;
+std::vector<IpPrefix> DecodePrefixes(std::string_view field,
+                                     const google::protobuf::RepeatedPtrField<std::string>& list) {
+  std::vector<IpPrefix> prefixes;
   prefixes.reserve(list.size());
   for (const std::string& bytes : list) prefixes.push_back(DecodePrefix(field, bytes));
   return prefixes;
@@ -42,16 +42,19 @@ Endpoint DecodeEndpoint(std::string_view field, const std::string& text) {
 std::string EncodeEndpoint(const Endpoint& endpoint) { return endpoint == Endpoint{} ? "" : endpoint.ToString(); }
 
 PortEdit DecodePort(const proto::Port& message) {
-  PortEdit edit{std::make_unique<Port>(Port{
-      .id = DecodeId<PortId>("port.number", message.number()),
-      .network = DecodeId<NetworkId>("port.network", message.network()),
-      .host_number = HostNumber{message.host()},
-      .udp_address = DecodeEndpoint("port.udp_address", message.udp_address()),
-      .disabled = message.disabled(),
-      .port_security_disabled = message.port_security_disabled(),
-      .addresses = DecodePrefixes<decltype(Port::addresses)>("port.addresses", message.addresses()),
-  })};
-  for (const uint64_t number : message.previous_hosts()) edit.port->previous_hosts.push_back(HostNumber{number});
+  PortEdit edit{std::make_unique<Port>()};
+  Port& port = *edit.port;
+  port.id = DecodeId<PortId>("port.number", message.number());
+  port.network = DecodeId<NetworkId>("port.network", message.network());
+  port.host_number = HostNumber{message.host()};
+  port.udp_address = DecodeEndpoint("port.udp_address", message.udp_address());
+  port.disabled = message.disabled();
+  port.port_security_disabled = message.port_security_disabled();
+  for (const std::string& bytes : message.addresses()) {
+    const IpAddress& address = port.addresses.emplace_back(DecodePrefix("port.addresses", bytes)).address;
+    if (address.family == IpFamily::kV4 && port.first_v4_address == 0) port.first_v4_address = address.low;
+  }
+  for (const uint64_t number : message.previous_hosts()) port.previous_hosts.push_back(HostNumber{number});
   SecurityGroupIds& groups = edit.security_groups;
   for (const uint64_t number : message.security_groups()) {
     groups.push_back(DecodeId<SecurityGroupId>("port.security_groups", number));
@@ -170,8 +173,8 @@ void DecodeChange(const proto::Change& change, ScopeEdit& edit) {
     case proto::Change::kUpdateAddressGroup: {
       const proto::AddressGroupUpdate& update = change.update_address_group();
       edit.address_groups[DecodeId<AddressGroupId>("address_group.number", update.number())].steps.push_back(
-          {DecodePrefixes<std::vector<IpPrefix>>("address_group.removed", update.removed()),
-           DecodePrefixes<std::vector<IpPrefix>>("address_group.added", update.added())});
+          {DecodePrefixes("address_group.removed", update.removed()),
+           DecodePrefixes("address_group.added", update.added())});
       return;
     }
     case proto::Change::kDeleteAddressGroup:

@@ -28,21 +28,23 @@ struct Host {
   std::string machine;
 };
 
+// A large tenant's ports do not fit the cache, so all that a verdict reads of an IPv4 port is in the first 32 bytes.
 struct Port {
   bool OwnsAddress(const IpAddress& address) const {
-    return std::ranges::any_of(
-        addresses, [&](const IpPrefix& prefix) { return prefix.address == address || prefix.Contains(address); });
+    if (address.family == IpFamily::kV4 && address.low == first_v4_address && first_v4_address != 0) return true;
+    return std::ranges::any_of(addresses, [&](const IpPrefix& prefix) { return prefix.Contains(address); });
   }
 
-  PortId id{};
-  NetworkId network{};
   const Scope* tenant = nullptr;
-  HostNumber host_number{};    // 0 while unbound.
-  const Host* host = nullptr;  // Never null in a Store. An unbound port's host has a zero `tunnel`.
-  Endpoint udp_address;        // Zero for a TUN port.
+  NetworkId network{};
+  const GroupList* groups = nullptr;  // Shared by the tenant's ports that have the same security groups.
+  uint32_t first_v4_address = 0;      // From `addresses`; 0 if there is none.
   bool disabled = false;
   bool port_security_disabled = false;
-  const GroupList* groups = nullptr;  // Shared by the tenant's ports that have the same security groups.
+  PortId id{};
+  const Host* host = nullptr;  // Never null in a Store. An unbound port's host has a zero `tunnel`.
+  HostNumber host_number{};    // 0 while unbound.
+  Endpoint udp_address;        // Zero for a TUN port.
   absl::InlinedVector<IpPrefix, 1> addresses;
   absl::InlinedVector<HostNumber, 1> previous_hosts;  // Where a migrated port's connections may still be.
 };

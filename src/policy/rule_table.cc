@@ -6,156 +6,155 @@
 namespace epochwall::policy {
 namespace {
 
-// Up to here a scan is as fast as the filter, and takes no memory.
-constexpr size_t kMaxScannedRuleCount = 16;
-
 constexpr int kDigitBits = 4;
 constexpr uint32_t kDigitValueCount = 1 << kDigitBits;
-constexpr int kServiceBits = 24;
-constexpr size_t kMaxDigitCount = (kServiceBits + 128) / kDigitBits;
+constexpr int kServiceDigitCount = 24 / kDigitBits;
 constexpr uint32_t kGroupBucketCount = 64;
+constexpr size_t kRulesPerBlock = 256;
 
-// The service key, then the high and the low half of the remote address.
-using Key = std::array<uint64_t, 3>;
+// One bit for each rule of a block. Operations on it compile to SSE2, which every x86-64 processor has.
+struct alignas(32) Row {
+  void Set(size_t index) { halves[index / 128][index / 64 % 2] |= uint64_t{1} << index % 64; }
+  uint64_t GetWord(size_t index) const { return halves[index / 2][index % 2]; }
+  bool IsEmpty() const {
+    const Half any = halves[0] | halves[1];
+    return (any[0] | any[1]) == 0;
+  }
+  void operator&=(const Row& other) {
+    halves[0] &= other.halves[0];
+    halves[1] &= other.halves[1];
+  }
+  void operator|=(const Row& other) {
+    halves[0] |= other.halves[0];
+    halves[1] |= other.halves[1];
+  }
 
+  using Half = uint64_t __attribute__((vector_size(16)));
+  Half halves[2] = {};
+};
+
+// For each value of one digit of the key, the rules that can match it.
+struct DigitRows {
+  // `digits` is the key shifted so that this digit is lowest.
+  const Row& Select(uint64_t digits) const { return rows[digits % kDigitValueCount]; }
+
+  std::array<Row, kDigitValueCount> rows;
+};
+
+// Keys, or 64-bit halves of them.
 struct KeyRange {
-  Key first;
-  Key last;
+  uint64_t first = 0;
+  uint64_t last = UINT64_MAX;
 };
 
-struct DigitPosition {
-  uint64_t GetPrefix(const Key& key) const { return key[word] >> shift; }
-
-  uint8_t word;
-  uint8_t shift;
-};
-
-// The bits of 256 rules. Fixed-size loops over it compile to SSE2, which every x86-64 processor has.
-struct alignas(32) Block {
-  static constexpr size_t kWordCount = 4;
-  static constexpr size_t kBitCount = kWordCount * 64;
-
-  void operator&=(const Block& other) {
-    for (size_t index = 0; index < kWordCount; ++index) words[index] &= other.words[index];
+// Returns whether any range excludes any value of the digit.
+bool FillDigitRows(std::span<const KeyRange> ranges, int shift, DigitRows& digit) {
+  Row unconstrained;
+  bool is_constrained = false;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const uint64_t first = ranges[index].first >> shift;
+    const uint64_t span = (ranges[index].last >> shift) - first;
+    if (span >= kDigitValueCount - 1) {
+      unconstrained.Set(index);
+      continue;
+    }
+    is_constrained = true;
+    for (uint64_t step = 0; step <= span; ++step) digit.rows[(first + step) % kDigitValueCount].Set(index);
   }
-  void operator|=(const Block& other) {
-    for (size_t index = 0; index < kWordCount; ++index) words[index] |= other.words[index];
-  }
-
-  std::array<uint64_t, kWordCount> words{};
-};
-
-void SetBit(Block* row, size_t index) {
-  row[index / Block::kBitCount].words[index % Block::kBitCount / 64] |= uint64_t{1} << index % 64;
+  for (Row& row : digit.rows) row |= unconstrained;
+  return is_constrained;
 }
 
 uint32_t GetGroupBucket(SecurityGroupId group) {
   return (ToNumber(group) * 0x9e3779b97f4a7c15 >> 32) % kGroupBucketCount;
 }
 
-KeyRange GetKeyRange(const Rule& rule, ServiceRange services) {
-  if (rule.remote != Rule::Remote::kPrefix) return {{services.first, 0, 0}, {services.last, UINT64_MAX, UINT64_MAX}};
-  const IpAddress& first = rule.remote_prefix.address;
-  const IpAddress last = rule.remote_prefix.GetLastAddress();
-  return {{services.first, first.high, first.low}, {services.last, last.high, last.low}};
-}
-
 }  // namespace
 
-class RuleTable::Filter {
+// The filter for up to kRulesPerBlock consecutive rules.
+class RuleTable::Block {
  public:
-  explicit Filter(const std::vector<Entry>& entries)
-      : row_size_((entries.size() + Block::kBitCount - 1) / Block::kBitCount) {
-    std::vector<KeyRange> ranges;
-    ranges.reserve(entries.size());
-    for (const Entry& entry : entries) ranges.push_back(GetKeyRange(*entry.rule, entry.services));
-    const int address_bits = GetBitCount(entries.front().rule->family);
-    rows_.reserve((kServiceBits + address_bits) / kDigitBits * kDigitValueCount * row_size_);
-    AddDigits(ranges, 0, kServiceBits);
-    AddDigits(ranges, 1, std::max(address_bits - 64, 0));
-    AddDigits(ranges, 2, std::min(address_bits, 64));
-    rows_.shrink_to_fit();
-    AddGroupRows(entries);
+  explicit Block(std::span<const Entry> entries) : entries_(entries.data()) {
+    std::vector<KeyRange> services, high_halves, low_halves;
+    for (const Entry& entry : entries) {
+      all_rules_.Set(services.size());
+      services.push_back({entry.services.first, entry.services.last});
+      high_halves.emplace_back();
+      low_halves.emplace_back();
+      if (entry.rule->remote != Rule::Remote::kPrefix) continue;
+      const IpAddress& first = entry.rule->remote_prefix.address;
+      const IpAddress last = entry.rule->remote_prefix.GetLastAddress();
+      high_halves.back() = {first.high, last.high};
+      low_halves.back() = {first.low, last.low};
+    }
+    for (int digit = 0; digit < kServiceDigitCount; ++digit) {
+      FillDigitRows(services, digit * kDigitBits, service_digits_[digit]);
+    }
+    for (int shift = 0; shift < GetBitCount(entries.front().rule->family); shift += kDigitBits) {
+      DigitRows digit;
+      if (!FillDigitRows(shift < 64 ? low_halves : high_halves, shift % 64, digit)) continue;
+      address_shifts_[address_digits_.size()] = shift;
+      address_digits_.push_back(digit);
+    }
+    address_digits_.shrink_to_fit();
+    FillGroupRows(entries);
   }
 
-  const Rule* FindMatch(const std::vector<Entry>& entries, RuleQuery& query) const {
-    const Key key = {query.service_key(), query.remote_address().high, query.remote_address().low};
-    std::array<const Block*, kMaxDigitCount> rows;
-    const size_t digit_count = positions_.size();
-    for (size_t digit = 0; digit < digit_count; ++digit) {
-      const size_t value = positions_[digit].GetPrefix(key) % kDigitValueCount;
-      rows[digit] = &rows_[(digit * kDigitValueCount + value) * row_size_];
+  const Rule* FindMatch(RuleQuery& query) const {
+    Row candidates = all_rules_;
+#pragma GCC unroll 6
+    for (int digit = 0; digit < kServiceDigitCount; ++digit) {
+      candidates &= service_digits_[digit].Select(query.service_key() >> digit * kDigitBits);
     }
-    for (size_t block = 0; block < row_size_; ++block) {
-      Block candidates = GetGroupCandidates(block, query.remote_groups());
-      for (size_t digit = 0; digit < digit_count; ++digit) candidates &= rows[digit][block];
-      for (size_t word = 0; word < Block::kWordCount; ++word) {
-        for (uint64_t bits = candidates.words[word]; bits != 0; bits &= bits - 1) {
-          const Entry& entry = entries[block * Block::kBitCount + word * 64 + std::countr_zero(bits)];
-          if (entry.Matches(query)) return entry.rule;
-        }
+    if (candidates.IsEmpty()) return nullptr;
+    const IpAddress& address = query.remote_address();
+    for (size_t digit = 0; digit < address_digits_.size(); ++digit) {
+      const unsigned shift = address_shifts_[digit];
+      candidates &= address_digits_[digit].Select((shift < 64 ? address.low : address.high) >> shift % 64);
+    }
+    if (!group_rows_.empty()) candidates &= GetGroupCandidates(query.remote_groups());
+    return candidates.IsEmpty() ? nullptr : FindFirstMatch(candidates, query);
+  }
+
+ private:
+  void FillGroupRows(std::span<const Entry> entries) {
+    const auto names_group = [](const Entry& entry) { return entry.rule->remote == Rule::Remote::kSecurityGroup; };
+    if (static_cast<size_t>(std::ranges::count_if(entries, names_group)) <= kMaxScannedRuleCount) return;
+    group_rows_.resize(kGroupBucketCount + 1);
+    for (size_t index = 0; index < entries.size(); ++index) {
+      const SecurityGroupId group{entries[index].rule->remote_group};
+      group_rows_[names_group(entries[index]) ? GetGroupBucket(group) : kGroupBucketCount].Set(index);
+    }
+  }
+
+  Row GetGroupCandidates(std::span<const SecurityGroupId> groups) const {
+    Row candidates = group_rows_.back();
+    for (const SecurityGroupId group : groups) candidates |= group_rows_[GetGroupBucket(group)];
+    return candidates;
+  }
+
+  const Rule* FindFirstMatch(const Row& candidates, RuleQuery& query) const {
+    unsigned word_mask = 0;  // Visiting only non-zero words saves a mispredicted branch.
+#pragma GCC unroll 4
+    for (unsigned word = 0; word < kRulesPerBlock / 64; ++word) word_mask |= (candidates.GetWord(word) != 0) << word;
+    for (; word_mask != 0; word_mask &= word_mask - 1) {
+      const int word = std::countr_zero(word_mask);
+      for (uint64_t bits = candidates.GetWord(word); bits != 0; bits &= bits - 1) {
+        const Entry& entry = entries_[word * 64 + std::countr_zero(bits)];
+        if (entry.Matches(query)) return entry.rule;
       }
     }
     return nullptr;
   }
 
- private:
-  void AddDigits(const std::vector<KeyRange>& ranges, uint8_t word, int bit_count) {
-    for (int shift = 0; shift < bit_count; shift += kDigitBits) AddDigit(ranges, {word, static_cast<uint8_t>(shift)});
-  }
-
-  // Adds the 16 rows of one digit position, unless no rule constrains it.
-  void AddDigit(const std::vector<KeyRange>& ranges, DigitPosition position) {
-    const size_t offset = rows_.size();
-    rows_.resize(offset + kDigitValueCount * row_size_);
-    std::vector<Block> unconstrained(row_size_);
-    bool is_constrained = false;
-    for (size_t index = 0; index < ranges.size(); ++index) {
-      const uint64_t first = position.GetPrefix(ranges[index].first);
-      const uint64_t span = position.GetPrefix(ranges[index].last) - first;
-      if (span >= kDigitValueCount - 1) {
-        SetBit(unconstrained.data(), index);
-        continue;
-      }
-      is_constrained = true;
-      for (uint64_t step = 0; step <= span; ++step) {
-        SetBit(&rows_[offset + (first + step) % kDigitValueCount * row_size_], index);
-      }
-    }
-    if (!is_constrained) {
-      rows_.resize(offset);
-      return;
-    }
-    for (size_t block = 0; block < kDigitValueCount * row_size_; ++block) {
-      rows_[offset + block] |= unconstrained[block % row_size_];
-    }
-    positions_.push_back(position);
-  }
-
-  void AddGroupRows(const std::vector<Entry>& entries) {
-    const auto names_group = [](const Entry& entry) { return entry.rule->remote == Rule::Remote::kSecurityGroup; };
-    const bool has_buckets = static_cast<size_t>(std::ranges::count_if(entries, names_group)) > kMaxScannedRuleCount;
-    group_rows_.resize((has_buckets ? 1 + kGroupBucketCount : 1) * row_size_);
-    for (size_t index = 0; index < entries.size(); ++index) {
-      const bool is_bucketed = has_buckets && names_group(entries[index]);
-      const size_t row = is_bucketed ? 1 + GetGroupBucket(SecurityGroupId{entries[index].rule->remote_group}) : 0;
-      SetBit(&group_rows_[row * row_size_], index);
-    }
-  }
-
-  Block GetGroupCandidates(size_t block, std::span<const SecurityGroupId> groups) const {
-    Block candidates = group_rows_[block];
-    if (group_rows_.size() == row_size_) return candidates;
-    for (const SecurityGroupId group : groups)
-      candidates |= group_rows_[(1 + GetGroupBucket(group)) * row_size_ + block];
-    return candidates;
-  }
-
-  size_t row_size_;  // In blocks.
-  std::vector<DigitPosition> positions_;
-  std::vector<Block> rows_;  // By position, then by digit value.
-  // A remote port has several groups, so these rows are ORed: row 0 always, and one per group, by its hash.
-  std::vector<Block> group_rows_;
+  Row all_rules_;
+  const Entry* entries_;
+  std::vector<DigitRows> address_digits_;  // Only those that some rule constrains.
+  // A remote port has several groups, so these rows are ORed: one for each group, by its hash, and the last, which
+  // holds the rules that name no security group. Empty if few rules name one.
+  std::vector<Row> group_rows_;
+  std::array<uint8_t, 128 / kDigitBits> address_shifts_{};
+  std::array<DigitRows, kServiceDigitCount> service_digits_;
 };
 
 RuleTable::RuleTable() = default;
@@ -166,19 +165,28 @@ std::vector<RuleTable::Entry>::iterator RuleTable::FindPosition(const Rule& rule
 }
 
 void RuleTable::Insert(const Rule& rule) {
-  filter_.reset();
+  blocks_ = std::vector<Block>();
   entries_.insert(FindPosition(rule), {GetServiceRange(rule), &rule});
 }
 
 void RuleTable::Erase(const Rule& rule) {
-  filter_.reset();
+  blocks_ = std::vector<Block>();
   entries_.erase(FindPosition(rule));
 }
 
 void RuleTable::Compile() {
-  if (!filter_ && entries_.size() > kMaxScannedRuleCount) filter_ = std::make_unique<Filter>(entries_);
+  if (!blocks_.empty() || entries_.size() <= kMaxScannedRuleCount) return;
+  blocks_.reserve((entries_.size() + kRulesPerBlock - 1) / kRulesPerBlock);
+  for (size_t first = 0; first < entries_.size(); first += kRulesPerBlock) {
+    blocks_.emplace_back(std::span(entries_).subspan(first, std::min(kRulesPerBlock, entries_.size() - first)));
+  }
 }
 
-const Rule* RuleTable::FindMatchWithFilter(RuleQuery& query) const { return filter_->FindMatch(entries_, query); }
+const Rule* RuleTable::FindMatchInBlocks(RuleQuery& query) const {
+  for (const Block& block : blocks_) {
+    if (const Rule* const rule = block.FindMatch(query)) return rule;
+  }
+  return nullptr;
+}
 
 }  // namespace epochwall::policy

@@ -11,7 +11,6 @@
 // membership rebuilds nothing. journal/classifier.md has the alternatives and their numbers.
 #pragma once
 
-#include <memory>
 #include <vector>
 
 #include "policy/rule.h"
@@ -30,7 +29,7 @@ class RuleTable {
 
   // The matching rule of highest precedence, or null.
   const Rule* FindMatch(RuleQuery& query) const {
-    if (filter_) return FindMatchWithFilter(query);
+    if (entries_.size() > kMaxScannedRuleCount) return FindMatchInBlocks(query);
     for (const Entry& entry : entries_) {
       if (entry.Matches(query)) return entry.rule;
     }
@@ -38,6 +37,9 @@ class RuleTable {
   }
 
  private:
+  // Up to here a scan is as fast as the filter, and takes no memory.
+  static constexpr size_t kMaxScannedRuleCount = 16;
+
   struct Entry {
     bool Matches(RuleQuery& query) const {
       return services.Contains(query.service_key()) && query.MatchesRemote(*rule);
@@ -46,13 +48,13 @@ class RuleTable {
     ServiceRange services;
     const Rule* rule;
   };
-  class Filter;
+  class Block;
 
   std::vector<Entry>::iterator FindPosition(const Rule& rule);
-  const Rule* FindMatchWithFilter(RuleQuery& query) const;
+  const Rule* FindMatchInBlocks(RuleQuery& query) const;
 
   std::vector<Entry> entries_;
-  std::unique_ptr<const Filter> filter_;
+  std::vector<Block> blocks_;
 };
 
 }  // namespace epochwall::policy

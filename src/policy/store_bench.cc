@@ -12,6 +12,7 @@ using testing::MakeDeltas;
 
 constexpr uint64_t kTenant = 1;
 constexpr uint64_t kAddressGroup = 2;
+constexpr int64_t kHostCount = 700;
 constexpr uint32_t kFirstAddress = 10 << 24;
 
 std::string EncodeAddress(uint32_t address) { return IpPrefix{IpAddress::FromV4(address), 32}.Encode(); }
@@ -51,7 +52,7 @@ Deltas MakeTenant(int64_t port_count, int64_t rule_count, int64_t security_group
     }
   }
   for (int64_t index = 0; index < port_count; ++index) {
-    changes.push_back(testing::PutPort(100 + index, 3, 1 + index % 700, {}, groups));
+    changes.push_back(testing::PutPort(100 + index, 3, 1 + index % kHostCount, {}, groups));
     changes.back().mutable_put_port()->add_addresses(EncodeAddress(kFirstAddress + 6 * index));
     changes.back().mutable_put_port()->set_udp_address("127.1.2.3:7001");
   }
@@ -75,11 +76,19 @@ void ComputeVerdicts(benchmark::State& state) {
     const Flow flow{IpAddress::FromV4(kFirstAddress + 6 * initiator), IpAddress::FromV4(kFirstAddress + 6 * responder),
                     6, static_cast<uint16_t>(1000 + rule)};
     allowed_count +=
-        ComputeVerdict(store.FindPort(PortId{100 + initiator}), store.FindPort(PortId{100 + responder}), flow).IsAllowed();
+        ComputeVerdict(store.FindPort(PortId{100 + initiator}), store.FindPort(PortId{100 + responder}), flow)
+            .IsAllowed();
   }
   state.counters["allowed_share"] = static_cast<double>(allowed_count) / index;
 }
-BENCHMARK(ComputeVerdicts)->Args({4, 1})->Args({16, 1})->Args({100, 1})->Args({1000, 1})->Args({1000, 5})->Args({1000, 20})->Args({10000, 1});
+BENCHMARK(ComputeVerdicts)
+    ->Args({4, 1})
+    ->Args({16, 1})
+    ->Args({100, 1})
+    ->Args({1000, 1})
+    ->Args({1000, 5})
+    ->Args({1000, 20})
+    ->Args({10000, 1});
 
 void FindPortByAddress(benchmark::State& state) {
   Store store;
@@ -107,7 +116,8 @@ void EditOneAddress(benchmark::State& state) {
   for (size_t index = 0; index < updates.size() / 2; ++index) {
     const std::string member = IpAddress::FromV4(kFirstAddress + 2 * (random() % state.range(0))).ToString();
     updates[index] = MakeDeltas(kTenant, {testing::UpdateGroup(kAddressGroup, {}, {member})});
-    updates[(index + 50) % (updates.size() / 2) + updates.size() / 2] = MakeDeltas(kTenant, {testing::UpdateGroup(kAddressGroup, {member})});
+    updates[(index + 50) % (updates.size() / 2) + updates.size() / 2] =
+        MakeDeltas(kTenant, {testing::UpdateGroup(kAddressGroup, {member})});
   }
   ApplyInTurn(state, store, updates);
 }
@@ -126,18 +136,32 @@ BENCHMARK(EditOneRule)->Arg(10)->Arg(1000)->Arg(10000)->Unit(benchmark::kMicrose
 // Arguments: ports, rules per direction, prefixes.
 void LoadSnapshot(benchmark::State& state) {
   const Deltas snapshot = MakeTenant(state.range(0), state.range(1), 1, state.range(2));
+  Deltas hosts = MakeDeltas(0, {});
+  for (int64_t number = 1; number <= std::min(state.range(0), kHostCount); ++number) {
+    proto::Host& host = *hosts[0].add_changes()->mutable_put_host();
+    host.set_number(number);
+    host.set_host_id(std::to_string(number));
+  }
   const auto count_heap_bytes = [] { return static_cast<double>(mallinfo2().uordblks + mallinfo2().hblkhd); };
   for (auto iteration : state) {
     const double initial_bytes = count_heap_bytes();
     Store store;
+    store.Apply(1, hosts);
     PreparedUpdate update = store.Prepare(snapshot);
     const auto start = std::chrono::steady_clock::now();
-    store.Commit(1, std::move(update));
-    state.counters["commit_us"] = std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now() - start).count();
+    CommitResult result = store.Commit(2, std::move(update));
+    state.counters["commit_us"] =
+        std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now() - start).count();
+    result = {};
     state.counters["heap_bytes"] = count_heap_bytes() - initial_bytes;
   }
 }
-BENCHMARK(LoadSnapshot)->Args({10, 5, 10})->Args({10000, 5, 0})->Args({1, 1000, 0})->Args({1, 1, 100000})->Unit(benchmark::kMicrosecond);
+BENCHMARK(LoadSnapshot)
+    ->Args({10, 5, 10})
+    ->Args({10000, 5, 0})
+    ->Args({1, 1000, 0})
+    ->Args({1, 1, 100000})
+    ->Unit(benchmark::kMicrosecond);
 
 }  // namespace
 }  // namespace epochwall::policy

@@ -18,6 +18,7 @@ class Store::Committer {
         ReplaceScope(id, scope.replacement);
       }
     }
+    CommitPorts(update);
     store_.applied_epoch_ = epoch_;
     state_.subscriptions.TakeChanges(result_.added_subscriptions, result_.removed_subscriptions);
     return std::move(result_);
@@ -33,19 +34,9 @@ class Store::Committer {
   }
 
   void EditScope(Scope& scope, ScopeEdit& edit) {
-    std::vector<PortChange> changes;
-    for (const auto& [id, port_edit] : edit.ports) {
-      const Port* const old_port = store_.FindPort(id);
-      if (port_edit.port || (old_port && old_port->tenant == &scope)) {
-        changes.push_back(DescribeChange(scope.id(), old_port, port_edit.port.get()));
-      }
-    }
     const std::vector<ScopeId> old_groups = edit.rules.empty() ? std::vector<ScopeId>() : scope.ListSharedGroups();
     const bool changed = scope.Apply(edit);
     if (changed) scope.set_last_change(epoch_);
-    for (const PortChange& change : changes) {
-      IndexPort(change, change.kind == PortChange::Kind::kRemoved ? nullptr : scope.ports().at(change.port).get());
-    }
     if (!edit.rules.empty()) RelinkSharedGroups(scope.id(), old_groups);
     if (!edit.address_groups.empty()) UpdateReferrers(scope.id(), changed);
   }
@@ -58,44 +49,27 @@ class Store::Committer {
     const bool is_change = !EPOCHWALL_IS_MUTANT("draft_snapshot_not_a_change");
     if (scope) {
       scope->set_last_change(is_change ? epoch_ : other ? other->last_change() : 0);
-      if (!other) store_.ports_.reserve(store_.ports_.size() + scope->ports().size());
-      for (const auto& [port_id, port] : scope->ports()) {
-        IndexPort(DescribeChange(id, other ? store_.FindPort(port_id) : nullptr, port.get()), port.get());
-      }
     } else {
       state_.scopes.erase(id);
-    }
-    if (other) {
-      ++store_.pointer_generation_;
-      for (const auto& [port_id, port] : other->ports()) {
-        if (store_.FindPort(port_id) == port.get()) IndexPort(DescribeChange(id, port.get(), nullptr), nullptr);
-      }
     }
     RelinkSharedGroups(id, old_groups);
     UpdateReferrers(id, is_change);
   }
 
-  static PortChange DescribeChange(TenantId tenant, const Port* old_port, const Port* new_port) {
-    using Kind = PortChange::Kind;
-    if (!new_port) return {old_port->id, tenant, Kind::kRemoved, old_port->host_number, {}};
-    if (!old_port) return {new_port->id, tenant, Kind::kAdded, {}, new_port->host_number};
-    return {new_port->id, tenant, Kind::kModified, old_port->host_number, new_port->host_number};
-  }
-
-  // `port` is null for a removal.
-  void IndexPort(const PortChange& change, Port* port) {
-    if (port) {
-      port->host = &state_.cluster.GetRecord(port->host_number);
-      store_.ports_[change.port] = port;
+  void CommitPorts(DecodedUpdate& update) {
+    for (Port* const port : update.unlinked_ports) port->host = &state_.cluster.GetRecord(port->host_number);
+    if (update.port_index) {
+      store_.ports_.swap(*update.port_index);
     } else {
-      store_.ports_.erase(change.port);
-      ++store_.pointer_generation_;
+      update.ApplyPortChanges(store_.ports_);
     }
-    if (state_.role == Role::kDistribute && change.old_host != change.new_host) {
+    if (update.frees_objects) ++store_.pointer_generation_;
+    result_.port_changes = std::move(update.port_changes);
+    if (state_.role != Role::kDistribute) return;
+    for (const PortChange& change : result_.port_changes) {
       state_.subscriptions.CountPort(change.tenant, change.new_host, 1);
       state_.subscriptions.CountPort(change.tenant, change.old_host, -1);
     }
-    result_.port_changes.push_back(change);
   }
 
   // Follows a change of the tenant's rules.

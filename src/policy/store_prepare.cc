@@ -6,6 +6,9 @@
 namespace epochwall::policy {
 namespace {
 
+// About 0.1 ms of cache misses in the port index. Beyond that, editing a copy ahead of the commit is safer.
+constexpr size_t kMaxInPlacePortChanges = 1000;
+
 void DecodeDelta(const proto::ScopeDelta& delta, DecodedUpdate& update) {
   if (!proto::ScopeDelta::Kind_IsValid(delta.kind())) {
     throw InvalidDelta(fmt::format("kind {} is unknown", static_cast<int>(delta.kind())));
@@ -47,6 +50,58 @@ void CheckPortOwners(const Store& store, const DecodedUpdate& update) {
   }
 }
 
+// Lists an update's port changes, and links each new port to its host where that is possible before the commit.
+class PortChangeCollector {
+ public:
+  PortChangeCollector(const Cluster& cluster, DecodedUpdate& update) : cluster_(cluster), update_(update) {}
+
+  void CollectEdit(const Scope& current, const ScopeEdit& edit) {
+    for (const auto& [id, port_edit] : edit.ports) {
+      Port* const old_port = FindPort(&current, id);
+      // A put overwrites an existing port in place.
+      if (port_edit.port) RecordPut(current.id(), old_port, *port_edit.port, old_port ? *old_port : *port_edit.port);
+      if (!port_edit.port && old_port) RecordRemoval(*old_port);
+    }
+  }
+
+  // Either scope may be null.
+  void CollectReplacement(const Scope* current, const Scope* replacement) {
+    if (replacement) {
+      for (const auto& [id, port] : replacement->ports())
+        RecordPut(replacement->id(), FindPort(current, id), *port, *port);
+    }
+    if (!current) return;
+    update_.frees_objects = true;
+    for (const auto& [id, port] : current->ports()) {
+      if (!FindPort(replacement, id)) RecordRemoval(*port);
+    }
+  }
+
+ private:
+  static Port* FindPort(const Scope* scope, PortId id) {
+    if (!scope) return nullptr;
+    const auto found = scope->ports().find(id);
+    return found == scope->ports().end() ? nullptr : found->second.get();
+  }
+
+  void RecordPut(TenantId tenant, const Port* old_port, Port& value, Port& destination) {
+    update_.port_changes.push_back({value.id, tenant, old_port ? PortChange::Kind::kModified : PortChange::Kind::kAdded,
+                                    old_port ? old_port->host_number : HostNumber{}, value.host_number});
+    update_.changed_ports.push_back(&destination);
+    value.host = cluster_.FindRecord(value.host_number);
+    if (!value.host) update_.unlinked_ports.push_back(&destination);
+  }
+
+  void RecordRemoval(const Port& port) {
+    update_.port_changes.push_back({port.id, port.tenant->id(), PortChange::Kind::kRemoved, port.host_number, {}});
+    update_.changed_ports.push_back(nullptr);
+    update_.frees_objects = true;
+  }
+
+  const Cluster& cluster_;
+  DecodedUpdate& update_;
+};
+
 }  // namespace
 
 PreparedUpdate Store::Prepare(const Deltas& deltas) const {
@@ -59,17 +114,28 @@ PreparedUpdate Store::Prepare(const Deltas& deltas) const {
     }
   }
   CheckPortOwners(*this, *update);
+  const bool enforces = state_->role == Role::kEnforce;
+  PortChangeCollector collector(state_->cluster, *update);
   for (auto& [id, scope] : update->scopes) {
-    if (scope.kind == ScopeUpdate::Kind::kRemove) continue;
     const Scope* const current = FindScope(id);
     if (current && scope.kind == ScopeUpdate::Kind::kEdit) {
-      if (state_->role == Role::kEnforce) current->Precompute(scope.edit);
+      if (enforces) current->Precompute(scope.edit);
+      collector.CollectEdit(*current, scope.edit);
       continue;
     }
-    scope.kind = ScopeUpdate::Kind::kReplace;
-    scope.replacement = std::make_unique<Scope>(id, state_->role == Role::kEnforce);
-    scope.replacement->Apply(scope.edit);
-    scope.edit = {};
+    if (scope.kind != ScopeUpdate::Kind::kRemove) {
+      scope.kind = ScopeUpdate::Kind::kReplace;
+      scope.replacement = std::make_unique<Scope>(id, enforces);
+      scope.replacement->Apply(scope.edit);
+      scope.edit = {};
+    }
+    collector.CollectReplacement(current, scope.replacement.get());
+  }
+  if (enforces && update->port_changes.size() > kMaxInPlacePortChanges) {
+    PortIndex& index = update->port_index.emplace(ports_);
+    index.reserve(ports_.size() +
+                  std::ranges::count(update->port_changes, PortChange::Kind::kAdded, &PortChange::kind));
+    update->ApplyPortChanges(index);
   }
   return update;
 }

@@ -9,6 +9,8 @@
 
 namespace epochwall::policy {
 
+using PortIndex = absl::flat_hash_map<PortId, const Port*>;
+
 // All of one update's deltas for one scope.
 struct ScopeUpdate {
   enum class Kind { kEdit, kReplace, kRemove };
@@ -21,6 +23,22 @@ struct ScopeUpdate {
 struct DecodedUpdate {
   std::optional<ClusterEdit> cluster;
   absl::btree_map<ScopeId, ScopeUpdate> scopes;
+  std::vector<PortChange> port_changes;
+  std::vector<Port*> changed_ports;   // For each of port_changes, the port after the commit; null if it is removed.
+  std::vector<Port*> unlinked_ports;  // Those whose host has no record yet.
+  bool frees_objects = false;
+  // With many port changes, the index after the commit; after the commit, the old one.
+  std::optional<PortIndex> port_index;
+
+  void ApplyPortChanges(PortIndex& index) const {
+    for (size_t position = 0; position < port_changes.size(); ++position) {
+      if (changed_ports[position]) {
+        index[port_changes[position].port] = changed_ports[position];
+      } else {
+        index.erase(port_changes[position].port);
+      }
+    }
+  }
 };
 
 struct Store::State {

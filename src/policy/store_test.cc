@@ -134,6 +134,22 @@ TEST_F(StoreTest, PreparedUpdateIsInvisibleUntilCommitted) {
   EXPECT_EQ(store_.applied_epoch(), 50);
 }
 
+TEST_F(StoreTest, BulkPortChangesKeepOtherTenantsPorts) {
+  std::vector<proto::Change> changes;
+  for (uint32_t number = 100; number < 3000; ++number) {
+    changes.push_back(PutPort(number, 4, 7, {IpAddress::FromV4(number).ToString()}, {5}));
+  }
+  changes.emplace_back().set_delete_port(11);
+  const uint64_t generation = store_.pointer_generation();
+  EXPECT_EQ(Apply(kTenant, changes).port_changes.size(), changes.size());
+  EXPECT_GT(store_.pointer_generation(), generation);
+  ReloadScope(kTenant);
+  EXPECT_EQ(store_.GetPortCount(), 2902);
+  EXPECT_EQ(store_.FindPort(PortId{11}), nullptr);
+  EXPECT_EQ(store_.FindPort(PortId{13})->tenant->id(), ScopeId{kOtherTenant});
+  EXPECT_EQ(store_.FindPort(PortId{2999})->host->host_id, "host-7");
+}
+
 TEST_F(StoreTest, MalformedDeltaNamesTheFieldAndChangesNothing) {
   const auto make_rule = [](const std::function<void(proto::Rule&)>& corrupt) {
     proto::Change change = PutRule(23, 5, proto::Rule::INGRESS);
@@ -156,7 +172,8 @@ TEST_F(StoreTest, MalformedDeltaNamesTheFieldAndChangesNothing) {
   valid.set_delete_rule(22);
   const Epoch epoch = store_.applied_epoch();
   for (const auto& test_case : cases) {
-    EXPECT_THAT([&] { Apply(kTenant, {valid, test_case.first}); }, ThrowsMessage<InvalidDelta>(HasSubstr(test_case.second)));
+    EXPECT_THAT([&] { Apply(kTenant, {valid, test_case.first}); },
+                ThrowsMessage<InvalidDelta>(HasSubstr(test_case.second)));
   }
   EXPECT_EQ(store_.applied_epoch(), epoch);
   EXPECT_TRUE(GetVerdict().IsAllowed());

@@ -23,7 +23,7 @@ Endpoint LinkDriver::Listen(Endpoint address) {
     const LinkId link{++last_link_number_};
     const PeerIdentity peer = stream->peer();
     stream->Start(MakeHandlers(link));
-    links_[link] = {std::move(stream), true};
+    links_[link] = std::move(stream);
     endpoint_->HandleAccept(BootClock::now(), link, peer);
   });
   return listener_->GetLocalEndpoint();
@@ -31,7 +31,6 @@ Endpoint LinkDriver::Listen(Endpoint address) {
 
 LinkId LinkDriver::Connect(const proto::Relay& relay) {
   const LinkId link{++last_link_number_};
-  Link& state = links_[link];
   const std::optional<Endpoint> address = Endpoint::Parse(relay.address());
   if (!address) {
     spdlog::error("address '{}' of relay '{}' is not IP:PORT", relay.address(), relay.name());
@@ -40,22 +39,17 @@ LinkId LinkDriver::Connect(const proto::Relay& relay) {
   }
   MessageLink::Handlers handlers = MakeHandlers(link);
   handlers.on_open = [this, link, name = relay.name()] { HandleOpen(link, name); };
-  state.stream = MessageLink::Connect(loop_, tls_, local_address_, *address, std::move(handlers));
+  links_[link] = MessageLink::Connect(loop_, tls_, local_address_, *address, std::move(handlers));
   return link;
 }
 
 void LinkDriver::Send(LinkId link, std::string_view message) {
   const auto found = links_.find(link);
-  if (found == links_.end() || found->second.stream == nullptr) return;
-  Link& state = found->second;
-  if (!state.is_verified) {
-    state.held_messages.emplace_back(message);
-  } else if (state.stream->GetQueuedByteCount() > kMaxQueuedBytes) {
-    spdlog::warn("closing the link to '{}', which is not reading", state.stream->peer().name);
-    PostClose(link);
-  } else {
-    state.stream->Send(message);
-  }
+  if (found == links_.end() || found->second == nullptr) return;
+  MessageLink& stream = *found->second;
+  if (stream.GetQueuedByteCount() <= kMaxQueuedBytes) return stream.Send(message);
+  spdlog::warn("closing the link to '{}', which is not reading", stream.peer().name);
+  PostClose(link);
 }
 
 void LinkDriver::Close(LinkId link) { links_.erase(link); }
@@ -73,15 +67,12 @@ MessageLink::Handlers LinkDriver::MakeHandlers(LinkId link) {
   return handlers;
 }
 
+// Runs before the link sends anything.
 void LinkDriver::HandleOpen(LinkId link, const std::string& relay_name) {
-  Link& state = links_.at(link);
-  const PeerIdentity& peer = state.stream->peer();
-  if (peer.role != kRelayRole || peer.name != relay_name) {
-    spdlog::warn("expected relay '{}', but the certificate names {} '{}'", relay_name, peer.role, peer.name);
-    return HandleClose(link);
-  }
-  state.is_verified = true;
-  for (const std::string& message : std::exchange(state.held_messages, {})) state.stream->Send(message);
+  const PeerIdentity& peer = links_.at(link)->peer();
+  if (peer.role == kRelayRole && peer.name == relay_name) return;
+  spdlog::warn("expected relay '{}', but the certificate names {} '{}'", relay_name, peer.role, peer.name);
+  HandleClose(link);
 }
 
 void LinkDriver::HandleClose(LinkId link) {
@@ -92,7 +83,7 @@ void LinkDriver::HandleClose(LinkId link) {
 
 // Ends the link now and reports it later, because a transport call must not re-enter the endpoint.
 void LinkDriver::PostClose(LinkId link) {
-  links_.at(link).stream = nullptr;
+  links_[link] = nullptr;
   loop_.Post([this, link, lifetime = std::weak_ptr(lifetime_)] {
     if (!lifetime.expired()) HandleClose(link);
   });

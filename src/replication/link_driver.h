@@ -37,18 +37,11 @@ class LinkDriver final : public LinkTransport {
   void PostClose(LinkId link);
   void PollEndpoint();
 
-  struct Link {
-    std::unique_ptr<MessageLink> stream;
-    // An outgoing link's messages wait here until the peer's identity is checked.
-    bool is_verified = false;
-    std::vector<std::string> held_messages;
-  };
-
   EventLoop& loop_;
   TlsContext& tls_;
   uint32_t local_address_;
   LinkEndpoint* endpoint_ = nullptr;
-  absl::flat_hash_map<LinkId, Link> links_;
+  absl::flat_hash_map<LinkId, std::unique_ptr<MessageLink>> links_;  // Null while a close is posted.
   uint64_t last_link_number_ = 0;
   std::unique_ptr<MessageListener> listener_;
   Timer poll_timer_;

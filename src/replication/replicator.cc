@@ -46,19 +46,19 @@ void Replicator::Reset(Instant now, Position head, const policy::Deltas& snapsho
 }
 
 void Replicator::Append(Instant now, const std::vector<SealedRecord>& records) {
-  if (is_active_) {  // Sent first: the local replica is not on an edit's path.
-    proto::ControlMessage message;
-    for (const SealedRecord& record : records) message.add_records(record.bytes);
-    links_.Broadcast(message);
-  }
-  const Epoch previous_epoch = head().epoch;
+  proto::ControlMessage message;
+  const Position* previous = &head();
   for (const SealedRecord& record : records) {
-    if (!record.Follows(head())) {
+    if (!record.Follows(*previous)) {
       throw std::invalid_argument(
-          fmt::format("record of epoch {} does not follow head epoch {}", record.position.epoch, head().epoch));
+          fmt::format("record of epoch {} does not follow epoch {}", record.position.epoch, previous->epoch));
     }
-    replica_.Append(record);
+    previous = &record.position;
+    if (is_active_) message.add_records(record.bytes);
   }
+  links_.Broadcast(message);  // First: the local replica is not on an edit's path.
+  const Epoch previous_epoch = head().epoch;
+  for (const SealedRecord& record : records) replica_.Append(record);
   if (!is_active_) return;
   if (append_times_.size() < kMaxAppendTimeCount) append_times_.emplace_back(head().epoch, now);
   if (replica_.relay_set_epoch() > previous_epoch) {
@@ -152,8 +152,8 @@ std::string Replicator::DescribeProblem(Instant now) const {
 }
 
 void Replicator::WriteMetrics(MetricsWriter& writer) const {
-  writer.AddHistogram("replication_commit_seconds", "From etcd having a group of records to a relay majority having it.",
-                      commit_latency_);
+  writer.AddHistogram("replication_commit_seconds",
+                      "From etcd having a group of records to a relay majority having it.", commit_latency_);
   writer.AddCounter("replication_root_writes_total", "etcd writes requested for relays' root leases.",
                     static_cast<double>(last_write_id_));
 }

@@ -56,14 +56,13 @@ ClusterDirectory::ClusterDirectory(const fs::path& path, proto::ClusterManifest 
   manifest_.set_admin_token_file(GetAdminTokenFile());
   manifest_.set_operator_identity_file(GetOperatorIdentityFile());
   manifest_.clear_api_urls();
-  const fs::path data_directory = manifest_.data_dir().empty() ? path_ / "state" : fs::path(manifest_.data_dir());
   for (Node& node : *manifest_.mutable_nodes()) {
     if (node.role() == kControllerRole) manifest_.add_api_urls("https://" + node.service_address());
     const auto select_if_local = [&](const fs::path& file) { return IsLocalNode(node) ? file.string() : ""; };
-    node.set_pid_file(select_if_local(path_ / "run" / (node.name() + ".pid")));
+    node.set_pid_file(select_if_local(GetRunDirectory() / (node.name() + ".pid")));
     node.set_log_file(select_if_local(path_ / "logs" / (node.name() + ".log")));
     node.set_config_file(select_if_local(GetNodeDirectory(node) / "config.json"));
-    node.set_state_dir(select_if_local(data_directory / node.name()));
+    node.set_state_dir(select_if_local(GetStateDirectory() / node.name()));
   }
 }
 

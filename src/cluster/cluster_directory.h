@@ -9,6 +9,7 @@
 //   secrets/      ca.key, operator.pem, admin.token, tunnel.keys
 //   nodes/NAME/   config.json, identity.pem
 //   run/  logs/  state/NAME/
+//   machines/NAME/   in an operator directory: the directory to copy to each other machine
 #pragma once
 
 #include <filesystem>
@@ -63,6 +64,9 @@ class ClusterDirectory {
   // For the API and for control links to hosts. Only an operator directory has this identity.
   proto::TlsFiles GetOperatorTlsFiles() const;
 
+  std::filesystem::path GetRunDirectory() const { return path_ / "run"; }
+  std::filesystem::path GetStateDirectory() const { return path_ / "state"; }
+  std::filesystem::path GetMachinesDirectory() const { return path_ / "machines"; }
   std::filesystem::path GetCaFile() const { return path_ / "ca.pem"; }
   std::filesystem::path GetSecretsDirectory() const { return path_ / "secrets"; }
   std::filesystem::path GetCaKeyFile() const { return GetSecretsDirectory() / "ca.key"; }

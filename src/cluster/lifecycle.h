@@ -18,5 +18,9 @@ void StopCluster(const ClusterDirectory& directory);
 void StartNodes(const NodeList& nodes, Duration timeout = kDefaultStartTimeout);
 // Sends SIGTERM, then SIGKILL to the nodes that outlast a grace period, and waits until all have exited.
 void StopNodes(const NodeList& nodes);
+// Restarts `nodes` in order, each once the one before is healthy; switches and hosts `batch_size` at a time.
+void RestartNodes(const NodeList& nodes, size_t batch_size = 1, Duration timeout = kDefaultStartTimeout);
+// Makes those of `nodes` that are running reread their certificates and keys, and waits until each confirms.
+void ReloadNodes(NodeList nodes, Duration timeout = kDefaultStartTimeout);
 
 }  // namespace epochwall::cluster

@@ -15,8 +15,12 @@ namespace epochwall::cluster {
 // The daemons are installed beside the running program.
 std::filesystem::path GetProgramDirectory();
 
+// Throws CommandError if the node runs on another machine, as do all of the functions below.
+void RequireLocalNode(const Node& node);
 // Starts the node's daemon in its own session and returns at once. Returns false if it is already running.
 bool SpawnNode(const Node& node);
+// Replaces this process with the node's daemon, for a service manager.
+[[noreturn]] void ExecuteNode(const Node& node);
 // Empty unless the node is running or paused.
 std::optional<pid_t> FindProcessId(const Node& node);
 // Returns false if the node is not running.
@@ -25,6 +29,8 @@ bool SignalNode(const Node& node, int signal_number);
 bool WaitForExit(const Node& node, Duration timeout);
 // Sends SIGKILL and waits for the exit.
 void KillNode(const Node& node);
+// For a node that has exited.
+void RemovePidFile(const Node& node);
 // Empties the state_dir of a node that is not running.
 void WipeNode(const Node& node);
 

@@ -1,0 +1,35 @@
+// The cluster's certificate authority. All keys are P-256, which OpenSSL, gRPC and etcd 3.4 all accept.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+namespace epochwall::cluster {
+
+struct CertificateSubject {
+  std::string name;                            // The common name.
+  std::string role;                            // The organizational unit.
+  std::vector<std::string> alternative_names;  // Such as "IP:10.0.0.1" or "DNS:example".
+};
+
+// An "identity" is PEM text: a certificate followed by its private key.
+class CertificateAuthority {
+ public:
+  static std::string GenerateIdentity(const std::string& cluster_id);
+
+  // Throws std::invalid_argument unless `identity` holds a certificate and a key.
+  explicit CertificateAuthority(const std::string& identity);
+
+  std::string FormatCertificate() const;
+  // Returns an identity that is valid for TLS servers and clients. Thread-safe.
+  std::string IssueIdentity(const CertificateSubject& subject) const;
+
+ private:
+  std::shared_ptr<X509> certificate_;
+  std::shared_ptr<EVP_PKEY> key_;
+};
+
+}  // namespace epochwall::cluster

@@ -1,0 +1,188 @@
+#include "cluster/lifecycle.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "cluster/address_block.h"
+#include "cluster/node_config.h"
+#include "cluster/node_monitor.h"
+#include "cluster/node_process.h"
+#include "cluster/parallel_for.h"
+#include "cluster/provisioning.h"
+#include "cluster/registration.h"
+#include "common/command_error.h"
+
+namespace epochwall::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kStopGracePeriod = 5s;
+// An etcd member may wait for its peers before it listens, and they may be started only afterwards.
+constexpr Duration kEtcdStartupCheck = 500ms;
+constexpr Duration kReloadPollInterval = 20ms;
+
+NodeList SelectNodes(NodeList nodes, bool (*predicate)(const Node&), bool expected = true) {
+  std::erase_if(nodes, [&](const Node* node) { return predicate(*node) != expected; });
+  return nodes;
+}
+
+bool IsEtcdNode(const Node& node) { return node.role() == kEtcdRole; }
+
+bool IsRunningNode(const Node& node) { return FindProcessId(node).has_value(); }
+
+void SpawnNodes(const NodeList& nodes, NodeList& spawned_nodes) {
+  std::mutex mutex;
+  ParallelFor(nodes, [&](const Node* node) {
+    if (!SpawnNode(*node)) return;
+    const std::scoped_lock lock(mutex);
+    spawned_nodes.push_back(node);
+  });
+}
+
+void WaitUntilStarted(const NodeList& nodes, Instant deadline) {
+  WaitForNodes(SelectNodes(nodes, IsEtcdNode, false), NodeCondition::kListening, deadline);
+  try {
+    WaitForNodes(SelectNodes(nodes, IsEtcdNode), NodeCondition::kListening, BootClock::now() + kEtcdStartupCheck);
+  } catch (const CommandError& error) {
+    if (error.exit_code() != ExitCode::kUnavailable) throw;
+  }
+}
+
+// Stops the nodes that were removed from cluster.json while they ran here.
+void StopUnlistedNodes(const ClusterDirectory& directory) {
+  if (!fs::exists(directory.GetRunDirectory())) return;
+  std::set<fs::path> pid_files(fs::directory_iterator(directory.GetRunDirectory()), {});
+  for (const Node* node : directory.GetLocalNodes()) pid_files.erase(node->pid_file());
+  for (const fs::path& pid_file : pid_files) {
+    if (pid_file.extension() != ".pid") continue;
+    Node node;
+    node.set_name(pid_file.stem());
+    node.set_pid_file(pid_file);
+    StopNodes({&node});
+  }
+}
+
+// The switches start last, so that thousands of them do not retry against a control plane that is still forming.
+void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, NodeList& spawned_nodes) {
+  const NodeList local_nodes = directory.GetLocalNodes();
+  SpawnNodes(SelectNodes(local_nodes, IsControlPlaneNode), spawned_nodes);
+  WaitForNodes(SelectNodes(directory.GetNodes(), [](const Node& node) { return IsControlPlaneNode(node) && !IsEtcdNode(node); }),
+               NodeCondition::kListening, deadline);
+  NodeList storage_nodes = directory.GetNodes(kEtcdRole);
+  std::ranges::copy(directory.GetNodes(kControllerRole), std::back_inserter(storage_nodes));
+  WaitForNodes(storage_nodes, NodeCondition::kHealthy, deadline);
+  RemoveRemoteBootstrapMarkers(directory);
+  RegistrationClient registration(directory, deadline);
+  registration.RegisterRelays();
+  registration.RegisterHosts();
+  SpawnNodes(SelectNodes(local_nodes, IsControlPlaneNode, false), spawned_nodes);
+  WaitForNodes(directory.GetNodes(), NodeCondition::kHealthy, deadline);
+}
+
+// Returns -1 for a node that does not answer.
+std::vector<double> FetchReloadCounts(const NodeList& nodes) {
+  constexpr std::string_view kSample = "\nepochwall_reloads_total ";
+  std::vector<double> counts;
+  for (const HttpResponse& response : FetchMetrics(nodes)) {
+    const size_t offset = response.body.find(kSample);
+    counts.push_back(offset == std::string::npos ? -1 : std::stod(response.body.substr(offset + kSample.size())));
+  }
+  return counts;
+}
+
+}  // namespace
+
+void StartCluster(const ClusterDirectory& directory, Duration timeout) {
+  const Instant deadline = BootClock::now() + timeout;
+  const proto::ClusterManifest& manifest = directory.manifest();
+  if (!manifest.address_block().empty()) RenewAddressBlock(manifest.address_block(), directory.path());
+  if (directory.IsOperatorDirectory()) {
+    ProvisionMachines(directory);
+  } else {
+    directory.WriteManifest();
+  }
+  StopUnlistedNodes(directory);
+  WriteNodeConfigs(directory, directory.GetLocalNodes());
+  NodeList spawned_nodes;
+  try {
+    if (directory.IsOperatorDirectory()) {
+      StartWholeCluster(directory, deadline, spawned_nodes);
+    } else {
+      SpawnNodes(directory.GetLocalNodes(), spawned_nodes);
+      WaitUntilStarted(directory.GetLocalNodes(), deadline);
+    }
+  } catch (const std::exception&) {
+    // A first start that fails leaves nothing behind. One that repairs a running cluster keeps what it has gained.
+    if (SelectNodes(directory.GetLocalNodes(), IsRunningNode).size() <= spawned_nodes.size()) StopNodes(spawned_nodes);
+    throw;
+  }
+}
+
+void StopCluster(const ClusterDirectory& directory) {
+  StopUnlistedNodes(directory);
+  const NodeList nodes = directory.GetLocalNodes();
+  StopNodes(SelectNodes(nodes, IsEtcdNode, false));
+  // On SIGTERM an etcd leader waits to hand over to a peer, which fails slowly if that peer is stopping too.
+  for (const Node* member : SelectNodes(nodes, IsEtcdNode)) StopNodes({member});
+}
+
+void StartNodes(const NodeList& nodes, Duration timeout) {
+  NodeList spawned_nodes;
+  SpawnNodes(nodes, spawned_nodes);
+  WaitUntilStarted(nodes, BootClock::now() + timeout);
+}
+
+void StopNodes(const NodeList& nodes) {
+  for (const Node* node : nodes) {
+    if (SignalNode(*node, SIGTERM)) SignalNode(*node, SIGCONT);
+  }
+  const Instant deadline = BootClock::now() + kStopGracePeriod;
+  for (const Node* node : nodes) {
+    if (!WaitForExit(*node, deadline - BootClock::now())) KillNode(*node);
+    RemovePidFile(*node);
+  }
+}
+
+void RestartNodes(const NodeList& nodes, size_t batch_size, Duration timeout) {
+  for (auto next = nodes.begin(); next != nodes.end();) {
+    NodeList batch = {*next++};
+    while (next != nodes.end() && batch.size() < batch_size && !IsControlPlaneNode(*batch.front()) &&
+           !IsControlPlaneNode(**next)) {
+      batch.push_back(*next++);
+    }
+    StopNodes(batch);
+    StartNodes(batch, timeout);
+    WaitForNodes(batch, NodeCondition::kHealthy, BootClock::now() + timeout);
+  }
+}
+
+void ReloadNodes(NodeList nodes, Duration timeout) {
+  const Instant deadline = BootClock::now() + timeout;
+  // etcd rereads its identity at each handshake, and SIGHUP would end it.
+  nodes = SelectNodes(SelectNodes(std::move(nodes), IsEtcdNode, false), IsRunningNode);
+  std::vector<double> initial_counts(nodes.size(), -1);
+  while (!nodes.empty()) {
+    const std::vector<double> counts = FetchReloadCounts(nodes);
+    size_t pending_count = 0;
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      if (initial_counts[i] >= 0 && counts[i] > initial_counts[i]) continue;
+      // A node that answers has installed its signal handler.
+      if (initial_counts[i] < 0 && counts[i] >= 0 && SignalNode(*nodes[i], SIGHUP)) initial_counts[i] = counts[i];
+      nodes[pending_count] = nodes[i];
+      initial_counts[pending_count++] = initial_counts[i];
+    }
+    nodes.resize(pending_count);
+    if (!nodes.empty() && BootClock::now() >= deadline) {
+      throw CommandError(ExitCode::kUnavailable, fmt::format("{} nodes did not confirm the reload; see {}",
+                                                             nodes.size(), nodes.front()->log_file()));
+    }
+    std::this_thread::sleep_for(kReloadPollInterval);
+  }
+}
+
+}  // namespace epochwall::cluster

@@ -1,0 +1,13 @@
+// Topology files, which say what runs on each machine. docs/deployment.md has the format.
+#pragma once
+
+#include <string>
+
+#include "proto/cluster.pb.h"
+
+namespace epochwall::cluster {
+
+// Resolves host names. Throws std::invalid_argument, naming the line and the value, for a bad `yaml_text`.
+proto::ClusterManifest ParseTopology(const std::string& yaml_text);
+
+}  // namespace epochwall::cluster

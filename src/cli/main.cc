@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cluster/commands.h"
 #include "common/command_error.h"
 
 namespace epochwall {
@@ -22,6 +23,7 @@ ExitCode RunCommand(int argc, char** argv) {
   app.set_version_flag("--version", "epochwall " EPOCHWALL_VERSION);
   app.require_subcommand(1);
   app.footer(kExitCodeHelp);
+  cluster::RegisterCommands(app);
   try {
     app.parse(argc, argv);
     return ExitCode::kSuccess;

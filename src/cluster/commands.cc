@@ -125,7 +125,7 @@ void RunDeploy(const DeployOptions& options) {
   const proto::ClusterManifest manifest = ReadTopologyFile(options.topology_file);
   fs::create_directories(options.state_directory);
   const FileDescriptor lock = ClusterDirectory::Lock(options.state_directory);
-  RequireEmptyDirectory(options.state_directory);
+  RequireUnusedDirectory(options.state_directory);
   const ClusterDirectory directory = CreateDeployment(options.state_directory, manifest);
   std::set<std::string> machines;
   for (const Node* node : directory.GetNodes()) machines.insert(node->machine());

@@ -19,7 +19,7 @@ uint32_t SelectRelayCount(const LocalClusterOptions& options) {
 }  // namespace
 
 ClusterDirectory CreateLocalCluster(const std::filesystem::path& path, const LocalClusterOptions& options) {
-  RequireEmptyDirectory(path);
+  RequireUnusedDirectory(path);
   const Machine machine{.name = "local"};
   proto::ClusterManifest manifest;
   manifest.set_local_machine(machine.name);

@@ -25,6 +25,7 @@ proto::ClusterPorts GetDefaultPorts() {
   ports.set_vm_link(7000);
   ports.set_host_control(8100);
   ports.set_api(9696);
+  ports.set_controller_peer(9697);
   ports.set_host_udp(10000);
   ports.set_monitoring(11000);
   return ports;
@@ -73,9 +74,11 @@ std::string ManifestBuilder::AddNode(const std::string& role, const Machine& mac
   } else if (role == kEtcdRole) {
     node.set_service_address(AllocateEndpoint(machine, node.address(), ports_.etcd_client()));
     node.set_peer_address(AllocateEndpoint(machine, node.address(), ports_.etcd_peer()));
+  } else if (role == kControllerRole) {
+    node.set_service_address(AllocateEndpoint(machine, node.address(), ports_.api()));
+    node.set_peer_address(AllocateEndpoint(machine, node.address(), ports_.controller_peer()));
   } else {
-    node.set_service_address(
-        AllocateEndpoint(machine, node.address(), role == kRelayRole ? ports_.relay() : ports_.api()));
+    node.set_service_address(AllocateEndpoint(machine, node.address(), ports_.relay()));
   }
   return node.name();
 }

@@ -33,6 +33,7 @@ void FillControllerConfig(const ClusterDirectory& directory, proto::ControllerCo
     proto::ControllerConfig::Peer& peer = *config.add_controllers();
     peer.set_name(node->name());
     peer.set_api_address(node->service_address());
+    peer.set_link_address(node->peer_address());
   }
   AddEtcdMembers(directory, *config.mutable_etcd_members());
   config.set_admin_token_file(directory.GetAdminTokenFile());

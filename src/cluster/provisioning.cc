@@ -91,11 +91,12 @@ void WriteMachineDirectory(const ClusterDirectory& source, const ClusterDirector
 
 }  // namespace
 
-void RequireEmptyDirectory(const fs::path& path) {
+void RequireUnusedDirectory(const fs::path& path) {
   fs::create_directories(path);
-  if (!fs::is_empty(path)) {
-    throw CommandError(ExitCode::kUsage,
-                       fmt::format("{} is not empty; a new cluster needs an empty directory", path.string()));
+  for (const char* name : {"cluster.json", "ca.pem", "openrc", "secrets", "nodes", "machines", "run", "state"}) {
+    if (!fs::exists(fs::symlink_status(path / name))) continue;
+    throw CommandError(ExitCode::kUsage, fmt::format("{} already exists; use another directory for a new cluster",
+                                                     (path / name).string()));
   }
 }
 

@@ -9,9 +9,9 @@
 
 namespace epochwall::cluster {
 
-// Creates `path` if it is missing. Throws if it holds anything, so that no file of the user's is overwritten.
-void RequireEmptyDirectory(const std::filesystem::path& path);
-// Makes the empty directory `path` the operator directory of a new cluster with the nodes of `manifest`.
+// Creates `path` if it is missing. Throws if it holds a file that a new cluster would overwrite.
+void RequireUnusedDirectory(const std::filesystem::path& path);
+// Makes the unused directory `path` the operator directory of a new cluster with the nodes of `manifest`.
 ClusterDirectory CreateDeployment(const std::filesystem::path& path, proto::ClusterManifest manifest);
 
 // Brings the files of every machine up to date with the operator directory, and issues missing identities.

@@ -1,0 +1,102 @@
+"""Fixtures for the end-to-end tests. EPOCHWALL_BUILD_DIR selects the programs (default: build/)."""
+
+import os
+import shutil
+import tempfile
+from collections.abc import Callable, Generator, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+pytest.register_assert_rewrite("support")
+
+from support.cluster import Cluster  # noqa: E402
+from support.network import PrivateNetwork  # noqa: E402
+from support.programs import BUILD_DIRECTORY  # noqa: E402
+from support.vm import Tenant  # noqa: E402
+
+SANITIZER_REPORTS = ("Sanitizer:", "runtime error:")
+
+_live_clusters: list[Cluster] = []
+
+
+@contextmanager
+def manage_cluster(cluster: Cluster) -> Iterator[Cluster]:
+    """Show the cluster's logs if a test fails, and stop it at the end."""
+    _live_clusters.append(cluster)
+    try:
+        yield cluster
+    finally:
+        _live_clusters.remove(cluster)
+        cluster.stop()
+        for log in cluster.directory.glob("logs/*.log"):
+            text = log.read_text(errors="replace")
+            assert not any(report in text for report in SANITIZER_REPORTS), f"{log.name}:\n{text[-8000:]}"
+
+
+@contextmanager
+def run_cluster(host_count: int, *arguments: object, build_directory: Path = BUILD_DIRECTORY,
+                environment: Mapping[str, str] | None = None) -> Iterator[Cluster]:
+    directory = Path(tempfile.mkdtemp(prefix="epochwall-test-"))
+    try:
+        with manage_cluster(Cluster(directory, build_directory, environment)) as cluster:
+            cluster.start("--hosts", host_count, *arguments)
+            yield cluster
+    finally:
+        if not os.environ.get("EPOCHWALL_KEEP_CLUSTERS"):
+            shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    """Four hosts, shared by a module's tests. A test that injects faults uses `start_cluster`."""
+    with run_cluster(4) as shared_cluster:
+        yield shared_cluster
+
+
+@pytest.fixture
+def tenant(cluster: Cluster) -> Tenant:
+    return Tenant(cluster)
+
+
+@pytest.fixture
+def start_cluster() -> Iterator[Callable[..., Cluster]]:
+    """A function with the parameters of `run_cluster` that starts a cluster for this test alone."""
+    with ExitStack() as stack:
+        yield lambda *arguments, **options: stack.enter_context(run_cluster(*arguments, **options))
+
+
+@pytest.fixture
+def adopt_cluster() -> Iterator[Callable[[Path], Cluster]]:
+    """A function that wraps a cluster directory made by the test, and stops its nodes afterwards."""
+    with ExitStack() as stack:
+        yield lambda directory: stack.enter_context(manage_cluster(Cluster(directory)))
+
+
+@pytest.fixture
+def private_network() -> Iterator[PrivateNetwork]:
+    """Clusters that the test then starts with `start_cluster` run in a new network namespace."""
+    try:
+        network = PrivateNetwork()
+    except PermissionError:
+        pytest.skip("creating a network namespace needs CAP_SYS_ADMIN")
+    yield network
+    network.close()
+
+
+@pytest.fixture(scope="session")
+def mutant_build_directory() -> Path:
+    """A build with -DEPOCHWALL_MUTANTS=ON."""
+    if "EPOCHWALL_MUTANT_BUILD_DIR" not in os.environ:
+        pytest.skip("EPOCHWALL_MUTANT_BUILD_DIR is not set")
+    return Path(os.environ["EPOCHWALL_MUTANT_BUILD_DIR"]).resolve()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport() -> Generator[None, Any, None]:
+    report = (yield).get_result()
+    if report.failed:
+        for live_cluster in _live_clusters:
+            report.sections.append((f"logs in {live_cluster.directory}", live_cluster.format_log_tails()))

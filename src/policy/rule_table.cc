@@ -1,5 +1,7 @@
 #include "policy/rule_table.h"
 
+#include <emmintrin.h>
+
 #include <array>
 #include <bit>
 
@@ -10,36 +12,42 @@ constexpr int kDigitBits = 4;
 constexpr uint32_t kDigitValueCount = 1 << kDigitBits;
 constexpr int kServiceDigitCount = 24 / kDigitBits;
 constexpr uint32_t kGroupBucketCount = 64;
-constexpr size_t kRulesPerBlock = 256;
 
-// One bit for each rule of a block. Operations on it compile to SSE2, which every x86-64 processor has.
-struct alignas(32) Row {
-  void Set(size_t index) { halves[index / 128][index / 64 % 2] |= uint64_t{1} << index % 64; }
-  uint64_t GetWord(size_t index) const { return halves[index / 2][index % 2]; }
-  bool IsEmpty() const {
-    const Half any = halves[0] | halves[1];
-    return (any[0] | any[1]) == 0;
+// One bit for each rule of a block. The loops unroll to SSE2, which every x86-64 processor has, and a row that is a
+// local variable stays in registers.
+template <size_t kBitCount>
+struct alignas(kBitCount < 512 ? 32 : 64) BitRow {
+  static constexpr size_t kVectorCount = kBitCount / 128;
+
+  void Set(size_t index) { vectors[index / 128][index / 64 % 2] |= static_cast<int64_t>(uint64_t{1} << index % 64); }
+  void operator&=(const BitRow& other) {
+#pragma GCC unroll 8
+    for (size_t index = 0; index < kVectorCount; ++index) vectors[index] &= other.vectors[index];
   }
-  void operator&=(const Row& other) {
-    halves[0] &= other.halves[0];
-    halves[1] &= other.halves[1];
+  void operator|=(const BitRow& other) {
+#pragma GCC unroll 8
+    for (size_t index = 0; index < kVectorCount; ++index) vectors[index] |= other.vectors[index];
   }
-  void operator|=(const Row& other) {
-    halves[0] |= other.halves[0];
-    halves[1] |= other.halves[1];
+  // Bit i is set if bits 32i to 32i + 31 are not all zero.
+  uint32_t GetNonZeroWordMask() const {
+    uint32_t mask = 0;
+#pragma GCC unroll 8
+    for (size_t index = 0; index < kVectorCount; ++index) {
+      const __m128i is_zero = _mm_cmpeq_epi32(vectors[index], _mm_setzero_si128());
+      mask |= static_cast<uint32_t>(_mm_movemask_ps(_mm_castsi128_ps(is_zero))) << 4 * index;
+    }
+    return mask ^ UINT32_MAX >> (32 - 4 * kVectorCount);
+  }
+  std::array<uint32_t, kBitCount / 32> GetWords() const {
+    return std::bit_cast<std::array<uint32_t, kBitCount / 32>>(*this);
   }
 
-  using Half = uint64_t __attribute__((vector_size(16)));
-  Half halves[2] = {};
+  __m128i vectors[kVectorCount] = {};
 };
 
 // For each value of one digit of the key, the rules that can match it.
-struct DigitRows {
-  // `digits` is the key shifted so that this digit is lowest.
-  const Row& Select(uint64_t digits) const { return rows[digits % kDigitValueCount]; }
-
-  std::array<Row, kDigitValueCount> rows;
-};
+template <typename Row>
+using DigitRows = std::array<Row, kDigitValueCount>;
 
 // Keys, or 64-bit halves of them.
 struct KeyRange {
@@ -48,7 +56,8 @@ struct KeyRange {
 };
 
 // Returns whether any range excludes any value of the digit.
-bool FillDigitRows(std::span<const KeyRange> ranges, int shift, DigitRows& digit) {
+template <typename Row>
+bool FillDigitRows(std::span<const KeyRange> ranges, int shift, DigitRows<Row>& digit) {
   Row unconstrained;
   bool is_constrained = false;
   for (size_t index = 0; index < ranges.size(); ++index) {
@@ -59,9 +68,9 @@ bool FillDigitRows(std::span<const KeyRange> ranges, int shift, DigitRows& digit
       continue;
     }
     is_constrained = true;
-    for (uint64_t step = 0; step <= span; ++step) digit.rows[(first + step) % kDigitValueCount].Set(index);
+    for (uint64_t step = 0; step <= span; ++step) digit[(first + step) % kDigitValueCount].Set(index);
   }
-  for (Row& row : digit.rows) row |= unconstrained;
+  for (Row& row : digit) row |= unconstrained;
   return is_constrained;
 }
 
@@ -71,13 +80,15 @@ uint32_t GetGroupBucket(SecurityGroupId group) {
 
 }  // namespace
 
-// The filter for up to kRulesPerBlock consecutive rules.
+// The filter for up to kRuleCount consecutive rules.
+template <size_t kRuleCount>
 class RuleTable::Block {
+  using Row = BitRow<kRuleCount>;
+
  public:
   explicit Block(std::span<const Entry> entries) : entries_(entries.data()) {
     std::vector<KeyRange> services, high_halves, low_halves;
     for (const Entry& entry : entries) {
-      all_rules_.Set(services.size());
       services.push_back({entry.services.first, entry.services.last});
       high_halves.emplace_back();
       low_halves.emplace_back();
@@ -91,7 +102,7 @@ class RuleTable::Block {
       FillDigitRows(services, digit * kDigitBits, service_digits_[digit]);
     }
     for (int shift = 0; shift < GetBitCount(entries.front().rule->family); shift += kDigitBits) {
-      DigitRows digit;
+      DigitRows<Row> digit;
       if (!FillDigitRows(shift < 64 ? low_halves : high_halves, shift % 64, digit)) continue;
       address_shifts_[address_digits_.size()] = shift;
       address_digits_.push_back(digit);
@@ -101,19 +112,30 @@ class RuleTable::Block {
   }
 
   const Rule* FindMatch(RuleQuery& query) const {
-    Row candidates = all_rules_;
+    Row candidates = service_digits_[0][query.service_key() % kDigitValueCount];
 #pragma GCC unroll 6
-    for (int digit = 0; digit < kServiceDigitCount; ++digit) {
-      candidates &= service_digits_[digit].Select(query.service_key() >> digit * kDigitBits);
+    for (int digit = 1; digit < kServiceDigitCount; ++digit) {
+      candidates &= service_digits_[digit][(query.service_key() >> digit * kDigitBits) % kDigitValueCount];
     }
-    if (candidates.IsEmpty()) return nullptr;
+    uint32_t word_mask = candidates.GetNonZeroWordMask();
+    if (word_mask == 0) return nullptr;
     const IpAddress& address = query.remote_address();
     for (size_t digit = 0; digit < address_digits_.size(); ++digit) {
       const unsigned shift = address_shifts_[digit];
-      candidates &= address_digits_[digit].Select((shift < 64 ? address.low : address.high) >> shift % 64);
+      candidates &=
+          address_digits_[digit][((shift < 64 ? address.low : address.high) >> shift % 64) % kDigitValueCount];
     }
     if (!group_rows_.empty()) candidates &= GetGroupCandidates(query.remote_groups());
-    return candidates.IsEmpty() ? nullptr : FindFirstMatch(candidates, query);
+    word_mask = candidates.GetNonZeroWordMask();
+    const auto words = candidates.GetWords();
+    for (; word_mask != 0; word_mask &= word_mask - 1) {
+      const int word = std::countr_zero(word_mask);
+      for (uint32_t bits = words[word]; bits != 0; bits &= bits - 1) {
+        const Entry& entry = entries_[word * 32 + std::countr_zero(bits)];
+        if (entry.Matches(query)) return entry.rule;
+      }
+    }
+    return nullptr;
   }
 
  private:
@@ -133,28 +155,22 @@ class RuleTable::Block {
     return candidates;
   }
 
-  const Rule* FindFirstMatch(const Row& candidates, RuleQuery& query) const {
-    unsigned word_mask = 0;  // Visiting only non-zero words saves a mispredicted branch.
-#pragma GCC unroll 4
-    for (unsigned word = 0; word < kRulesPerBlock / 64; ++word) word_mask |= (candidates.GetWord(word) != 0) << word;
-    for (; word_mask != 0; word_mask &= word_mask - 1) {
-      const int word = std::countr_zero(word_mask);
-      for (uint64_t bits = candidates.GetWord(word); bits != 0; bits &= bits - 1) {
-        const Entry& entry = entries_[word * 64 + std::countr_zero(bits)];
-        if (entry.Matches(query)) return entry.rule;
-      }
-    }
-    return nullptr;
-  }
-
-  Row all_rules_;
   const Entry* entries_;
-  std::vector<DigitRows> address_digits_;  // Only those that some rule constrains.
+  std::vector<DigitRows<Row>> address_digits_;  // Only those that some rule constrains.
   // A remote port has several groups, so these rows are ORed: one for each group, by its hash, and the last, which
   // holds the rules that name no security group. Empty if few rules name one.
   std::vector<Row> group_rows_;
   std::array<uint8_t, 128 / kDigitBits> address_shifts_{};
-  std::array<DigitRows, kServiceDigitCount> service_digits_;
+  std::array<DigitRows<Row>, kServiceDigitCount> service_digits_;
+};
+
+// Wide blocks pay once for selecting the rows of many rules; a narrow block saves memory for a small table.
+struct RuleTable::Filter {
+  static constexpr size_t kNarrow = 256;
+  static constexpr size_t kWide = 1024;
+
+  std::vector<Block<kWide>> wide_blocks;
+  std::unique_ptr<Block<kNarrow>> last_block;
 };
 
 RuleTable::RuleTable() = default;
@@ -165,28 +181,33 @@ std::vector<RuleTable::Entry>::iterator RuleTable::FindPosition(const Rule& rule
 }
 
 void RuleTable::Insert(const Rule& rule) {
-  blocks_ = std::vector<Block>();
+  filter_.reset();
   entries_.insert(FindPosition(rule), {GetServiceRange(rule), &rule});
 }
 
 void RuleTable::Erase(const Rule& rule) {
-  blocks_ = std::vector<Block>();
+  filter_.reset();
   entries_.erase(FindPosition(rule));
 }
 
 void RuleTable::Compile() {
-  if (!blocks_.empty() || entries_.size() <= kMaxScannedRuleCount) return;
-  blocks_.reserve((entries_.size() + kRulesPerBlock - 1) / kRulesPerBlock);
-  for (size_t first = 0; first < entries_.size(); first += kRulesPerBlock) {
-    blocks_.emplace_back(std::span(entries_).subspan(first, std::min(kRulesPerBlock, entries_.size() - first)));
+  if (filter_ || entries_.size() <= kMaxScannedRuleCount) return;
+  filter_ = std::make_unique<Filter>();
+  filter_->wide_blocks.reserve((entries_.size() + Filter::kWide - Filter::kNarrow - 1) / Filter::kWide);
+  std::span<const Entry> rest = entries_;
+  while (rest.size() > Filter::kNarrow) {
+    const size_t count = std::min(rest.size(), Filter::kWide);
+    filter_->wide_blocks.emplace_back(rest.first(count));
+    rest = rest.subspan(count);
   }
+  if (!rest.empty()) filter_->last_block = std::make_unique<Block<Filter::kNarrow>>(rest);
 }
 
-const Rule* RuleTable::FindMatchInBlocks(RuleQuery& query) const {
-  for (const Block& block : blocks_) {
+const Rule* RuleTable::FindMatchWithFilter(RuleQuery& query) const {
+  for (const auto& block : filter_->wide_blocks) {
     if (const Rule* const rule = block.FindMatch(query)) return rule;
   }
-  return nullptr;
+  return filter_->last_block ? filter_->last_block->FindMatch(query) : nullptr;
 }
 
 }  // namespace epochwall::policy

@@ -11,6 +11,7 @@
 // membership rebuilds nothing. journal/classifier.md has the alternatives and their numbers.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "policy/rule.h"
@@ -29,7 +30,7 @@ class RuleTable {
 
   // The matching rule of highest precedence, or null.
   const Rule* FindMatch(RuleQuery& query) const {
-    if (entries_.size() > kMaxScannedRuleCount) return FindMatchInBlocks(query);
+    if (filter_) return FindMatchWithFilter(query);
     for (const Entry& entry : entries_) {
       if (entry.Matches(query)) return entry.rule;
     }
@@ -48,13 +49,15 @@ class RuleTable {
     ServiceRange services;
     const Rule* rule;
   };
+  template <size_t kRuleCount>
   class Block;
+  struct Filter;
 
   std::vector<Entry>::iterator FindPosition(const Rule& rule);
-  const Rule* FindMatchInBlocks(RuleQuery& query) const;
+  const Rule* FindMatchWithFilter(RuleQuery& query) const;
 
   std::vector<Entry> entries_;
-  std::vector<Block> blocks_;
+  std::unique_ptr<Filter> filter_;
 };
 
 }  // namespace epochwall::policy

@@ -26,7 +26,12 @@ struct Probe {
 // Draws everything from small ranges, so that rules overlap and references both resolve and dangle.
 class Generator {
  public:
-  explicit Generator(uint64_t seed) : random_(seed), max_rule_count_(seed % 3 == 0 ? 3000 : seed % 3 == 1 ? 200 : 25) {}
+  explicit Generator(uint64_t seed)
+      : random_(seed),
+        max_rule_count_(seed % 45 == 0  ? 20000
+                        : seed % 3 == 0 ? 3000
+                        : seed % 3 == 1 ? 200
+                                        : 25) {}
 
   Deltas MakeInitialDeltas() {
     Deltas deltas;
@@ -43,9 +48,11 @@ class Generator {
     Deltas deltas;
     for (uint64_t count = 1 + Draw(2); count > 0; --count) {
       const uint64_t scope = Draw(4) == 0 ? kFirstSharedGroup + Draw(2) : 1 + Draw(kTenantCount);
-      const auto kind = static_cast<proto::ScopeDelta::Kind>(Draw(scope >= kFirstSharedGroup ? 6 : 60) == 0 ? 1 + Draw(2) : 0);
+      const auto kind =
+          static_cast<proto::ScopeDelta::Kind>(Draw(scope >= kFirstSharedGroup ? 6 : 60) == 0 ? 1 + Draw(2) : 0);
       std::vector<proto::Change> changes(kind == proto::ScopeDelta::REMOVAL ? 0 : 1 + Draw(2));
-      for (proto::Change& change : changes) change = scope >= kFirstSharedGroup ? MakeGroupUpdate(scope) : MakeChange(scope);
+      for (proto::Change& change : changes)
+        change = scope >= kFirstSharedGroup ? MakeGroupUpdate(scope) : MakeChange(scope);
       deltas.MergeFrom(testing::MakeDeltas(scope, changes, kind));
     }
     return deltas;

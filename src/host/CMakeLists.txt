@@ -1,0 +1,1 @@
+epochwall_component(host PROGRAM epochwall-host DEPENDS epochwall_workload)

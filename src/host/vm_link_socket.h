@@ -1,0 +1,46 @@
+// A host's end of the VM link: batched sends with UDP GSO, batched receives with GRO and kernel timestamps.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "common/clock.h"
+#include "common/files.h"
+#include "host/vm_packet.h"
+
+namespace epochwall::host {
+
+class VmLinkSocket {
+ public:
+  VmLinkSocket(Endpoint local, Endpoint remote);
+
+  // Returns true if this filled a batch and sent it.
+  bool Queue(uint64_t port_number, const VmPacket& packet);
+  void Flush();
+  // Passes waiting datagrams to `handle`, each with the time at which the kernel got it from the switch. That time is
+  // right even if this process was not scheduled for a while. Returns true if more may be waiting.
+  bool Receive(absl::FunctionRef<void(std::span<const uint8_t>, Instant)> handle);
+
+  int descriptor() const { return socket_.get(); }
+  size_t GetReceiveBufferSize() const;
+  // Datagrams that the kernel dropped because this socket's receive buffer was full.
+  uint64_t GetDropCount() const;
+  uint64_t send_error_count() const { return send_error_count_; }
+
+ private:
+  void SendBatch(size_t segment_size, std::vector<uint8_t>& batch);
+
+  FileDescriptor socket_;
+  sockaddr_in remote_;
+  std::map<size_t, std::vector<uint8_t>> batches_;  // By segment size.
+  std::unique_ptr<uint8_t[]> receive_buffers_;
+  Duration wall_clock_offset_{};
+  uint64_t send_error_count_ = 0;
+};
+
+// Datagrams that the kernel dropped because any UDP socket in this network namespace had a full receive buffer.
+uint64_t ReadMachineDropCount();
+
+}  // namespace epochwall::host

@@ -1,0 +1,1 @@
+epochwall_component(workload DEPENDS epochwall_common)

@@ -2,10 +2,8 @@
 #pragma once
 
 #include <functional>
-#include <span>
 
 #include "common/clock.h"
-#include "policy/store.h"
 
 namespace epochwall::vswitch {
 
@@ -25,7 +23,7 @@ class Environment {
   virtual void RunInBackground(BackgroundQueue queue, std::function<void()> work,
                                std::function<void(Instant now)> finish) = 0;
   // Follows each applied update that added, changed or removed ports.
-  virtual void HandlePortChanges(std::span<const policy::PortChange> /*changes*/) {}
+  virtual void HandlePortChanges() {}
 };
 
 }  // namespace epochwall::vswitch

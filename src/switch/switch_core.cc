@@ -136,7 +136,7 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
   }
   policy::CommitResult result = store_.Commit(epoch, std::move(pending.prepared));
   datapath_.HandlePolicyChange(MakeTime(now), result);
-  if (!result.port_changes.empty()) environment_.HandlePortChanges(result.port_changes);
+  if (!result.port_changes.empty()) environment_.HandlePortChanges();
   AppendToCache(now, std::move(pending.update));
   if (!result.garbage.empty()) {
     environment_.RunInBackground(BackgroundQueue::kStorage, [garbage = std::move(result.garbage)] {}, {});

@@ -55,6 +55,8 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
     }
   });
   core_.emplace(BootClock::now(), options_, SwitchCore::Dependencies{state_file_, cache_file_, io_, links_, *this});
+  attach_server_.emplace(daemon.loop(), daemon.config().cluster_id(), options_.datapath.tunnel_address, core_->store(),
+                         io_.tun_ports());
   const datapath::Status status = core_->datapath().GetStatus();
   if (status.discarded_state_file) spdlog::warn("discarded a corrupt or foreign state file");
   spdlog::info("loaded epoch {} and {} connections", core_->store().applied_epoch(), status.attached_entry_count);

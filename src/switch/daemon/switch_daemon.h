@@ -9,6 +9,7 @@
 #include "switch/daemon/worker_thread.h"
 #include "switch/io/packet_io.h"
 #include "switch/switch_core.h"
+#include "switch/tun/attach_server.h"
 
 namespace epochwall::vswitch {
 
@@ -21,6 +22,7 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
  private:
   WallTime GetWallTime() override { return WallClock::now(); }
   void RunInBackground(BackgroundQueue queue, std::function<void()> work, std::function<void(Instant)> finish) override;
+  void HandlePortChanges() override { attach_server_->RedirectMovedPorts(); }
 
   void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) override;
   void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) override;
@@ -44,6 +46,7 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
   DiskCacheFile cache_file_;
   replication::LinkDriver links_;
   std::optional<SwitchCore> core_;
+  std::optional<AttachServer> attach_server_;
   Timer poll_timer_;
   Instant poll_deadline_ = Instant::max();
 };

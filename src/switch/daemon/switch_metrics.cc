@@ -56,7 +56,7 @@ void WriteLinkMetrics(const std::string& link, const PacketIo::LinkCounters& cou
                     labels);
   writer.AddCounter("switch_voided_packets_total", "Packets whose lease expired between the gate and the send.",
                     counters.sent.voided_packet_count, labels);
-  writer.AddCounter("switch_receive_overflows_total", "Messages lost to a full receive buffer.",
+  writer.AddCounter("switch_receive_drops_total", "Messages lost to a full socket buffer or a bad TUN header.",
                     counters.receive_drop_count, labels);
 }
 
@@ -74,6 +74,7 @@ void WriteSwitchMetrics(Instant now, const SwitchCore& core, const PacketIo& io,
   WriteDatapathMetrics(core.datapath(), writer);
   WriteLinkMetrics("vm", io.GetVmLinkCounters(), writer);
   WriteLinkMetrics("tunnel", io.GetTunnelCounters(), writer);
+  WriteLinkMetrics("tun", io.GetTunCounters(), writer);
   core.subscriber().WriteMetrics(writer);
 }
 

@@ -17,15 +17,17 @@ PacketIo::PacketIo(EventLoop& loop, Endpoint vm_link_address, Endpoint tunnel_ad
       tunnel_socket_(OpenUdpSocket(tunnel_address)),
       vm_queue_(vm_socket_, kMaxSegmentSize, &guard_),
       tunnel_queue_(tunnel_socket_, kMaxSegmentSize, nullptr),
-      vm_watcher_(loop, vm_socket_.get(), [this] { RunPass(vm_socket_, &PacketProcessor::ProcessVmFrames); }),
+      tun_ports_(loop, guard_, [this](PortId port) { RunTunPass(port); }),
+      vm_watcher_(loop, vm_socket_.get(), [this] { RunSocketPass(vm_socket_, &PacketProcessor::ProcessVmFrames); }),
       tunnel_watcher_(loop, tunnel_socket_.get(),
-                      [this] { RunPass(tunnel_socket_, &PacketProcessor::ProcessTunnelDatagrams); }) {}
+                      [this] { RunSocketPass(tunnel_socket_, &PacketProcessor::ProcessTunnelDatagrams); }) {}
 
 uint8_t* PacketIo::ReserveTunnel(Endpoint peer, size_t size, uint32_t flow_hash) {
   return tunnel_queue_.Reserve(peer, size, flow_hash);
 }
 
 uint8_t* PacketIo::ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_hash, Instant deadline) {
+  if (udp_address == Endpoint{}) return tun_ports_.Reserve(size, deadline);
   vm_queue_.LimitDeadline(deadline);
   return vm_queue_.Reserve(udp_address, size, flow_hash);
 }
@@ -33,14 +35,23 @@ uint8_t* PacketIo::ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_ha
 void PacketIo::Flush() {
   vm_queue_.Flush();
   tunnel_queue_.Flush();
+  tun_ports_.Flush();
 }
 
-void PacketIo::RunPass(const FileDescriptor& socket, ProcessMethod process) {
+void PacketIo::RunSocketPass(const FileDescriptor& socket, ProcessMethod process) {
+  const auto add_datagram = [this](Endpoint source, packet::ByteSpan bytes) { datagrams_.push_back({source, bytes}); };
+  RunPass([&] { return receiver_.Receive(socket, add_datagram); }, process);
+}
+
+void PacketIo::RunTunPass(PortId port) {
+  RunPass([&] { return tun_ports_.Receive(port, datagrams_); }, &PacketProcessor::ProcessVmFrames);
+}
+
+void PacketIo::RunPass(absl::FunctionRef<bool()> receive, ProcessMethod process) {
   Instant end_time = Instant::max();
   for (bool has_more = true; has_more;) {
     datagrams_.clear();
-    has_more = receiver_.Receive(
-        socket, [this](Endpoint source, std::span<const uint8_t> bytes) { datagrams_.push_back({source, bytes}); });
+    has_more = receive();
     if (datagrams_.empty()) break;
     // Read after the packets, so that a pause cannot give them a time at which they had not arrived.
     const Instant now = BootClock::now();
@@ -52,6 +63,8 @@ void PacketIo::RunPass(const FileDescriptor& socket, ProcessMethod process) {
   processor_.FinishPass();
 }
 
-bool PacketIo::IsBatchFull() const { return vm_queue_.GetByteCount() + tunnel_queue_.GetByteCount() >= kMaxBatchBytes; }
+bool PacketIo::IsBatchFull() const {
+  return vm_queue_.GetByteCount() + tunnel_queue_.GetByteCount() + tun_ports_.GetByteCount() >= kMaxBatchBytes;
+}
 
 }  // namespace epochwall::vswitch

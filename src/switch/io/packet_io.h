@@ -12,6 +12,7 @@
 #include "datapath/io.h"
 #include "switch/io/send_queue.h"
 #include "switch/io/udp_socket.h"
+#include "switch/tun/tun_ports.h"
 
 namespace epochwall::vswitch {
 
@@ -42,11 +43,16 @@ class PacketIo final : public datapath::Output {
 
   LinkCounters GetVmLinkCounters() const { return {vm_queue_.counters(), GetReceiveDropCount(vm_socket_)}; }
   LinkCounters GetTunnelCounters() const { return {tunnel_queue_.counters(), GetReceiveDropCount(tunnel_socket_)}; }
+  LinkCounters GetTunCounters() const { return {tun_ports_.counters(), tun_ports_.malformed_message_count()}; }
+  TunPorts& tun_ports() { return tun_ports_; }
 
  private:
   using ProcessMethod = void (PacketProcessor::*)(Instant, std::span<const datapath::Datagram>);
 
-  void RunPass(const FileDescriptor& socket, ProcessMethod process);
+  void RunSocketPass(const FileDescriptor& socket, ProcessMethod process);
+  void RunTunPass(PortId port);
+  // `receive` fills `datagrams_`, and returns true if there may be more.
+  void RunPass(absl::FunctionRef<bool()> receive, ProcessMethod process);
   bool IsBatchFull() const;
 
   PacketProcessor& processor_;
@@ -57,6 +63,7 @@ class PacketIo final : public datapath::Output {
   std::vector<datapath::Datagram> datagrams_;
   SendQueue vm_queue_;
   SendQueue tunnel_queue_;
+  TunPorts tun_ports_;
   ReadWatcher vm_watcher_;
   ReadWatcher tunnel_watcher_;
 };

@@ -1,0 +1,46 @@
+// The TUN device that makes a network namespace a port's VM.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <string>
+#include <vector>
+
+#include "common/files.h"
+#include "common/ids.h"
+#include "common/ip_address.h"
+
+namespace epochwall::attach {
+
+struct DeviceSettings {
+  std::vector<IpAddress> addresses;
+  std::vector<IpPrefix> subnets;  // Every subnet of the port's network.
+  size_t mtu = 0;
+};
+
+// "ew" and the number in decimal or, where that exceeds the kernel's 15 characters, "e" and the number in hexadecimal.
+std::string GetDeviceName(PortId port);
+
+// The device is persistent: it keeps its addresses and its connections when the last descriptor closes.
+class TunDevice {
+ public:
+  // Creates the device in the namespace that `ip netns` calls `namespace_name`, or opens the one that is there.
+  // Throws CommandError.
+  TunDevice(std::string namespace_name, PortId port);
+
+  // Sets the addresses, routes and MTU with iproute2's `ip`. Throws CommandError.
+  void Configure(const DeviceSettings& settings) const;
+  // False once the device or the namespace's name has been deleted.
+  bool Exists() const;
+
+  const FileDescriptor& descriptor() const { return descriptor_; }
+  const std::string& name() const { return name_; }
+
+ private:
+  std::string namespace_name_;
+  std::string name_;
+  struct stat namespace_status_{};
+  FileDescriptor descriptor_;
+};
+
+}  // namespace epochwall::attach

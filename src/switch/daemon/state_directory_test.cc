@@ -1,0 +1,87 @@
+#include "switch/daemon/state_directory.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "switch/daemon/tunnel_key_file.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+constexpr size_t kStep = 64 << 10;
+
+class StateDirectoryTest : public testing::Test {
+ protected:
+  StateDirectoryTest() {
+    std::string name = testing::TempDir() + "epochwall-switch-XXXXXX";
+    directory_ = mkdtemp(name.data());
+    path_ = directory_ / "file";
+  }
+  ~StateDirectoryTest() override { std::filesystem::remove_all(directory_); }
+
+  std::filesystem::path directory_;
+  std::filesystem::path path_;
+};
+
+TEST_F(StateDirectoryTest, SecondLockIsRefusedUntilTheFirstIsReleased) {
+  FileDescriptor lock = LockStateDirectory(directory_);
+  EXPECT_THROW(LockStateDirectory(directory_), std::system_error);
+  lock = FileDescriptor();
+  EXPECT_TRUE(LockStateDirectory(directory_).is_open());
+}
+
+TEST_F(StateDirectoryTest, StateFileKeepsItsContentsAndItsLimit) {
+  {
+    MappedStateFile file(path_, 2 * kStep);
+    ASSERT_TRUE(file.Grow(kStep));
+    file.GetBytes().back() = 7;
+    EXPECT_FALSE(file.Grow(3 * kStep));
+  }
+  MappedStateFile file(path_, 2 * kStep);
+  ASSERT_EQ(file.GetBytes().size(), kStep);
+  EXPECT_EQ(file.GetBytes().back(), 7);
+}
+
+TEST_F(StateDirectoryTest, StateFileContinuesInMemoryWhenAllocationFails) {
+  MappedStateFile file(path_, 4 * kStep);
+  ASSERT_TRUE(file.Grow(kStep));
+  file.GetBytes()[0] = 7;
+  rlimit original{};
+  getrlimit(RLIMIT_FSIZE, &original);
+  const rlimit lowered{kStep, original.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &lowered);
+  const bool has_grown = file.Grow(4 * kStep);
+  setrlimit(RLIMIT_FSIZE, &original);
+
+  ASSERT_TRUE(has_grown);
+  file.GetBytes().back() = 8;
+  EXPECT_EQ(file.GetBytes()[0], 7);
+  EXPECT_FALSE(file.is_persistent());
+  EXPECT_FALSE(std::filesystem::exists(path_));
+}
+
+TEST_F(StateDirectoryTest, KeyFileAcceptsCommentsAndWindowsText) {
+  WriteFileAtomically(path_,
+                      "\xef\xbb\xbf# keys\r\n\r\n 7\t" + std::string(64, 'A') + " # new\r\n3 " + std::string(64, '1'));
+  const std::vector<packet::TunnelKey> keys = ReadTunnelKeys(path_);
+  ASSERT_EQ(keys.size(), 2);
+  EXPECT_EQ(keys[0].id, 7);
+  EXPECT_EQ(keys[0].secret[31], 0xaa);
+  EXPECT_EQ(keys[1].id, 3);
+}
+
+TEST_F(StateDirectoryTest, KeyFileErrorsNeverQuoteTheSecret) {
+  const std::string secret(64, '5');
+  for (const std::string& text : {"256 " + secret, "1 " + secret + "5", secret, "1 " + secret + "\n1 " + secret,
+                                  "1 x" + secret.substr(1), std::string()}) {
+    WriteFileAtomically(path_, text);
+    EXPECT_THAT([&] { ReadTunnelKeys(path_); },
+                testing::ThrowsMessage<std::invalid_argument>(testing::Not(testing::HasSubstr("55555555"))));
+  }
+}
+
+}  // namespace
+}  // namespace epochwall::vswitch

@@ -1,0 +1,191 @@
+#include "switch/tun/offload.h"
+
+#include <algorithm>
+#include <climits>
+#include <optional>
+
+#include "packet/checksum.h"
+#include "packet/ip_packet.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+using packet::ByteSpan;
+using packet::ComputeChecksum;
+using packet::Load;
+using packet::Store;
+
+constexpr size_t kIpv4IdOffset = 4;
+constexpr size_t kIpv4ChecksumOffset = 10;
+constexpr size_t kTcpSequenceOffset = 4;
+constexpr size_t kTcpFlagsOffset = 13;
+constexpr size_t kTcpChecksumOffset = 16;
+constexpr uint8_t kTcpCwr = 0x80;
+constexpr size_t kMaxJoinedSize = 65535;
+// Linux's smallest MSS with timestamps. It bounds the packets that one message expands to.
+constexpr size_t kMinSegmentSize = 8;
+
+bool IsIpv4(const uint8_t* ip_packet) { return ip_packet[0] >> 4 == 4; }
+size_t GetTcpHeaderSize(const uint8_t* tcp_header) { return (tcp_header[12] >> 4) * 4; }
+
+void SetIpPacketSize(uint8_t* ip_packet, size_t tcp_offset, size_t size) {
+  if (!IsIpv4(ip_packet)) return Store<uint16_t>(ip_packet + 4, size - packet::kIpv6HeaderSize);
+  Store<uint16_t>(ip_packet + 2, size);
+  Store<uint16_t>(ip_packet + kIpv4ChecksumOffset, 0);
+  Store<uint16_t>(ip_packet + kIpv4ChecksumOffset, ComputeChecksum({ip_packet, tcp_offset}));
+}
+
+// The checksum field holds the pseudo-header's sum. UDP reads 0 as "no checksum"; for TCP either zero is correct.
+void FinishChecksum(std::span<uint8_t> transport, size_t checksum_offset) {
+  const uint16_t checksum = ComputeChecksum(transport);
+  Store<uint16_t>(&transport[checksum_offset],
+                  checksum == 0 && checksum_offset != kTcpChecksumOffset ? 0xffff : checksum);
+}
+
+// Makes the headers of a whole burst, copied to `segment`, those of its piece at `payload_offset`.
+void AdjustSegmentHeaders(std::span<uint8_t> segment, size_t tcp_offset, size_t burst_size, size_t index,
+                          size_t payload_offset) {
+  uint8_t* const tcp = &segment[tcp_offset];
+  if (IsIpv4(segment.data())) Store<uint16_t>(&segment[kIpv4IdOffset], Load<uint16_t>(&segment[kIpv4IdOffset]) + index);
+  SetIpPacketSize(segment.data(), tcp_offset, segment.size());
+  Store<uint32_t>(tcp + kTcpSequenceOffset, Load<uint32_t>(tcp + kTcpSequenceOffset) + payload_offset);
+  if (index > 0) tcp[kTcpFlagsOffset] &= ~kTcpCwr;
+  if (payload_offset + segment.size() < burst_size) tcp[kTcpFlagsOffset] &= ~(packet::kTcpFin | packet::kTcpPsh);
+  // The pseudo-header's sum counts the burst's length.
+  const uint64_t sum = Load<uint16_t>(tcp + kTcpChecksumOffset) + (0xffff - (burst_size - segment.size()));
+  Store<uint16_t>(tcp + kTcpChecksumOffset, packet::FoldChecksum(sum));
+  FinishChecksum(segment.subspan(tcp_offset), kTcpChecksumOffset);
+}
+
+bool SplitBurst(const OffloadHeader& offload, ByteSpan burst, absl::FunctionRef<uint8_t*(size_t)> reserve) {
+  const size_t tcp_offset = offload.checksum_start;
+  if (packet::GetIpPacketSize(burst) != burst.size() || offload.gso_size < kMinSegmentSize ||
+      tcp_offset < (IsIpv4(burst.data()) ? packet::kIpv4HeaderSize : packet::kIpv6HeaderSize) ||
+      tcp_offset + packet::kTcpHeaderSize > burst.size()) {
+    return false;
+  }
+  const size_t header_size = tcp_offset + GetTcpHeaderSize(&burst[tcp_offset]);
+  if (header_size < tcp_offset + packet::kTcpHeaderSize || header_size >= burst.size()) return false;
+  // Refuses a burst whose repeated headers would make it many times larger.
+  if ((burst.size() - header_size) / offload.gso_size * header_size > 16 * kMaxJoinedSize) return false;
+  const ByteSpan payload = burst.subspan(header_size);
+  for (size_t offset = 0, index = 0; offset < payload.size(); offset += offload.gso_size, ++index) {
+    const size_t payload_size = std::min<size_t>(offload.gso_size, payload.size() - offset);
+    const std::span segment(reserve(header_size + payload_size), header_size + payload_size);
+    std::memcpy(segment.data(), burst.data(), header_size);
+    std::memcpy(&segment[header_size], &payload[offset], payload_size);
+    AdjustSegmentHeaders(segment, tcp_offset, burst.size(), index, offset);
+  }
+  return true;
+}
+
+// A TCP data segment without IP options or extension headers, whose only flags are ACK and perhaps PSH.
+struct Segment {
+  static std::optional<Segment> Parse(ByteSpan bytes) {
+    const bool is_ipv4 = !bytes.empty() && bytes[0] == 0x45;
+    const size_t tcp_offset = is_ipv4 ? packet::kIpv4HeaderSize : packet::kIpv6HeaderSize;
+    if (bytes.size() <= tcp_offset + packet::kTcpHeaderSize || bytes[is_ipv4 ? 9 : 6] != IPPROTO_TCP) return {};
+    if (is_ipv4 ? Load<uint16_t>(&bytes[6]) != packet::kIpv4DontFragment : bytes[0] >> 4 != 6) return {};
+    if ((bytes[tcp_offset + kTcpFlagsOffset] & ~packet::kTcpPsh) != packet::kTcpAck) return {};
+    const size_t header_size = tcp_offset + GetTcpHeaderSize(&bytes[tcp_offset]);
+    if (header_size < tcp_offset + packet::kTcpHeaderSize || header_size >= bytes.size()) return {};
+    return Segment{bytes, tcp_offset, header_size};
+  }
+
+  ByteSpan GetPayload() const { return bytes.subspan(header_size); }
+  uint32_t GetSequence() const { return Load<uint32_t>(&bytes[tcp_offset + kTcpSequenceOffset]); }
+  bool IsPushed() const { return (bytes[tcp_offset + kTcpFlagsOffset] & packet::kTcpPsh) != 0; }
+
+  // The addresses end both IP headers.
+  uint16_t SumPseudoHeader(size_t packet_size) const {
+    const ByteSpan addresses = bytes.first(tcp_offset).last(IsIpv4(bytes.data()) ? 8 : 32);
+    return static_cast<uint16_t>(~ComputeChecksum(addresses, IPPROTO_TCP + packet_size - tcp_offset));
+  }
+
+  bool HasCorrectChecksums() const {
+    return (!IsIpv4(bytes.data()) || ComputeChecksum(bytes.first(tcp_offset)) == 0) &&
+           ComputeChecksum(bytes.subspan(tcp_offset), SumPseudoHeader(bytes.size())) == 0;
+  }
+
+  // Compares everything but the lengths, checksums, IPv4 ID, sequence number and PSH.
+  bool HasSameHeaders(const Segment& other) const {
+    const auto matches = [&](size_t begin, size_t end) {
+      return std::memcmp(&bytes[begin], &other.bytes[begin], end - begin) == 0;
+    };
+    if (other.tcp_offset != tcp_offset || other.header_size != header_size) return false;
+    const bool ip_matches = IsIpv4(bytes.data()) ? matches(0, 2) && matches(6, 10) && matches(12, tcp_offset + 4)
+                                                 : matches(0, 4) && matches(6, tcp_offset + 4);
+    return ip_matches && matches(tcp_offset + 8, tcp_offset + 13) && matches(tcp_offset + 14, tcp_offset + 16) &&
+           matches(tcp_offset + 18, header_size);
+  }
+
+  ByteSpan bytes;
+  size_t tcp_offset;
+  size_t header_size;
+};
+
+// As in the kernel's GRO, a pushed or short segment ends the run.
+size_t CountJoinableSegments(const Segment& first, std::span<const ByteSpan> packets) {
+  Segment last = first;
+  size_t size = first.bytes.size();
+  size_t count = 1;
+  for (; count < packets.size() && count < IOV_MAX - 2; ++count) {
+    if (last.IsPushed() || last.bytes.size() < first.bytes.size()) break;
+    const std::optional<Segment> next = Segment::Parse(packets[count]);
+    if (!next || next->bytes.size() > first.bytes.size() || !first.HasSameHeaders(*next)) break;
+    size += next->GetPayload().size();
+    if (size > kMaxJoinedSize || next->GetSequence() - last.GetSequence() != last.GetPayload().size()) break;
+    if (!next->HasCorrectChecksums() || (count == 1 && !first.HasCorrectChecksums())) break;
+    last = *next;
+  }
+  return count;
+}
+
+iovec MakeBuffer(ByteSpan bytes) { return {const_cast<uint8_t*>(bytes.data()), bytes.size()}; }
+
+}  // namespace
+
+bool SplitTunMessage(ByteSpan message, absl::FunctionRef<uint8_t*(size_t size)> reserve) {
+  OffloadHeader offload;
+  if (message.size() <= sizeof offload) return false;
+  std::memcpy(&offload, message.data(), sizeof offload);
+  const ByteSpan bytes = message.subspan(sizeof offload);
+  const bool needs_checksum = (offload.flags & OffloadHeader::kNeedsChecksum) != 0;
+  if (offload.gso_type == OffloadHeader::kGsoTcpV4 || offload.gso_type == OffloadHeader::kGsoTcpV6) {
+    return needs_checksum && SplitBurst(offload, bytes, reserve);
+  }
+  if (offload.gso_type != OffloadHeader::kGsoNone) return false;
+  if (needs_checksum && size_t{offload.checksum_start} + offload.checksum_offset + 2 > bytes.size()) return false;
+  const std::span copy(reserve(bytes.size()), bytes.size());
+  std::ranges::copy(bytes, copy.begin());
+  if (needs_checksum) FinishChecksum(copy.subspan(offload.checksum_start), offload.checksum_offset);
+  return true;
+}
+
+size_t TunMessageBuilder::Build(std::span<const ByteSpan> packets) {
+  offload_ = {};
+  buffers_.assign({{&offload_, sizeof offload_}, MakeBuffer(packets[0])});
+  const std::optional<Segment> first = Segment::Parse(packets[0]);
+  const size_t count = first ? CountJoinableSegments(*first, packets) : 1;
+  if (count == 1) return 1;
+
+  size_t size = first->header_size;
+  buffers_[1] = {header_.data(), first->header_size};
+  for (const ByteSpan segment : packets.first(count)) {
+    size += buffers_.emplace_back(MakeBuffer(segment.subspan(first->header_size))).iov_len;
+  }
+  const size_t tcp_offset = first->tcp_offset;
+  std::memcpy(header_.data(), first->bytes.data(), first->header_size);
+  SetIpPacketSize(header_.data(), tcp_offset, size);
+  header_[tcp_offset + kTcpFlagsOffset] = packets[count - 1][tcp_offset + kTcpFlagsOffset];
+  Store<uint16_t>(&header_[tcp_offset + kTcpChecksumOffset], first->SumPseudoHeader(size));
+  offload_ = {.flags = OffloadHeader::kNeedsChecksum,
+              .gso_type = IsIpv4(header_.data()) ? OffloadHeader::kGsoTcpV4 : OffloadHeader::kGsoTcpV6,
+              .header_size = static_cast<uint16_t>(first->header_size),
+              .gso_size = static_cast<uint16_t>(first->GetPayload().size()),
+              .checksum_start = static_cast<uint16_t>(tcp_offset),
+              .checksum_offset = kTcpChecksumOffset};
+  return count;
+}
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,59 @@
+// Reads and writes the TUN devices of attached ports, as VM-link frames.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "common/ids.h"
+#include "datapath/io.h"
+#include "switch/io/packet_arena.h"
+#include "switch/io/udp_sender.h"
+#include "switch/tun/offload.h"
+
+namespace epochwall::vswitch {
+
+class TunPorts {
+ public:
+  // `on_readable` is expected to call Receive.
+  TunPorts(EventLoop& loop, DeliveryGuard& guard, std::function<void(PortId)> on_readable);
+
+  // `device` has IFF_NO_PI and IFF_VNET_HDR. It replaces the port's current device.
+  void Attach(PortId port, FileDescriptor device);
+  void Detach(PortId port) { devices_.erase(port); }
+
+  // Appends frames, which are valid until the next call. Returns true if the device may hold more.
+  bool Receive(PortId port, std::vector<datapath::Datagram>& frames);
+  // As datapath::Output::ReserveVm.
+  uint8_t* Reserve(size_t size, Instant deadline);
+  void Flush();
+
+  size_t GetByteCount() const { return output_arena_.GetUsedByteCount(); }
+  const SendCounters& counters() const { return counters_; }
+  uint64_t malformed_message_count() const { return malformed_message_count_; }
+
+ private:
+  struct Device {
+    FileDescriptor descriptor;
+    std::unique_ptr<ReadWatcher> watcher;
+  };
+
+  void WritePackets(PortId port);
+
+  EventLoop& loop_;
+  DeliveryGuard& guard_;
+  std::function<void(PortId)> on_readable_;
+  std::map<PortId, Device> devices_;
+  std::vector<uint8_t> read_buffer_;
+  PacketArena input_arena_;
+  PacketArena output_arena_;
+  std::vector<packet::ByteSpan> output_frames_;
+  std::vector<packet::ByteSpan> port_packets_;
+  Instant deadline_ = Instant::max();
+  TunMessageBuilder builder_;
+  SendCounters counters_;
+  uint64_t malformed_message_count_ = 0;
+};
+
+}  // namespace epochwall::vswitch

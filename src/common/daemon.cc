@@ -96,6 +96,8 @@ HttpResponse Daemon::HandleMonitoringRequest(const HttpRequest& request) {
   writer.AddGauge("healthy", "1 if /healthz answers 200.", problem.empty() ? 1 : 0);
   writer.AddGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
                   ToSeconds(tls_.GetCertificateExpiry().time_since_epoch()));
+  writer.AddCounter("reloads_total", "Completed reloads of keys and certificates.", reload_count_);
+  writer.AddCounter("reload_failures_total", "Reloads that found an invalid file.", reload_failure_count_);
   for (const auto& source : metrics_sources_) source(writer);
   return {200, headers, writer.Serialize()};
 }
@@ -104,8 +106,10 @@ void Daemon::Reload() {
   try {
     tls_.Reload();
     for (const auto& handler : reload_handlers_) handler();
+    ++reload_count_;
     spdlog::info("reloaded keys and certificates");
   } catch (const std::exception& error) {
+    ++reload_failure_count_;
     spdlog::error("reload failed: {}", error.what());
   }
 }

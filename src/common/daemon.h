@@ -44,6 +44,8 @@ class Daemon {
   std::vector<std::function<void()>> reload_handlers_;
   std::vector<std::function<void(MetricsWriter&)>> metrics_sources_;
   std::function<std::string()> health_check_;
+  uint64_t reload_count_ = 0;
+  uint64_t reload_failure_count_ = 0;
 };
 
 // A daemon's main function: parses the command line, loads the configuration, creates state_dir and calls `run`,

@@ -1,0 +1,49 @@
+# Entry points for Debian 12. Each installs the packages that it lacks (with sudo unless run as root).
+BUILD_DIR ?= build
+CMAKE_FLAGS ?=
+JOBS ?= $(shell tools/count_jobs.sh 1 1200)
+# Each end-to-end worker runs clusters of its own.
+E2E_JOBS ?= $(shell tools/count_jobs.sh 4 3000)
+# Debian's interpreter, which sees Debian's Python packages.
+PYTHON := /usr/bin/python3
+
+.PHONY: build demo test unit-test e2e-test lint format package clean configure programs
+.NOTPARALLEL:
+
+build: configure
+	cmake --build $(BUILD_DIR) --parallel $(JOBS)
+
+demo: programs
+	$(BUILD_DIR)/bin/epochwall demo
+
+test: unit-test e2e-test
+
+unit-test: build
+	ctest --test-dir $(BUILD_DIR) --parallel $(JOBS) --output-on-failure --timeout 1500
+
+e2e-test: build
+	@tools/install_packages.sh test
+	EPOCHWALL_BUILD_DIR=$(BUILD_DIR) $(PYTHON) -m pytest --numprocesses $(E2E_JOBS) --dist loadfile $(PYTEST_FLAGS)
+
+lint: configure
+	@tools/install_packages.sh lint
+	tools/lint.sh $(BUILD_DIR) $(JOBS)
+
+format:
+	@tools/install_packages.sh lint
+	git ls-files '*.cc' '*.h' '*.proto' | xargs clang-format-19 -i
+
+package: programs
+	@tools/install_packages.sh release
+	cpack --config $(BUILD_DIR)/CPackConfig.cmake -B dist
+
+clean:
+	rm -rf build build-* dist
+
+configure:
+	@tools/install_packages.sh build
+	cmake -S . -B $(BUILD_DIR) -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
+
+# Only what is installed: no tests or benchmarks.
+programs: configure
+	cmake --build $(BUILD_DIR) --parallel $(JOBS) --target programs

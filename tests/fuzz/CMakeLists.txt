@@ -1,0 +1,20 @@
+# Each NAME_fuzz.cc becomes the libFuzzer program fuzz/NAME_fuzz in the build that tools/fuzz.sh configures.
+# Other builds only compile the sources, so that they cannot fall behind the code.
+add_custom_target(fuzzers)
+file(GLOB fuzz_sources CONFIGURE_DEPENDS *_fuzz.cc)
+foreach(source IN LISTS fuzz_sources)
+  cmake_path(GET source STEM program)
+  if(EPOCHWALL_SANITIZE MATCHES "fuzzer-no-link")
+    add_executable(${program} ${source})
+    target_link_options(${program} PRIVATE -fsanitize=fuzzer)
+    set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/fuzz)
+  else()
+    add_library(${program} OBJECT ${source})
+  endif()
+  # A target links the components whose headers it includes.
+  file(STRINGS ${source} libraries REGEX "^#include \"[a-z_]+/")
+  list(TRANSFORM libraries REPLACE "^#include \"([a-z_]+)/.*" "epochwall_\\1")
+  list(FILTER libraries EXCLUDE REGEX "^epochwall_(absl|google)$")
+  target_link_libraries(${program} PRIVATE epochwall_common ${libraries})
+  add_dependencies(fuzzers ${program})
+endforeach()

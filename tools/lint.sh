@@ -1,0 +1,32 @@
+#!/bin/bash
+# Usage: lint.sh BUILD_DIRECTORY JOB_COUNT
+# Runs every formatter and linter on the tracked files, and fails if any of them does.
+set -uo pipefail
+cd "$(dirname "$0")/.." || exit
+build_directory=$1
+job_count=$2
+failed_checks=()
+
+# Usage: check_files PATHSPEC... -- XARGS_ARGUMENT...
+check_files() {
+  local pathspecs=()
+  while [[ $1 != -- ]]; do
+    pathspecs+=("$1")
+    shift
+  done
+  shift
+  git ls-files -z "${pathspecs[@]}" | xargs -0 --no-run-if-empty "$@" || failed_checks+=("$*")
+}
+
+check_files '*.cc' '*.h' '*.proto' -- clang-format-19 --dry-run --Werror
+check_files '*.py' -- /usr/bin/python3 -m flake8
+check_files '*.py' ':!tests' -- /usr/bin/python3 -m mypy --scripts-are-modules
+check_files '*.sh' .ci/run -- shellcheck
+
+# clang-tidy needs the generated headers.
+cmake --build "$build_directory" --parallel "$job_count" --target programs > /dev/null || exit
+check_files '*.cc' -- -P "$job_count" -n 1 clang-tidy-19 -p "$build_directory" --quiet \
+  --extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics
+
+for check in "${failed_checks[@]}"; do echo "Failed: $check" >&2; done
+((${#failed_checks[@]} == 0))

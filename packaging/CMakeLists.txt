@@ -1,9 +1,15 @@
-# The target `programs` builds only what is installed: src/cli is `epochwall`, and src/NAME is `epochwall-NAME`.
-file(GLOB programs CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*/main.cc)
-list(TRANSFORM programs REPLACE ".*/([^/]+)/main.cc" "epochwall-\\1")
-list(TRANSFORM programs REPLACE "-cli$" "")
-add_custom_target(programs)
-add_dependencies(programs ${programs})
+# The target `programs` builds only what is installed. It is defined last, once the components exist.
+function(add_programs_target)
+  add_custom_target(programs)
+  file(GLOB components RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*)
+  list(TRANSFORM components PREPEND epochwall-)
+  foreach(program IN LISTS components ITEMS epochwall)
+    if(TARGET ${program})
+      add_dependencies(programs ${program})
+    endif()
+  endforeach()
+endfunction()
+cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL add_programs_target)
 
 # What `cmake --install` and the Debian package hold besides the programs.
 install(DIRECTORY prometheus ${PROJECT_SOURCE_DIR}/bench/workloads ${PROJECT_SOURCE_DIR}/tools/wireshark

@@ -1,3 +1,5 @@
+#define OPENSSL_SUPPRESS_DEPRECATED  // See GenerateKey.
+
 #include "cluster/certificate_authority.h"
 
 #include <fmt/format.h>
@@ -30,15 +32,21 @@ std::shared_ptr<Object> TakeOwnership(Object* object, Result (*release)(Object*)
   return {object, release};
 }
 
+// The EC_KEY interface is deprecated, but with a provider's key OpenSSL 3.0 searches its encoders and decoders for each
+// certificate, under a global lock. journal/deployment.md has the measurements.
 std::shared_ptr<EVP_PKEY> GenerateKey() {
-  return TakeOwnership(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free, "generate a key");
+  const auto curve_key = TakeOwnership(EC_KEY_new_by_curve_name(NID_X9_62_prime256v1), EC_KEY_free, "allocate a key");
+  auto key = TakeOwnership(EVP_PKEY_new(), EVP_PKEY_free, "allocate a key");
+  Check(EC_KEY_generate_key(curve_key.get()) && EVP_PKEY_set1_EC_KEY(key.get(), curve_key.get()), "generate a key");
+  return key;
 }
 
 std::string FormatPem(X509* certificate, EVP_PKEY* key) {
   const auto output = TakeOwnership(BIO_new(BIO_s_mem()), BIO_free, "allocate a buffer");
   Check(PEM_write_bio_X509(output.get(), certificate), "encode a certificate");
   if (key != nullptr) {
-    Check(PEM_write_bio_PrivateKey(output.get(), key, nullptr, nullptr, 0, nullptr, nullptr), "encode a key");
+    Check(PEM_write_bio_ECPrivateKey(output.get(), EVP_PKEY_get0_EC_KEY(key), nullptr, nullptr, 0, nullptr, nullptr),
+          "encode a key");
   }
   char* data = nullptr;
   const size_t size = BIO_get_mem_data(output.get(), &data);

@@ -44,6 +44,10 @@ bool IsValidMachineName(const std::string& name) {
 }
 
 std::string ResolveAddress(const std::string& name) {
+  // getaddrinfo would read "10.0.0.010" as octal and "10.1" as 10.0.0.1.
+  if (name.find_first_not_of("0123456789.") == std::string::npos && !IpAddress::Parse(name)) {
+    throw std::invalid_argument(fmt::format("'{}' is not an IPv4 address", name));
+  }
   const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
   addrinfo* results = nullptr;
   if (const int error = getaddrinfo(name.c_str(), nullptr, &hints, &results); error != 0) {
@@ -58,9 +62,9 @@ ManifestBuilder::ManifestBuilder(proto::ClusterManifest manifest)
     : manifest_(std::move(manifest)), ports_(GetDefaultPorts()) {
   ports_.MergeFrom(manifest_.settings().ports());
   for (const Node& node : manifest_.nodes()) {
-    for (const std::string& endpoint : {node.monitoring_address(), node.service_address(), node.peer_address(),
-                                        node.vm_link(), node.tunnel_address(), node.control_address(),
-                                        node.udp_address()}) {
+    for (const std::string& endpoint :
+         {node.monitoring_address(), node.service_address(), node.peer_address(), node.vm_link(), node.tunnel_address(),
+          node.control_address(), node.udp_address()}) {
       used_endpoints_.emplace(node.machine(), endpoint);
     }
   }

@@ -1,0 +1,104 @@
+"""Multi-machine deployment. Each "machine" is one loopback address and a copy of its directory."""
+
+import os
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster
+from support.connection import Connection
+from support.programs import run_epochwall
+from support.traffic import Traffic
+from support.vm import Tenant
+
+# Local clusters never use 127.5.0.0/16, and only this module does.
+TOPOLOGY = """
+machines:
+  - addresses: 127.5.{subnet}.{{1..3}}
+    roles: [etcd, controller, relay]
+  - addresses: [127.5.{subnet}.10, 127.5.{subnet}.11]
+    hosts: 2
+"""
+
+
+class Deployment:
+    def __init__(self, root: Path, subnet: int, adopt_cluster: Callable[[Path], Cluster]) -> None:
+        self.root = root
+        self.adopt_cluster = adopt_cluster
+        self.machines: dict[str, Cluster] = {}
+        self.operator = Cluster(root / "operator")
+        (root / "topology.yaml").write_text(TOPOLOGY.format(subnet=subnet))
+        run_epochwall("deploy", root / "topology.yaml", "--state-dir", self.operator.directory)
+
+    def copy_directories(self) -> None:
+        for source in sorted((self.operator.directory / "machines").iterdir()):
+            shutil.copytree(source, self.root / source.name, dirs_exist_ok=True)
+            if source.name not in self.machines:
+                self.machines[source.name] = self.adopt_cluster(self.root / source.name)
+
+    def start(self) -> None:
+        self.copy_directories()
+        for name, machine in self.machines.items():
+            machine.start("--data-dir", self.root / "data" / name)
+        self.operator.start()
+
+    def run_on_machines(self, *arguments: str) -> None:
+        for machine in self.machines.values():
+            run_epochwall(*arguments, "--state-dir", machine.directory)
+
+
+@pytest.fixture
+def subnet() -> int:
+    """Differs between test runs that share a machine."""
+    return os.getpid() % 250
+
+
+@pytest.fixture
+def deployment(tmp_path: Path, subnet: int, adopt_cluster: Callable[[Path], Cluster]) -> Deployment:
+    return Deployment(tmp_path, subnet, adopt_cluster)
+
+
+def test_each_machine_gets_only_its_own_secrets(deployment: Deployment, subnet: int) -> None:
+    def list_files(machine: int) -> set[str]:
+        directory = deployment.operator.directory / "machines" / f"127.5.{subnet}.{machine}"
+        return {str(path.relative_to(directory)) for path in directory.rglob("*") if path.is_file()}
+
+    assert list_files(2) == {"cluster.json", "ca.pem", "secrets/admin.token", "nodes/etcd-1/bootstrap",
+                             *(f"nodes/{role}-1/identity.pem" for role in ("etcd", "controller", "relay"))}
+    assert list_files(11) == {"cluster.json", "ca.pem", "secrets/tunnel.keys",
+                              *(f"nodes/{role}-{i}/identity.pem" for role in ("switch", "host") for i in (2, 3))}
+
+
+def test_deployment_runs_grows_and_shrinks(deployment: Deployment, subnet: int) -> None:
+    deployment.start()
+    operator, machine = deployment.operator, deployment.machines[f"127.5.{subnet}.11"]
+    tenant = Tenant(operator)
+    group = tenant.create_open_security_group()
+    client = tenant.create_vm(0, [group])
+    connections = [Connection(client, tenant.create_vm(index, [group])).open() for index in (1, 2)]
+    assert any((deployment.root / "data" / f"127.5.{subnet}.11" / "switch-2").iterdir())
+    assert not list(operator.directory.rglob("bootstrap"))
+
+    machine.restart_nodes("switch-2")
+    connections[1].wait_until_flowing()
+    assert "runs on machine" in operator.run_command("node", "start", "switch-2", check=False).stderr
+
+    operator.run_command("node", "add", "switch", "--machine", f"127.5.{subnet}.12")
+    operator.run_command("node", "remove", "switch-3")
+    deployment.start()
+    Connection(client, tenant.create_vm(4, [group])).open()
+    assert sorted(path.stem for path in machine.directory.glob("run/*.pid")) == ["host-2", "switch-2"]
+
+
+def test_tunnel_key_is_rotated_one_step_at_a_time(deployment: Deployment) -> None:
+    deployment.start()
+    tenant = Tenant(deployment.operator)
+    group = tenant.create_open_security_group()
+    with Traffic([Connection(tenant.create_vm(0, [group]), tenant.create_vm(2, [group])).open()]) as traffic:
+        for expected_message in ("next step", "next step", "completes the rotation"):
+            assert expected_message in deployment.operator.run_command("rotate", "tunnel-key").stdout
+            deployment.copy_directories()
+            deployment.run_on_machines("node", "reload")
+    assert traffic.count_lost_packets() == 0

@@ -1,0 +1,117 @@
+"""Changes to a running cluster, each under traffic and rule edits, with no packet lost."""
+
+import ssl
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+import pytest
+
+from support.cluster import Cluster
+from support.connection import Connection
+from support.traffic import BackgroundTask, Traffic, edit_continuously
+from support.vm import Tenant, Vm
+
+
+class Workload:
+    """Connections between the first two hosts and within the first."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.tenant = Tenant(cluster)
+        self.group = self.tenant.create_open_security_group()
+        client, *servers = (self.create_vm(host_index) for host_index in (0, 0, 1))
+        self.connections = [Connection(client, server, protocol).open()
+                            for server in servers for protocol in ("tcp", "udp")]
+
+    def create_vm(self, host_index: int) -> Vm:
+        return self.tenant.create_vm(host_index, [self.group])
+
+    @contextmanager
+    def expect_no_loss(self) -> Iterator[None]:
+        """Inside the block, every packet arrives, every new connection opens and every edit commits."""
+        client, server = self.create_vm(0), self.create_vm(1)
+        with (edit_continuously(self.tenant, self.group), Traffic(self.connections) as traffic,
+              BackgroundTask(lambda: Connection(client, server).open(), 0.01)):
+            yield
+        assert traffic.count_lost_packets() == 0
+
+
+@pytest.fixture
+def workload(start_cluster: Callable[..., Cluster]) -> Workload:
+    return Workload(start_cluster(3))
+
+
+def fetch_api_certificate(cluster: Cluster) -> str:
+    address, port = cluster.get_node("controller-0")["service_address"].split(":")
+    return ssl.get_server_certificate((address, int(port)))
+
+
+def test_added_host_carries_traffic_and_is_removed_once_empty(workload: Workload) -> None:
+    cluster = workload.tenant.cluster
+    with workload.expect_no_loss():
+        assert "switch-3" in cluster.run_command("node", "add", "switch").stdout
+        vm = workload.create_vm(3)
+        Connection(vm, workload.create_vm(0)).open()
+
+        refusal = cluster.run_command("node", "remove", "switch-3", check=False)
+        assert refusal.returncode == 1 and "409" in refusal.stderr and cluster.is_healthy("switch-3")
+
+        cluster.admin.delete_resource("port", vm.id)
+        cluster.run_command("node", "remove", "switch-3")
+    assert cluster.get_node_names("switch", "host") == [f"{role}-{i}" for role in ("switch", "host") for i in range(3)]
+    assert len(cluster.admin.call("GET", "/v1/hosts")["hosts"]) == 3
+    assert not list(cluster.directory.glob("run/*-3.pid"))
+
+
+def test_every_relay_is_replaced(workload: Workload) -> None:
+    cluster = workload.tenant.cluster
+    with workload.expect_no_loss():
+        for name in cluster.get_node_names("relay"):
+            cluster.run_command("node", "add", "relay")
+            cluster.run_command("node", "remove", name)
+    assert sorted(relay["name"] for relay in cluster.admin.call("GET", "/v1/relays")["relays"]) == [
+        "relay-3", "relay-4", "relay-5"]
+    cluster.restart_nodes("switch-0", wipe=True)
+    cluster.wait_until_healthy("switch-0")
+
+
+def test_tunnel_key_is_rotated(workload: Workload) -> None:
+    cluster = workload.tenant.cluster
+    key_file = cluster.directory / "secrets/tunnel.keys"
+    old_key = key_file.read_text().split()[1]
+    with workload.expect_no_loss():
+        cluster.run_command("rotate", "tunnel-key")
+    assert old_key not in key_file.read_text()
+    # A restarted switch has only the new key, so its peers must be using it.
+    cluster.restart_nodes("switch-1")
+    workload.connections[-1].wait_until_flowing()
+
+
+@pytest.mark.parametrize("secret", ["certificates", "ca"])
+def test_certificates_are_rotated(workload: Workload, secret: str) -> None:
+    cluster = workload.tenant.cluster
+    old_certificate, old_authority = fetch_api_certificate(cluster), (cluster.directory / "ca.pem").read_text()
+    with workload.expect_no_loss():
+        cluster.run_command("rotate", secret)
+    assert fetch_api_certificate(cluster) != old_certificate
+    assert (old_authority in (cluster.directory / "ca.pem").read_text()) == (secret == "certificates")
+
+    # Open links outlive a rotation; these restarts make the other nodes open new ones.
+    cluster.run_command("node", "restart", "--role", "etcd", "--role", "relay")
+    cluster.wait_until_healthy("switch-0", "switch-1")
+    Connection(workload.create_vm(0), workload.create_vm(1)).open()
+
+
+def test_rolling_restart_of_the_control_plane_loses_no_packet(workload: Workload) -> None:
+    with workload.expect_no_loss():
+        workload.tenant.cluster.run_command("node", "restart", "--role", "etcd", "relay", "controller")
+
+
+def test_rolling_restart_of_every_node_loses_no_connection(workload: Workload) -> None:
+    cluster = workload.tenant.cluster
+    names = cluster.get_node_names("etcd", "controller", "relay", "switch")
+    old_process_ids = {cluster.get_process_id(name) for name in names}
+    with edit_continuously(workload.tenant, workload.group), Traffic(workload.connections):
+        cluster.run_command("node", "restart")
+    assert old_process_ids.isdisjoint(cluster.get_process_id(name) for name in names)
+    for connection in workload.connections:
+        connection.assert_flowing()

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <map>
 #include <random>
 
@@ -105,7 +106,7 @@ TEST_F(SendQueueTest, PassedDeadlineVoidsOnlyItsOwnBatch) {
   const Bytes later = Enqueue(destination, 100, 1);
   queue_.Flush();
   EXPECT_EQ(queue_.counters().voided_packet_count, 2);
-  EXPECT_EQ(ReceiveByFlow(destination)[1], std::vector{later});
+  EXPECT_EQ(ReceiveByFlow(destination)[1], std::vector<Bytes>{later});
 }
 
 }  // namespace

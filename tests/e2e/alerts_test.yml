@@ -1,0 +1,29 @@
+# Input for `promtool test rules`, run by test_monitoring.py.
+rule_files:
+  - ../../packaging/prometheus/alerts.yml
+evaluation_interval: 10s
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="epochwall", role="relay", node="relay-0", machine="a"}', values: 1 0 0 0 0}
+      - {series: 'up{job="epochwall", role="relay", node="relay-1", machine="b"}', values: 1 1 1 0 0}
+      - {series: 'up{job="epochwall", role="relay", node="relay-2", machine="c"}', values: 1 1 1 1 1}
+      - {series: 'epochwall_controller_active{node="controller-0"}', values: 1 1 1 stale}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: EpochwallNodeDown
+        exp_alerts:
+          - exp_labels: {job: epochwall, role: relay, node: relay-0, machine: a, severity: warning}
+            exp_annotations: {summary: relay-0 on a does not answer.}
+      - {eval_time: 2m, alertname: EpochwallRelayQuorumLost}
+      - {eval_time: 2m, alertname: EpochwallNoActiveController}
+      - eval_time: 4m
+        alertname: EpochwallRelayQuorumLost
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No majority of relays is up, so edits wait."}
+      - eval_time: 4m
+        alertname: EpochwallNoActiveController
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No controller is active, so edits are refused."}

@@ -1,6 +1,7 @@
 #include "switch/io/delivery_guard.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -60,6 +61,10 @@ struct PauseResult {
 // Pauses one sender at each instruction, lets every lease expire, and resumes them all.
 PauseResult PauseAtEveryInstruction(bool ignores_signal) {
   const FileDescriptor receiver = OpenUdpSocket(kLoopback);
+  // Stepping is many times faster without wake-ups across CPUs.
+  cpu_set_t cpus{};
+  CPU_SET(sched_getcpu(), &cpus);
+  sched_setaffinity(0, sizeof cpus, &cpus);
   std::vector<pid_t> processes;
   // Only a sanitizer build has so many instructions that the stride grows.
   for (size_t instruction_count = 0;; instruction_count += 1 + instruction_count / 400 * 8) {

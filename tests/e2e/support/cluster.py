@@ -129,6 +129,16 @@ class Cluster:
         for name in names:
             wait_until(lambda: self.is_healthy(name), f"{name} is healthy")
 
+    def wait_until_switches_recovered(self) -> None:
+        """Wait until every switch is healthy, has finished restoring and has current backups."""
+        def is_recovered(name: str) -> bool:
+            metrics = self.fetch_metrics(name)
+            return not metrics["epochwall_switch_restoring"] and not metrics["epochwall_switch_missing_backups"]
+
+        for name in self.get_node_names("switch"):
+            self.wait_until_healthy(name)
+            wait_until(lambda: is_recovered(name), f"{name} has restored its entries and has its backups")
+
     def read_log(self, name: str) -> str:
         return Path(self.get_node(name)["log_file"]).read_text(errors="replace")
 

@@ -1,0 +1,51 @@
+"""VMs that are network namespaces with the kernel's own stack, attached with `epochwall port attach`."""
+
+import subprocess
+import uuid
+from collections.abc import Sequence
+
+from .packets import is_ipv6
+from .vm import Tenant
+from .waiting import wait_until
+
+
+class NamespaceVm:
+    """Raises CalledProcessError if namespaces cannot be created."""
+
+    def __init__(self, tenant: Tenant, host_index: int, security_groups: Sequence[str]) -> None:
+        self.name = f"epochwall-test-{uuid.uuid4().hex[:12]}"
+        self.port = tenant.cluster.admin.create_resource("port", **{
+            "project_id": tenant.api.project_id, "network_id": tenant.network_id,
+            "security_groups": list(security_groups), "binding:host_id": f"host-{host_index}",
+            "fixed_ips": [{"subnet_id": tenant.subnet_id}, {"subnet_id": tenant.subnet6_id}]})
+        tenant.cluster.admin.wait_until_enforced()
+        self.id: str = self.port["id"]
+        self.device = f"ew{self.port['binding:vif_details']['port_number']}"
+        self.address, self.address6 = sorted((ip["ip_address"] for ip in self.port["fixed_ips"]), key=is_ipv6)
+        self._processes: list[subprocess.Popen[str]] = []
+        subprocess.run(["ip", "netns", "add", self.name], check=True)
+
+    def close(self) -> None:
+        for process in self._processes:
+            process.kill()
+            process.wait()
+        subprocess.run(["ip", "netns", "delete", self.name], capture_output=True)
+
+    def run(self, *command: object, check: bool = True, timeout: float = 120) -> subprocess.CompletedProcess[str]:
+        result = subprocess.run(self._wrap_command(command), capture_output=True, text=True, timeout=timeout)
+        assert not check or result.returncode == 0, f"{command} failed:\n{result.stdout}{result.stderr}"
+        return result
+
+    def start(self, *command: object) -> subprocess.Popen[str]:
+        """The process has pipes for stdin and stdout, and is killed by `close`."""
+        self._processes.append(
+            subprocess.Popen(self._wrap_command(command), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        return self._processes[-1]
+
+    def start_server(self, tcp_port: int, *command: object) -> subprocess.Popen[str]:
+        process = self.start(*command)
+        wait_until(lambda: self.run("ss", "-Hltn", f"sport = :{tcp_port}").stdout, f"{command} listens")
+        return process
+
+    def _wrap_command(self, command: Sequence[object]) -> list[str]:
+        return ["ip", "netns", "exec", self.name, *map(str, command)]

@@ -1,0 +1,79 @@
+"""Changing a port's host keeps its connections."""
+
+import time
+from dataclasses import dataclass
+
+import pytest
+
+from support.api import get_path
+from support.connection import Connection
+from support.vm import Tenant, Vm, assert_dropped
+
+# For this long, the old host passes packets on to the new one.
+REDIRECT_PERIOD = 2.0
+
+
+@dataclass
+class Pair:
+    """No rule lets the server open a connection, so its packets pass only on migrated entries."""
+
+    client: Vm
+    server: Vm
+    rule_id: str
+    connections: list[Connection]
+
+    def wait_until_flowing(self) -> None:
+        for connection in self.connections:
+            connection.wait_until_flowing()
+
+
+@pytest.fixture
+def pair(tenant: Tenant) -> Pair:
+    server_group = tenant.create_security_group(allow_egress=False)
+    rule_id = tenant.create_rule(server_group)
+    client, server = tenant.create_vm(0, [tenant.create_security_group()]), tenant.create_vm(1, [server_group])
+    connections = [Connection(client, server, protocol).open() for protocol in ["tcp"] * 40 + ["udp"] * 10]
+    return Pair(client, server, rule_id, connections)
+
+
+def migrate_together(tenant: Tenant, *moves: tuple[Vm, int]) -> None:
+    tenant.cluster.admin.run_transaction(*(
+        ("PUT", get_path("port", vm.id), {"port": {"binding:host_id": f"host-{index}"}}) for vm, index in moves))
+    tenant.cluster.admin.wait_until_enforced()
+    for vm, index in moves:
+        vm.vm_link = tenant.cluster.get_node(f"switch-{index}")["vm_link"]
+
+
+def test_either_end_moves_onto_and_off_the_other_ends_host(tenant: Tenant, pair: Pair) -> None:
+    for vm, host_index in ((pair.server, 2), (pair.client, 3), (pair.client, 2), (pair.server, 1), (pair.client, 0)):
+        tenant.migrate_vm(vm, host_index)
+        pair.wait_until_flowing()
+
+
+@pytest.mark.parametrize("client_host, server_host", [(2, 3), (1, 0), (2, 2)])
+def test_both_ends_move_at_once(tenant: Tenant, pair: Pair, client_host: int, server_host: int) -> None:
+    migrate_together(tenant, (pair.client, client_host), (pair.server, server_host))
+    pair.wait_until_flowing()
+
+
+def test_idle_connections_survive_two_moves_and_two_wipes(tenant: Tenant, pair: Pair) -> None:
+    migrate_together(tenant, (pair.client, 2), (pair.server, 3))
+    migrate_together(tenant, (pair.client, 1), (pair.server, 2))
+    time.sleep(REDIRECT_PERIOD + 0.5)
+    tenant.cluster.restart_nodes("switch-1", "switch-2", wipe=True)
+    pair.wait_until_flowing()
+    tenant.cluster.wait_until_healthy("switch-1", "switch-2")
+
+
+def test_old_host_no_longer_accepts_the_ports_packets(tenant: Tenant, pair: Pair) -> None:
+    old_vm_link = pair.client.vm_link
+    tenant.migrate_vm(pair.client, 2)
+    pair.client.vm_link = old_vm_link
+    assert_dropped(pair.client, pair.server, pair.connections[0].build_packet(from_client=True))
+
+
+def test_blocked_connection_stays_blocked_after_a_move(tenant: Tenant, pair: Pair) -> None:
+    tenant.delete_rule(pair.rule_id)
+    migrate_together(tenant, (pair.client, 2), (pair.server, 3))
+    pair.connections[0].assert_blocked()
+    pair.connections[-1].assert_blocked()

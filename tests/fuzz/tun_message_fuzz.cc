@@ -1,0 +1,21 @@
+// Splits the input as a message read from a TUN device, then joins the packets as for a write.
+#include <cstdlib>
+
+#include "switch/tun/offload.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace epochwall;
+  std::vector<packet::Bytes> packets;
+  const bool is_valid = vswitch::SplitTunMessage(
+      {data, size}, [&](size_t packet_size) { return packets.emplace_back(packet_size).data(); });
+  if (is_valid == packets.empty()) std::abort();
+
+  const std::vector<packet::ByteSpan> views(packets.begin(), packets.end());
+  vswitch::TunMessageBuilder builder;
+  for (std::span remaining(views); !remaining.empty();) {
+    const size_t count = builder.Build(remaining);
+    if (count == 0 || count > remaining.size()) std::abort();
+    remaining = remaining.subspan(count);
+  }
+  return 0;
+}

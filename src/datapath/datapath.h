@@ -19,12 +19,12 @@
 
 #include <memory>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "absl/container/btree_map.h"
 #include "absl/functional/function_ref.h"
 #include "conntrack/storage.h"
+#include "datapath/config.h"
 #include "datapath/io.h"
 #include "datapath/reports.h"
 #include "lease/lease_set.h"
@@ -32,16 +32,6 @@
 #include "policy/store.h"
 
 namespace epochwall::datapath {
-
-struct Config {
-  std::string cluster_id;
-  std::string host_id;
-  Endpoint tunnel_address;
-  std::vector<packet::TunnelKey> keys;  // At least one.
-  uint64_t seed = 0;                    // Secret, and different at each start.
-  uint32_t max_entries = 4'000'000;
-  uint32_t default_tenant_quota = 1'000'000;  // Entries on this host.
-};
 
 class Datapath {
  public:

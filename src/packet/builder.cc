@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "packet/checksum.h"
+
 namespace epochwall::packet {
 namespace {
 
@@ -13,14 +15,6 @@ constexpr uint8_t kHopLimit = 64;
 constexpr size_t kIpv6FragmentHeaderSize = 8;
 // Keeps an error within the 576 bytes that every IPv4 host accepts.
 constexpr size_t kMaxQuoteSize = 548;
-
-// The Internet checksum of RFC 1071, continuing from `sum`.
-uint16_t ComputeChecksum(ByteSpan bytes, uint64_t sum = 0) {
-  for (; bytes.size() >= 2; bytes = bytes.subspan(2)) sum += Load<uint16_t>(bytes.data());
-  if (!bytes.empty()) sum += bytes[0] << 8;
-  while (sum >> 16 != 0) sum = (sum & 0xffff) + (sum >> 16);
-  return static_cast<uint16_t>(~sum);
-}
 
 uint64_t SumAddress(const IpAddress& address) {
   return (address.high >> 32) + (address.high & 0xffffffff) + (address.low >> 32) + (address.low & 0xffffffff);

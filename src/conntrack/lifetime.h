@@ -1,0 +1,56 @@
+// Protocol state, which decides nothing but an entry's idle timeout.
+//
+// Tracking is liberal. Only the two VMs can send on a tuple, and two switches see different losses, so no segment is
+// ever dropped for its sequence number. Sequence numbers serve only to tell a real close from a stray FIN or RST:
+// a FIN counts once the other VM acknowledges it, and a RST when it is exactly in sequence.
+#pragma once
+
+#include <string_view>
+
+#include "conntrack/entry.h"
+#include "packet/ip_packet.h"
+
+namespace epochwall::conntrack {
+
+inline constexpr uint32_t kTcpHandshakeTimeoutSeconds = 120;
+inline constexpr uint32_t kTcpEstablishedTimeoutSeconds = 5 * 24 * 3600;
+// After a close that may have been stray. Longer than TCP's default keepalive interval.
+inline constexpr uint32_t kTcpUnconfirmedCloseTimeoutSeconds = 3 * 3600;
+inline constexpr uint32_t kTcpClosedTimeoutSeconds = 30;
+inline constexpr uint32_t kIcmpTimeoutSeconds = 30;
+// UDP and every other protocol.
+inline constexpr uint32_t kUnrepliedTimeoutSeconds = 60;
+inline constexpr uint32_t kRepliedTimeoutSeconds = 180;
+inline constexpr uint32_t kBlockedTimeoutSeconds = 180;
+inline constexpr uint32_t kMinTimeoutSeconds = 30;
+
+enum class Sender : uint8_t { kLocal, kRemote };
+
+bool IsClosed(const Entry& entry);
+uint32_t GetTimeoutSeconds(const Entry& entry);
+// "opening", "established", "closing" or "closed".
+std::string_view GetStateName(const Entry& entry);
+// For a segment that starts or ends something, or follows one that did.
+void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment);
+
+inline uint16_t GetNextSequence(const packet::IpPacket& segment) {
+  const bool takes_number = (segment.tcp_flags & (packet::kTcpSyn | packet::kTcpFin)) != 0;
+  return segment.tcp_sequence + segment.bytes.size() - segment.payload_offset + (takes_number ? 1 : 0);
+}
+
+inline void TrackPacket(Entry& entry, Sender sender, const packet::IpPacket& packet) {
+  if (entry.GetProtocol() != IPPROTO_TCP) {
+    if (entry.HasAny(Entry::kInitiator) != (sender == Sender::kLocal)) entry.flags |= Entry::kEstablished;
+    return;
+  }
+  if (packet.fragment == packet::FragmentKind::kLater) return;
+  constexpr unsigned kStateMask = Entry::kEstablished | Entry::kLocalFin | Entry::kRemoteFin | Entry::kReset;
+  if ((entry.flags & kStateMask) == Entry::kEstablished &&
+      (packet.tcp_flags & (packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst)) == 0) [[likely]] {
+    entry.next_sequence[static_cast<size_t>(sender)] = GetNextSequence(packet);
+  } else {
+    TrackTcpTransition(entry, sender, packet);
+  }
+}
+
+}  // namespace epochwall::conntrack

@@ -1,0 +1,94 @@
+#include "conntrack/table.h"
+
+#include <algorithm>
+#include <atomic>
+
+namespace epochwall::conntrack {
+
+Table::Table(StateFile& file, uint32_t max_entries, uint64_t seed, absl::FunctionRef<void(const Entry&)> visit_attached)
+    : file_(file), max_entries_(max_entries), hasher_(seed) {
+  for (const Segment& segment : file.ListAttachedSegments(SegmentLabel::Kind::kEntries)) {
+    segments_.push_back(reinterpret_cast<Columns*>(segment.bytes));
+  }
+  unchecked_limit_ = GetSlotLimit();
+  unchecked_.resize(unchecked_limit_);
+  index_.Reserve(unchecked_limit_);
+  for (Slot slot = 0; slot < unchecked_limit_; ++slot) {
+    if (IsLive(slot) && AttachEntry(slot)) {
+      visit_attached(GetEntry(slot));
+    } else if (slot % kSlotsPerSegment != 0) {
+      free_slots_.push_back(slot);
+    }
+  }
+  std::ranges::reverse(free_slots_);
+}
+
+bool Table::AttachEntry(Slot slot) {
+  Entry& entry = GetEntry(slot);
+  const HashedKey key = Hash(GetKey(slot));
+  if (entry.checksum != ComputeChecksum(key.key, entry) || Find(key) != kNoSlot) {
+    entry.flags = 0;
+    return false;
+  }
+  index_.Insert(key.hash, slot);
+  unchecked_[slot] = true;
+  ++size_;
+  return true;
+}
+
+uint32_t Table::ComputeChecksum(const Key& key, const Entry& entry) const {
+  const Hasher& checksummer = file_.checksummer();
+  const uint64_t hash = checksummer.HashPair(checksummer.HashKey(key), ToNumber(entry.remote_port));
+  return checksummer.HashPair(hash, entry.flags & Entry::kInitiator);
+}
+
+Key Table::GetKey(Slot slot) const {
+  const Entry& entry = GetEntry(slot);
+  Key key{entry.port, entry.addresses, entry.l4_ports, entry.kind};
+  if (key.IsIpv6()) key.upper = GetUpperAddresses(slot);
+  return key;
+}
+
+bool Table::AddSegment() {
+  uint8_t* segment = file_.AllocateSegment({SegmentLabel::Kind::kEntries});
+  if (segment == nullptr) return false;
+  segments_.push_back(reinterpret_cast<Columns*>(segment));
+  for (Slot slot = GetSlotLimit() - 1; slot % kSlotsPerSegment != 0; --slot) free_slots_.push_back(slot);
+  return true;
+}
+
+Slot Table::Insert(const HashedKey& key, const Entry& entry, const Provenance& provenance) {
+  if (size_ >= max_entries_ || (free_slots_.empty() && !AddSegment())) return kNoSlot;
+  const Slot slot = free_slots_.back();
+  free_slots_.pop_back();
+
+  Entry staged = entry;
+  staged.port = key.key.port;
+  staged.addresses = key.key.addresses;
+  staged.l4_ports = key.key.l4_ports;
+  staged.kind = key.key.kind;
+  staged.checksum = ComputeChecksum(key.key, entry);
+  staged.flags &= ~Entry::kLive;
+  GetEntry(slot) = staged;
+  GetProvenance(slot) = provenance;
+  if (key.key.IsIpv6()) GetUpperAddresses(slot) = key.key.upper;
+  std::atomic_signal_fence(std::memory_order_release);
+  GetEntry(slot).flags = staged.flags | Entry::kLive;
+
+  index_.Insert(key.hash, slot);
+  if (IsUnchecked(slot)) SetChecked(slot);
+  ++size_;
+  MarkChanged(slot);
+  return slot;
+}
+
+void Table::Erase(Slot slot) {
+  index_.Erase(hasher_.HashKey(GetKey(slot)), slot);
+  GetEntry(slot).flags = 0;
+  std::atomic_signal_fence(std::memory_order_release);
+  free_slots_.push_back(slot);
+  --size_;
+  MarkChanged(slot);
+}
+
+}  // namespace epochwall::conntrack

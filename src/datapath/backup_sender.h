@@ -1,0 +1,52 @@
+// Mirrors the whole table to two other switches.
+//
+// Any two wipes then leave a complete copy of every table, a wiped switch restores from two known places instead of
+// from its thousand peers, and the cost per switch does not depend on the fleet's size. See journal/backups.md.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "datapath/backup_stream.h"
+
+namespace epochwall::datapath {
+
+class BackupSender {
+ public:
+  BackupSender(Context& context, conntrack::Table& table)
+      : context_(context), table_(table), incarnation_(context.random() >> kStreamCounterBits | 1) {}
+
+  void SetCandidates(const std::vector<Endpoint>& candidates);
+  // Takes the table's changed slots.
+  void CollectChanges();
+  // Returns false if `body` is malformed.
+  bool HandleAck(packet::Reader body);
+  void Tick();
+  Instant GetNextDeadline() const;
+
+  // Every mirror has every change from before this time.
+  Instant GetAcknowledgedTime() const;
+  size_t CountMissingBackups() const;
+  bool IsCurrentStream(uint64_t id) const;
+  // Started by this process, so it holds nothing that the table lacks.
+  bool IsOwnStream(uint64_t id) const { return id >> kStreamCounterBits == incarnation_; }
+  // Switches whose stream has ended since the last call.
+  std::vector<Endpoint> TakeFormerTargets() { return std::exchange(former_targets_, {}); }
+
+ private:
+  static constexpr int kStreamCounterBits = 20;
+
+  bool IsTarget(Endpoint peer) const;
+  std::unique_ptr<BackupStream> StartStream(Endpoint target);
+  void ReplaceFailedStream(std::unique_ptr<BackupStream>& stream);
+
+  Context& context_;
+  conntrack::Table& table_;
+  uint64_t incarnation_;
+  uint64_t stream_count_ = 0;
+  std::vector<Endpoint> candidates_;
+  std::vector<std::unique_ptr<BackupStream>> streams_;
+  std::vector<Endpoint> former_targets_;
+};
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,49 @@
+// The parts that both directions of the pipeline use.
+#pragma once
+
+#include "datapath/drop_log.h"
+#include "datapath/entry_exchange.h"
+#include "datapath/peer_leases.h"
+
+namespace epochwall::datapath {
+
+// Packets whose table lookups are prefetched together.
+inline constexpr size_t kBatchSize = 32;
+
+struct Core {
+  Core(const Config& config, const policy::Store& store, lease::LeaseSet& leases, conntrack::Storage& storage,
+       Output& output, Time time)
+      : context(config, store, leases, output, time),
+        file(storage, config.cluster_id + " " + config.host_id, context.random()),
+        ports(context, config.default_tenant_quota),
+        tracker(context, ports, file, config.max_entries) {}
+
+  Context context;
+  conntrack::StateFile file;
+  PortTable ports;
+  Tracker tracker;
+  DropLog drops{context, ports};
+  Reconciler reconciler{context, ports, tracker};
+  HoldQueue held{context};
+  EntryExchange exchange{context, ports, tracker, reconciler, held};
+  PeerLeases peer_leases{context};
+};
+
+// The header carries the L4 fields that a later fragment lacks.
+inline void CopyFlowToHeader(const packet::Tuple& tuple, packet::PacketHeader& header) {
+  header.src_port = tuple.ports.src_port;
+  header.dst_port = tuple.ports.dst_port;
+  header.protocol = tuple.protocol;
+  if (tuple.ports.is_icmp_reply) header.flags |= packet::PacketHeader::kIcmpReply;
+}
+
+inline bool ParseWithHeader(packet::ByteSpan bytes, const packet::PacketHeader& header, packet::IpPacket& packet) {
+  if (!packet::ParseIpPacket(bytes, packet)) return false;
+  if (packet.fragment == packet::FragmentKind::kLater) {
+    packet.tuple.protocol = header.protocol;
+    packet.tuple.ports = {header.src_port, header.dst_port, header.Has(packet::PacketHeader::kIcmpReply)};
+  }
+  return true;
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,88 @@
+#include "datapath/entry_exchange.h"
+
+namespace epochwall::datapath {
+namespace {
+
+using conntrack::Key;
+using conntrack::Record;
+
+// The same connection as its other end records it. Only flags that mean the same at both ends carry over.
+Record ReverseRecord(const Record& record) {
+  constexpr unsigned kSharedFlags =
+      Entry::kOpening | Entry::kGuessed | Entry::kEstablished | Entry::kReset | Entry::kResetInSequence;
+  constexpr unsigned kFinFlags = Entry::kLocalFin | Entry::kRemoteFin | Entry::kLocalFinAcked | Entry::kRemoteFinAcked;
+  const unsigned mask = kSharedFlags | ((record.flags & kFinFlags) == kFinFlags ? kFinFlags : 0);
+  return {Key::FromTuple(record.remote_port, record.key.ToTuple().Reverse()), record.key.port,
+          static_cast<uint16_t>((record.flags & mask) | (~record.flags & Entry::kInitiator)), record.birth,
+          record.admission_epoch};
+}
+
+}  // namespace
+
+void EntryExchange::Send(Endpoint peer, MessageType type, const MessageWriter& body) {
+  if (peer == context_.address) {
+    HandleMessage(peer, type, packet::Reader(body.GetWritten()));
+  } else if (peer != Endpoint{}) {
+    context_.SendMessage(peer, type, body);
+  }
+}
+
+void EntryExchange::RequestEntry(Endpoint peer, const LocalPort& port, const Key& key, PortId remote_port) {
+  if (held_.IsReplaying() || !port.limiter.IsOpen(context_.time.now)) return;
+  MessageWriter body;
+  ReverseRecord({key, remote_port}).Write(body);
+  Send(peer, MessageType::kEntryRequest, body);
+}
+
+void EntryExchange::SendEntry(Endpoint peer, Slot slot) {
+  const Entry& entry = tracker_.table().GetEntry(slot);
+  MessageWriter body;
+  ReverseRecord(Record::FromTable(tracker_.table(), slot)).Write(body);
+  body.Write<uint64_t>(entry.IsAllowed() ? tracker_.GetEffectiveEpoch(entry) : 0);
+  Send(peer, MessageType::kEntryAnswer, body);
+}
+
+void EntryExchange::SendNoEntry(Endpoint peer, PortId remote_port) {
+  MessageWriter body;
+  body.Write<uint64_t>(ToNumber(remote_port));
+  Send(peer, MessageType::kNoEntry, body);
+}
+
+bool EntryExchange::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
+  if (type == MessageType::kNoEntry) {
+    LocalPort* port = ports_.FindBound(PortId{body.Read<uint64_t>()});
+    if (port != nullptr) port->limiter.CountNegativeAnswer(context_.time.now);
+    return body.is_valid();
+  }
+  const Record record = Record::Read(body);
+  const Epoch stamp = type == MessageType::kEntryAnswer ? body.Read<uint64_t>() : 0;
+  if (!body.is_valid()) return false;
+  if (type == MessageType::kEntryRequest) {
+    HandleRequest(peer, record);
+  } else {
+    HandleAnswer(peer, record, stamp);
+  }
+  return true;
+}
+
+void EntryExchange::HandleRequest(Endpoint peer, const Record& record) {
+  LocalPort* port = ports_.FindBound(record.key.port);
+  if (port == nullptr) return;
+  const Slot slot = tracker_.FindCurrent(*port, tracker_.table().Hash(record.key));
+  if (slot != kNoSlot && tracker_.table().GetEntry(slot).remote_port == record.remote_port) {
+    SendEntry(peer, slot);
+  } else if (!IsRecovering(context_, *port)) {
+    SendNoEntry(peer, record.remote_port);
+  }
+}
+
+void EntryExchange::HandleAnswer(Endpoint peer, const Record& record, Epoch stamp) {
+  LocalPort* port = ports_.FindBound(record.key.port);
+  if (port == nullptr) return;
+  const HashedKey key = tracker_.table().Hash(record.key);
+  const Claim claim{record.remote_port, record.flags, record.birth, record.admission_epoch, stamp, peer};
+  reconciler_.Merge(*port, key, tracker_.FindCurrent(*port, key), claim);
+  held_.RequestReplay();
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,39 @@
+// Lets the two ends of a connection ask each other for their entries, one connection at a time.
+#pragma once
+
+#include "datapath/hold_queue.h"
+#include "datapath/reconciler.h"
+
+namespace epochwall::datapath {
+
+// The lack of an entry of such a port proves nothing yet.
+inline bool IsRecovering(const Context& context, const LocalPort& port) {
+  return context.is_restoring || port.is_migrating;
+}
+
+class EntryExchange {
+ public:
+  EntryExchange(Context& context, PortTable& ports, Tracker& tracker, Reconciler& reconciler, HoldQueue& held)
+      : context_(context), ports_(ports), tracker_(tracker), reconciler_(reconciler), held_(held) {}
+
+  // In all three, `peer` may be this switch, and then the entries may change before the call returns.
+  void RequestEntry(Endpoint peer, const LocalPort& port, const conntrack::Key& key, PortId remote_port);
+  void SendEntry(Endpoint peer, Slot slot);
+  void SendNoEntry(Endpoint peer, PortId remote_port);
+
+  // Returns false if `body` is malformed.
+  bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
+
+ private:
+  void Send(Endpoint peer, MessageType type, const MessageWriter& body);
+  void HandleRequest(Endpoint peer, const conntrack::Record& record);
+  void HandleAnswer(Endpoint peer, const conntrack::Record& record, Epoch stamp);
+
+  Context& context_;
+  PortTable& ports_;
+  Tracker& tracker_;
+  Reconciler& reconciler_;
+  HoldQueue& held_;
+};
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,40 @@
+#include "datapath/hold_queue.h"
+
+#include <utility>
+
+namespace epochwall::datapath {
+namespace {
+
+// Spaces replays so that they take a fraction of the CPU, however long the queues are.
+constexpr Duration kReplayIntervalPerPacket = 2us;
+constexpr Duration kMinReplayInterval = 200us;
+
+}  // namespace
+
+bool HoldQueue::TryHold(TenantId tenant, bool is_from_vm, const packet::PacketHeader& header, packet::ByteSpan bytes,
+                        Duration timeout) {
+  const Instant deadline = IsReplaying() ? replayed_->deadline : context_.time.now + timeout;
+  if (deadline <= context_.time.now) return false;
+  std::vector<HeldPacket>& queue = queues_[tenant];
+  if (queue.size() >= kMaxPacketsPerTenant) return false;
+  queue.push_back({is_from_vm, header, {bytes.begin(), bytes.end()}, deadline});
+  next_replay_ = std::min(next_replay_, std::max(deadline, earliest_replay_));
+  return true;
+}
+
+void HoldQueue::ReplayIfDue(absl::FunctionRef<void(const HeldPacket&)> process) {
+  if (context_.time.now < next_replay_) return;
+  next_replay_ = Instant::max();
+  earliest_replay_ = context_.time.now + kMinReplayInterval;
+  const auto queues = std::exchange(queues_, {});
+  for (const auto& [tenant, queue] : queues) earliest_replay_ += kReplayIntervalPerPacket * queue.size();
+  for (const auto& [tenant, queue] : queues) {
+    for (const HeldPacket& held : queue) {
+      replayed_ = &held;
+      process(held);
+    }
+  }
+  replayed_ = nullptr;
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,194 @@
+#include "datapath/inbound.h"
+
+namespace epochwall::datapath {
+namespace {
+
+using packet::PacketHeader;
+using Kind = packet::TunnelDatagram::Kind;
+
+Claim MakeClaim(const PacketHeader& header, const packet::IpPacket& ip) {
+  const bool is_opening = header.Has(PacketHeader::kOpening) && !EPOCHWALL_IS_MUTANT("draft_no_opening_bit");
+  unsigned flags = header.Has(PacketHeader::kFromInitiator) ? 0 : Entry::kInitiator;
+  if (is_opening || ip.IsSyn()) flags |= Entry::kOpening;
+  if (header.Has(PacketHeader::kGuessed)) flags |= Entry::kGuessed;
+  return {header.source_port, static_cast<uint16_t>(flags), header.birth, header.stamp, header.stamp, header.sender};
+}
+
+}  // namespace
+
+void Inbound::ProcessBatch(std::span<const Datagram> datagrams, MessageHandler handle_message) {
+  // Tags are verified in a loop of their own, where their AES rounds overlap.
+  for (size_t index = 0; index < datagrams.size(); ++index) {
+    core_.context.codec.Decode(datagrams[index].bytes, decoded_[index]);
+  }
+  const conntrack::Table& table = core_.tracker.table();
+  size_t packet_count = 0;
+  for (const packet::TunnelDatagram& datagram : std::span(decoded_).first(datagrams.size())) {
+    InboundPacket& packet = batch_[packet_count];
+    if (datagram.kind == Kind::kPacket && ParseWithHeader(datagram.payload, datagram.header, packet.ip)) [[likely]] {
+      packet.header = datagram.header;
+      Locate(packet);
+      table.PrefetchIndex(packet.key);
+      ++packet_count;
+    } else if (datagram.kind == Kind::kMessage) {
+      handle_message(datagram);
+    } else {
+      core_.drops.Record(
+          {datagram.kind == Kind::kForged ? DropReason::kAuthenticationFailed : DropReason::kMalformedTunnel});
+    }
+  }
+  const std::span packets = std::span(batch_).first(packet_count);
+  for (const InboundPacket& packet : packets) table.PrefetchEntry(packet.key);
+  for (const InboundPacket& packet : packets) Process(packet);
+  if (!packets.empty()) core_.peer_leases.NoteActivePeer(packets.back().header.sender);
+}
+
+void Inbound::ProcessPacket(const PacketHeader& header, const packet::IpPacket& ip) {
+  InboundPacket packet{header, ip};
+  Locate(packet);
+  Process(packet);
+}
+
+void Inbound::Locate(InboundPacket& packet) const {
+  const PortId port = packet.header.destination_port;
+  packet.port = core_.ports.Find(port);
+  packet.key = core_.tracker.table().Hash(conntrack::Key::FromTuple(port, packet.ip.tuple.Reverse()));
+}
+
+void Inbound::Process(const InboundPacket& packet) {
+  if (packet.port == nullptr || !packet.port->IsBound()) [[unlikely]]
+    return ProcessForAbsentPort(packet);
+  const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
+  if (packet.header.Has(PacketHeader::kUnverified)) [[unlikely]]
+    return ProcessUnverified(packet, slot);
+  const Claim claim = MakeClaim(packet.header, packet.ip);
+  if (slot == kNoSlot) return ProcessMismatch(packet, slot, claim);
+  if (packet.ip.IsSyn()) [[unlikely]]
+    return ProcessSyn(packet, slot, claim);
+  Entry& entry = core_.tracker.table().GetEntry(slot);
+  if (!Reconciler::IsSameConnection(entry, claim)) [[unlikely]]
+    return ProcessMismatch(packet, slot, claim);
+  core_.reconciler.Confirm(slot, entry, claim);
+  DeliverOnEntry(packet, slot, entry);
+  // No reply has confirmed the sender's entry, and in a one-way stream none ever will.
+  if (claim.Has(Entry::kOpening)) [[unlikely]]
+    core_.exchange.SendEntry(claim.sender, slot);
+}
+
+void Inbound::ProcessUnverified(const InboundPacket& packet, Slot slot) {
+  const PacketHeader& header = packet.header;
+  if (slot != kNoSlot && core_.tracker.table().GetEntry(slot).remote_port == header.source_port) {
+    DeliverOnEntry(packet, slot, core_.tracker.table().GetEntry(slot));
+    core_.exchange.SendEntry(header.sender, slot);
+  } else if (!IsRecovering(core_.context, *packet.port)) {
+    Drop(packet, {DropReason::kNoConnection});
+    core_.exchange.SendNoEntry(header.sender, header.source_port);
+  } else if (!TryHold(packet)) {
+    Drop(packet, {DropReason::kNoConnection});
+  }
+}
+
+// A SYN is a new connection whatever the entry says, but a stray one must not disturb the entry.
+void Inbound::ProcessSyn(const InboundPacket& packet, Slot slot, const Claim& claim) {
+  Entry& entry = core_.tracker.table().GetEntry(slot);
+  if (entry.remote_port != claim.remote_port) return ProcessMismatch(packet, slot, claim);
+  const Judgement judgement = core_.reconciler.JudgeClaim(*packet.port, packet.key, claim);
+  if (!judgement.IsAllowed()) return Drop(packet, judgement.GetRefusal());
+  if (!core_.context.CanAdmit(core_.context.time.now)) return Drop(packet, {DropReason::kAdmissionClosed});
+
+  if (!Reconciler::IsSameConnection(entry, claim)) {
+    Claim reversal = claim;
+    reversal.flags = 0;
+    reversal.birth = std::max<uint64_t>(claim.birth, entry.birth + 1);
+    core_.tracker.SetPendingReversal(slot, reversal);
+    Deliver(packet, judgement.epoch);
+  } else if (conntrack::IsClosed(entry)) {
+    core_.tracker.Erase(*packet.port, slot);
+    ProcessMismatch(packet, kNoSlot, claim);
+  } else {
+    core_.reconciler.Confirm(slot, entry, claim);
+    DeliverOnEntry(packet, slot, entry);
+  }
+}
+
+// There is no entry, or one that disagrees with the header.
+void Inbound::ProcessMismatch(const InboundPacket& packet, Slot slot, const Claim& claim) {
+  // Accepting a guess would confirm it, while the entry that refutes it may be on its way.
+  if (claim.Has(Entry::kGuessed) && slot == kNoSlot && IsRecovering(core_.context, *packet.port)) {
+    if (!TryHold(packet)) Drop(packet, {DropReason::kQueueFull});
+    return;
+  }
+  Claim described = claim;
+  if (!claim.Has(Entry::kOpening) && !packet.ip.IsSynAck()) described.flags |= Entry::kEstablished;
+  const MergeResult result = core_.reconciler.Merge(*packet.port, packet.key, slot, described);
+  if (result.slot == kNoSlot) return Drop(packet, result.refusal);
+  Entry& entry = core_.tracker.table().GetEntry(result.slot);
+  DeliverOnEntry(packet, result.slot, entry);
+  if (!Reconciler::IsSameConnection(entry, claim)) core_.exchange.SendEntry(claim.sender, result.slot);
+}
+
+// The port has migrated away, is about to arrive, or is gone.
+void Inbound::ProcessForAbsentPort(const InboundPacket& packet) {
+  const PacketHeader& header = packet.header;
+  Context& context = core_.context;
+  const LocalPort* port = packet.port;
+  const bool has_left = port != nullptr && !port->is_deleted;
+  if (has_left && port->moved_to != Endpoint{} && !header.Has(PacketHeader::kRedirected)) {
+    PacketHeader redirected = header;
+    redirected.flags |= PacketHeader::kRedirected;
+    ++context.counters.redirected_packets;
+    return context.SendPacket(port->moved_to, redirected, packet.ip.bytes, packet.key.hash);
+  }
+  const bool may_arrive = header.Has(PacketHeader::kRedirected) || header.stamp > context.GetAppliedEpoch();
+  if (!(has_left || may_arrive) || !TryHold(packet)) Drop(packet, {DropReason::kUnknownPort});
+}
+
+void Inbound::DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry) {
+  if (!entry.IsAllowed()) [[unlikely]]
+    return Drop(packet, {DropReason::kConnectionBlocked});
+  core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kRemote, packet.ip);
+  Deliver(packet, core_.tracker.GetEffectiveEpoch(entry));
+}
+
+// The delivery gate. Every packet that reaches a VM from another VM passes here.
+void Inbound::Deliver(const InboundPacket& packet, Epoch effective_epoch) {
+  Context& context = core_.context;
+  Instant deadline = context.leases.GetDeliveryExpiry(effective_epoch);
+  if (EPOCHWALL_IS_MUTANT("mutant_no_delivery_gate")) deadline = Instant::max();
+  if (deadline <= context.time.now) [[unlikely]] {
+    core_.peer_leases.RequestFromSender(packet.header.sender);
+    return Drop(packet, {DropReason::kLeaseExpired});
+  }
+  if (EPOCHWALL_IS_MUTANT("mutant_no_batch_void")) deadline = Instant::max();
+  const LocalPort& port =
+      EPOCHWALL_IS_MUTANT("mutant_cross_tenant_delivery") ? FindPortOfOtherTenant(*packet.port) : *packet.port;
+  ++context.counters.delivered_packets;
+  WriteFrame(port, packet.ip.bytes, packet.key.hash, deadline);
+}
+
+void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, Instant deadline) {
+  const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();
+  packet::Writer writer(core_.context.output.ReserveVm(port.udp_address, size, flow_hash, deadline));
+  writer.Write<uint64_t>(ToNumber(port.id));
+  writer.WriteBytes(ip_packet);
+}
+
+// For mutant_cross_tenant_delivery.
+const LocalPort& Inbound::FindPortOfOtherTenant(const LocalPort& port) const {
+  for (const auto& [id, other] : core_.ports.ports()) {
+    if (other.IsBound() && other.tenant != port.tenant) return other;
+  }
+  return port;
+}
+
+bool Inbound::TryHold(const InboundPacket& packet) {
+  return core_.held.TryHold(core_.ports.GetTenant(packet.port).id, false, packet.header, packet.ip.bytes,
+                            HoldQueue::kRecoveryTimeout);
+}
+
+void Inbound::Drop(const InboundPacket& packet, Refusal refusal) {
+  core_.drops.Record(refusal,
+                     {packet.port, packet.header.source_port, packet.header.destination_port, &packet.ip.tuple});
+}
+
+}  // namespace epochwall::datapath

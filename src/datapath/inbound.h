@@ -1,0 +1,45 @@
+// From the tunnel, or from another local port, to a VM.
+#pragma once
+
+#include "datapath/core.h"
+
+namespace epochwall::datapath {
+
+struct InboundPacket {
+  packet::PacketHeader header;
+  packet::IpPacket ip;
+  LocalPort* port = nullptr;  // The destination, if this host knows it.
+  HashedKey key;
+};
+
+class Inbound {
+ public:
+  using MessageHandler = absl::FunctionRef<void(const packet::TunnelDatagram&)>;
+
+  explicit Inbound(Core& core) : core_(core) {}
+
+  // At most kBatchSize datagrams.
+  void ProcessBatch(std::span<const Datagram> datagrams, MessageHandler handle_message);
+  void ProcessPacket(const packet::PacketHeader& header, const packet::IpPacket& ip);
+  // Writes a VM-link frame, which must leave before `deadline`.
+  void WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, Instant deadline);
+
+ private:
+  void Locate(InboundPacket& packet) const;
+  void Process(const InboundPacket& packet);
+  void ProcessUnverified(const InboundPacket& packet, Slot slot);
+  void ProcessSyn(const InboundPacket& packet, Slot slot, const Claim& claim);
+  void ProcessMismatch(const InboundPacket& packet, Slot slot, const Claim& claim);
+  void ProcessForAbsentPort(const InboundPacket& packet);
+  void DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry);
+  void Deliver(const InboundPacket& packet, Epoch effective_epoch);
+  const LocalPort& FindPortOfOtherTenant(const LocalPort& port) const;
+  bool TryHold(const InboundPacket& packet);
+  void Drop(const InboundPacket& packet, Refusal refusal);
+
+  Core& core_;
+  std::array<packet::TunnelDatagram, kBatchSize> decoded_;
+  std::array<InboundPacket, kBatchSize> batch_;
+};
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,37 @@
+// A connection's verdict as one end sees it: its own, or the other end's if that is newer.
+#pragma once
+
+#include "conntrack/key.h"
+#include "datapath/drop_log.h"
+#include "datapath/ports.h"
+
+namespace epochwall::datapath {
+
+struct Judgement {
+  bool IsAllowed() const { return verdict.IsAllowed(); }
+  // For a denial.
+  Refusal GetRefusal() const;
+
+  policy::Verdict verdict;
+  Epoch epoch = 0;
+  Endpoint peer;  // The remote port's switch; zero if the port is unknown or unbound.
+};
+
+// `tuple` is in the original direction.
+inline policy::Flow MakeFlow(const packet::Tuple& tuple) {
+  return {tuple.source, tuple.destination, tuple.protocol, tuple.ports.dst_port};
+}
+
+// At the applied epoch. `port` is bound, `tuple` is as its VM sends it, and `remote` is null if it does not exist.
+Judgement Judge(const Context& context, const LocalPort& port, const packet::Tuple& tuple, const policy::Port* remote,
+                bool is_initiator);
+
+inline bool IsStampAdopted(Epoch stamp, Epoch own_epoch) {
+  return stamp > own_epoch && !EPOCHWALL_IS_MUTANT("mutant_no_stamp_adoption") &&
+         !EPOCHWALL_IS_MUTANT("mutant_per_half");
+}
+
+// Combines `own` with the fact, stated by `sender`, that the connection is allowed at `stamp`.
+Judgement ApplyStamp(const Judgement& own, Epoch stamp, Endpoint sender);
+
+}  // namespace epochwall::datapath

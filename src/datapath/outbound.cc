@@ -1,0 +1,294 @@
+#include "datapath/outbound.h"
+
+#include "packet/builder.h"
+
+namespace epochwall::datapath {
+namespace {
+
+using packet::FragmentKind;
+using packet::IpPacket;
+using packet::PacketHeader;
+
+// For this long after a port appears on a switch, a connection from before may still be alive without an entry.
+constexpr Duration kGuessPeriod = std::chrono::seconds(conntrack::kRepliedTimeoutSeconds);
+
+// Null, with the reason in `refusal`, if the packet is spoofed or has nowhere to go.
+const policy::Port* FindRoute(const LocalPort& port, const packet::Tuple& tuple, std::optional<Refusal>& refusal) {
+  if (!port.policy->OwnsAddress(tuple.source)) {
+    refusal = {DropReason::kSpoofedSource};
+    return nullptr;
+  }
+  const policy::Port* remote = port.policy->tenant->FindPortByAddress(port.policy->network, tuple.destination);
+  if (remote != nullptr && remote->host->tunnel != Endpoint{}) return remote;
+  refusal = {DropReason::kNoRoute};
+  return nullptr;
+}
+
+bool IsIrregular(const IpPacket& ip) {
+  return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || ip.bytes.size() > packet::kOverlayMtu;
+}
+
+PortId GetPortId(const policy::Port* port) { return port != nullptr ? port->id : PortId{}; }
+
+}  // namespace
+
+OpenDecision DecideOpen(const Core& core, Instant now, const LocalPort& port, const packet::Tuple& tuple,
+                        bool needs_entry) {
+  OpenDecision decision;
+  decision.remote = FindRoute(port, tuple, decision.refusal);
+  if (decision.remote == nullptr) return decision;
+  decision.judgement = Judge(core.context, port, tuple, decision.remote, true);
+  if (!decision.judgement.IsAllowed()) {
+    decision.refusal = decision.judgement.GetRefusal();
+  } else if (!core.context.CanAdmit(now)) {
+    decision.refusal = {DropReason::kAdmissionClosed};
+  } else if (needs_entry) {
+    decision.refusal = core.tracker.CheckCapacity(port, true);
+  }
+  return decision;
+}
+
+void Outbound::ProcessBatch(std::span<const Datagram> frames) {
+  const conntrack::Table& table = core_.tracker.table();
+  size_t packet_count = 0;
+  for (const Datagram& frame : frames) {
+    OutboundPacket& packet = batch_[packet_count];
+    if (!Parse(frame, packet)) continue;
+    packet.key = table.Hash(conntrack::Key::FromTuple(packet.port->id, packet.ip.tuple));
+    table.PrefetchIndex(packet.key);
+    ++packet_count;
+  }
+  const std::span packets = std::span(batch_).first(packet_count);
+  for (const OutboundPacket& packet : packets) table.PrefetchEntry(packet.key);
+  for (const OutboundPacket& packet : packets) {
+    if (IsIrregular(packet.ip)) [[unlikely]] {
+      ProcessIrregular(*packet.port, packet.ip);
+    } else {
+      Process(packet);
+    }
+  }
+}
+
+bool Outbound::Parse(const Datagram& frame, OutboundPacket& packet) {
+  if (frame.bytes.size() < packet::kVmLinkHeaderSize) [[unlikely]] {
+    core_.drops.Record({DropReason::kMalformedPacket});
+    return false;
+  }
+  const PortId id{packet::Load<uint64_t>(frame.bytes.data())};
+  packet.port = core_.ports.FindBound(id);
+  DropReason reason = DropReason::kMalformedPacket;
+  if (packet.port == nullptr) {
+    reason = DropReason::kUnknownPort;
+  } else if (packet.port->udp_address != frame.source) {
+    reason = DropReason::kWrongVmAddress;
+  } else if (packet::ParseIpPacket(frame.bytes.subspan(packet::kVmLinkHeaderSize), packet.ip)) [[likely]] {
+    return true;
+  }
+  core_.drops.Record({reason}, {packet.port, id});
+  return false;
+}
+
+void Outbound::ProcessPacket(LocalPort& port, const IpPacket& ip) {
+  Process({ip, &port, core_.tracker.table().Hash(conntrack::Key::FromTuple(port.id, ip.tuple))});
+}
+
+// An entry vouches for the addresses in its key. These packets act before, or apart from, that check.
+void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
+  if (!port.policy->OwnsAddress(packet::GetSourceAddress(ip))) return Drop(port, ip, {DropReason::kSpoofedSource});
+  if (ip.bytes.size() > packet::kOverlayMtu) return ProcessOversized(port, ip);
+  if (ip.fragment != FragmentKind::kNone) return ProcessFragment(port, ip);
+  ProcessPacket(port, ip);
+}
+
+void Outbound::ProcessOversized(LocalPort& port, const IpPacket& ip) {
+  const packet::Tuple& tuple = ip.tuple;
+  if (tuple.source.family == IpFamily::kV4 && (packet::Load<uint16_t>(&ip.bytes[6]) & packet::kIpv4DontFragment) == 0) {
+    const uint16_t fragment_id = packet::Load<uint16_t>(&ip.bytes[4]);
+    for (const packet::Bytes& bytes : packet::SplitIntoFragments(ip.bytes, packet::kOverlayMtu, fragment_id)) {
+      IpPacket fragment;
+      if (!packet::ParseIpPacket(bytes, fragment)) return Drop(port, ip, {DropReason::kMalformedPacket});
+      ProcessFragment(port, fragment);
+    }
+    return;
+  }
+  Drop(port, ip, {DropReason::kTooBig});
+  if (ip.is_icmp_error) return;
+  // The error holds nothing but the VM's own bytes, so it needs no verdict.
+  const packet::Bytes error =
+      packet::PacketBuilder(tuple.destination, tuple.source).BuildTooBig(packet::kOverlayMtu, ip.bytes);
+  inbound_.WriteFrame(port, error, 0, Instant::max());
+}
+
+void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
+  const Instant now = core_.context.time.now;
+  if (!port.fragments) port.fragments = std::make_unique<FragmentTracker>();
+  if (ip.fragment == FragmentKind::kFirst) {
+    ProcessPacket(port, ip);
+    for (const packet::Bytes& bytes : port.fragments->AddFirstFragment(now, ip)) {
+      IpPacket later;
+      if (packet::ParseIpPacket(bytes, later)) ProcessFragment(port, later);
+    }
+    return;
+  }
+  switch (port.fragments->ResolveLaterFragment(now, ip)) {
+    case FragmentTracker::Match::kFound:
+      return ProcessPacket(port, ip);
+    case FragmentTracker::Match::kOverlapsHeaders:
+      return Drop(port, ip, {DropReason::kFragmentOverlap});
+    case FragmentTracker::Match::kUnknown:
+      if (!port.fragments->AddWaitingFragment(now, ip)) core_.drops.Record({DropReason::kQueueFull}, {&port, port.id});
+  }
+}
+
+void Outbound::Process(const OutboundPacket& packet) {
+  Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
+  if ((packet.ip.tcp_flags & packet::kTcpSyn) != 0) [[unlikely]] {
+    if (packet.ip.IsSyn()) return ProcessSyn(packet, slot);
+    if (slot != kNoSlot && packet.ip.IsSynAck()) slot = CompleteReversal(packet, slot);
+  }
+  if (slot == kNoSlot) return ProcessMiss(packet);
+  if (!core_.tracker.table().GetEntry(slot).IsAllowed()) [[unlikely]]
+    return ProcessBlocked(packet, slot);
+  SendOnEntry(packet, slot);
+}
+
+// Not a SYN. The packet opens a connection, or belongs to one whose entry is lost, or is stray.
+void Outbound::ProcessMiss(const OutboundPacket& packet) {
+  const packet::Tuple& tuple = packet.ip.tuple;
+  LocalPort& port = *packet.port;
+  const bool may_open = tuple.protocol != IPPROTO_TCP && !packet.ip.is_icmp_error && !tuple.ports.is_icmp_reply;
+  // An ICMP request is the one other packet that shows its own orientation.
+  const bool is_certain_open = may_open && tuple.IsIcmp();
+  const bool must_wait = !is_certain_open && IsRecovering(core_.context, port);
+
+  if (may_open && !must_wait) {
+    const OpenDecision decision = AttemptOpen(packet, true);
+    const bool is_guessed = !is_certain_open && core_.context.time.now < port.bound_at + kGuessPeriod;
+    if (!decision.refusal) return Open(packet, kNoSlot, decision, is_guessed);
+    // The drop is already counted, but the packet may yet prove to be a reply.
+    if (decision.remote != nullptr && !is_certain_open && port.limiter.IsOpen(core_.context.time.now) &&
+        !EPOCHWALL_IS_MUTANT("draft_udp_not_forwarded")) {
+      SendUnverified(packet, *decision.remote);
+    }
+    return;
+  }
+  std::optional<Refusal> refusal;
+  const policy::Port* remote = FindRoute(port, tuple, refusal);
+  if (must_wait && TryHold(packet, HoldQueue::kRecoveryTimeout)) {
+    if (remote != nullptr) core_.exchange.RequestEntry(remote->host->tunnel, port, packet.key.key, remote->id);
+  } else if (remote == nullptr) {
+    Drop(port, packet.ip, *refusal);
+  } else if (!port.limiter.IsOpen(core_.context.time.now)) {
+    Drop(port, packet.ip, {DropReason::kUnverifiedRateLimit}, remote->id);
+  } else {
+    SendUnverified(packet, *remote);
+  }
+}
+
+// A SYN is a new connection whatever the entry says, but a stray one must not disturb the entry.
+void Outbound::ProcessSyn(const OutboundPacket& packet, Slot slot) {
+  const OpenDecision decision = AttemptOpen(packet, slot == kNoSlot);
+  if (decision.refusal) return;
+  if (slot == kNoSlot) return Open(packet, slot, decision, false);
+  Entry& entry = core_.tracker.table().GetEntry(slot);
+  const bool is_same_orientation = entry.HasAny(Entry::kInitiator);
+  if (entry.remote_port != decision.remote->id || (is_same_orientation && conntrack::IsClosed(entry))) {
+    return Open(packet, slot, decision, false);
+  }
+  // Against the entry's orientation, the birth is later than the entry's whatever the clocks say, so that the SYN-ACK
+  // replaces the entry.
+  PacketHeader header{.stamp = decision.judgement.epoch,
+                      .destination_port = entry.remote_port,
+                      .birth = is_same_orientation ? entry.birth : std::max<uint64_t>(GetBirth(), entry.birth + 1),
+                      .flags = PacketHeader::kFromInitiator | PacketHeader::kOpening};
+  if (is_same_orientation && entry.IsAllowed()) {
+    core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kLocal, packet.ip);
+  }
+  Send(packet, header, decision.judgement.peer);
+}
+
+Slot Outbound::CompleteReversal(const OutboundPacket& packet, Slot slot) {
+  const Claim* pending = core_.tracker.FindPendingReversal(slot);
+  if (pending == nullptr) return slot;
+  const Claim claim = *pending;
+  const Judgement judgement = core_.reconciler.JudgeClaim(*packet.port, packet.key, claim);
+  ++core_.context.counters.admitted_connections;
+  return core_.tracker.Install(*packet.port, packet.key, slot, claim, judgement);
+}
+
+void Outbound::ProcessBlocked(const OutboundPacket& packet, Slot slot) {
+  const Entry& entry = core_.tracker.table().GetEntry(slot);
+  const PortId remote_port = entry.remote_port;
+  // An unconfirmed entry may have the wrong orientation, or have lost a newer stamp in a restart.
+  const bool is_doubtful = entry.HasAny(Entry::kRestored | Entry::kGuessed) && !EPOCHWALL_IS_MUTANT("draft_older_wins");
+  if (!is_doubtful || !TryHold(packet, HoldQueue::kAnswerTimeout)) {
+    Drop(*packet.port, packet.ip, {DropReason::kConnectionBlocked}, remote_port);
+  }
+  if (is_doubtful) core_.exchange.RequestEntry(entry.GetPeer(), *packet.port, packet.key.key, remote_port);
+}
+
+// Counts the rule hits, and the drop if the open is refused.
+OpenDecision Outbound::AttemptOpen(const OutboundPacket& packet, bool needs_entry) {
+  const OpenDecision decision = DecideOpen(core_, core_.context.time.now, *packet.port, packet.ip.tuple, needs_entry);
+  if (packet.ip.fragment != FragmentKind::kLater) packet.port->tenant->CountRuleHits(decision.judgement.verdict);
+  if (decision.refusal) Drop(*packet.port, packet.ip, *decision.refusal, GetPortId(decision.remote));
+  return decision;
+}
+
+void Outbound::Open(const OutboundPacket& packet, Slot old_slot, const OpenDecision& decision, bool is_guessed) {
+  const auto flags = static_cast<uint16_t>(Entry::kInitiator | Entry::kOpening | (is_guessed ? Entry::kGuessed : 0));
+  const Claim claim{decision.remote->id, flags, GetBirth(), decision.judgement.epoch};
+  const Slot slot = core_.tracker.Install(*packet.port, packet.key, old_slot, claim, decision.judgement);
+  if (slot == kNoSlot) return Drop(*packet.port, packet.ip, {DropReason::kTableFull}, claim.remote_port);
+  ++core_.context.counters.admitted_connections;
+  SendOnEntry(packet, slot);
+}
+
+// A sender that is cut off still forwards, with its old stamp, and leaves the decision to the receiver.
+void Outbound::SendOnEntry(const OutboundPacket& packet, Slot slot) {
+  Entry& entry = core_.tracker.table().GetEntry(slot);
+  core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kLocal, packet.ip);
+  const unsigned flags = (entry.HasAny(Entry::kInitiator) ? PacketHeader::kFromInitiator : 0) |
+                         (entry.HasAny(Entry::kOpening) ? PacketHeader::kOpening : 0) |
+                         (entry.HasAny(Entry::kGuessed) ? PacketHeader::kGuessed : 0);
+  PacketHeader header{.stamp = core_.tracker.GetEffectiveEpoch(entry),
+                      .destination_port = entry.remote_port,
+                      .birth = entry.birth,
+                      .flags = static_cast<uint8_t>(flags)};
+  Send(packet, header, entry.GetPeer());
+}
+
+void Outbound::SendUnverified(const OutboundPacket& packet, const policy::Port& remote) {
+  ++core_.context.counters.unverified_packets;
+  PacketHeader header{.destination_port = remote.id, .flags = PacketHeader::kUnverified};
+  Send(packet, header, remote.host->tunnel);
+}
+
+void Outbound::Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer) {
+  Context& context = core_.context;
+  if (peer == Endpoint{}) [[unlikely]]
+    return Drop(*packet.port, packet.ip, {DropReason::kNoRoute}, header.destination_port);
+  header.source_port = packet.port->id;
+  header.sender = context.address;
+  header.vni = packet.port->vni;
+  CopyFlowToHeader(packet.ip.tuple, header);
+  if (peer == context.address) return inbound_.ProcessPacket(header, packet.ip);
+  ++context.counters.forwarded_packets;
+  context.SendPacket(peer, header, packet.ip.bytes, packet.key.hash);
+}
+
+bool Outbound::TryHold(const OutboundPacket& packet, Duration timeout) {
+  PacketHeader header{.source_port = packet.port->id};
+  CopyFlowToHeader(packet.ip.tuple, header);
+  return core_.held.TryHold(packet.port->tenant->id, true, header, packet.ip.bytes, timeout);
+}
+
+void Outbound::Drop(const LocalPort& port, const IpPacket& ip, Refusal refusal, PortId destination) {
+  core_.drops.Record(refusal, {&port, port.id, destination, &ip.tuple});
+}
+
+uint64_t Outbound::GetBirth() const {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(core_.context.time.wall.time_since_epoch()).count();
+}
+
+}  // namespace epochwall::datapath

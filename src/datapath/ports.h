@@ -1,0 +1,102 @@
+// The ports that are bound to this host or still have entries here, and their tenants.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "datapath/context.h"
+#include "datapath/fragments.h"
+
+namespace epochwall::datapath {
+
+struct Tenant {
+  void CountRuleHits(const policy::Verdict& verdict);
+
+  TenantId id{};
+  size_t entry_count = 0;
+  size_t quota = 0;
+  size_t port_count = 0;
+  absl::flat_hash_map<RuleId, uint64_t> rule_hits;
+  size_t rule_hit_prune_size = 0;
+  DropCounts drop_counts{};
+  std::vector<DropSample> drop_samples;  // A ring.
+  size_t drop_sample_count = 0;
+};
+
+// Limits how many packets without an entry a port may send in vain. Only negative answers use up the allowance, so
+// recovering any number of real connections is never throttled.
+class NegativeAnswerLimiter {
+ public:
+  bool IsOpen(Instant now) const { return closed_until_ <= now; }
+  void CountNegativeAnswer(Instant now) {
+    closed_until_ = std::min(std::max(closed_until_, now - kBurst) + kCost, now + kBurst);
+  }
+
+ private:
+  static constexpr Duration kCost = 1ms;
+  static constexpr Duration kBurst = 1s;
+
+  Instant closed_until_ = Instant::min();
+};
+
+struct LocalPort {
+  bool IsBound() const { return policy != nullptr; }
+
+  PortId id{};
+  const policy::Port* policy = nullptr;  // Null unless the port is bound to this host.
+  // Copies of the policy, for the fast path.
+  Epoch last_change = 0;
+  Endpoint udp_address;
+  uint32_t vni = 0;
+
+  Tenant* tenant = nullptr;  // Never null. Tenant 0 until the policy names one.
+  size_t entry_count = 0;
+  NegativeAnswerLimiter limiter;
+  std::unique_ptr<FragmentTracker> fragments;
+
+  Instant bound_at;
+  bool is_migrating = false;  // Entries may still arrive from a previous host.
+  // While not bound here.
+  bool is_deleted = false;
+  uint32_t unbound_at = 0;  // On the table's clock.
+  Endpoint moved_to;
+};
+
+class PortTable {
+ public:
+  PortTable(const Context& context, uint32_t default_quota);
+
+  LocalPort* Find(PortId id) const {
+    const auto found = index_.find(id);
+    return found == index_.end() ? nullptr : found->second;
+  }
+  LocalPort* FindBound(PortId id) const {
+    LocalPort* port = Find(id);
+    return port != nullptr && port->IsBound() ? port : nullptr;
+  }
+  LocalPort& FindOrCreate(PortId id, uint32_t clock);
+  void Erase(PortId id);
+  // Brings every port up to date with the policy. Returns those that have just become bound to this host.
+  std::vector<LocalPort*> Refresh(uint32_t clock);
+
+  const Tenant* FindTenant(TenantId id) const;
+  Tenant& GetTenant(const LocalPort* port) { return port != nullptr ? *port->tenant : tenants_[TenantId{}]; }
+
+  std::map<PortId, LocalPort>& ports() { return ports_; }
+  const std::map<TenantId, Tenant>& tenants() const { return tenants_; }
+
+ private:
+  void RefreshPort(LocalPort& port, uint32_t clock);
+  void RefreshTenant(Tenant& tenant) const;
+  void SetTenant(LocalPort& port, Tenant* tenant);
+
+  const Context& context_;
+  uint32_t default_quota_;
+  std::map<PortId, LocalPort> ports_;
+  absl::flat_hash_map<PortId, LocalPort*> index_;
+  std::map<TenantId, Tenant> tenants_;
+};
+
+}  // namespace epochwall::datapath

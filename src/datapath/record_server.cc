@@ -1,0 +1,103 @@
+#include "datapath/record_server.h"
+
+#include "datapath/backup_stream.h"
+
+namespace epochwall::datapath {
+namespace {
+
+using conntrack::MirrorId;
+using conntrack::MirrorStore;
+using conntrack::Record;
+
+// Bounds the work of one request.
+constexpr Slot kMaxSlotsPerFetch = 4096;
+
+MirrorId ReadMirrorId(packet::Reader& body) { return {HostNumber{body.Read<uint64_t>()}, body.Read<uint64_t>()}; }
+
+}  // namespace
+
+bool RecordServer::HandlePush(Endpoint peer, packet::Reader body) {
+  const MirrorId id = ReadMirrorId(body);
+  const auto sequence = body.Read<uint64_t>();
+  const auto sent_at = body.Read<uint64_t>();
+  if (!body.is_valid()) return false;
+  conntrack::Mirror& mirror = mirrors_.FindOrCreate(id);
+  while (!body.rest().empty()) {
+    const auto slot = body.Read<uint32_t>();
+    const packet::ByteSpan record = (slot & kSlotHasRecord) != 0 ? Record::ReadEncoded(body) : packet::ByteSpan{};
+    if (!body.is_valid()) return false;
+    // Without room there is no acknowledgement, and the owner turns to another switch.
+    if (!mirrors_.Write(id, mirror, slot & ~kSlotHasRecord, sequence, record)) return true;
+  }
+  MessageWriter ack;
+  for (const uint64_t field : {id.stream, sequence, sent_at, mirror.instance}) ack.Write<uint64_t>(field);
+  core_.context.SendMessage(peer, MessageType::kBackupAck, ack);
+  return true;
+}
+
+bool RecordServer::HandleRelease(packet::Reader body) {
+  const MirrorId id = ReadMirrorId(body);
+  if (body.is_valid()) mirrors_.Erase(id);
+  return body.is_valid();
+}
+
+bool RecordServer::HandleInventoryRequest(Endpoint peer, packet::Reader body) {
+  MessageWriter answer;
+  answer.Write<uint64_t>(body.Read<uint64_t>());
+  const HostNumber owner{body.Read<uint64_t>()};
+  const PortId port_id{body.Read<uint64_t>()};
+  if (!body.is_valid()) return false;
+  if (port_id == PortId{}) {
+    for (const MirrorId id : mirrors_.ListMirrors(owner)) {
+      if (!answer.HasRoom(sizeof(id.stream) + sizeof(Slot))) break;
+      answer.Write<uint64_t>(id.stream);
+      answer.Write<uint32_t>(MirrorStore::GetSlotLimit(*mirrors_.Find(id)));
+    }
+  } else if (LocalPort* port = core_.ports.Find(port_id)) {
+    // A host that lost the tenant along with the port learns only from this request where the port went.
+    if (!port->IsBound() && core_.context.store.FindPort(port_id) == nullptr) {
+      port->moved_to = peer;
+      core_.held.RequestReplay();
+    }
+    answer.Write<uint64_t>(0);
+    answer.Write<uint32_t>(port->entry_count == 0 ? 0 : core_.tracker.table().GetSlotLimit());
+  }
+  core_.context.SendMessage(peer, MessageType::kInventory, answer);
+  return true;
+}
+
+bool RecordServer::HandleFetchRequest(Endpoint peer, packet::Reader body) {
+  const auto transfer_id = body.Read<uint64_t>();
+  const conntrack::Mirror* mirror = mirrors_.Find(ReadMirrorId(body));
+  const PortId port{body.Read<uint64_t>()};
+  const auto begin = body.Read<uint32_t>();
+  const auto end = body.Read<uint32_t>();
+  if (!body.is_valid() || begin >= end) return false;
+
+  const conntrack::Table& table = core_.tracker.table();
+  constexpr size_t kAnswerHeaderSize = sizeof(transfer_id) + 2 * sizeof(Slot);
+  MessageWriter records;
+  Slot slot = begin;
+  for (; slot < end && slot - begin < kMaxSlotsPerFetch && records.HasRoom(kAnswerHeaderSize + Record::kMaxSize);
+       ++slot) {
+    if (mirror != nullptr) {
+      records.WriteBytes(mirrors_.Read(*mirror, slot));
+    } else if (slot < table.GetSlotLimit() && table.IsLive(slot) && table.GetEntry(slot).port == port &&
+               !core_.tracker.IsExpired(slot)) {
+      Record::FromTable(table, slot).Write(records);
+    }
+  }
+  MessageWriter answer;
+  answer.Write<uint64_t>(transfer_id);
+  answer.Write<uint32_t>(begin);
+  answer.Write<uint32_t>(slot);
+  answer.WriteBytes(records.GetWritten());
+  core_.context.SendMessage(peer, MessageType::kFetchAnswer, answer);
+  return true;
+}
+
+void RecordServer::EraseMirrorsOfRemovedHosts() {
+  mirrors_.EraseOwnersIf([&](HostNumber owner) { return core_.context.store.FindHost(owner) == nullptr; });
+}
+
+}  // namespace epochwall::datapath

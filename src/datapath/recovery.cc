@@ -1,0 +1,201 @@
+#include "datapath/recovery.h"
+
+#include <algorithm>
+
+#include "datapath/backup_placement.h"
+#include "lease/timings.h"
+
+namespace epochwall::datapath {
+namespace {
+
+constexpr Duration kRoundInterval = 60s;
+constexpr Duration kRoundDelayAfterRetarget = 2s;
+constexpr size_t kMaxFormerTargets = 8;
+// A mirror that turns up later than this would mostly bring back connections that have ended.
+constexpr Duration kLateFetchPeriod = 180s;
+// Once the preferred holders have answered, a silent substitute is waited for only this many attempts.
+constexpr int kAwaitedSubstituteAttempts = 3;
+constexpr int kMaxInquiryAttempts = 40;
+// A previous host can open connections until it applies the migration or loses its lease.
+constexpr Duration kSecondMigrationFetchDelay = lease::kEnforcementDeadline + 200ms;
+
+}  // namespace
+
+Recovery::Recovery(Core& core, BackupSender& sender)
+    : core_(core), sender_(sender), has_old_entries_(core.tracker.table().size() > 0) {}
+
+void Recovery::SetSources(std::vector<Endpoint> sources) {
+  sources_ = std::move(sources);
+  if (started_at_ != Instant::max()) return;
+  started_at_ = core_.context.time.now;
+  StartRound();
+  for (Inquiry& inquiry : inquiries_) inquiry.is_awaited |= inquiry.port == PortId{};
+  waits_.push_back({PortId{}, started_at_ + kMaxWait});
+  FinishWaits();
+}
+
+void Recovery::StartRound() {
+  const Instant now = core_.context.time.now;
+  next_round_ = now + kRoundInterval;
+  std::set<Endpoint> peers(sources_.begin(), sources_.end());
+  peers.insert(former_targets_.begin(), former_targets_.end());
+  for (const Inquiry& inquiry : inquiries_) {
+    if (inquiry.port == PortId{}) peers.erase(inquiry.peer);
+  }
+  for (const Endpoint peer : peers) inquiries_.push_back({core_.context.random(), peer, PortId{}, now});
+}
+
+void Recovery::StartMigration(LocalPort& port) {
+  const Instant now = core_.context.time.now;
+  for (const HostNumber number : port.policy->previous_hosts) {
+    const policy::Host* host = core_.context.store.FindHost(number);
+    if (host == nullptr || number == core_.context.host || host->tunnel == Endpoint{}) continue;
+    inquiries_.push_back({core_.context.random(), host->tunnel, port.id, now, !port.is_migrating});
+    inquiries_.push_back({core_.context.random(), host->tunnel, port.id, now + kSecondMigrationFetchDelay});
+    if (!port.is_migrating) waits_.push_back({port.id, now + kMaxWait});
+    port.is_migrating = true;
+  }
+}
+
+void Recovery::SendInquiries() {
+  Context& context = core_.context;
+  std::erase_if(inquiries_, [&](const Inquiry& inquiry) {
+    const bool has_port_left = inquiry.port != PortId{} && core_.ports.FindBound(inquiry.port) == nullptr;
+    return has_port_left || inquiry.attempt_count >= kMaxInquiryAttempts;
+  });
+  for (Inquiry& inquiry : inquiries_) {
+    if (inquiry.retry_time > context.time.now) continue;
+    inquiry.retry_time = context.time.now + GetRetryDelay(++inquiry.attempt_count);
+    MessageWriter body;
+    for (const uint64_t field : {inquiry.id, ToNumber(context.host), ToNumber(inquiry.port)})
+      body.Write<uint64_t>(field);
+    context.SendMessage(inquiry.peer, MessageType::kInventoryRequest, body);
+  }
+}
+
+bool Recovery::HandleInventory(packet::Reader body) {
+  const auto found = std::ranges::find(inquiries_, body.Read<uint64_t>(), &Inquiry::id);
+  if (found == inquiries_.end()) return body.is_valid();
+  const Inquiry inquiry = *found;
+  inquiries_.erase(found);
+  while (!body.rest().empty()) {
+    const TransferSource source{inquiry.peer, body.Read<uint64_t>(), inquiry.port, body.Read<uint32_t>()};
+    if (!body.is_valid()) return false;
+    if (source.port == PortId{}) {
+      HandleMirror(source);
+    } else {
+      StartTransfer(source);
+    }
+  }
+  FinishTransfers();
+  return true;
+}
+
+bool Recovery::IsWorthFetching(uint64_t stream) const {
+  return !sender_.IsOwnStream(stream) && !fetched_streams_.contains(stream) &&
+         (!has_old_entries_ || core_.context.time.now < started_at_ + kLateFetchPeriod);
+}
+
+void Recovery::HandleMirror(const TransferSource& source) {
+  if (IsWorthFetching(source.stream)) {
+    StartTransfer(source);
+  } else if (!sender_.IsCurrentStream(source.stream)) {
+    obsolete_mirrors_.insert({source.peer, source.stream});
+  }
+}
+
+void Recovery::StartTransfer(const TransferSource& source) {
+  const bool is_in_progress = std::ranges::any_of(transfers_, [&](const Transfer& transfer) {
+    const TransferSource& other = transfer.source();
+    return other.peer == source.peer && other.stream == source.stream && other.port == source.port;
+  });
+  if (!is_in_progress) transfers_.emplace_back(core_.context, source, transfers_.size() % 2 == 1);
+}
+
+bool Recovery::HandleFetchAnswer(packet::Reader body) {
+  const auto transfer = std::ranges::find(transfers_, body.Read<uint64_t>(), &Transfer::id);
+  const auto begin = body.Read<uint32_t>();
+  const auto next = body.Read<uint32_t>();
+  if (!body.is_valid() || transfer == transfers_.end()) return body.is_valid();
+  while (!body.rest().empty()) {
+    const conntrack::Record record = conntrack::Record::Read(body);
+    if (!body.is_valid()) return false;
+    core_.reconciler.Restore(record);
+    has_old_entries_ |= transfer->source().port == PortId{};
+  }
+  core_.held.RequestReplay();
+  transfer->Advance(begin, next);
+  if (transfer->IsComplete()) FinishTransfers();
+  return true;
+}
+
+void Recovery::FinishTransfers() {
+  std::erase_if(transfers_, [&](const Transfer& transfer) {
+    const TransferSource& source = transfer.source();
+    if (transfer.IsComplete() && source.port == PortId{}) {
+      fetched_streams_.insert(source.stream);
+      obsolete_mirrors_.insert({source.peer, source.stream});
+      last_restore_time_ = core_.context.time.now;
+    }
+    if (!transfer.HasFailed()) return transfer.IsComplete();
+    inquiries_.push_back({core_.context.random(), source.peer, source.port, core_.context.time.now});
+    return true;
+  });
+  FinishWaits();
+}
+
+bool Recovery::IsAwaiting(PortId port) const {
+  const std::span preferred = std::span(sources_).first(std::min(sources_.size(), kBackupCount));
+  const auto is_awaited = [&](const Inquiry& inquiry) {
+    const bool is_substitute = port == PortId{} && std::ranges::find(preferred, inquiry.peer) == preferred.end();
+    return inquiry.port == port && inquiry.is_awaited &&
+           (!is_substitute || inquiry.attempt_count <= kAwaitedSubstituteAttempts);
+  };
+  return std::ranges::any_of(inquiries_, is_awaited) ||
+         std::ranges::any_of(transfers_, [&](const Transfer& transfer) { return transfer.source().port == port; });
+}
+
+void Recovery::FinishWaits() {
+  std::erase_if(waits_, [&](const Wait& wait) {
+    if (core_.context.time.now < wait.deadline && IsAwaiting(wait.port)) return false;
+    if (wait.port == PortId{}) core_.context.is_restoring = false;
+    if (LocalPort* port = core_.ports.Find(wait.port)) port->is_migrating = false;
+    core_.held.RequestReplay();
+    return true;
+  });
+}
+
+// Checked at each tick, which the streams' heartbeats make frequent enough.
+void Recovery::ReleaseObsoleteMirrors() {
+  if (obsolete_mirrors_.empty() || sender_.GetAcknowledgedTime() <= last_restore_time_) return;
+  for (const ObsoleteMirror& mirror : std::exchange(obsolete_mirrors_, {})) {
+    MessageWriter body;
+    body.Write<uint64_t>(ToNumber(core_.context.host));
+    body.Write<uint64_t>(mirror.stream);
+    core_.context.SendMessage(mirror.holder, MessageType::kBackupRelease, body);
+  }
+}
+
+void Recovery::Tick() {
+  const Instant now = core_.context.time.now;
+  for (const Endpoint target : sender_.TakeFormerTargets()) {
+    if (former_targets_.size() == kMaxFormerTargets) former_targets_.pop_front();
+    former_targets_.push_back(target);
+    next_round_ = std::min(next_round_, now + kRoundDelayAfterRetarget);
+  }
+  if (now >= next_round_) StartRound();
+  for (Transfer& transfer : transfers_) transfer.Tick();
+  SendInquiries();
+  FinishTransfers();
+  ReleaseObsoleteMirrors();
+}
+
+Instant Recovery::GetNextDeadline() const {
+  Instant deadline = next_round_;
+  for (const Inquiry& inquiry : inquiries_) deadline = std::min(deadline, inquiry.retry_time);
+  for (const Transfer& transfer : transfers_) deadline = std::min(deadline, transfer.GetNextDeadline());
+  for (const Wait& wait : waits_) deadline = std::min(deadline, wait.deadline);
+  return deadline;
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,81 @@
+// Brings entries back from other switches: the whole table at each start, and a port's entries when it migrates here.
+//
+// Both begin with an inventory request, to the possible holders of backups or to the port's previous hosts, and fetch
+// whatever the answers list. A start always fetches, because a state file cannot show that it is stale. The same
+// inventory, repeated, finds the mirrors of ended streams, which are released once the current ones have caught up.
+#pragma once
+
+#include <list>
+#include <set>
+#include <vector>
+
+#include "datapath/backup_sender.h"
+#include "datapath/core.h"
+#include "datapath/transfer.h"
+
+namespace epochwall::datapath {
+
+class Recovery {
+ public:
+  // The longest that packets without an entry wait for a recovery.
+  static constexpr Duration kMaxWait = 1s;
+
+  Recovery(Core& core, BackupSender& sender);
+
+  // The first call starts the restore. The preferred holders come first.
+  void SetSources(std::vector<Endpoint> sources);
+  void StartMigration(LocalPort& port);
+
+  // Each returns false if `body` is malformed.
+  bool HandleInventory(packet::Reader body);
+  bool HandleFetchAnswer(packet::Reader body);
+  void Tick();
+  Instant GetNextDeadline() const;
+
+ private:
+  struct Inquiry {
+    uint64_t id = 0;
+    Endpoint peer;
+    PortId port{};  // 0 asks for mirrors.
+    Instant retry_time;
+    bool is_awaited = false;  // Packets wait for its answer.
+    int attempt_count = 0;
+  };
+  struct ObsoleteMirror {
+    auto operator<=>(const ObsoleteMirror&) const = default;
+
+    Endpoint holder;
+    uint64_t stream = 0;
+  };
+  // A period in which the packets of one port, or of every port, wait.
+  struct Wait {
+    PortId port{};
+    Instant deadline;
+  };
+
+  void StartRound();
+  void SendInquiries();
+  void HandleMirror(const TransferSource& source);
+  void StartTransfer(const TransferSource& source);
+  bool IsWorthFetching(uint64_t stream) const;
+  bool IsAwaiting(PortId port) const;
+  void FinishTransfers();
+  void FinishWaits();
+  void ReleaseObsoleteMirrors();
+
+  Core& core_;
+  BackupSender& sender_;
+  std::vector<Endpoint> sources_;
+  std::deque<Endpoint> former_targets_;
+  Instant started_at_ = Instant::max();
+  Instant next_round_ = Instant::max();
+  std::vector<Inquiry> inquiries_;
+  std::list<Transfer> transfers_;
+  std::vector<Wait> waits_;
+  std::set<uint64_t> fetched_streams_;
+  bool has_old_entries_;  // From the state file or a mirror.
+  std::set<ObsoleteMirror> obsolete_mirrors_;
+  Instant last_restore_time_ = Instant::min();
+};
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,155 @@
+#include "datapath/tracker.h"
+
+namespace epochwall::datapath {
+namespace {
+
+// A running datapath is called every second, so a longer gap is a pause.
+constexpr Duration kMaxClockStep = 2s;
+
+conntrack::RulePair GetRules(const Judgement& judgement) {
+  return {judgement.verdict.egress_rule, judgement.verdict.ingress_rule};
+}
+
+void CountEntry(LocalPort& port) {
+  ++port.entry_count;
+  ++port.tenant->entry_count;
+}
+
+// Adding a port does not raise last_change, so the lack of one must not be cached.
+Epoch GetCacheableEpoch(const Judgement& judgement) {
+  return judgement.verdict.reason == policy::VerdictReason::kPortMissing ? 0 : judgement.epoch;
+}
+
+}  // namespace
+
+Tracker::Tracker(Context& context, PortTable& ports, conntrack::StateFile& file, uint32_t max_entries)
+    : context_(context),
+      file_(file),
+      clock_(file.GetClock()),
+      table_(file, max_entries, context.random(),
+             [&](const Entry& entry) { CountEntry(ports.FindOrCreate(entry.port, clock_)); }) {}
+
+void Tracker::AdvanceClock(Instant previous) {
+  const Instant now = context_.time.now;
+  if (context_.leases.GetDeliveryExpiry(context_.GetAppliedEpoch()) <= now) return;
+  clock_fraction_ += std::clamp(now - previous, Duration::zero(), kMaxClockStep);
+  if (clock_fraction_ < 1s) return;
+  clock_ += clock_fraction_ / 1s;
+  clock_fraction_ %= 1s;
+  file_.SetClock(clock_);
+}
+
+bool Tracker::IsExpired(Slot slot) const {
+  const Entry& entry = table_.GetEntry(slot);
+  return MayHaveExpired(entry) && GetIdleSeconds(entry) > conntrack::GetTimeoutSeconds(entry) &&
+         FindPendingReversal(slot) == nullptr;
+}
+
+bool Tracker::IsRemotePortDeleted(Slot slot) const {
+  return context_.store.FindPort(table_.GetEntry(slot).remote_port) == nullptr &&
+         context_.GetAppliedEpoch() >= table_.GetProvenance(slot).admission_epoch;
+}
+
+const Claim* Tracker::FindPendingReversal(Slot slot) const {
+  const auto found = reversals_.find(slot);
+  if (found == reversals_.end() || clock_ - found->second.seen_at > conntrack::kTcpHandshakeTimeoutSeconds)
+    return nullptr;
+  return &found->second.claim;
+}
+
+std::optional<Judgement> Tracker::Reclassify(const LocalPort& port, Slot slot) const {
+  const Entry& entry = table_.GetEntry(slot);
+  const policy::Port* remote = context_.store.FindPort(entry.remote_port);
+  if (remote == nullptr && IsRemotePortDeleted(slot)) return std::nullopt;
+  const packet::Tuple tuple = table_.GetKey(slot).ToTuple();
+  const Judgement judgement = Judge(context_, port, tuple, remote, entry.HasAny(Entry::kInitiator));
+  if (judgement.IsAllowed() || remote == nullptr) return judgement;
+  // A blocked entry must not stand in the way of the address's new owner.
+  const bool has_new_owner = !remote->OwnsAddress(tuple.destination) &&
+                             context_.GetAppliedEpoch() >= table_.GetProvenance(slot).admission_epoch &&
+                             port.policy->tenant->FindPortByAddress(port.policy->network, tuple.destination) != nullptr;
+  return has_new_owner ? std::nullopt : std::optional(judgement);
+}
+
+std::optional<Judgement> Tracker::Evaluate(const LocalPort& port, Slot slot) const {
+  if (IsExpired(slot)) return std::nullopt;
+  const Entry& entry = table_.GetEntry(slot);
+  if (IsStale(port, slot) || !entry.IsAllowed()) return Reclassify(port, slot);
+  const conntrack::RulePair rules = table_.GetProvenance(slot).deciding_rules;
+  return Judgement{
+      {policy::VerdictReason::kAllowed, rules.egress, rules.ingress}, GetEffectiveEpoch(entry), entry.GetPeer()};
+}
+
+Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
+  if (IsExpired(slot)) {
+    ++context_.counters.expired_connections;
+    Erase(port, slot);
+    return kNoSlot;
+  }
+  Entry& entry = table_.GetEntry(slot);
+  if (table_.IsUnchecked(slot)) {
+    table_.SetChecked(slot);
+    entry.flags |= Entry::kRestored;
+    entry.SetVerdict(false, 0);
+  }
+  const bool had_verdict = entry.GetVerdictEpoch() != 0;
+  if (!IsStale(port, slot) || (EPOCHWALL_IS_MUTANT("mutant_no_revalidation") && had_verdict)) return slot;
+
+  ++context_.counters.revalidations;
+  const std::optional<Judgement> judgement = Reclassify(port, slot);
+  if (!judgement) {
+    Erase(port, slot);
+    return kNoSlot;
+  }
+  const bool is_allowed = judgement->IsAllowed() && !(EPOCHWALL_IS_MUTANT("mutant_drop_on_change") && had_verdict);
+  const Epoch epoch = GetCacheableEpoch(*judgement);
+  SetVerdict(entry, is_allowed, epoch);
+  if (epoch != 0) entry.SetPeer(judgement->peer);
+  table_.GetProvenance(slot).deciding_rules = GetRules(*judgement);
+  return slot;
+}
+
+void Tracker::SetVerdict(Entry& entry, bool is_allowed, Epoch epoch) const {
+  entry.SetVerdict(is_allowed, epoch);
+  if (is_allowed != entry.HasAny(Entry::kBlocked)) return;
+  entry.last_seen = clock_;
+  entry.flags ^= Entry::kBlocked;
+}
+
+std::optional<Refusal> Tracker::CheckCapacity(const LocalPort& port, bool is_new_connection) const {
+  const Tenant& tenant = *port.tenant;
+  if (tenant.entry_count >= tenant.quota * (is_new_connection ? 1 : 2)) return Refusal{DropReason::kQuotaExceeded};
+  // Quotas may add up to more than the table. Its last eighth is for tenants that hold little of it.
+  const size_t max_entries = table_.max_entries();
+  if (is_new_connection && table_.size() >= max_entries - max_entries / 8 && tenant.entry_count >= max_entries / 32) {
+    return Refusal{DropReason::kTableFull};
+  }
+  return std::nullopt;
+}
+
+Slot Tracker::Install(LocalPort& port, const HashedKey& key, Slot old_slot, const Claim& claim,
+                      const Judgement& judgement) {
+  if (old_slot != kNoSlot) {
+    if (table_.GetEntry(old_slot).HasAny(Entry::kInitiator) != claim.Has(Entry::kInitiator)) {
+      ++context_.counters.orientation_changes;
+    }
+    Erase(port, old_slot);
+  }
+  Entry entry{.flags = claim.flags, .remote_port = claim.remote_port, .birth = claim.birth, .last_seen = clock_};
+  if (judgement.epoch != 0) SetVerdict(entry, judgement.IsAllowed(), GetCacheableEpoch(judgement));
+  entry.SetPeer(judgement.peer);
+  const conntrack::RulePair rules = GetRules(judgement);
+  const Slot slot =
+      table_.Insert(key, entry, {claim.admission_epoch, judgement.IsAllowed() ? rules : conntrack::RulePair{}, rules});
+  if (slot != kNoSlot) CountEntry(port);
+  return slot;
+}
+
+void Tracker::Erase(LocalPort& port, Slot slot) {
+  if (!reversals_.empty()) reversals_.erase(slot);
+  table_.Erase(slot);
+  --port.entry_count;
+  --port.tenant->entry_count;
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,104 @@
+// Keeps the table's entries current: lazy revalidation, timeouts and quotas.
+//
+// An edit never touches the table. A lookup compares the entry's verdict epoch with the tenant's last change, and
+// reclassifies the entry if it is older, for packets in both directions. Otherwise the verdict holds at the applied
+// epoch too, so an entry's effective epoch is the greater of the two.
+#pragma once
+
+#include <optional>
+
+#include "absl/container/flat_hash_map.h"
+#include "conntrack/lifetime.h"
+#include "conntrack/table.h"
+#include "datapath/judgement.h"
+
+namespace epochwall::datapath {
+
+using conntrack::Entry;
+using conntrack::HashedKey;
+using conntrack::kNoSlot;
+using conntrack::Slot;
+
+// A connection as its opener, its other end or a backup describes it, from the local port's point of view.
+struct Claim {
+  bool Has(Entry::Flag flag) const { return (flags & flag) != 0; }
+
+  PortId remote_port{};
+  uint16_t flags = 0;
+  uint64_t birth = 0;
+  Epoch admission_epoch = 0;
+  Epoch stamp = 0;  // 0, or an epoch at which the connection is allowed.
+  Endpoint sender;  // Who says so.
+};
+
+class Tracker {
+ public:
+  Tracker(Context& context, PortTable& ports, conntrack::StateFile& file, uint32_t max_entries);
+
+  // Returns the bound port's entry for `key` with a verdict that holds at its effective epoch, or kNoSlot.
+  Slot FindCurrent(LocalPort& port, const HashedKey& key) {
+    const Slot slot = table_.Find(key);
+    if (slot == kNoSlot || !(IsStale(port, slot) || MayHaveExpired(table_.GetEntry(slot)))) [[likely]]
+      return slot;
+    return Revalidate(port, slot);
+  }
+  Epoch GetEffectiveEpoch(const Entry& entry) const {
+    return std::max(entry.GetVerdictEpoch(), context_.GetAppliedEpoch());
+  }
+  // Counts a packet that the entry allows.
+  void RecordPacket(Slot slot, Entry& entry, conntrack::Sender sender, const packet::IpPacket& packet) {
+    if (packet.is_icmp_error) return;
+    const uint16_t flags = entry.flags;
+    conntrack::TrackPacket(entry, sender, packet);
+    entry.last_seen = clock_;
+    if (entry.flags != flags) table_.MarkChanged(slot);
+  }
+
+  // An entry that restates an existing connection may go up to twice the quota.
+  std::optional<Refusal> CheckCapacity(const LocalPort& port, bool is_new_connection) const;
+  // Replaces the entry in `old_slot`, if there is one. Returns kNoSlot if the table is full.
+  Slot Install(LocalPort& port, const HashedKey& key, Slot old_slot, const Claim& claim, const Judgement& judgement);
+  void Erase(LocalPort& port, Slot slot);
+  void SetVerdict(Entry& entry, bool is_allowed, Epoch epoch) const;
+
+  // What FindCurrent would decide, without changing anything. Nothing if the entry has ended.
+  std::optional<Judgement> Evaluate(const LocalPort& port, Slot slot) const;
+  bool IsExpired(Slot slot) const;
+  // A port that is missing from an older policy than the entry's may simply not have been created yet.
+  bool IsRemotePortDeleted(Slot slot) const;
+  bool IsStale(const LocalPort& port, Slot slot) const {
+    return table_.GetEntry(slot).GetVerdictEpoch() < port.last_change || table_.IsUnchecked(slot);
+  }
+  uint32_t GetIdleSeconds(const Entry& entry) const {
+    return std::max(static_cast<int32_t>(clock_ - entry.last_seen), 0);
+  }
+
+  // A SYN against an entry's orientation. It replaces the entry only if the local VM answers with a SYN-ACK.
+  void SetPendingReversal(Slot slot, const Claim& claim) { reversals_[slot] = {claim, clock_}; }
+  const Claim* FindPendingReversal(Slot slot) const;
+
+  // Entries age only while this switch runs and can deliver, so an outage expires nothing.
+  void AdvanceClock(Instant previous);
+  uint32_t clock() const { return clock_; }
+  conntrack::Table& table() { return table_; }
+  const conntrack::Table& table() const { return table_; }
+
+ private:
+  struct PendingReversal {
+    Claim claim;
+    uint32_t seen_at = 0;
+  };
+
+  bool MayHaveExpired(const Entry& entry) const { return clock_ - entry.last_seen >= conntrack::kMinTimeoutSeconds; }
+  Slot Revalidate(LocalPort& port, Slot slot);
+  std::optional<Judgement> Reclassify(const LocalPort& port, Slot slot) const;
+
+  Context& context_;
+  conntrack::StateFile& file_;
+  uint32_t clock_;
+  Duration clock_fraction_{};
+  conntrack::Table table_;
+  absl::flat_hash_map<Slot, PendingReversal> reversals_;
+};
+
+}  // namespace epochwall::datapath

@@ -1,11 +1,14 @@
 #include "common/message_link.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <boost/endian/conversion.hpp>
 #include <cstring>
+#include <deque>
+#include <list>
+#include <thread>
 
-#include "absl/container/flat_hash_map.h"
 #include "common/logging.h"
 #include "common/stream.h"
 
@@ -18,6 +21,16 @@ constexpr size_t kLengthBytes = 4;
 constexpr size_t kInputBufferBytes = 16384 + kLengthBytes;  // One TLS record.
 constexpr size_t kMaxRetainedOutputBytes = 65536;
 constexpr Duration kHandshakeTimeout = 10s;
+constexpr size_t kHandshakeSlotCount = 8;
+// A handshake that waits longer for its client no longer holds up the others.
+constexpr Duration kHandshakeSlotTimeout = 20ms;
+constexpr size_t kMaxHandshakeCount = 1024;
+constexpr size_t kMaxWaitingSocketCount = 8192;
+
+bool IsClosedByPeer(Stream::Socket& socket) {
+  pollfd request{socket.native_handle(), POLLRDHUP, 0};
+  return poll(&request, 1, 0) > 0;
+}
 
 }  // namespace
 
@@ -131,12 +144,19 @@ void MessageLink::Send(std::string_view message) {
 size_t MessageLink::GetQueuedByteCount() const { return state_->queued.size() + state_->writing.size(); }
 const PeerIdentity& MessageLink::peer() const { return state_->peer; }
 
+// A handshake takes a hundred times as long as a message, and hundreds arrive together when a relay fails. So each runs
+// on a thread of its own, and only a few start at a time: they then finish in order, before their clients give up.
 struct MessageListener::State {
   struct Handshake {
-    explicit Handshake(EventLoop& loop) : timer(loop) {}
+    Handshake(EventLoop& loop, std::shared_ptr<MessageLink::State> state) : link(std::move(state)), timer(loop) {}
+    ~Handshake() {
+      if (thread.joinable()) link->stream.Interrupt();
+    }
 
-    std::unique_ptr<MessageLink> link;
+    std::shared_ptr<MessageLink::State> link;
     Timer timer;
+    bool holds_slot = true;
+    std::jthread thread;
   };
 
   State(EventLoop& event_loop, TlsContext& tls_context, Endpoint address,
@@ -144,28 +164,58 @@ struct MessageListener::State {
       : loop(event_loop),
         tls(tls_context),
         on_accept(std::move(handler)),
-        acceptor(loop, address, [this](Stream::Socket socket) { StartHandshake(std::move(socket)); }) {
+        acceptor(loop, address, [this](Stream::Socket socket) {
+          if (waiting_sockets.size() < kMaxWaitingSocketCount) waiting_sockets.push_back(std::move(socket));
+          StartHandshakes();
+        }) {
     tls.GetAsioContext();  // Reports invalid files now rather than at the first connection.
   }
 
-  void StartHandshake(Stream::Socket socket) {
-    auto state = std::make_shared<MessageLink::State>(std::move(socket), tls);
-    auto& handshake = handshakes[state.get()] = std::make_unique<Handshake>(loop);
-    handshake->link = std::make_unique<MessageLink>(state);
-    handshake->timer.StartAfter(kHandshakeTimeout, [this, key = state.get()] { handshakes.erase(key); });
-    state->stream.Accept(/*require_certificate=*/true, [this, state](error_code error) {
-      if (state->is_closed) return;  // Timed out, or the listener is gone.
-      auto link = std::move(handshakes.extract(state.get()).mapped()->link);
-      if (error) return spdlog::debug("TLS handshake failed: {}", error.message());
-      state->MarkOpen();
-      on_accept(std::move(link));
+  void StartHandshakes() {
+    while (used_slot_count < kHandshakeSlotCount && handshakes.size() < kMaxHandshakeCount &&
+           !waiting_sockets.empty()) {
+      Stream::Socket socket = std::move(waiting_sockets.front());
+      waiting_sockets.pop_front();
+      if (!IsClosedByPeer(socket)) StartHandshake(std::make_shared<MessageLink::State>(std::move(socket), tls));
+    }
+  }
+
+  void StartHandshake(std::shared_ptr<MessageLink::State> link) {
+    const auto handshake = handshakes.emplace(handshakes.end(), loop, std::move(link));
+    ++used_slot_count;
+    handshake->timer.StartAfter(kHandshakeSlotTimeout, [this, handshake] {
+      handshake->timer.StartAfter(kHandshakeTimeout, [handshake] { handshake->link->stream.Interrupt(); });
+      ReleaseSlot(*handshake);
+      StartHandshakes();
     });
+    handshake->thread = std::jthread([this, handshake, is_alive = std::weak_ptr(lifetime)] {
+      const error_code error = handshake->link->stream.AcceptBlocking();
+      loop.Post([this, handshake, is_alive, error] {
+        if (!is_alive.expired()) FinishHandshake(handshake, error);
+      });
+    });
+  }
+
+  void ReleaseSlot(Handshake& handshake) { used_slot_count -= std::exchange(handshake.holds_slot, false) ? 1 : 0; }
+
+  void FinishHandshake(std::list<Handshake>::iterator handshake, error_code error) {
+    handshake->thread.join();
+    const std::shared_ptr<MessageLink::State> link = handshake->link;
+    ReleaseSlot(*handshake);
+    handshakes.erase(handshake);
+    StartHandshakes();
+    if (error) return spdlog::debug("TLS handshake failed: {}", error.message());
+    link->MarkOpen();
+    on_accept(std::make_unique<MessageLink>(link));
   }
 
   EventLoop& loop;
   TlsContext& tls;
   std::function<void(std::unique_ptr<MessageLink>)> on_accept;
-  absl::flat_hash_map<const MessageLink::State*, std::unique_ptr<Handshake>> handshakes;
+  std::shared_ptr<bool> lifetime = std::make_shared<bool>();
+  std::deque<Stream::Socket> waiting_sockets;
+  std::list<Handshake> handshakes;
+  size_t used_slot_count = 0;
   Acceptor acceptor;
 };
 

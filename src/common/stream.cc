@@ -62,13 +62,20 @@ void Stream::Connect(uint32_t local_address, Endpoint remote, bool verify_addres
   });
 }
 
-void Stream::Accept(bool require_certificate, Handler handler) {
+void Stream::Accept(Handler handler) {
   ConfigureSocket(socket_);
   if (!tls_stream_) return asio::post(socket_.get_executor(), [handler = std::move(handler)] { handler({}); });
-  if (require_certificate)
-    tls_stream_->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
   tls_stream_->async_handshake(asio::ssl::stream_base::server, std::move(handler));
 }
+
+error_code Stream::AcceptBlocking() {
+  ConfigureSocket(socket_);
+  tls_stream_->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+  error_code error;
+  return tls_stream_->handshake(asio::ssl::stream_base::server, error);
+}
+
+void Stream::Interrupt() { shutdown(socket_.native_handle(), SHUT_RDWR); }
 
 void Stream::ReadSome(char* data, size_t size, ReadHandler handler) {
   if (tls_stream_) return tls_stream_->async_read_some(asio::buffer(data, size), std::move(handler));

@@ -26,7 +26,10 @@ class Stream {
 
   // With `verify_address`, the server's certificate must name the IP address of `remote`.
   void Connect(uint32_t local_address, Endpoint remote, bool verify_address, Handler handler);
-  void Accept(bool require_certificate, Handler handler);
+  void Accept(Handler handler);
+  // Accepts a client that has a valid certificate. May run on another thread, during which only Interrupt is called.
+  boost::system::error_code AcceptBlocking();
+  void Interrupt();
   void ReadSome(char* data, size_t size, ReadHandler handler);
   void Write(std::string_view data, Handler handler);
   // Fails the pending operations.

@@ -18,6 +18,8 @@ std::shared_ptr<ssl::context> LoadContext(const proto::TlsFiles& files) {
   SSL_CTX_set_num_tickets(handle, 0);
   SSL_CTX_set_options(handle, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
+  // The peer has the authority's certificate, and would spend as long on parsing a copy as on ours.
+  SSL_CTX_set_mode(handle, SSL_MODE_NO_AUTO_CHAIN);
 
   boost::system::error_code error;
   const auto check_file = [&error](const std::string& path) {

@@ -1,1 +1,1 @@
-epochwall_component(relay PROGRAM epochwall-relay DEPENDS epochwall_replication)
+epochwall_component(relay PROGRAM epochwall-relay DEPENDS epochwall_replication TEST_DEPENDS epochwall_cluster)

@@ -143,8 +143,10 @@ bool Subscriber::IsFresh(Instant now) const { return subscribed_link_ != LinkId:
 
 // Opens a link to the next relay in turn that is not answering on one already.
 void Subscriber::TryNextRelay(Instant now) {
-  next_attempt_ = now + lease::kFailoverTimeout;
   const size_t relay_count = options_.relays.size();
+  // Relays that are busy with handshakes never finish one if switches keep abandoning theirs.
+  const Instant next_attempt =
+      now + (++attempt_count_ < relay_count ? lease::kFailoverTimeout : lease::kRelayLinkTimeout);
   for (size_t step = 0; step < relay_count; ++step) {
     const proto::Relay& relay = options_.relays[next_relay_index_++ % relay_count];
     const auto existing =
@@ -152,10 +154,11 @@ void Subscriber::TryNextRelay(Instant now) {
     if (existing != links_.end()) {
       if (existing->second.heard_at > now - lease::kRelayLinkTimeout) continue;
       CloseLink(now, existing->first);
-      next_attempt_ = now + lease::kFailoverTimeout;
     }
-    return OpenLink(now, relay);
+    OpenLink(now, relay);
+    break;
   }
+  next_attempt_ = next_attempt;
 }
 
 // Probes every relay that ranks above the current one; HandleGrant moves to the first that is fresh.
@@ -242,7 +245,7 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   fresh_until_ = now + lease::kFailoverTimeout;
   next_attempt_ = Instant::min();
   next_relay_index_ = GetRank(GetRelayName()) + 1;
-  closed_link_count_ = 0;
+  attempt_count_ = closed_link_count_ = 0;
   last_refusal_.clear();
 }
 

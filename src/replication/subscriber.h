@@ -27,8 +27,8 @@ class Subscriber final : public LinkEndpoint {
    public:
     virtual ~Owner() = default;
 
-    // Applies `update` atomically, then calls FinishUpdate or FailUpdate, inside this call or later. Updates that arrive
-    // meanwhile are merged into the next. The epoch never decreases, and may stay the same.
+    // Applies `update` atomically, then calls FinishUpdate or FailUpdate, inside this call or later. Updates that
+    // arrive meanwhile are merged into the next. The epoch never decreases, and may stay the same.
     virtual void ApplyUpdate(Instant now, proto::PolicyUpdate update) = 0;
     // A relay's lease, for LeaseSet::Add. Its epoch may be above the applied one.
     virtual void AddLease(Instant now, lease::Lease lease) = 0;
@@ -96,7 +96,8 @@ class Subscriber final : public LinkEndpoint {
   std::map<LinkId, Link> links_;
   LinkId subscribed_link_ = LinkId::kNone;
   size_t next_relay_index_ = 0;
-  size_t closed_link_count_ = 0;  // Since the last fresh grant.
+  size_t attempt_count_ = 0;  // This and the next are since the last fresh grant.
+  size_t closed_link_count_ = 0;
   Instant fresh_until_ = Instant::min();
   Instant next_attempt_ = Instant::min();
   Instant next_renewal_ = Instant::min();

@@ -1,0 +1,285 @@
+// The middle of an edit's path over real TLS links on loopback: from Replicator::Append until the last Subscriber has
+// it. One relay holds the policy of the whole fleet (2,000 hosts, 80,000 ports, 6,000 tenants) and serves its fifth of
+// the switches. They discard their updates, so applying one is not included. Edits are offered open-loop.
+#include <benchmark/benchmark.h>
+#include <sys/resource.h>
+
+#include <atomic>
+#include <cmath>
+#include <filesystem>
+#include <thread>
+
+#include "cluster/certificate_authority.h"
+#include "common/crypto.h"
+#include "common/files.h"
+#include "relay/relay.h"
+#include "relay/testing/edits.h"
+#include "replication/link_driver.h"
+#include "replication/replicator.h"
+#include "replication/subscriber.h"
+
+namespace epochwall::relay::testing {
+namespace {
+
+constexpr uint64_t kHostCount = 2000;
+constexpr uint64_t kServedHostCount = kHostCount / 5;
+constexpr uint64_t kTenantCount = 6000;
+constexpr uint64_t kFirstTenant = 10'000;
+constexpr uint64_t kWideTenantCount = 80;  // These are on 100 hosts or more.
+constexpr uint64_t kFirstEditRule = 10'000'000;
+constexpr size_t kSwitchThreadCount = 4;
+constexpr Duration kRunDuration = 5s;
+
+// The largest tenant has 8,500 ports on 700 hosts.
+uint64_t GetPortCount(uint64_t rank) { return 1 + 8500 / (rank + 1); }
+
+policy::Deltas BuildFleetPolicy() {
+  std::mt19937_64 random(1);
+  policy::Deltas snapshots;
+  *snapshots.Add() = PutHosts(kHostCount);
+  uint64_t number = 100'000;
+  for (uint64_t rank = 0; rank < kTenantCount; ++rank) {
+    proto::ScopeDelta& scope = *snapshots.Add();
+    const uint64_t tenant = kFirstTenant + rank;
+    std::vector<uint64_t> hosts(std::min<uint64_t>(GetPortCount(rank), 850));
+    for (uint64_t& host : hosts) host = 1 + random() % kHostCount;
+    for (uint64_t index = 0; index < GetPortCount(rank); ++index) {
+      scope.MergeFrom(PutPort(tenant, ++number, hosts[index % hosts.size()]));
+    }
+    for (uint32_t index = 0; index < 20 + GetPortCount(rank) / 10; ++index)
+      scope.MergeFrom(PutRule(tenant, ++number, index));
+  }
+  for (proto::ScopeDelta& scope : snapshots) scope.set_kind(proto::ScopeDelta::SNAPSHOT);
+  return snapshots;
+}
+
+class Identities {
+ public:
+  Identities() {
+    std::filesystem::create_directory(directory_);
+    WriteFileAtomically(directory_ / "ca.pem", authority_.FormatCertificate(), 0600, false);
+  }
+  ~Identities() { std::filesystem::remove_all(directory_); }
+
+  proto::TlsFiles Issue(const std::string& name, const std::string& role) const {
+    WriteFileAtomically(directory_ / name, authority_.IssueIdentity({name, role, {"IP:127.0.0.1"}}), 0600, false);
+    proto::TlsFiles files;
+    files.set_ca_file(directory_ / "ca.pem");
+    files.set_certificate_file(directory_ / name);
+    files.set_key_file(directory_ / name);
+    return files;
+  }
+
+ private:
+  std::filesystem::path directory_ =
+      std::filesystem::temp_directory_path() / ("epochwall-fan-out-" + std::to_string(GenerateRandomNumber()));
+  cluster::CertificateAuthority authority_{cluster::CertificateAuthority::GenerateIdentity("cluster")};
+};
+
+struct Edit {
+  uint64_t tenant_rank = 0;
+  Instant due_at;
+  std::atomic<Instant> last_received_at{};
+};
+
+struct DiscardingSwitch final : replication::Subscriber::Owner {
+  DiscardingSwitch(EventLoop& loop, proto::TlsFiles files, replication::Subscriber::Options options,
+                   std::span<Edit> timed)
+      : tls(std::move(files)), driver(loop, tls, 0), subscriber(std::move(options), driver, *this), edits(timed) {
+    tls.GetAsioContext();
+  }
+
+  void ApplyUpdate(Instant now, proto::PolicyUpdate update) override {
+    for (const proto::ScopeDelta& delta : update.deltas()) {
+      const uint64_t index = delta.changes_size() == 1 ? delta.changes(0).put_rule().number() - kFirstEditRule : -1;
+      if (index >= edits.size()) continue;
+      std::atomic<Instant>& latest = edits[index].last_received_at;
+      for (Instant seen = latest; seen < now && !latest.compare_exchange_weak(seen, now);) continue;
+    }
+    if (loaded_at.load() == Instant()) loaded_at = now;
+    subscriber.FinishUpdate(now);
+  }
+  void AddLease(Instant /*now*/, lease::Lease /*lease*/) override {}
+  void HandleQuery(Instant /*now*/, uint64_t /*query_id*/, std::string_view /*payload*/) override {}
+  uint64_t GetConnectionCount() override { return 0; }
+
+  TlsContext tls;
+  replication::LinkDriver driver;
+  replication::Subscriber subscriber;
+  std::span<Edit> edits;
+  std::atomic<Instant> loaded_at{};
+};
+
+// Switches on threads of their own. They connect at Start, all at once.
+class SwitchGroup {
+ public:
+  SwitchGroup(const Identities& identities, const proto::Relay& relay, uint64_t first_host, uint64_t host_count,
+              std::span<Edit> timed_edits) {
+    for (uint64_t host = first_host; host < first_host + host_count; ++host) {
+      const std::string suffix = std::to_string(host);
+      switches_.emplace_back(loops_[host % loops_.size()], identities.Issue("switch-" + suffix, "switch"),
+                             replication::Subscriber::Options{"cluster", "host-" + suffix, {relay}, host}, timed_edits);
+    }
+  }
+  ~SwitchGroup() {
+    for (EventLoop& loop : loops_) loop.Stop();
+  }
+
+  void Start() {
+    started_at_ = BootClock::now();
+    for (DiscardingSwitch& node : switches_) node.driver.Start(node.subscriber);
+    for (EventLoop& loop : loops_) threads_.emplace_back([&loop] { loop.Run(); });
+  }
+
+  // Nothing until every switch has its policy.
+  std::optional<Duration> GetLoadDuration() const {
+    Duration longest{};
+    for (const DiscardingSwitch& node : switches_) {
+      if (node.loaded_at.load() == Instant()) return std::nullopt;
+      longest = std::max(longest, node.loaded_at.load() - started_at_);
+    }
+    return longest;
+  }
+
+ private:
+  std::array<EventLoop, kSwitchThreadCount> loops_;
+  std::deque<DiscardingSwitch> switches_;
+  std::vector<std::jthread> threads_;
+  Instant started_at_;
+};
+
+class RelayThread {
+ public:
+  explicit RelayThread(const Identities& identities) : tls_(identities.Issue("relay-0", "relay")) {
+    address_.set_address(driver_.Listen({INADDR_LOOPBACK, 0}).ToString());
+    driver_.Start(relay_);
+    thread_ = std::jthread([this] { loop_.Run(); });
+  }
+  ~RelayThread() { loop_.Stop(); }
+
+  const proto::Relay& address() const { return address_; }
+  double ReadCpuSeconds() {
+    clockid_t clock = 0;
+    timespec reading{};
+    pthread_getcpuclockid(thread_.native_handle(), &clock);
+    clock_gettime(clock, &reading);
+    return ToSeconds(std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec));
+  }
+
+ private:
+  EventLoop loop_;
+  TlsContext tls_;
+  replication::LinkDriver driver_{loop_, tls_, 0};
+  proto::Relay address_ = MakeRelay(0);
+  Relay relay_{{"cluster", "relay-0", {address_}, 1}, driver_};
+  std::jthread thread_;
+};
+
+struct InstantController final : replication::Replicator::Owner {
+  InstantController(const Identities& identities, const proto::Relay& relay)
+      : tls(identities.Issue("controller-0", "controller")), replicator({"cluster", {relay}}, driver, *this) {
+    replicator.Reset(BootClock::now(), {1, "start"}, BuildFleetPolicy());
+    replicator.SetActive(BootClock::now(), true);
+    driver.Start(replicator);
+  }
+
+  void HandleCommit(Instant /*now*/, Epoch /*epoch*/) override {}
+  void StartRootWrite(Instant now, uint64_t write_id) override {
+    replicator.FinishRootWrite(now, write_id, replicator.head().epoch);
+  }
+  void HandleMissingRecords(Instant /*now*/, std::vector<replication::SealedRecord> /*records*/) override {}
+
+  // Edits that are due together share one Append, as in a group commit.
+  void OfferEdits(std::span<Edit> edits) {
+    Timer timer(loop);
+    for (size_t next = 0; next < edits.size();) {
+      bool is_due = false;
+      timer.StartAt(edits[next].due_at, [&] { is_due = true; });
+      loop.RunUntil([&] { return is_due; }, 1min);
+      std::vector<replication::SealedRecord> records;
+      for (; next < edits.size() && edits[next].due_at <= BootClock::now(); ++next) {
+        proto::LogRecord record;
+        *record.add_deltas() = PutRule(kFirstTenant + edits[next].tenant_rank, kFirstEditRule + next, 1);
+        record.add_rows()->set_value(std::string(500, 'r'));
+        records.push_back(SealRecord(records.empty() ? replicator.head() : records.back().position, std::move(record)));
+      }
+      replicator.Append(BootClock::now(), records);
+    }
+    loop.RunUntil([] { return false; }, 1s);
+  }
+
+  EventLoop loop;
+  TlsContext tls;
+  replication::LinkDriver driver{loop, tls, 0};
+  replication::Replicator replicator;
+};
+
+// Poisson arrivals. A tenant edits in proportion to its size, and `burst_rate` more come from the largest.
+void ScheduleEdits(double rate, double burst_rate, std::span<Edit> edits) {
+  std::mt19937_64 random(2);
+  std::discrete_distribution<uint64_t> choose_rank(kTenantCount, 0, kTenantCount,
+                                                   [](double rank) { return GetPortCount(std::floor(rank)); });
+  Instant due_at = BootClock::now() + 100ms;
+  for (Edit& edit : edits) {
+    due_at += FromSeconds(std::exponential_distribution(rate + burst_rate)(random));
+    edit.due_at = due_at;
+    edit.tenant_rank = std::bernoulli_distribution(burst_rate / (rate + burst_rate))(random) ? 0 : choose_rank(random);
+  }
+}
+
+void ReportLatencies(benchmark::State& state, const std::string& prefix, std::span<Edit> edits, uint64_t first_rank) {
+  std::vector<double> latencies;
+  for (const Edit& edit : edits) {
+    if (edit.tenant_rank < first_rank || edit.tenant_rank >= kWideTenantCount) continue;
+    if (edit.last_received_at.load() == Instant()) return state.SkipWithError("an edit was not delivered");
+    latencies.push_back(ToMilliseconds(edit.last_received_at.load() - edit.due_at));
+  }
+  std::ranges::sort(latencies);
+  state.counters[prefix + "p50_ms"] = latencies[latencies.size() / 2];
+  state.counters[prefix + "p99_ms"] = latencies[latencies.size() * 99 / 100];
+  state.counters[prefix + "max_ms"] = latencies.back();
+}
+
+void FanOutWideEdits(benchmark::State& state) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  std::vector<Edit> edits((state.range(0) + state.range(1)) * (kRunDuration / 1s));
+  const Identities identities;
+  RelayThread relay(identities);
+  SwitchGroup served(identities, relay.address(), 1, kServedHostCount, edits);
+  SwitchGroup starting(identities, relay.address(), 1 + kServedHostCount, state.range(2), {});
+  InstantController controller(identities, relay.address());
+  controller.loop.RunUntil([&] { return controller.replicator.committed_epoch() > 0; }, 1min);
+  served.Start();
+  if (!controller.loop.RunUntil([&] { return served.GetLoadDuration().has_value(); }, 10s)) {
+    return state.SkipWithError("the switches did not load their policy");
+  }
+  state.counters["cold_start_ms"] = ToMilliseconds(*served.GetLoadDuration());
+
+  for ([[maybe_unused]] auto iteration : state) {
+    ScheduleEdits(state.range(0), state.range(1), edits);
+    Timer storm_timer(controller.loop);
+    storm_timer.StartAfter(1s, [&] { starting.Start(); });
+    const double initial_cpu_seconds = relay.ReadCpuSeconds();
+    controller.OfferEdits(edits);
+    state.counters["relay_cores"] = (relay.ReadCpuSeconds() - initial_cpu_seconds) / ToSeconds(kRunDuration);
+  }
+  ReportLatencies(state, "", edits, 0);
+  if (state.range(1) > 0) ReportLatencies(state, "others_", edits, 1);
+  if (state.range(2) > 0) state.counters["storm_ms"] = ToMilliseconds(starting.GetLoadDuration().value_or(-1ms));
+}
+BENCHMARK(FanOutWideEdits)
+    ->ArgNames({"rate", "burst", "starting"})
+    ->Args({300, 0, 0})
+    ->Args({3000, 0, 0})
+    ->Args({300, 3000, 0})
+    ->Args({10000, 0, 0})
+    ->Args({300, 0, 100})
+    ->Args({300, 0, 400})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
+}  // namespace
+}  // namespace epochwall::relay::testing

@@ -1,1 +1,1 @@
-epochwall_component(api DEPENDS epochwall_common Boost::url)
+epochwall_component(api DEPENDS epochwall_common epochwall_packet Boost::url TEST_DEPENDS epochwall_policy)

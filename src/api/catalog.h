@@ -68,7 +68,7 @@ class Catalog {
   // Serves every path but those of the controller and src/inspection; an unknown one gets 404. A request that fails
   // changes nothing. Links in responses use the Host header.
   Execution Execute(const HttpRequest& request, const RequestTime& time);
-  // Runs a POST /v1/transactions request and undoes it.
+  // Runs a write, such as POST /v1/transactions, and undoes it.
   DryRunResult ExecuteDryRun(const HttpRequest& request, const RequestTime& time);
 
   // The newest epoch in memory; 0 when empty.
@@ -87,9 +87,9 @@ class Catalog {
   // Rows are independent, so a checkpoint may mix epochs if the records after the oldest of them are then applied.
   void LoadRow(std::string_view key, std::string_view value);
   void FinishLoading(Epoch head_epoch);
-  // Rows as of the head, confirmed or not. Views last until the next change.
-  std::optional<std::string_view> FindRow(std::string_view key) const;
-  void VisitRows(absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) const;
+  // Visits the rows as of the head, confirmed or not, in key order, until `visit` returns false.
+  void VisitRowsFrom(std::string_view first_key,
+                     absl::FunctionRef<bool(std::string_view key, std::string_view value)> visit) const;
   size_t GetRowCount() const;
 
   // The policy at the head, as one SNAPSHOT delta for each scope: the cluster, shared groups, then tenants.

@@ -1,0 +1,89 @@
+#include "api/address_groups.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "api/api_error.h"
+#include "api/quotas.h"
+#include "api/rendering.h"
+#include "api/resource_type.h"
+
+namespace epochwall::api {
+namespace {
+
+// As in Neutron, spellings of one prefix within a request count once.
+std::vector<IpPrefix> ReadPrefixes(Edit& edit, const json::value& addresses) {
+  const json::array& values = ReadArray("addresses", addresses, SIZE_MAX);
+  edit.CountMembers(values.size());
+  std::vector<IpPrefix> prefixes;
+  prefixes.reserve(values.size());
+  for (const json::value& value : values) prefixes.push_back(ReadPrefix("addresses", value));
+  std::ranges::sort(prefixes);
+  prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
+  return prefixes;
+}
+
+void CreateAddressGroup(Edit& edit, FieldReader& fields, Resource& resource) {
+  const bool is_shared = fields.TakeBoolean("shared").value_or(false);
+  resource.mutable_address_group()->set_shared(is_shared);
+  if (is_shared) {
+    edit.RequireOperator("set shared to true");
+    if (resource.project().number() != ToNumber(kOperatorTenant)) {
+      ThrowInvalidInput("project_id", resource.project().id(), "cannot own a shared address group");
+    }
+  }
+  if (const json::value* addresses = fields.TakeUnlessNull("addresses")) {
+    ChangeAddresses(edit, *addresses, true, resource);
+  }
+}
+
+void UpdateAddressGroup(Edit&, FieldReader& fields, Resource& resource) {
+  fields.TakeConstant("shared", resource.address_group().shared());
+}
+
+void PrepareAddressGroupDelete(Edit& edit, const Resource& group) {
+  RefuseIfUsed(edit, group, edit.GetIndex().FindFirst(Index::kRemote, group.number(), 0));
+  for (const std::string& member : edit.GetStore().ListMembers(group.number())) {
+    edit.SetMember(group.number(), member, false);
+  }
+}
+
+void RenderAddressGroup(const Resource& resource, FieldWriter& fields) {
+  fields.Set("shared", resource.address_group().shared());
+  fields.Set("address_count", resource.address_group().member_count());
+}
+
+}  // namespace
+
+void ChangeAddresses(Edit& edit, const json::value& addresses, bool are_added, Resource& group) {
+  const std::vector<IpPrefix> prefixes = ReadPrefixes(edit, addresses);
+  const auto change = static_cast<int64_t>(prefixes.size()) * (are_added ? 1 : -1);
+  const int64_t member_count = static_cast<int64_t>(group.address_group().member_count()) + change;
+  if (are_added) {
+    const uint64_t project = group.project().number();
+    CheckQuota(edit, project, kAddressesPerGroupQuota, member_count);
+    CheckQuota(edit, project, kAddressesQuota, edit.GetIndex().CountMembers(project) + change);
+  }
+  for (const IpPrefix& prefix : prefixes) {
+    if (edit.SetMember(group.number(), prefix.Encode(), are_added)) continue;
+    throw ApiError(are_added ? 400 : 404, are_added ? "AddressesAlreadyExist" : "AddressesNotFound",
+                   fmt::format("addresses: {} is {} in the address group {}.", prefix.ToString(),
+                               are_added ? "already" : "not", group.id()));
+  }
+  group.mutable_address_group()->set_member_count(member_count);
+}
+
+const ResourceType kAddressGroupType = {
+    .kind = Resource::kAddressGroup,
+    .class_name = "AddressGroup",
+    .singular = "address_group",
+    .plural = "address_groups",
+    .path = "address-groups",
+    .create = CreateAddressGroup,
+    .update = UpdateAddressGroup,
+    .prepare_delete = PrepareAddressGroupDelete,
+    .render = RenderAddressGroup,
+};
+
+}  // namespace epochwall::api

@@ -1,0 +1,74 @@
+// The rows, and everything that is derived from them. Set() is the only way to change either.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "api/member_text_cache.h"
+#include "api/resource_index.h"
+#include "api/retention_index.h"
+#include "api/row_keys.h"
+
+namespace epochwall::api {
+
+using RowValue = std::optional<std::string>;  // Absent: no row.
+
+struct UndoEntry {
+  std::string key;
+  RowValue value;  // Before the change.
+};
+using UndoLog = std::vector<UndoEntry>;
+
+// Throws std::runtime_error if `bytes` is corrupt.
+template <typename Message>
+Message ParseRow(const std::string& bytes) {
+  Message message;
+  if (!message.ParseFromString(bytes)) throw std::runtime_error("a catalog row is not a " + message.GetTypeName());
+  return message;
+}
+
+class RowStore {
+ public:
+  // Returns the previous value.
+  RowValue Set(std::string_view key, RowValue value);
+  void Undo(UndoLog log);
+
+  const Rows& GetRows() const { return rows_; }
+  const std::string* Find(std::string_view key) const;
+  // Returns the first row whose key starts with `prefix`, or null.
+  const Rows::value_type* FindFirst(std::string_view prefix) const;
+
+  std::optional<Resource> FindResource(uint64_t number) const;
+  std::optional<Resource> FindResource(ResourceKind kind, std::string_view id) const;
+  // `number` comes from an index or a reference, so the resource exists.
+  Resource GetResource(uint64_t number) const { return FindResource(number).value(); }
+  // Returns the first resource in Index::kUniqueKey under `key` that `matches`.
+  std::optional<Resource> FindByUniqueKey(uint64_t owner, std::string_view key,
+                                          absl::FunctionRef<bool(const Resource&)> matches) const;
+  // Returns the encoded prefixes.
+  std::vector<std::string> ListMembers(uint64_t group) const;
+  void AppendMembersJson(uint64_t group, std::string& output) const {
+    member_text_.AppendMembers(rows_, group, output);
+  }
+
+  const ResourceIndex& GetIndex() const { return index_; }
+  const RetentionIndex& GetRetention(RowType type) const { return type == RowType::kHistory ? history_ : idempotency_; }
+  // The bytes parsed and written so far, which rate limits use as a measure of work.
+  uint64_t GetAccessedBytes() const { return accessed_bytes_; }
+  void CountRead(size_t byte_count) const { accessed_bytes_ += byte_count; }
+
+ private:
+  void UpdateDerivedState(std::string_view key, const std::string* before, const std::string* after);
+
+  Rows rows_;
+  ResourceIndex index_;
+  RetentionIndex history_;
+  RetentionIndex idempotency_;
+  mutable MemberTextCache member_text_;
+  mutable uint64_t accessed_bytes_ = 0;
+};
+
+}  // namespace epochwall::api

@@ -1,0 +1,2 @@
+add_subdirectory(datapath/load)
+add_subdirectory(datapath/null_forwarder)

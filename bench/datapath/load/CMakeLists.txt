@@ -1,0 +1,1 @@
+epochwall_component(datapath_load PROGRAM datapath-load DEPENDS epochwall_switch)

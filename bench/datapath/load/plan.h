@@ -1,0 +1,47 @@
+// Who talks to whom. Every connection has its client on host 0, the host under test, and its server on another host.
+//
+// A shard is a sender and a receiver thread that share one UDP address. VM V of each host belongs to shard V modulo the
+// shard count, and a connection joins two VMs of one shard.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/ip_address.h"
+
+namespace epochwall::load {
+
+inline constexpr uint16_t kAllowedPort = 80;
+inline constexpr uint16_t kDeniedPort = 81;
+
+struct Vm {
+  uint64_t port_number = 0;
+  uint32_t address = 0;
+  uint32_t host_index = 0;
+};
+
+struct Host {
+  Endpoint vm_link;
+  std::string interface;  // Set instead of `vm_link` for a switch with Ethernet ports.
+  std::vector<Vm> vms;    // A multiple of the shard count.
+};
+
+struct Connection {
+  const Vm* client;
+  const Vm* server;
+  uint16_t src_port;
+  uint16_t dst_port;
+};
+
+struct Plan {
+  // Reads what bench/datapath/load_driver.py writes.
+  static Plan ReadFile(const std::string& path);
+
+  // The connection belongs to shard `index` modulo the shard count.
+  Connection GetConnection(uint32_t index, bool is_denied) const;
+
+  std::vector<Endpoint> shard_addresses;
+  std::vector<Host> hosts;
+};
+
+}  // namespace epochwall::load

@@ -1,0 +1,29 @@
+// How one shard's packets reach the switches: the VM link, or Ethernet interfaces for Open vSwitch.
+#pragma once
+
+#include <memory>
+
+#include "absl/functional/function_ref.h"
+#include "common/clock.h"
+#include "packet/bytes.h"
+#include "plan.h"
+
+namespace epochwall::load {
+
+// One thread may send while another receives.
+class Transport {
+ public:
+  // `port_number` is 0 on Ethernet. `ip_packet` may end in padding.
+  using Visitor = absl::FunctionRef<void(uint64_t port_number, packet::ByteSpan ip_packet)>;
+
+  static std::unique_ptr<Transport> Create(const Plan& plan, size_t shard);
+  virtual ~Transport() = default;
+
+  // Returns the place for an IP packet of `size` bytes.
+  virtual uint8_t* Reserve(const Vm& sender, size_t size, uint32_t flow_hash) = 0;
+  virtual void Flush() = 0;
+  // Never blocks.
+  virtual void Receive(Visitor visit) = 0;
+};
+
+}  // namespace epochwall::load

@@ -1,0 +1,1 @@
+epochwall_component(null_forwarder PROGRAM null-forwarder DEPENDS epochwall_switch)

@@ -1,0 +1,85 @@
+// The switch's own I/O with no policy, connection table or tag: the bound for the switch on this machine.
+//
+// The VM with address 10.H.H.V is behind the forwarder at `--first-address` + H, its port number is its address, and
+// its UDP address is entry V modulo the length of `--vm-address`.
+#include <CLI/CLI.hpp>
+
+#include "packet/tunnel.h"
+#include "switch/io/packet_io.h"
+
+namespace epochwall {
+namespace {
+
+constexpr uint16_t kTunnelPort = 6081;
+constexpr uint16_t kVmLinkPort = 7000;
+constexpr size_t kDestinationOffset = 16;
+
+class NullForwarder final : private vswitch::PacketProcessor {
+ public:
+  NullForwarder(EventLoop& loop, uint32_t first_address, uint32_t host_index, std::vector<Endpoint> vm_addresses)
+      : first_address_(first_address),
+        vm_addresses_(std::move(vm_addresses)),
+        io_(loop, {first_address + host_index, kVmLinkPort}, {first_address + host_index, kTunnelPort}, *this) {}
+
+ private:
+  static packet::ByteSpan GetIpPacket(packet::ByteSpan datagram, size_t header_size) {
+    const packet::ByteSpan rest = datagram.subspan(std::min(header_size, datagram.size()));
+    return rest.first(packet::GetIpPacketSize(rest));
+  }
+  static uint32_t HashFlow(packet::ByteSpan ip_packet) {
+    return packet::Load<uint64_t>(&ip_packet[kDestinationOffset]) * 0x9e3779b97f4a7c15 >> 32;
+  }
+
+  void ProcessVmFrames(Instant /*now*/, std::span<const datapath::Datagram> frames) override {
+    for (const datapath::Datagram& frame : frames) {
+      const packet::ByteSpan ip_packet = GetIpPacket(frame.bytes, packet::kVmLinkHeaderSize);
+      if (ip_packet.size() < kDestinationOffset + sizeof(uint64_t)) continue;
+      const Endpoint peer{first_address_ + packet::Load<uint16_t>(&ip_packet[kDestinationOffset + 1]), kTunnelPort};
+      uint8_t* const output =
+          io_.ReserveTunnel(peer, packet::kPacketHeaderSize + ip_packet.size(), HashFlow(ip_packet));
+      std::memset(output, 0, packet::kPacketHeaderSize);
+      std::memcpy(output + packet::kPacketHeaderSize, ip_packet.data(), ip_packet.size());
+    }
+  }
+
+  void ProcessTunnelDatagrams(Instant /*now*/, std::span<const datapath::Datagram> datagrams) override {
+    for (const datapath::Datagram& datagram : datagrams) {
+      const packet::ByteSpan ip_packet = GetIpPacket(datagram.bytes, packet::kPacketHeaderSize);
+      if (ip_packet.size() < kDestinationOffset + sizeof(uint64_t)) continue;
+      const uint32_t destination = packet::Load<uint32_t>(&ip_packet[kDestinationOffset]);
+      uint8_t* const output =
+          io_.ReserveVm(vm_addresses_[(destination & 0xff) % vm_addresses_.size()],
+                        packet::kVmLinkHeaderSize + ip_packet.size(), HashFlow(ip_packet), Instant::max());
+      packet::Store<uint64_t>(output, destination);
+      std::memcpy(output + packet::kVmLinkHeaderSize, ip_packet.data(), ip_packet.size());
+    }
+  }
+
+  void FinishPass() override {}
+
+  const uint32_t first_address_;
+  const std::vector<Endpoint> vm_addresses_;
+  vswitch::PacketIo io_;
+};
+
+}  // namespace
+}  // namespace epochwall
+
+int main(int argc, char** argv) {
+  using namespace epochwall;
+  CLI::App application("Forwards between the VM link and the tunnel without looking at connections.");
+  std::string first_address;
+  uint32_t host_index = 0;
+  std::vector<std::string> vm_address_texts;
+  application.add_option("--first-address", first_address, "Host 0's address")->required()->check(CLI::ValidIPV4);
+  application.add_option("--host-index", host_index)->required();
+  application.add_option("--vm-address", vm_address_texts, "IP:PORT of each load shard")->required();
+  CLI11_PARSE(application, argc, argv);
+
+  std::vector<Endpoint> vm_addresses;
+  vm_addresses.reserve(vm_address_texts.size());
+  for (const std::string& text : vm_address_texts) vm_addresses.push_back(Endpoint::ParseField("--vm-address", text));
+  EventLoop loop;
+  const NullForwarder forwarder(loop, IpAddress::Parse(first_address)->low, host_index, std::move(vm_addresses));
+  loop.Run();
+}

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "bench/commands.h"
 #include "cluster/commands.h"
 #include "common/command_error.h"
 
@@ -24,6 +25,7 @@ ExitCode RunCommand(int argc, char** argv) {
   app.require_subcommand(1);
   app.footer(kExitCodeHelp);
   cluster::RegisterCommands(app);
+  bench::RegisterCommands(app);
   try {
     app.parse(argc, argv);
     return ExitCode::kSuccess;

@@ -1,6 +1,7 @@
 #include "workload/spec.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/util/json_util.h>
 
 #include <set>
 #include <stdexcept>
@@ -142,8 +143,6 @@ void ValidateFault(const proto::Workload& workload, const Fault& fault) {
   if (fault.type() == Fault::RESTORE_OLD_FILES) RequireRange("faults.file_age_s", fault.file_age_s(), 0, fault.at_s());
 }
 
-}  // namespace
-
 void ValidateWorkload(const proto::Workload& workload) {
   RequireRange("format_version", workload.format_version(), 1, 1);
   RequireRange("duration_s", workload.duration_s(), 1, 1800);
@@ -164,11 +163,24 @@ void ValidateWorkload(const proto::Workload& workload) {
   for (const Fault& fault : workload.faults()) ValidateFault(workload, fault);
 }
 
-proto::Workload ReadWorkload(const std::filesystem::path& path) {
+}  // namespace
+
+proto::Workload ParseWorkload(const std::string& json_text) {
+  google::protobuf::util::JsonParseOptions options;
+  options.case_insensitive_enum_parsing = true;
   proto::Workload workload;
-  ReadJsonFile(path, workload);
+  const auto status = google::protobuf::util::JsonStringToMessage(json_text, &workload, options);
+  Require(status.ok(), status.message().ToString());
   ValidateWorkload(workload);
   return workload;
+}
+
+proto::Workload ReadWorkload(const std::filesystem::path& path) {
+  try {
+    return ParseWorkload(ReadTextFile(path));
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument(fmt::format("{}: {}", path.string(), error.what()));
+  }
 }
 
 }  // namespace epochwall::workload

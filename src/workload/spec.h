@@ -11,8 +11,8 @@
 namespace epochwall::workload {
 
 // Both throw std::invalid_argument, naming the field and its value.
+proto::Workload ParseWorkload(const std::string& json_text);
 proto::Workload ReadWorkload(const std::filesystem::path& path);
-void ValidateWorkload(const proto::Workload& workload);
 
 // One repetition of an event or a fault.
 template <typename Entry>

@@ -1,0 +1,138 @@
+#include "bench/expectations.h"
+
+#include <set>
+
+namespace epochwall::bench {
+namespace {
+
+using workload::MakeWindow;
+
+bool IsMajority(size_t count, size_t total_count) { return 2 * count > total_count; }
+
+}  // namespace
+
+ExpectationBuilder::ExpectationBuilder(const RunRecord& record) : record_(record), windows_(record.hosts.size()) {
+  AddSwitchWindows();
+  AddRootlessWindows();
+  for (const HostRecord& host : record.hosts) {
+    if (!host.receipts) continue;
+    for (const proto::StreamReceipt& receipt : host.receipts->streams()) receipts_by_stream_[receipt.stream()] = &receipt;
+  }
+}
+
+ExpectationBuilder::FaultWindow ExpectationBuilder::MakeExcusedWindow(uint32_t fault_index) const {
+  const Fault& fault = record_.faults[fault_index];
+  const RunTime early_slack = fault.is_injected_here ? 0 : fault.slack;
+  FaultWindow excuse;
+  excuse.set_fault(fault_index);
+  *excuse.mutable_window() =
+      MakeWindow(fault.begin - early_slack - workload::kInFlightTime,
+                 fault.end + fault.slack + workload::ConvertSeconds(record_.scenario.workload->recovery_limit_s()));
+  return excuse;
+}
+
+void ExpectationBuilder::AddSwitchWindows() {
+  absl::flat_hash_map<std::string, HostWindows*> windows_by_switch;
+  for (uint32_t host = 0; host < windows_.size(); ++host) windows_by_switch[GetSwitchName(host)] = &windows_[host];
+  for (uint32_t index = 0; index < record_.faults.size(); ++index) {
+    const Fault& fault = record_.faults[index];
+    const bool includes_relay = std::ranges::count(fault.nodes, cluster::kRelayRole, &cluster::Node::role) > 0;
+    for (const cluster::Node* node : fault.nodes) {
+      const auto entry = windows_by_switch.find(node->name());
+      if (entry == windows_by_switch.end()) continue;
+      HostWindows& windows = *entry->second;
+      (fault.spec->type() == proto::WorkloadFault::CUT_OFF ? windows.cut_off : windows.down).push_back(MakeExcusedWindow(index));
+      if (!fault.IsPartition() || includes_relay) continue;
+      windows.refused.push_back(MakeWindow(fault.begin + fault.slack + workload::kEnforcementDeadline,
+                                           fault.end - (fault.is_injected_here ? 0 : fault.slack)));
+    }
+  }
+}
+
+// A root lease needs a majority of the relays, or one relay, a controller and a majority of etcd.
+void ExpectationBuilder::AddRootlessWindows() {
+  for (uint32_t index = 0; index < record_.faults.size(); ++index) {
+    const RunTime time = record_.faults[index].begin;
+    std::set<const cluster::Node*> down_nodes;
+    FaultWindow excuse = MakeExcusedWindow(index);
+    for (uint32_t other = 0; other < record_.faults.size(); ++other) {
+      if (time < record_.faults[other].begin || time > record_.faults[other].end) continue;
+      for (const cluster::Node* node : record_.faults[other].nodes) {
+        if (!cluster::IsControlPlaneNode(*node)) continue;
+        down_nodes.insert(node);
+        excuse.mutable_window()->set_end_us(std::max(excuse.window().end_us(), MakeExcusedWindow(other).window().end_us()));
+      }
+    }
+    if (down_nodes.empty()) continue;
+    std::map<std::string, size_t> up_counts = record_.node_counts;
+    for (const cluster::Node* node : down_nodes) --up_counts[node->role()];
+    const auto has_majority = [&](const char* role) { return IsMajority(up_counts[role], record_.node_counts.at(role)); };
+    const bool has_write_root = up_counts[cluster::kRelayRole] > 0 && up_counts[cluster::kControllerRole] > 0 &&
+                                has_majority(cluster::kEtcdRole);
+    if (!has_majority(cluster::kRelayRole) && !has_write_root) rootless_windows_.push_back(std::move(excuse));
+  }
+}
+
+proto::HostExpectations ExpectationBuilder::Build(uint32_t host, const std::vector<uint32_t>& bundles) const {
+  proto::HostExpectations expectations;
+  for (const uint32_t index : bundles) {
+    proto::BundleExpectation& expectation = *expectations.add_bundles();
+    expectation.set_bundle(index);
+    expectation.set_initially_allowed(record_.timelines[index].is_initially_allowed);
+    for (const uint32_t edit : record_.timelines[index].edits) {
+      proto::BundleExpectation::Transition& transition = *expectation.add_transitions();
+      transition.set_edit(edit);
+      transition.set_submit_us(record_.scenario.edits[edit].time);
+      transition.set_ack_us(record_.outcomes[edit].response_time);
+    }
+    AddFaultWindows(index, expectation);
+    AddReceipts(host, index, expectation);
+  }
+  return expectations;
+}
+
+void ExpectationBuilder::AddFaultWindows(uint32_t bundle_index, proto::BundleExpectation& expectation) const {
+  const workload::Bundle& bundle = record_.scenario.bundles[bundle_index];
+  const HostWindows& client = windows_[record_.scenario.vms[bundle.client_vm].host];
+  const HostWindows& server = windows_[record_.scenario.vms[bundle.server_vm].host];
+  const auto excuse = [&](const std::vector<FaultWindow>& windows) {
+    expectation.mutable_excused()->Add(windows.begin(), windows.end());
+  };
+  const bool opens_connections = bundle.pattern.kind() != proto::TrafficPattern::LONG_LIVED;
+  excuse(rootless_windows_);
+  for (const HostWindows* end : {&client, &server}) {
+    excuse(end->down);
+    if (opens_connections || !expectation.transitions().empty()) excuse(end->cut_off);
+    if (opens_connections) expectation.mutable_refused()->Add(end->refused.begin(), end->refused.end());
+  }
+  for (const FaultWindow& first : client.cut_off) {
+    for (const FaultWindow& second : server.cut_off) {
+      FaultWindow& both = *expectation.add_excused();
+      both.set_fault(std::max(first.fault(), second.fault()));
+      *both.mutable_window() = MakeWindow(std::max(first.window().begin_us(), second.window().begin_us()),
+                                          std::min(first.window().end_us(), second.window().end_us()));
+    }
+  }
+}
+
+void ExpectationBuilder::AddReceipts(uint32_t host, uint32_t bundle_index, proto::BundleExpectation& expectation) const {
+  const workload::Bundle& bundle = record_.scenario.bundles[bundle_index];
+  const workload::Vm& client = record_.scenario.vms[bundle.client_vm];
+  const workload::Vm& server = record_.scenario.vms[bundle.server_vm];
+  // A hostile tenant may exhaust its own quota of connections.
+  if (record_.scenario.tenants[client.tenant].IsHostile() && bundle.pattern.kind() != proto::TrafficPattern::LONG_LIVED) {
+    return;
+  }
+  const HostRecord& receiver = record_.hosts[client.host == host ? server.host : client.host];
+  if (!receiver.receipts) return;
+  expectation.set_is_receiver_overflowed(receiver.receipts->socket_drop_count() > 0);
+  for (const bool is_from_server : {false, true}) {
+    if ((is_from_server ? server : client).host != host) continue;
+    const uint32_t stream = workload::GetStreamId(bundle_index, is_from_server);
+    proto::StreamReceipt& receipt = *expectation.add_receipts();
+    if (const auto entry = receipts_by_stream_.find(stream); entry != receipts_by_stream_.end()) receipt = *entry->second;
+    receipt.set_stream(stream);
+  }
+}
+
+}  // namespace epochwall::bench

@@ -1,0 +1,17 @@
+// Turns SIGINT, SIGTERM and SIGHUP into an exception at the next wait, so that destructors undo faults and stop the
+// cluster.
+#pragma once
+
+#include <functional>
+
+#include "common/event_loop.h"
+
+namespace epochwall::bench {
+
+void CatchInterrupts();
+// Throws CommandError if a signal has arrived.
+void CheckInterrupt();
+// As EventLoop::RunUntil, but checks for an interrupt several times a second.
+bool WaitUntil(EventLoop& loop, const std::function<bool()>& is_done, Duration timeout);
+
+}  // namespace epochwall::bench

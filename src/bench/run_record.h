@@ -1,0 +1,36 @@
+// Everything that was observed in one run. The report is a pure function of it.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <optional>
+
+#include "bench/edit_driver.h"
+#include "bench/fault_schedule.h"
+#include "workload/verdict_timeline.h"
+#include "workload/violation_log.h"
+
+namespace epochwall::bench {
+
+struct HostRecord {
+  std::string machine;
+  std::string failure;  // Why its record is missing or incomplete.
+  std::optional<proto::HostReceipts> receipts;
+  proto::HostFindings findings;
+  Duration clock_error{};
+  uint64_t connection_count = 0;
+};
+
+struct RunRecord {
+  const workload::Scenario& scenario;
+  std::vector<EditOutcome> outcomes;
+  std::vector<Fault> faults;
+  std::map<std::string, size_t> node_counts;  // By role.
+  std::vector<workload::VerdictTimeline> timelines;
+  std::vector<HostRecord> hosts;
+  workload::ViolationLog violations;  // Those that the coordinator found; the hosts' are in their findings.
+  std::vector<std::string> failures;  // Other reasons why the run does not pass.
+  boost::json::object setup_seconds;
+  boost::json::object resources;
+};
+
+}  // namespace epochwall::bench

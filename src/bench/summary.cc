@@ -10,23 +10,29 @@ namespace json = boost::json;
 
 constexpr size_t kMaxListedCount = 12;
 
-double GetNumber(const json::value& root, std::string_view pointer) { return root.at_pointer(pointer).to_number<double>(); }
+double GetNumber(const json::value& root, std::string_view pointer) {
+  return root.at_pointer(pointer).to_number<double>();
+}
 
 std::string FormatCount(double value) {
   std::string digits = fmt::format("{:.0f}", value);
-  for (int position = static_cast<int>(digits.size()) - 3; position > 0; position -= 3) digits.insert(position, ",");
+  for (int position = static_cast<int>(digits.size()) - 3; position > 0; position -= 3) digits.insert(position, 1, ',');
   return digits;
 }
 
-std::string FormatCount(const json::value& root, std::string_view pointer) { return FormatCount(GetNumber(root, pointer)); }
+std::string FormatCount(const json::value& root, std::string_view pointer) {
+  return FormatCount(GetNumber(root, pointer));
+}
 
 std::string FormatTimes(const json::value& times) {
   if (!times.as_object().contains("max_ms")) return "no samples";
-  return fmt::format("p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms", GetNumber(times, "/p50_ms"), GetNumber(times, "/p99_ms"),
-                     GetNumber(times, "/max_ms"));
+  return fmt::format("p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms", GetNumber(times, "/p50_ms"),
+                     GetNumber(times, "/p99_ms"), GetNumber(times, "/max_ms"));
 }
 
-std::string FormatLine(std::string_view label, std::string_view text) { return fmt::format("  {:<19}{}\n", label, text); }
+std::string FormatLine(std::string_view label, std::string_view text) {
+  return fmt::format("  {:<19}{}\n", label, text);
+}
 
 std::string FormatLoad(const json::value& report) {
   const json::value& scale = report.at("scale");
@@ -38,19 +44,22 @@ std::string FormatLoad(const json::value& report) {
                                                 FormatCount(scale, "/connection_count"),
                                                 FormatCount(scale, "/max_host_connection_count"),
                                                 FormatCount(traffic, "/planned_new_connections_per_second")));
-  text += FormatLine("packets", fmt::format("{} per second for {} s, {:.1f}% of the plan", FormatCount(traffic, "/sent_per_second"),
-                                            GetNumber(report, "/duration_s"), 100 * GetNumber(traffic, "/offered_share")));
-  text += FormatLine("edits", fmt::format("{} acknowledged ({} per second), {} retried, {} refused",
-                                          FormatCount(report, "/edits/acknowledged_count"),
-                                          FormatCount(report, "/edits/acknowledged_per_second"),
-                                          FormatCount(report, "/edits/retried_count"), FormatCount(report, "/edits/refused_count")));
+  text += FormatLine(
+      "packets", fmt::format("{} per second for {} s, {:.1f}% of the plan", FormatCount(traffic, "/sent_per_second"),
+                             GetNumber(report, "/duration_s"), 100 * GetNumber(traffic, "/offered_share")));
+  text += FormatLine(
+      "edits", fmt::format("{} acknowledged ({} per second), {} retried, {} refused",
+                           FormatCount(report, "/edits/acknowledged_count"),
+                           FormatCount(report, "/edits/acknowledged_per_second"),
+                           FormatCount(report, "/edits/retried_count"), FormatCount(report, "/edits/refused_count")));
   return text;
 }
 
 std::string FormatEnforcement(const json::value& report) {
   const json::value& enforcement = report.at("enforcement");
   std::string text = fmt::format(
-      "From submitting an edit to the last packet with the old verdict (probes every {} ms or {:.0f}% of the time; clock "
+      "From submitting an edit to the last packet with the old verdict (probes every {} ms or {:.0f}% of the time; "
+      "clock "
       "error up to {:.1f} ms)\n",
       GetNumber(enforcement, "/probe_interval_ms"), 100 * GetNumber(enforcement, "/probe_interval_growth"),
       GetNumber(report, "/clock_error/max_ms"));
@@ -77,7 +86,8 @@ std::string FormatLatency(const json::value& report) {
   for (const auto& [period, tenants] : periods) {
     if (periods.size() == 1) break;
     for (const auto& [tenant, times] : tenants.as_object()) {
-      text += FormatLine("", fmt::format("{} {}: {}", std::string_view(period), std::string_view(tenant), FormatTimes(times)));
+      text += FormatLine(
+          "", fmt::format("{} {}: {}", std::string_view(period), std::string_view(tenant), FormatTimes(times)));
     }
   }
   text += FormatLine("forwarding", FormatTimes(report.at_pointer("/traffic/forwarding_latency")));
@@ -92,12 +102,14 @@ std::string FormatFaults(const json::array& faults) {
     const json::value& fault = faults[index];
     const json::array& nodes = fault.at("nodes").as_array();
     const std::string more = nodes.size() > 1 ? fmt::format(" and {} more", GetNumber(fault, "/node_count") - 1) : "";
-    text += FormatLine(fmt::format("{:.1f} to {:.1f} s", GetNumber(fault, "/begin_s"), GetNumber(fault, "/end_s")),
-                       fmt::format("{} {}{}: recovery {:.0f} ms, slowest edit {:.0f} ms", fault.at("type").as_string().c_str(),
-                                   nodes.empty() ? "the active controller" : nodes[0].as_string().c_str(), more,
-                                   GetNumber(fault, "/recovery_ms"), GetNumber(fault, "/longest_edit_ms")));
+    text += FormatLine(
+        fmt::format("{:.1f} to {:.1f} s", GetNumber(fault, "/begin_s"), GetNumber(fault, "/end_s")),
+        fmt::format("{} {}{}: recovery {:.0f} ms, slowest edit {:.0f} ms", fault.at("type").as_string().c_str(),
+                    nodes.empty() ? "the active controller" : nodes[0].as_string().c_str(), more,
+                    GetNumber(fault, "/recovery_ms"), GetNumber(fault, "/longest_edit_ms")));
   }
-  if (faults.size() > kMaxListedCount) text += fmt::format("  and {} more in the report\n", faults.size() - kMaxListedCount);
+  if (faults.size() > kMaxListedCount)
+    text += fmt::format("  and {} more in the report\n", faults.size() - kMaxListedCount);
   return text;
 }
 
@@ -115,19 +127,22 @@ std::string FormatVerdict(const json::value& report) {
   const json::value& packets = report.at_pointer("/traffic/packets");
   const json::value& drops = report.at_pointer("/traffic/socket_drops");
   std::string text = "Promises\n";
-  text += FormatLine("judged packets", fmt::format("{} had to arrive, {} had to be dropped, {} had to be refused",
-                                                   FormatCount(packets, "/must_deliver"), FormatCount(packets, "/must_drop"),
-                                                   FormatCount(packets, "/must_refuse")));
-  text += FormatLine("loss", fmt::format("{} packets, and {} during faults; full sockets: {} datagrams at hosts, {} elsewhere",
-                                         FormatCount(packets, "/lost"), FormatCount(packets, "/lost_in_fault_windows"),
-                                         FormatCount(drops, "/at_hosts"), FormatCount(drops, "/at_other_sockets")));
+  text += FormatLine(
+      "judged packets",
+      fmt::format("{} had to arrive, {} had to be dropped, {} had to be refused", FormatCount(packets, "/must_deliver"),
+                  FormatCount(packets, "/must_drop"), FormatCount(packets, "/must_refuse")));
+  text += FormatLine("loss",
+                     fmt::format("{} packets, and {} during faults; full sockets: {} datagrams at hosts, {} elsewhere",
+                                 FormatCount(packets, "/lost"), FormatCount(packets, "/lost_in_fault_windows"),
+                                 FormatCount(drops, "/at_hosts"), FormatCount(drops, "/at_other_sockets")));
   std::vector<std::string> counts;
   for (const auto& [promise, count] : report.at("violations").as_object()) {
     counts.push_back(fmt::format("{} {}", std::string_view(promise), FormatCount(count.to_number<double>())));
   }
   text += FormatLine("violations", fmt::format("{}", fmt::join(counts, ", ")));
   text += report.at("passed").as_bool() ? "PASSED\n" : "FAILED\n";
-  for (const json::value& failure : report.at("failures").as_array()) text += fmt::format("  {}\n", failure.as_string().c_str());
+  for (const json::value& failure : report.at("failures").as_array())
+    text += fmt::format("  {}\n", failure.as_string().c_str());
   return text;
 }
 

@@ -25,7 +25,8 @@ void CheckSuccess(const HttpResponse& response, const std::string& operation) {
 }
 
 json::array::iterator FindRelay(json::array& relays, const Node& node) {
-  return std::ranges::find_if(relays, [&](const json::value& relay) { return relay.at("name").as_string() == node.name(); });
+  return std::ranges::find_if(relays,
+                              [&](const json::value& relay) { return relay.at("name").as_string() == node.name(); });
 }
 
 }  // namespace
@@ -47,6 +48,8 @@ void RegistrationClient::RegisterHosts() {
 
 void RegistrationClient::RegisterRelays() {
   json::array relays = FetchRelays();
+  // Until the set is stored it comes from the configuration files, which adding a relay rewrites.
+  ReplaceRelays(relays);
   // One at a time, so that any majority of the old set overlaps any majority of the new.
   for (const Node* node : directory_.GetNodes(kRelayRole)) {
     if (FindRelay(relays, *node) != relays.end()) continue;
@@ -75,10 +78,7 @@ json::array RegistrationClient::FetchRelays() {
 }
 
 void RegistrationClient::ReplaceRelays(const json::array& relays) {
-  const HttpResponse response = Send("PUT", "/v1/relays", json::object{{"relays", relays}});
-  // A retry of a request that did take effect changes no relay, which the API refuses.
-  if (response.status == 409 && FetchRelays().size() == relays.size()) return;
-  CheckSuccess(response, "change the relays");
+  CheckSuccess(Send("PUT", "/v1/relays", json::object{{"relays", relays}}), "change the relays");
 }
 
 HttpResponse RegistrationClient::Send(const std::string& method, const std::string& target, const json::value& body) {

@@ -88,6 +88,7 @@ proto::TraceAnswer EncodeTrace(const datapath::TraceResult& result, Epoch applie
   *answer.mutable_verdict() = EncodeVerdict(result.verdict, applied_epoch);
   if (result.drop_reason) answer.set_drop_reason(std::string(datapath::GetDropReasonName(*result.drop_reason)));
   if (result.connection) *answer.mutable_connection() = EncodeConnection(*result.connection);
+  answer.set_verdict_reason(std::string(policy::GetReasonName(result.verdict.reason)));
   answer.set_is_source_local(result.is_source_local);
   answer.set_is_destination_local(result.is_destination_local);
   answer.set_admits_connections(result.admits_connections);

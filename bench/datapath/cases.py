@@ -1,0 +1,169 @@
+"""The measurements. Each function returns its figures by name."""
+
+import json
+import re
+import statistics
+import subprocess
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from epochwall_testbed import EpochwallTestbed
+from load_driver import Report, Testbed, finish_load
+from ovs_testbed import attach_namespaces
+from support.namespace_vm import NamespaceVm
+
+Figures = dict[str, float]
+
+CONNECTION_COUNT = 50_000
+
+
+def get_boot_time() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def measure_roofline(source: Path) -> Figures:
+    figures = {}
+    with tempfile.TemporaryDirectory() as directory:
+        program = Path(directory) / "udp_roofline"
+        subprocess.run(["g++", "-O2", "-o", program, source], check=True)
+        for size, segment_count in ((100, 1), (100, 32), (1400, 32)):
+            output = subprocess.check_output([program, str(size), "32", str(segment_count)], text=True)
+            figures[f"{size} B x {segment_count} segments, Mpps per core"] = float(re.search(r"([\d.]+) Mpps", output)[1])
+    return figures
+
+
+def summarize_peak(step: Report) -> Figures:
+    return {"Mpps": step["packets_per_second"] / 1e6, "Mpps per core": step["packets_per_cpu_second"] / 1e6}
+
+
+def measure_throughput(testbed: Testbed, first_rate: float, mixed_sizes: bool = False) -> Figures:
+    if testbed.connection_count == 0:
+        testbed.open_connections(CONNECTION_COUNT)
+    return summarize_peak(testbed.find_peak(first_rate, mixed_sizes=mixed_sizes))
+
+
+def measure_latency(testbed: Testbed, rate: float) -> Figures:
+    """One way, through two switches."""
+    report = testbed.run_load(rate=rate, seconds=2)
+    return {"p50 us": report["p50_us"], "p99 us": report["p99_us"], "lost": report["lost"],
+            "cores": report["cpu_seconds"] / report["send_seconds"]}
+
+
+def measure_new_connections(testbed: Testbed, first_rate: float, seconds: float = 0.25) -> Figures:
+    """Each step sends the SYNs of connections that no earlier step used."""
+    first_connection, rate, best = testbed.connection_count, first_rate, None
+    while first_connection < 2_500_000:
+        count = int(rate * seconds) // 100 * 100
+        step = testbed.run_load(phase="syn", first_connection=first_connection, connection_count=count, rate=rate)
+        if step["lost"] <= 0.001 * count and (not best or step["packets_per_second"] > best["packets_per_second"]):
+            best = step
+        if step["packets_per_second"] < 0.8 * rate:
+            break
+        first_connection, rate = first_connection + count, rate * 1.3
+    assert best, f"connections were lost at {first_rate} per second"
+    return {"M/s": best["packets_per_second"] / 1e6, "M/s per core": best["packets_per_cpu_second"] / 1e6}
+
+
+def measure_storm(testbed: EpochwallTestbed) -> Figures:
+    """One edit makes every entry stale. Traffic is uniform, so nearly each packet just after it is revalidated."""
+    testbed.enlarge_policy(rule_count=1000, prefix_count=50_000)
+    testbed.open_connections(250_000)
+    peak_rate = testbed.find_peak(1e6, zipf_exponent=0)["packets_per_second"]
+    revalidation_count = testbed.get_metric("switch_revalidations_total")
+    load = testbed.start_load(rate=0.7 * peak_rate, seconds=2, zipf_exponent=0, window_ms=250)
+    time.sleep(1)
+    testbed.add_addresses(["101.0.0.0/24"])
+    report = finish_load(load)
+    steady, storm = report["windows"][1:4], report["windows"][4:7]
+    return {"steady peak Mpps": peak_rate / 1e6, "offered Mpps": 0.7 * peak_rate / 1e6,
+            "revalidations": testbed.get_metric("switch_revalidations_total") - revalidation_count,
+            "lost": report["lost"],
+            **{f"{name} {figure}": max(window[f"{figure}_us"] for window in windows) for figure in ("p999", "max")
+               for name, windows in (("steady us", steady), ("storm us", storm))}}
+
+
+def read_memory_megabytes(process_id: int) -> Figures:
+    text = Path(f"/proc/{process_id}/smaps_rollup").read_text()
+    return {name: int(size) / 1024 for name, size in re.findall(r"(\w+): +(\d+) kB", text)}
+
+
+def measure_idle(testbed: EpochwallTestbed, seconds: float = 10) -> Figures:
+    """Proportional memory divides the shared libraries among the cluster's processes."""
+    testbed.open_connections(20_000)
+    time.sleep(1)
+    start_cpu_seconds = get_cpu_seconds(testbed.get_process_id())
+    time.sleep(seconds)
+    memory = read_memory_megabytes(testbed.get_process_id())
+    return {"% of a core": (get_cpu_seconds(testbed.get_process_id()) - start_cpu_seconds) / seconds * 100,
+            "resident MB": memory["Rss"], "proportional MB": memory["Pss"]}
+
+
+def get_cpu_seconds(process_id: int) -> float:
+    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{process_id}/task").glob("*/schedstat")) / 1e9
+
+
+def measure_entry_memory(testbed: EpochwallTestbed, connection_count: int = 1_000_000) -> Figures:
+    """The growth of the switch's resident memory, which includes the backups that it holds for other switches."""
+    start_count, start_size = testbed.connection_count, read_memory_megabytes(testbed.get_process_id())["Rss"]
+    testbed.open_connections(connection_count)
+    growth = read_memory_megabytes(testbed.get_process_id())["Rss"] - start_size
+    return {"bytes per connection": growth * 2**20 / (connection_count - start_count)}
+
+
+def restart_under_load(testbed: EpochwallTestbed, wipe: bool) -> tuple[float, float]:
+    """Return the seconds from exec until packets pass both ways, and until the last packet of any connection is lost."""
+    cluster, window_seconds = testbed.cluster, 0.002
+    command = Path(f"/proc/{testbed.get_process_id()}/cmdline").read_text().split("\0")[:-1]
+    cluster.wait_until_switches_recovered()
+    cluster.kill_nodes("switch-0")
+    if wipe:
+        cluster.wipe_nodes("switch-0")
+    load = testbed.start_load(rate=20_000, seconds=2, zipf_exponent=0, window_ms=2, process_id=0)
+    time.sleep(0.1)
+    start_time = get_boot_time()
+    process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+    try:
+        report = finish_load(load)
+    finally:
+        process.kill()
+        process.wait()
+        cluster.start_nodes("switch-0")
+    lossy_count = max(index + 1 for index, window in enumerate(report["windows"]) if window["received"] < window["sent"])
+    first_time = report["both_ways_time"]
+    return first_time - start_time, max(first_time, report["start_time"] + lossy_count * window_seconds) - start_time
+
+
+def measure_restart(testbed: EpochwallTestbed, connection_count: int, wipe: bool) -> Figures:
+    if testbed.connection_count < connection_count:
+        testbed.open_connections(connection_count)
+    first_times, complete_times = zip(*(restart_under_load(testbed, wipe) for _ in range(3)))
+    return {"both ways, median ms": statistics.median(first_times) * 1e3,
+            "no more loss, median ms": statistics.median(complete_times) * 1e3,
+            "no more loss, max ms": max(complete_times) * 1e3}
+
+
+def run_iperf3(client_namespace: str, server_namespace: str, server_address: str) -> Figures:
+    server = subprocess.Popen(["ip", "netns", "exec", server_namespace, "iperf3", "--server", "--one-off", "--port=80"],
+                              stdout=subprocess.DEVNULL)
+    try:
+        time.sleep(0.3)
+        output = subprocess.check_output(["ip", "netns", "exec", client_namespace, "iperf3", "--port=80", "--time=3",
+                                          "--json", "--client", server_address], timeout=60)
+    finally:
+        server.kill()
+        server.wait()
+    return {"Gbit/s": json.loads(output)["end"]["sum_received"]["bits_per_second"] / 1e9}
+
+
+def measure_tcp_stream(testbed: Testbed) -> Figures:
+    if not isinstance(testbed, EpochwallTestbed):
+        with attach_namespaces(testbed) as namespaces:
+            return run_iperf3(*namespaces, testbed.hosts[1]["vms"][0]["address"])
+    with ExitStack() as stack:
+        vms = [NamespaceVm(testbed.tenant, index, [testbed.group_id]) for index in range(2)]
+        for vm in vms:
+            stack.callback(vm.close)
+            testbed.cluster.run_command("port", "attach", vm.id, "--netns", vm.name)
+        return run_iperf3(vms[0].name, vms[1].name, vms[1].address)

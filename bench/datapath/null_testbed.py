@@ -1,0 +1,37 @@
+"""Null forwarders: the switch's I/O without its logic."""
+
+import ipaddress
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from load_driver import VMS_PER_HOST, Testbed, allocate_shard_addresses, get_vm_address
+from support.programs import BUILD_DIRECTORY
+
+FIRST_ADDRESS = ipaddress.ip_address("127.200.0.1")
+
+
+def stop_process(process: subprocess.Popen[bytes]) -> None:
+    process.kill()
+    process.wait()
+
+
+@contextmanager
+def run_null_forwarders(host_count: int) -> Iterator[Testbed]:
+    shard_addresses = allocate_shard_addresses()
+    with ExitStack() as stack:
+        processes, hosts = [], []
+        for host_index in range(host_count):
+            processes.append(subprocess.Popen([
+                BUILD_DIRECTORY / "bin" / "null-forwarder", f"--first-address={FIRST_ADDRESS}",
+                f"--host-index={host_index}", "--vm-address", *shard_addresses]))
+            stack.callback(stop_process, processes[-1])
+            addresses = [get_vm_address(host_index, index) for index in range(VMS_PER_HOST)]
+            hosts.append({"vm_link": f"{FIRST_ADDRESS + host_index}:7000", "vms": [
+                {"address": address, "port_number": int(ipaddress.ip_address(address))} for address in addresses]})
+        time.sleep(0.5)
+        yield Testbed(Path(stack.enter_context(tempfile.TemporaryDirectory())), hosts, shard_addresses,
+                      lambda: processes[0].pid, {"denied_share": 0})

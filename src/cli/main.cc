@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "bench/commands.h"
+#include "client/commands.h"
 #include "cluster/commands.h"
 #include "common/command_error.h"
 
@@ -25,6 +26,7 @@ ExitCode RunCommand(int argc, char** argv) {
   app.require_subcommand(1);
   app.footer(kExitCodeHelp);
   cluster::RegisterCommands(app);
+  client::RegisterCommands(app);
   bench::RegisterCommands(app);
   try {
     app.parse(argc, argv);

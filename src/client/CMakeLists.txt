@@ -1,0 +1,2 @@
+find_package(yaml-cpp REQUIRED)
+epochwall_component(client DEPENDS epochwall_api epochwall_cluster epochwall_policy Boost::url yaml-cpp)

@@ -1,0 +1,257 @@
+#include "client/api_client.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/parse.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <boost/uuid/random_generator.hpp>
+#include <boost/uuid/uuid_io.hpp>
+#include <thread>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
+#include "api/caller.h"
+#include "client/output.h"
+#include "cluster/cluster_directory.h"
+#include "common/files.h"
+
+namespace epochwall::client {
+namespace {
+
+// Longer than the controller waits for a failover or for a paused switch.
+constexpr Duration kAttemptTimeout = 12s;
+constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kRetryDelay = 100ms;
+
+std::string Encode(std::string_view text) { return boost::urls::encode(text, boost::urls::unreserved_chars); }
+
+std::string GetEnvironment(const char* name) {
+  const char* const value = getenv(name);
+  return value ? value : "";
+}
+
+Endpoint ParseApiUrl(std::string_view text) {
+  const auto url = boost::urls::parse_uri(text);
+  const auto endpoint = url && url->scheme() == "https" ? Endpoint::Parse(url->encoded_host_and_port()) : std::nullopt;
+  if (endpoint) return *endpoint;
+  throw CommandError(ExitCode::kUsage, fmt::format("OS_ENDPOINT has '{}'; expected https://IP:PORT", text));
+}
+
+struct Credentials {
+  std::vector<Endpoint> endpoints;
+  std::string ca_file;
+  std::string token;
+};
+
+Credentials LoadCredentials(const ConnectionOptions& options) {
+  Credentials credentials;
+  std::optional<cluster::ClusterDirectory> directory;
+  std::string path = options.state_directory;
+  if (path.empty()) {
+    for (const auto url : absl::StrSplit(GetEnvironment("OS_ENDPOINT"), ',', absl::SkipWhitespace())) {
+      credentials.endpoints.push_back(ParseApiUrl(std::string(absl::StripAsciiWhitespace(url))));
+    }
+    credentials.ca_file = GetEnvironment("OS_CACERT");
+    path = GetEnvironment("EPOCHWALL_STATE_DIR");
+    if (!credentials.endpoints.empty() && !cluster::ClusterDirectory::ContainsCluster(path)) path.clear();
+  }
+  if (!path.empty()) directory = cluster::ClusterDirectory::Open(path);
+  if (directory) {
+    // openrc names one controller, and the directory knows the others. A directory of another cluster is not used.
+    const std::vector<Endpoint> all = directory->GetApiEndpoints();
+    if (!credentials.endpoints.empty() && std::ranges::find(all, credentials.endpoints.front()) == all.end()) {
+      directory.reset();
+    } else {
+      std::ranges::copy_if(all, std::back_inserter(credentials.endpoints), [&](const Endpoint& endpoint) {
+        return std::ranges::find(credentials.endpoints, endpoint) == credentials.endpoints.end();
+      });
+      credentials.ca_file = directory->GetCaFile();
+    }
+  }
+  if (credentials.endpoints.empty() || credentials.ca_file.empty()) {
+    throw CommandError(ExitCode::kUsage,
+                       "no cluster is selected: run `source DIR/openrc`, pass --state-dir DIR, or set OS_ENDPOINT, "
+                       "OS_CACERT and OS_TOKEN");
+  }
+  // An OS_TOKEN that is set but empty must not fall back to the operator's token.
+  if (!options.token_file.empty()) {
+    credentials.token = ReadTextFile(options.token_file);
+  } else if (getenv("OS_TOKEN") || !directory) {
+    credentials.token = GetEnvironment("OS_TOKEN");
+  } else {
+    credentials.token = directory->ReadAdminToken();
+  }
+  absl::StripAsciiWhitespace(&credentials.token);
+  if (credentials.token.empty() || !std::ranges::all_of(credentials.token, absl::ascii_isgraph)) {
+    throw CommandError(ExitCode::kUsage, "OS_TOKEN or --token-file must hold one token; it is empty or has other text");
+  }
+  return credentials;
+}
+
+std::string DescribeFailure(const HttpResponse& response) {
+  boost::system::error_code error;
+  const json::value body = json::parse(response.body, error);
+  const json::value* const message = error ? nullptr : body.find_pointer("/NeutronError/message", error);
+  if (message && message->is_string()) return EscapeText(message->get_string());
+  return EscapeText(response.status == 0 ? response.body : fmt::format("HTTP status {}", response.status));
+}
+
+}  // namespace
+
+std::string MakeTarget(std::string_view path, const Parameters& parameters) {
+  std::string target(path);
+  for (const auto& [name, value] : parameters) {
+    target += fmt::format("{}{}={}", target.size() == path.size() ? '?' : '&', Encode(name), Encode(value));
+  }
+  return target;
+}
+
+std::string JoinPath(std::string_view path, std::string_view segment) {
+  if (segment.empty()) throw CommandError(ExitCode::kUsage, "a name or ID is empty");
+  return fmt::format("{}/{}", path, Encode(segment));
+}
+
+std::string GenerateUuid() { return to_string(boost::uuids::random_generator()()); }
+
+std::string GetText(const json::value& object, std::string_view field) {
+  const json::value* const value = object.is_object() ? object.get_object().if_contains(field) : nullptr;
+  if (!value || value->is_null()) return "";
+  return value->is_string() ? std::string(value->get_string()) : json::serialize(*value);
+}
+
+void ConnectionOptions::AddTo(CLI::App& command) {
+  const auto add_option = [&](const std::string& name, auto& variable, const std::string& description) {
+    return command.add_option(name, variable, description)->group("Connection");
+  };
+  const CLI::Validator not_empty([](const std::string& text) { return text.empty() ? "is empty" : ""; }, "");
+  add_option("--state-dir", state_directory, "The cluster directory (default: as set by DIR/openrc)")->type_name("DIR");
+  add_option("--token-file", token_file, "Read the token here (default: OS_TOKEN, or the directory's operator token)")
+      ->type_name("FILE")
+      ->check(not_empty);
+  add_option("--project", project, "As the operator, act for this project")->type_name("NAME|ID")->check(not_empty);
+  add_option("--timeout", timeout_seconds, "Seconds to keep trying the controllers")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.0, 86400.0).description(""))
+      ->capture_default_str();
+}
+
+ApiClient::ApiClient(const ConnectionOptions& options) : options_(options) {
+  Credentials credentials = LoadCredentials(options);
+  token_ = std::move(credentials.token);
+  endpoints_ = std::move(credentials.endpoints);
+  proto::TlsFiles files;
+  files.set_ca_file(credentials.ca_file);
+  tls_ = std::make_unique<TlsContext>(files);
+  tls_->Reload();
+  for (const Endpoint& endpoint : endpoints_) {
+    clients_.push_back(std::make_unique<HttpClient>(loop_, HttpClient::Options{.server = endpoint, .tls = tls_.get()}));
+  }
+}
+
+HttpRequest ApiClient::MakeRequest(const std::string& method, const std::string& target) const {
+  return {method, target, {{"X-Auth-Token", token_}}};
+}
+
+WriteResult ApiClient::Send(const std::string& method, const std::string& target, const json::value& body) {
+  HttpRequest request = MakeRequest(method, target);
+  if (method != "GET") request.headers["Idempotency-Key"] = GenerateUuid();
+  if (!body.is_null()) {
+    request.headers["Content-Type"] = "application/json";
+    request.body = json::serialize(body);
+  }
+  const HttpResponse response = SendWithFailover(request);
+  if (response.status >= 300) throw RefusedRequest(response.status, DescribeFailure(response));
+  WriteResult result{.body = response.body.empty() ? json::value() : json::parse(response.body)};
+  const auto header = response.headers.find("x-epochwall-epoch");
+  if (header != response.headers.end()) result.epoch = std::stoull(header->second);
+  return result;
+}
+
+HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
+  constexpr int kTooManyRequests = 429;
+  constexpr int kInsufficientStorage = 507;
+  const Instant deadline = BootClock::now() + FromSeconds(options_.timeout_seconds);
+  std::string failure;
+  for (size_t attempt = 1;; ++attempt) {
+    const Duration timeout = std::clamp<Duration>(deadline - BootClock::now(), kProbeTimeout, kAttemptTimeout);
+    HttpResponse response = clients_[client_index_]->SendAndWait(request, timeout);
+    const bool is_refusal = response.status == kInsufficientStorage;
+    if (response.status != 0 && response.status != kTooManyRequests && (response.status < 500 || is_refusal)) {
+      return response;
+    }
+    // A controller's own explanation says more than another's refused connection.
+    if (response.status != 0 || failure.empty()) {
+      failure = fmt::format("{}: {}", endpoints_[client_index_].ToString(), DescribeFailure(response));
+    }
+    if (BootClock::now() >= deadline && attempt >= clients_.size()) break;
+    client_index_ = (client_index_ + 1) % clients_.size();
+    if (attempt % clients_.size() == 0) std::this_thread::sleep_for(kRetryDelay);
+  }
+  throw CommandError(ExitCode::kUnavailable, fmt::format("no controller completed the request within {} s ({})",
+                                                         options_.timeout_seconds, failure));
+}
+
+std::vector<HttpResponse> ApiClient::GetFromEach(const std::string& target, Duration timeout) {
+  std::vector<HttpResponse> responses(clients_.size());
+  size_t pending_count = clients_.size();
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    clients_[index]->Send(MakeRequest("GET", target), timeout, [&, index](HttpResponse response) {
+      if (response.status != 0) client_index_ = index;
+      responses[index] = std::move(response);
+      --pending_count;
+    });
+  }
+  while (!loop_.RunUntil([&] { return pending_count == 0; }, timeout)) continue;
+  return responses;
+}
+
+json::array ApiClient::List(const Collection& collection, Parameters parameters) {
+  return ListUnfiltered(collection, collection.path == kProjects.path ? parameters : AddProject(std::move(parameters)));
+}
+
+json::array ApiClient::ListUnfiltered(const Collection& collection, const Parameters& parameters) {
+  json::array items;
+  for (std::string target = MakeTarget(collection.path, parameters); !target.empty();) {
+    json::value page = Get(std::exchange(target, ""));
+    for (json::value& item : page.at(collection.plural).as_array()) items.push_back(std::move(item));
+    const json::value* const links = page.as_object().if_contains(fmt::format("{}_links", collection.plural));
+    for (const json::value& link : links ? links->as_array() : json::array()) {
+      const std::string href = GetText(link, "href");
+      if (GetText(link, "rel") == "next") target = boost::urls::parse_uri(href).value().encoded_target();
+    }
+  }
+  return items;
+}
+
+json::object ApiClient::Resolve(const Collection& collection, const std::string& name_or_id,
+                                const std::vector<std::string>& fields) {
+  if (name_or_id.empty()) throw CommandError(ExitCode::kUsage, fmt::format("the {} is empty", collection.singular));
+  for (const char* const key : {"id", "name"}) {
+    Parameters parameters = {{key, name_or_id}};
+    for (const std::string& field : fields) parameters.emplace_back("fields", field);
+    json::array matches = List(collection, parameters);
+    if (matches.size() == 1) return std::move(matches.front().as_object());
+    if (matches.empty()) continue;
+    throw CommandError(ExitCode::kFailure, fmt::format("{} {} are named '{}'; use an ID", matches.size(),
+                                                       collection.plural, EscapeText(name_or_id)));
+  }
+  throw RefusedRequest(404, fmt::format("no {} has the name or ID '{}'", collection.singular, EscapeText(name_or_id)));
+}
+
+const std::string& ApiClient::GetProjectId() {
+  if (!project_id_.empty()) return project_id_;
+  if (!options_.project.empty()) return project_id_ = GetText(Resolve(kProjects, options_.project), "id");
+  // A project sees only itself, so only the operator finds the operator's project.
+  const bool is_operator = !List(kProjects, {{"id", std::string(api::kOperatorProjectId)}}).empty();
+  return project_id_ = is_operator ? std::string(api::kOperatorProjectId) : GetText(List(kProjects).at(0), "id");
+}
+
+Parameters ApiClient::AddProject(Parameters parameters) {
+  if (!options_.project.empty()) parameters.emplace_back("project_id", GetProjectId());
+  return parameters;
+}
+
+}  // namespace epochwall::client

@@ -1,0 +1,17 @@
+#include "client/commands.h"
+
+#include "client/command.h"
+
+namespace epochwall::client {
+
+void RegisterCommands(CLI::App& app) {
+  RegisterPolicyCommands(app);
+  RegisterRuleCommands(app);
+  RegisterHistoryCommands(app);
+  RegisterInspectionCommands(app);
+  RegisterStatusCommand(app);
+  RegisterProjectCommands(app);
+  RegisterFleetCommands(app);
+}
+
+}  // namespace epochwall::client

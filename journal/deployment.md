@@ -55,3 +55,23 @@ directory is gone.
 The step that comes next is read from the files (two keys or one; which is first), so there is no progress record to
 disagree with them. A step ends only when each node's `epochwall_reloads_total` has risen: SIGHUP alone says nothing about
 a paused node, and signing with a key that one switch lacks drops its packets.
+
+## 2,000 hosts on one machine
+
+One run each, 4,011 processes with no tenants, on 32 cores shared with compilers:
+
+| Command | Seconds |
+| --- | --- |
+| `up`, new cluster, until every node is healthy | 10.7 |
+| `up`, resuming | 8.0 |
+| `down` | 4.0, 3.9 |
+| `node list` | 1.0 |
+| `node start` of one killed switch | 0.25 |
+| `rotate certificates` | 4.4 |
+| `rotate tunnel-key` | 6.9, of which 1.5 is waiting for packets in flight |
+
+## A hazard found by reading
+
+Until the API has stored a relay set, controllers take it from their configuration files. Adding a relay rewrites those
+files, so a controller that restarted at that moment would have seen the new relay as already present and never told the
+others. `up` now stores the initial set.

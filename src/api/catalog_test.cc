@@ -1,0 +1,172 @@
+// Transactions, idempotency, limits, and what the controller relies on.
+#include <random>
+
+#include "api/testing/catalog_fixture.h"
+
+namespace epochwall::api {
+namespace {
+
+constexpr const char* kReplaceRule = R"({"operations": [
+    {"method": "DELETE", "path": "/v2.0/security-group-rules/$20"},
+    {"method": "POST", "path": "/v2.0/address-groups?fields=id", "body": {"address_group": {"id": "$5"}}},
+    {"method": "POST", "path": "/v2.0/security-group-rules?fields=direction", "body": {"security_group_rule":
+        {"security_group_id": "$3", "direction": "ingress", "remote_address_group_id": "$5"}}}]})";
+
+TEST_F(CatalogTest, ATransactionIsOneEpoch) {
+  Call(FormatRule(R"("id": "$20")"));
+  const Epoch epoch = GetHead() + 1;
+  const json::value body = Call(fmt::format("POST /v1/transactions {}", kReplaceRule));
+  EXPECT_EQ(body.at("epoch"), epoch);
+  EXPECT_EQ(body.at("results"),
+            ParseJson(R"([null, {"address_group": {"id": "$5"}}, {"security_group_rule": {"direction": "ingress"}}])"));
+  EXPECT_EQ(catalog_.GetLastRecord().deltas(0).changes_size(), 3);
+}
+
+TEST_F(CatalogTest, AFailedTransactionChangesNothing) {
+  Call(FormatRule(R"("id": "$20")"));
+  Create("address_group", R"("id": "$5")");
+  EXPECT_THAT(Send(fmt::format("POST /v1/transactions {}", kReplaceRule)), IsError(409, "operations[1]: id '$5'"));
+  EXPECT_EQ(Send("GET /v2.0/security-group-rules/$20").status, 200);
+  EXPECT_THAT(
+      Send(admin_, R"(POST /v1/transactions {"operations": [{"method": "DELETE", "path": "/v1/hosts/host-0"}]})"),
+      IsError(400, "does not start with /v2.0/"));
+}
+
+TEST_F(CatalogTest, ADryRunReturnsTheDeltasAndIsNeverCommitted) {
+  Call(FormatRule(R"("id": "$20")"));
+  const std::string text = fmt::format("POST /v1/transactions?dry_run=true {}", kReplaceRule);
+  const DryRunResult result =
+      catalog_.GetCatalog().ExecuteDryRun(MakeTestRequest(tenant_.token, text), MakeTestTime({}));
+  EXPECT_EQ(catalog_.GetCatalog().ExecuteDryRun(MakeTestRequest("wrong", text), MakeTestTime({})).error->status, 401);
+  EXPECT_THAT(Send(text), IsError(400, "dry_run"));
+  Call(fmt::format("POST /v1/transactions {}", kReplaceRule));
+  ASSERT_EQ(result.deltas.size(), 1);
+  EXPECT_EQ(result.deltas[0].DebugString(), catalog_.GetLastRecord().deltas(0).DebugString());
+}
+
+TEST_F(CatalogTest, ARetryReturnsTheFirstResponseAfterAFailover) {
+  const HttpHeaders key = {{"idempotency-key", "first"}};
+  const std::string create = FormatCreate("port", R"("network_id": "$1")");
+  const HttpResponse first = Send(create, key);
+  Call("DELETE /v2.0/ports/" + ReadResponseText(first, "/port/id"));
+  catalog_.FailOver();
+  const Epoch head = GetHead();
+  const HttpResponse retry = Send(create, key);
+  EXPECT_EQ(retry.status, 201);
+  EXPECT_EQ(retry.body, first.body);
+  EXPECT_EQ(retry.headers.at("X-Epochwall-Epoch"), first.headers.at("X-Epochwall-Epoch"));
+  EXPECT_EQ(GetHead(), head);
+  EXPECT_THAT(Send(FormatCreate("network", ""), key), IsError(409, "IdempotencyKeyReused"));
+  EXPECT_EQ(Send(neighbour_, FormatCreate("network", ""), key).status, 201);
+
+  catalog_.AdvanceTime(1h);
+  Create("network", "");
+  EXPECT_NE(Send(create, key).body, first.body);
+}
+
+TEST_F(CatalogTest, ARolledBackWriteTakesItsKeyWithIt) {
+  const HttpHeaders key = {{"idempotency-key", "first"}};
+  catalog_.SendAndUndo(MakeTestRequest(tenant_.token, FormatCreate("network", R"("name": "undone")"), key));
+  EXPECT_EQ(Send(FormatCreate("network", ""), key).status, 201);
+}
+
+TEST_F(CatalogTest, MalformedAndOversizedBodiesAreRefused) {
+  EXPECT_THAT(Send(R"(POST /v2.0/networks {"network": )"), IsError(400, "MalformedRequestBody"));
+  EXPECT_THAT(Send("POST /v2.0/networks " + std::string(100'000, '[')), IsError(400, "MalformedRequestBody"));
+  EXPECT_THAT(Send("POST /v2.0/networks []"), IsError(400, "is not an object"));
+  EXPECT_THAT(Send(FormatCreate("network", fmt::format(R"("name": "{:x>256}")", ""))), IsError(400, "maximum length"));
+  EXPECT_EQ(Send("POST /v2.0/networks " + std::string(kMaxRequestBodyBytes + 1, ' ')).status, 413);
+  EXPECT_EQ(Send(R"(POST /v2.0/networks {"networks": )" + serialize(json::array(5'001, json::object())) + "}").status,
+            413);
+  EXPECT_EQ(Send(FormatCreate("address_group", R"("addresses": )" + serialize(json::array(200'001, "::")))).status,
+            413);
+  EXPECT_EQ(Send("POST /v2.0/networks \xEF\xBB\xBF{\r\n\"network\": {}}\r\n").status, 201);
+}
+
+TEST_F(CatalogTest, RaisingTheGenerationNeverReusesANumber) {
+  Catalog& catalog = catalog_.GetCatalog();
+  const Epoch head = GetHead();
+  EXPECT_EQ(catalog.RaiseGeneration(3).epoch(), uint64_t{3} << kGenerationShift);
+  const HttpRequest create = MakeTestRequest(tenant_.token, FormatCreate("port", R"("network_id": "$1")"));
+  const proto::LogRecord record = catalog.Execute(create, MakeTestTime({})).record.value();
+  EXPECT_EQ(GetGeneration(record.epoch()), 3);
+  EXPECT_EQ(GetGeneration(record.deltas(0).changes(0).put_port().number()), 3);
+  catalog.RollBack(head);
+  EXPECT_EQ(GetHead(), head);
+}
+
+// Few IDs and addresses, so that requests collide. '#' is a random digit from 0 to 3.
+constexpr const char* kRandomRequests[] = {
+    R"(POST /v2.0/security-groups {"security_group": {"id": "$3#"}})",
+    R"(POST /v2.0/address-groups {"address_group": {"id": "$4#", "addresses": ["10.#.0.0/16", "10.0.0.0/1#"]}})",
+    R"(POST /v2.0/ports {"port": {"id": "$5#", "network_id": "$1"}})",
+    R"(POST /v2.0/security-group-rules {"security_group_rule":
+        {"id": "$6#", "security_group_id": "$3#", "direction": "ingress", "remote_address_group_id": "$4#"}})",
+    R"(POST /v2.0/security-group-rules {"security_group_rule":
+        {"id": "$6#", "security_group_id": "$3#", "direction": "egress", "remote_group_id": "$3#"}})",
+    R"(PUT /v2.0/address-groups/$4#/add_addresses {"addresses": ["10.#.0.0/16"]})",
+    R"(PUT /v2.0/address-groups/$4#/remove_addresses {"addresses": ["10.#.0.0/16"]})",
+    R"(PUT /v2.0/ports/$5# {"port": {"security_groups": ["$3#", "$3#"]}})",
+    R"(PUT /v2.0/ports/$5# {"port": {"security_groups": [], "fixed_ips": [{"ip_address": "10.0.0.#"}, {"subnet_id": "$2"}]}})",
+    R"(PUT /v2.0/networks/$1 {"network": {"admin_state_up": #}})",
+    "DELETE /v2.0/security-groups/$3#",
+    "DELETE /v2.0/address-groups/$4#",
+    "DELETE /v2.0/ports/$5#",
+    "DELETE /v2.0/security-group-rules/$6#",
+};
+
+class RandomCatalogTest : public CatalogTest, public testing::WithParamInterface<int> {
+ protected:
+  std::string DrawRequest() {
+    std::string text = kRandomRequests[random_() % std::size(kRandomRequests)];
+    for (char& character : text) {
+      if (character == '#') character = static_cast<char>('0' + random_() % 4);
+    }
+    return text;
+  }
+
+  std::string DrawTransaction() {
+    json::array operations;
+    for (int index = 0; index < 2; ++index) {
+      const HttpRequest request = MakeTestRequest("", DrawRequest());
+      const json::value body = request.body.empty() ? json::value() : json::parse(request.body);
+      operations.push_back({{"method", request.method}, {"path", request.target}, {"body", body}});
+    }
+    return fmt::format(R"(POST /v1/transactions {{"operations": {}}})", serialize(operations));
+  }
+
+  std::string DescribeFirewall() {
+    return Send("GET /v2.0/security-groups?fields=id").body +
+           Send("GET /v2.0/security-group-rules?fields=id&fields=remote_group_id&fields=remote_address_group_id").body +
+           Send("GET /v2.0/address-groups?fields=id&fields=addresses&fields=address_count").body;
+  }
+
+  std::mt19937 random_{static_cast<uint32_t>(GetParam())};
+};
+
+TEST_P(RandomCatalogTest, ReplicasAgreeAndRollbackRestoresAnyEpoch) {
+  std::vector<std::pair<Epoch, std::string>> states;
+  int rollback_count = 0;
+  for (int step = 0; step < 400; ++step) {
+    states.emplace_back(GetHead(), DescribeFirewall());
+    catalog_.SendAndUndo(MakeTestRequest(tenant_.token, DrawRequest()));
+    Send(random_() % 3 == 0 ? DrawTransaction() : DrawRequest());
+    if (step % 20 != 19) continue;
+    const auto& [epoch, expected] = states[random_() % states.size()];
+    const HttpResponse response = Send(fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch));
+    if (response.status == 200) {
+      ASSERT_EQ(DescribeFirewall(), expected);
+      ++rollback_count;
+    } else {
+      ASSERT_THAT(response, IsError(409, "in use by port"));
+    }
+    catalog_.CheckAgainstReloadedCatalog();
+    catalog_.FailOver();
+  }
+  EXPECT_GT(rollback_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomCatalogTest, testing::Range(0, 10));
+
+}  // namespace
+}  // namespace epochwall::api

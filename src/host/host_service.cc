@@ -95,7 +95,6 @@ void HostService::SetOrigin(Instant origin) {
   if (std::exchange(run_->is_started, true)) return;
   run_->initial_drop_count = socket_.GetDropCount();
   run_->initial_machine_drop_count = ReadMachineDropCount();
-  run_->initial_sent_count = run_->stack.sent_count();
   HandleTimer();
 }
 
@@ -113,10 +112,7 @@ proto::HostReceipts HostService::StopRun() {
 
 proto::HostFindings HostService::JudgeRun(const proto::HostExpectations& expectations) const {
   proto::HostFindings findings = JudgePackets(run_->stack, expectations);
-  findings.mutable_counters()->insert({{"planned", run_->scheduler.planned_count()},
-                                       {"skipped", run_->scheduler.skipped_count()},
-                                       {"unswept", run_->scheduler.CountUnsweptConnections()},
-                                       {"sent", run_->stack.sent_count() - run_->initial_sent_count}});
+  run_->scheduler.AddCounters(findings);
   return findings;
 }
 

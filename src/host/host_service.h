@@ -29,7 +29,6 @@ class HostService : private PacketSink {
     bool is_stopped = false;
     uint64_t initial_drop_count = 0;
     uint64_t initial_machine_drop_count = 0;
-    uint64_t initial_sent_count = 0;
   };
 
   void Send(uint64_t port_number, const VmPacket& packet) override;

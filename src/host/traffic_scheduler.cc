@@ -144,10 +144,11 @@ void TrafficScheduler::SendProbes(RunTime now) {
   }
 }
 
-uint64_t TrafficScheduler::CountUnsweptConnections() const {
-  uint64_t count = 0;
-  for (const PacedPass& sweep : sweeps_) count += sweep.remaining_count();
-  return count;
+void TrafficScheduler::AddCounters(proto::HostFindings& findings) const {
+  auto& counters = *findings.mutable_counters();
+  counters["planned"] = planned_count_;
+  counters["skipped"] = skipped_count_;
+  for (const PacedPass& sweep : sweeps_) counters["unswept"] += sweep.remaining_count();
 }
 
 RunTime TrafficScheduler::GetNextTick(RunTime now) const {

@@ -40,10 +40,8 @@ class TrafficScheduler {
   // Sends what is due at `now`. Returns the time of the next call, if one is needed.
   std::optional<RunTime> AdvanceRun(RunTime now);
 
-  uint64_t planned_count() const { return planned_count_; }
-  // Planned packets that were not sent, because the host was too late for them.
-  uint64_t skipped_count() const { return skipped_count_; }
-  uint64_t CountUnsweptConnections() const;
+  // Adds how much of the planned load was offered.
+  void AddCounters(proto::HostFindings& findings) const;
 
  private:
   struct Stream {
@@ -81,7 +79,7 @@ class TrafficScheduler {
   uint64_t long_lived_count_ = 0;
   RunTime next_tick_ = 0;
   uint64_t planned_count_ = 0;
-  uint64_t skipped_count_ = 0;
+  uint64_t skipped_count_ = 0;  // Planned packets for which the host was too late.
 };
 
 }  // namespace epochwall::host

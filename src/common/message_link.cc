@@ -19,6 +19,7 @@ using boost::system::error_code;
 
 constexpr size_t kLengthBytes = 4;
 constexpr size_t kInputBufferBytes = 16384 + kLengthBytes;  // One TLS record.
+constexpr size_t kMaxBytesPerTurn = size_t{256} << 10;
 constexpr size_t kMaxRetainedOutputBytes = 65536;
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr size_t kHandshakeSlotCount = 8;
@@ -57,10 +58,20 @@ struct MessageLink::State : std::enable_shared_from_this<State> {
     stream.ReadSome(&input[input_size], input.size() - input_size,
                     [self = shared_from_this()](error_code error, size_t byte_count) {
                       if (error) return self->Fail(error.message());
-                      self->input_size += byte_count;
-                      self->DispatchMessages();
+                      self->HandleInput(byte_count);
                       if (!self->is_closed) self->Read();
                     });
+  }
+
+  // A read returns one TLS record. At one a turn, a busy loop would fall ever further behind a peer of many small ones.
+  void HandleInput(size_t byte_count) {
+    for (size_t total_count = 0; byte_count > 0;) {
+      input_size += byte_count;
+      total_count += byte_count;
+      DispatchMessages();
+      if (is_closed || total_count >= kMaxBytesPerTurn) return;
+      byte_count = stream.ReadBuffered(&input[input_size], input.size() - input_size);
+    }
   }
 
   void DispatchMessages() {

@@ -82,6 +82,14 @@ void Stream::ReadSome(char* data, size_t size, ReadHandler handler) {
   socket_.async_read_some(asio::buffer(data, size), std::move(handler));
 }
 
+size_t Stream::ReadBuffered(char* data, size_t size) {
+  SSL* const handle = tls_stream_->native_handle();
+  if (SSL_pending(handle) == 0 && BIO_ctrl_pending(SSL_get_rbio(handle)) == 0) return 0;
+  error_code error;
+  if (!socket_.non_blocking()) error = socket_.non_blocking(true, error);
+  return error ? 0 : tls_stream_->read_some(asio::buffer(data, size), error);
+}
+
 void Stream::Write(std::string_view data, Handler handler) {
   auto on_written = [handler = std::move(handler)](error_code error, size_t) { handler(error); };
   if (tls_stream_) return asio::async_write(*tls_stream_, asio::buffer(data), std::move(on_written));

@@ -31,6 +31,9 @@ class Stream {
   boost::system::error_code AcceptBlocking();
   void Interrupt();
   void ReadSome(char* data, size_t size, ReadHandler handler);
+  // Reads on without blocking if TLS input is left over from the last read. Returns 0 if not, and after an error, which
+  // the next ReadSome reports.
+  size_t ReadBuffered(char* data, size_t size);
   void Write(std::string_view data, Handler handler);
   // Fails the pending operations.
   void Close();

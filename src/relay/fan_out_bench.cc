@@ -53,6 +53,12 @@ policy::Deltas BuildFleetPolicy() {
   return snapshots;
 }
 
+double ReadCpuSeconds(clockid_t clock) {
+  timespec reading{};
+  clock_gettime(clock, &reading);
+  return ToSeconds(std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec));
+}
+
 class Identities {
  public:
   Identities() {
@@ -131,6 +137,16 @@ class SwitchGroup {
     for (EventLoop& loop : loops_) threads_.emplace_back([&loop] { loop.Run(); });
   }
 
+  double SumCpuSeconds() {
+    double sum = 0;
+    for (std::jthread& thread : threads_) {
+      clockid_t clock = 0;
+      pthread_getcpuclockid(thread.native_handle(), &clock);
+      sum += ReadCpuSeconds(clock);
+    }
+    return sum;
+  }
+
   // Nothing until every switch has its policy.
   std::optional<Duration> GetLoadDuration() const {
     Duration longest{};
@@ -158,18 +174,11 @@ class RelayThread {
   ~RelayThread() { loop_.Stop(); }
 
   const proto::Relay& address() const { return address_; }
-  double ReadCpuSeconds() {
-    clockid_t clock = 0;
-    timespec reading{};
-    pthread_getcpuclockid(thread_.native_handle(), &clock);
-    clock_gettime(clock, &reading);
-    return ToSeconds(std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec));
-  }
 
  private:
   EventLoop loop_;
   TlsContext tls_;
-  replication::LinkDriver driver_{loop_, tls_, 0};
+  replication::LinkDriver driver_{loop_, tls_, 0, 4};
   proto::Relay address_ = MakeRelay(0);
   Relay relay_{{"cluster", "relay-0", {address_}, 1}, driver_};
   std::jthread thread_;
@@ -258,13 +267,17 @@ void FanOutWideEdits(benchmark::State& state) {
   }
   state.counters["cold_start_ms"] = ToMilliseconds(*served.GetLoadDuration());
 
+  const auto read_relay_cpu_seconds = [&] {
+    return ReadCpuSeconds(CLOCK_PROCESS_CPUTIME_ID) - ReadCpuSeconds(CLOCK_THREAD_CPUTIME_ID) - served.SumCpuSeconds() -
+           starting.SumCpuSeconds();
+  };
   for ([[maybe_unused]] auto iteration : state) {
     ScheduleEdits(state.range(0), state.range(1), edits);
     Timer storm_timer(controller.loop);
     storm_timer.StartAfter(1s, [&] { starting.Start(); });
-    const double initial_cpu_seconds = relay.ReadCpuSeconds();
+    const double initial_cpu_seconds = read_relay_cpu_seconds();
     controller.OfferEdits(edits);
-    state.counters["relay_cores"] = (relay.ReadCpuSeconds() - initial_cpu_seconds) / ToSeconds(kRunDuration);
+    state.counters["relay_cores"] = (read_relay_cpu_seconds() - initial_cpu_seconds) / ToSeconds(kRunDuration);
   }
   ReportLatencies(state, "", edits, 0);
   if (state.range(1) > 0) ReportLatencies(state, "others_", edits, 1);

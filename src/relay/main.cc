@@ -7,10 +7,13 @@
 namespace epochwall::relay {
 namespace {
 
+constexpr unsigned kMaxSendThreadCount = 4;
+
 void RunRelay(Daemon& daemon) {
   const proto::NodeConfig& config = daemon.config();
   const Endpoint address = Endpoint::ParseField("relay.listen_address", config.relay().listen_address());
-  replication::LinkDriver driver(daemon.loop(), daemon.tls(), daemon.local_address());
+  replication::LinkDriver driver(daemon.loop(), daemon.tls(), daemon.local_address(),
+                                 std::min(kMaxSendThreadCount, std::thread::hardware_concurrency()));
   Relay relay({.cluster_id = config.cluster_id(),
                .name = config.name(),
                .relays = {config.relays().begin(), config.relays().end()},

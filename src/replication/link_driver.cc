@@ -10,8 +10,10 @@ constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
 
 }  // namespace
 
-LinkDriver::LinkDriver(EventLoop& loop, TlsContext& tls, uint32_t local_address)
-    : loop_(loop), tls_(tls), local_address_(local_address), poll_timer_(loop) {}
+LinkDriver::LinkDriver(EventLoop& loop, TlsContext& tls, uint32_t local_address, size_t send_thread_count)
+    : loop_(loop), tls_(tls), local_address_(local_address), poll_timer_(loop) {
+  if (send_thread_count > 1) parallel_sender_ = std::make_unique<ParallelSender>(send_thread_count);
+}
 
 void LinkDriver::Start(LinkEndpoint& endpoint) {
   endpoint_ = &endpoint;
@@ -47,9 +49,14 @@ void LinkDriver::Send(LinkId link, std::string_view message) {
   const auto found = links_.find(link);
   if (found == links_.end() || found->second == nullptr) return;
   MessageLink& stream = *found->second;
-  if (stream.GetQueuedByteCount() <= kMaxQueuedBytes) return stream.Send(message);
-  spdlog::warn("closing the link to '{}', which is not reading", stream.peer().name);
-  PostClose(link);
+  if (stream.GetQueuedByteCount() > kMaxQueuedBytes) {
+    spdlog::warn("closing the link to '{}', which is not reading", stream.peer().name);
+    PostClose(link);
+  } else if (is_batching_) {
+    batch_[link].emplace_back(message);
+  } else {
+    stream.Send(message);
+  }
 }
 
 void LinkDriver::Close(LinkId link) { links_.erase(link); }
@@ -100,7 +107,10 @@ void LinkDriver::RequestPoll() {
 
 void LinkDriver::PollEndpoint() {
   const Instant now = BootClock::now();
+  is_batching_ = parallel_sender_ != nullptr;
   const Instant deadline = endpoint_->Poll(now);
+  is_batching_ = false;
+  if (!batch_.empty()) SendBatch();
   if (deadline <= now) return RequestPoll();
   if (deadline == poll_deadline_) return;
   poll_deadline_ = deadline;
@@ -108,6 +118,17 @@ void LinkDriver::PollEndpoint() {
     poll_deadline_ = Instant::max();
     RequestPoll();
   });
+}
+
+void LinkDriver::SendBatch() {
+  std::vector<ParallelSender::Task> tasks;
+  tasks.reserve(batch_.size());
+  for (auto& [link, messages] : batch_) {
+    const auto found = links_.find(link);
+    if (found != links_.end() && found->second != nullptr) tasks.push_back({found->second.get(), std::move(messages)});
+  }
+  batch_.clear();
+  parallel_sender_->Send(std::move(tasks));
 }
 
 }  // namespace epochwall::replication

@@ -7,17 +7,20 @@
 
 #include <memory>
 
+#include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
 #include "common/event_loop.h"
 #include "common/ids.h"
 #include "common/message_link.h"
 #include "replication/link.h"
+#include "replication/parallel_sender.h"
 
 namespace epochwall::replication {
 
 class LinkDriver final : public LinkTransport {
  public:
-  LinkDriver(EventLoop& loop, TlsContext& tls, uint32_t local_address);
+  // With a `send_thread_count` above 1, what one Poll sends is written by that many threads once it returns.
+  LinkDriver(EventLoop& loop, TlsContext& tls, uint32_t local_address, size_t send_thread_count = 1);
 
   // Polls `endpoint` from now on, and gives it the events of all links. It must live while the loop runs.
   void Start(LinkEndpoint& endpoint);
@@ -36,6 +39,7 @@ class LinkDriver final : public LinkTransport {
   void HandleClose(LinkId link);
   void PostClose(LinkId link);
   void PollEndpoint();
+  void SendBatch();
 
   EventLoop& loop_;
   TlsContext& tls_;
@@ -44,6 +48,9 @@ class LinkDriver final : public LinkTransport {
   absl::flat_hash_map<LinkId, std::unique_ptr<MessageLink>> links_;  // Null while a close is posted.
   uint64_t last_link_number_ = 0;
   std::unique_ptr<MessageListener> listener_;
+  std::unique_ptr<ParallelSender> parallel_sender_;
+  bool is_batching_ = false;
+  absl::btree_map<LinkId, std::vector<std::string>> batch_;
   Timer poll_timer_;
   Instant poll_deadline_ = Instant::max();
   bool is_poll_posted_ = false;

@@ -32,6 +32,7 @@ void Replica::Load(Position position, const policy::Deltas& snapshots) {
   log_.clear();
   log_byte_count_ = 0;
   histories_.clear();
+  last_changes_.clear();
   UpdateRelays();
 }
 
@@ -103,9 +104,10 @@ const Replica::HostList& Replica::GetHostsOfScope(ScopeId scope) {
 }
 
 bool Replica::AppendDeltas(ScopeId scope, Epoch epoch, absl::Cord& message) const {
-  const auto found = histories_.find(scope);
-  if (found == histories_.end()) return epoch >= loaded_epoch_;
-  const ScopeHistory& history = found->second;
+  const auto last_change = last_changes_.find(scope);
+  if (last_change == last_changes_.end()) return epoch >= loaded_epoch_;
+  if (last_change->second <= epoch) return true;
+  const ScopeHistory& history = histories_.at(scope);
   if (epoch < history.complete_after) return false;
   auto first = history.deltas.end();
   while (first != history.deltas.begin() && std::prev(first)->first > epoch) --first;
@@ -139,6 +141,7 @@ Replica::ScopeHistory& Replica::GetHistory(ScopeId scope) {
 
 void Replica::AddDelta(Epoch epoch, const proto::ScopeDelta& delta) {
   ScopeHistory& history = GetHistory(ScopeId{delta.scope()});
+  last_changes_[ScopeId{delta.scope()}] = epoch;
   const std::string& bytes = history.deltas.emplace_back(epoch, SerializeDelta(delta)).second;
   if (!history.snapshot) return;
   history.snapshot->Append(bytes);
@@ -167,7 +170,10 @@ void Replica::TrimLog() {
       history.deltas.pop_front();
       history.complete_after = oldest.position.epoch;
       const bool is_deleted = scope != ScopeId::kCluster && store_.FindScope(scope) == nullptr;
-      if (is_deleted && history.deltas.empty() && GetHostsOfScope(scope)->empty()) histories_.erase(scope);
+      if (is_deleted && history.deltas.empty() && GetHostsOfScope(scope)->empty()) {
+        histories_.erase(scope);
+        last_changes_.erase(scope);
+      }
     }
     log_byte_count_ -= oldest.bytes.size();
     base_ = std::move(oldest.position);

@@ -1,9 +1,10 @@
 // The whole policy at the head of the log, with its recent past. Relays and controllers each hold one in memory.
 //
 // The past is indexed twice. By epoch, it has the sealed records, to fill another replica's gap. By scope, it has each
-// delta, serialized once as a ControlMessage. Protocol Buffers merges concatenated messages, so an update for any switch
-// is a concatenation of these shared pieces, and no queue is kept per switch: what a switch lacks follows from its epoch.
-// A cached snapshot is extended with its scope's later deltas, so constant edits do not force it to be rebuilt.
+// delta, serialized once as a ControlMessage. Protocol Buffers merges concatenated messages, so an update for any
+// switch is a concatenation of these shared pieces, and no queue is kept per switch: what a switch lacks follows from
+// its epoch. A cached snapshot is extended with its scope's later deltas, so constant edits do not force it to be
+// rebuilt.
 #pragma once
 
 #include <deque>
@@ -12,6 +13,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
 #include "absl/strings/cord.h"
 #include "policy/store.h"
@@ -94,6 +96,8 @@ class Replica {
   std::deque<Entry> log_;
   size_t log_byte_count_ = 0;
   absl::node_hash_map<ScopeId, ScopeHistory> histories_;  // A missing scope has not changed since loaded_epoch_.
+  // Most of a switch's scopes are unchanged at each update. This table says so from the processor's cache.
+  absl::flat_hash_map<ScopeId, Epoch> last_changes_;
 };
 
 // A serialized ControlMessage whose update has just this delta.

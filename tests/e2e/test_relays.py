@@ -1,0 +1,116 @@
+"""Relays fail, and are added and removed, under traffic and edits."""
+
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from support.cluster import Cluster
+from support.connection import Connection
+from support.network import PrivateNetwork
+from support.traffic import BackgroundTask, Traffic, edit_continuously
+from support.vm import Tenant
+from support.waiting import wait_until
+
+HOST_COUNT = 8
+# Longer than a lease, so that one that is not renewed expires.
+FAULT_DURATION = 2.5
+
+
+class Workload:
+    def __init__(self, cluster: Cluster) -> None:
+        self.tenant = Tenant(cluster)
+        self.group_id = self.tenant.create_open_security_group()
+        vms = [self.tenant.create_vm(index, [self.group_id]) for index in range(HOST_COUNT) for _ in range(4)]
+        # Both ends of each connection are on one host, so that no peer's lease or stamp hides a lapse.
+        self.established = [Connection(client, server).open() for client, server in zip(vms[0::4], vms[1::4])]
+        self.opening_pairs = list(zip(vms[2::4], vms[3::4]))
+
+    def open_connections(self) -> None:
+        for client, server in self.opening_pairs:
+            Connection(client, server).open()
+
+    @contextmanager
+    def assert_undisturbed(self) -> Iterator[None]:
+        """Fail if a packet is lost or a new connection is refused inside the `with` block."""
+        with Traffic(self.established, interval=0.02) as traffic, BackgroundTask(self.open_connections, 0.1):
+            yield
+        assert traffic.count_lost_packets() == 0
+
+    def assert_edit_is_enforced_everywhere(self) -> None:
+        self.tenant.delete_rule(self.tenant.create_rule(self.group_id, protocol="tcp", dst_port=7))
+        result = self.tenant.api.wait_until_enforced()
+        assert (result["enforced_host_count"], result["fenced_hosts"]) == (HOST_COUNT, [])
+
+
+def count_switches(cluster: Cluster, relay_name: str) -> float:
+    return cluster.fetch_metrics(relay_name)["epochwall_relay_switches"]
+
+
+def find_busiest_relay(cluster: Cluster) -> str:
+    return max(cluster.get_node_names("relay"), key=lambda name: count_switches(cluster, name))
+
+
+def test_killed_or_paused_relay_disturbs_nothing_and_regains_switches(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(HOST_COUNT)
+    workload = Workload(cluster)
+    relay = find_busiest_relay(cluster)
+    faults = ((cluster.kill_nodes, cluster.start_nodes), (cluster.pause_nodes, cluster.resume_nodes))
+    for start_fault, end_fault in faults:
+        with workload.assert_undisturbed(), edit_continuously(workload.tenant, workload.group_id):
+            start_fault(relay)
+            time.sleep(FAULT_DURATION)
+            end_fault(relay)
+            cluster.wait_until_healthy(relay)
+            wait_until(lambda: count_switches(cluster, relay) > 0, f"switches return to {relay}")
+        workload.assert_edit_is_enforced_everywhere()
+
+
+def test_cut_off_relay_disturbs_nothing(private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(HOST_COUNT)
+    workload = Workload(cluster)
+    relay = find_busiest_relay(cluster)
+    control_plane = [name for name in cluster.get_node_names("controller", "relay") if name != relay]
+    for other_side in (control_plane, cluster.get_node_names("switch")):
+        wait_until(lambda: count_switches(cluster, relay) > 0, f"{relay} has switches")
+        with workload.assert_undisturbed(), private_network.partition(cluster, [relay], other_side):
+            time.sleep(FAULT_DURATION)
+            workload.assert_edit_is_enforced_everywhere()
+
+
+def test_relays_serve_a_wiped_switch_without_controllers_and_etcd(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(HOST_COUNT)
+    workload = Workload(cluster)
+    with workload.assert_undisturbed():
+        cluster.kill_nodes(*cluster.get_node_names("controller", "etcd"))
+        cluster.restart_nodes(find_busiest_relay(cluster))
+        time.sleep(FAULT_DURATION)
+    cluster.restart_nodes("switch-0", wipe=True)
+    cluster.wait_until_healthy("switch-0")
+    workload.open_connections()
+
+
+def test_one_relay_grants_leases_from_etcd_roots(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(HOST_COUNT)
+    workload = Workload(cluster)
+    with workload.assert_undisturbed():
+        cluster.kill_nodes("relay-0", "relay-1")
+        time.sleep(FAULT_DURATION)
+        cluster.start_nodes("relay-0", "relay-1")
+    workload.assert_edit_is_enforced_everywhere()
+
+
+def test_every_relay_is_replaced_without_restarting_the_rest(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(HOST_COUNT)
+    workload = Workload(cluster)
+    original_relays = cluster.get_node_names("relay")
+    with workload.assert_undisturbed(), edit_continuously(workload.tenant, workload.group_id):
+        for name in original_relays:
+            cluster.run_command("node", "add", "relay")
+            cluster.run_command("node", "remove", name)
+    assert not set(original_relays) & set(cluster.get_node_names("relay"))
+    workload.assert_edit_is_enforced_everywhere()
+
+    # These start from configuration files and a log that have both changed under them.
+    cluster.restart_nodes("switch-0", *cluster.get_node_names("relay"), wipe=True)
+    cluster.wait_until_healthy("switch-0")
+    workload.open_connections()

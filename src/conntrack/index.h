@@ -13,6 +13,9 @@
 
 namespace epochwall::conntrack {
 
+// Not __builtin_prefetch: GCC deletes a call to a function whose only effect is that builtin.
+inline void PrefetchLine(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
+
 class Index {
  public:
   Index() { Reserve(0); }
@@ -34,7 +37,7 @@ class Index {
   }
   void Prefetch(uint64_t hash) const {
     const Shard& shard = GetShard(hash);
-    __builtin_prefetch(&shard.cells[hash & shard.mask]);
+    PrefetchLine(&shard.cells[hash & shard.mask]);
   }
 
   size_t GetMemoryUsage() const;

@@ -39,7 +39,7 @@ class Table {
   void PrefetchIndex(const HashedKey& key) const { index_.Prefetch(key.hash); }
   void PrefetchEntry(const HashedKey& key) const {
     const Slot slot = index_.Find(key.hash, [](Slot) { return true; });
-    if (slot != kNoSlot) __builtin_prefetch(&GetEntry(slot), 1);
+    if (slot != kNoSlot) PrefetchLine(&GetEntry(slot));
   }
   Slot Find(const HashedKey& key) const {
     return index_.Find(key.hash, [&](Slot slot) { return HasKey(slot, key.key); });

@@ -1,1 +1,4 @@
-epochwall_component(datapath DEPENDS epochwall_conntrack epochwall_lease epochwall_policy)
+if(EPOCHWALL_TESTS)
+  find_package(ZLIB REQUIRED)
+endif()
+epochwall_component(datapath DEPENDS epochwall_conntrack epochwall_lease epochwall_policy TEST_DEPENDS ZLIB::ZLIB)

@@ -13,11 +13,12 @@ constexpr Duration kRoundDelayAfterRetarget = 2s;
 constexpr size_t kMaxFormerTargets = 8;
 // A mirror that turns up later than this would mostly bring back connections that have ended.
 constexpr Duration kLateFetchPeriod = 180s;
-// Once the preferred holders have answered, a silent substitute is waited for only this many attempts.
-constexpr int kAwaitedSubstituteAttempts = 3;
 constexpr int kMaxInquiryAttempts = 40;
 // A previous host can open connections until it applies the migration or loses its lease.
 constexpr Duration kSecondMigrationFetchDelay = lease::kEnforcementDeadline + 200ms;
+
+// A switch that probably has nothing must not, by being down, delay packets for the whole of kMaxWait.
+int GetAwaitedAttempts(bool is_likely_source) { return is_likely_source ? kMaxInquiryAttempts : 3; }
 
 }  // namespace
 
@@ -29,7 +30,11 @@ void Recovery::SetSources(std::vector<Endpoint> sources) {
   if (started_at_ != Instant::max()) return;
   started_at_ = core_.context.time.now;
   StartRound();
-  for (Inquiry& inquiry : inquiries_) inquiry.is_awaited |= inquiry.port == PortId{};
+  for (Inquiry& inquiry : inquiries_) {
+    if (inquiry.port != PortId{}) continue;
+    const size_t rank = std::ranges::find(sources_, inquiry.peer) - sources_.begin();
+    inquiry.awaited_attempts = GetAwaitedAttempts(rank < kBackupCount);
+  }
   waits_.push_back({PortId{}, started_at_ + kMaxWait});
   FinishWaits();
 }
@@ -50,7 +55,7 @@ void Recovery::StartMigration(LocalPort& port) {
   for (const HostNumber number : port.policy->previous_hosts) {
     const policy::Host* host = core_.context.store.FindHost(number);
     if (host == nullptr || number == core_.context.host || host->tunnel == Endpoint{}) continue;
-    inquiries_.push_back({core_.context.random(), host->tunnel, port.id, now, !port.is_migrating});
+    inquiries_.push_back({core_.context.random(), host->tunnel, port.id, now, GetAwaitedAttempts(!port.is_migrating)});
     inquiries_.push_back({core_.context.random(), host->tunnel, port.id, now + kSecondMigrationFetchDelay});
     if (!port.is_migrating) waits_.push_back({port.id, now + kMaxWait});
     port.is_migrating = true;
@@ -145,11 +150,8 @@ void Recovery::FinishTransfers() {
 }
 
 bool Recovery::IsAwaiting(PortId port) const {
-  const std::span preferred = std::span(sources_).first(std::min(sources_.size(), kBackupCount));
   const auto is_awaited = [&](const Inquiry& inquiry) {
-    const bool is_substitute = port == PortId{} && std::ranges::find(preferred, inquiry.peer) == preferred.end();
-    return inquiry.port == port && inquiry.is_awaited &&
-           (!is_substitute || inquiry.attempt_count <= kAwaitedSubstituteAttempts);
+    return inquiry.port == port && std::max(inquiry.attempt_count, 1) <= inquiry.awaited_attempts;
   };
   return std::ranges::any_of(inquiries_, is_awaited) ||
          std::ranges::any_of(transfers_, [&](const Transfer& transfer) { return transfer.source().port == port; });

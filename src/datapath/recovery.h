@@ -38,7 +38,7 @@ class Recovery {
     Endpoint peer;
     PortId port{};  // 0 asks for mirrors.
     Instant retry_time;
-    bool is_awaited = false;  // Packets wait for its answer.
+    int awaited_attempts = 0;  // Packets wait for its answer for this many attempts.
     int attempt_count = 0;
   };
   struct ObsoleteMirror {

@@ -1,0 +1,113 @@
+#include "packet/tunnel.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+#include "packet/builder.h"
+
+namespace epochwall::packet {
+namespace {
+
+using Kind = TunnelDatagram::Kind;
+
+// The first 8 bytes of the PMAC-AES-128 test vectors that its authors publish.
+TEST(PmacTest, MatchesThePublishedVectors) {
+  Bytes counting(34);
+  std::iota(counting.begin(), counting.end(), 0);
+  Pmac::Block key;
+  std::iota(key.begin(), key.end(), 0);
+  const std::pair<size_t, uint64_t> vectors[] = {{0, 0x4399572cd6ea5341},  {3, 0x256ba5193c1b991b},
+                                                 {16, 0xebbd822fa458daf6}, {20, 0x0412ca150bbf7905},
+                                                 {32, 0xe97ac04e9e5e3399}, {34, 0x5cba7d5eb24f7c86}};
+  for (const Pmac::Implementation implementation : Pmac::ListImplementations()) {
+    const Pmac mac(key, implementation);
+    for (const auto& [size, tag] : vectors)
+      EXPECT_EQ(SwapBigEndian(mac.ComputeTag(ByteSpan(counting).first(size))), tag);
+    EXPECT_EQ(SwapBigEndian(mac.ComputeTag(Bytes(1000))), 0xc2c9fa1d9985f6f0);
+  }
+}
+
+TEST(PmacTest, ImplementationsAgreeAtEveryLength) {
+  const Pmac reference({9}, Pmac::Implementation::kOpenSsl);
+  for (const Pmac::Implementation implementation : Pmac::ListImplementations()) {
+    const Pmac mac({9}, implementation);
+    std::mt19937 random(1);
+    for (size_t size = 0; size <= Pmac::kMaxMessageSize; ++size) {
+      Bytes message(size);
+      std::ranges::generate(message, std::ref(random));
+      ASSERT_EQ(mac.ComputeTag(message), reference.ComputeTag(message)) << size;
+    }
+  }
+}
+
+class TunnelTest : public testing::Test {
+ protected:
+  static TunnelDatagram Decode(const TunnelCodec& decoder, ByteSpan bytes) {
+    TunnelDatagram result;
+    decoder.Decode(bytes, result);
+    return result;
+  }
+  Bytes EncodePacket() const {
+    Bytes bytes(kPacketHeaderSize + inner.size());
+    codec.EncodePacket(header, inner, bytes.data());
+    return bytes;
+  }
+  Bytes EncodeMessage() const {
+    Bytes bytes(kMessageHeaderSize + 4);
+    codec.EncodeMessage(header.sender, 9, AsBytes("body"), bytes.data());
+    return bytes;
+  }
+
+  const std::vector<TunnelKey> keys{{3, {1}}};
+  const TunnelCodec codec{"cluster", keys};
+  const PacketHeader header{1, PortId{2}, PortId{3}, 4, {5, 6}, 7, 8, 9, 10, PacketHeader::kOpening};
+  const Bytes inner = PacketBuilder(IpAddress::FromV4(1), IpAddress::FromV4(2)).BuildUdp(8, 9);
+};
+
+TEST_F(TunnelTest, RoundTripsWithPadding) {
+  Bytes bytes = EncodePacket();
+  bytes.resize(kMaxTunnelDatagramSize, 0xff);
+  TunnelDatagram result = Decode(codec, bytes);
+  EXPECT_EQ(result.kind, Kind::kPacket);
+  EXPECT_EQ(result.header, header);
+  EXPECT_TRUE(std::ranges::equal(result.payload, inner));
+
+  bytes = EncodeMessage();
+  bytes.resize(100);
+  result = Decode(codec, bytes);
+  EXPECT_EQ(result.kind, Kind::kMessage);
+  EXPECT_EQ(result.message_type, 9);
+  EXPECT_EQ(result.header.sender, header.sender);
+  EXPECT_TRUE(std::ranges::equal(result.payload, AsBytes("body")));
+}
+
+TEST_F(TunnelTest, StartsWithAGeneveHeaderAndOneCriticalOption) {
+  const Bytes expected = {15, 0x40, 0x08, 0x00, 0, 0, 7, 0, 0xff, 0x45, 0x81, 14};
+  EXPECT_TRUE(std::ranges::equal(ByteSpan(EncodePacket()).first(expected.size()), expected));
+}
+
+TEST_F(TunnelTest, RejectsEveryFlippedBitAndTruncation) {
+  for (const Bytes& bytes : {EncodePacket(), EncodeMessage()}) {
+    for (size_t bit = 0; bit < bytes.size() * 8; ++bit) {
+      Bytes changed = bytes;
+      changed[bit / 8] ^= 1 << bit % 8;
+      EXPECT_GE(Decode(codec, changed).kind, Kind::kMalformed) << bit;
+      EXPECT_EQ(Decode(codec, ByteSpan(bytes).first(bit / 8)).kind, Kind::kMalformed) << bit / 8;
+    }
+  }
+}
+
+TEST_F(TunnelTest, VerifiesOnlyWithTheSameKeyAndCluster) {
+  const Bytes bytes = EncodePacket();
+  EXPECT_EQ(Decode({"cluster", std::vector<TunnelKey>{{4, {2}}, keys[0]}}, bytes).kind, Kind::kPacket);
+  EXPECT_EQ(Decode({"cluster", std::vector<TunnelKey>{{3, {2}}}}, bytes).kind, Kind::kForged);
+  EXPECT_EQ(Decode({"cluster", std::vector<TunnelKey>{{4, {1}}}}, bytes).kind, Kind::kForged);
+  EXPECT_EQ(Decode({"other", keys}, bytes).kind, Kind::kForged);
+  EXPECT_THROW(TunnelCodec("cluster", {}), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace epochwall::packet

@@ -95,7 +95,7 @@ void AttachPort(const AttachOptions& options) {
 }  // namespace
 
 void RegisterCommands(CLI::App& app) {
-  CLI::App* port = app.add_subcommand("port", "Connect a port to a real network stack")->require_subcommand(1);
+  CLI::App* port = app.get_subcommand("port");
   CLI::App* attach = port->add_subcommand("attach", "Make a network namespace on this machine the port's VM");
   attach->footer(
       "Needs root and the operator's token. Creates a TUN device with the port's addresses, routes and MTU, and "

@@ -6,7 +6,7 @@ class App;
 
 namespace epochwall::attach {
 
-// Adds `port attach`.
+// Adds `attach` to the command `port`, which client::RegisterCommands creates.
 void RegisterCommands(CLI::App& app);
 
 }  // namespace epochwall::attach

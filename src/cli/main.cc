@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "attach/commands.h"
 #include "bench/commands.h"
 #include "client/commands.h"
 #include "cluster/commands.h"
@@ -27,6 +28,7 @@ ExitCode RunCommand(int argc, char** argv) {
   app.footer(kExitCodeHelp);
   cluster::RegisterCommands(app);
   client::RegisterCommands(app);
+  attach::RegisterCommands(app);
   bench::RegisterCommands(app);
   try {
     app.parse(argc, argv);

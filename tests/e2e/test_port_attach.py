@@ -68,8 +68,10 @@ class Stream:
         return float(last_receive_time), int(byte_count)
 
     def wait_for_more(self, byte_count: int) -> None:
-        target = self.get_progress()[1] + byte_count
-        wait_until(lambda: self.get_progress()[1] >= target, f"{byte_count} more bytes arrive", timeout=120)
+        start_count = self.get_progress()[1]
+        while (count := self.get_progress()[1]) < start_count + byte_count:
+            wait_until(lambda: self.get_progress()[1] > count, f"the stream advances past {count} bytes")
+            time.sleep(0.02)
 
     def finish_and_verify(self) -> None:
         sent_digest = self._sender.communicate(timeout=120)[0]

@@ -16,6 +16,7 @@ namespace {
 
 constexpr Endpoint kLoopback{INADDR_LOOPBACK, 0};
 constexpr Duration kLeaseLength = 300ms;
+constexpr char kSkipReason[] = "needs ptrace, and a build without a sanitizer's thousands of further instructions";
 
 size_t DrainSocket(const FileDescriptor& socket) {
   size_t count = 0;
@@ -60,14 +61,16 @@ struct PauseResult {
 
 // Pauses one sender at each instruction, lets every lease expire, and resumes them all.
 PauseResult PauseAtEveryInstruction(bool ignores_signal) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  return {};
+#endif
   const FileDescriptor receiver = OpenUdpSocket(kLoopback);
   // Stepping is many times faster without wake-ups across CPUs.
   cpu_set_t cpus{};
   CPU_SET(sched_getcpu(), &cpus);
   sched_setaffinity(0, sizeof cpus, &cpus);
   std::vector<pid_t> processes;
-  // Only a sanitizer build has so many instructions that the stride grows.
-  for (size_t instruction_count = 0;; instruction_count += 1 + instruction_count / 400 * 8) {
+  for (size_t instruction_count = 0;; ++instruction_count) {
     const pid_t process = fork();
     if (process == 0) RunTracedSender(GetLocalEndpoint(receiver), ignores_signal);
     if (!RunInstructions(process, instruction_count)) break;
@@ -86,13 +89,13 @@ PauseResult PauseAtEveryInstruction(bool ignores_signal) {
 
 TEST(DeliveryGuardTest, NoPauseDeliversAfterTheDeadline) {
   const PauseResult result = PauseAtEveryInstruction(/*ignores_signal=*/false);
-  if (result.paused_process_count == 0) GTEST_SKIP() << "ptrace is not permitted";
+  if (result.paused_process_count == 0) GTEST_SKIP() << kSkipReason;
   EXPECT_EQ(result.late_packet_count, 0) << "of " << result.paused_process_count << " pauses";
 }
 
 TEST(DeliveryGuardTest, ClockCheckAloneDeliversAfterTheDeadline) {
   const PauseResult result = PauseAtEveryInstruction(/*ignores_signal=*/true);
-  if (result.paused_process_count == 0) GTEST_SKIP() << "ptrace is not permitted";
+  if (result.paused_process_count == 0) GTEST_SKIP() << kSkipReason;
   RecordProperty("pauses", std::to_string(result.paused_process_count));
   RecordProperty("late_packets", std::to_string(result.late_packet_count));
   EXPECT_GT(result.late_packet_count, 0);

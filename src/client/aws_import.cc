@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "absl/strings/ascii.h"
 #include "api/protocols.h"
 #include "client/input_file.h"
 #include "policy/model.h"
@@ -59,7 +60,7 @@ class Importer {
   }
 
   static RuleFields ReadService(const InputNode& permission) {
-    const std::string name = permission.GetField("IpProtocol").ReadText();
+    const std::string name = absl::AsciiStrToLower(absl::StripAsciiWhitespace(permission.GetField("IpProtocol").ReadText()));
     if (name == kAny) return {};
     RuleFields fields = {{"protocol", name}};
     const std::optional<uint8_t> protocol = api::ParseProtocol(name);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <filesystem>
+#include <set>
 
 #include "absl/strings/ascii.h"
 #include "client/input_file.h"
@@ -92,15 +93,15 @@ class PolicyReader {
 
 void EmitRules(const SecurityGroupSpec& group, YAML::Emitter& output) {
   output << YAML::Key << "rules" << (group.rules.empty() ? YAML::Flow : YAML::Block) << YAML::BeginSeq;
+  std::set<RuleSpec> written_rules;
   for (const auto& [rule, origin] : group.rules) {
+    if (!written_rules.insert(rule).second) continue;
     RuleFields fields = FormatRuleFields(rule);
     // Two rules that differ only in IP version are written as one.
-    RuleFields both_versions = fields;
-    if (both_versions.erase("ethertype") > 0) {
-      const std::vector<RuleSpec> pair = ParseRuleFields(both_versions);
-      if (pair.size() == 2 && group.rules.contains(pair[0]) && group.rules.contains(pair[1])) {
-        if (rule.is_ipv6) continue;
-        fields = both_versions;
+    if (auto ethertype = fields.extract("ethertype")) {
+      const RuleSpec counterpart = ParseRuleFields(fields).back();
+      if (!group.rules.contains(counterpart) || !written_rules.insert(counterpart).second) {
+        fields.insert(std::move(ethertype));
       }
     }
     output << YAML::Flow << YAML::BeginMap;

@@ -1,0 +1,45 @@
+# Address sets
+
+## Problem
+
+A group has up to 100,000 overlapping prefixes. One change must cost 20 us or less, whatever the group's size; removing
+one of two overlapping members must keep the other's addresses; a rewrite that covers the same addresses must invalidate
+nothing; and a lookup is part of every verdict that names the group.
+
+## Prior art
+
+- **Neutron**, `neutron/db/address_group_db.py`: members are canonicalized (host bits cleared) and form a set. Taken. Each
+  add or remove loads the whole group and compares strings, which is linear in the group. Rejected.
+- **OVN**, `lflow_handle_addr_set_update`: updates are differences, not whole sets. Taken. It expands members into flows;
+  see [classifier.md](classifier.md).
+
+## Design
+
+Members are a B-tree ordered by (first address, length), in which a prefix directly precedes everything inside it. The
+coverage is a separate set of merged intervals. Adding is an interval insertion. Removing looks for an enclosing member,
+and otherwise uncovers the gaps between the members inside the prefix.
+
+Two observations kept this short:
+
+- An enclosing member must lie within the same merged interval, so the search over shorter lengths usually stops before
+  its first lookup. No per-length counts are needed, for IPv6 either.
+- If an update's additions are applied before its removals, coverage only grows and then only shrinks. Any step that
+  changes it is then a net change, so "did anything change" needs no comparison of old and new. Replacing the 49,110
+  published Microsoft prefixes by their 457 merged ones, and back, reports no change.
+
+## The interval container
+
+`benchmarks/alternatives_bench`, `FindAddress`, random addresses, ns per lookup, on a shared 32-vCPU EPYC VM:
+
+@TABLE@
+
+A multibit trie would look up faster, but was not built: without path compression, 100,000 scattered addresses need
+about three nodes each, an estimated 14 MB on every switch that holds the group, against 1.8 MB measured here.
+
+## Results
+
+`benchmarks/store_bench`, `EditOneAddress`, a whole `Store::Apply` of one add or remove at a random position: 1.5 us at
+10,000 members, 2.6 to 2.8 us at 100,000 and 3.8 to 4.4 us at 1,000,000. The growth is cache misses.
+
+One case is not logarithmic: adding or removing a prefix that contains many other members changes as many intervals.
+`Store::Prepare` counts the members that an edit would visit and, above 1,000, edits a copy, which the commit swaps in.

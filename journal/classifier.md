@@ -1,0 +1,65 @@
+# The rule classifier
+
+## Problem
+
+After a wide edit, every live connection of a tenant is reclassified by its next packet. At 3 Mpps a packet has 333 ns,
+so keeping 70% of the throughput while *every* packet is stale leaves 143 ns for a verdict, which is two lookups (egress
+and ingress) in up to 1,000 rules each. A rule edit must also be applied on the forwarding thread in well under 1 ms,
+and 2,000 switches each hold dozens of tenants, so build time and memory count as much as lookup time.
+
+A rule has only two dimensions. Protocol and port, or ICMP type and code, fold into one 24-bit range. The remote is a
+prefix, a security group or an address group.
+
+## Prior art
+
+- **Open vSwitch**, `lib/classifier.h` (the 2010 version was the one opened): one hash table per wildcard pattern, all
+  searched for the highest priority. Measured below as tuple space, and rejected: cost follows the number of distinct
+  prefix lengths, and port ranges do not hash.
+- **OVN**, `lflow_handle_addr_set_update`: address sets are expanded into OpenFlow flows, and its comment lists the
+  cases in which an update cannot be incremental, such as one set used by overlapping rules. Taken as the warning:
+  a rule here holds a pointer to its group, so a group edit rebuilds nothing.
+
+## Options
+
+`benchmarks/alternatives_bench`: one lookup, packets drawn from inside random rules, every result checked against the
+linear scan. The rejected designs handle only IPv4 prefixes, which favours them. One run on a shared 32-vCPU EPYC VM,
+where the same binary varied by up to 1.6x between runs.
+
+@TABLE@
+
+- **Interval bit vectors** (one vector per elementary interval) are the fastest on ClassBench, whose rules share few
+  distinct bounds, but memory and build time are quadratic when bounds differ. One edit of a 10,000-rule group would
+  stop forwarding for 0.1 s.
+- **The AVX2 scan** was the surprise: it is close to the winner at 1,000 rules and builds fastest. It needs a second code
+  path for other processors, and four times the data for IPv6, and it reads the whole table where the bit vectors read
+  14 rows.
+- **Digit bit vectors** were chosen: one row per value of each 4-bit digit of the key. Size and build are linear, there
+  is no search, the code is plain SSE2, and IPv6 is only more digits. They are a filter, exact for prefixes; candidates
+  get the exact test, which is also where groups are looked up. Tables of up to 16 rules are only scanned.
+
+## Steps, and wrong guesses
+
+`benchmarks/store_bench`, `ComputeVerdicts`: both port lookups and both halves, in a tenant of 10,000 ports, with a
+quarter of the rules naming a 50,000-prefix group. Three alternating runs, in ns.
+
+| Version | 4 rules | 1,000 in one group | 1,000 in 5 groups | 1,000 in 20 groups |
+| --- | --- | --- | --- | --- |
+| first: all digits, then one block at a time | 371, 144, 245 | 747, 471, 541 | 1184, 776, 1196 | 3045, 1820, 2713 |
+| the port's verdict fields in 32 adjacent bytes | 442, 156, 107 | 878, 457, 855 | 1210, 894, 1454 | 3190, 2454, 3356 |
+| service digits first, and stop if no rule is left | 506, 172, 195 | 760, 377, 604 | 952, 436, 576 | 1562, 1201, 1352 |
+
+- The guess was 20 ns per lookup, from counting loads. It was 100. `perf annotate` showed about 150 instructions per
+  256-rule block, mostly selecting rows and not combining them. Blocks of 1,024 rules pay for that once: 1,000 random
+  rules went from 76, 100, 73 ns to 45, 73, 89 ns, and 10,000 from 503, 782, 557 to 308, 586, 407. ClassBench became
+  slightly slower (69, 93, 63 to 75, 80, 88 on acl1), because its packets often match in the first block.
+- With few rules the time is not classification at all, but cache misses on the remote port and its index slot (the
+  profile puts 94% of `ComputeVerdict` on its first load). Reordering the port's fields showed no gain above the noise.
+  It stays because it costs nothing.
+- Stopping after the service digits halved the cost for ports with many groups, since most groups have no rule for a
+  given L4 port.
+
+## What remains
+
+Each security group has its own table, so a port pays 25 to 40 ns per group and direction. One merged table per distinct
+set of groups would remove that, but an edit to one group would then rebuild every set that contains it, with no bound.
+Rules with the same service that name different address groups are tested one by one.

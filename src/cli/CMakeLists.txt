@@ -1,1 +1,1 @@
-epochwall_component(cli PROGRAM epochwall DEPENDS epochwall_attach epochwall_bench epochwall_client epochwall_cluster)
+epochwall_component(cli PROGRAM epochwall DEPENDS epochwall_attach epochwall_bench epochwall_client epochwall_backup epochwall_cluster)

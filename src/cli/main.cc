@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "attach/commands.h"
+#include "backup/commands.h"
 #include "bench/commands.h"
 #include "client/commands.h"
 #include "cluster/commands.h"
@@ -27,6 +28,7 @@ ExitCode RunCommand(int argc, char** argv) {
   app.require_subcommand(1);
   app.footer(kExitCodeHelp);
   cluster::RegisterCommands(app);
+  backup::RegisterCommands(app);
   client::RegisterCommands(app);
   attach::RegisterCommands(app);
   bench::RegisterCommands(app);

@@ -32,6 +32,15 @@ inline constexpr Method<rpc::EmptyRequest, rpc::StatusResponse> kStatus{"/etcdse
 inline constexpr Method<rpc::AlarmRequest, rpc::AlarmResponse> kAlarm{"/etcdserverpb.Maintenance/Alarm"};
 inline constexpr Method<rpc::EmptyRequest, rpc::BasicResponse> kDefragment{"/etcdserverpb.Maintenance/Defragment"};
 
+// Changes nothing, but passes through Raft, even with no space left. Success proves a quorum and a current member.
+inline rpc::DeleteRangeRequest MakeBarrierRequest() {
+  rpc::DeleteRangeRequest request;
+  request.set_key("barrier");
+  return request;
+}
+
+inline bool IsLeader(const rpc::StatusResponse& status) { return status.leader() == status.header().member_id(); }
+
 struct CallStatus {
   std::string error;  // Empty on success. After an error, a write may or may not take effect.
 

@@ -33,6 +33,14 @@ FileDescriptor ForkMaintenance(const Member& member) {
   RunMaintenance(member);
 }
 
+// Most of etcd's CPU time at 200 writes/s goes to waking Go's threads and to its 20 us monitor sleeps. These settings
+// survive exec and save 30% of it: journal/etcd-commit-path.md.
+void ReduceSchedulerOverhead() {
+  constexpr unsigned long kTimerSlackNanoseconds = 500'000;
+  setenv("GOMAXPROCS", "2", /*overwrite=*/0);
+  prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
+}
+
 [[noreturn]] void RunMember(const std::string& config_path) {
   proto::NodeConfig config;
   ReadJsonFile(config_path, config);
@@ -49,6 +57,7 @@ FileDescriptor ForkMaintenance(const Member& member) {
   argument_pointers.reserve(arguments.size() + 1);
   for (std::string& argument : arguments) argument_pointers.push_back(argument.data());
   argument_pointers.push_back(nullptr);
+  ReduceSchedulerOverhead();
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   const auto bundled_program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("etcd");
   execv(bundled_program.c_str(), argument_pointers.data());

@@ -8,7 +8,7 @@
 
 // gRPC has no option for the source address. ChannelArguments::SetSocketMutator is public, but the header that defines
 // its argument (src/core/lib/iomgr/socket_mutator.h) is not installed, so its layout is declared here.
-// tests/e2e/test_etcd.py checks the source address.
+// The partition tests in tests/e2e/test_controller.py fail if the binding has no effect.
 // NOLINTBEGIN(readability-identifier-naming)
 struct grpc_socket_mutator_vtable {
   bool (*mutate_fd)(int descriptor, grpc_socket_mutator* mutator);

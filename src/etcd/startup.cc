@@ -86,10 +86,7 @@ class Startup {
 
   // Every step can be repeated after a failure or a crash.
   std::optional<InitialCluster> RejoinAsLearner(int other_index) {
-    // A deletion passes through Raft even with no space left, so success proves a quorum and a current member list.
-    rpc::DeleteRangeRequest barrier;
-    barrier.set_key("barrier");
-    if (!client_.CallAndWait(other_index, kDeleteRange, barrier, kProbeTimeout)) return std::nullopt;
+    if (!client_.CallAndWait(other_index, kDeleteRange, MakeBarrierRequest(), kProbeTimeout)) return std::nullopt;
     const auto list = client_.CallAndWait(other_index, kMemberList, {}, kProbeTimeout);
     if (!list) return std::nullopt;
     for (const rpc::Member& listed : list->members()) {

@@ -1,0 +1,1 @@
+epochwall_component(backup PROGRAM epochwall-backup DEPENDS epochwall_controller epochwall_cluster)

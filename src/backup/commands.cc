@@ -1,0 +1,59 @@
+#include "backup/commands.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "cluster/command_options.h"
+#include "cluster/node_process.h"
+#include "common/command_error.h"
+
+namespace epochwall::backup {
+namespace {
+
+struct Options : cluster::CommonOptions {
+  std::string backup_file;
+  uint64_t min_generation = 0;
+  bool allows_other_cluster = false;
+};
+
+// Only a controller's certificate gives access to etcd.
+std::string FindControllerConfig(const std::string& state_directory) {
+  const auto directory = cluster::ClusterDirectory::Open(state_directory);
+  for (const cluster::Node* node : directory.GetNodes(cluster::kControllerRole)) {
+    if (directory.IsLocalNode(*node)) return node->config_file();
+  }
+  throw CommandError(ExitCode::kUsage, fmt::format("{} holds no controller: run this command on a controller's machine",
+                                                   state_directory));
+}
+
+[[noreturn]] void ExecuteBackupProgram(const char* action, const Options& options) {
+  const std::string program = cluster::GetProgramDirectory() / "epochwall-backup";
+  const std::string config_option = "--config=" + FindControllerConfig(options.state_directory);
+  const std::string generation_option = fmt::format("--min-generation={}", options.min_generation);
+  const std::string cluster_option = fmt::format("--other-cluster={}", options.allows_other_cluster);
+  const std::string backup_file = std::filesystem::absolute(options.backup_file);
+  execl(program.c_str(), program.c_str(), config_option.c_str(), generation_option.c_str(), cluster_option.c_str(),
+        action, backup_file.c_str(), nullptr);
+  ThrowSystemError("exec " + program);
+}
+
+}  // namespace
+
+void RegisterCommands(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+
+  CLI::App& backup = *app.add_subcommand("backup", "Save the policy, projects and tokens to a file");
+  backup.add_option("file", options->backup_file, "The file to write")->required();
+  options->AddStateDirectoryOption(backup);
+  backup.callback([options] { ExecuteBackupProgram("backup", *options); });
+
+  CLI::App& restore = *app.add_subcommand("restore", "Replace the policy with a backup, under a new generation");
+  restore.add_option("file", options->backup_file, "The file to read")->required()->check(CLI::ExistingFile);
+  restore.add_option("--min-generation", options->min_generation,
+                     "If etcd was lost: one above the generation that the cluster had reached");
+  restore.add_flag("--other-cluster", options->allows_other_cluster, "Accept a backup of another cluster");
+  options->AddStateDirectoryOption(restore);
+  restore.callback([options] { ExecuteBackupProgram("restore", *options); });
+}
+
+}  // namespace epochwall::backup

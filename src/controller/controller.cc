@@ -1,0 +1,108 @@
+#include "controller/controller.h"
+
+#include <fmt/format.h>
+
+#include "absl/strings/ascii.h"
+#include "common/crypto.h"
+#include "common/files.h"
+#include "common/logging.h"
+#include "controller/fleet_endpoints.h"
+#include "controller/health_endpoint.h"
+
+namespace epochwall::controller {
+namespace {
+
+const proto::ControllerConfig::Peer& FindOwnEntry(const proto::NodeConfig& config) {
+  const auto& peers = config.controller().controllers();
+  const auto found = std::ranges::find(peers, config.name(), &proto::ControllerConfig::Peer::name);
+  if (found == peers.end()) {
+    throw std::invalid_argument(
+        fmt::format("controller.controllers does not include this node's name '{}'", config.name()));
+  }
+  return *found;
+}
+
+sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config) {
+  sequencer::LogOptions options{.cluster_id = config.cluster_id(), .controller_name = config.name()};
+  const std::string& token_file = config.controller().admin_token_file();
+  options.catalog.admin_token = ReadTextFile(token_file);
+  absl::StripAsciiWhitespace(&options.catalog.admin_token);
+  if (options.catalog.admin_token.empty()) {
+    throw std::invalid_argument(fmt::format("admin_token_file {} is empty", token_file));
+  }
+  options.catalog.random_seed = GenerateRandomBytes(32);
+  *options.catalog.initial_relays.mutable_relays() = config.relays();
+  if (config.controller().checkpoint_log_bytes() != 0) {
+    options.checkpoint.min_log_bytes = config.controller().checkpoint_log_bytes();
+  }
+  return options;
+}
+
+}  // namespace
+
+Controller::Controller(Daemon& daemon)
+    : daemon_(daemon),
+      link_driver_(daemon.loop(), daemon.tls(), daemon.local_address()),
+      store_(daemon.loop(), daemon.config(), [this] { HandleStoreResult(); }),
+      sequencer_(MakeLogOptions(daemon.config()), store_, link_driver_),
+      forwarding_server_(daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),
+                         std::bind_front(&Controller::Submit, this)),
+      router_(daemon, sequencer_.log(), std::bind_front(&Controller::Submit, this)),
+      http_server_(http_loop_,
+                   {.address = Endpoint::ParseField("api_address", FindOwnEntry(daemon.config()).api_address()),
+                    .tls = &daemon.tls(),
+                    .max_body_bytes = api::kMaxRequestBodyBytes},
+                   [this](HttpRequest request, HttpServer::Responder respond) {
+                     daemon_.loop().Post(std::bind_front(&Controller::HandleClientRequest, this,
+                                                         std::make_shared<const HttpRequest>(std::move(request)),
+                                                         std::move(respond)));
+                   }) {
+  sequencer_.AddExtension(MakeFleetEndpoints(sequencer_.log()));
+  daemon.SetHealthCheck([this] { return sequencer_.log().DescribeProblem(BootClock::now()); });
+  daemon.AddMetricsSource([this](MetricsWriter& writer) { WriteMetrics(writer); });
+  daemon.AddReloadHandler([this] { store_.client().Reconnect(); });
+  link_driver_.Start(sequencer_);
+  http_thread_ = std::thread([this] { http_loop_.Run(); });
+}
+
+Controller::~Controller() {
+  http_loop_.Stop();
+  http_thread_.join();
+}
+
+void Controller::HandleClientRequest(const SharedRequest& request, const HttpServer::Responder& respond) {
+  if (IsHealthRequest(*request)) return respond(DescribeHealth(*request, daemon_, sequencer_.log(), store_));
+  const bool is_edit = !sequencer::IsReadRequest(*request);
+  router_.Route(request, [this, respond, is_edit, start_time = BootClock::now()](HttpResponse response) {
+    ++response_counts_[response.status];
+    if (is_edit && response.status < 300) edit_latency_.Observe(BootClock::now() - start_time);
+    respond(std::move(response));
+  });
+}
+
+void Controller::Submit(SharedRequest request, HttpServer::Responder respond) {
+  sequencer_.Submit({BootClock::now(), WallClock::now()}, std::move(request),
+                    [respond = std::move(respond)](Instant, HttpResponse response) { respond(std::move(response)); });
+  link_driver_.RequestPoll();
+}
+
+void Controller::HandleStoreResult() {
+  link_driver_.RequestPoll();
+  const sequencer::ReplicatedLog& log = sequencer_.log();
+  const std::string problem = log.DescribeProblem(BootClock::now());
+  const std::string state = problem.empty() ? "the active controller is " + log.GetActiveController() : problem;
+  if (state == std::exchange(logged_state_, state)) return;
+  spdlog::log(problem.empty() ? spdlog::level::info : spdlog::level::warn, "{}", state);
+}
+
+void Controller::WriteMetrics(MetricsWriter& writer) const {
+  for (const auto& [status, count] : response_counts_) {
+    writer.AddCounter("controller_responses_total", "Responses to this controller's clients", count,
+                      {{"status", std::to_string(status)}});
+  }
+  writer.AddHistogram("controller_edit_seconds", "From receiving an edit to acknowledging it", edit_latency_);
+  sequencer_.WriteMetrics(writer);
+  store_.WriteMetrics(writer);
+}
+
+}  // namespace epochwall::controller

@@ -1,0 +1,43 @@
+// The controller daemon: connects the sequencer to etcd, the relays, the other controllers and the API's clients.
+//
+// One thread runs the sequencer. A second one terminates the clients' TLS and HTTP, so that handshakes, large bodies
+// and slow connections do not delay commits. gRPC adds a thread that only passes completions on.
+#pragma once
+
+#include <thread>
+
+#include "controller/etcd_store.h"
+#include "controller/request_router.h"
+#include "replication/link_driver.h"
+#include "sequencer/sequencer.h"
+
+namespace epochwall::controller {
+
+class Controller {
+ public:
+  explicit Controller(Daemon& daemon);
+  ~Controller();
+
+ private:
+  void HandleClientRequest(const SharedRequest& request, const HttpServer::Responder& respond);
+  void Submit(SharedRequest request, HttpServer::Responder respond);
+  void HandleStoreResult();
+  void WriteMetrics(MetricsWriter& writer) const;
+
+  Daemon& daemon_;
+  // Outlives everything that holds a responder.
+  EventLoop http_loop_;
+  replication::LinkDriver link_driver_;
+  EtcdStore store_;
+  sequencer::Sequencer sequencer_;
+  ForwardingServer forwarding_server_;
+  RequestRouter router_;
+  HttpServer http_server_;
+  std::thread http_thread_;
+
+  std::string logged_state_;
+  std::map<int, uint64_t> response_counts_;  // By status.
+  LatencyHistogram edit_latency_;
+};
+
+}  // namespace epochwall::controller

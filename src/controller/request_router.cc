@@ -1,0 +1,78 @@
+#include "controller/request_router.h"
+
+#include "sequencer/sequencer.h"
+
+namespace epochwall::controller {
+namespace {
+
+constexpr Duration kRoutingTimeout = 4s;
+constexpr Duration kRetryInterval = 10ms;
+// A deposed controller that is alive answers within this time, and often knows that a request had no effect.
+constexpr Duration kDeposedPeerTimeout = 50ms;
+
+bool IsRepeatable(const HttpRequest& request) {
+  return sequencer::IsReadRequest(request) || request.headers.contains("idempotency-key");
+}
+
+}  // namespace
+
+RequestRouter::RequestRouter(Daemon& daemon, const sequencer::ReplicatedLog& log, ForwardingServer::Handler submit)
+    : log_(log), submit_(std::move(submit)), retry_timer_(daemon.loop()) {
+  for (const auto& peer : daemon.config().controller().controllers()) {
+    if (peer.name() == daemon.config().name()) continue;
+    peers_[peer.name()].client =
+        std::make_unique<ForwardingClient>(daemon, Endpoint::ParseField("link_address", peer.link_address()));
+  }
+}
+
+void RequestRouter::Route(SharedRequest request, HttpServer::Responder respond) {
+  Dispatch({std::move(request), std::move(respond), BootClock::now() + kRoutingTimeout});
+}
+
+void RequestRouter::Dispatch(RoutedRequest routed) {
+  const SharedRequest request = routed.request;
+  const auto peer = peers_.find(log_.GetActiveController());
+  if (!log_.IsActive() && (peer == peers_.end() || !peer->second.client->IsOpen())) {
+    return HandleResponse(std::move(routed), {.status = sequencer::kNotActiveStatus});
+  }
+  auto callback = [this, routed = std::move(routed)](HttpResponse response) mutable {
+    HandleResponse(std::move(routed), std::move(response));
+  };
+  if (log_.IsActive()) return submit_(request, std::move(callback));
+  peer->second.client->Send(*request, std::move(callback));
+  peer->second.last_active_time = BootClock::now();
+  ScheduleRetry();
+}
+
+void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) {
+  const Instant now = BootClock::now();
+  const bool had_no_effect = response.status == sequencer::kNotActiveStatus;
+  const bool is_unknown = response.status == 0 || response.status == sequencer::kUnavailableStatus;
+  if (now < routed.deadline && (had_no_effect || (is_unknown && IsRepeatable(*routed.request)))) {
+    waiting_requests_.push_back(std::move(routed));
+    return ScheduleRetry();
+  }
+  if (had_no_effect || response.status == 0) {
+    response = sequencer::MakeUnavailableResponse(log_.DescribeProblem(now), is_unknown);
+  }
+  routed.respond(std::move(response));
+}
+
+void RequestRouter::ScheduleRetry() {
+  if (std::exchange(is_retry_scheduled_, true)) return;
+  retry_timer_.StartAfter(kRetryInterval, [this] { RetryRequests(); });
+}
+
+void RequestRouter::RetryRequests() {
+  is_retry_scheduled_ = false;
+  const Instant now = BootClock::now();
+  for (auto& [name, peer] : peers_) {
+    if (!peer.client->HasOutstandingRequests()) continue;
+    ScheduleRetry();
+    if (name == log_.GetActiveController()) peer.last_active_time = now;
+    if (now >= peer.last_active_time + kDeposedPeerTimeout) peer.client->Close();
+  }
+  for (RoutedRequest& routed : std::exchange(waiting_requests_, {})) Dispatch(std::move(routed));
+}
+
+}  // namespace epochwall::controller

@@ -1,0 +1,43 @@
+// Takes each client's request to the active controller, wherever that is, and hides a failover where it safely can:
+// a request is sent again if it is known to have had no effect, is a read, or has an Idempotency-Key.
+#pragma once
+
+#include <deque>
+
+#include "controller/forwarding.h"
+#include "sequencer/replicated_log.h"
+
+namespace epochwall::controller {
+
+class RequestRouter {
+ public:
+  // `submit` passes a request to this process's sequencer.
+  RequestRouter(Daemon& daemon, const sequencer::ReplicatedLog& log, ForwardingServer::Handler submit);
+
+  void Route(SharedRequest request, HttpServer::Responder respond);
+
+ private:
+  struct RoutedRequest {
+    SharedRequest request;
+    HttpServer::Responder respond;
+    Instant deadline;  // For starting an attempt.
+  };
+  struct Peer {
+    std::unique_ptr<ForwardingClient> client;
+    Instant last_active_time;
+  };
+
+  void Dispatch(RoutedRequest routed);
+  void HandleResponse(RoutedRequest routed, HttpResponse response);
+  void ScheduleRetry();
+  void RetryRequests();
+
+  const sequencer::ReplicatedLog& log_;
+  ForwardingServer::Handler submit_;
+  std::map<std::string, Peer> peers_;
+  std::deque<RoutedRequest> waiting_requests_;
+  Timer retry_timer_;
+  bool is_retry_scheduled_ = false;
+};
+
+}  // namespace epochwall::controller

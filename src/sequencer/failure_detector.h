@@ -1,0 +1,49 @@
+// Decides when a standby takes over. Only speed depends on it: the compare-and-swap keeps any choice safe.
+//
+// The active controller rewrites the head every 100 ms. A head that stands still may also mean that etcd is electing a
+// leader, or that the member being read is cut off, so the standby first proves with a barrier write that etcd works,
+// and then gives the active controller a grace period to write.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "common/clock.h"
+
+namespace epochwall::sequencer {
+
+inline constexpr Duration kHeartbeatInterval = 100ms;
+
+class FailureDetector {
+ public:
+  void NoteHeadChange(Instant now) {
+    head_change_time_ = now;
+    barrier_time_.reset();
+  }
+  // A barrier returned the same head.
+  void NoteBarrier(Instant now) { barrier_time_ = now; }
+  // This controller was replaced although it is alive. If the cause is a long computation that every successor
+  // repeats, only a longer grace period ends the cycle.
+  void NoteDeposition(Instant now) {
+    backoff_grace_period_ = std::min(2 * GetGracePeriod(now), kMaxGracePeriod);
+    backoff_end_ = now + kBackoffDuration;
+  }
+
+  bool NeedsBarrier(Instant now) const { return !barrier_time_ && now >= head_change_time_ + kSuspicionTimeout; }
+  bool HasFailed(Instant now) const { return barrier_time_ && now >= *barrier_time_ + GetGracePeriod(now); }
+
+ private:
+  static constexpr Duration kSuspicionTimeout = 2 * kHeartbeatInterval;
+  static constexpr Duration kGracePeriod = 200ms;
+  static constexpr Duration kMaxGracePeriod = 6400ms;
+  static constexpr Duration kBackoffDuration = 10s;
+
+  Duration GetGracePeriod(Instant now) const { return now < backoff_end_ ? backoff_grace_period_ : kGracePeriod; }
+
+  Instant head_change_time_;
+  std::optional<Instant> barrier_time_;
+  Instant backoff_end_ = Instant::min();
+  Duration backoff_grace_period_{};
+};
+
+}  // namespace epochwall::sequencer

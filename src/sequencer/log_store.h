@@ -1,0 +1,64 @@
+// What the sequencer needs of etcd: a compare-and-swap on one key, and range reads that may be stale.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+
+namespace epochwall::sequencer {
+
+inline constexpr char kHeadKey[] = "head";
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+};
+
+// [begin, end)
+struct KeyRange {
+  std::string begin;
+  std::string end;
+};
+
+// Atomic, and takes effect only if the value of kHeadKey is `expected_head` (empty: the key is missing).
+// With no puts and no deletions it is a barrier: it changes nothing, but is ordered with the other writes.
+struct StoreWrite {
+  std::optional<std::string> expected_head;  // Absent: unconditional.
+  std::vector<KeyValue> puts;
+  std::vector<KeyRange> deletions;
+};
+
+struct StoreWriteResult {
+  enum class Status {
+    kOrdered,     // Whether it took effect shows in `head`.
+    kOutOfSpace,  // The store refuses puts, but `head` is valid.
+    kUnknown,
+  };
+  Status status = Status::kUnknown;
+  std::string head;  // The value of kHeadKey at some time after the write was ordered.
+};
+
+// `head` and `values` are from one state of the store, which may be any past state.
+struct StoreReadResult {
+  bool is_ok = false;
+  std::string head;
+  std::vector<KeyValue> values;  // In key order.
+};
+
+// Each callback is called once, within a few seconds, never inside the call and never after its caller is destroyed.
+// A write may be attempted several times, also after its callback.
+class LogStore {
+ public:
+  using WriteCallback = std::function<void(Instant now, StoreWriteResult result)>;
+  using ReadCallback = std::function<void(Instant now, StoreReadResult result)>;
+
+  virtual ~LogStore() = default;
+
+  virtual void Write(const StoreWrite& write, WriteCallback callback) = 0;
+  virtual void Read(const KeyRange& range, ReadCallback callback) = 0;
+};
+
+}  // namespace epochwall::sequencer

@@ -1,0 +1,306 @@
+#include "sequencer/replicated_log.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/crypto.h"
+
+namespace epochwall::sequencer {
+namespace {
+
+// Past this much unwritten work, requests stay in the fair queue, where a newcomer can overtake a backlog.
+constexpr size_t kMaxBatchBytes = size_t{256} << 10;
+// During a slower write, requests stay in the queue too: from there they can move to a successor without a doubt.
+constexpr Duration kStalledWriteTimeout = 100ms;
+constexpr Duration kWriteRetryInterval = 10ms;
+constexpr Duration kCommitTimeout = 5s;
+constexpr Duration kStoreSilenceTimeout = 2s;
+// Relays report every 100 ms. The delay lets their messages catch up after a pause of this process.
+constexpr Duration kRelaySilenceTimeout = 250ms;
+constexpr Duration kTakeoverDelay = 200ms;
+// If the predecessor could not reach the relays either, they are probably down, and a takeover helps little.
+constexpr Duration kRepeatedTakeoverDelay = 2s;
+constexpr Duration kRelayConnectTimeout = 500ms;
+
+uint64_t DeriveWriteIdBase(const std::string& random_seed) {
+  uint64_t base = 0;
+  std::memcpy(&base, ComputeSha256("write_id" + random_seed).data(), sizeof base);
+  return base;
+}
+
+const proto::RelaySet* FindRelaySetChange(const proto::LogRecord& record) {
+  for (const proto::ScopeDelta& delta : record.deltas()) {
+    if (delta.scope() != ToNumber(ScopeId::kCluster)) continue;
+    for (const proto::Change& change : delta.changes()) {
+      if (change.has_put_relay_set()) return &change.put_relay_set();
+    }
+  }
+  return nullptr;
+}
+
+std::vector<proto::Relay> ListRelays(const proto::RelaySet& set) { return {set.relays().begin(), set.relays().end()}; }
+
+}  // namespace
+
+ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replication::LinkTransport& transport)
+    : cluster_id_(options.cluster_id),
+      controller_name_(options.controller_name),
+      store_(store),
+      replica_(options.cluster_id, options.catalog),
+      replicator_({options.cluster_id, ListRelays(options.catalog.initial_relays)}, transport, *this),
+      checkpointer_(options.checkpoint),
+      write_id_base_(DeriveWriteIdBase(options.catalog.random_seed)) {}
+
+bool ReplicatedLog::CanExecute(Instant now) const {
+  return is_active_ && replicator_.CanWrite() && tail_.epoch == replica_.catalog().GetHeadEpoch() &&
+         unwritten_byte_count_ < kMaxBatchBytes && (!write_ || now < write_->start_time + kStalledWriteTimeout);
+}
+
+std::string ReplicatedLog::Append(Instant now, proto::LogRecord record) {
+  if (const proto::RelaySet* relay_set = FindRelaySetChange(record)) {
+    std::string refusal = relay_set_change_epoch_ > replica_.position().epoch
+                              ? "another change of the relay set is being written"
+                              : replicator_.CheckRelaySetChange(ListRelays(*relay_set));
+    if (!refusal.empty()) {
+      replica_.catalog().RollBack(tail_.epoch);
+      return refusal;
+    }
+    relay_set_change_epoch_ = tail_.epoch + 1;
+  }
+  unwritten_records_.push_back(replication::SealRecord(tail_, std::move(record)));
+  tail_ = unwritten_records_.back().position;
+  unwritten_byte_count_ += unwritten_records_.back().bytes.size();
+  if (!statistics_.first_unwritten_time) statistics_.first_unwritten_time = now;
+  return "";
+}
+
+void ReplicatedLog::AwaitCommit(Instant now, CommitCallback callback) {
+  waiters_.push_back({replica_.catalog().GetHeadEpoch(), started_write_count_ + 1, now, std::move(callback)});
+}
+
+void ReplicatedLog::HandleRelayMessage(Instant now, replication::LinkId link, std::string_view message) {
+  relay_message_times_[link] = now;
+  replicator_.HandleMessage(now, link, message);
+}
+
+Instant ReplicatedLog::Poll(Instant now) {
+  const Instant replicator_deadline = replicator_.Poll(now);
+  Instant deadline = std::min(replicator_deadline, is_active_ ? PollActive(now) : PollStandby(now));
+  while (!waiters_.empty() && now >= waiters_.front().start_time + kCommitTimeout) {
+    const CommitCallback callback = std::move(waiters_.front().callback);
+    waiters_.pop_front();
+    callback(now, CommitOutcome::kUnknown);
+  }
+  if (!waiters_.empty()) deadline = std::min(deadline, waiters_.front().start_time + kCommitTimeout);
+  return deadline;
+}
+
+Instant ReplicatedLog::PollActive(Instant now) {
+  if (is_store_busy_) return Instant::max();
+  if (now < next_store_call_time_) return next_store_call_time_;
+  if (!write_) {
+    const bool has_work = (!unwritten_records_.empty() && replicator_.CanWrite()) || !root_write_ids_.empty() ||
+                          (!waiters_.empty() && waiters_.back().write_number > started_write_count_);
+    if (!has_work && now < heartbeat_time_) return heartbeat_time_;
+    PrepareWrite(now);
+  }
+  SendWrite();
+  return Instant::max();
+}
+
+void ReplicatedLog::PrepareWrite(Instant now) {
+  PendingWrite& write = write_.emplace();
+  write.number = ++started_write_count_;
+  write.start_time = now;
+  write.root_write_ids = std::exchange(root_write_ids_, {});
+  write.request.expected_head = replica_.head().bytes;
+  heartbeat_time_ = now + kHeartbeatInterval;
+
+  proto::StoreHead head = replica_.head().fields;
+  head.set_cluster_id(cluster_id_);
+  head.set_sequence(head.sequence() + 1);
+  head.set_write_id(write_id_base_ + write.number);
+  head.set_active_controller(controller_name_);
+  head.set_requests_takeover(RequestsTakeover(now));
+  const size_t log_byte_count = AddRecords(head, write);
+  if (is_active_ && !is_out_of_space_) {
+    checkpointer_.AddStep(now, replica_.catalog(), log_byte_count, head, write.request);
+  }
+  write.head = Head::Serialize(std::move(head));
+  write.request.puts.push_back({kHeadKey, write.head.bytes});
+}
+
+// Returns the size of the log entry that it added.
+size_t ReplicatedLog::AddRecords(proto::StoreHead& head, PendingWrite& write) {
+  const bool are_from_relay = tail_.epoch > replica_.catalog().GetHeadEpoch();
+  if (unwritten_records_.empty() || !(are_from_relay || replicator_.CanWrite())) return 0;
+  write.records = std::exchange(unwritten_records_, {});
+  unwritten_byte_count_ = 0;
+  if (const auto first_time = std::exchange(statistics_.first_unwritten_time, {})) {
+    statistics_.batch_wait.Observe(write.start_time - *first_time);
+  }
+
+  proto::LogEntry entry;
+  for (const replication::SealedRecord& sealed : write.records) entry.add_records(sealed.bytes);
+  write.request.puts.push_back({kLogEntries.GetKey(head.end_entry_index()), entry.SerializeAsString()});
+  const size_t byte_count = write.request.puts.back().value.size();
+  head.set_end_entry_index(head.end_entry_index() + 1);
+  head.set_log_byte_count(head.log_byte_count() + byte_count);
+  head.set_epoch(tail_.epoch);
+  head.set_hash(tail_.hash);
+  return byte_count;
+}
+
+void ReplicatedLog::SendWrite() {
+  is_store_busy_ = true;
+  store_.Write(write_->request,
+               [this](Instant time, StoreWriteResult result) { HandleWrite(time, std::move(result)); });
+}
+
+void ReplicatedLog::HandleWrite(Instant now, StoreWriteResult result) {
+  is_store_busy_ = false;
+  if (result.status == StoreWriteResult::Status::kUnknown) {
+    next_store_call_time_ = now + kWriteRetryInterval;
+    if (is_active_) return;
+    write_.reset();  // If the takeover did happen, a read will show this controller's name in the head.
+    failure_detector_.NoteHeadChange(now);
+    return;
+  }
+  store_response_time_ = now;
+  is_out_of_space_ = result.status == StoreWriteResult::Status::kOutOfSpace;
+  PendingWrite write = std::move(*write_);
+  write_.reset();
+  const Epoch attempted_epoch = write.head.fields.epoch();
+  if (result.head == write.head.bytes) {
+    FinishWrite(now, std::move(write), true);
+  } else if (is_out_of_space_ && result.head == replica_.head().bytes) {
+    // An unchanged head confirms the catalog as well as a write would, so any controller can go on serving reads.
+    if (tail_ != replica_.position()) DiscardUnwritten(now, attempted_epoch);
+    FinishWrite(now, std::move(write), false);
+  } else {
+    const bool was_active = is_active_;
+    const bool was_requested = replica_.head().fields.requests_takeover();
+    if (was_active) {
+      SetActive(now, false);
+      DiscardUnwritten(now, attempted_epoch);
+    }
+    AdoptCurrentHead(now, std::move(result.head));
+    if (was_active && !was_requested) failure_detector_.NoteDeposition(now);
+  }
+}
+
+void ReplicatedLog::FinishWrite(Instant now, PendingWrite write, bool is_applied) {
+  if (!is_active_) {
+    takeover_request_time_ =
+        now + (replica_.head().fields.requests_takeover() ? kRepeatedTakeoverDelay : kRelayConnectTimeout);
+  }
+  finished_write_number_ = write.number;
+  if (is_applied) {
+    statistics_.store_write.Observe(now - write.start_time);
+    replica_.ConsumeOwnWrite(std::move(write.head), write.records);
+    if (!write.records.empty()) {
+      statistics_.written_record_count += write.records.size();
+      replicator_.Append(now, write.records);
+    }
+  }
+  if (!is_active_) SetActive(now, true);
+  for (const uint64_t write_id : write.root_write_ids) {
+    replicator_.FinishRootWrite(now, write_id, replica_.position().epoch);
+  }
+  ReleaseWaiters(now);
+}
+
+void ReplicatedLog::SetActive(Instant now, bool is_active) {
+  is_active_ = is_active;
+  statistics_.activation_count += is_active;
+  committed_epoch_.reset();
+  root_write_ids_.clear();
+  replicator_.SetActive(now, is_active);
+}
+
+bool ReplicatedLog::RequestsTakeover(Instant now) {
+  if (!is_active_) return false;
+  std::erase_if(relay_message_times_, [&](const auto& entry) { return now >= entry.second + kRelaySilenceTimeout; });
+  if (relay_message_times_.size() > replicator_.relays().size() / 2) takeover_request_time_ = now + kTakeoverDelay;
+  return now >= takeover_request_time_;
+}
+
+void ReplicatedLog::ReleaseWaiters(Instant now) {
+  while (!waiters_.empty() && committed_epoch_ && waiters_.front().epoch <= *committed_epoch_ &&
+         waiters_.front().write_number <= finished_write_number_) {
+    const CommitCallback callback = std::move(waiters_.front().callback);
+    waiters_.pop_front();
+    callback(now, CommitOutcome::kCommitted);
+  }
+}
+
+// Returns the catalog to the store's epoch. The records up to `attempted_epoch` may be in the store nevertheless.
+void ReplicatedLog::DiscardUnwritten(Instant now, Epoch attempted_epoch) {
+  tail_ = replica_.position();
+  replica_.catalog().RollBack(tail_.epoch);
+  unwritten_records_.clear();
+  unwritten_byte_count_ = 0;
+  relay_set_change_epoch_ = 0;
+  ++undo_count_;
+  statistics_.first_unwritten_time.reset();
+  for (const Waiter& waiter : std::exchange(waiters_, {})) {
+    waiter.callback(now, waiter.epoch > attempted_epoch ? CommitOutcome::kDiscarded : CommitOutcome::kUnknown);
+  }
+}
+
+void ReplicatedLog::HandleCommit(Instant now, Epoch epoch) {
+  committed_epoch_ = epoch;
+  ReleaseWaiters(now);
+}
+
+void ReplicatedLog::StartRootWrite(Instant /*now*/, uint64_t write_id) {
+  constexpr size_t kMaxRootWriteCount = 64;  // Requests pile up while etcd is down, and old ones are of no use.
+  if (root_write_ids_.size() == kMaxRootWriteCount) root_write_ids_.erase(root_write_ids_.begin());
+  root_write_ids_.push_back(write_id);
+}
+
+// etcd has lost records that a relay still has. They enter the catalog only once they are written again.
+void ReplicatedLog::HandleMissingRecords(Instant now, Records records) {
+  if (!is_active_ || (write_ && !write_->records.empty())) return;
+  if (tail_ != replica_.position()) DiscardUnwritten(now, replica_.position().epoch);
+  for (replication::SealedRecord& sealed : records) {
+    if (!sealed.Follows(tail_) || unwritten_byte_count_ >= kMaxBatchBytes) break;
+    tail_ = sealed.position;
+    unwritten_byte_count_ += sealed.bytes.size();
+    unwritten_records_.push_back(std::move(sealed));
+  }
+  heartbeat_time_ = now;
+}
+
+const std::string& ReplicatedLog::GetActiveController() const {
+  return is_active_ ? controller_name_ : replica_.head().fields.active_controller();
+}
+
+std::string ReplicatedLog::DescribeProblem(Instant now) const {
+  if (!replica_.problem().empty()) return replica_.problem();
+  if (!store_response_time_ || now >= *store_response_time_ + kStoreSilenceTimeout) return "etcd does not answer";
+  if (is_out_of_space_) return "etcd is out of disk space or has reached its quota";
+  if (!replica_.IsLoaded()) return "loading the policy from etcd";
+  if (is_active_) return replicator_.DescribeProblem(now);
+  const std::string& active_controller = GetActiveController();
+  return active_controller.empty() || active_controller == controller_name_ ? "no controller is active" : "";
+}
+
+void ReplicatedLog::WriteMetrics(MetricsWriter& writer) const {
+  const proto::StoreHead& head = replica_.head().fields;
+  writer.AddGauge("controller_active", "1 on the active controller", is_active_);
+  writer.AddGauge("controller_out_of_space", "1 while etcd refuses writes for lack of space", is_out_of_space_);
+  writer.AddGauge("controller_epoch", "The newest durable epoch in the catalog", replica_.position().epoch);
+  writer.AddGauge("controller_checkpoint_epoch", "The epoch of the newest checkpoint", head.checkpoint().epoch());
+  writer.AddGauge("controller_checkpoint_bytes", "The size of the newest checkpoint", head.checkpoint().byte_count());
+  writer.AddGauge("controller_log_bytes", "The size of the log that a starting controller replays",
+                  head.log_byte_count() - head.checkpoint().log_byte_offset());
+  writer.AddCounter("controller_activations_total", "Takeovers by this controller", statistics_.activation_count);
+  writer.AddCounter("controller_records_total", "Records written to etcd", statistics_.written_record_count);
+  writer.AddHistogram("controller_batch_wait_seconds", "From executing a batch's first edit to starting its etcd write",
+                      statistics_.batch_wait);
+  writer.AddHistogram("controller_etcd_write_seconds", "One etcd write, with retries", statistics_.store_write);
+  replicator_.WriteMetrics(writer);
+}
+
+}  // namespace epochwall::sequencer

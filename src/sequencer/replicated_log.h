@@ -1,0 +1,143 @@
+// One controller's view of the log: follows it as a standby, takes over, and appends to it while active.
+//
+// Every write is a compare-and-swap on the head, so at most one controller extends any given head, and "active" means
+// only that the last write was this controller's. A write whose outcome is unknown is repeated unchanged until the
+// returned head shows what happened. One write is outstanding at a time: it starts as soon as there is work, and the
+// records that are executed meanwhile form the next one (group commit).
+//
+// The catalog runs ahead of the log, and a deposed controller does not know that it is. So whatever was computed from
+// the catalog waits in AwaitCommit for two things: a write that started afterwards has found the head unchanged, and a
+// majority of the relays hold the catalog's epoch.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "replication/replicator.h"
+#include "sequencer/checkpointer.h"
+#include "sequencer/failure_detector.h"
+#include "sequencer/replica.h"
+
+namespace epochwall::sequencer {
+
+struct LogOptions {
+  std::string cluster_id;
+  std::string controller_name;
+  api::CatalogOptions catalog;  // random_seed also makes this process's writes unique.
+  CheckpointOptions checkpoint;
+};
+
+enum class CommitOutcome {
+  kCommitted,
+  kDiscarded,  // The awaited epoch was undone before any attempt to write it.
+  kUnknown,
+};
+
+class ReplicatedLog final : private replication::Replicator::Owner {
+ public:
+  using CommitCallback = std::function<void(Instant now, CommitOutcome outcome)>;
+
+  ReplicatedLog(const LogOptions& options, LogStore& store, replication::LinkTransport& transport);
+
+  // Whether the catalog may execute a request now.
+  bool CanExecute(Instant now) const;
+  // Queues the record that the catalog has just executed. If the relays cannot take it, undoes it and returns why.
+  std::string Append(Instant now, proto::LogRecord record);
+  // Calls `callback` once, never inside this call. Only while active.
+  void AwaitCommit(Instant now, CommitCallback callback);
+  void HandleRelayMessage(Instant now, replication::LinkId link, std::string_view message);
+  Instant Poll(Instant now);
+
+  bool IsActive() const { return is_active_; }
+  bool IsOutOfSpace() const { return is_out_of_space_; }
+  // Empty while none is known. It may have failed.
+  const std::string& GetActiveController() const;
+  // What keeps this controller from serving edits, or an empty string.
+  std::string DescribeProblem(Instant now) const;
+  void WriteMetrics(MetricsWriter& writer) const;
+
+  // Rises whenever the catalog is returned to the store's epoch, as it is at the end of each active period.
+  uint64_t undo_count() const { return undo_count_; }
+  Replica& replica() { return replica_; }
+  replication::Replicator& replicator() { return replicator_; }
+
+ private:
+  using Records = std::vector<replication::SealedRecord>;
+
+  struct PendingWrite {
+    StoreWrite request;
+    Head head;
+    Records records;
+    uint64_t number = 0;
+    Instant start_time;
+    std::vector<uint64_t> root_write_ids;
+  };
+  struct Waiter {
+    Epoch epoch = 0;
+    uint64_t write_number = 0;
+    Instant start_time;
+    CommitCallback callback;
+  };
+
+  // The standby's part, in replicated_log_standby.cc.
+  Instant PollStandby(Instant now);
+  bool ShouldTakeOver(Instant now) const;
+  void HandleRead(Instant now, StoreReadResult result);
+  void HandleBarrier(Instant now, StoreWriteResult result);
+  void AdoptCurrentHead(Instant now, std::string head_bytes);
+
+  Instant PollActive(Instant now);
+  void PrepareWrite(Instant now);
+  size_t AddRecords(proto::StoreHead& head, PendingWrite& write);
+  void SendWrite();
+  void HandleWrite(Instant now, StoreWriteResult result);
+  void FinishWrite(Instant now, PendingWrite write, bool is_applied);
+  void SetActive(Instant now, bool is_active);
+  bool RequestsTakeover(Instant now);
+  void ReleaseWaiters(Instant now);
+  void DiscardUnwritten(Instant now, Epoch attempted_epoch);
+
+  void HandleCommit(Instant now, Epoch epoch) override;
+  void StartRootWrite(Instant now, uint64_t write_id) override;
+  void HandleMissingRecords(Instant now, Records records) override;
+
+  std::string cluster_id_;
+  std::string controller_name_;
+  LogStore& store_;
+  Replica replica_;
+  replication::Replicator replicator_;
+  Checkpointer checkpointer_;
+  FailureDetector failure_detector_;
+
+  bool is_active_ = false;
+  bool is_out_of_space_ = false;
+  bool is_store_busy_ = false;  // One call to the store is outstanding.
+  Instant next_store_call_time_ = Instant::min();
+  std::optional<Instant> store_response_time_;
+  std::map<replication::LinkId, Instant> relay_message_times_;
+  Instant takeover_request_time_;
+
+  Records unwritten_records_;
+  size_t unwritten_byte_count_ = 0;
+  replication::Position tail_;  // Of the newest record, written or not.
+  Epoch relay_set_change_epoch_ = 0;
+  uint64_t undo_count_ = 0;
+  std::optional<PendingWrite> write_;
+  uint64_t write_id_base_;
+  uint64_t started_write_count_ = 0;
+  uint64_t finished_write_number_ = 0;
+  Instant heartbeat_time_;
+  std::vector<uint64_t> root_write_ids_;
+  std::optional<Epoch> committed_epoch_;
+  std::deque<Waiter> waiters_;
+
+  struct Statistics {
+    uint64_t activation_count = 0;
+    uint64_t written_record_count = 0;
+    LatencyHistogram batch_wait;
+    LatencyHistogram store_write;
+    std::optional<Instant> first_unwritten_time;
+  } statistics_;
+};
+
+}  // namespace epochwall::sequencer

@@ -1,0 +1,84 @@
+// ReplicatedLog while it is a standby: follows the log and decides when to take over.
+#include "sequencer/replicated_log.h"
+
+namespace epochwall::sequencer {
+namespace {
+
+constexpr Duration kReadInterval = 40ms;
+constexpr Duration kDamagedStoreRetryInterval = 500ms;
+
+}  // namespace
+
+Instant ReplicatedLog::PollStandby(Instant now) {
+  if (is_store_busy_) return Instant::max();
+  if (now < next_store_call_time_) return next_store_call_time_;
+  is_store_busy_ = true;
+  if (ShouldTakeOver(now)) {
+    tail_ = replica_.position();
+    PrepareWrite(now);
+    SendWrite();
+  } else if (failure_detector_.NeedsBarrier(now)) {
+    store_.Write({}, [this](Instant time, StoreWriteResult result) { HandleBarrier(time, std::move(result)); });
+  } else {
+    store_.Read(replica_.GetNextRange(),
+                [this](Instant time, StoreReadResult result) { HandleRead(time, std::move(result)); });
+  }
+  return Instant::max();
+}
+
+bool ReplicatedLog::ShouldTakeOver(Instant now) const {
+  if (!replica_.IsCaughtUp()) return false;
+  const proto::StoreHead& head = replica_.head().fields;
+  return head.active_controller().empty() || head.active_controller() == controller_name_ || head.requests_takeover() ||
+         failure_detector_.HasFailed(now);
+}
+
+void ReplicatedLog::HandleRead(Instant now, StoreReadResult result) {
+  is_store_busy_ = false;
+  if (result.is_ok) store_response_time_ = now;
+  const bool is_ok = result.is_ok;
+  const std::string read_head = result.head;
+  const uint64_t previous_sequence = replica_.head().fields.sequence();
+  const Replica::Progress progress = replica_.ConsumeRead(std::move(result));
+  if (progress.has_loaded_checkpoint) {
+    policy::Deltas snapshots;
+    for (proto::ScopeDelta& snapshot : replica_.catalog().ExportSnapshots()) snapshots.Add(std::move(snapshot));
+    replicator_.Reset(now, replica_.position(), snapshots);
+  }
+  if (!progress.records.empty()) replicator_.Append(now, progress.records);
+
+  const bool is_stale = !is_ok || read_head != replica_.head().bytes;
+  if (replica_.head().fields.sequence() != previous_sequence) {
+    failure_detector_.NoteHeadChange(now);
+    is_out_of_space_ = false;
+  } else if (is_stale && failure_detector_.HasFailed(now)) {
+    failure_detector_.NoteHeadChange(now);  // Repeats the barrier, which shows whether the store went back in time.
+  }
+  if (!replica_.problem().empty()) {
+    next_store_call_time_ = now + kDamagedStoreRetryInterval;
+  } else if (is_stale || (replica_.IsCaughtUp() && !ShouldTakeOver(now))) {
+    next_store_call_time_ = now + kReadInterval;
+  }
+}
+
+void ReplicatedLog::HandleBarrier(Instant now, StoreWriteResult result) {
+  is_store_busy_ = false;
+  if (result.status == StoreWriteResult::Status::kUnknown) {
+    // Reads may still work, so let them load the catalog while etcd has no quorum.
+    failure_detector_.NoteHeadChange(now);
+    return;
+  }
+  store_response_time_ = now;
+  if (result.head == replica_.head().bytes) {
+    failure_detector_.NoteBarrier(now);
+  } else {
+    AdoptCurrentHead(now, std::move(result.head));
+  }
+}
+
+void ReplicatedLog::AdoptCurrentHead(Instant now, std::string head_bytes) {
+  replica_.ConsumeCurrentHead(std::move(head_bytes));
+  failure_detector_.NoteHeadChange(now);
+}
+
+}  // namespace epochwall::sequencer

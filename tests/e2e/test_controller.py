@@ -1,0 +1,91 @@
+"""The controllers: forwarding, failover, checkpoints and their own endpoints."""
+
+from collections.abc import Callable
+
+import pytest
+
+from support.cluster import Cluster
+from support.control_plane import EditStream, edit_configs, fetch_health, find_active_controller
+from support.network import PrivateNetwork
+from support.waiting import wait_until
+
+
+def test_every_controller_reads_what_another_wrote(cluster: Cluster) -> None:
+    project = cluster.admin.create_project()
+    for write_url, read_url in zip(project.urls, project.urls[1:] + project.urls[:1]):
+        created = project.send("POST", "/v2.0/networks", {"network": {}}, url=write_url)
+        assert created.status == 201
+        assert project.send("GET", f"/v2.0/networks/{created.body['network']['id']}", url=read_url).body == created.body
+
+
+def test_hosts_are_listed_for_the_operator_only(cluster: Cluster) -> None:
+    hosts = cluster.admin.call("GET", "/v1/hosts")["hosts"]
+    assert [host["host_id"] for host in hosts] == [node["host_id"] for node in cluster.get_nodes("switch")]
+    assert all(host["reachable"] for host in hosts)
+    project = cluster.admin.create_project()
+    assert project.request("GET", "/v1/hosts").status == 403
+    assert project.request("GET", "/v1/health").status == 401
+
+
+@pytest.mark.parametrize("target, expected_status, expected_text", [
+    ("/v1/epochs/999999999", 404, "999999999"), ("/v1/epochs/x", 400, "'x'"), ("/v1/epochs/1?wait=soon", 400, "soon")])
+def test_bad_epoch_requests_are_refused(cluster: Cluster, target: str, expected_status: int,
+                                        expected_text: str) -> None:
+    response = cluster.admin.request("GET", target)
+    assert response.status == expected_status
+    assert expected_text in response.body["NeutronError"]["message"]
+
+
+def test_a_project_cannot_see_another_projects_epoch(cluster: Cluster) -> None:
+    owner, other = cluster.admin.create_project(), cluster.admin.create_project()
+    owner.create_resource("network")
+    assert owner.wait_until_enforced()["fenced_hosts"] == []
+    assert other.request("GET", f"/v1/epochs/{owner.last_epoch}").status == 404
+
+
+def test_a_record_of_several_megabytes_reaches_the_standbys(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    addresses = [f"2001:db8:{index >> 16:x}:{index & 0xffff:x}::/65" for index in range(90_000)]
+    group = cluster.admin.create_resource("address_group", addresses=addresses)
+    cluster.kill_nodes(find_active_controller(cluster))
+    assert len(cluster.admin.get_resource("address_group", group["id"])["addresses"]) == len(addresses)
+
+
+def test_edits_survive_killed_and_paused_controllers(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    with EditStream(cluster) as edits:
+        killed = find_active_controller(cluster)
+        cluster.kill_nodes(killed)
+        edits.wait_for_progress()
+        cluster.start_nodes(killed)
+        cluster.wait_until_healthy(killed)
+        paused = find_active_controller(cluster)
+        cluster.pause_nodes(paused)
+        edits.wait_for_progress()
+        cluster.resume_nodes(paused)
+        edits.wait_for_progress()
+
+
+@pytest.mark.parametrize("roles", [("etcd", "relay", "controller"), ("etcd",), ("relay",)], ids="+".join)
+def test_edits_survive_a_controller_cut_off(private_network: PrivateNetwork, start_cluster: Callable[..., Cluster],
+                                            roles: tuple[str, ...]) -> None:
+    cluster = start_cluster(1)
+    with EditStream(cluster) as edits:
+        active = find_active_controller(cluster)
+        with private_network.partition(cluster, [active], sorted(set(cluster.get_node_names(*roles)) - {active})):
+            edits.wait_for_progress()
+            other = next(name for name in cluster.get_node_names("controller") if name != active)
+            assert fetch_health(cluster, other)["active_controller"] != active
+        cluster.wait_until_healthy(active)
+        edits.wait_for_progress()
+
+
+def test_killing_everything_during_checkpoints_loses_no_edit(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    edit_configs(cluster, "controller", lambda config: config.update(checkpoint_log_bytes=4096))
+    with EditStream(cluster) as edits:
+        wait_until(lambda: cluster.fetch_metrics("controller-0")["epochwall_controller_checkpoint_epoch"],
+                   "a checkpoint exists")
+        for _ in range(2):
+            cluster.restart_nodes(*cluster.get_node_names("etcd", "controller", "relay"))
+            edits.wait_for_progress()

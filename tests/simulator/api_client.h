@@ -1,0 +1,43 @@
+// An API client that repeats each request, under one idempotency key, until some controller answers it.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <set>
+
+#include "fleet.h"
+
+namespace epochwall::simulator {
+
+class ApiClient {
+ public:
+  // `epoch` is 0 for a read.
+  using Callback = std::function<void(Epoch epoch, const boost::json::value& body)>;
+
+  explicit ApiClient(Fleet& fleet) : fleet_(fleet), world_(fleet.network.world()) {}
+
+  void Send(const std::string& method, const std::string& path, const boost::json::value& body, Callback callback);
+
+  bool IsIdle() const { return pending_count_ == 0; }
+  Epoch GetNewestEpoch() const { return epochs_.empty() ? 0 : *epochs_.rbegin(); }
+
+ private:
+  struct Call {
+    HttpRequest request;
+    Callback callback;  // Empty once answered.
+    Epoch newest_epoch_at_start = 0;
+    uint64_t attempt_count = 0;
+  };
+
+  void StartAttempt(const std::shared_ptr<Call>& call);
+  void RetryAfter(Duration delay, const std::shared_ptr<Call>& call);
+  void Finish(Call& call, const HttpResponse& response);
+
+  Fleet& fleet_;
+  World& world_;
+  uint64_t call_count_ = 0;
+  size_t pending_count_ = 0;
+  size_t controller_index_ = 0;
+  std::set<Epoch> epochs_;
+};
+
+}  // namespace epochwall::simulator

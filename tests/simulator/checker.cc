@@ -1,0 +1,98 @@
+#include "checker.h"
+
+namespace epochwall::simulator {
+namespace {
+
+// Longer than a packet takes through a working fleet.
+constexpr Duration kTransitTime = 50ms;
+
+bool MayAllow(const History& history, RealTime time, const Flow& flow) {
+  return history.MayAllow(time, flow.vms[kInitiator], flow.vms[kResponder]);
+}
+
+// Returns the violated promise and how, or nothing.
+std::optional<std::pair<const char*, const char*>> JudgeDelivery(const Editor& editor, const Record& record,
+                                                                 const ReceivedPacket& received) {
+  const History& history = editor.history();
+  const SentPacket& sent = record.sent[received.packet];
+  const Flow& flow = record.flows[sent.flow];
+  const VmId& expected = flow.vms[1 - sent.sender];
+  const auto port = editor.ports().find(received.port);
+  if (port == editor.ports().end() || port->second.tenant != expected.tenant || port->second.slot != expected.slot) {
+    return {{"P4", "reached the wrong port"}};
+  }
+  if (port->second != expected) {
+    const bool can_open = sent.is_syn || flow.protocol == Protocol::kUdp ||
+                          (flow.protocol == Protocol::kIcmp && sent.sender == kInitiator);
+    if (!can_open) return {{"P4", "reached a VM that replaced its peer"}};
+    if (history.MayAllow(received.time, flow.vms[sent.sender], port->second)) return std::nullopt;
+    return {{"P3", "opened a denied connection to a VM that replaced its peer"}};
+  }
+  if (received.time >= flow.lost_at && flow.protocol == Protocol::kUdp) {
+    // Whichever end speaks next opens it again.
+    if (history.MayAllow(received.time, flow.vms[kResponder], flow.vms[kInitiator])) return std::nullopt;
+  } else if (received.time == flow.reached_at[kResponder] &&
+             received.relay_contact_time < flow.started_at - kDeadline) {
+    return {{"P1", "opened a connection on a host that was cut off"}};
+  }
+  if (MayAllow(history, received.time, flow)) return std::nullopt;
+  // A switch cannot tell a late packet of an ended flow from those of the flow that reuses its tuple.
+  if (flow.successor && received.time > record.flows[*flow.successor].started_at &&
+      MayAllow(history, received.time, record.flows[*flow.successor])) {
+    return std::nullopt;
+  }
+  return {{"P3", "was delivered though denied"}};
+}
+
+// Returns the check that requires the packet's delivery, or null.
+const char* FindRequirement(const Fleet& fleet, const History& history, const Flow& flow, const SentPacket& sent) {
+  const Interval interval{sent.time - kRecoveryTime, sent.time + kTransitTime};
+  const SwitchNode& first = fleet.switches[sent.hosts[0]];
+  const SwitchNode& second = fleet.switches[sent.hosts[1]];
+  if (sent.is_excused || interval.end >= flow.lost_at || fleet.HasOutage(interval, first) ||
+      fleet.HasOutage(interval, second) || fleet.HasOutage(interval, first, &second)) {
+    return nullptr;
+  }
+  const int connected_count = fleet.IsConnected(interval, first) + fleet.IsConnected(interval, second);
+  const auto is_allowed_since = [&](RealTime start) {
+    return history.MustAllow(start, interval.end, flow.vms[kInitiator], flow.vms[kResponder]);
+  };
+  if (connected_count >= 1 && flow.reached_at[kInitiator] < sent.time && is_allowed_since(flow.started_at)) return "P2";
+  return connected_count == 2 && is_allowed_since(sent.time) ? "live" : nullptr;
+}
+
+bool IsMoveSubmitted(const History& history, const Flow& flow, const SentPacket& sent) {
+  const RealTime start = sent.time + kDeadline;  // Only versions that were current at or after the send.
+  return history.tenants[flow.vms[0].tenant].HasEnforceableVersion(
+      start, sent.time + kTransitTime, [&](const TenantPolicy& policy) {
+        return policy.slots[flow.vms[0].slot].host != sent.hosts[0] ||
+               policy.slots[flow.vms[1].slot].host != sent.hosts[1];
+      });
+}
+
+}  // namespace
+
+size_t CheckPromises(Fleet& fleet, const Editor& editor, const Record& record) {
+  World& world = fleet.network.world();
+  for (const ReceivedPacket& received : record.received) {
+    if (const auto violation = JudgeDelivery(editor, record, received)) {
+      world.ReportViolation(violation->first, received.time,
+                            fmt::format("flow {} packet {} {} at switch-{}", record.sent[received.packet].flow,
+                                        received.packet, violation->second, received.host));
+    }
+  }
+  size_t required_count = 0;
+  for (size_t index = 0; index < record.sent.size(); ++index) {
+    const SentPacket& sent = record.sent[index];
+    const Flow& flow = record.flows[sent.flow];
+    const char* const check = FindRequirement(fleet, editor.history(), flow, sent);
+    if (check == nullptr || IsMoveSubmitted(editor.history(), flow, sent)) continue;
+    ++required_count;
+    if (!sent.is_delivered) {
+      world.ReportViolation(check, sent.time, fmt::format("flow {} packet {} was lost", sent.flow, index));
+    }
+  }
+  return required_count;
+}
+
+}  // namespace epochwall::simulator

@@ -1,0 +1,87 @@
+// The real controller and relay cores as simulated processes, and a model of etcd.
+#pragma once
+
+#include <optional>
+
+#include "network.h"
+#include "relay/relay.h"
+#include "sequencer/memory_store.h"
+#include "sequencer/sequencer.h"
+
+namespace epochwall::simulator {
+
+inline constexpr char kClusterId[] = "simulated";
+inline constexpr char kAdminToken[] = "simulated-admin-token";
+
+// What all of a run's processes are configured with.
+struct Deployment {
+  Network& network;
+  std::vector<proto::Relay> relays;
+  Transport::Listeners listeners;
+  // Shrinks logs, checkpoints and inline updates, so that a short run reaches snapshots and background builds.
+  bool has_small_limits = false;
+};
+
+// The three members as one process. Its contents outlive a kill.
+class EtcdNode final : public Node {
+ public:
+  explicit EtcdNode(World& world) : Node(world, {"etcd", "etcd"}) {}
+
+  sequencer::StoreWriteResult ApplyWrite(const sequencer::StoreWrite& write) { return store_.ApplyWrite(write); }
+  // Sometimes answers from an earlier state, as etcd 3.4 can after a pause.
+  sequencer::StoreReadResult ReadRange(const sequencer::KeyRange& range);
+  void SaveOldDisk() { old_store_ = store_; }
+  void RestoreOldDisk() { store_.values = old_store_.values; }
+  void SetFull(bool is_full) { store_.is_full = is_full; }
+
+ private:
+  void CreateProcess() override {}
+  void DestroyProcess() override {}
+  Instant Poll() override { return Instant::max(); }
+
+  sequencer::MemoryStore store_;
+  sequencer::MemoryStore old_store_;
+};
+
+class ControllerNode final : public Node, private sequencer::LogStore {
+ public:
+  ControllerNode(Deployment& deployment, EtcdNode& etcd, size_t index);
+
+  // Call inside Execute.
+  void Submit(const HttpRequest& request, const std::function<void(HttpResponse)>& respond);
+  replication::LinkEndpoint* GetLinkEndpoint() override { return &*sequencer_; }
+
+ private:
+  void CreateProcess() override;
+  void DestroyProcess() override;
+  Instant Poll() override { return sequencer_->Poll(ReadClock()); }
+
+  void Write(const sequencer::StoreWrite& write, WriteCallback callback) override;
+  void Read(const sequencer::KeyRange& range, ReadCallback callback) override;
+  template <typename Result>
+  void CallEtcd(const std::function<Result()>& operation, std::function<void(Instant, Result)> callback);
+
+  Deployment& deployment_;
+  EtcdNode& etcd_;
+  std::optional<Transport> transport_;
+  std::optional<sequencer::Sequencer> sequencer_;
+};
+
+class RelayNode final : public Node {
+ public:
+  RelayNode(Deployment& deployment, const std::string& name);
+
+  bool IsRecovered() const { return relay_ && relay_->IsRecovered(); }
+  replication::LinkEndpoint* GetLinkEndpoint() override { return &*relay_; }
+
+ private:
+  void CreateProcess() override;
+  void DestroyProcess() override;
+  Instant Poll() override { return relay_->Poll(ReadClock()); }
+
+  Deployment& deployment_;
+  std::optional<Transport> transport_;
+  std::optional<relay::Relay> relay_;
+};
+
+}  // namespace epochwall::simulator

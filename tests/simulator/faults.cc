@@ -1,0 +1,207 @@
+#include "faults.h"
+
+namespace epochwall::simulator {
+namespace {
+
+// No fault lasts longer, not even three partitions in a row.
+constexpr Duration kMaxFaultLength = 7500ms;
+
+}  // namespace
+
+FaultInjector::FaultInjector(Fleet& fleet, Editor& editor, CopyTracker& copies)
+    : fleet_(fleet),
+      world_(fleet.network.world()),
+      editor_(editor),
+      copies_(copies),
+      rolls_back_etcd_(world_.random().DrawChance(0.1)),
+      required_epochs_(fleet.switches.size()) {}
+
+RealTime FaultInjector::ScheduleFaults(Duration duration) {
+  Random& random = world_.random();
+  end_time_ = world_.now() + duration;
+  const Duration max_gap = random.DrawDuration(1500ms, 5s);
+  for (RealTime time = world_.now() + 1s; time < end_time_; time += random.DrawDuration(0s, max_gap)) {
+    world_.ScheduleAt(time, [this] { InjectFault(); });
+  }
+  return end_time_ + kMaxFaultLength;
+}
+
+void FaultInjector::RecordRecoveries() {
+  for (const RelayNode& relay : fleet_.relays) {
+    if (!relay.IsRecovered()) fleet_.RecordOutage(100ms, relay);
+  }
+  for (const SwitchNode& node : fleet_.switches) {
+    if (node.GetAppliedEpoch() < required_epochs_[node.index()]) fleet_.RecordOutage(100ms, node);
+  }
+}
+
+void FaultInjector::InjectFault() {
+  Random& random = world_.random();
+  if (random.DrawChance(0.3)) {
+    for (SwitchNode& node : fleet_.switches) node.SaveOldFiles();
+    if (!rolls_back_etcd_) fleet_.etcd.SaveOldDisk();
+  }
+  if (random.DrawChance(0.1)) {
+    Node& node = *random.DrawElement(fleet_.nodes);
+    const Duration step = random.DrawDuration(-1h, 1h);
+    world_.Trace("the wall clock of {} steps by {:.0f} s", node.name(), ToSeconds(step));
+    node.StepWallClock(step);
+  }
+  if (random.DrawChance(0.55)) return InjectSwitchFault();
+  if (rolls_back_etcd_) return RollBackEtcd();
+  InjectControlFault();
+}
+
+void FaultInjector::InjectSwitchFault() {
+  Random& random = world_.random();
+  SwitchNode& node = random.DrawElement(fleet_.switches);
+  SwitchNode& other = random.DrawElement(fleet_.switches);
+  const Duration length = DrawLength();
+  const bool is_one_way = random.DrawChance(0.3);
+  switch (random.DrawIndex(11)) {
+    case 0:
+    case 1:
+      for (RelayNode& relay : fleet_.relays) Cut(node, relay, length, is_one_way);
+      if (random.DrawChance(0.3)) world_.ScheduleAfter(length / 4, [this, &node] { Crash(node, 50ms); });
+      return;
+    case 2:
+      return Cut(node, random.DrawElement(fleet_.relays), length, is_one_way);
+    case 3:
+      fleet_.network.DelayControlMessages(node, length - 200ms);
+      for (const RelayNode& relay : fleet_.relays) fleet_.RecordOutage(length + 3s, node, &relay);
+      return;
+    case 4:
+      if (&node != &other) Cut(node, other, length, is_one_way);
+      return;
+    case 5:
+      return node.PauseBeforeNextDelivery([this, &node, length] {
+        const Duration pause = world_.now() < end_time_ ? length : 0s;
+        fleet_.RecordOutage(pause, node);
+        return pause;
+      });
+    case 6:
+      return Crash(node, length);
+    case 7:
+      for (SwitchNode& each : fleet_.switches) Crash(each, random.DrawDuration(10ms, 500ms));
+      return;
+    case 8:
+      DamageFiles(other);
+      [[fallthrough]];
+    default:
+      return DamageFiles(node);
+  }
+}
+
+void FaultInjector::InjectControlFault() {
+  Random& random = world_.random();
+  Node& node = *fleet_.nodes[random.DrawIndex(fleet_.nodes.size() - fleet_.switches.size())];
+  const Duration length = DrawLength();
+  switch (random.DrawIndex(10)) {
+    case 0:
+      return Crash(node, length);
+    case 1:
+      return Pause(node, length);
+    case 2: {
+      const bool is_one_way = random.DrawChance(0.3);
+      for (Node* const other : fleet_.nodes) {
+        if (other != &node) Cut(node, *other, length, is_one_way);
+      }
+      return fleet_.RecordOutage(length, node);
+    }
+    case 3:
+      for (ControllerNode& controller : fleet_.controllers) Crash(controller, length);
+      return Crash(fleet_.etcd, length);
+    case 4:
+      world_.Trace("etcd is full for {:.3f} s", ToSeconds(length));
+      fleet_.etcd.SetFull(true);
+      return world_.ScheduleAfter(length, [this] { fleet_.etcd.SetFull(false); });
+    case 5: {
+      const RelayNode& survivor = random.DrawElement(fleet_.relays);
+      const bool spares_one = random.DrawChance(0.7);
+      for (RelayNode& relay : fleet_.relays) {
+        if (&relay != &survivor || !spares_one) Crash(relay, length);
+      }
+      return;
+    }
+    default:
+      return PartitionRelays(3);
+  }
+}
+
+void FaultInjector::Crash(Node& node, Duration duration) {
+  if (!node.is_running()) return;
+  if (world_.random().DrawChance(0.2)) node.Reboot();
+  node.Kill();
+  fleet_.RecordOutage(duration, node);
+  world_.ScheduleAfter(duration, [&node] { node.Start(); });
+}
+
+void FaultInjector::Pause(Node& node, Duration duration) {
+  node.Pause(duration);
+  fleet_.RecordOutage(duration, node);
+}
+
+void FaultInjector::Cut(Node& first, Node& second, Duration duration, bool is_one_way) {
+  // The direction of a one-way cut follows from its duration, so that all links of one fault agree.
+  const bool is_outbound = duration.count() % 2 == 0;
+  world_.Trace("cut {} {} {} for {:.3f} s", first.name(),
+               !is_one_way   ? "<->"
+               : is_outbound ? "->"
+                             : "<-",
+               second.name(), ToSeconds(duration));
+  if (!is_one_way || is_outbound) fleet_.network.Cut(first, second, duration);
+  if (!is_one_way || !is_outbound) fleet_.network.Cut(second, first, duration);
+  fleet_.RecordOutage(duration, first, &second);
+}
+
+void FaultInjector::DamageFiles(SwitchNode& node) {
+  if (!copies_.CanLoseFiles()) return;
+  Crash(node, world_.random().DrawDuration(10ms, 500ms));
+  required_epochs_[node.index()] = editor_.client().GetNewestEpoch();
+  const size_t damage = world_.random().DrawIndex(5);
+  if (damage == 0) {
+    world_.Trace("{} loses the end of its policy cache", node.name());
+    return node.TruncatePolicyCache();
+  }
+  const bool is_old_file = damage <= 2;
+  world_.Trace("{} gets {} files", node.name(), is_old_file ? "old" : "empty");
+  is_old_file ? node.RestoreOldFiles() : node.WipeFiles();
+  copies_.HandleLoss(node, is_old_file);
+}
+
+// Back-to-back partitions around the controllers, with a relay restart between them: a relay acknowledges an epoch
+// that the others lack, forgets it, and then joins their majority.
+void FaultInjector::PartitionRelays(int round_count) {
+  Random& random = world_.random();
+  const size_t relay_count = fleet_.relays.size();
+  const size_t near_count = round_count == 1 ? random.DrawIndex(2) : random.DrawIndex(relay_count / 2 + 2);
+  const size_t first_index = random.DrawIndex(relay_count);
+  std::vector<Node*> near_side;
+  std::vector<Node*> far_side;
+  for (size_t offset = 0; offset < relay_count; ++offset) {
+    (offset < near_count ? near_side : far_side).push_back(&fleet_.relays[(first_index + offset) % relay_count]);
+  }
+  for (ControllerNode& controller : fleet_.controllers) near_side.push_back(&controller);
+  const Duration length = round_count > 1 ? random.DrawDuration(300ms, 1200ms) : random.DrawDuration(2s, 5s);
+  for (Node* const near_node : near_side) {
+    for (Node* const far_node : far_side) Cut(*near_node, *far_node, length, false);
+  }
+  for (const Node* const node : 2 * near_count > relay_count ? far_side : near_side) fleet_.RecordOutage(length, *node);
+  if (round_count == 1) return;
+  if (near_count > 0) world_.ScheduleAfter(length - 20ms, [this, node = near_side.front()] { Crash(*node, 50ms); });
+  world_.ScheduleAfter(length, [this, round_count] { PartitionRelays(round_count - 1); });
+}
+
+void FaultInjector::RollBackEtcd() {
+  fleet_.etcd.SaveOldDisk();
+  world_.ScheduleAfter(world_.random().DrawDuration(100ms, 900ms), [this] {
+    world_.Trace("etcd returns with an old disk");
+    Crash(fleet_.etcd, 400ms);
+    fleet_.etcd.RestoreOldDisk();
+    for (ControllerNode& controller : fleet_.controllers) {
+      if (world_.random().DrawChance(0.7)) Crash(controller, 500ms);
+    }
+  });
+}
+
+}  // namespace epochwall::simulator

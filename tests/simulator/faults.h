@@ -1,0 +1,39 @@
+// Draws and injects faults, and logs each as an outage.
+#pragma once
+
+#include "copy_tracker.h"
+
+namespace epochwall::simulator {
+
+class FaultInjector {
+ public:
+  FaultInjector(Fleet& fleet, Editor& editor, CopyTracker& copies);
+
+  // Injects faults until `duration` has passed. Returns the time at which the last of them will have ended.
+  RealTime ScheduleFaults(Duration duration);
+  // Call every 100 ms: extends the outages of nodes that run but have not caught up.
+  void RecordRecoveries();
+
+ private:
+  void InjectFault();
+  void InjectSwitchFault();
+  void InjectControlFault();
+  void Crash(Node& node, Duration duration);
+  void Pause(Node& node, Duration duration);
+  void Cut(Node& first, Node& second, Duration duration, bool is_one_way);
+  void DamageFiles(SwitchNode& node);
+  void PartitionRelays(int round_count);
+  void RollBackEtcd();
+  Duration DrawLength() { return world_.random().DrawDuration(200ms, 6s); }
+
+  Fleet& fleet_;
+  World& world_;
+  Editor& editor_;
+  CopyTracker& copies_;
+  // The relays' copy of the log is what repairs a rollback, so such a run leaves the relays alone.
+  bool rolls_back_etcd_;
+  RealTime end_time_{};
+  std::vector<Epoch> required_epochs_;  // By switch: what it had to relearn after losing its policy cache.
+};
+
+}  // namespace epochwall::simulator

@@ -1,0 +1,71 @@
+// Runs the real controller, relay and switch cores in virtual time under seeded faults, and checks the promises.
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "common/logging.h"
+#include "simulation.h"
+
+namespace epochwall::simulator {
+namespace {
+
+struct Options {
+  uint64_t first_seed = 0;
+  uint64_t seed_count = 2000;
+  unsigned job_count = std::thread::hardware_concurrency();
+  uint64_t max_failure_count = 20;
+  bool is_tracing = false;
+};
+
+int RunSeeds(const Options& options) {
+  std::atomic<uint64_t> started_count = 0;
+  std::atomic<uint64_t> failure_count = 0;
+  uint64_t finished_count = 0;
+  RunResult total;
+  std::mutex mutex;
+  const auto run_job = [&] {
+    for (uint64_t index = started_count++; index < options.seed_count && failure_count < options.max_failure_count;
+         index = started_count++) {
+      const uint64_t seed = options.first_seed + index;
+      const RunResult result = RunSimulation(seed, options.is_tracing);
+      const std::lock_guard lock(mutex);
+      for (const auto& [check, detail] : result.violations)
+        fmt::print("seed {} violates {}: {}\n", seed, check, detail);
+      ++finished_count;
+      failure_count += result.violations.empty() ? 0 : 1;
+      total.delivered_count += result.delivered_count;
+      total.required_count += result.required_count;
+      total.edit_count += result.edit_count;
+      total.fingerprint += result.fingerprint;
+    }
+  };
+  std::vector<std::jthread> jobs(options.job_count);
+  for (std::jthread& job : jobs) job = std::jthread(run_job);
+  jobs.clear();
+  fmt::print("{} edits, {} deliveries judged, {} packets required, fingerprint {:016x}\n{} passed, {} failed\n",
+             total.edit_count, total.delivered_count, total.required_count, total.fingerprint,
+             finished_count - failure_count, failure_count.load());
+  return failure_count == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace epochwall::simulator
+
+int main(int argc, char** argv) {
+  epochwall::simulator::Options options;
+  CLI::App application("Checks Epochwall's promises in virtual time. Exits with 1 on a violation.");
+  application.option_defaults()->always_capture_default();
+  application.add_option("--first-seed", options.first_seed);
+  application.add_option("--seeds", options.seed_count, "How many seeds to run");
+  application.add_option("--jobs", options.job_count)->check(CLI::PositiveNumber);
+  application.add_option("--max-failures", options.max_failure_count, "Stop after this many failing seeds");
+  const auto* replay =
+      application.add_option("--replay", options.first_seed, "Run this seed alone and print its events");
+  CLI11_PARSE(application, argc, argv);
+  options.is_tracing = static_cast<bool>(*replay);
+  if (options.is_tracing) options.seed_count = 1;
+  spdlog::set_pattern("          %v");
+  spdlog::set_level(options.is_tracing ? spdlog::level::debug : spdlog::level::off);
+  return epochwall::simulator::RunSeeds(options);
+}

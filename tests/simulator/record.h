@@ -1,0 +1,58 @@
+// What the VMs sent and received.
+#pragma once
+
+#include <optional>
+
+#include "common/ids.h"
+#include "history.h"
+
+namespace epochwall::simulator {
+
+enum class Protocol { kTcp, kUdp, kIcmp };
+
+// Indexes a flow's two ends.
+inline constexpr size_t kInitiator = 0;
+inline constexpr size_t kResponder = 1;
+
+struct Flow {
+  bool IsEstablished() const { return reached_at[kInitiator] != RealTime::max(); }
+
+  Protocol protocol{};
+  std::array<VmId, 2> vms;
+  std::array<uint16_t, 2> l4_ports{};
+  RealTime started_at{};
+  std::array<RealTime, 2> reached_at{RealTime::max(), RealTime::max()};
+  RealTime ended_at = RealTime::max();
+  // The flows that used the same tuple in the opposite direction, before and after this one.
+  std::optional<size_t> predecessor;
+  std::optional<size_t> successor;
+  // From here on the fleet may have lost every copy of the connection, which is outside the promises.
+  RealTime lost_at = RealTime::max();
+};
+
+struct SentPacket {
+  size_t flow = 0;
+  size_t sender = kInitiator;
+  bool is_syn = false;
+  RealTime time{};
+  std::array<size_t, 2> hosts{};  // By end.
+  bool is_excused = false;        // Lost by the network, or sent while one of its VMs was moving.
+  bool is_delivered = false;
+};
+
+struct ReceivedPacket {
+  size_t packet = 0;
+  PortId port{};
+  RealTime time{};
+  size_t host = 0;
+  // When the sender's and the receiver's switch had last heard from a relay, whichever is earlier.
+  RealTime relay_contact_time{};
+};
+
+struct Record {
+  std::vector<Flow> flows;
+  std::vector<SentPacket> sent;
+  std::vector<ReceivedPacket> received;
+};
+
+}  // namespace epochwall::simulator

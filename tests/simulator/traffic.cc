@@ -1,0 +1,198 @@
+#include "traffic.h"
+
+#include "packet/builder.h"
+
+namespace epochwall::simulator {
+namespace {
+
+constexpr size_t kMaxLiveFlowCount = 24;
+// Every payload is this marker and the packet's index in the Record.
+constexpr std::string_view kMarker = "<packet>";
+// As TIME_WAIT does, this outlasts the network's duplicates.
+constexpr Duration kTcpReuseDelay = 4500ms;
+constexpr Duration kDatagramReuseDelay = 190s;
+
+std::optional<size_t> FindPacketIndex(packet::ByteSpan bytes) {
+  const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  const size_t offset = text.find(kMarker);
+  if (offset == std::string_view::npos) return std::nullopt;
+  return packet::Reader(bytes.subspan(offset + kMarker.size())).Read<uint32_t>();
+}
+
+}  // namespace
+
+Traffic::Traffic(Fleet& fleet, const Editor& editor) : fleet_(fleet), world_(fleet.network.world()), editor_(editor) {
+  for (SwitchNode& node : fleet.switches) node.Attach(*this);
+}
+
+void Traffic::RunRound() {
+  if (record_.flows.size() < 6 || world_.random().DrawChance(0.5)) OpenRandomFlow();
+  for (size_t index = 0; index < record_.flows.size(); ++index) {
+    if (record_.flows[index].ended_at != RealTime::max()) continue;
+    world_.ScheduleAfter(world_.random().DrawDuration(0s, 190ms), [this, index] { SendPacket(index); });
+  }
+}
+
+void Traffic::OpenRandomFlow() {
+  Random& random = world_.random();
+  const auto is_live = [](const Flow& flow) { return flow.ended_at == RealTime::max(); };
+  const bool is_full = std::cmp_greater_equal(std::ranges::count_if(record_.flows, is_live), kMaxLiveFlowCount);
+  if (!record_.flows.empty() && (is_full || random.DrawChance(0.4))) {
+    const size_t index = random.DrawIndex(record_.flows.size());
+    Flow& old = record_.flows[index];
+    if (is_live(old)) {
+      if (old.protocol == Protocol::kTcp) old.ended_at = world_.now();
+      return;
+    }
+    const Duration delay = old.protocol == Protocol::kTcp ? kTcpReuseDelay : kDatagramReuseDelay;
+    if (old.successor || world_.now() < old.ended_at + delay) return;
+    old.successor = record_.flows.size();
+    return OpenFlow({.protocol = old.protocol,
+                     .vms = {GetPlacement(old.vms[kResponder]).vm, GetPlacement(old.vms[kInitiator]).vm},
+                     .l4_ports = {old.l4_ports[kResponder], old.l4_ports[kInitiator]},
+                     .predecessor = index});
+  }
+  constexpr std::array kProtocols{Protocol::kTcp, Protocol::kTcp, Protocol::kUdp, Protocol::kUdp, Protocol::kIcmp};
+  const Protocol protocol = random.DrawElement(kProtocols);
+  const size_t initiator = random.DrawIndex(kSlotCount);
+  const size_t responder = (initiator + 1 + random.DrawIndex(kSlotCount - 1)) % kSlotCount;
+  OpenNewFlow(protocol, random.DrawChance(0.6) ? 0 : 1, initiator, responder);
+}
+
+void Traffic::OpenFlowsBetweenAllVms() {
+  for (size_t index = 0; index < kTenantCount * kSlotCount * kSlotCount; ++index) {
+    const size_t initiator = index % kSlotCount;
+    const size_t responder = index / kSlotCount % kSlotCount;
+    if (initiator != responder) OpenNewFlow(Protocol::kTcp, index / (kSlotCount * kSlotCount), initiator, responder);
+  }
+}
+
+// Both tenants count their flows alike, so they use the same tuples.
+void Traffic::OpenNewFlow(Protocol protocol, size_t tenant, size_t initiator, size_t responder) {
+  Flow flow{protocol, {editor_.GetPlacement(tenant, initiator).vm, editor_.GetPlacement(tenant, responder).vm}};
+  const auto is_between_same_slots = [&](const Flow& other) {
+    return other.vms[0].tenant == tenant &&
+           std::minmax(other.vms[0].slot, other.vms[1].slot) == std::minmax(initiator, responder);
+  };
+  flow.l4_ports = {static_cast<uint16_t>(40000 + std::ranges::count_if(record_.flows, is_between_same_slots)), 80};
+  OpenFlow(flow);
+}
+
+void Traffic::OpenFlow(Flow flow) {
+  constexpr std::array kInitiatorShares{0.02, 0.5, 0.98};
+  flow.started_at = world_.now();
+  world_.Trace("flow {}: tenant {} slot {}->{}, {} {}:{}->{}:{}", record_.flows.size(), flow.vms[0].tenant,
+               flow.vms[0].slot, flow.vms[1].slot, std::array{"TCP", "UDP", "ICMP"}[static_cast<int>(flow.protocol)],
+               ToNumber(GetPlacement(flow.vms[0]).port), flow.l4_ports[0], ToNumber(GetPlacement(flow.vms[1]).port),
+               flow.l4_ports[1]);
+  record_.flows.push_back(flow);
+  initiator_shares_.push_back(world_.random().DrawElement(kInitiatorShares));
+  excused_until_.emplace_back();
+}
+
+void Traffic::EndFlowsWithShortTimeouts() {
+  std::set<size_t> completed_handshakes;
+  for (const SentPacket& sent : record_.sent) {
+    if (sent.is_delivered && sent.sender == kInitiator && !sent.is_syn) completed_handshakes.insert(sent.flow);
+  }
+  for (size_t index = 0; index < record_.flows.size(); ++index) {
+    Flow& flow = record_.flows[index];
+    if (flow.protocol != Protocol::kTcp || !completed_handshakes.contains(index) ||
+        !editor_.history().MustAllow(flow.started_at, world_.now(), flow.vms[kInitiator], flow.vms[kResponder])) {
+      flow.ended_at = std::min(flow.ended_at, world_.now());
+    }
+  }
+}
+
+void Traffic::SendPacket(size_t flow_index) {
+  const Flow& flow = record_.flows[flow_index];
+  if (flow.ended_at != RealTime::max()) return;
+  const bool can_reply = flow.reached_at[kResponder] != RealTime::max();
+  const double initiator_share = flow.IsEstablished() ? initiator_shares_[flow_index] : 0.5;
+  SentPacket sent{.flow = flow_index, .time = world_.now()};
+  sent.sender = can_reply && !world_.random().DrawChance(initiator_share) ? kResponder : kInitiator;
+  sent.is_syn = flow.protocol == Protocol::kTcp && sent.sender == kInitiator && !flow.IsEstablished();
+  const std::array placements{GetPlacement(flow.vms[0]), GetPlacement(flow.vms[1])};
+  if (placements[sent.sender].vm != flow.vms[sent.sender]) return;  // The sender was replaced.
+  for (const size_t end : {kInitiator, kResponder}) {
+    sent.hosts[end] = placements[end].host;
+    // A switch that has not learnt where a VM runs cannot reach it.
+    const Epoch applied_epoch = fleet_.switches[sent.hosts[end]].GetAppliedEpoch();
+    if (placements[end].is_changing || applied_epoch < std::max(placements[0].epoch, placements[1].epoch)) {
+      excused_until_[flow_index] = world_.now() + kRecoveryTime;
+    }
+  }
+  sent.is_excused = world_.now() < excused_until_[flow_index];
+  const size_t index = record_.sent.size();
+  record_.sent.push_back(sent);
+  world_.Trace("flow {} packet {}: {} sends at switch-{}", flow_index, index,
+               sent.sender == kInitiator ? "initiator" : "responder", sent.hosts[sent.sender]);
+  fleet_.switches[sent.hosts[sent.sender]].ReceiveFromVm(
+      packet::BuildVmFrame(placements[sent.sender].port, BuildPacket(sent, index)));
+}
+
+packet::Bytes Traffic::BuildPacket(const SentPacket& sent, size_t packet_index) const {
+  const Flow& flow = record_.flows[sent.flow];
+  const size_t receiver = 1 - sent.sender;
+  const History& history = editor_.history();
+  const packet::PacketBuilder builder(history.GetAddress(flow.vms[sent.sender].slot),
+                                      history.GetAddress(flow.vms[receiver].slot));
+  packet::Bytes payload(kMarker.begin(), kMarker.end());
+  payload.resize(kMarker.size() + sizeof(uint32_t));
+  packet::Store<uint32_t>(&payload[kMarker.size()], packet_index);
+  if (flow.protocol == Protocol::kUdp)
+    return builder.BuildUdp(flow.l4_ports[sent.sender], flow.l4_ports[receiver], payload);
+  if (flow.protocol == Protocol::kIcmp) {
+    const uint16_t identifier = std::max(flow.l4_ports[0], flow.l4_ports[1]);
+    return sent.sender == kInitiator ? builder.BuildEchoRequest(identifier, 0, payload)
+                                     : builder.BuildEchoReply(identifier, 0, payload);
+  }
+  // Each end's initial sequence number is unique to the flow.
+  const auto get_initial_sequence = [&](size_t end) { return static_cast<uint32_t>((2 * sent.flow + end + 1) << 20); };
+  const bool is_handshake = !flow.IsEstablished();
+  return builder.BuildTcp(
+      {.src_port = flow.l4_ports[sent.sender],
+       .dst_port = flow.l4_ports[receiver],
+       .flags = static_cast<uint8_t>((is_handshake ? packet::kTcpSyn : 0) | (sent.is_syn ? 0 : packet::kTcpAck)),
+       .sequence = get_initial_sequence(sent.sender) + (is_handshake ? 0 : 1),
+       .acknowledgement = sent.is_syn ? 0 : get_initial_sequence(receiver) + 1},
+      payload);
+}
+
+void Traffic::SendToPeer(SwitchNode& source, Endpoint peer, packet::Bytes datagram) {
+  const auto target = std::ranges::find(fleet_.switches, peer, &SwitchNode::GetTunnelAddress);
+  if (target == fleet_.switches.end()) {
+    return world_.ReportViolation("P4", world_.now(), fmt::format("{} sent to {}", source.name(), peer.ToString()));
+  }
+  const std::optional<size_t> packet_index = FindPacketIndex(datagram);
+  const bool is_sent = fleet_.network.SendDatagram(
+      source, *target, [&receiver = *target, address = source.GetTunnelAddress(), datagram = std::move(datagram)] {
+        receiver.ReceiveFromPeer(address, datagram);
+      });
+  if (is_sent) return;
+  if (packet_index) record_.sent[*packet_index].is_excused = true;
+  world_.Trace("the network loses {} from {} to {}",
+               packet_index ? fmt::format("packet {}", *packet_index) : "a peer message", source.name(),
+               target->name());
+}
+
+void Traffic::DeliverToVm(SwitchNode& source, packet::ByteSpan frame) {
+  const std::optional<size_t> index = FindPacketIndex(frame);
+  if (!index) return world_.ReportViolation("P2", world_.now(), source.name() + " made up a packet");
+  SentPacket& sent = record_.sent[*index];
+  const PortId port{packet::Load<uint64_t>(frame.data())};
+  const RealTime contact_time =
+      std::min(source.GetRelayContactTime(), fleet_.switches[sent.hosts[sent.sender]].GetRelayContactTime());
+  record_.received.push_back({*index, port, world_.now(), source.index(), contact_time});
+  world_.Trace("flow {} packet {}: {} delivers at applied epoch {}", sent.flow, *index, source.name(),
+               source.GetAppliedEpoch());
+
+  Flow& flow = record_.flows[sent.flow];
+  const size_t receiver = 1 - sent.sender;
+  const Placement& placement = GetPlacement(flow.vms[receiver]);
+  if (placement.vm != flow.vms[receiver] || placement.port != port || placement.host != source.index()) return;
+  sent.is_delivered = true;
+  flow.reached_at[receiver] = std::min(flow.reached_at[receiver], world_.now());
+}
+
+}  // namespace epochwall::simulator

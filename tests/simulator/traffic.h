@@ -1,0 +1,39 @@
+// The VMs: they open connections, exchange real IP packets through the switches and keep the Record.
+#pragma once
+
+#include "editor.h"
+#include "record.h"
+
+namespace epochwall::simulator {
+
+class Traffic final : public Wire {
+ public:
+  Traffic(Fleet& fleet, const Editor& editor);
+
+  // Opens a connection now and then, and sends one packet on each.
+  void RunRound();
+  void OpenFlowsBetweenAllVms();
+  // Leaves only TCP flows that completed their handshake and were never blocked.
+  void EndFlowsWithShortTimeouts();
+  Record& record() { return record_; }
+
+ private:
+  void OpenRandomFlow();
+  void OpenFlow(Flow flow);
+  void OpenNewFlow(Protocol protocol, size_t tenant, size_t initiator, size_t responder);
+  void SendPacket(size_t flow_index);
+  packet::Bytes BuildPacket(const SentPacket& sent, size_t packet_index) const;
+  const Placement& GetPlacement(const VmId& vm) const { return editor_.GetPlacement(vm.tenant, vm.slot); }
+
+  void SendToPeer(SwitchNode& source, Endpoint peer, packet::Bytes datagram) override;
+  void DeliverToVm(SwitchNode& source, packet::ByteSpan frame) override;
+
+  Fleet& fleet_;
+  World& world_;
+  const Editor& editor_;
+  Record record_;
+  std::vector<double> initiator_shares_;  // By flow.
+  std::vector<RealTime> excused_until_;   // By flow.
+};
+
+}  // namespace epochwall::simulator

@@ -13,10 +13,12 @@ namespace epochwall::bench {
 namespace {
 
 constexpr int kTooManyRequests = 429;
-constexpr Duration kRetryDelay = 20ms;
-constexpr Duration kRateLimitDelay = 100ms;
+constexpr Duration kTickInterval = 20ms;
+constexpr Duration kAttemptTimeout = 60s;
+// After a failure, a controller gets no request at first, and then only if no other is available.
+constexpr Duration kFailureDelay = 40ms;
 constexpr Duration kAvoidanceTime = 1s;
-constexpr size_t kMaxConnectionCount = 512;
+constexpr size_t kMaxConnectionCount = 192;
 
 proto::TlsFiles GetClientTlsFiles(const cluster::ClusterDirectory& directory) {
   proto::TlsFiles files;
@@ -27,7 +29,12 @@ proto::TlsFiles GetClientTlsFiles(const cluster::ClusterDirectory& directory) {
 }  // namespace
 
 ApiClient::ApiClient(EventLoop& loop, const cluster::ClusterDirectory& directory, const Options& options)
-    : loop_(loop), options_(options), tls_(GetClientTlsFiles(directory)), key_prefix_(GenerateRandomNumber()) {
+    : loop_(loop),
+      options_(options),
+      tls_(GetClientTlsFiles(directory)),
+      tick_timer_(loop),
+      key_prefix_(GenerateRandomNumber()) {
+  tick_timer_.StartPeriodic(kTickInterval, [this] { HandleTick(); });
   for (const Endpoint& endpoint : directory.GetApiEndpoints()) {
     const HttpClient::Options client_options{
         .server = endpoint, .tls = &tls_, .max_connection_count = kMaxConnectionCount};
@@ -42,40 +49,70 @@ void ApiClient::Send(const ApiRequest& request, const std::string& token, Callba
     http.headers["Content-Type"] = "application/json";
     http.body = boost::json::serialize(request.body);
   }
-  SendAttempt(calls_.insert(calls_.end(), {std::move(http), std::move(callback),
-                                           BootClock::now() + options_.total_timeout, options_.first_attempt_timeout}));
+  queue_.push_back(
+      std::make_shared<Call>(Call{std::move(http), std::move(callback), BootClock::now() + options_.total_timeout}));
+  SendQueuedCalls();
 }
 
-// Round-robin over the controllers that have not just failed to answer.
-ApiClient::Server& ApiClient::ChooseServer() {
-  const Instant now = BootClock::now();
-  for (size_t count = 0; count < servers_.size(); ++count) {
-    Server& server = servers_[next_server_++ % servers_.size()];
-    if (server.avoided_until <= now) return server;
+bool ApiClient::IsSilent(const Server& server, Instant now) const {
+  return server.open_attempt_count > 0 && now - server.last_progress_time > options_.silence_timeout;
+}
+
+ApiClient::Server* ApiClient::ChooseServer(Instant now) {
+  for (const Duration min_time_since_failure : {kAvoidanceTime, kFailureDelay}) {
+    for (size_t count = 0; count < servers_.size(); ++count) {
+      Server& server = servers_[next_server_++ % servers_.size()];
+      if (server.open_attempt_count < kMaxConnectionCount && !IsSilent(server, now) &&
+          now - server.last_failure_time >= min_time_since_failure) {
+        return &server;
+      }
+    }
   }
-  return servers_[next_server_++ % servers_.size()];
+  return nullptr;
 }
 
-void ApiClient::SendAttempt(CallPosition call) {
-  Server& server = ChooseServer();
-  ++call->attempt_count;
-  server.client->Send(call->request, call->attempt_timeout,
-                      [this, call, &server](const HttpResponse& response) { HandleResponse(call, server, response); });
-}
-
-void ApiClient::HandleResponse(CallPosition call, Server& server, const HttpResponse& response) {
+void ApiClient::SendQueuedCalls() {
   const Instant now = BootClock::now();
+  for (; !queue_.empty(); queue_.pop_front()) {
+    const CallPointer& call = queue_.front();
+    if (!call->callback) continue;
+    Server* server = ChooseServer(now);
+    if (!server) return;
+    if (server->open_attempt_count++ == 0) server->last_progress_time = now;
+    ++call->attempt_count;
+    server->calls_by_attempt[++attempt_count_] = call;
+    server->client->Send(call->request, kAttemptTimeout,
+                         [this, call, server, attempt = attempt_count_](const HttpResponse& response) {
+                           HandleResponse(call, *server, attempt, response);
+                           SendQueuedCalls();
+                         });
+  }
+}
+
+void ApiClient::HandleResponse(const CallPointer& call, Server& server, uint64_t attempt,
+                               const HttpResponse& response) {
+  const Instant now = BootClock::now();
+  --server.open_attempt_count;
+  const bool is_only_attempt = server.calls_by_attempt.erase(attempt) > 0;
+  (IsOutcomeUnknown(response.status) ? server.last_failure_time : server.last_progress_time) = now;
+  if (!call->callback) return;
   const bool is_rate_limited = response.status == kTooManyRequests && options_.retries_rate_limit;
-  if (IsOutcomeUnknown(response.status)) server.avoided_until = now + kAvoidanceTime;
-  if ((IsOutcomeUnknown(response.status) || is_rate_limited) && now < call->deadline) {
-    if (response.status == 0) call->attempt_timeout = std::min(call->attempt_timeout * 3 / 2, 4 * options_.first_attempt_timeout);
-    if (!call->retry_timer) call->retry_timer = std::make_unique<Timer>(loop_);
-    call->retry_timer->StartAfter(is_rate_limited ? kRateLimitDelay : kRetryDelay, [this, call] { SendAttempt(call); });
-    return;
+  if (IsOutcomeUnknown(response.status) || is_rate_limited) {
+    if (!is_only_attempt) return;
+    if (now < call->deadline) return is_rate_limited ? delayed_calls_.push_back(call) : queue_.push_front(call);
   }
-  const Call finished = std::move(*call);
-  calls_.erase(call);
-  finished.callback(response, finished.attempt_count);
+  std::exchange(call->callback, nullptr)(response, call->attempt_count);
+}
+
+void ApiClient::HandleTick() {
+  const Instant now = BootClock::now();
+  for (Server& server : servers_) {
+    if (!IsSilent(server, now)) continue;
+    for (const auto& [attempt, call] : std::exchange(server.calls_by_attempt, {})) delayed_calls_.push_back(call);
+  }
+  queue_.insert(queue_.begin(), delayed_calls_.begin(), delayed_calls_.end());
+  delayed_calls_.clear();
+  SendQueuedCalls();
 }
 
 void ApiClient::SendAll(size_t count, size_t concurrency,

@@ -1,8 +1,13 @@
 // A client for all controllers that retries, under one idempotency key, until a request's outcome is known.
+//
+// It must not turn a short outage into an overload. Abandoning a slow attempt would close its connection and cost a
+// TLS handshake for every retry (journal/benchmark-method.md). So attempts stay open, a controller has a bounded number
+// of them, the rest wait here, and a request is repeated elsewhere only if its controller answers nothing at all.
 #pragma once
 
 #include <boost/json/object.hpp>
-#include <list>
+#include <deque>
+#include <map>
 #include <memory>
 
 #include "cluster/cluster_directory.h"
@@ -19,7 +24,7 @@ struct ApiRequest {
 class ApiClient {
  public:
   struct Options {
-    Duration first_attempt_timeout = 30s;  // Each later attempt gets half as much again.
+    Duration silence_timeout = 30s;  // Then a controller's open requests are repeated on the others.
     Duration total_timeout = 120s;
     bool retries_rate_limit = true;
   };
@@ -37,32 +42,38 @@ class ApiClient {
                const std::function<void(size_t, const boost::json::value&)>& handle);
 
  private:
-  struct Server {
-    std::unique_ptr<HttpClient> client;
-    Instant avoided_until{};
-  };
   struct Call {
     HttpRequest request;
-    Callback callback;
+    Callback callback;  // Empty once it has been called.
     Instant deadline;
-    Duration attempt_timeout;
     uint32_t attempt_count = 0;
-    std::unique_ptr<Timer> retry_timer;
   };
-  using CallPosition = std::list<Call>::iterator;
+  using CallPointer = std::shared_ptr<Call>;
+  struct Server {
+    std::unique_ptr<HttpClient> client;
+    size_t open_attempt_count = 0;
+    std::map<uint64_t, CallPointer> calls_by_attempt;  // Those that wait for this controller alone.
+    Instant last_progress_time{};
+    Instant last_failure_time{};
+  };
 
-  Server& ChooseServer();
-  void SendAttempt(CallPosition call);
-  void HandleResponse(CallPosition call, Server& server, const HttpResponse& response);
+  bool IsSilent(const Server& server, Instant now) const;
+  Server* ChooseServer(Instant now);
+  void SendQueuedCalls();
+  void HandleResponse(const CallPointer& call, Server& server, uint64_t attempt, const HttpResponse& response);
+  void HandleTick();
 
   EventLoop& loop_;
   Options options_;
   TlsContext tls_;
-  std::list<Call> calls_;
+  std::deque<CallPointer> queue_;
+  std::vector<CallPointer> delayed_calls_;  // Queued again at the next tick.
   std::vector<Server> servers_;
+  Timer tick_timer_;
   size_t next_server_ = 0;
   uint64_t key_prefix_;
   uint64_t key_count_ = 0;
+  uint64_t attempt_count_ = 0;
 };
 
 inline bool IsSuccess(int status) { return status / 100 == 2; }

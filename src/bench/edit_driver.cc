@@ -11,7 +11,7 @@ namespace {
 using State = EditOutcome::State;
 
 // Short enough to leave a paused or cut-off controller within the 1 s in which edits must resume.
-constexpr Duration kFirstAttemptTimeout = 500ms;
+constexpr Duration kSilenceTimeout = 400ms;
 // Covers the longest control-plane outage that a workload is likely to schedule.
 constexpr Duration kTotalTimeout = 180s;
 constexpr int kWarmConnectionCount = 48;
@@ -23,7 +23,7 @@ EditDriver::EditDriver(const cluster::ClusterDirectory& directory, const Deploym
     : deployment_(deployment),
       edits_(deployment.scenario.edits),
       origin_(origin),
-      api_(loop_, directory, {kFirstAttemptTimeout, kTotalTimeout, true}),
+      api_(loop_, directory, {kSilenceTimeout, kTotalTimeout, true}),
       hostile_api_(loop_, directory, {10s, kTotalTimeout, false}),
       timer_(loop_),
       schedule_(edits_.size()),
@@ -91,7 +91,8 @@ void EditDriver::HandleResponse(uint32_t index, const HttpResponse& response, ui
   outcome.attempt_count = attempt_count;
   outcome.status = response.status;
   const auto epoch = response.headers.find("x-epochwall-epoch");
-  if (IsSuccess(response.status) && epoch != response.headers.end() && absl::SimpleAtoi(epoch->second, &outcome.epoch)) {
+  if (IsSuccess(response.status) && epoch != response.headers.end() &&
+      absl::SimpleAtoi(epoch->second, &outcome.epoch)) {
     ++acknowledged_count_;
     return Finish(index, State::kAcknowledged);
   }

@@ -35,13 +35,17 @@ std::map<uint32_t, Enforcement> MergeObservations(const RunRecord& record) {
       const Edit& edit = record.scenario.edits[observation.edit()];
       if (edit.probe_set == kNoIndex) continue;
       Enforcement& enforcement = enforcements[observation.edit()];
-      const RunTime latency = observation.last_old_verdict_us() - edit.time;
+      // If the edit outlasted its probes, they saw only the beginning of the delay.
+      const RunTime ack_latency = record.outcomes[observation.edit()].response_time - edit.time;
+      const RunTime latency = std::max(observation.last_old_verdict_us() - edit.time,
+                                       ack_latency > workload::kEnforcementDeadline ? ack_latency : 0);
       enforcement.latency_with_faults = std::max(enforcement.latency_with_faults, latency);
       ++(observation.is_faulted() ? enforcement.faulted_host_count : enforcement.observing_host_count);
       if (observation.is_faulted()) continue;
       if (latency > enforcement.latency) enforcement.slowest_host = host;
       enforcement.latency = std::max(enforcement.latency, latency);
-      enforcement.upper_bound = std::max({enforcement.upper_bound, latency, observation.first_new_verdict_us() - edit.time});
+      enforcement.upper_bound =
+          std::max({enforcement.upper_bound, latency, observation.first_new_verdict_us() - edit.time});
     }
   }
   return enforcements;
@@ -66,7 +70,8 @@ class PeriodClassifier {
   }
 
   std::string GetPeriod(RunTime time) const {
-    const auto event = std::ranges::find_if(events_, [&](const auto& entry) { return entry.begin <= time && time < entry.end; });
+    const auto event =
+        std::ranges::find_if(events_, [&](const auto& entry) { return entry.begin <= time && time < entry.end; });
     return event == events_.end() ? "STEADY" : proto::WorkloadEvent::Type_Name(event->entry->type());
   }
 
@@ -106,7 +111,8 @@ json::object DescribeEdits(const RunRecord& record, std::vector<std::string>& fa
     by_period[classifier.GetPeriod(edit.time)][GetTenantClass(record, edit)].push_back(latencies.back());
   }
   const auto late_count = std::ranges::count_if(submit_delays, [](RunTime delay) { return delay > kMaxSubmitDelay; });
-  if (static_cast<double>(late_count) > (1 - workload.min_offered_share()) * static_cast<double>(submit_delays.size())) {
+  if (static_cast<double>(late_count) >
+      (1 - workload.min_offered_share()) * static_cast<double>(submit_delays.size())) {
     failures.push_back(fmt::format("load not offered: the benchmark was over {} ms late for {} of {} edits",
                                    ConvertToMilliseconds(kMaxSubmitDelay), late_count, submit_delays.size()));
   }
@@ -163,7 +169,7 @@ json::array DescribeGroupEvents(const RunRecord& record, const std::map<uint32_t
   json::array events;
   for (const auto& [index, enforcement] : enforcements) {
     const Edit& edit = record.scenario.edits[index];
-    if (edit.origin != Edit::Origin::kEvent) continue;
+    if (edit.origin != Edit::Origin::kEvent || enforcement.observing_host_count == 0) continue;
     events.push_back({{"submit_s", ConvertToSeconds(edit.time)},
                       {"is_deny", edit.is_deny},
                       {"host_count", record.scenario.probe_sets[edit.probe_set].host_count},

@@ -16,7 +16,8 @@ ExpectationBuilder::ExpectationBuilder(const RunRecord& record) : record_(record
   AddRootlessWindows();
   for (const HostRecord& host : record.hosts) {
     if (!host.receipts) continue;
-    for (const proto::StreamReceipt& receipt : host.receipts->streams()) receipts_by_stream_[receipt.stream()] = &receipt;
+    for (const proto::StreamReceipt& receipt : host.receipts->streams())
+      receipts_by_stream_[receipt.stream()] = &receipt;
   }
 }
 
@@ -41,7 +42,8 @@ void ExpectationBuilder::AddSwitchWindows() {
       const auto entry = windows_by_switch.find(node->name());
       if (entry == windows_by_switch.end()) continue;
       HostWindows& windows = *entry->second;
-      (fault.spec->type() == proto::WorkloadFault::CUT_OFF ? windows.cut_off : windows.down).push_back(MakeExcusedWindow(index));
+      (fault.spec->type() == proto::WorkloadFault::CUT_OFF ? windows.cut_off : windows.down)
+          .push_back(MakeExcusedWindow(index));
       if (!fault.IsPartition() || includes_relay) continue;
       windows.refused.push_back(MakeWindow(fault.begin + fault.slack + workload::kEnforcementDeadline,
                                            fault.end - (fault.is_injected_here ? 0 : fault.slack)));
@@ -60,13 +62,16 @@ void ExpectationBuilder::AddRootlessWindows() {
       for (const cluster::Node* node : record_.faults[other].nodes) {
         if (!cluster::IsControlPlaneNode(*node)) continue;
         down_nodes.insert(node);
-        excuse.mutable_window()->set_end_us(std::max(excuse.window().end_us(), MakeExcusedWindow(other).window().end_us()));
+        excuse.mutable_window()->set_end_us(
+            std::max(excuse.window().end_us(), MakeExcusedWindow(other).window().end_us()));
       }
     }
     if (down_nodes.empty()) continue;
     std::map<std::string, size_t> up_counts = record_.node_counts;
     for (const cluster::Node* node : down_nodes) --up_counts[node->role()];
-    const auto has_majority = [&](const char* role) { return IsMajority(up_counts[role], record_.node_counts.at(role)); };
+    const auto has_majority = [&](const char* role) {
+      return IsMajority(up_counts[role], record_.node_counts.at(role));
+    };
     const bool has_write_root = up_counts[cluster::kRelayRole] > 0 && up_counts[cluster::kControllerRole] > 0 &&
                                 has_majority(cluster::kEtcdRole);
     if (!has_majority(cluster::kRelayRole) && !has_write_root) rootless_windows_.push_back(std::move(excuse));
@@ -82,7 +87,7 @@ proto::HostExpectations ExpectationBuilder::Build(uint32_t host, const std::vect
     for (const uint32_t edit : record_.timelines[index].edits) {
       proto::BundleExpectation::Transition& transition = *expectation.add_transitions();
       transition.set_edit(edit);
-      transition.set_submit_us(record_.scenario.edits[edit].time);
+      transition.set_submit_us(record_.outcomes[edit].send_time);
       transition.set_ack_us(record_.outcomes[edit].response_time);
     }
     AddFaultWindows(index, expectation);
@@ -115,12 +120,14 @@ void ExpectationBuilder::AddFaultWindows(uint32_t bundle_index, proto::BundleExp
   }
 }
 
-void ExpectationBuilder::AddReceipts(uint32_t host, uint32_t bundle_index, proto::BundleExpectation& expectation) const {
+void ExpectationBuilder::AddReceipts(uint32_t host, uint32_t bundle_index,
+                                     proto::BundleExpectation& expectation) const {
   const workload::Bundle& bundle = record_.scenario.bundles[bundle_index];
   const workload::Vm& client = record_.scenario.vms[bundle.client_vm];
   const workload::Vm& server = record_.scenario.vms[bundle.server_vm];
   // A hostile tenant may exhaust its own quota of connections.
-  if (record_.scenario.tenants[client.tenant].IsHostile() && bundle.pattern.kind() != proto::TrafficPattern::LONG_LIVED) {
+  if (record_.scenario.tenants[client.tenant].IsHostile() &&
+      bundle.pattern.kind() != proto::TrafficPattern::LONG_LIVED) {
     return;
   }
   const HostRecord& receiver = record_.hosts[client.host == host ? server.host : client.host];
@@ -130,7 +137,8 @@ void ExpectationBuilder::AddReceipts(uint32_t host, uint32_t bundle_index, proto
     if ((is_from_server ? server : client).host != host) continue;
     const uint32_t stream = workload::GetStreamId(bundle_index, is_from_server);
     proto::StreamReceipt& receipt = *expectation.add_receipts();
-    if (const auto entry = receipts_by_stream_.find(stream); entry != receipts_by_stream_.end()) receipt = *entry->second;
+    if (const auto entry = receipts_by_stream_.find(stream); entry != receipts_by_stream_.end())
+      receipt = *entry->second;
     receipt.set_stream(stream);
   }
 }

@@ -208,3 +208,13 @@ def test_unusable_arguments_are_refused_with_a_reason(cluster: Cluster, tenant: 
             (tenant.create_vm(0, []).id, client.name, None, "udp_address")]:
         result = cluster.run_command("port", "attach", port_id, "--netns", namespace, token=token, check=False)
         assert result.returncode != 0 and reason in result.stderr
+
+
+def test_device_follows_its_port_between_hosts(cluster: Cluster, vms: VmPair) -> None:
+    client, server = vms
+    for host_id in ("host-2", "host-0", "host-3"):
+        cluster.admin.update_resource("port", server.id, **{"binding:host_id": host_id})
+        wait_until(lambda: client.run("ping", "-c", 1, "-W", 0.2, server.address, check=False).returncode == 0,
+                   f"the server answers on {host_id}")
+        cluster.admin.wait_until_enforced()
+        assert_ping(client, server.address)

@@ -1,10 +1,9 @@
 #include "api/address_groups.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "api/api_error.h"
+#include "api/members.h"
 #include "api/quotas.h"
 #include "api/rendering.h"
 #include "api/resource_type.h"
@@ -44,9 +43,7 @@ void UpdateAddressGroup(Edit&, FieldReader& fields, Resource& resource) {
 
 void PrepareAddressGroupDelete(Edit& edit, const Resource& group) {
   RefuseIfUsed(edit, group, edit.GetIndex().FindFirst(Index::kRemote, group.number(), 0));
-  for (const std::string& member : edit.GetStore().ListMembers(group.number())) {
-    edit.SetMember(group.number(), member, false);
-  }
+  ChangeMembers(edit, group, edit.GetStore().ListMembers(group.number()), false);
 }
 
 void RenderAddressGroup(const Resource& resource, FieldWriter& fields) {
@@ -65,12 +62,7 @@ void ChangeAddresses(Edit& edit, const json::value& addresses, bool are_added, R
     CheckQuota(edit, project, kAddressesPerGroupQuota, member_count);
     CheckQuota(edit, project, kAddressesQuota, edit.GetIndex().CountMembers(project) + change);
   }
-  for (const IpPrefix& prefix : prefixes) {
-    if (edit.SetMember(group.number(), prefix.Encode(), are_added)) continue;
-    throw ApiError(are_added ? 400 : 404, are_added ? "AddressesAlreadyExist" : "AddressesNotFound",
-                   fmt::format("addresses: {} is {} in the address group {}.", prefix.ToString(),
-                               are_added ? "already" : "not", group.id()));
-  }
+  ChangeMembers(edit, group, prefixes, are_added);
   group.mutable_address_group()->set_member_count(member_count);
 }
 

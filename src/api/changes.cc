@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "api/member_page.h"
+
 namespace epochwall::api {
 namespace {
 
@@ -13,6 +15,19 @@ std::string EncodeSubstance(Resource resource) {
   return resource.SerializeAsString();
 }
 
+void ListMemberChanges(const RowStore& store, const UndoLog& settled, proto::ResourceChange& change) {
+  const std::string group_key = MakeKey(RowType::kMemberPage, GetSubject(change).number());
+  std::vector<IpPrefix> before;
+  std::vector<IpPrefix> after;
+  for (auto entry = std::ranges::lower_bound(settled, group_key, {}, &UndoEntry::key);
+       entry != settled.end() && entry->key.starts_with(group_key); ++entry) {
+    if (entry->value) DecodePage(*entry->value, before);
+    if (const std::string* page = store.Find(entry->key)) DecodePage(*page, after);
+  }
+  change.set_added_members(EncodePage(SubtractMembers(after, before)));
+  change.set_removed_members(EncodePage(SubtractMembers(before, after)));
+}
+
 }  // namespace
 
 std::vector<proto::ResourceChange> ListResourceChanges(const RowStore& store, const UndoLog& settled) {
@@ -22,14 +37,7 @@ std::vector<proto::ResourceChange> ListResourceChanges(const RowStore& store, co
     proto::ResourceChange& change = changes.emplace_back();
     if (entry.value) *change.mutable_before() = ParseRow<Resource>(*entry.value);
     if (const std::string* value = store.Find(entry.key)) *change.mutable_after() = ParseRow<Resource>(*value);
-    if (!GetSubject(change).has_address_group()) continue;
-
-    const std::string prefix = MakeKey(RowType::kMember, GetSubject(change).number());
-    for (auto member = std::ranges::lower_bound(settled, prefix, {}, &UndoEntry::key);
-         member != settled.end() && member->key.starts_with(prefix); ++member) {
-      auto& members = member->value ? *change.mutable_removed_members() : *change.mutable_added_members();
-      members.Add(member->key.substr(kNumberedKeyBytes));
-    }
+    if (GetSubject(change).has_address_group()) ListMemberChanges(store, settled, change);
   }
   return changes;
 }

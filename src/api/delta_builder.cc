@@ -2,6 +2,7 @@
 
 #include "api/changes.h"
 #include "api/cluster.h"
+#include "api/member_page.h"
 #include "api/quotas.h"
 
 namespace epochwall::api {
@@ -98,8 +99,8 @@ void DeltaBuilder::AddAddressGroup(const proto::ResourceChange& change) {
   } else if (!change.has_before() || !change.added_members().empty() || !change.removed_members().empty()) {
     proto::AddressGroupUpdate& update = *AddChange(group, kPutGroups).mutable_update_address_group();
     update.set_number(group.number());
-    *update.mutable_added() = change.added_members();
-    *update.mutable_removed() = change.removed_members();
+    for (const IpPrefix& member : DecodePage(change.added_members())) update.add_added(member.Encode());
+    for (const IpPrefix& member : DecodePage(change.removed_members())) update.add_removed(member.Encode());
   }
 }
 
@@ -131,9 +132,7 @@ std::vector<proto::ScopeDelta> BuildSnapshots(const RowStore& store) {
     proto::ResourceChange creation;
     *creation.mutable_after() = ParseRow<Resource>(row->second);
     if (creation.after().has_address_group()) {
-      for (std::string& member : store.ListMembers(creation.after().number())) {
-        creation.add_added_members(std::move(member));
-      }
+      creation.set_added_members(EncodePage(store.ListMembers(creation.after().number())));
     }
     builder.Add(creation);
   }

@@ -61,13 +61,6 @@ void Edit::Touch(uint64_t number) {
 
 void Edit::Delete(uint64_t number) { SetRow(MakeKey(RowType::kResource, number), std::nullopt); }
 
-bool Edit::SetMember(uint64_t group, std::string_view prefix, bool is_member) {
-  std::string key = MakeKey(RowType::kMember, group);
-  key += prefix;
-  SetRow(std::move(key), is_member ? RowValue("") : std::nullopt);
-  return undo_log_.back().value.has_value() != is_member;
-}
-
 void Edit::SetRow(std::string key, RowValue value) {
   RowValue previous = mutable_store_.Set(key, std::move(value));
   undo_log_.push_back({std::move(key), std::move(previous)});

@@ -40,8 +40,6 @@ class Edit : public View {
   // Advances the revision of a resource whose children changed.
   void Touch(uint64_t number);
   void Delete(uint64_t number);
-  // Returns false if the group already was in that state.
-  bool SetMember(uint64_t group, std::string_view prefix, bool is_member);
   void SetRow(std::string key, RowValue value);
   // Makes all later numbers at least `number`.
   void SkipNumbersBelow(uint64_t number);

@@ -8,6 +8,7 @@
 #include "absl/container/btree_map.h"
 #include "api/api_error.h"
 #include "api/changes.h"
+#include "api/member_page.h"
 #include "api/rendering.h"
 #include "api/resource_type.h"
 #include "api/retention.h"
@@ -20,11 +21,11 @@ constexpr int64_t kMaxPageSize = 1'000;
 constexpr size_t kMaxPageBytes = 1 << 20;  // Of stored entries.
 
 // From a member to +1 if it was added, -1 if it was removed.
-using MemberBalance = absl::btree_map<std::string, int>;
+using MemberBalance = absl::btree_map<IpPrefix, int>;
 
-json::array RenderMembers(const google::protobuf::RepeatedPtrField<std::string>& members) {
+json::array RenderMembers(std::string_view members) {
   json::array texts;
-  for (const std::string& member : members) texts.emplace_back(IpPrefix::Decode(member).value().ToString());
+  for (const IpPrefix& member : DecodePage(members)) texts.emplace_back(member.ToString());
   return texts;
 }
 
@@ -62,8 +63,8 @@ std::optional<json::object> RenderEntry(const Rows::value_type& row, const std::
 
 void MergeChange(proto::ResourceChange& change, NetChanges& net_changes, std::map<uint64_t, MemberBalance>& balances) {
   const uint64_t number = GetSubject(change).number();
-  for (const std::string& member : change.added_members()) ++balances[number][member];
-  for (const std::string& member : change.removed_members()) --balances[number][member];
+  for (const IpPrefix& member : DecodePage(change.added_members())) ++balances[number][member];
+  for (const IpPrefix& member : DecodePage(change.removed_members())) --balances[number][member];
   const auto [entry, is_first] = net_changes.try_emplace(number);
   if (is_first) entry->second.set_allocated_before(change.release_before());
   entry->second.set_allocated_after(change.release_after());
@@ -106,8 +107,8 @@ NetChanges MergeHistory(const RowStore& store, uint64_t project, Epoch from, Epo
   for (const auto& [number, balance] : balances) {
     proto::ResourceChange& change = net_changes[number];
     for (const auto& [member, count] : balance) {
-      if (count > 0) change.add_added_members(member);
-      if (count < 0) change.add_removed_members(member);
+      if (count > 0) *change.mutable_added_members() += EncodePage({&member, 1});
+      if (count < 0) *change.mutable_removed_members() += EncodePage({&member, 1});
     }
   }
   std::erase_if(net_changes, [](const auto& entry) { return !IsSubstantive(entry.second); });

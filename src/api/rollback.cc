@@ -5,6 +5,8 @@
 #include "api/api_error.h"
 #include "api/changes.h"
 #include "api/history.h"
+#include "api/member_page.h"
+#include "api/members.h"
 #include "api/resource_writes.h"
 
 namespace epochwall::api {
@@ -34,8 +36,8 @@ bool HaveSameMemberships(const proto::PortResource& left, const proto::PortResou
 
 void RestoreResource(Edit& edit, const proto::ResourceChange& change) {
   const uint64_t number = GetSubject(change).number();
-  for (const std::string& member : change.added_members()) edit.SetMember(number, member, false);
-  for (const std::string& member : change.removed_members()) edit.SetMember(number, member, true);
+  ChangeMembers(edit, GetSubject(change), DecodePage(change.added_members()), false);
+  ChangeMembers(edit, GetSubject(change), DecodePage(change.removed_members()), true);
   if (!change.has_before()) {
     edit.Delete(number);
     return;

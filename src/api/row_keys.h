@@ -14,7 +14,7 @@ enum class RowType : char {
   kHistoryFloor = 'f',  // Project. Value: the epoch of its newest expired history entry.
   kHistory = 'h',       // RetainedKey. Value: HistoryEntry.
   kIdempotency = 'i',   // RetainedKey. Value: IdempotencyEntry.
-  kMember = 'm',        // Address group, then an encoded prefix. No value.
+  kMemberPage = 'm',    // See member_page.h.
   kResource = 'r',      // Number. Value: Resource.
   kRelays = 's',        // No more key. Value: RelaySet.
 };

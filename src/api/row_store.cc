@@ -1,5 +1,7 @@
 #include "api/row_store.h"
 
+#include "api/member_page.h"
+
 namespace epochwall::api {
 
 RowValue RowStore::Set(std::string_view key, RowValue value) {
@@ -26,13 +28,12 @@ void RowStore::Undo(UndoLog log) {
 
 void RowStore::UpdateDerivedState(std::string_view key, const std::string* before, const std::string* after) {
   const RowType type = GetRowType(key);
-  if (type == RowType::kMember) {
-    member_text_.Invalidate(key);
+  if (type == RowType::kMemberPage) {
+    page_texts_.erase(std::string(key));
   } else if (type == RowType::kResource) {
     const Resource old_resource = before ? ParseRow<Resource>(*before) : Resource();
     const Resource new_resource = after ? ParseRow<Resource>(*after) : Resource();
     index_.Replace(before ? &old_resource : nullptr, after ? &new_resource : nullptr);
-    if (!after && old_resource.has_address_group()) member_text_.EraseGroup(old_resource.number());
   } else if (type == RowType::kHistory || type == RowType::kIdempotency) {
     RetentionIndex& retention = type == RowType::kHistory ? history_ : idempotency_;
     if (before) retention.Remove(RetainedKey::Decode(key), before->size());
@@ -43,6 +44,10 @@ void RowStore::UpdateDerivedState(std::string_view key, const std::string* befor
 const std::string* RowStore::Find(std::string_view key) const {
   const auto row = rows_.find(key);
   return row == rows_.end() ? nullptr : &row->second;
+}
+
+std::ranges::subrange<Rows::const_iterator> RowStore::FindRows(RowType type, uint64_t number) const {
+  return {rows_.lower_bound(MakeKey(type, number)), rows_.lower_bound(MakeKey(type, number + 1))};
 }
 
 const Rows::value_type* RowStore::FindFirst(std::string_view prefix) const {
@@ -72,13 +77,25 @@ std::optional<Resource> RowStore::FindByUniqueKey(uint64_t owner, std::string_vi
   return std::nullopt;
 }
 
-std::vector<std::string> RowStore::ListMembers(uint64_t group) const {
-  const std::string prefix = MakeKey(RowType::kMember, group);
-  std::vector<std::string> members;
-  for (auto row = rows_.lower_bound(prefix); row != rows_.end() && row->first.starts_with(prefix); ++row) {
-    members.push_back(row->first.substr(kNumberedKeyBytes));
-  }
+std::vector<IpPrefix> RowStore::ListMembers(uint64_t group) const {
+  std::vector<IpPrefix> members;
+  for (const auto& [key, page] : FindRows(RowType::kMemberPage, group)) DecodePage(page, members);
   return members;
+}
+
+void RowStore::AppendMembersJson(uint64_t group, std::string& output) const {
+  const auto pages = FindRows(RowType::kMemberPage, group);
+  if (pages.empty()) return;
+  size_t stored_bytes = 0;
+  for (const auto& [key, page] : pages) stored_bytes += page.size();
+  constexpr size_t kMaxTextExpansion = 4;  // 6 stored bytes become at most 21, and 18 at most 52.
+  output.reserve(output.size() + stored_bytes * kMaxTextExpansion);
+  for (const auto& [key, page] : pages) {
+    std::string& text = page_texts_[key];
+    if (text.empty()) text = FormatPage(page);
+    output += text;
+  }
+  output.pop_back();
 }
 
 }  // namespace epochwall::api

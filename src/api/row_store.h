@@ -2,18 +2,21 @@
 #pragma once
 
 #include <optional>
+#include <ranges>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
-#include "api/member_text_cache.h"
 #include "api/resource_index.h"
 #include "api/retention_index.h"
 #include "api/row_keys.h"
 
 namespace epochwall::api {
 
+using Rows = absl::btree_map<std::string, std::string, std::less<>>;
 using RowValue = std::optional<std::string>;  // Absent: no row.
 
 struct UndoEntry {
@@ -38,6 +41,7 @@ class RowStore {
 
   const Rows& GetRows() const { return rows_; }
   const std::string* Find(std::string_view key) const;
+  std::ranges::subrange<Rows::const_iterator> FindRows(RowType type, uint64_t number) const;
   // Returns the first row whose key starts with `prefix`, or null.
   const Rows::value_type* FindFirst(std::string_view prefix) const;
 
@@ -48,11 +52,9 @@ class RowStore {
   // Returns the first resource in Index::kUniqueKey under `key` that `matches`.
   std::optional<Resource> FindByUniqueKey(uint64_t owner, std::string_view key,
                                           absl::FunctionRef<bool(const Resource&)> matches) const;
-  // Returns the encoded prefixes.
-  std::vector<std::string> ListMembers(uint64_t group) const;
-  void AppendMembersJson(uint64_t group, std::string& output) const {
-    member_text_.AppendMembers(rows_, group, output);
-  }
+  std::vector<IpPrefix> ListMembers(uint64_t group) const;
+  // Appends `"PREFIX","PREFIX"`.
+  void AppendMembersJson(uint64_t group, std::string& output) const;
 
   const ResourceIndex& GetIndex() const { return index_; }
   const RetentionIndex& GetRetention(RowType type) const { return type == RowType::kHistory ? history_ : idempotency_; }
@@ -67,7 +69,8 @@ class RowStore {
   ResourceIndex index_;
   RetentionIndex history_;
   RetentionIndex idempotency_;
-  mutable MemberTextCache member_text_;
+  // Neutron answers add_addresses with the whole group, so the JSON text of each member page is cached by key.
+  mutable absl::flat_hash_map<std::string, std::string> page_texts_;
   mutable uint64_t accessed_bytes_ = 0;
 };
 

@@ -1,0 +1,60 @@
+"""What the API promises across controllers, and its effect on packets. src/api's unit tests cover each call."""
+
+from collections.abc import Callable
+
+from support.api import ApiClient
+from support.cluster import Cluster
+from support.connection import Connection
+from support.vm import Tenant
+
+
+def test_rollback_resumes_a_blocked_connection(tenant: Tenant) -> None:
+    group = tenant.create_security_group()
+    client, server = tenant.create_vm(0, [group]), tenant.create_vm(1, [group])
+    rule = tenant.create_rule(group, protocol="tcp", dst_port=80)
+    allowed_epoch = tenant.api.last_epoch
+    connection = Connection(client, server).open()
+    tenant.delete_rule(rule)
+    connection.assert_blocked()
+
+    changes = tenant.api.call("POST", "/v1/rollback", {"epoch": allowed_epoch})["changes"]
+    assert [(change["action"], change["id"]) for change in changes] == [("create", rule)]
+    tenant.api.wait_until_enforced()
+    connection.assert_flowing()
+
+
+def test_disabling_a_network_blocks_its_connections(tenant: Tenant) -> None:
+    group = tenant.create_open_security_group()
+    client, server = tenant.create_vm(0, [group]), tenant.create_vm(1, [group])
+    connection = Connection(client, server).open()
+    tenant.api.update_resource("network", client.port["network_id"], admin_state_up=False)
+    tenant.api.wait_until_enforced()
+    connection.assert_blocked()
+
+
+def test_a_revoked_token_fails_on_every_controller_and_reaches_no_log(cluster: Cluster) -> None:
+    project = cluster.admin.create_project()
+    path = f"/v1/projects/{project.project_id}/tokens"
+    old_token, = project.call("GET", path)["tokens"]
+    rotated = ApiClient(project.urls, project.ca_file, project.call("POST", path)["token"]["token"])
+    rotated.call("DELETE", f"{path}/{old_token['id']}")
+    for url in project.urls:
+        assert project.send("GET", "/v2.0/ports", url=url).status == 401
+        assert rotated.send("GET", "/v2.0/ports", url=url).status == 200
+    for name in cluster.get_node_names("controller", "etcd"):
+        assert not any(client.token in cluster.read_log(name) for client in (project, rotated, cluster.admin))
+
+
+def test_the_largest_edit_and_its_key_survive_a_restart_of_every_controller(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    project = cluster.admin.create_project()
+    addresses = [f"10.{index >> 16}.{index >> 8 & 255}.{index & 255}/32" for index in range(200_000)]
+    create = ("POST", "/v2.0/address-groups", {"address_group": {"addresses": addresses}}, {"Idempotency-Key": "1"})
+    first = project.request(*create)
+    assert first.status == 201 and first.body["address_group"]["addresses"] == addresses
+
+    cluster.restart_nodes(*cluster.get_node_names("controller"), wipe=True)
+    retry = project.request(*create)
+    assert (retry.status, retry.epoch, retry.body) == (201, first.epoch, first.body)
+    assert len(project.call("GET", "/v2.0/address-groups?fields=id")["address_groups"]) == 1

@@ -81,9 +81,9 @@ bool FanOut::HandleReport(Instant now, LinkId link, Epoch applied_epoch) {
 }
 
 void FanOut::SendGrant(Instant now, LinkId link, const proto::ControlMessage& grant) {
-  std::string bytes = grant.SerializeAsString();
+  const absl::Cord bytes = replication::SerializeToCord(grant);
   Stream* stream = FindStream(link);
-  if (stream == nullptr || !SendUpdate(now, *stream, bytes)) sender_.Send(link, absl::Cord(std::move(bytes)));
+  if (stream == nullptr || !SendUpdate(now, *stream, bytes)) sender_.Send(link, bytes);
 }
 
 Instant FanOut::Poll(Instant now) {
@@ -175,7 +175,7 @@ bool FanOut::CanSend(const Stream& stream) const {
   return !stream.awaits_snapshots && stream.state.CanSend(replica_) && sender_.GetQueuedMessageCount(stream.link) == 0;
 }
 
-bool FanOut::SendUpdate(Instant now, Stream& stream, std::string_view grant) {
+bool FanOut::SendUpdate(Instant now, Stream& stream, const absl::Cord& grant) {
   if (!CanSend(stream)) return false;
   std::vector<ScopeId> missing_scopes;
   std::optional<absl::Cord> update = stream.state.BuildUpdate(replica_, !grant.empty(), missing_scopes);
@@ -186,7 +186,7 @@ bool FanOut::SendUpdate(Instant now, Stream& stream, std::string_view grant) {
     return false;
   }
   const bool carries_grant = !update->empty() && update->size() + grant.size() <= replication::kFragmentBytes;
-  if (carries_grant) update->Append(absl::string_view(grant.data(), grant.size()));
+  if (carries_grant) update->Append(grant);
   SendBuiltUpdate(now, stream, *std::move(update));
   return carries_grant;
 }

@@ -65,7 +65,7 @@ class FanOut {
   void MarkStreamsOfDueScopes(Instant now);
   bool CanSend(const Stream& stream) const;
   // Returns true if an update went out at once, with `grant` appended.
-  bool SendUpdate(Instant now, Stream& stream, std::string_view grant = {});
+  bool SendUpdate(Instant now, Stream& stream, const absl::Cord& grant = {});
   void SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update);
 
   replication::Replica& replica_;

@@ -69,7 +69,7 @@ void SwitchServer::HandleQuery(LinkId controller_link, proto::RoutedQuery& query
   proto::ControlMessage message;
   message.mutable_query()->set_request_id(last_query_id_);
   message.mutable_query()->set_payload(std::move(*query.mutable_payload()));
-  const absl::Cord bytes(message.SerializeAsString());
+  const absl::Cord bytes = replication::SerializeToCord(message);
   for (const std::string& host_id : query.host_ids()) {
     const LinkId link = fan_out_.FindLink(host_id);
     if (link != LinkId::kNone && sender_.GetQueuedMessageCount(link) < kMaxQueuedQueryCount) sender_.Send(link, bytes);

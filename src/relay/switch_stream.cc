@@ -53,7 +53,7 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
   update.set_needs_report(needs_report_ || is_window_full);
   needs_report_ = sent_epoch_ < watched_epoch_;
   has_started_ = true;
-  message.Append(trailer.SerializeAsString());
+  message.Append(replication::SerializeToCord(trailer));
   return message;
 }
 

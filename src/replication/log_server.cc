@@ -19,8 +19,9 @@ void LogServer::HandleRequest(LinkId link, const proto::LogRequest& request) {
   proto::ControlMessage message;
   proto::LogAnswer& answer = *message.mutable_log_answer();
   answer.set_is_diverged(comparison == Replica::Comparison::kDiverged);
-  if (comparison == Replica::Comparison::kMatches) replica_.ReadRecords(request.position().epoch(), kAnswerBytes, answer);
-  sender_.Send(link, absl::Cord(message.SerializeAsString()));
+  if (comparison == Replica::Comparison::kMatches)
+    replica_.ReadRecords(request.position().epoch(), kAnswerBytes, answer);
+  sender_.Send(link, SerializeToCord(message));
 }
 
 bool LogServer::ContinueSnapshot() {
@@ -31,7 +32,7 @@ bool LogServer::ContinueSnapshot() {
   proto::ControlMessage header;
   header.mutable_log_answer();
   *header.mutable_update()->mutable_position() = EncodePosition(replica_.head());
-  absl::Cord message(header.SerializeAsString());
+  absl::Cord message = SerializeToCord(header);
   for (const ScopeId scope : scopes) message.Append(*replica_.FindSnapshot(scope));
   for (const LinkId link : std::exchange(snapshot_links_, {})) sender_.Send(link, message);
   return true;

@@ -26,6 +26,12 @@ proto::ControlMessage MakeHello(const std::string& cluster_id) {
   return message;
 }
 
+absl::Cord SerializeToCord(const proto::ControlMessage& message) {
+  // Copied, because Clang and GCC mangle the overload that moves a string differently, and Debian's Abseil has GCC's.
+  const std::string bytes = message.SerializeAsString();
+  return absl::Cord(bytes);
+}
+
 std::optional<proto::ControlMessage> MessageDecoder::Decode(LinkTransport& transport, LinkId link,
                                                             std::string_view bytes) {
   proto::ControlMessage message;

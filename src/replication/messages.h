@@ -20,6 +20,8 @@ proto::LogPosition EncodePosition(const Position& position);
 Position DecodePosition(const proto::LogPosition& position);
 proto::ControlMessage MakeHello(const std::string& cluster_id);
 
+absl::Cord SerializeToCord(const proto::ControlMessage& message);
+
 inline void SendMessage(LinkTransport& transport, LinkId link, const proto::ControlMessage& message) {
   transport.Send(link, message.SerializeAsString());
 }

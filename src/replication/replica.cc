@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/messages.h"
+
 namespace epochwall::replication {
 namespace {
 
@@ -10,13 +12,13 @@ constexpr size_t kSnapshotSliceBytes = size_t{64} << 10;
 // A cached snapshot is evicted once the deltas appended to it pass half of its size plus this.
 constexpr size_t kSnapshotSlackBytes = 4096;
 
-}  // namespace
-
-std::string SerializeDelta(proto::ScopeDelta delta) {
+proto::ControlMessage WrapDelta(proto::ScopeDelta delta) {
   proto::ControlMessage message;
   *message.mutable_update()->add_deltas() = std::move(delta);
-  return message.SerializeAsString();
+  return message;
 }
+
+}  // namespace
 
 Replica::Replica(std::vector<proto::Relay> configured_relays, LogLimits limits)
     : configured_relays_(std::move(configured_relays)), limits_(limits) {
@@ -126,7 +128,7 @@ bool Replica::CacheSnapshots(std::span<const ScopeId> scopes) {
     ScopeHistory& history = GetHistory(scope);
     if (history.snapshot) continue;
     if (byte_count >= kSnapshotSliceBytes) return false;
-    const size_t size = history.snapshot.emplace(SerializeDelta(store_.ExportScope(scope))).size();
+    const size_t size = history.snapshot.emplace(SerializeToCord(WrapDelta(store_.ExportScope(scope)))).size();
     history.snapshot_byte_limit = size + size / 2 + kSnapshotSlackBytes;
     byte_count += size;
   }
@@ -142,7 +144,7 @@ Replica::ScopeHistory& Replica::GetHistory(ScopeId scope) {
 void Replica::AddDelta(Epoch epoch, const proto::ScopeDelta& delta) {
   ScopeHistory& history = GetHistory(ScopeId{delta.scope()});
   last_changes_[ScopeId{delta.scope()}] = epoch;
-  const std::string& bytes = history.deltas.emplace_back(epoch, SerializeDelta(delta)).second;
+  const std::string& bytes = history.deltas.emplace_back(epoch, WrapDelta(delta).SerializeAsString()).second;
   if (!history.snapshot) return;
   history.snapshot->Append(bytes);
   if (history.snapshot->size() > history.snapshot_byte_limit) history.snapshot.reset();

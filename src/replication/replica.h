@@ -100,7 +100,4 @@ class Replica {
   absl::flat_hash_map<ScopeId, Epoch> last_changes_;
 };
 
-// A serialized ControlMessage whose update has just this delta.
-std::string SerializeDelta(proto::ScopeDelta delta);
-
 }  // namespace epochwall::replication

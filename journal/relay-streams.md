@@ -1,0 +1,50 @@
+# What a relay keeps for each switch, and how a switch changes relay
+
+## Problem
+
+A relay serves 400 switches, each holding about 40 of 6,000 scopes. Any of them may be slow, paused or restarting, and
+the relay's memory must not depend on that. A switch must also resume at another relay without a snapshot.
+
+## No queue per switch
+
+The obvious design appends each delta to a queue for every switch that holds its scope. It needs a limit on the queue, a
+path from an overflow to a snapshot, a second path to resume from the log, and a third for a changed set of scopes.
+
+Calico's Typha (`typha/pkg/snapcache/cache.go`) avoids queues: updates are serialized once into a shared list, and each
+client walks it at its own pace. We take that, and add what Typha does not need, since its clients all get everything:
+the list is indexed by scope. A stream is then only an epoch and a list of scopes. Its next update is, for each scope,
+the deltas after that epoch, or a snapshot if the switch lacks the scope or the deltas have left the log. Edits,
+coalescing, resumption, a new tenant and a raised generation all go through that one function
+(`SwitchStream::BuildUpdate`).
+
+Typha gets consistent snapshots from a copy-on-write B-tree. We rejected that, because it would put a persistent
+structure under the whole policy store. A cached snapshot is extended instead: each later delta of its scope is appended
+to it, and it is dropped when it has grown by half. All cached snapshots are therefore always at the head, so a snapshot
+of the whole policy can be built a slice at a time and still be atomic.
+
+Deltas are stored as complete serialized `ControlMessage`s. Protocol Buffers merges concatenated messages, so an update
+is a concatenation, with no hand-written wire format. The cost is that deltas of different scopes lose their relative
+order inside one update, which is harmless because an update is atomic.
+
+## Reports on demand
+
+An acknowledgement of every update would double the messages on the busiest links. Switches report their applied epoch
+with each renewal, and at once only when asked: when a client waits for an epoch, or after 1 MiB of updates, which is the
+flow control for a slow switch. Waiting for enforcement costs one more round trip for it.
+
+## Make before break
+
+The design has a switch change relay after 400 ms of silence. Three cases needed more than that.
+
+- A relay that is cut off from the others is not silent: it answers with ever shorter leases. So the test is a *fresh*
+  grant, one with 1.3 s left, which leaves time for two more attempts.
+- When no relay has a root, closing one link to open the next would repeat a TLS handshake every 400 ms on every switch.
+  The switch keeps its links and renews on all of them, and subscribes at the first that grants a fresh lease.
+- A lease whose epoch is below the switch's applied epoch is normally harmless. If the relay's history is another one
+  (etcd was emptied under the same cluster ID), it would keep a stale switch admitting connections. So a relay grants
+  nothing until its own log includes the switch's position.
+
+Relays are ranked for each host by rendezvous hashing, which needs no coordination and moves only the failed relay's
+switches. A switch on a fallback probes the relays above it every 2 to 6 s and moves by the same step. The spread is
+binomial: about 400 +/- 18 of 2,000 switches on five relays. Counting switches on the relays and shedding the excess
+would be more even, but it needs a protocol and can oscillate.

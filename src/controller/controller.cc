@@ -8,6 +8,7 @@
 #include "common/logging.h"
 #include "controller/fleet_endpoints.h"
 #include "controller/health_endpoint.h"
+#include "inspection/endpoints.h"
 
 namespace epochwall::controller {
 namespace {
@@ -58,6 +59,7 @@ Controller::Controller(Daemon& daemon)
                                                          std::move(respond)));
                    }) {
   sequencer_.AddExtension(MakeFleetEndpoints(sequencer_.log()));
+  sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_.log()));
   daemon.SetHealthCheck([this] { return sequencer_.log().DescribeProblem(BootClock::now()); });
   daemon.AddMetricsSource([this](MetricsWriter& writer) { WriteMetrics(writer); });
   daemon.AddReloadHandler([this] { store_.client().Reconnect(); });

@@ -66,11 +66,13 @@ class ReferencePolicy {
     std::set<Subscription> subscriptions;
     for (const auto& [tenant, content] : scopes_) {
       for (const auto& [number, port] : content.ports) {
-        if (port.host() == 0) continue;
-        subscriptions.insert({HostNumber{port.host()}, ScopeId{tenant}});
-        for (const auto& [rule_number, rule] : content.rules) {
-          if (!rule.has_remote_shared_address_group()) continue;
-          subscriptions.insert({HostNumber{port.host()}, ScopeId{rule.remote_shared_address_group()}});
+        for (const uint64_t host : {port.host(), port.previous_hosts().empty() ? 0 : port.previous_hosts(0)}) {
+          if (host == 0) continue;
+          subscriptions.insert({HostNumber{host}, ScopeId{tenant}});
+          for (const auto& [rule_number, rule] : content.rules) {
+            if (!rule.has_remote_shared_address_group()) continue;
+            subscriptions.insert({HostNumber{host}, ScopeId{rule.remote_shared_address_group()}});
+          }
         }
       }
     }

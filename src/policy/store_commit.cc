@@ -65,11 +65,8 @@ class Store::Committer {
     }
     if (update.frees_objects) ++store_.pointer_generation_;
     result_.port_changes = std::move(update.port_changes);
-    if (state_.role != Role::kDistribute) return;
-    for (const PortChange& change : result_.port_changes) {
-      state_.subscriptions.CountPort(change.tenant, change.new_host, 1);
-      state_.subscriptions.CountPort(change.tenant, change.old_host, -1);
-    }
+    for (const auto& [tenant, host, difference] : update.port_counts)
+      state_.subscriptions.CountPort(tenant, host, difference);
   }
 
   // Follows a change of the tenant's rules.

@@ -53,7 +53,8 @@ void CheckPortOwners(const Store& store, const DecodedUpdate& update) {
 // Lists an update's port changes, and links each new port to its host where that is possible before the commit.
 class PortChangeCollector {
  public:
-  PortChangeCollector(const Cluster& cluster, DecodedUpdate& update) : cluster_(cluster), update_(update) {}
+  PortChangeCollector(const Cluster& cluster, bool counts_ports, DecodedUpdate& update)
+      : cluster_(cluster), counts_ports_(counts_ports), update_(update) {}
 
   void CollectEdit(const Scope& current, const ScopeEdit& edit) {
     for (const auto& [id, port_edit] : edit.ports) {
@@ -88,6 +89,8 @@ class PortChangeCollector {
     update_.port_changes.push_back({value.id, tenant, old_port ? PortChange::Kind::kModified : PortChange::Kind::kAdded,
                                     old_port ? old_port->host_number : HostNumber{}, value.host_number});
     update_.changed_ports.push_back(&destination);
+    CountPort(tenant, value, 1);
+    if (old_port) CountPort(tenant, *old_port, -1);
     value.host = cluster_.FindRecord(value.host_number);
     if (!value.host) update_.unlinked_ports.push_back(&destination);
   }
@@ -95,10 +98,18 @@ class PortChangeCollector {
   void RecordRemoval(const Port& port) {
     update_.port_changes.push_back({port.id, port.tenant->id(), PortChange::Kind::kRemoved, port.host_number, {}});
     update_.changed_ports.push_back(nullptr);
+    CountPort(port.tenant->id(), port, -1);
     update_.frees_objects = true;
   }
 
+  void CountPort(TenantId tenant, const Port& port, int difference) {
+    if (!counts_ports_) return;
+    update_.port_counts.push_back({tenant, port.host_number, difference});
+    if (!port.previous_hosts.empty()) update_.port_counts.push_back({tenant, port.previous_hosts.front(), difference});
+  }
+
   const Cluster& cluster_;
+  bool counts_ports_;
   DecodedUpdate& update_;
 };
 
@@ -115,7 +126,7 @@ PreparedUpdate Store::Prepare(const Deltas& deltas) const {
   }
   CheckPortOwners(*this, *update);
   const bool enforces = state_->role == Role::kEnforce;
-  PortChangeCollector collector(state_->cluster, *update);
+  PortChangeCollector collector(state_->cluster, !enforces, *update);
   for (auto& [id, scope] : update->scopes) {
     const Scope* const current = FindScope(id);
     if (current && scope.kind == ScopeUpdate::Kind::kEdit) {

@@ -37,6 +37,7 @@ class Generator {
     Deltas deltas;
     for (uint64_t tenant = 1; tenant <= kTenantCount; ++tenant) {
       std::vector<proto::Change> changes;
+      changes.reserve(max_rule_count_ + 2 * kPortsPerTenant);
       for (uint64_t index = 0; index < max_rule_count_; ++index) changes.push_back(MakeRule());
       for (uint64_t index = 0; index < 2 * kPortsPerTenant; ++index) changes.push_back(MakePort(tenant));
       deltas.MergeFrom(testing::MakeDeltas(tenant, changes));
@@ -95,6 +96,7 @@ class Generator {
       if (Draw(5) != 0) port.add_addresses(testing::ParsePrefix(everything).Encode());
     }
     for (uint64_t count = Draw(5); count > 0; --count) port.add_security_groups(1 + Draw(3));
+    for (uint64_t count = Draw(3); count > 0; --count) port.add_previous_hosts(1 + Draw(2 * kHostCount));
     port.set_disabled(Draw(20) == 0);
     port.set_port_security_disabled(Draw(10) == 0);
     return change;

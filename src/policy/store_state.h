@@ -20,12 +20,20 @@ struct ScopeUpdate {
   std::unique_ptr<Scope> replacement;  // After the commit, the scope that it replaced.
 };
 
+// The arguments of Subscriptions::CountPort.
+struct PortCount {
+  TenantId tenant;
+  HostNumber host;
+  int difference;
+};
+
 struct DecodedUpdate {
   std::optional<ClusterEdit> cluster;
   absl::btree_map<ScopeId, ScopeUpdate> scopes;
   std::vector<PortChange> port_changes;
-  std::vector<Port*> changed_ports;   // For each of port_changes, the port after the commit; null if it is removed.
-  std::vector<Port*> unlinked_ports;  // Those whose host has no record yet.
+  std::vector<Port*> changed_ports;    // For each of port_changes, the port after the commit; null if it is removed.
+  std::vector<Port*> unlinked_ports;   // Those whose host has no record yet.
+  std::vector<PortCount> port_counts;  // Role::kDistribute.
   bool frees_objects = false;
   // With many port changes, the index after the commit; after the commit, the old one.
   std::optional<PortIndex> port_index;

@@ -1,4 +1,5 @@
 // Which host must hold which scope: the tenants that have a port on it, and the shared groups that those reference.
+// A migrated port also counts for the host that it left last, which must learn where to forward its packets.
 #pragma once
 
 #include <utility>

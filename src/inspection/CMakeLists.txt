@@ -1,0 +1,1 @@
+epochwall_component(inspection DEPENDS epochwall_datapath epochwall_sequencer)

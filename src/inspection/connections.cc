@@ -1,0 +1,114 @@
+// GET /v1/connections and GET /v1/rule-hits.
+#include "inspection/handlers.h"
+#include "inspection/renderer.h"
+
+namespace epochwall::inspection {
+namespace {
+
+constexpr uint32_t kDefaultLimit = 100;
+constexpr uint32_t kMaxLimit = 10000;
+
+proto::SwitchQuery ReadQuery(const Inspection& inspection) {
+  const api::Call& call = inspection.call();
+  call.RefuseParametersExcept(
+      {"project_id", "host_id", "network", "port", "address", "protocol", "l4_port", "rule", "blocked", "limit"});
+  proto::SwitchQuery query;
+  query.set_tenant(ToNumber(inspection.SelectTenant()));
+  const auto find_number = [&](std::string_view parameter, api::ResourceKind kind) -> uint64_t {
+    const std::optional<proto::Resource> resource = inspection.FindResource(parameter, kind);
+    if (!resource) return 0;
+    query.set_tenant(resource->project().number());  // Spares the hosts of other projects a scan.
+    return resource->number();
+  };
+  proto::ConnectionFilter& filter = *query.mutable_connections()->mutable_filter();
+  filter.set_network(find_number("network", proto::Resource::kNetwork));
+  filter.set_port(find_number("port", proto::Resource::kPort));
+  filter.set_rule(find_number("rule", proto::Resource::kRule));
+  if (const auto text = call.FindParameter("address")) {
+    filter.set_prefix(api::ReadPrefix("address", json::value(*text)).Encode());
+  }
+  if (const auto text = call.FindParameter("blocked")) {
+    filter.set_blocked(api::ReadBoolean("blocked", json::value(*text)));
+  }
+  if (const auto protocol = inspection.FindProtocol()) filter.set_protocol(*protocol);
+  if (const auto l4_port = inspection.FindInteger("l4_port", UINT16_MAX)) filter.set_l4_port(*l4_port);
+  return query;
+}
+
+// The fewest hosts whose remaining records would fill the response to `limit`.
+HostIds SelectHostsWithMoreRecords(const Answers& answers, uint32_t limit) {
+  int64_t missing_count = limit;
+  std::vector<std::pair<int64_t, std::string>> remainders;
+  for (const auto& [host_id, answer] : answers.by_host) {
+    const proto::ConnectionAnswer& connections = answer.connections();
+    missing_count -= connections.records_size();
+    remainders.emplace_back(connections.count() - connections.records_size(), host_id);
+  }
+  std::ranges::sort(remainders, std::greater<>());
+  HostIds hosts;
+  for (const auto& [remaining_count, host_id] : remainders) {
+    if (missing_count <= 0 || remaining_count <= 0) break;
+    hosts.push_back(host_id);
+    missing_count -= remaining_count;
+  }
+  return hosts;
+}
+
+void RespondWithConnections(const Inspection& inspection, const Answers& answers, uint32_t limit) {
+  Renderer renderer(inspection);
+  uint64_t count = 0;
+  uint64_t blocked_count = 0;
+  json::array connections;
+  for (const auto& [host_id, answer] : answers.by_host) {
+    count += answer.connections().count();
+    blocked_count += answer.connections().blocked_count();
+    for (const proto::ConnectionRecord& record : answer.connections().records()) {
+      if (connections.size() < limit) connections.push_back(renderer.RenderConnection(host_id, record));
+    }
+  }
+  json::object body{{"count", count}, {"blocked_count", blocked_count}};
+  body["connections"] = std::move(connections);
+  inspection.Respond(std::move(body), answers);
+}
+
+}  // namespace
+
+void ListConnections(Inspection& inspection) {
+  proto::SwitchQuery query = ReadQuery(inspection);
+  const uint32_t limit = inspection.FindInteger("limit", kMaxLimit).value_or(kDefaultLimit);
+  const HostIds hosts = inspection.SelectHosts(TenantId{query.tenant()});
+  query.mutable_connections()->set_limit(GetLimitPerHost(limit, hosts.size()));
+  inspection.SendQuery(hosts, query, [&inspection, query, limit](Answers answers) mutable {
+    // When the matches crowd on a few hosts, ask only those for more.
+    const HostIds crowded_hosts = SelectHostsWithMoreRecords(answers, limit);
+    query.mutable_connections()->set_limit(limit);
+    inspection.SendQuery(crowded_hosts, query,
+                         [&inspection, answers = std::move(answers), limit](Answers more) mutable {
+                           for (auto& [host_id, answer] : more.by_host) answers.by_host[host_id] = std::move(answer);
+                           RespondWithConnections(inspection, answers, limit);
+                         });
+  });
+}
+
+void CountRuleHits(Inspection& inspection) {
+  inspection.call().RefuseParametersExcept({"project_id", "host_id"});
+  proto::SwitchQuery query;
+  query.set_tenant(ToNumber(inspection.SelectTenant()));
+  if (query.tenant() == 0) api::ThrowBadRequest("The operator must select a project with project_id.");
+  query.mutable_rule_hits();
+  inspection.SendQuery(inspection.SelectHosts(TenantId{query.tenant()}), query, [&inspection](const Answers& answers) {
+    absl::flat_hash_map<uint64_t, uint64_t> totals;
+    for (const auto& [host_id, answer] : answers.by_host) {
+      for (const auto& [rule, hit_count] : answer.rule_hits().hit_counts()) totals[rule] += hit_count;
+    }
+    json::object hit_counts;
+    for (const auto& [number, hit_count] : std::map(totals.begin(), totals.end())) {
+      if (const auto rule = inspection.catalog().FindResource(inspection.caller(), number)) {
+        hit_counts[rule->id()] = hit_count;
+      }
+    }
+    inspection.Respond({{"hit_counts", std::move(hit_counts)}}, answers);
+  });
+}
+
+}  // namespace epochwall::inspection

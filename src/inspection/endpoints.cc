@@ -1,0 +1,81 @@
+#include "inspection/endpoints.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+#include "inspection/handlers.h"
+
+namespace epochwall::inspection {
+namespace {
+
+// Answers are merged on the thread that sequences edits, so one project may not occupy it.
+constexpr long kMaxInspectionsPerProject = 8;
+
+struct Route {
+  std::string_view method;
+  std::string_view path;
+  void (*handle)(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time);
+};
+
+template <void (*kHandle)(Inspection&)>
+void HandleCall(Inspection& inspection, const HttpRequest&, const api::RequestTime&) {
+  kHandle(inspection);
+}
+
+constexpr std::array kRoutes = {
+    Route{"GET", "/v1/trace", HandleCall<TracePacket>},
+    Route{"GET", "/v1/connections", HandleCall<ListConnections>},
+    Route{"GET", "/v1/drops", ListDrops},
+    Route{"POST", "/v1/drops", ListDrops},
+    Route{"GET", "/v1/rule-hits", HandleCall<CountRuleHits>},
+    Route{"GET", "/v1/status", HandleCall<DescribeStatus>},
+    Route{"POST", "/v1/transactions", RunDryRun},
+};
+
+// Any value but "false" is taken here, so that a misspelled one is refused and never commits.
+bool IsDryRun(const api::Call& call) {
+  return std::ranges::any_of(call.ListParameters("dry_run"), [](const std::string& value) { return value != "false"; });
+}
+
+class Dispatcher {
+ public:
+  explicit Dispatcher(sequencer::ReplicatedLog& log) : log_(log) {}
+
+  bool operator()(const HttpRequest& request, const api::Caller& caller, const api::RequestTime& time,
+                  const sequencer::Sequencer::Responder& respond) {
+    const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
+    const auto* const route = std::ranges::find_if(
+        kRoutes, [&](const Route& candidate) { return candidate.method == request.method && candidate.path == path; });
+    if (route == kRoutes.end()) return false;
+    try {
+      api::Call call = api::Call::Parse(request.method, request.target);
+      if (route->handle == RunDryRun && !IsDryRun(call)) return false;
+      std::vector<std::weak_ptr<Inspection>>& running = ListRunning(caller.tenant);
+      const auto inspection = std::make_shared<Inspection>(log_, caller, std::move(call), respond);
+      running.push_back(inspection);
+      route->handle(*inspection, request, time);
+    } catch (const api::ApiError& error) {
+      respond(time.monotonic, api::MakeErrorResponse(error.status, error.type, error.what()));
+    }
+    return true;
+  }
+
+ private:
+  std::vector<std::weak_ptr<Inspection>>& ListRunning(TenantId tenant) {
+    std::vector<std::weak_ptr<Inspection>>& running = inspections_[tenant];
+    std::erase_if(running, [](const std::weak_ptr<Inspection>& inspection) { return inspection.expired(); });
+    if (std::ssize(running) < kMaxInspectionsPerProject) return running;
+    throw api::ApiError(429, "TooManyRequests",
+                        fmt::format("The project already has {} queries waiting for switches.", running.size()));
+  }
+
+  sequencer::ReplicatedLog& log_;
+  std::map<TenantId, std::vector<std::weak_ptr<Inspection>>> inspections_;
+};
+
+}  // namespace
+
+sequencer::Sequencer::Extension MakeEndpoints(sequencer::ReplicatedLog& log) { return Dispatcher(log); }
+
+}  // namespace epochwall::inspection

@@ -6,6 +6,9 @@ JOBS ?= $(shell tools/count_jobs.sh 1 1200)
 E2E_JOBS ?= $(shell tools/count_jobs.sh 4 3000)
 # Debian's interpreter, which sees Debian's Python packages.
 PYTHON := /usr/bin/python3
+# Lets another checkout of the same sources reuse this one's compiled objects.
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := true
 
 .PHONY: build demo test unit-test e2e-test lint format package clean configure programs
 .NOTPARALLEL:

@@ -37,9 +37,10 @@ ClusterDirectory OpenOrCreateCluster(const UpOptions& options) {
   const ClusterDirectory directory = ClusterDirectory::Open(options.state_directory);
   const auto check_count = [&](const char* option, const char* role, size_t requested_count) {
     if (const size_t count = directory.GetNodes(role).size(); count != requested_count) {
-      throw CommandError(ExitCode::kUsage,
-                         fmt::format("{} is {}, but the cluster in {} has {}; omit it to resume, or see `epochwall node`",
-                                     option, requested_count, options.state_directory, count));
+      throw CommandError(
+          ExitCode::kUsage,
+          fmt::format("{} is {}, but the cluster in {} has {}; omit it to resume, or see `epochwall node`", option,
+                      requested_count, options.state_directory, count));
     }
   };
   if (options.host_count) check_count("--hosts", kSwitchRole, *options.host_count);
@@ -87,7 +88,8 @@ void RegisterUp(CLI::App& app) {
   options->AddStateDirectoryOption(command);
   command.add_option("--hosts", options->host_count, "Hosts of a new local cluster")
       ->check(CLI::Range(0U, kMaxLocalHostCount));
-  command.add_option("--relays", options->relay_count, "Relays of a new local cluster (default 3, or 5 from 500 hosts)")
+  command
+      .add_option("--relays", options->relay_count, "Relays of a new local cluster (default 3, or 5 from 500 hosts)")
       ->check(CLI::Range(1, 15));
   command.add_option("--max-connections", options->max_connections, "Conntrack entries on each switch");
   command.add_option("--etcd-quota-bytes", options->etcd_quota_bytes, "Size limit of each etcd member's database");
@@ -101,7 +103,8 @@ void RegisterUp(CLI::App& app) {
 
 void RegisterDown(CLI::App& app) {
   auto options = std::make_shared<CommonOptions>();
-  CLI::App& command = *app.add_subcommand("down", "Stop the nodes that run from a cluster directory, keeping their state");
+  CLI::App& command =
+      *app.add_subcommand("down", "Stop the nodes that run from a cluster directory, keeping their state");
   options->AddStateDirectoryOption(command);
   command.callback([options] {
     const FileDescriptor lock = ClusterDirectory::Lock(options->state_directory);

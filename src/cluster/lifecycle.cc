@@ -71,8 +71,9 @@ void StopUnlistedNodes(const ClusterDirectory& directory) {
 void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, NodeList& spawned_nodes) {
   const NodeList local_nodes = directory.GetLocalNodes();
   SpawnNodes(SelectNodes(local_nodes, IsControlPlaneNode), spawned_nodes);
-  WaitForNodes(SelectNodes(directory.GetNodes(), [](const Node& node) { return IsControlPlaneNode(node) && !IsEtcdNode(node); }),
-               NodeCondition::kListening, deadline);
+  WaitForNodes(
+      SelectNodes(directory.GetNodes(), [](const Node& node) { return IsControlPlaneNode(node) && !IsEtcdNode(node); }),
+      NodeCondition::kListening, deadline);
   NodeList storage_nodes = directory.GetNodes(kEtcdRole);
   std::ranges::copy(directory.GetNodes(kControllerRole), std::back_inserter(storage_nodes));
   WaitForNodes(storage_nodes, NodeCondition::kHealthy, deadline);

@@ -62,7 +62,7 @@ ApiClient::Server* ApiClient::ChooseServer(Instant now) {
   for (const Duration min_time_since_failure : {kAvoidanceTime, kFailureDelay}) {
     for (size_t count = 0; count < servers_.size(); ++count) {
       Server& server = servers_[next_server_++ % servers_.size()];
-      if (server.open_attempt_count < kMaxConnectionCount && !IsSilent(server, now) &&
+      if (server.open_attempt_count < server.attempt_limit && !IsSilent(server, now) &&
           now - server.last_failure_time >= min_time_since_failure) {
         return &server;
       }
@@ -92,9 +92,16 @@ void ApiClient::SendQueuedCalls() {
 void ApiClient::HandleResponse(const CallPointer& call, Server& server, uint64_t attempt,
                                const HttpResponse& response) {
   const Instant now = BootClock::now();
+  if (IsOutcomeUnknown(response.status)) {
+    server.last_failure_time = now;
+    server.attempt_limit = 1;
+  } else {
+    server.last_progress_time = now;
+    const bool is_limit_in_use = server.open_attempt_count >= server.attempt_limit;
+    server.attempt_limit = std::clamp(server.attempt_limit + is_limit_in_use, kMinAttemptLimit, kMaxConnectionCount);
+  }
   --server.open_attempt_count;
   const bool is_only_attempt = server.calls_by_attempt.erase(attempt) > 0;
-  (IsOutcomeUnknown(response.status) ? server.last_failure_time : server.last_progress_time) = now;
   if (!call->callback) return;
   const bool is_rate_limited = response.status == kTooManyRequests && options_.retries_rate_limit;
   if (IsOutcomeUnknown(response.status) || is_rate_limited) {

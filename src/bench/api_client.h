@@ -42,6 +42,8 @@ class ApiClient {
                const std::function<void(size_t, const boost::json::value&)>& handle);
 
  private:
+  static constexpr size_t kMinAttemptLimit = 32;
+
   struct Call {
     HttpRequest request;
     Callback callback;  // Empty once it has been called.
@@ -52,6 +54,8 @@ class ApiClient {
   struct Server {
     std::unique_ptr<HttpClient> client;
     size_t open_attempt_count = 0;
+    // As in TCP's slow start: one more for each answer while the limit is in use, and back to 1 after a failure.
+    size_t attempt_limit = kMinAttemptLimit;
     std::map<uint64_t, CallPointer> calls_by_attempt;  // Those that wait for this controller alone.
     Instant last_progress_time{};
     Instant last_failure_time{};

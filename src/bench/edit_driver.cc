@@ -14,7 +14,7 @@ using State = EditOutcome::State;
 constexpr Duration kSilenceTimeout = 400ms;
 // Covers the longest control-plane outage that a workload is likely to schedule.
 constexpr Duration kTotalTimeout = 180s;
-constexpr int kWarmConnectionCount = 48;
+constexpr int kWarmConnectionCount = 96;
 constexpr size_t kMaxErrorSize = 300;
 
 }  // namespace

@@ -16,6 +16,7 @@ using workload::ConvertSeconds;
 struct IntervalTotals {
   uint64_t sent_count = 0;
   uint64_t received_count = 0;
+  uint64_t probe_count = 0;
   RunTime max_latency = 0;
   workload::LatencyBins latencies;
 
@@ -31,6 +32,7 @@ struct IntervalTotals {
   void Merge(const IntervalTotals& other) {
     sent_count += other.sent_count;
     received_count += other.received_count;
+    probe_count += other.probe_count;
     max_latency = std::max(max_latency, other.max_latency);
     latencies.Merge(other.latencies.counts());
   }
@@ -48,6 +50,7 @@ std::vector<IntervalTotals> MergeSeries(const RunRecord& record) {
       IntervalTotals& totals = series[index++];
       totals.sent_count += interval.sent_count();
       totals.received_count += interval.received_count();
+      totals.probe_count += interval.probe_count();
       totals.max_latency = std::max<RunTime>(totals.max_latency, interval.max_latency_us());
       totals.latencies.Merge(interval.latency_bins());
     }
@@ -167,6 +170,7 @@ void AddTrafficSections(const RunRecord& record, json::object& report, std::vect
   report["traffic"] = {{"offered_share", offered_share},
                        {"sent_per_second", load.sent_count * workload::kSecond / load_duration},
                        {"received_per_second", load.received_count * workload::kSecond / load_duration},
+                       {"probes_per_second", load.probe_count * workload::kSecond / load_duration},
                        {"planned_new_connections_per_second", open_rate},
                        {"packets", json::value_from(counters)},
                        {"socket_drops", DescribeSocketDrops(record, failures)},

@@ -122,8 +122,9 @@ bool GuestStack::LogReceipt(BundleState& bundle, const VmPacket& packet, RunTime
   const uint32_t latency = ClampLogTime(time - label.send_time);
   const int bin = static_cast<int>(workload::GetLatencyBin(latency));
   proto::HostFindings::Interval& interval = GetInterval(time);
-  interval.set_received_count(interval.received_count() + 1);
   interval.set_max_latency_us(std::max(interval.max_latency_us(), latency));
+  if (bundle.pattern->has_probe_set()) return !is_duplicate;
+  interval.set_received_count(interval.received_count() + 1);
   if (bin >= interval.latency_bins_size()) interval.mutable_latency_bins()->Resize(bin + 1, 0);
   ++(*interval.mutable_latency_bins())[bin];
   return !is_duplicate;
@@ -258,7 +259,11 @@ void GuestStack::Send(BundleState& bundle, VmPacket& packet, bool is_sequenced) 
     packet.label->sequence = sender.sent.size();
     sender.sent.push_back({time});
     proto::HostFindings::Interval& interval = GetInterval(time);
-    interval.set_sent_count(interval.sent_count() + 1);
+    if (bundle.pattern->has_probe_set()) {
+      interval.set_probe_count(interval.probe_count() + 1);
+    } else {
+      interval.set_sent_count(interval.sent_count() + 1);
+    }
   }
   ++sent_count_;
   sink_.Send(sender.port_number, packet);

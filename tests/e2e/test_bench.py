@@ -1,0 +1,137 @@
+"""`epochwall bench` against real processes: it passes on the real system and fails on broken ones."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from support.api import Json
+from support.cluster import Cluster
+from support.programs import BUILD_DIRECTORY, run_epochwall
+
+# Light enough for two cores. The limits on timing are loose because only the promises are under test.
+WORKLOAD: Json = {
+    "duration_s": 6, "host_count": 4, "vm_count": 60, "tenant_count": 6,
+    "identical_address_share": 1, "ipv6_share": 0.3, "allow_opposite_direction": True,
+    "featured_tenants": [{"name": "large", "vm_count": 16, "host_count": 4}],
+    "revocable_groups": [{"name": "partners", "tenants": ["large"], "other_tenant_count": 1}],
+    "traffic": [
+        {"connection_count": 2000, "pair_count": 60, "packets_per_second": 600, "idle_share": 0.5,
+         "packet_bytes": [64, 1300], "stray_share": 0.02, "spoofed_share": 0.02},
+        {"protocol": "udp", "connection_count": 200, "pair_count": 20, "packets_per_second": 200},
+        {"new_connections_per_second": 60, "tuple_reuse": True},
+        {"protocol": "icmp", "new_connections_per_second": 10},
+        {"new_connections_per_second": 20, "denied": True},
+    ],
+    "edits": {"edits_per_second": 30, "probe_interval_ms": 5, "measured": [{"edits_per_second": 2}]},
+    "events": [{"type": "revoke_group", "group": "partners", "at_s": 0.5, "duration_s": 5},
+               {"type": "replace_vms", "at_s": 1, "count": 2}],
+    "setup_connections_per_second": 4000, "host_tick_ms": 10, "min_offered_share": 0.5, "recovery_limit_s": 4,
+}
+CUT_OFF = {"faults": [{"type": "cut_off", "role": "switch", "count": 2, "at_s": 0, "duration_s": 5.5}]}
+NO_VIOLATIONS = {"P1": 0, "P2": 0, "P3": 0, "P4": 0}
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="user namespaces may be disabled, so partitions need root")
+
+
+def write_workload(directory: Path, changes: Json) -> Path:
+    path = directory / "workload.json"
+    path.write_text(json.dumps({**WORKLOAD, **changes}))
+    return path
+
+
+def run_bench(directory: Path, changes: Json, *arguments: object, build_directory: Path = BUILD_DIRECTORY,
+              mutant: str = "") -> Json:
+    """Return the report, after checking that the exit code and the summary agree with it."""
+    report_path = directory / "report.json"
+    result = run_epochwall("bench", "--workload", write_workload(directory, changes), "--report", report_path,
+                           *arguments, check=False, build_directory=build_directory,
+                           environment={"TMPDIR": str(directory), "EPOCHWALL_MUTANT": mutant})
+    assert "violations" in result.stdout, result.stderr
+    report = json.loads(report_path.read_text())
+    assert result.returncode == (0 if report["passed"] else 1)
+    assert ("PASSED" in result.stdout) == report["passed"]
+    assert not list(directory.glob("epochwall-bench-*"))
+    return report
+
+
+def test_passes_with_faults_and_reports_figures(tmp_path: Path) -> None:
+    report = run_bench(tmp_path, {"faults": [{"type": "wipe", "role": "switch", "at_s": 2, "duration_s": 0.5},
+                                             {"type": "kill", "active_controller": True, "at_s": 3, "duration_s": 1}]})
+    assert report["failures"] == []
+    assert report["violations"] == NO_VIOLATIONS
+    assert report["edits"]["acknowledged_count"] == report["edits"]["planned_count"] > 100
+    assert report["enforcement"]["by_width"]["1-9"]["last_old_verdict"]["count"] > 0
+    packets = report["traffic"]["packets"]
+    assert packets["must_deliver"] > 2000 and packets["must_drop"] > 50 and packets["lost_in_fault_windows"] > 0
+    assert [fault["node_count"] for fault in report["faults"]] == [1, 1]
+    assert {"etcd", "controller", "relay", "switch", "host"} <= set(report["resources"])
+
+
+@needs_root
+def test_passes_with_hosts_cut_off(tmp_path: Path) -> None:
+    report = run_bench(tmp_path, CUT_OFF)
+    assert report["failures"] == []
+    assert report["traffic"]["packets"]["must_refuse"] > 0
+
+
+def test_leaves_a_running_cluster_as_it_found_it(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    projects = cluster.admin.send("GET", "/v1/projects").body
+    for _ in range(2):
+        report = run_bench(tmp_path, {"duration_s": 2, "events": []}, "--state-dir", cluster.directory)
+        assert report["failures"] == []
+    assert cluster.admin.send("GET", "/v1/projects").body == projects
+
+
+def test_fault_that_is_not_declared_violates_p2(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    start_time = time.time() + 12
+    (tmp_path / "faults").mkdir()
+    faults = write_workload(tmp_path / "faults",
+                            {"faults": [{"type": "kill", "nodes": ["switch-1"], "at_s": 2, "duration_s": 1}]})
+    with subprocess.Popen([BUILD_DIRECTORY / "bin" / "epochwall", "bench", "faults", "--workload", faults,
+                           "--state-dir", cluster.directory, "--start-time", str(start_time)]) as injector:
+        report = run_bench(tmp_path, {}, "--state-dir", cluster.directory, "--start-time", start_time)
+    assert injector.returncode == 0
+    assert report["violations"]["P2"] > 0
+
+
+def test_interrupt_stops_the_cluster_and_removes_its_files(tmp_path: Path) -> None:
+    faults = [{"type": "pause", "role": "switch", "at_s": 0, "duration_s": 100}]
+    command = [BUILD_DIRECTORY / "bin" / "epochwall", "bench", "--workload",
+               write_workload(tmp_path, {"duration_s": 100, "faults": faults})]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True,
+                          env={**os.environ, "TMPDIR": str(tmp_path)}) as process:
+        assert process.stderr and any("edits acknowledged" in line for line in process.stderr)
+        process_ids = [path.read_text().strip() for path in tmp_path.glob("epochwall-bench-*/run/*.pid")]
+        process.send_signal(signal.SIGINT)
+        assert "interrupted" in process.stderr.read()
+    assert process.returncode == 1
+    assert len(process_ids) == 17
+    assert not [process_id for process_id in process_ids if Path("/proc", process_id, "exe").exists()]
+    assert not list(tmp_path.glob("epochwall-bench-*"))
+
+
+def test_bad_workload_is_refused_before_anything_starts(tmp_path: Path) -> None:
+    result = run_epochwall("bench", "--workload", write_workload(tmp_path, {"ipv6_share": 2}), check=False)
+    assert result.returncode == 2
+    assert "ipv6_share is 2" in result.stderr and "Starting" not in result.stderr
+
+
+@pytest.mark.parametrize("mutant, changes, violation", [
+    ("mutant_no_revalidation", {}, "denied_packet_delivered"),
+    ("mutant_drop_on_change", {}, "allowed_packet_lost"),
+    ("mutant_cross_tenant_delivery", {}, "cross_tenant_delivery"),
+    pytest.param("mutant_no_admission_gate", CUT_OFF, "cut_off_host_admitted", marks=needs_root),
+    pytest.param("mutant_no_delivery_gate", CUT_OFF, "denied_packet_delivered", marks=needs_root),
+])
+def test_catches_mutant(tmp_path: Path, mutant_build_directory: Path, mutant: str, changes: Json,
+                        violation: str) -> None:
+    report = run_bench(tmp_path, changes, build_directory=mutant_build_directory, mutant=mutant)
+    assert violation in report["violation_details"]

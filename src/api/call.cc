@@ -11,7 +11,8 @@
 namespace epochwall::api {
 namespace {
 
-constexpr size_t kMaxParameterCount = 1000;
+constexpr size_t kMaxTargetBytes = 16 << 10;
+constexpr size_t kMaxParameterCount = 256;
 
 // Percent-decoding can produce any bytes, but stored and returned text must be UTF-8. The JSON parser checks that.
 std::string CheckUtf8(std::string text) {
@@ -25,6 +26,8 @@ std::string CheckUtf8(std::string text) {
 }  // namespace
 
 Call Call::Parse(std::string_view method, std::string_view target) {
+  if (target.size() > kMaxTargetBytes)
+    ThrowInvalidInput("path", target, fmt::format("exceeds {} bytes", kMaxTargetBytes));
   const auto url = boost::urls::parse_origin_form(target);
   if (!url) ThrowInvalidInput("path", target, "is not a valid URL path and query");
   Call call;

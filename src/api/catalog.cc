@@ -40,9 +40,10 @@ Call ParseCall(const HttpRequest& request) {
   return call;
 }
 
-// One unit is a usual request. The divisors make a unit of a large request take about as much CPU time.
+// One unit is a usual request. Larger ones cost more, by their body, the rows they access and their response.
 uint64_t ComputeCost(const HttpRequest& request, const HttpResponse& response, uint64_t accessed_bytes) {
-  return 1 + request.body.size() / 2048 + accessed_bytes / 8192 + response.body.size() / 65536;
+  const uint64_t accessed_bytes_per_unit = request.method == "GET" ? 4096 : 16384;
+  return 1 + request.body.size() / 2048 + accessed_bytes / accessed_bytes_per_unit + response.body.size() / 65536;
 }
 
 std::vector<proto::ScopeDelta> BuildDeltas(const RowStore& store, const UndoLog& settled,

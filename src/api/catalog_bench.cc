@@ -134,15 +134,25 @@ void CreateOrDeletePort(benchmark::State& state) {
 }
 BENCHMARK(CreateOrDeletePort)->Unit(benchmark::kMicrosecond);
 
-void ChangeLargeGroup(benchmark::State& state, int address_count, const char* query) {
+void ChangeOneAddress(benchmark::State& state, const char* query) {
   RunAlternately(state, [&](Fleet& fleet, int index, bool is_inverse) {
-    fleet.Send(kTestAdminToken, Fleet::FormatAddressChange(is_inverse ? "remove" : "add", kLargeGroupSize + index,
-                                                           address_count, query));
+    fleet.Send(kTestAdminToken,
+               Fleet::FormatAddressChange(is_inverse ? "remove" : "add", kLargeGroupSize + index, 1, query));
   });
 }
-BENCHMARK_CAPTURE(ChangeLargeGroup, one_address, 1, "?fields=id")->Unit(benchmark::kMicrosecond);
-BENCHMARK_CAPTURE(ChangeLargeGroup, one_address_whole_response, 1, "")->Unit(benchmark::kMicrosecond);
-BENCHMARK_CAPTURE(ChangeLargeGroup, many_addresses, 100'000, "?fields=id")->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(ChangeOneAddress, with_fields, "?fields=id")->Unit(benchmark::kMicrosecond);
+BENCHMARK_CAPTURE(ChangeOneAddress, whole_response, "")->Unit(benchmark::kMicrosecond);
+
+void ChangeManyAddresses(benchmark::State& state) {
+  const auto make_request = [](std::string_view verb) {
+    return MakeTestRequest(kTestAdminToken,
+                           Fleet::FormatAddressChange(verb, kLargeGroupSize, kLargeGroupSize, "?fields=id"));
+  };
+  const HttpRequest addition = make_request("add");
+  const HttpRequest removal = make_request("remove");
+  RunAlternately(state, [&](Fleet& fleet, int, bool is_inverse) { fleet.Send(is_inverse ? removal : addition); });
+}
+BENCHMARK(ChangeManyAddresses)->Unit(benchmark::kMillisecond);
 
 void List(benchmark::State& state, const char* target) {
   Fleet& fleet = GetFleet();

@@ -83,6 +83,26 @@ TEST_F(CatalogTest, MalformedAndOversizedBodiesAreRefused) {
   EXPECT_EQ(Send("POST /v2.0/networks \xEF\xBB\xBF{\r\n\"network\": {}}\r\n").status, 201);
 }
 
+TEST_F(CatalogTest, ASmallRequestWithHugeConsequencesIsRefused) {
+  Call(R"(POST /v2.0/ports {"ports": )" + serialize(json::array(200, ParseJson(R"({"network_id": "$1"})"))) + "}");
+  json::array operations;
+  for (int index = 0; index < 5'000; ++index) {
+    operations.push_back(ParseJson(fmt::format(
+        R"({{"method": "PUT", "path": "/v2.0/networks/$1", "body": {{"network": {{"admin_state_up": {}}}}}}})",
+        index % 2)));
+  }
+  EXPECT_THAT(Send(R"(POST /v1/transactions {"operations": )" + serialize(operations) + "}"),
+              IsError(413, "several steps"));
+}
+
+TEST_F(CatalogTest, TheLargestBulkCreateOfPortsFitsOneEpoch) {
+  Create("subnet", R"("network_id": "$1", "cidr": "10.1.0.0/16")");
+  const json::value port = ParseJson(R"({"network_id": "$1", "security_groups": ["$3"], "name": "a-usual-name",
+      "binding:host_id": "host-0", "binding:profile": {"udp_address": "127.0.0.1:7000"}})");
+  const std::string create = R"(POST /v2.0/ports {"ports": )" + serialize(json::array(5'000, port)) + "}";
+  EXPECT_EQ(Send(admin_, create, {{"idempotency-key", "bulk"}}).status, 201);
+}
+
 TEST_F(CatalogTest, RaisingTheGenerationNeverReusesANumber) {
   Catalog& catalog = catalog_.GetCatalog();
   const Epoch head = GetHead();

@@ -33,7 +33,8 @@ Edit::Edit(RowStore& store, const Caller& caller, RandomSource& random, Stamp st
       random_(random),
       stamp_(stamp),
       counter_(ReadCounter(store)),
-      initial_next_number_(counter_.next_number()) {}
+      initial_next_number_(counter_.next_number()),
+      initial_accessed_bytes_(store.GetAccessedBytes()) {}
 
 Edit::~Edit() { mutable_store_.Undo(std::move(undo_log_)); }
 
@@ -62,6 +63,10 @@ void Edit::Touch(uint64_t number) {
 void Edit::Delete(uint64_t number) { SetRow(MakeKey(RowType::kResource, number), std::nullopt); }
 
 void Edit::SetRow(std::string key, RowValue value) {
+  if (!is_settled_ && GetStore().GetAccessedBytes() - initial_accessed_bytes_ > kMaxAccessedBytesPerEdit) {
+    ThrowTooLarge(fmt::format("The request reads and writes more than {} bytes of resources; make it in several steps.",
+                              kMaxAccessedBytesPerEdit));
+  }
   RowValue previous = mutable_store_.Set(key, std::move(value));
   undo_log_.push_back({std::move(key), std::move(previous)});
 }
@@ -83,6 +88,7 @@ void Edit::CountMembers(size_t count) {
 }
 
 const UndoLog& Edit::Settle() {
+  is_settled_ = true;
   if (counter_.next_number() != initial_next_number_) SetRow(MakeKey(RowType::kCounter), counter_.SerializeAsString());
   std::ranges::stable_sort(undo_log_, {}, &UndoEntry::key);
   const auto repeated = std::ranges::unique(undo_log_, {}, &UndoEntry::key);

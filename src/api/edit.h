@@ -13,6 +13,8 @@ namespace epochwall::api {
 
 inline constexpr size_t kMaxResourcesPerEdit = 5'000;
 inline constexpr size_t kMaxMembersPerEdit = 200'000;
+// Bounds what follows from a request, such as the ports of a network that each operation of a transaction disables.
+inline constexpr uint64_t kMaxAccessedBytesPerEdit = 32 << 20;
 
 // Throws std::runtime_error if the rows were written in a format that this version cannot read.
 proto::CatalogCounter ReadCounter(const RowStore& store);
@@ -49,7 +51,7 @@ class Edit : public View {
   void CountMembers(size_t count);
 
   // Writes the counter. Returns the rows that differ from the start of the edit, with their original values, in key
-  // order. Rows may be set afterwards, each once; they are appended.
+  // order. Rows may be set afterwards, each once; they are appended, and count toward no limit.
   const UndoLog& Settle();
   const UndoLog& GetUndoLog() const { return undo_log_; }
   UndoLog Keep() { return std::exchange(undo_log_, {}); }
@@ -60,7 +62,9 @@ class Edit : public View {
   Stamp stamp_;
   proto::CatalogCounter counter_;
   uint64_t initial_next_number_;
+  uint64_t initial_accessed_bytes_;
   UndoLog undo_log_;
+  bool is_settled_ = false;
   size_t resource_count_ = 0;
   size_t member_count_ = 0;
 };

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <set>
 
 #include "absl/strings/str_split.h"
 #include "absl/time/time.h"
@@ -15,6 +14,9 @@ namespace epochwall::api {
 namespace {
 
 using Values = std::vector<std::string>;
+
+// For the filters that compare every value with every resource.
+constexpr size_t kMaxScannedValues = 16;
 
 bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> names) {
   return std::ranges::find(names, name) != names.end();
@@ -50,12 +52,13 @@ bool MatchesFixedIp(const json::object& fixed_ip, const Values& values) {
   return std::ranges::all_of(key_matches, [](const auto& entry) { return entry.second; });
 }
 
-bool MatchesValue(const json::value& actual, const std::string& expected) {
+// `values` is sorted.
+bool MatchesValue(const json::value& actual, const Values& values) {
   if (const json::array* items = actual.if_array()) {
-    return std::ranges::any_of(*items, [&](const json::value& item) { return MatchesValue(item, expected); });
+    return std::ranges::any_of(*items, [&](const json::value& item) { return MatchesValue(item, values); });
   }
-  if (actual.is_null()) return expected.empty();
-  return actual.is_string() ? actual.get_string() == expected : json::serialize(actual) == expected;
+  if (actual.is_string()) return std::ranges::binary_search(values, std::string_view(actual.get_string()));
+  return std::ranges::binary_search(values, actual.is_null() ? "" : json::serialize(actual));
 }
 
 bool MatchesField(const std::string& name, const Values& values, const json::object& object) {
@@ -65,7 +68,7 @@ bool MatchesField(const std::string& name, const Values& values, const json::obj
       return MatchesFixedIp(fixed_ip.get_object(), values);
     });
   }
-  return std::ranges::any_of(values, [&](const std::string& value) { return MatchesValue(object.at(name), value); });
+  return MatchesValue(object.at(name), values);
 }
 
 // Returns `value` in the form that it is compared in.
@@ -105,6 +108,14 @@ ListFilter::ListFilter(const View& view, const ResourceType& type, const Call& c
     if (values.empty()) rendered_fields_.push_back(name == "changed_since" ? "updated_at" : name);
     values.push_back(NormalizeValue(name, value, fields));
   }
+  for (auto& [name, values] : conditions_) {
+    std::ranges::sort(values);
+    values.erase(std::unique(values.begin(), values.end()), values.end());
+    if (values.size() > kMaxScannedValues && (IsTagFilter(name) || name == "fixed_ips")) {
+      ThrowBadRequest(
+          fmt::format("The filter {} has {} values; the limit is {}.", name, values.size(), kMaxScannedValues));
+    }
+  }
 }
 
 const Values* ListFilter::FindValues(const std::string& field) const {
@@ -133,7 +144,7 @@ std::optional<std::vector<uint64_t>> ListFilter::ListByIndexedField() const {
     const Values* ids = FindValues(field.name);
     if (ids == nullptr || std::ranges::find(*ids, "") != ids->end()) continue;
     std::vector<uint64_t> numbers;
-    for (const std::string& id : std::set<std::string>(ids->begin(), ids->end())) {
+    for (const std::string& id : *ids) {
       const auto owner = view_.GetStore().FindResource(field.kind, id);
       if (!owner) continue;
       // The index of a host or a shared group spans projects. A tenant's own list costs it less and reveals nothing.
@@ -156,7 +167,7 @@ std::vector<uint64_t> ListFilter::ListCandidates() const {
   const Values* names = FindValues("name");
   if (names != nullptr && std::ranges::find(*names, "") == names->end()) {
     numbers.emplace();
-    for (const std::string& name : std::set<std::string>(names->begin(), names->end())) {
+    for (const std::string& name : *names) {
       std::ranges::copy(view_.ListByName(type_.kind, name), std::back_inserter(*numbers));
     }
   } else {

@@ -28,6 +28,7 @@ Page FindPage(const RowStore& store, uint64_t group, const IpPrefix& prefix) {
   Page page;
   if (!is_in_group(row)) return page;
   page.key = row->first;
+  store.CountRead(row->second.size());
   DecodePage(row->second, page.members);
   if (is_in_group(++row)) page.end = GetFirstMember(row->first);
   return page;

@@ -180,14 +180,14 @@ void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
 
 void RenderPortLists(const proto::PortResource& port, FieldWriter& fields) {
   if (fields.IsSelected("fixed_ips")) {
-    json::array fixed_ips;
+    json::array fixed_ips(fields.GetStorage());
     for (const auto& fixed_ip : port.fixed_ips()) {
-      fixed_ips.push_back(json::object{{"subnet_id", fixed_ip.subnet().id()},
-                                       {"ip_address", IpAddress::Decode(fixed_ip.address())->ToString()}});
+      fixed_ips.push_back(
+          {{"subnet_id", fixed_ip.subnet().id()}, {"ip_address", IpAddress::Decode(fixed_ip.address())->ToString()}});
     }
     fields.Set("fixed_ips", std::move(fixed_ips));
   }
-  json::array groups;
+  json::array groups(fields.GetStorage());
   for (const auto& group : port.security_groups()) groups.emplace_back(group.id());
   fields.Set("security_groups", std::move(groups));
   json::array pairs;

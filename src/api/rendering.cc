@@ -13,9 +13,10 @@ std::string FormatTime(int64_t seconds) {
                      time.minute(), time.second());
 }
 
-json::object RenderResource(const RowStore* store, const Resource& resource, FieldSelection selection) {
+json::object RenderResource(const RowStore* store, const Resource& resource, FieldSelection selection,
+                            json::storage_ptr storage) {
   const ResourceType& type = GetResourceType(resource.kind_case());
-  FieldWriter fields(store, selection);
+  FieldWriter fields(store, selection, std::move(storage));
   if (!type.path.empty()) {
     fields.Set("id", resource.id());
     if (!resource.has_rule()) fields.Set("name", resource.name());
@@ -33,7 +34,9 @@ json::object RenderResource(const RowStore* store, const Resource& resource, Fie
 }
 
 void AppendResource(const RowStore& store, const Resource& resource, FieldSelection selection, std::string& output) {
-  const json::object object = RenderResource(&store, resource, selection);
+  unsigned char buffer[8192];  // Holds a usual resource, which otherwise takes some 60 allocations.
+  json::monotonic_resource arena(buffer);
+  const json::object object = RenderResource(&store, resource, selection, &arena);
   output += json::serialize(object);
   if (!resource.has_address_group() || !FieldWriter(&store, selection).IsSelected("addresses")) return;
   output.pop_back();

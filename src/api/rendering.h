@@ -19,7 +19,8 @@ using FieldSelection = std::span<const std::string>;
 class FieldWriter {
  public:
   // Without `store`, fields that list other rows (subnets, rules, addresses) are left out.
-  FieldWriter(const RowStore* store, FieldSelection selection) : store_(store), selection_(selection) {}
+  FieldWriter(const RowStore* store, FieldSelection selection, json::storage_ptr storage = {})
+      : store_(store), selection_(selection), object_(std::move(storage)) {}
 
   bool IsSelected(std::string_view field) const {
     return selection_.empty() || std::ranges::find(selection_, field) != selection_.end();
@@ -35,6 +36,8 @@ class FieldWriter {
     text.empty() ? Set(field, nullptr) : Set(field, text);
   }
 
+  // For nested values, which Set() otherwise copies.
+  const json::storage_ptr& GetStorage() const { return object_.storage(); }
   json::object TakeObject() { return std::move(object_); }
 
  private:
@@ -46,7 +49,8 @@ class FieldWriter {
 // "2027-01-07T14:00:00Z"
 std::string FormatTime(int64_t seconds);
 // Leaves out the `addresses` of an address group.
-json::object RenderResource(const RowStore* store, const Resource& resource, FieldSelection selection = {});
+json::object RenderResource(const RowStore* store, const Resource& resource, FieldSelection selection = {},
+                            json::storage_ptr storage = {});
 void AppendResource(const RowStore& store, const Resource& resource, FieldSelection selection, std::string& output);
 
 template <typename Strings>

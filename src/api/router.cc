@@ -52,9 +52,10 @@ void ExecuteOperation(Edit& edit, const json::value& operation, proto::WriteResu
   FieldReader fields("the operation", operation);
   const std::string method = absl::AsciiStrToUpper(std::string(ReadText("method", fields.TakeRequired("method"))));
   if (!IsWriteMethod(method)) ThrowInvalidInput("method", method, "is not POST, PUT or DELETE");
-  const std::string_view path = ReadText("path", fields.TakeRequired("path"));
-  if (!path.starts_with("/v2.0/")) ThrowInvalidInput("path", path, "does not start with /v2.0/");
-  Call call = Call::Parse(method, path);
+  const json::value& path = fields.TakeRequired("path");
+  if (!path.is_string() || !path.get_string().starts_with("/v2.0/"))
+    ThrowInvalidValue("path", path, "does not start with /v2.0/");
+  Call call = Call::Parse(method, path.get_string());
   call.RefuseParametersExcept({"fields"});
   call.body = fields.TakeUnlessNull("body");
   if (call.body == nullptr) call.body = &kEmptyBody;

@@ -72,9 +72,9 @@ void RenderSecurityGroup(const Resource& resource, FieldWriter& fields) {
   fields.Set("stateful", true);
   fields.Set("shared", false);
   if (const RowStore* store = fields.GetStoreFor("security_group_rules")) {
-    json::array rules;
+    json::array rules(fields.GetStorage());
     for (const uint64_t rule : store->GetIndex().List(Index::kReference, resource.number(), Resource::kRule)) {
-      rules.push_back(RenderResource(store, store->GetResource(rule)));
+      rules.push_back(RenderResource(store, store->GetResource(rule), {}, fields.GetStorage()));
     }
     fields.Set("security_group_rules", std::move(rules));
   }

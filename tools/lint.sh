@@ -24,7 +24,7 @@ check_files '*.py' ':!tests' -- /usr/bin/python3 -m mypy --scripts-are-modules
 check_files '*.sh' .ci/run -- shellcheck
 
 # clang-tidy needs the generated headers.
-cmake --build "$build_directory" --parallel "$job_count" --target programs > /dev/null || exit
+cmake --build "$build_directory" --parallel "$job_count" --target epochwall_proto > /dev/null || exit
 check_files '*.cc' -- -P "$job_count" -n 1 clang-tidy-19 -p "$build_directory" --quiet \
   --extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics
 

@@ -9,6 +9,7 @@
 #include "client/commands.h"
 #include "cluster/commands.h"
 #include "common/command_error.h"
+#include "common/daemon.h"
 
 namespace epochwall {
 namespace {
@@ -23,6 +24,7 @@ ExitCode ReportError(const std::exception& error, ExitCode exit_code) {
 }
 
 ExitCode RunCommand(int argc, char** argv) {
+  RaiseDescriptorLimit();
   CLI::App app("Epochwall: an overlay network whose stateful firewall changes rules under live traffic.", "epochwall");
   app.set_version_flag("--version", "epochwall " EPOCHWALL_VERSION);
   app.require_subcommand(1);

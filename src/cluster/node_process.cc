@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <spawn.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -110,12 +109,6 @@ FileDescriptor PrepareStart(const Node& node) {
   fs::create_directories(GetRecordFile(node).parent_path());
   fs::create_directories(fs::path(node.log_file()).parent_path());
   if (fs::create_directories(node.state_dir())) fs::permissions(node.state_dir(), fs::perms::owner_all);
-  // Daemons inherit the limit, and a relay has a socket for each switch.
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-  }
   return ClusterDirectory::Lock(fs::path(node.config_file()).parent_path());
 }
 

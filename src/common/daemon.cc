@@ -45,15 +45,14 @@ void AddProcessMetrics(MetricsWriter& writer) {
                   static_cast<double>(resident_page_count * getpagesize()));
 }
 
-// A relay holds one socket for each of its switches, often more than the usual soft limit of 1,024.
+}  // namespace
+
 void RaiseDescriptorLimit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
 }
-
-}  // namespace
 
 Daemon::Daemon(proto::NodeConfig config)
     : config_(std::move(config)), local_address_(ParseNodeAddress(config_.address())), tls_(config_.tls()) {}

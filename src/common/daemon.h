@@ -48,6 +48,9 @@ class Daemon {
   uint64_t reload_failure_count_ = 0;
 };
 
+// A relay or a benchmark holds one socket for each host, often more than the usual soft limit of 1,024.
+void RaiseDescriptorLimit();
+
 // A daemon's main function: parses the command line, loads the configuration, creates state_dir and calls `run`,
 // which builds the service and calls Daemon::Run. Logs an exception from `run` and returns the exit code.
 int RunDaemonMain(int argc, char** argv, const std::string& description, const std::function<void(Daemon&)>& run);

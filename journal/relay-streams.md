@@ -40,9 +40,11 @@ The design has a switch change relay after 400 ms of silence. Three cases needed
   grant, one with 1.3 s left, which leaves time for two more attempts.
 - When no relay has a root, closing one link to open the next would repeat a TLS handshake every 400 ms on every switch.
   The switch keeps its links and renews on all of them, and subscribes at the first that grants a fresh lease.
-- A lease whose epoch is below the switch's applied epoch is normally harmless. If the relay's history is another one
-  (etcd was emptied under the same cluster ID), it would keep a stale switch admitting connections. So a relay grants
-  nothing until its own log includes the switch's position.
+- A switch may be ahead of a relay. The first version granted it nothing until the relay's log included its position,
+  for fear of an etcd emptied under the same cluster ID. The simulator showed that this was wrong: a relay pushes an
+  epoch before it commits, and if that relay and the controller then fail, its switches are ahead of the surviving
+  majority for as long as the outage lasts. They lost their leases. Now such a switch is granted leases at once, and the
+  hashes are compared when the relay reaches its epoch, before any update is sent.
 
 Relays are ranked for each host by rendezvous hashing, which needs no coordination and moves only the failed relay's
 switches. A switch on a fallback probes the relays above it every 2 to 6 s and moves by the same step. The spread is

@@ -122,6 +122,18 @@ TEST_F(FailureTest, RestartedRelayDoesNotVoteForAnEpochThatItForgot) {
   EXPECT_TRUE(RunUntil(1s, [&] { return HasConverged() && CanAllAdmit(); }));
 }
 
+TEST_F(FailureTest, SwitchWithAnUncommittedEpochGetsLeasesFromRelaysBehindIt) {
+  for (const char* relay : {"relay-1", "relay-2"}) network.Cut("controller", relay);
+  AppendEdit();
+  RunFor(2 * VirtualNetwork::kDelay);
+  StopRelay("relay-0");
+  EXPECT_TRUE(RunWithoutLapse(5s));
+  EXPECT_LT(relays["relay-1"]->head().epoch, replicator().head().epoch);
+  network.Heal();
+  EXPECT_TRUE(RunEdits(1s));
+  EXPECT_TRUE(WaitForConvergence(1s));
+}
+
 TEST_F(FailureTest, ControllerRecoversRecordsThatEtcdLost) {
   AppendEdit();
   const Epoch epoch = AppendEdit();

@@ -128,10 +128,13 @@ TEST_F(StreamingTest, SwitchOfAnotherClusterGetsNothing) {
 
 TEST_F(StreamingTest, SwitchWithAnotherHistoryGetsNothing) {
   switches[1]->position.hash = "another";
-  switches[2]->position.epoch += 100;
+  switches[2]->position.epoch += 1;  // Found out once the relay has that epoch.
   StartSwitch(1, true);
   StartSwitch(2, true);
   RunFor(1s);
+  Append({PutRule(kTenant, kRule, 1)});
+  RunFor(lease::kEnforcementDeadline);
+  EXPECT_EQ(switches[1]->update_count + switches[2]->update_count, 0);
   EXPECT_FALSE(switches[1]->CanAdmit(now()));
   EXPECT_FALSE(switches[2]->CanAdmit(now()));
   EXPECT_THAT(switches[1]->subscriber.DescribeProblem(now()), HasSubstr("diverged"));

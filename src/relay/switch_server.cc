@@ -44,7 +44,7 @@ std::string SwitchServer::HandleMessage(Instant now, LinkId link, proto::Control
   if (!refusal.empty()) return refusal;
 
   if (message.has_report()) HandleReport(now, link, session, message.report());
-  if (message.has_lease_request()) GrantLease(now, link, session, message.lease_request());
+  if (message.has_lease_request()) GrantLease(now, link, message.lease_request());
   if (message.has_query_answer()) ForwardAnswer(session, *message.mutable_query_answer());
   if (message.fragment_ack()) fan_out_.ResumeStream(now, link);
   return "";
@@ -103,8 +103,8 @@ std::string SwitchServer::HandleSubscription(Session& session, proto::Subscripti
   return "";
 }
 
-// A subscription waits until the replica has caught up with the switch and holds a lease, so that a relay that is
-// still replaying the log does not stream the past.
+// A switch that is ahead is served: it has an uncommitted epoch from another relay, and older leases are valid for it.
+// A subscription waits until the relay holds a lease, so that one that is replaying the log does not stream the past.
 std::string SwitchServer::StartStream(Instant now, LinkId link, Session& session) {
   if (!session.is_verified) {
     const Comparison comparison = replica_.Compare(session.position);
@@ -114,7 +114,7 @@ std::string SwitchServer::StartStream(Instant now, LinkId link, Session& session
     }
     session.is_verified = comparison != Comparison::kAhead;
   }
-  if (!session.is_verified || !session.waiting_subscription || !roots_.FindGrant(now)) return "";
+  if (!session.waiting_subscription || !roots_.FindGrant(now)) return "";
   const LinkId previous_link = fan_out_.FindLink(session.report.host_id());
   if (previous_link != LinkId::kNone) RemoveSwitch(previous_link);
   fan_out_.AddStream(now, link, *std::exchange(session.waiting_subscription, std::nullopt));
@@ -122,16 +122,15 @@ std::string SwitchServer::StartStream(Instant now, LinkId link, Session& session
 }
 
 void SwitchServer::HandleReport(Instant now, LinkId link, Session& session, const proto::SwitchReport& report) {
-  // The epoch of a switch that is ahead may belong to another history.
-  if (session.report.host_id().empty() || !session.is_verified) return;
+  if (session.report.host_id().empty()) return;
   *session.report.mutable_report() = report;
   session.reported_at = now;
   if (fan_out_.HandleReport(now, link, report.applied_epoch())) *watched_reports_.add_host_reports() = session.report;
 }
 
 // A request that gets no lease is answered too, so that the switch keeps the link.
-void SwitchServer::GrantLease(Instant now, LinkId link, const Session& session, const proto::LeaseRequest& request) {
-  const std::optional<lease::Grant> grant = session.is_verified ? roots_.FindGrant(now) : std::nullopt;
+void SwitchServer::GrantLease(Instant now, LinkId link, const proto::LeaseRequest& request) {
+  const std::optional<lease::Grant> grant = roots_.FindGrant(now);
   proto::ControlMessage message;
   message.mutable_lease_grant()->set_nonce(request.nonce());
   if (grant) {

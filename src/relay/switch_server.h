@@ -44,7 +44,7 @@ class SwitchServer {
   std::string HandleSubscription(Session& session, proto::Subscription& subscription);
   std::string StartStream(Instant now, replication::LinkId link, Session& session);
   void HandleReport(Instant now, replication::LinkId link, Session& session, const proto::SwitchReport& report);
-  void GrantLease(Instant now, replication::LinkId link, const Session& session, const proto::LeaseRequest& request);
+  void GrantLease(Instant now, replication::LinkId link, const proto::LeaseRequest& request);
   void ForwardAnswer(const Session& session, proto::RoutedQuery& answer);
 
   const replication::Replica& replica_;

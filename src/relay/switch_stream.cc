@@ -13,13 +13,18 @@ constexpr size_t kWindowBytes = size_t{1} << 20;
 }  // namespace
 
 SwitchStream::SwitchStream(const proto::Subscription& subscription)
-    : host_id_(subscription.host_id()), sent_epoch_(subscription.position().epoch()) {
+    : host_id_(subscription.host_id()),
+      start_position_(replication::DecodePosition(subscription.position())),
+      sent_epoch_(start_position_.epoch) {
   for (const uint64_t scope : subscription.scopes()) scopes_.push_back(ScopeId{scope});
   std::ranges::sort(scopes_);
 }
 
 bool SwitchStream::CanSend(const replication::Replica& replica) const {
-  return !awaited_epoch_ && sent_epoch_ <= replica.head().epoch;
+  if (has_started_) return !awaited_epoch_;
+  using enum replication::Replica::Comparison;
+  const auto comparison = replica.Compare(start_position_);
+  return comparison == kMatches || comparison == kOlderThanLog;
 }
 
 std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& replica, bool sends_watermark,

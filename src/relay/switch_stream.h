@@ -16,7 +16,7 @@ class SwitchStream {
  public:
   explicit SwitchStream(const proto::Subscription& subscription);
 
-  // False while the switch is ahead of `replica`, or has yet to report a window's worth of updates.
+  // False while the switch is ahead of `replica` or diverged from it, or has yet to report a window's worth of updates.
   bool CanSend(const replication::Replica& replica) const;
   // Returns a serialized ControlMessage, empty if there is nothing to say, and counts it as sent. If snapshots must be
   // cached first, returns nothing and lists them in `missing_scopes`. `sends_watermark` sends even a bare watermark.
@@ -39,6 +39,7 @@ class SwitchStream {
                     std::vector<ScopeId>& missing_scopes) const;
 
   std::string host_id_;
+  replication::Position start_position_;
   Epoch sent_epoch_;
   std::vector<ScopeId> scopes_;  // Sorted. What the switch holds at sent_epoch_.
   bool has_started_ = false;

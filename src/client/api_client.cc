@@ -170,6 +170,12 @@ WriteResult ApiClient::Send(const std::string& method, const std::string& target
   return result;
 }
 
+json::value ApiClient::GetOnce(const std::string& target) {
+  const HttpResponse response = clients_[client_index_]->SendAndWait(MakeRequest("GET", target), kAttemptTimeout);
+  if (response.status != 200) throw CommandError(ExitCode::kUnavailable, DescribeFailure(response));
+  return json::parse(response.body);
+}
+
 HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
   constexpr int kTooManyRequests = 429;
   constexpr int kInsufficientStorage = 507;

@@ -34,6 +34,8 @@ void ShowHistory(ApiClient& client, const QueryOptions& options) {
                EscapeText(GetText(entry, "actor")), EscapeText(GetText(entry, "request")));
     PrintChanges(entry.at("changes").as_array(), names, "  ");
   }
+  if (body.at("has_more").as_bool() && !entries.empty())
+    fmt::print("There is more: pass --before {}.\n", GetText(entries.back(), "epoch"));
   fmt::print("`diff` and `rollback` reach back to epoch {}.\n", GetText(body, "oldest_epoch"));
 }
 
@@ -47,7 +49,15 @@ void RollBack(ApiClient& client, const EpochOptions& options) {
   json::object request{{"epoch", options.epoch}};
   for (const auto& [name, value] : client.AddProject({})) request[name] = value;
   WriteResult result = client.Send("POST", "/v1/rollback", request);
-  if (!options.prints_json) PrintNamedChanges(client, result.body.at("changes").as_array());
+  try {
+    // The response only names the resources.
+    const Parameters range = {{"from", std::to_string(result.epoch - 1)}, {"to", std::to_string(result.epoch)}};
+    if (!options.prints_json) {
+      PrintNamedChanges(client, client.Get(MakeTarget("/v1/diff", client.AddProject(range))).at("changes").as_array());
+    }
+  } catch (const CommandError& error) {
+    PrintWarning(fmt::format("the rollback's changes cannot be shown: {}", error.what()));
+  }
   FinishWrite(client, options, result.epoch, std::move(result.body.as_object()));
 }
 

@@ -40,9 +40,11 @@ class StatusReport {
   }
 
   void CheckControlPlane() {
+    const json::array controller_problems = std::exchange(problems_, {});
     if (active_controller_.empty()) AddProblem("cluster", "quorum", "no controller is active, so edits are refused");
     CheckQuorum(etcd_members_, "etcd members");
     CheckQuorum(relays_, "relays");
+    problems_.insert(problems_.end(), controller_problems.begin(), controller_problems.end());
     for (const auto& [nodes, role] :
          {std::pair(&controllers_, "controller"), {&etcd_members_, "etcd member"}, {&relays_, "relay"}}) {
       for (const auto& [name, is_reachable] : *nodes) {
@@ -54,7 +56,7 @@ class StatusReport {
 
   void QuerySwitches(ApiClient& client) {
     try {
-      if (can_query_switches_) switches_ = client.Get("/v1/status");
+      if (can_query_switches_) switches_ = client.GetOnce("/v1/status");
     } catch (const CommandError& error) {
       AddProblem("cluster", "control_plane", fmt::format("the switches cannot be asked: {}", error.what()));
     }

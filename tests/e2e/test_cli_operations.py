@@ -47,7 +47,7 @@ def test_projects_and_tokens(cluster: Cluster) -> None:
     assert "shop" not in operator.run("project", "list")
 
 
-def test_credentials_come_from_the_directory_or_the_environment(cluster: Cluster, tenant: Tenant, tmp_path: Path) -> None:
+def test_credentials_come_from_directory_or_environment(cluster: Cluster, tenant: Tenant, tmp_path: Path) -> None:
     assert "host-0" in run_epochwall("host", "list", "--state-dir", cluster.directory).stdout
     environment = cluster.get_environment(tenant.api.token)
     del environment["EPOCHWALL_STATE_DIR"]

@@ -80,7 +80,8 @@ def test_apply_changes_only_what_differs(tenant: Tenant, cli: Cli, tmp_path: Pat
 def test_prune_deletes_groups_that_reference_each_other(tenant: Tenant, cli: Cli, tmp_path: Path) -> None:
     cli.run("apply", "-f", write_policy(tmp_path, POLICY.replace("- direction: egress", "- remote_group: server")))
     path = write_policy(tmp_path, "security_groups: {other: {rules: [{remote_group: server}]}}")
-    assert "names group 'server', which --prune would delete" in cli.run_failing(2, "apply", "-f", path, "--prune").stderr
+    refusal = cli.run_failing(2, "apply", "-f", path, "--prune")
+    assert "names group 'server', which --prune would delete" in refusal.stderr
     cli.run("apply", "-f", write_policy(tmp_path, "security_groups: {other: {rules: []}}"), "--prune")
     groups = tenant.api.call("GET", "/v2.0/security-groups")["security_groups"]
     assert sorted(group["name"] for group in groups) == ["default", "other"]
@@ -179,7 +180,8 @@ def test_rollback_resumes_blocked_connections(tenant: Tenant, cli: Cli, tmp_path
     cli.run("apply", "-f", write_policy(tmp_path, POLICY))
     connection = open_connection(tenant)
     good_epoch = cli.run_json("history", "--limit", 1)["history"][0]["epoch"]
-    bad_epoch = cli.run_json("apply", "-f", write_policy(tmp_path, POLICY.replace("dst_port: 80,", "dst_port: 81,")))["epoch"]
+    path = write_policy(tmp_path, POLICY.replace("dst_port: 80,", "dst_port: 81,"))
+    bad_epoch = cli.run_json("apply", "-f", path)["epoch"]
     assert cli.run("wait", bad_epoch) == f"Epoch {bad_epoch} is enforced on 2 of 2 affected hosts.\n"
     connection.assert_blocked()
 

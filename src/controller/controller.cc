@@ -74,10 +74,9 @@ Controller::~Controller() {
 
 void Controller::HandleClientRequest(const SharedRequest& request, const HttpServer::Responder& respond) {
   if (IsHealthRequest(*request)) return respond(DescribeHealth(*request, daemon_, sequencer_.log(), store_));
-  const bool is_edit = !sequencer::IsReadRequest(*request);
-  router_.Route(request, [this, respond, is_edit, start_time = BootClock::now()](HttpResponse response) {
+  router_.Route(request, [this, respond, start_time = BootClock::now()](HttpResponse response) {
     ++response_counts_[response.status];
-    if (is_edit && response.status < 300) edit_latency_.Observe(BootClock::now() - start_time);
+    if (response.headers.contains("X-Epochwall-Epoch")) edit_latency_.Observe(BootClock::now() - start_time);
     respond(std::move(response));
   });
 }

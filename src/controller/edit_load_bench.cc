@@ -21,13 +21,15 @@ namespace {
 namespace json = boost::json;
 
 constexpr Duration kSetupTimeout = 60s;
+constexpr Duration kOutageTimeout = 15s;
+constexpr Duration kExpectedMaxLatency = 100ms;
 constexpr size_t kKeptRuleCount = 5;
 
 struct Options {
   std::string state_directory;
   double rate = 300;
   double seconds = 10;
-  double attempt_timeout_seconds = 10;
+  double attempt_timeout_seconds = 60;
   int project_count = 50;
   int ports_per_project = 0;
 };
@@ -50,6 +52,11 @@ class EditLoad {
     for (const Endpoint& endpoint : directory_.GetApiEndpoints()) {
       clients_.push_back(std::make_unique<HttpClient>(loop_, HttpClient::Options{.server = endpoint, .tls = &tls_}));
     }
+    // Handshakes are not part of the measurement.
+    const size_t connection_count = std::min(options.rate * ToSeconds(kExpectedMaxLatency), 256.0 * clients_.size());
+    for (size_t index = 0; index < connection_count; ++index) {
+      Send(MakeRequest(directory_.ReadAdminToken(), "GET", "/v1/health", ""), kSetupTimeout, index, [](const auto&) {});
+    }
     projects_.resize(options.project_count);
     for (Project& project : projects_) SetUpProject(project);
     loop_.RunUntil([&] { return outstanding_count_ == 0; }, 1h);
@@ -57,6 +64,7 @@ class EditLoad {
 
   void Run() {
     const Instant end = BootClock::now() + FromSeconds(options_.seconds);
+    fmt::print(stderr, "offering {} edits/s\n", options_.rate);
     next_edit_time_ = last_acknowledgement_time_ = BootClock::now();
     SubmitDueEdits(end);
     loop_.RunUntil([&] { return next_edit_time_ >= end && outstanding_count_ == 0; }, 24h);
@@ -76,7 +84,11 @@ class EditLoad {
     ++outstanding_count_;
     clients_[client_index % clients_.size()]->Send(request, timeout, [=, this](const HttpResponse& response) {
       --outstanding_count_;
-      if (response.status != 0 && response.status < 500) return callback(response);
+      if (response.status != 0 && response.status < 500) {
+        last_response_time_ = BootClock::now();
+        return callback(response);
+      }
+      if (BootClock::now() > last_response_time_ + kOutageTimeout) throw std::runtime_error(response.body);
       ++retry_count_;
       Send(request, timeout, client_index + 1, callback);
     });
@@ -185,6 +197,7 @@ class EditLoad {
   std::vector<Project> projects_;
   std::mt19937_64 random_{GenerateRandomNumber()};
   Instant next_edit_time_;
+  Instant last_response_time_ = BootClock::now();
   size_t outstanding_count_ = 0;
   size_t retry_count_ = 0;
   size_t refusal_count_ = 0;

@@ -10,6 +10,7 @@ using sequencer::StoreReadResult;
 using sequencer::StoreWriteResult;
 
 constexpr Duration kStatusInterval = 1s;
+constexpr Duration kDownStatusInterval = 50ms;
 constexpr Duration kWriteTimeout = 2s;
 constexpr Duration kReadTimeout = 10s;
 // Well above a commit's p99, and short enough to find a new leader soon after its election.
@@ -126,10 +127,11 @@ EtcdStore::EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::func
       after_callback_(std::move(after_callback)),
       client_(loop, config.controller().etcd_members(), config.tls(),
               Endpoint::ParseField("address", config.address() + ":1").address),
-      member_statuses_(client_.members().size()),
-      status_timer_(loop) {
-  PollMemberStatuses();
-  status_timer_.StartPeriodic(kStatusInterval, [this] { PollMemberStatuses(); });
+      member_statuses_(client_.members().size()) {
+  for (int index = 0; index < client_.members().size(); ++index) {
+    status_timers_.emplace_back(loop);
+    PollMemberStatus(index);
+  }
 }
 
 void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback) {
@@ -193,14 +195,14 @@ void EtcdStore::Read(const sequencer::KeyRange& range, ReadCallback callback) {
       ->StartAttempt();
 }
 
-void EtcdStore::PollMemberStatuses() {
-  for (int index = 0; index < client_.members().size(); ++index) {
-    client_.Call(index, etcd::kStatus, {}, kStatusInterval,
-                 [this, index](const etcd::CallStatus& status, const rpc::StatusResponse& response) {
-                   member_statuses_[index] = status.IsOk() ? std::optional(response) : std::nullopt;
-                   if (status.IsOk() && etcd::IsLeader(response)) preferred_member_index_ = index;
-                 });
-  }
+void EtcdStore::PollMemberStatus(int index) {
+  client_.Call(index, etcd::kStatus, {}, kStatusInterval,
+               [this, index](const etcd::CallStatus& status, const rpc::StatusResponse& response) {
+                 member_statuses_[index] = status.IsOk() ? std::optional(response) : std::nullopt;
+                 if (status.IsOk() && etcd::IsLeader(response)) preferred_member_index_ = index;
+                 status_timers_[index].StartAfter(status.IsOk() ? kStatusInterval : kDownStatusInterval,
+                                                  [this, index] { PollMemberStatus(index); });
+               });
 }
 
 void EtcdStore::WriteMetrics(MetricsWriter& writer) const {

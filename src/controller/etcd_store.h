@@ -5,6 +5,8 @@
 // That is safe because reads may be stale and every write is a compare-and-swap or idempotent.
 #pragma once
 
+#include <deque>
+
 #include "common/metrics.h"
 #include "etcd/client.h"
 #include "sequencer/log_store.h"
@@ -20,7 +22,7 @@ class EtcdStore final : public sequencer::LogStore {
   void Read(const sequencer::KeyRange& range, ReadCallback callback) override;
 
   void WriteMetrics(MetricsWriter& writer) const;
-  // By index in the configuration; empty for a member that did not answer in the last second.
+  // By index in the configuration; empty for a member that did not answer its last poll.
   const std::vector<std::optional<etcd::rpc::StatusResponse>>& member_statuses() const { return member_statuses_; }
   etcd::Client& client() { return client_; }
 
@@ -35,7 +37,7 @@ class EtcdStore final : public sequencer::LogStore {
                     const AttemptCallback<sequencer::StoreWriteResult>& callback);
   void AttemptBarrier(int member_index, sequencer::StoreWriteResult::Status status,
                       const AttemptCallback<sequencer::StoreWriteResult>& callback);
-  void PollMemberStatuses();
+  void PollMemberStatus(int index);
 
   EventLoop& loop_;
   std::function<void()> after_callback_;
@@ -43,7 +45,7 @@ class EtcdStore final : public sequencer::LogStore {
   int preferred_member_index_ = 0;
   std::vector<std::optional<etcd::rpc::StatusResponse>> member_statuses_;
   uint64_t repeated_attempt_count_ = 0;
-  Timer status_timer_;
+  std::deque<Timer> status_timers_;
 };
 
 }  // namespace epochwall::controller

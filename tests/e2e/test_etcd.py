@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from support.api import Response
+from support.api import ApiClient, Response
 from support.cluster import Cluster
 from support.control_plane import EditStream, edit_configs, find_etcd_leader
 from support.network import PrivateNetwork
@@ -36,7 +36,9 @@ def wait_for_promotion(cluster: Cluster, name: str) -> None:
 
 
 def create_network(cluster: Cluster) -> Response:
-    return cluster.admin.send("POST", "/v2.0/networks", {"network": {}})
+    """One attempt, on a new connection."""
+    return ApiClient(cluster.admin.urls, cluster.admin.ca_file, cluster.admin.token).send(
+        "POST", "/v2.0/networks", {"network": {}})
 
 
 def test_only_controllers_and_members_may_connect(cluster: Cluster) -> None:

@@ -82,7 +82,27 @@ uint32_t MirrorStore::ComputeChecksum(const Cell& cell) const {
   return hash;
 }
 
+// No entry has the slot kNoSlot, so its cell holds the clock.
 bool MirrorStore::Write(MirrorId id, Mirror& mirror, Slot slot, uint64_t sequence, packet::ByteSpan record) {
+  return slot == kNoSlot || WriteCell(id, mirror, slot, sequence, record);
+}
+
+packet::ByteSpan MirrorStore::Read(const Mirror& mirror, Slot slot) const {
+  packet::Reader reader(slot == kNoSlot ? packet::ByteSpan{} : ReadCell(mirror, slot));
+  return Record::ReadEncoded(reader);
+}
+
+bool MirrorStore::WriteClock(MirrorId id, Mirror& mirror, uint64_t sequence, uint32_t clock) {
+  std::array<uint8_t, sizeof(clock)> bytes;
+  packet::Store<uint32_t>(bytes.data(), clock);
+  return WriteCell(id, mirror, kNoSlot, sequence, bytes);
+}
+
+uint32_t MirrorStore::ReadClock(const Mirror& mirror) const {
+  return packet::Reader(ReadCell(mirror, kNoSlot)).Read<uint32_t>();
+}
+
+bool MirrorStore::WriteCell(MirrorId id, Mirror& mirror, Slot slot, uint64_t sequence, packet::ByteSpan content) {
   if (slot >= kMaxSlot) return false;
   const uint32_t index = slot / kCellsPerSegment;
   if (index >= mirror.segments.size()) mirror.segments.resize(index + 1);
@@ -96,19 +116,18 @@ bool MirrorStore::Write(MirrorId id, Mirror& mirror, Slot slot, uint64_t sequenc
   Cell& cell = GetCell(segment, slot);
   if (cell.GetSequence() >= sequence && cell.checksum == ComputeChecksum(cell)) return true;
   Cell staged{0, static_cast<uint32_t>(sequence), static_cast<uint16_t>(sequence >> 32), {}};
-  std::ranges::copy(record, staged.record.begin());
+  std::ranges::copy(content, staged.record.begin());
   staged.checksum = ComputeChecksum(staged);
   cell = staged;
   return true;
 }
 
-packet::ByteSpan MirrorStore::Read(const Mirror& mirror, Slot slot) const {
+packet::ByteSpan MirrorStore::ReadCell(const Mirror& mirror, Slot slot) const {
   uint8_t* segment = slot < GetSlotLimit(mirror) ? mirror.segments[slot / kCellsPerSegment] : nullptr;
   if (segment == nullptr) return {};
   const Cell& cell = GetCell(segment, slot);
   if (cell.record == decltype(cell.record){} || cell.checksum != ComputeChecksum(cell)) return {};
-  packet::Reader reader(cell.record);
-  return Record::ReadEncoded(reader);
+  return cell.record;
 }
 
 }  // namespace epochwall::conntrack

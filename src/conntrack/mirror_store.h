@@ -49,11 +49,16 @@ class MirrorStore {
   bool Write(MirrorId id, Mirror& mirror, Slot slot, uint64_t sequence, packet::ByteSpan record);
   // The encoded record; empty if there is none or it is corrupt.
   packet::ByteSpan Read(const Mirror& mirror, Slot slot) const;
+  // The owner's history clock at its latest push, or 0.
+  bool WriteClock(MirrorId id, Mirror& mirror, uint64_t sequence, uint32_t clock);
+  uint32_t ReadClock(const Mirror& mirror) const;
   static Slot GetSlotLimit(const Mirror& mirror) { return mirror.segments.size() * kCellsPerSegment; }
 
  private:
   struct Cell;
 
+  packet::ByteSpan ReadCell(const Mirror& mirror, Slot slot) const;
+  bool WriteCell(MirrorId id, Mirror& mirror, Slot slot, uint64_t sequence, packet::ByteSpan content);
   static Cell& GetCell(uint8_t* segment, Slot slot);
   uint32_t ComputeChecksum(const Cell& cell) const;
 

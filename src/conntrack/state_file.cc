@@ -57,7 +57,7 @@ StateFile::Header* StateFile::AttachHeader(std::string_view identity, uint64_t s
   if (header->magic != kMagic || header->version != kFormatVersion ||
       header->digest != ComputeDigest(header->salt, identity)) {
     was_discarded_ = size != 0;
-    *header = {kMagic, kFormatVersion, 0, seed, ComputeDigest(seed, identity)};
+    *header = {kMagic, kFormatVersion, 0, 0, seed, ComputeDigest(seed, identity)};
   }
   return header;
 }

@@ -48,6 +48,10 @@ class StateFile {
   // Seconds during which entries aged. It stands still while no process runs.
   uint32_t GetClock() const { return header_->clock; }
   void SetClock(uint32_t seconds) { header_->clock = seconds; }
+  // The same seconds, counted over the host's whole history, including files that were lost. It dates the table's
+  // copies against each other.
+  uint32_t GetHistoryClock() const { return header_->clock + header_->history_offset; }
+  void SetHistoryClock(uint32_t seconds) { header_->history_offset = seconds - header_->clock; }
 
   const Hasher& checksummer() const { return checksummer_; }
   // The storage was not empty, but corrupt, foreign or of another format version.
@@ -56,8 +60,9 @@ class StateFile {
  private:
   struct Header {
     std::array<char, 8> magic;
-    uint32_t version;
+    uint64_t version;
     uint32_t clock;
+    uint32_t history_offset;
     uint64_t salt;
     std::array<char, 32> digest;  // SHA-256 of the salt and the identity.
   };

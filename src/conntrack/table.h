@@ -65,6 +65,7 @@ class Table {
   std::vector<Slot>& changed_slots() { return changed_slots_; }
   void MarkChanged(Slot slot) { changed_slots_.push_back(slot); }
 
+  uint32_t GetHistoryClock() const { return file_.GetHistoryClock(); }
   size_t size() const { return size_; }
   uint32_t max_entries() const { return max_entries_; }
   size_t GetIndexMemoryUsage() const { return index_.GetMemoryUsage(); }

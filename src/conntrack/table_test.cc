@@ -194,11 +194,11 @@ TEST_F(MirrorStoreTest, LatestSequenceWinsInAnyOrderAndSurvivesARestart) {
 TEST_F(MirrorStoreTest, BoundsSegmentsAndMirrors) {
   Mirror& mirror = mirrors.FindOrCreate(id);
   for (Slot index = 0; index < 5; ++index) {
-    EXPECT_EQ(mirrors.Write(id, mirror, index * MirrorStore::kCellsPerSegment, 1, Encode(2)), index < 4);
+    EXPECT_EQ(mirrors.Write(id, mirror, index * MirrorStore::kCellsPerSegment + 1, 1, Encode(2)), index < 4);
   }
   for (uint64_t stream = 10; stream < 20; ++stream) mirrors.FindOrCreate({id.owner, stream});
   EXPECT_EQ(mirrors.ListMirrors(id.owner).size(), MirrorStore::kMaxMirrorsPerOwner);
-  EXPECT_EQ(Read(mirrors, 0), Encode(2));
+  EXPECT_EQ(Read(mirrors, 1), Encode(2));
 }
 
 }  // namespace

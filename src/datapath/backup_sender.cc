@@ -68,6 +68,12 @@ void BackupSender::CollectChanges() {
   table_.changed_slots().clear();
 }
 
+void BackupSender::CheckHolder(Endpoint peer) {
+  for (const auto& stream : streams_) {
+    if (stream->target() == peer) stream->SendHeartbeatNow();
+  }
+}
+
 bool BackupSender::HandleAck(packet::Reader body) {
   const auto id = body.Read<uint64_t>();
   const BackupAck ack{body.Read<uint64_t>(), Instant(Duration(body.Read<uint64_t>())), body.Read<uint64_t>()};

@@ -19,6 +19,8 @@ class BackupSender {
   void SetCandidates(const std::vector<Endpoint>& candidates);
   // Takes the table's changed slots.
   void CollectChanges();
+  // `peer` may have restarted. If it holds a mirror, its next acknowledgement will tell.
+  void CheckHolder(Endpoint peer);
   // Returns false if `body` is malformed.
   bool HandleAck(packet::Reader body);
   void Tick();

@@ -35,6 +35,7 @@ class BackupStream {
 
   // A change that is not urgent waits for the next message, at most a heartbeat.
   void MarkChanged(conntrack::Slot slot, bool is_urgent);
+  void SendHeartbeatNow() { flush_time_ = context_.time.now; }
   void HandleAck(const BackupAck& ack);
   void Tick();
   Instant GetNextDeadline() const;

@@ -101,6 +101,7 @@ bool Datapath::Stages::HandleMessage(const packet::TunnelDatagram& message) {
     case MessageType::kBackupRelease:
       return record_server.HandleRelease(body);
     case MessageType::kInventoryRequest:
+      backup_sender.CheckHolder(peer);
       return record_server.HandleInventoryRequest(peer, body);
     case MessageType::kInventory:
       return recovery.HandleInventory(body);
@@ -204,7 +205,8 @@ Status Datapath::GetStatus() const {
           .max_entries = core.tracker.table().max_entries(),
           .attached_entry_count = stages_->attached_entry_count,
           .discarded_state_file = core.file.was_discarded(),
-          .missing_backup_count = stages_->backup_sender.CountMissingBackups(),
+          .missing_backup_count =
+              stages_->backup_sender.CountMissingBackups() + (stages_->recovery.MayLackMirrors() ? 1 : 0),
           .is_restoring = core.context.is_restoring};
 }
 

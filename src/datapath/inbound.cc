@@ -146,6 +146,9 @@ void Inbound::ProcessForAbsentPort(const InboundPacket& packet) {
 void Inbound::DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry) {
   if (!entry.IsAllowed()) [[unlikely]]
     return Drop(packet, {DropReason::kConnectionBlocked});
+  // The reversal that this answers was lost, and completing the handshake would hide a new connection in the old entry.
+  if (packet.ip.IsSynAck() && !entry.HasAny(Entry::kInitiator)) [[unlikely]]
+    return Drop(packet, {DropReason::kNoConnection});
   core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kRemote, packet.ip);
   Deliver(packet, core_.tracker.GetEffectiveEpoch(entry));
 }

@@ -68,7 +68,7 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, Slot slot) {
       .admission = {true, provenance.admission_epoch, provenance.admitting_rules.egress,
                     provenance.admitting_rules.ingress},
       .verdict = {verdict.IsAllowed(), judgement->epoch, verdict.egress_rule, verdict.ingress_rule},
-      .idle_seconds = core.tracker.GetIdleSeconds(entry),
+      .idle_seconds = core.tracker.GetIdleSeconds(slot),
   };
 }
 

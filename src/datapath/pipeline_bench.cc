@@ -20,6 +20,12 @@ constexpr size_t kCallSize = 256;
 constexpr size_t kTraceSize = 1 << 20;
 constexpr uint32_t kMaxEntries = 4'000'000;
 
+Duration GetCpuTime() {
+  timespec reading{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &reading);
+  return std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec);
+}
+
 class MappedStorage final : public conntrack::Storage {
  public:
   ~MappedStorage() override { munmap(bytes_, capacity_); }
@@ -137,12 +143,12 @@ class Testbed {
     switches_[1].tunnel.Clear();
   }
 
-  // Runs `work` on the measured switch, adding its duration to the total.
+  // Runs `work` on the measured switch, adding its CPU time to the total.
   template <typename Function>
   Duration Measure(Function work) {
-    const Instant start = BootClock::now();
+    const Duration start = GetCpuTime();
     work(*switches_[0].datapath, time_);
-    const Duration elapsed = BootClock::now() - start;
+    const Duration elapsed = GetCpuTime() - start;
     measured_time_ += elapsed;
     return elapsed;
   }

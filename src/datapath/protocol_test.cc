@@ -92,6 +92,18 @@ TEST_P(TcpTest, ReusesATupleInTheOppositeOrientationWhateverTheClocksSay) {
   EXPECT_FALSE(SendToServer(kTcpAck, 301, 901));
 }
 
+TEST_P(TcpTest, RestartDuringAReversedHandshakeDoesNotKeepTheOldOrientation) {
+  Handshake();
+  AllowReverse();
+  ASSERT_TRUE(SendToClient(kTcpSyn, 900, 0));
+  fleet.Kill(client.host_index);
+  fleet.Start(client.host_index);
+  EXPECT_FALSE(SendToServer(kTcpSyn | kTcpAck, 300, 901));
+  ASSERT_TRUE(SendToClient(kTcpSyn, 900, 0) && SendToServer(kTcpSyn | kTcpAck, 300, 901));
+  Revoke();
+  EXPECT_TRUE(SendToClient(kTcpAck, 901, 301));
+}
+
 class DatagramTest : public FleetTest {
  protected:
   std::vector<Bytes> BuildFragments(const Vm& source, const Vm& destination, uint16_t src_port, uint16_t dst_port) {

@@ -69,7 +69,8 @@ MergeResult Reconciler::Create(LocalPort& port, const HashedKey& key, Slot old_s
   return {slot, {DropReason::kTableFull}};
 }
 
-void Reconciler::Restore(const conntrack::Record& record) {
+void Reconciler::Restore(const conntrack::Record& record, uint32_t age_seconds) {
+  if (age_seconds > conntrack::GetTimeoutSeconds({.kind = record.key.kind, .flags = record.flags})) return;
   conntrack::Table& table = tracker_.table();
   LocalPort& port = ports_.FindOrCreate(record.key.port, tracker_.clock());
   const HashedKey key = table.Hash(record.key);
@@ -81,7 +82,8 @@ void Reconciler::Restore(const conntrack::Record& record) {
   } else if (!tracker_.IsExpired(slot)) {
     const Entry& entry = table.GetEntry(slot);
     const bool is_reversed = entry.remote_port == claim.remote_port && !IsSameConnection(entry, claim);
-    if (!(is_reversed ? WinsOrientation(claim, entry) : claim.birth > entry.birth)) return;
+    const bool is_fresher_copy = age_seconds == 0 && tracker_.IsFromStaleFile(slot);
+    if (!is_fresher_copy && !(is_reversed ? WinsOrientation(claim, entry) : claim.birth > entry.birth)) return;
   }
   if (tracker_.Install(port, key, slot, claim, {}) != kNoSlot) ++context_.counters.restored_connections;
 }

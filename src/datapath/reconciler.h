@@ -40,7 +40,8 @@ class Reconciler {
   // The newer of the own verdict on the claimed connection and the claim's stamp.
   Judgement JudgeClaim(const LocalPort& port, const HashedKey& key, const Claim& claim) const;
   // Installs an entry from a backup or from its port's previous host, unless a better one is here.
-  void Restore(const conntrack::Record& record);
+  // `age_seconds` is how far that copy is behind the latest one.
+  void Restore(const conntrack::Record& record, uint32_t age_seconds);
 
  private:
   static constexpr unsigned kUnconfirmed = Entry::kOpening | Entry::kGuessed | Entry::kRestored;

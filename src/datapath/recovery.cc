@@ -13,6 +13,8 @@ constexpr Duration kRoundDelayAfterRetarget = 2s;
 constexpr size_t kMaxFormerTargets = 8;
 // A mirror that turns up later than this would mostly bring back connections that have ended.
 constexpr Duration kLateFetchPeriod = 180s;
+// How long the first mirror found waits for news of a later one: two attempts.
+constexpr Duration kMirrorDatingTime = 50ms;
 constexpr int kMaxInquiryAttempts = 40;
 // A previous host can open connections until it applies the migration or loses its lease.
 constexpr Duration kSecondMigrationFetchDelay = lease::kEnforcementDeadline + 200ms;
@@ -23,7 +25,17 @@ int GetAwaitedAttempts(bool is_likely_source) { return is_likely_source ? kMaxIn
 }  // namespace
 
 Recovery::Recovery(Core& core, BackupSender& sender)
-    : core_(core), sender_(sender), has_old_entries_(core.tracker.table().size() > 0) {}
+    : core_(core),
+      sender_(sender),
+      has_mirrors_(!core.file.ListAttachedSegments(conntrack::SegmentLabel::Kind::kBackups).empty()),
+      state_file_clock_(core.file.GetHistoryClock()),
+      latest_clock_(state_file_clock_),
+      has_old_entries_(core.tracker.table().size() > 0) {}
+
+bool Recovery::MayLackMirrors() const {
+  constexpr Duration kNoticeTime = BackupStream::kHeartbeatInterval + 4 * BackupStream::kMinRetransmitTimeout;
+  return !has_mirrors_ && !sources_.empty() && core_.context.time.now - started_at_ < kNoticeTime;
+}
 
 void Recovery::SetSources(std::vector<Endpoint> sources) {
   sources_ = std::move(sources);
@@ -84,7 +96,8 @@ bool Recovery::HandleInventory(packet::Reader body) {
   const Inquiry inquiry = *found;
   inquiries_.erase(found);
   while (!body.rest().empty()) {
-    const TransferSource source{inquiry.peer, body.Read<uint64_t>(), inquiry.port, body.Read<uint32_t>()};
+    const TransferSource source{inquiry.peer, body.Read<uint64_t>(), inquiry.port, body.Read<uint32_t>(),
+                                body.Read<uint32_t>()};
     if (!body.is_valid()) return false;
     if (source.port == PortId{}) {
       HandleMirror(source);
@@ -103,10 +116,26 @@ bool Recovery::IsWorthFetching(uint64_t stream) const {
 
 void Recovery::HandleMirror(const TransferSource& source) {
   if (IsWorthFetching(source.stream)) {
-    StartTransfer(source);
+    found_mirrors_.push_back(source);
+    if (source.history_clock <= latest_clock_) return;
+    core_.file.SetHistoryClock(core_.file.GetHistoryClock() + (source.history_clock - latest_clock_));
+    latest_clock_ = source.history_clock;
+    core_.tracker.SetStateFileAge(latest_clock_ - state_file_clock_);
   } else if (!sender_.IsCurrentStream(source.stream)) {
     obsolete_mirrors_.insert({source.peer, source.stream});
   }
+}
+
+// A mirror may lag its owner's clock by a heartbeat.
+uint32_t Recovery::GetAge(const TransferSource& source) const {
+  return source.port == PortId{} && latest_clock_ - source.history_clock > 1 ? latest_clock_ - source.history_clock : 0;
+}
+
+void Recovery::StartMirrorTransfers() {
+  const bool is_first_alone = found_mirrors_.size() < kBackupCount && transfers_.empty() && fetched_streams_.empty();
+  if (is_first_alone && core_.context.time.now < started_at_ + kMirrorDatingTime && IsAwaitingInventory(PortId{}))
+    return;
+  for (const TransferSource& source : std::exchange(found_mirrors_, {})) StartTransfer(source);
 }
 
 void Recovery::StartTransfer(const TransferSource& source) {
@@ -125,7 +154,7 @@ bool Recovery::HandleFetchAnswer(packet::Reader body) {
   while (!body.rest().empty()) {
     const conntrack::Record record = conntrack::Record::Read(body);
     if (!body.is_valid()) return false;
-    core_.reconciler.Restore(record);
+    core_.reconciler.Restore(record, GetAge(transfer->source()));
     has_old_entries_ |= transfer->source().port == PortId{};
   }
   core_.held.RequestReplay();
@@ -135,6 +164,7 @@ bool Recovery::HandleFetchAnswer(packet::Reader body) {
 }
 
 void Recovery::FinishTransfers() {
+  if (!found_mirrors_.empty()) StartMirrorTransfers();
   std::erase_if(transfers_, [&](const Transfer& transfer) {
     const TransferSource& source = transfer.source();
     if (transfer.IsComplete() && source.port == PortId{}) {
@@ -149,11 +179,15 @@ void Recovery::FinishTransfers() {
   FinishWaits();
 }
 
-bool Recovery::IsAwaiting(PortId port) const {
+bool Recovery::IsAwaitingInventory(PortId port) const {
   const auto is_awaited = [&](const Inquiry& inquiry) {
     return inquiry.port == port && std::max(inquiry.attempt_count, 1) <= inquiry.awaited_attempts;
   };
-  return std::ranges::any_of(inquiries_, is_awaited) ||
+  return std::ranges::any_of(inquiries_, is_awaited);
+}
+
+bool Recovery::IsAwaiting(PortId port) const {
+  return IsAwaitingInventory(port) ||
          std::ranges::any_of(transfers_, [&](const Transfer& transfer) { return transfer.source().port == port; });
 }
 

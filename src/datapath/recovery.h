@@ -29,6 +29,8 @@ class Recovery {
   // Each returns false if `body` is malformed.
   bool HandleInventory(packet::Reader body);
   bool HandleFetchAnswer(packet::Reader body);
+  // For a start without a state file: the owners of the mirrors that it held may not have noticed yet.
+  bool MayLackMirrors() const;
   void Tick();
   Instant GetNextDeadline() const;
 
@@ -56,9 +58,12 @@ class Recovery {
   void StartRound();
   void SendInquiries();
   void HandleMirror(const TransferSource& source);
+  void StartMirrorTransfers();
   void StartTransfer(const TransferSource& source);
   bool IsWorthFetching(uint64_t stream) const;
+  bool IsAwaitingInventory(PortId port) const;
   bool IsAwaiting(PortId port) const;
+  uint32_t GetAge(const TransferSource& source) const;
   void FinishTransfers();
   void FinishWaits();
   void ReleaseObsoleteMirrors();
@@ -70,9 +75,14 @@ class Recovery {
   Instant started_at_ = Instant::max();
   Instant next_round_ = Instant::max();
   std::vector<Inquiry> inquiries_;
+  std::vector<TransferSource> found_mirrors_;  // The first waits for a second, to be dated against it.
   std::list<Transfer> transfers_;
   std::vector<Wait> waits_;
   std::set<uint64_t> fetched_streams_;
+  bool has_mirrors_;
+  // History clocks.
+  uint32_t state_file_clock_;
+  uint32_t latest_clock_;
   bool has_old_entries_;  // From the state file or a mirror.
   std::set<ObsoleteMirror> obsolete_mirrors_;
   Instant last_restore_time_ = Instant::min();

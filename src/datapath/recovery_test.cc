@@ -92,6 +92,31 @@ TEST_P(RecoveryTest, StaleStateFileIsCompletedFromBackups) {
   EXPECT_EQ(CountEntries(), 2);
 }
 
+TEST_P(RecoveryTest, StaleFilesAndMirrorsDoNotBringBackExpiredEntries) {
+  ASSERT_TRUE(PassesToServer(packet::kTcpSyn));
+  fleet.Run(100ms);
+  const size_t holder = ListBackupHosts(0)[0];
+  const Bytes old_file = fleet.CopyStateFile(0);
+  const Bytes old_holder_file = fleet.CopyStateFile(holder);
+  fleet.Run(200s);
+  fleet.Wipe(0, old_file);
+  fleet.Wipe(holder, old_holder_file);
+  for (const size_t index : {size_t{0}, holder}) fleet.Start(index);
+  fleet.Run(10s);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(RecoveryTest, StaleFileDoesNotShortenALiveConnection) {
+  ASSERT_TRUE(Connect());
+  const Bytes old_file = fleet.CopyStateFile(0);
+  fleet.Run(150s);
+  ASSERT_TRUE(PassesToServer());
+  fleet.Wipe(0, old_file);
+  fleet.Start(0);
+  fleet.Run(150s);
+  EXPECT_EQ(CountEntries(), 2);
+}
+
 TEST_P(RecoveryTest, ForeignStateFileIsDiscarded) {
   ASSERT_TRUE(Connect());
   fleet.Wipe(3, fleet.CopyStateFile(client.host_index));
@@ -203,6 +228,15 @@ TEST_P(SameHostBackupTest, ReportsMissingBackups) {
   EXPECT_EQ(fleet.GetDatapath(0).GetStatus().missing_backup_count, 2);
 }
 
+TEST_P(SameHostBackupTest, WipedHolderReportsMissingBackupsUntilItsOwnersHaveNoticed) {
+  const size_t holder = ListBackupHosts(0)[0];
+  WipeAndStart({holder});
+  fleet.Run(100ms);
+  EXPECT_GT(fleet.GetDatapath(holder).GetStatus().missing_backup_count, 0);
+  fleet.Run(1s);
+  EXPECT_EQ(fleet.GetDatapath(holder).GetStatus().missing_backup_count, 0);
+}
+
 TEST_P(SameHostBackupTest, BackupsLeaveDrainingHosts) {
   ASSERT_TRUE(Connect());
   const std::vector<size_t> holders = ListBackupHosts(0);
@@ -263,7 +297,8 @@ TEST_P(TwoHostRecoveryTest, SimultaneousOpenConverges) {
     Send(client, Build(client, server, {kClientPort, kServerPort, flags}));
     Send(server, Build(server, client, {kServerPort, kClientPort, flags}));
     fleet.Run(30ms);
-    EXPECT_EQ(fleet.TakeDeliveries().size(), 2);
+    // The end that becomes the responder gets no SYN-ACK; the ACK completes its handshake.
+    EXPECT_EQ(fleet.TakeDeliveries().size(), GetParam().is_tcp && flags == (packet::kTcpSyn | packet::kTcpAck) ? 1 : 2);
   }
   EXPECT_EQ(ListConnections(0).at(0).initiator_port, ListConnections(1).at(0).initiator_port);
 }

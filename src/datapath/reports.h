@@ -79,7 +79,8 @@ struct Status {
   size_t max_entries = 0;
   size_t attached_entry_count = 0;  // Found in the state file at start.
   bool discarded_state_file = false;
-  size_t missing_backup_count = 0;  // Of the copies that the cluster has hosts for: no target, or not caught up.
+  // Backup streams that have not caught up, and 1 while other switches may not know that this one lost their mirrors.
+  size_t missing_backup_count = 0;
   bool is_restoring = false;
 };
 

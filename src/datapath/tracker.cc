@@ -39,10 +39,15 @@ void Tracker::AdvanceClock(Instant previous) {
   file_.SetClock(clock_);
 }
 
+uint32_t Tracker::GetIdleSeconds(Slot slot) const {
+  const auto idle_seconds = static_cast<int32_t>(clock_ - table_.GetEntry(slot).last_seen);
+  return std::max(idle_seconds, 0) + (IsFromStaleFile(slot) ? state_file_age_ : 0);
+}
+
 bool Tracker::IsExpired(Slot slot) const {
-  const Entry& entry = table_.GetEntry(slot);
-  return MayHaveExpired(entry) && GetIdleSeconds(entry) > conntrack::GetTimeoutSeconds(entry) &&
-         FindPendingReversal(slot) == nullptr;
+  const uint32_t idle_seconds = GetIdleSeconds(slot);
+  return idle_seconds > conntrack::kMinTimeoutSeconds &&
+         idle_seconds > conntrack::GetTimeoutSeconds(table_.GetEntry(slot)) && FindPendingReversal(slot) == nullptr;
 }
 
 bool Tracker::IsRemotePortDeleted(Slot slot) const {
@@ -88,6 +93,7 @@ Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
   }
   Entry& entry = table_.GetEntry(slot);
   if (table_.IsUnchecked(slot)) {
+    entry.last_seen = clock_ - GetIdleSeconds(slot);
     table_.SetChecked(slot);
     entry.flags |= Entry::kRestored;
     entry.SetVerdict(false, 0);

@@ -69,9 +69,11 @@ class Tracker {
   bool IsStale(const LocalPort& port, Slot slot) const {
     return table_.GetEntry(slot).GetVerdictEpoch() < port.last_change || table_.IsUnchecked(slot);
   }
-  uint32_t GetIdleSeconds(const Entry& entry) const {
-    return std::max(static_cast<int32_t>(clock_ - entry.last_seen), 0);
-  }
+  uint32_t GetIdleSeconds(Slot slot) const;
+  // A mirror has shown that the host went on for `seconds` after the state file was last written. Those were not
+  // downtime, so they count toward the timeouts of the file's entries.
+  void SetStateFileAge(uint32_t seconds) { state_file_age_ = seconds; }
+  bool IsFromStaleFile(Slot slot) const { return state_file_age_ != 0 && table_.IsUnchecked(slot); }
 
   // A SYN against an entry's orientation. It replaces the entry only if the local VM answers with a SYN-ACK.
   void SetPendingReversal(Slot slot, const Claim& claim) { reversals_[slot] = {claim, clock_}; }
@@ -97,6 +99,7 @@ class Tracker {
   conntrack::StateFile& file_;
   uint32_t clock_;
   Duration clock_fraction_{};
+  uint32_t state_file_age_ = 0;
   conntrack::Table table_;
   absl::flat_hash_map<Slot, PendingReversal> reversals_;
 };

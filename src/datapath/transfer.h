@@ -20,6 +20,7 @@ struct TransferSource {
   uint64_t stream = 0;  // A mirror, or
   PortId port{};        // a port's entries.
   conntrack::Slot slot_limit = 0;
+  uint32_t history_clock = 0;  // Of a mirror.
 };
 
 class Transfer {

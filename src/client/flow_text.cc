@@ -13,7 +13,7 @@ constexpr size_t kShortIdLength = 8;
 
 std::string DescribeEnd(const json::value& end) {
   std::string text = GetText(end, "address");
-  if (const std::string l4_port = GetText(end, "l4_port"); !l4_port.empty()) {
+  if (const std::string l4_port = GetText(end, "l4_port"); !l4_port.empty() && l4_port != "0") {
     text = text.find(':') == std::string::npos ? fmt::format("{}:{}", text, l4_port)
                                                : fmt::format("[{}]:{}", text, l4_port);
   }

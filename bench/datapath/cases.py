@@ -30,7 +30,7 @@ def measure_roofline(source: Path) -> Figures:
         subprocess.run(["g++", "-O2", "-o", program, source], check=True)
         for size, segment_count in ((100, 1), (100, 32), (1400, 32)):
             output = subprocess.check_output([program, str(size), "32", str(segment_count)], text=True)
-            figures[f"{size} B x {segment_count} segments, Mpps per core"] = float(re.search(r"([\d.]+) Mpps", output)[1])
+            figures[f"{size} B x {segment_count}, Mpps per core"] = float(re.findall(r"([\d.]+) Mpps", output)[0])
     return figures
 
 
@@ -113,7 +113,7 @@ def measure_entry_memory(testbed: EpochwallTestbed, connection_count: int = 1_00
 
 
 def restart_under_load(testbed: EpochwallTestbed, wipe: bool) -> tuple[float, float]:
-    """Return the seconds from exec until packets pass both ways, and until the last packet of any connection is lost."""
+    """Return the seconds from exec until packets pass both ways, and until the last lost packet."""
     cluster, window_seconds = testbed.cluster, 0.002
     command = Path(f"/proc/{testbed.get_process_id()}/cmdline").read_text().split("\0")[:-1]
     cluster.wait_until_switches_recovered()
@@ -130,7 +130,7 @@ def restart_under_load(testbed: EpochwallTestbed, wipe: bool) -> tuple[float, fl
         process.kill()
         process.wait()
         cluster.start_nodes("switch-0")
-    lossy_count = max(index + 1 for index, window in enumerate(report["windows"]) if window["received"] < window["sent"])
+    lossy_count = max(count for count, window in enumerate(report["windows"], 1) if window["received"] < window["sent"])
     first_time = report["both_ways_time"]
     return first_time - start_time, max(first_time, report["start_time"] + lossy_count * window_seconds) - start_time
 
@@ -160,10 +160,11 @@ def run_iperf3(client_namespace: str, server_namespace: str, server_address: str
 def measure_tcp_stream(testbed: Testbed) -> Figures:
     if not isinstance(testbed, EpochwallTestbed):
         with attach_namespaces(testbed) as namespaces:
-            return run_iperf3(*namespaces, testbed.hosts[1]["vms"][0]["address"])
+            return run_iperf3(namespaces[0], namespaces[1], testbed.hosts[1]["vms"][0]["address"])
     with ExitStack() as stack:
         vms = [NamespaceVm(testbed.tenant, index, [testbed.group_id]) for index in range(2)]
         for vm in vms:
             stack.callback(vm.close)
             testbed.cluster.run_command("port", "attach", vm.id, "--netns", vm.name)
-        return run_iperf3(vms[0].name, vms[1].name, vms[1].address)
+        figures = run_iperf3(vms[0].name, vms[1].name, vms[1].address)
+    return figures

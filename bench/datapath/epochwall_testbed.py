@@ -22,7 +22,8 @@ class EpochwallTestbed(Testbed):
     """Every VM is in one group, which allows TCP port 80 from an address group that covers them all."""
 
     def __init__(self, cluster: Cluster) -> None:
-        super().__init__(cluster.directory, [], allocate_shard_addresses(), lambda: cluster.get_process_id("switch-0"))
+        super().__init__(cluster.directory, [], allocate_shard_addresses(), lambda: cluster.get_process_id("switch-0"),
+                         [cluster.get_process_id(name) for name in cluster.get_node_names("switch")[1:]])
         self.cluster = cluster
         self.tenant = Tenant(cluster)
         self.api = self.tenant.api
@@ -31,8 +32,9 @@ class EpochwallTestbed(Testbed):
         self.subnet_id = self.api.create_resource(
             "subnet", network_id=self.network_id, ip_version=4, cidr="10.0.0.0/8")["id"]
         self.group_id = self.tenant.create_security_group()
-        self.address_group_id = self.api.create_resource("address_group", name="clients", addresses=["10.0.0.0/8"])["id"]
-        self.tenant.create_rule(self.group_id, protocol="tcp", dst_port=80, remote_address_group_id=self.address_group_id)
+        self.address_group_id = self.api.create_resource("address_group", addresses=["10.0.0.0/8"])["id"]
+        self.tenant.create_rule(self.group_id, protocol="tcp", dst_port=80,
+                                remote_address_group_id=self.address_group_id)
         self.hosts = [self._create_host(index, switch) for index, switch in enumerate(cluster.get_nodes("switch"))]
         cluster.admin.wait_until_enforced()
         cluster.wait_until_switches_recovered()

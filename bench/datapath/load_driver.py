@@ -1,6 +1,7 @@
 """Runs datapath-load against a testbed, and checks the verdicts."""
 
 import json
+import os
 import socket
 import subprocess
 from collections.abc import Callable
@@ -12,8 +13,9 @@ from support.programs import BUILD_DIRECTORY
 
 Report = dict[str, Any]
 
-SHARD_COUNT = 2
+SHARD_COUNT = 4
 VMS_PER_HOST = 8
+PEER_CORE_COUNT = 12
 MAX_LOSS_RATIO = 0.001
 STEP_SECONDS = 1.0
 RATE_STEP = 1.25
@@ -39,9 +41,24 @@ class Testbed:
     hosts: list[Report]
     shard_addresses: list[str]
     get_process_id: Callable[[], int]
+    peer_process_ids: list[int] = field(default_factory=list)
+    load_cores: list[int] = field(default_factory=lambda: sorted(os.sched_getaffinity(0)))
     default_options: Report = field(default_factory=dict)
     open_rate: float = 100_000
     connection_count: int = 0
+
+    def isolate_switch(self) -> None:
+        """Give the switch under test a core of its own, and keep its peers off that core and off the load's.
+
+        On loopback the sender pays for waking the receiver, which between machines it does not. Peers that share few
+        cores under SCHED_BATCH are woken without an interrupt, which removes most of that cost.
+        """
+        *other_cores, own_core = self.load_cores
+        self.load_cores = other_cores[:2 * SHARD_COUNT + 1]
+        os.sched_setaffinity(self.get_process_id(), [own_core])
+        for process_id in self.peer_process_ids:
+            os.sched_setaffinity(process_id, other_cores[len(self.load_cores):][:PEER_CORE_COUNT])
+            os.sched_setscheduler(process_id, os.SCHED_BATCH, os.sched_param(0))
 
     def start_load(self, **options: object) -> subprocess.Popen[str]:
         """Return once the first packet is about to be sent. `options` are datapath-load's."""
@@ -51,8 +68,8 @@ class Testbed:
                    **self.default_options, **options}
         arguments = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
         process = subprocess.Popen([BUILD_DIRECTORY / "bin" / "datapath-load", *arguments], stdout=subprocess.PIPE,
-                                   text=True)
-        assert process.stdout.readline() == "started\n", "datapath-load did not start"
+                                   text=True, preexec_fn=lambda: os.sched_setaffinity(0, self.load_cores))
+        assert process.stdout and process.stdout.readline() == "started\n", "datapath-load did not start"
         return process
 
     def run_load(self, **options: object) -> Report:
@@ -89,6 +106,7 @@ class Testbed:
 
 
 def finish_load(process: subprocess.Popen[str]) -> Report:
+    assert process.stdout
     report = json.loads(process.stdout.read())
     assert process.wait() == 0
     assert report["wrong"] == 0, f"{report['wrong']} denied, damaged or misdelivered packets arrived"

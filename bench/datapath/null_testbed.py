@@ -34,4 +34,5 @@ def run_null_forwarders(host_count: int) -> Iterator[Testbed]:
                 {"address": address, "port_number": int(ipaddress.ip_address(address))} for address in addresses]})
         time.sleep(0.5)
         yield Testbed(Path(stack.enter_context(tempfile.TemporaryDirectory())), hosts, shard_addresses,
-                      lambda: processes[0].pid, {"denied_share": 0})
+                      lambda: processes[0].pid, [process.pid for process in processes[1:]],
+                      default_options={"denied_share": 0})

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures Epochwall's datapath beside the UDP roofline, a null forwarder and Open vSwitch, with real sockets.
 
-Needs root, `make build` with tests, about 12 idle cores, and the packages openvswitch-switch, ethtool and iperf3.
+Needs root, `make build` with tests, 24 idle cores, and the packages openvswitch-switch, ethtool and iperf3.
 Everything runs in private network namespaces. The systems alternate, and every repetition is reported.
 """
 
@@ -40,6 +40,7 @@ def measure_few_peers(testbed: cases.Testbed, first_rate: float) -> Results:
 
 
 def measure_scattered(testbed: cases.Testbed) -> Results:
+    testbed.isolate_switch()
     yield "small packets", cases.measure_throughput(testbed, 150_000)
     yield "latency at 100 kpps", cases.measure_latency(testbed, 100_000)
 
@@ -60,6 +61,7 @@ def run_ovs_suite(_: argparse.Namespace) -> Results:
     with run_open_vswitch() as testbed:
         yield from measure_few_peers(testbed, 120_000)
         yield "new connections", cases.measure_new_connections(testbed, 40_000, seconds=1)
+    with run_open_vswitch() as testbed:
         yield "one TCP stream", cases.measure_tcp_stream(testbed)
 
 
@@ -99,7 +101,7 @@ SUITES: dict[str, Callable[[argparse.Namespace], Results]] = {
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--roofline", type=Path, help="the source file udp_roofline.cc; without it, that row is skipped")
+    parser.add_argument("--roofline", type=Path, help="the file udp_roofline.cc; without it, that row is skipped")
     parser.add_argument("--suites", nargs="+", choices=SUITES, default=list(SUITES))
     parser.add_argument("--repetitions", type=int, default=3)
     parser.add_argument("--peer-count", type=int, default=512, help="for the scattered suites")

@@ -6,7 +6,7 @@ namespace {
 // The largest UDP payload on a 1,500-byte underlay. The VM link is loopback, and its frames are smaller anyway.
 constexpr size_t kMaxSegmentSize = 1472;
 // These bound how long a packet waits for its batch, and how long an edit waits for the thread.
-constexpr Duration kMaxReceiveTime = 400us;
+constexpr Duration kMaxReceiveTime = 2ms;
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 
 }  // namespace

@@ -81,12 +81,14 @@ void InjectFaults(const BenchOptions& options) {
   }
   for (const Fault& fault : faults) {
     if (fault.error.empty()) continue;
-    throw CommandError(ExitCode::kFailure, fmt::format("the fault at {:.1f} s failed: {}", ConvertToSeconds(fault.begin), fault.error));
+    throw CommandError(ExitCode::kFailure,
+                       fmt::format("the fault at {:.1f} s failed: {}", ConvertToSeconds(fault.begin), fault.error));
   }
 }
 
 CLI::Option* AddWorkloadOption(CLI::App& command, BenchOptions& options) {
-  return command.add_option("--workload", options.workload_file, "The workload file (see docs/benchmark.md)")->type_name("FILE");
+  return command.add_option("--workload", options.workload_file, "The workload file (see docs/benchmark.md)")
+      ->type_name("FILE");
 }
 
 CLI::Option* AddStartTimeOption(CLI::App& command, BenchOptions& options) {
@@ -103,9 +105,13 @@ void RegisterCommands(CLI::App& app) {
   AddWorkloadOption(bench, *options);
   bench.add_option("--report", options->report_file, "Write the full report here, as JSON")->type_name("FILE");
   CLI::Option* state_directory =
-      bench.add_option("--state-dir", options->state_directory, "Use this running cluster instead of a temporary one")->type_name("DIR");
-  bench.add_flag("--keep-policy", options->keeps_policy, "Leave the workload's projects in the cluster")->needs(state_directory);
-  bench.add_option("--log-dir", options->log_directory, "Keep the temporary cluster's logs here")->type_name("DIR")->excludes(state_directory);
+      bench.add_option("--state-dir", options->state_directory, "Use this running cluster instead of a temporary one")
+          ->type_name("DIR");
+  bench.add_flag("--keep-policy", options->keeps_policy, "Leave the workload's projects in the cluster")
+      ->needs(state_directory);
+  bench.add_option("--log-dir", options->log_directory, "Keep the temporary cluster's logs here")
+      ->type_name("DIR")
+      ->excludes(state_directory);
   AddStartTimeOption(bench, *options);
 
   CLI::App& faults = *bench.add_subcommand("faults", "Inject a workload's faults into this machine's nodes");
@@ -120,9 +126,8 @@ void RegisterCommands(CLI::App& app) {
     RunBench(workload::ReadWorkload(options->workload_file), *options);
   });
 
-  app.add_subcommand("demo", "Run traffic under constant edits on a small temporary cluster, and kill a switch")->callback([] {
-    RunBench(workload::ParseWorkload(kDemoWorkload), {});
-  });
+  app.add_subcommand("demo", "Run traffic under constant edits on a small temporary cluster, and kill a switch")
+      ->callback([] { RunBench(workload::ParseWorkload(kDemoWorkload), {}); });
 }
 
 }  // namespace epochwall::bench

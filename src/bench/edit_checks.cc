@@ -46,12 +46,13 @@ Reading MakeRuleReading(const Deployment& deployment, const workload::ReferenceP
 }
 
 Reading MakePortReading(const Deployment& deployment, uint32_t tenant) {
-  return {"/v2.0/ports?fields=id&fields=security_groups", deployment.projects[tenant].token, "ports",
-          [](const json::value& ports, Entries& entries) {
-            for (const json::value& port : ports.as_array()) {
-              entries.insert(DescribePort(port.at("id").as_string().c_str(), port.at("security_groups").as_array().size()));
-            }
-          }};
+  return {
+      "/v2.0/ports?fields=id&fields=security_groups", deployment.projects[tenant].token, "ports",
+      [](const json::value& ports, Entries& entries) {
+        for (const json::value& port : ports.as_array()) {
+          entries.insert(DescribePort(port.at("id").as_string().c_str(), port.at("security_groups").as_array().size()));
+        }
+      }};
 }
 
 Reading MakeGroupReading(const Deployment& deployment, const workload::ReferencePolicy& policy, uint32_t index) {
@@ -128,8 +129,8 @@ void CheckEditOutcomes(const workload::Scenario& scenario, const std::vector<Edi
   for (uint32_t index = 0; index < outcomes.size(); ++index) {
     const EditOutcome& outcome = outcomes[index];
     const auto describe = [&] {
-      return fmt::format("edit {} at {:.3f} s: status {} after {} attempts: {}", index, scenario.edits[index].time * 1e-6,
-                         outcome.status, outcome.attempt_count, outcome.error);
+      return fmt::format("edit {} at {:.3f} s: status {} after {} attempts: {}", index,
+                         scenario.edits[index].time * 1e-6, outcome.status, outcome.attempt_count, outcome.error);
     };
     // A hostile tenant may exceed a quota or its rate, but nothing else may be wrong with its edits.
     const bool is_over_limit =

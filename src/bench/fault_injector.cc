@@ -68,7 +68,9 @@ NodeList SelectActiveControllers(const NodeList& controllers) {
 
 FaultInjector::FaultInjector(const cluster::ClusterDirectory& directory, const PrivateNetwork* network,
                              std::vector<Fault>& faults, Instant origin)
-    : directory_(directory), network_(network), faults_(faults), origin_(origin), dispatcher_([this] { DispatchFaults(); }) {}
+    : directory_(directory), network_(network), faults_(faults), origin_(origin), dispatcher_([this] {
+        DispatchFaults();
+      }) {}
 
 FaultInjector::~FaultInjector() {
   {
@@ -106,7 +108,8 @@ void FaultInjector::DispatchFaults() {
 }
 
 void FaultInjector::RunFault(Fault& fault, const std::string& name) {
-  const NodeList candidates = fault.spec->active_controller() ? directory_.GetNodes(cluster::kControllerRole) : fault.nodes;
+  const NodeList candidates =
+      fault.spec->active_controller() ? directory_.GetNodes(cluster::kControllerRole) : fault.nodes;
   NodeList nodes = SelectLocalNodes(directory_, candidates);
   fault.is_injected_here = nodes.size() == candidates.size();
   if (fault.spec->type() == Spec::RESTORE_OLD_FILES) {

@@ -23,7 +23,8 @@ std::vector<std::string> ListCandidates(const proto::Workload& workload, const c
     for (const cluster::Node* node : directory.GetNodes(role)) names.push_back(node->name());
   }
   if (names.empty()) {
-    throw std::invalid_argument(fmt::format("faults.role is \"{}\"; it must be etcd, controller, relay or switch", role));
+    throw std::invalid_argument(
+        fmt::format("faults.role is \"{}\"; it must be etcd, controller, relay or switch", role));
   }
   return names;
 }
@@ -37,8 +38,9 @@ std::vector<std::string> DrawTargets(std::vector<std::string> candidates, const 
     return entry != busy_until.end() && entry->second > fault.begin;
   });
   if (candidates.size() < count) {
-    throw std::invalid_argument(fmt::format("the fault at {} s needs {} nodes of role {}, but {} are free of other faults",
-                                            fault.begin * 1e-6, count, fault.spec->role(), candidates.size()));
+    throw std::invalid_argument(
+        fmt::format("the fault at {} s needs {} nodes of role {}, but {} are free of other faults", fault.begin * 1e-6,
+                    count, fault.spec->role(), candidates.size()));
   }
   random.Shuffle(candidates);
   candidates.resize(count);
@@ -83,11 +85,13 @@ std::vector<Fault> ScheduleFaults(const proto::Workload& workload, const cluster
     fault.slack = workload::ConvertSeconds(workload.external_fault_slack_s());
     std::set<std::string> names(spec->nodes().begin(), spec->nodes().end());
     if (spec->has_role()) {
-      for (std::string& name : DrawTargets(ListCandidates(workload, directory, spec->role()), fault, busy_until, random)) {
+      for (std::string& name :
+           DrawTargets(ListCandidates(workload, directory, spec->role()), fault, busy_until, random)) {
         names.insert(std::move(name));
       }
     }
-    for (const std::string& name : names) busy_until[name] = end + workload::ConvertSeconds(workload.recovery_limit_s());
+    for (const std::string& name : names)
+      busy_until[name] = end + workload::ConvertSeconds(workload.recovery_limit_s());
     ResolveNodes(directory, names, fault);
     faults.push_back(std::move(fault));
   }

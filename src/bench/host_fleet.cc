@@ -48,13 +48,14 @@ HostFleet::HostFleet(EventLoop& loop, const cluster::ClusterDirectory& directory
 
 void HostFleet::Connect(size_t host) {
   Link& link = links_[host];
-  link.connection = MessageLink::Connect(loop_, tls_, 0, link.address,
-                                         {.on_message = [this, host](std::string_view text) { HandleMessage(host, text); },
-                                          .on_close =
-                                              [&link](std::string_view reason) {
-                                                link.close_reason = reason;
-                                                link.connection.reset();
-                                              }});
+  link.connection =
+      MessageLink::Connect(loop_, tls_, 0, link.address,
+                           {.on_message = [this, host](std::string_view text) { HandleMessage(host, text); },
+                            .on_close =
+                                [&link](std::string_view reason) {
+                                  link.close_reason = reason;
+                                  link.connection.reset();
+                                }});
   for (const PendingRequest& request : link.pending) link.connection->Send(request.message);
 }
 
@@ -122,7 +123,8 @@ void HostFleet::CallAll(const std::function<void(size_t, proto::HostRequest&)>& 
   if (WaitUntil(loop_, [this] { return AreRequestsAnswered(); }, timeout)) return;
   for (size_t host = 0; host < links_.size(); ++host) {
     const Link& link = links_[host];
-    if (std::ranges::none_of(link.pending, [](const PendingRequest& request) { return request.handle != nullptr; })) continue;
+    if (std::ranges::none_of(link.pending, [](const PendingRequest& request) { return request.handle != nullptr; }))
+      continue;
     Fail(host, fmt::format("no response from {} within {} s{}{}", link.address.ToString(), ToSeconds(timeout),
                            link.close_reason.empty() ? "" : ": ", link.close_reason));
   }
@@ -160,8 +162,8 @@ HostFleet::Progress HostFleet::GetProgress() const {
 }
 
 bool HostFleet::AreClocksEstimated() const {
-  return std::ranges::all_of(links_,
-                             [](const Link& link) { return SharesClock(link) || link.sample_count >= kMinClockSampleCount; });
+  return std::ranges::all_of(
+      links_, [](const Link& link) { return SharesClock(link) || link.sample_count >= kMinClockSampleCount; });
 }
 
 std::vector<Duration> HostFleet::GetClockErrors() const {

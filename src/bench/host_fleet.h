@@ -35,7 +35,8 @@ class HostFleet {
   };
   using ResponseHandler = std::function<void(size_t host, proto::HostResponse&)>;
 
-  HostFleet(EventLoop& loop, const cluster::ClusterDirectory& directory, const cluster::NodeList& nodes, uint32_t run_id);
+  HostFleet(EventLoop& loop, const cluster::ClusterDirectory& directory, const cluster::NodeList& nodes,
+            uint32_t run_id);
 
   // Sends a request to every host that has not failed, and waits for the responses. A host that answers with an
   // error or not within `timeout` has failed.

@@ -36,8 +36,8 @@ HostPlanner::HostPlanner(const workload::Scenario& scenario)
   }
 
   const proto::Workload& workload = *scenario.workload;
-  setup_duration_ = std::max(
-      kMinPassDuration, ConvertSeconds(static_cast<double>(connection_count_) / workload.setup_connections_per_second()));
+  setup_duration_ = std::max(kMinPassDuration, ConvertSeconds(static_cast<double>(connection_count_) /
+                                                              workload.setup_connections_per_second()));
   RunTime sweep_begin = ConvertSeconds(workload.duration_s()) + workload::kProbeDuration;
   for (const auto& fault : workload::ListOccurrences(workload.faults())) {
     const RunTime margin = ConvertSeconds(workload.recovery_limit_s() + workload.external_fault_slack_s());
@@ -91,7 +91,8 @@ proto::HostPlan HostPlanner::MakePlan(uint32_t host, uint32_t run_id, std::span<
     *entry.mutable_pattern() = bundle.pattern;
     if (!bundle.pattern.has_probe_set()) continue;
     const std::vector<RunTime>& times = scenario_.probe_sets[bundle.pattern.probe_set()].edit_times;
-    (*plan.mutable_edits_by_probe_set())[bundle.pattern.probe_set()].mutable_times_us()->Assign(times.begin(), times.end());
+    (*plan.mutable_edits_by_probe_set())[bundle.pattern.probe_set()].mutable_times_us()->Assign(times.begin(),
+                                                                                                times.end());
   }
   return plan;
 }

@@ -84,7 +84,8 @@ class JudgingTest : public testing::Test, private host::PacketSink {
     std::vector<uint64_t> port_numbers(scenario_.vms.size());
     std::iota(port_numbers.begin(), port_numbers.end(), 0);
     for (uint32_t host = 0; host < workload_.host_count(); ++host) {
-      hosts_.push_back(std::make_unique<Host>(planner.MakePlan(host, 1, port_numbers), static_cast<PacketSink&>(*this)));
+      hosts_.push_back(
+          std::make_unique<Host>(planner.MakePlan(host, 1, port_numbers), static_cast<PacketSink&>(*this)));
     }
     for (RunTime setup_time = 0; setup_time < kSecond; setup_time += kStep) {
       for (const auto& host : hosts_) host->scheduler.AdvanceSetup(setup_time);
@@ -112,7 +113,8 @@ class JudgingTest : public testing::Test, private host::PacketSink {
 
  private:
   struct Host {
-    Host(proto::HostPlan host_plan, PacketSink& sink) : plan(std::move(host_plan)), stack(plan, sink), scheduler(plan, stack) {}
+    Host(proto::HostPlan host_plan, PacketSink& sink)
+        : plan(std::move(host_plan)), stack(plan, sink), scheduler(plan, stack) {}
 
     proto::HostPlan plan;
     host::GuestStack stack;
@@ -126,13 +128,19 @@ class JudgingTest : public testing::Test, private host::PacketSink {
   Delivery RouteCorrectly(const VmPacket& packet) const {
     const workload::Bundle& bundle = scenario_.bundles[packet.label->stream / 2];
     const workload::VerdictTimeline& timeline = record_.timelines[packet.label->stream / 2];
-    const int special_count = (scenario_.vms[bundle.client_vm].host == kSpecialHost) + (scenario_.vms[bundle.server_vm].host == kSpecialHost);
+    const int special_count =
+        (scenario_.vms[bundle.client_vm].host == kSpecialHost) + (scenario_.vms[bundle.server_vm].host == kSpecialHost);
     const RunTime delay = special_count == 2 ? special_host_delay_ : kApplyDelay;
-    const auto applied_count =
-        std::ranges::count_if(timeline.edits, [&](uint32_t edit) { return scenario_.edits[edit].time + delay <= now_; });
+    const auto applied_count = std::ranges::count_if(
+        timeline.edits, [&](uint32_t edit) { return scenario_.edits[edit].time + delay <= now_; });
     const bool is_allowed = timeline.is_initially_allowed == (applied_count % 2 == 0);
-    return {&bundle, &timeline, now_, packet, packet.label->stream % 2 ? bundle.client_vm : bundle.server_vm,
-            special_count > 0, is_allowed && packet.label->kind != PacketKind::kSpoofed};
+    return {&bundle,
+            &timeline,
+            now_,
+            packet,
+            packet.label->stream % 2 ? bundle.client_vm : bundle.server_vm,
+            special_count > 0,
+            is_allowed && packet.label->kind != PacketKind::kSpoofed};
   }
 
   void DeliverPackets(const std::function<void(Delivery&)>& apply_defect) {
@@ -156,7 +164,8 @@ class JudgingTest : public testing::Test, private host::PacketSink {
     CheckEditOutcomes(scenario_, record_.outcomes, record_.violations);
     const ExpectationBuilder expectations(record_);
     for (uint32_t host = 0; host < hosts_.size(); ++host) {
-      record_.hosts[host].findings = host::JudgePackets(hosts_[host]->stack, expectations.Build(host, planner.GetBundles(host)));
+      record_.hosts[host].findings =
+          host::JudgePackets(hosts_[host]->stack, expectations.Build(host, planner.GetBundles(host)));
       hosts_[host]->scheduler.AddCounters(record_.hosts[host].findings);
     }
     report_ = BuildReport(record_);
@@ -193,8 +202,10 @@ TEST_F(JudgingTest, CorrectNetworkPassesAndItsDelayIsBracketed) {
   EXPECT_THAT(FormatSummary(report_.as_object()), HasSubstr("PASSED"));
   EXPECT_GT(GetFigure("/traffic/packets/must_deliver"), 10'000);
   EXPECT_GT(GetFigure("/traffic/packets/must_drop"), 200);
-  EXPECT_THAT(GetFigure("/enforcement/by_width/1-9/last_old_verdict/max_ms"), testing::AllOf(testing::Ge(7), testing::Le(8)));
-  EXPECT_THAT(GetFigure("/enforcement/by_width/1-9/first_new_verdict/max_ms"), testing::AllOf(testing::Ge(8), testing::Le(9.5)));
+  EXPECT_THAT(GetFigure("/enforcement/by_width/1-9/last_old_verdict/max_ms"),
+              testing::AllOf(testing::Ge(7), testing::Le(8)));
+  EXPECT_THAT(GetFigure("/enforcement/by_width/1-9/first_new_verdict/max_ms"),
+              testing::AllOf(testing::Ge(8), testing::Le(9.5)));
 }
 
 TEST_F(JudgingTest, OneSlowHostSetsTheLatencyOfEveryEdit) {
@@ -223,7 +234,8 @@ TEST_F(JudgingTest, AdmittingADeniedConnectionViolatesP1) {
 }
 
 TEST_F(JudgingTest, OneLostPacketViolatesP2) {
-  EXPECT_THAT(Run(ChangeOnePacket([](Delivery& delivery) { delivery.is_delivered = false; })), ElementsAre("allowed_packet_lost"));
+  EXPECT_THAT(Run(ChangeOnePacket([](Delivery& delivery) { delivery.is_delivered = false; })),
+              ElementsAre("allowed_packet_lost"));
   EXPECT_EQ(GetFigure("/violations/P2"), 1);
   EXPECT_EQ(report_.at("passed"), false);
 }
@@ -250,25 +262,29 @@ TEST_F(JudgingTest, DeliveryToTheSameAddressInAnotherTenantViolatesP4) {
   const auto misdeliver = [&](Delivery& delivery) {
     const workload::Vm& intended = scenario_.vms[delivery.receiver_vm];
     for (uint32_t vm = 0; vm < workload_.vm_count(); ++vm) {
-      if (scenario_.vms[vm].address == intended.address && scenario_.vms[vm].tenant != intended.tenant) delivery.receiver_vm = vm;
+      if (scenario_.vms[vm].address == intended.address && scenario_.vms[vm].tenant != intended.tenant)
+        delivery.receiver_vm = vm;
     }
   };
   EXPECT_THAT(Run(misdeliver), testing::Contains("cross_tenant_delivery"));
 }
 
 TEST_F(JudgingTest, SpoofedPacketViolatesP4) {
-  EXPECT_THAT(Run([](Delivery& delivery) { delivery.is_delivered |= delivery.packet.label->kind == PacketKind::kSpoofed; }),
-              ElementsAre("spoofed_packet_delivered"));
+  EXPECT_THAT(
+      Run([](Delivery& delivery) { delivery.is_delivered |= delivery.packet.label->kind == PacketKind::kSpoofed; }),
+      ElementsAre("spoofed_packet_delivered"));
 }
 
 TEST_F(JudgingTest, CorruptPacketViolatesP4) {
-  EXPECT_THAT(Run(ChangeOnePacket([](Delivery& delivery) { delivery.is_corrupted = true; })), testing::Contains("corrupt_packet"));
+  EXPECT_THAT(Run(ChangeOnePacket([](Delivery& delivery) { delivery.is_corrupted = true; })),
+              testing::Contains("corrupt_packet"));
 }
 
 TEST_F(JudgingTest, LossIsExcusedWhileASwitchIsDownAndRecoveryIsTimed) {
   AddFault(proto::WorkloadFault::KILL, 3 * kSecond, 4 * kSecond);
   const auto drop_while_down = [](Delivery& delivery) {
-    delivery.is_delivered &= !delivery.involves_special_host || delivery.time < 3 * kSecond || delivery.time > 4'200'000;
+    delivery.is_delivered &=
+        !delivery.involves_special_host || delivery.time < 3 * kSecond || delivery.time > 4'200'000;
   };
   EXPECT_THAT(Run(drop_while_down), IsEmpty());
   EXPECT_NEAR(GetFigure("/faults/0/recovery_ms"), 200, 30);
@@ -288,7 +304,8 @@ TEST_F(JudgingTest, CutOffHostThatAdmitsConnectionsViolatesP1) {
 TEST_F(JudgingTest, EstablishedConnectionsMustFlowWithOneEndCutOff) {
   AddFault(proto::WorkloadFault::CUT_OFF, 3 * kSecond, 8 * kSecond);
   const auto drop_all = [](Delivery& delivery) {
-    delivery.is_delivered &= !delivery.involves_special_host || delivery.time < 4 * kSecond || delivery.time > 8 * kSecond;
+    delivery.is_delivered &=
+        !delivery.involves_special_host || delivery.time < 4 * kSecond || delivery.time > 8 * kSecond;
   };
   EXPECT_THAT(Run(drop_all), testing::Contains("allowed_packet_lost"));
 }
@@ -308,8 +325,9 @@ TEST_F(JudgingTest, BadEditOutcomesViolateP1) {
   record_.outcomes[order[31]].state = EditOutcome::State::kUnknown;
   workload::ViolationLog log;
   CheckEditOutcomes(scenario_, record_.outcomes, log);
-  EXPECT_THAT(log.violations(), ElementsAre(testing::Key(proto::EDIT_REFUSED), testing::Key(proto::EDIT_UNRESOLVED),
-                                            testing::Key(proto::EPOCH_DUPLICATED), testing::Key(proto::EPOCH_OUT_OF_ORDER)));
+  EXPECT_THAT(log.violations(),
+              ElementsAre(testing::Key(proto::EDIT_REFUSED), testing::Key(proto::EDIT_UNRESOLVED),
+                          testing::Key(proto::EPOCH_DUPLICATED), testing::Key(proto::EPOCH_OUT_OF_ORDER)));
 }
 
 TEST(ClockEstimateTest, KeepsTheShortestRoundTripUntilDriftOutweighsIt) {

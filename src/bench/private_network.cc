@@ -77,10 +77,10 @@ PrivateNetwork::PrivateNetwork() {
 // Dropping on input, not on output, keeps the sender from seeing an error, as in a real partition.
 void PrivateNetwork::Cut(const std::string& name, const cluster::NodeList& side,
                          const cluster::NodeList& other_side) const {
-  RunNft(fmt::format(
-      "table ip {0} {{\n chain input {{\n type filter hook input priority 0;\n"
-      " ip saddr {1} ip daddr {2} drop\n ip saddr {2} ip daddr {1} drop\n }}\n}}\n",
-      name, FormatAddressSet(side), FormatAddressSet(other_side)));
+  RunNft(
+      fmt::format("table ip {0} {{\n chain input {{\n type filter hook input priority 0;\n"
+                  " ip saddr {1} ip daddr {2} drop\n ip saddr {2} ip daddr {1} drop\n }}\n}}\n",
+                  name, FormatAddressSet(side), FormatAddressSet(other_side)));
 }
 
 void PrivateNetwork::Heal(const std::string& name) const { RunNft(fmt::format("delete table ip {}\n", name)); }

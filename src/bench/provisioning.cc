@@ -185,7 +185,8 @@ void DeleteInBatches(ApiClient& api, const Deployment& deployment, const std::ve
   const std::vector<size_t> bounds = SplitIntoBatches(paths.size(), get_weight);
   const auto make_request = [&](size_t batch) {
     std::vector<ApiRequest> operations;
-    for (size_t index = bounds[batch]; index < bounds[batch + 1]; ++index) operations.push_back({"DELETE", paths[index]});
+    for (size_t index = bounds[batch]; index < bounds[batch + 1]; ++index)
+      operations.push_back({"DELETE", paths[index]});
     return std::pair(MakeTransaction(operations), deployment.admin_token);
   };
   api.SendAll(bounds.size() - 1, kBatchConcurrency, make_request, [](size_t, const json::value&) {});
@@ -199,7 +200,8 @@ void DeletePolicy(ApiClient& api, const Deployment& deployment, const workload::
   const workload::Scenario& scenario = deployment.scenario;
   std::vector<std::string> ports, security_groups, address_groups, networks;
   for (uint32_t vm = 0; vm < scenario.vms.size(); ++vm) {
-    if (final_policy.GetPort(vm).exists) ports.push_back("/v2.0/ports/" + deployment.FormatId(scenario.vms[vm].port_id));
+    if (final_policy.GetPort(vm).exists)
+      ports.push_back("/v2.0/ports/" + deployment.FormatId(scenario.vms[vm].port_id));
   }
   for (const Tenant& tenant : scenario.tenants) {
     security_groups.push_back("/v2.0/security-groups/" + deployment.FormatId(tenant.base_group));

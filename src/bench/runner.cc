@@ -63,7 +63,8 @@ class Runner {
         record_{.scenario = scenario, .faults = ScheduleFaults(workload_, directory)} {
     for (const cluster::Node* node : directory.GetNodes()) ++record_.node_counts[node->role()];
     for (uint32_t host = 0; host < workload_.host_count(); ++host) {
-      record_.hosts.push_back({.machine = deployment_.hosts[host]->machine(), .connection_count = planner_.CountConnections(host)});
+      record_.hosts.push_back(
+          {.machine = deployment_.hosts[host]->machine(), .connection_count = planner_.CountConnections(host)});
     }
   }
 
@@ -77,9 +78,8 @@ class Runner {
       RunStep("judging", "Judging the record", [&] { JudgeRecord(); });
     }
     if (options_.deletes_policy) {
-      RunStep("deletion", "Deleting the policy", [&] {
-        TryStep("deleting the policy", [&] { DeletePolicy(api_, deployment_, policy_); });
-      });
+      RunStep("deletion", "Deleting the policy",
+              [&] { TryStep("deleting the policy", [&] { DeletePolicy(api_, deployment_, policy_); }); });
     }
     return BuildReport(record_);
   }
@@ -117,7 +117,8 @@ class Runner {
   void RequireAllHosts() const {
     for (uint32_t host = 0; host < workload_.host_count(); ++host) {
       if (fleet_.GetFailure(host).empty()) continue;
-      throw CommandError(ExitCode::kUnavailable, fmt::format("{} failed: {}", GetHostName(host), fleet_.GetFailure(host)));
+      throw CommandError(ExitCode::kUnavailable,
+                         fmt::format("{} failed: {}", GetHostName(host), fleet_.GetFailure(host)));
     }
   }
 
@@ -136,7 +137,8 @@ class Runner {
       if (std::exchange(last_count, count) != count) last_progress_time = BootClock::now();
       const std::string text = fmt::format("{} of {} connections are open", count, planner_.connection_count());
       if (BootClock::now() - last_progress_time > kSetupStallTimeout) {
-        throw CommandError(ExitCode::kFailure, fmt::format("only {}, and none opened in {} s", text, ToSeconds(kSetupStallTimeout)));
+        throw CommandError(ExitCode::kFailure,
+                           fmt::format("only {}, and none opened in {} s", text, ToSeconds(kSetupStallTimeout)));
       }
       if (IsProgressDue()) PrintProgress("  " + text);
     }
@@ -183,8 +185,9 @@ class Runner {
       SleepFor(std::min<Duration>(100ms, end - now));
       if (now < origin || !IsProgressDue()) continue;
       const HostFleet::Progress progress = fleet_.GetProgress();
-      PrintProgress(fmt::format("  {:5.1f} s: {} edits acknowledged, {} packets sent, {} delivered", ToSeconds(now - origin),
-                                edits.acknowledged_count(), progress.sent_count - initial.sent_count,
+      PrintProgress(fmt::format("  {:5.1f} s: {} edits acknowledged, {} packets sent, {} delivered",
+                                ToSeconds(now - origin), edits.acknowledged_count(),
+                                progress.sent_count - initial.sent_count,
                                 progress.received_count - initial.received_count));
     }
   }
@@ -214,7 +217,9 @@ class Runner {
         [&](size_t host, proto::HostRequest& request) {
           *request.mutable_judge() = expectations.Build(host, planner_.GetBundles(host));
         },
-        [&](size_t host, proto::HostResponse& response) { record_.hosts[host].findings = std::move(*response.mutable_findings()); },
+        [&](size_t host, proto::HostResponse& response) {
+          record_.hosts[host].findings = std::move(*response.mutable_findings());
+        },
         kHostTimeout);
     TryStep("reading the policy back", [&] { CheckStoredPolicy(api_, deployment_, policy_, record_.violations); });
     CheckNodesSurvived();

@@ -11,7 +11,8 @@ FileDescriptor StartConnecting(Endpoint server) {
   FileDescriptor connection(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_in address = server.ToSocketAddress();
   if (!connection.is_open() ||
-      (connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 && errno != EINPROGRESS)) {
+      (connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 &&
+       errno != EINPROGRESS)) {
     ThrowSystemError("open a slow connection to " + server.ToString());
   }
   return connection;

@@ -22,7 +22,8 @@ struct IntervalTotals {
 
   json::object DescribeLatency() const {
     json::object summary;
-    for (const auto& [name, fraction] : {std::pair("p50_ms", 0.5), std::pair("p99_ms", 0.99), std::pair("p999_ms", 0.999)}) {
+    for (const auto& [name, fraction] :
+         {std::pair("p50_ms", 0.5), std::pair("p99_ms", 0.99), std::pair("p999_ms", 0.999)}) {
       summary[name] = ConvertToMilliseconds(std::min<RunTime>(latencies.GetQuantile(fraction), max_latency));
     }
     summary["max_ms"] = ConvertToMilliseconds(max_latency);
@@ -76,7 +77,8 @@ json::object DescribeStalls(const RunRecord& record, size_t interval_count, std:
     if (IsDelayExpected(record, index * interval, (index + 1) * interval)) continue;
     for (size_t host = 0; host < stalls.size(); ++host) {
       const proto::HostFindings& findings = record.hosts[host].findings;
-      if (index < findings.series_size()) stalls[host] = std::max<RunTime>(stalls[host], findings.series(index).max_latency_us());
+      if (index < findings.series_size())
+        stalls[host] = std::max<RunTime>(stalls[host], findings.series(index).max_latency_us());
     }
   }
   json::object summary = SummarizeTimes(stalls);
@@ -85,8 +87,9 @@ json::object DescribeStalls(const RunRecord& record, size_t interval_count, std:
   const proto::Workload& workload = *record.scenario.workload;
   const auto longest = std::ranges::max_element(stalls);
   if (workload.has_max_forwarding_stall_ms() && ConvertToMilliseconds(*longest) > workload.max_forwarding_stall_ms()) {
-    failures.push_back(fmt::format("a packet to {} took {} ms; max_forwarding_stall_ms is {}", GetHostName(longest - stalls.begin()),
-                                   ConvertToMilliseconds(*longest), workload.max_forwarding_stall_ms()));
+    failures.push_back(fmt::format("a packet to {} took {} ms; max_forwarding_stall_ms is {}",
+                                   GetHostName(longest - stalls.begin()), ConvertToMilliseconds(*longest),
+                                   workload.max_forwarding_stall_ms()));
   }
   return summary;
 }
@@ -114,12 +117,14 @@ json::object DescribeSocketDrops(const RunRecord& record, std::vector<std::strin
 }
 
 std::map<std::string, uint64_t> SumCounters(const RunRecord& record) {
-  std::map<std::string, uint64_t> counters = {{"must_deliver", 0}, {"must_drop", 0}, {"must_refuse", 0}, {"lost", 0},
-                                              {"lost_in_fault_windows", 0}, {"planned", 0}, {"skipped", 0}};
+  std::map<std::string, uint64_t> counters = {
+      {"must_deliver", 0},          {"must_drop", 0}, {"must_refuse", 0}, {"lost", 0},
+      {"lost_in_fault_windows", 0}, {"planned", 0},   {"skipped", 0}};
   for (const HostRecord& host : record.hosts) {
     for (const auto& [name, count] : host.findings.counters()) counters[name] += count;
     for (const proto::Violation& violation : host.findings.violations()) {
-      const bool is_loss = violation.kind() == proto::ALLOWED_PACKET_LOST || violation.kind() == proto::ALLOW_NOT_ENFORCED;
+      const bool is_loss =
+          violation.kind() == proto::ALLOWED_PACKET_LOST || violation.kind() == proto::ALLOW_NOT_ENFORCED;
       if (is_loss) counters["lost"] += violation.count();
     }
   }

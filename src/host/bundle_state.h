@@ -47,7 +47,7 @@ struct BundleState {
   uint32_t id;
   uint32_t tenant;
   const proto::TrafficPattern* pattern;
-  std::array<BundleEnd, 2> ends;  // Indexed by is_server.
+  std::array<BundleEnd, 2> ends;     // Indexed by is_server.
   std::vector<bool> is_established;  // At the client of a long-lived bundle.
 };
 

@@ -73,7 +73,8 @@ void GuestStack::Receive(std::span<const uint8_t> datagram, RunTime time) {
   if (!packet || !packet->label) {
     const bool is_reset = packet && (packet->tcp_flags & kTcpRst);
     violations_.Add(is_reset ? proto::RESET_RECEIVED : proto::CORRUPT_PACKET, [&] {
-      return fmt::format("at {} us: {:02x}", time, fmt::join(datagram.first(std::min<size_t>(datagram.size(), 72)), ""));
+      return fmt::format("at {} us: {:02x}", time,
+                         fmt::join(datagram.first(std::min<size_t>(datagram.size(), 72)), ""));
     });
     return;
   }
@@ -199,7 +200,8 @@ void GuestStack::SendScheduled(BundleState& bundle, bool is_from_server) {
 void GuestStack::SendData(BundleState& bundle, bool is_from_server, uint64_t index) {
   const proto::TrafficPattern& pattern = *bundle.pattern;
   const uint64_t burst_index = index / pattern.burst_packets();
-  const uint64_t round = burst_index / pattern.active_count() * pattern.burst_packets() + index % pattern.burst_packets();
+  const uint64_t round =
+      burst_index / pattern.active_count() * pattern.burst_packets() + index % pattern.burst_packets();
   VmPacket packet = MakeSegment(bundle, is_from_server, burst_index % pattern.active_count(), PacketKind::kData, round);
   Send(bundle, packet, true);
 

@@ -37,7 +37,8 @@ void HostService::AcceptLink(std::unique_ptr<MessageLink> link) {
   }
   const auto position = links_.insert(links_.end(), std::move(link));
   (*position)->Start({
-      .on_message = [this, position](std::string_view message) { (*position)->Send(HandleMessage(message).SerializeAsString()); },
+      .on_message =
+          [this, position](std::string_view message) { (*position)->Send(HandleMessage(message).SerializeAsString()); },
       .on_close = [this, position](std::string_view) { links_.erase(position); },
   });
 }
@@ -67,7 +68,8 @@ void HostService::HandleRequest(proto::HostRequest& request, proto::HostResponse
     LoadPlan(std::move(*request.mutable_load_plan()));
   }
   if (!run_ || run_->plan.run_id() != request.run_id()) {
-    throw std::invalid_argument(fmt::format("run {} is not loaded: the host restarted or has another run", request.run_id()));
+    throw std::invalid_argument(
+        fmt::format("run {} is not loaded: the host restarted or has another run", request.run_id()));
   }
   if (request.has_origin_ns()) SetOrigin(Instant(Duration(request.origin_ns())));
   response.set_established_count(run_->stack.established_count());

@@ -65,9 +65,7 @@ class BundleJudge {
   }
 
  private:
-  Phase& FindPhase(RunTime time) {
-    return *std::prev(std::ranges::upper_bound(phases_, time, {}, &Phase::begin));
-  }
+  Phase& FindPhase(RunTime time) { return *std::prev(std::ranges::upper_bound(phases_, time, {}, &Phase::begin)); }
 
   bool IsRefused(RunTime time) const {
     return std::ranges::any_of(expectation_.refused(),
@@ -84,7 +82,8 @@ class BundleJudge {
     return excuse;
   }
 
-  void AddViolation(proto::ViolationKind kind, bool is_from_server, const char* action, RunTime time, const Phase& phase) {
+  void AddViolation(proto::ViolationKind kind, bool is_from_server, const char* action, RunTime time,
+                    const Phase& phase) {
     totals_.violations.Add(kind, [&] {
       const bool is_initial = &phase == &phases_.front();
       return fmt::format("{} {} at {:.3f} s{}", bundle_.Describe(is_from_server), action, time * 1e-6,

@@ -93,7 +93,8 @@ std::optional<RunTime> TrafficScheduler::AdvanceRun(RunTime now) {
     SendStreams(now);
     stack_.CloseExpiredConnections(now);
     for (PacedPass& sweep : sweeps_) {
-      sweep.Advance(now, [&](BundleState& bundle, uint16_t connection) { stack_.SendServerRequest(bundle, connection); });
+      sweep.Advance(now,
+                    [&](BundleState& bundle, uint16_t connection) { stack_.SendServerRequest(bundle, connection); });
     }
     next_tick_ = GetNextTick(now);
   }
@@ -112,7 +113,8 @@ void TrafficScheduler::SendStreams(RunTime now) {
     if (lateness > kMaxLateness) {
       skipped_count_ += packet_count;
     } else {
-      for (uint32_t index = 0; index < packet_count; ++index) stack_.SendScheduled(*stream.bundle, stream.is_from_server);
+      for (uint32_t index = 0; index < packet_count; ++index)
+        stack_.SendScheduled(*stream.bundle, stream.is_from_server);
     }
     stream.time += stream.interval;
     streams_.push(stream);
@@ -137,7 +139,8 @@ void TrafficScheduler::SendProbes(RunTime now) {
         (has_next_edit && probe.time > probe.edit_times[1] - lead_time)) {
       if (!has_next_edit) continue;
       probe.edit_times = probe.edit_times.subspan(1);
-      const RunTime phase = workload::Random(probe.bundle->id + probe.edit_times[0]).DrawIndex(plan_.probe_interval_us());
+      const RunTime phase =
+          workload::Random(probe.bundle->id + probe.edit_times[0]).DrawIndex(plan_.probe_interval_us());
       probe.time = std::max(probe.edit_times[0] - lead_time + phase, now + 1);
     }
     probes_.push(probe);

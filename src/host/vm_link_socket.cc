@@ -110,8 +110,10 @@ bool VmLinkSocket::Receive(absl::FunctionRef<void(std::span<const uint8_t>, Inst
   std::array<Control, kReceiveBatchCount> controls;
   for (size_t index = 0; index < kReceiveBatchCount; ++index) {
     buffers[index] = {&receive_buffers_[index * kDatagramBufferSize], kDatagramBufferSize};
-    messages[index].msg_hdr = {
-        .msg_iov = &buffers[index], .msg_iovlen = 1, .msg_control = &controls[index], .msg_controllen = sizeof(Control)};
+    messages[index].msg_hdr = {.msg_iov = &buffers[index],
+                               .msg_iovlen = 1,
+                               .msg_control = &controls[index],
+                               .msg_controllen = sizeof(Control)};
   }
   const int count = recvmmsg(socket_.get(), messages.data(), messages.size(), MSG_DONTWAIT, nullptr);
   if (count <= 0) return false;
@@ -147,7 +149,8 @@ size_t VmLinkSocket::GetReceiveBufferSize() const {
 uint64_t VmLinkSocket::GetDropCount() const {
   std::array<uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t length = sizeof(values);
-  if (getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &length) != 0) ThrowSystemError("read SO_MEMINFO");
+  if (getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &length) != 0)
+    ThrowSystemError("read SO_MEMINFO");
   return values[SK_MEMINFO_DROPS];
 }
 

@@ -21,7 +21,7 @@ size_t GetIpHeaderSize(IpFamily family) { return family == IpFamily::kV4 ? kIpv4
 
 uint8_t GetWireProtocol(const VmPacket& packet) {
   return packet.protocol == IPPROTO_ICMP && packet.source.family == IpFamily::kV6 ? uint8_t{IPPROTO_ICMPV6}
-                                                                                 : packet.protocol;
+                                                                                  : packet.protocol;
 }
 
 uint8_t GetEchoType(IpFamily family, bool is_request) {
@@ -42,7 +42,8 @@ uint16_t ComputeTransportChecksum(const VmPacket& packet, const uint8_t* segment
   uint64_t pseudo_header_sum = 0;
   if (GetWireProtocol(packet) != IPPROTO_ICMP) {
     pseudo_header_sum = GetWireProtocol(packet) + size;
-    for (const uint64_t word : {packet.source.high, packet.source.low, packet.destination.high, packet.destination.low}) {
+    for (const uint64_t word :
+         {packet.source.high, packet.source.low, packet.destination.high, packet.destination.low}) {
       pseudo_header_sum += (word >> 32) + (word & 0xffffffff);
     }
   }
@@ -138,7 +139,8 @@ std::optional<VmPacket> ParsePacket(std::span<const uint8_t> bytes) {
   if (ComputeTransportChecksum(packet, segment, *size - GetIpHeaderSize(family)) != 0) return std::nullopt;
 
   if (packet.protocol == IPPROTO_ICMP) {
-    (segment[0] == GetEchoType(family, true) ? packet.source_port : packet.destination_port) = load_big_u16(segment + 4);
+    (segment[0] == GetEchoType(family, true) ? packet.source_port : packet.destination_port) =
+        load_big_u16(segment + 4);
   } else {
     packet.source_port = load_big_u16(segment);
     packet.destination_port = load_big_u16(segment + 2);

@@ -38,8 +38,8 @@ TEST(VmPacketTest, MatchesAnIndependentlyComputedDatagram) {
                         .source_port = 10000,
                         .destination_port = 53,
                         .payload_size = 0};
-  const std::vector<uint8_t> expected = {0x45, 0, 0, 28, 0,  0,  0,    0,    64, 17, 0x66, 0xbd, 10,   0,
-                                         0,    10, 10, 0, 0, 11, 0x27, 0x10, 0,  53, 0,    8,    0xc4, 0x84};
+  const std::vector<uint8_t> expected = {0x45, 0,  0,  28, 0, 0,  0,    0,    64, 17, 0x66, 0xbd, 10,   0,
+                                         0,    10, 10, 0,  0, 11, 0x27, 0x10, 0,  53, 0,    8,    0xc4, 0x84};
   EXPECT_EQ(Encode(packet), expected);
 }
 

@@ -95,8 +95,8 @@ void PlanFlood(Scenario& scenario, const Occurrence<Event>& occurrence, proto::T
     const uint32_t client_index = random.DrawIndex(tenant.vms.size());
     const uint32_t server_index = (client_index + 1 + random.DrawIndex(tenant.vms.size() - 1)) % tenant.vms.size();
     Bundle bundle{.client_vm = tenant.vms[client_index], .server_vm = tenant.vms[server_index]};
-    const bool is_udp = kind == proto::TrafficPattern::FLOOD_FRAGMENTS ||
-                        (kind == proto::TrafficPattern::FLOOD_FLOWS && pair % 2 == 1);
+    const bool is_udp =
+        kind == proto::TrafficPattern::FLOOD_FRAGMENTS || (kind == proto::TrafficPattern::FLOOD_FLOWS && pair % 2 == 1);
     bundle.pattern.set_kind(kind);
     bundle.pattern.set_protocol(is_udp ? IPPROTO_UDP : IPPROTO_TCP);
     bundle.pattern.set_server_port(kFloodPort);

@@ -14,9 +14,7 @@ constexpr size_t GetLatencyBin(uint32_t latency_us) {
   return 8 * shift + (latency_us >> shift);
 }
 
-constexpr uint64_t GetBinUpperBound(size_t bin) {
-  return bin < 8 ? bin : ((bin % 8 + 9) << (bin / 8 - 1)) - 1;
-}
+constexpr uint64_t GetBinUpperBound(size_t bin) { return bin < 8 ? bin : ((bin % 8 + 9) << (bin / 8 - 1)) - 1; }
 
 class LatencyBins {
  public:

@@ -146,8 +146,8 @@ void PlanMeasuredEdits(Scenario& scenario, Random& random) {
       toggles.emplace_back(scenario, tenants[toggles.size() % tenants.size()]);
     }
     for (size_t period = 0;; ++period) {
-      const RunTime time =
-          kFirstEditTime + ConvertSeconds((static_cast<double>(period) + random.DrawFraction()) / spec.edits_per_second());
+      const RunTime time = kFirstEditTime + ConvertSeconds((static_cast<double>(period) + random.DrawFraction()) /
+                                                           spec.edits_per_second());
       if (time >= end_time) break;
       toggles[period % toggles.size()].AddToggleEdit(time);
     }

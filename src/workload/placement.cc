@@ -93,8 +93,9 @@ void PlaceTenants(Scenario& scenario, Random& random) {
   const size_t other_count = workload.tenant_count() - scenario.tenants.size();
   const size_t min_vm_count = scenario.vms.size() + kMinTenantSize * other_count;
   if (workload.vm_count() < min_vm_count) {
-    throw std::invalid_argument(fmt::format("vm_count is {}, but the featured tenants and {} VMs for each other need {}",
-                                            workload.vm_count(), kMinTenantSize, min_vm_count));
+    throw std::invalid_argument(
+        fmt::format("vm_count is {}, but the featured tenants and {} VMs for each other need {}", workload.vm_count(),
+                    kMinTenantSize, min_vm_count));
   }
   // Rounding the running sum keeps the total exact.
   double exact_sum = 0;

@@ -62,7 +62,8 @@ void AddClientGroup(Scenario& scenario, uint32_t tenant_index, Random& random) {
   Tenant& tenant = scenario.tenants[tenant_index];
   const bool has_own_size = tenant.featured && tenant.featured->has_address_group_size();
   AddressGroup group{.id = scenario.AllocateId(), .tenants = {tenant_index}, .prefixes = {tenant.subnet}};
-  FillGroup(group.prefixes, has_own_size ? tenant.featured->address_group_size() : scenario.workload->address_group_size(),
+  FillGroup(group.prefixes,
+            has_own_size ? tenant.featured->address_group_size() : scenario.workload->address_group_size(),
             scenario.workload->address_overlap_share(), random);
   tenant.client_group = scenario.address_groups.size();
   scenario.address_groups.push_back(std::move(group));
@@ -104,8 +105,8 @@ void AddFillerRules(Scenario& scenario, Tenant& tenant, Random& random) {
   const bool has_own_count = tenant.featured && tenant.featured->has_rules_per_vm();
   const size_t rule_count = has_own_count ? tenant.featured->rules_per_vm() : scenario.workload->rules_per_vm();
   for (uint16_t index = 0; tenant.rules.size() < rule_count; ++index) {
-    Rule rule = MakeIngressRule(scenario, tenant, random.DrawChance(0.7) ? IPPROTO_TCP : IPPROTO_UDP,
-                                kFirstFillerPort + index);
+    Rule rule =
+        MakeIngressRule(scenario, tenant, random.DrawChance(0.7) ? IPPROTO_TCP : IPPROTO_UDP, kFirstFillerPort + index);
     if (index % 2 == 1) {
       rule.min_port = kFirstServicePort;
       rule.remote = Rule::Remote::kPrefix;

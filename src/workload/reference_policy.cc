@@ -58,10 +58,9 @@ bool ReferencePolicy::IsHalfAllowed(const Bundle& bundle, bool is_egress) const 
   for (const ObjectId group : {tenant.base_group, tenant.spare_group}) {
     if (group == tenant.spare_group && !ports_[vm].has_spare_group) continue;
     for (const Rule& rule : rules_.at(group)) {
-      const bool matches = rule.is_egress == is_egress &&
-                           (rule.protocol == 0 || rule.protocol == bundle.pattern.protocol()) &&
-                           (rule.min_port == 0 || (rule.min_port <= port && port <= rule.max_port)) &&
-                           MatchesRemote(rule, remote_vm);
+      const bool matches =
+          rule.is_egress == is_egress && (rule.protocol == 0 || rule.protocol == bundle.pattern.protocol()) &&
+          (rule.min_port == 0 || (rule.min_port <= port && port <= rule.max_port)) && MatchesRemote(rule, remote_vm);
       const std::pair<uint16_t, bool> rank(rule.priority, !rule.is_deny);
       if (matches && (!winner || rank < *winner)) winner = rank;
     }

@@ -62,9 +62,9 @@ struct Tenant {
   const proto::FeaturedTenant* featured = nullptr;
   IpPrefix subnet;
   ObjectId network_id = 0;
-  ObjectId base_group = 0;   // The security group of all its ports.
-  ObjectId spare_group = 0;  // Attached and detached by edits.
-  uint32_t client_group = 0;  // Index of the address group that covers its subnet.
+  ObjectId base_group = 0;              // The security group of all its ports.
+  ObjectId spare_group = 0;             // Attached and detached by edits.
+  uint32_t client_group = 0;            // Index of the address group that covers its subnet.
   uint32_t revocable_group = kNoIndex;  // Index in the workload and in Scenario::address_groups.
   std::vector<Rule> rules;
   std::vector<Site> sites;

@@ -72,7 +72,8 @@ void ValidateTraffic(const proto::TrafficClass& traffic) {
           name + " needs exactly one of connection_count and new_connections_per_second");
   Require(!is_long_lived || (traffic.protocol() != proto::TrafficClass::ICMP && !traffic.denied()),
           name + " is ICMP or denied, so it needs new_connections_per_second, not connection_count");
-  Require(traffic.protocol() != proto::TrafficClass::ICMP || !traffic.denied(), name + " is denied, so it must be TCP or UDP");
+  Require(traffic.protocol() != proto::TrafficClass::ICMP || !traffic.denied(),
+          name + " is denied, so it must be TCP or UDP");
   Require(traffic.protocol() == proto::TrafficClass::TCP || (traffic.idle_share() == 0 && traffic.stray_share() == 0),
           name + " sets idle_share or stray_share, which need the protocol TCP");
   RequireRange("traffic.connection_count", static_cast<double>(traffic.connection_count()), 0, 5e8);

@@ -72,7 +72,8 @@ class TrafficPlanner {
         free_vm_count += tenant.vms.size();
       }
     }
-    if (free_share < -1e-9) throw std::invalid_argument("the featured tenants' connection_share values exceed 1 in sum");
+    if (free_share < -1e-9)
+      throw std::invalid_argument("the featured tenants' connection_share values exceed 1 in sum");
     double sum = 0;
     for (const Tenant& tenant : scenario_.tenants) {
       sum += has_fixed_share(tenant) ? tenant.featured->connection_share()
@@ -87,7 +88,8 @@ class TrafficPlanner {
     return (traffic.connection_count() + kDefaultConnectionsPerPair - 1) / kDefaultConnectionsPerPair;
   }
 
-  static void FillLongLivedPattern(const proto::TrafficClass& traffic, double rate_share, proto::TrafficPattern& pattern) {
+  static void FillLongLivedPattern(const proto::TrafficClass& traffic, double rate_share,
+                                   proto::TrafficPattern& pattern) {
     const double rate = traffic.packets_per_second() * rate_share;
     pattern.set_active_count(std::max(1L, std::lround(pattern.connection_count() * (1 - traffic.idle_share()))));
     pattern.set_client_rate(rate * (1 - traffic.server_packet_share()));

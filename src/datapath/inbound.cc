@@ -77,7 +77,10 @@ void Inbound::Process(const InboundPacket& packet) {
 
 void Inbound::ProcessUnverified(const InboundPacket& packet, Slot slot) {
   const PacketHeader& header = packet.header;
-  if (slot != kNoSlot && core_.tracker.table().GetEntry(slot).remote_port == header.source_port) {
+  if (slot != kNoSlot && core_.tracker.table().GetEntry(slot).remote_port != header.source_port) slot = kNoSlot;
+  if (slot != kNoSlot && packet.ip.IsSynAck())
+    slot = core_.reconciler.ResolveSynAck(*packet.port, packet.key, slot, true);
+  if (slot != kNoSlot) {
     DeliverOnEntry(packet, slot, core_.tracker.table().GetEntry(slot));
     core_.exchange.SendEntry(header.sender, slot);
   } else if (!IsRecovering(core_.context, *packet.port)) {
@@ -120,7 +123,10 @@ void Inbound::ProcessMismatch(const InboundPacket& packet, Slot slot, const Clai
   }
   Claim described = claim;
   if (!claim.Has(Entry::kOpening) && !packet.ip.IsSynAck()) described.flags |= Entry::kEstablished;
-  const MergeResult result = core_.reconciler.Merge(*packet.port, packet.key, slot, described);
+  MergeResult result = core_.reconciler.Merge(*packet.port, packet.key, slot, described);
+  if (result.slot != kNoSlot && packet.ip.IsSynAck()) {
+    result = {core_.reconciler.ResolveSynAck(*packet.port, packet.key, result.slot, true), {DropReason::kNoConnection}};
+  }
   if (result.slot == kNoSlot) return Drop(packet, result.refusal);
   Entry& entry = core_.tracker.table().GetEntry(result.slot);
   DeliverOnEntry(packet, result.slot, entry);
@@ -146,9 +152,7 @@ void Inbound::ProcessForAbsentPort(const InboundPacket& packet) {
 void Inbound::DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry) {
   if (!entry.IsAllowed()) [[unlikely]]
     return Drop(packet, {DropReason::kConnectionBlocked});
-  // The reversal that this answers was lost, and completing the handshake would hide a new connection in the old entry.
-  if (packet.ip.IsSynAck() && !entry.HasAny(Entry::kInitiator)) [[unlikely]]
-    return Drop(packet, {DropReason::kNoConnection});
+
   core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kRemote, packet.ip);
   Deliver(packet, core_.tracker.GetEffectiveEpoch(entry));
 }

@@ -144,7 +144,8 @@ void Outbound::Process(const OutboundPacket& packet) {
   Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
   if ((packet.ip.tcp_flags & packet::kTcpSyn) != 0) [[unlikely]] {
     if (packet.ip.IsSyn()) return ProcessSyn(packet, slot);
-    if (slot != kNoSlot && packet.ip.IsSynAck()) slot = CompleteReversal(packet, slot);
+    if (slot != kNoSlot && packet.ip.IsSynAck())
+      slot = core_.reconciler.ResolveSynAck(*packet.port, packet.key, slot, false);
   }
   if (slot == kNoSlot) return ProcessMiss(packet);
   if (!core_.tracker.table().GetEntry(slot).IsAllowed()) [[unlikely]]
@@ -201,19 +202,12 @@ void Outbound::ProcessSyn(const OutboundPacket& packet, Slot slot) {
                       .destination_port = entry.remote_port,
                       .birth = is_same_orientation ? entry.birth : std::max<uint64_t>(GetBirth(), entry.birth + 1),
                       .flags = PacketHeader::kFromInitiator | PacketHeader::kOpening};
-  if (is_same_orientation && entry.IsAllowed()) {
+  if (!is_same_orientation) {
+    core_.tracker.SetPendingReversal(slot, {entry.remote_port, Entry::kInitiator, header.birth, header.stamp});
+  } else if (entry.IsAllowed()) {
     core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kLocal, packet.ip);
   }
   Send(packet, header, decision.judgement.peer);
-}
-
-Slot Outbound::CompleteReversal(const OutboundPacket& packet, Slot slot) {
-  const Claim* pending = core_.tracker.FindPendingReversal(slot);
-  if (pending == nullptr) return slot;
-  const Claim claim = *pending;
-  const Judgement judgement = core_.reconciler.JudgeClaim(*packet.port, packet.key, claim);
-  ++core_.context.counters.admitted_connections;
-  return core_.tracker.Install(*packet.port, packet.key, slot, claim, judgement);
 }
 
 void Outbound::ProcessBlocked(const OutboundPacket& packet, Slot slot) {

@@ -40,7 +40,7 @@ class Outbound {
   void ProcessMiss(const OutboundPacket& packet);
   void ProcessSyn(const OutboundPacket& packet, Slot slot);
   void ProcessBlocked(const OutboundPacket& packet, Slot slot);
-  Slot CompleteReversal(const OutboundPacket& packet, Slot slot);
+
   OpenDecision AttemptOpen(const OutboundPacket& packet, bool needs_entry);
   void Open(const OutboundPacket& packet, Slot old_slot, const OpenDecision& decision, bool is_guessed);
   void SendOnEntry(const OutboundPacket& packet, Slot slot);

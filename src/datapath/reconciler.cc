@@ -33,6 +33,15 @@ Judgement Reconciler::JudgeClaim(const LocalPort& port, const HashedKey& key, co
                     claim.sender);
 }
 
+Slot Reconciler::ResolveSynAck(LocalPort& port, const HashedKey& key, Slot slot, bool is_local_initiator) {
+  if (tracker_.table().GetEntry(slot).HasAny(Entry::kInitiator) == is_local_initiator) return slot;
+  const Claim* pending = tracker_.FindPendingReversal(slot);
+  if (pending == nullptr) return kNoSlot;
+  const Claim claim = *pending;
+  ++context_.counters.admitted_connections;
+  return tracker_.Install(port, key, slot, claim, JudgeClaim(port, key, claim));
+}
+
 MergeResult Reconciler::Merge(LocalPort& port, const HashedKey& key, Slot slot, const Claim& claim) {
   if (slot == kNoSlot) return Create(port, key, slot, claim);
   Entry& entry = tracker_.table().GetEntry(slot);

@@ -37,6 +37,9 @@ class Reconciler {
   }
   // `slot` is current or kNoSlot. Creating an entry from an opening claim is admission, and may be refused.
   MergeResult Merge(LocalPort& port, const HashedKey& key, Slot slot, const Claim& claim);
+  // A SYN-ACK shows its connection's orientation. Returns `slot` if that agrees, the entry that replaces it if the SYN
+  // is pending, and otherwise kNoSlot: completing that handshake would hide a new connection in the old entry.
+  Slot ResolveSynAck(LocalPort& port, const HashedKey& key, Slot slot, bool is_local_initiator);
   // The newer of the own verdict on the claimed connection and the claim's stamp.
   Judgement JudgeClaim(const LocalPort& port, const HashedKey& key, const Claim& claim) const;
   // Installs an entry from a backup or from its port's previous host, unless a better one is here.

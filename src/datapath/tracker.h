@@ -75,7 +75,7 @@ class Tracker {
   void SetStateFileAge(uint32_t seconds) { state_file_age_ = seconds; }
   bool IsFromStaleFile(Slot slot) const { return state_file_age_ != 0 && table_.IsUnchecked(slot); }
 
-  // A SYN against an entry's orientation. It replaces the entry only if the local VM answers with a SYN-ACK.
+  // A SYN against an entry's orientation. Both ends note it, and it replaces their entries when the SYN-ACK passes.
   void SetPendingReversal(Slot slot, const Claim& claim) { reversals_[slot] = {claim, clock_}; }
   const Claim* FindPendingReversal(Slot slot) const;
 

@@ -75,3 +75,11 @@ One run each, 4,011 processes with no tenants, on 32 cores shared with compilers
 Until the API has stored a relay set, controllers take it from their configuration files. Adding a relay rewrites those
 files, so a controller that restarted at that moment would have seen the new relay as already present and never told the
 others. `up` now stores the initial set.
+
+## A bug found by following the runbook
+
+Rotating the authority across five network namespaces, from a shell that had sourced `openrc`, printed "Restarted 0 nodes"
+and ended with certificates that did not verify. `--state-dir` used CLI11's `envname`, which also fills the options of
+subcommands that were not chosen; the `node` subcommands share their variables, so the environment overwrote the command
+line and every `node reload` ran on the operator directory, where it had nothing to do. The tests had always set one or the
+other. The environment is now only the default, and a reload or restart in a directory with no nodes is an error.

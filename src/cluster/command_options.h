@@ -2,6 +2,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <cstdlib>
 #include <string>
 
 #include "cluster/cluster_directory.h"
@@ -11,10 +12,12 @@ namespace epochwall::cluster {
 
 struct CommonOptions {
   void AddStateDirectoryOption(CLI::App& command) {
-    command.add_option("--state-dir", state_directory, "The cluster directory")
-        ->envname("EPOCHWALL_STATE_DIR")
+    // Not CLI::Option::envname, which also applies to the commands that were not chosen: one that shares this object
+    // would overwrite the value from the command line.
+    if (const char* const default_directory = getenv("EPOCHWALL_STATE_DIR")) state_directory = default_directory;
+    command.add_option("--state-dir", state_directory, "The cluster directory (default: as set by DIR/openrc)")
         ->type_name("DIR")
-        ->required();
+        ->required(state_directory.empty());
   }
   void AddTimeoutOption(CLI::App& command) {
     command.add_option("--timeout", timeout_seconds, "Seconds to wait for nodes")

@@ -28,6 +28,10 @@ using NodeAction = void (*)(const ClusterDirectory&, const NodeOptions&);
 // The named nodes, then the local nodes of each of `roles`.
 NodeList SelectNodes(const ClusterDirectory& directory, const std::vector<std::string>& names,
                      const std::vector<std::string>& roles = {}) {
+  if (names.empty() && directory.GetLocalNodes().empty()) {
+    throw CommandError(ExitCode::kUsage, fmt::format("no node runs from {}; use a machine's directory, on that machine",
+                                                     directory.path().string()));
+  }
   NodeList nodes;
   for (const std::string& name : names) {
     nodes.push_back(&directory.GetNode(name));
@@ -80,12 +84,13 @@ void RunRestart(const ClusterDirectory& directory, const NodeOptions& options) {
   const NodeList nodes = SelectNodes(directory, options.names, roles);
   WriteNodeConfigs(directory, nodes);
   RestartNodes(nodes, options.batch_size, options.GetTimeout());
-  fmt::print("Restarted {} nodes.\n", nodes.size());
+  fmt::print("Nodes restarted: {}\n", nodes.size());
 }
 
 void RunReload(const ClusterDirectory& directory, const NodeOptions& options) {
-  ReloadNodes(options.names.empty() ? directory.GetLocalNodes() : SelectNodes(directory, options.names),
-              options.GetTimeout());
+  std::vector<std::string> roles;
+  if (options.names.empty()) roles = {kControllerRole, kRelayRole, kSwitchRole, kHostRole};
+  ReloadNodes(SelectNodes(directory, options.names, roles), options.GetTimeout());
 }
 
 void RunInForeground(const ClusterDirectory& directory, const NodeOptions& options) {

@@ -46,7 +46,8 @@ class Deployment:
 
     def run_on_machines(self, *arguments: str) -> None:
         for machine in self.machines.values():
-            run_epochwall(*arguments, "--state-dir", machine.directory)
+            # As from a shell that has sourced the operator's openrc: --state-dir takes precedence.
+            self.operator.run_command(*arguments, "--state-dir", machine.directory)
 
 
 @pytest.fixture
@@ -102,3 +103,5 @@ def test_tunnel_key_is_rotated_one_step_at_a_time(deployment: Deployment) -> Non
             deployment.copy_directories()
             deployment.run_on_machines("node", "reload")
     assert traffic.count_lost_packets() == 0
+    assert deployment.operator.fetch_metrics("switch-2")["epochwall_reloads_total"] == 3
+    assert deployment.operator.run_command("node", "reload", check=False).returncode == 2

@@ -42,8 +42,11 @@ boost::json::object RunOnCluster(const workload::Scenario& scenario, const Bench
     return RunScenario(scenario, cluster::ClusterDirectory::Open(options.state_directory), run_options);
   }
   std::optional<PrivateNetwork> network;
-  if (NeedsPacketFilter(*scenario.workload)) run_options.network = &network.emplace();
+  if (NeedsPacketFilter(*scenario.workload)) run_options.controls.network = &network.emplace();
   const TemporaryCluster cluster(scenario.workload->host_count(), options.log_directory);
+  const CoreReservation cores(scenario.workload->control_plane_core_share());
+  for (const cluster::Node* node : cluster.directory().GetNodes()) cores.ConfineNode(*node);
+  run_options.controls.cores = &cores;
   return RunScenario(scenario, cluster.directory(), run_options);
 }
 
@@ -76,7 +79,7 @@ void InjectFaults(const BenchOptions& options) {
   CatchInterrupts();
   {
     EventLoop loop;
-    const FaultInjector injector(directory, nullptr, faults, origin);
+    const FaultInjector injector(directory, {}, faults, origin);
     while (!injector.IsFinished()) WaitUntil(loop, [&] { return injector.IsFinished(); }, 1s);
   }
   for (const Fault& fault : faults) {

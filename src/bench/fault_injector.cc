@@ -66,9 +66,9 @@ NodeList SelectActiveControllers(const NodeList& controllers) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(const cluster::ClusterDirectory& directory, const PrivateNetwork* network,
+FaultInjector::FaultInjector(const cluster::ClusterDirectory& directory, LocalControls controls,
                              std::vector<Fault>& faults, Instant origin)
-    : directory_(directory), network_(network), faults_(faults), origin_(origin), dispatcher_([this] {
+    : directory_(directory), controls_(controls), faults_(faults), origin_(origin), dispatcher_([this] {
         DispatchFaults();
       }) {}
 
@@ -143,7 +143,7 @@ void FaultInjector::BeginFault(const Fault& fault, const NodeList& nodes, const 
     std::erase_if(others, [&](const Node* node) {
       return node->role() == cluster::kHostRole || std::ranges::find(nodes, node) != nodes.end();
     });
-    return network_->Cut(name, nodes, others);
+    return controls_.network->Cut(name, nodes, others);
   }
   for (const Node* node : nodes) {
     if (!cluster::SignalNode(*node, type == Spec::PAUSE ? SIGSTOP : SIGKILL)) {
@@ -159,12 +159,13 @@ void FaultInjector::BeginFault(const Fault& fault, const NodeList& nodes, const 
 }
 
 void FaultInjector::EndFault(const Fault& fault, const NodeList& nodes, const std::string& name) const {
-  if (fault.IsPartition()) return network_->Heal(name);
+  if (fault.IsPartition()) return controls_.network->Heal(name);
   cluster::ParallelFor(nodes, [&](const Node* node) {
     if (fault.spec->type() == Spec::PAUSE) {
       cluster::SignalNode(*node, SIGCONT);
     } else {
       cluster::SpawnNode(*node);
+      if (controls_.cores) controls_.cores->ConfineNode(*node);
     }
   });
 }

@@ -6,16 +6,23 @@
 #include <mutex>
 #include <thread>
 
+#include "bench/core_reservation.h"
 #include "bench/fault_schedule.h"
 #include "bench/private_network.h"
 
 namespace epochwall::bench {
 
+// What the benchmark controls only in a cluster that it started itself. Either may be null.
+struct LocalControls {
+  const PrivateNetwork* network = nullptr;
+  const CoreReservation* cores = nullptr;
+};
+
 class FaultInjector {
  public:
-  // Starts at once. `network` may be null if no fault needs it. For the faults whose nodes are all local, the entries
+  // Starts at once. For the faults whose nodes are all local, the entries
   // of `faults` get the real times; they must not be read before this object is destroyed.
-  FaultInjector(const cluster::ClusterDirectory& directory, const PrivateNetwork* network, std::vector<Fault>& faults,
+  FaultInjector(const cluster::ClusterDirectory& directory, LocalControls controls, std::vector<Fault>& faults,
                 Instant origin);
   // Skips the faults that have not begun, and ends the others early.
   ~FaultInjector();
@@ -32,7 +39,7 @@ class FaultInjector {
   void EndFault(const Fault& fault, const cluster::NodeList& nodes, const std::string& name) const;
 
   const cluster::ClusterDirectory& directory_;
-  const PrivateNetwork* network_;
+  LocalControls controls_;
   std::vector<Fault>& faults_;
   Instant origin_;
   std::mutex mutex_;

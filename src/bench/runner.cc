@@ -103,7 +103,7 @@ class Runner {
   }
 
   void CheckFaultsCanRun() const {
-    if (NeedsPacketFilter(workload_) && !options_.network) {
+    if (NeedsPacketFilter(workload_) && !options_.controls.network) {
       throw CommandError(ExitCode::kUsage, "with --state-dir, CUT_OFF and ISOLATE faults need \"external\": true");
     }
     const bool is_all_local = directory_.GetLocalNodes().size() == directory_.GetNodes().size();
@@ -167,7 +167,7 @@ class Runner {
     RequireAllHosts();
 
     EditDriver edits(directory_, deployment_, origin);
-    const FaultInjector injector(directory_, options_.network, record_.faults, origin);
+    const FaultInjector injector(directory_, options_.controls, record_.faults, origin);
     const SlowClients slow_clients(loop_, workload_, directory_.GetApiEndpoints(), origin);
     FollowLoad(origin, load_end, edits);
     std::future<ResourceSample> last_sample = std::async(std::launch::async, SampleResources, nodes);

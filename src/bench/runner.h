@@ -5,13 +5,13 @@
 #include <boost/json/object.hpp>
 #include <optional>
 
-#include "bench/private_network.h"
+#include "bench/fault_injector.h"
 #include "workload/scenario.h"
 
 namespace epochwall::bench {
 
 struct RunOptions {
-  const PrivateNetwork* network = nullptr;
+  LocalControls controls;
   std::optional<Instant> start_time;  // Absent: as soon as the connections are open.
   bool deletes_policy = false;
 };

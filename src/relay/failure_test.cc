@@ -66,6 +66,16 @@ TEST_F(FailureTest, PausedRelayCausesNoLapse) {
   EXPECT_GT(CountSwitchesOn("relay-0"), 0);
 }
 
+TEST_F(FailureTest, PausedSwitchKeepsItsRelay) {
+  VirtualNetwork::Node& node = network.GetNode("switch-1");
+  node.is_paused = true;
+  RunFor(1s);
+  node.is_paused = false;
+  const size_t message_count = node.sent_message_count;
+  RunFor(100ms);
+  EXPECT_EQ(node.sent_message_count, message_count + 1);
+}
+
 TEST_F(FailureTest, SwitchesLeaveARelayThatHasLostItsRoots) {
   for (const char* other : {"controller", "relay-1", "relay-2"}) network.Cut("relay-0", other);
   EXPECT_TRUE(RunEdits(8s));
@@ -147,6 +157,16 @@ TEST_F(FailureTest, ControllerRecoversRecordsThatEtcdLost) {
   replicator().Append(now(), controller->missing_records);
   EXPECT_TRUE(RunUntil(lease::kRootInterval, [&] { return replicator().CanWrite(); }));
   EXPECT_EQ(replicator().committed_epoch(), epoch);
+}
+
+TEST_F(FailureTest, ControllerDoesNotWriteIfEtcdLostMoreThanTheRelaysKeep) {
+  for (size_t count = 0; count <= log_limits.record_count; ++count) AppendEdit();
+  ASSERT_TRUE(WaitForCommit(1s));
+  etcd_log.resize(etcd_log.size() - log_limits.record_count - 1);
+  StartController();
+  EXPECT_TRUE(RunWithoutLapse(3s));
+  EXPECT_FALSE(replicator().CanWrite());
+  EXPECT_THAT(replicator().DescribeProblem(now()), HasSubstr("until etcd is restored"));
 }
 
 TEST_F(FailureTest, ControllerWithADivergedLogDoesNotWrite) {

@@ -156,7 +156,7 @@ TEST_F(StreamingTest, EnforcementWaitEndsWhenAffectedHostsReport) {
   const Epoch epoch = Append({DeletePort(kTenant, kPort)});  // Host 1 is affected although it loses the tenant.
   ASSERT_TRUE(WaitForCommit(1s));
   std::optional<Enforcement> result;
-  replicator().hosts().CheckEnforcement(now(), epoch, true, [&](auto enforcement) { result = enforcement; });
+  replicator().hosts().CheckEnforcement(now(), epoch, true, [&](auto enforcement) { result = std::move(enforcement); });
   ASSERT_TRUE(RunUntil(4 * VirtualNetwork::kDelay, [&] { return result.has_value(); }));
   EXPECT_EQ(result->host_count, 2);
   EXPECT_THAT(result->pending_hosts, IsEmpty());
@@ -167,7 +167,7 @@ TEST_F(StreamingTest, CutOffHostIsFencedAtTheDeadline) {
   const Epoch epoch = Append({PutRule(kTenant, kRule, 1)});
   ASSERT_TRUE(WaitForCommit(1s));
   std::optional<Enforcement> result;
-  replicator().hosts().CheckEnforcement(now(), epoch, true, [&](auto enforcement) { result = enforcement; });
+  replicator().hosts().CheckEnforcement(now(), epoch, true, [&](auto enforcement) { result = std::move(enforcement); });
   EXPECT_FALSE(RunUntil(lease::kEnforcementDeadline - 1ms, [&] { return result.has_value(); }));
   ASSERT_TRUE(RunUntil(1ms, [&] { return result.has_value(); }));
   EXPECT_THAT(result->pending_hosts, ElementsAre("host-2"));
@@ -183,7 +183,8 @@ TEST_F(StreamingTest, CutOffHostIsFencedAtTheDeadline) {
 TEST_F(StreamingTest, QueriesReachTheirTargetsAndNameThoseThatDoNotAnswer) {
   const auto run_query = [&](replication::QueryTargets targets, const std::string& payload) {
     std::optional<QueryResult> result;
-    replicator().hosts().SendQuery(now(), std::move(targets), payload, 300ms, [&](auto done) { result = done; });
+    replicator().hosts().SendQuery(now(), std::move(targets), payload, 300ms,
+                                   [&](auto done) { result = std::move(done); });
     RunUntil(500ms, [&] { return result.has_value(); });
     return result.value();
   };

@@ -142,6 +142,10 @@ std::string Replicator::DescribeProblem(Instant now) const {
     if (comparison == Comparison::kDiverged) {
       return fmt::format("the history of {} has diverged from etcd's; writes are stopped", peer.relay.name());
     }
+    if (comparison == Comparison::kAhead && follower->second.has_trimmed_log) {
+      return fmt::format("etcd has lost more records than {} keeps; writes are stopped until etcd is restored",
+                         peer.relay.name());
+    }
     if (comparison == Comparison::kAhead) {
       return fmt::format("{} has records that etcd lacks; writes wait until etcd has them", peer.relay.name());
     }
@@ -252,6 +256,7 @@ void Replicator::RequestMissingRecords(Instant now) {
 
 void Replicator::HandleLogAnswer(Instant now, LinkId link, proto::LogAnswer& answer) {
   if (answer.is_diverged()) followers_[link].has_diverged_log = true;
+  followers_[link].has_trimmed_log = answer.records().empty();
   std::vector<SealedRecord> records;
   for (std::string& bytes : *answer.mutable_records()) {
     std::optional<SealedRecord> record = ParseRecord(std::move(bytes));

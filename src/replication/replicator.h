@@ -35,8 +35,8 @@ class Replicator final : public LinkEndpoint {
     // Starts an etcd write (never a read, nor a write that has already started) and passes the log head that it returns
     // to FinishRootWrite. A failed write needs no report.
     virtual void StartRootWrite(Instant now, uint64_t write_id) = 0;
-    // A relay has `records`, which follow the head. The owner writes them to etcd and then calls Append. If etcd already
-    // has them, another controller is active. Repeated while a relay stays ahead.
+    // A relay has `records`, which follow the head. The owner writes them to etcd and then calls Append. If etcd
+    // already has them, another controller is active. Repeated while a relay stays ahead.
     virtual void HandleMissingRecords(Instant now, std::vector<SealedRecord> records) = 0;
   };
 
@@ -82,6 +82,7 @@ class Replicator final : public LinkEndpoint {
   struct Follower {
     std::optional<Position> head;
     bool has_diverged_log = false;  // Found by asking a relay that is ahead for its records.
+    bool has_trimmed_log = false;   // Likewise: it no longer has the record that follows the head.
     Instant next_log_request = Instant::min();
     // Root requests, each with the first write that can answer it.
     std::deque<std::pair<uint64_t, uint64_t>> root_requests;

@@ -97,6 +97,8 @@ void Subscriber::HandleClose(Instant now, LinkId link) { CloseLink(now, link); }
 Instant Subscriber::Poll(Instant now) {
   if (now >= next_renewal_) {
     next_renewal_ = now + lease::kRenewalInterval;
+    // If this process was late to ask, that is not the relay's silence.
+    if (std::exchange(has_fresh_grant_, false)) fresh_until_ = std::max(fresh_until_, next_renewal_);
     for (const auto& [link, state] : links_) {
       proto::ControlMessage message;
       AddRenewal(now, link, message);
@@ -186,6 +188,7 @@ void Subscriber::CloseLink(Instant now, LinkId link) {
   if (link == subscribed_link_) {
     subscribed_link_ = LinkId::kNone;
     fresh_until_ = Instant::min();
+    has_fresh_grant_ = false;
   }
   if (IsFresh(now)) return;
   // The next relay is tried at once, until all have refused.
@@ -243,6 +246,7 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
     next_rebalance_ = now + lease::kRebalanceInterval / 2 + Duration(random_() % lease::kRebalanceInterval.count());
   }
   fresh_until_ = now + lease::kFailoverTimeout;
+  has_fresh_grant_ = true;
   next_attempt_ = Instant::min();
   next_relay_index_ = GetRank(GetRelayName()) + 1;
   attempt_count_ = closed_link_count_ = 0;

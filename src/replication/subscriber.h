@@ -98,6 +98,7 @@ class Subscriber final : public LinkEndpoint {
   size_t next_relay_index_ = 0;
   size_t attempt_count_ = 0;  // This and the next are since the last fresh grant.
   size_t closed_link_count_ = 0;
+  bool has_fresh_grant_ = false;  // Since the last renewal was sent.
   Instant fresh_until_ = Instant::min();
   Instant next_attempt_ = Instant::min();
   Instant next_renewal_ = Instant::min();

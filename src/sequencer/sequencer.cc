@@ -13,8 +13,9 @@ constexpr size_t kMaxProjectQueueBytes = size_t{32} << 20;
 constexpr size_t kMaxQueueBytes = size_t{256} << 20;
 constexpr Duration kQueueTimeout = 5s;
 constexpr Duration kExpiryInterval = 100ms;
-// Between turns, the loop delivers etcd's and the relays' answers and other projects' requests.
-constexpr int kRequestsPerTurn = 16;
+// Between turns, the loop delivers etcd's and the relays' answers and other projects' requests. A link
+// sends only 16 KiB a turn, so a turn must produce less than that.
+constexpr int kRequestsPerTurn = 4;
 
 HttpResponse MakeNotActiveResponse() { return {.status = kNotActiveStatus}; }
 

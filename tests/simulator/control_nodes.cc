@@ -73,7 +73,7 @@ RelayNode::RelayNode(Deployment& deployment, const std::string& name)
 
 void RelayNode::CreateProcess() {
   relay::Relay::Options options{kClusterId, name(), deployment_.relays, world().random().DrawNumber()};
-  if (deployment_.has_small_limits) options.log_limits.record_count = 8;
+  if (deployment_.has_small_limits && !deployment_.rolls_back_etcd) options.log_limits.record_count = 8;
   transport_.emplace(deployment_.network, *this, deployment_.listeners);
   relay_.emplace(options, *transport_);
 }

@@ -20,6 +20,8 @@ struct Deployment {
   Transport::Listeners listeners;
   // Shrinks logs, checkpoints and inline updates, so that a short run reaches snapshots and background builds.
   bool has_small_limits = false;
+  // Only the relays' logs can repair a rollback of etcd, so such a run leaves the relays and their log size alone.
+  bool rolls_back_etcd = false;
 };
 
 // The three members as one process. Its contents outlive a kill.

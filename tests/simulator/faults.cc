@@ -13,7 +13,6 @@ FaultInjector::FaultInjector(Fleet& fleet, Editor& editor, CopyTracker& copies)
       world_(fleet.network.world()),
       editor_(editor),
       copies_(copies),
-      rolls_back_etcd_(world_.random().DrawChance(0.1)),
       required_epochs_(fleet.switches.size()) {}
 
 RealTime FaultInjector::ScheduleFaults(Duration duration) {
@@ -39,7 +38,7 @@ void FaultInjector::InjectFault() {
   Random& random = world_.random();
   if (random.DrawChance(0.3)) {
     for (SwitchNode& node : fleet_.switches) node.SaveOldFiles();
-    if (!rolls_back_etcd_) fleet_.etcd.SaveOldDisk();
+    if (!fleet_.deployment.rolls_back_etcd) fleet_.etcd.SaveOldDisk();
   }
   if (random.DrawChance(0.1)) {
     Node& node = *random.DrawElement(fleet_.nodes);
@@ -48,7 +47,7 @@ void FaultInjector::InjectFault() {
     node.StepWallClock(step);
   }
   if (random.DrawChance(0.55)) return InjectSwitchFault();
-  if (rolls_back_etcd_) return RollBackEtcd();
+  if (fleet_.deployment.rolls_back_etcd) return RollBackEtcd();
   InjectControlFault();
 }
 

@@ -30,8 +30,6 @@ class FaultInjector {
   World& world_;
   Editor& editor_;
   CopyTracker& copies_;
-  // The relays' copy of the log is what repairs a rollback, so such a run leaves the relays alone.
-  bool rolls_back_etcd_;
   RealTime end_time_{};
   std::vector<Epoch> required_epochs_;  // By switch: what it had to relearn after losing its policy cache.
 };

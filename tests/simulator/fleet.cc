@@ -12,6 +12,7 @@ constexpr size_t kSwitchCount = 5;
 
 Fleet::Fleet(World& world) : network(world), etcd(world), nodes{&etcd} {
   deployment.has_small_limits = world.random().DrawChance(0.5);
+  deployment.rolls_back_etcd = world.random().DrawChance(0.1);
   const size_t relay_count = world.random().DrawChance(0.1) ? 5 : 3;
   for (size_t index = 0; index < relay_count; ++index) {
     proto::Relay& relay = deployment.relays.emplace_back();

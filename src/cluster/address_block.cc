@@ -34,15 +34,25 @@ constexpr std::array kRoleRanges = {RoleRange{kControllerRole, 1, kNodesPerSubne
 
 FileDescriptor LockClaimDirectory() {
   if (mkdir(kClaimDirectory, 0700) == 0) fs::permissions(kClaimDirectory, fs::perms::all | fs::perms::sticky_bit);
+  if (fs::is_symlink(kClaimDirectory)) {
+    throw CommandError(ExitCode::kFailure, fmt::format("{} must be a directory, not a symbolic link", kClaimDirectory));
+  }
   return ClusterDirectory::Lock(kClaimDirectory);
+}
+
+// Only its owner can remove a claim, so stale ones would otherwise use up the blocks of other users.
+void RemoveStaleClaims() {
+  for (const fs::directory_entry& claim : fs::directory_iterator(kClaimDirectory)) {
+    std::error_code error;
+    const fs::path owner = fs::read_symlink(claim, error);
+    if (!error && fs::status(owner, error).type() == fs::file_type::not_found) fs::remove(claim, error);
+  }
 }
 
 bool TryClaim(const std::string& block, const fs::path& cluster_directory) {
   const fs::path claim = fs::path(kClaimDirectory) / block;
   std::error_code error;
-  const fs::path owner = fs::read_symlink(claim, error);
-  if (owner == cluster_directory) return true;
-  if (!error && fs::status(owner, error).type() == fs::file_type::not_found) fs::remove(claim, error);
+  if (fs::read_symlink(claim, error) == cluster_directory) return true;
   fs::create_symlink(cluster_directory, claim, error);
   return !error;
 }
@@ -51,6 +61,7 @@ bool TryClaim(const std::string& block, const fs::path& cluster_directory) {
 
 std::string ClaimAddressBlock(const fs::path& cluster_directory) {
   const FileDescriptor lock = LockClaimDirectory();
+  RemoveStaleClaims();
   const uint32_t first_index = GenerateRandomNumber() % kBlockCount;
   for (uint32_t i = 0; i < kBlockCount; ++i) {
     std::string block = IpAddress::FromV4(kFirstBlockAddress + (first_index + i) % kBlockCount * kBlockSize).ToString();
@@ -63,6 +74,7 @@ std::string ClaimAddressBlock(const fs::path& cluster_directory) {
 
 void RenewAddressBlock(const std::string& block, const fs::path& cluster_directory) {
   const FileDescriptor lock = LockClaimDirectory();
+  RemoveStaleClaims();
   if (!TryClaim(block, cluster_directory)) {
     throw CommandError(ExitCode::kFailure,
                        fmt::format("another cluster directory has claimed the addresses from {0}: see {1}/{0}", block,

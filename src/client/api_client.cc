@@ -186,6 +186,7 @@ HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
     HttpResponse response = clients_[client_index_]->SendAndWait(request, timeout);
     const bool is_refusal = response.status == kInsufficientStorage;
     if (response.status != 0 && response.status != kTooManyRequests && (response.status < 500 || is_refusal)) {
+      PreferActiveController(response);
       return response;
     }
     // A controller's own explanation says more than another's refused connection.
@@ -198,6 +199,15 @@ HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
   }
   throw CommandError(ExitCode::kUnavailable, fmt::format("no controller completed the request within {} s ({})",
                                                          options_.timeout_seconds, failure));
+}
+
+// Later requests then skip the standby that forwarded this one.
+void ApiClient::PreferActiveController(const HttpResponse& response) {
+  const auto header = response.headers.find("x-epochwall-active-url");
+  if (header == response.headers.end()) return;
+  const auto active = std::ranges::find(endpoints_, header->second,
+                                        [](const Endpoint& endpoint) { return "https://" + endpoint.ToString(); });
+  if (active != endpoints_.end()) client_index_ = active - endpoints_.begin();
 }
 
 std::vector<HttpResponse> ApiClient::GetFromEach(const std::string& target, Duration timeout) {
@@ -250,9 +260,9 @@ json::object ApiClient::Resolve(const Collection& collection, const std::string&
 const std::string& ApiClient::GetProjectId() {
   if (!project_id_.empty()) return project_id_;
   if (!options_.project.empty()) return project_id_ = GetText(Resolve(kProjects, options_.project), "id");
-  // A project sees only itself, so only the operator finds the operator's project.
-  const bool is_operator = !List(kProjects, {{"id", std::string(api::kOperatorProjectId)}}).empty();
-  return project_id_ = is_operator ? std::string(api::kOperatorProjectId) : GetText(List(kProjects).at(0), "id");
+  // Only the operator sees more than its own project.
+  const json::array projects = Get(MakeTarget(kProjects.path, {{"limit", "2"}})).at(kProjects.plural).as_array();
+  return project_id_ = projects.size() == 1 ? GetText(projects.front(), "id") : std::string(api::kOperatorProjectId);
 }
 
 Parameters ApiClient::AddProject(Parameters parameters) {

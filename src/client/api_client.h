@@ -92,6 +92,7 @@ class ApiClient {
  private:
   HttpRequest MakeRequest(const std::string& method, const std::string& target) const;
   HttpResponse SendWithFailover(const HttpRequest& request);
+  void PreferActiveController(const HttpResponse& response);
 
   ConnectionOptions options_;
   std::string token_;

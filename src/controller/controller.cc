@@ -59,7 +59,12 @@ Controller::Controller(Daemon& daemon)
                                                          std::move(respond)));
                    }) {
   sequencer_.AddExtension(MakeFleetEndpoints(sequencer_.log()));
-  sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_.log()));
+  sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_.log(), [this](std::function<void()> task) {
+    daemon_.loop().Post([this, task = std::move(task)] {
+      task();
+      link_driver_.RequestPoll();
+    });
+  }));
   daemon.SetHealthCheck([this] { return sequencer_.log().DescribeProblem(BootClock::now()); });
   daemon.AddMetricsSource([this](MetricsWriter& writer) { WriteMetrics(writer); });
   daemon.AddReloadHandler([this] { store_.client().Reconnect(); });

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint32_t kDefaultLimit = 100;
 constexpr uint32_t kMaxLimit = 10000;
+constexpr size_t kRecordsPerSlice = 50;
 
 proto::SwitchQuery ReadQuery(const Inspection& inspection) {
   const api::Call& call = inspection.call();
@@ -54,22 +55,40 @@ HostIds SelectHostsWithMoreRecords(const Answers& answers, uint32_t limit) {
   return hosts;
 }
 
-void RespondWithConnections(const Inspection& inspection, const Answers& answers, uint32_t limit) {
-  Renderer renderer(inspection);
-  uint64_t count = 0;
-  uint64_t blocked_count = 0;
-  json::array connections;
-  for (const auto& [host_id, answer] : answers.by_host) {
-    count += answer.connections().count();
-    blocked_count += answer.connections().blocked_count();
-    for (const proto::ConnectionRecord& record : answer.connections().records()) {
-      if (connections.size() < limit) connections.push_back(renderer.RenderConnection(host_id, record));
+class Listing : public std::enable_shared_from_this<Listing> {
+ public:
+  Listing(Inspection& inspection, Answers answers, uint32_t limit)
+      : inspection_(inspection), answers_(std::move(answers)), renderer_(inspection) {
+    for (const auto& [host_id, answer] : answers_.by_host) {
+      count_ += answer.connections().count();
+      blocked_count_ += answer.connections().blocked_count();
+      for (const proto::ConnectionRecord& record : answer.connections().records()) {
+        if (records_.size() < limit) records_.emplace_back(&host_id, &record);
+      }
     }
   }
-  json::object body{{"count", count}, {"blocked_count", blocked_count}};
-  body["connections"] = std::move(connections);
-  inspection.Respond(std::move(body), answers);
-}
+
+  // Renders the slice that starts at `first`, and then schedules the next or responds.
+  void Render(size_t first) {
+    const size_t end = std::min(first + kRecordsPerSlice, records_.size());
+    for (size_t index = first; index < end; ++index) {
+      if (index > 0) text_ += ',';
+      text_ += json::serialize(renderer_.RenderConnection(*records_[index].first, *records_[index].second));
+    }
+    if (end < records_.size()) return inspection_.Schedule([self = shared_from_this(), end] { self->Render(end); });
+    text_ += ']';
+    inspection_.Respond({{"count", count_}, {"blocked_count", blocked_count_}}, answers_, text_);
+  }
+
+ private:
+  Inspection& inspection_;
+  Answers answers_;
+  Renderer renderer_;
+  uint64_t count_ = 0;
+  uint64_t blocked_count_ = 0;
+  std::vector<std::pair<const std::string*, const proto::ConnectionRecord*>> records_;  // With their hosts.
+  std::string text_ = R"(,"connections":[)";
+};
 
 }  // namespace
 
@@ -85,7 +104,7 @@ void ListConnections(Inspection& inspection) {
     inspection.SendQuery(crowded_hosts, query,
                          [&inspection, answers = std::move(answers), limit](Answers more) mutable {
                            for (auto& [host_id, answer] : more.by_host) answers.by_host[host_id] = std::move(answer);
-                           RespondWithConnections(inspection, answers, limit);
+                           std::make_shared<Listing>(inspection, std::move(answers), limit)->Render(0);
                          });
   });
 }

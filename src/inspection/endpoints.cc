@@ -9,8 +9,8 @@
 namespace epochwall::inspection {
 namespace {
 
-// Answers are merged on the thread that sequences edits, so one project may not occupy it.
 constexpr long kMaxInspectionsPerProject = 8;
+constexpr int64_t kCpuMicrosecondsPerSecond = 50000;  // For each project.
 
 struct Route {
   std::string_view method;
@@ -40,7 +40,8 @@ bool IsDryRun(const api::Call& call) {
 
 class Dispatcher {
  public:
-  explicit Dispatcher(sequencer::ReplicatedLog& log) : log_(log) {}
+  Dispatcher(sequencer::ReplicatedLog& log, Scheduler schedule)
+      : environment_(std::make_shared<Environment>(Environment{log, std::move(schedule)})) {}
 
   bool operator()(const HttpRequest& request, const api::Caller& caller, const api::RequestTime& time,
                   const sequencer::Sequencer::Responder& respond) {
@@ -51,10 +52,10 @@ class Dispatcher {
     try {
       api::Call call = api::Call::Parse(request.method, request.target);
       if (route->handle == RunDryRun && !IsDryRun(call)) return false;
-      std::vector<std::weak_ptr<Inspection>>& running = ListRunning(caller.tenant);
-      const auto inspection = std::make_shared<Inspection>(log_, caller, std::move(call), respond);
-      running.push_back(inspection);
-      route->handle(*inspection, request, time);
+      CheckLimits(caller, time.monotonic);
+      const auto inspection = std::make_shared<Inspection>(environment_, caller, std::move(call), respond);
+      inspections_[caller.tenant].push_back(inspection);
+      inspection->RunCharged([&] { route->handle(*inspection, request, time); });
     } catch (const api::ApiError& error) {
       respond(time.monotonic, api::MakeErrorResponse(error.status, error.type, error.what()));
     }
@@ -62,20 +63,28 @@ class Dispatcher {
   }
 
  private:
-  std::vector<std::weak_ptr<Inspection>>& ListRunning(TenantId tenant) {
-    std::vector<std::weak_ptr<Inspection>>& running = inspections_[tenant];
+  void CheckLimits(const api::Caller& caller, Instant now) {
+    std::vector<std::weak_ptr<Inspection>>& running = inspections_[caller.tenant];
     std::erase_if(running, [](const std::weak_ptr<Inspection>& inspection) { return inspection.expired(); });
-    if (std::ssize(running) < kMaxInspectionsPerProject) return running;
-    throw api::ApiError(429, "TooManyRequests",
-                        fmt::format("The project already has {} queries waiting for switches.", running.size()));
+    if (std::ssize(running) >= kMaxInspectionsPerProject) {
+      throw api::ApiError(429, "TooManyRequests",
+                          fmt::format("The project already has {} queries waiting for switches.", running.size()));
+    }
+    if (!caller.IsOperator() && !environment_->cpu_limiter.Admit(caller.tenant, kCpuMicrosecondsPerSecond, now)) {
+      throw api::ApiError(429, "TooManyRequests",
+                          fmt::format("The project's queries have used more than {} ms of controller time per second.",
+                                      kCpuMicrosecondsPerSecond / 1000));
+    }
   }
 
-  sequencer::ReplicatedLog& log_;
+  std::shared_ptr<Environment> environment_;
   std::map<TenantId, std::vector<std::weak_ptr<Inspection>>> inspections_;
 };
 
 }  // namespace
 
-sequencer::Sequencer::Extension MakeEndpoints(sequencer::ReplicatedLog& log) { return Dispatcher(log); }
+sequencer::Sequencer::Extension MakeEndpoints(sequencer::ReplicatedLog& log, Scheduler schedule) {
+  return Dispatcher(log, std::move(schedule));
+}
 
 }  // namespace epochwall::inspection

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "absl/cleanup/cleanup.h"
 #include "api/protocols.h"
 #include "api/resource_type.h"
 
@@ -12,6 +13,14 @@ constexpr uint32_t kQueryFormatVersion = 1;
 // Only a switch that is paused or overloaded uses this up: the controller does not wait for unreachable ones.
 constexpr Duration kQueryTimeout = 5s;
 constexpr size_t kRecordBudget = 2000;
+// An estimate of what routing a query and receiving its answer costs, which happens outside RunCharged.
+constexpr uint64_t kTransportMicrosecondsPerHost = 5;
+
+uint64_t GetThreadCpuMicroseconds() {
+  timespec reading{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &reading);
+  return reading.tv_sec * 1000000 + reading.tv_nsec / 1000;
+}
 
 // A query's kind and its answer's have the same field name.
 bool IsAnswerTo(const proto::SwitchAnswer& answer, proto::SwitchQuery::KindCase kind) {
@@ -98,21 +107,37 @@ HostIds Inspection::SelectHosts(TenantId tenant) const {
 
 void Inspection::SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle) {
   if (hosts.empty()) return handle({});  // To the relays, no host would mean every host.
+  environment_->cpu_limiter.Charge(caller_.tenant, hosts.size() * kTransportMicrosecondsPerHost);
   query.set_format_version(kQueryFormatVersion);
   replicator().hosts().SendQuery(BootClock::now(), {.host_ids = hosts}, query.SerializeAsString(), kQueryTimeout,
                                  [self = shared_from_this(), kind = query.kind_case(),
                                   handle = std::move(handle)](const std::optional<replication::QueryResult>& result) {
                                    if (!result) return self->Respond({.status = sequencer::kNotActiveStatus});
-                                   handle(DecodeAnswers(*result, kind));
+                                   self->RunCharged([&] { handle(DecodeAnswers(*result, kind)); });
                                  });
 }
 
-void Inspection::Respond(json::object body, const Answers& answers) const {
+void Inspection::RunCharged(absl::FunctionRef<void()> task) {
+  if (std::exchange(is_charging_, true)) return task();
+  const absl::Cleanup charge = [this, start = GetThreadCpuMicroseconds()] {
+    environment_->cpu_limiter.Charge(caller_.tenant, GetThreadCpuMicroseconds() - start);
+    is_charging_ = false;
+  };
+  task();
+}
+
+void Inspection::Schedule(std::function<void()> task) {
+  environment_->schedule([self = shared_from_this(), task = std::move(task)] { self->RunCharged(task); });
+}
+
+void Inspection::Respond(json::object body, const Answers& answers, std::string_view more_fields) const {
   json::array& unanswered = body["unanswered_hosts"].emplace_array();
   for (const auto& [host_id, reason] : answers.failures) {
     unanswered.push_back(json::object{{"host_id", host_id}, {"reason", reason}});
   }
-  Respond(api::MakeJsonResponse(200, json::serialize(body)));
+  std::string text = json::serialize(body);
+  text.insert(text.size() - 1, more_fields);
+  Respond(api::MakeJsonResponse(200, std::move(text)));
 }
 
 uint32_t GetLimitPerHost(uint32_t limit, size_t host_count) {

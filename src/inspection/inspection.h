@@ -7,8 +7,9 @@
 
 #include "api/api_error.h"
 #include "api/call.h"
+#include "api/rate_limiter.h"
+#include "inspection/endpoints.h"
 #include "proto/query.pb.h"
-#include "sequencer/sequencer.h"
 
 namespace epochwall::inspection {
 
@@ -21,16 +22,27 @@ struct Answers {
   std::map<std::string, std::string> failures;         // Why each other host is missing.
 };
 
-// Lives until the last of its queries has been answered.
+// What all inspections share.
+struct Environment {
+  sequencer::ReplicatedLog& log;
+  Scheduler schedule;
+  api::RateLimiter cpu_limiter;  // In microseconds.
+};
+
+// Lives until the last of its queries and tasks has finished.
 class Inspection : public std::enable_shared_from_this<Inspection> {
  public:
-  Inspection(sequencer::ReplicatedLog& log, api::Caller caller, api::Call call, sequencer::Sequencer::Responder respond)
-      : log_(log), caller_(std::move(caller)), call_(std::move(call)), respond_(std::move(respond)) {}
+  Inspection(std::shared_ptr<Environment> environment, api::Caller caller, api::Call call,
+             sequencer::Sequencer::Responder respond)
+      : environment_(std::move(environment)),
+        caller_(std::move(caller)),
+        call_(std::move(call)),
+        respond_(std::move(respond)) {}
 
   const api::Call& call() const { return call_; }
   const api::Caller& caller() const { return caller_; }
-  api::Catalog& catalog() const { return log_.replica().catalog(); }
-  replication::Replicator& replicator() const { return log_.replicator(); }
+  api::Catalog& catalog() const { return environment_->log.replica().catalog(); }
+  replication::Replicator& replicator() const { return environment_->log.replicator(); }
 
   // These return nothing if the query parameter is absent, and throw api::ApiError if it is invalid.
   std::optional<uint32_t> FindInteger(std::string_view parameter, uint32_t maximum) const;
@@ -44,15 +56,21 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
 
   // Calls `handle` once, unless this controller stops being active, which is answered here.
   void SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle);
-  // Adds `unanswered_hosts` to `body`.
-  void Respond(json::object body, const Answers& answers) const;
+  // Runs `task` now, and charges its CPU time to the caller's project.
+  void RunCharged(absl::FunctionRef<void()> task);
+  // The same in a later turn of the event loop.
+  void Schedule(std::function<void()> task);
+
+  // Adds `unanswered_hosts` to `body`, and then `more_fields`: serialized JSON that starts with a comma.
+  void Respond(json::object body, const Answers& answers, std::string_view more_fields = "") const;
   void Respond(HttpResponse response) const { respond_(BootClock::now(), std::move(response)); }
 
  private:
-  sequencer::ReplicatedLog& log_;
+  std::shared_ptr<Environment> environment_;
   api::Caller caller_;
   api::Call call_;
   sequencer::Sequencer::Responder respond_;
+  bool is_charging_ = false;
 };
 
 // How many records to ask of each host for a response of `limit`, so that a large fleet sends few that go unused.

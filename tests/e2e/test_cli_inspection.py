@@ -12,6 +12,7 @@ from support.cli import Cli
 from support.cluster import Cluster
 from support.connection import Connection
 from support.vm import Tenant, Vm
+from support.waiting import wait_until
 
 
 @dataclass
@@ -88,6 +89,16 @@ def test_listing_fills_its_limit_from_one_crowded_host(service: Service) -> None
     for _ in range(1500):
         Connection(service.client, service.server).open()
     assert len(service.cli.run_json("connections", "--limit", 1400)["connections"]) == 1400
+
+
+def test_a_project_that_floods_queries_is_throttled_alone(cluster: Cluster, service: Service) -> None:
+    for _ in range(500):
+        Connection(service.client, service.server).open()
+    neighbour = Tenant(cluster)
+    wait_until(lambda: service.tenant.api.request("GET", "/v1/connections?limit=500").status == 429,
+               "the project is throttled", timeout=120, interval=0)
+    assert neighbour.api.request("GET", "/v1/connections").status == 200
+    assert service.cli.run("connections", "--count") == "500\n"
 
 
 def test_rule_hits_count_connections(service: Service) -> None:

@@ -18,7 +18,7 @@ constexpr Duration kAttemptTimeout = 60s;
 // After a failure, a controller gets no request at first, and then only if no other is available.
 constexpr Duration kFailureDelay = 40ms;
 constexpr Duration kAvoidanceTime = 1s;
-constexpr size_t kMaxConnectionCount = 192;
+constexpr size_t kMaxConnectionCount = 512;
 
 proto::TlsFiles GetClientTlsFiles(const cluster::ClusterDirectory& directory) {
   proto::TlsFiles files;
@@ -38,7 +38,7 @@ ApiClient::ApiClient(EventLoop& loop, const cluster::ClusterDirectory& directory
   for (const Endpoint& endpoint : directory.GetApiEndpoints()) {
     const HttpClient::Options client_options{
         .server = endpoint, .tls = &tls_, .max_connection_count = kMaxConnectionCount};
-    servers_.push_back({std::make_unique<HttpClient>(loop, client_options)});
+    servers_.push_back({"https://" + endpoint.ToString(), std::make_unique<HttpClient>(loop, client_options)});
   }
 }
 
@@ -58,7 +58,11 @@ bool ApiClient::IsSilent(const Server& server, Instant now) const {
   return server.open_attempt_count > 0 && now - server.last_progress_time > options_.silence_timeout;
 }
 
+// A standby would only forward to the active controller, so the others take turns only while that one is in doubt.
 ApiClient::Server* ApiClient::ChooseServer(Instant now) {
+  if (active_server_ && !IsSilent(*active_server_, now) && now - active_server_->last_failure_time >= kAvoidanceTime) {
+    return active_server_->open_attempt_count < active_server_->attempt_limit ? active_server_ : nullptr;
+  }
   for (const Duration min_time_since_failure : {kAvoidanceTime, kFailureDelay}) {
     for (size_t count = 0; count < servers_.size(); ++count) {
       Server& server = servers_[next_server_++ % servers_.size()];
@@ -101,6 +105,10 @@ void ApiClient::HandleResponse(const CallPointer& call, Server& server, uint64_t
     server.attempt_limit = std::clamp(server.attempt_limit + is_limit_in_use, kMinAttemptLimit, kMaxConnectionCount);
   }
   --server.open_attempt_count;
+  if (const auto url = response.headers.find("x-epochwall-active-url"); url != response.headers.end()) {
+    const auto named_server = std::ranges::find(servers_, url->second, &Server::url);
+    if (named_server != servers_.end()) active_server_ = &*named_server;
+  }
   const bool is_only_attempt = server.calls_by_attempt.erase(attempt) > 0;
   if (!call->callback) return;
   const bool is_rate_limited = response.status == kTooManyRequests && options_.retries_rate_limit;

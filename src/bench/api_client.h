@@ -52,6 +52,7 @@ class ApiClient {
   };
   using CallPointer = std::shared_ptr<Call>;
   struct Server {
+    std::string url;
     std::unique_ptr<HttpClient> client;
     size_t open_attempt_count = 0;
     // As in TCP's slow start: one more for each answer while the limit is in use, and back to 1 after a failure.
@@ -74,6 +75,7 @@ class ApiClient {
   std::vector<CallPointer> delayed_calls_;  // Queued again at the next tick.
   std::vector<Server> servers_;
   Timer tick_timer_;
+  Server* active_server_ = nullptr;
   size_t next_server_ = 0;
   uint64_t key_prefix_;
   uint64_t key_count_ = 0;

@@ -11,8 +11,8 @@
 namespace epochwall::bench {
 namespace {
 
-constexpr int kDriftDivisor = 10'000;  // 100 parts per million.
-constexpr uint32_t kMinClockSampleCount = 10;
+constexpr int kDriftDivisor = 20'000;  // 50 parts per million.
+constexpr uint32_t kMinClockSampleCount = 20;
 constexpr Duration kReconnectInterval = 500ms;
 constexpr Duration kPollTick = 5ms;
 // Each tick polls 1 / kPollTickCount of the hosts, but at most kMaxPollsPerTick.
@@ -23,14 +23,20 @@ constexpr Duration kReleaseTimeout = 2s;
 }  // namespace
 
 void ClockEstimate::AddSample(Instant send_time, Instant remote_time, Instant receive_time) {
-  const Duration error = (receive_time - send_time) / 2;
-  if (error >= GetError(receive_time)) return;
-  offset_ = remote_time - (send_time + error);
-  error_ = error;
+  const Duration drift = (receive_time - sample_time_) / kDriftDivisor;
+  lower_bound_ = std::max(lower_bound_ - drift, remote_time - receive_time);
+  upper_bound_ = std::min(upper_bound_ + drift, remote_time - send_time);
+  // Bounds that contradict each other show a faster drift or a reboot.
+  if (sample_count_++ == 0 || lower_bound_ > upper_bound_) {
+    lower_bound_ = remote_time - receive_time;
+    upper_bound_ = remote_time - send_time;
+  }
   sample_time_ = receive_time;
 }
 
-Duration ClockEstimate::GetError(Instant now) const { return error_ + (now - sample_time_) / kDriftDivisor; }
+Duration ClockEstimate::GetError(Instant now) const {
+  return (upper_bound_ - lower_bound_) / 2 + (now - sample_time_) / kDriftDivisor;
+}
 
 HostFleet::HostFleet(EventLoop& loop, const cluster::ClusterDirectory& directory, const cluster::NodeList& nodes,
                      uint32_t run_id)
@@ -42,6 +48,8 @@ HostFleet::HostFleet(EventLoop& loop, const cluster::ClusterDirectory& directory
       reconnect_timer_(loop) {
   for (size_t host = 0; host < nodes.size(); ++host) {
     links_[host].address = Endpoint::ParseField("control_address", nodes[host]->control_address());
+    const uint32_t address = links_[host].address.address;
+    if (address >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) links_[host].clock = &clocks_by_address_[address];
   }
   reconnect_timer_.StartPeriodic(kReconnectInterval, [this] { ReconnectLinks(); });
 }
@@ -70,7 +78,7 @@ void HostFleet::Send(size_t host, proto::HostRequest request, ResponseHandler ha
   request.set_protocol_version(workload::kHostProtocolVersion);
   request.set_run_id(run_id_);
   if (origin_) {
-    request.set_origin_ns((*origin_ + (SharesClock(link) ? 0s : link.clock.offset())).time_since_epoch().count());
+    request.set_origin_ns((*origin_ + (link.clock ? link.clock->GetOffset() : 0s)).time_since_epoch().count());
   }
   awaited_count_ += handle != nullptr;
   if (!link.connection) Connect(host);
@@ -89,9 +97,10 @@ void HostFleet::HandleMessage(size_t host, std::string_view message) {
   const PendingRequest request = std::move(link.pending.front());
   link.pending.pop_front();
   link.progress = {response.established_count(), response.sent_count(), response.received_count()};
-  if (origin_ && !SharesClock(link)) link.max_clock_error = std::max(link.max_clock_error, link.clock.GetError(now));
-  link.clock.AddSample(request.send_time, Instant(Duration(response.clock_ns())), now);
-  ++link.sample_count;
+  if (link.clock) {
+    if (origin_) link.max_clock_error = std::max(link.max_clock_error, link.clock->GetError(now));
+    link.clock->AddSample(request.send_time, Instant(Duration(response.clock_ns())), now);
+  }
   if (!request.handle) return;
   --awaited_count_;
   request.handle(host, response);
@@ -162,8 +171,8 @@ HostFleet::Progress HostFleet::GetProgress() const {
 }
 
 bool HostFleet::AreClocksEstimated() const {
-  return std::ranges::all_of(
-      links_, [](const Link& link) { return SharesClock(link) || link.sample_count >= kMinClockSampleCount; });
+  return std::ranges::all_of(clocks_by_address_,
+                             [](const auto& entry) { return entry.second.sample_count() >= kMinClockSampleCount; });
 }
 
 std::vector<Duration> HostFleet::GetClockErrors() const {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "cluster/cluster_directory.h"
@@ -13,17 +14,20 @@
 
 namespace epochwall::bench {
 
-// Bounds a remote clock's offset by the round trip of its best sample, which loses accuracy as the clocks drift.
+// Bounds the offset of another machine's clock. That clock was read between a request and its response, so each
+// sample gives a lower and an upper bound. The tightest of each is kept, and loosened as the clocks may drift apart.
 class ClockEstimate {
  public:
   void AddSample(Instant send_time, Instant remote_time, Instant receive_time);
-  Duration offset() const { return offset_; }
+  Duration GetOffset() const { return (lower_bound_ + upper_bound_) / 2; }
   Duration GetError(Instant now) const;
+  uint32_t sample_count() const { return sample_count_; }
 
  private:
-  Duration offset_{};
-  Duration error_ = 1h;
+  Duration lower_bound_{};
+  Duration upper_bound_{};
   Instant sample_time_{};
+  uint32_t sample_count_ = 0;
 };
 
 class HostFleet {
@@ -69,12 +73,10 @@ class HostFleet {
     std::string close_reason;
     std::string failure;
     Progress progress;
-    ClockEstimate clock;
-    uint32_t sample_count = 0;
+    ClockEstimate* clock = nullptr;  // Null on this machine.
     Duration max_clock_error{};
   };
 
-  static bool SharesClock(const Link& link) { return link.address.address >> 24 == 127; }
   void Connect(size_t host);
   void Send(size_t host, proto::HostRequest request, ResponseHandler handle);
   void HandleMessage(size_t host, std::string_view message);
@@ -85,6 +87,7 @@ class HostFleet {
   EventLoop& loop_;
   TlsContext tls_;
   uint32_t run_id_;
+  std::map<uint32_t, ClockEstimate> clocks_by_address_;
   std::vector<Link> links_;
   std::optional<Instant> origin_;
   size_t awaited_count_ = 0;

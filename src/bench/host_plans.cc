@@ -43,7 +43,8 @@ HostPlanner::HostPlanner(const workload::Scenario& scenario)
     const RunTime margin = ConvertSeconds(workload.recovery_limit_s() + workload.external_fault_slack_s());
     sweep_begin = std::max(sweep_begin, fault.end + margin);
   }
-  final_sweep_ = workload::MakeWindow(sweep_begin, sweep_begin + setup_duration_);
+  // A sweep has two packets for each connection, and the set-up has four.
+  final_sweep_ = workload::MakeWindow(sweep_begin, sweep_begin + setup_duration_ / 2);
   end_time_ = final_sweep_.end_us() + kDrainTime;
   if (end_time_ > workload::kMaxRunTime) {
     throw std::invalid_argument(fmt::format("with its final check the run lasts {} s; the limit is {} s",

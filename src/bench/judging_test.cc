@@ -330,15 +330,17 @@ TEST_F(JudgingTest, BadEditOutcomesViolateP1) {
                           testing::Key(proto::EPOCH_DUPLICATED), testing::Key(proto::EPOCH_OUT_OF_ORDER)));
 }
 
-TEST(ClockEstimateTest, KeepsTheShortestRoundTripUntilDriftOutweighsIt) {
+TEST(ClockEstimateTest, CombinesTheTightestBoundsAndLoosensThemWithTime) {
   const Instant start(100s);
   ClockEstimate clock;
-  clock.AddSample(start, start + 7s + 1ms, start + 2ms);
-  clock.AddSample(start + 1s, start + 8s + 19ms, start + 1s + 20ms);
-  EXPECT_EQ(clock.offset(), 7s);
-  EXPECT_EQ(clock.GetError(start + 10s + 2ms), 2ms);
-  clock.AddSample(start + 60s, start + 67s + 5ms, start + 60s + 4ms);
-  EXPECT_EQ(clock.offset(), 7s + 3ms);
+  // The offset is 7 s. One sample has a fast request and the other a fast response.
+  clock.AddSample(start, start + 7s + 1ms, start + 20ms);
+  clock.AddSample(start, start + 7s + 19ms, start + 20ms);
+  EXPECT_EQ(clock.GetOffset(), 7s);
+  EXPECT_EQ(clock.GetError(start + 20ms), 1ms);
+  EXPECT_EQ(clock.GetError(start + 20ms + 20s), 2ms);
+  clock.AddSample(start + 1s, start + 10s + 1ms, start + 1s + 2ms);
+  EXPECT_EQ(clock.GetOffset(), 9s);
 }
 
 }  // namespace

@@ -58,19 +58,16 @@ json::object DescribeScale(const RunRecord& record) {
   for (const workload::Tenant& tenant : scenario.tenants) {
     max_tenant_host_count = std::max(max_tenant_host_count, tenant.sites.size());
   }
-  json::array by_host;
-  for (const HostRecord& host : record.hosts) by_host.push_back(host.connection_count);
-  return {
-      {"host_count", record.hosts.size()},
-      {"vm_count", std::ranges::count(scenario.vms, true, &workload::Vm::exists_initially)},
-      {"tenant_count", scenario.tenants.size()},
-      {"max_tenant_host_count", max_tenant_host_count},
-      {"unjudged_host_count",
-       std::ranges::count_if(record.hosts, [](const HostRecord& host) { return !host.failure.empty(); })},
-      {"connection_count", connection_count},
-      {"same_host_connection_count", same_host_count},
-      {"max_host_connection_count", std::ranges::max(record.hosts, {}, &HostRecord::connection_count).connection_count},
-      {"connection_count_by_host", std::move(by_host)}};
+  return {{"host_count", record.hosts.size()},
+          {"vm_count", std::ranges::count(scenario.vms, true, &workload::Vm::exists_initially)},
+          {"tenant_count", scenario.tenants.size()},
+          {"max_tenant_host_count", max_tenant_host_count},
+          {"unjudged_host_count",
+           std::ranges::count_if(record.hosts, [](const HostRecord& host) { return !host.failure.empty(); })},
+          {"connection_count", connection_count},
+          {"same_host_connection_count", same_host_count},
+          {"max_host_connection_count",
+           std::ranges::max(record.hosts, {}, &HostRecord::connection_count).connection_count}};
 }
 
 // The longest time from the submission to the acknowledgement of an edit that was open during the fault.

@@ -1,6 +1,8 @@
 // The report's main figures as text.
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "bench/report.h"
 
 namespace epochwall::bench {
@@ -8,7 +10,9 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr size_t kMaxListedCount = 12;
+constexpr size_t kMaxListedCount = 14;
+constexpr size_t kWorstHostCount = 10;
+constexpr double kSlowHostMilliseconds = 50;
 
 double GetNumber(const json::value& root, std::string_view pointer) {
   return root.at_pointer(pointer).to_number<double>();
@@ -95,6 +99,28 @@ std::string FormatLatency(const json::value& report) {
   return text;
 }
 
+// Points at overloaded machines. It is left out while nothing is lost and no host is slow.
+std::string FormatWorstHosts(const json::array& entries) {
+  const auto get_rank = [](const json::value* host) {
+    return std::pair(GetNumber(*host, "/lost_count") + GetNumber(*host, "/skipped_count"),
+                     GetNumber(*host, "/forwarding_p99_ms"));
+  };
+  std::vector<const json::value*> hosts;
+  for (const json::value& host : entries) hosts.push_back(&host);
+  std::ranges::sort(hosts, std::greater(), get_rank);
+  if (get_rank(hosts[0]) < std::pair(0.0, kSlowHostMilliseconds)) return "";
+  hosts.resize(std::min(hosts.size(), kWorstHostCount));
+  std::string text = "Worst hosts\n";
+  for (const json::value* host : hosts) {
+    text += FormatLine(host->at("name").as_string(),
+                       fmt::format("on {}: {} packets/s, {} lost, {} not sent, forwarding p99 {:.1f} ms",
+                                   host->at("machine").as_string().c_str(), FormatCount(*host, "/packets_per_second"),
+                                   FormatCount(*host, "/lost_count"), FormatCount(*host, "/skipped_count"),
+                                   GetNumber(*host, "/forwarding_p99_ms")));
+  }
+  return text;
+}
+
 std::string FormatFaults(const json::array& faults) {
   if (faults.empty()) return "";
   std::string text = "Faults (recovery: from the end of the fault to the last lost packet)\n";
@@ -150,7 +176,8 @@ std::string FormatVerdict(const json::value& report) {
 
 std::string FormatSummary(const json::object& report) {
   const json::value root(report);
-  return FormatLoad(root) + FormatEnforcement(root) + FormatLatency(root) + FormatFaults(root.at("faults").as_array()) +
+  return FormatLoad(root) + FormatEnforcement(root) + FormatLatency(root) +
+         FormatWorstHosts(root.at("hosts").as_array()) + FormatFaults(root.at("faults").as_array()) +
          FormatResources(root.at("resources").as_object()) + FormatVerdict(root);
 }
 

@@ -1,4 +1,4 @@
-// The report's sections "traffic" and "series".
+// The report's sections "traffic", "hosts" and "series".
 #include <fmt/format.h>
 
 #include <boost/json/value_from.hpp>
@@ -30,6 +30,14 @@ struct IntervalTotals {
     return summary;
   }
 
+  void Add(const proto::HostFindings::Interval& interval) {
+    sent_count += interval.sent_count();
+    received_count += interval.received_count();
+    probe_count += interval.probe_count();
+    max_latency = std::max<RunTime>(max_latency, interval.max_latency_us());
+    latencies.Merge(interval.latency_bins());
+  }
+
   void Merge(const IntervalTotals& other) {
     sent_count += other.sent_count;
     received_count += other.received_count;
@@ -48,12 +56,7 @@ std::vector<IntervalTotals> MergeSeries(const RunRecord& record) {
   for (const HostRecord& host : record.hosts) {
     series.resize(std::max<size_t>(series.size(), host.findings.series_size()));
     for (size_t index = 0; const proto::HostFindings::Interval& interval : host.findings.series()) {
-      IntervalTotals& totals = series[index++];
-      totals.sent_count += interval.sent_count();
-      totals.received_count += interval.received_count();
-      totals.probe_count += interval.probe_count();
-      totals.max_latency = std::max<RunTime>(totals.max_latency, interval.max_latency_us());
-      totals.latencies.Merge(interval.latency_bins());
+      series[index++].Add(interval);
     }
   }
   return series;
@@ -70,7 +73,7 @@ bool IsDelayExpected(const RunRecord& record, RunTime begin, RunTime end) {
 }
 
 // The load is open-loop, so a switch that stops forwarding shows as the delay of the packets that waited for it.
-json::object DescribeStalls(const RunRecord& record, size_t interval_count, std::vector<std::string>& failures) {
+std::vector<RunTime> FindStalls(const RunRecord& record, size_t interval_count) {
   const RunTime interval = GetSeriesInterval(record);
   std::vector<RunTime> stalls(record.hosts.size());
   for (int index = 0; index < static_cast<int>(interval_count); ++index) {
@@ -81,9 +84,10 @@ json::object DescribeStalls(const RunRecord& record, size_t interval_count, std:
         stalls[host] = std::max<RunTime>(stalls[host], findings.series(index).max_latency_us());
     }
   }
-  json::object summary = SummarizeTimes(stalls);
-  json::array& by_host = summary["ms_by_host"].emplace_array();
-  for (const RunTime stall : stalls) by_host.emplace_back(ConvertToMilliseconds(stall));
+  return stalls;
+}
+
+void CheckStalls(const RunRecord& record, const std::vector<RunTime>& stalls, std::vector<std::string>& failures) {
   const proto::Workload& workload = *record.scenario.workload;
   const auto longest = std::ranges::max_element(stalls);
   if (workload.has_max_forwarding_stall_ms() && ConvertToMilliseconds(*longest) > workload.max_forwarding_stall_ms()) {
@@ -91,7 +95,37 @@ json::object DescribeStalls(const RunRecord& record, size_t interval_count, std:
                                    GetHostName(longest - stalls.begin()), ConvertToMilliseconds(*longest),
                                    workload.max_forwarding_stall_ms()));
   }
-  return summary;
+}
+
+json::array DescribeHosts(const RunRecord& record, const std::vector<RunTime>& stalls) {
+  std::vector<uint64_t> loss_counts(record.hosts.size());
+  for (const HostRecord& host : record.hosts) {
+    for (const auto& [index, count] : host.findings.loss_count_by_bundle()) {
+      const uint32_t client_host = record.scenario.vms[record.scenario.bundles[index].client_vm].host;
+      const uint32_t server_host = record.scenario.vms[record.scenario.bundles[index].server_vm].host;
+      loss_counts[client_host] += count;
+      if (server_host != client_host) loss_counts[server_host] += count;
+    }
+  }
+  const RunTime interval = GetSeriesInterval(record);
+  const RunTime duration = ConvertSeconds(record.scenario.workload->duration_s());
+  json::array entries;
+  for (uint32_t index = 0; index < record.hosts.size(); ++index) {
+    const HostRecord& host = record.hosts[index];
+    IntervalTotals load;
+    for (int row = 0; row < host.findings.series_size() && row * interval < duration; ++row)
+      load.Add(host.findings.series(row));
+    const auto skipped = host.findings.counters().find("skipped");
+    entries.push_back({{"name", GetHostName(index)},
+                       {"machine", host.machine},
+                       {"connection_count", host.connection_count},
+                       {"packets_per_second", (load.sent_count + load.received_count) * workload::kSecond / duration},
+                       {"lost_count", loss_counts[index]},
+                       {"skipped_count", skipped == host.findings.counters().end() ? 0 : skipped->second},
+                       {"forwarding_p99_ms", load.DescribeLatency().at("p99_ms")},
+                       {"longest_stall_ms", ConvertToMilliseconds(stalls[index])}});
+  }
+  return entries;
 }
 
 json::object DescribeSocketDrops(const RunRecord& record, std::vector<std::string>& failures) {
@@ -172,6 +206,8 @@ void AddTrafficSections(const RunRecord& record, json::object& report, std::vect
   std::map<std::string, uint64_t> counters = SumCounters(record);
   const double offered_share = ComputeOfferedShare(record, counters, failures);
   load_duration = std::max(load_duration, duration);
+  const std::vector<RunTime> stalls = FindStalls(record, series.size());
+  CheckStalls(record, stalls, failures);
   report["traffic"] = {{"offered_share", offered_share},
                        {"sent_per_second", load.sent_count * workload::kSecond / load_duration},
                        {"received_per_second", load.received_count * workload::kSecond / load_duration},
@@ -180,7 +216,8 @@ void AddTrafficSections(const RunRecord& record, json::object& report, std::vect
                        {"packets", json::value_from(counters)},
                        {"socket_drops", DescribeSocketDrops(record, failures)},
                        {"forwarding_latency", load.DescribeLatency()},
-                       {"longest_stall", DescribeStalls(record, series.size(), failures)}};
+                       {"longest_stall", SummarizeTimes(stalls)}};
+  report["hosts"] = DescribeHosts(record, stalls);
   report["series"] = std::move(rows);
 }
 

@@ -102,6 +102,7 @@ void HostService::SetOrigin(Instant origin) {
 
 proto::HostReceipts HostService::StopRun() {
   ReceivePackets();
+  socket_.Flush();
   run_->is_stopped = true;
   timer_.Cancel();
   WatchSocket(true);
@@ -118,12 +119,13 @@ proto::HostFindings HostService::JudgeRun(const proto::HostExpectations& expecta
   return findings;
 }
 
+// Replies and scheduled packets leave in one batch. A wake-up for a probe alone does not read the socket.
 void HostService::HandleTimer() {
+  if (!run_->is_started || run_->scheduler.IsTickDue(UpdateSendTime())) ReceivePackets();
   const RunTime now = UpdateSendTime();
   const std::optional<RunTime> next =
       run_->is_started ? run_->scheduler.AdvanceRun(now) : run_->scheduler.AdvanceSetup(now);
   socket_.Flush();
-  ReceivePackets();
   WatchSocket(!next || !is_buffer_large_);
   if (next) timer_.StartAt(run_->origin + workload::ToDuration(*next), [this] { HandleTimer(); });
 }
@@ -136,7 +138,6 @@ void HostService::ReceivePackets() {
     has_more = socket_.Receive([&](std::span<const uint8_t> datagram, Instant time) {
       if (is_running) run_->stack.Receive(datagram, workload::ToRunTime(time - run_->origin));
     });
-    socket_.Flush();
   }
 }
 
@@ -144,7 +145,10 @@ void HostService::WatchSocket(bool is_watched) {
   if (!is_watched) {
     watcher_.reset();
   } else if (!watcher_) {
-    watcher_ = std::make_unique<ReadWatcher>(daemon_.loop(), socket_.descriptor(), [this] { ReceivePackets(); });
+    watcher_ = std::make_unique<ReadWatcher>(daemon_.loop(), socket_.descriptor(), [this] {
+      ReceivePackets();
+      socket_.Flush();
+    });
   }
 }
 

@@ -31,6 +31,7 @@ struct Totals {
   workload::ViolationLog violations;
   std::map<std::pair<uint32_t, bool>, proto::HostFindings::Observation> observations;  // By edit and is_faulted.
   std::map<uint32_t, RunTime> last_loss_by_fault;
+  std::map<uint32_t, uint64_t> loss_count_by_bundle;
   uint64_t must_deliver_count = 0;
   uint64_t must_drop_count = 0;
   uint64_t must_refuse_count = 0;
@@ -142,6 +143,7 @@ class BundleJudge {
       return;
     }
     ++totals_.must_deliver_count;
+    ++totals_.loss_count_by_bundle[bundle_.id];
     if (expectation_.is_receiver_overflowed()) {
       ++totals_.host_overflow_loss_count;
       return;
@@ -209,6 +211,8 @@ proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpec
   for (const auto& [key, observation] : totals.observations) *findings.add_observations() = observation;
   findings.mutable_series()->Assign(stack.series().begin(), stack.series().end());
   findings.mutable_last_loss_us_by_fault()->insert(totals.last_loss_by_fault.begin(), totals.last_loss_by_fault.end());
+  findings.mutable_loss_count_by_bundle()->insert(totals.loss_count_by_bundle.begin(),
+                                                  totals.loss_count_by_bundle.end());
   findings.mutable_counters()->insert({{"must_deliver", totals.must_deliver_count},
                                        {"must_drop", totals.must_drop_count},
                                        {"must_refuse", totals.must_refuse_count},

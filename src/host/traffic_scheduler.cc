@@ -11,6 +11,8 @@ using workload::kSecond;
 constexpr RunTime kMaxLateness = kSecond / 2;
 // A pass that was delayed resumes at its own pace instead of catching up by more than this.
 constexpr RunTime kMaxPassCatchUp = kSecond / 5;
+// Connections of one bundle have the same peer, so the switches forward them in one batch.
+constexpr uint16_t kPassBatchSize = 32;
 constexpr RunTime kSetupRetryDelay = kSecond / 2;
 constexpr int kProbeCountBeforeEdit = 2;
 
@@ -26,7 +28,7 @@ void PacedPass::Advance(RunTime now, absl::FunctionRef<void(BundleState&, uint16
   if (now <= last_time_) return;
   credit_ += rate_ * static_cast<double>(std::min(now - last_time_, kMaxPassCatchUp));
   last_time_ = now;
-  for (; credit_ > 0 && !IsFinished(); --credit_, --remaining_count_) {
+  for (; (credit_ > 0 || connection_ % kPassBatchSize != 0) && !IsFinished(); --credit_, --remaining_count_) {
     visit(*bundles_[bundle_index_], connection_);
     if (++connection_ == bundles_[bundle_index_]->pattern->connection_count()) {
       connection_ = 0;
@@ -89,7 +91,7 @@ std::optional<RunTime> TrafficScheduler::AdvanceSetup(RunTime now) {
 
 std::optional<RunTime> TrafficScheduler::AdvanceRun(RunTime now) {
   SendProbes(now);
-  if (now >= next_tick_) {
+  if (IsTickDue(now)) {
     SendStreams(now);
     stack_.CloseExpiredConnections(now);
     for (PacedPass& sweep : sweeps_) {
@@ -134,6 +136,7 @@ void TrafficScheduler::SendProbes(RunTime now) {
         static_cast<RunTime>(plan_.probe_interval_growth() * static_cast<double>(now - probe.edit_times[0]));
     const RunTime interval = std::max(plan_.probe_interval_us(), grown_interval);
     probe.time = probe.time + interval > now ? probe.time + interval : now + interval;
+    if (interval >= plan_.tick_us()) probe.time = GetNextTick(std::max(now, probe.time - plan_.tick_us()));
     const bool has_next_edit = probe.edit_times.size() > 1;
     if (probe.time > probe.edit_times[0] + workload::kProbeDuration ||
         (has_next_edit && probe.time > probe.edit_times[1] - lead_time)) {

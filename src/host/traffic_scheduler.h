@@ -1,7 +1,7 @@
 // Decides when a host's VMs send. The load is open-loop: every send time follows from the plan, not from replies.
 //
 // Ordinary traffic is sent on a tick, so that it leaves in batches and a machine can run thousands of hosts. Probes
-// have their own exact wake-ups.
+// have their own wake-ups while they are closer together than the ticks.
 #pragma once
 
 #include <optional>
@@ -40,6 +40,7 @@ class TrafficScheduler {
   // Sends what is due at `now`. Returns the time of the next call, if one is needed.
   std::optional<RunTime> AdvanceRun(RunTime now);
 
+  bool IsTickDue(RunTime now) const { return now >= next_tick_; }
   // Adds how much of the planned load was offered.
   void AddCounters(proto::HostFindings& findings) const;
 

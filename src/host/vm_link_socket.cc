@@ -14,8 +14,6 @@ namespace epochwall::host {
 namespace {
 
 constexpr size_t kPortNumberSize = 8;
-// Packets without data are padded to one size, so that they share a batch and keep their order.
-constexpr size_t kMinSegmentSize = 96;
 constexpr size_t kMaxSegmentCount = 64;
 constexpr size_t kMaxBatchSize = 65000;
 constexpr size_t kReceiveBatchCount = 32;
@@ -68,37 +66,37 @@ VmLinkSocket::VmLinkSocket(Endpoint local, Endpoint remote)
 }
 
 bool VmLinkSocket::Queue(uint64_t port_number, const VmPacket& packet) {
-  const size_t segment_size = std::max(kMinSegmentSize, kPortNumberSize + GetPacketSize(packet));
-  std::vector<uint8_t>& batch = batches_[segment_size];
-  batch.resize(batch.size() + segment_size);
-  uint8_t* segment = batch.data() + batch.size() - segment_size;
-  boost::endian::store_big_u64(segment, port_number);
-  WritePacket(packet, segment + kPortNumberSize);
-  if (batch.size() < kMaxSegmentCount * segment_size && batch.size() + segment_size <= kMaxBatchSize) return false;
-  Flush();
-  return true;
+  const size_t size = kPortNumberSize + GetPacketSize(packet);
+  const bool is_full =
+      batch_.size() == kMaxSegmentCount || (batch_.size() + 1) * std::max(segment_size_, size) > kMaxBatchSize;
+  if (is_full) Flush();
+  batch_.emplace_back(port_number, packet);
+  segment_size_ = std::max(segment_size_, size);
+  return is_full;
 }
 
 void VmLinkSocket::Flush() {
-  for (auto& [segment_size, batch] : batches_) {
-    if (!batch.empty()) SendBatch(segment_size, batch);
+  if (batch_.empty()) return;
+  send_buffer_.assign(batch_.size() * segment_size_, 0);
+  for (uint8_t* segment = send_buffer_.data(); const auto& [port_number, packet] : batch_) {
+    boost::endian::store_big_u64(segment, port_number);
+    WritePacket(packet, segment + kPortNumberSize);
+    segment += segment_size_;
   }
-}
-
-void VmLinkSocket::SendBatch(size_t segment_size, std::vector<uint8_t>& batch) {
-  iovec data{batch.data(), batch.size()};
+  iovec data{send_buffer_.data(), send_buffer_.size()};
   alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(uint16_t))> control{};
   msghdr header{.msg_name = &remote_, .msg_namelen = sizeof(remote_), .msg_iov = &data, .msg_iovlen = 1};
-  if (batch.size() > segment_size) {
+  if (batch_.size() > 1) {
     header.msg_control = control.data();
     header.msg_controllen = control.size();
     cmsghdr* option = CMSG_FIRSTHDR(&header);
     *option = {.cmsg_len = CMSG_LEN(sizeof(uint16_t)), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
-    const auto size = static_cast<uint16_t>(segment_size);
+    const auto size = static_cast<uint16_t>(segment_size_);
     std::memcpy(CMSG_DATA(option), &size, sizeof(size));
   }
   if (sendmsg(socket_.get(), &header, 0) < 0) ++send_error_count_;
-  batch.clear();
+  batch_.clear();
+  segment_size_ = 0;
 }
 
 bool VmLinkSocket::Receive(absl::FunctionRef<void(std::span<const uint8_t>, Instant)> handle) {

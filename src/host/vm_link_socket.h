@@ -1,7 +1,7 @@
 // A host's end of the VM link: batched sends with UDP GSO, batched receives with GRO and kernel timestamps.
 #pragma once
 
-#include <map>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -16,7 +16,8 @@ class VmLinkSocket {
  public:
   VmLinkSocket(Endpoint local, Endpoint remote);
 
-  // Returns true if this filled a batch and sent it.
+  // A batch is padded to its largest packet: copying padding costs far less than another system call and another
+  // wake-up of the switch. Returns true if the batch before `packet` was full and has been sent.
   bool Queue(uint64_t port_number, const VmPacket& packet);
   void Flush();
   // Passes waiting datagrams to `handle`, each with the time at which the kernel got it from the switch. That time is
@@ -30,11 +31,11 @@ class VmLinkSocket {
   uint64_t send_error_count() const { return send_error_count_; }
 
  private:
-  void SendBatch(size_t segment_size, std::vector<uint8_t>& batch);
-
   FileDescriptor socket_;
   sockaddr_in remote_;
-  std::map<size_t, std::vector<uint8_t>> batches_;  // By segment size.
+  std::vector<std::pair<uint64_t, VmPacket>> batch_;  // With their port numbers.
+  size_t segment_size_ = 0;
+  std::vector<uint8_t> send_buffer_;
   std::unique_ptr<uint8_t[]> receive_buffers_;
   Duration wall_clock_offset_{};
   uint64_t send_error_count_ = 0;

@@ -46,6 +46,7 @@ Controller::Controller(Daemon& daemon)
       link_driver_(daemon.loop(), daemon.tls(), daemon.local_address()),
       store_(daemon.loop(), daemon.config(), [this] { HandleStoreResult(); }),
       sequencer_(MakeLogOptions(daemon.config()), store_, link_driver_),
+      leader_placement_(daemon, store_, sequencer_.log()),
       forwarding_server_(daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),
                          std::bind_front(&Controller::Submit, this)),
       router_(daemon, sequencer_.log(), std::bind_front(&Controller::Submit, this)),

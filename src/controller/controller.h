@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "controller/etcd_store.h"
+#include "controller/leader_placement.h"
 #include "controller/request_router.h"
 #include "replication/link_driver.h"
 #include "sequencer/sequencer.h"
@@ -30,6 +31,7 @@ class Controller {
   replication::LinkDriver link_driver_;
   EtcdStore store_;
   sequencer::Sequencer sequencer_;
+  LeaderPlacement leader_placement_;
   ForwardingServer forwarding_server_;
   RequestRouter router_;
   HttpServer http_server_;

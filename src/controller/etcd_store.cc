@@ -11,7 +11,7 @@ using sequencer::StoreWriteResult;
 
 constexpr Duration kStatusInterval = 1s;
 constexpr Duration kDownStatusInterval = 50ms;
-constexpr Duration kWriteTimeout = 2s;
+constexpr Duration kWriteTimeout = 5s;
 constexpr Duration kReadTimeout = 10s;
 // Well above a commit's p99, and short enough to find a new leader soon after its election.
 constexpr Duration kHedgeDelay = 50ms;
@@ -88,10 +88,15 @@ class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Res
     attempt_(member_index, [self = this->shared_from_this(), member_index](std::optional<Result> result) {
       self->FinishAttempt(member_index, std::move(result));
     });
-    timer_.StartAfter(delay_, [this] { attempt_count_ < max_attempt_count_ ? StartAttempt() : timer_.Cancel(); });
+    timer_.StartAfter(delay_, [this] { attempt_count_ < max_attempt_count_ ? StartAttempt() : HandleLastDelay(); });
   }
 
  private:
+  // A slow read is still useful. A dropped write never answers, so its caller should start again.
+  void HandleLastDelay() {
+    if constexpr (std::is_same_v<Result, StoreWriteResult>) Finish({});
+  }
+
   void FinishAttempt(int member_index, std::optional<Result> result) {
     --outstanding_count_;
     if (!callback_) return;

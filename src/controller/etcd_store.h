@@ -24,6 +24,7 @@ class EtcdStore final : public sequencer::LogStore {
   void WriteMetrics(MetricsWriter& writer) const;
   // By index in the configuration; empty for a member that did not answer its last poll.
   const std::vector<std::optional<etcd::rpc::StatusResponse>>& member_statuses() const { return member_statuses_; }
+  void PreferMember(int index) { preferred_member_index_ = index; }
   etcd::Client& client() { return client_; }
 
  private:

@@ -20,8 +20,9 @@ RequestRouter::RequestRouter(Daemon& daemon, const sequencer::ReplicatedLog& log
     : log_(log), submit_(std::move(submit)), retry_timer_(daemon.loop()) {
   for (const auto& peer : daemon.config().controller().controllers()) {
     if (peer.name() == daemon.config().name()) continue;
-    peers_[peer.name()].client =
-        std::make_unique<ForwardingClient>(daemon, Endpoint::ParseField("link_address", peer.link_address()));
+    peers_[peer.name()] = {
+        std::make_unique<ForwardingClient>(daemon, Endpoint::ParseField("link_address", peer.link_address())),
+        "https://" + peer.api_address()};
   }
 }
 
@@ -54,6 +55,10 @@ void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) 
   }
   if (had_no_effect || response.status == 0) {
     response = sequencer::MakeUnavailableResponse(log_.DescribeProblem(now), is_unknown);
+  }
+  // A client that follows this saves a round trip.
+  if (const auto peer = peers_.find(log_.GetActiveController()); peer != peers_.end() && response.status < 500) {
+    response.headers.emplace("X-Epochwall-Active-Url", peer->second.api_url);
   }
   routed.respond(std::move(response));
 }

@@ -24,6 +24,7 @@ class RequestRouter {
   };
   struct Peer {
     std::unique_ptr<ForwardingClient> client;
+    std::string api_url;
     Instant last_active_time;
   };
 

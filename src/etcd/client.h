@@ -29,6 +29,7 @@ inline constexpr Method<rpc::MemberAddRequest, rpc::MemberAddResponse> kMemberAd
 inline constexpr Method<rpc::MemberRequest, rpc::BasicResponse> kMemberRemove{"/etcdserverpb.Cluster/MemberRemove"};
 inline constexpr Method<rpc::MemberRequest, rpc::BasicResponse> kMemberPromote{"/etcdserverpb.Cluster/MemberPromote"};
 inline constexpr Method<rpc::EmptyRequest, rpc::StatusResponse> kStatus{"/etcdserverpb.Maintenance/Status"};
+inline constexpr Method<rpc::MemberRequest, rpc::BasicResponse> kMoveLeader{"/etcdserverpb.Maintenance/MoveLeader"};
 inline constexpr Method<rpc::AlarmRequest, rpc::AlarmResponse> kAlarm{"/etcdserverpb.Maintenance/Alarm"};
 inline constexpr Method<rpc::EmptyRequest, rpc::BasicResponse> kDefragment{"/etcdserverpb.Maintenance/Defragment"};
 

@@ -60,9 +60,9 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
       // etcd cannot bind its outgoing sockets, so a peer's source address need not be the one in its certificate.
       "--experimental-peer-skip-client-san-verification",
 
-      // A new leader 250 to 500 ms after the last heartbeat. Pre-vote keeps a slow member from deposing a live leader.
-      "--heartbeat-interval=25",
-      "--election-timeout=250",
+      // A new leader 200 to 400 ms after the last heartbeat. Pre-vote keeps a slow member from deposing a live leader.
+      "--heartbeat-interval=40",
+      "--election-timeout=200",
       "--pre-vote",
       // The check refuses membership changes for 5 s after any peer connects. Adding a learner never changes the
       // quorum, and a member removes only itself, while it is down.

@@ -34,8 +34,8 @@ class FailureDetector {
 
  private:
   static constexpr Duration kSuspicionTimeout = 2 * kHeartbeatInterval;
-  static constexpr Duration kGracePeriod = 200ms;
-  static constexpr Duration kMaxGracePeriod = 6400ms;
+  static constexpr Duration kGracePeriod = 150ms;
+  static constexpr Duration kMaxGracePeriod = 4800ms;
   static constexpr Duration kBackoffDuration = 10s;
 
   Duration GetGracePeriod(Instant now) const { return now < backoff_end_ ? backoff_grace_period_ : kGracePeriod; }

@@ -12,7 +12,6 @@ namespace {
 constexpr size_t kMaxBatchBytes = size_t{256} << 10;
 // During a slower write, requests stay in the queue too: from there they can move to a successor without a doubt.
 constexpr Duration kStalledWriteTimeout = 100ms;
-constexpr Duration kWriteRetryInterval = 10ms;
 constexpr Duration kCommitTimeout = 5s;
 constexpr Duration kStoreSilenceTimeout = 2s;
 // Relays report every 100 ms. The delay lets their messages catch up after a pause of this process.
@@ -49,11 +48,12 @@ ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replica
       replica_(options.cluster_id, options.catalog),
       replicator_({options.cluster_id, ListRelays(options.catalog.initial_relays)}, transport, *this),
       checkpointer_(options.checkpoint),
+      pipeline_(store, *this, options.max_outstanding_writes),
       write_id_base_(DeriveWriteIdBase(options.catalog.random_seed)) {}
 
 bool ReplicatedLog::CanExecute(Instant now) const {
-  return is_active_ && replicator_.CanWrite() && tail_.epoch == replica_.catalog().GetHeadEpoch() &&
-         unwritten_byte_count_ < kMaxBatchBytes && (!write_ || now < write_->start_time + kStalledWriteTimeout);
+  return is_active_ && replicator_.CanWrite() && !HasRecordsFromRelay() && unwritten_byte_count_ < kMaxBatchBytes &&
+         (pipeline_.empty() || now < pipeline_.oldest().start_time + kStalledWriteTimeout);
 }
 
 std::string ReplicatedLog::Append(Instant now, proto::LogRecord record) {
@@ -96,27 +96,27 @@ Instant ReplicatedLog::Poll(Instant now) {
 }
 
 Instant ReplicatedLog::PollActive(Instant now) {
-  if (is_store_busy_) return Instant::max();
-  if (now < next_store_call_time_) return next_store_call_time_;
-  if (!write_) {
-    const bool has_work = (!unwritten_records_.empty() && replicator_.CanWrite()) || !root_write_ids_.empty() ||
-                          (!waiters_.empty() && waiters_.back().write_number > started_write_count_);
-    if (!has_work && now < heartbeat_time_) return heartbeat_time_;
-    PrepareWrite(now);
-  }
-  SendWrite();
-  return Instant::max();
+  const Instant repeat_time = pipeline_.Poll(now);
+  const bool has_work = (!unwritten_records_.empty() && (replicator_.CanWrite() || HasRecordsFromRelay())) ||
+                        !root_write_ids_.empty() ||
+                        (!waiters_.empty() && waiters_.back().write_number > GetCoveredWriteNumber());
+  const Instant idle_time = pipeline_.empty() ? heartbeat_time_ : Instant::max();
+  const Instant start_time = has_work ? pipeline_.GetNextStartTime() : idle_time;
+  if (now < start_time) return std::min(repeat_time, start_time);
+  StartWrite(now);
+  return repeat_time;
 }
 
-void ReplicatedLog::PrepareWrite(Instant now) {
-  PendingWrite& write = write_.emplace();
-  write.number = ++started_write_count_;
-  write.start_time = now;
-  write.root_write_ids = std::exchange(root_write_ids_, {});
-  write.request.expected_head = replica_.head().bytes;
+void ReplicatedLog::StartWrite(Instant now) {
+  const Head& previous = pipeline_.empty() ? replica_.head() : pipeline_.newest().head;
+  PendingWrite write{.request = {.expected_head = previous.bytes},
+                     .number = ++started_write_count_,
+                     .start_time = now,
+                     .root_write_ids = std::exchange(root_write_ids_, {}),
+                     .is_takeover = !is_active_};
   heartbeat_time_ = now + kHeartbeatInterval;
 
-  proto::StoreHead head = replica_.head().fields;
+  proto::StoreHead head = previous.fields;
   head.set_cluster_id(cluster_id_);
   head.set_sequence(head.sequence() + 1);
   head.set_write_id(write_id_base_ + write.number);
@@ -128,12 +128,12 @@ void ReplicatedLog::PrepareWrite(Instant now) {
   }
   write.head = Head::Serialize(std::move(head));
   write.request.puts.push_back({kHeadKey, write.head.bytes});
+  pipeline_.StartWrite(std::move(write));
 }
 
 // Returns the size of the log entry that it added.
 size_t ReplicatedLog::AddRecords(proto::StoreHead& head, PendingWrite& write) {
-  const bool are_from_relay = tail_.epoch > replica_.catalog().GetHeadEpoch();
-  if (unwritten_records_.empty() || !(are_from_relay || replicator_.CanWrite())) return 0;
+  if (unwritten_records_.empty() || !(HasRecordsFromRelay() || replicator_.CanWrite())) return 0;
   write.records = std::exchange(unwritten_records_, {});
   unwritten_byte_count_ = 0;
   if (const auto first_time = std::exchange(statistics_.first_unwritten_time, {})) {
@@ -151,59 +151,46 @@ size_t ReplicatedLog::AddRecords(proto::StoreHead& head, PendingWrite& write) {
   return byte_count;
 }
 
-void ReplicatedLog::SendWrite() {
-  is_store_busy_ = true;
-  store_.Write(write_->request,
-               [this](Instant time, StoreWriteResult result) { HandleWrite(time, std::move(result)); });
+void ReplicatedLog::HandleAppliedWrite(Instant now, PendingWrite write, bool is_out_of_space) {
+  store_response_time_ = now;
+  is_out_of_space_ = is_out_of_space;
+  statistics_.store_write.Observe(now - write.start_time);
+  statistics_.written_record_count += write.records.size();
+  const bool follows_takeover_request = replica_.head().fields.requests_takeover();
+  if (!write.records.empty()) replicator_.Append(now, write.records);
+  replica_.ConsumeOwnWrite(std::move(write.head), write.records);
+  ConfirmActive(now, write, follows_takeover_request);
 }
 
-void ReplicatedLog::HandleWrite(Instant now, StoreWriteResult result) {
-  is_store_busy_ = false;
+void ReplicatedLog::HandleRejectedWrite(Instant now, PendingWrite write, Epoch attempted_epoch,
+                                        StoreWriteResult result) {
   if (result.status == StoreWriteResult::Status::kUnknown) {
-    next_store_call_time_ = now + kWriteRetryInterval;
-    if (is_active_) return;
-    write_.reset();  // If the takeover did happen, a read will show this controller's name in the head.
-    failure_detector_.NoteHeadChange(now);
-    return;
+    // If this takeover did happen, a read will show this controller's name in the head.
+    return failure_detector_.NoteHeadChange(now);
   }
   store_response_time_ = now;
   is_out_of_space_ = result.status == StoreWriteResult::Status::kOutOfSpace;
-  PendingWrite write = std::move(*write_);
-  write_.reset();
-  const Epoch attempted_epoch = write.head.fields.epoch();
-  if (result.head == write.head.bytes) {
-    FinishWrite(now, std::move(write), true);
-  } else if (is_out_of_space_ && result.head == replica_.head().bytes) {
+  const bool was_takeover_requested = replica_.head().fields.requests_takeover();
+  if (is_out_of_space_ && result.head == replica_.head().bytes) {
     // An unchanged head confirms the catalog as well as a write would, so any controller can go on serving reads.
     if (tail_ != replica_.position()) DiscardUnwritten(now, attempted_epoch);
-    FinishWrite(now, std::move(write), false);
-  } else {
-    const bool was_active = is_active_;
-    const bool was_requested = replica_.head().fields.requests_takeover();
-    if (was_active) {
-      SetActive(now, false);
-      DiscardUnwritten(now, attempted_epoch);
-    }
-    AdoptCurrentHead(now, std::move(result.head));
-    if (was_active && !was_requested) failure_detector_.NoteDeposition(now);
+    return ConfirmActive(now, write, was_takeover_requested);
   }
+  if (is_active_) {
+    SetActive(now, false);
+    DiscardUnwritten(now, attempted_epoch);
+    if (!was_takeover_requested) failure_detector_.NoteDeposition(now);
+  }
+  AdoptCurrentHead(now, std::move(result.head));
 }
 
-void ReplicatedLog::FinishWrite(Instant now, PendingWrite write, bool is_applied) {
-  if (!is_active_) {
-    takeover_request_time_ =
-        now + (replica_.head().fields.requests_takeover() ? kRepeatedTakeoverDelay : kRelayConnectTimeout);
-  }
+// `write` found the head that this controller knows.
+void ReplicatedLog::ConfirmActive(Instant now, const PendingWrite& write, bool follows_takeover_request) {
   finished_write_number_ = write.number;
-  if (is_applied) {
-    statistics_.store_write.Observe(now - write.start_time);
-    replica_.ConsumeOwnWrite(std::move(write.head), write.records);
-    if (!write.records.empty()) {
-      statistics_.written_record_count += write.records.size();
-      replicator_.Append(now, write.records);
-    }
+  if (!is_active_) {
+    takeover_request_time_ = now + (follows_takeover_request ? kRepeatedTakeoverDelay : kRelayConnectTimeout);
+    SetActive(now, true);
   }
-  if (!is_active_) SetActive(now, true);
   for (const uint64_t write_id : write.root_write_ids) {
     replicator_.FinishRootWrite(now, write_id, replica_.position().epoch);
   }
@@ -261,7 +248,7 @@ void ReplicatedLog::StartRootWrite(Instant /*now*/, uint64_t write_id) {
 
 // etcd has lost records that a relay still has. They enter the catalog only once they are written again.
 void ReplicatedLog::HandleMissingRecords(Instant now, Records records) {
-  if (!is_active_ || (write_ && !write_->records.empty())) return;
+  if (!is_active_ || (!pipeline_.empty() && pipeline_.newest().head.fields.epoch() > replica_.position().epoch)) return;
   if (tail_ != replica_.position()) DiscardUnwritten(now, replica_.position().epoch);
   for (replication::SealedRecord& sealed : records) {
     if (!sealed.Follows(tail_) || unwritten_byte_count_ >= kMaxBatchBytes) break;
@@ -269,7 +256,6 @@ void ReplicatedLog::HandleMissingRecords(Instant now, Records records) {
     unwritten_byte_count_ += sealed.bytes.size();
     unwritten_records_.push_back(std::move(sealed));
   }
-  heartbeat_time_ = now;
 }
 
 const std::string& ReplicatedLog::GetActiveController() const {
@@ -297,6 +283,8 @@ void ReplicatedLog::WriteMetrics(MetricsWriter& writer) const {
                   head.log_byte_count() - head.checkpoint().log_byte_offset());
   writer.AddCounter("controller_activations_total", "Takeovers by this controller", statistics_.activation_count);
   writer.AddCounter("controller_records_total", "Records written to etcd", statistics_.written_record_count);
+  writer.AddCounter("controller_repeated_writes_total", "etcd writes that overtook another or had no result",
+                    pipeline_.repeated_write_count());
   writer.AddHistogram("controller_batch_wait_seconds", "From executing a batch's first edit to starting its etcd write",
                       statistics_.batch_wait);
   writer.AddHistogram("controller_etcd_write_seconds", "One etcd write, with retries", statistics_.store_write);

@@ -1,9 +1,8 @@
 // One controller's view of the log: follows it as a standby, takes over, and appends to it while active.
 //
 // Every write is a compare-and-swap on the head, so at most one controller extends any given head, and "active" means
-// only that the last write was this controller's. A write whose outcome is unknown is repeated unchanged until the
-// returned head shows what happened. One write is outstanding at a time: it starts as soon as there is work, and the
-// records that are executed meanwhile form the next one (group commit).
+// only that the last write was this controller's. A write starts as soon as there is work and the
+// WritePipeline admits it; the records that are executed meanwhile form the next one (group commit).
 //
 // The catalog runs ahead of the log, and a deposed controller does not know that it is. So whatever was computed from
 // the catalog waits in AwaitCommit for two things: a write that started afterwards has found the head unchanged, and a
@@ -17,6 +16,7 @@
 #include "sequencer/checkpointer.h"
 #include "sequencer/failure_detector.h"
 #include "sequencer/replica.h"
+#include "sequencer/write_pipeline.h"
 
 namespace epochwall::sequencer {
 
@@ -25,6 +25,7 @@ struct LogOptions {
   std::string controller_name;
   api::CatalogOptions catalog;  // random_seed also makes this process's writes unique.
   CheckpointOptions checkpoint;
+  size_t max_outstanding_writes = 4;
 };
 
 enum class CommitOutcome {
@@ -33,7 +34,7 @@ enum class CommitOutcome {
   kUnknown,
 };
 
-class ReplicatedLog final : private replication::Replicator::Owner {
+class ReplicatedLog final : private replication::Replicator::Owner, private WritePipeline::Owner {
  public:
   using CommitCallback = std::function<void(Instant now, CommitOutcome outcome)>;
 
@@ -64,14 +65,6 @@ class ReplicatedLog final : private replication::Replicator::Owner {
  private:
   using Records = std::vector<replication::SealedRecord>;
 
-  struct PendingWrite {
-    StoreWrite request;
-    Head head;
-    Records records;
-    uint64_t number = 0;
-    Instant start_time;
-    std::vector<uint64_t> root_write_ids;
-  };
   struct Waiter {
     Epoch epoch = 0;
     uint64_t write_number = 0;
@@ -87,16 +80,19 @@ class ReplicatedLog final : private replication::Replicator::Owner {
   void AdoptCurrentHead(Instant now, std::string head_bytes);
 
   Instant PollActive(Instant now);
-  void PrepareWrite(Instant now);
+  bool HasRecordsFromRelay() const { return tail_.epoch > replica_.catalog().GetHeadEpoch(); }
+  // Waiters up to this number need no further write.
+  uint64_t GetCoveredWriteNumber() const { return pipeline_.empty() ? finished_write_number_ : started_write_count_; }
+  void StartWrite(Instant now);
   size_t AddRecords(proto::StoreHead& head, PendingWrite& write);
-  void SendWrite();
-  void HandleWrite(Instant now, StoreWriteResult result);
-  void FinishWrite(Instant now, PendingWrite write, bool is_applied);
+  void ConfirmActive(Instant now, const PendingWrite& write, bool follows_takeover_request);
   void SetActive(Instant now, bool is_active);
   bool RequestsTakeover(Instant now);
   void ReleaseWaiters(Instant now);
   void DiscardUnwritten(Instant now, Epoch attempted_epoch);
 
+  void HandleAppliedWrite(Instant now, PendingWrite write, bool is_out_of_space) override;
+  void HandleRejectedWrite(Instant now, PendingWrite write, Epoch attempted_epoch, StoreWriteResult result) override;
   void HandleCommit(Instant now, Epoch epoch) override;
   void StartRootWrite(Instant now, uint64_t write_id) override;
   void HandleMissingRecords(Instant now, Records records) override;
@@ -108,10 +104,11 @@ class ReplicatedLog final : private replication::Replicator::Owner {
   replication::Replicator replicator_;
   Checkpointer checkpointer_;
   FailureDetector failure_detector_;
+  WritePipeline pipeline_;
 
   bool is_active_ = false;
   bool is_out_of_space_ = false;
-  bool is_store_busy_ = false;  // One call to the store is outstanding.
+  bool is_store_busy_ = false;  // A standby has one read or barrier outstanding.
   Instant next_store_call_time_ = Instant::min();
   std::optional<Instant> store_response_time_;
   std::map<replication::LinkId, Instant> relay_message_times_;
@@ -122,7 +119,6 @@ class ReplicatedLog final : private replication::Replicator::Owner {
   replication::Position tail_;  // Of the newest record, written or not.
   Epoch relay_set_change_epoch_ = 0;
   uint64_t undo_count_ = 0;
-  std::optional<PendingWrite> write_;
   uint64_t write_id_base_;
   uint64_t started_write_count_ = 0;
   uint64_t finished_write_number_ = 0;

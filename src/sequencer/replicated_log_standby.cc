@@ -10,14 +10,15 @@ constexpr Duration kDamagedStoreRetryInterval = 500ms;
 }  // namespace
 
 Instant ReplicatedLog::PollStandby(Instant now) {
-  if (is_store_busy_) return Instant::max();
+  if (is_store_busy_ || !pipeline_.empty()) return Instant::max();
   if (now < next_store_call_time_) return next_store_call_time_;
-  is_store_busy_ = true;
   if (ShouldTakeOver(now)) {
     tail_ = replica_.position();
-    PrepareWrite(now);
-    SendWrite();
-  } else if (failure_detector_.NeedsBarrier(now)) {
+    StartWrite(now);
+    return Instant::max();
+  }
+  is_store_busy_ = true;
+  if (failure_detector_.NeedsBarrier(now)) {
     store_.Write({}, [this](Instant time, StoreWriteResult result) { HandleBarrier(time, std::move(result)); });
   } else {
     store_.Read(replica_.GetNextRange(),

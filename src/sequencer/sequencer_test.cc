@@ -46,6 +46,26 @@ TEST_F(SequencerTest, ConcurrentEditsShareWritesAndGetConsecutiveEpochs) {
   EXPECT_LE(GetEntryCount() - entry_count, 3);
 }
 
+TEST_F(SequencerTest, EditDoesNotWaitForThePreviousWrite) {
+  const Duration idle_latency = MeasureCreate("alone");
+  SubmitCreate(active, "earlier");
+  RunFor(2ms);
+  EXPECT_EQ(MeasureCreate("later"), idle_latency);
+}
+
+TEST_F(SequencerTest, ReorderedWritesAndResultsLoseNothingAndDeposeNobody) {
+  controllers[active]->jitter = 12ms;
+  std::vector<PendingResponse> responses(500);
+  for (PendingResponse& response : responses) {
+    response = SubmitCreate(active, "reordered");
+    RunFor(1ms);
+  }
+  for (const PendingResponse& response : responses) EXPECT_EQ(WaitForResponse(response).status, 201);
+  EXPECT_EQ(controllers[active]->sequencer.log().undo_count(), 0);
+  RunFor(1s);
+  EXPECT_EQ(CopyRows(standby), CopyRows(active));
+}
+
 TEST_F(SequencerTest, NothingIsAnsweredBeforeARelayMajorityHasTheEpoch) {
   network.GetNode("relay-0").is_paused = network.GetNode("relay-1").is_paused = true;
   const PendingResponse write = SubmitCreate(active, "second");

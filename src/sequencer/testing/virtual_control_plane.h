@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/json.hpp>
+#include <random>
 #include <set>
 
 #include "relay/relay.h"
@@ -51,23 +52,26 @@ class VirtualController final : public LogStore, public replication::LinkEndpoin
   }
   void HandleClose(Instant now, replication::LinkId link) override { sequencer.HandleClose(now, link); }
   Instant Poll(Instant now) override {
-    for (; !events_.empty() && events_.front().first <= now; events_.pop_front()) events_.front().second(now);
-    sequencer.Poll(now);
-    return now + VirtualNetwork::kDelay;
+    while (!events_.empty() && events_.begin()->first <= now) events_.extract(events_.begin()).mapped()(now);
+    return std::min(sequencer.Poll(now), now + VirtualNetwork::kDelay);
   }
 
   VirtualNetwork::Node& node;
   Sequencer sequencer;
+  Duration jitter{};
   bool is_cut_from_store = false;
   bool loses_write_results = false;
   std::optional<MemoryStore> stale_store;
 
  private:
-  void Schedule(std::function<void(Instant)> event) { events_.emplace_back(network_.now() + kDelay, std::move(event)); }
+  void Schedule(std::function<void(Instant)> event) {
+    events_.emplace(network_.now() + kDelay + jitter * static_cast<int>(random_() % 100) / 100, std::move(event));
+  }
 
   MemoryStore& store_;
   VirtualNetwork& network_;
-  std::deque<std::pair<Instant, std::function<void(Instant)>>> events_;
+  std::multimap<Instant, std::function<void(Instant)>> events_;
+  std::mt19937 random_{1};
 };
 
 class VirtualControlPlane : public ::testing::Test {

@@ -1,0 +1,120 @@
+#!/usr/bin/python3
+"""Measures the control plane alone, on a local cluster: `bench/control_plane.py [SCENARIO]...` after `make build`."""
+
+import argparse
+import os
+import socket
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from urllib.parse import urlsplit
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "e2e"))
+
+from support.cluster import Cluster  # noqa: E402
+from support.control_plane import find_active_controller, find_etcd_leader  # noqa: E402
+from support.programs import BUILD_DIRECTORY  # noqa: E402
+
+STAGES = ("controller_queue_wait", "controller_batch_wait", "controller_etcd_write", "replication_commit")
+
+
+def start_load(cluster: Cluster, **options: float) -> subprocess.Popen[str]:
+    """Return once the load has begun."""
+    arguments = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+    load = subprocess.Popen([BUILD_DIRECTORY / "benchmarks" / "edit_load_bench", f"--state-dir={cluster.directory}",
+                             *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    assert load.stderr and load.stderr.readline().startswith("offering")
+    return load
+
+
+def report_load(label: str, load: subprocess.Popen[str]) -> None:
+    print(f"{label}: {' '.join(load.communicate()).strip()}", flush=True)
+
+
+def read_cpu_seconds(cluster: Cluster, role: str) -> float:
+    stats = [Path(f"/proc/{cluster.get_process_id(name)}/stat").read_text().split()
+             for name in cluster.get_node_names(role)]
+    return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+
+def measure_rate(cluster: Cluster, rate: int, seconds: int) -> None:
+    active = find_active_controller(cluster)
+    load = start_load(cluster, rate=rate, seconds=seconds, projects=200)
+    cpu_before = {role: read_cpu_seconds(cluster, role) for role in ("etcd", "controller", "relay")}
+    before = cluster.fetch_metrics(active)
+    report_load("load", load)
+    cores = [f"{role} {(read_cpu_seconds(cluster, role) - start) / seconds:.2f}" for role, start in cpu_before.items()]
+    change = {name.removeprefix("epochwall_"): value - before.get(name, 0)
+              for name, value in cluster.fetch_metrics(active).items()}
+    means = [f"{stage.partition('_')[2]} {1e3 * change[f'{stage}_seconds_sum'] / change[f'{stage}_seconds_count']:.2f}"
+             for stage in STAGES]
+    print(f"  cores: {', '.join(cores)}; mean ms: {', '.join(means)}; "
+          f"{change['controller_etcd_write_seconds_count'] / seconds:.0f} writes/s, "
+          f"{change.get('controller_repeated_writes_total', 0):.0f} repeated")
+
+
+def measure_neighbours(cluster: Cluster) -> None:
+    report_load("alone", start_load(cluster, seconds=6))
+    neighbours = start_load(cluster, seconds=6)
+    burst = start_load(cluster, rate=3000, projects=1, seconds=6)
+    report_load("beside a burst", neighbours)
+    report_load("  the burst", burst)
+
+    neighbours = start_load(cluster, seconds=6)
+    context = ssl.create_default_context(cafile=cluster.admin.ca_file)
+    with ExitStack() as connections:
+        for url in map(urlsplit, cluster.admin.urls * 300):
+            connection = context.wrap_socket(socket.create_connection((url.hostname, url.port or 0)),
+                                             server_hostname=url.hostname)
+            connections.enter_context(connection).send(b"POST /v2.0/ports HTTP/1.1\r\nContent-Length: 9999\r\n\r\n{")
+        report_load("beside 900 slow connections", neighbours)
+
+
+def measure_failover(cluster: Cluster) -> None:
+    for roles in (["etcd"], ["controller"], ["etcd", "controller", "relay"]):
+        for is_paused in (False, True):
+            names = {"etcd": find_etcd_leader(cluster), "controller": find_active_controller(cluster),
+                     "relay": "relay-0"}
+            targets = [names[role] for role in roles]
+            load = start_load(cluster, seconds=3, attempt_timeout=1)
+            time.sleep(1)
+            (cluster.pause_nodes if is_paused else cluster.kill_nodes)(*targets)
+            report_load(f"{'pause' if is_paused else 'kill'} {'+'.join(roles)}", load)
+            cluster.restart_nodes(*targets) if is_paused else cluster.start_nodes(*targets)
+            cluster.wait_until_healthy(*targets)
+
+
+def measure_cold_start(cluster: Cluster) -> None:
+    start_load(cluster, seconds=1, projects=800, ports_per_project=100).communicate()
+    names = cluster.get_node_names("etcd", "controller", "relay")
+    cluster.kill_nodes(*names)
+    start_time = time.monotonic()
+    cluster.start_nodes(*names)
+    cluster.admin.create_resource("network")
+    print(f"cold start with 80,000 ports: first edit after {time.monotonic() - start_time:.1f} s")
+
+
+SCENARIOS = {"latency": lambda cluster: measure_rate(cluster, 300, 10),
+             "throughput": lambda cluster: measure_rate(cluster, 10_000, 15),
+             "neighbours": measure_neighbours, "failover": measure_failover, "cold-start": measure_cold_start}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=f"default: {' '.join(SCENARIOS)}")
+    for measure in [SCENARIOS[name] for name in parser.parse_args().scenarios or SCENARIOS]:
+        with tempfile.TemporaryDirectory(prefix="epochwall-bench-") as directory:
+            cluster = Cluster(Path(directory))
+            try:
+                cluster.start("--hosts", 1)
+                measure(cluster)
+            finally:
+                cluster.stop()
+
+
+if __name__ == "__main__":
+    main()

@@ -146,7 +146,7 @@ struct Catalog::State {
     std::vector<proto::ResourceChange> changes = ListResourceChanges(store, settled);
     std::vector<proto::ScopeDelta> deltas = BuildDeltas(store, settled, changes);
     RecordHistory(edit, call, std::move(changes));
-    if (key) key->RecordResult(edit, std::move(result));
+    if (key) key->RecordResult(edit, std::move(result), response);
     ExpireRows(edit, kIdempotencyRetention, {ToNumber(caller.tenant)});
     record = BuildRecord(edit, std::move(deltas));
     Keep(edit);

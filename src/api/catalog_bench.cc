@@ -106,6 +106,12 @@ void RunAlternately(benchmark::State& state, absl::FunctionRef<void(Fleet&, int 
     send(fleet, ++pair_index, false);
     send(fleet, pair_index, true);
   }
+  size_t stored_bytes = 0;
+  fleet.GetCatalog().VisitRowsFrom("", [&](std::string_view key, std::string_view value) {
+    stored_bytes += key.size() + value.size();
+    return true;
+  });
+  state.counters["stored_bytes"] = static_cast<double>(stored_bytes);
   state.counters["record_bytes"] = {static_cast<double>(fleet.GetLogBytes() - initial_log_bytes),
                                     benchmark::Counter::kAvgIterations};
 }

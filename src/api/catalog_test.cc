@@ -64,6 +64,17 @@ TEST_F(CatalogTest, ARetryReturnsTheFirstResponseAfterAFailover) {
   EXPECT_NE(Send(create, key).body, first.body);
 }
 
+TEST_F(CatalogTest, ARetriedTransactionReturnsItsFirstResponse) {
+  Call(FormatRule(R"("id": "$20")"));
+  const std::string transaction = fmt::format("POST /v1/transactions {}", kReplaceRule);
+  const HttpResponse first = Send(transaction, {{"idempotency-key", "first"}});
+  Create("network", "");
+  const HttpResponse retry = Send(transaction, {{"idempotency-key", "first"}});
+  EXPECT_EQ(retry.status, 200);
+  EXPECT_EQ(retry.body, first.body);
+  EXPECT_EQ(retry.headers.at("X-Epochwall-Epoch"), first.headers.at("X-Epochwall-Epoch"));
+}
+
 TEST_F(CatalogTest, ARolledBackWriteTakesItsKeyWithIt) {
   const HttpHeaders key = {{"idempotency-key", "first"}};
   catalog_.SendAndUndo(MakeTestRequest(tenant_.token, FormatCreate("network", R"("name": "undone")"), key));

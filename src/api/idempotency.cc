@@ -43,7 +43,16 @@ std::optional<proto::WriteResult> IdempotencyKey::FindResult(const View& view) c
   return std::nullopt;
 }
 
-void IdempotencyKey::RecordResult(Edit& edit, proto::WriteResult result) const {
+void IdempotencyKey::RecordResult(Edit& edit, proto::WriteResult result, const HttpResponse& response) const {
+  // With `fields`, the body is usually smaller than the resources that it was rendered from. A secret is never stored.
+  const bool has_secret = !result.is_transaction() && !result.operations(0).token_nonces().empty();
+  if (!has_secret && response.body.size() < result.ByteSizeLong()) {
+    result.clear_is_transaction();
+    result.clear_operations();
+    proto::OperationResult& rendered = *result.add_operations();
+    rendered.set_status(response.status);
+    rendered.set_json(response.body);
+  }
   proto::IdempotencyEntry entry;
   entry.set_key_digest(key_digest_);
   entry.set_request_digest(request_digest_);

@@ -17,7 +17,7 @@ class IdempotencyKey {
 
   // Returns the result of the first request with this key. Throws a 409 if that was a different request.
   std::optional<proto::WriteResult> FindResult(const View& view) const;
-  void RecordResult(Edit& edit, proto::WriteResult result) const;
+  void RecordResult(Edit& edit, proto::WriteResult result, const HttpResponse& response) const;
 
  private:
   std::string key_;

@@ -18,7 +18,7 @@ constexpr Duration kAttemptTimeout = 60s;
 // After a failure, a controller gets no request at first, and then only if no other is available.
 constexpr Duration kFailureDelay = 40ms;
 constexpr Duration kAvoidanceTime = 1s;
-constexpr size_t kMaxConnectionCount = 512;
+constexpr Duration kOpenTimeout = 8s;
 
 proto::TlsFiles GetClientTlsFiles(const cluster::ClusterDirectory& directory) {
   proto::TlsFiles files;
@@ -37,9 +37,19 @@ ApiClient::ApiClient(EventLoop& loop, const cluster::ClusterDirectory& directory
   tick_timer_.StartPeriodic(kTickInterval, [this] { HandleTick(); });
   for (const Endpoint& endpoint : directory.GetApiEndpoints()) {
     const HttpClient::Options client_options{
-        .server = endpoint, .tls = &tls_, .max_connection_count = kMaxConnectionCount};
+        .server = endpoint, .tls = &tls_, .max_connection_count = options.connection_count};
     servers_.push_back({"https://" + endpoint.ToString(), std::make_unique<HttpClient>(loop, client_options)});
   }
+}
+
+void ApiClient::OpenConnections() {
+  const size_t count = servers_.size() * options_.connection_count;
+  const auto answered_count = std::make_shared<size_t>(0);
+  for (size_t index = 0; index < count; ++index) {
+    servers_[index % servers_.size()].client->Send({"GET", "/"}, kOpenTimeout,
+                                                   [answered_count](const HttpResponse&) { ++*answered_count; });
+  }
+  WaitUntil(loop_, [&] { return *answered_count == count; }, kOpenTimeout);
 }
 
 void ApiClient::Send(const ApiRequest& request, const std::string& token, Callback callback) {
@@ -54,6 +64,10 @@ void ApiClient::Send(const ApiRequest& request, const std::string& token, Callba
   SendQueuedCalls();
 }
 
+bool ApiClient::HasFreeConnection(const Server& server) const {
+  return server.open_attempt_count < (server.has_failed ? 1 : options_.connection_count);
+}
+
 bool ApiClient::IsSilent(const Server& server, Instant now) const {
   return server.open_attempt_count > 0 && now - server.last_progress_time > options_.silence_timeout;
 }
@@ -61,12 +75,12 @@ bool ApiClient::IsSilent(const Server& server, Instant now) const {
 // A standby would only forward to the active controller, so the others take turns only while that one is in doubt.
 ApiClient::Server* ApiClient::ChooseServer(Instant now) {
   if (active_server_ && !IsSilent(*active_server_, now) && now - active_server_->last_failure_time >= kAvoidanceTime) {
-    return active_server_->open_attempt_count < active_server_->attempt_limit ? active_server_ : nullptr;
+    return HasFreeConnection(*active_server_) ? active_server_ : nullptr;
   }
   for (const Duration min_time_since_failure : {kAvoidanceTime, kFailureDelay}) {
     for (size_t count = 0; count < servers_.size(); ++count) {
       Server& server = servers_[next_server_++ % servers_.size()];
-      if (server.open_attempt_count < server.attempt_limit && !IsSilent(server, now) &&
+      if (HasFreeConnection(server) && !IsSilent(server, now) &&
           now - server.last_failure_time >= min_time_since_failure) {
         return &server;
       }
@@ -96,14 +110,8 @@ void ApiClient::SendQueuedCalls() {
 void ApiClient::HandleResponse(const CallPointer& call, Server& server, uint64_t attempt,
                                const HttpResponse& response) {
   const Instant now = BootClock::now();
-  if (IsOutcomeUnknown(response.status)) {
-    server.last_failure_time = now;
-    server.attempt_limit = 1;
-  } else {
-    server.last_progress_time = now;
-    const bool is_limit_in_use = server.open_attempt_count >= server.attempt_limit;
-    server.attempt_limit = std::clamp(server.attempt_limit + is_limit_in_use, kMinAttemptLimit, kMaxConnectionCount);
-  }
+  server.has_failed = IsOutcomeUnknown(response.status);
+  (server.has_failed ? server.last_failure_time : server.last_progress_time) = now;
   --server.open_attempt_count;
   if (const auto url = response.headers.find("x-epochwall-active-url"); url != response.headers.end()) {
     const auto named_server = std::ranges::find(servers_, url->second, &Server::url);

@@ -27,12 +27,15 @@ class ApiClient {
     Duration silence_timeout = 30s;  // Then a controller's open requests are repeated on the others.
     Duration total_timeout = 120s;
     bool retries_rate_limit = true;
+    size_t connection_count = 64;  // For each controller.
   };
   // The response is the last attempt's. A status of 0 or 5xx means that the outcome is still unknown.
   using Callback = std::function<void(const HttpResponse&, uint32_t attempt_count)>;
 
   ApiClient(EventLoop& loop, const cluster::ClusterDirectory& directory, const Options& options);
 
+  // Opens all connections now, so that later requests need no handshake. Ignores failures.
+  void OpenConnections();
   void Send(const ApiRequest& request, const std::string& token, Callback callback);
 
   // Sends requests 0 to `count` - 1, `concurrency` at a time, and passes each body to `handle`. `make_request` returns
@@ -42,8 +45,6 @@ class ApiClient {
                const std::function<void(size_t, const boost::json::value&)>& handle);
 
  private:
-  static constexpr size_t kMinAttemptLimit = 32;
-
   struct Call {
     HttpRequest request;
     Callback callback;  // Empty once it has been called.
@@ -55,14 +56,14 @@ class ApiClient {
     std::string url;
     std::unique_ptr<HttpClient> client;
     size_t open_attempt_count = 0;
-    // As in TCP's slow start: one more for each answer while the limit is in use, and back to 1 after a failure.
-    size_t attempt_limit = kMinAttemptLimit;
+    bool has_failed = false;                           // Then it gets one attempt at a time until it answers.
     std::map<uint64_t, CallPointer> calls_by_attempt;  // Those that wait for this controller alone.
     Instant last_progress_time{};
     Instant last_failure_time{};
   };
 
   bool IsSilent(const Server& server, Instant now) const;
+  bool HasFreeConnection(const Server& server) const;
   Server* ChooseServer(Instant now);
   void SendQueuedCalls();
   void HandleResponse(const CallPointer& call, Server& server, uint64_t attempt, const HttpResponse& response);

@@ -14,26 +14,36 @@ using State = EditOutcome::State;
 constexpr Duration kSilenceTimeout = 400ms;
 // Covers the longest control-plane outage that a workload is likely to schedule.
 constexpr Duration kTotalTimeout = 180s;
-constexpr int kWarmConnectionCount = 96;
 constexpr size_t kMaxErrorSize = 300;
+
+// Enough for the peak rate at 100 ms an edit. Past that, edits wait here, and the wait counts toward their latency.
+size_t ChooseConnectionCount(const proto::Workload& workload) {
+  double burst_rate = 0;
+  for (const proto::WorkloadEvent& event : workload.events()) {
+    if (event.type() == proto::WorkloadEvent::EDIT_BURST) burst_rate = std::max(burst_rate, event.per_second());
+  }
+  return static_cast<size_t>(std::clamp((workload.edits().edits_per_second() + burst_rate) / 10, 48.0, 512.0));
+}
 
 }  // namespace
 
-EditDriver::EditDriver(const cluster::ClusterDirectory& directory, const Deployment& deployment, Instant origin)
+EditDriver::EditDriver(const cluster::ClusterDirectory& directory, const Deployment& deployment)
     : deployment_(deployment),
       edits_(deployment.scenario.edits),
-      origin_(origin),
-      api_(loop_, directory, {kSilenceTimeout, kTotalTimeout, true}),
+      api_(loop_, directory,
+           {kSilenceTimeout, kTotalTimeout, true, ChooseConnectionCount(*deployment.scenario.workload)}),
       hostile_api_(loop_, directory, {10s, kTotalTimeout, false}),
       timer_(loop_),
       schedule_(edits_.size()),
       outcomes_(edits_.size()) {
   std::iota(schedule_.begin(), schedule_.end(), 0);
   std::ranges::stable_sort(schedule_, {}, [&](uint32_t index) { return edits_[index].time; });
-  timer_.StartAt(origin - 1s, [this] {
-    OpenConnections();
-    SubmitDueEdits();
-  });
+  api_.OpenConnections();
+}
+
+void EditDriver::Start(Instant origin) {
+  origin_ = origin;
+  SubmitDueEdits();
   thread_ = std::thread([this] { loop_.Run(); });
 }
 
@@ -48,13 +58,6 @@ void EditDriver::Stop() {
 std::vector<EditOutcome> EditDriver::TakeOutcomes() {
   Stop();
   return std::move(outcomes_);
-}
-
-// A client that edits hundreds of times a second keeps its connections, so handshakes are not part of the latency.
-void EditDriver::OpenConnections() {
-  for (int count = 0; count < kWarmConnectionCount; ++count) {
-    api_.Send({"GET", "/v2.0/extensions"}, deployment_.admin_token, [](const HttpResponse&, uint32_t) {});
-  }
 }
 
 void EditDriver::SubmitDueEdits() {

@@ -33,10 +33,12 @@ struct EditOutcome {
 
 class EditDriver {
  public:
-  // Opens connections to the controllers. `origin` is the run's time 0.
-  EditDriver(const cluster::ClusterDirectory& directory, const Deployment& deployment, Instant origin);
+  // Opens its connections to the controllers, as a client that edits hundreds of times a second would have done.
+  EditDriver(const cluster::ClusterDirectory& directory, const Deployment& deployment);
   ~EditDriver();
 
+  // `origin` is the run's time 0.
+  void Start(Instant origin);
   bool IsFinished() const { return finished_count_ == outcomes_.size(); }
   size_t acknowledged_count() const { return acknowledged_count_; }
   // Stops the thread. The result is indexed like the scenario's edits.
@@ -44,7 +46,6 @@ class EditDriver {
 
  private:
   RunTime GetRunTime() const { return workload::ToRunTime(BootClock::now() - origin_); }
-  void OpenConnections();
   void SubmitDueEdits();
   void Submit(uint32_t index);
   void HandleResponse(uint32_t index, const HttpResponse& response, uint32_t attempt_count);

@@ -30,6 +30,8 @@ constexpr Duration kProgressInterval = 2s;
 // Time for every host to learn the origin.
 constexpr Duration kMinStartDelay = 1500ms;
 constexpr Duration kStartDelayPerHost = 1ms;
+// API connections are opened no earlier than this, or the controllers would close them as idle.
+constexpr Duration kPreparationTime = 15s;
 constexpr Duration kSettleTimeout = 200s;
 constexpr size_t kMaxListedHostCount = 3;
 
@@ -154,6 +156,12 @@ class Runner {
   }
 
   void OfferLoad() {
+    if (options_.start_time) {
+      PrintProgress(
+          fmt::format("Waiting {:.0f} s for --start-time", ToSeconds(*options_.start_time - BootClock::now())));
+      SleepFor(*options_.start_time - kPreparationTime - BootClock::now());
+    }
+    EditDriver edits(directory_, deployment_);
     const Instant origin = ChooseOrigin();
     const Instant load_end = origin + FromSeconds(workload_.duration_s());
     PrintProgress(fmt::format("Offering the load for {} s, starting in {:.1f} s", workload_.duration_s(),
@@ -166,7 +174,7 @@ class Runner {
     fleet_.CallAll([](size_t, proto::HostRequest&) {}, [](size_t, proto::HostResponse&) {}, kHostTimeout);
     RequireAllHosts();
 
-    EditDriver edits(directory_, deployment_, origin);
+    edits.Start(origin);
     const FaultInjector injector(directory_, options_.controls, record_.faults, origin);
     const SlowClients slow_clients(loop_, workload_, directory_.GetApiEndpoints(), origin);
     FollowLoad(origin, load_end, edits);

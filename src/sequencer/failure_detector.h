@@ -30,7 +30,10 @@ class FailureDetector {
   }
 
   bool NeedsBarrier(Instant now) const { return !barrier_time_ && now >= head_change_time_ + kSuspicionTimeout; }
-  bool HasFailed(Instant now) const { return barrier_time_ && now >= *barrier_time_ + GetGracePeriod(now); }
+  // `is_silent`: the active controller's link to this one is down too, so etcd's election is not the only cause.
+  bool HasFailed(Instant now, bool is_silent = false) const {
+    return barrier_time_ && ((is_silent && now >= backoff_end_) || now >= *barrier_time_ + GetGracePeriod(now));
+  }
 
  private:
   static constexpr Duration kSuspicionTimeout = 2 * kHeartbeatInterval;

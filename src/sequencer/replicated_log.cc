@@ -44,6 +44,7 @@ std::vector<proto::Relay> ListRelays(const proto::RelaySet& set) { return {set.r
 ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replication::LinkTransport& transport)
     : cluster_id_(options.cluster_id),
       controller_name_(options.controller_name),
+      is_controller_silent_(options.is_controller_silent),
       store_(store),
       replica_(options.cluster_id, options.catalog),
       replicator_({options.cluster_id, ListRelays(options.catalog.initial_relays)}, transport, *this),

@@ -26,6 +26,8 @@ struct LogOptions {
   api::CatalogOptions catalog;  // random_seed also makes this process's writes unique.
   CheckpointOptions checkpoint;
   size_t max_outstanding_writes = 4;
+  // Optional: whether the named controller has stopped answering this one directly. It speeds up a takeover.
+  std::function<bool(const std::string& name)> is_controller_silent;
 };
 
 enum class CommitOutcome {
@@ -99,6 +101,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
 
   std::string cluster_id_;
   std::string controller_name_;
+  std::function<bool(const std::string&)> is_controller_silent_;
   LogStore& store_;
   Replica replica_;
   replication::Replicator replicator_;

@@ -19,26 +19,31 @@ constexpr Duration kMaxLatencySample = 50ms;
 
 Instant WritePipeline::GetNextStartTime() const {
   if (entries_.empty()) return Instant::min();
-  const auto has_failed = [](const Entry& entry) { return entry.repeat_time.has_value(); };
-  if (entries_.size() >= max_depth_ || std::ranges::any_of(entries_, has_failed)) return Instant::max();
-  size_t byte_count = 0;
-  for (const KeyValue& put : newest().request.puts) byte_count += put.value.size();
+  if (entries_.size() >= max_depth_ || std::ranges::any_of(entries_, &Entry::HasFailed)) return Instant::max();
   // Evenly spaced writes keep the longest wait lower than a full pipeline followed by a pause would.
-  const Duration even_gap = average_latency_ / static_cast<int>(max_depth_);
-  return newest().start_time + std::max({kMinWriteGap, even_gap, kWriteGapPerByte * static_cast<int64_t>(byte_count)});
+  return std::max(gap_end_, newest().start_time + average_latency_ / static_cast<int>(max_depth_));
 }
 
-void WritePipeline::StartWrite(PendingWrite write) { SendAttempt(entries_.emplace_back(std::move(write))); }
+void WritePipeline::StartWrite(PendingWrite write) {
+  const Instant now = write.start_time;
+  SendAttempt(now, entries_.emplace_back(std::move(write)));
+}
 
 Instant WritePipeline::Poll(Instant now) {
-  if (entries_.empty() || !entries_.front().repeat_time) return Instant::max();
-  if (now < *entries_.front().repeat_time) return *entries_.front().repeat_time;
-  ++repeated_write_count_;
-  SendAttempt(entries_.front());
+  for (Entry& entry : entries_) {
+    if (!entry.HasFailed()) continue;
+    const Instant due_time = &entry == &entries_.front() ? *entry.repeat_time : std::max(*entry.repeat_time, gap_end_);
+    if (now < due_time) return due_time;
+    ++repeated_write_count_;
+    SendAttempt(now, entry);
+  }
   return Instant::max();
 }
 
-void WritePipeline::SendAttempt(Entry& entry) {
+void WritePipeline::SendAttempt(Instant now, Entry& entry) {
+  int64_t byte_count = 0;
+  for (const KeyValue& put : entry.write.request.puts) byte_count += put.value.size();
+  gap_end_ = now + std::max(kMinWriteGap, kWriteGapPerByte * byte_count);
   entry.repeat_time.reset();
   const bool is_oldest = &entry == &entries_.front();
   store_.Write(entry.write.request,

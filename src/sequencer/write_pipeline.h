@@ -4,7 +4,7 @@
 // A write that overtakes its predecessor fails its comparison, as does one that a rival preceded. Results can also
 // arrive out of order. So a result counts in just two ways: a returned head that belongs to an outstanding write proves
 // that write and all before it; and any other head is a rejection if every predecessor had been proved before the
-// attempt began. Otherwise the write is repeated, unchanged, once it is the oldest.
+// attempt began. Otherwise the write is repeated, unchanged.
 #pragma once
 
 #include <deque>
@@ -41,7 +41,7 @@ class WritePipeline {
   // Instant::max() while the next write must wait for a result.
   Instant GetNextStartTime() const;
   void StartWrite(PendingWrite write);
-  // Repeats the oldest write if that is due, and returns when to call again.
+  // Repeats the writes that are due, and returns when to call again.
   Instant Poll(Instant now);
 
   bool empty() const { return entries_.empty(); }
@@ -51,11 +51,13 @@ class WritePipeline {
 
  private:
   struct Entry {
+    bool HasFailed() const { return repeat_time.has_value(); }
+
     PendingWrite write;
     std::optional<Instant> repeat_time;  // Set while no attempt is outstanding.
   };
 
-  void SendAttempt(Entry& entry);
+  void SendAttempt(Instant now, Entry& entry);
   void HandleResult(Instant now, uint64_t write_number, bool was_oldest, StoreWriteResult result);
   void FinishProvedWrites(Instant now, const StoreWriteResult& result);
 
@@ -63,6 +65,7 @@ class WritePipeline {
   Owner& owner_;
   size_t max_depth_;
   std::deque<Entry> entries_;
+  Instant gap_end_;
   Duration average_latency_{};
   uint64_t repeated_write_count_ = 0;
 };

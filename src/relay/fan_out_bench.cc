@@ -12,6 +12,7 @@
 #include "cluster/certificate_authority.h"
 #include "common/crypto.h"
 #include "common/files.h"
+#include "common/logging.h"
 #include "relay/relay.h"
 #include "relay/testing/edits.h"
 #include "replication/link_driver.h"
@@ -250,6 +251,7 @@ void ReportLatencies(benchmark::State& state, const std::string& prefix, std::sp
 }
 
 void FanOutWideEdits(benchmark::State& state) {
+  spdlog::set_level(spdlog::level::err);
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/crypto.h"
+#include "common/logging.h"
 #include "lease/timings.h"
 
 namespace epochwall::replication {
@@ -95,6 +96,11 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
 void Subscriber::HandleClose(Instant now, LinkId link) { CloseLink(now, link); }
 
 Instant Subscriber::Poll(Instant now) {
+  if (lease_expiry_ && now >= *lease_expiry_ && !std::exchange(has_lapsed_, true)) {
+    ++lapse_count_;
+    spdlog::warn("the last lease from a relay has expired, so new connections are refused{}{}",
+                 last_refusal_.empty() ? "" : "; ", last_refusal_);
+  }
   if (now >= next_renewal_) {
     next_renewal_ = now + lease::kRenewalInterval;
     // If this process was late to ask, that is not the relay's silence.
@@ -120,8 +126,11 @@ std::string Subscriber::DescribeProblem(Instant now) const {
 }
 
 void Subscriber::WriteMetrics(MetricsWriter& writer) const {
-  writer.AddCounter("switch_subscriptions_total", "Subscriptions to a relay: the first, failovers and rebalancing.",
+  writer.AddCounter("switch_subscriptions_total",
+                    "Subscriptions that a relay served: the first, failovers and rebalancing.",
                     static_cast<double>(subscription_count_));
+  writer.AddCounter("switch_lease_lapses_total", "Times that the last lease from a relay expired.",
+                    static_cast<double>(lapse_count_));
   writer.AddHistogram("switch_update_apply_seconds", "From receiving a policy update to having applied it.",
                       apply_latency_);
 }
@@ -205,7 +214,6 @@ void Subscriber::CloseOtherLinks() {
 
 void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
   subscribed_link_ = link;
-  ++subscription_count_;
   proto::Subscription& subscription = *message.mutable_subscription();
   subscription.set_host_id(options_.host_id);
   *subscription.mutable_position() = EncodePosition(options_.position);
@@ -227,6 +235,10 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
       nonces_.Redeem(now, grant.nonce(), {grant.epoch(), Duration(grant.remaining_nanoseconds())});
   if (!lease) return;
   owner_.AddLease(now, *lease);
+  if (std::exchange(has_lapsed_, false)) {
+    spdlog::info("a relay granted a lease again after {:.0f} ms without one", ToMilliseconds(now - *lease_expiry_));
+  }
+  lease_expiry_ = std::max(lease->expiry, lease_expiry_.value_or(Instant::min()));
   const auto found = links_.find(link);
   if (found == links_.end() || lease->expiry < now + lease::kFreshGrantRemaining) return;
 
@@ -244,6 +256,13 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   if (!was_fresh) {
     CloseOtherLinks();
     next_rebalance_ = now + lease::kRebalanceInterval / 2 + Duration(random_() % lease::kRebalanceInterval.count());
+  }
+  if (std::exchange(confirmed_link_, link) != link) {
+    ++subscription_count_;
+    spdlog::info("subscribed to {} at epoch {} ({})", GetRelayName(), options_.position.epoch,
+                 subscription_count_ == 1 ? "start"
+                 : was_fresh              ? "rebalancing"
+                                          : "failover");
   }
   fresh_until_ = now + lease::kFailoverTimeout;
   has_fresh_grant_ = true;

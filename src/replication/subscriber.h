@@ -119,6 +119,11 @@ class Subscriber final : public LinkEndpoint {
   std::map<uint64_t, std::pair<LinkId, uint64_t>> query_routes_;  // The link and request_id of each open query.
   uint64_t last_query_id_ = 0;
 
+  // For logs and metrics.
+  LinkId confirmed_link_ = LinkId::kNone;  // The last subscribed link that had a fresh grant.
+  std::optional<Instant> lease_expiry_;
+  bool has_lapsed_ = false;
+  uint64_t lapse_count_ = 0;
   uint64_t subscription_count_ = 0;
   LatencyHistogram apply_latency_;
 };

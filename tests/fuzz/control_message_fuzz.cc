@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "common/logging.h"
 #include "relay/relay.h"
 #include "relay/testing/edits.h"
 #include "replication/replicator.h"
@@ -70,6 +71,7 @@ void PrepareRelay(Instant now, const replication::SealedRecord& record, Relay& r
 }
 
 void RunInput(std::string_view input) {
+  spdlog::set_level(spdlog::level::off);
   Instant now(1000s);
   proto::LogRecord first;
   *first.add_deltas() = PutHosts(2);

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include "common/logging.h"
 #include "lease/timings.h"
 #include "relay/relay.h"
 #include "relay/testing/edits.h"
@@ -72,6 +73,8 @@ struct FakeSwitch final : replication::Subscriber::Owner {
 // At every step it checks the leases' promise: no switch holds a lease below an epoch committed a deadline ago.
 class VirtualCluster : public ::testing::Test {
  protected:
+  VirtualCluster() { spdlog::set_level(spdlog::level::err); }
+
   void StartCluster(size_t relay_count, size_t host_count) {
     configured_relays = MakeRelays(0, relay_count);
     for (const proto::Relay& relay : configured_relays) StartRelay(relay.name());

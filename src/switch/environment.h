@@ -22,8 +22,8 @@ class Environment {
   // core's thread, never inside this call, and SwitchCore::Poll is due.
   virtual void RunInBackground(BackgroundQueue queue, std::function<void()> work,
                                std::function<void(Instant now)> finish) = 0;
-  // Follows each applied update that added, changed or removed ports.
-  virtual void HandlePortChanges() {}
+  // Follows each applied update that added, changed or removed ports, once its cache write is queued.
+  virtual void HandlePortChanges(bool /*includes_local_port*/) {}
 };
 
 }  // namespace epochwall::vswitch

@@ -40,6 +40,7 @@ struct SwitchCore::PendingUpdate {
 
 SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& dependencies)
     : environment_(dependencies.environment),
+      host_id_(options.datapath.host_id),
       max_inline_update_size_(options.max_inline_update_size),
       start_time_(now),
       cache_(dependencies.cache_file, options.datapath.cluster_id, options.datapath.host_id),
@@ -136,8 +137,12 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
   }
   policy::CommitResult result = store_.Commit(epoch, std::move(pending.prepared));
   datapath_.HandlePolicyChange(MakeTime(now), result);
-  if (!result.port_changes.empty()) environment_.HandlePortChanges();
   AppendToCache(now, std::move(pending.update));
+  if (!result.port_changes.empty()) {
+    const policy::Host* host = store_.FindHostById(host_id_);
+    environment_.HandlePortChanges(
+        host != nullptr && std::ranges::count(result.port_changes, host->number, &policy::PortChange::new_host) != 0);
+  }
   if (!result.garbage.empty()) {
     environment_.RunInBackground(BackgroundQueue::kStorage, [garbage = std::move(result.garbage)] {}, {});
   }

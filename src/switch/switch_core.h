@@ -76,6 +76,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   datapath::Time MakeTime(Instant now) const { return {now, environment_.GetWallTime()}; }
 
   Environment& environment_;
+  const std::string host_id_;
   const size_t max_inline_update_size_;
   const Instant start_time_;
   policy::Store store_;

@@ -9,8 +9,9 @@
 namespace epochwall::vswitch {
 namespace {
 
-// Under a stream of edits, the storage thread wakes and the cache lags by this much at most.
-constexpr Duration kStorageBatchInterval = 20ms;
+// Waking the storage thread for every edit would double the wake-ups that an edit causes across the fleet. It is woken
+// by the first poll after this delay instead, at the latest by a lease renewal.
+constexpr Duration kStorageDelay = 100ms;
 
 SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
   if (!node.has_switch_()) throw std::invalid_argument("the configuration has no \"switch\" section");
@@ -36,8 +37,8 @@ std::filesystem::path GetStatePath(const Daemon& daemon, const char* name) {
 SwitchDaemon::SwitchDaemon(Daemon& daemon)
     : daemon_(daemon),
       options_(MakeCoreOptions(daemon.config())),
-      policy_thread_(std::in_place, "policy", Duration::zero()),
-      storage_thread_(std::in_place, "storage", kStorageBatchInterval),
+      policy_thread_(std::in_place, "policy"),
+      storage_thread_(std::in_place, "storage"),
       lock_(LockStateDirectory(daemon.config().state_dir())),
       io_(daemon.loop(), Endpoint::ParseField("switch.vm_link_address", daemon.config().switch_().vm_link_address()),
           options_.datapath.tunnel_address, *this),
@@ -62,6 +63,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
   spdlog::info("loaded epoch {} and {} connections", core_->store().applied_epoch(), status.attached_entry_count);
 
   daemon.AddReloadHandler([this] { core_->SetKeys(ReadTunnelKeys(daemon_.config().switch_().tunnel_key_file())); });
+  io_.SetBusyPollTime(std::chrono::microseconds(daemon.config().switch_().busy_poll_microseconds()));
   RegisterMonitoring();
   links_.Start(*this);
 }
@@ -75,6 +77,10 @@ SwitchDaemon::~SwitchDaemon() {
 void SwitchDaemon::RunInBackground(BackgroundQueue queue, std::function<void()> work,
                                    std::function<void(Instant)> finish) {
   WorkerThread& thread = queue == BackgroundQueue::kPolicy ? *policy_thread_ : *storage_thread_;
+  if (!finish && queue == BackgroundQueue::kStorage) {
+    storage_wake_time_ = std::min(storage_wake_time_, BootClock::now() + kStorageDelay);
+    return thread.PostWithoutWaking(std::move(work));
+  }
   if (!finish) return thread.Post(std::move(work));
   thread.Post([this, work = std::move(work), finish = std::move(finish)] {
     work();
@@ -83,6 +89,12 @@ void SwitchDaemon::RunInBackground(BackgroundQueue queue, std::function<void()> 
       Poll(BootClock::now());
     });
   });
+}
+
+// A lagging cache is safe, but a switch that restarts while cut off can serve only the ports that it finds there.
+void SwitchDaemon::HandlePortChanges(bool includes_local_port) {
+  if (includes_local_port) storage_thread_->Wake();
+  attach_server_->RedirectMovedPorts();
 }
 
 void SwitchDaemon::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) {
@@ -106,6 +118,10 @@ Instant SwitchDaemon::Poll(Instant now) {
   const Instant deadline = core_->Poll(now);
   io_.Flush();
   SchedulePoll(deadline);
+  if (now >= storage_wake_time_) {
+    storage_wake_time_ = Instant::max();
+    storage_thread_->Wake();
+  }
   return Instant::max();
 }
 

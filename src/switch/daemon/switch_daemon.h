@@ -22,7 +22,7 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
  private:
   WallTime GetWallTime() override { return WallClock::now(); }
   void RunInBackground(BackgroundQueue queue, std::function<void()> work, std::function<void(Instant)> finish) override;
-  void HandlePortChanges() override { attach_server_->RedirectMovedPorts(); }
+  void HandlePortChanges(bool includes_local_port) override;
 
   void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) override;
   void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) override;
@@ -49,6 +49,7 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
   std::optional<AttachServer> attach_server_;
   Timer poll_timer_;
   Instant poll_deadline_ = Instant::max();
+  Instant storage_wake_time_ = Instant::max();
 };
 
 }  // namespace epochwall::vswitch

@@ -6,24 +6,25 @@
 
 namespace epochwall::vswitch {
 
-WorkerThread::WorkerThread(const char* name, Duration batch_interval)
-    : batch_interval_(batch_interval), thread_([this, name] { RunJobs(name); }) {}
+WorkerThread::WorkerThread(const char* name) : thread_([this, name] { RunJobs(name); }) {}
 
 WorkerThread::~WorkerThread() {
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  condition_.notify_one();
+  Wake();
   thread_.join();
 }
 
 void WorkerThread::Post(std::function<void()> job) {
-  {
-    const std::lock_guard lock(mutex_);
-    jobs_.push_back(std::move(job));
-  }
-  condition_.notify_one();
+  PostWithoutWaking(std::move(job));
+  Wake();
+}
+
+void WorkerThread::PostWithoutWaking(std::function<void()> job) {
+  const std::lock_guard lock(mutex_);
+  jobs_.push_back(std::move(job));
 }
 
 void WorkerThread::RunJobs(const char* name) {
@@ -40,7 +41,6 @@ void WorkerThread::RunJobs(const char* name) {
     }
     if (batch.empty()) return;
     for (std::function<void()>& job : batch) std::exchange(job, nullptr)();
-    std::this_thread::sleep_for(batch_interval_);
   }
 }
 

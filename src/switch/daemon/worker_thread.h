@@ -6,23 +6,22 @@
 #include <thread>
 #include <vector>
 
-#include "common/clock.h"
-
 namespace epochwall::vswitch {
 
 // Runs jobs in order on a thread of its own, and destroys them there. The destructor finishes the queued jobs.
 class WorkerThread {
  public:
-  // After each batch of jobs the thread pauses for `batch_interval`, during which Post costs no wake-up.
-  WorkerThread(const char* name, Duration batch_interval);
+  explicit WorkerThread(const char* name);
   ~WorkerThread();
 
   void Post(std::function<void()> job);
+  // As Post, but a sleeping thread stays asleep until the next Post or Wake.
+  void PostWithoutWaking(std::function<void()> job);
+  void Wake() { condition_.notify_one(); }
 
  private:
   void RunJobs(const char* name);
 
-  const Duration batch_interval_;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::vector<std::function<void()>> jobs_;

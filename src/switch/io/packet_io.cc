@@ -12,7 +12,8 @@ constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 }  // namespace
 
 PacketIo::PacketIo(EventLoop& loop, Endpoint vm_link_address, Endpoint tunnel_address, PacketProcessor& processor)
-    : processor_(processor),
+    : loop_(loop),
+      processor_(processor),
       vm_socket_(OpenUdpSocket(vm_link_address)),
       tunnel_socket_(OpenUdpSocket(tunnel_address)),
       vm_queue_(vm_socket_, kMaxSegmentSize, &guard_),
@@ -61,6 +62,14 @@ void PacketIo::RunPass(absl::FunctionRef<bool()> receive, ProcessMethod process)
   }
   Flush();
   processor_.FinishPass();
+  if (busy_poll_time_ == Duration::zero()) return;
+  if (!std::exchange(busy_poll_end_time_, BootClock::now() + busy_poll_time_)) KeepLoopBusy();
+}
+
+// While a handler is queued, the loop checks its descriptors without blocking.
+void PacketIo::KeepLoopBusy() {
+  if (BootClock::now() >= *busy_poll_end_time_) return busy_poll_end_time_.reset();
+  loop_.Post([this] { KeepLoopBusy(); });
 }
 
 bool PacketIo::IsBatchFull() const {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -38,6 +39,8 @@ class PacketIo final : public datapath::Output {
 
   uint8_t* ReserveTunnel(Endpoint peer, size_t size, uint32_t flow_hash) override;
   uint8_t* ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_hash, Instant deadline) override;
+  // Keeps the loop from sleeping for `duration` after each pass.
+  void SetBusyPollTime(Duration duration) { busy_poll_time_ = duration; }
   // Sends what was reserved outside a pass.
   void Flush();
 
@@ -54,7 +57,9 @@ class PacketIo final : public datapath::Output {
   // `receive` fills `datagrams_`, and returns true if there may be more.
   void RunPass(absl::FunctionRef<bool()> receive, ProcessMethod process);
   bool IsBatchFull() const;
+  void KeepLoopBusy();
 
+  EventLoop& loop_;
   PacketProcessor& processor_;
   FileDescriptor vm_socket_;
   FileDescriptor tunnel_socket_;
@@ -66,6 +71,8 @@ class PacketIo final : public datapath::Output {
   TunPorts tun_ports_;
   ReadWatcher vm_watcher_;
   ReadWatcher tunnel_watcher_;
+  Duration busy_poll_time_{};
+  std::optional<Instant> busy_poll_end_time_;
 };
 
 }  // namespace epochwall::vswitch

@@ -23,7 +23,7 @@ const proto::ControllerConfig::Peer& FindOwnEntry(const proto::NodeConfig& confi
   return *found;
 }
 
-sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config) {
+sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const RequestRouter* router) {
   sequencer::LogOptions options{.cluster_id = config.cluster_id(), .controller_name = config.name()};
   const std::string& token_file = config.controller().admin_token_file();
   options.catalog.admin_token = ReadTextFile(token_file);
@@ -36,6 +36,7 @@ sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config) {
   if (config.controller().checkpoint_log_bytes() != 0) {
     options.checkpoint.min_log_bytes = config.controller().checkpoint_log_bytes();
   }
+  options.is_controller_silent = [router](const std::string& name) { return router->IsControllerSilent(name); };
   return options;
 }
 
@@ -45,7 +46,7 @@ Controller::Controller(Daemon& daemon)
     : daemon_(daemon),
       link_driver_(daemon.loop(), daemon.tls(), daemon.local_address()),
       store_(daemon.loop(), daemon.config(), [this] { HandleStoreResult(); }),
-      sequencer_(MakeLogOptions(daemon.config()), store_, link_driver_),
+      sequencer_(MakeLogOptions(daemon.config(), &router_), store_, link_driver_),
       leader_placement_(daemon, store_, sequencer_.log()),
       forwarding_server_(daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),
                          std::bind_front(&Controller::Submit, this)),

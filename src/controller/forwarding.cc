@@ -12,6 +12,7 @@ constexpr uint32_t kProtocolVersion = 1;
 constexpr Duration kHeartbeatInterval = 100ms;
 // Counting intervals, not time, keeps a pause of this process from looking like the peer's silence.
 constexpr int kMaxSilentIntervalCount = 15;
+constexpr int kSuspectIntervalCount = 4;
 
 template <typename Message>
 void EncodeHeaders(const HttpHeaders& headers, Message& message) {
@@ -48,6 +49,8 @@ void ForwardingClient::Connect() {
                                 .on_message = [this](std::string_view message) { HandleMessage(message); },
                                 .on_close = [this](std::string_view) { Close(); }});
 }
+
+bool ForwardingClient::IsSilent() const { return !is_open_ || silent_interval_count_ >= kSuspectIntervalCount; }
 
 void ForwardingClient::Send(const HttpRequest& request, Callback callback) {
   proto::ForwardedRequest message;

@@ -21,6 +21,7 @@ class ForwardingClient {
   ForwardingClient(Daemon& daemon, Endpoint peer_address);
 
   bool IsOpen() const { return is_open_; }
+  bool IsSilent() const;
   // Only while open.
   void Send(const HttpRequest& request, Callback callback);
   // Fails the outstanding requests, and connects again.

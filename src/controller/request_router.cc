@@ -30,6 +30,11 @@ void RequestRouter::Route(SharedRequest request, HttpServer::Responder respond) 
   Dispatch({std::move(request), std::move(respond), BootClock::now() + kRoutingTimeout});
 }
 
+bool RequestRouter::IsControllerSilent(const std::string& name) const {
+  const auto peer = peers_.find(name);
+  return peer == peers_.end() || peer->second.client->IsSilent();
+}
+
 void RequestRouter::Dispatch(RoutedRequest routed) {
   const SharedRequest request = routed.request;
   const auto peer = peers_.find(log_.GetActiveController());

@@ -15,6 +15,7 @@ class RequestRouter {
   RequestRouter(Daemon& daemon, const sequencer::ReplicatedLog& log, ForwardingServer::Handler submit);
 
   void Route(SharedRequest request, HttpServer::Responder respond);
+  bool IsControllerSilent(const std::string& name) const;
 
  private:
   struct RoutedRequest {

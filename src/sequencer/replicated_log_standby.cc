@@ -31,7 +31,7 @@ bool ReplicatedLog::ShouldTakeOver(Instant now) const {
   if (!replica_.IsCaughtUp()) return false;
   const proto::StoreHead& head = replica_.head().fields;
   return head.active_controller().empty() || head.active_controller() == controller_name_ || head.requests_takeover() ||
-         failure_detector_.HasFailed(now);
+         failure_detector_.HasFailed(now, is_controller_silent_ && is_controller_silent_(head.active_controller()));
 }
 
 void ReplicatedLog::HandleRead(Instant now, StoreReadResult result) {

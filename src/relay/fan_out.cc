@@ -8,7 +8,7 @@ namespace {
 using replication::LinkId;
 
 // A scope fans out up to 100 times a second, and a relay sends up to 40,000 updates a second.
-constexpr RateLimiter kScopeLimiter(10ms, 4);
+constexpr RateLimiter kScopeLimiter(10ms, 12);
 constexpr RateLimiter kRelayLimiter(25us, 2000);
 // About a millisecond of sending, on four threads.
 constexpr int kUpdatesPerPoll = 160;

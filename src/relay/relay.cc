@@ -140,7 +140,10 @@ std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& pee
 }
 
 void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMessage& message) {
-  if (message.records_size() > 0) AppendRecords(now, *message.mutable_records());
+  if (message.records_size() > 0) {
+    AppendRecords(now, *message.mutable_records());
+    SendToControllers({});  // Now, so that the commit does not wait for the fan-out.
+  }
   if (message.has_log_answer()) HandleLogAnswer(now, link, message);
   if (message.has_root_answer()) roots_.HandleControllerAnswer(now, message.root_answer());
   if (message.has_epoch_watch()) switches_.HandleEpochWatch(now, message.epoch_watch());

@@ -35,7 +35,8 @@ def measure_roofline(source: Path) -> Figures:
 
 
 def summarize_peak(step: Report) -> Figures:
-    return {"Mpps": step["packets_per_second"] / 1e6, "Mpps per core": step["packets_per_cpu_second"] / 1e6}
+    return {"Mpps": step["packets_per_second"] / 1e6, "Mpps per core": step["packets_per_cpu_second"] / 1e6,
+            "p99 ms": step["p99_us"] / 1e3}
 
 
 def measure_throughput(testbed: Testbed, first_rate: float, mixed_sizes: bool = False) -> Figures:
@@ -49,6 +50,15 @@ def measure_latency(testbed: Testbed, rate: float) -> Figures:
     report = testbed.run_load(rate=rate, seconds=2)
     return {"p50 us": report["p50_us"], "p99 us": report["p99_us"], "lost": report["lost"],
             "cores": report["cpu_seconds"] / report["send_seconds"]}
+
+
+def measure_scattered(testbed: Testbed, rate: float) -> Figures:
+    """Batches by peer grow with the backlog, so throughput means little without the latency that it costs."""
+    if testbed.connection_count == 0:
+        testbed.isolate_switch()
+        testbed.open_connections(CONNECTION_COUNT)
+    report = testbed.run_load(rate=rate, seconds=2)
+    return {**summarize_peak(report), "p50 ms": report["p50_us"] / 1e3, "lost": report["lost"]}
 
 
 def measure_new_connections(testbed: Testbed, first_rate: float, seconds: float = 0.25) -> Figures:
@@ -66,22 +76,24 @@ def measure_new_connections(testbed: Testbed, first_rate: float, seconds: float 
     return {"M/s": best["packets_per_second"] / 1e6, "M/s per core": best["packets_per_cpu_second"] / 1e6}
 
 
-def measure_storm(testbed: EpochwallTestbed) -> Figures:
-    """One edit makes every entry stale. Traffic is uniform, so nearly each packet just after it is revalidated."""
-    testbed.enlarge_policy(rule_count=1000, prefix_count=50_000)
-    testbed.open_connections(250_000)
-    peak_rate = testbed.find_peak(1e6, zipf_exponent=0)["packets_per_second"]
+def measure_storm(testbed: EpochwallTestbed, zipf_exponent: float, load_share: float) -> Figures:
+    """One edit makes every entry stale, under `load_share` of the peak rate. Compares 750 ms before and after it."""
+    if testbed.connection_count == 0:
+        testbed.enlarge_policy(rule_count=1000, prefix_count=50_000)
+        testbed.open_connections(250_000)
+    if zipf_exponent not in testbed.peak_rates:
+        testbed.peak_rates[zipf_exponent] = testbed.find_peak(2e6, zipf_exponent=zipf_exponent)["packets_per_second"]
+    rate = load_share * testbed.peak_rates[zipf_exponent]
     revalidation_count = testbed.get_metric("switch_revalidations_total")
-    load = testbed.start_load(rate=0.7 * peak_rate, seconds=2, zipf_exponent=0, window_ms=250)
-    time.sleep(1)
-    testbed.add_addresses(["101.0.0.0/24"])
+    load = testbed.start_load(rate=rate, seconds=2, zipf_exponent=zipf_exponent, window_ms=250)
+    time.sleep(1.01)
+    testbed.add_addresses([f"101.0.{testbed.api.last_epoch % 256}.0/24"])
     report = finish_load(load)
-    steady, storm = report["windows"][1:4], report["windows"][4:7]
-    return {"steady peak Mpps": peak_rate / 1e6, "offered Mpps": 0.7 * peak_rate / 1e6,
+    periods = {"before": report["windows"][1:4], "after": report["windows"][4:7]}
+    return {"offered Mpps": rate / 1e6, "lost": report["lost"],
             "revalidations": testbed.get_metric("switch_revalidations_total") - revalidation_count,
-            "lost": report["lost"],
-            **{f"{name} {figure}": max(window[f"{figure}_us"] for window in windows) for figure in ("p999", "max")
-               for name, windows in (("steady us", steady), ("storm us", storm))}}
+            **{f"{label} ms {period}": max(window[key] for window in windows) / 1e3
+               for label, key in (("p99.9", "p999_us"), ("max", "max_us")) for period, windows in periods.items()}}
 
 
 def read_memory_megabytes(process_id: int) -> Figures:

@@ -25,6 +25,7 @@ class EpochwallTestbed(Testbed):
         super().__init__(cluster.directory, [], allocate_shard_addresses(), lambda: cluster.get_process_id("switch-0"),
                          [cluster.get_process_id(name) for name in cluster.get_node_names("switch")[1:]])
         self.cluster = cluster
+        self.peak_rates: dict[float, float] = {}  # By Zipf exponent.
         self.tenant = Tenant(cluster)
         self.api = self.tenant.api
         cluster.admin.call("PUT", f"/v2.0/quotas/{self.api.project_id}", {"quota": {"connections_per_host": 4_000_000}})

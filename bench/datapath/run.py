@@ -40,9 +40,8 @@ def measure_few_peers(testbed: cases.Testbed, first_rate: float) -> Results:
 
 
 def measure_scattered(testbed: cases.Testbed) -> Results:
-    testbed.isolate_switch()
-    yield "small packets", cases.measure_throughput(testbed, 150_000)
-    yield "latency at 100 kpps", cases.measure_latency(testbed, 100_000)
+    for kpps in (100, 400, 800, 1200, 1600):
+        yield f"{kpps} kpps offered", cases.measure_scattered(testbed, kpps * 1000)
 
 
 def run_null_suite(_: argparse.Namespace) -> Results:
@@ -77,7 +76,9 @@ def run_scattered_suite(arguments: argparse.Namespace) -> Results:
 
 def run_storm_suite(_: argparse.Namespace) -> Results:
     with run_epochwall(FEW_HOST_COUNT) as testbed:
-        yield "250,000 stale entries", cases.measure_storm(testbed)
+        for traffic, zipf_exponent in (("skewed", 0.9), ("uniform", 0)):
+            for load_share in (0.7, 0.3):
+                yield f"{traffic}, {load_share:.0%} of peak", cases.measure_storm(testbed, zipf_exponent, load_share)
 
 
 def run_memory_suite(_: argparse.Namespace) -> Results:

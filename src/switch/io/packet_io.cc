@@ -5,9 +5,9 @@ namespace {
 
 // The largest UDP payload on a 1,500-byte underlay. The VM link is loopback, and its frames are smaller anyway.
 constexpr size_t kMaxSegmentSize = 1472;
-// These bound how long a packet waits for its batch, and how long an edit waits for the thread.
-constexpr Duration kMaxReceiveTime = 2ms;
-constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+// How long a pass may keep edits and the other sockets waiting, besides its sending.
+constexpr Duration kMaxReceiveTime = 500us;
+constexpr Duration kMaxPassExtension = 4ms;
 
 }  // namespace
 
@@ -57,10 +57,14 @@ void PacketIo::RunPass(absl::FunctionRef<bool()> receive, ProcessMethod process)
     // Read after the packets, so that a pause cannot give them a time at which they had not arrived.
     const Instant now = BootClock::now();
     (processor_.*process)(now, datagrams_);
-    end_time = std::min(end_time, now + kMaxReceiveTime);
-    if (now >= end_time || IsBatchFull()) break;
+    end_time = std::min(end_time, now + kMaxReceiveTime + last_flush_duration_);
+    if (now >= end_time) break;
+    if (has_more && (vm_queue_.IsFull() || tunnel_queue_.IsFull() || tun_ports_.IsFull())) Flush();
   }
+  // Sending to hundreds of peers takes milliseconds. The next pass gets as long, or its socket would starve.
+  const Instant flush_time = BootClock::now();
   Flush();
+  last_flush_duration_ = std::min(BootClock::now() - flush_time, kMaxPassExtension);
   processor_.FinishPass();
   if (busy_poll_time_ == Duration::zero()) return;
   if (!std::exchange(busy_poll_end_time_, BootClock::now() + busy_poll_time_)) KeepLoopBusy();
@@ -70,10 +74,6 @@ void PacketIo::RunPass(absl::FunctionRef<bool()> receive, ProcessMethod process)
 void PacketIo::KeepLoopBusy() {
   if (BootClock::now() >= *busy_poll_end_time_) return busy_poll_end_time_.reset();
   loop_.Post([this] { KeepLoopBusy(); });
-}
-
-bool PacketIo::IsBatchFull() const {
-  return vm_queue_.GetByteCount() + tunnel_queue_.GetByteCount() + tun_ports_.GetByteCount() >= kMaxBatchBytes;
 }
 
 }  // namespace epochwall::vswitch

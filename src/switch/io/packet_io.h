@@ -56,7 +56,6 @@ class PacketIo final : public datapath::Output {
   void RunTunPass(PortId port);
   // `receive` fills `datagrams_`, and returns true if there may be more.
   void RunPass(absl::FunctionRef<bool()> receive, ProcessMethod process);
-  bool IsBatchFull() const;
   void KeepLoopBusy();
 
   EventLoop& loop_;
@@ -71,6 +70,7 @@ class PacketIo final : public datapath::Output {
   TunPorts tun_ports_;
   ReadWatcher vm_watcher_;
   ReadWatcher tunnel_watcher_;
+  Duration last_flush_duration_{};
   Duration busy_poll_time_{};
   std::optional<Instant> busy_poll_end_time_;
 };

@@ -1,5 +1,6 @@
 #include "switch/io/send_queue.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace epochwall::vswitch {
@@ -11,11 +12,19 @@ constexpr uint32_t kMediumClassBytes = 768;
 // Padding this many packets up to the next class is cheaper than a message of their own.
 constexpr size_t kMaxPromotedPacketCount = 4;
 constexpr size_t kFlowSlotCount = 16384;
+constexpr size_t kBatchBytesPerDestination = 32 << 10;
+constexpr size_t kMinBatchBytes = 128 << 10;
+constexpr size_t kMaxBatchBytes = 1 << 20;
 
 }  // namespace
 
 SendQueue::SendQueue(const FileDescriptor& socket, size_t max_segment_size, DeliveryGuard* guard)
     : sender_(socket, max_segment_size, guard), flow_classes_(kFlowSlotCount) {}
+
+bool SendQueue::IsFull() const {
+  return arena_.GetUsedByteCount() >=
+         std::clamp(recent_group_count_ * kBatchBytesPerDestination, kMinBatchBytes, kMaxBatchBytes);
+}
 
 void SendQueue::Flush() {
   if (packets_.empty()) return;
@@ -26,6 +35,7 @@ void SendQueue::Flush() {
     group_slots_[group.slot_index] = 0;
   }
   sender_.Flush();
+  recent_group_count_ = std::max(groups_.size(), recent_group_count_ * 7 / 8);
   groups_.clear();
   packets_.clear();
   arena_.Reset();

@@ -29,8 +29,8 @@ class SendQueue {
   void LimitDeadline(Instant deadline) { deadline_ = std::min(deadline_, deadline); }
   void Flush();
 
-  size_t GetPacketCount() const { return packets_.size(); }
-  size_t GetByteCount() const { return arena_.GetUsedByteCount(); }
+  // True when waiting for more packets would cost more in cache misses than it saves in messages.
+  bool IsFull() const;
   const SendCounters& counters() const { return sender_.counters(); }
 
  private:
@@ -66,6 +66,7 @@ class SendQueue {
   UdpSender sender_;
   PacketArena arena_;
   Instant deadline_ = Instant::max();
+  size_t recent_group_count_ = 0;  // A maximum that decays.
   std::vector<Packet> packets_;
   std::vector<Group> groups_;
   std::vector<uint32_t> group_slots_;  // Open addressing: a group's index plus 1, or 0.

@@ -3,12 +3,16 @@
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
+#include <algorithm>
+
 namespace epochwall::vswitch {
 namespace {
 
 // A limit, not an allocation. It holds the packets that arrive while the process is descheduled.
 constexpr int kSocketBufferBytes = 16 << 20;
 constexpr size_t kMaxMessageBytes = 65536;
+// Large messages are read few at a time, so that they are still in the L2 cache when they are processed.
+constexpr size_t kBytesPerReceive = 128 << 10;
 // The odd number of cache lines keeps the buffers' first lines out of each other's cache sets.
 constexpr size_t kBufferStride = kMaxMessageBytes + 5 * 64;
 
@@ -72,8 +76,13 @@ size_t UdpReceiver::ReceiveMessages(const FileDescriptor& socket) {
     Slot& slot = slots_[index];
     messages_[index].msg_hdr = {&slot.source, sizeof slot.source, &slot.buffer, 1, slot.control, sizeof slot.control};
   }
-  const int count = recvmmsg(socket.get(), messages_.data(), kMaxMessageCount, MSG_DONTWAIT, nullptr);
+  const int count = recvmmsg(socket.get(), messages_.data(), message_limit_, MSG_DONTWAIT, nullptr);
   used_message_count_ = count > 0 ? count : 0;
+  size_t byte_count = 0;
+  for (const mmsghdr& message : std::span(messages_).first(used_message_count_)) byte_count += message.msg_len;
+  if (byte_count > 0) {
+    message_limit_ = std::clamp<size_t>(kBytesPerReceive * used_message_count_ / byte_count, 2, kMaxMessageCount);
+  }
   return used_message_count_;
 }
 

@@ -32,6 +32,7 @@ class UdpReceiver {
   // Returns true if the socket may hold more.
   template <typename Visitor>
   bool Receive(const FileDescriptor& socket, Visitor&& visit) {
+    const size_t requested_count = message_limit_;
     const size_t message_count = ReceiveMessages(socket);
     for (size_t index = 0; index < message_count; ++index) {
       const Endpoint source = Endpoint::FromSocketAddress(slots_[index].source);
@@ -42,7 +43,7 @@ class UdpReceiver {
       }
       visit(source, remaining);
     }
-    return message_count == kMaxMessageCount;
+    return message_count == requested_count;
   }
 
  private:
@@ -58,6 +59,7 @@ class UdpReceiver {
   std::unique_ptr<uint8_t[]> storage_;
   std::array<Slot, kMaxMessageCount> slots_{};
   std::array<mmsghdr, kMaxMessageCount> messages_{};
+  size_t message_limit_ = kMaxMessageCount;
   size_t used_message_count_ = kMaxMessageCount;
 };
 

@@ -29,11 +29,13 @@ class TunPorts {
   uint8_t* Reserve(size_t size, Instant deadline);
   void Flush();
 
-  size_t GetByteCount() const { return output_arena_.GetUsedByteCount(); }
+  bool IsFull() const { return output_arena_.GetUsedByteCount() >= kMaxBatchBytes; }
   const SendCounters& counters() const { return counters_; }
   uint64_t malformed_message_count() const { return malformed_message_count_; }
 
  private:
+  static constexpr size_t kMaxBatchBytes = 128 << 10;
+
   struct Device {
     FileDescriptor descriptor;
     std::unique_ptr<ReadWatcher> watcher;

@@ -82,7 +82,7 @@ uint32_t MirrorStore::ComputeChecksum(const Cell& cell) const {
   return hash;
 }
 
-// No entry has the slot kNoSlot, so its cell holds the clock.
+// No entry has the slot kNoSlot, so its cell holds the date.
 bool MirrorStore::Write(MirrorId id, Mirror& mirror, Slot slot, uint64_t sequence, packet::ByteSpan record) {
   return slot == kNoSlot || WriteCell(id, mirror, slot, sequence, record);
 }
@@ -92,14 +92,10 @@ packet::ByteSpan MirrorStore::Read(const Mirror& mirror, Slot slot) const {
   return Record::ReadEncoded(reader);
 }
 
-bool MirrorStore::WriteClock(MirrorId id, Mirror& mirror, uint64_t sequence, uint32_t clock) {
-  std::array<uint8_t, sizeof(clock)> bytes;
-  packet::Store<uint32_t>(bytes.data(), clock);
-  return WriteCell(id, mirror, kNoSlot, sequence, bytes);
-}
-
-uint32_t MirrorStore::ReadClock(const Mirror& mirror) const {
-  return packet::Reader(ReadCell(mirror, kNoSlot)).Read<uint32_t>();
+packet::ByteSpan MirrorStore::ReadDate(const Mirror& mirror) const {
+  static constexpr std::array<uint8_t, kDateSize> kNoDate{};
+  const packet::ByteSpan cell = ReadCell(mirror, kNoSlot);
+  return cell.empty() ? kNoDate : cell.first(kDateSize);
 }
 
 bool MirrorStore::WriteCell(MirrorId id, Mirror& mirror, Slot slot, uint64_t sequence, packet::ByteSpan content) {

@@ -33,6 +33,12 @@ struct Segment {
   uint8_t* bytes = nullptr;  // Starts with kSegmentHeaderSize bytes that belong to StateFile.
 };
 
+// How far one process had got: its random incarnation number, and how many backup messages it had sent.
+struct WritePosition {
+  uint64_t incarnation = 0;
+  uint64_t push_count = 0;
+};
+
 class StateFile {
  public:
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if
@@ -53,6 +59,10 @@ class StateFile {
   uint32_t GetHistoryClock() const { return header_->clock + header_->history_offset; }
   void SetHistoryClock(uint32_t seconds) { header_->history_offset = seconds - header_->clock; }
 
+  WritePosition& write_position() { return header_->write_position; }
+  // The sum of the live entries' checksums. It shows whether a damaged or partly written file has lost any.
+  uint64_t& entry_digest() { return header_->entry_digest; }
+
   const Hasher& checksummer() const { return checksummer_; }
   // The storage was not empty, but corrupt, foreign or of another format version.
   bool was_discarded() const { return was_discarded_; }
@@ -65,6 +75,8 @@ class StateFile {
     uint32_t history_offset;
     uint64_t salt;
     std::array<char, 32> digest;  // SHA-256 of the salt and the identity.
+    WritePosition write_position;
+    uint64_t entry_digest;
   };
 
   Header* AttachHeader(std::string_view identity, uint64_t seed);

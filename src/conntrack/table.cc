@@ -13,14 +13,19 @@ Table::Table(StateFile& file, uint32_t max_entries, uint64_t seed, absl::Functio
   unchecked_limit_ = GetSlotLimit();
   unchecked_.resize(unchecked_limit_);
   index_.Reserve(unchecked_limit_);
+  uint64_t digest = 0;
   for (Slot slot = 0; slot < unchecked_limit_; ++slot) {
     if (IsLive(slot) && AttachEntry(slot)) {
+      digest += GetEntry(slot).checksum;
       visit_attached(GetEntry(slot));
     } else if (slot % kSlotsPerSegment != 0) {
       free_slots_.push_back(slot);
     }
   }
   std::ranges::reverse(free_slots_);
+  // A file that has lost entries no longer stands for what its last writer had.
+  if (digest != file.entry_digest()) file.write_position() = {};
+  file.entry_digest() = digest;
 }
 
 bool Table::AttachEntry(Slot slot) {
@@ -76,6 +81,7 @@ Slot Table::Insert(const HashedKey& key, const Entry& entry, const Provenance& p
   GetEntry(slot).flags = staged.flags | Entry::kLive;
 
   index_.Insert(key.hash, slot);
+  file_.entry_digest() += staged.checksum;
   if (IsUnchecked(slot)) SetChecked(slot);
   ++size_;
   MarkChanged(slot);
@@ -86,6 +92,7 @@ void Table::Erase(Slot slot) {
   index_.Erase(hasher_.HashKey(GetKey(slot)), slot);
   GetEntry(slot).flags = 0;
   std::atomic_signal_fence(std::memory_order_release);
+  file_.entry_digest() -= GetEntry(slot).checksum;
   free_slots_.push_back(slot);
   --size_;
   MarkChanged(slot);

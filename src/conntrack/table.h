@@ -65,7 +65,7 @@ class Table {
   std::vector<Slot>& changed_slots() { return changed_slots_; }
   void MarkChanged(Slot slot) { changed_slots_.push_back(slot); }
 
-  uint32_t GetHistoryClock() const { return file_.GetHistoryClock(); }
+  StateFile& file() const { return file_; }
   size_t size() const { return size_; }
   uint32_t max_entries() const { return max_entries_; }
   size_t GetIndexMemoryUsage() const { return index_.GetMemoryUsage(); }
@@ -95,6 +95,7 @@ class Table {
   std::vector<Columns*> segments_;
   Index index_;
   size_t size_ = 0;
+
   std::vector<Slot> free_slots_;
   std::vector<bool> unchecked_;
   Slot unchecked_limit_ = 0;

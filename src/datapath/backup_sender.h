@@ -14,7 +14,10 @@ namespace epochwall::datapath {
 class BackupSender {
  public:
   BackupSender(Context& context, conntrack::Table& table)
-      : context_(context), table_(table), incarnation_(context.random() >> kStreamCounterBits | 1) {}
+      : context_(context),
+        table_(table),
+        incarnation_(context.random() >> kStreamCounterBits | 1),
+        previous_position_(std::exchange(table.file().write_position(), {incarnation_, 0})) {}
 
   void SetCandidates(const std::vector<Endpoint>& candidates);
   // Takes the table's changed slots.
@@ -32,6 +35,12 @@ class BackupSender {
   bool IsCurrentStream(uint64_t id) const;
   // Started by this process, so it holds nothing that the table lacks.
   bool IsOwnStream(uint64_t id) const { return id >> kStreamCounterBits == incarnation_; }
+  // Whether the state file was found complete, as some earlier process left it.
+  bool HasIntactFile() const { return previous_position_.incarnation != 0; }
+  // The file held everything that the stream had been sent by its `push_count`.
+  bool IsCoveredByFile(uint64_t id, uint64_t push_count) const {
+    return id >> kStreamCounterBits == previous_position_.incarnation && push_count <= previous_position_.push_count;
+  }
   // Switches whose stream has ended since the last call.
   std::vector<Endpoint> TakeFormerTargets() { return std::exchange(former_targets_, {}); }
 
@@ -45,6 +54,7 @@ class BackupSender {
   Context& context_;
   conntrack::Table& table_;
   uint64_t incarnation_;
+  conntrack::WritePosition previous_position_;
   uint64_t stream_count_ = 0;
   std::vector<Endpoint> candidates_;
   std::vector<std::unique_ptr<BackupStream>> streams_;

@@ -88,7 +88,8 @@ void BackupStream::SendMessage() {
   body.Write<uint64_t>(id_);
   body.Write<uint64_t>(message.sequence);
   body.Write<uint64_t>(now.time_since_epoch().count());
-  body.Write<uint32_t>(table_.GetHistoryClock());
+  body.Write<uint32_t>(table_.file().GetHistoryClock());
+  body.Write<uint64_t>(++table_.file().write_position().push_count);
   while (message.slots.size() < kMaxSlotsPerMessage && body.HasRoom(sizeof(Slot) + Record::kMaxSize)) {
     if (!queue_.empty()) {
       message.slots.push_back(queue_.front());

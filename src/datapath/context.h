@@ -54,7 +54,8 @@ struct Context {
         codec(config.cluster_id, config.keys),
         random(config.seed),
         address(config.tunnel_address),
-        time(time) {}
+        time(time),
+        start_time(time.now) {}
 
   Epoch GetAppliedEpoch() const { return store.applied_epoch(); }
   bool CanAdmit(Instant now) const {
@@ -78,6 +79,7 @@ struct Context {
   HostNumber host{};  // 0 until the policy names this host.
   Endpoint address;   // This switch's tunnel endpoint, as other switches know it.
   Time time;          // Of the call in progress.
+  Instant start_time;
   // Entries may still arrive from a backup, so the lack of one proves nothing.
   bool is_restoring = true;
   Counters counters;

@@ -87,8 +87,10 @@ bool Datapath::Stages::HandleMessage(const packet::TunnelDatagram& message) {
   const Endpoint peer = message.header.sender;
   const packet::Reader body(message.payload);
   switch (const auto type = static_cast<MessageType>(message.message_type)) {
-    case MessageType::kLeaseRequest:
     case MessageType::kLeaseGrant:
+      core.held.RequestReplay();
+      [[fallthrough]];
+    case MessageType::kLeaseRequest:
       return core.peer_leases.HandleMessage(peer, type, body);
     case MessageType::kEntryRequest:
     case MessageType::kEntryAnswer:

@@ -58,6 +58,8 @@ void Inbound::Locate(InboundPacket& packet) const {
 void Inbound::Process(const InboundPacket& packet) {
   if (packet.port == nullptr || !packet.port->IsBound()) [[unlikely]]
     return ProcessForAbsentPort(packet);
+  if (packet.port->may_have_stale_entries && TryHold(packet)) [[unlikely]]
+    return;
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
   if (packet.header.Has(PacketHeader::kUnverified)) [[unlikely]]
     return ProcessUnverified(packet, slot);
@@ -81,7 +83,9 @@ void Inbound::ProcessUnverified(const InboundPacket& packet, Slot slot) {
   if (slot != kNoSlot && packet.ip.IsSynAck())
     slot = core_.reconciler.ResolveSynAck(*packet.port, packet.key, slot, true);
   if (slot != kNoSlot) {
-    DeliverOnEntry(packet, slot, core_.tracker.table().GetEntry(slot));
+    Entry& entry = core_.tracker.table().GetEntry(slot);
+    if (header.birth > entry.birth) core_.reconciler.Confirm(slot, entry, {.birth = header.birth});
+    DeliverOnEntry(packet, slot, entry);
     core_.exchange.SendEntry(header.sender, slot);
   } else if (!IsRecovering(core_.context, *packet.port)) {
     Drop(packet, {DropReason::kNoConnection});
@@ -164,7 +168,10 @@ void Inbound::Deliver(const InboundPacket& packet, Epoch effective_epoch) {
   if (EPOCHWALL_IS_MUTANT("mutant_no_delivery_gate")) deadline = Instant::max();
   if (deadline <= context.time.now) [[unlikely]] {
     core_.peer_leases.RequestFromSender(packet.header.sender);
-    return Drop(packet, {DropReason::kLeaseExpired});
+    // Leases do not survive a restart, and the first is one round trip away.
+    const bool is_starting = context.time.now < context.start_time + HoldQueue::kAnswerTimeout;
+    if (!is_starting || !TryHold(packet, HoldQueue::kAnswerTimeout)) Drop(packet, {DropReason::kLeaseExpired});
+    return;
   }
   if (EPOCHWALL_IS_MUTANT("mutant_no_batch_void")) deadline = Instant::max();
   const LocalPort& port =
@@ -188,9 +195,8 @@ const LocalPort& Inbound::FindPortOfOtherTenant(const LocalPort& port) const {
   return port;
 }
 
-bool Inbound::TryHold(const InboundPacket& packet) {
-  return core_.held.TryHold(core_.ports.GetTenant(packet.port).id, false, packet.header, packet.ip.bytes,
-                            HoldQueue::kRecoveryTimeout);
+bool Inbound::TryHold(const InboundPacket& packet, Duration timeout) {
+  return core_.held.TryHold(core_.ports.GetTenant(packet.port).id, false, packet.header, packet.ip.bytes, timeout);
 }
 
 void Inbound::Drop(const InboundPacket& packet, Refusal refusal) {

@@ -34,7 +34,7 @@ class Inbound {
   void DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry);
   void Deliver(const InboundPacket& packet, Epoch effective_epoch);
   const LocalPort& FindPortOfOtherTenant(const LocalPort& port) const;
-  bool TryHold(const InboundPacket& packet);
+  bool TryHold(const InboundPacket& packet, Duration timeout = HoldQueue::kRecoveryTimeout);
   void Drop(const InboundPacket& packet, Refusal refusal);
 
   Core& core_;

@@ -141,6 +141,8 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 }
 
 void Outbound::Process(const OutboundPacket& packet) {
+  if (packet.port->may_have_stale_entries && TryHold(packet, HoldQueue::kRecoveryTimeout)) [[unlikely]]
+    return;
   Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
   if ((packet.ip.tcp_flags & packet::kTcpSyn) != 0) [[unlikely]] {
     if (packet.ip.IsSyn()) return ProcessSyn(packet, slot);
@@ -255,6 +257,9 @@ void Outbound::SendOnEntry(const OutboundPacket& packet, Slot slot) {
 void Outbound::SendUnverified(const OutboundPacket& packet, const policy::Port& remote) {
   ++core_.context.counters.unverified_packets;
   PacketHeader header{.destination_port = remote.id, .flags = PacketHeader::kUnverified};
+  // A SYN-ACK may contradict the entry here, which the answer must then supersede.
+  const conntrack::Table& table = core_.tracker.table();
+  if (const Slot slot = table.Find(packet.key); slot != kNoSlot) header.birth = table.GetEntry(slot).birth + 1;
   Send(packet, header, remote.host->tunnel);
 }
 

@@ -58,6 +58,8 @@ struct LocalPort {
 
   Instant bound_at;
   bool is_migrating = false;  // Entries may still arrive from a previous host.
+  // While migrating: the entries here may be left over from an earlier stay, or come from an older previous host.
+  bool may_have_stale_entries = false;
   // While not bound here.
   bool is_deleted = false;
   uint32_t unbound_at = 0;  // On the table's clock.

@@ -20,11 +20,11 @@ bool RecordServer::HandlePush(Endpoint peer, packet::Reader body) {
   const MirrorId id = ReadMirrorId(body);
   const auto sequence = body.Read<uint64_t>();
   const auto sent_at = body.Read<uint64_t>();
-  const auto clock = body.Read<uint32_t>();
+  const packet::ByteSpan date = body.ReadBytes(MirrorStore::kDateSize);
   if (!body.is_valid()) return false;
   conntrack::Mirror& mirror = mirrors_.FindOrCreate(id);
   // Without room there is no acknowledgement, and the owner turns to another switch.
-  if (!mirrors_.WriteClock(id, mirror, sequence, clock)) return true;
+  if (!mirrors_.WriteDate(id, mirror, sequence, date)) return true;
   while (!body.rest().empty()) {
     const auto slot = body.Read<uint32_t>();
     const packet::ByteSpan record = (slot & kSlotHasRecord) != 0 ? Record::ReadEncoded(body) : packet::ByteSpan{};
@@ -51,10 +51,10 @@ bool RecordServer::HandleInventoryRequest(Endpoint peer, packet::Reader body) {
   if (!body.is_valid()) return false;
   if (port_id == PortId{}) {
     for (const MirrorId id : mirrors_.ListMirrors(owner)) {
-      if (!answer.HasRoom(sizeof(id.stream) + sizeof(Slot) + sizeof(uint32_t))) break;
+      if (!answer.HasRoom(sizeof(id.stream) + sizeof(Slot) + MirrorStore::kDateSize)) break;
       answer.Write<uint64_t>(id.stream);
       answer.Write<uint32_t>(MirrorStore::GetSlotLimit(*mirrors_.Find(id)));
-      answer.Write<uint32_t>(mirrors_.ReadClock(*mirrors_.Find(id)));
+      answer.WriteBytes(mirrors_.ReadDate(*mirrors_.Find(id)));
     }
   } else if (LocalPort* port = core_.ports.Find(port_id)) {
     // A host that lost the tenant along with the port learns only from this request where the port went.
@@ -64,7 +64,7 @@ bool RecordServer::HandleInventoryRequest(Endpoint peer, packet::Reader body) {
     }
     answer.Write<uint64_t>(0);
     answer.Write<uint32_t>(port->entry_count == 0 ? 0 : core_.tracker.table().GetSlotLimit());
-    answer.Write<uint32_t>(0);
+    answer.WriteBytes(mirrors_.ReadDate({}));
   }
   core_.context.SendMessage(peer, MessageType::kInventory, answer);
   return true;

@@ -13,8 +13,8 @@ constexpr Duration kRoundDelayAfterRetarget = 2s;
 constexpr size_t kMaxFormerTargets = 8;
 // A mirror that turns up later than this would mostly bring back connections that have ended.
 constexpr Duration kLateFetchPeriod = 180s;
-// How long the first mirror found waits for news of a later one: two attempts.
-constexpr Duration kMirrorDatingTime = 50ms;
+// How long a copy that may be stale waits for news of a later one: two attempts.
+constexpr Duration kDatingTime = 50ms;
 constexpr int kMaxInquiryAttempts = 40;
 // A previous host can open connections until it applies the migration or loses its lease.
 constexpr Duration kSecondMigrationFetchDelay = lease::kEnforcementDeadline + 200ms;
@@ -28,8 +28,7 @@ Recovery::Recovery(Core& core, BackupSender& sender)
     : core_(core),
       sender_(sender),
       has_mirrors_(!core.file.ListAttachedSegments(conntrack::SegmentLabel::Kind::kBackups).empty()),
-      state_file_clock_(core.file.GetHistoryClock()),
-      latest_clock_(state_file_clock_),
+      latest_clock_(core.file.GetHistoryClock()),
       has_old_entries_(core.tracker.table().size() > 0) {}
 
 bool Recovery::MayLackMirrors() const {
@@ -45,7 +44,7 @@ void Recovery::SetSources(std::vector<Endpoint> sources) {
   for (Inquiry& inquiry : inquiries_) {
     if (inquiry.port != PortId{}) continue;
     const size_t rank = std::ranges::find(sources_, inquiry.peer) - sources_.begin();
-    inquiry.awaited_attempts = GetAwaitedAttempts(rank < kBackupCount);
+    inquiry.awaited_attempts = GetAwaitedAttempts(rank < kBackupCount && !sender_.HasIntactFile());
   }
   waits_.push_back({PortId{}, started_at_ + kMaxWait});
   FinishWaits();
@@ -67,9 +66,12 @@ void Recovery::StartMigration(LocalPort& port) {
   for (const HostNumber number : port.policy->previous_hosts) {
     const policy::Host* host = core_.context.store.FindHost(number);
     if (host == nullptr || number == core_.context.host || host->tunnel == Endpoint{}) continue;
-    inquiries_.push_back({core_.context.random(), host->tunnel, port.id, now, GetAwaitedAttempts(!port.is_migrating)});
+    inquiries_.push_back(
+        {core_.context.random(), host->tunnel, port.id, now,
+         GetAwaitedAttempts(!port.is_migrating && !(core_.context.is_restoring && sender_.HasIntactFile()))});
     inquiries_.push_back({core_.context.random(), host->tunnel, port.id, now + kSecondMigrationFetchDelay});
     if (!port.is_migrating) waits_.push_back({port.id, now + kMaxWait});
+    port.may_have_stale_entries = !core_.context.is_restoring && (port.is_migrating || port.entry_count > 0);
     port.is_migrating = true;
   }
 }
@@ -96,8 +98,8 @@ bool Recovery::HandleInventory(packet::Reader body) {
   const Inquiry inquiry = *found;
   inquiries_.erase(found);
   while (!body.rest().empty()) {
-    const TransferSource source{inquiry.peer, body.Read<uint64_t>(), inquiry.port, body.Read<uint32_t>(),
-                                body.Read<uint32_t>()};
+    const TransferSource source{inquiry.peer,          body.Read<uint64_t>(), inquiry.port,
+                                body.Read<uint32_t>(), body.Read<uint32_t>(), body.Read<uint64_t>()};
     if (!body.is_valid()) return false;
     if (source.port == PortId{}) {
       HandleMirror(source);
@@ -109,18 +111,19 @@ bool Recovery::HandleInventory(packet::Reader body) {
   return true;
 }
 
-bool Recovery::IsWorthFetching(uint64_t stream) const {
-  return !sender_.IsOwnStream(stream) && !fetched_streams_.contains(stream) &&
+bool Recovery::IsWorthFetching(const TransferSource& mirror) const {
+  return !sender_.IsOwnStream(mirror.stream) && !sender_.IsCoveredByFile(mirror.stream, mirror.push_count) &&
+         !fetched_streams_.contains(mirror.stream) &&
          (!has_old_entries_ || core_.context.time.now < started_at_ + kLateFetchPeriod);
 }
 
 void Recovery::HandleMirror(const TransferSource& source) {
-  if (IsWorthFetching(source.stream)) {
+  if (IsWorthFetching(source)) {
     found_mirrors_.push_back(source);
     if (source.history_clock <= latest_clock_) return;
-    core_.file.SetHistoryClock(core_.file.GetHistoryClock() + (source.history_clock - latest_clock_));
-    latest_clock_ = source.history_clock;
-    core_.tracker.SetStateFileAge(latest_clock_ - state_file_clock_);
+    const uint32_t missed_seconds = source.history_clock - std::exchange(latest_clock_, source.history_clock);
+    core_.tracker.AgeStateFile(core_.ports, missed_seconds);
+    core_.file.SetHistoryClock(core_.file.GetHistoryClock() + missed_seconds);
   } else if (!sender_.IsCurrentStream(source.stream)) {
     obsolete_mirrors_.insert({source.peer, source.stream});
   }
@@ -133,8 +136,7 @@ uint32_t Recovery::GetAge(const TransferSource& source) const {
 
 void Recovery::StartMirrorTransfers() {
   const bool is_first_alone = found_mirrors_.size() < kBackupCount && transfers_.empty() && fetched_streams_.empty();
-  if (is_first_alone && core_.context.time.now < started_at_ + kMirrorDatingTime && IsAwaitingInventory(PortId{}))
-    return;
+  if (is_first_alone && core_.context.time.now < started_at_ + kDatingTime && IsAwaitingInventory(PortId{})) return;
   for (const TransferSource& source : std::exchange(found_mirrors_, {})) StartTransfer(source);
 }
 
@@ -186,16 +188,22 @@ bool Recovery::IsAwaitingInventory(PortId port) const {
   return std::ranges::any_of(inquiries_, is_awaited);
 }
 
-bool Recovery::IsAwaiting(PortId port) const {
-  return IsAwaitingInventory(port) ||
-         std::ranges::any_of(transfers_, [&](const Transfer& transfer) { return transfer.source().port == port; });
+bool Recovery::HasTransfer(PortId port) const {
+  return std::ranges::any_of(transfers_, [&](const Transfer& transfer) { return transfer.source().port == port; });
 }
 
 void Recovery::FinishWaits() {
   std::erase_if(waits_, [&](const Wait& wait) {
-    if (core_.context.time.now < wait.deadline && IsAwaiting(wait.port)) return false;
+    const Instant now = core_.context.time.now;
+    LocalPort* port = core_.ports.Find(wait.port);
+    const bool is_over = now >= wait.deadline || !(IsAwaitingInventory(wait.port) || HasTransfer(wait.port));
+    // Established connections do not wait long for a previous host that is silent.
+    const bool is_silent = now >= wait.deadline - kMaxWait + kDatingTime && !HasTransfer(wait.port);
+    if (port != nullptr && (is_over || is_silent) && std::exchange(port->may_have_stale_entries, false))
+      core_.held.RequestReplay();
+    if (!is_over) return false;
     if (wait.port == PortId{}) core_.context.is_restoring = false;
-    if (LocalPort* port = core_.ports.Find(wait.port)) port->is_migrating = false;
+    if (port != nullptr) port->is_migrating = false;
     core_.held.RequestReplay();
     return true;
   });

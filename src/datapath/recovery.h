@@ -1,8 +1,9 @@
 // Brings entries back from other switches: the whole table at each start, and a port's entries when it migrates here.
 //
 // Both begin with an inventory request, to the possible holders of backups or to the port's previous hosts, and fetch
-// whatever the answers list. A start always fetches, because a state file cannot show that it is stale. The same
-// inventory, repeated, finds the mirrors of ended streams, which are released once the current ones have caught up.
+// whatever the answers list. A state file cannot show that it is stale, so every start asks, and skips the mirrors that
+// the file covers. The same inventory, repeated, finds the mirrors of ended streams, which are released once the
+// current ones have caught up.
 #pragma once
 
 #include <list>
@@ -60,9 +61,9 @@ class Recovery {
   void HandleMirror(const TransferSource& source);
   void StartMirrorTransfers();
   void StartTransfer(const TransferSource& source);
-  bool IsWorthFetching(uint64_t stream) const;
+  bool IsWorthFetching(const TransferSource& mirror) const;
   bool IsAwaitingInventory(PortId port) const;
-  bool IsAwaiting(PortId port) const;
+  bool HasTransfer(PortId port) const;
   uint32_t GetAge(const TransferSource& source) const;
   void FinishTransfers();
   void FinishWaits();
@@ -80,10 +81,8 @@ class Recovery {
   std::vector<Wait> waits_;
   std::set<uint64_t> fetched_streams_;
   bool has_mirrors_;
-  // History clocks.
-  uint32_t state_file_clock_;
-  uint32_t latest_clock_;
-  bool has_old_entries_;  // From the state file or a mirror.
+  uint32_t latest_clock_;  // The history clock of the latest copy of the table that was found.
+  bool has_old_entries_;   // From the state file or a mirror.
   std::set<ObsoleteMirror> obsolete_mirrors_;
   Instant last_restore_time_ = Instant::min();
 };

@@ -2,6 +2,7 @@
 #include <random>
 #include <set>
 
+#include "conntrack/state_file.h"
 #include "datapath/backup_placement.h"
 #include "datapath/context.h"
 #include "datapath/test_fixture.h"
@@ -117,6 +118,35 @@ TEST_P(RecoveryTest, StaleFileDoesNotShortenALiveConnection) {
   EXPECT_EQ(CountEntries(), 2);
 }
 
+TEST_P(RecoveryTest, CurrentStateFileNeedsOnlyAnInventory) {
+  ConnectMany(5000);
+  fleet.Run(1s);
+  fleet.Kill(0);
+  fleet.Start(0);
+  fleet.Run(2 * fleet.latency);
+  EXPECT_FALSE(fleet.GetDatapath(0).GetStatus().is_restoring);
+}
+
+TEST_P(RecoveryTest, DamagedStateFileIsCompletedFromBackups) {
+  ConnectMany(1000);
+  fleet.Run(1s);
+  Bytes file = fleet.CopyStateFile(0);
+  for (size_t offset = conntrack::kFileHeaderSize; offset < file.size(); offset += 1024) file[offset + 64] ^= 1;
+  fleet.Wipe(0, file);
+  fleet.Start(0);
+  ASSERT_LT(CountEntries(), 2000);
+  fleet.Run(100ms);
+  EXPECT_EQ(CountEntries(), 2000);
+}
+
+TEST_P(RecoveryTest, FirstPacketsAfterARestartWaitForAPeerLease) {
+  ASSERT_TRUE(Connect());
+  fleet.Kill(server.host_index);
+  fleet.GetHost(server.host_index).has_relay = false;
+  fleet.Start(server.host_index);
+  EXPECT_TRUE(PassesToServer());
+}
+
 TEST_P(RecoveryTest, ForeignStateFileIsDiscarded) {
   ASSERT_TRUE(Connect());
   fleet.Wipe(3, fleet.CopyStateFile(client.host_index));
@@ -199,6 +229,22 @@ TEST_P(RecoveryTest, MigrationSurvivesTwoMovesInARow) {
     fleet.Commit(1, {client.PutPort(), server.PutPort()});
   }
   EXPECT_TRUE(PassesToClient());
+}
+
+class TcpMigrationTest : public RecoveryTest {};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(TcpMigrationTest, scenario.is_tcp);
+
+TEST_P(TcpMigrationTest, EntriesLeftFromAnEarlierStayDecideNothing) {
+  ASSERT_TRUE(Connect());
+  const size_t first_server_host = server.host_index;
+  Migrate(client, 2);
+  Migrate(server, 3);
+  fleet.Commit(1, {client.PutPort(), server.PutPort(), client.PutRule(kIngress)});
+  ASSERT_TRUE(PassesToClient(packet::kTcpSyn) && PassesToServer(packet::kTcpSyn | packet::kTcpAck));
+  Migrate(client, 0);
+  Migrate(server, first_server_host);
+  fleet.Commit(1, {client.PutPort(), server.PutPort(), client.DeleteRule(kIngress)});
+  EXPECT_FALSE(PassesToClient());
 }
 
 class SameHostBackupTest : public RecoveryTest {};

@@ -40,8 +40,17 @@ void Tracker::AdvanceClock(Instant previous) {
 }
 
 uint32_t Tracker::GetIdleSeconds(Slot slot) const {
-  const auto idle_seconds = static_cast<int32_t>(clock_ - table_.GetEntry(slot).last_seen);
-  return std::max(idle_seconds, 0) + (IsFromStaleFile(slot) ? state_file_age_ : 0);
+  return std::max(static_cast<int32_t>(clock_ - table_.GetEntry(slot).last_seen), 0);
+}
+
+void Tracker::AgeStateFile(PortTable& ports, uint32_t seconds) {
+  is_state_file_stale_ = true;
+  for (Slot slot = 0; slot < table_.GetSlotLimit(); ++slot) {
+    if (!table_.IsLive(slot) || !table_.IsUnchecked(slot)) continue;
+    Entry& entry = table_.GetEntry(slot);
+    entry.last_seen -= seconds;
+    if (IsExpired(slot)) Erase(*ports.Find(entry.port), slot);
+  }
 }
 
 bool Tracker::IsExpired(Slot slot) const {
@@ -93,7 +102,6 @@ Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
   }
   Entry& entry = table_.GetEntry(slot);
   if (table_.IsUnchecked(slot)) {
-    entry.last_seen = clock_ - GetIdleSeconds(slot);
     table_.SetChecked(slot);
     entry.flags |= Entry::kRestored;
     entry.SetVerdict(false, 0);

@@ -70,10 +70,10 @@ class Tracker {
     return table_.GetEntry(slot).GetVerdictEpoch() < port.last_change || table_.IsUnchecked(slot);
   }
   uint32_t GetIdleSeconds(Slot slot) const;
-  // A mirror has shown that the host went on for `seconds` after the state file was last written. Those were not
-  // downtime, so they count toward the timeouts of the file's entries.
-  void SetStateFileAge(uint32_t seconds) { state_file_age_ = seconds; }
-  bool IsFromStaleFile(Slot slot) const { return state_file_age_ != 0 && table_.IsUnchecked(slot); }
+  // A mirror has shown that the host went on for `seconds` more after the state file was last written. Those were not
+  // downtime, so they count toward the timeouts of the file's entries. Walks the table, so that it is durable at once.
+  void AgeStateFile(PortTable& ports, uint32_t seconds);
+  bool IsFromStaleFile(Slot slot) const { return is_state_file_stale_ && table_.IsUnchecked(slot); }
 
   // A SYN against an entry's orientation. Both ends note it, and it replaces their entries when the SYN-ACK passes.
   void SetPendingReversal(Slot slot, const Claim& claim) { reversals_[slot] = {claim, clock_}; }
@@ -99,7 +99,7 @@ class Tracker {
   conntrack::StateFile& file_;
   uint32_t clock_;
   Duration clock_fraction_{};
-  uint32_t state_file_age_ = 0;
+  bool is_state_file_stale_ = false;
   conntrack::Table table_;
   absl::flat_hash_map<Slot, PendingReversal> reversals_;
 };

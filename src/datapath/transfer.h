@@ -20,7 +20,9 @@ struct TransferSource {
   uint64_t stream = 0;  // A mirror, or
   PortId port{};        // a port's entries.
   conntrack::Slot slot_limit = 0;
-  uint32_t history_clock = 0;  // Of a mirror.
+  // The date of a mirror: its owner's history clock and WritePosition::push_count.
+  uint32_t history_clock = 0;
+  uint64_t push_count = 0;
 };
 
 class Transfer {

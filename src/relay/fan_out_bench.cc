@@ -6,15 +6,12 @@
 
 #include <atomic>
 #include <cmath>
-#include <filesystem>
 #include <thread>
 
-#include "cluster/certificate_authority.h"
-#include "common/crypto.h"
-#include "common/files.h"
 #include "common/logging.h"
 #include "relay/relay.h"
 #include "relay/testing/edits.h"
+#include "relay/testing/identities.h"
 #include "replication/link_driver.h"
 #include "replication/replicator.h"
 #include "replication/subscriber.h"
@@ -59,29 +56,6 @@ double ReadCpuSeconds(clockid_t clock) {
   clock_gettime(clock, &reading);
   return ToSeconds(std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec));
 }
-
-class Identities {
- public:
-  Identities() {
-    std::filesystem::create_directory(directory_);
-    WriteFileAtomically(directory_ / "ca.pem", authority_.FormatCertificate(), 0600, false);
-  }
-  ~Identities() { std::filesystem::remove_all(directory_); }
-
-  proto::TlsFiles Issue(const std::string& name, const std::string& role) const {
-    WriteFileAtomically(directory_ / name, authority_.IssueIdentity({name, role, {"IP:127.0.0.1"}}), 0600, false);
-    proto::TlsFiles files;
-    files.set_ca_file(directory_ / "ca.pem");
-    files.set_certificate_file(directory_ / name);
-    files.set_key_file(directory_ / name);
-    return files;
-  }
-
- private:
-  std::filesystem::path directory_ =
-      std::filesystem::temp_directory_path() / ("epochwall-fan-out-" + std::to_string(GenerateRandomNumber()));
-  cluster::CertificateAuthority authority_{cluster::CertificateAuthority::GenerateIdentity("cluster")};
-};
 
 struct Edit {
   uint64_t tenant_rank = 0;

@@ -1,0 +1,76 @@
+# An edit's path, and making fan-out fast
+
+## Roofline
+
+An edit crosses these stages. Round trips are 0.05 ms on one machine and 2.4 ms between the test machines, and an etcd
+commit takes about 4 ms.
+
+| Stage | Floor on one machine | Floor between machines | Metric (`epochwall_..._seconds`) |
+| --- | --- | --- | --- |
+| client to controller, execution | 0.1 ms | 1.3 ms | `controller_queue_wait` |
+| waiting for the write in flight | 0 | 0 | `controller_batch_wait` |
+| etcd write | 4 ms | 6.4 ms beside the leader | `controller_etcd_write` |
+| controller to relay | 0.1 ms | 1.3 ms | half of `replication_commit` |
+| fan-out to a relay's 140 of 700 hosts | 140 x 15 us / threads | the same | `relay_fan_out`, up to the write |
+| relay to switch, applying | 0.1 ms | 1.3 ms | `switch_update_apply` |
+| total with four threads | 5 ms | 11 ms | |
+
+The 15 us is the kernel's share of one small TCP send that wakes its receiver, from the profile below. Relays push an
+epoch before it commits, so their acknowledgement is on the response's path but not on enforcement's.
+`bench/edit_stages.py` prints these histograms for a running cluster.
+
+Only fan-out grows with the fleet. `src/relay/fan_out_bench.cc` isolates it: a real replicator, one relay with the whole
+fleet's policy, and 400 subscribers, over TLS. Tenants edit in proportion to their size, which is harsh: about half of
+all edits touch 100 hosts or more, and 300 edits/s become about 20,000 updates/s on this one relay.
+
+## Attempts
+
+These were measured on a 32-core machine that was busy with other work (load average 10 to 20).
+
+### 1. Handshakes: no switch ever connected
+
+The first run failed outright: 400 switches starting together had not all loaded their policy after 60 s. The relay's one
+thread was at 94% in TLS handshakes. The event loop interleaved them, so all finished late, after their clients' 400 ms
+had run out, and each client started again. Tests in virtual time could not show this, since a handshake is free there.
+
+| Change | 400 switches load their policy in |
+| --- | --- |
+| none | over 60 s |
+| clients wait 1 s an attempt once they have tried every relay | over 10 s in 5 of 6 runs |
+| and handshakes run on threads, 8 at a time in arrival order, skipping closed sockets | 2.6 s |
+| and the authority's certificate is not sent with the node's | 2.5 s (within the noise) |
+
+We had guessed that backing off would be enough. It lowers the offered load but keeps the collapse: what matters is that
+the server finishes some handshakes instead of starting all. A handshake gives up its slot after 20 ms, so clients that
+stall cannot hold up the rest.
+
+### 2. The cost of one update
+
+At 300 edits/s the relay used 0.85 of a core, about 40 us an update: 47% in the kernel (half of that waking receivers),
+16% in OpenSSL, and 10% in `Replica::AppendDeltas`, which looked up each of a switch's 40 scopes in a node-based map only
+to find it unchanged. At that utilization, queueing dominated the latency. Three alternating runs of each:
+
+| Version | p50, ms | p99, ms | Relay cores |
+| --- | --- | --- | --- |
+| before | 14.6, 16.2, 12.0 | 37, 38, 31 | 0.88, 0.87, 0.86 |
+| a flat table of each scope's last change | 7.7, 11.5, 10.8 | 40, 37, 29 | 0.74, 0.78, 0.80 |
+| and writes on four threads | 4.9, 3.3, 3.3 | 21, 22, 9 | 0.98, 0.90, 0.92 |
+
+The threads are a fork and join around the writes of one `Poll`, with the loop's thread taking part. That keeps the relay
+core and every link single-threaded. Giving each thread its own event loop and share of the links would also spread the
+reads, but it puts two hand-overs on every renewal. The threads cost about 20% more CPU.
+
+### 3. Reading: the relay fell behind its controller
+
+At 3,000 and 10,000 edits/s, edits were still undelivered a second after the run, and a restart storm once raised the
+median to 690 ms. No function stood out in the profile. The cause was that one asynchronous read returns one TLS record,
+so the relay read one controller message per turn of its loop, and a turn with 160 updates takes milliseconds. The busier
+it was, the less it read, which is the opposite of batching. A link now drains the records that have already arrived, up
+to 256 KiB a turn. With that change alone, 10,000 edits/s gave p50 22 ms and p99 58 ms.
+
+### 4. Bursts
+
+Coalescing needs no timer, because an update is built when it is sent (see `relay-streams.md`). Left alone, it would use
+every core in a burst, on the relays and on the switches. Two token buckets bound it: a scope fans out 100 times a second
+after a burst of 12, and a relay sends 40,000 updates a second. The first is what protects neighbours. These values are
+from the arithmetic above and were not swept.

@@ -18,7 +18,7 @@ namespace {
 constexpr size_t kMaxTagCount = 50;
 
 std::string ReadClientId(const View& view, const ResourceType& type, FieldReader& fields) {
-  const std::string id = fields.TakeNonEmptyText("id").value_or("");
+  std::string id = fields.TakeNonEmptyText("id").value_or("");
   if (id.empty()) return {};
   bool is_uuid = id.size() == 36;
   for (size_t index = 0; is_uuid && index < id.size(); ++index) {

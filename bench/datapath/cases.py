@@ -1,6 +1,7 @@
 """The measurements. Each function returns its figures by name."""
 
 import json
+import os
 import re
 import statistics
 import subprocess
@@ -13,6 +14,8 @@ from epochwall_testbed import EpochwallTestbed
 from load_driver import Report, Testbed, finish_load
 from ovs_testbed import attach_namespaces
 from support.namespace_vm import NamespaceVm
+from support.traffic import BackgroundTask
+from support.vm import Tenant
 
 Figures = dict[str, float]
 
@@ -50,6 +53,13 @@ def measure_latency(testbed: Testbed, rate: float) -> Figures:
     report = testbed.run_load(rate=rate, seconds=2)
     return {"p50 us": report["p50_us"], "p99 us": report["p99_us"], "lost": report["lost"],
             "cores": report["cpu_seconds"] / report["send_seconds"]}
+
+
+def measure_busy_polling(testbed: EpochwallTestbed, rate: float) -> Figures:
+    testbed.configure_switches(busy_poll_microseconds=10_000)
+    figures = measure_latency(testbed, rate)
+    testbed.configure_switches(busy_poll_microseconds=0)
+    return figures
 
 
 def measure_scattered(testbed: Testbed, rate: float) -> Figures:
@@ -94,6 +104,34 @@ def measure_storm(testbed: EpochwallTestbed, zipf_exponent: float, load_share: f
             "revalidations": testbed.get_metric("switch_revalidations_total") - revalidation_count,
             **{f"{label} ms {period}": max(window[key] for window in windows) / 1e3
                for label, key in (("p99.9", "p999_us"), ("max", "max_us")) for period, windows in periods.items()}}
+
+
+def measure_writeback(testbed: EpochwallTestbed, is_forced: bool) -> Figures:
+    """With `is_forced`, every switch's state file is written back each second. By default the kernel does so every 30.
+
+    The edits are another tenant's, and show what the writeback does to etcd's commits on the same disk.
+    """
+    if testbed.connection_count == 0:
+        testbed.open_connections(250_000)
+    paths = [Path(switch["state_dir"]) / "connections" for switch in testbed.cluster.get_nodes("switch")]
+    other_tenant, edit_seconds = Tenant(testbed.cluster), []
+
+    def write_back() -> None:
+        for path in paths if is_forced else []:
+            with path.open("rb") as file:
+                os.fdatasync(file)
+
+    def time_edit() -> None:
+        start_time = time.monotonic()
+        other_tenant.api.update_resource("network", other_tenant.network_id, name=str(start_time))
+        edit_seconds.append(time.monotonic() - start_time)
+
+    testbed.run_load(rate=500_000, seconds=1, zipf_exponent=0)
+    load = testbed.start_load(rate=500_000, seconds=4, zipf_exponent=0)
+    with BackgroundTask(write_back, 1), BackgroundTask(time_edit, 0.005):
+        report = finish_load(load)
+    return {"p99.9 ms": report["p999_us"] / 1e3, "max ms": report["max_us"] / 1e3, "lost": report["lost"],
+            "edit p50 ms": statistics.median(edit_seconds) * 1e3, "edit max ms": max(edit_seconds) * 1e3}
 
 
 def read_memory_megabytes(process_id: int) -> Figures:

@@ -1,6 +1,7 @@
 """A whole local cluster, with the tag, the state file and backups as they are by default."""
 
 import ipaddress
+import json
 import random
 import tempfile
 from collections.abc import Iterator, Sequence
@@ -57,6 +58,17 @@ class EpochwallTestbed(Testbed):
 
     def add_addresses(self, prefixes: Sequence[str]) -> None:
         self.api.call("PUT", f"/v2.0/address-groups/{self.address_group_id}/add_addresses", {"addresses": prefixes})
+
+    def configure_switches(self, **fields: int) -> None:
+        """Set `fields` of every switch's SwitchConfig, and restart them."""
+        names = self.cluster.get_node_names("switch")
+        for name in names:
+            path = self.cluster.directory / "nodes" / name / "config.json"
+            config = json.loads(path.read_text())
+            config["switch"].update(fields)
+            path.write_text(json.dumps(config))
+        self.cluster.restart_nodes(*names)
+        self.cluster.wait_until_switches_recovered()
 
     def get_metric(self, name: str) -> float:
         return self.cluster.fetch_metrics("switch-0")[f"epochwall_{name}"]

@@ -52,6 +52,7 @@ def run_null_suite(_: argparse.Namespace) -> Results:
 def run_epochwall_suite(_: argparse.Namespace) -> Results:
     with run_epochwall(FEW_HOST_COUNT) as testbed:
         yield from measure_few_peers(testbed, 2e6)
+        yield "latency at 1 kpps, busy polling", cases.measure_busy_polling(testbed, 1000)
         yield "one TCP stream", cases.measure_tcp_stream(testbed)
         yield "new connections", cases.measure_new_connections(testbed, 500_000)
 
@@ -81,6 +82,12 @@ def run_storm_suite(_: argparse.Namespace) -> Results:
                 yield f"{traffic}, {load_share:.0%} of peak", cases.measure_storm(testbed, zipf_exponent, load_share)
 
 
+def run_writeback_suite(_: argparse.Namespace) -> Results:
+    with run_epochwall(FEW_HOST_COUNT) as testbed:
+        yield "without", cases.measure_writeback(testbed, is_forced=False)
+        yield "each second", cases.measure_writeback(testbed, is_forced=True)
+
+
 def run_memory_suite(_: argparse.Namespace) -> Results:
     with run_epochwall(FEW_HOST_COUNT) as testbed:
         yield "idle with 20,000 entries", cases.measure_idle(testbed)
@@ -97,7 +104,7 @@ def run_restart_suite(_: argparse.Namespace) -> Results:
 SUITES: dict[str, Callable[[argparse.Namespace], Results]] = {
     "roofline": run_roofline_suite, "null": run_null_suite, "epochwall": run_epochwall_suite, "ovs": run_ovs_suite,
     "null-scattered": run_null_scattered_suite, "scattered": run_scattered_suite, "storm": run_storm_suite,
-    "memory": run_memory_suite, "restart": run_restart_suite}
+    "writeback": run_writeback_suite, "memory": run_memory_suite, "restart": run_restart_suite}
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -1,6 +1,7 @@
 """Fixtures for the end-to-end tests. EPOCHWALL_BUILD_DIR selects the programs (default: build/)."""
 
 import os
+import re
 import shutil
 import tempfile
 from collections.abc import Callable, Generator, Iterator, Mapping
@@ -17,7 +18,7 @@ from support.network import PrivateNetwork  # noqa: E402
 from support.programs import BUILD_DIRECTORY  # noqa: E402
 from support.vm import Tenant  # noqa: E402
 
-SANITIZER_REPORTS = ("Sanitizer:", "runtime error:")
+SANITIZER_REPORT = re.compile("Sanitizer:|runtime error:")
 
 _live_clusters: list[Cluster] = []
 
@@ -33,7 +34,8 @@ def manage_cluster(cluster: Cluster) -> Iterator[Cluster]:
         cluster.stop()
         for log in cluster.directory.glob("logs/*.log"):
             text = log.read_text(errors="replace")
-            assert not any(report in text for report in SANITIZER_REPORTS), f"{log.name}:\n{text[-8000:]}"
+            if report := SANITIZER_REPORT.search(text):
+                pytest.fail(f"{log.name}:\n{text[report.start():][:6000]}")
 
 
 @contextmanager

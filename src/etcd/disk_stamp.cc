@@ -48,6 +48,10 @@ std::optional<uint64_t> ReadDiskStamp(const std::filesystem::path& state_directo
   return counter;
 }
 
+void RemoveDiskStamp(const std::filesystem::path& state_directory) {
+  std::filesystem::remove(state_directory / kFileName);
+}
+
 std::string GetDiskStampKey(const std::string& member_name) { return "disk-stamp/" + member_name; }
 
 }  // namespace epochwall::etcd

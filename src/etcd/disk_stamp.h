@@ -15,6 +15,7 @@ namespace epochwall::etcd {
 void WriteDiskStamp(const std::filesystem::path& state_directory, uint64_t counter);
 // Returns the counter, or nothing if the stamp is missing, damaged or a copy.
 std::optional<uint64_t> ReadDiskStamp(const std::filesystem::path& state_directory);
+void RemoveDiskStamp(const std::filesystem::path& state_directory);
 // The key in etcd under which a member publishes its counter, in decimal.
 std::string GetDiskStampKey(const std::string& member_name);
 

@@ -26,6 +26,7 @@ Member::Member(proto::NodeConfig config) : config_(std::move(config)) {
 std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_cluster) const {
   const std::string client_url = "https://" + config_.etcd().members(index_).client_address();
   std::vector<std::string> peers;
+  peers.reserve(initial_cluster.member_indexes.size());
   for (const int index : initial_cluster.member_indexes) {
     peers.push_back(config_.etcd().members(index).name() + "=" + GetPeerUrl(index));
   }

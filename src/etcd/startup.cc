@@ -39,6 +39,7 @@ class Startup {
     }
     spdlog::warn("state_dir {} is {}: waiting for a quorum of the other members, to rejoin as a learner",
                  config_.state_dir(), member_.HasData() ? "an older copy" : "empty");
+    RemoveDiskStamp(config_.state_dir());  // The next start may find no member to ask.
     InitialCluster initial_cluster = WaitForCluster();
     WriteDiskStamp(config_.state_dir(), ReadPublishedCounter() + 1);
     return initial_cluster;

@@ -68,7 +68,9 @@ class FairQueue {
   Item Extract(typename Entries::iterator position) {
     Entry entry = std::move(entries_.extract(position).mapped());
     total_cost_ -= entry.cost;
-    if ((backlogs_[entry.tenant].cost -= entry.cost) == 0) backlogs_.erase(entry.tenant);
+    const auto backlog = backlogs_.find(entry.tenant);
+    backlog->second.cost -= entry.cost;
+    if (backlog->second.cost == 0) backlogs_.erase(backlog);
     return std::move(entry.item);
   }
 

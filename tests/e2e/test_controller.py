@@ -82,7 +82,7 @@ def test_edits_survive_a_controller_cut_off(private_network: PrivateNetwork, sta
 
 def test_killing_everything_during_checkpoints_loses_no_edit(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(1)
-    edit_configs(cluster, "controller", lambda config: config.update(checkpoint_log_bytes=4096))
+    edit_configs(cluster, "controller", lambda config: config["controller"].update(checkpoint_log_bytes=4096))
     with EditStream(cluster) as edits:
         wait_until(lambda: cluster.fetch_metrics("controller-0")["epochwall_controller_checkpoint_epoch"],
                    "a checkpoint exists")

@@ -125,6 +125,46 @@ def test_the_relays_repair_a_cluster_of_old_copies(start_cluster: Callable[..., 
         edits.wait_for_progress()
 
 
+def test_a_rolled_back_disk_with_its_original_files_rejoins(start_cluster: Callable[..., Cluster]) -> None:
+    """Renaming keeps inodes and creation times, as a block-level snapshot does."""
+    cluster = start_cluster(1)
+    state_directory = get_state_directory(cluster, "etcd-1")
+    cluster.kill_nodes("etcd-1")
+    snapshot = state_directory.rename(state_directory.with_name("snapshot"))
+    cluster.start_nodes("etcd-1")
+    wait_for_promotion(cluster, "etcd-1")
+    stamp = (state_directory / "disk-stamp").read_text()
+    for _ in range(2):
+        stamp = wait_until(lambda: (text := (state_directory / "disk-stamp").read_text()) != stamp and text,
+                           "the stamp advances")
+    cluster.kill_nodes("etcd-1")
+    shutil.rmtree(state_directory)
+    snapshot.rename(state_directory)
+    cluster.start_nodes("etcd-1")
+    wait_until(lambda: cluster.read_log("etcd-1").count(PROMOTION_MESSAGE) == 2, "etcd-1 is promoted again")
+
+
+def test_one_remaining_disk_rebuilds_the_cluster(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    with EditStream(cluster) as edits:
+        cluster.kill_nodes(*MEMBERS)
+        cluster.wipe_nodes("etcd-1", "etcd-2")
+        Cluster(cluster.directory, environment={"ETCD_FORCE_NEW_CLUSTER": "true"}).start_nodes("etcd-0")
+        cluster.start_nodes("etcd-1", "etcd-2")
+        wait_for_promotion(cluster, "etcd-1")
+        wait_for_promotion(cluster, "etcd-2")
+        cluster.kill_nodes("etcd-0")
+        edits.wait_for_progress()
+
+
+def test_leadership_moves_to_the_active_controllers_machine(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    follower = min(set(MEMBERS) - {find_etcd_leader(cluster)})
+    edit_configs(cluster, "controller", lambda config: config.update(address=cluster.get_node(follower)["address"]))
+    with EditStream(cluster):
+        wait_until(lambda: find_etcd_leader(cluster) == follower, f"{follower} leads", interval=0.2)
+
+
 def check_refusal(cluster: Cluster, network_id: str) -> None:
     """Edits are refused clearly, while reads work and a restarted relay still gets its root lease."""
     wait_until(lambda: create_network(cluster).status == 507, "edits are refused")
@@ -137,9 +177,9 @@ def check_refusal(cluster: Cluster, network_id: str) -> None:
 def test_edits_resume_when_the_quota_is_raised(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(1)
     network = cluster.admin.create_resource("network")
-    edit_configs(cluster, "etcd", lambda config: config.update(quota_bytes=4096))
+    edit_configs(cluster, "etcd", lambda config: config["etcd"].update(quota_bytes=4096))
     check_refusal(cluster, network["id"])
-    edit_configs(cluster, "etcd", lambda config: config.update(quota_bytes=0))
+    edit_configs(cluster, "etcd", lambda config: config["etcd"].update(quota_bytes=0))
     cluster.admin.create_resource("network")
 
 

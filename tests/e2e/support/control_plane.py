@@ -31,10 +31,10 @@ def find_etcd_leader(cluster: Cluster) -> str:
 
 
 def edit_configs(cluster: Cluster, role: str, edit: Callable[[Json], None]) -> None:
-    """Apply `edit` to the role's section in each configuration file, and restart those nodes."""
+    """Apply `edit` to the configuration of each node of `role`, and restart those nodes."""
     for node in cluster.get_nodes(role):
         config = json.loads(Path(node["config_file"]).read_text())
-        edit(config[role])
+        edit(config)
         Path(node["config_file"]).write_text(json.dumps(config))
     cluster.restart_nodes(*cluster.get_node_names(role))
 

@@ -149,8 +149,8 @@ def test_transfer_survives_edits_kills_wipes_and_migration(cluster: Cluster, ten
     ]
     stream = Stream(client, server)
     with ExitStack() as stack:
-        for vm in (client, server, server):
-            stack.enter_context(edit_continuously(tenant, vm.port["security_groups"][0], interval=0.005))
+        for vm in vms:
+            stack.enter_context(edit_continuously(tenant, vm.port["security_groups"][0], interval=0.001))
         for inject_fault in faults:
             stream.wait_for_more(GIGABYTE // 4)
             cluster.wait_until_switches_recovered()

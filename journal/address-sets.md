@@ -29,9 +29,18 @@ Two observations kept this short:
 
 ## The interval container
 
-`benchmarks/alternatives_bench`, `FindAddress`, random addresses, ns per lookup, on a shared 32-vCPU EPYC VM:
+`benchmarks/alternatives_bench`, `FindAddress`, random addresses, ns per lookup, best and worst of five runs on a busy
+32-vCPU EPYC VM:
 
-@TABLE@
+| Container | 1,000 intervals | 50,000 intervals |
+| --- | --- | --- |
+| `std::map` | 60-86 | 290-431 |
+| `absl::btree_map` | 36-57 | 72-115 |
+| **arrays of 128 under a sorted directory, searched without branches** | 26-39 | 44-98 |
+
+The search's 16 dependent loads were 22% of a whole verdict's profile, so 4-ary and 8-ary searches, whose probes can miss
+the cache in parallel, were tried. Over four alternating runs at 50,000 intervals they took 54-100 and 54-73 ns against
+42-76 for the binary search, and were slower at 1,000. Neither was kept.
 
 A multibit trie would look up faster, but was not built: without path compression, 100,000 scattered addresses need
 about three nodes each, an estimated 14 MB on every switch that holds the group, against 1.8 MB measured here.

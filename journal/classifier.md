@@ -22,15 +22,21 @@ prefix, a security group or an address group.
 ## Options
 
 `benchmarks/alternatives_bench`: one lookup, packets drawn from inside random rules, every result checked against the
-linear scan. The rejected designs handle only IPv4 prefixes, which favours them. One run on a shared 32-vCPU EPYC VM,
-where the same binary varied by up to 1.6x between runs.
+linear scan. The rejected designs handle only IPv4 prefixes, which favours them. Best and worst of five interleaved
+runs on a busy 32-vCPU EPYC VM; the spread is mostly whether the core's other hardware thread was in use.
 
-@TABLE@
+| Design | acl1 (ns) | fw1 (ns) | 1,000 random (ns) | 10,000 random (ns) | Best build, 1,000 / 10,000 | Memory, 1,000 / 10,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| linear scan | 217-398 | 137-277 | 219-374 | 2,204-4,382 | 5 / 56 us | 16 / 160 kB |
+| AVX2 scan | 57-97 | 42-48 | 64-108 | 586-836 | 8 / 83 us | 16 / 160 kB |
+| tuple space | 62-100 | 92-99 | 181-321 | 307-555 | 33 / 516 us | 67 / 692 kB |
+| interval bit vectors | 35-37 | 38-53 | 56-105 | 662-1,221 | 129 / 69,000 us | 527 / 42,000 kB |
+| **digit bit vectors** | 56-105 | 44-91 | 46-89 | 351-611 | 56 / 963 us | 45 / 551 kB |
 
 - **Interval bit vectors** (one vector per elementary interval) are the fastest on ClassBench, whose rules share few
   distinct bounds, but memory and build time are quadratic when bounds differ. One edit of a 10,000-rule group would
-  stop forwarding for 0.1 s.
-- **The AVX2 scan** was the surprise: it is close to the winner at 1,000 rules and builds fastest. It needs a second code
+  stop forwarding for 70 ms.
+- **The AVX2 scan** was the surprise: it ties with the winner on ClassBench and builds seven times faster. It needs a second code
   path for other processors, and four times the data for IPv6, and it reads the whole table where the bit vectors read
   14 rows.
 - **Digit bit vectors** were chosen: one row per value of each 4-bit digit of the key. Size and build are linear, there
@@ -57,8 +63,13 @@ quarter of the rules naming a 50,000-prefix group. Three alternating runs, in ns
   It stays because it costs nothing.
 - Stopping after the service digits halved the cost for ports with many groups, since most groups have no rule for a
   given L4 port.
+- `Store::PrefetchPort` for a batch of 32 before judging it overlaps the misses on remote ports. Best and worst of five:
+  383-547 ns became 84-186 with 4 rules, and 428-823 became 297-384 with 1,000 (157 in the best later run).
 
 ## What remains
+
+In this worst case (1,000 rules in both directions, a remote port drawn from 10,000, a large group) a verdict takes 150 to
+430 ns depending on the machine's load, which is above the 143 ns budget for a batch in which every packet is stale.
 
 Each security group has its own table, so a port pays 25 to 40 ns per group and direction. One merged table per distinct
 set of groups would remove that, but an edit to one group would then rebuild every set that contains it, with no bound.

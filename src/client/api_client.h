@@ -12,7 +12,7 @@
 #include "common/http_client.h"
 #include "common/ids.h"
 
-namespace CLI {
+namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;
 }
 

@@ -1,7 +1,7 @@
 // The subcommands of `epochwall` that call the API. docs/cli.md describes them.
 #pragma once
 
-namespace CLI {
+namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;
 }
 

@@ -6,7 +6,7 @@
 // order of precedence, and the first that passes the exact test wins. The filter is exact for prefixes and errs only
 // toward extra candidates for port ranges and groups.
 //
-// Unlike bit vectors over elementary intervals, size and build time are linear in the rule count (about 30 bytes per
+// Unlike bit vectors over elementary intervals, size and build time are linear in the rule count (about 45 bytes per
 // IPv4 rule) and a lookup needs no search. Groups are never expanded into addresses, so editing a group or its
 // membership rebuilds nothing. journal/classifier.md has the alternatives and their numbers.
 #pragma once

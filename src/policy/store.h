@@ -87,6 +87,13 @@ class Store {
     const auto found = ports_.find(id);
     return found == ports_.end() ? nullptr : found->second;
   }
+  // Starts loading what a verdict reads of the port. Calling it for a whole batch first overlaps the cache misses.
+  void PrefetchPort(PortId id) const {
+    if (const Port* const port = FindPort(id)) {
+      __builtin_prefetch(port);
+      __builtin_prefetch(&port->host);
+    }
+  }
   const Scope* FindScope(ScopeId id) const;
   const Host* FindHost(HostNumber number) const;
   const Host* FindHostById(std::string_view host_id) const;

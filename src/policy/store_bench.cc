@@ -59,20 +59,27 @@ Deltas MakeTenant(int64_t port_count, int64_t rule_count, int64_t security_group
   return MakeDeltas(kTenant, changes, proto::ScopeDelta::SNAPSHOT);
 }
 
-// Arguments: rules per direction, security groups. Includes both port lookups.
+// Arguments: rules per direction, security groups, whether batches of 32 are prefetched. Includes both port lookups.
 void ComputeVerdicts(benchmark::State& state) {
   constexpr int kPortCount = 10000;
+  constexpr size_t kProbeCount = 1 << 16;
+  constexpr size_t kBatchSize = 32;
+  const bool prefetches = state.range(2) != 0;
   Store store;
   store.Apply(1, MakeTenant(kPortCount, state.range(0), state.range(1), 50000));
   std::mt19937 random(1);
-  std::vector<std::array<uint32_t, 3>> probes(1 << 16);
+  std::vector<std::array<uint32_t, 3>> probes(kProbeCount);
   for (auto& probe : probes) {
     probe = {static_cast<uint32_t>(random() % 40), static_cast<uint32_t>(random() % kPortCount),
              static_cast<uint32_t>(random() % state.range(0))};
   }
   size_t index = 0, allowed_count = 0;
   for (auto iteration : state) {
-    const auto [initiator, responder, rule] = probes[index++ % probes.size()];
+    if (prefetches && index % kBatchSize == 0) {
+      for (const auto& probe : std::span(probes).subspan(index % kProbeCount, kBatchSize))
+        store.PrefetchPort(PortId{100 + probe[1]});
+    }
+    const auto [initiator, responder, rule] = probes[index++ % kProbeCount];
     const Flow flow{IpAddress::FromV4(kFirstAddress + 6 * initiator), IpAddress::FromV4(kFirstAddress + 6 * responder),
                     6, static_cast<uint16_t>(1000 + rule)};
     allowed_count +=
@@ -81,14 +88,7 @@ void ComputeVerdicts(benchmark::State& state) {
   }
   state.counters["allowed_share"] = static_cast<double>(allowed_count) / index;
 }
-BENCHMARK(ComputeVerdicts)
-    ->Args({4, 1})
-    ->Args({16, 1})
-    ->Args({100, 1})
-    ->Args({1000, 1})
-    ->Args({1000, 5})
-    ->Args({1000, 20})
-    ->Args({10000, 1});
+BENCHMARK(ComputeVerdicts)->ArgsProduct({{4, 100, 1000, 10000}, {1}, {0, 1}})->ArgsProduct({{1000}, {5, 20}, {0, 1}});
 
 void FindPortByAddress(benchmark::State& state) {
   Store store;

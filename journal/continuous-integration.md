@@ -1,0 +1,27 @@
+# Continuous integration
+
+## ThreadSanitizer and Debian's gRPC
+
+The first ThreadSanitizer run of the smoke test gave about 700 reports, all in the two programs that use gRPC (the
+controller and the etcd wrapper), and none in the relay, switch or host. Debian's gRPC is not instrumented, so its locks are
+invisible, while the allocations and copies that it makes through OpenSSL and Abseil are still intercepted.
+
+| Suppressed | Result |
+| --- | --- |
+| calls from `libgrpc` and `libgpr` | about 700 reports |
+| also Abseil's deadlock detector and allocator | still failing, first in `SSL_free` |
+| also `libgrpc++`, OpenSSL, and Abseil's status, strings and time libraries | none, in the smoke and forwarding tests |
+
+The cost: a race whose accesses lie only inside those libraries, such as two threads sharing one TLS connection, is not
+reported. Building gRPC with instrumentation would close that gap, but it is a large build for every run.
+
+## Checking the package lists
+
+On a `debootstrap --variant=minbase` system with only `make` and `sudo`, a non-root user's `make` installed the lists and
+configured the project. Every system header and shared library that the build uses was then present there, and pytest
+collected every test. The compilation itself was not finished on that system.
+
+## Order of the stages
+
+clang-tidy takes about 30 s of CPU a file, and the two sanitizer builds compile everything again, while the end-to-end tests
+mostly wait. The compile-only stages therefore run beside the tests under `SCHED_IDLE`. The gain has not been measured.

@@ -106,6 +106,16 @@ def measure_storm(testbed: EpochwallTestbed, zipf_exponent: float, load_share: f
                for label, key in (("p99.9", "p999_us"), ("max", "max_us")) for period, windows in periods.items()}}
 
 
+def measure_pause(testbed: EpochwallTestbed, first_byte: int, prefix_count: int) -> Figures:
+    """The longest delay while an edit adds `prefix_count` prefixes, under a load too light to build a queue."""
+    load = testbed.start_load(rate=50_000, seconds=2, window_ms=250)
+    time.sleep(1.01)
+    testbed.add_addresses([f"{first_byte}.0.{index // 128}.{index % 128 * 2}/32" for index in range(prefix_count)])
+    windows = finish_load(load)["windows"]
+    return {"max ms before": max(window["max_us"] for window in windows[1:4]) / 1e3,
+            "max ms after": max(window["max_us"] for window in windows[4:7]) / 1e3}
+
+
 def measure_writeback(testbed: EpochwallTestbed, is_forced: bool) -> Figures:
     """With `is_forced`, every switch's state file is written back each second. By default the kernel does so every 30.
 

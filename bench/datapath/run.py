@@ -80,6 +80,8 @@ def run_storm_suite(_: argparse.Namespace) -> Results:
         for traffic, zipf_exponent in (("skewed", 0.9), ("uniform", 0)):
             for load_share in (0.7, 0.3):
                 yield f"{traffic}, {load_share:.0%} of peak", cases.measure_storm(testbed, zipf_exponent, load_share)
+        yield "pause, 1 prefix added", cases.measure_pause(testbed, 102, 1)
+        yield "pause, 30,000 prefixes added", cases.measure_pause(testbed, 103, 30_000)
 
 
 def run_writeback_suite(_: argparse.Namespace) -> Results:

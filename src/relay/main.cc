@@ -24,8 +24,9 @@ void RunRelay(Daemon& daemon) {
 
   daemon.AddMetricsSource([&](MetricsWriter& writer) { relay.WriteMetrics(BootClock::now(), writer); });
   daemon.SetHealthCheck([&] { return relay.DescribeProblem(BootClock::now()); });
+  std::optional<std::string> logged_problem;
   Timer log_timer(daemon.loop());
-  log_timer.StartPeriodic(500ms, [&, logged_problem = std::optional<std::string>()]() mutable {
+  log_timer.StartPeriodic(500ms, [&] {
     const std::string problem = relay.DescribeProblem(BootClock::now());
     if (std::exchange(logged_problem, problem) == problem) return;
     if (problem.empty()) {

@@ -27,7 +27,7 @@ void BackupSender::SetCandidates(const std::vector<Endpoint>& candidates) {
       std::ranges::equal(preferred, GetPreferred(candidates_)) ? std::span(candidates) : preferred;
   std::erase_if(streams_, [&](const auto& stream) {
     if (Contains(acceptable, stream->target())) return false;
-    former_targets_.push_back(stream->target());
+    suspect_holders_.push_back(stream->target());
     return true;
   });
   for (const Endpoint target : preferred) {
@@ -54,7 +54,7 @@ void BackupSender::ReplaceFailedStream(std::unique_ptr<BackupStream>& stream) {
   for (size_t step = 1; step < candidates_.size(); ++step) {
     const Endpoint candidate = candidates_[(position + step) % candidates_.size()];
     if (IsTarget(candidate)) continue;
-    former_targets_.push_back(stream->target());
+    suspect_holders_.push_back(stream->target());
     stream = StartStream(candidate);
     return;
   }
@@ -79,7 +79,7 @@ bool BackupSender::HandleAck(packet::Reader body) {
   const BackupAck ack{body.Read<uint64_t>(), Instant(Duration(body.Read<uint64_t>())), body.Read<uint64_t>()};
   if (!body.is_valid()) return false;
   for (const auto& stream : streams_) {
-    if (stream->id() == id) stream->HandleAck(ack);
+    if (stream->id() == id && stream->HandleAck(ack)) suspect_holders_.push_back(stream->target());
   }
   return true;
 }

@@ -41,8 +41,8 @@ class BackupSender {
   bool IsCoveredByFile(uint64_t id, uint64_t push_count) const {
     return id >> kStreamCounterBits == previous_position_.incarnation && push_count <= previous_position_.push_count;
   }
-  // Switches whose stream has ended since the last call.
-  std::vector<Endpoint> TakeFormerTargets() { return std::exchange(former_targets_, {}); }
+  // Switches that may hold an obsolete mirror: since the last call their stream has ended, or they have restarted.
+  std::vector<Endpoint> TakeSuspectHolders() { return std::exchange(suspect_holders_, {}); }
 
  private:
   static constexpr int kStreamCounterBits = 20;
@@ -58,7 +58,7 @@ class BackupSender {
   uint64_t stream_count_ = 0;
   std::vector<Endpoint> candidates_;
   std::vector<std::unique_ptr<BackupStream>> streams_;
-  std::vector<Endpoint> former_targets_;
+  std::vector<Endpoint> suspect_holders_;
 };
 
 }  // namespace epochwall::datapath

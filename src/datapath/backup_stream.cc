@@ -114,14 +114,13 @@ void BackupStream::SendMessage() {
   context_.SendMessage(target_, MessageType::kBackupPush, body);
 }
 
-void BackupStream::HandleAck(const BackupAck& ack) {
+bool BackupStream::HandleAck(const BackupAck& ack) {
   const Instant now = context_.time.now;
   const bool is_newest = ack.sequence > highest_acked_sequence_;
-  if (ack.mirror_instance != mirror_instance_) {
-    if (!is_newest) return;
-    if (mirror_instance_) StartFullCopy();
-    mirror_instance_ = ack.mirror_instance;
-  }
+  const bool is_new_instance = mirror_instance_ && ack.mirror_instance != *mirror_instance_;
+  if (is_new_instance && !is_newest) return false;
+  if (is_new_instance) StartFullCopy();
+  mirror_instance_ = ack.mirror_instance;
   if (is_newest) {
     highest_acked_sequence_ = ack.sequence;
     const Duration sample = now - std::clamp(ack.sent_at, now - kFailoverTimeout, now);
@@ -131,6 +130,7 @@ void BackupStream::HandleAck(const BackupAck& ack) {
   }
   const auto found = std::ranges::find(in_flight_, ack.sequence, &Message::sequence);
   if (found != in_flight_.end()) in_flight_.erase(found);
+  return is_new_instance;
 }
 
 Instant BackupStream::GetAcknowledgedTime() const {

@@ -36,7 +36,8 @@ class BackupStream {
   // A change that is not urgent waits for the next message, at most a heartbeat.
   void MarkChanged(conntrack::Slot slot, bool is_urgent);
   void SendHeartbeatNow() { flush_time_ = context_.time.now; }
-  void HandleAck(const BackupAck& ack);
+  // Returns true if the holder has restarted or lost the mirror.
+  bool HandleAck(const BackupAck& ack);
   void Tick();
   Instant GetNextDeadline() const;
 

@@ -7,6 +7,7 @@
 #include <sys/mman.h>
 
 #include <cmath>
+#include <numeric>
 #include <random>
 
 #include "datapath/test_fleet.h"
@@ -242,27 +243,34 @@ struct Trace {
     for (size_t count = 0; count < pair_count; ++count) testbed.AppendPacketPair(draw(), draw(), frames, datagrams);
   }
 
-  // Returns the longest call. Each call's input is first copied, untimed, as a receive system call would.
-  Duration Replay(Testbed& testbed, benchmark::State& state) {
-    Duration longest{};
+  // Each call's input is first copied, untimed, as a receive system call would.
+  void Replay(Testbed& testbed, benchmark::State& state) {
     for (size_t first = 0; first < frames.datagrams().size(); first += kCallSize) {
       for (const Arena* source : {&frames, &datagrams}) {
         received.Clear();
         for (const Datagram& datagram : source->datagrams().subspan(first, kCallSize))
           received.Append(datagram.source, datagram.bytes);
         const auto process = source == &frames ? &Datapath::ProcessVmFrames : &Datapath::ProcessTunnelDatagrams;
-        longest = std::max(longest, testbed.Measure([&](Datapath& datapath, Time time) {
-          (datapath.*process)(time, received.datagrams());
-        }));
+        call_times.push_back(
+            testbed.Measure([&](Datapath& datapath, Time time) { (datapath.*process)(time, received.datagrams()); }));
         if (testbed.TakeOutputCount() != kCallSize) state.SkipWithError("a packet was dropped");
       }
     }
-    return longest;
+  }
+  // The rate over the fastest 16,384 consecutive packets. On a shared machine it varies far less than the mean.
+  double GetPeakRate() const {
+    constexpr size_t kCallCount = 64;
+    Duration best = Duration::max();
+    for (auto first = call_times.begin(); first != call_times.end(); first += kCallCount) {
+      best = std::min(best, std::reduce(first, first + kCallCount));
+    }
+    return kCallCount * kCallSize / ToSeconds(best);
   }
 
   Arena frames;
   Arena datagrams;
   Arena received{1 << 20};
+  std::vector<Duration> call_times;
 };
 
 // Arguments: connections, TCP payload bytes, whether traffic is uniform.
@@ -278,6 +286,7 @@ void ForwardEstablished(benchmark::State& state) {
     state.SetIterationTime(testbed.TakeMeasuredSeconds());
   }
   state.SetItemsProcessed(state.iterations() * 2 * pair_count);
+  state.counters["peak_rate"] = trace.GetPeakRate();
 }
 BENCHMARK(ForwardEstablished)
     ->Args({50'000, 24, 0})
@@ -310,7 +319,9 @@ void ForwardAfterEdit(benchmark::State& state) {
   for (auto _ : state) {
     if (state.range(0) != 0) testbed.EditPolicy();
     testbed.TakeMeasuredSeconds();
-    longest_calls.push_back(ToSeconds(trace.Replay(testbed, state)) * 1e6);
+    trace.call_times.clear();
+    trace.Replay(testbed, state);
+    longest_calls.push_back(ToSeconds(std::ranges::max(trace.call_times)) * 1e6);
     state.SetIterationTime(testbed.TakeMeasuredSeconds());
   }
   const size_t packet_count = state.iterations() * kTraceSize / 4;

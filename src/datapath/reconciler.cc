@@ -93,7 +93,8 @@ void Reconciler::Restore(const conntrack::Record& record, uint32_t age_seconds) 
     const bool is_reversed = entry.remote_port == claim.remote_port && !IsSameConnection(entry, claim);
     const bool is_further_on =
         claim.birth == entry.birth && !is_reversed && (claim.flags & ~entry.flags & Entry::kEstablished) != 0;
-    const bool is_fresher_copy = age_seconds == 0 && (tracker_.IsFromStaleFile(slot) || is_further_on);
+    const bool is_fresher_copy =
+        age_seconds == 0 && ((tracker_.IsStaleCopy(slot) && claim.birth == entry.birth) || is_further_on);
     if (!is_fresher_copy && !(is_reversed ? WinsOrientation(claim, entry) : claim.birth > entry.birth)) return;
   }
   if (tracker_.Install(port, key, slot, claim, {}) != kNoSlot) ++context_.counters.restored_connections;

@@ -9,8 +9,8 @@ namespace epochwall::datapath {
 namespace {
 
 constexpr Duration kRoundInterval = 60s;
-constexpr Duration kRoundDelayAfterRetarget = 2s;
-constexpr size_t kMaxFormerTargets = 8;
+constexpr Duration kSuspectRoundDelay = 2s;
+constexpr size_t kMaxSuspectHolders = 8;
 // A mirror that turns up later than this would mostly bring back connections that have ended.
 constexpr Duration kLateFetchPeriod = 180s;
 // How long a copy that may be stale waits for news of a later one: two attempts.
@@ -54,7 +54,7 @@ void Recovery::StartRound() {
   const Instant now = core_.context.time.now;
   next_round_ = now + kRoundInterval;
   std::set<Endpoint> peers(sources_.begin(), sources_.end());
-  peers.insert(former_targets_.begin(), former_targets_.end());
+  peers.insert(suspect_holders_.begin(), suspect_holders_.end());
   for (const Inquiry& inquiry : inquiries_) {
     if (inquiry.port == PortId{}) peers.erase(inquiry.peer);
   }
@@ -122,7 +122,7 @@ void Recovery::HandleMirror(const TransferSource& source) {
     found_mirrors_.push_back(source);
     if (source.history_clock <= latest_clock_) return;
     const uint32_t missed_seconds = source.history_clock - std::exchange(latest_clock_, source.history_clock);
-    core_.tracker.AgeStateFile(core_.ports, missed_seconds);
+    core_.tracker.AgeStaleCopies(core_.ports, missed_seconds, HasStartedFetching());
     core_.file.SetHistoryClock(core_.file.GetHistoryClock() + missed_seconds);
   } else if (!sender_.IsCurrentStream(source.stream)) {
     obsolete_mirrors_.insert({source.peer, source.stream});
@@ -135,7 +135,7 @@ uint32_t Recovery::GetAge(const TransferSource& source) const {
 }
 
 void Recovery::StartMirrorTransfers() {
-  const bool is_first_alone = found_mirrors_.size() < kBackupCount && transfers_.empty() && fetched_streams_.empty();
+  const bool is_first_alone = found_mirrors_.size() < kBackupCount && !HasStartedFetching();
   if (is_first_alone && core_.context.time.now < started_at_ + kDatingTime && IsAwaitingInventory(PortId{})) return;
   for (const TransferSource& source : std::exchange(found_mirrors_, {})) StartTransfer(source);
 }
@@ -222,10 +222,10 @@ void Recovery::ReleaseObsoleteMirrors() {
 
 void Recovery::Tick() {
   const Instant now = core_.context.time.now;
-  for (const Endpoint target : sender_.TakeFormerTargets()) {
-    if (former_targets_.size() == kMaxFormerTargets) former_targets_.pop_front();
-    former_targets_.push_back(target);
-    next_round_ = std::min(next_round_, now + kRoundDelayAfterRetarget);
+  for (const Endpoint target : sender_.TakeSuspectHolders()) {
+    if (suspect_holders_.size() == kMaxSuspectHolders) suspect_holders_.pop_front();
+    suspect_holders_.push_back(target);
+    next_round_ = std::min(next_round_, now + kSuspectRoundDelay);
   }
   if (now >= next_round_) StartRound();
   for (Transfer& transfer : transfers_) transfer.Tick();

@@ -64,6 +64,7 @@ class Recovery {
   bool IsWorthFetching(const TransferSource& mirror) const;
   bool IsAwaitingInventory(PortId port) const;
   bool HasTransfer(PortId port) const;
+  bool HasStartedFetching() const { return HasTransfer(PortId{}) || !fetched_streams_.empty(); }
   uint32_t GetAge(const TransferSource& source) const;
   void FinishTransfers();
   void FinishWaits();
@@ -72,7 +73,7 @@ class Recovery {
   Core& core_;
   BackupSender& sender_;
   std::vector<Endpoint> sources_;
-  std::deque<Endpoint> former_targets_;
+  std::deque<Endpoint> suspect_holders_;
   Instant started_at_ = Instant::max();
   Instant next_round_ = Instant::max();
   std::vector<Inquiry> inquiries_;

@@ -43,10 +43,16 @@ uint32_t Tracker::GetIdleSeconds(Slot slot) const {
   return std::max(static_cast<int32_t>(clock_ - table_.GetEntry(slot).last_seen), 0);
 }
 
-void Tracker::AgeStateFile(PortTable& ports, uint32_t seconds) {
+bool Tracker::IsStaleCopy(Slot slot) const {
+  if (table_.IsUnchecked(slot)) return is_state_file_stale_;
+  return are_restored_entries_stale_ && table_.GetEntry(slot).GetVerdictEpoch() == 0;
+}
+
+void Tracker::AgeStaleCopies(PortTable& ports, uint32_t seconds, bool includes_restored) {
   is_state_file_stale_ = true;
+  are_restored_entries_stale_ = includes_restored;
   for (Slot slot = 0; slot < table_.GetSlotLimit(); ++slot) {
-    if (!table_.IsLive(slot) || !table_.IsUnchecked(slot)) continue;
+    if (!table_.IsLive(slot) || !IsStaleCopy(slot)) continue;
     Entry& entry = table_.GetEntry(slot);
     entry.last_seen -= seconds;
     if (IsExpired(slot)) Erase(*ports.Find(entry.port), slot);

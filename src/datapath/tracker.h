@@ -70,10 +70,11 @@ class Tracker {
     return table_.GetEntry(slot).GetVerdictEpoch() < port.last_change || table_.IsUnchecked(slot);
   }
   uint32_t GetIdleSeconds(Slot slot) const;
-  // A mirror has shown that the host went on for `seconds` more after the state file was last written. Those were not
-  // downtime, so they count toward the timeouts of the file's entries. Walks the table, so that it is durable at once.
-  void AgeStateFile(PortTable& ports, uint32_t seconds);
-  bool IsFromStaleFile(Slot slot) const { return is_state_file_stale_ && table_.IsUnchecked(slot); }
+  // A mirror has shown that the host went on for `seconds` more than the state file says, and than the mirrors that
+  // were fetched, if `includes_restored`. Those seconds were not downtime, so they count toward the timeouts of the
+  // entries that no packet has touched since. Walks the table, so that it is durable at once.
+  void AgeStaleCopies(PortTable& ports, uint32_t seconds, bool includes_restored);
+  bool IsStaleCopy(Slot slot) const;
 
   // A SYN against an entry's orientation. Both ends note it, and it replaces their entries when the SYN-ACK passes.
   void SetPendingReversal(Slot slot, const Claim& claim) { reversals_[slot] = {claim, clock_}; }
@@ -100,6 +101,7 @@ class Tracker {
   uint32_t clock_;
   Duration clock_fraction_{};
   bool is_state_file_stale_ = false;
+  bool are_restored_entries_stale_ = false;
   conntrack::Table table_;
   absl::flat_hash_map<Slot, PendingReversal> reversals_;
 };

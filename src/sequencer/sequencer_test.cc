@@ -49,7 +49,7 @@ TEST_F(SequencerTest, ConcurrentEditsShareWritesAndGetConsecutiveEpochs) {
 TEST_F(SequencerTest, EditDoesNotWaitForThePreviousWrite) {
   const Duration idle_latency = MeasureCreate("alone");
   SubmitCreate(active, "earlier");
-  RunFor(2ms);
+  RunFor(3ms);
   EXPECT_EQ(MeasureCreate("later"), idle_latency);
 }
 

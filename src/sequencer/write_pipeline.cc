@@ -10,7 +10,8 @@ using Status = StoreWriteResult::Status;
 // etcd handles each call on a goroutine of its own, so only a gap keeps two calls in order. It also bounds etcd's CPU
 // time, which is per write and hardly per byte.
 constexpr Duration kMinWriteGap = 2ms;
-constexpr Duration kWriteGapPerByte = 20ns;
+// At thousands of edits a second this exceeds a commit, and writes become serial and large.
+constexpr Duration kWriteGapPerByte = 40ns;
 constexpr Duration kUnknownOutcomeDelay = 10ms;
 // A failover is no measure of the usual latency.
 constexpr Duration kMaxLatencySample = 50ms;
@@ -43,7 +44,7 @@ Instant WritePipeline::Poll(Instant now) {
 void WritePipeline::SendAttempt(Instant now, Entry& entry) {
   int64_t byte_count = 0;
   for (const KeyValue& put : entry.write.request.puts) byte_count += put.value.size();
-  gap_end_ = now + std::max(kMinWriteGap, kWriteGapPerByte * byte_count);
+  gap_end_ = now + kMinWriteGap + kWriteGapPerByte * byte_count;
   entry.repeat_time.reset();
   const bool is_oldest = &entry == &entries_.front();
   store_.Write(entry.write.request,

@@ -24,7 +24,8 @@ class StatusReport {
     }
     if (status.is_restoring()) AddProblem(host_id, "restoring", "is restoring its connections from backups");
     if (status.missing_backup_count() != 0) {
-      AddProblem(host_id, "missing_backups", fmt::format("lacks {} backup copies", status.missing_backup_count()));
+      AddProblem(host_id, "missing_backups",
+                 fmt::format("has backup streams that are down or behind: {}", status.missing_backup_count()));
     }
     if (status.connection_count() > status.max_connections() / 10 * 9) {
       AddProblem(host_id, "table_nearly_full",

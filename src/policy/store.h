@@ -91,7 +91,7 @@ class Store {
   void PrefetchPort(PortId id) const {
     if (const Port* const port = FindPort(id)) {
       __builtin_prefetch(port);
-      __builtin_prefetch(&port->host);
+      __builtin_prefetch(&port->host_number);
     }
   }
   const Scope* FindScope(ScopeId id) const;

@@ -30,6 +30,7 @@ class Replica {
 
   bool IsLoaded() const { return is_loaded_; }
   bool IsCaughtUp() const { return is_loaded_ && next_entry_index_ == head_.fields.end_entry_index(); }
+  uint64_t GetUnreadEntryCount() const { return head_.fields.end_entry_index() - next_entry_index_; }
   // Why the store could not be read at the last attempt, or an empty string.
   const std::string& problem() const { return problem_; }
   const Head& head() const { return head_; }

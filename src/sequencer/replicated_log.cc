@@ -13,6 +13,7 @@ constexpr size_t kMaxBatchBytes = size_t{256} << 10;
 // During a slower write, requests stay in the queue too: from there they can move to a successor without a doubt.
 constexpr Duration kStalledWriteTimeout = 100ms;
 constexpr Duration kCommitTimeout = 5s;
+constexpr uint64_t kMaxHealthyLagEntryCount = 500;
 constexpr Duration kStoreSilenceTimeout = 2s;
 // Relays report every 100 ms. The delay lets their messages catch up after a pause of this process.
 constexpr Duration kRelaySilenceTimeout = 250ms;
@@ -267,7 +268,8 @@ std::string ReplicatedLog::DescribeProblem(Instant now) const {
   if (!replica_.problem().empty()) return replica_.problem();
   if (!store_response_time_ || now >= *store_response_time_ + kStoreSilenceTimeout) return "etcd does not answer";
   if (is_out_of_space_) return "etcd is out of disk space or has reached its quota";
-  if (!replica_.IsLoaded()) return "loading the policy from etcd";
+  if (!replica_.IsLoaded() || replica_.GetUnreadEntryCount() > kMaxHealthyLagEntryCount)
+    return "loading the policy from etcd";
   if (is_active_) return replicator_.DescribeProblem(now);
   const std::string& active_controller = GetActiveController();
   return active_controller.empty() || active_controller == controller_name_ ? "no controller is active" : "";

@@ -45,6 +45,7 @@ class Timer {
 
   void StartAt(Instant deadline, std::function<void()> handler);
   void StartAfter(Duration delay, std::function<void()> handler);
+  // Each period calls a fresh copy of `handler`, so its captures cannot carry state.
   void StartPeriodic(Duration period, std::function<void()> handler);
   void Cancel();
 

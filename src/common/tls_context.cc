@@ -14,6 +14,8 @@ std::shared_ptr<ssl::context> LoadContext(const proto::TlsFiles& files) {
   auto context = std::make_shared<ssl::context>(ssl::context::tls);
   SSL_CTX* const handle = context->native_handle();
   SSL_CTX_set_min_proto_version(handle, TLS1_2_VERSION);
+  // A system configuration may rank P-384 first, whose key exchange costs 24 times as much (3 ms a handshake).
+  SSL_CTX_set1_groups_list(handle, "X25519:P-256");
   // A resumed session would skip the check of a rotated certificate.
   SSL_CTX_set_num_tickets(handle, 0);
   SSL_CTX_set_options(handle, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);

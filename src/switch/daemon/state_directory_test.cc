@@ -75,8 +75,9 @@ TEST_F(StateDirectoryTest, KeyFileAcceptsCommentsAndWindowsText) {
 
 TEST_F(StateDirectoryTest, KeyFileErrorsNeverQuoteTheSecret) {
   const std::string secret(64, '5');
-  for (const std::string& text : {"256 " + secret, "1 " + secret + "5", secret, "1 " + secret + "\n1 " + secret,
-                                  "1 x" + secret.substr(1), std::string()}) {
+  const std::string line = "1 " + secret + "\n";
+  for (const std::string& text :
+       {"256 " + secret, "1 " + secret + "5", secret, line + line, "1 x" + secret.substr(1), std::string()}) {
     WriteFileAtomically(path_, text);
     EXPECT_THAT([&] { ReadTunnelKeys(path_); },
                 testing::ThrowsMessage<std::invalid_argument>(testing::Not(testing::HasSubstr("55555555"))));

@@ -1,0 +1,38 @@
+# The switch's policy cache and state directory
+
+## The cache is a log with chained checksums
+
+A switch that restarts while cut off needs some whole epoch of its policy; which one hardly matters, since leases decide
+what may be acted on. So the cache is never synced and may lag, but it must never describe a policy that no epoch had.
+
+With a checksum for each record, a failed append followed by a successful one would leave a valid file with a gap. Each
+CRC therefore continues the previous one, and after a failed write the cache keeps the unwritten bytes and retries from the
+same offset. The tests cut and corrupt the file at every byte and compare what loads with that epoch's real policy.
+
+## Compaction reads the file, not the live policy
+
+| Option | Cost |
+| --- | --- |
+| Export the live policy on the forwarding thread | Stalls packets for as long as the largest tenant takes. |
+| Export it on another thread | Edits must wait, because the store allows no commit during a read. |
+| Replay the file into a temporary store | Chosen. A second copy of the policy for a moment, but no shared state. |
+
+A dry run needs a private copy of a tenant's policy too, and takes it from the same place. Compaction starts when the
+appended updates exceed half of the base, or 64 KiB, because replaying them is part of the start-up time.
+
+## When the cache is written
+
+The first version woke the storage thread for each update. An edit that touches 700 hosts then causes 1,400 wake-ups, and on
+a machine that runs many switches they compete with the enforcement of the same edit. Now the job is queued without a
+wake-up, and the first poll at least 100 ms later wakes the thread; a lease renewal causes one every 200 ms. An update that
+changes one of the host's own ports is written at once. This was decided by counting wake-ups; its own effect on edit
+latency was not measured.
+
+## A full disk
+
+A store to a mapped page that the file system cannot back raises SIGBUS, so blocks are allocated with `fallocate` before the
+table uses them. Refusing to grow would refuse connections because of an unrelated process's logs. Instead the table continues
+in anonymous memory, the file is deleted so that the next start restores from the backups, and `/healthz` says so.
+On a copy-on-write file system `fallocate` does not cover later overwrites, and a full disk can still kill the switch.
+
+WRITEBACK_FIGURES

@@ -28,7 +28,7 @@ constexpr Duration kHostTimeout = 90s;
 constexpr Duration kSetupStallTimeout = 30s;
 constexpr Duration kProgressInterval = 2s;
 // Time for every host to learn the origin.
-constexpr Duration kMinStartDelay = 1500ms;
+constexpr Duration kMinStartDelay = 1s;
 constexpr Duration kStartDelayPerHost = 1ms;
 // API connections are opened no earlier than this, or the controllers would close them as idle.
 constexpr Duration kPreparationTime = 15s;
@@ -147,12 +147,14 @@ class Runner {
   }
 
   Instant ChooseOrigin() const {
-    const Instant earliest = BootClock::now() + kMinStartDelay + kStartDelayPerHost * workload_.host_count();
-    if (options_.start_time && *options_.start_time < earliest) {
+    const Instant now = BootClock::now();
+    if (!options_.start_time) return now + kMinStartDelay + kStartDelayPerHost * workload_.host_count();
+    const Instant earliest = now + kMinStartDelay;
+    if (*options_.start_time < earliest) {
       throw CommandError(ExitCode::kFailure, fmt::format("the set-up ended {:.1f} s too late for --start-time",
                                                          ToSeconds(earliest - *options_.start_time)));
     }
-    return options_.start_time.value_or(earliest);
+    return *options_.start_time;
   }
 
   void OfferLoad() {

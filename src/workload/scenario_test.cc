@@ -78,6 +78,22 @@ TEST_F(ScenarioTest, DependsOnlyOnTheSeed) {
   EXPECT_NE(list_endpoints(BuildScenario(reseeded)), list_endpoints(scenario_));
 }
 
+TEST_F(ScenarioTest, PairRateLimitKeepsThePairsAndTheTotalRate) {
+  proto::Workload limited = workload_;
+  limited.set_max_pair_packets_per_second(10);
+  const Scenario scenario = BuildScenario(limited);
+  std::vector<double> rates;
+  for (size_t index = 0; scenario.bundles[index].pattern.protocol() == IPPROTO_TCP; ++index) {
+    rates.push_back(scenario.bundles[index].pattern.client_rate() + scenario.bundles[index].pattern.server_rate());
+    EXPECT_EQ(scenario.bundles[index].server_vm, scenario_.bundles[index].server_vm);
+  }
+  EXPECT_NEAR(std::accumulate(rates.begin(), rates.end(), 0.0), 1000, 1e-6);
+  EXPECT_NEAR(std::ranges::max(rates), 10, 1e-9);
+  EXPECT_LT(std::ranges::min(rates), 2);
+  limited.set_max_pair_packets_per_second(3);
+  EXPECT_THAT([&] { BuildScenario(limited); }, ThrowsMessage<std::invalid_argument>(HasSubstr("for 313 pairs")));
+}
+
 TEST_F(ScenarioTest, TimelinesMatchEvaluatingEveryBundleAfterEveryEdit) {
   const std::vector<uint32_t> order = SortEditsByTime(scenario_);
   ReferencePolicy indexed_policy(scenario_);

@@ -152,6 +152,8 @@ void ValidateWorkload(const proto::Workload& workload) {
   RequireRange("series_interval_ms", workload.series_interval_ms(), 10, 60'000);
   RequireRange("min_offered_share", workload.min_offered_share(), 0, 1);
   RequireRange("control_plane_core_share", workload.control_plane_core_share(), 0, 1);
+  if (workload.has_max_pair_packets_per_second())
+    RequireRange("max_pair_packets_per_second", workload.max_pair_packets_per_second(), 1, kMaxPacketRate);
   RequireRange("recovery_limit_s", workload.recovery_limit_s(), 0, 60);
   RequireRange("external_fault_slack_s", workload.external_fault_slack_s(), 0, 60);
   RequireRange("the number of traffic classes", workload.traffic_size(), 0, 100);

@@ -16,6 +16,26 @@ constexpr double kUdpKeepaliveSeconds = 60;
 constexpr uint32_t kMaxShortLivedPortCount = 8192;
 constexpr int kMaxPairAttemptCount = 100;
 
+double ComputePacketRate(const proto::TrafficClass& traffic) {
+  if (traffic.connection_count() > 0) return traffic.packets_per_second();
+  const int tcp_packet_count = traffic.server_speaks_first() ? 8 : 7;
+  const int allowed_packet_count = traffic.protocol() == proto::TrafficClass::TCP ? tcp_packet_count : 2;
+  return traffic.new_connections_per_second() * (traffic.denied() ? 1 : allowed_packet_count);
+}
+
+// Lowers the largest of the descending `shares` to `max_share`, and scales the others up so that the sum stays 1.
+// Returns false if there are too few shares for that.
+bool CapShares(double max_share, std::vector<double>& shares) {
+  double uncapped_sum = 1;
+  for (size_t capped_count = 0; capped_count < shares.size(); uncapped_sum -= shares[capped_count++]) {
+    const double scale = (1 - static_cast<double>(capped_count) * max_share) / uncapped_sum;
+    if (shares[capped_count] * scale > max_share) continue;
+    for (double& share : shares) share = std::min(share * scale, max_share);
+    return true;
+  }
+  return false;
+}
+
 class TrafficPlanner {
  public:
   TrafficPlanner(Scenario& scenario, Random& random)
@@ -39,6 +59,13 @@ class TrafficPlanner {
     const bool is_long_lived = traffic.connection_count() > 0;
     const uint64_t pair_count = ChoosePairCount(traffic);
     std::vector<double> rate_shares = ComputeZipfShares(pair_count, traffic.rate_skew());
+    const double max_pair_rate = workload_.max_pair_packets_per_second();
+    const double rate = ComputePacketRate(traffic);
+    if (max_pair_rate > 0 && rate > 0 && !CapShares(max_pair_rate / rate, rate_shares)) {
+      throw std::invalid_argument(
+          fmt::format("traffic class \"{}\" has {} packets/s for {} pairs, above max_pair_packets_per_second of {}",
+                      traffic.name(), rate, pair_count, max_pair_rate));
+    }
     random_.Shuffle(rate_shares);
     next_client_ports_.clear();
     for (uint64_t pair = 0; pair < pair_count; ++pair) {

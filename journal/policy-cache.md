@@ -34,5 +34,3 @@ A store to a mapped page that the file system cannot back raises SIGBUS, so bloc
 table uses them. Refusing to grow would refuse connections because of an unrelated process's logs. Instead the table continues
 in anonymous memory, the file is deleted so that the next start restores from the backups, and `/healthz` says so.
 On a copy-on-write file system `fallocate` does not cover later overwrites, and a full disk can still kill the switch.
-
-WRITEBACK_FIGURES

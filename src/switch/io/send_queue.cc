@@ -13,7 +13,7 @@ constexpr uint32_t kMediumClassBytes = 768;
 constexpr size_t kMaxPromotedPacketCount = 4;
 constexpr size_t kFlowSlotCount = 16384;
 constexpr size_t kBatchBytesPerDestination = 32 << 10;
-constexpr size_t kMinBatchBytes = 128 << 10;
+constexpr size_t kMinBatchBytes = 256 << 10;
 constexpr size_t kMaxBatchBytes = 1 << 20;
 
 }  // namespace

@@ -7,7 +7,8 @@
 namespace epochwall::bench {
 
 CoreReservation::CoreReservation(double share) {
-  if (sched_getaffinity(0, sizeof(data_plane_cores_), &data_plane_cores_) != 0) ThrowSystemError("read the CPU affinity");
+  if (sched_getaffinity(0, sizeof(data_plane_cores_), &data_plane_cores_) != 0)
+    ThrowSystemError("read the CPU affinity");
   const int core_count = CPU_COUNT(&data_plane_cores_);
   const int remaining_count = std::max(1, core_count - static_cast<int>(share * core_count));
   for (int core = 0; CPU_COUNT(&data_plane_cores_) > remaining_count; ++core) CPU_CLR(core, &data_plane_cores_);

@@ -60,7 +60,8 @@ class Importer {
   }
 
   static RuleFields ReadService(const InputNode& permission) {
-    const std::string name = absl::AsciiStrToLower(absl::StripAsciiWhitespace(permission.GetField("IpProtocol").ReadText()));
+    const std::string name =
+        absl::AsciiStrToLower(absl::StripAsciiWhitespace(permission.GetField("IpProtocol").ReadText()));
     if (name == kAny) return {};
     RuleFields fields = {{"protocol", name}};
     const std::optional<uint8_t> protocol = api::ParseProtocol(name);

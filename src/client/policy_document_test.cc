@@ -32,7 +32,8 @@ class InputFileTest : public ::testing::Test {
   }
 
   std::vector<std::string> ReadRule(const std::string& fields) {
-    return DescribeRules(ReadPolicyFile(WriteInput("security_groups: {g: {rules: [{" + fields + "}]}}")).security_groups.at(0));
+    return DescribeRules(
+        ReadPolicyFile(WriteInput("security_groups: {g: {rules: [{" + fields + "}]}}")).security_groups.at(0));
   }
 
  private:
@@ -46,8 +47,10 @@ TEST_F(InputFileTest, RuleCoversBothVersionsUnlessAFieldSelectsOne) {
               ElementsAre("allow ingress IPv4 icmp from anywhere", "allow ingress IPv6 ipv6-icmp from anywhere"));
   EXPECT_THAT(ReadRule("protocol: icmp, icmp_type: 3, icmp_code: 4"),
               ElementsAre("allow ingress IPv4 icmp type 3 code 4 from anywhere"));
-  EXPECT_THAT(ReadRule("direction: egress, remote_ip: 10.10.1.12/24"), ElementsAre("allow egress IPv4 any to 10.10.1.0/24"));
-  EXPECT_THAT(ReadRule("protocol: udp, dst_port: 1-65535, remote_ip: '::/0'"), ElementsAre("allow ingress IPv6 udp from anywhere"));
+  EXPECT_THAT(ReadRule("direction: egress, remote_ip: 10.10.1.12/24"),
+              ElementsAre("allow egress IPv4 any to 10.10.1.0/24"));
+  EXPECT_THAT(ReadRule("protocol: udp, dst_port: 1-65535, remote_ip: '::/0'"),
+              ElementsAre("allow ingress IPv6 udp from anywhere"));
 }
 
 TEST_F(InputFileTest, MistakesThatWouldWidenARuleAreRefused) {
@@ -74,12 +77,14 @@ TEST_F(InputFileTest, MalformedDocumentsNameTheCause) {
       {"# nothing\n", "has 0 documents"},
       {"security_groups: {}\n---\naddress_groups: {}\n", "has 2 documents"},
       {"security_groups:\n  web: {}\n", ":2: security_groups.web: lacks the field 'rules'"},
-      {"address_groups:\n  a:\n    addresses:\n      - 10.0.0.0/33\n", ":4: address_groups.a.addresses[0]: '10.0.0.0/33'"},
+      {"address_groups:\n  a:\n    addresses:\n      - 10.0.0.0/33\n",
+       ":4: address_groups.a.addresses[0]: '10.0.0.0/33'"},
       {"security_groups:\n  a: b: c\n", ":2: "},
       {std::string(100000, '['), ":1: "},
   };
   for (const auto& test_case : cases) {
-    EXPECT_THAT([&] { ReadPolicyFile(WriteInput(test_case.first)); }, ThrowsMessage<CommandError>(HasSubstr(test_case.second)));
+    EXPECT_THAT([&] { ReadPolicyFile(WriteInput(test_case.first)); },
+                ThrowsMessage<CommandError>(HasSubstr(test_case.second)));
   }
 }
 
@@ -87,7 +92,8 @@ TEST_F(InputFileTest, FormattedFileReadsBackTheSame) {
   const PolicyDocument document = ReadPolicyFile(WriteInput(
       "\xef\xbb\xbf# comment\r\naddress_groups:\r\n  'null': {addresses: ['::/0', 10.0.0.1]}\r\nsecurity_groups:\r\n"
       "  'a: b':\r\n    rules:\r\n    - {protocol: icmp}\r\n    - {protocol: icmp, ethertype: IPv4, priority: 5}\r\n"
-      "    - {protocol: icmpv6, icmp_type: 128, description: '#1, \"x\"'}\r\n    - {remote_address_group: 'null'}\r\n"));
+      "    - {protocol: icmpv6, icmp_type: 128, description: '#1, \"x\"'}\r\n    - {remote_address_group: "
+      "'null'}\r\n"));
   const PolicyDocument copy = ReadPolicyFile(WriteInput(FormatPolicyFile(document)));
   EXPECT_EQ(copy.address_groups.at(0).name, "null");
   EXPECT_EQ(copy.address_groups.at(0).addresses, document.address_groups.at(0).addresses);
@@ -96,8 +102,9 @@ TEST_F(InputFileTest, FormattedFileReadsBackTheSame) {
 }
 
 TEST_F(InputFileTest, PrefixListToleratesHowPeopleSaveIt) {
-  EXPECT_THAT(ReadPrefixList(WriteInput("\xef\xbb\xbf# title\r\n\r\n  FD00::1/64 \r\n10.1.1.7/24\t# note\r\n10.1.1.0/24")),
-              ElementsAre(IpPrefix::Parse("10.1.1.0/24"), IpPrefix::Parse("fd00::/64")));
+  EXPECT_THAT(
+      ReadPrefixList(WriteInput("\xef\xbb\xbf# title\r\n\r\n  FD00::1/64 \r\n10.1.1.7/24\t# note\r\n10.1.1.0/24")),
+      ElementsAre(IpPrefix::Parse("10.1.1.0/24"), IpPrefix::Parse("fd00::/64")));
   EXPECT_THAT([&] { ReadPrefixList(WriteInput("10.0.0.1\n10.0.0.2;10.0.0.3\n")); },
               ThrowsMessage<CommandError>(HasSubstr(":2: '10.0.0.2;10.0.0.3'")));
 }
@@ -109,11 +116,14 @@ TEST_F(InputFileTest, AwsImportNamesWhatItOmits) {
       {"IpProtocol": "icmp", "FromPort": 8, "ToPort": -1, "IpRanges": [{"CidrIp": "2.2.2.2/28"}]},
       {"IpProtocol": "50", "FromPort": -1, "ToPort": -1, "Ipv6Ranges": [{"CidrIpv6": "::/0"}],
        "PrefixListIds": [{"PrefixListId": "pl-7"}]}]},
-    {"GroupId": "sg-2", "GroupName": "web", "IpPermissions": [], "IpPermissionsEgress": []}]})"), "");
-  EXPECT_THAT(DescribeRules(result.document.security_groups.at(0)),
-              ElementsAre("allow ingress IPv4 icmp type 8 from 2.2.2.0/28", "allow ingress IPv4 tcp from group web-sg-2",
-                          "allow ingress IPv6 tcp from group web-sg-2", "allow ingress IPv6 esp from anywhere"));
-  EXPECT_THAT(result.omissions, ElementsAre(HasSubstr(":3: SecurityGroups[0].IpPermissions[0].UserIdGroupPairs[1]"), HasSubstr("pl-7")));
+    {"GroupId": "sg-2", "GroupName": "web", "IpPermissions": [], "IpPermissionsEgress": []}]})"),
+                                                   "");
+  EXPECT_THAT(
+      DescribeRules(result.document.security_groups.at(0)),
+      ElementsAre("allow ingress IPv4 icmp type 8 from 2.2.2.0/28", "allow ingress IPv4 tcp from group web-sg-2",
+                  "allow ingress IPv6 tcp from group web-sg-2", "allow ingress IPv6 esp from anywhere"));
+  EXPECT_THAT(result.omissions,
+              ElementsAre(HasSubstr(":3: SecurityGroups[0].IpPermissions[0].UserIdGroupPairs[1]"), HasSubstr("pl-7")));
 }
 
 }  // namespace

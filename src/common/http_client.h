@@ -17,8 +17,8 @@ class HttpClient {
 
   struct Options {
     Endpoint server;
-    TlsContext* tls = nullptr;   // Null: plain HTTP. The server's certificate must name its IP address.
-    uint32_t local_address = 0;  // IPv4 address to bind, unless 0.
+    TlsContext* tls = nullptr;          // Null: plain HTTP. The server's certificate must name its IP address.
+    uint32_t local_address = 0;         // IPv4 address to bind, unless 0.
     size_t max_connection_count = 256;  // Further requests queue, and their timeouts run meanwhile.
   };
 

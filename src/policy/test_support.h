@@ -13,8 +13,8 @@ namespace epochwall::policy::testing {
 inline IpAddress ParseAddress(std::string_view text) { return IpAddress::Parse(text).value(); }
 inline IpPrefix ParsePrefix(std::string_view text) { return IpPrefix::Parse(text).value(); }
 
-inline proto::Change PutPort(uint64_t number, uint64_t network, uint64_t host, const std::vector<std::string>& addresses,
-                             const std::vector<uint64_t>& security_groups) {
+inline proto::Change PutPort(uint64_t number, uint64_t network, uint64_t host,
+                             const std::vector<std::string>& addresses, const std::vector<uint64_t>& security_groups) {
   proto::Change change;
   proto::Port& port = *change.mutable_put_port();
   port.set_number(number);

@@ -32,13 +32,14 @@ EditDriver::EditDriver(const cluster::ClusterDirectory& directory, const Deploym
       edits_(deployment.scenario.edits),
       api_(loop_, directory,
            {kSilenceTimeout, kTotalTimeout, true, ChooseConnectionCount(*deployment.scenario.workload)}),
-      hostile_api_(loop_, directory, {10s, kTotalTimeout, false}),
+      hostile_api_(loop_, directory, {10s, kTotalTimeout, false, ChooseConnectionCount(*deployment.scenario.workload)}),
       timer_(loop_),
       schedule_(edits_.size()),
       outcomes_(edits_.size()) {
   std::iota(schedule_.begin(), schedule_.end(), 0);
   std::ranges::stable_sort(schedule_, {}, [&](uint32_t index) { return edits_[index].time; });
   api_.OpenConnections();
+  if (std::ranges::any_of(deployment.scenario.tenants, &workload::Tenant::IsHostile)) hostile_api_.OpenConnections();
 }
 
 void EditDriver::Start(Instant origin) {

@@ -107,8 +107,9 @@ json::object DescribeEdits(const RunRecord& record, std::vector<std::string>& fa
     retried_count += outcome.attempt_count > 1;
     submit_delays.push_back(outcome.submit_delay);
     if (outcome.state != State::kAcknowledged) continue;
-    latencies.push_back(outcome.response_time - edit.time);
-    by_period[classifier.GetPeriod(edit.time)][GetTenantClass(record, edit)].push_back(latencies.back());
+    const RunTime latency = outcome.response_time - edit.time;
+    if (!IsHostileEdit(record.scenario, edit)) latencies.push_back(latency);
+    by_period[classifier.GetPeriod(edit.time)][GetTenantClass(record, edit)].push_back(latency);
   }
   const auto late_count = std::ranges::count_if(submit_delays, [](RunTime delay) { return delay > kMaxSubmitDelay; });
   if (static_cast<double>(late_count) >

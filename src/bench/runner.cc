@@ -25,7 +25,7 @@ namespace {
 using workload::ToDuration;
 
 constexpr Duration kHostTimeout = 90s;
-constexpr Duration kSetupStallTimeout = 30s;
+constexpr Duration kSetupStallTimeout = 20s;
 constexpr Duration kProgressInterval = 2s;
 // Time for every host to learn the origin.
 constexpr Duration kMinStartDelay = 1s;
@@ -139,8 +139,10 @@ class Runner {
       if (std::exchange(last_count, count) != count) last_progress_time = BootClock::now();
       const std::string text = fmt::format("{} of {} connections are open", count, planner_.connection_count());
       if (BootClock::now() - last_progress_time > kSetupStallTimeout) {
-        throw CommandError(ExitCode::kFailure,
-                           fmt::format("only {}, and none opened in {} s", text, ToSeconds(kSetupStallTimeout)));
+        // The run goes on, because its record shows where the packets went.
+        record_.failures.push_back(
+            fmt::format("only {}, and none opened in {} s", text, ToSeconds(kSetupStallTimeout)));
+        return PrintProgress(record_.failures.back());
       }
       if (IsProgressDue()) PrintProgress("  " + text);
     }

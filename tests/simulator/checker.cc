@@ -5,6 +5,7 @@ namespace {
 
 // Longer than a packet takes through a working fleet.
 constexpr Duration kTransitTime = 50ms;
+constexpr Duration kMaxHoldTime = 1100ms;
 
 bool MayAllow(const History& history, RealTime time, const Flow& flow) {
   return history.MayAllow(time, flow.vms[kInitiator], flow.vms[kResponder]);
@@ -24,7 +25,14 @@ std::optional<std::pair<const char*, const char*>> JudgeDelivery(const Editor& e
   if (port->second != expected) {
     const bool can_open = sent.is_syn || flow.protocol == Protocol::kUdp ||
                           (flow.protocol == Protocol::kIcmp && sent.sender == kInitiator);
-    if (!can_open) return {{"P4", "reached a VM that replaced its peer"}};
+    // A repeated SYN opens a connection of its own to the new VM, which the flow's other packets then belong to.
+    const auto is_syn_to_new_vm = [&](const ReceivedPacket& other) {
+      const SentPacket& other_sent = record.sent[other.packet];
+      return other.port == received.port && other.time <= received.time && other_sent.is_syn &&
+             other_sent.flow == sent.flow;
+    };
+    if (!can_open && std::ranges::none_of(record.received, is_syn_to_new_vm))
+      return {{"P4", "reached a VM that replaced its peer"}};
     if (history.MayAllow(received.time, flow.vms[sent.sender], port->second)) return std::nullopt;
     return {{"P3", "opened a denied connection to a VM that replaced its peer"}};
   }
@@ -44,9 +52,16 @@ std::optional<std::pair<const char*, const char*>> JudgeDelivery(const Editor& e
   return {{"P3", "was delivered though denied"}};
 }
 
+// A migrated VM's new switch holds packets without an entry while it waits for a previous host that does not answer.
+RealTime GetDeliveryDeadline(const Fleet& fleet, const SentPacket& sent) {
+  const bool may_be_held =
+      sent.time < sent.placed_at + kMaxHoldTime && fleet.HasSwitchOutage({sent.placed_at, sent.time});
+  return sent.time + kTransitTime + (may_be_held ? kMaxHoldTime : 0s);
+}
+
 // Returns the check that requires the packet's delivery, or null.
 const char* FindRequirement(const Fleet& fleet, const History& history, const Flow& flow, const SentPacket& sent) {
-  const Interval interval{sent.time - kRecoveryTime, sent.time + kTransitTime};
+  const Interval interval{sent.time - kRecoveryTime, GetDeliveryDeadline(fleet, sent)};
   const SwitchNode& first = fleet.switches[sent.hosts[0]];
   const SwitchNode& second = fleet.switches[sent.hosts[1]];
   if (sent.is_excused || interval.end >= flow.lost_at || fleet.HasOutage(interval, first) ||
@@ -61,13 +76,11 @@ const char* FindRequirement(const Fleet& fleet, const History& history, const Fl
   return connected_count == 2 && is_allowed_since(sent.time) ? "live" : nullptr;
 }
 
-bool IsMoveSubmitted(const History& history, const Flow& flow, const SentPacket& sent) {
+bool IsMoveSubmitted(const History& history, const Flow& flow, const SentPacket& sent, RealTime end) {
   const RealTime start = sent.time + kDeadline;  // Only versions that were current at or after the send.
-  return history.tenants[flow.vms[0].tenant].HasEnforceableVersion(
-      start, sent.time + kTransitTime, [&](const TenantPolicy& policy) {
-        return policy.slots[flow.vms[0].slot].host != sent.hosts[0] ||
-               policy.slots[flow.vms[1].slot].host != sent.hosts[1];
-      });
+  return history.tenants[flow.vms[0].tenant].HasEnforceableVersion(start, end, [&](const TenantPolicy& policy) {
+    return policy.slots[flow.vms[0].slot].host != sent.hosts[0] || policy.slots[flow.vms[1].slot].host != sent.hosts[1];
+  });
 }
 
 }  // namespace
@@ -86,7 +99,7 @@ size_t CheckPromises(Fleet& fleet, const Editor& editor, const Record& record) {
     const SentPacket& sent = record.sent[index];
     const Flow& flow = record.flows[sent.flow];
     const char* const check = FindRequirement(fleet, editor.history(), flow, sent);
-    if (check == nullptr || IsMoveSubmitted(editor.history(), flow, sent)) continue;
+    if (check == nullptr || IsMoveSubmitted(editor.history(), flow, sent, GetDeliveryDeadline(fleet, sent))) continue;
     ++required_count;
     if (!sent.is_delivered) {
       world.ReportViolation(check, sent.time, fmt::format("flow {} packet {} was lost", sent.flow, index));

@@ -126,7 +126,7 @@ void Editor::SubmitTenantPolicy(size_t tenant, const TenantPolicy& policy, const
           const size_t slot = std::stoul(port->at("name").as_string().c_str());
           const PortId number{port->at("binding:vif_details").at("port_number").to_number<uint64_t>()};
           const VmId vm{tenant, slot, policy.slots[slot].generation};
-          placements_[tenant][slot] = {vm, policy.slots[slot].host, number, epoch};
+          placements_[tenant][slot] = {vm, policy.slots[slot].host, number, epoch, world_.now()};
           if (ports_.try_emplace(number, vm).first->second != vm) {
             world_.ReportViolation("P4", world_.now(), fmt::format("port number {} was reused", ToNumber(number)));
           }

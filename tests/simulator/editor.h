@@ -18,6 +18,7 @@ struct Placement {
   size_t host = 0;
   PortId port{};
   Epoch epoch = 0;
+  RealTime acknowledged_at{};
   bool is_changing = false;  // An edit that moves or replaces the VM has been submitted.
 };
 

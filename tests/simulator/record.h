@@ -36,6 +36,7 @@ struct SentPacket {
   bool is_syn = false;
   RealTime time{};
   std::array<size_t, 2> hosts{};  // By end.
+  RealTime placed_at{};           // When the later of its two VMs arrived on its host.
   bool is_excused = false;        // Lost by the network, or sent while one of its VMs was moving.
   bool is_delivered = false;
 };

@@ -122,6 +122,7 @@ void Traffic::SendPacket(size_t flow_index) {
       excused_until_[flow_index] = world_.now() + kRecoveryTime;
     }
   }
+  sent.placed_at = std::max(placements[0].acknowledged_at, placements[1].acknowledged_at);
   sent.is_excused = world_.now() < excused_until_[flow_index];
   const size_t index = record_.sent.size();
   record_.sent.push_back(sent);

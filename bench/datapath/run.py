@@ -7,6 +7,7 @@ Everything runs in private network namespaces. The systems alternate, and every 
 
 import argparse
 import json
+import signal
 import statistics
 import sys
 from collections import defaultdict
@@ -121,6 +122,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the testbeds are stopped.
     PrivateNetwork()
     values: dict[str, list[float]] = defaultdict(list)
     for _ in range(arguments.repetitions):

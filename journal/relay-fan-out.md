@@ -74,3 +74,39 @@ Coalescing needs no timer, because an update is built when it is sent (see `rela
 every core in a burst, on the relays and on the switches. Two token buckets bound it: a scope fans out 100 times a second
 after a burst of 12, and a relay sends 40,000 updates a second. The first is what protects neighbours. These values are
 from the arithmetic above and were not swept.
+
+## On an idle machine
+
+Three alternating runs on 32 idle vCPUs, of commit 7ea45a8 (attempt 1 only) and of beff870 (all of them, and with the
+relay acknowledging before its fan-out). Each figure is the p99, in ms, from `Replicator::Append` until the last of the
+relay's switches has an edit that touches 100 hosts or more.
+
+| Load | Before | After | Relay cores after |
+| --- | --- | --- | --- |
+| 300 edits/s | 14.9, 13.3, 18.0 | 6.1, 6.5, 6.6 | 0.5 |
+| 3,000 edits/s | fell behind | 16.1, 19.3, 16.7 | 1.1 to 1.4 |
+| 10,000 edits/s | fell behind | 17.2, 18.0, 19.4 | 1.4 to 1.5 |
+| 300, and 3,000 from the largest tenant: all edits | 227, 146, 89 | 13.3, 14.1, 14.0 | 0.8 to 0.9 |
+| the same: the other tenants' edits | 223, 137, 81 | 9.3, 8.7, 7.3 | |
+| 300, while 400 more switches start with no policy | 46, 37, 23 | 11.4, 14.4, 19.7 | 1.2 to 1.4 |
+
+At 300 edits/s the median is 2.3 ms, against a floor of 0.7 ms for the widest edit. A start of 400 switches at once
+finishes in under 2 s, but it still doubles or triples the p99 of the others' edits while it lasts.
+
+## Where the bottleneck went
+
+The whole system on that machine: `fleet-500.json` for 16 s without its events and faults, three runs, mean times in ms.
+
+| Stage | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| request waits for its turn | 0.6 | 0.8 | 1.0 |
+| batch waits for the previous write | 1.5 | 3.1 | 2.4 |
+| etcd write | 12.2 | 21.4 | 18.4 |
+| relay majority acknowledges | 3.5 | 6.0 | 5.5 |
+| relay has it to update built | 0.5 | 0.9 | 0.7 |
+| submit to last old-verdict packet, 100+ hosts: p50 / maximum of 46 | 43 / 104 | 62 / 150 | 56 / 170 |
+
+Fan-out is no longer the largest stage. The etcd write is three to five times its idle 4 ms, and the last old-verdict
+packet comes another 23 ms after the median response. The switches and simulated hosts used 18 of the 32 vCPUs, so our
+guess is that both are waits for a processor or the shared disk; we did not confirm it. The control plane used 1.5 to 1.7
+cores. `switch_update_apply` cannot help here: an update that is applied in the call that received it counts as zero.

@@ -131,7 +131,8 @@ void Subscriber::WriteMetrics(MetricsWriter& writer) const {
                     static_cast<double>(subscription_count_));
   writer.AddCounter("switch_lease_lapses_total", "Times that the last lease from a relay expired.",
                     static_cast<double>(lapse_count_));
-  writer.AddHistogram("switch_update_apply_seconds", "From receiving a policy update to having applied it.",
+  writer.AddHistogram("switch_update_apply_seconds",
+                      "From receiving a policy update to having applied it; 0 if applied in the same call.",
                       apply_latency_);
 }
 

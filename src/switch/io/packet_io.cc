@@ -1,5 +1,7 @@
 #include "switch/io/packet_io.h"
 
+#include "common/logging.h"
+
 namespace epochwall::vswitch {
 namespace {
 
@@ -8,6 +10,7 @@ constexpr size_t kMaxSegmentSize = 1472;
 // How long a pass may keep edits and the other sockets waiting, besides its sending.
 constexpr Duration kMaxReceiveTime = 500us;
 constexpr Duration kMaxPassExtension = 4ms;
+constexpr size_t kMinReceiveBufferSize = 4 << 20;
 
 }  // namespace
 
@@ -21,7 +24,12 @@ PacketIo::PacketIo(EventLoop& loop, Endpoint vm_link_address, Endpoint tunnel_ad
       tun_ports_(loop, guard_, [this](PortId port) { RunTunPass(port); }),
       vm_watcher_(loop, vm_socket_.get(), [this] { RunSocketPass(vm_socket_, &PacketProcessor::ProcessVmFrames); }),
       tunnel_watcher_(loop, tunnel_socket_.get(),
-                      [this] { RunSocketPass(tunnel_socket_, &PacketProcessor::ProcessTunnelDatagrams); }) {}
+                      [this] { RunSocketPass(tunnel_socket_, &PacketProcessor::ProcessTunnelDatagrams); }) {
+  if (const size_t size = GetReceiveBufferSize(tunnel_socket_); size < kMinReceiveBufferSize) {
+    spdlog::warn("net.core.rmem_max is {}, so bursts will lose packets; expected at least {}", size,
+                 kMinReceiveBufferSize);
+  }
+}
 
 uint8_t* PacketIo::ReserveTunnel(Endpoint peer, size_t size, uint32_t flow_hash) {
   return tunnel_queue_.Reserve(peer, size, flow_hash);

@@ -42,6 +42,14 @@ FileDescriptor OpenUdpSocket(Endpoint address) {
   return result;
 }
 
+// The kernel reports twice the size that was set.
+size_t GetReceiveBufferSize(const FileDescriptor& socket) {
+  int size = 0;
+  socklen_t length = sizeof size;
+  getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &size, &length);
+  return size / 2;
+}
+
 Endpoint GetLocalEndpoint(const FileDescriptor& socket) {
   sockaddr_in address{};
   socklen_t length = sizeof address;

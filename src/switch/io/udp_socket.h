@@ -16,6 +16,7 @@ namespace epochwall::vswitch {
 
 // Returns a non-blocking socket with GRO and large buffers. Throws if `address` cannot be bound.
 FileDescriptor OpenUdpSocket(Endpoint address);
+size_t GetReceiveBufferSize(const FileDescriptor& socket);
 Endpoint GetLocalEndpoint(const FileDescriptor& socket);
 // Datagrams, or whole GRO messages, that the kernel dropped because the receive buffer was full.
 uint64_t GetReceiveDropCount(const FileDescriptor& socket);

@@ -1,0 +1,1 @@
+"""An independent check of docs/guarantees.md. It shares no code with the product or its other tests."""

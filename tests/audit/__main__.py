@@ -1,0 +1,88 @@
+"""The command line. Run `python3 -m tests.audit --help` from the repository's root."""
+import argparse
+import json
+import os
+import sys
+from pathlib import Path
+
+from .api import ApiClient, read_cluster
+from .checker import check_record
+from .clients import ApiWorkload
+from .local_run import list_vm_links, record_local_run
+from .plan import Parameters, Plan
+from .policy import wait_for_port_numbers
+from .record import read_record
+from .report import Allowances
+from .vms import Recorder
+
+NAMESPACE_VARIABLE = "EPOCHWALL_AUDIT_IN_NAMESPACE"
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tests.audit")
+    commands = parser.add_subparsers(dest="command", required=True)
+    local = commands.add_parser("local", help="start a cluster, record a run with seeded faults and check it")
+    clients = commands.add_parser("clients", help="create the policy in a deployment and record API calls")
+    vms = commands.add_parser("vms", help="record the VMs of one machine of a deployment")
+    check = commands.add_parser("check", help="check the records and faults.json under a directory")
+    for command in (local, clients, vms, check):
+        command.add_argument("directory", type=Path, help="of the record")
+    for command in (local, clients, vms):
+        command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--duration", type=float, default=60, help="seconds")
+    for command in (clients, vms):
+        command.add_argument("--state-dir", type=Path, required=True,
+                             help="the operator directory: its cluster.json, ca.pem and secrets/admin.token")
+        command.add_argument("--start-time", type=float, required=True, help="Unix time, the same on every machine")
+    vms.add_argument("--machine", required=True, help="this machine's name in cluster.json")
+    local.add_argument("--program", type=Path, default=Path("build/bin/epochwall"))
+    local.add_argument("--hosts", type=int, default=6)
+    for command in (local, check):
+        command.add_argument("--clock-error", type=float, default=0, help="seconds between any two machines' clocks")
+        command.add_argument("--recovery-limit", type=float, default=Allowances.recovery_limit,
+                             help="seconds after a fault in which packets may still be lost")
+        command.add_argument("--failover-limit", type=float, default=Allowances.failover_limit,
+                             help="seconds without an acknowledged edit when one control-plane node fails")
+    return parser.parse_args()
+
+
+def enter_network_namespace() -> None:
+    if os.environ.get(NAMESPACE_VARIABLE) != str(os.getpid()):
+        os.environ[NAMESPACE_VARIABLE] = str(os.getpid())
+        os.environ["PATH"] += ":/usr/sbin"
+        user_options = ["--map-root-user"] if os.geteuid() else []
+        os.execvp("unshare", ["unshare", "--net", *user_options, *sys.orig_argv])
+
+
+def record_deployment(arguments: argparse.Namespace) -> None:
+    cluster = read_cluster(arguments.state_dir)
+    plan = Plan(Parameters(arguments.seed, len(list_vm_links(cluster.nodes)), arguments.start_time, arguments.duration))
+    if arguments.command == "clients":
+        ApiWorkload(cluster, plan, arguments.directory).run()
+    elif vm_links := list_vm_links([node for node in cluster.nodes if node["machine"] == arguments.machine]):
+        # A recorder that is restarted must not depend on the API, nor miss the ports that were deleted since.
+        cache = arguments.directory / f"ports-{plan.name}.json"
+        if not cache.exists():
+            cache.write_text(json.dumps(wait_for_port_numbers(ApiClient(cluster), plan)))
+        Recorder(plan, vm_links, json.loads(cache.read_text())).run(arguments.directory)
+    else:
+        print(f"No switch runs on machine {arguments.machine!r}.")
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    arguments.directory.mkdir(parents=True, exist_ok=True)
+    if arguments.command in ("clients", "vms"):
+        record_deployment(arguments)
+        return 0
+    if arguments.command == "local":
+        enter_network_namespace()
+        record_local_run(arguments.program.resolve(), arguments.directory.resolve(), arguments.seed, arguments.hosts,
+                         arguments.duration)
+    allowances = Allowances(arguments.clock_error, arguments.recovery_limit, arguments.failover_limit)
+    report = check_record(read_record(arguments.directory), allowances)
+    print(report.format_text())
+    return 1 if report.violations else 0
+
+
+sys.exit(main())

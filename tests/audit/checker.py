@@ -1,0 +1,34 @@
+"""Judges a whole record."""
+from .api_checks import ApiChecker
+from .failure_table import FailureTable
+from .record import Record
+from .report import Allowances, Report
+from .traffic_checks import check_traffic
+
+
+def check_completeness(record: Record, report: Report) -> None:
+    """A record that is missing or empty in part must not pass."""
+    end_time = record.plan.end_time
+    recorded_hosts = {host for log in record.packet_logs for host in log.hosts}
+    if missing_hosts := set(range(record.plan.parameters.host_count)) - recorded_hosts:
+        report.add_violation("record_incomplete", end_time, f"hosts {sorted(missing_hosts)} have no packet log")
+    for name in ("packets that had to arrive", "packets that had to be dropped", "API calls, edit", "API calls, read"):
+        if not report.counts[name]:
+            report.add_violation("record_incomplete", end_time, f"no {name}")
+    for log in record.packet_logs:
+        if log.overflow_count:
+            report.add_violation("record_incomplete", end_time, f"a VM socket of hosts {log.hosts} overflowed")
+        for previous, tick in zip(log.ticks, log.ticks[1:]):
+            report.update_maximum("stall of a recorder", tick - previous)
+
+
+def check_record(record: Record, allowances: Allowances) -> Report:
+    report = Report(record.plan.parameters.start_time)
+    for fault in sorted(record.faults, key=lambda fault: fault.start):
+        report.notes.append(f"fault from {report.format_time(fault.start)} to {report.format_time(fault.end)} s: "
+                            f"{fault.kind} {' '.join(fault.nodes)}")
+    table = FailureTable(record, allowances)
+    ApiChecker(record, table, allowances, report).check()
+    check_traffic(record, table, allowances, report)
+    check_completeness(record, report)
+    return report

@@ -1,0 +1,132 @@
+"""A seeded fault schedule for a local cluster. The caller must be in a private network namespace."""
+import os
+import random
+import select
+import shutil
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .plan import Plan
+from .record import Fault, Json
+
+STATE_LOSS_KINDS = ("wipe", "old_files")
+MAX_STATE_LOSSES = {"switch": 2, "etcd": 1, "relay": 3, "controller": 3}  # In one round: see docs/runbook.md.
+QUIET_SECONDS = 5
+
+
+def draw_round(nodes: list[Json], generator: random.Random) -> list[tuple[str, list[str]]]:
+    """Returns the kinds and nodes of faults that overlap in time. No node has two of them."""
+    def list_names(*roles: str) -> list[str]:
+        return [node["name"] for node in nodes if node["role"] in roles]
+
+    if generator.random() < 0.3:
+        return [generator.choice([
+            ("kill", list_names("switch")),
+            ("kill", list_names("controller", "etcd")),
+            ("kill", list_names(*MAX_STATE_LOSSES)),
+            ("wipe", generator.sample(list_names("switch"), 2)),
+            ("cut_off", generator.sample(list_names("switch"), 2)),
+            (generator.choice(("kill", "pause", "isolate")), generator.sample(list_names("relay"), 2)),
+        ])]
+    faults = []
+    state_losses_left = dict(MAX_STATE_LOSSES)
+    candidates = [node for node in nodes if node["role"] in MAX_STATE_LOSSES]
+    for node in generator.sample(candidates, generator.randint(1, 4)):
+        kinds = ["kill", "pause", "isolate"] + ["cut_off", "cut_off"] * (node["role"] == "switch")
+        kind = generator.choice(kinds + list(STATE_LOSS_KINDS) * (state_losses_left[node["role"]] > 0))
+        state_losses_left[node["role"]] -= kind in STATE_LOSS_KINDS
+        faults.append((kind, [node["name"]]))
+    return faults
+
+
+class FaultInjector:
+    def __init__(self, program: Path, state_directory: Path, nodes: list[Json]) -> None:
+        self._program = program
+        self._state_directory = state_directory
+        self._nodes = {node["name"]: node for node in nodes}
+
+    def run(self, plan: Plan) -> list[Fault]:
+        generator = random.Random(f"{plan.parameters.seed}/faults")
+        faults: list[Fault] = []
+        time.sleep(max(0.0, plan.parameters.start_time - time.time()))
+        while time.time() + 2 * QUIET_SECONDS + 4 < plan.end_time:
+            drawn = draw_round(list(self._nodes.values()), generator)
+            with ThreadPoolExecutor(len(drawn)) as executor:
+                futures = [executor.submit(self._inject, kind, names, QUIET_SECONDS + generator.uniform(0, 2),
+                                           generator.choice((0.1, 1, 2.5, 4, 4)))
+                           for kind, names in drawn]
+            faults += [future.result() for future in futures]
+        return faults
+
+    def list_exited_nodes(self) -> list[str]:
+        def is_running(name: str) -> bool:
+            command_line = Path(f"/proc/{self._read_pid(name)}/cmdline")
+            return command_line.exists() and bool(command_line.read_bytes())
+
+        return [name for name in self._nodes if not is_running(name)]
+
+    def _inject(self, kind: str, names: list[str], delay: float, duration: float) -> Fault:
+        if kind == "old_files":
+            for name in names:
+                directory = self._nodes[name]["state_dir"]
+                # Files may vanish during the copy, as they may under any backup tool.
+                subprocess.run(["cp", "-a", "--sparse=always", directory, directory + ".old"], check=False)
+        time.sleep(delay)
+        if kind in ("isolate", "cut_off"):
+            return self._filter_packets(kind, names, duration)
+        start = time.time()
+        if kind == "pause":
+            self._send_signal(names, signal.SIGSTOP)
+            time.sleep(duration)
+            self._send_signal(names, signal.SIGCONT)
+        else:
+            self._restart_nodes(kind, names, duration)
+        return Fault(kind, names, start, time.time())
+
+    def _read_pid(self, name: str) -> int:
+        return int(Path(self._nodes[name]["pid_file"]).read_text().split()[0])
+
+    def _send_signal(self, names: list[str], signal_number: int) -> None:
+        for name in names:
+            os.kill(self._read_pid(name), signal_number)
+
+    def _restart_nodes(self, kind: str, names: list[str], duration: float) -> None:
+        processes = [os.pidfd_open(self._read_pid(name)) for name in names]
+        self._send_signal(names, signal.SIGKILL)
+        for process in processes:
+            select.select([process], [], [])
+            os.close(process)
+        time.sleep(duration)
+        for name in names if kind in STATE_LOSS_KINDS else ():
+            directory = self._nodes[name]["state_dir"]
+            shutil.rmtree(directory)
+            if kind == "old_files":
+                os.rename(directory + ".old", directory)
+            else:
+                os.mkdir(directory, 0o700)
+        subprocess.run([self._program, "node", "start", *names, "--state-dir", self._state_directory], check=True,
+                       stdout=subprocess.DEVNULL)
+
+    def _filter_packets(self, kind: str, names: list[str], duration: float) -> Fault:
+        """API clients and VMs still reach the nodes, so that stale answers and deliveries would be seen."""
+        peers = [node["address"] for name, node in self._nodes.items()
+                 if name not in names and (kind == "isolate" or node["role"] == "relay")]
+        if self._nodes[names[0]]["role"] == "etcd":
+            peers.append("127.0.0.1")  # etcd does not bind the sockets that it opens to its peers.
+        inside = ", ".join(self._nodes[name]["address"] for name in names)
+        outside = ", ".join(peers)
+        table = "ip audit_" + names[0].replace("-", "_")
+        rules = (f"table {table} {{ chain input {{ type filter hook input priority 0;\n"
+                 f"ip saddr {{ {inside} }} ip daddr {{ {outside} }} drop\n"
+                 f"ip saddr {{ {outside} }} ip daddr {{ {inside} }} drop\n}}\n}}\n")
+        start = time.time()
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+        certain_start = time.time()
+        time.sleep(duration)
+        certain_end = time.time()
+        subprocess.run(["nft", f"delete table {table}"], check=True)
+        end = time.time()
+        return Fault(kind, names, start, end, max(certain_start - start, end - certain_end))

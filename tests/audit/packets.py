@@ -1,0 +1,86 @@
+"""IP packets that carry a Marker, which names their flow, sender and send time."""
+import enum
+import socket
+import struct
+from typing import NamedTuple
+
+from .plan import CLIENT, ICMP, TCP, UDP, Flow
+
+MARKER_FORMAT = struct.Struct("!IBBHQ")
+SYN, ACK = 0x02, 0x10
+ICMPV6 = 58
+EXPERIMENTAL_TCP_OPTION = 253
+TCP_HEADER_BYTES = 40
+SEGMENT_BYTES = 1000
+
+
+class Kind(enum.IntEnum):
+    OPEN = 0  # A SYN, an echo request, or a UDP datagram from a client that has had no answer.
+    ACCEPT = 1  # The answer to OPEN.
+    DATA = 2
+    SPOOFED = 3  # DATA, sent through the port of another tenant's VM with another address.
+
+
+class Marker(NamedTuple):
+    flow: int
+    side: int
+    kind: int
+    host: int
+    send_time_us: int
+
+    @property
+    def send_time(self) -> float:
+        return self.send_time_us / 1e6
+
+
+class ParsedPacket(NamedTuple):
+    content: bytes  # Without the link's padding.
+    marker: Marker
+    sequence: int
+    acknowledgement: int
+
+
+def compute_checksum(data: bytes) -> bytes:
+    # A one's complement sum of 16-bit words is the remainder modulo 0xFFFF. All lengths here are even.
+    return (0xFFFF - int.from_bytes(data, "big") % 0xFFFF).to_bytes(2, "big")
+
+
+def build_transport(flow: Flow, marker: Marker, sequence: int, acknowledgement: int) -> tuple[bytes, int]:
+    """Returns the transport header and payload, and the offset of the checksum field, which is still zero."""
+    payload = MARKER_FORMAT.pack(*marker)
+    ports = (flow.client_port, flow.server_port) if marker.side == CLIENT else (flow.server_port, flow.client_port)
+    if flow.protocol == UDP:
+        return struct.pack("!HHHH", *ports, 8 + len(payload), 0) + payload, 6
+    if flow.protocol == ICMP:
+        message_type = ((128, 129) if flow.pair.is_ipv6 else (8, 0))[marker.side]
+        return struct.pack("!BBHHH", message_type, 0, 0, flow.client_port, 1) + payload, 2
+    flags = (SYN, SYN | ACK, ACK, ACK)[marker.kind]
+    header = struct.pack("!HHIIBBHHH", *ports, sequence, acknowledgement if flags & ACK else 0,
+                         TCP_HEADER_BYTES // 4 << 4, flags, 16384, 0, 0)
+    option = bytes((1, 1, EXPERIMENTAL_TCP_OPTION, 2 + len(payload))) + payload
+    return header + option + bytes(0 if flags & SYN else SEGMENT_BYTES), 16
+
+
+def build_packet(flow: Flow, marker: Marker, sequence: int, acknowledgement: int) -> bytes:
+    is_ipv6 = flow.pair.is_ipv6
+    family = socket.AF_INET6 if is_ipv6 else socket.AF_INET
+    addresses = b"".join(socket.inet_pton(family, flow.pair.vms[side].address)
+                         for side in (marker.side, 1 - marker.side))
+    protocol = ICMPV6 if is_ipv6 and flow.protocol == ICMP else flow.protocol
+    transport, offset = build_transport(flow, marker, sequence, acknowledgement)
+    pseudo_header = b"" if protocol == ICMP else addresses + struct.pack("!HH", protocol, len(transport))
+    transport = transport[:offset] + compute_checksum(pseudo_header + transport) + transport[offset + 2:]
+    if is_ipv6:
+        return struct.pack("!IHBB", 6 << 28, len(transport), protocol, 64) + addresses + transport
+    header = struct.pack("!BBHHHBB", 0x45, 0, 20 + len(transport), 0, 0x4000, 64, protocol)
+    return header + compute_checksum(header + addresses) + addresses + transport
+
+
+def parse_packet(packet: bytes) -> ParsedPacket:
+    """Raises struct.error if `packet` is too short to hold a Marker."""
+    first_byte, ipv4_length, ipv6_length, ipv6_protocol, ipv4_protocol = struct.unpack_from("!BxHHBxxB", packet)
+    offset, length, protocol = ((40, 40 + ipv6_length, ipv6_protocol) if first_byte >> 4 == 6
+                                else (20, ipv4_length, ipv4_protocol))
+    sequence, acknowledgement = struct.unpack_from("!II", packet, offset + 4)
+    marker = Marker(*MARKER_FORMAT.unpack_from(packet, offset + (24 if protocol == TCP else 8)))
+    return ParsedPacket(packet[:length], marker, sequence, acknowledgement)

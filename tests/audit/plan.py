@@ -1,0 +1,140 @@
+"""The tenants, VMs and flows of a run. Every process derives the same plan from the same Parameters.
+
+Each pair of VMs has security groups of its own, and one `Mechanism` by which edits allow or deny it. A pair's verdict
+is therefore known by construction, and the checker needs no rule evaluator. Pair N of every tenant has the same
+addresses and transport ports.
+"""
+import enum
+import random
+import uuid
+from dataclasses import dataclass
+
+TCP, UDP, ICMP = 6, 17, 1
+CLIENT, SERVER = 0, 1
+SERVICE_PORT = 443
+FORBIDDEN_PORT = 9
+SHARED_GATE = -1
+TENANT_HOST_COUNT = 8
+FIRST_LINK_PORT = 13000
+
+
+class Mechanism(enum.Enum):
+    REWRITE = enum.auto()  # The allow rule is replaced by an equivalent one.
+    ALLOW_RULE = enum.auto()
+    INGRESS_DENY_RULE = enum.auto()
+    EGRESS_DENY_RULE = enum.auto()
+    ADDRESS_GROUP = enum.auto()
+    SHARED_ADDRESS_GROUP = enum.auto()
+    REMOTE_GROUP = enum.auto()
+    MIGRATION = enum.auto()
+    REPLACEMENT = enum.auto()  # The server's port is deleted, and a port that allows nothing takes its address.
+    NONE = enum.auto()
+
+
+@dataclass(frozen=True)
+class Parameters:
+    seed: int
+    host_count: int
+    start_time: float
+    duration: float
+    packet_interval: float = 0.2
+
+
+@dataclass(frozen=True)
+class Vm:
+    port_id: str
+    address: str
+    hosts: tuple[int, ...]  # The first is the initial binding. A VM that migrates runs on all of them.
+
+
+@dataclass(frozen=True)
+class Pair:
+    index: int
+    tenant: int
+    mechanism: Mechanism
+    vms: tuple[Vm, Vm]
+    allows_opposite_direction: bool
+
+    @property
+    def gate(self) -> int:
+        """The key of the edits that decide this pair's verdict."""
+        return SHARED_GATE if self.mechanism is Mechanism.SHARED_ADDRESS_GROUP else self.index
+
+    @property
+    def is_ipv6(self) -> bool:
+        return ":" in self.vms[CLIENT].address
+
+
+@dataclass(frozen=True)
+class Flow:
+    index: int
+    pair: Pair
+    protocol: int
+    client_port: int
+    server_port: int
+    start_time: float
+    end_time: float
+    idle_interval: float  # If not 0, the flow is silent once open, except that the server speaks this often.
+
+
+def get_link_address(host: int) -> tuple[str, int]:
+    return "127.0.0.1", FIRST_LINK_PORT + host
+
+
+class Plan:
+    def __init__(self, parameters: Parameters) -> None:
+        self.parameters = parameters
+        self.end_time = parameters.start_time + parameters.duration
+        self.name = f"audit-{parameters.seed}-{parameters.start_time:.0f}"
+        self.tenant_count = max(4, parameters.host_count // 3)
+        self.pairs: list[Pair] = []
+        self.flows: list[Flow] = []
+        generator = random.Random(parameters.seed)
+        for tenant in range(self.tenant_count):
+            # Two tenants in a row share their placement, so that identical tuples meet in the same switches.
+            self._add_tenant(tenant, random.Random(f"{parameters.seed}/{tenant // 2}"), generator)
+        for pair in self.pairs:
+            self._add_flows(pair, generator)
+
+    def make_id(self, *parts: object) -> str:
+        return str(uuid.uuid5(uuid.NAMESPACE_OID, f"{self.name}/{parts}"))
+
+    def _add_tenant(self, tenant: int, placement: random.Random, generator: random.Random) -> None:
+        host_count = self.parameters.host_count
+        hosts = placement.sample(range(host_count), min(host_count, TENANT_HOST_COUNT))
+        for number, mechanism in enumerate([*Mechanism, Mechanism.NONE], start=1):
+            index = len(self.pairs)
+            is_ipv6 = placement.random() < 0.35
+            replica_count = 2 if mechanism is Mechanism.MIGRATION else 1
+            client_hosts = tuple(placement.sample(hosts, replica_count))
+            is_same_host = placement.random() < 0.2
+            server_hosts = client_hosts if is_same_host else tuple(placement.sample(hosts, replica_count))
+            client, server = (
+                Vm(self.make_id("port", index, side),
+                   f"fd00::{number}:{side + 2}" if is_ipv6 else f"10.0.{number}.{side + 2}", vm_hosts)
+                for side, vm_hosts in enumerate((client_hosts, server_hosts)))
+            allows_opposite_direction = mechanism is not Mechanism.MIGRATION and generator.random() < 0.5
+            self.pairs.append(Pair(index, tenant, mechanism, (client, server), allows_opposite_direction))
+
+    def _add_flows(self, pair: Pair, generator: random.Random) -> None:
+        first_flow = len(self.flows)
+
+        def add_flow(protocol: int, offset: float, lifetime: float, idle_interval: float = 0,
+                     server_port: int = SERVICE_PORT) -> None:
+            start_time = self.parameters.start_time + offset
+            client_port = 20000 + len(self.flows) - first_flow
+            self.flows.append(Flow(len(self.flows), pair, protocol, client_port, server_port, start_time,
+                                   min(start_time + lifetime, self.end_time), idle_interval))
+
+        duration = self.parameters.duration
+        for protocol in (TCP, UDP, ICMP):
+            add_flow(protocol, generator.random(), duration)
+        if pair.mechanism is Mechanism.MIGRATION:
+            return
+        add_flow(generator.choice((TCP, UDP)), generator.random(), duration, server_port=FORBIDDEN_PORT)
+        for offset in range(0, int(duration), 10):
+            for protocol in (TCP, UDP):
+                add_flow(protocol, offset + generator.uniform(0, 10 if offset else 1), duration,
+                         idle_interval=generator.uniform(6, 20))
+        for offset in range(int(duration) - 1):
+            add_flow(generator.choice((TCP, UDP, ICMP)), offset + generator.random(), lifetime=0.5)

@@ -1,0 +1,154 @@
+"""The API operations that create a plan's policy and change its verdicts."""
+import time
+
+from .api import ApiClient
+from .plan import CLIENT, FORBIDDEN_PORT, SERVER, Mechanism, Pair, Plan, get_link_address
+from .record import Json
+
+
+def make_create(resource: str, **fields: object) -> Json:
+    return {"method": "POST", "path": f"/v2.0/{resource.replace('_', '-')}s", "body": {resource: fields}}
+
+
+def make_update(resource: str, resource_id: str, fields: Json) -> Json:
+    return {"method": "PUT", "path": f"/v2.0/{resource.replace('_', '-')}s/{resource_id}?fields=id",
+            "body": {resource: fields}}
+
+
+def make_delete(resource: str, resource_id: str) -> Json:
+    return {"method": "DELETE", "path": f"/v2.0/{resource.replace('_', '-')}s/{resource_id}"}
+
+
+def make_binding(host: int) -> Json:
+    return {"binding:host_id": f"host-{host}", "binding:profile": {"udp_address": "%s:%d" % get_link_address(host)}}
+
+
+def get_prefix(pair: Pair, side: int) -> str:
+    return pair.vms[side].address + ("/128" if pair.is_ipv6 else "/32")
+
+
+def make_rule(plan: Plan, pair: Pair, side: int, direction: str, **fields: object) -> Json:
+    return make_create("security_group_rule", security_group_id=plan.make_id("group", pair.index, side),
+                       direction=direction, ethertype="IPv6" if pair.is_ipv6 else "IPv4", **fields)
+
+
+def make_allow_rule(plan: Plan, pair: Pair, version: int = 0) -> Json:
+    remote = {
+        Mechanism.ADDRESS_GROUP: {"remote_address_group_id": plan.make_id("addresses", pair.gate)},
+        Mechanism.SHARED_ADDRESS_GROUP: {"remote_address_group_id": plan.make_id("addresses", pair.gate)},
+        Mechanism.REMOTE_GROUP: {"remote_group_id": plan.make_id("members", pair.index)},
+    }.get(pair.mechanism, {"remote_ip_prefix": get_prefix(pair, CLIENT)})
+    return make_rule(plan, pair, SERVER, "ingress", id=plan.make_id("allow", pair.index, version),
+                     priority=1000 + version % 2, **remote)
+
+
+def list_client_groups(plan: Plan, pair: Pair, is_member: bool) -> list[str]:
+    return [plan.make_id("group", pair.index, CLIENT)] + [plan.make_id("members", pair.index)] * is_member
+
+
+def list_gate_prefixes(plan: Plan, gate: int) -> list[str]:
+    return sorted({get_prefix(pair, CLIENT) for pair in plan.pairs if pair.gate == gate})
+
+
+def make_pair_operations(plan: Plan, pair: Pair, project_id: str) -> list[Json]:
+    group_ids = [*list_client_groups(plan, pair, True), plan.make_id("group", pair.index, SERVER)]
+    operations = [make_create("security_group", id=group_id, name=group_id, project_id=project_id, default_rules=False)
+                  for group_id in group_ids]
+    if pair.mechanism is Mechanism.ADDRESS_GROUP:
+        operations.append(make_create("address_group", id=plan.make_id("addresses", pair.gate), project_id=project_id,
+                                      addresses=["192.0.2.0/24", *list_gate_prefixes(plan, pair.gate)]))
+    operations += [make_rule(plan, pair, CLIENT, "egress"), make_allow_rule(plan, pair)]
+    operations += [make_rule(plan, pair, SERVER, "ingress", action="deny", protocol=protocol,
+                             port_range_min=FORBIDDEN_PORT, port_range_max=FORBIDDEN_PORT)
+                   for protocol in ("tcp", "udp")]
+    if pair.allows_opposite_direction:
+        operations += [make_rule(plan, pair, CLIENT, "ingress"), make_rule(plan, pair, SERVER, "egress")]
+    common = {"network_id": plan.make_id("network", pair.tenant), "device_owner": plan.name}
+    for vm, groups in zip(pair.vms, (group_ids[:2], group_ids[2:])):
+        operations.append(make_create("port", id=vm.port_id, fixed_ips=[{"ip_address": vm.address}],
+                                      security_groups=groups, **common, **make_binding(vm.hosts[0])))
+    if pair.mechanism is Mechanism.REPLACEMENT:
+        operations.append(make_create("port", id=plan.make_id("replacement", pair.index), security_groups=[],
+                                      fixed_ips=[{"ip_address": "10.0.200.2"}], **common,
+                                      **make_binding(pair.vms[SERVER].hosts[0])))
+    return operations
+
+
+def create_policy(client: ApiClient, plan: Plan) -> list[Json]:
+    """Creates every tenant with all pairs allowed, and returns the projects once the hosts enforce that."""
+    def commit(operations: list[Json], key: str) -> int:
+        response = client.get_response("POST", "/v1/transactions", {"operations": operations}, key=plan.make_id(key))
+        return int(response["epoch"])
+
+    shared_gate = next(pair.gate for pair in plan.pairs if pair.mechanism is Mechanism.SHARED_ADDRESS_GROUP)
+    commit([make_create("address_group", id=plan.make_id("addresses", shared_gate), shared=True,
+                        addresses=list_gate_prefixes(plan, shared_gate))], "shared")
+    names = [{"name": f"{plan.name}-{tenant}"} for tenant in range(plan.tenant_count)]
+    projects: list[Json] = client.get_response("POST", "/v1/projects", {"projects": names})["projects"]
+    for tenant, project in enumerate(projects):
+        network_id = plan.make_id("network", tenant)
+        operations = [make_create("network", id=network_id, project_id=project["id"]),
+                      make_create("subnet", network_id=network_id, cidr="10.0.0.0/16", ip_version=4),
+                      make_create("subnet", network_id=network_id, cidr="fd00::/64", ip_version=6),
+                      make_create("security_group", id=plan.make_id("register", tenant), name="register",
+                                  project_id=project["id"])]
+        for pair in plan.pairs:
+            if pair.tenant == tenant:
+                operations += make_pair_operations(plan, pair, project["id"])
+        project["setup_epoch"] = commit(operations, f"tenant-{tenant}")
+        client.get_response("GET", f"/v1/epochs/{project['setup_epoch']}?wait=enforced")
+    return projects
+
+
+def wait_for_port_numbers(client: ApiClient, plan: Plan) -> dict[str, int]:
+    """Returns the number of each port of `plan`, once create_policy has reached the last tenant."""
+    last_port_id = plan.pairs[-1].vms[CLIENT].port_id
+    path = f"/v2.0/ports?device_owner={plan.name}&fields=id&fields=binding:vif_details"
+    while time.time() < plan.end_time:
+        ports = client.get_response("GET", path)["ports"]
+        port_numbers = {port["id"]: int(port["binding:vif_details"]["port_number"]) for port in ports}
+        if last_port_id in port_numbers:
+            return port_numbers
+        time.sleep(0.5)
+    raise TimeoutError(f"the ports of {plan.name} were not created")
+
+
+def make_edit(plan: Plan, pair: Pair, version: int) -> tuple[list[Json], Json]:
+    """Returns the operations of the gate's edit number `version` (from 1), and the state that they establish."""
+    allowed = version % 2 == 0
+    state: Json = {"allowed": allowed, "replicas": [0, 0]}
+    match pair.mechanism:
+        case Mechanism.REWRITE:
+            state["allowed"] = True
+            operations = [make_delete("security_group_rule", plan.make_id("allow", pair.index, version - 1)),
+                          make_allow_rule(plan, pair, version)]
+        case Mechanism.ALLOW_RULE:
+            operations = [make_allow_rule(plan, pair, version) if allowed
+                          else make_delete("security_group_rule", plan.make_id("allow", pair.index, version - 1))]
+        case Mechanism.INGRESS_DENY_RULE | Mechanism.EGRESS_DENY_RULE:
+            rule_id = plan.make_id("deny", pair.index)
+            is_ingress = pair.mechanism is Mechanism.INGRESS_DENY_RULE
+            side, direction = (SERVER, "ingress") if is_ingress else (CLIENT, "egress")
+            operations = [make_delete("security_group_rule", rule_id) if allowed
+                          else make_rule(plan, pair, side, direction, id=rule_id, action="deny", priority=5,
+                                         remote_ip_prefix=get_prefix(pair, 1 - side))]
+        case Mechanism.ADDRESS_GROUP | Mechanism.SHARED_ADDRESS_GROUP:
+            action = "add_addresses" if allowed else "remove_addresses"
+            path = f"/v2.0/address-groups/{plan.make_id('addresses', pair.gate)}/{action}?fields=id"
+            operations = [{"method": "PUT", "path": path, "body": {"addresses": list_gate_prefixes(plan, pair.gate)}}]
+        case Mechanism.REMOTE_GROUP:
+            operations = [make_update("port", pair.vms[CLIENT].port_id,
+                                      {"security_groups": list_client_groups(plan, pair, allowed)})]
+        case Mechanism.MIGRATION:
+            # The server moves in every edit, and the client with it in every second one.
+            state = {"allowed": True, "replicas": [version // 2 % 2, version % 2]}
+            operations = [make_update("port", vm.port_id, make_binding(vm.hosts[replica]))
+                          for vm, replica in zip(pair.vms, state["replicas"])]
+        case Mechanism.REPLACEMENT:
+            server = pair.vms[SERVER]
+            operations = [make_delete("port", server.port_id),
+                          make_update("port", plan.make_id("replacement", pair.index),
+                                      {"fixed_ips": [{"ip_address": server.address}]})]
+        case _:
+            raise ValueError(f"pair {pair.index} with mechanism {pair.mechanism} has no edits")
+    return operations, state

@@ -1,0 +1,165 @@
+"""The VMs of one machine. They record each packet before they send it, and the kernel's time of each receipt."""
+import heapq
+import socket
+import struct
+import time
+import zlib
+from dataclasses import dataclass
+from pathlib import Path
+
+from .packets import SEGMENT_BYTES, Kind, Marker, ParsedPacket, build_packet, parse_packet
+from .plan import CLIENT, ICMP, SERVER, TCP, Flow, Mechanism, Plan, get_link_address
+from .record import NO_MARKER, EntryType, pack_entry
+
+SO_TIMESTAMPNS, SO_RXQ_OVFL = 35, 40
+LOOP_INTERVAL = 0.02
+DRAIN_SECONDS = 2
+REPLICA_DELAY = 2
+SEQUENCE_MASK = 0xFFFFFFFF
+
+
+def get_initial_sequence(flow: Flow, side: int) -> int:
+    # Close to the end of the sequence space, so that long flows wrap around.
+    return (-50 * SEGMENT_BYTES * (1 + side) - flow.index) & SEQUENCE_MASK
+
+
+@dataclass
+class Endpoint:
+    """One end of a flow. TCP is stop-and-wait: a segment is repeated until the peer acknowledges it."""
+    flow: Flow
+    side: int
+    host: int
+    may_open: bool
+    is_open: bool
+    sequence: int
+    acknowledgement: int
+
+    def handle_timer(self) -> Kind | None:
+        if self.side == SERVER:
+            return Kind.DATA if self.is_open and self.flow.protocol != ICMP else None
+        if self.flow.protocol == ICMP or (self.may_open and not self.is_open):
+            return Kind.OPEN
+        return Kind.DATA if self.is_open and not self.flow.idle_interval else None
+
+    def handle_packet(self, packet: ParsedPacket) -> Kind | None:
+        if packet.marker.kind == Kind.OPEN:
+            self.is_open |= self.flow.protocol != TCP
+            return Kind.ACCEPT
+        was_open, self.is_open = self.is_open, True
+        if packet.marker.kind == Kind.ACCEPT:
+            return None if was_open or self.flow.protocol == ICMP else Kind.DATA
+        # The replicas of a migrating VM share no state, so its flows repeat their first segment.
+        if self.flow.protocol == TCP and self.flow.pair.mechanism is not Mechanism.MIGRATION:
+            self.sequence = packet.acknowledgement
+            self.acknowledgement = (packet.sequence + SEGMENT_BYTES) & SEQUENCE_MASK
+        return Kind.DATA if self.flow.idle_interval and self.side == CLIENT else None
+
+
+class Recorder:
+    def __init__(self, plan: Plan, vm_links: dict[int, tuple[str, int]], port_numbers: dict[str, int]) -> None:
+        self._plan = plan
+        self._vm_links = vm_links
+        self._port_numbers = port_numbers
+        self._sockets = {host: self._open_socket(host) for host in vm_links}
+        self._endpoints: dict[tuple[int, int, int], Endpoint] = {}
+        self._timers: list[tuple[float, tuple[int, int, int]]] = []
+        self._entries = [pack_entry(EntryType.HOST, time.time(), host) for host in vm_links]
+        self._datagrams: list[tuple[int, bytes]] = []
+        for flow in plan.flows:
+            for side in (CLIENT, SERVER):
+                for host in flow.pair.vms[side].hosts:
+                    if host in vm_links:
+                        self._add_endpoint(flow, side, host)
+
+    def run(self, output_directory: Path) -> None:
+        path = output_directory / f"packets-{self._plan.name}-{min(self._vm_links)}-{time.time_ns()}.bin"
+        time.sleep(max(0.0, self._plan.parameters.start_time - 1 - time.time()))
+        with path.open("wb", buffering=0) as log:
+            while (now := time.time()) < self._plan.end_time + DRAIN_SECONDS:
+                self._entries.append(pack_entry(EntryType.TICK, now))
+                for host in self._sockets:
+                    self._drain_socket(host)
+                self._run_timers(now)
+                log.write(b"".join(self._entries))
+                self._entries.clear()
+                for host, datagram in self._datagrams:
+                    self._sockets[host].sendto(datagram, self._vm_links[host])
+                self._datagrams.clear()
+                time.sleep(LOOP_INTERVAL)
+
+    @staticmethod
+    def _open_socket(host: int) -> socket.socket:
+        link = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        for option, value in ((socket.SO_RCVBUF, 4 << 20), (SO_TIMESTAMPNS, 1), (SO_RXQ_OVFL, 1)):
+            link.setsockopt(socket.SOL_SOCKET, option, value)
+        link.bind(get_link_address(host))
+        return link
+
+    def _add_endpoint(self, flow: Flow, side: int, host: int) -> None:
+        is_replica = host != flow.pair.vms[side].hosts[0]
+        # A recorder that is restarted in mid-run joins an older flow when the peer sends.
+        may_open = not is_replica and flow.start_time > time.time()
+        key = (flow.index, side, host)
+        self._endpoints[key] = Endpoint(flow, side, host, may_open, is_replica, get_initial_sequence(flow, side) + 1,
+                                        get_initial_sequence(flow, 1 - side) + 1)
+        delay = (REPLICA_DELAY if is_replica else 0) + side * self._plan.parameters.packet_interval / 2
+        heapq.heappush(self._timers, (flow.start_time + delay, key))
+
+    def _run_timers(self, now: float) -> None:
+        while self._timers and self._timers[0][0] <= now:
+            _, key = heapq.heappop(self._timers)
+            endpoint = self._endpoints[key]
+            flow = endpoint.flow
+            if now >= flow.end_time:
+                continue
+            kind = endpoint.handle_timer()
+            self._queue_packet(endpoint, kind)
+            if kind is Kind.DATA and int(now) % 8 == flow.index % 8:
+                self._queue_spoofed_packet(endpoint)
+            is_idle = flow.idle_interval and (endpoint.is_open or endpoint.side == SERVER)
+            interval = flow.idle_interval if is_idle else self._plan.parameters.packet_interval
+            heapq.heappush(self._timers, (now + interval, key))
+
+    def _queue_spoofed_packet(self, endpoint: Endpoint) -> None:
+        address = endpoint.flow.pair.vms[endpoint.side].address
+        pairs = self._plan.pairs
+        for vm in pairs[(endpoint.flow.index + int(time.time())) % len(pairs)].vms:
+            if vm.hosts[0] == endpoint.host and vm.address != address:
+                self._queue_packet(endpoint, Kind.SPOOFED, vm.port_id)
+
+    def _queue_packet(self, endpoint: Endpoint, kind: Kind | None, port_id: str = "") -> None:
+        if kind is None:
+            return
+        flow = endpoint.flow
+        marker = Marker(flow.index, endpoint.side, kind, endpoint.host, time.time_ns() // 1000)
+        sequence = endpoint.sequence if kind >= Kind.DATA else get_initial_sequence(flow, endpoint.side)
+        packet = build_packet(flow, marker, sequence, endpoint.acknowledgement)
+        port_number = self._port_numbers[port_id or flow.pair.vms[endpoint.side].port_id]
+        self._entries.append(
+            pack_entry(EntryType.SENT, marker.send_time, endpoint.host, port_number, zlib.crc32(packet), marker))
+        self._datagrams.append((endpoint.host, port_number.to_bytes(8, "big") + packet))
+
+    def _drain_socket(self, host: int) -> None:
+        while True:
+            try:
+                datagram, control_messages, _, _ = self._sockets[host].recvmsg(2048, 128, socket.MSG_DONTWAIT)
+            except BlockingIOError:
+                return
+            controls = {control_type: data for _, control_type, data in control_messages}
+            seconds, nanoseconds = struct.unpack("qq", controls[SO_TIMESTAMPNS])
+            if SO_RXQ_OVFL in controls:
+                self._entries.append(pack_entry(EntryType.OVERFLOW, seconds, host))
+            self._handle_datagram(host, datagram, seconds + nanoseconds / 1e9)
+
+    def _handle_datagram(self, host: int, datagram: bytes, receive_time: float) -> None:
+        port_number = int.from_bytes(datagram[:8], "big")
+        try:
+            packet = parse_packet(datagram[8:])
+        except struct.error:
+            packet = ParsedPacket(datagram[8:], NO_MARKER, 0, 0)
+        marker = packet.marker
+        self._entries.append(
+            pack_entry(EntryType.RECEIVED, receive_time, host, port_number, zlib.crc32(packet.content), marker))
+        endpoint = self._endpoints.get((marker.flow, 1 - marker.side, host))
+        if endpoint and port_number == self._port_numbers[endpoint.flow.pair.vms[endpoint.side].port_id]:
+            self._queue_packet(endpoint, endpoint.handle_packet(packet))

@@ -1,0 +1,20 @@
+"""A short seeded run of tests/audit, which starts its own cluster in a private network namespace."""
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+
+def test_promises_hold_under_seeded_faults(tmp_path: Path) -> None:
+    if subprocess.run(["unshare", "--net", "--map-root-user", "true"], check=False).returncode:
+        pytest.skip("network namespaces are not available")
+    program = REPOSITORY / os.environ.get("EPOCHWALL_BUILD_DIR", "build") / "bin/epochwall"
+    # Recovery times depend on the machine's load, so only the promises keep their documented limits here.
+    result = subprocess.run([sys.executable, "-m", "tests.audit", "local", tmp_path, "--program", program,
+                             "--seed", "2", "--duration", "40", "--recovery-limit", "4", "--failover-limit", "10"],
+                            cwd=REPOSITORY, capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stdout + result.stderr

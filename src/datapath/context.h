@@ -2,6 +2,7 @@
 #pragma once
 
 #include <random>
+#include <utility>
 
 #include "common/mutant.h"
 #include "datapath/config.h"
@@ -64,7 +65,14 @@ struct Context {
 
   void SendPacket(Endpoint peer, const packet::PacketHeader& header, packet::ByteSpan ip_packet, uint32_t flow_hash) {
     const size_t size = packet::kPacketHeaderSize + ip_packet.size();
-    codec.EncodePacket(header, ip_packet, output.ReserveTunnel(peer, size, flow_hash));
+    uint8_t* datagram = output.ReserveTunnel(peer, size, flow_hash);
+    codec.EncodeUnsignedPacket(header, ip_packet, datagram);
+    unsigned_packets[unsigned_count++] = {datagram, size};
+    if (unsigned_count == unsigned_packets.size()) SignPackets();
+  }
+  // Must follow SendPacket before the Datapath call returns.
+  void SignPackets() {
+    if (unsigned_count > 0) codec.SignBatch({unsigned_packets.data(), std::exchange(unsigned_count, 0)});
   }
   void SendMessage(Endpoint peer, MessageType type, const MessageWriter& body) {
     const size_t size = packet::kMessageHeaderSize + body.GetWritten().size();
@@ -83,6 +91,8 @@ struct Context {
   // Entries may still arrive from a backup, so the lack of one proves nothing.
   bool is_restoring = true;
   Counters counters;
+ std::array<std::span<uint8_t>, packet::TunnelCodec::kMaxBatchSize> unsigned_packets;
+ size_t unsigned_count = 0;
 };
 
 }  // namespace epochwall::datapath

@@ -8,7 +8,7 @@
 namespace epochwall::datapath {
 
 // Packets whose table lookups are prefetched together.
-inline constexpr size_t kBatchSize = 32;
+inline constexpr size_t kBatchSize = packet::TunnelCodec::kMaxBatchSize;
 
 struct Core {
   Core(const Config& config, const policy::Store& store, lease::LeaseSet& leases, conntrack::Storage& storage,

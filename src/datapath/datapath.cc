@@ -34,6 +34,10 @@ struct Datapath::Stages {
     const Instant previous = std::exchange(core.context.time, time).now;
     core.tracker.AdvanceClock(previous);
   }
+  void FinishBatch() {
+ core.context.SignPackets();
+ backup_sender.CollectChanges();
+ }
   void RefreshHost();
   void RefreshPorts();
   void RefreshPlacementIfDue();
@@ -147,7 +151,7 @@ void Datapath::ProcessVmFrames(Time time, std::span<const Datagram> frames) {
   stages_->core.context.counters.vm_frames += frames.size();
   ForEachBatch(frames, [&](std::span<const Datagram> batch) {
     stages_->outbound.ProcessBatch(batch);
-    stages_->backup_sender.CollectChanges();
+    stages_->FinishBatch();
   });
 }
 
@@ -158,7 +162,7 @@ void Datapath::ProcessTunnelDatagrams(Time time, std::span<const Datagram> datag
     stages_->inbound.ProcessBatch(batch, [&](const packet::TunnelDatagram& message) {
       if (!stages_->HandleMessage(message)) stages_->core.drops.Record({DropReason::kMalformedTunnel});
     });
-    stages_->backup_sender.CollectChanges();
+    stages_->FinishBatch();
   });
 }
 
@@ -186,7 +190,7 @@ void Datapath::Tick(Time time) {
   stages.recovery.Tick();
   stages.core.held.ReplayIfDue([&](const HeldPacket& held) { stages.ReplayPacket(held); });
   stages.sweeper.Tick();
-  stages.backup_sender.CollectChanges();
+  stages.FinishBatch();
   stages.backup_sender.Tick();
 }
 

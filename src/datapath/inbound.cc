@@ -17,10 +17,9 @@ Claim MakeClaim(const PacketHeader& header, const packet::IpPacket& ip) {
 }  // namespace
 
 void Inbound::ProcessBatch(std::span<const Datagram> datagrams, MessageHandler handle_message) {
-  // Tags are verified in a loop of their own, where their AES rounds overlap.
-  for (size_t index = 0; index < datagrams.size(); ++index) {
-    core_.context.codec.Decode(datagrams[index].bytes, decoded_[index]);
-  }
+  std::array<packet::ByteSpan, kBatchSize> payloads;
+  std::ranges::transform(datagrams, payloads.begin(), &Datagram::bytes);
+  core_.context.codec.DecodeBatch({payloads.data(), datagrams.size()}, decoded_.data());
   const conntrack::Table& table = core_.tracker.table();
   size_t packet_count = 0;
   for (const packet::TunnelDatagram& datagram : std::span(decoded_).first(datagrams.size())) {

@@ -21,7 +21,7 @@ struct Datagram {
   packet::ByteSpan bytes;
 };
 
-// The datapath fills a reserved buffer, never null, before it reserves the next. The buffer may be padded on the wire.
+// A reserved buffer, never null, is complete when the Datapath call returns, and may be padded on the wire.
 // Datagrams with the same destination and `flow_hash` should stay in order.
 class Output {
  public:

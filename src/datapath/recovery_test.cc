@@ -20,9 +20,7 @@ class RecoveryTest : public FleetTest {
   void LoseBackupTraffic() {
     fleet.filter = [codec = std::make_shared<packet::TunnelCodec>(fleet.config.cluster_id, fleet.config.keys)](
                        const TunnelSend& send) {
-      packet::TunnelDatagram datagram;
-      codec->Decode(send.bytes, datagram);
-      return datagram.message_type < static_cast<uint8_t>(MessageType::kBackupPush);
+      return codec->Decode(send.bytes).message_type < static_cast<uint8_t>(MessageType::kBackupPush);
     };
   }
   std::vector<size_t> ListBackupHosts(size_t owner) {

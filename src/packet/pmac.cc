@@ -74,18 +74,20 @@ __m128i LoadLastBlock(const Schedule& schedule, ByteSpan last) {
   return LoadBlock(&padded) ^ LoadBlock(&schedule.last_block_masks[last.size()]);
 }
 
-uint64_t ComputeWithOpenSsl(const Schedule& schedule, ByteSpan message) {
-  const size_t block_count = CountLeadingBlocks(message);
+void ComputeWithOpenSsl(const Schedule& schedule, std::span<const ByteSpan> messages, Block* tags) {
   std::array<Block, kMaxBlocks> blocks;
-  for (size_t index = 0; index < block_count; ++index) {
-    StoreBlock(blocks[index], LoadBlock(&message[index * kBlockSize]) ^ LoadBlock(&schedule.offsets[index]));
+  Block* tag = tags;
+  for (const ByteSpan message : messages) {
+    const size_t block_count = CountLeadingBlocks(message);
+    for (size_t index = 0; index < block_count; ++index) {
+      StoreBlock(blocks[index], LoadBlock(&message[index * kBlockSize]) ^ LoadBlock(&schedule.offsets[index]));
+    }
+    if (block_count > 0) EncryptBlocks(schedule, blocks.data(), block_count);
+    __m128i sum = LoadLastBlock(schedule, message.subspan(block_count * kBlockSize));
+    for (size_t index = 0; index < block_count; ++index) sum ^= LoadBlock(&blocks[index]);
+    StoreBlock(*tag++, sum);
   }
-  if (block_count > 0) EncryptBlocks(schedule, blocks.data(), block_count);
-  __m128i sum = LoadLastBlock(schedule, message.subspan(block_count * kBlockSize));
-  for (size_t index = 0; index < block_count; ++index) sum ^= LoadBlock(&blocks[index]);
-  StoreBlock(blocks[0], sum);
-  EncryptBlocks(schedule, blocks.data(), 1);
-  return _mm_cvtsi128_si64(LoadBlock(&blocks[0]));
+  EncryptBlocks(schedule, tags, messages.size());
 }
 
 // AESENCLAST on four equal columns is the S-box and the round constant that the key schedule needs.
@@ -109,39 +111,57 @@ uint64_t ComputeWithOpenSsl(const Schedule& schedule, ByteSpan message) {
   return _mm_aesenclast_si128(block, LoadBlock(&schedule.round_keys[kRounds]));
 }
 
-[[gnu::target("aes")]] uint64_t ComputeWithAesNi(const Schedule& schedule, ByteSpan message) {
-  const size_t block_count = CountLeadingBlocks(message);
-  __m128i sum = LoadLastBlock(schedule, message.subspan(block_count * kBlockSize));
-  for (size_t index = 0; index < block_count; ++index) {
-    sum ^= EncryptWithAesNi(schedule, LoadBlock(&message[index * kBlockSize]) ^ LoadBlock(&schedule.offsets[index]));
+[[gnu::target("aes")]] void ComputeWithAesNi(const Schedule& schedule, std::span<const ByteSpan> messages, Block* tags) {
+  Block* next_tag = tags;
+  for (const ByteSpan message : messages) {
+    const size_t block_count = CountLeadingBlocks(message);
+    __m128i sum = LoadLastBlock(schedule, message.subspan(block_count * kBlockSize));
+    for (size_t index = 0; index < block_count; ++index) {
+      sum ^= EncryptWithAesNi(schedule, LoadBlock(&message[index * kBlockSize]) ^ LoadBlock(&schedule.offsets[index]));
+    }
+    StoreBlock(*next_tag++, sum);
   }
-  return _mm_cvtsi128_si64(EncryptWithAesNi(schedule, sum));
+  for (Block& tag : std::span(tags, next_tag)) StoreBlock(tag, EncryptWithAesNi(schedule, LoadBlock(&tag)));
+}
+
+#define EPOCHWALL_VAES_TARGET gnu::target("vaes,avx512f,avx512bw,avx512vl")
+
+// Selects the 64-bit words of the first `block_count` blocks, of up to four.
+__mmask8 MaskBlocks(size_t block_count) { return (1U << 2 * std::min<size_t>(block_count, 4)) - 1; }
+
+[[EPOCHWALL_VAES_TARGET, gnu::always_inline]] inline __m512i EncryptWithVaes(const __m512i* keys, __m512i blocks) {
+  blocks ^= keys[0];
+#pragma GCC unroll 9
+  for (int round = 1; round < kRounds; ++round) blocks = _mm512_aesenc_epi128(blocks, keys[round]);
+  return _mm512_aesenclast_epi128(blocks, keys[kRounds]);
 }
 
 // The zero-masking forms of the intrinsics avoid GCC 12's false "uninitialized" warnings.
-[[gnu::target("aes,vaes,avx512f,avx512bw,avx512vl")]] uint64_t ComputeWithVaes512(const Schedule& schedule,
-                                                                                  ByteSpan message) {
+[[EPOCHWALL_VAES_TARGET]] void ComputeWithVaes512(const Schedule& schedule, std::span<const ByteSpan> messages, Block* tags) {
   __m512i keys[kRounds + 1];
 #pragma GCC unroll 11
   for (int round = 0; round <= kRounds; ++round) {
     keys[round] = _mm512_maskz_broadcast_i32x4(0xffff, LoadBlock(&schedule.round_keys[round]));
   }
-  const size_t block_count = CountLeadingBlocks(message);
-  __m512i sums = _mm512_setzero_si512();
-  for (size_t index = 0; index < block_count; index += 4) {
-    const auto word_mask = static_cast<__mmask8>((1U << 2 * std::min<size_t>(block_count - index, 4)) - 1);
-    __m512i blocks = _mm512_maskz_loadu_epi64(word_mask, &message[index * kBlockSize]) ^
-                     _mm512_load_si512(&schedule.offsets[index]) ^ keys[0];
-#pragma GCC unroll 9
-    for (int round = 1; round < kRounds; ++round) blocks = _mm512_aesenc_epi128(blocks, keys[round]);
-    sums = _mm512_mask_xor_epi64(sums, word_mask, sums, _mm512_aesenclast_epi128(blocks, keys[kRounds]));
-  }
-  const ByteSpan last = message.subspan(block_count * kBlockSize);
-  const __m256i halves = _mm512_maskz_extracti64x4_epi64(0xf, sums, 0) ^ _mm512_maskz_extracti64x4_epi64(0xf, sums, 1);
-  const __m128i sum = _mm256_castsi256_si128(halves) ^ _mm256_extracti128_si256(halves, 1) ^
+  Block* next_tag = tags;
+  for (const ByteSpan message : messages) {
+    const size_t block_count = CountLeadingBlocks(message);
+    __m512i sums = _mm512_setzero_si512();
+    for (size_t index = 0; index < block_count; index += 4) {
+      const __mmask8 mask = MaskBlocks(block_count - index);
+      const __m512i blocks = _mm512_maskz_loadu_epi64(mask, &message[index * kBlockSize]) ^ _mm512_load_si512(&schedule.offsets[index]);
+      sums = _mm512_mask_xor_epi64(sums, mask, sums, EncryptWithVaes(keys, blocks));
+    }
+    const ByteSpan last = message.subspan(block_count * kBlockSize);
+    const __m256i halves = _mm512_maskz_extracti64x4_epi64(0xf, sums, 0) ^ _mm512_maskz_extracti64x4_epi64(0xf, sums, 1);
+    StoreBlock(*next_tag++, _mm256_castsi256_si128(halves) ^ _mm256_extracti128_si256(halves, 1) ^
                       _mm_maskz_loadu_epi8(static_cast<__mmask16>((1U << last.size()) - 1), last.data()) ^
-                      LoadBlock(&schedule.last_block_masks[last.size()]);
-  return _mm_cvtsi128_si64(EncryptWithAesNi(schedule, sum));
+                      LoadBlock(&schedule.last_block_masks[last.size()]));
+  }
+  for (size_t index = 0; index < messages.size(); index += 4) {
+    const __mmask8 mask = MaskBlocks(messages.size() - index);
+    _mm512_mask_storeu_epi64(&tags[index], mask, EncryptWithVaes(keys, _mm512_maskz_loadu_epi64(mask, &tags[index])));
+  }
 }
 
 bool HasVaes512() {

@@ -26,14 +26,20 @@ class Pmac {
 
   explicit Pmac(const Block& key, Implementation implementation = ListImplementations().back());
 
-  // The first 8 bytes of the tag, in memory order. `message` has at most kMaxMessageSize bytes.
-  uint64_t ComputeTag(ByteSpan message) const { return compute_(*schedule_, message); }
+  // Each message has at most kMaxMessageSize bytes. A tag ends in an encryption that waits for all of its message, so a
+  // batch does those together.
+  void ComputeTags(std::span<const ByteSpan> messages, Block* tags) const { compute_(*schedule_, messages, tags); }
+  Block ComputeTag(ByteSpan message) const {
+    Block tag;
+    ComputeTags({&message, 1}, &tag);
+    return tag;
+  }
 
   struct Schedule;
 
  private:
   std::shared_ptr<Schedule> schedule_;
-  uint64_t (*compute_)(const Schedule&, ByteSpan) = nullptr;
+  void (*compute_)(const Schedule&, std::span<const ByteSpan>, Block*) = nullptr;
 };
 
 }  // namespace epochwall::packet

@@ -9,9 +9,12 @@
 namespace epochwall::packet {
 namespace {
 
+using Kind = TunnelDatagram::Kind;
+
 constexpr size_t kGeneveHeaderSize = 8;
 constexpr size_t kTagOffset = 12;
-constexpr size_t kCoveredOffset = 20;
+constexpr size_t kTagSize = sizeof(uint64_t);
+constexpr size_t kCoveredOffset = kTagOffset + kTagSize;
 
 constexpr uint8_t kGeneveControl = 0x80;
 constexpr uint8_t kGeneveCritical = 0x40;
@@ -83,6 +86,18 @@ size_t DecodeMessage(ByteSpan datagram, Prefix prefix, TunnelDatagram& result) {
   return kMessageHeaderSize + size;
 }
 
+// Returns the bytes that the tag covers, or none if the datagram is malformed.
+ByteSpan DecodeUnverified(ByteSpan datagram, TunnelDatagram& result) {
+  if (datagram.size() < kMessageHeaderSize) return {};
+  const Prefix prefix{Load<uint64_t>(datagram.data()), Load<uint32_t>(&datagram[kGeneveHeaderSize])};
+  result.header.flags = datagram[21];
+  result.header.sender = {Load<uint32_t>(&datagram[24]), Load<uint16_t>(&datagram[22])};
+  const bool is_message = (result.header.flags & kMessageFlag) != 0;
+  result.kind = is_message ? Kind::kMessage : Kind::kPacket;
+  const size_t size = is_message ? DecodeMessage(datagram, prefix, result) : DecodePacket(datagram, prefix, result);
+  return size == 0 ? ByteSpan{} : datagram.first(size).subspan(kCoveredOffset);
+}
+
 Pmac::Block DeriveKey(std::string_view cluster_id, const TunnelKey& key) {
   std::string input = "epochwall tunnel tag 1";
   input.append(key.secret.begin(), key.secret.end()).append(cluster_id);
@@ -102,7 +117,7 @@ void TunnelCodec::SetKeys(std::span<const TunnelKey> keys) {
   }
 }
 
-void TunnelCodec::EncodePacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const {
+void TunnelCodec::EncodeUnsignedPacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const {
   const uint32_t vni = header.vni & 0xffffff;
   Writer writer =
       WriteCommonFields(output, MakePacketPrefix(vni, ip_packet), signing_key_id_, header.flags, header.sender);
@@ -113,6 +128,10 @@ void TunnelCodec::EncodePacket(const PacketHeader& header, ByteSpan ip_packet, u
   writer.Write<uint64_t>(uint64_t{header.src_port} << 48 | uint64_t{header.dst_port} << 32 | vni << 8 |
                          header.protocol);
   writer.WriteBytes(ip_packet);
+}
+
+void TunnelCodec::EncodePacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const {
+  EncodeUnsignedPacket(header, ip_packet, output);
   Sign(output, kPacketHeaderSize + ip_packet.size());
 }
 
@@ -125,30 +144,41 @@ void TunnelCodec::EncodeMessage(Endpoint sender, uint8_t type, ByteSpan body, ui
   Sign(output, kMessageHeaderSize + body.size());
 }
 
-void TunnelCodec::Decode(ByteSpan datagram, TunnelDatagram& result) const {
-  using Kind = TunnelDatagram::Kind;
-  result.kind = Kind::kMalformed;
-  if (datagram.size() < kMessageHeaderSize) return;
-  const Prefix prefix{Load<uint64_t>(datagram.data()), Load<uint32_t>(&datagram[kGeneveHeaderSize])};
-  result.header.flags = datagram[21];
-  result.header.sender = {Load<uint32_t>(&datagram[24]), Load<uint16_t>(&datagram[22])};
-  const bool is_message = (result.header.flags & kMessageFlag) != 0;
-  const size_t size = is_message ? DecodeMessage(datagram, prefix, result) : DecodePacket(datagram, prefix, result);
-  if (size == 0) return;
-  result.kind = is_message ? Kind::kMessage : Kind::kPacket;
-  if (!Verify(datagram.first(size))) result.kind = Kind::kForged;
+void TunnelCodec::Sign(uint8_t* datagram, size_t size) const { SignBatch(std::array{std::span(datagram, size)}); }
+
+void TunnelCodec::SignBatch(std::span<const std::span<uint8_t>> datagrams) const {
+  std::array<ByteSpan, kMaxBatchSize> covered;
+  std::array<Pmac::Block, kMaxBatchSize> tags;
+  for (size_t index = 0; index < datagrams.size(); ++index) covered[index] = datagrams[index].subspan(kCoveredOffset);
+  macs_[signing_key_id_]->ComputeTags({covered.data(), datagrams.size()}, tags.data());
+  for (size_t index = 0; index < datagrams.size(); ++index) std::memcpy(&datagrams[index][kTagOffset], &tags[index], kTagSize);
 }
 
-void TunnelCodec::Sign(uint8_t* datagram, size_t size) const {
-  const uint64_t tag = macs_[signing_key_id_]->ComputeTag({datagram + kCoveredOffset, datagram + size});
-  std::memcpy(datagram + kTagOffset, &tag, sizeof(tag));
+TunnelDatagram TunnelCodec::Decode(ByteSpan datagram) const {
+  TunnelDatagram result;
+  DecodeBatch({&datagram, 1}, &result);
+  return result;
 }
 
-bool TunnelCodec::Verify(ByteSpan datagram) const {
-  const Pmac* mac = macs_[datagram[kCoveredOffset]].get();
-  uint64_t tag = 0;
-  std::memcpy(&tag, &datagram[kTagOffset], sizeof(tag));
-  return mac != nullptr && mac->ComputeTag(datagram.subspan(kCoveredOffset)) == tag;
+void TunnelCodec::DecodeBatch(std::span<const ByteSpan> datagrams, TunnelDatagram* results) const {
+  std::array<ByteSpan, kMaxBatchSize> covered;
+  std::array<const Pmac*, kMaxBatchSize> macs;
+  for (size_t index = 0; index < datagrams.size(); ++index) {
+    covered[index] = DecodeUnverified(datagrams[index], results[index]);
+    macs[index] = covered[index].empty() ? nullptr : macs_[covered[index][0]].get();
+  }
+  std::array<Pmac::Block, kMaxBatchSize> tags;
+  for (size_t first = 0, end = 0; first < datagrams.size(); first = end) {
+    while (end < datagrams.size() && macs[end] == macs[first]) ++end;
+    if (macs[first] != nullptr) macs[first]->ComputeTags({&covered[first], end - first}, &tags[first]);
+  }
+  for (size_t index = 0; index < datagrams.size(); ++index) {
+    if (covered[index].empty()) {
+      results[index].kind = Kind::kMalformed;
+    } else if (macs[index] == nullptr || Load<uint64_t>(tags[index].data()) != Load<uint64_t>(&datagrams[index][kTagOffset])) {
+      results[index].kind = Kind::kForged;
+    }
+  }
 }
 
 }  // namespace epochwall::packet

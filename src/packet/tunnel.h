@@ -70,12 +70,18 @@ class TunnelCodec {
   void EncodePacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const;
   // Writes kMessageHeaderSize + body.size() bytes. `body` is at most kMaxMessageBodySize bytes.
   void EncodeMessage(Endpoint sender, uint8_t type, ByteSpan body, uint8_t* output) const;
-  // Overwrites `result`. A datagram with an unknown key ID counts as forged.
-  void Decode(ByteSpan datagram, TunnelDatagram& result) const;
+  // A datagram with an unknown key ID counts as forged.
+  TunnelDatagram Decode(ByteSpan datagram) const;
+
+  // The same for up to kMaxBatchSize datagrams, whose tags are then computed together.
+  static constexpr size_t kMaxBatchSize = 32;
+  void EncodeUnsignedPacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const;
+  void SignBatch(std::span<const std::span<uint8_t>> datagrams) const;
+  void DecodeBatch(std::span<const ByteSpan> datagrams, TunnelDatagram* results) const;
 
  private:
   void Sign(uint8_t* datagram, size_t size) const;
-  bool Verify(ByteSpan datagram) const;
+  
 
   std::string cluster_id_;
   std::array<std::unique_ptr<Pmac>, 256> macs_;  // By key ID.

@@ -25,8 +25,8 @@ TEST(PmacTest, MatchesThePublishedVectors) {
   for (const Pmac::Implementation implementation : Pmac::ListImplementations()) {
     const Pmac mac(key, implementation);
     for (const auto& [size, tag] : vectors)
-      EXPECT_EQ(SwapBigEndian(mac.ComputeTag(ByteSpan(counting).first(size))), tag);
-    EXPECT_EQ(SwapBigEndian(mac.ComputeTag(Bytes(1000))), 0xc2c9fa1d9985f6f0);
+      EXPECT_EQ(Load<uint64_t>(mac.ComputeTag(ByteSpan(counting).first(size)).data()), tag);
+    EXPECT_EQ(Load<uint64_t>(mac.ComputeTag(Bytes(1000)).data()), 0xc2c9fa1d9985f6f0);
   }
 }
 
@@ -45,11 +45,6 @@ TEST(PmacTest, ImplementationsAgreeAtEveryLength) {
 
 class TunnelTest : public testing::Test {
  protected:
-  static TunnelDatagram Decode(const TunnelCodec& decoder, ByteSpan bytes) {
-    TunnelDatagram result;
-    decoder.Decode(bytes, result);
-    return result;
-  }
   Bytes EncodePacket() const {
     Bytes bytes(kPacketHeaderSize + inner.size());
     codec.EncodePacket(header, inner, bytes.data());
@@ -70,18 +65,34 @@ class TunnelTest : public testing::Test {
 TEST_F(TunnelTest, RoundTripsWithPadding) {
   Bytes bytes = EncodePacket();
   bytes.resize(kMaxTunnelDatagramSize, 0xff);
-  TunnelDatagram result = Decode(codec, bytes);
+  TunnelDatagram result = codec.Decode(bytes);
   EXPECT_EQ(result.kind, Kind::kPacket);
   EXPECT_EQ(result.header, header);
   EXPECT_TRUE(std::ranges::equal(result.payload, inner));
 
   bytes = EncodeMessage();
   bytes.resize(100);
-  result = Decode(codec, bytes);
+  result = codec.Decode(bytes);
   EXPECT_EQ(result.kind, Kind::kMessage);
   EXPECT_EQ(result.message_type, 9);
   EXPECT_EQ(result.header.sender, header.sender);
   EXPECT_TRUE(std::ranges::equal(result.payload, AsBytes("body")));
+}
+
+TEST_F(TunnelTest, BatchMayMixKeysAndBadDatagrams) {
+  const std::vector<TunnelKey> both_keys{{4, {2}}, keys[0]};
+  const TunnelCodec rotated("cluster", both_keys);
+  std::vector<Bytes> datagrams(7, EncodePacket());
+  const std::array<std::span<uint8_t>, 2> signed_again{datagrams[1], datagrams[2]};
+  for (const std::span<uint8_t> datagram : signed_again) rotated.EncodeUnsignedPacket(header, inner, datagram.data());
+  rotated.SignBatch(signed_again);
+  datagrams[3].pop_back();
+  datagrams[5].back() ^= 1;
+  std::array<TunnelDatagram, 7> results;
+  rotated.DecodeBatch(std::vector<ByteSpan>(datagrams.begin(), datagrams.end()), results.data());
+  for (size_t index = 0; index < results.size(); ++index) {
+    EXPECT_EQ(results[index].kind, index == 3 ? Kind::kMalformed : index == 5 ? Kind::kForged : Kind::kPacket) << index;
+  }
 }
 
 TEST_F(TunnelTest, StartsWithAGeneveHeaderAndOneCriticalOption) {
@@ -94,18 +105,18 @@ TEST_F(TunnelTest, RejectsEveryFlippedBitAndTruncation) {
     for (size_t bit = 0; bit < bytes.size() * 8; ++bit) {
       Bytes changed = bytes;
       changed[bit / 8] ^= 1 << bit % 8;
-      EXPECT_GE(Decode(codec, changed).kind, Kind::kMalformed) << bit;
-      EXPECT_EQ(Decode(codec, ByteSpan(bytes).first(bit / 8)).kind, Kind::kMalformed) << bit / 8;
+      EXPECT_GE(codec.Decode(changed).kind, Kind::kMalformed) << bit;
+      EXPECT_EQ(codec.Decode(ByteSpan(bytes).first(bit / 8)).kind, Kind::kMalformed) << bit / 8;
     }
   }
 }
 
 TEST_F(TunnelTest, VerifiesOnlyWithTheSameKeyAndCluster) {
   const Bytes bytes = EncodePacket();
-  EXPECT_EQ(Decode({"cluster", std::vector<TunnelKey>{{4, {2}}, keys[0]}}, bytes).kind, Kind::kPacket);
-  EXPECT_EQ(Decode({"cluster", std::vector<TunnelKey>{{3, {2}}}}, bytes).kind, Kind::kForged);
-  EXPECT_EQ(Decode({"cluster", std::vector<TunnelKey>{{4, {1}}}}, bytes).kind, Kind::kForged);
-  EXPECT_EQ(Decode({"other", keys}, bytes).kind, Kind::kForged);
+  EXPECT_EQ(TunnelCodec("cluster", std::vector<TunnelKey>{{4, {2}}, keys[0]}).Decode(bytes).kind, Kind::kPacket);
+  EXPECT_EQ(TunnelCodec("cluster", std::vector<TunnelKey>{{3, {2}}}).Decode(bytes).kind, Kind::kForged);
+  EXPECT_EQ(TunnelCodec("cluster", std::vector<TunnelKey>{{4, {1}}}).Decode(bytes).kind, Kind::kForged);
+  EXPECT_EQ(TunnelCodec("other", keys).Decode(bytes).kind, Kind::kForged);
   EXPECT_THROW(TunnelCodec("cluster", {}), std::invalid_argument);
 }
 

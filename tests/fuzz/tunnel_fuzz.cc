@@ -10,8 +10,7 @@ using namespace epochwall::datapath::testing;
 namespace {
 
 Bytes MutateAndSign(const packet::TunnelCodec& codec, const Bytes& original, FuzzInput& input) {
-  packet::TunnelDatagram datagram;
-  codec.Decode(original, datagram);
+  packet::TunnelDatagram datagram = codec.Decode(original);
   Bytes payload(datagram.payload.begin(), datagram.payload.end());
   for (size_t count = input.ReadBelow(5); count > 0 && !payload.empty(); --count) {
     payload[input.ReadBelow(payload.size())] = input.Read<uint8_t>();

@@ -13,8 +13,10 @@ Table::Table(StateFile& file, uint32_t max_entries, uint64_t seed, absl::Functio
   unchecked_limit_ = GetSlotLimit();
   unchecked_.resize(unchecked_limit_);
   index_.Reserve(unchecked_limit_);
+  constexpr Slot kPrefetchDistance = 16;
   uint64_t digest = 0;
   for (Slot slot = 0; slot < unchecked_limit_; ++slot) {
+    if (const Slot ahead = slot + kPrefetchDistance; ahead < unchecked_limit_ && IsLive(ahead)) PrefetchIndex(Hash(GetKey(ahead)));
     if (IsLive(slot) && AttachEntry(slot)) {
       digest += GetEntry(slot).checksum;
       visit_attached(GetEntry(slot));

@@ -60,6 +60,9 @@ void Outbound::ProcessBatch(std::span<const Datagram> frames) {
   }
   const std::span packets = std::span(batch_).first(packet_count);
   for (const OutboundPacket& packet : packets) table.PrefetchEntry(packet.key);
+  if (core_.tracker.TakeRevalidationHint()) {
+    for (const OutboundPacket& packet : packets) core_.tracker.PrefetchForRevalidation(*packet.port, packet.key);
+  }
   for (const OutboundPacket& packet : packets) {
     if (IsIrregular(packet.ip)) [[unlikely]] {
       ProcessIrregular(*packet.port, packet.ip);

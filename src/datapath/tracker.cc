@@ -100,6 +100,13 @@ std::optional<Judgement> Tracker::Evaluate(const LocalPort& port, Slot slot) con
       {policy::VerdictReason::kAllowed, rules.egress, rules.ingress}, GetEffectiveEpoch(entry), entry.GetPeer()};
 }
 
+void Tracker::PrefetchForRevalidation(const LocalPort& port, const HashedKey& key) const {
+  const Slot slot = table_.Find(key);
+  if (slot == kNoSlot || !IsStale(port, slot)) return;
+  conntrack::PrefetchLine(&table_.GetProvenance(slot).deciding_rules);
+  context_.store.PrefetchPort(table_.GetEntry(slot).remote_port);
+}
+
 Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
   if (IsExpired(slot)) {
     ++context_.counters.expired_connections;
@@ -116,6 +123,7 @@ Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
   if (!IsStale(port, slot) || (EPOCHWALL_IS_MUTANT("mutant_no_revalidation") && had_verdict)) return slot;
 
   ++context_.counters.revalidations;
+ has_revalidated_ = true;
   const std::optional<Judgement> judgement = Reclassify(port, slot);
   if (!judgement) {
     Erase(port, slot);

@@ -42,6 +42,10 @@ class Tracker {
       return slot;
     return Revalidate(port, slot);
   }
+  // True if an entry was reclassified since the last call. More will be, so the next batch should call
+  // PrefetchForRevalidation after Table::PrefetchEntry.
+  bool TakeRevalidationHint() { return std::exchange(has_revalidated_, false); }
+  void PrefetchForRevalidation(const LocalPort& port, const HashedKey& key) const;
   Epoch GetEffectiveEpoch(const Entry& entry) const {
     return std::max(entry.GetVerdictEpoch(), context_.GetAppliedEpoch());
   }
@@ -100,7 +104,8 @@ class Tracker {
   conntrack::StateFile& file_;
   uint32_t clock_;
   Duration clock_fraction_{};
-  bool is_state_file_stale_ = false;
+  bool has_revalidated_ = false;
+ bool is_state_file_stale_ = false;
   bool are_restored_entries_stale_ = false;
   conntrack::Table table_;
   absl::flat_hash_map<Slot, PendingReversal> reversals_;

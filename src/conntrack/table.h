@@ -35,7 +35,7 @@ class Table {
   static size_t GetMaxSegmentCount(uint32_t max_entries) { return max_entries / (kSlotsPerSegment - 1) + 1; }
 
   HashedKey Hash(const Key& key) const { return {key, hasher_.HashKey(key)}; }
-  // A batch calls each of these three for all of its keys before the next, so that the cache misses overlap.
+  // A batch calls these three in order, some packets apart, so that the cache misses overlap.
   void PrefetchIndex(const HashedKey& key) const { index_.Prefetch(key.hash); }
   void PrefetchEntry(const HashedKey& key) const {
     const Slot slot = index_.Find(key.hash, [](Slot) { return true; });

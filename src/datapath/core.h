@@ -29,6 +29,23 @@ struct Core {
   PeerLeases peer_leases{context};
 };
 
+// The index cells of `packets` are on their way. Loads each entry, and what revalidating it reads, some packets ahead.
+template <typename Packet, typename Function>
+void ProcessWithPrefetch(Tracker& tracker, std::span<Packet> packets, Function process) {
+  constexpr size_t kEntryDistance = 16;
+  constexpr size_t kRevalidationDistance = 6;
+  const bool expects_stale_entries = tracker.TakeRevalidationHint();
+  for (const Packet& packet : packets.first(std::min(kEntryDistance, packets.size()))) tracker.table().PrefetchEntry(packet.key);
+  for (size_t index = 0; index < packets.size(); ++index) {
+    if (index + kEntryDistance < packets.size()) tracker.table().PrefetchEntry(packets[index + kEntryDistance].key);
+    if (expects_stale_entries && index + kRevalidationDistance < packets.size()) {
+      const Packet& ahead = packets[index + kRevalidationDistance];
+      if (ahead.port != nullptr) tracker.PrefetchForRevalidation(*ahead.port, ahead.key);
+    }
+    process(packets[index]);
+  }
+}
+
 // The header carries the L4 fields that a later fragment lacks.
 inline void CopyFlowToHeader(const packet::Tuple& tuple, packet::PacketHeader& header) {
   header.src_port = tuple.ports.src_port;

@@ -37,13 +37,7 @@ void Inbound::ProcessBatch(std::span<const Datagram> datagrams, MessageHandler h
     }
   }
   const std::span packets = std::span(batch_).first(packet_count);
-  for (const InboundPacket& packet : packets) table.PrefetchEntry(packet.key);
-  if (core_.tracker.TakeRevalidationHint()) {
-    for (const InboundPacket& packet : packets) {
-      if (packet.port != nullptr) core_.tracker.PrefetchForRevalidation(*packet.port, packet.key);
-    }
-  }
-  for (const InboundPacket& packet : packets) Process(packet);
+  ProcessWithPrefetch(core_.tracker, packets, [&](const InboundPacket& packet) { Process(packet); });
   if (!packets.empty()) core_.peer_leases.NoteActivePeer(packets.back().header.sender);
 }
 

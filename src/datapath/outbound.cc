@@ -59,17 +59,10 @@ void Outbound::ProcessBatch(std::span<const Datagram> frames) {
     ++packet_count;
   }
   const std::span packets = std::span(batch_).first(packet_count);
-  for (const OutboundPacket& packet : packets) table.PrefetchEntry(packet.key);
-  if (core_.tracker.TakeRevalidationHint()) {
-    for (const OutboundPacket& packet : packets) core_.tracker.PrefetchForRevalidation(*packet.port, packet.key);
-  }
-  for (const OutboundPacket& packet : packets) {
-    if (IsIrregular(packet.ip)) [[unlikely]] {
-      ProcessIrregular(*packet.port, packet.ip);
-    } else {
-      Process(packet);
-    }
-  }
+  ProcessWithPrefetch(core_.tracker, packets, [&](const OutboundPacket& packet) {
+    if (IsIrregular(packet.ip)) [[unlikely]] return ProcessIrregular(*packet.port, packet.ip);
+    Process(packet);
+  });
 }
 
 bool Outbound::Parse(const Datagram& frame, OutboundPacket& packet) {

@@ -144,7 +144,10 @@ void TunnelCodec::EncodeMessage(Endpoint sender, uint8_t type, ByteSpan body, ui
   Sign(output, kMessageHeaderSize + body.size());
 }
 
-void TunnelCodec::Sign(uint8_t* datagram, size_t size) const { SignBatch(std::array{std::span(datagram, size)}); }
+void TunnelCodec::Sign(uint8_t* datagram, size_t size) const {
+ const Pmac::Block tag = macs_[signing_key_id_]->ComputeTag({datagram + kCoveredOffset, datagram + size});
+ std::memcpy(datagram + kTagOffset, &tag, kTagSize);
+}
 
 void TunnelCodec::SignBatch(std::span<const std::span<uint8_t>> datagrams) const {
   std::array<ByteSpan, kMaxBatchSize> covered;

@@ -74,7 +74,7 @@ class TunnelCodec {
   TunnelDatagram Decode(ByteSpan datagram) const;
 
   // The same for up to kMaxBatchSize datagrams, whose tags are then computed together.
-  static constexpr size_t kMaxBatchSize = 32;
+  static constexpr size_t kMaxBatchSize = 64;
   void EncodeUnsignedPacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const;
   void SignBatch(std::span<const std::span<uint8_t>> datagrams) const;
   void DecodeBatch(std::span<const ByteSpan> datagrams, TunnelDatagram* results) const;

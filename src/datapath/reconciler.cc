@@ -78,24 +78,47 @@ MergeResult Reconciler::Create(LocalPort& port, const HashedKey& key, Slot old_s
   return {slot, {DropReason::kTableFull}};
 }
 
+bool Reconciler::IsBetterCopy(Slot slot, const Claim& claim, uint32_t age_seconds) const {
+  const Entry& entry = tracker_.table().GetEntry(slot);
+  if (entry.remote_port == claim.remote_port && !IsSameConnection(entry, claim)) return WinsOrientation(claim, entry);
+  if (claim.birth != entry.birth) return claim.birth > entry.birth;
+  const bool is_further_on = claim.Has(Entry::kEstablished) && !entry.HasAny(Entry::kEstablished);
+  return age_seconds == 0 && (is_further_on || tracker_.IsStaleCopy(slot));
+}
+
+// A record is from before its port was bound in this process, so a SYN seen since is later, whatever the births say.
+// The outcome is the same as if the record had arrived first. Returns false if the entry is not such a SYN's.
+bool Reconciler::RestoreBesideNewSyn(LocalPort& port, const HashedKey& key, Slot slot, const Claim& claim) {
+  conntrack::Table& table = tracker_.table();
+  Entry& entry = table.GetEntry(slot);
+  const Epoch admission_epoch = table.GetProvenance(slot).admission_epoch;
+  const bool is_new = !table.IsUnchecked(slot) && !entry.HasAny(Entry::kRestored) && admission_epoch >= port.bound_epoch;
+  if (!is_new || entry.GetProtocol() != IPPROTO_TCP || entry.remote_port != claim.remote_port || IsSameConnection(entry, claim)) {
+    return false;
+  }
+  const uint64_t birth = std::max<uint64_t>(entry.birth, claim.birth + 1);
+  if (entry.HasAny(Entry::kSawSynAck)) {
+    SetConfirmed(slot, entry, birth);
+    return true;
+  }
+  if (entry.HasAny(Entry::kEstablished)) return false;
+  const Claim reversal{entry.remote_port, static_cast<uint16_t>(entry.flags & Entry::kInitiator), birth, admission_epoch,
+                       entry.IsAllowed() ? tracker_.GetEffectiveEpoch(entry) : 0, entry.GetPeer()};
+  tracker_.SetPendingReversal(tracker_.Install(port, key, slot, claim, {}), reversal);
+  return true;
+}
+
 void Reconciler::Restore(const conntrack::Record& record, uint32_t age_seconds) {
   if (age_seconds > conntrack::GetTimeoutSeconds({.kind = record.key.kind, .flags = record.flags})) return;
-  conntrack::Table& table = tracker_.table();
   LocalPort& port = ports_.FindOrCreate(record.key.port, tracker_.clock());
-  const HashedKey key = table.Hash(record.key);
-  const Claim claim{record.remote_port, static_cast<uint16_t>(record.flags | Entry::kRestored), record.birth,
-                    record.admission_epoch};
-  const Slot slot = table.Find(key);
+  const HashedKey key = tracker_.table().Hash(record.key);
+  const auto flags = static_cast<uint16_t>((record.flags | Entry::kRestored) & ~Entry::kSawSynAck);
+  const Claim claim{record.remote_port, flags, record.birth, record.admission_epoch};
+  const Slot slot = tracker_.table().Find(key);
   if (slot == kNoSlot) {
     if (tracker_.CheckCapacity(port, false)) return;
   } else if (!tracker_.IsExpired(slot)) {
-    const Entry& entry = table.GetEntry(slot);
-    const bool is_reversed = entry.remote_port == claim.remote_port && !IsSameConnection(entry, claim);
-    const bool is_further_on =
-        claim.birth == entry.birth && !is_reversed && (claim.flags & ~entry.flags & Entry::kEstablished) != 0;
-    const bool is_fresher_copy =
-        age_seconds == 0 && ((tracker_.IsStaleCopy(slot) && claim.birth == entry.birth) || is_further_on);
-    if (!is_fresher_copy && !(is_reversed ? WinsOrientation(claim, entry) : claim.birth > entry.birth)) return;
+    if (RestoreBesideNewSyn(port, key, slot, claim) || !IsBetterCopy(slot, claim, age_seconds)) return;
   }
   if (tracker_.Install(port, key, slot, claim, {}) != kNoSlot) ++context_.counters.restored_connections;
 }

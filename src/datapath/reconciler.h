@@ -7,7 +7,7 @@
 //   both are guessed       the earlier wins: the later one is its reply
 //   neither is guessed     the later wins: the tuple was reused, and the earlier one is left over
 //
-// See journal/orientation.md.
+// Where a TCP handshake shows the order, births are raised to agree with it. See journal/orientation.md.
 #pragma once
 
 #include "conntrack/record.h"
@@ -51,6 +51,8 @@ class Reconciler {
 
   void SetConfirmed(Slot slot, Entry& entry, uint64_t birth);
   void AdoptStamp(Slot slot, Entry& entry, const Claim& claim);
+  bool IsBetterCopy(Slot slot, const Claim& claim, uint32_t age_seconds) const;
+  bool RestoreBesideNewSyn(LocalPort& port, const HashedKey& key, Slot slot, const Claim& claim);
   MergeResult Create(LocalPort& port, const HashedKey& key, Slot old_slot, const Claim& claim);
 
   Context& context_;

@@ -245,6 +245,49 @@ TEST_P(TcpMigrationTest, EntriesLeftFromAnEarlierStayDecideNothing) {
   EXPECT_FALSE(PassesToClient());
 }
 
+// Both ends are wiped, and a reversed SYN comes before their backups do.
+class LateRestoreTest : public RecoveryTest {
+ protected:
+  void SendSynBeforeRestore(Duration clock_step) {
+    AllowReverse();
+    ASSERT_TRUE(Connect());
+    fleet.Run(100ms);
+    LoseBackupTraffic();
+    for (const size_t index : {0, 1}) fleet.GetHost(index).wall_clock_error = clock_step;
+    WipeAndStart({client.host_index, server.host_index});
+    ASSERT_TRUE(PassesToClient(packet::kTcpSyn));
+  }
+  void FinishRestore() {
+    fleet.filter = nullptr;
+    fleet.Run(2s);
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(LateRestoreTest, scenario.is_tcp);
+
+TEST_P(LateRestoreTest, CompletedHandshakeBeatsARecordWithALaterBirth) {
+  SendSynBeforeRestore(-1h);
+  ASSERT_TRUE(PassesToServer(packet::kTcpSyn | packet::kTcpAck));
+  FinishRestore();
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_FALSE(PassesToClient());
+  EXPECT_FALSE(PassesToServer());
+}
+
+TEST_P(LateRestoreTest, HandshakeCompletesAfterTheRecordArrives) {
+  SendSynBeforeRestore(-1h);
+  FinishRestore();
+  ASSERT_TRUE(PassesToServer(packet::kTcpSyn | packet::kTcpAck));
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_FALSE(PassesToClient());
+}
+
+TEST_P(LateRestoreTest, StraySynDoesNotDisplaceTheRecord) {
+  SendSynBeforeRestore(0s);
+  FinishRestore();
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_TRUE(PassesToClient());
+}
+
 class SameHostBackupTest : public RecoveryTest {};
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(SameHostBackupTest, scenario.is_same_host && !scenario.is_ipv6);
 

@@ -116,7 +116,7 @@ Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
   Entry& entry = table_.GetEntry(slot);
   if (table_.IsUnchecked(slot)) {
     table_.SetChecked(slot);
-    entry.flags |= Entry::kRestored;
+    entry.flags = (entry.flags | Entry::kRestored) & ~Entry::kSawSynAck;
     entry.SetVerdict(false, 0);
   }
   const bool had_verdict = entry.GetVerdictEpoch() != 0;
@@ -167,8 +167,7 @@ Slot Tracker::Install(LocalPort& port, const HashedKey& key, Slot old_slot, cons
   if (judgement.epoch != 0) SetVerdict(entry, judgement.IsAllowed(), GetCacheableEpoch(judgement));
   entry.SetPeer(judgement.peer);
   const conntrack::RulePair rules = GetRules(judgement);
-  const Slot slot =
-      table_.Insert(key, entry, {claim.admission_epoch, judgement.IsAllowed() ? rules : conntrack::RulePair{}, rules});
+  const Slot slot = table_.Insert(key, entry, judgement.IsAllowed() ? conntrack::Provenance{judgement.epoch, rules, rules} : conntrack::Provenance{claim.admission_epoch, {}, rules});
   if (slot != kNoSlot) CountEntry(port);
   return slot;
 }

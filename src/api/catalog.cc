@@ -270,14 +270,6 @@ std::vector<proto::Host> Catalog::ListHosts() const {
   return hosts;
 }
 
-std::vector<HostNumber> Catalog::ListTenantHosts(TenantId tenant) const {
-  std::vector<HostNumber> hosts;
-  for (const uint64_t host : state_->store.GetIndex().ListValues(Index::kProjectHost, ToNumber(tenant))) {
-    hosts.push_back(HostNumber{host});
-  }
-  return hosts;
-}
-
 std::optional<Caller> Catalog::Authenticate(const HttpRequest& request, WallTime now) const {
   return state_->Authenticate(request, now);
 }
@@ -306,11 +298,6 @@ std::vector<proto::Resource> Catalog::FindResourcesByName(const Caller& caller, 
     resources.push_back(state_->store.GetResource(number));
   }
   return resources;
-}
-
-std::optional<proto::Resource> Catalog::FindPortByFixedIp(const Caller& caller, NetworkId network,
-                                                          const IpAddress& address) const {
-  return FindResource(caller, state_->store.GetIndex().GetAllocations().FindOwner(ToNumber(network), address));
 }
 
 }  // namespace epochwall::api

@@ -96,8 +96,6 @@ class Catalog {
   std::vector<proto::ScopeDelta> ExportSnapshots() const;
   proto::RelaySet GetRelays() const;
   std::vector<proto::Host> ListHosts() const;
-  // The hosts on which `tenant` has a port, in ascending order.
-  std::vector<HostNumber> ListTenantHosts(TenantId tenant) const;
 
   // Checks X-Auth-Token. On failure, answer with MakeUnauthorizedResponse() of api/api_error.h.
   std::optional<Caller> Authenticate(const HttpRequest& request, WallTime now) const;
@@ -108,8 +106,6 @@ class Catalog {
   std::optional<proto::Resource> FindResource(const Caller& caller, ResourceKind kind, std::string_view id) const;
   std::vector<proto::Resource> FindResourcesByName(const Caller& caller, ResourceKind kind,
                                                    std::string_view name) const;
-  std::optional<proto::Resource> FindPortByFixedIp(const Caller& caller, NetworkId network,
-                                                   const IpAddress& address) const;
 
  private:
   struct State;

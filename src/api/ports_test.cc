@@ -129,8 +129,6 @@ TEST_F(PortTest, MigrationNamesThePreviousHosts) {
   EXPECT_THAT(GetOnlyChange().put_port().previous_hosts(), testing::ElementsAre(first_host));
   Bind("host-0");
   EXPECT_THAT(GetOnlyChange().put_port().previous_hosts(), testing::ElementsAre(second_host));
-  EXPECT_THAT(catalog_.GetCatalog().ListTenantHosts(TenantId{catalog_.GetLastRecord().deltas(0).scope()}),
-              testing::ElementsAre(HostNumber{first_host}));
 }
 
 TEST_F(PortTest, OnlyEnforcedFieldsProduceDeltas) {

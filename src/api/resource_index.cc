@@ -42,10 +42,7 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
       const proto::PortResource& port = resource->port();
       add(Index::kReference, port.network().number(), kind);
       add(Index::kUniqueKey, port.network().number(), HashText(port.mac_address()));
-      if (port.has_host()) {
-        add(Index::kReference, port.host().number(), kind);
-        add(Index::kProjectHost, resource->project().number(), port.host().number());
-      }
+      if (port.has_host()) add(Index::kReference, port.host().number(), kind);
       for (const auto& fixed_ip : port.fixed_ips()) add(Index::kReference, fixed_ip.subnet().number(), kind);
       for (const auto& group : port.security_groups()) add(Index::kReference, group.number(), kind);
       break;
@@ -114,16 +111,6 @@ std::vector<uint64_t> ResourceIndex::List(Index index, uint64_t owner, std::opti
     numbers.push_back(entry->number);
   }
   return numbers;
-}
-
-std::vector<uint64_t> ResourceIndex::ListValues(Index index, uint64_t owner) const {
-  const auto& entries = indexes_[static_cast<size_t>(index)];
-  std::vector<uint64_t> values;
-  for (auto entry = entries.lower_bound({owner, 0, 0}); entry != entries.end() && entry->owner == owner;
-       entry = entries.upper_bound({owner, entry->value, UINT64_MAX})) {
-    values.push_back(entry->value);
-  }
-  return values;
 }
 
 uint64_t ResourceIndex::FindFirst(Index index, uint64_t owner, uint64_t value) const {

@@ -26,7 +26,6 @@ enum class Index : uint8_t {
   kProject,      // (kind, project)
   kName,         // (hash of the kind and name, project)
   kReference,    // (network, subnet, host or security group; kind of the subnet, port or rule that belongs to it)
-  kProjectHost,  // (project, host): ports
   kRemote,       // (security group or address group, 0): rules that match it
   kUniqueKey,    // (security group, rule match), (network, MAC), (0, tunnel address), (0, token digest), hashed
   kCount,
@@ -45,7 +44,6 @@ class ResourceIndex {
 
   // Ordered by value, then number. An absent `value` matches all.
   std::vector<uint64_t> List(Index index, uint64_t owner, std::optional<uint64_t> value) const;
-  std::vector<uint64_t> ListValues(Index index, uint64_t owner) const;
   // Returns 0 if there is none.
   uint64_t FindFirst(Index index, uint64_t owner, uint64_t value) const;
   // `owner` is a project or, for rules, also a security group.

@@ -141,7 +141,6 @@ class Fleet {
   }
   Host& GetHost(size_t index) { return hosts_[index]; }
   Datapath& GetDatapath(size_t index) { return *hosts_[index].datapath; }
-  size_t GetHostCount() const { return hosts_.size(); }
 
   Config config{.cluster_id = "test", .keys = {{1, {42}}}};
   Duration latency = 1ms;

@@ -61,6 +61,4 @@ std::vector<ScopeId> Store::ListScopesOfHost(HostNumber host) const { return sta
 
 std::vector<HostNumber> Store::ListHostsOfScope(ScopeId scope) const { return state_->subscriptions.ListHosts(scope); }
 
-bool Store::IsSubscribed(HostNumber host, ScopeId scope) const { return state_->subscriptions.Contains(host, scope); }
-
 }  // namespace epochwall::policy

@@ -112,10 +112,9 @@ class Store {
   // A SNAPSHOT whose bytes depend only on the scope's content; a REMOVAL if the scope is not held.
   proto::ScopeDelta ExportScope(ScopeId id) const;
 
-  // Role::kDistribute only. Every host also holds ScopeId::kCluster, which these three leave out.
+  // Role::kDistribute only. Every host also holds ScopeId::kCluster, which these two leave out.
   std::vector<ScopeId> ListScopesOfHost(HostNumber host) const;
   std::vector<HostNumber> ListHostsOfScope(ScopeId scope) const;
-  bool IsSubscribed(HostNumber host, ScopeId scope) const;
 
  private:
   struct State;

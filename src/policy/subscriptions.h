@@ -28,7 +28,6 @@ class Subscriptions {
 
   std::vector<ScopeId> ListScopes(HostNumber host) const;
   std::vector<HostNumber> ListHosts(ScopeId scope) const;
-  bool Contains(HostNumber host, ScopeId scope) const { return by_host_.contains({host, scope}); }
 
  private:
   void CountSubscription(HostNumber host, ScopeId scope, int difference);

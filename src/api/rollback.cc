@@ -49,7 +49,7 @@ void RestoreResource(Edit& edit, const proto::ResourceChange& change) {
 }
 
 // Returns false if the change is of a kind that a rollback leaves alone.
-bool Revert(Edit& edit, const proto::ResourceChange& change) {
+bool RevertChange(Edit& edit, const proto::ResourceChange& change) {
   if (IsRestorable(GetSubject(change))) {
     RestoreResource(edit, change);
     return true;
@@ -107,7 +107,7 @@ proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
   }
   std::vector<const proto::ResourceChange*> reverted;
   for (const auto& [number, change] : changes) {
-    if (Revert(edit, change)) reverted.push_back(&change);
+    if (RevertChange(edit, change)) reverted.push_back(&change);
   }
   json::array summaries;
   for (const proto::ResourceChange* change : reverted) {

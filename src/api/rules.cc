@@ -7,6 +7,7 @@
 #include "absl/strings/ascii.h"
 #include "api/api_error.h"
 #include "api/protocols.h"
+#include "common/ip_protocol.h"
 #include "api/quotas.h"
 #include "api/rendering.h"
 #include "api/resource_type.h"
@@ -70,7 +71,7 @@ void ReadPortRange(FieldReader& fields, proto::Rule& rule) {
   };
   if (!rule.has_protocol()) {
     refuse("SecurityGroupProtocolRequiredWithPorts", "a port range needs a protocol");
-  } else if (IsOneOf(rule.protocol(), {IPPROTO_TCP, IPPROTO_UDP, IPPROTO_UDPLITE, IPPROTO_SCTP, IPPROTO_DCCP})) {
+  } else if (HasPorts(rule.protocol())) {
     if (minimum == 0 || maximum == 0) refuse("SecurityGroupInvalidPortValue", "0 is not a port");
     if (!minimum || !maximum || *minimum > *maximum) {
       refuse("SecurityGroupInvalidPortRange", "both are required, and the minimum must not exceed the maximum");

@@ -42,11 +42,6 @@ void RunAction(const Arguments& arguments) {
   fmt::print("Restored epoch {} as epoch {} (generation {})\n", backup.epoch(), epoch, GetGeneration(epoch));
 }
 
-int ReportError(const std::exception& error, ExitCode exit_code) {
-  fmt::print(stderr, "epochwall: {}\n", error.what());
-  return static_cast<int>(exit_code);
-}
-
 int RunProgram(int argc, char** argv) {
   CLI::App app("Saves or restores the policy in etcd. See `epochwall backup` and `epochwall restore`.");
   Arguments arguments;
@@ -61,12 +56,8 @@ int RunProgram(int argc, char** argv) {
   try {
     RunAction(arguments);
     return 0;
-  } catch (const CommandError& error) {
-    return ReportError(error, error.exit_code());
-  } catch (const std::invalid_argument& error) {
-    return ReportError(error, ExitCode::kUsage);
   } catch (const std::exception& error) {
-    return ReportError(error, ExitCode::kFailure);
+    return static_cast<int>(ReportCommandError(error));
   }
 }
 

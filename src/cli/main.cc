@@ -1,6 +1,4 @@
 // The `epochwall` command. Each component registers its own subcommands.
-#include <fmt/format.h>
-
 #include <CLI/CLI.hpp>
 
 #include "attach/commands.h"
@@ -18,11 +16,6 @@ constexpr char kExitCodeHelp[] =
     "Exit codes: 0 success; 1 refused, or a check found a problem; 2 bad arguments or input file;\n"
     "3 no answer (whether a write took effect is unknown); 4 committed, but not enforced in time.";
 
-ExitCode ReportError(const std::exception& error, ExitCode exit_code) {
-  fmt::print(stderr, "epochwall: {}\n", error.what());
-  return exit_code;
-}
-
 ExitCode RunCommand(int argc, char** argv) {
   RaiseDescriptorLimit();
   CLI::App app("Epochwall: an overlay network whose stateful firewall changes rules under live traffic.", "epochwall");
@@ -39,12 +32,8 @@ ExitCode RunCommand(int argc, char** argv) {
     return ExitCode::kSuccess;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kUsage;
-  } catch (const CommandError& error) {
-    return ReportError(error, error.exit_code());
-  } catch (const std::invalid_argument& error) {
-    return ReportError(error, ExitCode::kUsage);
   } catch (const std::exception& error) {
-    return ReportError(error, ExitCode::kFailure);
+    return ReportCommandError(error);
   }
 }
 

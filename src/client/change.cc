@@ -10,7 +10,7 @@ namespace epochwall::client {
 namespace {
 
 constexpr size_t kMaxPrintedAddressCount = 10;
-constexpr std::string_view kBookkeepingFields[] = {"epoch", "revision_number", "updated_at"};
+constexpr std::string_view kMetadataFields[] = {"epoch", "revision_number", "updated_at"};
 
 std::string DescribeSubject(const json::value& change, const GroupNames& names) {
   const std::string type = GetText(change, "type");
@@ -35,7 +35,7 @@ std::vector<std::string> DescribeDetails(const json::value& change, const GroupN
   if (change.at("before").is_object() && change.at("after").is_object()) {
     for (const auto& [field, after] : change.at("after").as_object()) {
       const json::value* const before = change.at("before").as_object().if_contains(field);
-      if (!before || *before == after || std::ranges::count(kBookkeepingFields, std::string_view(field)) > 0) continue;
+      if (!before || *before == after || std::ranges::count(kMetadataFields, std::string_view(field)) > 0) continue;
       lines.push_back(fmt::format("{}: {} -> {}", std::string_view(field), FormatValue(*before, field, names),
                                   FormatValue(after, field, names)));
     }

@@ -6,6 +6,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "api/protocols.h"
+#include "common/ip_protocol.h"
 #include "client/api_client.h"
 #include "client/output.h"
 #include "policy/model.h"
@@ -32,7 +33,7 @@ const RemoteField& GetRemoteField(Remote kind) { return *std::ranges::find(kRemo
 
 bool IsIcmp(const RuleSpec& rule) { return rule.protocol && policy::IsIcmp(*rule.protocol); }
 
-void Canonicalize(RuleSpec& rule) {
+void CanonicalizeRule(RuleSpec& rule) {
   if (rule.is_ipv6 && rule.protocol == policy::kProtocolIcmp) rule.protocol = policy::kProtocolIcmpV6;
   if (rule.remote_kind == Remote::kPrefix && rule.remote.ends_with("/0")) {
     rule.remote_kind = Remote::kAny;
@@ -68,7 +69,7 @@ class RuleParser {
       if (is_ipv6_.value_or(is_ipv6) != is_ipv6) continue;
       rules.push_back(rule_);
       rules.back().is_ipv6 = is_ipv6;
-      Canonicalize(rules.back());
+      CanonicalizeRule(rules.back());
     }
     return rules;
   }
@@ -133,7 +134,7 @@ class RuleParser {
 
   void ReadPortRange() {
     if (!Find("dst_port")) return;
-    if (!rule_.protocol || !policy::HasPorts(*rule_.protocol)) Fail("dst_port", "needs a protocol that has ports");
+    if (!rule_.protocol || !HasPorts(*rule_.protocol)) Fail("dst_port", "needs a protocol that has ports");
     const std::string text = GetTrimmed("dst_port");
     const size_t separator = text.find_first_of(":-");
     uint32_t first = 0;
@@ -200,7 +201,7 @@ RuleSpec ParseNeutronRule(const json::value& rule) {
     spec.remote_kind = field.kind;
     spec.remote = field.kind == Remote::kPrefix ? IpPrefix::Parse(remote).value().ToString() : remote;
   }
-  Canonicalize(spec);
+  CanonicalizeRule(spec);
   return spec;
 }
 

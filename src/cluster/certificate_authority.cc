@@ -20,7 +20,7 @@ constexpr int kNodeLifetimeDays = 365;
 // A certificate is valid from the day before its issue, for machines whose clocks are behind.
 constexpr int kBackdateDays = 1;
 
-void Check(bool succeeded, const char* operation) {
+void CheckOpenSslResult(bool succeeded, const char* operation) {
   if (succeeded) return;
   const char* reason = ERR_reason_error_string(ERR_get_error());
   throw std::runtime_error(fmt::format("OpenSSL failed to {}: {}", operation, reason ? reason : "unknown reason"));
@@ -28,7 +28,7 @@ void Check(bool succeeded, const char* operation) {
 
 template <typename Object, typename Result>
 std::shared_ptr<Object> TakeOwnership(Object* object, Result (*release)(Object*), const char* operation) {
-  Check(object != nullptr, operation);
+  CheckOpenSslResult(object != nullptr, operation);
   return {object, release};
 }
 
@@ -37,15 +37,15 @@ std::shared_ptr<Object> TakeOwnership(Object* object, Result (*release)(Object*)
 std::shared_ptr<EVP_PKEY> GenerateKey() {
   const auto curve_key = TakeOwnership(EC_KEY_new_by_curve_name(NID_X9_62_prime256v1), EC_KEY_free, "allocate a key");
   auto key = TakeOwnership(EVP_PKEY_new(), EVP_PKEY_free, "allocate a key");
-  Check(EC_KEY_generate_key(curve_key.get()) && EVP_PKEY_set1_EC_KEY(key.get(), curve_key.get()), "generate a key");
+  CheckOpenSslResult(EC_KEY_generate_key(curve_key.get()) && EVP_PKEY_set1_EC_KEY(key.get(), curve_key.get()), "generate a key");
   return key;
 }
 
 std::string FormatPem(X509* certificate, EVP_PKEY* key) {
   const auto output = TakeOwnership(BIO_new(BIO_s_mem()), BIO_free, "allocate a buffer");
-  Check(PEM_write_bio_X509(output.get(), certificate), "encode a certificate");
+  CheckOpenSslResult(PEM_write_bio_X509(output.get(), certificate), "encode a certificate");
   if (key != nullptr) {
-    Check(PEM_write_bio_ECPrivateKey(output.get(), EVP_PKEY_get0_EC_KEY(key), nullptr, nullptr, 0, nullptr, nullptr),
+    CheckOpenSslResult(PEM_write_bio_ECPrivateKey(output.get(), EVP_PKEY_get0_EC_KEY(key), nullptr, nullptr, 0, nullptr, nullptr),
           "encode a key");
   }
   char* data = nullptr;
@@ -60,7 +60,7 @@ std::shared_ptr<X509> CreateCertificate(const CertificateSubject& subject, EVP_P
     return X509_NAME_add_entry_by_txt(X509_get_subject_name(raw), field, MBSTRING_UTF8,
                                       reinterpret_cast<const unsigned char*>(value.c_str()), -1, -1, 0);
   };
-  Check(X509_set_version(raw, X509_VERSION_3) &&
+  CheckOpenSslResult(X509_set_version(raw, X509_VERSION_3) &&
             ASN1_INTEGER_set_uint64(X509_get_serialNumber(raw), GenerateRandomNumber()) &&
             X509_time_adj_ex(X509_getm_notBefore(raw), -kBackdateDays, 0, nullptr) &&
             X509_time_adj_ex(X509_getm_notAfter(raw), lifetime_days, 0, nullptr) &&
@@ -74,11 +74,11 @@ void AddExtension(X509* certificate, X509* issuer, int extension_id, const std::
   X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
   const auto extension = TakeOwnership(X509V3_EXT_conf_nid(nullptr, &context, extension_id, value.c_str()),
                                        X509_EXTENSION_free, "build a certificate extension");
-  Check(X509_add_ext(certificate, extension.get(), -1), "add a certificate extension");
+  CheckOpenSslResult(X509_add_ext(certificate, extension.get(), -1), "add a certificate extension");
 }
 
-void Sign(X509* certificate, X509* issuer, EVP_PKEY* issuer_key) {
-  Check(X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
+void SignCertificate(X509* certificate, X509* issuer, EVP_PKEY* issuer_key) {
+  CheckOpenSslResult(X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
             X509_sign(certificate, issuer_key, EVP_sha256()),
         "sign a certificate");
 }
@@ -94,7 +94,7 @@ std::string CertificateAuthority::GenerateIdentity(const std::string& cluster_id
   AddExtension(raw, raw, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   AddExtension(raw, raw, NID_key_usage, "critical,keyCertSign,cRLSign");
   AddExtension(raw, raw, NID_subject_key_identifier, "hash");
-  Sign(raw, raw, key.get());
+  SignCertificate(raw, raw, key.get());
   return FormatPem(raw, key.get());
 }
 
@@ -121,7 +121,7 @@ std::string CertificateAuthority::IssueIdentity(const CertificateSubject& subjec
   if (!subject.alternative_names.empty()) {
     AddExtension(raw, issuer, NID_subject_alt_name, fmt::to_string(fmt::join(subject.alternative_names, ",")));
   }
-  Sign(raw, issuer, key_.get());
+  SignCertificate(raw, issuer, key_.get());
   return FormatPem(raw, key.get());
 }
 

@@ -24,4 +24,7 @@ class CommandError : public std::runtime_error {
   ExitCode exit_code_;
 };
 
+// Prints `error` to stderr and returns its exit code. std::invalid_argument means kUsage.
+ExitCode ReportCommandError(const std::exception& error);
+
 }  // namespace epochwall

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "datapath/context.h"
-#include "lease/nonce_book.h"
+#include "lease/nonce_table.h"
 
 namespace epochwall::datapath {
 
@@ -34,7 +34,7 @@ class PeerLeases {
   void SendRequest(Endpoint peer);
 
   Context& context_;
-  lease::NonceBook nonces_;
+  lease::NonceTable nonces_;
   std::array<Cell, 7> cells_;  // Recent peers, direct-mapped.
   std::vector<Endpoint> fallback_peers_;
   size_t round_count_ = 0;

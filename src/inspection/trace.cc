@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "api/protocols.h"
+#include "common/ip_protocol.h"
 #include "api/rendering.h"
 #include "inspection/handlers.h"
 #include "inspection/renderer.h"
@@ -60,7 +61,7 @@ proto::FiveTuple ReadTuple(const Inspection& inspection, const proto::Resource& 
   const std::optional<uint32_t> icmp_type = inspection.FindInteger("icmp_type", UINT8_MAX);
   const std::optional<uint32_t> icmp_code = inspection.FindInteger("icmp_code", UINT8_MAX);
   const std::string protocol_name = api::FormatProtocol(protocol);
-  if (dst_port.has_value() != policy::HasPorts(protocol)) {
+  if (dst_port.has_value() != HasPorts(protocol)) {
     api::ThrowInvalidInput("protocol", protocol_name, dst_port ? "has no dst_port" : "requires dst_port");
   }
   if (policy::IsIcmp(protocol)) {

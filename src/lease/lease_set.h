@@ -25,7 +25,7 @@ struct Lease {
   bool operator==(const Lease&) const = default;
 };
 
-// A lease in transit. The requester turns it back into a Lease with NonceBook::Redeem.
+// A lease in transit. The requester turns it back into a Lease with NonceTable::Redeem.
 struct Grant {
   Epoch epoch = 0;
   Duration remaining{};

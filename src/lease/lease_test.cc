@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "lease/lease_set.h"
-#include "lease/nonce_book.h"
+#include "lease/nonce_table.h"
 #include "lease/timings.h"
 
 namespace epochwall::lease {
@@ -61,25 +61,25 @@ TEST(LeaseSetTest, NeverExceedsTheLeasesAddedAndKeepsTheNewestWhenFull) {
   }
 }
 
-TEST(NonceBookTest, LeaseCountsFromTheRequestLessDrift) {
-  NonceBook nonces(1);
+TEST(NonceTableTest, LeaseCountsFromTheRequestLessDrift) {
+  NonceTable nonces(1);
   const uint64_t nonce = nonces.Issue(kStart);
   EXPECT_EQ(nonces.Redeem(kStart + 700ms, nonce, {4, 1s}), (Lease{4, kStart + 998ms}));
   EXPECT_FALSE(nonces.Redeem(kStart + 700ms, nonce, {4, 1s}));
   EXPECT_FALSE(nonces.Redeem(kStart + 1s, nonces.Issue(kStart), {4, 1s}));
 }
 
-TEST(NonceBookTest, RejectsForeignAndOverwrittenNonces) {
-  NonceBook nonces(1);
+TEST(NonceTableTest, RejectsForeignAndOverwrittenNonces) {
+  NonceTable nonces(1);
   const uint64_t first = nonces.Issue(kStart);
-  EXPECT_FALSE(nonces.Redeem(kStart, NonceBook(2).Issue(kStart), {4, 1s}));
-  for (size_t index = 0; index < NonceBook::kCapacity; ++index) nonces.Issue(kStart);
+  EXPECT_FALSE(nonces.Redeem(kStart, NonceTable(2).Issue(kStart), {4, 1s}));
+  for (size_t index = 0; index < NonceTable::kCapacity; ++index) nonces.Issue(kStart);
   EXPECT_FALSE(nonces.Redeem(kStart, first, {4, 1s}));
-  EXPECT_FALSE(NonceBook(3).Redeem(Instant(), 0, {4, 1s}));
+  EXPECT_FALSE(NonceTable(3).Redeem(Instant(), 0, {4, 1s}));
 }
 
-TEST(NonceBookTest, CapsTheRemainingTime) {
-  NonceBook nonces(1);
+TEST(NonceTableTest, CapsTheRemainingTime) {
+  NonceTable nonces(1);
   EXPECT_LT(nonces.Redeem(kStart, nonces.Issue(kStart), {4, Duration::max()})->expiry, kStart + kLeaseDuration);
   EXPECT_FALSE(nonces.Redeem(kStart, nonces.Issue(kStart), {4, Duration::min()}));
 }

@@ -3,6 +3,8 @@
 #include <netinet/icmp6.h>
 #include <netinet/ip_icmp.h>
 
+#include "common/ip_protocol.h"
+
 namespace epochwall::packet {
 namespace {
 
@@ -89,11 +91,6 @@ Layout ParseIpv6Header(ByteSpan bytes, IpPacket& packet) {
   if (bytes.size() < kIpv4HeaderSize) return {};
   if (bytes[0] >> 4 == 4) return ParseIpv4Header(bytes, packet);
   return bytes[0] >> 4 == 6 ? ParseIpv6Header(bytes, packet) : Layout{};
-}
-
-bool HasPorts(uint8_t protocol) {
-  return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP || protocol == IPPROTO_UDPLITE ||
-         protocol == IPPROTO_SCTP || protocol == IPPROTO_DCCP;
 }
 
 bool IsIcmpError(IpFamily family, uint8_t type) {

@@ -139,7 +139,7 @@ std::unique_ptr<Host> DecodeHost(const proto::Host& message) {
 
 // Snapshots are sorted, which makes the hint right.
 template <typename Map>
-void Assign(Map& map, typename Map::key_type key, typename Map::mapped_type value) {
+void AssignEntry(Map& map, typename Map::key_type key, typename Map::mapped_type value) {
   map.insert_or_assign(map.end(), key, std::move(value));
 }
 
@@ -163,13 +163,13 @@ bool AddressGroupEdit::ApplyTo(std::shared_ptr<AddressSet>& addresses) const {
 void DecodeChange(const proto::Change& change, ScopeEdit& edit) {
   switch (change.kind_case()) {
     case proto::Change::kPutPort:
-      return Assign(edit.ports, PortId{change.put_port().number()}, DecodePort(change.put_port()));
+      return AssignEntry(edit.ports, PortId{change.put_port().number()}, DecodePort(change.put_port()));
     case proto::Change::kDeletePort:
-      return Assign(edit.ports, PortId{change.delete_port()}, {});
+      return AssignEntry(edit.ports, PortId{change.delete_port()}, {});
     case proto::Change::kPutRule:
-      return Assign(edit.rules, RuleId{change.put_rule().number()}, DecodeRule(change.put_rule()));
+      return AssignEntry(edit.rules, RuleId{change.put_rule().number()}, DecodeRule(change.put_rule()));
     case proto::Change::kDeleteRule:
-      return Assign(edit.rules, RuleId{change.delete_rule()}, nullptr);
+      return AssignEntry(edit.rules, RuleId{change.delete_rule()}, nullptr);
     case proto::Change::kUpdateAddressGroup: {
       const proto::AddressGroupUpdate& update = change.update_address_group();
       edit.address_groups[DecodeId<AddressGroupId>("address_group.number", update.number())].steps.push_back(
@@ -178,7 +178,7 @@ void DecodeChange(const proto::Change& change, ScopeEdit& edit) {
       return;
     }
     case proto::Change::kDeleteAddressGroup:
-      return Assign(edit.address_groups, AddressGroupId{change.delete_address_group()}, {.deletes_first = true});
+      return AssignEntry(edit.address_groups, AddressGroupId{change.delete_address_group()}, {.deletes_first = true});
     case proto::Change::kPutQuota:
       edit.connections_per_host = change.put_quota().connections_per_host();
       return;
@@ -190,9 +190,9 @@ void DecodeChange(const proto::Change& change, ScopeEdit& edit) {
 void DecodeChange(const proto::Change& change, ClusterEdit& edit) {
   switch (change.kind_case()) {
     case proto::Change::kPutHost:
-      return Assign(edit.hosts, HostNumber{change.put_host().number()}, DecodeHost(change.put_host()));
+      return AssignEntry(edit.hosts, HostNumber{change.put_host().number()}, DecodeHost(change.put_host()));
     case proto::Change::kDeleteHost:
-      return Assign(edit.hosts, HostNumber{change.delete_host()}, nullptr);
+      return AssignEntry(edit.hosts, HostNumber{change.delete_host()}, nullptr);
     case proto::Change::kPutRelaySet:
       for (const proto::Relay& relay : change.put_relay_set().relays())
         DecodeEndpoint("relay.address", relay.address());

@@ -56,11 +56,6 @@ inline constexpr uint8_t kProtocolIcmpV6 = 58;
 
 constexpr bool IsIcmp(uint8_t protocol) { return protocol == kProtocolIcmp || protocol == kProtocolIcmpV6; }
 
-constexpr bool HasPorts(uint8_t protocol) {
-  return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP || protocol == IPPROTO_UDPLITE ||
-         protocol == IPPROTO_SCTP || protocol == IPPROTO_DCCP;
-}
-
 // What the rules see of a connection, in its original direction.
 struct Flow {
   IpAddress initiator_address;

@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "common/metrics.h"
-#include "lease/nonce_book.h"
+#include "lease/nonce_table.h"
 #include "proto/control.pb.h"
 #include "replication/link.h"
 #include "replication/messages.h"
@@ -91,7 +91,7 @@ class Subscriber final : public LinkEndpoint {
   LinkTransport& transport_;
   Owner& owner_;
   std::mt19937_64 random_;
-  lease::NonceBook nonces_;
+  lease::NonceTable nonces_;
 
   std::map<LinkId, Link> links_;
   LinkId subscribed_link_ = LinkId::kNone;

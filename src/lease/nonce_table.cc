@@ -1,4 +1,4 @@
-#include "lease/nonce_book.h"
+#include "lease/nonce_table.h"
 
 #include <algorithm>
 
@@ -7,14 +7,14 @@
 
 namespace epochwall::lease {
 
-uint64_t NonceBook::Issue(Instant now) {
+uint64_t NonceTable::Issue(Instant now) {
   const size_t index = issued_count_++ % kCapacity;
   const uint64_t nonce = (random_() | 1) * kCapacity + index;
   requests_[index] = {nonce, now};
   return nonce;
 }
 
-std::optional<Lease> NonceBook::Redeem(Instant now, uint64_t nonce, Grant grant) {
+std::optional<Lease> NonceTable::Redeem(Instant now, uint64_t nonce, Grant grant) {
   Request& request = requests_[nonce % kCapacity];
   if (nonce == 0 || request.nonce != nonce) return std::nullopt;
   request.nonce = 0;

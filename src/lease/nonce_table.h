@@ -11,13 +11,13 @@
 
 namespace epochwall::lease {
 
-class NonceBook {
+class NonceTable {
  public:
   // Only this many of the latest nonces can be redeemed.
   static constexpr size_t kCapacity = 128;
 
   // `seed` must differ between starts of a process, or an answer to the earlier process could match.
-  explicit NonceBook(uint64_t seed) : random_(seed) {}
+  explicit NonceTable(uint64_t seed) : random_(seed) {}
 
   // Returns a nonce, never 0, for one request to one grantor.
   uint64_t Issue(Instant now);

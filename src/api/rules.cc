@@ -7,11 +7,11 @@
 #include "absl/strings/ascii.h"
 #include "api/api_error.h"
 #include "api/protocols.h"
-#include "common/ip_protocol.h"
 #include "api/quotas.h"
 #include "api/rendering.h"
 #include "api/resource_type.h"
 #include "api/security_groups.h"
+#include "common/ip_protocol.h"
 
 namespace epochwall::api {
 namespace {

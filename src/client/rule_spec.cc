@@ -6,9 +6,9 @@
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "api/protocols.h"
-#include "common/ip_protocol.h"
 #include "client/api_client.h"
 #include "client/output.h"
+#include "common/ip_protocol.h"
 #include "policy/model.h"
 
 namespace epochwall::client {

@@ -37,7 +37,8 @@ std::shared_ptr<Object> TakeOwnership(Object* object, Result (*release)(Object*)
 std::shared_ptr<EVP_PKEY> GenerateKey() {
   const auto curve_key = TakeOwnership(EC_KEY_new_by_curve_name(NID_X9_62_prime256v1), EC_KEY_free, "allocate a key");
   auto key = TakeOwnership(EVP_PKEY_new(), EVP_PKEY_free, "allocate a key");
-  CheckOpenSslResult(EC_KEY_generate_key(curve_key.get()) && EVP_PKEY_set1_EC_KEY(key.get(), curve_key.get()), "generate a key");
+  CheckOpenSslResult(EC_KEY_generate_key(curve_key.get()) && EVP_PKEY_set1_EC_KEY(key.get(), curve_key.get()),
+                     "generate a key");
   return key;
 }
 
@@ -45,8 +46,9 @@ std::string FormatPem(X509* certificate, EVP_PKEY* key) {
   const auto output = TakeOwnership(BIO_new(BIO_s_mem()), BIO_free, "allocate a buffer");
   CheckOpenSslResult(PEM_write_bio_X509(output.get(), certificate), "encode a certificate");
   if (key != nullptr) {
-    CheckOpenSslResult(PEM_write_bio_ECPrivateKey(output.get(), EVP_PKEY_get0_EC_KEY(key), nullptr, nullptr, 0, nullptr, nullptr),
-          "encode a key");
+    CheckOpenSslResult(
+        PEM_write_bio_ECPrivateKey(output.get(), EVP_PKEY_get0_EC_KEY(key), nullptr, nullptr, 0, nullptr, nullptr),
+        "encode a key");
   }
   char* data = nullptr;
   const size_t size = BIO_get_mem_data(output.get(), &data);
@@ -61,11 +63,12 @@ std::shared_ptr<X509> CreateCertificate(const CertificateSubject& subject, EVP_P
                                       reinterpret_cast<const unsigned char*>(value.c_str()), -1, -1, 0);
   };
   CheckOpenSslResult(X509_set_version(raw, X509_VERSION_3) &&
-            ASN1_INTEGER_set_uint64(X509_get_serialNumber(raw), GenerateRandomNumber()) &&
-            X509_time_adj_ex(X509_getm_notBefore(raw), -kBackdateDays, 0, nullptr) &&
-            X509_time_adj_ex(X509_getm_notAfter(raw), lifetime_days, 0, nullptr) &&
-            add_name_entry("OU", subject.role) && add_name_entry("CN", subject.name) && X509_set_pubkey(raw, key),
-        "fill in a certificate");
+                         ASN1_INTEGER_set_uint64(X509_get_serialNumber(raw), GenerateRandomNumber()) &&
+                         X509_time_adj_ex(X509_getm_notBefore(raw), -kBackdateDays, 0, nullptr) &&
+                         X509_time_adj_ex(X509_getm_notAfter(raw), lifetime_days, 0, nullptr) &&
+                         add_name_entry("OU", subject.role) && add_name_entry("CN", subject.name) &&
+                         X509_set_pubkey(raw, key),
+                     "fill in a certificate");
   return certificate;
 }
 
@@ -79,8 +82,8 @@ void AddExtension(X509* certificate, X509* issuer, int extension_id, const std::
 
 void SignCertificate(X509* certificate, X509* issuer, EVP_PKEY* issuer_key) {
   CheckOpenSslResult(X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
-            X509_sign(certificate, issuer_key, EVP_sha256()),
-        "sign a certificate");
+                         X509_sign(certificate, issuer_key, EVP_sha256()),
+                     "sign a certificate");
 }
 
 }  // namespace

@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 
 #include "api/protocols.h"
-#include "common/ip_protocol.h"
 #include "api/rendering.h"
+#include "common/ip_protocol.h"
 #include "inspection/handlers.h"
 #include "inspection/renderer.h"
 

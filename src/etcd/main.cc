@@ -4,7 +4,9 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "common/files.h"
 #include "common/logging.h"
@@ -34,10 +36,12 @@ FileDescriptor ForkMaintenance(const Member& member) {
 }
 
 // Most of etcd's CPU time at 200 writes/s goes to waking Go's threads and to its 20 us monitor sleeps. These settings
-// survive exec and save 30% of it: journal/etcd-commit-path.md.
+// survive exec and save a good part of it: journal/etcd-commit-path.md.
 void ReduceSchedulerOverhead() {
   constexpr unsigned long kTimerSlackNanoseconds = 500'000;
-  setenv("GOMAXPROCS", "2", /*overwrite=*/0);
+  constexpr unsigned kMaxThreadCount = 6;
+  const unsigned thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, kMaxThreadCount);
+  setenv("GOMAXPROCS", std::to_string(thread_count).c_str(), /*overwrite=*/0);
   prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
 }
 

@@ -21,29 +21,31 @@ void CopyTracker::MarkLost(size_t flow_index, const char* reason) {
 void CopyTracker::AddNewFlows() {
   for (size_t index = copies_.size(); index < record_.flows.size(); ++index) {
     const Flow& flow = record_.flows[index];
-    const Copies& copies = copies_.emplace_back(Copies{.hosts = {GetHost(flow.vms[0]), GetHost(flow.vms[1])}});
-    // An old file brings back an expired UDP entry, and nothing tells its replies from a new flow's first packets.
-    if (flow.predecessor && flow.protocol == Protocol::kUdp &&
-        (hosts_with_old_files_.contains(copies.hosts[0]) || hosts_with_old_files_.contains(copies.hosts[1]))) {
-      MarkLost(index, "an old file holds its tuple");
-    }
+    copies_.push_back({.hosts = {GetHost(flow.vms[0]), GetHost(flow.vms[1])}});
+    if (has_old_files_) HandleOldFile(index);
+  }
+}
+
+// An old file, also a backup holder's or a previous host's, can bring back an expired UDP entry. Nothing tells that
+// entry's replies from the first packets of a new flow on its tuple.
+void CopyTracker::HandleOldFile(size_t flow_index) {
+  const Flow& flow = record_.flows[flow_index];
+  if (flow.predecessor && flow.protocol == Protocol::kUdp && !flow.IsEstablished()) {
+    MarkLost(flow_index, "an old file holds its tuple");
   }
 }
 
 void CopyTracker::HandleLoss(const SwitchNode& node, bool is_old_file) {
   AddNewFlows();
   ++loss_count_;
-  if (is_old_file) hosts_with_old_files_.insert(node.index());
+  has_old_files_ |= is_old_file;
   for (size_t index = 0; index < copies_.size(); ++index) {
     Copies& copies = copies_[index];
     const Flow& flow = record_.flows[index];
     for (const size_t end : {kInitiator, kResponder}) {
-      if (copies.hosts[end] != node.index() && GetHost(flow.vms[end]) != node.index()) continue;
-      copies.is_end_lost[end] = true;
-      if (is_old_file && flow.predecessor && flow.protocol == Protocol::kUdp && !flow.IsEstablished()) {
-        MarkLost(index, "an old file holds its tuple");
-      }
+      copies.is_end_lost[end] |= copies.hosts[end] == node.index() || GetHost(flow.vms[end]) == node.index();
     }
+    if (is_old_file) HandleOldFile(index);
     if (copies.is_end_lost[0] && copies.is_end_lost[1] && flow.reached_at[kResponder] > backed_up_until_) {
       MarkLost(index, "both ends lost it before it was backed up");
     }

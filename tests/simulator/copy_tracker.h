@@ -26,6 +26,7 @@ class CopyTracker {
   };
 
   void AddNewFlows();
+  void HandleOldFile(size_t flow_index);
   size_t GetHost(const VmId& vm) const { return editor_.GetPlacement(vm.tenant, vm.slot).host; }
   void MarkLost(size_t flow_index, const char* reason);
 
@@ -36,7 +37,7 @@ class CopyTracker {
   std::vector<Copies> copies_;  // By flow.
   size_t loss_count_ = 0;       // Since the fleet was last whole.
   RealTime backed_up_until_{};
-  std::set<size_t> hosts_with_old_files_;
+  bool has_old_files_ = false;
 };
 
 }  // namespace epochwall::simulator

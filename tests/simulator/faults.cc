@@ -57,7 +57,7 @@ void FaultInjector::InjectSwitchFault() {
   SwitchNode& other = random.DrawElement(fleet_.switches);
   const Duration length = DrawLength();
   const bool is_one_way = random.DrawChance(0.3);
-  switch (random.DrawIndex(11)) {
+  switch (random.DrawIndex(13)) {
     case 0:
     case 1:
       for (RelayNode& relay : fleet_.relays) Cut(node, relay, length, is_one_way);
@@ -84,6 +84,18 @@ void FaultInjector::InjectSwitchFault() {
       for (SwitchNode& each : fleet_.switches) Crash(each, random.DrawDuration(10ms, 500ms));
       return;
     case 8:
+      node.StallPolicyBuilds(length);
+      // Its relay may then grant leases only for epochs that neither it nor its peers have applied.
+      if (!fleet_.deployment.rolls_back_etcd && random.DrawChance(0.5)) SplitRelays(other.index(), 1, length);
+      for (const RelayNode& relay : fleet_.relays) fleet_.RecordOutage(length, node, &relay);
+      return;
+    case 9:
+      // Often cuts off both backups, which leaves only the other end to recover from.
+      for (SwitchNode& peer : fleet_.switches) {
+        if (&peer != &node && &peer != &other) Cut(node, peer, length, false);
+      }
+      return DamageFiles(node);
+    case 10:
       DamageFiles(other);
       [[fallthrough]];
     default:
@@ -122,6 +134,8 @@ void FaultInjector::InjectControlFault() {
       }
       return;
     }
+    case 6:
+      return LoseAcknowledgement();
     default:
       return PartitionRelays(3);
   }
@@ -168,27 +182,46 @@ void FaultInjector::DamageFiles(SwitchNode& node) {
   copies_.HandleLoss(node, is_old_file);
 }
 
-// Back-to-back partitions around the controllers, with a relay restart between them: a relay acknowledges an epoch
-// that the others lack, forgets it, and then joins their majority.
-void FaultInjector::PartitionRelays(int round_count) {
-  Random& random = world_.random();
+// Puts the controllers and `near_count` relays, starting at `first_index`, on one side and the other relays on the
+// other.
+void FaultInjector::SplitRelays(size_t first_index, size_t near_count, Duration duration) {
   const size_t relay_count = fleet_.relays.size();
-  const size_t near_count = round_count == 1 ? random.DrawIndex(2) : random.DrawIndex(relay_count / 2 + 2);
-  const size_t first_index = random.DrawIndex(relay_count);
   std::vector<Node*> near_side;
   std::vector<Node*> far_side;
   for (size_t offset = 0; offset < relay_count; ++offset) {
     (offset < near_count ? near_side : far_side).push_back(&fleet_.relays[(first_index + offset) % relay_count]);
   }
   for (ControllerNode& controller : fleet_.controllers) near_side.push_back(&controller);
-  const Duration length = round_count > 1 ? random.DrawDuration(300ms, 1200ms) : random.DrawDuration(2s, 5s);
   for (Node* const near_node : near_side) {
-    for (Node* const far_node : far_side) Cut(*near_node, *far_node, length, false);
+    for (Node* const far_node : far_side) Cut(*near_node, *far_node, duration, false);
   }
-  for (const Node* const node : 2 * near_count > relay_count ? far_side : near_side) fleet_.RecordOutage(length, *node);
+  for (const Node* const node : 2 * near_count > relay_count ? far_side : near_side)
+    fleet_.RecordOutage(duration, *node);
+}
+
+// Back-to-back partitions, with a relay restart between them.
+void FaultInjector::PartitionRelays(int round_count) {
+  Random& random = world_.random();
+  const size_t near_count = round_count == 1 ? random.DrawIndex(2) : random.DrawIndex(fleet_.relays.size() / 2 + 2);
+  const size_t first_index = random.DrawIndex(fleet_.relays.size());
+  const Duration length = round_count > 1 ? random.DrawDuration(300ms, 1200ms) : random.DrawDuration(2s, 5s);
+  SplitRelays(first_index, near_count, length);
   if (round_count == 1) return;
-  if (near_count > 0) world_.ScheduleAfter(length - 20ms, [this, node = near_side.front()] { Crash(*node, 50ms); });
+  if (near_count > 0)
+    world_.ScheduleAfter(length - 20ms, [this, first_index] { Crash(fleet_.relays[first_index], 50ms); });
   world_.ScheduleAfter(length, [this, round_count] { PartitionRelays(round_count - 1); });
+}
+
+// One relay alone acknowledges some epochs and restarts unseen by the controller. A second one then completes their
+// majority, while the first joins a majority that has never heard of them.
+void FaultInjector::LoseAcknowledgement() {
+  const size_t index = world_.random().DrawIndex(fleet_.relays.size());
+  SplitRelays(index, 1, 300ms);
+  world_.ScheduleAfter(300ms, [this, index] {
+    SplitRelays(index, 0, 300ms);
+    Crash(fleet_.relays[index], 10ms);
+  });
+  world_.ScheduleAfter(600ms, [this, index] { SplitRelays(index + 1, 1, 4s); });
 }
 
 void FaultInjector::RollBackEtcd() {

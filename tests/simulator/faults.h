@@ -22,7 +22,9 @@ class FaultInjector {
   void Pause(Node& node, Duration duration);
   void Cut(Node& first, Node& second, Duration duration, bool is_one_way);
   void DamageFiles(SwitchNode& node);
+  void SplitRelays(size_t first_index, size_t near_count, Duration duration);
   void PartitionRelays(int round_count);
+  void LoseAcknowledgement();
   void RollBackEtcd();
   Duration DrawLength() { return world_.random().DrawDuration(200ms, 6s); }
 

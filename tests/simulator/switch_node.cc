@@ -37,6 +37,12 @@ void SwitchNode::DestroyProcess() {
   deliveries_.clear();
 }
 
+void SwitchNode::StallPolicyBuilds(Duration duration) {
+  world().Trace("{} stalls policy builds for {:.3f} s", name(), ToSeconds(duration));
+  RealTime& end_time = queue_end_times_[vswitch::BackgroundQueue::kPolicy];
+  end_time = std::max(end_time, world().now() + duration);
+}
+
 void SwitchNode::SaveOldFiles() {
   old_files_ = files_;
   if (storage_) old_files_.state.assign(storage_->GetBytes().begin(), storage_->GetBytes().end());

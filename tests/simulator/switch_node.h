@@ -34,6 +34,9 @@ class SwitchNode final : public Node,
   // Pauses the process between its next delivery gate and the send.
   void PauseBeforeNextDelivery(std::function<Duration()> start_pause) { start_pause_ = std::move(start_pause); }
 
+  // Leases keep arriving, but an update that is built in the background is not applied.
+  void StallPolicyBuilds(Duration duration);
+
   // The next three require a killed process.
   void WipeFiles() { files_ = {}; }
   void RestoreOldFiles() { files_ = old_files_; }

@@ -86,8 +86,7 @@ void Traffic::OpenFlow(Flow flow) {
                ToNumber(GetPlacement(flow.vms[0]).port), flow.l4_ports[0], ToNumber(GetPlacement(flow.vms[1]).port),
                flow.l4_ports[1]);
   record_.flows.push_back(flow);
-  initiator_shares_.push_back(world_.random().DrawElement(kInitiatorShares));
-  excused_until_.emplace_back();
+  behaviors_.push_back({world_.random().DrawElement(kInitiatorShares), world_.random().DrawChance(0.25) ? 0.1 : 1});
 }
 
 void Traffic::EndFlowsWithShortTimeouts() {
@@ -106,9 +105,11 @@ void Traffic::EndFlowsWithShortTimeouts() {
 
 void Traffic::SendPacket(size_t flow_index) {
   const Flow& flow = record_.flows[flow_index];
+  Behavior& behavior = behaviors_[flow_index];
   if (flow.ended_at != RealTime::max()) return;
+  if (flow.IsEstablished() && !world_.random().DrawChance(behavior.send_probability)) return;
   const bool can_reply = flow.reached_at[kResponder] != RealTime::max();
-  const double initiator_share = flow.IsEstablished() ? initiator_shares_[flow_index] : 0.5;
+  const double initiator_share = flow.IsEstablished() ? behavior.initiator_share : 0.5;
   SentPacket sent{.flow = flow_index, .time = world_.now()};
   sent.sender = can_reply && !world_.random().DrawChance(initiator_share) ? kResponder : kInitiator;
   sent.is_syn = flow.protocol == Protocol::kTcp && sent.sender == kInitiator && !flow.IsEstablished();
@@ -119,11 +120,15 @@ void Traffic::SendPacket(size_t flow_index) {
     // A switch that has not learnt where a VM runs cannot reach it.
     const Epoch applied_epoch = fleet_.switches[sent.hosts[end]].GetAppliedEpoch();
     if (placements[end].is_changing || applied_epoch < std::max(placements[0].epoch, placements[1].epoch)) {
-      excused_until_[flow_index] = world_.now() + kRecoveryTime;
+      behavior.excused_until = world_.now() + kRecoveryTime;
     }
   }
   sent.placed_at = std::max(placements[0].acknowledged_at, placements[1].acknowledged_at);
-  sent.is_excused = world_.now() < excused_until_[flow_index];
+  // The note that a SYN is reversing a tuple does not migrate, so the SYN must be repeated after a move.
+  const bool has_moved_in_reversal =
+      flow.protocol == Protocol::kTcp && flow.predecessor && !flow.IsEstablished() && sent.sender == kResponder &&
+      std::min(placements[0].acknowledged_at, placements[1].acknowledged_at) > flow.started_at;
+  sent.is_excused = world_.now() < behavior.excused_until || has_moved_in_reversal;
   const size_t index = record_.sent.size();
   record_.sent.push_back(sent);
   world_.Trace("flow {} packet {}: {} sends at switch-{}", flow_index, index,

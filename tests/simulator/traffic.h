@@ -18,6 +18,12 @@ class Traffic final : public Wire {
   Record& record() { return record_; }
 
  private:
+  struct Behavior {
+    double initiator_share = 0;
+    double send_probability = 1;  // In each round, once established.
+    RealTime excused_until{};
+  };
+
   void OpenRandomFlow();
   void OpenFlow(Flow flow);
   void OpenNewFlow(Protocol protocol, size_t tenant, size_t initiator, size_t responder);
@@ -32,8 +38,7 @@ class Traffic final : public Wire {
   World& world_;
   const Editor& editor_;
   Record record_;
-  std::vector<double> initiator_shares_;  // By flow.
-  std::vector<RealTime> excused_until_;   // By flow.
+  std::vector<Behavior> behaviors_;  // By flow.
 };
 
 }  // namespace epochwall::simulator

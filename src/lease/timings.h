@@ -28,8 +28,10 @@ inline constexpr Duration kFreshGrantRemaining = 1300ms;
 inline constexpr Duration kPeerRequestRemaining = 1100ms;
 // The mean interval at which a switch on a fallback relay tries its preferred one.
 inline constexpr Duration kRebalanceInterval = 4s;
-// A link to a relay from a controller or another relay is reopened after this much silence.
+// A link to a relay is reopened after this much silence.
 inline constexpr Duration kRelayLinkTimeout = 1s;
+// A switch waits this long on a new link, since a relay with a backlog of handshakes gains nothing from another.
+inline constexpr Duration kFirstAnswerTimeout = 2s;
 inline constexpr Duration kReconnectDelay = 50ms;
 // A relay closes an accepted link after this much silence.
 inline constexpr Duration kAcceptedLinkTimeout = 5s;

@@ -76,6 +76,14 @@ TEST_F(FailureTest, PausedSwitchKeepsItsRelay) {
   EXPECT_EQ(node.sent_message_count, message_count + 1);
 }
 
+TEST_F(FailureTest, RefusedAttemptsDoNotSlowTheSearchForARelay) {
+  for (const char* name : {"relay-0", "relay-1", "relay-2"}) StopRelay(name);
+  RunFor(3s);
+  for (const char* name : {"relay-0", "relay-1", "relay-2"}) StartRelay(name);
+  network.GetNode("relay-1").is_paused = network.GetNode("relay-2").is_paused = true;
+  EXPECT_TRUE(RunUntil(2 * lease::kFailoverTimeout + 2 * lease::kRenewalInterval, [&] { return CanAllAdmit(); }));
+}
+
 TEST_F(FailureTest, SwitchesLeaveARelayThatHasLostItsRoots) {
   for (const char* other : {"controller", "relay-1", "relay-2"}) network.Cut("relay-0", other);
   EXPECT_TRUE(RunEdits(8s));

@@ -78,7 +78,7 @@ void Subscriber::SendAnswer(uint64_t query_id, std::string payload) {
 void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
   const auto found = links_.find(link);
   if (found == links_.end()) return;
-  found->second.heard_at = now;
+  found->second.deadline = now + lease::kRelayLinkTimeout;
   std::optional<proto::ControlMessage> message = found->second.decoder.Decode(transport_, link, bytes);
   if (!message || !message->refusal().empty()) {
     last_refusal_ = found->second.relay_name + ": " + (message ? message->refusal() : "malformed control message");
@@ -153,24 +153,21 @@ size_t Subscriber::GetRank(const std::string& relay_name) const {
 
 bool Subscriber::IsFresh(Instant now) const { return subscribed_link_ != LinkId::kNone && now < fresh_until_; }
 
-// Opens a link to the next relay in turn that is not answering on one already.
+// Opens a link to the next relay in turn that has none, or whose link has timed out.
 void Subscriber::TryNextRelay(Instant now) {
   const size_t relay_count = options_.relays.size();
-  // Relays that are busy with handshakes never finish one if switches keep abandoning theirs.
-  const Instant next_attempt =
-      now + (++attempt_count_ < relay_count ? lease::kFailoverTimeout : lease::kRelayLinkTimeout);
   for (size_t step = 0; step < relay_count; ++step) {
     const proto::Relay& relay = options_.relays[next_relay_index_++ % relay_count];
     const auto existing =
         std::ranges::find_if(links_, [&](const auto& entry) { return entry.second.relay_name == relay.name(); });
     if (existing != links_.end()) {
-      if (existing->second.heard_at > now - lease::kRelayLinkTimeout) continue;
+      if (now < existing->second.deadline) continue;
       CloseLink(now, existing->first);
     }
     OpenLink(now, relay);
     break;
   }
-  next_attempt_ = next_attempt;
+  next_attempt_ = now + lease::kFailoverTimeout;
 }
 
 // Probes every relay that ranks above the current one; HandleGrant moves to the first that is fresh.
@@ -184,7 +181,7 @@ void Subscriber::Rebalance(Instant now) {
 
 void Subscriber::OpenLink(Instant now, const proto::Relay& relay) {
   const LinkId link = transport_.Connect(relay);
-  links_[link].relay_name = relay.name();
+  links_[link] = {relay.name(), now + lease::kFirstAnswerTimeout};
   proto::ControlMessage message = MakeHello(options_.cluster_id);
   *message.mutable_hello()->mutable_position() = EncodePosition(options_.position);
   if (subscribed_link_ == LinkId::kNone) AddSubscription(link, message);  // Nothing to lose: save a round trip.
@@ -269,7 +266,7 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   has_fresh_grant_ = true;
   next_attempt_ = Instant::min();
   next_relay_index_ = GetRank(GetRelayName()) + 1;
-  attempt_count_ = closed_link_count_ = 0;
+  closed_link_count_ = 0;
   last_refusal_.clear();
 }
 

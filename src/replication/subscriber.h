@@ -67,7 +67,7 @@ class Subscriber final : public LinkEndpoint {
  private:
   struct Link {
     std::string relay_name;
-    Instant heard_at = Instant::min();
+    Instant deadline;  // Without a message by then, the link may be replaced.
     MessageDecoder decoder;
   };
 
@@ -96,8 +96,7 @@ class Subscriber final : public LinkEndpoint {
   std::map<LinkId, Link> links_;
   LinkId subscribed_link_ = LinkId::kNone;
   size_t next_relay_index_ = 0;
-  size_t attempt_count_ = 0;  // This and the next are since the last fresh grant.
-  size_t closed_link_count_ = 0;
+  size_t closed_link_count_ = 0;  // Since the last fresh grant.
   bool has_fresh_grant_ = false;  // Since the last renewal was sent.
   Instant fresh_until_ = Instant::min();
   Instant next_attempt_ = Instant::min();

@@ -38,7 +38,8 @@ void EntryExchange::SendEntry(Endpoint peer, Slot slot) {
   const Entry& entry = tracker_.table().GetEntry(slot);
   MessageWriter body;
   ReverseRecord(Record::FromTable(tracker_.table(), slot)).Write(body);
-  body.Write<uint64_t>(entry.IsAllowed() ? tracker_.GetEffectiveEpoch(entry) : 0);
+  // A fresh stamp would let a host that the port has left go on sending for it.
+ body.Write<uint64_t>(entry.IsAllowed() && peer == entry.GetPeer() ? tracker_.GetEffectiveEpoch(entry) : 0);
   Send(peer, MessageType::kEntryAnswer, body);
 }
 

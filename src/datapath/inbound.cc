@@ -156,7 +156,9 @@ void Inbound::DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entr
     return Drop(packet, {DropReason::kConnectionBlocked});
 
   core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kRemote, packet.ip);
-  Deliver(packet, core_.tracker.GetEffectiveEpoch(entry));
+  // A host that the source port has left speaks for it only at the epoch of its stamp, which leases soon leave behind.
+  const Epoch epoch = core_.tracker.GetEffectiveEpoch(entry);
+  Deliver(packet, packet.header.sender == entry.GetPeer() ? epoch : std::min(epoch, packet.header.stamp));
 }
 
 // The delivery gate. Every packet that reaches a VM from another VM passes here.
@@ -165,7 +167,8 @@ void Inbound::Deliver(const InboundPacket& packet, Epoch effective_epoch) {
   Instant deadline = context.leases.GetDeliveryExpiry(effective_epoch);
   if (EPOCHWALL_IS_MUTANT("mutant_no_delivery_gate")) deadline = Instant::max();
   if (deadline <= context.time.now) [[unlikely]] {
-    core_.peer_leases.RequestFromSender(packet.header.sender);
+    if (effective_epoch < context.GetAppliedEpoch()) return Drop(packet, {DropReason::kFormerHost});
+ core_.peer_leases.RequestFromSender(packet.header.sender);
     // Leases do not survive a restart, and the first is one round trip away.
     const bool is_starting = context.time.now < context.start_time + HoldQueue::kAnswerTimeout;
     if (!is_starting || !TryHold(packet, HoldQueue::kAnswerTimeout)) Drop(packet, {DropReason::kLeaseExpired});

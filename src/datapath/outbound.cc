@@ -252,7 +252,7 @@ void Outbound::SendOnEntry(const OutboundPacket& packet, Slot slot) {
 
 void Outbound::SendUnverified(const OutboundPacket& packet, const policy::Port& remote) {
   ++core_.context.counters.unverified_packets;
-  PacketHeader header{.destination_port = remote.id, .flags = PacketHeader::kUnverified};
+  PacketHeader header{.stamp = core_.context.GetAppliedEpoch(), .destination_port = remote.id, .flags = PacketHeader::kUnverified};
   // A SYN-ACK may contradict the entry here, which the answer must then supersede.
   const conntrack::Table& table = core_.tracker.table();
   if (const Slot slot = table.Find(packet.key); slot != kNoSlot) header.birth = table.GetEntry(slot).birth + 1;

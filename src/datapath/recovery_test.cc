@@ -413,6 +413,22 @@ TEST_P(TwoHostRecoveryTest, OldHostRedirectsUntilACutOffPeerLearnsTheNewOne) {
   EXPECT_TRUE(PassesToServer());
 }
 
+TEST_P(TwoHostRecoveryTest, CutOffHostStopsSpeakingForAPortThatHasLeft) {
+  ASSERT_TRUE(Connect());
+  const Vm old_client = client;
+  const Bytes request = Build(client, server, {kClientPort, kServerPort});
+  fleet.SetRelay(old_client.host_index, false);
+  Migrate(client, 2);
+  fleet.Commit(1, {client.PutPort()});
+  EXPECT_TRUE(Passes(old_client, server, request));
+  fleet.Run(lease::kEnforcementDeadline);
+  EXPECT_FALSE(Passes(old_client, server, request));
+  EXPECT_EQ(CountDrops(DropReason::kFormerHost), 1);
+  WipeAndStart({old_client.host_index});
+  for (int count = 0; count < 3; ++count) EXPECT_FALSE(Passes(old_client, server, request));
+  EXPECT_TRUE(PassesToServer());
+}
+
 TEST_P(TwoHostRecoveryTest, PacketWaitsForANewHostThatLags) {
   ASSERT_TRUE(Connect());
   fleet.SetRelay(2, false);

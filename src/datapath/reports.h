@@ -35,8 +35,9 @@ enum class DropReason : uint8_t {
   kMalformedTunnel,
   kAuthenticationFailed,
   kNetworkMismatch,
+ kFormerHost,
 };
-inline constexpr size_t kDropReasonCount = static_cast<size_t>(DropReason::kNetworkMismatch) + 1;
+inline constexpr size_t kDropReasonCount = static_cast<size_t>(DropReason::kFormerHost) + 1;
 
 // A stable snake_case name, such as "policy_denied".
 std::string_view GetDropReasonName(DropReason reason);

@@ -29,7 +29,7 @@ struct PacketHeader {
     kFromInitiator = 0x01,
     kOpening = 0x02,     // The other end has not confirmed the sender's entry.
     kGuessed = 0x04,     // The sender's entry may have been opened by a reply.
-    kUnverified = 0x08,  // The sender has no entry, so there is no stamp or orientation.
+    kUnverified = 0x08,  // The sender has no entry, so `stamp` is merely its applied epoch.
     kRedirected = 0x10,  // Passed on by the destination port's previous host.
     kIcmpReply = 0x20,   // FlowPorts::is_icmp_reply.
   };

@@ -79,11 +79,13 @@ MergeResult Reconciler::Create(LocalPort& port, const HashedKey& key, Slot old_s
 }
 
 bool Reconciler::IsBetterCopy(Slot slot, const Claim& claim, uint32_t age_seconds) const {
+  // Where the two copies are dated, the later one is right whatever the births say.
+  if (age_seconds > 0) return false;
+  if (tracker_.IsStaleCopy(slot)) return true;
   const Entry& entry = tracker_.table().GetEntry(slot);
   if (entry.remote_port == claim.remote_port && !IsSameConnection(entry, claim)) return WinsOrientation(claim, entry);
   if (claim.birth != entry.birth) return claim.birth > entry.birth;
-  const bool is_further_on = claim.Has(Entry::kEstablished) && !entry.HasAny(Entry::kEstablished);
-  return age_seconds == 0 && (is_further_on || tracker_.IsStaleCopy(slot));
+  return claim.Has(Entry::kEstablished) && !entry.HasAny(Entry::kEstablished);
 }
 
 // A record is from before its port was bound in this process, so a SYN seen since is later, whatever the births say.
@@ -92,8 +94,10 @@ bool Reconciler::RestoreBesideNewSyn(LocalPort& port, const HashedKey& key, Slot
   conntrack::Table& table = tracker_.table();
   Entry& entry = table.GetEntry(slot);
   const Epoch admission_epoch = table.GetProvenance(slot).admission_epoch;
-  const bool is_new = !table.IsUnchecked(slot) && !entry.HasAny(Entry::kRestored) && admission_epoch >= port.bound_epoch;
-  if (!is_new || entry.GetProtocol() != IPPROTO_TCP || entry.remote_port != claim.remote_port || IsSameConnection(entry, claim)) {
+  const bool is_new =
+      !table.IsUnchecked(slot) && !entry.HasAny(Entry::kRestored) && admission_epoch >= port.bound_epoch;
+  if (!is_new || entry.GetProtocol() != IPPROTO_TCP || entry.remote_port != claim.remote_port ||
+      IsSameConnection(entry, claim)) {
     return false;
   }
   const uint64_t birth = std::max<uint64_t>(entry.birth, claim.birth + 1);
@@ -102,8 +106,8 @@ bool Reconciler::RestoreBesideNewSyn(LocalPort& port, const HashedKey& key, Slot
     return true;
   }
   if (entry.HasAny(Entry::kEstablished)) return false;
-  const Claim reversal{entry.remote_port, static_cast<uint16_t>(entry.flags & Entry::kInitiator), birth, admission_epoch,
-                       entry.IsAllowed() ? tracker_.GetEffectiveEpoch(entry) : 0, entry.GetPeer()};
+  const Claim reversal{entry.remote_port, static_cast<uint16_t>(entry.flags & Entry::kInitiator),    birth,
+                       admission_epoch,   entry.IsAllowed() ? tracker_.GetEffectiveEpoch(entry) : 0, entry.GetPeer()};
   tracker_.SetPendingReversal(tracker_.Install(port, key, slot, claim, {}), reversal);
   return true;
 }
@@ -117,6 +121,7 @@ void Reconciler::Restore(const conntrack::Record& record, uint32_t age_seconds) 
   const Slot slot = tracker_.table().Find(key);
   if (slot == kNoSlot) {
     if (tracker_.CheckCapacity(port, false)) return;
+    if (age_seconds > 0) tracker_.NoteStaleRestore();
   } else if (!tracker_.IsExpired(slot)) {
     if (RestoreBesideNewSyn(port, key, slot, claim) || !IsBetterCopy(slot, claim, age_seconds)) return;
   }

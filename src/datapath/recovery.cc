@@ -173,6 +173,7 @@ void Recovery::FinishTransfers() {
       fetched_streams_.insert(source.stream);
       obsolete_mirrors_.insert({source.peer, source.stream});
       last_restore_time_ = core_.context.time.now;
+      if (GetAge(source) == 0) core_.tracker.ForgetStaleCopies();
     }
     if (!transfer.HasFailed()) return transfer.IsComplete();
     inquiries_.push_back({core_.context.random(), source.peer, source.port, core_.context.time.now});

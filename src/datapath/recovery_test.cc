@@ -229,10 +229,10 @@ TEST_P(RecoveryTest, MigrationSurvivesTwoMovesInARow) {
   EXPECT_TRUE(PassesToClient());
 }
 
-class TcpMigrationTest : public RecoveryTest {};
-EPOCHWALL_INSTANTIATE_FLEET_SUITE(TcpMigrationTest, scenario.is_tcp);
+class TcpRecoveryTest : public RecoveryTest {};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(TcpRecoveryTest, scenario.is_tcp);
 
-TEST_P(TcpMigrationTest, EntriesLeftFromAnEarlierStayDecideNothing) {
+TEST_P(TcpRecoveryTest, EntriesLeftFromAnEarlierStayDecideNothing) {
   ASSERT_TRUE(Connect());
   const size_t first_server_host = server.host_index;
   Migrate(client, 2);
@@ -243,6 +243,25 @@ TEST_P(TcpMigrationTest, EntriesLeftFromAnEarlierStayDecideNothing) {
   Migrate(server, first_server_host);
   fleet.Commit(1, {client.PutPort(), server.PutPort(), client.DeleteRule(kIngress)});
   EXPECT_FALSE(PassesToClient());
+}
+
+TEST_P(TcpRecoveryTest, StaleMirrorDoesNotBeatALaterCopyWithAnEarlierBirth) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(100ms);
+  const size_t holder = ListBackupHosts(0)[0];
+  const Bytes old_holder_file = fleet.CopyStateFile(holder);
+  Revoke();
+  ASSERT_FALSE(PassesToServer() || PassesToClient());
+  fleet.Run(200s);
+  fleet.GetHost(server.host_index).wall_clock_error = -1h;
+  AllowReverse();
+  ASSERT_TRUE(PassesToClient(packet::kTcpSyn) && PassesToServer(packet::kTcpSyn | packet::kTcpAck));
+  fleet.Run(100ms);
+  fleet.Wipe(holder, old_holder_file);
+  fleet.Wipe(0);
+  for (const size_t index : {size_t{0}, holder}) fleet.Start(index);
+  fleet.Run(100ms);
+  EXPECT_TRUE(PassesToServer());
 }
 
 // Both ends are wiped, and a reversed SYN comes before their backups do.

@@ -78,6 +78,9 @@ class Tracker {
   // were fetched, if `includes_restored`. Those seconds were not downtime, so they count toward the timeouts of the
   // entries that no packet has touched since. Walks the table, so that it is durable at once.
   void AgeStaleCopies(PortTable& ports, uint32_t seconds, bool includes_restored);
+  void NoteStaleRestore() { are_restored_entries_stale_ = true; }
+  // The latest copy has been fetched in full, and has replaced every stale entry that it can.
+  void ForgetStaleCopies() { is_state_file_stale_ = are_restored_entries_stale_ = false; }
   bool IsStaleCopy(Slot slot) const;
 
   // A SYN against an entry's orientation. Both ends note it, and it replaces their entries when the SYN-ACK passes.
@@ -105,7 +108,7 @@ class Tracker {
   uint32_t clock_;
   Duration clock_fraction_{};
   bool has_revalidated_ = false;
- bool is_state_file_stale_ = false;
+  bool is_state_file_stale_ = false;
   bool are_restored_entries_stale_ = false;
   conntrack::Table table_;
   absl::flat_hash_map<Slot, PendingReversal> reversals_;

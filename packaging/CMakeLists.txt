@@ -19,6 +19,7 @@ install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
 install(FILES systemd/epochwall@.service systemd/epochwall.target DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME epochwall.conf)
+install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-epochwall.conf)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Epochwall maintainers <epochwall@localhost>")

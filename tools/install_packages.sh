@@ -39,7 +39,9 @@ fi
 if command -v systemctl > /dev/null; then
   for package in "${missing_packages[@]}"; do
     case $package in
-      etcd-server | iperf3 | prometheus) "${as_root[@]}" systemctl disable --quiet "${package%-server}" || true ;;
+      etcd-server | iperf3 | openvswitch-switch | ovn-central | ovn-host | prometheus)
+        "${as_root[@]}" systemctl disable --quiet "${package%-server}" || true
+        ;;
     esac
   done
 fi

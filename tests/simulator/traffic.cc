@@ -96,9 +96,12 @@ void Traffic::EndFlowsWithShortTimeouts() {
   }
   for (size_t index = 0; index < record_.flows.size(); ++index) {
     Flow& flow = record_.flows[index];
-    if (flow.protocol != Protocol::kTcp || !completed_handshakes.contains(index) ||
-        !editor_.history().MustAllow(flow.started_at, world_.now(), flow.vms[kInitiator], flow.vms[kResponder])) {
+    if (flow.protocol != Protocol::kTcp) {
       flow.ended_at = std::min(flow.ended_at, world_.now());
+    } else if (!completed_handshakes.contains(index) ||
+               !editor_.history().MustAllow(flow.started_at, world_.now(), flow.vms[0], flow.vms[1])) {
+      // Its entry may expire, so its packets need not arrive. It keeps sending, since P3 and P4 still apply.
+      flow.lost_at = std::min(flow.lost_at, world_.now());
     }
   }
 }

@@ -13,7 +13,7 @@ class Traffic final : public Wire {
   // Opens a connection now and then, and sends one packet on each.
   void RunRound();
   void OpenFlowsBetweenAllVms();
-  // Leaves only TCP flows that completed their handshake and were never blocked.
+  // Ends UDP and ICMP flows. TCP flows that are in their handshake or may have been blocked leave only P2.
   void EndFlowsWithShortTimeouts();
   Record& record() { return record_; }
 

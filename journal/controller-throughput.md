@@ -10,7 +10,7 @@ work at load averages of 30 to 200, so they show where the time goes rather than
 
 1. **A link sends one TLS record, 16 KiB, for each turn of the event loop.** With 16 edits a turn the sequencer produced
    more than that, and the relays fell behind: the mean time to a relay majority was 58 to 186 ms. With 4 edits a turn it
-   is 4 to 11 ms under the same overload.
+   is 4 to 21 ms under the same overload.
 2. **glibc's allocator took over a quarter of the thread** (`malloc` 21%, `free` 8%). jemalloc takes 8%. The end-to-end gain
    was smaller than the machine's noise.
 3. **Pipelining at high rates only cost CPU:** 595 writes for each 10,000 edits, 368 of them repeated in the run. Adding
@@ -20,7 +20,7 @@ work at load averages of 30 to 200, so they show where the time goes rather than
    it costs 0.8 ms.
 
 The profile is now flat: the catalog 44%, the etcd call 10%, the relays' copy of the policy and its broadcast 11%,
-forwarding and responses 10%. The highest sustained rate on the shared machine was about 6,000 edits/s. The next step would
+forwarding and responses 10%. The highest sustained rate on the shared machine was about 5,900 edits/s. The next step would
 be to move the etcd calls and the replicator to a second thread, which is worth at most a third.
 
 ## Neighbours

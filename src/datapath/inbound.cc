@@ -168,7 +168,7 @@ void Inbound::Deliver(const InboundPacket& packet, Epoch effective_epoch) {
   if (EPOCHWALL_IS_MUTANT("mutant_no_delivery_gate")) deadline = Instant::max();
   if (deadline <= context.time.now) [[unlikely]] {
     if (effective_epoch < context.GetAppliedEpoch()) return Drop(packet, {DropReason::kFormerHost});
- core_.peer_leases.RequestFromSender(packet.header.sender);
+    core_.peer_leases.RequestFromSender(packet.header.sender);
     // Leases do not survive a restart, and the first is one round trip away.
     const bool is_starting = context.time.now < context.start_time + HoldQueue::kAnswerTimeout;
     if (!is_starting || !TryHold(packet, HoldQueue::kAnswerTimeout)) Drop(packet, {DropReason::kLeaseExpired});
@@ -176,7 +176,7 @@ void Inbound::Deliver(const InboundPacket& packet, Epoch effective_epoch) {
   }
   if (EPOCHWALL_IS_MUTANT("mutant_no_batch_void")) deadline = Instant::max();
   const LocalPort& port =
-      EPOCHWALL_IS_MUTANT("mutant_cross_tenant_delivery") ? FindPortOfOtherTenant(*packet.port) : *packet.port;
+      EPOCHWALL_IS_MUTANT("mutant_cross_tenant_delivery") ? FindPortOfOtherTenant(packet) : *packet.port;
   ++context.counters.delivered_packets;
   WriteFrame(port, packet.ip.bytes, packet.key.hash, deadline);
 }
@@ -189,7 +189,8 @@ void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint
 }
 
 // For mutant_cross_tenant_delivery.
-const LocalPort& Inbound::FindPortOfOtherTenant(const LocalPort& port) const {
+const LocalPort& Inbound::FindPortOfOtherTenant(const InboundPacket& packet) const {
+  const LocalPort& port = *packet.port;
   for (const auto& [id, other] : core_.ports.ports()) {
     if (other.IsBound() && other.tenant != port.tenant) return other;
   }

@@ -33,7 +33,7 @@ class Inbound {
   void ProcessForAbsentPort(const InboundPacket& packet);
   void DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry);
   void Deliver(const InboundPacket& packet, Epoch effective_epoch);
-  const LocalPort& FindPortOfOtherTenant(const LocalPort& port) const;
+  const LocalPort& FindPortOfOtherTenant(const InboundPacket& packet) const;
   bool TryHold(const InboundPacket& packet, Duration timeout = HoldQueue::kRecoveryTimeout);
   void Drop(const InboundPacket& packet, Refusal refusal);
 

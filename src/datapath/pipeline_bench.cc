@@ -181,7 +181,9 @@ class Testbed {
       changes.push_back(vm.PutPort());
       changes.back().mutable_put_port()->set_security_groups(0, 7);
     }
-    for (uint32_t index = 0; index < (is_large ? 50'000 : 0); ++index) {
+    const uint32_t prefix_count = is_large ? 50'000 : 0;
+    prefixes.reserve(prefix_count);
+    for (uint32_t index = 0; index < prefix_count; ++index) {
       prefixes.push_back(IpAddress::FromV4(0x0a000000 + index * 4).ToString() + "/31");
     }
     changes.push_back(policy::testing::UpdateGroup(8, prefixes));

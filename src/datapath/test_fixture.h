@@ -24,7 +24,7 @@ inline std::string GetScenarioName(const ::testing::TestParamInfo<Scenario>& inf
          (scenario.is_same_host ? "SameHost" : "TwoHosts");
 }
 
-inline std::vector<Scenario> ListScenarios(std::function<bool(const Scenario&)> is_included = nullptr) {
+inline std::vector<Scenario> ListScenarios(const std::function<bool(const Scenario&)>& is_included = nullptr) {
   std::vector<Scenario> scenarios;
   for (int bits = 0; bits < 8; ++bits) {
     const Scenario scenario{(bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0};
@@ -120,9 +120,11 @@ class FleetTest : public ::testing::TestWithParam<Scenario> {
 };
 
 // Declares a suite that runs in each scenario for which `condition` holds.
+// NOLINTBEGIN(bugprone-macro-parentheses): `Suite` is a class name.
 #define EPOCHWALL_FLEET_SUITE(Suite, condition) \
   class Suite : public FleetTest {};            \
   EPOCHWALL_INSTANTIATE_FLEET_SUITE(Suite, condition)
+// NOLINTEND(bugprone-macro-parentheses)
 
 #define EPOCHWALL_INSTANTIATE_FLEET_SUITE(Suite, condition)                                                    \
   INSTANTIATE_TEST_SUITE_P(                                                                                    \

@@ -68,6 +68,7 @@ class Fleet {
   explicit Fleet(size_t host_count, uint32_t max_entries = 100'000) : hosts_(host_count) {
     config.max_entries = max_entries;
     std::vector<proto::Change> changes;
+    changes.reserve(host_count);
     for (size_t index = 0; index < host_count; ++index) changes.push_back(PutHost(index));
     Commit(0, changes);
     for (size_t index = 0; index < host_count; ++index) {

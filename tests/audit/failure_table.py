@@ -8,7 +8,7 @@ from .report import Allowances
 ENFORCEMENT_DEADLINE = 2
 QUEUE_SECONDS = 0.5  # A packet sent this long before a fault or an edit may still be in a queue.
 BACKUP_DELAY = 0.2  # "About 100 ms".
-STATE_LOSS_KINDS = ("wipe", "old_files", "power_loss")
+STATE_LOSS_KINDS = ("wipe", "old_files", "corrupt_files", "power_loss")
 RESTART_KINDS = ("kill", *STATE_LOSS_KINDS)
 FILTER_KINDS = ("cut_off", "isolate")
 KINDS = ("pause", *RESTART_KINDS, *FILTER_KINDS)

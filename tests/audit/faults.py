@@ -1,6 +1,7 @@
 """A seeded fault schedule for a local cluster. The caller must be in a private network namespace."""
 import os
 import random
+import re
 import select
 import shutil
 import signal
@@ -9,12 +10,15 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .failure_table import STATE_LOSS_KINDS
 from .plan import Plan
 from .record import Fault, Json
 
-STATE_LOSS_KINDS = ("wipe", "old_files")
 MAX_STATE_LOSSES = {"switch": 2, "etcd": 1, "relay": 3, "controller": 3}  # In one round: see docs/runbook.md.
 QUIET_SECONDS = 5
+MAX_START_SPREAD = 2
+DURATIONS = (0.1, 1, 2.5, 4, 7)
+CORRUPT_BYTE_COUNTS = (1, 30, 1000)
 
 
 def draw_round(nodes: list[Json], generator: random.Random) -> list[tuple[str, list[str]]]:
@@ -22,24 +26,40 @@ def draw_round(nodes: list[Json], generator: random.Random) -> list[tuple[str, l
     def list_names(*roles: str) -> list[str]:
         return [node["name"] for node in nodes if node["role"] in roles]
 
-    if generator.random() < 0.3:
-        return [generator.choice([
-            ("kill", list_names("switch")),
-            ("kill", list_names("controller", "etcd")),
-            ("kill", list_names(*MAX_STATE_LOSSES)),
-            ("wipe", generator.sample(list_names("switch"), 2)),
-            ("cut_off", generator.sample(list_names("switch"), 2)),
-            (generator.choice(("kill", "pause", "isolate")), generator.sample(list_names("relay"), 2)),
-        ])]
+    if generator.random() < 0.4:
+        two_switches = generator.sample(list_names("switch"), 2)
+        two_relay_fault = (generator.choice(("kill", "pause", "isolate")), generator.sample(list_names("relay"), 2))
+        return generator.choice([
+            [("kill", list_names("switch"))],
+            [("kill", list_names("controller", "etcd"))],
+            [("kill", list_names(*MAX_STATE_LOSSES))],
+            [(generator.choice(("wipe", "corrupt_files")), two_switches)],
+            [("cut_off", two_switches)],
+            [("cut_off", two_switches), ("kill", list_names("controller"))],
+            [two_relay_fault],
+            [two_relay_fault, ("pause", generator.sample(list_names("etcd"), 2))],
+        ])
     faults = []
     state_losses_left = dict(MAX_STATE_LOSSES)
     candidates = [node for node in nodes if node["role"] in MAX_STATE_LOSSES]
     for node in generator.sample(candidates, generator.randint(1, 4)):
         kinds = ["kill", "pause", "isolate"] + ["cut_off", "cut_off"] * (node["role"] == "switch")
-        kind = generator.choice(kinds + list(STATE_LOSS_KINDS) * (state_losses_left[node["role"]] > 0))
+        if state_losses_left[node["role"]]:
+            kinds += ["wipe", "old_files"] + ["corrupt_files"] * (node["role"] == "switch")
+        kind = generator.choice(kinds)
         state_losses_left[node["role"]] -= kind in STATE_LOSS_KINDS
         faults.append((kind, [node["name"]]))
     return faults
+
+
+def corrupt_files(directory: Path, generator: random.Random) -> None:
+    """Flips bits in bytes that are in use, which are taken to be those that are not zero."""
+    for path in sorted(path for path in directory.rglob("*") if path.is_file()):
+        content = path.read_bytes()
+        offsets = [match.start() for match in re.finditer(b"[^\0]", content)]
+        with path.open("r+b") as file:
+            for offset in generator.sample(offsets, min(len(offsets), generator.choice(CORRUPT_BYTE_COUNTS))):
+                os.pwrite(file.fileno(), bytes([content[offset] ^ 1 << generator.randrange(8)]), offset)
 
 
 class FaultInjector:
@@ -52,11 +72,12 @@ class FaultInjector:
         generator = random.Random(f"{plan.parameters.seed}/faults")
         faults: list[Fault] = []
         time.sleep(max(0.0, plan.parameters.start_time - time.time()))
-        while time.time() + 2 * QUIET_SECONDS + 4 < plan.end_time:
+        while time.time() + 2 * QUIET_SECONDS + max(DURATIONS) < plan.end_time:
             drawn = draw_round(list(self._nodes.values()), generator)
             with ThreadPoolExecutor(len(drawn)) as executor:
-                futures = [executor.submit(self._inject, kind, names, QUIET_SECONDS + generator.uniform(0, 2),
-                                           generator.choice((0.1, 1, 2.5, 4, 4)))
+                futures = [executor.submit(self._inject, kind, names,
+                                           QUIET_SECONDS + generator.uniform(0, MAX_START_SPREAD),
+                                           generator.choice(DURATIONS))
                            for kind, names in drawn]
             faults += [future.result() for future in futures]
         return faults
@@ -100,12 +121,15 @@ class FaultInjector:
             select.select([process], [], [])
             os.close(process)
         time.sleep(duration)
-        for name in names if kind in STATE_LOSS_KINDS else ():
+        for name in names:
             directory = self._nodes[name]["state_dir"]
-            shutil.rmtree(directory)
-            if kind == "old_files":
+            if kind == "corrupt_files":
+                corrupt_files(Path(directory), random.Random(f"{name}/{duration}"))
+            elif kind == "old_files":
+                shutil.rmtree(directory)
                 os.rename(directory + ".old", directory)
-            else:
+            elif kind == "wipe":
+                shutil.rmtree(directory)
                 os.mkdir(directory, 0o700)
         subprocess.run([self._program, "node", "start", *names, "--state-dir", self._state_directory], check=True,
                        stdout=subprocess.DEVNULL)

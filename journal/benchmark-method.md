@@ -29,8 +29,10 @@ a ring never shows its slowest host. A unit test now delays one host of four by 
 reported at 300 ms. The price is that tenants have their VMs in pairs.
 
 **That the checks can fail** is tested twice: in virtual time against a model network with one defect each (a single lost
-packet among 10,000 gives exactly one violation), and end to end against five deliberately broken switches. The comparison
-of the policy that is read back has no such test.
+packet among 10,000 gives exactly one violation), and end to end, with five deliberately broken switches, an undeclared
+kill and a change to the stored policy. A review of the checks against the guarantees found two excuses too wide: a cut-off
+host excused any connection that the run ever edited, and the time without a root lease lasted until the end of the longest
+overlapping fault. Both were narrowed and have tests, and the fault workloads pass with the narrower rules.
 
 ## The API client caused the outage that it measured
 
@@ -84,6 +86,24 @@ memory stayed under 4 GB and at most 5 processes were blocked. The run queue hel
 managed about 270,000 context switches a second, or 90 us each, with a flat profile. Starved switches let their leases
 lapse, and then stalled same-host connections as they must. That run lost 1,271 packets. `fleet-2000` therefore offers
 less: 40,000 packets/s on long-lived connections, a 100 ms tick, and probes 5 ms apart.
+
+**The lighter workload failed too** (`5e6ffbc`, idle machine, 60 s): 66 packets lost, and 34 / 452 ms (p50 / p99) for 100+
+hosts. Forwarding took 1.3 ms at the median, but stalled for up to 3 s once. In all three runs the losses quoted in the report
+began 18 to 23 s into the load, and in the one that was watched, memory grew by 3 GB just before. The suspect, not confirmed,
+is the switches' policy cache: the 720 hosts of the largest tenant get the same deltas, so they all compact it at once.
+
+## The probes disturb what they measure
+
+On one machine, the probes of a wide edit wake every affected host and switch each millisecond, just when the edit needs
+the same cores. The baseline at `5e6ffbc` on an idle machine, one run each, for 100+ hosts (ms; p50 / p99 / max):
+
+| Probe interval | Last old verdict | First new verdict (an upper bound) | Acknowledgement p99 | Host cores |
+| --- | --- | --- | --- | --- |
+| 1 ms | 17.6 / 31.9 / 32.0 | 18.3 / 31.9 / 32.9 | 27.7 | 4.8 |
+| 4 ms | 8.6 / 17.7 / 19.7 | 12.5 / 20.5 / 20.7 | 19.5 | 3.3 |
+
+Even the upper bound with slow probes is below the figure with fast ones, so about a third of the one-machine headline is
+the measurement itself. The default stays at 1 ms: the error is against the system, and the stated resolution is finer.
 
 ## Real machines
 

@@ -7,7 +7,13 @@ namespace {
 
 using workload::MakeWindow;
 
-bool IsMajority(size_t count, size_t total_count) { return 2 * count > total_count; }
+// Whether a host that was cut off during `window` may have missed one of the edits.
+bool IsEditedDuring(const proto::BundleExpectation& expectation, const proto::TimeWindow& window) {
+  return std::ranges::any_of(expectation.transitions(), [&](const proto::BundleExpectation::Transition& transition) {
+    return workload::OverlapsWindow(window, transition.submit_us(),
+                                    transition.ack_us() + workload::kEnforcementDeadline);
+  });
+}
 
 }  // namespace
 
@@ -52,29 +58,34 @@ void ExpectationBuilder::AddSwitchWindows() {
 }
 
 // A root lease needs a majority of the relays, or one relay, a controller and a majority of etcd.
+bool ExpectationBuilder::CanGetRootLease(RunTime time) const {
+  std::set<const cluster::Node*> down_nodes;
+  for (const Fault& fault : record_.faults) {
+    if (time < fault.begin || time > fault.end) continue;
+    std::ranges::copy_if(fault.nodes, std::inserter(down_nodes, down_nodes.end()),
+                         [](const cluster::Node* node) { return cluster::IsControlPlaneNode(*node); });
+  }
+  if (down_nodes.empty()) return true;
+  std::map<std::string, size_t> up_counts = record_.node_counts;
+  for (const cluster::Node* node : down_nodes) --up_counts[node->role()];
+  const auto has_majority = [&](const char* role) { return 2 * up_counts[role] > record_.node_counts.at(role); };
+  return has_majority(cluster::kRelayRole) ||
+         (up_counts[cluster::kRelayRole] > 0 && up_counts[cluster::kControllerRole] > 0 &&
+          has_majority(cluster::kEtcdRole));
+}
+
+// A window opens with a fault that leaves no root, and closes with the first fault whose end restores one.
 void ExpectationBuilder::AddRootlessWindows() {
-  for (uint32_t index = 0; index < record_.faults.size(); ++index) {
-    const RunTime time = record_.faults[index].begin;
-    std::set<const cluster::Node*> down_nodes;
-    FaultWindow excuse = MakeExcusedWindow(index);
-    for (uint32_t other = 0; other < record_.faults.size(); ++other) {
-      if (time < record_.faults[other].begin || time > record_.faults[other].end) continue;
-      for (const cluster::Node* node : record_.faults[other].nodes) {
-        if (!cluster::IsControlPlaneNode(*node)) continue;
-        down_nodes.insert(node);
-        excuse.mutable_window()->set_end_us(
-            std::max(excuse.window().end_us(), MakeExcusedWindow(other).window().end_us()));
-      }
+  const std::vector<Fault>& faults = record_.faults;
+  for (uint32_t first = 0; first < faults.size(); ++first) {
+    if (CanGetRootLease(faults[first].begin)) continue;
+    std::optional<uint32_t> last;
+    for (uint32_t index = 0; index < faults.size(); ++index) {
+      const RunTime end = faults[index].end;
+      if (end >= faults[first].begin && (!last || end < faults[*last].end) && CanGetRootLease(end + 1)) last = index;
     }
-    if (down_nodes.empty()) continue;
-    std::map<std::string, size_t> up_counts = record_.node_counts;
-    for (const cluster::Node* node : down_nodes) --up_counts[node->role()];
-    const auto has_majority = [&](const char* role) {
-      return IsMajority(up_counts[role], record_.node_counts.at(role));
-    };
-    const bool has_write_root = up_counts[cluster::kRelayRole] > 0 && up_counts[cluster::kControllerRole] > 0 &&
-                                has_majority(cluster::kEtcdRole);
-    if (!has_majority(cluster::kRelayRole) && !has_write_root) rootless_windows_.push_back(std::move(excuse));
+    FaultWindow& excuse = rootless_windows_.emplace_back(MakeExcusedWindow(*last));
+    excuse.mutable_window()->set_begin_us(MakeExcusedWindow(first).window().begin_us());
   }
 }
 
@@ -107,7 +118,9 @@ void ExpectationBuilder::AddFaultWindows(uint32_t bundle_index, proto::BundleExp
   excuse(rootless_windows_);
   for (const HostWindows* end : {&client, &server}) {
     excuse(end->down);
-    if (opens_connections || !expectation.transitions().empty()) excuse(end->cut_off);
+    for (const FaultWindow& cut : end->cut_off) {
+      if (opens_connections || IsEditedDuring(expectation, cut.window())) *expectation.add_excused() = cut;
+    }
     if (opens_connections) expectation.mutable_refused()->Add(end->refused.begin(), end->refused.end());
   }
   for (const FaultWindow& first : client.cut_off) {

@@ -1,11 +1,5 @@
 // Tells each host what the promises demand of its bundles, given the edits and faults that really happened.
-//
-// | Fault                                   | Excused until it ends, plus recovery_limit_s                    |
-// | a switch is down, paused or isolated    | every packet to or from its host                                |
-// | a switch is cut off from the relays     | new connections, which must also be refused after 2 s; others  |
-// |                                         | only if both ends are cut off or an edit changes their verdict  |
-// | no relay can get a root lease           | every packet                                                    |
-// | any other fault in the control plane    | nothing                                                         |
+// docs/benchmark.md has the table of what each kind of fault excuses.
 #pragma once
 
 #include "absl/container/flat_hash_map.h"
@@ -30,6 +24,7 @@ class ExpectationBuilder {
 
   FaultWindow MakeExcusedWindow(uint32_t fault_index) const;
   void AddSwitchWindows();
+  bool CanGetRootLease(RunTime time) const;
   void AddRootlessWindows();
   void AddFaultWindows(uint32_t bundle_index, proto::BundleExpectation& expectation) const;
   void AddReceipts(uint32_t host, uint32_t bundle_index, proto::BundleExpectation& expectation) const;

@@ -310,6 +310,35 @@ TEST_F(JudgingTest, EstablishedConnectionsMustFlowWithOneEndCutOff) {
   EXPECT_THAT(Run(drop_all), testing::Contains("allowed_packet_lost"));
 }
 
+TEST_F(JudgingTest, EditLongBeforeACutDoesNotExcuseLossDuringIt) {
+  AddFault(proto::WorkloadFault::CUT_OFF, 8 * kSecond, 9 * kSecond);
+  const auto drop_restored = [](Delivery& delivery) {
+    const bool was_revoked = !delivery.timeline->edits.empty() && !delivery.bundle->pattern.has_probe_set();
+    const bool is_affected =
+        was_revoked && delivery.involves_special_host && delivery.packet.label->kind == PacketKind::kData;
+    delivery.is_delivered &= !is_affected || delivery.time / kSecond != 8;
+  };
+  EXPECT_THAT(Run(drop_restored), ElementsAre("allowed_packet_lost"));
+}
+
+TEST_F(JudgingTest, LossIsExcusedOnlyUntilARootLeaseIsPossibleAgain) {
+  cluster::Node relay;
+  relay.set_role(cluster::kRelayRole);
+  cluster::Node etcd;
+  etcd.set_role(cluster::kEtcdRole);
+  const proto::WorkloadFault spec;
+  record_.node_counts = {{cluster::kRelayRole, 1}, {cluster::kEtcdRole, 1}, {cluster::kControllerRole, 1}};
+  record_.faults = {{&spec, {&etcd}, 0, 9 * kSecond, 0, true}, {&spec, {&relay}, 2 * kSecond, 3 * kSecond, 0, true}};
+  const auto lose_one_late_packet = [is_done = false](Delivery& delivery) mutable {
+    delivery.is_delivered &= delivery.time / kSecond != 2;
+    if (delivery.time < 6 * kSecond || !IsAlwaysAllowed(delivery) || delivery.packet.label->kind != PacketKind::kData)
+      return;
+    delivery.is_delivered &= std::exchange(is_done, true);
+  };
+  Run(lose_one_late_packet);
+  EXPECT_EQ(GetFigure("/violations/P2"), 1);
+}
+
 TEST_F(JudgingTest, StalledHostsFailTheRun) {
   stall_begin_ = 3 * kSecond;
   stall_end_ = 5 * kSecond;

@@ -102,6 +102,21 @@ def test_fault_that_is_not_declared_violates_p2(tmp_path: Path, start_cluster: C
     assert report["violations"]["P2"] > 0
 
 
+def test_stored_policy_that_differs_from_the_edits_violates_p1(tmp_path: Path,
+                                                               start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    command = [BUILD_DIRECTORY / "bin" / "epochwall", "bench", "--workload", write_workload(tmp_path, {}),
+               "--state-dir", cluster.directory]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+        assert process.stdout and any("Offering the load" in line for line in process.stdout)
+        groups = cluster.admin.send("GET", "/v2.0/address-groups").body["address_groups"]
+        shared_id = next(group["id"] for group in groups if group["shared"])
+        cluster.admin.send("PUT", f"/v2.0/address-groups/{shared_id}/add_addresses", {"addresses": ["192.0.2.0/24"]})
+        output = process.stdout.read()
+    assert process.returncode == 1
+    assert "edit_not_durable" in output and "still has 192.0.2.0/24" in output
+
+
 def test_interrupt_stops_the_cluster_and_removes_its_files(tmp_path: Path) -> None:
     faults = [{"type": "pause", "role": "switch", "at_s": 0, "duration_s": 100}]
     command = [BUILD_DIRECTORY / "bin" / "epochwall", "bench", "--workload",

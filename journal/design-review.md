@@ -1,0 +1,42 @@
+# Design review
+
+A review of the whole tree (about 66,000 lines) for duplicated logic, oversized files, dependency direction, dead code,
+hand-written plumbing and names. It searched with tools and read what they found; it was not a line-by-line reading.
+
+## Checks
+
+| Check | Method | Result |
+| --- | --- | --- |
+| duplicated text | a clone detector, runs of 6 or more lines | 98 pairs, 2 of them identical text; the rest match by shape only |
+| duplicated logic | free functions with one name in several files | `HasPorts`, `ReportError`, `SetOption`, `ComputeChecksum` |
+| dead code | names declared in headers with no other use, or with uses only in tests | 4 functions and 1 index |
+| dependencies | each component's includes, against the table in `docs/architecture.md` | no cycle; the table misplaced 2 components |
+| file size | line counts | the longest file that is not a test or benchmark has 314 lines; one test file has 484 |
+| plumbing | functions whose names mention parsing, escaping, hex, UUIDs or splitting | no general-purpose parser or encoder is hand-written |
+| names | one-word function names, and a list of non-technical words | 7 renamed |
+
+The search by function name found more than the clone detector, because the costly duplicates were three lines long.
+
+## Changed
+
+- **The list of protocols that have ports** stood in the API, the policy model and the packet parser. Had they diverged, the
+  API could have accepted a port range that the switch never matches. It is now in `common/ip_protocol.h`.
+- **The mapping from exceptions to exit codes** stood in both command-line programs. It is now `ReportCommandError`.
+- **Dead code:** `Catalog::FindPortByFixedIp`, `Store::IsSubscribed`, `Fleet::GetHostCount` and `Catalog::ListTenantHosts`.
+  The last had only a test as its caller, and was the only reader of an index that held an entry for every bound port.
+- **Names:** `NonceBook` became `NonceTable`, `kBookkeepingFields` became `kMetadataFields`, and five one-word functions got a
+  noun.
+- **The source table** put `backup` before `controller` and `cluster`, and `bench` before `cluster`, on which they depend.
+
+## Left as it is
+
+| Finding | Reason |
+| --- | --- |
+| `host` and `workload` have their own packet parser, checksum, socket options and rule evaluator | A checker that shared code with the switch would share its faults. |
+| two token buckets, in `api` and `relay` | One charges a variable cost afterwards and may go negative; the other returns the time of its next token. |
+| three API clients with retries, in `client`, `cluster` and `bench` | They share the HTTP client but not the retry policy. Those of `client` and `cluster` could be merged if the CLI's client moved below `cluster`. |
+| the tunnel key file is parsed in `cluster` and in `switch` | A real duplicate of a small format. The rotation test runs both against one file. |
+| six field assignments shared by `CreateRule` and `AddInitialRules` | Too small to be worth a function and a header. |
+| `attach` links the switch's library for one socket protocol, and `backup` the controller's for its etcd store | The direction is right, and two more libraries would hold one file each. |
+| `sequencer/memory_store.h` and most of `packet/builder.h` serve only tests | They sit beside the formats that they model. |
+| `datapath/recovery_test.cc` is the longest file | Its tests share one subject. |

@@ -1,6 +1,5 @@
 """Judges the API's answers. All calls are timed by one clock."""
 import bisect
-import itertools
 from collections.abc import Callable
 
 from .failure_table import ENFORCEMENT_DEADLINE, FailureTable
@@ -12,7 +11,9 @@ def make_epoch_floor(observations: list[tuple[float, int]]) -> Callable[[float],
     """Returns a function from a time to the newest epoch that `observations` (time, epoch) show before it."""
     observations = sorted(observations)
     times = [time for time, _ in observations]
-    floors: list[int] = [0, *itertools.accumulate((epoch for _, epoch in observations), max)]
+    floors = [0]
+    for _, epoch in observations:
+        floors.append(max(floors[-1], epoch))
     return lambda time: floors[bisect.bisect_left(times, time)]
 
 

@@ -105,10 +105,13 @@ class FailureTable:
     def _list_down_windows(self, role: str) -> list[Window]:
         """Returns when each node of `role`, named by `cause`, counts as down."""
         windows = []
-        for fault in self._faults:
+        role_faults = [fault for fault in self._faults if self._list_targets(fault, role)]
+        for fault in role_faults:
             end = fault.end
             if role == "etcd" and fault.kind in STATE_LOSS_KINDS:
-                end += self._allowances.recovery_limit  # It is a learner until it has caught up.
+                # It waits for a quorum of the others (docs/storage.md), and is a learner until it has caught up.
+                end = max(other.end for other in role_faults if self.covers(fault, other.start, other.end))
+                end += self._allowances.recovery_limit
             if role == "relay" and fault.kind in RESTART_KINDS:
                 # It votes only once a controller has confirmed its state.
                 end = max([end] + [outage.end for outage in self._store_outages if self.covers(outage, end, end)])

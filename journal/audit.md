@@ -20,8 +20,6 @@ A local run has 6 hosts, 4 tenants on identical addresses and 44 VM pairs. A min
 
 ## Promises and results
 
-RUNS
-
 | Promise (docs/guarantees.md unless named) | Violation that checks it | Result |
 | --- | --- | --- |
 | P1: an acknowledged edit is durable | `acknowledged_edit_lost`: each project's history, read at the end | held |
@@ -52,7 +50,10 @@ stands in for the full cut.
 
 ## What failed
 
-FINDINGS
+**A port kept sending from the host that it had left.** If that host was cut off during the migration, up-to-date peers
+delivered its packets long after `wait=enforced` had fenced it, and it delivered packets that it had held. An evacuated VM
+thus had two live senders. Verdicts and tenants stayed right, so neither other checker could see it. It showed in 9 of the
+first 27 seeds. Such packets now pass the delivery gate at the epoch of their own stamp.
 
 **Two reports of `edits_unavailable` were not the product's.** In one, edits stopped for 1.53 s at a load average of 190 on
 32 cores. The calls of that period took 1.7 s although their 0.4 s socket timeout never fired, so the client itself was not
@@ -85,9 +86,9 @@ A check that is changed after a failure needs a second reader. The measure is `d
 | --- | --- |
 | Simulator: keep the relays' log whole when etcd rolls back | As strict: a longer rollback is a stated limit. It left that limit without a test, and moved a random draw, so the failing seed no longer replays the same run. |
 | Simulator: `CopyTracker::Update` after each traffic round | As strict. A new flow is registered when it opens instead of 100 ms later. |
-| Simulator: end half-open and blocked TCP flows before the idle period | **Not as strict.** Their entries may expire, which waives P2, but silencing them also left P3 and P4 unchecked after the expiry. IDLE |
+| Simulator: end half-open and blocked TCP flows before the idle period | **Not as strict.** Their entries may expire, which waives P2, but silencing them also left P3 and P4 unchecked after the expiry. They now keep sending, with only P2 waived. |
 | Simulator: packets held for 1 s after a migration; a repeated SYN to a replaced VM; the SYN-ACK of a reversed tuple after both VMs moved | As strict. A held packet must still arrive, the SYN is judged by the new VM's rules, and a handshake is not yet a connection. |
-| Simulator: an old file on any switch excuses a reused UDP tuple | Wider than the document was, which named a correction by the other end that nothing checks. OLDFILE |
+| Simulator: an old file on any switch excuses a reused UDP tuple | Wider than the document was, which named a correction by the other end that nothing checks. The document now states the wider limit. |
 | Benchmark: a packet-rate limit for each VM pair; a lighter one-machine fleet | Acceptable as other workloads, since the checks are unchanged and overload is a stated limit. The failed runs must be reported beside the passing ones. |
 
 Excuses that are wider than the document:

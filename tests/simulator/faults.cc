@@ -85,16 +85,11 @@ void FaultInjector::InjectSwitchFault() {
       return;
     case 8:
       node.StallPolicyBuilds(length);
-      // Its relay may then grant leases only for epochs that neither it nor its peers have applied.
-      if (!fleet_.deployment.rolls_back_etcd && random.DrawChance(0.5)) SplitRelays(other.index(), 1, length);
+      if (!fleet_.deployment.rolls_back_etcd && random.DrawChance(0.5)) StallSwitchOnMinorityRelay(node, length);
       for (const RelayNode& relay : fleet_.relays) fleet_.RecordOutage(length, node, &relay);
       return;
     case 9:
-      // Often cuts off both backups, which leaves only the other end to recover from.
-      for (SwitchNode& peer : fleet_.switches) {
-        if (&peer != &node && &peer != &other) Cut(node, peer, length, false);
-      }
-      return DamageFiles(node);
+      return WipeSwitchWithoutBackups(length);
     case 10:
       DamageFiles(other);
       [[fallthrough]];
@@ -167,11 +162,11 @@ void FaultInjector::Cut(Node& first, Node& second, Duration duration, bool is_on
   fleet_.RecordOutage(duration, first, &second);
 }
 
-void FaultInjector::DamageFiles(SwitchNode& node) {
+void FaultInjector::DamageFiles(SwitchNode& node, bool wipes) {
   if (!copies_.CanLoseFiles()) return;
   Crash(node, world_.random().DrawDuration(10ms, 500ms));
   required_epochs_[node.index()] = editor_.client().GetNewestEpoch();
-  const size_t damage = world_.random().DrawIndex(5);
+  const size_t damage = wipes ? 4 : world_.random().DrawIndex(5);
   if (damage == 0) {
     world_.Trace("{} loses the end of its policy cache", node.name());
     return node.TruncatePolicyCache();
@@ -180,6 +175,17 @@ void FaultInjector::DamageFiles(SwitchNode& node) {
   world_.Trace("{} gets {} files", node.name(), is_old_file ? "old" : "empty");
   is_old_file ? node.RestoreOldFiles() : node.WipeFiles();
   copies_.HandleLoss(node, is_old_file);
+}
+
+// Leaves only the other end of some always-allowed flows to recover from.
+void FaultInjector::WipeSwitchWithoutBackups(Duration duration) {
+  const size_t slot = 1 + world_.random().DrawIndex(kSlotCount - 1);
+  SwitchNode& node = fleet_.switches[editor_.GetPlacement(0, slot).host];
+  const size_t peer_index = editor_.GetPlacement(0, world_.random().DrawIndex(slot)).host;
+  for (SwitchNode& peer : fleet_.switches) {
+    if (&peer != &node && peer.index() != peer_index) Cut(node, peer, duration, false);
+  }
+  DamageFiles(node, /*wipes=*/true);
 }
 
 // Puts the controllers and `near_count` relays, starting at `first_index`, on one side and the other relays on the
@@ -215,13 +221,38 @@ void FaultInjector::PartitionRelays(int round_count) {
 // One relay alone acknowledges some epochs and restarts unseen by the controller. A second one then completes their
 // majority, while the first joins a majority that has never heard of them.
 void FaultInjector::LoseAcknowledgement() {
-  const size_t index = world_.random().DrawIndex(fleet_.relays.size());
-  SplitRelays(index, 1, 300ms);
-  world_.ScheduleAfter(300ms, [this, index] {
-    SplitRelays(index, 0, 300ms);
+  // Both phases must end before the controller gives up on a majority and forgets the acknowledgement.
+  constexpr Duration kAlonePhase = 180ms;
+  constexpr Duration kRestartPhase = 130ms;
+  constexpr Duration kSplitPhase = 4s;
+  const size_t relay_count = fleet_.relays.size();
+  const size_t index = world_.random().DrawIndex(relay_count);
+  SplitRelays(index, 1, kAlonePhase);
+  for (SwitchNode& node : fleet_.switches) Cut(node, fleet_.relays[index], kAlonePhase + 10ms, false);
+  world_.ScheduleAfter(kAlonePhase, [this, index, kRestartPhase] {
+    SplitRelays(index, 0, kRestartPhase + 1ms);
     Crash(fleet_.relays[index], 10ms);
   });
-  world_.ScheduleAfter(600ms, [this, index] { SplitRelays(index + 1, 1, 4s); });
+  world_.ScheduleAfter(kAlonePhase + kRestartPhase, [this, index, relay_count, kSplitPhase] {
+    SplitRelays(index + 1, relay_count / 2, kSplitPhase);
+    // Otherwise most flows would have one end that learns of the epochs.
+    for (size_t offset = 1; offset <= relay_count / 2; ++offset) {
+      for (SwitchNode& node : fleet_.switches)
+        Cut(node, fleet_.relays[(index + offset) % relay_count], kSplitPhase, false);
+    }
+  });
+}
+
+// The switch alone follows a relay that is ahead of the majority, so its grants name epochs that neither it nor its
+// peers have applied. Only their leases keep its connections flowing.
+void FaultInjector::StallSwitchOnMinorityRelay(SwitchNode& node, Duration duration) {
+  const size_t index = world_.random().DrawIndex(fleet_.relays.size());
+  SplitRelays(index, 1, duration);
+  for (RelayNode& relay : fleet_.relays) {
+    for (SwitchNode& each : fleet_.switches) {
+      if ((&each == &node) != (&relay == &fleet_.relays[index])) Cut(each, relay, duration, false);
+    }
+  }
 }
 
 void FaultInjector::RollBackEtcd() {

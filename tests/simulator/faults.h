@@ -21,10 +21,12 @@ class FaultInjector {
   void Crash(Node& node, Duration duration);
   void Pause(Node& node, Duration duration);
   void Cut(Node& first, Node& second, Duration duration, bool is_one_way);
-  void DamageFiles(SwitchNode& node);
+  void DamageFiles(SwitchNode& node, bool wipes = false);
+  void WipeSwitchWithoutBackups(Duration duration);
   void SplitRelays(size_t first_index, size_t near_count, Duration duration);
   void PartitionRelays(int round_count);
   void LoseAcknowledgement();
+  void StallSwitchOnMinorityRelay(SwitchNode& node, Duration duration);
   void RollBackEtcd();
   Duration DrawLength() { return world_.random().DrawDuration(200ms, 6s); }
 

@@ -34,3 +34,10 @@ A store to a mapped page that the file system cannot back raises SIGBUS, so bloc
 table uses them. Refusing to grow would refuse connections because of an unrelated process's logs. Instead the table continues
 in anonymous memory, the file is deleted so that the next start restores from the backups, and `/healthz` says so.
 On a copy-on-write file system `fallocate` does not cover later overwrites, and a full disk can still kill the switch.
+
+## An invalid tail is removed, not overwritten
+
+Appending used to continue at the end of the valid prefix and leave the rest of a longer invalid tail in the file. After
+35,000 runs the fuzzer built a tail whose remainder continued the checksum of the appended record, and the next start
+discarded the whole cache. Chance alone does that once in 2^32, but the remedy is small: the first append after an invalid
+tail replaces the file.

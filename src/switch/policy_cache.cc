@@ -52,12 +52,18 @@ PolicyCache::PolicyCache(CacheFile& file, std::string_view cluster_id, std::stri
     : file_(file), header_(fmt::format("epochwall policy cache {}\n{}\n{}", kFormatVersion, cluster_id, host_id)) {}
 
 std::optional<proto::PolicyUpdate> PolicyCache::Load() {
-  Contents contents = Parse(file_.Read());
+  const std::string bytes = file_.Read();
+  Contents contents = Parse(bytes);
   if (!contents.update) {
     Clear();
     return std::nullopt;
   }
-  written_size_ = contents.valid_size;
+  if (contents.valid_size == bytes.size()) {
+    written_size_ = bytes.size();
+  } else {
+    // The next Append replaces the file, so that no part of the invalid tail can be read as a later record.
+    unwritten_ = bytes.substr(0, contents.valid_size);
+  }
   base_size_ = contents.base_size;
   checksum_ = contents.checksum;
   return std::move(contents.update);

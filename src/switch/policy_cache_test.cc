@@ -81,6 +81,16 @@ TEST_F(PolicyCacheTest, AppendingContinuesOverATornTail) {
   EXPECT_EQ(LoadEpoch(file_.contents), 2);
 }
 
+TEST_F(PolicyCacheTest, AppendingRemovesAnInvalidTailThatIsLongerThanTheRecord) {
+  AppendEpoch();
+  file_.contents += std::string(10'000, 'x');
+  cache_.emplace(file_, "cluster", "host");
+  ASSERT_TRUE(cache_->Load());
+  AppendEpoch();
+  EXPECT_EQ(LoadEpoch(file_.contents), 2);
+  EXPECT_FALSE(file_.contents.ends_with("xxxx"));
+}
+
 TEST_F(PolicyCacheTest, SizeFollowsThePolicyAndNotItsHistory) {
   for (int count = 0; count < 10'000; ++count) {
     ASSERT_TRUE(AppendEpoch());

@@ -28,7 +28,7 @@ struct Entry {
     kRemoteFinAcked = 1 << 10,
     kReset = 1 << 11,            // The last segment was a RST.
     kResetInSequence = 1 << 12,  // And the other VM will have accepted it.
- kSawSynAck = 1 << 13,  // In this process.
+    kSawSynAck = 1 << 13,        // In this process.
   };
 
   bool HasAny(unsigned mask) const { return (flags & mask) != 0; }

@@ -48,7 +48,7 @@ void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& seg
   const bool is_fin = (segment.tcp_flags & packet::kTcpFin) != 0;
   if ((segment.tcp_flags & packet::kTcpSyn) != 0) {
     entry.flags &= ~(kBothFins | kBothFinsAcked);
- if (segment.IsSynAck()) entry.flags |= Entry::kSawSynAck;
+    if (segment.IsSynAck()) entry.flags |= Entry::kSawSynAck;
   } else {
     entry.flags |= Entry::kEstablished | (is_fin ? kFin[own] : 0);
   }

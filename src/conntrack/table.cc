@@ -16,7 +16,8 @@ Table::Table(StateFile& file, uint32_t max_entries, uint64_t seed, absl::Functio
   constexpr Slot kPrefetchDistance = 16;
   uint64_t digest = 0;
   for (Slot slot = 0; slot < unchecked_limit_; ++slot) {
-    if (const Slot ahead = slot + kPrefetchDistance; ahead < unchecked_limit_ && IsLive(ahead)) PrefetchIndex(Hash(GetKey(ahead)));
+    if (const Slot ahead = slot + kPrefetchDistance; ahead < unchecked_limit_ && IsLive(ahead))
+      PrefetchIndex(Hash(GetKey(ahead)));
     if (IsLive(slot) && AttachEntry(slot)) {
       digest += GetEntry(slot).checksum;
       visit_attached(GetEntry(slot));

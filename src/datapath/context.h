@@ -91,8 +91,8 @@ struct Context {
   // Entries may still arrive from a backup, so the lack of one proves nothing.
   bool is_restoring = true;
   Counters counters;
- std::array<std::span<uint8_t>, packet::TunnelCodec::kMaxBatchSize> unsigned_packets;
- size_t unsigned_count = 0;
+  std::array<std::span<uint8_t>, packet::TunnelCodec::kMaxBatchSize> unsigned_packets;
+  size_t unsigned_count = 0;
 };
 
 }  // namespace epochwall::datapath

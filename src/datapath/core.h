@@ -35,7 +35,8 @@ void ProcessWithPrefetch(Tracker& tracker, std::span<Packet> packets, Function p
   constexpr size_t kEntryDistance = 16;
   constexpr size_t kRevalidationDistance = 6;
   const bool expects_stale_entries = tracker.TakeRevalidationHint();
-  for (const Packet& packet : packets.first(std::min(kEntryDistance, packets.size()))) tracker.table().PrefetchEntry(packet.key);
+  for (const Packet& packet : packets.first(std::min(kEntryDistance, packets.size())))
+    tracker.table().PrefetchEntry(packet.key);
   for (size_t index = 0; index < packets.size(); ++index) {
     if (index + kEntryDistance < packets.size()) tracker.table().PrefetchEntry(packets[index + kEntryDistance].key);
     if (expects_stale_entries && index + kRevalidationDistance < packets.size()) {

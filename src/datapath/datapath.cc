@@ -35,9 +35,9 @@ struct Datapath::Stages {
     core.tracker.AdvanceClock(previous);
   }
   void FinishBatch() {
- core.context.SignPackets();
- backup_sender.CollectChanges();
- }
+    core.context.SignPackets();
+    backup_sender.CollectChanges();
+  }
   void RefreshHost();
   void RefreshPorts();
   void RefreshPlacementIfDue();

@@ -10,7 +10,8 @@ std::string_view GetDropReasonName(DropReason reason) {
       "malformed_packet", "unknown_port",   "wrong_vm_address",   "spoofed_source",        "no_route",
       "too_big",          "policy_denied",  "connection_blocked", "no_connection",         "admission_closed",
       "lease_expired",    "quota_exceeded", "table_full",         "unverified_rate_limit", "fragment_overlap",
-      "fragment_timeout", "queue_full",     "malformed_tunnel",   "authentication_failed", "network_mismatch", "former_host",
+      "fragment_timeout", "queue_full",     "malformed_tunnel",   "authentication_failed", "network_mismatch",
+      "former_host",
   });
   static_assert(kNames.size() == kDropReasonCount);
   return kNames.at(static_cast<size_t>(reason));

@@ -39,7 +39,7 @@ void EntryExchange::SendEntry(Endpoint peer, Slot slot) {
   MessageWriter body;
   ReverseRecord(Record::FromTable(tracker_.table(), slot)).Write(body);
   // A fresh stamp would let a host that the port has left go on sending for it.
- body.Write<uint64_t>(entry.IsAllowed() && peer == entry.GetPeer() ? tracker_.GetEffectiveEpoch(entry) : 0);
+  body.Write<uint64_t>(entry.IsAllowed() && peer == entry.GetPeer() ? tracker_.GetEffectiveEpoch(entry) : 0);
   Send(peer, MessageType::kEntryAnswer, body);
 }
 

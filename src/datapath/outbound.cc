@@ -60,7 +60,8 @@ void Outbound::ProcessBatch(std::span<const Datagram> frames) {
   }
   const std::span packets = std::span(batch_).first(packet_count);
   ProcessWithPrefetch(core_.tracker, packets, [&](const OutboundPacket& packet) {
-    if (IsIrregular(packet.ip)) [[unlikely]] return ProcessIrregular(*packet.port, packet.ip);
+    if (IsIrregular(packet.ip)) [[unlikely]]
+      return ProcessIrregular(*packet.port, packet.ip);
     Process(packet);
   });
 }
@@ -252,7 +253,8 @@ void Outbound::SendOnEntry(const OutboundPacket& packet, Slot slot) {
 
 void Outbound::SendUnverified(const OutboundPacket& packet, const policy::Port& remote) {
   ++core_.context.counters.unverified_packets;
-  PacketHeader header{.stamp = core_.context.GetAppliedEpoch(), .destination_port = remote.id, .flags = PacketHeader::kUnverified};
+  PacketHeader header{
+      .stamp = core_.context.GetAppliedEpoch(), .destination_port = remote.id, .flags = PacketHeader::kUnverified};
   // A SYN-ACK may contradict the entry here, which the answer must then supersede.
   const conntrack::Table& table = core_.tracker.table();
   if (const Slot slot = table.Find(packet.key); slot != kNoSlot) header.birth = table.GetEntry(slot).birth + 1;

@@ -47,7 +47,7 @@ std::vector<LocalPort*> PortTable::Refresh(uint32_t clock) {
     RefreshPort(port, clock);
     if (was_bound || !port.IsBound()) continue;
     port.bound_at = context_.time.now;
- port.bound_epoch = context_.GetAppliedEpoch();
+    port.bound_epoch = context_.GetAppliedEpoch();
     arrivals.push_back(&port);
   }
   for (auto& [id, tenant] : tenants_) RefreshTenant(tenant);

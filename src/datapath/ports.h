@@ -57,7 +57,7 @@ struct LocalPort {
   std::unique_ptr<FragmentTracker> fragments;
 
   Instant bound_at;
- Epoch bound_epoch = 0;
+  Epoch bound_epoch = 0;
   bool is_migrating = false;  // Entries may still arrive from a previous host.
   // While migrating: the entries here may be left over from an earlier stay, or come from an older previous host.
   bool may_have_stale_entries = false;

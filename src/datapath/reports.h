@@ -35,7 +35,7 @@ enum class DropReason : uint8_t {
   kMalformedTunnel,
   kAuthenticationFailed,
   kNetworkMismatch,
- kFormerHost,
+  kFormerHost,
 };
 inline constexpr size_t kDropReasonCount = static_cast<size_t>(DropReason::kFormerHost) + 1;
 

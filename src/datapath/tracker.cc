@@ -123,7 +123,7 @@ Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
   if (!IsStale(port, slot) || (EPOCHWALL_IS_MUTANT("mutant_no_revalidation") && had_verdict)) return slot;
 
   ++context_.counters.revalidations;
- has_revalidated_ = true;
+  has_revalidated_ = true;
   const std::optional<Judgement> judgement = Reclassify(port, slot);
   if (!judgement) {
     Erase(port, slot);
@@ -167,7 +167,9 @@ Slot Tracker::Install(LocalPort& port, const HashedKey& key, Slot old_slot, cons
   if (judgement.epoch != 0) SetVerdict(entry, judgement.IsAllowed(), GetCacheableEpoch(judgement));
   entry.SetPeer(judgement.peer);
   const conntrack::RulePair rules = GetRules(judgement);
-  const Slot slot = table_.Insert(key, entry, judgement.IsAllowed() ? conntrack::Provenance{judgement.epoch, rules, rules} : conntrack::Provenance{claim.admission_epoch, {}, rules});
+  const Slot slot = table_.Insert(key, entry,
+                                  judgement.IsAllowed() ? conntrack::Provenance{judgement.epoch, rules, rules}
+                                                        : conntrack::Provenance{claim.admission_epoch, {}, rules});
   if (slot != kNoSlot) CountEntry(port);
   return slot;
 }

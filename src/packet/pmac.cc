@@ -111,7 +111,8 @@ void ComputeWithOpenSsl(const Schedule& schedule, std::span<const ByteSpan> mess
   return _mm_aesenclast_si128(block, LoadBlock(&schedule.round_keys[kRounds]));
 }
 
-[[gnu::target("aes")]] void ComputeWithAesNi(const Schedule& schedule, std::span<const ByteSpan> messages, Block* tags) {
+[[gnu::target("aes")]] void ComputeWithAesNi(const Schedule& schedule, std::span<const ByteSpan> messages,
+                                             Block* tags) {
   Block* next_tag = tags;
   for (const ByteSpan message : messages) {
     const size_t block_count = CountLeadingBlocks(message);
@@ -137,7 +138,8 @@ __mmask8 MaskBlocks(size_t block_count) { return (1U << 2 * std::min<size_t>(blo
 }
 
 // The zero-masking forms of the intrinsics avoid GCC 12's false "uninitialized" warnings.
-[[EPOCHWALL_VAES_TARGET]] void ComputeWithVaes512(const Schedule& schedule, std::span<const ByteSpan> messages, Block* tags) {
+[[EPOCHWALL_VAES_TARGET]] void ComputeWithVaes512(const Schedule& schedule, std::span<const ByteSpan> messages,
+                                                  Block* tags) {
   __m512i keys[kRounds + 1];
 #pragma GCC unroll 11
   for (int round = 0; round <= kRounds; ++round) {
@@ -149,14 +151,16 @@ __mmask8 MaskBlocks(size_t block_count) { return (1U << 2 * std::min<size_t>(blo
     __m512i sums = _mm512_setzero_si512();
     for (size_t index = 0; index < block_count; index += 4) {
       const __mmask8 mask = MaskBlocks(block_count - index);
-      const __m512i blocks = _mm512_maskz_loadu_epi64(mask, &message[index * kBlockSize]) ^ _mm512_load_si512(&schedule.offsets[index]);
+      const __m512i blocks =
+          _mm512_maskz_loadu_epi64(mask, &message[index * kBlockSize]) ^ _mm512_load_si512(&schedule.offsets[index]);
       sums = _mm512_mask_xor_epi64(sums, mask, sums, EncryptWithVaes(keys, blocks));
     }
     const ByteSpan last = message.subspan(block_count * kBlockSize);
-    const __m256i halves = _mm512_maskz_extracti64x4_epi64(0xf, sums, 0) ^ _mm512_maskz_extracti64x4_epi64(0xf, sums, 1);
+    const __m256i halves =
+        _mm512_maskz_extracti64x4_epi64(0xf, sums, 0) ^ _mm512_maskz_extracti64x4_epi64(0xf, sums, 1);
     StoreBlock(*next_tag++, _mm256_castsi256_si128(halves) ^ _mm256_extracti128_si256(halves, 1) ^
-                      _mm_maskz_loadu_epi8(static_cast<__mmask16>((1U << last.size()) - 1), last.data()) ^
-                      LoadBlock(&schedule.last_block_masks[last.size()]));
+                                _mm_maskz_loadu_epi8(static_cast<__mmask16>((1U << last.size()) - 1), last.data()) ^
+                                LoadBlock(&schedule.last_block_masks[last.size()]));
   }
   for (size_t index = 0; index < messages.size(); index += 4) {
     const __mmask8 mask = MaskBlocks(messages.size() - index);

@@ -145,8 +145,8 @@ void TunnelCodec::EncodeMessage(Endpoint sender, uint8_t type, ByteSpan body, ui
 }
 
 void TunnelCodec::Sign(uint8_t* datagram, size_t size) const {
- const Pmac::Block tag = macs_[signing_key_id_]->ComputeTag({datagram + kCoveredOffset, datagram + size});
- std::memcpy(datagram + kTagOffset, &tag, kTagSize);
+  const Pmac::Block tag = macs_[signing_key_id_]->ComputeTag({datagram + kCoveredOffset, datagram + size});
+  std::memcpy(datagram + kTagOffset, &tag, kTagSize);
 }
 
 void TunnelCodec::SignBatch(std::span<const std::span<uint8_t>> datagrams) const {
@@ -154,7 +154,8 @@ void TunnelCodec::SignBatch(std::span<const std::span<uint8_t>> datagrams) const
   std::array<Pmac::Block, kMaxBatchSize> tags;
   for (size_t index = 0; index < datagrams.size(); ++index) covered[index] = datagrams[index].subspan(kCoveredOffset);
   macs_[signing_key_id_]->ComputeTags({covered.data(), datagrams.size()}, tags.data());
-  for (size_t index = 0; index < datagrams.size(); ++index) std::memcpy(&datagrams[index][kTagOffset], &tags[index], kTagSize);
+  for (size_t index = 0; index < datagrams.size(); ++index)
+    std::memcpy(&datagrams[index][kTagOffset], &tags[index], kTagSize);
 }
 
 TunnelDatagram TunnelCodec::Decode(ByteSpan datagram) const {
@@ -178,7 +179,8 @@ void TunnelCodec::DecodeBatch(std::span<const ByteSpan> datagrams, TunnelDatagra
   for (size_t index = 0; index < datagrams.size(); ++index) {
     if (covered[index].empty()) {
       results[index].kind = Kind::kMalformed;
-    } else if (macs[index] == nullptr || Load<uint64_t>(tags[index].data()) != Load<uint64_t>(&datagrams[index][kTagOffset])) {
+    } else if (macs[index] == nullptr ||
+               Load<uint64_t>(tags[index].data()) != Load<uint64_t>(&datagrams[index][kTagOffset])) {
       results[index].kind = Kind::kForged;
     }
   }

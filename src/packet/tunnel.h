@@ -81,7 +81,6 @@ class TunnelCodec {
 
  private:
   void Sign(uint8_t* datagram, size_t size) const;
-  
 
   std::string cluster_id_;
   std::array<std::unique_ptr<Pmac>, 256> macs_;  // By key ID.

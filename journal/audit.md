@@ -2,7 +2,7 @@
 
 The simulator and the benchmark were written beside the implementation, so they can share its misunderstandings.
 `tests/audit` was written from the README, `docs/` and the list of promises alone, in another language, and had run before
-any of the source was read for it. `docs/testing.md` has the commands.
+any of the source was read for it. `tests/audit/README.md` has the commands.
 
 ## Design
 
@@ -20,10 +20,17 @@ A local run has 6 hosts, 4 tenants on identical addresses and 44 VM pairs. A min
 
 ## Promises and results
 
+66 runs of 100 s, over 54 seeds, on one 32-core machine at a load average of 90 to 210: 1,197 faults, 436,000 writes,
+447,000 reads, 4.25M packets that had to arrive and 3.16M that had to be dropped. The last 30 seeds added corrupt files and
+faults of 7 s. The procedure for several machines was rehearsed once, on seven network namespaces.
+
+The last packet lost was sent at most 0.38 s after a switch had restarted, 0.82 s after a partition had healed, and 1.47 s
+after the end of an outage of all leases. The probes are 0.2 s apart.
+
 | Promise (docs/guarantees.md unless named) | Violation that checks it | Result |
 | --- | --- | --- |
 | P1: an acknowledged edit is durable | `acknowledged_edit_lost`: each project's history, read at the end | held |
-| P1: enforced within 2 s by every reachable host | `allowed_packet_lost` after an allow, `reachable_host_fenced`, `old_binding_used` | **failed for migrations**, see below |
+| P1: enforced within 2 s by every reachable host | `allowed_packet_lost` after an allow, `reachable_host_fenced`, `old_binding_used` | held for rules; **failed for migrations**, see below |
 | P1: a cut-off host refuses new connections | `cut_off_host_admitted` | held |
 | P2, with idle and same-host flows and the server speaking first | `allowed_packet_lost`; `unsent_packet_delivered` for resets | held |
 | P3, both directions, also where the opposite direction is allowed | `denied_packet_delivered`, `forbidden_packet_delivered` | held |
@@ -55,16 +62,22 @@ delivered its packets long after `wait=enforced` had fenced it, and it delivered
 thus had two live senders. Verdicts and tenants stayed right, so neither other checker could see it. It showed in 9 of the
 first 27 seeds. Such packets now pass the delivery gate at the epoch of their own stamp.
 
-**Two reports of `edits_unavailable` were not the product's.** In one, edits stopped for 1.53 s at a load average of 190 on
+Eight of the nine seeds then passed, and so did 30 new ones. Seed 20 showed a second form: a port moves back to its earlier
+host while both are cut off. That host still redirected packets to the one that the port was leaving, which adopted their
+fresh stamps. The remedy is not to redirect a packet whose sender knew of the departure. Seed 20 passed with it, but a seed
+does not fix how edits and faults interleave, and that run exposed the case for only about 0.2 s, so this is weak evidence.
+
+**Three reports of `edits_unavailable` were not the product's.** In one, edits stopped for 1.53 s at a load average of 190 on
 32 cores. The calls of that period took 1.7 s although their 0.4 s socket timeout never fired, so the client itself was not
-running; the VM recorder stalled for 0.6 s at a time too. In the other, one etcd member came back with old files while a
-second was paused. `docs/storage.md` says that it then waits for the others, but the checker had counted it as up after 2 s.
-The checker now follows the document, and the same record passes.
+running; the VM recorder stalled for 0.6 s at a time too. In the other two, one etcd member came back with an old or empty
+disk while a second was unreachable. `docs/storage.md` says that it then waits for the others, but the checker had counted it
+as up after 2 s.
+The checker now follows the document, and the same records pass.
 
 ## Can the checks fail?
 
 `tests/audit/test_checker.py` doctors a correct record once for each violation, and tests the edges of the excuses. Against
-the broken variants, in one 45 s run each (two for the delivery gate's):
+the broken variants, in one to three runs each:
 
 | Variant | Reported as |
 | --- | --- |

@@ -15,8 +15,12 @@ constexpr std::array<uint16_t, 2> kFinAcked = {Entry::kLocalFinAcked, Entry::kRe
 
 bool IsClosed(const Entry& entry) { return entry.HasAny(Entry::kResetInSequence) || entry.HasAll(kBothFinsAcked); }
 
+bool IsLongLived(const Entry& entry) {
+  return entry.GetProtocol() == IPPROTO_TCP && entry.HasAny(Entry::kEstablished) && !IsClosed(entry);
+}
+
 uint32_t GetTimeoutSeconds(const Entry& entry) {
-  if (entry.HasAny(Entry::kBlocked)) return kBlockedTimeoutSeconds;
+  if (entry.HasAny(Entry::kBlocked)) return IsLongLived(entry) ? kBlockedTcpTimeoutSeconds : kBlockedTimeoutSeconds;
   const bool is_established = entry.HasAny(Entry::kEstablished);
   const uint8_t protocol = entry.GetProtocol();
   if (protocol == IPPROTO_ICMP || protocol == IPPROTO_ICMPV6) return kIcmpTimeoutSeconds;

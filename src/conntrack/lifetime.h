@@ -22,11 +22,16 @@ inline constexpr uint32_t kIcmpTimeoutSeconds = 30;
 inline constexpr uint32_t kUnrepliedTimeoutSeconds = 60;
 inline constexpr uint32_t kRepliedTimeoutSeconds = 180;
 inline constexpr uint32_t kBlockedTimeoutSeconds = 180;
+// An idle entry does not see the edit that allows it again, so this must outlast TCP's default keepalive interval.
+// See journal/blocked-entries.md.
+inline constexpr uint32_t kBlockedTcpTimeoutSeconds = 3 * 3600;
 inline constexpr uint32_t kMinTimeoutSeconds = 30;
 
 enum class Sender : uint8_t { kLocal, kRemote };
 
 bool IsClosed(const Entry& entry);
+// An established TCP connection, which may be idle for days.
+bool IsLongLived(const Entry& entry);
 uint32_t GetTimeoutSeconds(const Entry& entry);
 // "opening", "established", "closing" or "closed".
 std::string_view GetStateName(const Entry& entry);

@@ -31,8 +31,7 @@ void Sweeper::SweepSlot(Slot slot) {
   Tracker& tracker = core_.tracker;
   LocalPort& port = *core_.ports.Find(tracker.table().GetEntry(slot).port);
   if (tracker.IsExpired(slot)) {
-    ++core_.context.counters.expired_connections;
-    tracker.Erase(port, slot);
+    tracker.Revalidate(port, slot);
   } else if (HasDeparted(port) ||
              (port.IsBound() && tracker.IsStale(port, slot) && tracker.IsRemotePortDeleted(slot))) {
     tracker.Erase(port, slot);

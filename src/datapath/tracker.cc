@@ -65,6 +65,14 @@ bool Tracker::IsExpired(Slot slot) const {
          idle_seconds > conntrack::GetTimeoutSeconds(table_.GetEntry(slot)) && FindPendingReversal(slot) == nullptr;
 }
 
+bool Tracker::HasEnded(const LocalPort& port, Slot slot) const {
+  if (!IsExpired(slot)) return false;
+  const Entry& entry = table_.GetEntry(slot);
+  if (!entry.HasAny(Entry::kBlocked) || !conntrack::IsLongLived(entry) || !port.IsBound()) return true;
+  const std::optional<Judgement> judgement = Reclassify(port, slot);
+  return !judgement || !judgement->IsAllowed();
+}
+
 bool Tracker::IsRemotePortDeleted(Slot slot) const {
   return context_.store.FindPort(table_.GetEntry(slot).remote_port) == nullptr &&
          context_.GetAppliedEpoch() >= table_.GetProvenance(slot).admission_epoch;
@@ -92,7 +100,7 @@ std::optional<Judgement> Tracker::Reclassify(const LocalPort& port, Slot slot) c
 }
 
 std::optional<Judgement> Tracker::Evaluate(const LocalPort& port, Slot slot) const {
-  if (IsExpired(slot)) return std::nullopt;
+  if (HasEnded(port, slot)) return std::nullopt;
   const Entry& entry = table_.GetEntry(slot);
   if (IsStale(port, slot) || !entry.IsAllowed()) return Reclassify(port, slot);
   const conntrack::RulePair rules = table_.GetProvenance(slot).deciding_rules;
@@ -108,7 +116,7 @@ void Tracker::PrefetchForRevalidation(const LocalPort& port, const HashedKey& ke
 }
 
 Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
-  if (IsExpired(slot)) {
+  if (HasEnded(port, slot)) {
     ++context_.counters.expired_connections;
     Erase(port, slot);
     return kNoSlot;

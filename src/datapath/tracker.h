@@ -68,6 +68,8 @@ class Tracker {
   // What FindCurrent would decide, without changing anything. Nothing if the entry has ended.
   std::optional<Judgement> Evaluate(const LocalPort& port, Slot slot) const;
   bool IsExpired(Slot slot) const;
+  // Erases the entry and returns kNoSlot if it has ended, and otherwise brings its verdict up to date.
+  Slot Revalidate(LocalPort& port, Slot slot);
   // A port that is missing from an older policy than the entry's may simply not have been created yet.
   bool IsRemotePortDeleted(Slot slot) const;
   bool IsStale(const LocalPort& port, Slot slot) const {
@@ -100,7 +102,8 @@ class Tracker {
   };
 
   bool MayHaveExpired(const Entry& entry) const { return clock_ - entry.last_seen >= conntrack::kMinTimeoutSeconds; }
-  Slot Revalidate(LocalPort& port, Slot slot);
+  // Expired, and not a blocked TCP connection that the policy allows again.
+  bool HasEnded(const LocalPort& port, Slot slot) const;
   std::optional<Judgement> Reclassify(const LocalPort& port, Slot slot) const;
 
   Context& context_;

@@ -71,9 +71,33 @@ TEST_P(VerdictTest, DroppedPacketsDoNotExtendABlockedEntry) {
   Revoke();
   for (int count = 0; count < 20; ++count) {
     ASSERT_FALSE(PassesToClient() || PassesToServer());
-    fleet.Run(10s);
+    fleet.Run(GetParam().is_tcp ? 550s : 10s);
   }
   EXPECT_EQ(CountEntries(), 0);
+}
+
+class TcpVerdictTest : public VerdictTest {};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(TcpVerdictTest, scenario.is_tcp);
+
+TEST_P(TcpVerdictTest, IdleConnectionOutlivesTheBlockedTimeoutOnceAllowedAgain) {
+  ASSERT_TRUE(Connect());
+  Revoke();
+  ASSERT_FALSE(PassesToClient() || PassesToServer());
+  Allow();
+  fleet.Run(3h + 1min);
+  EXPECT_TRUE(PassesToClient());
+}
+
+TEST_P(TcpVerdictTest, ShortDenialsDoNotAddUpForAnIdleConnection) {
+  ASSERT_TRUE(Connect());
+  for (int count = 0; count < 3; ++count) {
+    Revoke();
+    ASSERT_FALSE(PassesToClient() || PassesToServer());
+    fleet.Run(10s);
+    Allow();
+    fleet.Run(170s);
+  }
+  EXPECT_TRUE(PassesToClient());
 }
 
 TEST_P(VerdictTest, TenantsWithTheSameAddressesAreIndependent) {

@@ -54,6 +54,7 @@ after the end of an outage of all leases. The probes are 0.2 s apart.
 and size limits, retention, clock drift, backup and restore, key rotation, TUN ports, fragments, and overload. Other
 suites cover most of them. Isolation of an etcd member is one-way, since etcd does not bind its outgoing sockets; a pause
 stands in for the full cut.
+Runs are shorter than 180 s, so the audit missed the expiry fault in [blocked-entries.md](blocked-entries.md).
 
 ## What failed
 
@@ -102,6 +103,7 @@ A check that is changed after a failure needs a second reader. The measure is `d
 | Simulator: end half-open and blocked TCP flows before the idle period | **Not as strict.** Their entries may expire, which waives P2, but silencing them also left P3 and P4 unchecked after the expiry. They now keep sending, with only P2 waived. |
 | Simulator: packets held for 1 s after a migration; a repeated SYN to a replaced VM; the SYN-ACK of a reversed tuple after both VMs moved | As strict. A held packet must still arrive, the SYN is judged by the new VM's rules, and a handshake is not yet a connection. |
 | Simulator: an old file on any switch excuses a reused UDP tuple | Wider than the document was, which named a correction by the other end that nothing checks. The document now states the wider limit. |
+| Unit test: `DroppedPacketsDoNotExtendABlockedEntry` runs 11,000 s for TCP | As strict. The last dropped packet is 550 s before the end, so any extension would leave the entry. |
 | Benchmark: a packet-rate limit for each VM pair; a lighter one-machine fleet | Acceptable as other workloads, since the checks are unchanged and overload is a stated limit. The failed runs must be reported beside the passing ones. |
 
 Excuses that are wider than the document:

@@ -41,3 +41,23 @@ Appending used to continue at the end of the valid prefix and leave the rest of 
 35,000 runs the fuzzer built a tail whose remainder continued the checksum of the appended record, and the next start
 discarded the whole cache. Chance alone does that once in 2^32, but the remedy is small: the first append after an invalid
 tail replaces the file.
+
+## Writeback of the state file
+
+The kernel writes a mapped file's dirty pages back every 30 s by default, and the next store to each page then faults. To see
+the effect, the benchmark calls `fdatasync` on four switches' state files each second, with 250,000 entries and 0.5 Mpps spread
+evenly over them. Two runs on an idle 32-core machine:
+
+| | Forwarding p99.9 | Forwarding max | Lost | Edit p50 | Edit max |
+| --- | --- | --- | --- | --- | --- |
+| no writeback | 4.1, 5.5 ms | 8.9, 9.4 ms | 0 | 3.7, 3.5 ms | 18, 23 ms |
+| each second | 46, 42 ms | 48, 44 ms | 0 | 4.3, 3.6 ms | 23, 12 ms |
+
+The expected victim was etcd, and at this size it does not notice; many switches on etcd's disk were not measured. Forwarding does:
+every writeback delays a busy switch's packets by up to 48 ms. That is about 5 us for each page of the table, which suggests
+the sum of the faults and not one long wait.
+
+This is not solved in the switch. A process cannot exempt a mapped file from writeback, and dirtying the pages again from another
+thread would lose the race against traffic that touches all of them within milliseconds. Keeping the table in `/dev/shm` with only
+its name in `state_dir` was rejected: copying or deleting `state_dir` would no longer copy or delete what the node remembers.
+The remedy is to put a switch's `state_dir` on tmpfs, which has no writeback. Nothing in it has to survive a reboot.

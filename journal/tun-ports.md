@@ -33,5 +33,5 @@ a damaged segment accepted. wireguard-go's `tun/offload_linux.go` does the same,
 segment. It keeps a table of flows and can prepend out-of-order segments. Here only neighbours are joined, because a burst
 crosses the tunnel in order and in one piece, and the payloads are written with an iovec each instead of being copied.
 
-One iperf3 stream between two hosts carried 5.9 Gbit/s, beside 2.2 through Open vSwitch, whose AF_XDP ports have no
-offload (one run each, on an idle 32-core machine). The stream was not measured without offload.
+One iperf3 stream between two hosts carried 5.7 to 7.1 Gbit/s in four runs on an idle 32-core machine, beside 1.9 and 2.2 through
+Open vSwitch, whose AF_XDP ports have no offload. The stream was not measured without offload.

@@ -1,0 +1,116 @@
+# Packet I/O
+
+All figures are from a 32-vCPU AMD EPYC virtual machine, on loopback. "Idle" means that nothing else ran on it. The method
+is in `bench/datapath/README.md`.
+
+## Where a datagram's 5 microseconds go
+
+One thread sent 118-byte datagrams to 512 bound sockets on which nobody waited, then received them. CPU microseconds for
+each datagram, as the median of 60 interleaved rounds, in three runs on a busy machine:
+
+| Interface | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| `sendto` | 6.29 | 7.56 | 4.62 |
+| `sendmmsg`, 64 at a time | 6.31 | 7.56 | 4.48 |
+| the same, with the socket in an epoll set | 6.49 | 7.78 | 4.68 |
+| the same, with `IP_PMTUDISC_DO` (no IP ID to choose) | 5.94 | 7.08 | 4.29 |
+| `send` on a connected socket for each peer | 6.17 | 7.44 | 4.35 |
+| io_uring `sendmsg`, 512 at a time | 6.72 | 8.31 | 4.78 |
+| io_uring `send`, connected and registered sockets | 6.37 | 7.85 | 4.43 |
+| `recvmmsg` with source address and GRO control data | 0.97 | 1.25 | 0.70 |
+| `recvmmsg` without them | 0.91 | 1.20 | 0.62 |
+| io_uring multishot `recvmsg` with provided buffers | 1.05 | 1.40 | 0.74 |
+
+The guess that system calls or route lookups were the cost was wrong. `sendmmsg` saves at most 3% over `sendto`, connected
+sockets 2 to 3%, and io_uring's `sendmsg` is 6 to 10% slower. The time is the kernel's work for each socket buffer,
+and on loopback that includes the receiving side.
+
+- Connected sockets would cost a descriptor for each peer, for 3%.
+- `IP_PMTUDISC_DO` gains 4 to 6%, but would turn an underlay with a smaller MTU from slow into broken.
+- AF_XDP or AF_PACKET would bypass the stack. They need privileges, which a switch must not, and were not tried.
+
+It is worse when the receiver sleeps. With 512 null forwarders as peers, `perf` put 56% of the sender's time under
+`sock_def_readable`, which wakes the peer's process, and the forwarder reached 0.14 Mpps on a busy machine. That cost
+belongs to having all peers on one machine, so the benchmark confines them to a few cores under `SCHED_BATCH`.
+
+## So the only lever is packets for each message
+
+A pass reads its socket until it is empty and sends afterwards, grouped by destination. An idle switch sends one packet at
+once; a busy one finds a backlog, and the larger the backlog, the cheaper each packet. A timer that collects packets would
+add its delay at low load too, and was not built.
+
+With 512 peers on 8 cores and the measured process on a core of its own, two runs on an idle machine:
+
+| Offered Mpps | Null forwarder: delivered | p50 ms | Switch: delivered | p50 ms |
+| --- | --- | --- | --- | --- |
+| 0.1 | 0.10, 0.10 | 0.11, 0.12 | 0.10, 0.10 | 0.31, 0.31 |
+| 0.4 | 0.40, 0.40 | 3.3, 4.7 | 0.39, 0.39 | 7.1, 8.9 |
+| 0.8 | 0.80, 0.74 (loss) | 5.2, 16 | 0.70 (loss), 0.67 (loss) | 143, 134 |
+| 1.2 | 1.19, 1.20 | 6.6, 7.6 | 1.18, 0.91 (loss) | 10, 185 |
+| 1.6 | 1.53, 1.42 (loss) | 10, 22 | 1.15 (loss), 1.11 (loss) | 235, 201 |
+
+The core is full from 0.1 Mpps on, and all further throughput is bought with milliseconds of queueing. The switch is
+repeatably lossless at 0.4 Mpps. Above that the results are not even monotonic, because the peers and the load generator
+saturate too and a peer that falls behind sends larger batches: the null forwarder's peak was 0.44 Mpps with the peers on 12
+cores and 2.2 with them on 5. Which process dropped the lost packets was not determined. One machine cannot settle this case.
+
+GSO needs equally sized segments. Padding everything to the largest packet would multiply the bytes of an acknowledgement by
+twelve, and a message for each size would defeat batching, so there are three size classes. Reordering within a TCP stream
+looks like loss, so a packet never takes a lower class than an earlier one of its flow.
+
+The kernel's `udp_send_skb` refuses a message with more than `UDP_MAX_SEGMENTS` segments (`EINVAL`), a segment above the route's
+MTU (`EINVAL`, or `EMSGSIZE` in newer kernels) and IPsec routes (`EIO`). This kernel accepts 128 segments. The sender tries that,
+drops to 64 if refused, and resends any refused message as single datagrams.
+
+## Batches that fit the cache
+
+The first version read 32 messages of up to 64 KiB at once and sent at 1 MiB. With mixed sizes, `memmove`, the tag and the
+kernel's copy out took 41% of the time, on a core with 1 MiB of L2 cache. Mpps per core with mixed sizes, three alternating
+rounds of two steps each, on a busy machine:
+
+| Read at once | Send at | Median | Range | Small packets, median |
+| --- | --- | --- | --- | --- |
+| 2 MiB | 1 MiB | 1.16 | 1.14-1.39 | 3.3 |
+| 128 KiB | 1 MiB | 1.57 | 1.20-1.97 | 3.3 |
+| 2 MiB | 128 KiB | 1.50 | 1.19-1.89 | 3.4 |
+| 64 KiB | 64 KiB | 1.40 | 1.25-1.74 | 4.3 |
+| 128 KiB | 128 KiB | 1.56 | 1.39-1.66 | 3.5 |
+| 128 KiB | 256 KiB | 1.76 | 1.26-2.11 | 3.9 |
+
+Either limit alone gains about 30%. The last five rows are within each other's noise; the last was chosen. The send limit
+grows by 32 KiB for each recent destination, up to 1 MiB, because with hundreds of peers messages cost more than cache misses.
+
+On the idle machine the two limits together took the null forwarder from 2.15 (one run) to 2.73 and 3.05 Mpps with mixed sizes,
+but the switch only from 1.35 to 1.40, 1.55 and 1.55, so the busy machine had exaggerated the gain. Small packets went from 4.6
+to 3.5, 4.1 and 4.3, while the null forwarder's stayed at 8.2 to 8.5; the datapath changed between those commits too, and the
+cause was not isolated.
+
+Not tried: sending large packets with an iovec each, which would save one of the two copies in user space.
+
+## One thread for packets and edits
+
+The relay's link is read on the forwarding thread, so an edit is enforced within one wake-up and needs no lock. The price is
+that an edit waits for the current pass, which stops reading after 500 us. Sending to 500 peers takes milliseconds, though, and
+with a fixed limit the other direction would get a small share of the time, so a pass may also read for as long as the previous
+one sent. A packet at low load costs four system calls: `epoll_wait`, `recvmmsg`, `sendmmsg` and Asio's `epoll_ctl`.
+
+## Busy polling
+
+At 1,000 packets per second the one-way latency through two switches was 123 us on an idle machine, the null forwarder's 119
+and Open vSwitch's 35. Open vSwitch polls, and our two switches each wake from idle. `busy_poll_microseconds` polls for a while
+after each packet. It is off because any trickle of packets then costs a core, where sleeping costs 5% of one at this rate.
+In three later runs it lowered the median from 107, 119 and 98 us to 74, 59 and 55 us.
+
+## Start-up
+
+From `exec` until packets pass both ways, with no loss afterwards; the median of three, on an idle machine:
+
+| Entries | With the state file | After a wipe |
+| --- | --- | --- |
+| 50,000 | 22 ms | 27 ms |
+| 250,000 | 61 ms | 31 ms |
+
+The sockets are bound before anything is loaded, so packets queue instead of being lost, and OpenSSL initializes on another
+thread meanwhile. With 250,000 entries a wipe is faster than a restart: attaching checks every entry first, whereas a wiped
+switch recovers the busy connections from their other ends while the backups stream in. In a profile on a busy machine, the
+dynamic linker's work on 40 libraries took about as long as attaching 50,000 entries. Static linking was not tried.

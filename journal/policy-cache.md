@@ -18,7 +18,11 @@ same offset. The tests cut and corrupt the file at every byte and compare what l
 | Replay the file into a temporary store | Chosen. A second copy of the policy for a moment, but no shared state. |
 
 A dry run needs a private copy of a tenant's policy too, and takes it from the same place. Compaction starts when the
-appended updates exceed half of the base, or 64 KiB, because replaying them is part of the start-up time.
+appended updates exceed a share of the base, and at least 64 KiB, because replaying them is part of the start-up time.
+
+The share was one half on every host. Three runs of 2,000 switches on one machine each stalled for about 3 s at the same point,
+with 3 GB more memory in use; the likely cause, not proven, was that all 720 hosts of the largest tenant compacted at once. The
+share now lies between a quarter and the whole, by a hash of the host's name. The effect has not been measured.
 
 ## When the cache is written
 

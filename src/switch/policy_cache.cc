@@ -11,7 +11,6 @@ namespace epochwall::vswitch {
 namespace {
 
 constexpr int kFormatVersion = 1;
-// Replaying the updates after the first is part of the start-up time, so they may not outgrow half of it.
 constexpr size_t kMinCompactionBytes = size_t{64} << 10;
 
 struct RecordHeader {
@@ -34,6 +33,13 @@ std::optional<std::string_view> TakeRecord(std::string_view& bytes, uint32_t& ch
   checksum = header.checksum;
   bytes.remove_prefix(sizeof header + payload.size());
   return payload;
+}
+
+// Replaying the updates after the first is part of the start-up time, so they may not outgrow it. The share differs
+// by host, from a quarter up, because the hosts of one tenant get the same updates and would all compact at once.
+size_t GetCompactionThreshold(std::string_view header, size_t base_size) {
+  const size_t share_in_1024ths = 256 + ContinueChecksum(0, header) % 768;
+  return std::max(kMinCompactionBytes, base_size * share_in_1024ths / 1024);
 }
 
 // Throws InvalidDelta.
@@ -80,7 +86,7 @@ bool PolicyCache::Append(const proto::PolicyUpdate& update) {
   if (const std::string payload = update.SerializeAsString(); !payload.empty()) AddRecord(payload);
   if (base_size_ == 0) base_size_ = unwritten_.size();
   const size_t size = written_size_ + unwritten_.size();
-  if (size > base_size_ + std::max(kMinCompactionBytes, base_size_ / 2) && !Compact()) {
+  if (size > base_size_ + GetCompactionThreshold(header_, base_size_) && !Compact()) {
     is_lost_ = true;
     return false;
   }

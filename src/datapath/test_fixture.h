@@ -3,6 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "datapath/backup_placement.h"
+#include "datapath/context.h"
 #include "datapath/test_fleet.h"
 
 namespace epochwall::datapath::testing {
@@ -90,6 +94,31 @@ class FleetTest : public ::testing::TestWithParam<Scenario> {
   void Revoke() { fleet.Commit(1, {server.DeleteRule(kIngress)}); }
   void Allow() { fleet.Commit(1, {server.PutRule(kIngress)}); }
   void AllowReverse() { fleet.Commit(1, {client.PutRule(kIngress)}); }
+
+  void WipeAndStart(const std::set<size_t>& hosts) {
+    for (const size_t index : hosts) fleet.Wipe(index);
+    for (const size_t index : hosts) fleet.Start(index);
+  }
+  // Leaves the packet-driven exchange as the only way to recover.
+  void LoseBackupTraffic() {
+    fleet.filter = [codec = std::make_shared<packet::TunnelCodec>(fleet.config.cluster_id, fleet.config.keys)](
+                       const TunnelSend& send) {
+      return codec->Decode(send.bytes).message_type < static_cast<uint8_t>(MessageType::kBackupPush);
+    };
+  }
+  std::vector<size_t> ListBackupHosts(size_t owner) {
+    const policy::Store& store = fleet.GetHost(owner).store;
+    std::vector<size_t> hosts;
+    for (const Endpoint candidate :
+         PlaceBackups(*store.FindHost(HostNumber{GetHostNumber(owner)}), store.ListHosts()).candidates) {
+      hosts.push_back(candidate.address - GetTunnelAddress(0).address);
+    }
+    hosts.resize(kBackupCount);
+    return hosts;
+  }
+  void Migrate(Vm& vm, size_t host_index) {
+    vm.previous_hosts.insert(vm.previous_hosts.begin(), std::exchange(vm.host_index, host_index));
+  }
 
   uint64_t CountDrops(DropReason reason, TenantId tenant = {}) {
     uint64_t count = 0;

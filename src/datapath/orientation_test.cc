@@ -1,0 +1,191 @@
+// Ends and copies that disagree about a connection.
+#include "datapath/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+EPOCHWALL_FLEET_SUITE(TcpRecoveryTest, scenario.is_tcp);
+
+TEST_P(TcpRecoveryTest, EntriesLeftFromAnEarlierStayDecideNothing) {
+  ASSERT_TRUE(Connect());
+  const size_t first_server_host = server.host_index;
+  Migrate(client, 2);
+  Migrate(server, 3);
+  fleet.Commit(1, {client.PutPort(), server.PutPort(), client.PutRule(kIngress)});
+  ASSERT_TRUE(PassesToClient(packet::kTcpSyn) && PassesToServer(packet::kTcpSyn | packet::kTcpAck));
+  Migrate(client, 0);
+  Migrate(server, first_server_host);
+  fleet.Commit(1, {client.PutPort(), server.PutPort(), client.DeleteRule(kIngress)});
+  EXPECT_FALSE(PassesToClient());
+}
+
+TEST_P(TcpRecoveryTest, StaleMirrorDoesNotBeatALaterCopyWithAnEarlierBirth) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(100ms);
+  const size_t holder = ListBackupHosts(0)[0];
+  const Bytes old_holder_file = fleet.CopyStateFile(holder);
+  Revoke();
+  ASSERT_FALSE(PassesToServer() || PassesToClient());
+  fleet.Run(200s);
+  fleet.GetHost(server.host_index).wall_clock_error = -1h;
+  AllowReverse();
+  ASSERT_TRUE(PassesToClient(packet::kTcpSyn) && PassesToServer(packet::kTcpSyn | packet::kTcpAck));
+  fleet.Run(100ms);
+  fleet.Wipe(holder, old_holder_file);
+  fleet.Wipe(0);
+  for (const size_t index : {size_t{0}, holder}) fleet.Start(index);
+  fleet.Run(100ms);
+  EXPECT_TRUE(PassesToServer());
+}
+
+// Both ends are wiped, and a reversed SYN comes before their backups do.
+class LateRestoreTest : public FleetTest {
+ protected:
+  void SendSynBeforeRestore(Duration clock_step) {
+    AllowReverse();
+    ASSERT_TRUE(Connect());
+    fleet.Run(100ms);
+    LoseBackupTraffic();
+    for (const size_t index : {0, 1}) fleet.GetHost(index).wall_clock_error = clock_step;
+    WipeAndStart({client.host_index, server.host_index});
+    ASSERT_TRUE(PassesToClient(packet::kTcpSyn));
+  }
+  void FinishRestore() {
+    fleet.filter = nullptr;
+    fleet.Run(2s);
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(LateRestoreTest, scenario.is_tcp);
+
+TEST_P(LateRestoreTest, CompletedHandshakeBeatsARecordWithALaterBirth) {
+  SendSynBeforeRestore(-1h);
+  ASSERT_TRUE(PassesToServer(packet::kTcpSyn | packet::kTcpAck));
+  FinishRestore();
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_FALSE(PassesToClient());
+  EXPECT_FALSE(PassesToServer());
+}
+
+TEST_P(LateRestoreTest, HandshakeCompletesAfterTheRecordArrives) {
+  SendSynBeforeRestore(-1h);
+  FinishRestore();
+  ASSERT_TRUE(PassesToServer(packet::kTcpSyn | packet::kTcpAck));
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_FALSE(PassesToClient());
+}
+
+TEST_P(LateRestoreTest, StraySynDoesNotDisplaceTheRecord) {
+  SendSynBeforeRestore(0s);
+  FinishRestore();
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_TRUE(PassesToClient());
+}
+
+EPOCHWALL_FLEET_SUITE(TwoHostRecoveryTest, !scenario.is_same_host);
+
+TEST_P(TwoHostRecoveryTest, EitherEndRebuildsFromTheOtherWhoeverSpeaksFirst) {
+  LoseBackupTraffic();
+  AllowReverse();
+  ASSERT_TRUE(Connect());
+  for (const Duration delay : {0s, 2s}) {
+    for (const Vm* wiped : {&client, &server}) {
+      for (const bool is_server_first : {false, true}) {
+        WipeAndStart({wiped->host_index});
+        fleet.Run(delay);
+        EXPECT_TRUE(is_server_first ? PassesToClient() : PassesToServer());
+        EXPECT_TRUE(is_server_first ? PassesToServer() : PassesToClient());
+        EXPECT_EQ(ListConnections(wiped->host_index).at(0).initiator_port, PortId{client.port});
+      }
+    }
+  }
+}
+
+TEST_P(TwoHostRecoveryTest, GuessDoesNotReviveADeniedConnection) {
+  LoseBackupTraffic();
+  ASSERT_TRUE(Connect());
+  AllowReverse();
+  Revoke();
+  WipeAndStart({server.host_index});
+  fleet.Run(2s);
+  EXPECT_FALSE(PassesToClient());
+  EXPECT_FALSE(PassesToClient());
+}
+
+TEST_P(TwoHostRecoveryTest, StaleEntryOfTheOppositeOrientationYields) {
+  LoseBackupTraffic();
+  ASSERT_TRUE(Connect());
+  const Bytes old_file = fleet.CopyStateFile(client.host_index);
+  fleet.Run(200s);
+  AllowReverse();
+  Revoke();
+  ASSERT_TRUE(PassesToClient(packet::kTcpSyn) && PassesToServer(packet::kTcpSyn | packet::kTcpAck));
+  fleet.Wipe(client.host_index, old_file);
+  fleet.Start(client.host_index);
+  EXPECT_TRUE(PassesToServer());
+  EXPECT_TRUE(PassesToClient());
+}
+
+TEST_P(TwoHostRecoveryTest, SimultaneousOpenConverges) {
+  AllowReverse();
+  for (const uint8_t flags : {packet::kTcpSyn, uint8_t{packet::kTcpSyn | packet::kTcpAck}, packet::kTcpAck}) {
+    Send(client, Build(client, server, {kClientPort, kServerPort, flags}));
+    Send(server, Build(server, client, {kServerPort, kClientPort, flags}));
+    fleet.Run(30ms);
+    // The end that becomes the responder gets no SYN-ACK; the ACK completes its handshake.
+    EXPECT_EQ(fleet.TakeDeliveries().size(), GetParam().is_tcp && flags == (packet::kTcpSyn | packet::kTcpAck) ? 1 : 2);
+  }
+  EXPECT_EQ(ListConnections(0).at(0).initiator_port, ListConnections(1).at(0).initiator_port);
+}
+
+TEST_P(TwoHostRecoveryTest, RestartWhileCutOffKeepsAConnectionThatOnlyAStampAllows) {
+  Revoke();
+  fleet.SetRelay(server.host_index, false);
+  Allow();
+  ASSERT_TRUE(Connect());
+  fleet.Kill(server.host_index);
+  fleet.Start(server.host_index);
+  EXPECT_TRUE(PassesToClient());
+  EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(TwoHostRecoveryTest, OldHostRedirectsUntilACutOffPeerLearnsTheNewOne) {
+  ASSERT_TRUE(Connect());
+  fleet.SetRelay(client.host_index, false);
+  Migrate(server, 2);
+  fleet.Commit(1, {server.PutPort()});
+  EXPECT_TRUE(PassesToServer());
+  EXPECT_EQ(fleet.GetDatapath(1).GetCounters().redirected_packets, 1);
+  EXPECT_TRUE(PassesToClient());
+  fleet.Kill(1);
+  EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(TwoHostRecoveryTest, CutOffHostStopsSpeakingForAPortThatHasLeft) {
+  ASSERT_TRUE(Connect());
+  const Vm old_client = client;
+  const Bytes request = Build(client, server, {kClientPort, kServerPort});
+  fleet.SetRelay(old_client.host_index, false);
+  Migrate(client, 2);
+  fleet.Commit(1, {client.PutPort()});
+  EXPECT_TRUE(Passes(old_client, server, request));
+  fleet.Run(lease::kEnforcementDeadline);
+  EXPECT_FALSE(Passes(old_client, server, request));
+  EXPECT_EQ(CountDrops(DropReason::kFormerHost), 1);
+  WipeAndStart({old_client.host_index});
+  for (int count = 0; count < 3; ++count) EXPECT_FALSE(Passes(old_client, server, request));
+  EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(TwoHostRecoveryTest, PacketWaitsForANewHostThatLags) {
+  ASSERT_TRUE(Connect());
+  fleet.SetRelay(2, false);
+  Migrate(server, 2);
+  fleet.Commit(1, {server.PutPort()});
+  ASSERT_FALSE(PassesToServer());
+  fleet.SetRelay(2, true);
+  fleet.Run(30ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

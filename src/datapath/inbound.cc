@@ -141,7 +141,9 @@ void Inbound::ProcessForAbsentPort(const InboundPacket& packet) {
   Context& context = core_.context;
   const LocalPort* port = packet.port;
   const bool has_left = port != nullptr && !port->is_deleted;
-  if (has_left && port->moved_to != Endpoint{} && !header.Has(PacketHeader::kRedirected)) {
+  // A sender that knew of the departure and still sent here knows that the port is coming back.
+  if (has_left && header.stamp < port->unbound_epoch && port->moved_to != Endpoint{} &&
+      !header.Has(PacketHeader::kRedirected)) {
     PacketHeader redirected = header;
     redirected.flags |= PacketHeader::kRedirected;
     ++context.counters.redirected_packets;

@@ -176,6 +176,17 @@ TEST_P(TwoHostRecoveryTest, CutOffHostStopsSpeakingForAPortThatHasLeft) {
   EXPECT_TRUE(PassesToServer());
 }
 
+TEST_P(TwoHostRecoveryTest, HostDoesNotRedirectAPortThatIsComingBack) {
+  ASSERT_TRUE(Connect());
+  Migrate(server, 2);
+  fleet.Commit(1, {server.PutPort()});
+  ASSERT_TRUE(PassesToServer());
+  for (const size_t index : {1, 2}) fleet.SetRelay(index, false);
+  Migrate(server, 1);
+  fleet.Commit(1, {server.PutPort()});
+  EXPECT_FALSE(PassesToServer());
+}
+
 TEST_P(TwoHostRecoveryTest, PacketWaitsForANewHostThatLags) {
   ASSERT_TRUE(Connect());
   fleet.SetRelay(2, false);

@@ -72,6 +72,7 @@ void PortTable::RefreshPort(LocalPort& port, uint32_t clock) {
     return;
   }
   if (port.IsBound()) port.unbound_at = clock;
+  if (port.IsBound() || port.unbound_epoch == 0) port.unbound_epoch = context_.GetAppliedEpoch();
   port.policy = nullptr;
   if (current != nullptr) port.moved_to = current->host->tunnel;
   port.is_deleted =

@@ -64,6 +64,7 @@ struct LocalPort {
   // While not bound here.
   bool is_deleted = false;
   uint32_t unbound_at = 0;  // On the table's clock.
+  Epoch unbound_epoch = 0;
   Endpoint moved_to;
 };
 

@@ -23,7 +23,15 @@ costs 115 to 125.
 The index is private memory and is rebuilt at start. In the file it would make attaching instant, but it would need crash
 consistency and a stored hash secret, and could not grow in shards.
 
-LAYOUT_TABLE
+`table_bench`, ns per lookup with uniformly random keys, three runs on a machine with a load average above 100:
+
+| Layout | Bytes per entry | 50,000 | 250,000 | 2,000,000 |
+| --- | --- | --- | --- | --- |
+| index and columns, no prefetch | 121 | 47-81 | 98-129 | 182-238 |
+| index and columns, prefetched | 121 | 65-75 | 87-100 | 115-159 |
+| `absl::flat_hash_map` with whole entries in its slots, prefetched | 169-271 | 86-110 | 125-254 | 277-358 |
+
+The flat map also moves entries when it grows, so it could not be the state file or give backups stable slot numbers.
 
 The first plan trusted the stored verdict after a restart. A flipped bit in its epoch would then allow a connection for ever,
 and a second checksum would have to be atomic with it. Verdicts are now recomputed on first use, which loading the policy forces
@@ -53,4 +61,24 @@ deleted the call: a function whose only effect is `__builtin_prefetch` counts as
 
 Prefetching index cells while attaching took 250,000 entries from 37-57 ms to 13-20 ms under the same load.
 
-QUIET_TABLE
+On an otherwise idle machine, the version with only the first row (commit 341cf62) averaged 8.2 Mpps at 50,000 connections,
+7.0-7.7 at 250,000 and 5.7-6.4 at 2,000,000, and opened 1.9M connections a second. The later rows have no idle-machine figure:
+that run hit a time limit that I had set too low. So a mean of 12 Mpps has not been shown.
+
+## Lazy revalidation beside an eager sweep
+
+250,000 entries, 1,000 rules per VM, a group of 50,000 prefixes, on the idle machine at commit 341cf62:
+
+| | Rate | Longest call of 256 packets |
+| --- | --- | --- |
+| no edit | 7.7-8.2 Mpps | 0.09-0.11 ms |
+| the 262,144 packets after an edit, of which 41% revalidate | 3.3-3.7 Mpps | 0.16-0.20 ms |
+| the same with uniform traffic, of which 62% revalidate | 2.7-3.0 Mpps | 0.20-0.23 ms |
+| reclassifying every entry at once | 57-59 ms per edit | |
+
+An eager sweep would stop forwarding for 58 ms, or delay enforcement by as much, and one core could take only 17 such edits a second.
+Lazy revalidation enforces at once and pays only for connections that send. It misses the goal of 70% of steady throughput: for
+those 75 ms it runs at about 43%, because a verdict over this policy costs more than forwarding does. Prefetching the remote port
+and the rule column for stale entries made no difference that showed through the noise (2.9-3.5 Mpps before, 2.6-4.0 after). It stays
+because verdicts in a 10,000-port tenant do miss the cache, and this benchmark has 80 ports. Finer change tracking, so that an edit
+makes fewer entries stale, is the next thing to try.

@@ -26,11 +26,13 @@ traced was about orientation. The rule itself survived. What changed is that wal
 | A stale mirror held a TCP entry, which takes 5 days to age out, with a later birth than the current one. | Between dated copies the later copy wins, whatever the births. |
 | A port returned to a host that still had its entries from the earlier stay, and same-host leftovers confirmed each other. | While such a port migrates in, its packets wait for the fetch, or 50 ms if the previous host is silent. |
 | A port moved twice at once. The last host waited only for the second, which had nothing yet, and opened a guess. | It waits for every previous host. |
+| A UDP flow opened on a recently started switch whose clock was ahead. The other end was wiped 12 ms later and guessed too, and its guess had the earlier birth. | The receiver confirms a guess at once, so two guesses meet only if that answer is lost. It costs one message per UDP flow in a port's first 180 s. |
 
 One more came from the black-box audit: a host that was cut off during a migration went on sending for the departed port,
 and up-to-date peers delivered, since the connection was still allowed. A packet from any host but the port's current one
 now passes the delivery gate at the epoch of its own stamp. That keeps packets in flight during a migration, and ends the
-old binding within 2 s.
+old binding within 2 s. The audit then moved a port back to a cut-off host, which redirected its packets to the cut-off host it had just
+left. A host now redirects only packets stamped before it saw the port leave.
 
 ## Tried and dropped
 

@@ -132,7 +132,9 @@ void Inbound::ProcessMismatch(const InboundPacket& packet, Slot slot, const Clai
   if (result.slot == kNoSlot) return Drop(packet, result.refusal);
   Entry& entry = core_.tracker.table().GetEntry(result.slot);
   DeliverOnEntry(packet, result.slot, entry);
-  if (!Reconciler::IsSameConnection(entry, claim)) core_.exchange.SendEntry(claim.sender, result.slot);
+  // A guess is confirmed at once. If this end were wiped and guessed too, only wall clocks could order the two.
+  if (claim.Has(Entry::kGuessed) || !Reconciler::IsSameConnection(entry, claim))
+    core_.exchange.SendEntry(claim.sender, result.slot);
 }
 
 // The port has migrated away, is about to arrive, or is gone.

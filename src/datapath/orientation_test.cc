@@ -111,6 +111,18 @@ TEST_P(TwoHostRecoveryTest, GuessDoesNotReviveADeniedConnection) {
   EXPECT_FALSE(PassesToClient());
 }
 
+TEST_P(TwoHostRecoveryTest, FirstReplyAfterAWipeLosesWhateverTheClocksSay) {
+  LoseBackupTraffic();
+  AllowReverse();
+  fleet.GetHost(client.host_index).wall_clock_error = 1h;
+  ASSERT_TRUE(PassesToServer(packet::kTcpSyn));
+  WipeAndStart({server.host_index});
+  fleet.Run(2s);
+  ASSERT_TRUE(PassesToClient());
+  Revoke();
+  EXPECT_FALSE(PassesToClient());
+}
+
 TEST_P(TwoHostRecoveryTest, StaleEntryOfTheOppositeOrientationYields) {
   LoseBackupTraffic();
   ASSERT_TRUE(Connect());

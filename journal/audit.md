@@ -67,6 +67,7 @@ Eight of the nine seeds then passed, and so did 30 new ones. Seed 20 showed a se
 host while both are cut off. That host still redirected packets to the one that the port was leaving, which adopted their
 fresh stamps. The remedy is not to redirect a packet whose sender knew of the departure. Seed 20 passed with it, but a seed
 does not fix how edits and faults interleave, and that run exposed the case for only about 0.2 s, so this is weak evidence.
+Four more seeds of 80 s passed after the last fix.
 
 **Three reports of `edits_unavailable` were not the product's.** In one, edits stopped for 1.53 s at a load average of 190 on
 32 cores. The calls of that period took 1.7 s although their 0.4 s socket timeout never fired, so the client itself was not

@@ -63,7 +63,9 @@ Prefetching index cells while attaching took 250,000 entries from 37-57 ms to 13
 
 On an otherwise idle machine, the version with only the first row (commit 341cf62) averaged 8.2 Mpps at 50,000 connections,
 7.0-7.7 at 250,000 and 5.7-6.4 at 2,000,000, and opened 1.9M connections a second. The later rows have no idle-machine figure:
-that run hit a time limit that I had set too low. So a mean of 12 Mpps has not been shown.
+that run hit a time limit that I had set too low. Back on the loaded machine, side by side, that version averaged 6.9-7.9 Mpps at 50,000
+connections and the final one 8.0-10.5 (fastest windows 7.7-8.9 and 12.7-13.1). At 250,000 the means were 6.4-7.1 and 5.4-7.2, so no
+gain shows there. A mean of 12 Mpps has not been reached.
 
 ## Lazy revalidation beside an eager sweep
 

@@ -23,7 +23,8 @@ traced was about orientation. The rule itself survived. What changed is that wal
 | An old state file, or an old mirror on another host, brought back an expired UDP entry. A new flow on the tuple passed as its reply. | Downtime does not count toward timeouts, but time that the host spent running does. A history clock, which continues across wipes, dates every copy, and older copies are aged by the difference. |
 | The age was kept in memory. A second restart one second later lost it. | Ageing writes to the entries at once. |
 | The stale mirror answered first. | The first mirror waits up to 50 ms for a second, and restored entries are aged if a later copy still turns up. |
-| A stale mirror held a TCP entry, which takes 5 days to age out, with a later birth than the current one. | Between dated copies the later copy wins, whatever the births. |
+| A stale mirror held a TCP entry, which takes 5 days to age out, with a later birth than the current one. | Between dated mirrors the later one wins, whatever the births, and an older mirror replaces nothing. |
+| A switch was wiped while its holders were unreachable, so its history clock began at 0. It reversed a tuple and restarted. The mirror from before the wipe then looked later than the file, and replaced the new entry. | A mirror replaces a file's entry only if its birth is not earlier. |
 | A port returned to a host that still had its entries from the earlier stay, and same-host leftovers confirmed each other. | While such a port migrates in, its packets wait for the fetch, or 50 ms if the previous host is silent. |
 | A port moved twice at once. The last host waited only for the second, which had nothing yet, and opened a guess. | It waits for every previous host. |
 | A UDP flow opened on a recently started switch whose clock was ahead. The other end was wiped 12 ms later and guessed too, and its guess had the earlier birth. | The receiver confirms a guess at once, so two guesses meet only if that answer is lost. It costs one message per UDP flow in a port's first 180 s. |
@@ -45,5 +46,8 @@ left. A host now redirects only packets stamped before it saw the port leave.
 
 - If both ends restart or migrate between a reversing SYN and its SYN-ACK, that SYN-ACK is dropped, and the retransmitted SYN
   repairs it. The note could travel in backups, at the price of an urgent push for every stray SYN.
+- Open: in the case of the history clock that began at 0, the file's untouched entries are still aged by the mirror's whole date. Idle
+  same-host connections opened between the wipe and the restart can expire that way. It takes a wipe, both holders unreachable, and
+  another restart before either answers. Dates would need to name the file that they count for.
 - UDP has no handshake. If a stale file's backups are all unreachable, or a restore or migration has restarted an idle timer,
   a new flow on an old tuple counts as the old flow's reply.

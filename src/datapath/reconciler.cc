@@ -81,8 +81,9 @@ MergeResult Reconciler::Create(LocalPort& port, const HashedKey& key, Slot old_s
 bool Reconciler::IsBetterCopy(Slot slot, const Claim& claim, uint32_t age_seconds) const {
   // Where the two copies are dated, the later one is right whatever the births say.
   if (age_seconds > 0) return false;
-  if (tracker_.IsStaleCopy(slot)) return true;
   const Entry& entry = tracker_.table().GetEntry(slot);
+  // A file that was started after a wipe, with no backup in reach, has a low date although its entries are the latest.
+  if (tracker_.IsStaleCopy(slot) && (!tracker_.table().IsUnchecked(slot) || claim.birth >= entry.birth)) return true;
   if (entry.remote_port == claim.remote_port && !IsSameConnection(entry, claim)) return WinsOrientation(claim, entry);
   if (claim.birth != entry.birth) return claim.birth > entry.birth;
   return claim.Has(Entry::kEstablished) && !entry.HasAny(Entry::kEstablished);

@@ -25,3 +25,13 @@ collected every test. The compilation itself was not finished on that system.
 
 clang-tidy takes about 30 s of CPU a file, and the two sanitizer builds compile everything again, while the end-to-end tests
 mostly wait. The compile-only stages therefore run beside the tests under `SCHED_IDLE`. The gain has not been measured.
+
+The first complete run took 14 min 21 s on 32 cores, with a partly filled compiler cache and other load for the first five
+minutes. The background stages took 615 s and ended 25 s after the foreground ones.
+
+| Stage | test | mutants | package | sanitizer builds | lint | asan | tsan | fuzz |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 435 | 32 | 123 | 222 | 393 | 91 | 104 | 50 |
+
+The slowest unit test, at 91 s, is the switch's. It looks like a hang, but single-steps one process to each instruction of a
+send, which is quadratic.

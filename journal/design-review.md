@@ -11,7 +11,7 @@ hand-written plumbing and names. It searched with tools and read what they found
 | duplicated logic | free functions with one name in several files | `HasPorts`, `ReportError`, `SetOption`, `ComputeChecksum` |
 | dead code | names declared in headers with no other use, or with uses only in tests | 4 functions and 1 index |
 | dependencies | each component's includes, against the table in `docs/architecture.md` | no cycle; the table misplaced 2 components |
-| file size | line counts | the longest file that is not a test or benchmark has 314 lines; one test file has 484 |
+| file size | line counts | the longest file that is not a test or benchmark has 314 lines; the longest test file has 376 |
 | plumbing | functions whose names mention parsing, escaping, hex, UUIDs or splitting | no general-purpose parser or encoder is hand-written |
 | names | one-word function names, and a list of non-technical words | 7 renamed |
 
@@ -39,4 +39,3 @@ The search by function name found more than the clone detector, because the cost
 | six field assignments shared by `CreateRule` and `AddInitialRules` | Too small to be worth a function and a header. |
 | `attach` links the switch's library for one socket protocol, and `backup` the controller's for its etcd store | The direction is right, and two more libraries would hold one file each. |
 | `sequencer/memory_store.h` and most of `packet/builder.h` serve only tests | They sit beside the formats that they model. |
-| `datapath/recovery_test.cc` is the longest file | Its tests share one subject. |

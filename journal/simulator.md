@@ -55,3 +55,19 @@ With the model's faults alone, 2,000 seeds caught 16 of 19 variants. `draft_udp_
 needs a wipe with both backups cut off, and a flow that stays silent during the restore. `draft_voter_root` needs the
 controller to keep the acknowledgement of a relay that has restarted, and `draft_any_lease_renews` a switch that gets leases
 but applies nothing. Each got a fault of its own.
+
+## Open failures
+
+200,000 seeds at `5764e0b` (19.4M edits, 210M deliveries judged) had 49 failures. Four pass since the next fix; the other 45 were
+sorted by their traces' features, but not traced to a cause.
+
+| Violation | Seeds |
+| --- | --- |
+| P3, TCP on a reversed tuple, after lost or old files | 16260 31968 36250 41890 52601 60065 61197 104188 113380 123508 126856 136466 145859 156635 171263 195931 |
+| P3, UDP, after lost or old files | 49267 49711 89213 106858 118796 127694 148538 158446 |
+| packets lost | 11112 29626 37442 70025 74134 77858 80268 92142 123726 135402 159161 159894 183152 189585 192841 199111 |
+| a keyed request ran twice | 23045 51473 108328 185247 190235 |
+
+In ten of the TCP seeds and three of the UDP ones, the checker had also found that every copy of the connection might be gone.
+The common weakness is that an old copy of an entry and a new connection on the same tuple are ordered by heuristics. A
+connection ID that is checked against the packet (for TCP, the sequence numbers) would replace them.

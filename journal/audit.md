@@ -56,6 +56,14 @@ suites cover most of them. Isolation of an etcd member is one-way, since etcd do
 stands in for the full cut.
 Runs are shorter than 180 s, so the audit missed the expiry fault in [blocked-entries.md](blocked-entries.md).
 
+### On real machines
+
+After the last fix (`14950c3`): 64 hosts on 32 machines, with three more for the control plane, for 80 s. Each control machine
+was partitioned or lost power in turn, and then all three lost power at once. Three host machines were partitioned, one lost
+power, one had its switches wiped and one had them paused. **No violation**, in 11,392 epochs, 322,811 packets that had to arrive
+and 221,364 that had to be dropped. The longest gap in edits while the quorums stood was 0.50 s. An identical run just before
+could not be judged, because its API record was not retrieved.
+
 ## What failed
 
 **A port kept sending from the host that it had left.** If that host was cut off during the migration, up-to-date peers
@@ -113,3 +121,13 @@ Excuses that are wider than the document:
   the last overlapping fault. Both are narrowed, and its fault workloads still pass.
 - The simulator requires a backup only after 300 ms with no switch or link down anywhere, gives up a same-host connection
   when any one other switch is down, and counts the controllers as up only if all are. `tests/audit` judges these as written.
+
+The audit's own change to how it counts an etcd member with an old disk was reviewed separately and follows
+`docs/storage.md`.
+
+## What remains
+
+- 45 of 200,000 simulator seeds fail ([simulator.md](simulator.md#open-failures)).
+- No run of the whole fleet has been free of lost packets ([fleet.md](fleet.md)).
+- No test reaches a rollback of etcd that is longer than the relays' log.
+- The code was not read a second time against etcd's, the kernel's and RFC 8926's documentation; only its authors did so.

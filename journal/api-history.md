@@ -27,6 +27,28 @@ Keys hold the project, epoch and time, so expiry never parses a value.
 In `catalog_bench`'s fleet, with rule edits at 1,000/s of virtual time, the rows total 153.3 MB after a run of 0.47M edits and
 153.6 MB after one of 3.3M; peak memory is 298 and 299 MB.
 
+## Two ways to lose a key too early
+
+**The wall clock.** Ages were first differences of wall time. In 5 of 200,000 simulator seeds (23045, 51473, 108328, 185247,
+190235) a controller's clock stepped an hour ahead, the next write expired a key seconds old, and its retry ran again. A step
+of a month would have erased the history.
+
+| Option | Why not |
+| --- | --- |
+| limit each step of the stored wall time | An idle day and a step look alike, so idle time would not count. |
+| expire only when wall and monotonic age agree | A row dated in the future blocks its project's queue. |
+| a sparse table from epoch to measured time | Leaves the keys unchanged, but needs thinning over 30 days. |
+| a log clock, stored by every write and appended to the row's key (chosen) | Costs about 35 bytes a record. |
+
+A controller resumes from the stored reading whenever another one has written. Keeping its own measurement would be wrong: the
+other may have lost idle time, and its rows would look older than they are. Token expiry stays on the wall clock, because it
+is a date that the caller was told and must not be extended; expired tokens are now deleted only at the limit of 32.
+
+**The byte limit.** Past three times the limit even a new key expired. By arithmetic that was after 12 s for one project at its
+default rate limit, and after 16 bulk creates of 5,000 ports, which is within the controllers' own retries. A key under a minute
+old now never expires; past 128 MiB in a project or 320 MiB in all, new keyed writes get a 429. Replacing old results with
+digests was rejected: a row's overhead is a third of its size, and each replacement is another row in the log.
+
 ## What a retry returns
 
 Storing each response body is exact, but `add_addresses` on a large group answers with megabytes, and creating a project

@@ -11,6 +11,7 @@
 #include "api/discovery.h"
 #include "api/history.h"
 #include "api/idempotency.h"
+#include "api/log_clock.h"
 #include "api/quotas.h"
 #include "api/rate_limiter.h"
 #include "api/retention.h"
@@ -128,6 +129,7 @@ struct Catalog::State {
     if (const auto value = call.FindParameter("dry_run"); value && ReadBoolean("dry_run", json::value(*value))) {
       ThrowInvalidInput("dry_run", *value, "is not supported on this path");
     }
+    proto::LogClockReading reading = log_clock.Read(store, head_epoch, time.monotonic);
     // A retry is answered before the rate limit applies: a 429 would claim that the write had no effect.
     const auto key = IdempotencyKey::FromRequest(request);
     if (const auto result = key ? key->FindResult(View(store, caller)) : std::nullopt) return Replay(*result);
@@ -135,7 +137,8 @@ struct Catalog::State {
 
     const json::value body = ParseBody(request.body);
     call.body = &body;
-    Edit edit(store, caller, random, {head_epoch + 1, ToUnixSeconds(time.wall)});
+    Edit edit(store, caller, random, {head_epoch + 1, ToUnixSeconds(time.wall), std::move(reading)});
+    if (key) CheckRetentionCapacity(edit, kIdempotencyRetention);
     proto::WriteResult result = router.ExecuteWrite(edit, call);
     const UndoLog& settled = edit.Settle();
     if (settled.empty() && call.HasPath({"v1", "hosts"})) {  // Registered already.
@@ -148,6 +151,7 @@ struct Catalog::State {
     RecordHistory(edit, call, std::move(changes));
     if (key) key->RecordResult(edit, std::move(result), response);
     ExpireRows(edit, kIdempotencyRetention, {ToNumber(caller.tenant)});
+    edit.SetRow(MakeKey(RowType::kLogClock), edit.GetLogClock().SerializeAsString());
     record = BuildRecord(edit, std::move(deltas));
     Keep(edit);
     return response;
@@ -172,6 +176,7 @@ struct Catalog::State {
   Router router;
   RandomSource random;
   RowStore store;
+  LogClock log_clock;
   Epoch head_epoch = 0;
   std::deque<UnconfirmedEpoch> unconfirmed;
   RateLimiter read_limiter;
@@ -214,6 +219,7 @@ Epoch Catalog::GetHeadEpoch() const { return state_->head_epoch; }
 
 void Catalog::Apply(const proto::LogRecord& record) {
   state_->unconfirmed.clear();
+  state_->log_clock.Reset();
   for (const proto::RowChange& row : record.rows()) {
     state_->store.Set(row.key(), row.has_value() ? RowValue(row.value()) : std::nullopt);
     if (GetRowType(row.key()) == RowType::kCounter) ReadCounter(state_->store);  // Checks the format version.

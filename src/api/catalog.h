@@ -42,8 +42,8 @@ struct CatalogOptions {
 };
 
 struct RequestTime {
-  Instant monotonic;  // For rate limits.
-  WallTime wall;      // For timestamps, retention and token expiry.
+  Instant monotonic;  // For rate limits and retention.
+  WallTime wall;      // For timestamps and token expiry.
 };
 
 struct Execution {

@@ -31,7 +31,7 @@ Edit::Edit(RowStore& store, const Caller& caller, RandomSource& random, Stamp st
     : View(store, caller),
       mutable_store_(store),
       random_(random),
-      stamp_(stamp),
+      stamp_(std::move(stamp)),
       counter_(ReadCounter(store)),
       initial_next_number_(counter_.next_number()),
       initial_accessed_bytes_(store.GetAccessedBytes()) {}
@@ -69,6 +69,11 @@ void Edit::SetRow(std::string key, RowValue value) {
   }
   RowValue previous = mutable_store_.Set(key, std::move(value));
   undo_log_.push_back({std::move(key), std::move(previous)});
+}
+
+void Edit::AddRetainedRow(RowType type, uint64_t project, uint64_t tag, std::string value) {
+  SetRow(RetainedKey{type, project, stamp_.epoch, stamp_.time, tag, stamp_.log_clock.time_ms()}.Encode(),
+         std::move(value));
 }
 
 void Edit::SkipNumbersBelow(uint64_t number) { counter_.set_next_number(std::max(counter_.next_number(), number)); }

@@ -24,6 +24,7 @@ class Edit : public View {
   struct Stamp {
     Epoch epoch = 0;
     int64_t time = 0;  // Seconds since 1970.
+    proto::LogClockReading log_clock;
   };
 
   Edit(RowStore& store, const Caller& caller, RandomSource& random, Stamp stamp);
@@ -33,6 +34,7 @@ class Edit : public View {
 
   Epoch GetEpoch() const { return stamp_.epoch; }
   int64_t GetTime() const { return stamp_.time; }
+  const proto::LogClockReading& GetLogClock() const { return stamp_.log_clock; }
   RandomSource& GetRandomSource() { return random_; }
 
   // Returns a resource that is not stored yet. An empty `id` is generated.
@@ -43,6 +45,8 @@ class Edit : public View {
   void Touch(uint64_t number);
   void Delete(uint64_t number);
   void SetRow(std::string key, RowValue value);
+  // Adds a row that expires, dated by this edit.
+  void AddRetainedRow(RowType type, uint64_t project, uint64_t tag, std::string value);
   // Makes all later numbers at least `number`.
   void SkipNumbersBelow(uint64_t number);
 

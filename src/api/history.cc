@@ -84,8 +84,7 @@ void RecordHistory(Edit& edit, const Call& call, std::vector<proto::ResourceChan
   for (auto& [project, entry] : entries) {
     entry.set_actor(edit.GetCaller().token_id);
     entry.set_request(fmt::format("{} {}", call.method, call.path));
-    edit.SetRow(RetainedKey{RowType::kHistory, project, edit.GetEpoch(), edit.GetTime()}.Encode(),
-                entry.SerializeAsString());
+    edit.AddRetainedRow(RowType::kHistory, project, 0, entry.SerializeAsString());
     projects.push_back(project);
   }
   ExpireRows(edit, kHistoryRetention, projects);

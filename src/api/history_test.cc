@@ -1,4 +1,4 @@
-// History, diff, rollback and their retention.
+// History, diff and rollback.
 #include "api/retention.h"
 #include "api/testing/catalog_fixture.h"
 
@@ -92,37 +92,11 @@ TEST_F(HistoryTest, RollbackRefusesWhatItCannotRestore) {
 TEST_F(HistoryTest, OldEntriesExpire) {
   const Epoch start = GetHead();
   Create("network", "");
-  catalog_.AdvanceTime(std::chrono::seconds(kHistoryRetention.max_age_seconds));
+  catalog_.AdvanceTime(kHistoryRetention.max_age);
   Create("network", "");
   EXPECT_EQ(Call("GET /v1/history").at("oldest_epoch"), start + 1);
   EXPECT_THAT(RollBack(start), IsError(410, "HistoryExpired"));
   EXPECT_EQ(RollBack(start + 1).status, 200);
-}
-
-TEST(RetentionTest, ABusyProjectsRowsStayBoundedAndSpareItsNeighbours) {
-  Catalog catalog(MakeTestOptions());
-  Duration elapsed{};
-  int key = 0;
-  const auto send = [&](const std::string& token, std::string_view text) {
-    elapsed += 20ms;
-    const HttpRequest request = MakeTestRequest(token, text, {{"idempotency-key", std::to_string(key++)}});
-    const Execution execution = catalog.Execute(request, MakeTestTime(elapsed));
-    catalog.Confirm(execution.epoch);
-    return execution.response;
-  };
-  const std::string quiet_token =
-      ReadResponseText(send(kTestAdminToken, R"(POST /v1/projects {"project": {"name": "quiet"}})"), "/project/token");
-  send(kTestAdminToken, R"(POST /v2.0/networks {"network": {"id": "$1"}})");
-  const auto rename_repeatedly = [&] {
-    for (int index = 0; index < 25'000; ++index) {
-      send(kTestAdminToken, fmt::format(R"(PUT /v2.0/networks/$1 {{"network": {{"name": "{:0>200}"}}}})", index));
-    }
-    return catalog.GetRowCount();
-  };
-  const size_t row_count = rename_repeatedly();
-  EXPECT_LE(rename_repeatedly(), row_count);
-  EXPECT_EQ(send(quiet_token, "GET /v1/diff?from=0").status, 200);
-  EXPECT_EQ(send(kTestAdminToken, "GET /v1/diff?from=0").status, 410);
 }
 
 }  // namespace

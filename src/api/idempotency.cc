@@ -57,9 +57,8 @@ void IdempotencyKey::RecordResult(Edit& edit, proto::WriteResult result, const H
   entry.set_key_digest(key_digest_);
   entry.set_request_digest(request_digest_);
   *entry.mutable_result() = std::move(result);
-  const RetainedKey key = {RowType::kIdempotency, ToNumber(edit.GetCaller().tenant), edit.GetEpoch(), edit.GetTime(),
-                           ReadNumber(key_digest_)};
-  edit.SetRow(key.Encode(), entry.SerializeAsString());
+  edit.AddRetainedRow(RowType::kIdempotency, ToNumber(edit.GetCaller().tenant), ReadNumber(key_digest_),
+                      entry.SerializeAsString());
 }
 
 }  // namespace epochwall::api

@@ -110,7 +110,10 @@ int64_t ChooseExpiry(const Edit& edit, const Call& call, const Resource& project
 }
 
 proto::OperationResult CreateToken(Edit& edit, const TokenAuthority& authority, const Call& call, Resource project) {
-  RemoveTokens(project, [&](const Token& token) { return IsExpired(token, edit.GetTime()); });
+  // Only at the limit, because a wall clock that is ahead for a while would otherwise delete valid tokens for good.
+  if (project.project_settings().tokens_size() >= kMaxTokenCount) {
+    RemoveTokens(project, [&](const Token& token) { return IsExpired(token, edit.GetTime()); });
+  }
   if (project.project_settings().tokens_size() >= kMaxTokenCount) {
     throw ApiError(409, "OverQuota", fmt::format("A project has at most {} tokens.", kMaxTokenCount));
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -14,6 +15,7 @@ enum class RowType : char {
   kHistoryFloor = 'f',  // Project. Value: the epoch of its newest expired history entry.
   kHistory = 'h',       // RetainedKey. Value: HistoryEntry.
   kIdempotency = 'i',   // RetainedKey. Value: IdempotencyEntry.
+  kLogClock = 'l',      // No more key. Value: LogClockReading.
   kMemberPage = 'm',    // See member_page.h.
   kResource = 'r',      // Number. Value: Resource.
   kRelays = 's',        // No more key. Value: RelaySet.
@@ -45,14 +47,20 @@ struct RetainedKey {
   RowType type{};
   uint64_t project = 0;
   Epoch epoch = 0;
-  int64_t time = 0;  // Seconds since 1970.
-  uint64_t tag = 0;  // The start of the Idempotency-Key's digest.
+  int64_t time = 0;                    // Seconds since 1970, for display.
+  uint64_t tag = 0;                    // The start of the Idempotency-Key's digest.
+  std::optional<int64_t> log_time_ms;  // Absent in a version 1 key, which ends after `tag`.
 
   static RetainedKey Decode(std::string_view key) {
-    return {GetRowType(key), ReadNumber(key, 1), ReadNumber(key, 9), static_cast<int64_t>(ReadNumber(key, 17)),
-            ReadNumber(key, 25)};
+    constexpr size_t kLogTimeOffset = 33;
+    return {GetRowType(key),
+            ReadNumber(key, 1),
+            ReadNumber(key, 9),
+            static_cast<int64_t>(ReadNumber(key, 17)),
+            ReadNumber(key, 25),
+            key.size() > kLogTimeOffset ? std::optional<int64_t>(ReadNumber(key, kLogTimeOffset)) : std::nullopt};
   }
-  std::string Encode() const { return MakeKey(type, project, epoch, time, tag); }
+  std::string Encode() const { return MakeKey(type, project, epoch, time, tag, log_time_ms.value()); }
 };
 
 }  // namespace epochwall::api

@@ -54,12 +54,15 @@ void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) 
   const Instant now = BootClock::now();
   const bool had_no_effect = response.status == sequencer::kNotActiveStatus;
   const bool is_unknown = response.status == 0 || response.status == sequencer::kUnavailableStatus;
+  routed.may_have_effect |= is_unknown && !sequencer::IsReadRequest(*routed.request);
   if (now < routed.deadline && (had_no_effect || (is_unknown && IsRepeatable(*routed.request)))) {
     waiting_requests_.push_back(std::move(routed));
     return ScheduleRetry();
   }
-  if (had_no_effect || response.status == 0) {
-    response = sequencer::MakeUnavailableResponse(log_.DescribeProblem(now), is_unknown);
+  // A 401 or 429 can precede the look-up of the Idempotency-Key, and would deny an earlier attempt's effect.
+  const bool hides_effect = routed.may_have_effect && (response.status == 401 || response.status == 429);
+  if (had_no_effect || response.status == 0 || hides_effect) {
+    response = sequencer::MakeUnavailableResponse(log_.DescribeProblem(now), routed.may_have_effect);
   }
   // A client that follows this saves a round trip.
   if (const auto peer = peers_.find(log_.GetActiveController()); peer != peers_.end() && response.status < 500) {

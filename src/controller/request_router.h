@@ -21,7 +21,8 @@ class RequestRouter {
   struct RoutedRequest {
     SharedRequest request;
     HttpServer::Responder respond;
-    Instant deadline;  // For starting an attempt.
+    Instant deadline;              // For starting an attempt.
+    bool may_have_effect = false;  // An earlier attempt at a write had an unknown outcome.
   };
   struct Peer {
     std::unique_ptr<ForwardingClient> client;

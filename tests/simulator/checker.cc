@@ -22,6 +22,14 @@ std::optional<std::pair<const char*, const char*>> JudgeDelivery(const Editor& e
   if (port == editor.ports().end() || port->second.tenant != expected.tenant || port->second.slot != expected.slot) {
     return {{"P4", "reached the wrong port"}};
   }
+  // A switch cannot tell a late packet of an ended flow from those of an allowed flow that reuses its tuple.
+  for (auto next = flow.successor; next; next = record.flows[*next].successor) {
+    const Flow& successor = record.flows[*next];
+    if (received.time > successor.started_at && std::ranges::count(successor.vms, port->second) != 0 &&
+        MayAllow(history, received.time, successor)) {
+      return std::nullopt;
+    }
+  }
   if (port->second != expected) {
     const bool can_open = sent.is_syn || flow.protocol == Protocol::kUdp ||
                           (flow.protocol == Protocol::kIcmp && sent.sender == kInitiator);
@@ -44,18 +52,13 @@ std::optional<std::pair<const char*, const char*>> JudgeDelivery(const Editor& e
     return {{"P1", "opened a connection on a host that was cut off"}};
   }
   if (MayAllow(history, received.time, flow)) return std::nullopt;
-  // A switch cannot tell a late packet of an ended flow from those of the flow that reuses its tuple.
-  if (flow.successor && received.time > record.flows[*flow.successor].started_at &&
-      MayAllow(history, received.time, record.flows[*flow.successor])) {
-    return std::nullopt;
-  }
   return {{"P3", "was delivered though denied"}};
 }
 
 // A migrated VM's new switch holds packets without an entry while it waits for a previous host that does not answer.
 RealTime GetDeliveryDeadline(const Fleet& fleet, const SentPacket& sent) {
   const bool may_be_held =
-      sent.time < sent.placed_at + kMaxHoldTime && fleet.HasSwitchOutage({sent.placed_at, sent.time});
+      sent.time < sent.placed_at + kMaxHoldTime && fleet.HasSwitchOutage({sent.placed_at, sent.time + kTransitTime});
   return sent.time + kTransitTime + (may_be_held ? kMaxHoldTime : 0s);
 }
 

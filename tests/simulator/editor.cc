@@ -27,7 +27,10 @@ json::value Wrap(const char* key, json::value value) { return json::object{{key,
 }  // namespace
 
 Editor::Editor(Fleet& fleet)
-    : fleet_(fleet), world_(fleet.network.world()), client_(fleet), moves_vms_(world_.random().DrawChance(0.4)) {
+    : fleet_(fleet),
+      world_(fleet.network.world()),
+      client_(fleet),
+      moves_vms_(world_.random().DrawChance(world_.profile().moving_vms_probability)) {
   history_.is_ipv6 = world_.random().DrawChance(0.25);
 }
 
@@ -149,14 +152,14 @@ void Editor::ScheduleEdit(Duration max_delay, void (Editor::*edit)(size_t), size
 void Editor::EditTenant(size_t tenant) {
   TenantPolicy policy = history_.tenants[tenant].GetLatest();
   json::array operations;
-  if (moves_vms_ && world_.random().DrawChance(0.06)) {
+  if (moves_vms_ && world_.random().DrawChance(world_.profile().port_edit_probability)) {
     AddPortEdit(tenant, policy, operations);
     if (world_.random().DrawChance(0.3)) AddPortEdit(tenant, policy, operations);
   } else {
     while (operations.empty()) AddRuleEdit(tenant, policy, operations);
   }
   SubmitTenantPolicy(tenant, policy, operations, [this, tenant, period = editing_period_] {
-    if (period == editing_period_) ScheduleEdit(600ms, &Editor::EditTenant, tenant);
+    if (period == editing_period_) ScheduleEdit(world_.profile().max_edit_interval, &Editor::EditTenant, tenant);
   });
 }
 
@@ -172,9 +175,14 @@ void Editor::AddRuleEdit(size_t tenant, TenantPolicy& policy, json::array& opera
     return operations.push_back(CreateIngressRule(tenant, responder));
   }
   // Moving the denial from one half to the other is the case in which checking halves separately goes wrong.
-  const size_t choice = random.DrawIndex(4);
-  const bool denies_egress = choice == 0;
-  const bool denies_ingress = choice == 1;
+  constexpr std::array kDenials{Denial::kEgress, Denial::kIngress, Denial::kNone, Denial::kNone};
+  AddPairEdit(tenant, initiator, responder, random.DrawElement(kDenials), policy, operations);
+}
+
+void Editor::AddPairEdit(size_t tenant, size_t initiator, size_t responder, Denial denial, TenantPolicy& policy,
+                         json::array& operations) const {
+  const bool denies_egress = denial == Denial::kEgress;
+  const bool denies_ingress = denial == Denial::kIngress;
   auto egress = policy.slots[initiator].denied_egress[responder];
   auto ingress = policy.slots[responder].denied_ingress[initiator];
   const std::string rule_id = MakeId(Kind::kEgressRule, tenant, initiator, responder);
@@ -192,6 +200,21 @@ void Editor::AddRuleEdit(size_t tenant, TenantPolicy& policy, json::array& opera
   if (operations.empty()) return;
   world_.Trace("tenant {}: slot {}->{} egress {}, ingress {}", tenant, initiator, responder,
                denies_egress ? "deny" : "allow", denies_ingress ? "deny" : "allow");
+}
+
+void Editor::DenyOneDirectionOfEachPair() {
+  for (size_t tenant = 0; tenant < kTenantCount; ++tenant) {
+    TenantPolicy policy = history_.tenants[tenant].GetLatest();
+    json::array operations;
+    for (size_t first = 0; first < kSlotCount; ++first) {
+      for (size_t second = 0; second < first; ++second) {
+        const bool denies_first = world_.random().DrawChance(0.5);
+        AddPairEdit(tenant, first, second, denies_first ? Denial::kIngress : Denial::kNone, policy, operations);
+        AddPairEdit(tenant, second, first, denies_first ? Denial::kNone : Denial::kIngress, policy, operations);
+      }
+    }
+    if (!operations.empty()) SubmitTenantPolicy(tenant, policy, operations, [] {});
+  }
 }
 
 void Editor::AddPortEdit(size_t tenant, TenantPolicy& policy, json::array& operations) {

@@ -30,6 +30,8 @@ class Editor {
   bool CreateTenants();
   void StartEditing();
   void StopEditing() { ++editing_period_; }
+  // Requires that no edit is outstanding.
+  void DenyOneDirectionOfEachPair();
   // Reports a violation unless the API shows what the acknowledged edits left.
   void CheckStoredPolicy();
 
@@ -39,11 +41,15 @@ class Editor {
   ApiClient& client() { return client_; }
 
  private:
+  enum class Denial { kEgress, kIngress, kNone };
+
   void CreateTenant(size_t tenant, const std::string& project_id);
   void ScheduleEdit(Duration max_delay, void (Editor::*edit)(size_t), size_t tenant);
   void EditTenant(size_t tenant);
   void EditSharedGroup(size_t);
   void AddRuleEdit(size_t tenant, TenantPolicy& policy, boost::json::array& operations);
+  void AddPairEdit(size_t tenant, size_t initiator, size_t responder, Denial denial, TenantPolicy& policy,
+                   boost::json::array& operations) const;
   void AddPortEdit(size_t tenant, TenantPolicy& policy, boost::json::array& operations);
   void SubmitTenantPolicy(size_t tenant, const TenantPolicy& policy, const boost::json::array& operations, Action next);
 

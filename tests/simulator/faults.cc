@@ -5,6 +5,7 @@ namespace {
 
 // No fault lasts longer, not even three partitions in a row.
 constexpr Duration kMaxFaultLength = 7500ms;
+constexpr Duration kMaxRecoveryFaultLength = 3500ms;
 
 }  // namespace
 
@@ -18,11 +19,82 @@ FaultInjector::FaultInjector(Fleet& fleet, Editor& editor, CopyTracker& copies)
 RealTime FaultInjector::ScheduleFaults(Duration duration) {
   Random& random = world_.random();
   end_time_ = world_.now() + duration;
+  if (world_.profile().stresses_recovery) {
+    ScheduleRecoveryFaults();
+    return end_time_ + kMaxRecoveryFaultLength;
+  }
   const Duration max_gap = random.DrawDuration(1500ms, 5s);
   for (RealTime time = world_.now() + 1s; time < end_time_; time += random.DrawDuration(0s, max_gap)) {
     world_.ScheduleAt(time, [this] { InjectFault(); });
   }
   return end_time_ + kMaxFaultLength;
+}
+
+// Bursts of faults, most of them at one switch, with time for the fleet to recover in between.
+void FaultInjector::ScheduleRecoveryFaults() {
+  Random& random = world_.random();
+  for (RealTime time = world_.now() + 1s; time < end_time_; time += random.DrawDuration(1s, 4s)) {
+    SwitchNode& focus = DrawHostOfVm();
+    const Duration max_gap = random.DrawDuration(100ms, 1s);
+    for (size_t count = 2 + random.DrawIndex(5); count > 0 && time < end_time_; --count) {
+      world_.ScheduleAt(
+          time, [this, &focus] { InjectRecoveryFault(world_.random().DrawChance(0.5) ? focus : DrawHostOfVm()); });
+      time += random.DrawDuration(0s, max_gap);
+    }
+  }
+}
+
+SwitchNode& FaultInjector::DrawHostOfVm() {
+  const size_t tenant = world_.random().DrawIndex(kTenantCount);
+  return fleet_.switches[editor_.GetPlacement(tenant, world_.random().DrawIndex(kSlotCount)).host];
+}
+
+void FaultInjector::InjectRecoveryFault(SwitchNode& node) {
+  Random& random = world_.random();
+  for (SwitchNode& each : fleet_.switches) {
+    if (random.DrawChance(0.15)) each.SaveOldFiles();
+  }
+  if (random.DrawChance(0.3)) StepWallClock(DrawHostOfVm());
+  SwitchNode& other = random.DrawElement(fleet_.switches);
+  const Duration length = random.DrawDuration(200ms, kMaxRecoveryFaultLength);
+  switch (random.DrawIndex(14)) {
+    case 0:
+    case 1:
+      return Crash(node, random.DrawDuration(10ms, 300ms));
+    case 2:
+      for (SwitchNode& each : fleet_.switches) Crash(each, random.DrawDuration(10ms, 300ms));
+      return;
+    case 3:
+      return random.DrawChance(0.5) ? Crash(other, length) : Pause(other, length);
+    case 4:
+      if (&node != &other) Cut(node, other, length, random.DrawChance(0.3));
+      return;
+    case 5:
+      for (RelayNode& relay : fleet_.relays) Cut(node, relay, length, false);
+      return;
+    case 6:
+      // An edit reaches some switches long before it commits.
+      return SplitRelays(random.DrawIndex(fleet_.relays.size()), 1, length);
+    case 7:
+    case 8:
+      CutFromSwitches(node, length, other.index());
+      return DamageFiles(node);
+    case 9:
+      CutFromSwitches(node, length, other.index());
+      for (RelayNode& relay : fleet_.relays) Cut(other, relay, length, false);
+      return DamageFiles(node, /*wipes=*/true);
+    case 10:
+      DamageFiles(DrawHostOfVm());
+      [[fallthrough]];
+    default:
+      return DamageFiles(node);
+  }
+}
+
+void FaultInjector::StepWallClock(Node& node) {
+  const Duration step = world_.random().DrawDuration(-1h, 1h);
+  world_.Trace("the wall clock of {} steps by {:.0f} s", node.name(), ToSeconds(step));
+  node.StepWallClock(step);
 }
 
 void FaultInjector::RecordRecoveries() {
@@ -40,12 +112,7 @@ void FaultInjector::InjectFault() {
     for (SwitchNode& node : fleet_.switches) node.SaveOldFiles();
     if (!fleet_.deployment.rolls_back_etcd) fleet_.etcd.SaveOldDisk();
   }
-  if (random.DrawChance(0.1)) {
-    Node& node = *random.DrawElement(fleet_.nodes);
-    const Duration step = random.DrawDuration(-1h, 1h);
-    world_.Trace("the wall clock of {} steps by {:.0f} s", node.name(), ToSeconds(step));
-    node.StepWallClock(step);
-  }
+  if (random.DrawChance(0.1)) StepWallClock(*random.DrawElement(fleet_.nodes));
   if (random.DrawChance(0.55)) return InjectSwitchFault();
   if (fleet_.deployment.rolls_back_etcd) return RollBackEtcd();
   InjectControlFault();
@@ -181,11 +248,14 @@ void FaultInjector::DamageFiles(SwitchNode& node, bool wipes) {
 void FaultInjector::WipeSwitchWithoutBackups(Duration duration) {
   const size_t slot = 1 + world_.random().DrawIndex(kSlotCount - 1);
   SwitchNode& node = fleet_.switches[editor_.GetPlacement(0, slot).host];
-  const size_t peer_index = editor_.GetPlacement(0, world_.random().DrawIndex(slot)).host;
-  for (SwitchNode& peer : fleet_.switches) {
-    if (&peer != &node && peer.index() != peer_index) Cut(node, peer, duration, false);
-  }
+  CutFromSwitches(node, duration, editor_.GetPlacement(0, world_.random().DrawIndex(slot)).host);
   DamageFiles(node, /*wipes=*/true);
+}
+
+void FaultInjector::CutFromSwitches(SwitchNode& node, Duration duration, size_t spared_index) {
+  for (SwitchNode& peer : fleet_.switches) {
+    if (&peer != &node && peer.index() != spared_index) Cut(node, peer, duration, false);
+  }
 }
 
 // Puts the controllers and `near_count` relays, starting at `first_index`, on one side and the other relays on the

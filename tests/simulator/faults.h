@@ -15,7 +15,10 @@ class FaultInjector {
   void RecordRecoveries();
 
  private:
+  void ScheduleRecoveryFaults();
   void InjectFault();
+  void InjectRecoveryFault(SwitchNode& node);
+  void StepWallClock(Node& node);
   void InjectSwitchFault();
   void InjectControlFault();
   void Crash(Node& node, Duration duration);
@@ -23,11 +26,13 @@ class FaultInjector {
   void Cut(Node& first, Node& second, Duration duration, bool is_one_way);
   void DamageFiles(SwitchNode& node, bool wipes = false);
   void WipeSwitchWithoutBackups(Duration duration);
+  void CutFromSwitches(SwitchNode& node, Duration duration, size_t spared_index);
   void SplitRelays(size_t first_index, size_t near_count, Duration duration);
   void PartitionRelays(int round_count);
   void LoseAcknowledgement();
   void StallSwitchOnMinorityRelay(SwitchNode& node, Duration duration);
   void RollBackEtcd();
+  SwitchNode& DrawHostOfVm();
   Duration DrawLength() { return world_.random().DrawDuration(200ms, 6s); }
 
   Fleet& fleet_;

@@ -11,6 +11,7 @@ namespace epochwall::simulator {
 namespace {
 
 struct Options {
+  size_t profile_index = 0;
   uint64_t first_seed = 0;
   uint64_t seed_count = 2000;
   unsigned job_count = std::thread::hardware_concurrency();
@@ -28,7 +29,7 @@ int RunSeeds(const Options& options) {
     for (uint64_t index = started_count++; index < options.seed_count && failure_count < options.max_failure_count;
          index = started_count++) {
       const uint64_t seed = options.first_seed + index;
-      const RunResult result = RunSimulation(seed, options.is_tracing);
+      const RunResult result = RunSimulation(kProfiles[options.profile_index], seed, options.is_tracing);
       const std::lock_guard lock(mutex);
       for (const auto& [check, detail] : result.violations)
         fmt::print("seed {} violates {}: {}\n", seed, check, detail);
@@ -56,6 +57,11 @@ int main(int argc, char** argv) {
   epochwall::simulator::Options options;
   CLI::App application("Checks Epochwall's promises in virtual time. Exits with 1 on a violation.");
   application.option_defaults()->always_capture_default();
+  std::map<std::string, size_t> profile_indexes;
+  for (const auto& profile : epochwall::simulator::kProfiles)
+    profile_indexes.emplace(profile.name, profile_indexes.size());
+  application.add_option("--profile", options.profile_index, "The workload and faults")
+      ->transform(CLI::CheckedTransformer(profile_indexes));
   application.add_option("--first-seed", options.first_seed);
   application.add_option("--seeds", options.seed_count, "How many seeds to run");
   application.add_option("--jobs", options.job_count)->check(CLI::PositiveNumber);

@@ -6,7 +6,6 @@ namespace {
 using replication::LinkId;
 
 constexpr double kLossProbability = 0.01;
-constexpr double kDuplicationProbability = 0.02;
 constexpr Duration kMaxDuplicateDelay = 4s;
 constexpr Duration kLongControlDelay = 3s;
 constexpr Duration kRetransmissionInterval = 200ms;
@@ -47,7 +46,7 @@ bool Network::SendDatagram(const Node& source, Node& target, const Action& recei
   Random& random = world_.random();
   if (IsCut(source, target) || (is_lossy_ && random.DrawChance(kLossProbability))) return false;
   DeliverAfter(DrawDelay(), target, receive);
-  if (is_lossy_ && random.DrawChance(kDuplicationProbability)) {
+  if (is_lossy_ && random.DrawChance(world_.profile().duplication_probability)) {
     DeliverAfter(random.DrawDuration(0s, kMaxDuplicateDelay), target, receive);
   }
   return true;

@@ -23,7 +23,7 @@ struct Flow {
   RealTime started_at{};
   std::array<RealTime, 2> reached_at{RealTime::max(), RealTime::max()};
   RealTime ended_at = RealTime::max();
-  // The flows that used the same tuple in the opposite direction, before and after this one.
+  // The flows that used the same tuple before and after this one.
   std::optional<size_t> predecessor;
   std::optional<size_t> successor;
   // From here on the fleet may have lost every copy of the connection, which is outside the promises.
@@ -34,6 +34,7 @@ struct SentPacket {
   size_t flow = 0;
   size_t sender = kInitiator;
   bool is_syn = false;
+  uint32_t tcp_sequence = 0;
   RealTime time{};
   std::array<size_t, 2> hosts{};  // By end.
   RealTime placed_at{};           // When the later of its two VMs arrived on its host.

@@ -7,7 +7,6 @@
 namespace epochwall::simulator {
 namespace {
 
-constexpr Duration kFaultPeriod = 18s;
 // Long enough for every UDP and ICMP entry to expire.
 constexpr Duration kIdlePeriod = 195s;
 
@@ -20,7 +19,7 @@ class Simulation {
     if (!editor_.CreateTenants()) return Fail("the tenants could not be created");
     world_.RunFor(500ms);
     if (!RunFaultPeriod()) return Fail("an edit was never acknowledged");
-    if (world_.random().DrawChance(0.05)) {
+    if (world_.random().DrawChance(world_.profile().idle_probability)) {
       traffic_.EndFlowsWithShortTimeouts();
       for (SwitchNode& node : fleet_.switches) node.SaveOldFiles();
       RunTicks(kIdlePeriod, /*has_traffic=*/false);
@@ -33,6 +32,7 @@ class Simulation {
     if (!IsWhole()) return Fail("the fleet did not recover");
     traffic_.OpenFlowsBetweenAllVms();
     RunTicks(600ms);
+    if (world_.profile().probes_orientations) ProbeOrientations();
     world_.RunFor(300ms);
     return Summarize(CheckPromises(fleet_, editor_, traffic_.record()));
   }
@@ -46,9 +46,16 @@ class Simulation {
     }
   }
 
+  void ProbeOrientations() {
+    editor_.DenyOneDirectionOfEachPair();
+    RunTicks(kDeadline + 200ms, /*has_traffic=*/false);
+    traffic_.SendFromBothEndsOfEachFlow();
+  }
+
   bool RunFaultPeriod() {
+    traffic_.OpenInitialFlows();
     editor_.StartEditing();
-    const RealTime end = faults_.ScheduleFaults(kFaultPeriod);
+    const RealTime end = faults_.ScheduleFaults(world_.profile().fault_period);
     RunTicks(end - 2s - world_.now());
     editor_.StopEditing();
     RunTicks(2s);
@@ -88,8 +95,8 @@ class Simulation {
 
 }  // namespace
 
-RunResult RunSimulation(uint64_t seed, bool is_tracing) {
-  World world(seed, is_tracing);
+RunResult RunSimulation(const Profile& profile, uint64_t seed, bool is_tracing) {
+  World world(profile, seed, is_tracing);
   return Simulation(world).Run();
 }
 

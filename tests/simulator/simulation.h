@@ -14,6 +14,6 @@ struct RunResult {
   uint64_t fingerprint = 0;
 };
 
-RunResult RunSimulation(uint64_t seed, bool is_tracing);
+RunResult RunSimulation(const Profile& profile, uint64_t seed, bool is_tracing);
 
 }  // namespace epochwall::simulator

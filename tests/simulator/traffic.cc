@@ -5,9 +5,9 @@
 namespace epochwall::simulator {
 namespace {
 
-constexpr size_t kMaxLiveFlowCount = 24;
 // Every payload is this marker and the packet's index in the Record.
 constexpr std::string_view kMarker = "<packet>";
+constexpr uint32_t kPayloadSize = kMarker.size() + sizeof(uint32_t);
 // As TIME_WAIT does, this outlasts the network's duplicates.
 constexpr Duration kTcpReuseDelay = 4500ms;
 constexpr Duration kDatagramReuseDelay = 190s;
@@ -21,7 +21,8 @@ std::optional<size_t> FindPacketIndex(packet::ByteSpan bytes) {
 
 }  // namespace
 
-Traffic::Traffic(Fleet& fleet, const Editor& editor) : fleet_(fleet), world_(fleet.network.world()), editor_(editor) {
+Traffic::Traffic(Fleet& fleet, const Editor& editor)
+    : fleet_(fleet), world_(fleet.network.world()), editor_(editor), stream_seeds_(~world_.seed()) {
   for (SwitchNode& node : fleet.switches) node.Attach(*this);
 }
 
@@ -29,14 +30,15 @@ void Traffic::RunRound() {
   if (record_.flows.size() < 6 || world_.random().DrawChance(0.5)) OpenRandomFlow();
   for (size_t index = 0; index < record_.flows.size(); ++index) {
     if (record_.flows[index].ended_at != RealTime::max()) continue;
-    world_.ScheduleAfter(world_.random().DrawDuration(0s, 190ms), [this, index] { SendPacket(index); });
+    world_.ScheduleAfter(world_.random().DrawDuration(0s, 190ms), [this, index] { SendPacketFromRandomEnd(index); });
   }
 }
 
 void Traffic::OpenRandomFlow() {
   Random& random = world_.random();
   const auto is_live = [](const Flow& flow) { return flow.ended_at == RealTime::max(); };
-  const bool is_full = std::cmp_greater_equal(std::ranges::count_if(record_.flows, is_live), kMaxLiveFlowCount);
+  const bool is_full =
+      std::cmp_greater_equal(std::ranges::count_if(record_.flows, is_live), world_.profile().max_live_flow_count);
   if (!record_.flows.empty() && (is_full || random.DrawChance(0.4))) {
     const size_t index = random.DrawIndex(record_.flows.size());
     Flow& old = record_.flows[index];
@@ -46,12 +48,46 @@ void Traffic::OpenRandomFlow() {
     }
     const Duration delay = old.protocol == Protocol::kTcp ? kTcpReuseDelay : kDatagramReuseDelay;
     if (old.successor || world_.now() < old.ended_at + delay) return;
-    old.successor = record_.flows.size();
-    return OpenFlow({.protocol = old.protocol,
-                     .vms = {GetPlacement(old.vms[kResponder]).vm, GetPlacement(old.vms[kInitiator]).vm},
-                     .l4_ports = {old.l4_ports[kResponder], old.l4_ports[kInitiator]},
-                     .predecessor = index});
+    return OpenSuccessor(index, /*is_reversed=*/true);
   }
+  OpenFlowOnNewTuple();
+}
+
+void Traffic::OpenSuccessor(size_t flow_index, bool is_reversed) {
+  Flow& old = record_.flows[flow_index];
+  const size_t initiator = is_reversed ? kResponder : kInitiator;
+  old.successor = record_.flows.size();
+  OpenFlow({.protocol = old.protocol,
+            .vms = {GetPlacement(old.vms[initiator]).vm, GetPlacement(old.vms[1 - initiator]).vm},
+            .l4_ports = {old.l4_ports[initiator], old.l4_ports[1 - initiator]},
+            .predecessor = flow_index});
+}
+
+// An aborted connection has no TIME_WAIT, so its duplicates may arrive after the next connection has opened.
+void Traffic::ScheduleTupleReuse(size_t flow_index) {
+  Random& random = world_.random();
+  const Duration lifetime = random.DrawDuration(300ms, 7s);
+  const Duration reuse_delay = random.DrawDuration(500ms, kTcpReuseDelay);
+  world_.ScheduleAfter(lifetime, [this, flow_index] {
+    RealTime& ended_at = record_.flows[flow_index].ended_at;
+    ended_at = std::min(ended_at, world_.now());
+  });
+  world_.ScheduleAfter(lifetime + reuse_delay, [this, flow_index] {
+    if (!record_.flows[flow_index].successor) OpenSuccessor(flow_index, world_.random().DrawChance(0.75));
+  });
+}
+
+// After an idle period, the flows that ended before it lend their tuples.
+void Traffic::OpenInitialFlows() {
+  for (size_t index = 0; index < world_.profile().initial_flow_count; ++index) {
+    const bool is_reusable = index < record_.flows.size() && !record_.flows[index].successor &&
+                             record_.flows[index].ended_at < world_.now() - kDatagramReuseDelay;
+    is_reusable ? OpenSuccessor(index, world_.random().DrawChance(0.75)) : OpenFlowOnNewTuple();
+  }
+}
+
+void Traffic::OpenFlowOnNewTuple() {
+  Random& random = world_.random();
   constexpr std::array kProtocols{Protocol::kTcp, Protocol::kTcp, Protocol::kUdp, Protocol::kUdp, Protocol::kIcmp};
   const Protocol protocol = random.DrawElement(kProtocols);
   const size_t initiator = random.DrawIndex(kSlotCount);
@@ -86,7 +122,14 @@ void Traffic::OpenFlow(Flow flow) {
                ToNumber(GetPlacement(flow.vms[0]).port), flow.l4_ports[0], ToNumber(GetPlacement(flow.vms[1]).port),
                flow.l4_ports[1]);
   record_.flows.push_back(flow);
-  behaviors_.push_back({world_.random().DrawElement(kInitiatorShares), world_.random().DrawChance(0.25) ? 0.1 : 1});
+  behaviors_.push_back({world_.random().DrawElement(kInitiatorShares),
+                        world_.random().DrawChance(0.25) ? 0.1 : 1,
+                        {TcpStream(stream_seeds_.DrawNumber()), TcpStream(stream_seeds_.DrawNumber())}});
+  if (!world_.profile().stresses_recovery) return;
+  if (world_.random().DrawChance(0.3)) behaviors_.back().send_probability = 0.03;
+  if (flow.protocol == Protocol::kTcp && world_.random().DrawChance(flow.predecessor ? 0.4 : 0.8)) {
+    ScheduleTupleReuse(record_.flows.size() - 1);
+  }
 }
 
 void Traffic::EndFlowsWithShortTimeouts() {
@@ -106,15 +149,33 @@ void Traffic::EndFlowsWithShortTimeouts() {
   }
 }
 
-void Traffic::SendPacket(size_t flow_index) {
+void Traffic::SendFromBothEndsOfEachFlow() {
+  for (size_t index = 0; index < record_.flows.size(); ++index) {
+    const Flow& flow = record_.flows[index];
+    if (flow.ended_at != RealTime::max() || !flow.IsEstablished()) continue;
+    const size_t first_sender = world_.random().DrawIndex(2);
+    SendPacket(index, first_sender);
+    world_.ScheduleAfter(100ms, [this, index, first_sender] { SendPacket(index, 1 - first_sender); });
+  }
+}
+
+void Traffic::SendPacketFromRandomEnd(size_t flow_index) {
   const Flow& flow = record_.flows[flow_index];
-  Behavior& behavior = behaviors_[flow_index];
+  const Behavior& behavior = behaviors_[flow_index];
   if (flow.ended_at != RealTime::max()) return;
   if (flow.IsEstablished() && !world_.random().DrawChance(behavior.send_probability)) return;
   const bool can_reply = flow.reached_at[kResponder] != RealTime::max();
   const double initiator_share = flow.IsEstablished() ? behavior.initiator_share : 0.5;
-  SentPacket sent{.flow = flow_index, .time = world_.now()};
-  sent.sender = can_reply && !world_.random().DrawChance(initiator_share) ? kResponder : kInitiator;
+  SendPacket(flow_index, can_reply && !world_.random().DrawChance(initiator_share) ? kResponder : kInitiator);
+}
+
+void Traffic::SendPacket(size_t flow_index, size_t sender) {
+  const Flow& flow = record_.flows[flow_index];
+  Behavior& behavior = behaviors_[flow_index];
+  if (flow.ended_at != RealTime::max()) return;
+  SentPacket sent{.flow = flow_index, .sender = sender, .time = world_.now()};
+  const TcpStream& stream = behavior.streams[sender];
+  sent.tcp_sequence = flow.IsEstablished() ? stream.next_sequence() : stream.initial_sequence();
   sent.is_syn = flow.protocol == Protocol::kTcp && sent.sender == kInitiator && !flow.IsEstablished();
   const std::array placements{GetPlacement(flow.vms[0]), GetPlacement(flow.vms[1])};
   if (placements[sent.sender].vm != flow.vms[sent.sender]) return;  // The sender was replaced.
@@ -147,7 +208,7 @@ packet::Bytes Traffic::BuildPacket(const SentPacket& sent, size_t packet_index) 
   const packet::PacketBuilder builder(history.GetAddress(flow.vms[sent.sender].slot),
                                       history.GetAddress(flow.vms[receiver].slot));
   packet::Bytes payload(kMarker.begin(), kMarker.end());
-  payload.resize(kMarker.size() + sizeof(uint32_t));
+  payload.resize(kPayloadSize);
   packet::Store<uint32_t>(&payload[kMarker.size()], packet_index);
   if (flow.protocol == Protocol::kUdp)
     return builder.BuildUdp(flow.l4_ports[sent.sender], flow.l4_ports[receiver], payload);
@@ -156,15 +217,13 @@ packet::Bytes Traffic::BuildPacket(const SentPacket& sent, size_t packet_index) 
     return sent.sender == kInitiator ? builder.BuildEchoRequest(identifier, 0, payload)
                                      : builder.BuildEchoReply(identifier, 0, payload);
   }
-  // Each end's initial sequence number is unique to the flow.
-  const auto get_initial_sequence = [&](size_t end) { return static_cast<uint32_t>((2 * sent.flow + end + 1) << 20); };
   const bool is_handshake = !flow.IsEstablished();
   return builder.BuildTcp(
       {.src_port = flow.l4_ports[sent.sender],
        .dst_port = flow.l4_ports[receiver],
        .flags = static_cast<uint8_t>((is_handshake ? packet::kTcpSyn : 0) | (sent.is_syn ? 0 : packet::kTcpAck)),
-       .sequence = get_initial_sequence(sent.sender) + (is_handshake ? 0 : 1),
-       .acknowledgement = sent.is_syn ? 0 : get_initial_sequence(receiver) + 1},
+       .sequence = sent.tcp_sequence,
+       .acknowledgement = sent.is_syn ? 0 : behaviors_[sent.flow].streams[receiver].acknowledgement()},
       payload);
 }
 
@@ -201,6 +260,7 @@ void Traffic::DeliverToVm(SwitchNode& source, packet::ByteSpan frame) {
   const Placement& placement = GetPlacement(flow.vms[receiver]);
   if (placement.vm != flow.vms[receiver] || placement.port != port || placement.host != source.index()) return;
   sent.is_delivered = true;
+  behaviors_[sent.flow].streams[sent.sender].HandleDelivery(sent.tcp_sequence, kPayloadSize);
   flow.reached_at[receiver] = std::min(flow.reached_at[receiver], world_.now());
 }
 

@@ -3,6 +3,7 @@
 
 #include "editor.h"
 #include "record.h"
+#include "tcp_stream.h"
 
 namespace epochwall::simulator {
 
@@ -12,7 +13,9 @@ class Traffic final : public Wire {
 
   // Opens a connection now and then, and sends one packet on each.
   void RunRound();
+  void OpenInitialFlows();
   void OpenFlowsBetweenAllVms();
+  void SendFromBothEndsOfEachFlow();
   // Ends UDP and ICMP flows. TCP flows that are in their handshake or may have been blocked leave only P2.
   void EndFlowsWithShortTimeouts();
   Record& record() { return record_; }
@@ -20,14 +23,19 @@ class Traffic final : public Wire {
  private:
   struct Behavior {
     double initiator_share = 0;
-    double send_probability = 1;  // In each round, once established.
+    double send_probability = 1;       // In each round, once established.
+    std::array<TcpStream, 2> streams;  // By sender.
     RealTime excused_until{};
   };
 
   void OpenRandomFlow();
+  void OpenFlowOnNewTuple();
+  void OpenSuccessor(size_t flow_index, bool is_reversed);
+  void ScheduleTupleReuse(size_t flow_index);
   void OpenFlow(Flow flow);
   void OpenNewFlow(Protocol protocol, size_t tenant, size_t initiator, size_t responder);
-  void SendPacket(size_t flow_index);
+  void SendPacketFromRandomEnd(size_t flow_index);
+  void SendPacket(size_t flow_index, size_t sender);
   packet::Bytes BuildPacket(const SentPacket& sent, size_t packet_index) const;
   const Placement& GetPlacement(const VmId& vm) const { return editor_.GetPlacement(vm.tenant, vm.slot); }
 
@@ -37,6 +45,7 @@ class Traffic final : public Wire {
   Fleet& fleet_;
   World& world_;
   const Editor& editor_;
+  Random stream_seeds_;  // Apart from the world's, so that the contents of packets do not change a seed's faults.
   Record record_;
   std::vector<Behavior> behaviors_;  // By flow.
 };

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "profile.h"
 
 namespace epochwall::simulator {
 
@@ -40,7 +41,8 @@ class Random {
 
 class World {
  public:
-  World(uint64_t seed, bool is_tracing) : random_(seed), is_tracing_(is_tracing) {}
+  World(const Profile& profile, uint64_t seed, bool is_tracing)
+      : profile_(profile), seed_(seed), random_(seed), is_tracing_(is_tracing) {}
 
   void ScheduleAt(RealTime time, Action action);
   void ScheduleAfter(Duration delay, Action action) { ScheduleAt(now_ + delay, std::move(action)); }
@@ -55,6 +57,8 @@ class World {
       fmt::print("{:9.4f} {}\n", ToSeconds(now_), fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
+  const Profile& profile() const { return profile_; }
+  uint64_t seed() const { return seed_; }
   RealTime now() const { return now_; }
   Random& random() { return random_; }
   bool is_tracing() const { return is_tracing_; }
@@ -69,6 +73,8 @@ class World {
     bool operator<(const Event& other) const { return std::tie(time, sequence) > std::tie(other.time, other.sequence); }
   };
 
+  const Profile& profile_;
+  uint64_t seed_;
   RealTime now_{};
   uint64_t event_count_ = 0;
   std::vector<Event> events_;  // A heap, earliest first.

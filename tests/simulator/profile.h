@@ -1,0 +1,42 @@
+// The kinds of run. They differ in workload and faults, and share every check.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "common/clock.h"
+
+namespace epochwall::simulator {
+
+struct Profile {
+  std::string_view name;
+  // Injects only the faults that cost switches their entries, in bursts, and reuses most TCP tuples.
+  bool stresses_recovery = false;
+  // Ends by denying one direction between every two VMs, which exposes each entry with a wrong orientation.
+  bool probes_orientations = false;
+  Duration fault_period = 18s;
+  double idle_probability = 0.05;  // Of an idle period and a second fault period.
+  double duplication_probability = 0.02;
+  double moving_vms_probability = 0.4;  // That a run has port edits at all.
+  double port_edit_probability = 0.06;
+  Duration max_edit_interval = 600ms;
+  size_t initial_flow_count = 0;
+  size_t max_live_flow_count = 24;
+};
+
+inline constexpr std::array kProfiles{
+    Profile{.name = "default"},
+    Profile{.name = "recovery",
+            .stresses_recovery = true,
+            .probes_orientations = true,
+            .fault_period = 14s,
+            .idle_probability = 0.1,
+            .duplication_probability = 0.08,
+            .moving_vms_probability = 0.6,
+            .port_edit_probability = 0.35,
+            .max_edit_interval = 1500ms,
+            .initial_flow_count = 36,
+            .max_live_flow_count = 48},
+};
+
+}  // namespace epochwall::simulator

@@ -46,7 +46,9 @@ Call Call::Parse(std::string_view method, std::string_view target) {
   boost::urls::encoding_opts form_encoding;
   form_encoding.space_as_plus = true;
   for (const auto& parameter : url->encoded_params()) {
-    if (parameter.key.empty()) continue;
+    // As in Neutron, an empty `fields`, `sort_key` or `sort_dir` counts as absent.
+    const bool is_list = parameter.key == "fields" || parameter.key == "sort_key" || parameter.key == "sort_dir";
+    if (parameter.key.empty() || (is_list && parameter.value.empty())) continue;
     call.parameters.emplace_back(CheckUtf8(parameter.key.decode(form_encoding)),
                                  CheckUtf8(parameter.value.decode(form_encoding)));
   }

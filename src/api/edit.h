@@ -39,6 +39,8 @@ class Edit : public View {
 
   // Returns a resource that is not stored yet. An empty `id` is generated.
   Resource MakeResource(const proto::Reference& project, std::string id = {});
+  // True if this edit made `resource`.
+  bool IsNew(const Resource& resource) const { return resource.number() >= initial_next_number_; }
   // Stores `resource`, and advances its revision once in each epoch.
   void Put(Resource& resource);
   // Advances the revision of a resource whose children changed.

@@ -1,11 +1,13 @@
 #include "api/field_reader.h"
 
 #include <fmt/format.h>
+#include <netinet/ether.h>
 
 #include <algorithm>
 #include <charconv>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/numbers.h"
 #include "api/api_error.h"
 
 namespace epochwall::api {
@@ -71,8 +73,8 @@ int64_t ReadInteger(std::string_view field, const json::value& value, int64_t mi
 
 bool ReadBoolean(std::string_view field, const json::value& value) {
   const std::string text = absl::AsciiStrToLower(FormatValue(value));
-  if (text == "true" || text == "1") return true;
-  if (text == "false" || text == "0") return false;
+  if (bool result = false; absl::SimpleAtob(text, &result)) return result;
+  if (text == "on" || text == "off") return text == "on";
   ThrowInvalidValue(field, value, "is not a Boolean");
 }
 
@@ -101,6 +103,20 @@ Endpoint ReadEndpoint(std::string_view field, const json::value& value) {
   const auto endpoint = Endpoint::Parse(ReadText(field, value));
   if (!endpoint || endpoint->port == 0) ThrowInvalidValue(field, value, "is not IP:PORT with an IPv4 address");
   return *endpoint;
+}
+
+std::optional<std::string> CanonicalizePrefix(std::string_view text) {
+  const auto prefix = IpPrefix::Parse(text);
+  if (!prefix) return std::nullopt;
+  return fmt::format("{}/{}", IpAddress::Parse(text.substr(0, text.find('/'))).value().ToString(), prefix->length);
+}
+
+std::optional<std::string> CanonicalizeMacAddress(std::string text) {
+  constexpr size_t kTextLength = 17;
+  std::ranges::replace(text, '-', ':');
+  ether_addr address{};
+  if (text.size() != kTextLength || ether_aton_r(text.c_str(), &address) == nullptr) return std::nullopt;
+  return fmt::format("{:02x}", fmt::join(address.ether_addr_octet, ":"));
 }
 
 FieldReader::FieldReader(std::string_view name, const json::value& object)

@@ -31,6 +31,10 @@ IpAddress ReadAddress(std::string_view field, const json::value& value);
 IpPrefix ReadPrefix(std::string_view field, const json::value& value);
 Endpoint ReadEndpoint(std::string_view field, const json::value& value);
 
+// These return the spelling that responses use, or nothing if `text` is invalid. A prefix keeps its host bits.
+std::optional<std::string> CanonicalizePrefix(std::string_view text);
+std::optional<std::string> CanonicalizeMacAddress(std::string text);
+
 // Tracks which fields were taken, so that Finish() can refuse the others: no field is ever ignored.
 class FieldReader {
  public:

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
 #include "absl/time/time.h"
 #include "api/api_error.h"
@@ -40,14 +41,16 @@ bool MatchesTags(std::string_view filter, const Values& tags, const Resource& re
   return found != filter.starts_with("not-");
 }
 
-// Values are "ip_address=X", "ip_address_substr=X" and "subnet_id=X". One fixed IP must satisfy every key.
-bool MatchesFixedIp(const json::object& fixed_ip, const Values& values) {
+// Values are "ip_address=X", "ip_address_substr=X" and "subnet_id=X". Every key must match one of the fixed IPs.
+bool MatchesFixedIps(const json::array& fixed_ips, const Values& values) {
   std::map<std::string, bool> key_matches;
   for (const std::string& value : values) {
     const std::pair<std::string, std::string> parts = absl::StrSplit(value, absl::MaxSplits('=', 1));
-    const json::string& actual = fixed_ip.at(parts.first == "subnet_id" ? "subnet_id" : "ip_address").get_string();
-    key_matches[parts.first] |=
-        parts.first == "ip_address_substr" ? actual.find(parts.second) != json::string::npos : actual == parts.second;
+    key_matches[parts.first] |= std::ranges::any_of(fixed_ips, [&](const json::value& fixed_ip) {
+      const json::string& actual = fixed_ip.at(parts.first == "subnet_id" ? "subnet_id" : "ip_address").get_string();
+      return parts.first == "ip_address_substr" ? actual.find(parts.second) != json::string::npos
+                                                : actual == parts.second;
+    });
   }
   return std::ranges::all_of(key_matches, [](const auto& entry) { return entry.second; });
 }
@@ -63,12 +66,28 @@ bool MatchesValue(const json::value& actual, const Values& values) {
 
 bool MatchesField(const std::string& name, const Values& values, const json::object& object) {
   if (name == "changed_since") return std::string_view(object.at("updated_at").get_string()) >= values.back();
-  if (name == "fixed_ips") {
-    return std::ranges::any_of(object.at(name).get_array(), [&](const json::value& fixed_ip) {
-      return MatchesFixedIp(fixed_ip.get_object(), values);
-    });
-  }
+  if (name == "fixed_ips") return MatchesFixedIps(object.at(name).get_array(), values);
   return MatchesValue(object.at(name), values);
+}
+
+std::string CanonicalizeAddress(const std::string& text) {
+  const auto address = IpAddress::Parse(text);
+  return address ? address->ToString() : text;
+}
+
+// A filter accepts every spelling that a create does. An invalid value stays as it is, and matches nothing.
+std::string CanonicalizeText(const std::string& name, const std::string& value) {
+  constexpr std::string_view kAddressKey = "ip_address=";
+  if (name == "fixed_ips" && value.starts_with(kAddressKey)) {
+    return fmt::format("{}{}", kAddressKey, CanonicalizeAddress(value.substr(kAddressKey.size())));
+  }
+  if (name == "gateway_ip") return CanonicalizeAddress(value);
+  if (name == "mac_address") return CanonicalizeMacAddress(value).value_or(value);
+  if (IsOneOf(name, {"cidr", "normalized_cidr", "remote_ip_prefix"})) return CanonicalizePrefix(value).value_or(value);
+  const std::string lower_case = absl::AsciiStrToLower(value);
+  if (name == "protocol" && lower_case == "any") return "";
+  if (name == "ethertype" && lower_case.starts_with("ip")) return "IP" + lower_case.substr(2);
+  return IsOneOf(name, {"protocol", "direction", "action"}) ? lower_case : value;
 }
 
 // Returns `value` in the form that it is compared in.
@@ -84,7 +103,7 @@ std::string NormalizeValue(const std::string& name, const std::string& value, co
     ThrowInvalidInput(name, value, "does not start with ip_address=, ip_address_substr= or subnet_id=");
   }
   if (example->is_bool()) return ReadBoolean(name, json::value(value)) ? "true" : "false";
-  return value;
+  return CanonicalizeText(name, value);
 }
 
 }  // namespace
@@ -162,7 +181,7 @@ std::optional<std::vector<uint64_t>> ListFilter::ListByIndexedField() const {
   return std::nullopt;
 }
 
-std::vector<uint64_t> ListFilter::ListCandidates() const {
+std::vector<uint64_t> ListFilter::ListCandidates(std::optional<uint64_t> marker) const {
   std::optional<std::vector<uint64_t>> numbers;
   const Values* names = FindValues("name");
   if (names != nullptr && std::ranges::find(*names, "") == names->end()) {
@@ -174,6 +193,7 @@ std::vector<uint64_t> ListFilter::ListCandidates() const {
     numbers = ListByIndexedField();
   }
   if (!numbers) return view_.List(type_.kind);
+  if (marker) numbers->push_back(*marker);
   std::ranges::sort(*numbers);
   numbers->erase(std::unique(numbers->begin(), numbers->end()), numbers->end());
   return std::move(*numbers);

@@ -18,8 +18,9 @@ class ListFilter {
   // Throws a 400 for a parameter that is not a field of `type`.
   ListFilter(const View& view, const ResourceType& type, const Call& call);
 
-  // Returns a superset of the matches, from the most selective index, in a stable order.
-  std::vector<uint64_t> ListCandidates() const;
+  // Returns a superset of the matches, from the most selective index, in a stable order. It includes `marker`, a
+  // visible resource, so that a page can follow one that no longer matches.
+  std::vector<uint64_t> ListCandidates(std::optional<uint64_t> marker) const;
   bool Matches(const Resource& resource) const;
 
  private:

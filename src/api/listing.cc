@@ -66,13 +66,10 @@ void SortCandidates(const View& view, const ResourceType& type, const Call& call
   std::ranges::transform(entries, numbers.begin(), [](const auto& entry) { return entry.second; });
 }
 
-std::span<const uint64_t> SkipPastMarker(const View& view, const ResourceType& type, const Call& call,
-                                         std::span<const uint64_t> numbers) {
-  const auto marker = call.FindParameter("marker");
-  if (!marker) return numbers;
-  const auto position = std::ranges::find(numbers, view.Get(type.kind, *marker, "marker").number());
-  if (position == numbers.end()) ThrowInvalidInput("marker", *marker, "is not in this list");
-  return {position + 1, numbers.end()};
+std::optional<uint64_t> FindMarker(const View& view, const ResourceType& type, const Call& call) {
+  const std::string id = call.FindParameter("marker").value_or("");
+  if (id.empty()) return std::nullopt;
+  return view.Get(type.kind, id, "marker").number();
 }
 
 Page CollectPage(const View& view, const ListFilter& filter, const Call& call, std::span<const uint64_t> numbers) {
@@ -124,12 +121,14 @@ std::string ShowResource(const View& view, const ResourceType& type, const Call&
 
 std::string ListResources(const View& view, const ResourceType& type, const Call& call) {
   const ListFilter filter(view, type, call);
-  std::vector<uint64_t> numbers = filter.ListCandidates();
+  const std::optional<uint64_t> marker = FindMarker(view, type, call);
+  std::vector<uint64_t> numbers = filter.ListCandidates(marker);
   SortCandidates(view, type, call, numbers);
   const bool is_reversed =
       ReadBoolean("page_reverse", json::value(call.FindParameter("page_reverse").value_or("false")));
   if (is_reversed) std::ranges::reverse(numbers);
-  Page page = CollectPage(view, filter, call, SkipPastMarker(view, type, call, numbers));
+  const auto first = marker ? std::ranges::find(numbers, *marker) + 1 : numbers.begin();
+  Page page = CollectPage(view, filter, call, {first, numbers.end()});
   if (is_reversed) {
     std::ranges::reverse(page.items);
     std::swap(page.first_id, page.last_id);

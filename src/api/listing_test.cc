@@ -37,6 +37,7 @@ TEST_F(ListingTest, FiltersCombineAsInNeutron) {
       {"binding%3Ahost_id=host-0", ""},
       {"fixed_ips=ip_address%3D10.0.0.3&fixed_ips=subnet_id%3D$2", "a"},
       {"fixed_ips=ip_address_substr%3D0.4", "b"},
+      {"admin_state_up=no&fields=&sort_key=&marker=", "a"},
       {"tags=red,blue", "c"},
       {"tags-any=red,blue", "c a"},
       {"not-tags=red,blue", "a b"},
@@ -67,6 +68,21 @@ TEST_F(ListingTest, LinksWalkThePagesInBothDirections) {
   const std::string previous = FindLink(second, "previous");
   EXPECT_EQ(ListNames(previous), "a b");
   EXPECT_EQ(FindLink(previous, "previous"), "");
+}
+
+TEST_F(ListingTest, APageFollowsAMarkerThatNoLongerMatches) {
+  const std::string next = FindLink("/v2.0/ports?name=a&name=b&name=c&limit=1", "next");
+  Call(R"(PUT /v2.0/ports/$10 {"port": {"name": "renamed"}})");
+  EXPECT_EQ(ListNames(next), "a");
+  EXPECT_EQ(ListNames("/v2.0/ports?security_groups=$3&sort_key=name&sort_dir=asc&marker=$11"), "b");
+}
+
+TEST_F(ListingTest, AddressFiltersAcceptAnySpellingAndEachFixedIp) {
+  Create("subnet", R"("name": "v6", "network_id": "$1", "cidr": "fd00::/64")");
+  Create("port", R"("name": "dual", "network_id": "$1", "mac_address": "02-00-00-00-00-AB")");
+  EXPECT_EQ(ListNames("/v2.0/subnets?cidr=FD00:0::/64&gateway_ip=fd00::0"), "v6");
+  EXPECT_EQ(ListNames("/v2.0/ports?mac_address=02:00:00:00:00:AB"), "dual");
+  EXPECT_EQ(ListNames("/v2.0/ports?fixed_ips=ip_address%3DFD00:0::1&fixed_ips=subnet_id%3D$2"), "dual");
 }
 
 TEST_F(ListingTest, TagsAreASubresource) {

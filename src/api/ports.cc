@@ -1,6 +1,5 @@
 // /v2.0/ports.
 #include <fmt/format.h>
-#include <netinet/ether.h>
 
 #include <algorithm>
 
@@ -19,13 +18,9 @@ constexpr size_t kMaxSecurityGroupCount = 256;
 constexpr int kMaxPreviousHostCount = 3;
 
 std::string ReadMacAddress(std::string_view field, const json::value& value) {
-  constexpr size_t kTextLength = 17;
-  const std::string text(ReadText(field, value));
-  ether_addr address{};
-  if (text.size() != kTextLength || ether_aton_r(text.c_str(), &address) == nullptr) {
-    ThrowInvalidValue(field, value, "is not a valid MAC address");
-  }
-  return fmt::format("{:02x}", fmt::join(address.ether_addr_octet, ":"));
+  std::optional<std::string> address = CanonicalizeMacAddress(std::string(ReadText(field, value)));
+  if (!address) ThrowInvalidValue(field, value, "is not a valid MAC address");
+  return std::move(*address);
 }
 
 bool IsMacAddressTaken(const View& view, const Resource& port, const std::string& mac_address) {
@@ -47,7 +42,11 @@ void GenerateMacAddress(const View& view, Resource& port) {
 }
 
 void SetMacAddress(const View& view, const json::value& value, Resource& port) {
+  if (value.is_null()) return GenerateMacAddress(view, port);
   const std::string mac_address = ReadMacAddress("mac_address", value);
+  if (mac_address == "00:00:00:00:00:00" || mac_address == "ff:ff:ff:ff:ff:ff") {
+    ThrowInvalidValue("mac_address", value, "is reserved");
+  }
   if (IsMacAddressTaken(view, port, mac_address)) {
     throw ApiError(409, "MacAddressInUse", fmt::format("mac_address {} is in use on the network.", mac_address));
   }
@@ -86,7 +85,7 @@ void SetAddressPairs(const json::array& pairs, proto::PortResource& port) {
 }
 
 // The new host fetches the port's connections from the previous ones.
-void RememberHost(proto::PortResource& port, uint64_t old_host) {
+void RecordPreviousHost(proto::PortResource& port, uint64_t old_host) {
   std::vector<uint64_t> hosts(port.previous_hosts().begin(), port.previous_hosts().end());
   if (old_host != 0) hosts.insert(hosts.begin(), old_host);
   std::erase(hosts, port.host().number());
@@ -107,7 +106,7 @@ void SetHost(const View& view, const std::string& host_id, proto::PortResource& 
     }
     *port.mutable_host() = MakeReference(*host);
   }
-  RememberHost(port, old_host);
+  RecordPreviousHost(port, old_host);
 }
 
 void SetProfile(const View& view, const json::value& profile, proto::PortResource& port) {
@@ -147,8 +146,7 @@ void UpdatePort(Edit& edit, FieldReader& fields, Resource& resource) {
   if (const auto enabled = fields.TakeBoolean("port_security_enabled")) port.set_port_security_disabled(!*enabled);
   if (const auto device_id = fields.TakeText("device_id")) port.set_device_id(*device_id);
   if (const auto device_owner = fields.TakeText("device_owner")) port.set_device_owner(*device_owner);
-  if (const json::value* mac_address = fields.TakeUnlessNull("mac_address"))
-    SetMacAddress(edit, *mac_address, resource);
+  if (const json::value* mac_address = fields.Take("mac_address")) SetMacAddress(edit, *mac_address, resource);
   if (const json::array* requests = fields.TakeArray("fixed_ips", kMaxFixedIpCount)) {
     AssignFixedIps(edit, *requests, resource);
   }

@@ -35,6 +35,26 @@ TEST_F(PortTest, SubnetsHaveNeutronDefaults) {
   EXPECT_EQ(Call("GET /v2.0/networks/$1").at("network").at("subnets").as_array().size(), 3);
 }
 
+TEST_F(PortTest, UpdatingASubnetAdvancesItsNetworksRevision) {
+  Call(R"(PUT /v2.0/subnets/$2 {"subnet": {"name": "renamed"}})");
+  EXPECT_THAT(Call("GET /v2.0/networks/$1").at("network"), HasFields(R"({"revision_number": 3})"));
+}
+
+TEST_F(PortTest, AReservedMacAddressIsRefusedAndNullGeneratesOne) {
+  EXPECT_THAT(Send(FormatPort(R"("mac_address": "FF:FF:FF:FF:FF:FF")")), IsError(400, "is reserved"));
+  CreatePort(R"("id": "$10", "mac_address": "02:00:00:00:00:01")");
+  EXPECT_THAT(ReadResponseText(Send(R"(PUT /v2.0/ports/$10 {"port": {"mac_address": null}})"), "/port/mac_address"),
+              testing::StartsWith("fa:16:3e:"));
+}
+
+TEST_F(PortTest, RollbackDoesNotDisablePortSecurityOnAPortWithAddressPairs) {
+  CreatePort(R"("id": "$10", "port_security_enabled": false)");
+  const std::string rollback = fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", GetHead());
+  Call(
+      R"(PUT /v2.0/ports/$10 {"port": {"port_security_enabled": true, "allowed_address_pairs": [{"ip_address": "10.9.0.1"}]}})");
+  EXPECT_THAT(Send(rollback), IsError(409, "allowed_address_pairs"));
+}
+
 TEST_F(PortTest, InvalidSubnetsAreRefused) {
   EXPECT_THAT(Send(FormatSubnet(R"("cidr": "10.0.0.128/25")")), IsError(400, "overlaps subnet $2"));
   EXPECT_THAT(Send(FormatSubnet(R"("cidr": "224.1.0.0/16")")), IsError(400, "reserved"));

@@ -8,8 +8,12 @@
 
 namespace epochwall::api {
 
-// Accepts a name in lower case, or a number from 0 to 255.
-std::optional<uint32_t> ParseProtocol(std::string_view text);
+// Accepts a name in any letter case, or a number from 0 to 255.
+std::optional<uint8_t> ParseProtocol(std::string_view text);
+// True for the values of a rule's `protocol` that mean every protocol: "any" and 0. Protocol 0 itself is "hopopt".
+bool IsAnyProtocol(std::string_view text);
+// True for the protocols that an IPv4 rule may not name.
+bool IsIpv6OnlyProtocol(uint8_t protocol);
 // Returns the name or, if there is none, the number.
 std::string FormatProtocol(uint32_t protocol);
 

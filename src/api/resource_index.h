@@ -32,7 +32,7 @@ enum class Index : uint8_t {
 };
 
 uint64_t HashText(std::string_view text, int salt = 0);
-// Equal for rules that Neutron calls duplicates.
+// Equal for duplicates: rules of one group that match the same packets, with the same action and priority.
 std::string EncodeRuleMatch(const proto::Rule& rule);
 // Returns the security group or address group that the rule matches, or 0.
 uint64_t GetRemoteNumber(const proto::Rule& rule);

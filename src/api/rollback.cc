@@ -23,6 +23,9 @@ bool IsRestorable(const Resource& resource) {
 }
 
 void RestoreMemberships(Edit& edit, const proto::PortResource& old_port, Resource port) {
+  if (old_port.port_security_disabled() && !port.port().allowed_address_pairs().empty()) {
+    ThrowConflict(port, "had port_security_enabled false then, and has allowed_address_pairs now");
+  }
   *port.mutable_port()->mutable_security_groups() = old_port.security_groups();
   port.mutable_port()->set_port_security_disabled(old_port.port_security_disabled());
   edit.Put(port);

@@ -1,7 +1,7 @@
-// /v2.0/security-group-rules.
+#include "api/rules.h"
+
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
 
 #include "absl/strings/ascii.h"
@@ -10,16 +10,22 @@
 #include "api/quotas.h"
 #include "api/rendering.h"
 #include "api/resource_type.h"
-#include "api/security_groups.h"
 #include "common/ip_protocol.h"
 
 namespace epochwall::api {
 namespace {
 
 constexpr uint32_t kMaxPort = 65535;
+constexpr uint32_t kDefaultPriority = 1000;
 
-bool IsOneOf(uint32_t protocol, std::initializer_list<uint32_t> protocols) {
-  return std::ranges::find(protocols, protocol) != protocols.end();
+// Calls `read`, and gives its errors the type that Neutron has for the field.
+template <typename Function>
+auto ReadWithErrorType(const char* type, const Function& read) {
+  try {
+    return read();
+  } catch (const ApiError& error) {
+    throw ApiError(error.status, type, error.what());
+  }
 }
 
 // Returns the index of the field's value in `choices`, ignoring letter case.
@@ -34,24 +40,27 @@ size_t ReadChoice(std::string_view field, const json::value& value, std::array<c
 void ReadProtocol(const json::value& value, proto::RuleResource& entry) {
   proto::Rule& rule = *entry.mutable_rule();
   std::string text = absl::AsciiStrToLower(value.is_string() ? std::string(value.get_string()) : serialize(value));
-  const std::optional<uint32_t> number = ParseProtocol(text);
+  if (IsAnyProtocol(text)) {
+    if (text != "any") entry.set_protocol("0");  // Neutron shows 0 as entered, and "any" as null.
+    return;
+  }
+  const std::optional<uint8_t> number = ParseProtocol(text);
   if (!number) {
     throw ApiError(400, "SecurityGroupRuleInvalidProtocol",
                    fmt::format("protocol {} is neither a known name nor a number from 0 to 255.", Quote(text)));
   }
-  uint32_t protocol = *number;
+  uint8_t protocol = *number;
   const bool has_name = !absl::ascii_isdigit(text.front());
-  if (rule.ipv6() && IsOneOf(protocol, {IPPROTO_ICMP, IPPROTO_ICMPV6})) {
+  if (rule.ipv6() && IsIcmp(protocol)) {
     protocol = IPPROTO_ICMPV6;
     text = FormatProtocol(protocol);
   }
-  if (!rule.ipv6() && IsOneOf(protocol, {IPPROTO_IPV6, IPPROTO_ROUTING, IPPROTO_FRAGMENT, IPPROTO_ICMPV6, IPPROTO_NONE,
-                                         IPPROTO_DSTOPTS})) {
+  if (!rule.ipv6() && IsIpv6OnlyProtocol(protocol)) {
     throw ApiError(400, "SecurityGroupEthertypeConflictWithProtocol",
                    fmt::format("Invalid ethertype IPv4 for protocol {}.", Quote(text)));
   }
   // The switch classifies by the upper-layer protocol, so such a rule, a deny in particular, would never match.
-  if (rule.ipv6() && IsOneOf(protocol, {IPPROTO_HOPOPTS, IPPROTO_ROUTING, IPPROTO_FRAGMENT, IPPROTO_DSTOPTS})) {
+  if (rule.ipv6() && IsExtensionHeader(protocol)) {
     ThrowInvalidValue("protocol", value, "is an IPv6 extension header; rules match the protocol that follows them");
   }
   rule.set_protocol(protocol);
@@ -59,8 +68,11 @@ void ReadProtocol(const json::value& value, proto::RuleResource& entry) {
 }
 
 void ReadPortRange(FieldReader& fields, proto::Rule& rule) {
-  const auto minimum = fields.TakeInteger("port_range_min", 0, kMaxPort);
-  const auto maximum = fields.TakeInteger("port_range_max", 0, kMaxPort);
+  const auto take_bound = [&](std::string_view field) {
+    return ReadWithErrorType("SecurityGroupInvalidPortValue", [&] { return fields.TakeInteger(field, 0, kMaxPort); });
+  };
+  const auto minimum = take_bound("port_range_min");
+  const auto maximum = take_bound("port_range_max");
   // Neutron stores the full range as no range.
   if ((!minimum && !maximum) || (minimum == 1 && maximum == kMaxPort)) return;
   const auto refuse = [&](const char* type, std::string_view problem) {
@@ -76,7 +88,7 @@ void ReadPortRange(FieldReader& fields, proto::Rule& rule) {
     if (!minimum || !maximum || *minimum > *maximum) {
       refuse("SecurityGroupInvalidPortRange", "both are required, and the minimum must not exceed the maximum");
     }
-  } else if (IsOneOf(rule.protocol(), {IPPROTO_ICMP, IPPROTO_ICMPV6})) {
+  } else if (IsIcmp(rule.protocol())) {
     if (minimum > 255 || maximum > 255) refuse("SecurityGroupInvalidIcmpValue", "an ICMP type or code is 0 to 255");
     if (!minimum) refuse("SecurityGroupMissingIcmpType", "an ICMP code (the maximum) needs a type (the minimum)");
   } else {
@@ -87,17 +99,15 @@ void ReadPortRange(FieldReader& fields, proto::Rule& rule) {
 }
 
 void SetRemotePrefix(const std::string& text, proto::RuleResource& entry) {
-  const auto prefix = IpPrefix::Parse(text);
-  if (!prefix) ThrowInvalidInput("remote_ip_prefix", text, "is not a valid CIDR");
-  if ((prefix->address.family == IpFamily::kV6) != entry.rule().ipv6()) {
+  const IpPrefix prefix =
+      ReadWithErrorType("InvalidCIDR", [&] { return ReadPrefix("remote_ip_prefix", json::value(text)); });
+  if ((prefix.address.family == IpFamily::kV6) != entry.rule().ipv6()) {
     throw ApiError(400, "SecurityGroupRuleParameterConflict",
                    fmt::format("remote_ip_prefix {} conflicts with ethertype {}.", Quote(text),
                                entry.rule().ipv6() ? "IPv6" : "IPv4"));
   }
-  entry.mutable_rule()->set_remote_prefix(prefix->Encode());
-  // Keeps the host bits, as Neutron does; normalized_cidr shows what is enforced.
-  const IpAddress address = IpAddress::Parse(text.substr(0, text.find('/'))).value_or(prefix->address);
-  entry.set_remote_ip_prefix(fmt::format("{}/{}", address.ToString(), prefix->length));
+  entry.mutable_rule()->set_remote_prefix(prefix.Encode());
+  entry.set_remote_ip_prefix(CanonicalizePrefix(text).value());  // normalized_cidr shows what is enforced.
 }
 
 void ReadRemote(const View& view, FieldReader& fields, Resource& resource) {
@@ -131,12 +141,15 @@ void ReadRemote(const View& view, FieldReader& fields, Resource& resource) {
   }
 }
 
-void RefuseDuplicate(const View& view, const proto::Rule& rule) {
+void RefuseDuplicate(const Edit& edit, const proto::Rule& rule) {
   const std::string match = EncodeRuleMatch(rule);
-  const auto duplicate = view.GetStore().FindByUniqueKey(rule.security_group(), match, [&](const Resource& other) {
+  const auto duplicate = edit.GetStore().FindByUniqueKey(rule.security_group(), match, [&](const Resource& other) {
     return EncodeRuleMatch(other.rule().rule()) == match;
   });
   if (!duplicate) return;
+  if (edit.IsNew(*duplicate)) {
+    throw ApiError(409, "DuplicateSecurityGroupRuleInPost", "The request creates the same security group rule twice.");
+  }
   // Clients take the existing rule's ID from the end of this message.
   throw ApiError(409, "SecurityGroupRuleExists",
                  fmt::format("Security group rule already exists. Rule id is {}.", duplicate->id()));
@@ -147,23 +160,20 @@ void CreateRule(Edit& edit, FieldReader& fields, Resource& resource) {
   Resource group =
       edit.GetReferenced(project, Resource::kSecurityGroup,
                          ReadText("security_group_id", fields.TakeRequired("security_group_id")), "security_group_id");
+  InitializeRule(group, resource);
   proto::RuleResource& entry = *resource.mutable_rule();
-  entry.set_security_group_id(group.id());
-  entry.set_in_default_group(group.security_group().is_default());
-
   proto::Rule& rule = *entry.mutable_rule();
-  rule.set_number(resource.number());
-  rule.set_security_group(group.number());
   if (ReadChoice("direction", fields.TakeRequired("direction"), {"ingress", "egress"}) == 1) {
     rule.set_direction(proto::Rule::EGRESS);
   }
   if (const json::value* value = fields.TakeUnlessNull("ethertype")) {
-    rule.set_ipv6(ReadChoice("ethertype", *value, {"IPv4", "IPv6"}) == 1);
+    rule.set_ipv6(ReadWithErrorType("SecurityGroupRuleInvalidEtherType",
+                                    [&] { return ReadChoice("ethertype", *value, {"IPv4", "IPv6"}) == 1; }));
   }
   if (const json::value* value = fields.TakeUnlessNull("action")) {
     rule.set_action(ReadChoice("action", *value, {"allow", "deny"}) == 1 ? proto::Rule::DENY : proto::Rule::ALLOW);
   }
-  rule.set_priority(fields.TakeInteger("priority", 0, 65535).value_or(kDefaultRulePriority));
+  if (const auto priority = fields.TakeInteger("priority", 0, UINT16_MAX)) rule.set_priority(*priority);
   if (const json::value* value = fields.TakeUnlessNull("protocol")) ReadProtocol(*value, entry);
   ReadPortRange(fields, rule);
   ReadRemote(edit, fields, resource);
@@ -184,7 +194,9 @@ void RenderRule(const Resource& resource, FieldWriter& fields) {
   fields.Set("security_group_id", entry.security_group_id());
   fields.Set("direction", rule.direction() == proto::Rule::EGRESS ? "egress" : "ingress");
   fields.Set("ethertype", rule.ipv6() ? "IPv6" : "IPv4");
-  fields.SetTextOrNull("protocol", entry.protocol());
+  // Version 0.1.0 stored "0" for a rule that matches only protocol 0, and such a rule keeps its meaning.
+  const bool is_hopopt = rule.has_protocol() && rule.protocol() == IPPROTO_HOPOPTS;
+  fields.SetTextOrNull("protocol", is_hopopt ? FormatProtocol(IPPROTO_HOPOPTS) : entry.protocol());
   fields.Set("port_range_min", rule.has_port_range_min() ? json::value(rule.port_range_min()) : json::value());
   fields.Set("port_range_max", rule.has_port_range_max() ? json::value(rule.port_range_max()) : json::value());
   fields.SetTextOrNull("remote_ip_prefix", entry.remote_ip_prefix());
@@ -197,6 +209,16 @@ void RenderRule(const Resource& resource, FieldWriter& fields) {
 }
 
 }  // namespace
+
+void InitializeRule(const Resource& group, Resource& resource) {
+  proto::RuleResource& entry = *resource.mutable_rule();
+  entry.set_security_group_id(group.id());
+  entry.set_in_default_group(group.security_group().is_default());
+  proto::Rule& rule = *entry.mutable_rule();
+  rule.set_number(resource.number());
+  rule.set_security_group(group.number());
+  rule.set_priority(kDefaultPriority);
+}
 
 const ResourceType kRuleType = {
     .kind = Resource::kRule,

@@ -2,6 +2,7 @@
 #include <random>
 #include <set>
 
+#include "api/row_store.h"
 #include "api/testing/catalog_fixture.h"
 
 namespace epochwall::api {
@@ -44,6 +45,51 @@ TEST_F(RuleTest, NormalizesAsNeutronDoes) {
       HasFields(R"({"protocol": "17", "port_range_min": null, "remote_ip_prefix": "10.0.0.1/32"})"));
 }
 
+TEST_F(RuleTest, AnyAndZeroMeanEveryProtocol) {
+  EXPECT_THAT(CreateRule(R"("protocol": "Any")"), HasFields(R"({"protocol": null})"));
+  EXPECT_FALSE(GetOnlyChange().put_rule().has_protocol());
+  EXPECT_THAT(CreateRule(R"("protocol": 0, "action": "deny")"), HasFields(R"({"protocol": "0"})"));
+  EXPECT_FALSE(GetOnlyChange().put_rule().has_protocol());
+  EXPECT_THAT(CreateRule(R"("protocol": "0", "ethertype": "IPv6")"), HasFields(R"({"protocol": "0"})"));
+  EXPECT_FALSE(GetOnlyChange().put_rule().has_protocol());
+  EXPECT_THAT(CreateRule(R"("protocol": "hopopt")"), HasFields(R"({"protocol": "hopopt"})"));
+  EXPECT_TRUE(GetOnlyChange().put_rule().has_protocol());
+}
+
+TEST_F(RuleTest, ARuleThatTheFirstVersionStoredWithProtocolZeroShowsAsHopopt) {
+  CreateRule(R"("id": "$20", "protocol": "hopopt")");
+  const std::string rule_key = MakeKey(RowType::kResource, GetOnlyChange().put_rule().number());
+  RowMap rows = CopyRows(catalog_.GetCatalog());
+  auto rule = ParseRow<Resource>(rows.at(rule_key));
+  rule.mutable_rule()->set_protocol("0");
+  rows[rule_key] = rule.SerializeAsString();
+  Catalog upgraded(MakeTestOptions());
+  for (const auto& [key, value] : rows) upgraded.LoadRow(key, value);
+  upgraded.FinishLoading(GetHead());
+  const HttpRequest request = MakeTestRequest(tenant_.token, "GET /v2.0/security-group-rules/$20");
+  EXPECT_EQ(ReadResponseText(upgraded.Execute(request, MakeTestTime({})).response, "/security_group_rule/protocol"),
+            "hopopt");
+}
+
+TEST_F(RuleTest, FiltersAcceptTheSpellingsOfACreate) {
+  CreateRule(R"("protocol": "tcp", "ethertype": "IPv6", "remote_ip_prefix": "fd00::1", "description": "match")");
+  for (const char* query :
+       {"protocol=TCP", "remote_ip_prefix=FD00:0::1", "normalized_cidr=fd00::1", "ethertype=ipv6&direction=Ingress"}) {
+    EXPECT_EQ(
+        ListField(tenant_, fmt::format("/v2.0/security-group-rules?security_group_id=$3&{}", query), "description"),
+        "match")
+        << query;
+  }
+  EXPECT_EQ(ListField(tenant_, "/v2.0/security-group-rules?security_group_id=$3&protocol=any", "direction"),
+            "egress egress");
+}
+
+TEST_F(RuleTest, ADuplicateWithinOneRequestNamesNoId) {
+  const std::string rule = R"({"security_group_id": "$3", "direction": "ingress"})";
+  EXPECT_THAT(Send(fmt::format(R"(POST /v2.0/security-group-rules {{"security_group_rules": [{0}, {0}]}})", rule)),
+              IsError(409, "DuplicateSecurityGroupRuleInPost"));
+}
+
 TEST_F(RuleTest, InvalidRulesNameTheFieldAndValue) {
   const std::pair<const char*, const char*> cases[] = {
       {R"("protocol": "tcp", "port_range_min": 90, "port_range_max": 80)", "port_range_min 90 and port_range_max 80"},
@@ -61,6 +107,9 @@ TEST_F(RuleTest, InvalidRulesNameTheFieldAndValue) {
       {R"("remote_ip_prefix": "10.0.0.256/8")", "remote_ip_prefix. Reason: '10.0.0.256/8'"},
       {R"("remote_ip_prefix": "fd00::/8")", "SecurityGroupRuleParameterConflict"},
       {R"("remote_ip_prefix": "10.0.0.0/8", "remote_group_id": "$3")", "Only one of"},
+      {R"("remote_ip_prefix": "office")", "InvalidCIDR"},
+      {R"("ethertype": "ARP")", "SecurityGroupRuleInvalidEtherType"},
+      {R"("protocol": "udp", "port_range_min": -1)", "SecurityGroupInvalidPortValue"},
       {R"("action": "reject")", "action. Reason: 'reject'"},
       {R"("priority": -1)", "priority. Reason: '-1'"},
       {R"("priority": 1.5)", "priority"},

@@ -5,6 +5,7 @@
 #include "api/quotas.h"
 #include "api/rendering.h"
 #include "api/resource_type.h"
+#include "api/rules.h"
 
 namespace epochwall::api {
 namespace {
@@ -15,18 +16,13 @@ constexpr const char* kDefaultName = "default";
 void AddInitialRules(Edit& edit, const Resource& group, proto::Rule::Direction direction) {
   for (const bool ipv6 : {false, true}) {
     Resource resource = edit.MakeResource(group.project());
-    proto::RuleResource& entry = *resource.mutable_rule();
-    entry.set_security_group_id(group.id());
-    entry.set_in_default_group(group.security_group().is_default());
-    proto::Rule& rule = *entry.mutable_rule();
-    rule.set_number(resource.number());
-    rule.set_security_group(group.number());
+    InitializeRule(group, resource);
+    proto::Rule& rule = *resource.mutable_rule()->mutable_rule();
     rule.set_direction(direction);
     rule.set_ipv6(ipv6);
-    rule.set_priority(kDefaultRulePriority);
     if (direction == proto::Rule::INGRESS) {
       rule.set_remote_security_group(group.number());
-      entry.set_remote_id(group.id());
+      resource.mutable_rule()->set_remote_id(group.id());
     }
     edit.Put(resource);
   }

@@ -5,8 +5,6 @@
 
 namespace epochwall::api {
 
-inline constexpr uint32_t kDefaultRulePriority = 1000;
-
 // Returns the project's group `default`, which it creates if the project has none.
 proto::Reference EnsureDefaultSecurityGroup(Edit& edit, const proto::Reference& project);
 

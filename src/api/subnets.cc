@@ -112,7 +112,7 @@ void ReadGateway(const json::value& value, Resource& resource) {
   resource.mutable_subnet()->set_gateway_ip(gateway.Encode());
 }
 
-void UpdateSubnet(Edit&, FieldReader& fields, Resource& resource) {
+void UpdateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::SubnetResource& subnet = *resource.mutable_subnet();
   if (const json::value* gateway = fields.Take("gateway_ip")) ReadGateway(*gateway, resource);
   if (const json::array* pools = fields.TakeArray("allocation_pools", kMaxPoolCount)) ReadPools(*pools, resource);
@@ -127,6 +127,7 @@ void UpdateSubnet(Edit&, FieldReader& fields, Resource& resource) {
                    fmt::format("gateway_ip {} conflicts with the allocation pool {}.", gateway->ToString(),
                                DecodePool(pool).ToString()));
   }
+  edit.Touch(subnet.network().number());
 }
 
 int GetIpVersion(const IpPrefix& cidr) { return cidr.address.family == IpFamily::kV4 ? 4 : 6; }
@@ -151,7 +152,6 @@ void CreateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   subnet.set_gateway_ip((GetIpVersion(cidr) == 4 ? GetHostRange(cidr).first : cidr.address).Encode());
   UpdateSubnet(edit, fields, resource);
   if (subnet.allocation_pools().empty()) AddDefaultPools(resource);
-  edit.Touch(network.number());
 }
 
 void PrepareSubnetDelete(Edit& edit, const Resource& resource) {

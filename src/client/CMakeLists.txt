@@ -1,2 +1,2 @@
 find_package(yaml-cpp REQUIRED)
-epochwall_component(client DEPENDS epochwall_api epochwall_cluster epochwall_policy Boost::url yaml-cpp)
+epochwall_component(client DEPENDS epochwall_api epochwall_cluster Boost::url yaml-cpp)

@@ -5,7 +5,7 @@
 #include "absl/strings/ascii.h"
 #include "api/protocols.h"
 #include "client/input_file.h"
-#include "policy/model.h"
+#include "common/ip_protocol.h"
 
 namespace epochwall::client {
 namespace {
@@ -60,27 +60,26 @@ class Importer {
   }
 
   static RuleFields ReadService(const InputNode& permission) {
-    const std::string name =
-        absl::AsciiStrToLower(absl::StripAsciiWhitespace(permission.GetField("IpProtocol").ReadText()));
+    const std::string name(absl::StripAsciiWhitespace(permission.GetField("IpProtocol").ReadText()));
     if (name == kAny) return {};
-    RuleFields fields = {{"protocol", name}};
     const std::optional<uint8_t> protocol = api::ParseProtocol(name);
     if (!protocol) permission.GetField("IpProtocol").Fail(fmt::format("'{}' is not a protocol", name));
+    RuleFields fields = {{"protocol", api::FormatProtocol(*protocol)}};
     // AWS ignores the ports of all other protocols.
-    if (!policy::IsIcmp(*protocol) && *protocol != IPPROTO_TCP && *protocol != IPPROTO_UDP) {
+    if (!IsIcmp(*protocol) && *protocol != IPPROTO_TCP && *protocol != IPPROTO_UDP) {
       return fields;
     }
-    if (*protocol == policy::kProtocolIcmpV6 && !permission.FindField("FromPort")) return fields;
+    if (*protocol == IPPROTO_ICMPV6 && !permission.FindField("FromPort")) return fields;
     const std::string first = permission.GetField("FromPort").ReadText();
     const std::string last = permission.GetField("ToPort").ReadText();
-    if (!policy::IsIcmp(*protocol)) {
+    if (!IsIcmp(*protocol)) {
       fields["dst_port"] = fmt::format("{}-{}", first == "0" ? "1" : first, last);
       return fields;
     }
     if (first != kAny) fields["icmp_type"] = first;
     if (last != kAny) fields["icmp_code"] = last;
     // Unlike Neutron's, AWS's `icmp` never means ICMPv6.
-    if (*protocol == policy::kProtocolIcmp) fields["ethertype"] = "IPv4";
+    if (*protocol == IPPROTO_ICMP) fields["ethertype"] = "IPv4";
     return fields;
   }
 

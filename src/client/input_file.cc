@@ -9,6 +9,7 @@
 #include <set>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "client/output.h"
@@ -36,7 +37,25 @@ std::string ReadInput(const std::string& path) {
   if (contents.size() > kMaxFileBytes)
     FailInput(GetDisplayName(path), fmt::format("is larger than {} bytes", kMaxFileBytes));
   if (!file.eof()) FailInput(GetDisplayName(path), std::strerror(errno));
+  // The YAML parser does not take a lone CR as a line end. A NUL indicates UTF-16, where that byte may be part of a
+  // letter.
+  if (contents.find_first_of(std::string_view("\n\0", 2)) == std::string::npos)
+    std::ranges::replace(contents, '\r', '\n');
   return contents;
+}
+
+// The parser's message does not name a character that an editor shows as a space, and its line may be a later one.
+[[noreturn]] void FailSyntax(const std::string& name, const std::string& contents, const YAML::Exception& error) {
+  std::string hint;
+  int line_index = 0;
+  for (const absl::string_view line : absl::StrSplit(contents, '\n')) {
+    const auto set_hint = [&](std::string_view cause) { hint = fmt::format("; line {} {}", line_index + 1, cause); };
+    if (absl::StrContains(line.substr(0, line.find_first_not_of(" \t")), '\t')) set_hint("is indented with a tab");
+    if (absl::StrContains(line, "\u00a0")) set_hint("has a no-break space");
+    if (absl::StartsWith(line, "```")) set_hint("is a Markdown code fence");
+    if (++line_index > error.mark.line) break;
+  }
+  FailInput(fmt::format("{}:{}", name, error.mark.line + 1), error.msg + hint);
 }
 
 }  // namespace
@@ -45,10 +64,9 @@ std::vector<IpPrefix> ReadPrefixList(const std::string& path) {
   const std::string contents = ReadInput(path);
   if (contents.find('\0') != std::string::npos)
     FailInput(GetDisplayName(path), "is UTF-16 or binary; save it as UTF-8");
-  const char line_end = contents.find('\n') == std::string::npos ? '\r' : '\n';
   std::vector<IpPrefix> prefixes;
   size_t line_number = 0;
-  for (const absl::string_view line : absl::StrSplit(absl::StripPrefix(contents, "\xef\xbb\xbf"), line_end)) {
+  for (const absl::string_view line : absl::StrSplit(absl::StripPrefix(contents, "\xef\xbb\xbf"), '\n')) {
     ++line_number;
     const size_t comment = line.find('#');
     const std::string text(absl::StripAsciiWhitespace(line.substr(0, comment)));
@@ -69,13 +87,14 @@ std::vector<IpPrefix> ReadPrefixList(const std::string& path) {
 
 InputNode InputNode::Load(const std::string& path) {
   const std::string name = GetDisplayName(path);
+  const std::string contents = ReadInput(path);
   // Assigning to a YAML::Node changes what it refers to, so the vector is only appended to.
   std::vector<YAML::Node> documents;
   try {
-    std::ranges::copy_if(YAML::LoadAll(ReadInput(path)), std::back_inserter(documents),
+    std::ranges::copy_if(YAML::LoadAll(contents), std::back_inserter(documents),
                          [](const YAML::Node& document) { return !document.IsNull(); });
   } catch (const YAML::Exception& error) {
-    FailInput(fmt::format("{}:{}", name, error.mark.line + 1), error.msg);
+    FailSyntax(name, contents, error);
   }
   if (documents.size() != 1) FailInput(name, fmt::format("has {} documents; expected 1", documents.size()));
   return {documents.front(), name, "", documents.front().Mark().line};
@@ -99,7 +118,8 @@ bool InputNode::ReadBoolean() const {
 }
 
 std::vector<InputNode> InputNode::ReadList() const {
-  if (!node_.IsNull() && !node_.IsSequence()) Fail("expected a list");
+  // A file that was cut short would otherwise empty a group.
+  if (!node_.IsSequence()) Fail(node_.IsNull() ? "has no value; write [] for an empty list" : "expected a list");
   std::vector<InputNode> elements;
   elements.reserve(node_.size());
   for (const auto& element : node_) {
@@ -148,7 +168,7 @@ std::string InputNode::ReadOptionalText(std::string_view name) const {
 
 std::vector<InputNode> InputNode::ReadOptionalList(std::string_view name) const {
   const std::optional<InputNode> field = FindField(name);
-  return field ? field->ReadList() : std::vector<InputNode>();
+  return field && !field->node_.IsNull() ? field->ReadList() : std::vector<InputNode>();
 }
 
 }  // namespace epochwall::client

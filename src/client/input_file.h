@@ -27,8 +27,8 @@ class InputNode {
 
   std::string ReadText() const;
   bool ReadBoolean() const;
-  // In both, a null value has no elements.
   std::vector<InputNode> ReadList() const;
+  // A null value has no elements.
   std::vector<std::pair<std::string, InputNode>> ReadMap() const;
 
   void RefuseFieldsExcept(std::span<const std::string_view> names) const;

@@ -63,6 +63,7 @@ TEST_F(InputFileTest, MistakesThatWouldWidenARuleAreRefused) {
       {"remote_ip: 10.0.0.1, remote_ip: 10.0.0.2", "appears twice"},
       {"remote_ip: 10.0.0.1, remote_group: g", "cannot be combined with remote_ip"},
       {"remote_ip: 10.0.0.1, ethertype: IPv6", "is not of the IP version"},
+      {"protocol: 0", "write 'any' or 'hopopt'"},
       {"dst_port: 80", "needs a protocol"},
       {"protocol: tcp, dst_port: 90-80", "'90-80' is not a port"},
       {"protocol: tcp, icmp_type: 8", "needs the protocol icmp"},
@@ -80,6 +81,11 @@ TEST_F(InputFileTest, MalformedDocumentsNameTheCause) {
       {"address_groups:\n  a:\n    addresses:\n      - 10.0.0.0/33\n",
        ":4: address_groups.a.addresses[0]: '10.0.0.0/33'"},
       {"security_groups:\n  a: b: c\n", ":2: "},
+      {"address_groups:\r  a:\r    addresses:\r", ":3: address_groups.a.addresses: has no value"},
+      {"security_groups:\n  web:\n    rules:\n", ":3: security_groups.web.rules: has no value"},
+      {"security_groups:\n\tweb:\n\t\trules: []\n", "is indented with a tab"},
+      {"security_groups:\n  web:\n    description:\u00a0a\n    rules: []\n", "line 3 has a no-break space"},
+      {"```yaml\nsecurity_groups: {}\n```\n", "line 1 is a Markdown code fence"},
       {std::string(100000, '['), ":1: "},
   };
   for (const auto& test_case : cases) {
@@ -99,6 +105,16 @@ TEST_F(InputFileTest, FormattedFileReadsBackTheSame) {
   EXPECT_EQ(copy.address_groups.at(0).addresses, document.address_groups.at(0).addresses);
   EXPECT_EQ(copy.security_groups.at(0).rules.size(), 6);
   EXPECT_EQ(DescribeRules(copy.security_groups.at(0)), DescribeRules(document.security_groups.at(0)));
+}
+
+TEST(RuleSpecTest, TheApisProtocolZeroIsEveryProtocol) {
+  const auto parse = [](const char* protocol) {
+    return ParseNeutronRule(
+               {{"protocol", protocol}, {"priority", 1}, {"port_range_min", nullptr}, {"port_range_max", nullptr}})
+        .protocol;
+  };
+  EXPECT_EQ(parse("0"), std::nullopt);
+  EXPECT_EQ(parse("hopopt"), 0);
 }
 
 TEST_F(InputFileTest, PrefixListToleratesHowPeopleSaveIt) {

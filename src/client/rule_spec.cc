@@ -9,7 +9,6 @@
 #include "client/api_client.h"
 #include "client/output.h"
 #include "common/ip_protocol.h"
-#include "policy/model.h"
 
 namespace epochwall::client {
 namespace {
@@ -31,10 +30,10 @@ constexpr RemoteField kRemoteFields[] = {
 
 const RemoteField& GetRemoteField(Remote kind) { return *std::ranges::find(kRemoteFields, kind, &RemoteField::kind); }
 
-bool IsIcmp(const RuleSpec& rule) { return rule.protocol && policy::IsIcmp(*rule.protocol); }
+bool IsIcmpRule(const RuleSpec& rule) { return rule.protocol && IsIcmp(*rule.protocol); }
 
 void CanonicalizeRule(RuleSpec& rule) {
-  if (rule.is_ipv6 && rule.protocol == policy::kProtocolIcmp) rule.protocol = policy::kProtocolIcmpV6;
+  if (rule.is_ipv6 && rule.protocol == IPPROTO_ICMP) rule.protocol = IPPROTO_ICMPV6;
   if (rule.remote_kind == Remote::kPrefix && rule.remote.ends_with("/0")) {
     rule.remote_kind = Remote::kAny;
     rule.remote.clear();
@@ -125,11 +124,10 @@ class RuleParser {
 
   void ReadProtocol() {
     if (!Find("protocol") || absl::EqualsIgnoreCase(GetTrimmed("protocol"), "any")) return;
-    rule_.protocol = api::ParseProtocol(absl::AsciiStrToLower(GetTrimmed("protocol")));
-    if (!rule_.protocol) Fail("protocol", "is not a protocol name, a number from 0 to 255, or 'any'");
-    if (rule_.protocol == IPPROTO_ICMPV6 || rule_.protocol == IPPROTO_IPV6 || rule_.protocol == IPPROTO_NONE) {
-      RequireVersion("protocol", true);
-    }
+    rule_.protocol = api::ParseProtocol(GetTrimmed("protocol"));
+    if (!rule_.protocol) Fail("protocol", "is not a protocol name, a number from 1 to 255, or 'any'");
+    if (api::IsAnyProtocol(GetTrimmed("protocol"))) Fail("protocol", "is ambiguous; write 'any' or 'hopopt'");
+    if (api::IsIpv6OnlyProtocol(*rule_.protocol)) RequireVersion("protocol", true);
   }
 
   void ReadPortRange() {
@@ -151,7 +149,7 @@ class RuleParser {
   void ReadIcmpFields() {
     if (Find("icmp_code") && !Find("icmp_type")) Fail("icmp_code", "needs icmp_type");
     if (!Find("icmp_type")) return;
-    if (!IsIcmp(rule_)) Fail("icmp_type", "needs the protocol icmp or ipv6-icmp");
+    if (!IsIcmpRule(rule_)) Fail("icmp_type", "needs the protocol icmp or ipv6-icmp");
     rule_.port_range_min = ReadNumber("icmp_type", UINT8_MAX);
     rule_.port_range_max = ReadNumber("icmp_code", UINT8_MAX);
     is_ipv6_ = is_ipv6_.value_or(false);  // The two versions number their types differently.
@@ -171,7 +169,7 @@ RuleFields FormatRuleFields(const RuleSpec& rule) {
   if (!rule.allows) fields["action"] = "deny";
   if (rule.priority != RuleSpec::kDefaultPriority) fields["priority"] = std::to_string(rule.priority);
   if (rule.protocol) fields["protocol"] = api::FormatProtocol(*rule.protocol);
-  if (IsIcmp(rule)) {
+  if (IsIcmpRule(rule)) {
     if (rule.port_range_min) fields["icmp_type"] = std::to_string(*rule.port_range_min);
     if (rule.port_range_max) fields["icmp_code"] = std::to_string(*rule.port_range_max);
   } else if (rule.port_range_min || rule.port_range_max) {
@@ -187,10 +185,11 @@ RuleSpec ParseNeutronRule(const json::value& rule) {
   const auto read_number = [&](std::string_view field) {
     return rule.at(field).is_null() ? std::nullopt : std::optional(rule.at(field).to_number<uint32_t>());
   };
+  const std::string protocol = GetText(rule, "protocol");
   RuleSpec spec{.is_egress = GetText(rule, "direction") == "egress",
                 .priority = *read_number("priority"),
                 .allows = GetText(rule, "action") != "deny",
-                .protocol = api::ParseProtocol(GetText(rule, "protocol")),
+                .protocol = api::IsAnyProtocol(protocol) ? std::nullopt : api::ParseProtocol(protocol),
                 .port_range_min = read_number("port_range_min"),
                 .port_range_max = read_number("port_range_max"),
                 .is_ipv6 = GetText(rule, "ethertype") == "IPv6",
@@ -228,7 +227,7 @@ std::string DescribeRule(const RuleSpec& rule, const GroupNames& names) {
   std::string text =
       fmt::format("{} {} {} {}", rule.allows ? "allow" : "deny", rule.is_egress ? "egress" : "ingress",
                   rule.is_ipv6 ? "IPv6" : "IPv4", rule.protocol ? api::FormatProtocol(*rule.protocol) : "any");
-  if (IsIcmp(rule)) {
+  if (IsIcmpRule(rule)) {
     if (rule.port_range_min) text += fmt::format(" type {}", *rule.port_range_min);
     if (rule.port_range_max) text += fmt::format(" code {}", *rule.port_range_max);
   } else if (rule.port_range_min || rule.port_range_max) {

@@ -13,4 +13,13 @@ constexpr bool HasPorts(uint8_t protocol) {
          protocol == IPPROTO_SCTP || protocol == IPPROTO_DCCP;
 }
 
+constexpr bool IsIcmp(uint8_t protocol) { return protocol == IPPROTO_ICMP || protocol == IPPROTO_ICMPV6; }
+
+// The IPv6 headers that the parser skips. AH and ESP count as upper-layer protocols, so that rules can name them in
+// both families.
+constexpr bool IsExtensionHeader(uint8_t protocol) {
+  return protocol == IPPROTO_HOPOPTS || protocol == IPPROTO_ROUTING || protocol == IPPROTO_FRAGMENT ||
+         protocol == IPPROTO_DSTOPTS;
+}
+
 }  // namespace epochwall

@@ -41,7 +41,7 @@ void Renderer::AddFlow(const proto::FiveTuple& tuple, uint64_t source_port, uint
   object["protocol"] = api::FormatProtocol(tuple.protocol());
   json::object source = RenderEnd(source_port, tuple.source_address());
   json::object destination = RenderEnd(destination_port, tuple.destination_address());
-  if (policy::IsIcmp(tuple.protocol())) {
+  if (IsIcmp(tuple.protocol())) {
     object["icmp"] = {{"type", tuple.dst_port() >> 8}, {"code", tuple.dst_port() & 0xff}, {"id", tuple.src_port()}};
   } else if (tuple.src_port() != 0 || tuple.dst_port() != 0) {
     source["l4_port"] = tuple.src_port();

@@ -35,8 +35,8 @@ std::pair<IpAddress, IpAddress> ReadAddresses(const Inspection& inspection, cons
     if (port.port().network().number() != source_port.port().network().number()) {
       api::ThrowInvalidInput("destination", *destination_text, "is in another network, which no packet can reach");
     }
-    const bool prefers_v4 = inspection.FindProtocol() != policy::kProtocolIcmpV6 &&
-                            FindFixedIp(source_port, IpFamily::kV4) && FindFixedIp(port, IpFamily::kV4);
+    const bool prefers_v4 = inspection.FindProtocol() != IPPROTO_ICMPV6 && FindFixedIp(source_port, IpFamily::kV4) &&
+                            FindFixedIp(port, IpFamily::kV4);
     destination = FindFixedIp(port, source ? source->family : prefers_v4 ? IpFamily::kV4 : IpFamily::kV6);
     if (!destination)
       api::ThrowInvalidInput("destination", *destination_text, "has no fixed IP of the source's version");
@@ -55,7 +55,7 @@ proto::FiveTuple ReadTuple(const Inspection& inspection, const proto::Resource& 
   tuple.set_destination_address(destination.Encode());
   const bool is_v6 = source.family == IpFamily::kV6;
   const uint8_t protocol = inspection.FindProtocol().value_or(IPPROTO_TCP);
-  tuple.set_protocol(is_v6 && protocol == policy::kProtocolIcmp ? policy::kProtocolIcmpV6 : protocol);
+  tuple.set_protocol(is_v6 && protocol == IPPROTO_ICMP ? uint8_t{IPPROTO_ICMPV6} : protocol);
   tuple.set_src_port(inspection.FindInteger("src_port", UINT16_MAX).value_or(0));
   const std::optional<uint32_t> dst_port = inspection.FindInteger("dst_port", UINT16_MAX);
   const std::optional<uint32_t> icmp_type = inspection.FindInteger("icmp_type", UINT8_MAX);
@@ -64,7 +64,7 @@ proto::FiveTuple ReadTuple(const Inspection& inspection, const proto::Resource& 
   if (dst_port.has_value() != HasPorts(protocol)) {
     api::ThrowInvalidInput("protocol", protocol_name, dst_port ? "has no dst_port" : "requires dst_port");
   }
-  if (policy::IsIcmp(protocol)) {
+  if (IsIcmp(protocol)) {
     tuple.set_dst_port(
         policy::MakeIcmpService(icmp_type.value_or(is_v6 ? kEchoRequestV6 : kEchoRequestV4), icmp_code.value_or(0)));
   } else if (icmp_type || icmp_code) {

@@ -57,11 +57,6 @@ bool AreIpv4OptionsAcceptable(ByteSpan options) {
   return {header_size, header_size};
 }
 
-// AH and ESP count as upper-layer protocols, so that rules can name them in both families.
-bool IsExtensionHeader(uint8_t type) {
-  return type == IPPROTO_HOPOPTS || type == IPPROTO_ROUTING || type == IPPROTO_FRAGMENT || type == IPPROTO_DSTOPTS;
-}
-
 Layout ParseIpv6Header(ByteSpan bytes, IpPacket& packet) {
   if (bytes.size() < kIpv6HeaderSize) return {};
   packet.tuple.source = LoadIpv6Address(&bytes[8]);

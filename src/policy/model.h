@@ -8,6 +8,7 @@
 #include "absl/container/inlined_vector.h"
 #include "common/ids.h"
 #include "common/ip_address.h"
+#include "common/ip_protocol.h"
 
 namespace epochwall::policy {
 
@@ -50,11 +51,6 @@ struct Port {
 };
 
 enum class Direction : uint8_t { kIngress, kEgress };
-
-inline constexpr uint8_t kProtocolIcmp = 1;
-inline constexpr uint8_t kProtocolIcmpV6 = 58;
-
-constexpr bool IsIcmp(uint8_t protocol) { return protocol == kProtocolIcmp || protocol == kProtocolIcmpV6; }
 
 // What the rules see of a connection, in its original direction.
 struct Flow {

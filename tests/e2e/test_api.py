@@ -23,6 +23,13 @@ def test_rollback_resumes_a_blocked_connection(tenant: Tenant) -> None:
     connection.assert_flowing()
 
 
+def test_a_deny_rule_with_protocol_zero_blocks_tcp(tenant: Tenant) -> None:
+    group = tenant.create_open_security_group()
+    connection = Connection(tenant.create_vm(0, [group]), tenant.create_vm(1, [group])).open()
+    tenant.create_rule(group, protocol=0, action="deny", priority=1)
+    connection.assert_blocked()
+
+
 def test_disabling_a_network_blocks_its_connections(tenant: Tenant) -> None:
     group = tenant.create_open_security_group()
     client, server = tenant.create_vm(0, [group]), tenant.create_vm(1, [group])

@@ -36,8 +36,10 @@ ApiClient::ApiClient(EventLoop& loop, const cluster::ClusterDirectory& directory
       key_prefix_(GenerateRandomNumber()) {
   tick_timer_.StartPeriodic(kTickInterval, [this] { HandleTick(); });
   for (const Endpoint& endpoint : directory.GetApiEndpoints()) {
-    const HttpClient::Options client_options{
-        .server = endpoint, .tls = &tls_, .max_connection_count = options.connection_count};
+    const HttpClient::Options client_options{.server = endpoint,
+                                             .tls = &tls_,
+                                             .max_connection_count = options.connection_count,
+                                             .offloads_handshakes = true};
     servers_.push_back({"https://" + endpoint.ToString(), std::make_unique<HttpClient>(loop, client_options)});
   }
 }

@@ -17,7 +17,8 @@ constexpr size_t kMaxResponseBodyBytes = size_t{2} << 30;
 constexpr Duration kMaxIdleTime = 30s;
 
 struct Connection {
-  Connection(EventLoop& loop, TlsContext* tls) : stream(Stream::Socket(loop.context()), tls) {}
+  Connection(EventLoop& loop, TlsContext* tls, HandshakePool* pool)
+      : stream(Stream::Socket(loop.context()), tls, pool) {}
 
   Stream stream;
   HttpReader<false> reader;
@@ -68,7 +69,7 @@ struct HttpClient::State {
       const ExchangePointer exchange = queued.front();
       exchange->connection = TakeIdleConnection();
       const bool is_connected = exchange->connection != nullptr;
-      if (!is_connected) exchange->connection = std::make_shared<Connection>(loop, options.tls);
+      if (!is_connected) exchange->connection = std::make_shared<Connection>(loop, options.tls, handshake_pool.get());
       active.splice(active.end(), queued, exchange->position);
       if (is_connected) {
         Write(exchange);
@@ -128,10 +129,12 @@ struct HttpClient::State {
   std::list<ExchangePointer> queued;
   std::list<ExchangePointer> active;
   std::vector<std::shared_ptr<Connection>> idle;
+  std::unique_ptr<HandshakePool> handshake_pool;
 };
 
 HttpClient::HttpClient(EventLoop& loop, const Options& options) : state_(new State{loop, options}) {
   if (options.tls != nullptr) options.tls->GetAsioContext();  // Reports invalid files now.
+  if (options.offloads_handshakes) state_->handshake_pool = std::make_unique<HandshakePool>();
 }
 
 HttpClient::~HttpClient() = default;

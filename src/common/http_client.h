@@ -20,6 +20,9 @@ class HttpClient {
     TlsContext* tls = nullptr;          // Null: plain HTTP. The server's certificate must name its IP address.
     uint32_t local_address = 0;         // IPv4 address to bind, unless 0.
     size_t max_connection_count = 256;  // Further requests queue, and their timeouts run meanwhile.
+    // Computes handshakes on threads of its own. Only a client that opens many connections while it times others needs
+    // that: journal/controller-throughput.md.
+    bool offloads_handshakes = false;
   };
 
   HttpClient(EventLoop& loop, const Options& options);

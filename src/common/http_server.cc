@@ -30,6 +30,7 @@ struct HttpServer::State {
   ConnectionList waiting;  // For their clients, longest first.
   ConnectionList handling;
   size_t buffered_bytes = 0;
+  std::unique_ptr<HandshakePool> handshake_pool;  // Null without TLS.
   Acceptor acceptor;
 };
 
@@ -38,7 +39,9 @@ namespace {
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(HttpServer::State& server, Stream::Socket socket)
-      : server_(&server), stream_(std::move(socket), server.options.tls), timer_(server.loop) {}
+      : server_(&server),
+        stream_(std::move(socket), server.options.tls, server.handshake_pool.get()),
+        timer_(server.loop) {}
 
   void Start() {
     list_ = &server_->waiting;
@@ -177,6 +180,7 @@ HttpServer::State::State(EventLoop& event_loop, const Options& server_options, H
     : loop(event_loop),
       options(server_options),
       handler(std::move(request_handler)),
+      handshake_pool(options.tls == nullptr ? nullptr : std::make_unique<HandshakePool>()),
       acceptor(loop, options.address, [this](Stream::Socket socket) {
         std::make_shared<Connection>(*this, std::move(socket))->Start();
         EvictOverLimits();

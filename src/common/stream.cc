@@ -32,11 +32,10 @@ std::string GetSubjectField(const X509* certificate, int field_id) {
 
 }  // namespace
 
-Stream::Stream(Socket socket, TlsContext* tls) : socket_(std::move(socket)) {
-  if (tls == nullptr) return;
-  tls_context_ = tls->GetAsioContext();
-  tls_stream_.emplace(socket_, *tls_context_);
-}
+Stream::Stream(Socket socket, TlsContext* tls, HandshakePool* handshake_pool)
+    : socket_(std::move(socket)),
+      handshake_pool_(handshake_pool),
+      tls_context_(tls == nullptr ? nullptr : tls->GetAsioContext()) {}
 
 void Stream::Connect(uint32_t local_address, Endpoint remote, bool verify_address, Handler handler) {
   error_code error;
@@ -49,27 +48,65 @@ void Stream::Connect(uint32_t local_address, Endpoint remote, bool verify_addres
   }
   if (error) return asio::post(socket_.get_executor(), [handler = std::move(handler), error] { handler(error); });
   ConfigureSocket(socket_);
-  if (tls_stream_) {
-    tls_stream_->set_verify_mode(asio::ssl::verify_peer);
-    if (verify_address) {
-      X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_stream_->native_handle()),
-                                    IpAddress::FromV4(remote.address).ToString().c_str());
-    }
-  }
+  if (verify_address) expected_peer_address_ = IpAddress::FromV4(remote.address).ToString();
   socket_.async_connect(ToAsio(remote), [this, handler = std::move(handler)](error_code connect_error) {
-    if (connect_error || !tls_stream_) return handler(connect_error);
-    tls_stream_->async_handshake(asio::ssl::stream_base::client, handler);
+    if (connect_error || !tls_context_) return handler(connect_error);
+    StartHandshake(Side::client, handler);
   });
 }
 
 void Stream::Accept(Handler handler) {
   ConfigureSocket(socket_);
-  if (!tls_stream_) return asio::post(socket_.get_executor(), [handler = std::move(handler)] { handler({}); });
-  tls_stream_->async_handshake(asio::ssl::stream_base::server, std::move(handler));
+  if (!tls_context_) return asio::post(socket_.get_executor(), [handler = std::move(handler)] { handler({}); });
+  StartHandshake(Side::server, std::move(handler));
+}
+
+void Stream::CreateTlsStream(Side side) {
+  tls_stream_.emplace(socket_, *tls_context_);
+  if (side == Side::client) tls_stream_->set_verify_mode(asio::ssl::verify_peer);
+  if (expected_peer_address_.empty()) return;
+  X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_stream_->native_handle()), expected_peer_address_.c_str());
+}
+
+void Stream::StartHandshake(Side side, Handler handler) {
+  if (handshake_pool_ == nullptr) {
+    CreateTlsStream(side);
+    return tls_stream_->async_handshake(side, std::move(handler));
+  }
+  // A server waits first, so a client that sends nothing gets no TLS buffers.
+  side == Side::client ? ContinueHandshakeInPool(side, std::move(handler))
+                       : WaitForHandshakeInput(side, std::move(handler));
+}
+
+void Stream::WaitForHandshakeInput(Side side, Handler handler) {
+  socket_.async_wait(Socket::wait_read, [this, side, handler = std::move(handler)](error_code error) mutable {
+    // Thousands of silent clients may close at once, and waking the pool for each would hold up the loop.
+    if (char byte = 0; !error && !is_closed_ && recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 0)
+      error = asio::error::eof;
+    error ? handler(error) : ContinueHandshakeInPool(side, std::move(handler));
+  });
+}
+
+// The output of a handshake fits into a new socket's buffer, so only a read can block.
+void Stream::ContinueHandshakeInPool(Side side, Handler handler) {
+  if (is_closed_) return handler(asio::error::operation_aborted);
+  is_used_by_pool_ = true;
+  asio::post(*handshake_pool_, [this, side, handler = std::move(handler)]() mutable {
+    if (!tls_stream_) CreateTlsStream(side);
+    error_code error;
+    error = socket_.non_blocking(true, error);
+    if (!error) error = tls_stream_->handshake(side, error);
+    asio::post(socket_.get_executor(), [this, side, error, handler = std::move(handler)]() mutable {
+      is_used_by_pool_ = false;
+      if (is_closed_) return handler(asio::error::operation_aborted);
+      error == asio::error::would_block ? WaitForHandshakeInput(side, std::move(handler)) : handler(error);
+    });
+  });
 }
 
 error_code Stream::AcceptBlocking() {
   ConfigureSocket(socket_);
+  CreateTlsStream(Side::server);
   tls_stream_->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
   error_code error;
   return tls_stream_->handshake(asio::ssl::stream_base::server, error);
@@ -97,6 +134,8 @@ void Stream::Write(std::string_view data, Handler handler) {
 }
 
 void Stream::Close() {
+  is_closed_ = true;
+  if (is_used_by_pool_) return Interrupt();  // The destructor releases the descriptor.
   error_code ignored;
   ignored = socket_.close(ignored);
 }

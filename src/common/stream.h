@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -14,6 +15,13 @@
 
 namespace epochwall {
 
+// A TLS handshake takes as long as twenty requests, and a burst opens hundreds of connections at once. These threads do
+// that computation, and never wait for a peer. Close every stream that uses the pool before destroying it.
+class HandshakePool : public boost::asio::thread_pool {
+ public:
+  HandshakePool() : thread_pool(4) {}
+};
+
 // The caller keeps the stream alive until each handler has run. One read and one write may be pending at a time.
 class Stream {
  public:
@@ -21,8 +29,8 @@ class Stream {
   using Handler = std::function<void(boost::system::error_code)>;
   using ReadHandler = std::function<void(boost::system::error_code, size_t byte_count)>;
 
-  // A null `tls` means plain TCP.
-  Stream(Socket socket, TlsContext* tls);
+  // A null `tls` means plain TCP. With a null `handshake_pool`, Connect and Accept compute on the loop's thread.
+  Stream(Socket socket, TlsContext* tls, HandshakePool* handshake_pool = nullptr);
 
   // With `verify_address`, the server's certificate must name the IP address of `remote`.
   void Connect(uint32_t local_address, Endpoint remote, bool verify_address, Handler handler);
@@ -43,9 +51,20 @@ class Stream {
   bool IsReadable();
 
  private:
+  using Side = boost::asio::ssl::stream_base::handshake_type;
+
+  void CreateTlsStream(Side side);
+  void StartHandshake(Side side, Handler handler);
+  void WaitForHandshakeInput(Side side, Handler handler);
+  void ContinueHandshakeInPool(Side side, Handler handler);
+
   Socket socket_;
+  HandshakePool* handshake_pool_;
+  bool is_used_by_pool_ = false;
+  bool is_closed_ = false;
+  std::string expected_peer_address_;  // Empty: any.
   std::shared_ptr<boost::asio::ssl::context> tls_context_;
-  std::optional<boost::asio::ssl::stream<Socket&>> tls_stream_;
+  std::optional<boost::asio::ssl::stream<Socket&>> tls_stream_;  // Absent until the handshake starts.
 };
 
 class Acceptor {

@@ -96,6 +96,16 @@ TEST_F(TransportTest, HttpQueuesRequestsBehindThePoolLimit) {
   EXPECT_TRUE(loop_.RunUntil([&] { return response_count == 20; }, 30s));
 }
 
+TEST_F(TransportTest, HttpEndpointsCanBeDestroyedAtAnyStageOfTheirHandshakes) {
+  for (Duration timeout = 0us; timeout < 20ms; timeout += 500us) {
+    const HttpServer server(loop_, {.address = kLoopback, .tls = &tls_, .max_connection_count = 4}, EchoRequest);
+    HttpClient client(loop_, {.server = server.GetLocalEndpoint(), .tls = &tls_, .offloads_handshakes = true});
+    EXPECT_EQ(client.SendAndWait({"GET", "/"}, 30s).status, 200);
+    for (int index = 0; index < 8; ++index) client.Send({"GET", "/"}, 30s, [](const HttpResponse&) {});
+    loop_.RunUntil([] { return false; }, timeout);
+  }
+}
+
 TEST_F(TransportTest, HttpReportsLimitsAndTimeouts) {
   const HttpServer server(loop_, {.address = kLoopback, .max_body_bytes = 100}, EchoRequest);
   HttpClient client(loop_, {.server = server.GetLocalEndpoint()});

@@ -50,7 +50,8 @@ class EditLoad {
         directory_(cluster::ClusterDirectory::Open(options.state_directory)),
         tls_(directory_.GetOperatorTlsFiles()) {
     for (const Endpoint& endpoint : directory_.GetApiEndpoints()) {
-      clients_.push_back(std::make_unique<HttpClient>(loop_, HttpClient::Options{.server = endpoint, .tls = &tls_}));
+      clients_.push_back(std::make_unique<HttpClient>(
+          loop_, HttpClient::Options{.server = endpoint, .tls = &tls_, .offloads_handshakes = true}));
     }
     // Handshakes are not part of the measurement.
     const size_t connection_count = std::min(options.rate * ToSeconds(kExpectedMaxLatency), 256.0 * clients_.size());

@@ -34,6 +34,21 @@ relay is in the same state, and only members are connected to by a controller, s
 These are the rules of Raft's single-server change. The known flaw in those needs two leaders with different uncommitted
 changes in their logs. That cannot arise here, because a record reaches relays only after etcd has ordered it.
 
+## A member is a process, not a name
+
+The argument assumes that a name has one process. A second reading found two ways around that, both of which break P3.
+
+- **A changed address** passed rule 1, since no name came or went. But {A, B, C} and {A', B, C} have the disjoint majorities
+  {A, B} and {A', C}, and nothing stops A. Such a change is now refused; remove the relay, then add it.
+- **A name that is added again** while its removed process still runs. That process fills its gap from B, finds its name in
+  the set, and counts its own vote with B's. Now a relay stops voting when its own entry changes, until a controller
+  confirms it again, and a controller connects only to the set's address. Answers also carry the addresses, so that rule 4
+  tells the two sets apart. `FailureTest.RemovedRelayDoesNotVoteForItsSuccessorOfTheSameName` fails without these.
+
+A switch that was down while all relays were replaced had the opposite problem: its cached set overrode its updated
+configuration, so it never found a relay. It now tries the configured ones too, last and only until its first update, so
+that dead addresses never lengthen a failover.
+
 ## Options not taken
 
 - **Joint consensus** (a majority of both sets for the change itself) would allow any change in one step. A controller

@@ -34,7 +34,7 @@ flow control for a slow switch. Waiting for enforcement costs one more round tri
 
 ## Make before break
 
-The design has a switch change relay after 400 ms of silence. Three cases needed more than that.
+The design has a switch change relay after 400 ms of silence. Four cases needed more than that.
 
 - A relay that is cut off from the others is not silent: it answers with ever shorter leases. So the test is a *fresh*
   grant, one with 1.3 s left, which leaves time for two more attempts.
@@ -45,6 +45,9 @@ The design has a switch change relay after 400 ms of silence. Three cases needed
   epoch before it commits, and if that relay and the controller then fail, its switches are ahead of the surviving
   majority for as long as the outage lasts. They lost their leases. Now such a switch is granted leases at once, and the
   hashes are compared when the relay reaches its epoch, before any update is sent.
+- Where roots take over 500 ms (one relay left, and a slow etcd), no grant is ever fresh. A switch then stayed subscribed
+  to a silent relay while it collected leases, from the working one, for epochs that it would never be sent. It now also
+  moves to a relay whose lease ends 400 ms later than its own relay's.
 
 Relays are ranked for each host by rendezvous hashing, which needs no coordination and moves only the failed relay's
 switches. A switch on a fallback probes the relays above it every 2 to 6 s and moves by the same step. The spread is

@@ -20,7 +20,10 @@ check_files() {
 
 check_files '*.cc' '*.h' '*.proto' -- clang-format-19 --dry-run --Werror
 check_files '*.py' -- /usr/bin/python3 -m flake8
-check_files '*.py' ':!tests' -- /usr/bin/python3 -m mypy --scripts-are-modules
+# Each directory is a program of its own, with its own import path.
+for pathspec in 'bench/*.py' 'tests/e2e/*.py' 'tests/audit/*.py'; do
+  check_files "$pathspec" -- /usr/bin/python3 -m mypy --scripts-are-modules
+done
 check_files '*.sh' .ci/run -- shellcheck
 
 # clang-tidy needs the generated headers.

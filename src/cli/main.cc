@@ -17,7 +17,7 @@ constexpr char kExitCodeHelp[] =
     "3 no answer (whether a write took effect is unknown); 4 committed, but not enforced in time.";
 
 ExitCode RunCommand(int argc, char** argv) {
-  RaiseDescriptorLimit();
+  ReserveDescriptors(kServerDescriptorCount);
   CLI::App app("Epochwall: an overlay network whose stateful firewall changes rules under live traffic.", "epochwall");
   app.set_version_flag("--version", "epochwall " EPOCHWALL_VERSION);
   app.require_subcommand(1);

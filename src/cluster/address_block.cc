@@ -1,11 +1,16 @@
 #include "cluster/address_block.h"
 
 #include <fmt/format.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <array>
 
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
 #include "cluster/cluster_directory.h"
 #include "common/command_error.h"
 #include "common/crypto.h"
@@ -57,15 +62,42 @@ bool TryClaim(const std::string& block, const fs::path& cluster_directory) {
   return !error;
 }
 
+// Each line has a socket's local address as the hexadecimal form of its 32 bits in memory.
+bool HasTcpSocket(uint32_t block_address) {
+  const std::string table = ReadFile("/proc/thread-self/net/tcp");
+  for (const absl::string_view line : absl::StrSplit(table, '\n')) {
+    const std::vector<absl::string_view> fields = absl::StrSplit(line, absl::ByAnyChar(" :"), absl::SkipEmpty());
+    uint32_t address = 0;
+    if (fields.size() < 2 || !absl::SimpleHexAtoi(fields[1], &address)) continue;
+    if (ntohl(address) - block_address < kBlockSize) return true;
+  }
+  return false;
+}
+
+// Returns a closed descriptor if another process holds the lock.
+FileDescriptor TryLockBlock(const std::string& block) {
+  FileDescriptor lock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (!lock.is_open()) ThrowSystemError("cannot create a Unix socket");
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const char* const end = fmt::format_to(&address.sun_path[1], "epochwall-address-block-{}", block);
+  const auto length = static_cast<socklen_t>(end - reinterpret_cast<const char*>(&address));
+  if (bind(lock.get(), reinterpret_cast<const sockaddr*>(&address), length) != 0) return FileDescriptor();
+  return lock;
+}
+
 }  // namespace
 
 std::string ClaimAddressBlock(const fs::path& cluster_directory) {
   const FileDescriptor lock = LockClaimDirectory();
   RemoveStaleClaims();
   const uint32_t first_index = GenerateRandomNumber() % kBlockCount;
-  for (uint32_t i = 0; i < kBlockCount; ++i) {
-    std::string block = IpAddress::FromV4(kFirstBlockAddress + (first_index + i) % kBlockCount * kBlockSize).ToString();
-    if (TryClaim(block, cluster_directory)) return block;
+  static FileDescriptor held_block_lock;
+  for (uint32_t step = 0; step < kBlockCount; ++step) {
+    const uint32_t address = kFirstBlockAddress + (first_index + step) % kBlockCount * kBlockSize;
+    std::string block = IpAddress::FromV4(address).ToString();
+    // The lock first: its last holder may have opened its sockets a moment ago.
+    held_block_lock = TryLockBlock(block);
+    if (held_block_lock.is_open() && !HasTcpSocket(address) && TryClaim(block, cluster_directory)) return block;
   }
   throw CommandError(ExitCode::kFailure, fmt::format("all {} loopback address blocks are claimed; delete some of the "
                                                      "cluster directories that {} links to",

@@ -1,5 +1,6 @@
 #include "common/daemon.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -14,6 +15,8 @@ namespace epochwall {
 namespace {
 
 constexpr uint32_t kConfigFormatVersion = 1;
+// For a switch or a host, of which thousands may share a machine.
+constexpr size_t kNodeDescriptorCount = 1024;
 
 uint32_t ParseNodeAddress(const std::string& text) {
   const auto address = IpAddress::Parse(text);
@@ -47,11 +50,14 @@ void AddProcessMetrics(MetricsWriter& writer) {
 
 }  // namespace
 
-void RaiseDescriptorLimit() {
+void ReserveDescriptors(size_t count) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // The table never shrinks.
+  const FileDescriptor highest(
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(std::min<rlim_t>(count, limit.rlim_max) - 1)));
 }
 
 Daemon::Daemon(proto::NodeConfig config)
@@ -67,7 +73,11 @@ void Daemon::Run() {
        .max_body_bytes = 1024,
        .max_connection_count = 64},
       [this](const HttpRequest& request, const HttpServer::Responder& respond) {
-        respond(HandleMonitoringRequest(request));
+        try {
+          respond(HandleMonitoringRequest(request));
+        } catch (const std::exception& error) {  // Such as no free descriptor, which must not end the daemon.
+          respond({500, {{"Content-Type", "text/plain"}}, fmt::format("{}\n", error.what())});
+        }
       });
   spdlog::info("started, version {}", EPOCHWALL_VERSION);
   loop_.Run();
@@ -122,10 +132,11 @@ int RunDaemonMain(int argc, char** argv, const std::string& description, const s
 
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);  // Until Daemon::Run handles it.
-  RaiseDescriptorLimit();
   InitializeLogging("", "");
   try {
-    Daemon daemon(LoadConfig(config_file));
+    proto::NodeConfig config = LoadConfig(config_file);
+    ReserveDescriptors(config.has_relay() || config.has_controller() ? kServerDescriptorCount : kNodeDescriptorCount);
+    Daemon daemon(std::move(config));
     InitializeLogging(daemon.config().name(), daemon.config().log_level());
     if (std::filesystem::create_directories(daemon.config().state_dir())) {
       std::filesystem::permissions(daemon.config().state_dir(), std::filesystem::perms::owner_all);

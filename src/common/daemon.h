@@ -48,8 +48,13 @@ class Daemon {
   uint64_t reload_failure_count_ = 0;
 };
 
-// A relay or a benchmark holds one socket for each host, often more than the usual soft limit of 1,024.
-void RaiseDescriptorLimit();
+// For a process that holds a socket for each host or client. The table takes 128 KiB.
+inline constexpr size_t kServerDescriptorCount = 16384;
+
+// Raises the soft limit on descriptors, and grows the kernel's table to `count`. Call it before the first thread
+// starts: in a threaded process each doubling of the table blocks for an RCU grace period, which takes tens of
+// milliseconds.
+void ReserveDescriptors(size_t count);
 
 // A daemon's main function: parses the command line, loads the configuration, creates state_dir and calls `run`,
 // which builds the service and calls Daemon::Run. Logs an exception from `run` and returns the exit code.

@@ -65,11 +65,20 @@ std::string ReadTextFile(const std::filesystem::path& path) {
 
 void WriteFileAtomically(const std::filesystem::path& path, std::string_view contents, mode_t mode, bool sync) {
   const std::string operation = "cannot write " + path.string();
+  struct stat replaced{};
+  const bool exists = lstat(path.c_str(), &replaced) == 0;
+  if (exists && !S_ISREG(replaced.st_mode)) {  // A rename would replace /dev/stdout itself.
+    throw std::system_error(std::make_error_code(std::errc::invalid_argument),
+                            operation + ", which is not a regular file");
+  }
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_open()) ThrowSystemError(operation);
   absl::Cleanup remove_temporary = [&] { unlink(temporary_path.c_str()); };
   WriteOrThrow(file, contents, operation);
+  // Otherwise a daemon could no longer read a key that root has rotated.
+  if (exists && geteuid() == 0 && fchown(file.get(), replaced.st_uid, replaced.st_gid) != 0)
+    ThrowSystemError(operation);
   if (fchmod(file.get(), mode) != 0 || (sync && fsync(file.get()) != 0) ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     ThrowSystemError(operation);

@@ -41,6 +41,7 @@ std::string ReadFile(const std::filesystem::path& path);
 // As ReadFile, without a UTF-8 byte-order mark. For files that people write.
 std::string ReadTextFile(const std::filesystem::path& path);
 // Readers see the old or the new contents, never a mix. With `sync`, the new contents also survive a power loss.
+// An existing `path` must be a regular file, and keeps its owner if the caller is root.
 void WriteFileAtomically(const std::filesystem::path& path, std::string_view contents, mode_t mode = 0600,
                          bool sync = true);
 

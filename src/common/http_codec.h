@@ -32,7 +32,9 @@ class HttpReader {
     while (!error && !unparsed_.empty() && !parser_->is_done()) {
       unparsed_.erase(0, parser_->put(boost::asio::buffer(unparsed_), error));
     }
-    return error == boost::beast::http::error::need_more ? boost::system::error_code() : error;
+    if (error != boost::beast::http::error::need_more) return error;
+    // Beast does not limit chunk extensions and trailers, and throws on a trailer of 64 KiB.
+    return unparsed_.size() > kMaxHeaderBytes ? boost::beast::http::error::header_limit : boost::system::error_code();
   }
 
   // A repeated header's values are joined with commas.

@@ -139,7 +139,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     MoveTo(server_->handling);
     timer_.Cancel();
     auto& message = reader_.parser().get();
-    keep_alive_ = message.keep_alive();
+    keep_alive_ = message.keep_alive() && message.version() == 11;  // HTTP/1.0 would need a header that confirms it.
     is_head_ = message.method() == boost::beast::http::verb::head;
     HttpRequest request{std::string(message.method_string()), std::string(message.target()), reader_.GetHeaders(),
                         std::move(message.body())};

@@ -199,12 +199,18 @@ struct MessageListener::State {
       ReleaseSlot(*handshake);
       StartHandshakes();
     });
-    handshake->thread = std::jthread([this, handshake, is_alive = std::weak_ptr(lifetime)] {
-      const error_code error = handshake->link->stream.AcceptBlocking();
-      loop.Post([this, handshake, is_alive, error] {
-        if (!is_alive.expired()) FinishHandshake(handshake, error);
+    try {
+      handshake->thread = std::jthread([this, handshake, is_alive = std::weak_ptr(lifetime)] {
+        const error_code error = handshake->link->stream.AcceptBlocking();
+        loop.Post([this, handshake, is_alive, error] {
+          if (!is_alive.expired()) FinishHandshake(handshake, error);
+        });
       });
-    });
+    } catch (const std::system_error& error) {
+      spdlog::warn("refusing a connection: cannot start a thread for its handshake: {}", error.what());
+      ReleaseSlot(*handshake);
+      handshakes.erase(handshake);
+    }
   }
 
   void ReleaseSlot(Handshake& handshake) { used_slot_count -= std::exchange(handshake.holds_slot, false) ? 1 : 0; }

@@ -34,6 +34,12 @@ std::shared_ptr<ssl::context> LoadContext(const proto::TlsFiles& files) {
     check_file(files.certificate_file());
     error = context->use_private_key_file(files.key_file(), ssl::context::pem, error);
     check_file(files.key_file());
+    // Loading compares the two only if they are of one algorithm.
+    if (SSL_CTX_check_private_key(handle) != 1) {
+      ERR_clear_error();
+      throw std::runtime_error(
+          fmt::format("TLS key '{}' does not belong to certificate '{}'", files.key_file(), files.certificate_file()));
+    }
   }
   return context;
 }

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "common/http_client.h"
+#include "common/http_codec.h"
 #include "common/http_server.h"
 #include "common/message_link.h"
 
@@ -113,6 +114,30 @@ TEST_F(TransportTest, HttpReportsLimitsAndTimeouts) {
   EXPECT_EQ(client.SendAndWait({"GET", "/" + std::string(100'000, 'x')}, 30s).status, 431);
   EXPECT_EQ(client.SendAndWait({"GET", "/never"}, 20ms).status, 0);
   EXPECT_EQ(client.SendAndWait({"GET", "/"}, 30s).status, 200);
+}
+
+TEST(HttpReaderTest, LimitsChunkExtensionsAndTrailers) {
+  for (const char* prefix : {"1;extension=", "0\r\nTrailer: "}) {
+    const std::string request = fmt::format("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n{}{}\r\n\r\n", prefix,
+                                            std::string(100'000, 'x'));
+    HttpReader<true> reader;
+    reader.StartMessage(100);
+    boost::system::error_code error;
+    constexpr size_t kReadBytes = 16384;
+    for (size_t offset = 0; !error && offset < request.size(); offset += kReadBytes) {
+      error = reader.Feed(std::string_view(request).substr(offset, kReadBytes));
+    }
+    EXPECT_EQ(error, boost::beast::http::error::header_limit);
+  }
+}
+
+TEST_F(TransportTest, KeyOfAnotherAlgorithmIsRefused) {
+  proto::TlsFiles files = files_;
+  files.set_key_file(files_.key_file() + ".p256");
+  const std::string command = "openssl genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256 -out " + files.key_file();
+  ASSERT_EQ(std::system(command.c_str()), 0);
+  EXPECT_THROW(TlsContext(files).Reload(), std::runtime_error);
+  std::filesystem::remove(files.key_file());
 }
 
 TEST_F(TransportTest, HttpEvictsIdleConnectionsForNewClients) {

@@ -239,6 +239,63 @@ TEST_F(FailureTest, MajorityOfAnOldRelaySetMakesNoRoot) {
   EXPECT_THAT(relays["relay-1"]->DescribeProblem(now()), HasSubstr("no lease"));
 }
 
+TEST_F(FailureTest, AddressOfARelayCannotChangeInOneStep) {
+  std::vector<proto::Relay> relay_set = configured_relays;
+  relay_set[0].set_address("127.0.0.2:7000");
+  EXPECT_THAT(replicator().CheckRelaySetChange(relay_set), HasSubstr("remove the relay and then add it"));
+}
+
+TEST_F(FailureTest, RemovedRelayDoesNotVoteForItsSuccessorOfTheSameName) {
+  for (const char* other : {"controller", "relay-1", "relay-2"}) network.Cut("relay-0", other);
+  ChangeRelaySet(MakeRelays(1, 2));
+  ASSERT_TRUE(WaitForCommit(1s));
+  configured_relays[0].set_address("127.0.0.2:7000");
+  network.nodes_by_address[configured_relays[0].address()] = "successor";
+  VirtualNetwork::Node& node = network.GetNode("successor", "relay");
+  Relay successor({"cluster", "relay-0", configured_relays, ++seed}, node);
+  node.SetEndpoint(&successor);
+  ChangeRelaySet(configured_relays);
+  RunFor(1s);
+  // The removed process and relay 1 have two of the three names, while the successor and relay 2 commit.
+  network.Heal();
+  for (const char* old : {"relay-0", "relay-1"}) {
+    for (const char* other : {"controller", "relay-2", "successor"}) network.Cut(old, other);
+  }
+  AppendEdit();
+  ASSERT_TRUE(WaitForCommit(1s));
+  RunFor(3s);
+  EXPECT_THAT(relays["relay-0"]->DescribeProblem(now()), HasSubstr("no lease"));
+  node.SetEndpoint(nullptr);
+}
+
+TEST_F(FailureTest, SwitchThatWasDownWhileEveryRelayWasReplacedUsesItsConfiguration) {
+  ChangeRelaySet(configured_relays);
+  ASSERT_TRUE(WaitForConvergence(1s));
+  network.GetNode("switch-1").SetEndpoint(nullptr);
+  for (size_t first = 0; first < 3; ++first) {
+    configured_relays = MakeRelays(first, 4);
+    StartRelay(configured_relays.back().name());
+    for (const auto& relay_set : {MakeRelays(first, 4), MakeRelays(first + 1, 3)}) {
+      ChangeRelaySet(relay_set);
+      RunFor(500ms);
+    }
+    StopRelay(MakeRelay(first).name());
+  }
+  configured_relays = MakeRelays(3, 3);
+  StartSwitch(1, true);
+  EXPECT_TRUE(RunUntil(1s, [&] { return HasConverged() && CanAllAdmit(); }));
+}
+
+TEST_F(FailureTest, SwitchesFollowTheLastRelayAlthoughItsRootsAreSlow) {
+  controller->write_latency = 550ms;
+  network.GetNode("relay-1").is_paused = network.GetNode("relay-2").is_paused = true;
+  RunFor(3s);
+  AppendEdit();
+  RunFor(3s);
+  EXPECT_TRUE(HasConverged());
+  EXPECT_TRUE(RunWithoutLapse(5s));
+}
+
 TEST_F(FailureTest, RandomFaultsAndEditsEndInTheControllersPolicy) {
   std::mt19937_64 random(7);
   const auto choose_relay = [&] { return MakeRelay(random() % 3).name(); };

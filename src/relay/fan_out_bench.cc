@@ -2,12 +2,12 @@
 // it. One relay holds the policy of the whole fleet (2,000 hosts, 80,000 ports, 6,000 tenants) and serves its fifth of
 // the switches. They discard their updates, so applying one is not included. Edits are offered open-loop.
 #include <benchmark/benchmark.h>
-#include <sys/resource.h>
 
 #include <atomic>
 #include <cmath>
 #include <thread>
 
+#include "common/daemon.h"
 #include "common/logging.h"
 #include "relay/relay.h"
 #include "relay/testing/edits.h"
@@ -226,10 +226,7 @@ void ReportLatencies(benchmark::State& state, const std::string& prefix, std::sp
 
 void FanOutWideEdits(benchmark::State& state) {
   spdlog::set_level(spdlog::level::err);
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  ReserveDescriptors(kServerDescriptorCount);
   std::vector<Edit> edits((state.range(0) + state.range(1)) * (kRunDuration / 1s));
   const Identities identities;
   RelayThread relay(identities);

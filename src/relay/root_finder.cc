@@ -28,7 +28,10 @@ proto::RootAnswer RootFinder::AnswerRequest(const proto::RootRequest& request) c
   answer.set_nonce(request.nonce());
   answer.set_epoch(replica_.head().epoch);
   answer.set_is_voting(IsRecovered());
-  for (const proto::Relay& relay : replica_.relays()) answer.add_relay_names(relay.name());
+  for (const proto::Relay& relay : replica_.relays()) {
+    answer.add_relay_names(relay.name());
+    if (replica_.store().GetRelaySet()) answer.add_relay_addresses(relay.address());
+  }
   return answer;
 }
 
@@ -36,7 +39,10 @@ void RootFinder::HandleRelayAnswer(Instant now, const std::string& relay_name, c
   Round* round = FindRound(answer.nonce());
   if (round == nullptr || !answer.is_voting()) return;
   // After a change of the set that this relay has not seen, a majority of the old set proves nothing.
-  const bool has_same_set = std::ranges::equal(answer.relay_names(), replica_.relays(), {}, {}, &proto::Relay::name);
+  const bool has_same_set =
+      std::ranges::equal(answer.relay_names(), replica_.relays(), {}, {}, &proto::Relay::name) &&
+      (answer.relay_addresses().empty() ||
+       std::ranges::equal(answer.relay_addresses(), replica_.relays(), {}, {}, &proto::Relay::address));
   if (!has_same_set && answer.epoch() >= replica_.head().epoch) return;
   round->heads[relay_name] = answer.epoch();
   CountVotes(now, *round);
@@ -52,6 +58,12 @@ void RootFinder::HandleControllerAnswer(Instant now, const proto::RootAnswer& an
 
 void RootFinder::HandleRelaySetChange() {
   for (Round& round : rounds_) round.heads.clear();
+  const auto member = std::ranges::find(replica_.relays(), name_, &proto::Relay::name);
+  const std::string address = member == replica_.relays().end() ? "" : member->address();
+  // The name may now be another process's. Only a controller, which connects to the set's address, can tell.
+  if (std::exchange(member_address_, address) != address && replica_.head().epoch > recovery_epoch_) {
+    recovery_epoch_ = lease::kInfiniteEpoch;
+  }
 }
 
 bool RootFinder::IsRecovered() const {

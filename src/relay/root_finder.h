@@ -50,6 +50,7 @@ class RootFinder {
   void AddRoot(Instant now, const Round& round, Epoch epoch);
 
   std::string name_;
+  std::string member_address_;  // Of `name_` in the relay set; empty if it is not a member.
   const replication::Replica& replica_;
   std::mt19937_64 random_;
   std::deque<Round> rounds_;

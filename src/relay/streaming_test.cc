@@ -118,6 +118,16 @@ TEST_F(StreamingTest, FailedUpdateIsRepairedBySnapshots) {
   EXPECT_EQ(switches[1]->snapshot_count, 2);
 }
 
+TEST_F(StreamingTest, RepairAfterAFailedUpdateRemovesTheTenantsThatLeft) {
+  switches[1]->is_slow = true;
+  Append({DeletePort(kTenant, kPort)});
+  RunFor(5ms);
+  switches[1]->is_slow = false;
+  switches[1]->subscriber.FailUpdate(now());
+  EXPECT_TRUE(WaitForConvergence(1s));
+  EXPECT_THAT(switches[1]->store.ListScopes(), ElementsAre(ScopeId::kCluster));
+}
+
 TEST_F(StreamingTest, SwitchOfAnotherClusterGetsNothing) {
   const FakeSwitch& foreign = StartSwitch(1, false, "other");
   RunFor(1s);

@@ -43,12 +43,7 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
   *update.mutable_position() = replication::EncodePosition(replica.head());
   update.set_base_epoch(std::exchange(sent_epoch_, replica.head().epoch));
   if (has_new_scopes) {
-    for (const ScopeId scope : scopes_) {
-      if (std::ranges::binary_search(listed_scopes, scope)) continue;
-      proto::ScopeDelta& removal = *update.add_deltas();
-      removal.set_scope(ToNumber(scope));
-      removal.set_kind(proto::ScopeDelta::REMOVAL);
-    }
+    replication::AddRemovals(scopes_, listed_scopes, update);
     scopes_ = std::move(listed_scopes);
     for (const ScopeId scope : scopes_) update.mutable_scope_list()->add_scopes(ToNumber(scope));
   }

@@ -1,5 +1,7 @@
 #include "replication/messages.h"
 
+#include <algorithm>
+
 #include "common/message_link.h"
 
 namespace epochwall::replication {
@@ -24,6 +26,16 @@ proto::ControlMessage MakeHello(const std::string& cluster_id) {
   message.mutable_hello()->set_protocol_version(kProtocolVersion);
   message.mutable_hello()->set_cluster_id(cluster_id);
   return message;
+}
+
+void AddRemovals(std::span<const ScopeId> held_scopes, std::span<const ScopeId> kept_scopes,
+                 proto::PolicyUpdate& update) {
+  for (const ScopeId scope : held_scopes) {
+    if (std::ranges::binary_search(kept_scopes, scope)) continue;
+    proto::ScopeDelta& removal = *update.add_deltas();
+    removal.set_scope(ToNumber(scope));
+    removal.set_kind(proto::ScopeDelta::REMOVAL);
+  }
 }
 
 absl::Cord SerializeToCord(const proto::ControlMessage& message) {

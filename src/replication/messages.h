@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "absl/strings/cord.h"
@@ -19,6 +20,13 @@ inline constexpr size_t kFragmentBytes = size_t{64} << 10;
 proto::LogPosition EncodePosition(const Position& position);
 Position DecodePosition(const proto::LogPosition& position);
 proto::ControlMessage MakeHello(const std::string& cluster_id);
+// Adds a REMOVAL for each of `held_scopes` that is not among `kept_scopes`, which are sorted.
+void AddRemovals(std::span<const ScopeId> held_scopes, std::span<const ScopeId> kept_scopes,
+                 proto::PolicyUpdate& update);
+
+inline bool IsSameRelay(const proto::Relay& one, const proto::Relay& other) {
+  return one.name() == other.name() && one.address() == other.address();
+}
 
 absl::Cord SerializeToCord(const proto::ControlMessage& message);
 

@@ -9,9 +9,7 @@ namespace epochwall::replication {
 void RelayLinks::SetRelays(const std::vector<proto::Relay>& relays) {
   std::vector<Peer> previous = std::exchange(peers_, {});
   for (const proto::Relay& relay : relays) {
-    const auto kept = std::ranges::find_if(previous, [&](const Peer& peer) {
-      return peer.relay.name() == relay.name() && peer.relay.address() == relay.address();
-    });
+    const auto kept = std::ranges::find_if(previous, [&](const Peer& peer) { return IsSameRelay(peer.relay, relay); });
     peers_.push_back(kept == previous.end() ? Peer{relay} : std::exchange(*kept, {}));
   }
   for (Peer& peer : previous) CloseLink(peer, Instant::max());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "common/ip_address.h"
@@ -102,7 +103,7 @@ bool Replicator::CanWrite() const {
          });
 }
 
-// journal/relay-membership.md shows why these two conditions keep every root valid.
+// journal/relay-membership.md shows why these conditions keep every root valid.
 std::string Replicator::CheckRelaySetChange(const std::vector<proto::Relay>& relays) const {
   if (relays.empty()) return "relays must not be empty";
   std::set<std::string> names;
@@ -112,7 +113,15 @@ std::string Replicator::CheckRelaySetChange(const std::vector<proto::Relay>& rel
     if (!names.insert(relay.name()).second) return fmt::format("relay name '{}' appears twice", relay.name());
   }
   size_t removed_count = 0;
-  for (const proto::Relay& relay : replica_.relays()) removed_count += names.erase(relay.name()) == 0 ? 1 : 0;
+  for (const proto::Relay& current : replica_.relays()) {
+    if (names.erase(current.name()) == 0) {
+      ++removed_count;
+    } else if (std::ranges::none_of(relays, std::bind_front(IsSameRelay, current))) {
+      // The process at the old address may still vote, so this would remove one member and add another.
+      return fmt::format("relay '{}' has address '{}': to change it, remove the relay and then add it", current.name(),
+                         current.address());
+    }
+  }
   if (names.size() + removed_count > 1) {
     return fmt::format("relays adds {} and removes {}: add or remove one relay at a time", names.size(), removed_count);
   }

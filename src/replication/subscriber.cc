@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "common/crypto.h"
 #include "common/logging.h"
@@ -31,6 +32,12 @@ void MergeUpdate(proto::PolicyUpdate later, proto::PolicyUpdate& merged) {
   merged.set_needs_report(merged.needs_report() || later.needs_report());
 }
 
+std::vector<ScopeId> DecodeScopeList(const proto::PolicyUpdate& update) {
+  std::vector<ScopeId> scopes;
+  for (const uint64_t scope : update.scope_list().scopes()) scopes.push_back(ScopeId{scope});
+  return scopes;
+}
+
 }  // namespace
 
 Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
@@ -39,14 +46,21 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
       owner_(owner),
       random_(options_.seed),
       nonces_(random_()),
-      applied_(options_.position) {
+      applied_(options_.position),
+      applied_scopes_(options_.scopes) {
   if (options_.relays.empty()) throw std::invalid_argument("relays must not be empty");
   SetRelays(std::move(options_.relays));
+  for (const proto::Relay& relay : options_.fallback_relays) {
+    if (std::ranges::any_of(options_.relays, std::bind_front(IsSameRelay, relay))) continue;
+    options_.relays.push_back(relay);
+    ++fallback_count_;
+  }
 }
 
 void Subscriber::FinishUpdate(Instant now) {
-  const PendingUpdate finished = *std::exchange(applying_, std::nullopt);
-  applied_ = finished.position;
+  PendingUpdate finished = *std::exchange(applying_, std::nullopt);
+  applied_ = std::move(finished.position);
+  if (finished.scopes) applied_scopes_ = *std::move(finished.scopes);
   if (finished.has_deltas) apply_latency_.Observe(now - finished.received_at);
   if (finished.needs_report && subscribed_link_ != LinkId::kNone) {
     proto::ControlMessage message;
@@ -81,7 +95,7 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   found->second.deadline = now + lease::kRelayLinkTimeout;
   std::optional<proto::ControlMessage> message = found->second.decoder.Decode(transport_, link, bytes);
   if (!message || !message->refusal().empty()) {
-    last_refusal_ = found->second.relay_name + ": " + (message ? message->refusal() : "malformed control message");
+    last_refusal_ = found->second.relay.name() + ": " + (message ? message->refusal() : "malformed control message");
     return CloseLink(now, link);
   }
   if (link == subscribed_link_) {
@@ -117,7 +131,7 @@ Instant Subscriber::Poll(Instant now) {
 }
 
 std::string Subscriber::GetRelayName() const {
-  return subscribed_link_ == LinkId::kNone ? "" : links_.at(subscribed_link_).relay_name;
+  return subscribed_link_ == LinkId::kNone ? "" : links_.at(subscribed_link_).relay.name();
 }
 
 std::string Subscriber::DescribeProblem(Instant now) const {
@@ -159,7 +173,7 @@ void Subscriber::TryNextRelay(Instant now) {
   for (size_t step = 0; step < relay_count; ++step) {
     const proto::Relay& relay = options_.relays[next_relay_index_++ % relay_count];
     const auto existing =
-        std::ranges::find_if(links_, [&](const auto& entry) { return entry.second.relay_name == relay.name(); });
+        std::ranges::find_if(links_, [&](const auto& entry) { return IsSameRelay(entry.second.relay, relay); });
     if (existing != links_.end()) {
       if (now < existing->second.deadline) continue;
       CloseLink(now, existing->first);
@@ -181,7 +195,7 @@ void Subscriber::Rebalance(Instant now) {
 
 void Subscriber::OpenLink(Instant now, const proto::Relay& relay) {
   const LinkId link = transport_.Connect(relay);
-  links_[link] = {relay.name(), now + lease::kFirstAnswerTimeout};
+  links_[link] = {relay, now + lease::kFirstAnswerTimeout};
   proto::ControlMessage message = MakeHello(options_.cluster_id);
   *message.mutable_hello()->mutable_position() = EncodePosition(options_.position);
   if (subscribed_link_ == LinkId::kNone) AddSubscription(link, message);  // Nothing to lose: save a round trip.
@@ -238,17 +252,22 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   }
   lease_expiry_ = std::max(lease->expiry, lease_expiry_.value_or(Instant::min()));
   const auto found = links_.find(link);
-  if (found == links_.end() || lease->expiry < now + lease::kFreshGrantRemaining) return;
-
+  if (found == links_.end()) return;
+  found->second.lease_expiry = lease->expiry;
   const bool was_fresh = IsFresh(now);
+  if (lease->expiry < now + lease::kFreshGrantRemaining) {
+    // Where roots are slow no grant is fresh, but a lease is of use only with the updates that satisfy it.
+    const bool is_better = subscribed_link_ == LinkId::kNone ||
+                           links_.at(subscribed_link_).lease_expiry + lease::kFailoverTimeout < lease->expiry;
+    if (!was_fresh && is_better) MoveSubscription(link);
+    return;
+  }
+
   if (link != subscribed_link_) {
-    const bool is_better = !was_fresh || (GetRank(found->second.relay_name) < GetRank(GetRelayName()) &&
+    const bool is_better = !was_fresh || (GetRank(found->second.relay.name()) < GetRank(GetRelayName()) &&
                                           !links_.at(subscribed_link_).decoder.is_between_fragments());
     if (!is_better) return CloseLink(now, link);
-    proto::ControlMessage message;
-    AddSubscription(link, message);
-    AddReport(message);
-    SendMessage(transport_, link, message);
+    MoveSubscription(link);
     CloseOtherLinks();
   }
   if (!was_fresh) {
@@ -270,6 +289,14 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   last_refusal_.clear();
 }
 
+void Subscriber::MoveSubscription(LinkId link) {
+  if (links_.erase(subscribed_link_) > 0) transport_.Close(subscribed_link_);
+  proto::ControlMessage message;
+  AddSubscription(link, message);
+  AddReport(message);
+  SendMessage(transport_, link, message);
+}
+
 void Subscriber::HandleQuery(Instant now, const proto::RoutedQuery& query) {
   if (query_routes_.size() == kMaxOpenQueryCount) query_routes_.erase(query_routes_.begin());
   query_routes_[++last_query_id_] = {subscribed_link_, query.request_id()};
@@ -285,10 +312,8 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
     return false;
   }
   options_.position = std::move(position);
-  if (update.has_scope_list()) {
-    options_.scopes.clear();
-    for (const uint64_t scope : update.scope_list().scopes()) options_.scopes.push_back(ScopeId{scope});
-  }
+  if (update.has_scope_list()) options_.scopes = DecodeScopeList(update);
+  options_.relays.resize(options_.relays.size() - std::exchange(fallback_count_, 0));
   const proto::RelaySet* relay_set = FindLastRelaySet(update);
   if (relay_set != nullptr && relay_set->relays_size() > 0) {
     SetRelays({relay_set->relays().begin(), relay_set->relays().end()});
@@ -308,6 +333,11 @@ void Subscriber::ApplyQueuedUpdate(Instant now) {
   if (applying_ || !queued_update_) return;
   proto::PolicyUpdate update = *std::exchange(queued_update_, std::nullopt);
   applying_ = {DecodePosition(update.position()), queued_at_, update.needs_report(), update.deltas_size() > 0};
+  if (update.has_scope_list()) {
+    applying_->scopes = DecodeScopeList(update);
+    // The relay removes only the scopes that it knows of, and after FailUpdate it is told of none.
+    AddRemovals(applied_scopes_, *applying_->scopes, update);
+  }
   owner_.ApplyUpdate(now, std::move(update));
 }
 

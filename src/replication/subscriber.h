@@ -45,6 +45,8 @@ class Subscriber final : public LinkEndpoint {
     // What the policy cache holds: the last cached update's position, and every scope as of that position.
     Position position;
     std::vector<ScopeId> scopes;
+    // The configured set. It is tried after `relays` until the first update, in case all of those have been replaced.
+    std::vector<proto::Relay> fallback_relays;
   };
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);
@@ -66,8 +68,9 @@ class Subscriber final : public LinkEndpoint {
 
  private:
   struct Link {
-    std::string relay_name;
-    Instant deadline;  // Without a message by then, the link may be replaced.
+    proto::Relay relay;
+    Instant deadline;                       // Without a message by then, the link may be replaced.
+    Instant lease_expiry = Instant::min();  // Of its last grant.
     MessageDecoder decoder;
   };
 
@@ -83,6 +86,7 @@ class Subscriber final : public LinkEndpoint {
   void AddRenewal(Instant now, LinkId link, proto::ControlMessage& message);
   void AddReport(proto::ControlMessage& message);
   void HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant);
+  void MoveSubscription(LinkId link);
   void HandleQuery(Instant now, const proto::RoutedQuery& query);
   bool HandleUpdate(Instant now, proto::PolicyUpdate update);
   void ApplyQueuedUpdate(Instant now);
@@ -95,6 +99,7 @@ class Subscriber final : public LinkEndpoint {
 
   std::map<LinkId, Link> links_;
   LinkId subscribed_link_ = LinkId::kNone;
+  size_t fallback_count_ = 0;  // At the end of `options_.relays`.
   size_t next_relay_index_ = 0;
   size_t closed_link_count_ = 0;  // Since the last fresh grant.
   bool has_fresh_grant_ = false;  // Since the last renewal was sent.
@@ -109,8 +114,10 @@ class Subscriber final : public LinkEndpoint {
     Instant received_at;
     bool needs_report = false;
     bool has_deltas = false;
+    std::optional<std::vector<ScopeId>> scopes;
   };
   Position applied_;
+  std::vector<ScopeId> applied_scopes_;
   std::optional<PendingUpdate> applying_;
   std::optional<proto::PolicyUpdate> queued_update_;
   Instant queued_at_;

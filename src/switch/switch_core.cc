@@ -81,7 +81,8 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .relays = std::move(relays),
           .seed = std::mt19937_64(~options.datapath.seed)(),
           .position = cached_position_,
-          .scopes = cached_position_.epoch == 0 ? std::vector<ScopeId>() : store_.ListScopes()};
+          .scopes = cached_position_.epoch == 0 ? std::vector<ScopeId>() : store_.ListScopes(),
+          .fallback_relays = options.relays};
 }
 
 void SwitchCore::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) {

@@ -13,10 +13,11 @@ import pytest
 
 pytest.register_assert_rewrite("support")
 
-from support.cluster import Cluster  # noqa: E402
+from support.cluster import Cluster, lock_address_block  # noqa: E402
 from support.network import PrivateNetwork  # noqa: E402
 from support.programs import BUILD_DIRECTORY  # noqa: E402
 from support.vm import Tenant  # noqa: E402
+from support.waiting import wait_until  # noqa: E402
 
 SANITIZER_REPORT = re.compile("Sanitizer:|runtime error:")
 
@@ -45,7 +46,9 @@ def run_cluster(host_count: int, *arguments: object, build_directory: Path = BUI
     try:
         with manage_cluster(Cluster(directory, build_directory, environment)) as cluster:
             cluster.start("--hosts", host_count, *arguments)
-            yield cluster
+            # A test may stop every node, and then no socket shows that the addresses are in use.
+            with wait_until(lambda: lock_address_block(cluster.manifest["address_block"]), "the block is locked"):
+                yield cluster
     finally:
         if not os.environ.get("EPOCHWALL_KEEP_CLUSTERS"):
             shutil.rmtree(directory)

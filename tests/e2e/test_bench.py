@@ -105,8 +105,8 @@ def test_fault_that_is_not_declared_violates_p2(tmp_path: Path, start_cluster: C
 def test_stored_policy_that_differs_from_the_edits_violates_p1(tmp_path: Path,
                                                                start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(4)
-    command = [BUILD_DIRECTORY / "bin" / "epochwall", "bench", "--workload", write_workload(tmp_path, {}),
-               "--state-dir", cluster.directory]
+    command: list[Path | str] = [BUILD_DIRECTORY / "bin" / "epochwall", "bench", "--workload",
+                                 write_workload(tmp_path, {}), "--state-dir", cluster.directory]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
         assert process.stdout and any("Offering the load" in line for line in process.stdout)
         groups = cluster.admin.send("GET", "/v2.0/address-groups").body["address_groups"]
@@ -119,8 +119,8 @@ def test_stored_policy_that_differs_from_the_edits_violates_p1(tmp_path: Path,
 
 def test_interrupt_stops_the_cluster_and_removes_its_files(tmp_path: Path) -> None:
     faults = [{"type": "pause", "role": "switch", "at_s": 0, "duration_s": 100}]
-    command = [BUILD_DIRECTORY / "bin" / "epochwall", "bench", "--workload",
-               write_workload(tmp_path, {"duration_s": 100, "faults": faults})]
+    command: list[Path | str] = [BUILD_DIRECTORY / "bin" / "epochwall", "bench", "--workload",
+                                 write_workload(tmp_path, {"duration_s": 100, "faults": faults})]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True,
                           env={**os.environ, "TMPDIR": str(tmp_path)}) as process:
         assert process.stderr and any("edits acknowledged" in line for line in process.stderr)

@@ -47,10 +47,10 @@ def test_up_on_a_running_cluster_restarts_nothing(cluster: Cluster) -> None:
 
 def test_bad_arguments_are_named(cluster: Cluster, tmp_path: Path) -> None:
     (tmp_path / "ca.pem").write_text("not a cluster's")
-    for arguments, message in ((["up", "--hosts", 5], "--hosts is 5"),
+    for arguments, message in ((["up", "--hosts", "5"], "--hosts is 5"),
                                (["node", "start", "switch-9"], "switch-9"),
-                               (["down", "--state-dir", tmp_path], "holds no cluster"),
-                               (["up", "--hosts", 1, "--state-dir", tmp_path], "ca.pem already exists")):
+                               (["down", "--state-dir", str(tmp_path)], "holds no cluster"),
+                               (["up", "--hosts", "1", "--state-dir", str(tmp_path)], "ca.pem already exists")):
         result = cluster.run_command(*arguments, check=False)
         assert result.returncode == 2 and message in result.stderr
 

@@ -135,7 +135,7 @@ def test_a_rolled_back_disk_with_its_original_files_rejoins(start_cluster: Calla
     wait_for_promotion(cluster, "etcd-1")
     stamp = (state_directory / "disk-stamp").read_text()
     for _ in range(2):
-        stamp = wait_until(lambda: (text := (state_directory / "disk-stamp").read_text()) != stamp and text,
+        stamp = wait_until(lambda: text if (text := (state_directory / "disk-stamp").read_text()) != stamp else None,
                            "the stamp advances")
     cluster.kill_nodes("etcd-1")
     shutil.rmtree(state_directory)

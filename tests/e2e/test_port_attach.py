@@ -60,11 +60,13 @@ class Stream:
     def __init__(self, client: NamespaceVm, server: NamespaceVm) -> None:
         self._sender = server.start_server(STREAM_PORT, sys.executable, tcp_stream.__file__, "serve", STREAM_PORT)
         self._receiver = client.start(sys.executable, tcp_stream.__file__, "receive", server.address, STREAM_PORT)
+        assert self._receiver.stdout
+        self._receiver_output = self._receiver.stdout
 
     def get_progress(self) -> tuple[float, int]:
         """Return when the last byte arrived, and the byte count."""
         print(file=self._receiver.stdin, flush=True)
-        last_receive_time, byte_count = self._receiver.stdout.readline().split()
+        last_receive_time, byte_count = self._receiver_output.readline().split()
         return float(last_receive_time), int(byte_count)
 
     def wait_for_more(self, byte_count: int) -> None:
@@ -75,7 +77,7 @@ class Stream:
 
     def finish_and_verify(self) -> None:
         sent_digest = self._sender.communicate(timeout=120)[0]
-        assert self._sender.returncode == 0 and self._receiver.stdout.readline() == sent_digest
+        assert self._sender.returncode == 0 and self._receiver_output.readline() == sent_digest
 
 
 def assert_ping(vm: NamespaceVm, address: str, *options: object) -> None:
@@ -132,7 +134,8 @@ def test_namespace_talks_to_a_vm_link_port_on_its_own_host(tenant: Tenant, attac
     group = tenant.create_open_security_group()
     client, server = tenant.create_vm(0, [group]), attach_vm(0, [group])
     client.send(build_echo(client.address, server.address, identifier=1, payload=b"hello"))
-    assert client.receive().payload == b"hello"
+    reply = client.receive()
+    assert reply and reply.payload == b"hello"
 
 
 def test_transfer_survives_edits_kills_wipes_and_migration(cluster: Cluster, tenant: Tenant, vms: VmPair) -> None:

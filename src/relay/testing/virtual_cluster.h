@@ -24,14 +24,21 @@ struct FakeController final : replication::Replicator::Owner {
   void HandleCommit(Instant /*now*/, Epoch /*epoch*/) override { ++commit_count; }
   void StartRootWrite(Instant now, uint64_t write_id) override {
     ++root_write_count;
-    if (is_etcd_up) replicator.FinishRootWrite(now, write_id, replicator.head().epoch);
+    root_writes.emplace_back(now + write_latency, write_id);
+    FinishRootWrites(now);
+  }
+  void FinishRootWrites(Instant now) {
+    for (; !root_writes.empty() && root_writes.front().first <= now; root_writes.pop_front()) {
+      replicator.FinishRootWrite(now, root_writes.front().second, replicator.head().epoch);
+    }
   }
   void HandleMissingRecords(Instant /*now*/, std::vector<replication::SealedRecord> records) override {
     missing_records = std::move(records);
   }
 
   replication::Replicator replicator;
-  bool is_etcd_up = true;
+  Duration write_latency{};
+  std::deque<std::pair<Instant, uint64_t>> root_writes;
   size_t commit_count = 0;
   size_t root_write_count = 0;
   std::vector<replication::SealedRecord> missing_records;
@@ -115,6 +122,9 @@ class VirtualCluster : public ::testing::Test {
     if (keeps_cache) {
       options.position = old->position;
       options.scopes = old->store.ListScopes();
+      if (const auto& cached = old->store.GetRelaySet()) {
+        options.fallback_relays = std::exchange(options.relays, {cached->relays().begin(), cached->relays().end()});
+      }
     }
     FakeSwitch& started = *(switches[number] = std::make_unique<FakeSwitch>(options, node));
     if (keeps_cache) {
@@ -137,6 +147,7 @@ class VirtualCluster : public ::testing::Test {
     for (const Instant deadline = now() + timeout; !is_done();) {
       if (now() >= deadline) return false;
       network.Step();
+      controller->FinishRootWrites(now());
       CheckLeases();
     }
     return true;

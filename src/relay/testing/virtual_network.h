@@ -28,7 +28,8 @@ class VirtualNetwork {
 
     replication::LinkId Connect(const proto::Relay& relay) override {
       const replication::LinkId link{++network_.last_link_number_};
-      Node& peer = network_.GetNode(relay.name(), "relay");
+      const auto moved = network_.nodes_by_address.find(relay.address());
+      Node& peer = network_.GetNode(moved == network_.nodes_by_address.end() ? relay.name() : moved->second, "relay");
       links_[link] = &peer;
       Transmit(peer, {Event::kOpen, link});
       return link;
@@ -119,6 +120,9 @@ class VirtualNetwork {
     }
   }
   Instant now() const { return now_; }
+
+  // Overrides the node that a relay's address leads to, which is otherwise the one of the relay's name.
+  std::map<std::string, std::string> nodes_by_address;
 
  private:
   Instant now_{1000s};

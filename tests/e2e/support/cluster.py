@@ -5,6 +5,7 @@ import os
 import select
 import shutil
 import signal
+import socket
 import subprocess
 import urllib.request
 from collections.abc import Mapping
@@ -13,6 +14,17 @@ from pathlib import Path
 from .api import ApiClient, Json
 from .programs import BUILD_DIRECTORY, run_epochwall
 from .waiting import DEFAULT_TIMEOUT, wait_until
+
+
+def lock_address_block(block: str) -> socket.socket | None:
+    """Keep new clusters, even those under another /tmp, off `block`: see src/cluster/address_block.h."""
+    lock = socket.socket(socket.AF_UNIX)
+    try:
+        lock.bind(f"\0epochwall-address-block-{block}")
+    except OSError:
+        lock.close()
+        return None
+    return lock
 
 
 class Cluster:

@@ -36,6 +36,5 @@ The search by function name found more than the clone detector, because the cost
 | two token buckets, in `api` and `relay` | One charges a variable cost afterwards and may go negative; the other returns the time of its next token. |
 | three API clients with retries, in `client`, `cluster` and `bench` | They share the HTTP client but not the retry policy. Those of `client` and `cluster` could be merged if the CLI's client moved below `cluster`. |
 | the tunnel key file is parsed in `cluster` and in `switch` | A real duplicate of a small format. The rotation test runs both against one file. |
-| six field assignments shared by `CreateRule` and `AddInitialRules` | Too small to be worth a function and a header. |
 | `attach` links the switch's library for one socket protocol, and `backup` the controller's for its etcd store | The direction is right, and two more libraries would hold one file each. |
 | `sequencer/memory_store.h` and most of `packet/builder.h` serve only tests | They sit beside the formats that they model. |

@@ -4,17 +4,17 @@
 
 #include <deque>
 
-#include "api/api_error.h"
-#include "api/changes.h"
-#include "api/cluster.h"
 #include "api/delta_builder.h"
-#include "api/discovery.h"
-#include "api/history.h"
-#include "api/idempotency.h"
-#include "api/log_clock.h"
-#include "api/quotas.h"
+#include "api/history/changes.h"
+#include "api/history/history.h"
+#include "api/history/idempotency.h"
+#include "api/history/log_clock.h"
+#include "api/history/retention.h"
 #include "api/rate_limiter.h"
-#include "api/retention.h"
+#include "api/request/api_error.h"
+#include "api/resources/cluster.h"
+#include "api/resources/discovery.h"
+#include "api/resources/quotas.h"
 #include "api/router.h"
 
 namespace epochwall::api {

@@ -6,6 +6,9 @@
 //
 // Memory runs ahead of the log. The owner must hold every response, errors and reads included, until the epoch that
 // it was computed at has committed, and must either Confirm() or RollBack() each executed epoch.
+//
+// The subdirectories depend only on earlier ones: request/ (parsing and errors), store/ (rows, indexes and one edit),
+// resources/ (each kind's fields and calls) and history/ (past epochs and retries).
 #pragma once
 
 #include <memory>
@@ -15,7 +18,7 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
-#include "api/caller.h"
+#include "api/store/caller.h"
 #include "common/clock.h"
 #include "common/http_message.h"
 #include "common/ids.h"
@@ -97,7 +100,7 @@ class Catalog {
   proto::RelaySet GetRelays() const;
   std::vector<proto::Host> ListHosts() const;
 
-  // Checks X-Auth-Token. On failure, answer with MakeUnauthorizedResponse() of api/api_error.h.
+  // Checks X-Auth-Token. On failure, answer with MakeUnauthorizedResponse() of api/request/api_error.h.
   std::optional<Caller> Authenticate(const HttpRequest& request, WallTime now) const;
   // True for the operator, and for a project that made or was changed by `epoch` (or whose history no longer says).
   bool IsEpochVisible(const Caller& caller, Epoch epoch) const;

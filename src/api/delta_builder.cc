@@ -1,9 +1,9 @@
 #include "api/delta_builder.h"
 
-#include "api/changes.h"
-#include "api/cluster.h"
-#include "api/member_page.h"
-#include "api/quotas.h"
+#include "api/history/changes.h"
+#include "api/resources/cluster.h"
+#include "api/resources/quotas.h"
+#include "api/store/member_page.h"
 
 namespace epochwall::api {
 namespace {

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "api/row_store.h"
+#include "api/store/row_store.h"
 
 namespace epochwall::api {
 

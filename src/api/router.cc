@@ -3,15 +3,16 @@
 #include <fmt/format.h>
 
 #include "absl/strings/ascii.h"
-#include "api/api_error.h"
-#include "api/cluster.h"
-#include "api/discovery.h"
-#include "api/history.h"
-#include "api/listing.h"
-#include "api/quotas.h"
-#include "api/rendering.h"
-#include "api/resource_writes.h"
-#include "api/rollback.h"
+#include "api/history/history.h"
+#include "api/history/rollback.h"
+#include "api/request/api_error.h"
+#include "api/resources/cluster.h"
+#include "api/resources/discovery.h"
+#include "api/resources/listing.h"
+#include "api/resources/quotas.h"
+#include "api/resources/rendering.h"
+#include "api/resources/resource_writes.h"
+#include "api/resources/tags.h"
 
 namespace epochwall::api {
 namespace {
@@ -19,15 +20,6 @@ namespace {
 constexpr size_t kMaxWriteResponseBytes = 32 << 20;
 
 bool IsWriteMethod(std::string_view method) { return method == "POST" || method == "PUT" || method == "DELETE"; }
-
-HttpResponse ReadTags(const View& view, const ResourceType& type, const Call& call) {
-  const Resource resource = view.Get(type.kind, call.segments[2]);
-  if (call.segments.size() == 4) {
-    return MakeJsonResponse(200, serialize(json::object{{"tags", RenderStrings(resource.tags())}}));
-  }
-  if (std::ranges::binary_search(resource.tags(), call.segments[4])) return MakeJsonResponse(204, "");
-  throw ApiError(404, "TagNotFound", fmt::format("Tag {} could not be found.", Quote(call.segments[4])));
-}
 
 HttpResponse ReadNeutron(const View& view, const Call& call) {
   const std::vector<std::string>& segments = call.segments;
@@ -39,7 +31,7 @@ HttpResponse ReadNeutron(const View& view, const Call& call) {
   if (segments.size() == 2) return MakeJsonResponse(200, ListResources(view, *type, call));
   if (segments.size() == 3) return MakeJsonResponse(200, ShowResource(view, *type, call));
   if (segments[3] != "tags" || segments.size() > 5) call.ThrowUnknownPath();
-  return ReadTags(view, *type, call);
+  return ReadTags(call, view.Get(type->kind, segments[2]));
 }
 
 void AddOperationResult(proto::OperationResult operation, const Call& call, proto::WriteResult& result) {

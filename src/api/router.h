@@ -1,9 +1,9 @@
 // Maps calls to their handlers, and results to responses.
 #pragma once
 
-#include "api/call.h"
-#include "api/edit.h"
-#include "api/projects.h"
+#include "api/request/call.h"
+#include "api/resources/projects.h"
+#include "api/store/edit.h"
 #include "common/http_message.h"
 
 namespace epochwall::api {

@@ -3,22 +3,17 @@
 // Failures are CommandErrors: kFailure for a refusal (4xx), kUnavailable if no controller completes a request in time.
 #pragma once
 
-#include <boost/json.hpp>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "client/credentials.h"
+#include "client/json_fields.h"
 #include "common/command_error.h"
 #include "common/http_client.h"
 #include "common/ids.h"
 
-namespace CLI {  // NOLINT(readability-identifier-naming)
-class App;
-}
-
 namespace epochwall::client {
-
-namespace json = boost::json;
 
 using Parameters = std::vector<std::pair<std::string, std::string>>;
 
@@ -38,15 +33,6 @@ inline constexpr Collection kAddressGroups{"/v2.0/address-groups", "address_grou
 std::string MakeTarget(std::string_view path, const Parameters& parameters);
 std::string JoinPath(std::string_view path, std::string_view segment);
 std::string GenerateUuid();
-
-struct ConnectionOptions {
-  void AddTo(CLI::App& command);
-
-  std::string state_directory;
-  std::string token_file;
-  std::string project;
-  double timeout_seconds = 30;
-};
 
 class RefusedRequest : public CommandError {
  public:
@@ -103,8 +89,5 @@ class ApiClient {
   std::vector<std::unique_ptr<HttpClient>> clients_;
   size_t client_index_ = 0;
 };
-
-// The field as text: a string without quotes, or "" if it is null or absent.
-std::string GetText(const json::value& object, std::string_view field);
 
 }  // namespace epochwall::client

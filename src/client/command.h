@@ -1,4 +1,4 @@
-// What the commands that call the API share: their common options, and how a write is reported and awaited.
+// Declares a subcommand that calls the API, with the options that all of them have.
 #pragma once
 
 #include <CLI/CLI.hpp>
@@ -6,7 +6,6 @@
 #include <memory>
 
 #include "client/api_client.h"
-#include "client/plan.h"
 
 namespace epochwall::client {
 
@@ -60,23 +59,5 @@ class Command {
   CLI::App& app_;
   std::shared_ptr<Options> options_;
 };
-
-// Prints the epoch, or with --json `result` and the epoch, after waiting if --wait was given.
-void FinishWrite(ApiClient& client, const CommandOptions& options, Epoch epoch, json::object result);
-// Throws CommandError with kWaitFailed if there is no answer.
-json::value WaitForEnforcement(ApiClient& client, Epoch epoch);
-void PrintEnforcement(const json::value& enforcement);
-// Commits the plan as one epoch or, with --dry-run, reports its effect.
-void ExecutePlan(ApiClient& client, const CommandOptions& options, const Plan& plan);
-// Warns that a result lacks the hosts in its `unanswered_hosts`.
-void WarnOfUnansweredHosts(const json::value& result);
-
-void RegisterPolicyCommands(CLI::App& app);
-void RegisterRuleCommands(CLI::App& app);
-void RegisterHistoryCommands(CLI::App& app);
-void RegisterInspectionCommands(CLI::App& app);
-void RegisterStatusCommand(CLI::App& app);
-void RegisterProjectCommands(CLI::App& app);
-void RegisterFleetCommands(CLI::App& app);
 
 }  // namespace epochwall::client

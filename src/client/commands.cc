@@ -1,7 +1,5 @@
 #include "client/commands.h"
 
-#include "client/command.h"
-
 namespace epochwall::client {
 
 void RegisterCommands(CLI::App& app) {

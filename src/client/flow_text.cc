@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "client/api_client.h"
+#include "client/json_fields.h"
 #include "client/output.h"
 
 namespace epochwall::client {

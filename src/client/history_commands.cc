@@ -3,6 +3,8 @@
 
 #include "client/change.h"
 #include "client/command.h"
+#include "client/commands.h"
+#include "client/execution.h"
 #include "client/output.h"
 
 namespace epochwall::client {

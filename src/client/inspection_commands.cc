@@ -5,6 +5,8 @@
 
 #include "absl/time/time.h"
 #include "client/command.h"
+#include "client/commands.h"
+#include "client/execution.h"
 #include "client/flow_text.h"
 #include "client/output.h"
 

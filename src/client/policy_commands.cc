@@ -5,6 +5,8 @@
 
 #include "client/aws_import.h"
 #include "client/command.h"
+#include "client/commands.h"
+#include "client/execution.h"
 #include "client/input_file.h"
 #include "client/output.h"
 

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include "client/command.h"
+#include "client/commands.h"
+#include "client/execution.h"
 #include "client/output.h"
 
 namespace epochwall::client {

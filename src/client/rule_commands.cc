@@ -5,6 +5,8 @@
 
 #include "absl/strings/str_replace.h"
 #include "client/command.h"
+#include "client/commands.h"
+#include "client/execution.h"
 #include "client/output.h"
 
 namespace epochwall::client {

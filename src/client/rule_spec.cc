@@ -6,8 +6,8 @@
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "api/protocols.h"
-#include "client/api_client.h"
 #include "client/output.h"
+#include "common/ip_address.h"
 #include "common/ip_protocol.h"
 
 namespace epochwall::client {

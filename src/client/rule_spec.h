@@ -1,7 +1,6 @@
 // A security group rule as people write it, as Neutron's JSON, and as one line of text.
 #pragma once
 
-#include <boost/json.hpp>
 #include <functional>
 #include <map>
 #include <optional>
@@ -9,9 +8,9 @@
 #include <string>
 #include <vector>
 
-namespace epochwall::client {
+#include "client/json_fields.h"
 
-namespace json = boost::json;
+namespace epochwall::client {
 
 // Always in one canonical form, so that equal rules compare equal however they were spelled.
 struct RuleSpec {

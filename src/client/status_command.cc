@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/command.h"
+#include "client/commands.h"
 #include "client/output.h"
 
 namespace epochwall::client {

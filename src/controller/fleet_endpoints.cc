@@ -6,7 +6,7 @@
 #include <boost/url/parse.hpp>
 
 #include "absl/strings/numbers.h"
-#include "api/api_error.h"
+#include "api/request/api_error.h"
 
 namespace epochwall::controller {
 namespace {

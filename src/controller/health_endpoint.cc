@@ -2,7 +2,7 @@
 
 #include <boost/json.hpp>
 
-#include "api/api_error.h"
+#include "api/request/api_error.h"
 
 namespace epochwall::controller {
 namespace {

@@ -10,7 +10,7 @@
 #include "datapath/datapath.h"
 #include "lease/timings.h"
 #include "packet/builder.h"
-#include "policy/test_support.h"
+#include "policy/testing/changes.h"
 
 namespace epochwall::datapath::testing {
 

@@ -1,4 +1,4 @@
-// GET /v1/connections and GET /v1/rule-hits.
+// GET /v1/connections.
 #include "inspection/handlers.h"
 #include "inspection/renderer.h"
 
@@ -32,7 +32,7 @@ proto::SwitchQuery ReadQuery(const Inspection& inspection) {
     filter.set_blocked(api::ReadBoolean("blocked", json::value(*text)));
   }
   if (const auto protocol = inspection.FindProtocol()) filter.set_protocol(*protocol);
-  if (const auto l4_port = inspection.FindInteger("l4_port", UINT16_MAX)) filter.set_l4_port(*l4_port);
+  if (const auto l4_port = inspection.call().FindIntegerParameter("l4_port", UINT16_MAX)) filter.set_l4_port(*l4_port);
   return query;
 }
 
@@ -94,39 +94,18 @@ class Listing : public std::enable_shared_from_this<Listing> {
 
 void ListConnections(Inspection& inspection) {
   proto::SwitchQuery query = ReadQuery(inspection);
-  const uint32_t limit = inspection.FindInteger("limit", kMaxLimit).value_or(kDefaultLimit);
+  const uint32_t limit = inspection.call().FindIntegerParameter("limit", kMaxLimit).value_or(kDefaultLimit);
   const HostIds hosts = inspection.SelectHosts(TenantId{query.tenant()});
   query.mutable_connections()->set_limit(GetLimitPerHost(limit, hosts.size()));
   inspection.SendQuery(hosts, query, [&inspection, query, limit](Answers answers) mutable {
-    // When the matches crowd on a few hosts, ask only those for more.
-    const HostIds crowded_hosts = SelectHostsWithMoreRecords(answers, limit);
+    // When most matches are on a few hosts, ask only those for more.
+    const HostIds hosts_with_more = SelectHostsWithMoreRecords(answers, limit);
     query.mutable_connections()->set_limit(limit);
-    inspection.SendQuery(crowded_hosts, query,
+    inspection.SendQuery(hosts_with_more, query,
                          [&inspection, answers = std::move(answers), limit](Answers more) mutable {
                            for (auto& [host_id, answer] : more.by_host) answers.by_host[host_id] = std::move(answer);
                            std::make_shared<Listing>(inspection, std::move(answers), limit)->Render(0);
                          });
-  });
-}
-
-void CountRuleHits(Inspection& inspection) {
-  inspection.call().RefuseParametersExcept({"project_id", "host_id"});
-  proto::SwitchQuery query;
-  query.set_tenant(ToNumber(inspection.SelectTenant()));
-  if (query.tenant() == 0) api::ThrowBadRequest("The operator must select a project with project_id.");
-  query.mutable_rule_hits();
-  inspection.SendQuery(inspection.SelectHosts(TenantId{query.tenant()}), query, [&inspection](const Answers& answers) {
-    absl::flat_hash_map<uint64_t, uint64_t> totals;
-    for (const auto& [host_id, answer] : answers.by_host) {
-      for (const auto& [rule, hit_count] : answer.rule_hits().hit_counts()) totals[rule] += hit_count;
-    }
-    json::object hit_counts;
-    for (const auto& [number, hit_count] : std::map(totals.begin(), totals.end())) {
-      if (const auto rule = inspection.catalog().FindResource(inspection.caller(), number)) {
-        hit_counts[rule->id()] = hit_count;
-      }
-    }
-    inspection.Respond({{"hit_counts", std::move(hit_counts)}}, answers);
   });
 }
 

@@ -73,7 +73,7 @@ void ListDrops(Inspection& inspection, const HttpRequest& request, const api::Re
     CheckDropReason(*reason);
     drops.set_reason(*reason);
   }
-  const uint32_t limit = inspection.FindInteger("limit", kMaxLimit).value_or(kDefaultLimit);
+  const uint32_t limit = inspection.call().FindIntegerParameter("limit", kMaxLimit).value_or(kDefaultLimit);
   const HostIds hosts = inspection.SelectHosts(TenantId{query.tenant()});
   drops.set_limit(GetLimitPerHost(limit, hosts.size()));
   ReadCursors(request.body, hosts, drops);

@@ -60,7 +60,7 @@ void RunDryRun(Inspection& inspection, const HttpRequest& request, const api::Re
   for (const std::string& value : inspection.call().ListParameters("dry_run")) {
     if (value != "true") api::ThrowInvalidInput("dry_run", value, "is not 'true'");
   }
-  const uint32_t limit = inspection.FindInteger("limit", kMaxSampleLimit).value_or(kDefaultSampleLimit);
+  const uint32_t limit = inspection.call().FindIntegerParameter("limit", kMaxSampleLimit).value_or(kDefaultSampleLimit);
   HttpRequest transaction = request;
   transaction.target = inspection.call().path;
   api::DryRunResult result = inspection.catalog().ExecuteDryRun(transaction, time);

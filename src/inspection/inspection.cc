@@ -4,7 +4,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "api/protocols.h"
-#include "api/resource_type.h"
+#include "api/resources/resource_type.h"
 
 namespace epochwall::inspection {
 namespace {
@@ -44,12 +44,6 @@ Answers DecodeAnswers(const replication::QueryResult& result, proto::SwitchQuery
 
 }  // namespace
 
-std::optional<uint32_t> Inspection::FindInteger(std::string_view parameter, uint32_t maximum) const {
-  const std::optional<std::string> text = call_.FindParameter(parameter);
-  if (!text) return std::nullopt;
-  return api::ReadInteger(parameter, json::value(*text), 0, maximum);
-}
-
 std::optional<uint8_t> Inspection::FindProtocol() const {
   const std::optional<std::string> text = call_.FindParameter("protocol");
   if (!text) return std::nullopt;
@@ -72,7 +66,7 @@ std::optional<proto::Resource> Inspection::FindResource(std::string_view paramet
   });
   const api::ResourceType& type = api::GetResourceType(kind);
   if (matches.empty()) {
-    throw api::ApiError(404, fmt::format("{}NotFound", type.class_name),
+    throw api::ApiError(404, fmt::format("{}NotFound", api::GetClassName(kind)),
                         fmt::format("No {} has the ID or name {}.", type.singular, api::Quote(*text)));
   }
   if (matches.size() > 1) {

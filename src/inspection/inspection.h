@@ -5,9 +5,9 @@
 #include <map>
 #include <memory>
 
-#include "api/api_error.h"
-#include "api/call.h"
 #include "api/rate_limiter.h"
+#include "api/request/api_error.h"
+#include "api/request/call.h"
 #include "inspection/endpoints.h"
 #include "proto/query.pb.h"
 
@@ -45,7 +45,6 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   replication::Replicator& replicator() const { return environment_->log.replicator(); }
 
   // These return nothing if the query parameter is absent, and throw api::ApiError if it is invalid.
-  std::optional<uint32_t> FindInteger(std::string_view parameter, uint32_t maximum) const;
   std::optional<uint8_t> FindProtocol() const;
   // By ID or, failing that, by a name that is unique in the selected project.
   std::optional<proto::Resource> FindResource(std::string_view parameter, api::ResourceKind kind) const;

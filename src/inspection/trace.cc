@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "api/protocols.h"
-#include "api/rendering.h"
+#include "api/resources/rendering.h"
 #include "common/ip_protocol.h"
 #include "inspection/handlers.h"
 #include "inspection/renderer.h"
@@ -56,10 +56,10 @@ proto::FiveTuple ReadTuple(const Inspection& inspection, const proto::Resource& 
   const bool is_v6 = source.family == IpFamily::kV6;
   const uint8_t protocol = inspection.FindProtocol().value_or(IPPROTO_TCP);
   tuple.set_protocol(is_v6 && protocol == IPPROTO_ICMP ? uint8_t{IPPROTO_ICMPV6} : protocol);
-  tuple.set_src_port(inspection.FindInteger("src_port", UINT16_MAX).value_or(0));
-  const std::optional<uint32_t> dst_port = inspection.FindInteger("dst_port", UINT16_MAX);
-  const std::optional<uint32_t> icmp_type = inspection.FindInteger("icmp_type", UINT8_MAX);
-  const std::optional<uint32_t> icmp_code = inspection.FindInteger("icmp_code", UINT8_MAX);
+  tuple.set_src_port(inspection.call().FindIntegerParameter("src_port", UINT16_MAX).value_or(0));
+  const auto dst_port = inspection.call().FindIntegerParameter("dst_port", UINT16_MAX);
+  const auto icmp_type = inspection.call().FindIntegerParameter("icmp_type", UINT8_MAX);
+  const auto icmp_code = inspection.call().FindIntegerParameter("icmp_code", UINT8_MAX);
   const std::string protocol_name = api::FormatProtocol(protocol);
   if (dst_port.has_value() != HasPorts(protocol)) {
     api::ThrowInvalidInput("protocol", protocol_name, dst_port ? "has no dst_port" : "requires dst_port");

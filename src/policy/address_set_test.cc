@@ -6,7 +6,7 @@
 #include <random>
 #include <set>
 
-#include "policy/test_support.h"
+#include "policy/testing/changes.h"
 
 namespace epochwall::policy {
 namespace {

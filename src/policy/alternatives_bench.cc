@@ -10,7 +10,7 @@
 
 #include "absl/container/btree_map.h"
 #include "policy/edit.h"
-#include "policy/test_support.h"
+#include "policy/testing/changes.h"
 
 namespace epochwall::policy {
 namespace {

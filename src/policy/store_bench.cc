@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "policy/test_support.h"
+#include "policy/testing/changes.h"
 
 namespace epochwall::policy {
 namespace {

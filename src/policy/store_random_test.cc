@@ -3,8 +3,8 @@
 
 #include <random>
 
-#include "policy/reference_policy.h"
-#include "policy/test_support.h"
+#include "policy/testing/changes.h"
+#include "policy/testing/reference_policy.h"
 
 namespace epochwall::policy {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <functional>
 
-#include "policy/test_support.h"
+#include "policy/testing/changes.h"
 
 namespace epochwall::policy {
 namespace {

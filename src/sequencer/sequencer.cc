@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "api/api_error.h"
+#include "api/request/api_error.h"
 
 namespace epochwall::sequencer {
 namespace {

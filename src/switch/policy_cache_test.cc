@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "policy/test_support.h"
+#include "policy/testing/changes.h"
 #include "switch/memory_cache_file.h"
 
 namespace epochwall::vswitch {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "packet/builder.h"
-#include "policy/test_support.h"
+#include "policy/testing/changes.h"
 #include "switch/memory_cache_file.h"
 
 namespace epochwall::vswitch {

@@ -1,0 +1,29 @@
+// Each project's history: for every epoch, who made it and the changed resources before and after.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "api/request/call.h"
+#include "api/store/edit.h"
+
+namespace epochwall::api {
+
+// From a resource's number to its net change.
+using NetChanges = std::map<uint64_t, proto::ResourceChange>;
+
+// Adds an entry for each changed project and for the caller's, and expires old entries.
+void RecordHistory(Edit& edit, const Call& call, std::vector<proto::ResourceChange> changes);
+
+// Merges the epochs after `from`, up to and including `to`. Throws a 410, naming `from_field`, if some have expired.
+NetChanges MergeHistory(const RowStore& store, uint64_t project, Epoch from, Epoch to, std::string_view from_field);
+// Throws a 400 if `epoch` is after `head`.
+void CheckEpochExists(std::string_view field, Epoch epoch, Epoch head);
+// "action", "type", "id" and "name".
+json::object SummarizeChange(const proto::ResourceChange& change);
+
+std::string ReadHistory(const View& view, const Call& call);
+std::string ReadDiff(const View& view, const Call& call, Epoch head);
+
+}  // namespace epochwall::api

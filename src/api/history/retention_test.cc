@@ -1,0 +1,131 @@
+#include "api/history/retention.h"
+
+#include "api/testing/catalog_fixture.h"
+
+namespace epochwall::api {
+namespace {
+
+constexpr const char* kCreateNetwork = R"(POST /v2.0/networks {"network": {}})";
+
+class RetentionTest : public testing::Test {
+ protected:
+  Execution Execute(Catalog& catalog, const std::string& token, std::string_view text, const std::string& key) {
+    Execution execution = catalog.Execute(MakeTestRequest(token, text, {{"idempotency-key", key}}), time_);
+    catalog.Confirm(execution.epoch);
+    return execution;
+  }
+  HttpResponse Send(const std::string& token, std::string_view text) {
+    return Execute(catalog_, token, text, std::to_string(++key_count_)).response;
+  }
+  // Sends an unrelated write, which expires what is due, and then the write with `key`.
+  bool IsReplayed(const std::string& key) {
+    Send(kTestAdminToken, kCreateNetwork);
+    return Execute(catalog_, kTestAdminToken, kCreateNetwork, key).response.headers.contains("Idempotent-Replayed");
+  }
+  std::string CreateProject(std::string_view name) {
+    return ReadResponseText(
+        Send(kTestAdminToken, fmt::format(R"(POST /v1/projects {{"project": {{"name": "{}"}}}})", name)),
+        "/project/token");
+  }
+  Catalog LoadCatalog(const RowMap& rows) {
+    Catalog catalog(MakeTestOptions(std::to_string(++key_count_)));
+    for (const auto& [key, value] : rows) catalog.LoadRow(key, value);
+    catalog.FinishLoading(catalog_.GetHeadEpoch());
+    return catalog;
+  }
+
+  Catalog catalog_{MakeTestOptions()};
+  RequestTime time_ = MakeTestTime({});
+  int key_count_ = 0;
+};
+
+TEST_F(RetentionTest, AWallClockStepNeitherShortensNorExtendsRetention) {
+  ASSERT_FALSE(IsReplayed("key"));
+  time_.wall += 365 * 24h;
+  time_.monotonic += 59min;
+  EXPECT_TRUE(IsReplayed("key"));
+  EXPECT_EQ(Send(kTestAdminToken, "GET /v1/diff?from=0").status, 200);
+  time_.wall -= 2 * 365 * 24h;
+  time_.monotonic += 1min;
+  EXPECT_FALSE(IsReplayed("key"));
+}
+
+TEST_F(RetentionTest, ARestartContinuesFromTheStoredReading) {
+  ASSERT_FALSE(IsReplayed("key"));
+  for (const Duration clock_difference : {1000h, -2000h}) {
+    time_.monotonic += 29min;
+    ASSERT_TRUE(IsReplayed("key"));
+    catalog_ = LoadCatalog(CopyRows(catalog_));
+    time_ = {time_.monotonic + clock_difference, time_.wall + clock_difference};
+    ASSERT_TRUE(IsReplayed("key"));
+  }
+  time_.monotonic += 2min;
+  EXPECT_FALSE(IsReplayed("key"));
+}
+
+TEST_F(RetentionTest, AControllerThatBecomesActiveAgainDiscardsItsOwnMeasurement) {
+  Send(kTestAdminToken, kCreateNetwork);
+  time_.monotonic += 2h;
+  Catalog successor = LoadCatalog(CopyRows(catalog_));
+  catalog_.Apply(Execute(successor, kTestAdminToken, kCreateNetwork, "key").record.value());
+  EXPECT_TRUE(IsReplayed("key"));
+}
+
+TEST_F(RetentionTest, Version1RowsAgeFromTheFirstWriteAfterThem) {
+  Send(kTestAdminToken, kCreateNetwork);
+  time_.monotonic += 2h;
+  Send(kTestAdminToken, kCreateNetwork);
+  // As during a rolling upgrade: the record has no reading, and its keys end after the tag.
+  Catalog successor = LoadCatalog(CopyRows(catalog_));
+  proto::LogRecord record = Execute(successor, kTestAdminToken, kCreateNetwork, "key").record.value();
+  ASSERT_EQ(GetRowType(record.rows().rbegin()->key()), RowType::kLogClock);
+  record.mutable_rows()->RemoveLast();
+  for (proto::RowChange& row : *record.mutable_rows()) row.set_key(row.key().substr(0, 33));
+  catalog_.Apply(record);
+
+  EXPECT_TRUE(IsReplayed("key"));
+  time_.monotonic += 59min;
+  EXPECT_TRUE(IsReplayed("key"));
+  time_.monotonic += 1min;
+  EXPECT_FALSE(IsReplayed("key"));
+}
+
+TEST_F(RetentionTest, PastTheBurstLimitNewKeysAreRefusedAndNoYoungKeyIsLost) {
+  const std::string quiet_token = CreateProject("quiet");
+  ASSERT_FALSE(IsReplayed("key"));
+  json::array tags;
+  for (int index = 0; index < 50; ++index) tags.emplace_back(fmt::format("{:0>255}", index));
+  Send(kTestAdminToken, R"(POST /v2.0/networks {"network": {"id": "$1"}})");
+  Send(kTestAdminToken, "PUT /v2.0/networks/$1/tags " + serialize(json::object{{"tags", tags}}));
+  const json::value rename =
+      ParseJson(R"({"method": "PUT", "path": "/v2.0/networks/$1", "body": {"network": {"name": "a"}}})");
+  const std::string large_write =
+      "POST /v1/transactions " + serialize(json::object{{"operations", json::array(250, rename)}});
+  HttpResponse response;
+  for (int count = 0; count < 50 && response.status != 429; ++count) response = Send(kTestAdminToken, large_write);
+
+  EXPECT_THAT(response, IsError(429, "for retries"));
+  EXPECT_TRUE(IsReplayed("key"));
+  EXPECT_EQ(Send(quiet_token, kCreateNetwork).status, 201);
+  time_.monotonic += kProtectedAge;
+  EXPECT_EQ(Send(kTestAdminToken, large_write).status, 200);
+}
+
+TEST_F(RetentionTest, ABusyProjectsRowsStayBoundedAndSpareItsNeighbours) {
+  const std::string quiet_token = CreateProject("quiet");
+  Send(kTestAdminToken, R"(POST /v2.0/networks {"network": {"id": "$1"}})");
+  const auto rename_repeatedly = [&] {
+    for (int index = 0; index < 25'000; ++index) {
+      time_.monotonic += 20ms;
+      Send(kTestAdminToken, fmt::format(R"(PUT /v2.0/networks/$1 {{"network": {{"name": "{:0>200}"}}}})", index));
+    }
+    return catalog_.GetRowCount();
+  };
+  const size_t row_count = rename_repeatedly();
+  EXPECT_LE(rename_repeatedly(), row_count);
+  EXPECT_EQ(Send(quiet_token, "GET /v1/diff?from=0").status, 200);
+  EXPECT_EQ(Send(kTestAdminToken, "GET /v1/diff?from=0").status, 410);
+}
+
+}  // namespace
+}  // namespace epochwall::api

@@ -1,0 +1,12 @@
+// /v2.0/address-groups.
+#pragma once
+
+#include "api/request/field_reader.h"
+#include "api/store/edit.h"
+
+namespace epochwall::api {
+
+// add_addresses and remove_addresses. The caller stores `group`.
+void ChangeAddresses(Edit& edit, const json::value& addresses, bool are_added, Resource& group);
+
+}  // namespace epochwall::api

@@ -1,0 +1,19 @@
+// The operator's resources in the cluster scope: /v1/hosts and /v1/relays.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "api/request/call.h"
+#include "api/store/edit.h"
+
+namespace epochwall::api {
+
+proto::OperationResult WriteHosts(Edit& edit, const Call& call);
+
+// Returns nothing until the first PUT /v1/relays.
+std::optional<proto::RelaySet> FindRelays(const RowStore& store);
+json::object RenderRelays(const proto::RelaySet& relays);
+proto::OperationResult WriteRelays(Edit& edit, const proto::RelaySet& current, const Call& call);
+
+}  // namespace epochwall::api

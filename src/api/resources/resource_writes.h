@@ -1,0 +1,15 @@
+// The writes under /v2.0, and what those of /v1 share with them.
+#pragma once
+
+#include "api/request/call.h"
+#include "api/resources/resource_type.h"
+
+namespace epochwall::api {
+
+proto::OperationResult ExecuteNeutronWrite(Edit& edit, const Call& call);
+
+// Calls `create` for the body's `{"SINGULAR": {...}}` or for each item of its `{"PLURAL": [...]}`.
+proto::OperationResult CreateEach(Edit& edit, const ResourceType& type, const Call& call,
+                                  absl::FunctionRef<Resource(FieldReader&)> create);
+
+}  // namespace epochwall::api

@@ -1,0 +1,11 @@
+// /v2.0/security-group-rules.
+#pragma once
+
+#include "api/store/resource_index.h"
+
+namespace epochwall::api {
+
+// Makes `resource` a rule of `group` with the default fields: it allows all IPv4 ingress.
+void InitializeRule(const Resource& group, Resource& resource);
+
+}  // namespace epochwall::api

@@ -1,0 +1,11 @@
+// /v2.0/security-groups.
+#pragma once
+
+#include "api/store/edit.h"
+
+namespace epochwall::api {
+
+// Returns the project's group `default`, which it creates if the project has none.
+proto::Reference EnsureDefaultSecurityGroup(Edit& edit, const proto::Reference& project);
+
+}  // namespace epochwall::api

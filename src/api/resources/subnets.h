@@ -1,0 +1,16 @@
+// /v2.0/subnets.
+#pragma once
+
+#include <optional>
+
+#include "api/store/view.h"
+
+namespace epochwall::api {
+
+IpPrefix GetCidr(const Resource& subnet);
+// True if a port may have `address`: it is in the CIDR, and is not the network or IPv4 broadcast address.
+bool IsHostAddress(const Resource& subnet, const IpAddress& address);
+// Returns the lowest unused address of the allocation pools.
+std::optional<IpAddress> FindFreeAddress(const View& view, const Resource& subnet);
+
+}  // namespace epochwall::api

@@ -1,0 +1,72 @@
+#include "api/store/members.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "api/request/api_error.h"
+#include "api/store/member_page.h"
+
+namespace epochwall::api {
+namespace {
+
+struct Page {
+  std::string key;  // Empty if the group has no page.
+  std::vector<IpPrefix> members;
+  std::optional<IpPrefix> end;  // The first member of the next page.
+};
+
+// The first page also takes whatever sorts before it.
+Page FindPage(const RowStore& store, uint64_t group, const IpPrefix& prefix) {
+  const Rows& rows = store.GetRows();
+  const std::string group_key = MakeKey(RowType::kMemberPage, group);
+  const auto is_in_group = [&](Rows::const_iterator row) {
+    return row != rows.end() && row->first.starts_with(group_key);
+  };
+  auto row = rows.upper_bound(MakePageKey(group, prefix));
+  if (row != rows.begin() && is_in_group(std::prev(row))) --row;
+  Page page;
+  if (!is_in_group(row)) return page;
+  page.key = row->first;
+  store.CountRead(row->second.size());
+  DecodePage(row->second, page.members);
+  if (is_in_group(++row)) page.end = GetFirstMember(row->first);
+  return page;
+}
+
+// Writes as few pages as possible, of equal size.
+void WritePages(Edit& edit, uint64_t group, std::span<const IpPrefix> members) {
+  for (size_t page_count = (members.size() + kMaxPageMembers - 1) / kMaxPageMembers; page_count > 0; --page_count) {
+    const size_t size = members.size() / page_count;
+    edit.SetRow(MakePageKey(group, members.front()), EncodePage(members.first(size)));
+    members = members.subspan(size);
+  }
+}
+
+void CheckMembership(const Resource& group, const Page& page, std::span<const IpPrefix> prefixes, bool are_added) {
+  for (const IpPrefix& prefix : prefixes) {
+    if (std::ranges::binary_search(page.members, prefix) != are_added) continue;
+    throw ApiError(are_added ? 400 : 404, are_added ? "AddressesAlreadyExist" : "AddressesNotFound",
+                   fmt::format("addresses: {} is {} in the address group {}.", prefix.ToString(),
+                               are_added ? "already" : "not", group.id()));
+  }
+}
+
+}  // namespace
+
+void ChangeMembers(Edit& edit, const Resource& group, std::span<const IpPrefix> prefixes, bool are_added) {
+  std::vector<IpPrefix> members;
+  while (!prefixes.empty()) {
+    const Page page = FindPage(edit.GetStore(), group.number(), prefixes.front());
+    const std::span<const IpPrefix> changed(prefixes.begin(),
+                                            page.end ? std::ranges::lower_bound(prefixes, *page.end) : prefixes.end());
+    prefixes = prefixes.subspan(changed.size());
+    CheckMembership(group, page, changed, are_added);
+    members.clear();
+    std::ranges::set_symmetric_difference(page.members, changed, std::back_inserter(members));
+    if (!page.key.empty()) edit.SetRow(page.key, std::nullopt);
+    WritePages(edit, group.number(), members);
+  }
+}
+
+}  // namespace epochwall::api

@@ -1,0 +1,77 @@
+// The rows, and everything that is derived from them. Set() is the only way to change either.
+#pragma once
+
+#include <optional>
+#include <ranges>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
+#include "api/store/resource_index.h"
+#include "api/store/retention_index.h"
+#include "api/store/row_keys.h"
+
+namespace epochwall::api {
+
+using Rows = absl::btree_map<std::string, std::string, std::less<>>;
+using RowValue = std::optional<std::string>;  // Absent: no row.
+
+struct UndoEntry {
+  std::string key;
+  RowValue value;  // Before the change.
+};
+using UndoLog = std::vector<UndoEntry>;
+
+// Throws std::runtime_error if `bytes` is corrupt.
+template <typename Message>
+Message ParseRow(const std::string& bytes) {
+  Message message;
+  if (!message.ParseFromString(bytes)) throw std::runtime_error("a catalog row is not a " + message.GetTypeName());
+  return message;
+}
+
+class RowStore {
+ public:
+  // Returns the previous value.
+  RowValue Set(std::string_view key, RowValue value);
+  void Undo(UndoLog log);
+
+  const Rows& GetRows() const { return rows_; }
+  const std::string* Find(std::string_view key) const;
+  std::ranges::subrange<Rows::const_iterator> FindRows(RowType type, uint64_t number) const;
+  // Returns the first row whose key starts with `prefix`, or null.
+  const Rows::value_type* FindFirst(std::string_view prefix) const;
+
+  std::optional<Resource> FindResource(uint64_t number) const;
+  std::optional<Resource> FindResource(ResourceKind kind, std::string_view id) const;
+  // `number` comes from an index or a reference, so the resource exists.
+  Resource GetResource(uint64_t number) const { return FindResource(number).value(); }
+  // Returns the first resource in Index::kUniqueKey under `key` that `matches`.
+  std::optional<Resource> FindByUniqueKey(uint64_t owner, std::string_view key,
+                                          absl::FunctionRef<bool(const Resource&)> matches) const;
+  std::vector<IpPrefix> ListMembers(uint64_t group) const;
+  // Appends `"PREFIX","PREFIX"`.
+  void AppendMembersJson(uint64_t group, std::string& output) const;
+
+  const ResourceIndex& GetIndex() const { return index_; }
+  const RetentionIndex& GetRetention(RowType type) const { return type == RowType::kHistory ? history_ : idempotency_; }
+  // The bytes parsed and written so far, which rate limits use as a measure of work.
+  uint64_t GetAccessedBytes() const { return accessed_bytes_; }
+  void CountRead(size_t byte_count) const { accessed_bytes_ += byte_count; }
+
+ private:
+  void UpdateDerivedState(std::string_view key, const std::string* before, const std::string* after);
+
+  Rows rows_;
+  ResourceIndex index_;
+  RetentionIndex history_;
+  RetentionIndex idempotency_;
+  // Neutron answers add_addresses with the whole group, so the JSON text of each member page is cached by key.
+  mutable absl::flat_hash_map<std::string, std::string> page_texts_;
+  mutable uint64_t accessed_bytes_ = 0;
+};
+
+}  // namespace epochwall::api

@@ -49,6 +49,10 @@ The design has a switch change relay after 400 ms of silence. Four cases needed 
   to a silent relay while it collected leases, from the working one, for epochs that it would never be sent. It now also
   moves to a relay whose lease ends 400 ms later than its own relay's.
 
+One attempt every 400 ms was too slow for five relays of which only one works: the simulator found lapsed leases once it
+judged that case. The first alternative is still tried alone, since a single failure is the common case and each attempt
+costs a handshake. After another 400 ms all are tried together.
+
 Relays are ranked for each host by rendezvous hashing, which needs no coordination and moves only the failed relay's
 switches. A switch on a fallback probes the relays above it every 2 to 6 s and moves by the same step. The spread is
 binomial: about 400 +/- 18 of 2,000 switches on five relays. Counting switches on the relays and shedding the excess

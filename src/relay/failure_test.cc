@@ -323,6 +323,14 @@ TEST_F(FailureTest, RandomFaultsAndEditsEndInTheControllersPolicy) {
 
 class BalanceTest : public VirtualCluster {};
 
+TEST_F(BalanceTest, SwitchesFindTheOnlyWorkingRelayOfFiveWithinALease) {
+  StartCluster(5, 40);
+  for (const char* name : {"relay-0", "relay-1", "relay-2", "relay-3"}) network.GetNode(name).is_paused = true;
+  Append({PutPort(kTenant, 2000, 1)});
+  EXPECT_TRUE(RunWithoutLapse(3s));
+  EXPECT_EQ(CountSwitchesOn("relay-4"), 40);
+}
+
 TEST_F(BalanceTest, SwitchesSpreadEvenlyAlsoWhileARelayIsDown) {
   StartCluster(5, 300);
   for (const auto& [name, relay] : relays) EXPECT_NEAR(CountSwitchesOn(name), 60, 20);

@@ -167,8 +167,11 @@ size_t Subscriber::GetRank(const std::string& relay_name) const {
 
 bool Subscriber::IsFresh(Instant now) const { return subscribed_link_ != LinkId::kNone && now < fresh_until_; }
 
-// Opens a link to the next relay in turn that has none, or whose link has timed out.
+// Opens a link to the next relay in turn that has none, or whose link has timed out. A lease does not last for a turn
+// of five silent relays, so after each failover timeout all of them are tried together.
 void Subscriber::TryNextRelay(Instant now) {
+  const bool tries_all = search_deadline_ && now >= *search_deadline_;
+  if (tries_all || !search_deadline_) search_deadline_ = now + lease::kFailoverTimeout;
   const size_t relay_count = options_.relays.size();
   for (size_t step = 0; step < relay_count; ++step) {
     const proto::Relay& relay = options_.relays[next_relay_index_++ % relay_count];
@@ -179,9 +182,9 @@ void Subscriber::TryNextRelay(Instant now) {
       CloseLink(now, existing->first);
     }
     OpenLink(now, relay);
-    break;
+    if (!tries_all) break;
   }
-  next_attempt_ = now + lease::kFailoverTimeout;
+  next_attempt_ = *search_deadline_;
 }
 
 // Probes every relay that ranks above the current one; HandleGrant moves to the first that is fresh.
@@ -283,6 +286,7 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   }
   fresh_until_ = now + lease::kFailoverTimeout;
   has_fresh_grant_ = true;
+  search_deadline_.reset();
   next_attempt_ = Instant::min();
   next_relay_index_ = GetRank(GetRelayName()) + 1;
   closed_link_count_ = 0;

@@ -1,9 +1,9 @@
 // The switch's end of the control links: keeps the policy current and the leases renewed.
 //
 // Normally there is one link, to the relay that rendezvous hashing prefers for this host. When it stops granting fresh
-// leases, the subscriber opens links to the others in turn without closing it, and moves the subscription to the first
-// that grants one. The new relay resumes from the epoch and scopes that the switch holds. The same make-before-break
-// step returns the switch to its preferred relay later. Every call is made on one thread.
+// leases, the subscriber opens a link to the next and then to all others without closing it, and moves the subscription
+// to the first that grants one. The new relay resumes from the epoch and scopes that the switch holds. The same
+// make-before-break step returns the switch to its preferred relay later. Every call is made on one thread.
 #pragma once
 
 #include <map>
@@ -105,6 +105,7 @@ class Subscriber final : public LinkEndpoint {
   bool has_fresh_grant_ = false;  // Since the last renewal was sent.
   Instant fresh_until_ = Instant::min();
   Instant next_attempt_ = Instant::min();
+  std::optional<Instant> search_deadline_;  // Set from the first attempt until a fresh grant.
   Instant next_renewal_ = Instant::min();
   Instant next_rebalance_ = Instant::min();
   std::string last_refusal_;

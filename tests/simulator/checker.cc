@@ -67,10 +67,11 @@ const char* FindRequirement(const Fleet& fleet, const History& history, const Fl
   const Interval interval{sent.time - kRecoveryTime, GetDeliveryDeadline(fleet, sent)};
   const SwitchNode& first = fleet.switches[sent.hosts[0]];
   const SwitchNode& second = fleet.switches[sent.hosts[1]];
-  if (sent.is_excused || interval.end >= flow.lost_at || fleet.HasOutage(interval, first) ||
-      fleet.HasOutage(interval, second) || fleet.HasOutage(interval, first, &second)) {
+  if (sent.is_excused || interval.end >= flow.lost_at || !fleet.CanCommunicate(interval, first, second)) {
     return nullptr;
   }
+  const auto is_near_packet = [&](RealTime time) { return sent.time - 100ms <= time && time <= interval.end + 100ms; };
+  if (std::ranges::any_of(flow.stall_times, is_near_packet)) return nullptr;
   const int connected_count = fleet.IsConnected(interval, first) + fleet.IsConnected(interval, second);
   const auto is_allowed_since = [&](RealTime start) {
     return history.MustAllow(start, interval.end, flow.vms[kInitiator], flow.vms[kResponder]);

@@ -3,13 +3,17 @@
 namespace epochwall::simulator {
 namespace {
 
-// The promised 100 ms, and time for retransmissions, since this network loses datagrams.
-constexpr Duration kBackupTime = 300ms;
+// Two round trips and a few retransmissions.
+constexpr Duration kFetchTime = 200ms;
 
 }  // namespace
 
 CopyTracker::CopyTracker(Fleet& fleet, const Editor& editor, Record& record)
-    : fleet_(fleet), world_(fleet.network.world()), editor_(editor), record_(record) {}
+    : fleet_(fleet),
+      world_(fleet.network.world()),
+      editor_(editor),
+      record_(record),
+      backups_(fleet, std::bind_front(&CopyTracker::HandleRelease, this)) {}
 
 void CopyTracker::MarkLost(size_t flow_index, const char* reason) {
   Flow& flow = record_.flows[flow_index];
@@ -18,12 +22,30 @@ void CopyTracker::MarkLost(size_t flow_index, const char* reason) {
   flow.lost_at = world_.now();
 }
 
-void CopyTracker::AddNewFlows() {
+void CopyTracker::ReadNewRecords() {
   for (size_t index = copies_.size(); index < record_.flows.size(); ++index) {
-    const Flow& flow = record_.flows[index];
-    copies_.push_back({.hosts = {GetHost(flow.vms[0]), GetHost(flow.vms[1])}});
+    copies_.emplace_back();
     if (has_old_files_) HandleOldFile(index);
   }
+  for (; received_count_ < record_.received.size(); ++received_count_)
+    HandleDelivery(record_.received[received_count_]);
+}
+
+// A switch that delivers a packet has its entry. So has the sender of a flow's first packet.
+void CopyTracker::HandleDelivery(const ReceivedPacket& received) {
+  const SentPacket& sent = record_.sent[received.packet];
+  const Flow& flow = record_.flows[sent.flow];
+  const size_t receiver = 1 - sent.sender;
+  Copies& copies = copies_[sent.flow];
+  if (received.time == flow.reached_at[kResponder]) {
+    copies[kInitiator] = {sent.hosts[kInitiator], true, sent.time};
+    copies[kResponder] = {received.host, true, received.time};
+    if (loss_times_[sent.hosts[kInitiator]] >= sent.time) copies[kInitiator].has_entry = false;
+  }
+  EndCopies& end = copies[receiver];
+  if (received.host != GetPlacement(flow.vms[receiver]).host || (end.host == received.host && end.has_entry)) return;
+  if (end.host != received.host) end = {received.host};
+  end.SetHasEntry(true, received.time);
 }
 
 // An old file, also a backup holder's or a previous host's, can bring back an expired UDP entry. Nothing tells that
@@ -35,43 +57,89 @@ void CopyTracker::HandleOldFile(size_t flow_index) {
   }
 }
 
-void CopyTracker::HandleLoss(const SwitchNode& node, bool is_old_file) {
-  AddNewFlows();
-  ++loss_count_;
-  has_old_files_ |= is_old_file;
-  for (size_t index = 0; index < copies_.size(); ++index) {
-    Copies& copies = copies_[index];
-    const Flow& flow = record_.flows[index];
-    for (const size_t end : {kInitiator, kResponder}) {
-      copies.is_end_lost[end] |= copies.hosts[end] == node.index() || GetHost(flow.vms[end]) == node.index();
-    }
-    if (is_old_file) HandleOldFile(index);
-    if (copies.is_end_lost[0] && copies.is_end_lost[1] && flow.reached_at[kResponder] > backed_up_until_) {
-      MarkLost(index, "both ends lost it before it was backed up");
+// An owner may give up a backup only in exchange for others.
+void CopyTracker::HandleRelease(size_t owner, size_t holder) {
+  const SwitchSet replacements = backups_.GetLatestHolders(owner);
+  for (Copies& copies : copies_) {
+    for (EndCopies& end : copies) {
+      if (end.host != owner || !end.backups[holder]) continue;
+      if (end.has_entry) {
+        end.backups.reset(holder) |= replacements;
+      } else {
+        end.released_backups.set(holder);
+      }
     }
   }
 }
 
-void CopyTracker::Update() {
-  AddNewFlows();
-  const RealTime now = world_.now();
-  const bool is_whole = !fleet_.HasSwitchOutage({now - kRecoveryTime, now});
-  if (is_whole) loss_count_ = 0;
-  if (loss_count_ == 0 && !fleet_.HasSwitchOutage({now - kBackupTime, now})) backed_up_until_ = now - kBackupTime;
+void CopyTracker::HandleLoss(const SwitchNode& node, bool is_old_file) {
+  ReadNewRecords();
+  backups_.Update();
+  loss_times_[node.index()] = world_.now();
+  has_old_files_ |= is_old_file;
   for (size_t index = 0; index < copies_.size(); ++index) {
-    Copies& copies = copies_[index];
-    const Flow& flow = record_.flows[index];
-    for (const size_t end : {kInitiator, kResponder}) {
-      // A VM that moves while a switch is down may leave its entries behind.
-      if (copies.hosts[end] != GetHost(flow.vms[end]) && !is_whole) copies.is_end_lost[end] = true;
-      if (is_whole) copies.is_end_lost[end] = false;
-      if (is_whole) copies.hosts[end] = GetHost(flow.vms[end]);
+    for (EndCopies& end : copies_[index]) {
+      end.backups.reset(node.index());
+      if (end.host == node.index()) end.SetHasEntry(false, world_.now());
     }
-    if (copies.is_end_lost[0] && copies.is_end_lost[1] &&
-        fleet_.HasSwitchOutage({now - 100ms, now}, {GetHost(flow.vms[0]), GetHost(flow.vms[1])})) {
-      MarkLost(index, "both ends lost it and a third switch is unreachable");
-    }
+    if (is_old_file) HandleOldFile(index);
+    UpdateFlow(index);
   }
+}
+
+void CopyTracker::Update() {
+  ReadNewRecords();
+  backups_.Update();
+  for (size_t index = 0; index < copies_.size(); ++index) UpdateFlow(index);
+}
+
+void CopyTracker::UpdateFlow(size_t flow_index) {
+  Flow& flow = record_.flows[flow_index];
+  if (flow.reached_at[kResponder] == RealTime::max() || flow.lost_at != RealTime::max()) return;
+  Copies& copies = copies_[flow_index];
+  const bool has_initiator_copy = UpdateEnd(copies[kInitiator], GetPlacement(flow.vms[kInitiator]));
+  const bool has_responder_copy = UpdateEnd(copies[kResponder], GetPlacement(flow.vms[kResponder]));
+  if (has_initiator_copy || has_responder_copy) return;
+  if (std::ranges::none_of(copies, [](const EndCopies& end) { return end.has_entry || end.backups.any(); })) {
+    return MarkLost(flow_index, "every copy is gone");
+  }
+  if (flow.protocol == Protocol::kUdp) return MarkLost(flow_index, "every copy is out of reach");
+  flow.stall_times.push_back(world_.now());
+}
+
+bool CopyTracker::UpdateEnd(EndCopies& copies, const Placement& placement) {
+  const RealTime now = world_.now();
+  if (!copies.has_entry) {
+    bool can_restore = false;
+    for (size_t holder = 0; holder < kSwitchCount; ++holder) {
+      can_restore |= copies.backups[holder] && CanFetch(copies.host, holder, copies.changed_at);
+    }
+    if (!can_restore || !HasHadTimeToFetch(copies.host, copies.changed_at)) {
+      return can_restore && copies.host == placement.host;
+    }
+    copies.SetHasEntry(true, now);
+  }
+  if (copies.changed_at <= now - BackupMonitor::kBackupTime) copies.backups |= backups_.GetCurrentHolders(copies.host);
+  if (copies.host == placement.host) return true;
+  // The new host may have asked in vain while the previous one was restoring.
+  const bool is_late = copies.changed_at > std::max(placement.acknowledged_at, now - kRecoveryTime);
+  if (is_late || !CanFetch(placement.host, copies.host, placement.acknowledged_at)) return false;
+  if (fleet_.switches[placement.host].GetAppliedEpoch() < placement.epoch) copies.waited_until = now;
+  if (HasHadTimeToFetch(placement.host, std::max(placement.acknowledged_at, copies.waited_until)))
+    copies = {placement.host, true, now};
+  return true;
+}
+
+// A host that has asked in vain repeats its request within kRecoveryTime.
+bool CopyTracker::CanFetch(size_t host, size_t source, RealTime needed_since) const {
+  const Interval interval{std::max(needed_since, world_.now() - kRecoveryTime), world_.now()};
+  const SwitchNode& node = fleet_.switches[source];
+  return !fleet_.HasOutage(interval, node) && !fleet_.HasOutage(interval, node, &fleet_.switches[host]);
+}
+
+bool CopyTracker::HasHadTimeToFetch(size_t host, RealTime needed_since) const {
+  const Interval interval{world_.now() - kFetchTime, world_.now()};
+  return needed_since <= interval.start && !fleet_.HasOutage(interval, fleet_.switches[host]);
 }
 
 }  // namespace epochwall::simulator

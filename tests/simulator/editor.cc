@@ -202,19 +202,20 @@ void Editor::AddPairEdit(size_t tenant, size_t initiator, size_t responder, Deni
                denies_egress ? "deny" : "allow", denies_ingress ? "deny" : "allow");
 }
 
-void Editor::DenyOneDirectionOfEachPair() {
+void Editor::SetDenials(const std::function<bool(size_t initiator, size_t responder)>& is_denied) {
   for (size_t tenant = 0; tenant < kTenantCount; ++tenant) {
     TenantPolicy policy = history_.tenants[tenant].GetLatest();
     json::array operations;
-    for (size_t first = 0; first < kSlotCount; ++first) {
-      for (size_t second = 0; second < first; ++second) {
-        const bool denies_first = world_.random().DrawChance(0.5);
-        AddPairEdit(tenant, first, second, denies_first ? Denial::kIngress : Denial::kNone, policy, operations);
-        AddPairEdit(tenant, second, first, denies_first ? Denial::kNone : Denial::kIngress, policy, operations);
+    for (size_t initiator = 0; initiator < kSlotCount; ++initiator) {
+      for (size_t responder = 0; responder < kSlotCount; ++responder) {
+        const Denial denial = is_denied(initiator, responder) ? Denial::kIngress : Denial::kNone;
+        if (initiator != responder) AddPairEdit(tenant, initiator, responder, denial, policy, operations);
       }
     }
     if (!operations.empty()) SubmitTenantPolicy(tenant, policy, operations, [] {});
   }
+  if (history_.shared.GetLatest().blocked_slots.any()) EditSharedGroup(0);
+  StopEditing();
 }
 
 void Editor::AddPortEdit(size_t tenant, TenantPolicy& policy, json::array& operations) {

@@ -30,8 +30,8 @@ class Editor {
   bool CreateTenants();
   void StartEditing();
   void StopEditing() { ++editing_period_; }
-  // Requires that no edit is outstanding.
-  void DenyOneDirectionOfEachPair();
+  // Denies the connections that `is_denied` selects and allows all others. Requires that no edit is outstanding.
+  void SetDenials(const std::function<bool(size_t initiator, size_t responder)>& is_denied);
   // Reports a violation unless the API shows what the acknowledged edits left.
   void CheckStoredPolicy();
 

@@ -104,6 +104,7 @@ void FaultInjector::RecordRecoveries() {
   for (const SwitchNode& node : fleet_.switches) {
     if (node.GetAppliedEpoch() < required_epochs_[node.index()]) fleet_.RecordOutage(100ms, node);
   }
+  if (!fleet_.HasSwitchOutage({world_.now() - kRecoveryTime, world_.now()})) loss_count_ = 0;
 }
 
 void FaultInjector::InjectFault() {
@@ -230,7 +231,8 @@ void FaultInjector::Cut(Node& first, Node& second, Duration duration, bool is_on
 }
 
 void FaultInjector::DamageFiles(SwitchNode& node, bool wipes) {
-  if (!copies_.CanLoseFiles()) return;
+  if (loss_count_ >= world_.profile().max_concurrent_loss_count) return;
+  copies_.Update();
   Crash(node, world_.random().DrawDuration(10ms, 500ms));
   required_epochs_[node.index()] = editor_.client().GetNewestEpoch();
   const size_t damage = wipes ? 4 : world_.random().DrawIndex(5);
@@ -241,6 +243,7 @@ void FaultInjector::DamageFiles(SwitchNode& node, bool wipes) {
   const bool is_old_file = damage <= 2;
   world_.Trace("{} gets {} files", node.name(), is_old_file ? "old" : "empty");
   is_old_file ? node.RestoreOldFiles() : node.WipeFiles();
+  ++loss_count_;
   copies_.HandleLoss(node, is_old_file);
 }
 

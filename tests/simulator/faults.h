@@ -40,6 +40,7 @@ class FaultInjector {
   Editor& editor_;
   CopyTracker& copies_;
   RealTime end_time_{};
+  size_t loss_count_ = 0;               // Of switches' files, since the fleet was last whole.
   std::vector<Epoch> required_epochs_;  // By switch: what it had to relearn after losing its policy cache.
 };
 

@@ -6,7 +6,6 @@ namespace epochwall::simulator {
 namespace {
 
 constexpr size_t kControllerCount = 2;
-constexpr size_t kSwitchCount = 5;
 
 }  // namespace
 
@@ -40,9 +39,13 @@ bool Fleet::HasOutage(Interval interval, const Node& node, const Node* peer) con
          });
 }
 
-bool Fleet::HasSwitchOutage(Interval interval, const std::vector<size_t>& ignored) const {
+bool Fleet::CanCommunicate(Interval interval, const Node& first, const Node& second) const {
+  return !HasOutage(interval, first) && !HasOutage(interval, second) && !HasOutage(interval, first, &second);
+}
+
+bool Fleet::HasSwitchOutage(Interval interval) const {
   return std::ranges::any_of(switches, [&](const SwitchNode& node) {
-    return (std::ranges::count(ignored, node.index()) == 0 && HasOutage(interval, node)) ||
+    return HasOutage(interval, node) ||
            std::ranges::any_of(switches, [&](const SwitchNode& peer) { return HasOutage(interval, node, &peer); });
   });
 }

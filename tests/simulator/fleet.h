@@ -5,6 +5,7 @@
 
 namespace epochwall::simulator {
 
+inline constexpr size_t kSwitchCount = 5;
 // Nothing is required of a node this soon after its outage.
 inline constexpr Duration kRecoveryTime = 1500ms;
 
@@ -20,9 +21,10 @@ class Fleet {
   // `node` does not work at all or, with a `peer`, cannot exchange messages with it.
   void RecordOutage(Duration duration, const Node& node, const Node* peer = nullptr);
   bool HasOutage(Interval interval, const Node& node, const Node* peer = nullptr) const;
-  // Whether any switch but the `ignored` ones was down, or any two switches were cut off from each other.
-  bool HasSwitchOutage(Interval interval, const std::vector<size_t>& ignored = {}) const;
-  // Whether `node` could reach a relay that could obtain leases.
+  bool CanCommunicate(Interval interval, const Node& first, const Node& second) const;
+  // Whether any switch was down, or any two switches were cut off from each other.
+  bool HasSwitchOutage(Interval interval) const;
+  // Whether `node` could reach a working relay: one that reached a majority of the relays, or a controller with etcd.
   bool IsConnected(Interval interval, const SwitchNode& node) const;
 
   Network network;
@@ -32,6 +34,8 @@ class Fleet {
   std::deque<RelayNode> relays;
   std::deque<SwitchNode> switches;
   std::vector<Node*> nodes;
+  // Called with each message between two switches that the network does not lose.
+  std::function<void(size_t source, size_t target, packet::ByteSpan datagram)> observe_peer_message;
 
  private:
   using OutageKey = std::pair<const Node*, const Node*>;

@@ -11,6 +11,9 @@ namespace epochwall::simulator {
 
 class Network {
  public:
+  // Of a datagram that is not a duplicate.
+  static constexpr Duration kMaxDelay = 5ms;
+
   explicit Network(World& world) : world_(world) {}
 
   // One direction only.
@@ -30,7 +33,7 @@ class Network {
   World& world() { return world_; }
 
  private:
-  Duration DrawDelay() { return world_.random().DrawDuration(200us, 5ms); }
+  Duration DrawDelay() { return world_.random().DrawDuration(200us, kMaxDelay); }
   void DeliverAfter(Duration delay, Node& target, Action receive);
 
   World& world_;

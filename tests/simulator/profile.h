@@ -14,8 +14,11 @@ struct Profile {
   bool stresses_recovery = false;
   // Ends by denying one direction between every two VMs, which exposes each entry with a wrong orientation.
   bool probes_orientations = false;
+  // Idles for as long as a blocked TCP entry lives, and denies every connection briefly at both ends of that time.
+  bool outlasts_blocked_entries = false;
   Duration fault_period = 18s;
-  double idle_probability = 0.05;  // Of an idle period and a second fault period.
+  double idle_probability = 0.05;        // Of an idle period and a second fault period.
+  size_t max_concurrent_loss_count = 2;  // Of switches' files.
   double duplication_probability = 0.02;
   double moving_vms_probability = 0.4;  // That a run has port edits at all.
   double port_edit_probability = 0.06;
@@ -31,12 +34,18 @@ inline constexpr std::array kProfiles{
             .probes_orientations = true,
             .fault_period = 14s,
             .idle_probability = 0.1,
+            .max_concurrent_loss_count = 8,
             .duplication_probability = 0.08,
             .moving_vms_probability = 0.6,
             .port_edit_probability = 0.35,
             .max_edit_interval = 1500ms,
             .initial_flow_count = 36,
             .max_live_flow_count = 48},
+    Profile{.name = "long-idle",
+            .outlasts_blocked_entries = true,
+            .fault_period = 6s,
+            .idle_probability = 1,
+            .initial_flow_count = 24},
 };
 
 }  // namespace epochwall::simulator

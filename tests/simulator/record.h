@@ -28,6 +28,8 @@ struct Flow {
   std::optional<size_t> successor;
   // From here on the fleet may have lost every copy of the connection, which is outside the promises.
   RealTime lost_at = RealTime::max();
+  // When its copies were found out of its ends' reach, at most 100 ms apart while that lasts.
+  std::vector<RealTime> stall_times;
 };
 
 struct SentPacket {

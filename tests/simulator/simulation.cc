@@ -9,6 +9,7 @@ namespace {
 
 // Long enough for every UDP and ICMP entry to expire.
 constexpr Duration kIdlePeriod = 195s;
+constexpr Duration kBlockedTcpTimeout = 3h;
 
 class Simulation {
  public:
@@ -22,7 +23,8 @@ class Simulation {
     if (world_.random().DrawChance(world_.profile().idle_probability)) {
       traffic_.EndFlowsWithShortTimeouts();
       for (SwitchNode& node : fleet_.switches) node.SaveOldFiles();
-      RunTicks(kIdlePeriod, /*has_traffic=*/false);
+      world_.profile().outlasts_blocked_entries ? OutlastBlockedEntries()
+                                                : RunTicks(kIdlePeriod, /*has_traffic=*/false);
       if (!RunFaultPeriod()) return Fail("an edit was never acknowledged");
     }
 
@@ -46,8 +48,28 @@ class Simulation {
     }
   }
 
+  // No denial lasts as long as a blocked entry, so every established TCP connection must resume.
+  void OutlastBlockedEntries() {
+    constexpr Duration kMargin = 60s;
+    SetEveryVerdict(/*is_denied=*/true, 1s);
+    traffic_.SendFromBothEndsOfEachFlow();
+    RunTicks(1s, /*has_traffic=*/false);
+    SetEveryVerdict(/*is_denied=*/false, kBlockedTcpTimeout - kMargin);
+    SetEveryVerdict(/*is_denied=*/true, 2 * kMargin);
+    SetEveryVerdict(/*is_denied=*/false, 1s);
+  }
+
+  void SetEveryVerdict(bool is_denied, Duration idle_time) {
+    editor_.SetDenials([&](size_t, size_t) { return is_denied; });
+    RunTicks(idle_time, /*has_traffic=*/false);
+  }
+
   void ProbeOrientations() {
-    editor_.DenyOneDirectionOfEachPair();
+    const std::bitset<kSlotCount * kSlotCount> denies_upward = world_.random().DrawNumber();  // By pair.
+    editor_.SetDenials([&](size_t initiator, size_t responder) {
+      const auto [low, high] = std::minmax(initiator, responder);
+      return denies_upward[low * kSlotCount + high] == (initiator == low);
+    });
     RunTicks(kDeadline + 200ms, /*has_traffic=*/false);
     traffic_.SendFromBothEndsOfEachFlow();
   }

@@ -16,7 +16,7 @@ void SwitchNode::CreateProcess() {
   vswitch::SwitchCore::Options options{.datapath = {.cluster_id = kClusterId,
                                                     .host_id = GetHostId(),
                                                     .tunnel_address = GetTunnelAddress(),
-                                                    .keys = {{.id = 1, .secret = {1, 2, 3}}},
+                                                    .keys = {kTunnelKey},
                                                     .seed = world().random().DrawNumber(),
                                                     .max_entries = kMaxEntryCount},
                                        .relays = deployment_.relays};
@@ -67,7 +67,7 @@ void SwitchNode::ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram) {
 Instant SwitchNode::Poll() {
   const Instant deadline = core_->Poll(ReadClock());
   if (world().is_tracing()) TraceDrops();
-  for (auto& [peer, datagram] : std::exchange(datagrams_, {})) wire_->SendToPeer(*this, peer, std::move(datagram));
+  for (const auto& [peer, datagram] : std::exchange(datagrams_, {})) wire_->SendToPeer(*this, peer, datagram);
   if (start_pause_ && !deliveries_.empty()) {
     Pause(std::exchange(start_pause_, nullptr)());
   } else {

@@ -13,7 +13,7 @@ class Wire {
  public:
   virtual ~Wire() = default;
 
-  virtual void SendToPeer(SwitchNode& source, Endpoint peer, packet::Bytes datagram) = 0;
+  virtual void SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) = 0;
   virtual void DeliverToVm(SwitchNode& source, packet::ByteSpan frame) = 0;
 };
 
@@ -24,6 +24,7 @@ class SwitchNode final : public Node,
  public:
   // Every VM has this address, the hardest case for isolation.
   static constexpr Endpoint kVmAddress{0x7f000001, 9000};
+  static constexpr packet::TunnelKey kTunnelKey{.id = 1, .secret = {1, 2, 3}};
 
   SwitchNode(Deployment& deployment, size_t index);
 

@@ -141,8 +141,7 @@ void Traffic::EndFlowsWithShortTimeouts() {
     Flow& flow = record_.flows[index];
     if (flow.protocol != Protocol::kTcp) {
       flow.ended_at = std::min(flow.ended_at, world_.now());
-    } else if (!completed_handshakes.contains(index) ||
-               !editor_.history().MustAllow(flow.started_at, world_.now(), flow.vms[0], flow.vms[1])) {
+    } else if (!completed_handshakes.contains(index)) {
       // Its entry may expire, so its packets need not arrive. It keeps sending, since P3 and P4 still apply.
       flow.lost_at = std::min(flow.lost_at, world_.now());
     }
@@ -227,16 +226,17 @@ packet::Bytes Traffic::BuildPacket(const SentPacket& sent, size_t packet_index) 
       payload);
 }
 
-void Traffic::SendToPeer(SwitchNode& source, Endpoint peer, packet::Bytes datagram) {
+void Traffic::SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) {
   const auto target = std::ranges::find(fleet_.switches, peer, &SwitchNode::GetTunnelAddress);
   if (target == fleet_.switches.end()) {
     return world_.ReportViolation("P4", world_.now(), fmt::format("{} sent to {}", source.name(), peer.ToString()));
   }
   const std::optional<size_t> packet_index = FindPacketIndex(datagram);
   const bool is_sent = fleet_.network.SendDatagram(
-      source, *target, [&receiver = *target, address = source.GetTunnelAddress(), datagram = std::move(datagram)] {
+      source, *target, [&receiver = *target, address = source.GetTunnelAddress(), datagram] {
         receiver.ReceiveFromPeer(address, datagram);
       });
+  if (is_sent && !packet_index) fleet_.observe_peer_message(source.index(), target->index(), datagram);
   if (is_sent) return;
   if (packet_index) record_.sent[*packet_index].is_excused = true;
   world_.Trace("the network loses {} from {} to {}",

@@ -16,7 +16,7 @@ class Traffic final : public Wire {
   void OpenInitialFlows();
   void OpenFlowsBetweenAllVms();
   void SendFromBothEndsOfEachFlow();
-  // Ends UDP and ICMP flows. TCP flows that are in their handshake or may have been blocked leave only P2.
+  // Ends UDP and ICMP flows. TCP flows that are in their handshake leave only P2.
   void EndFlowsWithShortTimeouts();
   Record& record() { return record_; }
 
@@ -39,7 +39,7 @@ class Traffic final : public Wire {
   packet::Bytes BuildPacket(const SentPacket& sent, size_t packet_index) const;
   const Placement& GetPlacement(const VmId& vm) const { return editor_.GetPlacement(vm.tenant, vm.slot); }
 
-  void SendToPeer(SwitchNode& source, Endpoint peer, packet::Bytes datagram) override;
+  void SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) override;
   void DeliverToVm(SwitchNode& source, packet::ByteSpan frame) override;
 
   Fleet& fleet_;

@@ -8,6 +8,7 @@
 
 #include "bench/fault_injector.h"
 #include "bench/interrupt.h"
+#include "bench/machine_check.h"
 #include "bench/report.h"
 #include "bench/runner.h"
 #include "bench/temporary_cluster.h"
@@ -30,8 +31,24 @@ struct BenchOptions {
   bool keeps_policy = false;
 };
 
+struct MachineOptions {
+  std::string address;
+  std::vector<std::string> peer_addresses;
+  uint16_t port = 6080;
+  double duration_seconds = 8;
+  uint32_t batch_size = 8;
+};
+
 Instant ConvertUnixTime(double seconds) {
   return BootClock::now() + (FromSeconds(seconds) - WallClock::now().time_since_epoch());
+}
+
+Instant GetFutureStartTime(const BenchOptions& options) {
+  const Instant start_time = ConvertUnixTime(*options.start_time);
+  if (start_time < BootClock::now()) {
+    throw CommandError(ExitCode::kUsage, fmt::format("--start-time {:.0f} has passed", *options.start_time));
+  }
+  return start_time;
 }
 
 boost::json::object RunOnCluster(const workload::Scenario& scenario, const BenchOptions& options) {
@@ -70,10 +87,7 @@ void InjectFaults(const BenchOptions& options) {
   if (NeedsPacketFilter(workload)) {
     throw CommandError(ExitCode::kUsage, "across machines, CUT_OFF and ISOLATE faults need \"external\": true");
   }
-  const Instant origin = ConvertUnixTime(*options.start_time);
-  if (origin < BootClock::now()) {
-    throw CommandError(ExitCode::kUsage, fmt::format("--start-time {:.0f} has passed", *options.start_time));
-  }
+  const Instant origin = GetFutureStartTime(options);
   const auto directory = cluster::ClusterDirectory::Open(options.state_directory);
   std::vector<Fault> faults = ScheduleFaults(workload, directory);
   CatchInterrupts();
@@ -89,6 +103,21 @@ void InjectFaults(const BenchOptions& options) {
   }
 }
 
+void RunMachineCheck(const MachineOptions& machine, Instant start_time) {
+  const auto parse_address = [&](std::string_view option, const std::string& address) {
+    return Endpoint::ParseField(option, fmt::format("{}:{}", address, machine.port));
+  };
+  MachineCheckOptions options{.local = parse_address("--address", machine.address),
+                              .start_time = start_time,
+                              .duration = FromSeconds(machine.duration_seconds),
+                              .batch_size = machine.batch_size};
+  for (const std::string& address : machine.peer_addresses) options.peers.push_back(parse_address("--peers", address));
+  std::erase(options.peers, options.local);
+  if (options.peers.empty()) throw CommandError(ExitCode::kUsage, "--peers names no address other than --address");
+  CatchInterrupts();
+  fmt::print("{}\n", boost::json::serialize(CheckMachine(options)));
+}
+
 CLI::Option* AddWorkloadOption(CLI::App& command, BenchOptions& options) {
   return command.add_option("--workload", options.workload_file, "The workload file (see docs/benchmark.md)")
       ->type_name("FILE");
@@ -98,6 +127,22 @@ CLI::Option* AddStartTimeOption(CLI::App& command, BenchOptions& options) {
   return command.add_option("--start-time", options.start_time, "When the load starts, in seconds since 1970")
       ->type_name("SECONDS")
       ->check(CLI::Range(0.0, 8e9));
+}
+
+void AddMachineCommand(CLI::App& bench, const std::shared_ptr<BenchOptions>& options) {
+  const auto machine = std::make_shared<MachineOptions>();
+  CLI::App& command = *bench.add_subcommand("machine", "Measure this machine's stalls and loss; run it on all at once");
+  command.add_option("--address", machine->address, "This machine's IPv4 address")->required();
+  command.add_option("--peers", machine->peer_addresses, "The addresses of the machines that run it")->required();
+  command.add_option("--port", machine->port, "The UDP port on every machine")->capture_default_str();
+  command.add_option("--duration", machine->duration_seconds, "In seconds")
+      ->check(CLI::Range(0.1, 600.0))
+      ->capture_default_str();
+  command.add_option("--batch-size", machine->batch_size, "Requests in each millisecond")
+      ->check(CLI::Range(1, 100))
+      ->capture_default_str();
+  AddStartTimeOption(command, *options)->required();
+  command.callback([options, machine] { RunMachineCheck(*machine, GetFutureStartTime(*options)); });
 }
 
 }  // namespace
@@ -122,9 +167,12 @@ void RegisterCommands(CLI::App& app) {
   faults.add_option("--state-dir", options->state_directory, "This machine's directory")->type_name("DIR")->required();
   AddStartTimeOption(faults, *options)->required();
 
+  faults.callback([options] { InjectFaults(*options); });
+  AddMachineCommand(bench, options);
+
   bench.require_subcommand(0, 1);
-  bench.callback([options, &faults] {
-    if (faults.parsed()) return InjectFaults(*options);
+  bench.callback([options, &bench] {
+    if (!bench.get_subcommands().empty()) return;
     if (options->workload_file.empty()) throw CLI::RequiredError("--workload");
     RunBench(workload::ReadWorkload(options->workload_file), *options);
   });

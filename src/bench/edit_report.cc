@@ -17,6 +17,7 @@ using workload::kNoIndex;
 
 // An edit that the benchmark itself submits later than this was not offered as planned.
 constexpr RunTime kMaxSubmitDelay = workload::kSecond / 2;
+constexpr size_t kMinWidthForLag = 10;
 
 // All hosts' observations of one edit, as times since its submission.
 struct Enforcement {
@@ -26,6 +27,11 @@ struct Enforcement {
   uint32_t observing_host_count = 0;
   uint32_t faulted_host_count = 0;
   uint32_t slowest_host = 0;
+  std::vector<std::pair<RunTime, uint32_t>> host_latencies;  // With their hosts, ascending. Same-host probes only.
+
+  RunTime GetHostQuantile(size_t percent) const {
+    return host_latencies.empty() ? 0 : host_latencies[(host_latencies.size() - 1) * percent / 100].first;
+  }
 };
 
 std::map<uint32_t, Enforcement> MergeObservations(const RunRecord& record) {
@@ -42,12 +48,16 @@ std::map<uint32_t, Enforcement> MergeObservations(const RunRecord& record) {
       enforcement.latency_with_faults = std::max(enforcement.latency_with_faults, latency);
       ++(observation.is_faulted() ? enforcement.faulted_host_count : enforcement.observing_host_count);
       if (observation.is_faulted()) continue;
+      if (observation.has_same_host_last_old_verdict_us()) {
+        enforcement.host_latencies.emplace_back(observation.same_host_last_old_verdict_us() - edit.time, host);
+      }
       if (latency > enforcement.latency) enforcement.slowest_host = host;
       enforcement.latency = std::max(enforcement.latency, latency);
       enforcement.upper_bound =
           std::max({enforcement.upper_bound, latency, observation.first_new_verdict_us() - edit.time});
     }
   }
+  for (auto& [index, enforcement] : enforcements) std::ranges::sort(enforcement.host_latencies);
   return enforcements;
 }
 
@@ -128,6 +138,18 @@ json::object DescribeEdits(const RunRecord& record, std::vector<std::string>& fa
           {"acknowledgement_by_period_and_tenant", SummarizeNested(by_period)}};
 }
 
+// How much later than an edit's median host each machine's hosts enforced it. That leaves out the commit.
+json::object DescribeMachineLags(const RunRecord& record, const std::map<uint32_t, Enforcement>& enforcements) {
+  TimesByKey lags;
+  for (const auto& [index, enforcement] : enforcements) {
+    if (enforcement.host_latencies.size() < kMinWidthForLag) continue;
+    for (const auto& [latency, host] : enforcement.host_latencies) {
+      lags[record.hosts[host].machine].push_back(latency - enforcement.GetHostQuantile(50));
+    }
+  }
+  return SummarizeEach(lags);
+}
+
 json::object DescribeEnforcement(const RunRecord& record, const std::map<uint32_t, Enforcement>& enforcements) {
   const proto::Workload& workload = *record.scenario.workload;
   const PeriodClassifier classifier(workload);
@@ -141,6 +163,8 @@ json::object DescribeEnforcement(const RunRecord& record, const std::map<uint32_
     if (enforcement.observing_host_count == 0) continue;
     times["last_old_verdict"].push_back(enforcement.latency);
     times["first_new_verdict"].push_back(enforcement.upper_bound);
+    times["median_host"].push_back(enforcement.GetHostQuantile(50));
+    times["same_host_probes"].push_back(enforcement.GetHostQuantile(100));
     times[edit.is_deny ? "deny" : "allow"].push_back(enforcement.latency);
     by_period[classifier.GetPeriod(edit.time)][GetTenantClass(record, edit)].push_back(enforcement.latency);
     samples.push_back({{"submit_s", ConvertToSeconds(edit.time)},
@@ -151,12 +175,16 @@ json::object DescribeEnforcement(const RunRecord& record, const std::map<uint32_
                        {"acknowledgement_ms", ConvertToMilliseconds(record.outcomes[index].response_time - edit.time)},
                        {"last_old_verdict_ms", ConvertToMilliseconds(enforcement.latency)},
                        {"first_new_verdict_ms", ConvertToMilliseconds(enforcement.upper_bound)},
+                       {"fastest_host_ms", ConvertToMilliseconds(enforcement.GetHostQuantile(0))},
+                       {"median_host_ms", ConvertToMilliseconds(enforcement.GetHostQuantile(50))},
+                       {"p90_host_ms", ConvertToMilliseconds(enforcement.GetHostQuantile(90))},
                        {"slowest_host", enforcement.slowest_host}});
   }
   return {{"probe_interval_ms", workload.edits().probe_interval_ms()},
           {"probe_interval_growth", workload.edits().probe_interval_growth()},
           {"by_width", SummarizeNested(by_width)},
           {"by_period_and_tenant", SummarizeNested(by_period)},
+          {"lag_by_machine", DescribeMachineLags(record, enforcements)},
           {"samples", std::move(samples)}};
 }
 

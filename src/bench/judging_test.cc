@@ -12,6 +12,7 @@
 #include "bench/host_fleet.h"
 #include "bench/host_plans.h"
 #include "bench/report.h"
+#include "bench/switch_counters.h"
 #include "host/packet_judge.h"
 #include "host/traffic_scheduler.h"
 #include "workload/spec.h"
@@ -238,6 +239,30 @@ TEST_F(JudgingTest, OneLostPacketViolatesP2) {
               ElementsAre("allowed_packet_lost"));
   EXPECT_EQ(GetFigure("/violations/P2"), 1);
   EXPECT_EQ(report_.at("passed"), false);
+}
+
+TEST_F(JudgingTest, LossBetweenCleanSwitchesIsLocatedAndStillViolatesP2) {
+  for (size_t index = 0; index < record_.hosts.size(); ++index) {
+    record_.hosts[index].machine = std::to_string(index);
+    record_.hosts[index].switch_counters = {{"drops.policy_denied", 5}};
+    record_.hosts[index].are_switch_counters_complete = true;
+  }
+  uint32_t receiver = 0;
+  const auto lose_packet = [&](Delivery& delivery) {
+    delivery.is_delivered = false;
+    receiver = scenario_.vms[delivery.receiver_vm].host;
+  };
+  EXPECT_THAT(Run(ChangeOnePacket(lose_packet)), ElementsAre("allowed_packet_lost"));
+  EXPECT_EQ(report_.at_pointer("/losses/0/to").as_string(), std::to_string(receiver));
+  EXPECT_EQ(GetFigure("/losses/0/between_clean_switches"), 1);
+  EXPECT_NEAR(GetFigure("/losses/0/first_s"), 3, 0.1);
+  EXPECT_EQ(GetFigure("/machines/" + std::to_string(receiver) + "/lost_to_count"), 1);
+
+  record_.hosts[receiver].switch_counters =
+      ParseSwitchCounters("# HELP\nepochwall_switch_drops_total{reason=\"lease_expired\"} 1\n");
+  report_ = BuildReport(record_);
+  EXPECT_EQ(GetFigure("/losses/0/between_clean_switches"), 0);
+  EXPECT_THAT(FormatSummary(report_.as_object()), HasSubstr(R"(drops {"drops.lease_expired":1})"));
 }
 
 TEST_F(JudgingTest, LossAtAnOverflowedHostFailsTheRunWithoutBlamingTheNetwork) {

@@ -153,6 +153,7 @@ json::object BuildReport(const RunRecord& record) {
   report["faults"] = DescribeFaults(record, failures);
   AddEditSections(record, report, failures);
   AddTrafficSections(record, report, failures);
+  AddLossSections(record, report);
   report["passed"] = failures.empty();
   report["failures"] = json::array(failures.begin(), failures.end());
   return report;

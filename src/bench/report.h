@@ -17,6 +17,7 @@ std::string FormatSummary(const boost::json::object& report);
 // The parts of BuildReport. They append to `failures` what keeps the run from passing.
 void AddEditSections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
 void AddTrafficSections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
+void AddLossSections(const RunRecord& record, boost::json::object& report);
 
 inline double ConvertToMilliseconds(RunTime time) { return static_cast<double>(time) / 1e3; }
 inline double ConvertToSeconds(RunTime time) { return static_cast<double>(time) / 1e6; }

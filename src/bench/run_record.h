@@ -6,6 +6,7 @@
 
 #include "bench/edit_driver.h"
 #include "bench/fault_schedule.h"
+#include "workload/machine_counters.h"
 #include "workload/verdict_timeline.h"
 #include "workload/violation_log.h"
 
@@ -18,6 +19,8 @@ struct HostRecord {
   proto::HostFindings findings;
   Duration clock_error{};
   uint64_t connection_count = 0;
+  workload::CounterMap switch_counters;       // During the run, or since its restart.
+  bool are_switch_counters_complete = false;  // Its switch answered before and after the run, and was not restarted.
 };
 
 struct RunRecord {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <set>
 
 #include "absl/cleanup/cleanup.h"
 #include "bench/edit_checks.h"
@@ -15,6 +16,7 @@
 #include "bench/report.h"
 #include "bench/resource_usage.h"
 #include "bench/slow_clients.h"
+#include "bench/switch_counters.h"
 #include "cluster/node_process.h"
 #include "common/command_error.h"
 #include "common/crypto.h"
@@ -35,19 +37,23 @@ constexpr Duration kPreparationTime = 15s;
 constexpr Duration kSettleTimeout = 200s;
 constexpr size_t kMaxListedHostCount = 3;
 
-cluster::NodeList FindHosts(const cluster::ClusterDirectory& directory, uint32_t host_count) {
+// Returns the node of `role` for each host.
+cluster::NodeList FindNodes(const cluster::ClusterDirectory& directory, const char* role,
+                            std::string (*get_name)(uint32_t), uint32_t host_count) {
   std::map<std::string, const cluster::Node*> nodes_by_name;
-  for (const cluster::Node* node : directory.GetNodes(cluster::kHostRole)) nodes_by_name[node->name()] = node;
-  cluster::NodeList hosts;
+  for (const cluster::Node* node : directory.GetNodes(role)) nodes_by_name[node->name()] = node;
+  cluster::NodeList nodes;
   for (uint32_t host = 0; host < host_count; ++host) {
-    const auto entry = nodes_by_name.find(GetHostName(host));
+    const auto entry = nodes_by_name.find(get_name(host));
     if (entry == nodes_by_name.end()) {
-      throw CommandError(ExitCode::kUsage, fmt::format("host_count is {}, but the cluster has no simulated host {}",
-                                                       host_count, GetHostName(host)));
+      throw CommandError(
+          ExitCode::kUsage,
+          fmt::format("host_count is {}, but the cluster has no {}{}", host_count,
+                      role == std::string_view(cluster::kHostRole) ? "simulated host " : "", get_name(host)));
     }
-    hosts.push_back(entry->second);
+    nodes.push_back(entry->second);
   }
-  return hosts;
+  return nodes;
 }
 
 class Runner {
@@ -58,7 +64,9 @@ class Runner {
         options_(options),
         api_(loop_, directory, {}),
         deployment_{scenario, static_cast<uint32_t>(GenerateRandomNumber() | 1),
-                    FindHosts(directory, workload_.host_count()), directory.ReadAdminToken()},
+                    FindNodes(directory, cluster::kHostRole, GetHostName, workload_.host_count()),
+                    directory.ReadAdminToken()},
+        switches_(FindNodes(directory, cluster::kSwitchRole, GetSwitchName, workload_.host_count())),
         planner_(scenario),
         fleet_(loop_, directory, deployment_.hosts, deployment_.run_id),
         policy_(scenario),
@@ -160,6 +168,7 @@ class Runner {
   }
 
   void OfferLoad() {
+    const SwitchSamples first_counters = SampleSwitchCounters(switches_);
     if (options_.start_time) {
       PrintProgress(
           fmt::format("Waiting {:.0f} s for --start-time", ToSeconds(*options_.start_time - BootClock::now())));
@@ -187,6 +196,7 @@ class Runner {
     SleepFor(origin + ToDuration(planner_.end_time()) - BootClock::now());
     WaitUntil(loop_, [&] { return edits.IsFinished() && injector.IsFinished(); }, kSettleTimeout);
     WaitForQuietHosts();
+    RecordSwitchCounters(first_counters, SampleSwitchCounters(switches_));
     record_.outcomes = edits.TakeOutcomes();
     record_.resources = SummarizeResources(nodes, first_sample.get(), last_sample.get(), workload_.duration_s());
   }
@@ -212,6 +222,21 @@ class Runner {
       const HostFleet::Progress progress = fleet_.GetProgress();
       if (progress.sent_count == last.sent_count && progress.received_count == last.received_count) return;
       last = progress;
+    }
+  }
+
+  void RecordSwitchCounters(const SwitchSamples& first, const SwitchSamples& last) {
+    std::set<const cluster::Node*> restarted_nodes;
+    for (const Fault& fault : record_.faults) {
+      if (fault.IsPartition() || fault.spec->type() == proto::WorkloadFault::PAUSE) continue;
+      restarted_nodes.insert(fault.nodes.begin(), fault.nodes.end());
+    }
+    for (size_t index = 0; index < switches_.size(); ++index) {
+      HostRecord& host = record_.hosts[index];
+      host.switch_counters = last[index].value_or(workload::CounterMap());
+      if (!first[index] || !last[index] || restarted_nodes.contains(switches_[index])) continue;
+      host.switch_counters = workload::SubtractCounters(*last[index], *first[index]);
+      host.are_switch_counters_complete = true;
     }
   }
 
@@ -272,6 +297,7 @@ class Runner {
   EventLoop loop_;
   ApiClient api_;
   Deployment deployment_;
+  cluster::NodeList switches_;
   HostPlanner planner_;
   HostFleet fleet_;
   workload::ReferencePolicy policy_;

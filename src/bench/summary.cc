@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/json/serialize.hpp>
 
 #include "bench/report.h"
 
@@ -121,6 +122,44 @@ std::string FormatWorstHosts(const json::array& entries) {
   return text;
 }
 
+std::string FormatLosses(const json::value& report) {
+  const json::array& losses = report.at("losses").as_array();
+  if (losses.empty()) return "";
+  std::string text = "Losses (clean: neither switch was restarted or dropped a packet except by policy)\n";
+  for (size_t index = 0; index < std::min(losses.size(), kWorstHostCount); ++index) {
+    const json::value& loss = losses[index];
+    text += FormatLine(
+        loss.at("from").as_string(),
+        fmt::format("to {}: {} from {:.1f} to {:.1f} s, {} between clean switches; drops {}",
+                    loss.at("to").as_string().c_str(), FormatCount(loss, "/lost_count"), GetNumber(loss, "/first_s"),
+                    GetNumber(loss, "/last_s"), FormatCount(loss, "/between_clean_switches"),
+                    json::serialize(loss.at("unexpected_drops"))));
+  }
+  return text;
+}
+
+std::string FormatWorstMachines(const json::value& report) {
+  const json::object& machines = report.at("machines").as_object();
+  const json::object& lags = report.at_pointer("/enforcement/lag_by_machine").as_object();
+  if (machines.size() < 2) return "";
+  std::vector<std::tuple<double, double, std::string>> ranks;
+  for (const auto& [name, machine] : machines) {
+    ranks.emplace_back(GetNumber(machine, "/lost_from_count") + GetNumber(machine, "/lost_to_count"),
+                       lags.contains(name) ? GetNumber(lags.at(name), "/p99_ms") : 0, name);
+  }
+  std::ranges::sort(ranks, std::greater());
+  ranks.resize(std::min(ranks.size(), kWorstHostCount));
+  std::string text = "Worst machines (lag: enforcement after the median host's)\n";
+  for (const auto& [lost_count, lag, name] : ranks) {
+    const json::value& machine = machines.at(name);
+    text += FormatLine(
+        name, fmt::format("{} lost, lag p99 {:.1f} ms, CPU {:.0f}% busy and {:.1f}% stolen, {} interface drops",
+                          FormatCount(lost_count), lag, 100 * GetNumber(machine, "/busy_share"),
+                          100 * GetNumber(machine, "/stolen_share"), FormatCount(machine, "/interface_drops")));
+  }
+  return text;
+}
+
 std::string FormatFaults(const json::array& faults) {
   if (faults.empty()) return "";
   std::string text = "Faults (recovery: from the end of the fault to the last lost packet)\n";
@@ -177,8 +216,9 @@ std::string FormatVerdict(const json::value& report) {
 std::string FormatSummary(const json::object& report) {
   const json::value root(report);
   return FormatLoad(root) + FormatEnforcement(root) + FormatLatency(root) +
-         FormatWorstHosts(root.at("hosts").as_array()) + FormatFaults(root.at("faults").as_array()) +
-         FormatResources(root.at("resources").as_object()) + FormatVerdict(root);
+         FormatWorstHosts(root.at("hosts").as_array()) + FormatWorstMachines(root) + FormatLosses(root) +
+         FormatFaults(root.at("faults").as_array()) + FormatResources(root.at("resources").as_object()) +
+         FormatVerdict(root);
 }
 
 }  // namespace epochwall::bench

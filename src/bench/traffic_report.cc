@@ -137,7 +137,9 @@ json::object DescribeSocketDrops(const RunRecord& record, std::vector<std::strin
     host_drop_count += host.receipts->socket_drop_count();
     send_error_count += host.receipts->send_error_count();
     uint64_t& machine_count = drop_counts_by_machine[host.machine];
-    machine_count = std::max(machine_count, host.receipts->machine_socket_drop_count());
+    const auto& counters = host.receipts->machine_counters();
+    const auto overflows = counters.find(workload::kUdpReceiveOverflows);
+    if (overflows != counters.end()) machine_count = std::max(machine_count, overflows->second);
   }
   uint64_t total_count = 0;
   for (const auto& [machine, count] : drop_counts_by_machine) total_count += count;

@@ -95,9 +95,16 @@ void HostService::LoadPlan(proto::HostPlan plan) {
 void HostService::SetOrigin(Instant origin) {
   run_->origin = origin;
   if (std::exchange(run_->is_started, true)) return;
-  run_->initial_drop_count = socket_.GetDropCount();
-  run_->initial_machine_drop_count = ReadMachineDropCount();
+  run_->initial_counters = ReadCounters();
+  run_->initial_machine_counters = workload::ReadMachineCounters();
   HandleTimer();
+}
+
+workload::CounterMap HostService::ReadCounters() const {
+  return {{"sent", run_->stack.sent_count()},
+          {"received", run_->stack.received_count()},
+          {"socket_drops", socket_.GetDropCount()},
+          {"send_errors", socket_.send_error_count()}};
 }
 
 proto::HostReceipts HostService::StopRun() {
@@ -107,9 +114,14 @@ proto::HostReceipts HostService::StopRun() {
   timer_.Cancel();
   WatchSocket(true);
   proto::HostReceipts receipts = ListReceipts(run_->stack);
-  receipts.set_socket_drop_count(socket_.GetDropCount() - run_->initial_drop_count);
-  receipts.set_machine_socket_drop_count(ReadMachineDropCount() - run_->initial_machine_drop_count);
-  receipts.set_send_error_count(socket_.send_error_count());
+  const workload::CounterMap counters = workload::SubtractCounters(ReadCounters(), run_->initial_counters);
+  receipts.set_sent_count(counters.at("sent"));
+  receipts.set_received_count(counters.at("received"));
+  receipts.set_socket_drop_count(counters.at("socket_drops"));
+  receipts.set_send_error_count(counters.at("send_errors"));
+  const workload::CounterMap machine_counters =
+      workload::SubtractCounters(workload::ReadMachineCounters(), run_->initial_machine_counters);
+  receipts.mutable_machine_counters()->insert(machine_counters.begin(), machine_counters.end());
   return receipts;
 }
 

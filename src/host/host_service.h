@@ -9,6 +9,7 @@
 #include "common/message_link.h"
 #include "host/traffic_scheduler.h"
 #include "host/vm_link_socket.h"
+#include "workload/machine_counters.h"
 
 namespace epochwall::host {
 
@@ -27,8 +28,8 @@ class HostService : private PacketSink {
     Instant origin = BootClock::now();  // Until the run has started, the time of loading.
     bool is_started = false;
     bool is_stopped = false;
-    uint64_t initial_drop_count = 0;
-    uint64_t initial_machine_drop_count = 0;
+    workload::CounterMap initial_counters;
+    workload::CounterMap initial_machine_counters;
   };
 
   void Send(uint64_t port_number, const VmPacket& packet) override;
@@ -39,6 +40,7 @@ class HostService : private PacketSink {
   void HandleRequest(proto::HostRequest& request, proto::HostResponse& response);
   void LoadPlan(proto::HostPlan plan);
   void SetOrigin(Instant origin);
+  workload::CounterMap ReadCounters() const;
   proto::HostReceipts StopRun();
   proto::HostFindings JudgeRun(const proto::HostExpectations& expectations) const;
 

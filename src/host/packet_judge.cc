@@ -32,9 +32,11 @@ struct Totals {
   std::map<std::pair<uint32_t, bool>, proto::HostFindings::Observation> observations;  // By edit and is_faulted.
   std::map<uint32_t, RunTime> last_loss_by_fault;
   std::map<uint32_t, uint64_t> loss_count_by_bundle;
+  std::map<uint32_t, proto::TimeWindow> loss_window_by_bundle;
   uint64_t must_deliver_count = 0;
   uint64_t must_drop_count = 0;
   uint64_t must_refuse_count = 0;
+  uint64_t deniable_loss_count = 0;  // Not delivered while a deny was possible.
   uint64_t excused_loss_count = 0;
   uint64_t host_overflow_loss_count = 0;
 };
@@ -118,6 +120,8 @@ class BundleJudge {
       Phase& phase = FindPhase(time);
       if (is_received[sequence]) phase.first_delivered_send = std::min(phase.first_delivered_send, time);
       totals_.must_refuse_count += !is_from_server && IsRefused(time);
+      const bool is_changing = time < phase.certain_begin || time >= phase.end - kInFlightTime;
+      totals_.deniable_loss_count += !is_received[sequence] && (!phase.is_allowed || is_changing);
       if (time >= phase.end - kInFlightTime) continue;
       // A loss during a later fault says nothing about how long an allow took.
       const bool is_fault_loss = phase.is_allowed && !is_received[sequence] && FindExcuse(time);
@@ -144,6 +148,9 @@ class BundleJudge {
     }
     ++totals_.must_deliver_count;
     ++totals_.loss_count_by_bundle[bundle_.id];
+    proto::TimeWindow& window =
+        totals_.loss_window_by_bundle.try_emplace(bundle_.id, workload::MakeWindow(time, time)).first->second;
+    window = workload::MakeWindow(std::min(window.begin_us(), time), std::max(window.end_us(), time));
     if (expectation_.is_receiver_overflowed()) {
       ++totals_.host_overflow_loss_count;
       return;
@@ -163,6 +170,7 @@ class BundleJudge {
     const RunTime last_old = phase.is_allowed ? phase.last_old_verdict_send : phase.last_old_verdict;
     observation.set_last_old_verdict_us(std::max({observation.last_old_verdict_us(), last_old, phase.begin}));
     if (!bundle_.pattern->has_probe_set() || expectation_.receipts_size() < 2) return;
+    observation.set_same_host_last_old_verdict_us(std::max(last_old, phase.begin));
 
     RunTime first_new = kEndOfTime;
     for (const BundleEnd& end : bundle_.ends) {
@@ -213,9 +221,12 @@ proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpec
   findings.mutable_last_loss_us_by_fault()->insert(totals.last_loss_by_fault.begin(), totals.last_loss_by_fault.end());
   findings.mutable_loss_count_by_bundle()->insert(totals.loss_count_by_bundle.begin(),
                                                   totals.loss_count_by_bundle.end());
+  findings.mutable_loss_window_by_bundle()->insert(totals.loss_window_by_bundle.begin(),
+                                                   totals.loss_window_by_bundle.end());
   findings.mutable_counters()->insert({{"must_deliver", totals.must_deliver_count},
                                        {"must_drop", totals.must_drop_count},
                                        {"must_refuse", totals.must_refuse_count},
+                                       {"lost_while_deniable", totals.deniable_loss_count},
                                        {"lost_in_fault_windows", totals.excused_loss_count},
                                        {"lost_at_overflowed_hosts", totals.host_overflow_loss_count},
                                        {"duplicated", stack.duplicate_count()}});

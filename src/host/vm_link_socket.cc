@@ -8,8 +8,6 @@
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
-#include "absl/strings/str_split.h"
-
 namespace epochwall::host {
 namespace {
 
@@ -150,16 +148,6 @@ uint64_t VmLinkSocket::GetDropCount() const {
   if (getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &length) != 0)
     ThrowSystemError("read SO_MEMINFO");
   return values[SK_MEMINFO_DROPS];
-}
-
-uint64_t ReadMachineDropCount() {
-  // The file has two "Udp:" lines: the names, then the values.
-  const std::string contents = ReadFile("/proc/net/snmp");
-  std::vector<std::vector<std::string>> rows;
-  for (const absl::string_view line : absl::StrSplit(contents, '\n')) {
-    if (line.substr(0, 4) == "Udp:") rows.push_back(absl::StrSplit(line, ' '));
-  }
-  return std::stoull(rows.at(1).at(std::ranges::find(rows.at(0), "RcvbufErrors") - rows[0].begin()));
 }
 
 }  // namespace epochwall::host

@@ -41,7 +41,4 @@ class VmLinkSocket {
   uint64_t send_error_count_ = 0;
 };
 
-// Datagrams that the kernel dropped because any UDP socket in this network namespace had a full receive buffer.
-uint64_t ReadMachineDropCount();
-
 }  // namespace epochwall::host

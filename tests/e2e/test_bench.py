@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -71,6 +72,25 @@ def test_passes_with_faults_and_reports_figures(tmp_path: Path) -> None:
     assert packets["must_deliver"] > 2000 and packets["must_drop"] > 50 and packets["lost_in_fault_windows"] > 0
     assert [fault["node_count"] for fault in report["faults"]] == [1, 1]
     assert {"etcd", "controller", "relay", "switch", "host"} <= set(report["resources"])
+    [machine] = report["machines"].values()
+    assert machine["restarted_switch_count"] == 1
+    assert machine["missing_before_switches"] == machine["missing_after_switches"] == 0 < machine["vm_sent_count"]
+
+
+def test_machine_check_counts_requests_to_a_silent_peer_as_lost() -> None:
+    prefix = f"127.255.{os.getpid() % 256}"
+    start_time = time.time() + 3
+
+    def check_machine(address: str, *peers: str) -> Json:
+        result = run_epochwall("bench", "machine", "--address", address, "--peers", *peers, "--duration", 0.2,
+                               "--batch-size", 2, "--start-time", start_time)
+        return json.loads(result.stdout)
+
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(check_machine, f"{prefix}.1", f"{prefix}.1", f"{prefix}.2")
+        second = pool.submit(check_machine, f"{prefix}.2", f"{prefix}.1", f"{prefix}.3")
+    assert (first.result()["lost_count"], first.result()["round_trip"]["count"]) == (0, 400)
+    assert (second.result()["lost_count"], second.result()["round_trip"]["count"]) == (200, 200)
 
 
 @needs_root

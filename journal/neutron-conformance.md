@@ -37,8 +37,9 @@ A policy file refuses `0` for the same reason: applying an unchanged file must n
 | a subnet's update left its network's revision | it advances |
 | the broadcast MAC address was accepted, and a null one ignored | refused; generated |
 
-Two faults were our own. A rollback could disable port security on a port with address pairs, after which every update of
-the port, a migration included, got a 409. And `addresses:` or `rules:` with no value, as in a truncated policy file, emptied
+Three faults were our own. A rollback could disable port security on a port with address pairs, after which every update of
+the port, a migration included, got a 409. A deleted resource that a rollback restored repeated a revision number, so a
+stale `If-Match` held (found by reading; a unit test covers it). And `addresses:` or `rules:` with no value, as in a truncated policy file, emptied
 the group although the manual called it an error.
 
 These agreed: protocol names, port and ICMP ranges, ethertype conflicts, default rules, address group normalization and

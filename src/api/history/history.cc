@@ -66,8 +66,10 @@ void MergeChange(proto::ResourceChange& change, NetChanges& net_changes, std::ma
   for (const IpPrefix& member : DecodePage(change.added_members())) ++balances[number][member];
   for (const IpPrefix& member : DecodePage(change.removed_members())) --balances[number][member];
   const auto [entry, is_first] = net_changes.try_emplace(number);
-  if (is_first) entry->second.set_allocated_before(change.release_before());
-  entry->second.set_allocated_after(change.release_after());
+  NetChange& net = entry->second;
+  net.highest_revision = std::max<uint64_t>(net.highest_revision, GetSubject(change).revision_number());
+  if (is_first) net.change.set_allocated_before(change.release_before());
+  net.change.set_allocated_after(change.release_after());
 }
 
 }  // namespace
@@ -104,13 +106,13 @@ NetChanges MergeHistory(const RowStore& store, uint64_t project, Epoch from, Epo
     for (proto::ResourceChange& change : *entry.mutable_changes()) MergeChange(change, net_changes, balances);
   }
   for (const auto& [number, balance] : balances) {
-    proto::ResourceChange& change = net_changes[number];
+    proto::ResourceChange& change = net_changes[number].change;
     for (const auto& [member, count] : balance) {
       if (count > 0) *change.mutable_added_members() += EncodePage({&member, 1});
       if (count < 0) *change.mutable_removed_members() += EncodePage({&member, 1});
     }
   }
-  std::erase_if(net_changes, [](const auto& entry) { return !IsSubstantive(entry.second); });
+  std::erase_if(net_changes, [](const auto& entry) { return !IsSubstantive(entry.second.change); });
   return net_changes;
 }
 
@@ -165,8 +167,8 @@ std::string ReadDiff(const View& view, const Call& call, Epoch head) {
   CheckEpochExists("to", to, head);
   CheckEpochExists("from", *from, to);
   json::array changes;
-  for (const auto& [number, change] : MergeHistory(view.GetStore(), project, *from, to, "from")) {
-    changes.push_back(RenderChange(change));
+  for (const auto& [number, net] : MergeHistory(view.GetStore(), project, *from, to, "from")) {
+    changes.push_back(RenderChange(net.change));
   }
   json::object body = {{"from", *from}, {"to", to}};
   body["changes"] = std::move(changes);

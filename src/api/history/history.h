@@ -10,8 +10,12 @@
 
 namespace epochwall::api {
 
-// From a resource's number to its net change.
-using NetChanges = std::map<uint64_t, proto::ResourceChange>;
+struct NetChange {
+  proto::ResourceChange change;
+  uint64_t highest_revision = 0;  // Including the revisions in between, which `change` does not show.
+};
+// By the resource's number.
+using NetChanges = std::map<uint64_t, NetChange>;
 
 // Adds an entry for each changed project and for the caller's, and expires old entries.
 void RecordHistory(Edit& edit, const Call& call, std::vector<proto::ResourceChange> changes);

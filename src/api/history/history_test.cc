@@ -73,6 +73,16 @@ TEST_F(HistoryTest, RollbackRestoresGroupsRulesAndMembershipsAndCanItselfBeRolle
   EXPECT_EQ(ExportTenant(), bad_policy);
 }
 
+TEST_F(HistoryTest, ARestoredResourceRepeatsNoRevision) {
+  Create("address_group", R"("id": "$5")");
+  const Epoch created = GetHead();
+  Call(R"(PUT /v2.0/address-groups/$5/add_addresses {"addresses": ["10.0.0.1"]})");
+  Call("DELETE /v2.0/address-groups/$5");
+  EXPECT_EQ(RollBack(created).status, 200);
+  EXPECT_EQ(Send("DELETE /v2.0/address-groups/$5", {{"if-match", "revision_number=2"}}).status, 412);
+  EXPECT_EQ(Send("DELETE /v2.0/address-groups/$5", {{"if-match", "revision_number=3"}}).status, 204);
+}
+
 TEST_F(HistoryTest, RollbackRefusesWhatItCannotRestore) {
   Call(admin_, FormatCreate("address_group", R"("id": "$5", "shared": true)"));
   Call(FormatRule(R"("id": "$20", "remote_address_group_id": "$5")"));

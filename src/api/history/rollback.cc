@@ -38,7 +38,8 @@ bool HaveSameMemberships(const proto::PortResource& left, const proto::PortResou
                             &proto::Reference::number);
 }
 
-void RestoreResource(Edit& edit, const proto::ResourceChange& change) {
+void RestoreResource(Edit& edit, const NetChange& net) {
+  const proto::ResourceChange& change = net.change;
   const uint64_t number = GetSubject(change).number();
   ChangeMembers(edit, GetSubject(change), DecodePage(change.added_members()), false);
   ChangeMembers(edit, GetSubject(change), DecodePage(change.removed_members()), true);
@@ -47,15 +48,17 @@ void RestoreResource(Edit& edit, const proto::ResourceChange& change) {
     return;
   }
   Resource restored = change.before();
-  if (const auto current = edit.GetStore().FindResource(number))
-    restored.set_revision_number(current->revision_number());
+  // A revision never repeats, even after a deletion: an old If-Match would hold for other contents.
+  const auto current = edit.GetStore().FindResource(number);
+  restored.set_revision_number(current ? current->revision_number() : net.highest_revision);
   edit.Put(restored);
 }
 
 // Returns false if the change is of a kind that a rollback leaves alone.
-bool RevertChange(Edit& edit, const proto::ResourceChange& change) {
+bool RevertChange(Edit& edit, const NetChange& net) {
+  const proto::ResourceChange& change = net.change;
   if (IsRestorable(GetSubject(change))) {
-    RestoreResource(edit, change);
+    RestoreResource(edit, net);
     return true;
   }
   if (!change.before().has_port() || !change.has_after()) return false;
@@ -106,12 +109,12 @@ proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
   CheckEpochExists("epoch", target, head);
 
   const NetChanges changes = MergeHistory(edit.GetStore(), project, target, head, "epoch");
-  if (const auto own = changes.find(project); own != changes.end() && !own->second.has_before()) {
+  if (const auto own = changes.find(project); own != changes.end() && !own->second.change.has_before()) {
     ThrowInvalidInput("epoch", std::to_string(target), "is before the project was created");
   }
   std::vector<const proto::ResourceChange*> reverted;
-  for (const auto& [number, change] : changes) {
-    if (RevertChange(edit, change)) reverted.push_back(&change);
+  for (const auto& [number, net] : changes) {
+    if (RevertChange(edit, net)) reverted.push_back(&net.change);
   }
   json::array summaries;
   for (const proto::ResourceChange* change : reverted) {

@@ -4,7 +4,7 @@
 
 #include "common/command_error.h"
 #include "common/crypto.h"
-#include "sequencer/replica.h"
+#include "sequencer/catalog_replica.h"
 
 namespace epochwall::backup {
 namespace {
@@ -73,7 +73,7 @@ proto::Backup DecodeBackup(std::string_view bytes) {
 
 proto::Backup StoreArchiver::CreateBackup() {
   constexpr int kMaxRestartCount = 5;  // A load starts again if the controller trims what it is reading.
-  sequencer::Replica replica(cluster_id_, MakeCatalogOptions());
+  sequencer::CatalogReplica replica(cluster_id_, MakeCatalogOptions());
   replica.ConsumeCurrentHead(WriteAndWait({}));
   const Epoch min_epoch = replica.head().fields.epoch();
   for (int restart_count = 0; !replica.IsLoaded() || replica.position().epoch < min_epoch;) {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/files.h"
-#include "sequencer/memory_store.h"
+#include "sequencer/testing/memory_store.h"
 
 namespace epochwall::backup {
 namespace {

@@ -31,10 +31,7 @@ void CheckpointLoader::ConsumeValues(const std::vector<KeyValue>& values) {
 
 void CheckpointLoader::ConsumeEntry(const KeyValue& entry) {
   kLogEntries.CheckKey(entry, next_entry_index_++);
-  for (replication::SealedRecord& sealed : ParseLogEntry(entry)) {
-    if (position_ && !sealed.Follows(*position_)) {
-      throw StoreError(fmt::format("etcd key {} does not follow epoch {}", entry.key, position_->epoch));
-    }
+  for (replication::SealedRecord& sealed : ParseLogEntry(entry, position_)) {
     position_ = sealed.position;
     for (proto::RowChange& row : *sealed.record.mutable_rows()) {
       changed_rows_[row.key()] = row.has_value() ? std::optional(std::move(*row.mutable_value())) : std::nullopt;

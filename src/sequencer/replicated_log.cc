@@ -12,15 +12,8 @@ namespace {
 constexpr size_t kMaxBatchBytes = size_t{256} << 10;
 // During a slower write, requests stay in the queue too: from there they can move to a successor without a doubt.
 constexpr Duration kStalledWriteTimeout = 100ms;
-constexpr Duration kCommitTimeout = 5s;
 constexpr uint64_t kMaxHealthyLagEntryCount = 500;
 constexpr Duration kStoreSilenceTimeout = 2s;
-// Relays report every 100 ms. The delay lets their messages catch up after a pause of this process.
-constexpr Duration kRelaySilenceTimeout = 250ms;
-constexpr Duration kTakeoverDelay = 200ms;
-// If the predecessor could not reach the relays either, they are probably down, and a takeover helps little.
-constexpr Duration kRepeatedTakeoverDelay = 2s;
-constexpr Duration kRelayConnectTimeout = 500ms;
 
 uint64_t DeriveWriteIdBase(const std::string& random_seed) {
   uint64_t base = 0;
@@ -45,11 +38,10 @@ std::vector<proto::Relay> ListRelays(const proto::RelaySet& set) { return {set.r
 ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replication::LinkTransport& transport)
     : cluster_id_(options.cluster_id),
       controller_name_(options.controller_name),
-      is_controller_silent_(options.is_controller_silent),
-      store_(store),
       replica_(options.cluster_id, options.catalog),
       replicator_({options.cluster_id, ListRelays(options.catalog.initial_relays)}, transport, *this),
       checkpointer_(options.checkpoint),
+      standby_(options.controller_name, options.is_controller_silent, store, store_health_, replica_, replicator_),
       pipeline_(store, *this, options.max_outstanding_writes),
       write_id_base_(DeriveWriteIdBase(options.catalog.random_seed)) {}
 
@@ -77,31 +69,32 @@ std::string ReplicatedLog::Append(Instant now, proto::LogRecord record) {
 }
 
 void ReplicatedLog::AwaitCommit(Instant now, CommitCallback callback) {
-  waiters_.push_back({replica_.catalog().GetHeadEpoch(), started_write_count_ + 1, now, std::move(callback)});
+  waiters_.Add(now, replica_.catalog().GetHeadEpoch(), started_write_count_ + 1, std::move(callback));
 }
 
 void ReplicatedLog::HandleRelayMessage(Instant now, replication::LinkId link, std::string_view message) {
-  relay_message_times_[link] = now;
+  relay_monitor_.NoteMessage(now, link);
   replicator_.HandleMessage(now, link, message);
 }
 
 Instant ReplicatedLog::Poll(Instant now) {
   const Instant replicator_deadline = replicator_.Poll(now);
-  Instant deadline = std::min(replicator_deadline, is_active_ ? PollActive(now) : PollStandby(now));
-  while (!waiters_.empty() && now >= waiters_.front().start_time + kCommitTimeout) {
-    const CommitCallback callback = std::move(waiters_.front().callback);
-    waiters_.pop_front();
-    callback(now, CommitOutcome::kUnknown);
-  }
-  if (!waiters_.empty()) deadline = std::min(deadline, waiters_.front().start_time + kCommitTimeout);
-  return deadline;
+  const Instant role_deadline = is_active_ ? PollActive(now) : PollStandby(now);
+  return std::min({replicator_deadline, role_deadline, waiters_.Poll(now)});
+}
+
+Instant ReplicatedLog::PollStandby(Instant now) {
+  if (!pipeline_.empty()) return Instant::max();
+  if (!standby_.IsTakeoverDue(now)) return standby_.Poll(now);
+  tail_ = replica_.position();
+  StartWrite(now);
+  return Instant::max();
 }
 
 Instant ReplicatedLog::PollActive(Instant now) {
   const Instant repeat_time = pipeline_.Poll(now);
   const bool has_work = (!unwritten_records_.empty() && (replicator_.CanWrite() || HasRecordsFromRelay())) ||
-                        !root_write_ids_.empty() ||
-                        (!waiters_.empty() && waiters_.back().write_number > GetCoveredWriteNumber());
+                        !root_write_ids_.empty() || waiters_.NeedsWriteAfter(GetCoveredWriteNumber());
   const Instant idle_time = pipeline_.empty() ? heartbeat_time_ : Instant::max();
   const Instant start_time = has_work ? pipeline_.GetNextStartTime() : idle_time;
   if (now < start_time) return std::min(repeat_time, start_time);
@@ -123,9 +116,9 @@ void ReplicatedLog::StartWrite(Instant now) {
   head.set_sequence(head.sequence() + 1);
   head.set_write_id(write_id_base_ + write.number);
   head.set_active_controller(controller_name_);
-  head.set_requests_takeover(RequestsTakeover(now));
+  head.set_requests_takeover(is_active_ && relay_monitor_.ShouldRequestTakeover(now, replicator_.relays().size()));
   const size_t log_byte_count = AddRecords(head, write);
-  if (is_active_ && !is_out_of_space_) {
+  if (is_active_ && !store_health_.is_out_of_space) {
     checkpointer_.AddStep(now, replica_.catalog(), log_byte_count, head, write.request);
   }
   write.head = Head::Serialize(std::move(head));
@@ -154,8 +147,8 @@ size_t ReplicatedLog::AddRecords(proto::StoreHead& head, PendingWrite& write) {
 }
 
 void ReplicatedLog::HandleAppliedWrite(Instant now, PendingWrite write, bool is_out_of_space) {
-  store_response_time_ = now;
-  is_out_of_space_ = is_out_of_space;
+  store_health_.response_time = now;
+  store_health_.is_out_of_space = is_out_of_space;
   statistics_.store_write.Observe(now - write.start_time);
   statistics_.written_record_count += write.records.size();
   const bool follows_takeover_request = replica_.head().fields.requests_takeover();
@@ -168,12 +161,12 @@ void ReplicatedLog::HandleRejectedWrite(Instant now, PendingWrite write, Epoch a
                                         StoreWriteResult result) {
   if (result.status == StoreWriteResult::Status::kUnknown) {
     // If this takeover did happen, a read will show this controller's name in the head.
-    return failure_detector_.NoteHeadChange(now);
+    return standby_.failure_detector().NoteHeadChange(now);
   }
-  store_response_time_ = now;
-  is_out_of_space_ = result.status == StoreWriteResult::Status::kOutOfSpace;
+  store_health_.response_time = now;
+  store_health_.is_out_of_space = result.status == StoreWriteResult::Status::kOutOfSpace;
   const bool was_takeover_requested = replica_.head().fields.requests_takeover();
-  if (is_out_of_space_ && result.head == replica_.head().bytes) {
+  if (store_health_.is_out_of_space && result.head == replica_.head().bytes) {
     // An unchanged head confirms the catalog as well as a write would, so any controller can go on serving reads.
     if (tail_ != replica_.position()) DiscardUnwritten(now, attempted_epoch);
     return ConfirmActive(now, write, was_takeover_requested);
@@ -181,16 +174,16 @@ void ReplicatedLog::HandleRejectedWrite(Instant now, PendingWrite write, Epoch a
   if (is_active_) {
     SetActive(now, false);
     DiscardUnwritten(now, attempted_epoch);
-    if (!was_takeover_requested) failure_detector_.NoteDeposition(now);
+    if (!was_takeover_requested) standby_.failure_detector().NoteDeposition(now);
   }
-  AdoptCurrentHead(now, std::move(result.head));
+  standby_.AdoptCurrentHead(now, std::move(result.head));
 }
 
 // `write` found the head that this controller knows.
 void ReplicatedLog::ConfirmActive(Instant now, const PendingWrite& write, bool follows_takeover_request) {
   finished_write_number_ = write.number;
   if (!is_active_) {
-    takeover_request_time_ = now + (follows_takeover_request ? kRepeatedTakeoverDelay : kRelayConnectTimeout);
+    relay_monitor_.NoteActivation(now, follows_takeover_request);
     SetActive(now, true);
   }
   for (const uint64_t write_id : write.root_write_ids) {
@@ -207,20 +200,8 @@ void ReplicatedLog::SetActive(Instant now, bool is_active) {
   replicator_.SetActive(now, is_active);
 }
 
-bool ReplicatedLog::RequestsTakeover(Instant now) {
-  if (!is_active_) return false;
-  std::erase_if(relay_message_times_, [&](const auto& entry) { return now >= entry.second + kRelaySilenceTimeout; });
-  if (relay_message_times_.size() > replicator_.relays().size() / 2) takeover_request_time_ = now + kTakeoverDelay;
-  return now >= takeover_request_time_;
-}
-
 void ReplicatedLog::ReleaseWaiters(Instant now) {
-  while (!waiters_.empty() && committed_epoch_ && waiters_.front().epoch <= *committed_epoch_ &&
-         waiters_.front().write_number <= finished_write_number_) {
-    const CommitCallback callback = std::move(waiters_.front().callback);
-    waiters_.pop_front();
-    callback(now, CommitOutcome::kCommitted);
-  }
+  if (committed_epoch_) waiters_.Release(now, *committed_epoch_, finished_write_number_);
 }
 
 // Returns the catalog to the store's epoch. The records up to `attempted_epoch` may be in the store nevertheless.
@@ -232,9 +213,7 @@ void ReplicatedLog::DiscardUnwritten(Instant now, Epoch attempted_epoch) {
   relay_set_change_epoch_ = 0;
   ++undo_count_;
   statistics_.first_unwritten_time.reset();
-  for (const Waiter& waiter : std::exchange(waiters_, {})) {
-    waiter.callback(now, waiter.epoch > attempted_epoch ? CommitOutcome::kDiscarded : CommitOutcome::kUnknown);
-  }
+  waiters_.Abort(now, attempted_epoch);
 }
 
 void ReplicatedLog::HandleCommit(Instant now, Epoch epoch) {
@@ -266,8 +245,9 @@ const std::string& ReplicatedLog::GetActiveController() const {
 
 std::string ReplicatedLog::DescribeProblem(Instant now) const {
   if (!replica_.problem().empty()) return replica_.problem();
-  if (!store_response_time_ || now >= *store_response_time_ + kStoreSilenceTimeout) return "etcd does not answer";
-  if (is_out_of_space_) return "etcd is out of disk space or has reached its quota";
+  if (!store_health_.response_time || now >= *store_health_.response_time + kStoreSilenceTimeout)
+    return "etcd does not answer";
+  if (store_health_.is_out_of_space) return "etcd is out of disk space or has reached its quota";
   if (!replica_.IsLoaded() || replica_.GetUnreadEntryCount() > kMaxHealthyLagEntryCount)
     return "loading the policy from etcd";
   if (is_active_) return replicator_.DescribeProblem(now);
@@ -278,7 +258,8 @@ std::string ReplicatedLog::DescribeProblem(Instant now) const {
 void ReplicatedLog::WriteMetrics(MetricsWriter& writer) const {
   const proto::StoreHead& head = replica_.head().fields;
   writer.AddGauge("controller_active", "1 on the active controller", is_active_);
-  writer.AddGauge("controller_out_of_space", "1 while etcd refuses writes for lack of space", is_out_of_space_);
+  writer.AddGauge("controller_out_of_space", "1 while etcd refuses writes for lack of space",
+                  store_health_.is_out_of_space);
   writer.AddGauge("controller_epoch", "The newest durable epoch in the catalog", replica_.position().epoch);
   writer.AddGauge("controller_checkpoint_epoch", "The epoch of the newest checkpoint", head.checkpoint().epoch());
   writer.AddGauge("controller_checkpoint_bytes", "The size of the newest checkpoint", head.checkpoint().byte_count());

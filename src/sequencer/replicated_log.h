@@ -1,4 +1,4 @@
-// One controller's view of the log: follows it as a standby, takes over, and appends to it while active.
+// One controller's view of the log: follows it through a Standby, takes over, and appends to it while active.
 //
 // Every write is a compare-and-swap on the head, so at most one controller extends any given head, and "active" means
 // only that the last write was this controller's. A write starts as soon as there is work and the
@@ -9,13 +9,11 @@
 // majority of the relays hold the catalog's epoch.
 #pragma once
 
-#include <deque>
-#include <map>
-
 #include "replication/replicator.h"
 #include "sequencer/checkpointer.h"
-#include "sequencer/failure_detector.h"
-#include "sequencer/replica.h"
+#include "sequencer/commit_waiters.h"
+#include "sequencer/relay_monitor.h"
+#include "sequencer/standby.h"
 #include "sequencer/write_pipeline.h"
 
 namespace epochwall::sequencer {
@@ -26,20 +24,11 @@ struct LogOptions {
   api::CatalogOptions catalog;  // random_seed also makes this process's writes unique.
   CheckpointOptions checkpoint;
   size_t max_outstanding_writes = 4;
-  // Optional: whether the named controller has stopped answering this one directly. It speeds up a takeover.
-  std::function<bool(const std::string& name)> is_controller_silent;
-};
-
-enum class CommitOutcome {
-  kCommitted,
-  kDiscarded,  // The awaited epoch was undone before any attempt to write it.
-  kUnknown,
+  Standby::SilenceCheck is_controller_silent;  // Optional. It speeds up a takeover.
 };
 
 class ReplicatedLog final : private replication::Replicator::Owner, private WritePipeline::Owner {
  public:
-  using CommitCallback = std::function<void(Instant now, CommitOutcome outcome)>;
-
   ReplicatedLog(const LogOptions& options, LogStore& store, replication::LinkTransport& transport);
 
   // Whether the catalog may execute a request now.
@@ -52,7 +41,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   Instant Poll(Instant now);
 
   bool IsActive() const { return is_active_; }
-  bool IsOutOfSpace() const { return is_out_of_space_; }
+  bool IsOutOfSpace() const { return store_health_.is_out_of_space; }
   // Empty while none is known. It may have failed.
   const std::string& GetActiveController() const;
   // What keeps this controller from serving edits, or an empty string.
@@ -61,26 +50,13 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
 
   // Rises whenever the catalog is returned to the store's epoch, as it is at the end of each active period.
   uint64_t undo_count() const { return undo_count_; }
-  Replica& replica() { return replica_; }
+  CatalogReplica& replica() { return replica_; }
   replication::Replicator& replicator() { return replicator_; }
 
  private:
   using Records = std::vector<replication::SealedRecord>;
 
-  struct Waiter {
-    Epoch epoch = 0;
-    uint64_t write_number = 0;
-    Instant start_time;
-    CommitCallback callback;
-  };
-
-  // The standby's part, in replicated_log_standby.cc.
   Instant PollStandby(Instant now);
-  bool ShouldTakeOver(Instant now) const;
-  void HandleRead(Instant now, StoreReadResult result);
-  void HandleBarrier(Instant now, StoreWriteResult result);
-  void AdoptCurrentHead(Instant now, std::string head_bytes);
-
   Instant PollActive(Instant now);
   bool HasRecordsFromRelay() const { return tail_.epoch > replica_.catalog().GetHeadEpoch(); }
   // Waiters up to this number need no further write.
@@ -89,7 +65,6 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   size_t AddRecords(proto::StoreHead& head, PendingWrite& write);
   void ConfirmActive(Instant now, const PendingWrite& write, bool follows_takeover_request);
   void SetActive(Instant now, bool is_active);
-  bool RequestsTakeover(Instant now);
   void ReleaseWaiters(Instant now);
   void DiscardUnwritten(Instant now, Epoch attempted_epoch);
 
@@ -101,21 +76,15 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
 
   std::string cluster_id_;
   std::string controller_name_;
-  std::function<bool(const std::string&)> is_controller_silent_;
-  LogStore& store_;
-  Replica replica_;
+  StoreHealth store_health_;
+  CatalogReplica replica_;
   replication::Replicator replicator_;
   Checkpointer checkpointer_;
-  FailureDetector failure_detector_;
+  Standby standby_;
+  RelayMonitor relay_monitor_;
   WritePipeline pipeline_;
 
   bool is_active_ = false;
-  bool is_out_of_space_ = false;
-  bool is_store_busy_ = false;  // A standby has one read or barrier outstanding.
-  Instant next_store_call_time_ = Instant::min();
-  std::optional<Instant> store_response_time_;
-  std::map<replication::LinkId, Instant> relay_message_times_;
-  Instant takeover_request_time_;
 
   Records unwritten_records_;
   size_t unwritten_byte_count_ = 0;
@@ -128,7 +97,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   Instant heartbeat_time_;
   std::vector<uint64_t> root_write_ids_;
   std::optional<Epoch> committed_epoch_;
-  std::deque<Waiter> waiters_;
+  CommitWaiters waiters_;
 
   struct Statistics {
     uint64_t activation_count = 0;

@@ -25,9 +25,7 @@ HttpResponse MakeOutOfSpaceResponse() {
 }
 
 HttpResponse MakeQueueFullResponse() {
-  HttpResponse response = api::MakeErrorResponse(429, "TooManyRequests", "The project has too many requests waiting.");
-  response.headers.emplace("Retry-After", "1");
-  return response;
+  return api::MakeErrorResponse(429, "TooManyRequests", "The project has too many requests waiting.");
 }
 
 }  // namespace

@@ -32,13 +32,18 @@ Head Head::Serialize(proto::StoreHead fields) {
   return {std::move(fields), std::move(bytes)};
 }
 
-std::vector<replication::SealedRecord> ParseLogEntry(const KeyValue& entry) {
+std::vector<replication::SealedRecord> ParseLogEntry(const KeyValue& entry,
+                                                     std::optional<replication::Position> previous) {
   proto::LogEntry fields;
   if (!fields.ParseFromString(entry.value)) throw StoreError(fmt::format("etcd key {} is malformed", entry.key));
   std::vector<replication::SealedRecord> records;
   for (std::string& bytes : *fields.mutable_records()) {
     std::optional<replication::SealedRecord> record = replication::ParseRecord(std::move(bytes));
     if (!record) throw StoreError(fmt::format("etcd key {} holds a malformed or newer record", entry.key));
+    if (previous && !record->Follows(*previous)) {
+      throw StoreError(fmt::format("etcd key {} does not follow epoch {}", entry.key, previous->epoch));
+    }
+    previous = record->position;
     records.push_back(std::move(*record));
   }
   return records;

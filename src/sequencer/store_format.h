@@ -44,8 +44,9 @@ struct Head {
   std::string bytes;
 };
 
-// Throws StoreError.
-std::vector<replication::SealedRecord> ParseLogEntry(const KeyValue& entry);
+// Throws StoreError, also unless the records form a hash chain that follows `previous`, if that is known.
+std::vector<replication::SealedRecord> ParseLogEntry(const KeyValue& entry,
+                                                     std::optional<replication::Position> previous);
 
 // Copies about `max_bytes` of rows, from `next_key` on. Sets `next_key` for the next call; empty after the last row.
 proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes);

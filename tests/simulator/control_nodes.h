@@ -5,8 +5,8 @@
 
 #include "network.h"
 #include "relay/relay.h"
-#include "sequencer/memory_store.h"
 #include "sequencer/sequencer.h"
+#include "sequencer/testing/memory_store.h"
 
 namespace epochwall::simulator {
 

@@ -11,8 +11,8 @@
 #include "relay/relay.h"
 #include "relay/testing/edits.h"
 #include "relay/testing/virtual_network.h"
-#include "sequencer/memory_store.h"
 #include "sequencer/sequencer.h"
+#include "sequencer/testing/memory_store.h"
 
 namespace epochwall::sequencer::testing {
 

@@ -11,14 +11,14 @@
 
 namespace epochwall::sequencer {
 
-class Replica {
+class CatalogReplica {
  public:
   struct Progress {
     bool has_loaded_checkpoint = false;
     std::vector<replication::SealedRecord> records;  // Applied to the catalog.
   };
 
-  Replica(std::string cluster_id, api::CatalogOptions catalog_options);
+  CatalogReplica(std::string cluster_id, api::CatalogOptions catalog_options);
 
   KeyRange GetNextRange() const;
   // `result` answers a read of GetNextRange(), with no other call in between.

@@ -1,4 +1,4 @@
-#include "sequencer/replica.h"
+#include "sequencer/catalog_replica.h"
 
 #include <fmt/format.h>
 
@@ -11,17 +11,17 @@ constexpr uint64_t kEntriesPerRead = 128;
 
 }  // namespace
 
-Replica::Replica(std::string cluster_id, api::CatalogOptions catalog_options)
+CatalogReplica::CatalogReplica(std::string cluster_id, api::CatalogOptions catalog_options)
     : cluster_id_(std::move(cluster_id)),
       catalog_options_(std::move(catalog_options)),
       catalog_(MakeCatalogOptions()) {}
 
-KeyRange Replica::GetNextRange() const {
+KeyRange CatalogReplica::GetNextRange() const {
   if (loader_) return loader_->GetNextRange();
   return kLogEntries.GetRange(next_entry_index_, next_entry_index_ + (is_loaded_ ? kEntriesPerRead : 1));
 }
 
-Replica::Progress Replica::ConsumeRead(StoreReadResult result) {
+CatalogReplica::Progress CatalogReplica::ConsumeRead(StoreReadResult result) {
   Progress progress;
   if (!result.is_ok) return progress;
   try {
@@ -44,7 +44,7 @@ Replica::Progress Replica::ConsumeRead(StoreReadResult result) {
   return progress;
 }
 
-void Replica::ConsumeCurrentHead(std::string head_bytes) {
+void CatalogReplica::ConsumeCurrentHead(std::string head_bytes) {
   if (head_bytes == head_.bytes) return;
   try {
     Head head = Head::Parse(std::move(head_bytes), cluster_id_);
@@ -57,7 +57,7 @@ void Replica::ConsumeCurrentHead(std::string head_bytes) {
   }
 }
 
-void Replica::ConsumeOwnWrite(Head head, const std::vector<replication::SealedRecord>& records) {
+void CatalogReplica::ConsumeOwnWrite(Head head, const std::vector<replication::SealedRecord>& records) {
   head_ = std::move(head);
   next_entry_index_ = head_.fields.end_entry_index();
   position_ = head_.GetPosition();
@@ -67,21 +67,21 @@ void Replica::ConsumeOwnWrite(Head head, const std::vector<replication::SealedRe
   catalog_.Confirm(position_.epoch);
 }
 
-void Replica::AdoptHead(Head head) {
+void CatalogReplica::AdoptHead(Head head) {
   head_ = std::move(head);
   const bool has_next_entry =
       head_.fields.first_entry_index() <= next_entry_index_ && next_entry_index_ <= head_.fields.end_entry_index();
   if (is_loaded_ && !has_next_entry) Unload();
 }
 
-void Replica::CheckPosition() const {
+void CatalogReplica::CheckPosition() const {
   if (IsCaughtUp() && position_ != head_.GetPosition()) {
     throw StoreError(fmt::format("the log ends at epoch {} with another hash than its head, which names epoch {}",
                                  position_.epoch, head_.fields.epoch()));
   }
 }
 
-void Replica::LoadCheckpoint(const std::vector<KeyValue>& values, Progress& progress) {
+void CatalogReplica::LoadCheckpoint(const std::vector<KeyValue>& values, Progress& progress) {
   if (loader_) {
     loader_->ConsumeValues(values);
   } else {
@@ -96,16 +96,13 @@ void Replica::LoadCheckpoint(const std::vector<KeyValue>& values, Progress& prog
   progress.has_loaded_checkpoint = true;
 }
 
-void Replica::ApplyEntries(const std::vector<KeyValue>& entries, Progress& progress) {
+void CatalogReplica::ApplyEntries(const std::vector<KeyValue>& entries, Progress& progress) {
   if (entries.empty() && !IsCaughtUp()) {
     throw StoreError(fmt::format("etcd key {} is missing", kLogEntries.GetKey(next_entry_index_)));
   }
   for (const KeyValue& entry : entries) {
     kLogEntries.CheckKey(entry, next_entry_index_++);
-    for (replication::SealedRecord& sealed : ParseLogEntry(entry)) {
-      if (!sealed.Follows(position_)) {
-        throw StoreError(fmt::format("etcd key {} does not follow epoch {}", entry.key, position_.epoch));
-      }
+    for (replication::SealedRecord& sealed : ParseLogEntry(entry, position_)) {
       catalog_.Apply(sealed.record);
       position_ = sealed.position;
       progress.records.push_back(std::move(sealed));
@@ -113,13 +110,13 @@ void Replica::ApplyEntries(const std::vector<KeyValue>& entries, Progress& progr
   }
 }
 
-void Replica::Unload() {
+void CatalogReplica::Unload() {
   is_loaded_ = false;
   loader_.reset();
 }
 
 // Two catalogs with one seed would issue the same IDs and tokens.
-api::CatalogOptions Replica::MakeCatalogOptions() {
+api::CatalogOptions CatalogReplica::MakeCatalogOptions() {
   catalog_options_.random_seed = ComputeSha256(catalog_options_.random_seed);
   api::CatalogOptions options = catalog_options_;
   options.random_seed = ComputeSha256("catalog" + options.random_seed);

@@ -68,8 +68,9 @@ std::optional<proto::TunStatus> DeviceHolder::WaitForStatus(Duration timeout) {
   pollfd request{socket_.get(), POLLIN};
   if (poll(&request, 1, static_cast<int>(timeout / 1ms)) <= 0) return std::nullopt;
   proto::TunStatus status;
-  if (vswitch::ReceiveAttachMessage(socket_, status)) return status;
-  socket_ = FileDescriptor();
+  const vswitch::ReceiveResult result = vswitch::ReceiveAttachMessage(socket_, status);
+  if (result == vswitch::ReceiveResult::kReceived) return status;
+  if (result == vswitch::ReceiveResult::kClosed) socket_ = FileDescriptor();
   return std::nullopt;
 }
 

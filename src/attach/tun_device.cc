@@ -68,12 +68,13 @@ void RunIpCommand(std::string namespace_name, const std::string& command) {
   }
 }
 
-}  // namespace
-
+// "ew" and the number in decimal or, where that exceeds the kernel's 15 characters, "e" and the number in hexadecimal.
 std::string GetDeviceName(PortId port) {
   const std::string decimal_name = fmt::format("ew{}", ToNumber(port));
   return decimal_name.size() < IFNAMSIZ ? decimal_name : fmt::format("e{:x}", ToNumber(port));
 }
+
+}  // namespace
 
 TunDevice::TunDevice(std::string namespace_name, PortId port)
     : namespace_name_(std::move(namespace_name)), name_(GetDeviceName(port)) {

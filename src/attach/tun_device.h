@@ -18,9 +18,6 @@ struct DeviceSettings {
   size_t mtu = 0;
 };
 
-// "ew" and the number in decimal or, where that exceeds the kernel's 15 characters, "e" and the number in hexadecimal.
-std::string GetDeviceName(PortId port);
-
 // The device is persistent: it keeps its addresses and its connections when the last descriptor closes.
 class TunDevice {
  public:

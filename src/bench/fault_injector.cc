@@ -33,7 +33,7 @@ void CopyState(const Node& node, const std::string& name) {
   fs::create_directory(copy, node.state_dir());
   std::error_code ignored;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(node.state_dir())) {
-    const fs::path target = copy / fs::relative(entry.path(), node.state_dir());
+    const fs::path target = copy / entry.path().lexically_relative(node.state_dir());
     if (entry.is_directory(ignored)) {
       fs::create_directory(target, entry.path(), ignored);
     } else {

@@ -28,6 +28,10 @@ constexpr uint16_t kEtherTypeExperimental = 0x88b5;
 // In the covered flags byte, so that neither kind of datagram can pass for the other.
 constexpr uint8_t kMessageFlag = 0x80;
 
+// RFC 8926 has a receiver ignore the reserved bits of both headers.
+constexpr uint64_t kGeneveReservedBits = uint64_t{0x3f} << 48 | 0xff;
+constexpr uint32_t kOptionReservedBits = 0xe0;
+
 // The Geneve header and the option's header.
 struct Prefix {
   uint64_t geneve;
@@ -89,7 +93,8 @@ size_t DecodeMessage(ByteSpan datagram, Prefix prefix, TunnelDatagram& result) {
 // Returns the bytes that the tag covers, or none if the datagram is malformed.
 ByteSpan DecodeUnverified(ByteSpan datagram, TunnelDatagram& result) {
   if (datagram.size() < kMessageHeaderSize) return {};
-  const Prefix prefix{Load<uint64_t>(datagram.data()), Load<uint32_t>(&datagram[kGeneveHeaderSize])};
+  const Prefix prefix{Load<uint64_t>(datagram.data()) & ~kGeneveReservedBits,
+                      Load<uint32_t>(&datagram[kGeneveHeaderSize]) & ~kOptionReservedBits};
   result.header.flags = datagram[21];
   result.header.sender = {Load<uint32_t>(&datagram[24]), Load<uint16_t>(&datagram[22])};
   const bool is_message = (result.header.flags & kMessageFlag) != 0;

@@ -2,7 +2,7 @@
 // (RFC 8926) with one critical option. docs/formats.md has the layouts.
 //
 // The tag covers everything after itself, up to the padding. The 12 bytes before it are a function of the covered
-// bytes and are compared exactly, so no bit of a datagram is unauthenticated.
+// bytes and are compared, so only Geneve's reserved bits, which are ignored, are unauthenticated.
 #pragma once
 
 #include <array>

@@ -100,12 +100,14 @@ TEST_F(TunnelTest, StartsWithAGeneveHeaderAndOneCriticalOption) {
   EXPECT_TRUE(std::ranges::equal(ByteSpan(EncodePacket()).first(expected.size()), expected));
 }
 
-TEST_F(TunnelTest, RejectsEveryFlippedBitAndTruncation) {
+TEST_F(TunnelTest, RejectsEveryTruncationAndEveryFlippedBitThatIsNotReserved) {
+  constexpr std::array<uint8_t, 12> kReservedBits{0, 0x3f, 0, 0, 0, 0, 0, 0xff, 0, 0, 0, 0xe0};
   for (const Bytes& bytes : {EncodePacket(), EncodeMessage()}) {
     for (size_t bit = 0; bit < bytes.size() * 8; ++bit) {
       Bytes changed = bytes;
       changed[bit / 8] ^= 1 << bit % 8;
-      EXPECT_GE(codec.Decode(changed).kind, Kind::kMalformed) << bit;
+      const bool is_reserved = bit / 8 < kReservedBits.size() && (kReservedBits[bit / 8] >> bit % 8 & 1) != 0;
+      EXPECT_EQ(codec.Decode(changed).kind < Kind::kMalformed, is_reserved) << bit;
       EXPECT_EQ(codec.Decode(ByteSpan(bytes).first(bit / 8)).kind, Kind::kMalformed) << bit / 8;
     }
   }

@@ -65,6 +65,20 @@ def test_killing_every_switch_loses_no_connection(cluster: Cluster, tenant: Tena
     assert all(cluster.fetch_metrics(name)["epochwall_switch_attached_connections"] >= 24 for name in SWITCHES)
 
 
+def test_state_file_is_in_memory_while_running_and_in_state_dir_after_a_stop(cluster: Cluster, tenant: Tenant) -> None:
+    connections = open_mesh(tenant)
+    paths = [get_state_directory(cluster, name) / "connections" for name in SWITCHES]
+    assert set(subprocess.check_output(["stat", "--file-system", "--format=%T", *paths], text=True).split()) == {"tmpfs"}
+    mapped_paths = [path.resolve() for path in paths]
+    cluster.run_command("node", "stop", *SWITCHES)
+    for path, mapped_path in zip(paths, mapped_paths):
+        assert path.is_file() and not path.is_symlink()
+        assert mapped_path == path.resolve() or not mapped_path.exists()
+    cluster.start_nodes(*SWITCHES)
+    assert_recovered(cluster, connections)
+    assert all(cluster.fetch_metrics(name)["epochwall_switch_attached_connections"] >= 24 for name in SWITCHES)
+
+
 def test_wiping_any_two_switches_loses_no_connection(cluster: Cluster, tenant: Tenant) -> None:
     connections = open_mesh(tenant)
     for pair in itertools.combinations(SWITCHES, 2):

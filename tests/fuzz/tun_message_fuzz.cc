@@ -1,7 +1,7 @@
 // Splits the input as a message read from a TUN device, then joins the packets as for a write.
 #include <cstdlib>
 
-#include "switch/tun/offload.h"
+#include "switch/io/tun_offload.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace epochwall;

@@ -1,16 +1,13 @@
-#include "switch/daemon/state_directory.h"
-
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
 #include <csignal>
 
+#include "common/files.h"
 #include "switch/daemon/tunnel_key_file.h"
 
 namespace epochwall::vswitch {
 namespace {
-
-constexpr size_t kStep = 64 << 10;
 
 class StateDirectoryTest : public testing::Test {
  protected:
@@ -24,44 +21,6 @@ class StateDirectoryTest : public testing::Test {
   std::filesystem::path directory_;
   std::filesystem::path path_;
 };
-
-TEST_F(StateDirectoryTest, SecondLockIsRefusedUntilTheFirstIsReleased) {
-  FileDescriptor lock = LockStateDirectory(directory_);
-  EXPECT_THROW(LockStateDirectory(directory_), std::system_error);
-  lock = FileDescriptor();
-  EXPECT_TRUE(LockStateDirectory(directory_).is_open());
-}
-
-TEST_F(StateDirectoryTest, StateFileKeepsItsContentsAndItsLimit) {
-  {
-    MappedStateFile file(path_, 2 * kStep);
-    ASSERT_TRUE(file.Grow(kStep));
-    file.GetBytes().back() = 7;
-    EXPECT_FALSE(file.Grow(3 * kStep));
-  }
-  MappedStateFile file(path_, 2 * kStep);
-  ASSERT_EQ(file.GetBytes().size(), kStep);
-  EXPECT_EQ(file.GetBytes().back(), 7);
-}
-
-TEST_F(StateDirectoryTest, StateFileContinuesInMemoryWhenAllocationFails) {
-  MappedStateFile file(path_, 4 * kStep);
-  ASSERT_TRUE(file.Grow(kStep));
-  file.GetBytes()[0] = 7;
-  rlimit original{};
-  getrlimit(RLIMIT_FSIZE, &original);
-  const rlimit lowered{kStep, original.rlim_max};
-  std::signal(SIGXFSZ, SIG_IGN);
-  setrlimit(RLIMIT_FSIZE, &lowered);
-  const bool has_grown = file.Grow(4 * kStep);
-  setrlimit(RLIMIT_FSIZE, &original);
-
-  ASSERT_TRUE(has_grown);
-  file.GetBytes().back() = 8;
-  EXPECT_EQ(file.GetBytes()[0], 7);
-  EXPECT_FALSE(file.is_persistent());
-  EXPECT_FALSE(std::filesystem::exists(path_));
-}
 
 TEST_F(StateDirectoryTest, KeyFileAcceptsCommentsAndWindowsText) {
   WriteFileAtomically(path_,

@@ -3,6 +3,7 @@
 #include "absl/strings/str_join.h"
 #include "common/crypto.h"
 #include "common/logging.h"
+#include "switch/daemon/file_lock.h"
 #include "switch/daemon/switch_metrics.h"
 #include "switch/daemon/tunnel_key_file.h"
 
@@ -12,6 +13,7 @@ namespace {
 // Waking the storage thread for every edit would double the wake-ups that an edit causes across the fleet. It is woken
 // by the first poll after this delay instead, at the latest by a lease renewal.
 constexpr Duration kStorageDelay = 100ms;
+constexpr Duration kOrphanScanInterval = 60s;
 
 SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
   if (!node.has_switch_()) throw std::invalid_argument("the configuration has no \"switch\" section");
@@ -32,6 +34,14 @@ std::filesystem::path GetStatePath(const Daemon& daemon, const char* name) {
   return std::filesystem::path(daemon.config().state_dir()) / name;
 }
 
+MappedStateFile OpenStateFile(const Daemon& daemon, const datapath::Config& config) {
+  const std::filesystem::path path = GetStatePath(daemon, "connections");
+  const size_t max_size = datapath::Datapath::GetMaxStorageSize(config.max_entries);
+  if (IsInMemory(path.parent_path())) return {path, max_size, std::nullopt};
+  return {path, max_size,
+          SharedMemoryFile::Open(GetSharedMemoryDirectory(), path, config.cluster_id + "\n" + config.host_id)};
+}
+
 }  // namespace
 
 SwitchDaemon::SwitchDaemon(Daemon& daemon)
@@ -39,11 +49,11 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
       options_(MakeCoreOptions(daemon.config())),
       policy_thread_(std::in_place, "policy"),
       storage_thread_(std::in_place, "storage"),
+      logging_(std::in_place, *storage_thread_),
       lock_(LockStateDirectory(daemon.config().state_dir())),
       io_(daemon.loop(), Endpoint::ParseField("switch.vm_link_address", daemon.config().switch_().vm_link_address()),
           options_.datapath.tunnel_address, *this),
-      state_file_(GetStatePath(daemon, "connections"),
-                  datapath::Datapath::GetMaxStorageSize(options_.datapath.max_entries)),
+      state_file_(OpenStateFile(daemon, options_.datapath)),
       cache_file_(GetStatePath(daemon, "policy")),
       links_(daemon.loop(), daemon.tls(), daemon.local_address()),
       poll_timer_(daemon.loop()) {
@@ -66,12 +76,15 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
   io_.SetBusyPollTime(std::chrono::microseconds(daemon.config().switch_().busy_poll_microseconds()));
   RegisterMonitoring();
   links_.Start(*this);
+  storage_thread_->Post([] { SharedMemoryFile::RemoveOrphans(GetSharedMemoryDirectory(), kOrphanScanInterval); });
 }
 
 // The queued jobs use the core, and the last of them complete the policy cache.
 SwitchDaemon::~SwitchDaemon() {
+  logging_.reset();
   policy_thread_.reset();
   storage_thread_.reset();
+  state_file_.PrepareForExit();
 }
 
 void SwitchDaemon::RunInBackground(BackgroundQueue queue, std::function<void()> work,
@@ -150,7 +163,7 @@ void SwitchDaemon::RegisterMonitoring() {
 }
 
 std::vector<std::string> SwitchDaemon::ListOwnProblems() const {
-  if (state_file_.is_persistent()) return {};
+  if (state_file_.location() != MappedStateFile::Location::kAnonymousMemory) return {};
   return {"state_dir had no room for the state file: a restart will restore connections from the backups"};
 }
 

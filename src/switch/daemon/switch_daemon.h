@@ -1,11 +1,14 @@
 // Connects a SwitchCore to real sockets, files, threads and clocks.
 //
-// Three threads: the event loop, which forwards packets and applies edits, and one for each BackgroundQueue.
+// Three threads: the event loop, which forwards packets and applies edits, and one for each BackgroundQueue. The
+// loop never waits for a disk: the state file is in shared memory, and the storage thread writes the cache and the log.
 #pragma once
 
 #include "common/daemon.h"
 #include "replication/link_driver.h"
-#include "switch/daemon/state_directory.h"
+#include "switch/daemon/background_logging.h"
+#include "switch/daemon/disk_cache_file.h"
+#include "switch/daemon/mapped_state_file.h"
 #include "switch/daemon/worker_thread.h"
 #include "switch/io/packet_io.h"
 #include "switch/switch_core.h"
@@ -40,6 +43,7 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
   const SwitchCore::Options options_;
   std::optional<WorkerThread> policy_thread_;
   std::optional<WorkerThread> storage_thread_;
+  std::optional<BackgroundLogging> logging_;
   FileDescriptor lock_;
   PacketIo io_;
   MappedStateFile state_file_;

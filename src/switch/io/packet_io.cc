@@ -1,12 +1,13 @@
 #include "switch/io/packet_io.h"
 
 #include "common/logging.h"
+#include "packet/tunnel.h"
 
 namespace epochwall::vswitch {
 namespace {
 
-// The largest UDP payload on a 1,500-byte underlay. The VM link is loopback, and its frames are smaller anyway.
-constexpr size_t kMaxSegmentSize = 1472;
+// The VM link's frames are smaller still.
+constexpr size_t kMaxSegmentSize = packet::kMaxTunnelDatagramSize;
 // How long a pass may keep edits and the other sockets waiting, besides its sending.
 constexpr Duration kMaxReceiveTime = 500us;
 constexpr Duration kMaxPassExtension = 4ms;

@@ -12,8 +12,8 @@
 #include "common/event_loop.h"
 #include "datapath/io.h"
 #include "switch/io/send_queue.h"
+#include "switch/io/tun_ports.h"
 #include "switch/io/udp_socket.h"
-#include "switch/tun/tun_ports.h"
 
 namespace epochwall::vswitch {
 

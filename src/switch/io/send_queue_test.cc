@@ -1,10 +1,12 @@
 #include "switch/io/send_queue.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <map>
 #include <random>
+#include <thread>
 
 #include "packet/bytes.h"
 #include "switch/io/udp_socket.h"
@@ -86,6 +88,51 @@ TEST_F(SendQueueTest, RefusedMessageDoesNotAffectTheOthers) {
   queue_.Flush();
   EXPECT_EQ(queue_.counters().failed_packet_count, 3);
   EXPECT_EQ(ReceiveByFlow(destination).size(), 1);
+}
+
+TEST_F(SendQueueTest, RefusedDestinationDoesNotLowerTheSegmentLimit) {
+  const FileDescriptor destination = OpenUdpSocket(kLoopback);
+  const auto count_messages = [&] {
+    const uint64_t previous_count = queue_.counters().message_count;
+    for (int index = 0; index < 100; ++index) Enqueue(destination, 10, 1);
+    queue_.Flush();
+    return queue_.counters().message_count - previous_count;
+  };
+  count_messages();  // Finds an old kernel's limit.
+  const uint64_t expected_count = count_messages();
+  for (int index = 0; index < 100; ++index) std::fill_n(queue_.Reserve(kLoopback, 10, 0), 10, 0);
+  queue_.Flush();
+  EXPECT_EQ(count_messages(), expected_count);
+}
+
+void SendBesideUnresolvedNeighbours() {
+  constexpr uint32_t kLocalAddress = 0x0a090001;
+  constexpr size_t kRoundCount = 100;
+  const FileDescriptor socket = OpenUdpSocket({kLocalAddress, 0});
+  const FileDescriptor destination = OpenUdpSocket({kLocalAddress, 0});
+  const int default_limit = 212992;
+  ASSERT_EQ(setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &default_limit, sizeof default_limit), 0);
+  SendQueue queue(socket, kMaxSegmentSize, nullptr);
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    for (uint32_t peer = 1; peer <= 8; ++peer)
+      std::fill_n(queue.Reserve({kLocalAddress + peer, 6081}, 1400, 0), 1400, 0);
+    *queue.Reserve(GetLocalEndpoint(destination), 1, 0) = 0;
+    queue.Flush();
+  }
+  size_t received_count = 0;
+  for (char byte = 0; recv(destination.get(), &byte, 1, MSG_DONTWAIT) == 1;) ++received_count;
+  EXPECT_EQ(received_count, kRoundCount);
+}
+
+TEST_F(SendQueueTest, PeersThatDoNotAnswerArpDoNotBlockTheOthers) {
+  bool has_network = false;
+  std::jthread([&] {
+    has_network = unshare(CLONE_NEWNET) == 0 && std::system(
+                                                    "ip link set lo up && ip link add near up type veth peer far && "
+                                                    "ip link set far up && ip address add 10.9.0.1/24 dev near") == 0;
+    if (has_network) SendBesideUnresolvedNeighbours();
+  }).join();
+  if (!has_network) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN and iproute2";
 }
 
 TEST_F(SendQueueTest, FallsBackToSingleDatagramsWhenTheKernelRefusesGso) {

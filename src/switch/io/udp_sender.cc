@@ -5,6 +5,8 @@
 #include <cerrno>
 #include <cstring>
 
+#include "switch/io/udp_socket.h"
+
 namespace epochwall::vswitch {
 namespace {
 
@@ -19,7 +21,7 @@ void SetSegmentSize(msghdr& header, uint16_t segment_size) {
 }  // namespace
 
 UdpSender::UdpSender(const FileDescriptor& socket, size_t max_segment_size, DeliveryGuard* guard)
-    : socket_(socket.get()),
+    : socket_(socket),
       max_segment_size_(max_segment_size),
       guard_(guard),
       staging_(std::make_unique_for_overwrite<uint8_t[]>(kStagingBytes)) {}
@@ -57,20 +59,37 @@ iovec UdpSender::CopyToStaging(std::span<const std::span<uint8_t>> packets, size
   return {start, size};
 }
 
-template <typename Send>
-int UdpSender::SendGuarded(std::span<iovec> buffers, Send&& send) {
-  if (guard_ == nullptr) return send();
+int UdpSender::SendOnSocket(const FileDescriptor& socket, std::span<mmsghdr> messages, std::span<iovec> buffers) {
   int result = 0;
-  guard_->RunGuarded(buffers, deadline_, [&] { result = send(); });
+  const auto send = [&] { result = sendmmsg(socket.get(), messages.data(), messages.size(), MSG_DONTWAIT); };
+  if (guard_ == nullptr) {
+    send();
+  } else {
+    guard_->RunGuarded(buffers, deadline_, send);
+  }
   return result;
 }
 
+// Datagrams for a peer that does not answer ARP count against the send buffer for seconds, so a few dead peers would
+// block sending to all others. A new socket has an empty buffer, and the kernel limits what each neighbour holds.
+int UdpSender::SendMessages(std::span<mmsghdr> messages, std::span<iovec> buffers) {
+  const auto is_buffer_full = [](int result) { return result < 0 && errno == EAGAIN; };
+  int result = SendOnSocket(socket_, messages, buffers);
+  if (is_buffer_full(result) && overflow_socket_.is_open()) result = SendOnSocket(overflow_socket_, messages, buffers);
+  if (!is_buffer_full(result)) return result;
+  try {
+    overflow_socket_ = OpenUdpSocket({GetLocalEndpoint(socket_).address, 0});
+  } catch (const std::system_error&) {
+    return -1;
+  }
+  return SendOnSocket(overflow_socket_, messages, buffers);
+}
+
+// After a partial send the kernel reports no error, so the next call starts with the refused message and gets it.
 void UdpSender::Flush() {
   for (size_t index = 0; index < message_count_;) {
     const size_t remaining_count = message_count_ - index;
-    const int sent_count = SendGuarded(std::span(buffers_).subspan(index, remaining_count), [&] {
-      return sendmmsg(socket_, &messages_[index], remaining_count, MSG_DONTWAIT);
-    });
+    const int sent_count = SendMessages({&messages_[index], remaining_count}, {&buffers_[index], remaining_count});
     if (sent_count <= 0) {
       HandleFailure(index++, errno);
       continue;
@@ -85,32 +104,34 @@ void UdpSender::Flush() {
 }
 
 // The kernel refuses a GSO message that has too many segments (EINVAL), whose segments exceed the route's MTU (EINVAL
-// or EMSGSIZE), or whose route cannot offload checksums (EIO). Separate datagrams work in each case.
+// or EMSGSIZE), or whose route cannot offload checksums (EIO). Separate datagrams work in each case. A destination that
+// refuses them too, such as a blackhole route (EINVAL), says nothing about the segment limit.
 void UdpSender::HandleFailure(size_t index, int error) {
-  const Slot& slot = slots_[index];
-  if (buffers_[index].iov_base == nullptr) {
-    counters_.voided_packet_count += slot.segment_count;
-  } else if (slot.segment_count > 1 && (error == EINVAL || error == EMSGSIZE || error == EIO)) {
-    if (error == EINVAL && slot.segment_count > kOldKernelMaxSegmentCount) {
-      max_segment_count_ = kOldKernelMaxSegmentCount;
-    }
-    SendSegmentsSeparately(index);
-  } else {
-    counters_.failed_packet_count += slot.segment_count;
+  const size_t segment_count = slots_[index].segment_count;
+  if (segment_count == 1 || (error != EINVAL && error != EMSGSIZE && error != EIO)) {
+    counters_.CountUnsent(buffers_[index], segment_count);
+  } else if (SendSegmentsSeparately(index) && error == EINVAL && segment_count > kOldKernelMaxSegmentCount) {
+    max_segment_count_ = kOldKernelMaxSegmentCount;
   }
 }
 
-void UdpSender::SendSegmentsSeparately(size_t index) {
+bool UdpSender::SendSegmentsSeparately(size_t index) {
   Slot& slot = slots_[index];
   const iovec whole = buffers_[index];
+  bool has_sent = false;
   for (size_t offset = 0; offset < whole.iov_len; offset += slot.segment_size) {
-    iovec segment{static_cast<uint8_t*>(whole.iov_base) + offset,
+    iovec segment{whole.iov_base == nullptr ? nullptr : static_cast<uint8_t*>(whole.iov_base) + offset,
                   std::min<size_t>(slot.segment_size, whole.iov_len - offset)};
-    const msghdr header{&slot.destination, sizeof slot.destination, &segment, 1};
-    const bool is_sent = SendGuarded({&segment, 1}, [&] { return sendmsg(socket_, &header, MSG_DONTWAIT); }) >= 0;
-    ++(is_sent ? counters_.packet_count : counters_.failed_packet_count);
-    counters_.message_count += is_sent;
+    mmsghdr message{{&slot.destination, sizeof slot.destination, &segment, 1}};
+    if (SendMessages({&message, 1}, {&segment, 1}) == 1) {
+      has_sent = true;
+      ++counters_.packet_count;
+      ++counters_.message_count;
+    } else {
+      counters_.CountUnsent(segment, 1);
+    }
   }
+  return has_sent;
 }
 
 }  // namespace epochwall::vswitch

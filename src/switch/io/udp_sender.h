@@ -11,15 +11,9 @@
 #include "common/files.h"
 #include "common/ip_address.h"
 #include "switch/io/delivery_guard.h"
+#include "switch/io/send_counters.h"
 
 namespace epochwall::vswitch {
-
-struct SendCounters {
-  uint64_t packet_count = 0;   // Accepted by the kernel.
-  uint64_t message_count = 0;  // packet_count / message_count is the mean GSO batch size.
-  uint64_t failed_packet_count = 0;
-  uint64_t voided_packet_count = 0;  // The delivery deadline passed first.
-};
 
 class UdpSender {
  public:
@@ -28,6 +22,7 @@ class UdpSender {
   static constexpr size_t kMaxSegmentCount = 128;
 
   // No datagram is padded beyond `max_segment_size`. `guard` may be null if no deadline is ever set.
+  // `socket` must outlive the sender.
   UdpSender(const FileDescriptor& socket, size_t max_segment_size, DeliveryGuard* guard);
   UdpSender(const UdpSender&) = delete;
 
@@ -55,12 +50,15 @@ class UdpSender {
   };
 
   iovec CopyToStaging(std::span<const std::span<uint8_t>> packets, size_t segment_size);
-  template <typename Send>
-  int SendGuarded(std::span<iovec> buffers, Send&& send);
+  // These two return as sendmmsg does. `buffers` are the iovecs of `messages`.
+  int SendMessages(std::span<mmsghdr> messages, std::span<iovec> buffers);
+  int SendOnSocket(const FileDescriptor& socket, std::span<mmsghdr> messages, std::span<iovec> buffers);
   void HandleFailure(size_t index, int error);
-  void SendSegmentsSeparately(size_t index);
+  // Returns true if the kernel accepted any.
+  bool SendSegmentsSeparately(size_t index);
 
-  int socket_;
+  const FileDescriptor& socket_;
+  FileDescriptor overflow_socket_;
   size_t max_segment_size_;
   size_t max_segment_count_ = kMaxSegmentCount;
   DeliveryGuard* guard_;

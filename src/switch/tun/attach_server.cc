@@ -41,11 +41,9 @@ void AttachServer::AcceptConnection() {
 void AttachServer::HandleReadable(HolderList::iterator holder) {
   proto::TunOffer offer;
   FileDescriptor device;
-  errno = 0;
-  if (!ReceiveAttachMessage(holder->socket, offer, &device) || holder->port != PortId{}) {
-    if (errno != EAGAIN) Close(holder, nullptr);
-    return;
-  }
+  const ReceiveResult result = ReceiveAttachMessage(holder->socket, offer, &device);
+  if (result == ReceiveResult::kWouldBlock) return;
+  if (result == ReceiveResult::kClosed || holder->port != PortId{}) return Close(holder, nullptr);
   if (const std::string reason = CheckOffer(offer, device); !reason.empty()) return Refuse(holder, reason);
   const PortId port{offer.port()};
   if (const auto previous = std::ranges::find(holders_, port, &Holder::port); previous != holders_.end()) {

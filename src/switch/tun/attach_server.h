@@ -5,11 +5,10 @@
 #pragma once
 
 #include <list>
-#include <span>
 
 #include "policy/store.h"
+#include "switch/io/tun_ports.h"
 #include "switch/tun/attach_socket.h"
-#include "switch/tun/tun_ports.h"
 
 namespace epochwall::vswitch {
 

@@ -76,21 +76,24 @@ bool SendAttachMessage(const FileDescriptor& socket, const google::protobuf::Mes
   return sendmsg(socket.get(), &header, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
 }
 
-bool ReceiveAttachMessage(const FileDescriptor& socket, google::protobuf::MessageLite& message,
-                          FileDescriptor* descriptor) {
+ReceiveResult ReceiveAttachMessage(const FileDescriptor& socket, google::protobuf::MessageLite& message,
+                                   FileDescriptor* descriptor) {
   std::array<char, 1024> bytes{};
   iovec buffer{bytes.data(), bytes.size()};
   DescriptorControl control;
   msghdr header{.msg_iov = &buffer, .msg_iovlen = 1};
   control.AddTo(header);
   const ssize_t size = recvmsg(socket.get(), &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  if (size < 0) return errno == EAGAIN ? ReceiveResult::kWouldBlock : ReceiveResult::kClosed;
   int number = -1;
-  if (const cmsghdr* rights = CMSG_FIRSTHDR(&header); size >= 0 && rights && rights->cmsg_type == SCM_RIGHTS) {
+  if (const cmsghdr* rights = CMSG_FIRSTHDR(&header); rights != nullptr && rights->cmsg_type == SCM_RIGHTS) {
     std::memcpy(&number, CMSG_DATA(rights), sizeof number);
   }
   FileDescriptor received(number);
   if (descriptor != nullptr) *descriptor = std::move(received);
-  return size > 0 && message.ParseFromArray(bytes.data(), static_cast<int>(size));
+  const bool is_valid =
+      size > 0 && (header.msg_flags & MSG_TRUNC) == 0 && message.ParseFromArray(bytes.data(), static_cast<int>(size));
+  return is_valid ? ReceiveResult::kReceived : ReceiveResult::kClosed;
 }
 
 }  // namespace epochwall::vswitch

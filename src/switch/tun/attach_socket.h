@@ -20,10 +20,13 @@ FileDescriptor ListenForAttachments(Endpoint tunnel_address);
 FileDescriptor ConnectForAttachment(Endpoint tunnel_address);
 std::optional<uid_t> GetPeerUser(const FileDescriptor& socket);
 
-// Passes `descriptor` too, unless it is null. Both functions never block, and return false on failure or end of file.
+// Passes `descriptor` too, unless it is null. Never blocks, and returns false on failure.
 bool SendAttachMessage(const FileDescriptor& socket, const google::protobuf::MessageLite& message,
                        const FileDescriptor* descriptor = nullptr);
-bool ReceiveAttachMessage(const FileDescriptor& socket, google::protobuf::MessageLite& message,
-                          FileDescriptor* descriptor = nullptr);
+
+// kClosed is the end of the connection, an error, or an invalid message.
+enum class ReceiveResult : uint8_t { kReceived, kWouldBlock, kClosed };
+ReceiveResult ReceiveAttachMessage(const FileDescriptor& socket, google::protobuf::MessageLite& message,
+                                   FileDescriptor* descriptor = nullptr);
 
 }  // namespace epochwall::vswitch

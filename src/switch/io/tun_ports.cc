@@ -1,4 +1,4 @@
-#include "switch/tun/tun_ports.h"
+#include "switch/io/tun_ports.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -91,7 +91,7 @@ void TunPorts::WritePackets(PortId port) {
       counters_.packet_count += packet_count;
       ++counters_.message_count;
     } else {
-      (buffers[0].iov_base == nullptr ? counters_.voided_packet_count : counters_.failed_packet_count) += packet_count;
+      counters_.CountUnsent(buffers[0], packet_count);
     }
   }
 }

@@ -1,4 +1,4 @@
-#include "switch/tun/offload.h"
+#include "switch/io/tun_offload.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,31 @@
+#include "switch/daemon/disk_cache_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+namespace epochwall::vswitch {
+
+std::string DiskCacheFile::Read() {
+  try {
+    return ReadFile(path_);
+  } catch (const std::system_error&) {
+    return {};
+  }
+}
+
+bool DiskCacheFile::WriteAt(size_t offset, std::string_view bytes) {
+  if (!file_.is_open()) file_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_CLOEXEC));
+  return pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) == std::ssize(bytes);
+}
+
+bool DiskCacheFile::Replace(std::string_view contents) {
+  file_ = FileDescriptor();
+  try {
+    WriteFileAtomically(path_, contents, 0600, /*sync=*/false);
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,24 @@
+// The policy cache's file. It is never synced: the relays can replace it.
+#pragma once
+
+#include <filesystem>
+
+#include "common/files.h"
+#include "switch/policy_cache.h"
+
+namespace epochwall::vswitch {
+
+class DiskCacheFile final : public CacheFile {
+ public:
+  explicit DiskCacheFile(std::filesystem::path path) : path_(std::move(path)) {}
+
+  std::string Read() override;
+  bool WriteAt(size_t offset, std::string_view bytes) override;
+  bool Replace(std::string_view contents) override;
+
+ private:
+  std::filesystem::path path_;
+  FileDescriptor file_;
+};
+
+}  // namespace epochwall::vswitch

@@ -5,14 +5,15 @@ namespace {
 
 // No fault lasts longer, not even three partitions in a row.
 constexpr Duration kMaxFaultLength = 7500ms;
-constexpr Duration kMaxRecoveryFaultLength = 3500ms;
+constexpr Duration kMaxRecoveryFaultLength = 5s;
 
 }  // namespace
 
-FaultInjector::FaultInjector(Fleet& fleet, Editor& editor, CopyTracker& copies)
+FaultInjector::FaultInjector(Fleet& fleet, Editor& editor, Traffic& traffic, CopyTracker& copies)
     : fleet_(fleet),
       world_(fleet.network.world()),
       editor_(editor),
+      traffic_(traffic),
       copies_(copies),
       required_epochs_(fleet.switches.size()) {}
 
@@ -56,8 +57,8 @@ void FaultInjector::InjectRecoveryFault(SwitchNode& node) {
   }
   if (random.DrawChance(0.3)) StepWallClock(DrawHostOfVm());
   SwitchNode& other = random.DrawElement(fleet_.switches);
-  const Duration length = random.DrawDuration(200ms, kMaxRecoveryFaultLength);
-  switch (random.DrawIndex(14)) {
+  const Duration length = random.DrawDuration(200ms, 3500ms);
+  switch (random.DrawIndex(15)) {
     case 0:
     case 1:
       return Crash(node, random.DrawDuration(10ms, 300ms));
@@ -73,22 +74,43 @@ void FaultInjector::InjectRecoveryFault(SwitchNode& node) {
       for (RelayNode& relay : fleet_.relays) Cut(node, relay, length, false);
       return;
     case 6:
-      // An edit reaches some switches long before it commits.
-      return SplitRelays(random.DrawIndex(fleet_.relays.size()), 1, length);
+      return DelayCommits();
     case 7:
     case 8:
       CutFromSwitches(node, length, other.index());
       return DamageFiles(node);
     case 9:
-      CutFromSwitches(node, length, other.index());
-      for (RelayNode& relay : fleet_.relays) Cut(other, relay, length, false);
+      // Only the other end has the entries, and it may have no lease.
+      CutFromSwitches(node, kMaxRecoveryFaultLength, other.index());
+      if (random.DrawChance(0.5)) {
+        for (RelayNode& relay : fleet_.relays) Cut(other, relay, kMaxRecoveryFaultLength, false);
+      }
       return DamageFiles(node, /*wipes=*/true);
     case 10:
+      return WipeAndRestartWithoutBackups(node);
+    case 11:
       DamageFiles(DrawHostOfVm());
       [[fallthrough]];
     default:
       return DamageFiles(node);
   }
+}
+
+// The second process finds a state file with new entries, and only then the backups from before the wipe.
+void FaultInjector::WipeAndRestartWithoutBackups(SwitchNode& node) {
+  const Duration restart_delay = world_.random().DrawDuration(2s, 3500ms);
+  CutFromSwitches(node, restart_delay + world_.random().DrawDuration(0s, 1s), node.index());
+  DamageFiles(node, /*wipes=*/true);
+  world_.ScheduleAfter(600ms, [this, &node] { traffic_.OpenFlowsOnHost(node.index()); });
+  world_.ScheduleAfter(restart_delay, [this, &node] { Crash(node, 50ms); });
+}
+
+// Some switches apply edits seconds before they commit, while the others go on opening connections.
+void FaultInjector::DelayCommits() {
+  Random& random = world_.random();
+  const Duration length = random.DrawDuration(1s, kMaxRecoveryFaultLength);
+  SplitRelays(random.DrawIndex(fleet_.relays.size()), 1, length);
+  world_.ScheduleAfter(length - 800ms, [this] { traffic_.OpenFlowsOnHost(DrawHostOfVm().index()); });
 }
 
 void FaultInjector::StepWallClock(Node& node) {
@@ -180,7 +202,7 @@ void FaultInjector::InjectControlFault() {
       for (Node* const other : fleet_.nodes) {
         if (other != &node) Cut(node, *other, length, is_one_way);
       }
-      return fleet_.RecordOutage(length, node);
+      return;
     }
     case 3:
       for (ControllerNode& controller : fleet_.controllers) Crash(controller, length);
@@ -274,8 +296,6 @@ void FaultInjector::SplitRelays(size_t first_index, size_t near_count, Duration 
   for (Node* const near_node : near_side) {
     for (Node* const far_node : far_side) Cut(*near_node, *far_node, duration, false);
   }
-  for (const Node* const node : 2 * near_count > relay_count ? far_side : near_side)
-    fleet_.RecordOutage(duration, *node);
 }
 
 // Back-to-back partitions, with a relay restart between them.

@@ -2,12 +2,13 @@
 #pragma once
 
 #include "copy_tracker.h"
+#include "traffic.h"
 
 namespace epochwall::simulator {
 
 class FaultInjector {
  public:
-  FaultInjector(Fleet& fleet, Editor& editor, CopyTracker& copies);
+  FaultInjector(Fleet& fleet, Editor& editor, Traffic& traffic, CopyTracker& copies);
 
   // Injects faults until `duration` has passed. Returns the time at which the last of them will have ended.
   RealTime ScheduleFaults(Duration duration);
@@ -18,6 +19,8 @@ class FaultInjector {
   void ScheduleRecoveryFaults();
   void InjectFault();
   void InjectRecoveryFault(SwitchNode& node);
+  void WipeAndRestartWithoutBackups(SwitchNode& node);
+  void DelayCommits();
   void StepWallClock(Node& node);
   void InjectSwitchFault();
   void InjectControlFault();
@@ -38,6 +41,7 @@ class FaultInjector {
   Fleet& fleet_;
   World& world_;
   Editor& editor_;
+  Traffic& traffic_;
   CopyTracker& copies_;
   RealTime end_time_{};
   size_t loss_count_ = 0;               // Of switches' files, since the fleet was last whole.

@@ -51,12 +51,14 @@ bool Fleet::HasSwitchOutage(Interval interval) const {
 }
 
 bool Fleet::IsConnected(Interval interval, const SwitchNode& node) const {
-  const auto is_working = [&](const Node& other) { return !HasOutage(interval, other); };
-  const bool has_root = 2 * std::ranges::count_if(relays, is_working) > std::ssize(relays) ||
-                        (is_working(etcd) && std::ranges::all_of(controllers, is_working));
-  return has_root && std::ranges::any_of(relays, [&](const RelayNode& relay) {
-           return is_working(relay) && !HasOutage(interval, node, &relay);
-         });
+  return std::ranges::any_of(relays, [&](const RelayNode& relay) {
+    const auto is_reachable = [&](const Node& other) { return CanCommunicate(interval, relay, other); };
+    const auto is_etcd_root = [&](const Node& controller) {
+      return is_reachable(controller) && CanCommunicate(interval, controller, etcd);
+    };
+    return is_reachable(node) && (2 * std::ranges::count_if(relays, is_reachable) > std::ssize(relays) ||
+                                  std::ranges::any_of(controllers, is_etcd_root));
+  });
 }
 
 }  // namespace epochwall::simulator

@@ -111,7 +111,7 @@ class Simulation {
   Editor editor_{fleet_};
   Traffic traffic_{fleet_, editor_};
   CopyTracker copies_{fleet_, editor_, traffic_.record()};
-  FaultInjector faults_{fleet_, editor_, copies_};
+  FaultInjector faults_{fleet_, editor_, traffic_, copies_};
   uint64_t tick_count_ = 0;
 };
 

@@ -11,6 +11,15 @@ constexpr uint32_t kPayloadSize = kMarker.size() + sizeof(uint32_t);
 // As TIME_WAIT does, this outlasts the network's duplicates.
 constexpr Duration kTcpReuseDelay = 4500ms;
 constexpr Duration kDatagramReuseDelay = 190s;
+constexpr std::array kProtocols{Protocol::kTcp, Protocol::kTcp, Protocol::kUdp, Protocol::kUdp, Protocol::kIcmp};
+
+void ForEachPair(const std::function<void(size_t tenant, size_t initiator, size_t responder)>& visit) {
+  for (size_t index = 0; index < kTenantCount * kSlotCount * kSlotCount; ++index) {
+    const size_t initiator = index % kSlotCount;
+    const size_t responder = index / kSlotCount % kSlotCount;
+    if (initiator != responder) visit(index / (kSlotCount * kSlotCount), initiator, responder);
+  }
+}
 
 std::optional<size_t> FindPacketIndex(packet::ByteSpan bytes) {
   const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
@@ -88,20 +97,22 @@ void Traffic::OpenInitialFlows() {
 
 void Traffic::OpenFlowOnNewTuple() {
   Random& random = world_.random();
-  constexpr std::array kProtocols{Protocol::kTcp, Protocol::kTcp, Protocol::kUdp, Protocol::kUdp, Protocol::kIcmp};
   const Protocol protocol = random.DrawElement(kProtocols);
   const size_t initiator = random.DrawIndex(kSlotCount);
   const size_t responder = (initiator + 1 + random.DrawIndex(kSlotCount - 1)) % kSlotCount;
   OpenNewFlow(protocol, random.DrawChance(0.6) ? 0 : 1, initiator, responder);
 }
 
-void Traffic::OpenFlowsBetweenAllVms() {
-  for (size_t index = 0; index < kTenantCount * kSlotCount * kSlotCount; ++index) {
-    const size_t initiator = index % kSlotCount;
-    const size_t responder = index / kSlotCount % kSlotCount;
-    if (initiator != responder) OpenNewFlow(Protocol::kTcp, index / (kSlotCount * kSlotCount), initiator, responder);
-  }
+void Traffic::OpenFlowsOnHost(size_t host) {
+  ForEachPair([&](size_t tenant, size_t initiator, size_t responder) {
+    const bool is_same_host = editor_.GetPlacement(tenant, responder).host == host;
+    if (editor_.GetPlacement(tenant, initiator).host == host && (is_same_host || world_.random().DrawChance(0.3))) {
+      OpenNewFlow(world_.random().DrawElement(kProtocols), tenant, initiator, responder);
+    }
+  });
 }
+
+void Traffic::OpenFlowsBetweenAllVms() { ForEachPair(std::bind_front(&Traffic::OpenNewFlow, this, Protocol::kTcp)); }
 
 // Both tenants count their flows alike, so they use the same tuples.
 void Traffic::OpenNewFlow(Protocol protocol, size_t tenant, size_t initiator, size_t responder) {
@@ -260,7 +271,7 @@ void Traffic::DeliverToVm(SwitchNode& source, packet::ByteSpan frame) {
   const Placement& placement = GetPlacement(flow.vms[receiver]);
   if (placement.vm != flow.vms[receiver] || placement.port != port || placement.host != source.index()) return;
   sent.is_delivered = true;
-  behaviors_[sent.flow].streams[sent.sender].HandleDelivery(sent.tcp_sequence, kPayloadSize);
+  behaviors_[sent.flow].streams[sent.sender].HandleDelivery(world_.now(), sent.tcp_sequence, kPayloadSize);
   flow.reached_at[receiver] = std::min(flow.reached_at[receiver], world_.now());
 }
 

@@ -14,6 +14,8 @@ class Traffic final : public Wire {
   // Opens a connection now and then, and sends one packet on each.
   void RunRound();
   void OpenInitialFlows();
+  // Opens a flow between each two VMs of a tenant that both run on `host`, and a few from there to other hosts.
+  void OpenFlowsOnHost(size_t host);
   void OpenFlowsBetweenAllVms();
   void SendFromBothEndsOfEachFlow();
   // Ends UDP and ICMP flows. TCP flows that are in their handshake leave only P2.

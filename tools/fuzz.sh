@@ -18,10 +18,12 @@ run_fuzzer() {
   local seconds=$1 name=$2 prefix=build-fuzz/fuzz/$2
   local arguments=(-max_total_time="$seconds" -seed="${FUZZ_SEED:-0}" -timeout=60 -artifact_prefix="$prefix-")
   [[ -f tests/fuzz/$name.dict ]] && arguments+=(-dict="tests/fuzz/$name.dict")
-  mkdir -p "$prefix-corpus"
+  # An input that grows a reused fixture looks like a leak, and would start a scan. The scan at exit remains.
+  grep -q reused_fixture.h "tests/fuzz/${name}_fuzz.cc" && arguments+=(-detect_leaks=0)
+  mkdir -p "$prefix-corpus" "$prefix-history"
   arguments+=("$prefix-corpus")
   [[ -d tests/fuzz/corpus/$name ]] && arguments+=("tests/fuzz/corpus/$name")
-  if "${prefix}_fuzz" "${arguments[@]}" > "$prefix.log" 2>&1; then
+  if FUZZ_HISTORY_DIRECTORY=$prefix-history "${prefix}_fuzz" "${arguments[@]}" > "$prefix.log" 2>&1; then
     echo "$name: $(tail -n 1 "$prefix.log")"
   else
     tail -n 60 "$prefix.log"

@@ -1,8 +1,10 @@
 // Tunnel datagrams. Unsigned ones must never be delivered. Mutated copies of real packets and peer messages, signed
 // again, stand for a faulty peer: they must not crash a switch.
+#include "datapath/context.h"
 #include "datapath/test_fleet.h"
 #include "fuzz_input.h"
 #include "packet/tunnel.h"
+#include "reused_fixture.h"
 
 using namespace epochwall;
 using namespace epochwall::datapath::testing;
@@ -29,34 +31,85 @@ Bytes MutateAndSign(const packet::TunnelCodec& codec, const Bytes& original, Fuz
   return bytes;
 }
 
+// Two VMs exchange packets while their switches are wiped in turn, which produces every type of message.
+class Scenario {
+ public:
+  Scenario() {
+    fleet_.Commit(1, {client_.PutPort(), server_.PutPort(), client_.PutRule(proto::Rule::EGRESS),
+                      server_.PutRule(proto::Rule::INGRESS)});
+    fleet_.filter = [this](const TunnelSend& send) {
+      latest_sends_[GetType(send)] = send;
+      // Before the original, while its receiver still waits for it.
+      if (input_->ReadBool()) SendMutated(send);
+      return IsWithinBudget(send);
+    };
+  }
+
+  // Advances by one network hop.
+  void RunStep(const uint8_t* data, size_t size) {
+    fleet_.TakeDeliveries();
+    fleet_.SendTunnel(1, {data, size});
+    if (!fleet_.TakeDeliveries().empty()) __builtin_trap();
+
+    input_.emplace(data, size);
+    for (size_t count = input_->ReadBelow(3); count > 0 && !latest_sends_.empty(); --count) {
+      SendMutated(std::next(latest_sends_.begin(), input_->ReadBelow(latest_sends_.size()))->second);
+    }
+    const size_t phase = step_count_ % kStepsPerWipe;
+    if (phase == 0) {
+      fleet_.SendFrame(0, packet::BuildVmFrame(PortId{client_.port}, client_.BuildTo(server_).BuildUdp(1, 2)));
+    } else if (phase == kStepsPerWipe / 2) {
+      WipeHost(step_count_ / kStepsPerWipe % 2);
+    }
+    ++step_count_;
+    fleet_.Run(fleet_.latency);
+  }
+
+ private:
+  static constexpr size_t kStepsPerWipe = 100;
+  static constexpr size_t kFetchesPerWipe = 12;
+
+  // A fetch scans thousands of slots, which costs as much as ten steps, and a mutated slot limit asks for thousands.
+  bool IsWithinBudget(const TunnelSend& send) {
+    const bool is_fetch = GetType(send) == static_cast<int>(datapath::MessageType::kFetchRequest);
+    return !is_fetch || ++fetch_count_ <= kFetchesPerWipe;
+  }
+
+  // Returns -1 for a packet.
+  int GetType(const TunnelSend& send) const {
+    const packet::TunnelDatagram datagram = codec_.Decode(send.bytes);
+    return datagram.kind == packet::TunnelDatagram::Kind::kPacket ? -1 : static_cast<int>(datagram.message_type);
+  }
+
+  void SendMutated(const TunnelSend& send) {
+    if (!IsWithinBudget(send)) return;
+    fleet_.SendTunnel(send.destination, MutateAndSign(codec_, send.bytes, *input_));
+  }
+
+  void WipeHost(size_t index) {
+    fetch_count_ = 0;
+    fleet_.Wipe(index);
+    fleet_.GetHost(index).has_relay = index == 0;
+    fleet_.Start(index);
+    for (const uint16_t client_port : {1, 3}) {
+      fleet_.SendFrame(1,
+                       packet::BuildVmFrame(PortId{server_.port}, server_.BuildTo(client_).BuildUdp(2, client_port)));
+    }
+  }
+
+  const Vm client_{11, 0, "10.0.0.1"};
+  const Vm server_{12, 1, "10.0.0.2"};
+  Fleet fleet_{3, 1000};
+  const packet::TunnelCodec codec_{fleet_.config.cluster_id, fleet_.config.keys};
+  std::map<int, TunnelSend> latest_sends_;  // By message type.
+  std::optional<FuzzInput> input_;
+  size_t step_count_ = 0;
+  size_t fetch_count_ = 0;  // Since the last wipe.
+};
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  const Vm client{11, 0, "10.0.0.1"};
-  const Vm server{12, 1, "10.0.0.2"};
-  Fleet fleet(3, 1000);
-  fleet.Commit(1, {client.PutPort(), server.PutPort(), client.PutRule(proto::Rule::EGRESS),
-                   server.PutRule(proto::Rule::INGRESS)});
-  fleet.SendTunnel(1, {data, size});
-  if (!fleet.TakeDeliveries().empty()) __builtin_trap();
-
-  // A wipe with traffic both ways produces every type of message.
-  FuzzInput input(data, size);
-  const packet::TunnelCodec codec(fleet.config.cluster_id, fleet.config.keys);
-  fleet.filter = [&](const TunnelSend& send) {
-    if (input.ReadBool()) fleet.SendTunnel(send.destination, MutateAndSign(codec, send.bytes, input));
-    return true;
-  };
-  for (const size_t wiped_host : {0, 1}) {
-    fleet.SendFrame(0, packet::BuildVmFrame(PortId{client.port}, client.BuildTo(server).BuildUdp(1, 2)));
-    fleet.Run(50ms);
-    fleet.Wipe(wiped_host);
-    fleet.GetHost(wiped_host).has_relay = wiped_host == 0;
-    fleet.Start(wiped_host);
-    for (const uint16_t client_port : {1, 3}) {
-      fleet.SendFrame(1, packet::BuildVmFrame(PortId{server.port}, server.BuildTo(client).BuildUdp(2, client_port)));
-    }
-    fleet.Run(50ms);
-  }
+  GetReusedFixture<Scenario>(data, size).RunStep(data, size);
   return 0;
 }

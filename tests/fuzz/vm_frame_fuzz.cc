@@ -2,20 +2,44 @@
 // the sender's own network may receive anything.
 #include "datapath/test_fleet.h"
 #include "fuzz_input.h"
+#include "reused_fixture.h"
 
 using namespace epochwall;
 using namespace epochwall::datapath::testing;
 
+namespace {
+
+// For each address family, a VM with one peer on another host and one on its own. Each has a neighbour: a VM of
+// another tenant with the same host and address.
+struct Scenario {
+  static constexpr uint64_t kFirstNeighbourPort = 100;
+
+  Scenario() {
+    uint64_t port = 10;
+    for (const std::string prefix : {"10.0.0.", "fd00::"}) {
+      for (const size_t host_index : {0, 1, 0}) {
+        ++port;
+        const Vm& vm = vms.emplace_back(Vm{port, host_index, prefix + std::to_string(port)});
+        for (const Vm& added : {vm, Vm{kFirstNeighbourPort + port, host_index, vm.address, 5, 6}}) {
+          fleet.Commit(added.tenant,
+                       {added.PutPort(), added.PutRule(proto::Rule::EGRESS), added.PutRule(proto::Rule::INGRESS)});
+        }
+      }
+    }
+  }
+
+  Fleet fleet{2, 1000};
+  std::vector<Vm> vms;
+};
+
+}  // namespace
+
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  auto& [fleet, all_vms] = GetReusedFixture<Scenario>(data, size);
   FuzzInput input(data, size);
   const bool is_ipv6 = input.ReadBool();
-  const std::string prefix = is_ipv6 ? "fd00::" : "10.0.0.";
-  const std::array<Vm, 2> vms{Vm{11, 0, prefix + "1"}, Vm{12, input.ReadBool() ? 0U : 1U, prefix + "2"}};
-  const Vm neighbour{21, vms[1].host_index, vms[1].address, 5, 6};
-  Fleet fleet(2, 1000);
-  for (const Vm& vm : {vms[0], vms[1], neighbour}) {
-    fleet.Commit(vm.tenant, {vm.PutPort(), vm.PutRule(proto::Rule::EGRESS), vm.PutRule(proto::Rule::INGRESS)});
-  }
+  const size_t first_index = is_ipv6 ? 3 : 0;
+  const std::array vms{all_vms[first_index], all_vms[first_index + (input.ReadBool() ? 2 : 1)]};
   while (!input.rest().empty()) {
     const size_t sender = input.ReadBool() ? 1 : 0;
     Bytes bytes = input.ReadUpTo(input.Read<uint16_t>() % 2000);
@@ -29,7 +53,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   fleet.Run(5ms);
   for (const Delivery& delivery : fleet.TakeDeliveries()) {
-    if (packet::Load<uint64_t>(delivery.frame.data()) == neighbour.port) __builtin_trap();
+    if (packet::Load<uint64_t>(delivery.frame.data()) >= Scenario::kFirstNeighbourPort) __builtin_trap();
     if (delivery.frame.size() > packet::kVmLinkHeaderSize + packet::kOverlayMtu) __builtin_trap();
   }
   return 0;

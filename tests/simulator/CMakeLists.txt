@@ -1,9 +1,15 @@
 epochwall_component(simulator PROGRAM epochwall-simulator DEPENDS epochwall_relay epochwall_sequencer epochwall_switch)
 
+function(add_simulator_test profile seed_count)
+  add_test(NAME simulator_${profile} COMMAND epochwall-simulator --profile ${profile} --seeds ${seed_count})
+endfunction()
+
 if(EPOCHWALL_MUTANTS)
   add_test(NAME simulator_mutants COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_mutants.sh $<TARGET_FILE:epochwall-simulator>)
 elseif(EPOCHWALL_SANITIZE)
-  add_test(NAME simulator COMMAND epochwall-simulator --seeds 64)
+  add_simulator_test(default 64)
+  add_simulator_test(leases 16)
 else()
-  add_test(NAME simulator COMMAND epochwall-simulator --seeds 2000)
+  add_simulator_test(default 2000)
+  add_simulator_test(leases 500)
 endif()

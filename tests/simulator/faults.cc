@@ -5,7 +5,6 @@ namespace {
 
 // No fault lasts longer, not even three partitions in a row.
 constexpr Duration kMaxFaultLength = 7500ms;
-constexpr Duration kMaxRecoveryFaultLength = 5s;
 
 }  // namespace
 
@@ -20,97 +19,17 @@ FaultInjector::FaultInjector(Fleet& fleet, Editor& editor, Traffic& traffic, Cop
 RealTime FaultInjector::ScheduleFaults(Duration duration) {
   Random& random = world_.random();
   end_time_ = world_.now() + duration;
-  if (world_.profile().stresses_recovery) {
+  if (world_.profile().fault_mix == FaultMix::kRecovery) {
     ScheduleRecoveryFaults();
     return end_time_ + kMaxRecoveryFaultLength;
   }
-  const Duration max_gap = random.DrawDuration(1500ms, 5s);
-  for (RealTime time = world_.now() + 1s; time < end_time_; time += random.DrawDuration(0s, max_gap)) {
-    world_.ScheduleAt(time, [this] { InjectFault(); });
+  const bool tests_leases = world_.profile().fault_mix == FaultMix::kLeases;
+  const Duration min_gap = tests_leases ? 2s : 0s;
+  const Duration max_gap = min_gap + random.DrawDuration(1500ms, 5s);
+  for (RealTime time = world_.now() + 1s; time < end_time_; time += random.DrawDuration(min_gap, max_gap)) {
+    world_.ScheduleAt(time, [this, tests_leases] { tests_leases ? InjectLeaseFault() : InjectFault(); });
   }
   return end_time_ + kMaxFaultLength;
-}
-
-// Bursts of faults, most of them at one switch, with time for the fleet to recover in between.
-void FaultInjector::ScheduleRecoveryFaults() {
-  Random& random = world_.random();
-  for (RealTime time = world_.now() + 1s; time < end_time_; time += random.DrawDuration(1s, 4s)) {
-    SwitchNode& focus = DrawHostOfVm();
-    const Duration max_gap = random.DrawDuration(100ms, 1s);
-    for (size_t count = 2 + random.DrawIndex(5); count > 0 && time < end_time_; --count) {
-      world_.ScheduleAt(
-          time, [this, &focus] { InjectRecoveryFault(world_.random().DrawChance(0.5) ? focus : DrawHostOfVm()); });
-      time += random.DrawDuration(0s, max_gap);
-    }
-  }
-}
-
-SwitchNode& FaultInjector::DrawHostOfVm() {
-  const size_t tenant = world_.random().DrawIndex(kTenantCount);
-  return fleet_.switches[editor_.GetPlacement(tenant, world_.random().DrawIndex(kSlotCount)).host];
-}
-
-void FaultInjector::InjectRecoveryFault(SwitchNode& node) {
-  Random& random = world_.random();
-  for (SwitchNode& each : fleet_.switches) {
-    if (random.DrawChance(0.15)) each.SaveOldFiles();
-  }
-  if (random.DrawChance(0.3)) StepWallClock(DrawHostOfVm());
-  SwitchNode& other = random.DrawElement(fleet_.switches);
-  const Duration length = random.DrawDuration(200ms, 3500ms);
-  switch (random.DrawIndex(15)) {
-    case 0:
-    case 1:
-      return Crash(node, random.DrawDuration(10ms, 300ms));
-    case 2:
-      for (SwitchNode& each : fleet_.switches) Crash(each, random.DrawDuration(10ms, 300ms));
-      return;
-    case 3:
-      return random.DrawChance(0.5) ? Crash(other, length) : Pause(other, length);
-    case 4:
-      if (&node != &other) Cut(node, other, length, random.DrawChance(0.3));
-      return;
-    case 5:
-      for (RelayNode& relay : fleet_.relays) Cut(node, relay, length, false);
-      return;
-    case 6:
-      return DelayCommits();
-    case 7:
-    case 8:
-      CutFromSwitches(node, length, other.index());
-      return DamageFiles(node);
-    case 9:
-      // Only the other end has the entries, and it may have no lease.
-      CutFromSwitches(node, kMaxRecoveryFaultLength, other.index());
-      if (random.DrawChance(0.5)) {
-        for (RelayNode& relay : fleet_.relays) Cut(other, relay, kMaxRecoveryFaultLength, false);
-      }
-      return DamageFiles(node, /*wipes=*/true);
-    case 10:
-      return WipeAndRestartWithoutBackups(node);
-    case 11:
-      DamageFiles(DrawHostOfVm());
-      [[fallthrough]];
-    default:
-      return DamageFiles(node);
-  }
-}
-
-// The second process finds a state file with new entries, and only then the backups from before the wipe.
-void FaultInjector::WipeAndRestartWithoutBackups(SwitchNode& node) {
-  const Duration restart_delay = world_.random().DrawDuration(2s, 3500ms);
-  CutFromSwitches(node, restart_delay + world_.random().DrawDuration(0s, 1s), node.index());
-  DamageFiles(node, /*wipes=*/true);
-  world_.ScheduleAfter(600ms, [this, &node] { traffic_.OpenFlowsOnHost(node.index()); });
-  world_.ScheduleAfter(restart_delay, [this, &node] { Crash(node, 50ms); });
-}
-
-// Some switches apply edits seconds before they commit, while the others go on opening connections.
-void FaultInjector::DelayCommits() {
-  Random& random = world_.random();
-  const Duration length = random.DrawDuration(1s, kMaxRecoveryFaultLength);
-  SplitRelays(random.DrawIndex(fleet_.relays.size()), 1, length);
-  world_.ScheduleAfter(length - 800ms, [this] { traffic_.OpenFlowsOnHost(DrawHostOfVm().index()); });
 }
 
 void FaultInjector::StepWallClock(Node& node) {
@@ -141,6 +60,36 @@ void FaultInjector::InjectFault() {
   InjectControlFault();
 }
 
+void FaultInjector::InjectLeaseFault() {
+  SwitchNode& node = DrawHostOfVm();
+  const Duration length = world_.random().DrawDuration(2s, 5s);
+  switch (world_.random().DrawIndex(7)) {
+    case 0:
+      return DelayGrantsAndCut();
+    case 1:
+      return PauseBeforeDelivery(node, length);
+    case 2:
+      return CutFromRelays(node, length);
+    case 3:
+      return StallPolicyBuilds(node, length, /*follows_minority_relay=*/true);
+    case 4:
+      return PartitionRelays(3);
+    default:
+      return LoseAcknowledgement();
+  }
+}
+
+// Each switch's last grant arrives late, but within the timeout of its link.
+void FaultInjector::DelayGrantsAndCut() {
+  constexpr Duration kDelayPhase = 1500ms;
+  const Duration delay = world_.random().DrawDuration(400ms, 950ms);
+  for (SwitchNode& node : fleet_.switches) {
+    fleet_.network.DelayControlMessages(node, kDelayPhase, delay);
+    for (const RelayNode& relay : fleet_.relays) fleet_.RecordOutage(kDelayPhase, node, &relay);
+    world_.ScheduleAfter(kDelayPhase, [this, &node] { CutFromRelays(node, 2500ms); });
+  }
+}
+
 void FaultInjector::InjectSwitchFault() {
   Random& random = world_.random();
   SwitchNode& node = random.DrawElement(fleet_.switches);
@@ -150,34 +99,27 @@ void FaultInjector::InjectSwitchFault() {
   switch (random.DrawIndex(13)) {
     case 0:
     case 1:
-      for (RelayNode& relay : fleet_.relays) Cut(node, relay, length, is_one_way);
+      CutFromRelays(node, length, is_one_way);
       if (random.DrawChance(0.3)) world_.ScheduleAfter(length / 4, [this, &node] { Crash(node, 50ms); });
       return;
     case 2:
       return Cut(node, random.DrawElement(fleet_.relays), length, is_one_way);
     case 3:
-      fleet_.network.DelayControlMessages(node, length - 200ms);
+      fleet_.network.DelayControlMessages(node, length - 200ms, 3s);
       for (const RelayNode& relay : fleet_.relays) fleet_.RecordOutage(length + 3s, node, &relay);
       return;
     case 4:
       if (&node != &other) Cut(node, other, length, is_one_way);
       return;
     case 5:
-      return node.PauseBeforeNextDelivery([this, &node, length] {
-        const Duration pause = world_.now() < end_time_ ? length : 0s;
-        fleet_.RecordOutage(pause, node);
-        return pause;
-      });
+      return PauseBeforeDelivery(node, length);
     case 6:
       return Crash(node, length);
     case 7:
       for (SwitchNode& each : fleet_.switches) Crash(each, random.DrawDuration(10ms, 500ms));
       return;
     case 8:
-      node.StallPolicyBuilds(length);
-      if (!fleet_.deployment.rolls_back_etcd && random.DrawChance(0.5)) StallSwitchOnMinorityRelay(node, length);
-      for (const RelayNode& relay : fleet_.relays) fleet_.RecordOutage(length, node, &relay);
-      return;
+      return StallPolicyBuilds(node, length, !fleet_.deployment.rolls_back_etcd && random.DrawChance(0.5));
     case 9:
       return WipeSwitchWithoutBackups(length);
     case 10:
@@ -237,6 +179,24 @@ void FaultInjector::Crash(Node& node, Duration duration) {
 void FaultInjector::Pause(Node& node, Duration duration) {
   node.Pause(duration);
   fleet_.RecordOutage(duration, node);
+}
+
+void FaultInjector::PauseBeforeDelivery(SwitchNode& node, Duration duration) {
+  node.PauseBeforeNextDelivery([this, &node, duration] {
+    const Duration pause = world_.now() < end_time_ ? duration : 0s;
+    fleet_.RecordOutage(pause, node);
+    return pause;
+  });
+}
+
+void FaultInjector::StallPolicyBuilds(SwitchNode& node, Duration duration, bool follows_minority_relay) {
+  node.StallPolicyBuilds(duration);
+  if (follows_minority_relay) StallSwitchOnMinorityRelay(node, duration);
+  for (const RelayNode& relay : fleet_.relays) fleet_.RecordOutage(duration, node, &relay);
+}
+
+void FaultInjector::CutFromRelays(SwitchNode& node, Duration duration, bool is_one_way) {
+  for (RelayNode& relay : fleet_.relays) Cut(node, relay, duration, is_one_way);
 }
 
 void FaultInjector::Cut(Node& first, Node& second, Duration duration, bool is_one_way) {

@@ -16,11 +16,19 @@ class FaultInjector {
   void RecordRecoveries();
 
  private:
+  static constexpr Duration kMaxRecoveryFaultLength = 5s;
+
   void ScheduleRecoveryFaults();
   void InjectFault();
   void InjectRecoveryFault(SwitchNode& node);
   void WipeAndRestartWithoutBackups(SwitchNode& node);
   void DelayCommits();
+  void InjectLeaseFault();
+  void DelayGrantsAndCut();
+  void WipeSilentSwitch(SwitchNode& node);
+  void PauseBeforeDelivery(SwitchNode& node, Duration duration);
+  void StallPolicyBuilds(SwitchNode& node, Duration duration, bool follows_minority_relay);
+  void CutFromRelays(SwitchNode& node, Duration duration, bool is_one_way = false);
   void StepWallClock(Node& node);
   void InjectSwitchFault();
   void InjectControlFault();

@@ -7,7 +7,6 @@ using replication::LinkId;
 
 constexpr double kLossProbability = 0.01;
 constexpr Duration kMaxDuplicateDelay = 4s;
-constexpr Duration kLongControlDelay = 3s;
 constexpr Duration kRetransmissionInterval = 200ms;
 
 }  // namespace
@@ -17,15 +16,17 @@ void Network::Cut(const Node& source, const Node& target, Duration duration) {
   end = std::max(end, world_.now() + duration);
 }
 
-void Network::DelayControlMessages(const Node& target, Duration duration) {
-  world_.Trace("delay control messages to {} for {:.3f} s", target.name(), ToSeconds(duration));
-  delayed_until_[&target] = std::max(delayed_until_[&target], world_.now() + duration);
+void Network::DelayControlMessages(const Node& target, Duration duration, Duration delay) {
+  world_.Trace("delay control messages to {} by {:.3f} s for {:.3f} s", target.name(), ToSeconds(delay),
+               ToSeconds(duration));
+  ControlDelay& entry = control_delays_[&target];
+  entry = {std::max(entry.end_time, world_.now() + duration), delay};
 }
 
 void Network::Heal() {
   is_lossy_ = false;
   cut_until_.clear();
-  delayed_until_.clear();
+  control_delays_.clear();
 }
 
 bool Network::IsCut(const Node& source, const Node& target) const {
@@ -34,8 +35,8 @@ bool Network::IsCut(const Node& source, const Node& target) const {
 }
 
 Duration Network::DrawControlDelay(const Node& target) {
-  const auto delayed = delayed_until_.find(&target);
-  return DrawDelay() + (delayed != delayed_until_.end() && world_.now() < delayed->second ? kLongControlDelay : 0s);
+  const ControlDelay& entry = control_delays_[&target];
+  return DrawDelay() + (world_.now() < entry.end_time ? entry.delay : 0s);
 }
 
 void Network::DeliverAfter(Duration delay, Node& target, Action receive) {

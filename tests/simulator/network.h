@@ -18,8 +18,8 @@ class Network {
 
   // One direction only.
   void Cut(const Node& source, const Node& target, Duration duration);
-  // Holds each control message to `target` for longer than a lease lasts.
-  void DelayControlMessages(const Node& target, Duration duration);
+  // For `duration`, holds each control message to `target` for `delay`.
+  void DelayControlMessages(const Node& target, Duration duration, Duration delay);
   // Ends cuts, delays, loss and duplication.
   void Heal();
 
@@ -33,13 +33,18 @@ class Network {
   World& world() { return world_; }
 
  private:
+  struct ControlDelay {
+    RealTime end_time{};
+    Duration delay{};
+  };
+
   Duration DrawDelay() { return world_.random().DrawDuration(200us, kMaxDelay); }
   void DeliverAfter(Duration delay, Node& target, Action receive);
 
   World& world_;
   bool is_lossy_ = true;
   std::map<std::pair<const Node*, const Node*>, RealTime> cut_until_;
-  std::map<const Node*, RealTime> delayed_until_;
+  std::map<const Node*, ControlDelay> control_delays_;
 };
 
 // One process's control links. Destroying it closes them, as the kernel does for a killed process.

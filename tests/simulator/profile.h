@@ -8,10 +8,15 @@
 
 namespace epochwall::simulator {
 
+enum class FaultMix {
+  kGeneral,
+  kRecovery,  // Bursts of the faults that cost switches their entries, while most TCP tuples are reused.
+  kLeases,    // The scripted sequences that each test one rule of the lease protocol.
+};
+
 struct Profile {
   std::string_view name;
-  // Injects only the faults that cost switches their entries, in bursts, and reuses most TCP tuples.
-  bool stresses_recovery = false;
+  FaultMix fault_mix = FaultMix::kGeneral;
   // Ends by denying one direction between every two VMs, which exposes each entry with a wrong orientation.
   bool probes_orientations = false;
   // Idles for as long as a blocked TCP entry lives, and denies every connection briefly at both ends of that time.
@@ -30,7 +35,7 @@ struct Profile {
 inline constexpr std::array kProfiles{
     Profile{.name = "default"},
     Profile{.name = "recovery",
-            .stresses_recovery = true,
+            .fault_mix = FaultMix::kRecovery,
             .probes_orientations = true,
             .fault_period = 14s,
             .idle_probability = 0.1,
@@ -41,6 +46,12 @@ inline constexpr std::array kProfiles{
             .max_edit_interval = 1500ms,
             .initial_flow_count = 36,
             .max_live_flow_count = 48},
+    Profile{.name = "leases",
+            .fault_mix = FaultMix::kLeases,
+            .idle_probability = 0,
+            .moving_vms_probability = 0.1,
+            .max_edit_interval = 200ms,
+            .initial_flow_count = 24},
     Profile{.name = "long-idle",
             .outlasts_blocked_entries = true,
             .fault_period = 6s,

@@ -18,6 +18,10 @@ class Simulation {
   RunResult Run() {
     for (Node* const node : fleet_.nodes) node->Start();
     if (!editor_.CreateTenants()) return Fail("the tenants could not be created");
+    // Then a reply that is mistaken for an opening packet is denied.
+    if (world_.profile().fault_mix == FaultMix::kRecovery && world_.random().DrawChance(0.3)) {
+      editor_.SetDenials(std::greater());
+    }
     world_.RunFor(500ms);
     if (!RunFaultPeriod()) return Fail("an edit was never acknowledged");
     if (world_.random().DrawChance(world_.profile().idle_probability)) {

@@ -136,7 +136,7 @@ void Traffic::OpenFlow(Flow flow) {
   behaviors_.push_back({world_.random().DrawElement(kInitiatorShares),
                         world_.random().DrawChance(0.25) ? 0.1 : 1,
                         {TcpStream(stream_seeds_.DrawNumber()), TcpStream(stream_seeds_.DrawNumber())}});
-  if (!world_.profile().stresses_recovery) return;
+  if (world_.profile().fault_mix != FaultMix::kRecovery) return;
   if (world_.random().DrawChance(0.3)) behaviors_.back().send_probability = 0.03;
   if (flow.protocol == Protocol::kTcp && world_.random().DrawChance(flow.predecessor ? 0.4 : 0.8)) {
     ScheduleTupleReuse(record_.flows.size() - 1);
@@ -169,10 +169,20 @@ void Traffic::SendFromBothEndsOfEachFlow() {
   }
 }
 
+void Traffic::SilenceHost(size_t host, Duration duration) {
+  for (size_t index = 0; index < record_.flows.size(); ++index) {
+    const Flow& flow = record_.flows[index];
+    const size_t local_end = GetPlacement(flow.vms[kResponder]).host == host ? kResponder : kInitiator;
+    if (!flow.IsEstablished() || GetPlacement(flow.vms[local_end]).host != host) continue;
+    behaviors_[index].silent_until = world_.now() + duration;
+    world_.ScheduleAfter(duration, [this, index, local_end] { SendPacket(index, local_end); });
+  }
+}
+
 void Traffic::SendPacketFromRandomEnd(size_t flow_index) {
   const Flow& flow = record_.flows[flow_index];
   const Behavior& behavior = behaviors_[flow_index];
-  if (flow.ended_at != RealTime::max()) return;
+  if (flow.ended_at != RealTime::max() || world_.now() < behavior.silent_until) return;
   if (flow.IsEstablished() && !world_.random().DrawChance(behavior.send_probability)) return;
   const bool can_reply = flow.reached_at[kResponder] != RealTime::max();
   const double initiator_share = flow.IsEstablished() ? behavior.initiator_share : 0.5;

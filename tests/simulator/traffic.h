@@ -18,6 +18,8 @@ class Traffic final : public Wire {
   void OpenFlowsOnHost(size_t host);
   void OpenFlowsBetweenAllVms();
   void SendFromBothEndsOfEachFlow();
+  // The established flows of `host` send nothing for `duration`, and then its VMs send first.
+  void SilenceHost(size_t host, Duration duration);
   // Ends UDP and ICMP flows. TCP flows that are in their handshake leave only P2.
   void EndFlowsWithShortTimeouts();
   Record& record() { return record_; }
@@ -28,6 +30,7 @@ class Traffic final : public Wire {
     double send_probability = 1;       // In each round, once established.
     std::array<TcpStream, 2> streams;  // By sender.
     RealTime excused_until{};
+    RealTime silent_until{};
   };
 
   void OpenRandomFlow();

@@ -1,6 +1,7 @@
-// The middle of an edit's path over real TLS links on loopback: from Replicator::Append until the last Subscriber has
-// it. One relay holds the policy of the whole fleet (2,000 hosts, 80,000 ports, 6,000 tenants) and serves its fifth of
-// the switches. They discard their updates, so applying one is not included. Edits are offered open-loop.
+// The middle of an edit's path over real TLS links, on loopback or (as root) an emulated network: from
+// Replicator::Append until the last Subscriber has it. One relay holds the policy of the whole fleet (2,000 hosts,
+// 80,000 ports, 6,000 tenants) and serves its fifth of the switches. They discard their updates, so applying one is not
+// included. Edits are offered open-loop.
 #include <benchmark/benchmark.h>
 
 #include <atomic>
@@ -11,6 +12,7 @@
 #include "common/logging.h"
 #include "relay/relay.h"
 #include "relay/testing/edits.h"
+#include "relay/testing/emulated_network.h"
 #include "relay/testing/identities.h"
 #include "replication/link_driver.h"
 #include "replication/replicator.h"
@@ -26,7 +28,15 @@ constexpr uint64_t kFirstTenant = 10'000;
 constexpr uint64_t kWideTenantCount = 80;  // These are on 100 hosts or more.
 constexpr uint64_t kFirstEditRule = 10'000'000;
 constexpr size_t kSwitchThreadCount = 4;
-constexpr Duration kRunDuration = 5s;
+constexpr Duration kRunDuration = 8s;
+
+struct Scenario {
+  double edit_rate = 300;
+  double size_bias = 0.5;       // A tenant edits in proportion to this power of its size. 0.5 is the fleet workloads'.
+  double burst_rate = 0;        // Further edits, from the largest tenant.
+  uint64_t starting_count = 0;  // Further switches, which start with no policy during the run.
+  std::optional<EmulatedNetwork::Options> network;
+};
 
 // The largest tenant has 8,500 ports on 700 hosts.
 uint64_t GetPortCount(uint64_t rank) { return 1 + 8500 / (rank + 1); }
@@ -55,6 +65,12 @@ double ReadCpuSeconds(clockid_t clock) {
   timespec reading{};
   clock_gettime(clock, &reading);
   return ToSeconds(std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec));
+}
+
+double ReadCpuSeconds(std::jthread& thread) {
+  clockid_t clock = 0;
+  pthread_getcpuclockid(thread.native_handle(), &clock);
+  return ReadCpuSeconds(clock);
 }
 
 struct Edit {
@@ -114,11 +130,7 @@ class SwitchGroup {
 
   double SumCpuSeconds() {
     double sum = 0;
-    for (std::jthread& thread : threads_) {
-      clockid_t clock = 0;
-      pthread_getcpuclockid(thread.native_handle(), &clock);
-      sum += ReadCpuSeconds(clock);
-    }
+    for (std::jthread& thread : threads_) sum += ReadCpuSeconds(thread);
     return sum;
   }
 
@@ -141,10 +153,17 @@ class SwitchGroup {
 
 class RelayThread {
  public:
-  explicit RelayThread(const Identities& identities) : tls_(identities.Issue("relay-0", "relay")) {
-    address_.set_address(driver_.Listen({INADDR_LOOPBACK, 0}).ToString());
+  RelayThread(const Identities& identities, bool is_remote) : tls_(identities.Issue("relay-0", "relay")) {
+    Endpoint endpoint =
+        driver_.Listen(is_remote ? Endpoint{EmulatedNetwork::kLocalAddress, EmulatedNetwork::kServerPort}
+                                 : Endpoint{INADDR_LOOPBACK, 0});
+    if (is_remote) endpoint.address = EmulatedNetwork::kRemoteAddress;
+    address_.set_address(endpoint.ToString());
     driver_.Start(relay_);
-    thread_ = std::jthread([this] { loop_.Run(); });
+    thread_ = std::jthread([this] {
+      pthread_setname_np(pthread_self(), "relay");
+      loop_.Run();
+    });
   }
   ~RelayThread() { loop_.Stop(); }
 
@@ -189,6 +208,8 @@ struct InstantController final : replication::Replicator::Owner {
       }
       replicator.Append(BootClock::now(), records);
     }
+  }
+  void WaitForDelivery() {
     loop.RunUntil([] { return false; }, 1s);
   }
 
@@ -198,16 +219,18 @@ struct InstantController final : replication::Replicator::Owner {
   replication::Replicator replicator;
 };
 
-// Poisson arrivals. A tenant edits in proportion to its size, and `burst_rate` more come from the largest.
-void ScheduleEdits(double rate, double burst_rate, std::span<Edit> edits) {
+// Poisson arrivals.
+void ScheduleEdits(const Scenario& scenario, std::span<Edit> edits) {
+  const double rate = scenario.edit_rate + scenario.burst_rate;
   std::mt19937_64 random(2);
-  std::discrete_distribution<uint64_t> choose_rank(kTenantCount, 0, kTenantCount,
-                                                   [](double rank) { return GetPortCount(std::floor(rank)); });
+  std::discrete_distribution<uint64_t> choose_rank(kTenantCount, 0, kTenantCount, [&](double rank) {
+    return std::pow(GetPortCount(std::floor(rank)), scenario.size_bias);
+  });
   Instant due_at = BootClock::now() + 100ms;
   for (Edit& edit : edits) {
-    due_at += FromSeconds(std::exponential_distribution(rate + burst_rate)(random));
+    due_at += FromSeconds(std::exponential_distribution(rate)(random));
     edit.due_at = due_at;
-    edit.tenant_rank = std::bernoulli_distribution(burst_rate / (rate + burst_rate))(random) ? 0 : choose_rank(random);
+    edit.tenant_rank = std::bernoulli_distribution(scenario.burst_rate / rate)(random) ? 0 : choose_rank(random);
   }
 }
 
@@ -224,48 +247,66 @@ void ReportLatencies(benchmark::State& state, const std::string& prefix, std::sp
   state.counters[prefix + "max_ms"] = latencies.back();
 }
 
-void FanOutWideEdits(benchmark::State& state) {
+void FanOutWideEdits(benchmark::State& state, const Scenario& scenario) {
   spdlog::set_level(spdlog::level::err);
   ReserveDescriptors(kServerDescriptorCount);
-  std::vector<Edit> edits((state.range(0) + state.range(1)) * (kRunDuration / 1s));
+  std::vector<Edit> edits(static_cast<size_t>((scenario.edit_rate + scenario.burst_rate) * ToSeconds(kRunDuration)));
+  std::optional<EmulatedNetwork> network;
+  if (scenario.network && geteuid() != 0) return state.SkipWithError("the emulated network needs root");
+  if (scenario.network) network.emplace(*scenario.network);
   const Identities identities;
-  RelayThread relay(identities);
+  RelayThread relay(identities, network.has_value());
   SwitchGroup served(identities, relay.address(), 1, kServedHostCount, edits);
-  SwitchGroup starting(identities, relay.address(), 1 + kServedHostCount, state.range(2), {});
+  SwitchGroup starting(identities, relay.address(), 1 + kServedHostCount, scenario.starting_count, {});
   InstantController controller(identities, relay.address());
   controller.loop.RunUntil([&] { return controller.replicator.committed_epoch() > 0; }, 1min);
   served.Start();
-  if (!controller.loop.RunUntil([&] { return served.GetLoadDuration().has_value(); }, 10s)) {
+  if (!controller.loop.RunUntil([&] { return served.GetLoadDuration().has_value(); }, 1min)) {
     return state.SkipWithError("the switches did not load their policy");
   }
   state.counters["cold_start_ms"] = ToMilliseconds(*served.GetLoadDuration());
 
   const auto read_relay_cpu_seconds = [&] {
     return ReadCpuSeconds(CLOCK_PROCESS_CPUTIME_ID) - ReadCpuSeconds(CLOCK_THREAD_CPUTIME_ID) - served.SumCpuSeconds() -
-           starting.SumCpuSeconds();
+           starting.SumCpuSeconds() - (network ? ReadCpuSeconds(network->thread()) : 0);
   };
   for ([[maybe_unused]] auto iteration : state) {
-    ScheduleEdits(state.range(0), state.range(1), edits);
+    ScheduleEdits(scenario, edits);
     Timer storm_timer(controller.loop);
     storm_timer.StartAfter(1s, [&] { starting.Start(); });
     const double initial_cpu_seconds = read_relay_cpu_seconds();
     controller.OfferEdits(edits);
     state.counters["relay_cores"] = (read_relay_cpu_seconds() - initial_cpu_seconds) / ToSeconds(kRunDuration);
   }
+  controller.WaitForDelivery();
   ReportLatencies(state, "", edits, 0);
-  if (state.range(1) > 0) ReportLatencies(state, "others_", edits, 1);
-  if (state.range(2) > 0) state.counters["storm_ms"] = ToMilliseconds(starting.GetLoadDuration().value_or(-1ms));
+  if (scenario.burst_rate > 0) ReportLatencies(state, "others_", edits, 1);
+  if (scenario.starting_count > 0)
+    state.counters["storm_ms"] = ToMilliseconds(starting.GetLoadDuration().value_or(-1ms));
 }
-BENCHMARK(FanOutWideEdits)
-    ->ArgNames({"rate", "burst", "starting"})
-    ->Args({300, 0, 0})
-    ->Args({3000, 0, 0})
-    ->Args({300, 3000, 0})
-    ->Args({10000, 0, 0})
-    ->Args({300, 0, 100})
-    ->Args({300, 0, 400})
-    ->Iterations(1)
-    ->Unit(benchmark::kSecond);
+
+// The paths between the test machines.
+constexpr EmulatedNetwork::Options kNetwork{2400us, 0, 400e6};
+constexpr EmulatedNetwork::Options kLossyNetwork{2400us, 0.0005, 400e6};
+
+[[maybe_unused]] const bool kIsRegistered = [] {
+  const std::map<std::string, Scenario> scenarios = {
+      {"fleet", {}},
+      {"fleet_10000", {.edit_rate = 10000}},
+      {"wide", {.size_bias = 1}},
+      {"wide_10000", {.edit_rate = 10000, .size_bias = 1}},
+      {"burst", {.burst_rate = 3000}},
+      {"starting", {.starting_count = 400}},
+      {"network", {.network = kNetwork}},
+      {"network_burst", {.burst_rate = 3000, .network = kNetwork}},
+      {"network_loss", {.network = kLossyNetwork}},
+      {"network_starting", {.starting_count = 40, .network = kNetwork}},
+  };
+  for (const auto& [name, scenario] : scenarios) {
+    benchmark::RegisterBenchmark(name.c_str(), FanOutWideEdits, scenario)->Iterations(1)->Unit(benchmark::kSecond);
+  }
+  return true;
+}();
 
 }  // namespace
 }  // namespace epochwall::relay::testing

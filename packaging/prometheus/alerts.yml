@@ -66,6 +66,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.node }} expires within 30 days."
+      - alert: EpochwallEtcdCertificateExpiring
+        expr: max by (member) (epochwall_controller_etcd_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.member }} expires within 30 days."
       - alert: EpochwallReloadFailed
         expr: increase(epochwall_reload_failures_total[15m]) > 0
         labels: {severity: warning}

@@ -14,6 +14,7 @@ using sequencer::StoreWriteResult;
 constexpr uint32_t kBackupFormatVersion = 1;
 constexpr size_t kChecksumBytes = 32;
 constexpr size_t kChunkBytes = size_t{256} << 10;
+constexpr uint64_t kMaxChunkOffset = uint64_t{1} << (kGenerationShift - 1);
 constexpr Duration kStoreTimeout = 10s;
 constexpr Duration kRetryInterval = 50ms;
 
@@ -43,9 +44,13 @@ Result CallUntilValid(EventLoop& loop, const auto& start, const auto& is_valid) 
 }
 
 // A store that is damaged is the usual reason to restore.
-uint64_t GetStoredGeneration(const std::string& head_bytes) {
+proto::StoreHead ParseStoredHead(const std::string& head_bytes) {
   proto::StoreHead head;
-  return head.ParseFromString(head_bytes) ? GetGeneration(head.epoch()) : 0;
+  return head.ParseFromString(head_bytes) ? head : proto::StoreHead();
+}
+
+uint64_t GetStoredGeneration(const std::string& head_bytes) {
+  return GetGeneration(ParseStoredHead(head_bytes).epoch());
 }
 
 }  // namespace
@@ -101,7 +106,8 @@ Epoch StoreArchiver::Restore(const proto::Backup& backup, uint64_t min_generatio
   return catalog.GetHeadEpoch();
 }
 
-// A generation numbers its keys from its first epoch, so these writes cannot collide with the active controller's.
+// A generation numbers its keys from its first epoch, so these writes cannot collide with the active controller's. They
+// are unconditional, and a random offset keeps them apart from those of a concurrent or an interrupted restore.
 proto::Checkpoint StoreArchiver::WriteCheckpoint(const api::Catalog& catalog) {
   const Epoch epoch = catalog.GetHeadEpoch();
   proto::Checkpoint checkpoint;
@@ -109,8 +115,8 @@ proto::Checkpoint StoreArchiver::WriteCheckpoint(const api::Catalog& catalog) {
   checkpoint.set_hash(GenerateRandomBytes(kChecksumBytes));  // Tells two restores of one generation apart.
   checkpoint.set_first_entry_index(epoch);
   checkpoint.set_end_entry_index(epoch);
-  checkpoint.set_first_chunk_index(epoch);
-  checkpoint.set_end_chunk_index(epoch);
+  checkpoint.set_first_chunk_index(epoch + GenerateRandomNumber() % kMaxChunkOffset);
+  checkpoint.set_end_chunk_index(checkpoint.first_chunk_index());
   for (const proto::CheckpointChunk& chunk : ScanChunks(catalog)) {
     WriteAndWait({.puts = {sequencer::AppendChunk(checkpoint, chunk)}});
   }
@@ -126,16 +132,20 @@ void StoreArchiver::ReplaceHead(std::string current_head, const proto::Checkpoin
   head.set_hash(checkpoint.hash());
   head.set_first_entry_index(epoch);
   head.set_end_entry_index(epoch);
-  head.set_first_chunk_index(epoch);
+  head.set_first_chunk_index(checkpoint.first_chunk_index());
   head.set_end_chunk_index(checkpoint.end_chunk_index());
   *head.mutable_checkpoint() = checkpoint;
-  sequencer::StoreWrite write{
-      .puts = {{sequencer::kHeadKey, sequencer::Head::Serialize(head).bytes}},
-      .deletions = {sequencer::kLogEntries.GetRange(0, epoch), sequencer::kCheckpointChunks.GetRange(0, epoch)}};
+  sequencer::StoreWrite write{.puts = {{sequencer::kHeadKey, sequencer::Head::Serialize(head).bytes}},
+                              .deletions = {sequencer::kLogEntries.GetRange(0, epoch),
+                                            sequencer::kCheckpointChunks.GetRange(0, checkpoint.first_chunk_index())}};
   // This races with the active controller's writes. Only a compare-and-swap is safe to repeat.
   while (GetStoredGeneration(current_head) < GetGeneration(epoch)) {
     write.expected_head = current_head;
     current_head = WriteAndWait(write);
+  }
+  // The restored checkpoint stays for at least 5 s, even if a controller replaces it at once.
+  if (ParseStoredHead(current_head).first_chunk_index() != checkpoint.first_chunk_index()) {
+    throw CommandError(ExitCode::kFailure, "another restore has replaced the policy meanwhile");
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "common/command_error.h"
 #include "common/files.h"
 #include "sequencer/testing/memory_store.h"
 
@@ -16,11 +17,14 @@ class LoopStore final : public sequencer::LogStore {
   explicit LoopStore(EventLoop& loop) : loop_(loop) {}
 
   void Write(const sequencer::StoreWrite& write, WriteCallback callback) override {
+    if (!write.puts.empty() && before_next_put) std::exchange(before_next_put, nullptr)();
     loop_.Post([=, this] { callback(BootClock::now(), contents_.ApplyWrite(write)); });
   }
   void Read(const sequencer::KeyRange& range, ReadCallback callback) override {
     loop_.Post([=, this] { callback(BootClock::now(), contents_.ReadRange(range)); });
   }
+
+  std::function<void()> before_next_put;
 
  private:
   EventLoop& loop_;
@@ -38,6 +42,16 @@ TEST(BackupTest, Version1IsRestoredUnderRisingGenerations) {
   const proto::Backup next_backup = archiver.CreateBackup();
   EXPECT_EQ(next_backup.epoch(), Epoch{9} << kGenerationShift);
   EXPECT_THAT(EncodeBackup(next_backup), ::testing::HasSubstr("saved"));
+}
+
+TEST(BackupTest, TheSlowerOfTwoRestoresFailsAndDamagesNothing) {
+  EventLoop loop;
+  LoopStore store(loop);
+  StoreArchiver archiver(loop, store, "cluster");
+  const proto::Backup empty_backup = archiver.CreateBackup();
+  store.before_next_put = [&] { archiver.Restore(DecodeBackup(ReadFile(kVersion1File)), 0); };
+  EXPECT_THROW(archiver.Restore(empty_backup, 0), CommandError);
+  EXPECT_THAT(EncodeBackup(archiver.CreateBackup()), ::testing::HasSubstr("saved"));
 }
 
 TEST(BackupTest, AnyDamageIsDetected) {

@@ -38,6 +38,12 @@ class StatusReport {
     for (const json::value& relay : health.at("relays").as_array()) {
       relays_[GetText(relay, "name")] = relay.at("reachable").as_bool();
     }
+    for (const char* role : {"etcd_members", "relays"}) {
+      for (const json::value& node : health.at(role).as_array()) {
+        const json::value* expiry = node.as_object().if_contains("certificate_expiry");  // Not before an upgrade.
+        if (expiry != nullptr) CheckCertificate(GetText(node, "name"), *expiry);
+      }
+    }
   }
 
   void CheckControlPlane() {

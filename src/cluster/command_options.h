@@ -5,7 +5,6 @@
 #include <cstdlib>
 #include <string>
 
-#include "cluster/cluster_directory.h"
 #include "cluster/lifecycle.h"
 
 namespace epochwall::cluster {
@@ -29,8 +28,5 @@ struct CommonOptions {
   std::string state_directory;
   double timeout_seconds = ToSeconds(kDefaultStartTimeout);
 };
-
-// Adds `epochwall node` and its subcommands.
-void RegisterNodeCommands(CLI::App& app);
 
 }  // namespace epochwall::cluster

@@ -7,6 +7,7 @@
 #include "cluster/address_block.h"
 #include "cluster/command_options.h"
 #include "cluster/local_cluster.h"
+#include "cluster/node_commands.h"
 #include "cluster/provisioning.h"
 #include "cluster/rotation.h"
 #include "cluster/topology.h"
@@ -64,12 +65,20 @@ void LinkDataDirectory(const ClusterDirectory& directory, const fs::path& data_d
   }
 }
 
+bool HasNewQuota(const ClusterDirectory& directory) {
+  return directory.manifest().settings().etcd_quota_bytes() !=
+         ClusterDirectory::Open(directory.path()).manifest().settings().etcd_quota_bytes();
+}
+
 void RunUp(const UpOptions& options) {
   const Instant start_time = BootClock::now();
   if (options.host_count) fs::create_directories(options.state_directory);
   const FileDescriptor lock = ClusterDirectory::Lock(options.state_directory);
   const ClusterDirectory directory = OpenOrCreateCluster(options);
   if (!options.data_directory.empty()) LinkDataDirectory(directory, options.data_directory);
+  // Otherwise a cluster that has reached its old quota would never become ready.
+  if (directory.IsOperatorDirectory() && HasNewQuota(directory))
+    RestartRunningEtcdMembers(directory, options.GetTimeout());
   StartCluster(directory, options.GetTimeout());
   const double seconds = ToSeconds(BootClock::now() - start_time);
   if (!directory.IsOperatorDirectory()) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <map>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -15,6 +16,7 @@
 #include "cluster/provisioning.h"
 #include "cluster/registration.h"
 #include "common/command_error.h"
+#include "common/metrics.h"
 
 namespace epochwall::cluster {
 namespace {
@@ -22,8 +24,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStopGracePeriod = 5s;
-// An etcd member may wait for its peers before it listens, and they may be started only afterwards.
-constexpr Duration kEtcdStartupCheck = 500ms;
 constexpr Duration kReloadPollInterval = 20ms;
 
 NodeList SelectNodes(NodeList nodes, bool (*predicate)(const Node&), bool expected = true) {
@@ -44,15 +44,6 @@ void SpawnNodes(const NodeList& nodes, NodeList& spawned_nodes) {
   });
 }
 
-void WaitUntilStarted(const NodeList& nodes, Instant deadline) {
-  WaitForNodes(SelectNodes(nodes, IsEtcdNode, false), NodeCondition::kListening, deadline);
-  try {
-    WaitForNodes(SelectNodes(nodes, IsEtcdNode), NodeCondition::kListening, BootClock::now() + kEtcdStartupCheck);
-  } catch (const CommandError& error) {
-    if (error.exit_code() != ExitCode::kUnavailable) throw;
-  }
-}
-
 // Stops the nodes that were removed from cluster.json while they ran here.
 void StopUnlistedNodes(const ClusterDirectory& directory) {
   if (!fs::exists(directory.GetRunDirectory())) return;
@@ -71,9 +62,7 @@ void StopUnlistedNodes(const ClusterDirectory& directory) {
 void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, NodeList& spawned_nodes) {
   const NodeList local_nodes = directory.GetLocalNodes();
   SpawnNodes(SelectNodes(local_nodes, IsControlPlaneNode), spawned_nodes);
-  WaitForNodes(
-      SelectNodes(directory.GetNodes(), [](const Node& node) { return IsControlPlaneNode(node) && !IsEtcdNode(node); }),
-      NodeCondition::kListening, deadline);
+  WaitForNodes(SelectNodes(directory.GetNodes(), IsControlPlaneNode), NodeCondition::kListening, deadline);
   NodeList storage_nodes = directory.GetNodes(kEtcdRole);
   std::ranges::copy(directory.GetNodes(kControllerRole), std::back_inserter(storage_nodes));
   WaitForNodes(storage_nodes, NodeCondition::kHealthy, deadline);
@@ -83,17 +72,16 @@ void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, Node
   registration.RegisterHosts();
   SpawnNodes(SelectNodes(local_nodes, IsControlPlaneNode, false), spawned_nodes);
   WaitForNodes(directory.GetNodes(), NodeCondition::kHealthy, deadline);
+  registration.WaitForHostReports(directory.GetNodes(kSwitchRole));
 }
 
-// Returns -1 for a node that does not answer.
-std::vector<double> FetchReloadCounts(const NodeList& nodes) {
-  constexpr std::string_view kSample = "\nepochwall_reloads_total ";
-  std::vector<double> counts;
-  for (const HttpResponse& response : FetchMetrics(nodes)) {
-    const size_t offset = response.body.find(kSample);
-    counts.push_back(offset == std::string::npos ? -1 : std::stod(response.body.substr(offset + kSample.size())));
-  }
-  return counts;
+// Takes the next step of reloading `node`, whose metrics are `page`. Returns true once the node has confirmed.
+bool AdvanceReload(const Node& node, const std::string& page, std::optional<double>& initial_count) {
+  const std::optional<double> count = FindMetricValue(page, "reloads_total");
+  if (initial_count) return count > initial_count;
+  // A node that answers has installed its signal handler.
+  if (count && SignalNode(node, SIGHUP)) initial_count = count;
+  return false;
 }
 
 }  // namespace
@@ -115,7 +103,7 @@ void StartCluster(const ClusterDirectory& directory, Duration timeout) {
       StartWholeCluster(directory, deadline, spawned_nodes);
     } else {
       SpawnNodes(directory.GetLocalNodes(), spawned_nodes);
-      WaitUntilStarted(directory.GetLocalNodes(), deadline);
+      WaitForNodes(directory.GetLocalNodes(), NodeCondition::kListening, deadline);
     }
   } catch (const std::exception&) {
     // A first start that fails leaves nothing behind. One that repairs a running cluster keeps what it has gained.
@@ -135,7 +123,7 @@ void StopCluster(const ClusterDirectory& directory) {
 void StartNodes(const NodeList& nodes, Duration timeout) {
   NodeList spawned_nodes;
   SpawnNodes(nodes, spawned_nodes);
-  WaitUntilStarted(nodes, BootClock::now() + timeout);
+  WaitForNodes(nodes, NodeCondition::kListening, BootClock::now() + timeout);
 }
 
 void StopNodes(const NodeList& nodes) {
@@ -162,22 +150,22 @@ void RestartNodes(const NodeList& nodes, size_t batch_size, Duration timeout) {
   }
 }
 
+void RestartRunningEtcdMembers(const ClusterDirectory& directory, Duration timeout) {
+  const NodeList members = SelectNodes(SelectNodes(directory.GetLocalNodes(), IsEtcdNode), IsRunningNode);
+  WriteNodeConfigs(directory, members);
+  RestartNodes(members, 1, timeout);
+}
+
 void ReloadNodes(NodeList nodes, Duration timeout) {
   const Instant deadline = BootClock::now() + timeout;
-  // etcd rereads its identity at each handshake, and SIGHUP would end it.
+  // etcd rereads its identity at each handshake.
   nodes = SelectNodes(SelectNodes(std::move(nodes), IsEtcdNode, false), IsRunningNode);
-  std::vector<double> initial_counts(nodes.size(), -1);
+  std::map<const Node*, std::optional<double>> initial_counts;
   while (!nodes.empty()) {
-    const std::vector<double> counts = FetchReloadCounts(nodes);
-    size_t pending_count = 0;
-    for (size_t i = 0; i < nodes.size(); ++i) {
-      if (initial_counts[i] >= 0 && counts[i] > initial_counts[i]) continue;
-      // A node that answers has installed its signal handler.
-      if (initial_counts[i] < 0 && counts[i] >= 0 && SignalNode(*nodes[i], SIGHUP)) initial_counts[i] = counts[i];
-      nodes[pending_count] = nodes[i];
-      initial_counts[pending_count++] = initial_counts[i];
+    const std::vector<HttpResponse> responses = FetchMetrics(nodes);
+    for (size_t index = 0; const Node* node : std::exchange(nodes, {})) {
+      if (!AdvanceReload(*node, responses[index++].body, initial_counts[node])) nodes.push_back(node);
     }
-    nodes.resize(pending_count);
     if (!nodes.empty() && BootClock::now() >= deadline) {
       throw CommandError(ExitCode::kUnavailable, fmt::format("{} nodes did not confirm the reload; see {}",
                                                              nodes.size(), nodes.front()->log_file()));

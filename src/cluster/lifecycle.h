@@ -20,6 +20,8 @@ void StartNodes(const NodeList& nodes, Duration timeout = kDefaultStartTimeout);
 void StopNodes(const NodeList& nodes);
 // Restarts `nodes` in order, each once the one before is healthy; switches and hosts `batch_size` at a time.
 void RestartNodes(const NodeList& nodes, size_t batch_size = 1, Duration timeout = kDefaultStartTimeout);
+// Restarts the local etcd members one at a time, for a setting that etcd reads only when it starts.
+void RestartRunningEtcdMembers(const ClusterDirectory& directory, Duration timeout);
 // Makes those of `nodes` that are running reread their certificates and keys, and waits until each confirms.
 void ReloadNodes(NodeList nodes, Duration timeout = kDefaultStartTimeout);
 

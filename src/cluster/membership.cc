@@ -10,14 +10,12 @@
 #include "cluster/provisioning.h"
 #include "cluster/registration.h"
 #include "common/command_error.h"
+#include "lease/timings.h"
 
 namespace epochwall::cluster {
 namespace {
 
 namespace fs = std::filesystem;
-
-// Within this time of a commit, every reachable node has applied it (promise P1).
-constexpr Duration kEnforcementDeadline = 2s;
 
 void CompleteMachine(const ClusterDirectory& directory, Machine& machine) {
   if (!directory.manifest().address_block().empty()) {
@@ -79,7 +77,7 @@ void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Du
   }
   RegistrationClient(operator_directory, BootClock::now() + timeout).UnregisterNode(node);
   // A relay counts in the old majority, and a switch forwards for its migrated ports, until all know of the change.
-  std::this_thread::sleep_for(kEnforcementDeadline);
+  std::this_thread::sleep_for(lease::kEnforcementDeadline);
 
   proto::ClusterManifest manifest = operator_directory.manifest();
   manifest.clear_nodes();

@@ -1,4 +1,5 @@
-// `epochwall node ...`
+#include "cluster/node_commands.h"
+
 #include <fmt/format.h>
 
 #include "cluster/command_options.h"

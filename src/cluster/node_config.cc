@@ -22,8 +22,18 @@ void AddEtcdMembers(const ClusterDirectory& directory, google::protobuf::Repeate
   }
 }
 
+void AddWitnesses(const NodeList& nodes, google::protobuf::RepeatedPtrField<proto::EtcdConfig::Witness>& witnesses) {
+  for (const Node* node : nodes) {
+    proto::EtcdConfig::Witness& witness = *witnesses.Add();
+    witness.set_name(node->name());
+    witness.set_monitoring_address(node->monitoring_address());
+  }
+}
+
 void FillEtcdConfig(const ClusterDirectory& directory, const Node& node, proto::EtcdConfig& config) {
   AddEtcdMembers(directory, *config.mutable_members());
+  AddWitnesses(directory.GetNodes(kRelayRole), *config.mutable_relays());
+  AddWitnesses(directory.GetNodes(kControllerRole), *config.mutable_controllers());
   config.set_bootstrap_marker_file(directory.GetBootstrapMarkerFile(node));
   config.set_quota_bytes(directory.manifest().settings().etcd_quota_bytes());
 }

@@ -60,8 +60,11 @@ void CheckRunning(const Node& node) {
 }  // namespace
 
 std::vector<HttpResponse> FetchHealth(const NodeList& nodes) {
-  return FetchAll(nodes,
-                  [](const Node& node) -> std::string { return node.role() == kEtcdRole ? "/health" : "/healthz"; });
+  // One member's space alarm fails every member's check, and would stop the rolling restart that raises their quota.
+  // The controllers report it.
+  return FetchAll(nodes, [](const Node& node) -> std::string {
+    return node.role() == kEtcdRole ? "/health?exclude=NOSPACE" : "/healthz";
+  });
 }
 
 std::vector<HttpResponse> FetchMetrics(const NodeList& nodes) {

@@ -10,15 +10,12 @@
 #include "cluster/tunnel_keys.h"
 #include "common/command_error.h"
 #include "common/crypto.h"
+#include "etcd/certificate_names.h"
 
 namespace epochwall::cluster {
 namespace {
 
 namespace fs = std::filesystem;
-
-// etcd admits only certificates with these names, so that a switch's key cannot write the log.
-constexpr char kEtcdClientName[] = "DNS:etcd-client.epochwall";
-constexpr char kEtcdPeerName[] = "DNS:etcd-peer.epochwall";
 
 std::string GenerateHexString(size_t byte_count) { return absl::BytesToHexString(GenerateRandomBytes(byte_count)); }
 
@@ -28,9 +25,9 @@ void CreatePrivateDirectory(const fs::path& path) {
 
 CertificateSubject GetSubject(const Node& node) {
   CertificateSubject subject{node.name(), node.role(), {"IP:" + node.address()}};
-  if (node.role() == kEtcdRole) subject.alternative_names.emplace_back(kEtcdPeerName);
+  if (node.role() == kEtcdRole) subject.alternative_names.push_back(fmt::format("DNS:{}", etcd::kPeerCertificateName));
   if (node.role() == kEtcdRole || node.role() == kControllerRole) {
-    subject.alternative_names.emplace_back(kEtcdClientName);
+    subject.alternative_names.push_back(fmt::format("DNS:{}", etcd::kClientCertificateName));
   }
   return subject;
 }
@@ -110,7 +107,7 @@ ClusterDirectory CreateDeployment(const fs::path& path, proto::ClusterManifest m
   WriteFileAtomically(directory.GetCaFile(), authority.FormatCertificate(), 0644);
   IssueOperatorIdentity(directory, authority);
   WriteFileAtomically(directory.GetAdminTokenFile(), GenerateHexString(32) + "\n");
-  WriteFileAtomically(directory.GetTunnelKeyFile(), GenerateTunnelKeyFile());
+  WriteFileAtomically(directory.GetTunnelKeyFile(), packet::FormatTunnelKeys({GenerateTunnelKey(0)}));
   for (const ClusterDirectory& machine : ListMachineDirectories(directory)) {
     for (const Node* member : machine.GetNodes(kEtcdRole)) {
       if (!machine.IsLocalNode(*member)) continue;

@@ -4,6 +4,8 @@
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <boost/json/value_to.hpp>
+#include <set>
 #include <thread>
 
 #include "common/command_error.h"
@@ -55,6 +57,25 @@ void RegistrationClient::RegisterRelays() {
     if (FindRelay(relays, *node) != relays.end()) continue;
     relays.push_back({{"name", node->name()}, {"address", node->service_address()}});
     ReplaceRelays(relays);
+  }
+}
+
+void RegistrationClient::WaitForHostReports(const NodeList& switches) {
+  std::set<std::string> pending_hosts;
+  for (const Node* node : switches) pending_hosts.insert(node->host_id());
+  while (true) {
+    const HttpResponse response = Send("GET", "/v1/hosts");
+    CheckSuccess(response, "list the hosts");
+    const json::value body = json::parse(response.body);
+    for (const json::value& host : body.at("hosts").as_array()) {
+      if (host.at("reachable").as_bool()) pending_hosts.erase(json::value_to<std::string>(host.at("host_id")));
+    }
+    if (pending_hosts.empty()) return;
+    if (BootClock::now() >= deadline_) {
+      throw CommandError(ExitCode::kUnavailable, fmt::format("the controller has no report from {} hosts, such as {}",
+                                                             pending_hosts.size(), *pending_hosts.begin()));
+    }
+    std::this_thread::sleep_for(kRetryInterval);
   }
 }
 

@@ -19,6 +19,8 @@ class RegistrationClient {
   // Adds those of the directory's hosts and relays that the API lacks.
   void RegisterHosts();
   void RegisterRelays();
+  // Waits until the controller has heard from each of `switches`, which takes a moment after they are healthy.
+  void WaitForHostReports(const NodeList& switches);
   // `node` is a switch or a relay.
   void UnregisterNode(const Node& node);
 

@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "cluster/lifecycle.h"
-#include "cluster/node_process.h"
 #include "cluster/provisioning.h"
 #include "cluster/tunnel_keys.h"
 
@@ -17,6 +16,10 @@ constexpr Duration kPacketLifetime = 500ms;
 
 fs::path GetNextCaKeyFile(const ClusterDirectory& directory) { return directory.GetSecretsDirectory() / "ca.next.key"; }
 
+std::vector<packet::TunnelKey> ReadTunnelKeys(const ClusterDirectory& directory) {
+  return packet::ParseTunnelKeys(ReadTextFile(directory.GetTunnelKeyFile()), directory.GetTunnelKeyFile());
+}
+
 bool IsInProgress(const ClusterDirectory& directory, RotatedSecret secret) {
   switch (secret) {
     case RotatedSecret::kCertificates:
@@ -24,7 +27,7 @@ bool IsInProgress(const ClusterDirectory& directory, RotatedSecret secret) {
     case RotatedSecret::kAuthority:
       return ReadFile(directory.GetCaFile()) != LoadCertificateAuthority(directory).FormatCertificate();
     case RotatedSecret::kTunnelKey:
-      return !HasSingleTunnelKey(ReadFile(directory.GetTunnelKeyFile()));
+      return ReadTunnelKeys(directory).size() > 1;
   }
   return false;
 }
@@ -54,7 +57,8 @@ void WriteNextStep(const ClusterDirectory& directory, RotatedSecret secret) {
       AdvanceAuthority(directory, authority);
       break;
     case RotatedSecret::kTunnelKey:
-      WriteFileAtomically(directory.GetTunnelKeyFile(), AdvanceTunnelKeyFile(ReadFile(directory.GetTunnelKeyFile())));
+      WriteFileAtomically(directory.GetTunnelKeyFile(),
+                          packet::FormatTunnelKeys(AdvanceTunnelKeys(ReadTunnelKeys(directory))));
       break;
   }
   ProvisionMachines(directory);
@@ -67,12 +71,7 @@ void ApplyToLocalNodes(const ClusterDirectory& directory, RotatedSecret secret, 
     return;
   }
   ReloadNodes(directory.GetNodes(), timeout);
-  if (secret == RotatedSecret::kAuthority) {
-    // etcd reads its trusted authorities only when it starts.
-    NodeList members = directory.GetNodes(kEtcdRole);
-    std::erase_if(members, [](const Node* member) { return !FindProcessId(*member); });
-    RestartNodes(members, 1, timeout);
-  }
+  if (secret == RotatedSecret::kAuthority) RestartRunningEtcdMembers(directory, timeout);
 }
 
 }  // namespace

@@ -1,14 +1,15 @@
-// The tunnel key file of SwitchConfig: one "KEY_ID HEX" a line. The first key signs and all verify.
+// Generates and rotates the keys of the tunnel key file.
 #pragma once
 
-#include <string>
+#include <vector>
+
+#include "packet/tunnel_key.h"
 
 namespace epochwall::cluster {
 
-std::string GenerateTunnelKeyFile();
-// Returns the contents that follow `contents` in the sequence (old), (old, new), (new, old), (new). Switches that are
-// one step apart accept each other's packets.
-std::string AdvanceTunnelKeyFile(const std::string& contents);
-bool HasSingleTunnelKey(const std::string& contents);
+packet::TunnelKey GenerateTunnelKey(uint8_t id);
+// Returns what follows `keys` in the sequence (old), (old, new), (new, old), (new). Switches that are one step apart
+// accept each other's packets. Throws std::invalid_argument unless there are one or two keys.
+std::vector<packet::TunnelKey> AdvanceTunnelKeys(const std::vector<packet::TunnelKey>& keys);
 
 }  // namespace epochwall::cluster

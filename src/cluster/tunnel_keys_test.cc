@@ -5,26 +5,27 @@
 namespace epochwall::cluster {
 namespace {
 
-std::string GetSigningKey(const std::string& contents) { return contents.substr(0, contents.find('\n') + 1); }
+using packet::FormatTunnelKeys;
 
-TEST(TunnelKeysTest, AdjacentStepsVerifyEachOtherAcrossTheWrapOfKeyIds) {
-  std::string contents = GenerateTunnelKeyFile();
-  for (int rotation = 0; rotation < 300; ++rotation) {
-    const std::string old_key = contents;
-    for (int step = 1; step <= 3; ++step) {
-      const std::string next = AdvanceTunnelKeyFile(contents);
-      EXPECT_NE(next.find(GetSigningKey(contents)), std::string::npos);
-      EXPECT_NE(contents.find(GetSigningKey(next)), std::string::npos);
-      EXPECT_EQ(HasSingleTunnelKey(next), step == 3);
-      contents = next;
-    }
-    EXPECT_NE(contents, old_key);
+TEST(TunnelKeysTest, EachRotationTakesThreeStepsAndKeyIdsWrapAround) {
+  std::vector<packet::TunnelKey> keys = {GenerateTunnelKey(0)};
+  for (int rotation = 1; rotation <= 300; ++rotation) {
+    const packet::TunnelKey old_key = keys[0];
+    keys = AdvanceTunnelKeys(keys);
+    const packet::TunnelKey new_key = keys.back();
+    ASSERT_EQ(new_key.id, rotation % 256);
+    ASSERT_NE(new_key.secret, old_key.secret);
+    ASSERT_EQ(FormatTunnelKeys(keys), FormatTunnelKeys({old_key, new_key}));
+    keys = AdvanceTunnelKeys(keys);
+    ASSERT_EQ(FormatTunnelKeys(keys), FormatTunnelKeys({new_key, old_key}));
+    keys = AdvanceTunnelKeys(keys);
+    ASSERT_EQ(FormatTunnelKeys(keys), FormatTunnelKeys({new_key}));
   }
 }
 
-TEST(TunnelKeysTest, RefusesAMalformedFile) {
-  EXPECT_THROW(AdvanceTunnelKeyFile(""), std::invalid_argument);
-  EXPECT_THROW(AdvanceTunnelKeyFile("0 aa\nx bb\n"), std::invalid_argument);
+TEST(TunnelKeysTest, OtherKeyCountsAreRefused) {
+  EXPECT_THROW(AdvanceTunnelKeys({}), std::invalid_argument);
+  EXPECT_THROW(AdvanceTunnelKeys({{1}, {2}, {3}}), std::invalid_argument);
 }
 
 }  // namespace

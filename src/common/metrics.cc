@@ -3,6 +3,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <charconv>
 #include <cmath>
 
 namespace epochwall {
@@ -52,5 +53,15 @@ void MetricsWriter::AddHistogram(const std::string& name, const std::string& hel
 }
 
 std::string MetricsWriter::Serialize() const { return prometheus::TextSerializer().Serialize(state_->families); }
+
+std::optional<double> FindMetricValue(std::string_view page, const std::string& name) {
+  const std::string prefix = "\nepochwall_" + name + " ";
+  const size_t offset = page.find(prefix);
+  if (offset == std::string_view::npos) return std::nullopt;
+  double value = 0;
+  if (std::from_chars(page.data() + offset + prefix.size(), page.data() + page.size(), value).ec != std::errc())
+    return std::nullopt;
+  return value;
+}
 
 }  // namespace epochwall

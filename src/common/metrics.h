@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -41,5 +42,8 @@ class MetricsWriter {
   struct State;
   std::unique_ptr<State> state_;
 };
+
+// Returns the sample without labels that MetricsWriter wrote to `page` for `name`.
+std::optional<double> FindMetricValue(std::string_view page, const std::string& name);
 
 }  // namespace epochwall

@@ -143,7 +143,8 @@ void Stream::Close() {
 PeerIdentity Stream::GetPeerIdentity() {
   const X509* const certificate = tls_stream_ ? SSL_get0_peer_certificate(tls_stream_->native_handle()) : nullptr;
   if (certificate == nullptr) return {};
-  return {GetSubjectField(certificate, NID_commonName), GetSubjectField(certificate, NID_organizationalUnitName)};
+  return {GetSubjectField(certificate, NID_commonName), GetSubjectField(certificate, NID_organizationalUnitName),
+          GetExpiryTime(certificate)};
 }
 
 bool Stream::IsReadable() {

@@ -61,8 +61,10 @@ std::shared_ptr<ssl::context> TlsContext::GetAsioContext() {
 }
 
 WallTime TlsContext::GetCertificateExpiry() {
-  const auto context = GetAsioContext();
-  const X509* const certificate = SSL_CTX_get0_certificate(context->native_handle());
+  return GetExpiryTime(SSL_CTX_get0_certificate(GetAsioContext()->native_handle()));
+}
+
+WallTime GetExpiryTime(const X509* certificate) {
   std::tm expiry{};
   if (certificate == nullptr || ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) != 1) return WallTime::max();
   return WallClock::from_time_t(timegm(&expiry));

@@ -1,6 +1,8 @@
 // A node's TLS identity and the certificate authority that it trusts.
 #pragma once
 
+#include <openssl/types.h>
+
 #include <memory>
 #include <mutex>
 #include <string>
@@ -18,7 +20,10 @@ namespace epochwall {
 struct PeerIdentity {
   std::string name;
   std::string role;
+  WallTime certificate_expiry;
 };
+
+WallTime GetExpiryTime(const X509* certificate);
 
 // Thread-safe. Files are read at first use, so that a restarting switch forwards before it initializes TLS.
 class TlsContext {

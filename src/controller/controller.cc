@@ -48,6 +48,7 @@ Controller::Controller(Daemon& daemon)
       store_(daemon.loop(), daemon.config(), [this] { HandleStoreResult(); }),
       sequencer_(MakeLogOptions(daemon.config(), &router_), store_, link_driver_),
       leader_placement_(daemon, store_, sequencer_.log()),
+      certificate_monitor_(daemon, sequencer_.log().replicator()),
       forwarding_server_(daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),
                          std::bind_front(&Controller::Submit, this)),
       router_(daemon, sequencer_.log(), std::bind_front(&Controller::Submit, this)),
@@ -80,7 +81,9 @@ Controller::~Controller() {
 }
 
 void Controller::HandleClientRequest(const SharedRequest& request, const HttpServer::Responder& respond) {
-  if (IsHealthRequest(*request)) return respond(DescribeHealth(*request, daemon_, sequencer_.log(), store_));
+  if (IsHealthRequest(*request)) {
+    return respond(DescribeHealth(*request, daemon_, sequencer_.log(), store_, certificate_monitor_));
+  }
   router_.Route(request, [this, respond, start_time = BootClock::now()](HttpResponse response) {
     ++response_counts_[response.status];
     if (response.headers.contains("X-Epochwall-Epoch")) edit_latency_.Observe(BootClock::now() - start_time);
@@ -111,6 +114,7 @@ void Controller::WriteMetrics(MetricsWriter& writer) const {
   writer.AddHistogram("controller_edit_seconds", "From receiving an edit to acknowledging it", edit_latency_);
   sequencer_.WriteMetrics(writer);
   store_.WriteMetrics(writer);
+  certificate_monitor_.WriteMetrics(writer);
 }
 
 }  // namespace epochwall::controller

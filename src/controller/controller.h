@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "controller/certificate_monitor.h"
 #include "controller/etcd_store.h"
 #include "controller/leader_placement.h"
 #include "controller/request_router.h"
@@ -32,6 +33,7 @@ class Controller {
   EtcdStore store_;
   sequencer::Sequencer sequencer_;
   LeaderPlacement leader_placement_;
+  CertificateMonitor certificate_monitor_;
   ForwardingServer forwarding_server_;
   RequestRouter router_;
   HttpServer http_server_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/daemon.h"
+#include "controller/certificate_monitor.h"
 #include "controller/etcd_store.h"
 #include "sequencer/replicated_log.h"
 
@@ -9,6 +10,6 @@ namespace epochwall::controller {
 
 bool IsHealthRequest(const HttpRequest& request);
 HttpResponse DescribeHealth(const HttpRequest& request, Daemon& daemon, sequencer::ReplicatedLog& log,
-                            const EtcdStore& store);
+                            const EtcdStore& store, const CertificateMonitor& certificates);
 
 }  // namespace epochwall::controller

@@ -38,14 +38,17 @@ void WriteDiskStamp(const std::filesystem::path& state_directory, uint64_t count
   }
 }
 
-std::optional<uint64_t> ReadDiskStamp(const std::filesystem::path& state_directory) {
+DiskStamp ReadDiskStamp(const std::filesystem::path& state_directory) {
   const std::filesystem::path path = state_directory / kFileName;
-  if (!std::filesystem::exists(path)) return std::nullopt;
+  if (!std::filesystem::exists(path)) return {};
   const std::string contents = ReadFile(path);
-  const std::string prefix = FormatStampPrefix(path);
   uint64_t counter = 0;
-  if (!contents.starts_with(prefix) || !absl::SimpleAtoi(contents.substr(prefix.size()), &counter)) return std::nullopt;
-  return counter;
+  if (!absl::SimpleAtoi(contents.substr(contents.rfind('=') + 1), &counter)) return {};
+  return {counter, contents.starts_with(FormatStampPrefix(path))};
+}
+
+void InvalidateDiskStamp(const std::filesystem::path& state_directory) {
+  WriteFileAtomically(state_directory / kFileName, ReadFile(state_directory / kFileName));
 }
 
 void RemoveDiskStamp(const std::filesystem::path& state_directory) {
@@ -53,5 +56,16 @@ void RemoveDiskStamp(const std::filesystem::path& state_directory) {
 }
 
 std::string GetDiskStampKey(const std::string& member_name) { return "disk-stamp/" + member_name; }
+
+std::optional<uint64_t> FetchPublishedCounter(Client& client, int member_index, const std::string& member_name,
+                                              Duration timeout) {
+  rpc::RangeRequest request;
+  request.set_key(GetDiskStampKey(member_name));
+  request.set_serializable(true);
+  const auto response = client.CallAndWait(member_index, kRange, request, timeout);
+  if (!response) return std::nullopt;
+  uint64_t counter = 0;
+  return !response->kvs().empty() && absl::SimpleAtoi(response->kvs(0).value(), &counter) ? counter : 0;
+}
 
 }  // namespace epochwall::etcd

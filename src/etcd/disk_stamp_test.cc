@@ -19,16 +19,16 @@ class DiskStampTest : public ::testing::Test {
 };
 
 TEST_F(DiskStampTest, SurvivesARename) {
-  EXPECT_EQ(ReadDiskStamp(original), std::nullopt);
+  EXPECT_EQ(ReadDiskStamp(original), DiskStamp{});
   WriteDiskStamp(original, 7);
   fs::rename(original, copy);
-  EXPECT_EQ(ReadDiskStamp(copy), 7);
+  EXPECT_EQ(ReadDiskStamp(copy), (DiskStamp{7, true}));
 }
 
 TEST_F(DiskStampTest, DetectsACopy) {
   WriteDiskStamp(original, 7);
   fs::copy(original, copy);
-  EXPECT_EQ(ReadDiskStamp(copy), std::nullopt);
+  EXPECT_EQ(ReadDiskStamp(copy), (DiskStamp{7, false}));
 }
 
 TEST_F(DiskStampTest, DetectsAnOldCopyWrittenOverTheOriginal) {
@@ -36,7 +36,13 @@ TEST_F(DiskStampTest, DetectsAnOldCopyWrittenOverTheOriginal) {
   fs::copy(original, copy);
   WriteDiskStamp(original, 8);
   fs::copy(copy, original, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
-  EXPECT_EQ(ReadDiskStamp(original), std::nullopt);
+  EXPECT_EQ(ReadDiskStamp(original), (DiskStamp{7, false}));
+}
+
+TEST_F(DiskStampTest, KeepsItsCounterWhenInvalidated) {
+  WriteDiskStamp(original, 7);
+  InvalidateDiskStamp(original);
+  EXPECT_EQ(ReadDiskStamp(original), (DiskStamp{7, false}));
 }
 
 }  // namespace

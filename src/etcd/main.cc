@@ -4,17 +4,19 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <algorithm>
 #include <csignal>
-#include <thread>
 
+#include "common/daemon.h"
 #include "common/files.h"
 #include "common/logging.h"
+#include "etcd/environment.h"
 #include "etcd/maintenance.h"
 #include "etcd/startup.h"
 
 namespace epochwall::etcd {
 namespace {
+
+constexpr size_t kEtcdDescriptorCount = 1024;
 
 // Forks before gRPC starts any thread. The child begins when this process calls exec, which closes the returned
 // descriptor, and is killed when this process ends.
@@ -35,16 +37,6 @@ FileDescriptor ForkMaintenance(const Member& member) {
   RunMaintenance(member);
 }
 
-// Most of etcd's CPU time at 200 writes/s goes to waking Go's threads and to its 20 us monitor sleeps. These settings
-// survive exec and save a good part of it: journal/etcd-commit-path.md.
-void ReduceSchedulerOverhead() {
-  constexpr unsigned long kTimerSlackNanoseconds = 500'000;
-  constexpr unsigned kMaxThreadCount = 6;
-  const unsigned thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, kMaxThreadCount);
-  setenv("GOMAXPROCS", std::to_string(thread_count).c_str(), /*overwrite=*/0);
-  prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
-}
-
 [[noreturn]] void RunMember(const std::string& config_path) {
   proto::NodeConfig config;
   ReadJsonFile(config_path, config);
@@ -54,6 +46,7 @@ void ReduceSchedulerOverhead() {
   std::signal(SIGPIPE, SIG_IGN);
   // etcd rereads its certificates for every connection, and would exit on the SIGHUP that reloads the other daemons.
   std::signal(SIGHUP, SIG_IGN);
+  ReserveDescriptors(kEtcdDescriptorCount);  // The table survives exec.
 
   const FileDescriptor exec_notifier = ForkMaintenance(member);
   std::vector<std::string> arguments = member.BuildCommandLine(PrepareStartup(member));
@@ -61,7 +54,7 @@ void ReduceSchedulerOverhead() {
   argument_pointers.reserve(arguments.size() + 1);
   for (std::string& argument : arguments) argument_pointers.push_back(argument.data());
   argument_pointers.push_back(nullptr);
-  ReduceSchedulerOverhead();
+  PrepareEnvironment();
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   const auto bundled_program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("etcd");
   execv(bundled_program.c_str(), argument_pointers.data());

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "absl/strings/numbers.h"
 #include "common/logging.h"
 #include "etcd/client.h"
 #include "etcd/disk_stamp.h"
@@ -34,12 +33,12 @@ class Maintenance {
       return kStartupInterval;
     }
     std::filesystem::remove(config_.etcd().bootstrap_marker_file());
+    AdvanceDiskStamp(status->header().revision());
     if (status->is_learner()) {
       RequestPromotion(status->header().member_id());
       return kStartupInterval;
     }
     ManageSpaceAlarm(*status);
-    AdvanceDiskStamp();
     return kSteadyInterval;
   }
 
@@ -50,7 +49,8 @@ class Maintenance {
     return client_.CallAndWait(member_.index(), method, request, timeout);
   }
 
-  // A learner serves Status only once it has applied its own announcement, which follows every earlier entry.
+  // etcd itself would promote a learner that has 90% of the log. But a member serves Status only once it has applied
+  // its own announcement, which follows every earlier entry.
   void RequestPromotion(uint64_t member_id) {
     rpc::MemberRequest request;
     request.set_id(member_id);
@@ -62,25 +62,21 @@ class Maintenance {
   }
 
   // The disk is written first, so the published counter exceeds the disk's only if the disk went back in time.
-  void AdvanceDiskStamp() {
-    rpc::RangeRequest read;
-    read.set_key(GetDiskStampKey(config_.name()));
-    read.set_serializable(true);
-    const auto published = CallSelf(kRange, read);
+  void AdvanceDiskStamp(uint64_t revision) {
+    const auto published = FetchPublishedCounter(client_, member_.index(), config_.name(), kCallTimeout);
     if (!published) return;
-    uint64_t counter = 0;
-    if (!published->kvs().empty() && !absl::SimpleAtoi(published->kvs(0).value(), &counter)) counter = 0;
-    counter = std::max(counter, ReadDiskStamp(config_.state_dir()).value_or(0)) + 1;
+    const uint64_t counter = std::max({*published, ReadDiskStamp(config_.state_dir()).counter, revision}) + 1;
     WriteDiskStamp(config_.state_dir(), counter);
 
     rpc::PutRequest put;
-    put.set_key(read.key());
+    put.set_key(GetDiskStampKey(config_.name()));
     put.set_value(std::to_string(counter));
     CallSelf(kPut, put);
   }
 
   // The NOSPACE alarm, which etcd also raises at its quota, makes every member refuse writes until it is cleared.
   void ManageSpaceAlarm(const rpc::StatusResponse& status) {
+    if (status.leader() == 0) return;  // `errors` then lists that too.
     const uint64_t member_id = status.header().member_id();
     const auto free_bytes = static_cast<int64_t>(std::filesystem::space(config_.state_dir()).available);
     if (status.errors().empty()) {
@@ -94,9 +90,15 @@ class Maintenance {
     if (status.db_size() < resume_bytes) {
       ClearSpaceAlarms(member_id);
     } else if (status.db_size_in_use() < resume_bytes && free_bytes > status.db_size_in_use() + kAlarmFreeBytes) {
-      spdlog::warn("defragmenting: {} of {} MiB are in use", status.db_size_in_use() >> 20, status.db_size() >> 20);
-      CallSelf(kDefragment, {}, kDefragmentTimeout);
+      Defragment(status);
     }
+  }
+
+  // etcd before 3.4.38 can corrupt its database if it installs a snapshot meanwhile, so the member must be caught up.
+  void Defragment(const rpc::StatusResponse& status) {
+    if (!CallSelf(kDeleteRange, MakeBarrierRequest())) return;
+    spdlog::warn("defragmenting: {} of {} MiB are in use", status.db_size_in_use() >> 20, status.db_size() >> 20);
+    CallSelf(kDefragment, {}, kDefragmentTimeout);
   }
 
   // Clears this member's alarm, and those of members that have since been replaced.

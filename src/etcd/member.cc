@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
-#include "common/ip_address.h"
+#include "etcd/certificate_names.h"
 
 namespace epochwall::etcd {
 namespace {
@@ -20,7 +21,7 @@ Member::Member(proto::NodeConfig config) : config_(std::move(config)) {
     throw std::invalid_argument(fmt::format("etcd.members does not include this node's name '{}'", config_.name()));
   }
   index_ = static_cast<int>(self - members.begin());
-  local_address_ = Endpoint::ParseField("peer_address", self->peer_address()).address;
+  local_address_ = GetPeerEndpoint(index_).address;
 }
 
 std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_cluster) const {
@@ -40,21 +41,22 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
       "--listen-peer-urls=" + GetPeerUrl(index_),
       "--initial-advertise-peer-urls=" + GetPeerUrl(index_),
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-      fmt::format("--initial-cluster-state={}", initial_cluster.is_new ? "new" : "existing"),
+      fmt::format("--initial-cluster-state={}",
+                  initial_cluster.mode == InitialCluster::Mode::kNew ? "new" : "existing"),
+      fmt::format("--force-new-cluster={}", initial_cluster.mode == InitialCluster::Mode::kForceNew),
       "--initial-cluster-token=" + config_.cluster_id(),
       "--logger=zap",
       "--log-outputs=stderr",
       "--enable-grpc-gateway=false",
       "--max-request-bytes=16777216",  // Above the largest log record with a checkpoint chunk.
 
-      // Every node has a certificate from the same authority; only controllers and members have these names in theirs.
       "--client-cert-auth",
-      "--client-cert-allowed-hostname=etcd-client.epochwall",
+      fmt::format("--client-cert-allowed-hostname={}", kClientCertificateName),
       "--trusted-ca-file=" + tls.ca_file(),
       "--cert-file=" + tls.certificate_file(),
       "--key-file=" + tls.key_file(),
       "--peer-client-cert-auth",
-      "--peer-cert-allowed-hostname=etcd-peer.epochwall",
+      fmt::format("--peer-cert-allowed-hostname={}", kPeerCertificateName),
       "--peer-trusted-ca-file=" + tls.ca_file(),
       "--peer-cert-file=" + tls.certificate_file(),
       "--peer-key-file=" + tls.key_file(),
@@ -75,7 +77,6 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
       "--experimental-compaction-batch-limit=200",
       "--snapshot-count=2000",
       "--max-wals=2",
-      "--max-snapshots=2",
       "--experimental-backend-bbolt-freelist-type=map",
       fmt::format("--quota-backend-bytes={}", GetQuotaBytes()),
   };
@@ -89,11 +90,26 @@ std::string Member::GetPeerUrl(int member_index) const {
   return "https://" + config_.etcd().members(member_index).peer_address();
 }
 
-std::vector<int> Member::ListOtherIndexes() const {
-  std::vector<int> indexes;
-  for (int index = 0; index < config_.etcd().members_size(); ++index) {
-    if (index != index_) indexes.push_back(index);
+Endpoint Member::GetPeerEndpoint(int member_index) const {
+  return Endpoint::ParseField("peer_address", config_.etcd().members(member_index).peer_address());
+}
+
+std::optional<int> Member::FindIndex(std::string_view peer_url) const {
+  for (const int index : ListAllIndexes()) {
+    if (GetPeerUrl(index) == peer_url) return index;
   }
+  return std::nullopt;
+}
+
+std::vector<int> Member::ListAllIndexes() const {
+  std::vector<int> indexes(config_.etcd().members_size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
+}
+
+std::vector<int> Member::ListOtherIndexes() const {
+  std::vector<int> indexes = ListAllIndexes();
+  std::erase(indexes, index_);
   return indexes;
 }
 
@@ -101,6 +117,14 @@ std::filesystem::path Member::GetDataDirectory() const { return std::filesystem:
 
 // etcd creates this directory by renaming a complete one.
 bool Member::HasData() const { return std::filesystem::exists(GetDataDirectory() / "member" / "wal"); }
+
+// One rename, so that a crash cannot leave half of the data.
+void Member::DiscardData() const {
+  const std::filesystem::path discarded = std::filesystem::path(config_.state_dir()) / "discarded";
+  std::filesystem::remove_all(discarded);
+  if (std::filesystem::exists(GetDataDirectory())) std::filesystem::rename(GetDataDirectory(), discarded);
+  std::filesystem::remove_all(discarded);
+}
 
 int64_t Member::GetQuotaBytes() const {
   return config_.etcd().quota_bytes() == 0 ? kDefaultQuotaBytes : static_cast<int64_t>(config_.etcd().quota_bytes());

@@ -3,16 +3,20 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/ip_address.h"
 #include "proto/config.pb.h"
 
 namespace epochwall::etcd {
 
 // Members, by index in the configuration, with which a member that has no data forms or joins the cluster.
 struct InitialCluster {
-  bool is_new = false;
+  enum class Mode { kExisting, kNew, kForceNew };
+
+  Mode mode = Mode::kExisting;
   std::vector<int> member_indexes;
 };
 
@@ -23,9 +27,12 @@ class Member {
 
   std::vector<std::string> BuildCommandLine(const InitialCluster& initial_cluster) const;
   std::string GetPeerUrl(int member_index) const;
+  Endpoint GetPeerEndpoint(int member_index) const;
+  std::optional<int> FindIndex(std::string_view peer_url) const;
+  std::vector<int> ListAllIndexes() const;
   std::vector<int> ListOtherIndexes() const;
-  std::filesystem::path GetDataDirectory() const;
   bool HasData() const;
+  void DiscardData() const;
   int64_t GetQuotaBytes() const;
 
   const proto::NodeConfig& config() const { return config_; }
@@ -33,6 +40,8 @@ class Member {
   uint32_t local_address() const { return local_address_; }
 
  private:
+  std::filesystem::path GetDataDirectory() const;
+
   proto::NodeConfig config_;
   int index_ = 0;
   uint32_t local_address_ = 0;

@@ -1,23 +1,26 @@
 #include "etcd/startup.h"
 
 #include <algorithm>
-#include <numeric>
 
-#include "absl/strings/numbers.h"
-#include "common/http_client.h"
 #include "common/http_server.h"
 #include "common/logging.h"
 #include "etcd/client.h"
 #include "etcd/disk_stamp.h"
+#include "etcd/environment.h"
+#include "etcd/peer_survey.h"
+#include "etcd/witnesses.h"
 
 namespace epochwall::etcd {
 namespace {
 
-constexpr Duration kProbeTimeout = 300ms;
+using Phase = MemberState::Phase;
+
+constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kChangeTimeout = 2s;
-constexpr Duration kRetryInterval = 200ms;
-// What a waiting supervisor answers on its peer address, where a running etcd answers 200.
-constexpr int kWaitingStatus = 503;
+constexpr Duration kRetryInterval = 100ms;
+// Lets a member that has just started replay its membership, and a leader without a quorum step down: while it leads,
+// it sends a commit index beyond the end of a shortened log, at which etcd panics.
+constexpr Duration kRepairDelay = 1s;
 
 class Startup {
  public:
@@ -25,120 +28,150 @@ class Startup {
       : member_(member),
         config_(member.config()),
         tls_(config_.tls()),
-        client_(loop_, config_.etcd().members(), config_.tls(), member.local_address()) {}
+        client_(loop_, config_.etcd().members(), config_.tls(), member.local_address()),
+        stamp_(member.HasData() ? ReadDiskStamp(config_.state_dir()) : DiskStamp{}) {}
 
   InitialCluster Prepare() {
-    const uint64_t published_counter = ReadPublishedCounter();
-    const std::optional<uint64_t> counter = ReadDiskStamp(config_.state_dir());
-    if (member_.HasData() && counter && *counter >= published_counter) return ListAllMembers(false);
-    if (!member_.HasData() && published_counter == 0 &&
-        std::filesystem::exists(config_.etcd().bootstrap_marker_file())) {
-      spdlog::info("forming a new etcd cluster");
-      WriteDiskStamp(config_.state_dir(), 0);
-      return ListAllMembers(true);
+    if (member_.HasData() && IsNewClusterForced()) {
+      spdlog::warn("{} is set: this member becomes a cluster of one", kForceNewClusterVariable);
+      return {InitialCluster::Mode::kForceNew, member_.ListAllIndexes()};
     }
-    spdlog::warn("state_dir {} is {}: waiting for a quorum of the other members, to rejoin as a learner",
-                 config_.state_dir(), member_.HasData() ? "an older copy" : "empty");
-    RemoveDiskStamp(config_.state_dir());  // The next start may find no member to ask.
-    InitialCluster initial_cluster = WaitForCluster();
-    WriteDiskStamp(config_.state_dir(), ReadPublishedCounter() + 1);
-    return initial_cluster;
+    if (!member_.HasData() && std::filesystem::exists(config_.etcd().bootstrap_marker_file()) &&
+        FetchHighestPublishedCounter(member_.ListOtherIndexes()) == 0) {
+      spdlog::info("forming a new etcd cluster");
+      WriteDiskStamp(config_.state_dir(), 1);
+      return {InitialCluster::Mode::kNew, member_.ListAllIndexes()};
+    }
+    return {InitialCluster::Mode::kExisting, WaitForStart()};
   }
 
  private:
-  InitialCluster ListAllMembers(bool is_new) const {
-    InitialCluster cluster{is_new, std::vector<int>(config_.etcd().members_size())};
-    std::iota(cluster.member_indexes.begin(), cluster.member_indexes.end(), 0);
-    return cluster;
-  }
+  // The members of the cluster that etcd may start in, or nothing while it must wait.
+  using Decision = std::optional<std::vector<int>>;
 
-  // The highest value of this member's stamp counter that any other member knows, or 0.
-  uint64_t ReadPublishedCounter() {
-    rpc::RangeRequest request;
-    request.set_key(GetDiskStampKey(config_.name()));
-    request.set_serializable(true);
-    uint64_t highest_counter = 0;
-    for (const int index : member_.ListOtherIndexes()) {
-      const auto response = client_.CallAndWait(index, kRange, request, kProbeTimeout);
-      uint64_t counter = 0;
-      if (response && !response->kvs().empty() && absl::SimpleAtoi(response->kvs(0).value(), &counter)) {
-        highest_counter = std::max(highest_counter, counter);
-      }
+  std::vector<int> WaitForStart() {
+    const HttpServer peer_server(
+        loop_, {.address = member_.GetPeerEndpoint(member_.index()), .tls = &tls_},
+        [this](const HttpRequest&, const HttpServer::Responder& respond) { respond(MakeSurveyResponse(GetState())); });
+    std::optional<HttpServer> monitoring_server;
+    if (!config_.monitoring_address().empty()) {
+      monitoring_server.emplace(
+          loop_, HttpServer::Options{Endpoint::ParseField("monitoring_address", config_.monitoring_address())},
+          [this](const HttpRequest&, const HttpServer::Responder& respond) { respond({503, {}, problem_ + "\n"}); });
     }
-    return highest_counter;
-  }
-
-  InitialCluster WaitForCluster() {
-    const HttpServer server(
-        loop_, {.address = GetPeerEndpoint(member_.index()), .tls = &tls_},
-        [](const HttpRequest&, const HttpServer::Responder& respond) {
-          respond({kWaitingStatus, {}, "this member has an empty or old disk and is waiting for a quorum\n"});
-        });
     for (;; loop_.RunUntil([] { return false; }, kRetryInterval)) {
-      for (const int index : member_.ListOtherIndexes()) {
-        if (std::optional<InitialCluster> cluster = RejoinAsLearner(index)) return *cluster;
-      }
-      if (member_.HasData() && IsTrustedQuorumImpossible()) {
-        spdlog::warn("a majority of the members have empty or copied disks: starting from this member's copy");
-        return ListAllMembers(false);
-      }
+      const PeerSurvey survey = SurveyPeers(loop_, tls_, member_, GetState());
+      if (Decision decision = stamp_.is_original ? CheckOwnDisk(survey) : RecoverDisk(survey)) return *decision;
     }
   }
 
-  // Every step can be repeated after a failure or a crash.
-  std::optional<InitialCluster> RejoinAsLearner(int other_index) {
-    if (!client_.CallAndWait(other_index, kDeleteRange, MakeBarrierRequest(), kProbeTimeout)) return std::nullopt;
-    const auto list = client_.CallAndWait(other_index, kMemberList, {}, kProbeTimeout);
+  MemberState GetState() const { return {stamp_.is_original ? Phase::kStarting : Phase::kWaiting, stamp_.counter}; }
+
+  // Alone, a member could not serve anyway, and nobody could tell it that its disk was rolled back.
+  Decision CheckOwnDisk(const PeerSurvey& survey) {
+    if (!survey.IsMajorityPresent()) return ReportProblem("waiting until a majority of the members are reachable");
+    if (stamp_.counter >= FetchHighestPublishedCounter(survey.ListRunningIndexes()) && !IsRemoved(survey)) {
+      return member_.ListAllIndexes();
+    }
+    InvalidateDiskStamp(config_.state_dir());  // The next start may find no member to ask.
+    stamp_.is_original = false;
+    return std::nullopt;
+  }
+
+  uint64_t FetchHighestPublishedCounter(const std::vector<int>& indexes) {
+    uint64_t counter = 0;
+    for (const int index : indexes) {
+      counter = std::max(counter, FetchPublishedCounter(client_, index, config_.name(), kProbeTimeout).value_or(0));
+    }
+    return counter;
+  }
+
+  // etcd would exit at every start.
+  bool IsRemoved(const PeerSurvey& survey) {
+    if (survey.listed_indexes && std::ranges::count(*survey.listed_indexes, member_.index()) > 0) return false;
+    return std::ranges::any_of(survey.ListRunningIndexes(), [&](int index) {
+      const std::optional<rpc::MemberListResponse> list = FetchCurrentMembers(index);
+      return list && !FindOwnId(*list);
+    });
+  }
+
+  Decision RecoverDisk(const PeerSurvey& survey) {
+    for (const int index : survey.ListRunningIndexes()) {
+      if (Decision decision = RejoinAsLearner(index)) return decision;
+    }
+    const bool is_membership_known = survey.listed_indexes || survey.ListRunningIndexes().empty();
+    const RepairAction action =
+        is_membership_known ? SelectRepairAction(survey.members, member_.index()) : RepairAction::kWaitForPeers;
+    if (std::exchange(repair_action_, action) != action) repair_time_ = BootClock::now() + kRepairDelay;
+    switch (action) {
+      case RepairAction::kWaitForPeers:
+      case RepairAction::kWaitForQuorum:
+        return ReportDiskProblem("waiting for a quorum of the other members, to rejoin as a learner");
+      case RepairAction::kWaitForRestore:
+        return ReportDiskProblem("no member has data; see \"Backup and restore\" in docs/storage.md");
+      case RepairAction::kStartFromCopy:
+      case RepairAction::kStartEmpty:
+        break;
+    }
+    if (BootClock::now() < repair_time_) return std::nullopt;
+    if (action == RepairAction::kStartEmpty) {
+      if (const std::string gap = CheckWitnesses(loop_, member_); !gap.empty()) {
+        return ReportDiskProblem(fmt::format(
+            "a majority of the disks are lost, and acknowledged edits may be lost with them, because {}; see "
+            "\"Member recovery\" in docs/storage.md",
+            gap));
+      }
+    }
+    spdlog::warn("a majority of the members have empty or copied disks: starting, to complete a quorum");
+    return survey.listed_indexes.value_or(member_.ListAllIndexes());
+  }
+
+  // MemberList alone is answered from the member's own state, which may be stale.
+  std::optional<rpc::MemberListResponse> FetchCurrentMembers(int index) {
+    if (!client_.CallAndWait(index, kDeleteRange, MakeBarrierRequest(), kProbeTimeout)) return std::nullopt;
+    return client_.CallAndWait(index, kMemberList, {}, kProbeTimeout);
+  }
+
+  std::optional<uint64_t> FindOwnId(const rpc::MemberListResponse& list) const {
+    for (const rpc::Member& listed : list.members()) {
+      if (member_.FindIndex(listed.peer_urls(0)) == member_.index()) return listed.id();
+    }
+    return std::nullopt;
+  }
+
+  // Every step can be repeated after a failure or a crash. The member gets a stamp once it has caught up.
+  Decision RejoinAsLearner(int other_index) {
+    const std::optional<rpc::MemberListResponse> list = FetchCurrentMembers(other_index);
     if (!list) return std::nullopt;
-    for (const rpc::Member& listed : list->members()) {
-      if (FindMemberIndex(listed) != member_.index()) continue;
+    if (const std::optional<uint64_t> id = FindOwnId(*list)) {
       rpc::MemberRequest removal;
-      removal.set_id(listed.id());
+      removal.set_id(*id);
       if (!client_.CallAndWait(other_index, kMemberRemove, removal, kChangeTimeout)) return std::nullopt;
     }
-    // One rename, so that a crash cannot leave half of the old data under a new stamp.
-    const std::filesystem::path discarded = std::filesystem::path(config_.state_dir()) / "discarded";
-    std::filesystem::remove_all(discarded);
-    if (std::filesystem::exists(member_.GetDataDirectory())) {
-      std::filesystem::rename(member_.GetDataDirectory(), discarded);
-      std::filesystem::remove_all(discarded);
-    }
+    RemoveDiskStamp(config_.state_dir());
+    stamp_ = {};
+    member_.DiscardData();
 
     rpc::MemberAddRequest addition;
     addition.add_peer_urls(member_.GetPeerUrl(member_.index()));
     addition.set_is_learner(true);
     const auto added = client_.CallAndWait(other_index, kMemberAdd, addition, kChangeTimeout);
     if (!added) return std::nullopt;
-    spdlog::info("rejoining as learner {:x}", added->member().id());
-    InitialCluster cluster;
+    spdlog::warn("state_dir {} was empty or old: rejoining as learner {:x}", config_.state_dir(), added->member().id());
+    std::vector<int> indexes;
     for (const rpc::Member& listed : added->members()) {
-      if (const std::optional<int> index = FindMemberIndex(listed)) cluster.member_indexes.push_back(*index);
+      if (const std::optional<int> index = member_.FindIndex(listed.peer_urls(0))) indexes.push_back(*index);
     }
-    return cluster;
+    return indexes;
   }
 
-  // True if every member is present and those that wait, this one included, leave the rest without a majority.
-  // That is the state after a whole cluster's directories were copied or moved.
-  bool IsTrustedQuorumImpossible() {
-    int running_count = 0;
-    for (const int index : member_.ListOtherIndexes()) {
-      HttpClient peer(loop_,
-                      {.server = GetPeerEndpoint(index), .tls = &tls_, .local_address = member_.local_address()});
-      const int status = peer.SendAndWait({.method = "GET", .target = "/version"}, kChangeTimeout).status;
-      if (status == 0) return false;
-      if (status != kWaitingStatus) ++running_count;
-    }
-    return running_count <= config_.etcd().members_size() / 2;
+  Decision ReportDiskProblem(const std::string& problem) {
+    return ReportProblem(fmt::format("state_dir {} is {}: {}", config_.state_dir(),
+                                     stamp_.counter == 0 ? "empty" : "an older copy", problem));
   }
 
-  Endpoint GetPeerEndpoint(int index) const {
-    return Endpoint::ParseField("peer_address", config_.etcd().members(index).peer_address());
-  }
-
-  std::optional<int> FindMemberIndex(const rpc::Member& listed) const {
-    for (int index = 0; index < config_.etcd().members_size(); ++index) {
-      if (std::ranges::count(listed.peer_urls(), member_.GetPeerUrl(index)) > 0) return index;
-    }
+  Decision ReportProblem(const std::string& problem) {
+    if (std::exchange(problem_, problem) != problem) spdlog::warn("{}", problem);
     return std::nullopt;
   }
 
@@ -147,6 +180,10 @@ class Startup {
   EventLoop loop_;
   TlsContext tls_;
   Client client_;
+  DiskStamp stamp_;
+  std::string problem_ = "starting";
+  RepairAction repair_action_ = RepairAction::kWaitForPeers;
+  Instant repair_time_;
 };
 
 }  // namespace

@@ -1,9 +1,11 @@
 // Decides how a member starts, so that an empty or old disk catches up before it votes.
 //
 //   disk                   the others have a quorum     they do not
-//   the member's own       start                        start (so a power loss of every member recovers)
-//   a copy, or outdated    rejoin as a learner          wait; start if no quorum of trusted disks exists
-//   empty                  rejoin as a learner          wait, unless the bootstrap marker exists
+//   the member's own       start                        start once a majority is present (as after a power loss)
+//   a copy, or outdated    rejoin as a learner          wait, or complete a quorum: see quorum_repair.h
+//   empty                  rejoin as a learner          the same; form a new cluster if the bootstrap marker exists
+//
+// While it waits, it gives the reason on its monitoring address.
 #pragma once
 
 #include "etcd/member.h"

@@ -3,19 +3,16 @@
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from support.cluster import Cluster
-from support.waiting import wait_until
+from support.etcd import wait_for_switches
 
 GENERATION_SHIFT = 44
 
 
 def list_network_names(cluster: Cluster) -> list[str]:
     return sorted(network["name"] for network in cluster.admin.call("GET", "/v2.0/networks")["networks"])
-
-
-def wait_for_switches(cluster: Cluster, epoch: int) -> None:
-    wait_until(lambda: all(host["applied_epoch"] >= epoch for host in cluster.admin.call("GET", "/v1/hosts")["hosts"]),
-               f"every switch has applied epoch {epoch}")
 
 
 def test_restore_into_a_running_cluster_raises_the_generation(start_cluster: Callable[..., Cluster],
@@ -36,20 +33,25 @@ def test_restore_into_a_running_cluster_raises_the_generation(start_cluster: Cal
         wait_for_switches(cluster, port["epoch"])
 
 
-def test_restore_after_losing_every_etcd_disk(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+@pytest.mark.parametrize("options, expected_generation", [((), 2), (("--min-generation", 5), 5)])
+def test_restore_after_losing_every_etcd_disk(start_cluster: Callable[..., Cluster], tmp_path: Path,
+                                              options: tuple[object, ...], expected_generation: int) -> None:
+    """Only the relays know that generation 1 has been used."""
     cluster = start_cluster(1)
     cluster.admin.create_resource("network", name="saved")
     cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("restore", tmp_path / "backup")
+    cluster.admin.create_resource("network", name="lost")
     members, controllers = cluster.get_node_names("etcd"), cluster.get_node_names("controller")
     cluster.kill_nodes(*members, *controllers)
     cluster.wipe_nodes(*members)
     for name in members:
         (cluster.directory / "nodes" / name / "bootstrap").touch()
     cluster.start_nodes(*members)
-    cluster.run_command("restore", tmp_path / "backup", "--min-generation", 5)
+    cluster.run_command("restore", tmp_path / "backup", *options)
     cluster.start_nodes(*controllers)
     epoch = cluster.admin.create_resource("network", name="new")["epoch"]
-    assert epoch >> GENERATION_SHIFT == 5
+    assert epoch >> GENERATION_SHIFT == expected_generation
     assert list_network_names(cluster) == ["new", "saved"]
     wait_for_switches(cluster, epoch)
 

@@ -15,6 +15,7 @@ from support.cluster import Cluster
 from support.connection import Connection
 from support.programs import BUILD_DIRECTORY, REPOSITORY
 from support.vm import Tenant
+from support.waiting import wait_until
 
 PROMETHEUS_FILES = REPOSITORY / "packaging" / "prometheus"
 DAEMON_ROLES = ["controller", "relay", "switch", "host"]
@@ -58,6 +59,8 @@ def test_promtool_accepts_the_configuration_and_the_alerts_fire(cluster: Cluster
 
 def test_alerts_use_only_exported_metrics_and_are_in_the_runbook(cluster: Cluster) -> None:
     rules = (PROMETHEUS_FILES / "alerts.yml").read_text()
+    wait_until(lambda: "etcd_certificate_expiry" in cluster.fetch_monitoring_page("controller-0", "/metrics"),
+               "controller-0 has seen a member's certificate")
     exported_names = {sample.partition("{")[0] for node in cluster.manifest["nodes"]
                       for sample in cluster.fetch_metrics(node["name"])}
     assert set(re.findall(r"\b(?:epochwall|etcd)_\w+", rules)) - exported_names == set()

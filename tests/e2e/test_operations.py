@@ -1,15 +1,21 @@
 """Changes to a running cluster, each under traffic and rule edits, with no packet lost."""
 
+import json
+import os
 import ssl
+import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.programs import BUILD_DIRECTORY
 from support.traffic import BackgroundTask, Traffic, edit_continuously
 from support.vm import Tenant, Vm
+from support.waiting import wait_until
 
 
 class Workload:
@@ -106,12 +112,54 @@ def test_rolling_restart_of_the_control_plane_loses_no_packet(workload: Workload
         workload.tenant.cluster.run_command("node", "restart", "--role", "etcd", "relay", "controller")
 
 
-def test_rolling_restart_of_every_node_loses_no_connection(workload: Workload) -> None:
-    cluster = workload.tenant.cluster
-    names = cluster.get_node_names("etcd", "controller", "relay", "switch")
-    old_process_ids = {cluster.get_process_id(name) for name in names}
-    with edit_continuously(workload.tenant, workload.group), Traffic(workload.connections):
-        cluster.run_command("node", "restart")
-    assert old_process_ids.isdisjoint(cluster.get_process_id(name) for name in names)
+def test_rolling_upgrade_loses_no_connection(start_cluster: Callable[..., Cluster]) -> None:
+    """From the programs in $EPOCHWALL_PREVIOUS_BUILD_DIR/bin; without that variable, from the same version."""
+    previous_directory = Path(os.environ.get("EPOCHWALL_PREVIOUS_BUILD_DIR", BUILD_DIRECTORY)).resolve()
+    cluster = start_cluster(3, build_directory=previous_directory)
+    workload = Workload(cluster)
+    cluster.wait_until_switches_recovered()
+    cluster.build_directory = BUILD_DIRECTORY
+    with edit_continuously(workload.tenant, workload.group):
+        # As `epochwall node restart` does, but every mix of versions must carry old and new connections.
+        for name in cluster.get_node_names("etcd", "relay", "controller", "switch"):
+            old_process_id = cluster.get_process_id(name)
+            with Traffic(workload.connections) as traffic:
+                cluster.run_command("node", "restart", name)
+            assert cluster.get_process_id(name) != old_process_id
+            assert name.startswith("switch") or traffic.count_lost_packets() == 0
+            traffic.count_lost_packets()  # Takes the packets in flight.
+            for connection in workload.connections:
+                connection.assert_flowing()
+            Connection(workload.create_vm(0), workload.create_vm(1)).open()
+    with Traffic(workload.connections):
+        assert "restarted: 12" in cluster.run_command("node", "restart").stdout
     for connection in workload.connections:
         connection.assert_flowing()
+    wait_until(lambda: cluster.run_command("status", check=False).returncode == 0, "status reports no problem")
+
+
+def shorten_certificate(cluster: Cluster, name: str) -> None:
+    """Sign the node's certificate again, for 10 days."""
+    identity_file = cluster.directory / "nodes" / name / "identity.pem"
+    authority_file = cluster.directory / "secrets/ca.key"
+    request = subprocess.check_output(["openssl", "x509", "-x509toreq", "-in", identity_file, "-key", identity_file,
+                                       "-copy_extensions", "copy"], text=True)
+    certificate = subprocess.check_output(["openssl", "x509", "-req", "-CA", authority_file, "-days", "10",
+                                           "-copy_extensions", "copy"], input=request, text=True)
+    new_file = identity_file.with_suffix(".new")
+    new_file.write_text(certificate + identity_file.read_text().partition("-----END CERTIFICATE-----\n")[2])
+    new_file.replace(identity_file)
+
+
+def test_status_reports_expiring_relay_and_etcd_certificates(start_cluster: Callable[..., Cluster]) -> None:
+    def list_expiring_nodes() -> list[str]:
+        problems = json.loads(cluster.run_command("status", "--json", check=False).stdout)["problems"]
+        return sorted(problem["node"] for problem in problems if problem["kind"] == "certificate")
+
+    cluster = start_cluster(1)
+    for name in ("etcd-1", "relay-2"):
+        shorten_certificate(cluster, name)
+    cluster.run_command("node", "reload")
+    wait_until(lambda: list_expiring_nodes() == ["etcd-1", "relay-2"], "status names both", interval=0.2)
+    cluster.run_command("rotate", "certificates")
+    wait_until(lambda: not list_expiring_nodes(), "the warnings end", interval=0.2)

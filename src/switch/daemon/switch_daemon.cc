@@ -2,13 +2,17 @@
 
 #include "absl/strings/str_join.h"
 #include "common/crypto.h"
+#include "common/files.h"
 #include "common/logging.h"
 #include "switch/daemon/file_lock.h"
 #include "switch/daemon/switch_metrics.h"
-#include "switch/daemon/tunnel_key_file.h"
 
 namespace epochwall::vswitch {
 namespace {
+
+std::vector<packet::TunnelKey> ReadTunnelKeys(const proto::SwitchConfig& config) {
+  return packet::ParseTunnelKeys(ReadTextFile(config.tunnel_key_file()), config.tunnel_key_file());
+}
 
 // Waking the storage thread for every edit would double the wake-ups that an edit causes across the fleet. It is woken
 // by the first poll after this delay instead, at the latest by a lease renewal.
@@ -23,7 +27,7 @@ SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
       .datapath = {.cluster_id = node.cluster_id(),
                    .host_id = config.host_id(),
                    .tunnel_address = Endpoint::ParseField("switch.tunnel_address", config.tunnel_address()),
-                   .keys = ReadTunnelKeys(config.tunnel_key_file()),
+                   .keys = ReadTunnelKeys(config),
                    .seed = GenerateRandomNumber()},
       .relays = {node.relays().begin(), node.relays().end()}};
   if (config.max_connections() != 0) options.datapath.max_entries = config.max_connections();
@@ -72,7 +76,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
   if (status.discarded_state_file) spdlog::warn("discarded a corrupt or foreign state file");
   spdlog::info("loaded epoch {} and {} connections", core_->store().applied_epoch(), status.attached_entry_count);
 
-  daemon.AddReloadHandler([this] { core_->SetKeys(ReadTunnelKeys(daemon_.config().switch_().tunnel_key_file())); });
+  daemon.AddReloadHandler([this] { core_->SetKeys(ReadTunnelKeys(daemon_.config().switch_())); });
   io_.SetBusyPollTime(std::chrono::microseconds(daemon.config().switch_().busy_poll_microseconds()));
   RegisterMonitoring();
   links_.Start(*this);

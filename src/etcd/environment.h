@@ -1,0 +1,13 @@
+// The environment and scheduling settings that etcd inherits.
+#pragma once
+
+namespace epochwall::etcd {
+
+// The operator's consent to continue from this member's disk alone: see docs/storage.md.
+inline constexpr char kForceNewClusterVariable[] = "ETCD_FORCE_NEW_CLUSTER";
+
+bool IsNewClusterForced();
+// Call it just before exec.
+void PrepareEnvironment();
+
+}  // namespace epochwall::etcd

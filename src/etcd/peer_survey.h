@@ -1,0 +1,30 @@
+// How starting members learn each other's state. They ask for /members on the peer port, with mutual TLS. A running
+// etcd answers with its membership, even without a quorum; a member that has not started etcd yet describes its disk.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "common/http_message.h"
+#include "common/tls_context.h"
+#include "etcd/member.h"
+#include "etcd/quorum_repair.h"
+
+namespace epochwall::etcd {
+
+struct PeerSurvey {
+  std::vector<int> ListRunningIndexes() const;
+  bool IsMajorityPresent() const;
+
+  std::vector<MemberState> members;  // By index in the configuration.
+  // The voters and learners that the running members list. Absent if none runs or they disagree.
+  std::optional<std::vector<int>> listed_indexes;
+};
+
+// The answer of a member whose phase is kStarting or kWaiting.
+HttpResponse MakeSurveyResponse(const MemberState& state);
+// `own_state` becomes the entry of `member` itself.
+PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, const MemberState& own_state);
+
+}  // namespace epochwall::etcd

@@ -1,0 +1,32 @@
+#include "etcd/quorum_repair.h"
+
+namespace epochwall::etcd {
+
+RepairAction SelectRepairAction(const std::vector<MemberState>& members, int own_index) {
+  using enum MemberState::Phase;
+  const MemberState& self = members[own_index];
+  int voter_count = 0;
+  int running_count = 0;
+  int preferred_count = 0;  // Of the waiting voters that start before this one.
+  bool has_copy = false;
+  for (int index = 0; const MemberState& member : members) {
+    const bool has_lower_index = index++ < own_index;
+    if (member.phase == kUnreachable || member.phase == kStarting) return RepairAction::kWaitForPeers;
+    if (!member.is_voter) continue;
+    ++voter_count;
+    if (member.phase == kRunning) {
+      ++running_count;
+      continue;
+    }
+    has_copy |= member.stamp_counter != 0;
+    preferred_count +=
+        member.stamp_counter > self.stamp_counter || (member.stamp_counter == self.stamp_counter && has_lower_index);
+  }
+  if (running_count == 0 && !has_copy) return RepairAction::kWaitForRestore;
+  if (!self.is_voter || running_count + preferred_count > voter_count / 2) return RepairAction::kWaitForQuorum;
+  if (self.stamp_counter != 0) return RepairAction::kStartFromCopy;
+  // An empty member learns its ID from a running one.
+  return running_count == 0 ? RepairAction::kWaitForPeers : RepairAction::kStartEmpty;
+}
+
+}  // namespace epochwall::etcd

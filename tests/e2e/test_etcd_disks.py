@@ -1,0 +1,84 @@
+"""A minority of the etcd members return with an empty or old disk."""
+
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster
+from support.control_plane import EditStream
+from support.etcd import (MEMBERS, bind_source_addresses, copy_state, get_state_directory, replace_state,
+                          start_with_source_address, try_create_network, wait_for_log, wait_for_promotion)
+from support.network import PrivateNetwork
+from support.waiting import wait_until
+
+
+def test_every_member_can_be_wiped_in_turn(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    with EditStream(cluster) as edits:
+        for name in MEMBERS:
+            cluster.restart_nodes(name, wipe=True)
+            wait_for_promotion(cluster, name)
+            edits.wait_for_progress()
+        cluster.restart_nodes(*cluster.get_node_names("controller", "relay"))
+
+
+@pytest.mark.parametrize("is_empty", [False, True], ids=["old", "empty"])
+def test_a_member_that_forgot_its_writes_does_not_vote(start_cluster: Callable[..., Cluster], tmp_path: Path,
+                                                       is_empty: bool) -> None:
+    """etcd-0 and etcd-1 commit an edit without etcd-2. Then etcd-1 forgets it while etcd-0 is down."""
+    cluster = start_cluster(1)
+    copy_state(cluster, "etcd-1", tmp_path / "old")
+    cluster.kill_nodes("etcd-2")
+    network = cluster.admin.create_resource("network")
+    others = cluster.get_node_names("controller", "relay")
+    cluster.kill_nodes("etcd-0", "etcd-1", *others)
+    cluster.wipe_nodes("etcd-1")
+    if not is_empty:
+        replace_state(cluster, "etcd-1", tmp_path / "old")
+    cluster.start_nodes("etcd-1", "etcd-2", *others)
+    wait_for_log(cluster, "etcd-1", "waiting for a quorum")
+    assert try_create_network(cluster).status == 503
+
+    cluster.start_nodes("etcd-0")
+    wait_for_promotion(cluster, "etcd-1")
+    assert cluster.admin.get_resource("network", network["id"]) == network
+
+
+def roll_back_in_place(cluster: Cluster, name: str) -> None:
+    """Leave `name` stopped, with its original files of a few seconds ago. It is promoted once meanwhile.
+
+    Renaming keeps inodes and creation times, as a block-level snapshot does.
+    """
+    state_directory = get_state_directory(cluster, name)
+    cluster.kill_nodes(name)
+    snapshot = state_directory.rename(state_directory.with_name("snapshot"))
+    cluster.start_nodes(name)
+    wait_for_promotion(cluster, name)
+    stamp = (state_directory / "disk-stamp").read_text()
+    for _ in range(2):
+        stamp = wait_until(lambda: text if (text := (state_directory / "disk-stamp").read_text()) != stamp else None,
+                           "the stamp advances")
+    cluster.kill_nodes(name)
+    shutil.rmtree(state_directory)
+    snapshot.rename(state_directory)
+
+
+def test_a_rolled_back_disk_with_its_original_files_rejoins(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    roll_back_in_place(cluster, "etcd-1")
+    cluster.start_nodes("etcd-1")
+    wait_for_promotion(cluster, "etcd-1", count=2)
+
+
+def test_a_rolled_back_disk_that_starts_while_cut_off_rejoins(private_network: PrivateNetwork,
+                                                              start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    bind_source_addresses(cluster)
+    roll_back_in_place(cluster, "etcd-1")
+    with private_network.partition(cluster, ["etcd-1"], ["etcd-0", "etcd-2"]):
+        start_with_source_address(cluster, "etcd-1")
+        wait_until(lambda: "majority of the members are reachable" in cluster.run_command("node", "list").stdout,
+                   "etcd-1 waits")
+    wait_for_promotion(cluster, "etcd-1", count=2)

@@ -116,8 +116,12 @@ def measure_pause(testbed: EpochwallTestbed, first_byte: int, prefix_count: int)
             "max ms after": max(window["max_us"] for window in windows[4:7]) / 1e3}
 
 
+def get_page_fault_count(process_id: int) -> int:
+    return int(Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[7])
+
+
 def measure_writeback(testbed: EpochwallTestbed, is_forced: bool) -> Figures:
-    """With `is_forced`, every switch's state file is written back each second. By default the kernel does so every 30.
+    """With `is_forced`, every switch's state file is synced each second, as writeback does every 30 to one on a disk.
 
     The edits are another tenant's, and show what the writeback does to etcd's commits on the same disk.
     """
@@ -137,10 +141,12 @@ def measure_writeback(testbed: EpochwallTestbed, is_forced: bool) -> Figures:
         edit_seconds.append(time.monotonic() - start_time)
 
     testbed.run_load(rate=500_000, seconds=1, zipf_exponent=0)
+    start_fault_count = get_page_fault_count(testbed.get_process_id())
     load = testbed.start_load(rate=500_000, seconds=4, zipf_exponent=0)
     with BackgroundTask(write_back, 1), BackgroundTask(time_edit, 0.005):
         report = finish_load(load)
     return {"p99.9 ms": report["p999_us"] / 1e3, "max ms": report["max_us"] / 1e3, "lost": report["lost"],
+            "page faults": get_page_fault_count(testbed.get_process_id()) - start_fault_count,
             "edit p50 ms": statistics.median(edit_seconds) * 1e3, "edit max ms": max(edit_seconds) * 1e3}
 
 

@@ -45,9 +45,31 @@ Each change was reviewed by someone who had not made it ([audit.md](audit.md)).
 | an ACK reached a VM that had replaced its peer | a repeated SYN had opened a connection of its own to that VM |
 | a UDP flow on a reused tuple passed as the expired flow's reply | an old file on a backup holder or previous host can revive an entry too. This is a real limit, now stated. |
 | the SYN-ACK of a reversed tuple was lost when both VMs moved | not yet a connection; the SYN is repeated. Also stated. |
+| a late duplicate reached a VM that had replaced its peer | that VM had opened its own allowed connection on the tuple, so it inherited nothing |
+| a packet was held after a migration although no switch was down when it was sent | the previous host was killed 6 ms later, during the fetch |
+| a connection died after both VMs had moved and a previous host was wiped | the check moved the entries at the acknowledgement, but the new host had not applied the epoch yet |
 
-Two checks remain weaker than the documents: backups count as complete only after 300 ms without any switch outage, and an
-etcd root counts as available only while all controllers are up. `tests/audit` judges both as documented.
+## Checks that were weaker than the documents
+
+**Copies.** The first check gave up a connection for good whenever both ends had lost it and any third switch was
+unreachable, and expected backups only after 300 ms without an outage anywhere. It also could not judge more than two
+losses at once.
+
+| Option | Result |
+| --- | --- |
+| Read the switches' tables and mirrors | Rejected: a switch that fails to make a backup would excuse itself. |
+| Compute the holders with the product's placement | Rejected: a stream moves to a substitute after 1 s, and stays there. |
+| Count only: two backups, less one for each unreachable switch | Rejected: it cannot require a restore from the one holder that is reachable. |
+| **Learn the holders from the types of messages, and apply the promised 100 ms** | Chosen. A separate check requires two holders in a healthy fleet, so silence excuses nothing. |
+
+The model was wrong three times before it agreed with the traces. It kept a wiped holder for one more tick. It took any
+release for proof that the owner had moved the copy, although a restarted owner first releases streams of its own. And it
+expected a port's entries at the new host as soon as the previous host had restored them.
+
+**Working relays.** An etcd root counted only while all controllers were up, and a relay on the small side of a partition
+never counted. The check now follows the links. With both changes, 2,000 default seeds required 1,344,113 packets instead of
+1,246,912, and two of them failed: with five relays, a switch tried one silent relay every 400 ms and reached the only
+working one after its lease had ended.
 
 ## Variants that were not caught at first
 
@@ -56,18 +78,48 @@ needs a wipe with both backups cut off, and a flow that stays silent during the 
 controller to keep the acknowledgement of a relay that has restarted, and `draft_any_lease_renews` a switch that gets leases
 but applies nothing. Each got a fault of its own.
 
+That was not enough for a stable test, since any change of timing draws other runs. Seeds that catch a variant:
+
+| Variant | `default`, of 200 | In the profile that now checks it |
+| --- | --- | --- |
+| `draft_udp_not_forwarded` | 0 | `recovery`: 56 of 500 failed, against 35 without the variant |
+| `mutant_lease_from_arrival` | 0 | `leases`: 16 of 100 |
+| `draft_voter_root` | 2 | `leases`: 26 of 100 |
+| `draft_any_lease_renews` | 3 | `leases`: 12 of 100 |
+| `draft_snapshot_not_a_change` | 4 | `leases`: 16 of 100 |
+| `mutant_no_batch_void` | 5 | `leases`: 8 of 100 |
+| `draft_older_wins` | 5 | `recovery`: 151 of 200 failed, against 8 |
+| `mutant_vote_before_catch_up` | 7 | `leases`: 21 of 100 |
+
+The fault meant for `mutant_lease_from_arrival` delayed grants by 3 s, but a switch closes a link after 1 s of silence, so
+they never arrived. A delay of under 1 s and then a cut catches it. Silencing a wiped host's flows did nothing for
+`draft_udp_not_forwarded` until some runs began with one direction of every pair denied.
+
+## Making rare failures common
+
+The default profile took 4,400 seeds for each failure that involved lost files. The `recovery` profile, on the same datapath:
+
+| Step | Failing seeds |
+| --- | --- |
+| bursts of switch faults only, 36 flows, reuse of most TCP tuples, and a final edit that denies one direction of each pair | 12 of 1,000 |
+| any number of losses at once, judged by the model of copies | 16 of 1,000 |
+| a restart after a wipe without backups; commits delayed while connections open | 76 of 1,500 |
+| a wipe with silent flows; runs that begin with denials; FINs and resets | 67 of 1,000 |
+
+Denser faults alone gave little. The gain came from scripting the sequences that the traces had shown.
+
 ## Open failures
 
-200,000 seeds at `5764e0b` (19.4M edits, 210M deliveries judged) had 49 failures. Four pass since the next fix; the other 45 were
-sorted by their traces' features, but not traced to a cause.
+At `ee0d985`, 45 seeds failed: 24 broke P3 after lost or old files, 5 ran a keyed request twice after a step of a
+controller's wall clock, and 16 lost packets. Printing each change of the tuple's entries traced the 16:
 
-| Violation | Seeds |
+| Cause | Seeds |
 | --- | --- |
-| P3, TCP on a reversed tuple, after lost or old files | 16260 31968 36250 41890 52601 60065 61197 104188 113380 123508 126856 136466 145859 156635 171263 195931 |
-| P3, UDP, after lost or old files | 49267 49711 89213 106858 118796 127694 148538 158446 |
-| packets lost | 11112 29626 37442 70025 74134 77858 80268 92142 123726 135402 159161 159894 183152 189585 192841 199111 |
-| a keyed request ran twice | 23045 51473 108328 185247 190235 |
-
-In ten of the TCP seeds and three of the UDP ones, the checker had also found that every copy of the connection might be gone.
-The common weakness is that an old copy of an entry and a new connection on the same tuple are ordered by heuristics. A
-connection ID that is checked against the packet (for TCP, the sequence numbers) would replace them.
+| The sender had lost its entry, so its packet had no stamp, and the receiver was cut off from the relays. | 29626 77858 135402 159161 199111 |
+| The note of a reversing SYN was only in memory, and both ends restarted or lost their files. | 37442 70025 183152 192841 |
+| A second mirror's copy of an old record erased that note. | 159894 |
+| A peer without an entry confirmed a guessed UDP open, which then beat the true record by its birth. | 74134 92142 |
+| The history clock began at 0 after a wipe, so a mirror from before it aged the new entries by 216 s. | 11112 |
+| A new host timed its second fetch from applying the migration, which committed 4 s later. | 189585 |
+| A returning port's leftover entry was trusted while the previous host was unreachable. | 123726 |
+| The check was wrong (see above). | 80268 |

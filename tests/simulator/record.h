@@ -37,6 +37,7 @@ struct SentPacket {
   size_t sender = kInitiator;
   bool is_syn = false;
   uint32_t tcp_sequence = 0;
+  uint8_t closing_flags = 0;  // FIN, RST or neither.
   RealTime time{};
   std::array<size_t, 2> hosts{};  // By end.
   RealTime placed_at{};           // When the later of its two VMs arrived on its host.

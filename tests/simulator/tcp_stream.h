@@ -17,9 +17,10 @@ class TcpStream {
         max_skipped_bytes_(random_.DrawChance(0.25) ? size_t{1} << (10 + random_.DrawIndex(17)) : 0) {}
 
   // For a segment without SYN. As without TCP Fast Open, a SYN's payload is not acknowledged.
-  void HandleDelivery(RealTime now, uint32_t sequence, uint32_t length) {
+  void HandleDelivery(RealTime now, uint32_t sequence, uint32_t length, bool is_fin) {
     if (sequence != next_sequence_) return;
-    acknowledgement_ = sequence + length;
+    acknowledgement_ = sequence + length + (is_fin ? 1 : 0);
+    if (is_fin) max_skipped_bytes_ = 0;
     const auto line_rate_bytes =
         static_cast<size_t>(ToSeconds(now - std::exchange(advanced_at_, now)) * kBytesPerSecond);
     const size_t skipped_bytes = random_.DrawIndex(std::min(max_skipped_bytes_, line_rate_bytes) + 1);

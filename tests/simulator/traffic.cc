@@ -77,12 +77,29 @@ void Traffic::ScheduleTupleReuse(size_t flow_index) {
   Random& random = world_.random();
   const Duration lifetime = random.DrawDuration(300ms, 7s);
   const Duration reuse_delay = random.DrawDuration(500ms, kTcpReuseDelay);
-  world_.ScheduleAfter(lifetime, [this, flow_index] {
-    RealTime& ended_at = record_.flows[flow_index].ended_at;
-    ended_at = std::min(ended_at, world_.now());
-  });
+  world_.ScheduleAfter(lifetime, [this, flow_index] { EndTcpFlow(flow_index); });
   world_.ScheduleAfter(lifetime + reuse_delay, [this, flow_index] {
     if (!record_.flows[flow_index].successor) OpenSuccessor(flow_index, world_.random().DrawChance(0.75));
+  });
+}
+
+// With silence, a reset or an exchange of FINs, none of which is retransmitted.
+void Traffic::EndTcpFlow(size_t flow_index) {
+  constexpr Duration kStep = 20ms;
+  const std::array<std::vector<uint8_t>, 3> closing_sequences{
+      {{}, {packet::kTcpRst}, {packet::kTcpFin, packet::kTcpFin, 0}}};
+  size_t sender = world_.random().DrawIndex(2);
+  Duration delay = 0s;
+  behaviors_[flow_index].silent_until = RealTime::max();
+  for (const uint8_t flags : world_.random().DrawElement(closing_sequences)) {
+    if (!record_.flows[flow_index].IsEstablished()) break;
+    world_.ScheduleAfter(delay, [this, flow_index, sender, flags] { SendPacket(flow_index, sender, flags); });
+    sender = 1 - sender;
+    delay += kStep;
+  }
+  world_.ScheduleAfter(delay, [this, flow_index] {
+    RealTime& ended_at = record_.flows[flow_index].ended_at;
+    ended_at = std::min(ended_at, world_.now());
   });
 }
 
@@ -189,11 +206,11 @@ void Traffic::SendPacketFromRandomEnd(size_t flow_index) {
   SendPacket(flow_index, can_reply && !world_.random().DrawChance(initiator_share) ? kResponder : kInitiator);
 }
 
-void Traffic::SendPacket(size_t flow_index, size_t sender) {
+void Traffic::SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags) {
   const Flow& flow = record_.flows[flow_index];
   Behavior& behavior = behaviors_[flow_index];
   if (flow.ended_at != RealTime::max()) return;
-  SentPacket sent{.flow = flow_index, .sender = sender, .time = world_.now()};
+  SentPacket sent{.flow = flow_index, .sender = sender, .closing_flags = closing_flags, .time = world_.now()};
   const TcpStream& stream = behavior.streams[sender];
   sent.tcp_sequence = flow.IsEstablished() ? stream.next_sequence() : stream.initial_sequence();
   sent.is_syn = flow.protocol == Protocol::kTcp && sent.sender == kInitiator && !flow.IsEstablished();
@@ -241,7 +258,8 @@ packet::Bytes Traffic::BuildPacket(const SentPacket& sent, size_t packet_index) 
   return builder.BuildTcp(
       {.src_port = flow.l4_ports[sent.sender],
        .dst_port = flow.l4_ports[receiver],
-       .flags = static_cast<uint8_t>((is_handshake ? packet::kTcpSyn : 0) | (sent.is_syn ? 0 : packet::kTcpAck)),
+       .flags = static_cast<uint8_t>((is_handshake ? packet::kTcpSyn : 0) | (sent.is_syn ? 0 : packet::kTcpAck) |
+                                     sent.closing_flags),
        .sequence = sent.tcp_sequence,
        .acknowledgement = sent.is_syn ? 0 : behaviors_[sent.flow].streams[receiver].acknowledgement()},
       payload);
@@ -281,7 +299,8 @@ void Traffic::DeliverToVm(SwitchNode& source, packet::ByteSpan frame) {
   const Placement& placement = GetPlacement(flow.vms[receiver]);
   if (placement.vm != flow.vms[receiver] || placement.port != port || placement.host != source.index()) return;
   sent.is_delivered = true;
-  behaviors_[sent.flow].streams[sent.sender].HandleDelivery(world_.now(), sent.tcp_sequence, kPayloadSize);
+  behaviors_[sent.flow].streams[sent.sender].HandleDelivery(world_.now(), sent.tcp_sequence, kPayloadSize,
+                                                            sent.closing_flags == packet::kTcpFin);
   flow.reached_at[receiver] = std::min(flow.reached_at[receiver], world_.now());
 }
 

@@ -37,10 +37,11 @@ class Traffic final : public Wire {
   void OpenFlowOnNewTuple();
   void OpenSuccessor(size_t flow_index, bool is_reversed);
   void ScheduleTupleReuse(size_t flow_index);
+  void EndTcpFlow(size_t flow_index);
   void OpenFlow(Flow flow);
   void OpenNewFlow(Protocol protocol, size_t tenant, size_t initiator, size_t responder);
   void SendPacketFromRandomEnd(size_t flow_index);
-  void SendPacket(size_t flow_index, size_t sender);
+  void SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags = 0);
   packet::Bytes BuildPacket(const SentPacket& sent, size_t packet_index) const;
   const Placement& GetPlacement(const VmId& vm) const { return editor_.GetPlacement(vm.tenant, vm.slot); }
 

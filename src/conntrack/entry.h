@@ -28,12 +28,19 @@ struct Entry {
     kRemoteFinAcked = 1 << 10,
     kReset = 1 << 11,            // The last segment was a RST.
     kResetInSequence = 1 << 12,  // And the other VM will have accepted it.
-    kSawSynAck = 1 << 13,        // In this process.
+    kTcpState = kEstablished | kLocalFin | kRemoteFin | kLocalFinAcked | kRemoteFinAcked | kReset | kResetInSequence,
+    // TCP: `origin` is a position. Both bits, because release 0.1 keeps no position and uses the first by itself.
+    kHasPosition = 1 << 13 | 1 << 14,
+    kUnproven = 1 << 15,  // TCP: the local VM has sent no matching segment since the entry was copied here.
+    kRebuilt =
+        1 << 15,  // Other protocols: made from a header, so the connection may be older than its admission epoch.
   };
 
   bool HasAny(unsigned mask) const { return (flags & mask) != 0; }
   bool HasAll(unsigned mask) const { return (flags & mask) == mask; }
   uint8_t GetProtocol() const { return static_cast<uint8_t>(kind); }
+  bool IsTcp() const { return GetProtocol() == IPPROTO_TCP; }
+  bool IsAlternate() const { return (kind & Key::kAlternate) != 0; }
 
   bool IsAllowed() const { return (verdict & 1) != 0; }
   // 0 if the entry has no verdict yet.
@@ -54,8 +61,10 @@ struct Entry {
 
   uint16_t flags = 0;
   PortId remote_port{};
-  uint64_t verdict = 0;     // One word, so that a verdict never pairs with another's epoch.
-  uint64_t birth : 48 = 0;  // The opener's wall clock, in milliseconds since 1970.
+  uint64_t verdict = 0;  // One word, so that a verdict never pairs with another's epoch.
+  // What tells this connection from others on its tuple. For TCP, its position (sequence.h); otherwise its birth, the
+  // opener's wall clock in milliseconds since 1970.
+  uint64_t origin : 48 = 0;
   uint64_t peer_l4_port : 16 = 0;
   uint32_t peer_address = 0;
   uint32_t last_seen = 0;  // On the table's clock.

@@ -20,6 +20,8 @@ using Ipv6Words = std::array<uint64_t, 3>;
 struct Key {
   static constexpr uint16_t kIpv6 = 0x100;
   static constexpr uint16_t kIcmpReply = 0x200;
+  // Marks all but one of a TCP tuple's entries. It is not hashed, so it can change in place.
+  static constexpr uint16_t kAlternate = 0x400;
 
   // `tuple` is that of a packet from the port's VM.
   static Key FromTuple(PortId port, const packet::Tuple& tuple) {
@@ -39,13 +41,15 @@ struct Key {
             static_cast<uint8_t>(kind),
             {static_cast<uint16_t>(l4_ports >> 16), static_cast<uint16_t>(l4_ports), (kind & kIcmpReply) != 0}};
   }
+  Key GetPrimary() const { return {port, addresses, l4_ports, static_cast<uint16_t>(kind & ~kAlternate), upper}; }
   bool IsIpv6() const { return (kind & kIpv6) != 0; }
+  bool IsTcp() const { return static_cast<uint8_t>(kind) == IPPROTO_TCP; }
   bool operator==(const Key&) const = default;
 
   PortId port{};
   uint64_t addresses = 0;  // The low 32 bits of the local address, then of the remote one.
   uint32_t l4_ports = 0;   // Local, then remote.
-  uint16_t kind = 0;       // The IP protocol and the two bits above.
+  uint16_t kind = 0;       // The IP protocol and the bits above.
   Ipv6Words upper{};
 };
 
@@ -63,7 +67,7 @@ class Hasher {
     if (key.IsIpv6()) {
       for (const uint64_t word : key.upper) hash = HashPair(hash, word);
     }
-    return HashPair(hash, uint64_t{key.l4_ports} << 16 | key.kind);
+    return HashPair(hash, uint64_t{key.l4_ports} << 16 | (key.kind & ~Key::kAlternate));
   }
 
  private:

@@ -15,9 +15,7 @@ constexpr std::array<uint16_t, 2> kFinAcked = {Entry::kLocalFinAcked, Entry::kRe
 
 bool IsClosed(const Entry& entry) { return entry.HasAny(Entry::kResetInSequence) || entry.HasAll(kBothFinsAcked); }
 
-bool IsLongLived(const Entry& entry) {
-  return entry.GetProtocol() == IPPROTO_TCP && entry.HasAny(Entry::kEstablished) && !IsClosed(entry);
-}
+bool IsLongLived(const Entry& entry) { return entry.IsTcp() && entry.HasAny(Entry::kEstablished) && !IsClosed(entry); }
 
 uint32_t GetTimeoutSeconds(const Entry& entry) {
   if (entry.HasAny(Entry::kBlocked)) return IsLongLived(entry) ? kBlockedTcpTimeoutSeconds : kBlockedTimeoutSeconds;
@@ -48,11 +46,11 @@ void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& seg
   // On an established entry a SYN proves nothing until the other VM accepts it.
   if (segment.IsSyn() && entry.HasAny(Entry::kEstablished)) return;
 
+  AdvancePosition(entry, sender, segment);
   entry.flags &= ~kResetFlags;
   const bool is_fin = (segment.tcp_flags & packet::kTcpFin) != 0;
   if ((segment.tcp_flags & packet::kTcpSyn) != 0) {
     entry.flags &= ~(kBothFins | kBothFinsAcked);
-    if (segment.IsSynAck()) entry.flags |= Entry::kSawSynAck;
   } else {
     entry.flags |= Entry::kEstablished | (is_fin ? kFin[own] : 0);
   }

@@ -1,14 +1,13 @@
 // Protocol state, which decides nothing but an entry's idle timeout.
 //
-// Tracking is liberal. Only the two VMs can send on a tuple, and two switches see different losses, so no segment is
-// ever dropped for its sequence number. Sequence numbers serve only to tell a real close from a stray FIN or RST:
-// a FIN counts once the other VM acknowledges it, and a RST when it is exactly in sequence.
+// Tracking is liberal. Only the two VMs can send on a tuple, and two switches see different losses, so there is no
+// window check. Sequence numbers tell a real close from a stray FIN or RST: a FIN counts once the other VM acknowledges
+// it, and a RST when it is exactly in sequence.
 #pragma once
 
 #include <string_view>
 
-#include "conntrack/entry.h"
-#include "packet/ip_packet.h"
+#include "conntrack/sequence.h"
 
 namespace epochwall::conntrack {
 
@@ -27,15 +26,13 @@ inline constexpr uint32_t kBlockedTimeoutSeconds = 180;
 inline constexpr uint32_t kBlockedTcpTimeoutSeconds = 3 * 3600;
 inline constexpr uint32_t kMinTimeoutSeconds = 30;
 
-enum class Sender : uint8_t { kLocal, kRemote };
-
 bool IsClosed(const Entry& entry);
 // An established TCP connection, which may be idle for days.
 bool IsLongLived(const Entry& entry);
 uint32_t GetTimeoutSeconds(const Entry& entry);
 // "opening", "established", "closing" or "closed".
 std::string_view GetStateName(const Entry& entry);
-// For a segment that starts or ends something, or follows one that did.
+// For a segment that starts or ends something, follows one that did, or leaves its block.
 void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment);
 
 inline uint16_t GetNextSequence(const packet::IpPacket& segment) {
@@ -43,19 +40,25 @@ inline uint16_t GetNextSequence(const packet::IpPacket& segment) {
   return segment.tcp_sequence + segment.bytes.size() - segment.payload_offset + (takes_number ? 1 : 0);
 }
 
-inline void TrackPacket(Entry& entry, Sender sender, const packet::IpPacket& packet) {
-  if (entry.GetProtocol() != IPPROTO_TCP) {
-    if (entry.HasAny(Entry::kInitiator) != (sender == Sender::kLocal)) entry.flags |= Entry::kEstablished;
-    return;
+// Returns true if the entry's record has changed.
+inline bool TrackPacket(Entry& entry, Sender sender, const packet::IpPacket& packet) {
+  if (!entry.IsTcp()) {
+    if (entry.HasAny(Entry::kEstablished) || entry.HasAny(Entry::kInitiator) == (sender == Sender::kLocal))
+      return false;
+    entry.flags |= Entry::kEstablished;
+    return true;
   }
-  if (packet.fragment == packet::FragmentKind::kLater) return;
+  if (packet.fragment == packet::FragmentKind::kLater) return false;
   constexpr unsigned kStateMask = Entry::kEstablished | Entry::kLocalFin | Entry::kRemoteFin | Entry::kReset;
-  if ((entry.flags & kStateMask) == Entry::kEstablished &&
+  if ((entry.flags & kStateMask) == Entry::kEstablished && IsInCurrentBlock(entry, sender, packet) &&
       (packet.tcp_flags & (packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst)) == 0) [[likely]] {
     entry.next_sequence[static_cast<size_t>(sender)] = GetNextSequence(packet);
-  } else {
-    TrackTcpTransition(entry, sender, packet);
+    return false;
   }
+  const uint16_t flags = entry.flags;
+  const uint64_t position = entry.origin;
+  TrackTcpTransition(entry, sender, packet);
+  return entry.flags != flags || entry.origin != position;
 }
 
 }  // namespace epochwall::conntrack

@@ -24,7 +24,7 @@ struct Record {
   Key key;
   PortId remote_port{};
   uint16_t flags = 0;  // Entry::Flag.
-  uint64_t birth = 0;
+  uint64_t origin = 0;
   Epoch admission_epoch = 0;
 };
 

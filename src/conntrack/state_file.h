@@ -33,10 +33,11 @@ struct Segment {
   uint8_t* bytes = nullptr;  // Starts with kSegmentHeaderSize bytes that belong to StateFile.
 };
 
-// How far one process had got: its random incarnation number, and how many backup messages it had sent.
+// How far one process had got: its random incarnation number, and a logical clock that each backup push raises to
+// at least the applied epoch times 2^24. So the clock also orders the copies of different processes and files.
 struct WritePosition {
   uint64_t incarnation = 0;
-  uint64_t push_count = 0;
+  uint64_t push_clock = 0;
 };
 
 class StateFile {

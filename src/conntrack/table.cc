@@ -27,14 +27,14 @@ Table::Table(StateFile& file, uint32_t max_entries, uint64_t seed, absl::Functio
   }
   std::ranges::reverse(free_slots_);
   // A file that has lost entries no longer stands for what its last writer had.
-  if (digest != file.entry_digest()) file.write_position() = {};
+  if (digest != file.entry_digest()) file.write_position().incarnation = 0;
   file.entry_digest() = digest;
 }
 
 bool Table::AttachEntry(Slot slot) {
   Entry& entry = GetEntry(slot);
   const HashedKey key = Hash(GetKey(slot));
-  if (entry.checksum != ComputeChecksum(key.key, entry) || Find(key) != kNoSlot) {
+  if (entry.checksum != ComputeChecksum(key.key, entry) || (!entry.IsAlternate() && Find(key) != kNoSlot)) {
     entry.flags = 0;
     return false;
   }
@@ -55,6 +55,22 @@ Key Table::GetKey(Slot slot) const {
   Key key{entry.port, entry.addresses, entry.l4_ports, entry.kind};
   if (key.IsIpv6()) key.upper = GetUpperAddresses(slot);
   return key;
+}
+
+SlotList Table::FindAll(const HashedKey& key) const {
+  SlotList slots;
+  index_.Find(key.hash, [&](Slot slot) {
+    if (GetKey(slot).GetPrimary() == key.key)
+      slots.insert(GetEntry(slot).IsAlternate() ? slots.end() : slots.begin(), slot);
+    return false;
+  });
+  return slots;
+}
+
+void Table::SetAlternate(Slot slot, bool is_alternate) {
+  Entry& entry = GetEntry(slot);
+  entry.kind = (entry.kind & ~Key::kAlternate) | (is_alternate ? Key::kAlternate : 0);
+  MarkChanged(slot);
 }
 
 bool Table::AddSegment() {

@@ -13,12 +13,15 @@
 #include <cstdint>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "conntrack/entry.h"
 #include "conntrack/index.h"
 #include "conntrack/state_file.h"
 
 namespace epochwall::conntrack {
+
+using SlotList = absl::InlinedVector<Slot, 4>;
 
 struct HashedKey {
   Key key;
@@ -44,8 +47,12 @@ class Table {
   Slot Find(const HashedKey& key) const {
     return index_.Find(key.hash, [&](Slot slot) { return HasKey(slot, key.key); });
   }
+  // The entry for `key`, if there is one, and then its alternates.
+  SlotList FindAll(const HashedKey& key) const;
+  void SetAlternate(Slot slot, bool is_alternate);
 
-  // `key` must be absent, and replaces the key fields of `entry`. Returns kNoSlot if the table or storage is full.
+  // `key` must be absent or an alternate, and replaces the key fields of `entry`. Returns kNoSlot if the table or
+  // storage is full.
   Slot Insert(const HashedKey& key, const Entry& entry, const Provenance& provenance);
   void Erase(Slot slot);
 

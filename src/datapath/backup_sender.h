@@ -17,7 +17,9 @@ class BackupSender {
       : context_(context),
         table_(table),
         incarnation_(context.random() >> kStreamCounterBits | 1),
-        previous_position_(std::exchange(table.file().write_position(), {incarnation_, 0})) {}
+        previous_position_(table.file().write_position()) {
+    table.file().write_position().incarnation = incarnation_;
+  }
 
   void SetCandidates(const std::vector<Endpoint>& candidates);
   // Takes the table's changed slots.
@@ -37,9 +39,9 @@ class BackupSender {
   bool IsOwnStream(uint64_t id) const { return id >> kStreamCounterBits == incarnation_; }
   // Whether the state file was found complete, as some earlier process left it.
   bool HasIntactFile() const { return previous_position_.incarnation != 0; }
-  // The file held everything that the stream had been sent by its `push_count`.
-  bool IsCoveredByFile(uint64_t id, uint64_t push_count) const {
-    return id >> kStreamCounterBits == previous_position_.incarnation && push_count <= previous_position_.push_count;
+  // The file held everything that the stream had been sent by its `push_clock`.
+  bool IsCoveredByFile(uint64_t id, uint64_t push_clock) const {
+    return id >> kStreamCounterBits == previous_position_.incarnation && push_clock <= previous_position_.push_clock;
   }
   // Switches that may hold an obsolete mirror: since the last call their stream has ended, or they have restarted.
   std::vector<Endpoint> TakeSuspectHolders() { return std::exchange(suspect_holders_, {}); }

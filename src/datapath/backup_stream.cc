@@ -10,6 +10,8 @@ namespace {
 using conntrack::Record;
 using conntrack::Slot;
 
+constexpr int kPushCounterBits = 24;
+
 // In messages.
 constexpr size_t kWindow = 128;
 constexpr size_t kCopyWindow = 16;
@@ -89,7 +91,9 @@ void BackupStream::SendMessage() {
   body.Write<uint64_t>(message.sequence);
   body.Write<uint64_t>(now.time_since_epoch().count());
   body.Write<uint32_t>(table_.file().GetHistoryClock());
-  body.Write<uint64_t>(++table_.file().write_position().push_count);
+  uint64_t& push_clock = table_.file().write_position().push_clock;
+  push_clock = std::max(push_clock + 1, context_.GetAppliedEpoch() << kPushCounterBits);
+  body.Write<uint64_t>(push_clock);
   while (message.slots.size() < kMaxSlotsPerMessage && body.HasRoom(sizeof(Slot) + Record::kMaxSize)) {
     if (!queue_.empty()) {
       message.slots.push_back(queue_.front());

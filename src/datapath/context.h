@@ -88,8 +88,10 @@ struct Context {
   Endpoint address;   // This switch's tunnel endpoint, as other switches know it.
   Time time;          // Of the call in progress.
   Instant start_time;
-  // Entries may still arrive from a backup, so the lack of one proves nothing.
+  // Entries may still arrive from a backup, so the lack of one proves nothing. Packets wait while `is_restoring`, which
+  // ends after a second; `has_unfetched_backups` lasts until every holder has answered or is given up.
   bool is_restoring = true;
+  bool has_unfetched_backups = true;
   Counters counters;
   std::array<std::span<uint8_t>, packet::TunnelCodec::kMaxBatchSize> unsigned_packets;
   size_t unsigned_count = 0;

@@ -4,6 +4,7 @@
 #include "datapath/drop_log.h"
 #include "datapath/entry_exchange.h"
 #include "datapath/peer_leases.h"
+#include "datapath/restorer.h"
 
 namespace epochwall::datapath {
 
@@ -23,7 +24,9 @@ struct Core {
   PortTable ports;
   Tracker tracker;
   DropLog drops{context, ports};
-  Reconciler reconciler{context, ports, tracker};
+  TcpEntries tcp{context, tracker};
+  Reconciler reconciler{context, tracker, tcp};
+  Restorer restorer{context, ports, tracker, tcp};
   HoldQueue held{context};
   EntryExchange exchange{context, ports, tracker, reconciler, held};
   PeerLeases peer_leases{context};

@@ -6,15 +6,18 @@ namespace {
 using conntrack::Key;
 using conntrack::Record;
 
+// In an answer's record, this flag asks for the receiver's entry in return.
+constexpr uint16_t kExpectsAnswer = Entry::kRestored;
+
 // The same connection as its other end records it. Only flags that mean the same at both ends carry over.
 Record ReverseRecord(const Record& record) {
-  constexpr unsigned kSharedFlags =
-      Entry::kOpening | Entry::kGuessed | Entry::kEstablished | Entry::kReset | Entry::kResetInSequence;
+  constexpr unsigned kSharedFlags = Entry::kOpening | Entry::kGuessed | Entry::kEstablished | Entry::kReset |
+                                    Entry::kResetInSequence | Entry::kHasPosition | Entry::kRebuilt;
   constexpr unsigned kFinFlags = Entry::kLocalFin | Entry::kRemoteFin | Entry::kLocalFinAcked | Entry::kRemoteFinAcked;
   const unsigned mask = kSharedFlags | ((record.flags & kFinFlags) == kFinFlags ? kFinFlags : 0);
   return {Key::FromTuple(record.remote_port, record.key.ToTuple().Reverse()), record.key.port,
-          static_cast<uint16_t>((record.flags & mask) | (~record.flags & Entry::kInitiator)), record.birth,
-          record.admission_epoch};
+          static_cast<uint16_t>((record.flags & mask) | (~record.flags & Entry::kInitiator)),
+          record.key.IsTcp() ? conntrack::ReversePosition(record.origin) : record.origin, record.admission_epoch};
 }
 
 }  // namespace
@@ -28,16 +31,18 @@ void EntryExchange::Send(Endpoint peer, MessageType type, const MessageWriter& b
 }
 
 void EntryExchange::RequestEntry(Endpoint peer, const LocalPort& port, const Key& key, PortId remote_port) {
-  if (held_.IsReplaying() || !port.limiter.IsOpen(context_.time.now)) return;
+  if (!port.limiter.IsOpen(context_.time.now)) return;
   MessageWriter body;
   ReverseRecord({key, remote_port}).Write(body);
   Send(peer, MessageType::kEntryRequest, body);
 }
 
-void EntryExchange::SendEntry(Endpoint peer, Slot slot) {
+void EntryExchange::SendEntry(Endpoint peer, Slot slot, bool expects_answer) {
   const Entry& entry = tracker_.table().GetEntry(slot);
   MessageWriter body;
-  ReverseRecord(Record::FromTable(tracker_.table(), slot)).Write(body);
+  Record record = ReverseRecord(Record::FromTable(tracker_.table(), slot));
+  if (expects_answer) record.flags |= kExpectsAnswer;
+  record.Write(body);
   // A fresh stamp would let a host that the port has left go on sending for it.
   body.Write<uint64_t>(entry.IsAllowed() && peer == entry.GetPeer() ? tracker_.GetEffectiveEpoch(entry) : 0);
   Send(peer, MessageType::kEntryAnswer, body);
@@ -69,20 +74,32 @@ bool EntryExchange::HandleMessage(Endpoint peer, MessageType type, packet::Reade
 void EntryExchange::HandleRequest(Endpoint peer, const Record& record) {
   LocalPort* port = ports_.FindBound(record.key.port);
   if (port == nullptr) return;
-  const Slot slot = tracker_.FindCurrent(*port, tracker_.table().Hash(record.key));
-  if (slot != kNoSlot && tracker_.table().GetEntry(slot).remote_port == record.remote_port) {
+  const HashedKey key = tracker_.table().Hash(record.key);
+  bool has_entry = false;
+  for (const Slot slot : tracker_.table().FindAll(key)) {
+    if (tracker_.table().GetEntry(slot).remote_port != record.remote_port ||
+        tracker_.Revalidate(*port, slot) == kNoSlot)
+      continue;
+    has_entry = true;
     SendEntry(peer, slot);
-  } else if (!IsRecovering(context_, *port)) {
-    SendNoEntry(peer, record.remote_port);
   }
+  if (!has_entry && !IsRecovering(context_, *port)) SendNoEntry(peer, record.remote_port);
 }
 
 void EntryExchange::HandleAnswer(Endpoint peer, const Record& record, Epoch stamp) {
   LocalPort* port = ports_.FindBound(record.key.port);
   if (port == nullptr) return;
   const HashedKey key = tracker_.table().Hash(record.key);
-  const Claim claim{record.remote_port, record.flags, record.birth, record.admission_epoch, stamp, peer};
-  reconciler_.Merge(*port, key, tracker_.FindCurrent(*port, key), claim);
+  const Claim claim{record.remote_port, record.flags, record.origin, record.admission_epoch, stamp, peer};
+  Slot slot = kNoSlot;
+  if (key.key.IsTcp()) {
+    slot = reconciler_.MergeTcpRecord(*port, key, claim).slot;
+  } else {
+    slot = tracker_.FindCurrent(*port, key);
+    if (MustAwaitRecovery(context_, *port, slot, claim)) return;
+    slot = reconciler_.Merge(*port, {key, slot}, claim).slot;
+  }
+  if (slot != kNoSlot && (record.flags & kExpectsAnswer) != 0) SendEntry(peer, slot);
   held_.RequestReplay();
 }
 

@@ -1,6 +1,7 @@
 // Lets the two ends of a connection ask each other for their entries, one connection at a time.
 #pragma once
 
+#include "conntrack/record.h"
 #include "datapath/hold_queue.h"
 #include "datapath/reconciler.h"
 
@@ -11,6 +12,11 @@ inline bool IsRecovering(const Context& context, const LocalPort& port) {
   return context.is_restoring || port.is_migrating;
 }
 
+// Accepting a guess would pass its packets, while the entry that refutes it may be on its way.
+inline bool MustAwaitRecovery(const Context& context, const LocalPort& port, Slot slot, const Claim& claim) {
+  return claim.Has(Entry::kGuessed) && slot == kNoSlot && IsRecovering(context, port);
+}
+
 class EntryExchange {
  public:
   EntryExchange(Context& context, PortTable& ports, Tracker& tracker, Reconciler& reconciler, HoldQueue& held)
@@ -18,7 +24,7 @@ class EntryExchange {
 
   // In all three, `peer` may be this switch, and then the entries may change before the call returns.
   void RequestEntry(Endpoint peer, const LocalPort& port, const conntrack::Key& key, PortId remote_port);
-  void SendEntry(Endpoint peer, Slot slot);
+  void SendEntry(Endpoint peer, Slot slot, bool expects_answer = false);
   void SendNoEntry(Endpoint peer, PortId remote_port);
 
   // Returns false if `body` is malformed.

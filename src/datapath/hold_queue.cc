@@ -8,6 +8,7 @@ namespace {
 // Spaces replays so that they take a fraction of the CPU, however long the queues are.
 constexpr Duration kReplayIntervalPerPacket = 2us;
 constexpr Duration kMinReplayInterval = 200us;
+constexpr Duration kFirstRequestTimeout = 25ms;
 
 }  // namespace
 
@@ -18,8 +19,21 @@ bool HoldQueue::TryHold(TenantId tenant, bool is_from_vm, const packet::PacketHe
   std::vector<HeldPacket>& queue = queues_[tenant];
   if (queue.size() >= kMaxPacketsPerTenant) return false;
   queue.push_back({is_from_vm, header, {bytes.begin(), bytes.end()}, deadline});
+  last_held_ = &queue.back();
+  if (IsReplaying()) {
+    last_held_->request_count = replayed_->request_count;
+    last_held_->next_request = replayed_->next_request;
+  }
   next_replay_ = std::min(next_replay_, std::max(deadline, earliest_replay_));
   return true;
+}
+
+bool HoldQueue::ScheduleRequest() {
+  HeldPacket& held = *last_held_;
+  const bool is_due = held.next_request <= context_.time.now;
+  if (is_due) held.next_request = context_.time.now + kFirstRequestTimeout * (1 << std::min(held.request_count++, 2));
+  next_replay_ = std::min(next_replay_, std::max(held.next_request, earliest_replay_));
+  return is_due;
 }
 
 void HoldQueue::ReplayIfDue(absl::FunctionRef<void(const HeldPacket&)> process) {

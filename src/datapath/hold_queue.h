@@ -17,6 +17,9 @@ struct HeldPacket {
   packet::PacketHeader header;  // Of a packet from a VM, only the source port and the L4 fields.
   packet::Bytes bytes;
   Instant deadline;
+  // While it waits for the other end's entry.
+  int request_count = 0;
+  Instant next_request = Instant::min();
 };
 
 class HoldQueue {
@@ -30,6 +33,9 @@ class HoldQueue {
   // Returns false if the tenant's queue is full, or if the packet is being replayed and its time is up.
   bool TryHold(TenantId tenant, bool is_from_vm, const packet::PacketHeader& header, packet::ByteSpan bytes,
                Duration timeout);
+  // Follows a successful TryHold of a packet that waits for the other end's entry. Returns true if the request for that
+  // is due: at first, and then after each doubling timeout, since the request or its answer may be lost.
+  bool ScheduleRequest();
   bool IsReplaying() const { return replayed_ != nullptr; }
 
   // Something that a packet may be waiting for has happened.
@@ -43,6 +49,7 @@ class HoldQueue {
   const Context& context_;
   std::map<TenantId, std::vector<HeldPacket>> queues_;
   const HeldPacket* replayed_ = nullptr;
+  HeldPacket* last_held_ = nullptr;
   Instant earliest_replay_;
   Instant next_replay_ = Instant::max();
 };

@@ -10,8 +10,14 @@ Claim MakeClaim(const PacketHeader& header, const packet::IpPacket& ip) {
   const bool is_opening = header.Has(PacketHeader::kOpening) && !EPOCHWALL_IS_MUTANT("draft_no_opening_bit");
   unsigned flags = header.Has(PacketHeader::kFromInitiator) ? 0 : Entry::kInitiator;
   if (is_opening || ip.IsSyn()) flags |= Entry::kOpening;
+  if (!is_opening && !ip.IsSyn() && !ip.IsSynAck()) flags |= Entry::kEstablished | Entry::kRebuilt;
   if (header.Has(PacketHeader::kGuessed)) flags |= Entry::kGuessed;
   return {header.source_port, static_cast<uint16_t>(flags), header.birth, header.stamp, header.stamp, header.sender};
+}
+
+// A header lacks the admission epoch that would order the two.
+bool IsUndecidedRival(const Entry& entry, const Claim& claim) {
+  return entry.remote_port == claim.remote_port && entry.HasAny(Entry::kGuessed) == claim.Has(Entry::kGuessed);
 }
 
 }  // namespace
@@ -63,12 +69,11 @@ void Inbound::Process(const InboundPacket& packet) {
     return ProcessUnverified(packet, slot);
   const Claim claim = MakeClaim(packet.header, packet.ip);
   if (slot == kNoSlot) return ProcessMismatch(packet, slot, claim);
-  if (packet.ip.IsSyn()) [[unlikely]]
-    return ProcessSyn(packet, slot, claim);
   Entry& entry = core_.tracker.table().GetEntry(slot);
-  if (!Reconciler::IsSameConnection(entry, claim)) [[unlikely]]
+  if (!IsSameConnection(entry, claim) ||
+      (entry.IsTcp() && !TcpEntries::IsNextSegment(entry, conntrack::Sender::kRemote, packet.ip))) [[unlikely]]
     return ProcessMismatch(packet, slot, claim);
-  core_.reconciler.Confirm(slot, entry, claim);
+  core_.reconciler.Confirm(*packet.port, slot, entry, claim);
   DeliverOnEntry(packet, slot, entry);
   // No reply has confirmed the sender's entry, and in a one-way stream none ever will.
   if (claim.Has(Entry::kOpening)) [[unlikely]]
@@ -77,14 +82,16 @@ void Inbound::Process(const InboundPacket& packet) {
 
 void Inbound::ProcessUnverified(const InboundPacket& packet, Slot slot) {
   const PacketHeader& header = packet.header;
-  if (slot != kNoSlot && core_.tracker.table().GetEntry(slot).remote_port != header.source_port) slot = kNoSlot;
-  if (slot != kNoSlot && packet.ip.IsSynAck())
-    slot = core_.reconciler.ResolveSynAck(*packet.port, packet.key, slot, true);
-  if (slot != kNoSlot) {
+  if (packet.key.key.IsTcp()) slot = core_.tcp.SelectForUnverified(*packet.port, packet.key, packet.ip);
+  if (slot != kNoSlot && core_.tracker.table().GetEntry(slot).remote_port == header.source_port) {
+    // A TCP or ICMP reply shows that the other end has admitted the connection, though it has lost the entry.
     Entry& entry = core_.tracker.table().GetEntry(slot);
-    if (header.birth > entry.birth) core_.reconciler.Confirm(slot, entry, {.birth = header.birth});
-    DeliverOnEntry(packet, slot, entry);
-    core_.exchange.SendEntry(header.sender, slot);
+    if (entry.HasAny(Entry::kOpening) && !packet.ip.is_icmp_error &&
+        (packet.ip.tuple.ports.is_icmp_reply ||
+         conntrack::MatchesPosition(entry, conntrack::Sender::kRemote, packet.ip))) {
+      core_.reconciler.Confirm(*packet.port, slot, entry, {});
+    }
+    DeliverAndAnswer(packet, slot);
   } else if (!IsRecovering(core_.context, *packet.port)) {
     Drop(packet, {DropReason::kNoConnection});
     core_.exchange.SendNoEntry(header.sender, header.source_port);
@@ -93,48 +100,93 @@ void Inbound::ProcessUnverified(const InboundPacket& packet, Slot slot) {
   }
 }
 
-// A SYN is a new connection whatever the entry says, but a stray one must not disturb the entry.
-void Inbound::ProcessSyn(const InboundPacket& packet, Slot slot, const Claim& claim) {
-  Entry& entry = core_.tracker.table().GetEntry(slot);
-  if (entry.remote_port != claim.remote_port) return ProcessMismatch(packet, slot, claim);
-  const Judgement judgement = core_.reconciler.JudgeClaim(*packet.port, packet.key, claim);
-  if (!judgement.IsAllowed()) return Drop(packet, judgement.GetRefusal());
-  if (!core_.context.CanAdmit(core_.context.time.now)) return Drop(packet, {DropReason::kAdmissionClosed});
-
-  if (!Reconciler::IsSameConnection(entry, claim)) {
-    Claim reversal = claim;
-    reversal.flags = 0;
-    reversal.birth = std::max<uint64_t>(claim.birth, entry.birth + 1);
-    core_.tracker.SetPendingReversal(slot, reversal);
-    Deliver(packet, judgement.epoch);
-  } else if (conntrack::IsClosed(entry)) {
-    core_.tracker.Erase(*packet.port, slot);
-    ProcessMismatch(packet, kNoSlot, claim);
-  } else {
-    core_.reconciler.Confirm(slot, entry, claim);
-    DeliverOnEntry(packet, slot, entry);
+// A SYN is always judged as a new connection, also when it is repeated.
+void Inbound::ProcessSyn(const InboundPacket& packet, Claim claim) {
+  LocalPort& port = *packet.port;
+  SetPosition(claim, conntrack::Sender::kRemote, packet.ip);
+  MergeResult result{core_.tcp.FindHandshake(port, packet.key, claim)};
+  if (result.slot == kNoSlot) {
+    result = core_.reconciler.Create(port, core_.tcp.Locate(packet.key), claim);
+    if (result.slot == kNoSlot) return Drop(packet, result.refusal);
+  } else if (!core_.context.CanAdmit(core_.context.time.now)) {
+    return Drop(packet, {DropReason::kAdmissionClosed});
   }
+  Entry& entry = core_.tracker.table().GetEntry(result.slot);
+  core_.reconciler.Confirm(port, result.slot, entry, claim);
+  DeliverOnEntry(packet, result.slot, entry);
 }
 
-// There is no entry, or one that disagrees with the header.
+void Inbound::ProcessSegment(const InboundPacket& packet, const Claim& claim) {
+  const MergeResult result = core_.reconciler.MergeSegment(*packet.port, packet.key, claim, packet.ip);
+  if (result.slot == kNoSlot) {
+    const bool could_create = !claim.Has(Entry::kGuessed) && conntrack::HasSequenceNumbers(packet.ip) &&
+                              (packet.ip.tcp_flags & packet::kTcpAck) != 0;
+    return could_create ? Drop(packet, result.refusal) : DeliverWithoutEntry(packet, claim);
+  }
+  Entry& entry = core_.tracker.table().GetEntry(result.slot);
+  if (!IsSameConnection(entry, claim)) return DeliverAndAnswer(packet, result.slot);
+  DeliverOnEntry(packet, result.slot, entry);
+}
+
+// There is no entry, or one that may not be the packet's.
 void Inbound::ProcessMismatch(const InboundPacket& packet, Slot slot, const Claim& claim) {
-  // Accepting a guess would confirm it, while the entry that refutes it may be on its way.
-  if (claim.Has(Entry::kGuessed) && slot == kNoSlot && IsRecovering(core_.context, *packet.port)) {
+  if (packet.key.key.IsTcp()) return packet.ip.IsSyn() ? ProcessSyn(packet, claim) : ProcessSegment(packet, claim);
+  if (MustAwaitRecovery(core_.context, *packet.port, slot, claim)) {
     if (!TryHold(packet)) Drop(packet, {DropReason::kQueueFull});
     return;
   }
-  Claim described = claim;
-  if (!claim.Has(Entry::kOpening) && !packet.ip.IsSynAck()) described.flags |= Entry::kEstablished;
-  MergeResult result = core_.reconciler.Merge(*packet.port, packet.key, slot, described);
-  if (result.slot != kNoSlot && packet.ip.IsSynAck()) {
-    result = {core_.reconciler.ResolveSynAck(*packet.port, packet.key, result.slot, true), {DropReason::kNoConnection}};
+  if (slot != kNoSlot && IsUndecidedRival(core_.tracker.table().GetEntry(slot), claim)) {
+    return DeliverAndAnswer(packet, slot, true);
   }
+  // The sender may since have learnt better, and this end cannot tell.
+  if (slot == kNoSlot && claim.Has(Entry::kGuessed) && MayLackEntries(core_.context, *packet.port)) {
+    if (!TryHold(packet, HoldQueue::kAnswerTimeout)) return Drop(packet, {DropReason::kNoConnection});
+    if (core_.held.ScheduleRequest())
+      core_.exchange.RequestEntry(claim.sender, *packet.port, packet.key.key, claim.remote_port);
+    return;
+  }
+  const MergeResult result = core_.reconciler.Merge(*packet.port, {packet.key, slot}, claim);
   if (result.slot == kNoSlot) return Drop(packet, result.refusal);
   Entry& entry = core_.tracker.table().GetEntry(result.slot);
+  if (!IsSameConnection(entry, claim)) return DeliverAndAnswer(packet, result.slot);
   DeliverOnEntry(packet, result.slot, entry);
   // A guess is confirmed at once. If this end were wiped and guessed too, only wall clocks could order the two.
-  if (claim.Has(Entry::kGuessed) || !Reconciler::IsSameConnection(entry, claim))
-    core_.exchange.SendEntry(claim.sender, result.slot);
+  // A rebuilt entry asks for the admission epoch that the header lacks.
+  const bool is_rebuilt = entry.HasAny(Entry::kRebuilt);
+  if (claim.Has(Entry::kGuessed) || is_rebuilt) core_.exchange.SendEntry(claim.sender, result.slot, is_rebuilt);
+}
+
+// For a TCP packet that shows no position from which to rebuild an entry.
+void Inbound::DeliverWithoutEntry(const InboundPacket& packet, const Claim& claim) {
+  const Judgement judgement = core_.reconciler.JudgeClaim(*packet.port, packet.key, claim);
+  if (!judgement.IsAllowed()) return Drop(packet, judgement.GetRefusal());
+  if (claim.Has(Entry::kOpening) && !core_.context.CanAdmit(core_.context.time.now)) {
+    return Drop(packet, {DropReason::kAdmissionClosed});
+  }
+  Deliver(packet, judgement.epoch, judgement.peer);
+}
+
+// For a packet whose sender lacks this entry, so that the header says nothing about the entry's verdict.
+void Inbound::DeliverAndAnswer(const InboundPacket& packet, Slot slot, bool is_disputed) {
+  Entry& entry = core_.tracker.table().GetEntry(slot);
+  const PacketHeader& header = packet.header;
+  const Epoch epoch = core_.tracker.GetEffectiveEpoch(entry);
+  const bool can_deliver = entry.IsAllowed() && core_.context.leases.GetDeliveryExpiry(epoch) > core_.context.time.now;
+  // The sender's entry may refute this one, or bring a newer stamp.
+  const bool is_doubtful =
+      entry.HasAll(Entry::kGuessed | Entry::kOpening) || (is_disputed && entry.HasAny(Entry::kRestored));
+  const bool awaits_answer = is_doubtful || (!can_deliver && (is_disputed || header.stamp > epoch));
+  if (awaits_answer && TryHold(packet, HoldQueue::kAnswerTimeout)) {
+    if (!core_.held.ScheduleRequest()) return;
+    if (entry.IsAllowed() && !can_deliver) core_.peer_leases.RequestFromSender(header.sender);
+    return core_.exchange.SendEntry(header.sender, slot, true);
+  }
+  if (is_doubtful) {
+    Drop(packet, {DropReason::kNoConnection});
+  } else {
+    DeliverOnEntry(packet, slot, entry);
+  }
+  core_.exchange.SendEntry(header.sender, slot, is_disputed);
 }
 
 // The port has migrated away, is about to arrive, or is gone.
@@ -160,14 +212,15 @@ void Inbound::DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entr
     return Drop(packet, {DropReason::kConnectionBlocked});
 
   core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kRemote, packet.ip);
-  // A host that the source port has left speaks for it only at the epoch of its stamp, which leases soon leave behind.
-  const Epoch epoch = core_.tracker.GetEffectiveEpoch(entry);
-  Deliver(packet, packet.header.sender == entry.GetPeer() ? epoch : std::min(epoch, packet.header.stamp));
+  Deliver(packet, core_.tracker.GetEffectiveEpoch(entry), entry.GetPeer());
 }
 
 // The delivery gate. Every packet that reaches a VM from another VM passes here.
-void Inbound::Deliver(const InboundPacket& packet, Epoch effective_epoch) {
+void Inbound::Deliver(const InboundPacket& packet, Epoch verdict_epoch, Endpoint peer) {
   Context& context = core_.context;
+  // A host that the source port has left speaks for it only at the epoch of its stamp, which leases soon leave behind.
+  const Epoch effective_epoch =
+      packet.header.sender == peer ? verdict_epoch : std::min(verdict_epoch, packet.header.stamp);
   Instant deadline = context.leases.GetDeliveryExpiry(effective_epoch);
   if (EPOCHWALL_IS_MUTANT("mutant_no_delivery_gate")) deadline = Instant::max();
   if (deadline <= context.time.now) [[unlikely]] {

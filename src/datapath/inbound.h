@@ -28,11 +28,14 @@ class Inbound {
   void Locate(InboundPacket& packet) const;
   void Process(const InboundPacket& packet);
   void ProcessUnverified(const InboundPacket& packet, Slot slot);
-  void ProcessSyn(const InboundPacket& packet, Slot slot, const Claim& claim);
+  void ProcessSyn(const InboundPacket& packet, Claim claim);
+  void ProcessSegment(const InboundPacket& packet, const Claim& claim);
   void ProcessMismatch(const InboundPacket& packet, Slot slot, const Claim& claim);
+  void DeliverWithoutEntry(const InboundPacket& packet, const Claim& claim);
+  void DeliverAndAnswer(const InboundPacket& packet, Slot slot, bool is_disputed = false);
   void ProcessForAbsentPort(const InboundPacket& packet);
   void DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry);
-  void Deliver(const InboundPacket& packet, Epoch effective_epoch);
+  void Deliver(const InboundPacket& packet, Epoch verdict_epoch, Endpoint peer);
   const LocalPort& FindPortOfOtherTenant(const InboundPacket& packet) const;
   bool TryHold(const InboundPacket& packet, Duration timeout = HoldQueue::kRecoveryTimeout);
   void Drop(const InboundPacket& packet, Refusal refusal);

@@ -47,6 +47,9 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, Slot slot) {
   const conntrack::Table& table = core.tracker.table();
   if (!table.IsLive(slot)) return std::nullopt;
   const Entry& entry = table.GetEntry(slot);
+  // A tuple is listed once.
+  if (entry.IsAlternate() && table.FindAll(table.Hash(table.GetKey(slot).GetPrimary())).front() != slot)
+    return std::nullopt;
   const LocalPort* port = core.ports.FindBound(entry.port);
   const std::optional<Judgement> judgement = port != nullptr ? core.tracker.Evaluate(*port, slot) : std::nullopt;
   if (!judgement) return std::nullopt;

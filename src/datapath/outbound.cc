@@ -140,16 +140,23 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 void Outbound::Process(const OutboundPacket& packet) {
   if (packet.port->may_have_stale_entries && TryHold(packet, HoldQueue::kRecoveryTimeout)) [[unlikely]]
     return;
-  Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
-  if ((packet.ip.tcp_flags & packet::kTcpSyn) != 0) [[unlikely]] {
-    if (packet.ip.IsSyn()) return ProcessSyn(packet, slot);
-    if (slot != kNoSlot && packet.ip.IsSynAck())
-      slot = core_.reconciler.ResolveSynAck(*packet.port, packet.key, slot, false);
+  const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
+  if (packet.key.key.IsTcp() && (slot == kNoSlot || !TcpEntries::IsNextSegment(core_.tracker.table().GetEntry(slot),
+                                                                               conntrack::Sender::kLocal, packet.ip)))
+      [[unlikely]] {
+    return packet.ip.IsSyn() ? ProcessSyn(packet) : ProcessSegment(packet);
   }
   if (slot == kNoSlot) return ProcessMiss(packet);
   if (!core_.tracker.table().GetEntry(slot).IsAllowed()) [[unlikely]]
     return ProcessBlocked(packet, slot);
   SendOnEntry(packet, slot);
+}
+
+void Outbound::ProcessSegment(const OutboundPacket& packet) {
+  const auto [slot, is_stray] = core_.tcp.SelectForLocal(*packet.port, packet.key, packet.ip, core_.held.IsReplaying());
+  if (slot == kNoSlot) return ProcessMiss(packet);
+  if (!core_.tracker.table().GetEntry(slot).IsAllowed()) return ProcessBlocked(packet, slot);
+  SendOnEntry(packet, slot, is_stray);
 }
 
 // Not a SYN. The packet opens a connection, or belongs to one whose entry is lost, or is stray.
@@ -164,9 +171,10 @@ void Outbound::ProcessMiss(const OutboundPacket& packet) {
   if (may_open && !must_wait) {
     const OpenDecision decision = AttemptOpen(packet, true);
     const bool is_guessed = !is_certain_open && core_.context.time.now < port.bound_at + kGuessPeriod;
-    if (!decision.refusal) return Open(packet, kNoSlot, decision, is_guessed);
-    // The drop is already counted, but the packet may yet prove to be a reply.
-    if (decision.remote != nullptr && !is_certain_open && port.limiter.IsOpen(core_.context.time.now) &&
+    if (!decision.refusal) return Open(packet, {packet.key}, decision, is_guessed);
+    // The drop is already counted, but the packet may yet prove to be a reply, or to need no admission.
+    const bool may_pass = !is_certain_open || decision.refusal->reason == DropReason::kAdmissionClosed;
+    if (decision.remote != nullptr && may_pass && port.limiter.IsOpen(core_.context.time.now) &&
         !EPOCHWALL_IS_MUTANT("draft_udp_not_forwarded")) {
       SendUnverified(packet, *decision.remote);
     }
@@ -175,7 +183,8 @@ void Outbound::ProcessMiss(const OutboundPacket& packet) {
   std::optional<Refusal> refusal;
   const policy::Port* remote = FindRoute(port, tuple, refusal);
   if (must_wait && TryHold(packet, HoldQueue::kRecoveryTimeout)) {
-    if (remote != nullptr) core_.exchange.RequestEntry(remote->host->tunnel, port, packet.key.key, remote->id);
+    if (remote != nullptr && core_.held.ScheduleRequest())
+      core_.exchange.RequestEntry(remote->host->tunnel, port, packet.key.key, remote->id);
   } else if (remote == nullptr) {
     Drop(port, packet.ip, *refusal);
   } else if (!port.limiter.IsOpen(core_.context.time.now)) {
@@ -185,28 +194,19 @@ void Outbound::ProcessMiss(const OutboundPacket& packet) {
   }
 }
 
-// A SYN is a new connection whatever the entry says, but a stray one must not disturb the entry.
-void Outbound::ProcessSyn(const OutboundPacket& packet, Slot slot) {
-  const OpenDecision decision = AttemptOpen(packet, slot == kNoSlot);
+// A SYN is always judged as a new connection, also when it is repeated.
+void Outbound::ProcessSyn(const OutboundPacket& packet) {
+  const OpenDecision decision = AttemptOpen(packet, false);
   if (decision.refusal) return;
-  if (slot == kNoSlot) return Open(packet, slot, decision, false);
-  Entry& entry = core_.tracker.table().GetEntry(slot);
-  const bool is_same_orientation = entry.HasAny(Entry::kInitiator);
-  if (entry.remote_port != decision.remote->id || (is_same_orientation && conntrack::IsClosed(entry))) {
-    return Open(packet, slot, decision, false);
+  Claim claim{decision.remote->id, Entry::kInitiator};
+  SetPosition(claim, conntrack::Sender::kLocal, packet.ip);
+  const Slot slot = core_.tcp.FindHandshake(*packet.port, packet.key, claim);
+  if (slot != kNoSlot && core_.tracker.table().GetEntry(slot).IsAllowed()) return SendOnEntry(packet, slot);
+  const Location location = core_.tcp.Locate(packet.key);
+  if (const auto refusal = location.slot == kNoSlot ? core_.tracker.CheckCapacity(*packet.port, true) : std::nullopt) {
+    return Drop(*packet.port, packet.ip, *refusal, claim.remote_port);
   }
-  // Against the entry's orientation, the birth is later than the entry's whatever the clocks say, so that the SYN-ACK
-  // replaces the entry.
-  PacketHeader header{.stamp = decision.judgement.epoch,
-                      .destination_port = entry.remote_port,
-                      .birth = is_same_orientation ? entry.birth : std::max<uint64_t>(GetBirth(), entry.birth + 1),
-                      .flags = PacketHeader::kFromInitiator | PacketHeader::kOpening};
-  if (!is_same_orientation) {
-    core_.tracker.SetPendingReversal(slot, {entry.remote_port, Entry::kInitiator, header.birth, header.stamp});
-  } else if (entry.IsAllowed()) {
-    core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kLocal, packet.ip);
-  }
-  Send(packet, header, decision.judgement.peer);
+  Open(packet, location, decision, false);
 }
 
 void Outbound::ProcessBlocked(const OutboundPacket& packet, Slot slot) {
@@ -214,10 +214,11 @@ void Outbound::ProcessBlocked(const OutboundPacket& packet, Slot slot) {
   const PortId remote_port = entry.remote_port;
   // An unconfirmed entry may have the wrong orientation, or have lost a newer stamp in a restart.
   const bool is_doubtful = entry.HasAny(Entry::kRestored | Entry::kGuessed) && !EPOCHWALL_IS_MUTANT("draft_older_wins");
-  if (!is_doubtful || !TryHold(packet, HoldQueue::kAnswerTimeout)) {
-    Drop(*packet.port, packet.ip, {DropReason::kConnectionBlocked}, remote_port);
+  const bool is_held = is_doubtful && TryHold(packet, HoldQueue::kAnswerTimeout);
+  if (!is_held) Drop(*packet.port, packet.ip, {DropReason::kConnectionBlocked}, remote_port);
+  if (is_held ? core_.held.ScheduleRequest() : is_doubtful && !core_.held.IsReplaying()) {
+    core_.exchange.RequestEntry(entry.GetPeer(), *packet.port, packet.key.key, remote_port);
   }
-  if (is_doubtful) core_.exchange.RequestEntry(entry.GetPeer(), *packet.port, packet.key.key, remote_port);
 }
 
 // Counts the rule hits, and the drop if the open is refused.
@@ -228,25 +229,27 @@ OpenDecision Outbound::AttemptOpen(const OutboundPacket& packet, bool needs_entr
   return decision;
 }
 
-void Outbound::Open(const OutboundPacket& packet, Slot old_slot, const OpenDecision& decision, bool is_guessed) {
-  const auto flags = static_cast<uint16_t>(Entry::kInitiator | Entry::kOpening | (is_guessed ? Entry::kGuessed : 0));
-  const Claim claim{decision.remote->id, flags, GetBirth(), decision.judgement.epoch};
-  const Slot slot = core_.tracker.Install(*packet.port, packet.key, old_slot, claim, decision.judgement);
+void Outbound::Open(const OutboundPacket& packet, const Location& location, const OpenDecision& decision,
+                    bool is_guessed) {
+  Claim claim{decision.remote->id, Entry::kInitiator | Entry::kOpening, GetBirth(), decision.judgement.epoch};
+  if (is_guessed) claim.flags |= Entry::kGuessed;
+  if (packet.ip.IsSyn()) SetPosition(claim, conntrack::Sender::kLocal, packet.ip);
+  const Slot slot = core_.tracker.Install(*packet.port, location.key, location.slot, claim, decision.judgement);
   if (slot == kNoSlot) return Drop(*packet.port, packet.ip, {DropReason::kTableFull}, claim.remote_port);
   ++core_.context.counters.admitted_connections;
   SendOnEntry(packet, slot);
 }
 
 // A sender that is cut off still forwards, with its old stamp, and leaves the decision to the receiver.
-void Outbound::SendOnEntry(const OutboundPacket& packet, Slot slot) {
+void Outbound::SendOnEntry(const OutboundPacket& packet, Slot slot, bool is_stray) {
   Entry& entry = core_.tracker.table().GetEntry(slot);
   core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kLocal, packet.ip);
   const unsigned flags = (entry.HasAny(Entry::kInitiator) ? PacketHeader::kFromInitiator : 0) |
                          (entry.HasAny(Entry::kOpening) ? PacketHeader::kOpening : 0) |
-                         (entry.HasAny(Entry::kGuessed) ? PacketHeader::kGuessed : 0);
+                         (is_stray || entry.HasAny(Entry::kGuessed) ? PacketHeader::kGuessed : 0);
   PacketHeader header{.stamp = core_.tracker.GetEffectiveEpoch(entry),
                       .destination_port = entry.remote_port,
-                      .birth = entry.birth,
+                      .birth = entry.origin,
                       .flags = static_cast<uint8_t>(flags)};
   Send(packet, header, entry.GetPeer());
 }
@@ -255,9 +258,6 @@ void Outbound::SendUnverified(const OutboundPacket& packet, const policy::Port& 
   ++core_.context.counters.unverified_packets;
   PacketHeader header{
       .stamp = core_.context.GetAppliedEpoch(), .destination_port = remote.id, .flags = PacketHeader::kUnverified};
-  // A SYN-ACK may contradict the entry here, which the answer must then supersede.
-  const conntrack::Table& table = core_.tracker.table();
-  if (const Slot slot = table.Find(packet.key); slot != kNoSlot) header.birth = table.GetEntry(slot).birth + 1;
   Send(packet, header, remote.host->tunnel);
 }
 

@@ -38,12 +38,13 @@ class Outbound {
   void ProcessFragment(LocalPort& port, packet::IpPacket& ip);
   void Process(const OutboundPacket& packet);
   void ProcessMiss(const OutboundPacket& packet);
-  void ProcessSyn(const OutboundPacket& packet, Slot slot);
+  void ProcessSegment(const OutboundPacket& packet);
+  void ProcessSyn(const OutboundPacket& packet);
   void ProcessBlocked(const OutboundPacket& packet, Slot slot);
 
   OpenDecision AttemptOpen(const OutboundPacket& packet, bool needs_entry);
-  void Open(const OutboundPacket& packet, Slot old_slot, const OpenDecision& decision, bool is_guessed);
-  void SendOnEntry(const OutboundPacket& packet, Slot slot);
+  void Open(const OutboundPacket& packet, const Location& location, const OpenDecision& decision, bool is_guessed);
+  void SendOnEntry(const OutboundPacket& packet, Slot slot, bool is_stray = false);
   void SendUnverified(const OutboundPacket& packet, const policy::Port& remote);
   void Send(const OutboundPacket& packet, packet::PacketHeader& header, Endpoint peer);
   bool TryHold(const OutboundPacket& packet, Duration timeout);

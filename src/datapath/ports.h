@@ -61,12 +61,18 @@ struct LocalPort {
   bool is_migrating = false;  // Entries may still arrive from a previous host.
   // While migrating: the entries here may be left over from an earlier stay, or come from an older previous host.
   bool may_have_stale_entries = false;
+  bool has_unfetched_entries = false;  // Outlasts the wait: a previous host has not yet handed over all it has.
   // While not bound here.
   bool is_deleted = false;
   uint32_t unbound_at = 0;  // On the table's clock.
   Epoch unbound_epoch = 0;
   Endpoint moved_to;
 };
+
+// Entries of the port may still turn up, so this end cannot vouch for a guess.
+inline bool MayLackEntries(const Context& context, const LocalPort& port) {
+  return context.has_unfetched_backups || port.has_unfetched_entries;
+}
 
 class PortTable {
  public:

@@ -98,11 +98,7 @@ TEST_P(TcpTest, RestartDuringAReversedHandshakeDoesNotKeepTheOldOrientation) {
   ASSERT_TRUE(SendToClient(kTcpSyn, 900, 0));
   fleet.Kill(client.host_index);
   fleet.Start(client.host_index);
-  // The other end remembers the SYN, unless it was in the same process. Then the SYN must be sent again.
-  ASSERT_EQ(SendToServer(kTcpSyn | kTcpAck, 300, 901), !GetParam().is_same_host);
-  if (GetParam().is_same_host) {
-    ASSERT_TRUE(SendToClient(kTcpSyn, 900, 0) && SendToServer(kTcpSyn | kTcpAck, 300, 901));
-  }
+  ASSERT_TRUE(SendToServer(kTcpSyn | kTcpAck, 300, 901));
   Revoke();
   EXPECT_TRUE(SendToClient(kTcpAck, 901, 301));
 }

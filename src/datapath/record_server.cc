@@ -1,6 +1,7 @@
 #include "datapath/record_server.h"
 
 #include "datapath/backup_stream.h"
+#include "datapath/transfer.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -43,6 +44,22 @@ bool RecordServer::HandleRelease(packet::Reader body) {
   return body.is_valid();
 }
 
+void RecordServer::DescribePort(Endpoint peer, PortId id, MessageWriter& answer) {
+  const Context& context = core_.context;
+  LocalPort* port = core_.ports.Find(id);
+  // A host that lost the tenant along with the port learns only from this request where the port went.
+  if (port != nullptr && !port->IsBound() && context.store.FindPort(id) == nullptr) {
+    port->moved_to = peer;
+    core_.held.RequestReplay();
+  }
+  // The asker may have applied the migration long before it is committed.
+  const bool may_open = port != nullptr && port->IsBound() && context.CanAdmit(context.time.now);
+  answer.Write<uint64_t>(0);
+  answer.Write<uint32_t>(port == nullptr || port->entry_count == 0 ? 0 : core_.tracker.table().GetSlotLimit());
+  answer.Write<uint32_t>(may_open || context.has_unfetched_backups ? kMoreEntriesMayFollow : 0);
+  answer.Write<uint64_t>(0);
+}
+
 bool RecordServer::HandleInventoryRequest(Endpoint peer, packet::Reader body) {
   MessageWriter answer;
   answer.Write<uint64_t>(body.Read<uint64_t>());
@@ -56,15 +73,8 @@ bool RecordServer::HandleInventoryRequest(Endpoint peer, packet::Reader body) {
       answer.Write<uint32_t>(MirrorStore::GetSlotLimit(*mirrors_.Find(id)));
       answer.WriteBytes(mirrors_.ReadDate(*mirrors_.Find(id)));
     }
-  } else if (LocalPort* port = core_.ports.Find(port_id)) {
-    // A host that lost the tenant along with the port learns only from this request where the port went.
-    if (!port->IsBound() && core_.context.store.FindPort(port_id) == nullptr) {
-      port->moved_to = peer;
-      core_.held.RequestReplay();
-    }
-    answer.Write<uint64_t>(0);
-    answer.Write<uint32_t>(port->entry_count == 0 ? 0 : core_.tracker.table().GetSlotLimit());
-    answer.WriteBytes(mirrors_.ReadDate({}));
+  } else {
+    DescribePort(peer, port_id, answer);
   }
   core_.context.SendMessage(peer, MessageType::kInventory, answer);
   return true;

@@ -26,6 +26,8 @@ class RecordServer {
   void EraseMirrorsOfRemovedHosts();
 
  private:
+  void DescribePort(Endpoint peer, PortId id, MessageWriter& answer);
+
   Core& core_;
   conntrack::MirrorStore mirrors_;
 };

@@ -19,6 +19,8 @@ constexpr int kMaxInquiryAttempts = 40;
 // A previous host can open connections until it applies the migration or loses its lease.
 constexpr Duration kSecondMigrationFetchDelay = lease::kEnforcementDeadline + 200ms;
 
+constexpr Duration kMigrationRefetchDelay = 250ms;
+
 // A switch that probably has nothing must not, by being down, delay packets for the whole of kMaxWait.
 int GetAwaitedAttempts(bool is_likely_source) { return is_likely_source ? kMaxInquiryAttempts : 3; }
 
@@ -28,7 +30,8 @@ Recovery::Recovery(Core& core, BackupSender& sender)
     : core_(core),
       sender_(sender),
       has_mirrors_(!core.file.ListAttachedSegments(conntrack::SegmentLabel::Kind::kBackups).empty()),
-      latest_clock_(core.file.GetHistoryClock()),
+      latest_history_clock_(core.file.GetHistoryClock()),
+      latest_push_clock_(core.file.write_position().push_clock),
       has_old_entries_(core.tracker.table().size() > 0) {}
 
 bool Recovery::MayLackMirrors() const {
@@ -45,6 +48,7 @@ void Recovery::SetSources(std::vector<Endpoint> sources) {
     if (inquiry.port != PortId{}) continue;
     const size_t rank = std::ranges::find(sources_, inquiry.peer) - sources_.begin();
     inquiry.awaited_attempts = GetAwaitedAttempts(rank < kBackupCount && !sender_.HasIntactFile());
+    inquiry.is_pending = true;
   }
   waits_.push_back({PortId{}, started_at_ + kMaxWait});
   FinishWaits();
@@ -68,11 +72,12 @@ void Recovery::StartMigration(LocalPort& port) {
     if (host == nullptr || number == core_.context.host || host->tunnel == Endpoint{}) continue;
     inquiries_.push_back(
         {core_.context.random(), host->tunnel, port.id, now,
-         GetAwaitedAttempts(!port.is_migrating && !(core_.context.is_restoring && sender_.HasIntactFile()))});
+         GetAwaitedAttempts(!port.is_migrating && !(core_.context.is_restoring && sender_.HasIntactFile())), true});
     inquiries_.push_back({core_.context.random(), host->tunnel, port.id, now + kSecondMigrationFetchDelay});
     if (!port.is_migrating) waits_.push_back({port.id, now + kMaxWait});
     port.may_have_stale_entries = !core_.context.is_restoring && (port.is_migrating || port.entry_count > 0);
-    port.is_migrating = true;
+    port.is_migrating = port.has_unfetched_entries = true;
+    pending_ports_.insert(port.id);
   }
 }
 
@@ -105,6 +110,9 @@ bool Recovery::HandleInventory(packet::Reader body) {
       HandleMirror(source);
     } else {
       StartTransfer(source);
+      if (source.history_clock != kMoreEntriesMayFollow) continue;
+      inquiries_.push_back(
+          {core_.context.random(), source.peer, source.port, core_.context.time.now + kMigrationRefetchDelay, 0, true});
     }
   }
   FinishTransfers();
@@ -112,7 +120,7 @@ bool Recovery::HandleInventory(packet::Reader body) {
 }
 
 bool Recovery::IsWorthFetching(const TransferSource& mirror) const {
-  return !sender_.IsOwnStream(mirror.stream) && !sender_.IsCoveredByFile(mirror.stream, mirror.push_count) &&
+  return !sender_.IsOwnStream(mirror.stream) && !sender_.IsCoveredByFile(mirror.stream, mirror.push_clock) &&
          !fetched_streams_.contains(mirror.stream) &&
          (!has_old_entries_ || core_.context.time.now < started_at_ + kLateFetchPeriod);
 }
@@ -120,8 +128,14 @@ bool Recovery::IsWorthFetching(const TransferSource& mirror) const {
 void Recovery::HandleMirror(const TransferSource& source) {
   if (IsWorthFetching(source)) {
     found_mirrors_.push_back(source);
-    if (source.history_clock <= latest_clock_) return;
-    const uint32_t missed_seconds = source.history_clock - std::exchange(latest_clock_, source.history_clock);
+    // After a wipe with no mirror in reach the history clock starts again, so it cannot say which copy is the later.
+    if (source.push_clock <= latest_push_clock_) return;
+    latest_push_clock_ = source.push_clock;
+    uint64_t& push_clock = core_.file.write_position().push_clock;
+    push_clock = std::max(push_clock, source.push_clock);
+    const uint32_t previous_clock = std::exchange(latest_history_clock_, source.history_clock);
+    if (source.history_clock <= previous_clock) return;
+    const uint32_t missed_seconds = source.history_clock - previous_clock;
     core_.tracker.AgeStaleCopies(core_.ports, missed_seconds, HasStartedFetching());
     core_.file.SetHistoryClock(core_.file.GetHistoryClock() + missed_seconds);
   } else if (!sender_.IsCurrentStream(source.stream)) {
@@ -131,7 +145,8 @@ void Recovery::HandleMirror(const TransferSource& source) {
 
 // A mirror may lag its owner's clock by a heartbeat.
 uint32_t Recovery::GetAge(const TransferSource& source) const {
-  return source.port == PortId{} && latest_clock_ - source.history_clock > 1 ? latest_clock_ - source.history_clock : 0;
+  const bool is_behind = source.port == PortId{} && source.history_clock + 1 < latest_history_clock_;
+  return is_behind ? latest_history_clock_ - source.history_clock : 0;
 }
 
 void Recovery::StartMirrorTransfers() {
@@ -156,7 +171,7 @@ bool Recovery::HandleFetchAnswer(packet::Reader body) {
   while (!body.rest().empty()) {
     const conntrack::Record record = conntrack::Record::Read(body);
     if (!body.is_valid()) return false;
-    core_.reconciler.Restore(record, GetAge(transfer->source()));
+    core_.restorer.Restore(record, GetAge(transfer->source()));
     has_old_entries_ |= transfer->source().port == PortId{};
   }
   core_.held.RequestReplay();
@@ -176,10 +191,27 @@ void Recovery::FinishTransfers() {
       if (GetAge(source) == 0) core_.tracker.ForgetStaleCopies();
     }
     if (!transfer.HasFailed()) return transfer.IsComplete();
-    inquiries_.push_back({core_.context.random(), source.peer, source.port, core_.context.time.now});
+    inquiries_.push_back({core_.context.random(), source.peer, source.port, core_.context.time.now, 0, true});
     return true;
   });
   FinishWaits();
+  FinishPendingFetches();
+}
+
+bool Recovery::IsPending(PortId port) const {
+  return HasTransfer(port) || std::ranges::any_of(inquiries_, [&](const Inquiry& inquiry) {
+           return inquiry.port == port && inquiry.is_pending;
+         });
+}
+
+void Recovery::FinishPendingFetches() {
+  Context& context = core_.context;
+  if (context.has_unfetched_backups && !context.is_restoring) context.has_unfetched_backups = IsPending(PortId{});
+  std::erase_if(pending_ports_, [&](PortId id) {
+    if (IsPending(id)) return false;
+    if (LocalPort* port = core_.ports.Find(id)) port->has_unfetched_entries = false;
+    return true;
+  });
 }
 
 bool Recovery::IsAwaitingInventory(PortId port) const {

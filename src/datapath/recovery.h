@@ -42,6 +42,7 @@ class Recovery {
     PortId port{};  // 0 asks for mirrors.
     Instant retry_time;
     int awaited_attempts = 0;  // Packets wait for its answer for this many attempts.
+    bool is_pending = false;   // Until it is answered, the lack of an entry proves nothing.
     int attempt_count = 0;
   };
   struct ObsoleteMirror {
@@ -68,6 +69,8 @@ class Recovery {
   uint32_t GetAge(const TransferSource& source) const;
   void FinishTransfers();
   void FinishWaits();
+  bool IsPending(PortId port) const;
+  void FinishPendingFetches();
   void ReleaseObsoleteMirrors();
 
   Core& core_;
@@ -80,10 +83,13 @@ class Recovery {
   std::vector<TransferSource> found_mirrors_;  // The first waits for a second, to be dated against it.
   std::list<Transfer> transfers_;
   std::vector<Wait> waits_;
+  std::set<PortId> pending_ports_;  // Those with `has_unfetched_entries`.
   std::set<uint64_t> fetched_streams_;
   bool has_mirrors_;
-  uint32_t latest_clock_;  // The history clock of the latest copy of the table that was found.
-  bool has_old_entries_;   // From the state file or a mirror.
+  // The date of the latest copy of the table that was found.
+  uint32_t latest_history_clock_;
+  uint64_t latest_push_clock_;
+  bool has_old_entries_;  // From the state file or a mirror.
   std::set<ObsoleteMirror> obsolete_mirrors_;
   Instant last_restore_time_ = Instant::min();
 };

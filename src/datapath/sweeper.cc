@@ -30,7 +30,9 @@ bool Sweeper::HasDeparted(const LocalPort& port) const {
 void Sweeper::SweepSlot(Slot slot) {
   Tracker& tracker = core_.tracker;
   LocalPort& port = *core_.ports.Find(tracker.table().GetEntry(slot).port);
-  if (tracker.IsExpired(slot)) {
+  // Without a packet, a blocked entry would not notice that it is allowed again, and its timeout would run on.
+  const bool may_be_unblocked = tracker.MayResume(port, slot) && tracker.IsStale(port, slot);
+  if (may_be_unblocked || tracker.IsExpired(slot)) {
     tracker.Revalidate(port, slot);
   } else if (HasDeparted(port) ||
              (port.IsBound() && tracker.IsStale(port, slot) && tracker.IsRemotePortDeleted(slot))) {

@@ -1,5 +1,5 @@
 // Frees what no packet will: idle entries, entries of deleted ports, old fragments and departed ports.
-// Correctness never depends on it, because a lookup checks the same conditions.
+// No verdict depends on it, because a lookup checks the same conditions.
 #pragma once
 
 #include "datapath/core.h"

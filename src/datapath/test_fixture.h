@@ -15,6 +15,7 @@ inline constexpr auto kIngress = proto::Rule::INGRESS;
 inline constexpr auto kEgress = proto::Rule::EGRESS;
 inline constexpr uint16_t kClientPort = 40000;
 inline constexpr uint16_t kServerPort = 80;
+inline constexpr uint32_t kReversedSequence = 0x40000000;
 
 struct Scenario {
   bool is_tcp = true;
@@ -68,11 +69,14 @@ class FleetTest : public ::testing::TestWithParam<Scenario> {
     const packet::PacketBuilder builder = source.BuildTo(destination);
     return GetParam().is_tcp ? builder.BuildTcp(fields) : builder.BuildUdp(fields.src_port, fields.dst_port);
   }
+  // A SYN from the server starts a connection with other sequence numbers, and the client's SYN-ACK makes it current.
   bool PassesToServer(uint8_t flags = packet::kTcpAck, uint16_t client_port = kClientPort) {
-    return Passes(client, server, Build(client, server, {client_port, kServerPort, flags}));
+    if (flags == (packet::kTcpSyn | packet::kTcpAck)) sequence = kReversedSequence;
+    return Passes(client, server, Build(client, server, {client_port, kServerPort, flags, sequence, sequence}));
   }
   bool PassesToClient(uint8_t flags = packet::kTcpAck, uint16_t client_port = kClientPort) {
-    return Passes(server, client, Build(server, client, {kServerPort, client_port, flags}));
+    const uint32_t own_sequence = flags == packet::kTcpSyn ? kReversedSequence : sequence;
+    return Passes(server, client, Build(server, client, {kServerPort, client_port, flags, own_sequence, sequence}));
   }
   bool Connect(uint16_t client_port = kClientPort) {
     return PassesToServer(packet::kTcpSyn, client_port) &&
@@ -143,6 +147,7 @@ class FleetTest : public ::testing::TestWithParam<Scenario> {
     return views;
   }
 
+  uint32_t sequence = 0;  // Of both directions of the current connection.
   Fleet fleet{kHostCount, 200'000};
   Vm client{11, 0, MakeAddress(1)};
   Vm server{12, GetParam().is_same_host ? 0U : 1U, MakeAddress(2)};

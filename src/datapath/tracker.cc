@@ -54,6 +54,8 @@ void Tracker::AgeStaleCopies(PortTable& ports, uint32_t seconds, bool includes_r
   for (Slot slot = 0; slot < table_.GetSlotLimit(); ++slot) {
     if (!table_.IsLive(slot) || !IsStaleCopy(slot)) continue;
     Entry& entry = table_.GetEntry(slot);
+    // Its sequence position keeps it harmless, so it need not depend on the dates being right.
+    if (conntrack::IsLongLived(entry)) continue;
     entry.last_seen -= seconds;
     if (IsExpired(slot)) Erase(*ports.Find(entry.port), slot);
   }
@@ -62,27 +64,17 @@ void Tracker::AgeStaleCopies(PortTable& ports, uint32_t seconds, bool includes_r
 bool Tracker::IsExpired(Slot slot) const {
   const uint32_t idle_seconds = GetIdleSeconds(slot);
   return idle_seconds > conntrack::kMinTimeoutSeconds &&
-         idle_seconds > conntrack::GetTimeoutSeconds(table_.GetEntry(slot)) && FindPendingReversal(slot) == nullptr;
+         idle_seconds > conntrack::GetTimeoutSeconds(table_.GetEntry(slot));
 }
 
-bool Tracker::HasEnded(const LocalPort& port, Slot slot) const {
-  if (!IsExpired(slot)) return false;
+bool Tracker::MayResume(const LocalPort& port, Slot slot) const {
   const Entry& entry = table_.GetEntry(slot);
-  if (!entry.HasAny(Entry::kBlocked) || !conntrack::IsLongLived(entry) || !port.IsBound()) return true;
-  const std::optional<Judgement> judgement = Reclassify(port, slot);
-  return !judgement || !judgement->IsAllowed();
+  return entry.HasAny(Entry::kBlocked) && conntrack::IsLongLived(entry) && port.IsBound();
 }
 
 bool Tracker::IsRemotePortDeleted(Slot slot) const {
   return context_.store.FindPort(table_.GetEntry(slot).remote_port) == nullptr &&
          context_.GetAppliedEpoch() >= table_.GetProvenance(slot).admission_epoch;
-}
-
-const Claim* Tracker::FindPendingReversal(Slot slot) const {
-  const auto found = reversals_.find(slot);
-  if (found == reversals_.end() || clock_ - found->second.seen_at > conntrack::kTcpHandshakeTimeoutSeconds)
-    return nullptr;
-  return &found->second.claim;
 }
 
 std::optional<Judgement> Tracker::Reclassify(const LocalPort& port, Slot slot) const {
@@ -100,9 +92,13 @@ std::optional<Judgement> Tracker::Reclassify(const LocalPort& port, Slot slot) c
 }
 
 std::optional<Judgement> Tracker::Evaluate(const LocalPort& port, Slot slot) const {
-  if (HasEnded(port, slot)) return std::nullopt;
+  const bool is_expired = IsExpired(slot);
+  if (is_expired && !MayResume(port, slot)) return std::nullopt;
   const Entry& entry = table_.GetEntry(slot);
-  if (IsStale(port, slot) || !entry.IsAllowed()) return Reclassify(port, slot);
+  if (IsStale(port, slot) || !entry.IsAllowed()) {
+    const std::optional<Judgement> judgement = Reclassify(port, slot);
+    return is_expired && judgement && !judgement->IsAllowed() ? std::nullopt : judgement;
+  }
   const conntrack::RulePair rules = table_.GetProvenance(slot).deciding_rules;
   return Judgement{
       {policy::VerdictReason::kAllowed, rules.egress, rules.ingress}, GetEffectiveEpoch(entry), entry.GetPeer()};
@@ -115,28 +111,34 @@ void Tracker::PrefetchForRevalidation(const LocalPort& port, const HashedKey& ke
   context_.store.PrefetchPort(table_.GetEntry(slot).remote_port);
 }
 
+void Tracker::MarkRestored(Slot slot) {
+  if (table_.IsUnchecked(slot)) table_.SetChecked(slot);
+  Entry& entry = table_.GetEntry(slot);
+  entry.flags |= entry.IsTcp() ? Entry::kRestored | Entry::kUnproven : unsigned{Entry::kRestored};
+  entry.SetVerdict(false, 0);
+}
+
 Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
-  if (HasEnded(port, slot)) {
-    ++context_.counters.expired_connections;
+  const bool is_expired = IsExpired(slot);
+  const auto end_entry = [&] {
+    if (is_expired) ++context_.counters.expired_connections;
     Erase(port, slot);
     return kNoSlot;
-  }
+  };
+  if (is_expired && !MayResume(port, slot)) return end_entry();
   Entry& entry = table_.GetEntry(slot);
-  if (table_.IsUnchecked(slot)) {
-    table_.SetChecked(slot);
-    entry.flags = (entry.flags | Entry::kRestored) & ~Entry::kSawSynAck;
-    entry.SetVerdict(false, 0);
-  }
+  // An entry from the port's earlier stay on this host has missed packets, like one from a file.
+  if (table_.IsUnchecked(slot) || (entry.GetVerdictEpoch() < port.bound_epoch && IsStale(port, slot)))
+    MarkRestored(slot);
   const bool had_verdict = entry.GetVerdictEpoch() != 0;
-  if (!IsStale(port, slot) || (EPOCHWALL_IS_MUTANT("mutant_no_revalidation") && had_verdict)) return slot;
+  if (!IsStale(port, slot) || (EPOCHWALL_IS_MUTANT("mutant_no_revalidation") && had_verdict)) {
+    return is_expired ? end_entry() : slot;
+  }
 
   ++context_.counters.revalidations;
   has_revalidated_ = true;
   const std::optional<Judgement> judgement = Reclassify(port, slot);
-  if (!judgement) {
-    Erase(port, slot);
-    return kNoSlot;
-  }
+  if (!judgement || (is_expired && !judgement->IsAllowed())) return end_entry();
   const bool is_allowed = judgement->IsAllowed() && !(EPOCHWALL_IS_MUTANT("mutant_drop_on_change") && had_verdict);
   const Epoch epoch = GetCacheableEpoch(*judgement);
   SetVerdict(entry, is_allowed, epoch);
@@ -171,19 +173,17 @@ Slot Tracker::Install(LocalPort& port, const HashedKey& key, Slot old_slot, cons
     }
     Erase(port, old_slot);
   }
-  Entry entry{.flags = claim.flags, .remote_port = claim.remote_port, .birth = claim.birth, .last_seen = clock_};
+  Entry entry{.flags = claim.flags, .remote_port = claim.remote_port, .origin = claim.origin, .last_seen = clock_};
   if (judgement.epoch != 0) SetVerdict(entry, judgement.IsAllowed(), GetCacheableEpoch(judgement));
   entry.SetPeer(judgement.peer);
   const conntrack::RulePair rules = GetRules(judgement);
-  const Slot slot = table_.Insert(key, entry,
-                                  judgement.IsAllowed() ? conntrack::Provenance{judgement.epoch, rules, rules}
-                                                        : conntrack::Provenance{claim.admission_epoch, {}, rules});
+  const Slot slot =
+      table_.Insert(key, entry, {claim.admission_epoch, judgement.IsAllowed() ? rules : conntrack::RulePair{}, rules});
   if (slot != kNoSlot) CountEntry(port);
   return slot;
 }
 
 void Tracker::Erase(LocalPort& port, Slot slot) {
-  if (!reversals_.empty()) reversals_.erase(slot);
   table_.Erase(slot);
   --port.entry_count;
   --port.tenant->entry_count;

@@ -7,7 +7,6 @@
 
 #include <optional>
 
-#include "absl/container/flat_hash_map.h"
 #include "conntrack/lifetime.h"
 #include "conntrack/table.h"
 #include "datapath/judgement.h"
@@ -25,11 +24,15 @@ struct Claim {
 
   PortId remote_port{};
   uint16_t flags = 0;
-  uint64_t birth = 0;
+  uint64_t origin = 0;
   Epoch admission_epoch = 0;
   Epoch stamp = 0;  // 0, or an epoch at which the connection is allowed.
   Endpoint sender;  // Who says so.
 };
+
+inline bool IsSameConnection(const Entry& entry, const Claim& claim) {
+  return entry.remote_port == claim.remote_port && ((entry.flags ^ claim.flags) & Entry::kInitiator) == 0;
+}
 
 class Tracker {
  public:
@@ -52,10 +55,8 @@ class Tracker {
   // Counts a packet that the entry allows.
   void RecordPacket(Slot slot, Entry& entry, conntrack::Sender sender, const packet::IpPacket& packet) {
     if (packet.is_icmp_error) return;
-    const uint16_t flags = entry.flags;
-    conntrack::TrackPacket(entry, sender, packet);
+    if (conntrack::TrackPacket(entry, sender, packet)) table_.MarkChanged(slot);
     entry.last_seen = clock_;
-    if (entry.flags != flags) table_.MarkChanged(slot);
   }
 
   // An entry that restates an existing connection may go up to twice the quota.
@@ -68,6 +69,8 @@ class Tracker {
   // What FindCurrent would decide, without changing anything. Nothing if the entry has ended.
   std::optional<Judgement> Evaluate(const LocalPort& port, Slot slot) const;
   bool IsExpired(Slot slot) const;
+  // A blocked entry that starts afresh if the policy allows it again, even once it has expired.
+  bool MayResume(const LocalPort& port, Slot slot) const;
   // Erases the entry and returns kNoSlot if it has ended, and otherwise brings its verdict up to date.
   Slot Revalidate(LocalPort& port, Slot slot);
   // A port that is missing from an older policy than the entry's may simply not have been created yet.
@@ -85,10 +88,6 @@ class Tracker {
   void ForgetStaleCopies() { is_state_file_stale_ = are_restored_entries_stale_ = false; }
   bool IsStaleCopy(Slot slot) const;
 
-  // A SYN against an entry's orientation. Both ends note it, and it replaces their entries when the SYN-ACK passes.
-  void SetPendingReversal(Slot slot, const Claim& claim) { reversals_[slot] = {claim, clock_}; }
-  const Claim* FindPendingReversal(Slot slot) const;
-
   // Entries age only while this switch runs and can deliver, so an outage expires nothing.
   void AdvanceClock(Instant previous);
   uint32_t clock() const { return clock_; }
@@ -96,14 +95,9 @@ class Tracker {
   const conntrack::Table& table() const { return table_; }
 
  private:
-  struct PendingReversal {
-    Claim claim;
-    uint32_t seen_at = 0;
-  };
-
   bool MayHaveExpired(const Entry& entry) const { return clock_ - entry.last_seen >= conntrack::kMinTimeoutSeconds; }
-  // Expired, and not a blocked TCP connection that the policy allows again.
-  bool HasEnded(const LocalPort& port, Slot slot) const;
+  // Makes the entry doubtful, and forgets its verdict.
+  void MarkRestored(Slot slot);
   std::optional<Judgement> Reclassify(const LocalPort& port, Slot slot) const;
 
   Context& context_;
@@ -114,7 +108,6 @@ class Tracker {
   bool is_state_file_stale_ = false;
   bool are_restored_entries_stale_ = false;
   conntrack::Table table_;
-  absl::flat_hash_map<Slot, PendingReversal> reversals_;
 };
 
 }  // namespace epochwall::datapath

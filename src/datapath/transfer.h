@@ -15,14 +15,17 @@ namespace epochwall::datapath {
 // The pause before a request is repeated, which doubles from 25 ms to 800 ms.
 inline Duration GetRetryDelay(int attempt_count) { return 25ms * (1 << std::clamp(attempt_count - 2, 0, 5)); }
 
+// In the inventory of a port, this stands for the history clock if the fetch must be repeated.
+inline constexpr uint32_t kMoreEntriesMayFollow = 1;
+
 struct TransferSource {
   Endpoint peer;
   uint64_t stream = 0;  // A mirror, or
   PortId port{};        // a port's entries.
   conntrack::Slot slot_limit = 0;
-  // The date of a mirror: its owner's history clock and WritePosition::push_count.
+  // The date of a mirror: its owner's history clock and WritePosition::push_clock.
   uint32_t history_clock = 0;
-  uint64_t push_count = 0;
+  uint64_t push_clock = 0;
 };
 
 class Transfer {

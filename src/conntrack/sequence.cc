@@ -1,0 +1,109 @@
+#include "conntrack/sequence.h"
+
+namespace epochwall::conntrack {
+namespace {
+
+// In blocks. A direction that has been silent since the copy was made is within kNearDistance.
+constexpr int kNearDistance = 4;
+constexpr int kMaxRetransmitDistance = 256;  // 16 MiB.
+constexpr int kMaxLagDistance = 2048;        // 128 MiB: 100 ms at 10 Gbit/s.
+
+// Both arrays are indexed by Sender.
+struct Position {
+  static Position Unpack(uint64_t bits) {
+    return {{static_cast<uint16_t>(bits), static_cast<uint16_t>(bits >> 16)},
+            {(bits >> 32 & 1) != 0, (bits >> 33 & 1) != 0},
+            (bits >> 34 & 1) != 0};
+  }
+  uint64_t Pack() const {
+    return blocks[0] | uint64_t{blocks[1]} << 16 | uint64_t{has_moved[0]} << 32 | uint64_t{has_moved[1]} << 33 |
+           uint64_t{has_both} << 34;
+  }
+
+  std::array<uint16_t, 2> blocks{};
+  std::array<bool, 2> has_moved{};
+  bool has_both = false;  // A SYN shows only the initiator's number.
+};
+
+// How far one direction of a segment is from the position.
+struct Distance {
+  Distance(uint16_t from, uint16_t to) : block_count(static_cast<int16_t>(to - from)) {}
+
+  bool IsNear() const { return std::abs(block_count) <= kNearDistance; }
+  bool IsWithinLag() const { return block_count >= -kMaxRetransmitDistance && block_count <= kMaxLagDistance; }
+
+  int block_count;
+};
+
+uint16_t GetBlock(uint32_t sequence) { return sequence >> kSequenceBlockBits; }
+
+bool HasAcknowledgement(const packet::IpPacket& segment) { return (segment.tcp_flags & packet::kTcpAck) != 0; }
+
+bool IsAtPosition(const Entry& entry, Sender sender, const packet::IpPacket& segment) {
+  const Position position = Position::Unpack(entry.origin);
+  const auto own = static_cast<size_t>(sender);
+  const size_t other = 1 - own;
+  const Distance sent(position.blocks[own], GetBlock(segment.tcp_sequence));
+  const Distance acknowledged(position.blocks[other], GetBlock(segment.tcp_acknowledgement));
+  if (!position.has_both || (!entry.HasAny(Entry::kEstablished) && (segment.tcp_flags & packet::kTcpSyn) != 0)) {
+    const bool is_from_initiator = entry.HasAny(Entry::kInitiator) == (sender == Sender::kLocal);
+    return is_from_initiator ? sent.IsNear() : HasAcknowledgement(segment) && acknowledged.IsNear();
+  }
+  if (!HasAcknowledgement(segment)) return sent.IsNear() || (position.has_moved[own] && sent.IsWithinLag());
+  if (sent.IsNear()) return acknowledged.IsWithinLag() || position.has_moved[other];
+  if (acknowledged.IsNear()) return sent.IsWithinLag() || position.has_moved[own];
+  return position.has_moved[0] && position.has_moved[1] && sent.IsWithinLag() && acknowledged.IsWithinLag();
+}
+
+}  // namespace
+
+uint64_t MakePosition(Sender sender, const packet::IpPacket& segment) {
+  const uint64_t position =
+      Position{{GetBlock(segment.tcp_sequence), GetBlock(segment.tcp_acknowledgement)}, {}, HasAcknowledgement(segment)}
+          .Pack();
+  return sender == Sender::kLocal ? position : ReversePosition(position);
+}
+
+uint64_t ReversePosition(uint64_t position) {
+  const auto [blocks, has_moved, has_both] = Position::Unpack(position);
+  return Position{{blocks[1], blocks[0]}, {has_moved[1], has_moved[0]}, has_both}.Pack();
+}
+
+bool MatchesPosition(const Entry& entry, Sender sender, const packet::IpPacket& segment) {
+  return entry.HasAll(Entry::kHasPosition) && HasSequenceNumbers(segment) && IsAtPosition(entry, sender, segment);
+}
+
+void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segment) {
+  if (!MatchesPosition(entry, sender, segment)) return;
+  const auto own = static_cast<size_t>(sender);
+  const Position current = Position::Unpack(MakePosition(sender, segment));
+  Position position = Position::Unpack(entry.origin);
+  // A SYN that is repeated after the responder has restarted gets another initial number.
+  if (!position.has_both || (segment.IsSynAck() && !entry.HasAny(Entry::kEstablished))) {
+    if (current.has_both) position = current;
+  } else if (position.blocks[own] != current.blocks[own]) {
+    position.blocks[own] = current.blocks[own];
+    position.has_moved[own] = true;
+  }
+  entry.origin = position.Pack();
+}
+
+bool IsSamePosition(uint64_t left, uint64_t right, bool is_local_initiator, bool are_established) {
+  const auto is_near = [&](bool is_local) {
+    const auto index = static_cast<size_t>(is_local ? Sender::kLocal : Sender::kRemote);
+    return Distance(Position::Unpack(left).blocks[index], Position::Unpack(right).blocks[index]).IsNear();
+  };
+  return is_near(is_local_initiator) && (!are_established || is_near(!is_local_initiator));
+}
+
+uint64_t MergePositions(uint64_t left, uint64_t right) {
+  Position merged = Position::Unpack(left);
+  const Position other = Position::Unpack(right);
+  for (size_t index = 0; index < merged.blocks.size(); ++index) {
+    if (Distance(merged.blocks[index], other.blocks[index]).block_count > 0) merged.blocks[index] = other.blocks[index];
+    merged.has_moved[index] |= other.has_moved[index];
+  }
+  return merged.Pack();
+}
+
+}  // namespace epochwall::conntrack

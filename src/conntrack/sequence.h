@@ -1,0 +1,44 @@
+// Tells a TCP connection from the others that have used its tuple, by its position in both sequence spaces.
+//
+// An old copy of an entry looks exactly like a current one, and only the segments show which connection is on the
+// tuple now. An entry therefore keeps each direction's position in blocks of 64 KiB, and its backups follow it. A
+// segment matches if one direction is at its position and the other is no further than a backup can lag. A segment of
+// another connection does so by chance once in 100,000 times, or once in 700 if data has flowed both ways.
+// See journal/orientation.md.
+#pragma once
+
+#include "conntrack/entry.h"
+#include "packet/ip_packet.h"
+
+namespace epochwall::conntrack {
+
+enum class Sender : uint8_t { kLocal, kRemote };
+
+inline constexpr int kSequenceBlockBits = 16;
+
+inline bool HasSequenceNumbers(const packet::IpPacket& packet) {
+  return !packet.is_icmp_error && packet.fragment != packet::FragmentKind::kLater;
+}
+
+inline bool IsInCurrentBlock(const Entry& entry, Sender sender, const packet::IpPacket& segment) {
+  return static_cast<uint16_t>(entry.origin >> 16 * static_cast<int>(sender)) ==
+         segment.tcp_sequence >> kSequenceBlockBits;
+}
+
+// Entry::origin for a connection that `segment` belongs to.
+uint64_t MakePosition(Sender sender, const packet::IpPacket& segment);
+// The same position as the connection's other end records it.
+uint64_t ReversePosition(uint64_t position);
+
+// False for an entry without a position, and for a packet without sequence numbers.
+bool MatchesPosition(const Entry& entry, Sender sender, const packet::IpPacket& segment);
+// Ignores a segment that does not match.
+void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segment);
+
+// Whether two copies describe one connection at about the same time. Unless both are established, only the initiator's
+// direction counts.
+bool IsSamePosition(uint64_t left, uint64_t right, bool is_local_initiator, bool are_established);
+// The later of two such positions, in each direction.
+uint64_t MergePositions(uint64_t left, uint64_t right);
+
+}  // namespace epochwall::conntrack

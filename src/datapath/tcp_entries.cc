@@ -1,0 +1,185 @@
+#include "datapath/tcp_entries.h"
+
+#include <algorithm>
+
+namespace epochwall::datapath {
+namespace {
+
+using conntrack::Sender;
+using conntrack::SlotList;
+using packet::IpPacket;
+
+bool IsProven(const Entry& entry) { return !entry.HasAny(Entry::kUnproven) && !entry.IsAlternate(); }
+
+// A stack sends a RST or repeats a FIN for connections that are over, but these only for the current one.
+bool IsDataOrAck(const IpPacket& segment) {
+  constexpr unsigned kMask = packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst | packet::kTcpAck;
+  return conntrack::HasSequenceNumbers(segment) && (segment.tcp_flags & kMask) == packet::kTcpAck;
+}
+
+bool EndsHandshake(const Entry& entry, const IpPacket& segment) {
+  return segment.IsSynAck() && !entry.HasAny(Entry::kEstablished);
+}
+
+}  // namespace
+
+SlotList TcpEntries::ListCurrent(LocalPort& port, const HashedKey& key, const Claim* claim) {
+  SlotList slots;
+  for (const Slot slot : tracker_.table().FindAll(key)) {
+    if (claim != nullptr && !IsSameConnection(GetEntry(slot), *claim)) continue;
+    if (tracker_.Revalidate(port, slot) != kNoSlot) slots.push_back(slot);
+  }
+  return slots;
+}
+
+Selection TcpEntries::Select(const SlotList& slots, Sender sender, const IpPacket& segment) const {
+  Selection selection;
+  Slot fallback = kNoSlot;
+  for (const Slot slot : slots) {
+    const Entry& entry = GetEntry(slot);
+    // A SYN-ACK shows its orientation. Passing it against that would hide a new connection in the old entry.
+    if (segment.IsSynAck() && entry.HasAny(Entry::kInitiator) != (sender == Sender::kRemote)) continue;
+    if (conntrack::MatchesPosition(entry, sender, segment)) {
+      if (selection.slot == kNoSlot || EndsHandshake(entry, segment)) selection.slot = slot;
+    } else if (!entry.HasAll(Entry::kHasPosition) ||
+               (IsProven(entry) && (entry.HasAny(Entry::kEstablished) || !conntrack::HasSequenceNumbers(segment)))) {
+      if (fallback == kNoSlot) fallback = slot;
+    }
+  }
+  return selection.slot != kNoSlot ? selection : Selection{fallback, true};
+}
+
+Selection TcpEntries::SelectForLocal(LocalPort& port, const HashedKey& key, const IpPacket& segment, bool is_late) {
+  const auto [slot, is_stray] = Select(ListCurrent(port, key), Sender::kLocal, segment);
+  if (slot == kNoSlot || (is_stray && (is_late || !IsDataOrAck(segment)))) return {slot, true};
+  Entry& entry = GetEntry(slot);
+  if (is_stray) {
+    entry.origin = conntrack::MakePosition(Sender::kLocal, segment);
+    entry.flags |= Entry::kHasPosition;
+    tracker_.table().MarkChanged(slot);
+  }
+  // A newer connection may have begun while the segment waited.
+  if (is_late) return {slot};
+  if (EndsHandshake(entry, segment)) EraseOthers(port, key, slot);
+  if (!IsProven(entry)) Prove(port, key, slot);
+  return {slot};
+}
+
+Slot TcpEntries::SelectForUnverified(LocalPort& port, const HashedKey& key, const IpPacket& segment) {
+  return SelectForRemote(port, key, segment, nullptr);
+}
+
+Slot TcpEntries::SelectForClaim(LocalPort& port, const HashedKey& key, const IpPacket& segment, const Claim& claim) {
+  return SelectForRemote(port, key, segment, &claim);
+}
+
+// A segment from the tunnel may be a late duplicate, so it does not show which connection is current.
+Slot TcpEntries::SelectForRemote(LocalPort& port, const HashedKey& key, const IpPacket& segment, const Claim* claim) {
+  const Slot slot = Select(ListCurrent(port, key, claim), Sender::kRemote, segment).slot;
+  // Unless it answers a SYN of the local VM.
+  if (slot == kNoSlot || !EndsHandshake(GetEntry(slot), segment)) return slot;
+  if (GetEntry(slot).HasAny(Entry::kUnproven)) {
+    if (GetEntry(slot).HasAny(Entry::kOpening)) MakePrimary(key, slot);
+  } else {
+    EraseOthers(port, key, slot);
+  }
+  return slot;
+}
+
+void TcpEntries::Prove(LocalPort& port, const HashedKey& key, Slot slot) {
+  Entry& entry = GetEntry(slot);
+  for (const Slot other : tracker_.table().FindAll(key)) {
+    if (other == slot) continue;
+    const Entry& rival = GetEntry(other);
+    // A proven entry passes whatever another one of its orientation would.
+    if (entry.HasAny(Entry::kEstablished) && rival.HasAny(Entry::kEstablished) &&
+        IsSameConnection(rival, {entry.remote_port, entry.flags})) {
+      tracker_.Erase(port, other);
+    }
+  }
+  MakePrimary(key, slot);
+  entry.flags &= ~Entry::kUnproven;
+}
+
+void TcpEntries::MakePrimary(const HashedKey& key, Slot slot) {
+  conntrack::Table& table = tracker_.table();
+  const Slot primary = table.Find(key);
+  if (primary == slot) return;
+  if (primary != kNoSlot) {
+    GetEntry(primary).flags |= Entry::kUnproven;
+    table.SetAlternate(primary, true);
+  }
+  table.SetAlternate(slot, false);
+}
+
+void TcpEntries::EraseOthers(LocalPort& port, const HashedKey& key, Slot slot) {
+  Entry& entry = GetEntry(slot);
+  for (const Slot other : tracker_.table().FindAll(key)) {
+    if (other == slot) continue;
+    if (GetEntry(other).HasAny(Entry::kInitiator) != entry.HasAny(Entry::kInitiator)) {
+      ++context_.counters.orientation_changes;
+    }
+    tracker_.Erase(port, other);
+  }
+  MakePrimary(key, slot);
+}
+
+Slot TcpEntries::FindHandshake(LocalPort& port, const HashedKey& key, const Claim& claim) {
+  for (const Slot slot : ListCurrent(port, key, &claim)) {
+    const Entry& entry = GetEntry(slot);
+    if (!entry.HasAny(Entry::kEstablished) && !conntrack::IsClosed(entry) && entry.HasAll(Entry::kHasPosition) &&
+        conntrack::IsSamePosition(entry.origin, claim.origin, claim.Has(Entry::kInitiator), false)) {
+      return slot;
+    }
+  }
+  return kNoSlot;
+}
+
+Slot TcpEntries::FindCopy(const HashedKey& key, const Claim& claim) const {
+  const conntrack::Table& table = tracker_.table();
+  for (const Slot slot : table.FindAll(key)) {
+    const Entry& entry = GetEntry(slot);
+    if (!IsSameConnection(entry, claim)) continue;
+    const bool is_established = entry.HasAny(Entry::kEstablished) && claim.Has(Entry::kEstablished);
+    if (!entry.HasAll(Entry::kHasPosition) || (claim.flags & Entry::kHasPosition) != Entry::kHasPosition) return slot;
+    if (is_established && IsProven(entry) && !table.IsUnchecked(slot)) return slot;
+    if (conntrack::IsSamePosition(entry.origin, claim.origin, entry.HasAny(Entry::kInitiator), is_established)) {
+      return slot;
+    }
+  }
+  return kNoSlot;
+}
+
+void TcpEntries::MergeCopy(Slot slot, const Claim& claim) {
+  conntrack::Table& table = tracker_.table();
+  Entry& entry = GetEntry(slot);
+  const bool is_established = entry.HasAny(Entry::kEstablished);
+  if (!claim.Has(Entry::kEstablished) || (is_established && IsProven(entry) && !table.IsUnchecked(slot))) return;
+  const Entry before = entry;
+  if ((claim.flags & Entry::kHasPosition) == Entry::kHasPosition) {
+    const bool has_position = is_established && entry.HasAll(Entry::kHasPosition);
+    entry.origin = has_position ? conntrack::MergePositions(entry.origin, claim.origin) : claim.origin;
+    entry.flags |= Entry::kHasPosition;
+  }
+  // An entry that outlives its connection costs memory, but one that expires too early ends it.
+  if (!is_established || (conntrack::IsClosed(entry) && !conntrack::IsClosed({.flags = claim.flags}))) {
+    entry.flags = (entry.flags & ~Entry::kTcpState) | (claim.flags & Entry::kTcpState) | Entry::kUnproven;
+  }
+  if (entry.flags != before.flags || entry.origin != before.origin) table.MarkChanged(slot);
+}
+
+Location TcpEntries::Locate(const HashedKey& key) const {
+  const conntrack::Table& table = tracker_.table();
+  const SlotList slots = table.FindAll(key);
+  const bool has_primary = !slots.empty() && !GetEntry(slots.front()).IsAlternate();
+  if (has_primary && conntrack::IsClosed(GetEntry(slots.front()))) return {key, slots.front()};
+  Location location{key};
+  if (has_primary) location.key.key.kind |= conntrack::Key::kAlternate;
+  if (slots.size() < kMaxEntriesPerTuple) return location;
+  location.slot = std::ranges::min(std::span(slots).subspan(1), {}, [&](Slot slot) {
+    return std::pair(conntrack::IsLongLived(GetEntry(slot)), table.GetProvenance(slot).admission_epoch);
+  });
+  return location;
+}
+
+}  // namespace epochwall::datapath

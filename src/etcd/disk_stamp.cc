@@ -5,6 +5,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <charconv>
+
 #include "absl/strings/numbers.h"
 #include "common/files.h"
 
@@ -13,24 +16,33 @@ namespace {
 
 constexpr std::string_view kFileName = "disk-stamp";
 
-// All of the stamp but its counter.
-std::string FormatStampPrefix(const std::filesystem::path& path) {
+// What no copy of the file shares.
+std::string FormatFileIdentity(const std::filesystem::path& path) {
   struct statx status{};
   if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
     ThrowSystemError("statx " + path.string());
   }
   if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
-  return fmt::format("format_version=1 inode={} created={}.{:09} counter=", status.stx_ino, status.stx_btime.tv_sec,
-                     status.stx_btime.tv_nsec);
+  return fmt::format(" inode={} created={}.{:09} ", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
+// Returns the number that follows `label`, or 0.
+uint64_t ParseField(std::string_view contents, std::string_view label) {
+  uint64_t value = 0;
+  if (const size_t offset = contents.find(label); offset != std::string_view::npos) {
+    std::from_chars(contents.data() + offset + label.size(), contents.data() + contents.size(), value);
+  }
+  return value;
 }
 
 }  // namespace
 
-void WriteDiskStamp(const std::filesystem::path& state_directory, uint64_t counter) {
+void WriteDiskStamp(const std::filesystem::path& state_directory, uint64_t counter, uint64_t member_id) {
   const std::filesystem::path temporary_path = state_directory / "disk-stamp.new";
   std::filesystem::remove(temporary_path);
   const FileDescriptor file = OpenFile(temporary_path, O_WRONLY | O_CREAT | O_EXCL);
-  WriteAll(file, fmt::format("{}{}\n", FormatStampPrefix(temporary_path), counter));
+  WriteAll(file, fmt::format("format_version=2{}member={} counter={}\n", FormatFileIdentity(temporary_path), member_id,
+                             counter));
   if (fsync(file.get()) != 0) ThrowSystemError("fsync " + temporary_path.string());
   std::filesystem::rename(temporary_path, state_directory / kFileName);
   if (fsync(OpenFile(state_directory, O_RDONLY | O_DIRECTORY).get()) != 0) {
@@ -42,9 +54,11 @@ DiskStamp ReadDiskStamp(const std::filesystem::path& state_directory) {
   const std::filesystem::path path = state_directory / kFileName;
   if (!std::filesystem::exists(path)) return {};
   const std::string contents = ReadFile(path);
-  uint64_t counter = 0;
-  if (!absl::SimpleAtoi(contents.substr(contents.rfind('=') + 1), &counter)) return {};
-  return {counter, contents.starts_with(FormatStampPrefix(path))};
+  const uint64_t version = ParseField(contents, "format_version=");
+  if (version != 1 && version != 2) return {};
+  // Version 1 has no member ID, and its counter starts at 0.
+  return {std::max<uint64_t>(ParseField(contents, " counter="), 1), ParseField(contents, " member="),
+          contents.find(FormatFileIdentity(path)) != std::string::npos};
 }
 
 void InvalidateDiskStamp(const std::filesystem::path& state_directory) {

@@ -15,13 +15,14 @@ namespace epochwall::etcd {
 
 struct DiskStamp {
   uint64_t counter = 0;      // 0 if the file is missing or damaged.
+  uint64_t member_id = 0;    // 0 if unknown.
   bool is_original = false;  // False for a copy.
 
   bool operator==(const DiskStamp&) const = default;
 };
 
 // Durable on return.
-void WriteDiskStamp(const std::filesystem::path& state_directory, uint64_t counter);
+void WriteDiskStamp(const std::filesystem::path& state_directory, uint64_t counter, uint64_t member_id);
 DiskStamp ReadDiskStamp(const std::filesystem::path& state_directory);
 // Replaces an original stamp with a copy of it.
 void InvalidateDiskStamp(const std::filesystem::path& state_directory);

@@ -7,7 +7,7 @@ namespace epochwall::etcd {
 inline constexpr char kForceNewClusterVariable[] = "ETCD_FORCE_NEW_CLUSTER";
 
 bool IsNewClusterForced();
-// Call it just before exec.
+// Removes that variable too. Call it before the first thread starts.
 void PrepareEnvironment();
 
 }  // namespace epochwall::etcd

@@ -11,6 +11,7 @@
 #include "common/logging.h"
 #include "etcd/environment.h"
 #include "etcd/maintenance.h"
+#include "etcd/process.h"
 #include "etcd/startup.h"
 
 namespace epochwall::etcd {
@@ -49,17 +50,9 @@ FileDescriptor ForkMaintenance(const Member& member) {
   ReserveDescriptors(kEtcdDescriptorCount);  // The table survives exec.
 
   const FileDescriptor exec_notifier = ForkMaintenance(member);
-  std::vector<std::string> arguments = member.BuildCommandLine(PrepareStartup(member));
-  std::vector<char*> argument_pointers;
-  argument_pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) argument_pointers.push_back(argument.data());
-  argument_pointers.push_back(nullptr);
+  const bool is_new_cluster_forced = IsNewClusterForced();
   PrepareEnvironment();
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
-  const auto bundled_program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("etcd");
-  execv(bundled_program.c_str(), argument_pointers.data());
-  execvp(argument_pointers[0], argument_pointers.data());
-  ThrowSystemError("exec etcd (Debian package etcd-server)");
+  ExecuteEtcd(member.BuildCommandLine(PrepareStartup(member, is_new_cluster_forced)));
 }
 
 }  // namespace

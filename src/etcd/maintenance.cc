@@ -33,7 +33,7 @@ class Maintenance {
       return kStartupInterval;
     }
     std::filesystem::remove(config_.etcd().bootstrap_marker_file());
-    AdvanceDiskStamp(status->header().revision());
+    AdvanceDiskStamp(status->header());
     if (status->is_learner()) {
       RequestPromotion(status->header().member_id());
       return kStartupInterval;
@@ -62,11 +62,12 @@ class Maintenance {
   }
 
   // The disk is written first, so the published counter exceeds the disk's only if the disk went back in time.
-  void AdvanceDiskStamp(uint64_t revision) {
+  void AdvanceDiskStamp(const rpc::ResponseHeader& header) {
     const auto published = FetchPublishedCounter(client_, member_.index(), config_.name(), kCallTimeout);
     if (!published) return;
+    const uint64_t revision = header.revision();
     const uint64_t counter = std::max({*published, ReadDiskStamp(config_.state_dir()).counter, revision}) + 1;
-    WriteDiskStamp(config_.state_dir(), counter);
+    WriteDiskStamp(config_.state_dir(), counter, header.member_id());
 
     rpc::PutRequest put;
     put.set_key(GetDiskStampKey(config_.name()));

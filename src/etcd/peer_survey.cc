@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/json.hpp>
 #include <map>
-#include <set>
 
 #include "common/http_client.h"
 
@@ -12,7 +11,14 @@ namespace {
 
 namespace json = boost::json;
 using Phase = MemberState::Phase;
-using Membership = std::map<int, bool>;  // Whether the member of each index votes.
+
+struct ListedMember {
+  uint64_t id = 0;
+  bool is_voter = false;
+
+  bool operator==(const ListedMember&) const = default;
+};
+using Membership = std::map<int, ListedMember>;  // By index in the configuration.
 
 constexpr Duration kSurveyTimeout = 500ms;
 constexpr int kNotRunningStatus = 503;
@@ -40,7 +46,7 @@ Membership ParseMembership(const Member& member, const json::value& body) {
   for (const json::value& listed : body.as_array()) {
     const json::value* is_learner = listed.as_object().if_contains("isLearner");
     if (const std::optional<int> index = member.FindIndex(listed.at("peerURLs").at(0).as_string())) {
-      membership[*index] = is_learner == nullptr || !is_learner->as_bool();
+      membership[*index] = {listed.at("id").to_number<uint64_t>(), is_learner == nullptr || !is_learner->as_bool()};
     }
   }
   return membership;
@@ -50,8 +56,35 @@ Membership ParseMembership(const Member& member, const json::value& body) {
 MemberState ParseMemberState(const json::value& body) {
   const json::value* version = body.is_object() ? body.get_object().if_contains("format_version") : nullptr;
   if (version == nullptr || *version != kSurveyFormatVersion) return {};
-  return {body.at("has_own_disk").as_bool() ? Phase::kStarting : Phase::kWaiting,
-          body.at("stamp_counter").to_number<uint64_t>()};
+  return {.phase = body.at("has_own_disk").as_bool() ? Phase::kStarting : Phase::kWaiting,
+          .stamp_counter = body.at("stamp_counter").to_number<uint64_t>(),
+          .member_id = body.at("member_id").to_number<uint64_t>()};
+}
+
+// `views` has each running member's. A learner that has not caught up does not know yet that it is one.
+std::optional<Membership> FindAgreedMembership(const std::map<int, Membership>& views) {
+  std::optional<Membership> agreed;
+  for (const auto& view : views) {
+    const bool is_learner = std::ranges::any_of(views, [&](const auto& other) {
+      return other.second.contains(view.first) && !other.second.at(view.first).is_voter;
+    });
+    if (is_learner) continue;
+    if (agreed && *agreed != view.second) return std::nullopt;
+    agreed = view.second;
+  }
+  return agreed;
+}
+
+void ApplyMembership(const Membership& membership, PeerSurvey& survey) {
+  for (MemberState& state : survey.members) state.is_voter = false;
+  survey.listed_indexes.emplace();
+  for (const auto& [index, listed] : membership) {
+    MemberState& state = survey.members[index];
+    state.is_voter = listed.is_voter;
+    // The copy is obsolete: its member has been replaced, and etcd would exit on it.
+    if (state.member_id != 0 && state.member_id != listed.id) state.stamp_counter = 0;
+    survey.listed_indexes->push_back(index);
+  }
 }
 
 }  // namespace
@@ -71,13 +104,14 @@ bool PeerSurvey::IsMajorityPresent() const {
 HttpResponse MakeSurveyResponse(const MemberState& state) {
   const json::object body{{"format_version", kSurveyFormatVersion},
                           {"has_own_disk", state.phase == Phase::kStarting},
-                          {"stamp_counter", state.stamp_counter}};
+                          {"stamp_counter", state.stamp_counter},
+                          {"member_id", state.member_id}};
   return {kNotRunningStatus, {}, json::serialize(body)};
 }
 
 PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, const MemberState& own_state) {
   PeerSurvey survey;
-  std::set<Membership> memberships;
+  std::map<int, Membership> views;
   for (const HttpResponse& response : FetchResponses(loop, tls, member)) {
     boost::system::error_code error;
     const json::value body = json::parse(response.body, error);
@@ -85,17 +119,10 @@ PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, c
     if (response.status == kNotRunningStatus) state = ParseMemberState(body);
     if (response.status != 200 || !body.is_array()) continue;
     state.phase = Phase::kRunning;
-    memberships.insert(ParseMembership(member, body));
+    views[static_cast<int>(survey.members.size()) - 1] = ParseMembership(member, body);
   }
   survey.members[member.index()] = own_state;
-  if (memberships.size() != 1) return survey;
-
-  for (MemberState& state : survey.members) state.is_voter = false;
-  survey.listed_indexes.emplace();
-  for (const auto& [index, is_voter] : *memberships.begin()) {
-    survey.members[index].is_voter = is_voter;
-    survey.listed_indexes->push_back(index);
-  }
+  if (const std::optional<Membership> membership = FindAgreedMembership(views)) ApplyMembership(*membership, survey);
   return survey;
 }
 

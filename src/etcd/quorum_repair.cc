@@ -24,9 +24,9 @@ RepairAction SelectRepairAction(const std::vector<MemberState>& members, int own
   }
   if (running_count == 0 && !has_copy) return RepairAction::kWaitForRestore;
   if (!self.is_voter || running_count + preferred_count > voter_count / 2) return RepairAction::kWaitForQuorum;
-  if (self.stamp_counter != 0) return RepairAction::kStartFromCopy;
-  // An empty member learns its ID from a running one.
-  return running_count == 0 ? RepairAction::kWaitForPeers : RepairAction::kStartEmpty;
+  // The newest copy starts first. Its membership then gives the others their IDs, and shows which copies are obsolete.
+  if (running_count == 0 && preferred_count > 0) return RepairAction::kWaitForPeers;
+  return self.stamp_counter != 0 ? RepairAction::kStartFromCopy : RepairAction::kStartEmpty;
 }
 
 }  // namespace epochwall::etcd

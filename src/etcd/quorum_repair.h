@@ -20,8 +20,9 @@ struct MemberState {
   };
 
   Phase phase = Phase::kUnreachable;
-  uint64_t stamp_counter = 0;  // While kWaiting. 0 for an empty disk.
+  uint64_t stamp_counter = 0;  // While kWaiting. 0 for an empty or an obsolete disk.
   bool is_voter = true;
+  uint64_t member_id = 0;  // While kWaiting: the ID in the disk's stamp, or 0.
 };
 
 enum class RepairAction {

@@ -42,7 +42,8 @@ TEST(QuorumRepairTest, CopiesNeverFormAQuorumWithoutTheRunningMember) {
 
 TEST(QuorumRepairTest, TheNewestCopiesStart) {
   EXPECT_THAT(ListActions({MakeCopy(5), MakeCopy(5), MakeCopy(9)}),
-              ElementsAre(kStartFromCopy, kWaitForQuorum, kStartFromCopy));
+              ElementsAre(kWaitForPeers, kWaitForQuorum, kStartFromCopy));
+  EXPECT_THAT(ListActions({MakeCopy(5), MakeCopy(5), kRunning}), ElementsAre(kStartFromCopy, kWaitForQuorum));
   EXPECT_THAT(ListActions({kEmpty, kEmpty, MakeCopy(9)}), ElementsAre(kWaitForPeers, kWaitForQuorum, kStartFromCopy));
 }
 

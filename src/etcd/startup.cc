@@ -1,6 +1,7 @@
 #include "etcd/startup.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "common/http_server.h"
 #include "common/logging.h"
@@ -8,6 +9,7 @@
 #include "etcd/disk_stamp.h"
 #include "etcd/environment.h"
 #include "etcd/peer_survey.h"
+#include "etcd/process.h"
 #include "etcd/witnesses.h"
 
 namespace epochwall::etcd {
@@ -17,6 +19,9 @@ using Phase = MemberState::Phase;
 
 constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kChangeTimeout = 2s;
+constexpr Duration kCatchUpPollInterval = 20ms;
+constexpr Duration kQuorumLossTimeout = 2s;
+constexpr Duration kBindTimeout = 1s;
 constexpr Duration kRetryInterval = 100ms;
 // Lets a member that has just started replay its membership, and a leader without a quorum step down: while it leads,
 // it sends a commit index beyond the end of a shortened log, at which etcd panics.
@@ -31,18 +36,24 @@ class Startup {
         client_(loop_, config_.etcd().members(), config_.tls(), member.local_address()),
         stamp_(member.HasData() ? ReadDiskStamp(config_.state_dir()) : DiskStamp{}) {}
 
-  InitialCluster Prepare() {
-    if (member_.HasData() && IsNewClusterForced()) {
+  InitialCluster Prepare(bool is_new_cluster_forced) {
+    if (member_.HasData() && is_new_cluster_forced) {
       spdlog::warn("{} is set: this member becomes a cluster of one", kForceNewClusterVariable);
       return {InitialCluster::Mode::kForceNew, member_.ListAllIndexes()};
     }
     if (!member_.HasData() && std::filesystem::exists(config_.etcd().bootstrap_marker_file()) &&
         FetchHighestPublishedCounter(member_.ListOtherIndexes()) == 0) {
       spdlog::info("forming a new etcd cluster");
-      WriteDiskStamp(config_.state_dir(), 1);
+      WriteDiskStamp(config_.state_dir(), 1, /*member_id=*/0);
       return {InitialCluster::Mode::kNew, member_.ListAllIndexes()};
     }
-    return {InitialCluster::Mode::kExisting, WaitForStart()};
+    while (true) {
+      InitialCluster cluster{InitialCluster::Mode::kExisting, WaitForStart()};
+      if (member_.HasData() || CatchUp(cluster)) return cluster;
+      spdlog::warn("etcd did not catch up: starting again from an empty state_dir");
+      DiscardDisk();
+      std::this_thread::sleep_for(kRepairDelay);
+    }
   }
 
  private:
@@ -50,14 +61,13 @@ class Startup {
   using Decision = std::optional<std::vector<int>>;
 
   std::vector<int> WaitForStart() {
-    const HttpServer peer_server(
-        loop_, {.address = member_.GetPeerEndpoint(member_.index()), .tls = &tls_},
-        [this](const HttpRequest&, const HttpServer::Responder& respond) { respond(MakeSurveyResponse(GetState())); });
-    std::optional<HttpServer> monitoring_server;
+    repair_action_ = RepairAction::kWaitForPeers;
+    const auto peer_server = Serve({.address = member_.GetPeerEndpoint(member_.index()), .tls = &tls_},
+                                   [this] { return MakeSurveyResponse(GetState()); });
+    std::unique_ptr<HttpServer> monitoring_server;
     if (!config_.monitoring_address().empty()) {
-      monitoring_server.emplace(
-          loop_, HttpServer::Options{Endpoint::ParseField("monitoring_address", config_.monitoring_address())},
-          [this](const HttpRequest&, const HttpServer::Responder& respond) { respond({503, {}, problem_ + "\n"}); });
+      monitoring_server = Serve({Endpoint::ParseField("monitoring_address", config_.monitoring_address())},
+                                [this] { return HttpResponse{503, {}, problem_ + "\n"}; });
     }
     for (;; loop_.RunUntil([] { return false; }, kRetryInterval)) {
       const PeerSurvey survey = SurveyPeers(loop_, tls_, member_, GetState());
@@ -65,7 +75,40 @@ class Startup {
     }
   }
 
-  MemberState GetState() const { return {stamp_.is_original ? Phase::kStarting : Phase::kWaiting, stamp_.counter}; }
+  // The child of a killed predecessor may hold the port for a moment longer.
+  std::unique_ptr<HttpServer> Serve(const HttpServer::Options& options, const std::function<HttpResponse()>& answer) {
+    for (const Instant deadline = BootClock::now() + kBindTimeout;; std::this_thread::sleep_for(kRetryInterval)) {
+      try {
+        return std::make_unique<HttpServer>(
+            loop_, options, [answer](const HttpRequest&, const HttpServer::Responder& respond) { respond(answer()); });
+      } catch (const std::exception&) {
+        if (BootClock::now() >= deadline) throw;
+      }
+    }
+  }
+
+  // A joining etcd takes its ID from the first peer that answers, and exits if that peer's membership is out of date.
+  // Its own is, until it has replayed the log. So a learner must not stay half-way while others try to join.
+  bool CatchUp(const InitialCluster& cluster) {
+    const bool is_learner = repair_action_ != RepairAction::kStartEmpty;
+    const auto has_quorum = [this](int index) { return FetchCurrentMembers(index).has_value(); };
+    EtcdChild child(member_.BuildCommandLine(cluster));
+    for (Instant quorum_time = BootClock::now(); !child.HasExited();
+         std::this_thread::sleep_for(kCatchUpPollInterval)) {
+      client_.Reconnect();  // Skips gRPC's backoff.
+      if (client_.CallAndWait(member_.index(), kStatus, {}, kProbeTimeout)) return true;
+      if (!is_learner || BootClock::now() < quorum_time + kQuorumLossTimeout / 2) continue;
+      if (std::ranges::any_of(member_.ListOtherIndexes(), has_quorum)) quorum_time = BootClock::now();
+      if (BootClock::now() >= quorum_time + kQuorumLossTimeout) break;
+    }
+    return false;
+  }
+
+  MemberState GetState() const {
+    return {.phase = stamp_.is_original ? Phase::kStarting : Phase::kWaiting,
+            .stamp_counter = stamp_.counter,
+            .member_id = stamp_.member_id};
+  }
 
   // Alone, a member could not serve anyway, and nobody could tell it that its disk was rolled back.
   Decision CheckOwnDisk(const PeerSurvey& survey) {
@@ -97,7 +140,10 @@ class Startup {
 
   Decision RecoverDisk(const PeerSurvey& survey) {
     for (const int index : survey.ListRunningIndexes()) {
-      if (Decision decision = RejoinAsLearner(index)) return decision;
+      if (Decision decision = RejoinAsLearner(index)) {
+        repair_action_ = RepairAction::kWaitForQuorum;
+        return decision;
+      }
     }
     const bool is_membership_known = survey.listed_indexes || survey.ListRunningIndexes().empty();
     const RepairAction action =
@@ -121,6 +167,7 @@ class Startup {
             "\"Member recovery\" in docs/storage.md",
             gap));
       }
+      DiscardDisk();
     }
     spdlog::warn("a majority of the members have empty or copied disks: starting, to complete a quorum");
     return survey.listed_indexes.value_or(member_.ListAllIndexes());
@@ -148,9 +195,7 @@ class Startup {
       removal.set_id(*id);
       if (!client_.CallAndWait(other_index, kMemberRemove, removal, kChangeTimeout)) return std::nullopt;
     }
-    RemoveDiskStamp(config_.state_dir());
-    stamp_ = {};
-    member_.DiscardData();
+    DiscardDisk();
 
     rpc::MemberAddRequest addition;
     addition.add_peer_urls(member_.GetPeerUrl(member_.index()));
@@ -163,6 +208,12 @@ class Startup {
       if (const std::optional<int> index = member_.FindIndex(listed.peer_urls(0))) indexes.push_back(*index);
     }
     return indexes;
+  }
+
+  void DiscardDisk() {
+    RemoveDiskStamp(config_.state_dir());
+    stamp_ = {};
+    member_.DiscardData();
   }
 
   Decision ReportDiskProblem(const std::string& problem) {
@@ -188,6 +239,8 @@ class Startup {
 
 }  // namespace
 
-InitialCluster PrepareStartup(const Member& member) { return Startup(member).Prepare(); }
+InitialCluster PrepareStartup(const Member& member, bool is_new_cluster_forced) {
+  return Startup(member).Prepare(is_new_cluster_forced);
+}
 
 }  // namespace epochwall::etcd

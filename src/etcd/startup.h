@@ -5,7 +5,8 @@
 //   a copy, or outdated    rejoin as a learner          wait, or complete a quorum: see quorum_repair.h
 //   empty                  rejoin as a learner          the same; form a new cluster if the bootstrap marker exists
 //
-// While it waits, it gives the reason on its monitoring address.
+// A member without data catches up in a child process, so that it can start again if etcd exits or loses its leader
+// meanwhile. While it waits, it gives the reason on its monitoring address.
 #pragma once
 
 #include "etcd/member.h"
@@ -13,6 +14,6 @@
 namespace epochwall::etcd {
 
 // Blocks until etcd may start. May change the cluster's membership and delete the member's data.
-InitialCluster PrepareStartup(const Member& member);
+InitialCluster PrepareStartup(const Member& member, bool is_new_cluster_forced);
 
 }  // namespace epochwall::etcd

@@ -1,6 +1,7 @@
-"""A minority of the etcd members return with an empty or old disk."""
+"""etcd members that return with an empty or old disk, one at a time."""
 
 import shutil
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -22,6 +23,19 @@ def test_every_member_can_be_wiped_in_turn(start_cluster: Callable[..., Cluster]
             wait_for_promotion(cluster, name)
             edits.wait_for_progress()
         cluster.restart_nodes(*cluster.get_node_names("controller", "relay"))
+
+
+@pytest.mark.parametrize("delay", [0.05, 0.2])
+def test_a_second_disk_is_lost_while_the_first_member_rejoins(start_cluster: Callable[..., Cluster],
+                                                              delay: float) -> None:
+    cluster = start_cluster(1)
+    with EditStream(cluster) as edits:
+        cluster.restart_nodes("etcd-0", wipe=True)
+        wait_for_log(cluster, "etcd-0", "rejoining as learner")
+        time.sleep(delay)
+        cluster.restart_nodes("etcd-1", wipe=True)
+        edits.wait_for_progress()
+        cluster.wait_until_healthy(*MEMBERS)
 
 
 @pytest.mark.parametrize("is_empty", [False, True], ids=["old", "empty"])

@@ -104,6 +104,20 @@ def test_two_old_copies_do_not_outvote_the_current_disk(start_cluster: Callable[
     assert sum(REPAIR_MESSAGE in cluster.read_log(name) for name in MEMBERS) == 1
 
 
+def test_a_copy_of_a_replaced_member_counts_as_empty(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(1)
+    with EditStream(cluster) as edits:
+        copy_state(cluster, "etcd-0", tmp_path / "old")
+        cluster.restart_nodes("etcd-0", wipe=True)
+        wait_for_promotion(cluster, "etcd-0")
+        cluster.kill_nodes("etcd-0", "etcd-1")
+        replace_state(cluster, "etcd-0", tmp_path / "old")
+        cluster.wipe_nodes("etcd-1")
+        cluster.start_nodes("etcd-0", "etcd-1")
+        wait_for_promotion(cluster, "etcd-1")
+        edits.wait_for_progress()
+
+
 def roll_back_every_member(cluster: Cluster, copies: Path) -> None:
     cluster.kill_nodes(*MEMBERS)
     for name in MEMBERS:

@@ -37,6 +37,8 @@ def get_state_directory(cluster: Cluster, name: str) -> Path:
 
 def copy_state(cluster: Cluster, name: str, destination: Path) -> None:
     """Copy the files of a running member. Its maintenance process may replace one meanwhile."""
+    stamp_file = get_state_directory(cluster, name) / "disk-stamp"
+    wait_until(lambda: stamp_file.exists() and " member=0 " not in stamp_file.read_text(), f"{name} has a stamp")
     cluster.pause_nodes(name)
     shutil.copytree(get_state_directory(cluster, name), destination, ignore=shutil.ignore_patterns("*.new", "*.tmp"))
     cluster.resume_nodes(name)

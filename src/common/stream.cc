@@ -17,10 +17,18 @@ using boost::system::error_code;
 
 tcp::endpoint ToAsio(Endpoint endpoint) { return {asio::ip::address_v4(endpoint.address), endpoint.port}; }
 
+// TCP_RTO_MIN_US of Linux 6.15, which Debian 12's headers lack. An older kernel refuses it and keeps 200 ms.
+constexpr int kMinRetransmissionTimeoutOption = 45;
+// Messages are single segments, so only this timer recovers a lost one. The kernel also keeps its delayed
+// acknowledgements below it. See journal/relay-network.md.
+constexpr std::chrono::microseconds kMinRetransmissionTimeout = 12ms;
+
 // Also sets close-on-exec, which Asio leaves off.
 void ConfigureSocket(Stream::Socket& socket) {
   const int enabled = 1;
   setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
+  const int timeout = kMinRetransmissionTimeout.count();
+  setsockopt(socket.native_handle(), IPPROTO_TCP, kMinRetransmissionTimeoutOption, &timeout, sizeof timeout);
   fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
 }
 

@@ -285,13 +285,14 @@ void FanOutWideEdits(benchmark::State& state, const Scenario& scenario) {
     state.counters["storm_ms"] = ToMilliseconds(starting.GetLoadDuration().value_or(-1ms));
 }
 
-// The paths between the test machines.
-constexpr EmulatedNetwork::Options kNetwork{2400us, 0, 400e6};
-constexpr EmulatedNetwork::Options kLossyNetwork{2400us, 0.0005, 400e6};
+// Like the paths between the test machines, whose limit is packets: 30 us each is 400 Mbit/s at the full size.
+constexpr EmulatedNetwork::Options kNetwork{2400us, 0, 30us};
+constexpr EmulatedNetwork::Options kLossyNetwork{2400us, 0.0005, 30us};
 
 [[maybe_unused]] const bool kIsRegistered = [] {
   const std::map<std::string, Scenario> scenarios = {
       {"fleet", {}},
+      {"renewals", {.edit_rate = 10}},
       {"fleet_10000", {.edit_rate = 10000}},
       {"wide", {.size_bias = 1}},
       {"wide_10000", {.edit_rate = 10000, .size_bias = 1}},

@@ -33,7 +33,7 @@ class EmulatedNetwork {
   struct Options {
     Duration round_trip{};
     double loss_probability = 0;
-    double server_bits_per_second = 0;  // In each direction, for all clients together.
+    Duration packet_time{};  // The server's interface passes one packet at a time in each direction.
   };
 
   explicit EmulatedNetwork(const Options& options) : options_(options) {
@@ -65,8 +65,7 @@ class EmulatedNetwork {
       if (buffer[0] != 0x45 || std::bernoulli_distribution(options_.loss_probability)(random_)) continue;
       std::swap_ranges(&buffer[12], &buffer[16], &buffer[16]);
       Direction& direction = directions_[(buffer[20] << 8 | buffer[21]) == kServerPort ? 1 : 0];
-      direction.idle_at = std::max(direction.idle_at, BootClock::now()) +
-                          FromSeconds(static_cast<double>(8 * size) / options_.server_bits_per_second);
+      direction.idle_at = std::max(direction.idle_at, BootClock::now()) + options_.packet_time;
       direction.packets.emplace_back(direction.idle_at + options_.round_trip / 2,
                                      std::string(buffer.begin(), buffer.begin() + size));
     }

@@ -24,23 +24,88 @@ added again. Yet after a power loss all three members must start from their disk
    writing an old copy over it in place is caught too. It also holds a counter that is published in etcd after it is
    synced; a member whose counter is below the published one has gone back in time, which catches block-level rollbacks.
 
-A false alarm costs one rejoin, except when it hits a majority at once, as when a whole cluster directory is copied. So a
-waiting supervisor answers 503 on its peer port, and when every member is present and the trusted ones are a minority,
-the copies start. An empty disk never does.
+A false alarm costs one rejoin, except when it hits a majority at once, as when a whole cluster directory is copied. The
+next section covers that.
 
-What remains is a block-level rollback with no other member serving, or of less than a second. The layer above covers
-most of that: an acknowledged edit is also on a majority of the relays, and the controller copies missing records back.
+A member with its own files at first started at once if nobody answered. So a VM snapshot that booted before its network
+was up went unnoticed. It now waits until a majority is reachable, which costs nothing, since it could not serve alone.
+What remains is a block-level rollback when no reachable member is serving (etcd opens its client port only after it has
+had a quorum), or of less than a second. The layer above covers most of that: an acknowledged edit is also on a majority of
+the relays, and the controller copies missing records back.
+
+## A majority of the disks are empty or old
+
+### What cannot be automatic
+
+Three machines each run a member, a controller and a relay. C is cut off. A and B commit and acknowledge epoch N + 1, and
+then lose their disks and their memory. When the partition heals, C sees exactly what it would see had there been no edit.
+Continuing would silently drop an acknowledged edit and give N + 1 a second content, while switches enforce the first. It does
+not help that C was the leader, or the active controller: A and B can elect others without it. So this case is refused with
+its cause, and the operator's override ends in a restore, which raises the generation.
+
+The same argument applies to two *copies*: old ones look like directories that were moved while stopped. There the choice
+went the other way, since moving a directory is an ordinary operation and two stale copies with restarted relays are not.
+
+### What can
+
+If every relay still votes and all have one head, that head covers every epoch that was acknowledged or reached a switch: a
+restarted relay cannot vote again without an etcd write. A majority of the relays would cover the acknowledged epochs, but
+not one that a single relay passed on. Every controller must answer too, because a paused one may hold a record that it wrote
+to the lost disks and has not sent yet. The evidence is read from `/metrics`. That is not authenticated, but it can only lift
+a refusal after two members have said over mutual TLS that their disks are empty. Silence never counts as empty.
+
+The check and the controller's copy are about a second apart. Losing every relay in that second loses the edits, as it would
+have a second earlier, but without the refusal.
+
+| Option | Outcome |
+| --- | --- |
+| Restart the survivor with `--force-new-cluster` | Not built. A running survivor's process ID is etcd's, so something would have to restart it; `restartAsStandaloneNode` drops the log beyond the last stored commit index; and with five members the other survivor is thrown out. |
+| Start every copy (the first version) | Two old copies are a quorum by themselves, and can elect one of them while the current disk runs beside them. Found by reading; in one trial the current disk happened to win. |
+| **Start just enough members for a bare majority, newest disk first** | Chosen. That majority needs every running member's vote, so the longest log wins. A member with no log and `--initial-cluster-state=existing` takes over the ID that is listed for its URL, so an empty disk needs no membership change and the survivor no restart. |
+
+### What random double faults found
+
+Each round wiped two members, or gave them old copies, 0 to 0.6 s apart, under edits.
+
+1. **6 of 6 runs stalled within 5 rounds.** A copy from before its member's last rejoin has an ID that the cluster has removed,
+   and etcd exits on it. The stamp now holds the ID, and such a copy counts as empty.
+2. **Then 2 of 6 runs of 12 rounds.** A joining etcd reads `/members` from the first peer that answers. A learner that lost its
+   leader half-way through the log answers with a membership from the past, for ever, and the joiner exits. etcd offers no way
+   to choose the peer. A member without data now catches up in a child process, and starts again if that exits or if the quorum
+   is gone for 2 s.
+3. **Then 96 of 96 rounds passed,** with every acknowledged edit present under its epoch. Edits resumed a median of 2.6 s and at
+   most 7.1 s after the second member's start, on a loaded machine. With a log long enough to need a snapshot it took 2.1 s,
+   three times out of three.
 
 ## Details that the source or a trial decided
 
 - `--strict-reconfig-check` refuses to add a member for 5 s after any peer connects, so it is off. A member removes only
   itself, while it is down, and only after a write through the others has proved their quorum.
-- With a nearly empty database, a wiped member voted again 0.29 s after its supervisor started (34 ms to be removed and
+- With a nearly empty database, and before it caught up in a child process, a wiped member voted again 0.29 s after its supervisor started (34 ms to be removed and
   re-added, 195 ms to start, catch up and be promoted).
 - etcd cannot bind its outgoing peer sockets, so on one machine they all come from 127.0.0.1 and its check of the source
   address against the certificate must be skipped. The DNS names `etcd-peer.epochwall` and `etcd-client.epochwall` take its
   place. Without them any switch's certificate could have written the log.
+- For the same reason the loopback partition tests never cut a member off: Raft ran both ways over the connections that the
+  member had opened. Go makes its own system calls and skips proxies for loopback, so neither `LD_PRELOAD` nor `HTTPS_PROXY`
+  can bind them. The tests give each member a group ID and use source NAT on it. My first rules still let an edit through:
+  NAT restores a reply's destination before the input filter, and a stream's data are replies.
 - `quotaApplierV3.Txn` (etcdserver/apply.go) applies the transaction that crosses the quota and then reports "no space".
   So that error does not mean "no effect", and the store reads the head after a barrier to find out.
 - With the alarm raised, a request without puts still passes through Raft. A deletion of a missing key is therefore the
   barrier that keeps reads and root leases working on a full disk.
+
+## Reading the code against etcd 3.4.23
+
+| Source | Finding |
+| --- | --- |
+| `pkg/flags/flag.go`, `pkg/transport/transport.go` | **Fault.** Every flag is also read from an `ETCD_` variable, fatally if both are set, and peers are dialled through `HTTPS_PROXY`. The environment is now filtered. |
+| `etcdhttp/metrics.go` | **Fault.** One member's NOSPACE alarm fails every member's `/health`, so the rolling restart that raises the quota stopped at its first member. |
+| `v3rpc/maintenance.go` | **Fault.** `Status.errors` also lists "no leader", which was taken for an alarm and could start a defragmentation just before a snapshot arrives. The changelog of 3.4.38 lists corruption from that overlap. A barrier now precedes it, which narrows the overlap and does not exclude it. It has no test. |
+| `EtcdServer.Process` | A message for another member ID is not ignored before 3.4.32, which can end a fresh learner. The catch-up is now repeated. |
+| `isLearnerReady` | Promotion needs only 90% of the log. Waiting for the learner's client port (`<-s.ReadyNotify()`) is what makes it complete. |
+| `EtcdServer.Txn`, `processInternalRaftRequestOnce` | A read-only transaction bypasses Raft, and a timeout does not withdraw a proposal. The code agrees: its barrier is a deletion, every error means "unknown", and every repeated write is conditional. The exception was a restore's chunks, which two restores could overwrite for each other; they now have a random offset. |
+| `applyCompare`, `checkTxnRequest`, `checkIntervals` | A value comparison fails on a missing key (the code compares the version then); at most 128 operations (it sends fewer than 10); no put inside a deleted range. |
+| `--max-request-bytes` | 16 MiB, against at most 12.8: a batch, a record of 8 MiB, and a chunk that ends in a row of 4 MiB. |
+| `embed/serve.go` | With TLS, gRPC is served through Go's HTTP server, so the 5 s minimum between keepalive pings does not apply to the client's 1 s. |
+| Changelog, 3.4.24 to 3.4.45 | The other fixes concern leases, watches, authentication, linearizable reads and revision numbers, on none of which safety rests here. |

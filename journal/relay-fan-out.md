@@ -44,6 +44,9 @@ We had guessed that backing off would be enough. It lowers the offered load but 
 the server finishes some handshakes instead of starting all. A handshake gives up its slot after 20 ms, so clients that
 stall cannot hold up the rest.
 
+Each handshake first had a thread of its own. They now share the API server's mechanism, a pool that never waits for a
+client, so silent clients cost no thread; the order and the slots are unchanged.
+
 The backoff was also a bug. It counted refused connections, so after a short outage of the relays a switch spent a second
 on each unreachable one before it tried the one that worked; the simulator found lost leases. A switch now tries another
 relay every 400 ms regardless, and only avoids replacing an unanswered link that is less than 2 s old.

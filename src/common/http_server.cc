@@ -47,7 +47,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     list_ = &server_->waiting;
     position_ = list_->insert(list_->end(), shared_from_this());
     WaitForClient();
-    stream_.Accept([self = shared_from_this()](error_code error) {
+    stream_.Accept(/*requires_certificate=*/false, [self = shared_from_this()](error_code error) {
       if (error || self->server_ == nullptr) return self->Close();
       self->StartRequest();
     });

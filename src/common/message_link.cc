@@ -7,7 +7,6 @@
 #include <cstring>
 #include <deque>
 #include <list>
-#include <thread>
 
 #include "common/logging.h"
 #include "common/stream.h"
@@ -25,8 +24,7 @@ constexpr Duration kHandshakeTimeout = 10s;
 constexpr size_t kHandshakeSlotCount = 8;
 // A handshake that waits longer for its client no longer holds up the others.
 constexpr Duration kHandshakeSlotTimeout = 20ms;
-constexpr size_t kMaxHandshakeCount = 1024;
-constexpr size_t kMaxWaitingSocketCount = 8192;
+constexpr size_t kMaxUnverifiedSocketCount = 8192;
 
 bool IsClosedByPeer(Stream::Socket& socket) {
   pollfd request{socket.native_handle(), POLLRDHUP, 0};
@@ -36,7 +34,8 @@ bool IsClosedByPeer(Stream::Socket& socket) {
 }  // namespace
 
 struct MessageLink::State : std::enable_shared_from_this<State> {
-  State(Stream::Socket socket, TlsContext& tls) : stream(std::move(socket), &tls) {}
+  State(Stream::Socket socket, TlsContext& tls, HandshakePool* handshake_pool = nullptr)
+      : stream(std::move(socket), &tls, handshake_pool) {}
 
   void MarkOpen() {
     is_open = true;
@@ -155,19 +154,15 @@ void MessageLink::Send(std::string_view message) {
 size_t MessageLink::GetQueuedByteCount() const { return state_->queued.size() + state_->writing.size(); }
 const PeerIdentity& MessageLink::peer() const { return state_->peer; }
 
-// A handshake takes a hundred times as long as a message, and hundreds arrive together when a relay fails. So each runs
-// on a thread of its own, and only a few start at a time: they then finish in order, before their clients give up.
+// Hundreds of handshakes arrive together when a relay fails. Only a few start at a time: they then finish in order,
+// before their clients give up.
 struct MessageListener::State {
   struct Handshake {
     Handshake(EventLoop& loop, std::shared_ptr<MessageLink::State> state) : link(std::move(state)), timer(loop) {}
-    ~Handshake() {
-      if (thread.joinable()) link->stream.Interrupt();
-    }
 
     std::shared_ptr<MessageLink::State> link;
     Timer timer;
     bool holds_slot = true;
-    std::jthread thread;
   };
 
   State(EventLoop& event_loop, TlsContext& tls_context, Endpoint address,
@@ -176,18 +171,23 @@ struct MessageListener::State {
         tls(tls_context),
         on_accept(std::move(handler)),
         acceptor(loop, address, [this](Stream::Socket socket) {
-          if (waiting_sockets.size() < kMaxWaitingSocketCount) waiting_sockets.push_back(std::move(socket));
+          if (waiting_sockets.size() + handshakes.size() < kMaxUnverifiedSocketCount)
+            waiting_sockets.push_back(std::move(socket));
           StartHandshakes();
         }) {
     tls.GetAsioContext();  // Reports invalid files now rather than at the first connection.
   }
 
+  ~State() {
+    for (const Handshake& handshake : handshakes) handshake.link->Close();
+  }
+
   void StartHandshakes() {
-    while (used_slot_count < kHandshakeSlotCount && handshakes.size() < kMaxHandshakeCount &&
-           !waiting_sockets.empty()) {
+    while (used_slot_count < kHandshakeSlotCount && !waiting_sockets.empty()) {
       Stream::Socket socket = std::move(waiting_sockets.front());
       waiting_sockets.pop_front();
-      if (!IsClosedByPeer(socket)) StartHandshake(std::make_shared<MessageLink::State>(std::move(socket), tls));
+      if (!IsClosedByPeer(socket))
+        StartHandshake(std::make_shared<MessageLink::State>(std::move(socket), tls, &handshake_pool));
     }
   }
 
@@ -195,28 +195,20 @@ struct MessageListener::State {
     const auto handshake = handshakes.emplace(handshakes.end(), loop, std::move(link));
     ++used_slot_count;
     handshake->timer.StartAfter(kHandshakeSlotTimeout, [this, handshake] {
-      handshake->timer.StartAfter(kHandshakeTimeout, [handshake] { handshake->link->stream.Interrupt(); });
+      handshake->timer.StartAfter(kHandshakeTimeout, [handshake] { handshake->link->Close(); });
       ReleaseSlot(*handshake);
       StartHandshakes();
     });
-    try {
-      handshake->thread = std::jthread([this, handshake, is_alive = std::weak_ptr(lifetime)] {
-        const error_code error = handshake->link->stream.AcceptBlocking();
-        loop.Post([this, handshake, is_alive, error] {
+    handshake->link->stream.Accept(
+        /*requires_certificate=*/true,
+        [this, handshake, link = handshake->link, is_alive = std::weak_ptr(lifetime)](error_code error) {
           if (!is_alive.expired()) FinishHandshake(handshake, error);
         });
-      });
-    } catch (const std::system_error& error) {
-      spdlog::warn("refusing a connection: cannot start a thread for its handshake: {}", error.what());
-      ReleaseSlot(*handshake);
-      handshakes.erase(handshake);
-    }
   }
 
   void ReleaseSlot(Handshake& handshake) { used_slot_count -= std::exchange(handshake.holds_slot, false) ? 1 : 0; }
 
   void FinishHandshake(std::list<Handshake>::iterator handshake, error_code error) {
-    handshake->thread.join();
     const std::shared_ptr<MessageLink::State> link = handshake->link;
     ReleaseSlot(*handshake);
     handshakes.erase(handshake);
@@ -230,6 +222,7 @@ struct MessageListener::State {
   TlsContext& tls;
   std::function<void(std::unique_ptr<MessageLink>)> on_accept;
   std::shared_ptr<bool> lifetime = std::make_shared<bool>();
+  HandshakePool handshake_pool;
   std::deque<Stream::Socket> waiting_sockets;
   std::list<Handshake> handshakes;
   size_t used_slot_count = 0;

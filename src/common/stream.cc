@@ -63,22 +63,24 @@ void Stream::Connect(uint32_t local_address, Endpoint remote, bool verify_addres
   });
 }
 
-void Stream::Accept(Handler handler) {
+void Stream::Accept(bool requires_certificate, Handler handler) {
+  verify_mode_ =
+      requires_certificate ? asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert : asio::ssl::verify_none;
   ConfigureSocket(socket_);
   if (!tls_context_) return asio::post(socket_.get_executor(), [handler = std::move(handler)] { handler({}); });
   StartHandshake(Side::server, std::move(handler));
 }
 
-void Stream::CreateTlsStream(Side side) {
+void Stream::CreateTlsStream() {
   tls_stream_.emplace(socket_, *tls_context_);
-  if (side == Side::client) tls_stream_->set_verify_mode(asio::ssl::verify_peer);
+  tls_stream_->set_verify_mode(verify_mode_);
   if (expected_peer_address_.empty()) return;
   X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_stream_->native_handle()), expected_peer_address_.c_str());
 }
 
 void Stream::StartHandshake(Side side, Handler handler) {
   if (handshake_pool_ == nullptr) {
-    CreateTlsStream(side);
+    CreateTlsStream();
     return tls_stream_->async_handshake(side, std::move(handler));
   }
   // A server waits first, so a client that sends nothing gets no TLS buffers.
@@ -100,7 +102,7 @@ void Stream::ContinueHandshakeInPool(Side side, Handler handler) {
   if (is_closed_) return handler(asio::error::operation_aborted);
   is_used_by_pool_ = true;
   asio::post(*handshake_pool_, [this, side, handler = std::move(handler)]() mutable {
-    if (!tls_stream_) CreateTlsStream(side);
+    if (!tls_stream_) CreateTlsStream();
     error_code error;
     error = socket_.non_blocking(true, error);
     if (!error) error = tls_stream_->handshake(side, error);
@@ -111,16 +113,6 @@ void Stream::ContinueHandshakeInPool(Side side, Handler handler) {
     });
   });
 }
-
-error_code Stream::AcceptBlocking() {
-  ConfigureSocket(socket_);
-  CreateTlsStream(Side::server);
-  tls_stream_->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
-  error_code error;
-  return tls_stream_->handshake(asio::ssl::stream_base::server, error);
-}
-
-void Stream::Interrupt() { shutdown(socket_.native_handle(), SHUT_RDWR); }
 
 void Stream::ReadSome(char* data, size_t size, ReadHandler handler) {
   if (tls_stream_) return tls_stream_->async_read_some(asio::buffer(data, size), std::move(handler));
@@ -143,7 +135,10 @@ void Stream::Write(std::string_view data, Handler handler) {
 
 void Stream::Close() {
   is_closed_ = true;
-  if (is_used_by_pool_) return Interrupt();  // The destructor releases the descriptor.
+  if (is_used_by_pool_) {
+    shutdown(socket_.native_handle(), SHUT_RDWR);  // The destructor releases the descriptor.
+    return;
+  }
   error_code ignored;
   ignored = socket_.close(ignored);
 }

@@ -34,10 +34,7 @@ class Stream {
 
   // With `verify_address`, the server's certificate must name the IP address of `remote`.
   void Connect(uint32_t local_address, Endpoint remote, bool verify_address, Handler handler);
-  void Accept(Handler handler);
-  // Accepts a client that has a valid certificate. May run on another thread, during which only Interrupt is called.
-  boost::system::error_code AcceptBlocking();
-  void Interrupt();
+  void Accept(bool requires_certificate, Handler handler);
   void ReadSome(char* data, size_t size, ReadHandler handler);
   // Reads on without blocking if TLS input is left over from the last read. Returns 0 if not, and after an error, which
   // the next ReadSome reports.
@@ -53,7 +50,7 @@ class Stream {
  private:
   using Side = boost::asio::ssl::stream_base::handshake_type;
 
-  void CreateTlsStream(Side side);
+  void CreateTlsStream();
   void StartHandshake(Side side, Handler handler);
   void WaitForHandshakeInput(Side side, Handler handler);
   void ContinueHandshakeInPool(Side side, Handler handler);
@@ -62,6 +59,7 @@ class Stream {
   HandshakePool* handshake_pool_;
   bool is_used_by_pool_ = false;
   bool is_closed_ = false;
+  boost::asio::ssl::verify_mode verify_mode_ = boost::asio::ssl::verify_peer;
   std::string expected_peer_address_;  // Empty: any.
   std::shared_ptr<boost::asio::ssl::context> tls_context_;
   std::optional<boost::asio::ssl::stream<Socket&>> tls_stream_;  // Absent until the handshake starts.

@@ -8,7 +8,6 @@ namespace {
 using replication::LinkId;
 using Comparison = replication::Replica::Comparison;
 
-constexpr size_t kMaxQueryRouteCount = 4096;
 // A switch with this many large queries still to be sent to it gets no more, and so counts as not answering.
 constexpr size_t kMaxQueuedQueryCount = 16;
 
@@ -64,10 +63,8 @@ void SwitchServer::HandleEpochWatch(Instant now, const proto::EpochWatch& watch)
 }
 
 void SwitchServer::HandleQuery(LinkId controller_link, proto::RoutedQuery& query) {
-  if (query_routes_.size() == kMaxQueryRouteCount) query_routes_.erase(query_routes_.begin());
-  query_routes_[++last_query_id_] = {controller_link, query.request_id()};
   proto::ControlMessage message;
-  message.mutable_query()->set_request_id(last_query_id_);
+  message.mutable_query()->set_request_id(query_routes_.Add({controller_link, query.request_id()}));
   message.mutable_query()->set_payload(std::move(*query.mutable_payload()));
   const absl::Cord bytes = replication::SerializeToCord(message);
   for (const std::string& host_id : query.host_ids()) {
@@ -142,13 +139,13 @@ void SwitchServer::GrantLease(Instant now, LinkId link, const proto::LeaseReques
 }
 
 void SwitchServer::ForwardAnswer(const Session& session, proto::RoutedQuery& answer) {
-  const auto route = query_routes_.find(answer.request_id());
-  if (route == query_routes_.end() || session.report.host_id().empty()) return;
+  const auto route = query_routes_.Find(answer.request_id());
+  if (!route || session.report.host_id().empty()) return;
   proto::ControlMessage message;
-  message.mutable_query_answer()->set_request_id(route->second.second);
+  message.mutable_query_answer()->set_request_id(route->request_id);
   message.mutable_query_answer()->add_host_ids(session.report.host_id());
   message.mutable_query_answer()->set_payload(std::move(*answer.mutable_payload()));
-  replication::SendMessage(transport_, route->second.first, message);
+  replication::SendMessage(transport_, route->link, message);
 }
 
 }  // namespace epochwall::relay

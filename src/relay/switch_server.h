@@ -7,6 +7,7 @@
 
 #include "relay/fan_out.h"
 #include "relay/root_finder.h"
+#include "replication/query_routes.h"
 
 namespace epochwall::relay {
 
@@ -54,9 +55,7 @@ class SwitchServer {
   FanOut fan_out_;
   std::map<replication::LinkId, Session> sessions_;
   proto::ControlMessage watched_reports_;
-  // The controller's link and request_id of each recent query.
-  std::map<uint64_t, std::pair<replication::LinkId, uint64_t>> query_routes_;
-  uint64_t last_query_id_ = 0;
+  replication::QueryRoutes query_routes_;
   uint64_t granted_count_ = 0;
   uint64_t ungranted_count_ = 0;
 };

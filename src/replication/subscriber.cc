@@ -12,8 +12,6 @@
 namespace epochwall::replication {
 namespace {
 
-constexpr size_t kMaxOpenQueryCount = 1024;
-
 const proto::RelaySet* FindLastRelaySet(const proto::PolicyUpdate& update) {
   const proto::RelaySet* relay_set = nullptr;
   for (const proto::ScopeDelta& delta : update.deltas()) {
@@ -25,19 +23,6 @@ const proto::RelaySet* FindLastRelaySet(const proto::PolicyUpdate& update) {
   return relay_set;
 }
 
-void MergeUpdate(proto::PolicyUpdate later, proto::PolicyUpdate& merged) {
-  merged.mutable_position()->Swap(later.mutable_position());
-  for (proto::ScopeDelta& delta : *later.mutable_deltas()) *merged.add_deltas() = std::move(delta);
-  if (later.has_scope_list()) merged.mutable_scope_list()->Swap(later.mutable_scope_list());
-  merged.set_needs_report(merged.needs_report() || later.needs_report());
-}
-
-std::vector<ScopeId> DecodeScopeList(const proto::PolicyUpdate& update) {
-  std::vector<ScopeId> scopes;
-  for (const uint64_t scope : update.scope_list().scopes()) scopes.push_back(ScopeId{scope});
-  return scopes;
-}
-
 }  // namespace
 
 Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
@@ -46,8 +31,7 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
       owner_(owner),
       random_(options_.seed),
       nonces_(random_()),
-      applied_(options_.position),
-      applied_scopes_(options_.scopes) {
+      updates_({options_.position, options_.scopes}) {
   if (options_.relays.empty()) throw std::invalid_argument("relays must not be empty");
   SetRelays(std::move(options_.relays));
   for (const proto::Relay& relay : options_.fallback_relays) {
@@ -58,11 +42,7 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
 }
 
 void Subscriber::FinishUpdate(Instant now) {
-  PendingUpdate finished = *std::exchange(applying_, std::nullopt);
-  applied_ = std::move(finished.position);
-  if (finished.scopes) applied_scopes_ = *std::move(finished.scopes);
-  if (finished.has_deltas) apply_latency_.Observe(now - finished.received_at);
-  if (finished.needs_report && subscribed_link_ != LinkId::kNone) {
+  if (updates_.FinishUpdate(now) && subscribed_link_ != LinkId::kNone) {
     proto::ControlMessage message;
     AddReport(message);
     SendMessage(transport_, subscribed_link_, message);
@@ -71,22 +51,20 @@ void Subscriber::FinishUpdate(Instant now) {
 }
 
 void Subscriber::FailUpdate(Instant now) {
-  applying_.reset();
-  queued_update_.reset();
-  options_.position = applied_;
-  options_.scopes.clear();
-  last_refusal_ = fmt::format("an update after epoch {} could not be applied", applied_.epoch);
+  updates_.DiscardUpdates();
+  last_refusal_ = fmt::format("an update after epoch {} could not be applied", updates_.applied_epoch());
   if (subscribed_link_ != LinkId::kNone) CloseLink(now, subscribed_link_);
   next_attempt_ = now + lease::kRenewalInterval;  // The snapshots may fail too.
 }
 
 void Subscriber::SendAnswer(uint64_t query_id, std::string payload) {
-  const auto route = query_routes_.extract(query_id);
-  if (route.empty()) return;
+  const std::optional<QueryRoutes::Route> route = query_routes_.Find(query_id);
+  if (!route) return;
+  query_routes_.Remove(query_id);
   proto::ControlMessage message;
-  message.mutable_query_answer()->set_request_id(route.mapped().second);
+  message.mutable_query_answer()->set_request_id(route->request_id);
   message.mutable_query_answer()->set_payload(std::move(payload));
-  SendMessage(transport_, route.mapped().first, message);
+  SendMessage(transport_, route->link, message);
 }
 
 void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
@@ -103,7 +81,9 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
     if (found->second.decoder.is_between_fragments()) fresh_until_ = now + lease::kFailoverTimeout;
     if (message->has_update() && !HandleUpdate(now, std::move(*message->mutable_update()))) return CloseLink(now, link);
   }
-  if (message->has_query() && link == subscribed_link_) HandleQuery(now, message->query());
+  if (message->has_query() && link == subscribed_link_) {
+    owner_.HandleQuery(now, query_routes_.Add({link, message->query().request_id()}), message->query().payload());
+  }
   if (message->has_lease_grant()) HandleGrant(now, link, message->lease_grant());
 }
 
@@ -147,7 +127,7 @@ void Subscriber::WriteMetrics(MetricsWriter& writer) const {
                     static_cast<double>(lapse_count_));
   writer.AddHistogram("switch_update_apply_seconds",
                       "From receiving a policy update to having applied it; 0 if applied in the same call.",
-                      apply_latency_);
+                      updates_.apply_latency());
 }
 
 // Rendezvous hashing: a relay's switches scatter evenly when it fails, and a change of the set moves no others.
@@ -187,10 +167,13 @@ void Subscriber::TryNextRelay(Instant now) {
   next_attempt_ = *search_deadline_;
 }
 
+void Subscriber::ScheduleRebalance(Instant now) {
+  next_rebalance_ = now + lease::kRebalanceInterval / 2 + Duration(random_() % lease::kRebalanceInterval.count());
+}
+
 // Probes every relay that ranks above the current one; HandleGrant moves to the first that is fresh.
 void Subscriber::Rebalance(Instant now) {
-  const Duration jitter(random_() % lease::kRebalanceInterval.count());
-  next_rebalance_ = now + lease::kRebalanceInterval / 2 + jitter;
+  ScheduleRebalance(now);
   CloseOtherLinks();
   const size_t rank = GetRank(GetRelayName());
   for (size_t index = 0; index < rank; ++index) OpenLink(now, options_.relays[index]);
@@ -200,7 +183,7 @@ void Subscriber::OpenLink(Instant now, const proto::Relay& relay) {
   const LinkId link = transport_.Connect(relay);
   links_[link] = {relay, now + lease::kFirstAnswerTimeout};
   proto::ControlMessage message = MakeHello(options_.cluster_id);
-  *message.mutable_hello()->mutable_position() = EncodePosition(options_.position);
+  *message.mutable_hello()->mutable_position() = EncodePosition(updates_.received().position);
   if (subscribed_link_ == LinkId::kNone) AddSubscription(link, message);  // Nothing to lose: save a round trip.
   AddRenewal(now, link, message);
   SendMessage(transport_, link, message);
@@ -231,8 +214,8 @@ void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
   subscribed_link_ = link;
   proto::Subscription& subscription = *message.mutable_subscription();
   subscription.set_host_id(options_.host_id);
-  *subscription.mutable_position() = EncodePosition(options_.position);
-  for (const ScopeId scope : options_.scopes) subscription.add_scopes(ToNumber(scope));
+  *subscription.mutable_position() = EncodePosition(updates_.received().position);
+  for (const ScopeId scope : updates_.received().scopes) subscription.add_scopes(ToNumber(scope));
 }
 
 void Subscriber::AddRenewal(Instant now, LinkId link, proto::ControlMessage& message) {
@@ -241,7 +224,7 @@ void Subscriber::AddRenewal(Instant now, LinkId link, proto::ControlMessage& mes
 }
 
 void Subscriber::AddReport(proto::ControlMessage& message) {
-  message.mutable_report()->set_applied_epoch(applied_.epoch);
+  message.mutable_report()->set_applied_epoch(updates_.applied_epoch());
   message.mutable_report()->set_connection_count(owner_.GetConnectionCount());
 }
 
@@ -275,11 +258,11 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   }
   if (!was_fresh) {
     CloseOtherLinks();
-    next_rebalance_ = now + lease::kRebalanceInterval / 2 + Duration(random_() % lease::kRebalanceInterval.count());
+    ScheduleRebalance(now);
   }
   if (std::exchange(confirmed_link_, link) != link) {
     ++subscription_count_;
-    spdlog::info("subscribed to {} at epoch {} ({})", GetRelayName(), options_.position.epoch,
+    spdlog::info("subscribed to {} at epoch {} ({})", GetRelayName(), updates_.received().position.epoch,
                  subscription_count_ == 1 ? "start"
                  : was_fresh              ? "rebalancing"
                                           : "failover");
@@ -301,48 +284,24 @@ void Subscriber::MoveSubscription(LinkId link) {
   SendMessage(transport_, link, message);
 }
 
-void Subscriber::HandleQuery(Instant now, const proto::RoutedQuery& query) {
-  if (query_routes_.size() == kMaxOpenQueryCount) query_routes_.erase(query_routes_.begin());
-  query_routes_[++last_query_id_] = {subscribed_link_, query.request_id()};
-  owner_.HandleQuery(now, last_query_id_, query.payload());
-}
-
 bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
-  Position position = DecodePosition(update.position());
-  const Position& previous = options_.position;
-  if (update.base_epoch() != previous.epoch || (position.epoch <= previous.epoch && position != previous)) {
+  if (!updates_.CanAdd(update)) {
     last_refusal_ = fmt::format("{}: its update from epoch {} to {} does not follow epoch {}", GetRelayName(),
-                                update.base_epoch(), position.epoch, previous.epoch);
+                                update.base_epoch(), update.position().epoch(), updates_.received().position.epoch);
     return false;
   }
-  options_.position = std::move(position);
-  if (update.has_scope_list()) options_.scopes = DecodeScopeList(update);
   options_.relays.resize(options_.relays.size() - std::exchange(fallback_count_, 0));
   const proto::RelaySet* relay_set = FindLastRelaySet(update);
   if (relay_set != nullptr && relay_set->relays_size() > 0) {
     SetRelays({relay_set->relays().begin(), relay_set->relays().end()});
   }
-
-  if (queued_update_) {
-    MergeUpdate(std::move(update), *queued_update_);
-  } else {
-    queued_update_ = std::move(update);
-    queued_at_ = now;
-  }
+  updates_.Add(now, std::move(update));
   ApplyQueuedUpdate(now);
   return true;
 }
 
 void Subscriber::ApplyQueuedUpdate(Instant now) {
-  if (applying_ || !queued_update_) return;
-  proto::PolicyUpdate update = *std::exchange(queued_update_, std::nullopt);
-  applying_ = {DecodePosition(update.position()), queued_at_, update.needs_report(), update.deltas_size() > 0};
-  if (update.has_scope_list()) {
-    applying_->scopes = DecodeScopeList(update);
-    // The relay removes only the scopes that it knows of, and after FailUpdate it is told of none.
-    AddRemovals(applied_scopes_, *applying_->scopes, update);
-  }
-  owner_.ApplyUpdate(now, std::move(update));
+  if (std::optional<proto::PolicyUpdate> update = updates_.StartUpdate()) owner_.ApplyUpdate(now, *std::move(update));
 }
 
 }  // namespace epochwall::replication

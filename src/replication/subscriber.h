@@ -17,7 +17,8 @@
 #include "proto/control.pb.h"
 #include "replication/link.h"
 #include "replication/messages.h"
-#include "replication/record.h"
+#include "replication/query_routes.h"
+#include "replication/update_queue.h"
 
 namespace epochwall::replication {
 
@@ -78,6 +79,7 @@ class Subscriber final : public LinkEndpoint {
   size_t GetRank(const std::string& relay_name) const;
   bool IsFresh(Instant now) const;
   void TryNextRelay(Instant now);
+  void ScheduleRebalance(Instant now);
   void Rebalance(Instant now);
   void OpenLink(Instant now, const proto::Relay& relay);
   void CloseLink(Instant now, LinkId link);
@@ -87,11 +89,10 @@ class Subscriber final : public LinkEndpoint {
   void AddReport(proto::ControlMessage& message);
   void HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant);
   void MoveSubscription(LinkId link);
-  void HandleQuery(Instant now, const proto::RoutedQuery& query);
   bool HandleUpdate(Instant now, proto::PolicyUpdate update);
   void ApplyQueuedUpdate(Instant now);
 
-  Options options_;  // `relays` is in order of preference; `position` and `scopes` follow the received updates.
+  Options options_;  // `relays` is in order of preference.
   LinkTransport& transport_;
   Owner& owner_;
   std::mt19937_64 random_;
@@ -110,21 +111,8 @@ class Subscriber final : public LinkEndpoint {
   Instant next_rebalance_ = Instant::min();
   std::string last_refusal_;
 
-  struct PendingUpdate {
-    Position position;
-    Instant received_at;
-    bool needs_report = false;
-    bool has_deltas = false;
-    std::optional<std::vector<ScopeId>> scopes;
-  };
-  Position applied_;
-  std::vector<ScopeId> applied_scopes_;
-  std::optional<PendingUpdate> applying_;
-  std::optional<proto::PolicyUpdate> queued_update_;
-  Instant queued_at_;
-
-  std::map<uint64_t, std::pair<LinkId, uint64_t>> query_routes_;  // The link and request_id of each open query.
-  uint64_t last_query_id_ = 0;
+  UpdateQueue updates_;
+  QueryRoutes query_routes_;
 
   // For logs and metrics.
   LinkId confirmed_link_ = LinkId::kNone;  // The last subscribed link that had a fresh grant.
@@ -132,7 +120,6 @@ class Subscriber final : public LinkEndpoint {
   bool has_lapsed_ = false;
   uint64_t lapse_count_ = 0;
   uint64_t subscription_count_ = 0;
-  LatencyHistogram apply_latency_;
 };
 
 }  // namespace epochwall::replication

@@ -97,8 +97,11 @@ void CopyTracker::UpdateFlow(size_t flow_index) {
   Flow& flow = record_.flows[flow_index];
   if (flow.reached_at[kResponder] == RealTime::max() || flow.lost_at != RealTime::max()) return;
   Copies& copies = copies_[flow_index];
-  const bool has_initiator_copy = UpdateEnd(copies[kInitiator], GetPlacement(flow.vms[kInitiator]));
-  const bool has_responder_copy = UpdateEnd(copies[kResponder], GetPlacement(flow.vms[kResponder]));
+  const auto update_end = [&](size_t end) {
+    return UpdateEnd(copies[end], GetPlacement(flow.vms[end])) && CanFollowSubmittedMove(copies[end], flow.vms[end]);
+  };
+  const bool has_initiator_copy = update_end(kInitiator);
+  const bool has_responder_copy = update_end(kResponder);
   if (has_initiator_copy || has_responder_copy) return;
   if (std::ranges::none_of(copies, [](const EndCopies& end) { return end.has_entry || end.backups.any(); })) {
     return MarkLost(flow_index, "every copy is gone");
@@ -128,6 +131,12 @@ bool CopyTracker::UpdateEnd(EndCopies& copies, const Placement& placement) {
   if (HasHadTimeToFetch(placement.host, std::max(placement.acknowledged_at, copies.waited_until)))
     copies = {placement.host, true, now};
   return true;
+}
+
+// A host may act on a migration long before it is acknowledged.
+bool CopyTracker::CanFollowSubmittedMove(const EndCopies& copies, const VmId& vm) const {
+  const size_t host = editor_.history().tenants[vm.tenant].GetLatest().slots[vm.slot].host;
+  return host == GetPlacement(vm).host || CanFetch(host, copies.host, world_.now() - kFetchTime);
 }
 
 // A host that has asked in vain repeats its request within kRecoveryTime.

@@ -48,6 +48,7 @@ class CopyTracker {
   void UpdateFlow(size_t flow_index);
   // Returns whether the VM's host has the entry or can get it.
   bool UpdateEnd(EndCopies& copies, const Placement& placement);
+  bool CanFollowSubmittedMove(const EndCopies& copies, const VmId& vm) const;
   bool CanFetch(size_t host, size_t source, RealTime needed_since) const;
   bool HasHadTimeToFetch(size_t host, RealTime needed_since) const;
   const Placement& GetPlacement(const VmId& vm) const { return editor_.GetPlacement(vm.tenant, vm.slot); }

@@ -39,7 +39,9 @@ class Simulation {
     traffic_.OpenFlowsBetweenAllVms();
     RunTicks(600ms);
     if (world_.profile().probes_orientations) ProbeOrientations();
-    world_.RunFor(300ms);
+    world_.RunFor(200ms);
+    traffic_.Stop();
+    world_.RunFor(100ms);
     return Summarize(CheckPromises(fleet_, editor_, traffic_.record()));
   }
 

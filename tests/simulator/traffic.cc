@@ -209,7 +209,7 @@ void Traffic::SendPacketFromRandomEnd(size_t flow_index) {
 void Traffic::SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags) {
   const Flow& flow = record_.flows[flow_index];
   Behavior& behavior = behaviors_[flow_index];
-  if (flow.ended_at != RealTime::max()) return;
+  if (flow.ended_at != RealTime::max() || is_stopped_) return;
   SentPacket sent{.flow = flow_index, .sender = sender, .closing_flags = closing_flags, .time = world_.now()};
   const TcpStream& stream = behavior.streams[sender];
   sent.tcp_sequence = flow.IsEstablished() ? stream.next_sequence() : stream.initial_sequence();

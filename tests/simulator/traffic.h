@@ -22,6 +22,8 @@ class Traffic final : public Wire {
   void SilenceHost(size_t host, Duration duration);
   // Ends UDP and ICMP flows. TCP flows that are in their handshake leave only P2.
   void EndFlowsWithShortTimeouts();
+  // Cancels the packets that are scheduled.
+  void Stop() { is_stopped_ = true; }
   Record& record() { return record_; }
 
  private:
@@ -52,6 +54,7 @@ class Traffic final : public Wire {
   World& world_;
   const Editor& editor_;
   Random stream_seeds_;  // Apart from the world's, so that the contents of packets do not change a seed's faults.
+  bool is_stopped_ = false;
   Record record_;
   std::vector<Behavior> behaviors_;  // By flow.
 };

@@ -89,8 +89,8 @@ less: 40,000 packets/s on long-lived connections, a 100 ms tick, and probes 5 ms
 
 **The lighter workload failed too** (`5e6ffbc`, idle machine, 60 s): 66 packets lost, and 34 / 452 ms (p50 / p99) for 100+
 hosts. Forwarding took 1.3 ms at the median, but stalled for up to 3 s once. In all three runs the losses quoted in the report
-began 18 to 23 s into the load, and in the one that was watched, memory grew by 3 GB just before. The suspect, not confirmed,
-is the switches' policy cache: the 720 hosts of the largest tenant get the same deltas, so they all compact it at once.
+began 18 to 23 s into the load, and in the one that was watched, memory grew by 3 GB just before. The cause was
+the switches' [policy cache](policy-cache.md): the 720 hosts of the largest tenant get the same deltas, so they all compacted it at once.
 
 ## The probes disturb what they measure
 

@@ -20,9 +20,17 @@ same offset. The tests cut and corrupt the file at every byte and compare what l
 A dry run needs a private copy of a tenant's policy too, and takes it from the same place. Compaction starts when the
 appended updates exceed a share of the base, and at least 64 KiB, because replaying them is part of the start-up time.
 
-The share was one half on every host. Three runs of 2,000 switches on one machine each stalled for about 3 s at the same point,
-with 3 GB more memory in use; the likely cause, not proven, was that all 720 hosts of the largest tenant compacted at once. The
-share now lies between a quarter and the whole, by a hash of the host's name. The effect has not been measured.
+The share was one half on every host, and runs of 2,000 switches on one machine each stalled at the same point. Sampling the
+threads' CPU time showed why: all 720 hosts of the largest tenant get the same updates, and compacted at once. The share now
+lies between a quarter and the whole, by a hash of the host's name. `fleet-2000.json`, one run each on an idle machine:
+
+| Commit | Storage threads | Memory added | Longest stall | Lost | Wide edits, p50 / p99 |
+| --- | --- | --- | --- | --- | --- |
+| `5e6ffbc`, one share | 5 to 11 cores from 12 to 20 s, about 70 CPU-seconds | 6 GB | 1,730 ms | 1 | 28 / 395 ms |
+| `2a5db8b`, by host | 1 core at most | 1 GB | 389 ms | 0 | 25 / 196 ms |
+
+The later commit has other changes, among them a state file without writeback. That was the other suspect, but at most 4 MB
+were under writeback in any second of the first run.
 
 ## When the cache is written
 

@@ -9,6 +9,7 @@
 #include "bench/fault_injector.h"
 #include "bench/interrupt.h"
 #include "bench/machine_check.h"
+#include "bench/progress.h"
 #include "bench/report.h"
 #include "bench/runner.h"
 #include "bench/temporary_cluster.h"

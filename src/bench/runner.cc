@@ -12,6 +12,7 @@
 #include "bench/host_fleet.h"
 #include "bench/host_plans.h"
 #include "bench/interrupt.h"
+#include "bench/progress.h"
 #include "bench/provisioning.h"
 #include "bench/report.h"
 #include "bench/resource_usage.h"
@@ -37,19 +38,17 @@ constexpr Duration kPreparationTime = 15s;
 constexpr Duration kSettleTimeout = 200s;
 constexpr size_t kMaxListedHostCount = 3;
 
-// Returns the node of `role` for each host.
-cluster::NodeList FindNodes(const cluster::ClusterDirectory& directory, const char* role,
-                            std::string (*get_name)(uint32_t), uint32_t host_count) {
+// Returns the node that `get_name` names for each host.
+cluster::NodeList FindNodes(const cluster::ClusterDirectory& directory, std::string (*get_name)(uint32_t),
+                            uint32_t host_count) {
   std::map<std::string, const cluster::Node*> nodes_by_name;
-  for (const cluster::Node* node : directory.GetNodes(role)) nodes_by_name[node->name()] = node;
+  for (const cluster::Node* node : directory.GetNodes()) nodes_by_name[node->name()] = node;
   cluster::NodeList nodes;
   for (uint32_t host = 0; host < host_count; ++host) {
     const auto entry = nodes_by_name.find(get_name(host));
     if (entry == nodes_by_name.end()) {
-      throw CommandError(
-          ExitCode::kUsage,
-          fmt::format("host_count is {}, but the cluster has no {}{}", host_count,
-                      role == std::string_view(cluster::kHostRole) ? "simulated host " : "", get_name(host)));
+      throw CommandError(ExitCode::kUsage,
+                         fmt::format("host_count is {}, but the cluster has no node {}", host_count, get_name(host)));
     }
     nodes.push_back(entry->second);
   }
@@ -64,9 +63,8 @@ class Runner {
         options_(options),
         api_(loop_, directory, {}),
         deployment_{scenario, static_cast<uint32_t>(GenerateRandomNumber() | 1),
-                    FindNodes(directory, cluster::kHostRole, GetHostName, workload_.host_count()),
-                    directory.ReadAdminToken()},
-        switches_(FindNodes(directory, cluster::kSwitchRole, GetSwitchName, workload_.host_count())),
+                    FindNodes(directory, GetHostName, workload_.host_count()), directory.ReadAdminToken()},
+        switches_(FindNodes(directory, GetSwitchName, workload_.host_count())),
         planner_(scenario),
         fleet_(loop_, directory, deployment_.hosts, deployment_.run_id),
         policy_(scenario),
@@ -311,7 +309,5 @@ boost::json::object RunScenario(const workload::Scenario& scenario, const cluste
                                 const RunOptions& options) {
   return Runner(scenario, directory, options).Run();
 }
-
-void PrintProgress(const std::string& text) { std::fputs((text + "\n").c_str(), stderr); }
 
 }  // namespace epochwall::bench

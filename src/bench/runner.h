@@ -20,6 +20,4 @@ struct RunOptions {
 boost::json::object RunScenario(const workload::Scenario& scenario, const cluster::ClusterDirectory& directory,
                                 const RunOptions& options);
 
-void PrintProgress(const std::string& text);
-
 }  // namespace epochwall::bench

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "bench/runner.h"
+#include "bench/progress.h"
 #include "cluster/lifecycle.h"
 #include "cluster/local_cluster.h"
 

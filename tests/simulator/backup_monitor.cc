@@ -65,7 +65,12 @@ SwitchSet BackupMonitor::GetLatestHolders(size_t owner) const {
   std::iota(holders.begin(), holders.end(), 0);
   std::ranges::stable_sort(holders, std::greater(),
                            [&](size_t holder) { return streams_[owner][holder].acknowledged_at; });
-  return SwitchSet().set(holders[0]).set(holders[1]);
+  SwitchSet latest;
+  for (const size_t holder : std::span(holders).first(2)) {
+    latest[holder] =
+        !fleet_.HasOutage({streams_[owner][holder].acknowledged_at, world_.now()}, fleet_.switches[holder]);
+  }
+  return latest;
 }
 
 }  // namespace epochwall::simulator

@@ -22,7 +22,7 @@ class BackupMonitor {
   void Update();
   // As of the last Update: the holders that must have every entry that `owner` had kBackupTime earlier.
   SwitchSet GetCurrentHolders(size_t owner) const;
-  // The two that acknowledged last.
+  // The two that acknowledged last, unless they have been down since.
   SwitchSet GetLatestHolders(size_t owner) const;
 
  private:

@@ -33,5 +33,7 @@ minutes. The background stages took 615 s and ended 25 s after the foreground on
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Seconds | 435 | 32 | 123 | 222 | 393 | 91 | 104 | 50 |
 
+With 32 cores the `asan` and `tsan` stages now run together, which can save at most the shorter one's 91 s.
+
 The slowest unit test, at 91 s, is the switch's. It looks like a hang, but single-steps one process to each instruction of a
 send, which is quadratic.

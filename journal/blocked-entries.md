@@ -21,5 +21,6 @@ promise that a connection resumes.
 
 These were reasoned, not built and measured. UDP keeps 180 s, which is also its idle timeout.
 
-What remains: a TCP connection that is silent for 3 hours after a dropped packet, and is denied again at that moment, is
-lost. The cost is that a revoked TCP connection counts against its tenant's quota for 3 hours.
+That still lost a connection that stayed silent for 3 hours after a dropped packet and was denied again at that moment; the
+simulator's `long-idle` profile shows it in most seeds. The sweeper, which passes every entry in 8 s anyway, now reclassifies blocked
+TCP entries whose verdict is stale, so only an allow shorter than that can go unnoticed. The cost is that a revoked TCP connection counts against its tenant's quota for 3 hours.

@@ -42,12 +42,63 @@ left. A host now redirects only packets stamped before it saw the port leave.
 - Holding a returning port's packets for the whole second. Established connections whose other end had a good entry stalled
   whenever the previous host was down.
 
+## The second design: TCP by sequence numbers
+
+After all of the above, 40 of 200,000 seeds still failed here, and each fix had been one more rule about which copy is the
+later. That question has no answer. An old file with its backups out of reach is, bit for bit, a plain restart with its backups out of
+reach, and P2 requires passing the second. Only the packets differ. So a TCP entry now keeps the connection's position in both
+sequence spaces, and a copy speaks only for segments near it. A scenario profile that concentrates on these faults made them
+common enough to work with ([simulator.md](simulator.md)); its shares are not exactly comparable, since it was tightened in between.
+
+| Design | Recovery seeds that fail |
+| --- | --- |
+| births and dates, as above | about 5% |
+| one entry for each orientation; copies that disagree merge into an entry that passes any segment | 41 of 2,000 |
+| one entry for each connection, up to 16 on a tuple; nothing is merged unless the positions agree | 7 of 2,000 |
+
+The middle design was my wrong guess. I expected two candidates to be enough, and treated doubt as "pass anything" to protect P2.
+With three or four generations on a tuple nearly every entry became doubtful, and a stale one then took the segments. Keeping
+all candidates needs no order at all. It also removed the noted SYN, which had lived only in memory: a reversing SYN is now
+an entry like any other, so it is stored, backed up and migrated. The entries of a tuple share one hash, so finding the others
+costs no further cache miss, and choosing another flips a bit in place.
+
+**The window.** Copies lag, so the test cannot be exact, and each widening lets more foreign connections match.
+
+| Rule | Foreign connection matches | Loses |
+| --- | --- | --- |
+| both directions within 128 MiB | 1 in 800; about 1 in 60 on Linux, whose two initial numbers advance with one clock | a download whose backup is cut off for 0.2 s |
+| either direction within 256 KiB | 1 in 3,600 | any connection that is busy both ways |
+| **one within 256 KiB and the other within 128 MiB, widened for a direction that has moved** | 1 in 100,000; 1 in 650 if both have moved | a connection that starts to move both ways within the backup's delay |
+
+These rates are computed, and `sequence_test.cc` samples the last. The position takes the 48 bits of the birth, which TCP no longer needs, so
+no format grew. Each 64 KiB of a stream costs one changed record.
+
+**Only the local VM proves an entry.** At first any matching segment did. A late duplicate from the tunnel then made a stale entry
+trusted, and it passed the next connection.
+
+## The second design: UDP
+
+UDP has nothing to match, so the three rules stay, with better evidence.
+
+| What happened | Fix |
+| --- | --- |
+| Both ends lacked the entry and the 1 s wait ran out. The receiver confirmed the guess, and the true record, seconds later, lost to it. | An end that has not heard from every holder and previous host cannot confirm a guess. |
+| With guesses living longer, two of them met more often, and stepped wall clocks ordered them wrongly. So they did an old file against a live entry. | Rivals are ordered by admission epoch. A header lacks it, so the ends exchange records, and a rebuilt entry asks for it. Births only break ties. |
+| A late duplicate of a denied packet was delivered against a guess that the other end had never seen. | An unseen guess delivers nothing; the packet waits for the exchange. |
+| A late duplicate of a refuted guess opened an entry on a wiped switch. | An end that may lack entries asks the sender before it accepts a guess. |
+| The history clock began at 0 after a wipe, so an older mirror aged newer entries. | A push clock that follows the applied epoch says which copy is later; the history clock only says by how much. |
+
+Putting the epoch into the birth itself was rejected: 48 bits hold either too few epochs or too few milliseconds for a fleet with no edits.
+
+Three more faults lost packets of any protocol:
+
+- A packet without an entry has no stamp, so a cut-off receiver dropped it. It now waits for an exchange of records, which brings one.
+- The new host of a port fetched twice, timed from when it applied the migration. An epoch can be applied long before it is committed,
+  and a wiped previous host restores late. The inventory now says when more may follow.
+- A lost request or answer cost the held packet. Requests are repeated after 25, 50 and then every 100 ms.
+
 ## What remains
 
-- If both ends restart or migrate between a reversing SYN and its SYN-ACK, that SYN-ACK is dropped, and the retransmitted SYN
-  repairs it. The note could travel in backups, at the price of an urgent push for every stray SYN.
-- Open: in the case of the history clock that began at 0, the file's untouched entries are still aged by the mirror's whole date. Idle
-  same-host connections opened between the wipe and the restart can expire that way. It takes a wipe, both holders unreachable, and
-  another restart before either answers. Dates would need to name the file that they count for.
+- A foreign TCP connection matches a stale copy at the rates above, if every current copy is out of reach.
 - UDP has no handshake. If a stale file's backups are all unreachable, or a restore or migration has restarted an idle timer,
   a new flow on an old tuple counts as the old flow's reply.

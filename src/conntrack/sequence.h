@@ -3,7 +3,7 @@
 // An old copy of an entry looks exactly like a current one, and only the segments show which connection is on the
 // tuple now. An entry therefore keeps each direction's position in blocks of 64 KiB, and its backups follow it. A
 // segment matches if one direction is at its position and the other is no further than a backup can lag. A segment of
-// another connection does so by chance once in 100,000 times, or once in 700 if data has flowed both ways.
+// another connection does so by chance once in 100,000 times, or once in 650 if data has flowed both ways.
 // See journal/orientation.md.
 #pragma once
 

@@ -81,6 +81,38 @@ TEST_P(LateRestoreTest, StraySynDoesNotDisplaceTheRecord) {
   EXPECT_TRUE(PassesToClient());
 }
 
+EPOCHWALL_FLEET_SUITE(UdpRecoveryTest, !scenario.is_tcp);
+
+TEST_P(UdpRecoveryTest, LateRecordRefutesAGuessThatBothEndsAccepted) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(100ms);
+  AllowReverse();
+  LoseBackupTraffic();
+  WipeAndStart({client.host_index, server.host_index});
+  fleet.Run(2s);
+  ASSERT_TRUE(PassesToClient() && PassesToServer());
+  fleet.filter = nullptr;
+  fleet.Run(2s);
+  Revoke();
+  EXPECT_FALSE(PassesToClient());
+}
+
+TEST_P(UdpRecoveryTest, MirrorFromBeforeAWipeDoesNotAgeLaterEntries) {
+  ASSERT_TRUE(Connect(1));
+  fleet.Run(400s);
+  LoseBackupTraffic();
+  WipeAndStart({client.host_index, server.host_index});
+  fleet.Run(2s);
+  Allow();
+  ASSERT_TRUE(Connect());
+  fleet.Run(1s);
+  for (const size_t index : std::set{client.host_index, server.host_index}) fleet.Kill(index);
+  fleet.filter = nullptr;
+  for (const size_t index : std::set{client.host_index, server.host_index}) fleet.Start(index);
+  fleet.Run(200ms);
+  EXPECT_TRUE(PassesToClient());
+}
+
 EPOCHWALL_FLEET_SUITE(TwoHostRecoveryTest, !scenario.is_same_host);
 
 TEST_P(TwoHostRecoveryTest, EitherEndRebuildsFromTheOtherWhoeverSpeaksFirst) {
@@ -158,6 +190,30 @@ TEST_P(TwoHostRecoveryTest, RestartWhileCutOffKeepsAConnectionThatOnlyAStampAllo
   fleet.Start(server.host_index);
   EXPECT_TRUE(PassesToClient());
   EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(TwoHostRecoveryTest, CutOffEndGetsAStampForAPacketWithoutAnEntry) {
+  LoseBackupTraffic();
+  ASSERT_TRUE(Connect());
+  fleet.SetRelay(client.host_index, false);
+  Allow();
+  WipeAndStart({server.host_index});
+  fleet.Run(3s);
+  EXPECT_TRUE(PassesToClient());
+}
+
+TEST_P(TwoHostRecoveryTest, NewHostFetchesForAsLongAsTheOldOneOpensConnections) {
+  const Vm old_client = client;
+  // The old host keeps its lease but does not apply the migration, as before the migration is committed.
+  fleet.SetRelay(old_client.host_index, false);
+  const Epoch old_epoch = fleet.GetHost(old_client.host_index).store.applied_epoch();
+  fleet.GetHost(old_client.host_index).leases.Add(fleet.now(), {old_epoch, fleet.now() + 5s}, lease::Grantor::kRelay);
+  Migrate(client, 2);
+  fleet.Commit(1, {client.PutPort()});
+  fleet.Run(3s);
+  Send(old_client, Build(client, server, {kClientPort, kServerPort, packet::kTcpSyn}));
+  fleet.Run(500ms);
+  EXPECT_EQ(ListConnections(2).size(), 1);
 }
 
 TEST_P(TwoHostRecoveryTest, OldHostRedirectsUntilACutOffPeerLearnsTheNewOne) {

@@ -24,7 +24,7 @@ local OPTION_FIELDS = {
     {28, 8, ProtoField.uint64("epochwall.stamp", "Stamp (allowed at epoch)")},
     {36, 8, ProtoField.uint64("epochwall.source_port", "Source port number")},
     {44, 8, ProtoField.uint64("epochwall.destination_port", "Destination port number")},
-    {52, 8, ProtoField.uint64("epochwall.birth", "Birth (milliseconds since 1970)")},
+    {52, 8, ProtoField.uint64("epochwall.birth", "Birth (milliseconds since 1970; not for TCP)")},
     {60, 2, ProtoField.uint16("epochwall.src_port", "L4 source port")},
     {62, 2, ProtoField.uint16("epochwall.dst_port", "L4 destination port")},
     {67, 1, ProtoField.uint8("epochwall.protocol", "IP protocol")},

@@ -1,0 +1,117 @@
+// Old copies of a TCP entry, and the connections that reuse its tuple.
+#include "datapath/tcp_entries.h"
+#include "datapath/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+using packet::kTcpAck;
+using packet::kTcpSyn;
+
+class TupleReuseTest : public FleetTest {
+ protected:
+  bool OpenReversed() { return PassesToClient(kTcpSyn) && PassesToServer(kTcpSyn | kTcpAck) && PassesToClient(); }
+  void RestartBothEnds() {
+    for (const size_t index : GetEndHosts()) fleet.Kill(index);
+    for (const size_t index : GetEndHosts()) fleet.Start(index);
+  }
+  std::set<size_t> GetEndHosts() const { return {client.host_index, server.host_index}; }
+  bool SendData(const Vm& source, uint32_t own_sequence, uint32_t acknowledgement) {
+    const bool is_client = &source == &client;
+    const Vm& destination = is_client ? server : client;
+    return Passes(source, destination,
+                  Build(source, destination,
+                        {is_client ? kClientPort : kServerPort, is_client ? kServerPort : kClientPort, kTcpAck,
+                         own_sequence, acknowledgement}));
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(TupleReuseTest, scenario.is_tcp);
+
+TEST_P(TupleReuseTest, OldFilesAloneDoNotPassTheSuccessor) {
+  LoseBackupTraffic();
+  ASSERT_TRUE(Connect());
+  const std::array old_files{fleet.CopyStateFile(0), fleet.CopyStateFile(1)};
+  AllowReverse();
+  ASSERT_TRUE(OpenReversed());
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  for (const size_t index : GetEndHosts()) fleet.Wipe(index, old_files[index]);
+  for (const size_t index : GetEndHosts()) fleet.Start(index);
+  fleet.Run(2s);
+  EXPECT_FALSE(PassesToClient());
+  EXPECT_FALSE(PassesToServer());
+}
+
+TEST_P(TupleReuseTest, ReversedHandshakeSurvivesARestartAndAWipeOfBothEnds) {
+  ASSERT_TRUE(Connect());
+  AllowReverse();
+  ASSERT_TRUE(PassesToClient(kTcpSyn));
+  RestartBothEnds();
+  fleet.Run(100ms);
+  WipeAndStart(GetEndHosts());
+  EXPECT_TRUE(PassesToServer(kTcpSyn | kTcpAck));
+  Revoke();
+  EXPECT_TRUE(PassesToClient());
+}
+
+TEST_P(TupleReuseTest, ReversedHandshakeSurvivesAMigrationOfBothEnds) {
+  ASSERT_TRUE(Connect());
+  AllowReverse();
+  ASSERT_TRUE(PassesToClient(kTcpSyn));
+  Migrate(client, 2);
+  Migrate(server, 3);
+  fleet.Commit(1, {client.PutPort(), server.PutPort()});
+  EXPECT_TRUE(PassesToServer(kTcpSyn | kTcpAck));
+}
+
+TEST_P(TupleReuseTest, BusyConnectionSurvivesAWipeOfBothEnds) {
+  ASSERT_TRUE(Connect());
+  constexpr uint32_t kStep = 30 << 20;
+  // Past a wrap-around, and the last step is in no backup.
+  for (int count = 0; count < 150; ++count, sequence += kStep) {
+    ASSERT_TRUE(SendData(client, sequence + kStep, sequence) && SendData(server, sequence + kStep, sequence + kStep));
+  }
+  WipeAndStart(GetEndHosts());
+  EXPECT_TRUE(PassesToClient());
+  EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(TupleReuseTest, StraySynsAreBoundedAndEvictNoConnection) {
+  ASSERT_TRUE(Connect());
+  RestartBothEnds();
+  for (uint32_t count = 1; count <= 40; ++count) {
+    ASSERT_TRUE(Passes(client, server, Build(client, server, {kClientPort, kServerPort, kTcpSyn, count << 26})));
+  }
+  EXPECT_EQ(CountEntries(), 2 * TcpEntries::kMaxEntriesPerTuple);
+  EXPECT_EQ(ListConnections(client.host_index).size(), GetParam().is_same_host ? 2 : 1);
+  fleet.Run(135s);
+  EXPECT_EQ(CountEntries(), 2);
+  EXPECT_TRUE(PassesToClient());
+}
+
+// Release 0.1 stored a birth time where the position is now, and never both bits of kHasPosition.
+TEST_P(TupleReuseTest, EntryWithoutAPositionTakesThatOfTheNextSegment) {
+  LoseBackupTraffic();
+  ASSERT_TRUE(Connect());
+  for (const size_t index : GetEndHosts()) {
+    fleet.Kill(index);
+    conntrack::StateFile file(*fleet.GetHost(index).storage, "test host-" + std::to_string(index), 1);
+    const conntrack::Table table(file, 1000, 1, [](const Entry&) {});
+    ASSERT_GT(table.size(), 0);
+    for (Slot slot = 0; slot < table.GetSlotLimit(); ++slot) {
+      if (!table.IsLive(slot)) continue;
+      table.GetEntry(slot).flags &= ~(1U << 14 | Entry::kUnproven);
+      table.GetEntry(slot).origin = 1'800'000'000'000;
+    }
+    fleet.Start(index);
+  }
+  sequence = 0x12345678;
+  EXPECT_TRUE(PassesToClient());
+  EXPECT_TRUE(PassesToServer());
+  RestartBothEnds();
+  fleet.Run(2s);
+  sequence = 0x87654321;
+  EXPECT_FALSE(PassesToServer());
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

@@ -34,13 +34,13 @@ class MirrorStore {
   static constexpr size_t kCellSize = 80;
   static constexpr Slot kCellsPerSegment = (kSegmentSize - kSegmentHeaderSize) / kCellSize;
   static constexpr Slot kMaxSlot = 1 << 26;
-  static constexpr size_t kMaxMirrorsPerOwner = 4;
+  static constexpr size_t kMaxMirrorsPerOwner = 8;
   static constexpr size_t kDateSize = 12;
 
   MirrorStore(StateFile& file, size_t max_segment_count, uint64_t seed);
 
   const Mirror* Find(MirrorId id) const;
-  // Past kMaxMirrorsPerOwner, replaces the owner's smallest mirror. Invalidates other references to mirrors.
+  // Past kMaxMirrorsPerOwner, replaces the owner's oldest mirror. Invalidates other references to mirrors.
   Mirror& FindOrCreate(MirrorId id);
   void Erase(MirrorId id);
   void EraseOwnersIf(absl::FunctionRef<bool(HostNumber)> predicate);
@@ -50,7 +50,7 @@ class MirrorStore {
   bool Write(MirrorId id, Mirror& mirror, Slot slot, uint64_t sequence, packet::ByteSpan record);
   // The encoded record; empty if there is none or it is corrupt.
   packet::ByteSpan Read(const Mirror& mirror, Slot slot) const;
-  // kDateSize bytes by which the owner dates its latest push. Zeros if there are none.
+  // kDateSize bytes by which the owner dates its latest push; the last 8 order the pushes. Zeros if there are none.
   bool WriteDate(MirrorId id, Mirror& mirror, uint64_t sequence, packet::ByteSpan date) {
     return WriteCell(id, mirror, kNoSlot, sequence, date);
   }

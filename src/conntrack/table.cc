@@ -15,15 +15,21 @@ Table::Table(StateFile& file, uint32_t max_entries, uint64_t seed, absl::Functio
   index_.Reserve(unchecked_limit_);
   constexpr Slot kPrefetchDistance = 16;
   uint64_t digest = 0;
+  std::vector<Slot> alternates;
   for (Slot slot = 0; slot < unchecked_limit_; ++slot) {
     if (const Slot ahead = slot + kPrefetchDistance; ahead < unchecked_limit_ && IsLive(ahead))
       PrefetchIndex(Hash(GetKey(ahead)));
     if (IsLive(slot) && AttachEntry(slot)) {
       digest += GetEntry(slot).checksum;
       visit_attached(GetEntry(slot));
+      if (GetEntry(slot).IsAlternate()) alternates.push_back(slot);
     } else if (slot % kSlotsPerSegment != 0) {
       free_slots_.push_back(slot);
     }
+  }
+  // The checksum does not cover the bit, so this also repairs a damaged one.
+  for (const Slot slot : alternates) {
+    if (Find(Hash(GetKey(slot).GetPrimary())) == kNoSlot) SetAlternate(slot, false);
   }
   std::ranges::reverse(free_slots_);
   // A file that has lost entries no longer stands for what its last writer had.

@@ -97,9 +97,12 @@ Instant BackupSender::GetNextDeadline() const {
   return deadline;
 }
 
-Instant BackupSender::GetAcknowledgedTime() const {
+Instant BackupSender::GetAcknowledgedTime(Endpoint holder) const {
   Instant time = streams_.empty() ? Instant::min() : Instant::max();
-  for (const auto& stream : streams_) time = std::min(time, stream->GetAcknowledgedTime());
+  for (const auto& stream : streams_) {
+    if (stream->target() == holder) return stream->GetAcknowledgedTime();
+    time = std::min(time, stream->GetAcknowledgedTime());
+  }
   return time;
 }
 

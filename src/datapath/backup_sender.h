@@ -31,8 +31,8 @@ class BackupSender {
   void Tick();
   Instant GetNextDeadline() const;
 
-  // Every mirror has every change from before this time.
-  Instant GetAcknowledgedTime() const;
+  // The mirror at `holder`, or every mirror if none is there, has every change from before this time.
+  Instant GetAcknowledgedTime(Endpoint holder) const;
   size_t CountMissingBackups() const;
   bool IsCurrentStream(uint64_t id) const;
   // Started by this process, so it holds nothing that the table lacks.

@@ -62,7 +62,7 @@ void Inbound::Locate(InboundPacket& packet) const {
 void Inbound::Process(const InboundPacket& packet) {
   if (packet.port == nullptr || !packet.port->IsBound()) [[unlikely]]
     return ProcessForAbsentPort(packet);
-  if (packet.port->may_have_stale_entries && TryHold(packet)) [[unlikely]]
+  if (packet.port->may_have_stale_entries && !packet.key.key.IsTcp() && TryHold(packet)) [[unlikely]]
     return;
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
   if (packet.header.Has(PacketHeader::kUnverified)) [[unlikely]]

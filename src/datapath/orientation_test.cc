@@ -216,6 +216,19 @@ TEST_P(TwoHostRecoveryTest, NewHostFetchesForAsLongAsTheOldOneOpensConnections) 
   EXPECT_EQ(ListConnections(2).size(), 1);
 }
 
+TEST_P(TwoHostRecoveryTest, HostFetchesAPortThatLeftAndReturnedUnseen) {
+  fleet.SetRelay(0, false);
+  Migrate(client, 2);
+  fleet.Commit(1, {client.PutPort()});
+  ASSERT_TRUE(Connect());
+  Migrate(client, 0);
+  const Epoch epoch = fleet.Commit(1, {client.PutPort()});
+  Fleet::Host& host = fleet.GetHost(0);
+  host.datapath->HandlePolicyChange(fleet.GetTime(0), host.store.Apply(epoch, policy::testing::MakeDeltas(1, {client.PutPort()})));
+  fleet.Run(30ms);
+  EXPECT_EQ(ListConnections(0).size(), 1);
+}
+
 TEST_P(TwoHostRecoveryTest, OldHostRedirectsUntilACutOffPeerLearnsTheNewOne) {
   ASSERT_TRUE(Connect());
   fleet.SetRelay(client.host_index, false);

@@ -138,7 +138,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 }
 
 void Outbound::Process(const OutboundPacket& packet) {
-  if (packet.port->may_have_stale_entries && TryHold(packet, HoldQueue::kRecoveryTimeout)) [[unlikely]]
+  if (packet.port->may_have_stale_entries && !packet.key.key.IsTcp() && TryHold(packet, HoldQueue::kRecoveryTimeout)) [[unlikely]]
     return;
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
   if (packet.key.key.IsTcp() && (slot == kNoSlot || !TcpEntries::IsNextSegment(core_.tracker.table().GetEntry(slot),

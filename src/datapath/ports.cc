@@ -45,7 +45,9 @@ std::vector<LocalPort*> PortTable::Refresh(uint32_t clock) {
   for (auto& [id, port] : ports_) {
     const bool was_bound = port.IsBound();
     RefreshPort(port, clock);
-    if (was_bound || !port.IsBound()) continue;
+    if (!port.IsBound()) continue;
+    const bool has_moved = std::exchange(port.move_count, port.policy->move_count) < port.policy->move_count;
+    if (was_bound && !has_moved) continue;
     port.bound_at = context_.time.now;
     port.bound_epoch = context_.GetAppliedEpoch();
     arrivals.push_back(&port);

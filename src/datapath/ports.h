@@ -58,8 +58,10 @@ struct LocalPort {
 
   Instant bound_at;
   Epoch bound_epoch = 0;
+  uint32_t move_count = 0;
   bool is_migrating = false;  // Entries may still arrive from a previous host.
-  // While migrating: the entries here may be left over from an earlier stay, or come from an older previous host.
+  // Until a later copy has had time to answer: the entries here may come from an old file, an earlier stay or an older
+  // previous host.
   bool may_have_stale_entries = false;
   bool has_unfetched_entries = false;  // Outlasts the wait: a previous host has not yet handed over all it has.
   // While not bound here.

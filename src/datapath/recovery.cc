@@ -15,6 +15,10 @@ constexpr size_t kMaxSuspectHolders = 8;
 constexpr Duration kLateFetchPeriod = 180s;
 // How long a copy that may be stale waits for news of a later one: two attempts.
 constexpr Duration kDatingTime = 50ms;
+// Every restart waits for that, so it gets one attempt.
+constexpr Duration kFileDatingTime = 25ms;
+// While packets wait, a longer gap between checks is a pause, in which no answer could be taken.
+constexpr Duration kMaxCheckInterval = 100ms;
 constexpr int kMaxInquiryAttempts = 40;
 // A previous host can open connections until it applies the migration or loses its lease.
 constexpr Duration kSecondMigrationFetchDelay = lease::kEnforcementDeadline + 200ms;
@@ -50,7 +54,7 @@ void Recovery::SetSources(std::vector<Endpoint> sources) {
     inquiry.awaited_attempts = GetAwaitedAttempts(rank < kBackupCount && !sender_.HasIntactFile());
     inquiry.is_pending = true;
   }
-  waits_.push_back({PortId{}, started_at_ + kMaxWait});
+  waits_.push_back({PortId{}, started_at_ + kMaxWait, started_at_});
   FinishWaits();
 }
 
@@ -67,6 +71,7 @@ void Recovery::StartRound() {
 
 void Recovery::StartMigration(LocalPort& port) {
   const Instant now = core_.context.time.now;
+  if (core_.context.is_restoring && now - kFileDatingTime < started_at_ && port.entry_count > 0) port.may_have_stale_entries = true;
   for (const HostNumber number : port.policy->previous_hosts) {
     const policy::Host* host = core_.context.store.FindHost(number);
     if (host == nullptr || number == core_.context.host || host->tunnel == Endpoint{}) continue;
@@ -74,8 +79,8 @@ void Recovery::StartMigration(LocalPort& port) {
         {core_.context.random(), host->tunnel, port.id, now,
          GetAwaitedAttempts(!port.is_migrating && !(core_.context.is_restoring && sender_.HasIntactFile())), true});
     inquiries_.push_back({core_.context.random(), host->tunnel, port.id, now + kSecondMigrationFetchDelay});
-    if (!port.is_migrating) waits_.push_back({port.id, now + kMaxWait});
-    port.may_have_stale_entries = !core_.context.is_restoring && (port.is_migrating || port.entry_count > 0);
+    if (!port.is_migrating) waits_.push_back({port.id, now + kMaxWait, now});
+    port.may_have_stale_entries |= !core_.context.is_restoring && (port.is_migrating || port.entry_count > 0);
     port.is_migrating = port.has_unfetched_entries = true;
     pending_ports_.insert(port.id);
   }
@@ -225,15 +230,27 @@ bool Recovery::HasTransfer(PortId port) const {
   return std::ranges::any_of(transfers_, [&](const Transfer& transfer) { return transfer.source().port == port; });
 }
 
+void Recovery::TrustEntries(PortId id) {
+  const auto trust_entries = [&](LocalPort& port) {
+    if (std::exchange(port.may_have_stale_entries, false)) core_.held.RequestReplay();
+  };
+  if (id == PortId{}) {
+    for (auto& [each_id, port] : core_.ports.ports()) trust_entries(port);
+  } else if (LocalPort* port = core_.ports.Find(id)) {
+    trust_entries(*port);
+  }
+}
+
 void Recovery::FinishWaits() {
-  std::erase_if(waits_, [&](const Wait& wait) {
-    const Instant now = core_.context.time.now;
+  const Instant now = core_.context.time.now;
+  std::erase_if(waits_, [&](Wait& wait) {
+    if (const Duration gap = now - std::exchange(wait.checked_at, now); gap > kMaxCheckInterval) wait.deadline += gap;
     LocalPort* port = core_.ports.Find(wait.port);
     const bool is_over = now >= wait.deadline || !(IsAwaitingInventory(wait.port) || HasTransfer(wait.port));
     // Established connections do not wait long for a previous host that is silent.
-    const bool is_silent = now >= wait.deadline - kMaxWait + kDatingTime && !HasTransfer(wait.port);
-    if (port != nullptr && (is_over || is_silent) && std::exchange(port->may_have_stale_entries, false))
-      core_.held.RequestReplay();
+    const Duration dating_time = wait.port == PortId{} ? kFileDatingTime : kDatingTime;
+    const bool is_silent = now >= wait.deadline - kMaxWait + dating_time && !HasTransfer(wait.port);
+    if (is_over || is_silent) TrustEntries(wait.port);
     if (!is_over) return false;
     if (wait.port == PortId{}) core_.context.is_restoring = false;
     if (port != nullptr) port->is_migrating = false;
@@ -244,13 +261,14 @@ void Recovery::FinishWaits() {
 
 // Checked at each tick, which the streams' heartbeats make frequent enough.
 void Recovery::ReleaseObsoleteMirrors() {
-  if (obsolete_mirrors_.empty() || sender_.GetAcknowledgedTime() <= last_restore_time_) return;
-  for (const ObsoleteMirror& mirror : std::exchange(obsolete_mirrors_, {})) {
+  std::erase_if(obsolete_mirrors_, [&](const ObsoleteMirror& mirror) {
+    if (sender_.GetAcknowledgedTime(mirror.holder) <= last_restore_time_) return false;
     MessageWriter body;
     body.Write<uint64_t>(ToNumber(core_.context.host));
     body.Write<uint64_t>(mirror.stream);
     core_.context.SendMessage(mirror.holder, MessageType::kBackupRelease, body);
-  }
+    return true;
+  });
 }
 
 void Recovery::Tick() {
@@ -271,7 +289,7 @@ Instant Recovery::GetNextDeadline() const {
   Instant deadline = next_round_;
   for (const Inquiry& inquiry : inquiries_) deadline = std::min(deadline, inquiry.retry_time);
   for (const Transfer& transfer : transfers_) deadline = std::min(deadline, transfer.GetNextDeadline());
-  for (const Wait& wait : waits_) deadline = std::min(deadline, wait.deadline);
+  for (const Wait& wait : waits_) deadline = std::min({deadline, wait.deadline, wait.checked_at + kMaxCheckInterval / 2});
   return deadline;
 }
 

@@ -55,6 +55,7 @@ class Recovery {
   struct Wait {
     PortId port{};
     Instant deadline;
+    Instant checked_at;
   };
 
   void StartRound();
@@ -68,6 +69,8 @@ class Recovery {
   bool HasStartedFetching() const { return HasTransfer(PortId{}) || !fetched_streams_.empty(); }
   uint32_t GetAge(const TransferSource& source) const;
   void FinishTransfers();
+  // For port 0, those of every port.
+  void TrustEntries(PortId id);
   void FinishWaits();
   bool IsPending(PortId port) const;
   void FinishPendingFetches();

@@ -194,6 +194,7 @@ struct Vm {
     proto::Change change = policy::testing::PutPort(port, network, GetHostNumber(host_index), {address}, {port});
     change.mutable_put_port()->set_udp_address(kVmAddress.ToString());
     for (const size_t previous : previous_hosts) change.mutable_put_port()->add_previous_hosts(GetHostNumber(previous));
+    change.mutable_put_port()->set_move_count(previous_hosts.size());
     return change;
   }
   // Allows everything of the VM's address family.

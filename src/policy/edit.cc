@@ -55,6 +55,7 @@ PortEdit DecodePort(const proto::Port& message) {
     if (address.family == IpFamily::kV4 && port.first_v4_address == 0) port.first_v4_address = address.low;
   }
   for (const uint64_t number : message.previous_hosts()) port.previous_hosts.push_back(HostNumber{number});
+  port.move_count = message.move_count();
   SecurityGroupIds& groups = edit.security_groups;
   for (const uint64_t number : message.security_groups()) {
     groups.push_back(DecodeId<SecurityGroupId>("port.security_groups", number));
@@ -210,6 +211,7 @@ void EncodePort(const Port& port, proto::Port& message) {
   for (const IpPrefix& prefix : port.addresses) message.add_addresses(prefix.Encode());
   for (const SecurityGroupId group : port.groups->ids) message.add_security_groups(ToNumber(group));
   for (const HostNumber host : port.previous_hosts) message.add_previous_hosts(ToNumber(host));
+  message.set_move_count(port.move_count);
   message.set_udp_address(EncodeEndpoint(port.udp_address));
   message.set_disabled(port.disabled);
   message.set_port_security_disabled(port.port_security_disabled);

@@ -48,6 +48,7 @@ struct Port {
   Endpoint udp_address;        // Zero for a TUN port.
   absl::InlinedVector<IpPrefix, 1> addresses;
   absl::InlinedVector<HostNumber, 1> previous_hosts;  // Where a migrated port's connections may still be.
+  uint32_t move_count = 0;
 };
 
 enum class Direction : uint8_t { kIngress, kEgress };

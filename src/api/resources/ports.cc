@@ -91,6 +91,7 @@ void RecordPreviousHost(proto::PortResource& port, uint64_t old_host) {
   std::erase(hosts, port.host().number());
   hosts.resize(std::min<size_t>(hosts.size(), kMaxPreviousHostCount));
   port.mutable_previous_hosts()->Assign(hosts.begin(), hosts.end());
+  if (old_host != 0) port.set_move_count(port.move_count() + 1);
 }
 
 void SetHost(const View& view, const std::string& host_id, proto::PortResource& port) {

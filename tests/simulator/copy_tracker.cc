@@ -5,6 +5,9 @@ namespace {
 
 // Two round trips and a few retransmissions.
 constexpr Duration kFetchTime = 200ms;
+constexpr Duration kUdpTimeout = 180s;
+// A port's entries are fetched from this many of its earlier hosts.
+constexpr size_t kPreviousHostCount = 3;
 
 }  // namespace
 
@@ -25,7 +28,7 @@ void CopyTracker::MarkLost(size_t flow_index, const char* reason) {
 void CopyTracker::ReadNewRecords() {
   for (size_t index = copies_.size(); index < record_.flows.size(); ++index) {
     copies_.emplace_back();
-    if (has_old_files_) HandleOldFile(index);
+    HandleOldFile(index);
   }
   for (; received_count_ < record_.received.size(); ++received_count_)
     HandleDelivery(record_.received[received_count_]);
@@ -38,23 +41,31 @@ void CopyTracker::HandleDelivery(const ReceivedPacket& received) {
   const size_t receiver = 1 - sent.sender;
   Copies& copies = copies_[sent.flow];
   if (received.time == flow.reached_at[kResponder]) {
-    copies[kInitiator] = {sent.hosts[kInitiator], true, sent.time};
+    copies[kInitiator] = {sent.hosts[kInitiator], loss_times_[sent.hosts[kInitiator]] < sent.time, sent.time};
     copies[kResponder] = {received.host, true, received.time};
-    if (loss_times_[sent.hosts[kInitiator]] >= sent.time) copies[kInitiator].has_entry = false;
   }
-  EndCopies& end = copies[receiver];
-  if (received.host != GetPlacement(flow.vms[receiver]).host || (end.host == received.host && end.has_entry)) return;
-  if (end.host != received.host) end = {received.host};
-  end.SetHasEntry(true, received.time);
+  EndCopies& source = copies[sent.sender];
+  if (source.has_entry && source.host == sent.hosts[sent.sender] && source.changed_at <= sent.time) {
+    source.entry_date = received.time;
+  }
+  if (received.host != GetPlacement(flow.vms[receiver]).host) return;
+  EndCopies& target = copies[receiver];
+  if (target.host != received.host) target = {received.host};
+  if (!target.has_entry) target.SetHasEntry(true, received.time);
+  target.entry_date = received.time;
 }
 
 // An old file, also a backup holder's or a previous host's, can bring back an expired UDP entry. Nothing tells that
-// entry's replies from the first packets of a new flow on its tuple.
+// entry's replies from the first packets of a new flow on its tuple, or the entry from the one that a guess has lost.
 void CopyTracker::HandleOldFile(size_t flow_index) {
   const Flow& flow = record_.flows[flow_index];
-  if (flow.predecessor && flow.protocol == Protocol::kUdp && !flow.IsEstablished()) {
-    MarkLost(flow_index, "an old file holds its tuple");
-  }
+  if (!flow.predecessor || flow.protocol != Protocol::kUdp) return;
+  if (oldest_file_time_ > record_.flows[*flow.predecessor].ended_at + kUdpTimeout) return;
+  const Placement& initiator = GetPlacement(flow.vms[kInitiator]);
+  const Interval guess_period{flow.started_at - kUdpTimeout, flow.reached_at[kResponder]};
+  const bool may_be_guessed =
+      initiator.acknowledged_at > guess_period.start || fleet_.HasOutage(guess_period, fleet_.switches[initiator.host]);
+  if (!flow.IsEstablished() || may_be_guessed) MarkLost(flow_index, "an old file holds its tuple");
 }
 
 // An owner may give up a backup only in exchange for others.
@@ -65,6 +76,10 @@ void CopyTracker::HandleRelease(size_t owner, size_t holder) {
       if (end.host != owner || !end.backups[holder]) continue;
       if (end.has_entry) {
         end.backups.reset(holder) |= replacements;
+        for (size_t other = 0; other < kSwitchCount; ++other) {
+          if (replacements[other])
+            end.backup_dates[other] = std::max(end.backup_dates[other], end.backup_dates[holder]);
+        }
       } else {
         end.released_backups.set(holder);
       }
@@ -76,7 +91,7 @@ void CopyTracker::HandleLoss(const SwitchNode& node, bool is_old_file) {
   ReadNewRecords();
   backups_.Update();
   loss_times_[node.index()] = world_.now();
-  has_old_files_ |= is_old_file;
+  if (is_old_file) oldest_file_time_ = std::min(oldest_file_time_, node.old_files_time());
   for (size_t index = 0; index < copies_.size(); ++index) {
     for (EndCopies& end : copies_[index]) {
       end.backups.reset(node.index());
@@ -98,6 +113,7 @@ void CopyTracker::UpdateFlow(size_t flow_index) {
   if (flow.reached_at[kResponder] == RealTime::max() || flow.lost_at != RealTime::max()) return;
   Copies& copies = copies_[flow_index];
   const auto update_end = [&](size_t end) {
+    DropUnusableCopies(copies[end], flow, GetPlacement(flow.vms[end]));
     return UpdateEnd(copies[end], GetPlacement(flow.vms[end])) && CanFollowSubmittedMove(copies[end], flow.vms[end]);
   };
   const bool has_initiator_copy = update_end(kInitiator);
@@ -110,26 +126,50 @@ void CopyTracker::UpdateFlow(size_t flow_index) {
   flow.stall_times.push_back(world_.now());
 }
 
+void CopyTracker::DropUnusableCopies(EndCopies& copies, const Flow& flow, const Placement& placement) const {
+  const std::vector<size_t>& hosts = placement.previous_hosts;
+  if (copies.host != placement.host &&
+      std::cmp_greater_equal(std::ranges::find(hosts, copies.host) - hosts.begin(), kPreviousHostCount)) {
+    copies = {copies.host};
+  }
+  // An entry that has seen every segment of its VM is no copy.
+  const bool is_copy = copies.host != placement.host ||
+                       std::max(copies.changed_at, placement.acknowledged_at) > copies.entry_date ||
+                       fleet_.HasOutage({copies.entry_date, world_.now()}, fleet_.switches[copies.host]);
+  if (copies.has_entry && is_copy && !flow.progress.IsCopyUsable(copies.entry_date))
+    copies.SetHasEntry(false, world_.now());
+  for (size_t holder = 0; holder < kSwitchCount; ++holder) {
+    if (!flow.progress.IsCopyUsable(copies.backup_dates[holder])) copies.backups.reset(holder);
+  }
+}
+
 bool CopyTracker::UpdateEnd(EndCopies& copies, const Placement& placement) {
   const RealTime now = world_.now();
   if (!copies.has_entry) {
     bool can_restore = false;
     for (size_t holder = 0; holder < kSwitchCount; ++holder) {
-      can_restore |= copies.backups[holder] && CanFetch(copies.host, holder, copies.changed_at);
+      if (!copies.backups[holder] || !CanFetch(copies.host, holder, copies.changed_at)) continue;
+      copies.entry_date = std::max(can_restore ? copies.entry_date : RealTime{}, copies.backup_dates[holder]);
+      can_restore = true;
     }
     if (!can_restore || !HasHadTimeToFetch(copies.host, copies.changed_at)) {
       return can_restore && copies.host == placement.host;
     }
     copies.SetHasEntry(true, now);
   }
-  if (copies.changed_at <= now - BackupMonitor::kBackupTime) copies.backups |= backups_.GetCurrentHolders(copies.host);
+  const RealTime backup_date = now - BackupMonitor::kBackupTime;
+  const SwitchSet holders = copies.changed_at <= backup_date ? backups_.GetCurrentHolders(copies.host) : SwitchSet();
+  copies.backups |= holders;
+  for (size_t holder = 0; holder < kSwitchCount; ++holder) {
+    if (holders[holder]) copies.backup_dates[holder] = std::min(backup_date, copies.entry_date);
+  }
   if (copies.host == placement.host) return true;
   // The new host may have asked in vain while the previous one was restoring.
   const bool is_late = copies.changed_at > std::max(placement.acknowledged_at, now - kRecoveryTime);
   if (is_late || !CanFetch(placement.host, copies.host, placement.acknowledged_at)) return false;
   if (fleet_.switches[placement.host].GetAppliedEpoch() < placement.epoch) copies.waited_until = now;
   if (HasHadTimeToFetch(placement.host, std::max(placement.acknowledged_at, copies.waited_until)))
-    copies = {placement.host, true, now};
+    copies = {.host = placement.host, .has_entry = true, .changed_at = now, .entry_date = copies.entry_date};
   return true;
 }
 

@@ -20,7 +20,7 @@ class CopyTracker {
   CopyTracker(Fleet& fleet, const Editor& editor, Record& record);
 
   void HandleLoss(const SwitchNode& node, bool is_old_file);
-  // Call every 100 ms, and just before a loss.
+  // Call every 100 ms, when a VM moves, and just before a loss.
   void Update();
 
  private:
@@ -35,6 +35,9 @@ class CopyTracker {
     bool has_entry = false;
     RealTime changed_at{};  // Of the two fields above.
     SwitchSet backups;
+    // The entry, and each holder's copy, have seen the packets that were delivered until this time.
+    RealTime entry_date{};
+    std::array<RealTime, kSwitchCount> backup_dates{};
     // Holders that got a release while `has_entry` was false: the host has fetched their copies, or soon will.
     SwitchSet released_backups;
     RealTime waited_until{};  // The last time that the VM's new host did not know of the move.
@@ -48,6 +51,7 @@ class CopyTracker {
   void UpdateFlow(size_t flow_index);
   // Returns whether the VM's host has the entry or can get it.
   bool UpdateEnd(EndCopies& copies, const Placement& placement);
+  void DropUnusableCopies(EndCopies& copies, const Flow& flow, const Placement& placement) const;
   bool CanFollowSubmittedMove(const EndCopies& copies, const VmId& vm) const;
   bool CanFetch(size_t host, size_t source, RealTime needed_since) const;
   bool HasHadTimeToFetch(size_t host, RealTime needed_since) const;
@@ -62,7 +66,7 @@ class CopyTracker {
   std::vector<Copies> copies_;  // By flow.
   size_t received_count_ = 0;
   std::array<RealTime, kSwitchCount> loss_times_{};
-  bool has_old_files_ = false;
+  RealTime oldest_file_time_ = RealTime::max();  // Of those that a switch has started with.
 };
 
 }  // namespace epochwall::simulator

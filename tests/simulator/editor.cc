@@ -118,6 +118,7 @@ json::value Editor::CreatePort(size_t tenant, size_t slot, const TenantPolicy& p
 
 void Editor::SubmitTenantPolicy(size_t tenant, const TenantPolicy& policy, const json::array& operations, Action next) {
   history_.tenants[tenant].Submit(world_.now(), policy);
+  if (std::ranges::any_of(placements_[tenant], &Placement::is_changing)) observe_placements_();
   client_.Send(
       "POST", "/v1/transactions", Wrap("operations", operations),
       [this, tenant, policy, next = std::move(next)](Epoch epoch, const json::value& body) {
@@ -129,7 +130,12 @@ void Editor::SubmitTenantPolicy(size_t tenant, const TenantPolicy& policy, const
           const size_t slot = std::stoul(port->at("name").as_string().c_str());
           const PortId number{port->at("binding:vif_details").at("port_number").to_number<uint64_t>()};
           const VmId vm{tenant, slot, policy.slots[slot].generation};
-          placements_[tenant][slot] = {vm, policy.slots[slot].host, number, epoch, world_.now()};
+          Placement& placement = placements_[tenant][slot];
+          std::vector<size_t> previous_hosts = placement.previous_hosts;
+          if (placement.epoch != 0) previous_hosts.insert(previous_hosts.begin(), placement.host);
+          std::erase(previous_hosts, policy.slots[slot].host);
+          placement = {vm, policy.slots[slot].host, number, epoch, world_.now(), previous_hosts};
+          observe_placements_();
           if (ports_.try_emplace(number, vm).first->second != vm) {
             world_.ReportViolation("P4", world_.now(), fmt::format("port number {} was reused", ToNumber(number)));
           }

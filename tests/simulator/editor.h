@@ -19,7 +19,8 @@ struct Placement {
   PortId port{};
   Epoch epoch = 0;
   RealTime acknowledged_at{};
-  bool is_changing = false;  // An edit that moves or replaces the VM has been submitted.
+  std::vector<size_t> previous_hosts;  // The latest first, without repeats or `host`.
+  bool is_changing = false;            // An edit that moves or replaces the VM has been submitted.
 };
 
 class Editor {
@@ -29,6 +30,8 @@ class Editor {
   // Returns false if the API does not answer.
   bool CreateTenants();
   void StartEditing();
+  // Called when an edit that moves or replaces a VM is submitted, and when it is acknowledged.
+  void SetPlacementObserver(Action observe) { observe_placements_ = std::move(observe); }
   void StopEditing() { ++editing_period_; }
   // Denies the connections that `is_denied` selects and allows all others. Requires that no edit is outstanding.
   void SetDenials(const std::function<bool(size_t initiator, size_t responder)>& is_denied);
@@ -62,6 +65,7 @@ class Editor {
   World& world_;
   ApiClient client_;
   History history_;
+  Action observe_placements_ = [] {};
   bool moves_vms_;
   uint64_t editing_period_ = 0;
   std::array<std::array<Placement, kSlotCount>, kTenantCount> placements_;

@@ -5,6 +5,7 @@
 
 #include "common/ids.h"
 #include "history.h"
+#include "tcp_progress.h"
 
 namespace epochwall::simulator {
 
@@ -30,13 +31,14 @@ struct Flow {
   RealTime lost_at = RealTime::max();
   // When its copies were found out of its ends' reach, at most 100 ms apart while that lasts.
   std::vector<RealTime> stall_times;
+  TcpProgress progress;
 };
 
 struct SentPacket {
   size_t flow = 0;
   size_t sender = kInitiator;
   bool is_syn = false;
-  uint32_t tcp_sequence = 0;
+  uint64_t tcp_offset = 0;    // From the initial sequence number.
   uint8_t closing_flags = 0;  // FIN, RST or neither.
   RealTime time{};
   std::array<size_t, 2> hosts{};  // By end.
@@ -50,7 +52,8 @@ struct ReceivedPacket {
   PortId port{};
   RealTime time{};
   size_t host = 0;
-  // When the sender's and the receiver's switch had last heard from a relay, whichever is earlier.
+  // When the switches of both ends had last heard from a relay, whichever is earlier. Any switch on which the initiator
+  // has sent may have admitted the flow, and handed its entry on.
   RealTime relay_contact_time{};
 };
 

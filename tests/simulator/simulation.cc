@@ -18,6 +18,7 @@ class Simulation {
   RunResult Run() {
     for (Node* const node : fleet_.nodes) node->Start();
     if (!editor_.CreateTenants()) return Fail("the tenants could not be created");
+    editor_.SetPlacementObserver([this] { copies_.Update(); });
     // Then a reply that is mistaken for an opening packet is denied.
     if (world_.profile().fault_mix == FaultMix::kRecovery && world_.random().DrawChance(0.3)) {
       editor_.SetDenials(std::greater());

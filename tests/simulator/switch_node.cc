@@ -45,6 +45,7 @@ void SwitchNode::StallPolicyBuilds(Duration duration) {
 
 void SwitchNode::SaveOldFiles() {
   old_files_ = files_;
+  old_files_time_ = world().now();
   if (storage_) old_files_.state.assign(storage_->GetBytes().begin(), storage_->GetBytes().end());
 }
 

@@ -44,6 +44,7 @@ class SwitchNode final : public Node,
   void TruncatePolicyCache() { files_.cache.resize(world().random().DrawIndex(files_.cache.size() + 1)); }
   void SaveOldFiles();
 
+  RealTime old_files_time() const { return old_files_time_; }
   size_t index() const { return index_; }
   std::string GetHostId() const { return fmt::format("host-{}", index_); }
   Endpoint GetTunnelAddress() const { return {static_cast<uint32_t>(0x7f010001 + index_), 6081}; }
@@ -82,6 +83,7 @@ class SwitchNode final : public Node,
   Wire* wire_ = nullptr;
   Files files_;  // `state` is current only while the process is down.
   Files old_files_;
+  RealTime old_files_time_{};
   RealTime earlier_contact_time_ = RealTime::min();
   std::function<Duration()> start_pause_;
   uint64_t traced_drop_sequence_ = 0;

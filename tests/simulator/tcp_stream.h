@@ -16,21 +16,20 @@ class TcpStream {
         initial_sequence_(static_cast<uint32_t>(random_.DrawNumber())),
         max_skipped_bytes_(random_.DrawChance(0.25) ? size_t{1} << (10 + random_.DrawIndex(17)) : 0) {}
 
-  // For a segment without SYN. As without TCP Fast Open, a SYN's payload is not acknowledged.
-  void HandleDelivery(RealTime now, uint32_t sequence, uint32_t length, bool is_fin) {
-    if (sequence != next_sequence_) return;
-    acknowledgement_ = sequence + length + (is_fin ? 1 : 0);
+  // A SYN has the offset 0. As without TCP Fast Open, its payload is not acknowledged.
+  void HandleDelivery(RealTime now, uint64_t offset, uint32_t length, bool is_fin) {
+    if (offset != next_offset_) return;
+    acknowledged_offset_ = offset + length + (is_fin ? 1 : 0);
     if (is_fin) max_skipped_bytes_ = 0;
     const auto line_rate_bytes =
         static_cast<size_t>(ToSeconds(now - std::exchange(advanced_at_, now)) * kBytesPerSecond);
-    const size_t skipped_bytes = random_.DrawIndex(std::min(max_skipped_bytes_, line_rate_bytes) + 1);
-    next_sequence_ = acknowledgement_ + static_cast<uint32_t>(skipped_bytes);
+    next_offset_ = acknowledged_offset_ + random_.DrawIndex(std::min(max_skipped_bytes_, line_rate_bytes) + 1);
   }
 
-  uint32_t initial_sequence() const { return initial_sequence_; }
-  uint32_t next_sequence() const { return next_sequence_; }
+  uint32_t GetSequence(uint64_t offset) const { return static_cast<uint32_t>(initial_sequence_ + offset); }
   // What the receiver's segments carry.
-  uint32_t acknowledgement() const { return acknowledgement_; }
+  uint32_t GetAcknowledgement() const { return GetSequence(acknowledged_offset_); }
+  uint64_t next_offset() const { return next_offset_; }
 
  private:
   static constexpr double kBytesPerSecond = 10e9 / 8;
@@ -39,8 +38,8 @@ class TcpStream {
   uint32_t initial_sequence_;
   size_t max_skipped_bytes_;
   RealTime advanced_at_{};
-  uint32_t next_sequence_ = initial_sequence_ + 1;
-  uint32_t acknowledgement_ = initial_sequence_ + 1;
+  uint64_t next_offset_ = 1;
+  uint64_t acknowledged_offset_ = 1;
 };
 
 }  // namespace epochwall::simulator

@@ -211,8 +211,7 @@ void Traffic::SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags
   Behavior& behavior = behaviors_[flow_index];
   if (flow.ended_at != RealTime::max() || is_stopped_) return;
   SentPacket sent{.flow = flow_index, .sender = sender, .closing_flags = closing_flags, .time = world_.now()};
-  const TcpStream& stream = behavior.streams[sender];
-  sent.tcp_sequence = flow.IsEstablished() ? stream.next_sequence() : stream.initial_sequence();
+  sent.tcp_offset = flow.IsEstablished() ? behavior.streams[sender].next_offset() : 0;
   sent.is_syn = flow.protocol == Protocol::kTcp && sent.sender == kInitiator && !flow.IsEstablished();
   const std::array placements{GetPlacement(flow.vms[0]), GetPlacement(flow.vms[1])};
   if (placements[sent.sender].vm != flow.vms[sent.sender]) return;  // The sender was replaced.
@@ -224,6 +223,7 @@ void Traffic::SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags
       behavior.excused_until = world_.now() + kRecoveryTime;
     }
   }
+  if (sender == kInitiator) behavior.initiator_hosts.insert(sent.hosts[kInitiator]);
   sent.placed_at = std::max(placements[0].acknowledged_at, placements[1].acknowledged_at);
   // The note that a SYN is reversing a tuple does not migrate, so the SYN must be repeated after a move.
   const bool has_moved_in_reversal =
@@ -260,8 +260,8 @@ packet::Bytes Traffic::BuildPacket(const SentPacket& sent, size_t packet_index) 
        .dst_port = flow.l4_ports[receiver],
        .flags = static_cast<uint8_t>((is_handshake ? packet::kTcpSyn : 0) | (sent.is_syn ? 0 : packet::kTcpAck) |
                                      sent.closing_flags),
-       .sequence = sent.tcp_sequence,
-       .acknowledgement = sent.is_syn ? 0 : behaviors_[sent.flow].streams[receiver].acknowledgement()},
+       .sequence = behaviors_[sent.flow].streams[sent.sender].GetSequence(sent.tcp_offset),
+       .acknowledgement = sent.is_syn ? 0 : behaviors_[sent.flow].streams[receiver].GetAcknowledgement()},
       payload);
 }
 
@@ -288,8 +288,11 @@ void Traffic::DeliverToVm(SwitchNode& source, packet::ByteSpan frame) {
   if (!index) return world_.ReportViolation("P2", world_.now(), source.name() + " made up a packet");
   SentPacket& sent = record_.sent[*index];
   const PortId port{packet::Load<uint64_t>(frame.data())};
-  const RealTime contact_time =
-      std::min(source.GetRelayContactTime(), fleet_.switches[sent.hosts[sent.sender]].GetRelayContactTime());
+  RealTime contact_time = RealTime::min();
+  for (const size_t host : behaviors_[sent.flow].initiator_hosts) {
+    contact_time = std::max(contact_time, fleet_.switches[host].GetRelayContactTime());
+  }
+  contact_time = std::min(contact_time, source.GetRelayContactTime());
   record_.received.push_back({*index, port, world_.now(), source.index(), contact_time});
   world_.Trace("flow {} packet {}: {} delivers at applied epoch {}", sent.flow, *index, source.name(),
                source.GetAppliedEpoch());
@@ -299,8 +302,11 @@ void Traffic::DeliverToVm(SwitchNode& source, packet::ByteSpan frame) {
   const Placement& placement = GetPlacement(flow.vms[receiver]);
   if (placement.vm != flow.vms[receiver] || placement.port != port || placement.host != source.index()) return;
   sent.is_delivered = true;
-  behaviors_[sent.flow].streams[sent.sender].HandleDelivery(world_.now(), sent.tcp_sequence, kPayloadSize,
-                                                            sent.closing_flags == packet::kTcpFin);
+  if (flow.protocol == Protocol::kTcp) {
+    TcpStream& stream = behaviors_[sent.flow].streams[sent.sender];
+    stream.HandleDelivery(world_.now(), sent.tcp_offset, kPayloadSize, sent.closing_flags == packet::kTcpFin);
+    flow.progress.RecordDelivery(world_.now(), sent.sender, sent.tcp_offset, stream.next_offset());
+  }
   flow.reached_at[receiver] = std::min(flow.reached_at[receiver], world_.now());
 }
 

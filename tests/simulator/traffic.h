@@ -1,6 +1,8 @@
 // The VMs: they open connections, exchange real IP packets through the switches and keep the Record.
 #pragma once
 
+#include <set>
+
 #include "editor.h"
 #include "record.h"
 #include "tcp_stream.h"
@@ -33,6 +35,7 @@ class Traffic final : public Wire {
     std::array<TcpStream, 2> streams;  // By sender.
     RealTime excused_until{};
     RealTime silent_until{};
+    std::set<size_t> initiator_hosts;
   };
 
   void OpenRandomFlow();

@@ -1,7 +1,5 @@
 #include "backup_monitor.h"
 
-#include <numeric>
-
 #include "datapath/context.h"
 
 namespace epochwall::simulator {
@@ -40,9 +38,7 @@ void BackupMonitor::Update() {
   for (size_t owner = 0; owner < kSwitchCount; ++owner) {
     for (size_t holder = 0; holder < kSwitchCount; ++holder) {
       Stream& stream = streams_[owner][holder];
-      const bool is_working = now < stream.acknowledged_at + kMaxStreamSilence &&
-                              fleet_.CanCommunicate({std::min(previous_update, stream.acknowledged_at), now},
-                                                    fleet_.switches[owner], fleet_.switches[holder]);
+      const bool is_working = IsWorking(owner, holder, previous_update);
       stream.working_since = is_working ? std::min(stream.working_since, stream.acknowledged_at) : RealTime::max();
     }
     const auto is_recent = [&](const Stream& stream) { return stream.acknowledged_at > now - kRecoveryTime; };
@@ -61,16 +57,16 @@ SwitchSet BackupMonitor::GetCurrentHolders(size_t owner) const {
 }
 
 SwitchSet BackupMonitor::GetLatestHolders(size_t owner) const {
-  std::array<size_t, kSwitchCount> holders{};
-  std::iota(holders.begin(), holders.end(), 0);
-  std::ranges::stable_sort(holders, std::greater(),
-                           [&](size_t holder) { return streams_[owner][holder].acknowledged_at; });
-  SwitchSet latest;
-  for (const size_t holder : std::span(holders).first(2)) {
-    latest[holder] =
-        !fleet_.HasOutage({streams_[owner][holder].acknowledged_at, world_.now()}, fleet_.switches[holder]);
-  }
-  return latest;
+  SwitchSet holders;
+  for (size_t holder = 0; holder < kSwitchCount; ++holder) holders[holder] = IsWorking(owner, holder, world_.now());
+  return holders;
+}
+
+bool BackupMonitor::IsWorking(size_t owner, size_t holder, RealTime since) const {
+  const RealTime acknowledged_at = streams_[owner][holder].acknowledged_at;
+  return world_.now() < acknowledged_at + kMaxStreamSilence &&
+         fleet_.CanCommunicate({std::min(since, acknowledged_at), world_.now()}, fleet_.switches[owner],
+                               fleet_.switches[holder]);
 }
 
 }  // namespace epochwall::simulator

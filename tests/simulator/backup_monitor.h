@@ -22,7 +22,7 @@ class BackupMonitor {
   void Update();
   // As of the last Update: the holders that must have every entry that `owner` had kBackupTime earlier.
   SwitchSet GetCurrentHolders(size_t owner) const;
-  // The two that acknowledged last, unless they have been down since.
+  // The holders that have acknowledged lately, with no outage since.
   SwitchSet GetLatestHolders(size_t owner) const;
 
  private:
@@ -32,6 +32,7 @@ class BackupMonitor {
     RealTime working_since = RealTime::max();
   };
 
+  bool IsWorking(size_t owner, size_t holder, RealTime since) const;
   void HandleDatagram(size_t source, size_t target, packet::ByteSpan datagram);
 
   Fleet& fleet_;

@@ -68,9 +68,10 @@ void CopyTracker::HandleOldFile(size_t flow_index) {
   if (!flow.IsEstablished() || may_be_guessed) MarkLost(flow_index, "an old file holds its tuple");
 }
 
-// An owner may give up a backup only in exchange for others.
+// An owner may give up a backup only in exchange for a newer one at the same holder, or at its current holders.
 void CopyTracker::HandleRelease(size_t owner, size_t holder) {
-  const SwitchSet replacements = backups_.GetLatestHolders(owner);
+  SwitchSet replacements = backups_.GetLatestHolders(owner);
+  if (replacements[holder]) replacements = SwitchSet().set(holder);
   for (Copies& copies : copies_) {
     for (EndCopies& end : copies) {
       if (end.host != owner || !end.backups[holder]) continue;

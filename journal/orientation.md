@@ -74,7 +74,9 @@ These rates are computed, and `sequence_test.cc` samples the last. The position 
 no format grew. Each 64 KiB of a stream costs one changed record.
 
 **Only the local VM proves an entry.** At first any matching segment did. A late duplicate from the tunnel then made a stale entry
-trusted, and it passed the next connection.
+trusted, and it passed the next connection. A proven entry at first also followed its VM to any new position, on the argument that it had seen
+every handshake. A cut-off host whose port leaves and returns has not. An unmatched segment now goes unverified, and only a connected
+receiver with a proven entry passes it.
 
 ## The second design: UDP
 

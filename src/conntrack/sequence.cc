@@ -96,6 +96,16 @@ bool IsSamePosition(uint64_t left, uint64_t right, bool is_local_initiator, bool
   return is_near(is_local_initiator) && (!are_established || is_near(!is_local_initiator));
 }
 
+bool IsEarlierPosition(uint64_t earlier, uint64_t position) {
+  const Position from = Position::Unpack(earlier);
+  const Position to = Position::Unpack(position);
+  const auto is_reachable = [&](size_t index) {
+    const Distance distance(from.blocks[index], to.blocks[index]);
+    return distance.IsNear() || (to.has_moved[index] && distance.block_count > 0 && distance.IsWithinLag());
+  };
+  return is_reachable(0) && is_reachable(1);
+}
+
 uint64_t MergePositions(uint64_t left, uint64_t right) {
   Position merged = Position::Unpack(left);
   const Position other = Position::Unpack(right);

@@ -38,6 +38,8 @@ void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segmen
 // Whether two copies describe one connection at about the same time. Unless both are established, only the initiator's
 // direction counts.
 bool IsSamePosition(uint64_t left, uint64_t right, bool is_local_initiator, bool are_established);
+// Whether `position` is where a copy that was made at `earlier` expects its connection, after data has moved.
+bool IsEarlierPosition(uint64_t earlier, uint64_t position);
 // The later of two such positions, in each direction.
 uint64_t MergePositions(uint64_t left, uint64_t right);
 

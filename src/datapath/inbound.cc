@@ -119,7 +119,7 @@ void Inbound::ProcessSyn(const InboundPacket& packet, Claim claim) {
 void Inbound::ProcessSegment(const InboundPacket& packet, const Claim& claim) {
   const MergeResult result = core_.reconciler.MergeSegment(*packet.port, packet.key, claim, packet.ip);
   if (result.slot == kNoSlot) {
-    const bool could_create = !claim.Has(Entry::kGuessed) && conntrack::HasSequenceNumbers(packet.ip) &&
+    const bool could_create = conntrack::HasSequenceNumbers(packet.ip) &&
                               (packet.ip.tcp_flags & packet::kTcpAck) != 0;
     return could_create ? Drop(packet, result.refusal) : DeliverWithoutEntry(packet, claim);
   }

@@ -153,10 +153,10 @@ void Outbound::Process(const OutboundPacket& packet) {
 }
 
 void Outbound::ProcessSegment(const OutboundPacket& packet) {
-  const auto [slot, is_stray] = core_.tcp.SelectForLocal(*packet.port, packet.key, packet.ip, core_.held.IsReplaying());
+  const Slot slot = core_.tcp.SelectForLocal(*packet.port, packet.key, packet.ip, core_.held.IsReplaying());
   if (slot == kNoSlot) return ProcessMiss(packet);
   if (!core_.tracker.table().GetEntry(slot).IsAllowed()) return ProcessBlocked(packet, slot);
-  SendOnEntry(packet, slot, is_stray);
+  SendOnEntry(packet, slot);
 }
 
 // Not a SYN. The packet opens a connection, or belongs to one whose entry is lost, or is stray.
@@ -241,12 +241,12 @@ void Outbound::Open(const OutboundPacket& packet, const Location& location, cons
 }
 
 // A sender that is cut off still forwards, with its old stamp, and leaves the decision to the receiver.
-void Outbound::SendOnEntry(const OutboundPacket& packet, Slot slot, bool is_stray) {
+void Outbound::SendOnEntry(const OutboundPacket& packet, Slot slot) {
   Entry& entry = core_.tracker.table().GetEntry(slot);
   core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kLocal, packet.ip);
   const unsigned flags = (entry.HasAny(Entry::kInitiator) ? PacketHeader::kFromInitiator : 0) |
                          (entry.HasAny(Entry::kOpening) ? PacketHeader::kOpening : 0) |
-                         (is_stray || entry.HasAny(Entry::kGuessed) ? PacketHeader::kGuessed : 0);
+                         (entry.HasAny(Entry::kGuessed) ? PacketHeader::kGuessed : 0);
   PacketHeader header{.stamp = core_.tracker.GetEffectiveEpoch(entry),
                       .destination_port = entry.remote_port,
                       .birth = entry.origin,

@@ -44,7 +44,7 @@ class Outbound {
 
   OpenDecision AttemptOpen(const OutboundPacket& packet, bool needs_entry);
   void Open(const OutboundPacket& packet, const Location& location, const OpenDecision& decision, bool is_guessed);
-  void SendOnEntry(const OutboundPacket& packet, Slot slot, bool is_stray = false);
+  void SendOnEntry(const OutboundPacket& packet, Slot slot);
   void SendUnverified(const OutboundPacket& packet, const policy::Port& remote);
   void Send(const OutboundPacket& packet, packet::PacketHeader& header, Endpoint peer);
   bool TryHold(const OutboundPacket& packet, Duration timeout);

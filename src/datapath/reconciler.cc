@@ -26,13 +26,13 @@ bool WinsOrientation(const Claim& claim, const Entry& entry, Epoch admission_epo
   return WinsTie(claim, entry);
 }
 
-unsigned Reconciler::GetConfirmedFlags(const LocalPort& port, const Claim& claim, bool is_tcp) const {
-  const bool keeps_guess = claim.Has(Entry::kGuessed) && MayLackEntries(context_, port) && !is_tcp;
+unsigned Reconciler::GetConfirmedFlags(const LocalPort& port, const Claim& claim) const {
+  const bool keeps_guess = claim.Has(Entry::kGuessed) && MayLackEntries(context_, port);
   return keeps_guess ? kUnconfirmed & ~Entry::kGuessed : kUnconfirmed;
 }
 
 void Reconciler::SetConfirmed(const LocalPort& port, Slot slot, Entry& entry, const Claim& claim) {
-  const unsigned cleared = entry.flags & GetConfirmedFlags(port, claim, entry.IsTcp());
+  const unsigned cleared = entry.flags & GetConfirmedFlags(port, claim);
   const bool is_later = claim.origin > entry.origin && !entry.IsTcp();
   if ((cleared & ~Entry::kRestored) != 0 || is_later) tracker_.table().MarkChanged(slot);
   entry.flags &= ~cleared;
@@ -82,7 +82,7 @@ MergeResult Reconciler::MergeSegment(LocalPort& port, const HashedKey& key, Clai
   conntrack::Table& table = tracker_.table();
   MergeResult result{tcp_.SelectForClaim(port, key, segment, claim), {DropReason::kNoConnection}};
   if (result.slot != kNoSlot) Confirm(port, result.slot, table.GetEntry(result.slot), claim);
-  if (claim.Has(Entry::kGuessed) || !conntrack::HasSequenceNumbers(segment)) return result;
+  if (!conntrack::HasSequenceNumbers(segment)) return result;
 
   // After a simultaneous open the two ends hold one connection in opposite orientations.
   const Slot primary = tracker_.FindCurrent(port, key);
@@ -122,7 +122,7 @@ MergeResult Reconciler::Create(LocalPort& port, const Location& location, const 
     if (const auto refusal = tracker_.CheckCapacity(port, is_admission)) return {kNoSlot, *refusal};
   }
   Claim confirmed = claim;
-  confirmed.flags &= ~GetConfirmedFlags(port, claim, location.key.key.IsTcp());
+  confirmed.flags &= ~GetConfirmedFlags(port, claim);
   if (is_admission && judgement.IsAllowed() && !claim.Has(Entry::kGuessed)) confirmed.admission_epoch = judgement.epoch;
   if (location.key.key.IsTcp()) confirmed.flags |= Entry::kUnproven;
   const Slot slot = tracker_.Install(port, location.key, location.slot, confirmed, judgement);

@@ -52,7 +52,7 @@ class Reconciler {
   static constexpr unsigned kUnconfirmed = Entry::kOpening | Entry::kGuessed | Entry::kRestored;
 
   // The flags that the claim's agreement settles.
-  unsigned GetConfirmedFlags(const LocalPort& port, const Claim& claim, bool is_tcp) const;
+  unsigned GetConfirmedFlags(const LocalPort& port, const Claim& claim) const;
   void SetConfirmed(const LocalPort& port, Slot slot, Entry& entry, const Claim& claim);
   void AdoptStamp(Slot slot, Entry& entry, const Claim& claim);
 

@@ -32,37 +32,38 @@ SlotList TcpEntries::ListCurrent(LocalPort& port, const HashedKey& key, const Cl
   return slots;
 }
 
-Selection TcpEntries::Select(const SlotList& slots, Sender sender, const IpPacket& segment) const {
-  Selection selection;
+Slot TcpEntries::Select(const SlotList& slots, Sender sender, const IpPacket& segment, bool passes_strays) const {
+  Slot match = kNoSlot;
   Slot fallback = kNoSlot;
   for (const Slot slot : slots) {
     const Entry& entry = GetEntry(slot);
     // A SYN-ACK shows its orientation. Passing it against that would hide a new connection in the old entry.
     if (segment.IsSynAck() && entry.HasAny(Entry::kInitiator) != (sender == Sender::kRemote)) continue;
     if (conntrack::MatchesPosition(entry, sender, segment)) {
-      if (selection.slot == kNoSlot || EndsHandshake(entry, segment)) selection.slot = slot;
-    } else if (!entry.HasAll(Entry::kHasPosition) ||
-               (IsProven(entry) && (entry.HasAny(Entry::kEstablished) || !conntrack::HasSequenceNumbers(segment)))) {
-      if (fallback == kNoSlot) fallback = slot;
+      if (match == kNoSlot || EndsHandshake(entry, segment)) match = slot;
+    } else if (fallback == kNoSlot) {
+      const bool is_exempt =
+          !conntrack::HasSequenceNumbers(segment) || (passes_strays && entry.HasAny(Entry::kEstablished));
+      if (!entry.HasAll(Entry::kHasPosition) || (is_exempt && IsProven(entry))) fallback = slot;
     }
   }
-  return selection.slot != kNoSlot ? selection : Selection{fallback, true};
+  return match != kNoSlot ? match : fallback;
 }
 
-Selection TcpEntries::SelectForLocal(LocalPort& port, const HashedKey& key, const IpPacket& segment, bool is_late) {
-  const auto [slot, is_stray] = Select(ListCurrent(port, key), Sender::kLocal, segment);
-  if (slot == kNoSlot || (is_stray && (is_late || !IsDataOrAck(segment)))) return {slot, true};
+Slot TcpEntries::SelectForLocal(LocalPort& port, const HashedKey& key, const IpPacket& segment, bool is_late) {
+  const Slot slot = Select(ListCurrent(port, key), Sender::kLocal, segment, false);
+  // A newer connection may have begun while a late segment waited.
+  if (slot == kNoSlot || is_late || !conntrack::HasSequenceNumbers(segment)) return slot;
   Entry& entry = GetEntry(slot);
-  if (is_stray) {
+  if (!entry.HasAll(Entry::kHasPosition)) {
+    if (!IsDataOrAck(segment)) return slot;
     entry.origin = conntrack::MakePosition(Sender::kLocal, segment);
     entry.flags |= Entry::kHasPosition;
     tracker_.table().MarkChanged(slot);
   }
-  // A newer connection may have begun while the segment waited.
-  if (is_late) return {slot};
   if (EndsHandshake(entry, segment)) EraseOthers(port, key, slot);
-  if (!IsProven(entry)) Prove(port, key, slot);
-  return {slot};
+  if (!IsProven(entry)) Prove(port, key, slot, segment);
+  return slot;
 }
 
 Slot TcpEntries::SelectForUnverified(LocalPort& port, const HashedKey& key, const IpPacket& segment) {
@@ -75,7 +76,9 @@ Slot TcpEntries::SelectForClaim(LocalPort& port, const HashedKey& key, const IpP
 
 // A segment from the tunnel may be a late duplicate, so it does not show which connection is current.
 Slot TcpEntries::SelectForRemote(LocalPort& port, const HashedKey& key, const IpPacket& segment, const Claim* claim) {
-  const Slot slot = Select(ListCurrent(port, key, claim), Sender::kRemote, segment).slot;
+  // A switch that is cut off may have missed that the port left, saw another handshake and came back.
+  const bool passes_strays = claim == nullptr && context_.CanAdmit(context_.time.now);
+  const Slot slot = Select(ListCurrent(port, key, claim), Sender::kRemote, segment, passes_strays);
   // Unless it answers a SYN of the local VM.
   if (slot == kNoSlot || !EndsHandshake(GetEntry(slot), segment)) return slot;
   if (GetEntry(slot).HasAny(Entry::kUnproven)) {
@@ -86,16 +89,12 @@ Slot TcpEntries::SelectForRemote(LocalPort& port, const HashedKey& key, const Ip
   return slot;
 }
 
-void TcpEntries::Prove(LocalPort& port, const HashedKey& key, Slot slot) {
+void TcpEntries::Prove(LocalPort& port, const HashedKey& key, Slot slot, const IpPacket& segment) {
   Entry& entry = GetEntry(slot);
   for (const Slot other : tracker_.table().FindAll(key)) {
-    if (other == slot) continue;
-    const Entry& rival = GetEntry(other);
-    // A proven entry passes whatever another one of its orientation would.
-    if (entry.HasAny(Entry::kEstablished) && rival.HasAny(Entry::kEstablished) &&
-        IsSameConnection(rival, {entry.remote_port, entry.flags})) {
-      tracker_.Erase(port, other);
-    }
+    const bool is_duplicate = IsSameConnection(GetEntry(other), {entry.remote_port, entry.flags}) &&
+                              conntrack::MatchesPosition(GetEntry(other), Sender::kLocal, segment);
+    if (other != slot && is_duplicate) tracker_.Erase(port, other);
   }
   MakePrimary(key, slot);
   entry.flags &= ~Entry::kUnproven;
@@ -142,7 +141,7 @@ Slot TcpEntries::FindCopy(const HashedKey& key, const Claim& claim) const {
     if (!IsSameConnection(entry, claim)) continue;
     const bool is_established = entry.HasAny(Entry::kEstablished) && claim.Has(Entry::kEstablished);
     if (!entry.HasAll(Entry::kHasPosition) || (claim.flags & Entry::kHasPosition) != Entry::kHasPosition) return slot;
-    if (is_established && IsProven(entry) && !table.IsUnchecked(slot)) return slot;
+    if (is_established && conntrack::IsEarlierPosition(claim.origin, entry.origin)) return slot;
     if (conntrack::IsSamePosition(entry.origin, claim.origin, entry.HasAny(Entry::kInitiator), is_established)) {
       return slot;
     }
@@ -154,7 +153,7 @@ void TcpEntries::MergeCopy(Slot slot, const Claim& claim) {
   conntrack::Table& table = tracker_.table();
   Entry& entry = GetEntry(slot);
   const bool is_established = entry.HasAny(Entry::kEstablished);
-  if (!claim.Has(Entry::kEstablished) || (is_established && IsProven(entry) && !table.IsUnchecked(slot))) return;
+  if (!claim.Has(Entry::kEstablished)) return;
   const Entry before = entry;
   if ((claim.flags & Entry::kHasPosition) == Entry::kHasPosition) {
     const bool has_position = is_established && entry.HasAll(Entry::kHasPosition);
@@ -162,8 +161,9 @@ void TcpEntries::MergeCopy(Slot slot, const Claim& claim) {
     entry.flags |= Entry::kHasPosition;
   }
   // An entry that outlives its connection costs memory, but one that expires too early ends it.
-  if (!is_established || (conntrack::IsClosed(entry) && !conntrack::IsClosed({.flags = claim.flags}))) {
-    entry.flags = (entry.flags & ~Entry::kTcpState) | (claim.flags & Entry::kTcpState) | Entry::kUnproven;
+  const bool may_be_stale = !IsProven(entry) || table.IsUnchecked(slot);
+  if (!is_established || (may_be_stale && conntrack::IsClosed(entry) && !conntrack::IsClosed({.flags = claim.flags}))) {
+    entry.flags = (entry.flags & ~Entry::kTcpState) | (claim.flags & Entry::kTcpState);
   }
   if (entry.flags != before.flags || entry.origin != before.origin) table.MarkChanged(slot);
 }

@@ -5,8 +5,8 @@
 // segment's sequence numbers choose among them. The entry that the local VM last used is the primary, which the fast
 // path finds; the others are alternates. A SYN is a connection like any other, so a stray one disturbs nothing.
 //
-// A proven entry has seen every handshake on its tuple since the local VM used it, so it also passes segments that
-// match no entry. Any other entry passes only segments that match it. See journal/orientation.md.
+// A segment from the local VM that matches no entry is forwarded unverified. The receiver passes such a stray segment
+// only on an entry that its own VM has proven, by using it in this process. See journal/orientation.md.
 #pragma once
 
 #include "datapath/tracker.h"
@@ -17,11 +17,6 @@ namespace epochwall::datapath {
 struct Location {
   HashedKey key;
   Slot slot = kNoSlot;
-};
-
-struct Selection {
-  Slot slot = kNoSlot;
-  bool is_stray = false;  // The entry passes the segment, but the segment is no evidence of a connection.
 };
 
 // Gives the claim the position of its connection's `segment`.
@@ -43,7 +38,7 @@ class TcpEntries {
   }
 
   // The three take a segment that is not a SYN, and a bound port. A late segment has waited in the hold queue.
-  Selection SelectForLocal(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment, bool is_late);
+  Slot SelectForLocal(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment, bool is_late);
   Slot SelectForUnverified(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment);
   // Only an entry with the claim's ports and orientation.
   Slot SelectForClaim(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment, const Claim& claim);
@@ -62,9 +57,9 @@ class TcpEntries {
  private:
   // Revalidates the tuple's entries. With a `claim`, only those of its ports and orientation.
   conntrack::SlotList ListCurrent(LocalPort& port, const HashedKey& key, const Claim* claim = nullptr);
-  Selection Select(const conntrack::SlotList& slots, conntrack::Sender sender, const packet::IpPacket& segment) const;
+  Slot Select(const conntrack::SlotList& slots, conntrack::Sender sender, const packet::IpPacket& segment, bool passes_strays) const;
   Slot SelectForRemote(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment, const Claim* claim);
-  void Prove(LocalPort& port, const HashedKey& key, Slot slot);
+  void Prove(LocalPort& port, const HashedKey& key, Slot slot, const packet::IpPacket& segment);
   void MakePrimary(const HashedKey& key, Slot slot);
   Entry& GetEntry(Slot slot) const { return tracker_.table().GetEntry(slot); }
 

@@ -70,7 +70,7 @@ costs no further cache miss, and choosing another flips a bit in place.
 | either direction within 256 KiB | 1 in 3,600 | any connection that is busy both ways |
 | **one within 256 KiB and the other within 128 MiB, widened for a direction that has moved** | 1 in 100,000; 1 in 650 if both have moved | a connection that starts to move both ways within the backup's delay |
 
-These rates are computed, and `sequence_test.cc` samples the last. The position takes the 48 bits of the birth, which TCP no longer needs, so
+A copy from before the SYN-ACK has one direction only, so 1 in 7,000, and a match in both directions beats it. These rates are computed, and `sequence_test.cc` samples the last. The position takes the 48 bits of the birth, which TCP no longer needs, so
 no format grew. Each 64 KiB of a stream costs one changed record.
 
 **Only the local VM proves an entry.** At first any matching segment did. A late duplicate from the tunnel then made a stale entry
@@ -85,7 +85,7 @@ UDP has nothing to match, so the three rules stay, with better evidence.
 | What happened | Fix |
 | --- | --- |
 | Both ends lacked the entry and the 1 s wait ran out. The receiver confirmed the guess, and the true record, seconds later, lost to it. | An end that has not heard from every holder and previous host cannot confirm a guess. |
-| With guesses living longer, two of them met more often, and stepped wall clocks ordered them wrongly. So they did an old file against a live entry. | Rivals are ordered by admission epoch. A header lacks it, so the ends exchange records, and a rebuilt entry asks for it. Births only break ties. |
+| With guesses living longer, two of them met more often, and stepped wall clocks ordered them wrongly. So they did an old file against a live entry. | A guess that both ends have seen wins, since a lagging host guesses later at a lower epoch. Otherwise rivals are ordered by admission epoch. A header lacks it, so the ends exchange records, and a rebuilt entry asks for it. Births only break ties. |
 | A late duplicate of a denied packet was delivered against a guess that the other end had never seen. | An unseen guess delivers nothing; the packet waits for the exchange. |
 | A late duplicate of a refuted guess opened an entry on a wiped switch. | An end that may lack entries asks the sender before it accepts a guess. |
 | The history clock began at 0 after a wipe, so an older mirror aged newer entries. | A push clock that follows the applied epoch says which copy is later; the history clock only says by how much. |

@@ -13,11 +13,11 @@ struct Position {
   static Position Unpack(uint64_t bits) {
     return {{static_cast<uint16_t>(bits), static_cast<uint16_t>(bits >> 16)},
             {(bits >> 32 & 1) != 0, (bits >> 33 & 1) != 0},
-            (bits >> 34 & 1) != 0};
+            HasBothDirections(bits)};
   }
   uint64_t Pack() const {
     return blocks[0] | uint64_t{blocks[1]} << 16 | uint64_t{has_moved[0]} << 32 | uint64_t{has_moved[1]} << 33 |
-           uint64_t{has_both} << 34;
+           uint64_t{has_both} << kHasBothBit;
   }
 
   std::array<uint16_t, 2> blocks{};
@@ -88,12 +88,12 @@ void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segmen
   entry.origin = position.Pack();
 }
 
-bool IsSamePosition(uint64_t left, uint64_t right, bool is_local_initiator, bool are_established) {
+bool IsSamePosition(uint64_t left, uint64_t right, bool is_local_initiator) {
   const auto is_near = [&](bool is_local) {
     const auto index = static_cast<size_t>(is_local ? Sender::kLocal : Sender::kRemote);
     return Distance(Position::Unpack(left).blocks[index], Position::Unpack(right).blocks[index]).IsNear();
   };
-  return is_near(is_local_initiator) && (!are_established || is_near(!is_local_initiator));
+  return is_near(is_local_initiator) && (!HasBothDirections(left) || !HasBothDirections(right) || is_near(!is_local_initiator));
 }
 
 bool IsEarlierPosition(uint64_t earlier, uint64_t position) {

@@ -15,9 +15,16 @@ namespace epochwall::conntrack {
 enum class Sender : uint8_t { kLocal, kRemote };
 
 inline constexpr int kSequenceBlockBits = 16;
+inline constexpr int kHasBothBit = 34;
 
 inline bool HasSequenceNumbers(const packet::IpPacket& packet) {
   return !packet.is_icmp_error && packet.fragment != packet::FragmentKind::kLater;
+}
+
+// A stack sends a RST or repeats a FIN for connections that are over, but these only for the current one.
+inline bool IsDataOrAck(const packet::IpPacket& segment) {
+  constexpr unsigned kMask = packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst | packet::kTcpAck;
+  return HasSequenceNumbers(segment) && (segment.tcp_flags & kMask) == packet::kTcpAck;
 }
 
 inline bool IsInCurrentBlock(const Entry& entry, Sender sender, const packet::IpPacket& segment) {
@@ -35,9 +42,10 @@ bool MatchesPosition(const Entry& entry, Sender sender, const packet::IpPacket& 
 // Ignores a segment that does not match.
 void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segment);
 
-// Whether two copies describe one connection at about the same time. Unless both are established, only the initiator's
-// direction counts.
-bool IsSamePosition(uint64_t left, uint64_t right, bool is_local_initiator, bool are_established);
+// Whether two copies describe one connection at about the same time. A copy from before the SYN-ACK has only the initiator's
+// direction.
+bool IsSamePosition(uint64_t left, uint64_t right, bool is_local_initiator);
+inline bool HasBothDirections(uint64_t position) { return (position >> kHasBothBit & 1) != 0; }
 // Whether `position` is where a copy that was made at `earlier` expects its connection, after data has moved.
 bool IsEarlierPosition(uint64_t earlier, uint64_t position);
 // The later of two such positions, in each direction.

@@ -210,7 +210,12 @@ void Outbound::ProcessSyn(const OutboundPacket& packet) {
 }
 
 void Outbound::ProcessBlocked(const OutboundPacket& packet, Slot slot) {
-  const Entry& entry = core_.tracker.table().GetEntry(slot);
+  Entry& entry = core_.tracker.table().GetEntry(slot);
+  // The VM has completed the handshake, so the entry must not expire like an unanswered SYN's.
+  if (!entry.HasAny(Entry::kEstablished) && conntrack::IsDataOrAck(packet.ip)) {
+    entry.flags |= Entry::kEstablished;
+    core_.tracker.table().MarkChanged(slot);
+  }
   const PortId remote_port = entry.remote_port;
   // An unconfirmed entry may have the wrong orientation, or have lost a newer stamp in a restart.
   const bool is_doubtful = entry.HasAny(Entry::kRestored | Entry::kGuessed) && !EPOCHWALL_IS_MUTANT("draft_older_wins");

@@ -17,11 +17,11 @@ bool WinsOrientation(const Claim& claim, const Entry& entry, Epoch admission_epo
   const bool is_older_better = EPOCHWALL_IS_MUTANT("draft_older_wins");
   if (claim.Has(Entry::kGuessed) != is_entry_guessed && !is_older_better) return is_entry_guessed;
   const bool is_earlier_better = is_entry_guessed || is_older_better;
-  if (AreOrderedByEpoch(claim, entry, admission_epoch))
-    return (claim.admission_epoch < admission_epoch) == is_earlier_better;
-  // The end that has seen one guess makes the other only after it has lost that entry.
+  // The end that has seen one guess makes the other only after it has lost that entry, perhaps while it lags in epochs.
   if (is_entry_guessed && claim.Has(Entry::kOpening) != entry.HasAny(Entry::kOpening))
     return entry.HasAny(Entry::kOpening);
+  if (AreOrderedByEpoch(claim, entry, admission_epoch))
+    return (claim.admission_epoch < admission_epoch) == is_earlier_better;
   if (claim.origin != entry.origin) return (claim.origin < entry.origin) == is_earlier_better;
   return WinsTie(claim, entry);
 }

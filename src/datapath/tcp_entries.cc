@@ -11,12 +11,6 @@ using packet::IpPacket;
 
 bool IsProven(const Entry& entry) { return !entry.HasAny(Entry::kUnproven) && !entry.IsAlternate(); }
 
-// A stack sends a RST or repeats a FIN for connections that are over, but these only for the current one.
-bool IsDataOrAck(const IpPacket& segment) {
-  constexpr unsigned kMask = packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst | packet::kTcpAck;
-  return conntrack::HasSequenceNumbers(segment) && (segment.tcp_flags & kMask) == packet::kTcpAck;
-}
-
 bool EndsHandshake(const Entry& entry, const IpPacket& segment) {
   return segment.IsSynAck() && !entry.HasAny(Entry::kEstablished);
 }
@@ -40,7 +34,9 @@ Slot TcpEntries::Select(const SlotList& slots, Sender sender, const IpPacket& se
     // A SYN-ACK shows its orientation. Passing it against that would hide a new connection in the old entry.
     if (segment.IsSynAck() && entry.HasAny(Entry::kInitiator) != (sender == Sender::kRemote)) continue;
     if (conntrack::MatchesPosition(entry, sender, segment)) {
-      if (match == kNoSlot || EndsHandshake(entry, segment)) match = slot;
+      // One direction alone matches by chance far more often than two.
+      const bool is_better = match == kNoSlot || (segment.IsSynAck() ? EndsHandshake(entry, segment) : !conntrack::HasBothDirections(GetEntry(match).origin));
+      if (is_better) match = slot;
     } else if (fallback == kNoSlot) {
       const bool is_exempt =
           !conntrack::HasSequenceNumbers(segment) || (passes_strays && entry.HasAny(Entry::kEstablished));
@@ -56,7 +52,7 @@ Slot TcpEntries::SelectForLocal(LocalPort& port, const HashedKey& key, const IpP
   if (slot == kNoSlot || is_late || !conntrack::HasSequenceNumbers(segment)) return slot;
   Entry& entry = GetEntry(slot);
   if (!entry.HasAll(Entry::kHasPosition)) {
-    if (!IsDataOrAck(segment)) return slot;
+    if (!conntrack::IsDataOrAck(segment)) return slot;
     entry.origin = conntrack::MakePosition(Sender::kLocal, segment);
     entry.flags |= Entry::kHasPosition;
     tracker_.table().MarkChanged(slot);
@@ -127,7 +123,7 @@ Slot TcpEntries::FindHandshake(LocalPort& port, const HashedKey& key, const Clai
   for (const Slot slot : ListCurrent(port, key, &claim)) {
     const Entry& entry = GetEntry(slot);
     if (!entry.HasAny(Entry::kEstablished) && !conntrack::IsClosed(entry) && entry.HasAll(Entry::kHasPosition) &&
-        conntrack::IsSamePosition(entry.origin, claim.origin, claim.Has(Entry::kInitiator), false)) {
+        conntrack::IsSamePosition(entry.origin, claim.origin, claim.Has(Entry::kInitiator))) {
       return slot;
     }
   }
@@ -142,7 +138,7 @@ Slot TcpEntries::FindCopy(const HashedKey& key, const Claim& claim) const {
     const bool is_established = entry.HasAny(Entry::kEstablished) && claim.Has(Entry::kEstablished);
     if (!entry.HasAll(Entry::kHasPosition) || (claim.flags & Entry::kHasPosition) != Entry::kHasPosition) return slot;
     if (is_established && conntrack::IsEarlierPosition(claim.origin, entry.origin)) return slot;
-    if (conntrack::IsSamePosition(entry.origin, claim.origin, entry.HasAny(Entry::kInitiator), is_established)) {
+    if (conntrack::IsSamePosition(entry.origin, claim.origin, entry.HasAny(Entry::kInitiator))) {
       return slot;
     }
   }

@@ -73,6 +73,8 @@ std::string FormatEnforcement(const json::value& report) {
     if (!times) continue;
     text += FormatLine(fmt::format("{} hosts", std::string_view(width)),
                        fmt::format("{} ({} edits)", FormatTimes(*times), FormatCount(*times, "/count")));
+    if (report.at("losses").as_array().empty()) continue;
+    text += FormatLine("", "by same-host probes alone: " + FormatTimes(figures.at("same_host_probes")));
   }
   const json::array& events = report.at("group_events").as_array();
   for (size_t index = 0; index < std::min(events.size(), kMaxListedCount); ++index) {

@@ -61,9 +61,8 @@ Instant Relay::Poll(Instant now) {
   const Instant next =
       std::min({next_link_deadline, next_round_, gap_filler_.Poll(now), switches_.fan_out().Poll(now)});
   // One slice of each kind, so that none can starve another.
-  const std::array has_worked = {switches_.fan_out().ContinueSnapshots(now), log_server_.ContinueSnapshot(),
-                                 sender_.SendNextFragment()};
-  return std::ranges::any_of(has_worked, std::identity()) ? now : next;
+  const std::array has_worked = {switches_.fan_out().ContinueSnapshots(now), log_server_.ContinueSnapshot()};
+  return std::min(sender_.Poll(now), std::ranges::any_of(has_worked, std::identity()) ? now : next);
 }
 
 std::string Relay::DescribeProblem(Instant now) const {

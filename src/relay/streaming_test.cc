@@ -108,6 +108,22 @@ TEST_F(StreamingTest, LargeSnapshotStaysInOrderWithEditsAndDelaysNoOtherSwitch) 
   EXPECT_TRUE(WaitForConvergence(1s));
 }
 
+TEST_F(StreamingTest, SnapshotsShareOneWindowThatStalledSwitchesCannotHold) {
+  Append({AddAddresses(kTenant, 0, 100000), PutPort(kTenant, kPort + 3, 3), PutPort(kTenant, kPort + 4, 4)});
+  ASSERT_TRUE(WaitForConvergence(1s));
+  StopRelay("relay-1");
+  StopRelay("relay-2");
+  RunFor(1s);
+  const size_t initial_byte_count = network.GetNode("relay-0").sent_byte_count;
+  configured_relays.resize(1);
+  for (const size_t number : {1, 2, 3, 4}) StartSwitch(number);
+  RunFor(VirtualNetwork::kDelay);
+  for (const char* name : {"switch-1", "switch-2", "switch-3"}) network.GetNode(name).is_paused = true;
+  RunFor(10ms);
+  EXPECT_NEAR(network.GetNode("relay-0").sent_byte_count - initial_byte_count, 6 * replication::kFragmentBytes, 10000);
+  EXPECT_TRUE(RunUntil(100ms, [&] { return HasApplied(4); }));
+}
+
 TEST_F(StreamingTest, FailedUpdateIsRepairedBySnapshots) {
   switches[1]->is_slow = true;
   Append({PutRule(kTenant, kRule, 1)});

@@ -9,6 +9,10 @@ namespace {
 
 // 256 KiB per round trip is 100 MB/s at 2.4 ms.
 constexpr int kFragmentWindow = 4;
+// 384 KiB is 8 ms at 400 Mbit/s.
+constexpr size_t kSharedFragmentWindow = 6;
+// So slow or distant receivers cannot hold a sender below 25 MB/s.
+constexpr Duration kSharedWindowTimeout = 15ms;
 
 }  // namespace
 
@@ -72,10 +76,17 @@ void FragmentSender::Send(LinkId link, absl::Cord message) {
 void FragmentSender::HandleAck(LinkId link) {
   const auto found = transfers_.find(link);
   if (found == transfers_.end() || found->second.unacknowledged_count == 0) return;
+  // Acknowledgements come in order, so this one may be for a fragment that has stopped counting.
+  const auto get_link = &std::pair<LinkId, Instant>::first;
+  if (std::ranges::count(shared_window_, link, get_link) == found->second.unacknowledged_count) {
+    shared_window_.erase(std::ranges::find(shared_window_, link, get_link));
+  }
   if (--found->second.unacknowledged_count == 0 && found->second.messages.empty()) transfers_.erase(found);
 }
 
-bool FragmentSender::SendNextFragment() {
+Instant FragmentSender::Poll(Instant now) {
+  while (!shared_window_.empty() && shared_window_.front().second <= now) shared_window_.pop_front();
+  if (shared_window_.size() >= kSharedFragmentWindow) return shared_window_.front().second;
   LinkId best_link = LinkId::kNone;
   Transfer* best = nullptr;
   for (auto& [link, transfer] : transfers_) {
@@ -85,7 +96,7 @@ bool FragmentSender::SendNextFragment() {
       best = &transfer;
     }
   }
-  if (best == nullptr) return false;
+  if (best == nullptr) return Instant::max();
 
   absl::Cord& remaining = best->messages.front();
   const size_t byte_count = std::min(remaining.size(), kFragmentBytes);
@@ -95,8 +106,9 @@ bool FragmentSender::SendNextFragment() {
   message.mutable_fragment()->set_is_last(remaining.empty());
   if (remaining.empty()) best->messages.pop_front();
   ++best->unacknowledged_count;
+  shared_window_.emplace_back(best_link, now + kSharedWindowTimeout);
   SendMessage(transport_, best_link, message);
-  return true;
+  return now;
 }
 
 size_t FragmentSender::GetQueuedMessageCount(LinkId link) const {

@@ -45,8 +45,9 @@ class MessageDecoder {
   std::string joined_;
 };
 
-// Sends large messages a fragment at a time. The sender's loop stays responsive, and a small window of unacknowledged
-// fragments keeps socket buffers short, so a lease grant on the same link waits for at most that window.
+// Sends large messages a fragment at a time. The sender's loop stays responsive, and two small windows of
+// unacknowledged fragments keep queues short: one for each link, ahead of its lease grants, and one for all links,
+// ahead of the edits that share the machine's network interface.
 class FragmentSender {
  public:
   explicit FragmentSender(LinkTransport& transport) : transport_(transport) {}
@@ -55,8 +56,8 @@ class FragmentSender {
   void Send(LinkId link, absl::Cord message);
   void HandleAck(LinkId link);
   void RemoveLink(LinkId link) { transfers_.erase(link); }
-  // Sends one fragment of the message that is closest to completion. Returns false if no window is open.
-  bool SendNextFragment();
+  // Sends one fragment of the message that is closest to completion, if a window is open. Returns when to call again.
+  Instant Poll(Instant now);
   size_t GetQueuedMessageCount(LinkId link) const;
 
  private:
@@ -67,6 +68,8 @@ class FragmentSender {
 
   LinkTransport& transport_;
   std::map<LinkId, Transfer> transfers_;
+  // The unacknowledged fragments that count toward the shared window, each with the time at which it stops counting.
+  std::deque<std::pair<LinkId, Instant>> shared_window_;
 };
 
 }  // namespace epochwall::replication

@@ -205,7 +205,7 @@ Instant Replicator::Poll(Instant now) {
   if (is_active_ && !is_reconciled_ && now < activated_at_ + kReconciliationGrace) {
     next = std::min(next, activated_at_ + kReconciliationGrace);
   }
-  return log_server_.ContinueSnapshot() || sender_.SendNextFragment() ? now : next;
+  return log_server_.ContinueSnapshot() ? now : std::min(next, sender_.Poll(now));
 }
 
 Replica::Comparison Replicator::CompareFollower(const Follower& follower) const {

@@ -34,6 +34,8 @@ class BackupSender {
   // The mirror at `holder`, or every mirror if none is there, has every change from before this time.
   Instant GetAcknowledgedTime(Endpoint holder) const;
   size_t CountMissingBackups() const;
+  static uint64_t GetIncarnation(uint64_t stream) { return stream >> kStreamCounterBits; }
+  conntrack::WritePosition previous_position() const { return previous_position_; }
   bool IsCurrentStream(uint64_t id) const;
   // Started by this process, so it holds nothing that the table lacks.
   bool IsOwnStream(uint64_t id) const { return id >> kStreamCounterBits == incarnation_; }

@@ -10,8 +10,6 @@ namespace {
 using conntrack::Record;
 using conntrack::Slot;
 
-constexpr int kPushCounterBits = 24;
-
 // In messages.
 constexpr size_t kWindow = 128;
 constexpr size_t kCopyWindow = 16;

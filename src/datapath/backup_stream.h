@@ -17,6 +17,9 @@ namespace epochwall::datapath {
 // In a push, marks a slot number that a record follows.
 inline constexpr uint32_t kSlotHasRecord = 1U << 31;
 
+// In a push clock, the bits below the epoch.
+inline constexpr int kPushCounterBits = 24;
+
 struct BackupAck {
   uint64_t sequence = 0;
   Instant sent_at;

@@ -64,6 +64,7 @@ struct LocalPort {
   // previous host.
   bool may_have_stale_entries = false;
   bool has_unfetched_entries = false;  // Outlasts the wait: a previous host has not yet handed over all it has.
+  bool has_migrated_entries = false;  // The dates of this host's mirrors say nothing about those.
   // While not bound here.
   bool is_deleted = false;
   uint32_t unbound_at = 0;  // On the table's clock.

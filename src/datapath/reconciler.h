@@ -20,8 +20,10 @@ struct MergeResult {
   Refusal refusal;      // If there is none.
 };
 
+// A rebuilt connection may be older than its epoch, but not younger.
 inline bool AreOrderedByEpoch(const Claim& claim, const Entry& entry, Epoch admission_epoch) {
-  return claim.admission_epoch != admission_epoch && !claim.Has(Entry::kRebuilt) && !entry.HasAny(Entry::kRebuilt);
+  if (claim.admission_epoch == admission_epoch) return false;
+  return claim.admission_epoch > admission_epoch ? !claim.Has(Entry::kRebuilt) : !entry.HasAny(Entry::kRebuilt);
 }
 
 // For a claim about the same two ports in the opposite orientation. `admission_epoch` is the entry's.

@@ -19,7 +19,7 @@ constexpr Duration kDatingTime = 50ms;
 constexpr Duration kFileDatingTime = 25ms;
 // While packets wait, a longer gap between checks is a pause, in which no answer could be taken.
 constexpr Duration kMaxCheckInterval = 100ms;
-constexpr int kMaxInquiryAttempts = 40;
+constexpr int kMaxInquiryAttempts = 75;
 // A previous host can open connections until it applies the migration or loses its lease.
 constexpr Duration kSecondMigrationFetchDelay = lease::kEnforcementDeadline + 200ms;
 
@@ -28,6 +28,16 @@ constexpr Duration kMigrationRefetchDelay = 250ms;
 // A switch that probably has nothing must not, by being down, delay packets for the whole of kMaxWait.
 int GetAwaitedAttempts(bool is_likely_source) { return is_likely_source ? kMaxInquiryAttempts : 3; }
 
+conntrack::WritePosition GetWritePosition(const TransferSource& mirror) {
+  return {BackupSender::GetIncarnation(mirror.stream), mirror.push_clock};
+}
+
+// Within one epoch, the counts of two processes may have started from different files.
+bool IsLater(conntrack::WritePosition position, conntrack::WritePosition other) {
+  const int ignored_bits = position.incarnation == other.incarnation ? 0 : kPushCounterBits;
+  return position.push_clock >> ignored_bits > other.push_clock >> ignored_bits;
+}
+
 }  // namespace
 
 Recovery::Recovery(Core& core, BackupSender& sender)
@@ -35,7 +45,7 @@ Recovery::Recovery(Core& core, BackupSender& sender)
       sender_(sender),
       has_mirrors_(!core.file.ListAttachedSegments(conntrack::SegmentLabel::Kind::kBackups).empty()),
       latest_history_clock_(core.file.GetHistoryClock()),
-      latest_push_clock_(core.file.write_position().push_clock),
+      latest_position_(sender.previous_position()),
       has_old_entries_(core.tracker.table().size() > 0) {}
 
 bool Recovery::MayLackMirrors() const {
@@ -134,8 +144,8 @@ void Recovery::HandleMirror(const TransferSource& source) {
   if (IsWorthFetching(source)) {
     found_mirrors_.push_back(source);
     // After a wipe with no mirror in reach the history clock starts again, so it cannot say which copy is the later.
-    if (source.push_clock <= latest_push_clock_) return;
-    latest_push_clock_ = source.push_clock;
+    if (!IsLater(GetWritePosition(source), latest_position_)) return;
+    latest_position_ = GetWritePosition(source);
     uint64_t& push_clock = core_.file.write_position().push_clock;
     push_clock = std::max(push_clock, source.push_clock);
     const uint32_t previous_clock = std::exchange(latest_history_clock_, source.history_clock);
@@ -150,7 +160,7 @@ void Recovery::HandleMirror(const TransferSource& source) {
 
 // A mirror may lag its owner's clock by a heartbeat.
 uint32_t Recovery::GetAge(const TransferSource& source) const {
-  const bool is_behind = source.port == PortId{} && source.history_clock + 1 < latest_history_clock_;
+  const bool is_behind = source.port == PortId{} && source.history_clock + 1 < latest_history_clock_ && IsLater(latest_position_, GetWritePosition(source));
   return is_behind ? latest_history_clock_ - source.history_clock : 0;
 }
 
@@ -179,6 +189,7 @@ bool Recovery::HandleFetchAnswer(packet::Reader body) {
     core_.restorer.Restore(record, GetAge(transfer->source()));
     has_old_entries_ |= transfer->source().port == PortId{};
   }
+  if (LocalPort* port = core_.ports.Find(transfer->source().port)) port->has_migrated_entries = true;
   core_.held.RequestReplay();
   transfer->Advance(begin, next);
   if (transfer->IsComplete()) FinishTransfers();

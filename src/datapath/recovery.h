@@ -91,7 +91,7 @@ class Recovery {
   bool has_mirrors_;
   // The date of the latest copy of the table that was found.
   uint32_t latest_history_clock_;
-  uint64_t latest_push_clock_;
+  conntrack::WritePosition latest_position_;
   bool has_old_entries_;  // From the state file or a mirror.
   std::set<ObsoleteMirror> obsolete_mirrors_;
   Instant last_restore_time_ = Instant::min();

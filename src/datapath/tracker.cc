@@ -56,8 +56,10 @@ void Tracker::AgeStaleCopies(PortTable& ports, uint32_t seconds, bool includes_r
     Entry& entry = table_.GetEntry(slot);
     // Its sequence position keeps it harmless, so it need not depend on the dates being right.
     if (conntrack::IsLongLived(entry)) continue;
+    LocalPort& port = *ports.Find(entry.port);
+    if (port.has_migrated_entries && !table_.IsUnchecked(slot)) continue;
     entry.last_seen -= seconds;
-    if (IsExpired(slot)) Erase(*ports.Find(entry.port), slot);
+    if (IsExpired(slot)) Erase(port, slot);
   }
 }
 

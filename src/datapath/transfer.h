@@ -12,8 +12,8 @@
 
 namespace epochwall::datapath {
 
-// The pause before a request is repeated, which doubles from 25 ms to 800 ms.
-inline Duration GetRetryDelay(int attempt_count) { return 25ms * (1 << std::clamp(attempt_count - 2, 0, 5)); }
+// The pause before a request is repeated, which doubles from 25 ms to 400 ms.
+inline Duration GetRetryDelay(int attempt_count) { return 25ms * (1 << std::clamp(attempt_count - 2, 0, 4)); }
 
 // In the inventory of a port, this stands for the history clock if the fetch must be repeated.
 inline constexpr uint32_t kMoreEntriesMayFollow = 1;

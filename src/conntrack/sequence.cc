@@ -40,7 +40,9 @@ uint16_t GetBlock(uint32_t sequence) { return sequence >> kSequenceBlockBits; }
 bool HasAcknowledgement(const packet::IpPacket& segment) { return (segment.tcp_flags & packet::kTcpAck) != 0; }
 
 bool IsAtPosition(const Entry& entry, Sender sender, const packet::IpPacket& segment) {
-  const Position position = Position::Unpack(entry.origin);
+  Position position = Position::Unpack(entry.origin);
+  // An entry in use must keep up with its connection through any losses, and is rarely stale.
+  if (!entry.HasAny(Entry::kUnproven) && entry.HasAny(Entry::kEstablished)) position.has_moved = {true, true};
   const auto own = static_cast<size_t>(sender);
   const size_t other = 1 - own;
   const Distance sent(position.blocks[own], GetBlock(segment.tcp_sequence));

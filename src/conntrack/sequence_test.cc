@@ -14,7 +14,7 @@ packet::IpPacket MakeSegment(uint32_t sequence, uint32_t acknowledgement, uint8_
 }
 
 Entry MakeEntry(const packet::IpPacket& local_segment, unsigned flags = Entry::kEstablished) {
-  return {.flags = static_cast<uint16_t>(flags | Entry::kInitiator | Entry::kHasPosition),
+  return {.flags = static_cast<uint16_t>(flags | Entry::kInitiator | Entry::kHasPosition | Entry::kUnproven),
           .origin = MakePosition(Sender::kLocal, local_segment)};
 }
 
@@ -39,6 +39,13 @@ TEST(SequenceTest, DirectionThatHasMovedMayLagFurther) {
   EXPECT_FALSE(Matches(entry, 100 * kMiB, 100 * kMiB));
   AdvancePosition(entry, Sender::kRemote, MakeSegment(kMiB, kMiB));
   EXPECT_TRUE(Matches(entry, 100 * kMiB, 100 * kMiB));
+  EXPECT_FALSE(Matches(entry, 200 * kMiB, 100 * kMiB));
+}
+
+TEST(SequenceTest, ProvenEntryFollowsBothDirections) {
+  Entry entry = MakeEntry(MakeSegment(0, 0));
+  entry.flags &= ~Entry::kUnproven;
+  EXPECT_TRUE(Matches(entry, 100 * kMiB, -kMiB));
   EXPECT_FALSE(Matches(entry, 200 * kMiB, 100 * kMiB));
 }
 

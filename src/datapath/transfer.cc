@@ -12,7 +12,7 @@ using conntrack::Slot;
 constexpr size_t kWindow = 32;
 constexpr Slot kMaxRangeCount = 128;
 constexpr Slot kMinRangeSize = 256;
-constexpr int kMaxAttempts = 12;
+constexpr int kMaxAttempts = 18;
 
 }  // namespace
 

@@ -88,6 +88,7 @@ UDP has nothing to match, so the three rules stay, with better evidence.
 | With guesses living longer, two of them met more often, and stepped wall clocks ordered them wrongly. So they did an old file against a live entry. | A guess that both ends have seen wins, since a lagging host guesses later at a lower epoch. Otherwise rivals are ordered by admission epoch. A header lacks it, so the ends exchange records, and a rebuilt entry asks for it. Births only break ties. |
 | A late duplicate of a denied packet was delivered against a guess that the other end had never seen. | An unseen guess delivers nothing; the packet waits for the exchange. |
 | A late duplicate of a refuted guess opened an entry on a wiped switch. | An end that may lack entries asks the sender before it accepts a guess. |
+| A guess was delivered, its confirmation was lost, and the receiver was wiped. Its reply opened a second guess in the same epoch, which a stepped clock dated earlier. | The wiped end has asked for the entry during its wait. It may not accept that guess yet, but its own is born after it. |
 | The history clock began at 0 after a wipe, so an older mirror aged newer entries. | A push clock that follows the applied epoch says which copy is later; the history clock only says by how much. |
 
 Putting the epoch into the birth itself was rejected: 48 bits hold either too few epochs or too few milliseconds for a fleet with no edits.

@@ -95,6 +95,10 @@ The fault meant for `mutant_lease_from_arrival` delayed grants by 3 s, but a swi
 they never arrived. A delay of under 1 s and then a cut catches it. Silencing a wiped host's flows did nothing for
 `draft_udp_not_forwarded` until some runs began with one direction of every pair denied.
 
+Once TCP no longer used births, `draft_older_wins` fell to 6 of 1,500 `recovery` seeds. A wipe just after UDP flows open, with edits
+stopped and the wall clock set back, raised that to 12 of 500, and found a fault of the unbroken code at once.
+`draft_udp_not_forwarded` then failed 34 of 500.
+
 ## Making rare failures common
 
 The default profile took 4,400 seeds for each failure that involved lost files. The `recovery` profile, on the same datapath:

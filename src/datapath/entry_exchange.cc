@@ -96,7 +96,7 @@ void EntryExchange::HandleAnswer(Endpoint peer, const Record& record, Epoch stam
     slot = reconciler_.MergeTcpRecord(*port, key, claim).slot;
   } else {
     slot = tracker_.FindCurrent(*port, key);
-    if (MustAwaitRecovery(context_, *port, slot, claim)) return;
+    if (DeferGuess(context_, *port, slot, claim)) return;
     slot = reconciler_.Merge(*port, {key, slot}, claim).slot;
   }
   if (slot != kNoSlot && (record.flags & kExpectsAnswer) != 0) SendEntry(peer, slot);

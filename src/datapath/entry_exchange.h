@@ -13,8 +13,11 @@ inline bool IsRecovering(const Context& context, const LocalPort& port) {
 }
 
 // Accepting a guess would pass its packets, while the entry that refutes it may be on its way.
-inline bool MustAwaitRecovery(const Context& context, const LocalPort& port, Slot slot, const Claim& claim) {
-  return claim.Has(Entry::kGuessed) && slot == kNoSlot && IsRecovering(context, port);
+// Returns true if the claim must wait for that reason. The port's own guesses are then born after it.
+inline bool DeferGuess(const Context& context, LocalPort& port, Slot slot, const Claim& claim) {
+  if (!claim.Has(Entry::kGuessed) || slot != kNoSlot || !IsRecovering(context, port)) return false;
+  port.min_birth = std::max(port.min_birth, claim.origin + 1);
+  return true;
 }
 
 class EntryExchange {

@@ -119,8 +119,7 @@ void Inbound::ProcessSyn(const InboundPacket& packet, Claim claim) {
 void Inbound::ProcessSegment(const InboundPacket& packet, const Claim& claim) {
   const MergeResult result = core_.reconciler.MergeSegment(*packet.port, packet.key, claim, packet.ip);
   if (result.slot == kNoSlot) {
-    const bool could_create = conntrack::HasSequenceNumbers(packet.ip) &&
-                              (packet.ip.tcp_flags & packet::kTcpAck) != 0;
+    const bool could_create = conntrack::HasSequenceNumbers(packet.ip) && (packet.ip.tcp_flags & packet::kTcpAck) != 0;
     return could_create ? Drop(packet, result.refusal) : DeliverWithoutEntry(packet, claim);
   }
   Entry& entry = core_.tracker.table().GetEntry(result.slot);
@@ -131,7 +130,7 @@ void Inbound::ProcessSegment(const InboundPacket& packet, const Claim& claim) {
 // There is no entry, or one that may not be the packet's.
 void Inbound::ProcessMismatch(const InboundPacket& packet, Slot slot, const Claim& claim) {
   if (packet.key.key.IsTcp()) return packet.ip.IsSyn() ? ProcessSyn(packet, claim) : ProcessSegment(packet, claim);
-  if (MustAwaitRecovery(core_.context, *packet.port, slot, claim)) {
+  if (DeferGuess(core_.context, *packet.port, slot, claim)) {
     if (!TryHold(packet)) Drop(packet, {DropReason::kQueueFull});
     return;
   }

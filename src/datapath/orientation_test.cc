@@ -155,6 +155,17 @@ TEST_P(TwoHostRecoveryTest, FirstReplyAfterAWipeLosesWhateverTheClocksSay) {
   EXPECT_FALSE(PassesToClient());
 }
 
+TEST_P(TwoHostRecoveryTest, ReplyAfterAWipeLosesToAGuessThatWasNeverConfirmed) {
+  AllowReverse();
+  fleet.GetHost(client.host_index).wall_clock_error = 1h;
+  fleet.filter = [&](const TunnelSend& send) { return send.destination != client.host_index; };
+  ASSERT_TRUE(PassesToServer(packet::kTcpSyn));
+  LoseBackupTraffic();
+  WipeAndStart({server.host_index});
+  ASSERT_TRUE(Passes(server, client, Build(server, client, {kServerPort, kClientPort, packet::kTcpAck}), 2s));
+  EXPECT_EQ(ListConnections(client.host_index).at(0).initiator_port, PortId{client.port});
+}
+
 TEST_P(TwoHostRecoveryTest, StaleEntryOfTheOppositeOrientationYields) {
   LoseBackupTraffic();
   ASSERT_TRUE(Connect());
@@ -224,7 +235,8 @@ TEST_P(TwoHostRecoveryTest, HostFetchesAPortThatLeftAndReturnedUnseen) {
   Migrate(client, 0);
   const Epoch epoch = fleet.Commit(1, {client.PutPort()});
   Fleet::Host& host = fleet.GetHost(0);
-  host.datapath->HandlePolicyChange(fleet.GetTime(0), host.store.Apply(epoch, policy::testing::MakeDeltas(1, {client.PutPort()})));
+  host.datapath->HandlePolicyChange(fleet.GetTime(0),
+                                    host.store.Apply(epoch, policy::testing::MakeDeltas(1, {client.PutPort()})));
   fleet.Run(30ms);
   EXPECT_EQ(ListConnections(0).size(), 1);
 }

@@ -138,7 +138,8 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 }
 
 void Outbound::Process(const OutboundPacket& packet) {
-  if (packet.port->may_have_stale_entries && !packet.key.key.IsTcp() && TryHold(packet, HoldQueue::kRecoveryTimeout)) [[unlikely]]
+  if (packet.port->may_have_stale_entries && !packet.key.key.IsTcp() && TryHold(packet, HoldQueue::kRecoveryTimeout))
+      [[unlikely]]
     return;
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
   if (packet.key.key.IsTcp() && (slot == kNoSlot || !TcpEntries::IsNextSegment(core_.tracker.table().GetEntry(slot),
@@ -237,7 +238,10 @@ OpenDecision Outbound::AttemptOpen(const OutboundPacket& packet, bool needs_entr
 void Outbound::Open(const OutboundPacket& packet, const Location& location, const OpenDecision& decision,
                     bool is_guessed) {
   Claim claim{decision.remote->id, Entry::kInitiator | Entry::kOpening, GetBirth(), decision.judgement.epoch};
-  if (is_guessed) claim.flags |= Entry::kGuessed;
+  if (is_guessed) {
+    claim.flags |= Entry::kGuessed;
+    claim.origin = std::max(claim.origin, packet.port->min_birth);
+  }
   if (packet.ip.IsSyn()) SetPosition(claim, conntrack::Sender::kLocal, packet.ip);
   const Slot slot = core_.tracker.Install(*packet.port, location.key, location.slot, claim, decision.judgement);
   if (slot == kNoSlot) return Drop(*packet.port, packet.ip, {DropReason::kTableFull}, claim.remote_port);

@@ -59,12 +59,13 @@ struct LocalPort {
   Instant bound_at;
   Epoch bound_epoch = 0;
   uint32_t move_count = 0;
+  uint64_t min_birth = 0;     // Of its guesses, whatever the wall clock says.
   bool is_migrating = false;  // Entries may still arrive from a previous host.
   // Until a later copy has had time to answer: the entries here may come from an old file, an earlier stay or an older
   // previous host.
   bool may_have_stale_entries = false;
   bool has_unfetched_entries = false;  // Outlasts the wait: a previous host has not yet handed over all it has.
-  bool has_migrated_entries = false;  // The dates of this host's mirrors say nothing about those.
+  bool has_migrated_entries = false;   // The dates of this host's mirrors say nothing about those.
   // While not bound here.
   bool is_deleted = false;
   uint32_t unbound_at = 0;  // On the table's clock.

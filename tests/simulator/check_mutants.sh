@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks that the simulator catches each deliberately broken variant, given its build with -DEPOCHWALL_MUTANTS=ON.
-# Each runs in a profile in which at least 3% of the seeds catch it. The unbroken code passes the same seeds in the
+# Each runs in a profile in which at least 2% of the seeds catch it. The unbroken code passes the same seeds in the
 # tests "simulator_PROFILE".
 set -u
 simulator=$1

@@ -22,6 +22,7 @@ class FaultInjector {
   void InjectFault();
   void InjectRecoveryFault(SwitchNode& node);
   void WipeAndRestartWithoutBackups(SwitchNode& node);
+  void WipeWithinOneEpoch(SwitchNode& node);
   void DelayCommits();
   void InjectLeaseFault();
   void DelayGrantsAndCut();

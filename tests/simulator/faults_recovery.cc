@@ -30,7 +30,7 @@ void FaultInjector::InjectRecoveryFault(SwitchNode& node) {
   if (random.DrawChance(0.3)) StepWallClock(DrawHostOfVm());
   SwitchNode& other = random.DrawElement(fleet_.switches);
   const Duration length = random.DrawDuration(200ms, 3500ms);
-  switch (random.DrawIndex(16)) {
+  switch (random.DrawIndex(17)) {
     case 0:
     case 1:
       return Crash(node, random.DrawDuration(10ms, 300ms));
@@ -56,6 +56,8 @@ void FaultInjector::InjectRecoveryFault(SwitchNode& node) {
     case 11:
       return WipeAndRestartWithoutBackups(node);
     case 12:
+      return WipeWithinOneEpoch(node);
+    case 13:
       DamageFiles(DrawHostOfVm());
       [[fallthrough]];
     default:
@@ -79,6 +81,18 @@ void FaultInjector::WipeAndRestartWithoutBackups(SwitchNode& node) {
   DamageFiles(node, /*wipes=*/true);
   world_.ScheduleAfter(600ms, [this, &node] { traffic_.OpenFlowsOnHost(node.index()); });
   world_.ScheduleAfter(restart_delay, [this, &node] { Crash(node, 50ms); });
+}
+
+// The replies of new UDP flows open guesses that no epoch orders against them, and that wall clocks date earlier.
+void FaultInjector::WipeWithinOneEpoch(SwitchNode& node) {
+  for (ControllerNode& controller : fleet_.controllers) Crash(controller, 2500ms);
+  traffic_.OpenUdpFlowsToHost(node.index());
+  world_.ScheduleAfter(600ms, [this, &node] {
+    world_.Trace("the wall clock of {} steps back by 2 h", node.name());
+    node.StepWallClock(-2h);
+    CutFromSwitches(node, 2500ms, node.index());
+    DamageFiles(node, /*wipes=*/true);
+  });
 }
 
 // Some switches apply edits seconds before they commit, while the others go on opening connections.

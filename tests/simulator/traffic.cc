@@ -129,6 +129,12 @@ void Traffic::OpenFlowsOnHost(size_t host) {
   });
 }
 
+void Traffic::OpenUdpFlowsToHost(size_t host) {
+  ForEachPair([&](size_t tenant, size_t initiator, size_t responder) {
+    if (editor_.GetPlacement(tenant, responder).host == host) OpenNewFlow(Protocol::kUdp, tenant, initiator, responder);
+  });
+}
+
 void Traffic::OpenFlowsBetweenAllVms() { ForEachPair(std::bind_front(&Traffic::OpenNewFlow, this, Protocol::kTcp)); }
 
 // Both tenants count their flows alike, so they use the same tuples.

@@ -18,6 +18,7 @@ class Traffic final : public Wire {
   void OpenInitialFlows();
   // Opens a flow between each two VMs of a tenant that both run on `host`, and a few from there to other hosts.
   void OpenFlowsOnHost(size_t host);
+  void OpenUdpFlowsToHost(size_t host);
   void OpenFlowsBetweenAllVms();
   void SendFromBothEndsOfEachFlow();
   // The established flows of `host` send nothing for `duration`, and then its VMs send first.

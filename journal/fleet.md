@@ -15,6 +15,22 @@ CPUs (round trip 2 to 3 ms, MTU 1,500). Times are ms as p50 / p99 / max; "wide" 
 | 8 | `machines-2000-faults.json`, 70 s (`991d0f3`) | 48 / 254 / 428 | 27 / 270 / 387 | 453 | one machine's interface dropped 466 |
 | 9 | as run 7, after the fix (`c597a59`) | 48 / 7,358 / 10,499 | 18 / 42 / 75 | 94,636 | three starved machines |
 
+The next runs are smaller, to find the causes. Their hosts have the full fleet's packet rates unless a row says otherwise,
+and "wide" is 20+ hosts where the fleet has under 2,000.
+
+| Run | Fleet | Wide | Acknowledgement | Lost outside faults | Finding |
+| --- | --- | --- | --- | --- | --- |
+| 10 | 96 hosts on 12 4-core machines, 20 s | 13 / 21 / 21 | 12 / 21 / 40 | 0 | the tunnel takes 1.2 cores of each machine, switches 0.7, VMs 0.25 |
+| 11 | the same at 1.7 times the rate | 15 / 48 / 48 | 12 / 22 / 35 | 0 | |
+| 12 | as run 11, switches at `SCHED_FIFO` | 20 / 2,895 / 2,895 | 11 / 20 / 32 | 375,451 | [the tunnel starved](#scheduling-priorities) |
+| 13 | as run 11, six scheduling modes in turn, 108 s | 16 / 32 / 42 | 13 / 27 / 45 | 0 | no mode differs |
+| 14 | 2,000 hosts on 22 machines with almost no packets, probes 4 ms apart; 3 relays beside etcd | 23 / 49 / 85 | 20 / 47 / 154 | 0 | [relays delay etcd](#relays-on-machines-of-their-own) |
+| 15 | the same on 18 machines; 9 relays on their own | 19 / 44 / 52 | 13 / 20 / 31 | 0 | |
+| 16 | 352 hosts, by mistake on 4 machines of the previous topology | | | | set-up failed |
+| 17 | 352 hosts on 22 machines of 4 cores and 22 of 8, 70 s | 27 / 75 / 10,558 | 17 / 34 / 64 | 10,921 | one machine's interface dropped 11,365 |
+| 18 | 161 hosts on 21 6-core machines; 3 relays on their own; etcd on the root disk; 60 s | 12 / 25 / 29 | 9 / 12 / 23 | 0 | passed |
+| 19 | the same with the faults of `machines-2000-faults.json`; etcd on a disk that can lose power | 18 / 50 / 453 | 21 / 65 / 600 | 0 | passed; losing the active controller's machine cost 0.6 s |
+
 No run passed a denied packet or delivered into another tenant.
 
 ## Where packets were lost
@@ -27,12 +43,96 @@ In run 6 the loss lay between a few pairs of machines, each carrying one of the 
 kernel. That is past what the network carries, so the workload got a cap for each pair, with the totals unchanged.
 
 In run 9 the losses of three machines add up to 94,740, against 94,636 in all. Only those three had interface drops
-(18,100, 3,098 and 987), and their hypervisors stole 373, 136 and 170 s of CPU time. That points at the machines, but the
-drop counts are lower than the loss, and the switches counted 1,232 packets dropped for an expired lease and 4,685 refused
-opens, in or out of fault windows. So it is not shown that the system is clean at this size. A run that replaces
-starved machines first is the next step.
+(18,100, 3,098 and 987), and their hypervisors stole 373, 136 and 170 s of CPU time.
 
-## The edit path
+**The switches' drops in that run were inside fault windows.** They counted 1,232 packets dropped for an expired lease and 4,685
+refused opens. Every machine with a refused open had a switch that was killed, and a switch admits nothing until its first
+lease. The seven with expired leases each had a restart that took over 320 ms, and a starting switch holds packets for 250.
+The most starved machine had no expired lease.
+
+The report now reconciles such counters itself
+([benchmark.md](../docs/benchmark.md#where-a-packet-was-lost)). In run 17 one machine had 17% of its CPU time stolen; its VMs
+lost 10,913 packets in 8 s, its switches dropped none but by policy, and its interface dropped 11,365 (some were not judged
+packets). In run 12 the interfaces dropped 323,545 of the 375,451. Most of the rest went to the most overloaded machine, and no
+counter on either machine has them.
+
+The interface is a TUN device with a ring of 2,000 packets, which a user process reads. That is 100 ms of a machine's traffic.
+When the process stalls or falls behind, the driver drops packets after the queueing discipline has accepted them, so
+`sendmmsg` succeeds and a switch cannot know.
+
+| Option | Decision |
+| --- | --- |
+| Counters for each pair of switches | Not built: a lookup for each packet, and a seventh of the switches restart in a run and lose theirs. |
+| A send window in the switch, from echoed probes, so that packets wait in the VMs' socket | Not built. It might have absorbed runs 8 and 17, but it is congestion control, which a tunnel leaves to the inner protocols. The benchmark's VMs are open-loop on purpose; real ones would slow down. |
+| A longer ring | Not tried: the device belongs to the machines' provider. |
+| Not counting a lost packet as an allow's old verdict when both switches are clean | Rejected: the counters have no times, so they cannot prove that a drop by policy was not that packet. The report adds `same_host_probes`, which times every edit on every host and never crosses the network. |
+
+## Scheduling priorities
+
+The guess was that switches wait for a core behind the VMs, and that a priority would remove the tail. The mean wait is 50 to
+130 us a wake-up. `SCHED_FIFO` cut it to 4 us, and was the worst run of all: each packet now woke its switch at once (25,000
+wake-ups a second on a machine instead of 16,000), the tunnel's process waited five times as long, and its ring overflowed.
+
+Milder settings, 18 s of each in three turns of one run; medians over its seconds, in ms:
+
+| Mode | Forwarding p99 | p99.9 | Slowest host after the median one, p50 / p90 |
+| --- | --- | --- | --- |
+| default | 11.3 | 20.5 | 4.3 / 9.2 |
+| switches and VMs at `SCHED_BATCH` | 10.2 | 20.5 | 4.7 / 10.9 |
+| both at nice 10 | 12.3 | 22.5 | 4.4 / 13.6 |
+| VMs at `SCHED_BATCH` and nice 15 | 11.3 | 20.5 | 3.9 / 8.8 |
+| both kept off one core | 11.3 | 20.5 | 3.8 / 10.1 |
+| both at `SCHED_BATCH`, nice 10 and 15 | 11.3 | 18.4 | 4.2 / 9.3 |
+
+None differs beyond the noise, so the daemons set no priority. Each daemon leads its own session, so the nice values were set on
+its autogroup; a plain `nice` has no effect between sessions.
+
+## What the tail consists of
+
+Each sample in the report now has the fastest, the median and the slowest host. For edits on 100 to 300 hosts, p50 / p99 in ms
+(run 17 by its same-host probes):
+
+| Stage | Run 14 | Run 15 | Run 17 |
+| --- | --- | --- | --- |
+| the fastest host: request, commit, one relay, applying | 12.2 / 29.8 | 5.9 / 17.8 | 11.7 / 24.0 |
+| the median host: half of a relay's burst | 15.2 / 33.9 | 9.5 / 20.6 | 14.0 / 26.4 |
+| the slowest host | 19.9 / 46.4 | 16.7 / 39.6 | 28.6 / 58.0 |
+
+Probes cannot lengthen a deny's time, which is the kernel's time stamp on a packet that the switch really delivered. They can
+shorten it by one interval. Clock error is 1 to 3 ms.
+
+The last step follows the CPU time that a machine's hypervisor steals. In run 17, the lag of a machine's hosts behind the median
+host was at p99:
+
+| Stolen | 4 cores | 8 cores |
+| --- | --- | --- |
+| under 1% | 3 to 7 ms | 2 to 6 ms |
+| 1 to 5% | 5 to 24 ms | 2 to 11 ms |
+| over 5% | 12 to 31 ms | 11 to 53 ms |
+
+More cores cut the wait inside a machine (from 1.0 s a second for its switches to 0.2), and halve the usual lag. They do not
+protect against theft: the machine that lost packets had 8.
+
+### Relays on machines of their own
+
+A relay's CPU time suggested that it could share a machine with etcd. But each TCP segment costs the machine's tunnel about as much
+as it costs the relay, and etcd's messages queue behind a burst of 240 updates. Moving from 3 shared relays to 9 on their own
+machines (runs 14 and 15; the two changes were not measured apart) halved the fastest host's time and took the acknowledgement's p99
+from 47 to 20 ms. It costs 0.8 more cores of relay time.
+
+### The disk under etcd
+
+The machines' disk that can lose power is a loop device, where a synced write takes 1.3 to 2.3 ms; on the root disk it takes 0.3 to
+0.5. Outside bursts, acknowledgements took 8.5 ms at the median on the root disk (run 18) and 13.3 on the other (run 19).
+
+### Choosing machines
+
+`epochwall bench machine` separates machines clearly: in one check the p99 of their own delay ranged from 2 to 35 ms, and their stolen
+time from 0.1 to 20%. I expected that leaving out the worst tenth would remove the tail. But theft moves within a minute. In run 17,
+40 s after the check, the machines with over 2% stolen in the check averaged 4.4%, and those with under 0.5% averaged 3.4%; the one that lost
+packets had been among the best. So the check is used to place the control plane and to leave out only the worst few.
+
+## The edit path in runs 1 to 7
 
 | Stage, mean ms | Run 1 | Run 3 | Run 6 | Run 7 |
 | --- | --- | --- | --- | --- |
@@ -46,8 +146,7 @@ to it ([etcd-commit-path.md](etcd-commit-path.md)). The first removed the wait. 
 because the machines changed between runs.
 
 A narrow edit takes 19 ms and a wide one 43 to 48, although fan-out takes 0.2. The difference is the slowest of several
-hundred machines: in run 6 hosts on a few machines were the slowest in most edits above 70 ms. Giving a switch a core or
-a scheduling priority of its own was not tried.
+hundred machines: in run 6 hosts on a few machines were the slowest in most edits above 70 ms.
 
 ## Against the baseline
 

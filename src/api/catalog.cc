@@ -117,7 +117,7 @@ struct Catalog::State {
     if (caller.IsOperator()) return;
     const bool is_read = call.method == "GET";
     const int64_t rate =
-        is_read ? kReadUnitsPerSecond : GetQuota(store.GetResource(ToNumber(caller.tenant)), kEditRateQuota);
+        is_read ? kReadUnitsPerSecond : GetQuota(store.GetProject(ToNumber(caller.tenant)), kEditRateQuota);
     if (rate == kUnlimited || (is_read ? read_limiter : write_limiter).Admit(caller.tenant, rate, now)) return;
     throw ApiError(
         429, "RateLimitExceeded",
@@ -258,11 +258,10 @@ void Catalog::FinishLoading(Epoch head_epoch) {
 
 void Catalog::VisitRowsFrom(std::string_view first_key,
                             absl::FunctionRef<bool(std::string_view key, std::string_view value)> visit) const {
-  const Rows& rows = state_->store.GetRows();
-  for (auto row = rows.lower_bound(first_key); row != rows.end() && visit(row->first, row->second);) ++row;
+  state_->store.VisitRowsFrom(first_key, visit);
 }
 
-size_t Catalog::GetRowCount() const { return state_->store.GetRows().size(); }
+size_t Catalog::GetRowCount() const { return state_->store.GetRowCount(); }
 
 std::vector<proto::ScopeDelta> Catalog::ExportSnapshots() const { return BuildSnapshots(state_->store); }
 
@@ -283,7 +282,7 @@ std::optional<Caller> Catalog::Authenticate(const HttpRequest& request, WallTime
 bool Catalog::IsEpochVisible(const Caller& caller, Epoch epoch) const {
   const uint64_t project = ToNumber(caller.tenant);
   return caller.IsOperator() || epoch <= GetHistoryFloor(state_->store, project) ||
-         state_->store.FindFirst(MakeKey(RowType::kHistory, project, epoch)) != nullptr;
+         state_->store.GetRetainedRows(RowType::kHistory).Find(project, epoch) != nullptr;
 }
 
 std::optional<proto::Resource> Catalog::FindResource(const Caller& caller, uint64_t number) const {

@@ -47,14 +47,14 @@ bool ConcernsResource(const proto::ResourceChange& change, const std::string& id
 }
 
 // Returns nothing if no change concerns `resource_id`.
-std::optional<json::object> RenderEntry(const Rows::value_type& row, const std::optional<std::string>& resource_id) {
-  const auto entry = ParseRow<proto::HistoryEntry>(row.second);
+std::optional<json::object> RenderEntry(const RetainedRow& row, const std::optional<std::string>& resource_id) {
+  const auto entry = ParseRow<proto::HistoryEntry>(row.value);
   json::array changes;
   for (const proto::ResourceChange& change : entry.changes()) {
     if (!resource_id || ConcernsResource(change, *resource_id)) changes.push_back(RenderChange(change));
   }
   if (resource_id && changes.empty()) return std::nullopt;
-  const RetainedKey key = RetainedKey::Decode(row.first);
+  const RetainedKey& key = row.key;
   json::object object = {
       {"epoch", key.epoch}, {"time", FormatTime(key.time)}, {"actor", entry.actor()}, {"request", entry.request()}};
   object["changes"] = std::move(changes);
@@ -99,10 +99,9 @@ NetChanges MergeHistory(const RowStore& store, uint64_t project, Epoch from, Epo
   }
   NetChanges net_changes;
   std::map<uint64_t, MemberBalance> balances;
-  const auto end = store.GetRows().lower_bound(MakeKey(RowType::kHistory, project, to + 1));
-  for (auto row = store.GetRows().lower_bound(MakeKey(RowType::kHistory, project, from + 1)); row != end; ++row) {
-    auto entry = ParseRow<proto::HistoryEntry>(row->second);
-    store.CountRead(row->second.size());
+  for (const RetainedRow& row : store.GetRetainedRows(RowType::kHistory).FindRange(project, from + 1, to + 1)) {
+    auto entry = ParseRow<proto::HistoryEntry>(row.value);
+    store.CountRead(row.value.size());
     for (proto::ResourceChange& change : *entry.mutable_changes()) MergeChange(change, net_changes, balances);
   }
   for (const auto& [number, balance] : balances) {
@@ -139,17 +138,16 @@ std::string ReadHistory(const View& view, const Call& call) {
       std::clamp<int64_t>(call.FindIntegerParameter("limit").value_or(kDefaultPageSize), 1, kMaxPageSize);
   const auto resource_id = call.FindParameter("resource_id");
 
-  const auto oldest = store.GetRows().lower_bound(MakeKey(RowType::kHistory, project, first));
-  auto row = store.GetRows().lower_bound(MakeKey(RowType::kHistory, project, end));
+  auto [oldest, row] = store.GetRetainedRows(RowType::kHistory).FindRange(project, first, end);
   json::array entries;
   size_t byte_count = 0;
   while (row != oldest && entries.size() < limit && byte_count < kMaxPageBytes) {
     --row;
-    store.CountRead(row->second.size());
+    store.CountRead(row->value.size());
     std::optional<json::object> entry = RenderEntry(*row, resource_id);
     if (!entry) continue;
     entries.push_back(std::move(*entry));
-    byte_count += row->second.size();
+    byte_count += row->value.size();
   }
   json::object body;
   body["history"] = std::move(entries);

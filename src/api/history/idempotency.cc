@@ -30,11 +30,9 @@ std::optional<IdempotencyKey> IdempotencyKey::FromRequest(const HttpRequest& req
 std::optional<proto::WriteResult> IdempotencyKey::FindResult(const View& view) const {
   const RowStore& store = view.GetStore();
   const uint64_t project = ToNumber(view.GetCaller().tenant);
-  for (const Epoch epoch :
-       store.GetRetention(RowType::kIdempotency).ListEpochsByTag(project, ReadNumber(key_digest_))) {
-    const std::string& value = store.FindFirst(MakeKey(RowType::kIdempotency, project, epoch))->second;
-    store.CountRead(value.size());
-    auto entry = ParseRow<proto::IdempotencyEntry>(value);
+  for (const RetainedRow* row : store.GetRetainedRows(RowType::kIdempotency).ListByTag(project, ReadNumber(key_digest_))) {
+    store.CountRead(row->value.size());
+    auto entry = ParseRow<proto::IdempotencyEntry>(row->value);
     if (entry.key_digest() != key_digest_) continue;
     if (entry.request_digest() == request_digest_) return std::move(*entry.mutable_result());
     throw ApiError(409, "IdempotencyKeyReused",

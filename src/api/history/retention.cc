@@ -18,30 +18,28 @@ constexpr int kRowsPerBurstEdit = 32'768;
 constexpr int64_t kReservedProjectBytes = 1 << 20;
 
 // Returns the project's oldest row if it has reached `min_age` and an earlier edit wrote it, or null.
-const Rows::value_type* FindExpirableRow(const Edit& edit, RowType type, uint64_t project, Duration min_age) {
-  const auto* row = edit.GetStore().FindFirst(MakeKey(type, project));
-  if (row == nullptr) return nullptr;
-  const RetainedKey key = RetainedKey::Decode(row->first);
-  return key.epoch != edit.GetEpoch() && ComputeAge(edit.GetLogClock(), key) >= min_age ? row : nullptr;
+const RetainedRow* FindExpirableRow(const Edit& edit, RowType type, uint64_t project, Duration min_age) {
+  const RetainedRow* row = edit.GetStore().GetRetainedRows(type).FindOldest(project);
+  return row != nullptr && row->key.epoch != edit.GetEpoch() && ComputeAge(edit.GetLogClock(), row->key) >= min_age ? row : nullptr;
 }
 
 class Expiry {
  public:
   Expiry(Edit& edit, const RetentionPolicy& policy)
-      : edit_(edit), policy_(policy), index_(edit.GetStore().GetRetention(policy.type)) {}
+      : edit_(edit), policy_(policy), rows_(edit.GetStore().GetRetainedRows(policy.type)) {}
 
   void EnforceProjectLimit(uint64_t project) {
-    while (ExpireForSize(project, index_.GetProjectBytes(project), &SizeLimits::project_bytes)) {
+    while (ExpireForSize(project, rows_.GetProjectBytes(project), &SizeLimits::project_bytes)) {
     }
   }
 
   void EnforceTotalLimit() {
-    while (ExpireForSize(index_.FindLargestProject(), index_.GetTotalBytes(), &SizeLimits::total_bytes)) {
+    while (ExpireForSize(rows_.FindLargestProject(), rows_.GetTotalBytes(), &SizeLimits::total_bytes)) {
     }
   }
 
   void EnforceAgeLimit() {
-    while (row_count_ < kRowsPerEdit && ExpireOldestRow(index_.FindOldestProject(), policy_.max_age)) {
+    while (row_count_ < kRowsPerEdit && ExpireOldestRow(rows_.FindOldestProject(), policy_.max_age)) {
     }
   }
 
@@ -65,17 +63,17 @@ class Expiry {
   }
 
   bool ExpireOldestRow(uint64_t project, Duration min_age) {
-    const auto* row = FindExpirableRow(edit_, policy_.type, project, min_age);
+    const RetainedRow* row = FindExpirableRow(edit_, policy_.type, project, min_age);
     if (row == nullptr) return false;
-    newest_expired_[project] = RetainedKey::Decode(row->first).epoch;
-    edit_.SetRow(row->first, std::nullopt);
+    newest_expired_[project] = row->key.epoch;
+    edit_.SetRow(row->key.Encode(), std::nullopt);
     ++row_count_;
     return true;
   }
 
   Edit& edit_;
   const RetentionPolicy& policy_;
-  const RetentionIndex& index_;
+  const RetainedRows& rows_;
   std::map<uint64_t, Epoch> newest_expired_;
   int row_count_ = 0;
 };
@@ -84,13 +82,13 @@ class Expiry {
 
 void CheckRetentionCapacity(const Edit& edit, const RetentionPolicy& policy) {
   const uint64_t project = ToNumber(edit.GetCaller().tenant);
-  const RetentionIndex& index = edit.GetStore().GetRetention(policy.type);
-  const int64_t limit = index.GetTotalBytes() > policy.burst_limits.total_bytes ? kReservedProjectBytes
+  const RetainedRows& rows = edit.GetStore().GetRetainedRows(policy.type);
+  const int64_t limit = rows.GetTotalBytes() > policy.burst_limits.total_bytes ? kReservedProjectBytes
                                                                                 : policy.burst_limits.project_bytes;
-  if (index.GetProjectBytes(project) <= limit || FindExpirableRow(edit, policy.type, project, kProtectedAge)) return;
+  if (rows.GetProjectBytes(project) <= limit || FindExpirableRow(edit, policy.type, project, kProtectedAge)) return;
   throw ApiError(429, "RateLimitExceeded",
                  fmt::format("The project's writes of the last {} s have stored {} bytes for retries; the limit is {}.",
-                             ToSeconds(kProtectedAge), index.GetProjectBytes(project), limit));
+                             ToSeconds(kProtectedAge), rows.GetProjectBytes(project), limit));
 }
 
 void ExpireRows(Edit& edit, const RetentionPolicy& policy, const std::vector<uint64_t>& projects) {

@@ -111,6 +111,24 @@ TEST_F(RetentionTest, PastTheBurstLimitNewKeysAreRefusedAndNoYoungKeyIsLost) {
   EXPECT_EQ(Send(kTestAdminToken, large_write).status, 200);
 }
 
+TEST_F(RetentionTest, AScanResumesAtAnyKeyInKeyOrder) {
+  for (const std::string& token : {CreateProject("first"), CreateProject("second")}) {
+    for (int count = 0; count < 3; ++count) Send(token, kCreateNetwork);
+  }
+  const RowMap rows = CopyRows(catalog_);
+  EXPECT_EQ(rows.size(), catalog_.GetRowCount());
+  for (const auto& [key, value] : rows) {
+    for (const std::string& first_key : {key, key + '\0', key.substr(0, key.size() / 2)}) {
+      auto expected = rows.lower_bound(first_key);
+      catalog_.VisitRowsFrom(first_key, [&](std::string_view visited_key, std::string_view) {
+        EXPECT_TRUE(expected != rows.end() && expected++->first == visited_key);
+        return true;
+      });
+      EXPECT_TRUE(expected == rows.end());
+    }
+  }
+}
+
 TEST_F(RetentionTest, ABusyProjectsRowsStayBoundedAndSpareItsNeighbours) {
   const std::string quiet_token = CreateProject("quiet");
   Send(kTestAdminToken, R"(POST /v2.0/networks {"network": {"id": "$1"}})");

@@ -161,12 +161,12 @@ std::optional<Caller> TokenAuthority::Authenticate(const RowStore& store, std::s
   if (digest.size() == admin_digest_.size() && CRYPTO_memcmp(digest.data(), admin_digest_.data(), digest.size()) == 0) {
     return Caller{kOperatorTenant, std::string(kOperatorProjectId), std::string(kOperatorProjectId)};
   }
-  const auto project = store.FindByUniqueKey(
-      0, digest, [&](const Resource& candidate) { return FindToken(candidate, &Token::digest, digest) != nullptr; });
-  if (!project) return std::nullopt;
-  const Token& token = *FindToken(*project, &Token::digest, digest);
-  if (IsExpired(token, now)) return std::nullopt;
-  return Caller{TenantId{project->number()}, project->id(), token.id()};
+  for (const uint64_t number : store.GetIndex().List(Index::kTokenDigest, 0, HashText(digest))) {
+    const Resource& project = store.GetProject(number);
+    const Token* token = FindToken(project, &Token::digest, digest);
+    if (token != nullptr && !IsExpired(*token, now)) return Caller{TenantId{number}, project.id(), token->id()};
+  }
+  return std::nullopt;
 }
 
 void EnsureOperatorProject(Edit& edit) {

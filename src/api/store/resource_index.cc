@@ -32,7 +32,7 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
   switch (kind) {
     case Resource::kProjectSettings:
       for (const auto& token : resource->project_settings().tokens()) {
-        add(Index::kUniqueKey, 0, HashText(token.digest()));
+        add(Index::kTokenDigest, 0, HashText(token.digest()));
       }
       break;
     case Resource::kSubnet:

@@ -27,7 +27,8 @@ enum class Index : uint8_t {
   kName,       // (hash of the kind and name, project)
   kReference,  // (network, subnet, host or security group; kind of the subnet, port or rule that belongs to it)
   kRemote,     // (security group or address group, 0): rules that match it
-  kUniqueKey,  // (security group, rule match), (network, MAC), (0, tunnel address), (0, token digest), hashed
+  kUniqueKey,  // (security group, rule match), (network, MAC), (0, tunnel address), hashed
+  kTokenDigest,  // (0, hash of a token's digest): its project
   kCount,
 };
 

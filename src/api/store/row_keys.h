@@ -1,7 +1,9 @@
 // The keys of the catalog's rows: one type byte, then big-endian numbers, so that related rows are adjacent.
 #pragma once
 
+#include <boost/endian/conversion.hpp>
 #include <cstdint>
+#include <stdexcept>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -24,23 +26,28 @@ enum class RowType : char {
 inline constexpr size_t kNumberedKeyBytes = 9;
 
 inline void AppendNumber(std::string& output, uint64_t number) {
-  for (int shift = 56; shift >= 0; shift -= 8) output.push_back(static_cast<char>(number >> shift));
+  boost::endian::native_to_big_inplace(number);
+  output.append(reinterpret_cast<const char*>(&number), sizeof number);
 }
 
+// Throws std::out_of_range if `bytes` ends before the number does.
 inline uint64_t ReadNumber(std::string_view bytes, size_t offset = 0) {
-  uint64_t number = 0;
-  for (const char byte : bytes.substr(offset, 8)) number = number << 8 | static_cast<uint8_t>(byte);
-  return number;
+  if (offset + sizeof(uint64_t) > bytes.size()) throw std::out_of_range("a catalog row ends inside a number");
+  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes.data() + offset));
 }
 
 template <typename... Numbers>
 std::string MakeKey(RowType type, Numbers... numbers) {
-  std::string key(1, static_cast<char>(type));
+  std::string key;
+  key.reserve(1 + sizeof(uint64_t) * sizeof...(numbers));
+  key.push_back(static_cast<char>(type));
   (AppendNumber(key, numbers), ...);
   return key;
 }
 
 inline RowType GetRowType(std::string_view key) { return static_cast<RowType>(key.empty() ? 0 : key.front()); }
+
+inline bool IsRetained(RowType type) { return type == RowType::kHistory || type == RowType::kIdempotency; }
 
 // The key of a row that expires. It holds all that retention and lookup need, so neither parses a large value.
 struct RetainedKey {
@@ -60,7 +67,7 @@ struct RetainedKey {
             ReadNumber(key, 25),
             key.size() > kLogTimeOffset ? std::optional<int64_t>(ReadNumber(key, kLogTimeOffset)) : std::nullopt};
   }
-  std::string Encode() const { return MakeKey(type, project, epoch, time, tag, log_time_ms.value()); }
+  std::string Encode() const { return log_time_ms ? MakeKey(type, project, epoch, time, tag, *log_time_ms) : MakeKey(type, project, epoch, time, tag); }
 };
 
 }  // namespace epochwall::api

@@ -5,9 +5,12 @@
 namespace epochwall::api {
 
 RowValue RowStore::Set(std::string_view key, RowValue value) {
+  accessed_bytes_ += key.size() + (value ? value->size() : 0);
+  if (const RowType type = GetRowType(key); IsRetained(type)) {
+    return (type == RowType::kHistory ? history_ : idempotency_).Set(RetainedKey::Decode(key), std::move(value));
+  }
   const auto row = rows_.lower_bound(key);
   const bool exists = row != rows_.end() && row->first == key;
-  accessed_bytes_ += key.size() + (value ? value->size() : 0);
   UpdateDerivedState(key, exists ? &row->second : nullptr, value ? &*value : nullptr);
   if (!exists) {
     if (value) rows_.emplace_hint(row, key, std::move(*value));
@@ -34,25 +37,33 @@ void RowStore::UpdateDerivedState(std::string_view key, const std::string* befor
     const Resource old_resource = before ? ParseRow<Resource>(*before) : Resource();
     const Resource new_resource = after ? ParseRow<Resource>(*after) : Resource();
     index_.Replace(before ? &old_resource : nullptr, after ? &new_resource : nullptr);
-  } else if (type == RowType::kHistory || type == RowType::kIdempotency) {
-    RetentionIndex& retention = type == RowType::kHistory ? history_ : idempotency_;
-    if (before) retention.Remove(RetainedKey::Decode(key), before->size());
-    if (after) retention.Add(RetainedKey::Decode(key), after->size());
+    if (old_resource.has_project_settings()) projects_.erase(old_resource.number());
+    if (new_resource.has_project_settings()) projects_.emplace(new_resource.number(), new_resource);
   }
 }
 
+void RowStore::VisitRowsFrom(std::string_view first_key, RowVisitor visit) const {
+  auto row = rows_.lower_bound(first_key);
+  for (; row != rows_.end() && GetRowType(row->first) < RowType::kHistory; ++row) {
+    if (!visit(row->first, row->second)) return;
+  }
+  static_assert(static_cast<char>(RowType::kHistory) + 1 == static_cast<char>(RowType::kIdempotency));
+  if (!history_.VisitFrom(first_key, visit) || !idempotency_.VisitFrom(first_key, visit)) return;
+  while (row != rows_.end() && visit(row->first, row->second)) ++row;
+}
+
 const std::string* RowStore::Find(std::string_view key) const {
+  if (IsRetained(GetRowType(key))) {
+    const RetainedKey fields = RetainedKey::Decode(key);
+    const RetainedRow* row = GetRetainedRows(fields.type).Find(fields.project, fields.epoch);
+    return row == nullptr ? nullptr : &row->value;
+  }
   const auto row = rows_.find(key);
   return row == rows_.end() ? nullptr : &row->second;
 }
 
 std::ranges::subrange<Rows::const_iterator> RowStore::FindRows(RowType type, uint64_t number) const {
   return {rows_.lower_bound(MakeKey(type, number)), rows_.lower_bound(MakeKey(type, number + 1))};
-}
-
-const Rows::value_type* RowStore::FindFirst(std::string_view prefix) const {
-  const auto row = rows_.lower_bound(prefix);
-  return row != rows_.end() && row->first.starts_with(prefix) ? &*row : nullptr;
 }
 
 std::optional<Resource> RowStore::FindResource(uint64_t number) const {

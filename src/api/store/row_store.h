@@ -9,15 +9,15 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/node_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "api/store/resource_index.h"
-#include "api/store/retention_index.h"
+#include "api/store/retained_rows.h"
 #include "api/store/row_keys.h"
 
 namespace epochwall::api {
 
 using Rows = absl::btree_map<std::string, std::string, std::less<>>;
-using RowValue = std::optional<std::string>;  // Absent: no row.
 
 struct UndoEntry {
   std::string key;
@@ -39,16 +39,21 @@ class RowStore {
   RowValue Set(std::string_view key, RowValue value);
   void Undo(UndoLog log);
 
+  // The rows that do not expire.
   const Rows& GetRows() const { return rows_; }
+  const RetainedRows& GetRetainedRows(RowType type) const { return type == RowType::kHistory ? history_ : idempotency_; }
+  size_t GetRowCount() const { return rows_.size() + history_.GetRowCount() + idempotency_.GetRowCount(); }
+  // Visits rows of every type, in key order.
+  void VisitRowsFrom(std::string_view first_key, RowVisitor visit) const;
   const std::string* Find(std::string_view key) const;
   std::ranges::subrange<Rows::const_iterator> FindRows(RowType type, uint64_t number) const;
-  // Returns the first row whose key starts with `prefix`, or null.
-  const Rows::value_type* FindFirst(std::string_view prefix) const;
 
   std::optional<Resource> FindResource(uint64_t number) const;
   std::optional<Resource> FindResource(ResourceKind kind, std::string_view id) const;
   // `number` comes from an index or a reference, so the resource exists.
   Resource GetResource(uint64_t number) const { return FindResource(number).value(); }
+  // The same without parsing. The reference is valid until the next Set().
+  const Resource& GetProject(uint64_t number) const { return projects_.at(number); }
   // Returns the first resource in Index::kUniqueKey under `key` that `matches`.
   std::optional<Resource> FindByUniqueKey(uint64_t owner, std::string_view key,
                                           absl::FunctionRef<bool(const Resource&)> matches) const;
@@ -57,7 +62,6 @@ class RowStore {
   void AppendMembersJson(uint64_t group, std::string& output) const;
 
   const ResourceIndex& GetIndex() const { return index_; }
-  const RetentionIndex& GetRetention(RowType type) const { return type == RowType::kHistory ? history_ : idempotency_; }
   // The bytes parsed and written so far, which rate limits use as a measure of work.
   uint64_t GetAccessedBytes() const { return accessed_bytes_; }
   void CountRead(size_t byte_count) const { accessed_bytes_ += byte_count; }
@@ -66,9 +70,10 @@ class RowStore {
   void UpdateDerivedState(std::string_view key, const std::string* before, const std::string* after);
 
   Rows rows_;
+  RetainedRows history_;
+  RetainedRows idempotency_;
   ResourceIndex index_;
-  RetentionIndex history_;
-  RetentionIndex idempotency_;
+  absl::node_hash_map<uint64_t, Resource> projects_;  // Each request reads its project several times.
   // Neutron answers add_addresses with the whole group, so the JSON text of each member page is cached by key.
   mutable absl::flat_hash_map<std::string, std::string> page_texts_;
   mutable uint64_t accessed_bytes_ = 0;

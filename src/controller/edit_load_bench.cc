@@ -23,6 +23,7 @@ namespace json = boost::json;
 constexpr Duration kSetupTimeout = 60s;
 constexpr Duration kOutageTimeout = 15s;
 constexpr Duration kExpectedMaxLatency = 100ms;
+constexpr size_t kMaxConnectionCount = 512;  // To each controller.
 constexpr size_t kKeptRuleCount = 5;
 
 struct Options {
@@ -50,11 +51,16 @@ class EditLoad {
         directory_(cluster::ClusterDirectory::Open(options.state_directory)),
         tls_(directory_.GetOperatorTlsFiles()) {
     for (const Endpoint& endpoint : directory_.GetApiEndpoints()) {
-      clients_.push_back(std::make_unique<HttpClient>(
-          loop_, HttpClient::Options{.server = endpoint, .tls = &tls_, .offloads_handshakes = true}));
+      urls_.push_back("https://" + endpoint.ToString());
+      clients_.push_back(
+          std::make_unique<HttpClient>(loop_, HttpClient::Options{.server = endpoint,
+                                                                  .tls = &tls_,
+                                                                  .max_connection_count = kMaxConnectionCount,
+                                                                  .offloads_handshakes = true}));
     }
     // Handshakes are not part of the measurement.
-    const size_t connection_count = std::min(options.rate * ToSeconds(kExpectedMaxLatency), 256.0 * clients_.size());
+    const size_t connection_count =
+        clients_.size() * std::min<size_t>(options.rate * ToSeconds(kExpectedMaxLatency), kMaxConnectionCount);
     for (size_t index = 0; index < connection_count; ++index) {
       Send(MakeRequest(directory_.ReadAdminToken(), "GET", "/v1/health", ""), kSetupTimeout, index, [](const auto&) {});
     }
@@ -85,6 +91,7 @@ class EditLoad {
     ++outstanding_count_;
     clients_[client_index % clients_.size()]->Send(request, timeout, [=, this](const HttpResponse& response) {
       --outstanding_count_;
+      NoteActiveController(response);
       if (response.status != 0 && response.status < 500) {
         last_response_time_ = BootClock::now();
         return callback(response);
@@ -93,6 +100,15 @@ class EditLoad {
       ++retry_count_;
       Send(request, timeout, client_index + 1, callback);
     });
+  }
+
+  // As the product's client does, this goes to the active controller until that fails.
+  void NoteActiveController(const HttpResponse& response) {
+    if (response.status == 0 || response.status >= 500) active_index_.reset();
+    const auto url = response.headers.find("x-epochwall-active-url");
+    if (url == response.headers.end()) return;
+    if (const auto match = std::ranges::find(urls_, url->second); match != urls_.end())
+      active_index_ = match - urls_.begin();
   }
 
   HttpRequest MakeRequest(const std::string& token, std::string method, std::string target, std::string body) {
@@ -176,7 +192,7 @@ class EditLoad {
   static std::string FormatAddress(uint32_t number) { return IpAddress::FromV4(10 << 24 | number).ToString() + "/32"; }
 
   void SubmitEdit(const HttpRequest& request, const Callback& on_success = {}) {
-    Send(request, FromSeconds(options_.attempt_timeout_seconds), random_(),
+    Send(request, FromSeconds(options_.attempt_timeout_seconds), active_index_.value_or(random_()),
          [this, on_success, due_time = next_edit_time_](const HttpResponse& response) {
            if (response.status >= 300) {
              if (refusal_count_++ == 0) fmt::print(stderr, "first refusal: {} {}\n", response.status, response.body);
@@ -195,6 +211,8 @@ class EditLoad {
   EventLoop loop_;
   Timer timer_{loop_};
   std::vector<std::unique_ptr<HttpClient>> clients_;
+  std::vector<std::string> urls_;  // Of `clients_`.
+  std::optional<size_t> active_index_;
   std::vector<Project> projects_;
   std::mt19937_64 random_{GenerateRandomNumber()};
   Instant next_edit_time_;

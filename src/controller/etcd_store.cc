@@ -141,8 +141,8 @@ EtcdStore::EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::func
 
 void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback) {
   const bool is_barrier = write.puts.empty() && write.deletions.empty();
-  rpc::TxnRequest request = BuildTransaction(write);
-  const Duration delay = kHedgeDelay + kHedgeDelayPerByte * request.ByteSizeLong();
+  auto request = std::make_shared<const rpc::TxnRequest>(BuildTransaction(write));
+  const Duration delay = kHedgeDelay + kHedgeDelayPerByte * request->ByteSizeLong();
   auto attempt = [this, is_barrier, request = std::move(request)](int member_index, const auto& finish) {
     is_barrier ? AttemptBarrier(member_index, StoreWriteResult::Status::kOrdered, finish)
                : AttemptWrite(member_index, request, finish);
@@ -152,18 +152,18 @@ void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback
       ->StartAttempt();
 }
 
-void EtcdStore::AttemptWrite(int member_index, const rpc::TxnRequest& request,
+void EtcdStore::AttemptWrite(int member_index, std::shared_ptr<const rpc::TxnRequest> request,
                              const AttemptCallback<StoreWriteResult>& callback) {
-  client_.Call(member_index, etcd::kTxn, request, kWriteTimeout,
-               [this, member_index, callback](const etcd::CallStatus& status, const rpc::TxnResponse& response) {
-                 // etcd also reports this for the write that exceeds the quota, although it applies it.
-                 if (status.IsOutOfSpace()) {
-                   return AttemptBarrier(member_index, StoreWriteResult::Status::kOutOfSpace, callback);
-                 }
-                 if (!status.IsOk() || response.responses().empty()) return callback(std::nullopt);
-                 callback(StoreWriteResult{StoreWriteResult::Status::kOrdered,
-                                           GetHeadValue(response.responses().rbegin()->response_range())});
-               });
+  client_.CallShared(member_index, etcd::kTxn, std::move(request), kWriteTimeout,
+                     [this, member_index, callback](const etcd::CallStatus& status, const rpc::TxnResponse& response) {
+                       // etcd also reports this for the write that exceeds the quota, although it applies it.
+                       if (status.IsOutOfSpace()) {
+                         return AttemptBarrier(member_index, StoreWriteResult::Status::kOutOfSpace, callback);
+                       }
+                       if (!status.IsOk() || response.responses().empty()) return callback(std::nullopt);
+                       callback(StoreWriteResult{StoreWriteResult::Status::kOrdered,
+                                                 GetHeadValue(response.responses().rbegin()->response_range())});
+                     });
 }
 
 // The member answers the barrier once it has applied it, so its own state is then at least that new.

@@ -34,7 +34,7 @@ class EtcdStore final : public sequencer::LogStore {
   template <typename Result>
   using AttemptCallback = std::function<void(std::optional<Result>)>;
 
-  void AttemptWrite(int member_index, const etcd::rpc::TxnRequest& request,
+  void AttemptWrite(int member_index, std::shared_ptr<const etcd::rpc::TxnRequest> request,
                     const AttemptCallback<sequencer::StoreWriteResult>& callback);
   void AttemptBarrier(int member_index, sequencer::StoreWriteResult::Status status,
                       const AttemptCallback<sequencer::StoreWriteResult>& callback);

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/synchronization/mutex.h"
 #include "common/files.h"
 #include "common/ip_address.h"
 #include "etcd/socket_binding.h"
@@ -48,7 +49,9 @@ grpc::ChannelArguments MakeChannelArguments(uint32_t local_address) {
 
 }  // namespace
 
-// `calls` belongs to the loop's thread. The completion thread only passes tags on.
+// `calls` belongs to the loop's thread. The completion thread only passes tags on. gRPC serializes, encrypts
+// and sends a request on the thread that starts the call, which would be a tenth of a busy sequencer's time, so another
+// thread does.
 struct Client::State {
   void FinishCall(void* tag) {
     const std::unique_ptr<PendingCall> call = std::move(calls.extract(tag).mapped());
@@ -62,7 +65,9 @@ struct Client::State {
 
   grpc::CompletionQueue completions;
   std::thread completion_thread;
-  std::vector<Stub> stubs;
+  EventLoop sender_loop;
+  std::thread sender_thread;
+  std::vector<std::shared_ptr<Stub>> stubs;
   absl::flat_hash_map<void*, std::unique_ptr<PendingCall>> calls;
 };
 
@@ -73,7 +78,10 @@ Client::Client(EventLoop& loop, Members members, proto::TlsFiles tls, uint32_t l
       local_address_(local_address),
       state_(std::make_shared<State>()) {
   if (members_.empty()) throw std::invalid_argument("the configuration lists no etcd members");
+  // Debian builds Abseil with this check on, and gRPC takes dozens of locks in a call.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   Reconnect();
+  state_->sender_thread = std::thread([this] { state_->sender_loop.Run(); });
   state_->completion_thread = std::thread([this, weak_state = std::weak_ptr(state_)] {
     void* tag = nullptr;
     bool is_ok = false;
@@ -86,6 +94,8 @@ Client::Client(EventLoop& loop, Members members, proto::TlsFiles tls, uint32_t l
 }
 
 Client::~Client() {
+  state_->sender_loop.Stop();
+  state_->sender_thread.join();
   for (auto& [tag, call] : state_->calls) call->context.TryCancel();
   state_->completions.Shutdown();
   state_->completion_thread.join();
@@ -95,17 +105,18 @@ void Client::Reconnect() {
   const auto credentials = grpc::SslCredentials({.pem_root_certs = ReadFile(tls_.ca_file()),
                                                  .pem_private_key = ReadFile(tls_.key_file()),
                                                  .pem_cert_chain = ReadFile(tls_.certificate_file())});
-  std::vector<Stub> stubs;
+  std::vector<std::shared_ptr<Stub>> stubs;
   for (const proto::EtcdMember& member : members_) {
     const Endpoint address = Endpoint::ParseField("client_address", member.client_address());
-    stubs.emplace_back(
-        grpc::CreateCustomChannel("ipv4:" + address.ToString(), credentials, MakeChannelArguments(local_address_)));
+    stubs.push_back(std::make_shared<Stub>(
+        grpc::CreateCustomChannel("ipv4:" + address.ToString(), credentials, MakeChannelArguments(local_address_))));
   }
   state_->stubs = std::move(stubs);
 }
 
-void Client::StartCall(int member_index, const char* path, const Message& request, std::shared_ptr<Message> response,
-                       Duration timeout, std::function<void(const CallStatus&)> callback) {
+void Client::StartCall(int member_index, const char* path, std::shared_ptr<const Message> request,
+                       std::shared_ptr<Message> response, Duration timeout,
+                       std::function<void(const CallStatus&)> callback) {
   auto owned_call = std::make_unique<PendingCall>();
   PendingCall* call = owned_call.get();
   state_->calls.emplace(call, std::move(owned_call));
@@ -113,9 +124,11 @@ void Client::StartCall(int member_index, const char* path, const Message& reques
   call->callback = std::move(callback);
   call->context.set_deadline(
       gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
-  call->reader = state_->stubs[member_index].PrepareUnaryCall(&call->context, path, request, &state_->completions);
-  call->reader->StartCall();
-  call->reader->Finish(call->response.get(), &call->status, call);
+  state_->sender_loop.Post([this, call, path, stub = state_->stubs[member_index], request = std::move(request)] {
+    call->reader = stub->PrepareUnaryCall(&call->context, path, *request, &state_->completions);
+    call->reader->StartCall();
+    call->reader->Finish(call->response.get(), &call->status, call);
+  });
 }
 
 }  // namespace epochwall::etcd

@@ -62,8 +62,15 @@ class Client {
   template <typename Request, typename Response, typename Callback>
   void Call(int member_index, Method<Request, Response> method, const Request& request, Duration timeout,
             Callback callback) {
+    CallShared(member_index, method, std::make_shared<const Request>(request), timeout, std::move(callback));
+  }
+
+  // The same without a copy of the request.
+  template <typename Request, typename Response, typename Callback>
+  void CallShared(int member_index, Method<Request, Response> method, std::shared_ptr<const Request> request,
+                  Duration timeout, Callback callback) {
     auto response = std::make_shared<Response>();
-    StartCall(member_index, method.path, request, response, timeout,
+    StartCall(member_index, method.path, std::move(request), response, timeout,
               [response, callback = std::move(callback)](const CallStatus& status) { callback(status, *response); });
   }
 
@@ -90,7 +97,7 @@ class Client {
  private:
   struct State;
 
-  void StartCall(int member_index, const char* path, const google::protobuf::Message& request,
+  void StartCall(int member_index, const char* path, std::shared_ptr<const google::protobuf::Message> request,
                  std::shared_ptr<google::protobuf::Message> response, Duration timeout,
                  std::function<void(const CallStatus&)> callback);
 

@@ -5,7 +5,7 @@
 namespace epochwall::sequencer {
 namespace {
 
-constexpr uint64_t kKeysPerRead = 32;
+constexpr uint64_t kKeysPerRead = 128;
 
 }  // namespace
 

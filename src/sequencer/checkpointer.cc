@@ -5,7 +5,7 @@
 namespace epochwall::sequencer {
 namespace {
 
-constexpr size_t kMaxChunkBytes = size_t{512} << 10;
+constexpr size_t kMaxChunkBytes = size_t{256} << 10;
 // etcd applies a deletion key by key, and later writes wait meanwhile.
 constexpr uint64_t kDeletedKeysPerWrite = 32;
 
@@ -57,7 +57,7 @@ void Checkpointer::AddStep(Instant now, const api::Catalog& catalog, size_t log_
       head.log_byte_count() - checkpoint.log_byte_offset() >= std::max(options_.min_log_bytes, checkpoint.byte_count());
   // A chunk may hold only rows of epochs that are in the store once this write is.
   if (is_due && catalog.GetHeadEpoch() == head.epoch()) {
-    AddChunk(catalog, std::clamp(2 * log_byte_count, options_.min_chunk_bytes, kMaxChunkBytes), head, write);
+    AddChunk(catalog, std::clamp(log_byte_count, options_.min_chunk_bytes, kMaxChunkBytes), head, write);
     trim_start_ = now + options_.trim_delay;
   }
 }

@@ -11,7 +11,7 @@ namespace epochwall::sequencer {
 
 struct CheckpointOptions {
   size_t min_log_bytes = size_t{8} << 20;
-  size_t min_chunk_bytes = size_t{16} << 10;
+  size_t min_chunk_bytes = size_t{4} << 10;  // At 16 KiB, a checkpoint added 5 ms to the edits' p99.
   // Lets standbys and loaders finish with the keys that a new checkpoint makes obsolete.
   Duration trim_delay = 5s;
 };

@@ -10,6 +10,9 @@
 namespace epochwall::api {
 namespace {
 
+// A page that a small change touches is likely to be touched again, and each time is decoded and logged whole.
+constexpr size_t kSmallPageMembers = 16;
+
 struct Page {
   std::string key;  // Empty if the group has no page.
   std::vector<IpPrefix> members;
@@ -35,8 +38,8 @@ Page FindPage(const RowStore& store, uint64_t group, const IpPrefix& prefix) {
 }
 
 // Writes as few pages as possible, of equal size.
-void WritePages(Edit& edit, uint64_t group, std::span<const IpPrefix> members) {
-  for (size_t page_count = (members.size() + kMaxPageMembers - 1) / kMaxPageMembers; page_count > 0; --page_count) {
+void WritePages(Edit& edit, uint64_t group, std::span<const IpPrefix> members, size_t max_size) {
+  for (size_t page_count = (members.size() + max_size - 1) / max_size; page_count > 0; --page_count) {
     const size_t size = members.size() / page_count;
     edit.SetRow(MakePageKey(group, members.front()), EncodePage(members.first(size)));
     members = members.subspan(size);
@@ -65,7 +68,7 @@ void ChangeMembers(Edit& edit, const Resource& group, std::span<const IpPrefix> 
     members.clear();
     std::ranges::set_symmetric_difference(page.members, changed, std::back_inserter(members));
     if (!page.key.empty()) edit.SetRow(page.key, std::nullopt);
-    WritePages(edit, group.number(), members);
+    WritePages(edit, group.number(), members, changed.size() < kSmallPageMembers ? kSmallPageMembers : kMaxPageMembers);
   }
 }
 

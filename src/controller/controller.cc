@@ -44,9 +44,9 @@ sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const Requ
 
 Controller::Controller(Daemon& daemon)
     : daemon_(daemon),
-      link_driver_(daemon.loop(), daemon.tls(), daemon.local_address()),
+      relay_links_(daemon),
       store_(daemon.loop(), daemon.config(), [this] { HandleStoreResult(); }),
-      sequencer_(MakeLogOptions(daemon.config(), &router_), store_, link_driver_),
+      sequencer_(MakeLogOptions(daemon.config(), &router_), store_, relay_links_),
       leader_placement_(daemon, store_, sequencer_.log()),
       certificate_monitor_(daemon, sequencer_.log().replicator()),
       forwarding_server_(daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),
@@ -65,19 +65,14 @@ Controller::Controller(Daemon& daemon)
   sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_.log(), [this](std::function<void()> task) {
     daemon_.loop().Post([this, task = std::move(task)] {
       task();
-      link_driver_.RequestPoll();
+      relay_links_.RequestPoll();
     });
   }));
   daemon.SetHealthCheck([this] { return sequencer_.log().DescribeProblem(BootClock::now()); });
   daemon.AddMetricsSource([this](MetricsWriter& writer) { WriteMetrics(writer); });
   daemon.AddReloadHandler([this] { store_.client().Reconnect(); });
-  link_driver_.Start(sequencer_);
-  http_thread_ = std::thread([this] { http_loop_.Run(); });
-}
-
-Controller::~Controller() {
-  http_loop_.Stop();
-  http_thread_.join();
+  relay_links_.Start(sequencer_);
+  http_thread_.emplace(http_loop_);
 }
 
 void Controller::HandleClientRequest(const SharedRequest& request, const HttpServer::Responder& respond) {
@@ -94,11 +89,11 @@ void Controller::HandleClientRequest(const SharedRequest& request, const HttpSer
 void Controller::Submit(SharedRequest request, HttpServer::Responder respond) {
   sequencer_.Submit({BootClock::now(), WallClock::now()}, std::move(request),
                     [respond = std::move(respond)](Instant, HttpResponse response) { respond(std::move(response)); });
-  link_driver_.RequestPoll();
+  relay_links_.RequestPoll();
 }
 
 void Controller::HandleStoreResult() {
-  link_driver_.RequestPoll();
+  relay_links_.RequestPoll();
   const sequencer::ReplicatedLog& log = sequencer_.log();
   const std::string problem = log.DescribeProblem(BootClock::now());
   const std::string state = problem.empty() ? "the active controller is " + log.GetActiveController() : problem;

@@ -1,16 +1,16 @@
 // The controller daemon: connects the sequencer to etcd, the relays, the other controllers and the API's clients.
 //
-// One thread runs the sequencer. A second one terminates the clients' TLS and HTTP, so that handshakes, large bodies
-// and slow connections do not delay commits. gRPC adds a thread that only passes completions on.
+// One thread runs the sequencer, and everything that only encrypts and copies runs elsewhere: the clients' TLS and
+// HTTP, so that large bodies and slow connections do not delay commits; the links to the relays; and the etcd calls.
 #pragma once
 
-#include <thread>
+#include <optional>
 
 #include "controller/certificate_monitor.h"
 #include "controller/etcd_store.h"
 #include "controller/leader_placement.h"
+#include "controller/link_thread.h"
 #include "controller/request_router.h"
-#include "replication/link_driver.h"
 #include "sequencer/sequencer.h"
 
 namespace epochwall::controller {
@@ -18,7 +18,6 @@ namespace epochwall::controller {
 class Controller {
  public:
   explicit Controller(Daemon& daemon);
-  ~Controller();
 
  private:
   void HandleClientRequest(const SharedRequest& request, const HttpServer::Responder& respond);
@@ -29,7 +28,7 @@ class Controller {
   Daemon& daemon_;
   // Outlives everything that holds a responder.
   EventLoop http_loop_;
-  replication::LinkDriver link_driver_;
+  LinkThread relay_links_;
   EtcdStore store_;
   sequencer::Sequencer sequencer_;
   LeaderPlacement leader_placement_;
@@ -37,7 +36,7 @@ class Controller {
   ForwardingServer forwarding_server_;
   RequestRouter router_;
   HttpServer http_server_;
-  std::thread http_thread_;
+  std::optional<LoopThread> http_thread_;
 
   std::string logged_state_;
   std::map<int, uint64_t> response_counts_;  // By status.

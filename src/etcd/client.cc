@@ -11,6 +11,7 @@
 #include "absl/synchronization/mutex.h"
 #include "common/files.h"
 #include "common/ip_address.h"
+#include "common/loop_thread.h"
 #include "etcd/socket_binding.h"
 
 namespace epochwall::etcd {
@@ -66,7 +67,7 @@ struct Client::State {
   grpc::CompletionQueue completions;
   std::thread completion_thread;
   EventLoop sender_loop;
-  std::thread sender_thread;
+  std::optional<LoopThread> sender_thread;
   std::vector<std::shared_ptr<Stub>> stubs;
   absl::flat_hash_map<void*, std::unique_ptr<PendingCall>> calls;
 };
@@ -81,7 +82,7 @@ Client::Client(EventLoop& loop, Members members, proto::TlsFiles tls, uint32_t l
   // Debian builds Abseil with this check on, and gRPC takes dozens of locks in a call.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   Reconnect();
-  state_->sender_thread = std::thread([this] { state_->sender_loop.Run(); });
+  state_->sender_thread.emplace(state_->sender_loop);
   state_->completion_thread = std::thread([this, weak_state = std::weak_ptr(state_)] {
     void* tag = nullptr;
     bool is_ok = false;
@@ -94,8 +95,7 @@ Client::Client(EventLoop& loop, Members members, proto::TlsFiles tls, uint32_t l
 }
 
 Client::~Client() {
-  state_->sender_loop.Stop();
-  state_->sender_thread.join();
+  state_->sender_thread.reset();
   for (auto& [tag, call] : state_->calls) call->context.TryCancel();
   state_->completions.Shutdown();
   state_->completion_thread.join();

@@ -11,7 +11,10 @@ constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
 }  // namespace
 
 LinkDriver::LinkDriver(EventLoop& loop, TlsContext& tls, uint32_t local_address, size_t send_thread_count)
-    : loop_(loop), tls_(tls), local_address_(local_address), poll_timer_(loop) {
+    : loop_(loop),
+      tls_(tls),
+      local_address_(local_address),
+      poller_(loop, [this](Instant now) { return PollEndpoint(now); }) {
   if (send_thread_count > 1) parallel_sender_ = std::make_unique<ParallelSender>(send_thread_count);
 }
 
@@ -33,16 +36,19 @@ Endpoint LinkDriver::Listen(Endpoint address) {
 
 LinkId LinkDriver::Connect(const proto::Relay& relay) {
   const LinkId link{++last_link_number_};
+  ConnectAs(link, relay);
+  return link;
+}
+
+void LinkDriver::ConnectAs(LinkId link, const proto::Relay& relay) {
   const std::optional<Endpoint> address = Endpoint::Parse(relay.address());
   if (!address) {
     spdlog::error("address '{}' of relay '{}' is not IP:PORT", relay.address(), relay.name());
-    PostClose(link);
-    return link;
+    return PostClose(link);
   }
   MessageLink::Handlers handlers = MakeHandlers(link);
   handlers.on_open = [this, link, name = relay.name()] { HandleOpen(link, name); };
   links_[link] = MessageLink::Connect(loop_, tls_, local_address_, *address, std::move(handlers));
-  return link;
 }
 
 void LinkDriver::Send(LinkId link, std::string_view message) {
@@ -96,28 +102,12 @@ void LinkDriver::PostClose(LinkId link) {
   });
 }
 
-void LinkDriver::RequestPoll() {
-  if (std::exchange(is_poll_posted_, true)) return;
-  loop_.Post([this, lifetime = std::weak_ptr(lifetime_)] {
-    if (lifetime.expired()) return;
-    is_poll_posted_ = false;
-    PollEndpoint();
-  });
-}
-
-void LinkDriver::PollEndpoint() {
-  const Instant now = BootClock::now();
+Instant LinkDriver::PollEndpoint(Instant now) {
   is_batching_ = parallel_sender_ != nullptr;
   const Instant deadline = endpoint_->Poll(now);
   is_batching_ = false;
   if (!batch_.empty()) SendBatch();
-  if (deadline <= now) return RequestPoll();
-  if (deadline == poll_deadline_) return;
-  poll_deadline_ = deadline;
-  poll_timer_.StartAt(deadline, [this] {
-    poll_deadline_ = Instant::max();
-    RequestPoll();
-  });
+  return deadline;
 }
 
 void LinkDriver::SendBatch() {

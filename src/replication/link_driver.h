@@ -14,6 +14,7 @@
 #include "common/message_link.h"
 #include "replication/link.h"
 #include "replication/parallel_sender.h"
+#include "replication/poller.h"
 
 namespace epochwall::replication {
 
@@ -27,7 +28,9 @@ class LinkDriver final : public LinkTransport {
   // Accepts links at `address`, and returns the bound address. Throws if it cannot be bound.
   Endpoint Listen(Endpoint address);
   // Polls the endpoint after the events that are ready, so one poll serves them all.
-  void RequestPoll();
+  void RequestPoll() { poller_.RequestPoll(); }
+  // Connect, for a caller that numbers all links itself.
+  void ConnectAs(LinkId link, const proto::Relay& relay);
 
   LinkId Connect(const proto::Relay& relay) override;
   void Send(LinkId link, std::string_view message) override;
@@ -38,7 +41,7 @@ class LinkDriver final : public LinkTransport {
   void HandleOpen(LinkId link, const std::string& relay_name);
   void HandleClose(LinkId link);
   void PostClose(LinkId link);
-  void PollEndpoint();
+  Instant PollEndpoint(Instant now);
   void SendBatch();
 
   EventLoop& loop_;
@@ -51,9 +54,7 @@ class LinkDriver final : public LinkTransport {
   std::unique_ptr<ParallelSender> parallel_sender_;
   bool is_batching_ = false;
   absl::btree_map<LinkId, std::vector<std::string>> batch_;
-  Timer poll_timer_;
-  Instant poll_deadline_ = Instant::max();
-  bool is_poll_posted_ = false;
+  Poller poller_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Posted handlers do nothing once it is gone.
 };
 

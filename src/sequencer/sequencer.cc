@@ -13,9 +13,8 @@ constexpr size_t kMaxProjectQueueBytes = size_t{32} << 20;
 constexpr size_t kMaxQueueBytes = size_t{256} << 20;
 constexpr Duration kQueueTimeout = 5s;
 constexpr Duration kExpiryInterval = 100ms;
-// Between turns, the loop delivers etcd's and the relays' answers and other projects' requests. A link
-// sends only 16 KiB a turn, so a turn must produce less than that.
-constexpr int kRequestsPerTurn = 4;
+// Between turns, the loop delivers etcd's and the relays' answers and other projects' requests.
+constexpr int kRequestsPerTurn = 8;
 
 HttpResponse MakeNotActiveResponse() { return {.status = kNotActiveStatus}; }
 

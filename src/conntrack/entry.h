@@ -79,11 +79,11 @@ struct RulePair {
   RuleId ingress{};
 };
 
-// What only classification and queries need.
+// What forwarding and revalidation do not need.
 struct Provenance {
   Epoch admission_epoch = 0;  // Both ports existed at this epoch.
   RulePair admitting_rules;
-  RulePair deciding_rules;
+  RulePair reserved;  // Release 0.1 keeps the rules of the latest verdict here, and rewrites them after a restart.
 };
 
 }  // namespace epochwall::conntrack

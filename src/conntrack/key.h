@@ -25,14 +25,20 @@ struct Key {
 
   // `tuple` is that of a packet from the port's VM.
   static Key FromTuple(PortId port, const packet::Tuple& tuple) {
-    const IpAddress& local = tuple.source;
-    const IpAddress& remote = tuple.destination;
-    return {port,
-            local.low << 32 | (remote.low & 0xffffffff),
-            uint32_t{tuple.ports.src_port} << 16 | tuple.ports.dst_port,
-            static_cast<uint16_t>(tuple.protocol | (local.family == IpFamily::kV6 ? kIpv6 : 0) |
-                                  (tuple.ports.is_icmp_reply ? kIcmpReply : 0)),
-            {local.high, remote.high, (local.low >> 32) << 32 | remote.low >> 32}};
+    Key key;
+    key.Assign(port, tuple);
+    return key;
+  }
+  // In place, for the packet path: copying a key that was just built stalls on store forwarding.
+  [[gnu::always_inline]] void Assign(PortId local_port, const packet::Tuple& tuple) {
+    const auto& [local, remote, protocol, ports] = tuple;
+    port = local_port;
+    addresses = local.low << 32 | (remote.low & 0xffffffff);
+    l4_ports = uint32_t{ports.src_port} << 16 | ports.dst_port;
+    kind = protocol | (local.family == IpFamily::kV6 ? kIpv6 : 0) | (ports.is_icmp_reply ? kIcmpReply : 0);
+    upper[0] = local.high;
+    upper[1] = remote.high;
+    upper[2] = (local.low >> 32) << 32 | remote.low >> 32;
   }
   packet::Tuple ToTuple() const {
     const IpFamily family = IsIpv6() ? IpFamily::kV6 : IpFamily::kV4;

@@ -56,18 +56,16 @@ uint32_t Table::ComputeChecksum(const Key& key, const Entry& entry) const {
   return checksummer.HashPair(hash, entry.flags & Entry::kInitiator);
 }
 
-Key Table::GetKey(Slot slot) const {
-  const Entry& entry = GetEntry(slot);
-  Key key{entry.port, entry.addresses, entry.l4_ports, entry.kind};
-  if (key.IsIpv6()) key.upper = GetUpperAddresses(slot);
-  return key;
+Slot Table::FindInIndex(const HashedKey& key) const {
+  return index_.Find(key.hash, [&](Slot slot) { return HasKey(slot, key.key); });
 }
 
 SlotList Table::FindAll(const HashedKey& key) const {
   SlotList slots;
   index_.Find(key.hash, [&](Slot slot) {
-    if (GetKey(slot).GetPrimary() == key.key)
-      slots.insert(GetEntry(slot).IsAlternate() ? slots.end() : slots.begin(), slot);
+    if (!HasKey(slot, key.key, Key::kAlternate)) return false;
+    slots.push_back(slot);
+    if (!GetEntry(slot).IsAlternate()) std::ranges::rotate(slots, slots.end() - 1);
     return false;
   });
   return slots;

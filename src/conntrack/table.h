@@ -26,6 +26,8 @@ using SlotList = absl::InlinedVector<Slot, 4>;
 struct HashedKey {
   Key key;
   uint64_t hash = 0;
+  Slot candidate =
+      kNoSlot;  // Where Table::PrefetchEntry found the hash. Only a hint: the table may have changed since.
 };
 
 class Table {
@@ -38,14 +40,22 @@ class Table {
   static size_t GetMaxSegmentCount(uint32_t max_entries) { return max_entries / (kSlotsPerSegment - 1) + 1; }
 
   HashedKey Hash(const Key& key) const { return {key, hasher_.HashKey(key)}; }
+  // The same for Key::FromTuple(port, tuple), in place.
+  [[gnu::always_inline]] void AssignKey(PortId port, const packet::Tuple& tuple, HashedKey& key) const {
+    key.key.Assign(port, tuple);
+    key.hash = hasher_.HashKey(key.key);
+  }
   // A batch calls these three in order, some packets apart, so that the cache misses overlap.
   void PrefetchIndex(const HashedKey& key) const { index_.Prefetch(key.hash); }
-  void PrefetchEntry(const HashedKey& key) const {
-    const Slot slot = index_.Find(key.hash, [](Slot) { return true; });
-    if (slot != kNoSlot) PrefetchLine(&GetEntry(slot));
+  void PrefetchEntry(HashedKey& key) const {
+    key.candidate = index_.FindCandidate(key.hash);
+    if (key.candidate != kNoSlot) PrefetchLine(&GetEntry(key.candidate));
   }
   Slot Find(const HashedKey& key) const {
-    return index_.Find(key.hash, [&](Slot slot) { return HasKey(slot, key.key); });
+    if (key.candidate != kNoSlot && HasKey(key.candidate, key.key) && GetEntry(key.candidate).HasAny(Entry::kLive))
+        [[likely]]
+      return key.candidate;
+    return FindInIndex(key);
   }
   // The entry for `key`, if there is one, and then its alternates.
   SlotList FindAll(const HashedKey& key) const;
@@ -59,7 +69,12 @@ class Table {
   // References stay valid for the table's lifetime.
   Entry& GetEntry(Slot slot) const { return GetColumns(slot).entries[slot % kSlotsPerSegment]; }
   Provenance& GetProvenance(Slot slot) const { return GetColumns(slot).provenances[slot % kSlotsPerSegment]; }
-  Key GetKey(Slot slot) const;
+  Key GetKey(Slot slot) const {
+    const Entry& entry = GetEntry(slot);
+    Key key{entry.port, entry.addresses, entry.l4_ports, entry.kind};
+    if (key.IsIpv6()) key.upper = GetUpperAddresses(slot);
+    return key;
+  }
   // For any slot below GetSlotLimit().
   bool IsLive(Slot slot) const { return slot % kSlotsPerSegment != 0 && GetEntry(slot).HasAny(Entry::kLive); }
   Slot GetSlotLimit() const { return segments_.size() * kSlotsPerSegment; }
@@ -87,11 +102,12 @@ class Table {
 
   Columns& GetColumns(Slot slot) const { return *segments_[slot / kSlotsPerSegment]; }
   Ipv6Words& GetUpperAddresses(Slot slot) const { return GetColumns(slot).upper_addresses[slot % kSlotsPerSegment]; }
-  bool HasKey(Slot slot, const Key& key) const {
+  bool HasKey(Slot slot, const Key& key, uint16_t ignored_kind_bits = 0) const {
     const Entry& entry = GetEntry(slot);
     return entry.port == key.port && entry.addresses == key.addresses && entry.l4_ports == key.l4_ports &&
-           entry.kind == key.kind && (!key.IsIpv6() || GetUpperAddresses(slot) == key.upper);
+           (entry.kind & ~ignored_kind_bits) == key.kind && (!key.IsIpv6() || GetUpperAddresses(slot) == key.upper);
   }
+  Slot FindInIndex(const HashedKey& key) const;
   uint32_t ComputeChecksum(const Key& key, const Entry& entry) const;
   bool AttachEntry(Slot slot);
   bool AddSegment();

@@ -36,7 +36,7 @@ void LookUpInTable(benchmark::State& state) {
     std::ranges::transform(keys, hashed.begin(), [&](const Key& key) { return table.Hash(key); });
     if (state.range(1) != 0) {
       for (const HashedKey& key : hashed) table.PrefetchIndex(key);
-      for (const HashedKey& key : hashed) table.PrefetchEntry(key);
+      for (HashedKey& key : hashed) table.PrefetchEntry(key);
     }
     for (const HashedKey& key : hashed) ++table.GetEntry(table.Find(key)).last_seen;
   });

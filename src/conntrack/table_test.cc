@@ -69,6 +69,38 @@ TEST(TableTest, AgreesWithAMapAcrossRestarts) {
   }
 }
 
+TEST(TableTest, PrefetchedKeySeesLaterChanges) {
+  MemoryStorage storage;
+  Process process(storage);
+  const Slot slot = process.Insert(2);
+  HashedKey key = process.table.Hash(MakeKey(2));
+  process.table.PrefetchEntry(key);
+  ASSERT_EQ(key.candidate, slot);
+  process.table.Erase(slot);
+  EXPECT_EQ(process.table.Find(key), kNoSlot);
+  ASSERT_EQ(process.Insert(4), slot);
+  EXPECT_EQ(process.table.Find(key), kNoSlot);
+  const Slot new_slot = process.Insert(2);
+  EXPECT_EQ(process.table.Find(key), new_slot);
+}
+
+TEST(IndexTest, FindsCollidingHashesAcrossBuckets) {
+  // One shard, and few home buckets, among them the first and the last.
+  const auto get_hash = [](Slot slot) -> uint64_t { return slot % 3 == 0 ? UINT32_MAX - slot % 5 : slot % 4; };
+  Index index;
+  std::vector<bool> is_present(200);
+  std::mt19937 random(1);
+  for (int step = 0; step < 20'000; ++step) {
+    const Slot slot = 1 + random() % (is_present.size() - 1);
+    const uint64_t hash = get_hash(slot);
+    ASSERT_EQ(index.Find(hash, [&](Slot found) { return found == slot; }), is_present[slot] ? slot : kNoSlot);
+    const Slot candidate = index.FindCandidate(hash);
+    ASSERT_TRUE(candidate == kNoSlot ? !is_present[slot] : is_present[candidate] && get_hash(candidate) == hash);
+    is_present[slot] ? index.Erase(hash, slot) : index.Insert(hash, slot);
+    is_present[slot].flip();
+  }
+}
+
 TEST(TableTest, RefusesInsertsPastItsLimitOrItsStorage) {
   MemoryStorage storage(kFileHeaderSize + kSegmentSize);
   for (const uint32_t max_entries : {10, 1000}) {

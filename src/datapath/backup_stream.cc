@@ -15,7 +15,9 @@ constexpr size_t kWindow = 128;
 constexpr size_t kCopyWindow = 16;
 constexpr size_t kMessagesPerTick = 32;
 
-constexpr size_t kFullMessageSlotCount = packet::kMaxMessageBodySize / (sizeof(Slot) + Record::kIpv4Size) - 1;
+// A queue of this many slots is sent ahead of the flush. Even at a million new connections a second, a handshake then
+// ends before its entry's turn, and the entry is sent once instead of after each segment.
+constexpr size_t kMaxBacklog = 2048;
 // After this many timeouts in a row the stream backs off, and sends one message at a time.
 constexpr int kTimeoutsBeforeBackoff = 4;
 
@@ -52,9 +54,8 @@ Duration BackupStream::GetRetransmitTimeout() const {
 
 Instant BackupStream::GetNextSendTime() const {
   if (in_flight_.size() >= (timeout_count_ > kTimeoutsBeforeBackoff ? 1 : kWindow)) return Instant::max();
-  const bool has_full_message =
-      queue_.size() >= kFullMessageSlotCount || (IsCopying() && in_flight_.size() < kCopyWindow);
-  return has_full_message ? context_.time.now : flush_time_;
+  const bool has_backlog = queue_.size() >= kMaxBacklog || (IsCopying() && in_flight_.size() < kCopyWindow);
+  return has_backlog ? context_.time.now : flush_time_;
 }
 
 Instant BackupStream::GetNextDeadline() const {

@@ -10,13 +10,14 @@
 namespace epochwall::datapath::testing {
 
 inline constexpr size_t kHostCount = 3;
-inline constexpr uint64_t kPortsPerHost = 40;
+inline constexpr uint64_t kClientCount = 40;
 inline constexpr size_t kCallSize = 256;
 inline constexpr uint32_t kMaxEntries = 4'000'000;
 inline constexpr const char* kClusterId = "bench";
 inline constexpr packet::TunnelKey kKey{1, {2}};
 inline constexpr uint64_t kSecurityGroup = 7;
 inline constexpr uint64_t kAddressGroup = 8;
+inline constexpr uint32_t kPrefixCount = 50'000;
 
 inline Duration GetCpuTime() {
   timespec reading{};
@@ -81,6 +82,7 @@ struct Workload {
   size_t connection_count = 0;
   size_t payload_size = 24;  // A 64-byte TCP packet.
   bool has_large_policy = false;
+  size_t server_count = kClientCount;
 };
 
 // Indexed by host: the next TCP sequence number of the client and of the server.
@@ -89,7 +91,7 @@ using SequenceNumbers = std::array<uint32_t, 2>;
 // Host 0 is measured. Its VMs are the clients, and host 1 has the servers.
 class Testbed {
  public:
-  explicit Testbed(const Workload& workload) : payload_(workload.payload_size) {
+  explicit Testbed(const Workload& workload) : payload_(workload.payload_size), server_count_(workload.server_count) {
     std::mt19937 random(1);
     sequences_.resize(workload.connection_count);
     for (SequenceNumbers& numbers : sequences_) std::ranges::generate(numbers, std::ref(random));
@@ -126,16 +128,16 @@ class Testbed {
   // Removes the clients of the odd-numbered connections from the large policy's address group, or adds them again.
   void SetOddClientsAllowed(bool is_allowed) {
     std::vector<std::string> prefixes;
-    for (size_t index = 1; index < kPortsPerHost; index += 2) prefixes.push_back(vms_[index].address + "/31");
+    for (size_t index = 1; index < kClientCount; index += 2) prefixes.push_back(vms_[index].address + "/31");
     Commit(1, {is_allowed ? policy::testing::UpdateGroup(kAddressGroup, prefixes)
                           : policy::testing::UpdateGroup(kAddressGroup, {}, prefixes)});
   }
 
   // The connection's next segment from `host`.
   Bytes BuildFrame(size_t connection, size_t host, uint8_t flags) {
-    const Vm& client = vms_[connection % kPortsPerHost];
-    const Vm& server = vms_[kPortsPerHost + connection / kPortsPerHost % kPortsPerHost];
-    const auto client_port = static_cast<uint16_t>(1024 + connection / (kPortsPerHost * kPortsPerHost));
+    const Vm& client = vms_[connection % kClientCount];
+    const Vm& server = vms_[kClientCount + connection / kClientCount % server_count_];
+    const auto client_port = static_cast<uint16_t>(1024 + connection / (kClientCount * server_count_));
     const auto server_port = static_cast<uint16_t>(2000 + connection % 997);
     const auto& [source, destination] = host == 0 ? std::tie(client, server) : std::tie(server, client);
     SequenceNumbers& numbers = sequences_[connection];
@@ -184,7 +186,7 @@ class Testbed {
   Datapath& GetDatapath(size_t index) { return *switches_[index].datapath; }
 
  private:
-  // The three segments of each of the next kCallSize handshakes.
+  // The three segments of each of the next kCallSize handshakes, at a million a second.
   void OpenConnections(size_t first) {
     constexpr std::array<uint8_t, 3> kFlags = {packet::kTcpSyn, packet::kTcpSyn | packet::kTcpAck, packet::kTcpAck};
     for (size_t step = 0; step < kFlags.size(); ++step) {
@@ -193,20 +195,21 @@ class Testbed {
         handshakes_.Append(kVmAddress, BuildFrame(number, step % 2, kFlags[step]));
       }
       RunOn(step % 2, [&](Datapath& datapath, Time time) { datapath.ProcessVmFrames(time, handshakes_.datagrams()); });
-      Settle(0s);
+      Settle(kCallSize * 1us / kFlags.size());
     }
   }
   // The large policy has 1,000 rules per VM, half of them on a group of 50,000 prefixes.
   std::vector<proto::Change> MakePolicy(bool is_large) {
     std::vector<proto::Change> changes;
     std::vector<std::string> prefixes;
-    for (uint64_t index = 0; index < 2 * kPortsPerHost; ++index) {
-      const Vm& vm = vms_.emplace_back(
-          Vm{100 + index, index / kPortsPerHost, IpAddress::FromV4(0x0a000000 + index * 2500).ToString()});
+    const size_t vm_count = kClientCount + server_count_;
+    for (uint64_t index = 0; index < vm_count; ++index) {
+      const IpAddress address = IpAddress::FromV4(0x0a000000 + index * (kPrefixCount / vm_count) * 4);
+      const Vm& vm = vms_.emplace_back(Vm{100 + index, index < kClientCount ? 0U : 1U, address.ToString()});
       changes.push_back(vm.PutPort());
       changes.back().mutable_put_port()->set_security_groups(0, kSecurityGroup);
     }
-    const uint32_t prefix_count = is_large ? 50'000 : 0;
+    const uint32_t prefix_count = is_large ? kPrefixCount : 0;
     prefixes.reserve(prefix_count);
     for (uint32_t index = 0; index < prefix_count; ++index) {
       prefixes.push_back(IpAddress::FromV4(0x0a000000 + index * 4).ToString() + "/31");
@@ -246,6 +249,7 @@ class Testbed {
   }
 
   Bytes payload_;
+  size_t server_count_;
   std::vector<SequenceNumbers> sequences_;
   Arena handshakes_{1 << 20};
   Time time_{Instant(1000s), WallTime(500'000h)};

@@ -32,22 +32,25 @@ struct Core {
   PeerLeases peer_leases{context};
 };
 
-// The index cells of `packets` are on their way. Loads each entry, and what revalidating it reads, some packets ahead.
+// The index buckets of `packets` are on their way. Each pass is a short loop, so its cache misses overlap.
 template <typename Packet, typename Function>
 void ProcessWithPrefetch(Tracker& tracker, std::span<Packet> packets, Function process) {
-  constexpr size_t kEntryDistance = 16;
-  constexpr size_t kRevalidationDistance = 6;
-  const bool expects_stale_entries = tracker.TakeRevalidationHint();
-  for (const Packet& packet : packets.first(std::min(kEntryDistance, packets.size())))
-    tracker.table().PrefetchEntry(packet.key);
-  for (size_t index = 0; index < packets.size(); ++index) {
-    if (index + kEntryDistance < packets.size()) tracker.table().PrefetchEntry(packets[index + kEntryDistance].key);
-    if (expects_stale_entries && index + kRevalidationDistance < packets.size()) {
-      const Packet& ahead = packets[index + kRevalidationDistance];
-      if (ahead.port != nullptr) tracker.PrefetchForRevalidation(*ahead.port, ahead.key);
-    }
-    process(packets[index]);
+  for (Packet& packet : packets) tracker.table().PrefetchEntry(packet.key);
+  // Collected without a branch, which would be mispredicted at about every other packet after an edit.
+  std::array<const Packet*, kBatchSize> stale_packets;
+  size_t stale_count = 0;
+  for (const Packet& packet : packets) {
+    if (packet.port == nullptr || packet.key.candidate == kNoSlot) continue;
+    stale_packets[stale_count] = &packet;
+    stale_count += tracker.PredatesLastChange(*packet.port, packet.key.candidate) ? 1 : 0;
   }
+  const std::span stale = std::span(stale_packets).first(stale_count);
+  for (const Packet* packet : stale) tracker.PrefetchRemotePort(packet->key.candidate);
+  for (const Packet* packet : stale) {
+    if (packet->port->IsBound() && !packet->port->may_have_stale_entries)
+      tracker.FindCurrent(*packet->port, packet->key);
+  }
+  for (const Packet& packet : packets) process(packet);
 }
 
 // The header carries the L4 fields that a later fragment lacks.

@@ -6,7 +6,7 @@ namespace {
 using packet::PacketHeader;
 using Kind = packet::TunnelDatagram::Kind;
 
-Claim MakeClaim(const PacketHeader& header, const packet::IpPacket& ip) {
+[[gnu::always_inline]] inline Claim MakeClaim(const PacketHeader& header, const packet::IpPacket& ip) {
   const bool is_opening = header.Has(PacketHeader::kOpening) && !EPOCHWALL_IS_MUTANT("draft_no_opening_bit");
   unsigned flags = header.Has(PacketHeader::kFromInitiator) ? 0 : Entry::kInitiator;
   if (is_opening || ip.IsSyn()) flags |= Entry::kOpening;
@@ -53,13 +53,13 @@ void Inbound::ProcessPacket(const PacketHeader& header, const packet::IpPacket& 
   Process(packet);
 }
 
-void Inbound::Locate(InboundPacket& packet) const {
+[[gnu::always_inline]] inline void Inbound::Locate(InboundPacket& packet) const {
   const PortId port = packet.header.destination_port;
   packet.port = core_.ports.Find(port);
-  packet.key = core_.tracker.table().Hash(conntrack::Key::FromTuple(port, packet.ip.tuple.Reverse()));
+  core_.tracker.table().AssignKey(port, packet.ip.tuple.Reverse(), packet.key);
 }
 
-void Inbound::Process(const InboundPacket& packet) {
+[[gnu::always_inline]] inline void Inbound::Process(const InboundPacket& packet) {
   if (packet.port == nullptr || !packet.port->IsBound()) [[unlikely]]
     return ProcessForAbsentPort(packet);
   if (packet.port->may_have_stale_entries && !packet.key.key.IsTcp() && TryHold(packet)) [[unlikely]]
@@ -206,7 +206,7 @@ void Inbound::ProcessForAbsentPort(const InboundPacket& packet) {
   if (!(has_left || may_arrive) || !TryHold(packet)) Drop(packet, {DropReason::kUnknownPort});
 }
 
-void Inbound::DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry) {
+[[gnu::always_inline]] inline void Inbound::DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry) {
   if (!entry.IsAllowed()) [[unlikely]]
     return Drop(packet, {DropReason::kConnectionBlocked});
 
@@ -215,7 +215,7 @@ void Inbound::DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entr
 }
 
 // The delivery gate. Every packet that reaches a VM from another VM passes here.
-void Inbound::Deliver(const InboundPacket& packet, Epoch verdict_epoch, Endpoint peer) {
+[[gnu::always_inline]] inline void Inbound::Deliver(const InboundPacket& packet, Epoch verdict_epoch, Endpoint peer) {
   Context& context = core_.context;
   // A host that the source port has left speaks for it only at the epoch of its stamp, which leases soon leave behind.
   const Epoch effective_epoch =

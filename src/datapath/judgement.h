@@ -23,8 +23,20 @@ inline policy::Flow MakeFlow(const packet::Tuple& tuple) {
 }
 
 // At the applied epoch. `port` is bound, `tuple` is as its VM sends it, and `remote` is null if it does not exist.
-Judgement Judge(const Context& context, const LocalPort& port, const packet::Tuple& tuple, const policy::Port* remote,
-                bool is_initiator);
+inline Judgement Judge(const Context& context, const LocalPort& port, const packet::Tuple& tuple,
+                       const policy::Port* remote, bool is_initiator) {
+  const policy::Port* initiator = is_initiator ? port.policy : remote;
+  const policy::Port* responder = is_initiator ? remote : port.policy;
+  const policy::Flow flow = MakeFlow(is_initiator ? tuple : tuple.Reverse());
+  Judgement result{policy::ComputeVerdict(initiator, responder, flow), context.GetAppliedEpoch()};
+  if (remote == nullptr) return result;
+  result.peer = remote->host->tunnel;
+  if (EPOCHWALL_IS_MUTANT("mutant_per_half") && result.verdict.reason >= policy::VerdictReason::kNoEgressRule) {
+    const auto direction = is_initiator ? policy::Direction::kEgress : policy::Direction::kIngress;
+    result.verdict = policy::ComputeHalfVerdict(direction, *initiator, *responder, flow);
+  }
+  return result;
+}
 
 inline bool IsStampAdopted(Epoch stamp, Epoch own_epoch) {
   return stamp > own_epoch && !EPOCHWALL_IS_MUTANT("mutant_no_stamp_adoption") &&

@@ -54,7 +54,7 @@ void Outbound::ProcessBatch(std::span<const Datagram> frames) {
   for (const Datagram& frame : frames) {
     OutboundPacket& packet = batch_[packet_count];
     if (!Parse(frame, packet)) continue;
-    packet.key = table.Hash(conntrack::Key::FromTuple(packet.port->id, packet.ip.tuple));
+    table.AssignKey(packet.port->id, packet.ip.tuple, packet.key);
     table.PrefetchIndex(packet.key);
     ++packet_count;
   }
@@ -66,7 +66,7 @@ void Outbound::ProcessBatch(std::span<const Datagram> frames) {
   });
 }
 
-bool Outbound::Parse(const Datagram& frame, OutboundPacket& packet) {
+[[gnu::always_inline]] inline bool Outbound::Parse(const Datagram& frame, OutboundPacket& packet) {
   if (frame.bytes.size() < packet::kVmLinkHeaderSize) [[unlikely]] {
     core_.drops.Record({DropReason::kMalformedPacket});
     return false;
@@ -137,7 +137,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
   }
 }
 
-void Outbound::Process(const OutboundPacket& packet) {
+[[gnu::always_inline]] inline void Outbound::Process(const OutboundPacket& packet) {
   if (packet.port->may_have_stale_entries && !packet.key.key.IsTcp() && TryHold(packet, HoldQueue::kRecoveryTimeout))
       [[unlikely]]
     return;
@@ -250,7 +250,7 @@ void Outbound::Open(const OutboundPacket& packet, const Location& location, cons
 }
 
 // A sender that is cut off still forwards, with its old stamp, and leaves the decision to the receiver.
-void Outbound::SendOnEntry(const OutboundPacket& packet, Slot slot) {
+[[gnu::always_inline]] inline void Outbound::SendOnEntry(const OutboundPacket& packet, Slot slot) {
   Entry& entry = core_.tracker.table().GetEntry(slot);
   core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kLocal, packet.ip);
   const unsigned flags = (entry.HasAny(Entry::kInitiator) ? PacketHeader::kFromInitiator : 0) |
@@ -270,7 +270,7 @@ void Outbound::SendUnverified(const OutboundPacket& packet, const policy::Port& 
   Send(packet, header, remote.host->tunnel);
 }
 
-void Outbound::Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer) {
+[[gnu::always_inline]] inline void Outbound::Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer) {
   Context& context = core_.context;
   if (peer == Endpoint{}) [[unlikely]]
     return Drop(*packet.port, packet.ip, {DropReason::kNoRoute}, header.destination_port);

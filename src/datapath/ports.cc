@@ -13,6 +13,11 @@ PortTable::PortTable(const Context& context, uint32_t default_quota)
   RefreshTenant(tenants_[TenantId{}]);
 }
 
+LocalPort* PortTable::FindInIndex(PortId id) const {
+  const auto found = index_.find(id);
+  return found == index_.end() ? nullptr : cache_[GetCacheIndex(id)] = found->second;
+}
+
 LocalPort& PortTable::FindOrCreate(PortId id, uint32_t clock) {
   if (LocalPort* port = Find(id)) return *port;
   LocalPort& port = ports_[id];
@@ -25,6 +30,7 @@ LocalPort& PortTable::FindOrCreate(PortId id, uint32_t clock) {
 
 void PortTable::Erase(PortId id) {
   SetTenant(ports_.at(id), nullptr);
+  cache_[GetCacheIndex(id)] = nullptr;
   index_.erase(id);
   ports_.erase(id);
 }

@@ -83,8 +83,8 @@ class PortTable {
   PortTable(const Context& context, uint32_t default_quota);
 
   LocalPort* Find(PortId id) const {
-    const auto found = index_.find(id);
-    return found == index_.end() ? nullptr : found->second;
+    LocalPort* port = cache_[GetCacheIndex(id)];
+    return port != nullptr && port->id == id ? port : FindInIndex(id);
   }
   LocalPort* FindBound(PortId id) const {
     LocalPort* port = Find(id);
@@ -102,6 +102,10 @@ class PortTable {
   const std::map<TenantId, Tenant>& tenants() const { return tenants_; }
 
  private:
+  static constexpr int kCacheIndexBits = 9;
+
+  static size_t GetCacheIndex(PortId id) { return ToNumber(id) * 0x9e3779b97f4a7c15 >> (64 - kCacheIndexBits); }
+  LocalPort* FindInIndex(PortId id) const;
   void RefreshPort(LocalPort& port, uint32_t clock);
   void RefreshTenant(Tenant& tenant) const;
   void SetTenant(LocalPort& port, Tenant* tenant);
@@ -110,6 +114,8 @@ class PortTable {
   uint32_t default_quota_;
   std::map<PortId, LocalPort> ports_;
   absl::flat_hash_map<PortId, LocalPort*> index_;
+  // Direct-mapped, in front of `index_`.
+  mutable std::array<LocalPort*, 1 << kCacheIndexBits> cache_{};
   std::map<TenantId, Tenant> tenants_;
 };
 

@@ -39,9 +39,8 @@ void Reconciler::SetConfirmed(const LocalPort& port, Slot slot, Entry& entry, co
   if (is_later) entry.origin = claim.origin;
 }
 
-void Reconciler::AdoptStamp(Slot slot, Entry& entry, const Claim& claim) {
+void Reconciler::AdoptStamp(Entry& entry, const Claim& claim) {
   ++context_.counters.adopted_stamps;
-  if (!entry.IsAllowed()) tracker_.table().GetProvenance(slot).deciding_rules = {};
   tracker_.SetVerdict(entry, true, claim.stamp);
   entry.SetPeer(claim.sender);
 }

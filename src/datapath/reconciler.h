@@ -37,7 +37,7 @@ class Reconciler {
   void Confirm(const LocalPort& port, Slot slot, Entry& entry, const Claim& claim) {
     if (entry.HasAny(kUnconfirmed) || (claim.origin > entry.origin && !entry.IsTcp())) [[unlikely]]
       SetConfirmed(port, slot, entry, claim);
-    if (IsStampAdopted(claim.stamp, tracker_.GetEffectiveEpoch(entry))) AdoptStamp(slot, entry, claim);
+    if (IsStampAdopted(claim.stamp, tracker_.GetEffectiveEpoch(entry))) AdoptStamp(entry, claim);
   }
   // Not for TCP. `location.slot` is current or kNoSlot.
   MergeResult Merge(LocalPort& port, const Location& location, const Claim& claim);
@@ -56,7 +56,7 @@ class Reconciler {
   // The flags that the claim's agreement settles.
   unsigned GetConfirmedFlags(const LocalPort& port, const Claim& claim) const;
   void SetConfirmed(const LocalPort& port, Slot slot, Entry& entry, const Claim& claim);
-  void AdoptStamp(Slot slot, Entry& entry, const Claim& claim);
+  void AdoptStamp(Entry& entry, const Claim& claim);
 
   Context& context_;
   Tracker& tracker_;

@@ -97,20 +97,14 @@ std::optional<Judgement> Tracker::Evaluate(const LocalPort& port, Slot slot) con
   const bool is_expired = IsExpired(slot);
   if (is_expired && !MayResume(port, slot)) return std::nullopt;
   const Entry& entry = table_.GetEntry(slot);
+  const std::optional<Judgement> judgement = Reclassify(port, slot);
   if (IsStale(port, slot) || !entry.IsAllowed()) {
-    const std::optional<Judgement> judgement = Reclassify(port, slot);
     return is_expired && judgement && !judgement->IsAllowed() ? std::nullopt : judgement;
   }
-  const conntrack::RulePair rules = table_.GetProvenance(slot).deciding_rules;
-  return Judgement{
-      {policy::VerdictReason::kAllowed, rules.egress, rules.ingress}, GetEffectiveEpoch(entry), entry.GetPeer()};
-}
-
-void Tracker::PrefetchForRevalidation(const LocalPort& port, const HashedKey& key) const {
-  const Slot slot = table_.Find(key);
-  if (slot == kNoSlot || !IsStale(port, slot)) return;
-  conntrack::PrefetchLine(&table_.GetProvenance(slot).deciding_rules);
-  context_.store.PrefetchPort(table_.GetEntry(slot).remote_port);
+  // The entry may have adopted a stamp from an epoch whose rules this switch does not have yet.
+  const bool has_rules = judgement && judgement->IsAllowed();
+  return Judgement{has_rules ? judgement->verdict : policy::Verdict{policy::VerdictReason::kAllowed},
+                   GetEffectiveEpoch(entry), entry.GetPeer()};
 }
 
 void Tracker::MarkRestored(Slot slot) {
@@ -120,7 +114,7 @@ void Tracker::MarkRestored(Slot slot) {
   entry.SetVerdict(false, 0);
 }
 
-Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
+[[gnu::flatten]] Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
   const bool is_expired = IsExpired(slot);
   const auto end_entry = [&] {
     if (is_expired) ++context_.counters.expired_connections;
@@ -138,14 +132,12 @@ Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
   }
 
   ++context_.counters.revalidations;
-  has_revalidated_ = true;
   const std::optional<Judgement> judgement = Reclassify(port, slot);
   if (!judgement || (is_expired && !judgement->IsAllowed())) return end_entry();
   const bool is_allowed = judgement->IsAllowed() && !(EPOCHWALL_IS_MUTANT("mutant_drop_on_change") && had_verdict);
   const Epoch epoch = GetCacheableEpoch(*judgement);
   SetVerdict(entry, is_allowed, epoch);
   if (epoch != 0) entry.SetPeer(judgement->peer);
-  table_.GetProvenance(slot).deciding_rules = GetRules(*judgement);
   return slot;
 }
 
@@ -180,7 +172,7 @@ Slot Tracker::Install(LocalPort& port, const HashedKey& key, Slot old_slot, cons
   entry.SetPeer(judgement.peer);
   const conntrack::RulePair rules = GetRules(judgement);
   const Slot slot =
-      table_.Insert(key, entry, {claim.admission_epoch, judgement.IsAllowed() ? rules : conntrack::RulePair{}, rules});
+      table_.Insert(key, entry, {claim.admission_epoch, judgement.IsAllowed() ? rules : conntrack::RulePair{}});
   if (slot != kNoSlot) CountEntry(port);
   return slot;
 }

@@ -39,16 +39,14 @@ class Tracker {
   Tracker(Context& context, PortTable& ports, conntrack::StateFile& file, uint32_t max_entries);
 
   // Returns the bound port's entry for `key` with a verdict that holds at its effective epoch, or kNoSlot.
-  Slot FindCurrent(LocalPort& port, const HashedKey& key) {
+  [[gnu::always_inline]] Slot FindCurrent(LocalPort& port, const HashedKey& key) {
     const Slot slot = table_.Find(key);
     if (slot == kNoSlot || !(IsStale(port, slot) || MayHaveExpired(table_.GetEntry(slot)))) [[likely]]
       return slot;
     return Revalidate(port, slot);
   }
-  // True if an entry was reclassified since the last call. More will be, so the next batch should call
-  // PrefetchForRevalidation after Table::PrefetchEntry.
-  bool TakeRevalidationHint() { return std::exchange(has_revalidated_, false); }
-  void PrefetchForRevalidation(const LocalPort& port, const HashedKey& key) const;
+  // Starts loading what reclassifying the entry reads.
+  void PrefetchRemotePort(Slot slot) const { context_.store.PrefetchPort(table_.GetEntry(slot).remote_port); }
   Epoch GetEffectiveEpoch(const Entry& entry) const {
     return std::max(entry.GetVerdictEpoch(), context_.GetAppliedEpoch());
   }
@@ -75,8 +73,11 @@ class Tracker {
   Slot Revalidate(LocalPort& port, Slot slot);
   // A port that is missing from an older policy than the entry's may simply not have been created yet.
   bool IsRemotePortDeleted(Slot slot) const;
+  bool PredatesLastChange(const LocalPort& port, Slot slot) const {
+    return table_.GetEntry(slot).GetVerdictEpoch() < port.last_change;
+  }
   bool IsStale(const LocalPort& port, Slot slot) const {
-    return table_.GetEntry(slot).GetVerdictEpoch() < port.last_change || table_.IsUnchecked(slot);
+    return PredatesLastChange(port, slot) || table_.IsUnchecked(slot);
   }
   uint32_t GetIdleSeconds(Slot slot) const;
   // A mirror has shown that the host went on for `seconds` more than the state file says, and than the mirrors that
@@ -104,7 +105,6 @@ class Tracker {
   conntrack::StateFile& file_;
   uint32_t clock_;
   Duration clock_fraction_{};
-  bool has_revalidated_ = false;
   bool is_state_file_stale_ = false;
   bool are_restored_entries_stale_ = false;
   conntrack::Table table_;

@@ -135,7 +135,11 @@ bool ParseIcmpError(ByteSpan quote, IpPacket& packet) {
 }  // namespace
 
 bool ParseIpPacket(ByteSpan bytes, IpPacket& packet) {
-  packet = {};
+  // GCC would compile `packet = {}` to REP STOS, which takes as long as the rest of this function.
+  static constexpr IpPacket kEmptyPacket;
+  const IpPacket* empty = &kEmptyPacket;
+  asm("" : "+r"(empty));
+  packet = *empty;
   packet.bytes = bytes = bytes.first(GetIpPacketSize(bytes));
   const Layout layout = ParseNetworkHeader(bytes, packet);
   if (layout.transport == 0) return false;

@@ -79,18 +79,24 @@ size_t PrefixSet<Integer>::CountMembersWithin(const IpPrefix& prefix, size_t lim
   return count;
 }
 
+bool AddressSet::Search(const IpAddress& address) const {
+  return address.family == IpFamily::kV4 ? v4_.coverage().Find(static_cast<uint32_t>(address.low)) != nullptr
+                                         : v6_.coverage().Find(address.ToInteger()) != nullptr;
+}
+
 bool AddressSet::Update(std::span<const IpPrefix> removed, std::span<const IpPrefix> added) {
   // Adding first means that coverage only grows and then only shrinks, so any step's change is a net change.
   bool changed = false;
   for (const IpPrefix& prefix : added) {
     changed |= prefix.address.family == IpFamily::kV4 ? v4_.Add(prefix) : v6_.Add(prefix);
   }
-  if (removed.empty()) return changed;
-  const absl::flat_hash_set<IpPrefix> kept(added.begin(), added.end());
+  absl::flat_hash_set<IpPrefix> kept;
+  if (!removed.empty()) kept.insert(added.begin(), added.end());
   for (const IpPrefix& prefix : removed) {
     if (kept.contains(prefix)) continue;
     changed |= prefix.address.family == IpFamily::kV4 ? v4_.Remove(prefix) : v6_.Remove(prefix);
   }
+  v4_cache_.Reset(v4_.members().size() < kMinCachedMemberCount ? 0 : v4_.members().size());
   return changed;
 }
 

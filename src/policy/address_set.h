@@ -12,6 +12,7 @@
 #include "absl/functional/function_ref.h"
 #include "common/ip_address.h"
 #include "policy/interval_set.h"
+#include "policy/lookup_cache.h"
 
 namespace epochwall::policy {
 
@@ -40,8 +41,8 @@ class PrefixSet {
 class AddressSet {
  public:
   bool Contains(const IpAddress& address) const {
-    return address.family == IpFamily::kV4 ? v4_.coverage().Find(static_cast<uint32_t>(address.low)) != nullptr
-                                           : v6_.coverage().Find(address.ToInteger()) != nullptr;
+    if (address.family == IpFamily::kV6) return Search(address);
+    return v4_cache_.GetValue(address.low, [&] { return Search(address) ? kInside : kOutside; }) == kInside;
   }
 
   // A prefix in both lists stays. Returns whether the set of covered addresses changed.
@@ -54,8 +55,16 @@ class AddressSet {
   std::vector<std::pair<IpAddress, IpAddress>> ListIntervals() const;
 
  private:
+  static constexpr uint32_t kInside = 1;
+  static constexpr uint32_t kOutside = 2;
+  // A smaller set is searched about as quickly.
+  static constexpr size_t kMinCachedMemberCount = 256;
+
+  bool Search(const IpAddress& address) const;
+
   PrefixSet<uint32_t> v4_;
   PrefixSet<absl::uint128> v6_;
+  LookupCache v4_cache_;
 };
 
 }  // namespace epochwall::policy

@@ -91,6 +91,26 @@ TEST(AddressSetTest, StaysRightAcrossManyChunks) {
   EXPECT_EQ(listed, std::vector(members.begin(), members.end()));
 }
 
+// The set is large enough to cache lookups, and has fewer cells than there are addresses.
+TEST(AddressSetTest, RepeatedLookupsFollowEditsOfTheSetAndOfItsCopies) {
+  constexpr uint32_t kAddressCount = 2000;
+  std::mt19937 random(4);
+  auto set = std::make_unique<AddressSet>();
+  std::vector<bool> expected(kAddressCount);
+  for (int step = 0; step < 3000; ++step) {
+    const uint32_t edited = step % 10 == 0 ? 0 : random() % kAddressCount;
+    ASSERT_EQ(set->Contains(IpAddress::FromV4(edited)), expected[edited]);
+    if (step % 7 == 0) set = std::make_unique<AddressSet>(*set);
+    const std::vector prefixes = {IpPrefix{IpAddress::FromV4(edited), 32}};
+    expected[edited] ? set->Update(prefixes, {}) : set->Update({}, prefixes);
+    expected[edited].flip();
+    for (int count = 0; count < 500; ++count) {
+      const uint32_t address = count == 0 ? edited : random() % kAddressCount;
+      ASSERT_EQ(set->Contains(IpAddress::FromV4(address)), expected[address]) << "step " << step;
+    }
+  }
+}
+
 TEST(AddressSetTest, RemovingOneOfTwoOverlappingMembersKeepsTheOther) {
   const std::vector both = {ParsePrefix("10.0.0.0/8"), ParsePrefix("10.10.1.12/24")};
   AddressSet set;

@@ -195,7 +195,7 @@ class DigitBitVectors {
   uint32_t FindMatch(Packet packet) const {
     const IpAddress address = IpAddress::FromV4(packet.address);
     RuleQuery query(packet.service, address, {});
-    const Rule* const rule = table_.FindMatch(query);
+    const CompiledRule* const rule = table_.FindMatch(query);
     return rule ? rule->priority : kNoMatch;
   }
 

@@ -13,4 +13,16 @@ ServiceRange GetServiceRange(const RuleDefinition& rule) {
   return {MakeServiceKey(*rule.protocol, first), MakeServiceKey(*rule.protocol, last)};
 }
 
+CompiledRule::CompiledRule(const Rule& rule)
+    : services(GetServiceRange(rule)),
+      id(rule.id),
+      priority(rule.priority),
+      deny(rule.deny),
+      remote(rule.remote),
+      family(rule.family),
+      address_group(rule.address_group) {
+  if (remote == Rule::Remote::kPrefix) remote_prefix = &rule.remote_prefix;
+  if (remote == Rule::Remote::kSecurityGroup) remote_group = SecurityGroupId{rule.remote_group};
+}
+
 }  // namespace epochwall::policy

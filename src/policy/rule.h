@@ -37,11 +37,6 @@ struct RuleDefinition {
 };
 
 struct Rule : RuleDefinition {
-  // Lowest priority number first, then deny before allow. The number makes every switch name the same rule.
-  bool Precedes(const Rule& other) const {
-    return std::tuple(priority, !deny, id) < std::tuple(other.priority, !other.deny, other.id);
-  }
-
   const AddressGroupSlot* address_group = nullptr;
 };
 
@@ -57,6 +52,28 @@ struct ServiceRange {
 
 ServiceRange GetServiceRange(const RuleDefinition& rule);
 
+// What a lookup reads of a rule, in half a cache line. It points into the Rule.
+struct CompiledRule {
+  explicit CompiledRule(const Rule& rule);
+
+  // Lowest priority number first, then deny before allow. The number makes every switch name the same rule.
+  bool Precedes(const CompiledRule& other) const {
+    return std::tuple(priority, !deny, id) < std::tuple(other.priority, !other.deny, other.id);
+  }
+
+  ServiceRange services;
+  RuleId id;
+  uint16_t priority;
+  bool deny;
+  Rule::Remote remote;
+  IpFamily family;
+  union {  // By `remote`.
+    const IpPrefix* remote_prefix;
+    SecurityGroupId remote_group;
+    const AddressGroupSlot* address_group;
+  };
+};
+
 // One half of a connection, as the rules of the port at this end see it.
 class RuleQuery {
  public:
@@ -64,14 +81,15 @@ class RuleQuery {
   RuleQuery(uint32_t service_key, const IpAddress& remote_address, std::span<const SecurityGroupId> remote_groups)
       : service_key_(service_key), remote_address_(remote_address), remote_groups_(remote_groups) {}
 
-  bool MatchesRemote(const Rule& rule) {
+  bool Matches(const CompiledRule& rule) { return rule.services.Contains(service_key_) && MatchesRemote(rule); }
+  bool MatchesRemote(const CompiledRule& rule) {
     switch (rule.remote) {
       case Rule::Remote::kAny:
         return true;
       case Rule::Remote::kPrefix:
-        return rule.remote_prefix.Contains(remote_address_);
+        return rule.remote_prefix->Contains(remote_address_);
       case Rule::Remote::kSecurityGroup:
-        return std::ranges::binary_search(remote_groups_, SecurityGroupId{rule.remote_group});
+        return std::ranges::binary_search(remote_groups_, rule.remote_group);
       default:
         return MatchesAddressGroup(rule);
     }
@@ -82,7 +100,7 @@ class RuleQuery {
   std::span<const SecurityGroupId> remote_groups() const { return remote_groups_; }
 
  private:
-  bool MatchesAddressGroup(const Rule& rule) {
+  bool MatchesAddressGroup(const CompiledRule& rule) {
     const AddressSet* const addresses = rule.address_group->addresses.get();
     // The controller never commits a dangling reference. Should one arrive, fail closed.
     if (addresses == nullptr) return rule.deny;

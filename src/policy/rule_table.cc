@@ -12,6 +12,7 @@ constexpr int kDigitBits = 4;
 constexpr uint32_t kDigitValueCount = 1 << kDigitBits;
 constexpr int kServiceDigitCount = 24 / kDigitBits;
 constexpr uint32_t kGroupBucketCount = 64;
+constexpr size_t kShortlistCellsPerRule = 4;
 
 // One bit for each rule of a block. The loops unroll to SSE2, which every x86-64 processor has, and a row that is a
 // local variable stays in registers.
@@ -86,39 +87,34 @@ class RuleTable::Block {
   using Row = BitRow<kRuleCount>;
 
  public:
-  explicit Block(std::span<const Entry> entries) : entries_(entries.data()) {
+  explicit Block(std::span<const CompiledRule> rules) : rules_(rules.data()) {
     std::vector<KeyRange> services, high_halves, low_halves;
-    for (const Entry& entry : entries) {
-      services.push_back({entry.services.first, entry.services.last});
+    for (const CompiledRule& rule : rules) {
+      services.push_back({rule.services.first, rule.services.last});
       high_halves.emplace_back();
       low_halves.emplace_back();
-      if (entry.rule->remote != Rule::Remote::kPrefix) continue;
-      const IpAddress& first = entry.rule->remote_prefix.address;
-      const IpAddress last = entry.rule->remote_prefix.GetLastAddress();
+      if (rule.remote != Rule::Remote::kPrefix) continue;
+      const IpAddress& first = rule.remote_prefix->address;
+      const IpAddress last = rule.remote_prefix->GetLastAddress();
       high_halves.back() = {first.high, last.high};
       low_halves.back() = {first.low, last.low};
     }
     for (int digit = 0; digit < kServiceDigitCount; ++digit) {
       FillDigitRows(services, digit * kDigitBits, service_digits_[digit]);
     }
-    for (int shift = 0; shift < GetBitCount(entries.front().rule->family); shift += kDigitBits) {
+    for (int shift = 0; shift < GetBitCount(rules.front().family); shift += kDigitBits) {
       DigitRows<Row> digit;
       if (!FillDigitRows(shift < 64 ? low_halves : high_halves, shift % 64, digit)) continue;
       address_shifts_[address_digits_.size()] = shift;
       address_digits_.push_back(digit);
     }
     address_digits_.shrink_to_fit();
-    FillGroupRows(entries);
+    FillGroupRows(rules);
   }
 
-  const Rule* FindMatch(RuleQuery& query) const {
-    Row candidates = service_digits_[0][query.service_key() % kDigitValueCount];
-#pragma GCC unroll 6
-    for (int digit = 1; digit < kServiceDigitCount; ++digit) {
-      candidates &= service_digits_[digit][(query.service_key() >> digit * kDigitBits) % kDigitValueCount];
-    }
-    uint32_t word_mask = candidates.GetNonZeroWordMask();
-    if (word_mask == 0) return nullptr;
+  const CompiledRule* FindMatch(RuleQuery& query) const {
+    Row candidates = GetServiceCandidates(query.service_key());
+    if (candidates.GetNonZeroWordMask() == 0) return nullptr;
     const IpAddress& address = query.remote_address();
     for (size_t digit = 0; digit < address_digits_.size(); ++digit) {
       const unsigned shift = address_shifts_[digit];
@@ -126,26 +122,46 @@ class RuleTable::Block {
           address_digits_[digit][((shift < 64 ? address.low : address.high) >> shift % 64) % kDigitValueCount];
     }
     if (!group_rows_.empty()) candidates &= GetGroupCandidates(query.remote_groups());
-    word_mask = candidates.GetNonZeroWordMask();
+    return FindCandidate(candidates, [&](const CompiledRule& rule) { return query.Matches(rule); });
+  }
+
+  // The first rule that covers the service and satisfies `predicate`, or null.
+  template <typename Predicate>
+  const CompiledRule* FindByService(uint32_t service_key, Predicate predicate) const {
+    return FindCandidate(GetServiceCandidates(service_key), [&](const CompiledRule& rule) {
+      return rule.services.Contains(service_key) && predicate(rule);
+    });
+  }
+
+ private:
+  [[gnu::always_inline]] Row GetServiceCandidates(uint32_t service_key) const {
+    Row candidates = service_digits_[0][service_key % kDigitValueCount];
+#pragma GCC unroll 6
+    for (int digit = 1; digit < kServiceDigitCount; ++digit) {
+      candidates &= service_digits_[digit][(service_key >> digit * kDigitBits) % kDigitValueCount];
+    }
+    return candidates;
+  }
+
+  template <typename Predicate>
+  [[gnu::always_inline]] const CompiledRule* FindCandidate(const Row& candidates, Predicate predicate) const {
     const auto words = candidates.GetWords();
-    for (; word_mask != 0; word_mask &= word_mask - 1) {
+    for (uint32_t word_mask = candidates.GetNonZeroWordMask(); word_mask != 0; word_mask &= word_mask - 1) {
       const int word = std::countr_zero(word_mask);
       for (uint32_t bits = words[word]; bits != 0; bits &= bits - 1) {
-        const Entry& entry = entries_[word * 32 + std::countr_zero(bits)];
-        if (entry.Matches(query)) return entry.rule;
+        const CompiledRule& rule = rules_[word * 32 + std::countr_zero(bits)];
+        if (predicate(rule)) return &rule;
       }
     }
     return nullptr;
   }
 
- private:
-  void FillGroupRows(std::span<const Entry> entries) {
-    const auto names_group = [](const Entry& entry) { return entry.rule->remote == Rule::Remote::kSecurityGroup; };
-    if (static_cast<size_t>(std::ranges::count_if(entries, names_group)) <= kMaxScannedRuleCount) return;
+  void FillGroupRows(std::span<const CompiledRule> rules) {
+    const auto names_group = [](const CompiledRule& rule) { return rule.remote == Rule::Remote::kSecurityGroup; };
+    if (static_cast<size_t>(std::ranges::count_if(rules, names_group)) <= kMaxScannedRuleCount) return;
     group_rows_.resize(kGroupBucketCount + 1);
-    for (size_t index = 0; index < entries.size(); ++index) {
-      const SecurityGroupId group{entries[index].rule->remote_group};
-      group_rows_[names_group(entries[index]) ? GetGroupBucket(group) : kGroupBucketCount].Set(index);
+    for (size_t index = 0; index < rules.size(); ++index) {
+      group_rows_[names_group(rules[index]) ? GetGroupBucket(rules[index].remote_group) : kGroupBucketCount].Set(index);
     }
   }
 
@@ -155,7 +171,7 @@ class RuleTable::Block {
     return candidates;
   }
 
-  const Entry* entries_;
+  const CompiledRule* rules_;
   std::vector<DigitRows<Row>> address_digits_;  // Only those that some rule constrains.
   // A remote port has several groups, so these rows are ORed: one for each group, by its hash, and the last, which
   // holds the rules that name no security group. Empty if few rules name one.
@@ -169,6 +185,15 @@ struct RuleTable::Filter {
   static constexpr size_t kNarrow = 256;
   static constexpr size_t kWide = 1024;
 
+  // Returns the first result of `search`, called on each block in turn, that is not null.
+  template <typename Function>
+  const CompiledRule* SearchBlocks(Function search) const {
+    for (const auto& block : wide_blocks) {
+      if (const CompiledRule* const rule = search(block)) return rule;
+    }
+    return last_block ? search(*last_block) : nullptr;
+  }
+
   std::vector<Block<kWide>> wide_blocks;
   std::unique_ptr<Block<kNarrow>> last_block;
 };
@@ -176,25 +201,27 @@ struct RuleTable::Filter {
 RuleTable::RuleTable() = default;
 RuleTable::~RuleTable() = default;
 
-std::vector<RuleTable::Entry>::iterator RuleTable::FindPosition(const Rule& rule) {
-  return std::ranges::partition_point(entries_, [&](const Entry& entry) { return entry.rule->Precedes(rule); });
+std::vector<CompiledRule>::iterator RuleTable::FindPosition(const CompiledRule& rule) {
+  return std::ranges::partition_point(rules_, [&](const CompiledRule& other) { return other.Precedes(rule); });
 }
 
 void RuleTable::Insert(const Rule& rule) {
   filter_.reset();
-  entries_.insert(FindPosition(rule), {GetServiceRange(rule), &rule});
+  const CompiledRule compiled(rule);
+  rules_.insert(FindPosition(compiled), compiled);
 }
 
 void RuleTable::Erase(const Rule& rule) {
   filter_.reset();
-  entries_.erase(FindPosition(rule));
+  rules_.erase(FindPosition(CompiledRule(rule)));
 }
 
 void RuleTable::Compile() {
-  if (filter_ || entries_.size() <= kMaxScannedRuleCount) return;
+  if (filter_ || rules_.size() <= kMaxScannedRuleCount) return;
   filter_ = std::make_unique<Filter>();
-  filter_->wide_blocks.reserve((entries_.size() + Filter::kWide - Filter::kNarrow - 1) / Filter::kWide);
-  std::span<const Entry> rest = entries_;
+  filter_->wide_blocks.reserve((rules_.size() + Filter::kWide - Filter::kNarrow - 1) / Filter::kWide);
+  shortlists_.Reset(kShortlistCellsPerRule * rules_.size());
+  std::span<const CompiledRule> rest = rules_;
   while (rest.size() > Filter::kNarrow) {
     const size_t count = std::min(rest.size(), Filter::kWide);
     filter_->wide_blocks.emplace_back(rest.first(count));
@@ -203,11 +230,24 @@ void RuleTable::Compile() {
   if (!rest.empty()) filter_->last_block = std::make_unique<Block<Filter::kNarrow>>(rest);
 }
 
-const Rule* RuleTable::FindMatchWithFilter(RuleQuery& query) const {
-  for (const auto& block : filter_->wide_blocks) {
-    if (const Rule* const rule = block.FindMatch(query)) return rule;
-  }
-  return filter_->last_block ? filter_->last_block->FindMatch(query) : nullptr;
+uint32_t RuleTable::ComputeShortlist(uint32_t service_key) const {
+  Shortlist shortlist = {kNoRule, kNoRule};
+  size_t count = 0;
+  const auto add_rule = [&](const CompiledRule& rule) {
+    const auto index = static_cast<size_t>(&rule - rules_.data());
+    if (count == shortlist.size() || index >= kTooManyRules) {
+      shortlist = {kTooManyRules, kNoRule};
+      return true;
+    }
+    shortlist[count++] = index;
+    return rule.remote == Rule::Remote::kAny;
+  };
+  filter_->SearchBlocks([&](const auto& block) { return block.FindByService(service_key, add_rule); });
+  return std::bit_cast<uint32_t>(shortlist);
+}
+
+const CompiledRule* RuleTable::FindMatchWithFilter(RuleQuery& query) const {
+  return filter_->SearchBlocks([&](const auto& block) { return block.FindMatch(query); });
 }
 
 }  // namespace epochwall::policy

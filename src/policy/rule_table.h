@@ -6,14 +6,19 @@
 // order of precedence, and the first that passes the exact test wins. The filter is exact for prefixes and errs only
 // toward extra candidates for port ranges and groups.
 //
-// Unlike bit vectors over elementary intervals, size and build time are linear in the rule count (about 45 bytes per
+// Most services are covered by only one or two rules. A cache remembers those, and then the filter is skipped.
+//
+// Unlike bit vectors over elementary intervals, size and build time are linear in the rule count (about 90 bytes per
 // IPv4 rule) and a lookup needs no search. Groups are never expanded into addresses, so editing a group or its
 // membership rebuilds nothing. journal/classifier.md has the alternatives and their numbers.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <memory>
 #include <vector>
 
+#include "policy/lookup_cache.h"
 #include "policy/rule.h"
 
 namespace epochwall::policy {
@@ -28,11 +33,11 @@ class RuleTable {
   void Erase(const Rule& rule);
   void Compile();
 
-  // The matching rule of highest precedence, or null.
-  const Rule* FindMatch(RuleQuery& query) const {
-    if (filter_) return FindMatchWithFilter(query);
-    for (const Entry& entry : entries_) {
-      if (entry.Matches(query)) return entry.rule;
+  // The matching rule of highest precedence, or null. Any edit invalidates the pointer.
+  const CompiledRule* FindMatch(RuleQuery& query) const {
+    if (filter_) return FindMatchInShortlist(query);
+    for (const CompiledRule& rule : rules_) {
+      if (query.Matches(rule)) return &rule;
     }
     return nullptr;
   }
@@ -41,23 +46,31 @@ class RuleTable {
   // Up to here a scan is as fast as the filter, and takes no memory.
   static constexpr size_t kMaxScannedRuleCount = 16;
 
-  struct Entry {
-    bool Matches(RuleQuery& query) const {
-      return services.Contains(query.service_key()) && query.MatchesRemote(*rule);
-    }
+  // The indices of the only rules that can decide a service, in order of precedence.
+  using Shortlist = std::array<uint16_t, 2>;
+  static constexpr uint16_t kNoRule = 0xffff;
+  static constexpr uint16_t kTooManyRules = 0xfffe;
 
-    ServiceRange services;
-    const Rule* rule;
-  };
   template <size_t kRuleCount>
   class Block;
   struct Filter;
 
-  std::vector<Entry>::iterator FindPosition(const Rule& rule);
-  const Rule* FindMatchWithFilter(RuleQuery& query) const;
+  std::vector<CompiledRule>::iterator FindPosition(const CompiledRule& rule);
+  const CompiledRule* FindMatchInShortlist(RuleQuery& query) const {
+    const uint32_t key = query.service_key();
+    const auto [first, second] =
+        std::bit_cast<Shortlist>(shortlists_.GetValue(key, [&] { return ComputeShortlist(key); }));
+    if (first == kNoRule) return nullptr;
+    if (first == kTooManyRules) return FindMatchWithFilter(query);
+    if (query.MatchesRemote(rules_[first])) return &rules_[first];
+    return second != kNoRule && query.MatchesRemote(rules_[second]) ? &rules_[second] : nullptr;
+  }
+  const CompiledRule* FindMatchWithFilter(RuleQuery& query) const;
+  uint32_t ComputeShortlist(uint32_t service_key) const;
 
-  std::vector<Entry> entries_;
+  std::vector<CompiledRule> rules_;
   std::unique_ptr<Filter> filter_;
+  LookupCache shortlists_;  // By service key; valid while there is a filter.
 };
 
 }  // namespace epochwall::policy

@@ -23,11 +23,11 @@ struct SecurityGroup {
 
 struct GroupList {
   // The matching rule of highest precedence across the groups, or null.
-  const Rule* FindMatch(Direction direction, RuleQuery& query) const {
+  const CompiledRule* FindMatch(Direction direction, RuleQuery& query) const {
     const size_t table_index = SecurityGroup::GetTableIndex(direction, query.remote_address().family);
-    const Rule* best = nullptr;
+    const CompiledRule* best = nullptr;
     for (const SecurityGroup* const group : groups) {
-      const Rule* const rule = group->tables[table_index].FindMatch(query);
+      const CompiledRule* const rule = group->tables[table_index].FindMatch(query);
       if (rule && (!best || rule->Precedes(*best))) best = rule;
     }
     return best;

@@ -27,7 +27,7 @@ void ApplyRules(Direction direction, const Port& initiator, const Port& responde
   if (local.port_security_disabled) return;
   RuleQuery query(MakeServiceKey(flow.protocol, flow.service),
                   is_egress ? flow.responder_address : flow.initiator_address, remote.groups->ids);
-  const Rule* const rule = local.groups->FindMatch(direction, query);
+  const CompiledRule* const rule = local.groups->FindMatch(direction, query);
   if (!rule) {
     verdict.reason = is_egress ? VerdictReason::kNoEgressRule : VerdictReason::kNoIngressRule;
     return;
@@ -46,7 +46,7 @@ std::string_view GetReasonName(VerdictReason reason) {
   return index < kNames.size() ? kNames[index] : "unknown";
 }
 
-Verdict ComputeVerdict(const Port* initiator, const Port* responder, const Flow& flow) {
+[[gnu::flatten]] Verdict ComputeVerdict(const Port* initiator, const Port* responder, const Flow& flow) {
   Verdict verdict{.reason = CheckPorts(initiator, responder, flow)};
   if (verdict.IsAllowed()) ApplyRules(Direction::kEgress, *initiator, *responder, flow, verdict);
   if (verdict.IsAllowed()) ApplyRules(Direction::kIngress, *initiator, *responder, flow, verdict);

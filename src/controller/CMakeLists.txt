@@ -3,6 +3,5 @@ epochwall_component(controller PROGRAM epochwall-controller DEPENDS epochwall_in
 
 # glibc's allocator takes about a quarter of the sequencer thread: journal/controller-throughput.md.
 if(NOT EPOCHWALL_SANITIZE)
-  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
   target_link_libraries(epochwall-controller PRIVATE PkgConfig::jemalloc)
 endif()

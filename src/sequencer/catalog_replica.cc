@@ -62,7 +62,8 @@ void CatalogReplica::ConsumeOwnWrite(Head head, const std::vector<replication::S
   next_entry_index_ = head_.fields.end_entry_index();
   position_ = head_.GetPosition();
   for (const replication::SealedRecord& sealed : records) {
-    if (sealed.position.epoch > catalog_.GetHeadEpoch()) catalog_.Apply(sealed.record);
+    if (sealed.position.epoch <= catalog_.GetHeadEpoch()) continue;
+    catalog_.Apply(replication::ParseRecord(sealed.bytes).value().record);
   }
   catalog_.Confirm(position_.epoch);
 }

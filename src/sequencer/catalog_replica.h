@@ -26,6 +26,7 @@ class CatalogReplica {
   // `head_bytes` were returned by a write.
   void ConsumeCurrentHead(std::string head_bytes);
   // The owner has written `head` on top of head(), with `records`, which it may have executed in the catalog already.
+  // Their parsed form need not have the rows.
   void ConsumeOwnWrite(Head head, const std::vector<replication::SealedRecord>& records);
 
   bool IsLoaded() const { return is_loaded_; }

@@ -62,6 +62,8 @@ std::string ReplicatedLog::Append(Instant now, proto::LogRecord record) {
     relay_set_change_epoch_ = tail_.epoch + 1;
   }
   unwritten_records_.push_back(replication::SealRecord(tail_, std::move(record)));
+  // The catalog has the rows already, and freeing them after the commit would miss the processor's cache.
+  google::protobuf::RepeatedPtrField<proto::RowChange>().Swap(unwritten_records_.back().record.mutable_rows());
   tail_ = unwritten_records_.back().position;
   unwritten_byte_count_ += unwritten_records_.back().bytes.size();
   if (!statistics_.first_unwritten_time) statistics_.first_unwritten_time = now;

@@ -30,15 +30,15 @@ std::optional<IdempotencyKey> IdempotencyKey::FromRequest(const HttpRequest& req
 std::optional<proto::WriteResult> IdempotencyKey::FindResult(const View& view) const {
   const RowStore& store = view.GetStore();
   const uint64_t project = ToNumber(view.GetCaller().tenant);
-  for (const RetainedRow* row : store.GetRetainedRows(RowType::kIdempotency).ListByTag(project, ReadNumber(key_digest_))) {
-    store.CountRead(row->value.size());
-    auto entry = ParseRow<proto::IdempotencyEntry>(row->value);
-    if (entry.key_digest() != key_digest_) continue;
-    if (entry.request_digest() == request_digest_) return std::move(*entry.mutable_result());
-    throw ApiError(409, "IdempotencyKeyReused",
-                   fmt::format("Idempotency-Key {} was used for a different request.", Quote(key_)));
-  }
-  return std::nullopt;
+  const RetainedRow* row = store.GetRetainedRows(RowType::kIdempotency).FindByTag(project, ReadNumber(key_digest_));
+  if (row == nullptr) return std::nullopt;
+  store.CountRead(row->value.size());
+  auto entry = ParseRow<proto::IdempotencyEntry>(row->value);
+  // Two of a project's keys whose digests share the 64 bits of the tag count as one key.
+  if (entry.key_digest() == key_digest_ && entry.request_digest() == request_digest_)
+    return std::move(*entry.mutable_result());
+  throw ApiError(409, "IdempotencyKeyReused",
+                 fmt::format("Idempotency-Key {} was used for a different request.", Quote(key_)));
 }
 
 void IdempotencyKey::RecordResult(Edit& edit, proto::WriteResult result, const HttpResponse& response) const {

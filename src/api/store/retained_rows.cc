@@ -40,7 +40,7 @@ RowValue RetainedRows::Set(const RetainedKey& key, RowValue value) {
 void RetainedRows::Insert(Project& project, RetainedRow row) {
   ++row_count_;
   AddBytes(row.key.project, project, ComputeBytes(row));
-  if (row.key.type == RowType::kIdempotency) project.tags.emplace(row.key.tag, row.key.epoch);
+  if (row.key.type == RowType::kIdempotency) project.epochs_by_tag[row.key.tag] = row.key.epoch;
   const auto position = FindPosition(project.rows, row.key.epoch);
   project.rows.insert(position, std::move(row));
 }
@@ -50,7 +50,7 @@ RowValue RetainedRows::Remove(Project& project, Epoch epoch) {
   if (row == project.rows.end() || row->key.epoch != epoch) return std::nullopt;
   --row_count_;
   AddBytes(row->key.project, project, -ComputeBytes(*row));
-  project.tags.erase({row->key.tag, epoch});
+  project.epochs_by_tag.erase(row->key.tag);
   RowValue value = std::move(row->value);
   project.rows.erase(row);
   return value;
@@ -80,23 +80,22 @@ const RetainedRow* RetainedRows::FindOldest(uint64_t project) const {
   return rows.empty() ? nullptr : &rows.front();
 }
 
-std::ranges::subrange<RetainedRows::Queue::const_iterator> RetainedRows::FindRange(uint64_t project, Epoch first, Epoch end) const {
+std::ranges::subrange<RetainedRows::Queue::const_iterator> RetainedRows::FindRange(uint64_t project, Epoch first,
+                                                                                   Epoch end) const {
   const Queue& rows = GetProject(project).rows;
   return {FindPosition(rows, first), FindPosition(rows, std::max(first, end))};
 }
 
-std::vector<const RetainedRow*> RetainedRows::ListByTag(uint64_t project, uint64_t tag) const {
-  const auto& tags = GetProject(project).tags;
-  std::vector<const RetainedRow*> rows;
-  for (auto entry = tags.lower_bound({tag, 0}); entry != tags.end() && entry->first == tag; ++entry) {
-    rows.push_back(Find(project, entry->second));
-  }
-  return rows;
+const RetainedRow* RetainedRows::FindByTag(uint64_t project, uint64_t tag) const {
+  const auto& epochs = GetProject(project).epochs_by_tag;
+  const auto entry = epochs.find(tag);
+  return entry == epochs.end() ? nullptr : Find(project, entry->second);
 }
 
 bool RetainedRows::VisitFrom(std::string_view first_key, RowVisitor visit) const {
   const auto is_before = [&](const RetainedRow& row) { return row.key.Encode() < first_key; };
-  auto entry = std::ranges::partition_point(projects_, [&](const auto& other) { return is_before(other.second->rows.back()); });
+  auto entry =
+      std::ranges::partition_point(projects_, [&](const auto& other) { return is_before(other.second->rows.back()); });
   for (bool is_first = true; entry != projects_.end(); ++entry, is_first = false) {
     const Queue& rows = entry->second->rows;
     for (auto row = is_first ? std::ranges::partition_point(rows, is_before) : rows.begin(); row != rows.end(); ++row) {

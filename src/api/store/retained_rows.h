@@ -9,10 +9,10 @@
 #include <ranges>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "api/store/row_keys.h"
 
@@ -27,7 +27,7 @@ struct RetainedRow {
   std::string value;
 };
 
-// A project has at most one row for each epoch.
+// A project has at most one row for each epoch, and one idempotency result for each tag.
 class RetainedRows {
  public:
   using Queue = std::deque<RetainedRow>;  // By epoch.
@@ -38,9 +38,9 @@ class RetainedRows {
   // These return null if there is no such row.
   const RetainedRow* Find(uint64_t project, Epoch epoch) const;
   const RetainedRow* FindOldest(uint64_t project) const;
+  const RetainedRow* FindByTag(uint64_t project, uint64_t tag) const;
   // Returns the project's rows from `first` up to, but not including, `end`.
   std::ranges::subrange<Queue::const_iterator> FindRange(uint64_t project, Epoch first, Epoch end) const;
-  std::vector<const RetainedRow*> ListByTag(uint64_t project, uint64_t tag) const;
   // Visits the rows in key order, from `first_key` on. Returns false if `visit` did.
   bool VisitFrom(std::string_view first_key, RowVisitor visit) const;
 
@@ -54,7 +54,7 @@ class RetainedRows {
  private:
   struct Project {
     Queue rows;
-    absl::btree_set<std::pair<uint64_t, Epoch>> tags;  // Only of idempotency results.
+    absl::flat_hash_map<uint64_t, Epoch> epochs_by_tag;  // Only of idempotency results.
     int64_t byte_count = 0;
   };
 

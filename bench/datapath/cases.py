@@ -52,14 +52,8 @@ def measure_latency(testbed: Testbed, rate: float) -> Figures:
     """One way, through two switches."""
     report = testbed.run_load(rate=rate, seconds=2)
     return {"p50 us": report["p50_us"], "p99 us": report["p99_us"], "lost": report["lost"],
-            "cores": report["cpu_seconds"] / report["send_seconds"]}
-
-
-def measure_busy_polling(testbed: EpochwallTestbed, rate: float) -> Figures:
-    testbed.configure_switches(busy_poll_microseconds=10_000)
-    figures = measure_latency(testbed, rate)
-    testbed.configure_switches(busy_poll_microseconds=0)
-    return figures
+            "cores": report["cpu_seconds"] / report["send_seconds"],
+            "CPU us per packet": 1e6 / report["packets_per_cpu_second"]}
 
 
 def measure_scattered(testbed: Testbed, rate: float) -> Figures:

@@ -59,8 +59,8 @@ class EpochwallTestbed(Testbed):
     def add_addresses(self, prefixes: Sequence[str]) -> None:
         self.api.call("PUT", f"/v2.0/address-groups/{self.address_group_id}/add_addresses", {"addresses": prefixes})
 
-    def configure_switches(self, **fields: int) -> None:
-        """Set `fields` of every switch's SwitchConfig, and restart them."""
+    def configure_switches(self, **fields: int | None) -> None:
+        """Set `fields` of every switch's SwitchConfig, and restart them. None selects the default."""
         names = self.cluster.get_node_names("switch")
         for name in names:
             path = self.cluster.directory / "nodes" / name / "config.json"
@@ -69,6 +69,12 @@ class EpochwallTestbed(Testbed):
             path.write_text(json.dumps(config))
         self.cluster.restart_nodes(*names)
         self.cluster.wait_until_switches_recovered()
+
+    @contextmanager
+    def use_switch_settings(self, **fields: int) -> Iterator[None]:
+        self.configure_switches(**fields)
+        yield
+        self.configure_switches(**dict.fromkeys(fields))
 
     def get_metric(self, name: str) -> float:
         return self.cluster.fetch_metrics("switch-0")[f"epochwall_{name}"]

@@ -37,6 +37,7 @@ def measure_few_peers(testbed: cases.Testbed, first_rate: float) -> Results:
     yield "small packets", cases.measure_throughput(testbed, first_rate)
     yield "mixed sizes", cases.measure_throughput(testbed, first_rate / 2, mixed_sizes=True)
     yield "latency at 1 kpps", cases.measure_latency(testbed, 1000)
+    yield "latency at 2.5 kpps", cases.measure_latency(testbed, 2500)
     yield "latency at 100 kpps", cases.measure_latency(testbed, 100_000)
 
 
@@ -53,7 +54,10 @@ def run_null_suite(_: argparse.Namespace) -> Results:
 def run_epochwall_suite(_: argparse.Namespace) -> Results:
     with run_epochwall(FEW_HOST_COUNT) as testbed:
         yield from measure_few_peers(testbed, 2e6)
-        yield "latency at 1 kpps, busy polling", cases.measure_busy_polling(testbed, 1000)
+        with testbed.use_switch_settings(busy_poll_microseconds=10_000):
+            yield "latency at 1 kpps, busy polling", cases.measure_latency(testbed, 1000)
+        with testbed.use_switch_settings(coalescing_microseconds=2000):
+            yield "latency at 2.5 kpps, coalescing for 2 ms", cases.measure_latency(testbed, 2500)
         yield "one TCP stream", cases.measure_tcp_stream(testbed)
         yield "new connections", cases.measure_new_connections(testbed, 500_000)
 
@@ -73,6 +77,7 @@ def run_null_scattered_suite(arguments: argparse.Namespace) -> Results:
 
 def run_scattered_suite(arguments: argparse.Namespace) -> Results:
     with run_epochwall(arguments.peer_count + 1) as testbed:
+        testbed.configure_switches(coalescing_microseconds=None)  # As the null forwarders, although cores are shared.
         yield from measure_scattered(testbed)
 
 

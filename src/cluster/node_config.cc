@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
+#include <thread>
 
 #include "absl/strings/str_replace.h"
 #include "cluster/parallel_for.h"
@@ -12,6 +14,8 @@ namespace epochwall::cluster {
 namespace {
 
 constexpr uint32_t kConfigFormatVersion = 1;
+// Where switches outnumber the cores, their wake-ups cost more than this delay does. See journal/wake-ups.md.
+constexpr uint32_t kSharedCoreCoalescingMicroseconds = 2000;
 
 void AddEtcdMembers(const ClusterDirectory& directory, google::protobuf::RepeatedPtrField<proto::EtcdMember>& members) {
   for (const Node* node : directory.GetNodes(kEtcdRole)) {
@@ -121,9 +125,14 @@ std::string FormatScrapeTargets(const ClusterDirectory& directory) {
 
 void WriteNodeConfigs(const ClusterDirectory& directory, const NodeList& nodes) {
   const proto::NodeConfig common_config = BuildCommonConfig(directory);
+  const bool shares_cores =
+      std::ranges::count(directory.GetLocalNodes(), kSwitchRole, &Node::role) > std::thread::hardware_concurrency();
   ParallelFor(nodes, [&](const Node* node) {
     proto::NodeConfig config = common_config;
     FillNodeConfig(directory, *node, config);
+    if (shares_cores && config.has_switch_()) {
+      config.mutable_switch_()->set_coalescing_microseconds(kSharedCoreCoalescingMicroseconds);
+    }
     WriteFileAtomically(node->config_file(), FormatJson(config), 0644, /*sync=*/false);
   });
 }

@@ -115,15 +115,19 @@ struct ReadWatcher::State : std::enable_shared_from_this<State> {
 
   // Asio's epoll registration is edge-triggered, but each async_wait rearms it, which reports data already queued.
   void Wait() {
+    if (is_suspended || !stream.is_open() || std::exchange(is_waiting, true)) return;
     stream.async_wait(asio::posix::descriptor_base::wait_read, [self = shared_from_this()](error_code error) {
       if (error || !self->stream.is_open()) return;
+      self->is_waiting = false;
       self->handler();
-      if (self->stream.is_open()) self->Wait();
+      self->Wait();
     });
   }
 
   asio::posix::stream_descriptor stream;
   std::function<void()> handler;
+  bool is_suspended = false;
+  bool is_waiting = false;
 };
 
 ReadWatcher::ReadWatcher(EventLoop& loop, int descriptor, std::function<void()> handler)
@@ -132,5 +136,12 @@ ReadWatcher::ReadWatcher(EventLoop& loop, int descriptor, std::function<void()> 
 }
 
 ReadWatcher::~ReadWatcher() { state_->stream.release(); }
+
+void ReadWatcher::Suspend() { state_->is_suspended = true; }
+
+void ReadWatcher::Resume() {
+  state_->is_suspended = false;
+  state_->Wait();
+}
 
 }  // namespace epochwall

@@ -60,6 +60,10 @@ class ReadWatcher {
   ReadWatcher(EventLoop& loop, int descriptor, std::function<void()> handler);
   ~ReadWatcher();
 
+  // For a handler that leaves the reading to later: it is not called again until Resume. Call it only in the handler.
+  void Suspend();
+  void Resume();
+
  private:
   struct State;
   std::shared_ptr<State> state_;

@@ -45,5 +45,26 @@ TEST(ReadWatcherTest, ReportsDataThatAHandlerLeftUnread) {
   EXPECT_TRUE(loop.RunUntil([&] { return received == "abc"; }, 10s));
 }
 
+TEST(ReadWatcherTest, SuspendedWatcherIsSilentUntilResumed) {
+  EventLoop loop;
+  int descriptors[2];
+  ASSERT_EQ(pipe(descriptors), 0);
+  const FileDescriptor reader(descriptors[0]);
+  const FileDescriptor writer(descriptors[1]);
+  int call_count = 0;
+  ReadWatcher watcher(loop, reader.get(), [&] {
+    ++call_count;
+    watcher.Suspend();
+  });
+  for (int expected_count = 1; expected_count <= 2; ++expected_count) {
+    watcher.Resume();
+    WriteAll(writer, "a");
+    loop.Poll();
+    WriteAll(writer, "b");
+    loop.Poll();
+    EXPECT_EQ(call_count, expected_count);
+  }
+}
+
 }  // namespace
 }  // namespace epochwall

@@ -74,8 +74,11 @@ def test_state_file_is_in_memory_while_running_and_in_state_dir_after_a_stop(clu
     for path, mapped_path in zip(paths, mapped_paths):
         assert path.is_file() and not path.is_symlink()
         assert mapped_path == path.resolve() or not mapped_path.exists()
+    leftover = paths[0].with_name("policy.a1B2c3")
+    leftover.touch()
     cluster.start_nodes(*SWITCHES)
     assert_recovered(cluster, connections)
+    assert not leftover.exists()
     assert all(cluster.fetch_metrics(name)["epochwall_switch_attached_connections"] >= 24 for name in SWITCHES)
 
 

@@ -19,7 +19,7 @@ class NullForwarder final : private vswitch::PacketProcessor {
   NullForwarder(EventLoop& loop, uint32_t first_address, uint32_t host_index, std::vector<Endpoint> vm_addresses)
       : first_address_(first_address),
         vm_addresses_(std::move(vm_addresses)),
-        io_(loop, {first_address + host_index, kVmLinkPort}, {first_address + host_index, kTunnelPort}, *this) {}
+        io_(loop, {{first_address + host_index, kVmLinkPort}, {first_address + host_index, kTunnelPort}}, *this) {}
 
  private:
   static packet::ByteSpan GetIpPacket(packet::ByteSpan datagram, size_t header_size) {

@@ -82,6 +82,7 @@ TEST_F(MappedStateFileTest, WipeEmptiesTheTableAndReusesItsFile) {
 
 TEST_F(MappedStateFileTest, RegularFileIsImportedInPlaceOfTheSharedMemory) {
   WriteMarkAndKill(7);
+  fs::remove(path_);
   WriteFileAtomically(path_, std::string(kStep, 8));
   EXPECT_EQ(ReadMark(path_), 8);
   EXPECT_TRUE(fs::is_symlink(path_));

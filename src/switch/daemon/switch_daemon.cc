@@ -18,6 +18,8 @@ std::vector<packet::TunnelKey> ReadTunnelKeys(const proto::SwitchConfig& config)
 // by the first poll after this delay instead, at the latest by a lease renewal.
 constexpr Duration kStorageDelay = 100ms;
 constexpr Duration kOrphanScanInterval = 60s;
+// Well below the timeouts of the messages between switches, which wait too.
+constexpr uint32_t kMaxCoalescingMicroseconds = 5000;
 
 SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
   if (!node.has_switch_()) throw std::invalid_argument("the configuration has no \"switch\" section");
@@ -31,6 +33,20 @@ SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
                    .seed = GenerateRandomNumber()},
       .relays = {node.relays().begin(), node.relays().end()}};
   if (config.max_connections() != 0) options.datapath.max_entries = config.max_connections();
+  return options;
+}
+
+PacketIo::Options MakeIoOptions(const proto::SwitchConfig& config, Endpoint tunnel_address) {
+  PacketIo::Options options{.vm_link_address = Endpoint::ParseField("switch.vm_link_address", config.vm_link_address()),
+                            .tunnel_address = tunnel_address,
+                            .busy_poll_time = std::chrono::microseconds(config.busy_poll_microseconds())};
+  if (config.coalescing_microseconds() > kMaxCoalescingMicroseconds) {
+    throw std::invalid_argument(fmt::format("switch.coalescing_microseconds is {}; expected at most {}",
+                                            config.coalescing_microseconds(), kMaxCoalescingMicroseconds));
+  }
+  if (config.has_coalescing_microseconds()) {
+    options.coalescing_interval = std::chrono::microseconds(config.coalescing_microseconds());
+  }
   return options;
 }
 
@@ -55,8 +71,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
       storage_thread_(std::in_place, "storage"),
       logging_(std::in_place, *storage_thread_),
       lock_(LockStateDirectory(daemon.config().state_dir())),
-      io_(daemon.loop(), Endpoint::ParseField("switch.vm_link_address", daemon.config().switch_().vm_link_address()),
-          options_.datapath.tunnel_address, *this),
+      io_(daemon.loop(), MakeIoOptions(daemon.config().switch_(), options_.datapath.tunnel_address), *this),
       state_file_(OpenStateFile(daemon, options_.datapath)),
       cache_file_(GetStatePath(daemon, "policy")),
       links_(daemon.loop(), daemon.tls(), daemon.local_address()),
@@ -77,7 +92,6 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
   spdlog::info("loaded epoch {} and {} connections", core_->store().applied_epoch(), status.attached_entry_count);
 
   daemon.AddReloadHandler([this] { core_->SetKeys(ReadTunnelKeys(daemon_.config().switch_())); });
-  io_.SetBusyPollTime(std::chrono::microseconds(daemon.config().switch_().busy_poll_microseconds()));
   RegisterMonitoring();
   links_.Start(*this);
   storage_thread_->Post([] { SharedMemoryFile::RemoveOrphans(GetSharedMemoryDirectory(), kOrphanScanInterval); });

@@ -6,77 +6,132 @@
 namespace epochwall::vswitch {
 namespace {
 
-// The VM link's frames are smaller still.
-constexpr size_t kMaxSegmentSize = packet::kMaxTunnelDatagramSize;
-// How long a pass may keep edits and the other sockets waiting, besides its sending.
-constexpr Duration kMaxReceiveTime = 500us;
-constexpr Duration kMaxPassExtension = 4ms;
+// How long a pass may keep edits waiting, besides its sending.
+constexpr Duration kMaxPassTime = 500us;
+// Under a backlog, tunnel datagrams are collected for this many times as long as the last flush took.
+constexpr int kCollectionFactor = 4;
+constexpr Duration kMaxCollectionTime = 10ms;
 constexpr size_t kMinReceiveBufferSize = 4 << 20;
 
 }  // namespace
 
-PacketIo::PacketIo(EventLoop& loop, Endpoint vm_link_address, Endpoint tunnel_address, PacketProcessor& processor)
+// The VM link's frames are smaller than the tunnel's datagrams.
+PacketIo::Link::Link(Endpoint address, DeliveryGuard* guard, ProcessMethod process)
+    : socket(OpenUdpSocket(address)), queue(socket, packet::kMaxTunnelDatagramSize, guard), process(process) {}
+
+PacketIo::PacketIo(EventLoop& loop, const Options& options, PacketProcessor& processor)
     : loop_(loop),
       processor_(processor),
-      vm_socket_(OpenUdpSocket(vm_link_address)),
-      tunnel_socket_(OpenUdpSocket(tunnel_address)),
-      vm_queue_(vm_socket_, kMaxSegmentSize, &guard_),
-      tunnel_queue_(tunnel_socket_, kMaxSegmentSize, nullptr),
-      tun_ports_(loop, guard_, [this](PortId port) { RunTunPass(port); }),
-      vm_watcher_(loop, vm_socket_.get(), [this] { RunSocketPass(vm_socket_, &PacketProcessor::ProcessVmFrames); }),
-      tunnel_watcher_(loop, tunnel_socket_.get(),
-                      [this] { RunSocketPass(tunnel_socket_, &PacketProcessor::ProcessTunnelDatagrams); }) {
-  if (const size_t size = GetReceiveBufferSize(tunnel_socket_); size < kMinReceiveBufferSize) {
+      vm_link_(options.vm_link_address, &guard_, &PacketProcessor::ProcessVmFrames),
+      tunnel_(options.tunnel_address, nullptr, &PacketProcessor::ProcessTunnelDatagrams),
+      tun_ports_(loop, guard_, [this] { SchedulePass(); }),
+      moderator_(options.busy_poll_time == Duration::zero() ? options.coalescing_interval : Duration::zero()),
+      poll_timer_(loop),
+      busy_poll_time_(options.busy_poll_time) {
+  for (Link* link : ListLinks()) UpdateWatcher(*link);
+  if (const size_t size = GetReceiveBufferSize(tunnel_.socket); size < kMinReceiveBufferSize) {
     spdlog::warn("net.core.rmem_max is {}, so bursts will lose packets; expected at least {}", size,
                  kMinReceiveBufferSize);
   }
 }
 
 uint8_t* PacketIo::ReserveTunnel(Endpoint peer, size_t size, uint32_t flow_hash) {
-  return tunnel_queue_.Reserve(peer, size, flow_hash);
+  return tunnel_.queue.Reserve(peer, size, flow_hash);
 }
 
 uint8_t* PacketIo::ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_hash, Instant deadline) {
   if (udp_address == Endpoint{}) return tun_ports_.Reserve(size, deadline);
-  vm_queue_.LimitDeadline(deadline);
-  return vm_queue_.Reserve(udp_address, size, flow_hash);
+  vm_link_.queue.LimitDeadline(deadline);
+  return vm_link_.queue.Reserve(udp_address, size, flow_hash);
 }
 
 void PacketIo::Flush() {
-  vm_queue_.Flush();
-  tunnel_queue_.Flush();
+  vm_link_.queue.Flush();
   tun_ports_.Flush();
+  if (!HasReadableSource()) tunnel_.queue.Flush();  // Otherwise the scheduled pass does.
 }
 
-void PacketIo::RunSocketPass(const FileDescriptor& socket, ProcessMethod process) {
-  const auto add_datagram = [this](Endpoint source, packet::ByteSpan bytes) { datagrams_.push_back({source, bytes}); };
-  RunPass([&] { return receiver_.Receive(socket, add_datagram); }, process);
+bool PacketIo::HasReadableSource() const {
+  return vm_link_.is_readable || tunnel_.is_readable || tun_ports_.HasReadableDevice();
 }
 
-void PacketIo::RunTunPass(PortId port) {
-  RunPass([&] { return tun_ports_.Receive(port, datagrams_); }, &PacketProcessor::ProcessVmFrames);
+void PacketIo::SchedulePass() {
+  if (!std::exchange(is_pass_scheduled_, true)) loop_.Post([this] { RunPass(); });
 }
 
-void PacketIo::RunPass(absl::FunctionRef<bool()> receive, ProcessMethod process) {
-  Instant end_time = Instant::max();
-  for (bool has_more = true; has_more;) {
-    datagrams_.clear();
-    has_more = receive();
-    if (datagrams_.empty()) break;
-    // Read after the packets, so that a pause cannot give them a time at which they had not arrived.
-    const Instant now = BootClock::now();
-    (processor_.*process)(now, datagrams_);
-    end_time = std::min(end_time, now + kMaxReceiveTime + last_flush_duration_);
-    if (now >= end_time) break;
-    if (has_more && (vm_queue_.IsFull() || tunnel_queue_.IsFull() || tun_ports_.IsFull())) Flush();
-  }
-  // Sending to hundreds of peers takes milliseconds. The next pass gets as long, or its socket would starve.
-  const Instant flush_time = BootClock::now();
-  Flush();
-  last_flush_duration_ = std::min(BootClock::now() - flush_time, kMaxPassExtension);
+void PacketIo::RunPass() {
+  is_pass_scheduled_ = false;
+  for (Link* link : ListLinks()) link->is_readable |= moderator_.is_polling();
+  const Instant start_time = BootClock::now();
+  do {
+    ReadEachSource();
+  } while (HasReadableSource() && BootClock::now() < start_time + kMaxPassTime);
+  vm_link_.queue.Flush();
+  tun_ports_.Flush();
+  if (!HasReadableSource() || BootClock::now() >= tunnel_flush_deadline_) FlushTunnel();
   processor_.FinishPass();
-  if (busy_poll_time_ == Duration::zero()) return;
-  if (!std::exchange(busy_poll_end_time_, BootClock::now() + busy_poll_time_)) KeepLoopBusy();
+  ScheduleNextPass(start_time);
+  for (Link* link : ListLinks()) UpdateWatcher(*link);
+  tun_ports_.ResumeWatchers();
+}
+
+void PacketIo::ReadEachSource() {
+  const auto add_datagram = [this](Endpoint source, packet::ByteSpan bytes) { datagrams_.push_back({source, bytes}); };
+  for (Link* link : ListLinks()) {
+    if (!link->is_readable) continue;
+    link->is_readable = receiver_.Receive(link->socket, add_datagram);
+    message_count_ += receiver_.message_count();
+    ProcessDatagrams(link->process);
+  }
+  if (!tun_ports_.HasReadableDevice()) return;
+  tun_ports_.Receive(datagrams_);
+  ProcessDatagrams(&PacketProcessor::ProcessVmFrames);
+}
+
+void PacketIo::ProcessDatagrams(ProcessMethod process) {
+  if (datagrams_.empty()) return;
+  // The clock is read after the packets, so that a pause cannot give them a time at which they had not arrived.
+  (processor_.*process)(BootClock::now(), datagrams_);
+  datagrams_.clear();
+  if (vm_link_.queue.IsFull()) vm_link_.queue.Flush();
+  if (tun_ports_.IsFull()) tun_ports_.Flush();
+  if (tunnel_.queue.IsFull()) FlushTunnel();
+}
+
+void PacketIo::FlushTunnel() {
+  if (tunnel_.queue.IsEmpty()) return;
+  const Instant start_time = BootClock::now();
+  tunnel_.queue.Flush();
+  const Instant end_time = BootClock::now();
+  tunnel_flush_deadline_ = end_time + std::min(kCollectionFactor * (end_time - start_time), kMaxCollectionTime);
+}
+
+void PacketIo::ScheduleNextPass(Instant start_time) {
+  if (HasReadableSource()) {
+    // A handler that is posted now would run before those of the descriptors that became ready during this pass.
+    is_pass_scheduled_ = true;
+    loop_.Post([this] { loop_.Post([this] { RunPass(); }); });
+    return;
+  }
+  if (message_count_ > 0 || moderator_.is_polling())
+    moderator_.RecordWakeup(start_time, std::exchange(message_count_, 0));
+  if (moderator_.is_polling()) poll_timer_.StartAt(start_time + moderator_.interval(), [this] { SchedulePass(); });
+  if (busy_poll_time_ > Duration::zero() && !std::exchange(busy_poll_end_time_, BootClock::now() + busy_poll_time_))
+    KeepLoopBusy();
+}
+
+// A suspended watcher would still wake the thread for each datagram.
+void PacketIo::UpdateWatcher(Link& link) {
+  if (moderator_.is_polling()) return link.watcher.reset();
+  if (!link.watcher) {
+    link.watcher.emplace(loop_, link.socket.get(), [this, &link] {
+      link.watcher->Suspend();
+      link.is_readable = true;
+      SchedulePass();
+    });
+  } else if (!link.is_readable) {
+    link.watcher->Resume();
+  }
 }
 
 // While a handler is queued, the loop checks its descriptors without blocking.

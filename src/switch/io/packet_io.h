@@ -1,10 +1,15 @@
 // The packet path around the datapath: receive, process, send.
 //
-// A pass reads its socket until it is empty and only then sends. An idle switch therefore forwards one packet at once,
-// and a busy one finds a backlog, which it groups by destination: the batch grows with the load, with no timer.
+// A readable socket or device only schedules a pass, which runs after the loop's other ready handlers. So a switch that
+// was descheduled applies the edits that arrived meanwhile before it judges the packets that did.
+//
+// A pass reads its sources in turn until they are empty and only then sends. An idle switch therefore forwards one
+// packet at once, and a busy one finds a backlog, which it groups by destination: the batch grows with the load. A long
+// pass yields to the loop, but keeps collecting tunnel datagrams, because a message to each of hundreds of peers takes
+// milliseconds. Their stamps stay true whatever is applied meanwhile; frames for VMs never wait across an edit.
 #pragma once
 
-#include <functional>
+#include <array>
 #include <optional>
 #include <span>
 #include <vector>
@@ -14,6 +19,7 @@
 #include "switch/io/send_queue.h"
 #include "switch/io/tun_ports.h"
 #include "switch/io/udp_socket.h"
+#include "switch/io/wakeup_moderator.h"
 
 namespace epochwall::vswitch {
 
@@ -23,55 +29,76 @@ class PacketProcessor {
 
   virtual void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) = 0;
   virtual void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) = 0;
-  // Called after a pass has sent its packets.
+  // Called before a pass returns to the loop.
   virtual void FinishPass() = 0;
 };
 
+// The loop must not run once this is destroyed.
 class PacketIo final : public datapath::Output {
  public:
+  struct Options {
+    Endpoint vm_link_address;
+    Endpoint tunnel_address;
+    Duration coalescing_interval = 200us;  // The WakeupModerator's.
+    Duration busy_poll_time{};             // How long the loop does not sleep after a pass. It replaces coalescing.
+  };
   struct LinkCounters {
     SendCounters sent;
     uint64_t receive_drop_count = 0;
   };
 
   // Binds both sockets, which queue packets from now on. Processing starts when the loop runs.
-  PacketIo(EventLoop& loop, Endpoint vm_link_address, Endpoint tunnel_address, PacketProcessor& processor);
+  PacketIo(EventLoop& loop, const Options& options, PacketProcessor& processor);
 
   uint8_t* ReserveTunnel(Endpoint peer, size_t size, uint32_t flow_hash) override;
   uint8_t* ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_hash, Instant deadline) override;
-  // Keeps the loop from sleeping for `duration` after each pass.
-  void SetBusyPollTime(Duration duration) { busy_poll_time_ = duration; }
   // Sends what was reserved outside a pass.
   void Flush();
 
-  LinkCounters GetVmLinkCounters() const { return {vm_queue_.counters(), GetReceiveDropCount(vm_socket_)}; }
-  LinkCounters GetTunnelCounters() const { return {tunnel_queue_.counters(), GetReceiveDropCount(tunnel_socket_)}; }
+  LinkCounters GetVmLinkCounters() const { return vm_link_.GetCounters(); }
+  LinkCounters GetTunnelCounters() const { return tunnel_.GetCounters(); }
   LinkCounters GetTunCounters() const { return {tun_ports_.counters(), tun_ports_.malformed_message_count()}; }
   TunPorts& tun_ports() { return tun_ports_; }
 
  private:
   using ProcessMethod = void (PacketProcessor::*)(Instant, std::span<const datapath::Datagram>);
 
-  void RunSocketPass(const FileDescriptor& socket, ProcessMethod process);
-  void RunTunPass(PortId port);
-  // `receive` fills `datagrams_`, and returns true if there may be more.
-  void RunPass(absl::FunctionRef<bool()> receive, ProcessMethod process);
+  struct Link {
+    Link(Endpoint address, DeliveryGuard* guard, ProcessMethod process);
+    LinkCounters GetCounters() const { return {queue.counters(), GetReceiveDropCount(socket)}; }
+
+    FileDescriptor socket;
+    SendQueue queue;
+    ProcessMethod process;
+    std::optional<ReadWatcher> watcher;  // Absent while the sockets are polled, and suspended while `is_readable`.
+    bool is_readable = false;
+  };
+
+  std::array<Link*, 2> ListLinks() { return {&tunnel_, &vm_link_}; }
+  bool HasReadableSource() const;
+  void SchedulePass();
+  void RunPass();
+  void ReadEachSource();
+  void ProcessDatagrams(ProcessMethod process);
+  void FlushTunnel();
+  void ScheduleNextPass(Instant start_time);
+  void UpdateWatcher(Link& link);
   void KeepLoopBusy();
 
   EventLoop& loop_;
   PacketProcessor& processor_;
-  FileDescriptor vm_socket_;
-  FileDescriptor tunnel_socket_;
   DeliveryGuard guard_;
+  Link vm_link_;
+  Link tunnel_;
+  TunPorts tun_ports_;
   UdpReceiver receiver_;
   std::vector<datapath::Datagram> datagrams_;
-  SendQueue vm_queue_;
-  SendQueue tunnel_queue_;
-  TunPorts tun_ports_;
-  ReadWatcher vm_watcher_;
-  ReadWatcher tunnel_watcher_;
-  Duration last_flush_duration_{};
-  Duration busy_poll_time_{};
+  bool is_pass_scheduled_ = false;
+  Instant tunnel_flush_deadline_{};
+  WakeupModerator moderator_;
+  size_t message_count_ = 0;  // Since the moderator was last told.
+  Timer poll_timer_;
+  const Duration busy_poll_time_;
   std::optional<Instant> busy_poll_end_time_;
 };
 

@@ -29,6 +29,7 @@ class SendQueue {
   void LimitDeadline(Instant deadline) { deadline_ = std::min(deadline_, deadline); }
   void Flush();
 
+  bool IsEmpty() const { return packets_.empty(); }
   // True when waiting for more packets would cost more in cache misses than it saves in messages.
   bool IsFull() const;
   const SendCounters& counters() const { return sender_.counters(); }

@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <random>
 #include <thread>
@@ -18,6 +19,15 @@ using packet::Bytes;
 
 constexpr Endpoint kLoopback{INADDR_LOOPBACK, 0};
 constexpr size_t kMaxSegmentSize = 1472;
+
+void RunInPrivateNetwork(const char* setup_command, const std::function<void()>& test) {
+  bool has_network = false;
+  std::jthread([&] {
+    has_network = unshare(CLONE_NEWNET) == 0 && std::system(setup_command) == 0;
+    if (has_network) test();
+  }).join();
+  if (!has_network) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN and iproute2";
+}
 
 class SendQueueTest : public testing::Test {
  protected:
@@ -125,14 +135,22 @@ void SendBesideUnresolvedNeighbours() {
 }
 
 TEST_F(SendQueueTest, PeersThatDoNotAnswerArpDoNotBlockTheOthers) {
-  bool has_network = false;
-  std::jthread([&] {
-    has_network = unshare(CLONE_NEWNET) == 0 && std::system(
-                                                    "ip link set lo up && ip link add near up type veth peer far && "
-                                                    "ip link set far up && ip address add 10.9.0.1/24 dev near") == 0;
-    if (has_network) SendBesideUnresolvedNeighbours();
-  }).join();
-  if (!has_network) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN and iproute2";
+  RunInPrivateNetwork(
+      "ip link set lo up && ip link add near up type veth peer far && ip link set far up && "
+      "ip address add 10.9.0.1/24 dev near",
+      SendBesideUnresolvedNeighbours);
+}
+
+TEST_F(SendQueueTest, DatagramsAboveTheMtuArriveInFragments) {
+  RunInPrivateNetwork("ip link set lo up mtu 1280", [this] {
+    for (const uint16_t packet_count : {1, 5}) {
+      const FileDescriptor destination = OpenUdpSocket(kLoopback);
+      socket_ = OpenUdpSocket(kLoopback);
+      for (uint16_t flow = 0; flow < packet_count; ++flow) Enqueue(destination, kMaxSegmentSize, flow);
+      queue_.Flush();
+      EXPECT_EQ(ReceiveByFlow(destination).size(), packet_count);
+    }
+  });
 }
 
 TEST_F(SendQueueTest, FallsBackToSingleDatagramsWhenTheKernelRefusesGso) {

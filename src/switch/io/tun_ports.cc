@@ -17,18 +17,39 @@ PortId GetPort(packet::ByteSpan frame) { return PortId{packet::Load<uint64_t>(fr
 
 }  // namespace
 
-TunPorts::TunPorts(EventLoop& loop, DeliveryGuard& guard, std::function<void(PortId)> on_readable)
+TunPorts::TunPorts(EventLoop& loop, DeliveryGuard& guard, std::function<void()> on_readable)
     : loop_(loop), guard_(guard), on_readable_(std::move(on_readable)) {}
 
 void TunPorts::Attach(PortId port, FileDescriptor device) {
   Detach(port);
   read_buffer_.resize(kMaxMessageSize);
   fcntl(device.get(), F_SETFL, O_NONBLOCK);
-  auto watcher = std::make_unique<ReadWatcher>(loop_, device.get(), [this, port] { on_readable_(port); });
+  auto watcher = std::make_unique<ReadWatcher>(loop_, device.get(), [this, port] {
+    devices_.at(port).watcher->Suspend();
+    readable_ports_.push_back(port);
+    on_readable_();
+  });
   devices_.emplace(port, Device{std::move(device), std::move(watcher)});
 }
 
-bool TunPorts::Receive(PortId port, std::vector<datapath::Datagram>& frames) {
+void TunPorts::Receive(std::vector<datapath::Datagram>& frames) {
+  const PortId port = readable_ports_.front();
+  readable_ports_.pop_front();
+  if (ReadDevice(port, frames)) {
+    readable_ports_.push_back(port);
+  } else {
+    emptied_ports_.push_back(port);
+  }
+}
+
+void TunPorts::ResumeWatchers() {
+  for (const PortId port : emptied_ports_) {
+    if (const auto device = devices_.find(port); device != devices_.end()) device->second.watcher->Resume();
+  }
+  emptied_ports_.clear();
+}
+
+bool TunPorts::ReadDevice(PortId port, std::vector<datapath::Datagram>& frames) {
   const auto device = devices_.find(port);
   if (device == devices_.end()) return false;
   input_arena_.Reset();

@@ -1,6 +1,7 @@
 // Reads and writes the TUN devices of attached ports, as VM-link frames.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <vector>
@@ -18,15 +19,18 @@ namespace epochwall::vswitch {
 
 class TunPorts {
  public:
-  // `on_readable` is expected to call Receive.
-  TunPorts(EventLoop& loop, DeliveryGuard& guard, std::function<void(PortId)> on_readable);
+  // After `on_readable`, the owner calls Receive until no device is readable, and then ResumeWatchers.
+  TunPorts(EventLoop& loop, DeliveryGuard& guard, std::function<void()> on_readable);
 
   // `device` has IFF_NO_PI and IFF_VNET_HDR. It replaces the port's current device.
   void Attach(PortId port, FileDescriptor device);
   void Detach(PortId port) { devices_.erase(port); }
 
-  // Appends frames, which are valid until the next call. Returns true if the device may hold more.
-  bool Receive(PortId port, std::vector<datapath::Datagram>& frames);
+  bool HasReadableDevice() const { return !readable_ports_.empty(); }
+  // Appends frames from the next readable device in turn. They are valid until the next call.
+  void Receive(std::vector<datapath::Datagram>& frames);
+  // Watches the devices again that Receive has emptied.
+  void ResumeWatchers();
   // As datapath::Output::ReserveVm.
   uint8_t* Reserve(size_t size, Instant deadline);
   void Flush();
@@ -43,12 +47,16 @@ class TunPorts {
     std::unique_ptr<ReadWatcher> watcher;
   };
 
+  // Returns true if the device may hold more.
+  bool ReadDevice(PortId port, std::vector<datapath::Datagram>& frames);
   void WritePackets(PortId port);
 
   EventLoop& loop_;
   DeliveryGuard& guard_;
-  std::function<void(PortId)> on_readable_;
+  std::function<void()> on_readable_;
   std::map<PortId, Device> devices_;
+  std::deque<PortId> readable_ports_;
+  std::vector<PortId> emptied_ports_;
   std::vector<uint8_t> read_buffer_;
   PacketArena input_arena_;
   PacketArena output_arena_;

@@ -61,7 +61,12 @@ iovec UdpSender::CopyToStaging(std::span<const std::span<uint8_t>> packets, size
 
 int UdpSender::SendOnSocket(const FileDescriptor& socket, std::span<mmsghdr> messages, std::span<iovec> buffers) {
   int result = 0;
-  const auto send = [&] { result = sendmmsg(socket.get(), messages.data(), messages.size(), MSG_DONTWAIT); };
+  const auto send = [&] {
+    result = sendmmsg(socket.get(), messages.data(), messages.size(), MSG_DONTWAIT);
+    if (result >= 0 || errno != EMSGSIZE) return;
+    AllowFragmentation(socket);
+    result = sendmmsg(socket.get(), messages.data(), messages.size(), MSG_DONTWAIT);
+  };
   if (guard_ == nullptr) {
     send();
   } else {

@@ -35,11 +35,16 @@ FileDescriptor OpenUdpSocket(Endpoint address) {
   SetBufferSize(result, SO_RCVBUFFORCE, SO_RCVBUF);
   SetBufferSize(result, SO_SNDBUFFORCE, SO_SNDBUF);
   if (!SetOption(result, SOL_UDP, UDP_GRO, 1)) ThrowSystemError("enable UDP_GRO, which needs Linux 5.0");
+  SetOption(result, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   const sockaddr_in socket_address = address.ToSocketAddress();
   if (bind(result.get(), reinterpret_cast<const sockaddr*>(&socket_address), sizeof socket_address) != 0) {
     ThrowSystemError("bind UDP address " + address.ToString());
   }
   return result;
+}
+
+void AllowFragmentation(const FileDescriptor& socket) {
+  SetOption(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
 }
 
 // The kernel reports twice the size that was set.

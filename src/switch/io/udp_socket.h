@@ -16,6 +16,8 @@ namespace epochwall::vswitch {
 
 // Returns a non-blocking socket with GRO and large buffers. Throws if `address` cannot be bound.
 FileDescriptor OpenUdpSocket(Endpoint address);
+// A socket starts by refusing datagrams above the path MTU with EMSGSIZE, which saves the kernel choosing IP IDs.
+void AllowFragmentation(const FileDescriptor& socket);
 size_t GetReceiveBufferSize(const FileDescriptor& socket);
 Endpoint GetLocalEndpoint(const FileDescriptor& socket);
 // Datagrams, or whole GRO messages, that the kernel dropped because the receive buffer was full.
@@ -46,6 +48,9 @@ class UdpReceiver {
     }
     return message_count == requested_count;
   }
+
+  // Of the last call. A GRO message counts once.
+  size_t message_count() const { return used_message_count_; }
 
  private:
   struct Slot {

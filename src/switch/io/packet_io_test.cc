@@ -1,0 +1,89 @@
+#include "switch/io/packet_io.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+namespace epochwall::vswitch {
+namespace {
+
+constexpr Endpoint kLoopback{INADDR_LOOPBACK, 0};
+
+// Returns every datagram to its sender, over the other link.
+class PacketIoTest : public testing::Test, protected PacketProcessor {
+ protected:
+  static Endpoint FindUnusedEndpoint() { return GetLocalEndpoint(OpenUdpSocket(kLoopback)); }
+
+  void ProcessVmFrames(Instant /*now*/, std::span<const datapath::Datagram> frames) override {
+    for (const datapath::Datagram& frame : frames) *io_.ReserveTunnel(frame.source, 1, 0) = 0;
+    events_.append(frames.size(), 'v');
+  }
+  void ProcessTunnelDatagrams(Instant /*now*/, std::span<const datapath::Datagram> datagrams) override {
+    for (const datapath::Datagram& datagram : datagrams) *io_.ReserveVm(datagram.source, 1, 0, Instant::max()) = 0;
+    events_.append(datagrams.size(), 't');
+    if (on_datagrams_) std::exchange(on_datagrams_, nullptr)();
+  }
+  void FinishPass() override {}
+
+  void Send(Endpoint destination, size_t count = 1) const {
+    const sockaddr_in address = destination.ToSocketAddress();
+    for (size_t index = 0; index < count; ++index) {
+      ASSERT_EQ(sendto(client_.get(), "x", 1, 0, reinterpret_cast<const sockaddr*>(&address), sizeof address), 1);
+    }
+  }
+  // Stands for the relay's link: a datagram for `control_` is an edit.
+  ReadWatcher WatchControlSocket() {
+    return {loop_, control_.get(), [this] {
+              char byte = 0;
+              if (read(control_.get(), &byte, 1) == 1) events_ += 'e';
+            }};
+  }
+  bool WaitForReplies(size_t expected_count) {
+    size_t count = 0;
+    const ReadWatcher watcher(loop_, client_.get(), [&] { receiver_.Receive(client_, [&](auto...) { ++count; }); });
+    return loop_.RunUntil([&] { return count == expected_count; }, 30s);
+  }
+
+  EventLoop loop_;
+  const FileDescriptor client_ = OpenUdpSocket(kLoopback);
+  const FileDescriptor control_ = OpenUdpSocket(kLoopback);
+  UdpReceiver receiver_;
+  const PacketIo::Options options_{FindUnusedEndpoint(), {INADDR_LOOPBACK + 1, FindUnusedEndpoint().port}, 5ms};
+  PacketIo io_{loop_, options_, *this};
+  std::string events_;
+  std::function<void()> on_datagrams_;
+};
+
+TEST_F(PacketIoTest, EditPrecedesPacketsThatArrivedEarlier) {
+  const ReadWatcher watcher = WatchControlSocket();
+  loop_.Poll();
+  Send(options_.tunnel_address);
+  Send(options_.vm_link_address);
+  Send(GetLocalEndpoint(control_));
+  ASSERT_TRUE(WaitForReplies(2));
+  EXPECT_EQ(events_, "etv");
+}
+
+TEST_F(PacketIoTest, EditPrecedesTheRestOfABacklog) {
+  const ReadWatcher watcher = WatchControlSocket();
+  Send(options_.tunnel_address, 4 * UdpReceiver::kMaxMessageCount);
+  on_datagrams_ = [&] {
+    Send(GetLocalEndpoint(control_));
+    usleep(1000);
+  };
+  ASSERT_TRUE(WaitForReplies(4 * UdpReceiver::kMaxMessageCount));
+  EXPECT_EQ(events_.find('e'), UdpReceiver::kMaxMessageCount);
+}
+
+TEST_F(PacketIoTest, NoPacketIsLeftBehindWhilePollingStartsAndStops) {
+  for (int round = 0; round < 3; ++round) {
+    for (size_t index = 0; index < 70; ++index) {
+      const size_t count = index < 40 ? 1 : UdpReceiver::kMaxMessageCount;
+      Send(index % 2 == 0 ? options_.vm_link_address : options_.tunnel_address, count);
+      ASSERT_TRUE(WaitForReplies(count)) << "round " << round << ", index " << index;
+    }
+    loop_.RunUntil([] { return false; }, 20 * options_.coalescing_interval);
+  }
+}
+
+}  // namespace
+}  // namespace epochwall::vswitch

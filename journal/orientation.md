@@ -73,6 +73,9 @@ costs no further cache miss, and choosing another flips a bit in place.
 A copy from before the SYN-ACK has one direction only, so 1 in 7,000, and a match in both directions beats it. These rates are computed, and `sequence_test.cc` samples the last. The position takes the 48 bits of the birth, which TCP no longer needs, so
 no format grew. Each 64 KiB of a stream costs one changed record.
 
+A record that had seen the SYN-ACK was at first discarded beside an entry that a late duplicate of the SYN had made, which then
+could not follow the data. The record now gives that entry its second direction.
+
 **Only the local VM proves an entry.** At first any matching segment did. A late duplicate from the tunnel then made a stale entry
 trusted, and it passed the next connection. A proven entry at first also followed its VM to any new position, on the argument that it had seen
 every handshake. A cut-off host whose port leaves and returns has not. An unmatched segment now goes unverified, and only a connected
@@ -102,6 +105,8 @@ Three more faults lost packets of any protocol:
 
 ## What remains
 
+- Two UDP guesses that neither end has seen from the other, made in one epoch, are ordered by wall clocks. A lost confirmation, a wipe and
+  a cut make a reply look exactly like a simultaneous open, so a clock that is behind then reverses the flow.
 - A foreign TCP connection matches a stale copy at the rates above, if every current copy is out of reach.
 - UDP has no handshake. If a stale file's backups are all unreachable, or a restore or migration has restarted an idle timer,
   a new flow on an old tuple counts as the old flow's reply.

@@ -38,6 +38,17 @@ TEST_P(TcpRecoveryTest, StaleMirrorDoesNotBeatALaterCopyWithAnEarlierBirth) {
   EXPECT_TRUE(PassesToServer());
 }
 
+TEST_P(TcpRecoveryTest, RepeatedSynDoesNotHideACopyThatSawTheSynAck) {
+  ASSERT_TRUE(PassesToServer(packet::kTcpSyn) && PassesToClient(packet::kTcpSyn | packet::kTcpAck));
+  fleet.Run(100ms);
+  LoseBackupTraffic();
+  WipeAndStart({client.host_index, server.host_index});
+  ASSERT_TRUE(PassesToServer(packet::kTcpSyn));
+  fleet.filter = nullptr;
+  fleet.Run(2s);
+  EXPECT_TRUE(Passes(client, server, Build(client, server, {kClientPort, kServerPort, packet::kTcpAck, 1 << 20, 0})));
+}
+
 // Both ends are wiped, and a reversed SYN comes before their backups do.
 class LateRestoreTest : public FleetTest {
  protected:

@@ -35,7 +35,9 @@ Slot TcpEntries::Select(const SlotList& slots, Sender sender, const IpPacket& se
     if (segment.IsSynAck() && entry.HasAny(Entry::kInitiator) != (sender == Sender::kRemote)) continue;
     if (conntrack::MatchesPosition(entry, sender, segment)) {
       // One direction alone matches by chance far more often than two.
-      const bool is_better = match == kNoSlot || (segment.IsSynAck() ? EndsHandshake(entry, segment) : !conntrack::HasBothDirections(GetEntry(match).origin));
+      const bool is_better =
+          match == kNoSlot ||
+          (segment.IsSynAck() ? EndsHandshake(entry, segment) : !conntrack::HasBothDirections(GetEntry(match).origin));
       if (is_better) match = slot;
     } else if (fallback == kNoSlot) {
       const bool is_exempt =
@@ -149,9 +151,18 @@ void TcpEntries::MergeCopy(Slot slot, const Claim& claim) {
   conntrack::Table& table = tracker_.table();
   Entry& entry = GetEntry(slot);
   const bool is_established = entry.HasAny(Entry::kEstablished);
-  if (!claim.Has(Entry::kEstablished)) return;
+  const bool has_claim_position = (claim.flags & Entry::kHasPosition) == Entry::kHasPosition;
+  if (!claim.Has(Entry::kEstablished)) {
+    // A copy that has seen the SYN-ACK matches more of its connection than an entry that a repeated SYN made.
+    if (has_claim_position && entry.HasAll(Entry::kHasPosition) && conntrack::HasBothDirections(claim.origin) &&
+        !conntrack::HasBothDirections(entry.origin)) {
+      entry.origin = claim.origin;
+      table.MarkChanged(slot);
+    }
+    return;
+  }
   const Entry before = entry;
-  if ((claim.flags & Entry::kHasPosition) == Entry::kHasPosition) {
+  if (has_claim_position) {
     const bool has_position = is_established && entry.HasAll(Entry::kHasPosition);
     entry.origin = has_position ? conntrack::MergePositions(entry.origin, claim.origin) : claim.origin;
     entry.flags |= Entry::kHasPosition;

@@ -44,15 +44,19 @@ void CopyTracker::HandleDelivery(const ReceivedPacket& received) {
     copies[kInitiator] = {sent.hosts[kInitiator], loss_times_[sent.hosts[kInitiator]] < sent.time, sent.time};
     copies[kResponder] = {received.host, true, received.time};
   }
+  // A late duplicate shows an old position.
+  const RealTime date = std::min(received.time, sent.time + Network::kMaxDelay);
   EndCopies& source = copies[sent.sender];
   if (source.has_entry && source.host == sent.hosts[sent.sender] && source.changed_at <= sent.time) {
-    source.entry_date = received.time;
+    source.entry_date = std::max(source.entry_date, date);
   }
   if (received.host != GetPlacement(flow.vms[receiver]).host) return;
   EndCopies& target = copies[receiver];
   if (target.host != received.host) target = {received.host};
+  // An entry that such a packet rebuilds does not know that data has moved.
+  const RealTime rebuilt_date = date < received.time ? RealTime{} : date;
+  target.entry_date = target.has_entry ? std::max(target.entry_date, date) : rebuilt_date;
   if (!target.has_entry) target.SetHasEntry(true, received.time);
-  target.entry_date = received.time;
 }
 
 // An old file, also a backup holder's or a previous host's, can bring back an expired UDP entry. Nothing tells that
@@ -119,12 +123,21 @@ void CopyTracker::UpdateFlow(size_t flow_index) {
   };
   const bool has_initiator_copy = update_end(kInitiator);
   const bool has_responder_copy = update_end(kResponder);
+  if (!has_responder_copy && MayLoseByWallClock(flow)) return MarkLost(flow_index, "a clock may date its reply first");
   if (has_initiator_copy || has_responder_copy) return;
   if (std::ranges::none_of(copies, [](const EndCopies& end) { return end.has_entry || end.backups.any(); })) {
     return MarkLost(flow_index, "every copy is gone");
   }
   if (flow.protocol == Protocol::kUdp) return MarkLost(flow_index, "every copy is out of reach");
   flow.stall_times.push_back(world_.now());
+}
+
+// Until a reply has arrived, the opener's entry may be an unconfirmed guess. If the responder's host guesses too, and
+// no epoch lies between the two, only wall clocks order them.
+bool CopyTracker::MayLoseByWallClock(const Flow& flow) const {
+  const SwitchNode& node = fleet_.switches[GetPlacement(flow.vms[kResponder]).host];
+  return flow.protocol == Protocol::kUdp && !flow.IsEstablished() && node.ReadWallClock() <= flow.opening_wall_time &&
+         node.GetAppliedEpoch() <= flow.opening_epoch;
 }
 
 void CopyTracker::DropUnusableCopies(EndCopies& copies, const Flow& flow, const Placement& placement) const {

@@ -52,6 +52,7 @@ class CopyTracker {
   // Returns whether the VM's host has the entry or can get it.
   bool UpdateEnd(EndCopies& copies, const Placement& placement);
   void DropUnusableCopies(EndCopies& copies, const Flow& flow, const Placement& placement) const;
+  bool MayLoseByWallClock(const Flow& flow) const;
   bool CanFollowSubmittedMove(const EndCopies& copies, const VmId& vm) const;
   bool CanFetch(size_t host, size_t source, RealTime needed_since) const;
   bool HasHadTimeToFetch(size_t host, RealTime needed_since) const;

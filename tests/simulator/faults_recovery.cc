@@ -85,9 +85,9 @@ void FaultInjector::WipeAndRestartWithoutBackups(SwitchNode& node) {
 
 // The replies of new UDP flows open guesses that no epoch orders against them, and that wall clocks date earlier.
 void FaultInjector::WipeWithinOneEpoch(SwitchNode& node) {
-  for (ControllerNode& controller : fleet_.controllers) Crash(controller, 2500ms);
+  for (ControllerNode& controller : fleet_.controllers) Crash(controller, 3500ms);
   traffic_.OpenUdpFlowsToHost(node.index());
-  world_.ScheduleAfter(600ms, [this, &node] {
+  world_.ScheduleAfter(world_.random().DrawDuration(500ms, 1500ms), [this, &node] {
     world_.Trace("the wall clock of {} steps back by 2 h", node.name());
     node.StepWallClock(-2h);
     CutFromSwitches(node, 2500ms, node.index());

@@ -23,6 +23,9 @@ struct Flow {
   std::array<uint16_t, 2> l4_ports{};
   RealTime started_at{};
   std::array<RealTime, 2> reached_at{RealTime::max(), RealTime::max()};
+  // On the initiator's host, when it sent the last packet before one arrived.
+  WallTime opening_wall_time;
+  Epoch opening_epoch = 0;
   RealTime ended_at = RealTime::max();
   // The flows that used the same tuple before and after this one.
   std::optional<size_t> predecessor;

@@ -213,7 +213,7 @@ void Traffic::SendPacketFromRandomEnd(size_t flow_index) {
 }
 
 void Traffic::SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags) {
-  const Flow& flow = record_.flows[flow_index];
+  Flow& flow = record_.flows[flow_index];
   Behavior& behavior = behaviors_[flow_index];
   if (flow.ended_at != RealTime::max() || is_stopped_) return;
   SentPacket sent{.flow = flow_index, .sender = sender, .closing_flags = closing_flags, .time = world_.now()};
@@ -230,6 +230,11 @@ void Traffic::SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags
     }
   }
   if (sender == kInitiator) behavior.initiator_hosts.insert(sent.hosts[kInitiator]);
+  if (flow.reached_at[kResponder] == RealTime::max()) {
+    const SwitchNode& node = fleet_.switches[sent.hosts[kInitiator]];
+    flow.opening_wall_time = node.ReadWallClock();
+    flow.opening_epoch = node.GetAppliedEpoch();
+  }
   sent.placed_at = std::max(placements[0].acknowledged_at, placements[1].acknowledged_at);
   // The note that a SYN is reversing a tuple does not migrate, so the SYN must be repeated after a move.
   const bool has_moved_in_reversal =

@@ -77,6 +77,8 @@ void EntryExchange::HandleRequest(Endpoint peer, const Record& record) {
   const HashedKey key = tracker_.table().Hash(record.key);
   bool has_entry = false;
   for (const Slot slot : tracker_.table().FindAll(key)) {
+    // If the port talks to itself, the previous answer may have erased this entry.
+    if (!tracker_.table().IsLive(slot)) continue;
     if (tracker_.table().GetEntry(slot).remote_port != record.remote_port ||
         tracker_.Revalidate(*port, slot) == kNoSlot)
       continue;

@@ -72,21 +72,29 @@ std::string GetTenantClass(const RunRecord& record, const Edit& edit) {
   return tenant.featured ? tenant.name : "(others)";
 }
 
-// Names the period that a time falls in: the type of the burst, flood or slow-client event in force, or STEADY.
+// Names the period that a time falls in: the type of the burst, flood or slow-client event in force, or else
+// STEADY or AFTER_STEADY.
 class PeriodClassifier {
  public:
-  explicit PeriodClassifier(const proto::Workload& workload) : events_(workload::ListOccurrences(workload.events())) {
+  explicit PeriodClassifier(const proto::Workload& workload)
+      : events_(workload::ListOccurrences(workload.events())),
+        steady_end_(workload.has_steady_duration_s() ? workload::ConvertSeconds(workload.steady_duration_s())
+                                                     : workload::kEndOfTime) {
     std::erase_if(events_, [](const auto& event) { return event.entry->type() < proto::WorkloadEvent::EDIT_BURST; });
   }
+
+  bool IsAfterSteady(RunTime time) const { return time >= steady_end_; }
 
   std::string GetPeriod(RunTime time) const {
     const auto event =
         std::ranges::find_if(events_, [&](const auto& entry) { return entry.begin <= time && time < entry.end; });
-    return event == events_.end() ? "STEADY" : proto::WorkloadEvent::Type_Name(event->entry->type());
+    if (event != events_.end()) return proto::WorkloadEvent::Type_Name(event->entry->type());
+    return IsAfterSteady(time) ? "AFTER_STEADY" : "STEADY";
   }
 
  private:
   std::vector<workload::Occurrence<proto::WorkloadEvent>> events_;
+  RunTime steady_end_;
 };
 
 using TimesByKey = std::map<std::string, std::vector<RunTime>>;
@@ -118,7 +126,7 @@ json::object DescribeEdits(const RunRecord& record, std::vector<std::string>& fa
     submit_delays.push_back(outcome.submit_delay);
     if (outcome.state != State::kAcknowledged) continue;
     const RunTime latency = outcome.response_time - edit.time;
-    if (!IsHostileEdit(record.scenario, edit)) latencies.push_back(latency);
+    if (!IsHostileEdit(record.scenario, edit) && !classifier.IsAfterSteady(edit.time)) latencies.push_back(latency);
     by_period[classifier.GetPeriod(edit.time)][GetTenantClass(record, edit)].push_back(latency);
   }
   const auto late_count = std::ranges::count_if(submit_delays, [](RunTime delay) { return delay > kMaxSubmitDelay; });
@@ -153,12 +161,13 @@ json::object DescribeMachineLags(const RunRecord& record, const std::map<uint32_
 json::object DescribeEnforcement(const RunRecord& record, const std::map<uint32_t, Enforcement>& enforcements) {
   const proto::Workload& workload = *record.scenario.workload;
   const PeriodClassifier classifier(workload);
-  std::map<std::string, TimesByKey> by_width, by_period;
+  std::map<std::string, TimesByKey> by_width, by_width_after_steady, by_period;
   json::array samples;
   for (const auto& [index, enforcement] : enforcements) {
     const Edit& edit = record.scenario.edits[index];
     const uint32_t host_count = record.scenario.probe_sets[edit.probe_set].host_count;
-    TimesByKey& times = by_width[GetWidthClass(host_count)];
+    TimesByKey& times =
+        (classifier.IsAfterSteady(edit.time) ? by_width_after_steady : by_width)[GetWidthClass(host_count)];
     if (edit.is_deny) times["deny_including_faulted_hosts"].push_back(enforcement.latency_with_faults);
     if (enforcement.observing_host_count == 0) continue;
     times["last_old_verdict"].push_back(enforcement.latency);
@@ -183,6 +192,7 @@ json::object DescribeEnforcement(const RunRecord& record, const std::map<uint32_
   return {{"probe_interval_ms", workload.edits().probe_interval_ms()},
           {"probe_interval_growth", workload.edits().probe_interval_growth()},
           {"by_width", SummarizeNested(by_width)},
+          {"by_width_after_steady", SummarizeNested(by_width_after_steady)},
           {"by_period_and_tenant", SummarizeNested(by_period)},
           {"lag_by_machine", DescribeMachineLags(record, enforcements)},
           {"samples", std::move(samples)}};

@@ -82,7 +82,7 @@ std::vector<Fault> ScheduleFaults(const proto::Workload& workload, const cluster
   std::vector<Fault> faults;
   for (const auto& [spec, begin, end] : workload::ListOccurrences(workload.faults())) {
     Fault fault{.spec = spec, .begin = begin, .end = end};
-    fault.slack = workload::ConvertSeconds(workload.external_fault_slack_s());
+    fault.slack = workload::ConvertSeconds(workload::GetSlackSeconds(workload, *spec));
     std::set<std::string> names(spec->nodes().begin(), spec->nodes().end());
     if (spec->has_role()) {
       for (std::string& name :

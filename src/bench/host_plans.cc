@@ -40,7 +40,8 @@ HostPlanner::HostPlanner(const workload::Scenario& scenario)
                                                               workload.setup_connections_per_second()));
   RunTime sweep_begin = ConvertSeconds(workload.duration_s()) + workload::kProbeDuration;
   for (const auto& fault : workload::ListOccurrences(workload.faults())) {
-    const RunTime margin = ConvertSeconds(workload.recovery_limit_s() + workload.external_fault_slack_s());
+    const RunTime margin =
+        ConvertSeconds(workload.recovery_limit_s() + workload::GetSlackSeconds(workload, *fault.entry));
     sweep_begin = std::max(sweep_begin, fault.end + margin);
   }
   // A sweep has two packets for each connection, and the set-up has four.

@@ -103,7 +103,7 @@ class JudgingTest : public testing::Test, private host::PacketSink {
 
   double GetFigure(std::string_view pointer) const { return report_.at_pointer(pointer).to_number<double>(); }
 
-  const proto::Workload workload_ = workload::ParseWorkload(kWorkload);
+  proto::Workload workload_ = workload::ParseWorkload(kWorkload);
   const workload::Scenario scenario_ = workload::BuildScenario(workload_);
   RunRecord record_{.scenario = scenario_};
   boost::json::value report_;
@@ -214,6 +214,19 @@ TEST_F(JudgingTest, OneSlowHostSetsTheLatencyOfEveryEdit) {
   EXPECT_THAT(Run(KeepCorrect), IsEmpty());
   EXPECT_NEAR(GetFigure("/enforcement/by_width/1-9/last_old_verdict/p50_ms"), 300, 16);
   EXPECT_GE(GetFigure("/enforcement/by_width/1-9/first_new_verdict/p50_ms"), 300);
+}
+
+TEST_F(JudgingTest, EditsAfterTheSteadyDurationAreTimedApartAndStillJudged) {
+  workload_.set_steady_duration_s(2);
+  EXPECT_THAT(Run(ChangeOnePacket([](Delivery& delivery) { delivery.is_delivered = false; })),
+              ElementsAre("allowed_packet_lost"));
+  const auto count_edits = [&](bool is_steady) {
+    return std::ranges::count_if(scenario_.edits, [&](const workload::Edit& edit) {
+      return edit.probe_set != workload::kNoIndex && (edit.time < 2 * kSecond) == is_steady;
+    });
+  };
+  EXPECT_EQ(GetFigure("/enforcement/by_width/1-9/last_old_verdict/count"), count_edits(true));
+  EXPECT_EQ(GetFigure("/enforcement/by_width_after_steady/1-9/last_old_verdict/count"), count_edits(false));
 }
 
 TEST_F(JudgingTest, OneHostPastTheDeadlineViolatesP1AndP3) {

@@ -60,6 +60,18 @@ std::string FormatLoad(const json::value& report) {
   return text;
 }
 
+std::string FormatWidths(const json::object& figures_by_width, bool has_loss) {
+  std::string text;
+  for (const auto& [width, figures] : figures_by_width) {
+    const json::value* times = figures.as_object().if_contains("last_old_verdict");
+    if (!times) continue;
+    text += FormatLine(fmt::format("{} hosts", std::string_view(width)),
+                       fmt::format("{} ({} edits)", FormatTimes(*times), FormatCount(*times, "/count")));
+    if (has_loss) text += FormatLine("", "by same-host probes alone: " + FormatTimes(figures.at("same_host_probes")));
+  }
+  return text;
+}
+
 std::string FormatEnforcement(const json::value& report) {
   const json::value& enforcement = report.at("enforcement");
   std::string text = fmt::format(
@@ -68,13 +80,10 @@ std::string FormatEnforcement(const json::value& report) {
       "error up to {:.1f} ms)\n",
       GetNumber(enforcement, "/probe_interval_ms"), 100 * GetNumber(enforcement, "/probe_interval_growth"),
       GetNumber(report, "/clock_error/max_ms"));
-  for (const auto& [width, figures] : enforcement.at("by_width").as_object()) {
-    const json::value* times = figures.as_object().if_contains("last_old_verdict");
-    if (!times) continue;
-    text += FormatLine(fmt::format("{} hosts", std::string_view(width)),
-                       fmt::format("{} ({} edits)", FormatTimes(*times), FormatCount(*times, "/count")));
-    if (report.at("losses").as_array().empty()) continue;
-    text += FormatLine("", "by same-host probes alone: " + FormatTimes(figures.at("same_host_probes")));
+  const bool has_loss = !report.at("losses").as_array().empty();
+  text += FormatWidths(enforcement.at("by_width").as_object(), has_loss);
+  if (const json::object& later = enforcement.at("by_width_after_steady").as_object(); !later.empty()) {
+    text += "  after steady_duration_s:\n" + FormatWidths(later, has_loss);
   }
   const json::array& events = report.at("group_events").as_array();
   for (size_t index = 0; index < std::min(events.size(), kMaxListedCount); ++index) {
@@ -165,7 +174,10 @@ std::string FormatWorstMachines(const json::value& report) {
 std::string FormatFaults(const json::array& faults) {
   if (faults.empty()) return "";
   std::string text = "Faults (recovery: from the end of the fault to the last lost packet)\n";
-  for (size_t index = 0; index < std::min(faults.size(), kMaxListedCount); ++index) {
+  // Of a long list, the last are shown: a repeated fault usually comes before the rare ones.
+  const size_t skipped_count = faults.size() - std::min(faults.size(), kMaxListedCount);
+  if (skipped_count > 0) text += fmt::format("  {} earlier ones are in the report\n", skipped_count);
+  for (size_t index = skipped_count; index < faults.size(); ++index) {
     const json::value& fault = faults[index];
     const json::array& nodes = fault.at("nodes").as_array();
     const std::string more = nodes.size() > 1 ? fmt::format(" and {} more", GetNumber(fault, "/node_count") - 1) : "";
@@ -175,8 +187,6 @@ std::string FormatFaults(const json::array& faults) {
                     nodes.empty() ? "the active controller" : nodes[0].as_string().c_str(), more,
                     GetNumber(fault, "/recovery_ms"), GetNumber(fault, "/longest_edit_ms")));
   }
-  if (faults.size() > kMaxListedCount)
-    text += fmt::format("  and {} more in the report\n", faults.size() - kMaxListedCount);
   return text;
 }
 

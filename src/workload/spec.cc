@@ -138,6 +138,7 @@ void ValidateEvent(const proto::Workload& workload, const Event& event) {
 
 void ValidateFault(const proto::Workload& workload, const Fault& fault) {
   ValidateSchedule("faults", fault, workload.duration_s(), true);
+  RequireRange("faults.slack_s", fault.slack_s(), 0, 60);
   const int selector_count =
       !fault.nodes().empty() + !fault.machines().empty() + fault.active_controller() + fault.has_role();
   Require(selector_count == 1, "each entry of faults needs exactly one of nodes, machines, active_controller and role");
@@ -147,6 +148,7 @@ void ValidateFault(const proto::Workload& workload, const Fault& fault) {
 void ValidateWorkload(const proto::Workload& workload) {
   RequireRange("format_version", workload.format_version(), 1, 1);
   RequireRange("duration_s", workload.duration_s(), 1, 1800);
+  RequireRange("steady_duration_s", workload.steady_duration_s(), 0, workload.duration_s());
   RequireRange("setup_connections_per_second", workload.setup_connections_per_second(), 100, kMaxPacketRate);
   RequireRange("host_tick_ms", workload.host_tick_ms(), 0.05, 100);
   RequireRange("series_interval_ms", workload.series_interval_ms(), 10, 60'000);

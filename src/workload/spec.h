@@ -36,4 +36,9 @@ std::vector<Occurrence<Entry>> ListOccurrences(const google::protobuf::RepeatedP
   return occurrences;
 }
 
+// How far from its schedule a fault may begin and end if another process injects it.
+inline double GetSlackSeconds(const proto::Workload& workload, const proto::WorkloadFault& fault) {
+  return fault.has_slack_s() ? fault.slack_s() : workload.external_fault_slack_s();
+}
+
 }  // namespace epochwall::workload

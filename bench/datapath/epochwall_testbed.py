@@ -68,6 +68,7 @@ class EpochwallTestbed(Testbed):
             config["switch"].update(fields)
             path.write_text(json.dumps(config))
         self.cluster.restart_nodes(*names)
+        self.peer_process_ids = [self.cluster.get_process_id(name) for name in names[1:]]
         self.cluster.wait_until_switches_recovered()
 
     @contextmanager

@@ -16,14 +16,20 @@ constexpr size_t kMinReceiveBufferSize = 4 << 20;
 }  // namespace
 
 // The VM link's frames are smaller than the tunnel's datagrams.
-PacketIo::Link::Link(Endpoint address, DeliveryGuard* guard, ProcessMethod process)
-    : socket(OpenUdpSocket(address)), queue(socket, packet::kMaxTunnelDatagramSize, guard), process(process) {}
+PacketIo::Link::Link(Endpoint address, UdpReceiver::Buffers buffers, bool reports_source, DeliveryGuard* guard,
+                     ProcessMethod process)
+    : socket(OpenUdpSocket(address)),
+      receiver(std::move(buffers), reports_source),
+      queue(socket, packet::kMaxTunnelDatagramSize, guard),
+      process(process) {}
 
 PacketIo::PacketIo(EventLoop& loop, const Options& options, PacketProcessor& processor)
     : loop_(loop),
       processor_(processor),
-      vm_link_(options.vm_link_address, &guard_, &PacketProcessor::ProcessVmFrames),
-      tunnel_(options.tunnel_address, nullptr, &PacketProcessor::ProcessTunnelDatagrams),
+      vm_link_(options.vm_link_address, receive_buffers_, /*reports_source=*/true, &guard_,
+               &PacketProcessor::ProcessVmFrames),
+      tunnel_(options.tunnel_address, receive_buffers_, /*reports_source=*/false, nullptr,
+              &PacketProcessor::ProcessTunnelDatagrams),
       tun_ports_(loop, guard_, [this] { SchedulePass(); }),
       moderator_(options.busy_poll_time == Duration::zero() ? options.coalescing_interval : Duration::zero()),
       poll_timer_(loop),
@@ -79,8 +85,8 @@ void PacketIo::ReadEachSource() {
   const auto add_datagram = [this](Endpoint source, packet::ByteSpan bytes) { datagrams_.push_back({source, bytes}); };
   for (Link* link : ListLinks()) {
     if (!link->is_readable) continue;
-    link->is_readable = receiver_.Receive(link->socket, add_datagram);
-    message_count_ += receiver_.message_count();
+    link->is_readable = link->receiver.Receive(link->socket, add_datagram);
+    message_count_ += link->receiver.message_count();
     ProcessDatagrams(link->process);
   }
   if (!tun_ports_.HasReadableDevice()) return;

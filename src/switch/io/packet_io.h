@@ -28,6 +28,7 @@ class PacketProcessor {
   virtual ~PacketProcessor() = default;
 
   virtual void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) = 0;
+  // Their `source` is zero: the authenticated header names the sender.
   virtual void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) = 0;
   // Called before a pass returns to the loop.
   virtual void FinishPass() = 0;
@@ -64,10 +65,12 @@ class PacketIo final : public datapath::Output {
   using ProcessMethod = void (PacketProcessor::*)(Instant, std::span<const datapath::Datagram>);
 
   struct Link {
-    Link(Endpoint address, DeliveryGuard* guard, ProcessMethod process);
+    Link(Endpoint address, UdpReceiver::Buffers buffers, bool reports_source, DeliveryGuard* guard,
+         ProcessMethod process);
     LinkCounters GetCounters() const { return {queue.counters(), GetReceiveDropCount(socket)}; }
 
     FileDescriptor socket;
+    UdpReceiver receiver;
     SendQueue queue;
     ProcessMethod process;
     std::optional<ReadWatcher> watcher;  // Absent while the sockets are polled, and suspended while `is_readable`.
@@ -88,10 +91,10 @@ class PacketIo final : public datapath::Output {
   EventLoop& loop_;
   PacketProcessor& processor_;
   DeliveryGuard guard_;
+  UdpReceiver::Buffers receive_buffers_ = UdpReceiver::AllocateBuffers();
   Link vm_link_;
   Link tunnel_;
   TunPorts tun_ports_;
-  UdpReceiver receiver_;
   std::vector<datapath::Datagram> datagrams_;
   bool is_pass_scheduled_ = false;
   Instant tunnel_flush_deadline_{};

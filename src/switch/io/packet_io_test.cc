@@ -18,7 +18,9 @@ class PacketIoTest : public testing::Test, protected PacketProcessor {
     events_.append(frames.size(), 'v');
   }
   void ProcessTunnelDatagrams(Instant /*now*/, std::span<const datapath::Datagram> datagrams) override {
-    for (const datapath::Datagram& datagram : datagrams) *io_.ReserveVm(datagram.source, 1, 0, Instant::max()) = 0;
+    for (size_t index = 0; index < datagrams.size(); ++index) {
+      *io_.ReserveVm(GetLocalEndpoint(client_), 1, 0, Instant::max()) = 0;
+    }
     events_.append(datagrams.size(), 't');
     if (on_datagrams_) std::exchange(on_datagrams_, nullptr)();
   }

@@ -69,9 +69,14 @@ uint64_t GetReceiveDropCount(const FileDescriptor& socket) {
   return values[SK_MEMINFO_DROPS];
 }
 
-UdpReceiver::UdpReceiver() : storage_(std::make_unique_for_overwrite<uint8_t[]>(kMaxMessageCount * kBufferStride)) {
+UdpReceiver::Buffers UdpReceiver::AllocateBuffers() {
+  return std::make_unique_for_overwrite<uint8_t[]>(kMaxMessageCount * kBufferStride);
+}
+
+UdpReceiver::UdpReceiver(Buffers buffers, bool reports_source)
+    : buffers_(std::move(buffers)), reports_source_(reports_source) {
   for (size_t index = 0; index < kMaxMessageCount; ++index) {
-    slots_[index].buffer = {&storage_[index * kBufferStride], kMaxMessageBytes};
+    slots_[index].buffer = {buffers_.get() + index * kBufferStride, kMaxMessageBytes};
   }
 }
 
@@ -87,7 +92,12 @@ size_t UdpReceiver::ReceiveMessages(const FileDescriptor& socket) {
   // The kernel overwrote the lengths in the headers that the previous call used.
   for (size_t index = 0; index < used_message_count_; ++index) {
     Slot& slot = slots_[index];
-    messages_[index].msg_hdr = {&slot.source, sizeof slot.source, &slot.buffer, 1, slot.control, sizeof slot.control};
+    messages_[index].msg_hdr = {reports_source_ ? &slot.source : nullptr,
+                                sizeof slot.source,
+                                &slot.buffer,
+                                1,
+                                slot.control,
+                                sizeof slot.control};
   }
   const int count = recvmmsg(socket.get(), messages_.data(), message_limit_, MSG_DONTWAIT, nullptr);
   used_message_count_ = count > 0 ? count : 0;

@@ -23,16 +23,21 @@ Endpoint GetLocalEndpoint(const FileDescriptor& socket);
 // Datagrams, or whole GRO messages, that the kernel dropped because the receive buffer was full.
 uint64_t GetReceiveDropCount(const FileDescriptor& socket);
 
-// Receive buffers for one recvmmsg call. Only pages that datagrams reach become resident.
+// Reads one socket with recvmmsg, and adapts the number of messages per call to their size.
 class UdpReceiver {
  public:
   static constexpr size_t kMaxMessageCount = 32;
 
-  UdpReceiver();
+  // Only pages that datagrams reach become resident. Receivers that share the buffers use less of the cache.
+  using Buffers = std::shared_ptr<uint8_t[]>;
+  static Buffers AllocateBuffers();
+
+  // Without `reports_source`, every source is zero, and a small datagram costs a tenth less.
+  explicit UdpReceiver(Buffers buffers = AllocateBuffers(), bool reports_source = true);
   UdpReceiver(const UdpReceiver&) = delete;
 
-  // Calls visit(source, bytes) for each datagram, with GRO messages split. The bytes are valid until the next call.
-  // Returns true if the socket may hold more.
+  // Calls visit(source, bytes) for each datagram, with GRO messages split. The bytes are valid until the next call
+  // on the same buffers. Returns true if the socket may hold more.
   template <typename Visitor>
   bool Receive(const FileDescriptor& socket, Visitor&& visit) {
     const size_t requested_count = message_limit_;
@@ -62,7 +67,8 @@ class UdpReceiver {
   static size_t GetSegmentSize(const mmsghdr& message);
   size_t ReceiveMessages(const FileDescriptor& socket);
 
-  std::unique_ptr<uint8_t[]> storage_;
+  Buffers buffers_;
+  bool reports_source_;
   std::array<Slot, kMaxMessageCount> slots_{};
   std::array<mmsghdr, kMaxMessageCount> messages_{};
   size_t message_limit_ = kMaxMessageCount;

@@ -36,6 +36,8 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--start-time", type=float, required=True, help="Unix time, the same on every machine")
     vms.add_argument("--machine", required=True, help="this machine's name in cluster.json")
     local.add_argument("--program", type=Path, default=Path("build/bin/epochwall"))
+    local.add_argument("--clock-library", type=lambda path: Path(path).resolve(strict=True),
+                       help="build/tests/libaudit_clock_offset.so, to step the nodes' wall clocks")
     local.add_argument("--hosts", type=int, default=6)
     for command in (local, check):
         command.add_argument("--clock-error", type=float, default=0, help="seconds between any two machines' clocks")
@@ -78,7 +80,7 @@ def main() -> int:
     if arguments.command == "local":
         enter_network_namespace()
         record_local_run(arguments.program.resolve(), arguments.directory.resolve(), arguments.seed, arguments.hosts,
-                         arguments.duration)
+                         arguments.duration, arguments.clock_library)
     allowances = Allowances(arguments.clock_error, arguments.recovery_limit, arguments.failover_limit)
     report = check_record(read_record(arguments.directory), allowances)
     print(report.format_text())

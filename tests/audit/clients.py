@@ -18,6 +18,7 @@ REGISTER_COUNT = 2
 WRITER_COUNT = 4
 READER_COUNT = 3
 CALL_INTERVAL = 0.04
+REPLAYED_WRITE_COUNT = 300
 
 
 class ApiWorkload:
@@ -59,9 +60,10 @@ class ApiWorkload:
     def _edit_gate(self, pair: Pair) -> None:
         client = ApiClient(self._cluster)
         generator = random.Random(f"{self._plan.parameters.seed}/gate/{pair.gate}")
-        needs_operator = pair.mechanism in (Mechanism.SHARED_ADDRESS_GROUP, Mechanism.MIGRATION)
+        needs_operator = pair.mechanism is Mechanism.SHARED_ADDRESS_GROUP or pair.migrates
         token = "" if needs_operator else self._projects[pair.tenant]["token"]
         min_hold, max_hold = {Mechanism.REWRITE: (0.05, 0.5), Mechanism.MIGRATION: (3, 12),
+                              Mechanism.MIGRATION_AND_RULE: (1, 7),
                               Mechanism.REPLACEMENT: (0, self._plan.parameters.duration)}.get(pair.mechanism, (0, 9))
         self._sleep_within_run(WARM_UP_SECONDS)
         for version in (1,) if pair.mechanism is Mechanism.REPLACEMENT else itertools.count(1):
@@ -94,7 +96,7 @@ class ApiWorkload:
             writes.append(commit(value, value))
             self._write_call("write", writes[-1], tenant=tenant, value=value)
             draw = generator.random()
-            earlier = generator.choice(writes[-100:])
+            earlier = generator.choice(writes[-REPLAYED_WRITE_COUNT:])
             if draw < 0.1:
                 client.choose_controller()
                 self._write_call("replay", commit(earlier["key"], earlier["key"]))

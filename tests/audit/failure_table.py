@@ -11,7 +11,8 @@ BACKUP_DELAY = 0.2  # "About 100 ms".
 STATE_LOSS_KINDS = ("wipe", "old_files", "corrupt_files", "power_loss")
 RESTART_KINDS = ("kill", *STATE_LOSS_KINDS)
 FILTER_KINDS = ("cut_off", "isolate")
-KINDS = ("pause", *RESTART_KINDS, *FILTER_KINDS)
+CLOCK_STEP = "clock_step"  # It excuses nothing.
+KINDS = ("pause", *RESTART_KINDS, *FILTER_KINDS, CLOCK_STEP)
 
 
 class Window(NamedTuple):
@@ -22,16 +23,16 @@ class Window(NamedTuple):
 
 class FailureTable:
     def __init__(self, record: Record, allowances: Allowances) -> None:
-        self._faults = record.faults
+        self._faults = [fault for fault in record.faults if fault.kind != CLOCK_STEP]
         self._allowances = allowances
         self._nodes = {node["name"]: node for node in record.nodes}
         self._host_faults: dict[int, list[Fault]] = {host: [] for host in range(record.plan.parameters.host_count)}
-        for fault in record.faults:
+        for fault in self._faults:
             if fault.kind not in KINDS:
                 raise ValueError(f"fault kind {fault.kind!r} is not one of {KINDS}")
             for name in self._list_targets(fault, "switch"):
                 self._host_faults[int(self._nodes[name]["host_id"].removeprefix("host-"))].append(fault)
-        self.control_faults = [fault for fault in record.faults
+        self.control_faults = [fault for fault in self._faults
                                if self._list_targets(fault, "etcd", "controller", "relay")]
         self._down_windows = {role: self._list_down_windows(role) for role in ("etcd", "controller")}
         self._store_outages = self._find_windows(self._is_store_down, "store outage")

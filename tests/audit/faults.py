@@ -5,35 +5,50 @@ import re
 import select
 import shutil
 import signal
+import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .failure_table import STATE_LOSS_KINDS
+from .failure_table import CLOCK_STEP, STATE_LOSS_KINDS
 from .plan import Plan
 from .record import Fault, Json
 
-MAX_STATE_LOSSES = {"switch": 2, "etcd": 1, "relay": 3, "controller": 3}  # In one round: see docs/runbook.md.
+# In a round of independent faults: see docs/runbook.md.
+MAX_STATE_LOSSES = {"switch": 2, "etcd": 1, "relay": 3, "controller": 3}
 QUIET_SECONDS = 5
 MAX_START_SPREAD = 2
 DURATIONS = (0.1, 1, 2.5, 4, 7)
 CORRUPT_BYTE_COUNTS = (1, 30, 1000)
+# Seconds. Certificates are valid from a day before their creation, keys last an hour, and history lasts 30 days.
+CLOCK_OFFSETS = (0, -7200, -3, 3, 7200, 40 * 86400)
+FIRST_ETCD_GROUP_ID = 61000
 
 
-def draw_round(nodes: list[Json], generator: random.Random) -> list[tuple[str, list[str]]]:
+def draw_round(nodes: list[Json], plan: Plan, generator: random.Random) -> list[tuple[str, list[str]]]:
     """Returns the kinds and nodes of faults that overlap in time. No node has two of them."""
     def list_names(*roles: str) -> list[str]:
         return [node["name"] for node in nodes if node["role"] in roles]
 
-    if generator.random() < 0.4:
+    draw = generator.random()
+    if draw < 0.25:
+        # Both ends of a pair, with more weight on those that have a bulk transfer.
+        pair = generator.choice(plan.pairs + 3 * [flow.pair for flow in plan.flows if flow.is_bulk])
+        host_ids = {f"host-{generator.choice(vm.hosts)}" for vm in pair.vms}
+        kinds = generator.choice((["wipe", "wipe"], ["old_files", "old_files"], ["wipe", "old_files"]))
+        return list(zip(kinds, ([node["name"]] for node in nodes
+                                if node["role"] == "switch" and node["host_id"] in host_ids)))
+    if draw < 0.55:
         two_switches = generator.sample(list_names("switch"), 2)
         two_relay_fault = (generator.choice(("kill", "pause", "isolate")), generator.sample(list_names("relay"), 2))
         return generator.choice([
             [("kill", list_names("switch"))],
             [("kill", list_names("controller", "etcd"))],
             [("kill", list_names(*MAX_STATE_LOSSES))],
-            [(generator.choice(("wipe", "corrupt_files")), two_switches)],
+            [(generator.choice(("wipe", "corrupt_files", "old_files")), two_switches)],
+            [(generator.choice(("wipe", "wipe", "old_files")), generator.sample(list_names("etcd"), 2))],
+            [("isolate", generator.sample(list_names("etcd"), 1))],
             [("cut_off", two_switches)],
             [("cut_off", two_switches), ("kill", list_names("controller"))],
             [two_relay_fault],
@@ -62,23 +77,46 @@ def corrupt_files(directory: Path, generator: random.Random) -> None:
                 os.pwrite(file.fileno(), bytes([content[offset] ^ 1 << generator.randrange(8)]), offset)
 
 
+def can_change_group() -> bool:
+    """Returns False in a user namespace that maps a single group ID."""
+    mappings = Path("/proc/self/gid_map").read_text().splitlines()
+    return any(int(mapping.split()[2]) > FIRST_ETCD_GROUP_ID for mapping in mappings)
+
+
 class FaultInjector:
-    def __init__(self, program: Path, state_directory: Path, nodes: list[Json]) -> None:
+    def __init__(self, program: Path, state_directory: Path, nodes: list[Json], clock_library: Path | None) -> None:
         self._program = program
+        self._clock_library = clock_library
         self._state_directory = state_directory
         self._nodes = {node["name"]: node for node in nodes}
+        # etcd does not bind the sockets that it opens to its peers, so only their group ID tells the members apart.
+        self._group_ids = {node["name"]: FIRST_ETCD_GROUP_ID + index for index, node in enumerate(nodes)
+                           if node["role"] == "etcd" and can_change_group()}
+
+    def prepare_nodes(self) -> None:
+        """Restarts the nodes with their group IDs and clock files."""
+        names = [name for name, node in self._nodes.items() if node["role"] in MAX_STATE_LOSSES]
+        for name in names:
+            self._get_clock_file(name).write_bytes(bytes(8))
+        self._restart_nodes("kill", names, 0)
 
     def run(self, plan: Plan) -> list[Fault]:
         generator = random.Random(f"{plan.parameters.seed}/faults")
         faults: list[Fault] = []
         time.sleep(max(0.0, plan.parameters.start_time - time.time()))
         while time.time() + 2 * QUIET_SECONDS + max(DURATIONS) < plan.end_time:
-            drawn = draw_round(list(self._nodes.values()), generator)
+            drawn = draw_round(list(self._nodes.values()), plan, generator)
+            stepped_names = [name for name, node in self._nodes.items()
+                             if node["role"] in ("controller", "relay", "switch") and generator.random() < 0.4]
+            offsets = {name: generator.choice(CLOCK_OFFSETS) for name in stepped_names}
             with ThreadPoolExecutor(len(drawn)) as executor:
                 futures = [executor.submit(self._inject, kind, names,
                                            QUIET_SECONDS + generator.uniform(0, MAX_START_SPREAD),
                                            generator.choice(DURATIONS))
                            for kind, names in drawn]
+                time.sleep(generator.uniform(0, QUIET_SECONDS + MAX_START_SPREAD))
+                if self._clock_library:
+                    faults.append(self._step_clocks(offsets))
             faults += [future.result() for future in futures]
         return faults
 
@@ -94,7 +132,7 @@ class FaultInjector:
             for name in names:
                 directory = self._nodes[name]["state_dir"]
                 # Files may vanish during the copy, as they may under any backup tool.
-                subprocess.run(["cp", "-a", "--sparse=always", directory, directory + ".old"], check=False)
+                subprocess.run(["cp", "-aL", "--sparse=always", directory, directory + ".old"], check=False)
         time.sleep(delay)
         if kind in ("isolate", "cut_off"):
             return self._filter_packets(kind, names, duration)
@@ -106,6 +144,25 @@ class FaultInjector:
         else:
             self._restart_nodes(kind, names, duration)
         return Fault(kind, names, start, time.time())
+
+    def _get_clock_file(self, name: str) -> Path:
+        return self._state_directory / f"{name}.clock"
+
+    def _step_clocks(self, offsets: dict[str, int]) -> Fault:
+        """Each offset stays until its node's next step."""
+        start = time.time()
+        for name, offset in offsets.items():
+            with self._get_clock_file(name).open("r+b") as file:
+                file.write(struct.pack("q", offset * 10**9))
+        return Fault(CLOCK_STEP, [f"{name}{offset:+}s" for name, offset in offsets.items()], start, time.time())
+
+    def _start_node(self, name: str) -> None:
+        environment = dict(os.environ)
+        if self._clock_library:
+            environment |= {"LD_PRELOAD": str(self._clock_library),
+                            "EPOCHWALL_AUDIT_CLOCK_FILE": str(self._get_clock_file(name))}
+        subprocess.run([self._program, "node", "start", name, "--state-dir", self._state_directory], check=True,
+                       stdout=subprocess.DEVNULL, env=environment, group=self._group_ids.get(name))
 
     def _read_pid(self, name: str) -> int:
         return int(Path(self._nodes[name]["pid_file"]).read_text().split()[0])
@@ -131,21 +188,25 @@ class FaultInjector:
             elif kind == "wipe":
                 shutil.rmtree(directory)
                 os.mkdir(directory, 0o700)
-        subprocess.run([self._program, "node", "start", *names, "--state-dir", self._state_directory], check=True,
-                       stdout=subprocess.DEVNULL)
+        with ThreadPoolExecutor(len(names)) as executor:
+            list(executor.map(self._start_node, names))
 
     def _filter_packets(self, kind: str, names: list[str], duration: float) -> Fault:
         """API clients and VMs still reach the nodes, so that stale answers and deliveries would be seen."""
         peers = [node["address"] for name, node in self._nodes.items()
                  if name not in names and (kind == "isolate" or node["role"] == "relay")]
         if self._nodes[names[0]]["role"] == "etcd":
-            peers.append("127.0.0.1")  # etcd does not bind the sockets that it opens to its peers.
+            peers.append("127.0.0.1")  # The source of the other members' connections.
         inside = ", ".join(self._nodes[name]["address"] for name in names)
         outside = ", ".join(peers)
         table = "ip audit_" + names[0].replace("-", "_")
         rules = (f"table {table} {{ chain input {{ type filter hook input priority 0;\n"
                  f"ip saddr {{ {inside} }} ip daddr {{ {outside} }} drop\n"
                  f"ip saddr {{ {outside} }} ip daddr {{ {inside} }} drop\n}}\n}}\n")
+        for group_id in (self._group_ids[name] for name in names if name in self._group_ids):
+            rules += (f"add chain {table} output {{ type filter hook output priority 0; }}\n"
+                      f"add rule {table} output meta skgid {group_id} ip daddr {{ {outside} }} ct mark set {group_id}\n"
+                      f"add rule {table} input ct mark {group_id} drop\n")
         start = time.time()
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
         certain_start = time.time()

@@ -27,20 +27,23 @@ def list_vm_links(nodes: list[Json]) -> dict[int, tuple[str, int]]:
     return links
 
 
-def record_local_run(program: Path, output_directory: Path, seed: int, host_count: int, duration: float) -> None:
+def record_local_run(program: Path, output_directory: Path, seed: int, host_count: int, duration: float,
+                     clock_library: Path | None) -> None:
     """Must run in a private network namespace. Leaves the record and the nodes' logs in `output_directory`."""
     state_directory = output_directory / "cluster"
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    up_command = [str(program), "up", "--state-dir", str(state_directory), "--hosts", str(host_count)]
     try:
-        subprocess.run([program, "up", "--state-dir", state_directory, "--hosts", str(host_count)], check=True,
-                       stdout=subprocess.DEVNULL)
+        subprocess.run(up_command, check=True, stdout=subprocess.DEVNULL)
         cluster = read_cluster(state_directory)
+        injector = FaultInjector(program, state_directory, cluster.nodes, clock_library)
+        injector.prepare_nodes()
+        subprocess.run(up_command, check=True, stdout=subprocess.DEVNULL)  # Waits until all are healthy.
         plan = Plan(Parameters(seed, host_count, time.time() + SETUP_SECONDS, duration))
         workload = ApiWorkload(cluster, plan, output_directory)
         recorder = Recorder(plan, list_vm_links(cluster.nodes), workload.port_numbers)
         recorder_process = multiprocessing.Process(target=recorder.run, args=(output_directory,), daemon=True)
         recorder_process.start()
-        injector = FaultInjector(program, state_directory, cluster.nodes)
         with ThreadPoolExecutor(1) as executor:
             clients = executor.submit(workload.run)
             faults = injector.run(plan)

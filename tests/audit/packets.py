@@ -4,14 +4,13 @@ import socket
 import struct
 from typing import NamedTuple
 
-from .plan import CLIENT, ICMP, TCP, UDP, Flow
+from .plan import CLIENT, ICMP, SEGMENT_BYTES, TCP, UDP, Flow
 
 MARKER_FORMAT = struct.Struct("!IBBHQ")
-SYN, ACK = 0x02, 0x10
+FIN, SYN, RST, ACK = 0x01, 0x02, 0x04, 0x10
 ICMPV6 = 58
 EXPERIMENTAL_TCP_OPTION = 253
 TCP_HEADER_BYTES = 40
-SEGMENT_BYTES = 1000
 
 
 class Kind(enum.IntEnum):
@@ -19,6 +18,8 @@ class Kind(enum.IntEnum):
     ACCEPT = 1  # The answer to OPEN.
     DATA = 2
     SPOOFED = 3  # DATA, sent through the port of another tenant's VM with another address.
+    FINISH = 4
+    RESET = 5
 
 
 class Marker(NamedTuple):
@@ -54,11 +55,11 @@ def build_transport(flow: Flow, marker: Marker, sequence: int, acknowledgement: 
     if flow.protocol == ICMP:
         message_type = ((128, 129) if flow.pair.is_ipv6 else (8, 0))[marker.side]
         return struct.pack("!BBHHH", message_type, 0, 0, flow.client_port, 1) + payload, 2
-    flags = (SYN, SYN | ACK, ACK, ACK)[marker.kind]
+    flags = (SYN, SYN | ACK, ACK, ACK, FIN | ACK, RST | ACK)[marker.kind]
     header = struct.pack("!HHIIBBHHH", *ports, sequence, acknowledgement if flags & ACK else 0,
                          TCP_HEADER_BYTES // 4 << 4, flags, 16384, 0, 0)
     option = bytes((1, 1, EXPERIMENTAL_TCP_OPTION, 2 + len(payload))) + payload
-    return header + option + bytes(0 if flags & SYN else SEGMENT_BYTES), 16
+    return header + option + bytes(min(SEGMENT_BYTES, flow.strides[marker.side]) if flags == ACK else 0), 16
 
 
 def build_packet(flow: Flow, marker: Marker, sequence: int, acknowledgement: int) -> bytes:

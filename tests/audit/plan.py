@@ -16,6 +16,10 @@ FORBIDDEN_PORT = 9
 SHARED_GATE = -1
 TENANT_HOST_COUNT = 8
 FIRST_LINK_PORT = 13000
+REUSED_CLIENT_PORTS = range(19000, 19002)
+REUSE_GAP = 0.8  # Seconds from the end of a connection to the next one on its tuple.
+SEGMENT_BYTES = 1000
+BULK_STRIDE = 200_000
 
 
 class Mechanism(enum.Enum):
@@ -27,8 +31,16 @@ class Mechanism(enum.Enum):
     SHARED_ADDRESS_GROUP = enum.auto()
     REMOTE_GROUP = enum.auto()
     MIGRATION = enum.auto()
+    MIGRATION_AND_RULE = enum.auto()  # Migrations alternate with edits of the allow rule.
     REPLACEMENT = enum.auto()  # The server's port is deleted, and a port that allows nothing takes its address.
     NONE = enum.auto()
+
+
+class Ending(enum.Enum):
+    SILENCE = enum.auto()
+    FIN = enum.auto()
+    CLIENT_RESET = enum.auto()
+    SERVER_RESET = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -61,6 +73,10 @@ class Pair:
         return SHARED_GATE if self.mechanism is Mechanism.SHARED_ADDRESS_GROUP else self.index
 
     @property
+    def migrates(self) -> bool:
+        return len(self.vms[CLIENT].hosts) > 1
+
+    @property
     def is_ipv6(self) -> bool:
         return ":" in self.vms[CLIENT].address
 
@@ -75,6 +91,18 @@ class Flow:
     start_time: float
     end_time: float
     idle_interval: float  # If not 0, the flow is silent once open, except that the server speaks this often.
+    initiator: int = CLIENT
+    ending: Ending = Ending.SILENCE
+    # How far each side's sequence number advances with a segment. A bulk transfer sends only a sample of its segments.
+    strides: tuple[int, int] = (SEGMENT_BYTES, SEGMENT_BYTES)
+
+    @property
+    def reuses_tuple(self) -> bool:
+        return self.client_port in REUSED_CLIENT_PORTS
+
+    @property
+    def is_bulk(self) -> bool:
+        return BULK_STRIDE in self.strides
 
 
 def get_link_address(host: int) -> tuple[str, int]:
@@ -94,7 +122,10 @@ class Plan:
             # Two tenants in a row share their placement, so that identical tuples meet in the same switches.
             self._add_tenant(tenant, random.Random(f"{parameters.seed}/{tenant // 2}"), generator)
         for pair in self.pairs:
-            self._add_flows(pair, generator)
+            for client_port in REUSED_CLIENT_PORTS:
+                self._add_reused_tuple(pair, client_port, generator)
+            if pair.mechanism is not Mechanism.MIGRATION_AND_RULE:
+                self._add_flows(pair, generator)
 
     def make_id(self, *parts: object) -> str:
         return str(uuid.uuid5(uuid.NAMESPACE_OID, f"{self.name}/{parts}"))
@@ -105,7 +136,7 @@ class Plan:
         for number, mechanism in enumerate([*Mechanism, Mechanism.NONE], start=1):
             index = len(self.pairs)
             is_ipv6 = placement.random() < 0.35
-            replica_count = 2 if mechanism is Mechanism.MIGRATION else 1
+            replica_count = 2 if mechanism in (Mechanism.MIGRATION, Mechanism.MIGRATION_AND_RULE) else 1
             client_hosts = tuple(placement.sample(hosts, replica_count))
             is_same_host = placement.random() < 0.2
             server_hosts = client_hosts if is_same_host else tuple(placement.sample(hosts, replica_count))
@@ -113,24 +144,36 @@ class Plan:
                 Vm(self.make_id("port", index, side),
                    f"fd00::{number}:{side + 2}" if is_ipv6 else f"10.0.{number}.{side + 2}", vm_hosts)
                 for side, vm_hosts in enumerate((client_hosts, server_hosts)))
-            allows_opposite_direction = mechanism is not Mechanism.MIGRATION and generator.random() < 0.5
+            allows_opposite_direction = (mechanism is Mechanism.MIGRATION_AND_RULE
+                                         or (mechanism is not Mechanism.MIGRATION and generator.random() < 0.5))
             self.pairs.append(Pair(index, tenant, mechanism, (client, server), allows_opposite_direction))
+
+    def _add_reused_tuple(self, pair: Pair, client_port: int, generator: random.Random) -> None:
+        """Adds a series of TCP connections on one tuple, each opened by either side."""
+        start_time = self.parameters.start_time + generator.random()
+        while (end_time := start_time + generator.choice((0.5, 2, 6, 15)) * generator.uniform(1, 1.5)) < self.end_time:
+            self.flows.append(Flow(len(self.flows), pair, TCP, client_port, SERVICE_PORT, start_time, end_time, 0,
+                                   generator.choice((CLIENT, SERVER)), generator.choice(list(Ending))))
+            start_time = end_time + REUSE_GAP
 
     def _add_flows(self, pair: Pair, generator: random.Random) -> None:
         first_flow = len(self.flows)
 
         def add_flow(protocol: int, offset: float, lifetime: float, idle_interval: float = 0,
-                     server_port: int = SERVICE_PORT) -> None:
+                     server_port: int = SERVICE_PORT, strides: tuple[int, int] = Flow.strides) -> None:
             start_time = self.parameters.start_time + offset
             client_port = 20000 + len(self.flows) - first_flow
             self.flows.append(Flow(len(self.flows), pair, protocol, client_port, server_port, start_time,
-                                   min(start_time + lifetime, self.end_time), idle_interval))
+                                   min(start_time + lifetime, self.end_time), idle_interval, strides=strides))
 
         duration = self.parameters.duration
         for protocol in (TCP, UDP, ICMP):
             add_flow(protocol, generator.random(), duration)
         if pair.mechanism is Mechanism.MIGRATION:
             return
+        if pair.mechanism is Mechanism.NONE:
+            add_flow(TCP, generator.random(), duration,
+                     strides=generator.choice(((BULK_STRIDE, 0), (0, BULK_STRIDE), (BULK_STRIDE, BULK_STRIDE))))
         add_flow(generator.choice((TCP, UDP)), generator.random(), duration, server_port=FORBIDDEN_PORT)
         for offset in range(0, int(duration), 10):
             for protocol in (TCP, UDP):

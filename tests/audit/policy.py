@@ -113,6 +113,22 @@ def wait_for_port_numbers(client: ApiClient, plan: Plan) -> dict[str, int]:
     raise TimeoutError(f"the ports of {plan.name} were not created")
 
 
+def make_allow_rule_toggle(plan: Plan, pair: Pair, toggle_count: int) -> Json:
+    if toggle_count % 2 == 0:
+        return make_allow_rule(plan, pair, toggle_count)
+    return make_delete("security_group_rule", plan.make_id("allow", pair.index, toggle_count - 1))
+
+
+def list_replicas(move_count: int) -> list[int]:
+    """The server takes part in every move, and the client in every second one."""
+    return [move_count // 2 % 2, move_count % 2]
+
+
+def make_migration(pair: Pair, move_count: int) -> list[Json]:
+    return [make_update("port", vm.port_id, make_binding(vm.hosts[replica]))
+            for vm, replica in zip(pair.vms, list_replicas(move_count))]
+
+
 def make_edit(plan: Plan, pair: Pair, version: int) -> tuple[list[Json], Json]:
     """Returns the operations of the gate's edit number `version` (from 1), and the state that they establish."""
     allowed = version % 2 == 0
@@ -123,8 +139,7 @@ def make_edit(plan: Plan, pair: Pair, version: int) -> tuple[list[Json], Json]:
             operations = [make_delete("security_group_rule", plan.make_id("allow", pair.index, version - 1)),
                           make_allow_rule(plan, pair, version)]
         case Mechanism.ALLOW_RULE:
-            operations = [make_allow_rule(plan, pair, version) if allowed
-                          else make_delete("security_group_rule", plan.make_id("allow", pair.index, version - 1))]
+            operations = [make_allow_rule_toggle(plan, pair, version)]
         case Mechanism.INGRESS_DENY_RULE | Mechanism.EGRESS_DENY_RULE:
             rule_id = plan.make_id("deny", pair.index)
             is_ingress = pair.mechanism is Mechanism.INGRESS_DENY_RULE
@@ -140,10 +155,14 @@ def make_edit(plan: Plan, pair: Pair, version: int) -> tuple[list[Json], Json]:
             operations = [make_update("port", pair.vms[CLIENT].port_id,
                                       {"security_groups": list_client_groups(plan, pair, allowed)})]
         case Mechanism.MIGRATION:
-            # The server moves in every edit, and the client with it in every second one.
-            state = {"allowed": True, "replicas": [version // 2 % 2, version % 2]}
-            operations = [make_update("port", vm.port_id, make_binding(vm.hosts[replica]))
-                          for vm, replica in zip(pair.vms, state["replicas"])]
+            state = {"allowed": True, "replicas": list_replicas(version)}
+            operations = make_migration(pair, version)
+        case Mechanism.MIGRATION_AND_RULE:
+            # Every third edit changes the rule.
+            toggle_count, move_count = version // 3, version - version // 3
+            state = {"allowed": toggle_count % 2 == 0, "replicas": list_replicas(move_count)}
+            operations = (make_migration(pair, move_count) if version % 3
+                          else [make_allow_rule_toggle(plan, pair, toggle_count)])
         case Mechanism.REPLACEMENT:
             server = pair.vms[SERVER]
             operations = [make_delete("port", server.port_id),

@@ -12,7 +12,7 @@ from .packets import Marker
 from .plan import Parameters, Plan
 
 Json = dict[str, Any]
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 ENTRY_FORMAT = struct.Struct("!BdHQI" + "IBBHQ")
 NO_MARKER = Marker(0, 0, 0, 0, 0)
 

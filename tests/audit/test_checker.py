@@ -17,6 +17,7 @@ PLAN = Plan(Parameters(seed=1, host_count=6, start_time=0, duration=DURATION))
 
 def find_flow(mechanism: Mechanism, protocol: int = TCP) -> Flow:
     return next(flow for flow in PLAN.flows if flow.pair.mechanism is mechanism and flow.protocol == protocol
+                and not flow.reuses_tuple
                 and flow.pair.vms[CLIENT].hosts[0] != flow.pair.vms[SERVER].hosts[0])
 
 
@@ -24,6 +25,8 @@ STABLE_FLOW = find_flow(Mechanism.NONE)
 DENIED_FLOW = find_flow(Mechanism.ALLOW_RULE)
 MIGRATED_FLOW = find_flow(Mechanism.MIGRATION)
 FORBIDDEN_FLOW = next(flow for flow in PLAN.flows if flow.server_port == FORBIDDEN_PORT)
+REVERSED_FLOWS = {flow.pair.allows_opposite_direction: flow for flow in PLAN.flows
+                  if flow.initiator == SERVER and flow.pair.mechanism is Mechanism.ALLOW_RULE}
 CLIENT_SWITCH, SERVER_SWITCH = (f"switch-{vm.hosts[0]}" for vm in STABLE_FLOW.pair.vms)
 
 
@@ -100,6 +103,8 @@ def test_correct_record_passes() -> None:
     ("denied_packet_delivered", lambda record: add_packet(record, DENIED_FLOW, EDIT_TIME + 0.4)),  # After the wait.
     ("forbidden_packet_delivered", lambda record: add_packet(record, FORBIDDEN_FLOW, 5)),
     ("allowed_packet_lost", lambda record: add_packet(record, STABLE_FLOW, 20, is_delivered=False)),
+    ("forbidden_packet_delivered", lambda record: add_packet(record, REVERSED_FLOWS[False], 5)),
+    ("allowed_packet_lost", lambda record: add_packet(record, REVERSED_FLOWS[True], 20, False, Kind.OPEN)),
     ("cut_off_host_admitted", admit_while_cut_off),
     ("old_binding_used", lambda record: add_packet(record, MIGRATED_FLOW, 20)),
     ("wrong_port_delivery", lambda record: add_packet(record, STABLE_FLOW, 20, port_number=999)),
@@ -132,6 +137,7 @@ def test_doctored_record_fails(violation: str, doctor_record: Callable[[Record],
     ("kill", [CLIENT_SWITCH], 24.1, False),
     ("wipe", [CLIENT_SWITCH, SERVER_SWITCH], 25, False),
     ("wipe", [f"switch-{number}" for number in range(6)], 25, True),
+    ("clock_step", [CLIENT_SWITCH, SERVER_SWITCH], 21, False),
     ("cut_off", [CLIENT_SWITCH], 21, False),
     ("cut_off", [CLIENT_SWITCH, SERVER_SWITCH], 21, True),
     ("kill", ["etcd-0", "etcd-1", "etcd-2", "controller-0", "controller-1", "controller-2", "relay-0"], 21, False),

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from .failure_table import ENFORCEMENT_DEADLINE, QUEUE_SECONDS, FailureTable, Window
 from .packets import Kind, Marker
-from .plan import CLIENT, FORBIDDEN_PORT, SERVER, TCP, Flow
+from .plan import CLIENT, FORBIDDEN_PORT, SERVER, TCP, Flow, Mechanism
 from .record import Json, Packet, PacketLog, Record
 from .report import Allowances, Report
 
@@ -35,18 +35,28 @@ def list_phases(calls: list[Json]) -> defaultdict[int, list[Phase]]:
     return phases
 
 
+def orient_phases(flow: Flow, phases: list[Phase]) -> list[Phase]:
+    """Returns `phases` with the verdicts of `flow`: rule edits concern only connections that the client opens."""
+    if flow.initiator == CLIENT:
+        return phases
+    is_replaced = flow.pair.mechanism is Mechanism.REPLACEMENT
+    return [phase._replace(allowed=flow.pair.allows_opposite_direction and (phase.allowed or not is_replaced))
+            for phase in phases]
+
+
 class FlowChecker:
     def __init__(self, flow: Flow, phases: list[Phase], sent: list[tuple[Packet, float]], received: list[Packet],
                  table: FailureTable, allowances: Allowances, report: Report) -> None:
         """`sent` pairs each packet with a time by which it had certainly left the VM."""
         self._flow = flow
-        self._phases = phases
+        self._phases = orient_phases(flow, phases)
         self._sent = sent
         self._received = received
         self._table = table
         self._error = allowances.clock_error
         self._report = report
         self._hosts = {host for vm in flow.pair.vms for host in vm.hosts}
+        self._is_forbidden = flow.server_port == FORBIDDEN_PORT or not any(phase.allowed for phase in self._phases)
         self._open_time = min((packet.time for packet in received), default=INFINITY)
         self._copy_loss_time = table.get_copy_loss_time(self._hosts, self._open_time)
 
@@ -54,7 +64,7 @@ class FlowChecker:
         first_send_time = min((packet.time for packet, _ in self._sent), default=INFINITY)
         for packet in self._received:
             marker = packet.marker
-            if self._flow.server_port == FORBIDDEN_PORT:
+            if self._is_forbidden:
                 self._add_violation("forbidden_packet_delivered", packet)
             if any(self._table.must_refuse(host, first_send_time, packet.time) for host in (packet.host, marker.host)):
                 self._add_violation("cut_off_host_admitted", packet)
@@ -78,8 +88,8 @@ class FlowChecker:
             phase = self._find_phase(latest_time + QUEUE_SECONDS + self._error)
             if packet.time - self._error < phase.effective_time or packet.host != self._get_host(phase, side):
                 continue
-            if not phase.allowed or self._flow.server_port == FORBIDDEN_PORT:
-                self._report.counts["packets that had to be dropped"] += 1
+            if not phase.allowed or self._is_forbidden:
+                self._count_packet("packets that had to be dropped")
                 continue
             if not self._has_connection(packet, latest_time) or not any(
                     log.ticks[0] + self._error < packet.time and latest_time + 1 + self._error < log.ticks[-1]
@@ -88,7 +98,7 @@ class FlowChecker:
             excuses = [window for window in down_windows + self._list_cut_off_excuses(phase, latest_time)
                        if self._table.covers(window, packet.time, latest_time)]
             if not excuses:
-                self._report.counts["packets that had to arrive"] += 1
+                self._count_packet("packets that had to arrive")
             if packet.marker in delivered:
                 continue
             if excuses:
@@ -97,6 +107,11 @@ class FlowChecker:
                 self._report.update_maximum(f"loss after the end of: {window.cause}", packet.time - window.end)
             else:
                 self._add_violation("allowed_packet_lost", packet)
+
+    def _count_packet(self, name: str) -> None:
+        self._report.counts[name] += 1
+        if self._flow.reuses_tuple or self._flow.is_bulk:
+            self._report.counts[f"{name}, {'in bulk transfers' if self._flow.is_bulk else 'on reused tuples'}"] += 1
 
     def _find_phase(self, time: float) -> Phase:
         return self._phases[bisect.bisect_right(self._phases, time, key=lambda phase: phase.submit_time) - 1]
@@ -137,6 +152,7 @@ class FlowChecker:
         self._report.add_violation(name, packet.time, (
             f"{Kind(marker.kind).name} from the {('client', 'server')[marker.side]} on host {marker.host}, sent at "
             f"{format_time(marker.send_time)}; flow {flow.index} (protocol {flow.protocol}, port {flow.client_port}, "
+            f"initiator {('client', 'server')[flow.initiator]}, from {format_time(flow.start_time)}, "
             f"opened at {format_time(self._open_time)}); pair {pair.index} ({pair.mechanism.name}, hosts "
             f"{[vm.hosts for vm in pair.vms]}); last edit submitted at {format_time(phase.submit_time)}, enforced at "
             f"{format_time(phase.exclusive_time)}, allowed={phase.allowed}"))

@@ -1,4 +1,5 @@
 """The VMs of one machine. They record each packet before they send it, and the kernel's time of each receipt."""
+import hashlib
 import heapq
 import socket
 import struct
@@ -7,20 +8,25 @@ import zlib
 from dataclasses import dataclass
 from pathlib import Path
 
-from .packets import SEGMENT_BYTES, Kind, Marker, ParsedPacket, build_packet, parse_packet
-from .plan import CLIENT, ICMP, SERVER, TCP, Flow, Mechanism, Plan, get_link_address
+from .packets import Kind, Marker, ParsedPacket, build_packet, parse_packet
+from .plan import CLIENT, ICMP, SEGMENT_BYTES, SERVER, TCP, Ending, Flow, Plan, get_link_address
 from .record import NO_MARKER, EntryType, pack_entry
 
 SO_TIMESTAMPNS, SO_RXQ_OVFL = 35, 40
 LOOP_INTERVAL = 0.02
 DRAIN_SECONDS = 2
 REPLICA_DELAY = 2
+REPLICA_OPEN_SECONDS = 1
+BULK_INTERVAL = 0.03
+MAX_CLOCK_READ_SECONDS = 20e-6
 SEQUENCE_MASK = 0xFFFFFFFF
 
 
 def get_initial_sequence(flow: Flow, side: int) -> int:
-    # Close to the end of the sequence space, so that long flows wrap around.
-    return (-50 * SEGMENT_BYTES * (1 + side) - flow.index) & SEQUENCE_MASK
+    if not flow.reuses_tuple and flow.index % 2:
+        # Close to the end of the sequence space, so that long flows wrap around.
+        return (-50 * SEGMENT_BYTES * (1 + side) - flow.index) & SEQUENCE_MASK
+    return int.from_bytes(hashlib.sha256(f"{flow.start_time}/{flow.index}/{side}".encode()).digest()[:4], "big")
 
 
 @dataclass
@@ -34,8 +40,17 @@ class Endpoint:
     sequence: int
     acknowledgement: int
 
-    def handle_timer(self) -> Kind | None:
-        if self.side == SERVER:
+    def get_closing_kind(self) -> Kind | None:
+        if self.is_open and self.flow.ending is Ending.FIN:
+            return Kind.FINISH
+        reset_ending = Ending.CLIENT_RESET if self.side == CLIENT else Ending.SERVER_RESET
+        return Kind.RESET if self.is_open and self.flow.ending is reset_ending else None
+
+    def handle_timer(self, now: float) -> Kind | None:
+        if self.flow.reuses_tuple and self.flow.pair.migrates:
+            # Either replica may be the bound one, and neither knows whether the other has opened the connection.
+            self.may_open = now < self.flow.start_time + REPLICA_OPEN_SECONDS
+        if self.side != self.flow.initiator:
             return Kind.DATA if self.is_open and self.flow.protocol != ICMP else None
         if self.flow.protocol == ICMP or (self.may_open and not self.is_open):
             return Kind.OPEN
@@ -49,21 +64,22 @@ class Endpoint:
         if packet.marker.kind == Kind.ACCEPT:
             return None if was_open or self.flow.protocol == ICMP else Kind.DATA
         # The replicas of a migrating VM share no state, so its flows repeat their first segment.
-        if self.flow.protocol == TCP and self.flow.pair.mechanism is not Mechanism.MIGRATION:
+        if self.flow.protocol == TCP and not self.flow.pair.migrates:
             self.sequence = packet.acknowledgement
-            self.acknowledgement = (packet.sequence + SEGMENT_BYTES) & SEQUENCE_MASK
+            self.acknowledgement = (packet.sequence + self.flow.strides[1 - self.side]) & SEQUENCE_MASK
         return Kind.DATA if self.flow.idle_interval and self.side == CLIENT else None
 
 
 class Recorder:
     def __init__(self, plan: Plan, vm_links: dict[int, tuple[str, int]], port_numbers: dict[str, int]) -> None:
         self._plan = plan
+        self._clock_origin = time.time() - time.monotonic()
         self._vm_links = vm_links
         self._port_numbers = port_numbers
         self._sockets = {host: self._open_socket(host) for host in vm_links}
         self._endpoints: dict[tuple[int, int, int], Endpoint] = {}
         self._timers: list[tuple[float, tuple[int, int, int]]] = []
-        self._entries = [pack_entry(EntryType.HOST, time.time(), host) for host in vm_links]
+        self._entries = [pack_entry(EntryType.HOST, self._get_time(), host) for host in vm_links]
         self._datagrams: list[tuple[int, bytes]] = []
         for flow in plan.flows:
             for side in (CLIENT, SERVER):
@@ -73,12 +89,14 @@ class Recorder:
 
     def run(self, output_directory: Path) -> None:
         path = output_directory / f"packets-{self._plan.name}-{min(self._vm_links)}-{time.time_ns()}.bin"
-        time.sleep(max(0.0, self._plan.parameters.start_time - 1 - time.time()))
+        time.sleep(max(0.0, self._plan.parameters.start_time - 1 - self._get_time()))
+        previous_tick = self._get_time()
         with path.open("wb", buffering=0) as log:
-            while (now := time.time()) < self._plan.end_time + DRAIN_SECONDS:
+            while (now := self._get_time()) < self._plan.end_time + DRAIN_SECONDS:
                 self._entries.append(pack_entry(EntryType.TICK, now))
                 for host in self._sockets:
-                    self._drain_socket(host)
+                    self._drain_socket(host, previous_tick)
+                previous_tick = now
                 self._run_timers(now)
                 log.write(b"".join(self._entries))
                 self._entries.clear()
@@ -86,6 +104,17 @@ class Recorder:
                     self._sockets[host].sendto(datagram, self._vm_links[host])
                 self._datagrams.clear()
                 time.sleep(LOOP_INTERVAL)
+
+    def _get_time(self) -> float:
+        """Returns Unix time, unaffected by wall-clock steps since the recorder started."""
+        return self._clock_origin + time.monotonic()
+
+    def _measure_clock_offset(self) -> float:
+        """Returns `_get_time()` minus wall time, read without a preemption in between."""
+        while True:
+            start_time, wall_time = self._get_time(), time.time()
+            if self._get_time() - start_time < MAX_CLOCK_READ_SECONDS:
+                return start_time - wall_time
 
     @staticmethod
     def _open_socket(host: int) -> socket.socket:
@@ -96,13 +125,14 @@ class Recorder:
         return link
 
     def _add_endpoint(self, flow: Flow, side: int, host: int) -> None:
-        is_replica = host != flow.pair.vms[side].hosts[0]
+        # On a reused tuple, a replica joins a connection when the peer sends.
+        is_replica = host != flow.pair.vms[side].hosts[0] and not flow.reuses_tuple
         # A recorder that is restarted in mid-run joins an older flow when the peer sends.
-        may_open = not is_replica and flow.start_time > time.time()
+        may_open = not is_replica and flow.start_time > self._get_time()
         key = (flow.index, side, host)
         self._endpoints[key] = Endpoint(flow, side, host, may_open, is_replica, get_initial_sequence(flow, side) + 1,
                                         get_initial_sequence(flow, 1 - side) + 1)
-        delay = (REPLICA_DELAY if is_replica else 0) + side * self._plan.parameters.packet_interval / 2
+        delay = REPLICA_DELAY * is_replica + (side != flow.initiator) * self._plan.parameters.packet_interval / 2
         heapq.heappush(self._timers, (flow.start_time + delay, key))
 
     def _run_timers(self, now: float) -> None:
@@ -111,19 +141,28 @@ class Recorder:
             endpoint = self._endpoints[key]
             flow = endpoint.flow
             if now >= flow.end_time:
+                if now < flow.end_time + 2 * self._plan.parameters.packet_interval:
+                    self._queue_packet(endpoint, endpoint.get_closing_kind())
                 continue
-            kind = endpoint.handle_timer()
+            kind = endpoint.handle_timer(now)
             self._queue_packet(endpoint, kind)
             if kind is Kind.DATA and int(now) % 8 == flow.index % 8:
                 self._queue_spoofed_packet(endpoint)
-            is_idle = flow.idle_interval and (endpoint.is_open or endpoint.side == SERVER)
-            interval = flow.idle_interval if is_idle else self._plan.parameters.packet_interval
-            heapq.heappush(self._timers, (now + interval, key))
+            next_time = now + self._get_interval(endpoint)
+            if flow.reuses_tuple and next_time >= flow.end_time:
+                # Both sides close after their last data has arrived.
+                next_time = flow.end_time + self._plan.parameters.packet_interval
+            heapq.heappush(self._timers, (next_time, key))
+
+    def _get_interval(self, endpoint: Endpoint) -> float:
+        if endpoint.flow.idle_interval and (endpoint.is_open or endpoint.side == SERVER):
+            return endpoint.flow.idle_interval
+        return BULK_INTERVAL if endpoint.flow.is_bulk and endpoint.is_open else self._plan.parameters.packet_interval
 
     def _queue_spoofed_packet(self, endpoint: Endpoint) -> None:
         address = endpoint.flow.pair.vms[endpoint.side].address
         pairs = self._plan.pairs
-        for vm in pairs[(endpoint.flow.index + int(time.time())) % len(pairs)].vms:
+        for vm in pairs[(endpoint.flow.index + int(self._get_time())) % len(pairs)].vms:
             if vm.hosts[0] == endpoint.host and vm.address != address:
                 self._queue_packet(endpoint, Kind.SPOOFED, vm.port_id)
 
@@ -131,7 +170,7 @@ class Recorder:
         if kind is None:
             return
         flow = endpoint.flow
-        marker = Marker(flow.index, endpoint.side, kind, endpoint.host, time.time_ns() // 1000)
+        marker = Marker(flow.index, endpoint.side, kind, endpoint.host, int(self._get_time() * 1e6))
         sequence = endpoint.sequence if kind >= Kind.DATA else get_initial_sequence(flow, endpoint.side)
         packet = build_packet(flow, marker, sequence, endpoint.acknowledgement)
         port_number = self._port_numbers[port_id or flow.pair.vms[endpoint.side].port_id]
@@ -139,7 +178,7 @@ class Recorder:
             pack_entry(EntryType.SENT, marker.send_time, endpoint.host, port_number, zlib.crc32(packet), marker))
         self._datagrams.append((endpoint.host, port_number.to_bytes(8, "big") + packet))
 
-    def _drain_socket(self, host: int) -> None:
+    def _drain_socket(self, host: int, previous_tick: float) -> None:
         while True:
             try:
                 datagram, control_messages, _, _ = self._sockets[host].recvmsg(2048, 128, socket.MSG_DONTWAIT)
@@ -147,9 +186,13 @@ class Recorder:
                 return
             controls = {control_type: data for _, control_type, data in control_messages}
             seconds, nanoseconds = struct.unpack("qq", controls[SO_TIMESTAMPNS])
+            # The kernel's timestamp is wall time. The bounds matter only if the clock was stepped since the receipt.
+            receive_time = seconds + nanoseconds / 1e9 + self._measure_clock_offset()
+            if not previous_tick <= receive_time <= self._get_time():
+                receive_time = previous_tick
             if SO_RXQ_OVFL in controls:
-                self._entries.append(pack_entry(EntryType.OVERFLOW, seconds, host))
-            self._handle_datagram(host, datagram, seconds + nanoseconds / 1e9)
+                self._entries.append(pack_entry(EntryType.OVERFLOW, receive_time, host))
+            self._handle_datagram(host, datagram, receive_time)
 
     def _handle_datagram(self, host: int, datagram: bytes, receive_time: float) -> None:
         port_number = int.from_bytes(datagram[:8], "big")
@@ -161,5 +204,7 @@ class Recorder:
         self._entries.append(
             pack_entry(EntryType.RECEIVED, receive_time, host, port_number, zlib.crc32(packet.content), marker))
         endpoint = self._endpoints.get((marker.flow, 1 - marker.side, host))
-        if endpoint and port_number == self._port_numbers[endpoint.flow.pair.vms[endpoint.side].port_id]:
+        if endpoint is None or (endpoint.flow.reuses_tuple and self._get_time() >= endpoint.flow.end_time):
+            return
+        if port_number == self._port_numbers[endpoint.flow.pair.vms[endpoint.side].port_id]:
             self._queue_packet(endpoint, endpoint.handle_packet(packet))

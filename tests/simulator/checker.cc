@@ -23,13 +23,18 @@ std::optional<std::pair<const char*, const char*>> JudgeDelivery(const Editor& e
     return {{"P4", "reached the wrong port"}};
   }
   // A switch cannot tell a late packet of an ended flow from those of an allowed flow that reuses its tuple.
-  for (auto next = flow.successor; next; next = record.flows[*next].successor) {
-    const Flow& successor = record.flows[*next];
-    if (received.time > successor.started_at && std::ranges::count(successor.vms, port->second) != 0 &&
-        MayAllow(history, received.time, successor)) {
-      return std::nullopt;
+  const auto has_allowed_successor = [&](bool must_be_admitted) {
+    for (auto next = flow.successor; next; next = record.flows[*next].successor) {
+      const Flow& successor = record.flows[*next];
+      const RealTime start = must_be_admitted ? successor.reached_at[kResponder] : successor.started_at;
+      if (received.time > start && std::ranges::count(successor.vms, port->second) != 0 &&
+          MayAllow(history, received.time, successor)) {
+        return true;
+      }
     }
-  }
+    return false;
+  };
+  if (has_allowed_successor(/*must_be_admitted=*/true)) return std::nullopt;
   if (port->second != expected) {
     const bool can_open = sent.is_syn || flow.protocol == Protocol::kUdp ||
                           (flow.protocol == Protocol::kIcmp && sent.sender == kInitiator);
@@ -51,7 +56,7 @@ std::optional<std::pair<const char*, const char*>> JudgeDelivery(const Editor& e
              received.relay_contact_time < flow.started_at - kDeadline) {
     return {{"P1", "opened a connection on a host that was cut off"}};
   }
-  if (MayAllow(history, received.time, flow)) return std::nullopt;
+  if (MayAllow(history, received.time, flow) || has_allowed_successor(/*must_be_admitted=*/false)) return std::nullopt;
   return {{"P3", "was delivered though denied"}};
 }
 

@@ -123,6 +123,7 @@ void ForwardEstablished(benchmark::State& state) {
   state.counters["best_rate"] = trace.GetBestRate();
 }
 BENCHMARK(ForwardEstablished)
+    ->Args({500, 24, 0})  // No cache misses in the table.
     ->Args({50'000, 24, 0})
     ->Args({50'000, 24, 1})
     ->Args({50'000, 1360, 0})

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/message_link.h"
+#include "replication/deferred_deltas.h"
 
 namespace epochwall::replication {
 namespace {
@@ -49,9 +50,13 @@ absl::Cord SerializeToCord(const proto::ControlMessage& message) {
 }
 
 std::optional<proto::ControlMessage> MessageDecoder::Decode(LinkTransport& transport, LinkId link,
-                                                            std::string_view bytes) {
+                                                            std::string_view bytes, size_t max_decoded_size) {
   proto::ControlMessage message;
-  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return std::nullopt;
+  const auto parse = [&](std::string_view encoded) {
+    return encoded.size() > max_decoded_size ? ParseWithDeferredDeltas(encoded, message)
+                                             : message.ParseFromArray(encoded.data(), static_cast<int>(encoded.size()));
+  };
+  if (!parse(bytes)) return std::nullopt;
   if (!message.has_fragment()) return message;
 
   if (joined_.size() + message.fragment().data().size() > kMaxLinkMessageBytes) return std::nullopt;
@@ -60,7 +65,7 @@ std::optional<proto::ControlMessage> MessageDecoder::Decode(LinkTransport& trans
   ack.set_fragment_ack(true);
   SendMessage(transport, link, ack);
   if (!message.fragment().is_last()) return proto::ControlMessage();
-  if (!message.ParseFromString(std::exchange(joined_, {}))) return std::nullopt;
+  if (!parse(std::exchange(joined_, {}))) return std::nullopt;
   return message;
 }
 

@@ -38,7 +38,9 @@ inline void SendMessage(LinkTransport& transport, LinkId link, const proto::Cont
 class MessageDecoder {
  public:
   // Returns an empty message for a fragment that is not the last, and nothing if `bytes` is malformed.
-  std::optional<proto::ControlMessage> Decode(LinkTransport& transport, LinkId link, std::string_view bytes);
+  // A message of more than `max_decoded_size` bytes has deferred deltas (deferred_deltas.h).
+  std::optional<proto::ControlMessage> Decode(LinkTransport& transport, LinkId link, std::string_view bytes,
+                                              size_t max_decoded_size = SIZE_MAX);
   bool is_between_fragments() const { return !joined_.empty(); }
 
  private:

@@ -71,7 +71,8 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   const auto found = links_.find(link);
   if (found == links_.end()) return;
   found->second.deadline = now + lease::kRelayLinkTimeout;
-  std::optional<proto::ControlMessage> message = found->second.decoder.Decode(transport_, link, bytes);
+  std::optional<proto::ControlMessage> message =
+      found->second.decoder.Decode(transport_, link, bytes, options_.max_decoded_size);
   if (!message || !message->refusal().empty()) {
     last_refusal_ = found->second.relay.name() + ": " + (message ? message->refusal() : "malformed control message");
     return CloseLink(now, link);

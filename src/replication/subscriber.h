@@ -48,6 +48,8 @@ class Subscriber final : public LinkEndpoint {
     std::vector<ScopeId> scopes;
     // The configured set. It is tried after `relays` until the first update, in case all of those have been replaced.
     std::vector<proto::Relay> fallback_relays;
+    // In bytes. The owner must call DecodeDeferredDeltas on the update of a larger message.
+    size_t max_decoded_size = SIZE_MAX;
   };
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);

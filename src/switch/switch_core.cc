@@ -5,16 +5,20 @@
 #include <random>
 
 #include "common/logging.h"
+#include "replication/deferred_deltas.h"
 
 namespace epochwall::vswitch {
 namespace {
 
 // A cached watermark lets a switch whose tenants are quiet resume by delta after a restart.
 constexpr Duration kWatermarkCacheInterval = 5s;
+// About the encoded size of a rule or a port.
+constexpr size_t kBytesPerChange = 32;
 
 size_t GetUpdateSize(const proto::PolicyUpdate& update) {
   size_t size = 0;
   for (const proto::ScopeDelta& delta : update.deltas()) {
+    size += delta.deferred().size();
     for (const proto::Change& change : delta.changes()) {
       size += 1 + change.update_address_group().added_size() + change.update_address_group().removed_size();
     }
@@ -27,6 +31,7 @@ size_t GetUpdateSize(const proto::PolicyUpdate& update) {
 struct SwitchCore::PendingUpdate {
   void Prepare(const policy::Store& store) {
     try {
+      if (!replication::DecodeDeferredDeltas(update)) throw policy::InvalidDelta("a delta is not a valid ScopeDelta");
       prepared = store.Prepare(update.deltas());
     } catch (const policy::InvalidDelta& invalid_delta) {
       error = invalid_delta.what();
@@ -82,7 +87,8 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .seed = std::mt19937_64(~options.datapath.seed)(),
           .position = cached_position_,
           .scopes = cached_position_.epoch == 0 ? std::vector<ScopeId>() : store_.ListScopes(),
-          .fallback_relays = options.relays};
+          .fallback_relays = options.relays,
+          .max_decoded_size = kBytesPerChange * options.max_inline_update_size};
 }
 
 void SwitchCore::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) {

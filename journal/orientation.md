@@ -74,7 +74,7 @@ A copy from before the SYN-ACK has one direction only, so 1 in 7,000, and a matc
 no format grew. Each 64 KiB of a stream costs one changed record.
 
 A record that had seen the SYN-ACK was at first discarded beside an entry that a late duplicate of the SYN had made, which then
-could not follow the data. The record now gives that entry its second direction.
+could not follow the data. The record now gives that entry its second direction. Merging the two had also read the missing direction as position 0.
 
 **Only the local VM proves an entry.** At first any matching segment did. A late duplicate from the tunnel then made a stale entry
 trusted, and it passed the next connection. A proven entry at first also followed its VM to any new position, on the argument that it had seen
@@ -91,7 +91,7 @@ UDP has nothing to match, so the three rules stay, with better evidence.
 | With guesses living longer, two of them met more often, and stepped wall clocks ordered them wrongly. So they did an old file against a live entry. | A guess that both ends have seen wins, since a lagging host guesses later at a lower epoch. Otherwise rivals are ordered by admission epoch. A header lacks it, so the ends exchange records, and a rebuilt entry asks for it. Births only break ties. |
 | A late duplicate of a denied packet was delivered against a guess that the other end had never seen. | An unseen guess delivers nothing; the packet waits for the exchange. |
 | A late duplicate of a refuted guess opened an entry on a wiped switch. | An end that may lack entries asks the sender before it accepts a guess. |
-| A guess was delivered, its confirmation was lost, and the receiver was wiped. Its reply opened a second guess in the same epoch, which a stepped clock dated earlier. | The wiped end has asked for the entry during its wait. It may not accept that guess yet, but its own is born after it. |
+| A guess was delivered, its confirmation was lost, and the receiver was wiped. Its reply opened a second guess in the same epoch, which a stepped clock dated earlier. | The wiped end has asked for the entry during its wait. It may not accept that guess yet, but its own is ordered after it, in birth and in epoch. |
 | The history clock began at 0 after a wipe, so an older mirror aged newer entries. | A push clock that follows the applied epoch says which copy is later; the history clock only says by how much. |
 
 Putting the epoch into the birth itself was rejected: 48 bits hold either too few epochs or too few milliseconds for a fleet with no edits.

@@ -95,7 +95,8 @@ bool IsSamePosition(uint64_t left, uint64_t right, bool is_local_initiator) {
     const auto index = static_cast<size_t>(is_local ? Sender::kLocal : Sender::kRemote);
     return Distance(Position::Unpack(left).blocks[index], Position::Unpack(right).blocks[index]).IsNear();
   };
-  return is_near(is_local_initiator) && (!HasBothDirections(left) || !HasBothDirections(right) || is_near(!is_local_initiator));
+  return is_near(is_local_initiator) &&
+         (!HasBothDirections(left) || !HasBothDirections(right) || is_near(!is_local_initiator));
 }
 
 bool IsEarlierPosition(uint64_t earlier, uint64_t position) {
@@ -109,6 +110,7 @@ bool IsEarlierPosition(uint64_t earlier, uint64_t position) {
 }
 
 uint64_t MergePositions(uint64_t left, uint64_t right) {
+  if (HasBothDirections(left) != HasBothDirections(right)) return HasBothDirections(left) ? left : right;
   Position merged = Position::Unpack(left);
   const Position other = Position::Unpack(right);
   for (size_t index = 0; index < merged.blocks.size(); ++index) {

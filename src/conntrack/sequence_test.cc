@@ -24,6 +24,13 @@ bool Matches(const Entry& entry, uint32_t sequence, uint32_t acknowledgement) {
   return matches;
 }
 
+TEST(SequenceTest, MergeIgnoresTheDirectionThatASynLacks) {
+  const uint64_t of_syn = MakePosition(Sender::kLocal, MakeSegment(5, 0, packet::kTcpSyn));
+  const uint64_t of_data = MakePosition(Sender::kLocal, MakeSegment(5, -100 * kMiB));
+  EXPECT_EQ(MergePositions(of_syn, of_data), of_data);
+  EXPECT_EQ(MergePositions(of_data, of_syn), of_data);
+}
+
 TEST(SequenceTest, QuietConnectionMayLagInOneDirection) {
   const Entry entry = MakeEntry(MakeSegment(-kMiB, 5));
   EXPECT_TRUE(Matches(entry, 126 * kMiB, 5));

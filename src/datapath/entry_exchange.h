@@ -17,6 +17,7 @@ inline bool IsRecovering(const Context& context, const LocalPort& port) {
 inline bool DeferGuess(const Context& context, LocalPort& port, Slot slot, const Claim& claim) {
   if (!claim.Has(Entry::kGuessed) || slot != kNoSlot || !IsRecovering(context, port)) return false;
   port.min_birth = std::max(port.min_birth, claim.origin + 1);
+  port.min_guess_epoch = std::max(port.min_guess_epoch, claim.admission_epoch);
   return true;
 }
 

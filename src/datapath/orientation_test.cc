@@ -124,6 +124,20 @@ TEST_P(UdpRecoveryTest, MirrorFromBeforeAWipeDoesNotAgeLaterEntries) {
   EXPECT_TRUE(PassesToClient());
 }
 
+EPOCHWALL_FLEET_SUITE(TwoHostUdpRecoveryTest, !scenario.is_tcp && !scenario.is_same_host);
+
+TEST_P(TwoHostUdpRecoveryTest, GuessOfALaggingHostLosesToTheOneThatItDeferred) {
+  AllowReverse();
+  LoseBackupTraffic();
+  WipeAndStart({server.host_index});
+  fleet.Run(100ms);
+  fleet.SetRelay(server.host_index, false);
+  Allow();
+  ASSERT_FALSE(PassesToServer() || PassesToClient());
+  fleet.Run(1200ms);
+  EXPECT_EQ(ListConnections(client.host_index).at(0).initiator_port, PortId{client.port});
+}
+
 EPOCHWALL_FLEET_SUITE(TwoHostRecoveryTest, !scenario.is_same_host);
 
 TEST_P(TwoHostRecoveryTest, EitherEndRebuildsFromTheOtherWhoeverSpeaksFirst) {

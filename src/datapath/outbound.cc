@@ -241,6 +241,7 @@ void Outbound::Open(const OutboundPacket& packet, const Location& location, cons
   if (is_guessed) {
     claim.flags |= Entry::kGuessed;
     claim.origin = std::max(claim.origin, packet.port->min_birth);
+    claim.admission_epoch = std::max(claim.admission_epoch, packet.port->min_guess_epoch);
   }
   if (packet.ip.IsSyn()) SetPosition(claim, conntrack::Sender::kLocal, packet.ip);
   const Slot slot = core_.tracker.Install(*packet.port, location.key, location.slot, claim, decision.judgement);

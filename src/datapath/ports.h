@@ -59,7 +59,9 @@ struct LocalPort {
   Instant bound_at;
   Epoch bound_epoch = 0;
   uint32_t move_count = 0;
-  uint64_t min_birth = 0;     // Of its guesses, whatever the wall clock says.
+  // Its guesses are ordered after those that it has deferred, even if this host's clock or policy is behind.
+  uint64_t min_birth = 0;
+  Epoch min_guess_epoch = 0;
   bool is_migrating = false;  // Entries may still arrive from a previous host.
   // Until a later copy has had time to answer: the entries here may come from an old file, an earlier stay or an older
   // previous host.

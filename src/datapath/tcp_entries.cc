@@ -151,25 +151,22 @@ void TcpEntries::MergeCopy(Slot slot, const Claim& claim) {
   conntrack::Table& table = tracker_.table();
   Entry& entry = GetEntry(slot);
   const bool is_established = entry.HasAny(Entry::kEstablished);
-  const bool has_claim_position = (claim.flags & Entry::kHasPosition) == Entry::kHasPosition;
-  if (!claim.Has(Entry::kEstablished)) {
-    // A copy that has seen the SYN-ACK matches more of its connection than an entry that a repeated SYN made.
-    if (has_claim_position && entry.HasAll(Entry::kHasPosition) && conntrack::HasBothDirections(claim.origin) &&
-        !conntrack::HasBothDirections(entry.origin)) {
-      entry.origin = claim.origin;
-      table.MarkChanged(slot);
-    }
-    return;
-  }
   const Entry before = entry;
-  if (has_claim_position) {
-    const bool has_position = is_established && entry.HasAll(Entry::kHasPosition);
-    entry.origin = has_position ? conntrack::MergePositions(entry.origin, claim.origin) : claim.origin;
-    entry.flags |= Entry::kHasPosition;
+  if ((claim.flags & Entry::kHasPosition) == Entry::kHasPosition) {
+    const bool has_position = entry.HasAll(Entry::kHasPosition);
+    // Even a copy from the handshake may have the direction that an entry made by a repeated SYN lacks.
+    if (has_position && (claim.Has(Entry::kEstablished) || !conntrack::HasBothDirections(entry.origin))) {
+      const bool is_superseded = !is_established && conntrack::HasBothDirections(claim.origin);
+      entry.origin = is_superseded ? claim.origin : conntrack::MergePositions(entry.origin, claim.origin);
+    } else if (claim.Has(Entry::kEstablished)) {
+      entry.origin = claim.origin;
+      entry.flags |= Entry::kHasPosition;
+    }
   }
   // An entry that outlives its connection costs memory, but one that expires too early ends it.
   const bool may_be_stale = !IsProven(entry) || table.IsUnchecked(slot);
-  if (!is_established || (may_be_stale && conntrack::IsClosed(entry) && !conntrack::IsClosed({.flags = claim.flags}))) {
+  const bool is_reopened = may_be_stale && conntrack::IsClosed(entry) && !conntrack::IsClosed({.flags = claim.flags});
+  if (claim.Has(Entry::kEstablished) && (!is_established || is_reopened)) {
     entry.flags = (entry.flags & ~Entry::kTcpState) | (claim.flags & Entry::kTcpState);
   }
   if (entry.flags != before.flags || entry.origin != before.origin) table.MarkChanged(slot);

@@ -26,7 +26,9 @@ sockets 2 to 3%, and io_uring's `sendmsg` is 6 to 10% slower. The time is the ke
 and on loopback that includes the receiving side.
 
 - Connected sockets would cost a descriptor for each peer, for 3%.
-- `IP_PMTUDISC_DO` gains 4 to 6%, but would turn an underlay with a smaller MTU from slow into broken.
+- `IP_PMTUDISC_DO` gains 4 to 6% (3 to 7% in three later runs). It was first rejected, because it would break an underlay with a
+  smaller MTU. Now a socket starts with it and gives it up at the first `EMSGSIZE`.
+- Not asking for the source address saves 10 to 15% of a receive (0.74, 0.92 and 1.20 us against 0.67, 0.83 and 1.03), so the tunnel does not.
 - AF_XDP or AF_PACKET would bypass the stack. They need privileges, which a switch must not, and were not tried.
 
 It is worse when the receiver sleeps. With 512 null forwarders as peers, `perf` put 56% of the sender's time under
@@ -37,7 +39,7 @@ belongs to having all peers on one machine, so the benchmark confines them to a 
 
 A pass reads its socket until it is empty and sends afterwards, grouped by destination. An idle switch sends one packet at
 once; a busy one finds a backlog, and the larger the backlog, the cheaper each packet. A timer that collects packets would
-add its delay at low load too, and was not built.
+add its delay at low load too, so one runs only while wake-ups are frequent ([wake-ups.md](wake-ups.md)).
 
 With 512 peers on 8 cores and the measured process on a core of its own, two runs on an idle machine:
 
@@ -90,9 +92,50 @@ Not tried: sending large packets with an iovec each, which would save one of the
 ## One thread for packets and edits
 
 The relay's link is read on the forwarding thread, so an edit is enforced within one wake-up and needs no lock. The price is
-that an edit waits for the current pass, which stops reading after 500 us. Sending to 500 peers takes milliseconds, though, and
-with a fixed limit the other direction would get a small share of the time, so a pass may also read for as long as the previous
-one sent. A packet at low load costs four system calls: `epoll_wait`, `recvmmsg`, `sendmmsg` and Asio's `epoll_ctl`.
+that an edit waits for the current pass, which stops reading after 500 us.
+
+## Draining both sockets before the costly flush
+
+Sending to 500 peers takes about 2.5 ms. At first each socket had its own pass, which could read for as long as the previous one had
+sent. That gave the tunnel less than half of the time, although its single datagrams need more, so it overflowed at 0.8 Mpps while the
+switch spent its time on small batches. Now one pass reads both sockets in turn. While either has a backlog, tunnel datagrams are
+collected across passes, for up to four times as long as the last flush took and at most 10 ms.
+
+With 512 peer processes on a busy machine the peers were the limit, and one binary varied threefold. So this was measured on the null
+forwarder with 512 polled sockets as peers, half of the load as single tunnel datagrams, for 1 s:
+
+| Offered Mpps | A pass for each socket: loss | Inbound p50, ms | Both sockets, with `IP_PMTUDISC_DO`: loss | Inbound p50, ms |
+| --- | --- | --- | --- | --- |
+| 0.4 | 0, 0, 0 | 0.6, 2.2, 4.9 | 0, 0, 0 | 2.0, 2.6, 2.3 |
+| 0.8 | 4%, 0, 6% | 46, 25, 85 | 0, 0, 0 | 3.9, 3.4, 2.4 |
+| 1.0 | 20%, 19%, 0 | 123, 114, 4.3 | 0, 0, 0 | 1.7, 2.2, 1.7 |
+| 1.2 | 0, 0, 28% | 3.0, 3.1, 128 | 6%, 11%, 10% | 21, 68, 70 |
+
+The machine's speed drifted between rows, which is why the last one favours the old code. The limit is now receiving single datagrams, at
+about 1 us each. A receive limit for each socket, with no source addresses on the tunnel, was within the noise: at 1.1 Mpps it lost 0, 0, 2% and 12%,
+against 9%, 9%, 12% and 0.
+
+## Tuning that showed nothing
+
+CPU us per packet with mixed sizes under overload, nine alternating runs of 0.4 s on a busy machine:
+
+| Change | Median | Range |
+| --- | --- | --- |
+| none | 0.48 | 0.37-0.70 |
+| half-sized receive, batch and staging limits | 0.54 | 0.44-0.68 |
+| a staging buffer of 64 KiB | 0.51 | 0.43-0.81 |
+| sending at 512 KiB | 0.53 | 0.49-0.80 |
+| padding up to 12 packets into the next size class, not 4 | 0.54 | 0.36-0.60 |
+| `MADV_COLLAPSE` on each full 2 MiB of the state file (whether it succeeded was not checked) | 0.54 | 0.46-0.64 |
+
+None was kept. Writing packets straight into their GSO message was not built: all copying in user space is 6 to 7% of the profile, and
+the segment size would have to be guessed before the batch is known.
+
+## Peers that do not answer ARP
+
+The kernel queues datagrams for an unresolved neighbour, up to 208 KiB each, and charges them to the sending socket. With Debian's
+default buffer limit, a few dead peers on one segment made every send fail with `EAGAIN`, also to healthy peers. A larger buffer only
+raises the number, and a socket for each peer costs 2,000 descriptors. The sender now opens a new socket whenever the buffer is full.
 
 ## Busy polling
 

@@ -68,7 +68,8 @@ def test_killing_every_switch_loses_no_connection(cluster: Cluster, tenant: Tena
 def test_state_file_is_in_memory_while_running_and_in_state_dir_after_a_stop(cluster: Cluster, tenant: Tenant) -> None:
     connections = open_mesh(tenant)
     paths = [get_state_directory(cluster, name) / "connections" for name in SWITCHES]
-    assert set(subprocess.check_output(["stat", "--file-system", "--format=%T", *paths], text=True).split()) == {"tmpfs"}
+    file_systems = subprocess.check_output(["stat", "--file-system", "--format=%T", *paths], text=True)
+    assert set(file_systems.split()) == {"tmpfs"}
     mapped_paths = [path.resolve() for path in paths]
     cluster.run_command("node", "stop", *SWITCHES)
     for path, mapped_path in zip(paths, mapped_paths):

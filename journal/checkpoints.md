@@ -17,6 +17,9 @@ under two hours, and a controller's start-up would replay all of it.
    changes logged during the scan, so the catalog never sees a mixed state. The scan's cursor is in the head, and the same
    compare-and-swap fences it.
 
+The chunks are now a quarter and half of those sizes, 4 KiB or the write's log bytes: see
+[controller-throughput.md](controller-throughput.md). The figures below are from before that.
+
 A checkpoint starts when the log has grown by the last one's size, so it at most doubles the bytes written.
 
 The first version kept the 5 s delay before trimming in the controller's memory. The test that restarts the active

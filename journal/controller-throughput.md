@@ -23,6 +23,43 @@ The profile is now flat: the catalog 44%, the etcd call 10%, the relays' copy of
 forwarding and responses 10%. The highest sustained rate on the shared machine was about 5,900 edits/s. The next step would
 be to move the etcd calls and the replicator to a second thread, which is worth at most a third.
 
+## From 6,600 to 10,000 edits/s
+
+**The roofline.** An edit must be executed, hashed and applied to the relays' copy in one order. Alone, with warm caches, the
+catalog takes 20 to 38 us (`catalog_bench` with jemalloc), which would allow about 25,000 a second. In the daemon the thread
+took 130 to 160 us on a machine whose hyperthreads were all busy. The profile at 6,000 edits/s: the catalog 43%, of which
+searching one B-tree of all rows was 13% of the thread; starting etcd calls 10%; the replicator 11%; checkpoints 5%.
+
+A second limit was arithmetic. During a checkpoint a write of 256 KiB of log carried 512 KiB of rows, and the gap of 40 ns a byte
+then allowed only 7,600 edits/s.
+
+"Thread time" is the sequencer thread's CPU time for each edit, with `edit_load_bench --rate 10000 --projects 200` for 7 s on a
+shared machine, in three alternating pairs. The rows were measured at different times, so compare only within a row.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| expiring rows in a queue for each project; projects kept parsed | `catalog_bench`, a rule, us | 42, 53, 39 | 38, 38, 31 |
+| | the same, an address | 23, 33, 22 | 25, 21, 22 |
+| etcd calls started on their own thread, without Abseil's deadlock detection; half the checkpoint bytes; 30 ns a byte | thread time | 79, 87, 82 | 75, 81, 77 |
+| relay links on their own thread; touched member pages split to 16 | thread time | 75, 78, 70 | 72, 72, 63 |
+| keys found by hash; a record's rows freed while they are in the cache | thread time | 65, 62, 67 | 62, 55, 65 |
+| **failed:** 12 requests a turn instead of 4 | thread time | 75, 81, 77 | 76, 77, 81 |
+| **failed:** transparent huge pages in jemalloc | thread time | 72, 72, 63 | 70, 64, 66, and standbys 15% worse |
+
+Changes in one row were not measured apart. Each is small; the profile was flat throughout. The last kept row matters more
+after a minute, when keys start to expire: its two costs were then 14% of the thread.
+
+`edit-rate.json` (10,075 edits/s offered, 128 hosts) on an otherwise idle machine of 32 vCPUs, alternating:
+
+| | Acknowledged a second | Acknowledgement p50 | p99 | Enforcement on 100+ hosts, p99 |
+| --- | --- | --- | --- | --- |
+| before | 6,600, 6,690, 5,860 | 4.4 to 6.4 s | 13 to 17 s | 7.6 to 11.3 s |
+| up to the etcd thread (not alternated) | 5,800 on a contended host, 7,700 | | | |
+| after | all | 22, 78, 31 ms | 159, 271, 196 ms | 292, 303, 314 ms |
+
+The thread is saturated at that rate, so there is no margin. The controller's copy of the relays' policy (7%) and the checkpoint
+scan (6%) are the largest parts outside the catalog; moving either needs locks around state that queries read.
+
 ## Neighbours
 
 Projects are served in turn by request size, and only 256 KiB of executed edits may wait for etcd, so a backlog stays in the
@@ -36,3 +73,29 @@ fair queue where a neighbour overtakes it. What a burst still costs others is la
 | 900 connections that stall in a request | 10.5, 11.0, 15.3 ms | 26, 28, 40 ms |
 
 In the first and third runs the burst itself had p99 above 600 ms, because the controller did not get enough CPU time.
+
+### A stall of 300 ms
+
+With `hostile-tenant.json` the neighbours' p99 was 295 ms during the burst. The suspects were an etcd election or compaction, a
+rehash and the growth of the descriptor table. etcd's log showed no election, and every slow edit was in the burst's first
+0.35 s. The client's own submissions were up to 131 ms late too. The burst opened over 300 connections, because its idle ones
+had timed out; each handshake ran on the one HTTP thread, and each delay made the client open more.
+
+Handshakes now run on four threads. The loop waits for input and lends the socket to the pool for one non-blocking step, so a
+silent client holds no thread and no TLS buffer. Binding Asio's asynchronous handshake to the pool's executor is shorter, but
+leaves operations in one loop that refer to the other after it is destroyed. The benchmark's client uses the same pool, or it
+would charge the hostile tenant's handshakes to the neighbours.
+
+The first version stalled for 140 ms when 9,000 silent connections closed at once, because each woke the pool to find the end
+of its stream. The loop now checks that itself. The descriptor table is also sized at start-up; that was not measured apart.
+
+Neighbours' acknowledgement p99 in ms, on an otherwise idle machine:
+
+| | Steady | Beside 3,000 edits/s | Beside 9,000 slow connections |
+| --- | --- | --- | --- |
+| before | 9 | 295 | 28 |
+| handshake pool, and the changes above up to the etcd thread | 8.5 | 17.9 | 7.7 |
+| all changes | 7.5, 7.9, 8.1 | 9.2, 10.2, 12.7 | 12.7, 7.8, 7.9 |
+
+Handshakes are served in order of arrival, since the project is unknown until they end. A neighbour that needs a new connection
+still waits behind a flood of them.

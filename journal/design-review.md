@@ -37,4 +37,15 @@ The search by function name found more than the clone detector, because the cost
 | three API clients with retries, in `client`, `cluster` and `bench` | They share the HTTP client but not the retry policy. Those of `client` and `cluster` could be merged if the CLI's client moved below `cluster`. |
 | the tunnel key file is parsed in `cluster` and in `switch` | A real duplicate of a small format. The rotation test runs both against one file. |
 | `attach` links the switch's library for one socket protocol, and `backup` the controller's for its etcd store | The direction is right, and two more libraries would hold one file each. |
-| `sequencer/memory_store.h` and most of `packet/builder.h` serve only tests | They sit beside the formats that they model. |
+| most of `packet/builder.h` serves only tests | It sits beside the formats that it models. |
+
+## The sequencer and the controller, line by line
+
+- **`ReplicatedLog` had four jobs** in two files. Following the log is now `Standby`, holding responses `CommitWaiters`, and
+  asking to be replaced `RelayMonitor`. The simulator's fingerprint over 200 seeds was the same before and after.
+- **Two classes were named `Replica`.** The sequencer's is now `CatalogReplica`. `MemoryStore` moved to `testing/`.
+- **The hash chain of a log entry** was checked in two places, and is now checked where the entry is parsed.
+- **A wrong answer:** after an attempt of unknown outcome, the router could pass on a later attempt's 429 (full queue), 401 or
+  "was not executed", each of which denies the write. It now answers 503. No test forces that sequence.
+- **Left:** the endpoints and `inspection` reach the catalog and the replicator through `ReplicatedLog`'s accessors. They need
+  most of both, so an interface would only repeat them.

@@ -62,3 +62,49 @@ With pipelining, two threads turned out too few. In three alternating pairs on a
 
 gRPC has no option for the source address, and a channel made from a connected socket cannot use TLS. The socket mutator
 hook works, at the price of declaring one internal structure. A call costs about 1 ms of CPU, mostly thread wake-ups.
+
+## On real machines
+
+Three machines of 8 vCPUs, each with an etcd member, a controller and a relay, and a client on a fourth; round trip 2 to 2.5 ms,
+`fdatasync` 1.1 to 1.8 ms; `edit_load_bench` at 300 edits/s, no switches. The floor of an acknowledgement is three round trips
+(client, etcd's majority, the relays' majority) and one sync: about 8 ms. Measured: p50 11.2 and p99 16.3 ms, of which 0.45
+waiting for a write, 5.9 in it and 2.0 for the relays. The three roles use 2.1 cores in all: etcd 1.4, the controllers 0.5.
+
+The controller's settings were switched every 2 s within one run, so they share the machines' noise:
+
+| Setting | p50 / p99 ms |
+| --- | --- |
+| gap between writes 3 ms (2 outstanding), 2 ms (4), 1 ms (8), 0.5 ms (8) | 12.4 / 18.3, 11.9 / 18.0, 11.4 / 17.6, 10.7 / 16.8 |
+| the same with 3, 2 and 1.2 ms, in another run | 10.7 / 16.3, 10.2 / 14.9, 10.4 / 15.8 |
+| during a checkpoint, chunks of 16, 4 and 1 KiB | 12.2 / 23.9, 11.4 / 19.3, 11.0 / 18.1 |
+| 3,000 edits/s during a checkpoint: 40, 20 and 10 ns a byte | 14.3 / 29, 14.8 / 26, 14.7 / 34 |
+| 8,000 edits/s, the same | 62 / 316, 38 / 279, 28 / 126 |
+
+A checkpoint was the one clear cause of the tail, and chunks are now 4 KiB; at 1 KiB a fleet's checkpoint would be 150,000 keys.
+The gap stays at 2 ms. A shorter one gains at most 1 ms, and at 0.5 ms with no gap by size, 3,000 edits/s repeated 13,221 of
+23,000 writes and had p99 65 ms.
+
+etcd's settings need a restart, which may move the active controller to a slower machine. One run of 20 s each, during a
+checkpoint, with 24,000 to 72,000 keys:
+
+| Setting | p50 / p99 ms | Backend commits a second |
+| --- | --- | --- |
+| as shipped | 11.6 / 18.3, 11.0 / 16.8 | 16, 42 |
+| no compaction | 13.2 / 19.7 | 9 |
+| and `--backend-batch-interval=500ms` | 11.3 / 16.3 | 2 |
+| and 50 us of timer slack | 10.9 / 19.0 | 2 |
+| or `GOGC=400` | 10.4 / 15.8 | 2 |
+
+The guess was that compaction, which commits the backend after every 200 keys, sets the tail. It does multiply the commits, but
+no setting differs from the others by more than the runs do. At 10,000 edits/s the longer interval made each commit 40 ms. None
+was kept.
+
+## Removing a round trip
+
+Three designs were considered and not built.
+
+| Design | Would save | Why not |
+| --- | --- | --- |
+| send a record to the relays while etcd writes it, and acknowledge when both have it | 2 ms of the acknowledgement only | A relay's head must then cover records that may never commit. If the controllers and etcd fail at that moment, no switch can satisfy a lease, and traffic stops although the relays are up. |
+| acknowledge once etcd and the local relay have it | the same | If that machine and the other controllers fail, the remaining relays grant leases below an acknowledged deny, which breaks P3. |
+| let switches enforce a record before etcd has it | 5 ms of enforcement | A deposed controller's deny would drop connections that every committed epoch allows. Preventing that takes ballots in the relays and a sync on them, which is the same round trip again. |

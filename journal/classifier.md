@@ -66,10 +66,37 @@ quarter of the rules naming a 50,000-prefix group. Three alternating runs, in ns
 - `Store::PrefetchPort` for a batch of 32 before judging it overlaps the misses on remote ports. Best and worst of five:
   383-547 ns became 84-186 with 4 rules, and 428-823 became 297-384 with 1,000 (157 in the best later run).
 
+## Caches
+
+After those steps a verdict in the worst case took 150 to 430 ns. In a revalidation storm, `perf annotate` put a third of the classifier's time
+in the 16 dependent loads of the address group's search, a quarter in two cache misses on the way to the rule, and the rest in the
+bit vectors. [connection-table.md](connection-table.md#making-a-revalidation-cheaper) has each remedy's gain.
+
+- **Membership.** Only ports' addresses are ever looked up, so a group of 256 or more IPv4 prefixes has a direct-mapped cache of up to
+  8,192 answers. An edit clears it.
+- **Rules in the table.** A table holds what a lookup reads of each rule, in 32 bytes, instead of a pointer.
+- **Shortlists.** Per service, a table caches the one or two rules that can decide it, or the fact that there are more. With a shortlist
+  the bit vectors are not read.
+
+Both caches hold pure functions of one object and die with its next edit, so they need no argument about epochs. What the shortlists
+cost elsewhere, in ns, over three alternating runs:
+
+| Case | Without | With |
+| --- | --- | --- |
+| acl1 | 70-75 | 86-98 |
+| fw1 | 66-72 | 57-103 |
+| 1,000 random rules | 56-72 | 45-68 |
+| 10,000 random rules | 325-475 | 327-544 |
+| `ComputeVerdicts`, 1,000 rules in one group | 167-224 | 69-142 |
+| the same in 20 groups | 650-924 | 431-962 |
+| memory for 1,000 rules | 62 kB | 94 kB |
+
+"With" also has the inlining. ClassBench loses about a quarter: many of its rules share a service, so the cache only says to use the bit vectors.
+Security groups mostly name one service for each rule, so the shortlists stay. An edit of one address or rule takes as long as before.
+
 ## What remains
 
-In this worst case (1,000 rules in both directions, a remote port drawn from 10,000, a large group) a verdict takes 150 to
-430 ns depending on the machine's load, which is above the 143 ns budget for a batch in which every packet is stale.
+IPv6 group membership is not cached.
 
 Each security group has its own table, so a port pays 25 to 40 ns per group and direction. One merged table per distinct
 set of groups would remove that, but an edit to one group would then rebuild every set that contains it, with no bound.

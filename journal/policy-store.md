@@ -36,6 +36,16 @@ port changes, builds the next index too.
 A rule edit rebuilds its table's filter in the commit: 0.06 ms at 1,000 rules and 0.6 ms at 10,000. One transaction that
 edits many such groups can therefore exceed 1 ms.
 
+## Decoding off the forwarding thread
+
+An edit of 30,000 prefixes delayed packets by up to 7 ms, although `Prepare` and the freeing of old policy already ran on worker threads. A profile of
+the forwarding thread alone showed `malloc`: the subscriber parsed the message there, with one string per prefix. Parsing whole messages on the
+worker would have let later updates and lease grants pass them. So a message above 8 KiB is split only as far as its deltas, which stay
+bytes until the worker prepares them. The cluster scope is still parsed at once, because the subscriber reads the relays from it.
+
+The forwarding thread's CPU time in the 0.4 s around such an edit, of which about 0.8 ms is idle timers, went from 2.0-3.4 ms to 1.2-2.1 ms
+(eight edits each, alternating, shared machine). What is left is spread over four fragments: TLS, copies and wake-ups.
+
 ## What counts as a change
 
 `last_change` is per tenant, so it is one load per packet. Per-port generations were rejected because a remote-group

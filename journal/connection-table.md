@@ -122,6 +122,9 @@ A million handshakes of three segments, with two backups sent and one held, in m
 With a backlog of one message, an entry was sent after its SYN and again after the rest of its handshake. The 35 ms flush is unchanged.
 Later runs gave 0.78 to 1.12. The largest single cost is the miss on a 16 MB index, for each of the three segments.
 
+Through sockets, where the benchmark sends only SYNs, none of this shows. Three alternating runs at a load average above 100 gave 1.21-1.32M a
+CPU second before and 1.23-1.28M after. The kernel takes 41% there, and no function more than 9%.
+
 ## Lazy revalidation beside an eager sweep
 
 250,000 entries, 1,000 rules per VM, a group of 50,000 prefixes. The first version, on the idle machine at commit 341cf62:

@@ -23,11 +23,12 @@ def stop_process(process: subprocess.Popen[bytes]) -> None:
 def run_null_forwarders(host_count: int) -> Iterator[Testbed]:
     shard_addresses = allocate_shard_addresses()
     with ExitStack() as stack:
+        # Linux shares the CPU by session. Each switch has its own, so each forwarder gets one too.
         processes, hosts = [], []
         for host_index in range(host_count):
             processes.append(subprocess.Popen([
                 BUILD_DIRECTORY / "bin" / "null-forwarder", f"--first-address={FIRST_ADDRESS}",
-                f"--host-index={host_index}", "--vm-address", *shard_addresses]))
+                f"--host-index={host_index}", "--vm-address", *shard_addresses], start_new_session=True))
             stack.callback(stop_process, processes[-1])
             addresses = [get_vm_address(host_index, index) for index in range(VMS_PER_HOST)]
             hosts.append({"vm_link": f"{FIRST_ADDRESS + host_index}:7000", "vms": [

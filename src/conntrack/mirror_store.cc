@@ -37,8 +37,10 @@ const Mirror* MirrorStore::Find(MirrorId id) const {
 Mirror& MirrorStore::FindOrCreate(MirrorId id) {
   if (const auto found = mirrors_.find(id); found != mirrors_.end()) return found->second;
   if (const std::vector<MirrorId> siblings = ListMirrors(id.owner); siblings.size() >= kMaxMirrorsPerOwner) {
-    Erase(std::ranges::min(siblings, {}, [&](MirrorId sibling) { const Mirror& mirror = *Find(sibling);
- return std::pair(packet::Load<uint64_t>(ReadDate(mirror).last<8>().data()), mirror.segments.size()); }));
+    Erase(std::ranges::min(siblings, {}, [&](MirrorId sibling) {
+      const Mirror& mirror = *Find(sibling);
+      return std::pair(packet::Load<uint64_t>(ReadDate(mirror).last<8>().data()), mirror.segments.size());
+    }));
   }
   return mirrors_[id] = {random_(), {}};
 }

@@ -42,8 +42,8 @@ bool MatchesPosition(const Entry& entry, Sender sender, const packet::IpPacket& 
 // Ignores a segment that does not match.
 void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segment);
 
-// Whether two copies describe one connection at about the same time. A copy from before the SYN-ACK has only the initiator's
-// direction.
+// Whether two copies describe one connection at about the same time. A copy from before the SYN-ACK has only the
+// initiator's direction.
 bool IsSamePosition(uint64_t left, uint64_t right, bool is_local_initiator);
 inline bool HasBothDirections(uint64_t position) { return (position >> kHasBothBit & 1) != 0; }
 // Whether `position` is where a copy that was made at `earlier` expects its connection, after data has moved.

@@ -81,7 +81,8 @@ void Recovery::StartRound() {
 
 void Recovery::StartMigration(LocalPort& port) {
   const Instant now = core_.context.time.now;
-  if (core_.context.is_restoring && now - kFileDatingTime < started_at_ && port.entry_count > 0) port.may_have_stale_entries = true;
+  if (core_.context.is_restoring && now - kFileDatingTime < started_at_ && port.entry_count > 0)
+    port.may_have_stale_entries = true;
   for (const HostNumber number : port.policy->previous_hosts) {
     const policy::Host* host = core_.context.store.FindHost(number);
     if (host == nullptr || number == core_.context.host || host->tunnel == Endpoint{}) continue;
@@ -160,7 +161,8 @@ void Recovery::HandleMirror(const TransferSource& source) {
 
 // A mirror may lag its owner's clock by a heartbeat.
 uint32_t Recovery::GetAge(const TransferSource& source) const {
-  const bool is_behind = source.port == PortId{} && source.history_clock + 1 < latest_history_clock_ && IsLater(latest_position_, GetWritePosition(source));
+  const bool is_behind = source.port == PortId{} && source.history_clock + 1 < latest_history_clock_ &&
+                         IsLater(latest_position_, GetWritePosition(source));
   return is_behind ? latest_history_clock_ - source.history_clock : 0;
 }
 
@@ -300,7 +302,8 @@ Instant Recovery::GetNextDeadline() const {
   Instant deadline = next_round_;
   for (const Inquiry& inquiry : inquiries_) deadline = std::min(deadline, inquiry.retry_time);
   for (const Transfer& transfer : transfers_) deadline = std::min(deadline, transfer.GetNextDeadline());
-  for (const Wait& wait : waits_) deadline = std::min({deadline, wait.deadline, wait.checked_at + kMaxCheckInterval / 2});
+  for (const Wait& wait : waits_)
+    deadline = std::min({deadline, wait.deadline, wait.checked_at + kMaxCheckInterval / 2});
   return deadline;
 }
 

@@ -57,7 +57,8 @@ class TcpEntries {
  private:
   // Revalidates the tuple's entries. With a `claim`, only those of its ports and orientation.
   conntrack::SlotList ListCurrent(LocalPort& port, const HashedKey& key, const Claim* claim = nullptr);
-  Slot Select(const conntrack::SlotList& slots, conntrack::Sender sender, const packet::IpPacket& segment, bool passes_strays) const;
+  Slot Select(const conntrack::SlotList& slots, conntrack::Sender sender, const packet::IpPacket& segment,
+              bool passes_strays) const;
   Slot SelectForRemote(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment, const Claim* claim);
   void Prove(LocalPort& port, const HashedKey& key, Slot slot, const packet::IpPacket& segment);
   void MakePrimary(const HashedKey& key, Slot slot);

@@ -20,7 +20,9 @@ constexpr int64_t kReservedProjectBytes = 1 << 20;
 // Returns the project's oldest row if it has reached `min_age` and an earlier edit wrote it, or null.
 const RetainedRow* FindExpirableRow(const Edit& edit, RowType type, uint64_t project, Duration min_age) {
   const RetainedRow* row = edit.GetStore().GetRetainedRows(type).FindOldest(project);
-  return row != nullptr && row->key.epoch != edit.GetEpoch() && ComputeAge(edit.GetLogClock(), row->key) >= min_age ? row : nullptr;
+  return row != nullptr && row->key.epoch != edit.GetEpoch() && ComputeAge(edit.GetLogClock(), row->key) >= min_age
+             ? row
+             : nullptr;
 }
 
 class Expiry {
@@ -84,7 +86,7 @@ void CheckRetentionCapacity(const Edit& edit, const RetentionPolicy& policy) {
   const uint64_t project = ToNumber(edit.GetCaller().tenant);
   const RetainedRows& rows = edit.GetStore().GetRetainedRows(policy.type);
   const int64_t limit = rows.GetTotalBytes() > policy.burst_limits.total_bytes ? kReservedProjectBytes
-                                                                                : policy.burst_limits.project_bytes;
+                                                                               : policy.burst_limits.project_bytes;
   if (rows.GetProjectBytes(project) <= limit || FindExpirableRow(edit, policy.type, project, kProtectedAge)) return;
   throw ApiError(429, "RateLimitExceeded",
                  fmt::format("The project's writes of the last {} s have stored {} bytes for retries; the limit is {}.",

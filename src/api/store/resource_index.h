@@ -22,12 +22,12 @@ using ResourceKind = Resource::KindCase;
 
 // Each index maps (owner, value) to resource numbers. Where one of the two is a hash, the caller verifies the result.
 enum class Index : uint8_t {
-  kId,         // (kind, hash of the ID)
-  kProject,    // (kind, project)
-  kName,       // (hash of the kind and name, project)
-  kReference,  // (network, subnet, host or security group; kind of the subnet, port or rule that belongs to it)
-  kRemote,     // (security group or address group, 0): rules that match it
-  kUniqueKey,  // (security group, rule match), (network, MAC), (0, tunnel address), hashed
+  kId,           // (kind, hash of the ID)
+  kProject,      // (kind, project)
+  kName,         // (hash of the kind and name, project)
+  kReference,    // (network, subnet, host or security group; kind of the subnet, port or rule that belongs to it)
+  kRemote,       // (security group or address group, 0): rules that match it
+  kUniqueKey,    // (security group, rule match), (network, MAC), (0, tunnel address), hashed
   kTokenDigest,  // (0, hash of a token's digest): its project
   kCount,
 };

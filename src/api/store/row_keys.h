@@ -3,8 +3,8 @@
 
 #include <boost/endian/conversion.hpp>
 #include <cstdint>
-#include <stdexcept>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 
@@ -67,7 +67,10 @@ struct RetainedKey {
             ReadNumber(key, 25),
             key.size() > kLogTimeOffset ? std::optional<int64_t>(ReadNumber(key, kLogTimeOffset)) : std::nullopt};
   }
-  std::string Encode() const { return log_time_ms ? MakeKey(type, project, epoch, time, tag, *log_time_ms) : MakeKey(type, project, epoch, time, tag); }
+  std::string Encode() const {
+    return log_time_ms ? MakeKey(type, project, epoch, time, tag, *log_time_ms)
+                       : MakeKey(type, project, epoch, time, tag);
+  }
 };
 
 }  // namespace epochwall::api

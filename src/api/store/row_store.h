@@ -41,7 +41,9 @@ class RowStore {
 
   // The rows that do not expire.
   const Rows& GetRows() const { return rows_; }
-  const RetainedRows& GetRetainedRows(RowType type) const { return type == RowType::kHistory ? history_ : idempotency_; }
+  const RetainedRows& GetRetainedRows(RowType type) const {
+    return type == RowType::kHistory ? history_ : idempotency_;
+  }
   size_t GetRowCount() const { return rows_.size() + history_.GetRowCount() + idempotency_.GetRowCount(); }
   // Visits rows of every type, in key order.
   void VisitRowsFrom(std::string_view first_key, RowVisitor visit) const;

@@ -50,18 +50,18 @@ grpc::ChannelArguments MakeChannelArguments(uint32_t local_address) {
 
 }  // namespace
 
-// `calls` belongs to the loop's thread. The completion thread only passes tags on. gRPC serializes, encrypts
-// and sends a request on the thread that starts the call, which would be a tenth of a busy sequencer's time, so another
-// thread does.
+// `calls` belongs to the loop's thread. The completion thread only passes tags on. gRPC serializes, encrypts and sends
+// a request on the thread that starts the call, which took a tenth of a busy sequencer's time, so a sender thread does.
 struct Client::State {
   void FinishCall(void* tag) {
-    const std::unique_ptr<PendingCall> call = std::move(calls.extract(tag).mapped());
+    const std::shared_ptr<PendingCall> call = std::move(calls.extract(tag).mapped());
     CallStatus status;
     if (!call->status.ok()) {
       status.error =
           fmt::format("gRPC status {}: {}", static_cast<int>(call->status.error_code()), call->status.error_message());
     }
-    call->callback(status);
+    // The sender thread may hold the call a moment longer, and must not be the one that destroys the callback.
+    std::exchange(call->callback, nullptr)(status);
   }
 
   grpc::CompletionQueue completions;
@@ -69,7 +69,7 @@ struct Client::State {
   EventLoop sender_loop;
   std::optional<LoopThread> sender_thread;
   std::vector<std::shared_ptr<Stub>> stubs;
-  absl::flat_hash_map<void*, std::unique_ptr<PendingCall>> calls;
+  absl::flat_hash_map<void*, std::shared_ptr<PendingCall>> calls;
 };
 
 Client::Client(EventLoop& loop, Members members, proto::TlsFiles tls, uint32_t local_address)
@@ -117,9 +117,8 @@ void Client::Reconnect() {
 void Client::StartCall(int member_index, const char* path, std::shared_ptr<const Message> request,
                        std::shared_ptr<Message> response, Duration timeout,
                        std::function<void(const CallStatus&)> callback) {
-  auto owned_call = std::make_unique<PendingCall>();
-  PendingCall* call = owned_call.get();
-  state_->calls.emplace(call, std::move(owned_call));
+  const auto call = std::make_shared<PendingCall>();
+  state_->calls.emplace(call.get(), call);
   call->response = std::move(response);
   call->callback = std::move(callback);
   call->context.set_deadline(
@@ -127,7 +126,7 @@ void Client::StartCall(int member_index, const char* path, std::shared_ptr<const
   state_->sender_loop.Post([this, call, path, stub = state_->stubs[member_index], request = std::move(request)] {
     call->reader = stub->PrepareUnaryCall(&call->context, path, *request, &state_->completions);
     call->reader->StartCall();
-    call->reader->Finish(call->response.get(), &call->status, call);
+    call->reader->Finish(call->response.get(), &call->status, call.get());
   });
 }
 

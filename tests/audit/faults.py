@@ -18,6 +18,7 @@ from .record import Fault, Json
 # In a round of independent faults: see docs/runbook.md.
 MAX_STATE_LOSSES = {"switch": 2, "etcd": 1, "relay": 3, "controller": 3}
 QUIET_SECONDS = 5
+FINAL_PHASE_SECONDS = 30
 MAX_START_SPREAD = 2
 DURATIONS = (0.1, 1, 2.5, 4, 7)
 CORRUPT_BYTE_COUNTS = (1, 30, 1000)
@@ -106,6 +107,9 @@ class FaultInjector:
         time.sleep(max(0.0, plan.parameters.start_time - time.time()))
         while time.time() + 2 * QUIET_SECONDS + max(DURATIONS) < plan.end_time:
             drawn = draw_round(list(self._nodes.values()), plan, generator)
+            if plan.end_time - time.time() < FINAL_PHASE_SECONDS and generator.random() < 0.5:
+                # Only out-of-date copies remain. P3 still holds, but P2 ends for open connections, so this comes last.
+                drawn = [("old_files", [name for name, node in self._nodes.items() if node["role"] == "switch"])]
             stepped_names = [name for name, node in self._nodes.items()
                              if node["role"] in ("controller", "relay", "switch") and generator.random() < 0.4]
             offsets = {name: generator.choice(CLOCK_OFFSETS) for name in stepped_names}

@@ -30,6 +30,8 @@ and "wide" is 20+ hosts where the fleet has under 2,000.
 | 17 | 352 hosts on 22 machines of 4 cores and 22 of 8, 70 s | 27 / 75 / 10,558 | 17 / 34 / 64 | 10,921 | one machine's interface dropped 11,365 |
 | 18 | 161 hosts on 21 6-core machines; 3 relays on their own; etcd on the root disk; 60 s | 12 / 25 / 29 | 9 / 12 / 23 | 0 | passed |
 | 19 | the same with the faults of `machines-2000-faults.json`; etcd on a disk that can lose power | 18 / 50 / 453 | 21 / 65 / 600 | 0 | passed; losing the active controller's machine cost 0.6 s |
+| 20 | 2,000 hosts on 18 5-core machines, 1M connections, few packets, probes 4 ms apart, 5 relays; 30 s, then 40 s of faults (`cf55b55`) | 14 / 27 / 27, then 16 / 328 / 460 | 13 / 21 / 33 | 0 | passed; 200 switches recovered in 0.7 s, the partition in 1.2 s, the active controller's machine in 0.6 s |
+| 21 | 137 hosts on the same machines, 40 s, with switches that coalesce wake-ups | 13 / 25 / 26 | 12 / 20 / 26 | 0 | passed although one machine had 21% stolen; forwarding p50 3.8 ms, against 1.7 in run 18 |
 
 No run passed a denied packet or delivered into another tenant.
 
@@ -66,6 +68,8 @@ When the process stalls or falls behind, the driver drops packets after the queu
 | A send window in the switch, from echoed probes, so that packets wait in the VMs' socket | Not built. It might have absorbed runs 8 and 17, but it is congestion control, which a tunnel leaves to the inner protocols. The benchmark's VMs are open-loop on purpose; real ones would slow down. |
 | A longer ring | Not tried: the device belongs to the machines' provider. |
 | Not counting a lost packet as an allow's old verdict when both switches are clean | Rejected: the counters have no times, so they cannot prove that a drop by policy was not that packet. The report adds `same_host_probes`, which times every edit on every host and never crosses the network. |
+
+Sending less would not help much: in run 10 the switches' own datagrams, mostly backups, were 4 to 5% of their tunnel traffic.
 
 ## Scheduling priorities
 
@@ -130,7 +134,7 @@ The machines' disk that can lose power is a loop device, where a synced write ta
 `epochwall bench machine` separates machines clearly: in one check the p99 of their own delay ranged from 2 to 35 ms, and their stolen
 time from 0.1 to 20%. I expected that leaving out the worst tenth would remove the tail. But theft moves within a minute. In run 17,
 40 s after the check, the machines with over 2% stolen in the check averaged 4.4%, and those with under 0.5% averaged 3.4%; the one that lost
-packets had been among the best. So the check is used to place the control plane and to leave out only the worst few.
+packets had been among the best. So the check shows what a set of machines is like, but choosing by it gains little, and runs 20 and 21 did not.
 
 ## The edit path in runs 1 to 7
 

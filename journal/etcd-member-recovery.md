@@ -77,6 +77,36 @@ Each round wiped two members, or gave them old copies, 0 to 0.6 s apart, under e
    most 7.1 s after the second member's start, on a loaded machine. With a log long enough to need a snapshot it took 2.1 s,
    three times out of three.
 
+## Half of the rejoins took 6 s
+
+The audit's fault runs showed two groups of rejoin times, 0.5 s and 5.4 to 5.9 s, although the snapshot always arrived within
+0.4 s. A second failure in that interval stops edits. The 0.29 s below had hidden it, since a log of fewer than 2,000 entries needs no snapshot.
+
+The first explanation was that the final etcd process sends its publish request before it has a connection to the leader. The
+logs refute it. In the one run that looked so, a second member was down, and the request completed as soon as the quorum
+returned. In every other slow rejoin it is the **first** process that logs `failed to publish`, 5.4 s after it finds the leader, and a
+run from before the child process existed has the same delay. The cause, inferred from that order of events: the learner proposes
+its request as soon as it knows the leader, the leader commits it and then takes the snapshot, and so the learner never applies
+that entry by itself. `EtcdServer.publish` waits for exactly that, and retries only after the request timeout.
+
+| Option | Outcome |
+| --- | --- |
+| Promote while the child process serves | Not built. The child is the process that waits, and a voter would then be restarted. |
+| Restart etcd if it has not published after 1 s | Not built. A large snapshot needs longer, and would never finish. |
+| **End the child once its own `/members` lists its new ID as a learner** | Chosen. It has then applied the log up to its own addition, which is all that the child is for. The final process needs no snapshot, so its request completes. |
+
+The condition for promotion is unchanged: the final process must have applied its own publish request.
+
+| From `node start`, under edits, after 7,500 entries, at load 100 on 32 cores | Runs | Over 5 s | Mean | Maximum |
+| --- | --- | --- | --- | --- |
+| Wiped member votes, before | 24 | 11 | 3.45 s | 6.67 s |
+| Wiped member votes, after | 24 | 0 | 1.26 s | 1.57 s |
+| Ordinary restart is healthy | 18 | 0 | 0.50 s | 0.61 s |
+
+Of 21 restarts after 7,500 missed entries, 15 needed a snapshot and none lost its request. Nothing excludes that, there or when an empty
+member completes a quorum, but both are voters from the start: only the client port would open late.
+`test_etcd_snapshots.py` fails without the change.
+
 ## Details that the source or a trial decided
 
 - `--strict-reconfig-check` refuses to add a member for 5 s after any peer connects, so it is off. A member removes only

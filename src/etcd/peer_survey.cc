@@ -24,12 +24,13 @@ constexpr Duration kSurveyTimeout = 500ms;
 constexpr int kNotRunningStatus = 503;
 constexpr int kSurveyFormatVersion = 1;
 
-// The entry of `member` itself has status 0.
-std::vector<HttpResponse> FetchResponses(EventLoop& loop, TlsContext& tls, const Member& member) {
+// Returns one response per configured member, with status 0 for those not in `indexes`.
+std::vector<HttpResponse> FetchResponses(EventLoop& loop, TlsContext& tls, const Member& member,
+                                         const std::vector<int>& indexes) {
   std::vector<HttpResponse> responses(member.config().etcd().members_size());
   std::vector<std::unique_ptr<HttpClient>> clients;
   size_t response_count = 0;
-  for (const int index : member.ListOtherIndexes()) {
+  for (const int index : indexes) {
     clients.push_back(std::make_unique<HttpClient>(
         loop, HttpClient::Options{member.GetPeerEndpoint(index), &tls, member.local_address()}));
     clients.back()->Send({"GET", "/members"}, kSurveyTimeout, [&, index](HttpResponse response) {
@@ -112,7 +113,7 @@ HttpResponse MakeSurveyResponse(const MemberState& state) {
 PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, const MemberState& own_state) {
   PeerSurvey survey;
   std::map<int, Membership> views;
-  for (const HttpResponse& response : FetchResponses(loop, tls, member)) {
+  for (const HttpResponse& response : FetchResponses(loop, tls, member, member.ListOtherIndexes())) {
     boost::system::error_code error;
     const json::value body = json::parse(response.body, error);
     MemberState& state = survey.members.emplace_back();
@@ -124,6 +125,17 @@ PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, c
   survey.members[member.index()] = own_state;
   if (const std::optional<Membership> membership = FindAgreedMembership(views)) ApplyMembership(*membership, survey);
   return survey;
+}
+
+std::optional<uint64_t> FetchOwnLearnerId(EventLoop& loop, TlsContext& tls, const Member& member) {
+  const HttpResponse response = FetchResponses(loop, tls, member, {member.index()})[member.index()];
+  boost::system::error_code error;
+  const json::value body = json::parse(response.body, error);
+  if (response.status != 200 || !body.is_array()) return std::nullopt;
+  const Membership membership = ParseMembership(member, body);
+  const auto listed = membership.find(member.index());
+  if (listed == membership.end() || listed->second.is_voter) return std::nullopt;
+  return listed->second.id;
 }
 
 }  // namespace epochwall::etcd

@@ -20,6 +20,7 @@ using Phase = MemberState::Phase;
 constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kChangeTimeout = 2s;
 constexpr Duration kCatchUpPollInterval = 20ms;
+constexpr Duration kPublishTimeout = 200ms;
 constexpr Duration kQuorumLossTimeout = 2s;
 constexpr Duration kBindTimeout = 1s;
 constexpr Duration kRetryInterval = 100ms;
@@ -95,13 +96,26 @@ class Startup {
     EtcdChild child(member_.BuildCommandLine(cluster));
     for (Instant quorum_time = BootClock::now(); !child.HasExited();
          std::this_thread::sleep_for(kCatchUpPollInterval)) {
-      client_.Reconnect();  // Skips gRPC's backoff.
-      if (client_.CallAndWait(member_.index(), kStatus, {}, kProbeTimeout)) return true;
+      if (is_learner ? IsLearnerCaughtUp() : WaitUntilServing(kProbeTimeout)) return true;
       if (!is_learner || BootClock::now() < quorum_time + kQuorumLossTimeout / 2) continue;
       if (std::ranges::any_of(member_.ListOtherIndexes(), has_quorum)) quorum_time = BootClock::now();
       if (BootClock::now() >= quorum_time + kQuorumLossTimeout) break;
     }
     return false;
+  }
+
+  // etcd serves clients once it has applied its own publish request. If a snapshot covers that entry, etcd never
+  // applies it and retries only after 5.4 s, whereas the next process publishes at once. Promotion waits for that
+  // process.
+  bool IsLearnerCaughtUp() {
+    if (FetchOwnLearnerId(loop_, tls_, member_) != learner_id_) return false;
+    WaitUntilServing(kPublishTimeout);  // Without a snapshot, entries may be applied before they are in the WAL.
+    return true;
+  }
+
+  bool WaitUntilServing(Duration timeout) {
+    client_.Reconnect();  // Skips gRPC's backoff.
+    return client_.CallAndWait(member_.index(), kStatus, {}, timeout).has_value();
   }
 
   MemberState GetState() const {
@@ -202,7 +216,8 @@ class Startup {
     addition.set_is_learner(true);
     const auto added = client_.CallAndWait(other_index, kMemberAdd, addition, kChangeTimeout);
     if (!added) return std::nullopt;
-    spdlog::warn("state_dir {} was empty or old: rejoining as learner {:x}", config_.state_dir(), added->member().id());
+    learner_id_ = added->member().id();
+    spdlog::warn("state_dir {} was empty or old: rejoining as learner {:x}", config_.state_dir(), learner_id_);
     std::vector<int> indexes;
     for (const rpc::Member& listed : added->members()) {
       if (const std::optional<int> index = member_.FindIndex(listed.peer_urls(0))) indexes.push_back(*index);
@@ -232,6 +247,7 @@ class Startup {
   TlsContext tls_;
   Client client_;
   DiskStamp stamp_;
+  uint64_t learner_id_ = 0;  // Of the latest RejoinAsLearner.
   std::string problem_ = "starting";
   RepairAction repair_action_ = RepairAction::kWaitForPeers;
   Instant repair_time_;

@@ -76,6 +76,9 @@ no format grew. Each 64 KiB of a stream costs one changed record.
 A record that had seen the SYN-ACK was at first discarded beside an entry that a late duplicate of the SYN had made, which then
 could not follow the data. The record now gives that entry its second direction. Merging the two had also read the missing direction as position 0.
 
+An entry that had missed one direction's segments stayed behind in it for good, and failed once the other direction lagged too.
+Acknowledgement numbers now advance it.
+
 **Only the local VM proves an entry.** At first any matching segment did. A late duplicate from the tunnel then made a stale entry
 trusted, and it passed the next connection. A proven entry at first also followed its VM to any new position, on the argument that it had seen
 every handshake. A cut-off host whose port leaves and returns has not. An unmatched segment now goes unverified, and only a connected

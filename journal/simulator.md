@@ -112,7 +112,7 @@ The default profile took 4,400 seeds for each failure that involved lost files. 
 
 Denser faults alone gave little. The gain came from scripting the sequences that the traces had shown.
 
-## Open failures
+## The 45 failures of the first datapath
 
 At `ee0d985`, 45 seeds failed: 24 broke P3 after lost or old files, 5 ran a keyed request twice after a step of a
 controller's wall clock, and 16 lost packets. Printing each change of the tuple's entries traced the 16:
@@ -127,3 +127,23 @@ controller's wall clock, and 16 lost packets. Printing each change of the tuple'
 | A new host timed its second fetch from applying the migration, which committed 4 s later. | 189585 |
 | A returning port's leftover entry was trusted while the previous host was unreachable. | 123726 |
 | The check was wrong (see above). | 80268 |
+
+## After the redesign
+
+[orientation.md](orientation.md) has the fixes. Each `recovery` sweep used new seeds.
+
+| Code | Seeds | Failed | Causes |
+| --- | --- | --- | --- |
+| `02d6674` | 10,000 | 8 | a fifth mirror evicted the latest; a port left and returned within one update; two faults of the model |
+| the same, with 16 mirrors | 20,000 | 17 | an unaware host moved an old entry to a new position; a lagging host's guess won by epoch; chance matches; unmodelled limits |
+| `8c386de` | 20,000 | 14 | a returning port's leftover hid the fetched record; ageing hit fresh entries; six from the model, which assumed that a release speaks for both holders |
+| `e554c72` | 40,000 | 12 | eleven ties between two unconfirmed UDP guesses, which wall clocks decide; a record from the handshake was discarded |
+| `7724418` | 40,000 | 2 | a lagging host's guess again; a merge read a missing direction as position 0 |
+| `9d0e080` | 10,000 | 1 | an entry ignored acknowledgement numbers |
+
+Every sweep so far has found a new cause, so more remain at
+about 1 in 10,000 `recovery` seeds or less. Of 100,000 default seeds at `6b1c455`, one failed, within the limit on positions.
+
+The model of copies now includes four stated limits, and these waive delivery or, for UDP, the orientation: a TCP copy that is too far behind its
+connection, a copy beyond a port's three previous hosts, an expired UDP entry from an old file, and the tie between two guesses when the
+replier's clock is behind. The first cost 0.6% of the required packets.

@@ -83,9 +83,16 @@ void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segmen
   // A SYN that is repeated after the responder has restarted gets another initial number.
   if (!position.has_both || (segment.IsSynAck() && !entry.HasAny(Entry::kEstablished))) {
     if (current.has_both) position = current;
-  } else if (position.blocks[own] != current.blocks[own]) {
-    position.blocks[own] = current.blocks[own];
-    position.has_moved[own] = true;
+  } else {
+    const size_t other = 1 - own;
+    // The other direction's segments may have passed on another entry, or another switch.
+    const bool is_acknowledgement_ahead =
+        current.has_both && Distance(position.blocks[other], current.blocks[other]).block_count > kNearDistance;
+    for (const size_t index : {own, other}) {
+      if (position.blocks[index] == current.blocks[index] || (index == other && !is_acknowledgement_ahead)) continue;
+      position.blocks[index] = current.blocks[index];
+      position.has_moved[index] = true;
+    }
   }
   entry.origin = position.Pack();
 }

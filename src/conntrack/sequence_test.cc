@@ -31,6 +31,12 @@ TEST(SequenceTest, MergeIgnoresTheDirectionThatASynLacks) {
   EXPECT_EQ(MergePositions(of_data, of_syn), of_data);
 }
 
+TEST(SequenceTest, AcknowledgementAdvancesTheOtherDirection) {
+  Entry entry = MakeEntry(MakeSegment(5, 5));
+  AdvancePosition(entry, Sender::kLocal, MakeSegment(5, 10 * kMiB));
+  EXPECT_TRUE(Matches(entry, 100 * kMiB, 10 * kMiB));
+}
+
 TEST(SequenceTest, QuietConnectionMayLagInOneDirection) {
   const Entry entry = MakeEntry(MakeSegment(-kMiB, 5));
   EXPECT_TRUE(Matches(entry, 126 * kMiB, 5));

@@ -140,6 +140,7 @@ controller's wall clock, and 16 lost packets. Printing each change of the tuple'
 | `e554c72` | 40,000 | 12 | eleven ties between two unconfirmed UDP guesses, which wall clocks decide; a record from the handshake was discarded |
 | `7724418` | 40,000 | 2 | a lagging host's guess again; a merge read a missing direction as position 0 |
 | `9d0e080` | 10,000 | 1 | an entry ignored acknowledgement numbers |
+| `23875ec` | 15,000 | 2 | the model dated a backup from before a held packet opened its flow; seed 313141, still open: an old handshake copy with one direction matched by chance, and its orientation won (P3) |
 
 Every sweep so far has found a new cause, so more remain at
 about 1 in 10,000 `recovery` seeds or less. Of 100,000 default seeds at `6b1c455`, one failed, within the limit on positions.

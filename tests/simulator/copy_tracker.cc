@@ -41,7 +41,9 @@ void CopyTracker::HandleDelivery(const ReceivedPacket& received) {
   const size_t receiver = 1 - sent.sender;
   Copies& copies = copies_[sent.flow];
   if (received.time == flow.reached_at[kResponder]) {
-    copies[kInitiator] = {sent.hosts[kInitiator], loss_times_[sent.hosts[kInitiator]] < sent.time, sent.time};
+    // The sender's switch may have held the packet before it opened the flow.
+    const RealTime opened_at = std::max(sent.time, received.time - Network::kMaxDelay);
+    copies[kInitiator] = {sent.hosts[kInitiator], loss_times_[sent.hosts[kInitiator]] < sent.time, opened_at};
     copies[kResponder] = {received.host, true, received.time};
   }
   // A late duplicate shows an old position.

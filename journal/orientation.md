@@ -70,7 +70,7 @@ costs no further cache miss, and choosing another flips a bit in place.
 | either direction within 256 KiB | 1 in 3,600 | any connection that is busy both ways |
 | **one within 256 KiB and the other within 128 MiB, widened for a direction that has moved** | 1 in 100,000; 1 in 650 if both have moved | a connection that starts to move both ways within the backup's delay |
 
-A copy from before the SYN-ACK has one direction only, so 1 in 7,000, and a match in both directions beats it. These rates are computed, and `sequence_test.cc` samples the last. The position takes the 48 bits of the birth, which TCP no longer needs, so
+A copy from before the SYN-ACK has one direction only, so 1 in 13,000 (7,300 while its window also reached backwards), and a match in both directions beats it. These rates are computed, and `sequence_test.cc` samples the last. The position takes the 48 bits of the birth, which TCP no longer needs, so
 no format grew. Each 64 KiB of a stream costs one changed record.
 
 A record that had seen the SYN-ACK was at first discarded beside an entry that a late duplicate of the SYN had made, which then

@@ -30,6 +30,11 @@ TEST_F(FilesTest, AtomicWriteReplacesOnlyRegularFiles) {
   EXPECT_EQ(std::distance(fs::directory_iterator(directory_), {}), 3);
 }
 
+TEST_F(FilesTest, TextFileLosesItsByteOrderMark) {
+  WriteFileAtomically(file_, "\xEF\xBB\xBFtext\n");
+  EXPECT_EQ(ReadTextFile(file_), "text\n");
+}
+
 TEST_F(FilesTest, AtomicWriteByRootKeepsTheOwner) {
   constexpr uid_t kOwner = 12345;
   WriteFileAtomically(file_, "old");

@@ -49,7 +49,9 @@ bool IsAtPosition(const Entry& entry, Sender sender, const packet::IpPacket& seg
   const Distance acknowledged(position.blocks[other], GetBlock(segment.tcp_acknowledgement));
   if (!position.has_both || (!entry.HasAny(Entry::kEstablished) && (segment.tcp_flags & packet::kTcpSyn) != 0)) {
     const bool is_from_initiator = entry.HasAny(Entry::kInitiator) == (sender == Sender::kLocal);
-    return is_from_initiator ? sent.IsNear() : HasAcknowledgement(segment) && acknowledged.IsNear();
+    const Distance& advance = is_from_initiator ? sent : acknowledged;
+    // Nothing precedes an initial sequence number.
+    return (is_from_initiator || HasAcknowledgement(segment)) && advance.IsNear() && advance.block_count >= 0;
   }
   if (!HasAcknowledgement(segment)) return sent.IsNear() || (position.has_moved[own] && sent.IsWithinLag());
   if (sent.IsNear()) return acknowledged.IsWithinLag() || position.has_moved[other];

@@ -66,6 +66,7 @@ TEST(SequenceTest, SynShowsOnlyTheInitiatorsNumber) {
   Entry entry = MakeEntry(MakeSegment(7 * kMiB, 0, packet::kTcpSyn), 0);
   EXPECT_TRUE(Matches(entry, 7 * kMiB, 900 * kMiB));
   EXPECT_FALSE(Matches(entry, 8 * kMiB, 0));
+  EXPECT_FALSE(Matches(entry, 7 * kMiB - 1, 0));
   AdvancePosition(entry, Sender::kRemote, MakeSegment(900 * kMiB, 7 * kMiB, packet::kTcpSyn | packet::kTcpAck));
   EXPECT_TRUE(Matches(entry, 8 * kMiB, 900 * kMiB));
   EXPECT_FALSE(Matches(entry, 7 * kMiB, 0));

@@ -84,6 +84,10 @@ trusted, and it passed the next connection. A proven entry at first also followe
 every handshake. A cut-off host whose port leaves and returns has not. An unmatched segment now goes unverified, and only a connected
 receiver with a proven entry passes it.
 
+**From the large sweep.** An initiator repeated its SYN to an address's new owner, and then acknowledged the previous owner's SYN-ACK, which
+opened the new owner's entry although no SYN had arrived. An initiator's entry that has seen no SYN-ACK now sends such a segment unverified. And an entry in
+use lost its connection when 53 MB were unacknowledged, so its window now reaches as far back as forward.
+
 ## The second design: UDP
 
 UDP has nothing to match, so the three rules stay, with better evidence.

@@ -42,7 +42,8 @@ bool HasAcknowledgement(const packet::IpPacket& segment) { return (segment.tcp_f
 bool IsAtPosition(const Entry& entry, Sender sender, const packet::IpPacket& segment) {
   Position position = Position::Unpack(entry.origin);
   // An entry in use must keep up with its connection through any losses, and is rarely stale.
-  if (!entry.HasAny(Entry::kUnproven) && entry.HasAny(Entry::kEstablished)) position.has_moved = {true, true};
+  const bool is_in_use = !entry.HasAny(Entry::kUnproven) && entry.HasAny(Entry::kEstablished);
+  if (is_in_use) position.has_moved = {true, true};
   const auto own = static_cast<size_t>(sender);
   const size_t other = 1 - own;
   const Distance sent(position.blocks[own], GetBlock(segment.tcp_sequence));
@@ -53,6 +54,8 @@ bool IsAtPosition(const Entry& entry, Sender sender, const packet::IpPacket& seg
     // Nothing precedes an initial sequence number.
     return (is_from_initiator || HasAcknowledgement(segment)) && advance.IsNear() && advance.block_count >= 0;
   }
+  if (is_in_use && std::max(std::abs(sent.block_count), std::abs(acknowledged.block_count)) <= kMaxLagDistance)
+    return true;
   if (!HasAcknowledgement(segment)) return sent.IsNear() || (position.has_moved[own] && sent.IsWithinLag());
   if (sent.IsNear()) return acknowledged.IsWithinLag() || position.has_moved[other];
   if (acknowledged.IsNear()) return sent.IsWithinLag() || position.has_moved[own];
@@ -100,12 +103,12 @@ void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segmen
 }
 
 bool IsSamePosition(uint64_t left, uint64_t right, bool is_local_initiator) {
-  const auto is_near = [&](bool is_local) {
+  const auto get_distance = [&](bool is_local) {
     const auto index = static_cast<size_t>(is_local ? Sender::kLocal : Sender::kRemote);
-    return Distance(Position::Unpack(left).blocks[index], Position::Unpack(right).blocks[index]).IsNear();
+    return Distance(Position::Unpack(left).blocks[index], Position::Unpack(right).blocks[index]);
   };
-  return is_near(is_local_initiator) &&
-         (!HasBothDirections(left) || !HasBothDirections(right) || is_near(!is_local_initiator));
+  if (!HasBothDirections(left) || !HasBothDirections(right)) return get_distance(is_local_initiator).block_count == 0;
+  return get_distance(true).IsNear() && get_distance(false).IsNear();
 }
 
 bool IsEarlierPosition(uint64_t earlier, uint64_t position) {

@@ -58,7 +58,7 @@ TEST(SequenceTest, DirectionThatHasMovedMayLagFurther) {
 TEST(SequenceTest, ProvenEntryFollowsBothDirections) {
   Entry entry = MakeEntry(MakeSegment(0, 0));
   entry.flags &= ~Entry::kUnproven;
-  EXPECT_TRUE(Matches(entry, 100 * kMiB, -kMiB));
+  EXPECT_TRUE(Matches(entry, 100 * kMiB, -60 * kMiB));
   EXPECT_FALSE(Matches(entry, 200 * kMiB, 100 * kMiB));
 }
 

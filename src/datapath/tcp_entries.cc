@@ -33,6 +33,11 @@ Slot TcpEntries::Select(const SlotList& slots, Sender sender, const IpPacket& se
     const Entry& entry = GetEntry(slot);
     // A SYN-ACK shows its orientation. Passing it against that would hide a new connection in the old entry.
     if (segment.IsSynAck() && entry.HasAny(Entry::kInitiator) != (sender == Sender::kRemote)) continue;
+    // The SYN-ACK that the VM acknowledges may have come from the address's previous owner, so the other end decides.
+    if (sender == Sender::kLocal && conntrack::IsDataOrAck(segment) &&
+        entry.HasAll(Entry::kInitiator | Entry::kHasPosition) && !conntrack::HasBothDirections(entry.origin)) {
+      continue;
+    }
     if (conntrack::MatchesPosition(entry, sender, segment)) {
       // One direction alone matches by chance far more often than two.
       const bool is_better =

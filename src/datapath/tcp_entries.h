@@ -34,7 +34,8 @@ class TcpEntries {
   // Whether `primary` is the segment's entry, with no need to look at the others.
   static bool IsNextSegment(const Entry& primary, conntrack::Sender sender, const packet::IpPacket& segment) {
     return (segment.tcp_flags & packet::kTcpSyn) == 0 && conntrack::IsInCurrentBlock(primary, sender, segment) &&
-           (sender == conntrack::Sender::kRemote || !primary.HasAny(Entry::kUnproven));
+           (sender == conntrack::Sender::kRemote ||
+            (!primary.HasAny(Entry::kUnproven) && conntrack::HasBothDirections(primary.origin)));
   }
 
   // The three take a segment that is not a SYN, and a bound port. A late segment has waited in the hold queue.

@@ -63,6 +63,16 @@ TEST_P(TupleReuseTest, ReversedHandshakeSurvivesAMigrationOfBothEnds) {
   EXPECT_TRUE(PassesToServer(kTcpSyn | kTcpAck));
 }
 
+TEST_P(TupleReuseTest, AcknowledgementOpensNothingForAnUndeliveredSyn) {
+  Migrate(server, 3);
+  fleet.Commit(1, {server.PutPort()});
+  fleet.Run(100ms);
+  fleet.filter = [](const TunnelSend&) { return false; };
+  ASSERT_FALSE(PassesToServer(kTcpSyn));
+  fleet.filter = nullptr;
+  EXPECT_FALSE(PassesToServer());
+}
+
 TEST_P(TupleReuseTest, BusyConnectionSurvivesAWipeOfBothEnds) {
   ASSERT_TRUE(Connect());
   constexpr uint32_t kStep = 30 << 20;

@@ -85,7 +85,8 @@ every handshake. A cut-off host whose port leaves and returns has not. An unmatc
 receiver with a proven entry passes it.
 
 **From the large sweep.** An initiator repeated its SYN to an address's new owner, and then acknowledged the previous owner's SYN-ACK, which
-opened the new owner's entry although no SYN had arrived. An initiator's entry that has seen no SYN-ACK now sends such a segment unverified. And an entry in
+opened the new owner's entry although no SYN had arrived. Sending every such segment unverified lost 9 more of 80,000 recovery
+seeds, in which a copy of the SYN was the only one left. So only an entry opened in this process does that, and a SYN-ACK erases the entries of its repeated SYN. And an entry in
 use lost its connection when 53 MB were unacknowledged, so its window now reaches as far back as forward.
 
 ## The second design: UDP

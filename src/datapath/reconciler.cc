@@ -93,6 +93,8 @@ MergeResult Reconciler::MergeSegment(LocalPort& port, const HashedKey& key, Clai
   if (result.slot == kNoSlot && (segment.tcp_flags & packet::kTcpAck) != 0) {
     SetPosition(claim, Sender::kRemote, segment);
     result = Create(port, tcp_.Locate(key), claim);
+    if (result.slot != kNoSlot && segment.IsSynAck() && table.GetEntry(result.slot).IsAllowed())
+      tcp_.EraseRepeatedSyns(port, key, segment);
   }
   if (is_disputed && result.slot != kNoSlot) tcp_.EraseOthers(port, key, result.slot);
   return result;

@@ -15,6 +15,10 @@ bool EndsHandshake(const Entry& entry, const IpPacket& segment) {
   return segment.IsSynAck() && !entry.HasAny(Entry::kEstablished);
 }
 
+bool AwaitsSynAck(const Entry& entry) {
+  return entry.HasAll(Entry::kInitiator | Entry::kHasPosition) && !conntrack::HasBothDirections(entry.origin);
+}
+
 }  // namespace
 
 SlotList TcpEntries::ListCurrent(LocalPort& port, const HashedKey& key, const Claim* claim) {
@@ -33,11 +37,10 @@ Slot TcpEntries::Select(const SlotList& slots, Sender sender, const IpPacket& se
     const Entry& entry = GetEntry(slot);
     // A SYN-ACK shows its orientation. Passing it against that would hide a new connection in the old entry.
     if (segment.IsSynAck() && entry.HasAny(Entry::kInitiator) != (sender == Sender::kRemote)) continue;
-    // The SYN-ACK that the VM acknowledges may have come from the address's previous owner, so the other end decides.
-    if (sender == Sender::kLocal && conntrack::IsDataOrAck(segment) &&
-        entry.HasAll(Entry::kInitiator | Entry::kHasPosition) && !conntrack::HasBothDirections(entry.origin)) {
+    // The VM acknowledges a SYN-ACK that this entry has not seen. Only a copy can have missed its own.
+    if (sender == Sender::kLocal && conntrack::IsDataOrAck(segment) && AwaitsSynAck(entry) &&
+        !entry.HasAny(Entry::kUnproven))
       continue;
-    }
     if (conntrack::MatchesPosition(entry, sender, segment)) {
       // One direction alone matches by chance far more often than two.
       const bool is_better =
@@ -124,6 +127,13 @@ void TcpEntries::EraseOthers(LocalPort& port, const HashedKey& key, Slot slot) {
     tracker_.Erase(port, other);
   }
   MakePrimary(key, slot);
+}
+
+void TcpEntries::EraseRepeatedSyns(LocalPort& port, const HashedKey& key, const IpPacket& syn_ack) {
+  for (const Slot slot : tracker_.table().FindAll(key)) {
+    const Entry& entry = GetEntry(slot);
+    if (AwaitsSynAck(entry) && conntrack::MatchesPosition(entry, Sender::kRemote, syn_ack)) tracker_.Erase(port, slot);
+  }
 }
 
 Slot TcpEntries::FindHandshake(LocalPort& port, const HashedKey& key, const Claim& claim) {

@@ -52,6 +52,8 @@ class TcpEntries {
   void MergeCopy(Slot slot, const Claim& claim);
   // For a connection that has no entry.
   Location Locate(const HashedKey& key) const;
+  // After a SYN-ACK has got an entry of its own: the same SYN may have been repeated to the address's next owner.
+  void EraseRepeatedSyns(LocalPort& port, const HashedKey& key, const packet::IpPacket& syn_ack);
   // Makes `slot` the tuple's only entry.
   void EraseOthers(LocalPort& port, const HashedKey& key, Slot slot);
 

@@ -22,6 +22,7 @@ demo: programs
 test: unit-test e2e-test
 
 unit-test: build
+	@tools/install_packages.sh test
 	ctest --test-dir $(BUILD_DIR) --parallel $(JOBS) --output-on-failure --timeout 1500
 
 e2e-test: build

@@ -30,18 +30,21 @@ def describe_load(report: Report) -> str:
 def plot_enforcement(report: Report, path: Path) -> None:
     figure, axes = pyplot.subplots(figsize=(8, 4.5), layout="constrained")
     for name, min_hosts, max_hosts in WIDTH_CLASSES:
-        latencies = sorted(sample["last_old_verdict_ms"] for sample in report["enforcement"]["samples"]
-                           if min_hosts <= sample["host_count"] <= max_hosts)
-        if not latencies:
+        samples = sorted((sample["submit_s"], sample["last_old_verdict_ms"])
+                         for sample in report["enforcement"]["samples"]
+                         if min_hosts <= sample["host_count"] <= max_hosts)
+        if not samples or name not in report["enforcement"]["by_width"]:
             continue
         summary = report["enforcement"]["by_width"][name]["last_old_verdict"]
+        # The summary ends at the workload's steady_duration_s.
+        latencies = sorted(latency for _, latency in samples[:summary["count"]])
         shares = [(len(latencies) - index) / len(latencies) for index in range(len(latencies))]
         axes.step(latencies, shares, where="pre",
                   label=f"{name} hosts: p99 {summary['p99_ms']:.1f} ms, max {summary['max_ms']:.1f} ms "
                         f"({len(latencies):,} edits)")
-    axes.set(yscale="log", xlabel="From submission to the last packet with the old verdict (ms)",
+    axes.set(xscale="log", yscale="log", xlabel="From submission to the last packet with the old verdict (ms)",
              ylabel="Share of edits that took at least this long", title=describe_load(report))
-    axes.set_xlim(left=0)
+    axes.set_xlim(left=1)
     axes.yaxis.set_major_formatter(ticker.FuncFormatter(lambda share, _: f"{100 * share:g}%"))
     axes.grid(alpha=0.3)
     axes.legend()

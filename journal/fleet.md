@@ -32,6 +32,7 @@ and "wide" is 20+ hosts where the fleet has under 2,000.
 | 19 | the same with the faults of `machines-2000-faults.json`; etcd on a disk that can lose power | 18 / 50 / 453 | 21 / 65 / 600 | 0 | passed; losing the active controller's machine cost 0.6 s |
 | 20 | 2,000 hosts on 18 5-core machines, 1M connections, few packets, probes 4 ms apart, 5 relays; 30 s, then 40 s of faults (`cf55b55`) | 14 / 27 / 27, then 16 / 328 / 460 | 13 / 21 / 33 | 0 | passed; 200 switches recovered in 0.7 s, the partition in 1.2 s, the active controller's machine in 0.6 s |
 | 21 | 137 hosts on the same machines, 40 s, with switches that coalesce wake-ups | 13 / 25 / 26 | 12 / 20 / 26 | 0 | passed although one machine had 21% stolen; forwarding p50 3.8 ms, against 1.7 in run 18 |
+| 22 | the whole fleet: 2,000 hosts on 243 5-core machines, 9 relays apart, `machines-2000-full.json` (`9d0e080`) | 36 / 5,474 / 31,390; denies 36 / 104 / 368 | 13 / 25 / 52 | 62,049 | [three saturated paths](#run-22) |
 
 No run passed a denied packet or delivered into another tenant.
 
@@ -70,6 +71,18 @@ When the process stalls or falls behind, the driver drops packets after the queu
 | Not counting a lost packet as an allow's old verdict when both switches are clean | Rejected: the counters have no times, so they cannot prove that a drop by policy was not that packet. The report adds `same_host_probes`, which times every edit on every host and never crosses the network. |
 
 Sending less would not help much: in run 10 the switches' own datagrams, mostly backups, were 4 to 5% of their tunnel traffic.
+
+### Run 22
+
+I expected starved machines again, and one such accounts for 4,129 lost packets. But 50,819 were lost from one machine to one other, neither
+starved nor dropping at its interface, and 3,824 and 3,202 on two more paths, each in one direction. The worst host behind each path had a forwarding p99 of 983, 590 and
+295 ms, against about 25 for its neighbours. All eight hosts of the first sender lost packets, most of them towards that machine.
+The provider's tunnel is a TCP connection for each pair of machines, so a queue for one peer that fills and drops would look exactly so. That is
+an inference: the tunnel has no counter that I could read, and four of the sender's eight switches had been restarted, which resets theirs. On the third path 3,187
+of the 3,202 packets were lost between switches that had not been restarted and had dropped nothing except by policy.
+
+The cap for each VM pair does not bound a pair of machines. Lowering it further would have made the run pass by offering less, so it stays.
+After the partition the last packet was lost 3.2 s after the heal, against 0.5 to 1.2 s in earlier runs; the cause was not traced.
 
 ## Scheduling priorities
 

@@ -77,7 +77,7 @@ Sending less would not help much: in run 10 the switches' own datagrams, mostly 
 I expected starved machines again, and one such accounts for 4,129 lost packets. But 50,819 were lost from one machine to one other, neither
 starved nor dropping at its interface, and 3,824 and 3,202 on two more paths, each in one direction. The worst host behind each path had a forwarding p99 of 983, 590 and
 295 ms, against about 25 for its neighbours. All eight hosts of the first sender lost packets, most of them towards that machine.
-The provider's tunnel is a TCP connection for each pair of machines, so a queue for one peer that fills and drops would look exactly so. That is
+The provider's tunnel appears to be a TCP connection for each pair of machines, so a queue for one peer that fills and drops would look exactly so. That is
 an inference: the tunnel has no counter that I could read, and four of the sender's eight switches had been restarted, which resets theirs. On the third path 3,187
 of the 3,202 packets were lost between switches that had not been restarted and had dropped nothing except by policy.
 

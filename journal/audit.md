@@ -1,8 +1,9 @@
 # An independent audit of the guarantees
 
 The simulator and the benchmark were written beside the implementation, so they can share its misunderstandings.
-`tests/audit` was written from the README, `docs/` and the list of promises alone, in another language, and had run before
-any of the source was read for it. `tests/audit/README.md` has the commands.
+`tests/audit` was written from the README, `docs/` and the list of promises alone, in another language.
+`tests/audit/README.md` has the commands. This file also records the reading of the code against what it relies on, and the
+review of changes to other tests.
 
 ## Design
 
@@ -15,22 +16,34 @@ any of the source was read for it. `tests/audit/README.md` has the commands.
 - **A migrating VM runs on both of its hosts all the time.** That was meant only to avoid copying TCP state between
   machines. It also models the evacuation of an unreachable host, which is how the one fault below was found.
 
-A local run has 6 hosts, 4 tenants on identical addresses and 44 VM pairs. A minute holds about 4,500 writes, 4,500 reads,
-45,000 packets that must arrive, 30,000 that must not, and 10 to 15 faults in overlapping rounds.
+- **Reused tuples.** Each pair runs two series of TCP connections on fixed tuples. Each has a random opener and random initial
+  sequence numbers, lasts 0.5 to 22 s, and ends with FINs, a reset or silence.
+- **Bulk transfers are sampled.** Python cannot send and record every segment, so one segment stands for 200,000 bytes.
+- **Wall clocks** are stepped by a preloaded `system_clock::now`. libfaketime was tried first, and a controller did not start
+  under it: it reported a recursive call to `clock_gettime`. On real machines the clock is really set.
+- **An etcd member is recognized by a group ID,** since it does not bind its outgoing sockets. Before that, Raft kept running over
+  the connections that an "isolated" member had opened, so the audit of 0.1.0 never cut one off.
+
+A local run has 6 hosts, 4 tenants on identical addresses and 48 VM pairs. A minute holds about 5,500 writes, 6,300 reads,
+74,000 packets that must arrive, 43,000 that must not, and 11 faults in overlapping rounds.
 
 ## Promises and results
 
-66 runs of 100 s, over 54 seeds, on one 32-core machine at a load average of 90 to 210: 1,197 faults, 436,000 writes,
-447,000 reads, 4.25M packets that had to arrive and 3.16M that had to be dropped. The last 30 seeds added corrupt files and
-faults of 7 s. The procedure for several machines was rehearsed once, on seven network namespaces.
+Every run was on one 32-core machine that other jobs shared, at load averages of up to 220. Most lasted 150 s.
 
-The last packet lost was sent at most 0.38 s after a switch had restarted, 0.82 s after a partition had healed, and 1.47 s
-after the end of an outage of all leases. The probes are 0.2 s apart.
+| Code | Runs | Faults; clock steps | Writes | Packets that had to arrive; to be dropped | Failed |
+| --- | --- | --- | --- | --- | --- |
+| from `86e01d3` to `5f6569a` | 79 | 1,817; 959 | 929,000 | 12.7M; 7.6M | 1, by the slow rejoin below |
+| **`a023c6a`, after the last fix;** seeds 241 to 252 | 12 | 339; 166 | 165,000 | 2.2M; 1.3M | 0 |
+
+Among them were 35 losses of two etcd disks and 72 cut-off etcd members. In the last 12 runs the longest gap in edits was 0.45 s while the
+quorums stood. The last packet lost was sent at most 0.29 s after a switch had restarted, 0.74 s after a partition had healed, and
+0.84 s after an outage of all leases; in the earlier ones 0.39, 0.62 and 1.56 s. The probes are 0.2 s apart.
 
 | Promise (docs/guarantees.md unless named) | Violation that checks it | Result |
 | --- | --- | --- |
 | P1: an acknowledged edit is durable | `acknowledged_edit_lost`: each project's history, read at the end | held |
-| P1: enforced within 2 s by every reachable host | `allowed_packet_lost` after an allow, `reachable_host_fenced`, `old_binding_used` | held for rules; **failed for migrations**, see below |
+| P1: enforced within 2 s by every reachable host | `allowed_packet_lost` after an allow, `reachable_host_fenced`, `old_binding_used` | held, after a fix for migrations |
 | P1: a cut-off host refuses new connections | `cut_off_host_admitted` | held |
 | P2, with idle and same-host flows and the server speaking first | `allowed_packet_lost`; `unsent_packet_delivered` for resets | held |
 | P3, both directions, also where the opposite direction is allowed | `denied_packet_delivered`, `forbidden_packet_delivered` | held |
@@ -42,29 +55,65 @@ after the end of an outage of all leases. The probes are 0.2 s apart.
 | delete and re-create in one transaction drops nothing | `allowed_packet_lost` on pairs rewritten 4 times a second | held |
 | a denied connection resumes when allowed again | the same, after blocks of up to about 10 s | held |
 | a VM inherits no connection with an address | `wrong_port_delivery` on replaced servers | held |
-| one control-plane node fails: edits resume in about 1 s, no packet lost | `edits_unavailable` past 1.5 s; no excuse for loss | held, apart from overload (below) |
+| one control-plane node fails: edits resume in about 1 s, no packet lost | `edits_unavailable` past 1.5 s; no excuse for loss | held, apart from overload and the slow rejoin (below) |
 | no controller or etcd, or no relay majority: traffic continues | no excuse for loss | held, for outages of up to 7 s |
 | both at once, or all nodes killed: stall, then resume | loss excused until 2 s after | held |
 | one end cut off: flows while allowed; both: stall, then resume | excused only if new, edited meanwhile or cut off at both ends | held |
 | switches killed, paused, or one or two with empty, old or corrupt files | loss excused until 2 s after | held |
 | migration keeps connections, also when both ends move | `allowed_packet_lost` once the move is enforced | held |
 | a connection is backed up from about 100 ms | no excuse from 200 ms, unless three switches fail at once | held |
+| a TCP tuple may be reused in either direction, across old files, wipes and migrations | `denied_packet_delivered`, `forbidden_packet_delivered` and `allowed_packet_lost`, by each connection's own opener | held; **0.1.0 fails** |
+| a bulk transfer survives the wipe of both ends | `allowed_packet_lost` | held, at a few MB/s |
+| a wall-clock step changes no verdict, and expires no key or history | `replay_differs`, `acknowledged_edit_lost`; a step excuses nothing | held, for steps of 3 s to 40 days; **0.1.0 fails** |
+| two lost etcd disks recover by themselves | `acknowledged_edit_lost`, `epoch_reused`, `edits_unavailable` | held |
+| an etcd member that is cut off in both directions | `stale_read`, `edits_unavailable` | held |
 
-**Not checked here:** a full etcd (507), the 503 after 5 s, the idle timeouts and the 180 s of a blocked entry, quotas, rate
-and size limits, retention, clock drift, backup and restore, key rotation, TUN ports, fragments, and overload. Other
-suites cover most of them. Isolation of an etcd member is one-way, since etcd does not bind its outgoing sockets; a pause
-stands in for the full cut.
-Runs are shorter than 180 s, so the audit missed the expiry fault in [blocked-entries.md](blocked-entries.md).
+**Not checked here:** a full etcd (507), the 503 after 5 s, the refusal after two etcd disks and a relay are lost, the idle and
+blocked timeouts, quotas, rate and size limits, the end of retention, clock drift, backup and restore, key rotation, TUN ports,
+fragments, reused UDP tuples, packet loss in the underlay, and overload. Other suites cover most of them. Nothing measures the
+documented chance that a TCP connection matches an old copy; it is computed. Runs are shorter than 180 s, so the audit missed the
+expiry fault in [blocked-entries.md](blocked-entries.md).
 
 ### On real machines
 
-After the last fix (`14950c3`): 64 hosts on 32 machines, with three more for the control plane, for 80 s. Each control machine
-was partitioned or lost power in turn, and then all three lost power at once. Three host machines were partitioned, one lost
-power, one had its switches wiped and one had them paused. **No violation**, in 11,392 epochs, 322,811 packets that had to arrive
-and 221,364 that had to be dropped. The longest gap in edits while the quorums stood was 0.50 s. An identical run just before
-could not be judged, because its API record was not retrieved.
+52 hosts on 26 two-core machines, three more for the control plane and one for the clients, for 175 s. The MTU was 1,500, the round
+trip to the control plane 20 to 30 ms, and eight machines added 10 to 15 ms. Two control machines' clocks were set 2 hours ahead and
+eight host machines' an hour back. Then, in turn:
+
+1. Control machines were partitioned twice and lost power twice, and two etcd disks were wiped at once.
+2. Three host machines were partitioned, two lost power, one got old files and one was paused.
+3. All control machines lost power, every switch was killed, and one machine's switches were wiped.
+4. Eight machines' switches got old files at once, most of them 140 s old.
+
+| Code | Epochs read back | Packets that had to arrive; to be dropped | Longest gap in edits with quorums | Result |
+| --- | --- | --- | --- | --- |
+| `5f6569a`, seed 31 | 21,786 | 1,035,382; 556,388 | 0.45 s | **failed:** 53 packets of one connection lost, within a stated limit (below) |
+| `a023c6a`, seed 32 | 22,248 | 1,024,111; 535,899 | 0.63 s | no violation |
+
+The second run was made because the code had changed. A rehearsal on nine machines could be judged only in part, because its API record was
+not retrieved.
+
+### On a clean system
+
+On a `debootstrap --variant=minbase` root with only `make` and `sudo` added, as a non-root user, `make demo` passed at `8070e80` and
+**`make test` failed**: seven unit tests run `openssl`, which only the end-to-end target installed. `eb8927a` installs the test packages first.
+On a second fresh root, at `5f6569a` with that line added, both commands passed: 22 of 22 CTest entries and 242 end-to-end tests. Another 42 were
+skipped, for lack of root or of the broken variants. This was not repeated after the last fix, `a023c6a`.
 
 ## What failed
+
+**A wiped etcd member often took 5.8 s to vote again.** In seed 120 edits stopped for 5.1 s: a member that had been wiped 5 s earlier was
+still a learner when it was killed and a second one got an old disk. The logs showed 7 of 15 rejoins taking 5.4 to 5.9 s and the rest
+0.5 s. I blamed a proposal sent before the leader's link was up, which was wrong: a snapshot had covered the member's own proposal, and it waited
+for etcd's timeout. After `24c553f` the same seed passes, with rejoins of 0.4 to 0.6 s. A second disk that is lost during a rejoin still stops
+edits for some seconds.
+
+**One connection was lost on real machines, with every copy.** Both its ends were on host 42, where it had opened 2.4 s before 16 switches got old
+files. By the placement function, that host's backups are on hosts 39 and 48, which were among the 16. `docs/guarantees.md` states this limit. Of 96
+long-lived TCP connections within or between those switches that were younger than the files, and had a backup elsewhere, all survived. The checker reported the loss
+because it counts every host that a migrating VM ever uses as a possible copy. It is left that strict, so the record still fails.
+
+### Before 0.1.0
 
 **A port kept sending from the host that it had left.** If that host was cut off during the migration, up-to-date peers
 delivered its packets long after `wait=enforced` had fenced it, and it delivered packets that it had held. An evacuated VM
@@ -86,8 +135,14 @@ The checker now follows the document, and the same records pass.
 
 ## Can the checks fail?
 
-`tests/audit/test_checker.py` doctors a correct record once for each violation, and tests the edges of the excuses. Against
-the broken variants, in one to three runs each:
+`tests/audit/test_checker.py` doctors a correct record once for each violation, and tests the edges of the excuses.
+
+The extended audit was also run against 0.1.0, whose faults were known from the simulator. Three of four seeds showed keyed writes
+that ran twice after a clock step. None of the four showed the fault with reused tuples, although both ends of a connection got old
+files. So a run may now end by giving **every** switch old files. One of the two seeds that drew this then delivered 40
+packets of a denied connection under 0.1.0; both pass now.
+
+Against the broken variants, in one to three runs each, before these extensions:
 
 | Variant | Reported as |
 | --- | --- |
@@ -101,9 +156,58 @@ The delivery gate's variant needed a seed that cuts off two of four hosts for 4 
 interleavings of milliseconds, delayed control messages or a cluster without edits, which the simulator supplies and this
 audit does not. So the audit is evidence about real processes, and no substitute for the simulator.
 
-## Review of changes to the other checkers
+## Reading the code against its sources
 
-A check that is changed after a failure needs a second reader. The measure is `docs/guarantees.md`.
+Each part was read with the documentation or source of what it relies on. Every fault below is fixed, with a test unless noted.
+
+| Part and source | Faults |
+| --- | --- |
+| API, client and policy, against Neutron `2131d26f73` and neutron-lib `6cd671a8` ([details](neutron-conformance.md)). No real Neutron was run. | **A wrong verdict:** protocol `0` matched only that number, so such a deny denied nothing. Filters, markers, error types and revisions differed. A rollback could leave a port that refused every update. `rules:` without a value emptied a group. 83 variants of input files showed no silent misreading. |
+| etcd's client and supervisor, and backups, against etcd 3.4.23 and the later changelog ([details](etcd-member-recovery.md)) | Two old disks could outvote a current one (found by reading, not reproduced). A rolled-back disk that started while cut off was trusted. A restore could reuse a generation, and two could overwrite each other's chunks. `ETCD_` variables reached etcd. The documented quota raise stalled. "No leader" was taken for an alarm (no test). |
+| Packet I/O, TUN and the state file, against Linux 6.1.197 | **Lost packets:** datagrams for peers that do not answer ARP filled the socket and blocked all others; the ARP table's limit drops datagrams (a sysctl, no test). A signal during `fallocate` on tmpfs deleted the state file (the test cannot fail on newer kernels). Any `EINVAL` halved the GSO limit for good. Writeback and logging stalled forwarding ([details](state-file-location.md)). |
+| Geneve. **The full text of RFC 8926 was not available;** Linux's `geneve.c` and the passages that FreeBSD and Tailscale quote stood in. | The 17 reserved bits were compared instead of ignored. |
+| Leases, replication and relays, line by line against the design | **Two relay majorities, so P3,** if a removed relay still ran when its name was added again, or a relay's address changed. A repair kept tenants that had left the host. A switch that was down while all relays were replaced never returned. Switches stayed with a silent relay, or tried the others too slowly. |
+| `common`, against Asio, Beast 1.81 and OpenSSL 3 | A chunked trailer of 64 KiB ended any daemon, without authentication. So did a lack of descriptors or threads (no test). A reload accepted a key of the wrong algorithm. Atomic writes replaced links and devices, and changed the owner. |
+| Sequencer and controller, line by line | Keys expired by the wall clock, and young ones by size. After an attempt of unknown outcome, a later 401 or 429 could deny a write that had happened (no test). |
+| Benchmark, simulated hosts and the switch's core | No wrong answer. The benchmark's deployment code and part of `workload` were not read. |
+
+Timers and signals were checked by reasoning and one ptrace test, not against the kernel's source.
+
+## Review of the design
+
+[design-review.md](design-review.md) has the first review. The readings above added these changes:
+
+- `api` is split into `request`, `store`, `resources` and `history`, whose includes point one way. `ReplicatedLog`, `Subscriber`,
+  the etcd supervisor and the switch's state directory each had several jobs, and are split.
+- `switch/io` and `switch/tun` depended on each other. `make lint` now checks the direction between components, and runs mypy on
+  the tests.
+- The tunnel key file, certificate names, the 2 s deadline, TLS handshakes and query routes each had two definitions.
+
+Left: the resource types and their table refer to each other; the default priority stands in the API and the CLI, and the role names
+in `cluster` and `replication`; `socket_binding.cc` copies a private gRPC layout.
+
+## Review of changes to other tests
+
+A check that is changed after a failure needs a second reader. The measure is `docs/guarantees.md`. Every change since 0.1.0 that
+removes or alters a line of a unit test, an end-to-end test, the simulator or the benchmark's judging was read.
+
+| Change | Verdict |
+| --- | --- |
+| Simulator: a late packet is excused by any later allowed flow on its tuple | **Not as strict.** The excuse had moved ahead of the checks for cut-off hosts and replaced VMs, and needed only that the later flow had started. There it must now have been admitted. |
+| Simulator: copies are followed one by one | Stricter on the whole: a backup counts after 100 ms, and an unrelated outage excuses nothing. Entries now move when the new host can fetch them, not at the acknowledgement, as documented. |
+| Simulator: a TCP copy counts only within its range of sequence numbers, also one that a late duplicate rebuilt | Follows the document, which lacked the 64 KiB threshold and now has it. **The limit itself is new:** it narrows P2 to keep P3 on reused tuples. |
+| Simulator: an old file excuses an established UDP flow whose opener had restarted or moved; a slow wall clock excuses an unanswered one | Laxer, and both **waive P3**. The first was within the stated limit; the second became one. The README now names the exceptions to P3. |
+| Simulator: the hold after a migration; only three previous hosts; an unacknowledged migration; the opener's best host for P1; an entry dated from its opening, not from a held packet; no packet in the last 100 ms | As strict, by the document. |
+| Simulator: the wipe within one epoch comes after 0.5 to 1.5 s instead of 0.6 s, in the commit that added the wall-clock excuse | A change of timing after a failure. With the earlier timing restored, 5,000 `recovery` seeds pass too. |
+| Simulator: broken variants run in the profile that catches them best | As strict. New sequence numbers and profiles changed every seed's run, so the 45 failing seeds of 0.1.0 cannot be replayed. |
+| Unit tests: Geneve's reserved bits may be flipped | The old test was wrong. The new one asserts that exactly those 17 are accepted. |
+| Unit tests: a reversed TCP connection has other sequence numbers than its predecessor | The old fixture used 0 for both, which no stack does. The chance of a match is a stated limit. |
+| Unit tests: the tunnel key file's parser moved | The only case with a byte-order mark was dropped. It is back, in `files_test.cc`. |
+| End to end: an etcd member is copied only once it has a stamp | A change of timing. The five tests that restore such copies also pass without the wait. |
+| End to end: two lost disks, the quota, the cut-off leader and the rolling restart | Stricter, or they follow the documented procedure. |
+| Benchmark: `steady_duration_s`, a slack for each fault, and the attribution of losses | No excuse changed. The headline leaves out the edits after the steady period, which are reported separately. |
+
+Before 0.1.0:
 
 | Change | Verdict |
 | --- | --- |
@@ -115,19 +219,16 @@ A check that is changed after a failure needs a second reader. The measure is `d
 | Unit test: `DroppedPacketsDoNotExtendABlockedEntry` runs 11,000 s for TCP | As strict. The last dropped packet is 550 s before the end, so any extension would leave the entry. |
 | Benchmark: a packet-rate limit for each VM pair; a lighter one-machine fleet | Acceptable as other workloads, since the checks are unchanged and overload is a stated limit. The failed runs must be reported beside the passing ones. |
 
-Excuses that are wider than the document:
-
-- The benchmark excused a one-end cut-off for any connection edited at any time in the run, and ended a lease outage with
-  the last overlapping fault. Both are narrowed, and its fault workloads still pass.
-- The simulator requires a backup only after 300 ms with no switch or link down anywhere, gives up a same-host connection
-  when any one other switch is down, and counts the controllers as up only if all are. `tests/audit` judges these as written.
-
-The audit's own change to how it counts an etcd member with an old disk was reviewed separately and follows
-`docs/storage.md`.
-
 ## What remains
 
-- 45 of 200,000 simulator seeds fail ([simulator.md](simulator.md#open-failures)).
+- **P3 is not absolute.** After lost or old files or a migration, a UDP flow can be judged in the wrong direction, and a TCP connection can match
+  an old copy by chance. These are stated as limits, but section 0 of the design allowed none, and the simulator has hit the second
+  ([simulator.md](simulator.md#after-the-redesign)).
+- Every large sweep of the simulator has found a new cause, and the last fix corrected the one before it. The audit saw neither fault: it passed 16 of 16
+  local runs at `5f6569a`, which lost packets in 9 of 80,000 `recovery` seeds.
 - No run of the whole fleet has been free of lost packets ([fleet.md](fleet.md)).
-- No test reaches a rollback of etcd that is longer than the relays' log.
-- The code was not read a second time against etcd's, the kernel's and RFC 8926's documentation; only its authors did so.
+- The code has not been read against the full text of RFC 8926. The tunnel uses one source port, and ECN only in compatibility mode.
+- Truncating the state file under a running switch kills it. A reload reads its files on the forwarding thread.
+- A process killed in an atomic write can leave a temporary file. A relay exports a scope's snapshot in one piece, and stalls for that long. A
+  replaced certificate stays valid on links that are open.
+- A dry run does not check the 8 MiB limit of a record. The systemd units have never run under a live systemd.

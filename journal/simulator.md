@@ -140,11 +140,35 @@ controller's wall clock, and 16 lost packets. Printing each change of the tuple'
 | `e554c72` | 40,000 | 12 | eleven ties between two unconfirmed UDP guesses, which wall clocks decide; a record from the handshake was discarded |
 | `7724418` | 40,000 | 2 | a lagging host's guess again; a merge read a missing direction as position 0 |
 | `9d0e080` | 10,000 | 1 | an entry ignored acknowledgement numbers |
-| `23875ec` | 15,000 | 2 | the model dated a backup from before a held packet opened its flow; seed 313141, still open: an old handshake copy with one direction matched by chance, and its orientation won (P3) |
+| `23875ec` | 15,000 | 2 | the model dated a backup from before a held packet opened its flow; seed 313141: an old handshake copy with one direction matched by chance, and its orientation won (P3) |
+| `8070e80` | 80,000 | 5 | two chance matches; three copies outside the window |
+| `5f6569a` | 80,000 | 11 | nine from the fix before it, which made a SYN's copy useless |
+| `a023c6a` | 100,000 | 6 | see [Open failures](#open-failures) |
 
-Every sweep so far has found a new cause, so more remain at
-about 1 in 10,000 `recovery` seeds or less. Of 100,000 default seeds at `6b1c455`, one failed, within the limit on positions.
+The default profile, always from seed 0:
+
+| Code | Seeds | Failed | Causes |
+| --- | --- | --- | --- |
+| `6b1c455` | 100,000 | 1 | within the limit on positions |
+| `8070e80` | 200,000 | 2 | an acknowledgement reached an address's new owner, in the same tenant, which the checker counts under P4; 53 MB were unacknowledged |
+| `5f6569a` | 200,000 | 1 | the same regression as above |
+| `a023c6a` | 200,000 | 0 | 20,000 `leases` seeds passed too |
 
 The model of copies now includes four stated limits, and these waive delivery or, for UDP, the orientation: a TCP copy that is too far behind its
 connection, a copy beyond a port's three previous hosts, an expired UDP entry from an old file, and the tie between two guesses when the
 replier's clock is behind. The first cost 0.6% of the required packets.
+
+## Open failures
+
+These `recovery` seeds fail at `a023c6a`. Every sweep has found a new cause, so more remain.
+
+| Result | Seeds | Cause |
+| --- | --- | --- |
+| P3 | 251770, 313141 | An old copy matches the new connection by chance and is proven by it. The other end has the right entry, but takes the disagreement for a simultaneous open, and the port numbers decide. |
+| packets lost | 39398 | a chance match with a blocked entry |
+| packets lost | 31988, 32146, 77394, 147716 | the only copies are outside the window, in ways that the model does not waive |
+| packets lost | 88698 | copies from the handshake expired, and no later one was found |
+| packets lost | 221516, 248035, 277253, 283567, 297469 | not traced; in four of them neither end had a matching entry |
+
+An untried fix for the first two rows: a copy that matches in one direction only would send its segment unverified, so that a better entry at the
+other end answers first, and the tie rule would apply only to entries that both came from a SYN.

@@ -10,6 +10,13 @@ bool WinsTie(const Claim& claim, const Entry& entry) {
   return entry.port != entry.remote_port && claim.Has(Entry::kInitiator) == (entry.port < entry.remote_port);
 }
 
+// A simultaneous open is settled during the handshake. Later, one end's entry is an old copy that matched by chance, so
+// an entry in use stays, and a segment must pass the entries of both ends.
+bool WinsDispute(const Claim& claim, const Entry& entry) {
+  const bool is_in_use = entry.HasAny(Entry::kEstablished) && !entry.HasAny(Entry::kUnproven);
+  return !is_in_use && WinsTie(claim, entry);
+}
+
 }  // namespace
 
 bool WinsOrientation(const Claim& claim, const Entry& entry, Epoch admission_epoch) {
@@ -88,7 +95,7 @@ MergeResult Reconciler::MergeSegment(LocalPort& port, const HashedKey& key, Clai
   const bool is_disputed = primary != kNoSlot && table.GetEntry(primary).remote_port == claim.remote_port &&
                            !IsSameConnection(table.GetEntry(primary), claim) &&
                            conntrack::MatchesPosition(table.GetEntry(primary), Sender::kRemote, segment);
-  if (is_disputed && !WinsTie(claim, table.GetEntry(primary)))
+  if (is_disputed && !WinsDispute(claim, table.GetEntry(primary)))
     return {segment.IsSynAck() ? kNoSlot : primary, result.refusal};
   if (result.slot == kNoSlot && (segment.tcp_flags & packet::kTcpAck) != 0) {
     SetPosition(claim, Sender::kRemote, segment);

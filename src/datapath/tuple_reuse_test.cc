@@ -73,6 +73,24 @@ TEST_P(TupleReuseTest, AcknowledgementOpensNothingForAnUndeliveredSyn) {
   EXPECT_FALSE(PassesToServer());
 }
 
+TEST_P(TupleReuseTest, OldCopyThatMatchesByChanceDoesNotReplaceTheOtherEnd) {
+  Migrate(server, 3);
+  fleet.Commit(1, {server.PutPort()});
+  fleet.Run(3s);
+  LoseBackupTraffic();
+  ASSERT_TRUE(Connect());
+  const Bytes old_file = fleet.CopyStateFile(client.host_index);
+  AllowReverse();
+  ASSERT_TRUE(Passes(server, client, Build(server, client, {kServerPort, kClientPort, kTcpSyn})));
+  ASSERT_TRUE(Passes(client, server, Build(client, server, {kClientPort, kServerPort, kTcpSyn | kTcpAck})));
+  ASSERT_TRUE(PassesToClient());
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  fleet.Wipe(client.host_index, old_file);
+  fleet.Start(client.host_index);
+  EXPECT_FALSE(PassesToServer());
+  EXPECT_FALSE(PassesToClient());
+}
+
 TEST_P(TupleReuseTest, BusyConnectionSurvivesAWipeOfBothEnds) {
   ASSERT_TRUE(Connect());
   constexpr uint32_t kStep = 30 << 20;

@@ -33,6 +33,34 @@ time since the submission.
 The longest delay of any packet, 19.4 ms, is also the longest forwarding stall of any host. Resident memory counts shared
 libraries once for each process.
 
+## Against `5f6569a`
+
+Three alternating runs on one otherwise idle machine of the same kind. Each commit ran its own `epochwall bench` on the same
+workload file. No run had a violation or lost a packet, of 10.76M that had to arrive.
+
+| Measure (ms; p50 / p99 / max) | Commit | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- | --- |
+| last old verdict, 100+ hosts | `2a33c10` | 18.1 / 34.0 / 37.7 | 21.6 / 45.4 / 46.4 | 18.5 / 35.6 / 45.1 |
+| | `5f6569a` | 11.8 / 21.9 / 23.0 | 11.3 / 25.5 / 28.7 | 10.8 / 21.3 / 24.9 |
+| 10-99 hosts | `2a33c10` | 8.3 / 31.3 / 44.8 | 10.8 / 37.8 / 43.4 | 9.7 / 31.6 / 33.0 |
+| | `5f6569a` | 6.1 / 20.9 / 22.4 | 6.0 / 20.0 / 23.2 | 5.8 / 19.7 / 20.7 |
+| 1-9 hosts | `2a33c10` | 6.8 / 25.0 / 41.5 | 9.2 / 35.7 / 42.4 | 7.7 / 29.8 / 54.9 |
+| | `5f6569a` | 4.9 / 14.8 / 19.0 | 5.1 / 16.7 / 23.2 | 4.8 / 12.5 / 23.1 |
+| the revocation; its restoration | `2a33c10` | 20.3; 11.6 | 28.9; 18.0 | 18.2; 18.0 |
+| | `5f6569a` | 14.9; 17.2 | 23.9; 19.0 | 16.0; 16.0 |
+| acknowledgement | `2a33c10` | 8.8 / 28.7 / 58.0 | 11.8 / 35.7 / 45.8 | 9.9 / 32.5 / 65.5 |
+| | `5f6569a` | 6.8 / 17.7 / 30.5 | 6.8 / 17.9 / 24.8 | 6.5 / 17.1 / 39.8 |
+| forwarding | `2a33c10` | 0.4 / 3.8 / 19.7 | 0.5 / 5.6 / 25.7 | 0.4 / 4.6 / 24.5 |
+| | `5f6569a` | 2.3 / 4.6 / 15.5 | 2.3 / 4.6 / 14.9 | 2.3 / 4.6 / 12.6 |
+| cores: controllers, etcd, relays, switches | `2a33c10` | 0.33, 0.70, 0.46, 11.55 | 0.33, 0.67, 0.46, 11.43 | 0.33, 0.69, 0.46, 11.34 |
+| | `5f6569a` | 0.40, 0.93, 0.56, 8.15 | 0.40, 0.94, 0.57, 8.13 | 0.40, 0.94, 0.56, 8.15 |
+| seconds that the vCPUs waited for the hypervisor | `2a33c10` | 8 | 66 | 25 |
+| | `5f6569a` | 15 | 10 | 7 |
+
+The median p99 on 100+ hosts fell from 35.6 to 21.9 ms, and the ranges do not overlap. The control plane takes 1.9 cores instead of 1.5,
+and median forwarding takes 1.9 ms longer, because the switches now [coalesce wake-ups](wake-ups.md) for 2 ms on a machine with more
+switches than cores. These runs do not separate the effect of the three cores that the switches freed from that of the changes to an edit's path.
+
 ## Earlier runs, on a machine shared with compilers
 
 These are not comparable, because the machine had no idle CPU (load average 90 to 110 on 32 cores) and the benchmark

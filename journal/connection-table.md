@@ -184,3 +184,33 @@ Three runs each, on the shared machine:
 
 The longest call of 256 packets takes 0.14 ms. The eager sweep has gained too, and takes 27 ms for each edit. In this policy at most two rules cover
 a service. One with more, such as many prefixes that may use any port, still takes the bit vectors, and its share will be lower.
+
+## After tuning, on an idle machine
+
+Three runs of `846ea82` on 32 idle vCPUs. The hypervisor withheld 46 s of CPU time in the second, and under 5 s in the others.
+
+| `pipeline_bench` | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| 50,000; 250,000; 2M connections, Mpps | 10.8; 8.88; 6.26 | 11.3; 7.02; 6.67 | 10.9; 9.34; 7.09 |
+| whole handshakes, millions/s | 0.908 | 0.945 | 0.885 |
+| storm, skewed: % of steady; the edit denies half; 10,000 remote ports | 75.1; 72.5; 69.4 | 76.1; 73.5; 70.0 | 73.3; 72.3; 69.6 |
+| storm, uniform: % of steady; the edit denies half | 69.2; 69.4 | 68.1; 66.8 | 68.2; 69.9 |
+| longest call in the skewed storm (median over edits), us | 158 | 99 | 147 |
+| eager sweep, ms | 28.9 | 29.2 | 29.8 |
+
+The mean of 13.2 Mpps on the shared machine did not repeat: the target of 12 is missed in every run.
+
+| `bench/datapath/run.py --suites storm`, ms before and after the edit; no loss | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| p99.9, skewed, 70% of peak (2.7 to 3.0 Mpps) | 1.25, 4.19 | 4.06, 29.4 | 3.54, 3.67 |
+| skewed, 30% | 1.70, 1.90 | 3.02, 1.70 | 1.05, 1.64 |
+| uniform, 70% (2.4 to 3.0 Mpps) | 2.49, 6.03 | 3.54, 50.3 | 1.38, 1.31 |
+| uniform, 30% | 1.25, 1.57 | 1.31, 5.50 | 1.38, 1.90 |
+| longest delay at 50,000 packets/s, 1 prefix added | 4.72, 3.02 | 4.98, 5.50 | 6.82, 4.19 |
+| 30,000 prefixes added | 1.38, 6.82 | 3.93, 7.34 | 4.98, 7.34 |
+
+Delays of 1.4 to 6.8 ms occur without any edit, so this test cannot resolve a pause of 1 ms. But the large edit still gives about 7 ms in
+every run, as it did before its decoding left the forwarding thread. The cause was not found.
+
+From 20,000 to 1M entries resident memory grew by 152 and 151 bytes a connection, with the backups held for other switches. That leaves
+out the IPv6 column, which `/dev/shm` allocates but the switch never touches. Idle with 20,000 entries: 0.14% and 0.12% of a core, 19 MB.

@@ -157,3 +157,48 @@ The sockets are bound before anything is loaded, so packets queue instead of bei
 thread meanwhile. With 250,000 entries a wipe is faster than a restart: attaching checks every entry first, whereas a wiped
 switch recovers the busy connections from their other ends while the backups stream in. In a profile on a busy machine, the
 dynamic linker's work on 40 libraries took about as long as attaching 50,000 entries. Static linking was not tried.
+
+## After tuning, on an idle machine
+
+`bench/datapath/run.py`, three alternating runs of `ee0d985` and `846ea82` on 32 idle vCPUs, with no wrong verdict. The hypervisor
+withheld 46 s of CPU time in the second run of `846ea82`, and under 5 s in each of the others. Open vSwitch ran once.
+
+| Case | `ee0d985` | `846ea82` | Null forwarder | Open vSwitch |
+| --- | --- | --- | --- | --- |
+| small packets, Mpps (GSO bound 7.66, 7.55, 7.36; 0.27, 0.27, 0.25 without GSO) | 4.27, 3.87, 4.28 | 3.46, 4.82, 4.32 | 10.6, 7.62, 7.62 | 0.259 |
+| mixed sizes, Mpps | 1.38, 1.72, 1.51 | 2.16, 2.13, 1.73 | 2.73, 3.05, 2.44 | 0.282 |
+| new connections, millions/s | 1.09, 1.11, 1.03 | 0.87, 1.28, 1.41 | | 0.251 |
+| one TCP stream, Gbit/s | 5.85, 7.11, 6.77 | 6.08, 5.41, 6.18 | | 1.93 |
+| 1,000 packets/s, p50 us | 90, 94, 98 | 106, 111, 94 | 86, 78, 74 | 41 |
+| the same with busy polling | 57, 57, 59 | 49, 59, 47 | | |
+| 2,500 packets/s, CPU us per packet | | 33, 39, 35 | 26, 28, 26 | 408 |
+| the same, coalescing for 2 ms (p50 1.1 to 1.2 ms) | | 21, 21, 17 | | |
+| 100,000 packets/s, p50 us | 98, 98, 111 | 328, 344, 344 | 311, 328, 311 | 25 |
+| the same, cores | 0.84, 0.86, 0.87 | 0.39, 0.44, 0.41 | 0.36, 0.39, 0.34 | 1.01 |
+| restart with 50,000 entries; after a wipe, ms | | 18, 22, 21; 24, 24, 26 | | |
+| with 250,000 | | 38, 31, 43; 29, 26, 32 | | |
+
+Mixed sizes gained about 40% in the median. For small packets, new connections and the TCP stream the ranges overlap.
+
+With 512 peers each cell is delivered Mpps, then p50 / p99 ms, then the share lost, if any. Epochwall denies 1% of what is offered.
+
+| Offered | Run | `ee0d985` | `846ea82` | Null forwarder |
+| --- | --- | --- | --- | --- |
+| 0.1 | 1 | 0.10, 0.4 / 2.9 | 0.10, 0.6 / 3.5 | 0.10, 0.3 / 1.5 |
+| | 2 | 0.10, 0.5 / 3.2 | 0.10, 0.8 / 3.7 | 0.10, 0.4 / 1.5 |
+| | 3 | 0.10, 0.3 / 2.4 | 0.10, 0.7 / 4.1 | 0.10, 0.3 / 0.8 |
+| 0.4 | 1 | 0.40, 9.4 / 38 | 0.39, 5.8 / 15 | 0.40, 3.7 / 12 |
+| | 2 | 0.39, 7.9 / 19 | 0.39, 6.0 / 20 | 0.40, 5.0 / 12 |
+| | 3 | 0.40, 10 / 36 | 0.39, 5.8 / 14 | 0.40, 3.8 / 10 |
+| 0.8 | 1 | 0.65, 168 / 503, 2% | 0.79, 6.3 / 30 | 0.80, 4.5 / 14 |
+| | 2 | 0.70, 84 / 369, 2% | 0.79, 7.1 / 29 | 0.80, 5.8 / 18 |
+| | 3 | 0.69, 50 / 285, 3% | 0.79, 6.8 / 26 | 0.80, 5.0 / 13 |
+| 1.2 | 1 | 1.01, 122 / 210, 7% | 1.18, 7.9 / 65 | 1.20, 5.0 / 13 |
+| | 2 | 0.87, 176 / 520, 9% | 1.18, 8.4 / 84 | 1.19, 6.0 / 16 |
+| | 3 | 0.82, 184 / 470, 16% | 1.18, 7.3 / 50 | 1.20, 5.5 / 17 |
+| 1.6 | 1 | 1.17, 184 / 470, 8% | 1.57, 12 / 97 | 1.43, 71 / 319 |
+| | 2 | 1.35, 52 / 369 | 1.33, 19 / 226, 13% | 1.56, 7.3 / 40 |
+| | 3 | 1.17, 193 / 352, 13% | 1.48, 14 / 260, 6% | 1.47, 12 / 117, 1% |
+
+The rate that no run lost packets at rose from 0.4 to 1.2 Mpps. The best step without loss is 110%, 76% and 99% of the null
+forwarder's, but steps of 0.4 Mpps are too coarse to settle a target of 85%. The switch's core is full at every one of these rates.

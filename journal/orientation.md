@@ -89,6 +89,9 @@ opened the new owner's entry although no SYN had arrived. Sending every such seg
 seeds, in which a copy of the SYN was the only one left. So only an entry opened in this process does that, and a SYN-ACK erases the entries of its repeated SYN. And an entry in
 use lost its connection when 53 MB were unacknowledged, so its window now reaches as far back as forward.
 
+An old copy that matched by chance also won the tie meant for simultaneous opens, against the right entry at the other end. An entry in use now
+never yields, so a segment must pass both, and the chance match costs packets instead of a wrong verdict.
+
 ## The second design: UDP
 
 UDP has nothing to match, so the three rules stay, with better evidence.

@@ -143,7 +143,8 @@ controller's wall clock, and 16 lost packets. Printing each change of the tuple'
 | `23875ec` | 15,000 | 2 | the model dated a backup from before a held packet opened its flow; seed 313141: an old handshake copy with one direction matched by chance, and its orientation won (P3) |
 | `8070e80` | 80,000 | 5 | two chance matches; three copies outside the window |
 | `5f6569a` | 80,000 | 11 | nine from the fix before it, which made a SYN's copy useless |
-| `a023c6a` | 100,000 | 6 | see [Open failures](#open-failures) |
+| `a023c6a` | 100,000 | 6 | one broke P3: a copy that matched by chance won the tie meant for simultaneous opens |
+| `f686cf0` | the same 100,000 | 6 | that seed now loses packets instead; see [Open failures](#open-failures) |
 
 The default profile, always from seed 0:
 
@@ -153,6 +154,7 @@ The default profile, always from seed 0:
 | `8070e80` | 200,000 | 2 | an acknowledgement reached an address's new owner, in the same tenant, which the checker counts under P4; 53 MB were unacknowledged |
 | `5f6569a` | 200,000 | 1 | the same regression as above |
 | `a023c6a` | 200,000 | 0 | 20,000 `leases` seeds passed too |
+| `f686cf0` | 200,000 | 0 | |
 
 The model of copies now includes four stated limits, and these waive delivery or, for UDP, the orientation: a TCP copy that is too far behind its
 connection, a copy beyond a port's three previous hosts, an expired UDP entry from an old file, and the tie between two guesses when the
@@ -160,15 +162,15 @@ replier's clock is behind. The first cost 0.6% of the required packets.
 
 ## Open failures
 
-These `recovery` seeds fail at `a023c6a`. Every sweep has found a new cause, so more remain.
+These `recovery` seeds fail at `f686cf0`, or failed at `a023c6a` and were not replayed since. Every sweep has found a new cause, so more remain.
 
 | Result | Seeds | Cause |
 | --- | --- | --- |
-| P3 | 251770, 313141 | An old copy matches the new connection by chance and is proven by it. The other end has the right entry, but takes the disagreement for a simultaneous open, and the port numbers decide. |
-| packets lost | 39398 | a chance match with a blocked entry |
+| P3 | 313141 | An old handshake copy matches the new connection by chance and is proven by it, and its orientation wins. |
+| packets lost | 39398, 251770 | a chance match with an old copy whose orientation is denied |
 | packets lost | 31988, 32146, 77394, 147716 | the only copies are outside the window, in ways that the model does not waive |
 | packets lost | 88698 | copies from the handshake expired, and no later one was found |
 | packets lost | 221516, 248035, 277253, 283567, 297469 | not traced; in four of them neither end had a matching entry |
 
 An untried fix for the first two rows: a copy that matches in one direction only would send its segment unverified, so that a better entry at the
-other end answers first, and the tie rule would apply only to entries that both came from a SYN.
+other end answers first.

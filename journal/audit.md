@@ -34,11 +34,13 @@ Every run was on one 32-core machine that other jobs shared, at load averages of
 | Code | Runs | Faults; clock steps | Writes | Packets that had to arrive; to be dropped | Failed |
 | --- | --- | --- | --- | --- | --- |
 | from `86e01d3` to `5f6569a` | 79 | 1,817; 959 | 929,000 | 12.7M; 7.6M | 1, by the slow rejoin below |
-| **`a023c6a`, after the last fix;** seeds 241 to 252 | 12 | 339; 166 | 165,000 | 2.2M; 1.3M | 0 |
+| `a023c6a`, seeds 241 to 252 | 12 | 339; 166 | 165,000 | 2.2M; 1.3M | 0 |
+| **`f686cf0`, after the last fix;** seeds 261 to 272 | 12 | 304; 163 | 137,000 | 2.2M; 1.3M | 0 |
 
-Among them were 35 losses of two etcd disks and 72 cut-off etcd members. In the last 12 runs the longest gap in edits was 0.45 s while the
-quorums stood. The last packet lost was sent at most 0.29 s after a switch had restarted, 0.74 s after a partition had healed, and
-0.84 s after an outage of all leases; in the earlier ones 0.39, 0.62 and 1.56 s. The probes are 0.2 s apart.
+Among them were 38 losses of two etcd disks and 85 cut-off etcd members. In the last 12 runs the longest gap in edits was 0.42 s while the
+quorums stood. The last packet lost was sent at most 0.39 s after a switch had restarted, 0.21 s after a partition had healed, and
+1.56 s after an outage of all leases; in the earlier ones 0.39, 0.74 and 1.56 s. The probes are 0.2 s apart. The audit also passed before
+`f686cf0`, so the last 12 runs show no regression but do not confirm that fix.
 
 | Promise (docs/guarantees.md unless named) | Violation that checks it | Result |
 | --- | --- | --- |
@@ -91,14 +93,14 @@ eight host machines' an hour back. Then, in turn:
 | `a023c6a`, seed 32 | 22,248 | 1,024,111; 535,899 | 0.63 s | no violation |
 
 The second run was made because the code had changed. A rehearsal on nine machines could be judged only in part, because its API record was
-not retrieved.
+not retrieved. The run on real machines was not repeated at `f686cf0`.
 
 ### On a clean system
 
 On a `debootstrap --variant=minbase` root with only `make` and `sudo` added, as a non-root user, `make demo` passed at `8070e80` and
 **`make test` failed**: seven unit tests run `openssl`, which only the end-to-end target installed. `eb8927a` installs the test packages first.
 On a second fresh root, at `5f6569a` with that line added, both commands passed: 22 of 22 CTest entries and 242 end-to-end tests. Another 42 were
-skipped, for lack of root or of the broken variants. This was not repeated after the last fix, `a023c6a`.
+skipped, for lack of root or of the broken variants. This was not repeated at `a023c6a` or `f686cf0`.
 
 ## What failed
 
@@ -224,7 +226,7 @@ Before 0.1.0:
 - **P3 is not absolute.** After lost or old files or a migration, a UDP flow can be judged in the wrong direction, and a TCP connection can match
   an old copy by chance. These are stated as limits, but section 0 of the design allowed none, and the simulator has hit the second
   ([simulator.md](simulator.md#after-the-redesign)).
-- Every large sweep of the simulator has found a new cause, and the last fix corrected the one before it. The audit saw neither fault: it passed 16 of 16
+- Every large sweep of the simulator has found a new cause, and `a023c6a` corrected the fix before it. The audit saw neither fault: it passed 16 of 16
   local runs at `5f6569a`, which lost packets in 9 of 80,000 `recovery` seeds.
 - No run of the whole fleet has been free of lost packets ([fleet.md](fleet.md)).
 - The code has not been read against the full text of RFC 8926. The tunnel uses one source port, and ECN only in compatibility mode.

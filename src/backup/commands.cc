@@ -21,7 +21,7 @@ struct Options : cluster::CommonOptions {
 
 // Only a controller's certificate gives access to etcd.
 std::string FindControllerConfig(const cluster::ClusterDirectory& directory) {
-  for (const cluster::Node* node : directory.GetNodes(cluster::kControllerRole)) {
+  for (const cluster::Node* node : directory.GetNodes(kControllerRole)) {
     if (directory.IsLocalNode(*node)) return node->config_file();
   }
   throw CommandError(ExitCode::kUsage, fmt::format("{} holds no controller: run this command on a controller's machine",
@@ -31,7 +31,7 @@ std::string FindControllerConfig(const cluster::ClusterDirectory& directory) {
 // If etcd was lost or rolled back, only the relays know which generations have been used. Returns 0 if none answers.
 uint64_t FetchUnusedGeneration(const cluster::ClusterDirectory& directory) {
   uint64_t generation = 0;
-  for (const HttpResponse& response : cluster::FetchMetrics(directory.GetNodes(cluster::kRelayRole))) {
+  for (const HttpResponse& response : cluster::FetchMetrics(directory.GetNodes(kRelayRole))) {
     if (const std::optional<double> epoch = FindMetricValue(response.body, "relay_head_epoch")) {
       generation = std::max(generation, GetGeneration(static_cast<Epoch>(*epoch)) + 1);
     }

@@ -43,7 +43,7 @@ void ExpectationBuilder::AddSwitchWindows() {
   for (uint32_t host = 0; host < windows_.size(); ++host) windows_by_switch[GetSwitchName(host)] = &windows_[host];
   for (uint32_t index = 0; index < record_.faults.size(); ++index) {
     const Fault& fault = record_.faults[index];
-    const bool includes_relay = std::ranges::count(fault.nodes, cluster::kRelayRole, &cluster::Node::role) > 0;
+    const bool includes_relay = std::ranges::count(fault.nodes, kRelayRole, &cluster::Node::role) > 0;
     for (const cluster::Node* node : fault.nodes) {
       const auto entry = windows_by_switch.find(node->name());
       if (entry == windows_by_switch.end()) continue;
@@ -69,9 +69,8 @@ bool ExpectationBuilder::CanGetRootLease(RunTime time) const {
   std::map<std::string, size_t> up_counts = record_.node_counts;
   for (const cluster::Node* node : down_nodes) --up_counts[node->role()];
   const auto has_majority = [&](const char* role) { return 2 * up_counts[role] > record_.node_counts.at(role); };
-  return has_majority(cluster::kRelayRole) ||
-         (up_counts[cluster::kRelayRole] > 0 && up_counts[cluster::kControllerRole] > 0 &&
-          has_majority(cluster::kEtcdRole));
+  return has_majority(kRelayRole) ||
+         (up_counts[kRelayRole] > 0 && up_counts[kControllerRole] > 0 && has_majority(kEtcdRole));
 }
 
 // A window opens with a fault that leaves no root, and closes with the first fault whose end restores one.

@@ -108,8 +108,7 @@ void FaultInjector::DispatchFaults() {
 }
 
 void FaultInjector::RunFault(Fault& fault, const std::string& name) {
-  const NodeList candidates =
-      fault.spec->active_controller() ? directory_.GetNodes(cluster::kControllerRole) : fault.nodes;
+  const NodeList candidates = fault.spec->active_controller() ? directory_.GetNodes(kControllerRole) : fault.nodes;
   NodeList nodes = SelectLocalNodes(directory_, candidates);
   fault.is_injected_here = nodes.size() == candidates.size();
   if (fault.spec->type() == Spec::RESTORE_OLD_FILES) {
@@ -139,9 +138,9 @@ void FaultInjector::RunFault(Fault& fault, const std::string& name) {
 void FaultInjector::BeginFault(const Fault& fault, const NodeList& nodes, const std::string& name) const {
   const Spec::Type type = fault.spec->type();
   if (fault.IsPartition()) {
-    NodeList others = type == Spec::CUT_OFF ? directory_.GetNodes(cluster::kRelayRole) : directory_.GetNodes();
+    NodeList others = type == Spec::CUT_OFF ? directory_.GetNodes(kRelayRole) : directory_.GetNodes();
     std::erase_if(others, [&](const Node* node) {
-      return node->role() == cluster::kHostRole || std::ranges::find(nodes, node) != nodes.end();
+      return node->role() == kHostRole || std::ranges::find(nodes, node) != nodes.end();
     });
     return controls_.network->Cut(name, nodes, others);
   }

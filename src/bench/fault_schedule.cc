@@ -17,9 +17,9 @@ using Spec = proto::WorkloadFault;
 std::vector<std::string> ListCandidates(const proto::Workload& workload, const cluster::ClusterDirectory& directory,
                                         const std::string& role) {
   std::vector<std::string> names;
-  if (role == cluster::kSwitchRole) {
+  if (role == kSwitchRole) {
     for (uint32_t host = 0; host < workload.host_count(); ++host) names.push_back(GetSwitchName(host));
-  } else if (role != cluster::kHostRole) {
+  } else if (role != kHostRole) {
     for (const cluster::Node* node : directory.GetNodes(role)) names.push_back(node->name());
   }
   if (names.empty()) {
@@ -53,8 +53,8 @@ void ResolveNodes(const cluster::ClusterDirectory& directory, const std::set<std
   missing.insert(machines.begin(), machines.end());
   for (const cluster::Node* node : directory.GetNodes()) {
     const bool is_on_machine = std::ranges::find(machines, node->machine()) != machines.end();
-    if (node->role() == cluster::kHostRole || !(is_on_machine || names.contains(node->name()))) continue;
-    if (fault.spec->type() == Spec::CUT_OFF && node->role() != cluster::kSwitchRole) {
+    if (node->role() == kHostRole || !(is_on_machine || names.contains(node->name()))) continue;
+    if (fault.spec->type() == Spec::CUT_OFF && node->role() != kSwitchRole) {
       throw std::invalid_argument(fmt::format("a CUT_OFF fault targets {}, which is not a switch", node->name()));
     }
     fault.nodes.push_back(node);
@@ -68,8 +68,8 @@ void ResolveNodes(const cluster::ClusterDirectory& directory, const std::set<std
 
 }  // namespace
 
-std::string GetSwitchName(uint32_t host) { return fmt::format("{}-{}", cluster::kSwitchRole, host); }
-std::string GetHostName(uint32_t host) { return fmt::format("{}-{}", cluster::kHostRole, host); }
+std::string GetSwitchName(uint32_t host) { return fmt::format("{}-{}", kSwitchRole, host); }
+std::string GetHostName(uint32_t host) { return fmt::format("{}-{}", kHostRole, host); }
 
 bool NeedsPacketFilter(const proto::Workload& workload) {
   return std::ranges::any_of(workload.faults(),

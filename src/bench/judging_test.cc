@@ -69,7 +69,7 @@ class JudgingTest : public testing::Test, private host::PacketSink {
     }
     record_.hosts.resize(workload_.host_count());
     special_switch_.set_name(GetSwitchName(kSpecialHost));
-    special_switch_.set_role(cluster::kSwitchRole);
+    special_switch_.set_role(kSwitchRole);
   }
 
   void AddFault(proto::WorkloadFault::Type type, RunTime begin, RunTime end) {
@@ -361,11 +361,11 @@ TEST_F(JudgingTest, EditLongBeforeACutDoesNotExcuseLossDuringIt) {
 
 TEST_F(JudgingTest, LossIsExcusedOnlyUntilARootLeaseIsPossibleAgain) {
   cluster::Node relay;
-  relay.set_role(cluster::kRelayRole);
+  relay.set_role(kRelayRole);
   cluster::Node etcd;
-  etcd.set_role(cluster::kEtcdRole);
+  etcd.set_role(kEtcdRole);
   const proto::WorkloadFault spec;
-  record_.node_counts = {{cluster::kRelayRole, 1}, {cluster::kEtcdRole, 1}, {cluster::kControllerRole, 1}};
+  record_.node_counts = {{kRelayRole, 1}, {kEtcdRole, 1}, {kControllerRole, 1}};
   record_.faults = {{&spec, {&etcd}, 0, 9 * kSecond, 0, true}, {&spec, {&relay}, 2 * kSecond, 3 * kSecond, 0, true}};
   const auto lose_one_late_packet = [is_done = false](Delivery& delivery) mutable {
     delivery.is_delivered &= delivery.time / kSecond != 2;

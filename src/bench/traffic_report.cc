@@ -67,7 +67,7 @@ bool IsDelayExpected(const RunRecord& record, RunTime begin, RunTime end) {
   const RunTime recovery = ConvertSeconds(record.scenario.workload->recovery_limit_s());
   return std::ranges::any_of(record.faults, [&](const Fault& fault) {
     return fault.spec->type() == proto::WorkloadFault::PAUSE &&
-           std::ranges::count(fault.nodes, cluster::kSwitchRole, &cluster::Node::role) > 0 &&
+           std::ranges::count(fault.nodes, kSwitchRole, &cluster::Node::role) > 0 &&
            workload::OverlapsWindow(workload::MakeWindow(fault.begin, fault.end + fault.slack + recovery), begin, end);
   });
 }

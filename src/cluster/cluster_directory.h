@@ -19,6 +19,7 @@
 
 #include "common/files.h"
 #include "common/ip_address.h"
+#include "common/roles.h"
 #include "proto/cluster.pb.h"
 #include "proto/config.pb.h"
 
@@ -26,13 +27,6 @@ namespace epochwall::cluster {
 
 using Node = proto::ClusterNode;
 using NodeList = std::vector<const Node*>;
-
-inline constexpr char kEtcdRole[] = "etcd";
-inline constexpr char kControllerRole[] = "controller";
-inline constexpr char kRelayRole[] = "relay";
-inline constexpr char kSwitchRole[] = "switch";
-inline constexpr char kHostRole[] = "host";
-inline constexpr char kOperatorRole[] = "operator";  // In certificates only.
 
 inline constexpr uint32_t kManifestFormatVersion = 1;
 

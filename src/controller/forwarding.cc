@@ -41,7 +41,7 @@ ForwardingClient::ForwardingClient(Daemon& daemon, Endpoint peer_address)
 void ForwardingClient::Connect() {
   silent_interval_count_ = 0;
   const auto handle_open = [this] {
-    is_open_ = link_->peer().role == replication::kControllerRole;
+    is_open_ = link_->peer().role == kControllerRole;
     if (!is_open_) Close();
   };
   link_ = MessageLink::Connect(daemon_.loop(), daemon_.tls(), daemon_.local_address(), peer_address_,
@@ -94,7 +94,7 @@ ForwardingServer::ForwardingServer(Daemon& daemon, Endpoint address, Handler han
 }
 
 void ForwardingServer::HandleAccept(std::unique_ptr<MessageLink> link) {
-  if (link->peer().role != replication::kControllerRole) {
+  if (link->peer().role != kControllerRole) {
     return spdlog::warn("refused a forwarding link from {}, whose role is {}", link->peer().name, link->peer().role);
   }
   const uint64_t link_id = ++last_link_id_;

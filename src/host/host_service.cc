@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "common/logging.h"
+#include "common/roles.h"
 #include "host/packet_judge.h"
 
 namespace epochwall::host {
@@ -31,7 +32,7 @@ HostService::HostService(Daemon& daemon)
 }
 
 void HostService::AcceptLink(std::unique_ptr<MessageLink> link) {
-  if (link->peer().role != "operator") {
+  if (link->peer().role != kOperatorRole) {
     spdlog::warn("refused a control link from {}, whose role is {}", link->peer().name, link->peer().role);
     return;
   }

@@ -99,7 +99,7 @@ void Relay::WriteMetrics(Instant now, MetricsWriter& writer) const {
 // Returns why the link is refused, or an empty string. Each role's handler reads only the fields that it may send.
 std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink& state, std::string_view bytes) {
   std::optional<proto::ControlMessage> message = state.decoder.Decode(transport_, link, bytes);
-  const bool is_controller = state.peer.role == replication::kControllerRole;
+  const bool is_controller = state.peer.role == kControllerRole;
   if (!message || (state.decoder.is_between_fragments() && !is_controller)) return "malformed control message";
   if (!state.is_greeted) {
     std::string refusal = HandleHello(now, link, state.peer, message->hello());
@@ -107,7 +107,7 @@ std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink&
     state.is_greeted = true;
   }
   if (message->fragment_ack()) sender_.HandleAck(link);
-  if (state.peer.role == replication::kSwitchRole) return switches_.HandleMessage(now, link, *message);
+  if (state.peer.role == kSwitchRole) return switches_.HandleMessage(now, link, *message);
   if (message->has_log_request()) log_server_.HandleRequest(link, message->log_request());
   if (is_controller) {
     HandleControllerMessage(now, link, *message);
@@ -125,14 +125,14 @@ std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& pee
   if (hello.cluster_id() != cluster_id_) {
     return fmt::format("cluster_id '{}' is not the relay's, '{}'", hello.cluster_id(), cluster_id_);
   }
-  if (peer.role == replication::kSwitchRole) {
+  if (peer.role == kSwitchRole) {
     switches_.AddSwitch(link, peer.name, replication::DecodePosition(hello.position()));
-  } else if (peer.role == replication::kControllerRole) {
+  } else if (peer.role == kControllerRole) {
     controller_links_.insert(link);
     proto::ControlMessage message;
     switches_.AddReportsSince(now - lease::kFailoverTimeout, message);
     SendToControllers(std::move(message));
-  } else if (peer.role != replication::kRelayRole) {
+  } else if (peer.role != kRelayRole) {
     return fmt::format("role '{}' may not use control links", peer.role);
   }
   return "";

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "common/clock.h"
+#include "common/roles.h"
 #include "common/tls_context.h"
 #include "proto/policy.pb.h"
 
@@ -13,11 +14,6 @@ namespace epochwall::replication {
 
 // Never reused by a transport.
 enum class LinkId : uint64_t { kNone = 0 };
-
-// PeerIdentity::role. The name is the node's name, and the switch named "switch-X" serves the host "host-X".
-inline constexpr std::string_view kControllerRole = "controller";
-inline constexpr std::string_view kRelayRole = "relay";
-inline constexpr std::string_view kSwitchRole = "switch";
 
 // No call re-enters the LinkEndpoint. Send and Close ignore a link that has closed.
 class LinkTransport {

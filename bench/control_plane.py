@@ -20,6 +20,13 @@ from support.control_plane import find_active_controller, find_etcd_leader  # no
 from support.programs import BUILD_DIRECTORY  # noqa: E402
 
 STAGES = ("controller_queue_wait", "controller_batch_wait", "controller_etcd_write", "replication_commit")
+STORAGE_ROUND_COUNT = 18  # Of 300,000 edits each.
+STORAGE_METRICS = {"checkpoint": ("controller", "epochwall_controller_checkpoint_bytes"),
+                   "log": ("controller", "epochwall_controller_log_bytes"),
+                   "etcd file": ("etcd", "etcd_mvcc_db_total_size_in_bytes"),
+                   "etcd resident": ("etcd", "process_resident_memory_bytes"),
+                   "controller resident": ("controller", "process_resident_memory_bytes"),
+                   "relay resident": ("relay", "process_resident_memory_bytes")}
 
 
 def start_load(cluster: Cluster, **options: float) -> subprocess.Popen[str]:
@@ -88,25 +95,52 @@ def measure_failover(cluster: Cluster) -> None:
             cluster.wait_until_healthy(*targets)
 
 
-def measure_cold_start(cluster: Cluster) -> None:
+def create_ports(cluster: Cluster) -> None:
     start_load(cluster, seconds=1, projects=800, ports_per_project=100).communicate()
+
+
+def report_cold_start(cluster: Cluster) -> None:
     names = cluster.get_node_names("etcd", "controller", "relay")
     cluster.kill_nodes(*names)
     start_time = time.monotonic()
     cluster.start_nodes(*names)
     cluster.admin.create_resource("network")
-    print(f"cold start with 80,000 ports: first edit after {time.monotonic() - start_time:.1f} s")
+    print(f"cold start with 80,000 ports: first edit after {time.monotonic() - start_time:.1f} s", flush=True)
+
+
+def measure_cold_start(cluster: Cluster) -> None:
+    create_ports(cluster)
+    report_cold_start(cluster)
+
+
+def read_largest_megabytes(cluster: Cluster, role: str, metric: str) -> int:
+    return round(max(cluster.fetch_metrics(name)[metric] for name in cluster.get_node_names(role)) / 1e6)
+
+
+def measure_storage(cluster: Cluster) -> None:
+    create_ports(cluster)
+    report_cold_start(cluster)
+    for round_index in range(1, STORAGE_ROUND_COUNT + 1):
+        report_load("load", start_load(cluster, rate=4000, seconds=75, projects=40))
+        epoch = cluster.fetch_metrics(find_active_controller(cluster))["epochwall_controller_epoch"]
+        sizes = [f"{label} {read_largest_megabytes(cluster, *source)}" for label, source in STORAGE_METRICS.items()]
+        print(f"  epoch {epoch:,.0f}; MB: {', '.join(sizes)}", flush=True)
+        if round_index % (STORAGE_ROUND_COUNT // 2) == 0:
+            report_cold_start(cluster)
+            cluster.wait_until_healthy(*cluster.get_node_names("etcd", "controller", "relay"))
 
 
 SCENARIOS = {"latency": lambda cluster: measure_rate(cluster, 300, 10),
              "throughput": lambda cluster: measure_rate(cluster, 10_000, 15),
              "neighbours": measure_neighbours, "failover": measure_failover, "cold-start": measure_cold_start}
+LONG_SCENARIOS = {"storage": measure_storage}  # 25 minutes.
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=f"default: {' '.join(SCENARIOS)}")
-    for measure in [SCENARIOS[name] for name in parser.parse_args().scenarios or SCENARIOS]:
+    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO",
+                        help=f"default: {' '.join(SCENARIOS)}; also {' '.join(LONG_SCENARIOS)}")
+    for measure in [(SCENARIOS | LONG_SCENARIOS)[name] for name in parser.parse_args().scenarios or SCENARIOS]:
         with tempfile.TemporaryDirectory(prefix="epochwall-bench-") as directory:
             cluster = Cluster(Path(directory))
             try:

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "backup/backup.h"
+#include "common/atomic_file.h"
 #include "common/command_error.h"
 #include "common/files.h"
 #include "controller/etcd_store.h"

@@ -6,6 +6,7 @@
 
 #include "client/aws_import.h"
 #include "client/input_file.h"
+#include "common/atomic_file.h"
 #include "common/command_error.h"
 #include "common/files.h"
 

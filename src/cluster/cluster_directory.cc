@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "absl/strings/ascii.h"
+#include "common/atomic_file.h"
 #include "common/command_error.h"
 
 namespace epochwall::cluster {

@@ -9,6 +9,7 @@
 
 #include "absl/strings/str_replace.h"
 #include "cluster/parallel_for.h"
+#include "common/atomic_file.h"
 
 namespace epochwall::cluster {
 namespace {

@@ -16,6 +16,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/strings/str_split.h"
+#include "common/atomic_file.h"
 #include "common/command_error.h"
 
 namespace epochwall::cluster {

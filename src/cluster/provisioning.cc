@@ -8,6 +8,7 @@
 #include "cluster/node_config.h"
 #include "cluster/parallel_for.h"
 #include "cluster/tunnel_keys.h"
+#include "common/atomic_file.h"
 #include "common/command_error.h"
 #include "common/crypto.h"
 #include "etcd/certificate_names.h"

@@ -5,6 +5,7 @@
 #include "cluster/lifecycle.h"
 #include "cluster/provisioning.h"
 #include "cluster/tunnel_keys.h"
+#include "common/atomic_file.h"
 
 namespace epochwall::cluster {
 namespace {

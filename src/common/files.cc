@@ -9,21 +9,9 @@
 #include <stdexcept>
 #include <system_error>
 
-#include "absl/cleanup/cleanup.h"
 #include "absl/strings/strip.h"
 
 namespace epochwall {
-namespace {
-
-void WriteOrThrow(const FileDescriptor& file, std::string_view contents, const std::string& operation) {
-  while (!contents.empty()) {
-    const ssize_t byte_count = write(file.get(), contents.data(), contents.size());
-    if (byte_count < 0 && errno != EINTR) ThrowSystemError(operation);
-    if (byte_count > 0) contents.remove_prefix(byte_count);
-  }
-}
-
-}  // namespace
 
 FileDescriptor::~FileDescriptor() {
   if (is_open()) close(descriptor_);
@@ -39,7 +27,13 @@ FileDescriptor OpenFile(const std::filesystem::path& path, int flags, mode_t mod
   return file;
 }
 
-void WriteAll(const FileDescriptor& file, std::string_view contents) { WriteOrThrow(file, contents, "cannot write"); }
+void WriteAll(const FileDescriptor& file, std::string_view contents, const std::string& name) {
+  while (!contents.empty()) {
+    const ssize_t byte_count = write(file.get(), contents.data(), contents.size());
+    if (byte_count < 0 && errno != EINTR) ThrowSystemError("cannot write " + name);
+    if (byte_count > 0) contents.remove_prefix(byte_count);
+  }
+}
 
 std::string ReadFile(const std::filesystem::path& path) {
   const FileDescriptor file = OpenFile(path, O_RDONLY);
@@ -61,32 +55,6 @@ std::string ReadFile(const std::filesystem::path& path) {
 
 std::string ReadTextFile(const std::filesystem::path& path) {
   return std::string(absl::StripPrefix(ReadFile(path), "\xEF\xBB\xBF"));
-}
-
-void WriteFileAtomically(const std::filesystem::path& path, std::string_view contents, mode_t mode, bool sync) {
-  const std::string operation = "cannot write " + path.string();
-  struct stat replaced{};
-  const bool exists = lstat(path.c_str(), &replaced) == 0;
-  if (exists && !S_ISREG(replaced.st_mode)) {  // A rename would replace /dev/stdout itself.
-    throw std::system_error(std::make_error_code(std::errc::invalid_argument),
-                            operation + ", which is not a regular file");
-  }
-  std::string temporary_path = path.string() + ".XXXXXX";
-  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (!file.is_open()) ThrowSystemError(operation);
-  absl::Cleanup remove_temporary = [&] { unlink(temporary_path.c_str()); };
-  WriteOrThrow(file, contents, operation);
-  // Otherwise a daemon could no longer read a key that root has rotated.
-  if (exists && geteuid() == 0 && fchown(file.get(), replaced.st_uid, replaced.st_gid) != 0)
-    ThrowSystemError(operation);
-  if (fchmod(file.get(), mode) != 0 || (sync && fsync(file.get()) != 0) ||
-      rename(temporary_path.c_str(), path.c_str()) != 0) {
-    ThrowSystemError(operation);
-  }
-  std::move(remove_temporary).Cancel();
-  if (sync && fsync(OpenFile(std::filesystem::absolute(path).parent_path(), O_RDONLY).get()) != 0) {
-    ThrowSystemError(operation);
-  }
 }
 
 void ReadJsonFile(const std::filesystem::path& path, google::protobuf::Message& message) {

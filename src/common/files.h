@@ -36,14 +36,11 @@ class FileDescriptor {
 [[noreturn]] void ThrowSystemError(const std::string& operation);
 
 FileDescriptor OpenFile(const std::filesystem::path& path, int flags, mode_t mode = 0600);
-void WriteAll(const FileDescriptor& file, std::string_view contents);
+// `name` is for the error message.
+void WriteAll(const FileDescriptor& file, std::string_view contents, const std::string& name = "a file");
 std::string ReadFile(const std::filesystem::path& path);
 // As ReadFile, without a UTF-8 byte-order mark. For files that people write.
 std::string ReadTextFile(const std::filesystem::path& path);
-// Readers see the old or the new contents, never a mix. With `sync`, the new contents also survive a power loss.
-// An existing `path` must be a regular file, and keeps its owner if the caller is root.
-void WriteFileAtomically(const std::filesystem::path& path, std::string_view contents, mode_t mode = 0600,
-                         bool sync = true);
 
 // The Protocol Buffers JSON mapping, with the field names of the .proto file. An unknown field is an error.
 void ReadJsonFile(const std::filesystem::path& path, google::protobuf::Message& message);

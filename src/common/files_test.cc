@@ -4,6 +4,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "common/atomic_file.h"
+
 namespace epochwall {
 namespace {
 
@@ -13,6 +19,8 @@ class FilesTest : public testing::Test {
  protected:
   FilesTest() { fs::create_directory(directory_); }
   ~FilesTest() override { fs::remove_all(directory_); }
+
+  auto CountFiles() const { return std::distance(fs::directory_iterator(directory_), {}); }
 
   const fs::path directory_ = fs::path(testing::TempDir()) / ("epochwall-files-" + std::to_string(getpid()));
   const fs::path file_ = directory_ / "file";
@@ -27,7 +35,42 @@ TEST_F(FilesTest, AtomicWriteReplacesOnlyRegularFiles) {
     EXPECT_NE(fs::symlink_status(directory_ / name).type(), fs::file_type::regular);
   }
   EXPECT_EQ(ReadFile(file_), "old");
-  EXPECT_EQ(std::distance(fs::directory_iterator(directory_), {}), 3);
+  EXPECT_EQ(CountFiles(), 3);
+}
+
+TEST_F(FilesTest, KilledWriterLeavesNoFile) {
+  WriteFileAtomically(file_, "old");
+  const auto write_and_die = [this] {
+    AtomicFile file(file_);
+    file.Write("new");
+    raise(SIGKILL);
+  };
+  EXPECT_EXIT(write_and_die(), testing::KilledBySignal(SIGKILL), "");
+  EXPECT_EQ(ReadFile(file_), "old");
+  EXPECT_EQ(CountFiles(), 1);
+}
+
+TEST_F(FilesTest, AtomicWriteRemovesTheFileOfAWriterKilledBeforeItsRename) {
+  std::ofstream(directory_ / ".file.epochwall.tmp") << "abandoned";
+  WriteFileAtomically(file_, "new");
+  EXPECT_EQ(ReadFile(file_), "new");
+  EXPECT_EQ(CountFiles(), 1);
+}
+
+TEST_F(FilesTest, ConcurrentAtomicWritesAllSucceed) {
+  constexpr size_t kSize = 10'000;
+  std::vector<std::jthread> writers;
+  for (const char letter : {'a', 'b', 'c', 'd'}) {
+    writers.emplace_back([this, letter] {
+      for (int index = 0; index < 200; ++index) {
+        WriteFileAtomically(file_, std::string(kSize, letter), 0600, /*sync=*/false);
+        const std::string contents = ReadFile(file_);
+        ASSERT_EQ(contents, std::string(kSize, contents[0]));
+      }
+    });
+  }
+  writers.clear();
+  EXPECT_EQ(CountFiles(), 1);
 }
 
 TEST_F(FilesTest, TextFileLosesItsByteOrderMark) {

@@ -9,7 +9,7 @@
 #include <charconv>
 
 #include "absl/strings/numbers.h"
-#include "common/files.h"
+#include "common/atomic_file.h"
 
 namespace epochwall::etcd {
 namespace {

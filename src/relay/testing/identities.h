@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster/certificate_authority.h"
+#include "common/atomic_file.h"
 #include "common/crypto.h"
 #include "common/files.h"
 #include "proto/config.pb.h"

@@ -10,8 +10,7 @@ namespace epochwall::vswitch {
 
 class DiskCacheFile final : public CacheFile {
  public:
-  // Removes the temporary files of a predecessor that was killed in Replace, so the caller must hold state_dir's lock.
-  explicit DiskCacheFile(std::filesystem::path path);
+  explicit DiskCacheFile(std::filesystem::path path) : path_(std::move(path)) {}
 
   std::string Read() override;
   bool WriteAt(size_t offset, std::string_view bytes) override;

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <thread>
 
+#include "common/atomic_file.h"
 #include "switch/daemon/file_lock.h"
 
 namespace epochwall::vswitch {

@@ -13,6 +13,7 @@
 #include "api/resources/rendering.h"
 #include "api/resources/resource_writes.h"
 #include "api/resources/tags.h"
+#include "api/resources/type_table.h"
 
 namespace epochwall::api {
 namespace {
@@ -31,7 +32,17 @@ HttpResponse ReadNeutron(const View& view, const Call& call) {
   if (segments.size() == 2) return MakeJsonResponse(200, ListResources(view, *type, call));
   if (segments.size() == 3) return MakeJsonResponse(200, ShowResource(view, *type, call));
   if (segments[3] != "tags" || segments.size() > 5) call.ThrowUnknownPath();
-  return ReadTags(call, view.Get(type->kind, segments[2]));
+  return ReadTags(call, view.Get(type->names.kind, segments[2]));
+}
+
+proto::OperationResult WriteNeutron(Edit& edit, const Call& call) {
+  const std::vector<std::string>& segments = call.segments;
+  if (segments.size() < 2 || segments[0] != "v2.0") call.ThrowUnknownPath();
+  if (segments[1] == "quotas") return WriteQuotas(edit, call);
+  if (segments[1] == "extensions") call.ThrowUnsupportedMethod();
+  const ResourceType* type = FindNeutronType(segments[1]);
+  if (type == nullptr) call.ThrowUnknownPath();
+  return WriteResources(edit, *type, call);
 }
 
 void AddOperationResult(proto::OperationResult operation, const Call& call, proto::WriteResult& result) {
@@ -53,7 +64,7 @@ void ExecuteOperation(Edit& edit, const json::value& operation, proto::WriteResu
   if (call.body == nullptr) call.body = &kEmptyBody;
   call.if_match = fields.TakeText("if_match").value_or("");
   fields.Finish();
-  AddOperationResult(ExecuteNeutronWrite(edit, call), call, result);
+  AddOperationResult(WriteNeutron(edit, call), call, result);
 }
 
 void ExecuteTransaction(Edit& edit, const Call& call, proto::WriteResult& result) {
@@ -110,7 +121,7 @@ proto::WriteResult Router::ExecuteWrite(Edit& edit, const Call& call) const {
   } else if (call.segments.size() >= 2 && call.segments[0] == "v1") {
     AddOperationResult(WriteVersion1(edit, call), call, result);
   } else {
-    AddOperationResult(ExecuteNeutronWrite(edit, call), call, result);
+    AddOperationResult(WriteNeutron(edit, call), call, result);
   }
   return result;
 }
@@ -138,14 +149,14 @@ void Router::AppendOperationResult(const RowStore& store, const proto::Operation
   }
   const ResourceType& type = GetResourceType(result.resources(0).kind_case());
   const std::vector<std::string> selection(result.fields().begin(), result.fields().end());
-  body += result.is_list() ? fmt::format(R"({{"{}":[)", type.plural) : fmt::format(R"({{"{}":)", type.singular);
+  body += result.is_list() ? fmt::format(R"({{"{}":[)", type.names.plural) : fmt::format(R"({{"{}":)", type.names.singular);
   for (int index = 0; index < result.resources_size(); ++index) {
     const Resource& resource = result.resources(index);
     if (index > 0) body += ',';
     if (result.token_nonces().empty()) {
-      AppendResource(store, resource, selection, body);
+      AppendResource(type, store, resource, selection, body);
     } else {
-      json::object project = RenderResource(&store, resource, selection);
+      json::object project = RenderResource(type, &store, resource, selection);
       project["token"] = authority_.DeriveSecret(result.token_nonces(index));
       project["token_id"] = resource.project_settings().tokens(0).id();
       body += json::serialize(project);

@@ -8,6 +8,7 @@
 #include "client/commands.h"
 #include "client/execution.h"
 #include "client/output.h"
+#include "api/rule_priority.h"
 
 namespace epochwall::client {
 namespace {
@@ -121,7 +122,7 @@ void RegisterAdd(CLI::App& group) {
   add.AddOption("GROUP", &AddOptions::group, "The security group's name or ID")->required();
   CLI::Option* const ingress = add.AddFlag("--ingress", &AddOptions::is_ingress, "For connections to the VM (default)");
   add.AddFlag("--egress", &AddOptions::is_egress, "For connections from the VM")->excludes(ingress);
-  const auto add_field = [&](const char* field, const char* type_name, const char* description) {
+  const auto add_field = [&](const char* field, const char* type_name, const std::string& description) {
     add.AddParameter(GetFlagName(field), &AddOptions::fields, field, description)->type_name(type_name);
   };
   add_field("protocol", "NAME|NUMBER", "Such as tcp, udp or icmp (default: any)");
@@ -133,7 +134,7 @@ void RegisterAdd(CLI::App& group) {
   add_field("remote_address_group", "NAME|ID", "An address group that contains the other end");
   add_field("ethertype", "IPv4|IPv6", "Only this IP version");
   add_field("action", "allow|deny", "Default: allow");
-  add_field("priority", "NUMBER", "0 to 65535, lowest first (default: 1000)");
+  add_field("priority", "NUMBER", fmt::format("0 to 65535, lowest first (default: {})", api::kDefaultRulePriority));
   add_field("description", "TEXT", "A note for people");
   add.AddFlag("--may-exist", &AddOptions::may_exist, "Succeed if the group already has the rule");
   add.AddDryRunFlag();

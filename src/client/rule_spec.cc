@@ -56,7 +56,7 @@ class RuleParser {
   std::vector<RuleSpec> Parse() && {
     rule_.is_egress = ReadChoice("direction", "ingress", "egress").value_or(false);
     rule_.allows = !ReadChoice("action", "allow", "deny").value_or(false);
-    rule_.priority = ReadNumber("priority", UINT16_MAX).value_or(RuleSpec::kDefaultPriority);
+    rule_.priority = ReadNumber("priority", UINT16_MAX).value_or(api::kDefaultRulePriority);
     rule_.description = Find("description").value_or("");
     is_ipv6_ = ReadChoice("ethertype", "IPv4", "IPv6");
     ReadRemote();
@@ -167,7 +167,7 @@ std::vector<RuleSpec> ParseRuleFields(const RuleFields& fields) { return RulePar
 RuleFields FormatRuleFields(const RuleSpec& rule) {
   RuleFields fields = {{"direction", rule.is_egress ? "egress" : "ingress"}};
   if (!rule.allows) fields["action"] = "deny";
-  if (rule.priority != RuleSpec::kDefaultPriority) fields["priority"] = std::to_string(rule.priority);
+  if (rule.priority != api::kDefaultRulePriority) fields["priority"] = std::to_string(rule.priority);
   if (rule.protocol) fields["protocol"] = api::FormatProtocol(*rule.protocol);
   if (IsIcmpRule(rule)) {
     if (rule.port_range_min) fields["icmp_type"] = std::to_string(*rule.port_range_min);
@@ -236,7 +236,7 @@ std::string DescribeRule(const RuleSpec& rule, const GroupNames& names) {
   text += rule.is_egress ? " to " : " from ";
   text += rule.remote_kind == Remote::kAny ? "anywhere"
                                            : GetRemoteField(rule.remote_kind).label + GetGroupName(names, rule.remote);
-  if (rule.priority != RuleSpec::kDefaultPriority) text += fmt::format(", priority {}", rule.priority);
+  if (rule.priority != api::kDefaultRulePriority) text += fmt::format(", priority {}", rule.priority);
   if (!rule.description.empty()) text += fmt::format(" ({})", rule.description);
   return text;
 }

@@ -9,18 +9,18 @@
 #include <vector>
 
 #include "client/json_fields.h"
+#include "api/rule_priority.h"
 
 namespace epochwall::client {
 
 // Always in one canonical form, so that equal rules compare equal however they were spelled.
 struct RuleSpec {
   enum class Remote { kAny, kPrefix, kSecurityGroup, kAddressGroup };
-  static constexpr uint32_t kDefaultPriority = 1000;
 
   auto operator<=>(const RuleSpec&) const = default;
 
   bool is_egress = false;
-  uint32_t priority = kDefaultPriority;
+  uint32_t priority = api::kDefaultRulePriority;
   bool allows = true;
   std::optional<uint8_t> protocol;
   std::optional<uint32_t> port_range_min;  // For ICMP, the type.

@@ -4,7 +4,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "api/protocols.h"
-#include "api/resources/resource_type.h"
+#include "api/store/resource_names.h"
 
 namespace epochwall::inspection {
 namespace {
@@ -64,13 +64,13 @@ std::optional<proto::Resource> Inspection::FindResource(std::string_view paramet
   std::erase_if(matches, [&](const proto::Resource& match) {
     return tenant != TenantId{} && TenantId{match.project().number()} != tenant;
   });
-  const api::ResourceType& type = api::GetResourceType(kind);
+  const api::ResourceNames& names = api::GetNames(kind);
   if (matches.empty()) {
-    throw api::ApiError(404, fmt::format("{}NotFound", api::GetClassName(kind)),
-                        fmt::format("No {} has the ID or name {}.", type.singular, api::Quote(*text)));
+    throw api::ApiError(404, fmt::format("{}NotFound", names.class_name),
+                        fmt::format("No {} has the ID or name {}.", names.singular, api::Quote(*text)));
   }
   if (matches.size() > 1) {
-    api::ThrowInvalidInput(parameter, *text, fmt::format("names {} {}; use an ID", matches.size(), type.plural));
+    api::ThrowInvalidInput(parameter, *text, fmt::format("names {} {}; use an ID", matches.size(), names.plural));
   }
   return std::move(matches.front());
 }

@@ -6,6 +6,7 @@
 #include "common/ip_protocol.h"
 #include "inspection/handlers.h"
 #include "inspection/renderer.h"
+#include "api/resources/rules.h"
 
 namespace epochwall::inspection {
 namespace {
@@ -108,7 +109,7 @@ class TraceRenderer {
     if (trace.has_connection()) host["connection"] = renderer_.RenderConnection(host_id, trace.connection());
     for (const uint64_t number : {trace.verdict().egress_rule(), trace.verdict().ingress_rule()}) {
       if (const proto::Resource* const rule = renderer_.FindResource(number)) {
-        rules_[rule->id()] = api::RenderResource(nullptr, *rule);
+        rules_[rule->id()] = api::RenderResource(api::kRuleType, nullptr, *rule);
       }
     }
     return host;

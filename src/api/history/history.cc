@@ -10,7 +10,7 @@
 #include "api/history/retention.h"
 #include "api/request/api_error.h"
 #include "api/resources/rendering.h"
-#include "api/resources/resource_type.h"
+#include "api/resources/type_table.h"
 #include "api/store/member_page.h"
 
 namespace epochwall::api {
@@ -30,9 +30,10 @@ json::array RenderMembers(std::string_view members) {
 }
 
 json::object RenderChange(const proto::ResourceChange& change) {
+  const ResourceType& type = GetResourceType(GetSubject(change).kind_case());
   json::object object = SummarizeChange(change);
-  object["before"] = change.has_before() ? json::value(RenderResource(nullptr, change.before())) : json::value();
-  object["after"] = change.has_after() ? json::value(RenderResource(nullptr, change.after())) : json::value();
+  object["before"] = change.has_before() ? json::value(RenderResource(type, nullptr, change.before())) : json::value();
+  object["after"] = change.has_after() ? json::value(RenderResource(type, nullptr, change.after())) : json::value();
   if (GetSubject(change).has_address_group()) {
     object["added_addresses"] = RenderMembers(change.added_members());
     object["removed_addresses"] = RenderMembers(change.removed_members());
@@ -123,7 +124,7 @@ json::object SummarizeChange(const proto::ResourceChange& change) {
   const Resource& subject = GetSubject(change);
   const char* action = !change.has_before() ? "create" : change.has_after() ? "update" : "delete";
   return {{"action", action},
-          {"type", GetResourceType(subject.kind_case()).singular},
+          {"type", GetNames(subject.kind_case()).singular},
           {"id", subject.id()},
           {"name", subject.name()}};
 }

@@ -6,7 +6,7 @@
 #include "api/history/history.h"
 #include "api/request/api_error.h"
 #include "api/request/operation_result.h"
-#include "api/resources/resource_type.h"
+#include "api/store/resource_names.h"
 #include "api/store/member_page.h"
 #include "api/store/members.h"
 
@@ -20,7 +20,7 @@ bool IsRestorable(const Resource& resource) {
 [[noreturn]] void ThrowConflict(const Resource& resource, const std::string& problem) {
   throw ApiError(
       409, "RollbackConflict",
-      fmt::format("{} {} {}.", GetResourceType(resource.kind_case()).singular, Quote(resource.id()), problem));
+      fmt::format("{} {} {}.", GetNames(resource.kind_case()).singular, Quote(resource.id()), problem));
 }
 
 void RestoreMemberships(Edit& edit, const proto::PortResource& old_port, Resource port) {
@@ -77,7 +77,7 @@ void CheckConsistency(const View& view, const proto::ResourceChange& change) {
     if (user == 0) return;
     const Resource dependent = store.GetResource(user);
     ThrowConflict(subject, fmt::format("did not exist then, and is in use by {} {}",
-                                       GetResourceType(dependent.kind_case()).singular, Quote(dependent.id())));
+                                       GetNames(dependent.kind_case()).singular, Quote(dependent.id())));
   }
   if (change.has_after()) return;
   for (const uint64_t number : view.GetIndex().List(Index::kId, subject.kind_case(), HashText(subject.id()))) {

@@ -5,7 +5,6 @@
 #include "api/request/api_error.h"
 #include "api/resources/quotas.h"
 #include "api/resources/rendering.h"
-#include "api/resources/resource_type.h"
 #include "api/store/members.h"
 
 namespace epochwall::api {
@@ -66,11 +65,8 @@ void ChangeAddresses(Edit& edit, const json::value& addresses, bool are_added, R
   group.mutable_address_group()->set_member_count(member_count);
 }
 
-const ResourceType kAddressGroupType = {
-    .kind = Resource::kAddressGroup,
-    .singular = "address_group",
-    .plural = "address_groups",
-    .path = "address-groups",
+constinit const ResourceType kAddressGroupType = {
+    .names = GetNames(Resource::kAddressGroup),
     .create = CreateAddressGroup,
     .update = UpdateAddressGroup,
     .prepare_delete = PrepareAddressGroupDelete,

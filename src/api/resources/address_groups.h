@@ -3,8 +3,11 @@
 
 #include "api/request/field_reader.h"
 #include "api/store/edit.h"
+#include "api/resources/resource_type.h"
 
 namespace epochwall::api {
+
+extern const ResourceType kAddressGroupType;
 
 // add_addresses and remove_addresses. The caller stores `group`.
 void ChangeAddresses(Edit& edit, const json::value& addresses, bool are_added, Resource& group);

@@ -148,10 +148,8 @@ proto::OperationResult WriteRelays(Edit& edit, const proto::RelaySet& current, c
   return MakeResult(200, RenderRelays(relays));
 }
 
-const ResourceType kHostType = {
-    .kind = Resource::kHost,
-    .singular = "host",
-    .plural = "hosts",
+constinit const ResourceType kHostType = {
+    .names = GetNames(Resource::kHost),
     .render = RenderHost,
 };
 

@@ -6,8 +6,11 @@
 
 #include "api/request/call.h"
 #include "api/store/edit.h"
+#include "api/resources/resource_type.h"
 
 namespace epochwall::api {
+
+extern const ResourceType kHostType;
 
 proto::OperationResult WriteHosts(Edit& edit, const Call& call);
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/request/api_error.h"
-#include "api/resources/resource_type.h"
+#include "api/store/resource_names.h"
 
 namespace epochwall::api {
 namespace {
@@ -66,9 +66,9 @@ std::string ListVersions(const Call& call) {
 
 std::string ListCollections(const Call& call) {
   json::array resources;
-  for (const ResourceType* type : ListNeutronTypes()) {
+  for (const ResourceNames& names : kNeutronNames) {
     resources.push_back(json::object{
-        {"name", type->singular}, {"collection", type->plural}, {"links", MakeSelfLinks(call, type->path)}});
+        {"name", names.singular}, {"collection", names.plural}, {"links", MakeSelfLinks(call, names.path)}});
   }
   return serialize(json::object{{"resources", std::move(resources)}});
 }

@@ -111,8 +111,8 @@ std::string NormalizeValue(const std::string& name, const std::string& value, co
 json::object RenderEmptyResource(const View& view, const ResourceType& type) {
   Resource resource;
   // The enumerators of a oneof are its field numbers.
-  Resource::GetReflection()->MutableMessage(&resource, Resource::GetDescriptor()->FindFieldByNumber(type.kind));
-  return RenderResource(&view.GetStore(), resource);
+  Resource::GetReflection()->MutableMessage(&resource, Resource::GetDescriptor()->FindFieldByNumber(type.names.kind));
+  return RenderResource(type, &view.GetStore(), resource);
 }
 
 ListFilter::ListFilter(const View& view, const ResourceType& type, const Call& call) : view_(view), type_(type) {
@@ -149,7 +149,7 @@ std::optional<std::vector<uint64_t>> ListFilter::ListByIndexedField() const {
     Index index;
   };
   const std::array<IndexedField, 9> indexed_fields = {{
-      {"id", type_.kind, Index::kId},
+      {"id", type_.names.kind, Index::kId},
       {"security_group_id", Resource::kSecurityGroup, Index::kReference},
       {"binding:host_id", Resource::kHost, Index::kReference},
       {"security_groups", Resource::kSecurityGroup, Index::kReference},
@@ -171,9 +171,9 @@ std::optional<std::vector<uint64_t>> ListFilter::ListByIndexedField() const {
         return std::nullopt;
       }
       std::vector<uint64_t> found = {owner->number()};
-      if (field.index == Index::kReference) found = view_.GetIndex().List(field.index, owner->number(), type_.kind);
+      if (field.index == Index::kReference) found = view_.GetIndex().List(field.index, owner->number(), type_.names.kind);
       if (field.index == Index::kRemote) found = view_.GetIndex().List(field.index, owner->number(), 0);
-      if (field.index == Index::kProject) found = view_.GetIndex().List(field.index, type_.kind, owner->number());
+      if (field.index == Index::kProject) found = view_.GetIndex().List(field.index, type_.names.kind, owner->number());
       numbers.insert(numbers.end(), found.begin(), found.end());
     }
     return numbers;
@@ -187,12 +187,12 @@ std::vector<uint64_t> ListFilter::ListCandidates(std::optional<uint64_t> marker)
   if (names != nullptr && std::ranges::find(*names, "") == names->end()) {
     numbers.emplace();
     for (const std::string& name : *names) {
-      std::ranges::copy(view_.ListByName(type_.kind, name), std::back_inserter(*numbers));
+      std::ranges::copy(view_.ListByName(type_.names.kind, name), std::back_inserter(*numbers));
     }
   } else {
     numbers = ListByIndexedField();
   }
-  if (!numbers) return view_.List(type_.kind);
+  if (!numbers) return view_.List(type_.names.kind);
   if (marker) numbers->push_back(*marker);
   std::ranges::sort(*numbers);
   numbers->erase(std::unique(numbers->begin(), numbers->end()), numbers->end());
@@ -202,7 +202,7 @@ std::vector<uint64_t> ListFilter::ListCandidates(std::optional<uint64_t> marker)
 bool ListFilter::Matches(const Resource& resource) const {
   if (!view_.IsVisible(resource)) return false;
   const json::object object =
-      rendered_fields_.empty() ? json::object() : RenderResource(&view_.GetStore(), resource, rendered_fields_);
+      rendered_fields_.empty() ? json::object() : RenderResource(type_, &view_.GetStore(), resource, rendered_fields_);
   return std::ranges::all_of(conditions_, [&](const auto& condition) {
     const auto& [name, values] = condition;
     return IsTagFilter(name) ? MatchesTags(name, values, resource) : MatchesField(name, values, object);

@@ -54,7 +54,7 @@ void SortCandidates(const View& view, const ResourceType& type, const Call& call
   std::vector<std::pair<json::object, uint64_t>> entries;
   entries.reserve(numbers.size());
   for (const uint64_t number : numbers) {
-    entries.emplace_back(RenderResource(nullptr, view.GetStore().GetResource(number), keys), number);
+    entries.emplace_back(RenderResource(type, nullptr, view.GetStore().GetResource(number), keys), number);
   }
   std::ranges::stable_sort(entries, [&](const auto& left, const auto& right) {
     for (size_t index = 0; index < keys.size(); ++index) {
@@ -69,10 +69,10 @@ void SortCandidates(const View& view, const ResourceType& type, const Call& call
 std::optional<uint64_t> FindMarker(const View& view, const ResourceType& type, const Call& call) {
   const std::string id = call.FindParameter("marker").value_or("");
   if (id.empty()) return std::nullopt;
-  return view.Get(type.kind, id, "marker").number();
+  return view.Get(type.names.kind, id, "marker").number();
 }
 
-Page CollectPage(const View& view, const ListFilter& filter, const Call& call, std::span<const uint64_t> numbers) {
+Page CollectPage(const View& view, const ResourceType& type, const ListFilter& filter, const Call& call, std::span<const uint64_t> numbers) {
   const size_t limit = call.FindIntegerParameter("limit").value_or(0);
   const size_t page_size = limit == 0 ? kMaxPageSize : std::min(limit, kMaxPageSize);
   const std::vector<std::string> selection = call.ListParameters("fields");
@@ -85,7 +85,7 @@ Page CollectPage(const View& view, const ListFilter& filter, const Call& call, s
     if (page.has_more) break;
     if (page.items.empty()) page.first_id = resource.id();
     page.last_id = resource.id();
-    AppendResource(view.GetStore(), resource, selection, page.items.emplace_back());
+    AppendResource(type, view.GetStore(), resource, selection, page.items.emplace_back());
     byte_count += page.items.back().size();
   }
   return page;
@@ -113,8 +113,8 @@ json::array MakeLinks(const Call& call, const Page& page, bool is_reversed) {
 }  // namespace
 
 std::string ShowResource(const View& view, const ResourceType& type, const Call& call) {
-  std::string body = fmt::format(R"({{"{}":)", type.singular);
-  AppendResource(view.GetStore(), view.Get(type.kind, call.segments[2]), call.ListParameters("fields"), body);
+  std::string body = fmt::format(R"({{"{}":)", type.names.singular);
+  AppendResource(type, view.GetStore(), view.Get(type.names.kind, call.segments[2]), call.ListParameters("fields"), body);
   body += '}';
   return body;
 }
@@ -128,14 +128,14 @@ std::string ListResources(const View& view, const ResourceType& type, const Call
       ReadBoolean("page_reverse", json::value(call.FindParameter("page_reverse").value_or("false")));
   if (is_reversed) std::ranges::reverse(numbers);
   const auto first = marker ? std::ranges::find(numbers, *marker) + 1 : numbers.begin();
-  Page page = CollectPage(view, filter, call, {first, numbers.end()});
+  Page page = CollectPage(view, type, filter, call, {first, numbers.end()});
   if (is_reversed) {
     std::ranges::reverse(page.items);
     std::swap(page.first_id, page.last_id);
   }
-  std::string body = fmt::format(R"({{"{}":[{}])", type.plural, fmt::join(page.items, ","));
+  std::string body = fmt::format(R"({{"{}":[{}])", type.names.plural, fmt::join(page.items, ","));
   if (const json::array links = MakeLinks(call, page, is_reversed); !links.empty()) {
-    body += fmt::format(R"(,"{}_links":{})", type.plural, json::serialize(links));
+    body += fmt::format(R"(,"{}_links":{})", type.names.plural, json::serialize(links));
   }
   body += '}';
   return body;

@@ -1,6 +1,6 @@
-// /v2.0/networks.
+#include "api/resources/networks.h"
+
 #include "api/resources/rendering.h"
-#include "api/resources/resource_type.h"
 #include "packet/ip_packet.h"
 
 namespace epochwall::api {
@@ -53,11 +53,8 @@ void RenderNetwork(const Resource& resource, FieldWriter& fields) {
 
 }  // namespace
 
-const ResourceType kNetworkType = {
-    .kind = Resource::kNetwork,
-    .singular = "network",
-    .plural = "networks",
-    .path = "networks",
+constinit const ResourceType kNetworkType = {
+    .names = GetNames(Resource::kNetwork),
     .create = UpdateNetwork,
     .update = UpdateNetwork,
     .prepare_delete = PrepareNetworkDelete,

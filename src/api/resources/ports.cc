@@ -1,4 +1,5 @@
-// /v2.0/ports.
+#include "api/resources/ports.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -6,7 +7,6 @@
 #include "api/request/api_error.h"
 #include "api/resources/fixed_ips.h"
 #include "api/resources/rendering.h"
-#include "api/resources/resource_type.h"
 #include "api/resources/security_groups.h"
 
 namespace epochwall::api {
@@ -219,11 +219,8 @@ void RenderPort(const Resource& resource, FieldWriter& fields) {
 
 }  // namespace
 
-const ResourceType kPortType = {
-    .kind = Resource::kPort,
-    .singular = "port",
-    .plural = "ports",
-    .path = "ports",
+constinit const ResourceType kPortType = {
+    .names = GetNames(Resource::kPort),
     .parent_field = "network_id",
     .parent_kind = Resource::kNetwork,
     .create = CreatePort,

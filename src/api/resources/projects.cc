@@ -185,7 +185,7 @@ std::string ReadProjects(const View& view, const Call& call) {
   if (!call.HasPath({"v1", "projects", "*", "tokens"})) call.ThrowUnknownPath();
   call.RefuseParametersExcept({});
   const std::string selection[] = {"tokens"};
-  json::object body = RenderResource(nullptr, view.Get(Resource::kProjectSettings, call.segments[2]), selection);
+  json::object body = RenderResource(kProjectType, nullptr, view.Get(Resource::kProjectSettings, call.segments[2]), selection);
   return json::serialize(body);
 }
 
@@ -212,10 +212,8 @@ proto::OperationResult WriteProjects(Edit& edit, const TokenAuthority& authority
   return MakeResult(204);
 }
 
-const ResourceType kProjectType = {
-    .kind = Resource::kProjectSettings,
-    .singular = "project",
-    .plural = "projects",
+constinit const ResourceType kProjectType = {
+    .names = GetNames(Resource::kProjectSettings),
     .render = RenderProject,
 };
 

@@ -10,8 +10,11 @@
 
 #include "api/request/call.h"
 #include "api/store/edit.h"
+#include "api/resources/resource_type.h"
 
 namespace epochwall::api {
+
+extern const ResourceType kProjectType;
 
 class TokenAuthority {
  public:

@@ -8,7 +8,7 @@
 
 #include "api/request/api_error.h"
 #include "api/request/operation_result.h"
-#include "api/resources/resource_type.h"
+#include "api/store/resource_names.h"
 
 namespace epochwall::api {
 namespace {
@@ -51,8 +51,8 @@ json::object RenderUsage(const View& view, const Resource& project) {
   const auto add = [&](std::string_view name, int64_t used) {
     usage[name] = {{"limit", GetQuota(project, name)}, {"used", used}, {"reserved", 0}};
   };
-  for (const ResourceType* type : ListNeutronTypes()) {
-    add(type->singular, view.GetIndex().CountResources(project.number(), type->kind));
+  for (const ResourceNames& names : kNeutronNames) {
+    add(names.singular, view.GetIndex().CountResources(project.number(), names.kind));
   }
   add(kAddressesQuota, view.GetIndex().CountMembers(project.number()));
   return usage;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "absl/time/civil_time.h"
-#include "api/resources/resource_type.h"
 
 namespace epochwall::api {
 
@@ -13,11 +12,10 @@ std::string FormatTime(int64_t seconds) {
                      time.minute(), time.second());
 }
 
-json::object RenderResource(const RowStore* store, const Resource& resource, FieldSelection selection,
+json::object RenderResource(const ResourceType& type, const RowStore* store, const Resource& resource, FieldSelection selection,
                             json::storage_ptr storage) {
-  const ResourceType& type = GetResourceType(resource.kind_case());
   FieldWriter fields(store, selection, std::move(storage));
-  if (!type.path.empty()) {
+  if (!type.names.path.empty()) {
     fields.Set("id", resource.id());
     if (!resource.has_rule()) fields.Set("name", resource.name());
     fields.Set("description", resource.description());
@@ -33,10 +31,10 @@ json::object RenderResource(const RowStore* store, const Resource& resource, Fie
   return fields.TakeObject();
 }
 
-void AppendResource(const RowStore& store, const Resource& resource, FieldSelection selection, std::string& output) {
+void AppendResource(const ResourceType& type, const RowStore& store, const Resource& resource, FieldSelection selection, std::string& output) {
   unsigned char buffer[8192];  // Holds a usual resource, which otherwise takes some 60 allocations.
   json::monotonic_resource arena(buffer);
-  const json::object object = RenderResource(&store, resource, selection, &arena);
+  const json::object object = RenderResource(type, &store, resource, selection, &arena);
   output += json::serialize(object);
   if (!resource.has_address_group() || !FieldWriter(&store, selection).IsSelected("addresses")) return;
   output.pop_back();

@@ -29,8 +29,8 @@ std::string ReadClientId(const View& view, const ResourceType& type, FieldReader
   std::string id = fields.TakeNonEmptyText("id").value_or("");
   if (id.empty()) return {};
   if (!IsUuid(id)) ThrowInvalidInput("id", id, "is not a valid UUID");
-  if (view.GetStore().FindResource(type.kind, id)) {
-    throw ApiError(409, "IdInUse", fmt::format("id {} is not available for a new {}.", Quote(id), type.singular));
+  if (view.GetStore().FindResource(type.names.kind, id)) {
+    throw ApiError(409, "IdInUse", fmt::format("id {} is not available for a new {}.", Quote(id), type.names.singular));
   }
   return id;
 }
@@ -49,7 +49,7 @@ proto::Reference ChooseProject(const View& view, const ResourceType& type, Field
 }
 
 void ReadStandardFields(const ResourceType& type, FieldReader& fields, Resource& resource) {
-  if (type.kind != Resource::kRule) {
+  if (type.names.kind != Resource::kRule) {
     if (auto name = fields.TakeText("name")) resource.set_name(std::move(*name));
   }
   if (auto description = fields.TakeText("description")) resource.set_description(std::move(*description));
@@ -57,7 +57,7 @@ void ReadStandardFields(const ResourceType& type, FieldReader& fields, Resource&
 
 Resource CreateResource(Edit& edit, const ResourceType& type, FieldReader& fields) {
   const proto::Reference project = ChooseProject(edit, type, fields);
-  CheckQuota(edit, project.number(), type.singular, edit.GetIndex().CountResources(project.number(), type.kind) + 1);
+  CheckQuota(edit, project.number(), type.names.singular, edit.GetIndex().CountResources(project.number(), type.names.kind) + 1);
   Resource resource = edit.MakeResource(project, ReadClientId(edit, type, fields));
   ReadStandardFields(type, fields, resource);
   if (const json::value* tags = fields.TakeUnlessNull("tags")) SetTags(*tags, resource);
@@ -81,7 +81,7 @@ void CheckRevision(const std::string& if_match, const Resource& resource) {
 
 Resource GetForWrite(Edit& edit, const ResourceType& type, const Call& call) {
   edit.CountResources(1);
-  Resource resource = edit.Get(type.kind, call.segments[2]);
+  Resource resource = edit.Get(type.names.kind, call.segments[2]);
   if (resource.address_group().shared()) edit.RequireOperator("change a shared address group");
   CheckRevision(call.if_match, resource);
   return resource;
@@ -89,7 +89,7 @@ Resource GetForWrite(Edit& edit, const ResourceType& type, const Call& call) {
 
 proto::OperationResult UpdateResource(Edit& edit, const ResourceType& type, const Call& call) {
   Resource resource = GetForWrite(edit, type, call);
-  FieldReader fields(type.singular, call.GetBodyField(type.singular));
+  FieldReader fields(type.names.singular, call.GetBodyField(type.names.singular));
   if (type.update != nullptr) {
     ReadStandardFields(type, fields, resource);
     type.update(edit, fields, resource);
@@ -120,47 +120,42 @@ proto::OperationResult CreateEach(Edit& edit, const ResourceType& type, const Ca
                                   absl::FunctionRef<Resource(FieldReader&)> create) {
   proto::OperationResult result = MakeResult(201);
   const auto create_one = [&](const json::value& item) {
-    FieldReader fields(type.singular, item);
+    FieldReader fields(type.names.singular, item);
     *result.add_resources() = create(fields);
     fields.Finish();
   };
-  result.set_is_list(FieldReader("the request body", *call.body).Peek(type.plural) != nullptr);
+  result.set_is_list(FieldReader("the request body", *call.body).Peek(type.names.plural) != nullptr);
   if (!result.is_list()) {
     edit.CountResources(1);
-    create_one(call.GetBodyField(type.singular));
+    create_one(call.GetBodyField(type.names.singular));
     return result;
   }
-  const json::array& items = ReadArray(type.plural, call.GetBodyField(type.plural), SIZE_MAX);
-  if (items.empty()) ThrowInvalidValue(type.plural, items, "is empty");
+  const json::array& items = ReadArray(type.names.plural, call.GetBodyField(type.names.plural), SIZE_MAX);
+  if (items.empty()) ThrowInvalidValue(type.names.plural, items, "is empty");
   edit.CountResources(items.size());
   for (size_t index = 0; index < items.size(); ++index) {
     try {
       // Neutron also accepts items that are wrapped like a single create.
       const json::object* wrapper = items[index].if_object();
-      const json::value* wrapped = wrapper && wrapper->size() == 1 ? wrapper->if_contains(type.singular) : nullptr;
+      const json::value* wrapped = wrapper && wrapper->size() == 1 ? wrapper->if_contains(type.names.singular) : nullptr;
       create_one(wrapped ? *wrapped : items[index]);
     } catch (const ApiError& error) {
-      throw ApiError(error.status, error.type, fmt::format("{}[{}]: {}", type.plural, index, error.what()));
+      throw ApiError(error.status, error.type, fmt::format("{}[{}]: {}", type.names.plural, index, error.what()));
     }
   }
   return result;
 }
 
-proto::OperationResult ExecuteNeutronWrite(Edit& edit, const Call& call) {
+proto::OperationResult WriteResources(Edit& edit, const ResourceType& type, const Call& call) {
   const std::vector<std::string>& segments = call.segments;
-  if (segments.size() < 2 || segments[0] != "v2.0") call.ThrowUnknownPath();
-  if (segments[1] == "quotas") return WriteQuotas(edit, call);
-  if (segments[1] == "extensions") call.ThrowUnsupportedMethod();
-  const ResourceType* type = FindNeutronType(segments[1]);
-  if (type == nullptr) call.ThrowUnknownPath();
   if (segments.size() == 2 && call.method == "POST") {
-    return CreateEach(edit, *type, call, [&](FieldReader& fields) { return CreateResource(edit, *type, fields); });
+    return CreateEach(edit, type, call, [&](FieldReader& fields) { return CreateResource(edit, type, fields); });
   }
-  if (segments.size() == 3 && call.method == "PUT") return UpdateResource(edit, *type, call);
-  if (segments.size() == 3 && call.method == "DELETE") return DeleteResource(edit, *type, call);
+  if (segments.size() == 3 && call.method == "PUT") return UpdateResource(edit, type, call);
+  if (segments.size() == 3 && call.method == "DELETE") return DeleteResource(edit, type, call);
   if (segments.size() <= 3) call.ThrowUnsupportedMethod();
-  if (segments[3] == "tags" && segments.size() <= 5) return WriteTags(edit, call, GetForWrite(edit, *type, call));
-  if (type == &kAddressGroupType && segments.size() == 4) {
+  if (segments[3] == "tags" && segments.size() <= 5) return WriteTags(edit, call, GetForWrite(edit, type, call));
+  if (&type == &kAddressGroupType && segments.size() == 4) {
     if (segments[3] == "add_addresses") return WriteAddresses(edit, call, true);
     if (segments[3] == "remove_addresses") return WriteAddresses(edit, call, false);
   }

@@ -6,7 +6,8 @@
 
 namespace epochwall::api {
 
-proto::OperationResult ExecuteNeutronWrite(Edit& edit, const Call& call);
+// The second segment of the path names `type`.
+proto::OperationResult WriteResources(Edit& edit, const ResourceType& type, const Call& call);
 
 // Calls `create` for the body's `{"SINGULAR": {...}}` or for each item of its `{"PLURAL": [...]}`.
 proto::OperationResult CreateEach(Edit& edit, const ResourceType& type, const Call& call,

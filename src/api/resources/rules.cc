@@ -9,14 +9,13 @@
 #include "api/request/api_error.h"
 #include "api/resources/quotas.h"
 #include "api/resources/rendering.h"
-#include "api/resources/resource_type.h"
 #include "common/ip_protocol.h"
+#include "api/rule_priority.h"
 
 namespace epochwall::api {
 namespace {
 
 constexpr uint32_t kMaxPort = 65535;
-constexpr uint32_t kDefaultPriority = 1000;
 
 // Calls `read`, and gives its errors the type that Neutron has for the field.
 template <typename Function>
@@ -217,14 +216,11 @@ void InitializeRule(const Resource& group, Resource& resource) {
   proto::Rule& rule = *entry.mutable_rule();
   rule.set_number(resource.number());
   rule.set_security_group(group.number());
-  rule.set_priority(kDefaultPriority);
+  rule.set_priority(kDefaultRulePriority);
 }
 
-const ResourceType kRuleType = {
-    .kind = Resource::kRule,
-    .singular = "security_group_rule",
-    .plural = "security_group_rules",
-    .path = "security-group-rules",
+constinit const ResourceType kRuleType = {
+    .names = GetNames(Resource::kRule),
     .parent_field = "security_group_id",
     .parent_kind = Resource::kSecurityGroup,
     .create = CreateRule,

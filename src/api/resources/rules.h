@@ -2,8 +2,11 @@
 #pragma once
 
 #include "api/store/resource_index.h"
+#include "api/resources/resource_type.h"
 
 namespace epochwall::api {
+
+extern const ResourceType kRuleType;
 
 // Makes `resource` a rule of `group` with the default fields: it allows all IPv4 ingress.
 void InitializeRule(const Resource& group, Resource& resource);

@@ -4,7 +4,6 @@
 #include "api/request/api_error.h"
 #include "api/resources/quotas.h"
 #include "api/resources/rendering.h"
-#include "api/resources/resource_type.h"
 #include "api/resources/rules.h"
 
 namespace epochwall::api {
@@ -47,7 +46,7 @@ void CreateSecurityGroup(Edit& edit, FieldReader& fields, Resource& resource) {
   edit.CountResources(2);
   AddInitialRules(edit, resource, proto::Rule::EGRESS);
   const uint64_t project = resource.project().number();
-  CheckQuota(edit, project, kRuleType.singular, edit.GetIndex().CountResources(project, Resource::kRule));
+  CheckQuota(edit, project, kRuleType.names.singular, edit.GetIndex().CountResources(project, Resource::kRule));
 }
 
 void PrepareSecurityGroupDelete(Edit& edit, const Resource& group) {
@@ -70,7 +69,7 @@ void RenderSecurityGroup(const Resource& resource, FieldWriter& fields) {
   if (const RowStore* store = fields.GetStoreFor("security_group_rules")) {
     json::array rules(fields.GetStorage());
     for (const uint64_t rule : store->GetIndex().List(Index::kReference, resource.number(), Resource::kRule)) {
-      rules.push_back(RenderResource(store, store->GetResource(rule), {}, fields.GetStorage()));
+      rules.push_back(RenderResource(kRuleType, store, store->GetResource(rule), {}, fields.GetStorage()));
     }
     fields.Set("security_group_rules", std::move(rules));
   }
@@ -94,11 +93,8 @@ proto::Reference EnsureDefaultSecurityGroup(Edit& edit, const proto::Reference& 
   return MakeReference(group);
 }
 
-const ResourceType kSecurityGroupType = {
-    .kind = Resource::kSecurityGroup,
-    .singular = "security_group",
-    .plural = "security_groups",
-    .path = "security-groups",
+constinit const ResourceType kSecurityGroupType = {
+    .names = GetNames(Resource::kSecurityGroup),
     .create = CreateSecurityGroup,
     .update = UpdateSecurityGroup,
     .prepare_delete = PrepareSecurityGroupDelete,

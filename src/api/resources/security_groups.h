@@ -2,8 +2,11 @@
 #pragma once
 
 #include "api/store/edit.h"
+#include "api/resources/resource_type.h"
 
 namespace epochwall::api {
+
+extern const ResourceType kSecurityGroupType;
 
 // Returns the project's group `default`, which it creates if the project has none.
 proto::Reference EnsureDefaultSecurityGroup(Edit& edit, const proto::Reference& project);

@@ -6,7 +6,6 @@
 
 #include "api/request/api_error.h"
 #include "api/resources/rendering.h"
-#include "api/resources/resource_type.h"
 
 namespace epochwall::api {
 namespace {
@@ -197,11 +196,8 @@ std::optional<IpAddress> FindFreeAddress(const View& view, const Resource& subne
   return std::nullopt;
 }
 
-const ResourceType kSubnetType = {
-    .kind = Resource::kSubnet,
-    .singular = "subnet",
-    .plural = "subnets",
-    .path = "subnets",
+constinit const ResourceType kSubnetType = {
+    .names = GetNames(Resource::kSubnet),
     .parent_field = "network_id",
     .parent_kind = Resource::kNetwork,
     .create = CreateSubnet,

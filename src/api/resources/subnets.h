@@ -4,8 +4,11 @@
 #include <optional>
 
 #include "api/store/view.h"
+#include "api/resources/resource_type.h"
 
 namespace epochwall::api {
+
+extern const ResourceType kSubnetType;
 
 IpPrefix GetCidr(const Resource& subnet);
 // True if a port may have `address`: it is in the CIDR, and is not the network or IPv4 broadcast address.

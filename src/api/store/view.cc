@@ -3,12 +3,13 @@
 #include <fmt/format.h>
 
 #include "api/request/api_error.h"
+#include "api/store/resource_names.h"
 
 namespace epochwall::api {
 namespace {
 
 [[noreturn]] void ThrowNotFound(ResourceKind kind, std::string_view id, std::string_view field) {
-  const std::string_view name = GetClassName(kind);
+  const std::string_view name = GetNames(kind).class_name;
   const std::string origin = field.empty() ? "" : fmt::format(" ({})", field);
   throw ApiError(404, fmt::format("{}NotFound", name),
                  fmt::format("{} {}{} could not be found.", name, Quote(id), origin));
@@ -21,30 +22,6 @@ proto::Reference MakeReference(const Resource& resource) {
   reference.set_number(resource.number());
   reference.set_id(resource.id());
   return reference;
-}
-
-std::string_view GetClassName(ResourceKind kind) {
-  switch (kind) {
-    case Resource::kProjectSettings:
-      return "Project";
-    case Resource::kHost:
-      return "Host";
-    case Resource::kNetwork:
-      return "Network";
-    case Resource::kSubnet:
-      return "Subnet";
-    case Resource::kPort:
-      return "Port";
-    case Resource::kSecurityGroup:
-      return "SecurityGroup";
-    case Resource::kRule:
-      return "SecurityGroupRule";
-    case Resource::kAddressGroup:
-      return "AddressGroup";
-    case Resource::KIND_NOT_SET:
-      break;
-  }
-  return "Resource";
 }
 
 bool View::IsVisible(const Resource& resource) const {

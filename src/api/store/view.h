@@ -11,8 +11,6 @@
 namespace epochwall::api {
 
 proto::Reference MakeReference(const Resource& resource);
-// The name in error types, such as "SecurityGroup" in "SecurityGroupNotFound".
-std::string_view GetClassName(ResourceKind kind);
 
 class View {
  public:

@@ -41,6 +41,12 @@ Call ParseCall(const HttpRequest& request) {
   return call;
 }
 
+void RefuseDryRun(const Call& call) {
+  if (const auto value = call.FindParameter("dry_run"); value && ReadBoolean("dry_run", json::value(*value))) {
+    ThrowInvalidInput("dry_run", *value, "is not supported on this path");
+  }
+}
+
 // One unit is a usual request. Larger ones cost more, by their body, the rows they access and their response.
 uint64_t ComputeCost(const HttpRequest& request, const HttpResponse& response, uint64_t accessed_bytes) {
   const uint64_t accessed_bytes_per_unit = request.method == "GET" ? 4096 : 16384;
@@ -126,9 +132,6 @@ struct Catalog::State {
 
   HttpResponse Write(const HttpRequest& request, const RequestTime& time, const Caller& caller, Call& call,
                      std::optional<proto::LogRecord>& record) {
-    if (const auto value = call.FindParameter("dry_run"); value && ReadBoolean("dry_run", json::value(*value))) {
-      ThrowInvalidInput("dry_run", *value, "is not supported on this path");
-    }
     proto::LogClockReading reading = log_clock.Read(store, head_epoch, time.monotonic);
     // A retry is answered before the rate limit applies: a 429 would claim that the write had no effect.
     const auto key = IdempotencyKey::FromRequest(request);
@@ -191,7 +194,10 @@ Catalog::~Catalog() = default;
 Execution Catalog::Execute(const HttpRequest& request, const RequestTime& time) {
   Execution execution;
   execution.response = state_->Serve(request, time, [&](const Caller& caller, Call& call) {
-    if (call.method != "GET") return state_->Write(request, time, caller, call, execution.record);
+    if (call.method != "GET") {
+      RefuseDryRun(call);
+      return state_->Write(request, time, caller, call, execution.record);
+    }
     state_->Admit(caller, call, time.monotonic);
     return state_->router.ExecuteRead(View(state_->store, caller), call, state_->head_epoch);
   });
@@ -199,19 +205,17 @@ Execution Catalog::Execute(const HttpRequest& request, const RequestTime& time) 
   return execution;
 }
 
+// The write takes its usual path, so that every limit applies, including those of the record and the response.
 DryRunResult Catalog::ExecuteDryRun(const HttpRequest& request, const RequestTime& time) {
-  DryRunResult result;
+  const Epoch head_epoch = state_->head_epoch;
+  std::optional<proto::LogRecord> record;
   HttpResponse response = state_->Serve(request, time, [&](const Caller& caller, Call& call) {
-    state_->Admit(caller, call, time.monotonic);
-    const json::value body = ParseBody(request.body);
-    call.body = &body;
-    Edit edit(state_->store, caller, state_->random, {state_->head_epoch + 1, ToUnixSeconds(time.wall)});
-    state_->router.ExecuteWrite(edit, call);
-    const UndoLog& settled = edit.Settle();
-    result.deltas = BuildDeltas(state_->store, settled, ListResourceChanges(state_->store, settled));
-    return MakeJsonResponse(200, "");
+    return state_->Write(request, time, caller, call, record);
   });
-  if (response.status != 200) result.error = std::move(response);
+  RollBack(head_epoch);
+  DryRunResult result;
+  if (response.status >= 400) result.error = std::move(response);
+  if (record) std::ranges::move(*record->mutable_deltas(), std::back_inserter(result.deltas));
   return result;
 }
 

@@ -44,6 +44,32 @@ TEST_F(CatalogTest, ADryRunReturnsTheDeltasAndIsNeverCommitted) {
   EXPECT_EQ(result.deltas[0].DebugString(), catalog_.GetLastRecord().deltas(0).DebugString());
 }
 
+TEST_F(CatalogTest, ADryRunFailsIfTheRecordWouldBeTooLarge) {
+  const json::object network = {{"name", std::string(255, 'n')}, {"description", std::string(255, 'd')}};
+  const json::object operation = {
+      {"method", "POST"}, {"path", "/v2.0/networks"}, {"body", {{"networks", json::array(5'000, network)}}}};
+  SetQuota("network", -1);
+  const std::string text = "POST /v1/transactions " + serialize(json::object{{"operations", json::array{operation}}});
+  // The result that is kept for a retry takes the record past its limit.
+  const HttpHeaders key = {{"idempotency-key", "large"}};
+  EXPECT_THAT(catalog_.GetCatalog().ExecuteDryRun(MakeTestRequest(tenant_.token, text, key), MakeTestTime({})).error,
+              testing::Optional(IsError(413, "too many for one epoch")));
+  catalog_.AdvanceTime(10s);
+  EXPECT_THAT(Send(text, key), IsError(413, "too many for one epoch"));
+}
+
+TEST_F(CatalogTest, ADryRunNeitherStoresNorRemovesAnIdempotencyKey) {
+  const HttpRequest request = MakeTestRequest(tenant_.token, fmt::format("POST /v1/transactions {}", kReplaceRule),
+                                              {{"idempotency-key", "shared"}});
+  Call(FormatRule(R"("id": "$20")"));
+  EXPECT_EQ(catalog_.GetCatalog().ExecuteDryRun(request, MakeTestTime({})).deltas.size(), 1);
+  EXPECT_FALSE(catalog_.Send(request).headers.contains("Idempotent-Replayed"));
+  const DryRunResult repeated = catalog_.GetCatalog().ExecuteDryRun(request, MakeTestTime({}));
+  EXPECT_FALSE(repeated.error);
+  EXPECT_TRUE(repeated.deltas.empty());
+  EXPECT_TRUE(catalog_.Send(request).headers.contains("Idempotent-Replayed"));
+}
+
 TEST_F(CatalogTest, ARetryReturnsTheFirstResponseAfterAFailover) {
   const HttpHeaders key = {{"idempotency-key", "first"}};
   const std::string create = FormatCreate("port", R"("network_id": "$1")");

@@ -13,6 +13,8 @@
 namespace epochwall::controller {
 namespace {
 
+constexpr Duration kRoutingTimeout = 4s;
+
 const proto::ControllerConfig::Peer& FindOwnEntry(const proto::NodeConfig& config) {
   const auto& peers = config.controller().controllers();
   const auto found = std::ranges::find(peers, config.name(), &proto::ControllerConfig::Peer::name);
@@ -51,7 +53,7 @@ Controller::Controller(Daemon& daemon)
       certificate_monitor_(daemon, sequencer_.log().replicator()),
       forwarding_server_(daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),
                          std::bind_front(&Controller::Submit, this)),
-      router_(daemon, sequencer_.log(), std::bind_front(&Controller::Submit, this)),
+      router_(daemon.loop(), sequencer_.log(), std::bind_front(&Controller::Submit, this)),
       http_server_(http_loop_,
                    {.address = Endpoint::ParseField("api_address", FindOwnEntry(daemon.config()).api_address()),
                     .tls = &daemon.tls(),
@@ -61,6 +63,13 @@ Controller::Controller(Daemon& daemon)
                                                          std::make_shared<const HttpRequest>(std::move(request)),
                                                          std::move(respond)));
                    }) {
+  for (const auto& peer : daemon.config().controller().controllers()) {
+    if (peer.name() == daemon.config().name()) continue;
+    router_.AddPeer(
+        peer.name(),
+        std::make_unique<ForwardingClient>(daemon, Endpoint::ParseField("link_address", peer.link_address())),
+        "https://" + peer.api_address());
+  }
   sequencer_.AddExtension(MakeFleetEndpoints(sequencer_.log()));
   sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_.log(), [this](std::function<void()> task) {
     daemon_.loop().Post([this, task = std::move(task)] {
@@ -79,11 +88,13 @@ void Controller::HandleClientRequest(const SharedRequest& request, const HttpSer
   if (IsHealthRequest(*request)) {
     return respond(DescribeHealth(*request, daemon_, sequencer_.log(), store_, certificate_monitor_));
   }
-  router_.Route(request, [this, respond, start_time = BootClock::now()](HttpResponse response) {
+  const Instant start_time = BootClock::now();
+  auto record_and_respond = [this, respond, start_time](HttpResponse response) {
     ++response_counts_[response.status];
     if (response.headers.contains("X-Epochwall-Epoch")) edit_latency_.Observe(BootClock::now() - start_time);
     respond(std::move(response));
-  });
+  };
+  router_.Route(request, std::move(record_and_respond), start_time + kRoutingTimeout);
 }
 
 void Controller::Submit(SharedRequest request, HttpServer::Responder respond) {

@@ -5,7 +5,6 @@
 namespace epochwall::controller {
 namespace {
 
-constexpr Duration kRoutingTimeout = 4s;
 constexpr Duration kRetryInterval = 10ms;
 // A deposed controller that is alive answers within this time, and often knows that a request had no effect.
 constexpr Duration kDeposedPeerTimeout = 50ms;
@@ -14,20 +13,22 @@ bool IsRepeatable(const HttpRequest& request) {
   return sequencer::IsReadRequest(request) || request.headers.contains("idempotency-key");
 }
 
-}  // namespace
-
-RequestRouter::RequestRouter(Daemon& daemon, const sequencer::ReplicatedLog& log, ForwardingServer::Handler submit)
-    : log_(log), submit_(std::move(submit)), retry_timer_(daemon.loop()) {
-  for (const auto& peer : daemon.config().controller().controllers()) {
-    if (peer.name() == daemon.config().name()) continue;
-    peers_[peer.name()] = {
-        std::make_unique<ForwardingClient>(daemon, Endpoint::ParseField("link_address", peer.link_address())),
-        "https://" + peer.api_address()};
-  }
+// Such a response speaks only for its own attempt, and would deny the effect of an earlier one.
+bool CanPrecedeKeyLookup(int status) {
+  return status == 401 || status == 429 || status == sequencer::kUnavailableStatus;
 }
 
-void RequestRouter::Route(SharedRequest request, HttpServer::Responder respond) {
-  Dispatch({std::move(request), std::move(respond), BootClock::now() + kRoutingTimeout});
+}  // namespace
+
+RequestRouter::RequestRouter(EventLoop& loop, const sequencer::ReplicatedLog& log, ForwardingServer::Handler submit)
+    : log_(log), submit_(std::move(submit)), retry_timer_(loop) {}
+
+void RequestRouter::AddPeer(const std::string& name, std::unique_ptr<ForwardingClient> client, std::string api_url) {
+  peers_[name] = {std::move(client), std::move(api_url)};
+}
+
+void RequestRouter::Route(SharedRequest request, HttpServer::Responder respond, Instant deadline) {
+  Dispatch({std::move(request), std::move(respond), deadline});
 }
 
 bool RequestRouter::IsControllerSilent(const std::string& name) const {
@@ -54,13 +55,12 @@ void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) 
   const Instant now = BootClock::now();
   const bool had_no_effect = response.status == sequencer::kNotActiveStatus;
   const bool is_unknown = response.status == 0 || response.status == sequencer::kUnavailableStatus;
+  const bool hides_effect = routed.may_have_effect && CanPrecedeKeyLookup(response.status);
   routed.may_have_effect |= is_unknown && !sequencer::IsReadRequest(*routed.request);
   if (now < routed.deadline && (had_no_effect || (is_unknown && IsRepeatable(*routed.request)))) {
     waiting_requests_.push_back(std::move(routed));
     return ScheduleRetry();
   }
-  // A 401 or 429 can precede the look-up of the Idempotency-Key, and would deny an earlier attempt's effect.
-  const bool hides_effect = routed.may_have_effect && (response.status == 401 || response.status == 429);
   if (had_no_effect || response.status == 0 || hides_effect) {
     response = sequencer::MakeUnavailableResponse(log_.DescribeProblem(now), routed.may_have_effect);
   }

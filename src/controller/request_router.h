@@ -12,9 +12,11 @@ namespace epochwall::controller {
 class RequestRouter {
  public:
   // `submit` passes a request to this process's sequencer.
-  RequestRouter(Daemon& daemon, const sequencer::ReplicatedLog& log, ForwardingServer::Handler submit);
+  RequestRouter(EventLoop& loop, const sequencer::ReplicatedLog& log, ForwardingServer::Handler submit);
 
-  void Route(SharedRequest request, HttpServer::Responder respond);
+  void AddPeer(const std::string& name, std::unique_ptr<ForwardingClient> client, std::string api_url);
+  // Starts no attempt after `deadline`.
+  void Route(SharedRequest request, HttpServer::Responder respond, Instant deadline);
   bool IsControllerSilent(const std::string& name) const;
 
  private:

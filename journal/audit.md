@@ -231,6 +231,6 @@ Before 0.1.0:
 - No run of the whole fleet has been free of lost packets ([fleet.md](fleet.md)).
 - The code has not been read against the full text of RFC 8926. The tunnel uses one source port, and ECN only in compatibility mode.
 - Truncating the state file under a running switch kills it. A reload reads its files on the forwarding thread.
-- A process killed in an atomic write can leave a temporary file. A relay exports a scope's snapshot in one piece, and stalls for that long. A
+- A process killed in an atomic write can leave a temporary file. A
   replaced certificate stays valid on links that are open.
-- A dry run does not check the 8 MiB limit of a record. The systemd units have never run under a live systemd.
+- The systemd units have never run under a live systemd.

@@ -27,6 +27,11 @@ The search by function name found more than the clone detector, because the cost
 - **Names:** `NonceBook` became `NonceTable`, `kBookkeepingFields` became `kMetadataFields`, and five one-word functions got a
   noun.
 - **The source table** put `backup` before `controller` and `cluster`, and `bench` before `cluster`, on which they depend.
+- **The resource types and their table referred to each other,** because the table also held the names and rendering looked the type
+  up. The names are now plain data in `store/resource_names.h`, rendering takes the type, and only callers above the types use the table.
+- **The default rule priority** stood in the API and twice in the CLI.
+- **A dry run had its own copy of a write's steps,** which ended before the record was built and so missed its size limit and the
+  response's. It now executes the write and rolls it back.
 
 ## Left as it is
 
@@ -46,6 +51,7 @@ The search by function name found more than the clone detector, because the cost
 - **Two classes were named `Replica`.** The sequencer's is now `CatalogReplica`. `MemoryStore` moved to `testing/`.
 - **The hash chain of a log entry** was checked in two places, and is now checked where the entry is parsed.
 - **A wrong answer:** after an attempt of unknown outcome, the router could pass on a later attempt's 429 (full queue), 401 or
-  "was not executed", each of which denies the write. It now answers 503. No test forces that sequence.
+  "was not executed", each of which denies the write. It now answers 503. Writing the test for that sequence showed that
+  the third case was still open: a queue timeout is itself a 503, and kept its text.
 - **Left:** the endpoints and `inspection` reach the catalog and the replicator through `ReplicatedLog`'s accessors. They need
   most of both, so an interface would only repeat them.

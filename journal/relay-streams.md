@@ -26,6 +26,26 @@ Deltas are stored as complete serialized `ControlMessage`s. Protocol Buffers mer
 is a concatenation, with no hand-written wire format. The cost is that deltas of different scopes lose their relative
 order inside one update, which is harmless because an update is atomic.
 
+## Exporting one scope in slices
+
+A slice was at first a set of whole scopes, so a large tenant stopped the relay for its whole export, and with it the leases
+and every other tenant's edits. Exporting on another thread would need the persistent structure rejected above, or a lock that
+stalls the tenant's own edits, and with them the log.
+
+Every change assigns or deletes by key, so the export need not be of one epoch. It walks the scope by key, 64 KiB at a time, and
+the scope's deltas are appended to the same message as they arrive. The last write to each key is then its current value.
+The first slice is a `SNAPSHOT` and the others are `INCREMENTAL`, which released switches already apply in order.
+
+The longest uninterrupted call, three runs on a busy machine:
+
+| Scope | Size | In one piece | In slices |
+| --- | --- | --- | --- |
+| 10,000 ports, 20,000 rules, 50,000 addresses | 1.0 MB | 12, 17, 11 ms | 1.2, 1.6, 1.0 ms |
+| the default quotas: 50,000, 200,000, 1,000,000 | 12 MB | 138, 130, 195 ms | 3.9, 5.2, 6.3 ms |
+
+The stall was suspected of the 3.2 s that the fleet took to recover from a partition. It is two orders of magnitude too short for
+that, and the partition lasted for fewer records than a relay's log holds, so its switches resumed by deltas.
+
 ## Reports on demand
 
 An acknowledgement of every update would double the messages on the busiest links. Switches report their applied epoch

@@ -149,7 +149,8 @@ void Router::AppendOperationResult(const RowStore& store, const proto::Operation
   }
   const ResourceType& type = GetResourceType(result.resources(0).kind_case());
   const std::vector<std::string> selection(result.fields().begin(), result.fields().end());
-  body += result.is_list() ? fmt::format(R"({{"{}":[)", type.names.plural) : fmt::format(R"({{"{}":)", type.names.singular);
+  body +=
+      result.is_list() ? fmt::format(R"({{"{}":[)", type.names.plural) : fmt::format(R"({{"{}":)", type.names.singular);
   for (int index = 0; index < result.resources_size(); ++index) {
     const Resource& resource = result.resources(index);
     if (index > 0) body += ',';

@@ -4,11 +4,11 @@
 #include <set>
 
 #include "absl/strings/str_replace.h"
+#include "api/rule_priority.h"
 #include "client/command.h"
 #include "client/commands.h"
 #include "client/execution.h"
 #include "client/output.h"
-#include "api/rule_priority.h"
 
 namespace epochwall::client {
 namespace {

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "client/json_fields.h"
 #include "api/rule_priority.h"
+#include "client/json_fields.h"
 
 namespace epochwall::client {
 

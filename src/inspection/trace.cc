@@ -3,10 +3,10 @@
 
 #include "api/protocols.h"
 #include "api/resources/rendering.h"
+#include "api/resources/rules.h"
 #include "common/ip_protocol.h"
 #include "inspection/handlers.h"
 #include "inspection/renderer.h"
-#include "api/resources/rules.h"
 
 namespace epochwall::inspection {
 namespace {

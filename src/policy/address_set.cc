@@ -20,6 +20,14 @@ Integer GetLast(const std::pair<Integer, uint8_t>& member) {
   return member.first | GetHostMask<Integer>(member.second);
 }
 
+template <typename Integer>
+bool VisitFamilyFrom(const PrefixSet<Integer>& set, const IpPrefix& first,
+                     absl::FunctionRef<bool(const IpPrefix&)> visit) {
+  return std::all_of(set.members().lower_bound(ToMember<Integer>(first)), set.members().end(), [&](const auto& member) {
+    return visit({IpAddress::FromInteger(first.address.family, member.first), member.second});
+  });
+}
+
 }  // namespace
 
 template <typename Integer>
@@ -110,9 +118,9 @@ size_t AddressSet::EstimateWork(std::span<const IpPrefix> prefixes, size_t limit
   return work;
 }
 
-void AddressSet::ForEachMember(absl::FunctionRef<void(const IpPrefix&)> visit) const {
-  for (const auto& [first, length] : v4_.members()) visit({IpAddress::FromV4(first), length});
-  for (const auto& [first, length] : v6_.members()) visit({IpAddress::FromInteger(IpFamily::kV6, first), length});
+bool AddressSet::VisitMembersFrom(const IpPrefix& first, absl::FunctionRef<bool(const IpPrefix&)> visit) const {
+  if (first.address.family == IpFamily::kV6) return VisitFamilyFrom(v6_, first, visit);
+  return VisitFamilyFrom(v4_, first, visit) && VisitFamilyFrom(v6_, {{IpFamily::kV6}}, visit);
 }
 
 std::vector<std::pair<IpAddress, IpAddress>> AddressSet::ListIntervals() const {

@@ -50,8 +50,8 @@ class AddressSet {
   // An upper bound, capped near `limit`, on the members that adding or removing `prefixes` visits.
   size_t EstimateWork(std::span<const IpPrefix> prefixes, size_t limit) const;
 
-  // Both in ascending order, IPv4 first.
-  void ForEachMember(absl::FunctionRef<void(const IpPrefix&)> visit) const;
+  // Both in ascending order, IPv4 first. Visiting ends, and returns false, as soon as `visit` returns false.
+  bool VisitMembersFrom(const IpPrefix& first, absl::FunctionRef<bool(const IpPrefix&)> visit) const;
   std::vector<std::pair<IpAddress, IpAddress>> ListIntervals() const;
 
  private:

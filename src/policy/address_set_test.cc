@@ -87,7 +87,10 @@ TEST(AddressSetTest, StaysRightAcrossManyChunks) {
     }
   }
   std::vector<IpPrefix> listed;
-  set.ForEachMember([&](const IpPrefix& prefix) { listed.push_back(prefix); });
+  set.VisitMembersFrom({}, [&](const IpPrefix& prefix) {
+    listed.push_back(prefix);
+    return true;
+  });
   EXPECT_EQ(listed, std::vector(members.begin(), members.end()));
 }
 

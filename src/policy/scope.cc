@@ -34,18 +34,57 @@ std::vector<ScopeId> Scope::ListSharedGroups() const {
   return groups;
 }
 
-void Scope::Export(proto::ScopeDelta& snapshot) const {
-  if (connections_per_host_ != 0) {
-    snapshot.add_changes()->mutable_put_quota()->set_connections_per_host(connections_per_host_);
+void Scope::Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& slice) const {
+  using enum ExportCursor::Section;
+  size_t byte_count = 0;
+  const auto export_items = [&]<typename Map>(const Map& items, auto encode) {
+    for (auto item = items.lower_bound(typename Map::key_type{cursor.number}); item != items.end(); ++item) {
+      cursor.number = ToNumber(item->first);
+      if (byte_count >= byte_limit) return false;
+      proto::Change& change = *slice.add_changes();
+      encode(*item->second, change);
+      byte_count += change.ByteSizeLong();
+    }
+    return true;
+  };
+  const auto encode_rule = [](const Rule& rule, proto::Change& change) {
+    EncodeRule(rule, *change.mutable_put_rule());
+  };
+  const auto encode_port = [](const Port& port, proto::Change& change) {
+    EncodePort(port, *change.mutable_put_port());
+  };
+
+  if (cursor.section == kStart) {
+    if (connections_per_host_ != 0) {
+      slice.add_changes()->mutable_put_quota()->set_connections_per_host(connections_per_host_);
+    }
+    cursor = {kAddressGroups};
   }
-  for (const auto& [number, slot] : address_groups_) {
+  if (cursor.section == kAddressGroups && ExportAddressGroups(cursor, byte_limit, byte_count, slice)) cursor = {kRules};
+  if (cursor.section == kRules && export_items(rules_, encode_rule)) cursor = {kPorts};
+  if (cursor.section == kPorts && export_items(ports_, encode_port)) cursor = {kEnd};
+}
+
+// Returns true once all are exported.
+bool Scope::ExportAddressGroups(ExportCursor& cursor, size_t byte_limit, size_t& byte_count,
+                                proto::ScopeDelta& slice) const {
+  for (auto group = address_groups_.lower_bound(cursor.number); group != address_groups_.end(); ++group) {
+    const auto& [number, slot] = *group;
     if (!slot.addresses) continue;
-    proto::AddressGroupUpdate& update = *snapshot.add_changes()->mutable_update_address_group();
+    if (std::exchange(cursor.number, number) != number) cursor.member = {};
+    if (byte_count >= byte_limit) return false;
+    proto::AddressGroupUpdate& update = *slice.add_changes()->mutable_update_address_group();
     update.set_number(number);
-    slot.addresses->ForEachMember([&](const IpPrefix& prefix) { update.add_added(prefix.Encode()); });
+    const bool is_complete = slot.addresses->VisitMembersFrom(cursor.member, [&](const IpPrefix& member) {
+      cursor.member = member;
+      if (byte_count >= byte_limit) return false;
+      byte_count += (*update.add_added() = member.Encode()).size();
+      return true;
+    });
+    if (!is_complete) return false;
+    byte_count += sizeof number;
   }
-  for (const auto& [id, rule] : rules_) EncodeRule(*rule, *snapshot.add_changes()->mutable_put_rule());
-  for (const auto& [id, port] : ports_) EncodePort(*port, *snapshot.add_changes()->mutable_put_port());
+  return true;
 }
 
 void Scope::Precompute(ScopeEdit& edit) const {

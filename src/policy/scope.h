@@ -23,6 +23,15 @@ struct PortEdit;
 struct ScopeEdit;
 struct AddressGroupEdit;
 
+// The next item of an export in slices. It holds keys, not iterators, so the scope may change between slices.
+struct ExportCursor {
+  enum class Section { kStart, kAddressGroups, kRules, kPorts, kEnd };
+
+  Section section = Section::kStart;
+  uint64_t number = 0;
+  IpPrefix member;  // Of the address group that has `number`.
+};
+
 class Scope {
  public:
   // Without `classifies`, rules and addresses are stored but not indexed.
@@ -42,7 +51,8 @@ class Scope {
   bool HasRule(RuleId id) const { return rules_.contains(id); }
   const absl::btree_map<PortId, std::unique_ptr<Port>>& ports() const { return ports_; }
   std::vector<ScopeId> ListSharedGroups() const;
-  void Export(proto::ScopeDelta& snapshot) const;
+  // Adds about `byte_limit` bytes of changes, from `cursor` on, and advances it.
+  void Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& slice) const;
 
   // The rest is for Store.
 
@@ -59,6 +69,7 @@ class Scope {
   // Keyed by number. std::map, because rules point into the nodes.
   using Slots = std::map<uint64_t, AddressGroupSlot>;
 
+  bool ExportAddressGroups(ExportCursor& cursor, size_t byte_limit, size_t& byte_count, proto::ScopeDelta& slice) const;
   bool PutPort(PortEdit edit);
   bool DeletePort(PortId id);
   void AttachPort(Port& port, const GroupList* groups);

@@ -44,16 +44,24 @@ std::vector<ScopeId> Store::ListSharedGroups(TenantId tenant) const {
 }
 
 proto::ScopeDelta Store::ExportScope(ScopeId id) const {
+  ExportCursor cursor;
+  return ExportSlice(id, cursor, SIZE_MAX);
+}
+
+proto::ScopeDelta Store::ExportSlice(ScopeId id, ExportCursor& cursor, size_t byte_limit) const {
   proto::ScopeDelta delta;
   delta.set_scope(ToNumber(id));
-  delta.set_kind(proto::ScopeDelta::SNAPSHOT);
+  if (cursor.section == ExportCursor::Section::kStart) delta.set_kind(proto::ScopeDelta::SNAPSHOT);
+  if (const Scope* const scope = FindScope(id)) {
+    scope->Export(cursor, byte_limit, delta);
+    return delta;
+  }
   if (id == ScopeId::kCluster) {
     state_->cluster.Export(delta);
-  } else if (const Scope* const scope = FindScope(id)) {
-    scope->Export(delta);
   } else {
     delta.set_kind(proto::ScopeDelta::REMOVAL);
   }
+  cursor = {ExportCursor::Section::kEnd};
   return delta;
 }
 

@@ -111,6 +111,10 @@ class Store {
   std::vector<ScopeId> ListSharedGroups(TenantId tenant) const;
   // A SNAPSHOT whose bytes depend only on the scope's content; a REMOVAL if the scope is not held.
   proto::ScopeDelta ExportScope(ScopeId id) const;
+  // The same in slices of about `byte_limit` bytes, until `cursor` reaches Section::kEnd. The store may change between
+  // them: every change assigns or deletes by key, so the slices and the scope's deltas, applied in the order in which
+  // they were made, give the current scope. The cluster scope, at about 50 bytes a host, is always one slice.
+  proto::ScopeDelta ExportSlice(ScopeId id, ExportCursor& cursor, size_t byte_limit) const;
 
   // Role::kDistribute only. Every host also holds ScopeId::kCluster, which these two leave out.
   std::vector<ScopeId> ListScopesOfHost(HostNumber host) const;

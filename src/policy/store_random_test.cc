@@ -268,6 +268,28 @@ TEST_P(RandomHistoryTest, EveryRouteGivesTheSamePolicy) {
   }
 }
 
+TEST_P(RandomHistoryTest, SlicesInterleavedWithDeltasGiveTheCurrentScope) {
+  Store relay(Store::Role::kDistribute);
+  Epoch epoch = 1;
+  for (; epoch <= kEpochCount; ++epoch) relay.Apply(epoch, MakeDeltas(epoch));
+  for (const ScopeId scope : relay.ListScopes()) {
+    const size_t byte_limit = 1 + relay.ExportScope(scope).ByteSizeLong() / (1 + GetParam() * 10);
+    Deltas pieces;
+    for (ExportCursor cursor; cursor.section != ExportCursor::Section::kEnd; ++epoch) {
+      *pieces.Add() = relay.ExportSlice(scope, cursor, byte_limit);
+      const Deltas deltas = MakeDeltas(epoch);
+      relay.Apply(epoch, deltas);
+      for (const proto::ScopeDelta& delta : deltas) {
+        if (ScopeId{delta.scope()} == scope) *pieces.Add() = delta;
+      }
+    }
+    Store receiver;
+    receiver.Apply(epoch, pieces);
+    EXPECT_TRUE(receiver.ExportScope(scope).SerializeAsString() == relay.ExportScope(scope).SerializeAsString())
+        << "scope " << ToNumber(scope);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomHistoryTest, ::testing::Range(0, 45));
 
 class ClassBenchTest : public ::testing::TestWithParam<std::string> {};

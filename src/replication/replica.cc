@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kSnapshotSliceBytes = size_t{64} << 10;
 // A cached snapshot is evicted once the deltas appended to it pass half of its size plus this.
 constexpr size_t kSnapshotSlackBytes = 4096;
+// The size of the largest record, so that in practice only an abandoned export is evicted before its last slice.
+constexpr size_t kUnfinishedSlackBytes = size_t{8} << 20;
 
 proto::ControlMessage WrapDelta(proto::ScopeDelta delta) {
   proto::ControlMessage message;
@@ -119,18 +121,25 @@ bool Replica::AppendDeltas(ScopeId scope, Epoch epoch, absl::Cord& message) cons
 
 const absl::Cord* Replica::FindSnapshot(ScopeId scope) const {
   const auto found = histories_.find(scope);
-  return found != histories_.end() && found->second.snapshot ? &*found->second.snapshot : nullptr;
+  if (found == histories_.end()) return nullptr;
+  const std::optional<Snapshot>& snapshot = found->second.snapshot;
+  return snapshot && snapshot->IsComplete() ? &snapshot->message : nullptr;
 }
 
 bool Replica::CacheSnapshots(std::span<const ScopeId> scopes) {
   size_t byte_count = 0;
   for (const ScopeId scope : scopes) {
-    ScopeHistory& history = GetHistory(scope);
-    if (history.snapshot) continue;
+    std::optional<Snapshot>& cached = GetHistory(scope).snapshot;
+    if (cached && cached->IsComplete()) continue;
     if (byte_count >= kSnapshotSliceBytes) return false;
-    const size_t size = history.snapshot.emplace(SerializeToCord(WrapDelta(store_.ExportScope(scope)))).size();
-    history.snapshot_byte_limit = size + size / 2 + kSnapshotSlackBytes;
-    byte_count += size;
+    Snapshot& snapshot = cached ? *cached : cached.emplace(Snapshot{});
+    const absl::Cord slice =
+        SerializeToCord(WrapDelta(store_.ExportSlice(scope, snapshot.cursor, kSnapshotSliceBytes - byte_count)));
+    snapshot.message.Append(slice);
+    const size_t size = snapshot.message.size();
+    snapshot.byte_limit = size + size / 2 + (snapshot.IsComplete() ? kSnapshotSlackBytes : kUnfinishedSlackBytes);
+    if (!snapshot.IsComplete()) return false;
+    byte_count += slice.size();
   }
   return true;
 }
@@ -146,8 +155,8 @@ void Replica::AddDelta(Epoch epoch, const proto::ScopeDelta& delta) {
   last_changes_[ScopeId{delta.scope()}] = epoch;
   const std::string& bytes = history.deltas.emplace_back(epoch, WrapDelta(delta).SerializeAsString()).second;
   if (!history.snapshot) return;
-  history.snapshot->Append(bytes);
-  if (history.snapshot->size() > history.snapshot_byte_limit) history.snapshot.reset();
+  history.snapshot->message.Append(bytes);
+  if (history.snapshot->message.size() > history.snapshot->byte_limit) history.snapshot.reset();
 }
 
 void Replica::InvalidateHostLists(const policy::CommitResult& result) {

@@ -3,8 +3,8 @@
 // The past is indexed twice. By epoch, it has the sealed records, to fill another replica's gap. By scope, it has each
 // delta, serialized once as a ControlMessage. Protocol Buffers merges concatenated messages, so an update for any
 // switch is a concatenation of these shared pieces, and no queue is kept per switch: what a switch lacks follows from
-// its epoch. A cached snapshot is extended with its scope's later deltas, so constant edits do not force it to be
-// rebuilt.
+// its epoch. A snapshot is exported in slices, and its scope's deltas are appended to it from the first slice on, so
+// edits neither wait for an export nor force it to be repeated.
 #pragma once
 
 #include <deque>
@@ -72,11 +72,17 @@ class Replica {
     std::vector<ScopeId> scopes;  // One for each delta.
     std::vector<HostList> affected_hosts;
   };
+  struct Snapshot {
+    bool IsComplete() const { return cursor.section == policy::ExportCursor::Section::kEnd; }
+
+    absl::Cord message;
+    policy::ExportCursor cursor;
+    size_t byte_limit = 0;  // Deltas that take `message` past this evict it.
+  };
   struct ScopeHistory {
     Epoch complete_after = 0;  // `deltas` has every delta after this epoch.
     std::deque<std::pair<Epoch, std::string>> deltas;
-    std::optional<absl::Cord> snapshot;
-    size_t snapshot_byte_limit = 0;
+    std::optional<Snapshot> snapshot;
     HostList hosts;  // Null until needed.
   };
 

@@ -6,9 +6,9 @@
 #include "api/history/history.h"
 #include "api/request/api_error.h"
 #include "api/request/operation_result.h"
-#include "api/store/resource_names.h"
 #include "api/store/member_page.h"
 #include "api/store/members.h"
+#include "api/store/resource_names.h"
 
 namespace epochwall::api {
 namespace {
@@ -18,9 +18,8 @@ bool IsRestorable(const Resource& resource) {
 }
 
 [[noreturn]] void ThrowConflict(const Resource& resource, const std::string& problem) {
-  throw ApiError(
-      409, "RollbackConflict",
-      fmt::format("{} {} {}.", GetNames(resource.kind_case()).singular, Quote(resource.id()), problem));
+  throw ApiError(409, "RollbackConflict",
+                 fmt::format("{} {} {}.", GetNames(resource.kind_case()).singular, Quote(resource.id()), problem));
 }
 
 void RestoreMemberships(Edit& edit, const proto::PortResource& old_port, Resource port) {

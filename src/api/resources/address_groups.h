@@ -2,8 +2,8 @@
 #pragma once
 
 #include "api/request/field_reader.h"
-#include "api/store/edit.h"
 #include "api/resources/resource_type.h"
+#include "api/store/edit.h"
 
 namespace epochwall::api {
 

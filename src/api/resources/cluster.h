@@ -5,8 +5,8 @@
 #include <string>
 
 #include "api/request/call.h"
-#include "api/store/edit.h"
 #include "api/resources/resource_type.h"
+#include "api/store/edit.h"
 
 namespace epochwall::api {
 

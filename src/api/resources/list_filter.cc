@@ -171,7 +171,8 @@ std::optional<std::vector<uint64_t>> ListFilter::ListByIndexedField() const {
         return std::nullopt;
       }
       std::vector<uint64_t> found = {owner->number()};
-      if (field.index == Index::kReference) found = view_.GetIndex().List(field.index, owner->number(), type_.names.kind);
+      if (field.index == Index::kReference)
+        found = view_.GetIndex().List(field.index, owner->number(), type_.names.kind);
       if (field.index == Index::kRemote) found = view_.GetIndex().List(field.index, owner->number(), 0);
       if (field.index == Index::kProject) found = view_.GetIndex().List(field.index, type_.names.kind, owner->number());
       numbers.insert(numbers.end(), found.begin(), found.end());

@@ -72,7 +72,8 @@ std::optional<uint64_t> FindMarker(const View& view, const ResourceType& type, c
   return view.Get(type.names.kind, id, "marker").number();
 }
 
-Page CollectPage(const View& view, const ResourceType& type, const ListFilter& filter, const Call& call, std::span<const uint64_t> numbers) {
+Page CollectPage(const View& view, const ResourceType& type, const ListFilter& filter, const Call& call,
+                 std::span<const uint64_t> numbers) {
   const size_t limit = call.FindIntegerParameter("limit").value_or(0);
   const size_t page_size = limit == 0 ? kMaxPageSize : std::min(limit, kMaxPageSize);
   const std::vector<std::string> selection = call.ListParameters("fields");
@@ -114,7 +115,8 @@ json::array MakeLinks(const Call& call, const Page& page, bool is_reversed) {
 
 std::string ShowResource(const View& view, const ResourceType& type, const Call& call) {
   std::string body = fmt::format(R"({{"{}":)", type.names.singular);
-  AppendResource(type, view.GetStore(), view.Get(type.names.kind, call.segments[2]), call.ListParameters("fields"), body);
+  AppendResource(type, view.GetStore(), view.Get(type.names.kind, call.segments[2]), call.ListParameters("fields"),
+                 body);
   body += '}';
   return body;
 }

@@ -185,7 +185,8 @@ std::string ReadProjects(const View& view, const Call& call) {
   if (!call.HasPath({"v1", "projects", "*", "tokens"})) call.ThrowUnknownPath();
   call.RefuseParametersExcept({});
   const std::string selection[] = {"tokens"};
-  json::object body = RenderResource(kProjectType, nullptr, view.Get(Resource::kProjectSettings, call.segments[2]), selection);
+  json::object body =
+      RenderResource(kProjectType, nullptr, view.Get(Resource::kProjectSettings, call.segments[2]), selection);
   return json::serialize(body);
 }
 

@@ -9,8 +9,8 @@
 #include <string_view>
 
 #include "api/request/call.h"
-#include "api/store/edit.h"
 #include "api/resources/resource_type.h"
+#include "api/store/edit.h"
 
 namespace epochwall::api {
 

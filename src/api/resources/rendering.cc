@@ -12,8 +12,8 @@ std::string FormatTime(int64_t seconds) {
                      time.minute(), time.second());
 }
 
-json::object RenderResource(const ResourceType& type, const RowStore* store, const Resource& resource, FieldSelection selection,
-                            json::storage_ptr storage) {
+json::object RenderResource(const ResourceType& type, const RowStore* store, const Resource& resource,
+                            FieldSelection selection, json::storage_ptr storage) {
   FieldWriter fields(store, selection, std::move(storage));
   if (!type.names.path.empty()) {
     fields.Set("id", resource.id());
@@ -31,7 +31,8 @@ json::object RenderResource(const ResourceType& type, const RowStore* store, con
   return fields.TakeObject();
 }
 
-void AppendResource(const ResourceType& type, const RowStore& store, const Resource& resource, FieldSelection selection, std::string& output) {
+void AppendResource(const ResourceType& type, const RowStore& store, const Resource& resource, FieldSelection selection,
+                    std::string& output) {
   unsigned char buffer[8192];  // Holds a usual resource, which otherwise takes some 60 allocations.
   json::monotonic_resource arena(buffer);
   const json::object object = RenderResource(type, &store, resource, selection, &arena);

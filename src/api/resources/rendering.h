@@ -49,9 +49,10 @@ class FieldWriter {
 // "2027-01-07T14:00:00Z"
 std::string FormatTime(int64_t seconds);
 // Leaves out the `addresses` of an address group.
-json::object RenderResource(const ResourceType& type, const RowStore* store, const Resource& resource, FieldSelection selection = {},
-                            json::storage_ptr storage = {});
-void AppendResource(const ResourceType& type, const RowStore& store, const Resource& resource, FieldSelection selection, std::string& output);
+json::object RenderResource(const ResourceType& type, const RowStore* store, const Resource& resource,
+                            FieldSelection selection = {}, json::storage_ptr storage = {});
+void AppendResource(const ResourceType& type, const RowStore& store, const Resource& resource, FieldSelection selection,
+                    std::string& output);
 
 template <typename Strings>
 json::array RenderStrings(const Strings& strings) {

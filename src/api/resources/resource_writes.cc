@@ -57,7 +57,8 @@ void ReadStandardFields(const ResourceType& type, FieldReader& fields, Resource&
 
 Resource CreateResource(Edit& edit, const ResourceType& type, FieldReader& fields) {
   const proto::Reference project = ChooseProject(edit, type, fields);
-  CheckQuota(edit, project.number(), type.names.singular, edit.GetIndex().CountResources(project.number(), type.names.kind) + 1);
+  CheckQuota(edit, project.number(), type.names.singular,
+             edit.GetIndex().CountResources(project.number(), type.names.kind) + 1);
   Resource resource = edit.MakeResource(project, ReadClientId(edit, type, fields));
   ReadStandardFields(type, fields, resource);
   if (const json::value* tags = fields.TakeUnlessNull("tags")) SetTags(*tags, resource);
@@ -137,7 +138,8 @@ proto::OperationResult CreateEach(Edit& edit, const ResourceType& type, const Ca
     try {
       // Neutron also accepts items that are wrapped like a single create.
       const json::object* wrapper = items[index].if_object();
-      const json::value* wrapped = wrapper && wrapper->size() == 1 ? wrapper->if_contains(type.names.singular) : nullptr;
+      const json::value* wrapped =
+          wrapper && wrapper->size() == 1 ? wrapper->if_contains(type.names.singular) : nullptr;
       create_one(wrapped ? *wrapped : items[index]);
     } catch (const ApiError& error) {
       throw ApiError(error.status, error.type, fmt::format("{}[{}]: {}", type.names.plural, index, error.what()));

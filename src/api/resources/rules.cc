@@ -9,8 +9,8 @@
 #include "api/request/api_error.h"
 #include "api/resources/quotas.h"
 #include "api/resources/rendering.h"
-#include "common/ip_protocol.h"
 #include "api/rule_priority.h"
+#include "common/ip_protocol.h"
 
 namespace epochwall::api {
 namespace {

@@ -1,8 +1,8 @@
 // /v2.0/security-group-rules.
 #pragma once
 
-#include "api/store/resource_index.h"
 #include "api/resources/resource_type.h"
+#include "api/store/resource_index.h"
 
 namespace epochwall::api {
 

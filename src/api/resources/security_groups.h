@@ -1,8 +1,8 @@
 // /v2.0/security-groups.
 #pragma once
 
-#include "api/store/edit.h"
 #include "api/resources/resource_type.h"
+#include "api/store/edit.h"
 
 namespace epochwall::api {
 

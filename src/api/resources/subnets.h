@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "api/store/view.h"
 #include "api/resources/resource_type.h"
+#include "api/store/view.h"
 
 namespace epochwall::api {
 

@@ -13,8 +13,9 @@ namespace epochwall::api {
 namespace {
 
 // In the order of kResourceNames.
-constexpr std::array<const ResourceType*, kResourceNames.size()> kTypes = {&kProjectType, &kHostType, &kNetworkType, &kSubnetType,
- &kPortType, &kSecurityGroupType, &kRuleType, &kAddressGroupType};
+constexpr std::array<const ResourceType*, kResourceNames.size()> kTypes = {
+    &kProjectType, &kHostType,          &kNetworkType, &kSubnetType,
+    &kPortType,    &kSecurityGroupType, &kRuleType,    &kAddressGroupType};
 
 }  // namespace
 

@@ -1,4 +1,5 @@
-// Finds a kind's type, for callers that handle every kind. No file that defines a type, or that one uses, includes this.
+// Finds a kind's type, for callers that handle every kind. No file that defines a type, or that one uses, includes
+// this.
 #pragma once
 
 #include <string_view>

@@ -26,7 +26,8 @@ inline constexpr std::array<ResourceNames, 8> kResourceNames = {{
     {proto::Resource::kSubnet, "Subnet", "subnet", "subnets", "subnets"},
     {proto::Resource::kPort, "Port", "port", "ports", "ports"},
     {proto::Resource::kSecurityGroup, "SecurityGroup", "security_group", "security_groups", "security-groups"},
-    {proto::Resource::kRule, "SecurityGroupRule", "security_group_rule", "security_group_rules", "security-group-rules"},
+    {proto::Resource::kRule, "SecurityGroupRule", "security_group_rule", "security_group_rules",
+     "security-group-rules"},
     {proto::Resource::kAddressGroup, "AddressGroup", "address_group", "address_groups", "address-groups"},
 }};
 // The collections under /v2.0.

@@ -230,7 +230,7 @@ Before 0.1.0:
   local runs at `5f6569a`, which lost packets in 9 of 80,000 `recovery` seeds.
 - No run of the whole fleet has been free of lost packets ([fleet.md](fleet.md)).
 - The code has not been read against the full text of RFC 8926. The tunnel uses one source port, and ECN only in compatibility mode.
-- Truncating the state file under a running switch kills it. A reload reads its files on the forwarding thread.
+- Truncating the state file under a running switch kills it.
 - A process killed in an atomic write can leave a temporary file. A
   replaced certificate stays valid on links that are open.
 - The systemd units have never run under a live systemd.

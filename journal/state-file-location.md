@@ -54,5 +54,5 @@ the file, so the delivery timer could have cost a switch on tmpfs its table. It 
 
 ## Other disk I/O on the forwarding thread
 
-The policy cache was already written on the storage thread. The log was not, and now is. Reloading keys and certificates on
-SIGHUP still reads a few small files on the forwarding thread.
+The policy cache was already written on the storage thread. The log was not, and now is. A reload on SIGHUP reads its keys
+and certificates on a temporary thread.

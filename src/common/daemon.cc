@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "absl/cleanup/cleanup.h"
 #include "common/files.h"
 #include "common/logging.h"
 
@@ -66,7 +67,7 @@ Daemon::Daemon(proto::NodeConfig config)
 void Daemon::Run() {
   loop_.HandleSignal(SIGTERM, [this] { loop_.Stop(); });
   loop_.HandleSignal(SIGINT, [this] { loop_.Stop(); });
-  loop_.HandleSignal(SIGHUP, [this] { Reload(); });
+  loop_.HandleSignal(SIGHUP, [this] { StartReload(); });
   const HttpServer monitoring_server(
       loop_,
       {.address = Endpoint::ParseField("monitoring_address", config_.monitoring_address()),
@@ -80,9 +81,12 @@ void Daemon::Run() {
         }
       });
   spdlog::info("started, version {}", EPOCHWALL_VERSION);
+  const absl::Cleanup wait_for_readers = [this] { reload_task_ = {}; };  // They use the caller's objects.
   loop_.Run();
   spdlog::info("stopping");
 }
+
+void Daemon::AddReloadReader(std::function<void()> reader) { reload_readers_.push_back(std::move(reader)); }
 
 void Daemon::AddReloadHandler(std::function<void()> handler) { reload_handlers_.push_back(std::move(handler)); }
 
@@ -111,9 +115,28 @@ HttpResponse Daemon::HandleMonitoringRequest(const HttpRequest& request) {
   return {200, headers, writer.Serialize()};
 }
 
-void Daemon::Reload() {
+void Daemon::StartReload() {
+  is_reload_outdated_ = reload_task_.valid();
+  if (is_reload_outdated_) return;
   try {
-    tls_.Reload();
+    reload_task_ = std::async(std::launch::async, [this] {
+      const absl::Cleanup post_result = [this] { loop_.Post([this] { FinishReload(); }); };
+      tls_.Reload();
+      for (const auto& reader : reload_readers_) reader();
+    });
+  } catch (const std::system_error& error) {
+    ++reload_failure_count_;
+    spdlog::error("cannot start the reload thread: {}", error.what());
+  }
+}
+
+void Daemon::FinishReload() {
+  std::future<void> task = std::move(reload_task_);
+  task.wait();
+  // reloads_total confirms the last SIGHUP, so files that were read before it do not count.
+  if (is_reload_outdated_) return StartReload();
+  try {
+    task.get();
     for (const auto& handler : reload_handlers_) handler();
     ++reload_count_;
     spdlog::info("reloaded keys and certificates");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <memory>
 #include <string>
 #include <vector>
@@ -22,6 +23,9 @@ class Daemon {
   // and whatever AddReloadHandler registered.
   void Run();
 
+  // `reader` runs on a thread of its own, so that a slow disk does not block the loop. The reload handlers follow it,
+  // unless it throws.
+  void AddReloadReader(std::function<void()> reader);
   // These three are called on the loop's thread.
   void AddReloadHandler(std::function<void()> handler);
   void AddMetricsSource(std::function<void(MetricsWriter&)> source);
@@ -35,13 +39,17 @@ class Daemon {
 
  private:
   HttpResponse HandleMonitoringRequest(const HttpRequest& request);
-  void Reload();
+  void StartReload();
+  void FinishReload();
 
   proto::NodeConfig config_;
   uint32_t local_address_;
   EventLoop loop_;
   TlsContext tls_;
+  std::vector<std::function<void()>> reload_readers_;
   std::vector<std::function<void()>> reload_handlers_;
+  std::future<void> reload_task_;  // Valid while the readers run.
+  bool is_reload_outdated_ = false;
   std::vector<std::function<void(MetricsWriter&)>> metrics_sources_;
   std::function<std::string()> health_check_;
   uint64_t reload_count_ = 0;

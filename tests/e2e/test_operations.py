@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import ssl
 import subprocess
 from collections.abc import Callable, Iterator
@@ -90,6 +91,25 @@ def test_tunnel_key_is_rotated(workload: Workload) -> None:
     # A restarted switch has only the new key, so its peers must be using it.
     cluster.restart_nodes("switch-1")
     workload.connections[-1].wait_until_flowing()
+
+
+def test_switch_forwards_while_a_reload_waits_for_its_key_file(workload: Workload) -> None:
+    cluster = workload.tenant.cluster
+    key_file = cluster.directory / "secrets/tunnel.keys"
+    saved_file = key_file.rename(key_file.with_suffix(".saved"))
+    os.mkfifo(key_file)
+    cluster.signal_nodes(signal.SIGHUP, "switch-0")
+    with key_file.open("w") as pipe:  # Opens once the switch has opened the other end.
+        for connection in workload.connections:
+            connection.assert_flowing()
+        assert cluster.fetch_metrics("switch-0")["epochwall_reloads_total"] == 0
+        # A second signal replaces the result of the read that it interrupts.
+        saved_file.rename(key_file)
+        cluster.signal_nodes(signal.SIGHUP, "switch-0")
+        workload.connections[0].assert_flowing()
+        pipe.write("not a key")
+    wait_until(lambda: cluster.fetch_metrics("switch-0")["epochwall_reloads_total"] == 1, "switch-0 has reloaded")
+    workload.connections[-1].assert_flowing()
 
 
 @pytest.mark.parametrize("secret", ["certificates", "ca"])

@@ -91,7 +91,8 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
   if (status.discarded_state_file) spdlog::warn("discarded a corrupt or foreign state file");
   spdlog::info("loaded epoch {} and {} connections", core_->store().applied_epoch(), status.attached_entry_count);
 
-  daemon.AddReloadHandler([this] { core_->SetKeys(ReadTunnelKeys(daemon_.config().switch_())); });
+  daemon.AddReloadReader([this] { reloaded_keys_ = ReadTunnelKeys(daemon_.config().switch_()); });
+  daemon.AddReloadHandler([this] { core_->SetKeys(reloaded_keys_); });
   RegisterMonitoring();
   links_.Start(*this);
   storage_thread_->Post([] { SharedMemoryFile::RemoveOrphans(GetSharedMemoryDirectory(), kOrphanScanInterval); });

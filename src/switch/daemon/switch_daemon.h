@@ -51,6 +51,7 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
   replication::LinkDriver links_;
   std::optional<SwitchCore> core_;
   std::optional<AttachServer> attach_server_;
+  std::vector<packet::TunnelKey> reloaded_keys_;
   Timer poll_timer_;
   Instant poll_deadline_ = Instant::max();
   Instant storage_wake_time_ = Instant::max();

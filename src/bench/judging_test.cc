@@ -328,6 +328,21 @@ TEST_F(JudgingTest, LossIsExcusedWhileASwitchIsDownAndRecoveryIsTimed) {
   EXPECT_NEAR(GetFigure("/faults/0/recovery_ms"), 200, 30);
 }
 
+TEST_F(JudgingTest, LastLossOfAFaultIsLocated) {
+  AddFault(proto::WorkloadFault::ISOLATE, 3 * kSecond, 4 * kSecond);
+  const auto drop_toward_special_host = [&](Delivery& delivery) {
+    const bool is_affected = scenario_.vms[delivery.receiver_vm].host == kSpecialHost &&
+                             delivery.packet.label->kind == PacketKind::kData;
+    delivery.is_delivered &= !is_affected || delivery.time < 3 * kSecond || delivery.time > 5 * kSecond;
+  };
+  EXPECT_THAT(Run(drop_toward_special_host), IsEmpty());
+  EXPECT_EQ(GetFigure("/faults/0/last_losses/0/after_end_ms"), GetFigure("/faults/0/recovery_ms"));
+  for (const boost::json::value& loss : report_.at_pointer("/faults/0/last_losses").as_array()) {
+    EXPECT_EQ(loss.at("to").as_string(), GetHostName(kSpecialHost));
+    EXPECT_TRUE(loss.at("is_established").as_bool());
+  }
+}
+
 TEST_F(JudgingTest, FaultDoesNotExcuseOtherHosts) {
   AddFault(proto::WorkloadFault::KILL, 3 * kSecond, 4 * kSecond);
   EXPECT_THAT(Run([](Delivery& delivery) { delivery.is_delivered &= delivery.time / kSecond != 3; }),

@@ -111,8 +111,9 @@ struct MachineTotals {
     for (const auto& [name, count] : host.receipts->machine_counters()) kernel[name] = std::max(kernel[name], count);
     counts["vm_sent_count"] += host.receipts->sent_count();
     counts["vm_received_count"] += host.receipts->received_count();
-    counts["restarted_switch_count"] += !host.are_switch_counters_complete;
-    if (host.are_switch_counters_complete) ReconcileHost(host);
+    counts["restarted_switch_count"] += host.was_switch_restarted;
+    counts["incomplete_switch_count"] += !host.are_switch_counters_complete;
+    if (host.are_switch_counters_complete && !host.was_switch_restarted) ReconcileHost(host);
   }
 
   void ReconcileHost(const HostRecord& host) {

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <span>
 #include <boost/json/value_from.hpp>
 
 #include "absl/strings/ascii.h"
@@ -86,13 +88,41 @@ RunTime FindLongestEdit(const RunRecord& record, const Fault& fault) {
   return longest;
 }
 
-json::array DescribeFaults(const RunRecord& record, std::vector<std::string>& failures) {
-  std::vector<RunTime> last_losses(record.faults.size());
+// Each sending host's last loss to the fault `fault_index`, as its time and its stream, the latest first.
+std::vector<std::pair<RunTime, uint32_t>> ListLastLosses(const RunRecord& record, uint32_t fault_index) {
+  std::vector<std::pair<RunTime, uint32_t>> losses;
   for (const HostRecord& host : record.hosts) {
-    for (const auto& [fault, time] : host.findings.last_loss_us_by_fault()) {
-      last_losses[fault] = std::max(last_losses[fault], time);
-    }
+    const auto time = host.findings.last_loss_us_by_fault().find(fault_index);
+    if (time == host.findings.last_loss_us_by_fault().end()) continue;
+    const auto stream = host.findings.last_lost_stream_by_fault().find(fault_index);
+    const bool has_stream = stream != host.findings.last_lost_stream_by_fault().end();  // Not from an older host.
+    losses.emplace_back(time->second, has_stream ? stream->second : workload::kNoIndex);
   }
+  std::ranges::sort(losses, std::greater());
+  return losses;
+}
+
+// They tell a slow recovery from a path that lost packets anyway, or that was reconnected late.
+json::array DescribeLastLosses(const RunRecord& record, const Fault& fault,
+                               std::span<const std::pair<RunTime, uint32_t>> losses) {
+  json::array entries;
+  for (const auto& [time, stream] : losses.first(std::min(losses.size(), kMaxListedNodeCount))) {
+    if (stream == workload::kNoIndex) continue;
+    const workload::Bundle& bundle = record.scenario.bundles[stream / 2];
+    uint32_t sender = record.scenario.vms[bundle.client_vm].host;
+    uint32_t receiver = record.scenario.vms[bundle.server_vm].host;
+    if (stream % 2 == 1) std::swap(sender, receiver);
+    entries.push_back({{"after_end_ms", ConvertToMilliseconds(time - fault.end)},
+                       {"from", GetHostName(sender)},
+                       {"from_machine", record.hosts[sender].machine},
+                       {"to", GetHostName(receiver)},
+                       {"to_machine", record.hosts[receiver].machine},
+                       {"is_established", bundle.pattern.kind() == proto::TrafficPattern::LONG_LIVED}});
+  }
+  return entries;
+}
+
+json::array DescribeFaults(const RunRecord& record, std::vector<std::string>& failures) {
   json::array entries;
   for (size_t index = 0; index < record.faults.size(); ++index) {
     const Fault& fault = record.faults[index];
@@ -100,6 +130,8 @@ json::array DescribeFaults(const RunRecord& record, std::vector<std::string>& fa
     for (size_t node = 0; node < std::min(fault.nodes.size(), kMaxListedNodeCount); ++node) {
       names.emplace_back(fault.nodes[node]->name());
     }
+    const std::vector<std::pair<RunTime, uint32_t>> losses = ListLastLosses(record, index);
+    const RunTime last_loss = losses.empty() ? 0 : losses.front().first;
     entries.push_back({{"type", proto::WorkloadFault::Type_Name(fault.spec->type())},
                        {"node_count", fault.nodes.size()},
                        {"nodes", std::move(names)},
@@ -107,7 +139,8 @@ json::array DescribeFaults(const RunRecord& record, std::vector<std::string>& fa
                        {"begin_s", ConvertToSeconds(fault.begin)},
                        {"end_s", ConvertToSeconds(fault.end)},
                        {"time_uncertainty_ms", ConvertToMilliseconds(fault.slack)},
-                       {"recovery_ms", ConvertToMilliseconds(std::max<RunTime>(last_losses[index] - fault.end, 0))},
+                       {"recovery_ms", ConvertToMilliseconds(std::max<RunTime>(last_loss - fault.end, 0))},
+ {"last_losses", DescribeLastLosses(record, fault, losses)},
                        {"longest_edit_ms", ConvertToMilliseconds(FindLongestEdit(record, fault))}});
     if (!fault.error.empty()) {
       failures.push_back(fmt::format("the fault at {:.1f} s failed: {}", ConvertToSeconds(fault.begin), fault.error));

@@ -19,8 +19,9 @@ struct HostRecord {
   proto::HostFindings findings;
   Duration clock_error{};
   uint64_t connection_count = 0;
-  workload::CounterMap switch_counters;       // During the run, or since its restart.
-  bool are_switch_counters_complete = false;  // Its switch answered before and after the run, and was not restarted.
+  workload::CounterMap switch_counters;       // During the run, except while a restart excused its losses.
+  bool are_switch_counters_complete = false;  // Its switch answered each time that it was read.
+  bool was_switch_restarted = false;
 };
 
 struct RunRecord {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <future>
-#include <set>
 
 #include "absl/cleanup/cleanup.h"
 #include "bench/edit_checks.h"
@@ -166,7 +165,7 @@ class Runner {
   }
 
   void OfferLoad() {
-    const SwitchSamples first_counters = SampleSwitchCounters(switches_);
+    SwitchCounterSampler switch_counters(switches_);
     if (options_.start_time) {
       PrintProgress(
           fmt::format("Waiting {:.0f} s for --start-time", ToSeconds(*options_.start_time - BootClock::now())));
@@ -186,6 +185,7 @@ class Runner {
     RequireAllHosts();
 
     edits.Start(origin);
+    switch_counters.Start(record_, origin);
     const FaultInjector injector(directory_, options_.controls, record_.faults, origin);
     const SlowClients slow_clients(loop_, workload_, directory_.GetApiEndpoints(), origin);
     FollowLoad(origin, load_end, edits);
@@ -194,7 +194,7 @@ class Runner {
     SleepFor(origin + ToDuration(planner_.end_time()) - BootClock::now());
     WaitUntil(loop_, [&] { return edits.IsFinished() && injector.IsFinished(); }, kSettleTimeout);
     WaitForQuietHosts();
-    RecordSwitchCounters(first_counters, SampleSwitchCounters(switches_));
+    switch_counters.Finish(record_.hosts);
     record_.outcomes = edits.TakeOutcomes();
     record_.resources = SummarizeResources(nodes, first_sample.get(), last_sample.get(), workload_.duration_s());
   }
@@ -220,21 +220,6 @@ class Runner {
       const HostFleet::Progress progress = fleet_.GetProgress();
       if (progress.sent_count == last.sent_count && progress.received_count == last.received_count) return;
       last = progress;
-    }
-  }
-
-  void RecordSwitchCounters(const SwitchSamples& first, const SwitchSamples& last) {
-    std::set<const cluster::Node*> restarted_nodes;
-    for (const Fault& fault : record_.faults) {
-      if (fault.IsPartition() || fault.spec->type() == proto::WorkloadFault::PAUSE) continue;
-      restarted_nodes.insert(fault.nodes.begin(), fault.nodes.end());
-    }
-    for (size_t index = 0; index < switches_.size(); ++index) {
-      HostRecord& host = record_.hosts[index];
-      host.switch_counters = last[index].value_or(workload::CounterMap());
-      if (!first[index] || !last[index] || restarted_nodes.contains(switches_[index])) continue;
-      host.switch_counters = workload::SubtractCounters(*last[index], *first[index]);
-      host.are_switch_counters_complete = true;
     }
   }
 

@@ -136,7 +136,7 @@ std::string FormatWorstHosts(const json::array& entries) {
 std::string FormatLosses(const json::value& report) {
   const json::array& losses = report.at("losses").as_array();
   if (losses.empty()) return "";
-  std::string text = "Losses (clean: neither switch was restarted or dropped a packet except by policy)\n";
+  std::string text = "Losses (clean: outside its restarts, neither switch dropped a packet except by policy)\n";
   for (size_t index = 0; index < std::min(losses.size(), kWorstHostCount); ++index) {
     const json::value& loss = losses[index];
     text += FormatLine(

@@ -31,6 +31,7 @@ struct Totals {
   workload::ViolationLog violations;
   std::map<std::pair<uint32_t, bool>, proto::HostFindings::Observation> observations;  // By edit and is_faulted.
   std::map<uint32_t, RunTime> last_loss_by_fault;
+  std::map<uint32_t, uint32_t> last_lost_stream_by_fault;
   std::map<uint32_t, uint64_t> loss_count_by_bundle;
   std::map<uint32_t, proto::TimeWindow> loss_window_by_bundle;
   uint64_t must_deliver_count = 0;
@@ -143,7 +144,9 @@ class BundleJudge {
     if (const BundleExpectation::FaultWindow* excuse = FindExcuse(time)) {
       ++totals_.excused_loss_count;
       RunTime& last_loss = totals_.last_loss_by_fault[excuse->fault()];
-      last_loss = std::max(last_loss, time);
+      if (time < last_loss) return;
+      last_loss = time;
+      totals_.last_lost_stream_by_fault[excuse->fault()] = workload::GetStreamId(bundle_.id, is_from_server);
       return;
     }
     ++totals_.must_deliver_count;
@@ -219,6 +222,7 @@ proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpec
   for (const auto& [key, observation] : totals.observations) *findings.add_observations() = observation;
   findings.mutable_series()->Assign(stack.series().begin(), stack.series().end());
   findings.mutable_last_loss_us_by_fault()->insert(totals.last_loss_by_fault.begin(), totals.last_loss_by_fault.end());
+  findings.mutable_last_lost_stream_by_fault()->insert(totals.last_lost_stream_by_fault.begin(), totals.last_lost_stream_by_fault.end());
   findings.mutable_loss_count_by_bundle()->insert(totals.loss_count_by_bundle.begin(),
                                                   totals.loss_count_by_bundle.end());
   findings.mutable_loss_window_by_bundle()->insert(totals.loss_window_by_bundle.begin(),

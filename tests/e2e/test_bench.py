@@ -77,6 +77,18 @@ def test_passes_with_faults_and_reports_figures(tmp_path: Path) -> None:
     assert machine["missing_before_switches"] == machine["missing_after_switches"] == 0 < machine["vm_sent_count"]
 
 
+def test_counters_of_a_switch_survive_its_restarts(tmp_path: Path) -> None:
+    # The slack moves the reading ahead of the kill, for a slow machine.
+    kills = [{"type": "kill", "role": "switch", "count": 0, "at_s": 6, "duration_s": 2, "slack_s": 2},
+             {"type": "kill", "nodes": ["switch-0"], "at_s": 10, "duration_s": 0.5}]
+    report = run_bench(tmp_path, {"duration_s": 11, "faults": kills, "recovery_limit_s": 60})
+    [machine] = report["machines"].values()
+    assert (machine["restarted_switch_count"], machine["incomplete_switch_count"]) == (4, 0)
+    # The last restarts' recovery outlasts the run, so these frames were all counted by the first processes.
+    assert machine["switch_counters"]["vm_frames"] > 1000
+    assert "drops.admission_closed" not in machine["unexpected_drops"]
+
+
 def test_machine_check_counts_requests_to_a_silent_peer_as_lost() -> None:
     prefix = f"127.255.{os.getpid() % 256}"
     start_time = time.time() + 3

@@ -331,8 +331,8 @@ TEST_F(JudgingTest, LossIsExcusedWhileASwitchIsDownAndRecoveryIsTimed) {
 TEST_F(JudgingTest, LastLossOfAFaultIsLocated) {
   AddFault(proto::WorkloadFault::ISOLATE, 3 * kSecond, 4 * kSecond);
   const auto drop_toward_special_host = [&](Delivery& delivery) {
-    const bool is_affected = scenario_.vms[delivery.receiver_vm].host == kSpecialHost &&
-                             delivery.packet.label->kind == PacketKind::kData;
+    const bool is_affected =
+        scenario_.vms[delivery.receiver_vm].host == kSpecialHost && delivery.packet.label->kind == PacketKind::kData;
     delivery.is_delivered &= !is_affected || delivery.time < 3 * kSecond || delivery.time > 5 * kSecond;
   };
   EXPECT_THAT(Run(drop_toward_special_host), IsEmpty());

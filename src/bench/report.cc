@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/json/value_from.hpp>
 #include <map>
 #include <span>
-#include <boost/json/value_from.hpp>
 
 #include "absl/strings/ascii.h"
 
@@ -140,7 +140,7 @@ json::array DescribeFaults(const RunRecord& record, std::vector<std::string>& fa
                        {"end_s", ConvertToSeconds(fault.end)},
                        {"time_uncertainty_ms", ConvertToMilliseconds(fault.slack)},
                        {"recovery_ms", ConvertToMilliseconds(std::max<RunTime>(last_loss - fault.end, 0))},
- {"last_losses", DescribeLastLosses(record, fault, losses)},
+                       {"last_losses", DescribeLastLosses(record, fault, losses)},
                        {"longest_edit_ms", ConvertToMilliseconds(FindLongestEdit(record, fault))}});
     if (!fault.error.empty()) {
       failures.push_back(fmt::format("the fault at {:.1f} s failed: {}", ConvertToSeconds(fault.begin), fault.error));

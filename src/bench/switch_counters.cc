@@ -84,11 +84,13 @@ void SwitchCounterSampler::Finish(std::vector<HostRecord>& hosts) {
     const auto& samples = samples_[index];
     HostRecord& host = hosts[index];
     host.was_switch_restarted = samples.size() > 2;
-    host.are_switch_counters_complete = std::ranges::all_of(samples, [](const auto& sample) { return sample.has_value(); });
+    host.are_switch_counters_complete =
+        std::ranges::all_of(samples, [](const auto& sample) { return sample.has_value(); });
     for (size_t first = 0; first < samples.size(); first += 2) {
       const std::optional<workload::CounterMap>& last = samples[first + 1];
       if (!last) continue;
-      for (const auto& [name, count] : workload::SubtractCounters(*last, samples[first].value_or(workload::CounterMap()))) {
+      for (const auto& [name, count] :
+           workload::SubtractCounters(*last, samples[first].value_or(workload::CounterMap()))) {
         host.switch_counters[name] += count;
       }
     }

@@ -222,7 +222,8 @@ proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpec
   for (const auto& [key, observation] : totals.observations) *findings.add_observations() = observation;
   findings.mutable_series()->Assign(stack.series().begin(), stack.series().end());
   findings.mutable_last_loss_us_by_fault()->insert(totals.last_loss_by_fault.begin(), totals.last_loss_by_fault.end());
-  findings.mutable_last_lost_stream_by_fault()->insert(totals.last_lost_stream_by_fault.begin(), totals.last_lost_stream_by_fault.end());
+  findings.mutable_last_lost_stream_by_fault()->insert(totals.last_lost_stream_by_fault.begin(),
+                                                       totals.last_lost_stream_by_fault.end());
   findings.mutable_loss_count_by_bundle()->insert(totals.loss_count_by_bundle.begin(),
                                                   totals.loss_count_by_bundle.end());
   findings.mutable_loss_window_by_bundle()->insert(totals.loss_window_by_bundle.begin(),

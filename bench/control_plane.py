@@ -18,6 +18,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "e2e"))
 from support.cluster import Cluster  # noqa: E402
 from support.control_plane import find_active_controller, find_etcd_leader  # noqa: E402
 from support.programs import BUILD_DIRECTORY  # noqa: E402
+from support.waiting import wait_until  # noqa: E402
 
 STAGES = ("controller_queue_wait", "controller_batch_wait", "controller_etcd_write", "replication_commit")
 STORAGE_ROUND_COUNT = 18  # Of 300,000 edits each.
@@ -104,6 +105,8 @@ def report_cold_start(cluster: Cluster) -> None:
     cluster.kill_nodes(*names)
     start_time = time.monotonic()
     cluster.start_nodes(*names)
+    wait_until(lambda: any(map(cluster.is_healthy, cluster.get_node_names("controller"))), "a controller is healthy",
+               timeout=300)
     cluster.admin.create_resource("network")
     print(f"cold start with 80,000 ports: first edit after {time.monotonic() - start_time:.1f} s", flush=True)
 
@@ -127,7 +130,8 @@ def measure_storage(cluster: Cluster) -> None:
         print(f"  epoch {epoch:,.0f}; MB: {', '.join(sizes)}", flush=True)
         if round_index % (STORAGE_ROUND_COUNT // 2) == 0:
             report_cold_start(cluster)
-            cluster.wait_until_healthy(*cluster.get_node_names("etcd", "controller", "relay"))
+            wait_until(lambda: all(map(cluster.is_healthy, cluster.get_node_names("controller"))),
+                       "every controller is healthy", timeout=300)
 
 
 SCENARIOS = {"latency": lambda cluster: measure_rate(cluster, 300, 10),

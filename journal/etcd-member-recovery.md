@@ -29,9 +29,8 @@ next section covers that.
 
 A member with its own files at first started at once if nobody answered. So a VM snapshot that booted before its network
 was up went unnoticed. It now waits until a majority is reachable, which costs nothing, since it could not serve alone.
-What remains is a block-level rollback when no reachable member is serving (etcd opens its client port only after it has
-had a quorum), or of less than a second. The layer above covers most of that: an acknowledged edit is also on a majority of
-the relays, and the controller copies missing records back.
+That left a block-level rollback when no reachable member is serving, and one of less than a second: see
+[the last section](#rollbacks-that-no-serving-member-can-reveal).
 
 ## A majority of the disks are empty or old
 
@@ -43,7 +42,7 @@ Continuing would silently drop an acknowledged edit and give N + 1 a second cont
 not help that C was the leader, or the active controller: A and B can elect others without it. So this case is refused with
 its cause, and the operator's override ends in a restore, which raises the generation.
 
-The same argument applies to two *copies*: old ones look like directories that were moved while stopped. There the choice
+The same argument applies to two *copies* that are provably outdated. Others look like directories that were moved while stopped. There the choice
 went the other way, since moving a directory is an ordinary operation and two stale copies with restarted relays are not.
 
 ### What can
@@ -131,7 +130,7 @@ member completes a quorum, but both are voters from the start: only the client p
 | --- | --- |
 | `pkg/flags/flag.go`, `pkg/transport/transport.go` | **Fault.** Every flag is also read from an `ETCD_` variable, fatally if both are set, and peers are dialled through `HTTPS_PROXY`. The environment is now filtered. |
 | `etcdhttp/metrics.go` | **Fault.** One member's NOSPACE alarm fails every member's `/health`, so the rolling restart that raises the quota stopped at its first member. |
-| `v3rpc/maintenance.go` | **Fault.** `Status.errors` also lists "no leader", which was taken for an alarm and could start a defragmentation just before a snapshot arrives. The changelog of 3.4.38 lists corruption from that overlap. A barrier now precedes it, which narrows the overlap and does not exclude it. It has no test. |
+| `v3rpc/maintenance.go` | **Fault.** `Status.errors` also lists "no leader", which was taken for an alarm and could start a defragmentation just before a snapshot arrives. The changelog of 3.4.38 lists corruption from that overlap. A barrier now precedes it, which narrows the overlap and does not exclude it: see [below](#defragmentation-during-a-snapshot). |
 | `EtcdServer.Process` | A message for another member ID is not ignored before 3.4.32, which can end a fresh learner. The catch-up is now repeated. |
 | `isLearnerReady` | Promotion needs only 90% of the log. Waiting for the learner's client port (`<-s.ReadyNotify()`) is what makes it complete. |
 | `EtcdServer.Txn`, `processInternalRaftRequestOnce` | A read-only transaction bypasses Raft, and a timeout does not withdraw a proposal. The code agrees: its barrier is a deletion, every error means "unknown", and every repeated write is conditional. The exception was a restore's chunks, which two restores could overwrite for each other; they now have a random offset. |
@@ -139,3 +138,65 @@ member completes a quorum, but both are voters from the start: only the client p
 | `--max-request-bytes` | 16 MiB, against at most 12.8: a batch, a record of 8 MiB, and a chunk that ends in a row of 4 MiB. |
 | `embed/serve.go` | With TLS, gRPC is served through Go's HTTP server, so the 5 s minimum between keepalive pings does not apply to the client's 1 s. |
 | Changelog, 3.4.24 to 3.4.45 | The other fixes concern leases, watches, authentication, linearizable reads and revision numbers, on none of which safety rests here. |
+
+## Rollbacks that no serving member can reveal
+
+Two kinds of rollback lost acknowledged edits silently if the relays had restarted too: a block-level one during a power loss, and two
+stale copies beside a lagging member. Each was really two cases, one in which a reachable disk held the evidence and nobody read it, and one without evidence.
+
+The evidence is the published counter, and it was read through etcd's client port, which opens only after a quorum has formed. By then
+the rolled-back member has voted.
+
+| Option | Outcome |
+| --- | --- |
+| Start a bare majority, newest disk first, at every cold start | Not built. A rolled-back member could be in that majority, and the order says nothing when the current disk is absent. |
+| Read the counters from etcd's database file | Not built. It needs a reader for bbolt, and the file lags the WAL. |
+| A port on which the maintenance process answers | Not built. Every deployment would have to open one. |
+| **Keep everybody's published counters in the stamp, and exchange them before etcd starts** | Chosen. The stamp is written every second anyway. |
+
+A member that has started etcd is mute until its first quorum. So it starts only when every reachable member reports at least its
+counters, and those store them. Without a serving member, a majority also waits 3 s for the rest: `epochwall up` starts all three within
+milliseconds, and the first two would otherwise outrun the one with the evidence. That is the whole cost, and a cold start with
+every member present does not pay it.
+
+A copy below its published counter is *outdated*, and is as uninformative as an empty disk: its member acknowledged entries that it lacks. It
+now completes a quorum only if no other copy can, and only with the relays' proof. This refuses one case that used to recover
+correctly, two outdated copies beside a current member after the relays restarted. That member cannot know that it is current, by the argument above.
+
+### What no protocol can detect
+
+Let C stop at time 0, and let B's snapshot be from time 1.
+
+| History 1 | History 2 |
+| --- | --- |
+| At time 1 everything loses power. A never returns. B and C start. | A and B commit an edit at time 2. Everything loses power, and A never returns. B's block device is set back to time 1. B and C start. |
+| At time 1 everything stops. The directories of A and B are moved to other file systems. All start. | The directories are copied at time 1. A and B go on, and commit an edit. Everything stops, the copies are put back, and all start. |
+
+In each row every disk that is read holds the same bytes in both histories, and every process starts with empty memory. So the members act
+alike in both. History 1 must recover by itself: the first is the loss of one machine in a power failure, the second a documented operation. Hence history 2 recovers too, without
+the edit, which then exists on no reachable disk. A counter outside the machine, or a hypervisor's generation ID, would tell them apart; neither can be assumed. The switches' policy caches
+may show a later epoch, but need not, since an edit can concern no host. These two histories break the assumption that a majority keeps what it has synced or the relays stay up.
+
+### A rollback of less than a stamp interval
+
+Writing the test for it showed that this was not benign. The leader remembers what the member acknowledged, and its first heartbeat carries a commit index
+beyond the member's log, at which etcd panics. It did so at every start until the leader changed, and the stamp looked current.
+
+| Option | Outcome |
+| --- | --- |
+| Move the leadership at every restart, which resets what the leader remembers | Not built. It would pause edits at each ordinary restart. |
+| Try etcd in a child process first | Not built. It doubles every restart. |
+| **Record in the stamp that a start has not finished, and rejoin at the next** | Chosen. It covers any damage on which etcd exits, at the price of one failed start. A member that is killed during its start rejoins needlessly, and only while the others have a quorum. |
+
+## Defragmentation during a snapshot
+
+An open read transaction stops a defragmentation just before its rename, and `etcdctl snapshot save` into a pipe holds one. That makes
+both overlaps deterministic (`test_etcd_defragmentation.py`).
+
+| Overlap | Result on etcd 3.4.23 |
+| --- | --- |
+| The maintenance process defragments a full leader during backups and a wiped member's rejoin | Edits resume, and both backups restore. |
+| A cut-off member defragments, and installs a snapshot meanwhile | **The fault is real.** The defragmented old database is renamed over the snapshot's. The member keeps running on the unlinked file, and panics at every later start. |
+
+The second needs a partition that begins between the barrier and the next Raft entry, since a later entry blocks the apply queue until the
+defragmentation ends. It cannot give wrong data: the file's index is below the snapshot's, which etcd checks. The pending start now turns the panic into a rejoin.

@@ -3,12 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
+#include <map>
 
 #include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
 #include "common/atomic_file.h"
 
 namespace epochwall::etcd {
@@ -17,69 +17,43 @@ namespace {
 constexpr std::string_view kFileName = "disk-stamp";
 
 // What no copy of the file shares.
-std::string FormatFileIdentity(const std::filesystem::path& path) {
+std::string FormatFileIdentity(const FileDescriptor& file) {
   struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
-    ThrowSystemError("statx " + path.string());
-  }
+  if (statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0) ThrowSystemError("statx disk-stamp");
   if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
   return fmt::format(" inode={} created={}.{:09} ", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
-// Returns the number that follows `label`, or 0.
-uint64_t ParseField(std::string_view contents, std::string_view label) {
-  uint64_t value = 0;
-  if (const size_t offset = contents.find(label); offset != std::string_view::npos) {
-    std::from_chars(contents.data() + offset + label.size(), contents.data() + contents.size(), value);
-  }
-  return value;
-}
-
 }  // namespace
 
-void WriteDiskStamp(const std::filesystem::path& state_directory, uint64_t counter, uint64_t member_id) {
-  const std::filesystem::path temporary_path = state_directory / "disk-stamp.new";
-  std::filesystem::remove(temporary_path);
-  const FileDescriptor file = OpenFile(temporary_path, O_WRONLY | O_CREAT | O_EXCL);
-  WriteAll(file, fmt::format("format_version=2{}member={} counter={}\n", FormatFileIdentity(temporary_path), member_id,
-                             counter));
-  if (fsync(file.get()) != 0) ThrowSystemError("fsync " + temporary_path.string());
-  std::filesystem::rename(temporary_path, state_directory / kFileName);
-  if (fsync(OpenFile(state_directory, O_RDONLY | O_DIRECTORY).get()) != 0) {
-    ThrowSystemError("fsync " + state_directory.string());
-  }
+void WriteDiskStamp(const std::filesystem::path& state_directory, const DiskStamp& stamp) {
+  AtomicFile file(state_directory / kFileName);
+  file.Write(fmt::format("format_version=2{}member={} counter={} start_pending={:d} published={}\n",
+                         stamp.is_original ? FormatFileIdentity(file.descriptor()) : " ", stamp.member_id,
+                         stamp.counter, stamp.is_start_pending, stamp.published.Format()));
+  file.Commit(/*sync=*/true);
 }
 
 DiskStamp ReadDiskStamp(const std::filesystem::path& state_directory) {
   const std::filesystem::path path = state_directory / kFileName;
   if (!std::filesystem::exists(path)) return {};
   const std::string contents = ReadFile(path);
-  const uint64_t version = ParseField(contents, "format_version=");
-  if (version != 1 && version != 2) return {};
+  std::map<std::string, std::string> fields = absl::StrSplit(contents, absl::ByAnyChar(" =\n"));
+  const auto get_number = [&](const std::string& name) {
+    uint64_t value = 0;
+    return absl::SimpleAtoi(fields[name], &value) ? value : 0;
+  };
+  if (const uint64_t version = get_number("format_version"); version != 1 && version != 2) return {};
   // Version 1 has no member ID, and its counter starts at 0.
-  return {std::max<uint64_t>(ParseField(contents, " counter="), 1), ParseField(contents, " member="),
-          contents.find(FormatFileIdentity(path)) != std::string::npos};
-}
-
-void InvalidateDiskStamp(const std::filesystem::path& state_directory) {
-  WriteFileAtomically(state_directory / kFileName, ReadFile(state_directory / kFileName));
+  return {.counter = std::max<uint64_t>(get_number("counter"), 1),
+          .member_id = get_number("member"),
+          .is_original = contents.find(FormatFileIdentity(OpenFile(path, O_RDONLY))) != std::string::npos,
+          .is_start_pending = get_number("start_pending") != 0,
+          .published = StampCounters::Parse(fields["published"])};
 }
 
 void RemoveDiskStamp(const std::filesystem::path& state_directory) {
   std::filesystem::remove(state_directory / kFileName);
-}
-
-std::string GetDiskStampKey(const std::string& member_name) { return "disk-stamp/" + member_name; }
-
-std::optional<uint64_t> FetchPublishedCounter(Client& client, int member_index, const std::string& member_name,
-                                              Duration timeout) {
-  rpc::RangeRequest request;
-  request.set_key(GetDiskStampKey(member_name));
-  request.set_serializable(true);
-  const auto response = client.CallAndWait(member_index, kRange, request, timeout);
-  if (!response) return std::nullopt;
-  uint64_t counter = 0;
-  return !response->kvs().empty() && absl::SimpleAtoi(response->kvs(0).value(), &counter) ? counter : 0;
 }
 
 }  // namespace epochwall::etcd

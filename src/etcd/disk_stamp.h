@@ -7,31 +7,26 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <string>
 
-#include "etcd/client.h"
+#include "etcd/stamp_counters.h"
 
 namespace epochwall::etcd {
 
 struct DiskStamp {
   uint64_t counter = 0;      // 0 if the file is missing or damaged.
   uint64_t member_id = 0;    // 0 if unknown.
-  bool is_original = false;  // False for a copy.
+  bool is_original = false;  // False for a copy, and for a disk that is known to be outdated.
+  // etcd was started beside a serving member, and has not served since.
+  bool is_start_pending = false;
+  // Kept here too, because etcd cannot be read until it has had a quorum.
+  StampCounters published;
 
   bool operator==(const DiskStamp&) const = default;
 };
 
 // Durable on return.
-void WriteDiskStamp(const std::filesystem::path& state_directory, uint64_t counter, uint64_t member_id);
+void WriteDiskStamp(const std::filesystem::path& state_directory, const DiskStamp& stamp);
 DiskStamp ReadDiskStamp(const std::filesystem::path& state_directory);
-// Replaces an original stamp with a copy of it.
-void InvalidateDiskStamp(const std::filesystem::path& state_directory);
 void RemoveDiskStamp(const std::filesystem::path& state_directory);
-
-// The key in etcd under which a member publishes its counter, in decimal.
-std::string GetDiskStampKey(const std::string& member_name);
-// Returns the counter of `member_name` that member `member_index` has (0 for none), or nothing if that does not answer.
-std::optional<uint64_t> FetchPublishedCounter(Client& client, int member_index, const std::string& member_name,
-                                              Duration timeout);
 
 }  // namespace epochwall::etcd

@@ -63,16 +63,15 @@ class Maintenance {
 
   // The disk is written first, so the published counter exceeds the disk's only if the disk went back in time.
   void AdvanceDiskStamp(const rpc::ResponseHeader& header) {
-    const auto published = FetchPublishedCounter(client_, member_.index(), config_.name(), kCallTimeout);
+    const auto published = FetchStampCounters(client_, member_.index(), kCallTimeout);
     if (!published) return;
-    const uint64_t revision = header.revision();
-    const uint64_t counter = std::max({*published, ReadDiskStamp(config_.state_dir()).counter, revision}) + 1;
-    WriteDiskStamp(config_.state_dir(), counter, header.member_id());
-
-    rpc::PutRequest put;
-    put.set_key(GetDiskStampKey(config_.name()));
-    put.set_value(std::to_string(counter));
-    CallSelf(kPut, put);
+    const DiskStamp previous = ReadDiskStamp(config_.state_dir());
+    const uint64_t counter =
+        1 + std::max({previous.counter, previous.published.GetCounter(config_.name()),
+                      published->GetCounter(config_.name()), static_cast<uint64_t>(header.revision())});
+    WriteDiskStamp(config_.state_dir(),
+                   {.counter = counter, .member_id = header.member_id(), .is_original = true, .published = *published});
+    CallSelf(kPut, MakePublishRequest(config_.name(), counter));
   }
 
   // The NOSPACE alarm, which etcd also raises at its quota, makes every member refuse writes until it is cleared.

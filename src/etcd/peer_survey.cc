@@ -102,11 +102,12 @@ bool PeerSurvey::IsMajorityPresent() const {
   return 2 * std::ranges::count(members, Phase::kUnreachable, &MemberState::phase) < std::ssize(members);
 }
 
-HttpResponse MakeSurveyResponse(const MemberState& state) {
+HttpResponse MakeSurveyResponse(const MemberState& state, const StampCounters& known_counters) {
   const json::object body{{"format_version", kSurveyFormatVersion},
                           {"has_own_disk", state.phase == Phase::kStarting},
                           {"stamp_counter", state.stamp_counter},
-                          {"member_id", state.member_id}};
+                          {"member_id", state.member_id},
+                          {"published", known_counters.Format()}};
   return {kNotRunningStatus, {}, json::serialize(body)};
 }
 
@@ -116,11 +117,15 @@ PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, c
   for (const HttpResponse& response : FetchResponses(loop, tls, member, member.ListOtherIndexes())) {
     boost::system::error_code error;
     const json::value body = json::parse(response.body, error);
+    const int index = static_cast<int>(survey.members.size());
     MemberState& state = survey.members.emplace_back();
     if (response.status == kNotRunningStatus) state = ParseMemberState(body);
+    if (state.phase != Phase::kUnreachable && body.as_object().contains("published")) {
+      survey.known_counters[index] = StampCounters::Parse(body.at("published").as_string());
+    }
     if (response.status != 200 || !body.is_array()) continue;
     state.phase = Phase::kRunning;
-    views[static_cast<int>(survey.members.size()) - 1] = ParseMembership(member, body);
+    views[index] = ParseMembership(member, body);
   }
   survey.members[member.index()] = own_state;
   if (const std::optional<Membership> membership = FindAgreedMembership(views)) ApplyMembership(*membership, survey);

@@ -2,6 +2,7 @@
 // etcd answers with its membership, even without a quorum; a member that has not started etcd yet describes its disk.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -10,6 +11,7 @@
 #include "common/tls_context.h"
 #include "etcd/member.h"
 #include "etcd/quorum_repair.h"
+#include "etcd/stamp_counters.h"
 
 namespace epochwall::etcd {
 
@@ -20,10 +22,12 @@ struct PeerSurvey {
   std::vector<MemberState> members;  // By index in the configuration.
   // The voters and learners that the running members list. Absent if none runs or they disagree.
   std::optional<std::vector<int>> listed_indexes;
+  // What each other member that has not started etcd knows, by index. An earlier version reports nothing.
+  std::map<int, StampCounters> known_counters;
 };
 
 // The answer of a member whose phase is kStarting or kWaiting.
-HttpResponse MakeSurveyResponse(const MemberState& state);
+HttpResponse MakeSurveyResponse(const MemberState& state, const StampCounters& known_counters);
 // `own_state` becomes the entry of `member` itself.
 PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, const MemberState& own_state);
 

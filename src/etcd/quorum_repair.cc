@@ -1,6 +1,16 @@
 #include "etcd/quorum_repair.h"
 
+#include <utility>
+
 namespace epochwall::etcd {
+namespace {
+
+// The greater starts first.
+std::pair<bool, uint64_t> GetPriority(const MemberState& member) {
+  return {member.stamp_counter != 0 && !member.is_outdated, member.stamp_counter};
+}
+
+}  // namespace
 
 RepairAction SelectRepairAction(const std::vector<MemberState>& members, int own_index) {
   using enum MemberState::Phase;
@@ -20,13 +30,14 @@ RepairAction SelectRepairAction(const std::vector<MemberState>& members, int own
     }
     has_copy |= member.stamp_counter != 0;
     preferred_count +=
-        member.stamp_counter > self.stamp_counter || (member.stamp_counter == self.stamp_counter && has_lower_index);
+        has_lower_index ? GetPriority(member) >= GetPriority(self) : GetPriority(member) > GetPriority(self);
   }
   if (running_count == 0 && !has_copy) return RepairAction::kWaitForRestore;
   if (!self.is_voter || running_count + preferred_count > voter_count / 2) return RepairAction::kWaitForQuorum;
   // The newest copy starts first. Its membership then gives the others their IDs, and shows which copies are obsolete.
   if (running_count == 0 && preferred_count > 0) return RepairAction::kWaitForPeers;
-  return self.stamp_counter != 0 ? RepairAction::kStartFromCopy : RepairAction::kStartEmpty;
+  if (self.stamp_counter == 0) return RepairAction::kStartEmpty;
+  return self.is_outdated ? RepairAction::kStartFromOutdatedCopy : RepairAction::kStartFromCopy;
 }
 
 }  // namespace epochwall::etcd

@@ -47,6 +47,13 @@ TEST(QuorumRepairTest, TheNewestCopiesStart) {
   EXPECT_THAT(ListActions({kEmpty, kEmpty, MakeCopy(9)}), ElementsAre(kWaitForPeers, kWaitForQuorum, kStartFromCopy));
 }
 
+TEST(QuorumRepairTest, AnOutdatedCopyStartsOnlyIfNoOtherCan) {
+  constexpr MemberState kOutdated{.phase = Phase::kWaiting, .stamp_counter = 9, .is_outdated = true};
+  EXPECT_THAT(ListActions({kRunning, kOutdated, MakeCopy(5)}), ElementsAre(kWaitForQuorum, kStartFromCopy));
+  EXPECT_THAT(ListActions({kRunning, kOutdated, kOutdated}), ElementsAre(kStartFromOutdatedCopy, kWaitForQuorum));
+  EXPECT_THAT(ListActions({kRunning, kEmpty, kOutdated}), ElementsAre(kWaitForQuorum, kStartFromOutdatedCopy));
+}
+
 TEST(QuorumRepairTest, EmptyMembersCompleteABareMajority) {
   EXPECT_THAT(ListActions({kEmpty, kRunning, kEmpty}), ElementsAre(kStartEmpty, kWaitForQuorum));
   EXPECT_THAT(ListActions({kEmpty, kRunning, kEmpty, kRunning, kEmpty}),

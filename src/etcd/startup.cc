@@ -6,6 +6,7 @@
 #include "common/http_server.h"
 #include "common/logging.h"
 #include "etcd/client.h"
+#include "etcd/counter_exchange.h"
 #include "etcd/disk_stamp.h"
 #include "etcd/environment.h"
 #include "etcd/peer_survey.h"
@@ -43,9 +44,9 @@ class Startup {
       return {InitialCluster::Mode::kForceNew, member_.ListAllIndexes()};
     }
     if (!member_.HasData() && std::filesystem::exists(config_.etcd().bootstrap_marker_file()) &&
-        FetchHighestPublishedCounter(member_.ListOtherIndexes()) == 0) {
+        !HasPublishedCounter()) {
       spdlog::info("forming a new etcd cluster");
-      WriteDiskStamp(config_.state_dir(), 1, /*member_id=*/0);
+      WriteDiskStamp(config_.state_dir(), {.counter = 1, .is_original = true});
       return {InitialCluster::Mode::kNew, member_.ListAllIndexes()};
     }
     while (true) {
@@ -64,16 +65,29 @@ class Startup {
   std::vector<int> WaitForStart() {
     repair_action_ = RepairAction::kWaitForPeers;
     const auto peer_server = Serve({.address = member_.GetPeerEndpoint(member_.index()), .tls = &tls_},
-                                   [this] { return MakeSurveyResponse(GetState()); });
+                                   [this] { return MakeSurveyResponse(GetState(), stamp_.published); });
     std::unique_ptr<HttpServer> monitoring_server;
     if (!config_.monitoring_address().empty()) {
       monitoring_server = Serve({Endpoint::ParseField("monitoring_address", config_.monitoring_address())},
                                 [this] { return HttpResponse{503, {}, problem_ + "\n"}; });
     }
+    CounterExchange exchange(member_, client_);
     for (;; loop_.RunUntil([] { return false; }, kRetryInterval)) {
-      const PeerSurvey survey = SurveyPeers(loop_, tls_, member_, GetState());
-      if (Decision decision = stamp_.is_original ? CheckOwnDisk(survey) : RecoverDisk(survey)) return *decision;
+      PeerSurvey survey = SurveyPeers(loop_, tls_, member_, GetState());
+      DiskStamp stamp = stamp_;
+      exchange.Update(survey, stamp.published);
+      if (survey.members[member_.index()].is_outdated) stamp.is_original = false;
+      const bool was_original = stamp_.is_original;
+      SaveStamp(stamp);  // The next start may find no member to ask.
+      if (was_original != stamp_.is_original) continue;
+      if (Decision decision = was_original ? CheckOwnDisk(survey, exchange) : RecoverDisk(survey, exchange)) {
+        return *decision;
+      }
     }
+  }
+
+  void SaveStamp(const DiskStamp& stamp) {
+    if (std::exchange(stamp_, stamp) != stamp && stamp.counter != 0) WriteDiskStamp(config_.state_dir(), stamp);
   }
 
   // The child of a killed predecessor may hold the port for a moment longer.
@@ -125,22 +139,28 @@ class Startup {
   }
 
   // Alone, a member could not serve anyway, and nobody could tell it that its disk was rolled back.
-  Decision CheckOwnDisk(const PeerSurvey& survey) {
+  Decision CheckOwnDisk(const PeerSurvey& survey, const CounterExchange& exchange) {
     if (!survey.IsMajorityPresent()) return ReportProblem("waiting until a majority of the members are reachable");
-    if (stamp_.counter >= FetchHighestPublishedCounter(survey.ListRunningIndexes()) && !IsRemoved(survey)) {
-      return member_.ListAllIndexes();
+    if (!exchange.is_complete()) return std::nullopt;
+    // etcd exits on a damaged disk, and on one that lacks entries that its leader knows it to have acknowledged.
+    if (stamp_.is_start_pending && exchange.is_any_member_serving()) {
+      spdlog::warn("etcd did not serve after its last start: rejoining if the other members have a quorum");
+      if (Decision decision = RejoinAsLearner(survey)) return decision;
+      if (!member_.HasData()) return std::nullopt;
     }
-    InvalidateDiskStamp(config_.state_dir());  // The next start may find no member to ask.
-    stamp_.is_original = false;
-    return std::nullopt;
+    DiskStamp stamp = stamp_;
+    stamp.is_original = !IsRemoved(survey);
+    stamp.is_start_pending = exchange.is_any_member_serving();
+    SaveStamp(stamp);
+    return stamp.is_original ? Decision(member_.ListAllIndexes()) : std::nullopt;
   }
 
-  uint64_t FetchHighestPublishedCounter(const std::vector<int>& indexes) {
-    uint64_t counter = 0;
-    for (const int index : indexes) {
-      counter = std::max(counter, FetchPublishedCounter(client_, index, config_.name(), kProbeTimeout).value_or(0));
-    }
-    return counter;
+  // If so, the cluster has formed and this member's disk was lost, whatever the bootstrap marker says.
+  bool HasPublishedCounter() {
+    return std::ranges::any_of(member_.ListOtherIndexes(), [this](int index) {
+      const std::optional<StampCounters> counters = FetchStampCounters(client_, index, kProbeTimeout);
+      return counters && counters->GetCounter(config_.name()) != 0;
+    });
   }
 
   // etcd would exit at every start.
@@ -152,13 +172,8 @@ class Startup {
     });
   }
 
-  Decision RecoverDisk(const PeerSurvey& survey) {
-    for (const int index : survey.ListRunningIndexes()) {
-      if (Decision decision = RejoinAsLearner(index)) {
-        repair_action_ = RepairAction::kWaitForQuorum;
-        return decision;
-      }
-    }
+  Decision RecoverDisk(const PeerSurvey& survey, const CounterExchange& exchange) {
+    if (Decision decision = RejoinAsLearner(survey)) return decision;
     const bool is_membership_known = survey.listed_indexes || survey.ListRunningIndexes().empty();
     const RepairAction action =
         is_membership_known ? SelectRepairAction(survey.members, member_.index()) : RepairAction::kWaitForPeers;
@@ -170,19 +185,21 @@ class Startup {
       case RepairAction::kWaitForRestore:
         return ReportDiskProblem("no member has data; see \"Backup and restore\" in docs/storage.md");
       case RepairAction::kStartFromCopy:
+      case RepairAction::kStartFromOutdatedCopy:
       case RepairAction::kStartEmpty:
         break;
     }
-    if (BootClock::now() < repair_time_) return std::nullopt;
-    if (action == RepairAction::kStartEmpty) {
+    if (BootClock::now() < repair_time_ || !exchange.is_complete()) return std::nullopt;
+    if (action != RepairAction::kStartFromCopy) {
       if (const std::string gap = CheckWitnesses(loop_, member_); !gap.empty()) {
-        return ReportDiskProblem(fmt::format(
-            "a majority of the disks are lost, and acknowledged edits may be lost with them, because {}; see "
-            "\"Member recovery\" in docs/storage.md",
-            gap));
+        return ReportDiskProblem(
+            fmt::format("a majority of the disks are lost or outdated, and acknowledged edits may be lost with them, "
+                        "because {}; see "
+                        "\"Member recovery\" in docs/storage.md",
+                        gap));
       }
-      DiscardDisk();
     }
+    if (action == RepairAction::kStartEmpty) DiscardDisk();
     spdlog::warn("a majority of the members have empty or copied disks: starting, to complete a quorum");
     return survey.listed_indexes.value_or(member_.ListAllIndexes());
   }
@@ -200,8 +217,18 @@ class Startup {
     return std::nullopt;
   }
 
+  Decision RejoinAsLearner(const PeerSurvey& survey) {
+    for (const int index : survey.ListRunningIndexes()) {
+      if (Decision decision = RejoinThroughMember(index)) {
+        repair_action_ = RepairAction::kWaitForQuorum;
+        return decision;
+      }
+    }
+    return std::nullopt;
+  }
+
   // Every step can be repeated after a failure or a crash. The member gets a stamp once it has caught up.
-  Decision RejoinAsLearner(int other_index) {
+  Decision RejoinThroughMember(int other_index) {
     const std::optional<rpc::MemberListResponse> list = FetchCurrentMembers(other_index);
     if (!list) return std::nullopt;
     if (const std::optional<uint64_t> id = FindOwnId(*list)) {
@@ -227,7 +254,7 @@ class Startup {
 
   void DiscardDisk() {
     RemoveDiskStamp(config_.state_dir());
-    stamp_ = {};
+    stamp_ = {.published = stamp_.published};
     member_.DiscardData();
   }
 

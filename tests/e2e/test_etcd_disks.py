@@ -8,9 +8,10 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
-from support.control_plane import EditStream
+from support.control_plane import EditStream, find_etcd_leader
 from support.etcd import (MEMBERS, bind_source_addresses, copy_state, get_state_directory, replace_state,
-                          start_with_source_address, try_create_network, wait_for_log, wait_for_promotion)
+                          run_on_second_disk, start_with_source_address, try_create_network, wait_for_log,
+                          wait_for_promotion, wait_until_outdated)
 from support.network import PrivateNetwork
 from support.waiting import wait_until
 
@@ -96,3 +97,56 @@ def test_a_rolled_back_disk_that_starts_while_cut_off_rejoins(private_network: P
         wait_until(lambda: "majority of the members are reachable" in cluster.run_command("node", "list").stdout,
                    "etcd-1 waits")
     wait_for_promotion(cluster, "etcd-1", count=2)
+
+
+@pytest.mark.parametrize("observer", ["etcd-0", "etcd-2"])
+def test_a_rolled_back_disk_does_not_vote_after_a_power_loss(start_cluster: Callable[..., Cluster],
+                                                             observer: str) -> None:
+    """etcd-0 and etcd-1 commit an edit without etcd-2, and only the disk of `observer` can reveal etcd-1's rollback."""
+    cluster = start_cluster(1)
+    others = cluster.get_node_names("controller", "relay")
+    if observer == "etcd-0":
+        cluster.kill_nodes("etcd-2")
+    with run_on_second_disk(cluster, "etcd-1") as snapshot:
+        wait_until_outdated(cluster, "etcd-1", snapshot, observer)
+        if observer == "etcd-2":
+            cluster.kill_nodes("etcd-2")
+        network = cluster.admin.create_resource("network")
+        cluster.kill_nodes("etcd-0", "etcd-1", *others)
+
+    if observer == "etcd-2":
+        cluster.start_nodes("etcd-1", "etcd-2", *others)
+        wait_for_log(cluster, "etcd-1", "waiting for a quorum")
+        assert try_create_network(cluster).status == 503
+        cluster.start_nodes("etcd-0")
+    else:
+        cluster.start_nodes(*MEMBERS, *others)
+    wait_for_promotion(cluster, "etcd-1")
+    assert cluster.admin.get_resource("network", network["id"]) == network
+
+
+def test_a_power_loss_that_one_member_does_not_survive_recovers(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    others = cluster.get_node_names("controller", "relay")
+    with EditStream(cluster) as edits:
+        cluster.kill_nodes(*MEMBERS, *others)
+        cluster.start_nodes("etcd-1", "etcd-2", *others)
+        edits.wait_for_progress()
+
+
+def test_a_rollback_within_one_stamp_interval_rejoins_at_the_next_start(start_cluster: Callable[..., Cluster],
+                                                                        tmp_path: Path) -> None:
+    """The stamp is current but the Raft log is not, so etcd exits at its leader's first heartbeat."""
+    cluster = start_cluster(1)
+    name = min(set(MEMBERS) - {find_etcd_leader(cluster)})
+    with EditStream(cluster) as edits:
+        copy_state(cluster, name, tmp_path / "old")
+        edits.wait_for_progress()
+        cluster.kill_nodes(name)
+        data_directory = get_state_directory(cluster, name) / "data"
+        shutil.rmtree(data_directory)
+        (tmp_path / "old/data").rename(data_directory)
+        cluster.run_command("node", "start", name, check=False)
+        wait_for_log(cluster, name, "Was the raft log corrupted")
+        cluster.start_nodes(name)  # As systemd does.
+        wait_for_promotion(cluster, name)

@@ -1,5 +1,6 @@
 """A majority of the etcd members return with empty or old disks."""
 
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 
@@ -8,8 +9,9 @@ import pytest
 from support.cluster import Cluster
 from support.connection import Connection
 from support.control_plane import EditStream, edit_configs, find_etcd_leader
-from support.etcd import (MEMBERS, bind_source_addresses, copy_state, replace_state, start_with_source_address,
-                          try_create_network, wait_for_log, wait_for_promotion, wait_for_switches)
+from support.etcd import (MEMBERS, bind_source_addresses, copy_state, get_state_directory, replace_state,
+                          start_with_source_address, try_create_network, wait_for_log, wait_for_promotion,
+                          wait_for_switches, wait_until_outdated)
 from support.network import PrivateNetwork
 from support.traffic import Traffic
 from support.vm import Tenant
@@ -88,7 +90,7 @@ def test_recovery_is_refused_without_the_relays_log(start_cluster: Callable[...,
 
 
 def test_two_old_copies_do_not_outvote_the_current_disk(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    """Only etcd-2 has the edit: the relays and controllers restart too."""
+    """Only etcd-2 has the edit: the relays and controllers restart too. No stamp shows the copies to be old."""
     cluster = start_cluster(1)
     for name in MEMBERS[:2]:
         copy_state(cluster, name, tmp_path / name)
@@ -97,11 +99,41 @@ def test_two_old_copies_do_not_outvote_the_current_disk(start_cluster: Callable[
     others = cluster.get_node_names("controller", "relay")
     cluster.kill_nodes("etcd-1", "etcd-2", *others)
     for name in MEMBERS[:2]:
+        shutil.copy(get_state_directory(cluster, name) / "disk-stamp", tmp_path / name)
         replace_state(cluster, name, tmp_path / name)
     cluster.start_nodes(*MEMBERS, *others)
     assert cluster.admin.get_resource("network", network["id"]) == network
     cluster.wait_until_healthy(*MEMBERS)
     assert sum(REPAIR_MESSAGE in cluster.read_log(name) for name in MEMBERS) == 1
+
+
+@pytest.mark.parametrize("are_relays_restarted", [False, True])
+def test_two_outdated_copies_beside_a_lagging_member(start_cluster: Callable[..., Cluster], tmp_path: Path,
+                                                     are_relays_restarted: bool) -> None:
+    """No disk has the edit. The relays return it, or else etcd must not go on as if it had never been made."""
+    cluster = start_cluster(1)
+    for name in MEMBERS[:2]:
+        copy_state(cluster, name, tmp_path / name)
+    for name in MEMBERS[:2]:
+        wait_until_outdated(cluster, name, tmp_path / name, "etcd-2")
+    cluster.kill_nodes("etcd-2")
+    network = cluster.admin.create_resource("network")
+    others = cluster.get_node_names("controller", "relay") if are_relays_restarted else []
+    cluster.kill_nodes(*MEMBERS[:2], *others)
+    for name in MEMBERS[:2]:
+        replace_state(cluster, name, tmp_path / name)
+    cluster.start_nodes(*MEMBERS, *others)
+    if not are_relays_restarted:
+        assert cluster.admin.get_resource("network", network["id"]) == network
+        return
+    wait_until(lambda: "acknowledged edits may be lost with them, because relay-0 has restarted"
+               in cluster.run_command("node", "list").stdout, "a member refuses")
+    assert try_create_network(cluster).status == 503
+
+    cluster.run_command("node", "stop", "etcd-2")
+    Cluster(cluster.directory, environment={"ETCD_FORCE_NEW_CLUSTER": "true"}).start_nodes("etcd-2")
+    cluster.wait_until_healthy(*MEMBERS)
+    cluster.admin.create_resource("network")
 
 
 def test_a_copy_of_a_replaced_member_counts_as_empty(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:

@@ -1,8 +1,11 @@
 """Helpers for tests that change the disks or the links of etcd members."""
 
 import os
+import re
 import shutil
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from string import Template
 
@@ -35,13 +38,50 @@ def get_state_directory(cluster: Cluster, name: str) -> Path:
     return Path(cluster.get_node(name)["state_dir"])
 
 
-def copy_state(cluster: Cluster, name: str, destination: Path) -> None:
-    """Copy the files of a running member. Its maintenance process may replace one meanwhile."""
+def wait_for_stamp(cluster: Cluster, name: str) -> None:
     stamp_file = get_state_directory(cluster, name) / "disk-stamp"
     wait_until(lambda: stamp_file.exists() and " member=0 " not in stamp_file.read_text(), f"{name} has a stamp")
+
+
+def copy_state(cluster: Cluster, name: str, destination: Path) -> None:
+    """Copy the files of a running member. Its maintenance process may replace one meanwhile."""
+    wait_for_stamp(cluster, name)
     cluster.pause_nodes(name)
-    shutil.copytree(get_state_directory(cluster, name), destination, ignore=shutil.ignore_patterns("*.new", "*.tmp"))
+    shutil.copytree(get_state_directory(cluster, name), destination, ignore=shutil.ignore_patterns("*.tmp"))
     cluster.resume_nodes(name)
+
+
+def read_stamp_counter(state_directory: Path, label: str = " counter=") -> int:
+    match = re.search(label + r"(\d+)", (state_directory / "disk-stamp").read_text())
+    return int(match[1]) if match else 0
+
+
+def wait_until_outdated(cluster: Cluster, name: str, old_directory: Path, observer: str) -> None:
+    """Wait until the disk of `observer` proves that `old_directory` is not the current disk of `name`."""
+    wait_until(lambda: read_stamp_counter(get_state_directory(cluster, observer), f"{name}:")
+               > read_stamp_counter(old_directory), f"{observer} has stored a later counter of {name}")
+
+
+@contextmanager
+def run_on_second_disk(cluster: Cluster, name: str) -> Iterator[Path]:
+    """Restart `name` on a new disk, and yield its first one. Afterwards leave it stopped, with the first in place.
+
+    That is a block-level rollback: a rename keeps inodes and creation times. The member keeps its ID and its vote.
+    """
+    state_directory = get_state_directory(cluster, name)
+    wait_for_stamp(cluster, name)
+    cluster.kill_nodes(name)
+    snapshot = state_directory.rename(state_directory.with_name(f"{name}-snapshot"))
+    shutil.copytree(snapshot, state_directory)
+    stamp_file = state_directory / "disk-stamp"
+    identity = subprocess.check_output(["stat", "--printf=inode=%i created=%.9W", stamp_file], text=True)
+    stamp_file.write_text(re.sub(r"inode=\S+ created=\S+", identity, stamp_file.read_text()))
+    cluster.start_nodes(name)
+    cluster.wait_until_healthy(name)
+    yield snapshot
+    cluster.run_command("node", "stop", name)
+    shutil.rmtree(state_directory)
+    snapshot.rename(state_directory)
 
 
 def replace_state(cluster: Cluster, name: str, source: Path) -> None:
@@ -55,6 +95,13 @@ def wait_for_log(cluster: Cluster, name: str, text: str, count: int = 1) -> None
 
 def wait_for_promotion(cluster: Cluster, name: str, count: int = 1) -> None:
     wait_for_log(cluster, name, "has caught up and now votes", count)
+
+
+def make_etcdctl_command(cluster: Cluster, name: str, *arguments: object) -> list[str]:
+    identity_file = cluster.directory / "nodes" / name / "identity.pem"
+    return ["etcdctl", f"--endpoints=https://{cluster.get_node(name)['service_address']}", "--command-timeout=120s",
+            f"--cacert={cluster.admin.ca_file}", f"--cert={identity_file}", f"--key={identity_file}",
+            *map(str, arguments)]
 
 
 def try_create_network(cluster: Cluster) -> Response:

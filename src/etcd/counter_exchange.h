@@ -1,0 +1,37 @@
+// Collects the published stamp counters that any reachable member knows, before this member starts etcd.
+//
+// A serving etcd has them, and a member that has not started etcd reports those of its disk and of its own surveys. In
+// between, until its first quorum, a member can report nothing. So it starts only once the others have taken over what
+// it knows.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "etcd/peer_survey.h"
+#include "etcd/stamp_counters.h"
+
+namespace epochwall::etcd {
+
+class CounterExchange {
+ public:
+  CounterExchange(const Member& member, Client& client) : member_(member), client_(client) {}
+
+  // Raises `known`, and marks the outdated members in `survey`.
+  void Update(PeerSurvey& survey, StampCounters& known);
+
+  // Whether the last Update found a member that serves clients.
+  bool is_any_member_serving() const { return is_any_member_serving_; }
+  // Whether waiting longer is unlikely to reveal an outdated disk, to this member or to another.
+  bool is_complete() const { return is_complete_; }
+
+ private:
+  const Member& member_;
+  Client& client_;
+  std::set<int> answered_indexes_;
+  std::optional<Instant> deadline_;  // Set when a majority is first present.
+  bool is_any_member_serving_ = false;
+  bool is_complete_ = false;
+};
+
+}  // namespace epochwall::etcd

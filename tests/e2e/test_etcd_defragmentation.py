@@ -1,0 +1,103 @@
+"""etcd members that defragment their databases during a snapshot or a backup."""
+
+import os
+import re
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from support.cluster import Cluster
+from support.control_plane import EditStream, find_etcd_leader
+from support.etcd import (MEMBERS, bind_source_addresses, make_etcdctl_command, try_create_network, wait_for_log,
+                          wait_for_promotion)
+from support.network import PrivateNetwork
+from support.traffic import BackgroundTask
+from support.waiting import wait_until
+
+QUOTA_BYTES = 64 << 20
+
+
+def write_filler(cluster: Cluster, key: str) -> bool:
+    """Write 1 MiB, and return whether etcd reported success."""
+    return subprocess.run(make_etcdctl_command(cluster, "etcd-0", "put", key), input=b"x" * (1 << 20),
+                          capture_output=True).returncode == 0
+
+
+@contextmanager
+def hold_snapshot(cluster: Cluster, name: str, directory: Path) -> Iterator[None]:
+    """Keep a snapshot of `name` in progress. Its read transaction stops a defragmentation just before the rename."""
+    snapshot_file = directory / f"{name}.db"
+    os.mkfifo(f"{snapshot_file}.part")
+    reader = os.open(f"{snapshot_file}.part", os.O_RDONLY | os.O_NONBLOCK)
+    with subprocess.Popen(make_etcdctl_command(cluster, name, "snapshot", "save", snapshot_file)) as process:
+        try:
+            wait_for_log(cluster, name, "sending database snapshot to client")
+            yield
+        finally:
+            process.kill()
+            os.close(reader)
+
+
+def compact_raft_log(cluster: Cluster, name: str, min_index: float) -> None:
+    """Each read of the API is one Raft entry."""
+    while not any(int(index) >= min_index for index in re.findall(r'"compact-index":(\d+)', cluster.read_log(name))):
+        for _ in range(100):
+            cluster.admin.call("GET", "/v2.0/networks")
+
+
+def test_a_full_database_is_defragmented_during_backups_and_a_rejoin(start_cluster: Callable[..., Cluster],
+                                                                     tmp_path: Path) -> None:
+    cluster = start_cluster(1, "--etcd-quota-bytes", QUOTA_BYTES)
+    with EditStream(cluster):
+        for name in MEMBERS:  # So that a rejoin needs a snapshot.
+            compact_raft_log(cluster, name, 1)
+    groups = cluster.admin.call("GET", "/v2.0/address-groups?fields=name")
+    filler_count = 0
+    while write_filler(cluster, f"filler/{filler_count}"):
+        filler_count += 1
+    wait_until(lambda: try_create_network(cluster).status == 507, "edits are refused")
+
+    follower = min(set(MEMBERS) - {leader := find_etcd_leader(cluster)})
+    with BackgroundTask(lambda: cluster.run_command("backup", tmp_path / "backup"), 0.01):
+        with hold_snapshot(cluster, leader, tmp_path):
+            subprocess.run(make_etcdctl_command(cluster, leader, "del", "--prefix", "filler/"), check=True)
+            wait_for_log(cluster, leader, '"defragmenting"')
+            cluster.run_command("backup", tmp_path / "overlapping-backup")
+            cluster.restart_nodes(follower, wipe=True)
+        wait_for_promotion(cluster, follower)
+        wait_until(lambda: try_create_network(cluster).status == 201, "edits resume")
+    assert '"applied snapshot"' in cluster.read_log(follower)
+    cluster.restart_nodes(*MEMBERS, *cluster.get_node_names("controller", "relay"))
+    cluster.wait_until_healthy(*MEMBERS)
+    assert cluster.admin.call("GET", "/v2.0/address-groups?fields=name") == groups
+    for backup_name in ("overlapping-backup", "backup"):
+        cluster.run_command("restore", tmp_path / backup_name)
+        assert cluster.admin.call("GET", "/v2.0/address-groups?fields=name") == groups
+
+
+def test_a_member_that_installs_a_snapshot_while_defragmenting_recovers(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    """etcd 3.4.23 then replaces the snapshot's file with the old database, and cannot start from it."""
+    cluster = start_cluster(1)
+    bind_source_addresses(cluster)
+    name = min(set(MEMBERS) - {leader := find_etcd_leader(cluster)})
+    for index in range(32):  # More than the buffers between etcd and `etcdctl snapshot save` hold.
+        assert write_filler(cluster, f"filler/{index}")
+    private_network.isolate_nodes(cluster, name)
+    compact_raft_log(cluster, leader, cluster.fetch_metrics(leader)["etcd_server_proposals_committed_total"])
+    with EditStream(cluster) as edits:
+        with hold_snapshot(cluster, name, tmp_path):
+            defragmentation = subprocess.Popen(make_etcdctl_command(cluster, name, "defrag"))
+            wait_for_log(cluster, name, '"defragmenting"')
+            private_network.heal()
+            wait_for_log(cluster, name, "restoring lease store")
+        defragmentation.wait()
+        edits.wait_for_progress()
+        cluster.kill_nodes(name)
+        cluster.run_command("node", "start", name, check=False)
+        wait_for_log(cluster, name, "failed to recover v3 backend from snapshot")
+        wait_for_log(cluster, name, "main.main()")
+        os.truncate(cluster.get_node(name)["log_file"], 0)  # The fixture would report the expected panic.
+        cluster.start_nodes(name)  # As systemd does.
+        wait_for_promotion(cluster, name)

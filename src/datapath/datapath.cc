@@ -205,6 +205,8 @@ void Datapath::SetKeys(std::span<const packet::TunnelKey> keys) { stages_->core.
 
 const Counters& Datapath::GetCounters() const { return stages_->core.context.counters; }
 
+const conntrack::Table& Datapath::GetTable() const { return stages_->core.tracker.table(); }
+
 Status Datapath::GetStatus() const {
   const Core& core = stages_->core;
   return {.entry_count = core.tracker.table().size(),

@@ -23,7 +23,7 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/functional/function_ref.h"
-#include "conntrack/storage.h"
+#include "conntrack/table.h"
 #include "datapath/config.h"
 #include "datapath/io.h"
 #include "datapath/reports.h"
@@ -57,6 +57,7 @@ class Datapath {
 
   const Counters& GetCounters() const;
   Status GetStatus() const;
+  const conntrack::Table& GetTable() const;
   // In these three, tenant 0 means the whole switch.
   DropCounts GetDropCounts(TenantId tenant = {}) const;
   // The last 64 drops of each tenant, less those up to `after_sequence`; oldest first.

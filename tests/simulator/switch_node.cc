@@ -25,6 +25,7 @@ void SwitchNode::CreateProcess() {
   transport_.emplace(deployment_.network, *this, deployment_.listeners);
   core_.emplace(ReadClock(), options, vswitch::SwitchCore::Dependencies{*storage_, *this, *this, *transport_, *this});
   traced_drop_sequence_ = 0;
+  entry_tracer_.Reset();
 }
 
 void SwitchNode::DestroyProcess() {
@@ -67,7 +68,10 @@ void SwitchNode::ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram) {
 
 Instant SwitchNode::Poll() {
   const Instant deadline = core_->Poll(ReadClock());
-  if (world().is_tracing()) TraceDrops();
+  if (world().is_tracing()) {
+    TraceDrops();
+    entry_tracer_.TraceChanges(world(), name(), core_->datapath().GetTable());
+  }
   for (const auto& [peer, datagram] : std::exchange(datagrams_, {})) wire_->SendToPeer(*this, peer, datagram);
   if (start_pause_ && !deliveries_.empty()) {
     Pause(std::exchange(start_pause_, nullptr)());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control_nodes.h"
+#include "entry_tracer.h"
 #include "switch/switch_core.h"
 
 namespace epochwall::simulator {
@@ -87,6 +88,7 @@ class SwitchNode final : public Node,
   RealTime earlier_contact_time_ = RealTime::min();
   std::function<Duration()> start_pause_;
   uint64_t traced_drop_sequence_ = 0;
+  EntryTracer entry_tracer_;
 
   std::optional<conntrack::MemoryStorage> storage_;
   std::optional<Transport> transport_;

@@ -243,8 +243,9 @@ void Traffic::SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags
   sent.is_excused = world_.now() < behavior.excused_until || has_moved_in_reversal;
   const size_t index = record_.sent.size();
   record_.sent.push_back(sent);
-  world_.Trace("flow {} packet {}: {} sends at switch-{}", flow_index, index,
-               sent.sender == kInitiator ? "initiator" : "responder", sent.hosts[sent.sender]);
+  world_.Trace("flow {} packet {}: {} sends at switch-{}, sequence {:08x}", flow_index, index,
+               sent.sender == kInitiator ? "initiator" : "responder", sent.hosts[sent.sender],
+               behavior.streams[sender].GetSequence(sent.tcp_offset));
   fleet_.switches[sent.hosts[sent.sender]].ReceiveFromVm(
       packet::BuildVmFrame(placements[sent.sender].port, BuildPacket(sent, index)));
 }

@@ -11,11 +11,17 @@ constexpr unsigned kResetFlags = Entry::kReset | Entry::kResetInSequence;
 constexpr std::array<uint16_t, 2> kFin = {Entry::kLocalFin, Entry::kRemoteFin};
 constexpr std::array<uint16_t, 2> kFinAcked = {Entry::kLocalFinAcked, Entry::kRemoteFinAcked};
 
+// A copy that has seen the SYN-ACK may have missed the ACK.
+bool MayBeEstablished(const Entry& entry) {
+  return entry.HasAny(Entry::kEstablished) ||
+         (entry.HasAll(Entry::kHasPosition | Entry::kUnproven) && HasBothDirections(entry.origin));
+}
+
 }  // namespace
 
 bool IsClosed(const Entry& entry) { return entry.HasAny(Entry::kResetInSequence) || entry.HasAll(kBothFinsAcked); }
 
-bool IsLongLived(const Entry& entry) { return entry.IsTcp() && entry.HasAny(Entry::kEstablished) && !IsClosed(entry); }
+bool IsLongLived(const Entry& entry) { return entry.IsTcp() && MayBeEstablished(entry) && !IsClosed(entry); }
 
 uint32_t GetTimeoutSeconds(const Entry& entry) {
   if (entry.HasAny(Entry::kBlocked)) return IsLongLived(entry) ? kBlockedTcpTimeoutSeconds : kBlockedTimeoutSeconds;
@@ -24,7 +30,7 @@ uint32_t GetTimeoutSeconds(const Entry& entry) {
   if (protocol == IPPROTO_ICMP || protocol == IPPROTO_ICMPV6) return kIcmpTimeoutSeconds;
   if (protocol != IPPROTO_TCP) return is_established ? kRepliedTimeoutSeconds : kUnrepliedTimeoutSeconds;
   if (IsClosed(entry)) return kTcpClosedTimeoutSeconds;
-  if (!is_established) return kTcpHandshakeTimeoutSeconds;
+  if (!MayBeEstablished(entry)) return kTcpHandshakeTimeoutSeconds;
   const bool may_be_closed = entry.HasAny(Entry::kReset) || entry.HasAll(kBothFins);
   return may_be_closed ? kTcpUnconfirmedCloseTimeoutSeconds : kTcpEstablishedTimeoutSeconds;
 }

@@ -27,7 +27,7 @@ inline constexpr uint32_t kBlockedTcpTimeoutSeconds = 3 * 3600;
 inline constexpr uint32_t kMinTimeoutSeconds = 30;
 
 bool IsClosed(const Entry& entry);
-// An established TCP connection, which may be idle for days.
+// A TCP connection that is or may be established, and so may be idle for days.
 bool IsLongLived(const Entry& entry);
 uint32_t GetTimeoutSeconds(const Entry& entry);
 // "opening", "established", "closing" or "closed".

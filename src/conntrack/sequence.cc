@@ -1,5 +1,7 @@
 #include "conntrack/sequence.h"
 
+#include <algorithm>
+
 namespace epochwall::conntrack {
 namespace {
 
@@ -13,16 +15,18 @@ struct Position {
   static Position Unpack(uint64_t bits) {
     return {{static_cast<uint16_t>(bits), static_cast<uint16_t>(bits >> 16)},
             {(bits >> 32 & 1) != 0, (bits >> 33 & 1) != 0},
-            HasBothDirections(bits)};
+            HasBothDirections(bits),
+            IsInferred(bits)};
   }
   uint64_t Pack() const {
     return blocks[0] | uint64_t{blocks[1]} << 16 | uint64_t{has_moved[0]} << 32 | uint64_t{has_moved[1]} << 33 |
-           uint64_t{has_both} << kHasBothBit;
+           uint64_t{has_both} << kHasBothBit | uint64_t{is_inferred} << kInferredBit;
   }
 
   std::array<uint16_t, 2> blocks{};
   std::array<bool, 2> has_moved{};
   bool has_both = false;  // A SYN shows only the initiator's number.
+  bool is_inferred = false;
 };
 
 // How far one direction of a segment is from the position.
@@ -37,12 +41,10 @@ struct Distance {
 
 uint16_t GetBlock(uint32_t sequence) { return sequence >> kSequenceBlockBits; }
 
-bool HasAcknowledgement(const packet::IpPacket& segment) { return (segment.tcp_flags & packet::kTcpAck) != 0; }
-
 bool IsAtPosition(const Entry& entry, Sender sender, const packet::IpPacket& segment) {
   Position position = Position::Unpack(entry.origin);
   // An entry in use must keep up with its connection through any losses, and is rarely stale.
-  const bool is_in_use = !entry.HasAny(Entry::kUnproven) && entry.HasAny(Entry::kEstablished);
+  const bool is_in_use = IsInUse(entry);
   if (is_in_use) position.has_moved = {true, true};
   const auto own = static_cast<size_t>(sender);
   const size_t other = 1 - own;
@@ -59,7 +61,9 @@ bool IsAtPosition(const Entry& entry, Sender sender, const packet::IpPacket& seg
   if (!HasAcknowledgement(segment)) return sent.IsNear() || (position.has_moved[own] && sent.IsWithinLag());
   if (sent.IsNear()) return acknowledged.IsWithinLag() || position.has_moved[other];
   if (acknowledged.IsNear()) return sent.IsWithinLag() || position.has_moved[own];
-  return position.has_moved[0] && position.has_moved[1] && sent.IsWithinLag() && acknowledged.IsWithinLag();
+  // An acknowledgement behind the position shows only that the last segments of that direction were lost.
+  const bool may_both_differ = position.has_moved[other] && (position.has_moved[own] || acknowledged.block_count < 0);
+  return may_both_differ && sent.IsWithinLag() && acknowledged.IsWithinLag();
 }
 
 }  // namespace
@@ -71,13 +75,28 @@ uint64_t MakePosition(Sender sender, const packet::IpPacket& segment) {
   return sender == Sender::kLocal ? position : ReversePosition(position);
 }
 
+uint64_t RebuildPosition(uint64_t sender_position, const packet::IpPacket& segment) {
+  const Position history = Position::Unpack(ReversePosition(sender_position));
+  Position position = Position::Unpack(MakePosition(Sender::kRemote, segment));
+  position.has_moved = history.has_moved;
+  position.is_inferred = history.is_inferred;
+  return position.Pack();
+}
+
 uint64_t ReversePosition(uint64_t position) {
-  const auto [blocks, has_moved, has_both] = Position::Unpack(position);
-  return Position{{blocks[1], blocks[0]}, {has_moved[1], has_moved[0]}, has_both}.Pack();
+  Position reversed = Position::Unpack(position);
+  std::ranges::reverse(reversed.blocks);
+  std::ranges::reverse(reversed.has_moved);
+  return reversed.Pack();
 }
 
 bool MatchesPosition(const Entry& entry, Sender sender, const packet::IpPacket& segment) {
   return entry.HasAll(Entry::kHasPosition) && HasSequenceNumbers(segment) && IsAtPosition(entry, sender, segment);
+}
+
+bool IsExactMatch(const Entry& entry, Sender sender, const packet::IpPacket& segment) {
+  return HasBothDirections(entry.origin) && HasAcknowledgement(segment) &&
+         IsSamePosition(entry.origin, MakePosition(sender, segment), entry.HasAny(Entry::kInitiator));
 }
 
 void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segment) {
@@ -90,15 +109,20 @@ void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segmen
     if (current.has_both) position = current;
   } else {
     const size_t other = 1 - own;
-    // The other direction's segments may have passed on another entry, or another switch.
-    const bool is_acknowledgement_ahead =
-        current.has_both && Distance(position.blocks[other], current.blocks[other]).block_count > kNearDistance;
+    // The other direction's segments may have passed on another entry, or another switch. A copy may also be so far
+    // behind that the numbers have wrapped.
+    const Distance acknowledged(position.blocks[other], current.blocks[other]);
+    const bool follows_acknowledgement =
+        current.has_both && !acknowledged.IsNear() && (acknowledged.block_count > 0 || !IsInUse(entry));
     for (const size_t index : {own, other}) {
-      if (position.blocks[index] == current.blocks[index] || (index == other && !is_acknowledgement_ahead)) continue;
+      if (position.blocks[index] == current.blocks[index] || (index == other && !follows_acknowledgement)) continue;
       position.blocks[index] = current.blocks[index];
       position.has_moved[index] = true;
     }
   }
+  // A SYN-ACK shows its own orientation.
+  if (position.Pack() != entry.origin && !IsInUse(entry) && !segment.IsSynAck())
+    position.is_inferred |= !IsExactMatch(entry, sender, segment);
   entry.origin = position.Pack();
 }
 

@@ -55,6 +55,25 @@ TEST(SequenceTest, DirectionThatHasMovedMayLagFurther) {
   EXPECT_FALSE(Matches(entry, 200 * kMiB, 100 * kMiB));
 }
 
+TEST(SequenceTest, AcknowledgementMayBeBehindLostSegments) {
+  Entry entry = MakeEntry(MakeSegment(0, 0));
+  AdvancePosition(entry, Sender::kRemote, MakeSegment(10 * kMiB, 0));
+  EXPECT_TRUE(MatchesPosition(entry, Sender::kLocal, MakeSegment(kMiB, 5 * kMiB)));
+  EXPECT_FALSE(MatchesPosition(entry, Sender::kLocal, MakeSegment(kMiB, 15 * kMiB)));
+}
+
+TEST(SequenceTest, OnlyALooseMatchOfACopyIsInferred) {
+  Entry copy = MakeEntry(MakeSegment(0, 0));
+  Entry in_use = copy;
+  in_use.flags &= ~Entry::kUnproven;
+  AdvancePosition(copy, Sender::kLocal, MakeSegment(100'000, 100'000));
+  EXPECT_FALSE(IsInferred(copy.origin));
+  for (Entry* entry : {&copy, &in_use}) AdvancePosition(*entry, Sender::kLocal, MakeSegment(kMiB, 0));
+  EXPECT_TRUE(IsInferred(copy.origin));
+  EXPECT_FALSE(IsInferred(in_use.origin));
+  EXPECT_EQ(RebuildPosition(copy.origin, MakeSegment(kMiB, 0)), ReversePosition(copy.origin));
+}
+
 TEST(SequenceTest, ProvenEntryFollowsBothDirections) {
   Entry entry = MakeEntry(MakeSegment(0, 0));
   entry.flags &= ~Entry::kUnproven;

@@ -58,6 +58,7 @@ StateFile::Header* StateFile::AttachHeader(std::string_view identity, uint64_t s
       header->digest != ComputeDigest(header->salt, identity)) {
     was_discarded_ = size != 0;
     *header = {kMagic, kFormatVersion, 0, 0, seed, ComputeDigest(seed, identity)};
+    std::memcpy(&header->history_offset, header->digest.data(), sizeof(header->history_offset));
   }
   return header;
 }

@@ -40,6 +40,12 @@ struct WritePosition {
   uint64_t push_clock = 0;
 };
 
+// From the history clock `earlier` to `later`. 0 if they are in the opposite order, or too far apart for one history.
+inline uint32_t GetHistorySeconds(uint32_t earlier, uint32_t later) {
+  constexpr uint32_t kMaxSeconds = 7 * 24 * 3600;
+  return later - earlier <= kMaxSeconds ? later - earlier : 0;
+}
+
 class StateFile {
  public:
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if
@@ -56,7 +62,7 @@ class StateFile {
   uint32_t GetClock() const { return header_->clock; }
   void SetClock(uint32_t seconds) { header_->clock = seconds; }
   // The same seconds, counted over the host's whole history, including files that were lost. It dates the table's
-  // copies against each other.
+  // copies against each other. A new file starts it at random, so that unrelated histories are far apart.
   uint32_t GetHistoryClock() const { return header_->clock + header_->history_offset; }
   void SetHistoryClock(uint32_t seconds) { header_->history_offset = seconds - header_->clock; }
 

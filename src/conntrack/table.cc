@@ -5,7 +5,7 @@
 
 namespace epochwall::conntrack {
 
-Table::Table(StateFile& file, uint32_t max_entries, uint64_t seed, absl::FunctionRef<void(const Entry&)> visit_attached)
+Table::Table(StateFile& file, uint32_t max_entries, uint64_t seed, absl::FunctionRef<void(Entry&)> visit_attached)
     : file_(file), max_entries_(max_entries), hasher_(seed) {
   for (const Segment& segment : file.ListAttachedSegments(SegmentLabel::Kind::kEntries)) {
     segments_.push_back(reinterpret_cast<Columns*>(segment.bytes));

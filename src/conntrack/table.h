@@ -35,7 +35,7 @@ class Table {
   static constexpr uint32_t kSlotsPerSegment = 512;  // The first is the segment's header.
 
   // Calls `visit_attached` for each entry that `file` holds.
-  Table(StateFile& file, uint32_t max_entries, uint64_t seed, absl::FunctionRef<void(const Entry&)> visit_attached);
+  Table(StateFile& file, uint32_t max_entries, uint64_t seed, absl::FunctionRef<void(Entry&)> visit_attached);
 
   static size_t GetMaxSegmentCount(uint32_t max_entries) { return max_entries / (kSlotsPerSegment - 1) + 1; }
 

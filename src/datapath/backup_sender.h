@@ -38,12 +38,12 @@ class BackupSender {
   conntrack::WritePosition previous_position() const { return previous_position_; }
   bool IsCurrentStream(uint64_t id) const;
   // Started by this process, so it holds nothing that the table lacks.
-  bool IsOwnStream(uint64_t id) const { return id >> kStreamCounterBits == incarnation_; }
+  bool IsOwnStream(uint64_t id) const { return GetIncarnation(id) == incarnation_; }
   // Whether the state file was found complete, as some earlier process left it.
   bool HasIntactFile() const { return previous_position_.incarnation != 0; }
   // The file held everything that the stream had been sent by its `push_clock`.
   bool IsCoveredByFile(uint64_t id, uint64_t push_clock) const {
-    return id >> kStreamCounterBits == previous_position_.incarnation && push_clock <= previous_position_.push_clock;
+    return GetIncarnation(id) == previous_position_.incarnation && push_clock <= previous_position_.push_clock;
   }
   // Switches that may hold an obsolete mirror: since the last call their stream has ended, or they have restarted.
   std::vector<Endpoint> TakeSuspectHolders() { return std::exchange(suspect_holders_, {}); }

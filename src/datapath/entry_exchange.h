@@ -7,11 +7,6 @@
 
 namespace epochwall::datapath {
 
-// The lack of an entry of such a port proves nothing yet.
-inline bool IsRecovering(const Context& context, const LocalPort& port) {
-  return context.is_restoring || port.is_migrating;
-}
-
 // Accepting a guess would pass its packets, while the entry that refutes it may be on its way.
 // Returns true if the claim must wait for that reason. The port's own guesses are then born after it.
 inline bool DeferGuess(const Context& context, LocalPort& port, Slot slot, const Claim& claim) {

@@ -12,24 +12,23 @@ constexpr Duration kFirstRequestTimeout = 25ms;
 
 }  // namespace
 
-bool HoldQueue::TryHold(TenantId tenant, bool is_from_vm, const packet::PacketHeader& header, packet::ByteSpan bytes,
-                        Duration timeout) {
+HeldPacket* HoldQueue::TryHold(TenantId tenant, bool is_from_vm, const packet::PacketHeader& header,
+                               packet::ByteSpan bytes, Duration timeout) {
   const Instant deadline = IsReplaying() ? replayed_->deadline : context_.time.now + timeout;
-  if (deadline <= context_.time.now) return false;
+  if (deadline <= context_.time.now) return nullptr;
   std::vector<HeldPacket>& queue = queues_[tenant];
-  if (queue.size() >= kMaxPacketsPerTenant) return false;
+  if (queue.size() >= kMaxPacketsPerTenant) return nullptr;
   queue.push_back({is_from_vm, header, {bytes.begin(), bytes.end()}, deadline});
-  last_held_ = &queue.back();
+  HeldPacket& held = queue.back();
   if (IsReplaying()) {
-    last_held_->request_count = replayed_->request_count;
-    last_held_->next_request = replayed_->next_request;
+    held.request_count = replayed_->request_count;
+    held.next_request = replayed_->next_request;
   }
   next_replay_ = std::min(next_replay_, std::max(deadline, earliest_replay_));
-  return true;
+  return &held;
 }
 
-bool HoldQueue::ScheduleRequest() {
-  HeldPacket& held = *last_held_;
+bool HoldQueue::ScheduleRequest(HeldPacket& held) {
   const bool is_due = held.next_request <= context_.time.now;
   if (is_due) held.next_request = context_.time.now + kFirstRequestTimeout * (1 << std::min(held.request_count++, 2));
   next_replay_ = std::min(next_replay_, std::max(held.next_request, earliest_replay_));

@@ -30,12 +30,13 @@ class HoldQueue {
 
   explicit HoldQueue(const Context& context) : context_(context) {}
 
-  // Returns false if the tenant's queue is full, or if the packet is being replayed and its time is up.
-  bool TryHold(TenantId tenant, bool is_from_vm, const packet::PacketHeader& header, packet::ByteSpan bytes,
-               Duration timeout);
-  // Follows a successful TryHold of a packet that waits for the other end's entry. Returns true if the request for that
-  // is due: at first, and then after each doubling timeout, since the request or its answer may be lost.
-  bool ScheduleRequest();
+  // Returns null if the tenant's queue is full, or if the packet is being replayed and its time is up. The result is
+  // valid until the next call.
+  HeldPacket* TryHold(TenantId tenant, bool is_from_vm, const packet::PacketHeader& header, packet::ByteSpan bytes,
+                      Duration timeout);
+  // For a packet that waits for the other end's entry. Returns true if the request for that is due: at first, and then
+  // after each doubling timeout, since the request or its answer may be lost.
+  bool ScheduleRequest(HeldPacket& held);
   bool IsReplaying() const { return replayed_ != nullptr; }
 
   // Something that a packet may be waiting for has happened.
@@ -49,7 +50,6 @@ class HoldQueue {
   const Context& context_;
   std::map<TenantId, std::vector<HeldPacket>> queues_;
   const HeldPacket* replayed_ = nullptr;
-  HeldPacket* last_held_ = nullptr;
   Instant earliest_replay_;
   Instant next_replay_ = Instant::max();
 };

@@ -70,8 +70,8 @@ void Inbound::ProcessPacket(const PacketHeader& header, const packet::IpPacket& 
   const Claim claim = MakeClaim(packet.header, packet.ip);
   if (slot == kNoSlot) return ProcessMismatch(packet, slot, claim);
   Entry& entry = core_.tracker.table().GetEntry(slot);
-  if (!IsSameConnection(entry, claim) ||
-      (entry.IsTcp() && !TcpEntries::IsNextSegment(entry, conntrack::Sender::kRemote, packet.ip))) [[unlikely]]
+  if (!IsSameConnection(entry, claim) || (entry.IsTcp() && !TcpEntries::IsNextRemoteSegment(entry, packet.ip, claim)))
+      [[unlikely]]
     return ProcessMismatch(packet, slot, claim);
   core_.reconciler.Confirm(*packet.port, slot, entry, claim);
   DeliverOnEntry(packet, slot, entry);
@@ -103,7 +103,7 @@ void Inbound::ProcessUnverified(const InboundPacket& packet, Slot slot) {
 // A SYN is always judged as a new connection, also when it is repeated.
 void Inbound::ProcessSyn(const InboundPacket& packet, Claim claim) {
   LocalPort& port = *packet.port;
-  SetPosition(claim, conntrack::Sender::kRemote, packet.ip);
+  SetPosition(claim, conntrack::MakePosition(conntrack::Sender::kRemote, packet.ip));
   MergeResult result{core_.tcp.FindHandshake(port, packet.key, claim)};
   if (result.slot == kNoSlot) {
     result = core_.reconciler.Create(port, core_.tcp.Locate(packet.key), claim);
@@ -117,14 +117,22 @@ void Inbound::ProcessSyn(const InboundPacket& packet, Claim claim) {
 }
 
 void Inbound::ProcessSegment(const InboundPacket& packet, const Claim& claim) {
+  // The sender's entry may have matched by chance, so the evidence at this end counts too.
+  const bool is_inferred = conntrack::IsInferred(claim.origin);
+  const Slot match = is_inferred ? core_.tcp.SelectMatch(*packet.port, packet.key, packet.ip, claim) : kNoSlot;
+  if (match != kNoSlot && !IsSameConnection(core_.tracker.table().GetEntry(match), claim))
+    return DeliverAndAnswer(packet, match, true);
+  const bool is_unchecked = is_inferred && match == kNoSlot;
+  if (is_unchecked && IsRecovering(core_.context, *packet.port) && TryHold(packet)) return;
+
   const MergeResult result = core_.reconciler.MergeSegment(*packet.port, packet.key, claim, packet.ip);
-  if (result.slot == kNoSlot) {
-    const bool could_create = conntrack::HasSequenceNumbers(packet.ip) && (packet.ip.tcp_flags & packet::kTcpAck) != 0;
-    return could_create ? Drop(packet, result.refusal) : DeliverWithoutEntry(packet, claim);
-  }
+  if (result.slot == kNoSlot)
+    return conntrack::HasAcknowledgement(packet.ip) ? Drop(packet, result.refusal) : DeliverWithoutEntry(packet, claim);
   Entry& entry = core_.tracker.table().GetEntry(result.slot);
   if (!IsSameConnection(entry, claim)) return DeliverAndAnswer(packet, result.slot);
   DeliverOnEntry(packet, result.slot, entry);
+  // Asks for the admission epoch, which the header lacks.
+  if (is_unchecked) core_.exchange.SendEntry(claim.sender, result.slot, true);
 }
 
 // There is no entry, or one that may not be the packet's.
@@ -139,8 +147,9 @@ void Inbound::ProcessMismatch(const InboundPacket& packet, Slot slot, const Clai
   }
   // The sender may since have learnt better, and this end cannot tell.
   if (slot == kNoSlot && claim.Has(Entry::kGuessed) && MayLackEntries(core_.context, *packet.port)) {
-    if (!TryHold(packet, HoldQueue::kAnswerTimeout)) return Drop(packet, {DropReason::kNoConnection});
-    if (core_.held.ScheduleRequest())
+    HeldPacket* held = TryHold(packet, HoldQueue::kAnswerTimeout);
+    if (held == nullptr) return Drop(packet, {DropReason::kNoConnection});
+    if (core_.held.ScheduleRequest(*held))
       core_.exchange.RequestEntry(claim.sender, *packet.port, packet.key.key, claim.remote_port);
     return;
   }
@@ -175,8 +184,8 @@ void Inbound::DeliverAndAnswer(const InboundPacket& packet, Slot slot, bool is_d
   const bool is_doubtful =
       entry.HasAll(Entry::kGuessed | Entry::kOpening) || (is_disputed && entry.HasAny(Entry::kRestored));
   const bool awaits_answer = is_doubtful || (!can_deliver && (is_disputed || header.stamp > epoch));
-  if (awaits_answer && TryHold(packet, HoldQueue::kAnswerTimeout)) {
-    if (!core_.held.ScheduleRequest()) return;
+  if (HeldPacket* held = awaits_answer ? TryHold(packet, HoldQueue::kAnswerTimeout) : nullptr) {
+    if (!core_.held.ScheduleRequest(*held)) return;
     if (entry.IsAllowed() && !can_deliver) core_.peer_leases.RequestFromSender(header.sender);
     return core_.exchange.SendEntry(header.sender, slot, true);
   }
@@ -253,7 +262,7 @@ const LocalPort& Inbound::FindPortOfOtherTenant(const InboundPacket& packet) con
   return port;
 }
 
-bool Inbound::TryHold(const InboundPacket& packet, Duration timeout) {
+HeldPacket* Inbound::TryHold(const InboundPacket& packet, Duration timeout) {
   return core_.held.TryHold(core_.ports.GetTenant(packet.port).id, false, packet.header, packet.ip.bytes, timeout);
 }
 

@@ -37,7 +37,7 @@ class Inbound {
   void DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry);
   void Deliver(const InboundPacket& packet, Epoch verdict_epoch, Endpoint peer);
   const LocalPort& FindPortOfOtherTenant(const InboundPacket& packet) const;
-  bool TryHold(const InboundPacket& packet, Duration timeout = HoldQueue::kRecoveryTimeout);
+  HeldPacket* TryHold(const InboundPacket& packet, Duration timeout = HoldQueue::kRecoveryTimeout);
   void Drop(const InboundPacket& packet, Refusal refusal);
 
   Core& core_;

@@ -124,6 +124,32 @@ TEST_P(UdpRecoveryTest, MirrorFromBeforeAWipeDoesNotAgeLaterEntries) {
   EXPECT_TRUE(PassesToClient());
 }
 
+// The second process starts a history of its own. The third continues the first one's, and then finds the second's.
+TEST_P(UdpRecoveryTest, MirrorOfAnotherHistoryIsNotAged) {
+  const std::set hosts{client.host_index, server.host_index};
+  fleet.Run(400s);
+  std::map<size_t, Bytes> old_files;
+  for (const size_t index : hosts) old_files[index] = fleet.CopyStateFile(index);
+  const auto lose_inventories = [codec = std::make_shared<packet::TunnelCodec>(
+                                     fleet.config.cluster_id, fleet.config.keys)](const TunnelSend& send) {
+    return codec->Decode(send.bytes).message_type != static_cast<uint8_t>(MessageType::kInventory);
+  };
+  fleet.filter = lose_inventories;
+  WipeAndStart(hosts);
+  fleet.Run(2s);
+  ASSERT_TRUE(Connect());
+  fleet.Run(100ms);
+  for (const size_t index : hosts) fleet.Wipe(index, old_files[index]);
+  for (const size_t index : hosts) fleet.Start(index);
+  Allow();
+  fleet.Run(1s);
+  fleet.filter = nullptr;
+  for (const size_t index : hosts) fleet.Kill(index);
+  for (const size_t index : hosts) fleet.Start(index);
+  fleet.Run(200ms);
+  EXPECT_TRUE(PassesToClient());
+}
+
 EPOCHWALL_FLEET_SUITE(TwoHostUdpRecoveryTest, !scenario.is_tcp && !scenario.is_same_host);
 
 TEST_P(TwoHostUdpRecoveryTest, GuessOfALaggingHostLosesToTheOneThatItDeferred) {

@@ -142,8 +142,8 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
       [[unlikely]]
     return;
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
-  if (packet.key.key.IsTcp() && (slot == kNoSlot || !TcpEntries::IsNextSegment(core_.tracker.table().GetEntry(slot),
-                                                                               conntrack::Sender::kLocal, packet.ip)))
+  if (packet.key.key.IsTcp() &&
+      (slot == kNoSlot || !TcpEntries::IsNextLocalSegment(core_.tracker.table().GetEntry(slot), packet.ip)))
       [[unlikely]] {
     return packet.ip.IsSyn() ? ProcessSyn(packet) : ProcessSegment(packet);
   }
@@ -171,8 +171,7 @@ void Outbound::ProcessMiss(const OutboundPacket& packet) {
 
   if (may_open && !must_wait) {
     const OpenDecision decision = AttemptOpen(packet, true);
-    const bool is_guessed = !is_certain_open && core_.context.time.now < port.bound_at + kGuessPeriod;
-    if (!decision.refusal) return Open(packet, {packet.key}, decision, is_guessed);
+    if (!decision.refusal) return Open(packet, {packet.key}, MakeOpeningClaim(packet, decision), decision.judgement);
     // The drop is already counted, but the packet may yet prove to be a reply, or to need no admission.
     const bool may_pass = !is_certain_open || decision.refusal->reason == DropReason::kAdmissionClosed;
     if (decision.remote != nullptr && may_pass && port.limiter.IsOpen(core_.context.time.now) &&
@@ -183,8 +182,8 @@ void Outbound::ProcessMiss(const OutboundPacket& packet) {
   }
   std::optional<Refusal> refusal;
   const policy::Port* remote = FindRoute(port, tuple, refusal);
-  if (must_wait && TryHold(packet, HoldQueue::kRecoveryTimeout)) {
-    if (remote != nullptr && core_.held.ScheduleRequest())
+  if (HeldPacket* held = must_wait ? TryHold(packet, HoldQueue::kRecoveryTimeout) : nullptr) {
+    if (remote != nullptr && core_.held.ScheduleRequest(*held))
       core_.exchange.RequestEntry(remote->host->tunnel, port, packet.key.key, remote->id);
   } else if (remote == nullptr) {
     Drop(port, packet.ip, *refusal);
@@ -199,15 +198,14 @@ void Outbound::ProcessMiss(const OutboundPacket& packet) {
 void Outbound::ProcessSyn(const OutboundPacket& packet) {
   const OpenDecision decision = AttemptOpen(packet, false);
   if (decision.refusal) return;
-  Claim claim{decision.remote->id, Entry::kInitiator};
-  SetPosition(claim, conntrack::Sender::kLocal, packet.ip);
+  const Claim claim = MakeOpeningClaim(packet, decision);
   const Slot slot = core_.tcp.FindHandshake(*packet.port, packet.key, claim);
   if (slot != kNoSlot && core_.tracker.table().GetEntry(slot).IsAllowed()) return SendOnEntry(packet, slot);
   const Location location = core_.tcp.Locate(packet.key);
   if (const auto refusal = location.slot == kNoSlot ? core_.tracker.CheckCapacity(*packet.port, true) : std::nullopt) {
     return Drop(*packet.port, packet.ip, *refusal, claim.remote_port);
   }
-  Open(packet, location, decision, false);
+  Open(packet, location, claim, decision.judgement);
 }
 
 void Outbound::ProcessBlocked(const OutboundPacket& packet, Slot slot) {
@@ -220,9 +218,9 @@ void Outbound::ProcessBlocked(const OutboundPacket& packet, Slot slot) {
   const PortId remote_port = entry.remote_port;
   // An unconfirmed entry may have the wrong orientation, or have lost a newer stamp in a restart.
   const bool is_doubtful = entry.HasAny(Entry::kRestored | Entry::kGuessed) && !EPOCHWALL_IS_MUTANT("draft_older_wins");
-  const bool is_held = is_doubtful && TryHold(packet, HoldQueue::kAnswerTimeout);
-  if (!is_held) Drop(*packet.port, packet.ip, {DropReason::kConnectionBlocked}, remote_port);
-  if (is_held ? core_.held.ScheduleRequest() : is_doubtful && !core_.held.IsReplaying()) {
+  HeldPacket* held = is_doubtful ? TryHold(packet, HoldQueue::kAnswerTimeout) : nullptr;
+  if (held == nullptr) Drop(*packet.port, packet.ip, {DropReason::kConnectionBlocked}, remote_port);
+  if (held != nullptr ? core_.held.ScheduleRequest(*held) : is_doubtful && !core_.held.IsReplaying()) {
     core_.exchange.RequestEntry(entry.GetPeer(), *packet.port, packet.key.key, remote_port);
   }
 }
@@ -235,16 +233,22 @@ OpenDecision Outbound::AttemptOpen(const OutboundPacket& packet, bool needs_entr
   return decision;
 }
 
-void Outbound::Open(const OutboundPacket& packet, const Location& location, const OpenDecision& decision,
-                    bool is_guessed) {
+Claim Outbound::MakeOpeningClaim(const OutboundPacket& packet, const OpenDecision& decision) const {
+  const LocalPort& port = *packet.port;
   Claim claim{decision.remote->id, Entry::kInitiator | Entry::kOpening, GetBirth(), decision.judgement.epoch};
-  if (is_guessed) {
+  if (packet.ip.IsSyn()) {
+    SetPosition(claim, conntrack::MakePosition(conntrack::Sender::kLocal, packet.ip));
+  } else if (!packet.ip.tuple.IsIcmp() && core_.context.time.now < port.bound_at + kGuessPeriod) {
     claim.flags |= Entry::kGuessed;
-    claim.origin = std::max(claim.origin, packet.port->min_birth);
-    claim.admission_epoch = std::max(claim.admission_epoch, packet.port->min_guess_epoch);
+    claim.origin = std::max(claim.origin, port.min_birth);
+    claim.admission_epoch = std::max(claim.admission_epoch, port.min_guess_epoch);
   }
-  if (packet.ip.IsSyn()) SetPosition(claim, conntrack::Sender::kLocal, packet.ip);
-  const Slot slot = core_.tracker.Install(*packet.port, location.key, location.slot, claim, decision.judgement);
+  return claim;
+}
+
+void Outbound::Open(const OutboundPacket& packet, const Location& location, const Claim& claim,
+                    const Judgement& judgement) {
+  const Slot slot = core_.tracker.Install(*packet.port, location.key, location.slot, claim, judgement);
   if (slot == kNoSlot) return Drop(*packet.port, packet.ip, {DropReason::kTableFull}, claim.remote_port);
   ++core_.context.counters.admitted_connections;
   SendOnEntry(packet, slot);
@@ -284,7 +288,7 @@ void Outbound::SendUnverified(const OutboundPacket& packet, const policy::Port& 
   context.SendPacket(peer, header, packet.ip.bytes, packet.key.hash);
 }
 
-bool Outbound::TryHold(const OutboundPacket& packet, Duration timeout) {
+HeldPacket* Outbound::TryHold(const OutboundPacket& packet, Duration timeout) {
   PacketHeader header{.source_port = packet.port->id};
   CopyFlowToHeader(packet.ip.tuple, header);
   return core_.held.TryHold(packet.port->tenant->id, true, header, packet.ip.bytes, timeout);

@@ -43,11 +43,12 @@ class Outbound {
   void ProcessBlocked(const OutboundPacket& packet, Slot slot);
 
   OpenDecision AttemptOpen(const OutboundPacket& packet, bool needs_entry);
-  void Open(const OutboundPacket& packet, const Location& location, const OpenDecision& decision, bool is_guessed);
+  void Open(const OutboundPacket& packet, const Location& location, const Claim& claim, const Judgement& judgement);
+  Claim MakeOpeningClaim(const OutboundPacket& packet, const OpenDecision& decision) const;
   void SendOnEntry(const OutboundPacket& packet, Slot slot);
   void SendUnverified(const OutboundPacket& packet, const policy::Port& remote);
   void Send(const OutboundPacket& packet, packet::PacketHeader& header, Endpoint peer);
-  bool TryHold(const OutboundPacket& packet, Duration timeout);
+  HeldPacket* TryHold(const OutboundPacket& packet, Duration timeout);
   void Drop(const LocalPort& port, const packet::IpPacket& ip, Refusal refusal, PortId destination = {});
   uint64_t GetBirth() const;
 

@@ -53,6 +53,7 @@ struct LocalPort {
 
   Tenant* tenant = nullptr;  // Never null. Tenant 0 until the policy names one.
   size_t entry_count = 0;
+  uint64_t restore_count = 0;  // Of records, also those that changed nothing.
   NegativeAnswerLimiter limiter;
   std::unique_ptr<FragmentTracker> fragments;
 
@@ -74,6 +75,11 @@ struct LocalPort {
   Epoch unbound_epoch = 0;
   Endpoint moved_to;
 };
+
+// The lack of an entry of such a port proves nothing yet.
+inline bool IsRecovering(const Context& context, const LocalPort& port) {
+  return context.is_restoring || port.is_migrating;
+}
 
 // Entries of the port may still turn up, so this end cannot vouch for a guess.
 inline bool MayLackEntries(const Context& context, const LocalPort& port) {

@@ -10,12 +10,19 @@ bool WinsTie(const Claim& claim, const Entry& entry) {
   return entry.port != entry.remote_port && claim.Has(Entry::kInitiator) == (entry.port < entry.remote_port);
 }
 
-// A simultaneous open is settled during the handshake. Later, one end's entry is an old copy that matched by chance, so
-// an entry in use stays, and a segment must pass the entries of both ends.
-bool WinsDispute(const Claim& claim, const Entry& entry) {
-  const bool is_in_use = entry.HasAny(Entry::kEstablished) && !entry.HasAny(Entry::kUnproven);
-  return !is_in_use && WinsTie(claim, entry);
+// After a simultaneous open the two ends hold one connection in opposite orientations. A copy that may match by chance
+// is no party to that.
+bool IsDisputed(const Entry& primary, const Claim& claim, const packet::IpPacket& segment) {
+  if (primary.remote_port != claim.remote_port || IsSameConnection(primary, claim) ||
+      !conntrack::MatchesPosition(primary, Sender::kRemote, segment) || conntrack::IsInferred(claim.origin)) {
+    return false;
+  }
+  return segment.IsSynAck() || IsCertainMatch(primary, Sender::kRemote, segment) ||
+         (conntrack::IsInUse(primary) && !conntrack::IsInferred(primary.origin));
 }
+
+// A dispute is settled during the handshake. Later an entry in use stays, and a segment must pass at both ends.
+bool WinsDispute(const Claim& claim, const Entry& entry) { return !conntrack::IsInUse(entry) && WinsTie(claim, entry); }
 
 }  // namespace
 
@@ -90,15 +97,13 @@ MergeResult Reconciler::MergeSegment(LocalPort& port, const HashedKey& key, Clai
   if (result.slot != kNoSlot) Confirm(port, result.slot, table.GetEntry(result.slot), claim);
   if (!conntrack::HasSequenceNumbers(segment)) return result;
 
-  // After a simultaneous open the two ends hold one connection in opposite orientations.
   const Slot primary = tracker_.FindCurrent(port, key);
-  const bool is_disputed = primary != kNoSlot && table.GetEntry(primary).remote_port == claim.remote_port &&
-                           !IsSameConnection(table.GetEntry(primary), claim) &&
-                           conntrack::MatchesPosition(table.GetEntry(primary), Sender::kRemote, segment);
+  const bool is_disputed = primary != kNoSlot && IsDisputed(table.GetEntry(primary), claim, segment);
   if (is_disputed && !WinsDispute(claim, table.GetEntry(primary)))
     return {segment.IsSynAck() ? kNoSlot : primary, result.refusal};
-  if (result.slot == kNoSlot && (segment.tcp_flags & packet::kTcpAck) != 0) {
-    SetPosition(claim, Sender::kRemote, segment);
+  if (result.slot == kNoSlot && conntrack::HasAcknowledgement(segment)) {
+    SetPosition(claim, conntrack::RebuildPosition(claim.origin, segment));
+    tcp_.ChallengeInferred(port, key, claim);
     result = Create(port, tcp_.Locate(key), claim);
     if (result.slot != kNoSlot && segment.IsSynAck() && table.GetEntry(result.slot).IsAllowed())
       tcp_.EraseRepeatedSyns(port, key, segment);
@@ -108,6 +113,7 @@ MergeResult Reconciler::MergeSegment(LocalPort& port, const HashedKey& key, Clai
 }
 
 MergeResult Reconciler::MergeTcpRecord(LocalPort& port, const HashedKey& key, const Claim& claim) {
+  tcp_.ChallengeInferred(port, key, claim);
   Slot slot = tcp_.FindCopy(key, claim);
   if (slot != kNoSlot) slot = tracker_.Revalidate(port, slot);
   if (slot == kNoSlot) return Create(port, tcp_.Locate(key), claim);
@@ -131,8 +137,12 @@ MergeResult Reconciler::Create(LocalPort& port, const Location& location, const 
   }
   Claim confirmed = claim;
   confirmed.flags &= ~GetConfirmedFlags(port, claim);
-  if (is_admission && judgement.IsAllowed() && !claim.Has(Entry::kGuessed)) confirmed.admission_epoch = judgement.epoch;
-  if (location.key.key.IsTcp()) confirmed.flags |= Entry::kUnproven;
+  if (location.key.key.IsTcp()) {
+    // The opener's epoch stays: the claim may be a late duplicate or an old copy, and must not outrank a later one.
+    confirmed.flags |= Entry::kUnproven;
+  } else if (is_admission && judgement.IsAllowed() && !claim.Has(Entry::kGuessed)) {
+    confirmed.admission_epoch = judgement.epoch;
+  }
   const Slot slot = tracker_.Install(port, location.key, location.slot, confirmed, judgement);
   if (slot != kNoSlot)
     ++(is_admission ? context_.counters.admitted_connections : context_.counters.rebuilt_connections);

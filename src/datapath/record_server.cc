@@ -57,7 +57,10 @@ void RecordServer::DescribePort(Endpoint peer, PortId id, MessageWriter& answer)
   answer.Write<uint64_t>(0);
   answer.Write<uint32_t>(port == nullptr || port->entry_count == 0 ? 0 : core_.tracker.table().GetSlotLimit());
   answer.Write<uint32_t>(may_open || context.has_unfetched_backups ? kMoreEntriesMayFollow : 0);
-  answer.Write<uint64_t>(0);
+  // Only a restore changes the entries of a port that has left. The start time tells this process's count from others.
+  const bool has_version = port != nullptr && !port->IsBound();
+  answer.Write<uint64_t>(
+      has_version ? context.start_time.time_since_epoch().count() + port->unbound_epoch + port->restore_count : 0);
 }
 
 bool RecordServer::HandleInventoryRequest(Endpoint peer, packet::Reader body) {

@@ -125,10 +125,16 @@ bool Recovery::HandleInventory(packet::Reader body) {
     if (source.port == PortId{}) {
       HandleMirror(source);
     } else {
-      StartTransfer(source);
+      // A transfer that began earlier may have passed the new entries.
+      const bool is_fetching = IsInProgress(source);
+      if (source.push_clock == 0 || source.push_clock != inquiry.fetched_version) StartTransfer(source);
       if (source.history_clock != kMoreEntriesMayFollow) continue;
-      inquiries_.push_back(
-          {core_.context.random(), source.peer, source.port, core_.context.time.now + kMigrationRefetchDelay, 0, true});
+      inquiries_.push_back({.id = core_.context.random(),
+                            .peer = source.peer,
+                            .port = source.port,
+                            .retry_time = core_.context.time.now + kMigrationRefetchDelay,
+                            .is_pending = true,
+                            .fetched_version = is_fetching ? inquiry.fetched_version : source.push_clock});
     }
   }
   FinishTransfers();
@@ -150,10 +156,10 @@ void Recovery::HandleMirror(const TransferSource& source) {
     uint64_t& push_clock = core_.file.write_position().push_clock;
     push_clock = std::max(push_clock, source.push_clock);
     const uint32_t previous_clock = std::exchange(latest_history_clock_, source.history_clock);
-    if (source.history_clock <= previous_clock) return;
-    const uint32_t missed_seconds = source.history_clock - previous_clock;
-    core_.tracker.AgeStaleCopies(core_.ports, missed_seconds, HasStartedFetching());
-    core_.file.SetHistoryClock(core_.file.GetHistoryClock() + missed_seconds);
+    if (source.history_clock == previous_clock) return;
+    core_.tracker.AgeStaleCopies(core_.ports, conntrack::GetHistorySeconds(previous_clock, source.history_clock),
+                                 HasStartedFetching());
+    core_.file.SetHistoryClock(core_.file.GetHistoryClock() + (source.history_clock - previous_clock));
   } else if (!sender_.IsCurrentStream(source.stream)) {
     obsolete_mirrors_.insert({source.peer, source.stream});
   }
@@ -161,9 +167,9 @@ void Recovery::HandleMirror(const TransferSource& source) {
 
 // A mirror may lag its owner's clock by a heartbeat.
 uint32_t Recovery::GetAge(const TransferSource& source) const {
-  const bool is_behind = source.port == PortId{} && source.history_clock + 1 < latest_history_clock_ &&
-                         IsLater(latest_position_, GetWritePosition(source));
-  return is_behind ? latest_history_clock_ - source.history_clock : 0;
+  if (source.port != PortId{} || !IsLater(latest_position_, GetWritePosition(source))) return 0;
+  const uint32_t seconds = conntrack::GetHistorySeconds(source.history_clock, latest_history_clock_);
+  return seconds > 1 ? seconds : 0;
 }
 
 void Recovery::StartMirrorTransfers() {
@@ -172,12 +178,15 @@ void Recovery::StartMirrorTransfers() {
   for (const TransferSource& source : std::exchange(found_mirrors_, {})) StartTransfer(source);
 }
 
-void Recovery::StartTransfer(const TransferSource& source) {
-  const bool is_in_progress = std::ranges::any_of(transfers_, [&](const Transfer& transfer) {
+bool Recovery::IsInProgress(const TransferSource& source) const {
+  return std::ranges::any_of(transfers_, [&](const Transfer& transfer) {
     const TransferSource& other = transfer.source();
     return other.peer == source.peer && other.stream == source.stream && other.port == source.port;
   });
-  if (!is_in_progress) transfers_.emplace_back(core_.context, source, transfers_.size() % 2 == 1);
+}
+
+void Recovery::StartTransfer(const TransferSource& source) {
+  if (!IsInProgress(source)) transfers_.emplace_back(core_.context, source, transfers_.size() % 2 == 1);
 }
 
 bool Recovery::HandleFetchAnswer(packet::Reader body) {

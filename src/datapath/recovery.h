@@ -44,6 +44,7 @@ class Recovery {
     int awaited_attempts = 0;  // Packets wait for its answer for this many attempts.
     bool is_pending = false;   // Until it is answered, the lack of an entry proves nothing.
     int attempt_count = 0;
+    uint64_t fetched_version = 0;  // Of the port's entries at `peer`.
   };
   struct ObsoleteMirror {
     auto operator<=>(const ObsoleteMirror&) const = default;
@@ -62,6 +63,7 @@ class Recovery {
   void SendInquiries();
   void HandleMirror(const TransferSource& source);
   void StartMirrorTransfers();
+  bool IsInProgress(const TransferSource& source) const;
   void StartTransfer(const TransferSource& source);
   bool IsWorthFetching(const TransferSource& mirror) const;
   bool IsAwaitingInventory(PortId port) const;

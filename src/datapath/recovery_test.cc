@@ -86,6 +86,28 @@ TEST_P(RecoveryTest, StaleFileDoesNotShortenALiveConnection) {
   EXPECT_EQ(CountEntries(), 2);
 }
 
+TEST_P(RecoveryTest, MigrationDoesNotRefetchUnchangedEntries) {
+  ASSERT_TRUE(Connect());
+  // The previous host then waits for a silent holder, so more entries may follow.
+  const size_t holder = ListBackupHosts(0)[0] == 1 ? ListBackupHosts(0)[1] : ListBackupHosts(0)[0];
+  fleet.Kill(holder);
+  WipeAndStart({0});
+  fleet.Run(2s);
+  Migrate(client, holder == 2 ? 3 : 2);
+  fleet.Commit(1, {client.PutPort()});
+  fleet.Run(3s);
+  std::map<MessageType, int> message_counts;
+  packet::TunnelCodec codec(fleet.config.cluster_id, fleet.config.keys);
+  fleet.filter = [&](const TunnelSend& send) {
+    if (send.destination == 0) ++message_counts[static_cast<MessageType>(codec.Decode(send.bytes).message_type)];
+    return true;
+  };
+  fleet.Run(2s);
+  EXPECT_GT(message_counts[MessageType::kInventoryRequest], 0);
+  EXPECT_EQ(message_counts[MessageType::kFetchRequest], 0);
+  EXPECT_TRUE(PassesToServer());
+}
+
 TEST_P(RecoveryTest, CurrentStateFileNeedsOnlyAnInventory) {
   ConnectMany(5000);
   fleet.Run(1s);

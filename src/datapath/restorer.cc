@@ -38,13 +38,16 @@ std::optional<Location> Restorer::LocateTcp(const conntrack::Record& record, con
 }
 
 void Restorer::Restore(const conntrack::Record& record, uint32_t age_seconds) {
-  const Entry state{.kind = record.key.kind, .flags = record.flags};
+  const auto flags =
+      static_cast<uint16_t>(record.flags | Entry::kRestored | (record.key.IsTcp() ? Entry::kUnproven : 0));
+  const Entry state{.kind = record.key.kind, .flags = flags, .origin = record.origin};
   if (!conntrack::IsLongLived(state) && age_seconds > conntrack::GetTimeoutSeconds(state)) return;
   LocalPort& port = ports_.FindOrCreate(record.key.port, tracker_.clock());
-  const auto flags = static_cast<uint16_t>(record.flags | Entry::kRestored | (state.IsTcp() ? Entry::kUnproven : 0));
+  ++port.restore_count;
   const Claim claim{record.remote_port, flags, record.origin, record.admission_epoch};
   const conntrack::Table& table = tracker_.table();
   const HashedKey key = table.Hash(record.key.GetPrimary());
+  if (state.IsTcp()) tcp_.ChallengeInferred(port, key, claim);
   const std::optional<Location> location =
       state.IsTcp() ? LocateTcp(record, key, claim) : Location{key, table.Find(key)};
   if (!location) return;

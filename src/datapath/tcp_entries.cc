@@ -30,6 +30,17 @@ SlotList TcpEntries::ListCurrent(LocalPort& port, const HashedKey& key, const Cl
   return slots;
 }
 
+bool TcpEntries::IsBetterMatch(Slot slot, Slot other, Sender sender, const IpPacket& segment) const {
+  if (segment.IsSynAck()) return EndsHandshake(GetEntry(slot), segment);
+  // A chance match is with an earlier connection, and far more often in one direction than in two.
+  const auto get_rank = [&](Slot each) {
+    return std::tuple(IsCertainMatch(GetEntry(each), sender, segment),
+                      tracker_.table().GetProvenance(each).admission_epoch,
+                      conntrack::HasBothDirections(GetEntry(each).origin));
+  };
+  return get_rank(slot) > get_rank(other);
+}
+
 Slot TcpEntries::Select(const SlotList& slots, Sender sender, const IpPacket& segment, bool passes_strays) const {
   Slot match = kNoSlot;
   Slot fallback = kNoSlot;
@@ -42,11 +53,7 @@ Slot TcpEntries::Select(const SlotList& slots, Sender sender, const IpPacket& se
         !entry.HasAny(Entry::kUnproven))
       continue;
     if (conntrack::MatchesPosition(entry, sender, segment)) {
-      // One direction alone matches by chance far more often than two.
-      const bool is_better =
-          match == kNoSlot ||
-          (segment.IsSynAck() ? EndsHandshake(entry, segment) : !conntrack::HasBothDirections(GetEntry(match).origin));
-      if (is_better) match = slot;
+      if (match == kNoSlot || IsBetterMatch(slot, match, sender, segment)) match = slot;
     } else if (fallback == kNoSlot) {
       const bool is_exempt =
           !conntrack::HasSequenceNumbers(segment) || (passes_strays && entry.HasAny(Entry::kEstablished));
@@ -56,8 +63,18 @@ Slot TcpEntries::Select(const SlotList& slots, Sender sender, const IpPacket& se
   return match != kNoSlot ? match : fallback;
 }
 
+Slot TcpEntries::RejectLooseMatch(const LocalPort& port, Slot slot, Sender sender, const IpPacket& segment) const {
+  if (slot == kNoSlot || !IsRecovering(context_, port)) return slot;
+  const Entry& entry = GetEntry(slot);
+  const bool is_loose = entry.HasAll(Entry::kUnproven | Entry::kHasPosition) &&
+                        conntrack::HasAcknowledgement(segment) && !segment.IsSynAck() &&
+                        !conntrack::IsExactMatch(entry, sender, segment);
+  return is_loose ? kNoSlot : slot;
+}
+
 Slot TcpEntries::SelectForLocal(LocalPort& port, const HashedKey& key, const IpPacket& segment, bool is_late) {
-  const Slot slot = Select(ListCurrent(port, key), Sender::kLocal, segment, false);
+  const Slot slot =
+      RejectLooseMatch(port, Select(ListCurrent(port, key), Sender::kLocal, segment, false), Sender::kLocal, segment);
   // A newer connection may have begun while a late segment waited.
   if (slot == kNoSlot || is_late || !conntrack::HasSequenceNumbers(segment)) return slot;
   Entry& entry = GetEntry(slot);
@@ -73,11 +90,21 @@ Slot TcpEntries::SelectForLocal(LocalPort& port, const HashedKey& key, const IpP
 }
 
 Slot TcpEntries::SelectForUnverified(LocalPort& port, const HashedKey& key, const IpPacket& segment) {
-  return SelectForRemote(port, key, segment, nullptr);
+  return RejectLooseMatch(port, SelectForRemote(port, key, segment, nullptr), Sender::kRemote, segment);
 }
 
 Slot TcpEntries::SelectForClaim(LocalPort& port, const HashedKey& key, const IpPacket& segment, const Claim& claim) {
   return SelectForRemote(port, key, segment, &claim);
+}
+
+Slot TcpEntries::SelectMatch(LocalPort& port, const HashedKey& key, const IpPacket& segment, const Claim& claim) {
+  SlotList slots = ListCurrent(port, key);
+  const auto is_unrelated = [&](Slot slot) {
+    return GetEntry(slot).remote_port != claim.remote_port ||
+           !conntrack::MatchesPosition(GetEntry(slot), Sender::kRemote, segment);
+  };
+  slots.erase(std::remove_if(slots.begin(), slots.end(), is_unrelated), slots.end());
+  return RejectLooseMatch(port, Select(slots, Sender::kRemote, segment, false), Sender::kRemote, segment);
 }
 
 // A segment from the tunnel may be a late duplicate, so it does not show which connection is current.
@@ -103,6 +130,10 @@ void TcpEntries::Prove(LocalPort& port, const HashedKey& key, Slot slot, const I
     if (other != slot && is_duplicate) tracker_.Erase(port, other);
   }
   MakePrimary(key, slot);
+  // While it is still a copy, so that a loose match is recorded.
+  const uint64_t position = entry.origin;
+  conntrack::AdvancePosition(entry, Sender::kLocal, segment);
+  if (entry.origin != position) tracker_.table().MarkChanged(slot);
   entry.flags &= ~Entry::kUnproven;
 }
 
@@ -153,7 +184,7 @@ Slot TcpEntries::FindCopy(const HashedKey& key, const Claim& claim) const {
     const Entry& entry = GetEntry(slot);
     if (!IsSameConnection(entry, claim)) continue;
     const bool is_established = entry.HasAny(Entry::kEstablished) && claim.Has(Entry::kEstablished);
-    if (!entry.HasAll(Entry::kHasPosition) || (claim.flags & Entry::kHasPosition) != Entry::kHasPosition) return slot;
+    if (!entry.HasAll(Entry::kHasPosition) || !claim.Has(Entry::kHasPosition)) return slot;
     if (is_established && conntrack::IsEarlierPosition(claim.origin, entry.origin)) return slot;
     if (conntrack::IsSamePosition(entry.origin, claim.origin, entry.HasAny(Entry::kInitiator))) {
       return slot;
@@ -167,7 +198,7 @@ void TcpEntries::MergeCopy(Slot slot, const Claim& claim) {
   Entry& entry = GetEntry(slot);
   const bool is_established = entry.HasAny(Entry::kEstablished);
   const Entry before = entry;
-  if ((claim.flags & Entry::kHasPosition) == Entry::kHasPosition) {
+  if (claim.Has(Entry::kHasPosition)) {
     const bool has_position = entry.HasAll(Entry::kHasPosition);
     // Even a copy from the handshake may have the direction that an entry made by a repeated SYN lacks.
     if (has_position && (claim.Has(Entry::kEstablished) || !conntrack::HasBothDirections(entry.origin))) {
@@ -184,7 +215,25 @@ void TcpEntries::MergeCopy(Slot slot, const Claim& claim) {
   if (claim.Has(Entry::kEstablished) && (!is_established || is_reopened)) {
     entry.flags = (entry.flags & ~Entry::kTcpState) | (claim.flags & Entry::kTcpState);
   }
-  if (entry.flags != before.flags || entry.origin != before.origin) table.MarkChanged(slot);
+  // An entry that was rebuilt from a header has the stamp in place of the epoch that ranks it.
+  Epoch& admission_epoch = table.GetProvenance(slot).admission_epoch;
+  const bool is_older = conntrack::IsInferred(entry.origin) && claim.admission_epoch < admission_epoch;
+  if (is_older) admission_epoch = claim.admission_epoch;
+  if (is_older || entry.flags != before.flags || entry.origin != before.origin) table.MarkChanged(slot);
+}
+
+void TcpEntries::ChallengeInferred(LocalPort& port, const HashedKey& key, const Claim& claim) {
+  const bool is_certain = claim.Has(Entry::kHasPosition) && conntrack::HasBothDirections(claim.origin) &&
+                          !conntrack::IsInferred(claim.origin);
+  for (const Slot slot : tracker_.table().FindAll(key)) {
+    Entry& entry = GetEntry(slot);
+    if (!entry.HasAll(Entry::kHasPosition) || !conntrack::IsInferred(entry.origin) ||
+        entry.remote_port != claim.remote_port || IsSameConnection(entry, claim))
+      continue;
+    entry.flags |= Entry::kUnproven;
+    if (is_certain && conntrack::IsSamePosition(entry.origin, claim.origin, claim.Has(Entry::kInitiator)))
+      tracker_.Erase(port, slot);
+  }
 }
 
 Location TcpEntries::Locate(const HashedKey& key) const {

@@ -6,7 +6,10 @@
 // path finds; the others are alternates. A SYN is a connection like any other, so a stray one disturbs nothing.
 //
 // A segment from the local VM that matches no entry is forwarded unverified. The receiver passes such a stray segment
-// only on an entry that its own VM has proven, by using it in this process. See journal/orientation.md.
+// only on an entry that its own VM has proven, by using it in this process.
+//
+// An old copy can match a later connection by chance. Of several matches the certain one wins, and then the latest
+// admitted; while entries may still arrive, only an exact match counts. See journal/orientation.md.
 #pragma once
 
 #include "datapath/tracker.h"
@@ -19,10 +22,14 @@ struct Location {
   Slot slot = kNoSlot;
 };
 
-// Gives the claim the position of its connection's `segment`.
-inline void SetPosition(Claim& claim, conntrack::Sender sender, const packet::IpPacket& segment) {
-  claim.origin = conntrack::MakePosition(sender, segment);
+inline void SetPosition(Claim& claim, uint64_t position) {
+  claim.origin = position;
   claim.flags |= Entry::kHasPosition;
+}
+
+// Whether the entry belongs to the connection of a segment that matches it, beyond chance.
+inline bool IsCertainMatch(const Entry& entry, conntrack::Sender sender, const packet::IpPacket& segment) {
+  return !conntrack::IsInferred(entry.origin) && conntrack::IsExactMatch(entry, sender, segment);
 }
 
 class TcpEntries {
@@ -31,18 +38,23 @@ class TcpEntries {
 
   TcpEntries(Context& context, Tracker& tracker) : context_(context), tracker_(tracker) {}
 
-  // Whether `primary` is the segment's entry, with no need to look at the others.
-  static bool IsNextSegment(const Entry& primary, conntrack::Sender sender, const packet::IpPacket& segment) {
-    return (segment.tcp_flags & packet::kTcpSyn) == 0 && conntrack::IsInCurrentBlock(primary, sender, segment) &&
-           (sender == conntrack::Sender::kRemote ||
-            (!primary.HasAny(Entry::kUnproven) && conntrack::HasBothDirections(primary.origin)));
+  // Both tell whether `primary` is the segment's entry, with no need to look at the others.
+  static bool IsNextLocalSegment(const Entry& primary, const packet::IpPacket& segment) {
+    return IsNextSegment(primary, conntrack::Sender::kLocal, segment) && !primary.HasAny(Entry::kUnproven) &&
+           conntrack::HasBothDirections(primary.origin);
+  }
+  static bool IsNextRemoteSegment(const Entry& primary, const packet::IpPacket& segment, const Claim& claim) {
+    return IsNextSegment(primary, conntrack::Sender::kRemote, segment) &&
+           !(conntrack::IsInferred(claim.origin) && primary.HasAny(Entry::kUnproven));
   }
 
-  // The three take a segment that is not a SYN, and a bound port. A late segment has waited in the hold queue.
+  // The four take a segment that is not a SYN, and a bound port. A late segment has waited in the hold queue.
   Slot SelectForLocal(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment, bool is_late);
   Slot SelectForUnverified(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment);
   // Only an entry with the claim's ports and orientation.
   Slot SelectForClaim(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment, const Claim& claim);
+  // The best entry for the claim's ports in either orientation, if it matches.
+  Slot SelectMatch(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment, const Claim& claim);
 
   // The current entry of the handshake that a repeated SYN belongs to, or kNoSlot.
   Slot FindHandshake(LocalPort& port, const HashedKey& key, const Claim& claim);
@@ -50,6 +62,9 @@ class TcpEntries {
   Slot FindCopy(const HashedKey& key, const Claim& claim) const;
   // Adds what a record of the same connection knows.
   void MergeCopy(Slot slot, const Claim& claim);
+  // Call before storing a copy of the claimed connection. An inferred entry of the opposite orientation is erased if
+  // the copy refutes it, and otherwise competes with it at the next segment.
+  void ChallengeInferred(LocalPort& port, const HashedKey& key, const Claim& claim);
   // For a connection that has no entry.
   Location Locate(const HashedKey& key) const;
   // After a SYN-ACK has got an entry of its own: the same SYN may have been repeated to the address's next owner.
@@ -58,10 +73,18 @@ class TcpEntries {
   void EraseOthers(LocalPort& port, const HashedKey& key, Slot slot);
 
  private:
+  static bool IsNextSegment(const Entry& primary, conntrack::Sender sender, const packet::IpPacket& segment) {
+    return (segment.tcp_flags & packet::kTcpSyn) == 0 && conntrack::IsInCurrentBlock(primary, sender, segment);
+  }
+
   // Revalidates the tuple's entries. With a `claim`, only those of its ports and orientation.
   conntrack::SlotList ListCurrent(LocalPort& port, const HashedKey& key, const Claim* claim = nullptr);
+  bool IsBetterMatch(Slot slot, Slot other, conntrack::Sender sender, const packet::IpPacket& segment) const;
   Slot Select(const conntrack::SlotList& slots, conntrack::Sender sender, const packet::IpPacket& segment,
               bool passes_strays) const;
+  // Returns `slot`, or kNoSlot if it may match by chance while the port's recovery can still bring a better entry.
+  Slot RejectLooseMatch(const LocalPort& port, Slot slot, conntrack::Sender sender,
+                        const packet::IpPacket& segment) const;
   Slot SelectForRemote(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment, const Claim* claim);
   void Prove(LocalPort& port, const HashedKey& key, Slot slot, const packet::IpPacket& segment);
   void MakePrimary(const HashedKey& key, Slot slot);

@@ -26,8 +26,11 @@ Tracker::Tracker(Context& context, PortTable& ports, conntrack::StateFile& file,
     : context_(context),
       file_(file),
       clock_(file.GetClock()),
-      table_(file, max_entries, context.random(),
-             [&](const Entry& entry) { CountEntry(ports.FindOrCreate(entry.port, clock_)); }) {}
+      table_(file, max_entries, context.random(), [&](Entry& entry) {
+        CountEntry(ports.FindOrCreate(entry.port, clock_));
+        // Other entries are marked at their next packet, but the timeout of a handshake depends on it.
+        if (entry.IsTcp() && !entry.HasAny(Entry::kEstablished)) entry.flags |= Entry::kUnproven;
+      }) {}
 
 void Tracker::AdvanceClock(Instant previous) {
   const Instant now = context_.time.now;

@@ -20,7 +20,7 @@ using conntrack::Slot;
 
 // A connection as its opener, its other end or a backup describes it, from the local port's point of view.
 struct Claim {
-  bool Has(Entry::Flag flag) const { return (flags & flag) != 0; }
+  bool Has(Entry::Flag flag) const { return (flags & flag) == flag; }
 
   PortId remote_port{};
   uint16_t flags = 0;

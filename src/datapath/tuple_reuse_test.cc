@@ -8,11 +8,29 @@ namespace {
 using packet::kTcpAck;
 using packet::kTcpSyn;
 
+constexpr uint32_t kNear = 100 << 10;
+constexpr uint32_t kFar = 50 << 20;
+
 class TupleReuseTest : public FleetTest {
  protected:
   bool OpenReversed() { return PassesToClient(kTcpSyn) && PassesToServer(kTcpSyn | kTcpAck) && PassesToClient(); }
   void RestartBothEnds() {
     for (const size_t index : GetEndHosts()) fleet.Kill(index);
+    for (const size_t index : GetEndHosts()) fleet.Start(index);
+  }
+  // Reverses the tuple with numbers that match the first connection's in one direction, and then gives both ends their
+  // files from before that. Only the backups know the second connection.
+  void RollBackToACopyThatMatchesByChance() {
+    ASSERT_TRUE(Connect());
+    const std::array old_files{fleet.CopyStateFile(client.host_index), fleet.CopyStateFile(server.host_index)};
+    AllowReverse();
+    ASSERT_TRUE(Passes(server, client, Build(server, client, {kServerPort, kClientPort, kTcpSyn, kNear})));
+    ASSERT_TRUE(
+        Passes(client, server, Build(client, server, {kClientPort, kServerPort, kTcpSyn | kTcpAck, kFar, kNear})));
+    ASSERT_TRUE(SendData(server, kNear, kFar));
+    fleet.Run(1s);
+    fleet.Wipe(client.host_index, old_files[0]);
+    fleet.Wipe(server.host_index, old_files[1]);
     for (const size_t index : GetEndHosts()) fleet.Start(index);
   }
   std::set<size_t> GetEndHosts() const { return {client.host_index, server.host_index}; }
@@ -89,6 +107,37 @@ TEST_P(TupleReuseTest, OldCopyThatMatchesByChanceDoesNotReplaceTheOtherEnd) {
   fleet.Start(client.host_index);
   EXPECT_FALSE(PassesToServer());
   EXPECT_FALSE(PassesToClient());
+}
+
+TEST_P(TupleReuseTest, ChanceMatchWaitsForTheBackups) {
+  RollBackToACopyThatMatchesByChance();
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_FALSE(SendData(client, kFar, kNear));
+  EXPECT_FALSE(SendData(server, kNear, kFar));
+}
+
+TEST_P(TupleReuseTest, ChanceMatchYieldsToABackupThatArrivesLater) {
+  RollBackToACopyThatMatchesByChance();
+  LoseBackupTraffic();
+  fleet.Run(2s);
+  ASSERT_TRUE(SendData(client, kFar, kNear) && SendData(server, kNear, kFar));
+  fleet.filter = nullptr;
+  fleet.Run(1s);
+  Revoke();
+  EXPECT_TRUE(SendData(client, kFar, kNear) && SendData(server, kNear, kFar));
+  Allow();
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_FALSE(SendData(client, kFar, kNear));
+  EXPECT_FALSE(SendData(server, kNear, kFar));
+}
+
+TEST_P(TupleReuseTest, CopyThatMissedTheLastAcknowledgementOutlivesAHandshake) {
+  ASSERT_TRUE(PassesToServer(kTcpSyn) && PassesToClient(kTcpSyn | kTcpAck));
+  fleet.Run(100ms);
+  ASSERT_TRUE(PassesToServer(kTcpAck, kClientPort));
+  WipeAndStart(GetEndHosts());
+  fleet.Run(200s);
+  EXPECT_TRUE(PassesToClient());
 }
 
 TEST_P(TupleReuseTest, BusyConnectionSurvivesAWipeOfBothEnds) {

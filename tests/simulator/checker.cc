@@ -49,8 +49,8 @@ std::optional<std::pair<const char*, const char*>> JudgeDelivery(const Editor& e
     if (history.MayAllow(received.time, flow.vms[sent.sender], port->second)) return std::nullopt;
     return {{"P3", "opened a denied connection to a VM that replaced its peer"}};
   }
-  if (received.time >= flow.lost_at && flow.protocol == Protocol::kUdp) {
-    // Whichever end speaks next opens it again.
+  if (received.time >= flow.lost_at && (flow.protocol == Protocol::kUdp || flow.is_collision)) {
+    // Whichever end speaks next opens it again, or an old copy gives it the opposite orientation.
     if (history.MayAllow(received.time, flow.vms[kResponder], flow.vms[kInitiator])) return std::nullopt;
   } else if (received.time == flow.reached_at[kResponder] &&
              received.relay_contact_time < flow.started_at - kDeadline) {

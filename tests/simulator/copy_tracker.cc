@@ -130,7 +130,7 @@ void CopyTracker::UpdateFlow(size_t flow_index) {
   if (std::ranges::none_of(copies, [](const EndCopies& end) { return end.has_entry || end.backups.any(); })) {
     return MarkLost(flow_index, "every copy is gone");
   }
-  if (flow.protocol == Protocol::kUdp) return MarkLost(flow_index, "every copy is out of reach");
+  if (flow.protocol == Protocol::kUdp || flow.is_collision) return MarkLost(flow_index, "every copy is out of reach");
   flow.stall_times.push_back(world_.now());
 }
 

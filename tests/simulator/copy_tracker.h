@@ -5,7 +5,8 @@
 // from a holder, from the VM's previous host, or with a packet. A connection is
 //
 //   covered  while one end's host has the entry, or reaches a copy of it;
-//   stalled  while every copy is out of reach. A UDP flow may then be opened again, so it counts as lost;
+//   stalled  while every copy is out of reach. A UDP flow may then be opened again, and an old copy may take over a TCP
+//            flow that collides with it, so those count as lost;
 //   lost     once there is no copy.
 #pragma once
 

@@ -42,7 +42,8 @@ void EntryTracer::TraceChanges(const World& world, std::string_view node_name, c
       world.Trace("{} slot {} {}: erased", node_name, slot, FormatKey(old));
   }
   for (const auto& [slot, record] : records) {
-    if (records_[slot] != record) world.Trace("{} slot {} {}: {}", node_name, slot, FormatKey(record), FormatState(record));
+    if (records_[slot] != record)
+      world.Trace("{} slot {} {}: {}", node_name, slot, FormatKey(record), FormatState(record));
   }
   records_ = std::move(records);
 }

@@ -30,22 +30,34 @@ struct Profile {
   Duration max_edit_interval = 600ms;
   size_t initial_flow_count = 0;
   size_t max_live_flow_count = 24;
+  // That a TCP flow starts where an old copy of its tuple's previous flow matches it, as a few in 100,000 really do.
+  double collision_probability = 0;
 };
+
+inline constexpr Profile kRecoveryProfile{.name = "recovery",
+                                          .fault_mix = FaultMix::kRecovery,
+                                          .probes_orientations = true,
+                                          .fault_period = 14s,
+                                          .idle_probability = 0.1,
+                                          .max_concurrent_loss_count = 8,
+                                          .duplication_probability = 0.08,
+                                          .moving_vms_probability = 0.6,
+                                          .port_edit_probability = 0.35,
+                                          .max_edit_interval = 1500ms,
+                                          .initial_flow_count = 36,
+                                          .max_live_flow_count = 48};
+
+constexpr Profile MakeCollisionsProfile() {
+  Profile profile = kRecoveryProfile;
+  profile.name = "collisions";
+  profile.collision_probability = 0.5;
+  return profile;
+}
 
 inline constexpr std::array kProfiles{
     Profile{.name = "default"},
-    Profile{.name = "recovery",
-            .fault_mix = FaultMix::kRecovery,
-            .probes_orientations = true,
-            .fault_period = 14s,
-            .idle_probability = 0.1,
-            .max_concurrent_loss_count = 8,
-            .duplication_probability = 0.08,
-            .moving_vms_probability = 0.6,
-            .port_edit_probability = 0.35,
-            .max_edit_interval = 1500ms,
-            .initial_flow_count = 36,
-            .max_live_flow_count = 48},
+    kRecoveryProfile,
+    MakeCollisionsProfile(),
     Profile{.name = "leases",
             .fault_mix = FaultMix::kLeases,
             .idle_probability = 0,

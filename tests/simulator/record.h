@@ -35,6 +35,7 @@ struct Flow {
   // When its copies were found out of its ends' reach, at most 100 ms apart while that lasts.
   std::vector<RealTime> stall_times;
   TcpProgress progress;
+  bool is_collision = false;  // A copy of its predecessor may match its segments.
 };
 
 struct SentPacket {
@@ -45,7 +46,7 @@ struct SentPacket {
   uint8_t closing_flags = 0;  // FIN, RST or neither.
   RealTime time{};
   std::array<size_t, 2> hosts{};  // By end.
-  RealTime placed_at{};           // When the later of its two VMs arrived on its host.
+  RealTime placed_at{};           // When the later of its two VMs arrived on its host, and the switch knew.
   bool is_excused = false;        // Lost by the network, or sent while one of its VMs was moving.
   bool is_delivered = false;
 };

@@ -50,6 +50,11 @@ void SwitchNode::SaveOldFiles() {
   if (storage_) old_files_.state.assign(storage_->GetBytes().begin(), storage_->GetBytes().end());
 }
 
+RealTime SwitchNode::GetApplyTime(Epoch epoch) const {
+  const auto found = apply_times_.lower_bound(epoch);
+  return found != apply_times_.end() ? found->second : RealTime{};
+}
+
 RealTime SwitchNode::GetRelayContactTime() const {
   return transport_ ? std::max(earlier_contact_time_, transport_->received_at()) : earlier_contact_time_;
 }
@@ -68,6 +73,7 @@ void SwitchNode::ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram) {
 
 Instant SwitchNode::Poll() {
   const Instant deadline = core_->Poll(ReadClock());
+  if (GetAppliedEpoch() > apply_times_.rbegin()->first) apply_times_[GetAppliedEpoch()] = world().now();
   if (world().is_tracing()) {
     TraceDrops();
     entry_tracer_.TraceChanges(world(), name(), core_->datapath().GetTable());

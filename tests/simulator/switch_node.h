@@ -50,6 +50,8 @@ class SwitchNode final : public Node,
   std::string GetHostId() const { return fmt::format("host-{}", index_); }
   Endpoint GetTunnelAddress() const { return {static_cast<uint32_t>(0x7f010001 + index_), 6081}; }
   Epoch GetAppliedEpoch() const { return core_ ? core_->store().applied_epoch() : 0; }
+  // When a process of this switch first applied `epoch`; 0 if none has.
+  RealTime GetApplyTime(Epoch epoch) const;
   // The last time that any process of this switch heard from a relay.
   RealTime GetRelayContactTime() const;
   replication::LinkEndpoint* GetLinkEndpoint() override { return &*core_; }
@@ -86,6 +88,7 @@ class SwitchNode final : public Node,
   Files old_files_;
   RealTime old_files_time_{};
   RealTime earlier_contact_time_ = RealTime::min();
+  std::map<Epoch, RealTime> apply_times_{{0, {}}};
   std::function<Duration()> start_pause_;
   uint64_t traced_drop_sequence_ = 0;
   EntryTracer entry_tracer_;

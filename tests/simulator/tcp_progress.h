@@ -14,6 +14,7 @@ class TcpProgress {
   // In bytes since each end's initial sequence number; the initiator's first.
   using Offsets = std::array<uint64_t, 2>;
 
+  void RecordSend(size_t sender, uint64_t offset) { sent_offsets_[sender] = offset; }
   void RecordDelivery(RealTime now, size_t sender, uint64_t offset, uint64_t next_offset) {
     Snapshot snapshot = snapshots_.back();
     snapshot.time = now;
@@ -32,12 +33,17 @@ class TcpProgress {
     for (const size_t end : {0, 1}) {
       if (is_within(end, kNearBytes) && (has_moved(1 - end) || is_within(1 - end, kMaxLagBytes))) return true;
     }
+    // A segment moves its sender's entry even if it is lost, and the other end's acknowledgements are then behind.
+    for (const size_t end : {0, 1}) {
+      if (sent_offsets_[end] > snapshots_.back().offsets[end] + kMaxBehindBytes) return false;
+    }
     return has_moved(0) && has_moved(1) && is_within(0, kMaxLagBytes) && is_within(1, kMaxLagBytes);
   }
 
  private:
   static constexpr uint64_t kBlockSize = 64 << 10;
   static constexpr uint64_t kNearBytes = 256 << 10;
+  static constexpr uint64_t kMaxBehindBytes = 16 << 20;
   static constexpr uint64_t kMaxLagBytes = 128 << 20;
 
   struct Snapshot {
@@ -47,6 +53,7 @@ class TcpProgress {
   };
 
   std::vector<Snapshot> snapshots_{Snapshot{}};
+  Offsets sent_offsets_{};
   Offsets next_offsets_{};
 };
 

@@ -26,6 +26,7 @@ class TcpStream {
     next_offset_ = acknowledged_offset_ + random_.DrawIndex(std::min(max_skipped_bytes_, line_rate_bytes) + 1);
   }
 
+  void SetInitialSequence(uint32_t sequence) { initial_sequence_ = sequence; }
   uint32_t GetSequence(uint64_t offset) const { return static_cast<uint32_t>(initial_sequence_ + offset); }
   // What the receiver's segments carry.
   uint32_t GetAcknowledgement() const { return GetSequence(acknowledged_offset_); }

@@ -160,10 +160,30 @@ void Traffic::OpenFlow(Flow flow) {
                         world_.random().DrawChance(0.25) ? 0.1 : 1,
                         {TcpStream(stream_seeds_.DrawNumber()), TcpStream(stream_seeds_.DrawNumber())}});
   if (world_.profile().fault_mix != FaultMix::kRecovery) return;
+  const double collision_probability = world_.profile().collision_probability;
+  if (collision_probability > 0 && flow.protocol == Protocol::kTcp && flow.predecessor &&
+      stream_seeds_.DrawChance(collision_probability))
+    CollideWithPredecessor(record_.flows.size() - 1);
   if (world_.random().DrawChance(0.3)) behaviors_.back().send_probability = 0.03;
   if (flow.protocol == Protocol::kTcp && world_.random().DrawChance(flow.predecessor ? 0.4 : 0.8)) {
     ScheduleTupleReuse(record_.flows.size() - 1);
   }
+}
+
+// One VM starts near its first or last number in the previous flow, and the other 1 to 100 MiB past its last.
+void Traffic::CollideWithPredecessor(size_t flow_index) {
+  Flow& flow = record_.flows[flow_index];
+  const size_t old_index = flow.predecessor.value();
+  const size_t near_end = stream_seeds_.DrawIndex(2);
+  for (const size_t end : {kInitiator, kResponder}) {
+    const size_t old_end = record_.flows[old_index].vms[end].slot == flow.vms[end].slot ? end : 1 - end;
+    const TcpStream& old = behaviors_[old_index].streams[old_end];
+    const uint64_t base = end == near_end && stream_seeds_.DrawChance(0.5) ? 0 : old.next_offset();
+    const size_t distance = end == near_end ? (64 << 10) + stream_seeds_.DrawIndex(128 << 10)
+                                            : (1 << 20) + stream_seeds_.DrawIndex(99 << 20);
+    behaviors_[flow_index].streams[end].SetInitialSequence(old.GetSequence(base + distance));
+  }
+  flow.is_collision = true;
 }
 
 void Traffic::EndFlowsWithShortTimeouts() {
@@ -235,12 +255,16 @@ void Traffic::SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags
     flow.opening_wall_time = node.ReadWallClock();
     flow.opening_epoch = node.GetAppliedEpoch();
   }
-  sent.placed_at = std::max(placements[0].acknowledged_at, placements[1].acknowledged_at);
+  for (const Placement& placement : placements) {
+    const RealTime applied_at = fleet_.switches[placement.host].GetApplyTime(placement.epoch);
+    sent.placed_at = std::max({sent.placed_at, placement.acknowledged_at, applied_at});
+  }
   // The note that a SYN is reversing a tuple does not migrate, so the SYN must be repeated after a move.
   const bool has_moved_in_reversal =
       flow.protocol == Protocol::kTcp && flow.predecessor && !flow.IsEstablished() && sent.sender == kResponder &&
       std::min(placements[0].acknowledged_at, placements[1].acknowledged_at) > flow.started_at;
   sent.is_excused = world_.now() < behavior.excused_until || has_moved_in_reversal;
+  if (flow.protocol == Protocol::kTcp) flow.progress.RecordSend(sender, sent.tcp_offset);
   const size_t index = record_.sent.size();
   record_.sent.push_back(sent);
   world_.Trace("flow {} packet {}: {} sends at switch-{}, sequence {:08x}", flow_index, index,

@@ -45,6 +45,7 @@ class Traffic final : public Wire {
   void ScheduleTupleReuse(size_t flow_index);
   void EndTcpFlow(size_t flow_index);
   void OpenFlow(Flow flow);
+  void CollideWithPredecessor(size_t flow_index);
   void OpenNewFlow(Protocol protocol, size_t tenant, size_t initiator, size_t responder);
   void SendPacketFromRandomEnd(size_t flow_index);
   void SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags = 0);

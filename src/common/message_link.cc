@@ -8,6 +8,7 @@
 #include <deque>
 #include <list>
 
+#include "common/crypto.h"
 #include "common/logging.h"
 #include "common/stream.h"
 
@@ -21,6 +22,8 @@ constexpr size_t kInputBufferBytes = 16384 + kLengthBytes;  // One TLS record.
 constexpr size_t kMaxBytesPerTurn = size_t{256} << 10;
 constexpr size_t kMaxRetainedOutputBytes = 65536;
 constexpr Duration kHandshakeTimeout = 10s;
+// Each link has a random phase, so that the links of a reloaded node do not all reconnect at once.
+constexpr Duration kCredentialCheckInterval = 5s;
 constexpr size_t kHandshakeSlotCount = 8;
 // A handshake that waits longer for its client no longer holds up the others.
 constexpr Duration kHandshakeSlotTimeout = 20ms;
@@ -132,11 +135,24 @@ std::unique_ptr<MessageLink> MessageLink::Connect(EventLoop& loop, TlsContext& t
     state->Flush();
     if (!state->is_closed) state->Read();
   });
-  return std::make_unique<MessageLink>(state);
+  return std::make_unique<MessageLink>(loop, state);
 }
 
-MessageLink::MessageLink(std::shared_ptr<State> state) : state_(std::move(state)) {}
+MessageLink::MessageLink(EventLoop& loop, std::shared_ptr<State> state)
+    : state_(std::move(state)), credential_timer_(loop) {
+  ScheduleCredentialCheck(Duration(GenerateRandomNumber() % kCredentialCheckInterval.count()));
+}
+
 MessageLink::~MessageLink() { state_->Close(); }
+
+void MessageLink::ScheduleCredentialCheck(Duration delay) {
+  credential_timer_.StartAfter(delay, [this] {
+    const std::shared_ptr<State> state = state_;  // Fail may destroy this link.
+    if (!state->is_open || !state->stream.AreCredentialsWithdrawn())
+      return ScheduleCredentialCheck(kCredentialCheckInterval);
+    state->Fail("a certificate or its authority has been replaced");
+  });
+}
 
 void MessageLink::Start(Handlers handlers) {
   state_->handlers = std::move(handlers);
@@ -215,7 +231,7 @@ struct MessageListener::State {
     StartHandshakes();
     if (error) return spdlog::debug("TLS handshake failed: {}", error.message());
     link->MarkOpen();
-    on_accept(std::make_unique<MessageLink>(link));
+    on_accept(std::make_unique<MessageLink>(loop, link));
   }
 
   EventLoop& loop;

@@ -16,6 +16,7 @@ inline constexpr size_t kMaxLinkMessageBytes = size_t{1} << 30;
 
 // Destroying a link closes it, also from inside one of its handlers; no handler is called afterwards.
 // Handlers never run inside a call to the link. The link has no heartbeat: its user detects silence.
+// It closes within 5 s of a reload that replaces this node's certificate or withdraws the peer's authority.
 class MessageLink {
  public:
   struct Handlers {
@@ -28,7 +29,7 @@ class MessageLink {
   // Binds to the IPv4 address `local_address` unless it is 0. Send may be called at once.
   static std::unique_ptr<MessageLink> Connect(EventLoop& loop, TlsContext& tls, uint32_t local_address, Endpoint remote,
                                               Handlers handlers);
-  explicit MessageLink(std::shared_ptr<State> state);
+  MessageLink(EventLoop& loop, std::shared_ptr<State> state);
   ~MessageLink();
 
   // Starts reading on a link that a MessageListener accepted.
@@ -39,7 +40,10 @@ class MessageLink {
   const PeerIdentity& peer() const;
 
  private:
+  void ScheduleCredentialCheck(Duration delay);
+
   std::shared_ptr<State> state_;
+  Timer credential_timer_;
 };
 
 class MessageListener {

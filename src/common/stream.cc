@@ -38,10 +38,22 @@ std::string GetSubjectField(const X509* certificate, int field_id) {
   return length > 0 ? std::string(text, length) : std::string();
 }
 
+bool IsPeerTrusted(const SSL* connection, const SSL_CTX* context) {
+  const std::unique_ptr<X509_STORE_CTX, void (*)(X509_STORE_CTX*)> verifier(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  if (!verifier ||
+      X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), SSL_get0_peer_certificate(connection),
+                          SSL_get_peer_cert_chain(connection)) != 1) {
+    return false;
+  }
+  X509_STORE_CTX_set_flags(verifier.get(), X509_V_FLAG_NO_CHECK_TIME);
+  return X509_verify_cert(verifier.get()) == 1;
+}
+
 }  // namespace
 
 Stream::Stream(Socket socket, TlsContext* tls, HandshakePool* handshake_pool)
     : socket_(std::move(socket)),
+      tls_(tls),
       handshake_pool_(handshake_pool),
       tls_context_(tls == nullptr ? nullptr : tls->GetAsioContext()) {}
 
@@ -148,6 +160,18 @@ PeerIdentity Stream::GetPeerIdentity() {
   if (certificate == nullptr) return {};
   return {GetSubjectField(certificate, NID_commonName), GetSubjectField(certificate, NID_organizationalUnitName),
           GetExpiryTime(certificate)};
+}
+
+bool Stream::AreCredentialsWithdrawn() {
+  std::shared_ptr<asio::ssl::context> context = tls_->GetAsioContext();
+  if (context == tls_context_) return false;
+  const SSL* const connection = tls_stream_->native_handle();
+  const X509* const presented = SSL_get_certificate(connection);
+  const bool is_replaced =
+      presented != nullptr && X509_cmp(presented, SSL_CTX_get0_certificate(context->native_handle())) != 0;
+  if (is_replaced || !IsPeerTrusted(connection, context->native_handle())) return true;
+  tls_context_ = std::move(context);  // The connection keeps its own reference.
+  return false;
 }
 
 bool Stream::IsReadable() {

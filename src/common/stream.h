@@ -44,6 +44,9 @@ class Stream {
   void Close();
 
   PeerIdentity GetPeerIdentity();
+  // After a handshake with mutual TLS: whether a reload of the TlsContext has since replaced this end's certificate, or
+  // withdrawn the peer's authority. Expiry does not count, so a wrong wall clock cannot end a working connection.
+  bool AreCredentialsWithdrawn();
   // Whether the peer has closed the connection or sent data, checked without blocking.
   bool IsReadable();
 
@@ -56,12 +59,13 @@ class Stream {
   void ContinueHandshakeInPool(Side side, Handler handler);
 
   Socket socket_;
+  TlsContext* tls_;
   HandshakePool* handshake_pool_;
   bool is_used_by_pool_ = false;
   bool is_closed_ = false;
   boost::asio::ssl::verify_mode verify_mode_ = boost::asio::ssl::verify_peer;
-  std::string expected_peer_address_;  // Empty: any.
-  std::shared_ptr<boost::asio::ssl::context> tls_context_;
+  std::string expected_peer_address_;                       // Empty: any.
+  std::shared_ptr<boost::asio::ssl::context> tls_context_;  // The latest that the credentials were checked against.
   std::optional<boost::asio::ssl::stream<Socket&>> tls_stream_;  // Absent until the handshake starts.
 };
 

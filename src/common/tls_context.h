@@ -31,7 +31,8 @@ class TlsContext {
   // An API client leaves certificate_file and key_file empty.
   explicit TlsContext(proto::TlsFiles files);
 
-  // Rereads the files for new connections. Throws, and keeps the old identity, if they are invalid.
+  // Rereads the files for new connections, and for the checks of open MessageLinks. Throws, and keeps the old identity,
+  // if they are invalid.
   void Reload();
   WallTime GetCertificateExpiry();
   std::shared_ptr<boost::asio::ssl::context> GetAsioContext();

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "common/atomic_file.h"
 #include "common/http_client.h"
 #include "common/http_codec.h"
 #include "common/http_server.h"
@@ -76,6 +77,68 @@ TEST_F(TransportTest, ListenerRefusesAClientWithoutATrustedCertificate) {
   }
   EXPECT_FALSE(was_accepted);
   std::filesystem::remove(foreign.key_file());
+}
+
+// A listener that trusts itself and two clients, each of which has a link to it.
+class ReloadTest : public TransportTest {
+ protected:
+  struct Client {
+    proto::TlsFiles files;
+    std::optional<TlsContext> tls;
+    std::unique_ptr<MessageLink> link;
+    bool is_closed = false;
+  };
+
+  void SetUp() override {
+    std::string authorities = ReadFile(files_.ca_file());
+    for (Client& client : clients_) {
+      client.files = CreateIdentity(&client == &clients_[0] ? "first" : "second");
+      authorities += ReadFile(client.files.ca_file());
+      client.files.set_ca_file(files_.ca_file());
+      client.tls.emplace(client.files);
+    }
+    WriteFileAtomically(listener_files_.ca_file(), authorities);
+    listener_.emplace(loop_, listener_tls_, kLoopback, [this](std::unique_ptr<MessageLink> link) {
+      accepted_.emplace_back(std::move(link))->Start({});
+    });
+    for (Client& client : clients_) {
+      client.link = MessageLink::Connect(loop_, *client.tls, 0, listener_->GetLocalEndpoint(),
+                                         {.on_close = [&client](std::string_view) { client.is_closed = true; }});
+    }
+    ASSERT_TRUE(loop_.RunUntil([&] { return accepted_.size() == clients_.size(); }, 30s));
+  }
+
+  void TearDown() override {
+    std::filesystem::remove(listener_files_.ca_file());
+    for (const Client& client : clients_) std::filesystem::remove(client.files.key_file());
+  }
+
+  void ExpectOnlyTheFirstLinkToClose() {
+    EXPECT_TRUE(loop_.RunUntil([&] { return clients_[0].is_closed; }, 30s));
+    EXPECT_FALSE(loop_.RunUntil([&] { return clients_[1].is_closed; }, 5s));
+  }
+
+  proto::TlsFiles listener_files_ = [this] {
+    proto::TlsFiles files = files_;
+    files.set_ca_file(files_.ca_file() + ".authorities");
+    return files;
+  }();
+  TlsContext listener_tls_{listener_files_};
+  std::optional<MessageListener> listener_;
+  std::vector<std::unique_ptr<MessageLink>> accepted_;
+  std::array<Client, 2> clients_;
+};
+
+TEST_F(ReloadTest, LinkClosesWhenThePeersAuthorityIsWithdrawn) {
+  WriteFileAtomically(listener_files_.ca_file(), ReadFile(clients_[1].files.certificate_file()));
+  listener_tls_.Reload();
+  ExpectOnlyTheFirstLinkToClose();
+}
+
+TEST_F(ReloadTest, LinkClosesWhenItsOwnCertificateIsReplaced) {
+  CreateIdentity("first");
+  for (Client& client : clients_) client.tls->Reload();
+  ExpectOnlyTheFirstLinkToClose();
 }
 
 void EchoRequest(HttpRequest request, const HttpServer::Responder& respond) {

@@ -52,6 +52,13 @@ def fetch_api_certificate(cluster: Cluster) -> str:
     return ssl.get_server_certificate((address, int(port)))
 
 
+def list_relay_links(cluster: Cluster) -> set[str]:
+    """Return the two addresses of each TCP connection to a relay."""
+    return {" ".join(line.split()[-2:]) for node in cluster.get_nodes("relay")
+            for line in subprocess.check_output(["ss", "-Htn", "state", "established", "src", node["service_address"]],
+                                                text=True).splitlines()}
+
+
 def test_added_host_carries_traffic_and_is_removed_once_empty(workload: Workload) -> None:
     cluster = workload.tenant.cluster
     with workload.expect_no_loss():
@@ -117,11 +124,14 @@ def test_certificates_are_rotated(workload: Workload, secret: str) -> None:
     cluster = workload.tenant.cluster
     old_certificate, old_authority = fetch_api_certificate(cluster), (cluster.directory / "ca.pem").read_text()
     with workload.expect_no_loss():
+        old_links = list_relay_links(cluster)
         cluster.run_command("rotate", secret)
+        assert old_links
+        wait_until(lambda: not old_links & list_relay_links(cluster), "the old certificates' links have closed")
     assert fetch_api_certificate(cluster) != old_certificate
     assert (old_authority in (cluster.directory / "ca.pem").read_text()) == (secret == "certificates")
 
-    # Open links outlive a rotation; these restarts make the other nodes open new ones.
+    # etcd's links outlive a rotation; these restarts make the other nodes open new ones.
     cluster.run_command("node", "restart", "--role", "etcd", "--role", "relay")
     cluster.wait_until_healthy("switch-0", "switch-1")
     Connection(workload.create_vm(0), workload.create_vm(1)).open()

@@ -83,3 +83,28 @@ and ended with certificates that did not verify. `--state-dir` used CLI11's `env
 subcommands that were not chosen; the `node` subcommands share their variables, so the environment overwrote the command
 line and every `node reload` ran on the operator directory, where it had nothing to do. The tests had always set one or the
 other. The environment is now only the default, and a reload or restart in a directory with no nodes is an error.
+
+## The units under a running systemd
+
+`test_systemd.py` boots systemd as process 1 of its own namespaces and cgroup, on an empty root directory with the machine's `/usr` read-only, and follows
+`docs/deployment.md`: sysusers, enable, reload, a kill of every node, and a stop and start of the target. It passed at the first attempt, in 4 s, and
+`systemd-analyze verify` has no remark. It has one member of each role, and does not cover a machine's boot.
+
+## Links that outlived their certificates
+
+A reload applied only to new connections. So after `rotate ca`, the remedy for a machine that is no longer trusted, that machine's open link to a relay kept
+receiving policy.
+
+| Option | Outcome |
+| --- | --- |
+| Close every link at a reload | Not built. All relays reload together, so every switch would lose every link at once. |
+| Also close a link when its certificate expires | Not built. A wall-clock step would then end leases. |
+| **Each link compares its credentials with the current ones every 5 s, at a random phase** | Chosen. Without a reload that is one comparison of pointers. The rotation test loses no packet while every link to a relay is replaced. |
+
+HTTPS clients authenticate by token on every request. etcd's own links end when it restarts, as each step of `rotate ca` makes it.
+
+## Temporary files
+
+`WriteFileAtomically` wrote under a random name, which a kill left behind: up to 2 GiB of secrets for a backup. Only the policy cache cleaned up after itself, and the disk stamp had its own
+copy of the logic. `AtomicFile` now writes an `O_TMPFILE`, which the kernel reclaims. `linkat` cannot replace a file, so one fixed name is still needed just before the rename. A lock on the
+file tells a concurrent writer from a dead one.

@@ -108,3 +108,14 @@ Three designs were considered and not built.
 | send a record to the relays while etcd writes it, and acknowledge when both have it | 2 ms of the acknowledgement only | A relay's head must then cover records that may never commit. If the controllers and etcd fail at that moment, no switch can satisfy a lease, and traffic stops although the relays are up. |
 | acknowledge once etcd and the local relay have it | the same | If that machine and the other controllers fail, the remaining relays grant leases below an acknowledged deny, which breaks P3. |
 | let switches enforce a record before etcd has it | 5 ms of enforcement | A deposed controller's deny would drop connections that every committed epoch allows. Preventing that takes ballots in the relays and a sync on them, which is the same round trip again. |
+
+## Binding gRPC's source address
+
+Partitions between nodes on one machine, and firewalls, tell nodes apart by their source address. gRPC 1.51 has no option for it.
+
+| Option | Outcome |
+| --- | --- |
+| Connect the socket here, and pass it to gRPC | `CreateInsecureChannelFromFd` has no TLS, and does not reconnect. |
+| A local proxy that binds | Not built. It adds a hop to every commit. |
+| HTTP/2 from nghttp2, without gRPC | Not built. Deadlines, keepalives and reconnection would be written here, to remove ten declared lines. |
+| **`SetSocketMutator`, with its argument's layout declared here** | Kept. The build now refuses another gRPC version, and `socket_binding_test.cc` checks the address that a listener sees. |

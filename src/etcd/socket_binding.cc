@@ -8,7 +8,7 @@
 
 // gRPC has no option for the source address. ChannelArguments::SetSocketMutator is public, but the header that defines
 // its argument (src/core/lib/iomgr/socket_mutator.h) is not installed, so its layout is declared here.
-// The partition tests in tests/e2e/test_controller.py fail if the binding has no effect.
+// CMakeLists.txt therefore pins the version. See journal/etcd-commit-path.md.
 // NOLINTBEGIN(readability-identifier-naming)
 struct grpc_socket_mutator_vtable {
   bool (*mutate_fd)(int descriptor, grpc_socket_mutator* mutator);

@@ -113,6 +113,17 @@ TEST_F(TunnelTest, RejectsEveryTruncationAndEveryFlippedBitThatIsNotReserved) {
   }
 }
 
+TEST_F(TunnelTest, RejectsAnAdditionalOption) {
+  for (const uint8_t type : {0x01, 0x81}) {
+    for (const size_t offset : {size_t{8}, kPacketHeaderSize}) {
+      Bytes bytes = EncodePacket();
+      bytes.insert(bytes.begin() + offset, {0xff, 0x00, type, 0});
+      ++bytes[0];  // Opt Len.
+      EXPECT_EQ(codec.Decode(bytes).kind, Kind::kMalformed) << int{type} << " at " << offset;
+    }
+  }
+}
+
 TEST_F(TunnelTest, VerifiesOnlyWithTheSameKeyAndCluster) {
   const Bytes bytes = EncodePacket();
   EXPECT_EQ(TunnelCodec("cluster", std::vector<TunnelKey>{{4, {2}}, keys[0]}).Decode(bytes).kind, Kind::kPacket);

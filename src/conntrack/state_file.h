@@ -40,12 +40,6 @@ struct WritePosition {
   uint64_t push_clock = 0;
 };
 
-// From the history clock `earlier` to `later`. 0 if they are in the opposite order, or too far apart for one history.
-inline uint32_t GetHistorySeconds(uint32_t earlier, uint32_t later) {
-  constexpr uint32_t kMaxSeconds = 7 * 24 * 3600;
-  return later - earlier <= kMaxSeconds ? later - earlier : 0;
-}
-
 class StateFile {
  public:
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if

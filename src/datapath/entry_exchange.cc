@@ -101,8 +101,13 @@ void EntryExchange::HandleAnswer(Endpoint peer, const Record& record, Epoch stam
     if (DeferGuess(context_, *port, slot, claim)) return;
     slot = reconciler_.Merge(*port, {key, slot}, claim).slot;
   }
-  if (slot != kNoSlot && (record.flags & kExpectsAnswer) != 0) SendEntry(peer, slot);
   held_.RequestReplay();
+  if (slot == kNoSlot || (record.flags & kExpectsAnswer) == 0) return;
+  SendEntry(peer, slot);
+  // A TCP record may dispute the entry that this end uses.
+  const Slot primary = tracker_.FindCurrent(*port, key);
+  if (primary != kNoSlot && primary != slot && tracker_.table().GetEntry(primary).remote_port == record.remote_port)
+    SendEntry(peer, primary);
 }
 
 }  // namespace epochwall::datapath

@@ -217,7 +217,10 @@ void Outbound::ProcessBlocked(const OutboundPacket& packet, Slot slot) {
   }
   const PortId remote_port = entry.remote_port;
   // An unconfirmed entry may have the wrong orientation, or have lost a newer stamp in a restart.
-  const bool is_doubtful = entry.HasAny(Entry::kRestored | Entry::kGuessed) && !EPOCHWALL_IS_MUTANT("draft_older_wins");
+  // The first answer confirms an inferred one even if the other end's better entry is in the second.
+  const bool awaits_answers = core_.held.IsReplaying() && entry.IsTcp() && conntrack::IsInferred(entry.origin);
+  const bool is_doubtful =
+      (entry.HasAny(Entry::kRestored | Entry::kGuessed) || awaits_answers) && !EPOCHWALL_IS_MUTANT("draft_older_wins");
   HeldPacket* held = is_doubtful ? TryHold(packet, HoldQueue::kAnswerTimeout) : nullptr;
   if (held == nullptr) Drop(*packet.port, packet.ip, {DropReason::kConnectionBlocked}, remote_port);
   if (held != nullptr ? core_.held.ScheduleRequest(*held) : is_doubtful && !core_.held.IsReplaying()) {

@@ -17,8 +17,9 @@ bool IsDisputed(const Entry& primary, const Claim& claim, const packet::IpPacket
       !conntrack::MatchesPosition(primary, Sender::kRemote, segment) || conntrack::IsInferred(claim.origin)) {
     return false;
   }
-  return segment.IsSynAck() || IsCertainMatch(primary, Sender::kRemote, segment) ||
-         (conntrack::IsInUse(primary) && !conntrack::IsInferred(primary.origin));
+  if (IsCertainMatch(primary, Sender::kRemote, segment)) return true;
+  if (segment.IsSynAck()) return !primary.HasAny(Entry::kUnproven | Entry::kEstablished);
+  return conntrack::IsInUse(primary) && !conntrack::IsInferred(primary.origin);
 }
 
 // A dispute is settled during the handshake. Later an entry in use stays, and a segment must pass at both ends.

@@ -32,6 +32,15 @@ conntrack::WritePosition GetWritePosition(const TransferSource& mirror) {
   return {BackupSender::GetIncarnation(mirror.stream), mirror.push_clock};
 }
 
+// Two history clocks further apart than this belong to unrelated histories, which come this close by chance once in
+// 7,000 and once in a million times. An error about a mirror can discard the only copy, so its bound is the tighter.
+constexpr uint32_t kMaxFileAgeSeconds = 7 * 24 * 3600;
+constexpr uint32_t kMaxMirrorAgeSeconds = 3600;
+
+uint32_t GetHistorySeconds(uint32_t earlier, uint32_t later, uint32_t max_seconds) {
+  return later - earlier <= max_seconds ? later - earlier : 0;
+}
+
 // Within one epoch, the counts of two processes may have started from different files.
 bool IsLater(conntrack::WritePosition position, conntrack::WritePosition other) {
   const int ignored_bits = position.incarnation == other.incarnation ? 0 : kPushCounterBits;
@@ -157,7 +166,8 @@ void Recovery::HandleMirror(const TransferSource& source) {
     push_clock = std::max(push_clock, source.push_clock);
     const uint32_t previous_clock = std::exchange(latest_history_clock_, source.history_clock);
     if (source.history_clock == previous_clock) return;
-    core_.tracker.AgeStaleCopies(core_.ports, conntrack::GetHistorySeconds(previous_clock, source.history_clock),
+    const uint32_t max_seconds = HasStartedFetching() ? kMaxMirrorAgeSeconds : kMaxFileAgeSeconds;
+    core_.tracker.AgeStaleCopies(core_.ports, GetHistorySeconds(previous_clock, source.history_clock, max_seconds),
                                  HasStartedFetching());
     core_.file.SetHistoryClock(core_.file.GetHistoryClock() + (source.history_clock - previous_clock));
   } else if (!sender_.IsCurrentStream(source.stream)) {
@@ -168,7 +178,7 @@ void Recovery::HandleMirror(const TransferSource& source) {
 // A mirror may lag its owner's clock by a heartbeat.
 uint32_t Recovery::GetAge(const TransferSource& source) const {
   if (source.port != PortId{} || !IsLater(latest_position_, GetWritePosition(source))) return 0;
-  const uint32_t seconds = conntrack::GetHistorySeconds(source.history_clock, latest_history_clock_);
+  const uint32_t seconds = GetHistorySeconds(source.history_clock, latest_history_clock_, kMaxMirrorAgeSeconds);
   return seconds > 1 ? seconds : 0;
 }
 

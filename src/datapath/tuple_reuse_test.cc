@@ -190,5 +190,20 @@ TEST_P(TupleReuseTest, EntryWithoutAPositionTakesThatOfTheNextSegment) {
   EXPECT_FALSE(PassesToServer());
 }
 
+EPOCHWALL_FLEET_SUITE(TwoHostTupleReuseTest, scenario.is_tcp && !scenario.is_same_host);
+
+TEST_P(TwoHostTupleReuseTest, OldCopyDoesNotDisputeASynAck) {
+  LoseBackupTraffic();
+  ASSERT_TRUE(Connect());
+  const Bytes old_file = fleet.CopyStateFile(server.host_index);
+  AllowReverse();
+  ASSERT_TRUE(Passes(server, client, Build(server, client, {kServerPort, kClientPort, kTcpSyn, kNear})));
+  fleet.Wipe(server.host_index, old_file);
+  fleet.Start(server.host_index);
+  fleet.Run(2s);
+  EXPECT_TRUE(
+      Passes(client, server, Build(client, server, {kClientPort, kServerPort, kTcpSyn | kTcpAck, kFar, kNear})));
+}
+
 }  // namespace
 }  // namespace epochwall::datapath::testing

@@ -62,8 +62,9 @@ std::optional<std::pair<const char*, const char*>> JudgeDelivery(const Editor& e
 
 // A migrated VM's new switch holds packets without an entry while it waits for a previous host that does not answer.
 RealTime GetDeliveryDeadline(const Fleet& fleet, const SentPacket& sent) {
-  const bool may_be_held =
-      sent.time < sent.placed_at + kMaxHoldTime && fleet.HasSwitchOutage({sent.placed_at, sent.time + kTransitTime});
+  const bool may_be_held = std::ranges::any_of(sent.placed_at, [&](RealTime placed_at) {
+    return sent.time < placed_at + kMaxHoldTime && fleet.HasSwitchOutage({placed_at, sent.time + kTransitTime});
+  });
   return sent.time + kTransitTime + (may_be_held ? kMaxHoldTime : 0s);
 }
 

@@ -45,9 +45,9 @@ struct SentPacket {
   uint64_t tcp_offset = 0;    // From the initial sequence number.
   uint8_t closing_flags = 0;  // FIN, RST or neither.
   RealTime time{};
-  std::array<size_t, 2> hosts{};  // By end.
-  RealTime placed_at{};           // When the later of its two VMs arrived on its host, and the switch knew.
-  bool is_excused = false;        // Lost by the network, or sent while one of its VMs was moving.
+  std::array<size_t, 2> hosts{};        // By end.
+  std::array<RealTime, 2> placed_at{};  // When each VM arrived on its host, and the switch knew.
+  bool is_excused = false;              // Lost by the network, or sent while one of its VMs was moving.
   bool is_delivered = false;
 };
 

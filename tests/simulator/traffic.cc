@@ -243,6 +243,8 @@ void Traffic::SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags
   if (placements[sent.sender].vm != flow.vms[sent.sender]) return;  // The sender was replaced.
   for (const size_t end : {kInitiator, kResponder}) {
     sent.hosts[end] = placements[end].host;
+    sent.placed_at[end] =
+        std::max(placements[end].acknowledged_at, fleet_.switches[sent.hosts[end]].GetApplyTime(placements[end].epoch));
     // A switch that has not learnt where a VM runs cannot reach it.
     const Epoch applied_epoch = fleet_.switches[sent.hosts[end]].GetAppliedEpoch();
     if (placements[end].is_changing || applied_epoch < std::max(placements[0].epoch, placements[1].epoch)) {
@@ -254,10 +256,6 @@ void Traffic::SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags
     const SwitchNode& node = fleet_.switches[sent.hosts[kInitiator]];
     flow.opening_wall_time = node.ReadWallClock();
     flow.opening_epoch = node.GetAppliedEpoch();
-  }
-  for (const Placement& placement : placements) {
-    const RealTime applied_at = fleet_.switches[placement.host].GetApplyTime(placement.epoch);
-    sent.placed_at = std::max({sent.placed_at, placement.acknowledged_at, applied_at});
   }
   // The note that a SYN is reversing a tuple does not migrate, so the SYN must be repeated after a move.
   const bool has_moved_in_reversal =

@@ -92,6 +92,41 @@ use lost its connection when 53 MB were unacknowledged, so its window now reache
 An old copy that matched by chance also won the tie meant for simultaneous opens, against the right entry at the other end. An entry in use now
 never yields, so a segment must pass both, and the chance match costs packets instead of a wrong verdict.
 
+### When a copy matches by chance
+
+Three of the last 13 failing seeds were chance matches, one of them a wrong verdict. At one in 100,000 seeds no fix could be
+tested, so the `collisions` profile makes them on purpose: half of the reused tuples start where the previous connection's copy matches. The released
+code failed 107 of its first 1,000 seeds, 43 by P3. In each traced seed a current copy existed, and lost because the old one had been proven first.
+
+A segment near the position in both directions is not chance (81 in 2^32). Anything else is, at some rate. So the position has one more bit, *inferred*, set when
+a copy follows a loose match. It travels in records and in the header, whose birth field already held the position, so no format changed.
+
+| Rule | Reason |
+| --- | --- |
+| Of several matches, an exact one that is not inferred wins, and then the latest admission. | A chance match is always with an earlier connection. |
+| While a port recovers, a loose match counts as no entry. | The wrong verdict otherwise passed in the milliseconds before the backup arrived. The other end's answer usually ends the wait. |
+| A receiver judges an inferred header by its own best entry, and the two exchange records. | The sender may have only the old copy. |
+| A new copy makes an inferred primary compete again, or erases it if the positions agree. | The fast path never looks at alternates. |
+
+These four, which I did not measure apart, left 6 of 10,000 failing. Then:
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 6 of 10,000 | An old SYN's record was admitted again under today's epoch, and outranked the current connection; a tie in epochs | A TCP entry keeps its opener's epoch; the erasing above |
+| 4 of 20,000 | The answer to a dispute returned the disputed record, not the entry in use; the first of two answers released a held packet; an old copy disputed a SYN-ACK; a mirror's age (below) | each as named |
+
+Rejected: sending every one-direction match unverified, the fix that I had noted as untried. The same idea had lost 9 of 80,000 seeds in which that copy was the only one.
+Also rejected: widening the window for acknowledgements from 16 to 64 MiB behind, which the simulator's lost segments reach. It would raise the worst chance from 1 in 650 to 1 in 520, for
+more unacknowledged data than Linux allows by default (6 MiB). An acknowledgement may now be up to 16 MiB behind even if its sender's direction has not moved, which doubles that case's chance to 1 in 3,600.
+
+The other seeds:
+
+| What happened | Fix |
+| --- | --- |
+| The only copy had seen the SYN-ACK but not the ACK, and expired after 120 s (3 seeds). | Such a copy gets the established timeout. A copy of a bare SYN does not, or a scan before a restart would fill the quota for days. |
+| A late duplicate rebuilt an entry that did not know its connection had moved, so its window was too narrow. | The header's position says so. |
+| A wipe with no mirror in reach restarted the history clock at 0. A later process continued an older, longer history, and discarded the only copy as 215 s old (2 seeds). | A new history starts at a random value, and distant clocks are not compared. I first allowed 7 days, expecting such comparisons to be rare. They occur in about one seed in six, and 2 of 70,000 failed by chance; a mirror's bound is now an hour. |
+
 ## The second design: UDP
 
 UDP has nothing to match, so the three rules stay, with better evidence.
@@ -119,5 +154,7 @@ Three more faults lost packets of any protocol:
 - Two UDP guesses that neither end has seen from the other, made in one epoch, are ordered by wall clocks. A lost confirmation, a wipe and
   a cut make a reply look exactly like a simultaneous open, so a clock that is behind then reverses the flow.
 - A foreign TCP connection matches a stale copy at the rates above, if every current copy is out of reach.
+- A SYN was repeated to an address's new owner and lost, the handshake ended with the old owner on a lagging host, and a wipe left only the SYN's copy. The new owner, whom the
+  rules allowed, then got the connection's segments (one seed). The same state arises when the new owner did answer and both ends lost the entry, which must pass.
 - UDP has no handshake. If a stale file's backups are all unreachable, or a restore or migration has restarted an idle timer,
   a new flow on an old tuple counts as the old flow's reply.

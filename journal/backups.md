@@ -36,6 +36,20 @@ The last one has no per-connection placement, and any two wipes leave a complete
   push. That cannot work: when its last port of a tenant leaves, the old host loses the tenant in the same update and never
   learns the destination. So a port lists its previous hosts, and the new host pulls.
 
+## A third mirror in large fleets
+
+The fleet's target wipes 100 of 2,000 switches at once and allows no lost connection. With two mirrors, 0.25 hosts lose their same-host connections on average, so
+one such event in five misses the target; the runs that passed were lucky. By counting, not by building each:
+
+| Option | Events that lose a connection | Objection |
+| --- | --- | --- |
+| two mirrors | 22% | |
+| fixed groups of three that mirror each other | 8% | one new host regroups others, and a loss takes three hosts |
+| a third mirror of same-host entries only | 1.2% | a partial mirror cannot date the others or end a restore |
+| **a third whole mirror from 100 hosts on** | 1.2% | half as much again of backup traffic (it was 4 to 5% of the tunnel's) and mirror memory |
+
+Below 100 hosts, wiping 5% is as safe with two. The ranking is unchanged, so an older switch finds the same holders.
+
 ## Wrong guesses
 
 - **"Fetching at every start is cheap, and a file cannot prove that it is current."** On 256 switches across real machines, with

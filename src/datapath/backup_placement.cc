@@ -35,7 +35,9 @@ std::vector<Endpoint> ChooseHosts(const policy::Host& owner, const std::vector<c
 
 }  // namespace
 
-BackupPlacement PlaceBackups(const policy::Host& owner, std::vector<const policy::Host*> hosts) {
+BackupPlacement PlaceBackups(const policy::Host& owner, std::vector<const policy::Host*> hosts,
+                             size_t large_fleet_host_count) {
+  const bool is_large_fleet = hosts.size() >= large_fleet_host_count;
   std::erase_if(hosts, [&](const policy::Host* host) { return host == &owner || host->tunnel == Endpoint{}; });
   const conntrack::Hasher hasher(kRankingSeed);
   std::ranges::stable_sort(hosts, {}, [&](const policy::Host* host) {
@@ -46,6 +48,7 @@ BackupPlacement PlaceBackups(const policy::Host& owner, std::vector<const policy
 
   BackupPlacement placement{ChooseHosts(owner, hosts, kCandidateCount)};
   placement.sources = placement.candidates;
+  if (is_large_fleet) ++placement.backup_count;
   for (const Endpoint source : including_draining) {
     if (std::ranges::find(placement.sources, source) == placement.sources.end()) placement.sources.push_back(source);
   }

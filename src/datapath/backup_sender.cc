@@ -3,15 +3,14 @@
 #include <algorithm>
 
 #include "conntrack/lifetime.h"
-#include "datapath/backup_placement.h"
 
 namespace epochwall::datapath {
 namespace {
 
 constexpr Duration kMaxHealthyLag = 1s;
 
-std::span<const Endpoint> GetPreferred(const std::vector<Endpoint>& candidates) {
-  return std::span(candidates).first(std::min(candidates.size(), kBackupCount));
+std::span<const Endpoint> GetPreferred(const BackupPlacement& placement) {
+  return std::span(placement.candidates).first(std::min(placement.candidates.size(), placement.backup_count));
 }
 
 bool Contains(std::span<const Endpoint> endpoints, Endpoint endpoint) {
@@ -20,20 +19,20 @@ bool Contains(std::span<const Endpoint> endpoints, Endpoint endpoint) {
 
 }  // namespace
 
-void BackupSender::SetCandidates(const std::vector<Endpoint>& candidates) {
+void BackupSender::SetPlacement(const BackupPlacement& placement) {
   // A substitute for a failed target stays for as long as the preference does not change.
-  const std::span<const Endpoint> preferred = GetPreferred(candidates);
+  const std::span<const Endpoint> preferred = GetPreferred(placement);
   const std::span<const Endpoint> acceptable =
-      std::ranges::equal(preferred, GetPreferred(candidates_)) ? std::span(candidates) : preferred;
+      std::ranges::equal(preferred, GetPreferred(placement_)) ? std::span(placement.candidates) : preferred;
   std::erase_if(streams_, [&](const auto& stream) {
     if (Contains(acceptable, stream->target())) return false;
     suspect_holders_.push_back(stream->target());
     return true;
   });
   for (const Endpoint target : preferred) {
-    if (streams_.size() < kBackupCount && !IsTarget(target)) streams_.push_back(StartStream(target));
+    if (streams_.size() < placement.backup_count && !IsTarget(target)) streams_.push_back(StartStream(target));
   }
-  candidates_ = candidates;
+  placement_ = placement;
 }
 
 bool BackupSender::IsTarget(Endpoint peer) const {
@@ -50,9 +49,10 @@ std::unique_ptr<BackupStream> BackupSender::StartStream(Endpoint target) {
 }
 
 void BackupSender::ReplaceFailedStream(std::unique_ptr<BackupStream>& stream) {
-  const size_t position = std::ranges::find(candidates_, stream->target()) - candidates_.begin();
-  for (size_t step = 1; step < candidates_.size(); ++step) {
-    const Endpoint candidate = candidates_[(position + step) % candidates_.size()];
+  const std::vector<Endpoint>& candidates = placement_.candidates;
+  const size_t position = std::ranges::find(candidates, stream->target()) - candidates.begin();
+  for (size_t step = 1; step < candidates.size(); ++step) {
+    const Endpoint candidate = candidates[(position + step) % candidates.size()];
     if (IsTarget(candidate)) continue;
     suspect_holders_.push_back(stream->target());
     stream = StartStream(candidate);

@@ -1,12 +1,13 @@
-// Mirrors the whole table to two other switches.
+// Mirrors the whole table to two other switches, or three in a large fleet.
 //
-// Any two wipes then leave a complete copy of every table, a wiped switch restores from two known places instead of
+// Any two wipes then leave a complete copy of every table, a wiped switch restores from a few known places instead of
 // from its thousand peers, and the cost per switch does not depend on the fleet's size. See journal/backups.md.
 #pragma once
 
 #include <memory>
 #include <vector>
 
+#include "datapath/backup_placement.h"
 #include "datapath/backup_stream.h"
 
 namespace epochwall::datapath {
@@ -21,7 +22,7 @@ class BackupSender {
     table.file().write_position().incarnation = incarnation_;
   }
 
-  void SetCandidates(const std::vector<Endpoint>& candidates);
+  void SetPlacement(const BackupPlacement& placement);
   // Takes the table's changed slots.
   void CollectChanges();
   // `peer` may have restarted. If it holds a mirror, its next acknowledgement will tell.
@@ -60,7 +61,7 @@ class BackupSender {
   uint64_t incarnation_;
   conntrack::WritePosition previous_position_;
   uint64_t stream_count_ = 0;
-  std::vector<Endpoint> candidates_;
+  BackupPlacement placement_;
   std::vector<std::unique_ptr<BackupStream>> streams_;
   std::vector<Endpoint> suspect_holders_;
 };

@@ -48,6 +48,18 @@ TEST_P(SameHostBackupTest, BackupsLeaveDrainingHosts) {
   EXPECT_TRUE(PassesToClient());
 }
 
+TEST_P(SameHostBackupTest, LargeFleetSurvivesThreeWipes) {
+  fleet.config.large_fleet_host_count = kHostCount;
+  WipeAndStart({0});
+  fleet.Run(2s);
+  ASSERT_TRUE(Connect());
+  fleet.Run(100ms);
+  const std::vector<size_t> holders = ListBackupHosts(0);
+  ASSERT_EQ(holders.size(), 3);
+  WipeAndStart({0, holders[0], holders[1]});
+  EXPECT_TRUE(PassesToClient());
+}
+
 TEST(BackupPlacementTest, PrefersOtherMachinesAndSpreadsTheLoad) {
   std::vector<policy::Host> hosts(400);
   std::vector<const policy::Host*> pointers;
@@ -58,13 +70,13 @@ TEST(BackupPlacementTest, PrefersOtherMachinesAndSpreadsTheLoad) {
   std::vector<int> loads(hosts.size());
   for (const policy::Host& owner : hosts) {
     std::set<std::string> machines{owner.machine};
-    const BackupPlacement placement = PlaceBackups(owner, pointers);
-    for (const Endpoint target : std::span(placement.candidates).first(kBackupCount)) {
+    const BackupPlacement placement = PlaceBackups(owner, pointers, hosts.size() + 1);
+    for (const Endpoint target : std::span(placement.candidates).first(placement.backup_count)) {
       const size_t index = target.address - GetTunnelAddress(0).address;
       machines.insert(hosts[index].machine);
       ++loads[index];
     }
-    EXPECT_EQ(machines.size(), 1 + kBackupCount);
+    EXPECT_EQ(machines.size(), 1 + kMinBackupCount);
   }
   EXPECT_LE(std::ranges::max(loads), 10);
 }

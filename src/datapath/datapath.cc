@@ -26,6 +26,7 @@ struct Datapath::Stages {
   Stages(const Config& config, const policy::Store& store, lease::LeaseSet& leases, conntrack::Storage& storage,
          Output& output, Time time)
       : host_id(config.host_id),
+        large_fleet_host_count(config.large_fleet_host_count),
         core(config, store, leases, storage, output, time),
         attached_entry_count(core.tracker.table().size()),
         record_server(core, config.max_entries) {}
@@ -45,6 +46,7 @@ struct Datapath::Stages {
   void ReplayPacket(const HeldPacket& held);
 
   std::string host_id;
+  size_t large_fleet_host_count;
   Core core;
   size_t attached_entry_count;
   Inbound inbound{core};
@@ -81,9 +83,9 @@ void Datapath::Stages::RefreshPlacementIfDue() {
   earliest_placement_time = context.time.now + kMinPlacementInterval;
   const policy::Host* host = context.store.FindHost(context.host);
   if (host == nullptr) return;
-  const BackupPlacement placement = PlaceBackups(*host, context.store.ListHosts());
-  backup_sender.SetCandidates(placement.candidates);
-  recovery.SetSources(placement.sources);
+  const BackupPlacement placement = PlaceBackups(*host, context.store.ListHosts(), large_fleet_host_count);
+  backup_sender.SetPlacement(placement);
+  recovery.SetPlacement(placement);
   core.peer_leases.SetFallbackPeers(placement.sources);
 }
 

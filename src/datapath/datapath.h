@@ -12,7 +12,7 @@
 // Delivery then needs a lease for the entry's epoch, and opening a connection needs a relay's lease.
 //
 // An entry belongs to one local port, so a same-host connection has two and takes the same path as any other, less
-// the tunnel. Lost entries come back from the state file, from two backups, or from the connection's other end.
+// the tunnel. Lost entries come back from the state file, from backups, or from the connection's other end.
 //
 // A Datapath is single-threaded. Every method that takes a Time may write to the Output.
 #pragma once

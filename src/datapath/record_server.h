@@ -9,9 +9,9 @@ namespace epochwall::datapath {
 
 class RecordServer {
  public:
-  // On average a switch holds two tables. The rest is for an uneven placement and for streams being replaced.
+  // On average a switch holds two or three tables. The rest is for an uneven placement and for streams being replaced.
   static size_t GetMaxSegmentCount(uint32_t max_entries) {
-    return 4 * (max_entries / conntrack::MirrorStore::kCellsPerSegment) + 64;
+    return 5 * (max_entries / conntrack::MirrorStore::kCellsPerSegment) + 64;
   }
 
   RecordServer(Core& core, uint32_t max_entries)

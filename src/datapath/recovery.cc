@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "datapath/backup_placement.h"
 #include "lease/timings.h"
 
 namespace epochwall::datapath {
@@ -62,15 +61,15 @@ bool Recovery::MayLackMirrors() const {
   return !has_mirrors_ && !sources_.empty() && core_.context.time.now - started_at_ < kNoticeTime;
 }
 
-void Recovery::SetSources(std::vector<Endpoint> sources) {
-  sources_ = std::move(sources);
+void Recovery::SetPlacement(const BackupPlacement& placement) {
+  sources_ = placement.sources;
   if (started_at_ != Instant::max()) return;
   started_at_ = core_.context.time.now;
   StartRound();
   for (Inquiry& inquiry : inquiries_) {
     if (inquiry.port != PortId{}) continue;
     const size_t rank = std::ranges::find(sources_, inquiry.peer) - sources_.begin();
-    inquiry.awaited_attempts = GetAwaitedAttempts(rank < kBackupCount && !sender_.HasIntactFile());
+    inquiry.awaited_attempts = GetAwaitedAttempts(rank < placement.backup_count && !sender_.HasIntactFile());
     inquiry.is_pending = true;
   }
   waits_.push_back({PortId{}, started_at_ + kMaxWait, started_at_});
@@ -183,7 +182,7 @@ uint32_t Recovery::GetAge(const TransferSource& source) const {
 }
 
 void Recovery::StartMirrorTransfers() {
-  const bool is_first_alone = found_mirrors_.size() < kBackupCount && !HasStartedFetching();
+  const bool is_first_alone = found_mirrors_.size() < kMinBackupCount && !HasStartedFetching();
   if (is_first_alone && core_.context.time.now < started_at_ + kDatingTime && IsAwaitingInventory(PortId{})) return;
   for (const TransferSource& source : std::exchange(found_mirrors_, {})) StartTransfer(source);
 }

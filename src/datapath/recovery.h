@@ -23,8 +23,8 @@ class Recovery {
 
   Recovery(Core& core, BackupSender& sender);
 
-  // The first call starts the restore. The preferred holders come first.
-  void SetSources(std::vector<Endpoint> sources);
+  // The first call starts the restore.
+  void SetPlacement(const BackupPlacement& placement);
   void StartMigration(LocalPort& port);
 
   // Each returns false if `body` is malformed.

@@ -113,11 +113,11 @@ class FleetTest : public ::testing::TestWithParam<Scenario> {
   std::vector<size_t> ListBackupHosts(size_t owner) {
     const policy::Store& store = fleet.GetHost(owner).store;
     std::vector<size_t> hosts;
-    for (const Endpoint candidate :
-         PlaceBackups(*store.FindHost(HostNumber{GetHostNumber(owner)}), store.ListHosts()).candidates) {
+    const BackupPlacement placement = PlaceBackups(*store.FindHost(HostNumber{GetHostNumber(owner)}), store.ListHosts(),
+                                                   fleet.config.large_fleet_host_count);
+    for (const Endpoint candidate : placement.candidates)
       hosts.push_back(candidate.address - GetTunnelAddress(0).address);
-    }
-    hosts.resize(kBackupCount);
+    hosts.resize(placement.backup_count);
     return hosts;
   }
   void Migrate(Vm& vm, size_t host_index) {

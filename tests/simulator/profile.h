@@ -32,6 +32,7 @@ struct Profile {
   size_t max_live_flow_count = 24;
   // That a TCP flow starts where an old copy of its tuple's previous flow matches it, as a few in 100,000 really do.
   double collision_probability = 0;
+  bool varies_backup_count = false;  // Every fourth seed has the three backups of a large fleet.
 };
 
 inline constexpr Profile kRecoveryProfile{.name = "recovery",
@@ -51,6 +52,7 @@ constexpr Profile MakeCollisionsProfile() {
   Profile profile = kRecoveryProfile;
   profile.name = "collisions";
   profile.collision_probability = 0.5;
+  profile.varies_backup_count = true;
   return profile;
 }
 

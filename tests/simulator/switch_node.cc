@@ -20,6 +20,7 @@ void SwitchNode::CreateProcess() {
                                                     .seed = world().random().DrawNumber(),
                                                     .max_entries = kMaxEntryCount},
                                        .relays = deployment_.relays};
+  if (world().profile().varies_backup_count && world().seed() % 4 == 0) options.datapath.large_fleet_host_count = 0;
   if (deployment_.has_small_limits) options.max_inline_update_size = 0;
   storage_.emplace(datapath::Datapath::GetMaxStorageSize(kMaxEntryCount), files_.state);
   transport_.emplace(deployment_.network, *this, deployment_.listeners);

@@ -38,7 +38,7 @@ Result CallUntilValid(EventLoop& loop, const auto& start, const auto& is_valid) 
     while (!loop.RunUntil([&] { return result.has_value(); }, kStoreTimeout)) {
     }
     if (is_valid(*result)) return std::move(*result);
-    loop.RunUntil([] { return false; }, kRetryInterval);
+    loop.RunFor(kRetryInterval);
   }
   throw CommandError(ExitCode::kUnavailable, "etcd does not answer; a majority of its members must be running");
 }

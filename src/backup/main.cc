@@ -7,6 +7,7 @@
 #include "backup/backup.h"
 #include "common/atomic_file.h"
 #include "common/command_error.h"
+#include "common/config_file.h"
 #include "common/files.h"
 #include "controller/etcd_store.h"
 
@@ -22,8 +23,7 @@ struct Arguments {
 };
 
 void RunAction(const Arguments& arguments) {
-  proto::NodeConfig config;
-  ReadJsonFile(arguments.config_file, config);
+  const proto::NodeConfig config = ReadConfigFile(arguments.config_file);
   EventLoop loop;
   controller::EtcdStore store(loop, config);
   StoreArchiver archiver(loop, store, config.cluster_id());

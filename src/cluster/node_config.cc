@@ -10,11 +10,11 @@
 #include "absl/strings/str_replace.h"
 #include "cluster/parallel_for.h"
 #include "common/atomic_file.h"
+#include "common/config_file.h"
 
 namespace epochwall::cluster {
 namespace {
 
-constexpr uint32_t kConfigFormatVersion = 1;
 // Where switches outnumber the cores, their wake-ups cost more than this delay does. See journal/wake-ups.md.
 constexpr uint32_t kSharedCoreCoalescingMicroseconds = 2000;
 

@@ -109,7 +109,7 @@ bool IsRunning(const Node& node) {
 FileDescriptor PrepareStart(const Node& node) {
   fs::create_directories(GetRecordFile(node).parent_path());
   fs::create_directories(fs::path(node.log_file()).parent_path());
-  if (fs::create_directories(node.state_dir())) fs::permissions(node.state_dir(), fs::perms::owner_all);
+  CreateOwnerOnlyDirectory(node.state_dir());
   return ClusterDirectory::Lock(fs::path(node.config_file()).parent_path());
 }
 

@@ -20,10 +20,6 @@ namespace fs = std::filesystem;
 
 std::string GenerateHexString(size_t byte_count) { return absl::BytesToHexString(GenerateRandomBytes(byte_count)); }
 
-void CreatePrivateDirectory(const fs::path& path) {
-  if (fs::create_directories(path)) fs::permissions(path, fs::perms::owner_all);
-}
-
 CertificateSubject GetSubject(const Node& node) {
   CertificateSubject subject{node.name(), node.role(), {"IP:" + node.address()}};
   if (node.role() == kEtcdRole) subject.alternative_names.push_back(fmt::format("DNS:{}", etcd::kPeerCertificateName));
@@ -66,7 +62,7 @@ void IssueIdentities(const std::vector<ClusterDirectory>& machines, const Certif
   }
   ParallelFor(requests, [&](const auto& request) {
     const auto& [node, file] = request;
-    CreatePrivateDirectory(file.parent_path());
+    CreateOwnerOnlyDirectory(file.parent_path());
     // A new identity that a power loss empties is issued again. A replaced one must not revert after its CA is gone.
     WriteFileAtomically(file, authority.IssueIdentity(GetSubject(*node)), 0600, /*sync=*/replace_existing);
   });
@@ -77,7 +73,7 @@ void IssueOperatorIdentity(const ClusterDirectory& directory, const CertificateA
 }
 
 void WriteMachineDirectory(const ClusterDirectory& source, const ClusterDirectory& machine) {
-  CreatePrivateDirectory(machine.GetSecretsDirectory());
+  CreateOwnerOnlyDirectory(machine.GetSecretsDirectory());
   WriteFileAtomically(machine.GetCaFile(), ReadFile(source.GetCaFile()), 0644);
   const auto has_role = [&](std::string_view role) {
     return std::ranges::any_of(machine.GetLocalNodes(), [&](const Node* node) { return node->role() == role; });
@@ -101,7 +97,7 @@ void RequireUnusedDirectory(const fs::path& path) {
 ClusterDirectory CreateDeployment(const fs::path& path, proto::ClusterManifest manifest) {
   manifest.set_cluster_id(GenerateHexString(16));
   ClusterDirectory directory(path, std::move(manifest));
-  CreatePrivateDirectory(directory.GetSecretsDirectory());
+  CreateOwnerOnlyDirectory(directory.GetSecretsDirectory());
   WriteFileAtomically(directory.GetCaKeyFile(),
                       CertificateAuthority::GenerateIdentity(directory.manifest().cluster_id()));
   const CertificateAuthority authority = LoadCertificateAuthority(directory);
@@ -112,7 +108,7 @@ ClusterDirectory CreateDeployment(const fs::path& path, proto::ClusterManifest m
   for (const ClusterDirectory& machine : ListMachineDirectories(directory)) {
     for (const Node* member : machine.GetNodes(kEtcdRole)) {
       if (!machine.IsLocalNode(*member)) continue;
-      CreatePrivateDirectory(machine.GetNodeDirectory(*member));
+      CreateOwnerOnlyDirectory(machine.GetNodeDirectory(*member));
       WriteFileAtomically(machine.GetBootstrapMarkerFile(*member), "");
     }
   }

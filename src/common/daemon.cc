@@ -9,13 +9,13 @@
 #include <csignal>
 
 #include "absl/cleanup/cleanup.h"
+#include "common/config_file.h"
 #include "common/files.h"
 #include "common/logging.h"
 
 namespace epochwall {
 namespace {
 
-constexpr uint32_t kConfigFormatVersion = 1;
 // For a switch or a host, of which thousands may share a machine.
 constexpr size_t kNodeDescriptorCount = 1024;
 
@@ -25,16 +25,6 @@ uint32_t ParseNodeAddress(const std::string& text) {
     throw std::invalid_argument(fmt::format("address is '{}'; expected an IPv4 address", text));
   }
   return static_cast<uint32_t>(address->low);
-}
-
-proto::NodeConfig LoadConfig(const std::string& path) {
-  proto::NodeConfig config;
-  ReadJsonFile(path, config);
-  if (config.format_version() != kConfigFormatVersion) {
-    throw std::invalid_argument(
-        fmt::format("{}: format_version is {}; expected {}", path, config.format_version(), kConfigFormatVersion));
-  }
-  return config;
 }
 
 void AddProcessMetrics(MetricsWriter& writer) {
@@ -157,13 +147,11 @@ int RunDaemonMain(int argc, char** argv, const std::string& description, const s
   std::signal(SIGHUP, SIG_IGN);  // Until Daemon::Run handles it.
   InitializeLogging("", "");
   try {
-    proto::NodeConfig config = LoadConfig(config_file);
+    proto::NodeConfig config = ReadConfigFile(config_file);
     ReserveDescriptors(config.has_relay() || config.has_controller() ? kServerDescriptorCount : kNodeDescriptorCount);
     Daemon daemon(std::move(config));
     InitializeLogging(daemon.config().name(), daemon.config().log_level());
-    if (std::filesystem::create_directories(daemon.config().state_dir())) {
-      std::filesystem::permissions(daemon.config().state_dir(), std::filesystem::perms::owner_all);
-    }
+    CreateOwnerOnlyDirectory(daemon.config().state_dir());
     run(daemon);
     return 0;
   } catch (const std::exception& error) {

@@ -63,6 +63,10 @@ bool EventLoop::RunUntil(const std::function<bool()>& is_done, Duration timeout)
   return true;
 }
 
+void EventLoop::RunFor(Duration duration) {
+  RunUntil([] { return false; }, duration);
+}
+
 void EventLoop::Poll() { state_->context.poll(); }
 void EventLoop::Stop() { state_->context.stop(); }
 void EventLoop::Post(std::function<void()> handler) { asio::post(state_->context, std::move(handler)); }

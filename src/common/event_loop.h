@@ -22,6 +22,7 @@ class EventLoop {
   void Run();
   // Runs handlers until `is_done` returns true, and returns false if `timeout` passes first.
   bool RunUntil(const std::function<bool()>& is_done, Duration timeout);
+  void RunFor(Duration duration);
   // Runs the handlers that are ready, without blocking.
   void Poll();
   // Stop and Post are thread-safe.

@@ -21,6 +21,10 @@ void ThrowSystemError(const std::string& operation) {
   throw std::system_error(errno, std::generic_category(), operation);
 }
 
+void CreateOwnerOnlyDirectory(const std::filesystem::path& path) {
+  if (std::filesystem::create_directories(path)) std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+}
+
 FileDescriptor OpenFile(const std::filesystem::path& path, int flags, mode_t mode) {
   FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, mode));
   if (!file.is_open()) ThrowSystemError("cannot open " + path.string());

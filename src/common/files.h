@@ -35,6 +35,8 @@ class FileDescriptor {
 // Throws std::system_error for errno, with `operation` as the message.
 [[noreturn]] void ThrowSystemError(const std::string& operation);
 
+// With any missing parents. An existing directory keeps its mode.
+void CreateOwnerOnlyDirectory(const std::filesystem::path& path);
 FileDescriptor OpenFile(const std::filesystem::path& path, int flags, mode_t mode = 0600);
 // `name` is for the error message.
 void WriteAll(const FileDescriptor& file, std::string_view contents, const std::string& name = "a file");

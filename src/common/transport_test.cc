@@ -166,7 +166,7 @@ TEST_F(TransportTest, HttpEndpointsCanBeDestroyedAtAnyStageOfTheirHandshakes) {
     HttpClient client(loop_, {.server = server.GetLocalEndpoint(), .tls = &tls_, .offloads_handshakes = true});
     EXPECT_EQ(client.SendAndWait({"GET", "/"}, 30s).status, 200);
     for (int index = 0; index < 8; ++index) client.Send({"GET", "/"}, 30s, [](const HttpResponse&) {});
-    loop_.RunUntil([] { return false; }, timeout);
+    loop_.RunFor(timeout);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "common/config_file.h"
 #include "common/daemon.h"
 #include "common/files.h"
 #include "common/logging.h"
@@ -39,11 +40,10 @@ FileDescriptor ForkMaintenance(const Member& member) {
 }
 
 [[noreturn]] void RunMember(const std::string& config_path) {
-  proto::NodeConfig config;
-  ReadJsonFile(config_path, config);
+  const proto::NodeConfig config = ReadConfigFile(config_path);
   InitializeLogging(config.name(), config.log_level());
   const Member member(config);
-  std::filesystem::create_directories(config.state_dir());
+  CreateOwnerOnlyDirectory(config.state_dir());
   std::signal(SIGPIPE, SIG_IGN);
   // etcd rereads its certificates for every connection, and would exit on the SIGHUP that reloads the other daemons.
   std::signal(SIGHUP, SIG_IGN);

@@ -5,12 +5,13 @@
 
 #include "common/http_server.h"
 #include "common/logging.h"
+#include "etcd/catch_up.h"
 #include "etcd/client.h"
 #include "etcd/counter_exchange.h"
 #include "etcd/disk_stamp.h"
 #include "etcd/environment.h"
+#include "etcd/membership.h"
 #include "etcd/peer_survey.h"
-#include "etcd/process.h"
 #include "etcd/witnesses.h"
 
 namespace epochwall::etcd {
@@ -19,10 +20,6 @@ namespace {
 using Phase = MemberState::Phase;
 
 constexpr Duration kProbeTimeout = 500ms;
-constexpr Duration kChangeTimeout = 2s;
-constexpr Duration kCatchUpPollInterval = 20ms;
-constexpr Duration kPublishTimeout = 200ms;
-constexpr Duration kQuorumLossTimeout = 2s;
 constexpr Duration kBindTimeout = 1s;
 constexpr Duration kRetryInterval = 100ms;
 // Lets a member that has just started replay its membership, and a leader without a quorum step down: while it leads,
@@ -51,7 +48,7 @@ class Startup {
     }
     while (true) {
       InitialCluster cluster{InitialCluster::Mode::kExisting, WaitForStart()};
-      if (member_.HasData() || CatchUp(cluster)) return cluster;
+      if (member_.HasData() || CatchUp(loop_, tls_, client_, member_, cluster, learner_id_)) return cluster;
       spdlog::warn("etcd did not catch up: starting again from an empty state_dir");
       DiscardDisk();
       std::this_thread::sleep_for(kRepairDelay);
@@ -64,6 +61,7 @@ class Startup {
 
   std::vector<int> WaitForStart() {
     repair_action_ = RepairAction::kWaitForPeers;
+    learner_id_.reset();
     const auto peer_server = Serve({.address = member_.GetPeerEndpoint(member_.index()), .tls = &tls_},
                                    [this] { return MakeSurveyResponse(GetState(), stamp_.published); });
     std::unique_ptr<HttpServer> monitoring_server;
@@ -72,11 +70,12 @@ class Startup {
                                 [this] { return HttpResponse{503, {}, problem_ + "\n"}; });
     }
     CounterExchange exchange(member_, client_);
-    for (;; loop_.RunUntil([] { return false; }, kRetryInterval)) {
+    for (;; loop_.RunFor(kRetryInterval)) {
       PeerSurvey survey = SurveyPeers(loop_, tls_, member_, GetState());
       DiskStamp stamp = stamp_;
       exchange.Update(survey, stamp.published);
-      if (survey.members[member_.index()].is_outdated) stamp.is_original = false;
+      // Not by `survey`, in which a peer's stale membership can make a current disk look obsolete.
+      if (stamp.counter < stamp.published.GetCounter(config_.name())) stamp.is_original = false;
       const bool was_original = stamp_.is_original;
       SaveStamp(stamp);  // The next start may find no member to ask.
       if (was_original != stamp_.is_original) continue;
@@ -100,36 +99,6 @@ class Startup {
         if (BootClock::now() >= deadline) throw;
       }
     }
-  }
-
-  // A joining etcd takes its ID from the first peer that answers, and exits if that peer's membership is out of date.
-  // Its own is, until it has replayed the log. So a learner must not stay half-way while others try to join.
-  bool CatchUp(const InitialCluster& cluster) {
-    const bool is_learner = repair_action_ != RepairAction::kStartEmpty;
-    const auto has_quorum = [this](int index) { return FetchCurrentMembers(index).has_value(); };
-    EtcdChild child(member_.BuildCommandLine(cluster));
-    for (Instant quorum_time = BootClock::now(); !child.HasExited();
-         std::this_thread::sleep_for(kCatchUpPollInterval)) {
-      if (is_learner ? IsLearnerCaughtUp() : WaitUntilServing(kProbeTimeout)) return true;
-      if (!is_learner || BootClock::now() < quorum_time + kQuorumLossTimeout / 2) continue;
-      if (std::ranges::any_of(member_.ListOtherIndexes(), has_quorum)) quorum_time = BootClock::now();
-      if (BootClock::now() >= quorum_time + kQuorumLossTimeout) break;
-    }
-    return false;
-  }
-
-  // etcd serves clients once it has applied its own publish request. If a snapshot covers that entry, etcd never
-  // applies it and retries only after 5.4 s, whereas the next process publishes at once. Promotion waits for that
-  // process.
-  bool IsLearnerCaughtUp() {
-    if (FetchOwnLearnerId(loop_, tls_, member_) != learner_id_) return false;
-    WaitUntilServing(kPublishTimeout);  // Without a snapshot, entries may be applied before they are in the WAL.
-    return true;
-  }
-
-  bool WaitUntilServing(Duration timeout) {
-    client_.Reconnect();  // Skips gRPC's backoff.
-    return client_.CallAndWait(member_.index(), kStatus, {}, timeout).has_value();
   }
 
   MemberState GetState() const {
@@ -166,10 +135,7 @@ class Startup {
   // etcd would exit at every start.
   bool IsRemoved(const PeerSurvey& survey) {
     if (survey.listed_indexes && std::ranges::count(*survey.listed_indexes, member_.index()) > 0) return false;
-    return std::ranges::any_of(survey.ListRunningIndexes(), [&](int index) {
-      const std::optional<rpc::MemberListResponse> list = FetchCurrentMembers(index);
-      return list && !FindOwnId(*list);
-    });
+    return std::ranges::any_of(survey.ListRunningIndexes(), [this](int index) { return membership_.IsRemoved(index); });
   }
 
   Decision RecoverDisk(const PeerSurvey& survey, const CounterExchange& exchange) {
@@ -204,52 +170,18 @@ class Startup {
     return survey.listed_indexes.value_or(member_.ListAllIndexes());
   }
 
-  // MemberList alone is answered from the member's own state, which may be stale.
-  std::optional<rpc::MemberListResponse> FetchCurrentMembers(int index) {
-    if (!client_.CallAndWait(index, kDeleteRange, MakeBarrierRequest(), kProbeTimeout)) return std::nullopt;
-    return client_.CallAndWait(index, kMemberList, {}, kProbeTimeout);
-  }
-
-  std::optional<uint64_t> FindOwnId(const rpc::MemberListResponse& list) const {
-    for (const rpc::Member& listed : list.members()) {
-      if (member_.FindIndex(listed.peer_urls(0)) == member_.index()) return listed.id();
-    }
-    return std::nullopt;
-  }
-
+  // The member gets a stamp once it has caught up.
   Decision RejoinAsLearner(const PeerSurvey& survey) {
     for (const int index : survey.ListRunningIndexes()) {
-      if (Decision decision = RejoinThroughMember(index)) {
-        repair_action_ = RepairAction::kWaitForQuorum;
-        return decision;
-      }
+      if (!membership_.RemoveSelf(index)) continue;
+      DiscardDisk();
+      const std::optional<Learner> learner = membership_.AddSelfAsLearner(index);
+      if (!learner) continue;
+      spdlog::warn("state_dir {} was empty or old: rejoining as learner {:x}", config_.state_dir(), learner->member_id);
+      learner_id_ = learner->member_id;
+      return learner->member_indexes;
     }
     return std::nullopt;
-  }
-
-  // Every step can be repeated after a failure or a crash. The member gets a stamp once it has caught up.
-  Decision RejoinThroughMember(int other_index) {
-    const std::optional<rpc::MemberListResponse> list = FetchCurrentMembers(other_index);
-    if (!list) return std::nullopt;
-    if (const std::optional<uint64_t> id = FindOwnId(*list)) {
-      rpc::MemberRequest removal;
-      removal.set_id(*id);
-      if (!client_.CallAndWait(other_index, kMemberRemove, removal, kChangeTimeout)) return std::nullopt;
-    }
-    DiscardDisk();
-
-    rpc::MemberAddRequest addition;
-    addition.add_peer_urls(member_.GetPeerUrl(member_.index()));
-    addition.set_is_learner(true);
-    const auto added = client_.CallAndWait(other_index, kMemberAdd, addition, kChangeTimeout);
-    if (!added) return std::nullopt;
-    learner_id_ = added->member().id();
-    spdlog::warn("state_dir {} was empty or old: rejoining as learner {:x}", config_.state_dir(), learner_id_);
-    std::vector<int> indexes;
-    for (const rpc::Member& listed : added->members()) {
-      if (const std::optional<int> index = member_.FindIndex(listed.peer_urls(0))) indexes.push_back(*index);
-    }
-    return indexes;
   }
 
   void DiscardDisk() {
@@ -273,8 +205,9 @@ class Startup {
   EventLoop loop_;
   TlsContext tls_;
   Client client_;
+  MembershipClient membership_{member_, client_};
   DiskStamp stamp_;
-  uint64_t learner_id_ = 0;  // Of the latest RejoinAsLearner.
+  std::optional<uint64_t> learner_id_;  // If the latest WaitForStart ended in a rejoin.
   std::string problem_ = "starting";
   RepairAction repair_action_ = RepairAction::kWaitForPeers;
   Instant repair_time_;

@@ -5,10 +5,8 @@
 //   a copy, or outdated    rejoin as a learner          wait, or complete a quorum: see quorum_repair.h
 //   empty                  rejoin as a learner          the same; form a new cluster if the bootstrap marker exists
 //
-// A member whose last start failed also rejoins as a learner, if the others have a quorum.
-//
-// A member without data catches up in a child process, so that it can start again if etcd exits or loses its leader
-// meanwhile. While it waits, it gives the reason on its monitoring address.
+// A member whose last start failed also rejoins as a learner, if the others have a quorum. While a member waits, it
+// gives the reason on its monitoring address.
 #pragma once
 
 #include "etcd/member.h"

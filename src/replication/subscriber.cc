@@ -67,15 +67,6 @@ void Subscriber::SendAnswer(uint64_t query_id, std::string payload) {
   SendMessage(transport_, route->link, message);
 }
 
-bool Subscriber::SendProbe(Instant now) {
-  if (!IsFresh(now)) return false;
-  proto::ControlMessage message;
-  AddRenewal(now, subscribed_link_, message);
-  probe_nonce_ = message.lease_request().nonce();
-  SendMessage(transport_, subscribed_link_, message);
-  return true;
-}
-
 void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
   const auto found = links_.find(link);
   if (found == links_.end()) return;
@@ -239,7 +230,6 @@ void Subscriber::AddReport(proto::ControlMessage& message) {
 }
 
 void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant) {
-  if (grant.nonce() == probe_nonce_) probe_nonce_.reset();
   const std::optional<lease::Lease> lease =
       nonces_.Redeem(now, grant.nonce(), {grant.epoch(), Duration(grant.remaining_nanoseconds())});
   if (!lease) return;

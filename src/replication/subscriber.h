@@ -58,11 +58,6 @@ class Subscriber final : public LinkEndpoint {
   // The update could not be applied, and the applied epoch stays. Snapshots of all scopes will follow.
   void FailUpdate(Instant now);
   void SendAnswer(uint64_t query_id, std::string payload);
-  // Renews the lease ahead of time. The answer follows the updates that the relay holds. Returns false, and sends
-  // nothing, unless the relay is granting fresh leases.
-  bool SendProbe(Instant now);
-  // Whether the last probe is unanswered.
-  bool is_probing() const { return probe_nonce_.has_value(); }
 
   void HandleMessage(Instant now, LinkId link, std::string_view message) override;
   void HandleClose(Instant now, LinkId link) override;
@@ -116,7 +111,6 @@ class Subscriber final : public LinkEndpoint {
   std::optional<Instant> search_deadline_;  // Set from the first attempt until a fresh grant.
   Instant next_renewal_ = Instant::min();
   Instant next_rebalance_ = Instant::min();
-  std::optional<uint64_t> probe_nonce_;
   std::string last_refusal_;
 
   UpdateQueue updates_;

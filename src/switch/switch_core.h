@@ -48,7 +48,6 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   Instant Poll(Instant now) override;
   Instant GetNextDeadline() const;
 
-  bool SendProbe(Instant now) { return subscriber_.SendProbe(now); }
   void SetKeys(std::span<const packet::TunnelKey> keys) { datapath_.SetKeys(keys); }
   // One sentence for each thing that is wrong.
   std::vector<std::string> ListProblems(Instant now) const;

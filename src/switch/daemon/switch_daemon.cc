@@ -20,8 +20,6 @@ constexpr Duration kStorageDelay = 100ms;
 constexpr Duration kOrphanScanInterval = 60s;
 // Well below the timeouts of the messages between switches, which wait too.
 constexpr uint32_t kMaxCoalescingMicroseconds = 5000;
-// Well below the time for which a switch's peers wait before they replace it as a backup.
-constexpr uint32_t kMaxHoldMilliseconds = 250;
 
 SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
   if (!node.has_switch_()) throw std::invalid_argument("the configuration has no \"switch\" section");
@@ -46,11 +44,6 @@ PacketIo::Options MakeIoOptions(const proto::SwitchConfig& config, Endpoint tunn
     throw std::invalid_argument(fmt::format("switch.coalescing_microseconds is {}; expected at most {}",
                                             config.coalescing_microseconds(), kMaxCoalescingMicroseconds));
   }
-  if (config.max_hold_milliseconds() > kMaxHoldMilliseconds) {
-    throw std::invalid_argument(fmt::format("switch.max_hold_milliseconds is {}; expected at most {}",
-                                            config.max_hold_milliseconds(), kMaxHoldMilliseconds));
-  }
-  options.max_hold_time = std::chrono::milliseconds(config.max_hold_milliseconds());
   if (config.has_coalescing_microseconds()) {
     options.coalescing_interval = std::chrono::microseconds(config.coalescing_microseconds());
   }
@@ -147,9 +140,7 @@ void SwitchDaemon::ProcessTunnelDatagrams(Instant now, std::span<const datapath:
 void SwitchDaemon::FinishPass() { SchedulePoll(core_->GetNextDeadline()); }
 
 void SwitchDaemon::HandleMessage(Instant now, replication::LinkId link, std::string_view message) {
-  const bool was_probing = core_->subscriber().is_probing();
   core_->HandleMessage(now, link, message);
-  if (was_probing && !core_->subscriber().is_probing()) io_.HandleProbeAnswer(now);
 }
 
 void SwitchDaemon::HandleClose(Instant now, replication::LinkId link) { core_->HandleClose(now, link); }

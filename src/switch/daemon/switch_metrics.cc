@@ -75,10 +75,6 @@ void WriteSwitchMetrics(Instant now, const SwitchCore& core, const PacketIo& io,
   WriteLinkMetrics("vm", io.GetVmLinkCounters(), writer);
   WriteLinkMetrics("tunnel", io.GetTunnelCounters(), writer);
   WriteLinkMetrics("tun", io.GetTunCounters(), writer);
-  writer.AddCounter("switch_silence_probes_total", "Extra lease renewals because the tunnel was silent.",
-                    io.silence_monitor().probe_count());
-  writer.AddCounter("switch_hold_seconds_total", "Time for which packets waited for an overdue probe.",
-                    ToSeconds(io.silence_monitor().total_hold_time()));
   core.subscriber().WriteMetrics(writer);
 }
 

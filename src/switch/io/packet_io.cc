@@ -11,7 +11,6 @@ constexpr Duration kMaxPassTime = 500us;
 // Under a backlog, tunnel datagrams are collected for this many times as long as the last flush took.
 constexpr int kCollectionFactor = 4;
 constexpr Duration kMaxCollectionTime = 10ms;
-constexpr Duration kHoldCheckInterval = 2ms;
 constexpr size_t kMinReceiveBufferSize = 4 << 20;
 
 }  // namespace
@@ -33,7 +32,6 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, PacketProcessor& pro
               &PacketProcessor::ProcessTunnelDatagrams),
       tun_ports_(loop, guard_, [this] { SchedulePass(); }),
       moderator_(options.busy_poll_time == Duration::zero() ? options.coalescing_interval : Duration::zero()),
-      silence_monitor_(options.max_hold_time),
       poll_timer_(loop),
       busy_poll_time_(options.busy_poll_time) {
   for (Link* link : ListLinks()) UpdateWatcher(*link);
@@ -59,11 +57,6 @@ void PacketIo::Flush() {
   if (!HasReadableSource()) tunnel_.queue.Flush();  // Otherwise the scheduled pass does.
 }
 
-void PacketIo::HandleProbeAnswer(Instant now) {
-  if (silence_monitor_.is_holding()) SchedulePass();
-  silence_monitor_.RecordAnswer(now);
-}
-
 bool PacketIo::HasReadableSource() const {
   return vm_link_.is_readable || tunnel_.is_readable || tun_ports_.HasReadableDevice();
 }
@@ -74,19 +67,14 @@ void PacketIo::SchedulePass() {
 
 void PacketIo::RunPass() {
   is_pass_scheduled_ = false;
-  const Instant start_time = BootClock::now();
-  if (silence_monitor_.ShouldHold(start_time, [this] { return HasInput(tunnel_.socket); })) {
-    FlushTunnel();
-    return poll_timer_.StartAfter(kHoldCheckInterval, [this] { SchedulePass(); });
-  }
   for (Link* link : ListLinks()) link->is_readable |= moderator_.is_polling();
+  const Instant start_time = BootClock::now();
   do {
     ReadEachSource();
   } while (HasReadableSource() && BootClock::now() < start_time + kMaxPassTime);
   vm_link_.queue.Flush();
   tun_ports_.Flush();
   if (!HasReadableSource() || BootClock::now() >= tunnel_flush_deadline_) FlushTunnel();
-  silence_monitor_.ProbeIfDue(start_time, [&] { return processor_.SendProbe(start_time); });
   processor_.FinishPass();
   ScheduleNextPass(start_time);
   for (Link* link : ListLinks()) UpdateWatcher(*link);
@@ -109,10 +97,7 @@ void PacketIo::ReadEachSource() {
 void PacketIo::ProcessDatagrams(ProcessMethod process) {
   if (datagrams_.empty()) return;
   // The clock is read after the packets, so that a pause cannot give them a time at which they had not arrived.
-  const Instant now = BootClock::now();
-  (processor_.*process)(now, datagrams_);
-  process == tunnel_.process ? silence_monitor_.RecordTunnelInput(now)
-                             : silence_monitor_.RecordVmFrames(datagrams_.size());
+  (processor_.*process)(BootClock::now(), datagrams_);
   datagrams_.clear();
   if (vm_link_.queue.IsFull()) vm_link_.queue.Flush();
   if (tun_ports_.IsFull()) tun_ports_.Flush();

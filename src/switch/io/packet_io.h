@@ -17,7 +17,6 @@
 #include "common/event_loop.h"
 #include "datapath/io.h"
 #include "switch/io/send_queue.h"
-#include "switch/io/silence_monitor.h"
 #include "switch/io/tun_ports.h"
 #include "switch/io/udp_socket.h"
 #include "switch/io/wakeup_moderator.h"
@@ -33,8 +32,6 @@ class PacketProcessor {
   virtual void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) = 0;
   // Called before a pass returns to the loop.
   virtual void FinishPass() = 0;
-  // Sends the SilenceMonitor's probe, or returns false. PacketIo::HandleProbeAnswer follows unless the relay fails.
-  virtual bool SendProbe(Instant /*now*/) { return false; }
 };
 
 // The loop must not run once this is destroyed.
@@ -45,7 +42,6 @@ class PacketIo final : public datapath::Output {
     Endpoint tunnel_address;
     Duration coalescing_interval = 200us;  // The WakeupModerator's.
     Duration busy_poll_time{};             // How long the loop does not sleep after a pass. It replaces coalescing.
-    Duration max_hold_time{};              // The SilenceMonitor's.
   };
   struct LinkCounters {
     SendCounters sent;
@@ -59,12 +55,10 @@ class PacketIo final : public datapath::Output {
   uint8_t* ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_hash, Instant deadline) override;
   // Sends what was reserved outside a pass.
   void Flush();
-  void HandleProbeAnswer(Instant now);
 
   LinkCounters GetVmLinkCounters() const { return vm_link_.GetCounters(); }
   LinkCounters GetTunnelCounters() const { return tunnel_.GetCounters(); }
   LinkCounters GetTunCounters() const { return {tun_ports_.counters(), tun_ports_.malformed_message_count()}; }
-  const SilenceMonitor& silence_monitor() const { return silence_monitor_; }
   TunPorts& tun_ports() { return tun_ports_; }
 
  private:
@@ -105,7 +99,6 @@ class PacketIo final : public datapath::Output {
   bool is_pass_scheduled_ = false;
   Instant tunnel_flush_deadline_{};
   WakeupModerator moderator_;
-  SilenceMonitor silence_monitor_;
   size_t message_count_ = 0;  // Since the moderator was last told.
   Timer poll_timer_;
   const Duration busy_poll_time_;

@@ -62,8 +62,6 @@ Endpoint GetLocalEndpoint(const FileDescriptor& socket) {
   return Endpoint::FromSocketAddress(address);
 }
 
-bool HasInput(const FileDescriptor& socket) { return recv(socket.get(), nullptr, 0, MSG_PEEK | MSG_DONTWAIT) >= 0; }
-
 uint64_t GetReceiveDropCount(const FileDescriptor& socket) {
   std::array<uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t length = sizeof values;

@@ -20,7 +20,6 @@ FileDescriptor OpenUdpSocket(Endpoint address);
 void AllowFragmentation(const FileDescriptor& socket);
 size_t GetReceiveBufferSize(const FileDescriptor& socket);
 Endpoint GetLocalEndpoint(const FileDescriptor& socket);
-bool HasInput(const FileDescriptor& socket);
 // Datagrams, or whole GRO messages, that the kernel dropped because the receive buffer was full.
 uint64_t GetReceiveDropCount(const FileDescriptor& socket);
 

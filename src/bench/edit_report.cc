@@ -181,7 +181,6 @@ json::object DescribeEnforcement(const RunRecord& record, const std::map<uint32_
                        {"observing_host_count", enforcement.observing_host_count},
                        {"faulted_host_count", enforcement.faulted_host_count},
                        {"is_deny", edit.is_deny},
-                       {"epoch", record.outcomes[index].epoch},
                        {"acknowledgement_ms", ConvertToMilliseconds(record.outcomes[index].response_time - edit.time)},
                        {"last_old_verdict_ms", ConvertToMilliseconds(enforcement.latency)},
                        {"first_new_verdict_ms", ConvertToMilliseconds(enforcement.upper_bound)},

@@ -41,18 +41,6 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
   }
 }
 
-bool Subscriber::RequestSync(Instant now) {
-  if (!IsFresh(now)) return false;
-  sync_credit_time_ = std::max(sync_credit_time_, now - 1s);
-  if (sync_credit_time_ + 100ms > now) return false;
-  sync_credit_time_ += 100ms;
-  proto::ControlMessage message;
-  AddRenewal(now, subscribed_link_, message);
-  sync_nonce_ = message.lease_request().nonce();
-  SendMessage(transport_, subscribed_link_, message);
-  return true;
-}
-
 void Subscriber::FinishUpdate(Instant now) {
   if (updates_.FinishUpdate(now) && subscribed_link_ != LinkId::kNone) {
     proto::ControlMessage message;
@@ -97,7 +85,6 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   if (message->has_query() && link == subscribed_link_) {
     owner_.HandleQuery(now, query_routes_.Add({link, message->query().request_id()}), message->query().payload());
   }
-  if (message->has_lease_grant() && message->lease_grant().nonce() == sync_nonce_) sync_nonce_ = 0;
   if (message->has_lease_grant()) HandleGrant(now, link, message->lease_grant());
 }
 

@@ -54,9 +54,6 @@ class Subscriber final : public LinkEndpoint {
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);
 
-  bool RequestSync(Instant now);
-  uint64_t sync_nonce_ = 0;
-  Instant sync_credit_time_{};
   void FinishUpdate(Instant now);
   // The update could not be applied, and the applied epoch stays. Snapshots of all scopes will follow.
   void FailUpdate(Instant now);

@@ -54,7 +54,6 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   // Lets the daemon add what only it knows to the answer to a StatusQuery.
   void SetStatusSource(std::function<void(proto::StatusAnswer&)> source) { status_source_ = std::move(source); }
 
-  replication::Subscriber& mutable_subscriber() { return subscriber_; }
   const policy::Store& store() const { return store_; }
   const lease::LeaseSet& leases() const { return leases_; }
   const datapath::Datapath& datapath() const { return datapath_; }

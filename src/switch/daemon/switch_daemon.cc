@@ -6,7 +6,6 @@
 #include "common/logging.h"
 #include "switch/daemon/file_lock.h"
 #include "switch/daemon/switch_metrics.h"
-#include "switch/io/trace.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -95,10 +94,6 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
   daemon.AddReloadReader([this] { reloaded_keys_ = ReadTunnelKeys(daemon_.config().switch_()); });
   daemon.AddReloadHandler([this] { core_->SetKeys(reloaded_keys_); });
   RegisterMonitoring();
-  if (const char* dir = getenv("X_TRACE")) {
-    trace.file = fopen((std::string(dir) + "/" + daemon.config().name()).c_str(), "a");
-    setvbuf(trace.file, new char[1 << 20], _IOFBF, 1 << 20);
-  }
   links_.Start(*this);
   storage_thread_->Post([] { SharedMemoryFile::RemoveOrphans(GetSharedMemoryDirectory(), kOrphanScanInterval); });
 }
@@ -122,12 +117,7 @@ void SwitchDaemon::RunInBackground(BackgroundQueue queue, std::function<void()> 
   thread.Post([this, work = std::move(work), finish = std::move(finish)] {
     work();
     daemon_.loop().Post([this, finish] {
-      const Epoch before = core_->store().applied_epoch();
-      const Instant now = BootClock::now();
-      finish(now);
-      if (trace.file && before != core_->store().applied_epoch())
-        fprintf(trace.file, "B %lu\n", core_->store().applied_epoch());
-      TraceUpdate(now, before);
+      finish(BootClock::now());
       Poll(BootClock::now());
     });
   });
@@ -150,19 +140,7 @@ void SwitchDaemon::ProcessTunnelDatagrams(Instant now, std::span<const datapath:
 void SwitchDaemon::FinishPass() { SchedulePoll(core_->GetNextDeadline()); }
 
 void SwitchDaemon::HandleMessage(Instant now, replication::LinkId link, std::string_view message) {
-  const Epoch before = core_->store().applied_epoch();
-  const bool was_syncing = core_->subscriber().sync_nonce_ != 0;
   core_->HandleMessage(now, link, message);
-  TraceUpdate(now, before);
-  if (was_syncing && core_->subscriber().sync_nonce_ == 0) io_.Resume();
-}
-
-void SwitchDaemon::TraceUpdate(Instant now, Epoch before) {
-  if (!trace.file || before == core_->store().applied_epoch()) return;
-  const auto ago = [&](Instant t) { return std::min(ToMilliseconds(now - t), 9999.0); };
-  fprintf(trace.file, "U %lu %.2f %.1f %.1f %.1f %.1f %.1f %.1f %d %d\n", core_->store().applied_epoch(), Ms(now),
-          ToMilliseconds(BootClock::now() - now), ago(trace.last_judge), ago(trace.flush_start), ago(trace.flush_end),
-          ago(trace.stall_end), ToMilliseconds(trace.stall_length), trace.stall_phase, io_.HasFrames());
 }
 
 void SwitchDaemon::HandleClose(Instant now, replication::LinkId link) { core_->HandleClose(now, link); }

@@ -30,8 +30,6 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
   void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) override;
   void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) override;
   void FinishPass() override;
-  bool RequestSync(Instant now) override { return core_->mutable_subscriber().RequestSync(now); }
-  void TraceUpdate(Instant now, Epoch before);
 
   void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;
   void HandleClose(Instant now, replication::LinkId link) override;

@@ -2,7 +2,6 @@
 
 #include "common/logging.h"
 #include "packet/tunnel.h"
-#include "switch/io/trace.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -53,7 +52,7 @@ uint8_t* PacketIo::ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_ha
 }
 
 void PacketIo::Flush() {
-  FlushVm();
+  vm_link_.queue.Flush();
   tun_ports_.Flush();
   if (!HasReadableSource()) tunnel_.queue.Flush();  // Otherwise the scheduled pass does.
 }
@@ -62,60 +61,21 @@ bool PacketIo::HasReadableSource() const {
   return vm_link_.is_readable || tunnel_.is_readable || tun_ports_.HasReadableDevice();
 }
 
-void PacketIo::FlushVm() {
-  if (vm_link_.queue.IsEmpty()) return;
-  trace.last_judge = trace.judge;
-  trace.flush_start = BootClock::now();
-  vm_link_.queue.Flush();
-  trace.flush_end = BootClock::now();
-}
-
-bool PacketIo::DetectStall(Instant now, int phase) {
-  const Instant expected = std::exchange(expected_time_, now);
-  if (expected == Instant::max() || now - expected < 6ms) return false;
-  trace.stall_end = now;
-  trace.stall_length = now - expected;
-  trace.stall_phase = phase;
-  const int mode = trace.Mode();
-  if (trace.file) fprintf(trace.file, "S %.2f %.2f %d %d\n", Ms(now), ToMilliseconds(now - expected), phase, mode);
-  if (mode == 0) return false;
-  is_held_ = true;
-  held_since_ = now;
-  const bool waits = mode >= 2 && processor_.RequestSync(now);
-  hold_timer_.StartAt(now + (!waits ? 0ms : mode == 2 ? 10ms : 40ms), [this] { Resume(); });
-  return true;
-}
-
-void PacketIo::Resume() {
-  if (!std::exchange(is_held_, false)) return;
-  hold_timer_.Cancel();
-  expected_time_ = BootClock::now();
-  if (trace.file)
-    fprintf(trace.file, "H %.2f %.2f %d\n", Ms(expected_time_), ToMilliseconds(expected_time_ - held_since_),
-            trace.Mode());
-  SchedulePass();
-}
-
 void PacketIo::SchedulePass() {
-  if (expected_time_ == Instant::max()) expected_time_ = BootClock::now();
   if (!std::exchange(is_pass_scheduled_, true)) loop_.Post([this] { RunPass(); });
 }
 
 void PacketIo::RunPass() {
   is_pass_scheduled_ = false;
-  if (is_held_) return;
   for (Link* link : ListLinks()) link->is_readable |= moderator_.is_polling();
   const Instant start_time = BootClock::now();
-  if (DetectStall(start_time, 0)) return;
   do {
     ReadEachSource();
-    if (is_held_) return;
   } while (HasReadableSource() && BootClock::now() < start_time + kMaxPassTime);
-  FlushVm();
+  vm_link_.queue.Flush();
   tun_ports_.Flush();
   if (!HasReadableSource() || BootClock::now() >= tunnel_flush_deadline_) FlushTunnel();
   processor_.FinishPass();
-  DetectStall(BootClock::now(), 3);
   ScheduleNextPass(start_time);
   for (Link* link : ListLinks()) UpdateWatcher(*link);
   tun_ports_.ResumeWatchers();
@@ -123,15 +83,10 @@ void PacketIo::RunPass() {
 
 void PacketIo::ReadEachSource() {
   const auto add_datagram = [this](Endpoint source, packet::ByteSpan bytes) { datagrams_.push_back({source, bytes}); };
-  if (deferred_process_) ProcessDatagrams(std::exchange(deferred_process_, nullptr));
   for (Link* link : ListLinks()) {
     if (!link->is_readable) continue;
     link->is_readable = link->receiver.Receive(link->socket, add_datagram);
     message_count_ += link->receiver.message_count();
-    if (DetectStall(BootClock::now(), link == &tunnel_ ? 1 : 2)) {
-      deferred_process_ = link->process;
-      return;
-    }
     ProcessDatagrams(link->process);
   }
   if (!tun_ports_.HasReadableDevice()) return;
@@ -142,9 +97,9 @@ void PacketIo::ReadEachSource() {
 void PacketIo::ProcessDatagrams(ProcessMethod process) {
   if (datagrams_.empty()) return;
   // The clock is read after the packets, so that a pause cannot give them a time at which they had not arrived.
-  (processor_.*process)(trace.judge = BootClock::now(), datagrams_);
+  (processor_.*process)(BootClock::now(), datagrams_);
   datagrams_.clear();
-  if (vm_link_.queue.IsFull()) FlushVm();
+  if (vm_link_.queue.IsFull()) vm_link_.queue.Flush();
   if (tun_ports_.IsFull()) tun_ports_.Flush();
   if (tunnel_.queue.IsFull()) FlushTunnel();
 }
@@ -166,8 +121,6 @@ void PacketIo::ScheduleNextPass(Instant start_time) {
   }
   if (message_count_ > 0 || moderator_.is_polling())
     moderator_.RecordWakeup(start_time, std::exchange(message_count_, 0));
-  expected_time_ =
-      moderator_.is_polling() ? std::max(expected_time_, start_time + moderator_.interval()) : Instant::max();
   if (moderator_.is_polling()) poll_timer_.StartAt(start_time + moderator_.interval(), [this] { SchedulePass(); });
   if (busy_poll_time_ > Duration::zero() && !std::exchange(busy_poll_end_time_, BootClock::now() + busy_poll_time_))
     KeepLoopBusy();

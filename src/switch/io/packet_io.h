@@ -32,7 +32,6 @@ class PacketProcessor {
   virtual void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) = 0;
   // Called before a pass returns to the loop.
   virtual void FinishPass() = 0;
-  virtual bool RequestSync(Instant) { return false; }
 };
 
 // The loop must not run once this is destroyed.
@@ -56,8 +55,6 @@ class PacketIo final : public datapath::Output {
   uint8_t* ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_hash, Instant deadline) override;
   // Sends what was reserved outside a pass.
   void Flush();
-  void Resume();
-  bool HasFrames() const { return !vm_link_.queue.IsEmpty(); }
 
   LinkCounters GetVmLinkCounters() const { return vm_link_.GetCounters(); }
   LinkCounters GetTunnelCounters() const { return tunnel_.GetCounters(); }
@@ -90,8 +87,6 @@ class PacketIo final : public datapath::Output {
   void ScheduleNextPass(Instant start_time);
   void UpdateWatcher(Link& link);
   void KeepLoopBusy();
-  bool DetectStall(Instant now, int phase);
-  void FlushVm();
 
   EventLoop& loop_;
   PacketProcessor& processor_;
@@ -105,11 +100,6 @@ class PacketIo final : public datapath::Output {
   Instant tunnel_flush_deadline_{};
   WakeupModerator moderator_;
   size_t message_count_ = 0;  // Since the moderator was last told.
-  Instant expected_time_ = Instant::max();
-  bool is_held_ = false;
-  Instant held_since_;
-  ProcessMethod deferred_process_ = nullptr;
-  Timer hold_timer_{loop_};
   Timer poll_timer_;
   const Duration busy_poll_time_;
   std::optional<Instant> busy_poll_end_time_;

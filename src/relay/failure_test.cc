@@ -321,6 +321,40 @@ TEST_F(FailureTest, RandomFaultsAndEditsEndInTheControllersPolicy) {
   }
 }
 
+// A network on which no connection attempt is ever answered.
+struct PartitionedTransport final : replication::LinkTransport {
+  replication::LinkId Connect(const proto::Relay& relay) override {
+    relay_names.push_back(relay.name());
+    return replication::LinkId{relay_names.size()};
+  }
+  void Send(replication::LinkId /*link*/, std::string_view /*message*/) override {}
+  void Close(replication::LinkId /*link*/) override {}
+
+  std::vector<std::string> relay_names;  // One for each attempt.
+};
+
+TEST(ReconnectTest, AttemptsDuringAPartitionAreSpreadOverTimeAndRelays) {
+  constexpr size_t kRelayCount = 9;
+  // The longer interval is that of a switch that is short of CPU time.
+  for (const Duration interval : {lease::kFailoverTimeout, 2 * lease::kFailoverTimeout}) {
+    PartitionedTransport transport;
+    FakeSwitch node({"cluster", "host-1", MakeRelays(0, kRelayCount), 1}, transport);
+    Instant now(100s);
+    for (int round = 0; round < 2; ++round, now += interval) node.subscriber.Poll(now);
+    ASSERT_EQ(transport.relay_names.size(), kRelayCount);
+
+    for (int round = 0; round < 60; ++round, now += interval) {
+      const size_t previous_count = transport.relay_names.size();
+      node.subscriber.Poll(now);
+      EXPECT_THAT(transport.relay_names.size() - previous_count,
+                  ::testing::AllOf(::testing::Ge(round < 5 ? 0 : 1), ::testing::Le(2)));
+    }
+    for (const proto::Relay& relay : MakeRelays(0, kRelayCount)) {
+      EXPECT_GE(std::ranges::count(transport.relay_names, relay.name()), 10) << relay.name();
+    }
+  }
+}
+
 class BalanceTest : public VirtualCluster {};
 
 TEST_F(BalanceTest, SwitchesFindTheOnlyWorkingRelayOfFiveWithinALease) {

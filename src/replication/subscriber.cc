@@ -12,6 +12,8 @@
 namespace epochwall::replication {
 namespace {
 
+constexpr size_t kRoundsPerLinkTimeout = lease::kFirstAnswerTimeout / lease::kFailoverTimeout;
+
 const proto::RelaySet* FindLastRelaySet(const proto::PolicyUpdate& update) {
   const proto::RelaySet* relay_set = nullptr;
   for (const proto::ScopeDelta& delta : update.deltas()) {
@@ -150,21 +152,32 @@ bool Subscriber::IsFresh(Instant now) const { return subscribed_link_ != LinkId:
 
 // Opens a link to the next relay in turn that has none, or whose link has timed out. A lease does not last for a turn
 // of five silent relays, so after each failover timeout all of them are tried together.
+//
+// Links that time out together are replaced over several rounds. The kernel repeats a SYN once a second, so they would
+// otherwise notice the end of a partition together: up to a second late, and with a handshake on every relay.
 void Subscriber::TryNextRelay(Instant now) {
   const bool tries_all = search_deadline_ && now >= *search_deadline_;
   if (tries_all || !search_deadline_) search_deadline_ = now + lease::kFailoverTimeout;
   const size_t relay_count = options_.relays.size();
+  size_t replaced_count = 0;
+  std::optional<size_t> first_deferred_index;
   for (size_t step = 0; step < relay_count; ++step) {
-    const proto::Relay& relay = options_.relays[next_relay_index_++ % relay_count];
+    const size_t index = next_relay_index_++ % relay_count;
+    const proto::Relay& relay = options_.relays[index];
     const auto existing =
         std::ranges::find_if(links_, [&](const auto& entry) { return IsSameRelay(entry.second.relay, relay); });
     if (existing != links_.end()) {
       if (now < existing->second.deadline) continue;
+      if (kRoundsPerLinkTimeout * replaced_count++ >= relay_count) {
+        first_deferred_index = first_deferred_index.value_or(index);
+        continue;
+      }
       CloseLink(now, existing->first);
     }
     OpenLink(now, relay);
     if (!tries_all) break;
   }
+  next_relay_index_ = first_deferred_index.value_or(next_relay_index_);
   next_attempt_ = *search_deadline_;
 }
 

@@ -123,21 +123,18 @@ def read_largest_megabytes(cluster: Cluster, role: str, metric: str) -> int:
 def measure_storage(cluster: Cluster) -> None:
     create_ports(cluster)
     report_cold_start(cluster)
-    for round_index in range(1, STORAGE_ROUND_COUNT + 1):
-        report_load("load", start_load(cluster, rate=4000, seconds=75, projects=40))
+    for _ in range(STORAGE_ROUND_COUNT):
+        report_load("load", start_load(cluster, rate=6000, seconds=50, projects=40))
         epoch = cluster.fetch_metrics(find_active_controller(cluster))["epochwall_controller_epoch"]
         sizes = [f"{label} {read_largest_megabytes(cluster, *source)}" for label, source in STORAGE_METRICS.items()]
         print(f"  epoch {epoch:,.0f}; MB: {', '.join(sizes)}", flush=True)
-        if round_index % (STORAGE_ROUND_COUNT // 2) == 0:
-            report_cold_start(cluster)
-            wait_until(lambda: all(map(cluster.is_healthy, cluster.get_node_names("controller"))),
-                       "every controller is healthy", timeout=300)
+    report_cold_start(cluster)
 
 
 SCENARIOS = {"latency": lambda cluster: measure_rate(cluster, 300, 10),
              "throughput": lambda cluster: measure_rate(cluster, 10_000, 15),
              "neighbours": measure_neighbours, "failover": measure_failover, "cold-start": measure_cold_start}
-LONG_SCENARIOS = {"storage": measure_storage}  # 25 minutes.
+LONG_SCENARIOS = {"storage": measure_storage}  # 16 minutes.
 
 
 def main() -> None:

@@ -21,6 +21,8 @@ using Message = google::protobuf::Message;
 using Stub = grpc::TemplatedGenericStub<Message, Message>;
 
 struct PendingCall {
+  // Outlives `context`, so that the channel's last reference is released where ThreadSanitizer can see it.
+  std::shared_ptr<Stub> stub;
   grpc::ClientContext context;
   std::unique_ptr<grpc::ClientAsyncResponseReader<Message>> reader;
   grpc::Status status;
@@ -119,12 +121,13 @@ void Client::StartCall(int member_index, const char* path, std::shared_ptr<const
                        std::function<void(const CallStatus&)> callback) {
   const auto call = std::make_shared<PendingCall>();
   state_->calls.emplace(call.get(), call);
+  call->stub = state_->stubs[member_index];
   call->response = std::move(response);
   call->callback = std::move(callback);
   call->context.set_deadline(
       gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
-  state_->sender_loop.Post([this, call, path, stub = state_->stubs[member_index], request = std::move(request)] {
-    call->reader = stub->PrepareUnaryCall(&call->context, path, *request, &state_->completions);
+  state_->sender_loop.Post([this, call, path, request = std::move(request)] {
+    call->reader = call->stub->PrepareUnaryCall(&call->context, path, *request, &state_->completions);
     call->reader->StartCall();
     call->reader->Finish(call->response.get(), &call->status, call.get());
   });

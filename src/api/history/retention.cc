@@ -36,7 +36,8 @@ class Expiry {
   }
 
   void EnforceTotalLimit() {
-    while (ExpireForSize(rows_.FindLargestProject(), rows_.GetTotalBytes(), &SizeLimits::total_bytes)) {
+    while (ExpireForSize(rows_.FindLargestProject(), rows_.GetTotalBytes(), &SizeLimits::total_bytes) ||
+           ExpireToAvoidRefusal()) {
     }
   }
 
@@ -64,6 +65,12 @@ class Expiry {
            ExpireOldestRow(project, kProtectedAge);
   }
 
+  // The largest project may have only protected rows, while idle projects' old ones fill the limit.
+  bool ExpireToAvoidRefusal() {
+    return rows_.GetTotalBytes() > policy_.burst_limits.total_bytes && row_count_ < kRowsPerBurstEdit &&
+           ExpireOldestRow(rows_.FindOldestProject(), kProtectedAge);
+  }
+
   bool ExpireOldestRow(uint64_t project, Duration min_age) {
     const RetainedRow* row = FindExpirableRow(edit_, policy_.type, project, min_age);
     if (row == nullptr) return false;
@@ -85,8 +92,9 @@ class Expiry {
 void CheckRetentionCapacity(const Edit& edit, const RetentionPolicy& policy) {
   const uint64_t project = ToNumber(edit.GetCaller().tenant);
   const RetainedRows& rows = edit.GetStore().GetRetainedRows(policy.type);
-  const int64_t limit = rows.GetTotalBytes() > policy.burst_limits.total_bytes ? kReservedProjectBytes
-                                                                               : policy.burst_limits.project_bytes;
+  const bool is_full = rows.GetTotalBytes() > policy.burst_limits.total_bytes &&
+                       !FindExpirableRow(edit, policy.type, rows.FindOldestProject(), kProtectedAge);
+  const int64_t limit = is_full ? kReservedProjectBytes : policy.burst_limits.project_bytes;
   if (rows.GetProjectBytes(project) <= limit || FindExpirableRow(edit, policy.type, project, kProtectedAge)) return;
   throw ApiError(429, "RateLimitExceeded",
                  fmt::format("The project's writes of the last {} s have stored {} bytes for retries; the limit is {}.",

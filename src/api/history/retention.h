@@ -2,7 +2,7 @@
 // policy and not the number of edits. Each write expires a few rows as part of its own epoch. Ages are by the LogClock.
 //
 // When the total is too large, the project that holds the most loses its oldest row, so a busy project cannot push
-// out a quiet neighbour's.
+// out a quiet neighbour's. Only to avoid refusing writes does the oldest row of any project expire.
 #pragma once
 
 #include <cstdint>

@@ -27,6 +27,16 @@ class RetentionTest : public testing::Test {
         Send(kTestAdminToken, fmt::format(R"(POST /v1/projects {{"project": {{"name": "{}"}}}})", name)),
         "/project/token");
   }
+  // Returns a write whose stored result has several megabytes.
+  std::string PrepareLargeWrite(const std::string& token, std::string_view network_id) {
+    json::array tags;
+    for (int index = 0; index < 50; ++index) tags.emplace_back(fmt::format("{:0>255}", index));
+    const std::string path = fmt::format("/v2.0/networks/{}", network_id);
+    Send(token, fmt::format(R"(POST /v2.0/networks {{"network": {{"id": "{}"}}}})", network_id));
+    Send(token, fmt::format("PUT {}/tags {}", path, serialize(json::object{{"tags", tags}})));
+    const json::object rename{{"method", "PUT"}, {"path", path}, {"body", {{"network", {{"name", "a"}}}}}};
+    return "POST /v1/transactions " + serialize(json::object{{"operations", json::array(250, rename)}});
+  }
   Catalog LoadCatalog(const RowMap& rows) {
     Catalog catalog(MakeTestOptions(std::to_string(++key_count_)));
     for (const auto& [key, value] : rows) catalog.LoadRow(key, value);
@@ -93,14 +103,7 @@ TEST_F(RetentionTest, Version1RowsAgeFromTheFirstWriteAfterThem) {
 TEST_F(RetentionTest, PastTheBurstLimitNewKeysAreRefusedAndNoYoungKeyIsLost) {
   const std::string quiet_token = CreateProject("quiet");
   ASSERT_FALSE(IsReplayed("key"));
-  json::array tags;
-  for (int index = 0; index < 50; ++index) tags.emplace_back(fmt::format("{:0>255}", index));
-  Send(kTestAdminToken, R"(POST /v2.0/networks {"network": {"id": "$1"}})");
-  Send(kTestAdminToken, "PUT /v2.0/networks/$1/tags " + serialize(json::object{{"tags", tags}}));
-  const json::value rename =
-      ParseJson(R"({"method": "PUT", "path": "/v2.0/networks/$1", "body": {"network": {"name": "a"}}})");
-  const std::string large_write =
-      "POST /v1/transactions " + serialize(json::object{{"operations", json::array(250, rename)}});
+  const std::string large_write = PrepareLargeWrite(kTestAdminToken, "$1");
   HttpResponse response;
   for (int count = 0; count < 50 && response.status != 429; ++count) response = Send(kTestAdminToken, large_write);
 
@@ -109,6 +112,16 @@ TEST_F(RetentionTest, PastTheBurstLimitNewKeysAreRefusedAndNoYoungKeyIsLost) {
   EXPECT_EQ(Send(quiet_token, kCreateNetwork).status, 201);
   time_.monotonic += kProtectedAge;
   EXPECT_EQ(Send(kTestAdminToken, large_write).status, 200);
+}
+
+// The last project becomes the largest while the total is at its limit.
+TEST_F(RetentionTest, IdleProjectsOldKeysDoNotGetABusyProjectRefused) {
+  for (int index = 1; index <= 6; ++index) {
+    const std::string token = CreateProject(fmt::format("project-{}", index));
+    const std::string large_write = PrepareLargeWrite(token, fmt::format("${}", index));
+    for (int count = 0; count < 16 + 3 * index; ++count) ASSERT_EQ(Send(token, large_write).status, 200) << index;
+    time_.monotonic += kProtectedAge;
+  }
 }
 
 TEST_F(RetentionTest, AScanResumesAtAnyKeyInKeyOrder) {

@@ -3,7 +3,7 @@
 // An old copy of an entry looks exactly like a current one, and only the segments show which connection is on the
 // tuple now. An entry therefore keeps each direction's position in blocks of 64 KiB, and its backups follow it. A
 // segment matches if one direction is at its position and the other is no further than a backup can lag. A segment of
-// another connection does so by chance once in 100,000 times, or once in 650 if data has flowed both ways. So a copy
+// another connection can do so by chance, at the rates in docs/guarantees.md. So a copy
 // that has followed such a loose match is marked as inferred, and yields to better evidence.
 // See journal/orientation.md.
 #pragma once
@@ -18,6 +18,8 @@ enum class Sender : uint8_t { kLocal, kRemote };
 inline constexpr int kSequenceBlockBits = 16;
 inline constexpr int kHasBothBit = 34;
 inline constexpr int kInferredBit = 35;
+// The entry was rebuilt from a header, so its admission epoch is only an upper bound.
+inline constexpr uint64_t kLacksEpoch = uint64_t{1} << 36;
 
 inline bool HasSequenceNumbers(const packet::IpPacket& packet) {
   return !packet.is_icmp_error && packet.fragment != packet::FragmentKind::kLater;
@@ -51,7 +53,7 @@ uint64_t ReversePosition(uint64_t position);
 
 // False for an entry without a position, and for a packet without sequence numbers.
 bool MatchesPosition(const Entry& entry, Sender sender, const packet::IpPacket& segment);
-// For a segment that matches: whether both directions are near the position, which does not happen by chance.
+// For a segment that matches: whether both directions are near the position.
 bool IsExactMatch(const Entry& entry, Sender sender, const packet::IpPacket& segment);
 // Ignores a segment that does not match.
 void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segment);

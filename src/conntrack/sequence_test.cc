@@ -71,7 +71,7 @@ TEST(SequenceTest, OnlyALooseMatchOfACopyIsInferred) {
   for (Entry* entry : {&copy, &in_use}) AdvancePosition(*entry, Sender::kLocal, MakeSegment(kMiB, 0));
   EXPECT_TRUE(IsInferred(copy.origin));
   EXPECT_FALSE(IsInferred(in_use.origin));
-  EXPECT_EQ(RebuildPosition(copy.origin, MakeSegment(kMiB, 0)), ReversePosition(copy.origin));
+  EXPECT_EQ(RebuildPosition(copy.origin, MakeSegment(kMiB, 0)), ReversePosition(copy.origin) | kLacksEpoch);
 }
 
 TEST(SequenceTest, ProvenEntryFollowsBothDirections) {

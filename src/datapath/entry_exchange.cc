@@ -102,8 +102,8 @@ void EntryExchange::HandleAnswer(Endpoint peer, const Record& record, Epoch stam
     slot = reconciler_.Merge(*port, {key, slot}, claim).slot;
   }
   held_.RequestReplay();
-  if (slot == kNoSlot || (record.flags & kExpectsAnswer) == 0) return;
-  SendEntry(peer, slot);
+  if ((record.flags & kExpectsAnswer) == 0) return;
+  if (slot != kNoSlot) SendEntry(peer, slot);
   // A TCP record may dispute the entry that this end uses.
   const Slot primary = tracker_.FindCurrent(*port, key);
   if (primary != kNoSlot && primary != slot && tracker_.table().GetEntry(primary).remote_port == record.remote_port)

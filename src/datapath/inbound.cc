@@ -62,7 +62,7 @@ void Inbound::ProcessPacket(const PacketHeader& header, const packet::IpPacket& 
 [[gnu::always_inline]] inline void Inbound::Process(const InboundPacket& packet) {
   if (packet.port == nullptr || !packet.port->IsBound()) [[unlikely]]
     return ProcessForAbsentPort(packet);
-  if (packet.port->may_have_stale_entries && !packet.key.key.IsTcp() && TryHold(packet)) [[unlikely]]
+  if (packet.port->may_have_stale_entries && !packet.ip.IsSyn() && TryHold(packet)) [[unlikely]]
     return;
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
   if (packet.header.Has(PacketHeader::kUnverified)) [[unlikely]]
@@ -117,22 +117,21 @@ void Inbound::ProcessSyn(const InboundPacket& packet, Claim claim) {
 }
 
 void Inbound::ProcessSegment(const InboundPacket& packet, const Claim& claim) {
-  // The sender's entry may have matched by chance, so the evidence at this end counts too.
-  const bool is_inferred = conntrack::IsInferred(claim.origin);
-  const Slot match = is_inferred ? core_.tcp.SelectMatch(*packet.port, packet.key, packet.ip, claim) : kNoSlot;
+  // Either end's entry may have matched by chance. Only their records can decide, since a header lacks the epoch.
+  const Slot match = packet.ip.IsSynAck() ? kNoSlot : core_.tcp.SelectMatch(*packet.port, packet.key, packet.ip, claim);
   if (match != kNoSlot && !IsSameConnection(core_.tracker.table().GetEntry(match), claim))
     return DeliverAndAnswer(packet, match, true);
-  const bool is_unchecked = is_inferred && match == kNoSlot;
-  if (is_unchecked && IsRecovering(core_.context, *packet.port) && TryHold(packet)) return;
+  if (match == kNoSlot && conntrack::IsInferred(claim.origin) && IsRecovering(core_.context, *packet.port) &&
+      TryHold(packet))
+    return;
 
   const MergeResult result = core_.reconciler.MergeSegment(*packet.port, packet.key, claim, packet.ip);
   if (result.slot == kNoSlot)
     return conntrack::HasAcknowledgement(packet.ip) ? Drop(packet, result.refusal) : DeliverWithoutEntry(packet, claim);
-  Entry& entry = core_.tracker.table().GetEntry(result.slot);
-  if (!IsSameConnection(entry, claim)) return DeliverAndAnswer(packet, result.slot);
-  DeliverOnEntry(packet, result.slot, entry);
-  // Asks for the admission epoch, which the header lacks.
-  if (is_unchecked) core_.exchange.SendEntry(claim.sender, result.slot, true);
+  DeliverOnEntry(packet, result.slot, core_.tracker.table().GetEntry(result.slot));
+  // A rebuilt entry asks for the epoch.
+  if (match == kNoSlot && (core_.tracker.table().GetEntry(result.slot).origin & conntrack::kLacksEpoch) != 0)
+    core_.exchange.SendEntry(claim.sender, result.slot, true);
 }
 
 // There is no entry, or one that may not be the packet's.

@@ -138,7 +138,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 }
 
 [[gnu::always_inline]] inline void Outbound::Process(const OutboundPacket& packet) {
-  if (packet.port->may_have_stale_entries && !packet.key.key.IsTcp() && TryHold(packet, HoldQueue::kRecoveryTimeout))
+  if (packet.port->may_have_stale_entries && !packet.ip.IsSyn() && TryHold(packet, HoldQueue::kRecoveryTimeout))
       [[unlikely]]
     return;
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
@@ -217,8 +217,8 @@ void Outbound::ProcessBlocked(const OutboundPacket& packet, Slot slot) {
   }
   const PortId remote_port = entry.remote_port;
   // An unconfirmed entry may have the wrong orientation, or have lost a newer stamp in a restart.
-  // The first answer confirms an inferred one even if the other end's better entry is in the second.
-  const bool awaits_answers = core_.held.IsReplaying() && entry.IsTcp() && conntrack::IsInferred(entry.origin);
+  // The first answer confirms a TCP copy even if the other end's better entry is in the second.
+  const bool awaits_answers = core_.held.IsReplaying() && entry.IsTcp();
   const bool is_doubtful =
       (entry.HasAny(Entry::kRestored | Entry::kGuessed) || awaits_answers) && !EPOCHWALL_IS_MUTANT("draft_older_wins");
   HeldPacket* held = is_doubtful ? TryHold(packet, HoldQueue::kAnswerTimeout) : nullptr;

@@ -53,7 +53,7 @@ struct LocalPort {
 
   Tenant* tenant = nullptr;  // Never null. Tenant 0 until the policy names one.
   size_t entry_count = 0;
-  uint64_t restore_count = 0;  // Of records, also those that changed nothing.
+  uint64_t install_count = 0;  // Of entries, and of records that were merged into one.
   NegativeAnswerLimiter limiter;
   std::unique_ptr<FragmentTracker> fragments;
 

@@ -5,25 +5,12 @@ namespace {
 
 using conntrack::Sender;
 
-// Both ends break a tie alike: the lower port number is the initiator.
-bool WinsTie(const Claim& claim, const Entry& entry) {
-  return entry.port != entry.remote_port && claim.Has(Entry::kInitiator) == (entry.port < entry.remote_port);
+// In a simultaneous open each end's SYN-ACK meets the entry of the other's own SYN.
+bool IsSimultaneousOpen(const Entry& primary, const Claim& claim, const packet::IpPacket& segment) {
+  return segment.IsSynAck() && primary.remote_port == claim.remote_port && !IsSameConnection(primary, claim) &&
+         !primary.HasAny(Entry::kUnproven | Entry::kEstablished) &&
+         conntrack::MatchesPosition(primary, Sender::kRemote, segment);
 }
-
-// After a simultaneous open the two ends hold one connection in opposite orientations. A copy that may match by chance
-// is no party to that.
-bool IsDisputed(const Entry& primary, const Claim& claim, const packet::IpPacket& segment) {
-  if (primary.remote_port != claim.remote_port || IsSameConnection(primary, claim) ||
-      !conntrack::MatchesPosition(primary, Sender::kRemote, segment) || conntrack::IsInferred(claim.origin)) {
-    return false;
-  }
-  if (IsCertainMatch(primary, Sender::kRemote, segment)) return true;
-  if (segment.IsSynAck()) return !primary.HasAny(Entry::kUnproven | Entry::kEstablished);
-  return conntrack::IsInUse(primary) && !conntrack::IsInferred(primary.origin);
-}
-
-// A dispute is settled during the handshake. Later an entry in use stays, and a segment must pass at both ends.
-bool WinsDispute(const Claim& claim, const Entry& entry) { return !conntrack::IsInUse(entry) && WinsTie(claim, entry); }
 
 }  // namespace
 
@@ -99,12 +86,10 @@ MergeResult Reconciler::MergeSegment(LocalPort& port, const HashedKey& key, Clai
   if (!conntrack::HasSequenceNumbers(segment)) return result;
 
   const Slot primary = tracker_.FindCurrent(port, key);
-  const bool is_disputed = primary != kNoSlot && IsDisputed(table.GetEntry(primary), claim, segment);
-  if (is_disputed && !WinsDispute(claim, table.GetEntry(primary)))
-    return {segment.IsSynAck() ? kNoSlot : primary, result.refusal};
+  const bool is_disputed = primary != kNoSlot && IsSimultaneousOpen(table.GetEntry(primary), claim, segment);
+  if (is_disputed && !WinsTie(claim, table.GetEntry(primary))) return {kNoSlot, result.refusal};
   if (result.slot == kNoSlot && conntrack::HasAcknowledgement(segment)) {
     SetPosition(claim, conntrack::RebuildPosition(claim.origin, segment));
-    tcp_.ChallengeInferred(port, key, claim);
     result = Create(port, tcp_.Locate(key), claim);
     if (result.slot != kNoSlot && segment.IsSynAck() && table.GetEntry(result.slot).IsAllowed())
       tcp_.EraseRepeatedSyns(port, key, segment);
@@ -114,7 +99,7 @@ MergeResult Reconciler::MergeSegment(LocalPort& port, const HashedKey& key, Clai
 }
 
 MergeResult Reconciler::MergeTcpRecord(LocalPort& port, const HashedKey& key, const Claim& claim) {
-  tcp_.ChallengeInferred(port, key, claim);
+  if (!tcp_.ChallengeRivals(port, key, claim)) return {kNoSlot, {DropReason::kNoConnection}};
   Slot slot = tcp_.FindCopy(key, claim);
   if (slot != kNoSlot) slot = tracker_.Revalidate(port, slot);
   if (slot == kNoSlot) return Create(port, tcp_.Locate(key), claim);

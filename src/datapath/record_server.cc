@@ -52,15 +52,16 @@ void RecordServer::DescribePort(Endpoint peer, PortId id, MessageWriter& answer)
     port->moved_to = peer;
     core_.held.RequestReplay();
   }
-  // The asker may have applied the migration long before it is committed.
-  const bool may_open = port != nullptr && port->IsBound() && context.CanAdmit(context.time.now);
+  // The asker may have applied the migration long before it is committed, and until then a lease can still arrive.
+  const bool is_bound = port != nullptr && port->IsBound();
   answer.Write<uint64_t>(0);
   answer.Write<uint32_t>(port == nullptr || port->entry_count == 0 ? 0 : core_.tracker.table().GetSlotLimit());
-  answer.Write<uint32_t>(may_open || context.has_unfetched_backups ? kMoreEntriesMayFollow : 0);
-  // Only a restore changes the entries of a port that has left. The start time tells this process's count from others.
-  const bool has_version = port != nullptr && !port->IsBound();
+  answer.Write<uint32_t>(is_bound || context.has_unfetched_backups ? kMoreEntriesMayFollow : 0);
+  // Entries of a port that can still open connections have no version. The start time tells this process's count from
+  // another's.
+  const bool has_version = port != nullptr && !(is_bound && context.CanAdmit(context.time.now));
   answer.Write<uint64_t>(
-      has_version ? context.start_time.time_since_epoch().count() + port->unbound_epoch + port->restore_count : 0);
+      has_version ? context.start_time.time_since_epoch().count() + port->unbound_epoch + port->install_count : 0);
 }
 
 bool RecordServer::HandleInventoryRequest(Endpoint peer, packet::Reader body) {

@@ -108,6 +108,19 @@ TEST_P(RecoveryTest, MigrationDoesNotRefetchUnchangedEntries) {
   EXPECT_TRUE(PassesToServer());
 }
 
+// The old lease stands for a migration that the new host has applied, but that is not committed yet.
+TEST_P(RecoveryTest, MigrationFetchesWhatThePreviousHostOpensOnALateLease) {
+  const Vm unmoved_client = client;
+  fleet.SetRelay(0, false);
+  Migrate(client, 2);
+  const Epoch old_epoch = fleet.Commit(1, {client.PutPort()}) - 1;
+  fleet.Run(4s);
+  fleet.GetHost(0).leases.Add(fleet.now(), {old_epoch, fleet.now() + 1s}, lease::Grantor::kRelay);
+  Send(unmoved_client, Build(client, server, {kClientPort, kServerPort, packet::kTcpSyn}));
+  fleet.Run(500ms);
+  EXPECT_EQ(fleet.GetDatapath(2).GetStatus().entry_count, 1);
+}
+
 TEST_P(RecoveryTest, CurrentStateFileNeedsOnlyAnInventory) {
   ConnectMany(5000);
   fleet.Run(1s);

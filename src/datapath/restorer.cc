@@ -43,11 +43,11 @@ void Restorer::Restore(const conntrack::Record& record, uint32_t age_seconds) {
   const Entry state{.kind = record.key.kind, .flags = flags, .origin = record.origin};
   if (!conntrack::IsLongLived(state) && age_seconds > conntrack::GetTimeoutSeconds(state)) return;
   LocalPort& port = ports_.FindOrCreate(record.key.port, tracker_.clock());
-  ++port.restore_count;
+  ++port.install_count;
   const Claim claim{record.remote_port, flags, record.origin, record.admission_epoch};
   const conntrack::Table& table = tracker_.table();
   const HashedKey key = table.Hash(record.key.GetPrimary());
-  if (state.IsTcp()) tcp_.ChallengeInferred(port, key, claim);
+  if (state.IsTcp() && !tcp_.ChallengeRivals(port, key, claim)) return;
   const std::optional<Location> location =
       state.IsTcp() ? LocateTcp(record, key, claim) : Location{key, table.Find(key)};
   if (!location) return;

@@ -19,7 +19,24 @@ bool AwaitsSynAck(const Entry& entry) {
   return entry.HasAll(Entry::kInitiator | Entry::kHasPosition) && !conntrack::HasBothDirections(entry.origin);
 }
 
+// Orders a tuple's connections. 0 if unknown.
+Epoch GetOrderingEpoch(uint64_t position, Epoch admission_epoch) {
+  return (position & conntrack::kLacksEpoch) != 0 ? 0 : admission_epoch;
+}
+
+// Both ends decide alike.
+bool WinsConflict(const Claim& claim, Epoch claim_epoch, const Entry& entry, Epoch entry_epoch) {
+  const bool are_ordered = claim_epoch != 0 && entry_epoch != 0;
+  const std::tuple claim_rank(are_ordered ? claim_epoch : 0, !conntrack::IsInferred(claim.origin), claim_epoch);
+  const std::tuple entry_rank(are_ordered ? entry_epoch : 0, !conntrack::IsInferred(entry.origin), entry_epoch);
+  return claim_rank != entry_rank ? claim_rank > entry_rank : WinsTie(claim, entry);
+}
+
 }  // namespace
+
+Epoch TcpEntries::GetEpoch(Slot slot) const {
+  return GetOrderingEpoch(GetEntry(slot).origin, tracker_.table().GetProvenance(slot).admission_epoch);
+}
 
 SlotList TcpEntries::ListCurrent(LocalPort& port, const HashedKey& key, const Claim* claim) {
   SlotList slots;
@@ -32,11 +49,15 @@ SlotList TcpEntries::ListCurrent(LocalPort& port, const HashedKey& key, const Cl
 
 bool TcpEntries::IsBetterMatch(Slot slot, Slot other, Sender sender, const IpPacket& segment) const {
   if (segment.IsSynAck()) return EndsHandshake(GetEntry(slot), segment);
-  // A chance match is with an earlier connection, and far more often in one direction than in two.
+  // A chance match is with an earlier connection, and more often loose than exact.
+  const bool are_ordered = !IsSameConnection(GetEntry(slot), {GetEntry(other).remote_port, GetEntry(other).flags}) &&
+                           GetEpoch(slot) != 0 && GetEpoch(other) != 0;
   const auto get_rank = [&](Slot each) {
-    return std::tuple(IsCertainMatch(GetEntry(each), sender, segment),
-                      tracker_.table().GetProvenance(each).admission_epoch,
-                      conntrack::HasBothDirections(GetEntry(each).origin));
+    const Entry& entry = GetEntry(each);
+    const bool is_inferred = conntrack::IsInferred(entry.origin);
+    return std::tuple(conntrack::IsInUse(entry) && !is_inferred, are_ordered ? GetEpoch(each) : 0,
+                      !is_inferred && conntrack::IsExactMatch(entry, sender, segment),
+                      conntrack::HasBothDirections(entry.origin), GetEpoch(each));
   };
   return get_rank(slot) > get_rank(other);
 }
@@ -75,8 +96,7 @@ Slot TcpEntries::RejectLooseMatch(const LocalPort& port, Slot slot, Sender sende
 Slot TcpEntries::SelectForLocal(LocalPort& port, const HashedKey& key, const IpPacket& segment, bool is_late) {
   const Slot slot =
       RejectLooseMatch(port, Select(ListCurrent(port, key), Sender::kLocal, segment, false), Sender::kLocal, segment);
-  // A newer connection may have begun while a late segment waited.
-  if (slot == kNoSlot || is_late || !conntrack::HasSequenceNumbers(segment)) return slot;
+  if (slot == kNoSlot || !conntrack::HasSequenceNumbers(segment)) return slot;
   Entry& entry = GetEntry(slot);
   if (!entry.HasAll(Entry::kHasPosition)) {
     if (!conntrack::IsDataOrAck(segment)) return slot;
@@ -84,6 +104,8 @@ Slot TcpEntries::SelectForLocal(LocalPort& port, const HashedKey& key, const IpP
     entry.flags |= Entry::kHasPosition;
     tracker_.table().MarkChanged(slot);
   }
+  // A newer connection may have begun while a late segment waited.
+  if (is_late) return slot;
   if (EndsHandshake(entry, segment)) EraseOthers(port, key, slot);
   if (!IsProven(entry)) Prove(port, key, slot, segment);
   return slot;
@@ -172,6 +194,9 @@ Slot TcpEntries::FindHandshake(LocalPort& port, const HashedKey& key, const Clai
     const Entry& entry = GetEntry(slot);
     if (!entry.HasAny(Entry::kEstablished) && !conntrack::IsClosed(entry) && entry.HasAll(Entry::kHasPosition) &&
         conntrack::IsSamePosition(entry.origin, claim.origin, claim.Has(Entry::kInitiator))) {
+      // The copy may be of an earlier attempt, and other connections may have used the tuple since.
+      Epoch& epoch = tracker_.table().GetProvenance(slot).admission_epoch;
+      if (entry.HasAny(Entry::kRestored)) epoch = std::max(epoch, claim.admission_epoch);
       return slot;
     }
   }
@@ -213,27 +238,37 @@ void TcpEntries::MergeCopy(Slot slot, const Claim& claim) {
   const bool may_be_stale = !IsProven(entry) || table.IsUnchecked(slot);
   const bool is_reopened = may_be_stale && conntrack::IsClosed(entry) && !conntrack::IsClosed({.flags = claim.flags});
   if (claim.Has(Entry::kEstablished) && (!is_established || is_reopened)) {
-    entry.flags = (entry.flags & ~Entry::kTcpState) | (claim.flags & Entry::kTcpState);
+    // A record from an earlier epoch may be of the tuple's previous connection, and must not close this one.
+    const bool is_earlier = claim.admission_epoch < table.GetProvenance(slot).admission_epoch;
+    entry.flags =
+        (entry.flags & ~Entry::kTcpState) | (claim.flags & (is_earlier ? Entry::kEstablished : Entry::kTcpState));
   }
-  // An entry that was rebuilt from a header has the stamp in place of the epoch that ranks it.
-  Epoch& admission_epoch = table.GetProvenance(slot).admission_epoch;
-  const bool is_older = conntrack::IsInferred(entry.origin) && claim.admission_epoch < admission_epoch;
-  if (is_older) admission_epoch = claim.admission_epoch;
-  if (is_older || entry.flags != before.flags || entry.origin != before.origin) table.MarkChanged(slot);
+  if (entry.HasAll(Entry::kHasPosition) && before.HasAll(Entry::kHasPosition)) {
+    const bool learns_epoch = (before.origin & ~claim.origin & conntrack::kLacksEpoch) != 0;
+    if (learns_epoch) table.GetProvenance(slot).admission_epoch = claim.admission_epoch;
+    entry.origin = (entry.origin & ~conntrack::kLacksEpoch) | (before.origin & claim.origin & conntrack::kLacksEpoch);
+  }
+  if (entry.flags != before.flags || entry.origin != before.origin) table.MarkChanged(slot);
 }
 
-void TcpEntries::ChallengeInferred(LocalPort& port, const HashedKey& key, const Claim& claim) {
-  const bool is_certain = claim.Has(Entry::kHasPosition) && conntrack::HasBothDirections(claim.origin) &&
-                          !conntrack::IsInferred(claim.origin);
+bool TcpEntries::ChallengeRivals(LocalPort& port, const HashedKey& key, const Claim& claim) {
+  if (!claim.Has(Entry::kHasPosition)) return true;
+  const Epoch claim_epoch = GetOrderingEpoch(claim.origin, claim.admission_epoch);
   for (const Slot slot : tracker_.table().FindAll(key)) {
     Entry& entry = GetEntry(slot);
-    if (!entry.HasAll(Entry::kHasPosition) || !conntrack::IsInferred(entry.origin) ||
-        entry.remote_port != claim.remote_port || IsSameConnection(entry, claim))
+    if (!entry.HasAll(Entry::kHasPosition) || entry.remote_port != claim.remote_port || IsSameConnection(entry, claim))
       continue;
-    entry.flags |= Entry::kUnproven;
-    if (is_certain && conntrack::IsSamePosition(entry.origin, claim.origin, claim.Has(Entry::kInitiator)))
+    const bool is_conflict = conntrack::HasBothDirections(entry.origin) && conntrack::HasBothDirections(claim.origin) &&
+                             conntrack::IsSamePosition(entry.origin, claim.origin, claim.Has(Entry::kInitiator));
+    if (!is_conflict) {
+      if (conntrack::IsInferred(entry.origin) || claim_epoch > GetEpoch(slot)) entry.flags |= Entry::kUnproven;
+    } else if (WinsConflict(claim, claim_epoch, entry, GetEpoch(slot))) {
       tracker_.Erase(port, slot);
+    } else {
+      return false;
+    }
   }
+  return true;
 }
 
 Location TcpEntries::Locate(const HashedKey& key) const {

@@ -8,7 +8,7 @@
 // A segment from the local VM that matches no entry is forwarded unverified. The receiver passes such a stray segment
 // only on an entry that its own VM has proven, by using it in this process.
 //
-// An old copy can match a later connection by chance. Of several matches the certain one wins, and then the latest
+// An old copy can match a later connection by chance. Of several matches the entry in use wins, and then the latest
 // admitted; while entries may still arrive, only an exact match counts. See journal/orientation.md.
 #pragma once
 
@@ -27,9 +27,9 @@ inline void SetPosition(Claim& claim, uint64_t position) {
   claim.flags |= Entry::kHasPosition;
 }
 
-// Whether the entry belongs to the connection of a segment that matches it, beyond chance.
-inline bool IsCertainMatch(const Entry& entry, conntrack::Sender sender, const packet::IpPacket& segment) {
-  return !conntrack::IsInferred(entry.origin) && conntrack::IsExactMatch(entry, sender, segment);
+// Both ends break a tie between orientations alike: the lower port number is the initiator.
+inline bool WinsTie(const Claim& claim, const Entry& entry) {
+  return entry.port != entry.remote_port && claim.Has(Entry::kInitiator) == (entry.port < entry.remote_port);
 }
 
 class TcpEntries {
@@ -62,9 +62,10 @@ class TcpEntries {
   Slot FindCopy(const HashedKey& key, const Claim& claim) const;
   // Adds what a record of the same connection knows.
   void MergeCopy(Slot slot, const Claim& claim);
-  // Call before storing a copy of the claimed connection. An inferred entry of the opposite orientation is erased if
-  // the copy refutes it, and otherwise competes with it at the next segment.
-  void ChallengeInferred(LocalPort& port, const HashedKey& key, const Claim& claim);
+  // Weighs a copy of the claimed connection against the entries of the opposite orientation. Of two at one position,
+  // only one can be right: the loser is erased, or false is returned and the copy must not be stored. Otherwise an
+  // entry that may be wrong competes with the copy at the next segment.
+  bool ChallengeRivals(LocalPort& port, const HashedKey& key, const Claim& claim);
   // For a connection that has no entry.
   Location Locate(const HashedKey& key) const;
   // After a SYN-ACK has got an entry of its own: the same SYN may have been repeated to the address's next owner.
@@ -88,6 +89,7 @@ class TcpEntries {
   Slot SelectForRemote(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment, const Claim* claim);
   void Prove(LocalPort& port, const HashedKey& key, Slot slot, const packet::IpPacket& segment);
   void MakePrimary(const HashedKey& key, Slot slot);
+  Epoch GetEpoch(Slot slot) const;
   Entry& GetEntry(Slot slot) const { return tracker_.table().GetEntry(slot); }
 
   Context& context_;

@@ -12,6 +12,7 @@ conntrack::RulePair GetRules(const Judgement& judgement) {
 
 void CountEntry(LocalPort& port) {
   ++port.entry_count;
+  ++port.install_count;
   ++port.tenant->entry_count;
 }
 

@@ -23,8 +23,8 @@ struct TransferSource {
   uint64_t stream = 0;  // A mirror, or
   PortId port{};        // a port's entries.
   conntrack::Slot slot_limit = 0;
-  // The date of a mirror: its owner's history clock and WritePosition::push_clock. For a port that has left the peer,
-  // the second is a version of its entries there, and otherwise 0.
+  // The date of a mirror: its owner's history clock and WritePosition::push_clock. For a port,
+  // the second is a version of its entries, or 0.
   uint32_t history_clock = 0;
   uint64_t push_clock = 0;
 };

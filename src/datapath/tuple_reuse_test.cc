@@ -18,16 +18,16 @@ class TupleReuseTest : public FleetTest {
     for (const size_t index : GetEndHosts()) fleet.Kill(index);
     for (const size_t index : GetEndHosts()) fleet.Start(index);
   }
-  // Reverses the tuple with numbers that match the first connection's in one direction, and then gives both ends their
+  // Reverses the tuple with numbers that match the first connection's, and then gives both ends their
   // files from before that. Only the backups know the second connection.
-  void RollBackToACopyThatMatchesByChance() {
+  void RollBackToACopyThatMatchesByChance(uint32_t client_sequence) {
     ASSERT_TRUE(Connect());
     const std::array old_files{fleet.CopyStateFile(client.host_index), fleet.CopyStateFile(server.host_index)};
     AllowReverse();
     ASSERT_TRUE(Passes(server, client, Build(server, client, {kServerPort, kClientPort, kTcpSyn, kNear})));
-    ASSERT_TRUE(
-        Passes(client, server, Build(client, server, {kClientPort, kServerPort, kTcpSyn | kTcpAck, kFar, kNear})));
-    ASSERT_TRUE(SendData(server, kNear, kFar));
+    ASSERT_TRUE(Passes(client, server,
+                       Build(client, server, {kClientPort, kServerPort, kTcpSyn | kTcpAck, client_sequence, kNear})));
+    ASSERT_TRUE(SendData(server, kNear, client_sequence));
     fleet.Run(1s);
     fleet.Wipe(client.host_index, old_files[0]);
     fleet.Wipe(server.host_index, old_files[1]);
@@ -110,14 +110,14 @@ TEST_P(TupleReuseTest, OldCopyThatMatchesByChanceDoesNotReplaceTheOtherEnd) {
 }
 
 TEST_P(TupleReuseTest, ChanceMatchWaitsForTheBackups) {
-  RollBackToACopyThatMatchesByChance();
+  RollBackToACopyThatMatchesByChance(kFar);
   fleet.Commit(1, {client.DeleteRule(kIngress)});
   EXPECT_FALSE(SendData(client, kFar, kNear));
   EXPECT_FALSE(SendData(server, kNear, kFar));
 }
 
 TEST_P(TupleReuseTest, ChanceMatchYieldsToABackupThatArrivesLater) {
-  RollBackToACopyThatMatchesByChance();
+  RollBackToACopyThatMatchesByChance(kFar);
   LoseBackupTraffic();
   fleet.Run(2s);
   ASSERT_TRUE(SendData(client, kFar, kNear) && SendData(server, kNear, kFar));
@@ -129,6 +129,26 @@ TEST_P(TupleReuseTest, ChanceMatchYieldsToABackupThatArrivesLater) {
   fleet.Commit(1, {client.DeleteRule(kIngress)});
   EXPECT_FALSE(SendData(client, kFar, kNear));
   EXPECT_FALSE(SendData(server, kNear, kFar));
+}
+
+// Linux draws both initial numbers from one clock, so an old copy can be near in both directions.
+TEST_P(TupleReuseTest, ExactChanceMatchWaitsForTheBackups) {
+  RollBackToACopyThatMatchesByChance(kNear);
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_FALSE(SendData(client, kNear, kNear));
+  EXPECT_FALSE(SendData(server, kNear, kNear));
+}
+
+TEST_P(TupleReuseTest, ExactChanceMatchYieldsToABackupThatArrivesLater) {
+  RollBackToACopyThatMatchesByChance(kNear);
+  LoseBackupTraffic();
+  fleet.Run(2s);
+  ASSERT_TRUE(SendData(client, kNear, kNear) && SendData(server, kNear, kNear));
+  fleet.filter = nullptr;
+  fleet.Run(1s);
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_FALSE(SendData(client, kNear, kNear));
+  EXPECT_FALSE(SendData(server, kNear, kNear));
 }
 
 TEST_P(TupleReuseTest, CopyThatMissedTheLastAcknowledgementOutlivesAHandshake) {

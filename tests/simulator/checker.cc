@@ -49,7 +49,7 @@ std::optional<std::pair<const char*, const char*>> JudgeDelivery(const Editor& e
     if (history.MayAllow(received.time, flow.vms[sent.sender], port->second)) return std::nullopt;
     return {{"P3", "opened a denied connection to a VM that replaced its peer"}};
   }
-  if (received.time >= flow.lost_at && (flow.protocol == Protocol::kUdp || flow.is_collision)) {
+  if ((received.time >= flow.lost_at && flow.protocol == Protocol::kUdp) || flow.MayFollowOldCopy(received.time)) {
     // Whichever end speaks next opens it again, or an old copy gives it the opposite orientation.
     if (history.MayAllow(received.time, flow.vms[kResponder], flow.vms[kInitiator])) return std::nullopt;
   } else if (received.time == flow.reached_at[kResponder] &&
@@ -77,7 +77,7 @@ const char* FindRequirement(const Fleet& fleet, const History& history, const Fl
     return nullptr;
   }
   const auto is_near_packet = [&](RealTime time) { return sent.time - 100ms <= time && time <= interval.end + 100ms; };
-  if (std::ranges::any_of(flow.stall_times, is_near_packet)) return nullptr;
+  if (std::ranges::any_of(flow.stall_times, is_near_packet) || flow.MayFollowOldCopy(sent.time)) return nullptr;
   const int connected_count = fleet.IsConnected(interval, first) + fleet.IsConnected(interval, second);
   const auto is_allowed_since = [&](RealTime start) {
     return history.MustAllow(start, interval.end, flow.vms[kInitiator], flow.vms[kResponder]);

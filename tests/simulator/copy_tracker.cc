@@ -38,6 +38,7 @@ void CopyTracker::ReadNewRecords() {
 void CopyTracker::HandleDelivery(const ReceivedPacket& received) {
   const SentPacket& sent = record_.sent[received.packet];
   const Flow& flow = record_.flows[sent.flow];
+  if (flow.MayFollowOldCopy(received.time)) return;
   const size_t receiver = 1 - sent.sender;
   Copies& copies = copies_[sent.flow];
   if (received.time == flow.reached_at[kResponder]) {
@@ -120,7 +121,7 @@ void CopyTracker::UpdateFlow(size_t flow_index) {
   if (flow.reached_at[kResponder] == RealTime::max() || flow.lost_at != RealTime::max()) return;
   Copies& copies = copies_[flow_index];
   const auto update_end = [&](size_t end) {
-    DropUnusableCopies(copies[end], flow, GetPlacement(flow.vms[end]));
+    DropUnusableCopies(copies[end], flow, end);
     return UpdateEnd(copies[end], GetPlacement(flow.vms[end])) && CanFollowSubmittedMove(copies[end], flow.vms[end]);
   };
   const bool has_initiator_copy = update_end(kInitiator);
@@ -130,7 +131,7 @@ void CopyTracker::UpdateFlow(size_t flow_index) {
   if (std::ranges::none_of(copies, [](const EndCopies& end) { return end.has_entry || end.backups.any(); })) {
     return MarkLost(flow_index, "every copy is gone");
   }
-  if (flow.protocol == Protocol::kUdp || flow.is_collision) return MarkLost(flow_index, "every copy is out of reach");
+  if (flow.protocol == Protocol::kUdp) return MarkLost(flow_index, "every copy is out of reach");
   flow.stall_times.push_back(world_.now());
 }
 
@@ -142,7 +143,8 @@ bool CopyTracker::MayLoseByWallClock(const Flow& flow) const {
          node.GetAppliedEpoch() <= flow.opening_epoch;
 }
 
-void CopyTracker::DropUnusableCopies(EndCopies& copies, const Flow& flow, const Placement& placement) const {
+void CopyTracker::DropUnusableCopies(EndCopies& copies, const Flow& flow, size_t end) const {
+  const Placement& placement = GetPlacement(flow.vms[end]);
   const std::vector<size_t>& hosts = placement.previous_hosts;
   if (copies.host != placement.host &&
       std::cmp_greater_equal(std::ranges::find(hosts, copies.host) - hosts.begin(), kPreviousHostCount)) {
@@ -152,10 +154,10 @@ void CopyTracker::DropUnusableCopies(EndCopies& copies, const Flow& flow, const 
   const bool is_copy = copies.host != placement.host ||
                        std::max(copies.changed_at, placement.acknowledged_at) > copies.entry_date ||
                        fleet_.HasOutage({copies.entry_date, world_.now()}, fleet_.switches[copies.host]);
-  if (copies.has_entry && is_copy && !flow.progress.IsCopyUsable(copies.entry_date))
+  if (copies.has_entry && is_copy && !flow.progress.IsCopyUsable(copies.entry_date, end))
     copies.SetHasEntry(false, world_.now());
   for (size_t holder = 0; holder < kSwitchCount; ++holder) {
-    if (!flow.progress.IsCopyUsable(copies.backup_dates[holder])) copies.backups.reset(holder);
+    if (!flow.progress.IsCopyUsable(copies.backup_dates[holder], end)) copies.backups.reset(holder);
   }
 }
 

@@ -5,8 +5,7 @@
 // from a holder, from the VM's previous host, or with a packet. A connection is
 //
 //   covered  while one end's host has the entry, or reaches a copy of it;
-//   stalled  while every copy is out of reach. A UDP flow may then be opened again, and an old copy may take over a TCP
-//            flow that collides with it, so those count as lost;
+//   stalled  while every copy is out of reach. A UDP flow may then be opened again, so it counts as lost;
 //   lost     once there is no copy.
 #pragma once
 
@@ -52,7 +51,7 @@ class CopyTracker {
   void UpdateFlow(size_t flow_index);
   // Returns whether the VM's host has the entry or can get it.
   bool UpdateEnd(EndCopies& copies, const Placement& placement);
-  void DropUnusableCopies(EndCopies& copies, const Flow& flow, const Placement& placement) const;
+  void DropUnusableCopies(EndCopies& copies, const Flow& flow, size_t end) const;
   bool MayLoseByWallClock(const Flow& flow) const;
   bool CanFollowSubmittedMove(const EndCopies& copies, const VmId& vm) const;
   bool CanFetch(size_t host, size_t source, RealTime needed_since) const;

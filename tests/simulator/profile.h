@@ -30,7 +30,7 @@ struct Profile {
   Duration max_edit_interval = 600ms;
   size_t initial_flow_count = 0;
   size_t max_live_flow_count = 24;
-  // That a TCP flow starts where an old copy of its tuple's previous flow matches it, as a few in 100,000 really do.
+  // That a TCP flow starts where an old copy of its tuple's previous flow matches it.
   double collision_probability = 0;
   bool varies_backup_count = false;  // Every fourth seed has the three backups of a large fleet.
 };

@@ -1,6 +1,7 @@
 // What the VMs sent and received.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "common/ids.h"
@@ -17,6 +18,13 @@ inline constexpr size_t kResponder = 1;
 
 struct Flow {
   bool IsEstablished() const { return reached_at[kInitiator] != RealTime::max(); }
+  // While no current copy is in reach, and until one has been fetched.
+  bool MayFollowOldCopy(RealTime time) const {
+    const auto is_recent = [&](RealTime stall_time) {
+      return stall_time - 100ms <= time && time <= stall_time + 1600ms;
+    };
+    return is_collision && (time >= lost_at || std::ranges::any_of(stall_times, is_recent));
+  }
 
   Protocol protocol{};
   std::array<VmId, 2> vms;
@@ -26,6 +34,7 @@ struct Flow {
   // On the initiator's host, when it sent the last packet before one arrived.
   WallTime opening_wall_time;
   Epoch opening_epoch = 0;
+  Epoch last_epoch = 0;  // The highest that its hosts had applied at any of its packets.
   RealTime ended_at = RealTime::max();
   // The flows that used the same tuple before and after this one.
   std::optional<size_t> predecessor;

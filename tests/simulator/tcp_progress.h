@@ -24,8 +24,8 @@ class TcpProgress {
     next_offsets_[sender] = next_offset;
   }
 
-  // Whether a copy that has seen the segments delivered until `time` stands for the next ones.
-  bool IsCopyUsable(RealTime time) const {
+  // Whether a copy of one end that has seen the segments delivered until `time` stands for the next ones.
+  bool IsCopyUsable(RealTime time, size_t copy_end) const {
     const Snapshot& copy = *std::prev(std::ranges::upper_bound(snapshots_, time, {}, &Snapshot::time));
     const auto is_within = [&](size_t end, uint64_t limit) { return next_offsets_[end] - copy.offsets[end] < limit; };
     const auto has_moved = [&](size_t end) { return copy.offsets[end] >= kBlockSize; };
@@ -34,9 +34,7 @@ class TcpProgress {
       if (is_within(end, kNearBytes) && (has_moved(1 - end) || is_within(1 - end, kMaxLagBytes))) return true;
     }
     // A segment moves its sender's entry even if it is lost, and the other end's acknowledgements are then behind.
-    for (const size_t end : {0, 1}) {
-      if (sent_offsets_[end] > snapshots_.back().offsets[end] + kMaxBehindBytes) return false;
-    }
+    if (sent_offsets_[copy_end] > snapshots_.back().offsets[copy_end] + kMaxBehindBytes) return false;
     return has_moved(0) && has_moved(1) && is_within(0, kMaxLagBytes) && is_within(1, kMaxLagBytes);
   }
 

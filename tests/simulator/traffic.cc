@@ -170,17 +170,23 @@ void Traffic::OpenFlow(Flow flow) {
   }
 }
 
-// One VM starts near its first or last number in the previous flow, and the other 1 to 100 MiB past its last.
+// One VM starts near its first or last number in the previous flow, and the other 1 to 100 MiB past its last, as on
+// Linux after TIME_WAIT. Or both start near, as Linux's do after a reset when their common clock has wrapped.
 void Traffic::CollideWithPredecessor(size_t flow_index) {
   Flow& flow = record_.flows[flow_index];
   const size_t old_index = flow.predecessor.value();
+  // Only epochs order two copies that both match, as docs/guarantees.md states.
+  const Epoch epoch = fleet_.switches[GetPlacement(flow.vms[kInitiator]).host].GetAppliedEpoch();
+  if (epoch <= record_.flows[old_index].last_epoch) return;
   const size_t near_end = stream_seeds_.DrawIndex(2);
+  const bool are_both_near = stream_seeds_.DrawChance(0.25);
   for (const size_t end : {kInitiator, kResponder}) {
+    const bool is_near = are_both_near || end == near_end;
     const size_t old_end = record_.flows[old_index].vms[end].slot == flow.vms[end].slot ? end : 1 - end;
     const TcpStream& old = behaviors_[old_index].streams[old_end];
-    const uint64_t base = end == near_end && stream_seeds_.DrawChance(0.5) ? 0 : old.next_offset();
-    const size_t distance = end == near_end ? (64 << 10) + stream_seeds_.DrawIndex(128 << 10)
-                                            : (1 << 20) + stream_seeds_.DrawIndex(99 << 20);
+    const uint64_t base = is_near && stream_seeds_.DrawChance(0.5) ? 0 : old.next_offset();
+    const size_t distance =
+        is_near ? (64 << 10) + stream_seeds_.DrawIndex(128 << 10) : (1 << 20) + stream_seeds_.DrawIndex(99 << 20);
     behaviors_[flow_index].streams[end].SetInitialSequence(old.GetSequence(base + distance));
   }
   flow.is_collision = true;
@@ -247,6 +253,7 @@ void Traffic::SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags
         std::max(placements[end].acknowledged_at, fleet_.switches[sent.hosts[end]].GetApplyTime(placements[end].epoch));
     // A switch that has not learnt where a VM runs cannot reach it.
     const Epoch applied_epoch = fleet_.switches[sent.hosts[end]].GetAppliedEpoch();
+    flow.last_epoch = std::max(flow.last_epoch, applied_epoch);
     if (placements[end].is_changing || applied_epoch < std::max(placements[0].epoch, placements[1].epoch)) {
       behavior.excused_until = world_.now() + kRecoveryTime;
     }

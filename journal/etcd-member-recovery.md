@@ -159,6 +159,9 @@ counters, and those store them. Without a serving member, a majority also waits 
 milliseconds, and the first two would otherwise outrun the one with the evidence. That is the whole cost, and a cold start with
 every member present does not pay it.
 
+In the first version it sometimes did, which the audit found as 3.4 s without leases after a restart of every node. A member whose counters the others already had
+started before they had surveyed it, and they waited for it as if it were missing. A member now also reports whom it has heard.
+
 A copy below its published counter is *outdated*, and is as uninformative as an empty disk: its member acknowledged entries that it lacks. It
 now completes a quorum only if no other copy can, and only with the relays' proof. This refuses one case that used to recover
 correctly, two outdated copies beside a current member after the relays restarted. That member cannot know that it is current, by the argument above.

@@ -102,12 +102,11 @@ bool PeerSurvey::IsMajorityPresent() const {
   return 2 * std::ranges::count(members, Phase::kUnreachable, &MemberState::phase) < std::ssize(members);
 }
 
-HttpResponse MakeSurveyResponse(const MemberState& state, const StampCounters& known_counters) {
-  const json::object body{{"format_version", kSurveyFormatVersion},
-                          {"has_own_disk", state.phase == Phase::kStarting},
-                          {"stamp_counter", state.stamp_counter},
-                          {"member_id", state.member_id},
-                          {"published", known_counters.Format()}};
+HttpResponse MakeSurveyResponse(const MemberState& state, const ExchangeReport& report) {
+  const json::object body{
+      {"format_version", kSurveyFormatVersion},      {"has_own_disk", state.phase == Phase::kStarting},
+      {"stamp_counter", state.stamp_counter},        {"member_id", state.member_id},
+      {"published", report.known_counters.Format()}, {"sources", json::value_from(report.source_indexes)}};
   return {kNotRunningStatus, {}, json::serialize(body)};
 }
 
@@ -120,8 +119,9 @@ PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, c
     const int index = static_cast<int>(survey.members.size());
     MemberState& state = survey.members.emplace_back();
     if (response.status == kNotRunningStatus) state = ParseMemberState(body);
-    if (state.phase != Phase::kUnreachable && body.as_object().contains("published")) {
-      survey.known_counters[index] = StampCounters::Parse(body.at("published").as_string());
+    if (state.phase != Phase::kUnreachable && body.as_object().contains("sources")) {
+      survey.reports[index] = {StampCounters::Parse(body.at("published").as_string()),
+                               json::value_to<std::set<int>>(body.at("sources"))};
     }
     if (response.status != 200 || !body.is_array()) continue;
     state.phase = Phase::kRunning;

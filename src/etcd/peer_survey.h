@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/event_loop.h"
@@ -15,6 +16,12 @@
 
 namespace epochwall::etcd {
 
+// What a member that has not started etcd has learnt.
+struct ExchangeReport {
+  StampCounters known_counters;
+  std::set<int> source_indexes;  // The members whose counters it has received.
+};
+
 struct PeerSurvey {
   std::vector<int> ListRunningIndexes() const;
   bool IsMajorityPresent() const;
@@ -22,12 +29,12 @@ struct PeerSurvey {
   std::vector<MemberState> members;  // By index in the configuration.
   // The voters and learners that the running members list. Absent if none runs or they disagree.
   std::optional<std::vector<int>> listed_indexes;
-  // What each other member that has not started etcd knows, by index. An earlier version reports nothing.
-  std::map<int, StampCounters> known_counters;
+  // By index, of the other members that have not started etcd. An earlier version reports nothing.
+  std::map<int, ExchangeReport> reports;
 };
 
 // The answer of a member whose phase is kStarting or kWaiting.
-HttpResponse MakeSurveyResponse(const MemberState& state, const StampCounters& known_counters);
+HttpResponse MakeSurveyResponse(const MemberState& state, const ExchangeReport& report);
 // `own_state` becomes the entry of `member` itself.
 PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, const MemberState& own_state);
 

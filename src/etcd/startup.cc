@@ -62,14 +62,15 @@ class Startup {
   std::vector<int> WaitForStart() {
     repair_action_ = RepairAction::kWaitForPeers;
     learner_id_.reset();
-    const auto peer_server = Serve({.address = member_.GetPeerEndpoint(member_.index()), .tls = &tls_},
-                                   [this] { return MakeSurveyResponse(GetState(), stamp_.published); });
+    CounterExchange exchange(member_, client_);
+    const auto peer_server = Serve({.address = member_.GetPeerEndpoint(member_.index()), .tls = &tls_}, [&] {
+      return MakeSurveyResponse(GetState(), {stamp_.published, exchange.source_indexes()});
+    });
     std::unique_ptr<HttpServer> monitoring_server;
     if (!config_.monitoring_address().empty()) {
       monitoring_server = Serve({Endpoint::ParseField("monitoring_address", config_.monitoring_address())},
                                 [this] { return HttpResponse{503, {}, problem_ + "\n"}; });
     }
-    CounterExchange exchange(member_, client_);
     for (;; loop_.RunFor(kRetryInterval)) {
       PeerSurvey survey = SurveyPeers(loop_, tls_, member_, GetState());
       DiskStamp stamp = stamp_;
@@ -111,6 +112,7 @@ class Startup {
   Decision CheckOwnDisk(const PeerSurvey& survey, const CounterExchange& exchange) {
     if (!survey.IsMajorityPresent()) return ReportProblem("waiting until a majority of the members are reachable");
     if (!exchange.is_complete()) return std::nullopt;
+    if (exchange.has_timed_out()) spdlog::warn("starting without the stamp counters of every member");
     // etcd exits on a damaged disk, and on one that lacks entries that its leader knows it to have acknowledged.
     if (stamp_.is_start_pending && exchange.is_any_member_serving()) {
       spdlog::warn("etcd did not serve after its last start: rejoining if the other members have a quorum");

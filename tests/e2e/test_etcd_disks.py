@@ -132,6 +132,7 @@ def test_a_power_loss_that_one_member_does_not_survive_recovers(start_cluster: C
         cluster.kill_nodes(*MEMBERS, *others)
         cluster.start_nodes("etcd-1", "etcd-2", *others)
         edits.wait_for_progress()
+    assert "starting without the stamp counters" in cluster.read_log("etcd-1")
 
 
 def test_a_rollback_within_one_stamp_interval_rejoins_at_the_next_start(start_cluster: Callable[..., Cluster],
@@ -150,3 +151,11 @@ def test_a_rollback_within_one_stamp_interval_rejoins_at_the_next_start(start_cl
         wait_for_log(cluster, name, "Was the raft log corrupted")
         cluster.start_nodes(name)  # As systemd does.
         wait_for_promotion(cluster, name)
+
+
+def test_members_that_start_together_do_not_wait_for_the_timeout(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(0)
+    for _ in range(10):
+        cluster.restart_nodes(*MEMBERS)
+        cluster.wait_until_healthy(*MEMBERS)
+    assert not any("starting without the stamp counters" in cluster.read_log(name) for name in MEMBERS)

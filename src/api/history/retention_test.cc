@@ -114,14 +114,27 @@ TEST_F(RetentionTest, PastTheBurstLimitNewKeysAreRefusedAndNoYoungKeyIsLost) {
   EXPECT_EQ(Send(kTestAdminToken, large_write).status, 200);
 }
 
-// The last project becomes the largest while the total is at its limit.
+// The busy project is the largest by the time that the others' keys may expire.
 TEST_F(RetentionTest, IdleProjectsOldKeysDoNotGetABusyProjectRefused) {
-  for (int index = 1; index <= 6; ++index) {
-    const std::string token = CreateProject(fmt::format("project-{}", index));
-    const std::string large_write = PrepareLargeWrite(token, fmt::format("${}", index));
-    for (int count = 0; count < 16 + 3 * index; ++count) ASSERT_EQ(Send(token, large_write).status, 200) << index;
-    time_.monotonic += kProtectedAge;
+  std::string token;
+  std::string large_write;
+  const auto write_repeatedly = [&](int write_count) {
+    for (int count = 0; count < write_count; ++count) {
+      const HttpResponse response = Send(token, large_write);
+      ASSERT_EQ(response.status, 200) << response.body;
+    }
+  };
+  for (int index = 0; index < 10; ++index) {
+    token = CreateProject(fmt::format("project-{}", index));
+    large_write = PrepareLargeWrite(token, fmt::format("${}", index + 1));
+    write_repeatedly(8);
   }
+  time_.monotonic += kProtectedAge / 2;
+  token = CreateProject("busy");
+  large_write = PrepareLargeWrite(token, "$20");
+  write_repeatedly(10);
+  time_.monotonic += kProtectedAge / 2;
+  write_repeatedly(20);
 }
 
 TEST_F(RetentionTest, AScanResumesAtAnyKeyInKeyOrder) {

@@ -127,16 +127,15 @@ std::vector<proto::ScopeDelta> DeltaBuilder::Finish() {
 
 std::vector<proto::ScopeDelta> BuildSnapshots(const RowStore& store) {
   DeltaBuilder builder;
-  const Rows& rows = store.GetRows();
-  for (auto row = rows.lower_bound(MakeKey(RowType::kResource));
-       row != rows.end() && GetRowType(row->first) == RowType::kResource; ++row) {
+  store.GetResourceRows().VisitFrom("", [&](std::string_view /*key*/, std::string_view value) {
     proto::ResourceChange creation;
-    *creation.mutable_after() = ParseRow<Resource>(row->second);
+    *creation.mutable_after() = ParseRow<Resource>(value);
     if (creation.after().has_address_group()) {
       creation.set_added_members(EncodePage(store.ListMembers(creation.after().number())));
     }
     builder.Add(creation);
-  }
+    return true;
+  });
   if (const auto relays = FindRelays(store)) builder.AddRelays(*relays);
   std::vector<proto::ScopeDelta> snapshots = builder.Finish();
   if (snapshots.empty() || snapshots.front().scope() != 0) snapshots.emplace(snapshots.begin());

@@ -21,19 +21,15 @@ struct Page {
 
 // The first page also takes whatever sorts before it.
 Page FindPage(const RowStore& store, uint64_t group, const IpPrefix& prefix) {
-  const Rows& rows = store.GetRows();
-  const std::string group_key = MakeKey(RowType::kMemberPage, group);
-  const auto is_in_group = [&](Rows::const_iterator row) {
-    return row != rows.end() && row->first.starts_with(group_key);
-  };
-  auto row = rows.upper_bound(MakePageKey(group, prefix));
-  if (row != rows.begin() && is_in_group(std::prev(row))) --row;
+  const Rows& rows = store.GetMemberPages(group);
   Page page;
-  if (!is_in_group(row)) return page;
+  if (rows.empty()) return page;
+  auto row = rows.upper_bound(MakePageKey(group, prefix));
+  if (row != rows.begin()) --row;
   page.key = row->first;
   store.CountRead(row->second.size());
   DecodePage(row->second, page.members);
-  if (is_in_group(++row)) page.end = GetFirstMember(row->first);
+  if (++row != rows.end()) page.end = GetFirstMember(row->first);
   return page;
 }
 

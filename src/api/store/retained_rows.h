@@ -13,14 +13,9 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
-#include "absl/functional/function_ref.h"
 #include "api/store/row_keys.h"
 
 namespace epochwall::api {
-
-using RowValue = std::optional<std::string>;  // Absent: no row.
-// Returns whether to continue.
-using RowVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
 
 struct RetainedRow {
   RetainedKey key;

@@ -9,8 +9,13 @@
 #include <string_view>
 
 #include "common/ids.h"
+#include "absl/functional/function_ref.h"
 
 namespace epochwall::api {
+
+using RowValue = std::optional<std::string>;  // Absent: no row.
+// Returns whether to continue.
+using RowVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
 
 enum class RowType : char {
   kCounter = 'c',       // No more key. Value: CatalogCounter.
@@ -47,7 +52,14 @@ std::string MakeKey(RowType type, Numbers... numbers) {
 
 inline RowType GetRowType(std::string_view key) { return static_cast<RowType>(key.empty() ? 0 : key.front()); }
 
-inline bool IsRetained(RowType type) { return type == RowType::kHistory || type == RowType::kIdempotency; }
+// The lowest number that a key of `type` at or after `first_key` can start with. Nothing if all such keys precede it.
+inline std::optional<uint64_t> GetFirstNumber(RowType type, std::string_view first_key) {
+  const std::string type_key = MakeKey(type);
+  if (!first_key.starts_with(type_key)) return first_key < type_key ? std::optional<uint64_t>(0) : std::nullopt;
+  std::string padded_key(first_key);
+  padded_key.resize(kNumberedKeyBytes);
+  return ReadNumber(padded_key, 1);
+}
 
 // The key of a row that expires. It holds all that retention and lookup need, so neither parses a large value.
 struct RetainedKey {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <ranges>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +13,7 @@
 #include "api/store/resource_index.h"
 #include "api/store/retained_rows.h"
 #include "api/store/row_keys.h"
+#include "api/store/resource_rows.h"
 
 namespace epochwall::api {
 
@@ -27,9 +27,9 @@ using UndoLog = std::vector<UndoEntry>;
 
 // Throws std::runtime_error if `bytes` is corrupt.
 template <typename Message>
-Message ParseRow(const std::string& bytes) {
+Message ParseRow(std::string_view bytes) {
   Message message;
-  if (!message.ParseFromString(bytes)) throw std::runtime_error("a catalog row is not a " + message.GetTypeName());
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) throw std::runtime_error("a catalog row is not a " + message.GetTypeName());
   return message;
 }
 
@@ -39,16 +39,15 @@ class RowStore {
   RowValue Set(std::string_view key, RowValue value);
   void Undo(UndoLog log);
 
-  // The rows that do not expire.
-  const Rows& GetRows() const { return rows_; }
+  const ResourceRows& GetResourceRows() const { return resources_; }
+  const Rows& GetMemberPages(uint64_t group) const;
   const RetainedRows& GetRetainedRows(RowType type) const {
     return type == RowType::kHistory ? history_ : idempotency_;
   }
-  size_t GetRowCount() const { return rows_.size() + history_.GetRowCount() + idempotency_.GetRowCount(); }
+  size_t GetRowCount() const;
   // Visits rows of every type, in key order.
   void VisitRowsFrom(std::string_view first_key, RowVisitor visit) const;
   const std::string* Find(std::string_view key) const;
-  std::ranges::subrange<Rows::const_iterator> FindRows(RowType type, uint64_t number) const;
 
   std::optional<Resource> FindResource(uint64_t number) const;
   std::optional<Resource> FindResource(ResourceKind kind, std::string_view id) const;
@@ -69,9 +68,14 @@ class RowStore {
   void CountRead(size_t byte_count) const { accessed_bytes_ += byte_count; }
 
  private:
-  void UpdateDerivedState(std::string_view key, const std::string* before, const std::string* after);
+  RowValue SetResource(uint64_t number, RowValue value);
+  RowValue SetMemberPage(std::string_view key, RowValue value);
+  bool VisitMemberPagesFrom(std::string_view first_key, RowVisitor visit) const;
 
-  Rows rows_;
+  // One container for each numerous type, so that no edit compares keys among all rows.
+  ResourceRows resources_;
+  absl::btree_map<uint64_t, Rows> member_pages_;  // By group.
+  Rows other_rows_;
   RetainedRows history_;
   RetainedRows idempotency_;
   ResourceIndex index_;

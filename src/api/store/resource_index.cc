@@ -64,14 +64,39 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
 }
 
 void ResourceIndex::Replace(const Resource* before, const Resource* after) {
-  const Entries old_entries = ListEntries(before);
-  const Entries new_entries = ListEntries(after);
-  if (old_entries != new_entries) {
-    for (const auto& [index, entry] : old_entries) indexes_[static_cast<size_t>(index)].erase(entry);
-    for (const auto& [index, entry] : new_entries) indexes_[static_cast<size_t>(index)].insert(entry);
+  Entries old_entries = ListEntries(before);
+  Entries new_entries = ListEntries(after);
+  std::ranges::sort(old_entries);
+  std::ranges::sort(new_entries);
+  for (const auto& entry : old_entries) {
+    if (!std::ranges::binary_search(new_entries, entry)) Erase(entry.first, entry.second);
+  }
+  for (const auto& entry : new_entries) {
+    if (!std::ranges::binary_search(old_entries, entry)) Insert(entry.first, entry.second);
   }
   if (before != nullptr) UpdateUsage(*before, -1);
   if (after != nullptr) UpdateUsage(*after, 1);
+}
+
+void ResourceIndex::Insert(Index index, const Entry& entry) {
+  if (!IsHashed(index)) {
+    ordered_indexes_[GetOrderedOffset(index)].insert(entry);
+    return;
+  }
+  auto& numbers = hashed_indexes_[static_cast<size_t>(index)][{entry.owner, entry.value}];
+  numbers.insert(std::ranges::lower_bound(numbers, entry.number), entry.number);
+}
+
+void ResourceIndex::Erase(Index index, const Entry& entry) {
+  if (!IsHashed(index)) {
+    ordered_indexes_[GetOrderedOffset(index)].erase(entry);
+    return;
+  }
+  HashedIndex& entries = hashed_indexes_[static_cast<size_t>(index)];
+  const auto found = entries.try_emplace({entry.owner, entry.value}).first;
+  auto& numbers = found->second;
+  numbers.erase(std::remove(numbers.begin(), numbers.end(), entry.number), numbers.end());
+  if (numbers.empty()) entries.erase(found);
 }
 
 void ResourceIndex::UpdateUsage(const Resource& resource, int sign) {
@@ -104,7 +129,13 @@ int64_t ResourceIndex::GetCount(const Counter& counter) const {
 }
 
 std::vector<uint64_t> ResourceIndex::List(Index index, uint64_t owner, std::optional<uint64_t> value) const {
-  const auto& entries = indexes_[static_cast<size_t>(index)];
+  if (IsHashed(index)) {
+    const HashedIndex& entries = hashed_indexes_[static_cast<size_t>(index)];
+    const auto found = entries.find({owner, value.value()});
+    if (found == entries.end()) return {};
+    return {found->second.begin(), found->second.end()};
+  }
+  const auto& entries = ordered_indexes_[GetOrderedOffset(index)];
   std::vector<uint64_t> numbers;
   for (auto entry = entries.lower_bound({owner, value.value_or(0), 0});
        entry != entries.end() && entry->owner == owner && (!value || entry->value == *value); ++entry) {
@@ -114,7 +145,7 @@ std::vector<uint64_t> ResourceIndex::List(Index index, uint64_t owner, std::opti
 }
 
 uint64_t ResourceIndex::FindFirst(Index index, uint64_t owner, uint64_t value) const {
-  const auto& entries = indexes_[static_cast<size_t>(index)];
+  const auto& entries = ordered_indexes_[GetOrderedOffset(index)];
   const auto entry = entries.lower_bound({owner, value, 0});
   return entry != entries.end() && entry->owner == owner && entry->value == value ? entry->number : 0;
 }

@@ -25,8 +25,8 @@ const proto::ControllerConfig::Peer& FindOwnEntry(const proto::NodeConfig& confi
   return *found;
 }
 
-sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const RequestRouter* router) {
-  sequencer::LogOptions options{.cluster_id = config.cluster_id(), .controller_name = config.name()};
+sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const RequestRouter* router, WorkerThread& worker) {
+  sequencer::LogOptions options{.cluster_id = config.cluster_id(), .controller_name = config.name(), .worker = &worker};
   const std::string& token_file = config.controller().admin_token_file();
   options.catalog.admin_token = ReadTextFile(token_file);
   absl::StripAsciiWhitespace(&options.catalog.admin_token);
@@ -48,7 +48,7 @@ Controller::Controller(Daemon& daemon)
     : daemon_(daemon),
       relay_links_(daemon),
       store_(daemon.loop(), daemon.config(), [this] { HandleStoreResult(); }),
-      sequencer_(MakeLogOptions(daemon.config(), &router_), store_, relay_links_),
+      sequencer_(MakeLogOptions(daemon.config(), &router_, policy_worker_), store_, relay_links_),
       leader_placement_(daemon, store_, sequencer_.log()),
       certificate_monitor_(daemon, sequencer_.log().replicator()),
       forwarding_server_(daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),

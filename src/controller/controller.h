@@ -2,6 +2,7 @@
 //
 // One thread runs the sequencer, and everything that only encrypts and copies runs elsewhere: the clients' TLS and
 // HTTP, so that large bodies and slow connections do not delay commits; the links to the relays; and the etcd calls.
+// So does the upkeep of the policy that the controller holds for relays and queries.
 #pragma once
 
 #include <optional>
@@ -12,12 +13,14 @@
 #include "controller/link_thread.h"
 #include "controller/request_router.h"
 #include "sequencer/sequencer.h"
+#include "controller/worker_thread.h"
 
 namespace epochwall::controller {
 
 class Controller {
  public:
   explicit Controller(Daemon& daemon);
+  ~Controller() { policy_worker_.Stop(); }
 
  private:
   void HandleClientRequest(const SharedRequest& request, const HttpServer::Responder& respond);
@@ -30,6 +33,7 @@ class Controller {
   EventLoop http_loop_;
   LinkThread relay_links_;
   EtcdStore store_;
+  WorkerThread policy_worker_;
   sequencer::Sequencer sequencer_;
   LeaderPlacement leader_placement_;
   CertificateMonitor certificate_monitor_;

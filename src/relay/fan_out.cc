@@ -107,7 +107,7 @@ bool FanOut::ContinueSnapshots(Instant now) {
     std::vector<ScopeId> missing_scopes;
     std::optional<absl::Cord> update = stream->state.BuildUpdate(replica_, true, missing_scopes);
     if (!update) {
-      if (!replica_.CacheSnapshots(missing_scopes)) return true;
+      if (!replica_.GetPolicy().CacheSnapshots(missing_scopes)) return true;
       missing_scopes.clear();
       update = stream->state.BuildUpdate(replica_, true, missing_scopes);
     }
@@ -163,7 +163,7 @@ void FanOut::MarkStreamsOfDueScopes(Instant now) {
       continue;
     }
     if (replica_.store().FindScope(scope) == nullptr) schedules_.erase(scope);
-    for (const HostNumber host : *replica_.GetHostsOfScope(scope)) {
+    for (const HostNumber host : *replica_.GetPolicy().GetHostsOfScope(scope)) {
       const auto found = streams_by_host_.find(host);
       if (found != streams_by_host_.end()) MarkStream(marked_at, *found->second);
     }

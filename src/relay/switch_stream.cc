@@ -84,8 +84,8 @@ bool SwitchStream::AppendScopes(const replication::Replica& replica, const std::
                                 absl::Cord& message, std::vector<ScopeId>& missing_scopes) const {
   for (const ScopeId scope : scopes) {
     const bool is_held = &scopes == &scopes_ || std::ranges::binary_search(scopes_, scope);
-    if (is_held && replica.AppendDeltas(scope, sent_epoch_, message)) continue;
-    if (const absl::Cord* snapshot = replica.FindSnapshot(scope)) {
+    if (is_held && replica.GetPolicy().AppendDeltas(scope, sent_epoch_, message)) continue;
+    if (const absl::Cord* snapshot = replica.GetPolicy().FindSnapshot(scope)) {
       message.Append(*snapshot);
     } else {
       missing_scopes.push_back(scope);

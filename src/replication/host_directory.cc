@@ -16,7 +16,7 @@ HostStatus HostDirectory::GetStatus(Instant now, const std::string& host_id) con
 
 void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, EnforcementCallback callback) {
   if (!is_active_ || epoch > committed_epoch_) return callback(std::nullopt);
-  std::set<std::string> hosts = GetHostIds(replica_.ListAffectedHosts(epoch));
+  std::set<std::string> hosts = GetHostIds(replica_.GetPolicy().ListAffectedHosts(epoch));
   const size_t host_count = hosts.size();
   std::erase_if(hosts, [&](const std::string& host_id) {
     const auto found = reports_.find(host_id);
@@ -42,7 +42,7 @@ void HostDirectory::SendQuery(Instant now, QueryTargets targets, std::string pay
   if (targets.tenant) {
     hosts = GetHostIds(replica_.store().ListHostsOfScope(*targets.tenant));
   } else if (hosts.empty()) {
-    hosts = GetHostIds(replica_.ListAllHosts());
+    hosts = GetHostIds(replica_.GetPolicy().ListAllHosts());
   }
   proto::ControlMessage message;
   message.mutable_query()->set_request_id(++last_request_id_);

@@ -27,13 +27,13 @@ void LogServer::HandleRequest(LinkId link, const proto::LogRequest& request) {
 bool LogServer::ContinueSnapshot() {
   if (snapshot_links_.empty()) return false;
   const std::vector<ScopeId> scopes = replica_.store().ListScopes();
-  if (!replica_.CacheSnapshots(scopes)) return true;
+  if (!replica_.GetPolicy().CacheSnapshots(scopes)) return true;
 
   proto::ControlMessage header;
   header.mutable_log_answer();
   *header.mutable_update()->mutable_position() = EncodePosition(replica_.head());
   absl::Cord message = SerializeToCord(header);
-  for (const ScopeId scope : scopes) message.Append(*replica_.FindSnapshot(scope));
+  for (const ScopeId scope : scopes) message.Append(*replica_.GetPolicy().FindSnapshot(scope));
   for (const LinkId link : std::exchange(snapshot_links_, {})) sender_.Send(link, message);
   return true;
 }

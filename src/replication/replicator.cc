@@ -26,7 +26,7 @@ constexpr size_t kMaxAppendTimeCount = 4096;
 Replicator::Replicator(Options options, LinkTransport& transport, Owner& owner)
     : owner_(owner),
       transport_(transport),
-      replica_(std::move(options.relays)),
+      replica_(std::move(options.relays), {}, options.worker),
       links_(std::move(options.cluster_id), transport,
              [this](LinkId link) {
                followers_.erase(link);
@@ -46,7 +46,7 @@ void Replicator::Reset(Instant now, Position head, const policy::Deltas& snapsho
   links_.Poll(now);
 }
 
-void Replicator::Append(Instant now, const std::vector<SealedRecord>& records) {
+void Replicator::Append(Instant now, std::vector<SealedRecord> records) {
   proto::ControlMessage message;
   const Position* previous = &head();
   for (const SealedRecord& record : records) {
@@ -59,7 +59,7 @@ void Replicator::Append(Instant now, const std::vector<SealedRecord>& records) {
   }
   links_.Broadcast(message);  // First: the local replica is not on an edit's path.
   const Epoch previous_epoch = head().epoch;
-  for (const SealedRecord& record : records) replica_.Append(record);
+  replica_.AppendBatch(std::move(records));
   if (!is_active_) return;
   if (append_times_.size() < kMaxAppendTimeCount) append_times_.emplace_back(head().epoch, now);
   if (replica_.relay_set_epoch() > previous_epoch) {

@@ -43,6 +43,7 @@ class Replicator final : public LinkEndpoint {
   struct Options {
     std::string cluster_id;
     std::vector<proto::Relay> relays;  // The configured set, until a put_relay_set replaces it.
+    Worker* worker = nullptr;  // For the Replica.
   };
 
   Replicator(Options options, LinkTransport& transport, Owner& owner);
@@ -51,7 +52,7 @@ class Replicator final : public LinkEndpoint {
   // restore raised the generation, get a snapshot. This and Append throw policy::InvalidDelta.
   void Reset(Instant now, Position head, const policy::Deltas& snapshots);
   // `records` are in etcd and follow the head. They go out as one message, so pass a whole group commit.
-  void Append(Instant now, const std::vector<SealedRecord>& records);
+  void Append(Instant now, std::vector<SealedRecord> records);
   // Activate once the head is etcd's.
   void SetActive(Instant now, bool is_active);
   void FinishRootWrite(Instant now, uint64_t write_id, Epoch head_epoch);

@@ -39,7 +39,7 @@ ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replica
     : cluster_id_(options.cluster_id),
       controller_name_(options.controller_name),
       replica_(options.cluster_id, options.catalog),
-      replicator_({options.cluster_id, ListRelays(options.catalog.initial_relays)}, transport, *this),
+      replicator_({options.cluster_id, ListRelays(options.catalog.initial_relays), options.worker}, transport, *this),
       checkpointer_(options.checkpoint),
       standby_(options.controller_name, options.is_controller_silent, store, store_health_, replica_, replicator_),
       pipeline_(store, *this, options.max_outstanding_writes),
@@ -154,8 +154,8 @@ void ReplicatedLog::HandleAppliedWrite(Instant now, PendingWrite write, bool is_
   statistics_.store_write.Observe(now - write.start_time);
   statistics_.written_record_count += write.records.size();
   const bool follows_takeover_request = replica_.head().fields.requests_takeover();
-  if (!write.records.empty()) replicator_.Append(now, write.records);
   replica_.ConsumeOwnWrite(std::move(write.head), write.records);
+  if (!write.records.empty()) replicator_.Append(now, std::move(write.records));
   ConfirmActive(now, write, follows_takeover_request);
 }
 

@@ -58,13 +58,13 @@ void Standby::HandleRead(Instant now, StoreReadResult result) {
   }
 }
 
-void Standby::UpdateReplicator(Instant now, const CatalogReplica::Progress& progress) {
+void Standby::UpdateReplicator(Instant now, CatalogReplica::Progress progress) {
   if (progress.has_loaded_checkpoint) {
     policy::Deltas snapshots;
     for (proto::ScopeDelta& snapshot : replica_.catalog().ExportSnapshots()) snapshots.Add(std::move(snapshot));
     replicator_.Reset(now, replica_.position(), snapshots);
   }
-  if (!progress.records.empty()) replicator_.Append(now, progress.records);
+  if (!progress.records.empty()) replicator_.Append(now, std::move(progress.records));
 }
 
 void Standby::HandleBarrier(Instant now, StoreWriteResult result) {

@@ -35,7 +35,7 @@ class Standby {
   Instant GetNextCallTime() const { return has_outstanding_call_ ? Instant::max() : next_call_time_; }
   bool ShouldTakeOver(Instant now) const;
   void HandleRead(Instant now, StoreReadResult result);
-  void UpdateReplicator(Instant now, const CatalogReplica::Progress& progress);
+  void UpdateReplicator(Instant now, CatalogReplica::Progress progress);
   void HandleBarrier(Instant now, StoreWriteResult result);
 
   std::string controller_name_;

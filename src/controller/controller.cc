@@ -54,15 +54,8 @@ Controller::Controller(Daemon& daemon)
       forwarding_server_(daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),
                          std::bind_front(&Controller::Submit, this)),
       router_(daemon.loop(), sequencer_.log(), std::bind_front(&Controller::Submit, this)),
-      http_server_(http_loop_,
-                   {.address = Endpoint::ParseField("api_address", FindOwnEntry(daemon.config()).api_address()),
-                    .tls = &daemon.tls(),
-                    .max_body_bytes = api::kMaxRequestBodyBytes},
-                   [this](HttpRequest request, HttpServer::Responder respond) {
-                     daemon_.loop().Post(std::bind_front(&Controller::HandleClientRequest, this,
-                                                         std::make_shared<const HttpRequest>(std::move(request)),
-                                                         std::move(respond)));
-                   }) {
+      api_server_(daemon, http_loop_, Endpoint::ParseField("api_address", FindOwnEntry(daemon.config()).api_address()),
+ std::bind_front(&Controller::HandleClientRequest, this)) {
   for (const auto& peer : daemon.config().controller().controllers()) {
     if (peer.name() == daemon.config().name()) continue;
     router_.AddPeer(
@@ -81,20 +74,14 @@ Controller::Controller(Daemon& daemon)
   daemon.AddMetricsSource([this](MetricsWriter& writer) { WriteMetrics(writer); });
   daemon.AddReloadHandler([this] { store_.client().Reconnect(); });
   relay_links_.Start(sequencer_);
-  http_thread_.emplace(http_loop_);
+  api_server_.Start();
 }
 
-void Controller::HandleClientRequest(const SharedRequest& request, const HttpServer::Responder& respond) {
+void Controller::HandleClientRequest(SharedRequest request, HttpServer::Responder respond) {
   if (IsHealthRequest(*request)) {
     return respond(DescribeHealth(*request, daemon_, sequencer_.log(), store_, certificate_monitor_));
   }
-  const Instant start_time = BootClock::now();
-  auto record_and_respond = [this, respond, start_time](HttpResponse response) {
-    ++response_counts_[response.status];
-    if (response.headers.contains("X-Epochwall-Epoch")) edit_latency_.Observe(BootClock::now() - start_time);
-    respond(std::move(response));
-  };
-  router_.Route(request, std::move(record_and_respond), start_time + kRoutingTimeout);
+  router_.Route(std::move(request), std::move(respond), BootClock::now() + kRoutingTimeout);
 }
 
 void Controller::Submit(SharedRequest request, HttpServer::Responder respond) {
@@ -113,11 +100,7 @@ void Controller::HandleStoreResult() {
 }
 
 void Controller::WriteMetrics(MetricsWriter& writer) const {
-  for (const auto& [status, count] : response_counts_) {
-    writer.AddCounter("controller_responses_total", "Responses to this controller's clients", count,
-                      {{"status", std::to_string(status)}});
-  }
-  writer.AddHistogram("controller_edit_seconds", "From receiving an edit to acknowledging it", edit_latency_);
+  api_server_.WriteMetrics(writer);
   sequencer_.WriteMetrics(writer);
   store_.WriteMetrics(writer);
   certificate_monitor_.WriteMetrics(writer);

@@ -5,8 +5,6 @@
 // So does the upkeep of the policy that the controller holds for relays and queries.
 #pragma once
 
-#include <optional>
-
 #include "controller/certificate_monitor.h"
 #include "controller/etcd_store.h"
 #include "controller/leader_placement.h"
@@ -14,6 +12,7 @@
 #include "controller/request_router.h"
 #include "sequencer/sequencer.h"
 #include "controller/worker_thread.h"
+#include "controller/api_server.h"
 
 namespace epochwall::controller {
 
@@ -23,7 +22,7 @@ class Controller {
   ~Controller() { policy_worker_.Stop(); }
 
  private:
-  void HandleClientRequest(const SharedRequest& request, const HttpServer::Responder& respond);
+  void HandleClientRequest(SharedRequest request, HttpServer::Responder respond);
   void Submit(SharedRequest request, HttpServer::Responder respond);
   void HandleStoreResult();
   void WriteMetrics(MetricsWriter& writer) const;
@@ -39,12 +38,9 @@ class Controller {
   CertificateMonitor certificate_monitor_;
   ForwardingServer forwarding_server_;
   RequestRouter router_;
-  HttpServer http_server_;
-  std::optional<LoopThread> http_thread_;
+  ApiServer api_server_;
 
   std::string logged_state_;
-  std::map<int, uint64_t> response_counts_;  // By status.
-  LatencyHistogram edit_latency_;
 };
 
 }  // namespace epochwall::controller

@@ -21,8 +21,12 @@ LinkThread::LinkId LinkThread::Connect(const proto::Relay& relay) {
   return link;
 }
 
-void LinkThread::Send(LinkId link, std::string_view message) {
-  link_loop_.Post([this, link, bytes = std::string(message)] { driver_.Send(link, bytes); });
+void LinkThread::Send(LinkId link, std::string_view message) { SendToAll({link}, std::string(message)); }
+
+void LinkThread::SendToAll(std::vector<LinkId> links, std::string message) {
+  link_loop_.Post([this, links = std::move(links), message = std::move(message)] {
+    for (const LinkId link : links) driver_.Send(link, message);
+  });
 }
 
 void LinkThread::Close(LinkId link) {

@@ -56,13 +56,14 @@ grpc::ChannelArguments MakeChannelArguments(uint32_t local_address) {
 // a request on the thread that starts the call, which took a tenth of a busy sequencer's time, so a sender thread does.
 struct Client::State {
   void FinishCall(void* tag) {
-    const std::shared_ptr<PendingCall> call = std::move(calls.extract(tag).mapped());
+    const std::shared_ptr<PendingCall> call = finished_calls.emplace_back(std::move(calls.extract(tag).mapped()));
     CallStatus status;
     if (!call->status.ok()) {
       status.error =
           fmt::format("gRPC status {}: {}", static_cast<int>(call->status.error_code()), call->status.error_message());
     }
     // The sender thread may hold the call a moment longer, and must not be the one that destroys the callback.
+    call->response.reset();
     std::exchange(call->callback, nullptr)(status);
   }
 
@@ -72,6 +73,8 @@ struct Client::State {
   std::optional<LoopThread> sender_thread;
   std::vector<std::shared_ptr<Stub>> stubs;
   absl::flat_hash_map<void*, std::shared_ptr<PendingCall>> calls;
+  // Freeing a call takes about 0.1 ms, so the sender thread does that after it has started the next one.
+  std::vector<std::shared_ptr<PendingCall>> finished_calls;
 };
 
 Client::Client(EventLoop& loop, Members members, proto::TlsFiles tls, uint32_t local_address)
@@ -126,7 +129,7 @@ void Client::StartCall(int member_index, const char* path, std::shared_ptr<const
   call->callback = std::move(callback);
   call->context.set_deadline(
       gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
-  state_->sender_loop.Post([this, call, path, request = std::move(request)] {
+  state_->sender_loop.Post([this, call, path, request = std::move(request), finished_calls = std::exchange(state_->finished_calls, {})] {
     call->reader = call->stub->PrepareUnaryCall(&call->context, path, *request, &state_->completions);
     call->reader->StartCall();
     call->reader->Finish(call->response.get(), &call->status, call.get());

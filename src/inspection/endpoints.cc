@@ -48,7 +48,8 @@ class Dispatcher {
     const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
     const auto* const route = std::ranges::find_if(
         kRoutes, [&](const Route& candidate) { return candidate.method == request.method && candidate.path == path; });
-    if (route == kRoutes.end()) return false;
+    // A transaction without a query is an ordinary write, and is not parsed twice.
+    if (route == kRoutes.end() || (route->handle == RunDryRun && path == request.target)) return false;
     try {
       api::Call call = api::Call::Parse(request.method, request.target);
       if (route->handle == RunDryRun && !IsDryRun(call)) return false;

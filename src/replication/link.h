@@ -3,7 +3,9 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/clock.h"
 #include "common/roles.h"
@@ -23,6 +25,10 @@ class LinkTransport {
   // Send may follow at once. The link closes unless the peer proves to be the relay of that name.
   virtual LinkId Connect(const proto::Relay& relay) = 0;
   virtual void Send(LinkId link, std::string_view message) = 0;
+  // A transport that queues messages can keep one copy for all of `links`.
+  virtual void SendToAll(std::vector<LinkId> links, std::string message) {
+    for (const LinkId link : links) Send(link, message);
+  }
   // No event follows for `link`. Messages that were sent may be lost.
   virtual void Close(LinkId link) = 0;
 };

@@ -45,10 +45,11 @@ Instant RelayLinks::Poll(Instant now) {
 }
 
 void RelayLinks::Broadcast(const proto::ControlMessage& message) {
-  const std::string bytes = message.SerializeAsString();
+  std::vector<LinkId> links;
   for (const Peer& peer : peers_) {
-    if (peer.link != LinkId::kNone) transport_.Send(peer.link, bytes);
+    if (peer.link != LinkId::kNone) links.push_back(peer.link);
   }
+  if (!links.empty()) transport_.SendToAll(std::move(links), message.SerializeAsString());
 }
 
 const RelayLinks::Peer* RelayLinks::FindPeer(LinkId link) const {

@@ -196,7 +196,7 @@ void Relay::AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::s
   };
   append_ready_records();  // A snapshot may have closed a gap.
   for (std::string& bytes : records) {
-    std::optional<replication::SealedRecord> record = replication::ParseRecord(std::move(bytes));
+    std::optional<replication::SealedRecord> record = replication::ParseRecordWithoutRows(std::move(bytes));
     if (!record) {
       invalid_policy_error_ = "a log record is malformed or has an unknown format_version";
       return;

@@ -1,8 +1,18 @@
 #include "replication/record.h"
 
 #include "common/crypto.h"
+#include "replication/partial_parse.h"
 
 namespace epochwall::replication {
+namespace {
+
+std::optional<SealedRecord> SealParsedRecord(proto::LogRecord record, std::string bytes) {
+  if (record.format_version() != kRecordFormatVersion) return std::nullopt;
+  Position position{record.epoch(), ComputeSha256(bytes)};
+  return SealedRecord{std::move(record), std::move(bytes), std::move(position)};
+}
+
+}  // namespace
 
 SealedRecord SealRecord(const Position& previous, proto::LogRecord record) {
   record.set_format_version(kRecordFormatVersion);
@@ -15,9 +25,15 @@ SealedRecord SealRecord(const Position& previous, proto::LogRecord record) {
 
 std::optional<SealedRecord> ParseRecord(std::string bytes) {
   proto::LogRecord record;
-  if (!record.ParseFromString(bytes) || record.format_version() != kRecordFormatVersion) return std::nullopt;
-  Position position{record.epoch(), ComputeSha256(bytes)};
-  return SealedRecord{std::move(record), std::move(bytes), std::move(position)};
+  if (!record.ParseFromString(bytes)) return std::nullopt;
+  return SealParsedRecord(std::move(record), std::move(bytes));
+}
+
+std::optional<SealedRecord> ParseRecordWithoutRows(std::string bytes) {
+  proto::LogRecord record;
+  std::vector<std::string_view> rows;
+  if (!MergeOtherFields(bytes, proto::LogRecord::kRowsFieldNumber, record, rows)) return std::nullopt;
+  return SealParsedRecord(std::move(record), std::move(bytes));
 }
 
 }  // namespace epochwall::replication

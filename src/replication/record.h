@@ -34,5 +34,7 @@ struct SealedRecord {
 SealedRecord SealRecord(const Position& previous, proto::LogRecord record);
 // Returns nothing if `bytes` is malformed or of another format version.
 std::optional<SealedRecord> ParseRecord(std::string bytes);
+// The same, but `record` has no rows. They are most of a record, and a relay only stores and forwards them.
+std::optional<SealedRecord> ParseRecordWithoutRows(std::string bytes);
 
 }  // namespace epochwall::replication

@@ -70,6 +70,29 @@ TEST_F(CatalogTest, ADryRunNeitherStoresNorRemovesAnIdempotencyKey) {
   EXPECT_TRUE(catalog_.Send(request).headers.contains("Idempotent-Replayed"));
 }
 
+TEST_F(CatalogTest, AScanFromAnyKeyVisitsEveryLaterRowInOrder) {
+  json::array addresses;
+  for (uint32_t index = 0; index < 200; ++index) addresses.emplace_back(IpAddress::FromV4(index).ToString());
+  for (int count = 0; count < 2; ++count) {
+    const std::string create = FormatCreate("address_group", R"("addresses": )" + serialize(addresses));
+    ASSERT_EQ(Send(create, {{"idempotency-key", std::to_string(count)}}).status, 201);
+  }
+  Call(admin_, R"(PUT /v1/relays {"relays": [{"name": "relay-0", "address": "127.0.0.1:1"}, {"name": "relay-1", "address": "127.0.0.1:2"}]})");
+  const RowMap rows = CopyRows(catalog_.GetCatalog());
+  ASSERT_EQ(rows.size(), catalog_.GetCatalog().GetRowCount());
+  using RowList = std::vector<std::pair<std::string, std::string>>;
+  for (const auto& [key, value] : rows) {
+    for (const std::string& first_key : {key, key + '\0', key.substr(0, key.size() / 2), key.substr(0, 1) + '\xff'}) {
+      RowList visited;
+      catalog_.GetCatalog().VisitRowsFrom(first_key, [&](std::string_view row_key, std::string_view row_value) {
+        visited.emplace_back(row_key, row_value);
+        return true;
+      });
+      ASSERT_EQ(visited, RowList(rows.lower_bound(first_key), rows.end()));
+    }
+  }
+}
+
 TEST_F(CatalogTest, ARetryReturnsTheFirstResponseAfterAFailover) {
   const HttpHeaders key = {{"idempotency-key", "first"}};
   const std::string create = FormatCreate("port", R"("network_id": "$1")");

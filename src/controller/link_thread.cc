@@ -23,8 +23,8 @@ LinkThread::LinkId LinkThread::Connect(const proto::Relay& relay) {
 
 void LinkThread::Send(LinkId link, std::string_view message) { SendToAll({link}, std::string(message)); }
 
-void LinkThread::SendToAll(std::vector<LinkId> links, std::string message) {
-  link_loop_.Post([this, links = std::move(links), message = std::move(message)] {
+void LinkThread::SendToAll(const std::vector<LinkId>& links, std::string&& message) {
+  link_loop_.Post([this, links, message = std::move(message)] {
     for (const LinkId link : links) driver_.Send(link, message);
   });
 }

@@ -24,7 +24,7 @@ class LinkThread final : public replication::LinkTransport {
 
   LinkId Connect(const proto::Relay& relay) override;
   void Send(LinkId link, std::string_view message) override;
-  void SendToAll(std::vector<LinkId> links, std::string message) override;
+  void SendToAll(const std::vector<LinkId>& links, std::string&& message) override;
   void Close(LinkId link) override;
 
  private:

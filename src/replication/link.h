@@ -26,7 +26,7 @@ class LinkTransport {
   virtual LinkId Connect(const proto::Relay& relay) = 0;
   virtual void Send(LinkId link, std::string_view message) = 0;
   // A transport that queues messages can keep one copy for all of `links`.
-  virtual void SendToAll(std::vector<LinkId> links, std::string message) {
+  virtual void SendToAll(const std::vector<LinkId>& links, std::string&& message) {
     for (const LinkId link : links) Send(link, message);
   }
   // No event follows for `link`. Messages that were sent may be lost.

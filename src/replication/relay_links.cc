@@ -49,7 +49,7 @@ void RelayLinks::Broadcast(const proto::ControlMessage& message) {
   for (const Peer& peer : peers_) {
     if (peer.link != LinkId::kNone) links.push_back(peer.link);
   }
-  if (!links.empty()) transport_.SendToAll(std::move(links), message.SerializeAsString());
+  if (!links.empty()) transport_.SendToAll(links, message.SerializeAsString());
 }
 
 const RelayLinks::Peer* RelayLinks::FindPeer(LinkId link) const {

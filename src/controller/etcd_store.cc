@@ -1,7 +1,6 @@
 #include "controller/etcd_store.h"
 
 #include "common/ip_address.h"
-#include "controller/write_transaction.h"
 
 namespace epochwall::controller {
 namespace {
@@ -19,8 +18,41 @@ constexpr Duration kHedgeDelay = 50ms;
 constexpr Duration kHedgeDelayPerByte = 60ns;
 constexpr int kMaxWriteAttemptCount = 18;
 
+void SetHeadRange(rpc::RangeRequest& request) {
+  request.set_key(sequencer::kHeadKey);
+  request.set_serializable(true);
+}
+
 std::string GetHeadValue(const rpc::RangeResponse& response) {
   return response.kvs().empty() ? "" : response.kvs(0).value();
+}
+
+// Either branch ends by reading the head.
+rpc::TxnRequest BuildTransaction(const sequencer::StoreWrite& write) {
+  rpc::TxnRequest request;
+  if (write.expected_head) {
+    rpc::Compare& compare = *request.add_compare();
+    compare.set_key(sequencer::kHeadKey);
+    if (write.expected_head->empty()) {
+      compare.set_version(0);
+    } else {
+      compare.set_target(rpc::Compare::VALUE);
+      compare.set_value(*write.expected_head);
+    }
+  }
+  for (const sequencer::KeyRange& range : write.deletions) {
+    rpc::DeleteRangeRequest& deletion = *request.add_success()->mutable_request_delete_range();
+    deletion.set_key(range.begin);
+    deletion.set_range_end(range.end);
+  }
+  for (const sequencer::KeyValue& value : write.puts) {
+    rpc::PutRequest& put = *request.add_success()->mutable_request_put();
+    put.set_key(value.key);
+    put.set_value(value.value);
+  }
+  SetHeadRange(*request.add_success()->mutable_request_range());
+  SetHeadRange(*request.add_failure()->mutable_request_range());
+  return request;
 }
 
 StoreReadResult ParseReadResponse(rpc::TxnResponse& response) {
@@ -109,15 +141,7 @@ EtcdStore::EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::func
 
 void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback) {
   const bool is_barrier = write.puts.empty() && write.deletions.empty();
-  auto request = std::make_shared<const rpc::TxnRequest>(BuildTransaction(write, predecessors_));
-  if (CanBePredecessor(write)) {
-    auto kept = std::make_shared<const sequencer::StoreWrite>(write);
-    predecessors_.push_back(kept.get());
-    callback = [this, kept, callback = std::move(callback)](Instant now, StoreWriteResult result) {
-      std::erase(predecessors_, kept.get());
-      callback(now, std::move(result));
-    };
-  }
+  auto request = std::make_shared<const rpc::TxnRequest>(BuildTransaction(write));
   const Duration delay = kHedgeDelay + kHedgeDelayPerByte * request->ByteSizeLong();
   auto attempt = [this, is_barrier, request = std::move(request)](int member_index, const auto& finish) {
     is_barrier ? AttemptBarrier(member_index, StoreWriteResult::Status::kOrdered, finish)

@@ -45,7 +45,6 @@ class EtcdStore final : public sequencer::LogStore {
   etcd::Client client_;
   int preferred_member_index_ = 0;
   std::vector<std::optional<etcd::rpc::StatusResponse>> member_statuses_;
-  std::vector<const sequencer::StoreWrite*> predecessors_;  // Outstanding writes, each owned by its callback.
   uint64_t repeated_attempt_count_ = 0;
   std::deque<Timer> status_timers_;
 };

@@ -26,21 +26,6 @@ int64_t ToUnixSeconds(WallTime time) {
   return std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()).count();
 }
 
-std::string GetHeader(const HttpRequest& request, std::string_view name) {
-  const auto header = request.headers.find(name);
-  return header == request.headers.end() ? "" : header->second;
-}
-
-Call ParseCall(const HttpRequest& request) {
-  if (request.body.size() > kMaxRequestBodyBytes) {
-    ThrowTooLarge(fmt::format("The body has {} bytes; the limit is {}.", request.body.size(), kMaxRequestBodyBytes));
-  }
-  Call call = Call::Parse(request.method, request.target);
-  call.if_match = GetHeader(request, "if-match");
-  call.base_url = "https://" + GetHeader(request, "host");
-  return call;
-}
-
 void RefuseDryRun(const Call& call) {
   if (const auto value = call.FindParameter("dry_run"); value && ReadBoolean("dry_run", json::value(*value))) {
     ThrowInvalidInput("dry_run", *value, "is not supported on this path");
@@ -94,18 +79,18 @@ struct Catalog::State {
   explicit State(CatalogOptions options)
       : router(options.admin_token, std::move(options.initial_relays)), random(std::move(options.random_seed)) {}
 
-  std::optional<Caller> Authenticate(const HttpRequest& request, WallTime now) const {
-    return router.GetAuthority().Authenticate(store, GetHeader(request, "x-auth-token"), ToUnixSeconds(now));
+  std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const {
+    return router.GetAuthority().Authenticate(store, request.token_digest(), ToUnixSeconds(now));
   }
 
   // Authenticates, runs `handle` and charges the caller for it. Returns its response, or the error that it threw.
-  HttpResponse Serve(const HttpRequest& request, const RequestTime& time,
+  HttpResponse Serve(ParsedRequest& request, const RequestTime& time,
                      absl::FunctionRef<HttpResponse(const Caller&, Call&)> handle) {
     const std::optional<Caller> caller = Authenticate(request, time.wall);
     const uint64_t initial_accessed_bytes = store.GetAccessedBytes();
     HttpResponse response;
     try {
-      Call call = ParseCall(request);
+      Call& call = request.GetCall();
       if (call.segments.empty() && call.method == "GET") return MakeJsonResponse(200, ListVersions(call));
       if (!caller) return MakeUnauthorizedResponse();
       response = handle(*caller, call);
@@ -130,16 +115,16 @@ struct Catalog::State {
         fmt::format("The project exceeds its limit of {} {}.", rate, is_read ? "reads per second" : kEditRateQuota));
   }
 
-  HttpResponse Write(const HttpRequest& request, const RequestTime& time, const Caller& caller, Call& call,
+  HttpResponse Write(ParsedRequest& request, const RequestTime& time, const Caller& caller, Call& call,
                      std::optional<proto::LogRecord>& record) {
     proto::LogClockReading reading = log_clock.Read(store, head_epoch, time.monotonic);
     // A retry is answered before the rate limit applies: a 429 would claim that the write had no effect.
-    const auto key = IdempotencyKey::FromRequest(request);
+    const std::optional<IdempotencyKey>& key = request.GetIdempotencyKey();
     if (const auto result = key ? key->FindResult(View(store, caller)) : std::nullopt) return Replay(*result);
     Admit(caller, call, time.monotonic);
 
-    const json::value body = ParseBody(request.body);
-    call.body = &body;
+    json::value body_storage;
+    call.body = &request.GetJsonBody(body_storage);
     Edit edit(store, caller, random, {head_epoch + 1, ToUnixSeconds(time.wall), std::move(reading)});
     if (key) CheckRetentionCapacity(edit, kIdempotencyRetention);
     proto::WriteResult result = router.ExecuteWrite(edit, call);
@@ -191,7 +176,12 @@ Catalog::Catalog(Catalog&&) noexcept = default;
 Catalog& Catalog::operator=(Catalog&&) noexcept = default;
 Catalog::~Catalog() = default;
 
-Execution Catalog::Execute(const HttpRequest& request, const RequestTime& time) {
+Execution Catalog::Execute(HttpRequest request, const RequestTime& time) {
+  ParsedRequest parsed(std::move(request));
+  return Execute(parsed, time);
+}
+
+Execution Catalog::Execute(ParsedRequest& request, const RequestTime& time) {
   Execution execution;
   execution.response = state_->Serve(request, time, [&](const Caller& caller, Call& call) {
     if (call.method != "GET") {
@@ -206,11 +196,12 @@ Execution Catalog::Execute(const HttpRequest& request, const RequestTime& time) 
 }
 
 // The write takes its usual path, so that every limit applies, including those of the record and the response.
-DryRunResult Catalog::ExecuteDryRun(const HttpRequest& request, const RequestTime& time) {
+DryRunResult Catalog::ExecuteDryRun(HttpRequest request, const RequestTime& time) {
+  ParsedRequest parsed(std::move(request));
   const Epoch head_epoch = state_->head_epoch;
   std::optional<proto::LogRecord> record;
-  HttpResponse response = state_->Serve(request, time, [&](const Caller& caller, Call& call) {
-    return state_->Write(request, time, caller, call, record);
+  HttpResponse response = state_->Serve(parsed, time, [&](const Caller& caller, Call& call) {
+    return state_->Write(parsed, time, caller, call, record);
   });
   RollBack(head_epoch);
   DryRunResult result;
@@ -279,7 +270,7 @@ std::vector<proto::Host> Catalog::ListHosts() const {
   return hosts;
 }
 
-std::optional<Caller> Catalog::Authenticate(const HttpRequest& request, WallTime now) const {
+std::optional<Caller> Catalog::Authenticate(const ParsedRequest& request, WallTime now) const {
   return state_->Authenticate(request, now);
 }
 

@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "api/parsed_request.h"
 #include "api/store/caller.h"
 #include "common/clock.h"
 #include "common/http_message.h"
@@ -28,7 +29,6 @@
 
 namespace epochwall::api {
 
-inline constexpr size_t kMaxRequestBodyBytes = 8 << 20;
 // A write whose serialized record would be larger is refused with 413. Usual records are under 1 KiB.
 inline constexpr size_t kMaxRecordBytes = 8 << 20;
 // The largest key plus value of one row.
@@ -70,9 +70,10 @@ class Catalog {
 
   // Serves every path but those of the controller and src/inspection; an unknown one gets 404. A request that fails
   // changes nothing. Links in responses use the Host header.
-  Execution Execute(const HttpRequest& request, const RequestTime& time);
+  Execution Execute(ParsedRequest& request, const RequestTime& time);
+  Execution Execute(HttpRequest request, const RequestTime& time);
   // Runs a write, such as POST /v1/transactions, and undoes it.
-  DryRunResult ExecuteDryRun(const HttpRequest& request, const RequestTime& time);
+  DryRunResult ExecuteDryRun(HttpRequest request, const RequestTime& time);
 
   // The newest epoch in memory; 0 when empty.
   Epoch GetHeadEpoch() const;
@@ -101,7 +102,7 @@ class Catalog {
   std::vector<proto::Host> ListHosts() const;
 
   // Checks X-Auth-Token. On failure, answer with MakeUnauthorizedResponse() of api/request/api_error.h.
-  std::optional<Caller> Authenticate(const HttpRequest& request, WallTime now) const;
+  std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const;
   // True for the operator, and for a project that made or was changed by `epoch` (or whose history no longer says).
   bool IsEpochVisible(const Caller& caller, Epoch epoch) const;
   // These find only what `caller` may see. The ID of a host is its host_id.

@@ -35,7 +35,7 @@ class Fleet {
   HttpResponse Send(HttpRequest request) {
     request.headers["idempotency-key"] = std::to_string(request_count_++);
     elapsed_ += 1ms;
-    Execution execution = catalog_.Execute(request, MakeTestTime(elapsed_));
+    Execution execution = catalog_.Execute(std::move(request), MakeTestTime(elapsed_));
     if (execution.response.status >= 300) throw std::runtime_error(execution.response.body);
     if (execution.record) log_bytes_ += execution.record->SerializeAsString().size();
     catalog_.Confirm(execution.epoch);

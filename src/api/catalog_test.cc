@@ -77,7 +77,9 @@ TEST_F(CatalogTest, AScanFromAnyKeyVisitsEveryLaterRowInOrder) {
     const std::string create = FormatCreate("address_group", R"("addresses": )" + serialize(addresses));
     ASSERT_EQ(Send(create, {{"idempotency-key", std::to_string(count)}}).status, 201);
   }
-  Call(admin_, R"(PUT /v1/relays {"relays": [{"name": "relay-0", "address": "127.0.0.1:1"}, {"name": "relay-1", "address": "127.0.0.1:2"}]})");
+  Call(
+      admin_,
+      R"(PUT /v1/relays {"relays": [{"name": "relay-0", "address": "127.0.0.1:1"}, {"name": "relay-1", "address": "127.0.0.1:2"}]})");
   const RowMap rows = CopyRows(catalog_.GetCatalog());
   ASSERT_EQ(rows.size(), catalog_.GetCatalog().GetRowCount());
   using RowList = std::vector<std::pair<std::string, std::string>>;
@@ -89,6 +91,24 @@ TEST_F(CatalogTest, AScanFromAnyKeyVisitsEveryLaterRowInOrder) {
         return true;
       });
       ASSERT_EQ(visited, RowList(rows.lower_bound(first_key), rows.end()));
+    }
+  }
+}
+
+TEST_F(CatalogTest, PreparsingChangesNoResponse) {
+  Catalog plain(MakeTestOptions());
+  Catalog preparsing(MakeTestOptions());
+  const std::string create = FormatCreate("network", R"("name": "web")");
+  for (const char* token : {kTestAdminToken, "wrong"}) {
+    for (const char* key : {"", "key"}) {
+      for (const std::string& text : {create, create + std::string(2'000, ' '), create + "}",
+                                      std::string("POST /%zz {"), std::string("GET /v2.0/networks {")}) {
+        ParsedRequest request(MakeTestRequest(token, text, {{"idempotency-key", key}}));
+        const HttpResponse expected = plain.Execute(HttpRequest(request), MakeTestTime({})).response;
+        request.Preparse();
+        const HttpResponse response = preparsing.Execute(request, MakeTestTime({})).response;
+        EXPECT_EQ(std::tie(response.status, response.body), std::tie(expected.status, expected.body)) << text;
+      }
     }
   }
 }

@@ -1,6 +1,5 @@
 #include "controller/api_server.h"
 
-#include "api/catalog.h"
 #include "controller/health_endpoint.h"
 
 namespace epochwall::controller {
@@ -13,13 +12,15 @@ ApiServer::ApiServer(Daemon& daemon, EventLoop& http_loop, Endpoint address, For
               std::bind_front(&ApiServer::HandleRequest, this)) {}
 
 void ApiServer::HandleRequest(HttpRequest request, HttpServer::Responder respond) {
-  const auto exchange = std::make_shared<const Exchange>(Exchange{std::move(request), std::move(respond), BootClock::now()});
+  const auto exchange = std::make_shared<Exchange>(
+      Exchange{api::ParsedRequest(std::move(request)), std::move(respond), BootClock::now()});
+  exchange->request.Preparse();
   HttpServer::Responder finish = [this, exchange](HttpResponse response) {
-    http_loop_.Post([this, exchange, response = std::move(response)]() mutable { FinishExchange(*exchange, std::move(response)); });
+    http_loop_.Post(
+        [this, exchange, response = std::move(response)]() mutable { FinishExchange(*exchange, std::move(response)); });
   };
-  daemon_loop_.Post([this, shared_request = SharedRequest(exchange, &exchange->request), finish = std::move(finish)]() mutable {
-    handler_(std::move(shared_request), std::move(finish));
-  });
+  daemon_loop_.Post([this, shared_request = SharedRequest(exchange, &exchange->request),
+                     finish = std::move(finish)]() mutable { handler_(std::move(shared_request), std::move(finish)); });
 }
 
 void ApiServer::FinishExchange(const Exchange& exchange, HttpResponse response) {

@@ -1,5 +1,5 @@
-// The API's TLS and HTTP, on a thread of their own. That thread also counts the responses and usually frees the
-// requests, which it allocated and has in its cache.
+// The API's TLS and HTTP, on a thread of their own. That thread also parses small requests, counts the responses
+// and usually frees the requests, all of which would otherwise take the sequencer's time.
 #pragma once
 
 #include <map>
@@ -21,7 +21,7 @@ class ApiServer {
 
  private:
   struct Exchange {
-    HttpRequest request;
+    api::ParsedRequest request;
     HttpServer::Responder respond;
     Instant start_time;
   };

@@ -25,7 +25,8 @@ const proto::ControllerConfig::Peer& FindOwnEntry(const proto::NodeConfig& confi
   return *found;
 }
 
-sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const RequestRouter* router, WorkerThread& worker) {
+sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const RequestRouter* router,
+                                     WorkerThread& worker) {
   sequencer::LogOptions options{.cluster_id = config.cluster_id(), .controller_name = config.name(), .worker = &worker};
   const std::string& token_file = config.controller().admin_token_file();
   options.catalog.admin_token = ReadTextFile(token_file);
@@ -55,7 +56,7 @@ Controller::Controller(Daemon& daemon)
                          std::bind_front(&Controller::Submit, this)),
       router_(daemon.loop(), sequencer_.log(), std::bind_front(&Controller::Submit, this)),
       api_server_(daemon, http_loop_, Endpoint::ParseField("api_address", FindOwnEntry(daemon.config()).api_address()),
- std::bind_front(&Controller::HandleClientRequest, this)) {
+                  std::bind_front(&Controller::HandleClientRequest, this)) {
   for (const auto& peer : daemon.config().controller().controllers()) {
     if (peer.name() == daemon.config().name()) continue;
     router_.AddPeer(

@@ -5,14 +5,14 @@
 // So does the upkeep of the policy that the controller holds for relays and queries.
 #pragma once
 
+#include "controller/api_server.h"
 #include "controller/certificate_monitor.h"
 #include "controller/etcd_store.h"
 #include "controller/leader_placement.h"
 #include "controller/link_thread.h"
 #include "controller/request_router.h"
-#include "sequencer/sequencer.h"
 #include "controller/worker_thread.h"
-#include "controller/api_server.h"
+#include "sequencer/sequencer.h"
 
 namespace epochwall::controller {
 

@@ -112,7 +112,7 @@ void ForwardingServer::HandleMessage(uint64_t link_id, std::string_view message)
     return;
   }
   HttpRequest request{fields.method(), fields.target(), DecodeHeaders(fields), std::move(*fields.mutable_body())};
-  handler_(std::make_shared<HttpRequest>(std::move(request)),
+  handler_(std::make_shared<api::ParsedRequest>(std::move(request)),
            [this, link_id, request_id = fields.request_id()](HttpResponse response) {
              const auto link = links_.find(link_id);
              if (link == links_.end()) return;

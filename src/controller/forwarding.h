@@ -5,12 +5,13 @@
 #include <map>
 #include <memory>
 
+#include "api/parsed_request.h"
 #include "common/daemon.h"
 #include "common/message_link.h"
 
 namespace epochwall::controller {
 
-using SharedRequest = std::shared_ptr<const HttpRequest>;
+using SharedRequest = std::shared_ptr<api::ParsedRequest>;
 
 // Keeps a link to one other controller open.
 class ForwardingClient {

@@ -51,7 +51,8 @@ bool IsHealthRequest(const HttpRequest& request) { return request.method == "GET
 HttpResponse DescribeHealth(const HttpRequest& request, Daemon& daemon, sequencer::ReplicatedLog& log,
                             const EtcdStore& store, const CertificateMonitor& certificates) {
   // The operator's token is configuration, so checking it needs no current catalog.
-  const std::optional<api::Caller> caller = log.replica().catalog().Authenticate(request, WallClock::now());
+  const std::optional<api::Caller> caller =
+      log.replica().catalog().Authenticate(api::ParsedRequest(request), WallClock::now());
   if (!caller || !caller->IsOperator()) return api::MakeUnauthorizedResponse();
   const Instant now = BootClock::now();
   json::object body{{"controller", daemon.config().name()},

@@ -28,7 +28,7 @@ class RequestRouterTest : public sequencer::testing::VirtualControlPlane {
                          });
     std::optional<HttpResponse> result;
     router.Route(
-        std::make_shared<HttpRequest>(request), [&](HttpResponse response) { result = std::move(response); },
+        std::make_shared<api::ParsedRequest>(request), [&](HttpResponse response) { result = std::move(response); },
         BootClock::now() + timeout);
     loop.RunUntil([&] { return result.has_value(); }, 60s);
     EXPECT_TRUE(responses.empty());
@@ -55,7 +55,8 @@ TEST_F(RequestRouterTest, AQueueTimeoutAfterAnUnknownOutcomeDoesNotDenyTheWrite)
   HttpResponse response;
   const Instant deadline = BootClock::now() + 1s;
   router.Route(
-      std::make_shared<HttpRequest>(kKeyedWrite), [&](HttpResponse value) { response = std::move(value); }, deadline);
+      std::make_shared<api::ParsedRequest>(kKeyedWrite), [&](HttpResponse value) { response = std::move(value); },
+      deadline);
   attempts.at(0)(MakeUnavailableResponse("", true));
   loop.RunUntil([&] { return attempts.size() == 2 && BootClock::now() >= deadline; }, 2s);
   attempts.at(1)(MakeUnavailableResponse("", false));

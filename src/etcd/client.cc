@@ -129,10 +129,11 @@ void Client::StartCall(int member_index, const char* path, std::shared_ptr<const
   call->callback = std::move(callback);
   call->context.set_deadline(
       gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
-  state_->sender_loop.Post([this, call, path, request = std::move(request), finished_calls = std::exchange(state_->finished_calls, {})] {
+  state_->sender_loop.Post([this, call, path, request = std::move(request), response = call->response.get(),
+                            finished_calls = std::exchange(state_->finished_calls, {})] {
     call->reader = call->stub->PrepareUnaryCall(&call->context, path, *request, &state_->completions);
     call->reader->StartCall();
-    call->reader->Finish(call->response.get(), &call->status, call.get());
+    call->reader->Finish(response, &call->status, call.get());
   });
 }
 

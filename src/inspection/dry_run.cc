@@ -63,7 +63,7 @@ void RunDryRun(Inspection& inspection, const HttpRequest& request, const api::Re
   const uint32_t limit = inspection.call().FindIntegerParameter("limit", kMaxSampleLimit).value_or(kDefaultSampleLimit);
   HttpRequest transaction = request;
   transaction.target = inspection.call().path;
-  api::DryRunResult result = inspection.catalog().ExecuteDryRun(transaction, time);
+  api::DryRunResult result = inspection.catalog().ExecuteDryRun(std::move(transaction), time);
   if (result.error) return inspection.Respond(std::move(*result.error));
 
   const policy::Store& store = inspection.replicator().store();

@@ -10,8 +10,9 @@ constexpr size_t kMinWorkerRecordCount = 8;
 
 // Such a record may change the relay set, which the caller needs at once.
 bool ChangesClusterScope(const SealedRecord& sealed) {
-  return std::ranges::any_of(sealed.record.deltas(),
-                             [](const proto::ScopeDelta& delta) { return ScopeId{delta.scope()} == ScopeId::kCluster; });
+  return std::ranges::any_of(sealed.record.deltas(), [](const proto::ScopeDelta& delta) {
+    return ScopeId{delta.scope()} == ScopeId::kCluster;
+  });
 }
 
 }  // namespace
@@ -43,7 +44,8 @@ policy::CommitResult Replica::Append(const SealedRecord& record) {
 }
 
 void Replica::AppendBatch(std::vector<SealedRecord> records) {
-  if (worker_ == nullptr || records.size() < kMinWorkerRecordCount || std::ranges::any_of(records, ChangesClusterScope)) {
+  if (worker_ == nullptr || records.size() < kMinWorkerRecordCount ||
+      std::ranges::any_of(records, ChangesClusterScope)) {
     for (const SealedRecord& record : records) Append(record);
     return;
   }

@@ -1,7 +1,7 @@
 // The whole policy at the head of the log, with its recent past. Relays and controllers each hold one in memory.
 //
-// The past is indexed twice. By epoch, it has the sealed records, to fill another replica's gap. By scope, PolicyHistory
-// has their deltas.
+// The past is indexed twice. By epoch, it has the sealed records, to fill another replica's gap. By scope,
+// PolicyHistory has their deltas.
 //
 // A controller reads the policy only for queries and snapshots, so it has a Worker apply large batches of records
 // meanwhile. Every access to the policy first waits for that, so the Worker changes no result.

@@ -90,7 +90,8 @@ TEST(ReplicaWorkerTest, ALaggingWorkerChangesNoResult) {
   append_batch(relay::testing::DeletePort(kTenant, 3));
   append_batch(relay::testing::PutRelaySet(relay::testing::MakeRelays(0, 2)));
   EXPECT_EQ(deferred.relays().size(), 2);
-  EXPECT_EQ(deferred.store().ExportScope(kScopes[0]).DebugString(), expected.store().ExportScope(kScopes[0]).DebugString());
+  EXPECT_EQ(deferred.store().ExportScope(kScopes[0]).DebugString(),
+            expected.store().ExportScope(kScopes[0]).DebugString());
 }
 
 }  // namespace

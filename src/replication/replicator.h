@@ -43,7 +43,7 @@ class Replicator final : public LinkEndpoint {
   struct Options {
     std::string cluster_id;
     std::vector<proto::Relay> relays;  // The configured set, until a put_relay_set replaces it.
-    Worker* worker = nullptr;  // For the Replica.
+    Worker* worker = nullptr;          // For the Replica.
   };
 
   Replicator(Options options, LinkTransport& transport, Owner& owner);

@@ -25,7 +25,7 @@ struct LogOptions {
   CheckpointOptions checkpoint;
   size_t max_outstanding_writes = 4;
   Standby::SilenceCheck is_controller_silent;  // Optional. It speeds up a takeover.
-  replication::Worker* worker = nullptr;  // Optional. It raises the highest edit rate.
+  replication::Worker* worker = nullptr;       // Optional. It raises the highest edit rate.
 };
 
 class ReplicatedLog final : private replication::Replicator::Owner, private WritePipeline::Owner {

@@ -41,7 +41,7 @@ HttpResponse MakeUnavailableResponse(std::string_view problem, bool may_have_eff
 Sequencer::Sequencer(const LogOptions& options, LogStore& store, replication::LinkTransport& transport)
     : log_(options, store, transport), queue_(kMaxProjectQueueBytes, kMaxQueueBytes) {}
 
-void Sequencer::Submit(const api::RequestTime& time, std::shared_ptr<const HttpRequest> request, Responder respond) {
+void Sequencer::Submit(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request, Responder respond) {
   if (!log_.IsActive()) return respond(time.monotonic, MakeNotActiveResponse());
   // Requests without a valid token share one queue.
   const std::optional<api::Caller> caller = log_.replica().catalog().Authenticate(*request, time.wall);
@@ -89,7 +89,8 @@ void Sequencer::Execute(Instant now, QueuedRequest queued) {
   HoldResponse(now, std::move(execution.response), has_record, std::move(queued.respond));
 }
 
-bool Sequencer::RunExtensions(const HttpRequest& request, const api::RequestTime& time, const Responder& respond) {
+bool Sequencer::RunExtensions(const api::ParsedRequest& request, const api::RequestTime& time,
+                              const Responder& respond) {
   if (extensions_.empty() || !request.target.starts_with("/v1/")) return false;
   const std::optional<api::Caller> caller = log_.replica().catalog().Authenticate(request, time.wall);
   if (!caller) return false;

@@ -31,7 +31,7 @@ class Sequencer final : public replication::LinkEndpoint {
   Sequencer(const LogOptions& options, LogStore& store, replication::LinkTransport& transport);
 
   void AddExtension(Extension extension) { extensions_.push_back(std::move(extension)); }
-  void Submit(const api::RequestTime& time, std::shared_ptr<const HttpRequest> request, Responder respond);
+  void Submit(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request, Responder respond);
 
   void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;
   void HandleClose(Instant now, replication::LinkId link) override;
@@ -42,13 +42,13 @@ class Sequencer final : public replication::LinkEndpoint {
 
  private:
   struct QueuedRequest {
-    std::shared_ptr<const HttpRequest> request;
+    std::shared_ptr<api::ParsedRequest> request;
     api::RequestTime arrival;
     Responder respond;
   };
 
   void Execute(Instant now, QueuedRequest queued);
-  bool RunExtensions(const HttpRequest& request, const api::RequestTime& time, const Responder& respond);
+  bool RunExtensions(const api::ParsedRequest& request, const api::RequestTime& time, const Responder& respond);
   void HoldResponse(Instant now, HttpResponse response, bool has_record, Responder respond);
   Instant RejectBlockedRequests(Instant now);
 

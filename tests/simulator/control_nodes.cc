@@ -33,7 +33,7 @@ void ControllerNode::DestroyProcess() {
 }
 
 void ControllerNode::Submit(const HttpRequest& request, const std::function<void(HttpResponse)>& respond) {
-  sequencer_->Submit({ReadClock(), ReadWallClock()}, std::make_shared<HttpRequest>(request),
+  sequencer_->Submit({ReadClock(), ReadWallClock()}, std::make_shared<api::ParsedRequest>(request),
                      [respond](Instant, HttpResponse response) { respond(std::move(response)); });
 }
 

@@ -9,7 +9,8 @@ class HistoryTest : public CatalogTest {
  protected:
   HttpResponse RollBack(Epoch epoch) { return Send(fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch)); }
   std::string ExportTenant() {
-    const auto tenant = catalog_.GetCatalog().Authenticate(MakeTestRequest(tenant_.token, "GET /"), WallTime())->tenant;
+    const auto tenant =
+        catalog_.GetCatalog().Authenticate(ParsedRequest(MakeTestRequest(tenant_.token, "GET /")), WallTime())->tenant;
     return catalog_.GetPolicy().ExportScope(tenant).DebugString();
   }
 };
@@ -29,7 +30,8 @@ TEST_F(HistoryTest, ListsWhoChangedWhatNewestFirst) {
   EXPECT_EQ(ListField(tenant_, fmt::format("/v1/history?before={}&limit=2", GetHead()), "epoch"),
             fmt::format("{} {}", start + 3, start + 1));
 
-  const Caller caller = catalog_.GetCatalog().Authenticate(MakeTestRequest(tenant_.token, "GET /"), WallTime()).value();
+  const Caller caller =
+      catalog_.GetCatalog().Authenticate(ParsedRequest(MakeTestRequest(tenant_.token, "GET /")), WallTime()).value();
   EXPECT_TRUE(catalog_.GetCatalog().IsEpochVisible(caller, start + 3));
   EXPECT_FALSE(catalog_.GetCatalog().IsEpochVisible(caller, start + 2));
 }

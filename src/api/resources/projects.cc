@@ -156,8 +156,8 @@ std::string TokenAuthority::DeriveSecret(std::string_view nonce) const {
   return absl::BytesToHexString(ComputeSha256(derivation_key_ + std::string(nonce)));
 }
 
-std::optional<Caller> TokenAuthority::Authenticate(const RowStore& store, std::string_view secret, int64_t now) const {
-  const std::string digest = ComputeSha256(secret);
+std::optional<Caller> TokenAuthority::Authenticate(const RowStore& store, const std::string& digest,
+                                                   int64_t now) const {
   if (digest.size() == admin_digest_.size() && CRYPTO_memcmp(digest.data(), admin_digest_.data(), digest.size()) == 0) {
     return Caller{kOperatorTenant, std::string(kOperatorProjectId), std::string(kOperatorProjectId)};
   }

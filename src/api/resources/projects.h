@@ -21,7 +21,8 @@ class TokenAuthority {
   explicit TokenAuthority(std::string_view admin_token);
 
   std::string DeriveSecret(std::string_view nonce) const;
-  std::optional<Caller> Authenticate(const RowStore& store, std::string_view secret, int64_t now) const;
+  // `digest` is the SHA-256 of a secret.
+  std::optional<Caller> Authenticate(const RowStore& store, const std::string& digest, int64_t now) const;
 
  private:
   std::string admin_digest_;  // Empty: there is no operator.

@@ -27,10 +27,10 @@ enum class Index : uint8_t {
   kUniqueKey,    // (security group, rule match), (network, MAC), (0, tunnel address), hashed
   kTokenDigest,  // (0, hash of a token's digest): its project
   // These are ordered.
-  kProject,      // (kind, project)
-  kName,         // (hash of the kind and name, project)
-  kReference,    // (network, subnet, host or security group; kind of the subnet, port or rule that belongs to it)
-  kRemote,       // (security group or address group, 0): rules that match it
+  kProject,    // (kind, project)
+  kName,       // (hash of the kind and name, project)
+  kReference,  // (network, subnet, host or security group; kind of the subnet, port or rule that belongs to it)
+  kRemote,     // (security group or address group, 0): rules that match it
   kCount,
 };
 

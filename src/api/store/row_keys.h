@@ -8,8 +8,8 @@
 #include <string>
 #include <string_view>
 
-#include "common/ids.h"
 #include "absl/functional/function_ref.h"
+#include "common/ids.h"
 
 namespace epochwall::api {
 

@@ -69,7 +69,8 @@ const Rows& RowStore::GetMemberPages(uint64_t group) const {
 }
 
 size_t RowStore::GetRowCount() const {
-  size_t row_count = resources_.GetRowCount() + other_rows_.size() + history_.GetRowCount() + idempotency_.GetRowCount();
+  size_t row_count =
+      resources_.GetRowCount() + other_rows_.size() + history_.GetRowCount() + idempotency_.GetRowCount();
   for (const auto& [group, pages] : member_pages_) row_count += pages.size();
   return row_count;
 }

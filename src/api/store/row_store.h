@@ -11,9 +11,9 @@
 #include "absl/container/node_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "api/store/resource_index.h"
+#include "api/store/resource_rows.h"
 #include "api/store/retained_rows.h"
 #include "api/store/row_keys.h"
-#include "api/store/resource_rows.h"
 
 namespace epochwall::api {
 
@@ -29,7 +29,8 @@ using UndoLog = std::vector<UndoEntry>;
 template <typename Message>
 Message ParseRow(std::string_view bytes) {
   Message message;
-  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) throw std::runtime_error("a catalog row is not a " + message.GetTypeName());
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+    throw std::runtime_error("a catalog row is not a " + message.GetTypeName());
   return message;
 }
 

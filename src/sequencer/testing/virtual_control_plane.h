@@ -108,7 +108,7 @@ class VirtualControlPlane : public ::testing::Test {
     auto response = std::make_shared<std::optional<HttpResponse>>();
     HttpRequest request{std::move(method), std::move(target), {{"x-auth-token", "secret"}}, std::move(body)};
     controllers[index]->sequencer.Submit({network.now(), WallTime(network.now().time_since_epoch())},
-                                         std::make_shared<HttpRequest>(std::move(request)),
+                                         std::make_shared<api::ParsedRequest>(std::move(request)),
                                          [response](Instant, HttpResponse value) { *response = std::move(value); });
     return response;
   }

@@ -8,20 +8,34 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from support.cluster import Cluster
-from support.control_plane import EditStream, find_etcd_leader
+from support.control_plane import EditStream, edit_configs, find_etcd_leader
 from support.etcd import (MEMBERS, bind_source_addresses, make_etcdctl_command, try_create_network, wait_for_log,
                           wait_for_promotion)
 from support.network import PrivateNetwork
 from support.traffic import BackgroundTask
 from support.waiting import wait_until
 
-QUOTA_BYTES = 64 << 20
+FILLER_BYTES = 1_900_000  # etcdctl sends at most 2 MiB.
 
 
-def write_filler(cluster: Cluster, key: str) -> bool:
-    """Write 1 MiB, and return whether etcd reported success."""
-    return subprocess.run(make_etcdctl_command(cluster, "etcd-0", "put", key), input=b"x" * (1 << 20),
-                          capture_output=True).returncode == 0
+def write_filler(cluster: Cluster, name: str, count: int) -> bool:
+    """Return whether etcd reported success for each of `count` large values."""
+    return all(subprocess.run(make_etcdctl_command(cluster, name, "put", f"filler/{index}"), input=b"x" * FILLER_BYTES,
+                              capture_output=True).returncode == 0 for index in range(count))
+
+
+def fragment_databases(cluster: Cluster) -> None:
+    """Leave every database mostly unused, and less than FILLER_BYTES below its quota."""
+    def list_sizes(kind: str) -> list[float]:
+        return [cluster.fetch_metrics(name)[f"etcd_mvcc_db_total_size_{kind}"] for name in MEMBERS]
+
+    assert write_filler(cluster, "etcd-0", 32)
+    subprocess.run(make_etcdctl_command(cluster, "etcd-0", "del", "--prefix", "filler/"), check=True)
+    wait_until(lambda: max(list_sizes("in_use_in_bytes")) < 8 * FILLER_BYTES, "the filler is compacted", timeout=60)
+    sizes = dict(zip(MEMBERS, list_sizes("in_bytes")))
+    edit_configs(cluster, "etcd",
+                 lambda config: config["etcd"].update(quota_bytes=int(sizes[config["name"]]) + FILLER_BYTES // 2))
+    cluster.wait_until_healthy(*MEMBERS)
 
 
 @contextmanager
@@ -48,20 +62,18 @@ def compact_raft_log(cluster: Cluster, name: str, min_index: float) -> None:
 
 def test_a_full_database_is_defragmented_during_backups_and_a_rejoin(start_cluster: Callable[..., Cluster],
                                                                      tmp_path: Path) -> None:
-    cluster = start_cluster(1, "--etcd-quota-bytes", QUOTA_BYTES)
+    cluster = start_cluster(1)
     with EditStream(cluster):
         for name in MEMBERS:  # So that a rejoin needs a snapshot.
             compact_raft_log(cluster, name, 1)
     groups = cluster.admin.call("GET", "/v2.0/address-groups?fields=name")
-    filler_count = 0
-    while write_filler(cluster, f"filler/{filler_count}"):
-        filler_count += 1
-    wait_until(lambda: try_create_network(cluster).status == 507, "edits are refused")
+    fragment_databases(cluster)
 
     follower = min(set(MEMBERS) - {leader := find_etcd_leader(cluster)})
     with BackgroundTask(lambda: cluster.run_command("backup", tmp_path / "backup"), 0.01):
         with hold_snapshot(cluster, leader, tmp_path):
-            subprocess.run(make_etcdctl_command(cluster, leader, "del", "--prefix", "filler/"), check=True)
+            assert '"defragmenting"' not in cluster.read_log(leader)
+            assert not write_filler(cluster, leader, 1)
             wait_for_log(cluster, leader, '"defragmenting"')
             cluster.run_command("backup", tmp_path / "overlapping-backup")
             cluster.restart_nodes(follower, wipe=True)
@@ -82,8 +94,7 @@ def test_a_member_that_installs_a_snapshot_while_defragmenting_recovers(
     cluster = start_cluster(1)
     bind_source_addresses(cluster)
     name = min(set(MEMBERS) - {leader := find_etcd_leader(cluster)})
-    for index in range(32):  # More than the buffers between etcd and `etcdctl snapshot save` hold.
-        assert write_filler(cluster, f"filler/{index}")
+    assert write_filler(cluster, leader, 16)  # More than the buffers between etcd and `etcdctl snapshot save` hold.
     private_network.isolate_nodes(cluster, name)
     compact_raft_log(cluster, leader, cluster.fetch_metrics(leader)["etcd_server_proposals_committed_total"])
     with EditStream(cluster) as edits:

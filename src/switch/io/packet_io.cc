@@ -8,6 +8,10 @@ namespace {
 
 // How long a pass may keep edits waiting, besides its sending.
 constexpr Duration kMaxPassTime = 500us;
+// Packets are judged this long after their pass was scheduled at most, unless they have been deferred too often
+// already.
+constexpr Duration kMaxPassDelay = 3ms;
+constexpr int kMaxDeferralCount = 2;
 // Under a backlog, tunnel datagrams are collected for this many times as long as the last flush took.
 constexpr int kCollectionFactor = 4;
 constexpr Duration kMaxCollectionTime = 10ms;
@@ -58,11 +62,14 @@ void PacketIo::Flush() {
 }
 
 bool PacketIo::HasReadableSource() const {
-  return vm_link_.is_readable || tunnel_.is_readable || tun_ports_.HasReadableDevice();
+  return deferred_process_ != nullptr || vm_link_.is_readable || tunnel_.is_readable || tun_ports_.HasReadableDevice();
 }
 
 void PacketIo::SchedulePass() {
-  if (!std::exchange(is_pass_scheduled_, true)) loop_.Post([this] { RunPass(); });
+  if (std::exchange(is_pass_scheduled_, true)) return;
+  schedule_time_ = BootClock::now();
+  // A handler that is posted now would run before those of the descriptors that became ready during this turn.
+  loop_.Post([this] { loop_.Post([this] { RunPass(); }); });
 }
 
 void PacketIo::RunPass() {
@@ -71,7 +78,7 @@ void PacketIo::RunPass() {
   const Instant start_time = BootClock::now();
   do {
     ReadEachSource();
-  } while (HasReadableSource() && BootClock::now() < start_time + kMaxPassTime);
+  } while (deferred_process_ == nullptr && HasReadableSource() && BootClock::now() < start_time + kMaxPassTime);
   vm_link_.queue.Flush();
   tun_ports_.Flush();
   if (!HasReadableSource() || BootClock::now() >= tunnel_flush_deadline_) FlushTunnel();
@@ -83,25 +90,36 @@ void PacketIo::RunPass() {
 
 void PacketIo::ReadEachSource() {
   const auto add_datagram = [this](Endpoint source, packet::ByteSpan bytes) { datagrams_.push_back({source, bytes}); };
+  if (deferred_process_ != nullptr && !TryProcessDatagrams(std::exchange(deferred_process_, nullptr))) return;
   for (Link* link : ListLinks()) {
     if (!link->is_readable) continue;
     link->is_readable = link->receiver.Receive(link->socket, add_datagram);
     message_count_ += link->receiver.message_count();
-    ProcessDatagrams(link->process);
+    if (!TryProcessDatagrams(link->process)) return;
   }
   if (!tun_ports_.HasReadableDevice()) return;
   tun_ports_.Receive(datagrams_);
-  ProcessDatagrams(&PacketProcessor::ProcessVmFrames);
+  TryProcessDatagrams(&PacketProcessor::ProcessVmFrames);
 }
 
-void PacketIo::ProcessDatagrams(ProcessMethod process) {
-  if (datagrams_.empty()) return;
+bool PacketIo::TryProcessDatagrams(ProcessMethod process) {
+  if (datagrams_.empty()) return true;
   // The clock is read after the packets, so that a pause cannot give them a time at which they had not arrived.
-  (processor_.*process)(BootClock::now(), datagrams_);
+  const Instant now = BootClock::now();
+  if (now > schedule_time_ + kMaxPassDelay) {
+    if (deferral_count_++ < kMaxDeferralCount) {
+      deferred_process_ = process;
+      return false;
+    }
+    schedule_time_ = now;  // The loop's other handlers are slow, and must not starve forwarding.
+  }
+  deferral_count_ = 0;
+  (processor_.*process)(now, datagrams_);
   datagrams_.clear();
   if (vm_link_.queue.IsFull()) vm_link_.queue.Flush();
   if (tun_ports_.IsFull()) tun_ports_.Flush();
   if (tunnel_.queue.IsFull()) FlushTunnel();
+  return true;
 }
 
 void PacketIo::FlushTunnel() {
@@ -113,12 +131,7 @@ void PacketIo::FlushTunnel() {
 }
 
 void PacketIo::ScheduleNextPass(Instant start_time) {
-  if (HasReadableSource()) {
-    // A handler that is posted now would run before those of the descriptors that became ready during this pass.
-    is_pass_scheduled_ = true;
-    loop_.Post([this] { loop_.Post([this] { RunPass(); }); });
-    return;
-  }
+  if (HasReadableSource()) return SchedulePass();
   if (message_count_ > 0 || moderator_.is_polling())
     moderator_.RecordWakeup(start_time, std::exchange(message_count_, 0));
   if (moderator_.is_polling()) poll_timer_.StartAt(start_time + moderator_.interval(), [this] { SchedulePass(); });

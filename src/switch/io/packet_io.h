@@ -1,7 +1,8 @@
 // The packet path around the datapath: receive, process, send.
 //
 // A readable socket or device only schedules a pass, which runs after the loop's other ready handlers. So a switch that
-// was descheduled applies the edits that arrived meanwhile before it judges the packets that did.
+// was descheduled applies the edits that arrived meanwhile before it judges the packets that did. If that happens
+// during a pass, the packets that it has read wait for another turn of the loop. See journal/slowest-host.md.
 //
 // A pass reads its sources in turn until they are empty and only then sends. An idle switch therefore forwards one
 // packet at once, and a busy one finds a backlog, which it groups by destination: the batch grows with the load. A long
@@ -82,7 +83,8 @@ class PacketIo final : public datapath::Output {
   void SchedulePass();
   void RunPass();
   void ReadEachSource();
-  void ProcessDatagrams(ProcessMethod process);
+  // Returns false if it has left `datagrams_` to the next pass, because an edit may be waiting.
+  bool TryProcessDatagrams(ProcessMethod process);
   void FlushTunnel();
   void ScheduleNextPass(Instant start_time);
   void UpdateWatcher(Link& link);
@@ -97,6 +99,9 @@ class PacketIo final : public datapath::Output {
   TunPorts tun_ports_;
   std::vector<datapath::Datagram> datagrams_;
   bool is_pass_scheduled_ = false;
+  Instant schedule_time_{};                   // A pass follows the handlers of whatever arrived before this.
+  ProcessMethod deferred_process_ = nullptr;  // For `datagrams_`.
+  int deferral_count_ = 0;
   Instant tunnel_flush_deadline_{};
   WakeupModerator moderator_;
   size_t message_count_ = 0;  // Since the moderator was last told.

@@ -76,6 +76,42 @@ TEST_F(PacketIoTest, EditPrecedesTheRestOfABacklog) {
   EXPECT_EQ(events_.find('e'), UdpReceiver::kMaxMessageCount);
 }
 
+TEST_F(PacketIoTest, EditThatArrivesDuringAnotherHandlerPrecedesAScheduledPass) {
+  const ReadWatcher watcher = WatchControlSocket();
+  const FileDescriptor other = OpenUdpSocket(kLoopback);
+  const ReadWatcher other_watcher(loop_, other.get(), [&] {
+    if (char byte = 0; read(other.get(), &byte, 1) == 1) Send(GetLocalEndpoint(control_));
+  });
+  loop_.Poll();
+  Send(GetLocalEndpoint(other));
+  Send(options_.vm_link_address);
+  ASSERT_TRUE(WaitForReplies(1));
+  EXPECT_EQ(events_, "ev");
+}
+
+TEST_F(PacketIoTest, EditThatArrivesWhileAPassIsDescheduledPrecedesItsOtherPackets) {
+  const ReadWatcher watcher = WatchControlSocket();
+  Send(options_.tunnel_address);
+  Send(options_.vm_link_address);
+  on_datagrams_ = [&] {
+    Send(GetLocalEndpoint(control_));
+    usleep(10'000);
+  };
+  ASSERT_TRUE(WaitForReplies(2));
+  EXPECT_EQ(events_, "tev");
+}
+
+TEST_F(PacketIoTest, SlowHandlersDoNotStarveForwarding) {
+  std::function<void()> run_slowly = [&] {
+    usleep(5000);
+    loop_.Post(run_slowly);
+  };
+  loop_.Post(run_slowly);
+  Send(options_.tunnel_address, 2 * UdpReceiver::kMaxMessageCount);
+  Send(options_.vm_link_address);
+  EXPECT_TRUE(WaitForReplies(2 * UdpReceiver::kMaxMessageCount + 1));
+}
+
 TEST_F(PacketIoTest, NoPacketIsLeftBehindWhilePollingStartsAndStops) {
   for (int round = 0; round < 3; ++round) {
     for (size_t index = 0; index < 70; ++index) {

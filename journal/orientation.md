@@ -98,7 +98,7 @@ Three of the last 13 failing seeds were chance matches, one of them a wrong verd
 tested, so the `collisions` profile makes them on purpose: half of the reused tuples start where the previous connection's copy matches. The released
 code failed 107 of its first 1,000 seeds, 43 by P3. In each traced seed a current copy existed, and lost because the old one had been proven first.
 
-A segment near the position in both directions is not chance (81 in 2^32). Anything else is, at some rate. So the position has one more bit, *inferred*, set when
+I took a segment near the position in both directions as beyond chance (81 in 2^32); see below. So the position has one more bit, *inferred*, set when
 a copy follows a loose match. It travels in records and in the header, whose birth field already held the position, so no format changed.
 
 | Rule | Reason |
@@ -115,6 +115,19 @@ These four, which I did not measure apart, left 6 of 10,000 failing. Then:
 | 6 of 10,000 | An old SYN's record was admitted again under today's epoch, and outranked the current connection; a tie in epochs | A TCP entry keeps its opener's epoch; the erasing above |
 | 4 of 20,000 | The answer to a dispute returned the disputed record, not the entry in use; the first of two answers released a held packet; an old copy disputed a SYN-ACK; a mirror's age (below) | each as named |
 
+**Exact matches are chance too.** I had assumed independent initial numbers. The independent check measured Linux: after a reset both advance with one clock, so a copy
+matches exactly once in 7,300 reversals, and after TIME_WAIT it usually matches loosely. On real processes an exact match then kept the old orientation although both backups were current. With such
+collisions in the profile, 7 of 1,000 seeds failed.
+
+| Step | Collision seeds that fail |
+| --- | --- |
+| Of two records at one position the later epoch erases the other; every dispute but a simultaneous open goes by records; a restarted switch holds TCP until its file is dated; a rebuilt entry marks its epoch as unknown, since its stamp had outranked the true one | 20 of 64,000 |
+| Epochs rank before exactness, except against an entry in use. Half of the 20 were a current copy of a SYN that lost to an exact old one. | 8 of 48,000 |
+| A merged record raises the epoch; a SYN-ACK chooses the latest handshake; a disputed segment must also be allowed in its sender's orientation | see [simulator.md](simulator.md#after-the-redesign) |
+
+The profile makes no collision that epochs cannot order. A generation counter in the position would order some of those, but not after a wipe of both ends, and was not built.
+Holding every segment until the whole restore ends would close the last window, and stall all of a host's connections for 1 s whenever a holder is down.
+
 Rejected: sending every one-direction match unverified, the fix that I had noted as untried. The same idea had lost 9 of 80,000 seeds in which that copy was the only one.
 Also rejected: widening the window for acknowledgements from 16 to 64 MiB behind, which the simulator's lost segments reach. It would raise the worst chance from 1 in 650 to 1 in 520, for
 more unacknowledged data than Linux allows by default (6 MiB). An acknowledgement may now be up to 16 MiB behind even if its sender's direction has not moved, which doubles that case's chance to 1 in 3,600.
@@ -124,6 +137,8 @@ The other seeds:
 | What happened | Fix |
 | --- | --- |
 | The only copy had seen the SYN-ACK but not the ACK, and expired after 120 s (3 seeds). | Such a copy gets the established timeout. A copy of a bare SYN does not, or a scan before a restart would fill the quota for days. |
+| A previous host without a lease said that no more entries would follow. The migration was not committed yet, so it got a lease and opened a UDP flow, whose reply the new host took for an open (P3). | It says so only once the port has left. The new host refetches only when a version has changed. |
+| A closed record of the tuple's previous connection closed a new handshake's entry. | A record from an earlier epoch cannot close one. |
 | A late duplicate rebuilt an entry that did not know its connection had moved, so its window was too narrow. | The header's position says so. |
 | A wipe with no mirror in reach restarted the history clock at 0. A later process continued an older, longer history, and discarded the only copy as 215 s old (2 seeds). | A new history starts at a random value, and distant clocks are not compared. I first allowed 7 days, expecting such comparisons to be rare. They occur in about one seed in six, and 2 of 70,000 failed by chance; a mirror's bound is now an hour. |
 

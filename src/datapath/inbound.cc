@@ -180,8 +180,12 @@ void Inbound::DeliverAndAnswer(const InboundPacket& packet, Slot slot, bool is_d
   const Epoch epoch = core_.tracker.GetEffectiveEpoch(entry);
   const bool can_deliver = entry.IsAllowed() && core_.context.leases.GetDeliveryExpiry(epoch) > core_.context.time.now;
   // The sender's entry may refute this one, or bring a newer stamp.
-  const bool is_doubtful =
-      entry.HasAll(Entry::kGuessed | Entry::kOpening) || (is_disputed && entry.HasAny(Entry::kRestored));
+  const auto is_claim_denied = [&] {
+    return entry.IsTcp() &&
+           !core_.reconciler.JudgeClaim(*packet.port, packet.key, MakeClaim(header, packet.ip)).IsAllowed();
+  };
+  const bool is_doubtful = entry.HasAll(Entry::kGuessed | Entry::kOpening) ||
+                           (is_disputed && (entry.HasAny(Entry::kRestored) || is_claim_denied()));
   const bool awaits_answer = is_doubtful || (!can_deliver && (is_disputed || header.stamp > epoch));
   if (HeldPacket* held = awaits_answer ? TryHold(packet, HoldQueue::kAnswerTimeout) : nullptr) {
     if (!core_.held.ScheduleRequest(*held)) return;

@@ -217,8 +217,8 @@ void Outbound::ProcessBlocked(const OutboundPacket& packet, Slot slot) {
   }
   const PortId remote_port = entry.remote_port;
   // An unconfirmed entry may have the wrong orientation, or have lost a newer stamp in a restart.
-  // The first answer confirms a TCP copy even if the other end's better entry is in the second.
-  const bool awaits_answers = core_.held.IsReplaying() && entry.IsTcp();
+  // For TCP, the other end's better entry may be in a second answer, or may have been restored since the last.
+  const bool awaits_answers = entry.IsTcp() && (core_.held.IsReplaying() || conntrack::IsInferred(entry.origin));
   const bool is_doubtful =
       (entry.HasAny(Entry::kRestored | Entry::kGuessed) || awaits_answers) && !EPOCHWALL_IS_MUTANT("draft_older_wins");
   HeldPacket* held = is_doubtful ? TryHold(packet, HoldQueue::kAnswerTimeout) : nullptr;

@@ -99,11 +99,11 @@ MergeResult Reconciler::MergeSegment(LocalPort& port, const HashedKey& key, Clai
 }
 
 MergeResult Reconciler::MergeTcpRecord(LocalPort& port, const HashedKey& key, const Claim& claim) {
-  if (!tcp_.ChallengeRivals(port, key, claim)) return {kNoSlot, {DropReason::kNoConnection}};
-  Slot slot = tcp_.FindCopy(key, claim);
+  if (!copies_.ChallengeRivals(port, key, claim)) return {kNoSlot, {DropReason::kNoConnection}};
+  Slot slot = copies_.FindCopy(key, claim);
   if (slot != kNoSlot) slot = tracker_.Revalidate(port, slot);
   if (slot == kNoSlot) return Create(port, tcp_.Locate(key), claim);
-  tcp_.MergeCopy(slot, claim);
+  copies_.MergeCopy(slot, claim);
   Confirm(port, slot, tracker_.table().GetEntry(slot), claim);
   return {slot};
 }

@@ -11,7 +11,7 @@
 // TCP needs no clock, since sequence numbers tell its connections apart (tcp_entries.h). See journal/orientation.md.
 #pragma once
 
-#include "datapath/tcp_entries.h"
+#include "datapath/tcp_copies.h"
 
 namespace epochwall::datapath {
 
@@ -61,6 +61,7 @@ class Reconciler {
   Context& context_;
   Tracker& tracker_;
   TcpEntries& tcp_;
+  TcpCopies copies_{tracker_};
 };
 
 }  // namespace epochwall::datapath

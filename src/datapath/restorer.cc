@@ -25,7 +25,7 @@ bool Restorer::IsBetterCopy(Slot slot, const Claim& claim, uint32_t age_seconds)
 }
 
 std::optional<Location> Restorer::LocateTcp(const conntrack::Record& record, const HashedKey& key, const Claim& claim) {
-  const Slot slot = tcp_.FindCopy(key, claim);
+  const Slot slot = copies_.FindCopy(key, claim);
   if (slot == kNoSlot) {
     // An alternate that arrives first must leave the primary's key free.
     Location location = tcp_.Locate(key);
@@ -33,7 +33,7 @@ std::optional<Location> Restorer::LocateTcp(const conntrack::Record& record, con
     return location;
   }
   if (tracker_.IsExpired(slot)) return Location{{tracker_.table().GetKey(slot), key.hash}, slot};
-  tcp_.MergeCopy(slot, claim);
+  copies_.MergeCopy(slot, claim);
   return std::nullopt;
 }
 
@@ -47,7 +47,7 @@ void Restorer::Restore(const conntrack::Record& record, uint32_t age_seconds) {
   const Claim claim{record.remote_port, flags, record.origin, record.admission_epoch};
   const conntrack::Table& table = tracker_.table();
   const HashedKey key = table.Hash(record.key.GetPrimary());
-  if (state.IsTcp() && !tcp_.ChallengeRivals(port, key, claim)) return;
+  if (state.IsTcp() && !copies_.ChallengeRivals(port, key, claim)) return;
   const std::optional<Location> location =
       state.IsTcp() ? LocateTcp(record, key, claim) : Location{key, table.Find(key)};
   if (!location) return;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "conntrack/record.h"
-#include "datapath/tcp_entries.h"
+#include "datapath/tcp_copies.h"
 
 namespace epochwall::datapath {
 
@@ -23,6 +23,7 @@ class Restorer {
   PortTable& ports_;
   Tracker& tracker_;
   TcpEntries& tcp_;
+  TcpCopies copies_{tracker_};
 };
 
 }  // namespace epochwall::datapath

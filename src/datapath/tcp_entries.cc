@@ -9,8 +9,6 @@ using conntrack::Sender;
 using conntrack::SlotList;
 using packet::IpPacket;
 
-bool IsProven(const Entry& entry) { return !entry.HasAny(Entry::kUnproven) && !entry.IsAlternate(); }
-
 bool EndsHandshake(const Entry& entry, const IpPacket& segment) {
   return segment.IsSynAck() && !entry.HasAny(Entry::kEstablished);
 }
@@ -19,24 +17,7 @@ bool AwaitsSynAck(const Entry& entry) {
   return entry.HasAll(Entry::kInitiator | Entry::kHasPosition) && !conntrack::HasBothDirections(entry.origin);
 }
 
-// Orders a tuple's connections. 0 if unknown.
-Epoch GetOrderingEpoch(uint64_t position, Epoch admission_epoch) {
-  return (position & conntrack::kLacksEpoch) != 0 ? 0 : admission_epoch;
-}
-
-// Both ends decide alike.
-bool WinsConflict(const Claim& claim, Epoch claim_epoch, const Entry& entry, Epoch entry_epoch) {
-  const bool are_ordered = claim_epoch != 0 && entry_epoch != 0;
-  const std::tuple claim_rank(are_ordered ? claim_epoch : 0, !conntrack::IsInferred(claim.origin), claim_epoch);
-  const std::tuple entry_rank(are_ordered ? entry_epoch : 0, !conntrack::IsInferred(entry.origin), entry_epoch);
-  return claim_rank != entry_rank ? claim_rank > entry_rank : WinsTie(claim, entry);
-}
-
 }  // namespace
-
-Epoch TcpEntries::GetEpoch(Slot slot) const {
-  return GetOrderingEpoch(GetEntry(slot).origin, tracker_.table().GetProvenance(slot).admission_epoch);
-}
 
 SlotList TcpEntries::ListCurrent(LocalPort& port, const HashedKey& key, const Claim* claim) {
   SlotList slots;
@@ -48,16 +29,21 @@ SlotList TcpEntries::ListCurrent(LocalPort& port, const HashedKey& key, const Cl
 }
 
 bool TcpEntries::IsBetterMatch(Slot slot, Slot other, Sender sender, const IpPacket& segment) const {
-  if (segment.IsSynAck()) return EndsHandshake(GetEntry(slot), segment);
+  if (segment.IsSynAck()) {
+    return std::pair(EndsHandshake(GetEntry(slot), segment), GetOrderingEpoch(tracker_.table(), slot)) >
+           std::pair(EndsHandshake(GetEntry(other), segment), GetOrderingEpoch(tracker_.table(), other));
+  }
   // A chance match is with an earlier connection, and more often loose than exact.
   const bool are_ordered = !IsSameConnection(GetEntry(slot), {GetEntry(other).remote_port, GetEntry(other).flags}) &&
-                           GetEpoch(slot) != 0 && GetEpoch(other) != 0;
+                           GetOrderingEpoch(tracker_.table(), slot) != 0 &&
+                           GetOrderingEpoch(tracker_.table(), other) != 0;
   const auto get_rank = [&](Slot each) {
     const Entry& entry = GetEntry(each);
     const bool is_inferred = conntrack::IsInferred(entry.origin);
-    return std::tuple(conntrack::IsInUse(entry) && !is_inferred, are_ordered ? GetEpoch(each) : 0,
+    return std::tuple(conntrack::IsInUse(entry) && !is_inferred,
+                      are_ordered ? GetOrderingEpoch(tracker_.table(), each) : 0,
                       !is_inferred && conntrack::IsExactMatch(entry, sender, segment),
-                      conntrack::HasBothDirections(entry.origin), GetEpoch(each));
+                      conntrack::HasBothDirections(entry.origin), GetOrderingEpoch(tracker_.table(), each));
   };
   return get_rank(slot) > get_rank(other);
 }
@@ -201,74 +187,6 @@ Slot TcpEntries::FindHandshake(LocalPort& port, const HashedKey& key, const Clai
     }
   }
   return kNoSlot;
-}
-
-Slot TcpEntries::FindCopy(const HashedKey& key, const Claim& claim) const {
-  const conntrack::Table& table = tracker_.table();
-  for (const Slot slot : table.FindAll(key)) {
-    const Entry& entry = GetEntry(slot);
-    if (!IsSameConnection(entry, claim)) continue;
-    const bool is_established = entry.HasAny(Entry::kEstablished) && claim.Has(Entry::kEstablished);
-    if (!entry.HasAll(Entry::kHasPosition) || !claim.Has(Entry::kHasPosition)) return slot;
-    if (is_established && conntrack::IsEarlierPosition(claim.origin, entry.origin)) return slot;
-    if (conntrack::IsSamePosition(entry.origin, claim.origin, entry.HasAny(Entry::kInitiator))) {
-      return slot;
-    }
-  }
-  return kNoSlot;
-}
-
-void TcpEntries::MergeCopy(Slot slot, const Claim& claim) {
-  conntrack::Table& table = tracker_.table();
-  Entry& entry = GetEntry(slot);
-  const bool is_established = entry.HasAny(Entry::kEstablished);
-  const Entry before = entry;
-  if (claim.Has(Entry::kHasPosition)) {
-    const bool has_position = entry.HasAll(Entry::kHasPosition);
-    // Even a copy from the handshake may have the direction that an entry made by a repeated SYN lacks.
-    if (has_position && (claim.Has(Entry::kEstablished) || !conntrack::HasBothDirections(entry.origin))) {
-      const bool is_superseded = !is_established && conntrack::HasBothDirections(claim.origin);
-      entry.origin = is_superseded ? claim.origin : conntrack::MergePositions(entry.origin, claim.origin);
-    } else if (claim.Has(Entry::kEstablished)) {
-      entry.origin = claim.origin;
-      entry.flags |= Entry::kHasPosition;
-    }
-  }
-  // An entry that outlives its connection costs memory, but one that expires too early ends it.
-  const bool may_be_stale = !IsProven(entry) || table.IsUnchecked(slot);
-  const bool is_reopened = may_be_stale && conntrack::IsClosed(entry) && !conntrack::IsClosed({.flags = claim.flags});
-  if (claim.Has(Entry::kEstablished) && (!is_established || is_reopened)) {
-    // A record from an earlier epoch may be of the tuple's previous connection, and must not close this one.
-    const bool is_earlier = claim.admission_epoch < table.GetProvenance(slot).admission_epoch;
-    entry.flags =
-        (entry.flags & ~Entry::kTcpState) | (claim.flags & (is_earlier ? Entry::kEstablished : Entry::kTcpState));
-  }
-  if (entry.HasAll(Entry::kHasPosition) && before.HasAll(Entry::kHasPosition)) {
-    const bool learns_epoch = (before.origin & ~claim.origin & conntrack::kLacksEpoch) != 0;
-    if (learns_epoch) table.GetProvenance(slot).admission_epoch = claim.admission_epoch;
-    entry.origin = (entry.origin & ~conntrack::kLacksEpoch) | (before.origin & claim.origin & conntrack::kLacksEpoch);
-  }
-  if (entry.flags != before.flags || entry.origin != before.origin) table.MarkChanged(slot);
-}
-
-bool TcpEntries::ChallengeRivals(LocalPort& port, const HashedKey& key, const Claim& claim) {
-  if (!claim.Has(Entry::kHasPosition)) return true;
-  const Epoch claim_epoch = GetOrderingEpoch(claim.origin, claim.admission_epoch);
-  for (const Slot slot : tracker_.table().FindAll(key)) {
-    Entry& entry = GetEntry(slot);
-    if (!entry.HasAll(Entry::kHasPosition) || entry.remote_port != claim.remote_port || IsSameConnection(entry, claim))
-      continue;
-    const bool is_conflict = conntrack::HasBothDirections(entry.origin) && conntrack::HasBothDirections(claim.origin) &&
-                             conntrack::IsSamePosition(entry.origin, claim.origin, claim.Has(Entry::kInitiator));
-    if (!is_conflict) {
-      if (conntrack::IsInferred(entry.origin) || claim_epoch > GetEpoch(slot)) entry.flags |= Entry::kUnproven;
-    } else if (WinsConflict(claim, claim_epoch, entry, GetEpoch(slot))) {
-      tracker_.Erase(port, slot);
-    } else {
-      return false;
-    }
-  }
-  return true;
 }
 
 Location TcpEntries::Locate(const HashedKey& key) const {

@@ -32,6 +32,17 @@ inline bool WinsTie(const Claim& claim, const Entry& entry) {
   return entry.port != entry.remote_port && claim.Has(Entry::kInitiator) == (entry.port < entry.remote_port);
 }
 
+// The primary, confirmed by the local VM.
+inline bool IsProven(const Entry& entry) { return !entry.HasAny(Entry::kUnproven) && !entry.IsAlternate(); }
+
+// Orders a tuple's connections. 0 if unknown.
+inline Epoch GetOrderingEpoch(uint64_t position, Epoch admission_epoch) {
+  return (position & conntrack::kLacksEpoch) != 0 ? 0 : admission_epoch;
+}
+inline Epoch GetOrderingEpoch(const conntrack::Table& table, Slot slot) {
+  return GetOrderingEpoch(table.GetEntry(slot).origin, table.GetProvenance(slot).admission_epoch);
+}
+
 class TcpEntries {
  public:
   static constexpr size_t kMaxEntriesPerTuple = 16;
@@ -58,14 +69,6 @@ class TcpEntries {
 
   // The current entry of the handshake that a repeated SYN belongs to, or kNoSlot.
   Slot FindHandshake(LocalPort& port, const HashedKey& key, const Claim& claim);
-  // The entry of the connection that a record describes, or kNoSlot. Its verdict may be stale.
-  Slot FindCopy(const HashedKey& key, const Claim& claim) const;
-  // Adds what a record of the same connection knows.
-  void MergeCopy(Slot slot, const Claim& claim);
-  // Weighs a copy of the claimed connection against the entries of the opposite orientation. Of two at one position,
-  // only one can be right: the loser is erased, or false is returned and the copy must not be stored. Otherwise an
-  // entry that may be wrong competes with the copy at the next segment.
-  bool ChallengeRivals(LocalPort& port, const HashedKey& key, const Claim& claim);
   // For a connection that has no entry.
   Location Locate(const HashedKey& key) const;
   // After a SYN-ACK has got an entry of its own: the same SYN may have been repeated to the address's next owner.
@@ -89,7 +92,6 @@ class TcpEntries {
   Slot SelectForRemote(LocalPort& port, const HashedKey& key, const packet::IpPacket& segment, const Claim* claim);
   void Prove(LocalPort& port, const HashedKey& key, Slot slot, const packet::IpPacket& segment);
   void MakePrimary(const HashedKey& key, Slot slot);
-  Epoch GetEpoch(Slot slot) const;
   Entry& GetEntry(Slot slot) const { return tracker_.table().GetEntry(slot); }
 
   Context& context_;

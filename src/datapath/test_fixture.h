@@ -115,6 +115,7 @@ class FleetTest : public ::testing::TestWithParam<Scenario> {
     std::vector<size_t> hosts;
     const BackupPlacement placement = PlaceBackups(*store.FindHost(HostNumber{GetHostNumber(owner)}), store.ListHosts(),
                                                    fleet.config.large_fleet_host_count);
+    hosts.reserve(placement.candidates.size());
     for (const Endpoint candidate : placement.candidates)
       hosts.push_back(candidate.address - GetTunnelAddress(0).address);
     hosts.resize(placement.backup_count);

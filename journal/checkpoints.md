@@ -47,3 +47,28 @@ file. Its pages are reused, so it is defragmented only at its quota.
 At that size, with 313 MB of log to replay, a cold start took 16 s (etcd 1.9 s, checkpoint 9 s, log 5 s), against 2.3 s
 with the ports alone. A wiped member voted again after 5.4 s, while edits paused for at most 194 ms. A backup took 24 s and
 a restore 18 s, after which edits resumed in 5 s.
+
+## 5.4 million edits, and a wrong 429
+
+`bench/control_plane.py storage` repeats that run: every 300,000 edits come from 40 new projects. The load average was 25 to 90.
+
+The first complete attempt, at 4,000 edits/s, was **not** flat, and from 3.9M edits on it refused up to 30% of a round with 429, for up to 18 s at a time. Expiry for
+the total limit looked only at the largest project. That is a busy one, whose keys are all under a minute old, so the keys of projects that had stopped stayed for their whole hour and filled the
+320 MiB. The run above had not shown it, because young keys could still expire then. Past that limit the oldest key of any project now expires before a write is refused.
+An attempt before that ended at 2.7M edits, when a cold start outlasted the script's 30 s timeout.
+
+At `fc52d5f`, at 6,000 edits/s, with no refusal and no retry:
+
+| Edits | Checkpoint | etcd file | etcd resident | Controller resident | Relay resident |
+| --- | --- | --- | --- | --- | --- |
+| 0.3 M | 174 MB | 547 MB | 1.1 GB | 534 MB | 118 MB |
+| 0.9 M | 332 MB | 1,284 MB | 2.2 GB | 828 MB | 131 MB |
+| 1.8 M | 504 MB | 2,055 MB | 3.0 GB | 999 MB | 139 MB |
+| 2.7 M | 532 MB | 2,407 MB | 3.6 GB | 1,050 MB | 149 MB |
+| 3.6 M | 539 MB | 2,444 MB | 3.6 GB | 1,106 MB | 153 MB |
+| 4.5 M | 547 MB | 2,513 MB | 3.5 GB | 1,095 MB | 153 MB |
+| 5.4 M | 550 MB | 2,513 MB | 3.2 GB | 1,073 MB | 153 MB |
+
+The second half added 3% to the checkpoint and 4% to the file. The level is half as high again as in the first run, because idempotency keys now have a burst limit of 320 MiB,
+which a changing set of busy projects reaches. A cold start then took 34.6 s, with 619 MB of log, against 3.0 s with the ports alone; the first attempt had 23 s at 2.7M edits and 31 s at 5.1M. So start-up is
+bounded, but after a sustained burst the retained rows decide it, not the policy.

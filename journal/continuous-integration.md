@@ -15,6 +15,17 @@ invisible, while the allocations and copies that it makes through OpenSSL and Ab
 The cost: a race whose accesses lie only inside those libraries, such as two threads sharing one TLS connection, is not
 reported. Building gRPC with instrumentation would close that gap, but it is a large build for every run.
 
+The file also had `race:libgrpc`, which hid any race with that library anywhere in a stack. Smoke runs without it:
+
+| In its place | Runs | Reports |
+| --- | --- | --- |
+| nothing | 24 | in every run |
+| `race:grpc::internal::CallOpSet` | 24 | 249, in the socket mutator's callbacks |
+| also `race:socket_binding.cc` | 180 | 4: a channel's last reference was released inside the library. A call now keeps its stub. |
+| the same, after finished calls had moved to the sender thread | 240 | 485, all of Abseil's `Cord`, which is now ignored like its other libraries |
+
+No report in the last two rows has a frame in `libgrpc`, so the broad rule would have hidden none of them.
+
 ## Checking the package lists
 
 On a `debootstrap --variant=minbase` system with only `make` and `sudo`, a non-root user's `make` installed the lists and

@@ -201,5 +201,8 @@ both overlaps deterministic (`test_etcd_defragmentation.py`).
 | The maintenance process defragments a full leader during backups and a wiped member's rejoin | Edits resume, and both backups restore. |
 | A cut-off member defragments, and installs a snapshot meanwhile | **The fault is real.** The defragmented old database is renamed over the snapshot's. The member keeps running on the unlinked file, and panics at every later start. |
 
+The first test's first version deleted the filler while the snapshot was held, and once saw no defragmentation. An open read transaction keeps freed pages in use, which is
+the likely cause. It now frees them first.
+
 The second needs a partition that begins between the barrier and the next Raft entry, since a later entry blocks the apply queue until the
 defragmentation ends. It cannot give wrong data: the file's index is below the snapshot's, which etcd checks. The pending start now turns the panic into a rejoin.

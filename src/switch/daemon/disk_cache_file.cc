@@ -7,6 +7,15 @@
 
 namespace epochwall::vswitch {
 
+DiskCacheFile::DiskCacheFile(std::filesystem::path path) : path_(std::move(path)) {
+  const std::string prefix = path_.filename().string() + ".";
+  const size_t temporary_name_size = prefix.size() + std::string_view("XXXXXX").size();
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(path_.parent_path())) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(prefix) && name.size() == temporary_name_size) unlink(entry.path().c_str());
+  }
+}
+
 std::string DiskCacheFile::Read() {
   try {
     return ReadFile(path_);

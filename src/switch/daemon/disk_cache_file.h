@@ -10,7 +10,9 @@ namespace epochwall::vswitch {
 
 class DiskCacheFile final : public CacheFile {
  public:
-  explicit DiskCacheFile(std::filesystem::path path) : path_(std::move(path)) {}
+  // Removes the temporary files that an earlier version left if it was killed in Replace, so the caller must hold
+  // state_dir's lock.
+  explicit DiskCacheFile(std::filesystem::path path);
 
   std::string Read() override;
   bool WriteAt(size_t offset, std::string_view bytes) override;

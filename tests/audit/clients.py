@@ -87,9 +87,10 @@ class ApiWorkload:
         token = self._projects[tenant]["token"]
         writes: list[Json] = []
 
-        def commit(value: str, key: str, *more_operations: Json) -> Json:
+        def commit(value: str, key: str, *more_operations: Json, query: str = "") -> Json:
             update = make_update("security_group", self._plan.make_id("register", tenant), {"description": value})
-            return client.call("POST", "/v1/transactions", {"operations": [update, *more_operations]}, token, key)
+            return client.call("POST", f"/v1/transactions{query}", {"operations": [update, *more_operations]}, token,
+                               key)
 
         while self._sleep_within_run(CALL_INTERVAL):
             value = f"{writer}-{len(writes)}"
@@ -105,6 +106,9 @@ class ApiWorkload:
             elif draw < 0.16:
                 foreign_port = make_delete("port", self._plan.pairs[-1].vms[0].port_id)
                 self._write_call("invalid", commit("foreign port", "", foreign_port), expected_status=404)
+            elif draw < 0.19:
+                # A read would show a committed value, and the next write would get a 409 for a stored key.
+                self._write_call("dry run", commit("dry run", f"{writer}-{len(writes)}", query="?dry_run=true"))
 
     def _read_registers(self) -> None:
         client = ApiClient(self._cluster)

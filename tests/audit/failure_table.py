@@ -8,6 +8,8 @@ from .report import Allowances
 ENFORCEMENT_DEADLINE = 2
 QUEUE_SECONDS = 0.5  # A packet sent this long before a fault or an edit may still be in a queue.
 BACKUP_DELAY = 0.2  # "About 100 ms".
+RESTORE_SECONDS = 1
+LARGE_FLEET_HOST_COUNT = 100
 STATE_LOSS_KINDS = ("wipe", "old_files", "corrupt_files", "power_loss")
 RESTART_KINDS = ("kill", *STATE_LOSS_KINDS)
 FILTER_KINDS = ("cut_off", "isolate")
@@ -25,6 +27,7 @@ class FailureTable:
     def __init__(self, record: Record, allowances: Allowances) -> None:
         self._faults = [fault for fault in record.faults if fault.kind != CLOCK_STEP]
         self._allowances = allowances
+        self._backup_count = 3 if record.plan.parameters.host_count >= LARGE_FLEET_HOST_COUNT else 2
         self._nodes = {node["name"]: node for node in record.nodes}
         self._host_faults: dict[int, list[Fault]] = {host: [] for host in range(record.plan.parameters.host_count)}
         for fault in self._faults:
@@ -74,6 +77,11 @@ class FailureTable:
         windows = self.list_down_windows([host]) + self.list_cut_off_windows(host)
         return any(self.covers(window, start, end) for window in windows)
 
+    def is_restoring(self, host: int, time: float) -> bool:
+        return any(fault.kind in STATE_LOSS_KINDS
+                   and fault.start < time < fault.end + RESTORE_SECONDS + self._allowances.clock_error
+                   for fault in self._host_faults[host])
+
     def get_copy_loss_time(self, hosts: set[int], open_time: float) -> float:
         """Returns when a connection between `hosts` may first have lost every copy, or infinity."""
         loss_times = [float("inf")]
@@ -85,7 +93,7 @@ class FailureTable:
                        for host in hosts):
                 continue
             is_unreplicated = open_time + BACKUP_DELAY + self._allowances.clock_error > fault.start
-            if is_unreplicated or self._count_failure_domains(concurrent) > 2:
+            if is_unreplicated or self._count_failure_domains(concurrent) > self._backup_count:
                 loss_times.append(fault.start)
         return min(loss_times)
 

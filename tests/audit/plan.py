@@ -17,9 +17,14 @@ SHARED_GATE = -1
 TENANT_HOST_COUNT = 8
 FIRST_LINK_PORT = 13000
 REUSED_CLIENT_PORTS = range(19000, 19002)
+COLLIDING_CLIENT_PORTS = range(19100, 19106)
 REUSE_GAP = 0.8  # Seconds from the end of a connection to the next one on its tuple.
 SEGMENT_BYTES = 1000
 BULK_STRIDE = 200_000
+SEQUENCE_MASK = 0xFFFFFFFF
+# How far a colliding connection's two initial sequence numbers are past its predecessor's, in bytes.
+NEAR_DISTANCES = (128 << 10, 192 << 10)
+FAR_DISTANCES = (1 << 20, 100 << 20)
 
 
 class Mechanism(enum.Enum):
@@ -34,6 +39,10 @@ class Mechanism(enum.Enum):
     MIGRATION_AND_RULE = enum.auto()  # Migrations alternate with edits of the allow rule.
     REPLACEMENT = enum.auto()  # The server's port is deleted, and a port that allows nothing takes its address.
     NONE = enum.auto()
+
+
+TOGGLED_MECHANISMS = (Mechanism.ALLOW_RULE, Mechanism.INGRESS_DENY_RULE, Mechanism.EGRESS_DENY_RULE,
+                      Mechanism.ADDRESS_GROUP, Mechanism.SHARED_ADDRESS_GROUP, Mechanism.REMOTE_GROUP)
 
 
 class Ending(enum.Enum):
@@ -95,10 +104,16 @@ class Flow:
     ending: Ending = Ending.SILENCE
     # How far each side's sequence number advances with a segment. A bulk transfer sends only a sample of its segments.
     strides: tuple[int, int] = (SEGMENT_BYTES, SEGMENT_BYTES)
+    initial_sequences: tuple[int, ...] = ()  # By side, if they are chosen so that the predecessor's copies match.
+    is_exact_collision: bool = False  # Both are near the predecessor's.
+
+    @property
+    def collides(self) -> bool:
+        return self.client_port in COLLIDING_CLIENT_PORTS
 
     @property
     def reuses_tuple(self) -> bool:
-        return self.client_port in REUSED_CLIENT_PORTS
+        return self.client_port in REUSED_CLIENT_PORTS or self.collides
 
     @property
     def is_bulk(self) -> bool:
@@ -126,6 +141,11 @@ class Plan:
                 self._add_reused_tuple(pair, client_port, generator)
             if pair.mechanism is not Mechanism.MIGRATION_AND_RULE:
                 self._add_flows(pair, generator)
+        for pair in self.pairs:
+            # Only these pairs have a verdict that depends on the direction, while either side can open a connection.
+            if pair.allows_opposite_direction and pair.mechanism in TOGGLED_MECHANISMS:
+                for client_port in COLLIDING_CLIENT_PORTS:
+                    self._add_colliding_tuple(pair, client_port, generator)
 
     def make_id(self, *parts: object) -> str:
         return str(uuid.uuid5(uuid.NAMESPACE_OID, f"{self.name}/{parts}"))
@@ -154,6 +174,24 @@ class Plan:
         while (end_time := start_time + generator.choice((0.5, 2, 6, 15)) * generator.uniform(1, 1.5)) < self.end_time:
             self.flows.append(Flow(len(self.flows), pair, TCP, client_port, SERVICE_PORT, start_time, end_time, 0,
                                    generator.choice((CLIENT, SERVER)), generator.choice(list(Ending))))
+            start_time = end_time + REUSE_GAP
+
+    def _add_colliding_tuple(self, pair: Pair, client_port: int, generator: random.Random) -> None:
+        """Adds a series of TCP connections in alternating directions, each of which matches its predecessor's copy."""
+        start_time = self.parameters.start_time + generator.random()
+        initiator = generator.choice((CLIENT, SERVER))
+        sequences = (generator.getrandbits(32), generator.getrandbits(32))
+        is_exact = False
+        while (end_time := start_time + generator.uniform(4, 16)) < self.end_time:
+            self.flows.append(Flow(len(self.flows), pair, TCP, client_port, SERVICE_PORT, start_time, end_time, 0,
+                                   initiator, generator.choice(list(Ending)), initial_sequences=sequences,
+                                   is_exact_collision=is_exact))
+            # Linux advances both numbers by one clock, so both can be near.
+            client_range, server_range = generator.sample((NEAR_DISTANCES, NEAR_DISTANCES, FAR_DISTANCES), 2)
+            sequences = ((sequences[CLIENT] + generator.randrange(*client_range)) & SEQUENCE_MASK,
+                         (sequences[SERVER] + generator.randrange(*server_range)) & SEQUENCE_MASK)
+            is_exact = client_range == server_range
+            initiator = 1 - initiator
             start_time = end_time + REUSE_GAP
 
     def _add_flows(self, pair: Pair, generator: random.Random) -> None:

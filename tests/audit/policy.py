@@ -64,7 +64,8 @@ def make_pair_operations(plan: Plan, pair: Pair, project_id: str) -> list[Json]:
     if pair.allows_opposite_direction:
         operations += [make_rule(plan, pair, CLIENT, "ingress"), make_rule(plan, pair, SERVER, "egress")]
     common = {"network_id": plan.make_id("network", pair.tenant), "device_owner": plan.name}
-    for vm, groups in zip(pair.vms, (group_ids[:2], group_ids[2:])):
+    members = list(zip(pair.vms, (group_ids[:2], group_ids[2:])))
+    for vm, groups in reversed(members) if pair.tenant % 2 else members:  # Either side may have the lower port number.
         operations.append(make_create("port", id=vm.port_id, fixed_ips=[{"ip_address": vm.address}],
                                       security_groups=groups, **common, **make_binding(vm.hosts[0])))
     if pair.mechanism is Mechanism.REPLACEMENT:

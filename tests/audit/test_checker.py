@@ -156,3 +156,23 @@ def test_no_fault_excuses_a_denied_packet() -> None:
     record.faults.append(Fault("wipe", [node["name"] for node in record.nodes], 9, 22))
     add_packet(record, DENIED_FLOW, 20)
     assert list_violations(record) == ["denied_packet_delivered"]
+
+
+@pytest.mark.parametrize("switch_count, is_exact, delivery_time, is_excused", [
+    (2, False, 16.5, False),
+    (2, True, 16.5, True),
+    (2, True, 17.1, False),
+    (6, False, 20, True),
+])
+def test_collision_is_excused_only_without_a_current_copy(switch_count: int, is_exact: bool, delivery_time: float,
+                                                          is_excused: bool) -> None:
+    flow = next(flow for flow in PLAN.flows
+                if flow.collides and flow.initiator == CLIENT and flow.is_exact_collision == is_exact)
+    record = make_record()
+    get_call(record, "edit")["gate"] = flow.pair.gate
+    end_hosts = [vm.hosts[0] for vm in flow.pair.vms]
+    hosts = list(dict.fromkeys([*end_hosts, *range(6)]))[:switch_count]
+    record.faults.append(Fault("old_files", [f"switch-{host}" for host in hosts], 14, 16))
+    add_packet(record, flow, 1, kind=Kind.OPEN)
+    add_packet(record, flow, delivery_time)
+    assert list_violations(record) == ([] if is_excused else ["denied_packet_delivered"])

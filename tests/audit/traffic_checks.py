@@ -110,8 +110,10 @@ class FlowChecker:
 
     def _count_packet(self, name: str) -> None:
         self._report.counts[name] += 1
-        if self._flow.reuses_tuple or self._flow.is_bulk:
-            self._report.counts[f"{name}, {'in bulk transfers' if self._flow.is_bulk else 'on reused tuples'}"] += 1
+        if self._flow.is_bulk:
+            self._report.counts[f"{name}, in bulk transfers"] += 1
+        elif self._flow.reuses_tuple:
+            self._report.counts[f"{name}, on {'colliding' if self._flow.collides else 'reused'} tuples"] += 1
 
     def _find_phase(self, time: float) -> Phase:
         return self._phases[bisect.bisect_right(self._phases, time, key=lambda phase: phase.submit_time) - 1]
@@ -120,8 +122,10 @@ class FlowChecker:
         return self._flow.pair.vms[side].hosts[phase.replicas[side]]
 
     def _may_have_reversed(self, packet: Packet) -> bool:
-        """A flow without a handshake that lost every copy is judged in the direction of its next packet."""
-        return (self._flow.protocol != TCP and self._flow.pair.allows_opposite_direction
+        """Without a current copy, a flow takes the direction of its next packet, or of a matching TCP copy."""
+        if self._flow.is_exact_collision and all(self._table.is_restoring(host, packet.time) for host in self._hosts):
+            return True
+        return ((self._flow.protocol != TCP or self._flow.collides) and self._flow.pair.allows_opposite_direction
                 and packet.time > self._copy_loss_time)
 
     def _has_connection(self, packet: Packet, latest_time: float) -> bool:

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .packets import Kind, Marker, ParsedPacket, build_packet, parse_packet
-from .plan import CLIENT, ICMP, SEGMENT_BYTES, SERVER, TCP, Ending, Flow, Plan, get_link_address
+from .plan import CLIENT, ICMP, SEGMENT_BYTES, SEQUENCE_MASK, SERVER, TCP, Ending, Flow, Plan, get_link_address
 from .record import NO_MARKER, EntryType, pack_entry
 
 SO_TIMESTAMPNS, SO_RXQ_OVFL = 35, 40
@@ -19,10 +19,11 @@ REPLICA_DELAY = 2
 REPLICA_OPEN_SECONDS = 1
 BULK_INTERVAL = 0.03
 MAX_CLOCK_READ_SECONDS = 20e-6
-SEQUENCE_MASK = 0xFFFFFFFF
 
 
 def get_initial_sequence(flow: Flow, side: int) -> int:
+    if flow.initial_sequences:
+        return flow.initial_sequences[side]
     if not flow.reuses_tuple and flow.index % 2:
         # Close to the end of the sequence space, so that long flows wrap around.
         return (-50 * SEGMENT_BYTES * (1 + side) - flow.index) & SEQUENCE_MASK

@@ -222,6 +222,9 @@ void Outbound::ProcessBlocked(const OutboundPacket& packet, Slot slot) {
   const bool is_doubtful =
       (entry.HasAny(Entry::kRestored | Entry::kGuessed) || awaits_answers) && !EPOCHWALL_IS_MUTANT("draft_older_wins");
   HeldPacket* held = is_doubtful ? TryHold(packet, HoldQueue::kAnswerTimeout) : nullptr;
+  // A recovery's longer deadline would let the segment pass on the tuple's next connection.
+  if (held != nullptr && entry.IsTcp())
+    held->deadline = std::min(held->deadline, core_.context.time.now + HoldQueue::kAnswerTimeout);
   if (held == nullptr) Drop(*packet.port, packet.ip, {DropReason::kConnectionBlocked}, remote_port);
   if (held != nullptr ? core_.held.ScheduleRequest(*held) : is_doubtful && !core_.held.IsReplaying()) {
     core_.exchange.RequestEntry(entry.GetPeer(), *packet.port, packet.key.key, remote_port);

@@ -151,6 +151,16 @@ TEST_P(TupleReuseTest, ExactChanceMatchYieldsToABackupThatArrivesLater) {
   EXPECT_FALSE(SendData(server, kNear, kNear));
 }
 
+TEST_P(TupleReuseTest, SegmentDeniedAfterARestartIsNotKeptForTheNextConnection) {
+  ASSERT_TRUE(Connect());
+  Revoke();
+  fleet.Run(100ms);
+  RestartBothEnds();
+  ASSERT_FALSE(PassesToServer());
+  fleet.Run(400ms);
+  EXPECT_EQ(CountDrops(DropReason::kConnectionBlocked), 1);
+}
+
 TEST_P(TupleReuseTest, CopyThatMissedTheLastAcknowledgementOutlivesAHandshake) {
   ASSERT_TRUE(PassesToServer(kTcpSyn) && PassesToClient(kTcpSyn | kTcpAck));
   fleet.Run(100ms);

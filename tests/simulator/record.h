@@ -34,7 +34,6 @@ struct Flow {
   // On the initiator's host, when it sent the last packet before one arrived.
   WallTime opening_wall_time;
   Epoch opening_epoch = 0;
-  Epoch last_epoch = 0;  // The highest that its hosts had applied at any of its packets.
   RealTime ended_at = RealTime::max();
   // The flows that used the same tuple before and after this one.
   std::optional<size_t> predecessor;

@@ -177,7 +177,7 @@ void Traffic::CollideWithPredecessor(size_t flow_index) {
   const size_t old_index = flow.predecessor.value();
   // Only epochs order two copies that both match, as docs/guarantees.md states.
   const Epoch epoch = fleet_.switches[GetPlacement(flow.vms[kInitiator]).host].GetAppliedEpoch();
-  if (epoch <= record_.flows[old_index].last_epoch) return;
+  if (epoch <= record_.flows[old_index].opening_epoch) return;
   const size_t near_end = stream_seeds_.DrawIndex(2);
   const bool are_both_near = stream_seeds_.DrawChance(0.25);
   for (const size_t end : {kInitiator, kResponder}) {
@@ -253,7 +253,6 @@ void Traffic::SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags
         std::max(placements[end].acknowledged_at, fleet_.switches[sent.hosts[end]].GetApplyTime(placements[end].epoch));
     // A switch that has not learnt where a VM runs cannot reach it.
     const Epoch applied_epoch = fleet_.switches[sent.hosts[end]].GetAppliedEpoch();
-    flow.last_epoch = std::max(flow.last_epoch, applied_epoch);
     if (placements[end].is_changing || applied_epoch < std::max(placements[0].epoch, placements[1].epoch)) {
       behavior.excused_until = world_.now() + kRecoveryTime;
     }

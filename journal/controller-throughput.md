@@ -60,6 +60,56 @@ after a minute, when keys start to expire: its two costs were then 14% of the th
 The thread is saturated at that rate, so there is no margin. The controller's copy of the relays' policy (7%) and the checkpoint
 scan (6%) are the largest parts outside the catalog; moving either needs locks around state that queries read.
 
+## From 85 to 60 us an edit
+
+The machine was slower for these runs than for those above: the same code now acknowledged 7,100 to 8,500 edits/s. Its kernel
+is booted with `sched_vcpu_pack=15`, and with a fifth to a third of the vCPUs idle each busy thread still waited for one for 20 to 40% of the time.
+
+**The roofline.** The ordered work is the catalog, 25 to 47 us in `catalog_bench`, and 3 us for the hash chain: 20,000 to 35,000
+edits/s. The thread took 85 to 92 us. Its profile: the catalog 53%, the relays' copy of the policy 10%, routing, queuing and responses 12%,
+etcd calls with their copies and checkpoints 9%. The HTTP thread took 55 us for each edit and the benchmark's client 75, both mostly in the kernel
+and OpenSSL, so past about 13,000 edits/s the client is the limit whatever the sequencer does.
+
+Each row adds one change to the row above. These are single runs in sequence, of `edit-rate.json` at 7,000 edits/s with a fiftieth of its
+packets; the HTTP thread's time stayed within 4% in all of them.
+
+| Change | Thread time, us | Note |
+| --- | --- | --- |
+| none | 91.8 | |
+| resources in a hash table, member pages by group, unique indexes hashed | 91.7 | No gain with 5,000 ports. See below. |
+| large batches applied to the relays' copy on a worker thread | 82.9 | Queries wait for the worker, so nothing needs a lock. |
+| one copy of a broadcast; gRPC calls and requests freed, and responses counted, on other threads | 77.3 | Not measured apart. |
+| small requests parsed and hashed on the HTTP thread | 67.4 to 59.5, with all packets | It costs that thread 5 us. |
+| **failed again:** transparent huge pages | 96, 111 to 103, 91, on a busy machine | Page faults fell from 0.4 to 0.03 an edit; the ratio to the HTTP thread did not move. |
+
+I expected most from the hash tables, since B-tree searches were 22% of `catalog_bench`. With its 80,000 ports a rule took 47, 41 and 52 us
+before, 45, 42 and 40 with the rows hashed, and 41, 44 and 41 with the indexes too; an address took 28, 28 and 30, then 26, 25 and 29, then 27, 28 and 26.
+That is about a tenth and within the noise, so the searches' cache misses probably moved rather than went. A hash table also pauses when it grows.
+
+`edit-rate.json` unchanged, in the order run. Another cluster used about two cores during some or all of these runs.
+
+| Version | Thread time, us | Acknowledged a second | Acknowledgement p99, ms | Enforcement on 100+ hosts, p50 / p99 ms |
+| --- | --- | --- | --- | --- |
+| after, beside a soak test of another cluster | 66 | 5,249 | 18,257 | 6,802 / 11,616 |
+| before | 85 | 7,110 | 11,113 | 3,471 / 5,536 |
+| after | 60 | all | 339 | 117 / 375 |
+| before | 85 | 8,252 | 5,524 | 2,060 / 3,030 |
+| after; 2.8% of the CPU time stolen | 62 | 8,600 | 3,916 | 1,618 / 2,678 |
+| before | 85 | 8,450 | 4,589 | 1,817 / 2,680 |
+| after | 59 | all | 227 | 52 / 257 |
+| after, offering 9,000 (idle time 8 to 10%, against 20% above) | 62 | 7,696, all, all | 4,706, 73, 83 | 710 / 2,916, 41 / 166, 38 / 119 |
+
+**The target is still missed, and the limit has moved.** The sequencer, the HTTP thread and the client each run for 60 to 68% of
+the time and wait for a vCPU for another 20 to 26%. The client has 512 connections, so it offers 10,000 edits/s only while an edit takes
+under 51 ms. The controller alone held one for 31 to 43: 7 to 11 in the queue, 4 for a write to start, 9 to 13 in etcd and 4 to 6 for the relays.
+Any stall therefore leaves a backlog in the client that drains slowly. More connections would hide that, and would be another workload.
+
+Without switches (`control_plane.py throughput`) both versions carry 10,000 edits/s on the idle machine, with p99 15 ms before and 20 after. In two
+more pairs, while other jobs took the load average from 15 to over 54, p99 was 0.8 and 4.7 s before and 1.9 and 6.9 s after, each later run on a
+busier machine than the one before. Those show no gain, and cannot exclude that the additional thread costs something when cores are scarce.
+
+Not built: a second HTTP thread, and smaller checkpoint chunks at high rates. Chunks are half of each write, but halving them lengthens the log that a start replays.
+
 ## Neighbours
 
 Projects are served in turn by request size, and only 256 KiB of executed edits may wait for etcd, so a backlog stays in the

@@ -99,6 +99,33 @@ The guess was that compaction, which commits the backend after every 200 keys, s
 no setting differs from the others by more than the runs do. At 10,000 edits/s the longer interval made each commit 40 ms. None
 was kept.
 
+## What makes the tail on one machine
+
+The control plane alone (`control_plane.py latency`) acknowledges with p50 4.7 and p99 6.5 to 12 ms. Beside 128 switches and their hosts,
+with a fiftieth of `baseline.json`'s packets and half of the vCPUs idle, it takes 8 and 24 to 28. Every stage grows: the etcd write from 3.1 to 6 ms and the
+relays' majority from 0.5 to 1.6. The threads then wait for a vCPU for about half as long as they run, and an edit passes through
+some twenty of them. So the tail is mostly this machine's scheduler ([controller-throughput.md](controller-throughput.md#from-85-to-60-us-an-edit)).
+
+To find what else contributes, 3,442 writes were matched with etcd's `fdatasync` calls and garbage collections, on a busy machine:
+
+| Writes that | Count | p50 / p99 ms | The others |
+| --- | --- | --- | --- |
+| overlapped a sync of over 3 ms | 791 | 9.9 / 43 | 5.5 / 14 |
+| overlapped a commit of etcd's backend | 887 | 7.7 / 33 | 5.7 / 20 |
+| carried a checkpoint chunk | 1,644 | 6.6 / 28 | 5.6 / 21 |
+| ended after a write was repeated | 82 | 15 / 36 | 6.0 / 23 |
+
+A slow write overlaps more of everything, so these overstate each cause. Three changes were tried beside the switches, alternating. **None was kept.**
+
+| Change | Acknowledgement p99 before, ms | After | Why not |
+| --- | --- | --- | --- |
+| a write that overtakes its predecessors applies them too, in nested transactions (`bde2b94`) | 76, 26, 26 | 28, 24, 27 | Repeated writes fell from 6 to 29 a run to 0 or 1, but they follow a stall rather than cause it. It cost etcd about 0.1 core. |
+| `--backend-batch-interval=500ms` | 28, 24, 27 | 24, 19, 157 | Perhaps 4 ms; the last run met a stall. Without switches 7.1, 7.3, 6.9 against 6.5, 12, 7.1. Its one run of `edit-rate.json` acknowledged only 9,552 a second. |
+| starting small etcd calls on the sequencer's thread, which saves a wake-up | 28, 24 | 25, 32 | No gain. |
+
+CPU time at 300 edits/s did not move either. It is etcd 1.2 to 1.6 cores, the controllers 0.5 and a relay 0.2, and etcd's is about 6 to 8 ms for each write
+whatever its size. Only fewer writes would lower it, and they would lengthen the wait for one.
+
 ## Removing a round trip
 
 Three designs were considered and not built.

@@ -82,6 +82,20 @@ every core in a burst, on the relays and on the switches. Two token buckets boun
 after a burst of 12, and a relay sends 40,000 updates a second. The first is what protects neighbours. These values are
 from the arithmetic above and were not swept.
 
+### 5. What remains
+
+A relay of 100 switches at 300 edits/s spends 48% of its time in the kernel, 8% in glibc's allocator and 5% on choosing and building updates.
+Sends are about a third of it and renewals a fifth. Overlapping the building with the sends could save at most 0.3 ms of a wide edit, and was not built.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| jemalloc, preloaded into `fan_out_bench` (`fleet`), so its switches have it too | relay cores | 0.33, 0.30, 0.34 | 0.28, 0.29, 0.27 |
+| | until the last switch, p50 ms | 2.4, 1.9, 2.1 | 2.0, 1.9, 1.8 |
+| | p99 ms | 17, 3.9, 9.7 | 7.3, 8.4, 4.2 |
+| jemalloc, and a record's rows skipped when it is parsed | cores of one relay at 7,000 edits/s, one run | 0.63 | 0.57 |
+
+In the whole system at 300 edits/s a relay's CPU time did not change measurably.
+
 ## On an idle machine
 
 Three alternating runs on 32 idle vCPUs, of commit 7ea45a8 (attempt 1 only) and of beff870 (all of them, and with the

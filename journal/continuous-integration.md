@@ -24,7 +24,7 @@ The file also had `race:libgrpc`, which hid any race with that library anywhere 
 | also `race:socket_binding.cc` | 180 | 4: a channel's last reference was released inside the library. A call now keeps its stub. |
 | the same, after finished calls had moved to the sender thread | 240 | 485, all of Abseil's `Cord`, which is now ignored like its other libraries |
 
-No report in the last two rows has a frame in `libgrpc`, so the broad rule would have hidden none of them.
+No report in the last two rows has a frame in `libgrpc`, so the broad rule would have hidden none of them. The final file gave no report in 72 runs.
 
 ## Checking the package lists
 

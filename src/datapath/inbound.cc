@@ -222,12 +222,13 @@ void Inbound::ProcessForAbsentPort(const InboundPacket& packet) {
   if (!entry.IsAllowed()) [[unlikely]]
     return Drop(packet, {DropReason::kConnectionBlocked});
 
-  core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kRemote, packet.ip);
-  Deliver(packet, core_.tracker.GetEffectiveEpoch(entry), entry.GetPeer());
+  // A packet that the VM never sees must not move the entry ahead of it.
+  if (Deliver(packet, core_.tracker.GetEffectiveEpoch(entry), entry.GetPeer())) [[likely]]
+    core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kRemote, packet.ip);
 }
 
-// The delivery gate. Every packet that reaches a VM from another VM passes here.
-[[gnu::always_inline]] inline void Inbound::Deliver(const InboundPacket& packet, Epoch verdict_epoch, Endpoint peer) {
+// The delivery gate. Every packet that reaches a VM from another VM passes here. Returns whether it did.
+[[gnu::always_inline]] inline bool Inbound::Deliver(const InboundPacket& packet, Epoch verdict_epoch, Endpoint peer) {
   Context& context = core_.context;
   // A host that the source port has left speaks for it only at the epoch of its stamp, which leases soon leave behind.
   const Epoch effective_epoch =
@@ -235,18 +236,22 @@ void Inbound::ProcessForAbsentPort(const InboundPacket& packet) {
   Instant deadline = context.leases.GetDeliveryExpiry(effective_epoch);
   if (EPOCHWALL_IS_MUTANT("mutant_no_delivery_gate")) deadline = Instant::max();
   if (deadline <= context.time.now) [[unlikely]] {
-    if (effective_epoch < context.GetAppliedEpoch()) return Drop(packet, {DropReason::kFormerHost});
+    if (effective_epoch < context.GetAppliedEpoch()) {
+      Drop(packet, {DropReason::kFormerHost});
+      return false;
+    }
     core_.peer_leases.RequestFromSender(packet.header.sender);
     // Leases do not survive a restart, and the first is one round trip away.
     const bool is_starting = context.time.now < context.start_time + HoldQueue::kAnswerTimeout;
     if (!is_starting || !TryHold(packet, HoldQueue::kAnswerTimeout)) Drop(packet, {DropReason::kLeaseExpired});
-    return;
+    return false;
   }
   if (EPOCHWALL_IS_MUTANT("mutant_no_batch_void")) deadline = Instant::max();
   const LocalPort& port =
       EPOCHWALL_IS_MUTANT("mutant_cross_tenant_delivery") ? FindPortOfOtherTenant(packet) : *packet.port;
   ++context.counters.delivered_packets;
   WriteFrame(port, packet.ip.bytes, packet.key.hash, deadline);
+  return true;
 }
 
 void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, Instant deadline) {

@@ -35,7 +35,7 @@ class Inbound {
   void DeliverAndAnswer(const InboundPacket& packet, Slot slot, bool is_disputed = false);
   void ProcessForAbsentPort(const InboundPacket& packet);
   void DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry);
-  void Deliver(const InboundPacket& packet, Epoch verdict_epoch, Endpoint peer);
+  bool Deliver(const InboundPacket& packet, Epoch verdict_epoch, Endpoint peer);
   const LocalPort& FindPortOfOtherTenant(const InboundPacket& packet) const;
   HeldPacket* TryHold(const InboundPacket& packet, Duration timeout = HoldQueue::kRecoveryTimeout);
   void Drop(const InboundPacket& packet, Refusal refusal);

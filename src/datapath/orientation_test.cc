@@ -152,6 +152,24 @@ TEST_P(UdpRecoveryTest, MirrorOfAnotherHistoryIsNotAged) {
 
 EPOCHWALL_FLEET_SUITE(TwoHostUdpRecoveryTest, !scenario.is_tcp && !scenario.is_same_host);
 
+TEST_P(TwoHostUdpRecoveryTest, BackupOfAGuessDoesNotReplaceAConfirmedEntry) {
+  fleet.filter = [&](const TunnelSend& send) { return send.destination != server.host_index; };
+  ASSERT_FALSE(PassesToServer());
+  fleet.Run(100ms);
+  LoseBackupTraffic();
+  fleet.GetHost(client.host_index).wall_clock_error = -1h;
+  WipeAndStart({client.host_index});
+  Allow();
+  fleet.Run(2s);
+  ASSERT_TRUE(PassesToServer());
+  const conntrack::Table& table = fleet.GetDatapath(client.host_index).GetTable();
+  fleet.filter = nullptr;
+  fleet.Run(2s);
+  for (conntrack::Slot slot = 0; slot < table.GetSlotLimit(); ++slot)
+    EXPECT_FALSE(table.IsLive(slot) && table.GetEntry(slot).HasAny(conntrack::Entry::kOpening));
+  EXPECT_EQ(table.size(), 1);
+}
+
 TEST_P(TwoHostUdpRecoveryTest, GuessOfALaggingHostLosesToTheOneThatItDeferred) {
   AllowReverse();
   LoseBackupTraffic();

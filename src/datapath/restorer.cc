@@ -15,11 +15,10 @@ bool Restorer::IsBetterCopy(Slot slot, const Claim& claim, uint32_t age_seconds)
     if (tracker_.IsStaleCopy(slot)) return true;
   }
   if (is_rival) return WinsOrientation(claim, entry, admission_epoch);
-  // The entry may have been opened by a later packet of the record's connection.
-  if (IsSameConnection(entry, claim) && entry.HasAny(Entry::kOpening | Entry::kGuessed) &&
-      !claim.Has(Entry::kOpening) && !claim.Has(Entry::kGuessed)) {
-    return true;
-  }
+  // Either may have been opened by a later packet of the other's connection. The confirmed one knows more.
+  const bool is_entry_confirmed = !entry.HasAny(Entry::kOpening | Entry::kGuessed);
+  const bool is_claim_confirmed = !claim.Has(Entry::kOpening) && !claim.Has(Entry::kGuessed);
+  if (IsSameConnection(entry, claim) && is_entry_confirmed != is_claim_confirmed) return is_claim_confirmed;
   if (claim.origin != entry.origin) return claim.origin > entry.origin;
   return claim.Has(Entry::kEstablished) && !entry.HasAny(Entry::kEstablished);
 }

@@ -161,6 +161,18 @@ TEST_P(TupleReuseTest, SegmentDeniedAfterARestartIsNotKeptForTheNextConnection) 
   EXPECT_EQ(CountDrops(DropReason::kConnectionBlocked), 1);
 }
 
+TEST_P(TupleReuseTest, UndeliveredSegmentDoesNotMoveTheReceiversEntry) {
+  ASSERT_TRUE(Connect());
+  for (size_t index = 0; index < kHostCount; ++index) fleet.SetRelay(index, false);
+  fleet.Run(3s);
+  ASSERT_FALSE(SendData(server, kFar, 0));
+  const conntrack::Table& table = fleet.GetDatapath(client.host_index).GetTable();
+  const packet::Tuple tuple{client.GetAddress(), server.GetAddress(), IPPROTO_TCP, {kClientPort, kServerPort}};
+  const Slot slot = table.Find(table.Hash(conntrack::Key::FromTuple(PortId{client.port}, tuple)));
+  ASSERT_NE(slot, kNoSlot);
+  EXPECT_EQ(static_cast<uint32_t>(table.GetEntry(slot).origin), 0);
+}
+
 TEST_P(TupleReuseTest, CopyThatMissedTheLastAcknowledgementOutlivesAHandshake) {
   ASSERT_TRUE(PassesToServer(kTcpSyn) && PassesToClient(kTcpSyn | kTcpAck));
   fleet.Run(100ms);

@@ -144,7 +144,15 @@ controller's wall clock, and 16 lost packets. Printing each change of the tuple'
 | `8070e80` | 80,000 | 5 | two chance matches; three copies outside the window |
 | `5f6569a` | 80,000 | 11 | nine from the fix before it, which made a SYN's copy useless |
 | `a023c6a` | 100,000 | 6 | one broke P3: a copy that matched by chance won the tie meant for simultaneous opens |
-| `f686cf0` | the same 100,000 | 6 | that seed now loses packets instead; see [Open failures](#open-failures) |
+| `f686cf0` | the same 100,000 | 6 | that seed now loses packets instead |
+| `aed2b75` | 40,000 | 2 | an acknowledgement over 16 MiB behind a lost segment; one not traced |
+| the first version of `cd6abd7` | 60,000 | 1 | a repeated SYN's copy took a connection to an address's new owner (a stated limit since) |
+| `812ebc1` | 40,000 | 2 | two unrelated history clocks were 7 days apart by chance; the check dated a migration's hold by the wrong VM |
+| `80695f7` | 40,000 | 3 | three stated limits: a chance match after every copy was gone (P3); an old file's UDP entry in one epoch; a SYN's copy towards a cut-off host |
+| a draft of `b09c3ab` | 96,000 | 2 | a previous host opened a flow on a late lease (P3, fixed); two UDP guesses ordered by wall clocks (P3, a stated limit) |
+| `b09c3ab` | 96,000 | 0 | 48,000 default seeds passed too |
+| `c42a6f1` | 100,000 | 3 | a guess's backup replaced a confirmed UDP entry (P3, fixed); twice the only copy was of the SYN, and expired (a stated limit) |
+| `ca530aa` | 100,000 | 2 | see [Open failures](#open-failures) |
 
 The default profile, always from seed 0:
 
@@ -155,22 +163,36 @@ The default profile, always from seed 0:
 | `5f6569a` | 200,000 | 1 | the same regression as above |
 | `a023c6a` | 200,000 | 0 | 20,000 `leases` seeds passed too |
 | `f686cf0` | 200,000 | 0 | |
+| `c42a6f1` | 200,000 | 1 | a segment that the delivery gate dropped had moved the receiver's entry (fixed); 20,000 `leases` seeds passed |
+| `ca530aa` | 200,000 | 0 | |
 
 The model of copies now includes four stated limits, and these waive delivery or, for UDP, the orientation: a TCP copy that is too far behind its
 connection, a copy beyond a port's three previous hosts, an expired UDP entry from an old file, and the tie between two guesses when the
 replier's clock is behind. The first cost 0.6% of the required packets.
 
+A change of the protocol changes a seed's whole run, so a seed that passes afterwards proves nothing. Each of the 13 seeds that failed at `f686cf0` was traced with the replay's
+list of entry changes, and the fixes have unit tests that fail on the code before them, except the last refinements of the ranking, which only the `collisions` profile covers.
+
+Three checks changed after failures, and a second reader measured each ([audit.md](audit.md)):
+
+| Change | Required packets that it waives |
+| --- | --- |
+| A sender's copy is unusable while a lost segment has put it over 16 MiB ahead of the acknowledgements. At first this covered both ends' copies, which was too lax. | 0 of 1.6M |
+| The hold after a migration counts from when the host applied it, and for each VM. | 121 of 1.6M |
+| `collisions` waives the orientation while no current copy is in reach. At first it did so for the rest of the flow, which was too lax. | a new profile |
+
 ## Open failures
 
-These `recovery` seeds fail at `f686cf0`, or failed at `a023c6a` and were not replayed since. Every sweep has found a new cause, so more remain.
+Every large sweep has found another cause, so more remain. A seed replays only at the commit named.
 
-| Result | Seeds | Cause |
-| --- | --- | --- |
-| P3 | 313141 | An old handshake copy matches the new connection by chance and is proven by it, and its orientation wins. |
-| packets lost | 39398, 251770 | a chance match with an old copy whose orientation is denied |
-| packets lost | 31988, 32146, 77394, 147716 | the only copies are outside the window, in ways that the model does not waive |
-| packets lost | 88698 | copies from the handshake expired, and no later one was found |
-| packets lost | 221516, 248035, 277253, 283567, 297469 | not traced; in four of them neither end had a matching entry |
+| Profile, commit | Seed | Result | Cause |
+| --- | --- | --- | --- |
+| `recovery`, `ca530aa` | 1143195 | packets lost | An old file, with no mirror in reach, continued the history clock from 200 s earlier. After a wipe its mirror looked that old, and its ICMP entry was discarded. |
+| | 1189690 | packets lost | Three wipes left only copies outside the window. Why the model counts one of them is not traced. |
+| `collisions`, `ca530aa` (1 of 30,000) | 618357 | P3 | One packet passed on an exact match, 28 ms before the backup arrived (a stated limit). |
+| `collisions`, `c42a6f1` (6 of 50,000) | 518442, 521871, 534272 | P3 | Both connections had one epoch (a stated limit). |
+| | 539243 | packets lost | an acknowledgement over 16 MiB behind |
+| | 502417, 545537 | packets lost | An old copy kept the connection: in the second against a rebuilt entry that never learnt its epoch. The first is not traced. |
+| `collisions`, `80695f7` | 104956 | P1 | The check is wrong: the flow was admitted on the port's previous host, and the cut-off host only rebuilt it. |
 
-An untried fix for the first two rows: a copy that matches in one direction only would send its segment unverified, so that a better entry at the
-other end answers first.
+The stated limits that seeds have hit are left in the check, so that their rate stays visible.

@@ -91,6 +91,7 @@ struct Context {
   // Entries may still arrive from a backup, so the lack of one proves nothing. Packets wait while `is_restoring`, which
   // ends after a second; `has_unfetched_backups` lasts until every holder has answered or is given up.
   bool is_restoring = true;
+  bool is_restoring_older_copies = false;  // No backup has proved later than the state file.
   bool has_unfetched_backups = true;
   Counters counters;
   std::array<std::span<uint8_t>, packet::TunnelCodec::kMaxBatchSize> unsigned_packets;

@@ -62,7 +62,7 @@ void Inbound::ProcessPacket(const PacketHeader& header, const packet::IpPacket& 
 [[gnu::always_inline]] inline void Inbound::Process(const InboundPacket& packet) {
   if (packet.port == nullptr || !packet.port->IsBound()) [[unlikely]]
     return ProcessForAbsentPort(packet);
-  if (packet.port->may_have_stale_entries && !packet.ip.IsSyn() && TryHold(packet)) [[unlikely]]
+  if (AwaitsLaterCopy(core_.context, *packet.port, packet.ip) && TryHold(packet)) [[unlikely]]
     return;
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
   if (packet.header.Has(PacketHeader::kUnverified)) [[unlikely]]

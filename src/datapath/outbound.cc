@@ -138,7 +138,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 }
 
 [[gnu::always_inline]] inline void Outbound::Process(const OutboundPacket& packet) {
-  if (packet.port->may_have_stale_entries && !packet.ip.IsSyn() && TryHold(packet, HoldQueue::kRecoveryTimeout))
+  if (AwaitsLaterCopy(core_.context, *packet.port, packet.ip) && TryHold(packet, HoldQueue::kRecoveryTimeout))
       [[unlikely]]
     return;
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);

@@ -81,6 +81,13 @@ inline bool IsRecovering(const Context& context, const LocalPort& port) {
   return context.is_restoring || port.is_migrating;
 }
 
+// Whether a packet must wait for a later copy of its entry. An older one seldom matches a TCP segment, and is not worth
+// delaying a restart for.
+inline bool AwaitsLaterCopy(const Context& context, const LocalPort& port, const packet::IpPacket& ip) {
+  return port.may_have_stale_entries &&
+         (ip.tuple.protocol != IPPROTO_TCP || !(ip.IsSyn() || context.is_restoring_older_copies));
+}
+
 // Entries of the port may still turn up, so this end cannot vouch for a guess.
 inline bool MayLackEntries(const Context& context, const LocalPort& port) {
   return context.has_unfetched_backups || port.has_unfetched_entries;

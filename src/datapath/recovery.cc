@@ -280,8 +280,13 @@ void Recovery::FinishWaits() {
     const bool is_over = now >= wait.deadline || !(IsAwaitingInventory(wait.port) || HasTransfer(wait.port));
     // Established connections do not wait long for a previous host that is silent.
     const Duration dating_time = wait.port == PortId{} ? kFileDatingTime : kDatingTime;
-    const bool is_silent = now >= wait.deadline - kMaxWait + dating_time && !HasTransfer(wait.port);
-    if (is_over || is_silent) TrustEntries(wait.port);
+    const bool is_dated = now >= wait.deadline - kMaxWait + dating_time || !IsAwaitingInventory(wait.port);
+    if (is_over || (is_dated && !HasTransfer(wait.port))) TrustEntries(wait.port);
+    if (wait.port == PortId{}) {
+      const bool is_file_latest = !is_over && is_dated && !IsLater(latest_position_, sender_.previous_position());
+      if (std::exchange(core_.context.is_restoring_older_copies, is_file_latest) != is_file_latest)
+        core_.held.RequestReplay();
+    }
     if (!is_over) return false;
     if (wait.port == PortId{}) core_.context.is_restoring = false;
     if (port != nullptr) port->is_migrating = false;

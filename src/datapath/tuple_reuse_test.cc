@@ -173,6 +173,23 @@ TEST_P(TupleReuseTest, UndeliveredSegmentDoesNotMoveTheReceiversEntry) {
   EXPECT_EQ(static_cast<uint32_t>(table.GetEntry(slot).origin), 0);
 }
 
+TEST_P(TupleReuseTest, SegmentsDoNotWaitForAnOlderBackup) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(100ms);
+  packet::TunnelCodec codec(fleet.config.cluster_id, fleet.config.keys);
+  fleet.filter = [&](const TunnelSend& send) {
+    const auto type = static_cast<MessageType>(codec.Decode(send.bytes).message_type);
+    return type != MessageType::kBackupRelease && type != MessageType::kFetchAnswer;
+  };
+  for (int count = 0; count < 2; ++count) {
+    Allow();
+    fleet.Run(1s);
+    RestartBothEnds();
+  }
+  EXPECT_TRUE(PassesToServer());
+  EXPECT_TRUE(fleet.GetDatapath(client.host_index).GetStatus().is_restoring);
+}
+
 TEST_P(TupleReuseTest, CopyThatMissedTheLastAcknowledgementOutlivesAHandshake) {
   ASSERT_TRUE(PassesToServer(kTcpSyn) && PassesToClient(kTcpSyn | kTcpAck));
   fleet.Run(100ms);

@@ -33,6 +33,9 @@ and "wide" is 20+ hosts where the fleet has under 2,000.
 | 20 | 2,000 hosts on 18 5-core machines, 1M connections, few packets, probes 4 ms apart, 5 relays; 30 s, then 40 s of faults (`cf55b55`) | 14 / 27 / 27, then 16 / 328 / 460 | 13 / 21 / 33 | 0 | passed; 200 switches recovered in 0.7 s, the partition in 1.2 s, the active controller's machine in 0.6 s |
 | 21 | 137 hosts on the same machines, 40 s, with switches that coalesce wake-ups | 13 / 25 / 26 | 12 / 20 / 26 | 0 | passed although one machine had 21% stolen; forwarding p50 3.8 ms, against 1.7 in run 18 |
 | 22 | the whole fleet: 2,000 hosts on 243 5-core machines, 9 relays apart, `machines-2000-full.json` (`9d0e080`) | 36 / 5,474 / 31,390; denies 36 / 104 / 368 | 13 / 25 / 52 | 62,049 | [three saturated paths](#run-22) |
+| 23 | 160 hosts on 20 5-core machines, 3 relays apart, 200 s, four modes in turn | 20 / 40 / 56 on 140 hosts | 13 / 27 / 55 | 0 | passed; [the slowest host gets its update late](slowest-host.md) |
+| 24 | the same, 2 machines partitioned for 30 s during the bursts | 24 / 67 / 93 | 28 / 94 / 155 | 0 | passed; [recovered in 0.7 s](#recovery-after-a-partition) |
+| 25 | as run 23 on other machines, 280 s, two modes in turn | 22 / 46 / 65 | 14 / 22 / 45 | 0 | passed |
 
 No run passed a denied packet or delivered into another tenant.
 
@@ -82,7 +85,30 @@ an inference: the tunnel has no counter that I could read, and four of the sende
 of the 3,202 packets were lost between switches that had not been restarted and had dropped nothing except by policy.
 
 The cap for each VM pair does not bound a pair of machines. Lowering it further would have made the run pass by offering less, so it stays.
-After the partition the last packet was lost 3.2 s after the heal, against 0.5 to 1.2 s in earlier runs; the cause was not traced.
+After the partition the last packet was lost 3.2 s after the heal, against 0.5 to 1.2 s in earlier runs.
+
+The benchmark now reads a switch's counters just before each restart and again after its recovery, so restarts no longer hide drops.
+
+### Recovery after a partition
+
+The 3.2 s were not reproduced, so their cause is still unknown. In run 24, with the same bursts, separate UDP probes showed that the network
+came back 0.3 s after the scheduled time. The 16 switches had a lease within another 0.27 s, and the last packet was lost 0.12 s after the last of those.
+On one machine, 50 of 500 switches recovered in 0.6 s, and nine groups of 6 with different phases in 0.2 to 0.45 s. The partition's 45,000 records fit into a
+relay's log, so no snapshot is needed.
+
+One delay of our own did show, with nine relays. A switch opened links to nearly all of them at once, and they timed out and reopened together. Their
+SYNs are repeated once a second, so the heal was noticed up to a second late, and then with a handshake on every relay. A round now replaces a fifth of
+the links. 200 of 500 switches on one shared machine, alternating:
+
+| Partition, s | Last loss before, ms | After |
+| --- | --- | --- |
+| 30.0 | 693 | 741 |
+| 30.4 | 1,295 | 619 |
+| 30.8 | 955 | 596 |
+
+That accounts for up to 0.7 s. The rest may not be recovery at all: the figure counts from the *scheduled* heal, which had to reach 256 machines and was
+declared uncertain by 3 s, and it includes any packet to or from those hosts that the network lost in the next 5 s. The report now lists where a fault's
+last packets were lost, which would tell these apart.
 
 ## Scheduling priorities
 
@@ -164,6 +190,11 @@ because the machines changed between runs.
 
 A narrow edit takes 19 ms and a wide one 43 to 48, although fan-out takes 0.2. The difference is the slowest of several
 hundred machines: in run 6 hosts on a few machines were the slowest in most edits above 70 ms.
+
+## A paused controller
+
+`bench/control_plane.py failover` now shows a gap of 1.0 s when the active controller is paused, against 0.4 s in release 0.1.0. Since `1b03ddd` its client sends
+every edit to the active controller instead of a random one, so no edit reaches another before the client's timeout of 1 s. The takeover itself was not timed apart.
 
 ## Against the baseline
 

@@ -126,7 +126,7 @@ collisions in the profile, 7 of 1,000 seeds failed.
 | A merged record raises the epoch; a SYN-ACK chooses the latest handshake; a disputed segment must also be allowed in its sender's orientation | see [simulator.md](simulator.md#after-the-redesign) |
 
 Holding TCP at a restart first lasted for any fetch, also of an older mirror that a quick second restart had left. That took a restart with 50,000 entries from 27 to 51 ms, and with 250,000 from 62 to 116
-(one run before, three after). It now lasts only for a later mirror: 27 to 29 and 52 to 68 ms, on a busy machine. In memory, three alternating runs gave 16.3, 8.5 and 13.2 Mpps before these changes and 14.4, 15.9 and 16.9 after: no difference shown.
+(one run before, three after). It now lasts only for a later mirror: 27 to 29 and 52 to 68 ms, on a busy machine. In memory, three alternating runs gave 16.3, 8.5 and 13.2 Mpps before these changes and 14.4, 15.9 and 16.9 after: no difference shown. With sockets, one run before and three after gave 4.3 against 3.5 to 4.3 Mpps, and the same latency.
 
 The profile makes no collision that epochs cannot order. A generation counter in the position would order some of those, but not after a wipe of both ends, and was not built.
 Holding every segment until the whole restore ends would close the last window, and stall all of a host's connections for 1 s whenever a holder is down.

@@ -153,6 +153,7 @@ controller's wall clock, and 16 lost packets. Printing each change of the tuple'
 | `b09c3ab` | 96,000 | 0 | 48,000 default seeds passed too |
 | `c42a6f1` | 100,000 | 3 | a guess's backup replaced a confirmed UDP entry (P3, fixed); twice the only copy was of the SYN, and expired (a stated limit) |
 | `ca530aa` | 100,000 | 2 | see [Open failures](#open-failures) |
+| `44f56a8` | 20,000 | 1 | the same |
 
 The default profile, always from seed 0:
 
@@ -165,6 +166,7 @@ The default profile, always from seed 0:
 | `f686cf0` | 200,000 | 0 | |
 | `c42a6f1` | 200,000 | 1 | a segment that the delivery gate dropped had moved the receiver's entry (fixed); 20,000 `leases` seeds passed |
 | `ca530aa` | 200,000 | 0 | |
+| `44f56a8` | 40,000 | 0 | |
 
 The model of copies now includes four stated limits, and these waive delivery or, for UDP, the orientation: a TCP copy that is too far behind its
 connection, a copy beyond a port's three previous hosts, an expired UDP entry from an old file, and the tie between two guesses when the
@@ -189,6 +191,7 @@ Every large sweep has found another cause, so more remain. A seed replays only a
 | --- | --- | --- | --- |
 | `recovery`, `ca530aa` | 1143195 | packets lost | An old file, with no mirror in reach, continued the history clock from 200 s earlier. After a wipe its mirror looked that old, and its ICMP entry was discarded. |
 | | 1189690 | packets lost | Three wipes left only copies outside the window. Why the model counts one of them is not traced. |
+| `recovery`, `44f56a8` | 1210684 | packets lost | The only copy was on a port's third previous host, which had been wiped and cut off. The connection resumed 1.1 s later than the model requires. |
 | `collisions`, `ca530aa` (1 of 30,000) | 618357 | P3 | One packet passed on an exact match, 28 ms before the backup arrived (a stated limit). |
 | `collisions`, `c42a6f1` (6 of 50,000) | 518442, 521871, 534272 | P3 | Both connections had one epoch (a stated limit). |
 | | 539243 | packets lost | an acknowledgement over 16 MiB behind |

@@ -18,6 +18,8 @@ review of changes to other tests.
 
 - **Reused tuples.** Each pair runs two series of TCP connections on fixed tuples. Each has a random opener and random initial
   sequence numbers, lasts 0.5 to 22 s, and ends with FINs, a reset or silence.
+- **Colliding tuples.** Where the verdict depends on the direction, six more series reverse it with each connection. One initial number is 128 to 192 KiB
+  past the predecessor's, and the other as near (an exact match) or 1 to 100 MiB past (a loose one). Either side may have the lower port number.
 - **Bulk transfers are sampled.** Python cannot send and record every segment, so one segment stands for 200,000 bytes.
 - **Wall clocks** are stepped by a preloaded `system_clock::now`. libfaketime was tried first, and a controller did not start
   under it: it reported a recursive call to `clock_gettime`. On real machines the clock is really set.
@@ -35,12 +37,14 @@ Every run was on one 32-core machine that other jobs shared, at load averages of
 | --- | --- | --- | --- | --- | --- |
 | from `86e01d3` to `5f6569a` | 79 | 1,817; 959 | 929,000 | 12.7M; 7.6M | 1, by the slow rejoin below |
 | `a023c6a`, seeds 241 to 252 | 12 | 339; 166 | 165,000 | 2.2M; 1.3M | 0 |
-| **`f686cf0`, after the last fix;** seeds 261 to 272 | 12 | 304; 163 | 137,000 | 2.2M; 1.3M | 0 |
+| `f686cf0`, seeds 261 to 272 | 12 | 304; 163 | 137,000 | 2.2M; 1.3M | 0 |
+| `c42a6f1`, seeds 321 to 323, 130 s | 3 | 62; 34 | 32,000 | 0.5M; 0.3M | 0 |
+| `ca530aa`, seeds 341 to 352, 100 s | 12 | 181; 105 | 107,000 | 1.7M; 0.9M | 0 |
+| **`44f56a8`, after the last fix;** seeds 361 to 368, 55 s | 8 | 65; 36 | 40,000 | 0.6M; 0.3M | 0 |
 
-Among them were 38 losses of two etcd disks and 85 cut-off etcd members. In the last 12 runs the longest gap in edits was 0.42 s while the
-quorums stood. The last packet lost was sent at most 0.39 s after a switch had restarted, 0.21 s after a partition had healed, and
-1.56 s after an outage of all leases; in the earlier ones 0.39, 0.74 and 1.56 s. The probes are 0.2 s apart. The audit also passed before
-`f686cf0`, so the last 12 runs show no regression but do not confirm that fix.
+The runs that found faults since `aed2b75` are under [What failed](#what-failed). Up to `f686cf0` there were 38 losses of two etcd disks and 85 cut-off etcd members.
+At `ca530aa` the longest gap in edits was 0.34 s while the quorums stood. The last packet lost was sent at most 0.23 s after a switch had restarted, 0.49 s after
+a partition had healed, and 1.14 s after an outage of all leases; up to `f686cf0`, 0.39, 0.74 and 1.56 s. The probes are 0.2 s apart.
 
 | Promise (docs/guarantees.md unless named) | Violation that checks it | Result |
 | --- | --- | --- |
@@ -65,6 +69,9 @@ quorums stood. The last packet lost was sent at most 0.39 s after a switch had r
 | migration keeps connections, also when both ends move | `allowed_packet_lost` once the move is enforced | held |
 | a connection is backed up from about 100 ms | no excuse from 200 ms, unless three switches fail at once | held |
 | a TCP tuple may be reused in either direction, across old files, wipes and migrations | `denied_packet_delivered`, `forbidden_packet_delivered` and `allowed_packet_lost`, by each connection's own opener | held; **0.1.0 fails** |
+| of two TCP copies that match, the later one wins | the same three, on colliding tuples; the old direction is excused only as documented | held, after a fix for exact matches; **`aed2b75` fails** |
+| from 100 hosts on, any three switches may be wiped | no excuse unless four machines fail at once | held, on real machines |
+| a dry run commits nothing and stores no key (api.md) | `read_of_unwritten_value`, `unacknowledged_edit_stored`, `unexpected_status` | held |
 | a bulk transfer survives the wipe of both ends | `allowed_packet_lost` | held, at a few MB/s |
 | a wall-clock step changes no verdict, and expires no key or history | `replay_differs`, `acknowledged_edit_lost`; a step excuses nothing | held, for steps of 3 s to 40 days; **0.1.0 fails** |
 | two lost etcd disks recover by themselves | `acknowledged_edit_lost`, `epoch_reused`, `edits_unavailable` | held |
@@ -72,8 +79,8 @@ quorums stood. The last packet lost was sent at most 0.39 s after a switch had r
 
 **Not checked here:** a full etcd (507), the 503 after 5 s, the refusal after two etcd disks and a relay are lost, the idle and
 blocked timeouts, quotas, rate and size limits, the end of retention, clock drift, backup and restore, key rotation, TUN ports,
-fragments, reused UDP tuples, packet loss in the underlay, and overload. Other suites cover most of them. Nothing measures the
-documented chance that a TCP connection matches an old copy; it is computed. Runs are shorter than 180 s, so the audit missed the
+fragments, reused UDP tuples, colliding tuples across a migration, rolled-back block devices, the closing of links at a rotation, packet loss in
+the underlay, and overload. Other suites cover most of them. The chances that a TCP connection matches an old copy are computed. Runs are shorter than 180 s, so the audit missed the
 expiry fault in [blocked-entries.md](blocked-entries.md).
 
 ### On real machines
@@ -93,16 +100,58 @@ eight host machines' an hour back. Then, in turn:
 | `a023c6a`, seed 32 | 22,248 | 1,024,111; 535,899 | 0.63 s | no violation |
 
 The second run was made because the code had changed. A rehearsal on nine machines could be judged only in part, because its API record was
-not retrieved. The run on real machines was not repeated at `f686cf0`.
+not retrieved.
+
+The last two runs had 104 hosts, and so three backups, on 26 machines of mostly one core. Delays, clock steps and the control plane's faults were
+as above, with a pause in addition. Three times three machines' switches lost their files at once, and at the end every switch got old files.
+
+| Code | Epochs read back | Packets that had to arrive; to be dropped | Longest gap in edits with quorums | Result |
+| --- | --- | --- | --- | --- |
+| `ca530aa`, seed 41 | 31,711 | 2,305,108; 1,340,361 | 0.57 s | **failed** with `--clock-error 0.05`: 484 deliveries under an old verdict or binding |
+| **`44f56a8`,** seed 41, clocks aligned first | 29,849 | 2,309,248; 1,333,557 | 0.55 s | no violation with `--clock-error 0.05` |
+
+The first failure came from my assumption about the clocks. The record shows packets that arrived up to 101 ms before they were sent. Fitting the shortest delays
+in both directions puts the machines 103 ms apart. Every reported packet arrived at most 84 ms before the *next* edit's submission, and only on machines whose clocks were behind. With the measured
+0.11 s the same record passes, but the clients' own offset cannot be taken from it. So for the second run each clock was compared with the clients' over UDP: they were up to
+94 ms behind. They were set, and were within 6 ms at the end.
+
+The first record also has one denied packet that really passed, on an exact match 0.1 s after old files. That is a stated limit. The second has none, apart from the final loss of every copy.
 
 ### On a clean system
 
 On a `debootstrap --variant=minbase` root with only `make` and `sudo` added, as a non-root user, `make demo` passed at `8070e80` and
 **`make test` failed**: seven unit tests run `openssl`, which only the end-to-end target installed. `eb8927a` installs the test packages first.
 On a second fresh root, at `5f6569a` with that line added, both commands passed: 22 of 22 CTest entries and 242 end-to-end tests. Another 42 were
-skipped, for lack of root or of the broken variants. This was not repeated at `a023c6a` or `f686cf0`.
+skipped, for lack of root or of the broken variants.
+
+On fresh roots at `c42a6f1` and `ca530aa` both passed again: 24 of 24 CTest entries and 257 end-to-end tests, with 43 skipped. This was not repeated at `44f56a8`. A rehearsal at
+`fc52d5f` failed in a new unit test of retention, which `289e7ee` rewrote.
 
 ## What failed
+
+**The documented chance of a TCP match was wrong for Linux.** "At worst once in 650" assumed independent initial sequence numbers. I reused one tuple in
+the opposite direction between two sockets, and read the SYNs:
+
+| The old connection ended with | Seconds between the opens | Advance of the two initial numbers, bytes |
+| --- | --- | --- |
+| a reset | 0.52; 4.02 | 8,147,038 and 8,147,968; 62,864,194 and 62,864,992 |
+| FINs | 0.52; 4.02 | 8,193,625 and 65,539; 94,380,835 and 65,539 |
+
+Both numbers follow one clock, or one continues from TIME_WAIT. So a loose match is usual, and an exact one, which the code took for proof, occurs once in 7,300 times.
+
+**An exact match kept the old direction, although the backups were current.** The ordinary schedule rarely gives both ends of a colliding pair old files, so
+seeds 302 and 303 ran on four hosts with only that fault, about 14 times each. At `e3a1a1c` they lost 146 packets of six allowed connections, and delivered one packet each of
+three denied ones; no loose match failed. The first seed showed only losses, presumably because ties went to the lower port number, which was always the client's. After `b09c3ab` both pass,
+also at `44f56a8`, and so does seed 304 at `c42a6f1`. With loose matches alone, `aed2b75` lost 123 packets in the ordinary seed 301.
+
+**A denied segment passed on the tuple's next connection.** In the passing run of seed 302, one segment was held for 0.89 s after a restart, and then matched the entry of an allowed
+successor. The excuse for exact matches within 1 s of a restart hid it; I found it by judging the record again without that excuse. `45f6b84` holds a blocked segment for
+250 ms at most. That is shorter than the audit's 0.8 s between connections, so the audit can no longer see this case.
+
+**A restart of every node took 3.4 s instead of 0.5 s** (seed 301 at `23c0116`, 1,270 packets lost). One etcd member had heard both others and started before they had heard it. Without
+a quorum it could not answer them, so they waited 3 s for a member that was running. After `289e7ee` the same seed passes, with 0.41 s.
+
+### Before `aed2b75`
 
 **A wiped etcd member often took 5.8 s to vote again.** In seed 120 edits stopped for 5.1 s: a member that had been wiped 5 s earlier was
 still a learner when it was killed and a second one got an old disk. The logs showed 7 of 15 rejoins taking 5.4 to 5.9 s and the rest
@@ -167,7 +216,7 @@ Each part was read with the documentation or source of what it relies on. Every 
 | API, client and policy, against Neutron `2131d26f73` and neutron-lib `6cd671a8` ([details](neutron-conformance.md)). No real Neutron was run. | **A wrong verdict:** protocol `0` matched only that number, so such a deny denied nothing. Filters, markers, error types and revisions differed. A rollback could leave a port that refused every update. `rules:` without a value emptied a group. 83 variants of input files showed no silent misreading. |
 | etcd's client and supervisor, and backups, against etcd 3.4.23 and the later changelog ([details](etcd-member-recovery.md)) | Two old disks could outvote a current one (found by reading, not reproduced). A rolled-back disk that started while cut off was trusted. A restore could reuse a generation, and two could overwrite each other's chunks. `ETCD_` variables reached etcd. The documented quota raise stalled. "No leader" was taken for an alarm (no test). |
 | Packet I/O, TUN and the state file, against Linux 6.1.197 | **Lost packets:** datagrams for peers that do not answer ARP filled the socket and blocked all others; the ARP table's limit drops datagrams (a sysctl, no test). A signal during `fallocate` on tmpfs deleted the state file (the test cannot fail on newer kernels). Any `EINVAL` halved the GSO limit for good. Writeback and logging stalled forwarding ([details](state-file-location.md)). |
-| Geneve. **The full text of RFC 8926 was not available;** Linux's `geneve.c` and the passages that FreeBSD and Tailscale quote stood in. | The 17 reserved bits were compared instead of ignored. |
+| Geneve. First against Linux's `geneve.c` and quoted passages, later against [the RFC's text](geneve-conformance.md). | The 17 reserved bits were compared instead of ignored. |
 | Leases, replication and relays, line by line against the design | **Two relay majorities, so P3,** if a removed relay still ran when its name was added again, or a relay's address changed. A repair kept tenants that had left the host. A switch that was down while all relays were replaced never returned. Switches stayed with a silent relay, or tried the others too slowly. |
 | `common`, against Asio, Beast 1.81 and OpenSSL 3 | A chunked trailer of 64 KiB ended any daemon, without authentication. So did a lack of descriptors or threads (no test). A reload accepted a key of the wrong algorithm. Atomic writes replaced links and devices, and changed the owner. |
 | Sequencer and controller, line by line | Keys expired by the wall clock, and young ones by size. After an attempt of unknown outcome, a later 401 or 429 could deny a write that had happened (no test). |
@@ -185,13 +234,27 @@ Timers and signals were checked by reasoning and one ptrace test, not against th
   the tests.
 - The tunnel key file, certificate names, the 2 s deadline, TLS handshakes and query routes each had two definitions.
 
-Left: the resource types and their table refer to each other; the default priority stands in the API and the CLI, and the role names
-in `cluster` and `replication`; `socket_binding.cc` copies a private gRPC layout.
+Left: `socket_binding.cc` copies a private gRPC layout, which a test pins. For a port, `TransferSource` reuses a mirror's two clock fields as a
+flag and a version.
 
 ## Review of changes to other tests
 
 A check that is changed after a failure needs a second reader. The measure is `docs/guarantees.md`. Every change since 0.1.0 that
 removes or alters a line of a unit test, an end-to-end test, the simulator or the benchmark's judging was read.
+
+Since `aed2b75`, up to `44f56a8`. The counts are packets that had to arrive, in 2,000 `recovery` seeds, or on the colliding flows of 3,000 `collisions` seeds.
+
+| Change | Verdict |
+| --- | --- |
+| Simulator: a copy is given up when a sent segment is 16 MiB ahead | **Not as strict.** Only the sender's copies move, but it gave up both ends': 33 of 1,555,144. It is now limited to the sender's end, which waives none of them. |
+| Simulator: the hold after a migration counts from when the host applied it, for each VM | As strict, by the document: 121 of 1,555,232. |
+| Simulator: a colliding flow leaves the promises once its copies are out of reach | **Not as strict.** One such moment waived the rest of the flow, so a late restore was unchecked: 231,104 against 247,606. The waiver now ends 1.6 s after the stall. That exposed seed 1112, two SYNs' copies of one epoch, which became a stated limit. |
+| Simulator: flows collide only if the opener's epoch is later | **Not as strict** at first, since it compared with the old flow's last epoch: 195,189 against 216,316. It now compares the openers', as documented. With no condition there are 240,741, and one seed breaks P3. |
+| End to end: two old etcd copies get their members' latest stamps | As strict for safety. Its first scenario, outdated copies with restarted relays, used to recover by itself and now waits for the operator. The changelog says so, and a new test covers the refusal. |
+| The new tests of retention and defragmentation were rewritten after they failed | Accepted; they check the same properties. The second no longer asserts a 507. |
+| Other unit and end-to-end tests; the benchmark's counters across restarts | Renamed interfaces, or more assertions. No excuse changed. |
+
+From 0.1.0 to `aed2b75`:
 
 | Change | Verdict |
 | --- | --- |
@@ -223,14 +286,17 @@ Before 0.1.0:
 
 ## What remains
 
-- **P3 is not absolute.** After lost or old files or a migration, a UDP flow can be judged in the wrong direction, and a TCP connection can match
-  an old copy by chance. These are stated as limits, but section 0 of the design allowed none, and the simulator has hit the second
-  ([simulator.md](simulator.md#after-the-redesign)).
-- Every large sweep of the simulator has found a new cause, and `a023c6a` corrected the fix before it. The audit saw neither fault: it passed 16 of 16
-  local runs at `5f6569a`, which lost packets in 9 of 80,000 `recovery` seeds.
+At `44f56a8`:
+
+- **P3 is not absolute.** After lost or old files or a migration, a UDP flow can be judged in the wrong direction. So can a TCP connection that reuses a tuple in the
+  opposite direction: while its copies are out of reach, just after a restart if both numbers match, or for good if no edit lay between the two opens. These are stated as limits,
+  but section 0 of the design allowed none. The audit has seen the second on real machines, and its constant edits keep it from seeing the third.
+- **P2 has known faults.** Some simulator seeds lose an allowed connection, and not all of them are traced ([simulator.md](simulator.md#open-failures)). Every large sweep has found
+  a new cause, and the audit saw none of those.
+- A denied segment that is held after a restart can still pass on the tuple's next connection, if that is allowed, matches it and opens during the hold (by reading).
+- A backup that was out of reach for over an hour counts as current, and can bring back expired UDP entries.
 - No run of the whole fleet has been free of lost packets ([fleet.md](fleet.md)).
-- The code has not been read against the full text of RFC 8926. The tunnel uses one source port, and ECN only in compatibility mode.
+- The tunnel does not meet one MUST of RFC 8926, on ECN, and four recommendations ([geneve-conformance.md](geneve-conformance.md)).
 - Truncating the state file under a running switch kills it.
-- A process killed in an atomic write can leave a temporary file. A
-  replaced certificate stays valid on links that are open.
-- The systemd units have never run under a live systemd.
+- A writer killed just before its rename leaves one temporary file until the next write. There is no list of revoked certificates.
+- The systemd units have run only in namespaces, never through a machine's boot.

@@ -75,5 +75,8 @@ Kept. It costs 1 to 3% of the switches' CPU time and some forwarding latency on 
 and neither was a switch with a core of its own. The late hosts that remain are all denies, which suggests a preemption between the verdict and the send.
 Judging those frames again would close most of that window, and was not built.
 
+The first version began a new round of its sources after a deferred batch, so it judged a second batch of the same socket without looking at the time, ahead of
+a waiting edit. An older unit test showed this once, when its process was preempted for 3 ms. A round now continues where it stopped, and a test forces the delay.
+
 Earlier, on another such machine, `aed2b75` gave p99s of 140, 114 and 92, and `e3a1a1c`, with a third backup, 119, 114 and 70. The
 third backup is the likely reason for the switches' 16.4 to 17.0 cores there, against 15.6 to 16.1.

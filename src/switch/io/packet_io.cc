@@ -88,18 +88,23 @@ void PacketIo::RunPass() {
   tun_ports_.ResumeWatchers();
 }
 
+// A round that was deferred continues where it stopped, so that no source is read twice without a check of the time.
 void PacketIo::ReadEachSource() {
   const auto add_datagram = [this](Endpoint source, packet::ByteSpan bytes) { datagrams_.push_back({source, bytes}); };
   if (deferred_process_ != nullptr && !TryProcessDatagrams(std::exchange(deferred_process_, nullptr))) return;
-  for (Link* link : ListLinks()) {
-    if (!link->is_readable) continue;
-    link->is_readable = link->receiver.Receive(link->socket, add_datagram);
-    message_count_ += link->receiver.message_count();
-    if (!TryProcessDatagrams(link->process)) return;
+  const auto links = ListLinks();
+  while (next_source_index_ < links.size()) {
+    Link& link = *links[next_source_index_++];
+    if (!link.is_readable) continue;
+    link.is_readable = link.receiver.Receive(link.socket, add_datagram);
+    message_count_ += link.receiver.message_count();
+    if (!TryProcessDatagrams(link.process)) return;
   }
-  if (!tun_ports_.HasReadableDevice()) return;
-  tun_ports_.Receive(datagrams_);
-  TryProcessDatagrams(&PacketProcessor::ProcessVmFrames);
+  if (next_source_index_++ == links.size() && tun_ports_.HasReadableDevice()) {
+    tun_ports_.Receive(datagrams_);
+    if (!TryProcessDatagrams(&PacketProcessor::ProcessVmFrames)) return;
+  }
+  next_source_index_ = 0;
 }
 
 bool PacketIo::TryProcessDatagrams(ProcessMethod process) {

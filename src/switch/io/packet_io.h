@@ -102,6 +102,7 @@ class PacketIo final : public datapath::Output {
   Instant schedule_time_{};                   // A pass follows the handlers of whatever arrived before this.
   ProcessMethod deferred_process_ = nullptr;  // For `datagrams_`.
   int deferral_count_ = 0;
+  size_t next_source_index_ = 0;  // In the current round: the links, then the TUN devices.
   Instant tunnel_flush_deadline_{};
   WakeupModerator moderator_;
   size_t message_count_ = 0;  // Since the moderator was last told.

@@ -76,6 +76,23 @@ TEST_F(PacketIoTest, EditPrecedesTheRestOfABacklog) {
   EXPECT_EQ(events_.find('e'), UdpReceiver::kMaxMessageCount);
 }
 
+TEST_F(PacketIoTest, EditPrecedesTheRestOfABacklogAfterADeferredBatch) {
+  const ReadWatcher watcher = WatchControlSocket();
+  const FileDescriptor other = OpenUdpSocket(kLoopback);
+  const ReadWatcher other_watcher(loop_, other.get(), [&] {
+    if (char byte = 0; read(other.get(), &byte, 1) == 1) usleep(5000);  // Delays the scheduled pass.
+  });
+  loop_.Poll();
+  Send(options_.tunnel_address, 4 * UdpReceiver::kMaxMessageCount);
+  Send(GetLocalEndpoint(other));
+  on_datagrams_ = [&] {
+    Send(GetLocalEndpoint(control_));
+    usleep(1000);
+  };
+  ASSERT_TRUE(WaitForReplies(4 * UdpReceiver::kMaxMessageCount));
+  EXPECT_EQ(events_.find('e'), UdpReceiver::kMaxMessageCount);
+}
+
 TEST_F(PacketIoTest, EditThatArrivesDuringAnotherHandlerPrecedesAScheduledPass) {
   const ReadWatcher watcher = WatchControlSocket();
   const FileDescriptor other = OpenUdpSocket(kLoopback);

@@ -39,7 +39,7 @@ Mirror& MirrorStore::FindOrCreate(MirrorId id) {
   if (const std::vector<MirrorId> siblings = ListMirrors(id.owner); siblings.size() >= kMaxMirrorsPerOwner) {
     Erase(std::ranges::min(siblings, {}, [&](MirrorId sibling) {
       const Mirror& mirror = *Find(sibling);
-      return std::pair(packet::Load<uint64_t>(ReadDate(mirror).last<8>().data()), mirror.segments.size());
+      return std::pair(ReadDate(mirror).push_clock, mirror.segments.size());
     }));
   }
   return mirrors_[id] = {random_(), {}};
@@ -95,10 +95,18 @@ packet::ByteSpan MirrorStore::Read(const Mirror& mirror, Slot slot) const {
   return Record::ReadEncoded(reader);
 }
 
-packet::ByteSpan MirrorStore::ReadDate(const Mirror& mirror) const {
-  static constexpr std::array<uint8_t, kDateSize> kNoDate{};
-  const packet::ByteSpan cell = ReadCell(mirror, kNoSlot);
-  return cell.empty() ? kNoDate : cell.first(kDateSize);
+bool MirrorStore::WriteDate(MirrorId id, Mirror& mirror, uint64_t sequence, const CopyDate& date) {
+  std::array<uint8_t, sizeof(CopyDate)> bytes{};
+  packet::Writer writer(bytes.data());
+  writer.Write<uint32_t>(date.history_clock);
+  writer.Write<uint64_t>(date.push_clock);
+  writer.Write<uint64_t>(date.push_time.time_since_epoch().count());
+  return WriteCell(id, mirror, kNoSlot, sequence, writer.GetWritten());
+}
+
+CopyDate MirrorStore::ReadDate(const Mirror& mirror) const {
+  packet::Reader reader(ReadCell(mirror, kNoSlot));
+  return {reader.Read<uint32_t>(), reader.Read<uint64_t>(), Instant(Duration(reader.Read<uint64_t>()))};
 }
 
 bool MirrorStore::WriteCell(MirrorId id, Mirror& mirror, Slot slot, uint64_t sequence, packet::ByteSpan content) {

@@ -35,7 +35,6 @@ class MirrorStore {
   static constexpr Slot kCellsPerSegment = (kSegmentSize - kSegmentHeaderSize) / kCellSize;
   static constexpr Slot kMaxSlot = 1 << 26;
   static constexpr size_t kMaxMirrorsPerOwner = 8;
-  static constexpr size_t kDateSize = 12;
 
   MirrorStore(StateFile& file, size_t max_segment_count, uint64_t seed);
 
@@ -50,11 +49,9 @@ class MirrorStore {
   bool Write(MirrorId id, Mirror& mirror, Slot slot, uint64_t sequence, packet::ByteSpan record);
   // The encoded record; empty if there is none or it is corrupt.
   packet::ByteSpan Read(const Mirror& mirror, Slot slot) const;
-  // kDateSize bytes by which the owner dates its latest push; the last 8 order the pushes. Zeros if there are none.
-  bool WriteDate(MirrorId id, Mirror& mirror, uint64_t sequence, packet::ByteSpan date) {
-    return WriteCell(id, mirror, kNoSlot, sequence, date);
-  }
-  packet::ByteSpan ReadDate(const Mirror& mirror) const;
+  bool WriteDate(MirrorId id, Mirror& mirror, uint64_t sequence, const CopyDate& date);
+  // Zeros if there is none.
+  CopyDate ReadDate(const Mirror& mirror) const;
   static Slot GetSlotLimit(const Mirror& mirror) { return mirror.segments.size() * kCellsPerSegment; }
 
  private:

@@ -17,18 +17,18 @@ struct Position {
             {(bits >> 32 & 1) != 0, (bits >> 33 & 1) != 0},
             HasBothDirections(bits),
             IsInferred(bits),
-            (bits & kLacksEpoch) != 0};
+            bits & (kLacksEpoch | kHasCredibleStamp)};
   }
   uint64_t Pack() const {
     return blocks[0] | uint64_t{blocks[1]} << 16 | uint64_t{has_moved[0]} << 32 | uint64_t{has_moved[1]} << 33 |
-           uint64_t{has_both} << kHasBothBit | uint64_t{is_inferred} << kInferredBit | (lacks_epoch ? kLacksEpoch : 0);
+           uint64_t{has_both} << kHasBothBit | uint64_t{is_inferred} << kInferredBit | epoch_flags;
   }
 
   std::array<uint16_t, 2> blocks{};
   std::array<bool, 2> has_moved{};
   bool has_both = false;  // A SYN shows only the initiator's number.
   bool is_inferred = false;
-  bool lacks_epoch = false;
+  uint64_t epoch_flags = 0;
 };
 
 // How far one direction of a segment is from the position.
@@ -80,11 +80,11 @@ uint64_t MakePosition(Sender sender, const packet::IpPacket& segment) {
 uint64_t RebuildPosition(uint64_t sender_position, const packet::IpPacket& segment) {
   // Release 0.1 sends a birth time, which is larger than any position.
   const Position history =
-      sender_position < 2 * kLacksEpoch ? Position::Unpack(ReversePosition(sender_position)) : Position{};
+      sender_position < 2 * kHasCredibleStamp ? Position::Unpack(ReversePosition(sender_position)) : Position{};
   Position position = Position::Unpack(MakePosition(Sender::kRemote, segment));
   position.has_moved = history.has_moved;
   position.is_inferred = history.is_inferred;
-  position.lacks_epoch = true;
+  position.epoch_flags = kLacksEpoch | (history.is_inferred ? 0 : kHasCredibleStamp);
   return position.Pack();
 }
 

@@ -20,6 +20,8 @@ inline constexpr int kHasBothBit = 34;
 inline constexpr int kInferredBit = 35;
 // The entry was rebuilt from a header, so its admission epoch is only an upper bound.
 inline constexpr uint64_t kLacksEpoch = uint64_t{1} << 36;
+// That header was not inferred, so the connection was very probably alive at that epoch.
+inline constexpr uint64_t kHasCredibleStamp = uint64_t{1} << 37;
 
 inline bool HasSequenceNumbers(const packet::IpPacket& packet) {
   return !packet.is_icmp_error && packet.fragment != packet::FragmentKind::kLater;

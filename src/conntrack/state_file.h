@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/ids.h"
 #include "conntrack/key.h"
 #include "conntrack/storage.h"
@@ -40,6 +41,13 @@ struct WritePosition {
   uint64_t push_clock = 0;
 };
 
+// When a copy of the table was last written.
+struct CopyDate {
+  uint32_t history_clock = 0;
+  uint64_t push_clock = 0;
+  Instant push_time{};  // On the owner's clock. Zero if unknown.
+};
+
 class StateFile {
  public:
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if
@@ -61,6 +69,11 @@ class StateFile {
   void SetHistoryClock(uint32_t seconds) { header_->history_offset = seconds - header_->clock; }
 
   WritePosition& write_position() { return header_->write_position; }
+  CopyDate GetDate() const { return {GetHistoryClock(), header_->write_position.push_clock, header_->push_time}; }
+  void RecordPush(uint64_t push_clock, Instant now) {
+    header_->write_position.push_clock = push_clock;
+    header_->push_time = now;
+  }
   // The sum of the live entries' checksums. It shows whether a damaged or partly written file has lost any.
   uint64_t& entry_digest() { return header_->entry_digest; }
 
@@ -78,6 +91,7 @@ class StateFile {
     std::array<char, 32> digest;  // SHA-256 of the salt and the identity.
     WritePosition write_position;
     uint64_t entry_digest;
+    Instant push_time;
   };
 
   Header* AttachHeader(std::string_view identity, uint64_t seed);

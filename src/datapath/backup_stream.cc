@@ -89,9 +89,11 @@ void BackupStream::SendMessage() {
   body.Write<uint64_t>(id_);
   body.Write<uint64_t>(message.sequence);
   body.Write<uint64_t>(now.time_since_epoch().count());
-  body.Write<uint32_t>(table_.file().GetHistoryClock());
-  uint64_t& push_clock = table_.file().write_position().push_clock;
-  push_clock = std::max(push_clock + 1, context_.GetAppliedEpoch() << kPushCounterBits);
+  conntrack::StateFile& file = table_.file();
+  const uint64_t push_clock =
+      std::max(file.write_position().push_clock + 1, context_.GetAppliedEpoch() << kPushCounterBits);
+  file.RecordPush(push_clock, now);
+  body.Write<uint32_t>(file.GetHistoryClock());
   body.Write<uint64_t>(push_clock);
   while (message.slots.size() < kMaxSlotsPerMessage && body.HasRoom(sizeof(Slot) + Record::kMaxSize)) {
     if (!queue_.empty()) {

@@ -28,7 +28,11 @@ enum class MessageType : uint8_t {
   kInventory = 10,
   kFetchRequest = 11,
   kFetchAnswer = 12,
+  kMirrorInventory = 13,
 };
+
+// Ends an inventory request whose sender understands kMirrorInventory.
+inline constexpr uint8_t kInventoryVersion = 2;
 
 // A base class, so that it exists before the Writer that points into it.
 struct MessageBuffer {

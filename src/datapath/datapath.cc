@@ -112,7 +112,8 @@ bool Datapath::Stages::HandleMessage(const packet::TunnelDatagram& message) {
       backup_sender.CheckHolder(peer);
       return record_server.HandleInventoryRequest(peer, body);
     case MessageType::kInventory:
-      return recovery.HandleInventory(body);
+    case MessageType::kMirrorInventory:
+      return recovery.HandleInventory(type, body);
     case MessageType::kFetchRequest:
       return record_server.HandleFetchRequest(peer, body);
     case MessageType::kFetchAnswer:

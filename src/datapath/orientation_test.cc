@@ -130,11 +130,7 @@ TEST_P(UdpRecoveryTest, MirrorOfAnotherHistoryIsNotAged) {
   fleet.Run(400s);
   std::map<size_t, Bytes> old_files;
   for (const size_t index : hosts) old_files[index] = fleet.CopyStateFile(index);
-  const auto lose_inventories = [codec = std::make_shared<packet::TunnelCodec>(
-                                     fleet.config.cluster_id, fleet.config.keys)](const TunnelSend& send) {
-    return codec->Decode(send.bytes).message_type != static_cast<uint8_t>(MessageType::kInventory);
-  };
-  fleet.filter = lose_inventories;
+  LoseInventories();
   WipeAndStart(hosts);
   fleet.Run(2s);
   ASSERT_TRUE(Connect());
@@ -143,6 +139,33 @@ TEST_P(UdpRecoveryTest, MirrorOfAnotherHistoryIsNotAged) {
   for (const size_t index : hosts) fleet.Start(index);
   Allow();
   fleet.Run(1s);
+  fleet.filter = nullptr;
+  for (const size_t index : hosts) fleet.Kill(index);
+  for (const size_t index : hosts) fleet.Start(index);
+  fleet.Run(200ms);
+  EXPECT_TRUE(PassesToClient());
+}
+
+// The second process continues the history from an old file, so its clock is behind. The third continues from a
+// recent file, and then finds the second's mirror.
+TEST_P(UdpRecoveryTest, MirrorOfAForkedHistoryIsNoOlderThanItsLastPush) {
+  const std::set hosts{client.host_index, server.host_index};
+  std::array<std::map<size_t, Bytes>, 2> files;
+  for (auto& files_by_host : files) {
+    for (const size_t index : hosts) files_by_host[index] = fleet.CopyStateFile(index);
+    fleet.Run(400s);
+  }
+  const auto start_with_files = [&](size_t generation) {
+    for (const size_t index : hosts) fleet.Wipe(index, files[generation][index]);
+    for (const size_t index : hosts) fleet.Start(index);
+    Allow();
+    fleet.Run(2s);
+  };
+  LoseInventories();
+  start_with_files(0);
+  ASSERT_TRUE(Connect());
+  fleet.Run(100ms);
+  start_with_files(1);
   fleet.filter = nullptr;
   for (const size_t index : hosts) fleet.Kill(index);
   for (const size_t index : hosts) fleet.Start(index);

@@ -21,7 +21,7 @@ bool RecordServer::HandlePush(Endpoint peer, packet::Reader body) {
   const MirrorId id = ReadMirrorId(body);
   const auto sequence = body.Read<uint64_t>();
   const auto sent_at = body.Read<uint64_t>();
-  const packet::ByteSpan date = body.ReadBytes(MirrorStore::kDateSize);
+  const conntrack::CopyDate date{body.Read<uint32_t>(), body.Read<uint64_t>(), Instant(Duration(sent_at))};
   if (!body.is_valid()) return false;
   conntrack::Mirror& mirror = mirrors_.FindOrCreate(id);
   // Without room there is no acknowledgement, and the owner turns to another switch.
@@ -42,6 +42,19 @@ bool RecordServer::HandleRelease(packet::Reader body) {
   const MirrorId id = ReadMirrorId(body);
   if (body.is_valid()) mirrors_.Erase(id);
   return body.is_valid();
+}
+
+void RecordServer::DescribeMirrors(HostNumber owner, bool has_push_times, MessageWriter& answer) const {
+  for (const MirrorId id : mirrors_.ListMirrors(owner)) {
+    if (!answer.HasRoom(sizeof(id.stream) + sizeof(Slot) + sizeof(conntrack::CopyDate))) break;
+    const conntrack::Mirror& mirror = *mirrors_.Find(id);
+    const conntrack::CopyDate date = mirrors_.ReadDate(mirror);
+    answer.Write<uint64_t>(id.stream);
+    answer.Write<uint32_t>(MirrorStore::GetSlotLimit(mirror));
+    answer.Write<uint32_t>(date.history_clock);
+    answer.Write<uint64_t>(date.push_clock);
+    if (has_push_times) answer.Write<uint64_t>(date.push_time.time_since_epoch().count());
+  }
 }
 
 void RecordServer::DescribePort(Endpoint peer, PortId id, MessageWriter& answer) {
@@ -70,17 +83,13 @@ bool RecordServer::HandleInventoryRequest(Endpoint peer, packet::Reader body) {
   const HostNumber owner{body.Read<uint64_t>()};
   const PortId port_id{body.Read<uint64_t>()};
   if (!body.is_valid()) return false;
+  const bool has_push_times = port_id == PortId{} && body.Read<uint8_t>() >= kInventoryVersion;
   if (port_id == PortId{}) {
-    for (const MirrorId id : mirrors_.ListMirrors(owner)) {
-      if (!answer.HasRoom(sizeof(id.stream) + sizeof(Slot) + MirrorStore::kDateSize)) break;
-      answer.Write<uint64_t>(id.stream);
-      answer.Write<uint32_t>(MirrorStore::GetSlotLimit(*mirrors_.Find(id)));
-      answer.WriteBytes(mirrors_.ReadDate(*mirrors_.Find(id)));
-    }
+    DescribeMirrors(owner, has_push_times, answer);
   } else {
     DescribePort(peer, port_id, answer);
   }
-  core_.context.SendMessage(peer, MessageType::kInventory, answer);
+  core_.context.SendMessage(peer, has_push_times ? MessageType::kMirrorInventory : MessageType::kInventory, answer);
   return true;
 }
 

@@ -26,6 +26,7 @@ class RecordServer {
   void EraseMirrorsOfRemovedHosts();
 
  private:
+  void DescribeMirrors(HostNumber owner, bool has_push_times, MessageWriter& answer) const;
   void DescribePort(Endpoint peer, PortId id, MessageWriter& answer);
 
   Core& core_;

@@ -7,6 +7,8 @@
 namespace epochwall::datapath {
 namespace {
 
+using conntrack::CopyDate;
+
 constexpr Duration kRoundInterval = 60s;
 constexpr Duration kSuspectRoundDelay = 2s;
 constexpr size_t kMaxSuspectHolders = 8;
@@ -28,7 +30,7 @@ constexpr Duration kMigrationRefetchDelay = 250ms;
 int GetAwaitedAttempts(bool is_likely_source) { return is_likely_source ? kMaxInquiryAttempts : 3; }
 
 conntrack::WritePosition GetWritePosition(const TransferSource& mirror) {
-  return {BackupSender::GetIncarnation(mirror.stream), mirror.push_clock};
+  return {BackupSender::GetIncarnation(mirror.stream), mirror.date.push_clock};
 }
 
 // Two history clocks further apart than this belong to unrelated histories, which come this close by chance once in
@@ -36,8 +38,13 @@ conntrack::WritePosition GetWritePosition(const TransferSource& mirror) {
 constexpr uint32_t kMaxFileAgeSeconds = 7 * 24 * 3600;
 constexpr uint32_t kMaxMirrorAgeSeconds = 3600;
 
-uint32_t GetHistorySeconds(uint32_t earlier, uint32_t later, uint32_t max_seconds) {
-  return later - earlier <= max_seconds ? later - earlier : 0;
+// How long entries have aged between two copies. A process that starts from an old file sets the history clock back,
+// so the real time since the earlier copy limits the result. That time is negative after a reboot.
+uint32_t GetAgeSeconds(const CopyDate& earlier, const CopyDate& later, Instant now, uint32_t max_seconds) {
+  const uint32_t seconds = later.history_clock - earlier.history_clock;
+  if (seconds > max_seconds) return 0;
+  if (earlier.push_time <= Instant{} || earlier.push_time > now) return seconds;
+  return std::min<int64_t>(seconds, (now - earlier.push_time) / 1s);
 }
 
 // Within one epoch, the counts of two processes may have started from different files.
@@ -52,7 +59,7 @@ Recovery::Recovery(Core& core, BackupSender& sender)
     : core_(core),
       sender_(sender),
       has_mirrors_(!core.file.ListAttachedSegments(conntrack::SegmentLabel::Kind::kBackups).empty()),
-      latest_history_clock_(core.file.GetHistoryClock()),
+      latest_date_(core.file.GetDate()),
       latest_position_(sender.previous_position()),
       has_old_entries_(core.tracker.table().size() > 0) {}
 
@@ -117,40 +124,58 @@ void Recovery::SendInquiries() {
     MessageWriter body;
     for (const uint64_t field : {inquiry.id, ToNumber(context.host), ToNumber(inquiry.port)})
       body.Write<uint64_t>(field);
+    body.Write<uint8_t>(kInventoryVersion);
     context.SendMessage(inquiry.peer, MessageType::kInventoryRequest, body);
   }
 }
 
-bool Recovery::HandleInventory(packet::Reader body) {
+bool Recovery::HandleInventory(MessageType type, packet::Reader body) {
   const auto found = std::ranges::find(inquiries_, body.Read<uint64_t>(), &Inquiry::id);
   if (found == inquiries_.end()) return body.is_valid();
   const Inquiry inquiry = *found;
   inquiries_.erase(found);
-  while (!body.rest().empty()) {
-    const TransferSource source{inquiry.peer,          body.Read<uint64_t>(), inquiry.port,
-                                body.Read<uint32_t>(), body.Read<uint32_t>(), body.Read<uint64_t>()};
-    if (!body.is_valid()) return false;
-    if (source.port == PortId{}) {
-      HandleMirror(source);
-    } else {
-      // A transfer that began earlier may have passed the new entries.
-      const bool is_fetching = IsInProgress(source);
-      if (source.push_clock == 0 || source.push_clock != inquiry.fetched_version) StartTransfer(source);
-      if (source.history_clock != kMoreEntriesMayFollow) continue;
-      inquiries_.push_back({.id = core_.context.random(),
-                            .peer = source.peer,
-                            .port = source.port,
-                            .retry_time = core_.context.time.now + kMigrationRefetchDelay,
-                            .is_pending = true,
-                            .fetched_version = is_fetching ? inquiry.fetched_version : source.push_clock});
-    }
-  }
+  const bool is_valid = inquiry.port == PortId{}
+                            ? HandleMirrorInventory(inquiry.peer, type == MessageType::kMirrorInventory, body)
+                            : HandlePortInventory(inquiry, body);
   FinishTransfers();
+  return is_valid;
+}
+
+bool Recovery::HandleMirrorInventory(Endpoint holder, bool has_push_times, packet::Reader body) {
+  while (!body.rest().empty()) {
+    TransferSource mirror{.peer = holder,
+                          .stream = body.Read<uint64_t>(),
+                          .slot_limit = body.Read<uint32_t>(),
+                          .date = {body.Read<uint32_t>(), body.Read<uint64_t>()}};
+    if (has_push_times) mirror.date.push_time = Instant(Duration(body.Read<uint64_t>()));
+    if (!body.is_valid()) return false;
+    HandleMirror(mirror);
+  }
+  return true;
+}
+
+bool Recovery::HandlePortInventory(const Inquiry& inquiry, packet::Reader body) {
+  if (body.rest().empty()) return true;
+  const TransferSource source{inquiry.peer, body.Read<uint64_t>(), inquiry.port, body.Read<uint32_t>()};
+  const bool may_have_more_entries = body.Read<uint32_t>() == kMoreEntriesMayFollow;
+  const auto version = body.Read<uint64_t>();
+  if (!body.is_valid()) return false;
+  // A transfer that began earlier may have passed the new entries.
+  const bool is_fetching = IsInProgress(source);
+  if (version == 0 || version != inquiry.fetched_version) StartTransfer(source);
+  if (may_have_more_entries) {
+    inquiries_.push_back({.id = core_.context.random(),
+                          .peer = source.peer,
+                          .port = source.port,
+                          .retry_time = core_.context.time.now + kMigrationRefetchDelay,
+                          .is_pending = true,
+                          .fetched_version = is_fetching ? inquiry.fetched_version : version});
+  }
   return true;
 }
 
 bool Recovery::IsWorthFetching(const TransferSource& mirror) const {
-  return !sender_.IsOwnStream(mirror.stream) && !sender_.IsCoveredByFile(mirror.stream, mirror.push_clock) &&
+  return !sender_.IsOwnStream(mirror.stream) && !sender_.IsCoveredByFile(mirror.stream, mirror.date.push_clock) &&
          !fetched_streams_.contains(mirror.stream) &&
          (!has_old_entries_ || core_.context.time.now < started_at_ + kLateFetchPeriod);
 }
@@ -162,13 +187,13 @@ void Recovery::HandleMirror(const TransferSource& source) {
     if (!IsLater(GetWritePosition(source), latest_position_)) return;
     latest_position_ = GetWritePosition(source);
     uint64_t& push_clock = core_.file.write_position().push_clock;
-    push_clock = std::max(push_clock, source.push_clock);
-    const uint32_t previous_clock = std::exchange(latest_history_clock_, source.history_clock);
-    if (source.history_clock == previous_clock) return;
+    push_clock = std::max(push_clock, source.date.push_clock);
+    const CopyDate previous = std::exchange(latest_date_, source.date);
+    if (source.date.history_clock == previous.history_clock) return;
     const uint32_t max_seconds = HasStartedFetching() ? kMaxMirrorAgeSeconds : kMaxFileAgeSeconds;
-    core_.tracker.AgeStaleCopies(core_.ports, GetHistorySeconds(previous_clock, source.history_clock, max_seconds),
+    core_.tracker.AgeStaleCopies(core_.ports, GetAgeSeconds(previous, source.date, core_.context.time.now, max_seconds),
                                  HasStartedFetching());
-    core_.file.SetHistoryClock(core_.file.GetHistoryClock() + (source.history_clock - previous_clock));
+    core_.file.SetHistoryClock(core_.file.GetHistoryClock() + (source.date.history_clock - previous.history_clock));
   } else if (!sender_.IsCurrentStream(source.stream)) {
     obsolete_mirrors_.insert({source.peer, source.stream});
   }
@@ -177,7 +202,7 @@ void Recovery::HandleMirror(const TransferSource& source) {
 // A mirror may lag its owner's clock by a heartbeat.
 uint32_t Recovery::GetAge(const TransferSource& source) const {
   if (source.port != PortId{} || !IsLater(latest_position_, GetWritePosition(source))) return 0;
-  const uint32_t seconds = GetHistorySeconds(source.history_clock, latest_history_clock_, kMaxMirrorAgeSeconds);
+  const uint32_t seconds = GetAgeSeconds(source.date, latest_date_, core_.context.time.now, kMaxMirrorAgeSeconds);
   return seconds > 1 ? seconds : 0;
 }
 

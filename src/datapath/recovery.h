@@ -28,7 +28,7 @@ class Recovery {
   void StartMigration(LocalPort& port);
 
   // Each returns false if `body` is malformed.
-  bool HandleInventory(packet::Reader body);
+  bool HandleInventory(MessageType type, packet::Reader body);
   bool HandleFetchAnswer(packet::Reader body);
   // For a start without a state file: the owners of the mirrors that it held may not have noticed yet.
   bool MayLackMirrors() const;
@@ -61,6 +61,8 @@ class Recovery {
 
   void StartRound();
   void SendInquiries();
+  bool HandleMirrorInventory(Endpoint holder, bool has_push_times, packet::Reader body);
+  bool HandlePortInventory(const Inquiry& inquiry, packet::Reader body);
   void HandleMirror(const TransferSource& source);
   void StartMirrorTransfers();
   bool IsInProgress(const TransferSource& source) const;
@@ -91,8 +93,8 @@ class Recovery {
   std::set<PortId> pending_ports_;  // Those with `has_unfetched_entries`.
   std::set<uint64_t> fetched_streams_;
   bool has_mirrors_;
-  // The date of the latest copy of the table that was found.
-  uint32_t latest_history_clock_;
+  // Of the latest copy of the table that was found.
+  conntrack::CopyDate latest_date_;
   conntrack::WritePosition latest_position_;
   bool has_old_entries_;  // From the state file or a mirror.
   std::set<ObsoleteMirror> obsolete_mirrors_;

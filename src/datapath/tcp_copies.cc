@@ -4,10 +4,15 @@ namespace epochwall::datapath {
 namespace {
 
 // Both ends decide alike.
-bool WinsConflict(const Claim& claim, Epoch claim_epoch, const Entry& entry, Epoch entry_epoch) {
-  const bool are_ordered = claim_epoch != 0 && entry_epoch != 0;
-  const std::tuple claim_rank(are_ordered ? claim_epoch : 0, !conntrack::IsInferred(claim.origin), claim_epoch);
-  const std::tuple entry_rank(are_ordered ? entry_epoch : 0, !conntrack::IsInferred(entry.origin), entry_epoch);
+bool WinsConflict(const Claim& claim, const Entry& entry, Epoch admission_epoch) {
+  const bool are_ordered = GetOrderingEpoch(claim.origin, claim.admission_epoch) != 0 &&
+                           GetOrderingEpoch(entry.origin, admission_epoch) != 0;
+  const auto get_rank = [&](uint64_t position, Epoch epoch) {
+    const bool is_inferred = conntrack::IsInferred(position);
+    return std::tuple(are_ordered ? epoch : 0, !is_inferred, GetTieBreakEpoch(position, epoch, is_inferred));
+  };
+  const std::tuple claim_rank = get_rank(claim.origin, claim.admission_epoch);
+  const std::tuple entry_rank = get_rank(entry.origin, admission_epoch);
   return claim_rank != entry_rank ? claim_rank > entry_rank : WinsTie(claim, entry);
 }
 
@@ -75,7 +80,7 @@ bool TcpCopies::ChallengeRivals(LocalPort& port, const HashedKey& key, const Cla
     if (!is_conflict) {
       if (conntrack::IsInferred(entry.origin) || claim_epoch > GetOrderingEpoch(tracker_.table(), slot))
         entry.flags |= Entry::kUnproven;
-    } else if (WinsConflict(claim, claim_epoch, entry, GetOrderingEpoch(tracker_.table(), slot))) {
+    } else if (WinsConflict(claim, entry, tracker_.table().GetProvenance(slot).admission_epoch)) {
       tracker_.Erase(port, slot);
     } else {
       return false;

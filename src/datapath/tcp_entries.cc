@@ -40,10 +40,10 @@ bool TcpEntries::IsBetterMatch(Slot slot, Slot other, Sender sender, const IpPac
   const auto get_rank = [&](Slot each) {
     const Entry& entry = GetEntry(each);
     const bool is_inferred = conntrack::IsInferred(entry.origin);
-    return std::tuple(conntrack::IsInUse(entry) && !is_inferred,
-                      are_ordered ? GetOrderingEpoch(tracker_.table(), each) : 0,
-                      !is_inferred && conntrack::IsExactMatch(entry, sender, segment),
-                      conntrack::HasBothDirections(entry.origin), GetOrderingEpoch(tracker_.table(), each));
+    const bool is_exact = !is_inferred && conntrack::IsExactMatch(entry, sender, segment);
+    const Epoch epoch = tracker_.table().GetProvenance(each).admission_epoch;
+    return std::tuple(conntrack::IsInUse(entry) && !is_inferred, are_ordered ? epoch : 0, is_exact,
+                      conntrack::HasBothDirections(entry.origin), GetTieBreakEpoch(entry.origin, epoch, !is_exact));
   };
   return get_rank(slot) > get_rank(other);
 }
@@ -143,6 +143,8 @@ void TcpEntries::Prove(LocalPort& port, const HashedKey& key, Slot slot, const I
   conntrack::AdvancePosition(entry, Sender::kLocal, segment);
   if (entry.origin != position) tracker_.table().MarkChanged(slot);
   entry.flags &= ~Entry::kUnproven;
+  // It may be a late duplicate's. A blocked entry sends nothing that the other end could dispute, so it must ask.
+  if (!entry.IsAllowed()) entry.flags |= Entry::kRestored;
 }
 
 void TcpEntries::MakePrimary(const HashedKey& key, Slot slot) {

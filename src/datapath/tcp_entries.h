@@ -43,6 +43,13 @@ inline Epoch GetOrderingEpoch(const conntrack::Table& table, Slot slot) {
   return GetOrderingEpoch(table.GetEntry(slot).origin, table.GetProvenance(slot).admission_epoch);
 }
 
+// Decides between two matches that epochs do not order. An exact match may be the true connection under a wrong
+// rebuilt entry, but a loose one is more probably an old copy.
+inline Epoch GetTieBreakEpoch(uint64_t position, Epoch admission_epoch, bool is_loose) {
+  const bool uses_stamp = is_loose && (position & conntrack::kHasCredibleStamp) != 0;
+  return uses_stamp ? admission_epoch : GetOrderingEpoch(position, admission_epoch);
+}
+
 class TcpEntries {
  public:
   static constexpr size_t kMaxEntriesPerTuple = 16;

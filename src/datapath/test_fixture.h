@@ -103,12 +103,20 @@ class FleetTest : public ::testing::TestWithParam<Scenario> {
     for (const size_t index : hosts) fleet.Wipe(index);
     for (const size_t index : hosts) fleet.Start(index);
   }
+  // `is_lost` sees every tunnel datagram. A packet's type is 0.
+  void LoseMessages(std::function<bool(MessageType, const TunnelSend&)> is_lost) {
+    fleet.filter = [codec = std::make_shared<packet::TunnelCodec>(fleet.config.cluster_id, fleet.config.keys),
+                    is_lost = std::move(is_lost)](const TunnelSend& send) {
+      return !is_lost(static_cast<MessageType>(codec->Decode(send.bytes).message_type), send);
+    };
+  }
   // Leaves the packet-driven exchange as the only way to recover.
   void LoseBackupTraffic() {
-    fleet.filter = [codec = std::make_shared<packet::TunnelCodec>(fleet.config.cluster_id, fleet.config.keys)](
-                       const TunnelSend& send) {
-      return codec->Decode(send.bytes).message_type < static_cast<uint8_t>(MessageType::kBackupPush);
-    };
+    LoseMessages([](MessageType type, const TunnelSend&) { return type >= MessageType::kBackupPush; });
+  }
+  // Backups are written, but not found.
+  void LoseInventories() {
+    LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kInventoryRequest; });
   }
   std::vector<size_t> ListBackupHosts(size_t owner) {
     const policy::Store& store = fleet.GetHost(owner).store;

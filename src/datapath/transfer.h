@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "conntrack/entry.h"
+#include "conntrack/state_file.h"
 #include "datapath/context.h"
 
 namespace epochwall::datapath {
@@ -15,7 +16,7 @@ namespace epochwall::datapath {
 // The pause before a request is repeated, which doubles from 25 ms to 400 ms.
 inline Duration GetRetryDelay(int attempt_count) { return 25ms * (1 << std::clamp(attempt_count - 2, 0, 4)); }
 
-// In the inventory of a port, this stands for the history clock if the fetch must be repeated.
+// In the inventory of a port: the fetch must be repeated.
 inline constexpr uint32_t kMoreEntriesMayFollow = 1;
 
 struct TransferSource {
@@ -23,10 +24,7 @@ struct TransferSource {
   uint64_t stream = 0;  // A mirror, or
   PortId port{};        // a port's entries.
   conntrack::Slot slot_limit = 0;
-  // The date of a mirror: its owner's history clock and WritePosition::push_clock. For a port,
-  // the second is a version of its entries, or 0.
-  uint32_t history_clock = 0;
-  uint64_t push_clock = 0;
+  conntrack::CopyDate date;  // Of a mirror.
 };
 
 class Transfer {

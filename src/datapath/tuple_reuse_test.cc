@@ -14,6 +14,12 @@ constexpr uint32_t kFar = 50 << 20;
 class TupleReuseTest : public FleetTest {
  protected:
   bool OpenReversed() { return PassesToClient(kTcpSyn) && PassesToServer(kTcpSyn | kTcpAck) && PassesToClient(); }
+  // The server's initial number is near that of the first connection.
+  bool OpenReversedAt(uint32_t client_sequence) {
+    const packet::TcpFields syn_ack{kClientPort, kServerPort, kTcpSyn | kTcpAck, client_sequence, kNear};
+    return Passes(server, client, Build(server, client, {kServerPort, kClientPort, kTcpSyn, kNear})) &&
+           Passes(client, server, Build(client, server, syn_ack)) && SendData(server, kNear, client_sequence);
+  }
   void RestartBothEnds() {
     for (const size_t index : GetEndHosts()) fleet.Kill(index);
     for (const size_t index : GetEndHosts()) fleet.Start(index);
@@ -24,10 +30,7 @@ class TupleReuseTest : public FleetTest {
     ASSERT_TRUE(Connect());
     const std::array old_files{fleet.CopyStateFile(client.host_index), fleet.CopyStateFile(server.host_index)};
     AllowReverse();
-    ASSERT_TRUE(Passes(server, client, Build(server, client, {kServerPort, kClientPort, kTcpSyn, kNear})));
-    ASSERT_TRUE(Passes(client, server,
-                       Build(client, server, {kClientPort, kServerPort, kTcpSyn | kTcpAck, client_sequence, kNear})));
-    ASSERT_TRUE(SendData(server, kNear, client_sequence));
+    ASSERT_TRUE(OpenReversedAt(client_sequence));
     fleet.Run(1s);
     fleet.Wipe(client.host_index, old_files[0]);
     fleet.Wipe(server.host_index, old_files[1]);
@@ -176,11 +179,9 @@ TEST_P(TupleReuseTest, UndeliveredSegmentDoesNotMoveTheReceiversEntry) {
 TEST_P(TupleReuseTest, SegmentsDoNotWaitForAnOlderBackup) {
   ASSERT_TRUE(Connect());
   fleet.Run(100ms);
-  packet::TunnelCodec codec(fleet.config.cluster_id, fleet.config.keys);
-  fleet.filter = [&](const TunnelSend& send) {
-    const auto type = static_cast<MessageType>(codec.Decode(send.bytes).message_type);
-    return type != MessageType::kBackupRelease && type != MessageType::kFetchAnswer;
-  };
+  LoseMessages([](MessageType type, const TunnelSend&) {
+    return type == MessageType::kBackupRelease || type == MessageType::kFetchAnswer;
+  });
   for (int count = 0; count < 2; ++count) {
     Allow();
     fleet.Run(1s);
@@ -262,6 +263,53 @@ TEST_P(TwoHostTupleReuseTest, OldCopyDoesNotDisputeASynAck) {
   fleet.Run(2s);
   EXPECT_TRUE(
       Passes(client, server, Build(client, server, {kClientPort, kServerPort, kTcpSyn | kTcpAck, kFar, kNear})));
+}
+
+class LateDuplicateTest : public TupleReuseTest {
+ protected:
+  // Leaves a reversed connection that the client's switch has lost, and an entry answer of its denied predecessor.
+  void PrepareDuplicate(uint32_t client_sequence) {
+    ASSERT_TRUE(Connect());
+    LoseMessages([&](MessageType type, const TunnelSend& send) {
+      if (type == MessageType::kEntryAnswer && send.destination == client.host_index) duplicate = send.bytes;
+      return type >= MessageType::kBackupPush;
+    });
+    WipeAndStart({client.host_index});
+    ASSERT_TRUE(PassesToServer());
+    ASSERT_FALSE(duplicate.empty());
+    LoseBackupTraffic();
+    AllowReverse();
+    Revoke();
+    ASSERT_TRUE(OpenReversedAt(client_sequence));
+    WipeAndStart({client.host_index});
+    fleet.Run(2s);
+  }
+
+  Bytes duplicate;
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(LateDuplicateTest, scenario.is_tcp && !scenario.is_same_host);
+
+TEST_P(LateDuplicateTest, BlockedEntryAsksTheOtherEnd) {
+  ASSERT_NO_FATAL_FAILURE(PrepareDuplicate(kNear));
+  fleet.SendTunnel(client.host_index, duplicate);
+  EXPECT_TRUE(SendData(client, kNear, kNear));
+}
+
+TEST_P(LateDuplicateTest, LooseMatchYieldsToARebuiltEntryThatNeverLearntItsEpoch) {
+  ASSERT_NO_FATAL_FAILURE(PrepareDuplicate(kFar));
+  LoseMessages([](MessageType type, const TunnelSend&) { return type >= MessageType::kEntryRequest; });
+  ASSERT_TRUE(SendData(server, kNear, kFar));
+  WipeAndStart({server.host_index});
+  LoseBackupTraffic();
+  fleet.Run(2s);
+  fleet.SendTunnel(client.host_index, duplicate);
+  for (const uint32_t advance : {1U << 20, 2U << 20, 3U << 20}) {
+    EXPECT_TRUE(SendData(client, kFar + advance, kNear)) << advance;
+    EXPECT_TRUE(SendData(server, kNear, kFar + advance)) << advance;
+  }
+  Allow();
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_FALSE(SendData(client, kFar + (4 << 20), kNear));
 }
 
 }  // namespace

@@ -68,6 +68,21 @@ bool IsAtPosition(const Entry& entry, Sender sender, const packet::IpPacket& seg
   return may_both_differ && sent.IsWithinLag() && acknowledged.IsWithinLag();
 }
 
+// Further back than a retransmission, a segment from the tunnel is a late duplicate. A copy follows it all the same,
+// since it may be so far behind that the numbers have wrapped.
+bool FollowsSequence(const Entry& entry, Sender sender, Distance distance) {
+  const bool is_duplicate =
+      IsInUse(entry) && sender == Sender::kRemote && distance.block_count < -kMaxRetransmitDistance;
+  return distance.block_count != 0 && !is_duplicate;
+}
+
+// The acknowledged segments may have passed on another entry or switch. An entry in use goes back only if its own VM
+// shows that a stray segment had moved it.
+bool FollowsAcknowledgement(const Entry& entry, Sender sender, Distance distance) {
+  const bool undoes_stray = sender == Sender::kLocal && distance.block_count < -kMaxLagDistance;
+  return !distance.IsNear() && (distance.block_count > 0 || !IsInUse(entry) || undoes_stray);
+}
+
 }  // namespace
 
 uint64_t MakePosition(Sender sender, const packet::IpPacket& segment) {
@@ -113,14 +128,11 @@ void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segmen
   if (!position.has_both || (segment.IsSynAck() && !entry.HasAny(Entry::kEstablished))) {
     if (current.has_both) position = current;
   } else {
-    const size_t other = 1 - own;
-    // The other direction's segments may have passed on another entry, or another switch. A copy may also be so far
-    // behind that the numbers have wrapped.
-    const Distance acknowledged(position.blocks[other], current.blocks[other]);
-    const bool follows_acknowledgement =
-        current.has_both && !acknowledged.IsNear() && (acknowledged.block_count > 0 || !IsInUse(entry));
-    for (const size_t index : {own, other}) {
-      if (position.blocks[index] == current.blocks[index] || (index == other && !follows_acknowledgement)) continue;
+    for (const size_t index : {own, 1 - own}) {
+      const Distance distance(position.blocks[index], current.blocks[index]);
+      const bool follows = index == own ? FollowsSequence(entry, sender, distance)
+                                        : current.has_both && FollowsAcknowledgement(entry, sender, distance);
+      if (!follows) continue;
       position.blocks[index] = current.blocks[index];
       position.has_moved[index] = true;
     }

@@ -62,6 +62,14 @@ TEST(SequenceTest, AcknowledgementMayBeBehindLostSegments) {
   EXPECT_FALSE(MatchesPosition(entry, Sender::kLocal, MakeSegment(kMiB, 15 * kMiB)));
 }
 
+TEST(SequenceTest, LocalAcknowledgementUndoesAStraySegmentFarAhead) {
+  Entry entry = MakeEntry(MakeSegment(0, 0));
+  entry.flags &= ~Entry::kUnproven;
+  AdvancePosition(entry, Sender::kRemote, MakeSegment(500 * kMiB, 0));
+  AdvancePosition(entry, Sender::kLocal, MakeSegment(100'000, 0));
+  EXPECT_TRUE(Matches(entry, 50 * kMiB, 50 * kMiB));
+}
+
 TEST(SequenceTest, OnlyALooseMatchOfACopyIsInferred) {
   Entry copy = MakeEntry(MakeSegment(0, 0));
   Entry in_use = copy;

@@ -102,7 +102,7 @@ MergeResult Reconciler::MergeTcpRecord(LocalPort& port, const HashedKey& key, co
   if (!copies_.ChallengeRivals(port, key, claim)) return {kNoSlot, {DropReason::kNoConnection}};
   Slot slot = copies_.FindCopy(key, claim);
   if (slot != kNoSlot) slot = tracker_.Revalidate(port, slot);
-  if (slot == kNoSlot) return Create(port, tcp_.Locate(key), claim);
+  if (slot == kNoSlot) return Create(port, tcp_.LocateCopy(key), claim);
   copies_.MergeCopy(slot, claim);
   Confirm(port, slot, tracker_.table().GetEntry(slot), claim);
   return {slot};

@@ -27,7 +27,7 @@ std::optional<Location> Restorer::LocateTcp(const conntrack::Record& record, con
   const Slot slot = copies_.FindCopy(key, claim);
   if (slot == kNoSlot) {
     // An alternate that arrives first must leave the primary's key free.
-    Location location = tcp_.Locate(key);
+    Location location = tcp_.LocateCopy(key);
     if (location.slot == kNoSlot) location.key.key.kind |= record.key.kind;
     return location;
   }

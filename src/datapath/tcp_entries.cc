@@ -192,10 +192,14 @@ Slot TcpEntries::FindHandshake(LocalPort& port, const HashedKey& key, const Clai
 }
 
 Location TcpEntries::Locate(const HashedKey& key) const {
+  const Slot primary = tracker_.table().Find(key);
+  return primary != kNoSlot && conntrack::IsClosed(GetEntry(primary)) ? Location{key, primary} : LocateCopy(key);
+}
+
+Location TcpEntries::LocateCopy(const HashedKey& key) const {
   const conntrack::Table& table = tracker_.table();
   const SlotList slots = table.FindAll(key);
   const bool has_primary = !slots.empty() && !GetEntry(slots.front()).IsAlternate();
-  if (has_primary && conntrack::IsClosed(GetEntry(slots.front()))) return {key, slots.front()};
   Location location{key};
   if (has_primary) location.key.key.kind |= conntrack::Key::kAlternate;
   if (slots.size() < kMaxEntriesPerTuple) return location;

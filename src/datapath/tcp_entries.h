@@ -76,8 +76,10 @@ class TcpEntries {
 
   // The current entry of the handshake that a repeated SYN belongs to, or kNoSlot.
   Slot FindHandshake(LocalPort& port, const HashedKey& key, const Claim& claim);
-  // For a connection that has no entry.
+  // For a packet's connection that has no entry.
   Location Locate(const HashedKey& key) const;
+  // The same for a record, which may be older than a closed primary and so does not replace it.
+  Location LocateCopy(const HashedKey& key) const;
   // After a SYN-ACK has got an entry of its own: the same SYN may have been repeated to the address's next owner.
   void EraseRepeatedSyns(LocalPort& port, const HashedKey& key, const packet::IpPacket& syn_ack);
   // Makes `slot` the tuple's only entry.

@@ -295,6 +295,30 @@ TEST_P(LateDuplicateTest, BlockedEntryAsksTheOtherEnd) {
   EXPECT_TRUE(SendData(client, kNear, kNear));
 }
 
+TEST_P(LateDuplicateTest, OldRecordDoesNotReplaceAClosedEntry) {
+  ASSERT_NO_FATAL_FAILURE(PrepareDuplicate(kFar));
+  ASSERT_TRUE(SendData(client, kFar, kNear));
+  WipeAndStart({client.host_index});
+  fleet.Run(2s);
+  fleet.SendTunnel(client.host_index, duplicate);
+  const packet::TcpFields reset{kServerPort, kClientPort, packet::kTcpRst | kTcpAck, kNear, kFar};
+  EXPECT_TRUE(Passes(server, client, Build(server, client, reset)));
+}
+
+TEST_P(LateDuplicateTest, SegmentDoesNotMoveAnEntryInUseBackwards) {
+  ASSERT_TRUE(Connect());
+  LoseMessages([&](MessageType type, const TunnelSend& send) {
+    if (type == MessageType{} && duplicate.empty()) duplicate = send.bytes;
+    return type >= MessageType::kBackupPush;
+  });
+  for (uint32_t count = 1; count <= 6; ++count) ASSERT_TRUE(SendData(client, count * kFar, 0));
+  fleet.SendTunnel(server.host_index, duplicate);
+  ASSERT_EQ(fleet.TakeDeliveries().size(), 1);
+  WipeAndStart({client.host_index});
+  fleet.Run(2s);
+  EXPECT_TRUE(SendData(server, 1 << 20, 6 * kFar));
+}
+
 TEST_P(LateDuplicateTest, LooseMatchYieldsToARebuiltEntryThatNeverLearntItsEpoch) {
   ASSERT_NO_FATAL_FAILURE(PrepareDuplicate(kFar));
   LoseMessages([](MessageType type, const TunnelSend&) { return type >= MessageType::kEntryRequest; });

@@ -72,3 +72,18 @@ At `fc52d5f`, at 6,000 edits/s, with no refusal and no retry:
 The second half added 3% to the checkpoint and 4% to the file. The level is half as high again as in the first run, because idempotency keys now have a burst limit of 320 MiB,
 which a changing set of busy projects reaches. A cold start then took 34.6 s, with 619 MB of log, against 3.0 s with the ports alone; the first attempt had 23 s at 2.7M edits and 31 s at 5.1M. So start-up is
 bounded, but after a sustained burst the retained rows decide it, not the policy.
+
+### Where that start-up goes
+
+One store after 2.7M edits (checkpoint 537 MB, log 878 MB) was started again and again, beside 22 busy simulator processes. etcd answers after 3 s.
+A controller's main thread then works for about 16 s and waits for its reads for about 8 s; no function has over 8% of the profile. Two alternating runs each:
+
+| Build | Until the first edit, s | CPU seconds of etcd; of the controllers |
+| --- | --- | --- |
+| unchanged | 27.2, 26.5 | 45, 45; 65, 64 |
+| **failed:** a read is repeated at another member later, in proportion to the previous read's size | 26.7, 26.4 | 44, 43; 66, 65 |
+| **failed:** that, and the rows that changed during the scan in a hash table instead of a B-tree | 27.3, 26.9 | 47, 44; 66, 66 |
+
+I expected each 32 MB read to go to all three members after its 50 ms, and the string comparisons to be a fifth of the work. etcd's time did not move, and the
+hash table had the same cache misses as the tree. Both were reverted. Reading ahead could save up to 8 s. The rest needs a store format in which a starting controller can skip the
+history, and was not built, since the case needs a loss of every controller right after minutes at 20 times the usual rate.

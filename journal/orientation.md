@@ -145,6 +145,22 @@ The other seeds:
 | A late duplicate rebuilt an entry that did not know its connection had moved, so its window was too narrow. | The header's position says so. |
 | A wipe with no mirror in reach restarted the history clock at 0. A later process continued an older, longer history, and discarded the only copy as 215 s old (2 seeds). | A new history starts at a random value, and distant clocks are not compared. I first allowed 7 days, expecting such comparisons to be rare. They occur in about one seed in six, and 2 of 70,000 failed by chance; a mirror's bound is now an hour. |
 
+### Late duplicates and forked histories
+
+Each of these came from one seed, and has a unit test that failed before its fix. No rate is large enough to measure a fix by itself.
+
+| What happened | Fix |
+| --- | --- |
+| An old file, with no mirror in reach, set the history clock back by 200 s. After a wipe, that process's mirror looked 200 s old, and its ICMP entry was discarded. | A copy is no older than the real time since its last push. The push already carried the owner's clock; the holder now keeps it. |
+| An entry that was rebuilt from a packet never learnt its epoch, and so lost to an old copy when both matched loosely. In the unit test a denied segment then passed. | Between two loose matches its stamp counts as its epoch, unless the header that it came from was inferred. |
+| A late duplicate of an entry answer installed an old connection as confirmed. It was blocked, so it sent nothing that the other end could dispute. | A blocked entry asks the other end when its VM first uses it. |
+| A duplicate that was 2 s late moved an entry in use back by 229 MiB, out of its own window. | A segment from the tunnel moves such an entry back by 16 MiB at most. Since a stray one can then leave it ahead, its VM's acknowledgement moves it back from beyond 128 MiB. |
+| An old record replaced an entry that a RST had just closed, and the RST was dropped. | Only a packet replaces a closed entry. |
+
+For the first I considered counting downtime into the history clock, which cannot fork. That would expire the UDP entries of a switch that was merely down.
+The holder's own running time is no bound either: it stands still while the holder is down, and would bring back expired entries.
+After a reboot the owner's clock usually gives no bound. If the uptime happens to be within 180 s past the earlier push's, an older mirror is aged too little.
+
 ## The second design: UDP
 
 UDP has nothing to match, so the three rules stay, with better evidence.

@@ -40,11 +40,20 @@ Every run was on one 32-core machine that other jobs shared, at load averages of
 | `f686cf0`, seeds 261 to 272 | 12 | 304; 163 | 137,000 | 2.2M; 1.3M | 0 |
 | `c42a6f1`, seeds 321 to 323, 130 s | 3 | 62; 34 | 32,000 | 0.5M; 0.3M | 0 |
 | `ca530aa`, seeds 341 to 352, 100 s | 12 | 181; 105 | 107,000 | 1.7M; 0.9M | 0 |
-| **`44f56a8`, after the last fix;** seeds 361 to 368, 55 s | 8 | 65; 36 | 40,000 | 0.6M; 0.3M | 0 |
+| `44f56a8`, seeds 361 to 368, 55 s | 8 | 65; 36 | 40,000 | 0.6M; 0.3M | 0 |
+| **`53b7995`, after the last fix;** seeds 381 to 392, 100 s | 12 | 187; 102 | 104,000 | 1.7M; 0.9M | 0 |
+| `53b7995`, seeds 302 and 303 with only old files, 100 s | 2 | 28; 0 | 19,000 | 0.3M; 0.2M | 0 |
+| `53b7995`, seed 393, each switch start drawing that build or `aed2b75` | 1 | 18; 9 | 10,000 | 0.15M; 0.07M | **1,** in an `aed2b75` switch |
 
 The runs that found faults since `aed2b75` are under [What failed](#what-failed). Up to `f686cf0` there were 38 losses of two etcd disks and 85 cut-off etcd members.
 At `ca530aa` the longest gap in edits was 0.34 s while the quorums stood. The last packet lost was sent at most 0.23 s after a switch had restarted, 0.49 s after
 a partition had healed, and 1.14 s after an outage of all leases; up to `f686cf0`, 0.39, 0.74 and 1.56 s. The probes are 0.2 s apart.
+At `53b7995` these four figures were 0.41, 0.36, 0.22 and 1.35 s.
+
+The report counts the packets that a limit on copies excuses. In seeds 381 to 392, **4,176 denied packets passed** that way, all in the eight runs in which every switch got old files
+at once. Another 53,688 allowed packets were lost after a connection's every copy may have been lost. No packet needed the excuse for exact matches.
+
+The documents were read again at `e3dbf3e`. No promise was added or removed since `44f56a8`. They state one more exception to P3: a blocked segment that is held for up to 250 ms.
 
 | Promise (docs/guarantees.md unless named) | Violation that checks it | Result |
 | --- | --- | --- |
@@ -116,6 +125,7 @@ in both directions puts the machines 103 ms apart. Every reported packet arrived
 94 ms behind. They were set, and were within 6 ms at the end.
 
 The first record also has one denied packet that really passed, on an exact match 0.1 s after old files. That is a stated limit. The second has none, apart from the final loss of every copy.
+Both records get the same verdicts under the narrowed excuse ([below](#the-excuse-for-exact-matches)). **No run on real machines was made after `44f56a8`.**
 
 ### On a clean system
 
@@ -124,10 +134,14 @@ On a `debootstrap --variant=minbase` root with only `make` and `sudo` added, as 
 On a second fresh root, at `5f6569a` with that line added, both commands passed: 22 of 22 CTest entries and 242 end-to-end tests. Another 42 were
 skipped, for lack of root or of the broken variants.
 
-On fresh roots at `c42a6f1` and `ca530aa` both passed again: 24 of 24 CTest entries and 257 end-to-end tests, with 43 skipped. This was not repeated at `44f56a8`. A rehearsal at
+On fresh roots at `c42a6f1`, `ca530aa` and `e3dbf3e` (the code of `53b7995`) both passed again: 24 of 24 CTest entries and 257 end-to-end tests, with 43 skipped. A rehearsal at
 `fc52d5f` failed in a new unit test of retention, which `289e7ee` rewrote.
 
 ## What failed
+
+**A fleet of mixed versions passed 33 denied packets** (seed 393). Each start of a switch drew `53b7995` or `aed2b75`, for 14 and 11 starts. All 33 belong to one connection within host 5 that matched its
+predecessor exactly, after that switch was wiped and came back as `aed2b75`. The seed then ran once with each version alone. With `aed2b75` switches the same connection passed 32 denied packets, and another lost 2 allowed ones.
+With `53b7995` there was no violation. So this is the old version's fault with colliding tuples, and the run showed none that the mixture causes.
 
 **The documented chance of a TCP match was wrong for Linux.** "At worst once in 650" assumed independent initial sequence numbers. I reused one tuple in
 the opposite direction between two sockets, and read the SYNs:
@@ -150,6 +164,22 @@ successor. The excuse for exact matches within 1 s of a restart hid it; I found 
 
 **A restart of every node took 3.4 s instead of 0.5 s** (seed 301 at `23c0116`, 1,270 packets lost). One etcd member had heard both others and started before they had heard it. Without
 a quorum it could not answer them, so they waited 3 s for a member that was running. After `289e7ee` the same seed passes, with 0.41 s.
+
+### The excuse for exact matches
+
+It was added after seeds 302 and 303 had failed, and covered any exact match within 1 s of a state loss on all of a flow's hosts. The second reading found it **not as strict** as the check before it.
+Now the connection must also predate the restart, and a switch outside the flow must be under a fault between the restart and the packet. Every older record of those seeds was judged again:
+
+| Record | Under the narrowed excuse |
+| --- | --- |
+| seed 302 after `b09c3ab`, which had passed | **fails,** by the held segment that the excuse had hidden |
+| seed 303 at `e3a1a1c` | fails, with one of its three denied packets reported. Two stay excused and counted, since another switch restarted at the same time. |
+| the others | unchanged |
+
+Removing the excuse would report a documented limit. In a scratch unit test, a switch got an old file while one of its two backups was down. A denied connection within that host then passed from about 25 to 55 ms after the start.
+The other backup had answered at once, but the file is trusted after 25 ms, and a single mirror waits 50 ms for a second before it is fetched.
+
+The other excuse is still wider than the document. Once a flow's hosts have lost state while three switches were under faults, it lasts for the rest of the flow, even if a backup was only paused.
 
 ### Before `aed2b75`
 
@@ -234,15 +264,22 @@ Timers and signals were checked by reasoning and one ptrace test, not against th
   the tests.
 - The tunnel key file, certificate names, the 2 s deadline, TLS handshakes and query routes each had two definitions.
 
-Left: `socket_binding.cc` copies a private gRPC layout, which a test pins. For a port, `TransferSource` reuses a mirror's two clock fields as a
-flag and a version.
+Left: `socket_binding.cc` copies a private gRPC layout, which a test pins.
 
 ## Review of changes to other tests
 
 A check that is changed after a failure needs a second reader. The measure is `docs/guarantees.md`. Every change since 0.1.0 that
 removes or alters a line of a unit test, an end-to-end test, the simulator or the benchmark's judging was read.
 
-Since `aed2b75`, up to `44f56a8`. The counts are packets that had to arrive, in 2,000 `recovery` seeds, or on the colliding flows of 3,000 `collisions` seeds.
+Since `44f56a8`, up to `53b7995`:
+
+| Change | Verdict |
+| --- | --- |
+| `MirrorOfAnotherHistoryIsNotAged` loses inventory requests instead of answers | The filter is as strict, but **the test no longer is.** The new bound by real time makes it pass without a history clock that starts at random. With that line removed it fails before the change, and afterwards no `datapath` or `conntrack` test does. 400 s between its last kill and start make it fail again, and it then passes on the real code. |
+| `LoseBackupTraffic` and `SegmentsDoNotWaitForAnOlderBackup` use `LoseMessages` | As strict. They lose the same messages, and the first also the new type 13. |
+| `RollBackToACopyThatMatchesByChance` uses `OpenReversedAt` | As strict: the same three segments, each asserted. |
+
+From `aed2b75` to `44f56a8`. The counts are packets that had to arrive, in 2,000 `recovery` seeds, or on the colliding flows of 3,000 `collisions` seeds.
 
 | Change | Verdict |
 | --- | --- |
@@ -286,15 +323,18 @@ Before 0.1.0:
 
 ## What remains
 
-At `44f56a8`:
+At `53b7995`:
 
 - **P3 is not absolute.** After lost or old files or a migration, a UDP flow can be judged in the wrong direction. So can a TCP connection that reuses a tuple in the
   opposite direction: while its copies are out of reach, just after a restart if both numbers match, or for good if no edit lay between the two opens. These are stated as limits,
   but section 0 of the design allowed none. The audit has seen the second on real machines, and its constant edits keep it from seeing the third.
 - **P2 has known faults.** Some simulator seeds lose an allowed connection, and not all of them are traced ([simulator.md](simulator.md#open-failures)). Every large sweep has found
   a new cause, and the audit saw none of those.
-- A denied segment that is held after a restart can still pass on the tuple's next connection, if that is allowed, matches it and opens during the hold (by reading).
-- A backup that was out of reach for over an hour counts as current, and can bring back expired UDP entries.
+- A denied segment that is held after a restart can still pass on the tuple's next connection, if that is allowed, matches it and opens during the hold (by reading; a stated limit).
+- With one backup silent, an exact match passes for about 30 ms although the other backup has answered (a stated limit, but an avoidable one).
+- A backup that was out of reach for over an hour counts as current, and can bring back expired UDP entries. So can a younger one after its owner's reboot, if the uptime is just past that of its last push (by reading).
+- `aed2b75` never marks a header as inferred, so an entry that is rebuilt from its loose match counts as credible during an upgrade (by reading).
+- The last changes to the switch have not run on real machines. The audit injects no duplicates and is too short for a copy to expire, so only unit tests and the simulator check those fixes.
 - No run of the whole fleet has been free of lost packets ([fleet.md](fleet.md)).
 - The tunnel does not meet one MUST of RFC 8926, on ECN, and four recommendations ([geneve-conformance.md](geneve-conformance.md)).
 - Truncating the state file under a running switch kills it.

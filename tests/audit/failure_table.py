@@ -9,6 +9,7 @@ ENFORCEMENT_DEADLINE = 2
 QUEUE_SECONDS = 0.5  # A packet sent this long before a fault or an edit may still be in a queue.
 BACKUP_DELAY = 0.2  # "About 100 ms".
 RESTORE_SECONDS = 1
+MAX_START_SECONDS = 0.5  # Between a switch's first message and the recorded end of its fault, in either order.
 LARGE_FLEET_HOST_COUNT = 100
 STATE_LOSS_KINDS = ("wipe", "old_files", "corrupt_files", "power_loss")
 RESTART_KINDS = ("kill", *STATE_LOSS_KINDS)
@@ -77,10 +78,23 @@ class FailureTable:
         windows = self.list_down_windows([host]) + self.list_cut_off_windows(host)
         return any(self.covers(window, start, end) for window in windows)
 
-    def is_restoring(self, host: int, time: float) -> bool:
-        return any(fault.kind in STATE_LOSS_KINDS
-                   and fault.start < time < fault.end + RESTORE_SECONDS + self._allowances.clock_error
-                   for fault in self._host_faults[host])
+    def is_restore_delayed(self, hosts: set[int], open_time: float, time: float) -> bool:
+        """Returns whether, at `time`, each of `hosts` may still wait for the backup of a connection that it has lost.
+
+        That needs a fault of another switch since the restart. The record does not show which switches hold the
+        backups, so any switch outside `hosts` counts.
+        """
+        error = self._allowances.clock_error
+        holder_faults = [fault for fault in self._list_host_faults(self._host_faults.keys() - hosts)
+                         if fault.kind != "cut_off" and fault.start - error < time]
+
+        def is_delayed(fault: Fault) -> bool:
+            earliest_restart_time = fault.end - fault.slack - MAX_START_SECONDS
+            return (fault.kind in STATE_LOSS_KINDS and open_time - error < fault.end
+                    and fault.start < time < fault.end + RESTORE_SECONDS + error
+                    and any(other.end > earliest_restart_time for other in holder_faults))
+
+        return all(any(map(is_delayed, self._host_faults[host])) for host in hosts)
 
     def get_copy_loss_time(self, hosts: set[int], open_time: float) -> float:
         """Returns when a connection between `hosts` may first have lost every copy, or infinity."""

@@ -9,6 +9,7 @@ from .packets import Kind, Marker
 from .plan import CLIENT, FORBIDDEN_PORT, SERVER, TCP, Flow, Mechanism, Parameters, Plan
 from .record import Fault, Json, Packet, PacketLog, Record
 from .report import Allowances
+from .traffic_checks import DELIVERED_IN_DELAYED_RESTORE, DELIVERED_WITHOUT_COPY, LOST_WITHOUT_COPY
 
 DURATION = 30
 EDIT_TIME = 10
@@ -94,6 +95,11 @@ def list_violations(record: Record) -> list[str]:
     return list(check_record(record, Allowances()).violations)
 
 
+def get_excuse_counts(record: Record, prefix: str) -> dict[str, int]:
+    counts = check_record(record, Allowances()).counts
+    return {name: count for name, count in counts.items() if name.startswith(prefix) and count}
+
+
 def test_correct_record_passes() -> None:
     assert list_violations(make_record()) == []
 
@@ -158,21 +164,41 @@ def test_no_fault_excuses_a_denied_packet() -> None:
     assert list_violations(record) == ["denied_packet_delivered"]
 
 
-@pytest.mark.parametrize("switch_count, is_exact, delivery_time, is_excused", [
-    (2, False, 16.5, False),
-    (2, True, 16.5, True),
-    (2, True, 17.1, False),
-    (6, False, 20, True),
+def test_excused_loss_is_counted() -> None:
+    record = make_record()
+    record.faults.append(Fault("wipe", [f"switch-{number}" for number in range(6)], 20, 22))
+    add_packet(record, STABLE_FLOW, 25, is_delivered=False)
+    add_packet(record, STABLE_FLOW, 26)
+    assert get_excuse_counts(record, "excused") == {LOST_WITHOUT_COPY: 1}
+
+
+@pytest.mark.parametrize("end_count, is_exact, open_time, delivery_time, other_faults, excuse", [
+    (2, False, 1, 16.5, [], None),
+    (2, True, 1, 16.5, [], None),
+    (2, False, 1, 20, 4 * [("old_files", 14, 16)], DELIVERED_WITHOUT_COPY),
+    (1, True, 1, 16.5, [], None),
+    (1, True, 1, 16.5, [("pause", 15, 18)], DELIVERED_IN_DELAYED_RESTORE),
+    (1, False, 1, 16.5, [("pause", 15, 18)], None),
+    (1, True, 1, 17.1, [("pause", 15, 18)], None),
+    (1, True, 16.3, 16.5, [("pause", 15, 18)], None),
+    (1, True, 1, 16.5, [("pause", 14, 15.4)], None),
+    (1, True, 1, 16.5, [("pause", 16.6, 18)], None),
+    (1, True, 1, 16.5, [("cut_off", 15, 18)], None),
 ])
-def test_collision_is_excused_only_without_a_current_copy(switch_count: int, is_exact: bool, delivery_time: float,
-                                                          is_excused: bool) -> None:
+def test_collision_is_excused_only_without_a_current_copy(
+        end_count: int, is_exact: bool, open_time: float, delivery_time: float,
+        other_faults: list[tuple[str, float, float]], excuse: str | None) -> None:
+    """The flow's `end_count` switches get old files from 14 to 16 s. Each of `other_faults` affects another switch."""
     flow = next(flow for flow in PLAN.flows
-                if flow.collides and flow.initiator == CLIENT and flow.is_exact_collision == is_exact)
+                if flow.collides and flow.initiator == CLIENT and flow.is_exact_collision == is_exact
+                and len({vm.hosts[0] for vm in flow.pair.vms}) == end_count)
     record = make_record()
     get_call(record, "edit")["gate"] = flow.pair.gate
-    end_hosts = [vm.hosts[0] for vm in flow.pair.vms]
-    hosts = list(dict.fromkeys([*end_hosts, *range(6)]))[:switch_count]
-    record.faults.append(Fault("old_files", [f"switch-{host}" for host in hosts], 14, 16))
-    add_packet(record, flow, 1, kind=Kind.OPEN)
+    end_hosts = {vm.hosts[0] for vm in flow.pair.vms}
+    record.faults.append(Fault("old_files", [f"switch-{host}" for host in end_hosts], 14, 16))
+    for host, (kind, start, end) in zip(set(range(6)) - end_hosts, other_faults):
+        record.faults.append(Fault(kind, [f"switch-{host}"], start, end))
+    add_packet(record, flow, open_time, kind=Kind.OPEN)
     add_packet(record, flow, delivery_time)
-    assert list_violations(record) == ([] if is_excused else ["denied_packet_delivered"])
+    assert list_violations(record) == ([] if excuse else ["denied_packet_delivered"])
+    assert get_excuse_counts(record, "excused: denied") == ({excuse: 1} if excuse else {})

@@ -10,6 +10,10 @@ from .record import Json, Packet, PacketLog, Record
 from .report import Allowances, Report
 
 INFINITY = float("inf")
+# The names of the counts of packets that a limit in docs/guarantees.md excuses.
+DELIVERED_WITHOUT_COPY = "excused: denied packets delivered, every copy possibly lost"
+DELIVERED_IN_DELAYED_RESTORE = "excused: denied packets delivered, exact match during a delayed restore"
+LOST_WITHOUT_COPY = "excused: allowed packets lost, every copy possibly lost"
 
 
 class Phase(NamedTuple):
@@ -73,8 +77,11 @@ class FlowChecker:
                 self._report.update_maximum("submission to last denied packet", packet.time - phase.submit_time)
             if packet.time - self._error <= phase.exclusive_time:
                 continue
-            if not phase.allowed and not self._may_have_reversed(packet):
-                self._add_violation("denied_packet_delivered", packet)
+            if not phase.allowed:
+                if excuse := self._find_orientation_excuse(packet):
+                    self._report.counts[excuse] += 1
+                else:
+                    self._add_violation("denied_packet_delivered", packet)
             if packet.host != self._get_host(phase, 1 - marker.side) or (
                     marker.host != self._get_host(phase, marker.side)
                     and marker.send_time - self._error > phase.exclusive_time):
@@ -91,9 +98,12 @@ class FlowChecker:
             if not phase.allowed or self._is_forbidden:
                 self._count_packet("packets that had to be dropped")
                 continue
-            if not self._has_connection(packet, latest_time) or not any(
+            if not self._has_connection(packet) or not any(
                     log.ticks[0] + self._error < packet.time and latest_time + 1 + self._error < log.ticks[-1]
                     for log in logs_by_host[self._get_host(phase, 1 - side)]):
+                continue
+            if self._may_lack_copy(packet, latest_time):
+                self._report.counts[LOST_WITHOUT_COPY] += packet.marker not in delivered
                 continue
             excuses = [window for window in down_windows + self._list_cut_off_excuses(phase, latest_time)
                        if self._table.covers(window, packet.time, latest_time)]
@@ -121,18 +131,22 @@ class FlowChecker:
     def _get_host(self, phase: Phase, side: int) -> int:
         return self._flow.pair.vms[side].hosts[phase.replicas[side]]
 
-    def _may_have_reversed(self, packet: Packet) -> bool:
+    def _find_orientation_excuse(self, packet: Packet) -> str | None:
         """Without a current copy, a flow takes the direction of its next packet, or of a matching TCP copy."""
-        if self._flow.is_exact_collision and all(self._table.is_restoring(host, packet.time) for host in self._hosts):
-            return True
-        return ((self._flow.protocol != TCP or self._flow.collides) and self._flow.pair.allows_opposite_direction
-                and packet.time > self._copy_loss_time)
+        flow = self._flow
+        if not flow.pair.allows_opposite_direction or (flow.protocol == TCP and not flow.collides):
+            return None
+        if packet.time > self._copy_loss_time:
+            return DELIVERED_WITHOUT_COPY
+        if flow.is_exact_collision and self._table.is_restore_delayed(self._hosts, self._open_time, packet.time):
+            return DELIVERED_IN_DELAYED_RESTORE
+        return None
 
-    def _has_connection(self, packet: Packet, latest_time: float) -> bool:
-        if packet.marker.kind == Kind.OPEN and self._flow.protocol == TCP:
-            return True
-        if latest_time + QUEUE_SECONDS + self._error > self._copy_loss_time:
-            return False
+    def _may_lack_copy(self, packet: Packet, latest_time: float) -> bool:
+        is_syn = packet.marker.kind == Kind.OPEN and self._flow.protocol == TCP
+        return not is_syn and latest_time + QUEUE_SECONDS + self._error > self._copy_loss_time
+
+    def _has_connection(self, packet: Packet) -> bool:
         return packet.marker.kind == Kind.OPEN or self._open_time < packet.time + self._error
 
     def _list_cut_off_excuses(self, phase: Phase, time: float) -> list[Window]:
@@ -196,6 +210,7 @@ def check_traffic(record: Record, table: FailureTable, allowances: Allowances, r
                 report.counts["spoofed packets"] += 1
             else:
                 sent[packet.marker.flow].append((packet, log.get_next_tick(packet.time)))
+    report.counts.update(dict.fromkeys((DELIVERED_WITHOUT_COPY, DELIVERED_IN_DELAYED_RESTORE, LOST_WITHOUT_COPY), 0))
     phases = list_phases(record.calls)
     for flow in record.plan.flows:
         checker = FlowChecker(flow, phases[flow.pair.gate], sent[flow.index], received[flow.index], table, allowances,

@@ -141,6 +141,7 @@ TEST_P(UdpRecoveryTest, MirrorOfAnotherHistoryIsNotAged) {
   fleet.Run(1s);
   fleet.filter = nullptr;
   for (const size_t index : hosts) fleet.Kill(index);
+  fleet.Run(400s);  // So that the time since the mirror's last push does not limit its age.
   for (const size_t index : hosts) fleet.Start(index);
   fleet.Run(200ms);
   EXPECT_TRUE(PassesToClient());

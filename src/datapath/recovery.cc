@@ -306,9 +306,11 @@ void Recovery::FinishWaits() {
     // Established connections do not wait long for a previous host that is silent.
     const Duration dating_time = wait.port == PortId{} ? kFileDatingTime : kDatingTime;
     const bool is_dated = now >= wait.deadline - kMaxWait + dating_time || !IsAwaitingInventory(wait.port);
-    if (is_over || (is_dated && !HasTransfer(wait.port))) TrustEntries(wait.port);
+    const bool has_later_mirror = wait.port == PortId{} && IsLater(latest_position_, sender_.previous_position());
+    const bool awaits_copy = HasTransfer(wait.port) || (has_later_mirror && !found_mirrors_.empty());
+    if (is_over || (is_dated && !awaits_copy)) TrustEntries(wait.port);
     if (wait.port == PortId{}) {
-      const bool is_file_latest = !is_over && is_dated && !IsLater(latest_position_, sender_.previous_position());
+      const bool is_file_latest = !is_over && is_dated && !has_later_mirror;
       if (std::exchange(core_.context.is_restoring_older_copies, is_file_latest) != is_file_latest)
         core_.held.RequestReplay();
     }

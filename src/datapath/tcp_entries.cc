@@ -40,10 +40,12 @@ bool TcpEntries::IsBetterMatch(Slot slot, Slot other, Sender sender, const IpPac
   const auto get_rank = [&](Slot each) {
     const Entry& entry = GetEntry(each);
     const bool is_inferred = conntrack::IsInferred(entry.origin);
-    const bool is_exact = !is_inferred && conntrack::IsExactMatch(entry, sender, segment);
+    const bool is_near = conntrack::IsExactMatch(entry, sender, segment);
+    const bool is_exact = is_near && !is_inferred;
     const Epoch epoch = tracker_.table().GetProvenance(each).admission_epoch;
     return std::tuple(conntrack::IsInUse(entry) && !is_inferred, are_ordered ? epoch : 0, is_exact,
-                      conntrack::HasBothDirections(entry.origin), GetTieBreakEpoch(entry.origin, epoch, !is_exact));
+                      conntrack::HasBothDirections(entry.origin), GetTieBreakEpoch(entry.origin, epoch, !is_exact),
+                      is_near);
   };
   return get_rank(slot) > get_rank(other);
 }

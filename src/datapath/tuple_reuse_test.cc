@@ -142,6 +142,15 @@ TEST_P(TupleReuseTest, ExactChanceMatchWaitsForTheBackups) {
   EXPECT_FALSE(SendData(server, kNear, kNear));
 }
 
+TEST_P(TupleReuseTest, ExactChanceMatchWaitsForTheOnlyBackupThatAnswers) {
+  RollBackToACopyThatMatchesByChance(kNear);
+  LoseMessages([&](MessageType type, const TunnelSend& send) {
+    return type == MessageType::kInventoryRequest && send.destination == ListBackupHosts(send.source)[0];
+  });
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  for (int count = 0; count < 4; ++count) EXPECT_FALSE(SendData(client, kNear, kNear)) << count;
+}
+
 TEST_P(TupleReuseTest, ExactChanceMatchYieldsToABackupThatArrivesLater) {
   RollBackToACopyThatMatchesByChance(kNear);
   LoseBackupTraffic();
@@ -250,7 +259,8 @@ TEST_P(TupleReuseTest, EntryWithoutAPositionTakesThatOfTheNextSegment) {
   EXPECT_FALSE(PassesToServer());
 }
 
-EPOCHWALL_FLEET_SUITE(TwoHostTupleReuseTest, scenario.is_tcp && !scenario.is_same_host);
+class TwoHostTupleReuseTest : public TupleReuseTest {};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(TwoHostTupleReuseTest, scenario.is_tcp && !scenario.is_same_host);
 
 TEST_P(TwoHostTupleReuseTest, OldCopyDoesNotDisputeASynAck) {
   LoseBackupTraffic();
@@ -263,6 +273,21 @@ TEST_P(TwoHostTupleReuseTest, OldCopyDoesNotDisputeASynAck) {
   fleet.Run(2s);
   EXPECT_TRUE(
       Passes(client, server, Build(client, server, {kClientPort, kServerPort, kTcpSyn | kTcpAck, kFar, kNear})));
+}
+
+TEST_P(TwoHostTupleReuseTest, InferredAnswerEndsTheWaitOfALooseMatch) {
+  LoseBackupTraffic();
+  ASSERT_TRUE(Connect());
+  RestartBothEnds();
+  fleet.Run(2s);
+  ASSERT_TRUE(SendData(server, kFar, 0));
+  const Bytes old_file = fleet.CopyStateFile(client.host_index);
+  ASSERT_TRUE(SendData(server, 2 * kFar, 0));
+  fleet.Wipe(client.host_index, old_file);
+  fleet.Start(client.host_index);
+  fleet.Run(10ms);
+  EXPECT_TRUE(SendData(client, 0, 2 * kFar));
+  EXPECT_TRUE(fleet.GetDatapath(client.host_index).GetStatus().is_restoring);
 }
 
 class LateDuplicateTest : public TupleReuseTest {

@@ -126,7 +126,7 @@ void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segmen
   Position position = Position::Unpack(entry.origin);
   // A SYN that is repeated after the responder has restarted gets another initial number.
   if (!position.has_both || (segment.IsSynAck() && !entry.HasAny(Entry::kEstablished))) {
-    if (current.has_both) position = current;
+    if (current.has_both) position = {.blocks = current.blocks, .has_both = true, .epoch_flags = position.epoch_flags};
   } else {
     for (const size_t index : {own, 1 - own}) {
       const Distance distance(position.blocks[index], current.blocks[index]);

@@ -70,6 +70,14 @@ TEST(SequenceTest, LocalAcknowledgementUndoesAStraySegmentFarAhead) {
   EXPECT_TRUE(Matches(entry, 50 * kMiB, 50 * kMiB));
 }
 
+TEST(SequenceTest, EntryThatASynAckRebuiltStillLacksItsEpoch) {
+  const packet::IpPacket syn_ack = MakeSegment(5, 5, packet::kTcpSyn | packet::kTcpAck);
+  Entry entry = MakeEntry(syn_ack, 0);
+  entry.origin = RebuildPosition(0, syn_ack);
+  AdvancePosition(entry, Sender::kRemote, syn_ack);
+  EXPECT_NE(entry.origin & kLacksEpoch, 0);
+}
+
 TEST(SequenceTest, OnlyALooseMatchOfACopyIsInferred) {
   Entry copy = MakeEntry(MakeSegment(0, 0));
   Entry in_use = copy;

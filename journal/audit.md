@@ -41,17 +41,20 @@ Every run was on one 32-core machine that other jobs shared, at load averages of
 | `c42a6f1`, seeds 321 to 323, 130 s | 3 | 62; 34 | 32,000 | 0.5M; 0.3M | 0 |
 | `ca530aa`, seeds 341 to 352, 100 s | 12 | 181; 105 | 107,000 | 1.7M; 0.9M | 0 |
 | `44f56a8`, seeds 361 to 368, 55 s | 8 | 65; 36 | 40,000 | 0.6M; 0.3M | 0 |
-| **`53b7995`, after the last fix;** seeds 381 to 392, 100 s | 12 | 187; 102 | 104,000 | 1.7M; 0.9M | 0 |
+| `53b7995`, seeds 381 to 392, 100 s | 12 | 187; 102 | 104,000 | 1.7M; 0.9M | 0 |
 | `53b7995`, seeds 302 and 303 with only old files, 100 s | 2 | 28; 0 | 19,000 | 0.3M; 0.2M | 0 |
 | `53b7995`, seed 393, each switch start drawing that build or `aed2b75` | 1 | 18; 9 | 10,000 | 0.15M; 0.07M | **1,** in an `aed2b75` switch |
+| **`7a5072d`,** seeds 401 to 412, 100 s | 12 | 194; 108 | 106,000 | 1.8M; 0.9M | 0 |
+| `7a5072d`, seeds 302 and 303 with only old files, 100 s | 2 | 28; 0 | 20,000 | 0.3M; 0.2M | 0 |
 
 The runs that found faults since `aed2b75` are under [What failed](#what-failed). Up to `f686cf0` there were 38 losses of two etcd disks and 85 cut-off etcd members.
 At `ca530aa` the longest gap in edits was 0.34 s while the quorums stood. The last packet lost was sent at most 0.23 s after a switch had restarted, 0.49 s after
 a partition had healed, and 1.14 s after an outage of all leases; up to `f686cf0`, 0.39, 0.74 and 1.56 s. The probes are 0.2 s apart.
-At `53b7995` these four figures were 0.41, 0.36, 0.22 and 1.35 s.
+At `53b7995` these four figures were 0.41, 0.36, 0.22 and 1.35 s, and at `7a5072d` 0.38, 0.003, 0.17 and 0.94 s.
 
 The report counts the packets that a limit on copies excuses. In seeds 381 to 392, **4,176 denied packets passed** that way, all in the eight runs in which every switch got old files
 at once. Another 53,688 allowed packets were lost after a connection's every copy may have been lost. No packet needed the excuse for exact matches.
+In seeds 401 to 412 the counts were **1,858 denied packets,** all in the six runs with that fault, and 28,927 allowed ones. Seeds 302 and 303 had 0 and 239. Again none needed that excuse.
 
 The documents were read again at `e3dbf3e`. No promise was added or removed since `44f56a8`. They state one more exception to P3: a blocked segment that is held for up to 250 ms.
 
@@ -134,10 +137,25 @@ On a `debootstrap --variant=minbase` root with only `make` and `sudo` added, as 
 On a second fresh root, at `5f6569a` with that line added, both commands passed: 22 of 22 CTest entries and 242 end-to-end tests. Another 42 were
 skipped, for lack of root or of the broken variants.
 
-On fresh roots at `c42a6f1`, `ca530aa` and `e3dbf3e` (the code of `53b7995`) both passed again: 24 of 24 CTest entries and 257 end-to-end tests, with 43 skipped. A rehearsal at
+On fresh roots at `c42a6f1`, `ca530aa`, `e3dbf3e` (the code of `53b7995`) and `7a5072d` both passed again: 24 of 24 CTest entries and 257 end-to-end tests, 265 at the last, with 43 skipped. A rehearsal at
 `fc52d5f` failed in a new unit test of retention, which `289e7ee` rewrote.
 
 ## What failed
+
+**A port that has ever migrated trusts an old file before its backups are fetched** (`7a5072d`; the recorded runs cannot see it). A scratch unit test gave both ends
+old files that match a denied connection exactly, and killed each other host in turn, or none. Both VMs then sent a segment every millisecond for 1.5 s. Migrations lay 40 s before the first connection.
+
+| The connection | Denied segments delivered at `53b7995` | At `7a5072d` |
+| --- | --- | --- |
+| no port has migrated; a current backup answers and another inventory is missing | 102 to 104, from 25 to 51 ms after the start | none |
+| within one host, both ports have migrated; every backup answers | not run | **8,** from 1 to 3 ms |
+| the same, with one backup down | not run | **104,** by 51 ms, in all six cases |
+| two hosts; one port has migrated, and its previous host is down | 103, from 25 to 51 ms | **103,** from 49 to 51 ms, if the other end has no current backup in reach; otherwise none |
+| every current copy is out of reach | all 3,000 | all 3,000; a stated limit |
+
+So `90303b6` closed the window that the previous audit found, but only for the wait of the whole switch. A port keeps its previous hosts for good, so each restart also starts a wait for that port.
+`Recovery::FinishWaits` trusts the port's entries when that wait ends or reaches 50 ms, whatever the state of the backups. A trial change that leaves this to the switch's wait, while that one is
+undecided, delivered none in the second to fourth rows and passed the `datapath` tests. It was not simulated, and is not part of `7a5072d`. The stated limit on exact matches covers these segments.
 
 **A fleet of mixed versions passed 33 denied packets** (seed 393). Each start of a switch drew `53b7995` or `aed2b75`, for 14 and 11 starts. All 33 belong to one connection within host 5 that matched its
 predecessor exactly, after that switch was wiped and came back as `aed2b75`. The seed then ran once with each version alone. With `aed2b75` switches the same connection passed 32 denied packets, and another lost 2 allowed ones.
@@ -176,7 +194,7 @@ Now the connection must also predate the restart, and a switch outside the flow 
 | seed 303 at `e3a1a1c` | fails, with one of its three denied packets reported. Two stay excused and counted, since another switch restarted at the same time. |
 | the others | unchanged |
 
-Removing the excuse would report a documented limit. In a scratch unit test, a switch got an old file while one of its two backups was down. A denied connection within that host then passed from about 25 to 55 ms after the start.
+Removing the excuse would report a documented limit. At `53b7995`, in a scratch unit test, a switch got an old file while one of its two backups was down. A denied connection within that host then passed from about 25 to 55 ms after the start.
 The other backup had answered at once, but the file is trusted after 25 ms, and a single mirror waits 50 ms for a second before it is fetched.
 
 The other excuse is still wider than the document. Once a flow's hosts have lost state while three switches were under faults, it lasts for the rest of the flow, even if a backup was only paused.
@@ -271,7 +289,14 @@ Left: `socket_binding.cc` copies a private gRPC layout, which a test pins.
 A check that is changed after a failure needs a second reader. The measure is `docs/guarantees.md`. Every change since 0.1.0 that
 removes or alters a line of a unit test, an end-to-end test, the simulator or the benchmark's judging was read.
 
-Since `44f56a8`, up to `53b7995`:
+Since `53b7995`, up to `7a5072d`. The three new tests fail with the three product changes reverted.
+
+| Change | Verdict |
+| --- | --- |
+| `MirrorOfAnotherHistoryIsNotAged` waits 400 s before its last start | As strict as it first was: all four scenarios fail again without a history clock that starts at random. |
+| `TwoHostTupleReuseTest` derives from `TupleReuseTest` | As strict. It gains methods; its scenarios and assertions are unchanged. |
+
+From `44f56a8` to `53b7995`:
 
 | Change | Verdict |
 | --- | --- |
@@ -323,18 +348,18 @@ Before 0.1.0:
 
 ## What remains
 
-At `53b7995`:
+At `7a5072d`:
 
 - **P3 is not absolute.** After lost or old files or a migration, a UDP flow can be judged in the wrong direction. So can a TCP connection that reuses a tuple in the
   opposite direction: while its copies are out of reach, just after a restart if both numbers match, or for good if no edit lay between the two opens. These are stated as limits,
   but section 0 of the design allowed none. The audit has seen the second on real machines, and its constant edits keep it from seeing the third.
-- **P2 has known faults.** Some simulator seeds lose an allowed connection, and not all of them are traced ([simulator.md](simulator.md#open-failures)). Every large sweep has found
+- **P2 has known faults.** About 1 in 20,000 fresh `recovery` seeds of the simulator still fails, by sweeps that the audit did not repeat ([simulator.md](simulator.md#open-failures)). Every large sweep has found
   a new cause, and the audit saw none of those.
 - A denied segment that is held after a restart can still pass on the tuple's next connection, if that is allowed, matches it and opens during the hold (by reading; a stated limit).
-- With one backup silent, an exact match passes for about 30 ms although the other backup has answered (a stated limit, but an avoidable one).
+- After old files, an exact match on a port that has migrated passes for up to about 50 ms although a current backup answers ([above](#what-failed); a stated limit, but an avoidable one).
 - A backup that was out of reach for over an hour counts as current, and can bring back expired UDP entries. So can a younger one after its owner's reboot, if the uptime is just past that of its last push (by reading).
 - `aed2b75` never marks a header as inferred, so an entry that is rebuilt from its loose match counts as credible during an upgrade (by reading).
-- The last changes to the switch have not run on real machines. The audit injects no duplicates and is too short for a copy to expire, so only unit tests and the simulator check those fixes.
+- No run on real machines was made after `44f56a8`, so the later changes to the switch have run on one machine only. The audit injects no duplicates and is too short for a copy to expire, so only unit tests and the simulator check those fixes.
 - No run of the whole fleet has been free of lost packets ([fleet.md](fleet.md)).
 - The tunnel does not meet one MUST of RFC 8926, on ECN, and four recommendations ([geneve-conformance.md](geneve-conformance.md)).
 - Truncating the state file under a running switch kills it.

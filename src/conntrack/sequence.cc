@@ -68,12 +68,11 @@ bool IsAtPosition(const Entry& entry, Sender sender, const packet::IpPacket& seg
   return may_both_differ && sent.IsWithinLag() && acknowledged.IsWithinLag();
 }
 
-// Further back than a retransmission, a segment from the tunnel is a late duplicate. A copy follows it all the same,
+// A late duplicate from the tunnel must not take an entry in use out of its window. A copy follows it all the same,
 // since it may be so far behind that the numbers have wrapped.
-bool FollowsSequence(const Entry& entry, Sender sender, Distance distance) {
-  const bool is_duplicate =
-      IsInUse(entry) && sender == Sender::kRemote && distance.block_count < -kMaxRetransmitDistance;
-  return distance.block_count != 0 && !is_duplicate;
+bool FollowsSequence(const Entry& entry, Sender sender, Distance distance, bool has_moved) {
+  const bool is_duplicate = sender == Sender::kRemote && has_moved && distance.block_count < -kMaxLagDistance;
+  return distance.block_count != 0 && !(is_duplicate && IsInUse(entry));
 }
 
 // The acknowledged segments may have passed on another entry or switch. An entry in use goes back only if its own VM
@@ -130,7 +129,7 @@ void AdvancePosition(Entry& entry, Sender sender, const packet::IpPacket& segmen
   } else {
     for (const size_t index : {own, 1 - own}) {
       const Distance distance(position.blocks[index], current.blocks[index]);
-      const bool follows = index == own ? FollowsSequence(entry, sender, distance)
+      const bool follows = index == own ? FollowsSequence(entry, sender, distance, position.has_moved[own])
                                         : current.has_both && FollowsAcknowledgement(entry, sender, distance);
       if (!follows) continue;
       position.blocks[index] = current.blocks[index];

@@ -70,6 +70,13 @@ TEST(SequenceTest, LocalAcknowledgementUndoesAStraySegmentFarAhead) {
   EXPECT_TRUE(Matches(entry, 50 * kMiB, 50 * kMiB));
 }
 
+TEST(SequenceTest, SegmentFarBehindIsNoDuplicateIfItsDirectionHasNotMoved) {
+  Entry entry = MakeEntry(MakeSegment(0, 500 * kMiB));
+  entry.flags &= ~Entry::kUnproven;
+  AdvancePosition(entry, Sender::kRemote, MakeSegment(0, 0));
+  EXPECT_TRUE(Matches(entry, 50 * kMiB, 50 * kMiB));
+}
+
 TEST(SequenceTest, EntryThatASynAckRebuiltStillLacksItsEpoch) {
   const packet::IpPacket syn_ack = MakeSegment(5, 5, packet::kTcpSyn | packet::kTcpAck);
   Entry entry = MakeEntry(syn_ack, 0);

@@ -291,8 +291,9 @@ void Recovery::TrustEntries(PortId id) {
     if (std::exchange(port.may_have_stale_entries, false)) core_.held.RequestReplay();
   };
   if (id == PortId{}) {
+    is_state_file_trusted_ = true;
     for (auto& [each_id, port] : core_.ports.ports()) trust_entries(port);
-  } else if (LocalPort* port = core_.ports.Find(id)) {
+  } else if (LocalPort* port = core_.ports.Find(id); port != nullptr && is_state_file_trusted_) {
     trust_entries(*port);
   }
 }

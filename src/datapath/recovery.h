@@ -73,7 +73,7 @@ class Recovery {
   bool HasStartedFetching() const { return HasTransfer(PortId{}) || !fetched_streams_.empty(); }
   uint32_t GetAge(const TransferSource& source) const;
   void FinishTransfers();
-  // For port 0, those of every port.
+  // For port 0, those of every port. That must come first: a port's previous hosts say nothing about the state file.
   void TrustEntries(PortId id);
   void FinishWaits();
   bool IsPending(PortId port) const;
@@ -93,6 +93,7 @@ class Recovery {
   std::set<PortId> pending_ports_;  // Those with `has_unfetched_entries`.
   std::set<uint64_t> fetched_streams_;
   bool has_mirrors_;
+  bool is_state_file_trusted_ = false;
   // Of the latest copy of the table that was found.
   conntrack::CopyDate latest_date_;
   conntrack::WritePosition latest_position_;

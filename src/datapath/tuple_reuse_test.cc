@@ -151,6 +151,20 @@ TEST_P(TupleReuseTest, ExactChanceMatchWaitsForTheOnlyBackupThatAnswers) {
   for (int count = 0; count < 4; ++count) EXPECT_FALSE(SendData(client, kNear, kNear)) << count;
 }
 
+TEST_P(TupleReuseTest, ExactChanceMatchWaitsForTheBackupsOfPortsThatOnceMigrated) {
+  Migrate(client, 2);
+  Migrate(server, GetParam().is_same_host ? 2 : 3);
+  fleet.Commit(1, {client.PutPort(), server.PutPort()});
+  fleet.Run(40s);
+  RollBackToACopyThatMatchesByChance(kNear);
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  for (int count = 0; count < 100; ++count) {
+    Send(client, Build(client, server, {kClientPort, kServerPort, kTcpAck, kNear, kNear}));
+    fleet.Run(1ms);
+  }
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 0);
+}
+
 TEST_P(TupleReuseTest, ExactChanceMatchYieldsToABackupThatArrivesLater) {
   RollBackToACopyThatMatchesByChance(kNear);
   LoseBackupTraffic();

@@ -147,7 +147,7 @@ The other seeds:
 
 ### Late duplicates and forked histories
 
-Each of these came from one seed, and has a unit test that failed before its fix. No rate is large enough to measure a fix by itself.
+Each of these came from one or two seeds or from the audit, and has a unit test that failed before its fix. No rate is large enough to measure a fix by itself.
 
 | What happened | Fix |
 | --- | --- |
@@ -155,10 +155,16 @@ Each of these came from one seed, and has a unit test that failed before its fix
 | An entry that was rebuilt from a packet never learnt its epoch, and so lost to an old copy when both matched loosely. In the unit test a denied segment then passed. | Between two loose matches its stamp counts as its epoch, unless the header that it came from was inferred. |
 | A late duplicate of an entry answer installed an old connection as confirmed. It was blocked, so it sent nothing that the other end could dispute. | A blocked entry asks the other end when its VM first uses it. |
 | A duplicate that was 2 s late moved an entry in use back by 229 MiB, out of its own window. | A segment from the tunnel moves such an entry back by 16 MiB at most. Since a stray one can then leave it ahead, its VM's acknowledgement moves it back from beyond 128 MiB. |
+| That fix kept an entry at a wrong position that a chance match had given it; following every segment had corrected this. | Only a direction that has moved can have late duplicates. I also tried a step of 128 MiB, and two duplicates in a row then left the window. |
 | An old record replaced an entry that a RST had just closed, and the RST was dropped. | Only a packet replaces a closed entry. |
+| Two inferred copies of one connection tied, and the loose one was chosen and then rejected during a recovery. | The nearer one wins a tie. |
+| A late SYN-ACK rebuilt an old connection's entry and cleared its mark for a missing epoch, so its stamp outranked the current connection (P3). | The mark stays. |
+| From the audit: with one holder silent, an old file was trusted after 25 ms, while the other holder's mirror waited 50 ms for a second (P3). | Packets wait for a later mirror that has been found. |
+| From the audit: a port that had ever migrated trusted the file as soon as its previous hosts had answered (P3). | The file is dated first. |
 
 For the first I considered counting downtime into the history clock, which cannot fork. That would expire the UDP entries of a switch that was merely down.
 The holder's own running time is no bound either: it stands still while the holder is down, and would bring back expired entries.
+During an upgrade, a released switch never marks a header as inferred, so all its stamps count as credible.
 After a reboot the owner's clock usually gives no bound. If the uptime happens to be within 180 s past the earlier push's, an older mirror is aged too little.
 
 ## The second design: UDP

@@ -68,10 +68,10 @@ bool IsAtPosition(const Entry& entry, Sender sender, const packet::IpPacket& seg
   return may_both_differ && sent.IsWithinLag() && acknowledged.IsWithinLag();
 }
 
-// A late duplicate from the tunnel must not take an entry in use out of its window. A copy follows it all the same,
+// Further back than a retransmission, a segment from the tunnel is a late duplicate. A copy follows it all the same,
 // since it may be so far behind that the numbers have wrapped.
 bool FollowsSequence(const Entry& entry, Sender sender, Distance distance, bool has_moved) {
-  const bool is_duplicate = sender == Sender::kRemote && has_moved && distance.block_count < -kMaxLagDistance;
+  const bool is_duplicate = sender == Sender::kRemote && has_moved && distance.block_count < -kMaxRetransmitDistance;
   return distance.block_count != 0 && !(is_duplicate && IsInUse(entry));
 }
 

@@ -70,6 +70,14 @@ TEST(SequenceTest, LocalAcknowledgementUndoesAStraySegmentFarAhead) {
   EXPECT_TRUE(Matches(entry, 50 * kMiB, 50 * kMiB));
 }
 
+TEST(SequenceTest, SuccessiveLateDuplicatesDoNotMoveAnEntryInUse) {
+  Entry entry = MakeEntry(MakeSegment(0, 0));
+  entry.flags &= ~Entry::kUnproven;
+  for (const uint32_t offset : {100, 200, 300, 200, 100})
+    AdvancePosition(entry, Sender::kRemote, MakeSegment(offset * kMiB, 0));
+  EXPECT_TRUE(Matches(entry, kMiB, 300 * kMiB));
+}
+
 TEST(SequenceTest, SegmentFarBehindIsNoDuplicateIfItsDirectionHasNotMoved) {
   Entry entry = MakeEntry(MakeSegment(0, 500 * kMiB));
   entry.flags &= ~Entry::kUnproven;

@@ -46,18 +46,22 @@ Every run was on one 32-core machine that other jobs shared, at load averages of
 | `53b7995`, seed 393, each switch start drawing that build or `aed2b75` | 1 | 18; 9 | 10,000 | 0.15M; 0.07M | **1,** in an `aed2b75` switch |
 | `7a5072d`, seeds 401 to 412, 100 s | 12 | 194; 108 | 106,000 | 1.8M; 0.9M | 0 |
 | `7a5072d`, seeds 302 and 303 with only old files, 100 s | 2 | 28; 0 | 20,000 | 0.3M; 0.2M | 0 |
-| **`3140a75`,** seeds 421 to 432, 100 s | 12 | 198; 107 | 106,000 | 1.7M; 0.9M | 0 |
+| `3140a75`, seeds 421 to 432, 100 s | 12 | 198; 107 | 106,000 | 1.7M; 0.9M | 0 |
 | `3140a75`, seeds 302 and 303 with only old files, 100 s | 2 | 28; 0 | 20,000 | 0.3M; 0.2M | 0 |
+| **`709a576`,** seeds 441 to 452, 100 s | 12 | 198; 109 | 106,000 | 1.7M; 0.9M | 0 |
+| `709a576`, seeds 302 and 303 with only old files, 100 s | 2 | 28; 0 | 20,000 | 0.3M; 0.2M | 0 |
 
 The runs that found faults since `aed2b75` are under [What failed](#what-failed). Up to `f686cf0` there were 38 losses of two etcd disks and 85 cut-off etcd members.
 At `ca530aa` the longest gap in edits was 0.34 s while the quorums stood. The last packet lost was sent at most 0.23 s after a switch had restarted, 0.49 s after
 a partition had healed, and 1.14 s after an outage of all leases; up to `f686cf0`, 0.39, 0.74 and 1.56 s. The probes are 0.2 s apart.
-At `53b7995` these four figures were 0.41, 0.36, 0.22 and 1.35 s, at `7a5072d` 0.38, 0.003, 0.17 and 0.94 s, and at `3140a75` 0.38, 0.003, 0.24 and 1.31 s.
+At `53b7995` these four figures were 0.41, 0.36, 0.22 and 1.35 s, at `7a5072d` 0.38, 0.003, 0.17 and 0.94 s, at `3140a75` 0.38, 0.003, 0.24 and 1.31 s,
+and at `709a576` 0.36, 0, 0.23 and 1.06 s.
 
 The report counts the packets that a limit on copies excuses. In seeds 381 to 392, **4,176 denied packets passed** that way, all in the eight runs in which every switch got old files
 at once. Another 53,688 allowed packets were lost after a connection's every copy may have been lost. No packet needed the excuse for exact matches.
 In seeds 401 to 412 the counts were **1,858 denied packets,** all in the six runs with that fault, and 28,927 allowed ones. Seeds 302 and 303 had 0 and 239. Again none needed that excuse.
 In seeds 421 to 432 they were **3,407 denied packets,** all in the eight runs with that fault, and 40,894 allowed ones. Seeds 302 and 303 had 0 and 171. None needed that excuse.
+In seeds 441 to 452 they were **4,468 denied packets,** all in the eight runs with that fault, and 46,075 allowed ones. Seeds 302 and 303 had 0 and 133. None needed that excuse.
 
 The documents were read again at `e3dbf3e`. No promise was added or removed since `44f56a8`. They state one more exception to P3: a blocked segment that is held for up to 250 ms.
 
@@ -145,19 +149,22 @@ On fresh roots at `c42a6f1`, `ca530aa`, `e3dbf3e` (the code of `53b7995`) and `7
 
 ## What failed
 
-**Two late duplicates can take a TCP entry out of its window** (new in `3140a75`; found by reading, and the recorded runs cannot see it). An entry in use now follows a segment from the tunnel
-that is up to 128 MiB behind, instead of 16 MiB. The bound applies to each segment, so the steps add up. In a scratch unit test, a client's sequence number advanced to 300 MiB and all backup traffic was lost.
+**Late duplicates can take a TCP entry out of its window** (two at `3140a75`, nine at `709a576`; found by reading, and the recorded runs cannot see it). An entry in use follows a segment from the tunnel
+that is up to 16 MiB behind; at `3140a75` it was 128 MiB. The bound applies to each segment, so the steps add up. In a scratch unit test, a client's sequence number advanced to 300 MiB and all backup traffic was lost.
 Duplicates then reached the server's switch, and the client's switch was wiped. After 2 s the server sent ten segments, 0.2 s apart and 1 MiB past its last one.
 
-| Duplicates, by their distance behind the connection | Allowed segments delivered with the previous rule | At `3140a75` |
+| Duplicates, by their distance behind the connection | Allowed segments delivered with a bound of 128 MiB (`3140a75`) | At `709a576` |
 | --- | --- | --- |
 | 100 MiB | 10 | 10 |
 | 200 MiB, then 100 MiB | 10 | 10 |
-| 100 MiB, then 200 MiB | 10 | **0** |
+| 100 MiB, then 200 MiB | **0** | 10 |
 | the same, without the wipe, or with the server within 256 KiB of its last segment | 10 | 10 |
+| eight: 15 MiB, 30 MiB and so on to 120 MiB | 10 | 10 |
+| nine: the same, then 135 MiB | **0** | **0** |
+| those nine, without the wipe | 10 | 10 |
 
-The connection resumed once the client sent. It breaks P2, but needs reordered duplicates, a wipe and a jump of the server's sequence number. A trial change that restores 16 MiB and keeps the new
-`has_moved` condition delivered all ten, and passed the `datapath` and `conntrack` tests. So no unit test needs the wider bound. The trial was not simulated, and is not part of `3140a75`.
+Each time the connection resumed once the client sent. `709a576` applies the change that the previous audit proposed, which fixes the case of two duplicates but not the accumulation. What is left breaks P2, but needs about nine
+duplicates in reverse order, each at most 16 MiB behind the one before and with no current segment between them, then a wipe and a jump of the server's sequence number.
 
 **A port that has ever migrated trusts an old file before its backups are fetched** (`7a5072d`, fixed in `3140a75`; the recorded runs cannot see it). A scratch unit test gave both ends
 old files that match a denied connection exactly, and killed each other host in turn, or none. Both VMs then sent a segment every millisecond for 1.5 s. Migrations lay 40 s before the first connection.
@@ -306,7 +313,7 @@ Left: `socket_binding.cc` copies a private gRPC layout, which a test pins.
 A check that is changed after a failure needs a second reader. The measure is `docs/guarantees.md`. Every change since 0.1.0 that
 removes or alters a line of a unit test, an end-to-end test, the simulator or the benchmark's judging was read.
 
-`3140a75` only adds two tests. Both fail with its product changes reverted.
+`709a576` only adds one test, which fails with its product change reverted. `3140a75` only adds two tests. Both fail with its product changes reverted.
 
 Since `53b7995`, up to `7a5072d`. The three new tests fail with the three product changes reverted.
 
@@ -367,7 +374,7 @@ Before 0.1.0:
 
 ## What remains
 
-At `3140a75`:
+At `709a576`:
 
 - **P3 is not absolute.** After lost or old files or a migration, a UDP flow can be judged in the wrong direction. So can a TCP connection that reuses a tuple in the
   opposite direction: while its copies are out of reach, just after a restart if both numbers match, or for good if no edit lay between the two opens. These are stated as limits,
@@ -375,10 +382,10 @@ At `3140a75`:
 - **P2 has known faults.** Some fresh seeds of the simulator still fail. [simulator.md](simulator.md) has the rates and the open failures, from sweeps that the audit did not repeat. Every large sweep has found
   a new cause, and the audit saw none of those.
 - A denied segment that is held after a restart can still pass on the tuple's next connection, if that is allowed, matches it and opens during the hold (by reading; a stated limit).
-- Two late duplicates and a wipe can stall an allowed TCP connection until the wiped end's VM sends ([above](#what-failed); not a stated limit).
+- Nine late duplicates in reverse order and a wipe can stall an allowed TCP connection until the wiped end's VM sends ([above](#what-failed); not a stated limit).
 - A backup that was out of reach for over an hour counts as current, and can bring back expired UDP entries. So can a younger one after its owner's reboot, if the uptime is just past that of its last push (by reading).
 - `aed2b75` never marks a header as inferred, so an entry that is rebuilt from its loose match counts as credible during an upgrade (by reading).
-- The clean Debian root was last run at `7a5072d`.
+- The clean Debian root was last run at `7a5072d`, and was not repeated for the later commits.
 - No run on real machines was made after `44f56a8`, so the later changes to the switch have run on one machine only. The audit injects no duplicates and is too short for a copy to expire, so only unit tests and the simulator check those fixes.
 - No run of the whole fleet has been free of lost packets ([fleet.md](fleet.md)).
 - The tunnel does not meet one MUST of RFC 8926, on ECN, and four recommendations ([geneve-conformance.md](geneve-conformance.md)).

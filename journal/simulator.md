@@ -152,8 +152,16 @@ controller's wall clock, and 16 lost packets. Printing each change of the tuple'
 | a draft of `b09c3ab` | 96,000 | 2 | a previous host opened a flow on a late lease (P3, fixed); two UDP guesses ordered by wall clocks (P3, a stated limit) |
 | `b09c3ab` | 96,000 | 0 | 48,000 default seeds passed too |
 | `c42a6f1` | 100,000 | 3 | a guess's backup replaced a confirmed UDP entry (P3, fixed); twice the only copy was of the SYN, and expired (a stated limit) |
-| `ca530aa` | 100,000 | 2 | see [Open failures](#open-failures) |
-| `44f56a8` | 20,000 | 1 | the same |
+| `ca530aa` | 100,000 | 2 | a forked history clock (fixed); a copy that the model dates too early |
+| `44f56a8` | 20,000 | 1 | a connection resumed 1.1 s late |
+| `96cc899`, from seed 1,100,000, which was not new | 100,000 | 3 | a late duplicate moved an entry backwards (fixed); an old file's UDP entry (P3, a stated limit); the model's date again |
+| `53b7995`, the same and 100,000 more | 200,000 | 4 | the last two, and the late resumption; two copies of one connection tied (fixed) |
+| `44f56a8`, from seed 1,400,000 | 200,000 | 7 | three P3, which were not traced at this commit; three of the P1 reports below; one packet lost |
+| `7a5072d`, the same seeds | 200,000 | 10 | one from the rule on late duplicates (fixed); a lagging host's UDP guess won by epoch; a new UDP flow's first packet, not traced; seven of those below |
+| **`709a576`,** the same seeds | 200,000 | 8 | see [Open failures](#open-failures) |
+
+So the fixes after `44f56a8` show **no gain in the rate** on new seeds, 8 against 7, although each removes a fault that a unit test reproduces. The rate of 2 in 100,000 before them
+was probably luck. Three seeds broke P3 before and one does now, which is too few to compare.
 
 The default profile, always from seed 0:
 
@@ -167,6 +175,8 @@ The default profile, always from seed 0:
 | `c42a6f1` | 200,000 | 1 | a segment that the delivery gate dropped had moved the receiver's entry (fixed); 20,000 `leases` seeds passed |
 | `ca530aa` | 200,000 | 0 | |
 | `44f56a8` | 40,000 | 0 | |
+| `7a5072d` | 200,000 | 0 | |
+| `709a576` | 50,000 | 0 | |
 
 The model of copies now includes four stated limits, and these waive delivery or, for UDP, the orientation: a TCP copy that is too far behind its
 connection, a copy beyond a port's three previous hosts, an expired UDP entry from an old file, and the tie between two guesses when the
@@ -189,13 +199,17 @@ Every large sweep has found another cause, so more remain. A seed replays only a
 
 | Profile, commit | Seed | Result | Cause |
 | --- | --- | --- | --- |
-| `recovery`, `ca530aa` | 1143195 | packets lost | An old file, with no mirror in reach, continued the history clock from 200 s earlier. After a wipe its mirror looked that old, and its ICMP entry was discarded. |
-| | 1189690 | packets lost | Three wipes left only copies outside the window. Why the model counts one of them is not traced. |
-| `recovery`, `44f56a8` | 1210684 | packets lost | The only copy was on a port's third previous host, which had been wiped and cut off. The connection resumed 1.1 s later than the model requires. |
-| `collisions`, `ca530aa` (1 of 30,000) | 618357 | P3 | One packet passed on an exact match, 28 ms before the backup arrived (a stated limit). |
-| `collisions`, `c42a6f1` (6 of 50,000) | 518442, 521871, 534272 | P3 | Both connections had one epoch (a stated limit). |
-| | 539243 | packets lost | an acknowledgement over 16 MiB behind |
-| | 502417, 545537 | packets lost | An old copy kept the connection: in the second against a rebuilt entry that never learnt its epoch. The first is not traced. |
-| `collisions`, `80695f7` | 104956 | P1 | The check is wrong: the flow was admitted on the port's previous host, and the cut-off host only rebuilt it. |
+| `recovery`, `709a576` (8 of 200,000) | 1403409, 1411813, 1495753, 1502806 | packets lost | The VM had sent segments that never arrived, so both its numbers were outside the window of the copy that was left. The model counts that copy; I read this from the traces, and did not check each step of the model. |
+| | 1444952 | packets lost, then P3 | A holder's old file brought back an expired UDP entry. The current one had been rebuilt and lacked its epoch, and a stepped wall clock ordered them (a stated limit). |
+| | 1466284, 1496240, 1582157 | P1 | The flow was admitted on the port's new host, and the cut-off previous host only took over that entry. The check counts this as an admission. The rules allowed the flow. |
+| `recovery`, `53b7995` | 1189690 | packets lost | The only copy was 163 MiB behind (a stated limit). The model dates it 100 ms early, before the SYN-ACK, and such a copy would have matched. |
+| | 1210684 | packets lost | The only copy was on a port's third previous host, which had been wiped and cut off. The connection resumed 1.1 s later than the model requires. |
+| `collisions`, `709a576` (3 of 50,000) | 730760, 745415 | P3 | A repeated SYN had raised the old connection's epoch to the new one's (a stated limit). |
+| | 704399 | P3 | After three migrations both ends had only old copies, one of them on a cut-off host. |
+| `collisions`, `7a5072d` (8 of 100,000, with those three) | 778232 | P3 | one epoch again |
+| | 773513 | P4, within one tenant | The copy of a repeated SYN took the connection to the address's new owner (a stated limit). |
+| | 778411, 784662, 795694 | packets lost | Not traced to their causes. |
+
+The `collisions` profile failed 5 of 50,000 seeds at `96cc899`, 4 of 100,000 at `53b7995`, and 9 of 100,000 new ones at `90303b6`.
 
 The stated limits that seeds have hit are left in the check, so that their rate stays visible.

@@ -108,6 +108,9 @@ Without switches (`control_plane.py throughput`) both versions carry 10,000 edit
 more pairs, while other jobs took the load average from 15 to over 54, p99 was 0.8 and 4.7 s before and 1.9 and 6.9 s after, each later run on a
 busier machine than the one before. Those show no gain, and cannot exclude that the additional thread costs something when cores are scarce.
 
+Later, with no other job on the machine, the same controller acknowledged all 10,075 edits/s in three runs at `709a576`: enforcement p99 33, 98 and 66 ms, and
+acknowledgement p99 27, 82 and 42 ms. The second run had 3% stolen. No change caused that: the machine was idle, and also faster at the datapath's unchanged paths. So the target holds only with spare cores.
+
 Not built: a second HTTP thread, and smaller checkpoint chunks at high rates. Chunks are half of each write, but halving them lengthens the log that a start replays.
 
 ## Neighbours

@@ -77,6 +77,8 @@ Judging those frames again would close most of that window, and was not built.
 
 The first version began a new round of its sources after a deferred batch, so it judged a second batch of the same socket without looking at the time, ahead of
 a waiting edit. An older unit test showed this once, when its process was preempted for 3 ms. A round now continues where it stopped, and a test forces the delay.
+It was not timed against the first version. On another day, `709a576` gave `fleet-2000` p99s of 63, 115 (3% stolen) and 42 ms, and `baseline` 16, 23 and 21, against 19, 22 and 34 at `c4f0558`.
+Restarts with 50,000 entries took 24 to 28 ms, against 30 to 35 at `44f56a8`, and small packets reached 4.3 to 5.2 Mpps, against 3.5 to 4.3. No change explains those two, so they show the machine's variation.
 
 Earlier, on another such machine, `aed2b75` gave p99s of 140, 114 and 92, and `e3a1a1c`, with a third backup, 119, 114 and 70. The
 third backup is the likely reason for the switches' 16.4 to 17.0 cores there, against 15.6 to 16.1.

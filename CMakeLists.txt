@@ -11,10 +11,11 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(proto)
-file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt packaging/CMakeLists.txt)
+file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt src/*/*/CMakeLists.txt bench/CMakeLists.txt
+     packaging/CMakeLists.txt)
 if(EPOCHWALL_TESTS)
   enable_testing()
-  file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/CMakeLists.txt)
+  file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
   list(APPEND component_lists ${test_lists})
 endif()
 foreach(component_list IN LISTS component_lists)

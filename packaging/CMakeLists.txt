@@ -1,16 +1,3 @@
-# The target `programs` builds only what is installed. It is defined last, once the components exist.
-function(add_programs_target)
-  add_custom_target(programs)
-  file(GLOB components RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*)
-  list(TRANSFORM components PREPEND epochwall-)
-  foreach(program IN LISTS components ITEMS epochwall)
-    if(TARGET ${program})
-      add_dependencies(programs ${program})
-    endif()
-  endforeach()
-endfunction()
-cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL add_programs_target)
-
 # What `cmake --install` and the Debian package hold besides the programs.
 install(DIRECTORY prometheus ${PROJECT_SOURCE_DIR}/bench/workloads ${PROJECT_SOURCE_DIR}/tools/wireshark
         DESTINATION ${CMAKE_INSTALL_DATADIR}/epochwall OPTIONAL)

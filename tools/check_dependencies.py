@@ -1,33 +1,29 @@
 #!/usr/bin/python3
-"""Check that each directory of src/ includes only those that precede it in the table of docs/architecture.md."""
+"""Check that each component includes only those that precede it in the table of docs/architecture.md."""
 
 import re
 import sys
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
-TEST_FILE = re.compile(r"(_test|_bench)\.cc$|/testing/|/test_")
+TEST_FILE = re.compile(r"(_test|_bench)\.cc$")
 
 
 def read_component_order() -> list[str]:
     table = (REPOSITORY / "docs" / "architecture.md").read_text().partition("## Source tree")[2]
     first_cells = re.findall(r"^\| (`.*?) \|", table, re.MULTILINE)
-    return re.findall(r"`(\w+)`", " ".join(first_cells))
+    return re.findall(r"`([\w/]+)`", " ".join(first_cells))
 
 
 def find_violations(order: list[str]) -> list[str]:
-    violations = []
-    for directory in sorted((REPOSITORY / "src").iterdir()):
-        if directory.name not in order:
-            violations.append(f"src/{directory.name} is missing from the table in docs/architecture.md")
-            continue
-        later_components = order[order.index(directory.name) + 1:]
-        for path in sorted([*directory.rglob("*.h"), *directory.rglob("*.cc")]):
-            name = str(path.relative_to(REPOSITORY))
-            if not TEST_FILE.search(name):
-                violations += [f"{name} includes {component}/, which follows {directory.name} in docs/architecture.md"
-                               for component in re.findall(r'^#include "(\w+)/', path.read_text(), re.MULTILINE)
-                               if component in later_components]
+    components = [str(path.parent.relative_to(REPOSITORY)) for path in (REPOSITORY / "src").rglob("CMakeLists.txt")]
+    violations = [f"{name} is missing from docs/architecture.md" for name in components if name not in order]
+    for index, component in enumerate(order):
+        for path in sorted([*(REPOSITORY / component).rglob("*.h"), *(REPOSITORY / component).rglob("*.cc")]):
+            if not TEST_FILE.search(path.name):
+                source = path.read_text()
+                violations += [f"{path.relative_to(REPOSITORY)} includes {later}, a later row of docs/architecture.md"
+                               for later in order[index + 1:] if f'#include "{later.removeprefix("src/")}/' in source]
     return violations
 
 

@@ -1,4 +1,4 @@
-"""What the API promises across controllers, and its effect on packets. src/api's unit tests cover each call."""
+"""What the API promises across controllers, and its effect on packets. src/control/api's unit tests cover each call."""
 
 from collections.abc import Callable
 

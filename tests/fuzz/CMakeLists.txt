@@ -1,6 +1,7 @@
 # Each NAME_fuzz.cc becomes the libFuzzer program fuzz/NAME_fuzz in the build that tools/fuzz.sh configures.
 # Other builds only compile the sources, so that they cannot fall behind the code.
 add_custom_target(fuzzers)
+set(component_include "^#include \"(protocol|switch|control|tests/fixtures)/([a-z_]+)/")
 file(GLOB fuzz_sources CONFIGURE_DEPENDS *_fuzz.cc)
 foreach(source IN LISTS fuzz_sources)
   cmake_path(GET source STEM program)
@@ -12,9 +13,8 @@ foreach(source IN LISTS fuzz_sources)
     add_library(${program} OBJECT ${source})
   endif()
   # A target links the components whose headers it includes.
-  file(STRINGS ${source} libraries REGEX "^#include \"[a-z_]+/")
-  list(TRANSFORM libraries REPLACE "^#include \"([a-z_]+)/.*" "epochwall_\\1")
-  list(FILTER libraries EXCLUDE REGEX "^epochwall_(absl|google)$")
+  file(STRINGS ${source} libraries REGEX ${component_include})
+  list(TRANSFORM libraries REPLACE "${component_include}.*" "epochwall_\\2")
   target_link_libraries(${program} PRIVATE epochwall_common ${libraries})
   add_dependencies(fuzzers ${program})
 endforeach()

@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <array>
 
-#include "api/testing/checked_catalog.h"
-#include "policy/store.h"
+#include "protocol/policy/store.h"
+#include "tests/fixtures/api/checked_catalog.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace epochwall::api;

@@ -5,10 +5,10 @@
 #include <string_view>
 
 #include "common/logging.h"
-#include "relay/relay.h"
-#include "relay/testing/edits.h"
-#include "replication/replicator.h"
-#include "replication/subscriber.h"
+#include "control/relay/relay.h"
+#include "protocol/replication/replicator.h"
+#include "protocol/replication/subscriber.h"
+#include "tests/fixtures/relay/edits.h"
 
 namespace epochwall::relay::testing {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "packet/bytes.h"
+#include "switch/packet/bytes.h"
 
 class FuzzInput : public epochwall::packet::Reader {
  public:

@@ -1,8 +1,8 @@
 // Loads the input as a policy cache, and as a record with a correct checksum, which mutation alone would not produce.
 #include <cstdlib>
 
-#include "policy/store.h"
-#include "switch/memory_cache_file.h"
+#include "protocol/policy/store.h"
+#include "switch/core/memory_cache_file.h"
 
 namespace epochwall::vswitch {
 namespace {

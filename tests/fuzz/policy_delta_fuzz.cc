@@ -2,8 +2,8 @@
 // exported and loaded again.
 #include <cstdlib>
 
-#include "policy/store.h"
 #include "proto/log.pb.h"
+#include "protocol/policy/store.h"
 
 namespace epochwall::policy {
 namespace {

@@ -1,8 +1,8 @@
 // A state file with damaged bytes, cut at any length. A switch must start on it, and must not let a revoked connection
 // through, whatever the damage did to its entry.
-#include "conntrack/state_file.h"
-#include "datapath/test_fleet.h"
 #include "fuzz_input.h"
+#include "switch/conntrack/state_file.h"
+#include "tests/fixtures/pipeline/test_fleet.h"
 
 using namespace epochwall;
 using namespace epochwall::datapath::testing;

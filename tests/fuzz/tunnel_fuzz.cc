@@ -1,10 +1,10 @@
 // Tunnel datagrams. Unsigned ones must never be delivered. Mutated copies of real packets and peer messages, signed
 // again, stand for a faulty peer: they must not crash a switch.
-#include "datapath/context.h"
-#include "datapath/test_fleet.h"
 #include "fuzz_input.h"
-#include "packet/tunnel.h"
 #include "reused_fixture.h"
+#include "switch/packet/tunnel.h"
+#include "switch/pipeline/context.h"
+#include "tests/fixtures/pipeline/test_fleet.h"
 
 using namespace epochwall;
 using namespace epochwall::datapath::testing;

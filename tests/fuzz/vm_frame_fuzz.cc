@@ -1,8 +1,8 @@
 // VM-link frames, several per input so that fragments and connections interact. Whatever they hold, only the ports of
 // the sender's own network may receive anything.
-#include "datapath/test_fleet.h"
 #include "fuzz_input.h"
 #include "reused_fixture.h"
+#include "tests/fixtures/pipeline/test_fleet.h"
 
 using namespace epochwall;
 using namespace epochwall::datapath::testing;

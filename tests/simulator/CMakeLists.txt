@@ -1,4 +1,4 @@
-epochwall_component(simulator PROGRAM epochwall-simulator DEPENDS epochwall_relay epochwall_sequencer epochwall_switch)
+epochwall_component(simulator PROGRAM epochwall-simulator DEVELOPMENT_ONLY DEPENDS epochwall_relay epochwall_sequencer epochwall_core)
 
 function(add_simulator_test profile seed_count)
   add_test(NAME simulator_${profile} COMMAND epochwall-simulator --profile ${profile} --seeds ${seed_count})

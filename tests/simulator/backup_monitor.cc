@@ -1,6 +1,6 @@
 #include "backup_monitor.h"
 
-#include "datapath/context.h"
+#include "switch/pipeline/context.h"
 
 namespace epochwall::simulator {
 namespace {

@@ -4,7 +4,7 @@
 #include <bitset>
 
 #include "fleet.h"
-#include "packet/tunnel.h"
+#include "switch/packet/tunnel.h"
 
 namespace epochwall::simulator {
 

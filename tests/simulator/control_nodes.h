@@ -3,10 +3,10 @@
 
 #include <optional>
 
+#include "control/relay/relay.h"
+#include "control/sequencer/sequencer.h"
 #include "network.h"
-#include "relay/relay.h"
-#include "sequencer/sequencer.h"
-#include "sequencer/testing/memory_store.h"
+#include "tests/fixtures/sequencer/memory_store.h"
 
 namespace epochwall::simulator {
 

@@ -1,7 +1,7 @@
 // Prints each change of a switch's entries in a replay. No check depends on it.
 #pragma once
 
-#include "conntrack/record.h"
+#include "switch/conntrack/record.h"
 #include "world.h"
 
 namespace epochwall::simulator {

@@ -1,4 +1,4 @@
-// What API clients know of the policy, and the simulator's own evaluator. Shares no code with src/policy.
+// What API clients know of the policy, and the simulator's own evaluator. Shares no code with src/protocol/policy.
 #pragma once
 
 #include <array>

@@ -1,6 +1,6 @@
 #include "node.h"
 
-#include "lease/timings.h"
+#include "protocol/lease/timings.h"
 
 namespace epochwall::simulator {
 namespace {

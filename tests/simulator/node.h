@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "common/tls_context.h"
-#include "replication/link.h"
+#include "protocol/replication/link.h"
 #include "world.h"
 
 namespace epochwall::simulator {

@@ -3,7 +3,7 @@
 
 #include "control_nodes.h"
 #include "entry_tracer.h"
-#include "switch/switch_core.h"
+#include "switch/core/switch_core.h"
 
 namespace epochwall::simulator {
 

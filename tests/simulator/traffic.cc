@@ -1,6 +1,6 @@
 #include "traffic.h"
 
-#include "packet/builder.h"
+#include "switch/packet/builder.h"
 
 namespace epochwall::simulator {
 namespace {

@@ -1,1 +1,1 @@
-epochwall_component(datapath_load PROGRAM datapath-load DEPENDS epochwall_switch)
+epochwall_component(datapath_load PROGRAM datapath-load DEVELOPMENT_ONLY DEPENDS epochwall_io)

@@ -1,7 +1,7 @@
 #include "probe.h"
 
-#include "packet/checksum.h"
-#include "packet/ip_packet.h"
+#include "switch/packet/checksum.h"
+#include "switch/packet/ip_packet.h"
 
 namespace epochwall::load {
 namespace {

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <thread>
 
-#include "packet/ip_packet.h"
+#include "switch/packet/ip_packet.h"
 
 namespace epochwall::load {
 namespace {

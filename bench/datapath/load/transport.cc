@@ -4,9 +4,9 @@
 #include <linux/if_packet.h>
 #include <net/if.h>
 
-#include "packet/ip_packet.h"
 #include "switch/io/send_queue.h"
 #include "switch/io/udp_socket.h"
+#include "switch/packet/ip_packet.h"
 
 namespace epochwall::load {
 namespace {

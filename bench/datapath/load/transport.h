@@ -5,8 +5,8 @@
 
 #include "absl/functional/function_ref.h"
 #include "common/clock.h"
-#include "packet/bytes.h"
 #include "plan.h"
+#include "switch/packet/bytes.h"
 
 namespace epochwall::load {
 

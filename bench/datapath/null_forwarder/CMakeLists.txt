@@ -1,1 +1,1 @@
-epochwall_component(null_forwarder PROGRAM null-forwarder DEPENDS epochwall_switch)
+epochwall_component(null_forwarder PROGRAM null-forwarder DEVELOPMENT_ONLY DEPENDS epochwall_io)

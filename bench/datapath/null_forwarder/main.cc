@@ -4,8 +4,8 @@
 // its UDP address is entry V modulo the length of `--vm-address`.
 #include <CLI/CLI.hpp>
 
-#include "packet/tunnel.h"
 #include "switch/io/packet_io.h"
+#include "switch/packet/tunnel.h"
 
 namespace epochwall {
 namespace {

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "common/files.h"
-#include "switch/policy_cache.h"
+#include "switch/core/policy_cache.h"
 
 namespace epochwall::vswitch {
 

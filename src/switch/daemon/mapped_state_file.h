@@ -14,7 +14,7 @@
 #include <optional>
 
 #include "common/files.h"
-#include "conntrack/storage.h"
+#include "switch/conntrack/storage.h"
 #include "switch/daemon/shared_memory_file.h"
 
 namespace epochwall::vswitch {

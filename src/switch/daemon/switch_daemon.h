@@ -5,14 +5,14 @@
 #pragma once
 
 #include "common/daemon.h"
-#include "replication/link_driver.h"
+#include "protocol/replication/link_driver.h"
+#include "switch/core/switch_core.h"
 #include "switch/daemon/background_logging.h"
 #include "switch/daemon/disk_cache_file.h"
 #include "switch/daemon/mapped_state_file.h"
 #include "switch/daemon/worker_thread.h"
+#include "switch/io/attach_server.h"
 #include "switch/io/packet_io.h"
-#include "switch/switch_core.h"
-#include "switch/tun/attach_server.h"
 
 namespace epochwall::vswitch {
 

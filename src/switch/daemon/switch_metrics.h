@@ -1,8 +1,8 @@
 #pragma once
 
 #include "common/metrics.h"
+#include "switch/core/switch_core.h"
 #include "switch/io/packet_io.h"
-#include "switch/switch_core.h"
 
 namespace epochwall::vswitch {
 

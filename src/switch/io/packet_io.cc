@@ -1,7 +1,7 @@
 #include "switch/io/packet_io.h"
 
 #include "common/logging.h"
-#include "packet/tunnel.h"
+#include "switch/packet/tunnel.h"
 
 namespace epochwall::vswitch {
 namespace {

@@ -16,11 +16,11 @@
 #include <vector>
 
 #include "common/event_loop.h"
-#include "datapath/io.h"
 #include "switch/io/send_queue.h"
 #include "switch/io/tun_ports.h"
 #include "switch/io/udp_socket.h"
 #include "switch/io/wakeup_moderator.h"
+#include "switch/pipeline/io.h"
 
 namespace epochwall::vswitch {
 

@@ -9,8 +9,8 @@
 #include <random>
 #include <thread>
 
-#include "packet/bytes.h"
 #include "switch/io/udp_socket.h"
+#include "switch/packet/bytes.h"
 
 namespace epochwall::vswitch {
 namespace {

@@ -4,8 +4,8 @@
 #include <climits>
 #include <optional>
 
-#include "packet/checksum.h"
-#include "packet/ip_packet.h"
+#include "switch/packet/checksum.h"
+#include "switch/packet/ip_packet.h"
 
 namespace epochwall::vswitch {
 namespace {

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
-#include "packet/bytes.h"
+#include "switch/packet/bytes.h"
 
 namespace epochwall::vswitch {
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "packet/builder.h"
-#include "packet/checksum.h"
+#include "switch/packet/builder.h"
+#include "switch/packet/checksum.h"
 
 namespace epochwall::vswitch {
 namespace {

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "common/logging.h"
-#include "packet/ip_packet.h"
+#include "switch/packet/ip_packet.h"
 
 namespace epochwall::vswitch {
 namespace {

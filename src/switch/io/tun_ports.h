@@ -9,11 +9,11 @@
 #include "common/event_loop.h"
 #include "common/files.h"
 #include "common/ids.h"
-#include "datapath/io.h"
 #include "switch/io/delivery_guard.h"
 #include "switch/io/packet_arena.h"
 #include "switch/io/send_counters.h"
 #include "switch/io/tun_offload.h"
+#include "switch/pipeline/io.h"
 
 namespace epochwall::vswitch {
 

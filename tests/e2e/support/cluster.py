@@ -17,7 +17,7 @@ from .waiting import DEFAULT_TIMEOUT, wait_until
 
 
 def lock_address_block(block: str) -> socket.socket | None:
-    """Keep new clusters, even those under another /tmp, off `block`: see src/cluster/address_block.h."""
+    """Keep new clusters, even those under another /tmp, off `block`: see src/cli/cluster/address_block.h."""
     lock = socket.socket(socket.AF_UNIX)
     try:
         lock.bind(f"\0epochwall-address-block-{block}")

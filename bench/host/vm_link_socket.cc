@@ -1,0 +1,153 @@
+#include "bench/host/vm_link_socket.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <boost/endian/conversion.hpp>
+#include <cstring>
+
+namespace epochwall::host {
+namespace {
+
+constexpr size_t kPortNumberSize = 8;
+constexpr size_t kMaxSegmentCount = 64;
+constexpr size_t kMaxBatchSize = 65000;
+constexpr size_t kReceiveBatchCount = 32;
+constexpr size_t kDatagramBufferSize = 65536;
+constexpr int kReceiveBufferSize = 32 << 20;
+constexpr Duration kWallClockStepThreshold = 100ms;
+
+bool SetOption(const FileDescriptor& socket, int level, int name, int value) {
+  return setsockopt(socket.get(), level, name, &value, sizeof(value)) == 0;
+}
+
+template <typename Value>
+std::optional<Value> FindControlValue(msghdr& header, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control; control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level != level || control->cmsg_type != type) continue;
+    Value value;
+    std::memcpy(&value, CMSG_DATA(control), sizeof(value));
+    return value;
+  }
+  return std::nullopt;
+}
+
+// Returns CLOCK_REALTIME minus CLOCK_BOOTTIME, read without a preemption in between.
+Duration ReadWallClockOffset() {
+  for (;;) {
+    const Instant before = BootClock::now();
+    const WallTime wall_time = WallClock::now();
+    if (BootClock::now() - before < 20us) return wall_time.time_since_epoch() - before.time_since_epoch();
+  }
+}
+
+}  // namespace
+
+VmLinkSocket::VmLinkSocket(Endpoint local, Endpoint remote)
+    : socket_(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)),
+      remote_(remote.ToSocketAddress()),
+      receive_buffers_(std::make_unique_for_overwrite<uint8_t[]>(kReceiveBatchCount * kDatagramBufferSize)),
+      wall_clock_offset_(ReadWallClockOffset()) {
+  const sockaddr_in address = local.ToSocketAddress();
+  if (!socket_.is_open() || bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+    ThrowSystemError("bind udp_address " + local.ToString());
+  }
+  if (!SetOption(socket_, SOL_UDP, UDP_GRO, 1) || !SetOption(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1)) {
+    ThrowSystemError("enable UDP_GRO and SO_TIMESTAMPNS");
+  }
+  // Without CAP_NET_ADMIN, net.core.rmem_max limits the size.
+  if (!SetOption(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kReceiveBufferSize)) {
+    SetOption(socket_, SOL_SOCKET, SO_RCVBUF, kReceiveBufferSize);
+  }
+}
+
+bool VmLinkSocket::Queue(uint64_t port_number, const VmPacket& packet) {
+  const size_t size = kPortNumberSize + GetPacketSize(packet);
+  const bool is_full =
+      batch_.size() == kMaxSegmentCount || (batch_.size() + 1) * std::max(segment_size_, size) > kMaxBatchSize;
+  if (is_full) Flush();
+  batch_.emplace_back(port_number, packet);
+  segment_size_ = std::max(segment_size_, size);
+  return is_full;
+}
+
+void VmLinkSocket::Flush() {
+  if (batch_.empty()) return;
+  send_buffer_.assign(batch_.size() * segment_size_, 0);
+  for (uint8_t* segment = send_buffer_.data(); const auto& [port_number, packet] : batch_) {
+    boost::endian::store_big_u64(segment, port_number);
+    WritePacket(packet, segment + kPortNumberSize);
+    segment += segment_size_;
+  }
+  iovec data{send_buffer_.data(), send_buffer_.size()};
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(uint16_t))> control{};
+  msghdr header{.msg_name = &remote_, .msg_namelen = sizeof(remote_), .msg_iov = &data, .msg_iovlen = 1};
+  if (batch_.size() > 1) {
+    header.msg_control = control.data();
+    header.msg_controllen = control.size();
+    cmsghdr* option = CMSG_FIRSTHDR(&header);
+    *option = {.cmsg_len = CMSG_LEN(sizeof(uint16_t)), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
+    const auto size = static_cast<uint16_t>(segment_size_);
+    std::memcpy(CMSG_DATA(option), &size, sizeof(size));
+  }
+  if (sendmsg(socket_.get(), &header, 0) < 0) ++send_error_count_;
+  batch_.clear();
+  segment_size_ = 0;
+}
+
+bool VmLinkSocket::Receive(absl::FunctionRef<void(std::span<const uint8_t>, Instant)> handle) {
+  struct alignas(cmsghdr) Control {
+    uint8_t bytes[CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))];
+  };
+  std::array<mmsghdr, kReceiveBatchCount> messages;
+  std::array<iovec, kReceiveBatchCount> buffers;
+  std::array<Control, kReceiveBatchCount> controls;
+  for (size_t index = 0; index < kReceiveBatchCount; ++index) {
+    buffers[index] = {&receive_buffers_[index * kDatagramBufferSize], kDatagramBufferSize};
+    messages[index].msg_hdr = {.msg_iov = &buffers[index],
+                               .msg_iovlen = 1,
+                               .msg_control = &controls[index],
+                               .msg_controllen = sizeof(Control)};
+  }
+  const int count = recvmmsg(socket_.get(), messages.data(), messages.size(), MSG_DONTWAIT, nullptr);
+  if (count <= 0) return false;
+
+  // Timestamps are in wall time. If that was stepped since the last batch, they are not used.
+  const Instant now = BootClock::now();
+  const Duration previous_offset = std::exchange(wall_clock_offset_, ReadWallClockOffset());
+  const bool was_stepped = std::chrono::abs(wall_clock_offset_ - previous_offset) > kWallClockStepThreshold;
+  for (int index = 0; index < count; ++index) {
+    msghdr& header = messages[index].msg_hdr;
+    Instant time = now;
+    if (const auto stamp = FindControlValue<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS); stamp && !was_stepped) {
+      time = std::min(now, Instant(stamp->tv_sec * 1s + stamp->tv_nsec * 1ns - wall_clock_offset_));
+    }
+    std::span<const uint8_t> rest(static_cast<const uint8_t*>(buffers[index].iov_base), messages[index].msg_len);
+    const size_t segment_size = FindControlValue<int>(header, SOL_UDP, UDP_GRO).value_or(kDatagramBufferSize);
+    while (!rest.empty()) {
+      const size_t size = std::min(segment_size, rest.size());
+      handle(rest.first(size), time);
+      rest = rest.subspan(size);
+    }
+  }
+  return count == kReceiveBatchCount;
+}
+
+size_t VmLinkSocket::GetReceiveBufferSize() const {
+  int size = 0;
+  socklen_t length = sizeof(size);
+  if (getsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &size, &length) != 0) ThrowSystemError("read SO_RCVBUF");
+  return size;
+}
+
+uint64_t VmLinkSocket::GetDropCount() const {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t length = sizeof(values);
+  if (getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &length) != 0)
+    ThrowSystemError("read SO_MEMINFO");
+  return values[SK_MEMINFO_DROPS];
+}
+
+}  // namespace epochwall::host

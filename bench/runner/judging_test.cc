@@ -1,0 +1,429 @@
+// Runs the real hosts, expectations and report in virtual time against a model network, which is correct or has one
+// defect. Each check must pass on the first and fail on its defect.
+#include <gmock/gmock.h>
+
+#include <boost/endian/conversion.hpp>
+#include <boost/json/serialize.hpp>
+#include <list>
+#include <numeric>
+
+#include "bench/host/packet_judge.h"
+#include "bench/host/traffic_scheduler.h"
+#include "bench/runner/edit_checks.h"
+#include "bench/runner/expectations.h"
+#include "bench/runner/host_fleet.h"
+#include "bench/runner/host_plans.h"
+#include "bench/runner/report.h"
+#include "bench/runner/switch_counters.h"
+#include "bench/workload/spec.h"
+
+namespace epochwall::bench {
+namespace {
+
+using host::PacketKind;
+using host::VmPacket;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using workload::kSecond;
+
+constexpr RunTime kStep = 500;
+constexpr RunTime kAckDelay = 5000;
+constexpr RunTime kApplyDelay = 8000;
+constexpr uint32_t kSpecialHost = 2;
+
+constexpr char kWorkload[] = R"({
+  "duration_s": 10, "host_count": 4, "vm_count": 40, "tenant_count": 4, "identical_address_share": 1, "ipv6_share": 0.4,
+  "featured_tenants": [{"name": "large", "vm_count": 12, "host_count": 4}],
+  "revocable_groups": [{"name": "partners", "tenants": ["large"]}],
+  "traffic": [{"connection_count": 600, "pair_count": 40, "packets_per_second": 800, "idle_share": 0.5,
+               "stray_share": 0.05, "spoofed_share": 0.05},
+              {"protocol": "udp", "connection_count": 60, "pair_count": 10},
+              {"new_connections_per_second": 100},
+              {"protocol": "icmp", "new_connections_per_second": 10},
+              {"new_connections_per_second": 20, "denied": true}],
+  "edits": {"edits_per_second": 10, "measured": [{"tenant": "large", "edits_per_second": 1}]},
+  "events": [{"type": "revoke_group", "group": "partners", "at_s": 1}]
+})";
+
+// What the model network is about to do with a packet. A defect changes it.
+struct Delivery {
+  const workload::Bundle* bundle;
+  const workload::VerdictTimeline* timeline;
+  RunTime time;
+  VmPacket packet;
+  uint32_t receiver_vm;
+  bool involves_special_host;
+  bool is_delivered;
+  bool is_corrupted = false;
+};
+
+class JudgingTest : public testing::Test, private host::PacketSink {
+ protected:
+  JudgingTest() {
+    for (const workload::Edit& edit : scenario_.edits) {
+      record_.outcomes.push_back({.state = EditOutcome::State::kAcknowledged,
+                                  .send_time = edit.time,
+                                  .response_time = edit.time + kAckDelay,
+                                  .epoch = static_cast<uint64_t>(edit.time)});
+    }
+    record_.hosts.resize(workload_.host_count());
+    special_switch_.set_name(GetSwitchName(kSpecialHost));
+    special_switch_.set_role(kSwitchRole);
+  }
+
+  void AddFault(proto::WorkloadFault::Type type, RunTime begin, RunTime end) {
+    fault_spec_.set_type(type);
+    record_.faults.push_back({&fault_spec_, {&special_switch_}, begin, end, 0, true});
+  }
+
+  // Returns the names of the violations.
+  std::vector<std::string> Run(const std::function<void(Delivery&)>& apply_defect) {
+    workload::ReferencePolicy policy(scenario_);
+    record_.timelines = workload::ComputeTimelines(scenario_, SortEditsByEpoch(record_.outcomes), policy);
+    const HostPlanner planner(scenario_);
+    std::vector<uint64_t> port_numbers(scenario_.vms.size());
+    std::iota(port_numbers.begin(), port_numbers.end(), 0);
+    for (uint32_t host = 0; host < workload_.host_count(); ++host) {
+      hosts_.push_back(
+          std::make_unique<Host>(planner.MakePlan(host, 1, port_numbers), static_cast<PacketSink&>(*this)));
+    }
+    for (RunTime setup_time = 0; setup_time < kSecond; setup_time += kStep) {
+      for (const auto& host : hosts_) host->scheduler.AdvanceSetup(setup_time);
+      DeliverPackets([](Delivery&) {});
+    }
+    for (; now_ <= planner.end_time(); now_ += kStep) {
+      for (const auto& host : hosts_) {
+        if (now_ < stall_begin_ || now_ >= stall_end_) host->scheduler.AdvanceRun(now_);
+      }
+      DeliverPackets(apply_defect);
+    }
+    return Judge(planner);
+  }
+
+  double GetFigure(std::string_view pointer) const { return report_.at_pointer(pointer).to_number<double>(); }
+
+  proto::Workload workload_ = workload::ParseWorkload(kWorkload);
+  const workload::Scenario scenario_ = workload::BuildScenario(workload_);
+  RunRecord record_{.scenario = scenario_};
+  boost::json::value report_;
+  RunTime special_host_delay_ = kApplyDelay;
+  RunTime stall_begin_ = 0;
+  RunTime stall_end_ = 0;
+  uint64_t host_drop_count_ = 0;
+
+ private:
+  struct Host {
+    Host(proto::HostPlan host_plan, PacketSink& sink)
+        : plan(std::move(host_plan)), stack(plan, sink), scheduler(plan, stack) {}
+
+    proto::HostPlan plan;
+    host::GuestStack stack;
+    host::TrafficScheduler scheduler;
+  };
+
+  void Send(uint64_t, const VmPacket& packet) override { packets_.push_back(packet); }
+  RunTime GetSendTime() override { return now_; }
+
+  // A deny takes effect when the first of the two hosts has it, and an allow when the sender has it.
+  Delivery RouteCorrectly(const VmPacket& packet) const {
+    const workload::Bundle& bundle = scenario_.bundles[packet.label->stream / 2];
+    const workload::VerdictTimeline& timeline = record_.timelines[packet.label->stream / 2];
+    const int special_count =
+        (scenario_.vms[bundle.client_vm].host == kSpecialHost) + (scenario_.vms[bundle.server_vm].host == kSpecialHost);
+    const RunTime delay = special_count == 2 ? special_host_delay_ : kApplyDelay;
+    const auto applied_count = std::ranges::count_if(
+        timeline.edits, [&](uint32_t edit) { return scenario_.edits[edit].time + delay <= now_; });
+    const bool is_allowed = timeline.is_initially_allowed == (applied_count % 2 == 0);
+    return {&bundle,
+            &timeline,
+            now_,
+            packet,
+            packet.label->stream % 2 ? bundle.client_vm : bundle.server_vm,
+            special_count > 0,
+            is_allowed && packet.label->kind != PacketKind::kSpoofed};
+  }
+
+  void DeliverPackets(const std::function<void(Delivery&)>& apply_defect) {
+    for (; !packets_.empty(); packets_.pop_front()) {
+      Delivery delivery = RouteCorrectly(packets_.front());
+      apply_defect(delivery);
+      if (!delivery.is_delivered) continue;
+      std::vector<uint8_t> datagram(8 + host::GetPacketSize(delivery.packet));
+      boost::endian::store_big_u64(datagram.data(), delivery.receiver_vm);
+      host::WritePacket(delivery.packet, &datagram[8]);
+      datagram.back() ^= delivery.is_corrupted;
+      hosts_[scenario_.vms[delivery.receiver_vm].host]->stack.Receive(datagram, now_);
+    }
+  }
+
+  std::vector<std::string> Judge(const HostPlanner& planner) {
+    for (size_t host = 0; host < hosts_.size(); ++host) {
+      record_.hosts[host].receipts = host::ListReceipts(hosts_[host]->stack);
+      record_.hosts[host].receipts->set_socket_drop_count(host_drop_count_);
+    }
+    CheckEditOutcomes(scenario_, record_.outcomes, record_.violations);
+    const ExpectationBuilder expectations(record_);
+    for (uint32_t host = 0; host < hosts_.size(); ++host) {
+      record_.hosts[host].findings =
+          host::JudgePackets(hosts_[host]->stack, expectations.Build(host, planner.GetBundles(host)));
+      hosts_[host]->scheduler.AddCounters(record_.hosts[host].findings);
+    }
+    report_ = BuildReport(record_);
+    std::vector<std::string> names;
+    for (const auto& [name, details] : report_.at("violation_details").as_object()) names.emplace_back(name);
+    return names;
+  }
+
+  std::vector<std::unique_ptr<Host>> hosts_;
+  std::list<VmPacket> packets_;
+  RunTime now_ = 0;
+  proto::WorkloadFault fault_spec_;
+  cluster::Node special_switch_;
+};
+
+void KeepCorrect(Delivery&) {}
+
+bool IsAlwaysAllowed(const Delivery& delivery) {
+  return delivery.timeline->is_initially_allowed && delivery.timeline->edits.empty();
+}
+
+// Returns a defect that applies `change` to the first data packet of an always-allowed connection after 3 s.
+std::function<void(Delivery&)> ChangeOnePacket(const std::function<void(Delivery&)>& change) {
+  return [change, is_done = false](Delivery& delivery) mutable {
+    if (is_done || delivery.time < 3 * kSecond || !IsAlwaysAllowed(delivery)) return;
+    if (delivery.packet.label->kind != PacketKind::kData || delivery.packet.protocol != IPPROTO_TCP) return;
+    is_done = true;
+    change(delivery);
+  };
+}
+
+TEST_F(JudgingTest, CorrectNetworkPassesAndItsDelayIsBracketed) {
+  EXPECT_THAT(Run(KeepCorrect), IsEmpty());
+  EXPECT_THAT(FormatSummary(report_.as_object()), HasSubstr("PASSED"));
+  EXPECT_GT(GetFigure("/traffic/packets/must_deliver"), 10'000);
+  EXPECT_GT(GetFigure("/traffic/packets/must_drop"), 200);
+  EXPECT_THAT(GetFigure("/enforcement/by_width/1-9/last_old_verdict/max_ms"),
+              testing::AllOf(testing::Ge(7), testing::Le(8)));
+  EXPECT_THAT(GetFigure("/enforcement/by_width/1-9/first_new_verdict/max_ms"),
+              testing::AllOf(testing::Ge(8), testing::Le(9.5)));
+}
+
+TEST_F(JudgingTest, OneSlowHostSetsTheLatencyOfEveryEdit) {
+  special_host_delay_ = 300'000;
+  EXPECT_THAT(Run(KeepCorrect), IsEmpty());
+  EXPECT_NEAR(GetFigure("/enforcement/by_width/1-9/last_old_verdict/p50_ms"), 300, 16);
+  EXPECT_GE(GetFigure("/enforcement/by_width/1-9/first_new_verdict/p50_ms"), 300);
+}
+
+TEST_F(JudgingTest, EditsAfterTheSteadyDurationAreTimedApartAndStillJudged) {
+  workload_.set_steady_duration_s(2);
+  EXPECT_THAT(Run(ChangeOnePacket([](Delivery& delivery) { delivery.is_delivered = false; })),
+              ElementsAre("allowed_packet_lost"));
+  const auto count_edits = [&](bool is_steady) {
+    return std::ranges::count_if(scenario_.edits, [&](const workload::Edit& edit) {
+      return edit.probe_set != workload::kNoIndex && (edit.time < 2 * kSecond) == is_steady;
+    });
+  };
+  EXPECT_EQ(GetFigure("/enforcement/by_width/1-9/last_old_verdict/count"), count_edits(true));
+  EXPECT_EQ(GetFigure("/enforcement/by_width_after_steady/1-9/last_old_verdict/count"), count_edits(false));
+}
+
+TEST_F(JudgingTest, OneHostPastTheDeadlineViolatesP1AndP3) {
+  special_host_delay_ = 2'300'000;
+  EXPECT_THAT(Run(KeepCorrect), testing::IsSupersetOf({"allow_not_enforced", "denied_packet_delivered"}));
+}
+
+TEST_F(JudgingTest, RepliesOfADeniedConnectionViolateP3) {
+  const auto pass_replies = [](Delivery& delivery) {
+    const host::PacketLabel& label = *delivery.packet.label;
+    delivery.is_delivered |= label.stream % 2 == 1 && label.kind == PacketKind::kData;
+  };
+  EXPECT_THAT(Run(pass_replies), ElementsAre("denied_packet_delivered"));
+}
+
+TEST_F(JudgingTest, AdmittingADeniedConnectionViolatesP1) {
+  EXPECT_THAT(Run([](Delivery& delivery) { delivery.is_delivered |= !delivery.timeline->is_initially_allowed; }),
+              ElementsAre("denied_connection_admitted"));
+}
+
+TEST_F(JudgingTest, OneLostPacketViolatesP2) {
+  EXPECT_THAT(Run(ChangeOnePacket([](Delivery& delivery) { delivery.is_delivered = false; })),
+              ElementsAre("allowed_packet_lost"));
+  EXPECT_EQ(GetFigure("/violations/P2"), 1);
+  EXPECT_EQ(report_.at("passed"), false);
+}
+
+TEST_F(JudgingTest, LossBetweenCleanSwitchesIsLocatedAndStillViolatesP2) {
+  for (size_t index = 0; index < record_.hosts.size(); ++index) {
+    record_.hosts[index].machine = std::to_string(index);
+    record_.hosts[index].switch_counters = {{"drops.policy_denied", 5}};
+    record_.hosts[index].are_switch_counters_complete = true;
+  }
+  uint32_t receiver = 0;
+  const auto lose_packet = [&](Delivery& delivery) {
+    delivery.is_delivered = false;
+    receiver = scenario_.vms[delivery.receiver_vm].host;
+  };
+  EXPECT_THAT(Run(ChangeOnePacket(lose_packet)), ElementsAre("allowed_packet_lost"));
+  EXPECT_EQ(report_.at_pointer("/losses/0/to").as_string(), std::to_string(receiver));
+  EXPECT_EQ(GetFigure("/losses/0/between_clean_switches"), 1);
+  EXPECT_NEAR(GetFigure("/losses/0/first_s"), 3, 0.1);
+  EXPECT_EQ(GetFigure("/machines/" + std::to_string(receiver) + "/lost_to_count"), 1);
+
+  record_.hosts[receiver].switch_counters =
+      ParseSwitchCounters("# HELP\nepochwall_switch_drops_total{reason=\"lease_expired\"} 1\n");
+  report_ = BuildReport(record_);
+  EXPECT_EQ(GetFigure("/losses/0/between_clean_switches"), 0);
+  EXPECT_THAT(FormatSummary(report_.as_object()), HasSubstr(R"(drops {"drops.lease_expired":1})"));
+}
+
+TEST_F(JudgingTest, LossAtAnOverflowedHostFailsTheRunWithoutBlamingTheNetwork) {
+  host_drop_count_ = 1;
+  EXPECT_THAT(Run(ChangeOnePacket([](Delivery& delivery) { delivery.is_delivered = false; })), IsEmpty());
+  EXPECT_THAT(boost::json::serialize(report_.at("failures")), HasSubstr("hosts were overloaded"));
+}
+
+TEST_F(JudgingTest, ForgottenIdleConnectionsViolateP2) {
+  const auto drop_idle = [](Delivery& delivery) {
+    delivery.is_delivered &= delivery.packet.label->connection < delivery.bundle->pattern.active_count();
+  };
+  EXPECT_THAT(Run(drop_idle), testing::Contains("allowed_packet_lost"));
+}
+
+TEST_F(JudgingTest, ResetViolatesP2) {
+  EXPECT_THAT(Run(ChangeOnePacket([](Delivery& delivery) { delivery.packet.tcp_flags = host::kTcpRst; })),
+              testing::Contains("reset_received"));
+}
+
+TEST_F(JudgingTest, DeliveryToTheSameAddressInAnotherTenantViolatesP4) {
+  const auto misdeliver = [&](Delivery& delivery) {
+    const workload::Vm& intended = scenario_.vms[delivery.receiver_vm];
+    for (uint32_t vm = 0; vm < workload_.vm_count(); ++vm) {
+      if (scenario_.vms[vm].address == intended.address && scenario_.vms[vm].tenant != intended.tenant)
+        delivery.receiver_vm = vm;
+    }
+  };
+  EXPECT_THAT(Run(misdeliver), testing::Contains("cross_tenant_delivery"));
+}
+
+TEST_F(JudgingTest, SpoofedPacketViolatesP4) {
+  EXPECT_THAT(
+      Run([](Delivery& delivery) { delivery.is_delivered |= delivery.packet.label->kind == PacketKind::kSpoofed; }),
+      ElementsAre("spoofed_packet_delivered"));
+}
+
+TEST_F(JudgingTest, CorruptPacketViolatesP4) {
+  EXPECT_THAT(Run(ChangeOnePacket([](Delivery& delivery) { delivery.is_corrupted = true; })),
+              testing::Contains("corrupt_packet"));
+}
+
+TEST_F(JudgingTest, LossIsExcusedWhileASwitchIsDownAndRecoveryIsTimed) {
+  AddFault(proto::WorkloadFault::KILL, 3 * kSecond, 4 * kSecond);
+  const auto drop_while_down = [](Delivery& delivery) {
+    delivery.is_delivered &=
+        !delivery.involves_special_host || delivery.time < 3 * kSecond || delivery.time > 4'200'000;
+  };
+  EXPECT_THAT(Run(drop_while_down), IsEmpty());
+  EXPECT_NEAR(GetFigure("/faults/0/recovery_ms"), 200, 30);
+}
+
+TEST_F(JudgingTest, LastLossOfAFaultIsLocated) {
+  AddFault(proto::WorkloadFault::ISOLATE, 3 * kSecond, 4 * kSecond);
+  const auto drop_toward_special_host = [&](Delivery& delivery) {
+    const bool is_affected =
+        scenario_.vms[delivery.receiver_vm].host == kSpecialHost && delivery.packet.label->kind == PacketKind::kData;
+    delivery.is_delivered &= !is_affected || delivery.time < 3 * kSecond || delivery.time > 5 * kSecond;
+  };
+  EXPECT_THAT(Run(drop_toward_special_host), IsEmpty());
+  EXPECT_EQ(GetFigure("/faults/0/last_losses/0/after_end_ms"), GetFigure("/faults/0/recovery_ms"));
+  for (const boost::json::value& loss : report_.at_pointer("/faults/0/last_losses").as_array()) {
+    EXPECT_EQ(loss.at("to").as_string(), GetHostName(kSpecialHost));
+    EXPECT_TRUE(loss.at("is_established").as_bool());
+  }
+}
+
+TEST_F(JudgingTest, FaultDoesNotExcuseOtherHosts) {
+  AddFault(proto::WorkloadFault::KILL, 3 * kSecond, 4 * kSecond);
+  EXPECT_THAT(Run([](Delivery& delivery) { delivery.is_delivered &= delivery.time / kSecond != 3; }),
+              testing::Contains("allowed_packet_lost"));
+}
+
+TEST_F(JudgingTest, CutOffHostThatAdmitsConnectionsViolatesP1) {
+  AddFault(proto::WorkloadFault::CUT_OFF, 3 * kSecond, 8 * kSecond);
+  EXPECT_THAT(Run(KeepCorrect), ElementsAre("cut_off_host_admitted"));
+}
+
+TEST_F(JudgingTest, EstablishedConnectionsMustFlowWithOneEndCutOff) {
+  AddFault(proto::WorkloadFault::CUT_OFF, 3 * kSecond, 8 * kSecond);
+  const auto drop_all = [](Delivery& delivery) {
+    delivery.is_delivered &=
+        !delivery.involves_special_host || delivery.time < 4 * kSecond || delivery.time > 8 * kSecond;
+  };
+  EXPECT_THAT(Run(drop_all), testing::Contains("allowed_packet_lost"));
+}
+
+TEST_F(JudgingTest, EditLongBeforeACutDoesNotExcuseLossDuringIt) {
+  AddFault(proto::WorkloadFault::CUT_OFF, 8 * kSecond, 9 * kSecond);
+  const auto drop_restored = [](Delivery& delivery) {
+    const bool was_revoked = !delivery.timeline->edits.empty() && !delivery.bundle->pattern.has_probe_set();
+    const bool is_affected =
+        was_revoked && delivery.involves_special_host && delivery.packet.label->kind == PacketKind::kData;
+    delivery.is_delivered &= !is_affected || delivery.time / kSecond != 8;
+  };
+  EXPECT_THAT(Run(drop_restored), ElementsAre("allowed_packet_lost"));
+}
+
+TEST_F(JudgingTest, LossIsExcusedOnlyUntilARootLeaseIsPossibleAgain) {
+  cluster::Node relay;
+  relay.set_role(kRelayRole);
+  cluster::Node etcd;
+  etcd.set_role(kEtcdRole);
+  const proto::WorkloadFault spec;
+  record_.node_counts = {{kRelayRole, 1}, {kEtcdRole, 1}, {kControllerRole, 1}};
+  record_.faults = {{&spec, {&etcd}, 0, 9 * kSecond, 0, true}, {&spec, {&relay}, 2 * kSecond, 3 * kSecond, 0, true}};
+  const auto lose_one_late_packet = [is_done = false](Delivery& delivery) mutable {
+    delivery.is_delivered &= delivery.time / kSecond != 2;
+    if (delivery.time < 6 * kSecond || !IsAlwaysAllowed(delivery) || delivery.packet.label->kind != PacketKind::kData)
+      return;
+    delivery.is_delivered &= std::exchange(is_done, true);
+  };
+  Run(lose_one_late_packet);
+  EXPECT_EQ(GetFigure("/violations/P2"), 1);
+}
+
+TEST_F(JudgingTest, StalledHostsFailTheRun) {
+  stall_begin_ = 3 * kSecond;
+  stall_end_ = 5 * kSecond;
+  EXPECT_THAT(Run(KeepCorrect), IsEmpty());
+  EXPECT_THAT(boost::json::serialize(report_.at("failures")), HasSubstr("load not offered"));
+}
+
+TEST_F(JudgingTest, BadEditOutcomesViolateP1) {
+  const std::vector<uint32_t> order = SortEditsByEpoch(record_.outcomes);
+  record_.outcomes[order[1]].epoch = record_.outcomes[order[0]].epoch;
+  std::swap(record_.outcomes[order[5]].epoch, record_.outcomes[order[20]].epoch);
+  record_.outcomes[order[30]].state = EditOutcome::State::kRefused;
+  record_.outcomes[order[31]].state = EditOutcome::State::kUnknown;
+  workload::ViolationLog log;
+  CheckEditOutcomes(scenario_, record_.outcomes, log);
+  EXPECT_THAT(log.violations(),
+              ElementsAre(testing::Key(proto::EDIT_REFUSED), testing::Key(proto::EDIT_UNRESOLVED),
+                          testing::Key(proto::EPOCH_DUPLICATED), testing::Key(proto::EPOCH_OUT_OF_ORDER)));
+}
+
+TEST(ClockEstimateTest, CombinesTheTightestBoundsAndLoosensThemWithTime) {
+  const Instant start(100s);
+  ClockEstimate clock;
+  // The offset is 7 s. One sample has a fast request and the other a fast response.
+  clock.AddSample(start, start + 7s + 1ms, start + 20ms);
+  clock.AddSample(start, start + 7s + 19ms, start + 20ms);
+  EXPECT_EQ(clock.GetOffset(), 7s);
+  EXPECT_EQ(clock.GetError(start + 20ms), 1ms);
+  EXPECT_EQ(clock.GetError(start + 20ms + 20s), 2ms);
+  clock.AddSample(start + 1s, start + 10s + 1ms, start + 1s + 2ms);
+  EXPECT_EQ(clock.GetOffset(), 9s);
+}
+
+}  // namespace
+}  // namespace epochwall::bench

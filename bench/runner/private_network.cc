@@ -1,0 +1,88 @@
+#include "bench/runner/private_network.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <net/if.h>
+#include <sched.h>
+#include <spawn.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "absl/cleanup/cleanup.h"
+#include "common/command_error.h"
+
+namespace epochwall::bench {
+namespace {
+
+// Debian keeps nft outside an ordinary user's PATH.
+constexpr char kNftProgram[] = "/usr/sbin/nft";
+
+void WriteProcessFile(const std::string& name, const std::string& contents) {
+  WriteAll(OpenFile("/proc/self/" + name, O_WRONLY), contents);
+}
+
+void EnterUserNamespace() {
+  const uid_t user = geteuid();
+  const gid_t group = getegid();
+  if (unshare(CLONE_NEWUSER) != 0) ThrowSystemError("create a user namespace for partitions");
+  WriteProcessFile("setgroups", "deny");
+  WriteProcessFile("uid_map", fmt::format("0 {} 1", user));
+  WriteProcessFile("gid_map", fmt::format("0 {} 1", group));
+}
+
+void EnableLoopback() {
+  const FileDescriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{.ifr_ifrn = {"lo"}};
+  request.ifr_flags = IFF_UP;
+  if (ioctl(control.get(), SIOCSIFFLAGS, &request) != 0) ThrowSystemError("bring up the loopback interface");
+}
+
+void RunNft(const std::string& script) {
+  const FileDescriptor input(memfd_create("nft-script", MFD_CLOEXEC));
+  WriteAll(input, script);
+  lseek(input.get(), 0, SEEK_SET);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  const absl::Cleanup destroy_actions = [&] { posix_spawn_file_actions_destroy(&actions); };
+  posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
+  const char* arguments[] = {kNftProgram, "-f", "-", nullptr};
+  pid_t process = 0;
+  int status = 0;
+  if (posix_spawn(&process, kNftProgram, &actions, nullptr, const_cast<char**>(arguments), environ) != 0 ||
+      waitpid(process, &status, 0) != process || status != 0) {
+    throw CommandError(ExitCode::kFailure, fmt::format("{} failed with the wait status {}", kNftProgram, status));
+  }
+}
+
+std::string FormatAddressSet(const cluster::NodeList& nodes) {
+  std::vector<std::string> addresses;
+  addresses.reserve(nodes.size());
+  for (const cluster::Node* node : nodes) addresses.push_back(node->address());
+  return fmt::format("{{ {} }}", fmt::join(addresses, ", "));
+}
+
+}  // namespace
+
+PrivateNetwork::PrivateNetwork() {
+  if (access(kNftProgram, X_OK) != 0) {
+    throw CommandError(ExitCode::kFailure, fmt::format("partitions need {}, from the package nftables", kNftProgram));
+  }
+  if (geteuid() != 0) EnterUserNamespace();
+  if (unshare(CLONE_NEWNET) != 0) ThrowSystemError("create a network namespace for partitions");
+  EnableLoopback();
+}
+
+// Dropping on input, not on output, keeps the sender from seeing an error, as in a real partition.
+void PrivateNetwork::Cut(const std::string& name, const cluster::NodeList& side,
+                         const cluster::NodeList& other_side) const {
+  RunNft(
+      fmt::format("table ip {0} {{\n chain input {{\n type filter hook input priority 0;\n"
+                  " ip saddr {1} ip daddr {2} drop\n ip saddr {2} ip daddr {1} drop\n }}\n}}\n",
+                  name, FormatAddressSet(side), FormatAddressSet(other_side)));
+}
+
+void PrivateNetwork::Heal(const std::string& name) const { RunNft(fmt::format("delete table ip {}\n", name)); }
+
+}  // namespace epochwall::bench

@@ -1,0 +1,21 @@
+// Partitions between local nodes. They use nftables, and only inside a network namespace that this process created.
+#pragma once
+
+#include <string>
+
+#include "cli/cluster/cluster_directory.h"
+
+namespace epochwall::bench {
+
+class PrivateNetwork {
+ public:
+  // Moves this process, and so the nodes that it starts later, into a new network namespace. Without root it also
+  // enters a user namespace, which the kernel allows only while the process has one thread.
+  PrivateNetwork();
+
+  // Drops all packets between the two sides until Heal is called with the same `name`. Both are thread-safe.
+  void Cut(const std::string& name, const cluster::NodeList& side, const cluster::NodeList& other_side) const;
+  void Heal(const std::string& name) const;
+};
+
+}  // namespace epochwall::bench

@@ -1,0 +1,23 @@
+// Runs a scenario on a running cluster: creates the policy, opens the connections, offers the load under the fault
+// schedule, collects the record and judges it.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <optional>
+
+#include "bench/runner/fault_injector.h"
+#include "bench/workload/scenario.h"
+
+namespace epochwall::bench {
+
+struct RunOptions {
+  LocalControls controls;
+  std::optional<Instant> start_time;  // Absent: as soon as the connections are open.
+  bool deletes_policy = false;
+};
+
+// Returns the report. Prints progress to stderr. Throws CommandError if the run cannot start.
+boost::json::object RunScenario(const workload::Scenario& scenario, const cluster::ClusterDirectory& directory,
+                                const RunOptions& options);
+
+}  // namespace epochwall::bench

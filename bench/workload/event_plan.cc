@@ -1,0 +1,135 @@
+// The edits and the traffic of timed events. EDIT_BURST is in background_edit_plan.cc; WAKE_IDLE and
+// SLOW_API_CONNECTIONS need no planning.
+#include <fmt/format.h>
+
+#include <stdexcept>
+
+#include "bench/workload/planning.h"
+#include "bench/workload/spec.h"
+
+namespace epochwall::workload {
+namespace {
+
+using Event = proto::WorkloadEvent;
+
+constexpr uint32_t kFloodPairCount = 16;
+constexpr uint32_t kReplacedVmConnectionCount = 8;
+constexpr double kReplacedVmPacketRate = 20;
+
+void AppendAddressChanges(Change::Kind kind, uint32_t group, bool is_split, std::vector<Change>& changes) {
+  for (const IpPrefix& prefix : GetCoveringPrefixes(is_split)) {
+    changes.push_back({.kind = kind, .index = group, .prefix = prefix});
+  }
+}
+
+void PlanGroupEvents(Scenario& scenario, uint32_t group) {
+  const std::string& name = scenario.workload->revocable_groups(group).name();
+  const std::vector<uint32_t>& tenants = scenario.address_groups[group].tenants;
+  const uint32_t probe_set = AddProbeSet(scenario, tenants, IPPROTO_TCP, kRevocableProbePort);
+  uint32_t last_edit = kNoIndex;
+  const auto add_edit = [&](RunTime time, std::vector<Change> changes, uint32_t edit_probe_set, bool is_deny) {
+    if (last_edit != kNoIndex && time <= scenario.edits[last_edit].time) {
+      throw std::invalid_argument(fmt::format("events on group \"{}\" overlap at {} us", name, time));
+    }
+    last_edit = AddEdit(scenario, {time, tenants.size() == 1 ? tenants[0] : kNoIndex, std::move(changes),
+                                   Edit::Origin::kEvent, last_edit, edit_probe_set, is_deny});
+  };
+
+  bool is_split = false;
+  for (const auto& [event, begin, end] : ListOccurrences(scenario.workload->events())) {
+    if (event->group() != name) continue;
+    std::vector<Change> changes;
+    AppendAddressChanges(Change::Kind::kRemoveAddress, group, is_split, changes);
+    if (event->type() == Event::REVOKE_GROUP) {
+      add_edit(begin, std::exchange(changes, {}), probe_set, true);
+      AppendAddressChanges(Change::Kind::kAddAddress, group, is_split, changes);
+      add_edit(end, std::move(changes), probe_set, false);
+    } else {
+      is_split = !is_split;
+      AppendAddressChanges(Change::Kind::kAddAddress, group, is_split, changes);
+      add_edit(begin, std::move(changes), kNoIndex, false);
+    }
+  }
+}
+
+// The VM's port is deleted, and a new port takes its address. Both ends of its connections keep sending, and none of
+// their packets may reach either port.
+void PlanVmReplacement(Scenario& scenario, uint32_t tenant_index, RunTime time, Random& random) {
+  const auto& traffic = scenario.workload->traffic();
+  const auto tcp_class = std::ranges::find_if(traffic, [](const proto::TrafficClass& candidate) {
+    return candidate.protocol() == proto::TrafficClass::TCP && !candidate.denied();
+  });
+  if (tcp_class == traffic.end()) throw std::invalid_argument("REPLACE_VMS needs an allowed TCP class in traffic");
+  const Tenant& tenant = scenario.tenants[tenant_index];
+  const std::optional<uint32_t> old_vm = AddVm(scenario, tenant_index, random.DrawElement(tenant.sites).host);
+  if (!old_vm) throw std::invalid_argument(fmt::format("REPLACE_VMS: tenant {} has no free address", tenant.name));
+  Vm replacement = scenario.vms[*old_vm];
+  replacement.port_id = scenario.AllocateId();
+  replacement.host = random.DrawElement(tenant.sites).host;
+  replacement.exists_initially = false;
+  scenario.vms.push_back(replacement);
+
+  Bundle bundle{.client_vm = random.DrawElement(tenant.vms), .server_vm = *old_vm};
+  bundle.pattern.set_protocol(IPPROTO_TCP);
+  bundle.pattern.set_server_port(kFirstServicePort + (tcp_class - traffic.begin()));
+  bundle.pattern.set_first_client_port(kFirstClientPort);
+  bundle.pattern.set_connection_count(kReplacedVmConnectionCount);
+  bundle.pattern.set_active_count(kReplacedVmConnectionCount);
+  bundle.pattern.set_burst_packets(1);
+  bundle.pattern.set_client_rate(kReplacedVmPacketRate);
+  bundle.pattern.set_server_rate(kReplacedVmPacketRate);
+  scenario.bundles.push_back(std::move(bundle));
+
+  const uint32_t deletion =
+      AddEdit(scenario, {time, kNoIndex, {{Change::Kind::kDeletePort, *old_vm}}, Edit::Origin::kEvent});
+  AddEdit(scenario, {time, kNoIndex, {{Change::Kind::kCreatePort, *old_vm + 1}}, Edit::Origin::kEvent, deletion});
+}
+
+void PlanFlood(Scenario& scenario, const Occurrence<Event>& occurrence, proto::TrafficPattern::Kind kind,
+               Random& random) {
+  const Tenant& tenant = scenario.tenants[FindFeaturedTenant(scenario, "events.tenant", occurrence.entry->tenant())];
+  if (!tenant.IsHostile()) {
+    throw std::invalid_argument(fmt::format("events.tenant \"{}\" floods, so it needs hostile: true", tenant.name));
+  }
+  for (uint32_t pair = 0; pair < kFloodPairCount; ++pair) {
+    const uint32_t client_index = random.DrawIndex(tenant.vms.size());
+    const uint32_t server_index = (client_index + 1 + random.DrawIndex(tenant.vms.size() - 1)) % tenant.vms.size();
+    Bundle bundle{.client_vm = tenant.vms[client_index], .server_vm = tenant.vms[server_index]};
+    const bool is_udp =
+        kind == proto::TrafficPattern::FLOOD_FRAGMENTS || (kind == proto::TrafficPattern::FLOOD_FLOWS && pair % 2 == 1);
+    bundle.pattern.set_kind(kind);
+    bundle.pattern.set_protocol(is_udp ? IPPROTO_UDP : IPPROTO_TCP);
+    bundle.pattern.set_server_port(kFloodPort);
+    bundle.pattern.set_first_client_port(kFirstClientPort);
+    bundle.pattern.set_connection_count(kClientPortCount);
+    bundle.pattern.set_active_count(kClientPortCount);
+    bundle.pattern.set_burst_packets(1);
+    bundle.pattern.set_client_rate(occurrence.entry->per_second() / kFloodPairCount);
+    *bundle.pattern.mutable_active_window() = MakeWindow(occurrence.begin, occurrence.end);
+    scenario.bundles.push_back(std::move(bundle));
+  }
+}
+
+}  // namespace
+
+void PlanEvents(Scenario& scenario, Random& random) {
+  for (int group = 0; group < scenario.workload->revocable_groups_size(); ++group) PlanGroupEvents(scenario, group);
+  for (const Occurrence<Event>& occurrence : ListOccurrences(scenario.workload->events())) {
+    const Event& event = *occurrence.entry;
+    if (event.type() == Event::FLOOD_FLOWS) {
+      PlanFlood(scenario, occurrence, proto::TrafficPattern::FLOOD_FLOWS, random);
+    } else if (event.type() == Event::FLOOD_FRAGMENTS) {
+      PlanFlood(scenario, occurrence, proto::TrafficPattern::FLOOD_FRAGMENTS, random);
+    } else if (event.type() == Event::FLOOD_UNVERIFIABLE) {
+      PlanFlood(scenario, occurrence, proto::TrafficPattern::FLOOD_UNVERIFIABLE, random);
+    } else if (event.type() == Event::REPLACE_VMS) {
+      for (uint32_t index = 0; index < event.count(); ++index) {
+        const uint32_t tenant = event.has_tenant() ? FindFeaturedTenant(scenario, "events.tenant", event.tenant())
+                                                   : random.DrawIndex(scenario.tenants.size());
+        PlanVmReplacement(scenario, tenant, occurrence.begin, random);
+      }
+    }
+  }
+}
+
+}  // namespace epochwall::workload

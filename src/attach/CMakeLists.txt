@@ -1,1 +1,0 @@
-epochwall_component(attach DEPENDS epochwall_client epochwall_switch)

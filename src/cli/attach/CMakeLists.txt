@@ -1,0 +1,1 @@
+epochwall_component(attach DEPENDS epochwall_client epochwall_io)

@@ -1,0 +1,77 @@
+#include "cli/attach/device_holder.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <thread>
+
+#include "common/command_error.h"
+#include "switch/io/attach_socket.h"
+
+namespace epochwall::attach {
+namespace {
+
+constexpr Duration kAcceptTimeout = 5s;
+// Part of the time that a restarted switch takes to carry the port's packets.
+constexpr Duration kReconnectInterval = 5ms;
+// The descriptor keeps a deleted namespace alive, for at most this long.
+constexpr Duration kExistenceCheckInterval = 250ms;
+
+}  // namespace
+
+DeviceHolder::DeviceHolder(const TunDevice& device, PortId port, Endpoint tunnel_address, Epoch epoch)
+    : device_(device), tunnel_address_(tunnel_address) {
+  offer_.set_format_version(vswitch::kAttachFormatVersion);
+  offer_.set_port(ToNumber(port));
+  offer_.set_epoch(epoch);
+}
+
+void DeviceHolder::LendToSwitch() {
+  const std::string subject = "the switch at " + tunnel_address_.ToString();
+  if (!Connect()) throw CommandError(ExitCode::kUnavailable, subject + " is not running on this machine");
+  const std::optional<proto::TunStatus> status = WaitForStatus(kAcceptTimeout);
+  if (!status) throw CommandError(ExitCode::kUnavailable, subject + " did not answer");
+  if (!status->has_accepted_in_cluster()) {
+    throw CommandError(ExitCode::kFailure, fmt::format("{} refused the device: {}", subject, status->refusal()));
+  }
+  offer_.set_cluster_id(status->accepted_in_cluster());
+}
+
+void DeviceHolder::KeepLending() {
+  while (device_.Exists()) {
+    if (!socket_.is_open() && !Connect()) {
+      std::this_thread::sleep_for(kReconnectInterval);
+      continue;
+    }
+    const std::optional<proto::TunStatus> status = WaitForStatus(kExistenceCheckInterval);
+    if (status && status->has_refusal()) return;
+    if (status && status->has_moved()) {
+      tunnel_address_ = Endpoint::ParseField("moved.tunnel_address", status->moved().tunnel_address());
+      offer_.set_epoch(status->moved().epoch());
+      socket_ = FileDescriptor();
+    }
+  }
+}
+
+// Any user can listen at an abstract address while the switch is down, so the first switch's user is pinned.
+bool DeviceHolder::Connect() {
+  FileDescriptor socket = vswitch::ConnectForAttachment(tunnel_address_);
+  const std::optional<uid_t> user = vswitch::GetPeerUser(socket);
+  if (!switch_user_) switch_user_ = user;
+  if (!user || (user != switch_user_ && user != 0)) return false;
+  if (!vswitch::SendAttachMessage(socket, offer_, &device_.descriptor())) return false;
+  socket_ = std::move(socket);
+  return true;
+}
+
+std::optional<proto::TunStatus> DeviceHolder::WaitForStatus(Duration timeout) {
+  pollfd request{socket_.get(), POLLIN};
+  if (poll(&request, 1, static_cast<int>(timeout / 1ms)) <= 0) return std::nullopt;
+  proto::TunStatus status;
+  const vswitch::ReceiveResult result = vswitch::ReceiveAttachMessage(socket_, status);
+  if (result == vswitch::ReceiveResult::kReceived) return status;
+  if (result == vswitch::ReceiveResult::kClosed) socket_ = FileDescriptor();
+  return std::nullopt;
+}
+
+}  // namespace epochwall::attach

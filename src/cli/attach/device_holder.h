@@ -1,0 +1,38 @@
+// Keeps a TUN device lent to its port's switch, across restarts, wipes and migrations on this machine.
+//
+// Opening a device in another network namespace needs root, and a switch parses hostile packets, so it does not get
+// that privilege. A small process holds the descriptor instead and passes it to each new switch process. While no
+// switch runs, the device keeps its carrier and queues what the VM sends.
+#pragma once
+
+#include <optional>
+
+#include "cli/attach/tun_device.h"
+#include "common/clock.h"
+#include "proto/attach.pb.h"
+
+namespace epochwall::attach {
+
+class DeviceHolder {
+ public:
+  // The port was on the host with `tunnel_address` at `epoch`.
+  DeviceHolder(const TunDevice& device, PortId port, Endpoint tunnel_address, Epoch epoch);
+
+  // Returns once the switch has accepted the device. Throws CommandError.
+  void LendToSwitch();
+  // Returns when the device or its namespace is deleted, or a switch refuses it.
+  void KeepLending();
+
+ private:
+  bool Connect();
+  // Closes the connection at its end.
+  std::optional<proto::TunStatus> WaitForStatus(Duration timeout);
+
+  const TunDevice& device_;
+  Endpoint tunnel_address_;
+  proto::TunOffer offer_;
+  std::optional<uid_t> switch_user_;
+  FileDescriptor socket_;
+};
+
+}  // namespace epochwall::attach

@@ -1,0 +1,74 @@
+#include "cli/backup/backup.h"
+
+#include <gmock/gmock.h>
+
+#include "common/command_error.h"
+#include "common/files.h"
+#include "tests/fixtures/sequencer/memory_store.h"
+
+namespace epochwall::backup {
+namespace {
+
+// Never regenerate it: operators keep backups like it. It has a network named "saved".
+constexpr char kVersion1File[] = "src/cli/backup/testdata/backup-v1.bin";
+
+class LoopStore final : public sequencer::LogStore {
+ public:
+  explicit LoopStore(EventLoop& loop) : loop_(loop) {}
+
+  void Write(const sequencer::StoreWrite& write, WriteCallback callback) override {
+    if (!write.puts.empty() && before_next_put) std::exchange(before_next_put, nullptr)();
+    loop_.Post([=, this] { callback(BootClock::now(), contents_.ApplyWrite(write)); });
+  }
+  void Read(const sequencer::KeyRange& range, ReadCallback callback) override {
+    loop_.Post([=, this] { callback(BootClock::now(), contents_.ReadRange(range)); });
+  }
+
+  std::function<void()> before_next_put;
+
+ private:
+  EventLoop& loop_;
+  sequencer::MemoryStore contents_;
+};
+
+TEST(BackupTest, Version1IsRestoredUnderRisingGenerations) {
+  EventLoop loop;
+  LoopStore store(loop);
+  StoreArchiver archiver(loop, store, "cluster");
+  const proto::Backup backup = DecodeBackup(ReadFile(kVersion1File));
+  EXPECT_EQ(archiver.Restore(backup, 0), Epoch{1} << kGenerationShift);
+  EXPECT_EQ(archiver.Restore(backup, 0), Epoch{2} << kGenerationShift);
+  EXPECT_EQ(archiver.Restore(backup, 9), Epoch{9} << kGenerationShift);
+  const proto::Backup next_backup = archiver.CreateBackup();
+  EXPECT_EQ(next_backup.epoch(), Epoch{9} << kGenerationShift);
+  EXPECT_THAT(EncodeBackup(next_backup), ::testing::HasSubstr("saved"));
+}
+
+TEST(BackupTest, TheSlowerOfTwoRestoresFailsAndDamagesNothing) {
+  EventLoop loop;
+  LoopStore store(loop);
+  StoreArchiver archiver(loop, store, "cluster");
+  const proto::Backup empty_backup = archiver.CreateBackup();
+  store.before_next_put = [&] { archiver.Restore(DecodeBackup(ReadFile(kVersion1File)), 0); };
+  EXPECT_THROW(archiver.Restore(empty_backup, 0), CommandError);
+  EXPECT_THAT(EncodeBackup(archiver.CreateBackup()), ::testing::HasSubstr("saved"));
+}
+
+TEST(BackupTest, AnyDamageIsDetected) {
+  const std::string bytes = ReadFile(kVersion1File);
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    std::string damaged = bytes;
+    damaged[index] ^= 1;
+    EXPECT_THROW(DecodeBackup(damaged), std::invalid_argument);
+    EXPECT_THROW(DecodeBackup(bytes.substr(0, index)), std::invalid_argument);
+  }
+}
+
+TEST(BackupTest, NewerVersionIsRefused) {
+  proto::Backup backup = DecodeBackup(ReadFile(kVersion1File));
+  backup.set_format_version(2);
+  EXPECT_THROW(DecodeBackup(EncodeBackup(backup)), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace epochwall::backup

@@ -1,0 +1,68 @@
+// epochwall-backup: what `epochwall backup` and `epochwall restore` run. A separate program, since it links gRPC.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "cli/backup/backup.h"
+#include "common/atomic_file.h"
+#include "common/command_error.h"
+#include "common/config_file.h"
+#include "common/files.h"
+#include "control/controller/etcd_store.h"
+
+namespace epochwall::backup {
+namespace {
+
+struct Arguments {
+  std::string config_file;
+  std::string action;
+  std::string backup_file;
+  uint64_t min_generation = 0;
+  bool allows_other_cluster = false;
+};
+
+void RunAction(const Arguments& arguments) {
+  const proto::NodeConfig config = ReadConfigFile(arguments.config_file);
+  EventLoop loop;
+  controller::EtcdStore store(loop, config);
+  StoreArchiver archiver(loop, store, config.cluster_id());
+  if (arguments.action == "backup") {
+    const proto::Backup backup = archiver.CreateBackup();
+    WriteFileAtomically(arguments.backup_file, EncodeBackup(backup));
+    fmt::print("Saved epoch {} to {}\n", backup.epoch(), arguments.backup_file);
+    return;
+  }
+  const proto::Backup backup = DecodeBackup(ReadFile(arguments.backup_file));
+  if (backup.cluster_id() != config.cluster_id() && !arguments.allows_other_cluster) {
+    throw CommandError(ExitCode::kFailure,
+                       fmt::format("the backup is of cluster {}, not {}; pass --other-cluster to restore it here",
+                                   backup.cluster_id(), config.cluster_id()));
+  }
+  const Epoch epoch = archiver.Restore(backup, arguments.min_generation);
+  fmt::print("Restored epoch {} as epoch {} (generation {})\n", backup.epoch(), epoch, GetGeneration(epoch));
+}
+
+int RunProgram(int argc, char** argv) {
+  CLI::App app("Saves or restores the policy in etcd. See `epochwall backup` and `epochwall restore`.");
+  Arguments arguments;
+  app.add_option("--config", arguments.config_file, "A controller's configuration file")->required();
+  app.add_option("action", arguments.action)->required()->check(CLI::IsMember({"backup", "restore"}));
+  app.add_option("file", arguments.backup_file)->required();
+  app.add_option("--min-generation", arguments.min_generation)->check(CLI::Range(0, 511));
+  app.add_flag("--other-cluster", arguments.allows_other_cluster);
+  app.set_version_flag("--version", EPOCHWALL_VERSION);
+  CLI11_PARSE(app, argc, argv);
+  std::signal(SIGPIPE, SIG_IGN);
+  try {
+    RunAction(arguments);
+    return 0;
+  } catch (const std::exception& error) {
+    return static_cast<int>(ReportCommandError(error));
+  }
+}
+
+}  // namespace
+}  // namespace epochwall::backup
+
+int main(int argc, char** argv) { return epochwall::backup::RunProgram(argc, argv); }

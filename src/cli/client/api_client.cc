@@ -1,0 +1,182 @@
+#include "cli/client/api_client.h"
+
+#include <fmt/format.h>
+
+#include <boost/url/encode.hpp>
+#include <boost/url/parse.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <boost/uuid/random_generator.hpp>
+#include <boost/uuid/uuid_io.hpp>
+#include <thread>
+
+#include "cli/client/output.h"
+#include "control/api/store/caller.h"
+
+namespace epochwall::client {
+namespace {
+
+// Longer than the controller waits for a failover or for a paused switch.
+constexpr Duration kAttemptTimeout = 12s;
+constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kRetryDelay = 100ms;
+
+std::string Encode(std::string_view text) { return boost::urls::encode(text, boost::urls::unreserved_chars); }
+
+std::string DescribeFailure(const HttpResponse& response) {
+  boost::system::error_code error;
+  const json::value body = json::parse(response.body, error);
+  const json::value* const message = error ? nullptr : body.find_pointer("/NeutronError/message", error);
+  if (message && message->is_string()) return EscapeText(message->get_string());
+  return EscapeText(response.status == 0 ? response.body : fmt::format("HTTP status {}", response.status));
+}
+
+}  // namespace
+
+std::string MakeTarget(std::string_view path, const Parameters& parameters) {
+  std::string target(path);
+  for (const auto& [name, value] : parameters) {
+    target += fmt::format("{}{}={}", target.size() == path.size() ? '?' : '&', Encode(name), Encode(value));
+  }
+  return target;
+}
+
+std::string JoinPath(std::string_view path, std::string_view segment) {
+  if (segment.empty()) throw CommandError(ExitCode::kUsage, "a name or ID is empty");
+  return fmt::format("{}/{}", path, Encode(segment));
+}
+
+std::string GenerateUuid() { return to_string(boost::uuids::random_generator()()); }
+
+ApiClient::ApiClient(const ConnectionOptions& options) : options_(options) {
+  Credentials credentials = LoadCredentials(options);
+  token_ = std::move(credentials.token);
+  endpoints_ = std::move(credentials.endpoints);
+  proto::TlsFiles files;
+  files.set_ca_file(credentials.ca_file);
+  tls_ = std::make_unique<TlsContext>(files);
+  tls_->Reload();
+  for (const Endpoint& endpoint : endpoints_) {
+    clients_.push_back(std::make_unique<HttpClient>(loop_, HttpClient::Options{.server = endpoint, .tls = tls_.get()}));
+  }
+}
+
+HttpRequest ApiClient::MakeRequest(const std::string& method, const std::string& target) const {
+  return {method, target, {{"X-Auth-Token", token_}}};
+}
+
+WriteResult ApiClient::Send(const std::string& method, const std::string& target, const json::value& body) {
+  HttpRequest request = MakeRequest(method, target);
+  if (method != "GET") request.headers["Idempotency-Key"] = GenerateUuid();
+  if (!body.is_null()) {
+    request.headers["Content-Type"] = "application/json";
+    request.body = json::serialize(body);
+  }
+  const HttpResponse response = SendWithFailover(request);
+  if (response.status >= 300) throw RefusedRequest(response.status, DescribeFailure(response));
+  WriteResult result{.body = response.body.empty() ? json::value() : json::parse(response.body)};
+  const auto header = response.headers.find("x-epochwall-epoch");
+  if (header != response.headers.end()) result.epoch = std::stoull(header->second);
+  return result;
+}
+
+json::value ApiClient::GetOnce(const std::string& target) {
+  const HttpResponse response = clients_[client_index_]->SendAndWait(MakeRequest("GET", target), kAttemptTimeout);
+  if (response.status != 200) throw CommandError(ExitCode::kUnavailable, DescribeFailure(response));
+  return json::parse(response.body);
+}
+
+HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
+  constexpr int kTooManyRequests = 429;
+  constexpr int kInsufficientStorage = 507;
+  const Instant deadline = BootClock::now() + FromSeconds(options_.timeout_seconds);
+  std::string failure;
+  for (size_t attempt = 1;; ++attempt) {
+    const Duration timeout = std::clamp<Duration>(deadline - BootClock::now(), kProbeTimeout, kAttemptTimeout);
+    HttpResponse response = clients_[client_index_]->SendAndWait(request, timeout);
+    const bool is_refusal = response.status == kInsufficientStorage;
+    if (response.status != 0 && response.status != kTooManyRequests && (response.status < 500 || is_refusal)) {
+      PreferActiveController(response);
+      return response;
+    }
+    // A controller's own explanation says more than another's refused connection.
+    if (response.status != 0 || failure.empty()) {
+      failure = fmt::format("{}: {}", endpoints_[client_index_].ToString(), DescribeFailure(response));
+    }
+    if (BootClock::now() >= deadline && attempt >= clients_.size()) break;
+    client_index_ = (client_index_ + 1) % clients_.size();
+    if (attempt % clients_.size() == 0) std::this_thread::sleep_for(kRetryDelay);
+  }
+  throw CommandError(ExitCode::kUnavailable, fmt::format("no controller completed the request within {} s ({})",
+                                                         options_.timeout_seconds, failure));
+}
+
+// Later requests then skip the standby that forwarded this one.
+void ApiClient::PreferActiveController(const HttpResponse& response) {
+  const auto header = response.headers.find("x-epochwall-active-url");
+  if (header == response.headers.end()) return;
+  const auto active = std::ranges::find(endpoints_, header->second,
+                                        [](const Endpoint& endpoint) { return "https://" + endpoint.ToString(); });
+  if (active != endpoints_.end()) client_index_ = active - endpoints_.begin();
+}
+
+std::vector<HttpResponse> ApiClient::GetFromEach(const std::string& target, Duration timeout) {
+  std::vector<HttpResponse> responses(clients_.size());
+  size_t pending_count = clients_.size();
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    clients_[index]->Send(MakeRequest("GET", target), timeout, [&, index](HttpResponse response) {
+      if (response.status != 0) client_index_ = index;
+      responses[index] = std::move(response);
+      --pending_count;
+    });
+  }
+  while (!loop_.RunUntil([&] { return pending_count == 0; }, timeout)) continue;
+  return responses;
+}
+
+json::array ApiClient::List(const Collection& collection, Parameters parameters) {
+  return ListUnfiltered(collection, collection.path == kProjects.path ? parameters : AddProject(std::move(parameters)));
+}
+
+json::array ApiClient::ListUnfiltered(const Collection& collection, const Parameters& parameters) {
+  json::array items;
+  for (std::string target = MakeTarget(collection.path, parameters); !target.empty();) {
+    json::value page = Get(std::exchange(target, ""));
+    for (json::value& item : page.at(collection.plural).as_array()) items.push_back(std::move(item));
+    const json::value* const links = page.as_object().if_contains(fmt::format("{}_links", collection.plural));
+    for (const json::value& link : links ? links->as_array() : json::array()) {
+      const std::string href = GetText(link, "href");
+      if (GetText(link, "rel") == "next") target = boost::urls::parse_uri(href).value().encoded_target();
+    }
+  }
+  return items;
+}
+
+json::object ApiClient::Resolve(const Collection& collection, const std::string& name_or_id,
+                                const std::vector<std::string>& fields) {
+  if (name_or_id.empty()) throw CommandError(ExitCode::kUsage, fmt::format("the {} is empty", collection.singular));
+  for (const char* const key : {"id", "name"}) {
+    Parameters parameters = {{key, name_or_id}};
+    for (const std::string& field : fields) parameters.emplace_back("fields", field);
+    json::array matches = List(collection, parameters);
+    if (matches.size() == 1) return std::move(matches.front().as_object());
+    if (matches.empty()) continue;
+    throw CommandError(ExitCode::kFailure, fmt::format("{} {} are named '{}'; use an ID", matches.size(),
+                                                       collection.plural, EscapeText(name_or_id)));
+  }
+  throw RefusedRequest(404, fmt::format("no {} has the name or ID '{}'", collection.singular, EscapeText(name_or_id)));
+}
+
+const std::string& ApiClient::GetProjectId() {
+  if (!project_id_.empty()) return project_id_;
+  if (!options_.project.empty()) return project_id_ = GetText(Resolve(kProjects, options_.project), "id");
+  // Only the operator sees more than its own project.
+  const json::array projects = Get(MakeTarget(kProjects.path, {{"limit", "2"}})).at(kProjects.plural).as_array();
+  return project_id_ = projects.size() == 1 ? GetText(projects.front(), "id") : std::string(api::kOperatorProjectId);
+}
+
+Parameters ApiClient::AddProject(Parameters parameters) {
+  if (!options_.project.empty()) parameters.emplace_back("project_id", GetProjectId());
+  return parameters;
+}
+
+}  // namespace epochwall::client

@@ -1,0 +1,134 @@
+#include "cli/client/aws_import.h"
+
+#include <fmt/format.h>
+
+#include "absl/strings/ascii.h"
+#include "cli/client/input_file.h"
+#include "common/ip_protocol.h"
+#include "control/api/protocols.h"
+
+namespace epochwall::client {
+namespace {
+
+constexpr std::string_view kPermissionFields[] = {"IpProtocol", "FromPort",         "ToPort",       "IpRanges",
+                                                  "Ipv6Ranges", "UserIdGroupPairs", "PrefixListIds"};
+constexpr std::string_view kAny = "-1";
+
+class Importer {
+ public:
+  AwsImport Import(const InputNode& root, const std::string& vpc_id) && {
+    if (!root.ReadOptionalText("NextToken").empty()) {
+      Omit(root.GetField("NextToken"), "the output is one page of several, so later groups are missing");
+    }
+    std::vector<InputNode> groups;
+    for (const InputNode& group : root.GetField("SecurityGroups").ReadList()) {
+      if (vpc_id.empty() || group.ReadOptionalText("VpcId") == vpc_id) groups.push_back(group);
+    }
+    if (groups.empty()) root.Fail(vpc_id.empty() ? "has no security groups" : "has no security groups in " + vpc_id);
+    AssignNames(groups);
+    for (const InputNode& group : groups) ImportGroup(group);
+    return std::move(result_);
+  }
+
+ private:
+  void Omit(const InputNode& node, std::string_view problem) {
+    result_.omissions.push_back(fmt::format("{}: {}", node.GetLocation(), problem));
+  }
+
+  // AWS names are unique only within a VPC.
+  void AssignNames(const std::vector<InputNode>& groups) {
+    std::map<std::string, int> name_counts;
+    for (const InputNode& group : groups) ++name_counts[group.GetField("GroupName").ReadText()];
+    for (const InputNode& group : groups) {
+      const std::string id = group.GetField("GroupId").ReadText();
+      const std::string name = group.GetField("GroupName").ReadText();
+      if (names_by_id_.emplace(id, name_counts[name] > 1 ? fmt::format("{}-{}", name, id) : name).second) continue;
+      group.GetField("GroupId").Fail(fmt::format("'{}' appears twice", id));
+    }
+  }
+
+  void ImportGroup(const InputNode& node) {
+    SecurityGroupSpec group{names_by_id_.at(node.GetField("GroupId").ReadText()), node.GetLocation(),
+                            node.ReadOptionalText("Description")};
+    for (const InputNode& permission : node.GetField("IpPermissions").ReadList()) {
+      ImportPermission(permission, "ingress", group);
+    }
+    for (const InputNode& permission : node.GetField("IpPermissionsEgress").ReadList()) {
+      ImportPermission(permission, "egress", group);
+    }
+    result_.document.security_groups.push_back(std::move(group));
+  }
+
+  static RuleFields ReadService(const InputNode& permission) {
+    const std::string name(absl::StripAsciiWhitespace(permission.GetField("IpProtocol").ReadText()));
+    if (name == kAny) return {};
+    const std::optional<uint8_t> protocol = api::ParseProtocol(name);
+    if (!protocol) permission.GetField("IpProtocol").Fail(fmt::format("'{}' is not a protocol", name));
+    RuleFields fields = {{"protocol", api::FormatProtocol(*protocol)}};
+    // AWS ignores the ports of all other protocols.
+    if (!IsIcmp(*protocol) && *protocol != IPPROTO_TCP && *protocol != IPPROTO_UDP) {
+      return fields;
+    }
+    if (*protocol == IPPROTO_ICMPV6 && !permission.FindField("FromPort")) return fields;
+    const std::string first = permission.GetField("FromPort").ReadText();
+    const std::string last = permission.GetField("ToPort").ReadText();
+    if (!IsIcmp(*protocol)) {
+      fields["dst_port"] = fmt::format("{}-{}", first == "0" ? "1" : first, last);
+      return fields;
+    }
+    if (first != kAny) fields["icmp_type"] = first;
+    if (last != kAny) fields["icmp_code"] = last;
+    // Unlike Neutron's, AWS's `icmp` never means ICMPv6.
+    if (*protocol == IPPROTO_ICMP) fields["ethertype"] = "IPv4";
+    return fields;
+  }
+
+  void ImportPermission(const InputNode& permission, const char* direction, SecurityGroupSpec& group) {
+    permission.RefuseFieldsExcept(kPermissionFields);
+    RuleFields service = ReadService(permission);
+    service["direction"] = direction;
+    const auto add_rule = [&](const InputNode& peer, const char* field, const std::string& value) {
+      RuleFields fields = service;
+      fields[field] = value;
+      fields["description"] = peer.ReadOptionalText("Description");
+      AddRule(peer, fields, group);
+    };
+    for (const InputNode& range : permission.ReadOptionalList("IpRanges")) {
+      add_rule(range, "remote_ip", range.GetField("CidrIp").ReadText());
+    }
+    for (const InputNode& range : permission.ReadOptionalList("Ipv6Ranges")) {
+      add_rule(range, "remote_ip", range.GetField("CidrIpv6").ReadText());
+    }
+    for (const InputNode& pair : permission.ReadOptionalList("UserIdGroupPairs")) {
+      const std::string id = pair.GetField("GroupId").ReadText();
+      if (const auto found = names_by_id_.find(id); found != names_by_id_.end()) {
+        add_rule(pair, "remote_group", found->second);
+      } else {
+        Omit(pair, fmt::format("a rule of '{}' is omitted: group {} is not among those imported", group.name, id));
+      }
+    }
+    for (const InputNode& list : permission.ReadOptionalList("PrefixListIds")) {
+      Omit(list, fmt::format("a rule of '{}' is omitted: the file lacks the addresses of prefix list {}", group.name,
+                             list.GetField("PrefixListId").ReadText()));
+    }
+  }
+
+  void AddRule(const InputNode& node, const RuleFields& fields, SecurityGroupSpec& group) {
+    try {
+      for (RuleSpec& rule : ParseRuleFields(fields)) group.rules.emplace(std::move(rule), node.GetLocation());
+    } catch (const RuleFieldError& error) {
+      Omit(node, fmt::format("a rule of '{}' is omitted: {} {}", group.name, error.field(), error.what()));
+    }
+  }
+
+  AwsImport result_;
+  std::map<std::string, std::string> names_by_id_;
+};
+
+}  // namespace
+
+AwsImport ImportAwsSecurityGroups(const std::string& path, const std::string& vpc_id) {
+  return Importer().Import(InputNode::Load(path), vpc_id);
+}
+
+}  // namespace epochwall::client

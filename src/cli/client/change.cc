@@ -1,0 +1,72 @@
+#include "cli/client/change.h"
+
+#include <fmt/format.h>
+
+#include "absl/strings/str_replace.h"
+#include "cli/client/api_client.h"
+#include "cli/client/output.h"
+
+namespace epochwall::client {
+namespace {
+
+constexpr size_t kMaxPrintedAddressCount = 10;
+constexpr std::string_view kMetadataFields[] = {"epoch", "revision_number", "updated_at"};
+
+std::string DescribeSubject(const json::value& change, const GroupNames& names) {
+  const std::string type = GetText(change, "type");
+  if (type == kRules.singular) {
+    const json::value& rule = change.at(change.at("after").is_null() ? "before" : "after");
+    return fmt::format("rule in {}: {}", GetGroupName(names, GetText(rule, "security_group_id")),
+                       DescribeRule(ParseNeutronRule(rule), names));
+  }
+  const std::string name = GetText(change, "name");
+  return fmt::format("{} {}", absl::StrReplaceAll(type, {{"_", " "}}), name.empty() ? GetText(change, "id") : name);
+}
+
+std::string FormatValue(const json::value& value, std::string_view field, const GroupNames& names) {
+  if (field != "security_groups") return json::serialize(value);
+  std::vector<std::string> groups;
+  for (const json::value& id : value.as_array()) groups.push_back(GetGroupName(names, std::string(id.as_string())));
+  return fmt::format("[{}]", fmt::join(groups, ", "));
+}
+
+std::vector<std::string> DescribeDetails(const json::value& change, const GroupNames& names) {
+  std::vector<std::string> lines;
+  if (change.at("before").is_object() && change.at("after").is_object()) {
+    for (const auto& [field, after] : change.at("after").as_object()) {
+      const json::value* const before = change.at("before").as_object().if_contains(field);
+      if (!before || *before == after || std::ranges::count(kMetadataFields, std::string_view(field)) > 0) continue;
+      lines.push_back(fmt::format("{}: {} -> {}", std::string_view(field), FormatValue(*before, field, names),
+                                  FormatValue(after, field, names)));
+    }
+  }
+  for (const auto& [sign, field] : {std::pair('-', "removed_addresses"), std::pair('+', "added_addresses")}) {
+    const json::value* const addresses = change.as_object().if_contains(field);
+    const size_t count = addresses ? addresses->as_array().size() : 0;
+    for (size_t index = 0; index < std::min(count, kMaxPrintedAddressCount); ++index) {
+      lines.push_back(fmt::format("{} {}", sign, addresses->at(index).as_string().c_str()));
+    }
+    if (count > kMaxPrintedAddressCount)
+      lines.push_back(fmt::format("{} {} more", sign, count - kMaxPrintedAddressCount));
+  }
+  return lines;
+}
+
+}  // namespace
+
+void CollectGroupNames(const json::array& changes, GroupNames& names) {
+  for (const json::value& change : changes) {
+    if (GetText(change, "type").ends_with("_group")) names.try_emplace(GetText(change, "id"), GetText(change, "name"));
+  }
+}
+
+void PrintChanges(const json::array& changes, const GroupNames& names, std::string_view indent) {
+  for (const json::value& change : changes) {
+    const std::string action = GetText(change, "action");
+    const char sign = action == "create" ? '+' : action == "delete" ? '-' : '~';
+    fmt::print("{}{} {}\n", indent, sign, EscapeText(DescribeSubject(change, names)));
+    for (const std::string& line : DescribeDetails(change, names)) fmt::print("{}    {}\n", indent, EscapeText(line));
+  }
+}
+
+}  // namespace epochwall::client

@@ -1,0 +1,15 @@
+#include "cli/client/commands.h"
+
+namespace epochwall::client {
+
+void RegisterCommands(CLI::App& app) {
+  RegisterPolicyCommands(app);
+  RegisterRuleCommands(app);
+  RegisterHistoryCommands(app);
+  RegisterInspectionCommands(app);
+  RegisterStatusCommand(app);
+  RegisterProjectCommands(app);
+  RegisterFleetCommands(app);
+}
+
+}  // namespace epochwall::client

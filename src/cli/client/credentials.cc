@@ -1,0 +1,92 @@
+#include "cli/client/credentials.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <boost/url/parse.hpp>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_split.h"
+#include "cli/cluster/cluster_directory.h"
+#include "common/command_error.h"
+#include "common/files.h"
+
+namespace epochwall::client {
+namespace {
+
+std::string GetEnvironment(const char* name) {
+  const char* const value = getenv(name);
+  return value ? value : "";
+}
+
+Endpoint ParseApiUrl(std::string_view text) {
+  const auto url = boost::urls::parse_uri(text);
+  const auto endpoint = url && url->scheme() == "https" ? Endpoint::Parse(url->encoded_host_and_port()) : std::nullopt;
+  if (endpoint) return *endpoint;
+  throw CommandError(ExitCode::kUsage, fmt::format("OS_ENDPOINT has '{}'; expected https://IP:PORT", text));
+}
+
+}  // namespace
+
+Credentials LoadCredentials(const ConnectionOptions& options) {
+  Credentials credentials;
+  std::optional<cluster::ClusterDirectory> directory;
+  std::string path = options.state_directory;
+  if (path.empty()) {
+    for (const auto url : absl::StrSplit(GetEnvironment("OS_ENDPOINT"), ',', absl::SkipWhitespace())) {
+      credentials.endpoints.push_back(ParseApiUrl(std::string(absl::StripAsciiWhitespace(url))));
+    }
+    credentials.ca_file = GetEnvironment("OS_CACERT");
+    path = GetEnvironment("EPOCHWALL_STATE_DIR");
+    if (!credentials.endpoints.empty() && !cluster::ClusterDirectory::ContainsCluster(path)) path.clear();
+  }
+  if (!path.empty()) directory = cluster::ClusterDirectory::Open(path);
+  if (directory) {
+    // openrc names one controller, and the directory knows the others. A directory of another cluster is not used.
+    const std::vector<Endpoint> all = directory->GetApiEndpoints();
+    if (!credentials.endpoints.empty() && std::ranges::find(all, credentials.endpoints.front()) == all.end()) {
+      directory.reset();
+    } else {
+      std::ranges::copy_if(all, std::back_inserter(credentials.endpoints), [&](const Endpoint& endpoint) {
+        return std::ranges::find(credentials.endpoints, endpoint) == credentials.endpoints.end();
+      });
+      credentials.ca_file = directory->GetCaFile();
+    }
+  }
+  if (credentials.endpoints.empty() || credentials.ca_file.empty()) {
+    throw CommandError(ExitCode::kUsage,
+                       "no cluster is selected: run `source DIR/openrc`, pass --state-dir DIR, or set OS_ENDPOINT, "
+                       "OS_CACERT and OS_TOKEN");
+  }
+  // An OS_TOKEN that is set but empty must not fall back to the operator's token.
+  if (!options.token_file.empty()) {
+    credentials.token = ReadTextFile(options.token_file);
+  } else if (getenv("OS_TOKEN") || !directory) {
+    credentials.token = GetEnvironment("OS_TOKEN");
+  } else {
+    credentials.token = directory->ReadAdminToken();
+  }
+  absl::StripAsciiWhitespace(&credentials.token);
+  if (credentials.token.empty() || !std::ranges::all_of(credentials.token, absl::ascii_isgraph)) {
+    throw CommandError(ExitCode::kUsage, "OS_TOKEN or --token-file must hold one token; it is empty or has other text");
+  }
+  return credentials;
+}
+
+void ConnectionOptions::AddTo(CLI::App& command) {
+  const auto add_option = [&](const std::string& name, auto& variable, const std::string& description) {
+    return command.add_option(name, variable, description)->group("Connection");
+  };
+  const CLI::Validator not_empty([](const std::string& text) { return text.empty() ? "is empty" : ""; }, "");
+  add_option("--state-dir", state_directory, "The cluster directory (default: as set by DIR/openrc)")->type_name("DIR");
+  add_option("--token-file", token_file, "Read the token here (default: OS_TOKEN, or the directory's operator token)")
+      ->type_name("FILE")
+      ->check(not_empty);
+  add_option("--project", project, "As the operator, act for this project")->type_name("NAME|ID")->check(not_empty);
+  add_option("--timeout", timeout_seconds, "Seconds to keep trying the controllers")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.0, 86400.0).description(""))
+      ->capture_default_str();
+}
+
+}  // namespace epochwall::client

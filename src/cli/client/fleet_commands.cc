@@ -1,0 +1,165 @@
+// host, relay and port. They edit what the API knows; `epochwall node` also provisions and starts processes.
+#include <fmt/format.h>
+
+#include "cli/client/command.h"
+#include "cli/client/commands.h"
+#include "cli/client/execution.h"
+#include "cli/client/output.h"
+
+namespace epochwall::client {
+namespace {
+
+constexpr char kHostsPath[] = "/v1/hosts";
+constexpr char kRelaysPath[] = "/v1/relays";
+
+struct FleetOptions : CommandOptions {
+  std::string name;
+  std::string address;
+  std::string machine;
+  std::string host_id;
+  bool undoes = false;
+};
+
+void ListHosts(ApiClient& client, const CommandOptions& options) {
+  const json::value body = client.Get(kHostsPath);
+  if (options.prints_json) return PrintJson(body);
+  Table table({"HOST", "STATE", "EPOCH", "ENTRIES", "TUNNEL", "RELAY", "MACHINE"});
+  for (const json::value& host : body.at("hosts").as_array()) {
+    const std::string state = host.at("reachable").as_bool() ? "up" : "unreachable";
+    table.AddRow({GetText(host, "host_id"), host.at("draining").as_bool() ? state + ",draining" : state,
+                  GetText(host, "applied_epoch"), GetText(host, "connection_count"), GetText(host, "tunnel_address"),
+                  GetText(host, "relay"), GetText(host, "machine")});
+  }
+  table.Print();
+}
+
+void SendEdit(ApiClient& client, const CommandOptions& options, const std::string& method, const std::string& target,
+              const json::value& body = nullptr) {
+  WriteResult result = client.Send(method, target, body);
+  FinishWrite(client, options, result.epoch,
+              result.body.is_object() ? std::move(result.body.as_object()) : json::object());
+}
+
+void AddHost(ApiClient& client, const FleetOptions& options) {
+  json::object host{{"host_id", options.name}, {"tunnel_address", options.address}};
+  if (!options.machine.empty()) host["machine"] = options.machine;
+  SendEdit(client, options, "POST", kHostsPath, {{"host", host}});
+}
+
+void DrainHost(ApiClient& client, const FleetOptions& options) {
+  SendEdit(client, options, "PUT", JoinPath(kHostsPath, options.name), {{"host", {{"draining", !options.undoes}}}});
+  if (options.undoes || options.prints_json) return;
+  const size_t port_count = client.ListUnfiltered(kPorts, {{"binding:host_id", options.name}, {"fields", "id"}}).size();
+  if (port_count == 0) return fmt::print("The host has no ports and can be removed.\n");
+  fmt::print("The host still has {}; see `port list --host` and `port migrate`.\n", FormatCount(port_count, "port"));
+}
+
+void RemoveHost(ApiClient& client, const FleetOptions& options) {
+  SendEdit(client, options, "DELETE", JoinPath(kHostsPath, options.name));
+}
+
+void ListRelays(ApiClient& client, const CommandOptions& options) {
+  const json::value body = client.Get(kRelaysPath);
+  if (options.prints_json) return PrintJson(body);
+  Table table({"RELAY", "ADDRESS"});
+  for (const json::value& relay : body.at("relays").as_array())
+    table.AddRow({GetText(relay, "name"), GetText(relay, "address")});
+  table.Print();
+}
+
+void AddRelay(ApiClient& client, const FleetOptions& options) {
+  json::array relays = client.Get(kRelaysPath).at("relays").as_array();
+  relays.push_back(json::object{{"name", options.name}, {"address", options.address}});
+  SendEdit(client, options, "PUT", kRelaysPath, {{"relays", relays}});
+}
+
+void RemoveRelay(ApiClient& client, const FleetOptions& options) {
+  json::array relays = client.Get(kRelaysPath).at("relays").as_array();
+  const auto* const found =
+      std::ranges::find(relays, options.name, [](const json::value& relay) { return GetText(relay, "name"); });
+  if (found == relays.end())
+    throw CommandError(ExitCode::kFailure, fmt::format("no relay is named '{}'", EscapeText(options.name)));
+  relays.erase(found);
+  SendEdit(client, options, "PUT", kRelaysPath, {{"relays", relays}});
+}
+
+void ListPorts(ApiClient& client, const FleetOptions& options) {
+  Parameters parameters;
+  if (!options.host_id.empty()) parameters.emplace_back("binding:host_id", options.host_id);
+  if (options.prints_json) return PrintJson({{kPorts.plural, client.List(kPorts, parameters)}});
+  for (const char* const field : {"id", "name", "fixed_ips", "binding:host_id"})
+    parameters.emplace_back("fields", field);
+  Table table({"ID", "NAME", "HOST", "ADDRESSES"});
+  for (const json::value& port : client.List(kPorts, parameters)) {
+    std::vector<std::string> addresses;
+    for (const json::value& fixed_ip : port.at("fixed_ips").as_array())
+      addresses.push_back(GetText(fixed_ip, "ip_address"));
+    table.AddRow({GetText(port, "id"), GetText(port, "name"), GetText(port, "binding:host_id"),
+                  fmt::format("{}", fmt::join(addresses, ","))});
+  }
+  table.Print();
+}
+
+void MigratePort(ApiClient& client, const FleetOptions& options) {
+  json::object fields{{"binding:host_id", options.host_id}};
+  if (options.host_id.empty()) throw CommandError(ExitCode::kUsage, "HOST is empty");
+  if (!options.address.empty()) fields["binding:profile"] = json::object{{"udp_address", options.address}};
+  const std::string id = GetText(client.Resolve(kPorts, options.name, {"id"}), "id");
+  SendEdit(client, options, "PUT", JoinPath(kPorts.path, id), {{kPorts.singular, fields}});
+}
+
+Command<FleetOptions> AddEdit(CLI::App& group, const char* name, const char* description,
+                              void (*run)(ApiClient&, const FleetOptions&), const char* subject,
+                              const char* subject_description) {
+  Command command(group, name, description, run);
+  command.AddOption(subject, &FleetOptions::name, subject_description)->required();
+  command.AddWaitFlag();
+  return command;
+}
+
+void RegisterHostCommands(CLI::App& app) {
+  CLI::App& group =
+      *app.add_subcommand("host", "List, register, drain and unregister hosts (operator)")->require_subcommand(1);
+  const Command list(group, "list", "List hosts, with their applied epochs", ListHosts);
+  Command add = AddEdit(group, "add", "Register a host whose switch is provisioned separately (see `node add`)",
+                        AddHost, "HOST", "Its host_id");
+  add.AddOption("--tunnel-address", &FleetOptions::address, "Its switch's tunnel endpoint")
+      ->type_name("IP:PORT")
+      ->required();
+  add.AddOption("--machine", &FleetOptions::machine, "Its failure domain, for placing backups");
+  AddEdit(group, "drain", "Stop placing new ports and backups on a host", DrainHost, "HOST", "Its host_id")
+      .AddFlag("--undo", &FleetOptions::undoes, "Return the host to service");
+  AddEdit(group, "remove", "Unregister a host that has no ports", RemoveHost, "HOST", "Its host_id");
+}
+
+void RegisterRelayCommands(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand("relay", "List and change the relay set (operator)")->require_subcommand(1);
+  const Command list(group, "list", "List the relay set", ListRelays);
+  AddEdit(group, "add", "Add a relay that is provisioned separately (see `node add`)", AddRelay, "NAME",
+          "As in its certificate")
+      .AddOption("--address", &FleetOptions::address, "Where it listens")
+      ->type_name("IP:PORT")
+      ->required();
+  AddEdit(group, "remove", "Remove a relay from the set", RemoveRelay, "NAME", "As `relay list` shows it");
+}
+
+void RegisterPortCommands(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand("port", "List, migrate and attach ports")->require_subcommand(1);
+  Command(group, "list", "List ports", ListPorts)
+      .AddOption("--host", &FleetOptions::host_id, "Only those on this host");
+  Command migrate = AddEdit(group, "migrate", "Move a port and its connections to another host (operator)", MigratePort,
+                            "PORT", "Its name or ID");
+  migrate.AddOption("HOST", &FleetOptions::host_id, "The new host")->required();
+  migrate.AddOption("--udp-address", &FleetOptions::address, "The VM's link address there (default: unchanged)")
+      ->type_name("IP:PORT");
+}
+
+}  // namespace
+
+void RegisterFleetCommands(CLI::App& app) {
+  RegisterHostCommands(app);
+  RegisterRelayCommands(app);
+  RegisterPortCommands(app);
+}
+
+}  // namespace epochwall::client

@@ -1,0 +1,151 @@
+#include "cli/client/policy_document.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <set>
+
+#include "absl/strings/ascii.h"
+#include "cli/client/input_file.h"
+
+namespace epochwall::client {
+namespace {
+
+// YAML aliases and `addresses_file` let a small file declare far more than its size.
+constexpr size_t kMaxRuleCount = 200000;
+constexpr size_t kMaxAddressCount = 2000000;
+
+constexpr std::string_view kDocumentFields[] = {"address_groups", "security_groups"};
+constexpr std::string_view kSecurityGroupFields[] = {"description", "rules"};
+constexpr std::string_view kAddressGroupFields[] = {"description", "shared", "addresses", "addresses_file"};
+
+class PolicyReader {
+ public:
+  explicit PolicyReader(const std::string& path) : path_(path) {}
+
+  PolicyDocument Read() {
+    const InputNode root = InputNode::Load(path_);
+    if (root.FindField("SecurityGroups")) root.Fail("this is AWS output; convert it with `epochwall import aws`");
+    root.RefuseFieldsExcept(kDocumentFields);
+    PolicyDocument document;
+    for (const auto& [section_name, section] : root.ReadMap()) {
+      for (const auto& [name, group] : section.ReadMap()) {
+        if (name.empty()) group.Fail("the group's name is empty");
+        if (section_name == "address_groups") {
+          document.address_groups.push_back(ReadAddressGroup(name, group));
+        } else {
+          document.security_groups.push_back(ReadSecurityGroup(name, group));
+        }
+      }
+    }
+    return document;
+  }
+
+ private:
+  SecurityGroupSpec ReadSecurityGroup(const std::string& name, const InputNode& node) {
+    node.RefuseFieldsExcept(kSecurityGroupFields);
+    SecurityGroupSpec group{name, node.GetLocation(), node.ReadOptionalText("description")};
+    for (const InputNode& rule_node : node.GetField("rules").ReadList()) {
+      if (++rule_count_ > kMaxRuleCount) rule_node.Fail(fmt::format("the file has more than {} rules", kMaxRuleCount));
+      for (RuleSpec& rule : ReadRule(rule_node)) group.rules.emplace(std::move(rule), rule_node.GetLocation());
+    }
+    return group;
+  }
+
+  static std::vector<RuleSpec> ReadRule(const InputNode& node) {
+    node.RefuseFieldsExcept(kRuleFieldNames);
+    RuleFields fields;
+    for (const auto& [name, value] : node.ReadMap()) fields[name] = value.ReadText();
+    // A stray "-" would otherwise allow all ingress.
+    if (fields.empty()) node.Fail("the rule is empty; to allow everything, write `direction: ingress`");
+    try {
+      return ParseRuleFields(fields);
+    } catch (const RuleFieldError& error) {
+      node.GetField(error.field()).Fail(error.what());
+    }
+  }
+
+  AddressGroupSpec ReadAddressGroup(const std::string& name, const InputNode& node) {
+    node.RefuseFieldsExcept(kAddressGroupFields);
+    AddressGroupSpec group{name, node.GetLocation(), node.ReadOptionalText("description")};
+    if (const auto shared = node.FindField("shared")) group.is_shared = shared->ReadBoolean();
+    const std::optional<InputNode> file = node.FindField("addresses_file");
+    if (file) group.addresses = ReadPrefixList(std::filesystem::path(path_).parent_path() / file->ReadText());
+    for (const InputNode& member : file ? node.ReadOptionalList("addresses") : node.GetField("addresses").ReadList()) {
+      std::string text = member.ReadText();
+      absl::StripAsciiWhitespace(&text);
+      const std::optional<IpPrefix> prefix = IpPrefix::Parse(text);
+      if (!prefix) member.Fail(fmt::format("'{}' is not an IP address or prefix", text));
+      group.addresses.push_back(*prefix);
+    }
+    address_count_ += group.addresses.size();
+    if (address_count_ > kMaxAddressCount)
+      node.Fail(fmt::format("the file has more than {} addresses", kMaxAddressCount));
+    std::ranges::sort(group.addresses);
+    group.addresses.erase(std::unique(group.addresses.begin(), group.addresses.end()), group.addresses.end());
+    return group;
+  }
+
+  const std::string& path_;
+  size_t rule_count_ = 0;
+  size_t address_count_ = 0;
+};
+
+void EmitRules(const SecurityGroupSpec& group, YAML::Emitter& output) {
+  output << YAML::Key << "rules" << (group.rules.empty() ? YAML::Flow : YAML::Block) << YAML::BeginSeq;
+  std::set<RuleSpec> written_rules;
+  for (const auto& [rule, origin] : group.rules) {
+    if (!written_rules.insert(rule).second) continue;
+    RuleFields fields = FormatRuleFields(rule);
+    // Two rules that differ only in IP version are written as one.
+    if (auto ethertype = fields.extract("ethertype")) {
+      const RuleSpec counterpart = ParseRuleFields(fields).back();
+      if (!group.rules.contains(counterpart) || !written_rules.insert(counterpart).second) {
+        fields.insert(std::move(ethertype));
+      }
+    }
+    output << YAML::Flow << YAML::BeginMap;
+    for (const std::string_view name : kRuleFieldNames) {
+      if (const auto found = fields.find(name); found != fields.end()) output << found->first << found->second;
+    }
+    output << YAML::EndMap;
+  }
+  output << YAML::EndSeq;
+}
+
+}  // namespace
+
+PolicyDocument ReadPolicyFile(const std::string& path) { return PolicyReader(path).Read(); }
+
+std::string FormatPolicyFile(const PolicyDocument& document) {
+  YAML::Emitter output;
+  const auto begin_group = [&](const auto& group) {
+    output << YAML::Key << group.name << YAML::BeginMap;
+    if (!group.description.empty()) output << YAML::Key << "description" << group.description;
+  };
+  output << YAML::BeginMap;
+  if (!document.address_groups.empty()) {
+    output << YAML::Key << "address_groups" << YAML::BeginMap;
+    for (const AddressGroupSpec& group : document.address_groups) {
+      begin_group(group);
+      if (group.is_shared) output << YAML::Key << "shared" << true;
+      output << YAML::Key << "addresses" << (group.addresses.empty() ? YAML::Flow : YAML::Block) << YAML::BeginSeq;
+      for (const IpPrefix& prefix : group.addresses) output << prefix.ToString();
+      output << YAML::EndSeq << YAML::EndMap;
+    }
+    output << YAML::EndMap;
+  }
+  if (!document.security_groups.empty()) {
+    output << YAML::Key << "security_groups" << YAML::BeginMap;
+    for (const SecurityGroupSpec& group : document.security_groups) {
+      begin_group(group);
+      EmitRules(group, output);
+      output << YAML::EndMap;
+    }
+    output << YAML::EndMap;
+  }
+  output << YAML::EndMap;
+  return std::string(output.c_str()) + "\n";
+}
+
+}  // namespace epochwall::client

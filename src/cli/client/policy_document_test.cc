@@ -1,0 +1,147 @@
+#include "cli/client/policy_document.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "cli/client/aws_import.h"
+#include "cli/client/input_file.h"
+#include "common/atomic_file.h"
+#include "common/command_error.h"
+#include "common/files.h"
+
+namespace epochwall::client {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+class InputFileTest : public ::testing::Test {
+ protected:
+  ~InputFileTest() override { std::filesystem::remove(path_); }
+
+  const std::string& WriteInput(std::string_view contents) {
+    WriteFileAtomically(path_, contents, 0600, /*sync=*/false);
+    return path_;
+  }
+
+  static std::vector<std::string> DescribeRules(const SecurityGroupSpec& group) {
+    std::vector<std::string> lines;
+    for (const auto& [rule, origin] : group.rules) lines.push_back(DescribeRule(rule, {}));
+    return lines;
+  }
+
+  std::vector<std::string> ReadRule(const std::string& fields) {
+    return DescribeRules(
+        ReadPolicyFile(WriteInput("security_groups: {g: {rules: [{" + fields + "}]}}")).security_groups.at(0));
+  }
+
+ private:
+  std::string path_ = ::testing::TempDir() + "epochwall-input-" + std::to_string(getpid());
+};
+
+TEST_F(InputFileTest, RuleCoversBothVersionsUnlessAFieldSelectsOne) {
+  EXPECT_THAT(ReadRule("action: Deny, protocol: 6, dst_port: 22"),
+              ElementsAre("deny ingress IPv4 tcp 22 from anywhere", "deny ingress IPv6 tcp 22 from anywhere"));
+  EXPECT_THAT(ReadRule("protocol: icmp"),
+              ElementsAre("allow ingress IPv4 icmp from anywhere", "allow ingress IPv6 ipv6-icmp from anywhere"));
+  EXPECT_THAT(ReadRule("protocol: icmp, icmp_type: 3, icmp_code: 4"),
+              ElementsAre("allow ingress IPv4 icmp type 3 code 4 from anywhere"));
+  EXPECT_THAT(ReadRule("direction: egress, remote_ip: 10.10.1.12/24"),
+              ElementsAre("allow egress IPv4 any to 10.10.1.0/24"));
+  EXPECT_THAT(ReadRule("protocol: udp, dst_port: 1-65535, remote_ip: '::/0'"),
+              ElementsAre("allow ingress IPv6 udp from anywhere"));
+}
+
+TEST_F(InputFileTest, MistakesThatWouldWidenARuleAreRefused) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"", "the rule is empty"},
+      {"protocol: tcp, port: 80", "rules[0].port: unknown field"},
+      {"remote_ip: ", "remote_ip: has no value"},
+      {"remote_group: ''", "remote_group: '' is empty"},
+      {"remote_ip: [10.0.0.1]", "expected one value"},
+      {"remote_ip: 10.0.0.1, remote_ip: 10.0.0.2", "appears twice"},
+      {"remote_ip: 10.0.0.1, remote_group: g", "cannot be combined with remote_ip"},
+      {"remote_ip: 10.0.0.1, ethertype: IPv6", "is not of the IP version"},
+      {"protocol: 0", "write 'any' or 'hopopt'"},
+      {"dst_port: 80", "needs a protocol"},
+      {"protocol: tcp, dst_port: 90-80", "'90-80' is not a port"},
+      {"protocol: tcp, icmp_type: 8", "needs the protocol icmp"},
+  };
+  for (const auto& test_case : cases) {
+    EXPECT_THAT([&] { ReadRule(test_case.first); }, ThrowsMessage<CommandError>(HasSubstr(test_case.second)));
+  }
+}
+
+TEST_F(InputFileTest, MalformedDocumentsNameTheCause) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"# nothing\n", "has 0 documents"},
+      {"security_groups: {}\n---\naddress_groups: {}\n", "has 2 documents"},
+      {"security_groups:\n  web: {}\n", ":2: security_groups.web: lacks the field 'rules'"},
+      {"address_groups:\n  a:\n    addresses:\n      - 10.0.0.0/33\n",
+       ":4: address_groups.a.addresses[0]: '10.0.0.0/33'"},
+      {"security_groups:\n  a: b: c\n", ":2: "},
+      {"address_groups:\r  a:\r    addresses:\r", ":3: address_groups.a.addresses: has no value"},
+      {"security_groups:\n  web:\n    rules:\n", ":3: security_groups.web.rules: has no value"},
+      {"security_groups:\n\tweb:\n\t\trules: []\n", "is indented with a tab"},
+      {"security_groups:\n  web:\n    description:\u00a0a\n    rules: []\n", "line 3 has a no-break space"},
+      {"```yaml\nsecurity_groups: {}\n```\n", "line 1 is a Markdown code fence"},
+      {std::string(100000, '['), ":1: "},
+  };
+  for (const auto& test_case : cases) {
+    EXPECT_THAT([&] { ReadPolicyFile(WriteInput(test_case.first)); },
+                ThrowsMessage<CommandError>(HasSubstr(test_case.second)));
+  }
+}
+
+TEST_F(InputFileTest, FormattedFileReadsBackTheSame) {
+  const PolicyDocument document = ReadPolicyFile(WriteInput(
+      "\xef\xbb\xbf# comment\r\naddress_groups:\r\n  'null': {addresses: ['::/0', 10.0.0.1]}\r\nsecurity_groups:\r\n"
+      "  'a: b':\r\n    rules:\r\n    - {protocol: icmp}\r\n    - {protocol: icmp, ethertype: IPv4, priority: 5}\r\n"
+      "    - {protocol: icmpv6, icmp_type: 128, description: '#1, \"x\"'}\r\n    - {remote_address_group: "
+      "'null'}\r\n"));
+  const PolicyDocument copy = ReadPolicyFile(WriteInput(FormatPolicyFile(document)));
+  EXPECT_EQ(copy.address_groups.at(0).name, "null");
+  EXPECT_EQ(copy.address_groups.at(0).addresses, document.address_groups.at(0).addresses);
+  EXPECT_EQ(copy.security_groups.at(0).rules.size(), 6);
+  EXPECT_EQ(DescribeRules(copy.security_groups.at(0)), DescribeRules(document.security_groups.at(0)));
+}
+
+TEST(RuleSpecTest, TheApisProtocolZeroIsEveryProtocol) {
+  const auto parse = [](const char* protocol) {
+    return ParseNeutronRule(
+               {{"protocol", protocol}, {"priority", 1}, {"port_range_min", nullptr}, {"port_range_max", nullptr}})
+        .protocol;
+  };
+  EXPECT_EQ(parse("0"), std::nullopt);
+  EXPECT_EQ(parse("hopopt"), 0);
+}
+
+TEST_F(InputFileTest, PrefixListToleratesHowPeopleSaveIt) {
+  EXPECT_THAT(
+      ReadPrefixList(WriteInput("\xef\xbb\xbf# title\r\n\r\n  FD00::1/64 \r\n10.1.1.7/24\t# note\r\n10.1.1.0/24")),
+      ElementsAre(IpPrefix::Parse("10.1.1.0/24"), IpPrefix::Parse("fd00::/64")));
+  EXPECT_THAT([&] { ReadPrefixList(WriteInput("10.0.0.1\n10.0.0.2;10.0.0.3\n")); },
+              ThrowsMessage<CommandError>(HasSubstr(":2: '10.0.0.2;10.0.0.3'")));
+}
+
+TEST_F(InputFileTest, AwsImportNamesWhatItOmits) {
+  const AwsImport result = ImportAwsSecurityGroups(WriteInput(R"({"SecurityGroups": [
+    {"GroupId": "sg-1", "GroupName": "web", "IpPermissionsEgress": [], "IpPermissions": [
+      {"IpProtocol": "tcp", "FromPort": 0, "ToPort": 65535, "UserIdGroupPairs": [{"GroupId": "sg-2"}, {"GroupId": "sg-9"}]},
+      {"IpProtocol": "icmp", "FromPort": 8, "ToPort": -1, "IpRanges": [{"CidrIp": "2.2.2.2/28"}]},
+      {"IpProtocol": "50", "FromPort": -1, "ToPort": -1, "Ipv6Ranges": [{"CidrIpv6": "::/0"}],
+       "PrefixListIds": [{"PrefixListId": "pl-7"}]}]},
+    {"GroupId": "sg-2", "GroupName": "web", "IpPermissions": [], "IpPermissionsEgress": []}]})"),
+                                                   "");
+  EXPECT_THAT(
+      DescribeRules(result.document.security_groups.at(0)),
+      ElementsAre("allow ingress IPv4 icmp type 8 from 2.2.2.0/28", "allow ingress IPv4 tcp from group web-sg-2",
+                  "allow ingress IPv6 tcp from group web-sg-2", "allow ingress IPv6 esp from anywhere"));
+  EXPECT_THAT(result.omissions,
+              ElementsAre(HasSubstr(":3: SecurityGroups[0].IpPermissions[0].UserIdGroupPairs[1]"), HasSubstr("pl-7")));
+}
+
+}  // namespace
+}  // namespace epochwall::client

@@ -1,0 +1,111 @@
+// project and token.
+#include <fmt/format.h>
+
+#include "cli/client/command.h"
+#include "cli/client/commands.h"
+#include "cli/client/execution.h"
+#include "cli/client/output.h"
+
+namespace epochwall::client {
+namespace {
+
+struct NameOptions : CommandOptions {
+  std::string name;
+};
+
+struct TokenOptions : CommandOptions {
+  std::optional<uint32_t> lifetime_seconds;
+};
+
+// Only the secret goes to standard output, so that a shell can capture it.
+void PrintSecret(const CommandOptions& options, const json::value& resource, const std::string& message) {
+  if (options.prints_json) return PrintJson(resource);
+  fmt::print(stderr, "{} The token is shown only now.\n", message);
+  fmt::print("{}\n", GetText(resource, "token"));
+}
+
+void CreateProject(ApiClient& client, const NameOptions& options) {
+  const json::value project =
+      client.Send("POST", std::string(kProjects.path), {{"project", {{"name", options.name}}}}).body.at("project");
+  PrintSecret(options, project,
+              fmt::format("Created project {} ({}).", EscapeText(options.name), GetText(project, "id")));
+}
+
+void ListProjects(ApiClient& client, const CommandOptions& options) {
+  const json::array projects = client.List(kProjects);
+  if (options.prints_json) return PrintJson({{kProjects.plural, projects}});
+  Table table({"ID", "NAME"});
+  for (const json::value& project : projects) table.AddRow({GetText(project, "id"), GetText(project, "name")});
+  table.Print();
+}
+
+void DeleteProject(ApiClient& client, const NameOptions& options) {
+  const std::string id = GetText(client.Resolve(kProjects, options.name), "id");
+  FinishWrite(client, options, client.Send("DELETE", JoinPath(kProjects.path, id)).epoch, {});
+}
+
+std::string GetTokensPath(ApiClient& client) { return JoinPath(kProjects.path, client.GetProjectId()) + "/tokens"; }
+
+json::value IssueToken(ApiClient& client, const TokenOptions& options) {
+  json::object fields;
+  if (options.lifetime_seconds) fields["expires_in"] = *options.lifetime_seconds;
+  json::value token = client.Send("POST", GetTokensPath(client), {{"token", fields}}).body.at("token");
+  PrintSecret(options, token, fmt::format("Created token {}.", GetText(token, "id")));
+  return token;
+}
+
+void CreateToken(ApiClient& client, const TokenOptions& options) { IssueToken(client, options); }
+
+void ListTokens(ApiClient& client, const CommandOptions& options) {
+  const json::value body = client.Get(GetTokensPath(client));
+  if (options.prints_json) return PrintJson(body);
+  Table table({"ID", "CREATED", "EXPIRES"});
+  for (const json::value& token : body.at("tokens").as_array()) {
+    table.AddRow({GetText(token, "id"), GetText(token, "created_at"), GetText(token, "expires_at")});
+  }
+  table.Print();
+}
+
+void RevokeToken(ApiClient& client, const NameOptions& options) {
+  FinishWrite(client, options, client.Send("DELETE", JoinPath(GetTokensPath(client), options.name)).epoch, {});
+}
+
+// The new token is printed before any old one is revoked, so a failure midway never locks the project out.
+void RotateTokens(ApiClient& client, const TokenOptions& options) {
+  const std::string path = GetTokensPath(client);
+  const json::value old_tokens = client.Get(path).at("tokens");
+  const json::value token = IssueToken(client, options);
+  if (fflush(stdout) != 0)
+    throw CommandError(ExitCode::kFailure, "writing the new token failed; the old ones stay valid");
+  if (options.connection.project.empty()) client.UseToken(GetText(token, "token"));
+  for (const json::value& old_token : old_tokens.as_array()) {
+    client.Send("DELETE", JoinPath(path, GetText(old_token, "id")));
+    if (!options.prints_json) fmt::print(stderr, "Revoked token {}.\n", GetText(old_token, "id"));
+  }
+}
+
+}  // namespace
+
+void RegisterProjectCommands(CLI::App& app) {
+  CLI::App& projects = *app.add_subcommand("project", "Create, list and delete projects")->require_subcommand(1);
+  Command(projects, "create", "Create a project and print its token (operator)", CreateProject)
+      .AddOption("NAME", &NameOptions::name, "A unique name")
+      ->required();
+  const Command list(projects, "list", "List projects", ListProjects);
+  Command(projects, "delete", "Delete a project that owns nothing (operator)", DeleteProject)
+      .AddOption("PROJECT", &NameOptions::name, "Its name or ID")
+      ->required();
+
+  CLI::App& tokens = *app.add_subcommand("token", "Manage a project's API tokens")->require_subcommand(1);
+  const auto add_lifetime = [](Command<TokenOptions> command) {
+    command.AddOption("--expires-in", &TokenOptions::lifetime_seconds, "Default: never")->type_name("SECONDS");
+  };
+  add_lifetime(Command(tokens, "create", "Create and print another token", CreateToken));
+  add_lifetime(Command(tokens, "rotate", "Create and print a token, then revoke all the others", RotateTokens));
+  const Command list_tokens(tokens, "list", "List tokens, without their secrets", ListTokens);
+  Command(tokens, "revoke", "Revoke one token", RevokeToken)
+      .AddOption("ID", &NameOptions::name, "As `token list` shows it")
+      ->required();
+}
+
+}  // namespace epochwall::client

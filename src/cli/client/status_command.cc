@@ -1,0 +1,168 @@
+// status: each controller's own view first, because that needs no quorum, and then the switches'.
+#include <fmt/format.h>
+
+#include <set>
+
+#include "cli/client/command.h"
+#include "cli/client/commands.h"
+#include "cli/client/output.h"
+
+namespace epochwall::client {
+namespace {
+
+constexpr Duration kHealthTimeout = 2s;
+constexpr std::chrono::days kCertificateWarningPeriod(30);
+// Of each kind: a partition can produce one problem for each of 2,000 hosts.
+constexpr int kMaxPrintedProblemCount = 10;
+
+class StatusReport {
+ public:
+  void AddController(const Endpoint& endpoint, const HttpResponse& response) {
+    if (response.status == 401) throw CommandError(ExitCode::kFailure, "`status` needs the operator's token");
+    if (response.status != 200) {
+      controllers_[endpoint.ToString()] = false;
+      return;
+    }
+    const json::value health = json::parse(response.body);
+    const std::string name = GetText(health, "controller");
+    controllers_[name] = true;
+    if (!GetText(health, "problem").empty()) AddProblem(name, "control_plane", GetText(health, "problem"));
+    CheckCertificate(name, health.at("certificate_expiry"));
+    for (const json::value& member : health.at("etcd_members").as_array()) {
+      etcd_members_[GetText(member, "name")] |= member.at("reachable").as_bool();
+      if (GetText(member, "learner") == "true") learners_.insert(GetText(member, "name"));
+    }
+    if (!health.at("active").as_bool()) return;
+    active_controller_ = name;
+    can_query_switches_ = GetText(health, "problem").empty();
+    for (const json::value& relay : health.at("relays").as_array()) {
+      relays_[GetText(relay, "name")] = relay.at("reachable").as_bool();
+    }
+    for (const char* role : {"etcd_members", "relays"}) {
+      for (const json::value& node : health.at(role).as_array()) {
+        const json::value* expiry = node.as_object().if_contains("certificate_expiry");  // Not before an upgrade.
+        if (expiry != nullptr) CheckCertificate(GetText(node, "name"), *expiry);
+      }
+    }
+  }
+
+  void CheckControlPlane() {
+    const json::array controller_problems = std::exchange(problems_, {});
+    if (active_controller_.empty()) AddProblem("cluster", "quorum", "no controller is active, so edits are refused");
+    CheckQuorum(etcd_members_, "etcd members");
+    CheckQuorum(relays_, "relays");
+    problems_.insert(problems_.end(), controller_problems.begin(), controller_problems.end());
+    for (const auto& [nodes, role] :
+         {std::pair(&controllers_, "controller"), {&etcd_members_, "etcd member"}, {&relays_, "relay"}}) {
+      for (const auto& [name, is_reachable] : *nodes) {
+        if (!is_reachable) AddProblem(name, "control_plane", fmt::format("{} is unreachable", role));
+      }
+    }
+    for (const std::string& name : learners_) AddProblem(name, "control_plane", "is catching up and does not vote yet");
+  }
+
+  void QuerySwitches(ApiClient& client) {
+    try {
+      if (can_query_switches_) switches_ = client.GetOnce("/v1/status");
+    } catch (const CommandError& error) {
+      AddProblem("cluster", "control_plane", fmt::format("the switches cannot be asked: {}", error.what()));
+    }
+    if (switches_.is_null()) return;
+    for (const json::value& problem : switches_.at("problems").as_array()) problems_.push_back(problem);
+    CheckCertificate("switches", switches_.at("earliest_certificate_expiry"));
+    switches_.as_object().erase("problems");
+  }
+
+  void PrintText() const {
+    fmt::print("{}\n", problems_.empty() ? "OK: no problems." : FormatCount(problems_.size(), "problem") + ":");
+    std::map<std::string, int> counts;
+    for (const json::value& problem : problems_) {
+      if (++counts[GetText(problem, "kind")] > kMaxPrintedProblemCount) continue;
+      fmt::print("  {}\n", EscapeText(fmt::format("{}: {}", GetText(problem, "node"), GetText(problem, "message"))));
+    }
+    for (const auto& [kind, count] : counts) {
+      if (count > kMaxPrintedProblemCount)
+        fmt::print("  {} more of kind {} (see --json)\n", count - kMaxPrintedProblemCount, kind);
+    }
+    fmt::print("\ncontrollers  {}{}\n", FormatReachability(controllers_),
+               active_controller_.empty() ? "" : ", active: " + active_controller_);
+    fmt::print("etcd         {}\nrelays       {}\n", FormatReachability(etcd_members_), FormatReachability(relays_));
+    if (switches_.is_null()) return fmt::print("switches     unknown\n");
+    fmt::print("switches     {} of {} reachable, {} connection entries\nepoch        {}\n",
+               GetText(switches_, "answered_host_count"), GetText(switches_, "host_count"),
+               GetText(switches_, "entry_count"), GetText(switches_, "epoch"));
+    if (switches_.at("versions").as_object().size() > 1)
+      fmt::print("versions     {}\n", GetText(switches_, "versions"));
+  }
+
+  json::object Render() const {
+    return {{"problems", problems_},
+            {"active_controller", active_controller_},
+            {"controllers", json::value_from(controllers_)},
+            {"etcd_members", json::value_from(etcd_members_)},
+            {"relays", json::value_from(relays_)},
+            {"switches", switches_}};
+  }
+
+  size_t GetProblemCount() const { return problems_.size(); }
+
+ private:
+  using Reachability = std::map<std::string, bool>;
+
+  static size_t CountReachable(const Reachability& nodes) {
+    return std::ranges::count_if(nodes, [](const auto& node) { return node.second; });
+  }
+
+  static std::string FormatReachability(const Reachability& nodes) {
+    return nodes.empty() ? "unknown" : fmt::format("{} of {} reachable", CountReachable(nodes), nodes.size());
+  }
+
+  void AddProblem(std::string_view node, std::string_view kind, std::string_view message) {
+    problems_.push_back(json::object{{"node", node}, {"kind", kind}, {"message", message}});
+  }
+
+  void CheckQuorum(const Reachability& nodes, std::string_view role) {
+    if (nodes.empty() || CountReachable(nodes) > nodes.size() / 2) return;
+    AddProblem("cluster", "quorum", fmt::format("the {} have no majority: {}", role, FormatReachability(nodes)));
+  }
+
+  void CheckCertificate(std::string_view node, const json::value& expiry) {
+    if (expiry.is_null()) return;
+    const auto remaining = WallClock::from_time_t(expiry.to_number<int64_t>()) - WallClock::now();
+    if (remaining >= kCertificateWarningPeriod) return;
+    const auto day_count = std::chrono::floor<std::chrono::days>(remaining).count();
+    AddProblem(node, "certificate",
+               fmt::format("a certificate {}; run `epochwall rotate certificates`",
+                           day_count < 0 ? "has expired" : "expires in " + FormatCount(day_count, "day")));
+  }
+
+  json::array problems_;
+  Reachability controllers_;
+  Reachability etcd_members_;
+  Reachability relays_;
+  std::set<std::string> learners_;
+  std::string active_controller_;
+  bool can_query_switches_ = false;
+  json::value switches_;
+};
+
+void ShowStatus(ApiClient& client, const CommandOptions& options) {
+  StatusReport report;
+  const std::vector<HttpResponse> responses = client.GetFromEach("/v1/health", kHealthTimeout);
+  for (size_t index = 0; index < responses.size(); ++index)
+    report.AddController(client.endpoints()[index], responses[index]);
+  report.CheckControlPlane();
+  report.QuerySwitches(client);
+  options.prints_json ? PrintJson(report.Render()) : report.PrintText();
+  if (report.GetProblemCount() == 0) return;
+  fflush(stdout);
+  throw CommandError(ExitCode::kFailure, "the cluster has " + FormatCount(report.GetProblemCount(), "problem"));
+}
+
+}  // namespace
+
+void RegisterStatusCommand(CLI::App& app) {
+  const Command status(app, "status", "Show what is wrong with the cluster; exits with 1 if anything is", ShowStatus);
+}
+
+}  // namespace epochwall::client

@@ -1,0 +1,201 @@
+#include "cli/cluster/commands.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "cli/cluster/address_block.h"
+#include "cli/cluster/command_options.h"
+#include "cli/cluster/local_cluster.h"
+#include "cli/cluster/node_commands.h"
+#include "cli/cluster/provisioning.h"
+#include "cli/cluster/rotation.h"
+#include "cli/cluster/topology.h"
+#include "common/command_error.h"
+
+namespace epochwall::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct UpOptions : CommonOptions {
+  std::optional<uint32_t> host_count;
+  uint32_t relay_count = 0;
+  uint32_t max_connections = 0;
+  uint64_t etcd_quota_bytes = 0;
+  std::string log_level;
+  std::string data_directory;
+};
+
+ClusterDirectory OpenOrCreateCluster(const UpOptions& options) {
+  if (options.host_count && !ClusterDirectory::ContainsCluster(options.state_directory)) {
+    LocalClusterOptions cluster{.host_count = *options.host_count, .relay_count = options.relay_count};
+    cluster.settings.set_max_connections(options.max_connections);
+    cluster.settings.set_etcd_quota_bytes(options.etcd_quota_bytes);
+    cluster.settings.set_log_level(options.log_level);
+    return CreateLocalCluster(options.state_directory, cluster);
+  }
+  const ClusterDirectory directory = ClusterDirectory::Open(options.state_directory);
+  const auto check_count = [&](const char* option, const char* role, size_t requested_count) {
+    if (const size_t count = directory.GetNodes(role).size(); count != requested_count) {
+      throw CommandError(
+          ExitCode::kUsage,
+          fmt::format("{} is {}, but the cluster in {} has {}; omit it to resume, or see `epochwall node`", option,
+                      requested_count, options.state_directory, count));
+    }
+  };
+  if (options.host_count) check_count("--hosts", kSwitchRole, *options.host_count);
+  if (options.relay_count != 0) check_count("--relays", kRelayRole, options.relay_count);
+  proto::ClusterManifest manifest = directory.manifest();
+  proto::ClusterSettings& settings = *manifest.mutable_settings();
+  if (options.max_connections != 0) settings.set_max_connections(options.max_connections);
+  if (options.etcd_quota_bytes != 0) settings.set_etcd_quota_bytes(options.etcd_quota_bytes);
+  if (!options.log_level.empty()) settings.set_log_level(options.log_level);
+  return {directory.path(), std::move(manifest)};
+}
+
+// A symbolic link, and not a field of cluster.json, so that it survives a new copy of the machine's directory.
+void LinkDataDirectory(const ClusterDirectory& directory, const fs::path& data_directory) {
+  fs::create_directories(data_directory);
+  const fs::path link = directory.GetStateDirectory();
+  if (!fs::exists(fs::symlink_status(link))) fs::create_directory_symlink(fs::canonical(data_directory), link);
+  if (fs::weakly_canonical(link) != fs::canonical(data_directory)) {
+    throw CommandError(ExitCode::kUsage, fmt::format("--data-dir is {}, but this cluster already keeps its state in {}",
+                                                     data_directory.string(), fs::weakly_canonical(link).string()));
+  }
+}
+
+bool HasNewQuota(const ClusterDirectory& directory) {
+  return directory.manifest().settings().etcd_quota_bytes() !=
+         ClusterDirectory::Open(directory.path()).manifest().settings().etcd_quota_bytes();
+}
+
+void RunUp(const UpOptions& options) {
+  const Instant start_time = BootClock::now();
+  if (options.host_count) fs::create_directories(options.state_directory);
+  const FileDescriptor lock = ClusterDirectory::Lock(options.state_directory);
+  const ClusterDirectory directory = OpenOrCreateCluster(options);
+  if (!options.data_directory.empty()) LinkDataDirectory(directory, options.data_directory);
+  // Otherwise a cluster that has reached its old quota would never become ready.
+  if (directory.IsOperatorDirectory() && HasNewQuota(directory))
+    RestartRunningEtcdMembers(directory, options.GetTimeout());
+  StartCluster(directory, options.GetTimeout());
+  const double seconds = ToSeconds(BootClock::now() - start_time);
+  if (!directory.IsOperatorDirectory()) {
+    fmt::print("{} nodes of machine {} are up after {:.1f} s.\n", directory.GetLocalNodes().size(),
+               directory.manifest().local_machine(), seconds);
+    return;
+  }
+  fmt::print("The cluster is ready after {:.1f} s, with {} hosts and its API at {}.\nFor clients: source {}\n", seconds,
+             directory.GetNodes(kSwitchRole).size(), directory.manifest().api_urls(0),
+             (directory.path() / "openrc").string());
+}
+
+void RegisterUp(CLI::App& app) {
+  auto options = std::make_shared<UpOptions>();
+  CLI::App& command = *app.add_subcommand("up", "Create or resume a local cluster, or start a machine's nodes");
+  options->AddStateDirectoryOption(command);
+  command.add_option("--hosts", options->host_count, "Hosts of a new local cluster")
+      ->check(CLI::Range(0U, kMaxLocalHostCount));
+  command
+      .add_option("--relays", options->relay_count, "Relays of a new local cluster (default 3, or 5 from 500 hosts)")
+      ->check(CLI::Range(1, 15));
+  command.add_option("--max-connections", options->max_connections, "Conntrack entries on each switch");
+  command.add_option("--etcd-quota-bytes", options->etcd_quota_bytes, "Size limit of each etcd member's database");
+  command.add_option("--log-level", options->log_level, "For every daemon (default info)")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  command.add_option("--data-dir", options->data_directory, "Keep the nodes' state here (default STATE_DIR/state)")
+      ->type_name("DIR");
+  options->AddTimeoutOption(command);
+  command.callback([options] { RunUp(*options); });
+}
+
+void RegisterDown(CLI::App& app) {
+  auto options = std::make_shared<CommonOptions>();
+  CLI::App& command =
+      *app.add_subcommand("down", "Stop the nodes that run from a cluster directory, keeping their state");
+  options->AddStateDirectoryOption(command);
+  command.callback([options] {
+    const FileDescriptor lock = ClusterDirectory::Lock(options->state_directory);
+    StopCluster(ClusterDirectory::Open(options->state_directory));
+  });
+}
+
+struct DeployOptions : CommonOptions {
+  std::string topology_file;
+};
+
+proto::ClusterManifest ReadTopologyFile(const std::string& path) {
+  try {
+    return ParseTopology(ReadTextFile(path));
+  } catch (const std::invalid_argument& error) {
+    throw CommandError(ExitCode::kUsage, fmt::format("{}: {}", path, error.what()));
+  }
+}
+
+void RunDeploy(const DeployOptions& options) {
+  const proto::ClusterManifest manifest = ReadTopologyFile(options.topology_file);
+  fs::create_directories(options.state_directory);
+  const FileDescriptor lock = ClusterDirectory::Lock(options.state_directory);
+  RequireUnusedDirectory(options.state_directory);
+  const ClusterDirectory directory = CreateDeployment(options.state_directory, manifest);
+  std::set<std::string> machines;
+  for (const Node* node : directory.GetNodes()) machines.insert(node->machine());
+  fmt::print(
+      "Wrote {} nodes for {} machines.\n"
+      "1. Copy each directory in {} to its machine, and there run: epochwall up --state-dir COPY\n"
+      "2. Register the hosts and wait for the cluster: epochwall up --state-dir {}\n",
+      manifest.nodes_size(), machines.size(), directory.GetMachinesDirectory().string(), directory.path().string());
+}
+
+void RegisterDeploy(CLI::App& app) {
+  auto options = std::make_shared<DeployOptions>();
+  CLI::App& command = *app.add_subcommand("deploy", "Turn a topology file into a directory for each machine");
+  command.add_option("topology", options->topology_file, "A YAML file: see docs/deployment.md")
+      ->required()
+      ->check(CLI::ExistingFile);
+  options->AddStateDirectoryOption(command);
+  command.callback([options] { RunDeploy(*options); });
+}
+
+void RunRotate(const CommonOptions& options, RotatedSecret secret) {
+  const FileDescriptor lock = ClusterDirectory::Lock(options.state_directory);
+  const ClusterDirectory directory = ClusterDirectory::Open(options.state_directory);
+  const bool is_complete = RotateSecret(directory, secret, options.GetTimeout());
+  if (directory.GetLocalNodes().empty()) {
+    fmt::print("Copy each directory in {} to its machine, and there run: epochwall node reload\n",
+               directory.GetMachinesDirectory().string());
+    if (secret == RotatedSecret::kAuthority) {
+      fmt::print("Then, on one etcd machine at a time: epochwall node restart --role etcd\n");
+    }
+    fmt::print("{}\n", is_complete ? "That completes the rotation." : "Then run this command again for the next step.");
+  } else {
+    fmt::print("The rotation is complete.\n");
+  }
+}
+
+void RegisterRotate(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand("rotate", "Replace keys on a running cluster")->require_subcommand(1);
+  const auto add_command = [&](const char* name, const char* description, RotatedSecret secret) {
+    auto options = std::make_shared<CommonOptions>();
+    CLI::App& command = *group.add_subcommand(name, description);
+    options->AddStateDirectoryOption(command);
+    options->AddTimeoutOption(command);
+    command.callback([options, secret] { RunRotate(*options, secret); });
+  };
+  add_command("certificates", "Give every node a new key and certificate", RotatedSecret::kCertificates);
+  add_command("ca", "Replace the certificate authority and every certificate", RotatedSecret::kAuthority);
+  add_command("tunnel-key", "Replace the key that authenticates tunnel packets", RotatedSecret::kTunnelKey);
+}
+
+}  // namespace
+
+void RegisterCommands(CLI::App& app) {
+  RegisterUp(app);
+  RegisterDown(app);
+  RegisterDeploy(app);
+  RegisterNodeCommands(app);
+  RegisterRotate(app);
+}
+
+}  // namespace epochwall::cluster

@@ -1,0 +1,177 @@
+#include "cli/cluster/lifecycle.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "cli/cluster/address_block.h"
+#include "cli/cluster/node_config.h"
+#include "cli/cluster/node_monitor.h"
+#include "cli/cluster/node_process.h"
+#include "cli/cluster/parallel_for.h"
+#include "cli/cluster/provisioning.h"
+#include "cli/cluster/registration.h"
+#include "common/command_error.h"
+#include "common/metrics.h"
+
+namespace epochwall::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kStopGracePeriod = 5s;
+constexpr Duration kReloadPollInterval = 20ms;
+
+NodeList SelectNodes(NodeList nodes, bool (*predicate)(const Node&), bool expected = true) {
+  std::erase_if(nodes, [&](const Node* node) { return predicate(*node) != expected; });
+  return nodes;
+}
+
+bool IsEtcdNode(const Node& node) { return node.role() == kEtcdRole; }
+
+bool IsRunningNode(const Node& node) { return FindProcessId(node).has_value(); }
+
+void SpawnNodes(const NodeList& nodes, NodeList& spawned_nodes) {
+  std::mutex mutex;
+  ParallelFor(nodes, [&](const Node* node) {
+    if (!SpawnNode(*node)) return;
+    const std::scoped_lock lock(mutex);
+    spawned_nodes.push_back(node);
+  });
+}
+
+// Stops the nodes that were removed from cluster.json while they ran here.
+void StopUnlistedNodes(const ClusterDirectory& directory) {
+  if (!fs::exists(directory.GetRunDirectory())) return;
+  std::set<fs::path> pid_files(fs::directory_iterator(directory.GetRunDirectory()), {});
+  for (const Node* node : directory.GetLocalNodes()) pid_files.erase(node->pid_file());
+  for (const fs::path& pid_file : pid_files) {
+    if (pid_file.extension() != ".pid") continue;
+    Node node;
+    node.set_name(pid_file.stem());
+    node.set_pid_file(pid_file);
+    StopNodes({&node});
+  }
+}
+
+// The switches start last, so that thousands of them do not retry against a control plane that is still forming.
+void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, NodeList& spawned_nodes) {
+  const NodeList local_nodes = directory.GetLocalNodes();
+  SpawnNodes(SelectNodes(local_nodes, IsControlPlaneNode), spawned_nodes);
+  WaitForNodes(SelectNodes(directory.GetNodes(), IsControlPlaneNode), NodeCondition::kListening, deadline);
+  NodeList storage_nodes = directory.GetNodes(kEtcdRole);
+  std::ranges::copy(directory.GetNodes(kControllerRole), std::back_inserter(storage_nodes));
+  WaitForNodes(storage_nodes, NodeCondition::kHealthy, deadline);
+  RemoveRemoteBootstrapMarkers(directory);
+  RegistrationClient registration(directory, deadline);
+  registration.RegisterRelays();
+  registration.RegisterHosts();
+  SpawnNodes(SelectNodes(local_nodes, IsControlPlaneNode, false), spawned_nodes);
+  WaitForNodes(directory.GetNodes(), NodeCondition::kHealthy, deadline);
+  registration.WaitForHostReports(directory.GetNodes(kSwitchRole));
+}
+
+// Takes the next step of reloading `node`, whose metrics are `page`. Returns true once the node has confirmed.
+bool AdvanceReload(const Node& node, const std::string& page, std::optional<double>& initial_count) {
+  const std::optional<double> count = FindMetricValue(page, "reloads_total");
+  if (initial_count) return count > initial_count;
+  // A node that answers has installed its signal handler.
+  if (count && SignalNode(node, SIGHUP)) initial_count = count;
+  return false;
+}
+
+}  // namespace
+
+void StartCluster(const ClusterDirectory& directory, Duration timeout) {
+  const Instant deadline = BootClock::now() + timeout;
+  const proto::ClusterManifest& manifest = directory.manifest();
+  if (!manifest.address_block().empty()) RenewAddressBlock(manifest.address_block(), directory.path());
+  if (directory.IsOperatorDirectory()) {
+    ProvisionMachines(directory);
+  } else {
+    directory.WriteManifest();
+  }
+  StopUnlistedNodes(directory);
+  WriteNodeConfigs(directory, directory.GetLocalNodes());
+  NodeList spawned_nodes;
+  try {
+    if (directory.IsOperatorDirectory()) {
+      StartWholeCluster(directory, deadline, spawned_nodes);
+    } else {
+      SpawnNodes(directory.GetLocalNodes(), spawned_nodes);
+      WaitForNodes(directory.GetLocalNodes(), NodeCondition::kListening, deadline);
+    }
+  } catch (const std::exception&) {
+    // A first start that fails leaves nothing behind. One that repairs a running cluster keeps what it has gained.
+    if (SelectNodes(directory.GetLocalNodes(), IsRunningNode).size() <= spawned_nodes.size()) StopNodes(spawned_nodes);
+    throw;
+  }
+}
+
+void StopCluster(const ClusterDirectory& directory) {
+  StopUnlistedNodes(directory);
+  const NodeList nodes = directory.GetLocalNodes();
+  StopNodes(SelectNodes(nodes, IsEtcdNode, false));
+  // On SIGTERM an etcd leader waits to hand over to a peer, which fails slowly if that peer is stopping too.
+  for (const Node* member : SelectNodes(nodes, IsEtcdNode)) StopNodes({member});
+}
+
+void StartNodes(const NodeList& nodes, Duration timeout) {
+  NodeList spawned_nodes;
+  SpawnNodes(nodes, spawned_nodes);
+  WaitForNodes(nodes, NodeCondition::kListening, BootClock::now() + timeout);
+}
+
+void StopNodes(const NodeList& nodes) {
+  for (const Node* node : nodes) {
+    if (SignalNode(*node, SIGTERM)) SignalNode(*node, SIGCONT);
+  }
+  const Instant deadline = BootClock::now() + kStopGracePeriod;
+  for (const Node* node : nodes) {
+    if (!WaitForExit(*node, deadline - BootClock::now())) KillNode(*node);
+    RemovePidFile(*node);
+  }
+}
+
+void RestartNodes(const NodeList& nodes, size_t batch_size, Duration timeout) {
+  for (auto next = nodes.begin(); next != nodes.end();) {
+    NodeList batch = {*next++};
+    while (next != nodes.end() && batch.size() < batch_size && !IsControlPlaneNode(*batch.front()) &&
+           !IsControlPlaneNode(**next)) {
+      batch.push_back(*next++);
+    }
+    StopNodes(batch);
+    StartNodes(batch, timeout);
+    WaitForNodes(batch, NodeCondition::kHealthy, BootClock::now() + timeout);
+  }
+}
+
+void RestartRunningEtcdMembers(const ClusterDirectory& directory, Duration timeout) {
+  const NodeList members = SelectNodes(SelectNodes(directory.GetLocalNodes(), IsEtcdNode), IsRunningNode);
+  WriteNodeConfigs(directory, members);
+  RestartNodes(members, 1, timeout);
+}
+
+void ReloadNodes(NodeList nodes, Duration timeout) {
+  const Instant deadline = BootClock::now() + timeout;
+  // etcd rereads its identity at each handshake.
+  nodes = SelectNodes(SelectNodes(std::move(nodes), IsEtcdNode, false), IsRunningNode);
+  std::map<const Node*, std::optional<double>> initial_counts;
+  while (!nodes.empty()) {
+    const std::vector<HttpResponse> responses = FetchMetrics(nodes);
+    for (size_t index = 0; const Node* node : std::exchange(nodes, {})) {
+      if (!AdvanceReload(*node, responses[index++].body, initial_counts[node])) nodes.push_back(node);
+    }
+    if (!nodes.empty() && BootClock::now() >= deadline) {
+      throw CommandError(ExitCode::kUnavailable, fmt::format("{} nodes did not confirm the reload; see {}",
+                                                             nodes.size(), nodes.front()->log_file()));
+    }
+    std::this_thread::sleep_for(kReloadPollInterval);
+  }
+}
+
+}  // namespace epochwall::cluster

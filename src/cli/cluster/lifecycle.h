@@ -1,0 +1,28 @@
+// Starts and stops the nodes of a cluster directory. Failures throw CommandError. These calls block, and may run on
+// several threads at once for different nodes.
+#pragma once
+
+#include "cli/cluster/cluster_directory.h"
+#include "common/clock.h"
+
+namespace epochwall::cluster {
+
+inline constexpr Duration kDefaultStartTimeout = 120s;
+
+// Writes the configuration and starts each local node that is not running. From an operator directory it also
+// registers the hosts and waits until the whole cluster is ready.
+void StartCluster(const ClusterDirectory& directory, Duration timeout = kDefaultStartTimeout);
+void StopCluster(const ClusterDirectory& directory);
+
+// Starts those of `nodes` that are not running, and waits until all answer on their monitoring addresses.
+void StartNodes(const NodeList& nodes, Duration timeout = kDefaultStartTimeout);
+// Sends SIGTERM, then SIGKILL to the nodes that outlast a grace period, and waits until all have exited.
+void StopNodes(const NodeList& nodes);
+// Restarts `nodes` in order, each once the one before is healthy; switches and hosts `batch_size` at a time.
+void RestartNodes(const NodeList& nodes, size_t batch_size = 1, Duration timeout = kDefaultStartTimeout);
+// Restarts the local etcd members one at a time, for a setting that etcd reads only when it starts.
+void RestartRunningEtcdMembers(const ClusterDirectory& directory, Duration timeout);
+// Makes those of `nodes` that are running reread their certificates and keys, and waits until each confirms.
+void ReloadNodes(NodeList nodes, Duration timeout = kDefaultStartTimeout);
+
+}  // namespace epochwall::cluster

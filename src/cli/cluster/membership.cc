@@ -1,0 +1,104 @@
+#include "cli/cluster/membership.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/cluster/lifecycle.h"
+#include "cli/cluster/node_config.h"
+#include "cli/cluster/node_monitor.h"
+#include "cli/cluster/provisioning.h"
+#include "cli/cluster/registration.h"
+#include "common/command_error.h"
+#include "protocol/lease/timings.h"
+
+namespace epochwall::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+void CompleteMachine(const ClusterDirectory& directory, Machine& machine) {
+  if (!directory.manifest().address_block().empty()) {
+    if (!machine.name.empty() || !machine.address.empty()) {
+      throw CommandError(ExitCode::kUsage, "--machine and --address do not apply to a local cluster");
+    }
+    machine.name = directory.manifest().local_machine();
+    return;
+  }
+  if (!IsValidMachineName(machine.name)) {
+    throw CommandError(ExitCode::kUsage,
+                       fmt::format("--machine is '{}', expected a host name or an IPv4 address", machine.name));
+  }
+  for (const Node* node : directory.GetNodes()) {
+    if (machine.address.empty() && node->machine() == machine.name) machine.address = node->address();
+  }
+  if (machine.address.empty()) machine.address = ResolveAddress(machine.name);
+  for (const Node* node : directory.GetNodes()) {
+    if ((node->machine() == machine.name) != (node->address() == machine.address)) {
+      throw CommandError(ExitCode::kUsage, fmt::format("machine {} at {} conflicts with machine {} at {}", machine.name,
+                                                       machine.address, node->machine(), node->address()));
+    }
+  }
+}
+
+void StartAddedNodes(const ClusterDirectory& directory, const NodeList& nodes, Duration timeout) {
+  const Instant deadline = BootClock::now() + timeout;
+  WriteNodeConfigs(directory, directory.GetLocalNodes());
+  StartNodes(nodes, timeout);
+  RegistrationClient registration(directory, deadline);
+  registration.RegisterRelays();
+  registration.RegisterHosts();
+  WaitForNodes(nodes, NodeCondition::kHealthy, deadline);
+}
+
+}  // namespace
+
+std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, const std::string& role, uint32_t count,
+                                  Machine machine, Duration timeout) {
+  RequireOperatorDirectory(operator_directory);
+  CompleteMachine(operator_directory, machine);
+  ManifestBuilder builder(operator_directory.manifest());
+  std::vector<std::string> names(count);
+  for (std::string& name : names) name = builder.AddNode(role, machine);
+  const ClusterDirectory directory(operator_directory.path(), builder.manifest());
+  ProvisionMachines(directory);
+
+  NodeList added_nodes = directory.GetNodes();
+  added_nodes.erase(added_nodes.begin(), added_nodes.begin() + operator_directory.manifest().nodes_size());
+  if (directory.IsLocalNode(*added_nodes.front())) StartAddedNodes(directory, added_nodes, timeout);
+  return names;
+}
+
+void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Duration timeout) {
+  RequireOperatorDirectory(operator_directory);
+  if (node.role() != kSwitchRole && node.role() != kRelayRole) {
+    throw CommandError(ExitCode::kUsage, fmt::format("{} has the role {}; only a switch or a relay can be removed",
+                                                     node.name(), node.role()));
+  }
+  RegistrationClient(operator_directory, BootClock::now() + timeout).UnregisterNode(node);
+  // A relay counts in the old majority, and a switch forwards for its migrated ports, until all know of the change.
+  std::this_thread::sleep_for(lease::kEnforcementDeadline);
+
+  proto::ClusterManifest manifest = operator_directory.manifest();
+  manifest.clear_nodes();
+  const ClusterDirectory machine(GetMachinePath(operator_directory, node.machine()), {});
+  bool is_machine_used = false;
+  for (const Node* other : operator_directory.GetNodes()) {
+    if (other != &node && (node.host_id().empty() || other->host_id() != node.host_id())) {
+      *manifest.add_nodes() = *other;
+      is_machine_used |= other->machine() == node.machine();
+      continue;
+    }
+    if (operator_directory.IsLocalNode(*other)) {
+      StopNodes({other});
+      fs::remove_all(other->state_dir());
+    }
+    fs::remove_all(machine.GetNodeDirectory(*other));
+  }
+  if (!is_machine_used) fs::remove_all(operator_directory.GetMachinesDirectory() / node.machine());
+  const ClusterDirectory directory(operator_directory.path(), std::move(manifest));
+  ProvisionMachines(directory);
+  WriteNodeConfigs(directory, directory.GetLocalNodes());
+}
+
+}  // namespace epochwall::cluster

@@ -1,0 +1,20 @@
+// Adds and removes hosts and relays while the rest of the cluster runs.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/manifest_builder.h"
+#include "common/clock.h"
+
+namespace epochwall::cluster {
+
+// Adds `count` nodes of `role` (switch or relay) and returns their names. In a local cluster, where `machine` is
+// empty, they are started and registered. Otherwise only the machine's directory is written.
+std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, const std::string& role, uint32_t count,
+                                  Machine machine, Duration timeout);
+// Unregisters a relay, or a switch whose host has no ports, then stops it if it is local and deletes its key and state.
+void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Duration timeout);
+
+}  // namespace epochwall::cluster

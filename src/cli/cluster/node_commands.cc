@@ -1,0 +1,173 @@
+#include "cli/cluster/node_commands.h"
+
+#include <fmt/format.h>
+
+#include "cli/cluster/command_options.h"
+#include "cli/cluster/membership.h"
+#include "cli/cluster/node_config.h"
+#include "cli/cluster/node_monitor.h"
+#include "cli/cluster/node_process.h"
+#include "common/command_error.h"
+
+namespace epochwall::cluster {
+namespace {
+
+// How long `node start` waits for a node that is still running, in case it was signalled a moment ago.
+constexpr Duration kExitTimeout = 1s;
+
+struct NodeOptions : CommonOptions {
+  std::vector<std::string> names;
+  std::vector<std::string> roles;
+  size_t batch_size = 1;
+  std::string added_role;
+  uint32_t added_count = 1;
+  Machine machine;
+};
+
+using NodeAction = void (*)(const ClusterDirectory&, const NodeOptions&);
+
+// The named nodes, then the local nodes of each of `roles`.
+NodeList SelectNodes(const ClusterDirectory& directory, const std::vector<std::string>& names,
+                     const std::vector<std::string>& roles = {}) {
+  if (names.empty() && directory.GetLocalNodes().empty()) {
+    throw CommandError(ExitCode::kUsage, fmt::format("no node runs from {}; use a machine's directory, on that machine",
+                                                     directory.path().string()));
+  }
+  NodeList nodes;
+  for (const std::string& name : names) {
+    nodes.push_back(&directory.GetNode(name));
+    RequireLocalNode(*nodes.back());
+  }
+  for (const std::string& role : roles) {
+    std::ranges::copy_if(directory.GetLocalNodes(), std::back_inserter(nodes),
+                         [&](const Node* node) { return node->role() == role; });
+  }
+  return nodes;
+}
+
+void RunList(const ClusterDirectory& directory, const NodeOptions&) {
+  const NodeList nodes = directory.IsOperatorDirectory() ? directory.GetNodes() : directory.GetLocalNodes();
+  const std::vector<HttpResponse> responses = FetchHealth(nodes);
+  constexpr char kRowFormat[] = "{:<14} {:<16} {:<16} {:<8} {}\n";
+  fmt::print(fmt::runtime(kRowFormat), "NAME", "MACHINE", "ADDRESS", "PID", "HEALTH");
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    const Node& node = *nodes[i];
+    const auto process_id = directory.IsLocalNode(node) ? FindProcessId(node) : std::nullopt;
+    std::string health = responses[i].body.substr(0, responses[i].body.find('\n'));
+    if (responses[i].status == 200) health = "ok";
+    if (directory.IsLocalNode(node) && !process_id) health = "stopped";
+    fmt::print(fmt::runtime(kRowFormat), node.name(), node.machine(), node.address(),
+               process_id ? std::to_string(*process_id) : "-", health);
+  }
+}
+
+void RunStart(const ClusterDirectory& directory, const NodeOptions& options) {
+  const NodeList nodes = SelectNodes(directory, options.names);
+  const Instant exit_deadline = BootClock::now() + kExitTimeout;
+  for (const Node* node : nodes) {
+    // An existing file may have been edited, and stays until the next `up`.
+    if (!std::filesystem::exists(node->config_file()) || std::filesystem::is_empty(node->config_file())) {
+      WriteNodeConfigs(directory, {node});
+    }
+    WaitForExit(*node, exit_deadline - BootClock::now());
+  }
+  StartNodes(nodes, options.GetTimeout());
+}
+
+void RunStop(const ClusterDirectory& directory, const NodeOptions& options) {
+  StopNodes(SelectNodes(directory, options.names));
+}
+
+void RunRestart(const ClusterDirectory& directory, const NodeOptions& options) {
+  std::vector<std::string> roles = options.roles;
+  // Simulated hosts are left out: their VMs would lose their connections.
+  if (roles.empty() && options.names.empty()) roles = {kEtcdRole, kRelayRole, kControllerRole, kSwitchRole};
+  const NodeList nodes = SelectNodes(directory, options.names, roles);
+  WriteNodeConfigs(directory, nodes);
+  RestartNodes(nodes, options.batch_size, options.GetTimeout());
+  fmt::print("Nodes restarted: {}\n", nodes.size());
+}
+
+void RunReload(const ClusterDirectory& directory, const NodeOptions& options) {
+  std::vector<std::string> roles;
+  if (options.names.empty()) roles = {kControllerRole, kRelayRole, kSwitchRole, kHostRole};
+  ReloadNodes(SelectNodes(directory, options.names, roles), options.GetTimeout());
+}
+
+void RunInForeground(const ClusterDirectory& directory, const NodeOptions& options) {
+  const NodeList nodes = SelectNodes(directory, options.names);
+  WriteNodeConfigs(directory, nodes);
+  ExecuteNode(*nodes.front());
+}
+
+void RunAdd(const ClusterDirectory& directory, const NodeOptions& options) {
+  const std::vector<std::string> names =
+      AddNodes(directory, options.added_role, options.added_count, options.machine, options.GetTimeout());
+  fmt::print("Added {}.\n", fmt::join(names, ", "));
+  if (options.machine.name.empty()) return;
+  fmt::print("Copy {} to that machine and run `epochwall up` there, then here.\n",
+             (directory.GetMachinesDirectory() / options.machine.name).string());
+}
+
+void RunRemove(const ClusterDirectory& directory, const NodeOptions& options) {
+  const Node& node = directory.GetNode(options.names.front());
+  RemoveNode(directory, node, options.GetTimeout());
+  fmt::print("Removed {}.\n", node.name());
+  if (directory.IsLocalNode(node)) return;
+  const std::filesystem::path machine_path = directory.GetMachinesDirectory() / node.machine();
+  if (std::filesystem::exists(machine_path)) {
+    fmt::print("Copy {} to that machine and run `epochwall up` there.\n", machine_path.string());
+  } else {
+    fmt::print("Machine {} has no nodes left: run `epochwall down` there.\n", node.machine());
+  }
+}
+
+enum class Locking { kNone, kExclusive };
+
+}  // namespace
+
+void RegisterNodeCommands(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand("node", "Start, stop, add and remove nodes")->require_subcommand(1);
+  auto options = std::make_shared<NodeOptions>();
+  const auto add_command = [&](const char* name, const char* description, NodeAction action,
+                               Locking locking = Locking::kNone) {
+    CLI::App* command = group.add_subcommand(name, description);
+    options->AddStateDirectoryOption(*command);
+    options->AddTimeoutOption(*command);
+    return command->callback([options, action, locking] {
+      const FileDescriptor lock =
+          locking == Locking::kExclusive ? ClusterDirectory::Lock(options->state_directory) : FileDescriptor();
+      action(ClusterDirectory::Open(options->state_directory), *options);
+    });
+  };
+  const auto add_names = [&](CLI::App* command) {
+    return command->add_option("name", options->names, "A node's name, such as switch-0");
+  };
+
+  add_command("list", "Show each node's process and health", RunList);
+  add_names(add_command("start", "Start stopped or killed nodes", RunStart))->required();
+  add_names(add_command("stop", "Stop nodes", RunStop))->required();
+  add_names(add_command("reload", "Make nodes (default: all) reread their certificates and keys", RunReload));
+  add_names(add_command("run", "Run a node in the foreground, for systemd", RunInForeground))->required()->expected(1);
+  add_names(add_command("remove", "Remove a relay, or a switch and its host", RunRemove, Locking::kExclusive))
+      ->required()
+      ->expected(1);
+
+  CLI::App* restart = add_command("restart", "Restart nodes (default: all but simulated hosts) one after another",
+                                  RunRestart, Locking::kExclusive);
+  add_names(restart);
+  restart->add_option("--role", options->roles, "Restart the nodes of this role")
+      ->check(CLI::IsMember({kEtcdRole, kControllerRole, kRelayRole, kSwitchRole, kHostRole}));
+  restart->add_option("--batch-size", options->batch_size, "Switches to restart at a time")
+      ->check(CLI::Range(1, 10000))
+      ->capture_default_str();
+
+  CLI::App* add = add_command("add", "Add a relay, or a switch and its host", RunAdd, Locking::kExclusive);
+  add->add_option("role", options->added_role)->required()->check(CLI::IsMember({kSwitchRole, kRelayRole}));
+  add->add_option("--count", options->added_count, "Nodes to add")->check(CLI::Range(1, 900))->capture_default_str();
+  add->add_option("--machine", options->machine.name, "The machine's host name or address (not for a local cluster)");
+  add->add_option("--address", options->machine.address, "The machine's address, if its name does not resolve")
+      ->check(CLI::ValidIPV4);
+}
+
+}  // namespace epochwall::cluster

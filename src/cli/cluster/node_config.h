@@ -1,0 +1,13 @@
+// The files that are derived from cluster.json and hold absolute paths.
+#pragma once
+
+#include "cli/cluster/cluster_directory.h"
+
+namespace epochwall::cluster {
+
+// Writes the config_file of each of `nodes`, which are local.
+void WriteNodeConfigs(const ClusterDirectory& directory, const NodeList& nodes);
+// Writes openrc and prometheus-targets.json.
+void WriteOperatorFiles(const ClusterDirectory& directory);
+
+}  // namespace epochwall::cluster

@@ -1,0 +1,37 @@
+// One local node's process. A record beside the pid file holds the boot ID and the process's start time, so a
+// process ID that has been reused is never signalled.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+
+#include "cli/cluster/cluster_directory.h"
+#include "common/clock.h"
+
+namespace epochwall::cluster {
+
+// The daemons are installed beside the running program.
+std::filesystem::path GetProgramDirectory();
+
+// Throws CommandError if the node runs on another machine, as do all of the functions below.
+void RequireLocalNode(const Node& node);
+// Starts the node's daemon in its own session and returns at once. Returns false if it is already running.
+bool SpawnNode(const Node& node);
+// Replaces this process with the node's daemon, for a service manager.
+[[noreturn]] void ExecuteNode(const Node& node);
+// Empty unless the node is running or paused.
+std::optional<pid_t> FindProcessId(const Node& node);
+// Returns false if the node is not running.
+bool SignalNode(const Node& node, int signal_number);
+// Returns false if the node is still running after `timeout`.
+bool WaitForExit(const Node& node, Duration timeout);
+// Sends SIGKILL and waits for the exit.
+void KillNode(const Node& node);
+// For a node that has exited.
+void RemovePidFile(const Node& node);
+// Empties the state_dir of a node that is not running.
+void WipeNode(const Node& node);
+
+}  // namespace epochwall::cluster

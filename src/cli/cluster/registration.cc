@@ -1,0 +1,124 @@
+#include "cli/cluster/registration.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_to.hpp>
+#include <set>
+#include <thread>
+
+#include "common/command_error.h"
+#include "common/http_client.h"
+
+namespace epochwall::cluster {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kRetryInterval = 50ms;
+constexpr size_t kHostsPerRequest = 2500;
+
+void CheckSuccess(const HttpResponse& response, const std::string& operation) {
+  if (response.status / 100 == 2) return;
+  throw CommandError(ExitCode::kFailure,
+                     fmt::format("the API refused to {} (status {}): {}", operation, response.status, response.body));
+}
+
+json::array::iterator FindRelay(json::array& relays, const Node& node) {
+  return std::ranges::find_if(relays,
+                              [&](const json::value& relay) { return relay.at("name").as_string() == node.name(); });
+}
+
+}  // namespace
+
+RegistrationClient::RegistrationClient(const ClusterDirectory& operator_directory, Instant deadline)
+    : directory_(operator_directory), deadline_(deadline), tls_(operator_directory.GetOperatorTlsFiles()) {}
+
+void RegistrationClient::RegisterHosts() {
+  const NodeList switches = directory_.GetNodes(kSwitchRole);
+  json::array hosts;
+  for (const Node* node : switches) {
+    hosts.push_back(
+        {{"host_id", node->host_id()}, {"tunnel_address", node->tunnel_address()}, {"machine", node->machine()}});
+    if (hosts.size() < kHostsPerRequest && node != switches.back()) continue;
+    CheckSuccess(Send("POST", "/v1/hosts", json::object{{"hosts", hosts}}), "register the hosts");
+    hosts.clear();
+  }
+}
+
+void RegistrationClient::RegisterRelays() {
+  json::array relays = FetchRelays();
+  // Until the set is stored it comes from the configuration files, which adding a relay rewrites.
+  ReplaceRelays(relays);
+  // One at a time, so that any majority of the old set overlaps any majority of the new.
+  for (const Node* node : directory_.GetNodes(kRelayRole)) {
+    if (FindRelay(relays, *node) != relays.end()) continue;
+    relays.push_back({{"name", node->name()}, {"address", node->service_address()}});
+    ReplaceRelays(relays);
+  }
+}
+
+void RegistrationClient::WaitForHostReports(const NodeList& switches) {
+  std::set<std::string> pending_hosts;
+  for (const Node* node : switches) pending_hosts.insert(node->host_id());
+  while (true) {
+    const HttpResponse response = Send("GET", "/v1/hosts");
+    CheckSuccess(response, "list the hosts");
+    const json::value body = json::parse(response.body);
+    for (const json::value& host : body.at("hosts").as_array()) {
+      if (host.at("reachable").as_bool()) pending_hosts.erase(json::value_to<std::string>(host.at("host_id")));
+    }
+    if (pending_hosts.empty()) return;
+    if (BootClock::now() >= deadline_) {
+      throw CommandError(ExitCode::kUnavailable, fmt::format("the controller has no report from {} hosts, such as {}",
+                                                             pending_hosts.size(), *pending_hosts.begin()));
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+void RegistrationClient::UnregisterNode(const Node& node) {
+  if (node.role() == kSwitchRole) {
+    const HttpResponse response = Send("DELETE", "/v1/hosts/" + node.host_id());
+    if (response.status != 404) CheckSuccess(response, "remove " + node.host_id());
+    return;
+  }
+  json::array relays = FetchRelays();
+  if (const auto relay = FindRelay(relays, node); relay != relays.end()) {
+    relays.erase(relay);
+    ReplaceRelays(relays);
+  }
+}
+
+json::array RegistrationClient::FetchRelays() {
+  const HttpResponse response = Send("GET", "/v1/relays");
+  CheckSuccess(response, "list the relays");
+  return json::parse(response.body).at("relays").as_array();
+}
+
+void RegistrationClient::ReplaceRelays(const json::array& relays) {
+  CheckSuccess(Send("PUT", "/v1/relays", json::object{{"relays", relays}}), "change the relays");
+}
+
+HttpResponse RegistrationClient::Send(const std::string& method, const std::string& target, const json::value& body) {
+  const HttpRequest request{method,
+                            target,
+                            {{"X-Auth-Token", directory_.ReadAdminToken()}, {"Content-Type", "application/json"}},
+                            body.is_null() ? "" : json::serialize(body)};
+  const std::vector<Endpoint> servers = directory_.GetApiEndpoints();
+  for (size_t attempt = 0;; ++attempt) {
+    const Endpoint server = servers[attempt % servers.size()];
+    HttpResponse response = HttpClient(loop_, {.server = server, .tls = &tls_}).SendAndWait(request, kRequestTimeout);
+    if (response.status != 0 && response.status < 500) return response;
+    if (BootClock::now() >= deadline_) {
+      throw CommandError(ExitCode::kUnavailable,
+                         fmt::format("no controller completed {} {} before the timeout; {} gave: {}", method, target,
+                                     server.ToString(), response.body));
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+}  // namespace epochwall::cluster

@@ -1,0 +1,39 @@
+// Tells the API which hosts and relays the cluster has. Every call is idempotent, and is retried across the
+// controllers until the deadline.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <string>
+
+#include "cli/cluster/cluster_directory.h"
+#include "common/event_loop.h"
+#include "common/http_message.h"
+#include "common/tls_context.h"
+
+namespace epochwall::cluster {
+
+class RegistrationClient {
+ public:
+  RegistrationClient(const ClusterDirectory& operator_directory, Instant deadline);
+
+  // Adds those of the directory's hosts and relays that the API lacks.
+  void RegisterHosts();
+  void RegisterRelays();
+  // Waits until the controller has heard from each of `switches`, which takes a moment after they are healthy.
+  void WaitForHostReports(const NodeList& switches);
+  // `node` is a switch or a relay.
+  void UnregisterNode(const Node& node);
+
+ private:
+  // Returns the first response whose status is below 500.
+  HttpResponse Send(const std::string& method, const std::string& target, const boost::json::value& body = nullptr);
+  boost::json::array FetchRelays();
+  void ReplaceRelays(const boost::json::array& relays);
+
+  const ClusterDirectory& directory_;
+  Instant deadline_;
+  EventLoop loop_;
+  TlsContext tls_;
+};
+
+}  // namespace epochwall::cluster

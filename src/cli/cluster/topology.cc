@@ -1,0 +1,186 @@
+#include "cli/cluster/topology.h"
+
+#include <fmt/format.h>
+#include <yaml-cpp/yaml.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "absl/strings/numbers.h"
+#include "cli/cluster/manifest_builder.h"
+#include "common/logging.h"
+
+namespace epochwall::cluster {
+namespace {
+
+constexpr size_t kMaxMachineCount = 20000;
+constexpr uint64_t kMaxHostsPerMachine = 900;
+constexpr int kMaxNodeCount = 200000;
+
+[[noreturn]] void Reject(const YAML::Node& node, const std::string& problem) {
+  throw std::invalid_argument(fmt::format("line {}: {}", std::max(node.Mark().line, 0) + 1, problem));
+}
+
+void CheckFields(const YAML::Node& node, const std::string& description, const std::set<std::string>& known_fields) {
+  if (!node.IsMap()) Reject(node, description + " must be a mapping");
+  std::set<std::string> seen_fields;
+  for (const auto& entry : node) {
+    const std::string& field = entry.first.Scalar();
+    if (!known_fields.contains(field)) {
+      Reject(entry.first, fmt::format("unknown field '{}'; expected one of {}", field, fmt::join(known_fields, ", ")));
+    }
+    if (!seen_fields.insert(field).second) Reject(entry.first, fmt::format("field '{}' appears twice", field));
+  }
+}
+
+// Returns 0 if `field` is absent.
+uint64_t ReadInteger(const YAML::Node& parent, const std::string& field, uint64_t max_value) {
+  const YAML::Node node = parent[field];
+  uint64_t value = 0;
+  if (node && (!absl::SimpleAtoi(node.Scalar(), &value) || value > max_value)) {
+    Reject(node, fmt::format("{} is '{}', expected an integer from 0 to {}", field, node.Scalar(), max_value));
+  }
+  return value;
+}
+
+// A list, or a single value that stands for a list of one.
+std::vector<YAML::Node> ReadList(const YAML::Node& node) {
+  if (!node) return {};
+  if (node.IsSequence()) return {node.begin(), node.end()};
+  return {node};
+}
+
+proto::ClusterPorts ReadPorts(const YAML::Node& node) {
+  proto::ClusterPorts ports;
+  std::set<std::string> names;
+  for (int i = 0; i < proto::ClusterPorts::descriptor()->field_count(); ++i) {
+    names.insert(proto::ClusterPorts::descriptor()->field(i)->name());
+  }
+  CheckFields(node, "ports", names);
+  for (const std::string& name : names) {
+    proto::ClusterPorts::GetReflection()->SetUInt32(&ports, proto::ClusterPorts::descriptor()->FindFieldByName(name),
+                                                    ReadInteger(node, name, UINT16_MAX));
+  }
+  return ports;
+}
+
+proto::ClusterSettings ReadSettings(const YAML::Node& root) {
+  proto::ClusterSettings settings;
+  settings.set_max_connections(ReadInteger(root, "max_connections", UINT32_MAX));
+  settings.set_etcd_quota_bytes(ReadInteger(root, "etcd_quota_bytes", INT64_MAX));
+  if (root["ports"]) *settings.mutable_ports() = ReadPorts(root["ports"]);
+  if (const YAML::Node level = root["log_level"]) {
+    if (spdlog::level::from_str(level.Scalar()) == spdlog::level::off) {
+      Reject(level, fmt::format("log_level is '{}', expected debug, info, warning or error", level.Scalar()));
+    }
+    settings.set_log_level(level.Scalar());
+  }
+  bool simulated_hosts = true;
+  if (const YAML::Node node = root["simulated_hosts"]; node && !YAML::convert<bool>::decode(node, simulated_hosts)) {
+    Reject(node, fmt::format("simulated_hosts is '{}', expected true or false", node.Scalar()));
+  }
+  settings.set_simulated_hosts(simulated_hosts);
+  return settings;
+}
+
+// Expands each "{FIRST..LAST}" in `pattern` as a shell does, including zero padding.
+void ExpandRanges(const YAML::Node& source, const std::string& pattern, std::vector<std::string>& names) {
+  const size_t open = pattern.find('{');
+  if (open == std::string::npos) {
+    if (names.size() == kMaxMachineCount) Reject(source, fmt::format("more than {} machines", kMaxMachineCount));
+    names.push_back(pattern);
+    return;
+  }
+  const size_t separator = pattern.find("..", open);
+  const size_t close = pattern.find('}', separator);
+  uint32_t first = 0;
+  uint32_t last = 0;
+  if (close == std::string::npos || !absl::SimpleAtoi(pattern.substr(open + 1, separator - open - 1), &first) ||
+      !absl::SimpleAtoi(pattern.substr(separator + 2, close - separator - 2), &last) || first > last) {
+    Reject(source, fmt::format("'{}' has a bad range; expected {{FIRST..LAST}} in ascending order", source.Scalar()));
+  }
+  const size_t width = pattern[open + 1] == '0' ? separator - open - 1 : 1;
+  for (uint64_t number = first; number <= last; ++number) {
+    ExpandRanges(source, fmt::format("{}{:0{}}{}", pattern.substr(0, open), number, width, pattern.substr(close + 1)),
+                 names);
+  }
+}
+
+Machine ResolveMachine(const YAML::Node& source, const std::string& name) {
+  if (!IsValidMachineName(name)) Reject(source, fmt::format("'{}' is not an IPv4 address or a host name", name));
+  try {
+    return {name, ResolveAddress(name)};
+  } catch (const std::invalid_argument& error) {
+    Reject(source, error.what());
+  }
+}
+
+class TopologyParser {
+ public:
+  explicit TopologyParser(const proto::ClusterManifest& manifest) : builder_(manifest) {}
+
+  void ReadGroup(const YAML::Node& group) {
+    CheckFields(group, "each entry of machines", {"addresses", "roles", "hosts"});
+    std::vector<std::string> roles;
+    for (const YAML::Node& role : ReadList(group["roles"])) {
+      if (role.Scalar() != kEtcdRole && role.Scalar() != kControllerRole && role.Scalar() != kRelayRole) {
+        Reject(role, fmt::format("role is '{}', expected etcd, controller or relay", role.Scalar()));
+      }
+      roles.push_back(role.Scalar());
+    }
+    roles.insert(roles.end(), ReadInteger(group, "hosts", kMaxHostsPerMachine), kSwitchRole);
+    if (roles.empty()) Reject(group, "these machines run nothing; set roles or hosts");
+    const std::vector<YAML::Node> patterns = ReadList(group["addresses"]);
+    if (patterns.empty()) Reject(group, "addresses is missing or empty");
+    for (const YAML::Node& pattern : patterns) AddMachines(pattern, roles);
+  }
+
+  const proto::ClusterManifest& manifest() const { return builder_.manifest(); }
+
+ private:
+  void AddMachines(const YAML::Node& pattern, const std::vector<std::string>& roles) {
+    std::vector<std::string> names;
+    ExpandRanges(pattern, pattern.Scalar(), names);
+    for (const std::string& name : names) {
+      const Machine machine = ResolveMachine(pattern, name);
+      const std::string& first_name = machine_names_.try_emplace(machine.address, name).first->second;
+      if (first_name != name) {
+        Reject(pattern, fmt::format("'{}' and '{}' have the same address, {}", first_name, name, machine.address));
+      }
+      for (const std::string& role : roles) builder_.AddNode(role, machine);
+      if (manifest().nodes_size() > kMaxNodeCount) Reject(pattern, fmt::format("more than {} nodes", kMaxNodeCount));
+    }
+  }
+
+  ManifestBuilder builder_;
+  std::map<std::string, std::string> machine_names_;  // By address.
+};
+
+YAML::Node LoadYaml(const std::string& yaml_text) {
+  try {
+    return YAML::Load(yaml_text);
+  } catch (const YAML::Exception& error) {
+    throw std::invalid_argument(fmt::format("line {}: {}", error.mark.line + 1, error.msg));
+  }
+}
+
+}  // namespace
+
+proto::ClusterManifest ParseTopology(const std::string& yaml_text) {
+  const YAML::Node root = LoadYaml(yaml_text);
+  CheckFields(root, "the topology",
+              {"machines", "ports", "simulated_hosts", "log_level", "max_connections", "etcd_quota_bytes"});
+  proto::ClusterManifest manifest;
+  *manifest.mutable_settings() = ReadSettings(root);
+  TopologyParser parser(manifest);
+  for (const YAML::Node& group : ReadList(root["machines"])) parser.ReadGroup(group);
+  for (const char* role : {kEtcdRole, kControllerRole, kRelayRole}) {
+    if (!parser.manifest().next_node_numbers().contains(role)) {
+      Reject(root, fmt::format("no machine has the role {}", role));
+    }
+  }
+  return parser.manifest();
+}
+
+}  // namespace epochwall::cluster

@@ -1,0 +1,87 @@
+#include "cli/cluster/topology.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "cli/cluster/cluster_directory.h"
+
+namespace epochwall::cluster {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+constexpr char kControlPlane[] = "machines:\n  - {addresses: '10.0.0.{1..3}', roles: [etcd, controller, relay]}\n";
+
+ClusterDirectory ParseWithControlPlane(const std::string& text) {
+  return {"/deployment", ParseTopology(kControlPlane + text)};
+}
+
+TEST(TopologyTest, ExpandsRangesAndNumbersHostsInOrder) {
+  const ClusterDirectory directory = ParseWithControlPlane("  - addresses: 10.0.{1..2}.{1..125}\n    hosts: 8\n");
+  EXPECT_EQ(directory.GetNodes(kSwitchRole).size(), 2000);
+  EXPECT_EQ(directory.GetNodes(kHostRole).size(), 2000);
+  const Node& last_switch = directory.GetNode("switch-1999");
+  EXPECT_EQ(last_switch.host_id(), "host-1999");
+  EXPECT_EQ(last_switch.tunnel_address(), "10.0.2.125:6088");
+  EXPECT_EQ(last_switch.vm_link(), "127.0.0.1:7007");
+  EXPECT_EQ(directory.GetNode("host-1999").vm_link(), last_switch.vm_link());
+  EXPECT_EQ(directory.manifest().api_urls(2), "https://10.0.0.3:9696");
+}
+
+TEST(TopologyTest, GivesDistinctLowPortsOnTheFullestMachine) {
+  const ClusterDirectory directory = ParseWithControlPlane("  - {addresses: 10.0.0.1, hosts: 900}\n");
+  std::set<uint16_t> ports;
+  for (const Node* node : directory.GetNodes()) {
+    if (node->machine() != "10.0.0.1") continue;
+    for (const std::string& text :
+         {node->monitoring_address(), node->service_address(), node->peer_address(), node->tunnel_address(),
+          node->control_address(), node->udp_address(), node->role() == kSwitchRole ? node->vm_link() : ""}) {
+      if (text.empty()) continue;
+      EXPECT_TRUE(ports.insert(Endpoint::Parse(text)->port).second) << text;
+    }
+  }
+  EXPECT_LT(*ports.rbegin(), 16384);
+}
+
+TEST(TopologyTest, AppliesSettingsFromAFileWithCrlfAndComments) {
+  const ClusterDirectory directory = ParseWithControlPlane(
+      "  - addresses: localhost  # resolved\r\n    hosts: 1\r\n\r\nsimulated_hosts: no\r\nports: {api: 443}\r\n");
+  EXPECT_TRUE(directory.GetNodes(kHostRole).empty());
+  EXPECT_EQ(directory.GetNode("switch-0").address(), "127.0.0.1");
+  EXPECT_EQ(directory.manifest().api_urls(0), "https://10.0.0.1:443");
+}
+
+TEST(TopologyTest, NamesTheLineAndValueOfAnError) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"  - {addresses: 10.0.1.1, host: 1}", "line 3: unknown field 'host'"},
+      {"  - {addresses: 10.0.1.1, hosts: 1, hosts: 2}", "line 3: field 'hosts' appears twice"},
+      {"  - {addresses: 10.0.1.1, hosts: -1}", "line 3: hosts is '-1'"},
+      {"  - {addresses: 10.0.1.1, roles: switch}", "line 3: role is 'switch'"},
+      {"  - {addresses: 10.0.1.1}", "line 3: these machines run nothing"},
+      {"  - {hosts: 1}", "line 3: addresses is missing"},
+      {"  - {addresses: ../other, hosts: 1}", "line 3: '../other' is not"},
+      {"  - {addresses: '10.0.1.{5..1}', hosts: 1}", "has a bad range"},
+      {"  - {addresses: '10.0.1.{5', hosts: 1}", "has a bad range"},
+      {"  - {addresses: 'n{0..4000000000}', hosts: 1}", "more than 20000 machines"},
+      {"  - {addresses: [localhost, 127.0.0.1], hosts: 1}", "have the same address"},
+      {"  - {addresses: '10.0.1.{255..256}', hosts: 1}", "'10.0.1.256' is not"},
+      {"  - {addresses: '10.0.1.{08..10}', hosts: 1}", "'10.0.1.08' is not"},
+      {"ports: {api: 70000}", "line 3: api is '70000'"},
+      {"log_level: loud", "line 3: log_level is 'loud'"},
+      {"simulated_hosts: 2", "line 3: simulated_hosts is '2'"},
+      {"  - [", "line "},
+  };
+  for (const auto& test_case : cases) {
+    EXPECT_THAT([&] { ParseWithControlPlane(test_case.first); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr(test_case.second)));
+  }
+  EXPECT_THAT([] { ParseTopology("machines: [{addresses: 10.0.0.1, roles: [etcd, relay]}]"); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("no machine has the role controller")));
+  EXPECT_THROW(ParseTopology(""), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace epochwall::cluster

@@ -1,0 +1,43 @@
+// The `epochwall` command. Each component registers its own subcommands.
+#include <CLI/CLI.hpp>
+
+#include "bench/runner/commands.h"
+#include "cli/attach/commands.h"
+#include "cli/backup/commands.h"
+#include "cli/client/commands.h"
+#include "cli/cluster/commands.h"
+#include "common/command_error.h"
+#include "common/daemon.h"
+
+namespace epochwall {
+namespace {
+
+constexpr char kExitCodeHelp[] =
+    "Exit codes: 0 success; 1 refused, or a check found a problem; 2 bad arguments or input file;\n"
+    "3 no answer (whether a write took effect is unknown); 4 committed, but not enforced in time.";
+
+ExitCode RunCommand(int argc, char** argv) {
+  ReserveDescriptors(kServerDescriptorCount);
+  CLI::App app("Epochwall: an overlay network whose stateful firewall changes rules under live traffic.", "epochwall");
+  app.set_version_flag("--version", "epochwall " EPOCHWALL_VERSION);
+  app.require_subcommand(1);
+  app.footer(kExitCodeHelp);
+  cluster::RegisterCommands(app);
+  backup::RegisterCommands(app);
+  client::RegisterCommands(app);
+  attach::RegisterCommands(app);
+  bench::RegisterCommands(app);
+  try {
+    app.parse(argc, argv);
+    return ExitCode::kSuccess;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kUsage;
+  } catch (const std::exception& error) {
+    return ReportCommandError(error);
+  }
+}
+
+}  // namespace
+}  // namespace epochwall
+
+int main(int argc, char** argv) { return static_cast<int>(epochwall::RunCommand(argc, argv)); }

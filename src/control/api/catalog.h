@@ -1,0 +1,119 @@
+// The HTTP API as a deterministic state machine with no I/O. docs/api.md describes the calls.
+//
+// All durable state is a set of rows (key, value). A write changes rows in memory and returns them as the log record
+// of epoch head + 1, together with the policy deltas that follow from them. Everything else (indexes, counts, free
+// addresses) is derived from the rows as they change, so executing, replaying, undoing and loading share one path.
+//
+// Memory runs ahead of the log. The owner must hold every response, errors and reads included, until the epoch that
+// it was computed at has committed, and must either Confirm() or RollBack() each executed epoch.
+//
+// The subdirectories depend only on earlier ones: request/ (parsing and errors), store/ (rows, indexes and one edit),
+// resources/ (each kind's fields and calls) and history/ (past epochs and retries).
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "common/clock.h"
+#include "common/http_message.h"
+#include "common/ids.h"
+#include "common/ip_address.h"
+#include "control/api/parsed_request.h"
+#include "control/api/store/caller.h"
+#include "proto/catalog.pb.h"
+#include "proto/log.pb.h"
+
+namespace epochwall::api {
+
+// A write whose serialized record would be larger is refused with 413. Usual records are under 1 KiB.
+inline constexpr size_t kMaxRecordBytes = 8 << 20;
+// The largest key plus value of one row.
+inline constexpr size_t kMaxRowBytes = 4 << 20;
+
+using ResourceKind = proto::Resource::KindCase;
+
+struct CatalogOptions {
+  std::string admin_token;
+  // Source of IDs and tokens: 32 secret random bytes, different in every process.
+  std::string random_seed;
+  // The relays of the configuration file, in force until the first PUT /v1/relays.
+  proto::RelaySet initial_relays;
+};
+
+struct RequestTime {
+  Instant monotonic;  // For rate limits and retention.
+  WallTime wall;      // For timestamps and token expiry.
+};
+
+struct Execution {
+  HttpResponse response;
+  Epoch epoch = 0;  // Hold `response` until this epoch has committed.
+  // Present for a write, and already applied. The owner sets format_version and previous_hash.
+  std::optional<proto::LogRecord> record;
+};
+
+struct DryRunResult {
+  std::optional<HttpResponse> error;  // What the real request would have answered, if it would fail.
+  std::vector<proto::ScopeDelta> deltas;
+};
+
+class Catalog {
+ public:
+  explicit Catalog(CatalogOptions options);
+  Catalog(Catalog&&) noexcept;
+  Catalog& operator=(Catalog&&) noexcept;
+  ~Catalog();
+
+  // Serves every path but those of the controller and src/control/inspection; an unknown one gets 404. A request that
+  // fails changes nothing. Links in responses use the Host header.
+  Execution Execute(ParsedRequest& request, const RequestTime& time);
+  Execution Execute(HttpRequest request, const RequestTime& time);
+  // Runs a write, such as POST /v1/transactions, and undoes it.
+  DryRunResult ExecuteDryRun(HttpRequest request, const RequestTime& time);
+
+  // The newest epoch in memory; 0 when empty.
+  Epoch GetHeadEpoch() const;
+  // Replays a durable record that follows the head. It cannot be rolled back, and confirms all earlier epochs.
+  void Apply(const proto::LogRecord& record);
+  // Discards the undo data of the epochs up to and including `epoch`.
+  void Confirm(Epoch epoch);
+  // Undoes the unconfirmed epochs after `epoch`.
+  void RollBack(Epoch epoch);
+  // Executes the first epoch of `generation`, which exceeds the head's: epoch `generation << kGenerationShift`. All
+  // later numbers are in that generation too. The record has no deltas.
+  proto::LogRecord RaiseGeneration(uint64_t generation);
+
+  // Loading a checkpoint into a new catalog: LoadRow() in any order, then FinishLoading(). Values may be empty.
+  // Rows are independent, so a checkpoint may mix epochs if the records after the oldest of them are then applied.
+  void LoadRow(std::string_view key, std::string_view value);
+  void FinishLoading(Epoch head_epoch);
+  // Visits the rows as of the head, confirmed or not, in key order, until `visit` returns false.
+  void VisitRowsFrom(std::string_view first_key,
+                     absl::FunctionRef<bool(std::string_view key, std::string_view value)> visit) const;
+  size_t GetRowCount() const;
+
+  // The policy at the head, as one SNAPSHOT delta for each scope: the cluster, shared groups, then tenants.
+  std::vector<proto::ScopeDelta> ExportSnapshots() const;
+  proto::RelaySet GetRelays() const;
+  std::vector<proto::Host> ListHosts() const;
+
+  // Checks X-Auth-Token. On failure, answer with MakeUnauthorizedResponse() of api/request/api_error.h.
+  std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const;
+  // True for the operator, and for a project that made or was changed by `epoch` (or whose history no longer says).
+  bool IsEpochVisible(const Caller& caller, Epoch epoch) const;
+  // These find only what `caller` may see. The ID of a host is its host_id.
+  std::optional<proto::Resource> FindResource(const Caller& caller, uint64_t number) const;
+  std::optional<proto::Resource> FindResource(const Caller& caller, ResourceKind kind, std::string_view id) const;
+  std::vector<proto::Resource> FindResourcesByName(const Caller& caller, ResourceKind kind,
+                                                   std::string_view name) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace epochwall::api

@@ -1,0 +1,146 @@
+#include "control/api/delta_builder.h"
+
+#include "control/api/history/changes.h"
+#include "control/api/resources/cluster.h"
+#include "control/api/resources/quotas.h"
+#include "control/api/store/member_page.h"
+
+namespace epochwall::api {
+namespace {
+
+proto::Port CompilePort(const Resource& resource) {
+  const proto::PortResource& source = resource.port();
+  proto::Port port;
+  port.set_number(resource.number());
+  port.set_network(source.network().number());
+  port.set_host(source.host().number());
+  *port.mutable_previous_hosts() = source.previous_hosts();
+  port.set_move_count(source.move_count());
+  for (const auto& fixed_ip : source.fixed_ips()) {
+    const IpAddress address = IpAddress::Decode(fixed_ip.address()).value();
+    port.add_addresses(IpPrefix::FromAddress(address, GetBitCount(address.family)).Encode());
+  }
+  for (const std::string& pair : source.allowed_address_pairs()) {
+    const std::string prefix = IpPrefix::Parse(pair).value().Encode();
+    if (std::ranges::find(port.addresses(), prefix) == port.addresses().end()) port.add_addresses(prefix);
+  }
+  for (const auto& group : source.security_groups()) port.add_security_groups(group.number());
+  port.set_udp_address(source.udp_address());
+  port.set_disabled(source.admin_state_down() || source.network_admin_state_down());
+  port.set_port_security_disabled(source.port_security_disabled());
+  return port;
+}
+
+template <typename Message>
+bool AreEqual(const Message& left, const Message& right) {
+  return left.SerializeAsString() == right.SerializeAsString();
+}
+
+}  // namespace
+
+DeltaBuilder::PendingScope& DeltaBuilder::GetScope(const Resource& resource) {
+  if (resource.has_host()) return scopes_[{ScopeOrder::kCluster, 0}];
+  if (resource.address_group().shared()) return scopes_[{ScopeOrder::kSharedGroup, resource.number()}];
+  return scopes_[{ScopeOrder::kTenant, resource.project().number()}];
+}
+
+proto::Change& DeltaBuilder::AddChange(const Resource& resource, Phase phase) {
+  return GetScope(resource).phases[phase].emplace_back();
+}
+
+void DeltaBuilder::Add(const proto::ResourceChange& change) {
+  const Resource& subject = GetSubject(change);
+  const bool is_new = !change.has_before();
+  switch (subject.kind_case()) {
+    case Resource::kProjectSettings:
+      AddProject(change);
+      break;
+    case Resource::kAddressGroup:
+      AddAddressGroup(change);
+      break;
+    case Resource::kPort:
+      if (!change.has_after()) {
+        AddChange(subject, kDeletions).set_delete_port(subject.number());
+      } else if (proto::Port port = CompilePort(subject); is_new || !AreEqual(port, CompilePort(change.before()))) {
+        *AddChange(subject, kPuts).mutable_put_port() = std::move(port);
+      }
+      break;
+    case Resource::kRule:
+      if (!change.has_after()) AddChange(subject, kDeletions).set_delete_rule(subject.number());
+      if (is_new) *AddChange(subject, kPuts).mutable_put_rule() = subject.rule().rule();
+      break;
+    case Resource::kHost:
+      if (!change.has_after()) {
+        AddChange(subject, kDeletions).set_delete_host(subject.number());
+      } else if (!AreEqual(subject.host(), change.before().host())) {
+        *AddChange(subject, kPuts).mutable_put_host() = subject.host();
+      }
+      break;
+    default:
+      break;
+  }
+}
+
+void DeltaBuilder::AddProject(const proto::ResourceChange& change) {
+  if (!change.has_before() || !change.has_after()) GetScope(GetSubject(change)).is_removed = !change.has_after();
+  const proto::SwitchQuota quota = CompileSwitchQuota(change.after());
+  if (change.has_after() && !AreEqual(quota, CompileSwitchQuota(change.before()))) {
+    *AddChange(change.after(), kPuts).mutable_put_quota() = quota;
+  }
+}
+
+void DeltaBuilder::AddAddressGroup(const proto::ResourceChange& change) {
+  const Resource& group = GetSubject(change);
+  if (!change.has_after()) {
+    if (group.address_group().shared()) {
+      scopes_[{ScopeOrder::kRemovedSharedGroup, group.number()}].is_removed = true;
+    } else {
+      AddChange(group, kDeleteGroups).set_delete_address_group(group.number());
+    }
+  } else if (!change.has_before() || !change.added_members().empty() || !change.removed_members().empty()) {
+    proto::AddressGroupUpdate& update = *AddChange(group, kPutGroups).mutable_update_address_group();
+    update.set_number(group.number());
+    for (const IpPrefix& member : DecodePage(change.added_members())) update.add_added(member.Encode());
+    for (const IpPrefix& member : DecodePage(change.removed_members())) update.add_removed(member.Encode());
+  }
+}
+
+void DeltaBuilder::AddRelays(const proto::RelaySet& relays) {
+  *scopes_[{ScopeOrder::kCluster, 0}].phases[kPuts].emplace_back().mutable_put_relay_set() = relays;
+}
+
+std::vector<proto::ScopeDelta> DeltaBuilder::Finish() {
+  std::vector<proto::ScopeDelta> deltas;
+  for (auto& [key, scope] : scopes_) {
+    proto::ScopeDelta& delta = deltas.emplace_back();
+    delta.set_scope(key.second);
+    if (scope.is_removed) {
+      delta.set_kind(proto::ScopeDelta::REMOVAL);
+      continue;
+    }
+    for (std::vector<proto::Change>& phase : scope.phases) {
+      for (proto::Change& change : phase) delta.mutable_changes()->Add(std::move(change));
+    }
+  }
+  return deltas;
+}
+
+std::vector<proto::ScopeDelta> BuildSnapshots(const RowStore& store) {
+  DeltaBuilder builder;
+  store.GetResourceRows().VisitFrom("", [&](std::string_view /*key*/, std::string_view value) {
+    proto::ResourceChange creation;
+    *creation.mutable_after() = ParseRow<Resource>(value);
+    if (creation.after().has_address_group()) {
+      creation.set_added_members(EncodePage(store.ListMembers(creation.after().number())));
+    }
+    builder.Add(creation);
+    return true;
+  });
+  if (const auto relays = FindRelays(store)) builder.AddRelays(*relays);
+  std::vector<proto::ScopeDelta> snapshots = builder.Finish();
+  if (snapshots.empty() || snapshots.front().scope() != 0) snapshots.emplace(snapshots.begin());
+  for (proto::ScopeDelta& snapshot : snapshots) snapshot.set_kind(proto::ScopeDelta::SNAPSHOT);
+  return snapshots;
+}
+
+}  // namespace epochwall::api

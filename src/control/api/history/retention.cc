@@ -1,0 +1,117 @@
+#include "control/api/history/retention.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "control/api/history/log_clock.h"
+#include "control/api/request/api_error.h"
+
+namespace epochwall::api {
+namespace {
+
+// Spreads a backlog, as after an idle day, over the writes that follow.
+constexpr int kRowsPerEdit = 16;
+// Past the burst limits: enough of the smallest rows to offset the largest, and few enough for one log record.
+constexpr int kRowsPerBurstEdit = 32'768;
+// A project that holds less is never refused because of its neighbours' rows.
+constexpr int64_t kReservedProjectBytes = 1 << 20;
+
+// Returns the project's oldest row if it has reached `min_age` and an earlier edit wrote it, or null.
+const RetainedRow* FindExpirableRow(const Edit& edit, RowType type, uint64_t project, Duration min_age) {
+  const RetainedRow* row = edit.GetStore().GetRetainedRows(type).FindOldest(project);
+  return row != nullptr && row->key.epoch != edit.GetEpoch() && ComputeAge(edit.GetLogClock(), row->key) >= min_age
+             ? row
+             : nullptr;
+}
+
+class Expiry {
+ public:
+  Expiry(Edit& edit, const RetentionPolicy& policy)
+      : edit_(edit), policy_(policy), rows_(edit.GetStore().GetRetainedRows(policy.type)) {}
+
+  void EnforceProjectLimit(uint64_t project) {
+    while (ExpireForSize(project, rows_.GetProjectBytes(project), &SizeLimits::project_bytes)) {
+    }
+  }
+
+  void EnforceTotalLimit() {
+    while (ExpireForSize(rows_.FindLargestProject(), rows_.GetTotalBytes(), &SizeLimits::total_bytes) ||
+           ExpireToAvoidRefusal()) {
+    }
+  }
+
+  void EnforceAgeLimit() {
+    while (row_count_ < kRowsPerEdit && ExpireOldestRow(rows_.FindOldestProject(), policy_.max_age)) {
+    }
+  }
+
+  void RaiseHistoryFloors() {
+    for (const auto& [project, epoch] : newest_expired_) {
+      if (edit_.GetStore().Find(MakeKey(RowType::kResource, project)) == nullptr) continue;
+      std::string value;
+      AppendNumber(value, epoch);
+      edit_.SetRow(MakeKey(RowType::kHistoryFloor, project), std::move(value));
+    }
+  }
+
+ private:
+  bool ExpireForSize(uint64_t project, int64_t byte_count, int64_t SizeLimits::* limit) {
+    if (byte_count > policy_.burst_limits.*limit) {
+      return row_count_ < kRowsPerBurstEdit &&
+             ExpireOldestRow(project, policy_.expires_protected_rows ? 0s : kProtectedAge);
+    }
+    return byte_count > policy_.usual_limits.*limit && row_count_ < kRowsPerEdit &&
+           ExpireOldestRow(project, kProtectedAge);
+  }
+
+  // The largest project may have only protected rows, while idle projects' old ones fill the limit.
+  bool ExpireToAvoidRefusal() {
+    return rows_.GetTotalBytes() > policy_.burst_limits.total_bytes && row_count_ < kRowsPerBurstEdit &&
+           ExpireOldestRow(rows_.FindOldestProject(), kProtectedAge);
+  }
+
+  bool ExpireOldestRow(uint64_t project, Duration min_age) {
+    const RetainedRow* row = FindExpirableRow(edit_, policy_.type, project, min_age);
+    if (row == nullptr) return false;
+    newest_expired_[project] = row->key.epoch;
+    edit_.SetRow(row->key.Encode(), std::nullopt);
+    ++row_count_;
+    return true;
+  }
+
+  Edit& edit_;
+  const RetentionPolicy& policy_;
+  const RetainedRows& rows_;
+  std::map<uint64_t, Epoch> newest_expired_;
+  int row_count_ = 0;
+};
+
+}  // namespace
+
+void CheckRetentionCapacity(const Edit& edit, const RetentionPolicy& policy) {
+  const uint64_t project = ToNumber(edit.GetCaller().tenant);
+  const RetainedRows& rows = edit.GetStore().GetRetainedRows(policy.type);
+  const bool is_full = rows.GetTotalBytes() > policy.burst_limits.total_bytes &&
+                       !FindExpirableRow(edit, policy.type, rows.FindOldestProject(), kProtectedAge);
+  const int64_t limit = is_full ? kReservedProjectBytes : policy.burst_limits.project_bytes;
+  if (rows.GetProjectBytes(project) <= limit || FindExpirableRow(edit, policy.type, project, kProtectedAge)) return;
+  throw ApiError(429, "RateLimitExceeded",
+                 fmt::format("The project's writes of the last {} s have stored {} bytes for retries; the limit is {}.",
+                             ToSeconds(kProtectedAge), rows.GetProjectBytes(project), limit));
+}
+
+void ExpireRows(Edit& edit, const RetentionPolicy& policy, const std::vector<uint64_t>& projects) {
+  Expiry expiry(edit, policy);
+  for (const uint64_t project : projects) expiry.EnforceProjectLimit(project);
+  expiry.EnforceTotalLimit();
+  expiry.EnforceAgeLimit();
+  if (policy.type == RowType::kHistory) expiry.RaiseHistoryFloors();
+}
+
+Epoch GetHistoryFloor(const RowStore& store, uint64_t project) {
+  const std::string* value = store.Find(MakeKey(RowType::kHistoryFloor, project));
+  return value == nullptr ? 0 : ReadNumber(*value);
+}
+
+}  // namespace epochwall::api

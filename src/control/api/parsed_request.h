@@ -1,0 +1,38 @@
+// A request, with the work on it that needs no catalog. Each part is computed at its first use, so errors come in the
+// order in which the catalog asks. Preparse does that work ahead, on another thread than the sequencer's.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/http_message.h"
+#include "control/api/history/idempotency.h"
+#include "control/api/request/call.h"
+
+namespace epochwall::api {
+
+inline constexpr size_t kMaxRequestBodyBytes = 8 << 20;
+
+class ParsedRequest : public HttpRequest {
+ public:
+  explicit ParsedRequest(HttpRequest request);
+
+  // Does nothing for a large request: its sender is not authenticated yet, and its JSON would inflate the queue.
+  void Preparse();
+
+  // The SHA-256 of X-Auth-Token.
+  const std::string& token_digest() const { return token_digest_; }
+  // These throw ApiError.
+  Call& GetCall();
+  const std::optional<IdempotencyKey>& GetIdempotencyKey();
+  // A body that was not preparsed goes into `storage`, so that it is freed before the response is due.
+  const json::value& GetJsonBody(json::value& storage) const;
+
+ private:
+  std::string token_digest_;
+  std::optional<Call> call_;
+  std::optional<IdempotencyKey> idempotency_key_;
+  std::optional<json::value> json_body_;
+};
+
+}  // namespace epochwall::api

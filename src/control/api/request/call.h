@@ -1,0 +1,40 @@
+// One API call: an HTTP request, or one operation of a transaction.
+#pragma once
+
+#include <initializer_list>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "control/api/request/field_reader.h"
+
+namespace epochwall::api {
+
+struct Call {
+  // Throws ApiError if `target` is not a path with an optional query.
+  static Call Parse(std::string_view method, std::string_view target);
+
+  // True if the path has exactly these segments; "*" matches any one.
+  bool HasPath(std::initializer_list<std::string_view> pattern) const;
+  std::vector<std::string> ListParameters(std::string_view name) const;
+  std::optional<std::string> FindParameter(std::string_view name) const;
+  // From 0 to `maximum`.
+  std::optional<int64_t> FindIntegerParameter(std::string_view name, int64_t maximum = INT64_MAX - 1) const;
+  void RefuseParametersExcept(std::initializer_list<std::string_view> names) const;
+  // Returns the only field of the body, `{"NAME": ...}`.
+  const json::value& GetBodyField(std::string_view name) const;
+  [[noreturn]] void ThrowUnknownPath() const;
+  [[noreturn]] void ThrowUnsupportedMethod() const;
+
+  std::string method;
+  std::string path;  // As sent.
+  std::vector<std::string> segments;
+  std::vector<std::pair<std::string, std::string>> parameters;
+  const json::value* body = nullptr;  // Set for writes.
+  std::string if_match;
+  std::string base_url;  // "https://HOST"
+};
+
+}  // namespace epochwall::api

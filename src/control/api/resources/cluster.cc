@@ -1,0 +1,156 @@
+#include "control/api/resources/cluster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "absl/strings/ascii.h"
+#include "control/api/request/api_error.h"
+#include "control/api/request/operation_result.h"
+#include "control/api/resources/rendering.h"
+#include "control/api/resources/resource_writes.h"
+
+namespace epochwall::api {
+namespace {
+
+constexpr size_t kMaxRelayCount = 15;
+
+// Node names appear in paths, logs and metric labels.
+std::string ReadNodeName(std::string_view field, const json::value& value) {
+  const std::string_view name = ReadText(field, value);
+  const auto is_allowed = [](char byte) {
+    return absl::ascii_isalnum(byte) || byte == '-' || byte == '_' || byte == '.';
+  };
+  if (name.empty() || !std::ranges::all_of(name, is_allowed)) {
+    ThrowInvalidInput(field, name, "does not consist of letters, digits, '-', '_' and '.'");
+  }
+  return std::string(name);
+}
+
+void ReadHostFields(const View& view, FieldReader& fields, proto::Host& host) {
+  if (const json::value* value = fields.Take("tunnel_address")) {
+    host.set_tunnel_address(ReadEndpoint("tunnel_address", *value).ToString());
+    const auto owner = view.GetStore().FindByUniqueKey(0, host.tunnel_address(), [&](const Resource& other) {
+      return other.number() != host.number() && other.host().tunnel_address() == host.tunnel_address();
+    });
+    if (owner) {
+      throw ApiError(409, "TunnelAddressInUse",
+                     fmt::format("tunnel_address {} belongs to host {}.", host.tunnel_address(), Quote(owner->id())));
+    }
+  }
+  if (const auto machine = fields.TakeText("machine")) host.set_machine(*machine);
+  if (const auto draining = fields.TakeBoolean("draining")) host.set_draining(*draining);
+}
+
+Resource RegisterHost(Edit& edit, FieldReader& fields) {
+  const std::string host_id = ReadNodeName("host_id", fields.TakeRequired("host_id"));
+  fields.TakeRequired("tunnel_address");
+  if (std::optional<Resource> existing = edit.Find(Resource::kHost, host_id)) {
+    proto::Host requested = existing->host();
+    ReadHostFields(edit, fields, requested);
+    if (requested.SerializeAsString() == existing->host().SerializeAsString()) return std::move(*existing);
+    throw ApiError(409, "HostExists",
+                   fmt::format("host_id {} is registered with other values; change them with PUT.", Quote(host_id)));
+  }
+  Resource resource = edit.MakeResource(edit.SelectProject(std::nullopt), host_id);
+  resource.mutable_host()->set_number(resource.number());
+  resource.mutable_host()->set_host_id(host_id);
+  ReadHostFields(edit, fields, *resource.mutable_host());
+  edit.Put(resource);
+  return resource;
+}
+
+void RenderHost(const Resource& resource, FieldWriter& fields) {
+  fields.Set("host_id", resource.id());
+  fields.Set("number", resource.number());
+  fields.Set("tunnel_address", resource.host().tunnel_address());
+  fields.Set("machine", resource.host().machine());
+  fields.Set("draining", resource.host().draining());
+}
+
+proto::RelaySet ReadRelays(const json::value& values) {
+  proto::RelaySet relays;
+  std::set<std::string> names_and_addresses;
+  for (const json::value& value : ReadArray("relays", values, kMaxRelayCount)) {
+    FieldReader fields("relays", value);
+    proto::Relay& relay = *relays.add_relays();
+    relay.set_name(ReadNodeName("name", fields.TakeRequired("name")));
+    relay.set_address(ReadEndpoint("address", fields.TakeRequired("address")).ToString());
+    fields.Finish();
+    if (!names_and_addresses.insert(relay.name()).second || !names_and_addresses.insert(relay.address()).second) {
+      ThrowInvalidValue("relays", value, "repeats a name or an address");
+    }
+  }
+  if (relays.relays().empty()) ThrowInvalidValue("relays", values, "is empty");
+  return relays;
+}
+
+size_t CountDifferences(const proto::RelaySet& left, const proto::RelaySet& right) {
+  std::set<std::string> differences;
+  for (const proto::Relay& relay : left.relays()) differences.insert(relay.SerializeAsString());
+  for (const proto::Relay& relay : right.relays()) {
+    if (differences.erase(relay.SerializeAsString()) == 0) differences.insert(relay.SerializeAsString());
+  }
+  return differences.size();
+}
+
+}  // namespace
+
+proto::OperationResult WriteHosts(Edit& edit, const Call& call) {
+  edit.RequireOperator("manage hosts");
+  if (call.segments.size() > 3) call.ThrowUnknownPath();
+  if ((call.segments.size() == 2) != (call.method == "POST")) call.ThrowUnsupportedMethod();
+  if (call.method == "POST") {
+    proto::OperationResult result =
+        CreateEach(edit, kHostType, call, [&](FieldReader& fields) { return RegisterHost(edit, fields); });
+    if (edit.GetUndoLog().empty()) result.set_status(200);
+    return result;
+  }
+  Resource host = edit.Get(Resource::kHost, call.segments[2]);
+  if (call.method == "DELETE") {
+    RefuseIfUsed(edit, host, edit.GetIndex().FindFirst(Index::kReference, host.number(), Resource::kPort));
+    edit.Delete(host.number());
+    return MakeResult(204);
+  }
+  FieldReader fields("host", call.GetBodyField("host"));
+  ReadHostFields(edit, fields, *host.mutable_host());
+  fields.Finish();
+  edit.Put(host);
+  return MakeResult(200, std::move(host));
+}
+
+std::optional<proto::RelaySet> FindRelays(const RowStore& store) {
+  const std::string* value = store.Find(MakeKey(RowType::kRelays));
+  if (value == nullptr) return std::nullopt;
+  return ParseRow<proto::RelaySet>(*value);
+}
+
+json::object RenderRelays(const proto::RelaySet& relays) {
+  json::array items;
+  for (const proto::Relay& relay : relays.relays()) {
+    items.push_back(json::object{{"name", relay.name()}, {"address", relay.address()}});
+  }
+  return {{"relays", std::move(items)}};
+}
+
+proto::OperationResult WriteRelays(Edit& edit, const proto::RelaySet& current, const Call& call) {
+  edit.RequireOperator("manage relays");
+  if (call.method != "PUT") call.ThrowUnsupportedMethod();
+  const proto::RelaySet relays = ReadRelays(call.GetBodyField("relays"));
+  // Majorities of two sets intersect only if the sets differ by at most one member.
+  const size_t difference_count = CountDifferences(current, relays);
+  if (difference_count > 1) {
+    throw ApiError(409, "RelayChangeTooLarge",
+                   fmt::format("relays has {} additions and removals; make one at a time.", difference_count));
+  }
+  edit.SetRow(MakeKey(RowType::kRelays), relays.SerializeAsString());
+  return MakeResult(200, RenderRelays(relays));
+}
+
+constinit const ResourceType kHostType = {
+    .names = GetNames(Resource::kHost),
+    .render = RenderHost,
+};
+
+}  // namespace epochwall::api

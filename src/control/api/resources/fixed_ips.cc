@@ -1,0 +1,130 @@
+#include "control/api/resources/fixed_ips.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control/api/request/api_error.h"
+#include "control/api/resources/subnets.h"
+
+namespace epochwall::api {
+namespace {
+
+struct FixedIpRequest {
+  Resource subnet;
+  std::optional<IpAddress> address;
+};
+
+std::vector<uint64_t> ListSubnets(const View& view, const Resource& port) {
+  return view.GetIndex().List(Index::kReference, port.port().network().number(), Resource::kSubnet);
+}
+
+void AddFixedIp(Resource& port, const Resource& subnet, const IpAddress& address) {
+  auto& fixed_ip = *port.mutable_port()->add_fixed_ips();
+  *fixed_ip.mutable_subnet() = MakeReference(subnet);
+  fixed_ip.set_address(address.Encode());
+}
+
+bool HasFixedIp(const Resource& port, const IpAddress& address) {
+  const auto& fixed_ips = port.port().fixed_ips();
+  return std::ranges::find(fixed_ips, address.Encode(), &proto::PortResource::FixedIp::address) != fixed_ips.end();
+}
+
+[[noreturn]] void ThrowExhausted(const Resource& port) {
+  throw ApiError(409, "IpAddressGenerationFailure",
+                 fmt::format("No more IP addresses available on network {}.", port.port().network().id()));
+}
+
+Resource FindSubnetOfAddress(const View& view, const Resource& port, const IpAddress& address) {
+  for (const uint64_t number : ListSubnets(view, port)) {
+    if (Resource subnet = view.GetStore().GetResource(number); IsHostAddress(subnet, address)) return subnet;
+  }
+  throw ApiError(400, "InvalidIpForNetwork",
+                 fmt::format("fixed_ips: ip_address {} is not a host address in any subnet of network {}.",
+                             address.ToString(), port.port().network().id()));
+}
+
+FixedIpRequest ReadRequest(const View& view, const json::value& value, const Resource& port) {
+  FieldReader fields("fixed_ips", value);
+  const auto subnet_id = fields.TakeNonEmptyText("subnet_id");
+  std::optional<IpAddress> address;
+  if (const json::value* text = fields.TakeUnlessNull("ip_address"))
+    address = ReadAddress("fixed_ips.ip_address", *text);
+  fields.Finish();
+  if (!subnet_id && !address) ThrowInvalidValue("fixed_ips", value, "has neither subnet_id nor ip_address");
+  if (!subnet_id) return {FindSubnetOfAddress(view, port, *address), address};
+
+  Resource subnet = view.GetReferenced(port.project().number(), Resource::kSubnet, *subnet_id, "fixed_ips.subnet_id");
+  if (subnet.subnet().network().number() != port.port().network().number()) {
+    ThrowInvalidInput("fixed_ips.subnet_id", *subnet_id, "is not on the port's network");
+  }
+  if (address && !IsHostAddress(subnet, *address)) {
+    throw ApiError(400, "InvalidIpForSubnet",
+                   fmt::format("fixed_ips: ip_address {} is not a host address in subnet {}.", address->ToString(),
+                               GetCidr(subnet).ToString()));
+  }
+  return {std::move(subnet), address};
+}
+
+void ClaimAddress(const View& view, const Resource& subnet, const IpAddress& address, Resource& port) {
+  if (HasFixedIp(port, address)) ThrowInvalidInput("fixed_ips.ip_address", address.ToString(), "is repeated");
+  const uint64_t owner = view.GetIndex().GetAllocations().FindOwner(port.port().network().number(), address);
+  if (owner != 0 && owner != port.number()) {
+    throw ApiError(
+        409, "IpAddressAlreadyAllocated",
+        fmt::format("fixed_ips: ip_address {} is already allocated in subnet {}.", address.ToString(), subnet.id()));
+  }
+  AddFixedIp(port, subnet, address);
+}
+
+// As in Neutron, a request that names only a subnet keeps an address that the port already has there.
+std::optional<IpAddress> FindAddressToKeep(const Resource& old_port, const Resource& subnet, const Resource& port) {
+  for (const auto& fixed_ip : old_port.port().fixed_ips()) {
+    const IpAddress address = IpAddress::Decode(fixed_ip.address()).value();
+    if (fixed_ip.subnet().number() == subnet.number() && !HasFixedIp(port, address)) return address;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void AssignDefaultFixedIps(Edit& edit, Resource& port) {
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    bool is_exhausted = false;
+    for (const uint64_t number : ListSubnets(edit, port)) {
+      const Resource subnet = edit.GetStore().GetResource(number);
+      if (GetCidr(subnet).address.family != family) continue;
+      const auto address = FindFreeAddress(edit, subnet);
+      is_exhausted = !address;
+      if (is_exhausted) continue;
+      AddFixedIp(port, subnet, *address);
+      break;
+    }
+    if (is_exhausted) ThrowExhausted(port);
+  }
+}
+
+void AssignFixedIps(Edit& edit, const json::array& requests, Resource& port) {
+  const Resource old_port = port;
+  port.mutable_port()->clear_fixed_ips();
+  std::vector<Resource> subnets_to_allocate;
+  for (const json::value& value : requests) {
+    FixedIpRequest request = ReadRequest(edit, value, port);
+    if (request.address) {
+      ClaimAddress(edit, request.subnet, *request.address, port);
+    } else {
+      subnets_to_allocate.push_back(std::move(request.subnet));
+    }
+  }
+  for (const Resource& subnet : subnets_to_allocate) {
+    std::optional<IpAddress> address = FindAddressToKeep(old_port, subnet, port);
+    if (!address) {
+      if (!port.port().fixed_ips().empty()) edit.Put(port);  // Marks the addresses chosen so far as used.
+      address = FindFreeAddress(edit, subnet);
+    }
+    if (!address) ThrowExhausted(port);
+    AddFixedIp(port, subnet, *address);
+  }
+}
+
+}  // namespace epochwall::api

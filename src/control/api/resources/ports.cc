@@ -1,0 +1,231 @@
+#include "control/api/resources/ports.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control/api/request/api_error.h"
+#include "control/api/resources/fixed_ips.h"
+#include "control/api/resources/rendering.h"
+#include "control/api/resources/security_groups.h"
+
+namespace epochwall::api {
+namespace {
+
+constexpr size_t kMaxFixedIpCount = 32;
+constexpr size_t kMaxAddressPairCount = 64;
+constexpr size_t kMaxSecurityGroupCount = 256;
+constexpr int kMaxPreviousHostCount = 3;
+
+std::string ReadMacAddress(std::string_view field, const json::value& value) {
+  std::optional<std::string> address = CanonicalizeMacAddress(std::string(ReadText(field, value)));
+  if (!address) ThrowInvalidValue(field, value, "is not a valid MAC address");
+  return std::move(*address);
+}
+
+bool IsMacAddressTaken(const View& view, const Resource& port, const std::string& mac_address) {
+  const auto is_other_owner = [&](const Resource& other) {
+    return other.number() != port.number() && other.port().mac_address() == mac_address;
+  };
+  return view.GetStore().FindByUniqueKey(port.port().network().number(), mac_address, is_other_owner).has_value();
+}
+
+// The overlay carries IP packets, so the MAC address only identifies the VM's interface to its hypervisor.
+void GenerateMacAddress(const View& view, Resource& port) {
+  for (uint64_t suffix = port.number();; ++suffix) {
+    const std::string mac_address =
+        fmt::format("fa:16:3e:{:02x}:{:02x}:{:02x}", suffix >> 16 & 0xFF, suffix >> 8 & 0xFF, suffix & 0xFF);
+    if (IsMacAddressTaken(view, port, mac_address)) continue;
+    port.mutable_port()->set_mac_address(mac_address);
+    return;
+  }
+}
+
+void SetMacAddress(const View& view, const json::value& value, Resource& port) {
+  if (value.is_null()) return GenerateMacAddress(view, port);
+  const std::string mac_address = ReadMacAddress("mac_address", value);
+  if (mac_address == "00:00:00:00:00:00" || mac_address == "ff:ff:ff:ff:ff:ff") {
+    ThrowInvalidValue("mac_address", value, "is reserved");
+  }
+  if (IsMacAddressTaken(view, port, mac_address)) {
+    throw ApiError(409, "MacAddressInUse", fmt::format("mac_address {} is in use on the network.", mac_address));
+  }
+  port.mutable_port()->set_mac_address(mac_address);
+}
+
+void SetSecurityGroups(const View& view, const json::array& ids, Resource& resource) {
+  auto& groups = *resource.mutable_port()->mutable_security_groups();
+  groups.Clear();
+  for (const json::value& value : ids) {
+    const std::string_view id = ReadText("security_groups", value);
+    if (std::ranges::find(groups, id, &proto::Reference::id) != groups.end()) continue;
+    *groups.Add() =
+        MakeReference(view.GetReferenced(resource.project().number(), Resource::kSecurityGroup, id, "security_groups"));
+  }
+}
+
+void SetAddressPairs(const json::array& pairs, proto::PortResource& port) {
+  port.clear_allowed_address_pairs();
+  std::vector<IpPrefix> prefixes;
+  for (const json::value& pair : pairs) {
+    FieldReader fields("allowed_address_pairs", pair);
+    const json::value& address = fields.TakeRequired("ip_address");
+    const IpPrefix prefix = ReadPrefix("allowed_address_pairs.ip_address", address);
+    if (std::ranges::find(prefixes, prefix) != prefixes.end()) {
+      ThrowInvalidValue("allowed_address_pairs.ip_address", address, "is repeated");
+    }
+    const json::value* mac_address = fields.TakeUnlessNull("mac_address");
+    if (mac_address && ReadMacAddress("allowed_address_pairs.mac_address", *mac_address) != port.mac_address()) {
+      ThrowInvalidValue("allowed_address_pairs.mac_address", *mac_address, "is not supported: it must be the port's");
+    }
+    fields.Finish();
+    prefixes.push_back(prefix);
+    port.add_allowed_address_pairs(std::string(address.get_string()));
+  }
+}
+
+// The new host fetches the port's connections from the previous ones.
+void RecordPreviousHost(proto::PortResource& port, uint64_t old_host) {
+  std::vector<uint64_t> hosts(port.previous_hosts().begin(), port.previous_hosts().end());
+  if (old_host != 0) hosts.insert(hosts.begin(), old_host);
+  std::erase(hosts, port.host().number());
+  hosts.resize(std::min<size_t>(hosts.size(), kMaxPreviousHostCount));
+  port.mutable_previous_hosts()->Assign(hosts.begin(), hosts.end());
+  if (old_host != 0) port.set_move_count(port.move_count() + 1);
+}
+
+void SetHost(const View& view, const std::string& host_id, proto::PortResource& port) {
+  view.RequireOperator(fmt::format("set binding:host_id ({})", Quote(host_id)));
+  if (host_id == port.host().id()) return;
+  const uint64_t old_host = port.host().number();
+  port.clear_host();
+  if (!host_id.empty()) {
+    const auto host = view.Find(Resource::kHost, host_id);
+    if (!host) ThrowInvalidInput("binding:host_id", host_id, "is not a registered host");
+    if (host->host().draining()) {
+      throw ApiError(409, "HostDraining", fmt::format("binding:host_id {} is draining.", Quote(host_id)));
+    }
+    *port.mutable_host() = MakeReference(*host);
+  }
+  RecordPreviousHost(port, old_host);
+}
+
+void SetProfile(const View& view, const json::value& profile, proto::PortResource& port) {
+  view.RequireOperator(fmt::format("set binding:profile ({})", Quote(json::serialize(profile))));
+  port.clear_udp_address();
+  if (profile.is_null()) return;
+  FieldReader fields("binding:profile", profile);
+  if (const json::value* value = fields.TakeUnlessNull("udp_address")) {
+    const Endpoint endpoint = ReadEndpoint("binding:profile.udp_address", *value);
+    if (endpoint.address >> 24 != IN_LOOPBACKNET) {
+      ThrowInvalidValue("binding:profile.udp_address", *value, "is not a loopback address");
+    }
+    port.set_udp_address(endpoint.ToString());
+  }
+  fields.Finish();
+}
+
+void CheckPortSecurity(const proto::PortResource& port, bool request_names_groups) {
+  if (!port.port_security_disabled()) return;
+  if (!port.security_groups().empty()) {
+    throw ApiError(
+        request_names_groups ? 400 : 409,
+        request_names_groups ? "PortSecurityAndIPRequiredForSecurityGroups" : "PortSecurityPortHasSecurityGroup",
+        "security_groups must be empty while port_security_enabled is false.");
+  }
+  if (!port.allowed_address_pairs().empty()) {
+    throw ApiError(409, "AddressPairAndPortSecurityRequired",
+                   "allowed_address_pairs must be empty while port_security_enabled is false.");
+  }
+}
+
+void UpdatePort(Edit& edit, FieldReader& fields, Resource& resource) {
+  proto::PortResource& port = *resource.mutable_port();
+  if (const auto host_id = fields.TakeText("binding:host_id")) SetHost(edit, *host_id, port);
+  if (const json::value* profile = fields.Take("binding:profile")) SetProfile(edit, *profile, port);
+  if (const auto is_up = fields.TakeBoolean("admin_state_up")) port.set_admin_state_down(!*is_up);
+  if (const auto enabled = fields.TakeBoolean("port_security_enabled")) port.set_port_security_disabled(!*enabled);
+  if (const auto device_id = fields.TakeText("device_id")) port.set_device_id(*device_id);
+  if (const auto device_owner = fields.TakeText("device_owner")) port.set_device_owner(*device_owner);
+  if (const json::value* mac_address = fields.Take("mac_address")) SetMacAddress(edit, *mac_address, resource);
+  if (const json::array* requests = fields.TakeArray("fixed_ips", kMaxFixedIpCount)) {
+    AssignFixedIps(edit, *requests, resource);
+  }
+  if (const json::array* ids = fields.TakeArray("security_groups", kMaxSecurityGroupCount)) {
+    SetSecurityGroups(edit, *ids, resource);
+  }
+  if (const json::array* pairs = fields.TakeArray("allowed_address_pairs", kMaxAddressPairCount)) {
+    SetAddressPairs(*pairs, port);
+  }
+  fields.TakeConstant("binding:vnic_type", "normal");
+  fields.TakeConstant("extra_dhcp_opts", json::array());
+  CheckPortSecurity(port, fields.Peek("security_groups") != nullptr);
+}
+
+void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
+  const Resource network = edit.GetReferenced(resource.project().number(), Resource::kNetwork,
+                                              ReadText("network_id", fields.TakeRequired("network_id")), "network_id");
+  proto::PortResource& port = *resource.mutable_port();
+  *port.mutable_network() = MakeReference(network);
+  port.set_network_admin_state_down(network.network().admin_state_down());
+  port.set_port_security_disabled(network.network().port_security_disabled());
+  GenerateMacAddress(edit, resource);
+  UpdatePort(edit, fields, resource);
+  if (fields.Peek("fixed_ips") == nullptr) AssignDefaultFixedIps(edit, resource);
+  if (fields.Peek("security_groups") == nullptr && !port.port_security_disabled()) {
+    *port.add_security_groups() = EnsureDefaultSecurityGroup(edit, resource.project());
+  }
+}
+
+void RenderPortLists(const proto::PortResource& port, FieldWriter& fields) {
+  if (fields.IsSelected("fixed_ips")) {
+    json::array fixed_ips(fields.GetStorage());
+    for (const auto& fixed_ip : port.fixed_ips()) {
+      fixed_ips.push_back(
+          {{"subnet_id", fixed_ip.subnet().id()}, {"ip_address", IpAddress::Decode(fixed_ip.address())->ToString()}});
+    }
+    fields.Set("fixed_ips", std::move(fixed_ips));
+  }
+  json::array groups(fields.GetStorage());
+  for (const auto& group : port.security_groups()) groups.emplace_back(group.id());
+  fields.Set("security_groups", std::move(groups));
+  json::array pairs;
+  for (const auto& address : port.allowed_address_pairs()) {
+    pairs.push_back(json::object{{"ip_address", address}, {"mac_address", port.mac_address()}});
+  }
+  fields.Set("allowed_address_pairs", std::move(pairs));
+  fields.Set("extra_dhcp_opts", json::array());
+}
+
+void RenderPort(const Resource& resource, FieldWriter& fields) {
+  const proto::PortResource& port = resource.port();
+  const bool is_active = port.has_host() && !port.admin_state_down() && !port.network_admin_state_down();
+  fields.Set("network_id", port.network().id());
+  fields.Set("mac_address", port.mac_address());
+  fields.Set("admin_state_up", !port.admin_state_down());
+  fields.Set("status", is_active ? "ACTIVE" : "DOWN");
+  fields.Set("device_id", port.device_id());
+  fields.Set("device_owner", port.device_owner());
+  fields.Set("port_security_enabled", !port.port_security_disabled());
+  RenderPortLists(port, fields);
+  json::object profile;
+  if (!port.udp_address().empty()) profile["udp_address"] = port.udp_address();
+  fields.Set("binding:host_id", port.host().id());
+  fields.Set("binding:profile", std::move(profile));
+  fields.Set("binding:vnic_type", "normal");
+  fields.Set("binding:vif_type", port.has_host() ? "other" : "unbound");
+  fields.Set("binding:vif_details", json::object{{"port_number", resource.number()}});
+}
+
+}  // namespace
+
+constinit const ResourceType kPortType = {
+    .names = GetNames(Resource::kPort),
+    .parent_field = "network_id",
+    .parent_kind = Resource::kNetwork,
+    .create = CreatePort,
+    .update = UpdatePort,
+    .render = RenderPort,
+};
+
+}  // namespace epochwall::api

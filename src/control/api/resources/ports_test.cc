@@ -1,0 +1,175 @@
+// Networks, subnets and ports.
+#include "tests/fixtures/api/catalog_fixture.h"
+
+namespace epochwall::api {
+namespace {
+
+class PortTest : public CatalogTest {
+ protected:
+  static std::string FormatPort(std::string_view fields) {
+    return FormatCreate("port", fmt::format(R"("network_id": "$1"{}{})", fields.empty() ? "" : ", ", fields));
+  }
+  static std::string FormatSubnet(std::string_view fields) {
+    return FormatCreate("subnet", fmt::format(R"("network_id": "$1", {})", fields));
+  }
+  static std::string JoinAddresses(const json::value& body) {
+    std::vector<std::string_view> addresses;
+    for (const auto& item : body.at("port").at("fixed_ips").as_array())
+      addresses.emplace_back(item.at("ip_address").as_string());
+    return fmt::format("{}", fmt::join(addresses, " "));
+  }
+  std::string CreatePort(std::string_view fields = "") { return JoinAddresses(Call(FormatPort(fields))); }
+  HttpResponse Bind(std::string_view host_id) {
+    return Send(admin_, fmt::format(R"(PUT /v2.0/ports/$10 {{"port": {{"binding:host_id": "{}"}}}})", host_id));
+  }
+};
+
+TEST_F(PortTest, SubnetsHaveNeutronDefaults) {
+  EXPECT_THAT(Call("GET /v2.0/subnets/$2").at("subnet"), HasFields(R"({"gateway_ip": "10.0.0.1", "enable_dhcp": true,
+      "allocation_pools": [{"start": "10.0.0.2", "end": "10.0.0.254"}]})"));
+  EXPECT_THAT(Call(FormatSubnet(R"("cidr": "fd00::/120", "ip_version": 6)")).at("subnet"),
+              HasFields(R"({"gateway_ip": "fd00::", "allocation_pools": [{"start": "fd00::1", "end": "fd00::ff"}]})"));
+  EXPECT_THAT(Call(FormatSubnet(R"("cidr": "10.1.0.9/29", "gateway_ip": "10.1.0.12")")).at("subnet"),
+              HasFields(R"({"cidr": "10.1.0.8/29", "allocation_pools":
+                  [{"start": "10.1.0.9", "end": "10.1.0.11"}, {"start": "10.1.0.13", "end": "10.1.0.14"}]})"));
+  EXPECT_EQ(Call("GET /v2.0/networks/$1").at("network").at("subnets").as_array().size(), 3);
+}
+
+TEST_F(PortTest, UpdatingASubnetAdvancesItsNetworksRevision) {
+  Call(R"(PUT /v2.0/subnets/$2 {"subnet": {"name": "renamed"}})");
+  EXPECT_THAT(Call("GET /v2.0/networks/$1").at("network"), HasFields(R"({"revision_number": 3})"));
+}
+
+TEST_F(PortTest, AReservedMacAddressIsRefusedAndNullGeneratesOne) {
+  EXPECT_THAT(Send(FormatPort(R"("mac_address": "FF:FF:FF:FF:FF:FF")")), IsError(400, "is reserved"));
+  CreatePort(R"("id": "$10", "mac_address": "02:00:00:00:00:01")");
+  EXPECT_THAT(ReadResponseText(Send(R"(PUT /v2.0/ports/$10 {"port": {"mac_address": null}})"), "/port/mac_address"),
+              testing::StartsWith("fa:16:3e:"));
+}
+
+TEST_F(PortTest, RollbackDoesNotDisablePortSecurityOnAPortWithAddressPairs) {
+  CreatePort(R"("id": "$10", "port_security_enabled": false)");
+  const std::string rollback = fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", GetHead());
+  Call(
+      R"(PUT /v2.0/ports/$10 {"port": {"port_security_enabled": true, "allowed_address_pairs": [{"ip_address": "10.9.0.1"}]}})");
+  EXPECT_THAT(Send(rollback), IsError(409, "allowed_address_pairs"));
+}
+
+TEST_F(PortTest, InvalidSubnetsAreRefused) {
+  EXPECT_THAT(Send(FormatSubnet(R"("cidr": "10.0.0.128/25")")), IsError(400, "overlaps subnet $2"));
+  EXPECT_THAT(Send(FormatSubnet(R"("cidr": "224.1.0.0/16")")), IsError(400, "reserved"));
+  EXPECT_THAT(Send(FormatSubnet(R"("cidr": "10.1.0.0/33")")), IsError(400, "cidr. Reason: '10.1.0.0/33'"));
+  EXPECT_THAT(Send(FormatSubnet(R"("cidr": "10.1.0.0/24", "ip_version": 6)")), IsError(400, "ip_version"));
+  EXPECT_THAT(Send(FormatSubnet(R"("cidr": "10.1.0.0/24", "dns_nameservers": ["10.9.9.9"])")),
+              IsError(400, "10.9.9.9"));
+  EXPECT_THAT(
+      Send(FormatSubnet(R"("cidr": "10.1.0.0/24", "allocation_pools": [{"start": "10.1.0.1", "end": "10.1.0.9"}])")),
+      IsError(409, "GatewayConflictWithAllocationPools"));
+  EXPECT_THAT(
+      Send(FormatSubnet(R"("cidr": "10.1.0.0/24", "allocation_pools": [{"start": "10.1.0.5", "end": "10.2.0.9"}])")),
+      IsError(400, "OutOfBoundsAllocationPool"));
+}
+
+TEST_F(PortTest, AllocatesTheLowestFreeAddressOfEachFamily) {
+  EXPECT_EQ(CreatePort(R"("fixed_ips": [{"ip_address": "10.0.0.3"}])"), "10.0.0.3");
+  EXPECT_EQ(CreatePort(R"("id": "$10")"), "10.0.0.2");
+  EXPECT_EQ(CreatePort(R"("fixed_ips": [{"subnet_id": "$2"}, {"subnet_id": "$2"}, {"ip_address": "10.0.0.4"}])"),
+            "10.0.0.4 10.0.0.5 10.0.0.6");
+  Call("DELETE /v2.0/ports/$10");
+  Call(FormatSubnet(R"("cidr": "fd00::/64")"));
+  EXPECT_EQ(CreatePort(), "10.0.0.2 fd00::1");
+  EXPECT_EQ(CreatePort(R"("fixed_ips": [])"), "");
+}
+
+TEST_F(PortTest, MovesToTheNextSubnetAndThenReportsExhaustion) {
+  Call(R"(PUT /v2.0/subnets/$2 {"subnet": {"allocation_pools": [{"start": "10.0.0.9", "end": "10.0.0.9"}]}})");
+  Call(FormatSubnet(R"("cidr": "10.1.0.0/30")"));
+  EXPECT_EQ(CreatePort(), "10.0.0.9");
+  EXPECT_EQ(CreatePort(), "10.1.0.2");
+  EXPECT_THAT(Send(FormatPort("")), IsError(409, "IpAddressGenerationFailure"));
+}
+
+TEST_F(PortTest, RefusesUnavailableAddresses) {
+  CreatePort();
+  EXPECT_THAT(Send(FormatPort(R"("fixed_ips": [{"ip_address": "10.0.0.2"}])")), IsError(409, "10.0.0.2"));
+  EXPECT_THAT(Send(FormatPort(R"("fixed_ips": [{"ip_address": "10.0.0.255"}])")), IsError(400, "InvalidIpForNetwork"));
+  EXPECT_THAT(Send(FormatPort(R"("fixed_ips": [{"subnet_id": "$2", "ip_address": "10.9.0.2"}])")),
+              IsError(400, "InvalidIpForSubnet"));
+}
+
+TEST_F(PortTest, AnAddressCanChangeOwnersWithinOneEpoch) {
+  CreatePort(R"("id": "$10", "fixed_ips": [])");
+  CreatePort(R"("id": "$11")");
+  Call(R"(POST /v1/transactions {"operations": [{"method": "DELETE", "path": "/v2.0/ports/$11"},
+      {"method": "PUT", "path": "/v2.0/ports/$10", "body": {"port": {"fixed_ips": [{"ip_address": "10.0.0.2"}]}}}]})");
+  catalog_.FailOver();
+  EXPECT_EQ(CreatePort(), "10.0.0.3");
+  EXPECT_EQ(JoinAddresses(Call(R"(PUT /v2.0/ports/$10 {"port": {"fixed_ips": [{"subnet_id": "$2"}]}})")), "10.0.0.2");
+}
+
+TEST_F(PortTest, APortGetsTheDefaultGroupUnlessItNamesGroups) {
+  const std::string default_id = ListField(tenant_, "/v2.0/security-groups?name=default", "id");
+  EXPECT_EQ(Call(FormatPort("")).at("port").at("security_groups"), json::array({json::string(default_id)}));
+  EXPECT_THAT(Call(FormatPort(R"("security_groups": [])")).at("port"), HasFields(R"({"security_groups": []})"));
+  EXPECT_THAT(Call(FormatPort(R"("port_security_enabled": false)")).at("port"),
+              HasFields(R"({"security_groups": []})"));
+  EXPECT_THAT(Send(FormatPort(R"("port_security_enabled": false, "security_groups": ["$3"])")),
+              IsError(400, "security_groups"));
+}
+
+TEST_F(PortTest, AllowedAddressPairsReachTheSwitch) {
+  CreatePort(R"("allowed_address_pairs": [{"ip_address": "192.168.1.7/24"}])");
+  EXPECT_THAT(GetOnlyChange().put_port().addresses(),
+              testing::ElementsAre(IpPrefix::Parse("10.0.0.2")->Encode(), IpPrefix::Parse("192.168.1.0/24")->Encode()));
+  EXPECT_THAT(
+      Send(FormatPort(R"("allowed_address_pairs": [{"ip_address": "10.0.0.9", "mac_address": "02:00:00:00:00:01"}])")),
+      IsError(400, "02:00:00:00:00:01"));
+}
+
+TEST_F(PortTest, OnlyTheOperatorBindsAndOnlyToARegisteredHost) {
+  CreatePort(R"("id": "$10")");
+  EXPECT_THAT(Send(R"(PUT /v2.0/ports/$10 {"port": {"binding:host_id": "host-0"}})"), IsError(403, "binding:host_id"));
+  EXPECT_THAT(Send(FormatPort(R"("binding:profile": {})")), IsError(403, "binding:profile"));
+  EXPECT_THAT(Bind("host-9"), IsError(400, "host-9"));
+  EXPECT_THAT(Send(admin_, FormatPort(R"("binding:profile": {"udp_address": "192.0.2.1:9"})")),
+              IsError(400, "loopback"));
+  Call(admin_, R"(PUT /v1/hosts/host-1 {"host": {"draining": true}})");
+  EXPECT_THAT(Bind("host-1"), IsError(409, "HostDraining"));
+  EXPECT_EQ(Bind("host-0").status, 200);
+  EXPECT_THAT(Send(admin_, "DELETE /v1/hosts/host-0"), IsError(409, "in use by port '$10'"));
+}
+
+TEST_F(PortTest, MigrationNamesThePreviousHosts) {
+  CreatePort(R"("id": "$10")");
+  Bind("host-0");
+  const uint64_t first_host = GetOnlyChange().put_port().host();
+  Bind("");
+  Bind("host-1");
+  const uint64_t second_host = GetOnlyChange().put_port().host();
+  EXPECT_THAT(GetOnlyChange().put_port().previous_hosts(), testing::ElementsAre(first_host));
+  Bind("host-0");
+  EXPECT_THAT(GetOnlyChange().put_port().previous_hosts(), testing::ElementsAre(second_host));
+}
+
+TEST_F(PortTest, OnlyEnforcedFieldsProduceDeltas) {
+  CreatePort(R"("id": "$10")");
+  Call(R"(PUT /v2.0/ports/$10 {"port": {"name": "renamed"}})");
+  EXPECT_THAT(catalog_.GetLastRecord().deltas(), testing::IsEmpty());
+  Call(R"(PUT /v2.0/networks/$1 {"network": {"admin_state_up": false}})");
+  EXPECT_TRUE(GetOnlyChange().put_port().disabled());
+  Call(R"(PUT /v2.0/networks/$1 {"network": {"admin_state_up": true}})");
+  EXPECT_FALSE(GetOnlyChange().put_port().disabled());
+}
+
+TEST_F(PortTest, APortKeepsWhatItUsesFromDeletion) {
+  CreatePort(R"("id": "$10", "security_groups": ["$3"])");
+  EXPECT_THAT(Send("DELETE /v2.0/networks/$1"), IsError(409, "NetworkInUse"));
+  EXPECT_THAT(Send("DELETE /v2.0/subnets/$2"), IsError(409, "SubnetInUse"));
+  EXPECT_THAT(Send("DELETE /v2.0/security-groups/$3"), IsError(409, "SecurityGroupInUse"));
+  Call("DELETE /v2.0/ports/$10");
+  EXPECT_EQ(Send("DELETE /v2.0/networks/$1").status, 204);
+  EXPECT_THAT(Send("GET /v2.0/subnets/$2"), IsError(404, "SubnetNotFound"));
+}
+
+}  // namespace
+}  // namespace epochwall::api

@@ -1,0 +1,18 @@
+#include "control/api/resources/resource_type.h"
+
+#include <fmt/format.h>
+
+#include "control/api/request/api_error.h"
+
+namespace epochwall::api {
+
+void RefuseIfUsed(const View& view, const Resource& resource, uint64_t user) {
+  if (user == 0) return;
+  const std::string_view name = GetNames(resource.kind_case()).class_name;
+  const Resource dependent = view.GetStore().GetResource(user);
+  throw ApiError(409, fmt::format("{}InUse", name),
+                 fmt::format("{} {} is in use by {} {}.", name, Quote(resource.id()),
+                             GetNames(dependent.kind_case()).singular, Quote(dependent.id())));
+}
+
+}  // namespace epochwall::api

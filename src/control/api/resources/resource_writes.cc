@@ -1,0 +1,167 @@
+#include "control/api/resources/resource_writes.h"
+
+#include <fmt/format.h>
+
+#include <boost/uuid/string_generator.hpp>
+#include <boost/uuid/uuid_io.hpp>
+
+#include "absl/strings/match.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/strip.h"
+#include "control/api/request/api_error.h"
+#include "control/api/request/operation_result.h"
+#include "control/api/resources/address_groups.h"
+#include "control/api/resources/quotas.h"
+#include "control/api/resources/tags.h"
+
+namespace epochwall::api {
+namespace {
+
+bool IsUuid(const std::string& text) {
+  try {
+    return absl::EqualsIgnoreCase(to_string(boost::uuids::string_generator()(text)), text);
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
+std::string ReadClientId(const View& view, const ResourceType& type, FieldReader& fields) {
+  std::string id = fields.TakeNonEmptyText("id").value_or("");
+  if (id.empty()) return {};
+  if (!IsUuid(id)) ThrowInvalidInput("id", id, "is not a valid UUID");
+  if (view.GetStore().FindResource(type.names.kind, id)) {
+    throw ApiError(409, "IdInUse", fmt::format("id {} is not available for a new {}.", Quote(id), type.names.singular));
+  }
+  return id;
+}
+
+proto::Reference ChooseProject(const View& view, const ResourceType& type, FieldReader& fields) {
+  std::optional<std::string> project_id = fields.TakeNonEmptyText("project_id");
+  if (const auto tenant_id = fields.TakeNonEmptyText("tenant_id")) {
+    if (project_id && project_id != tenant_id) ThrowInvalidInput("tenant_id", *tenant_id, "differs from project_id");
+    project_id = tenant_id;
+  }
+  if (!project_id && view.GetCaller().IsOperator() && !type.parent_field.empty()) {
+    const std::string_view parent_id = ReadText(type.parent_field, fields.TakeRequired(type.parent_field));
+    return view.Get(type.parent_kind, parent_id, type.parent_field).project();
+  }
+  return view.SelectProject(project_id);
+}
+
+void ReadStandardFields(const ResourceType& type, FieldReader& fields, Resource& resource) {
+  if (type.names.kind != Resource::kRule) {
+    if (auto name = fields.TakeText("name")) resource.set_name(std::move(*name));
+  }
+  if (auto description = fields.TakeText("description")) resource.set_description(std::move(*description));
+}
+
+Resource CreateResource(Edit& edit, const ResourceType& type, FieldReader& fields) {
+  const proto::Reference project = ChooseProject(edit, type, fields);
+  CheckQuota(edit, project.number(), type.names.singular,
+             edit.GetIndex().CountResources(project.number(), type.names.kind) + 1);
+  Resource resource = edit.MakeResource(project, ReadClientId(edit, type, fields));
+  ReadStandardFields(type, fields, resource);
+  if (const json::value* tags = fields.TakeUnlessNull("tags")) SetTags(*tags, resource);
+  type.create(edit, fields, resource);
+  edit.Put(resource);
+  return resource;
+}
+
+void CheckRevision(const std::string& if_match, const Resource& resource) {
+  if (if_match.empty() || if_match == "*") return;
+  absl::string_view text = absl::StripSuffix(absl::StripPrefix(if_match, "\""), "\"");
+  uint64_t expected = 0;
+  if (!absl::ConsumePrefix(&text, "revision_number=") || !absl::SimpleAtoi(text, &expected)) {
+    ThrowInvalidInput("If-Match", if_match, "is not revision_number=N");
+  }
+  if (expected == resource.revision_number()) return;
+  throw ApiError(
+      412, "RevisionNumberConstraintFailed",
+      fmt::format("If-Match requires revision_number {}, but it is {}.", expected, resource.revision_number()));
+}
+
+Resource GetForWrite(Edit& edit, const ResourceType& type, const Call& call) {
+  edit.CountResources(1);
+  Resource resource = edit.Get(type.names.kind, call.segments[2]);
+  if (resource.address_group().shared()) edit.RequireOperator("change a shared address group");
+  CheckRevision(call.if_match, resource);
+  return resource;
+}
+
+proto::OperationResult UpdateResource(Edit& edit, const ResourceType& type, const Call& call) {
+  Resource resource = GetForWrite(edit, type, call);
+  FieldReader fields(type.names.singular, call.GetBodyField(type.names.singular));
+  if (type.update != nullptr) {
+    ReadStandardFields(type, fields, resource);
+    type.update(edit, fields, resource);
+  }
+  fields.Finish();
+  edit.Put(resource);
+  return MakeResult(200, std::move(resource));
+}
+
+proto::OperationResult DeleteResource(Edit& edit, const ResourceType& type, const Call& call) {
+  const Resource resource = GetForWrite(edit, type, call);
+  if (type.prepare_delete != nullptr) type.prepare_delete(edit, resource);
+  edit.Delete(resource.number());
+  return MakeResult(204);
+}
+
+proto::OperationResult WriteAddresses(Edit& edit, const Call& call, bool are_added) {
+  if (call.method != "PUT") call.ThrowUnsupportedMethod();
+  Resource group = GetForWrite(edit, kAddressGroupType, call);
+  ChangeAddresses(edit, call.GetBodyField("addresses"), are_added, group);
+  edit.Put(group);
+  return MakeResult(200, std::move(group));
+}
+
+}  // namespace
+
+proto::OperationResult CreateEach(Edit& edit, const ResourceType& type, const Call& call,
+                                  absl::FunctionRef<Resource(FieldReader&)> create) {
+  proto::OperationResult result = MakeResult(201);
+  const auto create_one = [&](const json::value& item) {
+    FieldReader fields(type.names.singular, item);
+    *result.add_resources() = create(fields);
+    fields.Finish();
+  };
+  result.set_is_list(FieldReader("the request body", *call.body).Peek(type.names.plural) != nullptr);
+  if (!result.is_list()) {
+    edit.CountResources(1);
+    create_one(call.GetBodyField(type.names.singular));
+    return result;
+  }
+  const json::array& items = ReadArray(type.names.plural, call.GetBodyField(type.names.plural), SIZE_MAX);
+  if (items.empty()) ThrowInvalidValue(type.names.plural, items, "is empty");
+  edit.CountResources(items.size());
+  for (size_t index = 0; index < items.size(); ++index) {
+    try {
+      // Neutron also accepts items that are wrapped like a single create.
+      const json::object* wrapper = items[index].if_object();
+      const json::value* wrapped =
+          wrapper && wrapper->size() == 1 ? wrapper->if_contains(type.names.singular) : nullptr;
+      create_one(wrapped ? *wrapped : items[index]);
+    } catch (const ApiError& error) {
+      throw ApiError(error.status, error.type, fmt::format("{}[{}]: {}", type.names.plural, index, error.what()));
+    }
+  }
+  return result;
+}
+
+proto::OperationResult WriteResources(Edit& edit, const ResourceType& type, const Call& call) {
+  const std::vector<std::string>& segments = call.segments;
+  if (segments.size() == 2 && call.method == "POST") {
+    return CreateEach(edit, type, call, [&](FieldReader& fields) { return CreateResource(edit, type, fields); });
+  }
+  if (segments.size() == 3 && call.method == "PUT") return UpdateResource(edit, type, call);
+  if (segments.size() == 3 && call.method == "DELETE") return DeleteResource(edit, type, call);
+  if (segments.size() <= 3) call.ThrowUnsupportedMethod();
+  if (segments[3] == "tags" && segments.size() <= 5) return WriteTags(edit, call, GetForWrite(edit, type, call));
+  if (&type == &kAddressGroupType && segments.size() == 4) {
+    if (segments[3] == "add_addresses") return WriteAddresses(edit, call, true);
+    if (segments[3] == "remove_addresses") return WriteAddresses(edit, call, false);
+  }
+  call.ThrowUnknownPath();
+}
+
+}  // namespace epochwall::api

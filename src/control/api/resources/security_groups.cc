@@ -1,0 +1,104 @@
+#include "control/api/resources/security_groups.h"
+
+#include "absl/strings/match.h"
+#include "control/api/request/api_error.h"
+#include "control/api/resources/quotas.h"
+#include "control/api/resources/rendering.h"
+#include "control/api/resources/rules.h"
+
+namespace epochwall::api {
+namespace {
+
+constexpr const char* kDefaultName = "default";
+
+// Adds a rule for each family: egress to anywhere, or ingress from the group's own members.
+void AddInitialRules(Edit& edit, const Resource& group, proto::Rule::Direction direction) {
+  for (const bool ipv6 : {false, true}) {
+    Resource resource = edit.MakeResource(group.project());
+    InitializeRule(group, resource);
+    proto::Rule& rule = *resource.mutable_rule()->mutable_rule();
+    rule.set_direction(direction);
+    rule.set_ipv6(ipv6);
+    if (direction == proto::Rule::INGRESS) {
+      rule.set_remote_security_group(group.number());
+      resource.mutable_rule()->set_remote_id(group.id());
+    }
+    edit.Put(resource);
+  }
+}
+
+void UpdateSecurityGroup(Edit&, FieldReader& fields, Resource& resource) {
+  if (resource.security_group().is_default()) {
+    if (resource.name() != kDefaultName) {
+      throw ApiError(409, "SecurityGroupCannotUpdateDefault", "The name of the group 'default' cannot be changed.");
+    }
+  } else if (absl::EqualsIgnoreCase(resource.name(), kDefaultName)) {
+    throw ApiError(409, "SecurityGroupDefaultAlreadyExists", "The name 'default' belongs to the default group.");
+  }
+  fields.TakeConstant("stateful", true);
+  fields.TakeConstant("shared", false);
+}
+
+void CreateSecurityGroup(Edit& edit, FieldReader& fields, Resource& resource) {
+  resource.mutable_security_group();
+  UpdateSecurityGroup(edit, fields, resource);
+  if (!fields.TakeBoolean("default_rules").value_or(true)) return;
+  edit.CountResources(2);
+  AddInitialRules(edit, resource, proto::Rule::EGRESS);
+  const uint64_t project = resource.project().number();
+  CheckQuota(edit, project, kRuleType.names.singular, edit.GetIndex().CountResources(project, Resource::kRule));
+}
+
+void PrepareSecurityGroupDelete(Edit& edit, const Resource& group) {
+  const ResourceIndex& index = edit.GetIndex();
+  RefuseIfUsed(edit, group, index.FindFirst(Index::kReference, group.number(), Resource::kPort));
+  if (group.security_group().is_default() && !edit.GetCaller().IsOperator()) {
+    throw ApiError(409, "SecurityGroupCannotRemoveDefault", "Only the operator may delete the group 'default'.");
+  }
+  for (const uint64_t rule : index.List(Index::kReference, group.number(), Resource::kRule)) edit.Delete(rule);
+  // The group has no ports, so the rules that name it as their remote match nothing. Neutron deletes them too.
+  for (const uint64_t rule : index.List(Index::kRemote, group.number(), 0)) {
+    edit.Touch(edit.GetStore().GetResource(rule).rule().rule().security_group());
+    edit.Delete(rule);
+  }
+}
+
+void RenderSecurityGroup(const Resource& resource, FieldWriter& fields) {
+  fields.Set("stateful", true);
+  fields.Set("shared", false);
+  if (const RowStore* store = fields.GetStoreFor("security_group_rules")) {
+    json::array rules(fields.GetStorage());
+    for (const uint64_t rule : store->GetIndex().List(Index::kReference, resource.number(), Resource::kRule)) {
+      rules.push_back(RenderResource(kRuleType, store, store->GetResource(rule), {}, fields.GetStorage()));
+    }
+    fields.Set("security_group_rules", std::move(rules));
+  }
+}
+
+}  // namespace
+
+proto::Reference EnsureDefaultSecurityGroup(Edit& edit, const proto::Reference& project) {
+  const uint64_t name_hash = HashText(kDefaultName, Resource::kSecurityGroup);
+  for (const uint64_t number : edit.GetIndex().List(Index::kName, name_hash, project.number())) {
+    const Resource group = edit.GetStore().GetResource(number);
+    if (group.security_group().is_default()) return MakeReference(group);
+  }
+  Resource group = edit.MakeResource(project);
+  group.set_name(kDefaultName);
+  group.set_description("Default security group");
+  group.mutable_security_group()->set_is_default(true);
+  edit.Put(group);
+  AddInitialRules(edit, group, proto::Rule::EGRESS);
+  AddInitialRules(edit, group, proto::Rule::INGRESS);
+  return MakeReference(group);
+}
+
+constinit const ResourceType kSecurityGroupType = {
+    .names = GetNames(Resource::kSecurityGroup),
+    .create = CreateSecurityGroup,
+    .update = UpdateSecurityGroup,
+    .prepare_delete = PrepareSecurityGroupDelete,
+    .render = RenderSecurityGroup,
+};
+
+}  // namespace epochwall::api

@@ -1,0 +1,209 @@
+#include "control/api/resources/subnets.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control/api/request/api_error.h"
+#include "control/api/resources/rendering.h"
+
+namespace epochwall::api {
+namespace {
+
+constexpr size_t kMaxPoolCount = 64;
+// A port's create reads every subnet of its network.
+constexpr size_t kMaxSubnetsPerNetwork = 256;
+
+struct AddressRange {
+  IpAddress first;
+  IpAddress last;
+
+  bool Contains(const IpAddress& address) const { return first <= address && address <= last; }
+  std::string ToString() const { return fmt::format("{}-{}", first.ToString(), last.ToString()); }
+};
+
+AddressRange DecodePool(const proto::SubnetResource::Pool& pool) {
+  return {IpAddress::Decode(pool.start()).value(), IpAddress::Decode(pool.end()).value()};
+}
+
+void AddPool(proto::SubnetResource& subnet, const AddressRange& range) {
+  auto& pool = *subnet.add_allocation_pools();
+  pool.set_start(range.first.Encode());
+  pool.set_end(range.last.Encode());
+}
+
+// Point-to-point prefixes (RFC 3021, RFC 6164) reserve no address.
+AddressRange GetHostRange(const IpPrefix& cidr) {
+  if (GetBitCount(cidr.address.family) - cidr.length < 2) return {cidr.address, cidr.GetLastAddress()};
+  const bool has_broadcast = cidr.address.family == IpFamily::kV4;
+  return {OffsetAddress(cidr.address, 1), OffsetAddress(cidr.GetLastAddress(), has_broadcast ? -1 : 0)};
+}
+
+bool DoOverlap(const IpPrefix& left, const IpPrefix& right) {
+  return left.address.family == right.address.family && (left.Contains(right.address) || right.Contains(left.address));
+}
+
+void CheckCidr(const View& view, const IpPrefix& cidr, uint64_t network) {
+  for (const std::string_view reserved :
+       {"0.0.0.0/32", "127.0.0.0/8", "224.0.0.0/4", "255.255.255.255/32", "::/127", "ff00::/8"}) {
+    if (!DoOverlap(cidr, IpPrefix::Parse(reserved).value())) continue;
+    ThrowInvalidInput("cidr", cidr.ToString(), fmt::format("overlaps the reserved range {}", reserved));
+  }
+  const std::vector<uint64_t> others = view.GetIndex().List(Index::kReference, network, Resource::kSubnet);
+  if (others.size() >= kMaxSubnetsPerNetwork) {
+    throw ApiError(409, "OverQuota", fmt::format("A network has at most {} subnets.", kMaxSubnetsPerNetwork));
+  }
+  for (const uint64_t number : others) {
+    const Resource other = view.GetStore().GetResource(number);
+    if (!DoOverlap(cidr, GetCidr(other))) continue;
+    ThrowInvalidInput("cidr", cidr.ToString(), fmt::format("overlaps subnet {} of the same network", other.id()));
+  }
+}
+
+void ReadPools(const json::array& pools, Resource& resource) {
+  std::vector<AddressRange> ranges;
+  for (const json::value& pool : pools) {
+    FieldReader fields("allocation_pools", pool);
+    const AddressRange range = {ReadAddress("allocation_pools.start", fields.TakeRequired("start")),
+                                ReadAddress("allocation_pools.end", fields.TakeRequired("end"))};
+    fields.Finish();
+    if (range.first > range.last || !IsHostAddress(resource, range.first) || !IsHostAddress(resource, range.last)) {
+      throw ApiError(400, range.first > range.last ? "InvalidAllocationPool" : "OutOfBoundsAllocationPool",
+                     fmt::format("allocation_pools: {} is not a range of host addresses in {}.", range.ToString(),
+                                 GetCidr(resource).ToString()));
+    }
+    ranges.push_back(range);
+  }
+  std::ranges::sort(ranges, {}, &AddressRange::first);
+  resource.mutable_subnet()->clear_allocation_pools();
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    if (index > 0 && ranges[index].first <= ranges[index - 1].last) {
+      throw ApiError(
+          409, "OverlappingAllocationPools",
+          fmt::format("allocation_pools: {} overlaps {}.", ranges[index - 1].ToString(), ranges[index].ToString()));
+    }
+    AddPool(*resource.mutable_subnet(), ranges[index]);
+  }
+}
+
+void AddDefaultPools(Resource& resource) {
+  proto::SubnetResource& subnet = *resource.mutable_subnet();
+  const AddressRange hosts = GetHostRange(GetCidr(resource));
+  const auto gateway = IpAddress::Decode(subnet.gateway_ip());
+  if (!gateway || !hosts.Contains(*gateway)) {
+    AddPool(subnet, hosts);
+    return;
+  }
+  if (hosts.first < *gateway) AddPool(subnet, {hosts.first, OffsetAddress(*gateway, -1)});
+  if (*gateway < hosts.last) AddPool(subnet, {OffsetAddress(*gateway, 1), hosts.last});
+}
+
+void ReadGateway(const json::value& value, Resource& resource) {
+  resource.mutable_subnet()->clear_gateway_ip();
+  if (value.is_null()) return;
+  const IpAddress gateway = ReadAddress("gateway_ip", value);
+  const IpPrefix cidr = GetCidr(resource);
+  const bool is_reserved =
+      gateway.family == IpFamily::kV4 && cidr.Contains(gateway) && !IsHostAddress(resource, gateway);
+  if (gateway.family != cidr.address.family || is_reserved) {
+    ThrowInvalidValue("gateway_ip", value, fmt::format("is not valid on subnet {}", cidr.ToString()));
+  }
+  resource.mutable_subnet()->set_gateway_ip(gateway.Encode());
+}
+
+void UpdateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
+  proto::SubnetResource& subnet = *resource.mutable_subnet();
+  if (const json::value* gateway = fields.Take("gateway_ip")) ReadGateway(*gateway, resource);
+  if (const json::array* pools = fields.TakeArray("allocation_pools", kMaxPoolCount)) ReadPools(*pools, resource);
+  if (const auto enabled = fields.TakeBoolean("enable_dhcp")) subnet.set_enable_dhcp(*enabled);
+  for (const auto* field : {"dns_nameservers", "host_routes", "service_types"})
+    fields.TakeConstant(field, json::array());
+
+  const auto gateway = IpAddress::Decode(subnet.gateway_ip());
+  for (const auto& pool : subnet.allocation_pools()) {
+    if (!gateway || !DecodePool(pool).Contains(*gateway)) continue;
+    throw ApiError(409, "GatewayConflictWithAllocationPools",
+                   fmt::format("gateway_ip {} conflicts with the allocation pool {}.", gateway->ToString(),
+                               DecodePool(pool).ToString()));
+  }
+  edit.Touch(subnet.network().number());
+}
+
+int GetIpVersion(const IpPrefix& cidr) { return cidr.address.family == IpFamily::kV4 ? 4 : 6; }
+
+void CreateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
+  const Resource network = edit.GetReferenced(resource.project().number(), Resource::kNetwork,
+                                              ReadText("network_id", fields.TakeRequired("network_id")), "network_id");
+  for (const auto* field : {"ipv6_address_mode", "ipv6_ra_mode", "subnetpool_id", "segment_id"}) {
+    fields.TakeConstant(field, nullptr);
+  }
+  const IpPrefix cidr = ReadPrefix("cidr", fields.TakeRequired("cidr"));
+  if (const auto version = fields.TakeInteger("ip_version", 4, 6); version && *version != GetIpVersion(cidr)) {
+    ThrowInvalidInput("ip_version", std::to_string(*version), fmt::format("does not match cidr {}", cidr.ToString()));
+  }
+  CheckCidr(edit, cidr, network.number());
+
+  proto::SubnetResource& subnet = *resource.mutable_subnet();
+  *subnet.mutable_network() = MakeReference(network);
+  subnet.set_cidr(cidr.Encode());
+  subnet.set_enable_dhcp(true);
+  // Neutron's default for IPv6 is the subnet-router anycast address.
+  subnet.set_gateway_ip((GetIpVersion(cidr) == 4 ? GetHostRange(cidr).first : cidr.address).Encode());
+  UpdateSubnet(edit, fields, resource);
+  if (subnet.allocation_pools().empty()) AddDefaultPools(resource);
+}
+
+void PrepareSubnetDelete(Edit& edit, const Resource& resource) {
+  RefuseIfUsed(edit, resource, edit.GetIndex().FindFirst(Index::kReference, resource.number(), Resource::kPort));
+  edit.Touch(resource.subnet().network().number());
+}
+
+void RenderSubnet(const Resource& resource, FieldWriter& fields) {
+  const proto::SubnetResource& subnet = resource.subnet();
+  const IpPrefix cidr = GetCidr(resource);
+  const auto gateway = IpAddress::Decode(subnet.gateway_ip());
+  json::array pools;
+  for (const auto& pool : subnet.allocation_pools()) {
+    const AddressRange range = DecodePool(pool);
+    pools.push_back(json::object{{"start", range.first.ToString()}, {"end", range.last.ToString()}});
+  }
+  fields.Set("network_id", subnet.network().id());
+  fields.Set("ip_version", GetIpVersion(cidr));
+  fields.Set("cidr", cidr.ToString());
+  fields.SetTextOrNull("gateway_ip", gateway ? gateway->ToString() : "");
+  fields.Set("allocation_pools", std::move(pools));
+  fields.Set("enable_dhcp", subnet.enable_dhcp());
+  for (const auto* field : {"dns_nameservers", "host_routes", "service_types"}) fields.Set(field, json::array());
+  for (const auto* field : {"ipv6_address_mode", "ipv6_ra_mode", "subnetpool_id"}) fields.Set(field, nullptr);
+}
+
+}  // namespace
+
+IpPrefix GetCidr(const Resource& subnet) { return IpPrefix::Decode(subnet.subnet().cidr()).value_or(IpPrefix()); }
+
+bool IsHostAddress(const Resource& subnet, const IpAddress& address) {
+  return GetHostRange(GetCidr(subnet)).Contains(address);
+}
+
+std::optional<IpAddress> FindFreeAddress(const View& view, const Resource& subnet) {
+  const AddressAllocations& allocations = view.GetIndex().GetAllocations();
+  for (const auto& pool : subnet.subnet().allocation_pools()) {
+    const AddressRange range = DecodePool(pool);
+    if (auto address = allocations.FindFreeAddress(subnet.subnet().network().number(), range.first, range.last)) {
+      return address;
+    }
+  }
+  return std::nullopt;
+}
+
+constinit const ResourceType kSubnetType = {
+    .names = GetNames(Resource::kSubnet),
+    .parent_field = "network_id",
+    .parent_kind = Resource::kNetwork,
+    .create = CreateSubnet,
+    .update = UpdateSubnet,
+    .prepare_delete = PrepareSubnetDelete,
+    .render = RenderSubnet,
+};
+
+}  // namespace epochwall::api

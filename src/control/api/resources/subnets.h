@@ -1,0 +1,19 @@
+// /v2.0/subnets.
+#pragma once
+
+#include <optional>
+
+#include "control/api/resources/resource_type.h"
+#include "control/api/store/view.h"
+
+namespace epochwall::api {
+
+extern const ResourceType kSubnetType;
+
+IpPrefix GetCidr(const Resource& subnet);
+// True if a port may have `address`: it is in the CIDR, and is not the network or IPv4 broadcast address.
+bool IsHostAddress(const Resource& subnet, const IpAddress& address);
+// Returns the lowest unused address of the allocation pools.
+std::optional<IpAddress> FindFreeAddress(const View& view, const Resource& subnet);
+
+}  // namespace epochwall::api

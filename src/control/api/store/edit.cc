@@ -1,0 +1,108 @@
+#include "control/api/store/edit.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control/api/request/api_error.h"
+
+namespace epochwall::api {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+}  // namespace
+
+proto::CatalogCounter ReadCounter(const RowStore& store) {
+  proto::CatalogCounter counter;
+  counter.set_format_version(kFormatVersion);
+  counter.set_next_number(ToNumber(kOperatorTenant) + 1);
+  if (const std::string* value = store.Find(MakeKey(RowType::kCounter))) {
+    counter = ParseRow<proto::CatalogCounter>(*value);
+  }
+  if (counter.format_version() != kFormatVersion) {
+    throw std::runtime_error(fmt::format("the catalog has format_version {}; this program reads version {}",
+                                         counter.format_version(), kFormatVersion));
+  }
+  return counter;
+}
+
+Edit::Edit(RowStore& store, const Caller& caller, RandomSource& random, Stamp stamp)
+    : View(store, caller),
+      mutable_store_(store),
+      random_(random),
+      stamp_(std::move(stamp)),
+      counter_(ReadCounter(store)),
+      initial_next_number_(counter_.next_number()),
+      initial_accessed_bytes_(store.GetAccessedBytes()) {}
+
+Edit::~Edit() { mutable_store_.Undo(std::move(undo_log_)); }
+
+Resource Edit::MakeResource(const proto::Reference& project, std::string id) {
+  Resource resource;
+  resource.set_number(counter_.next_number());
+  counter_.set_next_number(resource.number() + 1);
+  resource.set_id(id.empty() ? random_.GenerateUuid() : std::move(id));
+  *resource.mutable_project() = project;
+  resource.set_created_at(stamp_.time);
+  return resource;
+}
+
+void Edit::Put(Resource& resource) {
+  if (resource.epoch() != stamp_.epoch) resource.set_revision_number(resource.revision_number() + 1);
+  resource.set_epoch(stamp_.epoch);
+  resource.set_updated_at(stamp_.time);
+  SetRow(MakeKey(RowType::kResource, resource.number()), resource.SerializeAsString());
+}
+
+void Edit::Touch(uint64_t number) {
+  std::optional<Resource> resource = GetStore().FindResource(number);
+  if (resource && resource->epoch() != stamp_.epoch) Put(*resource);
+}
+
+void Edit::Delete(uint64_t number) { SetRow(MakeKey(RowType::kResource, number), std::nullopt); }
+
+void Edit::SetRow(std::string key, RowValue value) {
+  if (!is_settled_ && GetStore().GetAccessedBytes() - initial_accessed_bytes_ > kMaxAccessedBytesPerEdit) {
+    ThrowTooLarge(fmt::format("The request reads and writes more than {} bytes of resources; make it in several steps.",
+                              kMaxAccessedBytesPerEdit));
+  }
+  RowValue previous = mutable_store_.Set(key, std::move(value));
+  undo_log_.push_back({std::move(key), std::move(previous)});
+}
+
+void Edit::AddRetainedRow(RowType type, uint64_t project, uint64_t tag, std::string value) {
+  SetRow(RetainedKey{type, project, stamp_.epoch, stamp_.time, tag, stamp_.log_clock.time_ms()}.Encode(),
+         std::move(value));
+}
+
+void Edit::SkipNumbersBelow(uint64_t number) { counter_.set_next_number(std::max(counter_.next_number(), number)); }
+
+void Edit::CountResources(size_t count) {
+  resource_count_ += count;
+  if (resource_count_ > kMaxResourcesPerEdit) {
+    ThrowTooLarge(fmt::format("The request writes more than {} resources.", kMaxResourcesPerEdit));
+  }
+}
+
+void Edit::CountMembers(size_t count) {
+  member_count_ += count;
+  if (member_count_ > kMaxMembersPerEdit) {
+    ThrowTooLarge(fmt::format("The request adds and removes more than {} addresses.", kMaxMembersPerEdit));
+  }
+}
+
+const UndoLog& Edit::Settle() {
+  is_settled_ = true;
+  if (counter_.next_number() != initial_next_number_) SetRow(MakeKey(RowType::kCounter), counter_.SerializeAsString());
+  std::ranges::stable_sort(undo_log_, {}, &UndoEntry::key);
+  const auto repeated = std::ranges::unique(undo_log_, {}, &UndoEntry::key);
+  undo_log_.erase(repeated.begin(), repeated.end());
+  std::erase_if(undo_log_, [&](const UndoEntry& entry) {
+    const std::string* value = GetStore().Find(entry.key);
+    return value == nullptr ? !entry.value : entry.value == *value;
+  });
+  return undo_log_;
+}
+
+}  // namespace epochwall::api

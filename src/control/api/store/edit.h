@@ -1,0 +1,78 @@
+// One write in progress. Changes take effect at once, so later steps see them, and are undone unless the edit is kept.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "control/api/store/random_source.h"
+#include "control/api/store/view.h"
+
+namespace epochwall::api {
+
+inline constexpr size_t kMaxResourcesPerEdit = 5'000;
+inline constexpr size_t kMaxMembersPerEdit = 200'000;
+// Bounds what follows from a request, such as the ports of a network that each operation of a transaction disables.
+inline constexpr uint64_t kMaxAccessedBytesPerEdit = 32 << 20;
+
+// Throws std::runtime_error if the rows were written in a format that this version cannot read.
+proto::CatalogCounter ReadCounter(const RowStore& store);
+
+class Edit : public View {
+ public:
+  struct Stamp {
+    Epoch epoch = 0;
+    int64_t time = 0;  // Seconds since 1970.
+    proto::LogClockReading log_clock;
+  };
+
+  Edit(RowStore& store, const Caller& caller, RandomSource& random, Stamp stamp);
+  Edit(const Edit&) = delete;
+  Edit& operator=(const Edit&) = delete;
+  ~Edit();
+
+  Epoch GetEpoch() const { return stamp_.epoch; }
+  int64_t GetTime() const { return stamp_.time; }
+  const proto::LogClockReading& GetLogClock() const { return stamp_.log_clock; }
+  RandomSource& GetRandomSource() { return random_; }
+
+  // Returns a resource that is not stored yet. An empty `id` is generated.
+  Resource MakeResource(const proto::Reference& project, std::string id = {});
+  // True if this edit made `resource`.
+  bool IsNew(const Resource& resource) const { return resource.number() >= initial_next_number_; }
+  // Stores `resource`, and advances its revision once in each epoch.
+  void Put(Resource& resource);
+  // Advances the revision of a resource whose children changed.
+  void Touch(uint64_t number);
+  void Delete(uint64_t number);
+  void SetRow(std::string key, RowValue value);
+  // Adds a row that expires, dated by this edit.
+  void AddRetainedRow(RowType type, uint64_t project, uint64_t tag, std::string value);
+  // Makes all later numbers at least `number`.
+  void SkipNumbersBelow(uint64_t number);
+
+  // These count what the request itself names, not what follows from it, and throw a 413 past the limit.
+  void CountResources(size_t count);
+  void CountMembers(size_t count);
+
+  // Writes the counter. Returns the rows that differ from the start of the edit, with their original values, in key
+  // order. Rows may be set afterwards, each once; they are appended, and count toward no limit.
+  const UndoLog& Settle();
+  const UndoLog& GetUndoLog() const { return undo_log_; }
+  UndoLog Keep() { return std::exchange(undo_log_, {}); }
+
+ private:
+  RowStore& mutable_store_;
+  RandomSource& random_;
+  Stamp stamp_;
+  proto::CatalogCounter counter_;
+  uint64_t initial_next_number_;
+  uint64_t initial_accessed_bytes_;
+  UndoLog undo_log_;
+  bool is_settled_ = false;
+  size_t resource_count_ = 0;
+  size_t member_count_ = 0;
+};
+
+}  // namespace epochwall::api

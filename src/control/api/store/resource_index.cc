@@ -1,0 +1,153 @@
+#include "control/api/store/resource_index.h"
+
+#include <algorithm>
+
+#include "absl/hash/hash.h"
+
+namespace epochwall::api {
+
+uint64_t HashText(std::string_view text, int salt) { return absl::HashOf(text, salt); }
+
+std::string EncodeRuleMatch(const proto::Rule& rule) {
+  proto::Rule match = rule;
+  match.clear_number();
+  if (match.has_remote_prefix() && match.remote_prefix().back() == 0) match.clear_remote_prefix();
+  return match.SerializeAsString();
+}
+
+uint64_t GetRemoteNumber(const proto::Rule& rule) {
+  return rule.remote_security_group() | rule.remote_address_group() | rule.remote_shared_address_group();
+}
+
+ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
+  Entries entries;
+  if (resource == nullptr) return entries;
+  const ResourceKind kind = resource->kind_case();
+  const auto add = [&](Index index, uint64_t owner, uint64_t value) {
+    entries.push_back({index, {owner, value, resource->number()}});
+  };
+  add(Index::kId, kind, HashText(resource->id()));
+  add(Index::kProject, kind, resource->project().number());
+  if (!resource->name().empty()) add(Index::kName, HashText(resource->name(), kind), resource->project().number());
+  switch (kind) {
+    case Resource::kProjectSettings:
+      for (const auto& token : resource->project_settings().tokens()) {
+        add(Index::kTokenDigest, 0, HashText(token.digest()));
+      }
+      break;
+    case Resource::kSubnet:
+      add(Index::kReference, resource->subnet().network().number(), kind);
+      break;
+    case Resource::kPort: {
+      const proto::PortResource& port = resource->port();
+      add(Index::kReference, port.network().number(), kind);
+      add(Index::kUniqueKey, port.network().number(), HashText(port.mac_address()));
+      if (port.has_host()) add(Index::kReference, port.host().number(), kind);
+      for (const auto& fixed_ip : port.fixed_ips()) add(Index::kReference, fixed_ip.subnet().number(), kind);
+      for (const auto& group : port.security_groups()) add(Index::kReference, group.number(), kind);
+      break;
+    }
+    case Resource::kRule: {
+      const proto::Rule& rule = resource->rule().rule();
+      add(Index::kReference, rule.security_group(), kind);
+      add(Index::kUniqueKey, rule.security_group(), HashText(EncodeRuleMatch(rule)));
+      if (const uint64_t remote = GetRemoteNumber(rule)) add(Index::kRemote, remote, 0);
+      break;
+    }
+    case Resource::kHost:
+      add(Index::kUniqueKey, 0, HashText(resource->host().tunnel_address()));
+      break;
+    default:
+      break;
+  }
+  return entries;
+}
+
+void ResourceIndex::Replace(const Resource* before, const Resource* after) {
+  Entries old_entries = ListEntries(before);
+  Entries new_entries = ListEntries(after);
+  std::ranges::sort(old_entries);
+  std::ranges::sort(new_entries);
+  for (const auto& entry : old_entries) {
+    if (!std::ranges::binary_search(new_entries, entry)) Erase(entry.first, entry.second);
+  }
+  for (const auto& entry : new_entries) {
+    if (!std::ranges::binary_search(old_entries, entry)) Insert(entry.first, entry.second);
+  }
+  if (before != nullptr) UpdateUsage(*before, -1);
+  if (after != nullptr) UpdateUsage(*after, 1);
+}
+
+void ResourceIndex::Insert(Index index, const Entry& entry) {
+  if (!IsHashed(index)) {
+    ordered_indexes_[GetOrderedOffset(index)].insert(entry);
+    return;
+  }
+  auto& numbers = hashed_indexes_[static_cast<size_t>(index)][{entry.owner, entry.value}];
+  numbers.insert(std::ranges::lower_bound(numbers, entry.number), entry.number);
+}
+
+void ResourceIndex::Erase(Index index, const Entry& entry) {
+  if (!IsHashed(index)) {
+    ordered_indexes_[GetOrderedOffset(index)].erase(entry);
+    return;
+  }
+  HashedIndex& entries = hashed_indexes_[static_cast<size_t>(index)];
+  const auto found = entries.try_emplace({entry.owner, entry.value}).first;
+  auto& numbers = found->second;
+  numbers.erase(std::remove(numbers.begin(), numbers.end(), entry.number), numbers.end());
+  if (numbers.empty()) entries.erase(found);
+}
+
+void ResourceIndex::UpdateUsage(const Resource& resource, int sign) {
+  const uint64_t project = resource.project().number();
+  AddToCount({project, resource.kind_case()}, sign);
+  if (resource.has_rule()) AddToCount({resource.rule().rule().security_group(), Resource::kRule}, sign);
+  if (resource.has_address_group()) {
+    AddToCount({project, kMemberCounter}, sign * static_cast<int64_t>(resource.address_group().member_count()));
+  }
+  for (const auto& fixed_ip : resource.port().fixed_ips()) {
+    const uint64_t network = resource.port().network().number();
+    const IpAddress address = IpAddress::Decode(fixed_ip.address()).value();
+    if (sign > 0) {
+      allocations_.Add(network, address, resource.number());
+    } else {
+      allocations_.Remove(network, address, resource.number());
+    }
+  }
+}
+
+void ResourceIndex::AddToCount(const Counter& counter, int64_t amount) {
+  const auto entry = counts_.try_emplace(counter).first;
+  entry->second += amount;
+  if (entry->second == 0) counts_.erase(entry);
+}
+
+int64_t ResourceIndex::GetCount(const Counter& counter) const {
+  const auto entry = counts_.find(counter);
+  return entry == counts_.end() ? 0 : entry->second;
+}
+
+std::vector<uint64_t> ResourceIndex::List(Index index, uint64_t owner, std::optional<uint64_t> value) const {
+  if (IsHashed(index)) {
+    const HashedIndex& entries = hashed_indexes_[static_cast<size_t>(index)];
+    const auto found = entries.find({owner, value.value()});
+    if (found == entries.end()) return {};
+    return {found->second.begin(), found->second.end()};
+  }
+  const auto& entries = ordered_indexes_[GetOrderedOffset(index)];
+  std::vector<uint64_t> numbers;
+  for (auto entry = entries.lower_bound({owner, value.value_or(0), 0});
+       entry != entries.end() && entry->owner == owner && (!value || entry->value == *value); ++entry) {
+    numbers.push_back(entry->number);
+  }
+  return numbers;
+}
+
+uint64_t ResourceIndex::FindFirst(Index index, uint64_t owner, uint64_t value) const {
+  const auto& entries = ordered_indexes_[GetOrderedOffset(index)];
+  const auto entry = entries.lower_bound({owner, value, 0});
+  return entry != entries.end() && entry->owner == owner && entry->value == value ? entry->number : 0;
+}
+
+}  // namespace epochwall::api

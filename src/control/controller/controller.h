@@ -1,0 +1,46 @@
+// The controller daemon: connects the sequencer to etcd, the relays, the other controllers and the API's clients.
+//
+// One thread runs the sequencer, and everything that only encrypts and copies runs elsewhere: the clients' TLS and
+// HTTP, so that large bodies and slow connections do not delay commits; the links to the relays; and the etcd calls.
+// So does the upkeep of the policy that the controller holds for relays and queries.
+#pragma once
+
+#include "control/controller/api_server.h"
+#include "control/controller/certificate_monitor.h"
+#include "control/controller/etcd_store.h"
+#include "control/controller/leader_placement.h"
+#include "control/controller/link_thread.h"
+#include "control/controller/request_router.h"
+#include "control/controller/worker_thread.h"
+#include "control/sequencer/sequencer.h"
+
+namespace epochwall::controller {
+
+class Controller {
+ public:
+  explicit Controller(Daemon& daemon);
+  ~Controller() { policy_worker_.Stop(); }
+
+ private:
+  void HandleClientRequest(SharedRequest request, HttpServer::Responder respond);
+  void Submit(SharedRequest request, HttpServer::Responder respond);
+  void HandleStoreResult();
+  void WriteMetrics(MetricsWriter& writer) const;
+
+  Daemon& daemon_;
+  // Outlives everything that holds a responder.
+  EventLoop http_loop_;
+  LinkThread relay_links_;
+  EtcdStore store_;
+  WorkerThread policy_worker_;
+  sequencer::Sequencer sequencer_;
+  LeaderPlacement leader_placement_;
+  CertificateMonitor certificate_monitor_;
+  ForwardingServer forwarding_server_;
+  RequestRouter router_;
+  ApiServer api_server_;
+
+  std::string logged_state_;
+};
+
+}  // namespace epochwall::controller

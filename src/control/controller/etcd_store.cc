@@ -1,0 +1,222 @@
+#include "control/controller/etcd_store.h"
+
+#include "common/ip_address.h"
+
+namespace epochwall::controller {
+namespace {
+
+namespace rpc = etcd::rpc;
+using sequencer::StoreReadResult;
+using sequencer::StoreWriteResult;
+
+constexpr Duration kStatusInterval = 1s;
+constexpr Duration kDownStatusInterval = 50ms;
+constexpr Duration kWriteTimeout = 5s;
+constexpr Duration kReadTimeout = 10s;
+// Well above a commit's p99, and short enough to find a new leader soon after its election.
+constexpr Duration kHedgeDelay = 50ms;
+constexpr Duration kHedgeDelayPerByte = 60ns;
+constexpr int kMaxWriteAttemptCount = 18;
+
+void SetHeadRange(rpc::RangeRequest& request) {
+  request.set_key(sequencer::kHeadKey);
+  request.set_serializable(true);
+}
+
+std::string GetHeadValue(const rpc::RangeResponse& response) {
+  return response.kvs().empty() ? "" : response.kvs(0).value();
+}
+
+// Either branch ends by reading the head.
+rpc::TxnRequest BuildTransaction(const sequencer::StoreWrite& write) {
+  rpc::TxnRequest request;
+  if (write.expected_head) {
+    rpc::Compare& compare = *request.add_compare();
+    compare.set_key(sequencer::kHeadKey);
+    if (write.expected_head->empty()) {
+      compare.set_version(0);
+    } else {
+      compare.set_target(rpc::Compare::VALUE);
+      compare.set_value(*write.expected_head);
+    }
+  }
+  for (const sequencer::KeyRange& range : write.deletions) {
+    rpc::DeleteRangeRequest& deletion = *request.add_success()->mutable_request_delete_range();
+    deletion.set_key(range.begin);
+    deletion.set_range_end(range.end);
+  }
+  for (const sequencer::KeyValue& value : write.puts) {
+    rpc::PutRequest& put = *request.add_success()->mutable_request_put();
+    put.set_key(value.key);
+    put.set_value(value.value);
+  }
+  SetHeadRange(*request.add_success()->mutable_request_range());
+  SetHeadRange(*request.add_failure()->mutable_request_range());
+  return request;
+}
+
+StoreReadResult ParseReadResponse(rpc::TxnResponse& response) {
+  StoreReadResult result{true, GetHeadValue(response.responses(0).response_range()), {}};
+  for (rpc::KeyValue& value : *response.mutable_responses(1)->mutable_response_range()->mutable_kvs()) {
+    result.values.push_back({std::move(*value.mutable_key()), std::move(*value.mutable_value())});
+  }
+  return result;
+}
+
+}  // namespace
+
+// Lives as long as one of its attempts is outstanding.
+template <typename Result>
+class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Result>> {
+ public:
+  using Attempt = std::function<void(int member_index, const AttemptCallback<Result>&)>;
+
+  HedgedCall(EtcdStore& store, Duration delay, int max_attempt_count, Attempt attempt,
+             std::function<void(Instant, Result)> callback)
+      : store_(store),
+        first_member_index_(store.preferred_member_index_),
+        delay_(delay),
+        max_attempt_count_(max_attempt_count),
+        attempt_(std::move(attempt)),
+        callback_(std::move(callback)),
+        timer_(store.loop_) {}
+
+  void StartAttempt() {
+    const int member_index = (first_member_index_ + attempt_count_) % store_.client_.members().size();
+    store_.repeated_attempt_count_ += attempt_count_++ > 0;
+    ++outstanding_count_;
+    attempt_(member_index, [self = this->shared_from_this(), member_index](std::optional<Result> result) {
+      self->FinishAttempt(member_index, std::move(result));
+    });
+    timer_.StartAfter(delay_, [this] { attempt_count_ < max_attempt_count_ ? StartAttempt() : HandleLastDelay(); });
+  }
+
+ private:
+  // A slow read is still useful. A dropped write never answers, so its caller should start again.
+  void HandleLastDelay() {
+    if constexpr (std::is_same_v<Result, StoreWriteResult>) Finish({});
+  }
+
+  void FinishAttempt(int member_index, std::optional<Result> result) {
+    --outstanding_count_;
+    if (!callback_) return;
+    if (result) {
+      if (member_index != first_member_index_) store_.preferred_member_index_ = member_index;
+      Finish(std::move(*result));
+    } else if (attempt_count_ < store_.client_.members().size()) {
+      StartAttempt();
+    } else if (outstanding_count_ == 0) {
+      Finish({});
+    }
+  }
+
+  void Finish(Result result) {
+    timer_.Cancel();
+    std::exchange(callback_, nullptr)(BootClock::now(), std::move(result));
+    if (store_.after_callback_) store_.after_callback_();
+  }
+
+  EtcdStore& store_;
+  int first_member_index_;
+  Duration delay_;
+  int max_attempt_count_;
+  Attempt attempt_;
+  std::function<void(Instant, Result)> callback_;
+  Timer timer_;
+  int attempt_count_ = 0;
+  int outstanding_count_ = 0;
+};
+
+EtcdStore::EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::function<void()> after_callback)
+    : loop_(loop),
+      after_callback_(std::move(after_callback)),
+      client_(loop, config.controller().etcd_members(), config.tls(),
+              Endpoint::ParseField("address", config.address() + ":1").address),
+      member_statuses_(client_.members().size()) {
+  for (int index = 0; index < client_.members().size(); ++index) {
+    status_timers_.emplace_back(loop);
+    PollMemberStatus(index);
+  }
+}
+
+void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback) {
+  const bool is_barrier = write.puts.empty() && write.deletions.empty();
+  auto request = std::make_shared<const rpc::TxnRequest>(BuildTransaction(write));
+  const Duration delay = kHedgeDelay + kHedgeDelayPerByte * request->ByteSizeLong();
+  auto attempt = [this, is_barrier, request = std::move(request)](int member_index, const auto& finish) {
+    is_barrier ? AttemptBarrier(member_index, StoreWriteResult::Status::kOrdered, finish)
+               : AttemptWrite(member_index, request, finish);
+  };
+  std::make_shared<HedgedCall<StoreWriteResult>>(*this, delay, kMaxWriteAttemptCount, std::move(attempt),
+                                                 std::move(callback))
+      ->StartAttempt();
+}
+
+void EtcdStore::AttemptWrite(int member_index, std::shared_ptr<const rpc::TxnRequest> request,
+                             const AttemptCallback<StoreWriteResult>& callback) {
+  client_.CallShared(member_index, etcd::kTxn, std::move(request), kWriteTimeout,
+                     [this, member_index, callback](const etcd::CallStatus& status, const rpc::TxnResponse& response) {
+                       // etcd also reports this for the write that exceeds the quota, although it applies it.
+                       if (status.IsOutOfSpace()) {
+                         return AttemptBarrier(member_index, StoreWriteResult::Status::kOutOfSpace, callback);
+                       }
+                       if (!status.IsOk() || response.responses().empty()) return callback(std::nullopt);
+                       callback(StoreWriteResult{StoreWriteResult::Status::kOrdered,
+                                                 GetHeadValue(response.responses().rbegin()->response_range())});
+                     });
+}
+
+// The member answers the barrier once it has applied it, so its own state is then at least that new.
+void EtcdStore::AttemptBarrier(int member_index, StoreWriteResult::Status status,
+                               const AttemptCallback<StoreWriteResult>& callback) {
+  const auto finish = [status, callback](const etcd::CallStatus& read_status, const rpc::RangeResponse& response) {
+    callback(read_status.IsOk() ? std::optional(StoreWriteResult{status, GetHeadValue(response)}) : std::nullopt);
+  };
+  client_.Call(member_index, etcd::kDeleteRange, etcd::MakeBarrierRequest(), kWriteTimeout,
+               [this, member_index, callback, finish](const etcd::CallStatus& deletion_status, const auto&) {
+                 if (!deletion_status.IsOk()) return callback(std::nullopt);
+                 rpc::RangeRequest read;
+                 SetHeadRange(read);
+                 client_.Call(member_index, etcd::kRange, read, kWriteTimeout, finish);
+               });
+}
+
+void EtcdStore::Read(const sequencer::KeyRange& range, ReadCallback callback) {
+  rpc::TxnRequest request;
+  SetHeadRange(*request.add_success()->mutable_request_range());
+  rpc::RangeRequest& read = *request.add_success()->mutable_request_range();
+  read.set_key(range.begin);
+  read.set_range_end(range.end);
+  read.set_serializable(true);
+  auto attempt = [this, request = std::move(request)](int member_index, const auto& finish) {
+    client_.Call(member_index, etcd::kTxn, request, kReadTimeout,
+                 [finish](const etcd::CallStatus& status, rpc::TxnResponse& response) {
+                   const bool is_ok = status.IsOk() && response.responses_size() == 2;
+                   finish(is_ok ? std::optional(ParseReadResponse(response)) : std::nullopt);
+                 });
+  };
+  std::make_shared<HedgedCall<StoreReadResult>>(*this, kHedgeDelay, client_.members().size(), std::move(attempt),
+                                                std::move(callback))
+      ->StartAttempt();
+}
+
+void EtcdStore::PollMemberStatus(int index) {
+  client_.Call(index, etcd::kStatus, {}, kStatusInterval,
+               [this, index](const etcd::CallStatus& status, const rpc::StatusResponse& response) {
+                 member_statuses_[index] = status.IsOk() ? std::optional(response) : std::nullopt;
+                 if (status.IsOk() && etcd::IsLeader(response)) preferred_member_index_ = index;
+                 status_timers_[index].StartAfter(status.IsOk() ? kStatusInterval : kDownStatusInterval,
+                                                  [this, index] { PollMemberStatus(index); });
+               });
+}
+
+void EtcdStore::WriteMetrics(MetricsWriter& writer) const {
+  writer.AddCounter("controller_etcd_repeated_attempts_total", "Slow or failed etcd calls sent to another member",
+                    repeated_attempt_count_);
+  for (int index = 0; index < client_.members().size(); ++index) {
+    writer.AddGauge("controller_etcd_member_up", "1 if the etcd member answers", member_statuses_[index].has_value(),
+                    {{"member", client_.members()[index].name()}});
+  }
+}
+
+}  // namespace epochwall::controller

@@ -1,0 +1,52 @@
+// The sequencer's store in etcd.
+//
+// Calls go to the leader. etcd silently drops a proposal that was on its way to a failed leader and reports that only
+// after several seconds, so a call that is slow is also sent to the next member, and so on; the first answer counts.
+// That is safe because reads may be stale and every write is a compare-and-swap or idempotent.
+#pragma once
+
+#include <deque>
+
+#include "common/metrics.h"
+#include "control/etcd/client.h"
+#include "control/sequencer/log_store.h"
+
+namespace epochwall::controller {
+
+class EtcdStore final : public sequencer::LogStore {
+ public:
+  // `after_callback` runs after each callback.
+  EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::function<void()> after_callback = {});
+
+  void Write(const sequencer::StoreWrite& write, WriteCallback callback) override;
+  void Read(const sequencer::KeyRange& range, ReadCallback callback) override;
+
+  void WriteMetrics(MetricsWriter& writer) const;
+  // By index in the configuration; empty for a member that did not answer its last poll.
+  const std::vector<std::optional<etcd::rpc::StatusResponse>>& member_statuses() const { return member_statuses_; }
+  void PreferMember(int index) { preferred_member_index_ = index; }
+  etcd::Client& client() { return client_; }
+
+ private:
+  template <typename Result>
+  class HedgedCall;
+  // Called with nothing if the attempt failed.
+  template <typename Result>
+  using AttemptCallback = std::function<void(std::optional<Result>)>;
+
+  void AttemptWrite(int member_index, std::shared_ptr<const etcd::rpc::TxnRequest> request,
+                    const AttemptCallback<sequencer::StoreWriteResult>& callback);
+  void AttemptBarrier(int member_index, sequencer::StoreWriteResult::Status status,
+                      const AttemptCallback<sequencer::StoreWriteResult>& callback);
+  void PollMemberStatus(int index);
+
+  EventLoop& loop_;
+  std::function<void()> after_callback_;
+  etcd::Client client_;
+  int preferred_member_index_ = 0;
+  std::vector<std::optional<etcd::rpc::StatusResponse>> member_statuses_;
+  uint64_t repeated_attempt_count_ = 0;
+  std::deque<Timer> status_timers_;
+};
+
+}  // namespace epochwall::controller

@@ -1,0 +1,102 @@
+#include "control/controller/fleet_endpoints.h"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <boost/url/parse.hpp>
+
+#include "absl/strings/numbers.h"
+#include "control/api/request/api_error.h"
+
+namespace epochwall::controller {
+namespace {
+
+namespace json = boost::json;
+using Responder = sequencer::Sequencer::Responder;
+
+constexpr std::string_view kEpochsPrefix = "/v1/epochs/";
+
+HttpResponse ListHosts(sequencer::ReplicatedLog& log, const api::Caller& caller, Instant now) {
+  if (!caller.IsOperator()) api::ThrowForbidden("list hosts");
+  json::array hosts;
+  for (const proto::Host& host : log.replica().catalog().ListHosts()) {
+    const replication::HostStatus status = log.replicator().hosts().GetStatus(now, host.host_id());
+    hosts.push_back(json::object{{"host_id", host.host_id()},
+                                 {"applied_epoch", status.applied_epoch},
+                                 {"reachable", status.is_reachable},
+                                 {"connection_count", status.connection_count},
+                                 {"relay", status.relay_name},
+                                 {"tunnel_address", host.tunnel_address()},
+                                 {"machine", host.machine()},
+                                 {"draining", host.draining()}});
+  }
+  const json::object body{{"epoch", log.replicator().committed_epoch()}, {"hosts", std::move(hosts)}};
+  return api::MakeJsonResponse(200, json::serialize(body));
+}
+
+HttpResponse FormatEnforcement(Epoch epoch, const std::optional<replication::Enforcement>& enforcement) {
+  if (!enforcement) return sequencer::MakeUnavailableResponse("no relay listed the affected hosts", false);
+  const json::value pending_hosts = json::value_from(enforcement->pending_hosts);
+  const json::value no_hosts = json::array();
+  const json::object body{{"epoch", epoch},
+                          {"host_count", enforcement->host_count},
+                          {"enforced_host_count", enforcement->host_count - enforcement->pending_hosts.size()},
+                          {"fenced_hosts", enforcement->is_fenced ? pending_hosts : no_hosts},
+                          {"pending_hosts", enforcement->is_fenced ? no_hosts : pending_hosts}};
+  return api::MakeJsonResponse(200, json::serialize(body));
+}
+
+bool ParseWaitParameter(const boost::urls::url_view& url) {
+  bool waits = false;
+  for (const auto& parameter : url.params()) {
+    if (parameter.key != "wait") api::ThrowInvalidInput("query parameter", parameter.key, "is not supported");
+    if (parameter.value != "enforced") api::ThrowInvalidInput("wait", parameter.value, "is not 'enforced'");
+    waits = true;
+  }
+  return waits;
+}
+
+void GetEpoch(sequencer::ReplicatedLog& log, const boost::urls::url_view& url, const api::Caller& caller, Instant now,
+              const Responder& respond) {
+  const std::string epoch_text = url.path().substr(kEpochsPrefix.size());
+  Epoch epoch = 0;
+  if (!absl::SimpleAtoi(epoch_text, &epoch)) api::ThrowInvalidInput("epoch", epoch_text, "is not an epoch number");
+  const bool waits = ParseWaitParameter(url);
+  const api::Catalog& catalog = log.replica().catalog();
+  if (epoch > catalog.GetHeadEpoch() || !catalog.IsEpochVisible(caller, epoch)) {
+    throw api::ApiError(404, "EpochNotFound", fmt::format("Epoch {} could not be found.", epoch));
+  }
+  const auto check = [&log, epoch, waits, respond](Instant time, sequencer::CommitOutcome outcome) {
+    if (outcome != sequencer::CommitOutcome::kCommitted) return respond(time, {.status = sequencer::kNotActiveStatus});
+    log.replicator().hosts().CheckEnforcement(time, epoch, waits, [epoch, respond](const auto& enforcement) {
+      respond(BootClock::now(), FormatEnforcement(epoch, enforcement));
+    });
+  };
+  if (epoch <= log.replicator().committed_epoch()) return check(now, sequencer::CommitOutcome::kCommitted);
+  log.AwaitCommit(now, check);
+}
+
+}  // namespace
+
+sequencer::Sequencer::Extension MakeFleetEndpoints(sequencer::ReplicatedLog& log) {
+  return [&log](const HttpRequest& request, const api::Caller& caller, const api::RequestTime& time,
+                const Responder& respond) {
+    if (request.method != "GET") return false;
+    const auto url = boost::urls::parse_origin_form(request.target);
+    if (!url) return false;
+    try {
+      if (url->path() == "/v1/hosts") {
+        respond(time.monotonic, ListHosts(log, caller, time.monotonic));
+      } else if (url->path().starts_with(kEpochsPrefix)) {
+        GetEpoch(log, *url, caller, time.monotonic, respond);
+      } else {
+        return false;
+      }
+    } catch (const api::ApiError& error) {
+      respond(time.monotonic, api::MakeErrorResponse(error.status, error.type, error.what()));
+    }
+    return true;
+  };
+}
+
+}  // namespace epochwall::controller

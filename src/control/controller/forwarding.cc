@@ -1,0 +1,128 @@
+#include "control/controller/forwarding.h"
+
+#include "common/logging.h"
+#include "proto/forwarding.pb.h"
+#include "protocol/replication/link.h"
+
+namespace epochwall::controller {
+namespace {
+
+constexpr uint32_t kProtocolVersion = 1;
+// The server sends a response with no request_id this often. The client reconnects as often.
+constexpr Duration kHeartbeatInterval = 100ms;
+// Counting intervals, not time, keeps a pause of this process from looking like the peer's silence.
+constexpr int kMaxSilentIntervalCount = 15;
+constexpr int kSuspectIntervalCount = 4;
+
+template <typename Message>
+void EncodeHeaders(const HttpHeaders& headers, Message& message) {
+  for (const auto& [name, value] : headers) {
+    proto::ForwardedHeader& header = *message.add_headers();
+    header.set_name(name);
+    header.set_value(value);
+  }
+}
+
+template <typename Message>
+HttpHeaders DecodeHeaders(const Message& message) {
+  HttpHeaders headers;
+  for (const proto::ForwardedHeader& header : message.headers()) headers.emplace(header.name(), header.value());
+  return headers;
+}
+
+}  // namespace
+
+ForwardingClient::ForwardingClient(Daemon& daemon, Endpoint peer_address)
+    : daemon_(daemon), peer_address_(peer_address), timer_(daemon.loop()) {
+  Connect();
+  timer_.StartPeriodic(kHeartbeatInterval, [this] { link_ ? CheckSilence() : Connect(); });
+}
+
+void ForwardingClient::Connect() {
+  silent_interval_count_ = 0;
+  const auto handle_open = [this] {
+    is_open_ = link_->peer().role == kControllerRole;
+    if (!is_open_) Close();
+  };
+  link_ = MessageLink::Connect(daemon_.loop(), daemon_.tls(), daemon_.local_address(), peer_address_,
+                               {.on_open = handle_open,
+                                .on_message = [this](std::string_view message) { HandleMessage(message); },
+                                .on_close = [this](std::string_view) { Close(); }});
+}
+
+bool ForwardingClient::IsSilent() const { return !is_open_ || silent_interval_count_ >= kSuspectIntervalCount; }
+
+void ForwardingClient::Send(const HttpRequest& request, Callback callback) {
+  proto::ForwardedRequest message;
+  message.set_protocol_version(kProtocolVersion);
+  message.set_request_id(++last_request_id_);
+  message.set_method(request.method);
+  message.set_target(request.target);
+  EncodeHeaders(request.headers, message);
+  message.set_body(request.body);
+  callbacks_.emplace(last_request_id_, std::move(callback));
+  link_->Send(message.SerializeAsString());
+}
+
+void ForwardingClient::Close() {
+  link_.reset();
+  is_open_ = false;
+  for (const auto& [request_id, callback] : std::exchange(callbacks_, {})) callback({});
+}
+
+void ForwardingClient::HandleMessage(std::string_view message) {
+  silent_interval_count_ = 0;
+  proto::ForwardedResponse response;
+  if (!response.ParseFromArray(message.data(), message.size())) return Close();
+  if (const auto callback = callbacks_.extract(response.request_id())) {
+    callback.mapped()({response.status(), DecodeHeaders(response), std::move(*response.mutable_body())});
+  }
+}
+
+void ForwardingClient::CheckSilence() {
+  if (++silent_interval_count_ > kMaxSilentIntervalCount) Close();
+}
+
+ForwardingServer::ForwardingServer(Daemon& daemon, Endpoint address, Handler handler)
+    : handler_(std::move(handler)),
+      listener_(daemon.loop(), daemon.tls(), address,
+                [this](std::unique_ptr<MessageLink> link) { HandleAccept(std::move(link)); }),
+      heartbeat_timer_(daemon.loop()) {
+  heartbeat_timer_.StartPeriodic(kHeartbeatInterval, [this] {
+    for (const auto& [link_id, link] : links_) link->Send("");
+  });
+}
+
+void ForwardingServer::HandleAccept(std::unique_ptr<MessageLink> link) {
+  if (link->peer().role != kControllerRole) {
+    return spdlog::warn("refused a forwarding link from {}, whose role is {}", link->peer().name, link->peer().role);
+  }
+  const uint64_t link_id = ++last_link_id_;
+  link->Start({.on_message = [this, link_id](std::string_view message) { HandleMessage(link_id, message); },
+               .on_close = [this, link_id](std::string_view) { links_.erase(link_id); }});
+  links_.emplace(link_id, std::move(link));
+}
+
+void ForwardingServer::HandleMessage(uint64_t link_id, std::string_view message) {
+  proto::ForwardedRequest fields;
+  if (!fields.ParseFromArray(message.data(), message.size()) || fields.protocol_version() != kProtocolVersion) {
+    spdlog::warn("closing the link from {}: expected protocol_version {}", links_.at(link_id)->peer().name,
+                 kProtocolVersion);
+    links_.erase(link_id);
+    return;
+  }
+  HttpRequest request{fields.method(), fields.target(), DecodeHeaders(fields), std::move(*fields.mutable_body())};
+  handler_(std::make_shared<api::ParsedRequest>(std::move(request)),
+           [this, link_id, request_id = fields.request_id()](HttpResponse response) {
+             const auto link = links_.find(link_id);
+             if (link == links_.end()) return;
+             proto::ForwardedResponse answer;
+             answer.set_request_id(request_id);
+             answer.set_status(response.status);
+             EncodeHeaders(response.headers, answer);
+             answer.set_body(std::move(response.body));
+             link->second->Send(answer.SerializeAsString());
+           });
+}
+
+}  // namespace epochwall::controller

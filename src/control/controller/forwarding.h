@@ -1,0 +1,65 @@
+// Carries API requests from a standby to the active controller, many at a time on one link.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "common/daemon.h"
+#include "common/message_link.h"
+#include "control/api/parsed_request.h"
+
+namespace epochwall::controller {
+
+using SharedRequest = std::shared_ptr<api::ParsedRequest>;
+
+// Keeps a link to one other controller open.
+class ForwardingClient {
+ public:
+  // The status is 0 if the link closed first; the request may then have been executed.
+  using Callback = std::function<void(HttpResponse)>;
+
+  ForwardingClient(Daemon& daemon, Endpoint peer_address);
+
+  bool IsOpen() const { return is_open_; }
+  bool IsSilent() const;
+  // Only while open.
+  void Send(const HttpRequest& request, Callback callback);
+  // Fails the outstanding requests, and connects again.
+  void Close();
+  bool HasOutstandingRequests() const { return !callbacks_.empty(); }
+
+ private:
+  void Connect();
+  void HandleMessage(std::string_view message);
+  void CheckSilence();
+
+  Daemon& daemon_;
+  Endpoint peer_address_;
+  std::unique_ptr<MessageLink> link_;
+  bool is_open_ = false;
+  int silent_interval_count_ = 0;
+  uint64_t last_request_id_ = 0;
+  std::map<uint64_t, Callback> callbacks_;
+  Timer timer_;
+};
+
+class ForwardingServer {
+ public:
+  // The responder must be called on the loop's thread.
+  using Handler = std::function<void(SharedRequest, HttpServer::Responder)>;
+
+  ForwardingServer(Daemon& daemon, Endpoint address, Handler handler);
+
+ private:
+  void HandleAccept(std::unique_ptr<MessageLink> link);
+  void HandleMessage(uint64_t link_id, std::string_view message);
+
+  Handler handler_;
+  std::map<uint64_t, std::unique_ptr<MessageLink>> links_;
+  uint64_t last_link_id_ = 0;
+  MessageListener listener_;
+  Timer heartbeat_timer_;
+};
+
+}  // namespace epochwall::controller

@@ -1,0 +1,71 @@
+#include "control/controller/health_endpoint.h"
+
+#include <boost/json.hpp>
+
+#include "control/api/request/api_error.h"
+
+namespace epochwall::controller {
+namespace {
+
+namespace json = boost::json;
+
+json::value RenderExpiry(const CertificateMonitor& certificates, const std::string& node_name) {
+  const auto expiry = certificates.expiries().find(node_name);
+  return expiry == certificates.expiries().end() ? json::value() : json::value(WallClock::to_time_t(expiry->second));
+}
+
+json::array ListEtcdMembers(const proto::ControllerConfig& config, const EtcdStore& store,
+                            const CertificateMonitor& certificates) {
+  json::array members;
+  for (int index = 0; index < config.etcd_members_size(); ++index) {
+    const auto& status = store.member_statuses()[index];
+    const std::string& name = config.etcd_members(index).name();
+    json::object member{
+        {"name", name}, {"reachable", status.has_value()}, {"certificate_expiry", RenderExpiry(certificates, name)}};
+    if (status) {
+      member["leader"] = etcd::IsLeader(*status);
+      member["learner"] = status->is_learner();
+      member["database_bytes"] = status->db_size();
+      member["used_database_bytes"] = status->db_size_in_use();
+    }
+    members.push_back(std::move(member));
+  }
+  return members;
+}
+
+json::array ListRelays(const replication::Replicator& replicator, const CertificateMonitor& certificates, Instant now) {
+  json::array relays;
+  for (const replication::RelayStatus& relay : replicator.ListRelayStatuses(now)) {
+    relays.push_back(json::object{{"name", relay.name},
+                                  {"reachable", relay.is_reachable},
+                                  {"certificate_expiry", RenderExpiry(certificates, relay.name)},
+                                  {"epoch", std::min(relay.head_epoch, replicator.committed_epoch())}});
+  }
+  return relays;
+}
+
+}  // namespace
+
+bool IsHealthRequest(const HttpRequest& request) { return request.method == "GET" && request.target == "/v1/health"; }
+
+HttpResponse DescribeHealth(const HttpRequest& request, Daemon& daemon, sequencer::ReplicatedLog& log,
+                            const EtcdStore& store, const CertificateMonitor& certificates) {
+  // The operator's token is configuration, so checking it needs no current catalog.
+  const std::optional<api::Caller> caller =
+      log.replica().catalog().Authenticate(api::ParsedRequest(request), WallClock::now());
+  if (!caller || !caller->IsOperator()) return api::MakeUnauthorizedResponse();
+  const Instant now = BootClock::now();
+  json::object body{{"controller", daemon.config().name()},
+                    {"active", log.IsActive()},
+                    {"active_controller", log.GetActiveController()},
+                    {"problem", log.DescribeProblem(now)},
+                    {"certificate_expiry", WallClock::to_time_t(daemon.tls().GetCertificateExpiry())},
+                    {"etcd_members", ListEtcdMembers(daemon.config().controller(), store, certificates)}};
+  if (log.IsActive()) {
+    body["epoch"] = log.replicator().committed_epoch();
+    body["relays"] = ListRelays(log.replicator(), certificates, now);
+  }
+  return api::MakeJsonResponse(200, json::serialize(body));
+}
+
+}  // namespace epochwall::controller

@@ -1,0 +1,15 @@
+// GET /v1/health: this controller's own view of the control plane. It is never forwarded and needs no quorum.
+#pragma once
+
+#include "common/daemon.h"
+#include "control/controller/certificate_monitor.h"
+#include "control/controller/etcd_store.h"
+#include "control/sequencer/replicated_log.h"
+
+namespace epochwall::controller {
+
+bool IsHealthRequest(const HttpRequest& request);
+HttpResponse DescribeHealth(const HttpRequest& request, Daemon& daemon, sequencer::ReplicatedLog& log,
+                            const EtcdStore& store, const CertificateMonitor& certificates);
+
+}  // namespace epochwall::controller

@@ -1,0 +1,10 @@
+// epochwall-controller: serves the API and sequences edits.
+#include "control/controller/controller.h"
+
+int main(int argc, char** argv) {
+  return epochwall::RunDaemonMain(argc, argv, "Serves Epochwall's API and sequences edits.",
+                                  [](epochwall::Daemon& daemon) {
+                                    const epochwall::controller::Controller controller(daemon);
+                                    daemon.Run();
+                                  });
+}

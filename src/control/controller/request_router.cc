@@ -1,0 +1,91 @@
+#include "control/controller/request_router.h"
+
+#include "control/sequencer/sequencer.h"
+
+namespace epochwall::controller {
+namespace {
+
+constexpr Duration kRetryInterval = 10ms;
+// A deposed controller that is alive answers within this time, and often knows that a request had no effect.
+constexpr Duration kDeposedPeerTimeout = 50ms;
+
+bool IsRepeatable(const HttpRequest& request) {
+  return sequencer::IsReadRequest(request) || request.headers.contains("idempotency-key");
+}
+
+// Such a response speaks only for its own attempt, and would deny the effect of an earlier one.
+bool CanPrecedeKeyLookup(int status) {
+  return status == 401 || status == 429 || status == sequencer::kUnavailableStatus;
+}
+
+}  // namespace
+
+RequestRouter::RequestRouter(EventLoop& loop, const sequencer::ReplicatedLog& log, ForwardingServer::Handler submit)
+    : log_(log), submit_(std::move(submit)), retry_timer_(loop) {}
+
+void RequestRouter::AddPeer(const std::string& name, std::unique_ptr<ForwardingClient> client, std::string api_url) {
+  peers_[name] = {std::move(client), std::move(api_url)};
+}
+
+void RequestRouter::Route(SharedRequest request, HttpServer::Responder respond, Instant deadline) {
+  Dispatch({std::move(request), std::move(respond), deadline});
+}
+
+bool RequestRouter::IsControllerSilent(const std::string& name) const {
+  const auto peer = peers_.find(name);
+  return peer == peers_.end() || peer->second.client->IsSilent();
+}
+
+void RequestRouter::Dispatch(RoutedRequest routed) {
+  const SharedRequest request = routed.request;
+  const auto peer = peers_.find(log_.GetActiveController());
+  if (!log_.IsActive() && (peer == peers_.end() || !peer->second.client->IsOpen())) {
+    return HandleResponse(std::move(routed), {.status = sequencer::kNotActiveStatus});
+  }
+  auto callback = [this, routed = std::move(routed)](HttpResponse response) mutable {
+    HandleResponse(std::move(routed), std::move(response));
+  };
+  if (log_.IsActive()) return submit_(request, std::move(callback));
+  peer->second.client->Send(*request, std::move(callback));
+  peer->second.last_active_time = BootClock::now();
+  ScheduleRetry();
+}
+
+void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) {
+  const Instant now = BootClock::now();
+  const bool had_no_effect = response.status == sequencer::kNotActiveStatus;
+  const bool is_unknown = response.status == 0 || response.status == sequencer::kUnavailableStatus;
+  const bool hides_effect = routed.may_have_effect && CanPrecedeKeyLookup(response.status);
+  routed.may_have_effect |= is_unknown && !sequencer::IsReadRequest(*routed.request);
+  if (now < routed.deadline && (had_no_effect || (is_unknown && IsRepeatable(*routed.request)))) {
+    waiting_requests_.push_back(std::move(routed));
+    return ScheduleRetry();
+  }
+  if (had_no_effect || response.status == 0 || hides_effect) {
+    response = sequencer::MakeUnavailableResponse(log_.DescribeProblem(now), routed.may_have_effect);
+  }
+  // A client that follows this saves a round trip.
+  if (const auto peer = peers_.find(log_.GetActiveController()); peer != peers_.end() && response.status < 500) {
+    response.headers.emplace("X-Epochwall-Active-Url", peer->second.api_url);
+  }
+  routed.respond(std::move(response));
+}
+
+void RequestRouter::ScheduleRetry() {
+  if (std::exchange(is_retry_scheduled_, true)) return;
+  retry_timer_.StartAfter(kRetryInterval, [this] { RetryRequests(); });
+}
+
+void RequestRouter::RetryRequests() {
+  is_retry_scheduled_ = false;
+  const Instant now = BootClock::now();
+  for (auto& [name, peer] : peers_) {
+    if (!peer.client->HasOutstandingRequests()) continue;
+    ScheduleRetry();
+    if (name == log_.GetActiveController()) peer.last_active_time = now;
+    if (now >= peer.last_active_time + kDeposedPeerTimeout) peer.client->Close();
+  }
+  for (RoutedRequest& routed : std::exchange(waiting_requests_, {})) Dispatch(std::move(routed));
+}
+
+}  // namespace epochwall::controller

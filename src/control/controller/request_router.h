@@ -1,0 +1,48 @@
+// Takes each client's request to the active controller, wherever that is, and hides a failover where it safely can:
+// a request is sent again if it is known to have had no effect, is a read, or has an Idempotency-Key.
+#pragma once
+
+#include <deque>
+
+#include "control/controller/forwarding.h"
+#include "control/sequencer/replicated_log.h"
+
+namespace epochwall::controller {
+
+class RequestRouter {
+ public:
+  // `submit` passes a request to this process's sequencer.
+  RequestRouter(EventLoop& loop, const sequencer::ReplicatedLog& log, ForwardingServer::Handler submit);
+
+  void AddPeer(const std::string& name, std::unique_ptr<ForwardingClient> client, std::string api_url);
+  // Starts no attempt after `deadline`.
+  void Route(SharedRequest request, HttpServer::Responder respond, Instant deadline);
+  bool IsControllerSilent(const std::string& name) const;
+
+ private:
+  struct RoutedRequest {
+    SharedRequest request;
+    HttpServer::Responder respond;
+    Instant deadline;              // For starting an attempt.
+    bool may_have_effect = false;  // An earlier attempt at a write had an unknown outcome.
+  };
+  struct Peer {
+    std::unique_ptr<ForwardingClient> client;
+    std::string api_url;
+    Instant last_active_time;
+  };
+
+  void Dispatch(RoutedRequest routed);
+  void HandleResponse(RoutedRequest routed, HttpResponse response);
+  void ScheduleRetry();
+  void RetryRequests();
+
+  const sequencer::ReplicatedLog& log_;
+  ForwardingServer::Handler submit_;
+  std::map<std::string, Peer> peers_;
+  std::deque<RoutedRequest> waiting_requests_;
+  Timer retry_timer_;
+  bool is_retry_scheduled_ = false;
+};
+
+}  // namespace epochwall::controller

@@ -1,0 +1,79 @@
+#include "control/controller/request_router.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/fixtures/sequencer/virtual_control_plane.h"
+
+namespace epochwall::controller {
+namespace {
+
+using sequencer::MakeUnavailableResponse;
+using ::testing::HasSubstr;
+
+const HttpRequest kKeyedWrite{"POST", "/v2.0/networks", {{"idempotency-key", "key"}}};
+
+// A router on the active controller, whose sequencer's responses the test supplies.
+class RequestRouterTest : public sequencer::testing::VirtualControlPlane {
+ protected:
+  void SetUp() override { StartAll(); }
+
+  // Answers the attempts with `responses` in order, expects all to be used, and returns what the client gets.
+  HttpResponse Route(const HttpRequest& request, std::deque<HttpResponse> responses, Duration timeout = 60s) {
+    EventLoop loop;
+    RequestRouter router(loop, controllers[GetActiveIndex()]->sequencer.log(),
+                         [&](const SharedRequest&, const HttpServer::Responder& respond) {
+                           const HttpResponse response = responses.at(0);
+                           responses.pop_front();
+                           respond(response);
+                         });
+    std::optional<HttpResponse> result;
+    router.Route(
+        std::make_shared<api::ParsedRequest>(request), [&](HttpResponse response) { result = std::move(response); },
+        BootClock::now() + timeout);
+    loop.RunUntil([&] { return result.has_value(); }, 60s);
+    EXPECT_TRUE(responses.empty());
+    return result.value();
+  }
+};
+
+TEST_F(RequestRouterTest, ARefusalAfterAnUnknownOutcomeDoesNotDenyTheWrite) {
+  for (const HttpResponse& unknown : {MakeUnavailableResponse("", true), HttpResponse{.status = 0}}) {
+    for (const int status : {401, 429}) {
+      const HttpResponse response = Route(kKeyedWrite, {unknown, {.status = sequencer::kNotActiveStatus}, {status}});
+      EXPECT_EQ(response.status, 503);
+      EXPECT_THAT(response.body, HasSubstr("may or may not take effect"));
+    }
+  }
+}
+
+TEST_F(RequestRouterTest, AQueueTimeoutAfterAnUnknownOutcomeDoesNotDenyTheWrite) {
+  EventLoop loop;
+  std::vector<HttpServer::Responder> attempts;
+  RequestRouter router(
+      loop, controllers[GetActiveIndex()]->sequencer.log(),
+      [&](const SharedRequest&, HttpServer::Responder respond) { attempts.push_back(std::move(respond)); });
+  HttpResponse response;
+  const Instant deadline = BootClock::now() + 1s;
+  router.Route(
+      std::make_shared<api::ParsedRequest>(kKeyedWrite), [&](HttpResponse value) { response = std::move(value); },
+      deadline);
+  attempts.at(0)(MakeUnavailableResponse("", true));
+  loop.RunUntil([&] { return attempts.size() == 2 && BootClock::now() >= deadline; }, 2s);
+  attempts.at(1)(MakeUnavailableResponse("", false));
+  EXPECT_EQ(response.status, 503);
+  EXPECT_THAT(response.body, HasSubstr("may or may not take effect"));
+}
+
+TEST_F(RequestRouterTest, ARefusalIsPassedOnIfNoAttemptCanHaveHadAnEffect) {
+  EXPECT_EQ(Route(kKeyedWrite, {{.status = sequencer::kNotActiveStatus}, {429}}).status, 429);
+  EXPECT_EQ(Route({"GET", "/v2.0/networks"}, {MakeUnavailableResponse("", false), {401}}).status, 401);
+  EXPECT_THAT(Route(kKeyedWrite, {MakeUnavailableResponse("", false)}, 0s).body, HasSubstr("was not executed"));
+}
+
+TEST_F(RequestRouterTest, OnlyAKeyedWriteIsRepeatedAfterAnUnknownOutcome) {
+  EXPECT_EQ(Route(kKeyedWrite, {MakeUnavailableResponse("", true), {201}}).status, 201);
+  EXPECT_THAT(Route({"POST", "/v2.0/networks"}, {{.status = 0}}).body, HasSubstr("may or may not take effect"));
+}
+
+}  // namespace
+}  // namespace epochwall::controller

@@ -1,0 +1,73 @@
+// epochwall-etcd: prepares one etcd member, then replaces itself with etcd, so that its process ID is etcd's.
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "common/config_file.h"
+#include "common/daemon.h"
+#include "common/files.h"
+#include "common/logging.h"
+#include "control/etcd/environment.h"
+#include "control/etcd/maintenance.h"
+#include "control/etcd/process.h"
+#include "control/etcd/startup.h"
+
+namespace epochwall::etcd {
+namespace {
+
+constexpr size_t kEtcdDescriptorCount = 1024;
+
+// Forks before gRPC starts any thread. The child begins when this process calls exec, which closes the returned
+// descriptor, and is killed when this process ends.
+FileDescriptor ForkMaintenance(const Member& member) {
+  int descriptors[2];
+  if (pipe2(descriptors, O_CLOEXEC) != 0) ThrowSystemError("pipe2");
+  const FileDescriptor read_end(descriptors[0]);
+  FileDescriptor write_end(descriptors[1]);
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) ThrowSystemError("fork");
+  if (child > 0) return write_end;
+
+  write_end = FileDescriptor();
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  char unused = 0;
+  if (read(read_end.get(), &unused, 1) != 0 || getppid() != parent) _exit(0);
+  RunMaintenance(member);
+}
+
+[[noreturn]] void RunMember(const std::string& config_path) {
+  const proto::NodeConfig config = ReadConfigFile(config_path);
+  InitializeLogging(config.name(), config.log_level());
+  const Member member(config);
+  CreateOwnerOnlyDirectory(config.state_dir());
+  std::signal(SIGPIPE, SIG_IGN);
+  // etcd rereads its certificates for every connection, and would exit on the SIGHUP that reloads the other daemons.
+  std::signal(SIGHUP, SIG_IGN);
+  ReserveDescriptors(kEtcdDescriptorCount);  // The table survives exec.
+
+  const FileDescriptor exec_notifier = ForkMaintenance(member);
+  const bool is_new_cluster_forced = IsNewClusterForced();
+  PrepareEnvironment();
+  ExecuteEtcd(member.BuildCommandLine(PrepareStartup(member, is_new_cluster_forced)));
+}
+
+}  // namespace
+}  // namespace epochwall::etcd
+
+int main(int argc, char** argv) {
+  CLI::App app("Runs one member of Epochwall's etcd cluster.");
+  std::string config_path;
+  app.add_option("--config", config_path, "The node's configuration file")->required();
+  app.set_version_flag("--version", EPOCHWALL_VERSION);
+  CLI11_PARSE(app, argc, argv);
+  try {
+    epochwall::etcd::RunMember(config_path);
+  } catch (const std::exception& error) {
+    spdlog::critical("{}", error.what());
+    return 1;
+  }
+}

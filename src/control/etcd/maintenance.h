@@ -1,0 +1,11 @@
+// The companion process of a running member: promotes it from learner, advances its disk stamp, and refuses writes
+// before its disk fills, since etcd exits when a write to its log fails.
+#pragma once
+
+#include "control/etcd/member.h"
+
+namespace epochwall::etcd {
+
+[[noreturn]] void RunMaintenance(const Member& member);
+
+}  // namespace epochwall::etcd

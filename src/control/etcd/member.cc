@@ -1,0 +1,133 @@
+#include "control/etcd/member.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "control/etcd/certificate_names.h"
+
+namespace epochwall::etcd {
+namespace {
+
+constexpr int64_t kDefaultQuotaBytes = int64_t{8} << 30;
+
+}  // namespace
+
+Member::Member(proto::NodeConfig config) : config_(std::move(config)) {
+  const auto& members = config_.etcd().members();
+  const auto self = std::ranges::find(members, config_.name(), &proto::EtcdMember::name);
+  if (self == members.end()) {
+    throw std::invalid_argument(fmt::format("etcd.members does not include this node's name '{}'", config_.name()));
+  }
+  index_ = static_cast<int>(self - members.begin());
+  local_address_ = GetPeerEndpoint(index_).address;
+}
+
+std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_cluster) const {
+  const std::string client_url = "https://" + config_.etcd().members(index_).client_address();
+  std::vector<std::string> peers;
+  peers.reserve(initial_cluster.member_indexes.size());
+  for (const int index : initial_cluster.member_indexes) {
+    peers.push_back(config_.etcd().members(index).name() + "=" + GetPeerUrl(index));
+  }
+  const proto::TlsFiles& tls = config_.tls();
+  std::vector<std::string> arguments = {
+      "etcd",
+      "--name=" + config_.name(),
+      "--data-dir=" + GetDataDirectory().string(),
+      "--listen-client-urls=" + client_url,
+      "--advertise-client-urls=" + client_url,
+      "--listen-peer-urls=" + GetPeerUrl(index_),
+      "--initial-advertise-peer-urls=" + GetPeerUrl(index_),
+      fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+      fmt::format("--initial-cluster-state={}",
+                  initial_cluster.mode == InitialCluster::Mode::kNew ? "new" : "existing"),
+      fmt::format("--force-new-cluster={}", initial_cluster.mode == InitialCluster::Mode::kForceNew),
+      "--initial-cluster-token=" + config_.cluster_id(),
+      "--logger=zap",
+      "--log-outputs=stderr",
+      "--enable-grpc-gateway=false",
+      "--max-request-bytes=16777216",  // Above the largest log record with a checkpoint chunk.
+
+      "--client-cert-auth",
+      fmt::format("--client-cert-allowed-hostname={}", kClientCertificateName),
+      "--trusted-ca-file=" + tls.ca_file(),
+      "--cert-file=" + tls.certificate_file(),
+      "--key-file=" + tls.key_file(),
+      "--peer-client-cert-auth",
+      fmt::format("--peer-cert-allowed-hostname={}", kPeerCertificateName),
+      "--peer-trusted-ca-file=" + tls.ca_file(),
+      "--peer-cert-file=" + tls.certificate_file(),
+      "--peer-key-file=" + tls.key_file(),
+      // etcd cannot bind its outgoing sockets, so a peer's source address need not be the one in its certificate.
+      "--experimental-peer-skip-client-san-verification",
+
+      // A new leader 200 to 400 ms after the last heartbeat. Pre-vote keeps a slow member from deposing a live leader.
+      "--heartbeat-interval=40",
+      "--election-timeout=200",
+      "--pre-vote",
+      // The check refuses membership changes for 5 s after any peer connects. Adding a learner never changes the
+      // quorum, and a member removes only itself, while it is down.
+      "--strict-reconfig-check=false",
+
+      // Nothing reads old revisions, and Raft entries stay in memory until the next snapshot.
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=10s",
+      "--experimental-compaction-batch-limit=200",
+      "--snapshot-count=2000",
+      "--max-wals=2",
+      "--experimental-backend-bbolt-freelist-type=map",
+      fmt::format("--quota-backend-bytes={}", GetQuotaBytes()),
+  };
+  if (!config_.monitoring_address().empty()) {
+    arguments.push_back("--listen-metrics-urls=http://" + config_.monitoring_address());
+  }
+  return arguments;
+}
+
+std::string Member::GetPeerUrl(int member_index) const {
+  return "https://" + config_.etcd().members(member_index).peer_address();
+}
+
+Endpoint Member::GetPeerEndpoint(int member_index) const {
+  return Endpoint::ParseField("peer_address", config_.etcd().members(member_index).peer_address());
+}
+
+std::optional<int> Member::FindIndex(std::string_view peer_url) const {
+  for (const int index : ListAllIndexes()) {
+    if (GetPeerUrl(index) == peer_url) return index;
+  }
+  return std::nullopt;
+}
+
+std::vector<int> Member::ListAllIndexes() const {
+  std::vector<int> indexes(config_.etcd().members_size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
+}
+
+std::vector<int> Member::ListOtherIndexes() const {
+  std::vector<int> indexes = ListAllIndexes();
+  std::erase(indexes, index_);
+  return indexes;
+}
+
+std::filesystem::path Member::GetDataDirectory() const { return std::filesystem::path(config_.state_dir()) / "data"; }
+
+// etcd creates this directory by renaming a complete one.
+bool Member::HasData() const { return std::filesystem::exists(GetDataDirectory() / "member" / "wal"); }
+
+// One rename, so that a crash cannot leave half of the data.
+void Member::DiscardData() const {
+  const std::filesystem::path discarded = std::filesystem::path(config_.state_dir()) / "discarded";
+  std::filesystem::remove_all(discarded);
+  if (std::filesystem::exists(GetDataDirectory())) std::filesystem::rename(GetDataDirectory(), discarded);
+  std::filesystem::remove_all(discarded);
+}
+
+int64_t Member::GetQuotaBytes() const {
+  return config_.etcd().quota_bytes() == 0 ? kDefaultQuotaBytes : static_cast<int64_t>(config_.etcd().quota_bytes());
+}
+
+}  // namespace epochwall::etcd

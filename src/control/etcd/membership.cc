@@ -1,0 +1,53 @@
+#include "control/etcd/membership.h"
+
+namespace epochwall::etcd {
+namespace {
+
+constexpr Duration kReadTimeout = 500ms;
+constexpr Duration kChangeTimeout = 2s;
+
+}  // namespace
+
+bool MembershipClient::IsRemoved(int other_index) {
+  const std::optional<rpc::MemberListResponse> list = FetchCurrentMembers(other_index);
+  return list && !FindOwnId(*list);
+}
+
+bool MembershipClient::RemoveSelf(int other_index) {
+  const std::optional<rpc::MemberListResponse> list = FetchCurrentMembers(other_index);
+  if (!list) return false;
+  const std::optional<uint64_t> id = FindOwnId(*list);
+  if (!id) return true;
+  rpc::MemberRequest request;
+  request.set_id(*id);
+  return client_.CallAndWait(other_index, kMemberRemove, request, kChangeTimeout).has_value();
+}
+
+std::optional<Learner> MembershipClient::AddSelfAsLearner(int other_index) {
+  rpc::MemberAddRequest request;
+  request.add_peer_urls(member_.GetPeerUrl(member_.index()));
+  request.set_is_learner(true);
+  const auto response = client_.CallAndWait(other_index, kMemberAdd, request, kChangeTimeout);
+  if (!response) return std::nullopt;
+  Learner learner{.member_id = response->member().id()};
+  for (const rpc::Member& listed : response->members()) {
+    if (const std::optional<int> index = member_.FindIndex(listed.peer_urls(0)))
+      learner.member_indexes.push_back(*index);
+  }
+  return learner;
+}
+
+// MemberList alone is answered from the member's own state, which may be stale.
+std::optional<rpc::MemberListResponse> MembershipClient::FetchCurrentMembers(int other_index) {
+  if (!client_.CallAndWait(other_index, kDeleteRange, MakeBarrierRequest(), kReadTimeout)) return std::nullopt;
+  return client_.CallAndWait(other_index, kMemberList, {}, kReadTimeout);
+}
+
+std::optional<uint64_t> MembershipClient::FindOwnId(const rpc::MemberListResponse& list) const {
+  for (const rpc::Member& listed : list.members()) {
+    if (member_.FindIndex(listed.peer_urls(0)) == member_.index()) return listed.id();
+  }
+  return std::nullopt;
+}
+
+}  // namespace epochwall::etcd

@@ -1,0 +1,37 @@
+// How a member whose etcd is not running reads and changes its own membership, through another member.
+// Every step can be repeated after a failure or a crash.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "control/etcd/client.h"
+#include "control/etcd/member.h"
+
+namespace epochwall::etcd {
+
+struct Learner {
+  uint64_t member_id = 0;
+  std::vector<int> member_indexes;  // Of the cluster that it joins.
+};
+
+class MembershipClient {
+ public:
+  MembershipClient(const Member& member, Client& client) : member_(member), client_(client) {}
+
+  bool HasQuorum(int other_index) { return FetchCurrentMembers(other_index).has_value(); }
+  // False without a quorum.
+  bool IsRemoved(int other_index);
+  // Returns true once a quorum does not list this member.
+  bool RemoveSelf(int other_index);
+  std::optional<Learner> AddSelfAsLearner(int other_index);
+
+ private:
+  std::optional<rpc::MemberListResponse> FetchCurrentMembers(int other_index);
+  std::optional<uint64_t> FindOwnId(const rpc::MemberListResponse& list) const;
+
+  const Member& member_;
+  Client& client_;
+};
+
+}  // namespace epochwall::etcd

@@ -1,0 +1,45 @@
+// How starting members learn each other's state. They ask for /members on the peer port, with mutual TLS. A running
+// etcd answers with its membership, even without a quorum; a member that has not started etcd yet describes its disk.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "common/http_message.h"
+#include "common/tls_context.h"
+#include "control/etcd/member.h"
+#include "control/etcd/quorum_repair.h"
+#include "control/etcd/stamp_counters.h"
+
+namespace epochwall::etcd {
+
+// What a member that has not started etcd has learnt.
+struct ExchangeReport {
+  StampCounters known_counters;
+  std::set<int> source_indexes;  // The members whose counters it has received.
+};
+
+struct PeerSurvey {
+  std::vector<int> ListRunningIndexes() const;
+  bool IsMajorityPresent() const;
+
+  std::vector<MemberState> members;  // By index in the configuration.
+  // The voters and learners that the running members list. Absent if none runs or they disagree.
+  std::optional<std::vector<int>> listed_indexes;
+  // By index, of the other members that have not started etcd. An earlier version reports nothing.
+  std::map<int, ExchangeReport> reports;
+};
+
+// The answer of a member whose phase is kStarting or kWaiting.
+HttpResponse MakeSurveyResponse(const MemberState& state, const ExchangeReport& report);
+// `own_state` becomes the entry of `member` itself.
+PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, const MemberState& own_state);
+
+// Returns the ID under which the etcd of `member` lists itself as a learner, if it does. That is its current ID only
+// once it has applied the log up to its own addition.
+std::optional<uint64_t> FetchOwnLearnerId(EventLoop& loop, TlsContext& tls, const Member& member);
+
+}  // namespace epochwall::etcd

@@ -1,0 +1,224 @@
+#include "control/etcd/startup.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "common/http_server.h"
+#include "common/logging.h"
+#include "control/etcd/catch_up.h"
+#include "control/etcd/client.h"
+#include "control/etcd/counter_exchange.h"
+#include "control/etcd/disk_stamp.h"
+#include "control/etcd/environment.h"
+#include "control/etcd/membership.h"
+#include "control/etcd/peer_survey.h"
+#include "control/etcd/witnesses.h"
+
+namespace epochwall::etcd {
+namespace {
+
+using Phase = MemberState::Phase;
+
+constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kBindTimeout = 1s;
+constexpr Duration kRetryInterval = 100ms;
+// Lets a member that has just started replay its membership, and a leader without a quorum step down: while it leads,
+// it sends a commit index beyond the end of a shortened log, at which etcd panics.
+constexpr Duration kRepairDelay = 1s;
+
+class Startup {
+ public:
+  explicit Startup(const Member& member)
+      : member_(member),
+        config_(member.config()),
+        tls_(config_.tls()),
+        client_(loop_, config_.etcd().members(), config_.tls(), member.local_address()),
+        stamp_(member.HasData() ? ReadDiskStamp(config_.state_dir()) : DiskStamp{}) {}
+
+  InitialCluster Prepare(bool is_new_cluster_forced) {
+    if (member_.HasData() && is_new_cluster_forced) {
+      spdlog::warn("{} is set: this member becomes a cluster of one", kForceNewClusterVariable);
+      return {InitialCluster::Mode::kForceNew, member_.ListAllIndexes()};
+    }
+    if (!member_.HasData() && std::filesystem::exists(config_.etcd().bootstrap_marker_file()) &&
+        !HasPublishedCounter()) {
+      spdlog::info("forming a new etcd cluster");
+      WriteDiskStamp(config_.state_dir(), {.counter = 1, .is_original = true});
+      return {InitialCluster::Mode::kNew, member_.ListAllIndexes()};
+    }
+    while (true) {
+      InitialCluster cluster{InitialCluster::Mode::kExisting, WaitForStart()};
+      if (member_.HasData() || CatchUp(loop_, tls_, client_, member_, cluster, learner_id_)) return cluster;
+      spdlog::warn("etcd did not catch up: starting again from an empty state_dir");
+      DiscardDisk();
+      std::this_thread::sleep_for(kRepairDelay);
+    }
+  }
+
+ private:
+  // The members of the cluster that etcd may start in, or nothing while it must wait.
+  using Decision = std::optional<std::vector<int>>;
+
+  std::vector<int> WaitForStart() {
+    repair_action_ = RepairAction::kWaitForPeers;
+    learner_id_.reset();
+    CounterExchange exchange(member_, client_);
+    const auto peer_server = Serve({.address = member_.GetPeerEndpoint(member_.index()), .tls = &tls_}, [&] {
+      return MakeSurveyResponse(GetState(), {stamp_.published, exchange.source_indexes()});
+    });
+    std::unique_ptr<HttpServer> monitoring_server;
+    if (!config_.monitoring_address().empty()) {
+      monitoring_server = Serve({Endpoint::ParseField("monitoring_address", config_.monitoring_address())},
+                                [this] { return HttpResponse{503, {}, problem_ + "\n"}; });
+    }
+    for (;; loop_.RunFor(kRetryInterval)) {
+      PeerSurvey survey = SurveyPeers(loop_, tls_, member_, GetState());
+      DiskStamp stamp = stamp_;
+      exchange.Update(survey, stamp.published);
+      // Not by `survey`, in which a peer's stale membership can make a current disk look obsolete.
+      if (stamp.counter < stamp.published.GetCounter(config_.name())) stamp.is_original = false;
+      const bool was_original = stamp_.is_original;
+      SaveStamp(stamp);  // The next start may find no member to ask.
+      if (was_original != stamp_.is_original) continue;
+      if (Decision decision = was_original ? CheckOwnDisk(survey, exchange) : RecoverDisk(survey, exchange)) {
+        return *decision;
+      }
+    }
+  }
+
+  void SaveStamp(const DiskStamp& stamp) {
+    if (std::exchange(stamp_, stamp) != stamp && stamp.counter != 0) WriteDiskStamp(config_.state_dir(), stamp);
+  }
+
+  // The child of a killed predecessor may hold the port for a moment longer.
+  std::unique_ptr<HttpServer> Serve(const HttpServer::Options& options, const std::function<HttpResponse()>& answer) {
+    for (const Instant deadline = BootClock::now() + kBindTimeout;; std::this_thread::sleep_for(kRetryInterval)) {
+      try {
+        return std::make_unique<HttpServer>(
+            loop_, options, [answer](const HttpRequest&, const HttpServer::Responder& respond) { respond(answer()); });
+      } catch (const std::exception&) {
+        if (BootClock::now() >= deadline) throw;
+      }
+    }
+  }
+
+  MemberState GetState() const {
+    return {.phase = stamp_.is_original ? Phase::kStarting : Phase::kWaiting,
+            .stamp_counter = stamp_.counter,
+            .member_id = stamp_.member_id};
+  }
+
+  // Alone, a member could not serve anyway, and nobody could tell it that its disk was rolled back.
+  Decision CheckOwnDisk(const PeerSurvey& survey, const CounterExchange& exchange) {
+    if (!survey.IsMajorityPresent()) return ReportProblem("waiting until a majority of the members are reachable");
+    if (!exchange.is_complete()) return std::nullopt;
+    if (exchange.has_timed_out()) spdlog::warn("starting without the stamp counters of every member");
+    // etcd exits on a damaged disk, and on one that lacks entries that its leader knows it to have acknowledged.
+    if (stamp_.is_start_pending && exchange.is_any_member_serving()) {
+      spdlog::warn("etcd did not serve after its last start: rejoining if the other members have a quorum");
+      if (Decision decision = RejoinAsLearner(survey)) return decision;
+      if (!member_.HasData()) return std::nullopt;
+    }
+    DiskStamp stamp = stamp_;
+    stamp.is_original = !IsRemoved(survey);
+    stamp.is_start_pending = exchange.is_any_member_serving();
+    SaveStamp(stamp);
+    return stamp.is_original ? Decision(member_.ListAllIndexes()) : std::nullopt;
+  }
+
+  // If so, the cluster has formed and this member's disk was lost, whatever the bootstrap marker says.
+  bool HasPublishedCounter() {
+    return std::ranges::any_of(member_.ListOtherIndexes(), [this](int index) {
+      const std::optional<StampCounters> counters = FetchStampCounters(client_, index, kProbeTimeout);
+      return counters && counters->GetCounter(config_.name()) != 0;
+    });
+  }
+
+  // etcd would exit at every start.
+  bool IsRemoved(const PeerSurvey& survey) {
+    if (survey.listed_indexes && std::ranges::count(*survey.listed_indexes, member_.index()) > 0) return false;
+    return std::ranges::any_of(survey.ListRunningIndexes(), [this](int index) { return membership_.IsRemoved(index); });
+  }
+
+  Decision RecoverDisk(const PeerSurvey& survey, const CounterExchange& exchange) {
+    if (Decision decision = RejoinAsLearner(survey)) return decision;
+    const bool is_membership_known = survey.listed_indexes || survey.ListRunningIndexes().empty();
+    const RepairAction action =
+        is_membership_known ? SelectRepairAction(survey.members, member_.index()) : RepairAction::kWaitForPeers;
+    if (std::exchange(repair_action_, action) != action) repair_time_ = BootClock::now() + kRepairDelay;
+    switch (action) {
+      case RepairAction::kWaitForPeers:
+      case RepairAction::kWaitForQuorum:
+        return ReportDiskProblem("waiting for a quorum of the other members, to rejoin as a learner");
+      case RepairAction::kWaitForRestore:
+        return ReportDiskProblem("no member has data; see \"Backup and restore\" in docs/storage.md");
+      case RepairAction::kStartFromCopy:
+      case RepairAction::kStartFromOutdatedCopy:
+      case RepairAction::kStartEmpty:
+        break;
+    }
+    if (BootClock::now() < repair_time_ || !exchange.is_complete()) return std::nullopt;
+    if (action != RepairAction::kStartFromCopy) {
+      if (const std::string gap = CheckWitnesses(loop_, member_); !gap.empty()) {
+        return ReportDiskProblem(
+            fmt::format("a majority of the disks are lost or outdated, and acknowledged edits may be lost with them, "
+                        "because {}; see "
+                        "\"Member recovery\" in docs/storage.md",
+                        gap));
+      }
+    }
+    if (action == RepairAction::kStartEmpty) DiscardDisk();
+    spdlog::warn("a majority of the members have empty or copied disks: starting, to complete a quorum");
+    return survey.listed_indexes.value_or(member_.ListAllIndexes());
+  }
+
+  // The member gets a stamp once it has caught up.
+  Decision RejoinAsLearner(const PeerSurvey& survey) {
+    for (const int index : survey.ListRunningIndexes()) {
+      if (!membership_.RemoveSelf(index)) continue;
+      DiscardDisk();
+      const std::optional<Learner> learner = membership_.AddSelfAsLearner(index);
+      if (!learner) continue;
+      spdlog::warn("state_dir {} was empty or old: rejoining as learner {:x}", config_.state_dir(), learner->member_id);
+      learner_id_ = learner->member_id;
+      return learner->member_indexes;
+    }
+    return std::nullopt;
+  }
+
+  void DiscardDisk() {
+    RemoveDiskStamp(config_.state_dir());
+    stamp_ = {.published = stamp_.published};
+    member_.DiscardData();
+  }
+
+  Decision ReportDiskProblem(const std::string& problem) {
+    return ReportProblem(fmt::format("state_dir {} is {}: {}", config_.state_dir(),
+                                     stamp_.counter == 0 ? "empty" : "an older copy", problem));
+  }
+
+  Decision ReportProblem(const std::string& problem) {
+    if (std::exchange(problem_, problem) != problem) spdlog::warn("{}", problem);
+    return std::nullopt;
+  }
+
+  const Member& member_;
+  const proto::NodeConfig& config_;
+  EventLoop loop_;
+  TlsContext tls_;
+  Client client_;
+  MembershipClient membership_{member_, client_};
+  DiskStamp stamp_;
+  std::optional<uint64_t> learner_id_;  // If the latest WaitForStart ended in a rejoin.
+  std::string problem_ = "starting";
+  RepairAction repair_action_ = RepairAction::kWaitForPeers;
+  Instant repair_time_;
+};
+
+}  // namespace
+
+InitialCluster PrepareStartup(const Member& member, bool is_new_cluster_forced) {
+  return Startup(member).Prepare(is_new_cluster_forced);
+}
+
+}  // namespace epochwall::etcd

@@ -1,0 +1,1 @@
+epochwall_component(inspection DEPENDS epochwall_pipeline epochwall_sequencer)

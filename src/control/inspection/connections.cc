@@ -1,0 +1,112 @@
+// GET /v1/connections.
+#include "control/inspection/handlers.h"
+#include "control/inspection/renderer.h"
+
+namespace epochwall::inspection {
+namespace {
+
+constexpr uint32_t kDefaultLimit = 100;
+constexpr uint32_t kMaxLimit = 10000;
+constexpr size_t kRecordsPerSlice = 50;
+
+proto::SwitchQuery ReadQuery(const Inspection& inspection) {
+  const api::Call& call = inspection.call();
+  call.RefuseParametersExcept(
+      {"project_id", "host_id", "network", "port", "address", "protocol", "l4_port", "rule", "blocked", "limit"});
+  proto::SwitchQuery query;
+  query.set_tenant(ToNumber(inspection.SelectTenant()));
+  const auto find_number = [&](std::string_view parameter, api::ResourceKind kind) -> uint64_t {
+    const std::optional<proto::Resource> resource = inspection.FindResource(parameter, kind);
+    if (!resource) return 0;
+    query.set_tenant(resource->project().number());  // Spares the hosts of other projects a scan.
+    return resource->number();
+  };
+  proto::ConnectionFilter& filter = *query.mutable_connections()->mutable_filter();
+  filter.set_network(find_number("network", proto::Resource::kNetwork));
+  filter.set_port(find_number("port", proto::Resource::kPort));
+  filter.set_rule(find_number("rule", proto::Resource::kRule));
+  if (const auto text = call.FindParameter("address")) {
+    filter.set_prefix(api::ReadPrefix("address", json::value(*text)).Encode());
+  }
+  if (const auto text = call.FindParameter("blocked")) {
+    filter.set_blocked(api::ReadBoolean("blocked", json::value(*text)));
+  }
+  if (const auto protocol = inspection.FindProtocol()) filter.set_protocol(*protocol);
+  if (const auto l4_port = inspection.call().FindIntegerParameter("l4_port", UINT16_MAX)) filter.set_l4_port(*l4_port);
+  return query;
+}
+
+// The fewest hosts whose remaining records would fill the response to `limit`.
+HostIds SelectHostsWithMoreRecords(const Answers& answers, uint32_t limit) {
+  int64_t missing_count = limit;
+  std::vector<std::pair<int64_t, std::string>> remainders;
+  for (const auto& [host_id, answer] : answers.by_host) {
+    const proto::ConnectionAnswer& connections = answer.connections();
+    missing_count -= connections.records_size();
+    remainders.emplace_back(connections.count() - connections.records_size(), host_id);
+  }
+  std::ranges::sort(remainders, std::greater<>());
+  HostIds hosts;
+  for (const auto& [remaining_count, host_id] : remainders) {
+    if (missing_count <= 0 || remaining_count <= 0) break;
+    hosts.push_back(host_id);
+    missing_count -= remaining_count;
+  }
+  return hosts;
+}
+
+class Listing : public std::enable_shared_from_this<Listing> {
+ public:
+  Listing(Inspection& inspection, Answers answers, uint32_t limit)
+      : inspection_(inspection), answers_(std::move(answers)), renderer_(inspection) {
+    for (const auto& [host_id, answer] : answers_.by_host) {
+      count_ += answer.connections().count();
+      blocked_count_ += answer.connections().blocked_count();
+      for (const proto::ConnectionRecord& record : answer.connections().records()) {
+        if (records_.size() < limit) records_.emplace_back(&host_id, &record);
+      }
+    }
+  }
+
+  // Renders the slice that starts at `first`, and then schedules the next or responds.
+  void Render(size_t first) {
+    const size_t end = std::min(first + kRecordsPerSlice, records_.size());
+    for (size_t index = first; index < end; ++index) {
+      if (index > 0) text_ += ',';
+      text_ += json::serialize(renderer_.RenderConnection(*records_[index].first, *records_[index].second));
+    }
+    if (end < records_.size()) return inspection_.Schedule([self = shared_from_this(), end] { self->Render(end); });
+    text_ += ']';
+    inspection_.Respond({{"count", count_}, {"blocked_count", blocked_count_}}, answers_, text_);
+  }
+
+ private:
+  Inspection& inspection_;
+  Answers answers_;
+  Renderer renderer_;
+  uint64_t count_ = 0;
+  uint64_t blocked_count_ = 0;
+  std::vector<std::pair<const std::string*, const proto::ConnectionRecord*>> records_;  // With their hosts.
+  std::string text_ = R"(,"connections":[)";
+};
+
+}  // namespace
+
+void ListConnections(Inspection& inspection) {
+  proto::SwitchQuery query = ReadQuery(inspection);
+  const uint32_t limit = inspection.call().FindIntegerParameter("limit", kMaxLimit).value_or(kDefaultLimit);
+  const HostIds hosts = inspection.SelectHosts(TenantId{query.tenant()});
+  query.mutable_connections()->set_limit(GetLimitPerHost(limit, hosts.size()));
+  inspection.SendQuery(hosts, query, [&inspection, query, limit](Answers answers) mutable {
+    // When most matches are on a few hosts, ask only those for more.
+    const HostIds hosts_with_more = SelectHostsWithMoreRecords(answers, limit);
+    query.mutable_connections()->set_limit(limit);
+    inspection.SendQuery(hosts_with_more, query,
+                         [&inspection, answers = std::move(answers), limit](Answers more) mutable {
+                           for (auto& [host_id, answer] : more.by_host) answers.by_host[host_id] = std::move(answer);
+                           std::make_shared<Listing>(inspection, std::move(answers), limit)->Render(0);
+                         });
+  });
+}
+
+}  // namespace epochwall::inspection

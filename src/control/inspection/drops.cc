@@ -1,0 +1,85 @@
+// GET and POST /v1/drops. The POST form changes nothing: its body carries the cursors of the previous response.
+#include <fmt/format.h>
+
+#include "control/inspection/handlers.h"
+#include "control/inspection/renderer.h"
+#include "switch/pipeline/reports.h"
+
+namespace epochwall::inspection {
+namespace {
+
+constexpr uint32_t kDefaultLimit = 20;
+constexpr uint32_t kMaxLimit = 1000;
+
+// A misspelled reason would otherwise look like an absence of drops.
+void CheckDropReason(const std::string& reason) {
+  std::vector<std::string_view> names;
+  for (size_t index = 0; index < datapath::kDropReasonCount; ++index) {
+    names.push_back(datapath::GetDropReasonName(static_cast<datapath::DropReason>(index)));
+    if (names.back() == reason) return;
+  }
+  api::ThrowInvalidInput("reason", reason, fmt::format("is not one of {}", fmt::join(names, ", ")));
+}
+
+// Keeps only the cursors of `hosts`, because every host receives them all.
+void ReadCursors(const std::string& body, const HostIds& hosts, proto::DropQuery& query) {
+  const json::value document = api::ParseBody(body);
+  api::FieldReader fields("the request body", document);
+  const json::value* const cursors = fields.TakeUnlessNull("cursors");
+  fields.Finish();
+  if (!cursors) return;
+  if (!cursors->is_object()) api::ThrowInvalidValue("cursors", *cursors, "is not an object");
+  for (const std::string& host_id : hosts) {
+    if (const json::value* const cursor = cursors->get_object().if_contains(host_id)) {
+      (*query.mutable_cursors())[host_id] = api::ReadInteger("cursors", *cursor, 0, INT64_MAX);
+    }
+  }
+}
+
+void RespondWithDrops(const Inspection& inspection, const Answers& answers, proto::DropQuery query, uint32_t limit) {
+  std::map<std::string, uint64_t> counts;
+  std::vector<std::pair<const std::string*, const proto::DropRecord*>> samples;
+  for (const auto& [host_id, answer] : answers.by_host) {
+    for (const auto& [reason, count] : answer.drops().counts()) counts[reason] += count;
+    for (const proto::DropRecord& sample : answer.drops().samples()) samples.emplace_back(&host_id, &sample);
+    if (!answer.drops().samples().empty()) (*query.mutable_cursors())[host_id] = answer.drops().next_cursor();
+  }
+  std::ranges::stable_sort(samples, {}, [](const auto& sample) { return sample.second->unix_time_ns(); });
+
+  json::object body{{"counts", json::value_from(counts)}};
+  json::object& cursors = body["cursors"].emplace_object();
+  // Strings, because a cursor exceeds what a double holds exactly.
+  for (const auto& [host_id, cursor] : query.cursors()) cursors[host_id] = std::to_string(cursor);
+  Renderer renderer(inspection);
+  json::array& drops = body["drops"].emplace_array();
+  for (const auto& [host_id, sample] : std::span(samples).last(std::min<size_t>(limit, samples.size()))) {
+    drops.push_back(renderer.RenderDrop(*host_id, *sample));
+  }
+  inspection.Respond(std::move(body), answers);
+}
+
+}  // namespace
+
+void ListDrops(Inspection& inspection, const HttpRequest& request, const api::RequestTime&) {
+  inspection.call().RefuseParametersExcept({"project_id", "host_id", "port", "reason", "limit"});
+  proto::SwitchQuery query;
+  query.set_tenant(ToNumber(inspection.SelectTenant()));
+  proto::DropQuery& drops = *query.mutable_drops();
+  if (const auto port = inspection.FindResource("port", proto::Resource::kPort)) {
+    query.set_tenant(port->project().number());
+    drops.set_port(port->number());
+  }
+  if (const auto reason = inspection.call().FindParameter("reason")) {
+    CheckDropReason(*reason);
+    drops.set_reason(*reason);
+  }
+  const uint32_t limit = inspection.call().FindIntegerParameter("limit", kMaxLimit).value_or(kDefaultLimit);
+  const HostIds hosts = inspection.SelectHosts(TenantId{query.tenant()});
+  drops.set_limit(GetLimitPerHost(limit, hosts.size()));
+  ReadCursors(request.body, hosts, drops);
+  inspection.SendQuery(hosts, query, [&inspection, drops, limit](const Answers& answers) {
+    RespondWithDrops(inspection, answers, drops, limit);
+  });
+}
+
+}  // namespace epochwall::inspection

@@ -1,0 +1,141 @@
+#include "control/inspection/inspection.h"
+
+#include <fmt/format.h>
+
+#include "absl/cleanup/cleanup.h"
+#include "control/api/protocols.h"
+#include "control/api/store/resource_names.h"
+
+namespace epochwall::inspection {
+namespace {
+
+constexpr uint32_t kQueryFormatVersion = 1;
+// Only a switch that is paused or overloaded uses this up: the controller does not wait for unreachable ones.
+constexpr Duration kQueryTimeout = 5s;
+constexpr size_t kRecordBudget = 2000;
+// An estimate of what routing a query and receiving its answer costs, which happens outside RunCharged.
+constexpr uint64_t kTransportMicrosecondsPerHost = 5;
+
+uint64_t GetThreadCpuMicroseconds() {
+  timespec reading{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &reading);
+  return reading.tv_sec * 1000000 + reading.tv_nsec / 1000;
+}
+
+// A query's kind and its answer's have the same field name.
+bool IsAnswerTo(const proto::SwitchAnswer& answer, proto::SwitchQuery::KindCase kind) {
+  const auto* const field = proto::SwitchAnswer::descriptor()->FindFieldByNumber(answer.kind_case());
+  return field && field->name() == proto::SwitchQuery::descriptor()->FindFieldByNumber(kind)->name();
+}
+
+Answers DecodeAnswers(const replication::QueryResult& result, proto::SwitchQuery::KindCase kind) {
+  Answers answers;
+  for (const std::string& host_id : result.unanswered_hosts) answers.failures[host_id] = "no answer";
+  for (const auto& [host_id, bytes] : result.answers) {
+    proto::SwitchAnswer answer;
+    if (answer.ParseFromString(bytes) && IsAnswerTo(answer, kind)) {
+      answers.by_host[host_id] = std::move(answer);
+    } else {
+      answers.failures[host_id] = answer.has_error() ? answer.error() : "malformed answer";
+    }
+  }
+  return answers;
+}
+
+}  // namespace
+
+std::optional<uint8_t> Inspection::FindProtocol() const {
+  const std::optional<std::string> text = call_.FindParameter("protocol");
+  if (!text) return std::nullopt;
+  if (const std::optional<uint8_t> protocol = api::ParseProtocol(*text)) return protocol;
+  api::ThrowInvalidInput("protocol", *text, "is not a protocol name or a number from 0 to 255");
+}
+
+std::optional<proto::Resource> Inspection::FindResource(std::string_view parameter, api::ResourceKind kind) const {
+  const std::optional<std::string> text = call_.FindParameter(parameter);
+  if (!text) return std::nullopt;
+  std::vector<proto::Resource> matches;
+  if (std::optional<proto::Resource> resource = catalog().FindResource(caller_, kind, *text)) {
+    matches.push_back(std::move(*resource));
+  } else if (!text->empty()) {
+    matches = catalog().FindResourcesByName(caller_, kind, *text);
+  }
+  const TenantId tenant = kind == proto::Resource::kProjectSettings ? TenantId{} : SelectTenant();
+  std::erase_if(matches, [&](const proto::Resource& match) {
+    return tenant != TenantId{} && TenantId{match.project().number()} != tenant;
+  });
+  const api::ResourceNames& names = api::GetNames(kind);
+  if (matches.empty()) {
+    throw api::ApiError(404, fmt::format("{}NotFound", names.class_name),
+                        fmt::format("No {} has the ID or name {}.", names.singular, api::Quote(*text)));
+  }
+  if (matches.size() > 1) {
+    api::ThrowInvalidInput(parameter, *text, fmt::format("names {} {}; use an ID", matches.size(), names.plural));
+  }
+  return std::move(matches.front());
+}
+
+TenantId Inspection::SelectTenant() const {
+  if (const auto project = FindResource("project_id", proto::Resource::kProjectSettings)) {
+    return TenantId{project->number()};
+  }
+  return caller_.IsOperator() ? TenantId{} : caller_.tenant;
+}
+
+HostIds Inspection::SelectHosts(TenantId tenant) const {
+  const policy::Store& store = replicator().store();
+  HostIds hosts;
+  if (tenant == TenantId{}) {
+    for (const policy::Host* const host : store.ListHosts()) hosts.push_back(host->host_id);
+  } else {
+    for (const HostNumber number : store.ListHostsOfScope(tenant)) {
+      if (const policy::Host* const host = store.FindHost(number)) hosts.push_back(host->host_id);
+    }
+  }
+  const std::optional<std::string> selected = call_.FindParameter("host_id");
+  if (!selected) return hosts;
+  if (std::ranges::find(hosts, *selected) != hosts.end()) return {*selected};
+  api::ThrowInvalidInput("host_id", *selected,
+                         tenant == TenantId{} ? "is not a registered host" : "does not hold the project");
+}
+
+void Inspection::SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle) {
+  if (hosts.empty()) return handle({});  // To the relays, no host would mean every host.
+  environment_->cpu_limiter.Charge(caller_.tenant, hosts.size() * kTransportMicrosecondsPerHost);
+  query.set_format_version(kQueryFormatVersion);
+  replicator().hosts().SendQuery(BootClock::now(), {.host_ids = hosts}, query.SerializeAsString(), kQueryTimeout,
+                                 [self = shared_from_this(), kind = query.kind_case(),
+                                  handle = std::move(handle)](const std::optional<replication::QueryResult>& result) {
+                                   if (!result) return self->Respond({.status = sequencer::kNotActiveStatus});
+                                   self->RunCharged([&] { handle(DecodeAnswers(*result, kind)); });
+                                 });
+}
+
+void Inspection::RunCharged(absl::FunctionRef<void()> task) {
+  if (std::exchange(is_charging_, true)) return task();
+  const absl::Cleanup charge = [this, start = GetThreadCpuMicroseconds()] {
+    environment_->cpu_limiter.Charge(caller_.tenant, GetThreadCpuMicroseconds() - start);
+    is_charging_ = false;
+  };
+  task();
+}
+
+void Inspection::Schedule(std::function<void()> task) {
+  environment_->schedule([self = shared_from_this(), task = std::move(task)] { self->RunCharged(task); });
+}
+
+void Inspection::Respond(json::object body, const Answers& answers, std::string_view more_fields) const {
+  json::array& unanswered = body["unanswered_hosts"].emplace_array();
+  for (const auto& [host_id, reason] : answers.failures) {
+    unanswered.push_back(json::object{{"host_id", host_id}, {"reason", reason}});
+  }
+  std::string text = json::serialize(body);
+  text.insert(text.size() - 1, more_fields);
+  Respond(api::MakeJsonResponse(200, std::move(text)));
+}
+
+uint32_t GetLimitPerHost(uint32_t limit, size_t host_count) {
+  return std::min<size_t>(limit, 1 + std::max<size_t>(limit, kRecordBudget) / std::max<size_t>(host_count, 1));
+}
+
+}  // namespace epochwall::inspection

@@ -1,0 +1,78 @@
+// One request in progress: its parameters, its queries to switches, and its response.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "control/api/rate_limiter.h"
+#include "control/api/request/api_error.h"
+#include "control/api/request/call.h"
+#include "control/inspection/endpoints.h"
+#include "proto/query.pb.h"
+
+namespace epochwall::inspection {
+
+namespace json = boost::json;
+
+using HostIds = std::vector<std::string>;
+
+struct Answers {
+  std::map<std::string, proto::SwitchAnswer> by_host;  // All of the query's kind.
+  std::map<std::string, std::string> failures;         // Why each other host is missing.
+};
+
+// What all inspections share.
+struct Environment {
+  sequencer::ReplicatedLog& log;
+  Scheduler schedule;
+  api::RateLimiter cpu_limiter;  // In microseconds.
+};
+
+// Lives until the last of its queries and tasks has finished.
+class Inspection : public std::enable_shared_from_this<Inspection> {
+ public:
+  Inspection(std::shared_ptr<Environment> environment, api::Caller caller, api::Call call,
+             sequencer::Sequencer::Responder respond)
+      : environment_(std::move(environment)),
+        caller_(std::move(caller)),
+        call_(std::move(call)),
+        respond_(std::move(respond)) {}
+
+  const api::Call& call() const { return call_; }
+  const api::Caller& caller() const { return caller_; }
+  api::Catalog& catalog() const { return environment_->log.replica().catalog(); }
+  replication::Replicator& replicator() const { return environment_->log.replicator(); }
+
+  // These return nothing if the query parameter is absent, and throw api::ApiError if it is invalid.
+  std::optional<uint8_t> FindProtocol() const;
+  // By ID or, failing that, by a name that is unique in the selected project.
+  std::optional<proto::Resource> FindResource(std::string_view parameter, api::ResourceKind kind) const;
+  // The caller's tenant. For the operator, that of `project_id`, or 0 for all.
+  TenantId SelectTenant() const;
+  // The hosts that hold `tenant` (0: all), narrowed by the `host_id` parameter.
+  HostIds SelectHosts(TenantId tenant) const;
+
+  // Calls `handle` once, unless this controller stops being active, which is answered here.
+  void SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle);
+  // Runs `task` now, and charges its CPU time to the caller's project.
+  void RunCharged(absl::FunctionRef<void()> task);
+  // The same in a later turn of the event loop.
+  void Schedule(std::function<void()> task);
+
+  // Adds `unanswered_hosts` to `body`, and then `more_fields`: serialized JSON that starts with a comma.
+  void Respond(json::object body, const Answers& answers, std::string_view more_fields = "") const;
+  void Respond(HttpResponse response) const { respond_(BootClock::now(), std::move(response)); }
+
+ private:
+  std::shared_ptr<Environment> environment_;
+  api::Caller caller_;
+  api::Call call_;
+  sequencer::Sequencer::Responder respond_;
+  bool is_charging_ = false;
+};
+
+// How many records to ask of each host for a response of `limit`, so that a large fleet sends few that go unused.
+uint32_t GetLimitPerHost(uint32_t limit, size_t host_count);
+
+}  // namespace epochwall::inspection

@@ -1,0 +1,157 @@
+// GET /v1/trace. The switches at both ends run their forwarding code on the described packet.
+#include <fmt/format.h>
+
+#include "common/ip_protocol.h"
+#include "control/api/protocols.h"
+#include "control/api/resources/rendering.h"
+#include "control/api/resources/rules.h"
+#include "control/inspection/handlers.h"
+#include "control/inspection/renderer.h"
+
+namespace epochwall::inspection {
+namespace {
+
+constexpr uint8_t kEchoRequestV4 = 8;
+constexpr uint8_t kEchoRequestV6 = 128;
+
+std::optional<IpAddress> FindFixedIp(const proto::Resource& port, IpFamily family) {
+  for (const auto& fixed_ip : port.port().fixed_ips()) {
+    const std::optional<IpAddress> address = IpAddress::Decode(fixed_ip.address());
+    if (address && address->family == family) return address;
+  }
+  return std::nullopt;
+}
+
+// `destination` is an address or a port. Of a port's addresses, IPv4 is preferred unless `source` or the protocol
+// implies IPv6.
+std::pair<IpAddress, IpAddress> ReadAddresses(const Inspection& inspection, const proto::Resource& source_port) {
+  const std::optional<std::string> destination_text = inspection.call().FindParameter("destination");
+  if (!destination_text) api::ThrowBadRequest("The query parameter 'destination' is required.");
+  std::optional<IpAddress> source;
+  if (const auto text = inspection.call().FindParameter("source"))
+    source = api::ReadAddress("source", json::value(*text));
+  std::optional<IpAddress> destination = IpAddress::Parse(*destination_text);
+  if (!destination) {
+    const proto::Resource port = *inspection.FindResource("destination", proto::Resource::kPort);
+    if (port.port().network().number() != source_port.port().network().number()) {
+      api::ThrowInvalidInput("destination", *destination_text, "is in another network, which no packet can reach");
+    }
+    const bool prefers_v4 = inspection.FindProtocol() != IPPROTO_ICMPV6 && FindFixedIp(source_port, IpFamily::kV4) &&
+                            FindFixedIp(port, IpFamily::kV4);
+    destination = FindFixedIp(port, source ? source->family : prefers_v4 ? IpFamily::kV4 : IpFamily::kV6);
+    if (!destination)
+      api::ThrowInvalidInput("destination", *destination_text, "has no fixed IP of the source's version");
+  }
+  if (!source) source = FindFixedIp(source_port, destination->family);
+  if (!source || source->family != destination->family) {
+    api::ThrowInvalidInput("destination", *destination_text, "is not of the source's IP version");
+  }
+  return {*source, *destination};
+}
+
+proto::FiveTuple ReadTuple(const Inspection& inspection, const proto::Resource& source_port) {
+  const auto [source, destination] = ReadAddresses(inspection, source_port);
+  proto::FiveTuple tuple;
+  tuple.set_source_address(source.Encode());
+  tuple.set_destination_address(destination.Encode());
+  const bool is_v6 = source.family == IpFamily::kV6;
+  const uint8_t protocol = inspection.FindProtocol().value_or(IPPROTO_TCP);
+  tuple.set_protocol(is_v6 && protocol == IPPROTO_ICMP ? uint8_t{IPPROTO_ICMPV6} : protocol);
+  tuple.set_src_port(inspection.call().FindIntegerParameter("src_port", UINT16_MAX).value_or(0));
+  const auto dst_port = inspection.call().FindIntegerParameter("dst_port", UINT16_MAX);
+  const auto icmp_type = inspection.call().FindIntegerParameter("icmp_type", UINT8_MAX);
+  const auto icmp_code = inspection.call().FindIntegerParameter("icmp_code", UINT8_MAX);
+  const std::string protocol_name = api::FormatProtocol(protocol);
+  if (dst_port.has_value() != HasPorts(protocol)) {
+    api::ThrowInvalidInput("protocol", protocol_name, dst_port ? "has no dst_port" : "requires dst_port");
+  }
+  if (IsIcmp(protocol)) {
+    tuple.set_dst_port(
+        policy::MakeIcmpService(icmp_type.value_or(is_v6 ? kEchoRequestV6 : kEchoRequestV4), icmp_code.value_or(0)));
+  } else if (icmp_type || icmp_code) {
+    api::ThrowInvalidInput("protocol", protocol_name, "has no icmp_type or icmp_code");
+  }
+  if (dst_port) tuple.set_dst_port(*dst_port);
+  return tuple;
+}
+
+class TraceRenderer {
+ public:
+  explicit TraceRenderer(const Inspection& inspection) : renderer_(inspection) {}
+
+  json::object Render(const proto::TraceQuery& query, uint64_t destination_port, const Answers& answers) && {
+    json::object body;
+    renderer_.AddFlow(query.tuple(), query.source_port(), destination_port, body);
+    json::array hosts;
+    for (const bool is_source : {true, false}) {
+      for (const auto& [host_id, answer] : answers.by_host) {
+        if (answer.trace().is_source_local() == is_source) hosts.push_back(RenderHost(host_id, answer));
+      }
+    }
+    body["hosts"] = std::move(hosts);
+    body["rules"] = std::move(rules_);
+    return body;
+  }
+
+ private:
+  json::object RenderHost(const std::string& host_id, const proto::SwitchAnswer& answer) {
+    const proto::TraceAnswer& trace = answer.trace();
+    json::object host{{"host_id", host_id},
+                      {"applied_epoch", answer.applied_epoch()},
+                      {"is_source", trace.is_source_local()},
+                      {"is_destination", trace.is_destination_local()},
+                      {"admits_connections", trace.admits_connections()},
+                      {"verdict", renderer_.RenderVerdict(trace.verdict())},
+                      {"drop_reason", nullptr},
+                      {"connection", nullptr}};
+    host["verdict"].as_object()["reason"] = trace.verdict_reason();
+    if (!trace.drop_reason().empty()) host["drop_reason"] = trace.drop_reason();
+    if (trace.has_connection()) host["connection"] = renderer_.RenderConnection(host_id, trace.connection());
+    for (const uint64_t number : {trace.verdict().egress_rule(), trace.verdict().ingress_rule()}) {
+      if (const proto::Resource* const rule = renderer_.FindResource(number)) {
+        rules_[rule->id()] = api::RenderResource(api::kRuleType, nullptr, *rule);
+      }
+    }
+    return host;
+  }
+
+  Renderer renderer_;
+  json::object rules_;
+};
+
+}  // namespace
+
+void TracePacket(Inspection& inspection) {
+  inspection.call().RefuseParametersExcept(
+      {"project_id", "port", "source", "destination", "protocol", "src_port", "dst_port", "icmp_type", "icmp_code"});
+  const std::optional<proto::Resource> port = inspection.FindResource("port", proto::Resource::kPort);
+  if (!port) api::ThrowBadRequest("The query parameter 'port' is required.");
+  const std::string source_host = port->port().host().id();
+  if (source_host.empty()) {
+    throw api::ApiError(409, "PortNotBound",
+                        fmt::format("Port {} is bound to no host, so it sends nothing.", port->id()));
+  }
+  proto::SwitchQuery query;
+  query.set_tenant(port->project().number());
+  query.mutable_trace()->set_source_port(port->number());
+  *query.mutable_trace()->mutable_tuple() = ReadTuple(inspection, *port);
+
+  // Only the source's switch knows where it would send the packet.
+  inspection.SendQuery({source_host}, query, [&inspection, query, source_host](Answers answers) {
+    const uint64_t destination =
+        answers.by_host.empty() ? 0 : answers.by_host.begin()->second.trace().destination_port();
+    HostIds other_hosts;
+    if (const auto resource = inspection.catalog().FindResource(inspection.caller(), destination)) {
+      const std::string& host_id = resource->port().host().id();
+      if (!host_id.empty() && host_id != source_host) other_hosts.push_back(host_id);
+    }
+    inspection.SendQuery(
+        other_hosts, query, [&inspection, query, destination, answers = std::move(answers)](Answers other) mutable {
+          answers.by_host.merge(other.by_host);
+          answers.failures.merge(other.failures);
+          inspection.Respond(TraceRenderer(inspection).Render(query.trace(), destination, answers), answers);
+        });
+  });
+}
+
+}  // namespace epochwall::inspection

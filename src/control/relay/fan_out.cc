@@ -1,0 +1,203 @@
+#include "control/relay/fan_out.h"
+
+#include <algorithm>
+
+namespace epochwall::relay {
+namespace {
+
+using replication::LinkId;
+
+// A scope fans out up to 100 times a second, and a relay sends up to 40,000 updates a second.
+constexpr RateLimiter kScopeLimiter(10ms, 12);
+constexpr RateLimiter kRelayLimiter(25us, 2000);
+// About a millisecond of sending, on four threads.
+constexpr int kUpdatesPerPoll = 160;
+
+}  // namespace
+
+FanOut::FanOut(replication::Replica& replica, replication::FragmentSender& sender)
+    : replica_(replica), sender_(sender), update_limiter_(kRelayLimiter) {}
+
+void FanOut::AddStream(Instant now, LinkId link, const proto::Subscription& subscription) {
+  Stream& stream = streams_.emplace(link, Stream{link, SwitchStream(subscription)}).first->second;
+  links_by_host_id_[subscription.host_id()] = link;
+  IndexHost(stream);
+  MarkStream(now, stream);
+}
+
+void FanOut::RemoveStream(LinkId link) {
+  const Stream* stream = FindStream(link);
+  if (stream == nullptr) return;
+  absl::erase_if(streams_by_host_, [&](const auto& entry) { return entry.second == stream; });
+  links_by_host_id_.erase(stream->state.host_id());
+  streams_.erase(link);
+}
+
+LinkId FanOut::FindLink(const std::string& host_id) const {
+  const auto found = links_by_host_id_.find(host_id);
+  return found == links_by_host_id_.end() ? LinkId::kNone : found->second;
+}
+
+void FanOut::HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result) {
+  if (result.hosts_changed) ReindexHosts(now);
+  for (const proto::ScopeDelta& delta : record.deltas()) MarkScope(now, ScopeId{delta.scope()});
+  for (const auto* subscriptions : {&result.added_subscriptions, &result.removed_subscriptions}) {
+    for (const policy::Subscription& subscription : *subscriptions) {
+      const auto found = streams_by_host_.find(subscription.host);
+      if (found == streams_by_host_.end()) continue;
+      found->second->state.InvalidateScopes();
+      MarkStream(now, *found->second);
+    }
+  }
+}
+
+void FanOut::ReindexHosts(Instant now) {
+  streams_by_host_.clear();
+  for (auto& [link, stream] : streams_) {
+    IndexHost(stream);
+    stream.state.InvalidateScopes();
+  }
+  MarkScope(now, ScopeId::kCluster);
+}
+
+void FanOut::ResumeStream(Instant now, LinkId link) {
+  Stream* stream = FindStream(link);
+  if (stream != nullptr && stream->marked_at && CanSend(*stream)) MarkStream(now, *stream);
+}
+
+void FanOut::WatchEpoch(Instant now, LinkId link, Epoch epoch) {
+  if (Stream* stream = FindStream(link)) {
+    stream->state.WatchEpoch(epoch);
+    MarkStream(now, *stream);
+  }
+}
+
+bool FanOut::HandleReport(Instant now, LinkId link, Epoch applied_epoch) {
+  Stream* stream = FindStream(link);
+  if (stream == nullptr) return false;
+  const bool is_watched = stream->state.HandleReport(applied_epoch);
+  ResumeStream(now, link);
+  return is_watched;
+}
+
+void FanOut::SendGrant(Instant now, LinkId link, const proto::ControlMessage& grant) {
+  const absl::Cord bytes = replication::SerializeToCord(grant);
+  Stream* stream = FindStream(link);
+  if (stream == nullptr || !SendUpdate(now, *stream, bytes)) sender_.Send(link, bytes);
+}
+
+Instant FanOut::Poll(Instant now) {
+  MarkStreamsOfDueScopes(now);
+  for (int count = 0; count < kUpdatesPerPoll && !update_queue_.empty(); ++count) {
+    // Waking once per token would cost as much as the update.
+    if (update_limiter_.GetReadyTime(now) > now) return now + 1ms;
+    Stream* stream = FindStream(update_queue_.front());
+    update_queue_.pop_front();
+    if (stream == nullptr) continue;
+    stream->is_queued = false;
+    if (SendUpdate(now, *stream)) update_limiter_.TakeToken(now);
+  }
+  if (!update_queue_.empty()) return now;
+  return due_scopes_.empty() ? Instant::max() : due_scopes_.begin()->first;
+}
+
+bool FanOut::ContinueSnapshots(Instant now) {
+  if (snapshot_queue_.empty()) return false;
+  if (Stream* stream = FindStream(snapshot_queue_.front())) {
+    std::vector<ScopeId> missing_scopes;
+    std::optional<absl::Cord> update = stream->state.BuildUpdate(replica_, true, missing_scopes);
+    if (!update) {
+      if (!replica_.GetPolicy().CacheSnapshots(missing_scopes)) return true;
+      missing_scopes.clear();
+      update = stream->state.BuildUpdate(replica_, true, missing_scopes);
+    }
+    stream->awaits_snapshots = false;
+    SendBuiltUpdate(now, *stream, *std::move(update));
+  }
+  snapshot_queue_.pop_front();
+  return true;
+}
+
+void FanOut::WriteMetrics(MetricsWriter& writer) const {
+  writer.AddGauge("relay_switches", "Subscribed switches.", static_cast<double>(streams_.size()));
+  writer.AddGauge("relay_snapshot_queue_length", "Switches waiting for snapshots to be built.",
+                  static_cast<double>(snapshot_queue_.size()));
+  writer.AddCounter("relay_updates_total", "Updates and watermarks sent to switches.",
+                    static_cast<double>(update_count_));
+  writer.AddCounter("relay_update_bytes_total", "Bytes of updates sent to switches.",
+                    static_cast<double>(update_byte_count_));
+  writer.AddHistogram("relay_fan_out_seconds", "From receiving a record to sending it, for each switch that needs it.",
+                      update_delay_);
+}
+
+FanOut::Stream* FanOut::FindStream(LinkId link) {
+  const auto found = streams_.find(link);
+  return found == streams_.end() ? nullptr : &found->second;
+}
+
+void FanOut::IndexHost(Stream& stream) {
+  const policy::Host* host = replica_.store().FindHostById(stream.state.host_id());
+  if (host != nullptr) streams_by_host_[host->number] = &stream;
+}
+
+void FanOut::MarkStream(Instant marked_at, Stream& stream) {
+  stream.marked_at = std::min(marked_at, stream.marked_at.value_or(marked_at));
+  if (!std::exchange(stream.is_queued, true)) update_queue_.push_back(stream.link);
+}
+
+void FanOut::MarkScope(Instant now, ScopeId scope) {
+  ScopeSchedule& schedule = schedules_.try_emplace(scope, ScopeSchedule{kScopeLimiter}).first->second;
+  if (schedule.marked_at) return;
+  schedule.marked_at = now;
+  due_scopes_.emplace(schedule.limiter.GetReadyTime(now), scope);
+}
+
+void FanOut::MarkStreamsOfDueScopes(Instant now) {
+  while (!due_scopes_.empty() && due_scopes_.begin()->first <= now) {
+    const ScopeId scope = due_scopes_.extract(due_scopes_.begin()).mapped();
+    ScopeSchedule& schedule = schedules_.at(scope);
+    schedule.limiter.TakeToken(now);
+    const Instant marked_at = *std::exchange(schedule.marked_at, std::nullopt);
+    if (scope == ScopeId::kCluster) {  // Also held by switches whose host is not registered.
+      for (auto& [link, stream] : streams_) MarkStream(marked_at, stream);
+      continue;
+    }
+    if (replica_.store().FindScope(scope) == nullptr) schedules_.erase(scope);
+    for (const HostNumber host : *replica_.GetPolicy().GetHostsOfScope(scope)) {
+      const auto found = streams_by_host_.find(host);
+      if (found != streams_by_host_.end()) MarkStream(marked_at, *found->second);
+    }
+  }
+}
+
+// A small update must not pass a large one that is still being sent in fragments.
+bool FanOut::CanSend(const Stream& stream) const {
+  return !stream.awaits_snapshots && stream.state.CanSend(replica_) && sender_.GetQueuedMessageCount(stream.link) == 0;
+}
+
+bool FanOut::SendUpdate(Instant now, Stream& stream, const absl::Cord& grant) {
+  if (!CanSend(stream)) return false;
+  std::vector<ScopeId> missing_scopes;
+  std::optional<absl::Cord> update = stream.state.BuildUpdate(replica_, !grant.empty(), missing_scopes);
+  if (!update) {
+    stream.awaits_snapshots = true;
+    // A running switch that gained a tenant has edits waiting behind it, so it passes those that are starting.
+    snapshot_queue_.insert(stream.state.has_started() ? snapshot_queue_.begin() : snapshot_queue_.end(), stream.link);
+    return false;
+  }
+  const bool carries_grant = !update->empty() && update->size() + grant.size() <= replication::kFragmentBytes;
+  if (carries_grant) update->Append(grant);
+  SendBuiltUpdate(now, stream, *std::move(update));
+  return carries_grant;
+}
+
+void FanOut::SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update) {
+  const std::optional<Instant> marked_at = std::exchange(stream.marked_at, std::nullopt);
+  if (update.empty()) return;
+  if (marked_at) update_delay_.Observe(now - *marked_at);
+  ++update_count_;
+  update_byte_count_ += update.size();
+  sender_.Send(stream.link, std::move(update));
+}
+
+}  // namespace epochwall::relay

@@ -1,0 +1,88 @@
+// Decides when each subscribed switch gets its next update.
+//
+// An edit marks its scope, the scope marks its hosts' streams, and marked streams are served first in, first out, a few
+// per Poll, so that roots, renewals and acknowledgements run in between. An isolated edit goes out at once. Two token
+// buckets turn bursts into fewer, larger updates: one per scope, so that a tenant's burst does not fill the queue
+// ahead of its neighbours, and one for the relay. Streams that need snapshots to be built wait in a queue of their own.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "absl/container/flat_hash_map.h"
+#include "common/metrics.h"
+#include "control/relay/rate_limiter.h"
+#include "control/relay/switch_stream.h"
+#include "protocol/replication/messages.h"
+
+namespace epochwall::relay {
+
+class FanOut {
+ public:
+  FanOut(replication::Replica& replica, replication::FragmentSender& sender);
+
+  // A host has at most one stream.
+  void AddStream(Instant now, replication::LinkId link, const proto::Subscription& subscription);
+  void RemoveStream(replication::LinkId link);
+  // Returns LinkId::kNone if the host has no stream.
+  replication::LinkId FindLink(const std::string& host_id) const;
+
+  void HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result);
+  // The hosts have changed, or the replica has loaded a snapshot.
+  void ReindexHosts(Instant now);
+  // Call when something that held the stream back may have ended.
+  void ResumeStream(Instant now, replication::LinkId link);
+  void WatchEpoch(Instant now, replication::LinkId link, Epoch epoch);
+  // Returns true if a controller is waiting for this report.
+  bool HandleReport(Instant now, replication::LinkId link, Epoch applied_epoch);
+  // Sends `grant` now, together with the update or watermark that reaches the head if the stream can take one.
+  void SendGrant(Instant now, replication::LinkId link, const proto::ControlMessage& grant);
+
+  // Sends a bounded number of updates, and returns when to call again.
+  Instant Poll(Instant now);
+  // Does a bounded slice of work on snapshots. Returns false if there was none to do.
+  bool ContinueSnapshots(Instant now);
+  void WriteMetrics(MetricsWriter& writer) const;
+
+ private:
+  struct Stream {
+    replication::LinkId link;
+    SwitchStream state;
+    std::optional<Instant> marked_at;  // Since when it may lack an edit.
+    bool is_queued = false;
+    bool awaits_snapshots = false;
+  };
+  struct ScopeSchedule {
+    RateLimiter limiter;
+    std::optional<Instant> marked_at;
+  };
+
+  Stream* FindStream(replication::LinkId link);
+  void IndexHost(Stream& stream);
+  void MarkStream(Instant marked_at, Stream& stream);
+  void MarkScope(Instant now, ScopeId scope);
+  void MarkStreamsOfDueScopes(Instant now);
+  bool CanSend(const Stream& stream) const;
+  // Returns true if an update went out at once, with `grant` appended.
+  bool SendUpdate(Instant now, Stream& stream, const absl::Cord& grant = {});
+  void SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update);
+
+  replication::Replica& replica_;
+  replication::FragmentSender& sender_;
+  std::map<replication::LinkId, Stream> streams_;
+  absl::flat_hash_map<std::string, replication::LinkId> links_by_host_id_;
+  absl::flat_hash_map<HostNumber, Stream*> streams_by_host_;
+
+  absl::flat_hash_map<ScopeId, ScopeSchedule> schedules_;
+  std::multimap<Instant, ScopeId> due_scopes_;
+  std::deque<replication::LinkId> update_queue_;
+  std::deque<replication::LinkId> snapshot_queue_;
+  RateLimiter update_limiter_;
+
+  uint64_t update_count_ = 0;
+  uint64_t update_byte_count_ = 0;
+  LatencyHistogram update_delay_;
+};
+
+}  // namespace epochwall::relay

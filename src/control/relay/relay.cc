@@ -1,0 +1,252 @@
+#include "control/relay/relay.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "protocol/lease/timings.h"
+
+namespace epochwall::relay {
+
+using replication::LinkId;
+
+Relay::Relay(const Options& options, replication::LinkTransport& transport)
+    : cluster_id_(options.cluster_id),
+      name_(options.name),
+      transport_(transport),
+      replica_(options.relays, options.log_limits),
+      sender_(transport),
+      log_server_(replica_, sender_),
+      peers_(options.cluster_id, transport, [this](LinkId link) { ReleaseLink(link); }),
+      roots_(options.name, replica_, options.seed),
+      gap_filler_(replica_, transport),
+      switches_(replica_, roots_, transport, sender_) {
+  if (options.relays.empty()) throw std::invalid_argument("relays must not be empty");
+  UpdatePeers();
+}
+
+void Relay::HandleAccept(Instant now, LinkId link, const PeerIdentity& peer) { accepted_links_[link] = {peer, now}; }
+
+void Relay::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
+  const auto accepted = accepted_links_.find(link);
+  if (accepted == accepted_links_.end()) {
+    std::optional<proto::ControlMessage> message = peers_.DecodeMessage(now, link, bytes);
+    if (message) HandleRelayAnswer(now, link, *message);
+    return;
+  }
+  AcceptedLink& state = accepted->second;
+  if (state.is_refused) return;
+  state.heard_at = now;
+  std::string refusal = HandleAcceptedMessage(now, link, state, bytes);
+  if (refusal.empty()) return;
+  // The link stays open, so that the reason arrives, until the peer closes it or it times out.
+  state.is_refused = true;
+  ++refusal_count_;
+  ReleaseLink(link);
+  proto::ControlMessage message;
+  message.set_refusal(std::move(refusal));
+  replication::SendMessage(transport_, link, message);
+}
+
+void Relay::HandleClose(Instant now, LinkId link) {
+  peers_.HandleClose(now, link);
+  if (accepted_links_.erase(link) > 0) ReleaseLink(link);
+}
+
+Instant Relay::Poll(Instant now) {
+  const Instant next_link_deadline = peers_.Poll(now);
+  if (now >= next_round_) StartRound(now);
+  proto::ControlMessage reports = switches_.TakeWatchedReports();
+  if (acknowledged_epoch_ != head().epoch || reports.host_reports_size() > 0) SendToControllers(std::move(reports));
+  const Instant next =
+      std::min({next_link_deadline, next_round_, gap_filler_.Poll(now), switches_.fan_out().Poll(now)});
+  // One slice of each kind, so that none can starve another.
+  const std::array has_worked = {switches_.fan_out().ContinueSnapshots(now), log_server_.ContinueSnapshot()};
+  return std::min(sender_.Poll(now), std::ranges::any_of(has_worked, std::identity()) ? now : next);
+}
+
+std::string Relay::DescribeProblem(Instant now) const {
+  if (!invalid_policy_error_.empty()) return invalid_policy_error_;
+  if (gap_filler_.IsDiverged()) {
+    return fmt::format("the history up to epoch {} has diverged from another node's; restart the relay", head().epoch);
+  }
+  if (roots_.FindGrant(now)) return "";
+  for (const replication::RelayLinks::Peer& peer : peers_.peers()) {
+    if (!peer.refusal.empty()) return fmt::format("no lease; {} refuses: {}", peer.relay.name(), peer.refusal);
+  }
+  return "no lease: neither a majority of the relays nor a controller has confirmed the head";
+}
+
+void Relay::WriteMetrics(Instant now, MetricsWriter& writer) const {
+  const std::optional<lease::Grant> grant = roots_.FindGrant(now);
+  writer.AddGauge("relay_head_epoch", "The last epoch held.", static_cast<double>(head().epoch));
+  writer.AddGauge("relay_recovered", "1 once the relay votes in head quorums.", IsRecovered() ? 1 : 0);
+  writer.AddGauge("relay_lease_remaining_seconds", "Time left on the best lease that the relay can grant.",
+                  grant ? ToSeconds(grant->remaining) : 0);
+  writer.AddGauge("relay_set_size", "Relays in the current set.", static_cast<double>(replica_.relays().size()));
+  writer.AddGauge("relay_controllers", "Connected controllers.", static_cast<double>(controller_links_.size()));
+  writer.AddGauge("relay_log_bytes", "Size of the recent log.", static_cast<double>(replica_.log_byte_count()));
+  for (const auto& [kind, count] :
+       {std::pair{"quorum", roots_.quorum_root_count()}, std::pair{"etcd", roots_.etcd_root_count()}}) {
+    writer.AddCounter("relay_roots_total", "Root leases obtained.", static_cast<double>(count), {{"kind", kind}});
+  }
+  writer.AddCounter("relay_refused_links_total", "Links refused.", static_cast<double>(refusal_count_));
+  writer.AddCounter("relay_snapshot_loads_total", "Times the whole policy was copied from another node.",
+                    static_cast<double>(snapshot_load_count_));
+  switches_.WriteMetrics(writer);
+}
+
+// Returns why the link is refused, or an empty string. Each role's handler reads only the fields that it may send.
+std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink& state, std::string_view bytes) {
+  std::optional<proto::ControlMessage> message = state.decoder.Decode(transport_, link, bytes);
+  const bool is_controller = state.peer.role == kControllerRole;
+  if (!message || (state.decoder.is_between_fragments() && !is_controller)) return "malformed control message";
+  if (!state.is_greeted) {
+    std::string refusal = HandleHello(now, link, state.peer, message->hello());
+    if (!refusal.empty()) return refusal;
+    state.is_greeted = true;
+  }
+  if (message->fragment_ack()) sender_.HandleAck(link);
+  if (state.peer.role == kSwitchRole) return switches_.HandleMessage(now, link, *message);
+  if (message->has_log_request()) log_server_.HandleRequest(link, message->log_request());
+  if (is_controller) {
+    HandleControllerMessage(now, link, *message);
+  } else {
+    HandleRelayRequest(link, *message);
+  }
+  return "";
+}
+
+std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& peer, const proto::Hello& hello) {
+  if (hello.protocol_version() != replication::kProtocolVersion) {
+    return fmt::format("protocol_version {} is not the relay's, {}", hello.protocol_version(),
+                       replication::kProtocolVersion);
+  }
+  if (hello.cluster_id() != cluster_id_) {
+    return fmt::format("cluster_id '{}' is not the relay's, '{}'", hello.cluster_id(), cluster_id_);
+  }
+  if (peer.role == kSwitchRole) {
+    switches_.AddSwitch(link, peer.name, replication::DecodePosition(hello.position()));
+  } else if (peer.role == kControllerRole) {
+    controller_links_.insert(link);
+    proto::ControlMessage message;
+    switches_.AddReportsSince(now - lease::kFailoverTimeout, message);
+    SendToControllers(std::move(message));
+  } else if (peer.role != kRelayRole) {
+    return fmt::format("role '{}' may not use control links", peer.role);
+  }
+  return "";
+}
+
+void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMessage& message) {
+  if (message.records_size() > 0) {
+    AppendRecords(now, *message.mutable_records());
+    SendToControllers({});  // Now, so that the commit does not wait for the fan-out.
+  }
+  if (message.has_log_answer()) HandleLogAnswer(now, link, message);
+  if (message.has_root_answer()) roots_.HandleControllerAnswer(now, message.root_answer());
+  if (message.has_epoch_watch()) switches_.HandleEpochWatch(now, message.epoch_watch());
+  if (message.has_query()) switches_.HandleQuery(link, *message.mutable_query());
+  gap_filler_.HandleHead(now, link, message.head().epoch());
+}
+
+void Relay::HandleRelayRequest(LinkId link, const proto::ControlMessage& message) {
+  if (!message.has_root_request()) return;
+  proto::ControlMessage answer;
+  *answer.mutable_root_answer() = roots_.AnswerRequest(message.root_request());
+  replication::SendMessage(transport_, link, answer);
+}
+
+void Relay::HandleRelayAnswer(Instant now, LinkId link, proto::ControlMessage& message) {
+  if (message.has_root_answer()) {
+    roots_.HandleRelayAnswer(now, peers_.FindPeer(link)->relay.name(), message.root_answer());
+  }
+  gap_filler_.HandleHead(now, link, message.root_answer().epoch());
+  if (message.has_log_answer()) HandleLogAnswer(now, link, message);
+}
+
+void Relay::HandleLogAnswer(Instant now, LinkId link, proto::ControlMessage& message) {
+  if (message.update().position().epoch() > head().epoch) {
+    try {
+      replica_.Load(replication::DecodePosition(message.update().position()), message.update().deltas());
+      ++snapshot_load_count_;
+      invalid_policy_error_.clear();
+      UpdatePeers();
+      switches_.fan_out().ReindexHosts(now);
+    } catch (const policy::InvalidDelta& error) {
+      invalid_policy_error_ = fmt::format("a snapshot is invalid: {}", error.what());
+    }
+  }
+  AppendRecords(now, *message.mutable_log_answer()->mutable_records());
+  gap_filler_.HandleAnswer(now, link, message.log_answer());
+}
+
+void Relay::AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::string>& records) {
+  const auto append_ready_records = [&] {
+    while (const std::optional<replication::SealedRecord> record = gap_filler_.TakeNextRecord()) {
+      try {
+        const policy::CommitResult result = replica_.Append(*record);
+        invalid_policy_error_.clear();
+        if (result.relay_set_changed) UpdatePeers();
+        switches_.fan_out().HandleRecord(now, record->record, result);
+      } catch (const policy::InvalidDelta& error) {
+        invalid_policy_error_ = fmt::format("epoch {} is invalid: {}", record->position.epoch, error.what());
+      }
+    }
+  };
+  append_ready_records();  // A snapshot may have closed a gap.
+  for (std::string& bytes : records) {
+    std::optional<replication::SealedRecord> record = replication::ParseRecordWithoutRows(std::move(bytes));
+    if (!record) {
+      invalid_policy_error_ = "a log record is malformed or has an unknown format_version";
+      return;
+    }
+    gap_filler_.AddRecord(*std::move(record));
+    append_ready_records();
+  }
+}
+
+void Relay::UpdatePeers() {
+  std::vector<proto::Relay> others = replica_.relays();
+  std::erase_if(others, [&](const proto::Relay& relay) { return relay.name() == name_; });
+  peers_.SetRelays(others);
+  roots_.HandleRelaySetChange();
+}
+
+void Relay::ReleaseLink(LinkId link) {
+  controller_links_.erase(link);
+  sender_.RemoveLink(link);
+  log_server_.RemoveLink(link);
+  gap_filler_.RemoveLink(link);
+  switches_.RemoveSwitch(link);
+}
+
+void Relay::StartRound(Instant now) {
+  proto::ControlMessage message;
+  *message.mutable_root_request() = roots_.StartRound(now);
+  peers_.Broadcast(message);
+  if (!roots_.NeedsEtcdRoot(now)) message.clear_root_request();
+  if (last_round_ != Instant::min()) switches_.AddReportsSince(last_round_, message);
+  SendToControllers(std::move(message));
+  last_round_ = now;
+  next_round_ = now + lease::kRootInterval;
+  CloseSilentLinks(now);
+}
+
+void Relay::CloseSilentLinks(Instant now) {
+  std::erase_if(accepted_links_, [&](const auto& entry) {
+    if (now < entry.second.heard_at + lease::kAcceptedLinkTimeout) return false;
+    transport_.Close(entry.first);
+    ReleaseLink(entry.first);
+    return true;
+  });
+}
+
+// Every such message also acknowledges the head.
+void Relay::SendToControllers(proto::ControlMessage message) {
+  acknowledged_epoch_ = head().epoch;
+  *message.mutable_head() = replication::EncodePosition(head());
+  for (const LinkId link : controller_links_) replication::SendMessage(transport_, link, message);
+}
+
+}  // namespace epochwall::relay

@@ -1,0 +1,88 @@
+// A relay: holds the policy in memory, streams it to switches and grants them leases. It needs neither a controller nor
+// etcd to keep doing so, and stores nothing: after a restart it copies the policy from another relay or a controller.
+//
+// This class checks who is at the other end of each link and dispatches to the parts: RootFinder (leases), GapFiller
+// (catching up), LogServer (letting others catch up) and SwitchServer. All run on one thread. Messages are handled at
+// once and in bounded time; what is large (fan-out, then snapshots and their fragments) is done by Poll in slices.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "control/relay/gap_filler.h"
+#include "control/relay/root_finder.h"
+#include "control/relay/switch_server.h"
+#include "protocol/replication/log_server.h"
+#include "protocol/replication/relay_links.h"
+
+namespace epochwall::relay {
+
+class Relay final : public replication::LinkEndpoint {
+ public:
+  struct Options {
+    std::string cluster_id;
+    std::string name;
+    std::vector<proto::Relay> relays;  // The configured set, until a put_relay_set replaces it.
+    uint64_t seed = 0;                 // Must differ between starts.
+    replication::LogLimits log_limits;
+  };
+
+  Relay(const Options& options, replication::LinkTransport& transport);
+
+  void HandleAccept(Instant now, replication::LinkId link, const PeerIdentity& peer) override;
+  void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;
+  void HandleClose(Instant now, replication::LinkId link) override;
+  Instant Poll(Instant now) override;
+
+  const replication::Position& head() const { return replica_.head(); }
+  bool IsRecovered() const { return roots_.IsRecovered(); }
+  // Why the relay cannot grant leases, or an empty string.
+  std::string DescribeProblem(Instant now) const;
+  void WriteMetrics(Instant now, MetricsWriter& writer) const;
+
+ private:
+  struct AcceptedLink {
+    PeerIdentity peer;
+    Instant heard_at;
+    bool is_greeted = false;
+    bool is_refused = false;
+    replication::MessageDecoder decoder;
+  };
+
+  std::string HandleAcceptedMessage(Instant now, replication::LinkId link, AcceptedLink& state, std::string_view bytes);
+  std::string HandleHello(Instant now, replication::LinkId link, const PeerIdentity& peer, const proto::Hello& hello);
+  void HandleControllerMessage(Instant now, replication::LinkId link, proto::ControlMessage& message);
+  void HandleRelayRequest(replication::LinkId link, const proto::ControlMessage& message);
+  void HandleRelayAnswer(Instant now, replication::LinkId link, proto::ControlMessage& message);
+  void HandleLogAnswer(Instant now, replication::LinkId link, proto::ControlMessage& message);
+  void AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::string>& records);
+  void UpdatePeers();
+  void ReleaseLink(replication::LinkId link);
+  void StartRound(Instant now);
+  void CloseSilentLinks(Instant now);
+  void SendToControllers(proto::ControlMessage message);
+
+  std::string cluster_id_;
+  std::string name_;
+  replication::LinkTransport& transport_;
+  replication::Replica replica_;
+  replication::FragmentSender sender_;
+  replication::LogServer log_server_;
+  replication::RelayLinks peers_;
+  RootFinder roots_;
+  GapFiller gap_filler_;
+  SwitchServer switches_;
+
+  std::map<replication::LinkId, AcceptedLink> accepted_links_;
+  std::set<replication::LinkId> controller_links_;
+  Instant next_round_ = Instant::min();
+  Instant last_round_ = Instant::min();
+  Epoch acknowledged_epoch_ = 0;
+  std::string invalid_policy_error_;
+  uint64_t refusal_count_ = 0;
+  uint64_t snapshot_load_count_ = 0;
+};
+
+}  // namespace epochwall::relay

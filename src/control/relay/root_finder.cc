@@ -1,0 +1,102 @@
+#include "control/relay/root_finder.h"
+
+#include <algorithm>
+
+#include "common/mutant.h"
+#include "protocol/lease/timings.h"
+
+namespace epochwall::relay {
+
+RootFinder::RootFinder(std::string name, const replication::Replica& replica, uint64_t seed)
+    : name_(std::move(name)), replica_(replica), random_(seed) {}
+
+proto::RootRequest RootFinder::StartRound(Instant now) {
+  while (!rounds_.empty() && rounds_.front().started_at + lease::kLeaseDuration <= now) rounds_.pop_front();
+  Round& round = rounds_.emplace_back(Round{random_(), now});
+  CountVotes(now, round);  // A single relay is its own majority.
+  proto::RootRequest request;
+  request.set_nonce(round.nonce);
+  return request;
+}
+
+bool RootFinder::NeedsEtcdRoot(Instant now) const {
+  return recovery_epoch_ == lease::kInfiniteEpoch || last_quorum_round_ < now - lease::kQuorumRootTimeout;
+}
+
+proto::RootAnswer RootFinder::AnswerRequest(const proto::RootRequest& request) const {
+  proto::RootAnswer answer;
+  answer.set_nonce(request.nonce());
+  answer.set_epoch(replica_.head().epoch);
+  answer.set_is_voting(IsRecovered());
+  for (const proto::Relay& relay : replica_.relays()) {
+    answer.add_relay_names(relay.name());
+    if (replica_.store().GetRelaySet()) answer.add_relay_addresses(relay.address());
+  }
+  return answer;
+}
+
+void RootFinder::HandleRelayAnswer(Instant now, const std::string& relay_name, const proto::RootAnswer& answer) {
+  Round* round = FindRound(answer.nonce());
+  if (round == nullptr || !answer.is_voting()) return;
+  // After a change of the set that this relay has not seen, a majority of the old set proves nothing.
+  const bool has_same_set =
+      std::ranges::equal(answer.relay_names(), replica_.relays(), {}, {}, &proto::Relay::name) &&
+      (answer.relay_addresses().empty() ||
+       std::ranges::equal(answer.relay_addresses(), replica_.relays(), {}, {}, &proto::Relay::address));
+  if (!has_same_set && answer.epoch() >= replica_.head().epoch) return;
+  round->heads[relay_name] = answer.epoch();
+  CountVotes(now, *round);
+}
+
+void RootFinder::HandleControllerAnswer(Instant now, const proto::RootAnswer& answer) {
+  const Round* round = FindRound(answer.nonce());
+  if (round == nullptr) return;
+  ++etcd_root_count_;
+  recovery_epoch_ = std::min(recovery_epoch_, answer.epoch());
+  AddRoot(now, *round, answer.epoch());
+}
+
+void RootFinder::HandleRelaySetChange() {
+  for (Round& round : rounds_) round.heads.clear();
+  const auto member = std::ranges::find(replica_.relays(), name_, &proto::Relay::name);
+  const std::string address = member == replica_.relays().end() ? "" : member->address();
+  // The name may now be another process's. Only a controller, which connects to the set's address, can tell.
+  if (std::exchange(member_address_, address) != address && replica_.head().epoch > recovery_epoch_) {
+    recovery_epoch_ = lease::kInfiniteEpoch;
+  }
+}
+
+bool RootFinder::IsRecovered() const {
+  return replica_.head().epoch >= recovery_epoch_ || EPOCHWALL_IS_MUTANT("mutant_vote_before_catch_up");
+}
+
+RootFinder::Round* RootFinder::FindRound(uint64_t nonce) {
+  const auto round = std::ranges::find(rounds_, nonce, &Round::nonce);
+  return round == rounds_.end() ? nullptr : &*round;
+}
+
+void RootFinder::CountVotes(Instant now, Round& round) {
+  if (round.has_quorum) return;
+  if (IsRecovered()) round.heads[name_] = replica_.head().epoch;
+  size_t vote_count = 0;
+  Epoch epoch = replica_.head().epoch;  // Covers the epochs that earlier relay sets committed.
+  for (const proto::Relay& relay : replica_.relays()) {
+    const auto vote = round.heads.find(relay.name());
+    if (vote == round.heads.end()) continue;
+    ++vote_count;
+    epoch = std::max(epoch, vote->second);
+  }
+  if (vote_count < replica_.GetMajorityCount()) return;
+
+  round.has_quorum = true;
+  ++quorum_root_count_;
+  last_quorum_round_ = std::max(last_quorum_round_, round.started_at);
+  if (EPOCHWALL_IS_MUTANT("draft_voter_root")) recovery_epoch_ = std::min(recovery_epoch_, epoch);
+  AddRoot(now, round, epoch);
+}
+
+void RootFinder::AddRoot(Instant now, const Round& round, Epoch epoch) {
+  leases_.Add(now, {epoch, round.started_at + lease::kLeaseDuration}, lease::Grantor::kRelay);
+}
+
+}  // namespace epochwall::relay

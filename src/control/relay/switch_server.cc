@@ -1,0 +1,151 @@
+#include "control/relay/switch_server.h"
+
+#include <fmt/format.h>
+
+namespace epochwall::relay {
+namespace {
+
+using replication::LinkId;
+using Comparison = replication::Replica::Comparison;
+
+// A switch with this many large queries still to be sent to it gets no more, and so counts as not answering.
+constexpr size_t kMaxQueuedQueryCount = 16;
+
+// The switch of host "host-X" is named "switch-X"; any other is named by its host_id.
+bool IsCertifiedHost(std::string_view certificate_name, const std::string& host_id) {
+  constexpr std::string_view kSwitchPrefix = "switch-";
+  if (!certificate_name.starts_with(kSwitchPrefix)) return !host_id.empty() && host_id == certificate_name;
+  return host_id == fmt::format("host-{}", certificate_name.substr(kSwitchPrefix.size()));
+}
+
+}  // namespace
+
+SwitchServer::SwitchServer(replication::Replica& replica, const RootFinder& roots,
+                           replication::LinkTransport& transport, replication::FragmentSender& sender)
+    : replica_(replica), roots_(roots), transport_(transport), sender_(sender), fan_out_(replica, sender) {}
+
+void SwitchServer::AddSwitch(LinkId link, std::string certificate_name, replication::Position position) {
+  sessions_[link] = {std::move(certificate_name), std::move(position)};
+}
+
+void SwitchServer::RemoveSwitch(LinkId link) {
+  sessions_.erase(link);
+  fan_out_.RemoveStream(link);
+}
+
+std::string SwitchServer::HandleMessage(Instant now, LinkId link, proto::ControlMessage& message) {
+  const auto found = sessions_.find(link);
+  if (found == sessions_.end()) return "a newer link has subscribed as the same host";
+  Session& session = found->second;
+  std::string refusal;
+  if (message.has_subscription()) refusal = HandleSubscription(session, *message.mutable_subscription());
+  if (refusal.empty()) refusal = StartStream(now, link, session);
+  if (!refusal.empty()) return refusal;
+
+  if (message.has_report()) HandleReport(now, link, session, message.report());
+  if (message.has_lease_request()) GrantLease(now, link, message.lease_request());
+  if (message.has_query_answer()) ForwardAnswer(session, *message.mutable_query_answer());
+  if (message.fragment_ack()) fan_out_.ResumeStream(now, link);
+  return "";
+}
+
+void SwitchServer::HandleEpochWatch(Instant now, const proto::EpochWatch& watch) {
+  for (const std::string& host_id : watch.host_ids()) {
+    const LinkId link = fan_out_.FindLink(host_id);
+    if (link == LinkId::kNone) continue;
+    const proto::HostReport& report = sessions_.at(link).report;
+    if (report.report().applied_epoch() >= watch.epoch()) {
+      *watched_reports_.add_host_reports() = report;
+    } else {
+      fan_out_.WatchEpoch(now, link, watch.epoch());
+    }
+  }
+}
+
+void SwitchServer::HandleQuery(LinkId controller_link, proto::RoutedQuery& query) {
+  proto::ControlMessage message;
+  message.mutable_query()->set_request_id(query_routes_.Add({controller_link, query.request_id()}));
+  message.mutable_query()->set_payload(std::move(*query.mutable_payload()));
+  const absl::Cord bytes = replication::SerializeToCord(message);
+  for (const std::string& host_id : query.host_ids()) {
+    const LinkId link = fan_out_.FindLink(host_id);
+    if (link != LinkId::kNone && sender_.GetQueuedMessageCount(link) < kMaxQueuedQueryCount) sender_.Send(link, bytes);
+  }
+}
+
+void SwitchServer::AddReportsSince(Instant since, proto::ControlMessage& message) const {
+  for (const auto& [link, session] : sessions_) {
+    if (session.reported_at >= since) *message.add_host_reports() = session.report;
+  }
+}
+
+void SwitchServer::WriteMetrics(MetricsWriter& writer) const {
+  fan_out_.WriteMetrics(writer);
+  for (const auto& [result, count] : {std::pair{"granted", granted_count_}, std::pair{"no_lease", ungranted_count_}}) {
+    writer.AddCounter("relay_lease_requests_total", "Lease requests from switches.", static_cast<double>(count),
+                      {{"result", result}});
+  }
+}
+
+std::string SwitchServer::HandleSubscription(Session& session, proto::Subscription& subscription) {
+  if (!IsCertifiedHost(session.certificate_name, subscription.host_id())) {
+    return fmt::format("the certificate of '{}' is not valid for host_id '{}'", session.certificate_name,
+                       subscription.host_id());
+  }
+  if (!session.report.host_id().empty()) return "the link has already subscribed";
+  session.report.set_host_id(subscription.host_id());
+  session.position = replication::DecodePosition(subscription.position());
+  session.is_verified = false;
+  session.waiting_subscription = std::move(subscription);
+  return "";
+}
+
+// A switch that is ahead is served: it has an uncommitted epoch from another relay, and older leases are valid for it.
+// A subscription waits until the relay holds a lease, so that one that is replaying the log does not stream the past.
+std::string SwitchServer::StartStream(Instant now, LinkId link, Session& session) {
+  if (!session.is_verified) {
+    const Comparison comparison = replica_.Compare(session.position);
+    if (comparison == Comparison::kDiverged) {
+      return fmt::format("the switch's history has diverged from the relay's at or before epoch {}",
+                         session.position.epoch);
+    }
+    session.is_verified = comparison != Comparison::kAhead;
+  }
+  if (!session.waiting_subscription || !roots_.FindGrant(now)) return "";
+  const LinkId previous_link = fan_out_.FindLink(session.report.host_id());
+  if (previous_link != LinkId::kNone) RemoveSwitch(previous_link);
+  fan_out_.AddStream(now, link, *std::exchange(session.waiting_subscription, std::nullopt));
+  return "";
+}
+
+void SwitchServer::HandleReport(Instant now, LinkId link, Session& session, const proto::SwitchReport& report) {
+  if (session.report.host_id().empty()) return;
+  *session.report.mutable_report() = report;
+  session.reported_at = now;
+  if (fan_out_.HandleReport(now, link, report.applied_epoch())) *watched_reports_.add_host_reports() = session.report;
+}
+
+// A request that gets no lease is answered too, so that the switch keeps the link.
+void SwitchServer::GrantLease(Instant now, LinkId link, const proto::LeaseRequest& request) {
+  const std::optional<lease::Grant> grant = roots_.FindGrant(now);
+  proto::ControlMessage message;
+  message.mutable_lease_grant()->set_nonce(request.nonce());
+  if (grant) {
+    message.mutable_lease_grant()->set_epoch(grant->epoch);
+    message.mutable_lease_grant()->set_remaining_nanoseconds(grant->remaining.count());
+  }
+  ++(grant ? granted_count_ : ungranted_count_);
+  fan_out_.SendGrant(now, link, message);
+}
+
+void SwitchServer::ForwardAnswer(const Session& session, proto::RoutedQuery& answer) {
+  const auto route = query_routes_.Find(answer.request_id());
+  if (!route || session.report.host_id().empty()) return;
+  proto::ControlMessage message;
+  message.mutable_query_answer()->set_request_id(route->request_id);
+  message.mutable_query_answer()->add_host_ids(session.report.host_id());
+  message.mutable_query_answer()->set_payload(std::move(*answer.mutable_payload()));
+  replication::SendMessage(transport_, route->link, message);
+}
+
+}  // namespace epochwall::relay

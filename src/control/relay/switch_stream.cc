@@ -1,0 +1,97 @@
+#include "control/relay/switch_stream.h"
+
+#include <algorithm>
+
+#include "protocol/replication/messages.h"
+
+namespace epochwall::relay {
+namespace {
+
+// Bounds what a slow switch has to buffer.
+constexpr size_t kWindowBytes = size_t{1} << 20;
+
+}  // namespace
+
+SwitchStream::SwitchStream(const proto::Subscription& subscription)
+    : host_id_(subscription.host_id()),
+      start_position_(replication::DecodePosition(subscription.position())),
+      sent_epoch_(start_position_.epoch) {
+  for (const uint64_t scope : subscription.scopes()) scopes_.push_back(ScopeId{scope});
+  std::ranges::sort(scopes_);
+}
+
+bool SwitchStream::CanSend(const replication::Replica& replica) const {
+  if (has_started_) return !awaited_epoch_;
+  using enum replication::Replica::Comparison;
+  const auto comparison = replica.Compare(start_position_);
+  return comparison == kMatches || comparison == kOlderThanLog;
+}
+
+std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& replica, bool sends_watermark,
+                                                    std::vector<ScopeId>& missing_scopes) {
+  std::vector<ScopeId> listed_scopes;
+  if (!has_current_scopes_) listed_scopes = ListScopes(replica);
+  const bool has_new_scopes = !has_current_scopes_ && (!has_started_ || listed_scopes != scopes_);
+  absl::Cord message;
+  if (!AppendScopes(replica, has_new_scopes ? listed_scopes : scopes_, message, missing_scopes)) return std::nullopt;
+  has_current_scopes_ = true;
+  const bool has_watermark = sends_watermark && sent_epoch_ < replica.head().epoch;
+  if (message.empty() && !has_new_scopes && !has_watermark && !needs_report_) return message;
+
+  proto::ControlMessage trailer;
+  proto::PolicyUpdate& update = *trailer.mutable_update();
+  *update.mutable_position() = replication::EncodePosition(replica.head());
+  update.set_base_epoch(std::exchange(sent_epoch_, replica.head().epoch));
+  if (has_new_scopes) {
+    replication::AddRemovals(scopes_, listed_scopes, update);
+    scopes_ = std::move(listed_scopes);
+    for (const ScopeId scope : scopes_) update.mutable_scope_list()->add_scopes(ToNumber(scope));
+  }
+  unreported_byte_count_ += message.size();
+  const bool is_window_full = unreported_byte_count_ >= kWindowBytes;
+  if (is_window_full) awaited_epoch_ = sent_epoch_;
+  update.set_needs_report(needs_report_ || is_window_full);
+  needs_report_ = sent_epoch_ < watched_epoch_;
+  has_started_ = true;
+  message.Append(replication::SerializeToCord(trailer));
+  return message;
+}
+
+void SwitchStream::WatchEpoch(Epoch epoch) {
+  watched_epoch_ = std::max(watched_epoch_, epoch);
+  needs_report_ = true;
+}
+
+bool SwitchStream::HandleReport(Epoch applied_epoch) {
+  if (awaited_epoch_ && applied_epoch >= *awaited_epoch_) {
+    awaited_epoch_.reset();
+    unreported_byte_count_ = 0;
+  }
+  const bool is_watched = watched_epoch_ != 0;
+  if (applied_epoch >= watched_epoch_) watched_epoch_ = 0;
+  return is_watched;
+}
+
+std::vector<ScopeId> SwitchStream::ListScopes(const replication::Replica& replica) const {
+  const policy::Host* host = replica.store().FindHostById(host_id_);
+  std::vector<ScopeId> scopes;
+  if (host != nullptr) scopes = replica.store().ListScopesOfHost(host->number);
+  scopes.insert(scopes.begin(), ScopeId::kCluster);
+  return scopes;
+}
+
+bool SwitchStream::AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes,
+                                absl::Cord& message, std::vector<ScopeId>& missing_scopes) const {
+  for (const ScopeId scope : scopes) {
+    const bool is_held = &scopes == &scopes_ || std::ranges::binary_search(scopes_, scope);
+    if (is_held && replica.GetPolicy().AppendDeltas(scope, sent_epoch_, message)) continue;
+    if (const absl::Cord* snapshot = replica.GetPolicy().FindSnapshot(scope)) {
+      message.Append(*snapshot);
+    } else {
+      missing_scopes.push_back(scope);
+    }
+  }
+  return missing_scopes.empty();
+}
+
+}  // namespace epochwall::relay

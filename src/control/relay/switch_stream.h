@@ -1,0 +1,53 @@
+// What one subscribed switch has been sent, and the update that takes it from there to the head.
+//
+// No deltas are queued here: an update is assembled from the replica's shared pieces at the moment it is sent. So any
+// number of epochs coalesce into one message, a slow switch costs no memory, and a resumed subscription, a changed set
+// of scopes and an ordinary edit all take the same path.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/replication/replica.h"
+
+namespace epochwall::relay {
+
+class SwitchStream {
+ public:
+  explicit SwitchStream(const proto::Subscription& subscription);
+
+  // False while the switch is ahead of `replica` or diverged from it, or has yet to report a window's worth of updates.
+  bool CanSend(const replication::Replica& replica) const;
+  // Returns a serialized ControlMessage, empty if there is nothing to say, and counts it as sent. If snapshots must be
+  // cached first, returns nothing and lists them in `missing_scopes`. `sends_watermark` sends even a bare watermark.
+  std::optional<absl::Cord> BuildUpdate(const replication::Replica& replica, bool sends_watermark,
+                                        std::vector<ScopeId>& missing_scopes);
+
+  // The host's set of scopes may have changed.
+  void InvalidateScopes() { has_current_scopes_ = false; }
+  // Has the switch report as soon as it has applied `epoch`.
+  void WatchEpoch(Epoch epoch);
+  // Returns true if a controller is waiting for this report.
+  bool HandleReport(Epoch applied_epoch);
+
+  const std::string& host_id() const { return host_id_; }
+  bool has_started() const { return has_started_; }
+
+ private:
+  std::vector<ScopeId> ListScopes(const replication::Replica& replica) const;
+  bool AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes, absl::Cord& message,
+                    std::vector<ScopeId>& missing_scopes) const;
+
+  std::string host_id_;
+  replication::Position start_position_;
+  Epoch sent_epoch_;
+  std::vector<ScopeId> scopes_;  // Sorted. What the switch holds at sent_epoch_.
+  bool has_started_ = false;
+  bool has_current_scopes_ = false;
+  size_t unreported_byte_count_ = 0;
+  std::optional<Epoch> awaited_epoch_;  // Nothing more is sent until the switch reports it.
+  Epoch watched_epoch_ = 0;
+  bool needs_report_ = false;
+};
+
+}  // namespace epochwall::relay

@@ -1,0 +1,127 @@
+#include "control/sequencer/catalog_replica.h"
+
+#include <fmt/format.h>
+
+#include "common/crypto.h"
+
+namespace epochwall::sequencer {
+namespace {
+
+constexpr uint64_t kEntriesPerRead = 128;
+
+}  // namespace
+
+CatalogReplica::CatalogReplica(std::string cluster_id, api::CatalogOptions catalog_options)
+    : cluster_id_(std::move(cluster_id)),
+      catalog_options_(std::move(catalog_options)),
+      catalog_(MakeCatalogOptions()) {}
+
+KeyRange CatalogReplica::GetNextRange() const {
+  if (loader_) return loader_->GetNextRange();
+  return kLogEntries.GetRange(next_entry_index_, next_entry_index_ + (is_loaded_ ? kEntriesPerRead : 1));
+}
+
+CatalogReplica::Progress CatalogReplica::ConsumeRead(StoreReadResult result) {
+  Progress progress;
+  if (!result.is_ok) return progress;
+  try {
+    Head head = Head::Parse(std::move(result.head), cluster_id_);
+    if (head.fields.sequence() < head_.fields.sequence()) return progress;
+    const bool was_loaded = is_loaded_;
+    AdoptHead(std::move(head));
+    if (!was_loaded) {
+      LoadCheckpoint(result.values, progress);
+    } else if (is_loaded_) {
+      ApplyEntries(result.values, progress);
+    }
+    CheckPosition();
+    problem_.clear();
+  } catch (const StoreError& error) {
+    problem_ = error.what();
+    Unload();
+    return {};
+  }
+  return progress;
+}
+
+void CatalogReplica::ConsumeCurrentHead(std::string head_bytes) {
+  if (head_bytes == head_.bytes) return;
+  try {
+    Head head = Head::Parse(std::move(head_bytes), cluster_id_);
+    if (head.fields.sequence() <= head_.fields.sequence()) Unload();
+    AdoptHead(std::move(head));
+    CheckPosition();
+  } catch (const StoreError& error) {
+    problem_ = error.what();
+    Unload();
+  }
+}
+
+void CatalogReplica::ConsumeOwnWrite(Head head, const std::vector<replication::SealedRecord>& records) {
+  head_ = std::move(head);
+  next_entry_index_ = head_.fields.end_entry_index();
+  position_ = head_.GetPosition();
+  for (const replication::SealedRecord& sealed : records) {
+    if (sealed.position.epoch <= catalog_.GetHeadEpoch()) continue;
+    catalog_.Apply(replication::ParseRecord(sealed.bytes).value().record);
+  }
+  catalog_.Confirm(position_.epoch);
+}
+
+void CatalogReplica::AdoptHead(Head head) {
+  head_ = std::move(head);
+  const bool has_next_entry =
+      head_.fields.first_entry_index() <= next_entry_index_ && next_entry_index_ <= head_.fields.end_entry_index();
+  if (is_loaded_ && !has_next_entry) Unload();
+}
+
+void CatalogReplica::CheckPosition() const {
+  if (IsCaughtUp() && position_ != head_.GetPosition()) {
+    throw StoreError(fmt::format("the log ends at epoch {} with another hash than its head, which names epoch {}",
+                                 position_.epoch, head_.fields.epoch()));
+  }
+}
+
+void CatalogReplica::LoadCheckpoint(const std::vector<KeyValue>& values, Progress& progress) {
+  if (loader_) {
+    loader_->ConsumeValues(values);
+  } else {
+    loader_.emplace(head_.fields.checkpoint(), MakeCatalogOptions());
+  }
+  if (!loader_->HasReadAll()) return;
+  catalog_ = loader_->Finish();
+  next_entry_index_ = loader_->checkpoint().end_entry_index();
+  position_ = {loader_->checkpoint().epoch(), loader_->checkpoint().hash()};
+  loader_.reset();
+  is_loaded_ = true;
+  progress.has_loaded_checkpoint = true;
+}
+
+void CatalogReplica::ApplyEntries(const std::vector<KeyValue>& entries, Progress& progress) {
+  if (entries.empty() && !IsCaughtUp()) {
+    throw StoreError(fmt::format("etcd key {} is missing", kLogEntries.GetKey(next_entry_index_)));
+  }
+  for (const KeyValue& entry : entries) {
+    kLogEntries.CheckKey(entry, next_entry_index_++);
+    for (replication::SealedRecord& sealed : ParseLogEntry(entry, position_)) {
+      catalog_.Apply(sealed.record);
+      position_ = sealed.position;
+      progress.records.push_back(std::move(sealed));
+    }
+  }
+}
+
+void CatalogReplica::Unload() {
+  is_loaded_ = false;
+  loader_.reset();
+}
+
+// Two catalogs with one seed would issue the same IDs and tokens.
+api::CatalogOptions CatalogReplica::MakeCatalogOptions() {
+  catalog_options_.random_seed = ComputeSha256(catalog_options_.random_seed);
+  api::CatalogOptions options = catalog_options_;
+  options.random_seed = ComputeSha256("catalog" + options.random_seed);
+  return options;
+}
+
+}  // namespace epochwall::sequencer

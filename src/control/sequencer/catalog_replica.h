@@ -1,0 +1,61 @@
+// The catalog, kept up to date with the store by range reads.
+//
+// Reads may be stale, so a head older than the newest one seen is ignored, unless a write returned it: then the store
+// itself went back in time. In that case, after a restore, and when the next log entry has been trimmed, the replica
+// starts again from the store's checkpoint.
+#pragma once
+
+#include <optional>
+
+#include "control/sequencer/checkpoint_loader.h"
+
+namespace epochwall::sequencer {
+
+class CatalogReplica {
+ public:
+  struct Progress {
+    bool has_loaded_checkpoint = false;
+    std::vector<replication::SealedRecord> records;  // Applied to the catalog.
+  };
+
+  CatalogReplica(std::string cluster_id, api::CatalogOptions catalog_options);
+
+  KeyRange GetNextRange() const;
+  // `result` answers a read of GetNextRange(), with no other call in between.
+  Progress ConsumeRead(StoreReadResult result);
+  // `head_bytes` were returned by a write.
+  void ConsumeCurrentHead(std::string head_bytes);
+  // The owner has written `head` on top of head(), with `records`, which it may have executed in the catalog already.
+  // Their parsed form need not have the rows.
+  void ConsumeOwnWrite(Head head, const std::vector<replication::SealedRecord>& records);
+
+  bool IsLoaded() const { return is_loaded_; }
+  bool IsCaughtUp() const { return is_loaded_ && next_entry_index_ == head_.fields.end_entry_index(); }
+  uint64_t GetUnreadEntryCount() const { return head_.fields.end_entry_index() - next_entry_index_; }
+  // Why the store could not be read at the last attempt, or an empty string.
+  const std::string& problem() const { return problem_; }
+  const Head& head() const { return head_; }
+  const replication::Position& position() const { return position_; }
+  api::Catalog& catalog() { return catalog_; }
+  const api::Catalog& catalog() const { return catalog_; }
+
+ private:
+  void AdoptHead(Head head);
+  void CheckPosition() const;
+  void LoadCheckpoint(const std::vector<KeyValue>& values, Progress& progress);
+  void ApplyEntries(const std::vector<KeyValue>& entries, Progress& progress);
+  void Unload();
+  api::CatalogOptions MakeCatalogOptions();
+
+  std::string cluster_id_;
+  api::CatalogOptions catalog_options_;
+  api::Catalog catalog_;
+  std::optional<CheckpointLoader> loader_;
+  bool is_loaded_ = false;
+  Head head_;
+  uint64_t next_entry_index_ = 0;
+  replication::Position position_;
+  std::string problem_;
+};
+
+}  // namespace epochwall::sequencer

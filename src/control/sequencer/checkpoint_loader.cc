@@ -1,0 +1,63 @@
+#include "control/sequencer/checkpoint_loader.h"
+
+#include <fmt/format.h>
+
+namespace epochwall::sequencer {
+namespace {
+
+constexpr uint64_t kKeysPerRead = 128;
+
+}  // namespace
+
+CheckpointLoader::CheckpointLoader(proto::Checkpoint checkpoint, api::CatalogOptions options)
+    : checkpoint_(std::move(checkpoint)),
+      catalog_(std::move(options)),
+      next_entry_index_(checkpoint_.first_entry_index()),
+      next_chunk_index_(checkpoint_.first_chunk_index()) {}
+
+KeyRange CheckpointLoader::GetNextRange() const {
+  if (IsReadingLog()) {
+    return kLogEntries.GetRange(next_entry_index_,
+                                std::min(next_entry_index_ + kKeysPerRead, checkpoint_.end_entry_index()));
+  }
+  return kCheckpointChunks.GetRange(next_chunk_index_,
+                                    std::min(next_chunk_index_ + kKeysPerRead, checkpoint_.end_chunk_index()));
+}
+
+void CheckpointLoader::ConsumeValues(const std::vector<KeyValue>& values) {
+  if (values.empty()) throw StoreError(fmt::format("etcd key {} is missing", GetNextRange().begin));
+  for (const KeyValue& value : values) IsReadingLog() ? ConsumeEntry(value) : ConsumeChunk(value);
+}
+
+void CheckpointLoader::ConsumeEntry(const KeyValue& entry) {
+  kLogEntries.CheckKey(entry, next_entry_index_++);
+  for (replication::SealedRecord& sealed : ParseLogEntry(entry, position_)) {
+    position_ = sealed.position;
+    for (proto::RowChange& row : *sealed.record.mutable_rows()) {
+      changed_rows_[row.key()] = row.has_value() ? std::optional(std::move(*row.mutable_value())) : std::nullopt;
+    }
+  }
+}
+
+void CheckpointLoader::ConsumeChunk(const KeyValue& chunk) {
+  kCheckpointChunks.CheckKey(chunk, next_chunk_index_++);
+  chunk_digest_ = ExtendChunkDigest(chunk_digest_, chunk.value);
+  proto::CheckpointChunk fields;
+  if (!fields.ParseFromString(chunk.value)) throw StoreError(fmt::format("etcd key {} is malformed", chunk.key));
+  for (const proto::RowChange& row : fields.rows()) {
+    if (!changed_rows_.contains(row.key())) catalog_.LoadRow(row.key(), row.value());
+  }
+}
+
+api::Catalog CheckpointLoader::Finish() {
+  if (chunk_digest_ != checkpoint_.chunk_digest() || (position_ && position_->hash != checkpoint_.hash())) {
+    throw StoreError(fmt::format("the checkpoint of epoch {} does not match its checksum", checkpoint_.epoch()));
+  }
+  for (const auto& [key, value] : changed_rows_) {
+    if (value) catalog_.LoadRow(key, *value);
+  }
+  catalog_.FinishLoading(checkpoint_.epoch());
+  return std::move(catalog_);
+}
+
+}  // namespace epochwall::sequencer

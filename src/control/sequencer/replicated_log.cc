@@ -1,0 +1,280 @@
+#include "control/sequencer/replicated_log.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/crypto.h"
+
+namespace epochwall::sequencer {
+namespace {
+
+// Past this much unwritten work, requests stay in the fair queue, where a newcomer can overtake a backlog.
+constexpr size_t kMaxBatchBytes = size_t{256} << 10;
+// During a slower write, requests stay in the queue too: from there they can move to a successor without a doubt.
+constexpr Duration kStalledWriteTimeout = 100ms;
+constexpr uint64_t kMaxHealthyLagEntryCount = 500;
+constexpr Duration kStoreSilenceTimeout = 2s;
+
+uint64_t DeriveWriteIdBase(const std::string& random_seed) {
+  uint64_t base = 0;
+  std::memcpy(&base, ComputeSha256("write_id" + random_seed).data(), sizeof base);
+  return base;
+}
+
+const proto::RelaySet* FindRelaySetChange(const proto::LogRecord& record) {
+  for (const proto::ScopeDelta& delta : record.deltas()) {
+    if (delta.scope() != ToNumber(ScopeId::kCluster)) continue;
+    for (const proto::Change& change : delta.changes()) {
+      if (change.has_put_relay_set()) return &change.put_relay_set();
+    }
+  }
+  return nullptr;
+}
+
+std::vector<proto::Relay> ListRelays(const proto::RelaySet& set) { return {set.relays().begin(), set.relays().end()}; }
+
+}  // namespace
+
+ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replication::LinkTransport& transport)
+    : cluster_id_(options.cluster_id),
+      controller_name_(options.controller_name),
+      replica_(options.cluster_id, options.catalog),
+      replicator_({options.cluster_id, ListRelays(options.catalog.initial_relays), options.worker}, transport, *this),
+      checkpointer_(options.checkpoint),
+      standby_(options.controller_name, options.is_controller_silent, store, store_health_, replica_, replicator_),
+      pipeline_(store, *this, options.max_outstanding_writes),
+      write_id_base_(DeriveWriteIdBase(options.catalog.random_seed)) {}
+
+bool ReplicatedLog::CanExecute(Instant now) const {
+  return is_active_ && replicator_.CanWrite() && !HasRecordsFromRelay() && unwritten_byte_count_ < kMaxBatchBytes &&
+         (pipeline_.empty() || now < pipeline_.oldest().start_time + kStalledWriteTimeout);
+}
+
+std::string ReplicatedLog::Append(Instant now, proto::LogRecord record) {
+  if (const proto::RelaySet* relay_set = FindRelaySetChange(record)) {
+    std::string refusal = relay_set_change_epoch_ > replica_.position().epoch
+                              ? "another change of the relay set is being written"
+                              : replicator_.CheckRelaySetChange(ListRelays(*relay_set));
+    if (!refusal.empty()) {
+      replica_.catalog().RollBack(tail_.epoch);
+      return refusal;
+    }
+    relay_set_change_epoch_ = tail_.epoch + 1;
+  }
+  unwritten_records_.push_back(replication::SealRecord(tail_, std::move(record)));
+  // The catalog has the rows already, and freeing them after the commit would miss the processor's cache.
+  google::protobuf::RepeatedPtrField<proto::RowChange>().Swap(unwritten_records_.back().record.mutable_rows());
+  tail_ = unwritten_records_.back().position;
+  unwritten_byte_count_ += unwritten_records_.back().bytes.size();
+  if (!statistics_.first_unwritten_time) statistics_.first_unwritten_time = now;
+  return "";
+}
+
+void ReplicatedLog::AwaitCommit(Instant now, CommitCallback callback) {
+  waiters_.Add(now, replica_.catalog().GetHeadEpoch(), started_write_count_ + 1, std::move(callback));
+}
+
+void ReplicatedLog::HandleRelayMessage(Instant now, replication::LinkId link, std::string_view message) {
+  relay_monitor_.NoteMessage(now, link);
+  replicator_.HandleMessage(now, link, message);
+}
+
+Instant ReplicatedLog::Poll(Instant now) {
+  const Instant replicator_deadline = replicator_.Poll(now);
+  const Instant role_deadline = is_active_ ? PollActive(now) : PollStandby(now);
+  return std::min({replicator_deadline, role_deadline, waiters_.Poll(now)});
+}
+
+Instant ReplicatedLog::PollStandby(Instant now) {
+  if (!pipeline_.empty()) return Instant::max();
+  if (!standby_.IsTakeoverDue(now)) return standby_.Poll(now);
+  tail_ = replica_.position();
+  StartWrite(now);
+  return Instant::max();
+}
+
+Instant ReplicatedLog::PollActive(Instant now) {
+  const Instant repeat_time = pipeline_.Poll(now);
+  const bool has_work = (!unwritten_records_.empty() && (replicator_.CanWrite() || HasRecordsFromRelay())) ||
+                        !root_write_ids_.empty() || waiters_.NeedsWriteAfter(GetCoveredWriteNumber());
+  const Instant idle_time = pipeline_.empty() ? heartbeat_time_ : Instant::max();
+  const Instant start_time = has_work ? pipeline_.GetNextStartTime() : idle_time;
+  if (now < start_time) return std::min(repeat_time, start_time);
+  StartWrite(now);
+  return repeat_time;
+}
+
+void ReplicatedLog::StartWrite(Instant now) {
+  const Head& previous = pipeline_.empty() ? replica_.head() : pipeline_.newest().head;
+  PendingWrite write{.request = {.expected_head = previous.bytes},
+                     .number = ++started_write_count_,
+                     .start_time = now,
+                     .root_write_ids = std::exchange(root_write_ids_, {}),
+                     .is_takeover = !is_active_};
+  heartbeat_time_ = now + kHeartbeatInterval;
+
+  proto::StoreHead head = previous.fields;
+  head.set_cluster_id(cluster_id_);
+  head.set_sequence(head.sequence() + 1);
+  head.set_write_id(write_id_base_ + write.number);
+  head.set_active_controller(controller_name_);
+  head.set_requests_takeover(is_active_ && relay_monitor_.ShouldRequestTakeover(now, replicator_.relays().size()));
+  const size_t log_byte_count = AddRecords(head, write);
+  if (is_active_ && !store_health_.is_out_of_space) {
+    checkpointer_.AddStep(now, replica_.catalog(), log_byte_count, head, write.request);
+  }
+  write.head = Head::Serialize(std::move(head));
+  write.request.puts.push_back({kHeadKey, write.head.bytes});
+  pipeline_.StartWrite(std::move(write));
+}
+
+// Returns the size of the log entry that it added.
+size_t ReplicatedLog::AddRecords(proto::StoreHead& head, PendingWrite& write) {
+  if (unwritten_records_.empty() || !(HasRecordsFromRelay() || replicator_.CanWrite())) return 0;
+  write.records = std::exchange(unwritten_records_, {});
+  unwritten_byte_count_ = 0;
+  if (const auto first_time = std::exchange(statistics_.first_unwritten_time, {})) {
+    statistics_.batch_wait.Observe(write.start_time - *first_time);
+  }
+
+  proto::LogEntry entry;
+  for (const replication::SealedRecord& sealed : write.records) entry.add_records(sealed.bytes);
+  write.request.puts.push_back({kLogEntries.GetKey(head.end_entry_index()), entry.SerializeAsString()});
+  const size_t byte_count = write.request.puts.back().value.size();
+  head.set_end_entry_index(head.end_entry_index() + 1);
+  head.set_log_byte_count(head.log_byte_count() + byte_count);
+  head.set_epoch(tail_.epoch);
+  head.set_hash(tail_.hash);
+  return byte_count;
+}
+
+void ReplicatedLog::HandleAppliedWrite(Instant now, PendingWrite write, bool is_out_of_space) {
+  store_health_.response_time = now;
+  store_health_.is_out_of_space = is_out_of_space;
+  statistics_.store_write.Observe(now - write.start_time);
+  statistics_.written_record_count += write.records.size();
+  const bool follows_takeover_request = replica_.head().fields.requests_takeover();
+  replica_.ConsumeOwnWrite(std::move(write.head), write.records);
+  if (!write.records.empty()) replicator_.Append(now, std::move(write.records));
+  ConfirmActive(now, write, follows_takeover_request);
+}
+
+void ReplicatedLog::HandleRejectedWrite(Instant now, PendingWrite write, Epoch attempted_epoch,
+                                        StoreWriteResult result) {
+  if (result.status == StoreWriteResult::Status::kUnknown) {
+    // If this takeover did happen, a read will show this controller's name in the head.
+    return standby_.failure_detector().NoteHeadChange(now);
+  }
+  store_health_.response_time = now;
+  store_health_.is_out_of_space = result.status == StoreWriteResult::Status::kOutOfSpace;
+  const bool was_takeover_requested = replica_.head().fields.requests_takeover();
+  if (store_health_.is_out_of_space && result.head == replica_.head().bytes) {
+    // An unchanged head confirms the catalog as well as a write would, so any controller can go on serving reads.
+    if (tail_ != replica_.position()) DiscardUnwritten(now, attempted_epoch);
+    return ConfirmActive(now, write, was_takeover_requested);
+  }
+  if (is_active_) {
+    SetActive(now, false);
+    DiscardUnwritten(now, attempted_epoch);
+    if (!was_takeover_requested) standby_.failure_detector().NoteDeposition(now);
+  }
+  standby_.AdoptCurrentHead(now, std::move(result.head));
+}
+
+// `write` found the head that this controller knows.
+void ReplicatedLog::ConfirmActive(Instant now, const PendingWrite& write, bool follows_takeover_request) {
+  finished_write_number_ = write.number;
+  if (!is_active_) {
+    relay_monitor_.NoteActivation(now, follows_takeover_request);
+    SetActive(now, true);
+  }
+  for (const uint64_t write_id : write.root_write_ids) {
+    replicator_.FinishRootWrite(now, write_id, replica_.position().epoch);
+  }
+  ReleaseWaiters(now);
+}
+
+void ReplicatedLog::SetActive(Instant now, bool is_active) {
+  is_active_ = is_active;
+  statistics_.activation_count += is_active;
+  committed_epoch_.reset();
+  root_write_ids_.clear();
+  replicator_.SetActive(now, is_active);
+}
+
+void ReplicatedLog::ReleaseWaiters(Instant now) {
+  if (committed_epoch_) waiters_.Release(now, *committed_epoch_, finished_write_number_);
+}
+
+// Returns the catalog to the store's epoch. The records up to `attempted_epoch` may be in the store nevertheless.
+void ReplicatedLog::DiscardUnwritten(Instant now, Epoch attempted_epoch) {
+  tail_ = replica_.position();
+  replica_.catalog().RollBack(tail_.epoch);
+  unwritten_records_.clear();
+  unwritten_byte_count_ = 0;
+  relay_set_change_epoch_ = 0;
+  ++undo_count_;
+  statistics_.first_unwritten_time.reset();
+  waiters_.Abort(now, attempted_epoch);
+}
+
+void ReplicatedLog::HandleCommit(Instant now, Epoch epoch) {
+  committed_epoch_ = epoch;
+  ReleaseWaiters(now);
+}
+
+void ReplicatedLog::StartRootWrite(Instant /*now*/, uint64_t write_id) {
+  constexpr size_t kMaxRootWriteCount = 64;  // Requests pile up while etcd is down, and old ones are of no use.
+  if (root_write_ids_.size() == kMaxRootWriteCount) root_write_ids_.erase(root_write_ids_.begin());
+  root_write_ids_.push_back(write_id);
+}
+
+// etcd has lost records that a relay still has. They enter the catalog only once they are written again.
+void ReplicatedLog::HandleMissingRecords(Instant now, Records records) {
+  if (!is_active_ || (!pipeline_.empty() && pipeline_.newest().head.fields.epoch() > replica_.position().epoch)) return;
+  if (tail_ != replica_.position()) DiscardUnwritten(now, replica_.position().epoch);
+  for (replication::SealedRecord& sealed : records) {
+    if (!sealed.Follows(tail_) || unwritten_byte_count_ >= kMaxBatchBytes) break;
+    tail_ = sealed.position;
+    unwritten_byte_count_ += sealed.bytes.size();
+    unwritten_records_.push_back(std::move(sealed));
+  }
+}
+
+const std::string& ReplicatedLog::GetActiveController() const {
+  return is_active_ ? controller_name_ : replica_.head().fields.active_controller();
+}
+
+std::string ReplicatedLog::DescribeProblem(Instant now) const {
+  if (!replica_.problem().empty()) return replica_.problem();
+  if (!store_health_.response_time || now >= *store_health_.response_time + kStoreSilenceTimeout)
+    return "etcd does not answer";
+  if (store_health_.is_out_of_space) return "etcd is out of disk space or has reached its quota";
+  if (!replica_.IsLoaded() || replica_.GetUnreadEntryCount() > kMaxHealthyLagEntryCount)
+    return "loading the policy from etcd";
+  if (is_active_) return replicator_.DescribeProblem(now);
+  const std::string& active_controller = GetActiveController();
+  return active_controller.empty() || active_controller == controller_name_ ? "no controller is active" : "";
+}
+
+void ReplicatedLog::WriteMetrics(MetricsWriter& writer) const {
+  const proto::StoreHead& head = replica_.head().fields;
+  writer.AddGauge("controller_active", "1 on the active controller", is_active_);
+  writer.AddGauge("controller_out_of_space", "1 while etcd refuses writes for lack of space",
+                  store_health_.is_out_of_space);
+  writer.AddGauge("controller_epoch", "The newest durable epoch in the catalog", replica_.position().epoch);
+  writer.AddGauge("controller_checkpoint_epoch", "The epoch of the newest checkpoint", head.checkpoint().epoch());
+  writer.AddGauge("controller_checkpoint_bytes", "The size of the newest checkpoint", head.checkpoint().byte_count());
+  writer.AddGauge("controller_log_bytes", "The size of the log that a starting controller replays",
+                  head.log_byte_count() - head.checkpoint().log_byte_offset());
+  writer.AddCounter("controller_activations_total", "Takeovers by this controller", statistics_.activation_count);
+  writer.AddCounter("controller_records_total", "Records written to etcd", statistics_.written_record_count);
+  writer.AddCounter("controller_repeated_writes_total", "etcd writes that overtook another or had no result",
+                    pipeline_.repeated_write_count());
+  writer.AddHistogram("controller_batch_wait_seconds", "From executing a batch's first edit to starting its etcd write",
+                      statistics_.batch_wait);
+  writer.AddHistogram("controller_etcd_write_seconds", "One etcd write, with retries", statistics_.store_write);
+  replicator_.WriteMetrics(writer);
+}
+
+}  // namespace epochwall::sequencer

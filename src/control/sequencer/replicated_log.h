@@ -1,0 +1,112 @@
+// One controller's view of the log: follows it through a Standby, takes over, and appends to it while active.
+//
+// Every write is a compare-and-swap on the head, so at most one controller extends any given head, and "active" means
+// only that the last write was this controller's. A write starts as soon as there is work and the
+// WritePipeline admits it; the records that are executed meanwhile form the next one (group commit).
+//
+// The catalog runs ahead of the log, and a deposed controller does not know that it is. So whatever was computed from
+// the catalog waits in AwaitCommit for two things: a write that started afterwards has found the head unchanged, and a
+// majority of the relays hold the catalog's epoch.
+#pragma once
+
+#include "control/sequencer/checkpointer.h"
+#include "control/sequencer/commit_waiters.h"
+#include "control/sequencer/relay_monitor.h"
+#include "control/sequencer/standby.h"
+#include "control/sequencer/write_pipeline.h"
+#include "protocol/replication/replicator.h"
+
+namespace epochwall::sequencer {
+
+struct LogOptions {
+  std::string cluster_id;
+  std::string controller_name;
+  api::CatalogOptions catalog;  // random_seed also makes this process's writes unique.
+  CheckpointOptions checkpoint;
+  size_t max_outstanding_writes = 4;
+  Standby::SilenceCheck is_controller_silent;  // Optional. It speeds up a takeover.
+  replication::Worker* worker = nullptr;       // Optional. It raises the highest edit rate.
+};
+
+class ReplicatedLog final : private replication::Replicator::Owner, private WritePipeline::Owner {
+ public:
+  ReplicatedLog(const LogOptions& options, LogStore& store, replication::LinkTransport& transport);
+
+  // Whether the catalog may execute a request now.
+  bool CanExecute(Instant now) const;
+  // Queues the record that the catalog has just executed. If the relays cannot take it, undoes it and returns why.
+  std::string Append(Instant now, proto::LogRecord record);
+  // Calls `callback` once, never inside this call. Only while active.
+  void AwaitCommit(Instant now, CommitCallback callback);
+  void HandleRelayMessage(Instant now, replication::LinkId link, std::string_view message);
+  Instant Poll(Instant now);
+
+  bool IsActive() const { return is_active_; }
+  bool IsOutOfSpace() const { return store_health_.is_out_of_space; }
+  // Empty while none is known. It may have failed.
+  const std::string& GetActiveController() const;
+  // What keeps this controller from serving edits, or an empty string.
+  std::string DescribeProblem(Instant now) const;
+  void WriteMetrics(MetricsWriter& writer) const;
+
+  // Rises whenever the catalog is returned to the store's epoch, as it is at the end of each active period.
+  uint64_t undo_count() const { return undo_count_; }
+  CatalogReplica& replica() { return replica_; }
+  replication::Replicator& replicator() { return replicator_; }
+
+ private:
+  using Records = std::vector<replication::SealedRecord>;
+
+  Instant PollStandby(Instant now);
+  Instant PollActive(Instant now);
+  bool HasRecordsFromRelay() const { return tail_.epoch > replica_.catalog().GetHeadEpoch(); }
+  // Waiters up to this number need no further write.
+  uint64_t GetCoveredWriteNumber() const { return pipeline_.empty() ? finished_write_number_ : started_write_count_; }
+  void StartWrite(Instant now);
+  size_t AddRecords(proto::StoreHead& head, PendingWrite& write);
+  void ConfirmActive(Instant now, const PendingWrite& write, bool follows_takeover_request);
+  void SetActive(Instant now, bool is_active);
+  void ReleaseWaiters(Instant now);
+  void DiscardUnwritten(Instant now, Epoch attempted_epoch);
+
+  void HandleAppliedWrite(Instant now, PendingWrite write, bool is_out_of_space) override;
+  void HandleRejectedWrite(Instant now, PendingWrite write, Epoch attempted_epoch, StoreWriteResult result) override;
+  void HandleCommit(Instant now, Epoch epoch) override;
+  void StartRootWrite(Instant now, uint64_t write_id) override;
+  void HandleMissingRecords(Instant now, Records records) override;
+
+  std::string cluster_id_;
+  std::string controller_name_;
+  StoreHealth store_health_;
+  CatalogReplica replica_;
+  replication::Replicator replicator_;
+  Checkpointer checkpointer_;
+  Standby standby_;
+  RelayMonitor relay_monitor_;
+  WritePipeline pipeline_;
+
+  bool is_active_ = false;
+
+  Records unwritten_records_;
+  size_t unwritten_byte_count_ = 0;
+  replication::Position tail_;  // Of the newest record, written or not.
+  Epoch relay_set_change_epoch_ = 0;
+  uint64_t undo_count_ = 0;
+  uint64_t write_id_base_;
+  uint64_t started_write_count_ = 0;
+  uint64_t finished_write_number_ = 0;
+  Instant heartbeat_time_;
+  std::vector<uint64_t> root_write_ids_;
+  std::optional<Epoch> committed_epoch_;
+  CommitWaiters waiters_;
+
+  struct Statistics {
+    uint64_t activation_count = 0;
+    uint64_t written_record_count = 0;
+    LatencyHistogram batch_wait;
+    LatencyHistogram store_write;
+    std::optional<Instant> first_unwritten_time;
+  } statistics_;
+};
+
+}  // namespace epochwall::sequencer

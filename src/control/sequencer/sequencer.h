@@ -1,0 +1,62 @@
+// One controller with no I/O: queues API requests fairly, executes them in one order, and answers each only once what
+// the answer reveals has committed. ReplicatedLog has the protocol.
+//
+// The daemon and the simulator drive it alike: Submit requests, pass on the events of the relay links, answer the calls
+// to the LogStore, and call Poll after each batch of these events and at the time that it returns.
+#pragma once
+
+#include <memory>
+
+#include "control/sequencer/fair_queue.h"
+#include "control/sequencer/replicated_log.h"
+
+namespace epochwall::sequencer {
+
+// The request had no effect, and belongs with log().GetActiveController(). Clients never see this status.
+inline constexpr int kNotActiveStatus = 421;
+inline constexpr int kUnavailableStatus = 503;
+
+bool IsReadRequest(const HttpRequest& request);
+HttpResponse MakeUnavailableResponse(std::string_view problem, bool may_have_effect);
+
+class Sequencer final : public replication::LinkEndpoint {
+ public:
+  // Called once, possibly inside Submit. It must not call Submit.
+  using Responder = std::function<void(Instant now, HttpResponse response)>;
+  // Serves read-only paths beyond the catalog's, for authenticated callers, on the active controller. Returns false for
+  // a request that is not its own. It may respond later; the response is then held like any other.
+  using Extension = std::function<bool(const HttpRequest& request, const api::Caller& caller,
+                                       const api::RequestTime& time, const Responder& respond)>;
+
+  Sequencer(const LogOptions& options, LogStore& store, replication::LinkTransport& transport);
+
+  void AddExtension(Extension extension) { extensions_.push_back(std::move(extension)); }
+  void Submit(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request, Responder respond);
+
+  void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;
+  void HandleClose(Instant now, replication::LinkId link) override;
+  Instant Poll(Instant now) override;
+
+  void WriteMetrics(MetricsWriter& writer) const;
+  ReplicatedLog& log() { return log_; }
+
+ private:
+  struct QueuedRequest {
+    std::shared_ptr<api::ParsedRequest> request;
+    api::RequestTime arrival;
+    Responder respond;
+  };
+
+  void Execute(Instant now, QueuedRequest queued);
+  bool RunExtensions(const api::ParsedRequest& request, const api::RequestTime& time, const Responder& respond);
+  void HoldResponse(Instant now, HttpResponse response, bool has_record, Responder respond);
+  Instant RejectBlockedRequests(Instant now);
+
+  ReplicatedLog log_;
+  FairQueue<QueuedRequest> queue_;
+  std::vector<Extension> extensions_;
+  Instant next_expiry_time_ = Instant::min();
+  LatencyHistogram queue_wait_;
+};
+
+}  // namespace epochwall::sequencer

@@ -1,0 +1,90 @@
+#include "control/sequencer/standby.h"
+
+namespace epochwall::sequencer {
+namespace {
+
+constexpr Duration kReadInterval = 40ms;
+constexpr Duration kDamagedStoreRetryInterval = 500ms;
+
+}  // namespace
+
+Standby::Standby(std::string controller_name, SilenceCheck is_controller_silent, LogStore& store,
+                 StoreHealth& store_health, CatalogReplica& replica, replication::Replicator& replicator)
+    : controller_name_(std::move(controller_name)),
+      is_controller_silent_(std::move(is_controller_silent)),
+      store_(store),
+      store_health_(store_health),
+      replica_(replica),
+      replicator_(replicator) {}
+
+Instant Standby::Poll(Instant now) {
+  if (now < GetNextCallTime()) return GetNextCallTime();
+  has_outstanding_call_ = true;
+  if (failure_detector_.NeedsBarrier(now)) {
+    store_.Write({}, [this](Instant time, StoreWriteResult result) { HandleBarrier(time, std::move(result)); });
+  } else {
+    store_.Read(replica_.GetNextRange(),
+                [this](Instant time, StoreReadResult result) { HandleRead(time, std::move(result)); });
+  }
+  return Instant::max();
+}
+
+bool Standby::ShouldTakeOver(Instant now) const {
+  if (!replica_.IsCaughtUp()) return false;
+  const proto::StoreHead& head = replica_.head().fields;
+  return head.active_controller().empty() || head.active_controller() == controller_name_ || head.requests_takeover() ||
+         failure_detector_.HasFailed(now, is_controller_silent_ && is_controller_silent_(head.active_controller()));
+}
+
+void Standby::HandleRead(Instant now, StoreReadResult result) {
+  has_outstanding_call_ = false;
+  if (result.is_ok) store_health_.response_time = now;
+  const bool is_ok = result.is_ok;
+  const std::string read_head = result.head;
+  const uint64_t previous_sequence = replica_.head().fields.sequence();
+  UpdateReplicator(now, replica_.ConsumeRead(std::move(result)));
+
+  const bool is_stale = !is_ok || read_head != replica_.head().bytes;
+  if (replica_.head().fields.sequence() != previous_sequence) {
+    failure_detector_.NoteHeadChange(now);
+    store_health_.is_out_of_space = false;
+  } else if (is_stale && failure_detector_.HasFailed(now)) {
+    failure_detector_.NoteHeadChange(now);  // Repeats the barrier, which shows whether the store went back in time.
+  }
+  if (!replica_.problem().empty()) {
+    next_call_time_ = now + kDamagedStoreRetryInterval;
+  } else if (is_stale || (replica_.IsCaughtUp() && !ShouldTakeOver(now))) {
+    next_call_time_ = now + kReadInterval;
+  }
+}
+
+void Standby::UpdateReplicator(Instant now, CatalogReplica::Progress progress) {
+  if (progress.has_loaded_checkpoint) {
+    policy::Deltas snapshots;
+    for (proto::ScopeDelta& snapshot : replica_.catalog().ExportSnapshots()) snapshots.Add(std::move(snapshot));
+    replicator_.Reset(now, replica_.position(), snapshots);
+  }
+  if (!progress.records.empty()) replicator_.Append(now, std::move(progress.records));
+}
+
+void Standby::HandleBarrier(Instant now, StoreWriteResult result) {
+  has_outstanding_call_ = false;
+  if (result.status == StoreWriteResult::Status::kUnknown) {
+    // Reads may still work, so let them load the catalog while etcd has no quorum.
+    failure_detector_.NoteHeadChange(now);
+    return;
+  }
+  store_health_.response_time = now;
+  if (result.head == replica_.head().bytes) {
+    failure_detector_.NoteBarrier(now);
+  } else {
+    AdoptCurrentHead(now, std::move(result.head));
+  }
+}
+
+void Standby::AdoptCurrentHead(Instant now, std::string head_bytes) {
+  replica_.ConsumeCurrentHead(std::move(head_bytes));
+  failure_detector_.NoteHeadChange(now);
+}
+
+}  // namespace epochwall::sequencer

@@ -1,0 +1,83 @@
+#include "control/sequencer/store_format.h"
+
+#include <fmt/format.h>
+
+#include "common/crypto.h"
+
+namespace epochwall::sequencer {
+
+std::string KeySeries::GetKey(uint64_t index) const { return fmt::format("{}{:016x}", prefix, index); }
+
+void KeySeries::CheckKey(const KeyValue& value, uint64_t index) const {
+  if (value.key != GetKey(index)) throw StoreError(fmt::format("etcd key {} is missing", GetKey(index)));
+}
+
+Head Head::Parse(std::string bytes, const std::string& cluster_id) {
+  Head head{{}, std::move(bytes)};
+  if (head.bytes.empty()) return head;
+  if (!head.fields.ParseFromString(head.bytes)) throw StoreError("the log head in etcd is malformed");
+  if (head.fields.format_version() != kStoreFormatVersion) {
+    throw StoreError(fmt::format("etcd holds format_version {}, but this controller reads only {}",
+                                 head.fields.format_version(), kStoreFormatVersion));
+  }
+  if (head.fields.cluster_id() != cluster_id) {
+    throw StoreError(fmt::format("etcd holds cluster_id '{}', not '{}'", head.fields.cluster_id(), cluster_id));
+  }
+  return head;
+}
+
+Head Head::Serialize(proto::StoreHead fields) {
+  fields.set_format_version(kStoreFormatVersion);
+  std::string bytes = fields.SerializeAsString();
+  return {std::move(fields), std::move(bytes)};
+}
+
+std::vector<replication::SealedRecord> ParseLogEntry(const KeyValue& entry,
+                                                     std::optional<replication::Position> previous) {
+  proto::LogEntry fields;
+  if (!fields.ParseFromString(entry.value)) throw StoreError(fmt::format("etcd key {} is malformed", entry.key));
+  std::vector<replication::SealedRecord> records;
+  for (std::string& bytes : *fields.mutable_records()) {
+    std::optional<replication::SealedRecord> record = replication::ParseRecord(std::move(bytes));
+    if (!record) throw StoreError(fmt::format("etcd key {} holds a malformed or newer record", entry.key));
+    if (previous && !record->Follows(*previous)) {
+      throw StoreError(fmt::format("etcd key {} does not follow epoch {}", entry.key, previous->epoch));
+    }
+    previous = record->position;
+    records.push_back(std::move(*record));
+  }
+  return records;
+}
+
+proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes) {
+  constexpr size_t kRowOverheadBytes = 8;
+  proto::CheckpointChunk chunk;
+  size_t byte_count = 0;
+  const std::string first_key = std::exchange(next_key, {});
+  catalog.VisitRowsFrom(first_key, [&](std::string_view key, std::string_view value) {
+    if (byte_count >= max_bytes) {
+      next_key = key;
+      return false;
+    }
+    proto::RowChange& row = *chunk.add_rows();
+    row.set_key(key.data(), key.size());
+    row.set_value(value.data(), value.size());
+    byte_count += key.size() + value.size() + kRowOverheadBytes;
+    return true;
+  });
+  return chunk;
+}
+
+KeyValue AppendChunk(proto::Checkpoint& checkpoint, const proto::CheckpointChunk& chunk) {
+  KeyValue stored{kCheckpointChunks.GetKey(checkpoint.end_chunk_index()), chunk.SerializeAsString()};
+  checkpoint.set_end_chunk_index(checkpoint.end_chunk_index() + 1);
+  checkpoint.set_byte_count(checkpoint.byte_count() + stored.value.size());
+  checkpoint.set_chunk_digest(ExtendChunkDigest(checkpoint.chunk_digest(), stored.value));
+  return stored;
+}
+
+std::string ExtendChunkDigest(const std::string& digest, const std::string& chunk_bytes) {
+  return ComputeSha256(digest + chunk_bytes);
+}
+
+}  // namespace epochwall::sequencer

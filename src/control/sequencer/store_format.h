@@ -1,0 +1,57 @@
+// The keys and values that the controllers keep in the store. See proto/store.proto and docs/storage.md.
+#pragma once
+
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "control/api/catalog.h"
+#include "control/sequencer/log_store.h"
+#include "proto/store.pb.h"
+#include "protocol/replication/record.h"
+
+namespace epochwall::sequencer {
+
+inline constexpr uint32_t kStoreFormatVersion = 1;
+
+// The store's contents are damaged, foreign, or changed while they were read.
+struct StoreError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Keys that are numbered without gaps.
+struct KeySeries {
+  std::string GetKey(uint64_t index) const;
+  KeyRange GetRange(uint64_t first_index, uint64_t end_index) const { return {GetKey(first_index), GetKey(end_index)}; }
+  // Throws StoreError unless `value` has the key of `index`.
+  void CheckKey(const KeyValue& value, uint64_t index) const;
+
+  const char* prefix;
+};
+
+inline constexpr KeySeries kLogEntries{"log/"};
+inline constexpr KeySeries kCheckpointChunks{"checkpoint/"};
+
+// The head with its exact bytes, which the next write must name.
+struct Head {
+  // Empty `bytes` are the head of an empty store. Throws StoreError.
+  static Head Parse(std::string bytes, const std::string& cluster_id);
+  static Head Serialize(proto::StoreHead fields);
+
+  replication::Position GetPosition() const { return {fields.epoch(), fields.hash()}; }
+
+  proto::StoreHead fields;
+  std::string bytes;
+};
+
+// Throws StoreError, also unless the records form a hash chain that follows `previous`, if that is known.
+std::vector<replication::SealedRecord> ParseLogEntry(const KeyValue& entry,
+                                                     std::optional<replication::Position> previous);
+
+// Copies about `max_bytes` of rows, from `next_key` on. Sets `next_key` for the next call; empty after the last row.
+proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes);
+// Adds `chunk` to the end of `checkpoint`, and returns what to store.
+KeyValue AppendChunk(proto::Checkpoint& checkpoint, const proto::CheckpointChunk& chunk);
+std::string ExtendChunkDigest(const std::string& digest, const std::string& chunk_bytes);
+
+}  // namespace epochwall::sequencer

@@ -1,1 +1,0 @@
-epochwall_component(inspection DEPENDS epochwall_datapath epochwall_sequencer)

@@ -1,0 +1,61 @@
+#include "protocol/policy/cluster.h"
+
+namespace epochwall::policy {
+
+Host& Cluster::GetRecord(HostNumber number) {
+  Host& host = records_[number];
+  host.number = number;
+  return host;
+}
+
+const Host* Cluster::FindRecord(HostNumber number) const {
+  const auto found = records_.find(number);
+  return found == records_.end() ? nullptr : &found->second;
+}
+
+const Host* Cluster::FindHost(HostNumber number) const {
+  const Host* const host = FindRecord(number);
+  return host && !host->host_id.empty() ? host : nullptr;
+}
+
+const Host* Cluster::FindHostById(std::string_view host_id) const {
+  const auto found = numbers_by_id_.lower_bound({host_id, HostNumber{}});
+  return found != numbers_by_id_.end() && found->first == host_id ? FindHost(found->second) : nullptr;
+}
+
+std::vector<const Host*> Cluster::ListHosts() const {
+  std::vector<const Host*> hosts;
+  hosts.reserve(numbers_by_id_.size());
+  for (const auto& [number, host] : records_) {
+    if (!host.host_id.empty()) hosts.push_back(&host);
+  }
+  std::ranges::sort(hosts, {}, &Host::number);
+  return hosts;
+}
+
+bool Cluster::Apply(ClusterEdit& edit) {
+  const bool has_moved_host = std::ranges::any_of(edit.hosts, [&](const auto& host) {
+    const auto found = records_.find(host.first);
+    return host.second && found != records_.end() && found->second.tunnel != host.second->tunnel;
+  });
+  if (edit.replaces) {
+    numbers_by_id_.clear();
+    for (auto& [number, host] : records_) host = {.number = number};
+    relay_set_.reset();
+  }
+  for (auto& [number, definition] : edit.hosts) {
+    Host& host = GetRecord(number);
+    numbers_by_id_.erase({host.host_id, number});
+    host = definition ? std::move(*definition) : Host{.number = number};
+    if (definition) numbers_by_id_.emplace(host.host_id, number);
+  }
+  if (edit.relay_set) relay_set_ = edit.relay_set;
+  return has_moved_host;
+}
+
+void Cluster::Export(proto::ScopeDelta& snapshot) const {
+  for (const Host* const host : ListHosts()) EncodeHost(*host, *snapshot.add_changes()->mutable_put_host());
+  if (relay_set_) *snapshot.add_changes()->mutable_put_relay_set() = *relay_set_;
+}
+
+}  // namespace epochwall::policy

@@ -1,0 +1,252 @@
+#include "protocol/policy/edit.h"
+
+#include <fmt/format.h>
+
+#include "absl/strings/escaping.h"
+
+namespace epochwall::policy {
+namespace {
+
+template <typename Id>
+Id DecodeId(std::string_view field, uint64_t number) {
+  if (number == 0) throw InvalidDelta(fmt::format("{} is 0", field));
+  return Id{number};
+}
+
+template <typename Integer>
+Integer DecodeBounded(std::string_view field, uint32_t value) {
+  constexpr uint32_t kMaximum = std::numeric_limits<Integer>::max();
+  if (value > kMaximum) throw InvalidDelta(fmt::format("{} is {}, above the maximum of {}", field, value, kMaximum));
+  return static_cast<Integer>(value);
+}
+
+IpPrefix DecodePrefix(std::string_view field, const std::string& bytes) {
+  if (const std::optional<IpPrefix> prefix = IpPrefix::Decode(bytes)) return *prefix;
+  throw InvalidDelta(fmt::format("{} is 0x{}, which is no prefix", field, absl::BytesToHexString(bytes.substr(0, 32))));
+}
+
+std::vector<IpPrefix> DecodePrefixes(std::string_view field,
+                                     const google::protobuf::RepeatedPtrField<std::string>& list) {
+  std::vector<IpPrefix> prefixes;
+  prefixes.reserve(list.size());
+  for (const std::string& bytes : list) prefixes.push_back(DecodePrefix(field, bytes));
+  return prefixes;
+}
+
+Endpoint DecodeEndpoint(std::string_view field, const std::string& text) {
+  if (text.empty()) return {};
+  if (const std::optional<Endpoint> endpoint = Endpoint::Parse(text)) return *endpoint;
+  throw InvalidDelta(fmt::format("{} is \"{}\", not IP:PORT", field, absl::CEscape(text.substr(0, 64))));
+}
+
+std::string EncodeEndpoint(const Endpoint& endpoint) { return endpoint == Endpoint{} ? "" : endpoint.ToString(); }
+
+PortEdit DecodePort(const proto::Port& message) {
+  PortEdit edit{std::make_unique<Port>()};
+  Port& port = *edit.port;
+  port.id = DecodeId<PortId>("port.number", message.number());
+  port.network = DecodeId<NetworkId>("port.network", message.network());
+  port.host_number = HostNumber{message.host()};
+  port.udp_address = DecodeEndpoint("port.udp_address", message.udp_address());
+  port.disabled = message.disabled();
+  port.port_security_disabled = message.port_security_disabled();
+  for (const std::string& bytes : message.addresses()) {
+    const IpAddress& address = port.addresses.emplace_back(DecodePrefix("port.addresses", bytes)).address;
+    if (address.family == IpFamily::kV4 && port.first_v4_address == 0) port.first_v4_address = address.low;
+  }
+  for (const uint64_t number : message.previous_hosts()) port.previous_hosts.push_back(HostNumber{number});
+  port.move_count = message.move_count();
+  SecurityGroupIds& groups = edit.security_groups;
+  for (const uint64_t number : message.security_groups()) {
+    groups.push_back(DecodeId<SecurityGroupId>("port.security_groups", number));
+  }
+  std::ranges::sort(groups);
+  groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
+  return edit;
+}
+
+void DecodeServices(const proto::Rule& message, Rule& rule) {
+  if (message.has_protocol()) rule.protocol = DecodeBounded<uint8_t>("rule.protocol", message.protocol());
+  const bool is_icmp = rule.protocol && IsIcmp(*rule.protocol);
+  const auto decode_bound = [&](std::string_view field, uint32_t value) -> uint16_t {
+    if (!rule.protocol) throw InvalidDelta(fmt::format("{} is {} without rule.protocol", field, value));
+    return is_icmp ? DecodeBounded<uint8_t>(field, value) : DecodeBounded<uint16_t>(field, value);
+  };
+  if (message.has_port_range_min()) rule.port_range_min = decode_bound("rule.port_range_min", message.port_range_min());
+  if (message.has_port_range_max()) rule.port_range_max = decode_bound("rule.port_range_max", message.port_range_max());
+  if (!rule.port_range_max) return;
+  if (is_icmp && !rule.port_range_min) {
+    throw InvalidDelta(fmt::format("rule.port_range_max is ICMP code {} without a type", *rule.port_range_max));
+  }
+  if (!is_icmp && rule.port_range_min > rule.port_range_max) {
+    throw InvalidDelta(fmt::format("rule.port_range_min is {}, above rule.port_range_max of {}", *rule.port_range_min,
+                                   *rule.port_range_max));
+  }
+}
+
+void DecodeRemote(const proto::Rule& message, Rule& rule) {
+  const auto set_group = [&](Rule::Remote remote, std::string_view field, uint64_t number) {
+    rule.remote = remote;
+    rule.remote_group = DecodeId<uint64_t>(field, number);
+  };
+  switch (message.remote_case()) {
+    case proto::Rule::kRemotePrefix:
+      rule.remote = Rule::Remote::kPrefix;
+      rule.remote_prefix = DecodePrefix("rule.remote_prefix", message.remote_prefix());
+      if (rule.remote_prefix.address.family != rule.family) {
+        throw InvalidDelta(fmt::format("rule.remote_prefix is {}, but rule.ipv6 is {}", rule.remote_prefix.ToString(),
+                                       message.ipv6()));
+      }
+      return;
+    case proto::Rule::kRemoteSecurityGroup:
+      return set_group(Rule::Remote::kSecurityGroup, "rule.remote_security_group", message.remote_security_group());
+    case proto::Rule::kRemoteAddressGroup:
+      return set_group(Rule::Remote::kAddressGroup, "rule.remote_address_group", message.remote_address_group());
+    case proto::Rule::kRemoteSharedAddressGroup:
+      return set_group(Rule::Remote::kSharedAddressGroup, "rule.remote_shared_address_group",
+                       message.remote_shared_address_group());
+    case proto::Rule::REMOTE_NOT_SET:
+      return;
+  }
+}
+
+std::unique_ptr<Rule> DecodeRule(const proto::Rule& message) {
+  if (!proto::Rule::Direction_IsValid(message.direction()) || !proto::Rule::Action_IsValid(message.action())) {
+    throw InvalidDelta(fmt::format("rule.direction {} or rule.action {} is unknown",
+                                   static_cast<int>(message.direction()), static_cast<int>(message.action())));
+  }
+  auto rule = std::make_unique<Rule>();
+  rule->id = DecodeId<RuleId>("rule.number", message.number());
+  rule->security_group = DecodeId<SecurityGroupId>("rule.security_group", message.security_group());
+  rule->direction = message.direction() == proto::Rule::EGRESS ? Direction::kEgress : Direction::kIngress;
+  rule->family = message.ipv6() ? IpFamily::kV6 : IpFamily::kV4;
+  rule->deny = message.action() == proto::Rule::DENY;
+  rule->priority = DecodeBounded<uint16_t>("rule.priority", message.priority());
+  DecodeServices(message, *rule);
+  DecodeRemote(message, *rule);
+  return rule;
+}
+
+std::unique_ptr<Host> DecodeHost(const proto::Host& message) {
+  if (message.host_id().empty()) throw InvalidDelta(fmt::format("host.host_id of host {} is empty", message.number()));
+  return std::make_unique<Host>(Host{
+      .number = DecodeId<HostNumber>("host.number", message.number()),
+      .tunnel = DecodeEndpoint("host.tunnel_address", message.tunnel_address()),
+      .draining = message.draining(),
+      .host_id = message.host_id(),
+      .machine = message.machine(),
+  });
+}
+
+// Snapshots are sorted, which makes the hint right.
+template <typename Map>
+void AssignEntry(Map& map, typename Map::key_type key, typename Map::mapped_type value) {
+  map.insert_or_assign(map.end(), key, std::move(value));
+}
+
+[[noreturn]] void RejectKind(const proto::Change& change) {
+  throw InvalidDelta(fmt::format("change.kind {} is not valid in this scope", static_cast<int>(change.kind_case())));
+}
+
+}  // namespace
+
+bool AddressGroupEdit::ApplyTo(std::shared_ptr<AddressSet>& addresses) const {
+  bool changed = false;
+  if (deletes_first) changed = std::exchange(addresses, nullptr) != nullptr;
+  if (!addresses && !steps.empty()) {
+    addresses = std::make_shared<AddressSet>();
+    changed = true;
+  }
+  for (const Step& step : steps) changed |= addresses->Update(step.removed, step.added);
+  return changed;
+}
+
+void DecodeChange(const proto::Change& change, ScopeEdit& edit) {
+  switch (change.kind_case()) {
+    case proto::Change::kPutPort:
+      return AssignEntry(edit.ports, PortId{change.put_port().number()}, DecodePort(change.put_port()));
+    case proto::Change::kDeletePort:
+      return AssignEntry(edit.ports, PortId{change.delete_port()}, {});
+    case proto::Change::kPutRule:
+      return AssignEntry(edit.rules, RuleId{change.put_rule().number()}, DecodeRule(change.put_rule()));
+    case proto::Change::kDeleteRule:
+      return AssignEntry(edit.rules, RuleId{change.delete_rule()}, nullptr);
+    case proto::Change::kUpdateAddressGroup: {
+      const proto::AddressGroupUpdate& update = change.update_address_group();
+      edit.address_groups[DecodeId<AddressGroupId>("address_group.number", update.number())].steps.push_back(
+          {DecodePrefixes("address_group.removed", update.removed()),
+           DecodePrefixes("address_group.added", update.added())});
+      return;
+    }
+    case proto::Change::kDeleteAddressGroup:
+      return AssignEntry(edit.address_groups, AddressGroupId{change.delete_address_group()}, {.deletes_first = true});
+    case proto::Change::kPutQuota:
+      edit.connections_per_host = change.put_quota().connections_per_host();
+      return;
+    default:
+      RejectKind(change);
+  }
+}
+
+void DecodeChange(const proto::Change& change, ClusterEdit& edit) {
+  switch (change.kind_case()) {
+    case proto::Change::kPutHost:
+      return AssignEntry(edit.hosts, HostNumber{change.put_host().number()}, DecodeHost(change.put_host()));
+    case proto::Change::kDeleteHost:
+      return AssignEntry(edit.hosts, HostNumber{change.delete_host()}, nullptr);
+    case proto::Change::kPutRelaySet:
+      for (const proto::Relay& relay : change.put_relay_set().relays())
+        DecodeEndpoint("relay.address", relay.address());
+      edit.relay_set = change.put_relay_set();
+      return;
+    default:
+      RejectKind(change);
+  }
+}
+
+void EncodePort(const Port& port, proto::Port& message) {
+  message.set_number(ToNumber(port.id));
+  message.set_network(ToNumber(port.network));
+  message.set_host(ToNumber(port.host_number));
+  for (const IpPrefix& prefix : port.addresses) message.add_addresses(prefix.Encode());
+  for (const SecurityGroupId group : port.groups->ids) message.add_security_groups(ToNumber(group));
+  for (const HostNumber host : port.previous_hosts) message.add_previous_hosts(ToNumber(host));
+  message.set_move_count(port.move_count);
+  message.set_udp_address(EncodeEndpoint(port.udp_address));
+  message.set_disabled(port.disabled);
+  message.set_port_security_disabled(port.port_security_disabled);
+}
+
+void EncodeRule(const RuleDefinition& rule, proto::Rule& message) {
+  message.set_number(ToNumber(rule.id));
+  message.set_security_group(ToNumber(rule.security_group));
+  message.set_direction(rule.direction == Direction::kEgress ? proto::Rule::EGRESS : proto::Rule::INGRESS);
+  message.set_ipv6(rule.family == IpFamily::kV6);
+  message.set_action(rule.deny ? proto::Rule::DENY : proto::Rule::ALLOW);
+  message.set_priority(rule.priority);
+  if (rule.protocol) message.set_protocol(*rule.protocol);
+  if (rule.port_range_min) message.set_port_range_min(*rule.port_range_min);
+  if (rule.port_range_max) message.set_port_range_max(*rule.port_range_max);
+  switch (rule.remote) {
+    case Rule::Remote::kAny:
+      return;
+    case Rule::Remote::kPrefix:
+      return message.set_remote_prefix(rule.remote_prefix.Encode());
+    case Rule::Remote::kSecurityGroup:
+      return message.set_remote_security_group(rule.remote_group);
+    case Rule::Remote::kAddressGroup:
+      return message.set_remote_address_group(rule.remote_group);
+    case Rule::Remote::kSharedAddressGroup:
+      return message.set_remote_shared_address_group(rule.remote_group);
+  }
+}
+
+void EncodeHost(const Host& host, proto::Host& message) {
+  message.set_number(ToNumber(host.number));
+  message.set_host_id(host.host_id);
+  message.set_tunnel_address(EncodeEndpoint(host.tunnel));
+  message.set_machine(host.machine);
+  message.set_draining(host.draining);
+}
+
+}  // namespace epochwall::policy

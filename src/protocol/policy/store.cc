@@ -1,0 +1,72 @@
+#include "protocol/policy/store.h"
+
+#include "protocol/policy/store_state.h"
+
+namespace epochwall::policy {
+
+Store::Store(Role role) : state_(std::make_unique<State>(role)) {}
+Store::Store(Store&&) noexcept = default;
+Store& Store::operator=(Store&&) noexcept = default;
+Store::~Store() = default;
+
+const Scope* Store::FindScope(ScopeId id) const {
+  const auto found = state_->scopes.find(id);
+  return found == state_->scopes.end() ? nullptr : found->second.get();
+}
+
+const Host* Store::FindHost(HostNumber number) const { return state_->cluster.FindHost(number); }
+
+const Host* Store::FindHostById(std::string_view host_id) const { return state_->cluster.FindHostById(host_id); }
+
+const std::optional<proto::RelaySet>& Store::GetRelaySet() const { return state_->cluster.relay_set(); }
+
+std::vector<const Host*> Store::ListHosts() const { return state_->cluster.ListHosts(); }
+
+std::vector<const Port*> Store::ListPortsOnHost(HostNumber host) const {
+  std::vector<const Port*> ports;
+  for (const auto& [id, port] : ports_) {
+    if (port->host_number == host) ports.push_back(port);
+  }
+  std::ranges::sort(ports, {}, &Port::id);
+  return ports;
+}
+
+std::vector<ScopeId> Store::ListScopes() const {
+  std::vector<ScopeId> ids = {ScopeId::kCluster};
+  for (const auto& [id, scope] : state_->scopes) ids.push_back(id);
+  std::ranges::sort(ids);
+  return ids;
+}
+
+std::vector<ScopeId> Store::ListSharedGroups(TenantId tenant) const {
+  const Scope* const scope = FindScope(tenant);
+  return scope ? scope->ListSharedGroups() : std::vector<ScopeId>();
+}
+
+proto::ScopeDelta Store::ExportScope(ScopeId id) const {
+  ExportCursor cursor;
+  return ExportSlice(id, cursor, SIZE_MAX);
+}
+
+proto::ScopeDelta Store::ExportSlice(ScopeId id, ExportCursor& cursor, size_t byte_limit) const {
+  proto::ScopeDelta delta;
+  delta.set_scope(ToNumber(id));
+  if (cursor.section == ExportCursor::Section::kStart) delta.set_kind(proto::ScopeDelta::SNAPSHOT);
+  if (const Scope* const scope = FindScope(id)) {
+    scope->Export(cursor, byte_limit, delta);
+    return delta;
+  }
+  if (id == ScopeId::kCluster) {
+    state_->cluster.Export(delta);
+  } else {
+    delta.set_kind(proto::ScopeDelta::REMOVAL);
+  }
+  cursor = {ExportCursor::Section::kEnd};
+  return delta;
+}
+
+std::vector<ScopeId> Store::ListScopesOfHost(HostNumber host) const { return state_->subscriptions.ListScopes(host); }
+
+std::vector<HostNumber> Store::ListHostsOfScope(ScopeId scope) const { return state_->subscriptions.ListHosts(scope); }
+
+}  // namespace epochwall::policy

@@ -1,0 +1,133 @@
+// The policy at one epoch: all of it on a relay, and the scopes that its host needs on a switch.
+//
+// An update has two steps. Prepare decodes and validates the deltas and builds whatever is large (snapshots, bulk
+// edits of an address group) without changing the store, so a switch can run it on a worker thread while it forwards.
+// Commit cannot fail and costs O(change x log size), so readers see whole epochs only.
+//
+// An edit never touches connections. It raises its tenant's last_change, and the datapath reclassifies an entry when
+// a packet finds the entry's verdict older than that. These edits leave last_change alone, because no verdict about
+// existing ports can differ: hosts (except for a new tunnel address), relays, quotas, a put that repeats the current
+// value, an address group rewrite that covers the same addresses, and a new port whose addresses had no owner.
+//
+// Const methods may run concurrently with each other, never with Commit. No output depends on hash-table order.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "proto/policy.pb.h"
+#include "protocol/policy/model.h"
+#include "protocol/policy/scope.h"
+#include "protocol/policy/subscriptions.h"
+#include "protocol/policy/verdict.h"
+
+namespace epochwall::policy {
+
+using Deltas = google::protobuf::RepeatedPtrField<proto::ScopeDelta>;
+
+// The net effect of one update on one port. Store::FindPort gives its new value.
+struct PortChange {
+  enum class Kind : uint8_t { kAdded, kModified, kRemoved };
+  bool operator==(const PortChange&) const = default;
+
+  PortId port{};
+  TenantId tenant{};
+  Kind kind{};            // kRemoved also when the store merely stops holding the tenant.
+  HostNumber old_host{};  // 0 if added or unbound.
+  HostNumber new_host{};  // 0 if removed or unbound.
+};
+
+struct CommitResult {
+  std::vector<PortChange>
+      port_changes;  // One per port, grouped by tenant. A snapshot reports every port of its tenant.
+  bool hosts_changed = false;
+  bool relay_set_changed = false;
+  // Role::kDistribute only; net changes, sorted.
+  std::vector<Subscription> added_subscriptions;
+  std::vector<Subscription> removed_subscriptions;
+  // What the update replaced. A switch may move it to a worker thread, to free it there.
+  std::vector<std::shared_ptr<void>> garbage;
+};
+
+struct DecodedUpdate;
+// Owns all of its data, and is valid for one Commit on the store that prepared it, with no other Commit in between.
+using PreparedUpdate = std::shared_ptr<DecodedUpdate>;
+
+class Store {
+ public:
+  enum class Role {
+    kEnforce,     // Compiles classifiers, for ComputeVerdict.
+    kDistribute,  // Tracks which host must hold which scope; has no verdicts, last_change or address lookup.
+  };
+
+  explicit Store(Role role = Role::kEnforce);
+  Store(Store&&) noexcept;
+  Store& operator=(Store&&) noexcept;
+  ~Store();
+
+  // Deltas apply in order, and a scope may appear several times. An INCREMENTAL delta creates a missing scope, and
+  // deleting what does not exist does nothing. Throws InvalidDelta.
+  PreparedUpdate Prepare(const Deltas& deltas) const;
+  // Sets applied_epoch to `epoch`.
+  CommitResult Commit(Epoch epoch, PreparedUpdate update);
+  // Throws InvalidDelta, and then changes nothing.
+  CommitResult Apply(Epoch epoch, const Deltas& deltas) { return Commit(epoch, Prepare(deltas)); }
+  // The watermark: no epoch up to `epoch` has an unapplied change to a held scope. Never lowers applied_epoch.
+  void AdvanceTo(Epoch epoch) { applied_epoch_ = std::max(applied_epoch_, epoch); }
+
+  Epoch applied_epoch() const { return applied_epoch_; }
+  // Rises with each Commit that frees a Port or Scope (a Host is never freed). Until it does, pointers to them stay
+  // valid, and a put updates the object in place.
+  uint64_t pointer_generation() const { return pointer_generation_; }
+
+  const Port* FindPort(PortId id) const {
+    const auto found = ports_.find(id);
+    return found == ports_.end() ? nullptr : found->second;
+  }
+  // Starts loading what a verdict reads of the port. Calling it for a whole batch first overlaps the cache misses.
+  void PrefetchPort(PortId id) const {
+    if (const Port* const port = FindPort(id)) {
+      __builtin_prefetch(port);
+      __builtin_prefetch(&port->host_number);
+    }
+  }
+  const Scope* FindScope(ScopeId id) const;
+  const Host* FindHost(HostNumber number) const;
+  const Host* FindHostById(std::string_view host_id) const;
+  size_t GetPortCount() const { return ports_.size(); }
+  // Absent until the cluster scope has set one.
+  const std::optional<proto::RelaySet>& GetRelaySet() const;
+
+  // All lists are sorted by number.
+  std::vector<const Host*> ListHosts() const;
+  // Scans every held port: use it after a load, and CommitResult::port_changes from then on.
+  std::vector<const Port*> ListPortsOnHost(HostNumber host) const;
+  // Every held scope, ScopeId::kCluster first.
+  std::vector<ScopeId> ListScopes() const;
+  // The shared address groups that the tenant's rules reference.
+  std::vector<ScopeId> ListSharedGroups(TenantId tenant) const;
+  // A SNAPSHOT whose bytes depend only on the scope's content; a REMOVAL if the scope is not held.
+  proto::ScopeDelta ExportScope(ScopeId id) const;
+  // The same in slices of about `byte_limit` bytes, until `cursor` reaches Section::kEnd. The store may change between
+  // them: every change assigns or deletes by key, so the slices and the scope's deltas, applied in the order in which
+  // they were made, give the current scope. The cluster scope, at about 50 bytes a host, is always one slice.
+  proto::ScopeDelta ExportSlice(ScopeId id, ExportCursor& cursor, size_t byte_limit) const;
+
+  // Role::kDistribute only. Every host also holds ScopeId::kCluster, which these two leave out.
+  std::vector<ScopeId> ListScopesOfHost(HostNumber host) const;
+  std::vector<HostNumber> ListHostsOfScope(ScopeId scope) const;
+
+ private:
+  struct State;
+  class Committer;
+
+  absl::flat_hash_map<PortId, const Port*> ports_;
+  Epoch applied_epoch_ = 0;
+  uint64_t pointer_generation_ = 0;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace epochwall::policy

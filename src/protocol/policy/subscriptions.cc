@@ -1,0 +1,71 @@
+#include "protocol/policy/subscriptions.h"
+
+#include <type_traits>
+
+namespace epochwall::policy {
+namespace {
+
+// Returns whether the count rose from zero or fell to zero.
+template <typename Map>
+bool AdjustCount(Map& counts, const typename Map::key_type& key, int difference) {
+  const auto [found, is_new] = counts.try_emplace(key, 0);
+  found->second += difference;
+  if (found->second != 0) return is_new;
+  counts.erase(found);
+  return true;
+}
+
+// The second halves of the keys whose first half is `first`.
+template <typename Container, typename Key = typename Container::key_type>
+std::vector<typename Key::second_type> ListSeconds(const Container& container, typename Key::first_type first) {
+  std::vector<typename Key::second_type> seconds;
+  for (auto element = container.lower_bound({first, {}}); element != container.end(); ++element) {
+    Key key;
+    if constexpr (std::is_same_v<Key, typename Container::value_type>) {
+      key = *element;
+    } else {
+      key = element->first;
+    }
+    if (key.first != first) break;
+    seconds.push_back(key.second);
+  }
+  return seconds;
+}
+
+}  // namespace
+
+void Subscriptions::CountPort(TenantId tenant, HostNumber host, int difference) {
+  if (host == HostNumber{} || !AdjustCount(port_counts_, {tenant, host}, difference)) return;
+  CountSubscription(host, tenant, difference);
+  for (const ScopeId group : ListSeconds(shared_groups_, tenant)) CountSubscription(host, group, difference);
+}
+
+void Subscriptions::CountSharedGroup(TenantId tenant, ScopeId group, int difference) {
+  if (difference > 0) {
+    shared_groups_.emplace(tenant, group);
+  } else {
+    shared_groups_.erase({tenant, group});
+  }
+  for (const HostNumber host : ListSeconds(port_counts_, tenant)) CountSubscription(host, group, difference);
+}
+
+void Subscriptions::TakeChanges(std::vector<Subscription>& added, std::vector<Subscription>& removed) {
+  for (const auto& [subscription, difference] : changes_) (difference > 0 ? added : removed).push_back(subscription);
+  changes_.clear();
+}
+
+std::vector<ScopeId> Subscriptions::ListScopes(HostNumber host) const { return ListSeconds(by_host_, host); }
+
+std::vector<HostNumber> Subscriptions::ListHosts(ScopeId scope) const { return ListSeconds(by_scope_, scope); }
+
+void Subscriptions::CountSubscription(HostNumber host, ScopeId scope, int difference) {
+  if (!AdjustCount(by_scope_, {scope, host}, difference)) return;
+  if (difference > 0) {
+    by_host_.emplace(host, scope);
+  } else {
+    by_host_.erase({host, scope});
+  }
+  AdjustCount(changes_, {host, scope}, difference);
+}
+
+}  // namespace epochwall::policy

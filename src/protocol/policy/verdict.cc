@@ -1,0 +1,62 @@
+#include "protocol/policy/verdict.h"
+
+#include <array>
+
+#include "protocol/policy/security_groups.h"
+
+namespace epochwall::policy {
+namespace {
+
+VerdictReason CheckPorts(const Port* initiator, const Port* responder, const Flow& flow) {
+  if (!initiator || !responder) return VerdictReason::kPortMissing;
+  if (initiator->tenant != responder->tenant || initiator->network != responder->network) {
+    return VerdictReason::kNetworkMismatch;
+  }
+  if (initiator->disabled || responder->disabled) return VerdictReason::kPortDisabled;
+  if (!initiator->OwnsAddress(flow.initiator_address) || !responder->OwnsAddress(flow.responder_address)) {
+    return VerdictReason::kAddressNotOwned;
+  }
+  return VerdictReason::kAllowed;
+}
+
+// Records in `verdict` the deciding rule of one direction, and the reason if it denies.
+void ApplyRules(Direction direction, const Port& initiator, const Port& responder, const Flow& flow, Verdict& verdict) {
+  const bool is_egress = direction == Direction::kEgress;
+  const Port& local = is_egress ? initiator : responder;
+  const Port& remote = is_egress ? responder : initiator;
+  if (local.port_security_disabled) return;
+  RuleQuery query(MakeServiceKey(flow.protocol, flow.service),
+                  is_egress ? flow.responder_address : flow.initiator_address, remote.groups->ids);
+  const CompiledRule* const rule = local.groups->FindMatch(direction, query);
+  if (!rule) {
+    verdict.reason = is_egress ? VerdictReason::kNoEgressRule : VerdictReason::kNoIngressRule;
+    return;
+  }
+  (is_egress ? verdict.egress_rule : verdict.ingress_rule) = rule->id;
+  if (rule->deny) verdict.reason = is_egress ? VerdictReason::kEgressDenyRule : VerdictReason::kIngressDenyRule;
+}
+
+}  // namespace
+
+std::string_view GetReasonName(VerdictReason reason) {
+  static constexpr std::array<std::string_view, 9> kNames = {
+      "allowed",        "port_missing",     "network_mismatch", "port_disabled",    "address_not_owned",
+      "no_egress_rule", "egress_deny_rule", "no_ingress_rule",  "ingress_deny_rule"};
+  const auto index = static_cast<size_t>(reason);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+[[gnu::flatten]] Verdict ComputeVerdict(const Port* initiator, const Port* responder, const Flow& flow) {
+  Verdict verdict{.reason = CheckPorts(initiator, responder, flow)};
+  if (verdict.IsAllowed()) ApplyRules(Direction::kEgress, *initiator, *responder, flow, verdict);
+  if (verdict.IsAllowed()) ApplyRules(Direction::kIngress, *initiator, *responder, flow, verdict);
+  return verdict;
+}
+
+Verdict ComputeHalfVerdict(Direction direction, const Port& initiator, const Port& responder, const Flow& flow) {
+  Verdict verdict{.reason = CheckPorts(&initiator, &responder, flow)};
+  if (verdict.IsAllowed()) ApplyRules(direction, initiator, responder, flow, verdict);
+  return verdict;
+}
+
+}  // namespace epochwall::policy

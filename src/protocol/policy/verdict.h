@@ -1,0 +1,44 @@
+// The whole-connection verdict: a pure function of one epoch's policy and the connection.
+//
+// Both switches of a connection compute all of it, for packets in both directions. Checking egress on one host and
+// ingress on the other would combine two epochs and admit connections that neither epoch allows.
+#pragma once
+
+#include <string_view>
+
+#include "protocol/policy/model.h"
+
+namespace epochwall::policy {
+
+enum class VerdictReason : uint8_t {
+  kAllowed,
+  kPortMissing,
+  kNetworkMismatch,
+  kPortDisabled,
+  kAddressNotOwned,
+  kNoEgressRule,
+  kEgressDenyRule,
+  kNoIngressRule,
+  kIngressDenyRule,
+};
+
+// A stable snake_case name, such as "no_ingress_rule".
+std::string_view GetReasonName(VerdictReason reason);
+
+struct Verdict {
+  bool IsAllowed() const { return reason == VerdictReason::kAllowed; }
+  bool operator==(const Verdict&) const = default;
+
+  VerdictReason reason = VerdictReason::kPortMissing;
+  // The deciding rules. 0 if no rule matched, the port has no port security, or an earlier check denied.
+  RuleId egress_rule{};
+  RuleId ingress_rule{};
+};
+
+// A null port is one that does not exist. Allocates nothing.
+Verdict ComputeVerdict(const Port* initiator, const Port* responder, const Flow& flow);
+
+// One port's rules alone. Not a verdict: it exists for the per_half mutant and for tests.
+Verdict ComputeHalfVerdict(Direction direction, const Port& initiator, const Port& responder, const Flow& flow);
+
+}  // namespace epochwall::policy

@@ -1,0 +1,148 @@
+#include "protocol/replication/host_directory.h"
+
+#include <algorithm>
+
+#include "protocol/lease/timings.h"
+
+namespace epochwall::replication {
+
+HostStatus HostDirectory::GetStatus(Instant now, const std::string& host_id) const {
+  const auto found = reports_.find(host_id);
+  if (found == reports_.end()) return {};
+  const proto::SwitchReport& report = found->second.report;
+  return {std::min(report.applied_epoch(), committed_epoch_), IsReachable(now, host_id), report.connection_count(),
+          found->second.relay_name};
+}
+
+void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, EnforcementCallback callback) {
+  if (!is_active_ || epoch > committed_epoch_) return callback(std::nullopt);
+  std::set<std::string> hosts = GetHostIds(replica_.GetPolicy().ListAffectedHosts(epoch));
+  const size_t host_count = hosts.size();
+  std::erase_if(hosts, [&](const std::string& host_id) {
+    const auto found = reports_.find(host_id);
+    return found != reports_.end() && found->second.report.applied_epoch() >= epoch;
+  });
+  const Instant fence_time = GetFenceTime(epoch);
+  if (!waits || hosts.empty() || now >= fence_time) {
+    return callback(Enforcement{host_count, {hosts.begin(), hosts.end()}, now >= fence_time});
+  }
+  // Switches otherwise report only with their renewals. Those also make up for a watch that is lost.
+  proto::ControlMessage message;
+  message.mutable_epoch_watch()->set_epoch(epoch);
+  message.mutable_epoch_watch()->mutable_host_ids()->Assign(hosts.begin(), hosts.end());
+  links_.Broadcast(message);
+  waiters_.push_back({epoch, host_count, std::move(hosts), fence_time, std::move(callback)});
+}
+
+void HostDirectory::SendQuery(Instant now, QueryTargets targets, std::string payload, Duration timeout,
+                              QueryCallback callback) {
+  if (!is_active_) return callback(std::nullopt);
+  std::set<std::string> hosts(std::make_move_iterator(targets.host_ids.begin()),
+                              std::make_move_iterator(targets.host_ids.end()));
+  if (targets.tenant) {
+    hosts = GetHostIds(replica_.store().ListHostsOfScope(*targets.tenant));
+  } else if (hosts.empty()) {
+    hosts = GetHostIds(replica_.GetPolicy().ListAllHosts());
+  }
+  proto::ControlMessage message;
+  message.mutable_query()->set_request_id(++last_request_id_);
+  message.mutable_query()->mutable_host_ids()->Assign(hosts.begin(), hosts.end());
+  message.mutable_query()->set_payload(std::move(payload));
+  links_.Broadcast(message);
+  queries_[last_request_id_] = {{}, std::move(hosts), now + timeout, std::move(callback)};
+  FinishQueries(now);
+}
+
+void HostDirectory::SetActive(bool is_active) {
+  is_active_ = is_active;
+  reports_.clear();
+  for (const Waiter& waiter : std::exchange(waiters_, {})) waiter.callback(std::nullopt);
+  for (const auto& [request_id, query] : std::exchange(queries_, {})) query.callback(std::nullopt);
+}
+
+// An epoch may have committed earlier, under another controller. Counting from now only delays the answer.
+void HostDirectory::HandleCommit(Instant now, Epoch epoch) {
+  committed_epoch_ = epoch;
+  fence_times_.emplace_back(epoch, now + lease::kEnforcementDeadline);
+  for (; fence_times_.front().second <= now; fence_times_.pop_front()) fenced_epoch_ = fence_times_.front().first;
+}
+
+void HostDirectory::HandleReports(Instant now, const std::string& relay_name, const proto::ControlMessage& message) {
+  for (const proto::HostReport& host : message.host_reports()) {
+    reports_[host.host_id()] = {host.report(), relay_name, now};
+    for (Waiter& waiter : waiters_) {
+      if (host.report().applied_epoch() >= waiter.epoch) waiter.pending_hosts.erase(host.host_id());
+    }
+  }
+}
+
+void HostDirectory::HandleAnswer(proto::RoutedQuery& answer) {
+  const auto query = queries_.find(answer.request_id());
+  if (query == queries_.end() || answer.host_ids_size() != 1) return;
+  if (query->second.pending_hosts.erase(answer.host_ids(0)) == 0) return;
+  query->second.result.answers[answer.host_ids(0)] = std::move(*answer.mutable_payload());
+}
+
+Instant HostDirectory::Poll(Instant now) {
+  const Instant next_fence_time = FinishWaiters(now);
+  return std::min(next_fence_time, FinishQueries(now));
+}
+
+bool HostDirectory::IsReachable(Instant now, const std::string& host_id) const {
+  const auto found = reports_.find(host_id);
+  return found != reports_.end() && now - found->second.received_at < lease::kReachableTimeout;
+}
+
+Instant HostDirectory::GetFenceTime(Epoch epoch) const {
+  if (epoch <= fenced_epoch_) return Instant::min();
+  return std::ranges::lower_bound(fence_times_, epoch, {}, &std::pair<Epoch, Instant>::first)->second;
+}
+
+std::set<std::string> HostDirectory::GetHostIds(const std::vector<HostNumber>& hosts) const {
+  std::set<std::string> host_ids;
+  for (const HostNumber number : hosts) {
+    const policy::Host* host = replica_.store().FindHost(number);
+    if (host != nullptr && !host->host_id.empty()) host_ids.insert(host->host_id);
+  }
+  return host_ids;
+}
+
+// This and FinishQueries call back last, because a callback may add a waiter or a query.
+Instant HostDirectory::FinishWaiters(Instant now) {
+  Instant next = Instant::max();
+  std::vector<Waiter> finished;
+  for (Waiter& waiter : waiters_) {
+    if (waiter.pending_hosts.empty() || now >= waiter.fence_time) {
+      finished.push_back(std::exchange(waiter, {}));
+    } else {
+      next = std::min(next, waiter.fence_time);
+    }
+  }
+  std::erase_if(waiters_, [](const Waiter& waiter) { return !waiter.callback; });
+  for (const Waiter& waiter : finished) {
+    waiter.callback(Enforcement{
+        waiter.host_count, {waiter.pending_hosts.begin(), waiter.pending_hosts.end()}, now >= waiter.fence_time});
+  }
+  return next;
+}
+
+Instant HostDirectory::FinishQueries(Instant now) {
+  Instant next = Instant::max();
+  std::vector<Query> finished;
+  for (auto& [request_id, query] : queries_) {
+    const auto is_reachable = [&](const std::string& host_id) { return IsReachable(now, host_id); };
+    if (now < query.deadline && std::ranges::any_of(query.pending_hosts, is_reachable)) {
+      next = std::min(next, query.deadline);
+    } else {
+      finished.push_back(std::exchange(query, {}));
+    }
+  }
+  std::erase_if(queries_, [](const auto& entry) { return !entry.second.callback; });
+  for (Query& query : finished) {
+    query.result.unanswered_hosts.assign(query.pending_hosts.begin(), query.pending_hosts.end());
+    query.callback(std::move(query.result));
+  }
+  return next;
+}
+
+}  // namespace epochwall::replication

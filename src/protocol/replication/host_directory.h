@@ -1,0 +1,105 @@
+// What the active controller knows of, and asks of, the switches: their status, enforcement of an epoch, and
+// operators' queries. Obtained from Replicator::hosts(). Each callback is called once, possibly inside the call.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "protocol/replication/relay_links.h"
+#include "protocol/replication/replica.h"
+
+namespace epochwall::replication {
+
+struct HostStatus {
+  Epoch applied_epoch = 0;  // Never above the committed epoch.
+  bool is_reachable = false;
+  uint64_t connection_count = 0;
+  std::string relay_name;  // The last relay that reported it.
+};
+
+struct Enforcement {
+  size_t host_count = 0;
+  std::vector<std::string> pending_hosts;  // Sorted. The affected hosts that have not reported the epoch.
+  bool is_fenced = false;                  // The deadline has passed, so pending hosts act on no older verdict.
+};
+
+// The hosts that hold `tenant` if it is set, or else `host_ids` if there are any, or else all.
+struct QueryTargets {
+  std::optional<TenantId> tenant;
+  std::vector<std::string> host_ids;
+};
+
+struct QueryResult {
+  std::map<std::string, std::string> answers;  // By host_id.
+  std::vector<std::string> unanswered_hosts;   // Sorted.
+};
+
+class HostDirectory {
+ public:
+  // These get nothing if the controller is not active or stops being so, or if the epoch is not committed.
+  using EnforcementCallback = std::function<void(std::optional<Enforcement>)>;
+  using QueryCallback = std::function<void(std::optional<QueryResult>)>;
+
+  HostDirectory(const Replica& replica, RelayLinks& links) : replica_(replica), links_(links) {}
+
+  HostStatus GetStatus(Instant now, const std::string& host_id) const;
+  // With `waits`, calls back once no host is pending or the deadline has fenced them.
+  // An epoch that has left the recent log counts as affecting every host.
+  void CheckEnforcement(Instant now, Epoch epoch, bool waits, EnforcementCallback callback);
+  // Calls back once every reachable target has answered, or after `timeout`.
+  void SendQuery(Instant now, QueryTargets targets, std::string payload, Duration timeout, QueryCallback callback);
+
+ private:
+  friend class Replicator;
+
+  struct Report {
+    proto::SwitchReport report;
+    std::string relay_name;
+    Instant received_at;
+  };
+  struct Waiter {
+    Epoch epoch = 0;
+    size_t host_count = 0;
+    std::set<std::string> pending_hosts;
+    Instant fence_time;
+    EnforcementCallback callback;
+  };
+  struct Query {
+    QueryResult result;
+    std::set<std::string> pending_hosts;
+    Instant deadline;
+    QueryCallback callback;
+  };
+
+  void SetActive(bool is_active);
+  void HandleCommit(Instant now, Epoch epoch);
+  void HandleReports(Instant now, const std::string& relay_name, const proto::ControlMessage& message);
+  void HandleAnswer(proto::RoutedQuery& answer);
+  // Calls back the waiters and queries that are complete, and returns the next deadline.
+  Instant Poll(Instant now);
+
+  bool IsReachable(Instant now, const std::string& host_id) const;
+  Instant GetFenceTime(Epoch epoch) const;
+  std::set<std::string> GetHostIds(const std::vector<HostNumber>& hosts) const;
+  Instant FinishWaiters(Instant now);
+  Instant FinishQueries(Instant now);
+
+  const Replica& replica_;
+  RelayLinks& links_;
+  bool is_active_ = false;
+  Epoch committed_epoch_ = 0;
+  Epoch fenced_epoch_ = 0;
+  std::deque<std::pair<Epoch, Instant>> fence_times_;  // Of the commits after fenced_epoch_.
+  absl::flat_hash_map<std::string, Report> reports_;
+  std::vector<Waiter> waiters_;
+  std::map<uint64_t, Query> queries_;
+  uint64_t last_request_id_ = 0;
+};
+
+}  // namespace epochwall::replication

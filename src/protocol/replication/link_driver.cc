@@ -1,0 +1,124 @@
+#include "protocol/replication/link_driver.h"
+
+#include "common/logging.h"
+
+namespace epochwall::replication {
+namespace {
+
+// Flow control keeps a peer that reads far below this.
+constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
+
+}  // namespace
+
+LinkDriver::LinkDriver(EventLoop& loop, TlsContext& tls, uint32_t local_address, size_t send_thread_count)
+    : loop_(loop),
+      tls_(tls),
+      local_address_(local_address),
+      poller_(loop, [this](Instant now) { return PollEndpoint(now); }) {
+  if (send_thread_count > 1) parallel_sender_ = std::make_unique<ParallelSender>(send_thread_count);
+}
+
+void LinkDriver::Start(LinkEndpoint& endpoint) {
+  endpoint_ = &endpoint;
+  RequestPoll();
+}
+
+Endpoint LinkDriver::Listen(Endpoint address) {
+  listener_ = std::make_unique<MessageListener>(loop_, tls_, address, [this](std::unique_ptr<MessageLink> stream) {
+    const LinkId link{++last_link_number_};
+    const PeerIdentity peer = stream->peer();
+    stream->Start(MakeHandlers(link));
+    links_[link] = std::move(stream);
+    endpoint_->HandleAccept(BootClock::now(), link, peer);
+  });
+  return listener_->GetLocalEndpoint();
+}
+
+LinkId LinkDriver::Connect(const proto::Relay& relay) {
+  const LinkId link{++last_link_number_};
+  ConnectAs(link, relay);
+  return link;
+}
+
+void LinkDriver::ConnectAs(LinkId link, const proto::Relay& relay) {
+  const std::optional<Endpoint> address = Endpoint::Parse(relay.address());
+  if (!address) {
+    spdlog::error("address '{}' of relay '{}' is not IP:PORT", relay.address(), relay.name());
+    return PostClose(link);
+  }
+  MessageLink::Handlers handlers = MakeHandlers(link);
+  handlers.on_open = [this, link, name = relay.name()] { HandleOpen(link, name); };
+  links_[link] = MessageLink::Connect(loop_, tls_, local_address_, *address, std::move(handlers));
+}
+
+void LinkDriver::Send(LinkId link, std::string_view message) {
+  const auto found = links_.find(link);
+  if (found == links_.end() || found->second == nullptr) return;
+  MessageLink& stream = *found->second;
+  if (stream.GetQueuedByteCount() > kMaxQueuedBytes) {
+    spdlog::warn("closing the link to '{}', which is not reading", stream.peer().name);
+    PostClose(link);
+  } else if (is_batching_) {
+    batch_[link].emplace_back(message);
+  } else {
+    stream.Send(message);
+  }
+}
+
+void LinkDriver::Close(LinkId link) { links_.erase(link); }
+
+MessageLink::Handlers LinkDriver::MakeHandlers(LinkId link) {
+  MessageLink::Handlers handlers;
+  handlers.on_message = [this, link](std::string_view message) {
+    RequestPoll();
+    endpoint_->HandleMessage(BootClock::now(), link, message);
+  };
+  handlers.on_close = [this, link](std::string_view reason) {
+    spdlog::debug("control link {} closed: {}", ToNumber(link), reason);
+    HandleClose(link);
+  };
+  return handlers;
+}
+
+// Runs before the link sends anything.
+void LinkDriver::HandleOpen(LinkId link, const std::string& relay_name) {
+  const PeerIdentity& peer = links_.at(link)->peer();
+  if (peer.role == kRelayRole && peer.name == relay_name) return;
+  spdlog::warn("expected relay '{}', but the certificate names {} '{}'", relay_name, peer.role, peer.name);
+  HandleClose(link);
+}
+
+void LinkDriver::HandleClose(LinkId link) {
+  if (links_.erase(link) == 0) return;
+  RequestPoll();
+  endpoint_->HandleClose(BootClock::now(), link);
+}
+
+// Ends the link now and reports it later, because a transport call must not re-enter the endpoint.
+void LinkDriver::PostClose(LinkId link) {
+  links_[link] = nullptr;
+  loop_.Post([this, link, lifetime = std::weak_ptr(lifetime_)] {
+    if (!lifetime.expired()) HandleClose(link);
+  });
+}
+
+Instant LinkDriver::PollEndpoint(Instant now) {
+  is_batching_ = parallel_sender_ != nullptr;
+  const Instant deadline = endpoint_->Poll(now);
+  is_batching_ = false;
+  if (!batch_.empty()) SendBatch();
+  return deadline;
+}
+
+void LinkDriver::SendBatch() {
+  std::vector<ParallelSender::Task> tasks;
+  tasks.reserve(batch_.size());
+  for (auto& [link, messages] : batch_) {
+    const auto found = links_.find(link);
+    if (found != links_.end() && found->second != nullptr) tasks.push_back({found->second.get(), std::move(messages)});
+  }
+  batch_.clear();
+  parallel_sender_->Send(std::move(tasks));
+}
+
+}  // namespace epochwall::replication

@@ -1,0 +1,26 @@
+// Answers the log requests of a relay that has a gap, with records or, if those are gone, a snapshot of everything.
+#pragma once
+
+#include <set>
+
+#include "protocol/replication/messages.h"
+#include "protocol/replication/replica.h"
+
+namespace epochwall::replication {
+
+class LogServer {
+ public:
+  LogServer(Replica& replica, FragmentSender& sender) : replica_(replica), sender_(sender) {}
+
+  void HandleRequest(LinkId link, const proto::LogRequest& request);
+  void RemoveLink(LinkId link) { snapshot_links_.erase(link); }
+  // Does a bounded slice of work on a requested snapshot. Returns false if there was none to do.
+  bool ContinueSnapshot();
+
+ private:
+  Replica& replica_;
+  FragmentSender& sender_;
+  std::set<LinkId> snapshot_links_;
+};
+
+}  // namespace epochwall::replication

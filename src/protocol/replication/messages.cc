@@ -1,0 +1,124 @@
+#include "protocol/replication/messages.h"
+
+#include <algorithm>
+
+#include "common/message_link.h"
+#include "protocol/replication/deferred_deltas.h"
+
+namespace epochwall::replication {
+namespace {
+
+// 256 KiB per round trip is 100 MB/s at 2.4 ms.
+constexpr int kFragmentWindow = 4;
+// 384 KiB is 8 ms at 400 Mbit/s.
+constexpr size_t kSharedFragmentWindow = 6;
+// So slow or distant receivers cannot hold a sender below 25 MB/s.
+constexpr Duration kSharedWindowTimeout = 15ms;
+
+}  // namespace
+
+proto::LogPosition EncodePosition(const Position& position) {
+  proto::LogPosition encoded;
+  encoded.set_epoch(position.epoch);
+  encoded.set_hash(position.hash);
+  return encoded;
+}
+
+Position DecodePosition(const proto::LogPosition& position) { return {position.epoch(), position.hash()}; }
+
+proto::ControlMessage MakeHello(const std::string& cluster_id) {
+  proto::ControlMessage message;
+  message.mutable_hello()->set_protocol_version(kProtocolVersion);
+  message.mutable_hello()->set_cluster_id(cluster_id);
+  return message;
+}
+
+void AddRemovals(std::span<const ScopeId> held_scopes, std::span<const ScopeId> kept_scopes,
+                 proto::PolicyUpdate& update) {
+  for (const ScopeId scope : held_scopes) {
+    if (std::ranges::binary_search(kept_scopes, scope)) continue;
+    proto::ScopeDelta& removal = *update.add_deltas();
+    removal.set_scope(ToNumber(scope));
+    removal.set_kind(proto::ScopeDelta::REMOVAL);
+  }
+}
+
+absl::Cord SerializeToCord(const proto::ControlMessage& message) {
+  // Copied, because Clang and GCC mangle the overload that moves a string differently, and Debian's Abseil has GCC's.
+  const std::string bytes = message.SerializeAsString();
+  return absl::Cord(bytes);
+}
+
+std::optional<proto::ControlMessage> MessageDecoder::Decode(LinkTransport& transport, LinkId link,
+                                                            std::string_view bytes, size_t max_decoded_size) {
+  proto::ControlMessage message;
+  const auto parse = [&](std::string_view encoded) {
+    return encoded.size() > max_decoded_size ? ParseWithDeferredDeltas(encoded, message)
+                                             : message.ParseFromArray(encoded.data(), static_cast<int>(encoded.size()));
+  };
+  if (!parse(bytes)) return std::nullopt;
+  if (!message.has_fragment()) return message;
+
+  if (joined_.size() + message.fragment().data().size() > kMaxLinkMessageBytes) return std::nullopt;
+  joined_ += message.fragment().data();
+  proto::ControlMessage ack;
+  ack.set_fragment_ack(true);
+  SendMessage(transport, link, ack);
+  if (!message.fragment().is_last()) return proto::ControlMessage();
+  if (!parse(std::exchange(joined_, {}))) return std::nullopt;
+  return message;
+}
+
+void FragmentSender::Send(LinkId link, absl::Cord message) {
+  if (message.size() > kFragmentBytes) {
+    transfers_[link].messages.push_back(std::move(message));
+    return;
+  }
+  const absl::string_view bytes = message.Flatten();
+  transport_.Send(link, {bytes.data(), bytes.size()});
+}
+
+void FragmentSender::HandleAck(LinkId link) {
+  const auto found = transfers_.find(link);
+  if (found == transfers_.end() || found->second.unacknowledged_count == 0) return;
+  // Acknowledgements come in order, so this one may be for a fragment that has stopped counting.
+  const auto get_link = &std::pair<LinkId, Instant>::first;
+  if (std::ranges::count(shared_window_, link, get_link) == found->second.unacknowledged_count) {
+    shared_window_.erase(std::ranges::find(shared_window_, link, get_link));
+  }
+  if (--found->second.unacknowledged_count == 0 && found->second.messages.empty()) transfers_.erase(found);
+}
+
+Instant FragmentSender::Poll(Instant now) {
+  while (!shared_window_.empty() && shared_window_.front().second <= now) shared_window_.pop_front();
+  if (shared_window_.size() >= kSharedFragmentWindow) return shared_window_.front().second;
+  LinkId best_link = LinkId::kNone;
+  Transfer* best = nullptr;
+  for (auto& [link, transfer] : transfers_) {
+    if (transfer.messages.empty() || transfer.unacknowledged_count == kFragmentWindow) continue;
+    if (best == nullptr || transfer.messages.front().size() < best->messages.front().size()) {
+      best_link = link;
+      best = &transfer;
+    }
+  }
+  if (best == nullptr) return Instant::max();
+
+  absl::Cord& remaining = best->messages.front();
+  const size_t byte_count = std::min(remaining.size(), kFragmentBytes);
+  proto::ControlMessage message;
+  absl::CopyCordToString(remaining.Subcord(0, byte_count), message.mutable_fragment()->mutable_data());
+  remaining.RemovePrefix(byte_count);
+  message.mutable_fragment()->set_is_last(remaining.empty());
+  if (remaining.empty()) best->messages.pop_front();
+  ++best->unacknowledged_count;
+  shared_window_.emplace_back(best_link, now + kSharedWindowTimeout);
+  SendMessage(transport_, best_link, message);
+  return now;
+}
+
+size_t FragmentSender::GetQueuedMessageCount(LinkId link) const {
+  const auto found = transfers_.find(link);
+  return found == transfers_.end() ? 0 : found->second.messages.size();
+}
+
+}  // namespace epochwall::replication

@@ -1,0 +1,77 @@
+// Encoding and decoding of control messages, and the fragmentation of large ones.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "absl/strings/cord.h"
+#include "proto/control.pb.h"
+#include "protocol/replication/link.h"
+#include "protocol/replication/record.h"
+
+namespace epochwall::replication {
+
+inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr size_t kFragmentBytes = size_t{64} << 10;
+
+proto::LogPosition EncodePosition(const Position& position);
+Position DecodePosition(const proto::LogPosition& position);
+proto::ControlMessage MakeHello(const std::string& cluster_id);
+// Adds a REMOVAL for each of `held_scopes` that is not among `kept_scopes`, which are sorted.
+void AddRemovals(std::span<const ScopeId> held_scopes, std::span<const ScopeId> kept_scopes,
+                 proto::PolicyUpdate& update);
+
+inline bool IsSameRelay(const proto::Relay& one, const proto::Relay& other) {
+  return one.name() == other.name() && one.address() == other.address();
+}
+
+absl::Cord SerializeToCord(const proto::ControlMessage& message);
+
+inline void SendMessage(LinkTransport& transport, LinkId link, const proto::ControlMessage& message) {
+  transport.Send(link, message.SerializeAsString());
+}
+
+// Decodes what arrives on one link, acknowledging and joining fragments.
+class MessageDecoder {
+ public:
+  // Returns an empty message for a fragment that is not the last, and nothing if `bytes` is malformed.
+  // A message of more than `max_decoded_size` bytes has deferred deltas (deferred_deltas.h).
+  std::optional<proto::ControlMessage> Decode(LinkTransport& transport, LinkId link, std::string_view bytes,
+                                              size_t max_decoded_size = SIZE_MAX);
+  bool is_between_fragments() const { return !joined_.empty(); }
+
+ private:
+  std::string joined_;
+};
+
+// Sends large messages a fragment at a time. The sender's loop stays responsive, and two small windows of
+// unacknowledged fragments keep queues short: one for each link, ahead of its lease grants, and one for all links,
+// ahead of the edits that share the machine's network interface.
+class FragmentSender {
+ public:
+  explicit FragmentSender(LinkTransport& transport) : transport_(transport) {}
+
+  // A message of at most kFragmentBytes goes at once, and so may pass larger ones.
+  void Send(LinkId link, absl::Cord message);
+  void HandleAck(LinkId link);
+  void RemoveLink(LinkId link) { transfers_.erase(link); }
+  // Sends one fragment of the message that is closest to completion, if a window is open. Returns when to call again.
+  Instant Poll(Instant now);
+  size_t GetQueuedMessageCount(LinkId link) const;
+
+ private:
+  struct Transfer {
+    std::deque<absl::Cord> messages;
+    int unacknowledged_count = 0;
+  };
+
+  LinkTransport& transport_;
+  std::map<LinkId, Transfer> transfers_;
+  // The unacknowledged fragments that count toward the shared window, each with the time at which it stops counting.
+  std::deque<std::pair<LinkId, Instant>> shared_window_;
+};
+
+}  // namespace epochwall::replication

@@ -1,0 +1,147 @@
+#include "protocol/replication/policy_history.h"
+
+#include <algorithm>
+
+#include "protocol/replication/messages.h"
+
+namespace epochwall::replication {
+namespace {
+
+// Exporting this much takes about a millisecond.
+constexpr size_t kSnapshotSliceBytes = size_t{64} << 10;
+// A cached snapshot is evicted once the deltas appended to it pass half of its size plus this.
+constexpr size_t kSnapshotSlackBytes = 4096;
+// The size of the largest record, so that in practice only an abandoned export is evicted before its last slice.
+constexpr size_t kUnfinishedSlackBytes = size_t{8} << 20;
+
+proto::ControlMessage WrapDelta(proto::ScopeDelta delta) {
+  proto::ControlMessage message;
+  *message.mutable_update()->add_deltas() = std::move(delta);
+  return message;
+}
+
+}  // namespace
+
+PolicyHistory::PolicyHistory(Epoch epoch, const policy::Deltas& snapshots) : loaded_epoch_(epoch) {
+  store_.Apply(epoch, snapshots);
+}
+
+policy::CommitResult PolicyHistory::Append(Epoch epoch, const policy::Deltas& deltas) {
+  policy::CommitResult result = store_.Apply(epoch, deltas);
+  InvalidateHostLists(result);
+  Entry& entry = entries_.emplace_back(Entry{epoch});
+  for (const proto::ScopeDelta& delta : deltas) {
+    AddDelta(epoch, delta);
+    entry.scopes.push_back(ScopeId{delta.scope()});
+    entry.affected_hosts.push_back(GetHostsOfScope(entry.scopes.back()));
+  }
+  if (!result.removed_subscriptions.empty()) {
+    std::vector<HostNumber> former_hosts;
+    former_hosts.reserve(result.removed_subscriptions.size());
+    for (const policy::Subscription& removed : result.removed_subscriptions) former_hosts.push_back(removed.host);
+    entry.affected_hosts.push_back(std::make_shared<const std::vector<HostNumber>>(std::move(former_hosts)));
+  }
+  return result;
+}
+
+void PolicyHistory::TrimThrough(Epoch epoch) {
+  for (; !entries_.empty() && entries_.front().epoch <= epoch; entries_.pop_front()) {
+    for (const ScopeId scope : entries_.front().scopes) {
+      ScopeHistory& history = histories_.at(scope);
+      history.deltas.pop_front();
+      history.complete_after = entries_.front().epoch;
+      if (!history.deltas.empty() || scope == ScopeId::kCluster || store_.FindScope(scope) != nullptr) continue;
+      if (GetHostsOfScope(scope)->empty()) {
+        histories_.erase(scope);
+        last_changes_.erase(scope);
+      }
+    }
+  }
+}
+
+std::vector<HostNumber> PolicyHistory::ListAffectedHosts(Epoch epoch) const {
+  if (entries_.empty() || epoch < entries_.front().epoch || epoch > entries_.back().epoch) return ListAllHosts();
+  std::vector<HostNumber> hosts;
+  for (const HostList& list : entries_[epoch - entries_.front().epoch].affected_hosts) {
+    hosts.insert(hosts.end(), list->begin(), list->end());
+  }
+  std::ranges::sort(hosts);
+  hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
+  return hosts;
+}
+
+std::vector<HostNumber> PolicyHistory::ListAllHosts() const {
+  std::vector<HostNumber> hosts;
+  for (const policy::Host* host : store_.ListHosts()) hosts.push_back(host->number);
+  return hosts;
+}
+
+const PolicyHistory::HostList& PolicyHistory::GetHostsOfScope(ScopeId scope) {
+  HostList& hosts = GetHistory(scope).hosts;
+  if (hosts == nullptr) {
+    hosts = std::make_shared<const std::vector<HostNumber>>(
+        scope == ScopeId::kCluster ? ListAllHosts() : store_.ListHostsOfScope(scope));
+  }
+  return hosts;
+}
+
+bool PolicyHistory::AppendDeltas(ScopeId scope, Epoch epoch, absl::Cord& message) const {
+  const auto last_change = last_changes_.find(scope);
+  if (last_change == last_changes_.end()) return epoch >= loaded_epoch_;
+  if (last_change->second <= epoch) return true;
+  const ScopeHistory& history = histories_.at(scope);
+  if (epoch < history.complete_after) return false;
+  auto first = history.deltas.end();
+  while (first != history.deltas.begin() && std::prev(first)->first > epoch) --first;
+  for (; first != history.deltas.end(); ++first) message.Append(first->second);
+  return true;
+}
+
+const absl::Cord* PolicyHistory::FindSnapshot(ScopeId scope) const {
+  const auto found = histories_.find(scope);
+  if (found == histories_.end()) return nullptr;
+  const std::optional<Snapshot>& snapshot = found->second.snapshot;
+  return snapshot && snapshot->IsComplete() ? &snapshot->message : nullptr;
+}
+
+bool PolicyHistory::CacheSnapshots(std::span<const ScopeId> scopes) {
+  size_t byte_count = 0;
+  for (const ScopeId scope : scopes) {
+    std::optional<Snapshot>& cached = GetHistory(scope).snapshot;
+    if (cached && cached->IsComplete()) continue;
+    if (byte_count >= kSnapshotSliceBytes) return false;
+    Snapshot& snapshot = cached ? *cached : cached.emplace(Snapshot{});
+    const absl::Cord slice =
+        SerializeToCord(WrapDelta(store_.ExportSlice(scope, snapshot.cursor, kSnapshotSliceBytes - byte_count)));
+    snapshot.message.Append(slice);
+    const size_t size = snapshot.message.size();
+    snapshot.byte_limit = size + size / 2 + (snapshot.IsComplete() ? kSnapshotSlackBytes : kUnfinishedSlackBytes);
+    if (!snapshot.IsComplete()) return false;
+    byte_count += slice.size();
+  }
+  return true;
+}
+
+PolicyHistory::ScopeHistory& PolicyHistory::GetHistory(ScopeId scope) {
+  const auto [position, is_new] = histories_.try_emplace(scope);
+  if (is_new) position->second.complete_after = loaded_epoch_;
+  return position->second;
+}
+
+void PolicyHistory::AddDelta(Epoch epoch, const proto::ScopeDelta& delta) {
+  ScopeHistory& history = GetHistory(ScopeId{delta.scope()});
+  last_changes_[ScopeId{delta.scope()}] = epoch;
+  const std::string& bytes = history.deltas.emplace_back(epoch, WrapDelta(delta).SerializeAsString()).second;
+  if (!history.snapshot) return;
+  history.snapshot->message.Append(bytes);
+  if (history.snapshot->message.size() > history.snapshot->byte_limit) history.snapshot.reset();
+}
+
+void PolicyHistory::InvalidateHostLists(const policy::CommitResult& result) {
+  for (const auto* subscriptions : {&result.added_subscriptions, &result.removed_subscriptions}) {
+    for (const policy::Subscription& subscription : *subscriptions) GetHistory(subscription.scope).hosts = nullptr;
+  }
+  if (result.hosts_changed) GetHistory(ScopeId::kCluster).hosts = nullptr;
+}
+
+}  // namespace epochwall::replication

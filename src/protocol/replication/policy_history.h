@@ -1,0 +1,79 @@
+// The whole policy at one epoch, and each scope's recent deltas.
+//
+// A delta is serialized once, as a ControlMessage. Protocol Buffers merges concatenated messages, so an update for any
+// switch is a concatenation of these shared pieces, and no queue is kept per switch: what a switch lacks follows from
+// its epoch. A snapshot is exported in slices, and its scope's deltas are appended to it from the first slice on, so
+// edits neither wait for an export nor force it to be repeated.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
+#include "absl/container/node_hash_map.h"
+#include "absl/strings/cord.h"
+#include "protocol/policy/store.h"
+
+namespace epochwall::replication {
+
+class PolicyHistory {
+ public:
+  using HostList = std::shared_ptr<const std::vector<HostNumber>>;
+
+  // These two throw policy::InvalidDelta, and then change nothing. `epoch` must follow the last one.
+  PolicyHistory(Epoch epoch, const policy::Deltas& snapshots);
+  policy::CommitResult Append(Epoch epoch, const policy::Deltas& deltas);
+  // Forgets the deltas up to and including `epoch`.
+  void TrimThrough(Epoch epoch);
+
+  const policy::Store& store() const { return store_; }
+  // Sorted. The hosts that had to apply something at `epoch`, or all hosts if it is older than the log.
+  std::vector<HostNumber> ListAffectedHosts(Epoch epoch) const;
+  std::vector<HostNumber> ListAllHosts() const;
+  // Sorted. The hosts that hold `scope` now.
+  const HostList& GetHostsOfScope(ScopeId scope);
+
+  // Appends the deltas of `scope` after `epoch`. Returns false, and appends nothing, if they are older than the log.
+  bool AppendDeltas(ScopeId scope, Epoch epoch, absl::Cord& message) const;
+  // Returns null unless CacheSnapshots has covered `scope`. An Append may evict it.
+  const absl::Cord* FindSnapshot(ScopeId scope) const;
+  // Does a bounded slice of work, and returns true once all of `scopes` are cached.
+  bool CacheSnapshots(std::span<const ScopeId> scopes);
+
+ private:
+  struct Entry {
+    Epoch epoch = 0;
+    absl::InlinedVector<ScopeId, 1> scopes;  // One for each delta.
+    absl::InlinedVector<HostList, 1> affected_hosts;
+  };
+  struct Snapshot {
+    bool IsComplete() const { return cursor.section == policy::ExportCursor::Section::kEnd; }
+
+    absl::Cord message;
+    policy::ExportCursor cursor;
+    size_t byte_limit = 0;  // Deltas that take `message` past this evict it.
+  };
+  struct ScopeHistory {
+    Epoch complete_after = 0;  // `deltas` has every delta after this epoch.
+    std::deque<std::pair<Epoch, std::string>> deltas;
+    std::optional<Snapshot> snapshot;
+    HostList hosts;  // Null until needed.
+  };
+
+  ScopeHistory& GetHistory(ScopeId scope);
+  void AddDelta(Epoch epoch, const proto::ScopeDelta& delta);
+  void InvalidateHostLists(const policy::CommitResult& result);
+
+  policy::Store store_{policy::Store::Role::kDistribute};
+  Epoch loaded_epoch_;
+  std::deque<Entry> entries_;
+  absl::node_hash_map<ScopeId, ScopeHistory> histories_;  // A missing scope has not changed since loaded_epoch_.
+  // Most of a switch's scopes are unchanged at each update. This table says so from the processor's cache.
+  absl::flat_hash_map<ScopeId, Epoch> last_changes_;
+};
+
+}  // namespace epochwall::replication

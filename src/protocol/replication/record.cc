@@ -1,0 +1,39 @@
+#include "protocol/replication/record.h"
+
+#include "common/crypto.h"
+#include "protocol/replication/partial_parse.h"
+
+namespace epochwall::replication {
+namespace {
+
+std::optional<SealedRecord> SealParsedRecord(proto::LogRecord record, std::string bytes) {
+  if (record.format_version() != kRecordFormatVersion) return std::nullopt;
+  Position position{record.epoch(), ComputeSha256(bytes)};
+  return SealedRecord{std::move(record), std::move(bytes), std::move(position)};
+}
+
+}  // namespace
+
+SealedRecord SealRecord(const Position& previous, proto::LogRecord record) {
+  record.set_format_version(kRecordFormatVersion);
+  record.set_epoch(previous.epoch + 1);
+  record.set_previous_hash(previous.hash);
+  std::string bytes = record.SerializeAsString();
+  Position position{record.epoch(), ComputeSha256(bytes)};
+  return {std::move(record), std::move(bytes), std::move(position)};
+}
+
+std::optional<SealedRecord> ParseRecord(std::string bytes) {
+  proto::LogRecord record;
+  if (!record.ParseFromString(bytes)) return std::nullopt;
+  return SealParsedRecord(std::move(record), std::move(bytes));
+}
+
+std::optional<SealedRecord> ParseRecordWithoutRows(std::string bytes) {
+  proto::LogRecord record;
+  std::vector<std::string_view> rows;
+  if (!MergeOtherFields(bytes, proto::LogRecord::kRowsFieldNumber, record, rows)) return std::nullopt;
+  return SealParsedRecord(std::move(record), std::move(bytes));
+}
+
+}  // namespace epochwall::replication

@@ -1,0 +1,104 @@
+#include "protocol/replication/replica.h"
+
+#include <algorithm>
+
+namespace epochwall::replication {
+namespace {
+
+// Applying fewer records takes less time than waking the worker.
+constexpr size_t kMinWorkerRecordCount = 8;
+
+// Such a record may change the relay set, which the caller needs at once.
+bool ChangesClusterScope(const SealedRecord& sealed) {
+  return std::ranges::any_of(sealed.record.deltas(), [](const proto::ScopeDelta& delta) {
+    return ScopeId{delta.scope()} == ScopeId::kCluster;
+  });
+}
+
+}  // namespace
+
+Replica::Replica(std::vector<proto::Relay> configured_relays, LogLimits limits, Worker* worker)
+    : configured_relays_(std::move(configured_relays)), limits_(limits), worker_(worker) {
+  UpdateRelays();
+}
+
+void Replica::Load(Position position, const policy::Deltas& snapshots) {
+  GetPolicy() = PolicyHistory(position.epoch, snapshots);
+  relay_set_epoch_ = position.epoch;
+  base_ = std::move(position);
+  log_.clear();
+  log_byte_count_ = 0;
+  UpdateRelays();
+}
+
+policy::CommitResult Replica::Append(const SealedRecord& record) {
+  PolicyHistory& policy = GetPolicy();
+  policy::CommitResult result = policy.Append(record.position.epoch, record.record.deltas());
+  if (result.relay_set_changed) {
+    relay_set_epoch_ = record.position.epoch;
+    UpdateRelays();
+  }
+  AddEntry({record.position, record.bytes});
+  policy.TrimThrough(base_.epoch);
+  return result;
+}
+
+void Replica::AppendBatch(std::vector<SealedRecord> records) {
+  if (worker_ == nullptr || records.size() < kMinWorkerRecordCount ||
+      std::ranges::any_of(records, ChangesClusterScope)) {
+    for (const SealedRecord& record : records) Append(record);
+    return;
+  }
+  for (SealedRecord& record : records) AddEntry({record.position, std::move(record.bytes)});
+  worker_->Post([this, records = std::move(records), base_epoch = base_.epoch]() mutable {
+    // Taken from the closure, so that they are also freed on the worker's thread.
+    for (const SealedRecord& record : std::exchange(records, {})) {
+      policy_.Append(record.position.epoch, record.record.deltas());
+    }
+    policy_.TrimThrough(base_epoch);
+  });
+}
+
+PolicyHistory& Replica::GetPolicy() {
+  if (worker_ != nullptr) worker_->WaitUntilIdle();
+  return policy_;
+}
+
+const PolicyHistory& Replica::GetPolicy() const {
+  if (worker_ != nullptr) worker_->WaitUntilIdle();
+  return policy_;
+}
+
+Replica::Comparison Replica::Compare(const Position& position) const {
+  if (position.epoch > head().epoch) return Comparison::kAhead;
+  if (position.epoch < base_.epoch) return Comparison::kOlderThanLog;
+  const Position& own = position.epoch == base_.epoch ? base_ : log_[position.epoch - base_.epoch - 1].position;
+  return own == position ? Comparison::kMatches : Comparison::kDiverged;
+}
+
+void Replica::ReadRecords(Epoch epoch, size_t byte_limit, proto::LogAnswer& answer) const {
+  size_t byte_count = 0;
+  for (size_t index = epoch - base_.epoch; index < log_.size() && byte_count < byte_limit; ++index) {
+    answer.add_records(log_[index].bytes);
+    byte_count += log_[index].bytes.size();
+  }
+}
+
+void Replica::AddEntry(Entry entry) {
+  log_byte_count_ += entry.bytes.size();
+  log_.push_back(std::move(entry));
+  while (log_.size() > limits_.record_count || (log_.size() > 1 && log_byte_count_ > limits_.byte_count)) {
+    log_byte_count_ -= log_.front().bytes.size();
+    base_ = std::move(log_.front().position);
+    log_.pop_front();
+  }
+}
+
+void Replica::UpdateRelays() {
+  const std::optional<proto::RelaySet>& relay_set = store().GetRelaySet();
+  relays_ = configured_relays_;
+  if (relay_set) relays_.assign(relay_set->relays().begin(), relay_set->relays().end());
+  std::ranges::sort(relays_, {}, [](const proto::Relay& relay) -> const std::string& { return relay.name(); });
+}
+
+}  // namespace epochwall::replication

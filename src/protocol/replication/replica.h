@@ -1,0 +1,76 @@
+// The whole policy at the head of the log, with its recent past. Relays and controllers each hold one in memory.
+//
+// The past is indexed twice. By epoch, it has the sealed records, to fill another replica's gap. By scope,
+// PolicyHistory has their deltas.
+//
+// A controller reads the policy only for queries and snapshots, so it has a Worker apply large batches of records
+// meanwhile. Every access to the policy first waits for that, so the Worker changes no result.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "proto/control.pb.h"
+#include "protocol/replication/policy_history.h"
+#include "protocol/replication/record.h"
+#include "protocol/replication/worker.h"
+
+namespace epochwall::replication {
+
+// Whichever is reached first. The default holds 3.6 minutes at 300 edits/s and 6 s at 10,000.
+struct LogLimits {
+  size_t record_count = 65536;
+  size_t byte_count = size_t{128} << 20;
+};
+
+class Replica {
+ public:
+  enum class Comparison { kMatches, kDiverged, kAhead, kOlderThanLog };
+
+  // `configured_relays` is the relay set while the policy has none. `worker` may be null, and must be stopped before
+  // this is destroyed.
+  explicit Replica(std::vector<proto::Relay> configured_relays, LogLimits limits = {}, Worker* worker = nullptr);
+
+  // These two throw policy::InvalidDelta, and then change nothing. `record` must follow the head.
+  void Load(Position position, const policy::Deltas& snapshots);
+  policy::CommitResult Append(const SealedRecord& record);
+  // For records that are known to be valid: policy::InvalidDelta may come from a later call, and is fatal.
+  void AppendBatch(std::vector<SealedRecord> records);
+
+  const Position& head() const { return log_.empty() ? base_ : log_.back().position; }
+  // The reference must not be used after the next AppendBatch.
+  PolicyHistory& GetPolicy();
+  const PolicyHistory& GetPolicy() const;
+  const policy::Store& store() const { return GetPolicy().store(); }
+  // Sorted by name.
+  const std::vector<proto::Relay>& relays() const { return relays_; }
+  // No change of the relay set is later than this.
+  Epoch relay_set_epoch() const { return relay_set_epoch_; }
+  size_t GetMajorityCount() const { return relays_.size() / 2 + 1; }
+  size_t log_byte_count() const { return log_byte_count_; }
+
+  Comparison Compare(const Position& position) const;
+  // Adds the records after `epoch`, which must match, up to about `byte_limit`.
+  void ReadRecords(Epoch epoch, size_t byte_limit, proto::LogAnswer& answer) const;
+
+ private:
+  struct Entry {
+    Position position;
+    std::string bytes;
+  };
+
+  void AddEntry(Entry entry);
+  void UpdateRelays();
+
+  std::vector<proto::Relay> configured_relays_;
+  LogLimits limits_;
+  Worker* worker_;
+  PolicyHistory policy_{0, {}};  // Belongs to `worker_` while that has a task.
+  std::vector<proto::Relay> relays_;
+  Epoch relay_set_epoch_ = 0;
+  Position base_;  // What the first entry follows.
+  std::deque<Entry> log_;
+  size_t log_byte_count_ = 0;
+};
+
+}  // namespace epochwall::replication

@@ -1,0 +1,288 @@
+#include "protocol/replication/replicator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <set>
+
+#include "common/ip_address.h"
+#include "common/mutant.h"
+#include "protocol/lease/timings.h"
+
+namespace epochwall::replication {
+namespace {
+
+using Comparison = Replica::Comparison;
+
+// After activation, how long a relay that neither reports nor refuses the link may hold up the first write.
+constexpr Duration kReconciliationGrace = 150ms;
+// Older requests could give only expired leases.
+constexpr size_t kMaxRootRequestCount = lease::kLeaseDuration / lease::kRootInterval;
+constexpr size_t kMaxAppendTimeCount = 4096;
+
+}  // namespace
+
+Replicator::Replicator(Options options, LinkTransport& transport, Owner& owner)
+    : owner_(owner),
+      transport_(transport),
+      replica_(std::move(options.relays), {}, options.worker),
+      links_(std::move(options.cluster_id), transport,
+             [this](LinkId link) {
+               followers_.erase(link);
+               sender_.RemoveLink(link);
+               log_server_.RemoveLink(link);
+             }),
+      sender_(transport),
+      log_server_(replica_, sender_),
+      hosts_(replica_, links_) {}
+
+void Replicator::Reset(Instant now, Position head, const policy::Deltas& snapshots) {
+  replica_.Load(std::move(head), snapshots);
+  committed_epoch_ = std::min(committed_epoch_, replica_.head().epoch);
+  append_times_.clear();
+  if (!is_active_) return;
+  links_.SetRelays(relays());
+  links_.Poll(now);
+}
+
+void Replicator::Append(Instant now, std::vector<SealedRecord> records) {
+  proto::ControlMessage message;
+  const Position* previous = &head();
+  for (const SealedRecord& record : records) {
+    if (!record.Follows(*previous)) {
+      throw std::invalid_argument(
+          fmt::format("record of epoch {} does not follow epoch {}", record.position.epoch, previous->epoch));
+    }
+    previous = &record.position;
+    if (is_active_) message.add_records(record.bytes);
+  }
+  links_.Broadcast(message);  // First: the local replica is not on an edit's path.
+  const Epoch previous_epoch = head().epoch;
+  replica_.AppendBatch(std::move(records));
+  if (!is_active_) return;
+  if (append_times_.size() < kMaxAppendTimeCount) append_times_.emplace_back(head().epoch, now);
+  if (replica_.relay_set_epoch() > previous_epoch) {
+    links_.SetRelays(relays());
+    links_.Poll(now);
+  }
+}
+
+void Replicator::SetActive(Instant now, bool is_active) {
+  if (is_active == is_active_) return;
+  is_active_ = is_active;
+  is_reconciled_ = false;
+  activated_at_ = now;
+  append_times_.clear();
+  links_.SetRelays(is_active ? relays() : std::vector<proto::Relay>());
+  links_.Poll(now);
+  hosts_.SetActive(is_active);
+}
+
+void Replicator::FinishRootWrite(Instant /*now*/, uint64_t write_id, Epoch head_epoch) {
+  // If etcd has lost records, a relay knows better. A root with a higher epoch is always safe.
+  for (const auto& [link, follower] : followers_) {
+    if (follower.head) head_epoch = std::max(head_epoch, follower.head->epoch);
+  }
+  for (auto& [link, follower] : followers_) {
+    proto::ControlMessage message;
+    for (auto& requests = follower.root_requests; !requests.empty() && requests.front().second <= write_id;) {
+      message.mutable_root_answer()->set_nonce(requests.front().first);
+      message.mutable_root_answer()->set_epoch(head_epoch);
+      requests.pop_front();
+    }
+    if (message.has_root_answer()) SendMessage(transport_, link, message);
+  }
+  if (write_id == last_write_id_) next_root_write_ = Instant::min();
+}
+
+bool Replicator::CanWrite() const {
+  return is_reconciled_ && std::ranges::none_of(followers_, [&](const auto& entry) {
+           const Comparison comparison = CompareFollower(entry.second);
+           return comparison == Comparison::kAhead || comparison == Comparison::kDiverged;
+         });
+}
+
+// journal/relay-membership.md shows why these conditions keep every root valid.
+std::string Replicator::CheckRelaySetChange(const std::vector<proto::Relay>& relays) const {
+  if (relays.empty()) return "relays must not be empty";
+  std::set<std::string> names;
+  for (const proto::Relay& relay : relays) {
+    if (!Endpoint::Parse(relay.address())) return fmt::format("relay address '{}' is not IP:PORT", relay.address());
+    if (relay.name().empty()) return fmt::format("the relay at '{}' has no name", relay.address());
+    if (!names.insert(relay.name()).second) return fmt::format("relay name '{}' appears twice", relay.name());
+  }
+  size_t removed_count = 0;
+  for (const proto::Relay& current : replica_.relays()) {
+    if (names.erase(current.name()) == 0) {
+      ++removed_count;
+    } else if (std::ranges::none_of(relays, std::bind_front(IsSameRelay, current))) {
+      // The process at the old address may still vote, so this would remove one member and add another.
+      return fmt::format("relay '{}' has address '{}': to change it, remove the relay and then add it", current.name(),
+                         current.address());
+    }
+  }
+  if (names.size() + removed_count > 1) {
+    return fmt::format("relays adds {} and removes {}: add or remove one relay at a time", names.size(), removed_count);
+  }
+  if (committed_epoch_ < replica_.relay_set_epoch()) return "the previous change of relays is not committed yet";
+  return "";
+}
+
+std::vector<RelayStatus> Replicator::ListRelayStatuses(Instant now) const {
+  std::vector<RelayStatus> statuses;
+  for (const RelayLinks::Peer& peer : links_.peers()) {
+    const auto follower = followers_.find(peer.link);
+    const bool has_head = follower != followers_.end() && follower->second.head;
+    statuses.push_back({peer.relay.name(), has_head && now < peer.deadline,
+                        has_head ? std::min(follower->second.head->epoch, committed_epoch_) : 0});
+  }
+  return statuses;
+}
+
+std::string Replicator::DescribeProblem(Instant now) const {
+  if (!is_active_) return "";
+  std::string refusal;
+  for (const RelayLinks::Peer& peer : links_.peers()) {
+    if (!peer.refusal.empty()) refusal = fmt::format(" ({}: {})", peer.relay.name(), peer.refusal);
+    const auto follower = followers_.find(peer.link);
+    if (follower == followers_.end()) continue;
+    const Comparison comparison = CompareFollower(follower->second);
+    if (comparison == Comparison::kDiverged) {
+      return fmt::format("the history of {} has diverged from etcd's; writes are stopped", peer.relay.name());
+    }
+    if (comparison == Comparison::kAhead && follower->second.has_trimmed_log) {
+      return fmt::format("etcd has lost more records than {} keeps; writes are stopped until etcd is restored",
+                         peer.relay.name());
+    }
+    if (comparison == Comparison::kAhead) {
+      return fmt::format("{} has records that etcd lacks; writes wait until etcd has them", peer.relay.name());
+    }
+  }
+  const size_t reachable_count = std::ranges::count(ListRelayStatuses(now), true, &RelayStatus::is_reachable);
+  if (reachable_count >= replica_.GetMajorityCount()) return "";
+  return fmt::format("only {} of {} relays are reachable; edits wait{}", reachable_count, relays().size(), refusal);
+}
+
+void Replicator::WriteMetrics(MetricsWriter& writer) const {
+  writer.AddHistogram("replication_commit_seconds",
+                      "From etcd having a group of records to a relay majority having it.", commit_latency_);
+  writer.AddCounter("replication_root_writes_total", "etcd writes requested for relays' root leases.",
+                    static_cast<double>(last_write_id_));
+}
+
+void Replicator::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
+  std::optional<proto::ControlMessage> message = links_.DecodeMessage(now, link, bytes);
+  if (!message) return;
+  Follower& follower = followers_[link];
+  if (message->has_head()) follower.head = DecodePosition(message->head());
+  if (message->has_root_request()) {
+    if (follower.root_requests.size() == kMaxRootRequestCount) follower.root_requests.pop_front();
+    follower.root_requests.emplace_back(message->root_request().nonce(), last_write_id_ + 1);
+  }
+  if (message->fragment_ack()) sender_.HandleAck(link);
+  if (message->has_log_request()) log_server_.HandleRequest(link, message->log_request());
+  if (message->host_reports_size() > 0) hosts_.HandleReports(now, links_.FindPeer(link)->relay.name(), *message);
+  if (message->has_query_answer()) hosts_.HandleAnswer(*message->mutable_query_answer());
+  // The owner may close any link from here on.
+  if (message->has_log_answer()) HandleLogAnswer(now, link, *message->mutable_log_answer());
+  if (message->has_head()) UpdateCommit(now);
+}
+
+void Replicator::HandleClose(Instant now, LinkId link) { links_.HandleClose(now, link); }
+
+Instant Replicator::Poll(Instant now) {
+  if (now >= next_heartbeat_) {
+    next_heartbeat_ = now + lease::kRootInterval;
+    proto::ControlMessage heartbeat;
+    *heartbeat.mutable_head() = EncodePosition(head());
+    links_.Broadcast(heartbeat);
+  }
+  UpdateCommit(now);
+  RequestMissingRecords(now);
+  StartRootWrite(now);
+  Instant next = std::min({next_heartbeat_, hosts_.Poll(now), links_.Poll(now)});
+  if (is_active_ && !is_reconciled_ && now < activated_at_ + kReconciliationGrace) {
+    next = std::min(next, activated_at_ + kReconciliationGrace);
+  }
+  return log_server_.ContinueSnapshot() ? now : std::min(next, sender_.Poll(now));
+}
+
+Replica::Comparison Replicator::CompareFollower(const Follower& follower) const {
+  if (follower.has_diverged_log) return Comparison::kDiverged;
+  return follower.head ? replica_.Compare(*follower.head) : Comparison::kOlderThanLog;
+}
+
+void Replicator::UpdateCommit(Instant now) {
+  if (!is_active_) return;
+  const bool was_reconciled = is_reconciled_;
+  is_reconciled_ = is_reconciled_ || CheckReconciliation(now);
+  if (!was_reconciled && !CanWrite()) is_reconciled_ = false;
+  if (!is_reconciled_) return;
+
+  std::vector<Epoch> epochs;
+  for (const auto& [link, follower] : followers_) {
+    if (CompareFollower(follower) == Comparison::kMatches) epochs.push_back(follower.head->epoch);
+  }
+  std::ranges::sort(epochs, std::greater());
+  const size_t quorum = EPOCHWALL_IS_MUTANT("mutant_commit_without_majority") ? 1 : replica_.GetMajorityCount();
+  const Epoch held_epoch = epochs.size() >= quorum ? epochs[quorum - 1] : 0;
+  if (held_epoch <= committed_epoch_ && was_reconciled) return;
+
+  committed_epoch_ = std::max(committed_epoch_, held_epoch);
+  for (; !append_times_.empty() && append_times_.front().first <= committed_epoch_; append_times_.pop_front()) {
+    commit_latency_.Observe(now - append_times_.front().second);
+  }
+  hosts_.HandleCommit(now, committed_epoch_);
+  owner_.HandleCommit(now, committed_epoch_);
+}
+
+// A majority has every committed record unless one of it has just restarted, so the others are given a moment too.
+bool Replicator::CheckReconciliation(Instant now) const {
+  size_t reported_count = 0;
+  size_t awaited_count = 0;
+  for (const RelayLinks::Peer& peer : links_.peers()) {
+    const auto follower = followers_.find(peer.link);
+    if (follower != followers_.end() && follower->second.head) {
+      ++reported_count;
+    } else if (peer.link != LinkId::kNone) {
+      ++awaited_count;
+    }
+  }
+  return reported_count >= replica_.GetMajorityCount() &&
+         (awaited_count == 0 || now >= activated_at_ + kReconciliationGrace);
+}
+
+void Replicator::RequestMissingRecords(Instant now) {
+  for (auto& [link, follower] : followers_) {
+    if (CompareFollower(follower) != Comparison::kAhead || now < follower.next_log_request) continue;
+    follower.next_log_request = now + lease::kRootInterval;
+    proto::ControlMessage message;
+    *message.mutable_log_request()->mutable_position() = EncodePosition(head());
+    SendMessage(transport_, link, message);
+  }
+}
+
+void Replicator::HandleLogAnswer(Instant now, LinkId link, proto::LogAnswer& answer) {
+  if (answer.is_diverged()) followers_[link].has_diverged_log = true;
+  followers_[link].has_trimmed_log = answer.records().empty();
+  std::vector<SealedRecord> records;
+  for (std::string& bytes : *answer.mutable_records()) {
+    std::optional<SealedRecord> record = ParseRecord(std::move(bytes));
+    if (record && record->Follows(records.empty() ? head() : records.back().position)) {
+      records.push_back(*std::move(record));
+    }
+  }
+  if (!records.empty()) owner_.HandleMissingRecords(now, std::move(records));
+}
+
+// One write serves every request that arrived before it started. A write that is lost or slow is replaced.
+void Replicator::StartRootWrite(Instant now) {
+  const bool is_needed =
+      std::ranges::any_of(followers_, [](const auto& entry) { return !entry.second.root_requests.empty(); });
+  if (!is_needed || now < next_root_write_) return;
+  next_root_write_ = now + lease::kRootInterval;
+  owner_.StartRootWrite(now, ++last_write_id_);
+}
+
+}  // namespace epochwall::replication

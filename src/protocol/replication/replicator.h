@@ -1,0 +1,120 @@
+// The controller's end of the control links: pushes records to the relays and decides which epoch is committed.
+//
+// The owner gives it every record that etcd has, also while it is a standby, and it keeps a replica for relays that
+// have a gap. Only an active replicator connects. Nothing relies on there being just one: whatever a deposed controller
+// sends is in etcd too. Every call is made on one thread, and the owner may call back from inside its own methods.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/metrics.h"
+#include "protocol/replication/host_directory.h"
+#include "protocol/replication/log_server.h"
+#include "protocol/replication/relay_links.h"
+#include "protocol/replication/replica.h"
+
+namespace epochwall::replication {
+
+struct RelayStatus {
+  std::string name;
+  bool is_reachable = false;
+  Epoch head_epoch = 0;
+};
+
+class Replicator final : public LinkEndpoint {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+
+    // A majority of the relays hold `epoch` and all before it. Called at least once after each activation, even for 0.
+    virtual void HandleCommit(Instant now, Epoch epoch) = 0;
+    // Starts an etcd write (never a read, nor a write that has already started) and passes the log head that it returns
+    // to FinishRootWrite. A failed write needs no report.
+    virtual void StartRootWrite(Instant now, uint64_t write_id) = 0;
+    // A relay has `records`, which follow the head. The owner writes them to etcd and then calls Append. If etcd
+    // already has them, another controller is active. Repeated while a relay stays ahead.
+    virtual void HandleMissingRecords(Instant now, std::vector<SealedRecord> records) = 0;
+  };
+
+  struct Options {
+    std::string cluster_id;
+    std::vector<proto::Relay> relays;  // The configured set, until a put_relay_set replaces it.
+    Worker* worker = nullptr;          // For the Replica.
+  };
+
+  Replicator(Options options, LinkTransport& transport, Owner& owner);
+
+  // Continues from a checkpoint, given as one SNAPSHOT for every scope. Relays that are behind it, as all are after a
+  // restore raised the generation, get a snapshot. This and Append throw policy::InvalidDelta.
+  void Reset(Instant now, Position head, const policy::Deltas& snapshots);
+  // `records` are in etcd and follow the head. They go out as one message, so pass a whole group commit.
+  void Append(Instant now, std::vector<SealedRecord> records);
+  // Activate once the head is etcd's.
+  void SetActive(Instant now, bool is_active);
+  void FinishRootWrite(Instant now, uint64_t write_id, Epoch head_epoch);
+
+  // Whether new records may be written to etcd: a majority of the relays have reported since activation, and none is
+  // ahead or diverged. The first HandleCommit comes when this first holds.
+  bool CanWrite() const;
+  // Why `relays` may not be the next relay set, or an empty string. Write it before checking another.
+  std::string CheckRelaySetChange(const std::vector<proto::Relay>& relays) const;
+
+  const Position& head() const { return replica_.head(); }
+  Epoch committed_epoch() const { return committed_epoch_; }
+  // These two are as of the head, which may not be committed yet.
+  const policy::Store& store() const { return replica_.store(); }
+  const std::vector<proto::Relay>& relays() const { return replica_.relays(); }
+  HostDirectory& hosts() { return hosts_; }
+  std::vector<RelayStatus> ListRelayStatuses(Instant now) const;
+  // What is wrong (a diverged history, no majority), or an empty string.
+  std::string DescribeProblem(Instant now) const;
+  void WriteMetrics(MetricsWriter& writer) const;
+
+  void HandleMessage(Instant now, LinkId link, std::string_view message) override;
+  void HandleClose(Instant now, LinkId link) override;
+  Instant Poll(Instant now) override;
+
+ private:
+  // What has been heard on one open link.
+  struct Follower {
+    std::optional<Position> head;
+    bool has_diverged_log = false;  // Found by asking a relay that is ahead for its records.
+    bool has_trimmed_log = false;   // Likewise: it no longer has the record that follows the head.
+    Instant next_log_request = Instant::min();
+    // Root requests, each with the first write that can answer it.
+    std::deque<std::pair<uint64_t, uint64_t>> root_requests;
+  };
+
+  Replica::Comparison CompareFollower(const Follower& follower) const;
+  void UpdateCommit(Instant now);
+  bool CheckReconciliation(Instant now) const;
+  void RequestMissingRecords(Instant now);
+  void HandleLogAnswer(Instant now, LinkId link, proto::LogAnswer& answer);
+  void StartRootWrite(Instant now);
+
+  Owner& owner_;
+  LinkTransport& transport_;
+  Replica replica_;
+  RelayLinks links_;
+  FragmentSender sender_;
+  LogServer log_server_;
+  HostDirectory hosts_;
+
+  std::map<LinkId, Follower> followers_;
+  bool is_active_ = false;
+  bool is_reconciled_ = false;
+  Instant activated_at_;
+  Instant next_heartbeat_ = Instant::min();
+  Epoch committed_epoch_ = 0;
+  uint64_t last_write_id_ = 0;
+  Instant next_root_write_ = Instant::min();
+
+  std::deque<std::pair<Epoch, Instant>> append_times_;
+  LatencyHistogram commit_latency_;
+};
+
+}  // namespace epochwall::replication

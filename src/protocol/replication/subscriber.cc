@@ -1,0 +1,321 @@
+#include "protocol/replication/subscriber.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "common/crypto.h"
+#include "common/logging.h"
+#include "protocol/lease/timings.h"
+
+namespace epochwall::replication {
+namespace {
+
+constexpr size_t kRoundsPerLinkTimeout = lease::kFirstAnswerTimeout / lease::kFailoverTimeout;
+
+const proto::RelaySet* FindLastRelaySet(const proto::PolicyUpdate& update) {
+  const proto::RelaySet* relay_set = nullptr;
+  for (const proto::ScopeDelta& delta : update.deltas()) {
+    if (ScopeId{delta.scope()} != ScopeId::kCluster) continue;
+    for (const proto::Change& change : delta.changes()) {
+      if (change.has_put_relay_set()) relay_set = &change.put_relay_set();
+    }
+  }
+  return relay_set;
+}
+
+}  // namespace
+
+Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
+    : options_(std::move(options)),
+      transport_(transport),
+      owner_(owner),
+      random_(options_.seed),
+      nonces_(random_()),
+      updates_({options_.position, options_.scopes}) {
+  if (options_.relays.empty()) throw std::invalid_argument("relays must not be empty");
+  SetRelays(std::move(options_.relays));
+  for (const proto::Relay& relay : options_.fallback_relays) {
+    if (std::ranges::any_of(options_.relays, std::bind_front(IsSameRelay, relay))) continue;
+    options_.relays.push_back(relay);
+    ++fallback_count_;
+  }
+}
+
+void Subscriber::FinishUpdate(Instant now) {
+  if (updates_.FinishUpdate(now) && subscribed_link_ != LinkId::kNone) {
+    proto::ControlMessage message;
+    AddReport(message);
+    SendMessage(transport_, subscribed_link_, message);
+  }
+  ApplyQueuedUpdate(now);
+}
+
+void Subscriber::FailUpdate(Instant now) {
+  updates_.DiscardUpdates();
+  last_refusal_ = fmt::format("an update after epoch {} could not be applied", updates_.applied_epoch());
+  if (subscribed_link_ != LinkId::kNone) CloseLink(now, subscribed_link_);
+  next_attempt_ = now + lease::kRenewalInterval;  // The snapshots may fail too.
+}
+
+void Subscriber::SendAnswer(uint64_t query_id, std::string payload) {
+  const std::optional<QueryRoutes::Route> route = query_routes_.Find(query_id);
+  if (!route) return;
+  query_routes_.Remove(query_id);
+  proto::ControlMessage message;
+  message.mutable_query_answer()->set_request_id(route->request_id);
+  message.mutable_query_answer()->set_payload(std::move(payload));
+  SendMessage(transport_, route->link, message);
+}
+
+void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
+  const auto found = links_.find(link);
+  if (found == links_.end()) return;
+  found->second.deadline = now + lease::kRelayLinkTimeout;
+  std::optional<proto::ControlMessage> message =
+      found->second.decoder.Decode(transport_, link, bytes, options_.max_decoded_size);
+  if (!message || !message->refusal().empty()) {
+    last_refusal_ = found->second.relay.name() + ": " + (message ? message->refusal() : "malformed control message");
+    return CloseLink(now, link);
+  }
+  if (link == subscribed_link_) {
+    // Another relay would have to start a large update again.
+    if (found->second.decoder.is_between_fragments()) fresh_until_ = now + lease::kFailoverTimeout;
+    if (message->has_update() && !HandleUpdate(now, std::move(*message->mutable_update()))) return CloseLink(now, link);
+  }
+  if (message->has_query() && link == subscribed_link_) {
+    owner_.HandleQuery(now, query_routes_.Add({link, message->query().request_id()}), message->query().payload());
+  }
+  if (message->has_lease_grant()) HandleGrant(now, link, message->lease_grant());
+}
+
+void Subscriber::HandleClose(Instant now, LinkId link) { CloseLink(now, link); }
+
+Instant Subscriber::Poll(Instant now) {
+  if (lease_expiry_ && now >= *lease_expiry_ && !std::exchange(has_lapsed_, true)) {
+    ++lapse_count_;
+    spdlog::warn("the last lease from a relay has expired, so new connections are refused{}{}",
+                 last_refusal_.empty() ? "" : "; ", last_refusal_);
+  }
+  if (now >= next_renewal_) {
+    next_renewal_ = now + lease::kRenewalInterval;
+    // If this process was late to ask, that is not the relay's silence.
+    if (std::exchange(has_fresh_grant_, false)) fresh_until_ = std::max(fresh_until_, next_renewal_);
+    for (const auto& [link, state] : links_) {
+      proto::ControlMessage message;
+      AddRenewal(now, link, message);
+      SendMessage(transport_, link, message);
+    }
+    if (IsFresh(now) && now >= next_rebalance_) Rebalance(now);
+  }
+  if (!IsFresh(now) && now >= next_attempt_) TryNextRelay(now);
+  return std::min(next_renewal_, IsFresh(now) ? fresh_until_ : next_attempt_);
+}
+
+std::string Subscriber::GetRelayName() const {
+  return subscribed_link_ == LinkId::kNone ? "" : links_.at(subscribed_link_).relay.name();
+}
+
+std::string Subscriber::DescribeProblem(Instant now) const {
+  if (IsFresh(now)) return "";
+  return last_refusal_.empty() ? "no relay is granting leases" : fmt::format("no relay is usable ({})", last_refusal_);
+}
+
+void Subscriber::WriteMetrics(MetricsWriter& writer) const {
+  writer.AddCounter("switch_subscriptions_total",
+                    "Subscriptions that a relay served: the first, failovers and rebalancing.",
+                    static_cast<double>(subscription_count_));
+  writer.AddCounter("switch_lease_lapses_total", "Times that the last lease from a relay expired.",
+                    static_cast<double>(lapse_count_));
+  writer.AddHistogram("switch_update_apply_seconds",
+                      "From receiving a policy update to having applied it; 0 if applied in the same call.",
+                      updates_.apply_latency());
+}
+
+// Rendezvous hashing: a relay's switches scatter evenly when it fails, and a change of the set moves no others.
+void Subscriber::SetRelays(std::vector<proto::Relay> relays) {
+  std::ranges::sort(relays, {},
+                    [&](const proto::Relay& relay) { return ComputeSha256(options_.host_id + "/" + relay.name()); });
+  options_.relays = std::move(relays);
+  next_relay_index_ = 0;
+  next_rebalance_ = Instant::min();
+}
+
+// A relay that has left the set ranks last.
+size_t Subscriber::GetRank(const std::string& relay_name) const {
+  return std::ranges::find_if(options_.relays, [&](const proto::Relay& relay) { return relay.name() == relay_name; }) -
+         options_.relays.begin();
+}
+
+bool Subscriber::IsFresh(Instant now) const { return subscribed_link_ != LinkId::kNone && now < fresh_until_; }
+
+// Opens a link to the next relay in turn that has none, or whose link has timed out. A lease does not last for a turn
+// of five silent relays, so after each failover timeout all of them are tried together.
+//
+// Links that time out together are replaced over several rounds. The kernel repeats a SYN once a second, so they would
+// otherwise notice the end of a partition together: up to a second late, and with a handshake on every relay.
+void Subscriber::TryNextRelay(Instant now) {
+  const bool tries_all = search_deadline_ && now >= *search_deadline_;
+  if (tries_all || !search_deadline_) search_deadline_ = now + lease::kFailoverTimeout;
+  const size_t relay_count = options_.relays.size();
+  size_t replaced_count = 0;
+  std::optional<size_t> first_deferred_index;
+  for (size_t step = 0; step < relay_count; ++step) {
+    const size_t index = next_relay_index_++ % relay_count;
+    const proto::Relay& relay = options_.relays[index];
+    const auto existing =
+        std::ranges::find_if(links_, [&](const auto& entry) { return IsSameRelay(entry.second.relay, relay); });
+    if (existing != links_.end()) {
+      if (now < existing->second.deadline) continue;
+      if (kRoundsPerLinkTimeout * replaced_count++ >= relay_count) {
+        first_deferred_index = first_deferred_index.value_or(index);
+        continue;
+      }
+      CloseLink(now, existing->first);
+    }
+    OpenLink(now, relay);
+    if (!tries_all) break;
+  }
+  next_relay_index_ = first_deferred_index.value_or(next_relay_index_);
+  next_attempt_ = *search_deadline_;
+}
+
+void Subscriber::ScheduleRebalance(Instant now) {
+  next_rebalance_ = now + lease::kRebalanceInterval / 2 + Duration(random_() % lease::kRebalanceInterval.count());
+}
+
+// Probes every relay that ranks above the current one; HandleGrant moves to the first that is fresh.
+void Subscriber::Rebalance(Instant now) {
+  ScheduleRebalance(now);
+  CloseOtherLinks();
+  const size_t rank = GetRank(GetRelayName());
+  for (size_t index = 0; index < rank; ++index) OpenLink(now, options_.relays[index]);
+}
+
+void Subscriber::OpenLink(Instant now, const proto::Relay& relay) {
+  const LinkId link = transport_.Connect(relay);
+  links_[link] = {relay, now + lease::kFirstAnswerTimeout};
+  proto::ControlMessage message = MakeHello(options_.cluster_id);
+  *message.mutable_hello()->mutable_position() = EncodePosition(updates_.received().position);
+  if (subscribed_link_ == LinkId::kNone) AddSubscription(link, message);  // Nothing to lose: save a round trip.
+  AddRenewal(now, link, message);
+  SendMessage(transport_, link, message);
+}
+
+void Subscriber::CloseLink(Instant now, LinkId link) {
+  if (links_.erase(link) == 0) return;
+  transport_.Close(link);
+  if (link == subscribed_link_) {
+    subscribed_link_ = LinkId::kNone;
+    fresh_until_ = Instant::min();
+    has_fresh_grant_ = false;
+  }
+  if (IsFresh(now)) return;
+  // The next relay is tried at once, until all have refused.
+  const bool has_tried_all = ++closed_link_count_ % options_.relays.size() == 0;
+  next_attempt_ = has_tried_all ? now + lease::kRenewalInterval : now;
+}
+
+void Subscriber::CloseOtherLinks() {
+  for (const auto& [link, state] : links_) {
+    if (link != subscribed_link_) transport_.Close(link);
+  }
+  std::erase_if(links_, [&](const auto& entry) { return entry.first != subscribed_link_; });
+}
+
+void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
+  subscribed_link_ = link;
+  proto::Subscription& subscription = *message.mutable_subscription();
+  subscription.set_host_id(options_.host_id);
+  *subscription.mutable_position() = EncodePosition(updates_.received().position);
+  for (const ScopeId scope : updates_.received().scopes) subscription.add_scopes(ToNumber(scope));
+}
+
+void Subscriber::AddRenewal(Instant now, LinkId link, proto::ControlMessage& message) {
+  message.mutable_lease_request()->set_nonce(nonces_.Issue(now));
+  if (link == subscribed_link_) AddReport(message);
+}
+
+void Subscriber::AddReport(proto::ControlMessage& message) {
+  message.mutable_report()->set_applied_epoch(updates_.applied_epoch());
+  message.mutable_report()->set_connection_count(owner_.GetConnectionCount());
+}
+
+void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant) {
+  const std::optional<lease::Lease> lease =
+      nonces_.Redeem(now, grant.nonce(), {grant.epoch(), Duration(grant.remaining_nanoseconds())});
+  if (!lease) return;
+  owner_.AddLease(now, *lease);
+  if (std::exchange(has_lapsed_, false)) {
+    spdlog::info("a relay granted a lease again after {:.0f} ms without one", ToMilliseconds(now - *lease_expiry_));
+  }
+  lease_expiry_ = std::max(lease->expiry, lease_expiry_.value_or(Instant::min()));
+  const auto found = links_.find(link);
+  if (found == links_.end()) return;
+  found->second.lease_expiry = lease->expiry;
+  const bool was_fresh = IsFresh(now);
+  if (lease->expiry < now + lease::kFreshGrantRemaining) {
+    // Where roots are slow no grant is fresh, but a lease is of use only with the updates that satisfy it.
+    const bool is_better = subscribed_link_ == LinkId::kNone ||
+                           links_.at(subscribed_link_).lease_expiry + lease::kFailoverTimeout < lease->expiry;
+    if (!was_fresh && is_better) MoveSubscription(link);
+    return;
+  }
+
+  if (link != subscribed_link_) {
+    const bool is_better = !was_fresh || (GetRank(found->second.relay.name()) < GetRank(GetRelayName()) &&
+                                          !links_.at(subscribed_link_).decoder.is_between_fragments());
+    if (!is_better) return CloseLink(now, link);
+    MoveSubscription(link);
+    CloseOtherLinks();
+  }
+  if (!was_fresh) {
+    CloseOtherLinks();
+    ScheduleRebalance(now);
+  }
+  if (std::exchange(confirmed_link_, link) != link) {
+    ++subscription_count_;
+    spdlog::info("subscribed to {} at epoch {} ({})", GetRelayName(), updates_.received().position.epoch,
+                 subscription_count_ == 1 ? "start"
+                 : was_fresh              ? "rebalancing"
+                                          : "failover");
+  }
+  fresh_until_ = now + lease::kFailoverTimeout;
+  has_fresh_grant_ = true;
+  search_deadline_.reset();
+  next_attempt_ = Instant::min();
+  next_relay_index_ = GetRank(GetRelayName()) + 1;
+  closed_link_count_ = 0;
+  last_refusal_.clear();
+}
+
+void Subscriber::MoveSubscription(LinkId link) {
+  if (links_.erase(subscribed_link_) > 0) transport_.Close(subscribed_link_);
+  proto::ControlMessage message;
+  AddSubscription(link, message);
+  AddReport(message);
+  SendMessage(transport_, link, message);
+}
+
+bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
+  if (!updates_.CanAdd(update)) {
+    last_refusal_ = fmt::format("{}: its update from epoch {} to {} does not follow epoch {}", GetRelayName(),
+                                update.base_epoch(), update.position().epoch(), updates_.received().position.epoch);
+    return false;
+  }
+  options_.relays.resize(options_.relays.size() - std::exchange(fallback_count_, 0));
+  const proto::RelaySet* relay_set = FindLastRelaySet(update);
+  if (relay_set != nullptr && relay_set->relays_size() > 0) {
+    SetRelays({relay_set->relays().begin(), relay_set->relays().end()});
+  }
+  updates_.Add(now, std::move(update));
+  ApplyQueuedUpdate(now);
+  return true;
+}
+
+void Subscriber::ApplyQueuedUpdate(Instant now) {
+  if (std::optional<proto::PolicyUpdate> update = updates_.StartUpdate()) owner_.ApplyUpdate(now, *std::move(update));
+}
+
+}  // namespace epochwall::replication

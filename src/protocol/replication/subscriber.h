@@ -1,0 +1,127 @@
+// The switch's end of the control links: keeps the policy current and the leases renewed.
+//
+// Normally there is one link, to the relay that rendezvous hashing prefers for this host. When it stops granting fresh
+// leases, the subscriber opens a link to the next and then to all others without closing it, and moves the subscription
+// to the first that grants one. The new relay resumes from the epoch and scopes that the switch holds. The same
+// make-before-break step returns the switch to its preferred relay later. Every call is made on one thread.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "common/metrics.h"
+#include "proto/control.pb.h"
+#include "protocol/lease/nonce_table.h"
+#include "protocol/replication/link.h"
+#include "protocol/replication/messages.h"
+#include "protocol/replication/query_routes.h"
+#include "protocol/replication/update_queue.h"
+
+namespace epochwall::replication {
+
+class Subscriber final : public LinkEndpoint {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+
+    // Applies `update` atomically, then calls FinishUpdate or FailUpdate, inside this call or later. Updates that
+    // arrive meanwhile are merged into the next. The epoch never decreases, and may stay the same.
+    virtual void ApplyUpdate(Instant now, proto::PolicyUpdate update) = 0;
+    // A relay's lease, for LeaseSet::Add. Its epoch may be above the applied one.
+    virtual void AddLease(Instant now, lease::Lease lease) = 0;
+    // Calls SendAnswer, inside this call or later.
+    virtual void HandleQuery(Instant now, uint64_t query_id, std::string_view payload) = 0;
+    virtual uint64_t GetConnectionCount() = 0;
+  };
+
+  struct Options {
+    std::string cluster_id;
+    std::string host_id;
+    std::vector<proto::Relay> relays;  // The cached policy's relay set, or else the configured one.
+    uint64_t seed = 0;                 // Must differ between starts.
+    // What the policy cache holds: the last cached update's position, and every scope as of that position.
+    Position position;
+    std::vector<ScopeId> scopes;
+    // The configured set. It is tried after `relays` until the first update, in case all of those have been replaced.
+    std::vector<proto::Relay> fallback_relays;
+    // In bytes. The owner must call DecodeDeferredDeltas on the update of a larger message.
+    size_t max_decoded_size = SIZE_MAX;
+  };
+
+  Subscriber(Options options, LinkTransport& transport, Owner& owner);
+
+  void FinishUpdate(Instant now);
+  // The update could not be applied, and the applied epoch stays. Snapshots of all scopes will follow.
+  void FailUpdate(Instant now);
+  void SendAnswer(uint64_t query_id, std::string payload);
+
+  void HandleMessage(Instant now, LinkId link, std::string_view message) override;
+  void HandleClose(Instant now, LinkId link) override;
+  Instant Poll(Instant now) override;
+
+  // Empty while there is no subscription.
+  std::string GetRelayName() const;
+  // What is wrong, or an empty string.
+  std::string DescribeProblem(Instant now) const;
+  void WriteMetrics(MetricsWriter& writer) const;
+
+ private:
+  struct Link {
+    proto::Relay relay;
+    Instant deadline;                       // Without a message by then, the link may be replaced.
+    Instant lease_expiry = Instant::min();  // Of its last grant.
+    MessageDecoder decoder;
+  };
+
+  void SetRelays(std::vector<proto::Relay> relays);
+  size_t GetRank(const std::string& relay_name) const;
+  bool IsFresh(Instant now) const;
+  void TryNextRelay(Instant now);
+  void ScheduleRebalance(Instant now);
+  void Rebalance(Instant now);
+  void OpenLink(Instant now, const proto::Relay& relay);
+  void CloseLink(Instant now, LinkId link);
+  void CloseOtherLinks();
+  void AddSubscription(LinkId link, proto::ControlMessage& message);
+  void AddRenewal(Instant now, LinkId link, proto::ControlMessage& message);
+  void AddReport(proto::ControlMessage& message);
+  void HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant);
+  void MoveSubscription(LinkId link);
+  bool HandleUpdate(Instant now, proto::PolicyUpdate update);
+  void ApplyQueuedUpdate(Instant now);
+
+  Options options_;  // `relays` is in order of preference.
+  LinkTransport& transport_;
+  Owner& owner_;
+  std::mt19937_64 random_;
+  lease::NonceTable nonces_;
+
+  std::map<LinkId, Link> links_;
+  LinkId subscribed_link_ = LinkId::kNone;
+  size_t fallback_count_ = 0;  // At the end of `options_.relays`.
+  size_t next_relay_index_ = 0;
+  size_t closed_link_count_ = 0;  // Since the last fresh grant.
+  bool has_fresh_grant_ = false;  // Since the last renewal was sent.
+  Instant fresh_until_ = Instant::min();
+  Instant next_attempt_ = Instant::min();
+  std::optional<Instant> search_deadline_;  // Set from the first attempt until a fresh grant.
+  Instant next_renewal_ = Instant::min();
+  Instant next_rebalance_ = Instant::min();
+  std::string last_refusal_;
+
+  UpdateQueue updates_;
+  QueryRoutes query_routes_;
+
+  // For logs and metrics.
+  LinkId confirmed_link_ = LinkId::kNone;  // The last subscribed link that had a fresh grant.
+  std::optional<Instant> lease_expiry_;
+  bool has_lapsed_ = false;
+  uint64_t lapse_count_ = 0;
+  uint64_t subscription_count_ = 0;
+};
+
+}  // namespace epochwall::replication

@@ -1,0 +1,55 @@
+// A switch's updates between their arrival and their application. One is applied at a time, and those that arrive
+// meanwhile are merged into the next.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/metrics.h"
+#include "proto/control.pb.h"
+#include "protocol/replication/record.h"
+
+namespace epochwall::replication {
+
+class UpdateQueue {
+ public:
+  struct PolicyState {
+    Position position;
+    std::vector<ScopeId> scopes;
+  };
+
+  explicit UpdateQueue(const PolicyState& state) : applied_(state), received_(state) {}
+
+  // Whether `update` continues from the last one that was added.
+  bool CanAdd(const proto::PolicyUpdate& update) const;
+  void Add(Instant now, proto::PolicyUpdate update);
+  // Returns nothing if no update is waiting, or the last one has not been finished or discarded.
+  std::optional<proto::PolicyUpdate> StartUpdate();
+  // Returns whether the relay asked for a report of this update.
+  bool FinishUpdate(Instant now);
+  // Goes back to the applied position with no scope, so that a new subscription gets snapshots of all.
+  void DiscardUpdates();
+
+  Epoch applied_epoch() const { return applied_.position.epoch; }
+  // What the switch will hold once every update is applied.
+  const PolicyState& received() const { return received_; }
+  const LatencyHistogram& apply_latency() const { return apply_latency_; }
+
+ private:
+  struct StartedUpdate {
+    Position position;
+    std::optional<std::vector<ScopeId>> scopes;
+    Instant received_at;
+    bool needs_report = false;
+    bool has_deltas = false;
+  };
+
+  PolicyState applied_;
+  PolicyState received_;
+  std::optional<StartedUpdate> started_;
+  std::optional<proto::PolicyUpdate> waiting_;
+  Instant waiting_since_;
+  LatencyHistogram apply_latency_;
+};
+
+}  // namespace epochwall::replication

@@ -1,2 +1,0 @@
-# Protocol logic with no I/O, which the simulator runs too. The daemon around it is src/controller.
-epochwall_component(sequencer DEPENDS epochwall_api epochwall_replication TEST_DEPENDS epochwall_relay)

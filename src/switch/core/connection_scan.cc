@@ -1,0 +1,97 @@
+#include "switch/core/connection_scan.h"
+
+#include "switch/core/query_encoding.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+using datapath::ConnectionView;
+
+constexpr uint32_t kMaxRecordCount = 10'000;
+
+bool NamesRule(const datapath::VerdictRecord& verdict, RuleId rule) {
+  return verdict.egress_rule == rule || verdict.ingress_rule == rule;
+}
+
+class ListingScan final : public ConnectionScan {
+ public:
+  explicit ListingScan(const proto::ConnectionQuery& query)
+      : filter_(query.filter()),
+        prefix_(IpPrefix::Decode(filter_.prefix())),
+        limit_(std::min(query.limit(), kMaxRecordCount)) {
+    if (!filter_.prefix().empty() && !prefix_) throw std::invalid_argument("filter.prefix is not an encoded prefix");
+  }
+
+  void Visit(const ConnectionView& connection) override {
+    if (!MatchesEndpoints(connection) || !MatchesVerdict(connection)) return;
+    if (result_.count() < limit_) *result_.add_records() = EncodeConnection(connection);
+    result_.set_count(result_.count() + 1);
+    if (!connection.verdict.allowed) result_.set_blocked_count(result_.blocked_count() + 1);
+  }
+
+  void MoveResultTo(proto::SwitchAnswer& answer) override { *answer.mutable_connections() = std::move(result_); }
+
+ private:
+  bool MatchesEndpoints(const ConnectionView& connection) const {
+    const packet::Tuple& tuple = connection.tuple;
+    const PortId port{filter_.port()};
+    if (filter_.network() != 0 && connection.network != NetworkId{filter_.network()}) return false;
+    if (filter_.port() != 0 && connection.initiator_port != port && connection.responder_port != port) return false;
+    if (prefix_ && !prefix_->Contains(tuple.source) && !prefix_->Contains(tuple.destination)) return false;
+    if (filter_.has_protocol() && tuple.protocol != filter_.protocol()) return false;
+    if (!filter_.has_l4_port()) return true;
+    return !tuple.IsIcmp() && (tuple.ports.src_port == filter_.l4_port() || tuple.ports.dst_port == filter_.l4_port());
+  }
+
+  bool MatchesVerdict(const ConnectionView& connection) const {
+    const RuleId rule{filter_.rule()};
+    if (filter_.has_blocked() && connection.verdict.allowed == filter_.blocked()) return false;
+    return filter_.rule() == 0 || NamesRule(connection.admission, rule) || NamesRule(connection.verdict, rule);
+  }
+
+  const proto::ConnectionFilter filter_;
+  const std::optional<IpPrefix> prefix_;
+  const uint32_t limit_;
+  proto::ConnectionAnswer result_;
+};
+
+class DryRunScan final : public ConnectionScan {
+ public:
+  DryRunScan(policy::Store edited_policy, uint32_t sample_limit)
+      : policy_(std::move(edited_policy)), sample_limit_(std::min(sample_limit, kMaxRecordCount)) {}
+
+  void Visit(const ConnectionView& connection) override {
+    if (!connection.verdict.allowed || connection.state == "closed") return;
+    const policy::Verdict verdict = policy::ComputeVerdict(
+        policy_.FindPort(connection.initiator_port), policy_.FindPort(connection.responder_port), connection.flow);
+    if (verdict.IsAllowed()) return;
+    // A connection admitted after the copy of the policy was taken may use ports that the copy lacks.
+    if (verdict.reason == policy::VerdictReason::kPortMissing && connection.admission.epoch > policy_.applied_epoch()) {
+      return;
+    }
+    if (result_.denied_count() < sample_limit_) {
+      proto::ConnectionRecord& sample = *result_.add_samples() = EncodeConnection(connection);
+      *sample.mutable_verdict() = EncodeVerdict(verdict, policy_.applied_epoch());
+    }
+    result_.set_denied_count(result_.denied_count() + 1);
+  }
+
+  void MoveResultTo(proto::SwitchAnswer& answer) override { *answer.mutable_dry_run() = std::move(result_); }
+
+ private:
+  const policy::Store policy_;
+  const uint32_t sample_limit_;
+  proto::DryRunAnswer result_;
+};
+
+}  // namespace
+
+std::unique_ptr<ConnectionScan> MakeListingScan(const proto::ConnectionQuery& query) {
+  return std::make_unique<ListingScan>(query);
+}
+
+std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Store edited_policy, uint32_t sample_limit) {
+  return std::make_unique<DryRunScan>(std::move(edited_policy), sample_limit);
+}
+
+}  // namespace epochwall::vswitch

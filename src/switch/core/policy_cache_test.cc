@@ -1,0 +1,124 @@
+#include "switch/core/policy_cache.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "switch/core/memory_cache_file.h"
+#include "tests/fixtures/policy/changes.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+constexpr uint64_t kTenant = 7;
+
+class PolicyCacheTest : public testing::Test {
+ protected:
+  PolicyCacheTest() { cache_->Load(); }
+
+  // Each epoch replaces one of 20 ports.
+  bool AppendEpoch() {
+    const Epoch epoch = store_.applied_epoch() + 1;
+    proto::PolicyUpdate update;
+    update.mutable_position()->set_epoch(epoch);
+    *update.mutable_deltas() = policy::testing::MakeDeltas(
+        kTenant,
+        {policy::testing::PutPort(100 + epoch % 20, 8, 9, {fmt::format("10.0.{}.{}", epoch % 20, epoch % 251)}, {})});
+    store_.Apply(epoch, update.deltas());
+    exports_.push_back(store_.ExportScope(ScopeId{kTenant}).SerializeAsString());
+    return cache_->Append(update);
+  }
+
+  // Returns the epoch that a restart would load from `contents`, after checking that its policy is that epoch's.
+  Epoch LoadEpoch(std::string contents) {
+    MemoryCacheFile file;
+    file.contents = std::move(contents);
+    const std::optional<proto::PolicyUpdate> update = PolicyCache(file, "cluster", "host").Load();
+    if (!update) return 0;
+    policy::Store store;
+    store.Apply(update->position().epoch(), update->deltas());
+    EXPECT_EQ(store.ExportScope(ScopeId{kTenant}).SerializeAsString(), exports_.at(store.applied_epoch() - 1));
+    return store.applied_epoch();
+  }
+
+  MemoryCacheFile file_;
+  std::optional<PolicyCache> cache_{std::in_place, file_, "cluster", "host"};
+  policy::Store store_;
+  std::vector<std::string> exports_;
+};
+
+TEST_F(PolicyCacheTest, TruncationOrCorruptionAtAnyByteLeavesAWholeEarlierEpoch) {
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(AppendEpoch());
+  EXPECT_EQ(LoadEpoch(file_.contents), 10);
+  for (size_t offset = 0; offset < file_.contents.size(); ++offset) {
+    std::string corrupt = file_.contents;
+    corrupt[offset] ^= 0x10;
+    EXPECT_EQ(LoadEpoch(corrupt), LoadEpoch(file_.contents.substr(0, offset)));
+    EXPECT_LT(LoadEpoch(corrupt), 10);
+  }
+}
+
+TEST_F(PolicyCacheTest, RecordAfterAMissingOneIsIgnored) {
+  AppendEpoch();
+  const size_t first_end = file_.contents.size();
+  AppendEpoch();
+  const size_t second_end = file_.contents.size();
+  AppendEpoch();
+  EXPECT_EQ(LoadEpoch(file_.contents.erase(first_end, second_end - first_end)), 1);
+}
+
+TEST_F(PolicyCacheTest, FileOfAnotherClusterOrHostIsDiscarded) {
+  AppendEpoch();
+  EXPECT_FALSE(PolicyCache(file_, "other", "host").Load());
+  EXPECT_FALSE(PolicyCache(file_, "cluster", "other").Load());
+}
+
+TEST_F(PolicyCacheTest, AppendingContinuesOverATornTail) {
+  AppendEpoch();
+  file_.contents += "torn";
+  cache_.emplace(file_, "cluster", "host");
+  ASSERT_TRUE(cache_->Load());
+  AppendEpoch();
+  EXPECT_EQ(LoadEpoch(file_.contents), 2);
+}
+
+TEST_F(PolicyCacheTest, AppendingRemovesAnInvalidTailThatIsLongerThanTheRecord) {
+  AppendEpoch();
+  file_.contents += std::string(10'000, 'x');
+  cache_.emplace(file_, "cluster", "host");
+  ASSERT_TRUE(cache_->Load());
+  AppendEpoch();
+  EXPECT_EQ(LoadEpoch(file_.contents), 2);
+  EXPECT_FALSE(file_.contents.ends_with("xxxx"));
+}
+
+TEST_F(PolicyCacheTest, SizeFollowsThePolicyAndNotItsHistory) {
+  for (int count = 0; count < 10'000; ++count) {
+    ASSERT_TRUE(AppendEpoch());
+    ASSERT_LT(file_.contents.size(), 70'000);
+  }
+  EXPECT_EQ(LoadEpoch(file_.contents), 10'000);
+}
+
+TEST_F(PolicyCacheTest, CatchesUpAfterAFullDisk) {
+  for (const int failure_count : {3, 5000}) {
+    ASSERT_TRUE(AppendEpoch());
+    file_.is_disk_full = true;
+    for (int count = 0; count < failure_count; ++count) ASSERT_FALSE(AppendEpoch());
+    EXPECT_GT(LoadEpoch(file_.contents), 0);
+    EXPECT_EQ(cache_->ReadHistory().value().position().epoch(), store_.applied_epoch());
+    file_.is_disk_full = false;
+    ASSERT_TRUE(AppendEpoch());
+    EXPECT_EQ(LoadEpoch(file_.contents), store_.applied_epoch());
+  }
+}
+
+TEST_F(PolicyCacheTest, CorruptionWhileInUseIsNeverCompactedIntoAValidFile) {
+  for (int count = 0; count < 100; ++count) AppendEpoch();
+  file_.contents[file_.contents.size() / 2] ^= 1;
+  for (int count = 0; count < 5000; ++count) AppendEpoch();
+  EXPECT_FALSE(AppendEpoch());
+  EXPECT_LT(LoadEpoch(file_.contents), 100);
+}
+
+}  // namespace
+}  // namespace epochwall::vswitch

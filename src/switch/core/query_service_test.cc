@@ -1,0 +1,170 @@
+#include "switch/core/query_service.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "switch/core/memory_cache_file.h"
+#include "switch/packet/builder.h"
+#include "tests/fixtures/policy/changes.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+using policy::testing::MakeDeltas;
+using policy::testing::ParseAddress;
+using testing::HasSubstr;
+
+constexpr uint64_t kHost = 1;
+// A tenant's network and security group have its number. Its ports and rules have the next four.
+constexpr uint64_t kLargeTenant = 10;
+constexpr uint64_t kSmallTenant = 20;
+constexpr uint16_t kLargeConnectionCount = 5000;
+constexpr Instant kNow{1h};
+
+class QueryServiceTest : public testing::Test, public Environment, public datapath::Output {
+ protected:
+  QueryServiceTest() {
+    cache_.Load();
+    proto::Change change;
+    change.mutable_put_host()->set_number(kHost);
+    change.mutable_put_host()->set_host_id("host");
+    change.mutable_put_host()->set_tunnel_address("127.0.0.1:6081");
+    Apply(MakeDeltas(0, {change}));
+    leases_.Add(kNow, {0, kNow + 1s}, lease::Grantor::kRelay);
+    AddTenant(kLargeTenant, kLargeConnectionCount);
+    AddTenant(kSmallTenant, 3);
+  }
+
+  WallTime GetWallTime() override { return WallTime(1h); }
+  void RunInBackground(BackgroundQueue, std::function<void()> work, std::function<void(Instant)> finish) override {
+    work();
+    if (finish) completions_.push_back(std::move(finish));
+  }
+  uint8_t* ReserveTunnel(Endpoint, size_t, uint32_t) override { return discarded_.data(); }
+  uint8_t* ReserveVm(Endpoint, size_t, uint32_t, Instant) override { return discarded_.data(); }
+
+  void Apply(const policy::Deltas& deltas) {
+    proto::PolicyUpdate update;
+    update.mutable_position()->set_epoch(store_.applied_epoch() + 1);
+    *update.mutable_deltas() = deltas;
+    datapath_.HandlePolicyChange({kNow, GetWallTime()}, store_.Apply(update.position().epoch(), deltas));
+    cache_.Append(update);
+  }
+
+  // Both tenants use the same addresses, and both ends of each connection are on this host.
+  void AddTenant(uint64_t tenant, uint16_t connection_count) {
+    Apply(MakeDeltas(tenant, {policy::testing::PutPort(tenant + 1, tenant, kHost, {"10.0.0.1"}, {tenant}),
+                              policy::testing::PutPort(tenant + 2, tenant, kHost, {"10.0.0.2"}, {tenant}),
+                              policy::testing::PutRule(tenant + 3, tenant, proto::Rule::EGRESS),
+                              policy::testing::PutRule(tenant + 4, tenant, proto::Rule::INGRESS)}));
+    const packet::PacketBuilder builder(ParseAddress("10.0.0.1"), ParseAddress("10.0.0.2"));
+    for (uint16_t src_port = 1; src_port <= connection_count; ++src_port) {
+      const packet::Bytes frame =
+          packet::BuildVmFrame(PortId{tenant + 1}, builder.BuildTcp({src_port, 8080, packet::kTcpSyn}));
+      datapath_.ProcessVmFrames({kNow, GetWallTime()}, std::array{datapath::Datagram{{}, frame}});
+    }
+  }
+
+  static proto::SwitchQuery MakeListing(uint64_t tenant) {
+    proto::SwitchQuery query;
+    query.set_format_version(1);
+    query.set_tenant(tenant);
+    query.mutable_connections()->set_limit(10);
+    return query;
+  }
+
+  uint64_t Start(const proto::SwitchQuery& query) {
+    service_.StartQuery(kNow, ++last_query_id_, query.SerializeAsString());
+    return last_query_id_;
+  }
+
+  proto::SwitchAnswer Ask(const proto::SwitchQuery& query) {
+    const uint64_t query_id = Start(query);
+    for (const auto& finish : std::exchange(completions_, {})) finish(kNow);
+    for (slice_count_ = 0; service_.HasWork(); ++slice_count_) service_.RunSlice();
+    return answers_.at(query_id);
+  }
+
+  std::array<uint8_t, 2048> discarded_{};
+  std::vector<std::function<void(Instant)>> completions_;
+  std::map<uint64_t, proto::SwitchAnswer> answers_;
+  uint64_t last_query_id_ = 0;
+  size_t slice_count_ = 0;
+  policy::Store store_;
+  lease::LeaseSet leases_;
+  conntrack::MemoryStorage storage_;
+  MemoryCacheFile cache_file_;
+  PolicyCache cache_{cache_file_, "cluster", "host"};
+  datapath::Datapath datapath_{{.cluster_id = "cluster", .host_id = "host", .keys = {{}}},
+                               store_,
+                               leases_,
+                               storage_,
+                               *this,
+                               {kNow, WallTime(1h)}};
+  QueryService service_{"host",
+                        {store_, datapath_, cache_, *this, [](Instant) { return proto::StatusAnswer(); },
+                         [this](uint64_t query_id, const std::string& payload) {
+                           EXPECT_FALSE(answers_.contains(query_id));
+                           answers_[query_id].ParseFromString(payload);
+                         }}};
+};
+
+TEST_F(QueryServiceTest, ListingCountsEachConnectionOnceInSeveralSlices) {
+  const proto::ConnectionAnswer answer = Ask(MakeListing(0)).connections();
+  EXPECT_EQ(answer.count(), kLargeConnectionCount + 3);
+  EXPECT_EQ(answer.records_size(), 10);
+  EXPECT_GT(slice_count_, 4);
+}
+
+TEST_F(QueryServiceTest, TenantLearnsNothingAboutAnother) {
+  proto::SwitchQuery query = MakeListing(kSmallTenant);
+  EXPECT_EQ(Ask(query).connections().count(), 3);
+  query.mutable_connections()->mutable_filter()->set_port(kLargeTenant + 1);
+  EXPECT_EQ(Ask(query).connections().count(), 0);
+  query.mutable_trace()->set_source_port(kLargeTenant + 1);
+  EXPECT_THAT(Ask(query).error(), HasSubstr("unknown"));
+  query.mutable_rule_hits();
+  EXPECT_FALSE(Ask(query).rule_hits().hit_counts().contains(kLargeTenant + 3));
+  query.mutable_status();
+  EXPECT_THAT(Ask(query).error(), HasSubstr("operator"));
+}
+
+TEST_F(QueryServiceTest, DryRunCountsWhatWouldBeCutAndChangesNothing) {
+  proto::Change deletion;
+  deletion.set_delete_rule(kSmallTenant + 4);
+  for (const uint64_t tenant : {kSmallTenant, uint64_t{0}}) {
+    proto::SwitchQuery query = MakeListing(tenant);
+    *query.mutable_dry_run()->mutable_deltas() = MakeDeltas(kSmallTenant, {deletion});
+    query.mutable_dry_run()->set_sample_limit(2);
+    const proto::DryRunAnswer answer = Ask(query).dry_run();
+    EXPECT_EQ(answer.denied_count(), 3);
+    EXPECT_EQ(answer.samples_size(), 2);
+  }
+  EXPECT_EQ(Ask(MakeListing(0)).connections().blocked_count(), 0);
+}
+
+TEST_F(QueryServiceTest, OneTenantsScansLeaveRoomForAnothers) {
+  uint64_t query_id = 0;
+  for (int count = 0; count < 100; ++count) query_id = Start(MakeListing(kLargeTenant));
+  EXPECT_THAT(answers_.at(query_id).error(), HasSubstr("too many"));
+  EXPECT_EQ(Ask(MakeListing(kSmallTenant)).connections().count(), 3);
+  EXPECT_EQ(answers_.size(), 101);
+}
+
+TEST_F(QueryServiceTest, MalformedQueriesAreAnsweredWithTheReason) {
+  proto::SwitchQuery query = MakeListing(kSmallTenant);
+  query.mutable_connections()->mutable_filter()->set_prefix("x");
+  EXPECT_THAT(Ask(query).error(), HasSubstr("filter.prefix"));
+  query.mutable_trace()->set_source_port(kSmallTenant + 1);
+  EXPECT_THAT(Ask(query).error(), HasSubstr("source_address"));
+  proto::Change change = policy::testing::PutRule(99, kSmallTenant, proto::Rule::INGRESS);
+  change.mutable_put_rule()->set_remote_prefix("x");
+  *query.mutable_dry_run()->mutable_deltas() = MakeDeltas(kSmallTenant, {change});
+  EXPECT_THAT(Ask(query).error(), HasSubstr("remote_prefix"));
+  query.set_format_version(2);
+  EXPECT_THAT(Ask(query).error(), HasSubstr("format_version"));
+}
+
+}  // namespace
+}  // namespace epochwall::vswitch

@@ -1,0 +1,203 @@
+#include "switch/core/switch_core.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "common/logging.h"
+#include "protocol/replication/deferred_deltas.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+// A cached watermark lets a switch whose tenants are quiet resume by delta after a restart.
+constexpr Duration kWatermarkCacheInterval = 5s;
+// About the encoded size of a rule or a port.
+constexpr size_t kBytesPerChange = 32;
+
+size_t GetUpdateSize(const proto::PolicyUpdate& update) {
+  size_t size = 0;
+  for (const proto::ScopeDelta& delta : update.deltas()) {
+    size += delta.deferred().size();
+    for (const proto::Change& change : delta.changes()) {
+      size += 1 + change.update_address_group().added_size() + change.update_address_group().removed_size();
+    }
+  }
+  return size;
+}
+
+}  // namespace
+
+struct SwitchCore::PendingUpdate {
+  void Prepare(const policy::Store& store) {
+    try {
+      if (!replication::DecodeDeferredDeltas(update)) throw policy::InvalidDelta("a delta is not a valid ScopeDelta");
+      prepared = store.Prepare(update.deltas());
+    } catch (const policy::InvalidDelta& invalid_delta) {
+      error = invalid_delta.what();
+    }
+  }
+
+  proto::PolicyUpdate update;
+  policy::PreparedUpdate prepared;
+  std::optional<std::string> error;
+};
+
+SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& dependencies)
+    : environment_(dependencies.environment),
+      host_id_(options.datapath.host_id),
+      max_inline_update_size_(options.max_inline_update_size),
+      start_time_(now),
+      cache_(dependencies.cache_file, options.datapath.cluster_id, options.datapath.host_id),
+      last_cache_time_(now),
+      cached_position_(LoadCache()),
+      datapath_(options.datapath, store_, leases_, dependencies.state_file, dependencies.output, MakeTime(now)),
+      subscriber_(MakeSubscriberOptions(options), dependencies.transport, *this),
+      queries_(options.datapath.host_id,
+               {.store = store_,
+                .datapath = datapath_,
+                .cache = cache_,
+                .environment = environment_,
+                .get_status = [this](Instant query_time) { return GetStatus(query_time); },
+                .send_answer = [this](uint64_t query_id,
+                                      std::string payload) { subscriber_.SendAnswer(query_id, std::move(payload)); }}) {
+}
+
+replication::Position SwitchCore::LoadCache() {
+  const std::optional<proto::PolicyUpdate> cached = cache_.Load();
+  if (!cached) return {};
+  try {
+    store_.Apply(cached->position().epoch(), cached->deltas());
+  } catch (const policy::InvalidDelta& error) {
+    spdlog::warn("discarding the policy cache: {}", error.what());
+    cache_.Clear();
+    return {};
+  }
+  return {cached->position().epoch(), cached->position().hash()};
+}
+
+replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options& options) const {
+  std::vector<proto::Relay> relays = options.relays;
+  if (const auto& relay_set = store_.GetRelaySet(); relay_set && !relay_set->relays().empty()) {
+    relays.assign(relay_set->relays().begin(), relay_set->relays().end());
+  }
+  return {.cluster_id = options.datapath.cluster_id,
+          .host_id = options.datapath.host_id,
+          .relays = std::move(relays),
+          .seed = std::mt19937_64(~options.datapath.seed)(),
+          .position = cached_position_,
+          .scopes = cached_position_.epoch == 0 ? std::vector<ScopeId>() : store_.ListScopes(),
+          .fallback_relays = options.relays,
+          .max_decoded_size = kBytesPerChange * options.max_inline_update_size};
+}
+
+void SwitchCore::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) {
+  datapath_.ProcessVmFrames(MakeTime(now), frames);
+}
+
+void SwitchCore::ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) {
+  datapath_.ProcessTunnelDatagrams(MakeTime(now), datagrams);
+}
+
+void SwitchCore::HandleMessage(Instant now, replication::LinkId link, std::string_view message) {
+  subscriber_.HandleMessage(now, link, message);
+}
+
+void SwitchCore::HandleClose(Instant now, replication::LinkId link) { subscriber_.HandleClose(now, link); }
+
+Instant SwitchCore::Poll(Instant now) {
+  if (datapath_.GetNextDeadline() <= now) datapath_.Tick(MakeTime(now));
+  queries_.RunSlice();
+  subscriber_deadline_ = subscriber_.Poll(now);
+  return std::max(now, GetNextDeadline());
+}
+
+Instant SwitchCore::GetNextDeadline() const {
+  return queries_.HasWork() ? Instant::min() : std::min(subscriber_deadline_, datapath_.GetNextDeadline());
+}
+
+void SwitchCore::ApplyUpdate(Instant now, proto::PolicyUpdate update) {
+  if (update.deltas().empty()) return ApplyWatermark(now, std::move(update));
+  const auto pending = std::make_shared<PendingUpdate>(PendingUpdate{std::move(update)});
+  if (GetUpdateSize(pending->update) <= max_inline_update_size_) {
+    pending->Prepare(store_);
+    return CommitUpdate(now, *pending);
+  }
+  // The subscriber hands over no other update meanwhile, so the store does not change under Prepare.
+  environment_.RunInBackground(
+      BackgroundQueue::kPolicy, [this, pending] { pending->Prepare(store_); },
+      [this, pending](Instant finish_time) { CommitUpdate(finish_time, *pending); });
+}
+
+void SwitchCore::ApplyWatermark(Instant now, proto::PolicyUpdate update) {
+  const bool advances = update.position().epoch() > store_.applied_epoch();
+  store_.AdvanceTo(update.position().epoch());
+  if (advances && now - last_cache_time_ >= kWatermarkCacheInterval) AppendToCache(now, std::move(update));
+  subscriber_.FinishUpdate(now);
+}
+
+void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
+  const Epoch epoch = pending.update.position().epoch();
+  if (pending.error) {
+    spdlog::error("cannot apply epoch {}: {}", epoch, *pending.error);
+    return subscriber_.FailUpdate(now);
+  }
+  policy::CommitResult result = store_.Commit(epoch, std::move(pending.prepared));
+  datapath_.HandlePolicyChange(MakeTime(now), result);
+  AppendToCache(now, std::move(pending.update));
+  if (!result.port_changes.empty()) {
+    const policy::Host* host = store_.FindHostById(host_id_);
+    environment_.HandlePortChanges(
+        host != nullptr && std::ranges::count(result.port_changes, host->number, &policy::PortChange::new_host) != 0);
+  }
+  if (!result.garbage.empty()) {
+    environment_.RunInBackground(BackgroundQueue::kStorage, [garbage = std::move(result.garbage)] {}, {});
+  }
+  subscriber_.FinishUpdate(now);
+}
+
+void SwitchCore::AppendToCache(Instant now, proto::PolicyUpdate update) {
+  last_cache_time_ = now;
+  environment_.RunInBackground(BackgroundQueue::kStorage,
+                               [this, update = std::move(update)] { is_cache_behind_ = !cache_.Append(update); }, {});
+}
+
+void SwitchCore::AddLease(Instant now, lease::Lease lease) { leases_.Add(now, lease, lease::Grantor::kRelay); }
+
+void SwitchCore::HandleQuery(Instant now, uint64_t query_id, std::string_view payload) {
+  queries_.StartQuery(now, query_id, payload);
+}
+
+uint64_t SwitchCore::GetConnectionCount() { return datapath_.GetStatus().entry_count; }
+
+std::vector<std::string> SwitchCore::ListProblems(Instant now) const {
+  std::vector<std::string> problems;
+  if (std::string problem = subscriber_.DescribeProblem(now); !problem.empty()) problems.push_back(std::move(problem));
+  if (!leases_.CanAdmit(now, store_.applied_epoch())) {
+    problems.push_back(
+        fmt::format("no relay's lease covers applied epoch {}: new connections are refused", store_.applied_epoch()));
+  }
+  const datapath::Status status = datapath_.GetStatus();
+  if (status.entry_count >= status.max_entries) {
+    problems.push_back(fmt::format("the connection table is full at {} entries", status.entry_count));
+  }
+  if (is_cache_behind_) problems.emplace_back("the policy cache in state_dir cannot be written");
+  return problems;
+}
+
+proto::StatusAnswer SwitchCore::GetStatus(Instant now) const {
+  const datapath::Status status = datapath_.GetStatus();
+  proto::StatusAnswer answer;
+  answer.set_version(EPOCHWALL_VERSION);
+  answer.set_uptime_seconds((now - start_time_) / 1s);
+  answer.set_connection_count(status.entry_count);
+  answer.set_max_connections(status.max_entries);
+  answer.set_admits_connections(leases_.CanAdmit(now, store_.applied_epoch()));
+  answer.set_missing_backup_count(status.missing_backup_count);
+  answer.set_is_restoring(status.is_restoring);
+  for (std::string& problem : ListProblems(now)) answer.add_problems(std::move(problem));
+  if (status_source_) status_source_(answer);
+  return answer;
+}
+
+}  // namespace epochwall::vswitch

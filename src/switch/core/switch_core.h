@@ -1,0 +1,95 @@
+// A whole switch without I/O: the policy, its cache, the leases, the relay subscription, the datapath and queries.
+//
+// All of it runs on one thread, so an ordinary edit is read from the relay's link and enforced within one wake-up,
+// with no lock or hand-over, and a packet never sees half an epoch. Only work that could stall forwarding goes to the
+// Environment's background queues: building large updates, freeing them, and everything that touches the cache file.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/replication/subscriber.h"
+#include "switch/core/environment.h"
+#include "switch/core/policy_cache.h"
+#include "switch/core/query_service.h"
+#include "switch/pipeline/datapath.h"
+
+namespace epochwall::vswitch {
+
+class SwitchCore final : public replication::LinkEndpoint, private replication::Subscriber::Owner {
+ public:
+  struct Options {
+    datapath::Config datapath;
+    std::vector<proto::Relay> relays;  // Used unless the cached policy names a relay set.
+    // An update with more changes and address group members than this is built in the background.
+    size_t max_inline_update_size = 256;
+  };
+  // All must outlive the core.
+  struct Dependencies {
+    conntrack::Storage& state_file;
+    CacheFile& cache_file;
+    datapath::Output& output;
+    replication::LinkTransport& transport;
+    Environment& environment;
+  };
+
+  // Loads the policy cache and attaches to the state file. Call Poll next.
+  SwitchCore(Instant now, const Options& options, const Dependencies& dependencies);
+
+  // Poll is due at GetNextDeadline after these two.
+  void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames);
+  void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams);
+
+  void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;
+  void HandleClose(Instant now, replication::LinkId link) override;
+  // Also does the datapath's and the queries' background work, so it may write to the Output.
+  Instant Poll(Instant now) override;
+  Instant GetNextDeadline() const;
+
+  void SetKeys(std::span<const packet::TunnelKey> keys) { datapath_.SetKeys(keys); }
+  // One sentence for each thing that is wrong.
+  std::vector<std::string> ListProblems(Instant now) const;
+  // Lets the daemon add what only it knows to the answer to a StatusQuery.
+  void SetStatusSource(std::function<void(proto::StatusAnswer&)> source) { status_source_ = std::move(source); }
+
+  const policy::Store& store() const { return store_; }
+  const lease::LeaseSet& leases() const { return leases_; }
+  const datapath::Datapath& datapath() const { return datapath_; }
+  const replication::Subscriber& subscriber() const { return subscriber_; }
+
+ private:
+  struct PendingUpdate;
+
+  void ApplyUpdate(Instant now, proto::PolicyUpdate update) override;
+  void AddLease(Instant now, lease::Lease lease) override;
+  void HandleQuery(Instant now, uint64_t query_id, std::string_view payload) override;
+  uint64_t GetConnectionCount() override;
+
+  replication::Position LoadCache();
+  replication::Subscriber::Options MakeSubscriberOptions(const Options& options) const;
+  void ApplyWatermark(Instant now, proto::PolicyUpdate update);
+  void CommitUpdate(Instant now, PendingUpdate& pending);
+  void AppendToCache(Instant now, proto::PolicyUpdate update);
+  proto::StatusAnswer GetStatus(Instant now) const;
+  datapath::Time MakeTime(Instant now) const { return {now, environment_.GetWallTime()}; }
+
+  Environment& environment_;
+  const std::string host_id_;
+  const size_t max_inline_update_size_;
+  const Instant start_time_;
+  policy::Store store_;
+  lease::LeaseSet leases_;
+  PolicyCache cache_;  // After construction, used only on the storage queue.
+  std::atomic<bool> is_cache_behind_ = false;
+  Instant last_cache_time_;
+  const replication::Position cached_position_;
+  datapath::Datapath datapath_;
+  replication::Subscriber subscriber_;
+  Instant subscriber_deadline_ = Instant::min();
+  QueryService queries_;
+  std::function<void(proto::StatusAnswer&)> status_source_;
+};
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,1 @@
+epochwall_component(daemon PROGRAM epochwall-switch DEPENDS epochwall_core epochwall_io)

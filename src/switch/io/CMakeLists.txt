@@ -1,0 +1,1 @@
+epochwall_component(io DEPENDS epochwall_pipeline)

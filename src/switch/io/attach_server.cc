@@ -1,0 +1,98 @@
+#include "switch/io/attach_server.h"
+
+#include <fmt/format.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include "common/logging.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+bool IsOffloadingTunDevice(const FileDescriptor& device) {
+  constexpr int kExpectedFlags = IFF_TUN | IFF_VNET_HDR;
+  ifreq request{};
+  return ioctl(device.get(), TUNGETIFF, &request) == 0 && (request.ifr_flags & kExpectedFlags) == kExpectedFlags;
+}
+
+}  // namespace
+
+AttachServer::AttachServer(EventLoop& loop, std::string cluster_id, Endpoint tunnel_address, const policy::Store& store,
+                           TunPorts& ports)
+    : loop_(loop),
+      cluster_id_(std::move(cluster_id)),
+      tunnel_address_(tunnel_address),
+      store_(store),
+      ports_(ports),
+      listener_(ListenForAttachments(tunnel_address)),
+      listener_watcher_(loop, listener_.get(), [this] { AcceptConnection(); }) {}
+
+void AttachServer::AcceptConnection() {
+  FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  const std::optional<uid_t> user = GetPeerUser(socket);
+  if (user != 0 && user != geteuid()) return;
+  const auto holder = holders_.insert(holders_.end(), {std::move(socket)});
+  holder->watcher =
+      std::make_unique<ReadWatcher>(loop_, holder->socket.get(), [this, holder] { HandleReadable(holder); });
+}
+
+void AttachServer::HandleReadable(HolderList::iterator holder) {
+  proto::TunOffer offer;
+  FileDescriptor device;
+  const ReceiveResult result = ReceiveAttachMessage(holder->socket, offer, &device);
+  if (result == ReceiveResult::kWouldBlock) return;
+  if (result == ReceiveResult::kClosed || holder->port != PortId{}) return Close(holder, nullptr);
+  if (const std::string reason = CheckOffer(offer, device); !reason.empty()) return Refuse(holder, reason);
+  const PortId port{offer.port()};
+  if (const auto previous = std::ranges::find(holders_, port, &Holder::port); previous != holders_.end()) {
+    Refuse(previous, "the port was attached again");
+  }
+  holder->port = port;
+  holder->epoch = offer.epoch();
+  ports_.Attach(port, std::move(device));
+  spdlog::info("attached the TUN device of port {}", offer.port());
+  proto::TunStatus status;
+  status.set_accepted_in_cluster(cluster_id_);
+  SendAttachMessage(holder->socket, status);
+  RedirectMovedPorts();
+}
+
+std::string AttachServer::CheckOffer(const proto::TunOffer& offer, const FileDescriptor& device) const {
+  if (offer.format_version() != kAttachFormatVersion) {
+    return fmt::format("format_version is {}; expected {}", offer.format_version(), kAttachFormatVersion);
+  }
+  if (!offer.cluster_id().empty() && offer.cluster_id() != cluster_id_) return "the switch is of another cluster";
+  if (offer.port() == 0) return "port is 0";
+  if (!IsOffloadingTunDevice(device)) return "the descriptor is not a TUN device with IFF_VNET_HDR";
+  return {};
+}
+
+void AttachServer::RedirectMovedPorts() {
+  for (auto next = holders_.begin(); next != holders_.end();) {
+    const auto holder = next++;
+    const policy::Port* port = store_.FindPort(holder->port);
+    if (port == nullptr || store_.applied_epoch() < holder->epoch) continue;
+    if (port->host->tunnel == tunnel_address_ || port->host->tunnel == Endpoint{}) continue;
+    proto::TunStatus status;
+    status.mutable_moved()->set_tunnel_address(port->host->tunnel.ToString());
+    status.mutable_moved()->set_epoch(store_.applied_epoch());
+    Close(holder, &status);
+  }
+}
+
+void AttachServer::Refuse(HolderList::iterator holder, const std::string& reason) {
+  proto::TunStatus status;
+  status.set_refusal(reason);
+  Close(holder, &status);
+}
+
+// The device is released first, so that two switches never read it at once.
+void AttachServer::Close(HolderList::iterator holder, const proto::TunStatus* last_status) {
+  ports_.Detach(holder->port);
+  if (last_status != nullptr) SendAttachMessage(holder->socket, *last_status);
+  holders_.erase(holder);
+}
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,48 @@
+// Accepts the TUN devices that `epochwall port attach` lends, so that the switch itself needs no privileges.
+//
+// An offer is accepted even if the policy does not know its port yet, as after a wipe. That is safe because the
+// datapath checks every frame against the port's binding, and port numbers are never reused within a cluster.
+#pragma once
+
+#include <list>
+
+#include "protocol/policy/store.h"
+#include "switch/io/attach_socket.h"
+#include "switch/io/tun_ports.h"
+
+namespace epochwall::vswitch {
+
+class AttachServer {
+ public:
+  AttachServer(EventLoop& loop, std::string cluster_id, Endpoint tunnel_address, const policy::Store& store,
+               TunPorts& ports);
+
+  // Sends the holder of each port that has migrated on to the port's new switch.
+  void RedirectMovedPorts();
+
+ private:
+  struct Holder {
+    FileDescriptor socket;
+    std::unique_ptr<ReadWatcher> watcher;
+    PortId port{};  // 0 until the offer is accepted.
+    Epoch epoch = 0;
+  };
+  using HolderList = std::list<Holder>;
+
+  void AcceptConnection();
+  void HandleReadable(HolderList::iterator holder);
+  std::string CheckOffer(const proto::TunOffer& offer, const FileDescriptor& device) const;
+  void Refuse(HolderList::iterator holder, const std::string& reason);
+  void Close(HolderList::iterator holder, const proto::TunStatus* last_status);
+
+  EventLoop& loop_;
+  const std::string cluster_id_;
+  const Endpoint tunnel_address_;
+  const policy::Store& store_;
+  TunPorts& ports_;
+  FileDescriptor listener_;
+  ReadWatcher listener_watcher_;
+  HolderList holders_;
+};
+
+}  // namespace epochwall::vswitch

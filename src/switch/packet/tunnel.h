@@ -1,0 +1,90 @@
+// The tunnel's two kinds of datagram: an inner packet with its stamp, and a message between switches. Both are Geneve
+// (RFC 8926) with one critical option. docs/formats.md has the layouts.
+//
+// The tag covers everything after itself, up to the padding. The 12 bytes before it are a function of the covered
+// bytes and are compared, so only Geneve's reserved bits, which are ignored, are unauthenticated.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "switch/packet/ip_packet.h"
+#include "switch/packet/pmac.h"
+#include "switch/packet/tunnel_key.h"
+
+namespace epochwall::packet {
+
+inline constexpr size_t kMaxTunnelDatagramSize = 1500 - kIpv4HeaderSize - kUdpHeaderSize;
+inline constexpr size_t kPacketHeaderSize = 68;
+inline constexpr size_t kMessageHeaderSize = 32;
+inline constexpr size_t kMaxMessageBodySize = kMaxTunnelDatagramSize - kMessageHeaderSize;
+static_assert(kPacketHeaderSize + kOverlayMtu <= kMaxTunnelDatagramSize);
+
+struct PacketHeader {
+  enum Flag : uint8_t {
+    kFromInitiator = 0x01,
+    kOpening = 0x02,     // The other end has not confirmed the sender's entry.
+    kGuessed = 0x04,     // The sender's entry may have been opened by a reply.
+    kUnverified = 0x08,  // The sender has no entry, so `stamp` is merely its applied epoch.
+    kRedirected = 0x10,  // Passed on by the destination port's previous host.
+    kIcmpReply = 0x20,   // FlowPorts::is_icmp_reply.
+  };
+
+  bool Has(Flag flag) const { return (flags & flag) != 0; }
+  bool operator==(const PacketHeader&) const = default;
+
+  Epoch stamp = 0;  // The connection is allowed at this epoch.
+  PortId source_port{};
+  PortId destination_port{};
+  uint64_t birth = 0;  // The opener's wall clock, in milliseconds since 1970.
+  Endpoint sender;     // The source port's tunnel endpoint.
+  uint32_t vni = 0;    // Informational: the low 24 bits of the network's number.
+  // The connection's L4 fields, which a later fragment lacks. So a receiver keeps no fragment state.
+  uint16_t src_port = 0;
+  uint16_t dst_port = 0;
+  uint8_t protocol = 0;
+  uint8_t flags = 0;
+};
+
+struct TunnelDatagram {
+  enum class Kind : uint8_t { kPacket, kMessage, kMalformed, kForged };
+
+  Kind kind = Kind::kMalformed;
+  PacketHeader header;  // A message has only `sender`.
+  uint8_t message_type = 0;
+  ByteSpan payload;  // The inner packet or the message's body, without padding.
+};
+
+class TunnelCodec {
+ public:
+  TunnelCodec(std::string_view cluster_id, std::span<const TunnelKey> keys) : cluster_id_(cluster_id) { SetKeys(keys); }
+
+  // The first key signs and all verify. Throws std::invalid_argument if `keys` is empty.
+  void SetKeys(std::span<const TunnelKey> keys);
+
+  // Writes kPacketHeaderSize + ip_packet.size() bytes. `ip_packet` is valid and at most kOverlayMtu bytes.
+  void EncodePacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const;
+  // Writes kMessageHeaderSize + body.size() bytes. `body` is at most kMaxMessageBodySize bytes.
+  void EncodeMessage(Endpoint sender, uint8_t type, ByteSpan body, uint8_t* output) const;
+  // A datagram with an unknown key ID counts as forged.
+  TunnelDatagram Decode(ByteSpan datagram) const;
+
+  // The same for up to kMaxBatchSize datagrams, whose tags are then computed together.
+  static constexpr size_t kMaxBatchSize = 64;
+  void EncodeUnsignedPacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const;
+  void SignBatch(std::span<const std::span<uint8_t>> datagrams) const;
+  void DecodeBatch(std::span<const ByteSpan> datagrams, TunnelDatagram* results) const;
+
+ private:
+  void Sign(uint8_t* datagram, size_t size) const;
+
+  std::string cluster_id_;
+  std::array<std::unique_ptr<Pmac>, 256> macs_;  // By key ID.
+  uint8_t signing_key_id_ = 0;
+};
+
+}  // namespace epochwall::packet

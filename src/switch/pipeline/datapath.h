@@ -1,0 +1,81 @@
+// One switch's packet processing and switch-to-switch protocols, without I/O.
+//
+// Every packet is judged against one verdict for its whole connection. An edit never touches the table: a packet that
+// finds its entry's verdict older than the tenant's last change reclassifies it. The tunnel header carries the
+// sender's verdict as a stamp, "allowed at this epoch", and the newer epoch wins:
+//
+//                          receiver allows     receiver denies
+//   stamp is newer         deliver             adopt the stamp and deliver; replies pass too
+//   stamp is not newer     deliver             drop; the entry stays as blocked
+//   no stamp (unverified)  deliver and answer  drop and answer
+//
+// Delivery then needs a lease for the entry's epoch, and opening a connection needs a relay's lease.
+//
+// An entry belongs to one local port, so a same-host connection has two and takes the same path as any other, less
+// the tunnel. Lost entries come back from the state file, from backups, or from the connection's other end.
+//
+// A Datapath is single-threaded. Every method that takes a Time may write to the Output.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/functional/function_ref.h"
+#include "protocol/lease/lease_set.h"
+#include "protocol/policy/store.h"
+#include "switch/conntrack/table.h"
+#include "switch/packet/tunnel_key.h"
+#include "switch/pipeline/config.h"
+#include "switch/pipeline/io.h"
+#include "switch/pipeline/reports.h"
+
+namespace epochwall::datapath {
+
+class Datapath {
+ public:
+  // Attaches to the entries in `storage`, or formats it. All four references must outlive the datapath. `store` may
+  // be empty. Leases from peer switches are added to `leases`. Throws std::runtime_error if `storage` cannot grow to
+  // hold a header.
+  Datapath(const Config& config, const policy::Store& store, lease::LeaseSet& leases, conntrack::Storage& storage,
+           Output& output, Time time);
+  ~Datapath();
+
+  // The most that a datapath with `max_entries` asks of its Storage, including the backups that it holds for others.
+  static size_t GetMaxStorageSize(uint32_t max_entries);
+
+  void ProcessVmFrames(Time time, std::span<const Datagram> frames);
+  void ProcessTunnelDatagrams(Time time, std::span<const Datagram> datagrams);
+  // Must follow each Store::Commit or Store::Apply before any other call. Store::AdvanceTo needs none.
+  void HandlePolicyChange(Time time, const policy::CommitResult& result);
+  // Does a bounded slice of background work. Calling it early is harmless.
+  void Tick(Time time);
+  // When Tick is next due, which may be in the past. Any other non-const call may move it earlier.
+  Instant GetNextDeadline() const;
+  void SetKeys(std::span<const packet::TunnelKey> keys);
+
+  const Counters& GetCounters() const;
+  Status GetStatus() const;
+  const conntrack::Table& GetTable() const;
+  // In these three, tenant 0 means the whole switch.
+  DropCounts GetDropCounts(TenantId tenant = {}) const;
+  // The last 64 drops of each tenant, less those up to `after_sequence`; oldest first.
+  std::vector<DropSample> ListDrops(TenantId tenant, uint64_t after_sequence) const;
+  // Attempts to open a connection that each rule decided. Only the initiator's host counts one.
+  absl::btree_map<RuleId, uint64_t> GetRuleHits(TenantId tenant) const;
+
+  // Visits the entries of `tenant` (0: all) in the next `slot_count` slots. Start with `cursor` 0; returns the next
+  // cursor, or 0 at the end. Packets may be processed between calls. 2,000 slots take well under a millisecond.
+  uint32_t ScanConnections(TenantId tenant, uint32_t cursor, uint32_t slot_count,
+                           absl::FunctionRef<void(const ConnectionView&)> visit) const;
+  // What would happen to a packet with `tuple` from the VM at `source_port`. A TCP packet is taken to be mid-stream if
+  // its connection has an entry, and a SYN otherwise. Changes nothing.
+  TraceResult TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple) const;
+
+ private:
+  struct Stages;
+  std::unique_ptr<Stages> stages_;
+};
+
+}  // namespace epochwall::datapath

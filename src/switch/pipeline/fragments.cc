@@ -1,0 +1,52 @@
+#include "switch/pipeline/fragments.h"
+
+#include <algorithm>
+
+namespace epochwall::datapath {
+
+// In IPv6 the protocol is not part of a datagram's identity, and a later fragment may not even show it.
+FragmentTracker::DatagramId FragmentTracker::DatagramId::FromFragment(const packet::IpPacket& fragment) {
+  const packet::Tuple& tuple = fragment.tuple;
+  const uint8_t protocol = tuple.source.family == IpFamily::kV4 ? tuple.protocol : 0;
+  return {fragment.fragment_id, protocol, tuple.source, tuple.destination};
+}
+
+std::vector<packet::Bytes> FragmentTracker::AddFirstFragment(Instant now, const packet::IpPacket& fragment) {
+  const DatagramId id = DatagramId::FromFragment(fragment);
+  if (datagrams_.size() == kMaxDatagrams) datagrams_.pop_front();
+  datagrams_.push_back({id, now + kTimeout, fragment.tuple.protocol, fragment.tuple.ports, fragment.fragment_offset});
+
+  std::vector<packet::Bytes> released;
+  for (WaitingFragment& waiting : waiting_) {
+    if (waiting.id == id) released.push_back(std::move(waiting.bytes));
+  }
+  std::erase_if(waiting_, [&](const WaitingFragment& waiting) { return waiting.id == id; });
+  return released;
+}
+
+FragmentTracker::Match FragmentTracker::ResolveLaterFragment(Instant now, packet::IpPacket& fragment) const {
+  const DatagramId id = DatagramId::FromFragment(fragment);
+  const auto found = std::ranges::find(datagrams_.rbegin(), datagrams_.rend(), id, &KnownDatagram::id);
+  if (found == datagrams_.rend() || found->expiry <= now) return Match::kUnknown;
+  // Such a fragment could rewrite the ports or flags that were judged (RFC 1858).
+  if (fragment.fragment_offset < found->header_end) return Match::kOverlapsHeaders;
+  fragment.tuple.protocol = found->protocol;
+  fragment.tuple.ports = found->ports;
+  return Match::kFound;
+}
+
+bool FragmentTracker::AddWaitingFragment(Instant now, const packet::IpPacket& fragment) {
+  const bool has_room = waiting_.size() < kMaxWaitingFragments;
+  if (!has_room) waiting_.pop_front();
+  waiting_.push_back(
+      {DatagramId::FromFragment(fragment), now + kTimeout, {fragment.bytes.begin(), fragment.bytes.end()}});
+  return has_room;
+}
+
+size_t FragmentTracker::Expire(Instant now) {
+  const auto is_expired = [&](const auto& item) { return item.expiry <= now; };
+  std::erase_if(datagrams_, is_expired);
+  return std::erase_if(waiting_, is_expired);
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,62 @@
+// Gives each later fragment from one port the L4 fields of its datagram's first fragment.
+//
+// Nothing is reassembled: every fragment is then judged like any packet of its connection, so a revocation also stops
+// the rest of a datagram. The state is per port and of fixed size, so a flood of fragments costs only that port.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "common/clock.h"
+#include "switch/packet/ip_packet.h"
+
+namespace epochwall::datapath {
+
+class FragmentTracker {
+ public:
+  static constexpr size_t kMaxDatagrams = 128;
+  static constexpr size_t kMaxWaitingFragments = 128;
+  static constexpr Duration kTimeout = 2s;
+
+  enum class Match : uint8_t { kFound, kUnknown, kOverlapsHeaders };
+
+  // Returns the fragments of the same datagram that were waiting.
+  std::vector<packet::Bytes> AddFirstFragment(Instant now, const packet::IpPacket& fragment);
+  // On kFound, completes `fragment.tuple`.
+  Match ResolveLaterFragment(Instant now, packet::IpPacket& fragment) const;
+  // Keeps a fragment until its first arrives. Returns false if that pushed out the oldest waiting one.
+  bool AddWaitingFragment(Instant now, const packet::IpPacket& fragment);
+  // Returns how many waiting fragments timed out.
+  size_t Expire(Instant now);
+
+  bool empty() const { return datagrams_.empty() && waiting_.empty(); }
+
+ private:
+  struct DatagramId {
+    static DatagramId FromFragment(const packet::IpPacket& fragment);
+    bool operator==(const DatagramId&) const = default;
+
+    uint32_t fragment_id;
+    uint8_t ipv4_protocol;
+    IpAddress source;
+    IpAddress destination;
+  };
+  struct KnownDatagram {
+    DatagramId id;
+    Instant expiry;
+    uint8_t protocol;
+    packet::FlowPorts ports;
+    uint16_t header_end;
+  };
+  struct WaitingFragment {
+    DatagramId id;
+    Instant expiry;
+    packet::Bytes bytes;
+  };
+
+  // Oldest first.
+  std::deque<KnownDatagram> datagrams_;
+  std::deque<WaitingFragment> waiting_;
+};
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,135 @@
+// Spoofing, forgery, quotas and floods.
+#include "switch/packet/tunnel.h"
+#include "switch/pipeline/fragments.h"
+#include "tests/fixtures/pipeline/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+using packet::kTcpSyn;
+
+class IsolationTest : public FleetTest {
+ protected:
+  IsolationTest() {
+    fleet.Commit(5, {flooder.PutPort(), target.PutPort(), flooder.PutRule(kEgress), target.PutRule(kIngress)});
+  }
+  void FloodOpens(uint32_t count) {
+    for (uint32_t number = 0; number < count; ++number) {
+      Send(flooder,
+           Build(flooder, target, {static_cast<uint16_t>(number), static_cast<uint16_t>(number >> 16), kTcpSyn}));
+    }
+    fleet.Run(5ms);
+  }
+
+  const Vm flooder{21, client.host_index, client.address, 5, 6};
+  const Vm target{22, server.host_index, server.address, 5, 6};
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(IsolationTest, !scenario.is_same_host);
+
+TEST_P(IsolationTest, DropsSpoofedAndMisdirectedFrames) {
+  const Vm stranger{0, 0, MakeAddress(99)};
+  EXPECT_FALSE(Passes(client, server, Build(stranger, server, {1, 2, kTcpSyn})));
+  EXPECT_FALSE(Passes(client, server, Build(client, stranger, {1, 2, kTcpSyn})));
+  const Bytes syn = Build(client, server, {1, 2, kTcpSyn});
+  Bytes frame = packet::BuildVmFrame(PortId{client.port}, syn);
+  fleet.SendFrame(0, frame, {kVmAddress.address, 1});
+  fleet.SendFrame(0, packet::BuildVmFrame(PortId{server.port}, syn));
+  fleet.SendFrame(0, packet::ByteSpan(frame).first(frame.size() - 1));
+  fleet.Run(5ms);
+  EXPECT_TRUE(fleet.TakeDeliveries().empty());
+  for (const DropReason reason : {DropReason::kSpoofedSource, DropReason::kNoRoute, DropReason::kWrongVmAddress,
+                                  DropReason::kUnknownPort, DropReason::kMalformedPacket}) {
+    EXPECT_EQ(CountDrops(reason), 1) << GetDropReasonName(reason);
+  }
+
+  frame.resize(frame.size() + 50);
+  fleet.SendFrame(0, frame);
+  fleet.Run(5ms);
+  EXPECT_EQ(fleet.TakeDeliveries().at(0).frame, packet::BuildVmFrame(PortId{server.port}, syn));
+}
+
+TEST_P(IsolationTest, NeverDeliversADatagramWithAFlippedBit) {
+  ASSERT_TRUE(Connect());
+  Bytes captured;
+  fleet.filter = [&](const TunnelSend& send) {
+    if (send.bytes[1] == 0x40) captured = send.bytes;
+    return true;
+  };
+  ASSERT_TRUE(PassesToServer());
+  constexpr std::array<uint8_t, 12> kReservedBits{0, 0x3f, 0, 0, 0, 0, 0, 0xff, 0, 0, 0, 0xe0};  // RFC 8926.
+  constexpr size_t kReservedBitCount = 17;
+  for (size_t bit = 0; bit < captured.size() * 8; ++bit) {
+    if (bit / 8 < kReservedBits.size() && (kReservedBits[bit / 8] >> bit % 8 & 1) != 0) continue;
+    Bytes forged = captured;
+    forged[bit / 8] ^= 1 << bit % 8;
+    fleet.SendTunnel(server.host_index, forged);
+  }
+  EXPECT_TRUE(fleet.TakeDeliveries().empty());
+  EXPECT_EQ(CountDrops(DropReason::kAuthenticationFailed) + CountDrops(DropReason::kMalformedTunnel),
+            captured.size() * 8 - kReservedBitCount);
+}
+
+TEST_P(IsolationTest, ReceiverRefusesAStampAcrossNetworks) {
+  const Bytes syn = Build(flooder, server, {1, 2, kTcpSyn});
+  const packet::PacketHeader header{.stamp = 1000,
+                                    .source_port = PortId{flooder.port},
+                                    .destination_port = PortId{server.port},
+                                    .flags = packet::PacketHeader::kFromInitiator};
+  Bytes datagram(packet::kPacketHeaderSize + syn.size());
+  packet::TunnelCodec(fleet.config.cluster_id, fleet.config.keys).EncodePacket(header, syn, datagram.data());
+  fleet.SendTunnel(server.host_index, datagram);
+  EXPECT_TRUE(fleet.TakeDeliveries().empty());
+  EXPECT_EQ(CountDrops(DropReason::kNetworkMismatch), 1);
+}
+
+TEST_P(IsolationTest, FloodOfOpensStopsAtTheQuota) {
+  proto::Change quota;
+  quota.mutable_put_quota()->set_connections_per_host(100);
+  fleet.Commit(5, {quota});
+  ASSERT_TRUE(Connect());
+  FloodOpens(1000);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 100);
+  EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{5}), 900);
+  EXPECT_TRUE(PassesToClient());
+  EXPECT_TRUE(Connect(kClientPort + 1));
+}
+
+TEST_P(IsolationTest, FloodWithinALargeQuotaLeavesRoomForNeighbours) {
+  fleet.config.max_entries = 4000;
+  for (const size_t index : {0, 1}) {
+    fleet.Kill(index);
+    fleet.Start(index);
+  }
+  fleet.Run(100ms);
+  FloodOpens(5000);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 3500);
+  EXPECT_TRUE(Connect());
+}
+
+TEST_P(IsolationTest, FloodOfUnverifiablePacketsIsThrottledPerPort) {
+  ASSERT_TRUE(Connect());
+  const Bytes stray = flooder.BuildTo(target).BuildTcp({1, 2});
+  for (int millisecond = 0; millisecond < 1000; ++millisecond) {
+    for (int count = 0; count < 100; ++count) Send(flooder, stray);
+    fleet.Run(1ms);
+  }
+  EXPECT_LT(fleet.GetDatapath(0).GetCounters().unverified_packets, 2500);
+  EXPECT_GT(CountDrops(DropReason::kUnverifiedRateLimit, TenantId{5}), 97'000);
+  EXPECT_FALSE(Passes(client, server, client.BuildTo(server).BuildTcp({1, 2})));
+  EXPECT_EQ(CountDrops(DropReason::kUnverifiedRateLimit, TenantId{1}), 0);
+}
+
+TEST_P(IsolationTest, FloodOfFragmentsIsBoundedPerPort) {
+  const Bytes datagram = client.BuildTo(server).BuildUdp(1, 2, Bytes(2000));
+  const std::vector<Bytes> fragments = packet::SplitIntoFragments(datagram, 1280, 7);
+  Send(client, fragments[1]);
+  for (uint32_t id = 0; id < 1000; ++id) Send(flooder, packet::SplitIntoFragments(datagram, 1280, id)[1]);
+  Send(client, fragments[0]);
+  fleet.Run(4s);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 2);
+  EXPECT_EQ(CountDrops(DropReason::kFragmentTimeout, TenantId{5}), FragmentTracker::kMaxWaitingFragments);
+  EXPECT_EQ(CountDrops(DropReason::kQueueFull, TenantId{5}), 1000 - FragmentTracker::kMaxWaitingFragments);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

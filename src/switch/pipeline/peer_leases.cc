@@ -1,0 +1,88 @@
+#include "switch/pipeline/peer_leases.h"
+
+#include <algorithm>
+
+#include "protocol/lease/timings.h"
+
+namespace epochwall::datapath {
+namespace {
+
+constexpr Duration kSenderRequestInterval = 20ms;
+// Of each of the two kinds, so that a round is a few datagrams however many peers a switch has.
+constexpr size_t kPeersPerRound = 3;
+
+}  // namespace
+
+void PeerLeases::SetFallbackPeers(std::vector<Endpoint> peers) {
+  if (fallback_peers_.empty()) next_round_ = Instant::min();
+  fallback_peers_ = std::move(peers);
+}
+
+void PeerLeases::SendRequest(Endpoint peer) {
+  if (peer == context_.address || peer == Endpoint{} || EPOCHWALL_IS_MUTANT("mutant_no_peer_leases")) return;
+  MessageWriter body;
+  body.Write<uint64_t>(nonces_.Issue(context_.time.now));
+  context_.SendMessage(peer, MessageType::kLeaseRequest, body);
+}
+
+void PeerLeases::RequestFromSender(Endpoint peer) {
+  Cell& cell = GetCell(peer);
+  if (context_.time.now < cell.next_request) return;
+  cell = {peer, context_.time.now + kSenderRequestInterval};
+  SendRequest(peer);
+}
+
+bool PeerLeases::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
+  const Instant now = context_.time.now;
+  const auto nonce = body.Read<uint64_t>();
+  if (type == MessageType::kLeaseRequest) {
+    if (!body.is_valid()) return false;
+    if (const auto grant = context_.leases.FindGrant(now, context_.GetAppliedEpoch())) {
+      MessageWriter answer;
+      answer.Write<uint64_t>(nonce);
+      answer.Write<uint64_t>(grant->epoch);
+      answer.Write<uint64_t>(grant->remaining.count());
+      context_.SendMessage(peer, MessageType::kLeaseGrant, answer);
+    }
+    return true;
+  }
+  const auto epoch = body.Read<uint64_t>();
+  const Duration remaining(std::min<uint64_t>(body.Read<uint64_t>(), lease::kLeaseDuration.count()));
+  if (!body.is_valid()) return false;
+  if (const auto lease = nonces_.Redeem(now, nonce, {epoch, remaining})) {
+    context_.leases.Add(now, *lease, lease::Grantor::kPeer);
+    ++context_.counters.peer_leases;
+    if (remaining >= lease::kFreshGrantRemaining) last_grantor_ = peer;
+  }
+  return true;
+}
+
+void PeerLeases::Tick() {
+  const Instant now = context_.time.now;
+  if (now < GetNextDeadline()) return;
+  const bool is_needed = context_.leases.NeedsPeerLease(now, context_.GetAppliedEpoch());
+  next_round_ = now + (is_needed ? lease::kRenewalInterval : kSenderRequestInterval);
+  if (!is_needed) return;
+
+  std::vector<Endpoint> active_peers;
+  for (const Cell& cell : cells_) {
+    if (cell.peer != Endpoint{}) active_peers.push_back(cell.peer);
+  }
+  std::vector<Endpoint> chosen{last_grantor_};
+  for (const std::vector<Endpoint>* peers : {&active_peers, &fallback_peers_}) {
+    for (size_t index = 0; index < std::min(kPeersPerRound, peers->size()); ++index) {
+      const Endpoint peer = (*peers)[(round_count_ * kPeersPerRound + index) % peers->size()];
+      if (std::ranges::find(chosen, peer) == chosen.end()) chosen.push_back(peer);
+    }
+  }
+  ++round_count_;
+  for (const Endpoint peer : chosen) SendRequest(peer);
+}
+
+Instant PeerLeases::GetNextDeadline() const {
+  const Instant expiry = context_.leases.GetDeliveryExpiry(context_.GetAppliedEpoch());
+  if (expiry <= context_.time.now) return std::max(next_round_, context_.time.now);
+  return std::max(next_round_, expiry - lease::kPeerRequestRemaining + 1ms);
+}
+
+}  // namespace epochwall::datapath

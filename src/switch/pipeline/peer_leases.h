@@ -1,0 +1,45 @@
+// Lease transfer between switches, which keeps established connections flowing on a host that has lost its relays.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "protocol/lease/nonce_table.h"
+#include "switch/pipeline/context.h"
+
+namespace epochwall::datapath {
+
+class PeerLeases {
+ public:
+  explicit PeerLeases(Context& context) : context_(context), nonces_(context.random()) {}
+
+  // Switches to ask besides those that were heard from recently.
+  void SetFallbackPeers(std::vector<Endpoint> peers);
+  void NoteActivePeer(Endpoint peer) { GetCell(peer).peer = peer; }
+  // For a packet from `peer` that failed the delivery gate.
+  void RequestFromSender(Endpoint peer);
+
+  // Returns false if `body` is malformed.
+  bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
+  void Tick();
+  Instant GetNextDeadline() const;
+
+ private:
+  struct Cell {
+    Endpoint peer;
+    Instant next_request = Instant::min();
+  };
+
+  Cell& GetCell(Endpoint peer) { return cells_[(peer.address + peer.port) % cells_.size()]; }
+  void SendRequest(Endpoint peer);
+
+  Context& context_;
+  lease::NonceTable nonces_;
+  std::array<Cell, 7> cells_;  // Recent peers, direct-mapped.
+  std::vector<Endpoint> fallback_peers_;
+  size_t round_count_ = 0;
+  Endpoint last_grantor_;
+  Instant next_round_ = Instant::min();
+};
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,234 @@
+// TCP, UDP, ICMP, other protocols, fragments and the MTU.
+#include <netinet/icmp6.h>
+#include <netinet/ip_icmp.h>
+
+#include <random>
+
+#include "tests/fixtures/pipeline/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+using packet::kTcpAck;
+using packet::kTcpFin;
+using packet::kTcpRst;
+using packet::kTcpSyn;
+
+class TcpTest : public FleetTest {
+ protected:
+  bool SendToServer(uint8_t flags, uint32_t sequence, uint32_t acknowledgement) {
+    return Passes(client, server, Build(client, server, {kClientPort, kServerPort, flags, sequence, acknowledgement}));
+  }
+  bool SendToClient(uint8_t flags, uint32_t sequence, uint32_t acknowledgement) {
+    return Passes(server, client, Build(server, client, {kServerPort, kClientPort, flags, sequence, acknowledgement}));
+  }
+  void Handshake() {
+    ASSERT_TRUE(SendToServer(kTcpSyn, 100, 0) && SendToClient(kTcpSyn | kTcpAck, 500, 101) &&
+                SendToServer(kTcpAck, 101, 501));
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(TcpTest, scenario.is_tcp);
+
+TEST_P(TcpTest, NeverPicksUpAMidStreamPacket) {
+  EXPECT_FALSE(PassesToServer());
+  EXPECT_EQ(CountDrops(DropReason::kNoConnection), 1);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(TcpTest, OrderlyCloseFreesBothEntries) {
+  Handshake();
+  ASSERT_TRUE(SendToServer(kTcpFin | kTcpAck, 101, 501) && SendToClient(kTcpFin | kTcpAck, 501, 102) &&
+              SendToServer(kTcpAck, 102, 502));
+  fleet.Run(45s);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(TcpTest, ResetInSequenceFreesBothEntries) {
+  Handshake();
+  ASSERT_TRUE(SendToClient(kTcpRst, 501, 0));
+  fleet.Run(45s);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(TcpTest, HalfOpenConnectionExpires) {
+  ASSERT_TRUE(SendToServer(kTcpSyn, 100, 0) && SendToClient(kTcpSyn | kTcpAck, 500, 101));
+  fleet.Run(135s);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(TcpTest, StraySegmentsDoNotEndAnIdleConnection) {
+  Handshake();
+  AllowReverse();
+  for (const uint8_t flags : {kTcpSyn, kTcpRst, uint8_t{kTcpFin | kTcpAck}, kTcpAck}) {
+    EXPECT_TRUE(SendToServer(flags, 0x12345678, 7));
+    EXPECT_TRUE(SendToClient(flags, 0x23456789, 7));
+    fleet.Run(300s);
+    EXPECT_TRUE(SendToClient(kTcpAck, 501, 101));
+  }
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_TRUE(SendToServer(kTcpAck, 101, 501));
+}
+
+TEST_P(TcpTest, ReusesATupleAfterAClose) {
+  Handshake();
+  ASSERT_TRUE(SendToClient(kTcpRst, 501, 0));
+  Handshake();
+  fleet.Run(300s);
+  EXPECT_TRUE(PassesToClient());
+}
+
+TEST_P(TcpTest, ReusesATupleInTheOppositeOrientationWhateverTheClocksSay) {
+  fleet.GetHost(client.host_index).wall_clock_error = 1h;
+  Handshake();
+  fleet.GetHost(client.host_index).wall_clock_error = -1h;
+  AllowReverse();
+  Revoke();
+  ASSERT_TRUE(SendToClient(kTcpSyn, 900, 0));
+  EXPECT_FALSE(SendToClient(kTcpAck, 501, 101)) << "a SYN alone revived the revoked connection";
+  ASSERT_TRUE(SendToServer(kTcpSyn | kTcpAck, 300, 901));
+  EXPECT_TRUE(SendToClient(kTcpAck, 901, 301));
+  fleet.Commit(1, {client.DeleteRule(kIngress), server.PutRule(kIngress)});
+  EXPECT_FALSE(SendToClient(kTcpAck, 901, 301));
+  EXPECT_FALSE(SendToServer(kTcpAck, 301, 901));
+}
+
+TEST_P(TcpTest, RestartDuringAReversedHandshakeDoesNotKeepTheOldOrientation) {
+  Handshake();
+  AllowReverse();
+  ASSERT_TRUE(SendToClient(kTcpSyn, 900, 0));
+  fleet.Kill(client.host_index);
+  fleet.Start(client.host_index);
+  ASSERT_TRUE(SendToServer(kTcpSyn | kTcpAck, 300, 901));
+  Revoke();
+  EXPECT_TRUE(SendToClient(kTcpAck, 901, 301));
+}
+
+class DatagramTest : public FleetTest {
+ protected:
+  std::vector<Bytes> BuildFragments(const Vm& source, const Vm& destination, uint16_t src_port, uint16_t dst_port) {
+    const Bytes datagram = source.BuildTo(destination).BuildUdp(src_port, dst_port, Bytes(6000, 7));
+    return packet::SplitIntoFragments(datagram, 1280, ++fragment_id);
+  }
+  size_t CountPassing(const Vm& source, const std::vector<Bytes>& packets) {
+    for (const Bytes& ip_packet : packets) Send(source, ip_packet);
+    fleet.Run(30ms);
+    return fleet.TakeDeliveries().size();
+  }
+
+  uint32_t fragment_id = 0;
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(DatagramTest, !scenario.is_tcp);
+
+TEST_P(DatagramTest, UdpTimeoutDependsOnAReply) {
+  ASSERT_TRUE(Connect(1));
+  ASSERT_TRUE(PassesToServer(0, 2));
+  fleet.Run(70s);
+  EXPECT_FALSE(PassesToClient(0, 2));
+  EXPECT_TRUE(PassesToClient(0, 1));
+  fleet.Run(190s);
+  EXPECT_FALSE(PassesToClient(0, 1));
+}
+
+TEST_P(DatagramTest, EchoReplyNeedsItsRequest) {
+  const Bytes reply = server.BuildTo(client).BuildEchoReply(9, 1);
+  EXPECT_FALSE(Passes(server, client, reply));
+  ASSERT_TRUE(Passes(client, server, client.BuildTo(server).BuildEchoRequest(9, 1)));
+  EXPECT_TRUE(Passes(server, client, reply));
+  EXPECT_FALSE(Passes(server, client, server.BuildTo(client).BuildEchoRequest(9, 1)));
+  EXPECT_FALSE(Passes(server, client, server.BuildTo(client).BuildEchoReply(10, 1)));
+  fleet.Run(35s);
+  EXPECT_FALSE(Passes(server, client, reply));
+}
+
+TEST_P(DatagramTest, IcmpRulesMatchTypeAndCode) {
+  proto::Change rule = server.PutRule(kIngress);
+  rule.mutable_put_rule()->set_protocol(GetParam().is_ipv6 ? 58 : 1);
+  rule.mutable_put_rule()->set_port_range_min(200);
+  rule.mutable_put_rule()->set_port_range_max(3);
+  fleet.Commit(1, {rule});
+  EXPECT_TRUE(Passes(client, server, client.BuildTo(server).BuildIcmp(200, 3, 0)));
+  EXPECT_FALSE(Passes(client, server, client.BuildTo(server).BuildIcmp(200, 4, 0)));
+  EXPECT_FALSE(Passes(client, server, client.BuildTo(server).BuildEchoRequest(1, 1)));
+}
+
+TEST_P(DatagramTest, IcmpErrorFollowsTheQuotedConnection) {
+  ASSERT_TRUE(Connect());
+  const Bytes request = Build(client, server, {kClientPort, kServerPort});
+  const Bytes error = server.BuildTo(client).BuildTooBig(1300, request);
+  EXPECT_TRUE(Passes(server, client, error));
+  EXPECT_FALSE(
+      Passes(server, client, server.BuildTo(client).BuildTooBig(1300, Build(client, server, {1, kServerPort}))));
+  const Vm bystander{16, server.host_index, MakeAddress(3)};
+  fleet.Commit(1, {bystander.PutPort(), bystander.PutRule(kEgress)});
+  EXPECT_FALSE(Passes(bystander, client, bystander.BuildTo(client).BuildTooBig(1300, request)));
+  EXPECT_FALSE(Passes(server, client, bystander.BuildTo(client).BuildTooBig(1300, request)));
+  Revoke();
+  EXPECT_FALSE(Passes(server, client, error));
+}
+
+TEST_P(DatagramTest, OtherProtocolsAreTrackedByNumber) {
+  const Bytes payload(4, 1);
+  EXPECT_FALSE(Passes(server, client, server.BuildTo(client).BuildIp(IPPROTO_GRE, payload)));
+  ASSERT_TRUE(Passes(client, server, client.BuildTo(server).BuildIp(IPPROTO_GRE, payload)));
+  EXPECT_TRUE(Passes(server, client, server.BuildTo(client).BuildIp(IPPROTO_GRE, payload)));
+  EXPECT_FALSE(Passes(server, client, server.BuildTo(client).BuildIp(IPPROTO_ESP, payload)));
+}
+
+TEST_P(DatagramTest, FragmentsPassInAnyOrderAndFollowTheirDatagram) {
+  std::mt19937 random(1);
+  for (uint16_t client_port = 1; client_port <= 20; ++client_port) {
+    std::vector<Bytes> denied = BuildFragments(server, client, kServerPort, client_port);
+    std::vector<Bytes> request = BuildFragments(client, server, client_port, kServerPort);
+    std::vector<Bytes> reply = BuildFragments(server, client, kServerPort, client_port);
+    for (std::vector<Bytes>* fragments : {&denied, &request, &reply}) std::ranges::shuffle(*fragments, random);
+    EXPECT_EQ(CountPassing(server, denied), 0);
+    EXPECT_EQ(CountPassing(client, request), request.size());
+    EXPECT_EQ(CountPassing(server, reply), reply.size());
+  }
+}
+
+TEST_P(DatagramTest, RevocationStopsTheRestOfADatagram) {
+  const std::vector<Bytes> fragments = BuildFragments(client, server, kClientPort, kServerPort);
+  ASSERT_TRUE(Passes(client, server, fragments[0]));
+  Revoke();
+  EXPECT_FALSE(Passes(client, server, fragments[1]));
+}
+
+TEST_P(DatagramTest, FragmentCannotRewriteTheTcpHeader) {
+  const Bytes syn = client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpSyn}, Bytes(2000));
+  const size_t header_size = GetParam().is_ipv6 ? 48 : 20;
+  ASSERT_TRUE(Passes(client, server, packet::SplitIntoFragments(syn, 1280, 1)[0]));
+  EXPECT_FALSE(Passes(client, server, packet::SplitIntoFragments(syn, header_size + 8, 1)[1]));
+  EXPECT_EQ(CountDrops(DropReason::kFragmentOverlap), 1);
+}
+
+TEST_P(DatagramTest, PacketAboveTheMtuGetsATooBigError) {
+  const size_t header_size = (GetParam().is_ipv6 ? 40 : 20) + 8;
+  const packet::PacketBuilder builder = client.BuildTo(server);
+  EXPECT_TRUE(Passes(client, server, builder.BuildUdp(1, 2, Bytes(packet::kOverlayMtu - header_size))));
+  const Bytes oversized = builder.BuildUdp(1, 2, Bytes(packet::kOverlayMtu - header_size + 1));
+  Send(client, oversized);
+  fleet.Run(30ms);
+  const std::vector<Delivery> deliveries = fleet.TakeDeliveries();
+  ASSERT_EQ(deliveries.size(), 1);
+  EXPECT_EQ(deliveries[0].frame,
+            packet::BuildVmFrame(PortId{client.port}, builder.Reverse().BuildTooBig(packet::kOverlayMtu, oversized)));
+}
+
+EPOCHWALL_FLEET_SUITE(Ipv4FragmentationTest, !scenario.is_tcp && !scenario.is_ipv6);
+
+TEST_P(Ipv4FragmentationTest, PacketWithoutDontFragmentIsSplit) {
+  Bytes oversized = client.BuildTo(server).BuildUdp(1, 2, Bytes(3000, 5));
+  oversized[6] = 0;
+  Send(client, oversized);
+  fleet.Run(30ms);
+  Bytes payload;
+  for (const Delivery& delivery : fleet.TakeDeliveries()) {
+    EXPECT_LE(delivery.frame.size(), packet::kVmLinkHeaderSize + packet::kOverlayMtu);
+    payload.insert(payload.end(), delivery.frame.begin() + 28, delivery.frame.end());
+  }
+  EXPECT_EQ(payload, Bytes(oversized.begin() + 20, oversized.end()));
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

@@ -1,0 +1,122 @@
+// What a datapath tells operators and tenants about itself.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "common/clock.h"
+#include "common/ids.h"
+#include "protocol/policy/model.h"
+#include "protocol/policy/verdict.h"
+#include "switch/packet/ip_packet.h"
+
+namespace epochwall::datapath {
+
+enum class DropReason : uint8_t {
+  kMalformedPacket,
+  kUnknownPort,
+  kWrongVmAddress,
+  kSpoofedSource,
+  kNoRoute,
+  kTooBig,
+  kPolicyDenied,
+  kConnectionBlocked,
+  kNoConnection,
+  kAdmissionClosed,
+  kLeaseExpired,
+  kQuotaExceeded,
+  kTableFull,
+  kUnverifiedRateLimit,
+  kFragmentOverlap,
+  kFragmentTimeout,
+  kQueueFull,
+  kMalformedTunnel,
+  kAuthenticationFailed,
+  kNetworkMismatch,
+  kFormerHost,
+};
+inline constexpr size_t kDropReasonCount = static_cast<size_t>(DropReason::kFormerHost) + 1;
+
+// A stable snake_case name, such as "policy_denied".
+std::string_view GetDropReasonName(DropReason reason);
+
+// Indexed by DropReason.
+using DropCounts = std::array<uint64_t, kDropReasonCount>;
+
+struct DropSample {
+  uint64_t sequence = 0;  // From 1, rising across all tenants.
+  DropReason reason{};
+  WallTime time;
+  TenantId tenant{};  // 0 if the packet belongs to no known tenant.
+  PortId source_port{};
+  PortId destination_port{};
+  std::optional<packet::Tuple> tuple;
+  RuleId rule{};  // The denying rule, if one matched.
+  Epoch epoch = 0;
+};
+
+// Since the process started.
+struct Counters {
+  uint64_t vm_frames = 0;
+  uint64_t tunnel_datagrams = 0;
+  uint64_t forwarded_packets = 0;
+  uint64_t unverified_packets = 0;  // Forwarded without an entry.
+  uint64_t delivered_packets = 0;
+  uint64_t redirected_packets = 0;  // Passed on to a migrated port's new host.
+  uint64_t admitted_connections = 0;
+  uint64_t rebuilt_connections = 0;   // From the other end.
+  uint64_t restored_connections = 0;  // From a backup or a port's previous host.
+  uint64_t expired_connections = 0;
+  uint64_t revalidations = 0;
+  uint64_t adopted_stamps = 0;
+  uint64_t orientation_changes = 0;
+  uint64_t peer_leases = 0;
+};
+
+struct Status {
+  size_t entry_count = 0;  // One for each end of a connection that is on this host.
+  size_t max_entries = 0;
+  size_t attached_entry_count = 0;  // Found in the state file at start.
+  bool discarded_state_file = false;
+  // Backup streams that have not caught up, and 1 while other switches may not know that this one lost their mirrors.
+  size_t missing_backup_count = 0;
+  bool is_restoring = false;
+};
+
+struct VerdictRecord {
+  bool allowed = false;
+  Epoch epoch = 0;
+  RuleId egress_rule{};
+  RuleId ingress_rule{};
+};
+
+// One end of a connection. Each connection has exactly one end with `is_initiator_local`.
+struct ConnectionView {
+  TenantId tenant{};
+  NetworkId network{};
+  PortId initiator_port{};
+  PortId responder_port{};
+  bool is_initiator_local = false;
+  packet::Tuple tuple;     // In the original direction.
+  policy::Flow flow;       // The same, as ComputeVerdict takes it.
+  std::string_view state;  // "opening", "established", "closing" or "closed".
+  // The rules are 0 if this host did not evaluate them: it adopted a stamp, or recovered the entry from another host.
+  VerdictRecord admission;
+  VerdictRecord verdict;  // What the next packet would get.
+  uint32_t idle_seconds = 0;
+};
+
+struct TraceResult {
+  PortId destination_port{};  // 0 if no port of the network owns the destination address.
+  policy::Verdict verdict;    // For a new connection in the packet's direction, at the applied epoch.
+  // The packet's fate at this switch. Absent if it would pass, or if neither port is here.
+  std::optional<DropReason> drop_reason;
+  std::optional<ConnectionView> connection;
+  bool is_source_local = false;
+  bool is_destination_local = false;
+  bool admits_connections = false;
+};
+
+}  // namespace epochwall::datapath

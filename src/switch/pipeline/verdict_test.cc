@@ -1,0 +1,235 @@
+// Verdicts, stamps and leases.
+#include "tests/fixtures/pipeline/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+using packet::kTcpSyn;
+
+EPOCHWALL_FLEET_SUITE(VerdictTest, true);
+
+TEST_P(VerdictTest, AllowsOneOrientationOnly) {
+  EXPECT_FALSE(PassesToClient(kTcpSyn));
+  EXPECT_EQ(CountDrops(DropReason::kPolicyDenied, TenantId{1}), 1);
+  EXPECT_EQ(CountEntries(), 0);
+  EXPECT_TRUE(Connect());
+  EXPECT_EQ(CountEntries(), 2);
+}
+
+TEST_P(VerdictTest, RevocationStopsBothDirectionsWhileOnlyTheServerSends) {
+  ASSERT_TRUE(Connect());
+  Revoke();
+  EXPECT_FALSE(PassesToClient());
+  EXPECT_FALSE(PassesToServer());
+  EXPECT_EQ(CountDrops(DropReason::kConnectionBlocked), 2);
+}
+
+TEST_P(VerdictTest, BlockedConnectionResumesWhenAllowedAgain) {
+  ASSERT_TRUE(Connect());
+  Revoke();
+  ASSERT_FALSE(PassesToServer());
+  ASSERT_FALSE(PassesToClient());
+  Allow();
+  EXPECT_TRUE(PassesToClient());
+  EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(VerdictTest, DetachingAndAttachingAGroupRevalidatesTheCachedDenial) {
+  ASSERT_TRUE(Connect());
+  proto::Change detached = server.PutPort();
+  detached.mutable_put_port()->clear_security_groups();
+  fleet.Commit(1, {detached});
+  ASSERT_FALSE(PassesToServer());
+  fleet.Commit(1, {server.PutPort()});
+  EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(VerdictTest, ReplacingTheAdmittingRuleLosesNothing) {
+  ASSERT_TRUE(Connect());
+  proto::Change replacement = server.PutRule(kIngress);
+  replacement.mutable_put_rule()->set_number(777);
+  fleet.Commit(1, {server.DeleteRule(kIngress), replacement});
+  EXPECT_TRUE(PassesToClient());
+  EXPECT_TRUE(PassesToServer());
+  const ConnectionView view = ListConnections(client.host_index).at(0);
+  EXPECT_EQ(view.admission.ingress_rule, RuleId{server.GetRuleNumber(kIngress)});
+  EXPECT_EQ(view.verdict.ingress_rule, RuleId{777});
+}
+
+TEST_P(VerdictTest, ReplyOfARevokedConnectionCannotPoseAsANewOne) {
+  ASSERT_TRUE(Connect());
+  AllowReverse();
+  Revoke();
+  for (int count = 0; count < 17; ++count) {
+    EXPECT_FALSE(PassesToClient());
+    fleet.Run(10s);
+  }
+}
+
+TEST_P(VerdictTest, DroppedPacketsDoNotExtendABlockedEntry) {
+  ASSERT_TRUE(Connect());
+  Revoke();
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_FALSE(PassesToClient() || PassesToServer());
+    fleet.Run(GetParam().is_tcp ? 550s : 10s);
+  }
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+class TcpVerdictTest : public VerdictTest {};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(TcpVerdictTest, scenario.is_tcp);
+
+TEST_P(TcpVerdictTest, IdleConnectionOutlivesTheBlockedTimeoutOnceAllowedAgain) {
+  ASSERT_TRUE(Connect());
+  Revoke();
+  ASSERT_FALSE(PassesToClient() || PassesToServer());
+  Allow();
+  fleet.Run(3h + 1min);
+  EXPECT_TRUE(PassesToClient());
+}
+
+TEST_P(TcpVerdictTest, ShortDenialsDoNotAddUpForAnIdleConnection) {
+  ASSERT_TRUE(Connect());
+  for (int count = 0; count < 3; ++count) {
+    Revoke();
+    ASSERT_FALSE(PassesToClient() || PassesToServer());
+    fleet.Run(10s);
+    Allow();
+    fleet.Run(170s);
+  }
+  EXPECT_TRUE(PassesToClient());
+}
+
+TEST_P(VerdictTest, TenantsWithTheSameAddressesAreIndependent) {
+  const Vm other_client{21, client.host_index, client.address, 5, 6};
+  const Vm other_server{22, server.host_index, server.address, 5, 6};
+  fleet.Commit(5, {other_client.PutPort(), other_server.PutPort(), other_client.PutRule(kEgress),
+                   other_server.PutRule(kIngress)});
+  ASSERT_TRUE(Connect());
+  const Bytes reply = Build(other_server, other_client, {kServerPort, kClientPort});
+  EXPECT_FALSE(Passes(other_server, other_client, reply));
+  ASSERT_TRUE(
+      Passes(other_client, other_server, Build(other_client, other_server, {kClientPort, kServerPort, kTcpSyn})));
+  Revoke();
+  EXPECT_FALSE(PassesToClient());
+  EXPECT_TRUE(Passes(other_server, other_client, reply));
+  EXPECT_EQ(ListConnections(client.host_index, TenantId{5}).at(0).network, NetworkId{6});
+}
+
+TEST_P(VerdictTest, ReusedAddressInheritsNothing) {
+  ASSERT_TRUE(Connect());
+  proto::Change deletion;
+  deletion.set_delete_port(client.port);
+  client.port = 13;
+  fleet.Commit(1, {deletion, client.PutPort(), client.PutRule(kEgress)});
+  EXPECT_FALSE(PassesToClient());
+  EXPECT_TRUE(Connect());
+  fleet.Run(10s);
+  EXPECT_EQ(CountEntries(), 2);
+}
+
+TEST_P(VerdictTest, AddressThatMovesToAnotherPortServesNewConnections) {
+  ASSERT_TRUE(Connect());
+  Vm previous = server;
+  previous.address = MakeAddress(9);
+  server.port = 14;
+  fleet.Commit(1, {previous.PutPort(), server.PutPort(), server.PutRule(kIngress)});
+  EXPECT_TRUE(Connect());
+}
+
+TEST_P(VerdictTest, StallsWithoutAnyLeaseAndResumesWithNothingExpired) {
+  ASSERT_TRUE(Connect());
+  for (size_t index = 0; index < kHostCount; ++index) fleet.SetRelay(index, false);
+  fleet.Run(lease::kEnforcementDeadline);
+  EXPECT_FALSE(PassesToServer());
+  EXPECT_EQ(CountDrops(DropReason::kLeaseExpired), 1);
+  fleet.Run(600s);
+  for (size_t index = 0; index < kHostCount; ++index) fleet.SetRelay(index, true);
+  EXPECT_TRUE(PassesToClient());
+}
+
+TEST_P(VerdictTest, StopsWhenBothEndsAreCutOffAndAnEditCommits) {
+  ASSERT_TRUE(Connect());
+  fleet.SetRelay(client.host_index, false);
+  fleet.SetRelay(server.host_index, false);
+  Revoke();
+  fleet.Run(lease::kEnforcementDeadline);
+  EXPECT_FALSE(PassesToServer());
+  EXPECT_FALSE(PassesToClient());
+}
+
+TEST_P(VerdictTest, DeliveryCarriesTheExpiryOfItsLease) {
+  Send(client, Build(client, server, {kClientPort, kServerPort, kTcpSyn}));
+  fleet.Run(5ms);
+  const Instant deadline = fleet.TakeDeliveries().at(0).deadline;
+  EXPECT_GT(deadline, fleet.now());
+  EXPECT_LE(deadline, fleet.now() + lease::kLeaseDuration);
+}
+
+EPOCHWALL_FLEET_SUITE(StampTest, !scenario.is_same_host);
+
+TEST_P(StampTest, CutOffEndKeepsItsConnectionsAndRefusesNewOnes) {
+  ASSERT_TRUE(Connect());
+  for (const Vm* vm : {&client, &server}) {
+    fleet.SetRelay(vm->host_index, false);
+    for (uint64_t group = 500; group < 510; ++group) {
+      fleet.Commit(1, {policy::testing::PutRule(group, group, kIngress)});
+      fleet.Run(400ms);
+      EXPECT_TRUE(PassesToServer());
+      EXPECT_TRUE(PassesToClient());
+    }
+    EXPECT_FALSE(Connect(kClientPort + 1));
+    EXPECT_EQ(fleet.GetDatapath(vm->host_index).GetDropCounts()[static_cast<size_t>(DropReason::kAdmissionClosed)], 1);
+    fleet.SetRelay(vm->host_index, true);
+  }
+}
+
+TEST_P(StampTest, RevocationReachesAConnectionWithOneEndCutOff) {
+  ASSERT_TRUE(Connect());
+  fleet.SetRelay(server.host_index, false);
+  Revoke();
+  EXPECT_FALSE(PassesToServer());
+  EXPECT_FALSE(PassesToClient());
+}
+
+TEST_P(StampTest, LaggingReceiverAdoptsAStampAboutAPortThatItDoesNotKnow) {
+  fleet.SetRelay(server.host_index, false);
+  client = {15, client.host_index, MakeAddress(7)};
+  fleet.Commit(1, {client.PutPort(), client.PutRule(kEgress)});
+  EXPECT_TRUE(Connect());
+}
+
+TEST_P(StampTest, HalvesOfTwoEpochsAdmitNothing) {
+  Revoke();
+  fleet.SetRelay(client.host_index, false);
+  fleet.Commit(1, {client.DeleteRule(kEgress), server.PutRule(kIngress)});
+  EXPECT_FALSE(PassesToServer(kTcpSyn));
+}
+
+TEST_P(StampTest, PacketDelayedPastARevocationIsNotDelivered) {
+  ASSERT_TRUE(Connect());
+  fleet.latency = lease::kEnforcementDeadline;
+  Send(client, Build(client, server, {kClientPort, kServerPort}));
+  fleet.latency = 1ms;
+  fleet.SetRelay(server.host_index, false);
+  Revoke();
+  fleet.Run(3s);
+  EXPECT_TRUE(fleet.TakeDeliveries().empty());
+  EXPECT_EQ(CountDrops(DropReason::kLeaseExpired), 1);
+}
+
+TEST_P(StampTest, TunnelKeyRotatesWithoutLoss) {
+  ASSERT_TRUE(Connect());
+  const packet::TunnelKey old_key = fleet.config.keys[0];
+  const packet::TunnelKey new_key{2, {43}};
+  for (const std::vector<packet::TunnelKey>& keys : {std::vector{old_key, new_key}, {new_key, old_key}, {new_key}}) {
+    for (size_t index = 0; index < kHostCount; ++index) {
+      fleet.GetDatapath(index).SetKeys(keys);
+      EXPECT_TRUE(PassesToServer() && PassesToClient());
+    }
+  }
+  EXPECT_EQ(CountDrops(DropReason::kAuthenticationFailed), 0);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

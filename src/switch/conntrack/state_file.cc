@@ -50,7 +50,7 @@ StateFile::Header* StateFile::AttachHeader(std::string_view identity, uint64_t s
   // A truncated last segment is completed, so that whatever Grow adds later is zero.
   const size_t segment_count = (std::max(size, kFileHeaderSize) - kFileHeaderSize + kSegmentSize - 1) / kSegmentSize;
   const size_t whole_size = kFileHeaderSize + segment_count * kSegmentSize;
-  if (size < whole_size && !storage_.Grow(whole_size)) {
+  if (size < whole_size && !storage_.Allocate(size, whole_size - size)) {
     throw std::runtime_error("the state file cannot grow to " + std::to_string(whole_size) + " bytes");
   }
   auto* header = reinterpret_cast<Header*>(storage_.GetBytes().data());
@@ -79,7 +79,7 @@ uint8_t* StateFile::AllocateSegment(const SegmentLabel& label) {
   uint8_t* segment = nullptr;
   if (free_segments_.empty()) {
     const size_t offset = kFileHeaderSize + segment_count_ * kSegmentSize;
-    if (!storage_.Grow(offset + kSegmentSize)) return nullptr;
+    if (!storage_.Allocate(offset, kSegmentSize)) return nullptr;
     segment = storage_.GetBytes().data() + offset;
     ++segment_count_;
   } else {

@@ -1,6 +1,9 @@
-// The memory that outlives a switch process: a mapped state file, or its stand-in for tests and the simulator.
+// The memory that outlives a switch process: a shared-memory segment, or its stand-in for tests and the simulator.
+//
+// An empty Storage is an absent table. Any other holds exactly what the previous process last wrote.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -9,15 +12,21 @@ namespace epochwall::conntrack {
 
 class Storage {
  public:
+  // Offsets and sizes are multiples of this.
+  static constexpr size_t kPageSize = 8 << 10;
+
   virtual ~Storage() = default;
 
-  // The current content, which may be empty, corrupt or foreign. The address never changes and is 16-byte aligned.
+  // Ends with the highest page that was ever allocated. The address never changes and is 16-byte aligned.
   virtual std::span<uint8_t> GetBytes() = 0;
-  // Extends the content with zeros to `byte_count`, in steps of 64 KiB. Returns false if there is no room.
-  virtual bool Grow(size_t byte_count) = 0;
+  // Backs the range with zeroed memory, even if it is already allocated, and extends GetBytes() to include it. Returns
+  // false, with no effect, if there is no room.
+  virtual bool Allocate(size_t offset, size_t size) = 0;
+  // Returns the range's memory to the system. A page that is not allocated must be neither read nor written.
+  virtual void Release(size_t offset, size_t size) = 0;
 };
 
-// Copy `GetBytes()` to save an old file, and pass the copy as `content` to bring it back.
+// To restart a switch with its table, pass a copy of `GetBytes()` as `content`.
 class MemoryStorage final : public Storage {
  public:
   explicit MemoryStorage(size_t max_byte_count = 16 << 20, std::span<const uint8_t> content = {}) {
@@ -28,13 +37,20 @@ class MemoryStorage final : public Storage {
   MemoryStorage& operator=(const MemoryStorage&) = delete;
 
   std::span<uint8_t> GetBytes() override { return bytes_; }
-  bool Grow(size_t byte_count) override {
-    if (byte_count > bytes_.capacity()) return false;
-    if (byte_count > bytes_.size()) bytes_.resize(byte_count);
+  bool Allocate(size_t offset, size_t size) override {
+    if (offset + size > bytes_.capacity()) return false;
+    if (offset + size > bytes_.size()) bytes_.resize(offset + size, kPoisonByte);
+    std::ranges::fill(GetBytes().subspan(offset, size), 0);
     return true;
+  }
+  void Release(size_t offset, size_t size) override {
+    std::ranges::fill(GetBytes().subspan(offset, size), kPoisonByte);
   }
 
  private:
+  // Fills unallocated pages, so that a test which reads one fails.
+  static constexpr uint8_t kPoisonByte = 0xdb;
+
   std::vector<uint8_t> bytes_;
 };
 

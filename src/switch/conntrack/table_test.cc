@@ -152,7 +152,8 @@ class SharedStorage final : public Storage {
  public:
   ~SharedStorage() override { munmap(bytes_, kSize); }
   std::span<uint8_t> GetBytes() override { return {static_cast<uint8_t*>(bytes_), kSize}; }
-  bool Grow(size_t) override { return false; }
+  bool Allocate(size_t, size_t) override { return false; }
+  void Release(size_t, size_t) override {}
 
  private:
   static constexpr size_t kSize = kFileHeaderSize + 8 * kSegmentSize;

@@ -29,7 +29,9 @@ class MappedStateFile final : public conntrack::Storage {
   ~MappedStateFile() override;
 
   std::span<uint8_t> GetBytes() override { return {base_, size_}; }
-  bool Grow(size_t byte_count) override;
+  bool Allocate(size_t offset, size_t size) override { return Grow(offset + size); }
+  void Release(size_t, size_t) override {}
+  bool Grow(size_t byte_count);
   // Leaves the contents in state_dir and frees the shared memory. Changes nothing if state_dir has no room.
   void PrepareForExit();
 

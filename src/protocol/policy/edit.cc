@@ -47,6 +47,7 @@ PortEdit DecodePort(const proto::Port& message) {
   port.id = DecodeId<PortId>("port.number", message.number());
   port.network = DecodeId<NetworkId>("port.network", message.network());
   port.host_number = HostNumber{message.host()};
+  port.binding = std::max(message.binding(), kInitialBinding);
   port.udp_address = DecodeEndpoint("port.udp_address", message.udp_address());
   port.disabled = message.disabled();
   port.port_security_disabled = message.port_security_disabled();
@@ -208,6 +209,7 @@ void EncodePort(const Port& port, proto::Port& message) {
   message.set_number(ToNumber(port.id));
   message.set_network(ToNumber(port.network));
   message.set_host(ToNumber(port.host_number));
+  if (port.binding != kInitialBinding) message.set_binding(port.binding);
   for (const IpPrefix& prefix : port.addresses) message.add_addresses(prefix.Encode());
   for (const SecurityGroupId group : port.groups->ids) message.add_security_groups(ToNumber(group));
   for (const HostNumber host : port.previous_hosts) message.add_previous_hosts(ToNumber(host));

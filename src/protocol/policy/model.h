@@ -9,6 +9,7 @@
 #include "common/ids.h"
 #include "common/ip_address.h"
 #include "common/ip_protocol.h"
+#include "protocol/policy/placement.h"
 
 namespace epochwall::policy {
 
@@ -43,9 +44,10 @@ struct Port {
   bool disabled = false;
   bool port_security_disabled = false;
   PortId id{};
-  const Host* host = nullptr;  // Never null in a Store. An unbound port's host has a zero `tunnel`.
-  HostNumber host_number{};    // 0 while unbound.
-  Endpoint udp_address;        // Zero for a TUN port.
+  const Host* host = nullptr;       // Never null in a Store. An unbound port's host has a zero `tunnel`.
+  HostNumber host_number{};         // 0 while unbound.
+  Epoch binding = kInitialBinding;  // The epoch that last changed `host_number`.
+  Endpoint udp_address;             // Zero for a TUN port.
   absl::InlinedVector<IpPrefix, 1> addresses;
   absl::InlinedVector<HostNumber, 1> previous_hosts;  // Where a migrated port's connections may still be.
   uint32_t move_count = 0;

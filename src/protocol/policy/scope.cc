@@ -19,8 +19,8 @@ bool IsBulkEdit(const AddressSet& addresses, const AddressGroupEdit& edit) {
 
 bool HasSameDefinition(const Port& current, const PortEdit& edit) {
   const auto get_fields = [](const Port& port) {
-    return std::tie(port.network, port.host_number, port.udp_address, port.disabled, port.port_security_disabled,
-                    port.addresses, port.previous_hosts, port.move_count);
+    return std::tie(port.network, port.host_number, port.binding, port.udp_address, port.disabled,
+                    port.port_security_disabled, port.addresses, port.previous_hosts, port.move_count);
   };
   return get_fields(current) == get_fields(*edit.port) && std::ranges::equal(current.groups->ids, edit.security_groups);
 }

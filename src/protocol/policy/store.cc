@@ -14,6 +14,16 @@ const Scope* Store::FindScope(ScopeId id) const {
   return found == state_->scopes.end() ? nullptr : found->second.get();
 }
 
+bool Store::HasScope(ScopeId id) const {
+  return id == ScopeId::kCluster || state_->scopes.contains(id) || state_->placements.HasScope(id);
+}
+
+std::optional<Placement> Store::FindPlacement(PortId id) const { return state_->placements.FindPlacement(id); }
+
+HostPlacement Store::GetHostPlacement(HostNumber number) const { return state_->placements.GetHostPlacement(number); }
+
+std::vector<PortId> Store::ListPlacedPorts() const { return state_->placements.ListPorts(); }
+
 const Host* Store::FindHost(HostNumber number) const { return state_->cluster.FindHost(number); }
 
 const Host* Store::FindHostById(std::string_view host_id) const { return state_->cluster.FindHostById(host_id); }
@@ -34,6 +44,7 @@ std::vector<const Port*> Store::ListPortsOnHost(HostNumber host) const {
 std::vector<ScopeId> Store::ListScopes() const {
   std::vector<ScopeId> ids = {ScopeId::kCluster};
   for (const auto& [id, scope] : state_->scopes) ids.push_back(id);
+  state_->placements.AppendScopeIds(ids);
   std::ranges::sort(ids);
   return ids;
 }
@@ -54,6 +65,10 @@ proto::ScopeDelta Store::ExportSlice(ScopeId id, ExportCursor& cursor, size_t by
   if (cursor.section == ExportCursor::Section::kStart) delta.set_kind(proto::ScopeDelta::SNAPSHOT);
   if (const Scope* const scope = FindScope(id)) {
     scope->Export(cursor, byte_limit, delta);
+    return delta;
+  }
+  if (state_->placements.HasScope(id)) {
+    state_->placements.ExportSlice(id, cursor, byte_limit, delta);
     return delta;
   }
   if (id == ScopeId::kCluster) {

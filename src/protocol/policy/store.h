@@ -45,6 +45,8 @@ struct CommitResult {
       port_changes;  // One per port, grouped by tenant. A snapshot reports every port of its tenant.
   bool hosts_changed = false;
   bool relay_set_changed = false;
+  std::vector<PortId> placement_changes;  // Sorted: every port whose FindPlacement may differ.
+  bool holders_changed = false;           // Of some host.
   // Role::kDistribute only; net changes, sorted.
   std::vector<Subscription> added_subscriptions;
   std::vector<Subscription> removed_subscriptions;
@@ -95,6 +97,10 @@ class Store {
     }
   }
   const Scope* FindScope(ScopeId id) const;
+  // Unlike FindScope, also true for the cluster scope and placement scopes.
+  bool HasScope(ScopeId id) const;
+  std::optional<Placement> FindPlacement(PortId id) const;
+  HostPlacement GetHostPlacement(HostNumber number) const;
   const Host* FindHost(HostNumber number) const;
   const Host* FindHostById(std::string_view host_id) const;
   size_t GetPortCount() const { return ports_.size(); }
@@ -105,6 +111,8 @@ class Store {
   std::vector<const Host*> ListHosts() const;
   // Scans every held port: use it after a load, and CommitResult::port_changes from then on.
   std::vector<const Port*> ListPortsOnHost(HostNumber host) const;
+  // The ports of all held placement scopes.
+  std::vector<PortId> ListPlacedPorts() const;
   // Every held scope, ScopeId::kCluster first.
   std::vector<ScopeId> ListScopes() const;
   // The shared address groups that the tenant's rules reference.

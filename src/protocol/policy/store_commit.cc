@@ -19,6 +19,8 @@ class Store::Committer {
       }
     }
     CommitPorts(update);
+    state_.placements.ApplyEdits(update.placements, state_.role == Role::kDistribute ? &state_.subscriptions : nullptr,
+                                 result_);
     store_.applied_epoch_ = epoch_;
     state_.subscriptions.TakeChanges(result_.added_subscriptions, result_.removed_subscriptions);
     return std::move(result_);

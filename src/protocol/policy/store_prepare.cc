@@ -9,7 +9,7 @@ namespace {
 // About 0.1 ms of cache misses in the port index. Beyond that, editing a copy ahead of the commit is safer.
 constexpr size_t kMaxInPlacePortChanges = 1000;
 
-void DecodeDelta(const proto::ScopeDelta& delta, DecodedUpdate& update) {
+void DecodeDelta(const proto::ScopeDelta& delta, const PlacementTable& placements, DecodedUpdate& update) {
   if (!proto::ScopeDelta::Kind_IsValid(delta.kind())) {
     throw InvalidDelta(fmt::format("kind {} is unknown", static_cast<int>(delta.kind())));
   }
@@ -23,6 +23,7 @@ void DecodeDelta(const proto::ScopeDelta& delta, DecodedUpdate& update) {
     for (const proto::Change& change : delta.changes()) DecodeChange(change, *update.cluster);
     return;
   }
+  if (placements.DecodeDelta(delta, update.placements)) return;
   ScopeUpdate& scope = update.scopes[ScopeId{delta.scope()}];
   if (discards || scope.kind == ScopeUpdate::Kind::kRemove) {
     scope = {.kind = removes ? ScopeUpdate::Kind::kRemove : ScopeUpdate::Kind::kReplace};
@@ -119,7 +120,11 @@ PreparedUpdate Store::Prepare(const Deltas& deltas) const {
   auto update = std::make_shared<DecodedUpdate>();
   for (const proto::ScopeDelta& delta : deltas) {
     try {
-      DecodeDelta(delta, *update);
+      const ScopeId id{delta.scope()};
+      if (delta.is_placement() && (FindScope(id) || update->scopes.contains(id))) {
+        throw InvalidDelta("is_placement is true for a tenant or a shared group");
+      }
+      DecodeDelta(delta, state_->placements, *update);
     } catch (const InvalidDelta& error) {
       throw InvalidDelta(fmt::format("scope {}: {}", delta.scope(), error.what()));
     }

@@ -5,6 +5,7 @@
 #include "absl/container/btree_set.h"
 #include "protocol/policy/cluster.h"
 #include "protocol/policy/edit.h"
+#include "protocol/policy/placement_table.h"
 #include "protocol/policy/store.h"
 
 namespace epochwall::policy {
@@ -30,6 +31,7 @@ struct PortCount {
 struct DecodedUpdate {
   std::optional<ClusterEdit> cluster;
   absl::btree_map<ScopeId, ScopeUpdate> scopes;
+  PlacementEdits placements;
   std::vector<PortChange> port_changes;
   std::vector<Port*> changed_ports;    // For each of port_changes, the port after the commit; null if it is removed.
   std::vector<Port*> unlinked_ports;   // Those whose host has no record yet.
@@ -54,6 +56,7 @@ struct Store::State {
 
   Role role;
   Cluster cluster;
+  PlacementTable placements;
   absl::flat_hash_map<ScopeId, std::unique_ptr<Scope>> scopes;
   absl::btree_set<std::pair<ScopeId, TenantId>> referrers;  // Role::kEnforce: each shared group's tenants.
   Subscriptions subscriptions;                              // Role::kDistribute.

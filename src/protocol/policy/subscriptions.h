@@ -23,6 +23,7 @@ class Subscriptions {
   // `difference` is 1 for an addition and -1 for a removal.
   void CountPort(TenantId tenant, HostNumber host, int difference);
   void CountSharedGroup(TenantId tenant, ScopeId group, int difference);
+  void CountSubscription(HostNumber host, ScopeId scope, int difference);
   // The net changes since the last call, sorted.
   void TakeChanges(std::vector<Subscription>& added, std::vector<Subscription>& removed);
 
@@ -30,11 +31,9 @@ class Subscriptions {
   std::vector<HostNumber> ListHosts(ScopeId scope) const;
 
  private:
-  void CountSubscription(HostNumber host, ScopeId scope, int difference);
-
   absl::btree_map<std::pair<TenantId, HostNumber>, int> port_counts_;
   absl::btree_set<std::pair<TenantId, ScopeId>> shared_groups_;
-  absl::btree_map<std::pair<ScopeId, HostNumber>, int> by_scope_;  // The number of tenants that need the scope there.
+  absl::btree_map<std::pair<ScopeId, HostNumber>, int> by_scope_;  // The number of references.
   absl::btree_set<std::pair<HostNumber, ScopeId>> by_host_;
   absl::btree_map<Subscription, int> changes_;
 };

@@ -8,6 +8,7 @@
 #include "common/crypto.h"
 #include "common/logging.h"
 #include "protocol/lease/timings.h"
+#include "protocol/policy/placement_encoding.h"
 
 namespace epochwall::replication {
 namespace {
@@ -69,6 +70,15 @@ void Subscriber::SendAnswer(uint64_t query_id, std::string payload) {
   SendMessage(transport_, route->link, message);
 }
 
+void Subscriber::RequestPlacement(const policy::PlacementRequest& request) {
+  if (subscribed_link_ == LinkId::kNone || placement_nonce_ == 0) return;
+  proto::ControlMessage message;
+  proto::RoutedPlacementRequest& routed = *message.add_placement_requests();
+  routed.set_nonce(placement_nonce_);
+  *routed.mutable_request() = policy::EncodePlacementRequest(request);
+  SendMessage(transport_, subscribed_link_, message);
+}
+
 void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
   const auto found = links_.find(link);
   if (found == links_.end()) return;
@@ -83,6 +93,14 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
     // Another relay would have to start a large update again.
     if (found->second.decoder.is_between_fragments()) fresh_until_ = now + lease::kFailoverTimeout;
     if (message->has_update() && !HandleUpdate(now, std::move(*message->mutable_update()))) return CloseLink(now, link);
+    if (message->placement_nonce() != 0) placement_nonce_ = message->placement_nonce();
+    if (message->committed_epoch() > committed_epoch_) {
+      committed_epoch_ = message->committed_epoch();
+      owner_.SetCommittedEpoch(now, committed_epoch_);
+    }
+  }
+  if (message->has_start_epoch() && std::exchange(options_.needs_start_epoch, false)) {
+    owner_.SetStartEpoch(now, message->start_epoch());
   }
   if (message->has_query() && link == subscribed_link_) {
     owner_.HandleQuery(now, query_routes_.Add({link, message->query().request_id()}), message->query().payload());
@@ -234,6 +252,7 @@ void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
 
 void Subscriber::AddRenewal(Instant now, LinkId link, proto::ControlMessage& message) {
   message.mutable_lease_request()->set_nonce(nonces_.Issue(now));
+  message.set_needs_start_epoch(options_.needs_start_epoch);
   if (link == subscribed_link_) AddReport(message);
 }
 

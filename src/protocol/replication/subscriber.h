@@ -15,6 +15,7 @@
 #include "common/metrics.h"
 #include "proto/control.pb.h"
 #include "protocol/lease/nonce_table.h"
+#include "protocol/policy/placement.h"
 #include "protocol/replication/link.h"
 #include "protocol/replication/messages.h"
 #include "protocol/replication/query_routes.h"
@@ -36,6 +37,11 @@ class Subscriber final : public LinkEndpoint {
     // Calls SendAnswer, inside this call or later.
     virtual void HandleQuery(Instant now, uint64_t query_id, std::string_view payload) = 0;
     virtual uint64_t GetConnectionCount() = 0;
+    // Called once, if Options::needs_start_epoch. No later epoch was committed when this process started. `epoch` may
+    // be above the applied one, and need not be committed yet.
+    virtual void SetStartEpoch(Instant /*now*/, Epoch /*epoch*/) {}
+    // Every epoch up to `epoch` is committed. It rises with each call, and may be above the applied one.
+    virtual void SetCommittedEpoch(Instant /*now*/, Epoch /*epoch*/) {}
   };
 
   struct Options {
@@ -50,6 +56,7 @@ class Subscriber final : public LinkEndpoint {
     std::vector<proto::Relay> fallback_relays;
     // In bytes. The owner must call DecodeDeferredDeltas on the update of a larger message.
     size_t max_decoded_size = SIZE_MAX;
+    bool needs_start_epoch = false;
   };
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);
@@ -58,6 +65,8 @@ class Subscriber final : public LinkEndpoint {
   // The update could not be applied, and the applied epoch stays. Snapshots of all scopes will follow.
   void FailUpdate(Instant now);
   void SendAnswer(uint64_t query_id, std::string payload);
+  // May be lost or ignored. The result arrives as an update.
+  void RequestPlacement(const policy::PlacementRequest& request);
 
   void HandleMessage(Instant now, LinkId link, std::string_view message) override;
   void HandleClose(Instant now, LinkId link) override;
@@ -115,6 +124,8 @@ class Subscriber final : public LinkEndpoint {
 
   UpdateQueue updates_;
   QueryRoutes query_routes_;
+  Epoch committed_epoch_ = 0;
+  uint64_t placement_nonce_ = 0;
 
   // For logs and metrics.
   LinkId confirmed_link_ = LinkId::kNone;  // The last subscribed link that had a fresh grant.

@@ -1,0 +1,81 @@
+#include "protocol/policy/placement.h"
+
+#include <algorithm>
+
+namespace epochwall::policy {
+namespace {
+
+const Listing* FindListing(const std::vector<Listing>& listings, HostNumber host) {
+  const auto found = std::ranges::find(listings, host, &Listing::host);
+  return found == listings.end() ? nullptr : &*found;
+}
+
+void InsertIfAbsent(std::vector<Listing>& listings, const Listing& listing) {
+  const auto position = std::ranges::lower_bound(listings, listing.host, {}, &Listing::host);
+  if (position == listings.end() || position->host != listing.host) listings.insert(position, listing);
+}
+
+bool EraseListing(std::vector<Listing>& listings, HostNumber host) {
+  return std::erase_if(listings, [&](const Listing& listing) { return listing.host == host; }) > 0;
+}
+
+}  // namespace
+
+Placement ResolvePlacement(const PlacementRecord& record, const HostPlacement& host_placement) {
+  Placement placement{record.tenant, {}, record.binding, record.epoch, record.exceptions};
+  if (!record.is_bound) return placement;
+  placement.host = record.host;
+  placement.epoch = std::max(record.epoch, host_placement.epoch);
+  for (const Listing& holder : host_placement.holders) {
+    InsertIfAbsent(placement.holders, {holder.host, std::max(holder.since, record.binding)});
+  }
+  return placement;
+}
+
+PlacementRecord MakeFirstRecord(TenantId tenant, HostNumber host, Epoch epoch) {
+  return {.tenant = tenant, .host = host, .binding = epoch, .epoch = epoch};
+}
+
+void ChangeHost(PlacementRecord& record, const HostPlacement& host_placement, HostNumber new_host, Epoch epoch) {
+  record.exceptions = ResolvePlacement(record, host_placement).holders;
+  if (record.is_bound) InsertIfAbsent(record.exceptions, {record.host, record.binding});
+  for (Listing& listing : record.exceptions) listing.is_exception = true;
+  record.is_bound = new_host != HostNumber{};
+  if (record.is_bound) record.host = new_host;
+  record.binding = record.epoch = epoch;
+}
+
+bool SetHolders(HostPlacement& host_placement, HostNumber requester, const PlacementRequest& request, Epoch epoch) {
+  if (!request.holders || request.holders_epoch != host_placement.epoch) return false;
+  if (request.holders->size() > kMaxHolderCount) return false;
+  std::vector<Listing> holders;
+  for (const HostNumber host : *request.holders) {
+    if (host == requester || host == HostNumber{}) return false;
+    const Listing* const kept = FindListing(host_placement.holders, host);
+    InsertIfAbsent(holders, kept ? *kept : Listing{host, epoch});
+  }
+  if (holders == host_placement.holders && host_placement.epoch != 0) return false;
+  host_placement = {epoch, std::move(holders)};
+  return true;
+}
+
+bool DelistException(PlacementRecord& record, HostNumber requester, const PlacementRequest::Delisting& delisting,
+                     Epoch epoch) {
+  const Listing* const listing = FindListing(record.exceptions, delisting.listing.host);
+  return record.is_bound && record.host == requester && record.binding == delisting.binding && listing &&
+         listing->since == delisting.listing.since && DelistHost(record, listing->host, epoch);
+}
+
+bool DelistHost(HostPlacement& host_placement, HostNumber holder, Epoch epoch) {
+  if (!EraseListing(host_placement.holders, holder)) return false;
+  host_placement.epoch = epoch;
+  return true;
+}
+
+bool DelistHost(PlacementRecord& record, HostNumber holder, Epoch epoch) {
+  if (!EraseListing(record.exceptions, holder)) return false;
+  record.epoch = epoch;
+  return true;
+}
+
+}  // namespace epochwall::policy

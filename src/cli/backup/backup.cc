@@ -11,7 +11,7 @@ namespace {
 
 using sequencer::StoreWriteResult;
 
-constexpr uint32_t kBackupFormatVersion = 1;
+constexpr uint32_t kBackupFormatVersion = 2;  // Version 1 has no placements.
 constexpr size_t kChecksumBytes = 32;
 constexpr size_t kChunkBytes = size_t{256} << 10;
 constexpr uint64_t kMaxChunkOffset = uint64_t{1} << (kGenerationShift - 1);
@@ -69,9 +69,9 @@ proto::Backup DecodeBackup(std::string_view bytes) {
       !backup.ParseFromArray(message.data(), message.size())) {
     throw std::invalid_argument("the file is not a backup, or is damaged: its checksum does not match");
   }
-  if (backup.format_version() != kBackupFormatVersion) {
-    throw std::invalid_argument(
-        fmt::format("the backup's format_version is {}; expected {}", backup.format_version(), kBackupFormatVersion));
+  if (backup.format_version() == 0 || backup.format_version() > kBackupFormatVersion) {
+    throw std::invalid_argument(fmt::format("the backup's format_version is {}; expected 1 to {}",
+                                            backup.format_version(), kBackupFormatVersion));
   }
   return backup;
 }
@@ -102,6 +102,7 @@ Epoch StoreArchiver::Restore(const proto::Backup& backup, uint64_t min_generatio
   catalog.FinishLoading(backup.epoch());
   const std::string head = WriteAndWait({});
   catalog.RaiseGeneration(std::max({GetGeneration(backup.epoch()) + 1, GetStoredGeneration(head) + 1, min_generation}));
+  catalog.RestorePlacements(nullptr);
   ReplaceHead(head, WriteCheckpoint(catalog));
   return catalog.GetHeadEpoch();
 }

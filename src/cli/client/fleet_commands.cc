@@ -23,12 +23,13 @@ struct FleetOptions : CommandOptions {
 void ListHosts(ApiClient& client, const CommandOptions& options) {
   const json::value body = client.Get(kHostsPath);
   if (options.prints_json) return PrintJson(body);
-  Table table({"HOST", "STATE", "EPOCH", "ENTRIES", "TUNNEL", "RELAY", "MACHINE"});
+  Table table({"HOST", "STATE", "EPOCH", "ENTRIES", "TUNNEL", "RELAY", "MACHINE", "HOLDERS"});
   for (const json::value& host : body.at("hosts").as_array()) {
     const std::string state = host.at("reachable").as_bool() ? "up" : "unreachable";
     table.AddRow({GetText(host, "host_id"), host.at("draining").as_bool() ? state + ",draining" : state,
                   GetText(host, "applied_epoch"), GetText(host, "connection_count"), GetText(host, "tunnel_address"),
-                  GetText(host, "relay"), GetText(host, "machine")});
+                  GetText(host, "relay"), GetText(host, "machine"),
+                  fmt::format("{}", fmt::join(json::value_to<std::vector<std::string>>(host.at("holders")), ","))});
   }
   table.Print();
 }
@@ -52,6 +53,10 @@ void DrainHost(ApiClient& client, const FleetOptions& options) {
   const size_t port_count = client.ListUnfiltered(kPorts, {{"binding:host_id", options.name}, {"fields", "id"}}).size();
   if (port_count == 0) return fmt::print("The host has no ports and can be removed.\n");
   fmt::print("The host still has {}; see `port list --host` and `port migrate`.\n", FormatCount(port_count, "port"));
+}
+
+void DelistHost(ApiClient& client, const FleetOptions& options) {
+  SendEdit(client, options, "POST", JoinPath(kHostsPath, options.name) + "/delist");
 }
 
 void RemoveHost(ApiClient& client, const FleetOptions& options) {
@@ -126,9 +131,12 @@ void RegisterHostCommands(CLI::App& app) {
   add.AddOption("--tunnel-address", &FleetOptions::address, "Its switch's tunnel endpoint")
       ->type_name("IP:PORT")
       ->required();
-  add.AddOption("--machine", &FleetOptions::machine, "Its failure domain, for placing backups");
-  AddEdit(group, "drain", "Stop placing new ports and backups on a host", DrainHost, "HOST", "Its host_id")
+  add.AddOption("--machine", &FleetOptions::machine, "Its failure domain, for placing replicas");
+  AddEdit(group, "drain", "Stop placing new ports and replicas on a host", DrainHost, "HOST", "Its host_id")
       .AddFlag("--undo", &FleetOptions::undoes, "Return the host to service");
+  Command(group, "delist", "Abandon the replicas that a failed host holds, so that no switch waits for it", DelistHost)
+      .AddOption("HOST", &FleetOptions::name, "Its host_id")
+      ->required();
   AddEdit(group, "remove", "Unregister a host that has no ports", RemoveHost, "HOST", "Its host_id");
 }
 

@@ -1,4 +1,4 @@
-epochwall_component(api DEPENDS epochwall_common epochwall_packet Boost::url TEST_DEPENDS epochwall_policy)
+epochwall_component(api DEPENDS epochwall_common epochwall_packet epochwall_policy Boost::url)
 
 # The controller's allocator. With glibc's, a third of the benchmark's time is in malloc.
 if(TARGET catalog_bench AND NOT EPOCHWALL_SANITIZE)

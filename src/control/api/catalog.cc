@@ -10,6 +10,8 @@
 #include "control/api/history/idempotency.h"
 #include "control/api/history/log_clock.h"
 #include "control/api/history/retention.h"
+#include "control/api/placement/placement_restore.h"
+#include "control/api/placement/placement_upgrade.h"
 #include "control/api/rate_limiter.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/cluster.h"
@@ -51,6 +53,7 @@ std::vector<proto::ScopeDelta> BuildDeltas(const RowStore& store, const UndoLog&
 proto::LogRecord BuildRecord(const Edit& edit, std::vector<proto::ScopeDelta> deltas) {
   proto::LogRecord record;
   record.set_epoch(edit.GetEpoch());
+  AppendPlacementDeltas(edit.GetStore(), edit.GetUndoLog(), deltas);
   for (proto::ScopeDelta& delta : deltas) *record.add_deltas() = std::move(delta);
   size_t largest_row = 0;
   for (const UndoEntry& entry : edit.GetUndoLog()) {
@@ -136,6 +139,7 @@ struct Catalog::State {
     HttpResponse response = router.RenderWriteResult(store, result);
     std::vector<proto::ResourceChange> changes = ListResourceChanges(store, settled);
     std::vector<proto::ScopeDelta> deltas = BuildDeltas(store, settled, changes);
+    UpdatePlacements(edit, changes);
     RecordHistory(edit, call, std::move(changes));
     if (key) key->RecordResult(edit, std::move(result), response);
     ExpireRows(edit, kIdempotencyRetention, {ToNumber(caller.tenant)});
@@ -207,7 +211,22 @@ DryRunResult Catalog::ExecuteDryRun(HttpRequest request, const RequestTime& time
   DryRunResult result;
   if (response.status >= 400) result.error = std::move(response);
   if (record) std::ranges::move(*record->mutable_deltas(), std::back_inserter(result.deltas));
+  std::erase_if(result.deltas, [](const proto::ScopeDelta& delta) { return delta.is_placement(); });
   return result;
+}
+
+std::optional<proto::LogRecord> Catalog::ExecutePlacementBatch(const PlacementBatch& batch, Instant now) {
+  const Caller caller{kOperatorTenant};
+  Edit edit(
+      state_->store, caller, state_->random,
+      {.epoch = state_->head_epoch + 1, .log_clock = state_->log_clock.Read(state_->store, state_->head_epoch, now)});
+  if (NeedsPlacementUpgrade(state_->store)) ContinuePlacementUpgrade(edit);
+  ApplyPlacementBatch(edit, batch);
+  if (edit.Settle().empty()) return std::nullopt;
+  edit.SetRow(MakeKey(RowType::kLogClock), edit.GetLogClock().SerializeAsString());
+  proto::LogRecord record = BuildRecord(edit, {});
+  state_->Keep(edit);
+  return record;
 }
 
 Epoch Catalog::GetHeadEpoch() const { return state_->head_epoch; }
@@ -244,6 +263,14 @@ proto::LogRecord Catalog::RaiseGeneration(uint64_t generation) {
   return record;
 }
 
+void Catalog::RestorePlacements(const Catalog* live) {
+  const Caller caller{kOperatorTenant};
+  Edit edit(state_->store, caller, state_->random, {state_->head_epoch});
+  edit.Settle();  // Lifts the limits of a request.
+  api::RestorePlacements(edit, live ? &live->state_->store : nullptr);
+  state_->Keep(edit);
+}
+
 void Catalog::LoadRow(std::string_view key, std::string_view value) { state_->store.Set(key, std::string(value)); }
 
 void Catalog::FinishLoading(Epoch head_epoch) {
@@ -269,6 +296,8 @@ std::vector<proto::Host> Catalog::ListHosts() const {
   }
   return hosts;
 }
+
+const PlacementRows& Catalog::GetPlacements() const { return state_->store.GetPlacements(); }
 
 std::optional<Caller> Catalog::Authenticate(const ParsedRequest& request, WallTime now) const {
   return state_->Authenticate(request, now);

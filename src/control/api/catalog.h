@@ -8,7 +8,7 @@
 // it was computed at has committed, and must either Confirm() or RollBack() each executed epoch.
 //
 // The subdirectories depend only on earlier ones: request/ (parsing and errors), store/ (rows, indexes and one edit),
-// resources/ (each kind's fields and calls) and history/ (past epochs and retries).
+// placement/ (holders of replicas), resources/ (each kind's fields and calls) and history/ (past epochs and retries).
 #pragma once
 
 #include <memory>
@@ -23,6 +23,7 @@
 #include "common/ids.h"
 #include "common/ip_address.h"
 #include "control/api/parsed_request.h"
+#include "control/api/placement/placement_writes.h"
 #include "control/api/store/caller.h"
 #include "proto/catalog.pb.h"
 #include "proto/log.pb.h"
@@ -74,6 +75,9 @@ class Catalog {
   Execution Execute(HttpRequest request, const RequestTime& time);
   // Runs a write, such as POST /v1/transactions, and undoes it.
   DryRunResult ExecuteDryRun(HttpRequest request, const RequestTime& time);
+  // Also continues pending delistings and the upgrade from format version 1. Returns the record, already applied as
+  // Execution::record is, or nothing if nothing changed.
+  std::optional<proto::LogRecord> ExecutePlacementBatch(const PlacementBatch& batch, Instant now);
 
   // The newest epoch in memory; 0 when empty.
   Epoch GetHeadEpoch() const;
@@ -86,6 +90,9 @@ class Catalog {
   // Executes the first epoch of `generation`, which exceeds the head's: epoch `generation << kGenerationShift`. All
   // later numbers are in that generation too. The record has no deltas.
   proto::LogRecord RaiseGeneration(uint64_t generation);
+  // The last step of a restore, as part of the head epoch. `live` is the catalog that it replaces, or null if
+  // unreadable.
+  void RestorePlacements(const Catalog* live);
 
   // Loading a checkpoint into a new catalog: LoadRow() in any order, then FinishLoading(). Values may be empty.
   // Rows are independent, so a checkpoint may mix epochs if the records after the oldest of them are then applied.
@@ -96,10 +103,11 @@ class Catalog {
                      absl::FunctionRef<bool(std::string_view key, std::string_view value)> visit) const;
   size_t GetRowCount() const;
 
-  // The policy at the head, as one SNAPSHOT delta for each scope: the cluster, shared groups, then tenants.
+  // The policy at the head, as one SNAPSHOT delta for each scope: the cluster, shared groups, tenants, then placements.
   std::vector<proto::ScopeDelta> ExportSnapshots() const;
   proto::RelaySet GetRelays() const;
   std::vector<proto::Host> ListHosts() const;
+  const PlacementRows& GetPlacements() const;
 
   // Checks X-Auth-Token. On failure, answer with MakeUnauthorizedResponse() of api/request/api_error.h.
   std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const;

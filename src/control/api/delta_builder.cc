@@ -1,6 +1,7 @@
 #include "control/api/delta_builder.h"
 
 #include "control/api/history/changes.h"
+#include "control/api/placement/placement_writes.h"
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/store/member_page.h"
@@ -14,6 +15,7 @@ proto::Port CompilePort(const Resource& resource) {
   port.set_number(resource.number());
   port.set_network(source.network().number());
   port.set_host(source.host().number());
+  port.set_binding(source.binding());
   *port.mutable_previous_hosts() = source.previous_hosts();
   port.set_move_count(source.move_count());
   for (const auto& fixed_ip : source.fixed_ips()) {
@@ -140,6 +142,7 @@ std::vector<proto::ScopeDelta> BuildSnapshots(const RowStore& store) {
   std::vector<proto::ScopeDelta> snapshots = builder.Finish();
   if (snapshots.empty() || snapshots.front().scope() != 0) snapshots.emplace(snapshots.begin());
   for (proto::ScopeDelta& snapshot : snapshots) snapshot.set_kind(proto::ScopeDelta::SNAPSHOT);
+  AppendPlacementSnapshots(store, snapshots);
   return snapshots;
 }
 

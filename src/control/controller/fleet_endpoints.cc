@@ -19,7 +19,15 @@ constexpr std::string_view kEpochsPrefix = "/v1/epochs/";
 HttpResponse ListHosts(sequencer::ReplicatedLog& log, const api::Caller& caller, Instant now) {
   if (!caller.IsOperator()) api::ThrowForbidden("list hosts");
   json::array hosts;
-  for (const proto::Host& host : log.replica().catalog().ListHosts()) {
+  const std::vector<proto::Host> registered_hosts = log.replica().catalog().ListHosts();
+  const api::PlacementRows& placements = log.replica().catalog().GetPlacements();
+  absl::flat_hash_map<HostNumber, std::string_view> host_ids;
+  for (const proto::Host& host : registered_hosts) host_ids[HostNumber{host.number()}] = host.host_id();
+  for (const proto::Host& host : registered_hosts) {
+    json::array holders;
+    for (const policy::Listing& listing : placements.GetHostPlacement(HostNumber{host.number()}).holders) {
+      if (const auto found = host_ids.find(listing.host); found != host_ids.end()) holders.emplace_back(found->second);
+    }
     const replication::HostStatus status = log.replicator().hosts().GetStatus(now, host.host_id());
     hosts.push_back(json::object{{"host_id", host.host_id()},
                                  {"applied_epoch", status.applied_epoch},
@@ -28,7 +36,9 @@ HttpResponse ListHosts(sequencer::ReplicatedLog& log, const api::Caller& caller,
                                  {"relay", status.relay_name},
                                  {"tunnel_address", host.tunnel_address()},
                                  {"machine", host.machine()},
-                                 {"draining", host.draining()}});
+                                 {"draining", host.draining()},
+                                 {"holders", std::move(holders)},
+                                 {"listing_count", placements.ListRowsOfHolder(HostNumber{host.number()}).size()}});
   }
   const json::object body{{"epoch", log.replicator().committed_epoch()}, {"hosts", std::move(hosts)}};
   return api::MakeJsonResponse(200, json::serialize(body));

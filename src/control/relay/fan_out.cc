@@ -18,8 +18,8 @@ constexpr int kUpdatesPerPoll = 160;
 FanOut::FanOut(replication::Replica& replica, replication::FragmentSender& sender)
     : replica_(replica), sender_(sender), update_limiter_(kRelayLimiter) {}
 
-void FanOut::AddStream(Instant now, LinkId link, const proto::Subscription& subscription) {
-  Stream& stream = streams_.emplace(link, Stream{link, SwitchStream(subscription)}).first->second;
+void FanOut::AddStream(Instant now, LinkId link, const proto::Subscription& subscription, bool supports_placements) {
+  Stream& stream = streams_.emplace(link, Stream{link, SwitchStream(subscription, supports_placements)}).first->second;
   links_by_host_id_[subscription.host_id()] = link;
   IndexHost(stream);
   MarkStream(now, stream);
@@ -162,7 +162,7 @@ void FanOut::MarkStreamsOfDueScopes(Instant now) {
       for (auto& [link, stream] : streams_) MarkStream(marked_at, stream);
       continue;
     }
-    if (replica_.store().FindScope(scope) == nullptr) schedules_.erase(scope);
+    if (!replica_.store().HasScope(scope)) schedules_.erase(scope);
     for (const HostNumber host : *replica_.GetPolicy().GetHostsOfScope(scope)) {
       const auto found = streams_by_host_.find(host);
       if (found != streams_by_host_.end()) MarkStream(marked_at, *found->second);

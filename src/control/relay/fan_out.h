@@ -23,7 +23,8 @@ class FanOut {
   FanOut(replication::Replica& replica, replication::FragmentSender& sender);
 
   // A host has at most one stream.
-  void AddStream(Instant now, replication::LinkId link, const proto::Subscription& subscription);
+  void AddStream(Instant now, replication::LinkId link, const proto::Subscription& subscription,
+                 bool supports_placements);
   void RemoveStream(replication::LinkId link);
   // Returns LinkId::kNone if the host has no stream.
   replication::LinkId FindLink(const std::string& host_id) const;

@@ -56,10 +56,14 @@ void Relay::HandleClose(Instant now, LinkId link) {
 Instant Relay::Poll(Instant now) {
   const Instant next_link_deadline = peers_.Poll(now);
   if (now >= next_round_) StartRound(now);
-  proto::ControlMessage reports = switches_.TakeWatchedReports();
-  if (acknowledged_epoch_ != head().epoch || reports.host_reports_size() > 0) SendToControllers(std::move(reports));
-  const Instant next =
-      std::min({next_link_deadline, next_round_, gap_filler_.Poll(now), switches_.fan_out().Poll(now)});
+  const Instant next_demanded_round = StartRoundOnDemand(now);
+  switches_.SendAwaitedEpochs(now);
+  proto::ControlMessage message = switches_.TakeControllerMessage();
+  if (acknowledged_epoch_ != head().epoch || message.host_reports_size() > 0 || message.placement_requests_size() > 0) {
+    SendToControllers(std::move(message));
+  }
+  const Instant next = std::min(
+      {next_link_deadline, next_round_, next_demanded_round, gap_filler_.Poll(now), switches_.fan_out().Poll(now)});
   // One slice of each kind, so that none can starve another.
   const std::array has_worked = {switches_.fan_out().ContinueSnapshots(now), log_server_.ContinueSnapshot()};
   return std::min(sender_.Poll(now), std::ranges::any_of(has_worked, std::identity()) ? now : next);
@@ -118,15 +122,15 @@ std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink&
 }
 
 std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& peer, const proto::Hello& hello) {
-  if (hello.protocol_version() != replication::kProtocolVersion) {
-    return fmt::format("protocol_version {} is not the relay's, {}", hello.protocol_version(),
+  if (hello.protocol_version() == 0 || hello.protocol_version() > replication::kProtocolVersion) {
+    return fmt::format("protocol_version {} is not among the relay's, 1 to {}", hello.protocol_version(),
                        replication::kProtocolVersion);
   }
   if (hello.cluster_id() != cluster_id_) {
     return fmt::format("cluster_id '{}' is not the relay's, '{}'", hello.cluster_id(), cluster_id_);
   }
   if (peer.role == kSwitchRole) {
-    switches_.AddSwitch(link, peer.name, replication::DecodePosition(hello.position()));
+    switches_.AddSwitch(link, peer.name, hello);
   } else if (peer.role == kControllerRole) {
     controller_links_.insert(link);
     proto::ControlMessage message;
@@ -145,6 +149,10 @@ void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMess
   }
   if (message.has_log_answer()) HandleLogAnswer(now, link, message);
   if (message.has_root_answer()) roots_.HandleControllerAnswer(now, message.root_answer());
+  if (message.committed_epoch() != 0) {
+    roots_.HandleCommit(replication::DecodePosition(message.head()), message.committed_epoch());
+  }
+  if (message.placement_nonce() != 0) switches_.set_placement_nonce(message.placement_nonce());
   if (message.has_epoch_watch()) switches_.HandleEpochWatch(now, message.epoch_watch());
   if (message.has_query()) switches_.HandleQuery(link, *message.mutable_query());
   gap_filler_.HandleHead(now, link, message.head().epoch());
@@ -188,7 +196,7 @@ void Relay::AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::s
         const policy::CommitResult result = replica_.Append(*record);
         invalid_policy_error_.clear();
         if (result.relay_set_changed) UpdatePeers();
-        switches_.fan_out().HandleRecord(now, record->record, result);
+        switches_.HandleRecord(now, record->record, result);
       } catch (const policy::InvalidDelta& error) {
         invalid_policy_error_ = fmt::format("epoch {} is invalid: {}", record->position.epoch, error.what());
       }
@@ -231,6 +239,17 @@ void Relay::StartRound(Instant now) {
   last_round_ = now;
   next_round_ = now + lease::kRootInterval;
   CloseSilentLinks(now);
+}
+
+// Without a majority of the relays a start epoch waits for a periodic round, which alone asks for an etcd write.
+Instant Relay::StartRoundOnDemand(Instant now) {
+  if (!switches_.NeedsRound()) return Instant::max();
+  if (const Instant ready_time = round_limiter_.GetReadyTime(now); ready_time > now) return ready_time;
+  round_limiter_.TakeToken(now);
+  proto::ControlMessage message;
+  *message.mutable_root_request() = roots_.StartRound(now);
+  peers_.Broadcast(message);
+  return Instant::max();
 }
 
 void Relay::CloseSilentLinks(Instant now) {

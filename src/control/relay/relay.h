@@ -61,6 +61,7 @@ class Relay final : public replication::LinkEndpoint {
   void UpdatePeers();
   void ReleaseLink(replication::LinkId link);
   void StartRound(Instant now);
+  Instant StartRoundOnDemand(Instant now);
   void CloseSilentLinks(Instant now);
   void SendToControllers(proto::ControlMessage message);
 
@@ -79,6 +80,7 @@ class Relay final : public replication::LinkEndpoint {
   std::set<replication::LinkId> controller_links_;
   Instant next_round_ = Instant::min();
   Instant last_round_ = Instant::min();
+  RateLimiter round_limiter_{5ms, 4};  // Of rounds on demand. Switches that restart together share them.
   Epoch acknowledged_epoch_ = 0;
   std::string invalid_policy_error_;
   uint64_t refusal_count_ = 0;

@@ -12,7 +12,7 @@ RootFinder::RootFinder(std::string name, const replication::Replica& replica, ui
 
 proto::RootRequest RootFinder::StartRound(Instant now) {
   while (!rounds_.empty() && rounds_.front().started_at + lease::kLeaseDuration <= now) rounds_.pop_front();
-  Round& round = rounds_.emplace_back(Round{random_(), now});
+  Round& round = rounds_.emplace_back(Round{random_(), now, ++round_count_});
   CountVotes(now, round);  // A single relay is its own majority.
   proto::RootRequest request;
   request.set_nonce(round.nonce);
@@ -56,6 +56,11 @@ void RootFinder::HandleControllerAnswer(Instant now, const proto::RootAnswer& an
   AddRoot(now, *round, answer.epoch());
 }
 
+void RootFinder::HandleCommit(const replication::Position& head, Epoch epoch) {
+  if (replica_.Compare(head) != replication::Replica::Comparison::kMatches) return;
+  committed_epoch_ = std::max(committed_epoch_, std::min(epoch, head.epoch));
+}
+
 void RootFinder::HandleRelaySetChange() {
   for (Round& round : rounds_) round.heads.clear();
   const auto member = std::ranges::find(replica_.relays(), name_, &proto::Relay::name);
@@ -76,8 +81,9 @@ RootFinder::Round* RootFinder::FindRound(uint64_t nonce) {
 }
 
 void RootFinder::CountVotes(Instant now, Round& round) {
-  if (round.has_quorum) return;
   if (IsRecovered()) round.heads[name_] = replica_.head().epoch;
+  DeriveCommittedEpoch(round);
+  if (round.has_quorum) return;
   size_t vote_count = 0;
   Epoch epoch = replica_.head().epoch;  // Covers the epochs that earlier relay sets committed.
   for (const proto::Relay& relay : replica_.relays()) {
@@ -95,7 +101,23 @@ void RootFinder::CountVotes(Instant now, Round& round) {
   AddRoot(now, round, epoch);
 }
 
+void RootFinder::DeriveCommittedEpoch(const Round& round) {
+  const Epoch head = replica_.head().epoch;
+  std::vector<Epoch> epochs;
+  for (const proto::Relay& relay : replica_.relays()) {
+    const auto vote = round.heads.find(relay.name());
+    // A relay in another generation does not hold this one's records. Above the head, the relay set is unknown.
+    if (vote != round.heads.end() && GetGeneration(vote->second) == GetGeneration(head)) {
+      epochs.push_back(std::min(vote->second, head));
+    }
+  }
+  if (epochs.size() < replica_.GetMajorityCount()) return;
+  std::ranges::sort(epochs, std::greater());
+  committed_epoch_ = std::max(committed_epoch_, epochs[replica_.GetMajorityCount() - 1]);
+}
+
 void RootFinder::AddRoot(Instant now, const Round& round, Epoch epoch) {
+  if (round.number > newest_root_.round_number) newest_root_ = {round.number, epoch};
   leases_.Add(now, {epoch, round.started_at + lease::kLeaseDuration}, lease::Grantor::kRelay);
 }
 

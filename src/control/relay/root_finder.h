@@ -4,6 +4,8 @@
 // head among any majority's answers bounds it; so does the head that an etcd write started after t returns. Any later
 // epoch has its deadline after t + 2 s. Either bound therefore makes a lease until t + kLeaseDuration.
 //
+// The same answers show what is committed: the lowest head among a majority.
+//
 // A restarted relay has forgotten records that it acknowledged, and the others may not have them yet. So it does not
 // vote, for itself or others, until it has caught up to a root from an etcd write.
 #pragma once
@@ -20,6 +22,11 @@ namespace epochwall::relay {
 
 class RootFinder {
  public:
+  struct Root {
+    uint64_t round_number = 0;
+    Epoch epoch = 0;
+  };
+
   RootFinder(std::string name, const replication::Replica& replica, uint64_t seed);
 
   // The returned request goes to the other relays and, if NeedsEtcdRoot, to the controllers.
@@ -28,12 +35,19 @@ class RootFinder {
   proto::RootAnswer AnswerRequest(const proto::RootRequest& request) const;
   void HandleRelayAnswer(Instant now, const std::string& relay_name, const proto::RootAnswer& answer);
   void HandleControllerAnswer(Instant now, const proto::RootAnswer& answer);
+  // A controller whose log ends at `head` says that `epoch` is committed.
+  void HandleCommit(const replication::Position& head, Epoch epoch);
   // Votes that were counted toward another set's majority are void.
   void HandleRelaySetChange();
 
   // The best lease that the replica's head satisfies.
   std::optional<lease::Grant> FindGrant(Instant now) const { return leases_.FindGrant(now, replica_.head().epoch); }
   bool IsRecovered() const;
+  // A lower bound, and never above the replica's head.
+  Epoch committed_epoch() const { return committed_epoch_; }
+  // Rounds are numbered from 1.
+  uint64_t round_count() const { return round_count_; }
+  const Root& newest_root() const { return newest_root_; }
   uint64_t quorum_root_count() const { return quorum_root_count_; }
   uint64_t etcd_root_count() const { return etcd_root_count_; }
 
@@ -41,12 +55,14 @@ class RootFinder {
   struct Round {
     uint64_t nonce = 0;
     Instant started_at;
+    uint64_t number = 0;
     std::map<std::string, Epoch> heads;
     bool has_quorum = false;
   };
 
   Round* FindRound(uint64_t nonce);
   void CountVotes(Instant now, Round& round);
+  void DeriveCommittedEpoch(const Round& round);
   void AddRoot(Instant now, const Round& round, Epoch epoch);
 
   std::string name_;
@@ -59,6 +75,9 @@ class RootFinder {
   Epoch recovery_epoch_ = lease::kInfiniteEpoch;
   uint64_t quorum_root_count_ = 0;
   uint64_t etcd_root_count_ = 0;
+  uint64_t round_count_ = 0;
+  Root newest_root_;
+  Epoch committed_epoch_ = 0;
 };
 
 }  // namespace epochwall::relay

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/policy/placement_encoding.h"
+
 namespace epochwall::relay {
 namespace {
 
@@ -10,6 +12,8 @@ using Comparison = replication::Replica::Comparison;
 
 // A switch with this many large queries still to be sent to it gets no more, and so counts as not answering.
 constexpr size_t kMaxQueuedQueryCount = 16;
+// Of one placement request. The switch repeats the rest.
+constexpr size_t kMaxDelistingCount = 1'000;
 
 // The switch of host "host-X" is named "switch-X"; any other is named by its host_id.
 bool IsCertifiedHost(std::string_view certificate_name, const std::string& host_id) {
@@ -24,12 +28,14 @@ SwitchServer::SwitchServer(replication::Replica& replica, const RootFinder& root
                            replication::LinkTransport& transport, replication::FragmentSender& sender)
     : replica_(replica), roots_(roots), transport_(transport), sender_(sender), fan_out_(replica, sender) {}
 
-void SwitchServer::AddSwitch(LinkId link, std::string certificate_name, replication::Position position) {
-  sessions_[link] = {std::move(certificate_name), std::move(position)};
+void SwitchServer::AddSwitch(LinkId link, std::string certificate_name, const proto::Hello& hello) {
+  sessions_[link] = {std::move(certificate_name), replication::DecodePosition(hello.position()),
+                     hello.protocol_version() > 1};
 }
 
 void SwitchServer::RemoveSwitch(LinkId link) {
   sessions_.erase(link);
+  start_requests_.erase(link);
   fan_out_.RemoveStream(link);
 }
 
@@ -46,7 +52,41 @@ std::string SwitchServer::HandleMessage(Instant now, LinkId link, proto::Control
   if (message.has_lease_request()) GrantLease(now, link, message.lease_request());
   if (message.has_query_answer()) ForwardAnswer(session, *message.mutable_query_answer());
   if (message.fragment_ack()) fan_out_.ResumeStream(now, link);
+  for (const auto& routed : message.placement_requests()) ForwardPlacementRequest(now, session, routed);
+  if (message.needs_start_epoch() && start_requests_.emplace(link, StartRequest{roots_.round_count() + 1}).second) {
+    needed_round_number_ = roots_.round_count() + 1;
+  }
   return "";
+}
+
+void SwitchServer::HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result) {
+  fan_out_.HandleRecord(now, record, result);
+  commit_notifier_.HandleRecord(record, result);
+}
+
+void SwitchServer::SendAwaitedEpochs(Instant now) {
+  for (const HostNumber number : commit_notifier_.TakeWaitingHosts(roots_.committed_epoch())) {
+    const policy::Host* host = replica_.store().FindHost(number);
+    const LinkId link = host == nullptr ? LinkId::kNone : fan_out_.FindLink(host->host_id);
+    if (link == LinkId::kNone) continue;
+    proto::ControlMessage message;
+    message.set_committed_epoch(roots_.committed_epoch());
+    replication::SendMessage(transport_, link, message);
+  }
+  for (auto& [link, request] : start_requests_) {
+    const RootFinder::Root& root = roots_.newest_root();
+    if (!request.epoch && root.round_number >= request.round_number) request.epoch = root.epoch;
+  }
+  std::erase_if(start_requests_, [&](const auto& entry) {
+    const auto& [link, request] = entry;
+    if (!request.epoch || replica_.head().epoch < *request.epoch) return false;
+    proto::ControlMessage message;
+    message.set_start_epoch(*request.epoch);
+    message.set_committed_epoch(roots_.committed_epoch());
+    replication::SendMessage(transport_, link, message);
+    fan_out_.WatchEpoch(now, link, *request.epoch);  // Otherwise the watermark would wait for the next grant.
+    return true;
+  });
 }
 
 void SwitchServer::HandleEpochWatch(Instant now, const proto::EpochWatch& watch) {
@@ -55,7 +95,7 @@ void SwitchServer::HandleEpochWatch(Instant now, const proto::EpochWatch& watch)
     if (link == LinkId::kNone) continue;
     const proto::HostReport& report = sessions_.at(link).report;
     if (report.report().applied_epoch() >= watch.epoch()) {
-      *watched_reports_.add_host_reports() = report;
+      *controller_message_.add_host_reports() = report;
     } else {
       fan_out_.WatchEpoch(now, link, watch.epoch());
     }
@@ -114,7 +154,8 @@ std::string SwitchServer::StartStream(Instant now, LinkId link, Session& session
   if (!session.waiting_subscription || !roots_.FindGrant(now)) return "";
   const LinkId previous_link = fan_out_.FindLink(session.report.host_id());
   if (previous_link != LinkId::kNone) RemoveSwitch(previous_link);
-  fan_out_.AddStream(now, link, *std::exchange(session.waiting_subscription, std::nullopt));
+  fan_out_.AddStream(now, link, *std::exchange(session.waiting_subscription, std::nullopt),
+                     session.supports_placements);
   return "";
 }
 
@@ -122,7 +163,8 @@ void SwitchServer::HandleReport(Instant now, LinkId link, Session& session, cons
   if (session.report.host_id().empty()) return;
   *session.report.mutable_report() = report;
   session.reported_at = now;
-  if (fan_out_.HandleReport(now, link, report.applied_epoch())) *watched_reports_.add_host_reports() = session.report;
+  if (fan_out_.HandleReport(now, link, report.applied_epoch()))
+    *controller_message_.add_host_reports() = session.report;
 }
 
 // A request that gets no lease is answered too, so that the switch keeps the link.
@@ -130,12 +172,27 @@ void SwitchServer::GrantLease(Instant now, LinkId link, const proto::LeaseReques
   const std::optional<lease::Grant> grant = roots_.FindGrant(now);
   proto::ControlMessage message;
   message.mutable_lease_grant()->set_nonce(request.nonce());
+  message.set_committed_epoch(roots_.committed_epoch());
+  message.set_placement_nonce(placement_nonce_);
   if (grant) {
     message.mutable_lease_grant()->set_epoch(grant->epoch);
     message.mutable_lease_grant()->set_remaining_nanoseconds(grant->remaining.count());
   }
   ++(grant ? granted_count_ : ungranted_count_);
   fan_out_.SendGrant(now, link, message);
+}
+
+// The request is encoded again, which bounds what one switch can add to the controller's link.
+void SwitchServer::ForwardPlacementRequest(Instant now, Session& session, const proto::RoutedPlacementRequest& routed) {
+  if (session.report.host_id().empty() || session.placement_limiter.GetReadyTime(now) > now) return;
+  session.placement_limiter.TakeToken(now);
+  policy::PlacementRequest request = policy::DecodePlacementRequest(routed.request());
+  if (request.holders && request.holders->size() > policy::kMaxHolderCount) request.holders.reset();
+  request.delistings.resize(std::min(request.delistings.size(), kMaxDelistingCount));
+  proto::RoutedPlacementRequest& forwarded = *controller_message_.add_placement_requests();
+  forwarded.set_host_id(session.report.host_id());
+  forwarded.set_nonce(routed.nonce());
+  *forwarded.mutable_request() = policy::EncodePlacementRequest(request);
 }
 
 void SwitchServer::ForwardAnswer(const Session& session, proto::RoutedQuery& answer) {

@@ -1,10 +1,11 @@
-// The relay's end of the links from switches: subscriptions, lease grants, reports and operators' queries.
+// The relay's end of the links from switches: subscriptions, lease grants, reports, placements and queries.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <string>
 
+#include "control/relay/commit_notifier.h"
 #include "control/relay/fan_out.h"
 #include "control/relay/root_finder.h"
 #include "protocol/replication/query_routes.h"
@@ -16,18 +17,24 @@ class SwitchServer {
   SwitchServer(replication::Replica& replica, const RootFinder& roots, replication::LinkTransport& transport,
                replication::FragmentSender& sender);
 
-  void AddSwitch(replication::LinkId link, std::string certificate_name, replication::Position position);
+  void AddSwitch(replication::LinkId link, std::string certificate_name, const proto::Hello& hello);
   void RemoveSwitch(replication::LinkId link);
   // Returns why the switch is refused, or an empty string.
   std::string HandleMessage(Instant now, replication::LinkId link, proto::ControlMessage& message);
+  void HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result);
+  // Sends the start epochs and committed epochs that switches wait for.
+  void SendAwaitedEpochs(Instant now);
+  // Whether a switch waits for the root of a round that has yet to start.
+  bool NeedsRound() const { return needed_round_number_ > roots_.round_count(); }
 
   // From a controller.
+  void set_placement_nonce(uint64_t nonce) { placement_nonce_ = nonce; }
   void HandleEpochWatch(Instant now, const proto::EpochWatch& watch);
   void HandleQuery(replication::LinkId controller_link, proto::RoutedQuery& query);
   // Adds the latest report of each switch that has sent one since `since`.
   void AddReportsSince(Instant since, proto::ControlMessage& message) const;
-  // The reports that a controller is waiting for.
-  proto::ControlMessage TakeWatchedReports() { return std::exchange(watched_reports_, {}); }
+  // Placement requests, and the reports that a controller is waiting for.
+  proto::ControlMessage TakeControllerMessage() { return std::exchange(controller_message_, {}); }
 
   FanOut& fan_out() { return fan_out_; }
   void WriteMetrics(MetricsWriter& writer) const;
@@ -36,16 +43,23 @@ class SwitchServer {
   struct Session {
     std::string certificate_name;
     replication::Position position;
+    bool supports_placements = false;
     bool is_verified = false;  // The replica's history includes `position`.
     std::optional<proto::Subscription> waiting_subscription;
     proto::HostReport report;  // Has a host_id once subscribed.
     Instant reported_at = Instant::min();
+    RateLimiter placement_limiter{10ms, 20};  // A switch repeats a request every 100 ms.
+  };
+  struct StartRequest {
+    uint64_t round_number = 0;   // The first round that started after the request arrived.
+    std::optional<Epoch> epoch;  // Set while the replica has yet to reach it.
   };
 
   std::string HandleSubscription(Session& session, proto::Subscription& subscription);
   std::string StartStream(Instant now, replication::LinkId link, Session& session);
   void HandleReport(Instant now, replication::LinkId link, Session& session, const proto::SwitchReport& report);
   void GrantLease(Instant now, replication::LinkId link, const proto::LeaseRequest& request);
+  void ForwardPlacementRequest(Instant now, Session& session, const proto::RoutedPlacementRequest& routed);
   void ForwardAnswer(const Session& session, proto::RoutedQuery& answer);
 
   const replication::Replica& replica_;
@@ -54,7 +68,11 @@ class SwitchServer {
   replication::FragmentSender& sender_;
   FanOut fan_out_;
   std::map<replication::LinkId, Session> sessions_;
-  proto::ControlMessage watched_reports_;
+  proto::ControlMessage controller_message_;
+  CommitNotifier commit_notifier_{replica_};
+  std::map<replication::LinkId, StartRequest> start_requests_;
+  uint64_t needed_round_number_ = 0;
+  uint64_t placement_nonce_ = 0;
   replication::QueryRoutes query_routes_;
   uint64_t granted_count_ = 0;
   uint64_t ungranted_count_ = 0;

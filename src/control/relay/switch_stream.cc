@@ -12,8 +12,9 @@ constexpr size_t kWindowBytes = size_t{1} << 20;
 
 }  // namespace
 
-SwitchStream::SwitchStream(const proto::Subscription& subscription)
+SwitchStream::SwitchStream(const proto::Subscription& subscription, bool supports_placements)
     : host_id_(subscription.host_id()),
+      supports_placements_(supports_placements),
       start_position_(replication::DecodePosition(subscription.position())),
       sent_epoch_(start_position_.epoch) {
   for (const uint64_t scope : subscription.scopes()) scopes_.push_back(ScopeId{scope});
@@ -76,6 +77,7 @@ std::vector<ScopeId> SwitchStream::ListScopes(const replication::Replica& replic
   const policy::Host* host = replica.store().FindHostById(host_id_);
   std::vector<ScopeId> scopes;
   if (host != nullptr) scopes = replica.store().ListScopesOfHost(host->number);
+  if (!supports_placements_) std::erase_if(scopes, [&](ScopeId id) { return replica.store().IsPlacementScope(id); });
   scopes.insert(scopes.begin(), ScopeId::kCluster);
   return scopes;
 }

@@ -14,7 +14,7 @@ namespace epochwall::relay {
 
 class SwitchStream {
  public:
-  explicit SwitchStream(const proto::Subscription& subscription);
+  SwitchStream(const proto::Subscription& subscription, bool supports_placements);
 
   // False while the switch is ahead of `replica` or diverged from it, or has yet to report a window's worth of updates.
   bool CanSend(const replication::Replica& replica) const;
@@ -39,6 +39,7 @@ class SwitchStream {
                     std::vector<ScopeId>& missing_scopes) const;
 
   std::string host_id_;
+  bool supports_placements_;
   replication::Position start_position_;
   Epoch sent_epoch_;
   std::vector<ScopeId> scopes_;  // Sorted. What the switch holds at sent_epoch_.

@@ -61,7 +61,8 @@ Instant Sequencer::Poll(Instant now) {
   for (int count = 0; count < kRequestsPerTurn && !queue_.empty() && log_.CanExecute(now); ++count) {
     Execute(now, queue_.Pop());
   }
-  const Instant deadline = log_.Poll(now);
+  const Instant placement_deadline = placement_writer_.Poll(now);
+  const Instant deadline = std::min(placement_deadline, log_.Poll(now));
   if (queue_.empty()) return deadline;
   return log_.CanExecute(now) ? now : std::min(deadline, RejectBlockedRequests(now));
 }
@@ -136,6 +137,7 @@ void Sequencer::WriteMetrics(MetricsWriter& writer) const {
   writer.AddGauge("controller_queued_requests", "Requests waiting to be executed", queue_.size());
   writer.AddHistogram("controller_queue_wait_seconds", "From a request's arrival to its execution", queue_wait_);
   log_.WriteMetrics(writer);
+  placement_writer_.WriteMetrics(writer);
 }
 
 }  // namespace epochwall::sequencer

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "control/sequencer/fair_queue.h"
+#include "control/sequencer/placement_writer.h"
 #include "control/sequencer/replicated_log.h"
 
 namespace epochwall::sequencer {
@@ -53,6 +54,7 @@ class Sequencer final : public replication::LinkEndpoint {
   Instant RejectBlockedRequests(Instant now);
 
   ReplicatedLog log_;
+  PlacementWriter placement_writer_{log_};
   FairQueue<QueuedRequest> queue_;
   std::vector<Extension> extensions_;
   Instant next_expiry_time_ = Instant::min();

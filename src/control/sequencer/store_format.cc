@@ -16,8 +16,8 @@ Head Head::Parse(std::string bytes, const std::string& cluster_id) {
   Head head{{}, std::move(bytes)};
   if (head.bytes.empty()) return head;
   if (!head.fields.ParseFromString(head.bytes)) throw StoreError("the log head in etcd is malformed");
-  if (head.fields.format_version() != kStoreFormatVersion) {
-    throw StoreError(fmt::format("etcd holds format_version {}, but this controller reads only {}",
+  if (head.fields.format_version() == 0 || head.fields.format_version() > kStoreFormatVersion) {
+    throw StoreError(fmt::format("etcd holds format_version {}, but this controller reads only 1 to {}",
                                  head.fields.format_version(), kStoreFormatVersion));
   }
   if (head.fields.cluster_id() != cluster_id) {

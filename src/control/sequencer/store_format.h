@@ -12,7 +12,8 @@
 
 namespace epochwall::sequencer {
 
-inline constexpr uint32_t kStoreFormatVersion = 1;
+// Version 1 has the same layout. Its controllers would move ports without their placements, so must not take over.
+inline constexpr uint32_t kStoreFormatVersion = 2;
 
 // The store's contents are damaged, foreign, or changed while they were read.
 struct StoreError : std::runtime_error {

@@ -31,7 +31,7 @@ TEST_F(StoreFormatTest, NewerVersionIsRefused) {
   store.values[kHeadKey] = head.SerializeAsString();
   const auto original_values = store.values;
   StartAll();
-  EXPECT_THAT(controllers[0]->sequencer.log().DescribeProblem(network.now()), ::testing::HasSubstr("format_version 2"));
+  EXPECT_THAT(controllers[0]->sequencer.log().DescribeProblem(network.now()), ::testing::HasSubstr("format_version 3"));
   EXPECT_EQ(store.values, original_values);
 }
 

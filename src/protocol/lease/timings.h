@@ -5,7 +5,7 @@
 
 namespace epochwall::lease {
 
-// The promises rest on these three.
+// The promises rest on these four.
 
 // A committed edit is enforced everywhere this long after its commit.
 inline constexpr Duration kEnforcementDeadline = 2s;
@@ -13,6 +13,8 @@ inline constexpr Duration kEnforcementDeadline = 2s;
 inline constexpr Duration kLeaseDuration = 1800ms;
 // No clock's rate differs from real time by more than one part in this many.
 inline constexpr int kDriftDivisor = 1000;
+// This long after an epoch's commit, on any clock, no lease from before it is left.
+inline constexpr Duration kDelistingDelay = kLeaseDuration + 3 * kLeaseDuration / kDriftDivisor;
 
 // The rest affect only availability and cost.
 
@@ -37,6 +39,10 @@ inline constexpr Duration kReconnectDelay = 50ms;
 inline constexpr Duration kAcceptedLinkTimeout = 5s;
 // A host is reachable if a relay has heard from it this recently.
 inline constexpr Duration kReachableTimeout = 1s;
+// A placement request is not executed once its nonce is this old. A nonce is up to 300 ms old when it is used.
+inline constexpr Duration kPlacementRequestTimeout = 1500ms;
+// A host that the relays have not heard for this long is delisted everywhere.
+inline constexpr Duration kSilentHostTimeout = 10min;
 
 static_assert(kLeaseDuration + 2 * kLeaseDuration / kDriftDivisor < kEnforcementDeadline);
 static_assert(kFreshGrantRemaining > 2 * kFailoverTimeout + kRenewalInterval, "two failovers must fit in a lease");

@@ -15,8 +15,10 @@ const Scope* Store::FindScope(ScopeId id) const {
 }
 
 bool Store::HasScope(ScopeId id) const {
-  return id == ScopeId::kCluster || state_->scopes.contains(id) || state_->placements.HasScope(id);
+  return id == ScopeId::kCluster || state_->scopes.contains(id) || IsPlacementScope(id);
 }
+
+bool Store::IsPlacementScope(ScopeId id) const { return state_->placements.HasScope(id); }
 
 std::optional<Placement> Store::FindPlacement(PortId id) const { return state_->placements.FindPlacement(id); }
 

@@ -99,6 +99,7 @@ class Store {
   const Scope* FindScope(ScopeId id) const;
   // Unlike FindScope, also true for the cluster scope and placement scopes.
   bool HasScope(ScopeId id) const;
+  bool IsPlacementScope(ScopeId id) const;
   std::optional<Placement> FindPlacement(PortId id) const;
   HostPlacement GetHostPlacement(HostNumber number) const;
   const Host* FindHost(HostNumber number) const;

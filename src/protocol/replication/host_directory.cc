@@ -11,7 +11,7 @@ HostStatus HostDirectory::GetStatus(Instant now, const std::string& host_id) con
   if (found == reports_.end()) return {};
   const proto::SwitchReport& report = found->second.report;
   return {std::min(report.applied_epoch(), committed_epoch_), IsReachable(now, host_id), report.connection_count(),
-          found->second.relay_name};
+          found->second.relay_name, found->second.received_at};
 }
 
 void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, EnforcementCallback callback) {

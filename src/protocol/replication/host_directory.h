@@ -21,6 +21,7 @@ struct HostStatus {
   bool is_reachable = false;
   uint64_t connection_count = 0;
   std::string relay_name;  // The last relay that reported it.
+  Instant report_time = Instant::min();
 };
 
 struct Enforcement {

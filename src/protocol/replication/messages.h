@@ -14,7 +14,8 @@
 
 namespace epochwall::replication {
 
-inline constexpr uint32_t kProtocolVersion = 1;
+// Version 1 has no placements. A relay still serves it, so that relays can be upgraded first.
+inline constexpr uint32_t kProtocolVersion = 2;
 inline constexpr size_t kFragmentBytes = size_t{64} << 10;
 
 proto::LogPosition EncodePosition(const Position& position);

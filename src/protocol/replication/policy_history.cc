@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
 #include "protocol/replication/messages.h"
 
 namespace epochwall::replication {
@@ -30,15 +31,23 @@ policy::CommitResult PolicyHistory::Append(Epoch epoch, const policy::Deltas& de
   policy::CommitResult result = store_.Apply(epoch, deltas);
   InvalidateHostLists(result);
   Entry& entry = entries_.emplace_back(Entry{epoch});
+  absl::flat_hash_set<ScopeId> placement_scopes;
   for (const proto::ScopeDelta& delta : deltas) {
     AddDelta(epoch, delta);
     entry.scopes.push_back(ScopeId{delta.scope()});
-    entry.affected_hosts.push_back(GetHostsOfScope(entry.scopes.back()));
+    // A holder enforces nothing, so an edit does not wait for it.
+    if (delta.is_placement()) {
+      placement_scopes.insert(entry.scopes.back());
+    } else {
+      entry.affected_hosts.push_back(GetHostsOfScope(entry.scopes.back()));
+    }
   }
   if (!result.removed_subscriptions.empty()) {
     std::vector<HostNumber> former_hosts;
     former_hosts.reserve(result.removed_subscriptions.size());
-    for (const policy::Subscription& removed : result.removed_subscriptions) former_hosts.push_back(removed.host);
+    for (const policy::Subscription& removed : result.removed_subscriptions) {
+      if (!placement_scopes.contains(removed.scope)) former_hosts.push_back(removed.host);
+    }
     entry.affected_hosts.push_back(std::make_shared<const std::vector<HostNumber>>(std::move(former_hosts)));
   }
   return result;
@@ -50,7 +59,7 @@ void PolicyHistory::TrimThrough(Epoch epoch) {
       ScopeHistory& history = histories_.at(scope);
       history.deltas.pop_front();
       history.complete_after = entries_.front().epoch;
-      if (!history.deltas.empty() || scope == ScopeId::kCluster || store_.FindScope(scope) != nullptr) continue;
+      if (!history.deltas.empty() || store_.HasScope(scope)) continue;
       if (GetHostsOfScope(scope)->empty()) {
         histories_.erase(scope);
         last_changes_.erase(scope);

@@ -20,6 +20,10 @@ constexpr Duration kReconciliationGrace = 150ms;
 // Older requests could give only expired leases.
 constexpr size_t kMaxRootRequestCount = lease::kLeaseDuration / lease::kRootInterval;
 constexpr size_t kMaxAppendTimeCount = 4096;
+// Relays report every 100 ms.
+constexpr Duration kRelaySilenceTimeout = 250ms;
+// Longer than the commit of the largest record over a slow link.
+constexpr Duration kStalledCommitTimeout = 1s;
 
 }  // namespace
 
@@ -35,11 +39,13 @@ Replicator::Replicator(Options options, LinkTransport& transport, Owner& owner)
              }),
       sender_(transport),
       log_server_(replica_, sender_),
-      hosts_(replica_, links_) {}
+      hosts_(replica_, links_),
+      placement_queue_(options.seed) {}
 
 void Replicator::Reset(Instant now, Position head, const policy::Deltas& snapshots) {
   replica_.Load(std::move(head), snapshots);
   committed_epoch_ = std::min(committed_epoch_, replica_.head().epoch);
+  placement_epoch_ = replica_.head().epoch;
   append_times_.clear();
   if (!is_active_) return;
   links_.SetRelays(relays());
@@ -55,6 +61,8 @@ void Replicator::Append(Instant now, std::vector<SealedRecord> records) {
           fmt::format("record of epoch {} does not follow epoch {}", record.position.epoch, previous->epoch));
     }
     previous = &record.position;
+    if (std::ranges::any_of(record.record.deltas(), &proto::ScopeDelta::is_placement))
+      placement_epoch_ = previous->epoch;
     if (is_active_) message.add_records(record.bytes);
   }
   links_.Broadcast(message);  // First: the local replica is not on an edit's path.
@@ -101,6 +109,13 @@ bool Replicator::CanWrite() const {
            const Comparison comparison = CompareFollower(entry.second);
            return comparison == Comparison::kAhead || comparison == Comparison::kDiverged;
          });
+}
+
+bool Replicator::CanCommit(Instant now) const {
+  const size_t heard_count = std::ranges::count_if(
+      followers_, [&](const auto& entry) { return now < entry.second.heard_at + kRelaySilenceTimeout; });
+  return CanWrite() && heard_count >= replica_.GetMajorityCount() &&
+         (append_times_.empty() || now < append_times_.front().second + kStalledCommitTimeout);
 }
 
 // journal/relay-membership.md shows why these conditions keep every root valid.
@@ -175,6 +190,7 @@ void Replicator::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   std::optional<proto::ControlMessage> message = links_.DecodeMessage(now, link, bytes);
   if (!message) return;
   Follower& follower = followers_[link];
+  follower.heard_at = now;
   if (message->has_head()) follower.head = DecodePosition(message->head());
   if (message->has_root_request()) {
     if (follower.root_requests.size() == kMaxRootRequestCount) follower.root_requests.pop_front();
@@ -184,6 +200,7 @@ void Replicator::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   if (message->has_log_request()) log_server_.HandleRequest(link, message->log_request());
   if (message->host_reports_size() > 0) hosts_.HandleReports(now, links_.FindPeer(link)->relay.name(), *message);
   if (message->has_query_answer()) hosts_.HandleAnswer(*message->mutable_query_answer());
+  for (auto& request : *message->mutable_placement_requests()) placement_queue_.AddRequest(now, std::move(request));
   // The owner may close any link from here on.
   if (message->has_log_answer()) HandleLogAnswer(now, link, *message->mutable_log_answer());
   if (message->has_head()) UpdateCommit(now);
@@ -194,9 +211,7 @@ void Replicator::HandleClose(Instant now, LinkId link) { links_.HandleClose(now,
 Instant Replicator::Poll(Instant now) {
   if (now >= next_heartbeat_) {
     next_heartbeat_ = now + lease::kRootInterval;
-    proto::ControlMessage heartbeat;
-    *heartbeat.mutable_head() = EncodePosition(head());
-    links_.Broadcast(heartbeat);
+    SendHeartbeat(now);
   }
   UpdateCommit(now);
   RequestMissingRecords(now);
@@ -206,6 +221,14 @@ Instant Replicator::Poll(Instant now) {
     next = std::min(next, activated_at_ + kReconciliationGrace);
   }
   return log_server_.ContinueSnapshot() ? now : std::min(next, sender_.Poll(now));
+}
+
+void Replicator::SendHeartbeat(Instant now) {
+  proto::ControlMessage heartbeat;
+  *heartbeat.mutable_head() = EncodePosition(head());
+  heartbeat.set_committed_epoch(committed_epoch_);
+  heartbeat.set_placement_nonce(placement_queue_.IssueNonce(now));
+  links_.Broadcast(heartbeat);
 }
 
 Replica::Comparison Replicator::CompareFollower(const Follower& follower) const {
@@ -229,7 +252,9 @@ void Replicator::UpdateCommit(Instant now) {
   const Epoch held_epoch = epochs.size() >= quorum ? epochs[quorum - 1] : 0;
   if (held_epoch <= committed_epoch_ && was_reconciled) return;
 
+  const bool has_waiting_switches = committed_epoch_ < placement_epoch_;
   committed_epoch_ = std::max(committed_epoch_, held_epoch);
+  if (has_waiting_switches) SendHeartbeat(now);
   for (; !append_times_.empty() && append_times_.front().first <= committed_epoch_; append_times_.pop_front()) {
     commit_latency_.Observe(now - append_times_.front().second);
   }

@@ -13,6 +13,7 @@
 #include "common/metrics.h"
 #include "protocol/replication/host_directory.h"
 #include "protocol/replication/log_server.h"
+#include "protocol/replication/placement_queue.h"
 #include "protocol/replication/relay_links.h"
 #include "protocol/replication/replica.h"
 
@@ -44,6 +45,7 @@ class Replicator final : public LinkEndpoint {
     std::string cluster_id;
     std::vector<proto::Relay> relays;  // The configured set, until a put_relay_set replaces it.
     Worker* worker = nullptr;          // For the Replica.
+    uint64_t seed = 0;                 // Must differ between processes.
   };
 
   Replicator(Options options, LinkTransport& transport, Owner& owner);
@@ -60,6 +62,8 @@ class Replicator final : public LinkEndpoint {
   // Whether new records may be written to etcd: a majority of the relays have reported since activation, and none is
   // ahead or diverged. The first HandleCommit comes when this first holds.
   bool CanWrite() const;
+  // Whether a record written now would probably commit at once.
+  bool CanCommit(Instant now) const;
   // Why `relays` may not be the next relay set, or an empty string. Write it before checking another.
   std::string CheckRelaySetChange(const std::vector<proto::Relay>& relays) const;
 
@@ -69,6 +73,7 @@ class Replicator final : public LinkEndpoint {
   const policy::Store& store() const { return replica_.store(); }
   const std::vector<proto::Relay>& relays() const { return replica_.relays(); }
   HostDirectory& hosts() { return hosts_; }
+  PlacementQueue& placement_queue() { return placement_queue_; }
   std::vector<RelayStatus> ListRelayStatuses(Instant now) const;
   // What is wrong (a diverged history, no majority), or an empty string.
   std::string DescribeProblem(Instant now) const;
@@ -82,6 +87,7 @@ class Replicator final : public LinkEndpoint {
   // What has been heard on one open link.
   struct Follower {
     std::optional<Position> head;
+    Instant heard_at = Instant::min();
     bool has_diverged_log = false;  // Found by asking a relay that is ahead for its records.
     bool has_trimmed_log = false;   // Likewise: it no longer has the record that follows the head.
     Instant next_log_request = Instant::min();
@@ -91,6 +97,7 @@ class Replicator final : public LinkEndpoint {
 
   Replica::Comparison CompareFollower(const Follower& follower) const;
   void UpdateCommit(Instant now);
+  void SendHeartbeat(Instant now);
   bool CheckReconciliation(Instant now) const;
   void RequestMissingRecords(Instant now);
   void HandleLogAnswer(Instant now, LinkId link, proto::LogAnswer& answer);
@@ -103,6 +110,7 @@ class Replicator final : public LinkEndpoint {
   FragmentSender sender_;
   LogServer log_server_;
   HostDirectory hosts_;
+  PlacementQueue placement_queue_;
 
   std::map<LinkId, Follower> followers_;
   bool is_active_ = false;
@@ -110,6 +118,7 @@ class Replicator final : public LinkEndpoint {
   Instant activated_at_;
   Instant next_heartbeat_ = Instant::min();
   Epoch committed_epoch_ = 0;
+  Epoch placement_epoch_ = 0;  // Of the last record that may change a placement.
   uint64_t last_write_id_ = 0;
   Instant next_root_write_ = Instant::min();
 

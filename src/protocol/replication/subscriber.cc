@@ -36,6 +36,7 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
       nonces_(random_()),
       updates_({options_.position, options_.scopes}) {
   if (options_.relays.empty()) throw std::invalid_argument("relays must not be empty");
+  if (options_.needs_snapshots) updates_.DiscardUpdates();
   SetRelays(std::move(options_.relays));
   for (const proto::Relay& relay : options_.fallback_relays) {
     if (std::ranges::any_of(options_.relays, std::bind_front(IsSameRelay, relay))) continue;
@@ -50,6 +51,7 @@ void Subscriber::FinishUpdate(Instant now) {
     AddReport(message);
     SendMessage(transport_, subscribed_link_, message);
   }
+  ReportCommittedEpoch(now);
   ApplyQueuedUpdate(now);
 }
 
@@ -93,12 +95,10 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
     // Another relay would have to start a large update again.
     if (found->second.decoder.is_between_fragments()) fresh_until_ = now + lease::kFailoverTimeout;
     if (message->has_update() && !HandleUpdate(now, std::move(*message->mutable_update()))) return CloseLink(now, link);
-    if (message->placement_nonce() != 0) placement_nonce_ = message->placement_nonce();
-    if (message->committed_epoch() > committed_epoch_) {
-      committed_epoch_ = message->committed_epoch();
-      owner_.SetCommittedEpoch(now, committed_epoch_);
-    }
   }
+  if (message->placement_nonce() != 0) placement_nonce_ = message->placement_nonce();
+  committed_epoch_ = std::max(committed_epoch_, message->committed_epoch());
+  ReportCommittedEpoch(now);
   if (message->has_start_epoch() && std::exchange(options_.needs_start_epoch, false)) {
     owner_.SetStartEpoch(now, message->start_epoch());
   }
@@ -331,6 +331,14 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
   updates_.Add(now, std::move(update));
   ApplyQueuedUpdate(now);
   return true;
+}
+
+// A restore abandons the uncommitted end of the previous generation, about which a later epoch says nothing.
+void Subscriber::ReportCommittedEpoch(Instant now) {
+  if (committed_epoch_ == reported_committed_epoch_) return;
+  if (GetGeneration(committed_epoch_) > GetGeneration(updates_.applied_epoch())) return;
+  reported_committed_epoch_ = committed_epoch_;
+  owner_.SetCommittedEpoch(now, committed_epoch_);
 }
 
 void Subscriber::ApplyQueuedUpdate(Instant now) {

@@ -57,6 +57,7 @@ class Subscriber final : public LinkEndpoint {
     // In bytes. The owner must call DecodeDeferredDeltas on the update of a larger message.
     size_t max_decoded_size = SIZE_MAX;
     bool needs_start_epoch = false;
+    bool needs_snapshots = false;  // The first update replaces all of `scopes`.
   };
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);
@@ -101,6 +102,7 @@ class Subscriber final : public LinkEndpoint {
   void HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant);
   void MoveSubscription(LinkId link);
   bool HandleUpdate(Instant now, proto::PolicyUpdate update);
+  void ReportCommittedEpoch(Instant now);
   void ApplyQueuedUpdate(Instant now);
 
   Options options_;  // `relays` is in order of preference.
@@ -125,6 +127,7 @@ class Subscriber final : public LinkEndpoint {
   UpdateQueue updates_;
   QueryRoutes query_routes_;
   Epoch committed_epoch_ = 0;
+  Epoch reported_committed_epoch_ = 0;
   uint64_t placement_nonce_ = 0;
 
   // For logs and metrics.

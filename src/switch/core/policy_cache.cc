@@ -10,13 +10,17 @@
 namespace epochwall::vswitch {
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr size_t kMinCompactionBytes = size_t{64} << 10;
 
 struct RecordHeader {
   uint32_t payload_size;
   uint32_t checksum;
 };
+
+std::string FormatHeader(int version, std::string_view cluster_id, std::string_view host_id) {
+  return fmt::format("epochwall policy cache {}\n{}\n{}", version, cluster_id, host_id);
+}
 
 uint32_t ContinueChecksum(uint32_t previous, std::string_view payload) {
   return crc32_z(previous, reinterpret_cast<const Bytef*>(payload.data()), payload.size());
@@ -55,14 +59,18 @@ proto::PolicyUpdate ConvertToSnapshots(const proto::PolicyUpdate& history) {
 }  // namespace
 
 PolicyCache::PolicyCache(CacheFile& file, std::string_view cluster_id, std::string_view host_id)
-    : file_(file), header_(fmt::format("epochwall policy cache {}\n{}\n{}", kFormatVersion, cluster_id, host_id)) {}
+    : file_(file),
+      header_(FormatHeader(kFormatVersion, cluster_id, host_id)),
+      version1_header_(FormatHeader(1, cluster_id, host_id)) {}
 
 std::optional<proto::PolicyUpdate> PolicyCache::Load() {
   const std::string bytes = file_.Read();
-  Contents contents = Parse(bytes);
+  Contents contents = Parse(bytes, header_);
   if (!contents.update) {
     Clear();
-    return std::nullopt;
+    contents = Parse(bytes, version1_header_);
+    needs_snapshots_ = contents.update.has_value();
+    return std::move(contents.update);
   }
   if (contents.valid_size == bytes.size()) {
     written_size_ = bytes.size();
@@ -95,10 +103,10 @@ bool PolicyCache::Append(const proto::PolicyUpdate& update) {
   return true;
 }
 
-PolicyCache::Contents PolicyCache::Parse(std::string_view bytes) const {
+PolicyCache::Contents PolicyCache::Parse(std::string_view bytes, std::string_view header) {
   Contents contents;
   std::string_view remaining = bytes;
-  if (TakeRecord(remaining, contents.checksum) != header_) return {};
+  if (TakeRecord(remaining, contents.checksum) != header) return {};
   while (const std::optional<std::string_view> payload = TakeRecord(remaining, contents.checksum)) {
     proto::PolicyUpdate update;
     if (!update.ParseFromArray(payload->data(), static_cast<int>(payload->size()))) return {};
@@ -120,7 +128,7 @@ void PolicyCache::AddRecord(std::string_view payload) {
 }
 
 std::optional<proto::PolicyUpdate> PolicyCache::ReadHistory() {
-  Contents contents = Parse(file_.Read().substr(0, written_size_) + unwritten_);
+  Contents contents = Parse(file_.Read().substr(0, written_size_) + unwritten_, header_);
   if (is_lost_ || contents.valid_size != written_size_ + unwritten_.size()) return std::nullopt;
   return std::move(contents.update);
 }

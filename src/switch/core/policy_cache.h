@@ -37,6 +37,9 @@ class PolicyCache {
   // Returns one update that leads from the empty policy to the cached one, or nothing if the file is missing, foreign
   // or corrupt. Call it once, before Append.
   std::optional<proto::PolicyUpdate> Load();
+  // Whether Load found format version 1, whose writer dropped ports' bindings. The next Append starts a new file, so it
+  // must have a snapshot of every scope.
+  bool needs_snapshots() const { return needs_snapshots_; }
   // Starts again from the empty policy, for a caller that could not apply what Load returned.
   void Clear();
   // Returns false if the file is now behind; a later call catches up.
@@ -52,12 +55,14 @@ class PolicyCache {
     uint32_t checksum = 0;
   };
 
-  Contents Parse(std::string_view bytes) const;
+  static Contents Parse(std::string_view bytes, std::string_view header);
   void AddRecord(std::string_view payload);
   bool Compact();
 
   CacheFile& file_;
   std::string header_;
+  std::string version1_header_;
+  bool needs_snapshots_ = false;
   size_t written_size_ = 0;  // The cache is this prefix of the file followed by `unwritten_`.
   std::string unwritten_;
   size_t base_size_ = 0;

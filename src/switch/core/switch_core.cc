@@ -88,7 +88,8 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .position = cached_position_,
           .scopes = cached_position_.epoch == 0 ? std::vector<ScopeId>() : store_.ListScopes(),
           .fallback_relays = options.relays,
-          .max_decoded_size = kBytesPerChange * options.max_inline_update_size};
+          .max_decoded_size = kBytesPerChange * options.max_inline_update_size,
+          .needs_snapshots = cache_.needs_snapshots()};
 }
 
 void SwitchCore::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) {

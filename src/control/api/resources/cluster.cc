@@ -6,6 +6,7 @@
 #include <set>
 
 #include "absl/strings/ascii.h"
+#include "control/api/placement/placement_writes.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
 #include "control/api/resources/rendering.h"
@@ -99,6 +100,11 @@ size_t CountDifferences(const proto::RelaySet& left, const proto::RelaySet& righ
 
 proto::OperationResult WriteHosts(Edit& edit, const Call& call) {
   edit.RequireOperator("manage hosts");
+  if (call.HasPath({"v1", "hosts", "*", "delist"})) {
+    if (call.method != "POST") call.ThrowUnsupportedMethod();
+    ScheduleDelisting(edit, HostNumber{edit.Get(Resource::kHost, call.segments[2]).number()});
+    return MakeResult(202);
+  }
   if (call.segments.size() > 3) call.ThrowUnknownPath();
   if ((call.segments.size() == 2) != (call.method == "POST")) call.ThrowUnsupportedMethod();
   if (call.method == "POST") {

@@ -94,13 +94,14 @@ void RecordPreviousHost(proto::PortResource& port, uint64_t old_host) {
   if (old_host != 0) port.set_move_count(port.move_count() + 1);
 }
 
-void SetHost(const View& view, const std::string& host_id, proto::PortResource& port) {
-  view.RequireOperator(fmt::format("set binding:host_id ({})", Quote(host_id)));
+void SetHost(const Edit& edit, const std::string& host_id, proto::PortResource& port) {
+  edit.RequireOperator(fmt::format("set binding:host_id ({})", Quote(host_id)));
   if (host_id == port.host().id()) return;
   const uint64_t old_host = port.host().number();
   port.clear_host();
+  port.set_binding(edit.GetEpoch());
   if (!host_id.empty()) {
-    const auto host = view.Find(Resource::kHost, host_id);
+    const auto host = edit.Find(Resource::kHost, host_id);
     if (!host) ThrowInvalidInput("binding:host_id", host_id, "is not a registered host");
     if (host->host().draining()) {
       throw ApiError(409, "HostDraining", fmt::format("binding:host_id {} is draining.", Quote(host_id)));

@@ -7,22 +7,17 @@
 #include "control/api/request/api_error.h"
 
 namespace epochwall::api {
-namespace {
-
-constexpr uint32_t kFormatVersion = 1;
-
-}  // namespace
 
 proto::CatalogCounter ReadCounter(const RowStore& store) {
   proto::CatalogCounter counter;
-  counter.set_format_version(kFormatVersion);
+  counter.set_format_version(kCatalogFormatVersion);
   counter.set_next_number(ToNumber(kOperatorTenant) + 1);
   if (const std::string* value = store.Find(MakeKey(RowType::kCounter))) {
     counter = ParseRow<proto::CatalogCounter>(*value);
   }
-  if (counter.format_version() != kFormatVersion) {
-    throw std::runtime_error(fmt::format("the catalog has format_version {}; this program reads version {}",
-                                         counter.format_version(), kFormatVersion));
+  if (counter.format_version() == 0 || counter.format_version() > kCatalogFormatVersion) {
+    throw std::runtime_error(fmt::format("the catalog has format_version {}; this program reads versions 1 to {}",
+                                         counter.format_version(), kCatalogFormatVersion));
   }
   return counter;
 }

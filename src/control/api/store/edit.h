@@ -16,6 +16,9 @@ inline constexpr size_t kMaxMembersPerEdit = 200'000;
 // Bounds what follows from a request, such as the ports of a network that each operation of a transaction disables.
 inline constexpr uint64_t kMaxAccessedBytesPerEdit = 32 << 20;
 
+// Version 1 has no placements: see placement/placement_upgrade.h.
+inline constexpr uint32_t kCatalogFormatVersion = 2;
+
 // Throws std::runtime_error if the rows were written in a format that this version cannot read.
 proto::CatalogCounter ReadCounter(const RowStore& store);
 

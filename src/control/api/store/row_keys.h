@@ -18,14 +18,17 @@ using RowValue = std::optional<std::string>;  // Absent: no row.
 using RowVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
 
 enum class RowType : char {
-  kCounter = 'c',       // No more key. Value: CatalogCounter.
-  kHistoryFloor = 'f',  // Project. Value: the epoch of its newest expired history entry.
-  kHistory = 'h',       // RetainedKey. Value: HistoryEntry.
-  kIdempotency = 'i',   // RetainedKey. Value: IdempotencyEntry.
-  kLogClock = 'l',      // No more key. Value: LogClockReading.
-  kMemberPage = 'm',    // See member_page.h.
-  kResource = 'r',      // Number. Value: Resource.
-  kRelays = 's',        // No more key. Value: RelaySet.
+  kCounter = 'c',           // No more key. Value: CatalogCounter.
+  kHistoryFloor = 'f',      // Project. Value: the epoch of its newest expired history entry.
+  kHistory = 'h',           // RetainedKey. Value: HistoryEntry.
+  kIdempotency = 'i',       // RetainedKey. Value: IdempotencyEntry.
+  kLogClock = 'l',          // No more key. Value: LogClockReading.
+  kMemberPage = 'm',        // See member_page.h.
+  kHostPlacement = 'o',     // Host. Value: HostPlacement.
+  kPortPlacement = 'p',     // Port. Value: PlacementRecord.
+  kPendingDelisting = 'q',  // Host. Value: empty.
+  kResource = 'r',          // Number. Value: Resource.
+  kRelays = 's',            // No more key. Value: RelaySet.
 };
 
 inline constexpr size_t kNumberedKeyBytes = 9;

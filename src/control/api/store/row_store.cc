@@ -35,6 +35,10 @@ RowValue RowStore::Set(std::string_view key, RowValue value) {
       return SetMemberPage(key, std::move(value));
     case RowType::kResource:
       return SetResource(ReadNumber(key, 1), std::move(value));
+    case RowType::kHostPlacement:
+    case RowType::kPortPlacement:
+    case RowType::kPendingDelisting:
+      return placements_.Set(key, std::move(value));
     default:
       return SetRow(other_rows_, key, std::move(value));
   }
@@ -69,8 +73,8 @@ const Rows& RowStore::GetMemberPages(uint64_t group) const {
 }
 
 size_t RowStore::GetRowCount() const {
-  size_t row_count =
-      resources_.GetRowCount() + other_rows_.size() + history_.GetRowCount() + idempotency_.GetRowCount();
+  size_t row_count = resources_.GetRowCount() + placements_.GetRowCount() + other_rows_.size() +
+                     history_.GetRowCount() + idempotency_.GetRowCount();
   for (const auto& [group, pages] : member_pages_) row_count += pages.size();
   return row_count;
 }
@@ -86,6 +90,7 @@ void RowStore::VisitRowsFrom(std::string_view first_key, RowVisitor visit) const
   if (!visit_others_before(RowType::kHistory) || !history_.VisitFrom(first_key, visit)) return;
   if (!visit_others_before(RowType::kIdempotency) || !idempotency_.VisitFrom(first_key, visit)) return;
   if (!visit_others_before(RowType::kMemberPage) || !VisitMemberPagesFrom(first_key, visit)) return;
+  if (!visit_others_before(RowType::kHostPlacement) || !placements_.VisitFrom(first_key, visit)) return;
   if (!visit_others_before(RowType::kResource) || !resources_.VisitFrom(first_key, visit)) return;
   while (row != other_rows_.end() && visit(row->first, row->second)) ++row;
 }
@@ -113,6 +118,10 @@ const std::string* RowStore::Find(std::string_view key) const {
       return FindRow(GetMemberPages(ReadNumber(key, 1)), key);
     case RowType::kResource:
       return resources_.Find(ReadNumber(key, 1));
+    case RowType::kHostPlacement:
+    case RowType::kPortPlacement:
+    case RowType::kPendingDelisting:
+      return placements_.Find({GetRowType(key), ReadNumber(key, 1)});
     default:
       return FindRow(other_rows_, key);
   }

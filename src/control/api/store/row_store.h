@@ -10,6 +10,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
 #include "absl/functional/function_ref.h"
+#include "control/api/store/placement_rows.h"
 #include "control/api/store/resource_index.h"
 #include "control/api/store/resource_rows.h"
 #include "control/api/store/retained_rows.h"
@@ -41,6 +42,7 @@ class RowStore {
   void Undo(UndoLog log);
 
   const ResourceRows& GetResourceRows() const { return resources_; }
+  const PlacementRows& GetPlacements() const { return placements_; }
   const Rows& GetMemberPages(uint64_t group) const;
   const RetainedRows& GetRetainedRows(RowType type) const {
     return type == RowType::kHistory ? history_ : idempotency_;
@@ -75,6 +77,7 @@ class RowStore {
 
   // One container for each numerous type, so that no edit compares keys among all rows.
   ResourceRows resources_;
+  PlacementRows placements_;
   absl::btree_map<uint64_t, Rows> member_pages_;  // By group.
   Rows other_rows_;
   RetainedRows history_;

@@ -1,0 +1,153 @@
+#include "control/api/placement/placement_writes.h"
+
+#include <algorithm>
+
+#include "protocol/policy/placement_encoding.h"
+
+namespace epochwall::api {
+namespace {
+
+using policy::HostPlacement;
+using policy::PlacementRecord;
+
+void UpdatePortPlacement(Edit& edit, const Resource& before, const Resource& after) {
+  if (!after.has_port()) {
+    const PortId port{before.number()};
+    if (edit.GetStore().GetPlacements().FindRecord(port)) PutPlacementRecord(edit, port, std::nullopt);
+    return;
+  }
+  if (after.port().binding() != edit.GetEpoch()) return;
+  const HostNumber host{after.port().host().number()};
+  std::optional<PlacementRecord> record = FindPlacementRecord(edit.GetStore(), before);
+  if (record) {
+    policy::ChangeHost(*record, edit.GetStore().GetPlacements().GetHostPlacement(record->host), host, edit.GetEpoch());
+  } else if (host != HostNumber{}) {
+    record = policy::MakeFirstRecord(TenantId{after.project().number()}, host, edit.GetEpoch());
+  }
+  if (record) PutPlacementRecord(edit, PortId{after.number()}, record);
+}
+
+void ApplyHolderRequest(Edit& edit, HostNumber host, const policy::PlacementRequest& request) {
+  HostPlacement host_placement = edit.GetStore().GetPlacements().GetHostPlacement(host);
+  if (!policy::SetHolders(host_placement, host, request, edit.GetEpoch())) return;
+  const auto is_valid = [&](const policy::Listing& listing) {
+    return listing.since < edit.GetEpoch() ||
+           edit.GetStore().FindResource(ToNumber(listing.host)).value_or(Resource()).has_host();
+  };
+  if (std::ranges::all_of(host_placement.holders, is_valid)) PutHostPlacement(edit, host, host_placement);
+}
+
+void ApplyRequest(Edit& edit, const PlacementBatch::Request& item, Epoch fenced_epoch) {
+  const std::optional<Resource> requester = edit.GetStore().FindResource(Resource::kHost, item.host_id);
+  if (!requester) return;
+  const HostNumber host{requester->number()};
+  ApplyHolderRequest(edit, host, item.request);
+  for (const policy::PlacementRequest::Delisting& delisting : item.request.delistings) {
+    if (!delisting.is_restored && delisting.binding > fenced_epoch) continue;
+    std::optional<PlacementRecord> record = edit.GetStore().GetPlacements().FindRecord(delisting.port);
+    if (record && policy::DelistException(*record, host, delisting, edit.GetEpoch())) {
+      PutPlacementRecord(edit, delisting.port, record);
+    }
+  }
+}
+
+// Returns true once no listing of `holder` is left.
+bool ContinueDelisting(Edit& edit, HostNumber holder, Epoch fenced_epoch, size_t row_limit) {
+  const PlacementRows& placements = edit.GetStore().GetPlacements();
+  bool is_finished = true;
+  for (const auto& [type, number] : placements.ListRowsOfHolder(holder)) {
+    if (edit.GetUndoLog().size() >= row_limit) return false;
+    if (type == RowType::kHostPlacement) {
+      HostPlacement host_placement = placements.GetHostPlacement(HostNumber{number});
+      policy::DelistHost(host_placement, holder, edit.GetEpoch());
+      PutHostPlacement(edit, HostNumber{number}, host_placement);
+    } else if (PlacementRecord record = placements.FindRecord(PortId{number}).value(); record.binding <= fenced_epoch) {
+      policy::DelistHost(record, holder, edit.GetEpoch());
+      PutPlacementRecord(edit, PortId{number}, record);
+    } else {
+      is_finished = false;
+    }
+  }
+  return is_finished;
+}
+
+}  // namespace
+
+void PutHostPlacement(Edit& edit, HostNumber host, const HostPlacement& host_placement) {
+  RowValue value;
+  if (host_placement.epoch != 0) value = policy::EncodeHostPlacement(host_placement).SerializeAsString();
+  edit.SetRow(MakeKey(RowType::kHostPlacement, ToNumber(host)), std::move(value));
+}
+
+void PutPlacementRecord(Edit& edit, PortId port, const std::optional<PlacementRecord>& record) {
+  RowValue value;
+  if (record) value = policy::EncodePlacementRecord(port, *record).SerializeAsString();
+  edit.SetRow(MakeKey(RowType::kPortPlacement, ToNumber(port)), std::move(value));
+}
+
+std::optional<PlacementRecord> FindPlacementRecord(const RowStore& store, const Resource& port) {
+  std::optional<PlacementRecord> record = store.GetPlacements().FindRecord(PortId{port.number()});
+  if (record || !port.port().has_host()) return record;
+  return policy::MakeFirstRecord(TenantId{port.project().number()}, HostNumber{port.port().host().number()},
+                                 policy::kInitialBinding);
+}
+
+void UpdatePlacements(Edit& edit, const std::vector<proto::ResourceChange>& changes) {
+  for (const proto::ResourceChange& change : changes) {
+    if (change.before().has_port() || change.after().has_port()) {
+      UpdatePortPlacement(edit, change.before(), change.after());
+    } else if (change.before().has_host() && !change.has_after()) {
+      const HostNumber host{change.before().number()};
+      if (edit.GetStore().GetPlacements().GetHostPlacement(host).epoch != 0) PutHostPlacement(edit, host, {});
+      ScheduleDelisting(edit, host);
+    }
+  }
+}
+
+void ScheduleDelisting(Edit& edit, HostNumber holder) {
+  if (edit.GetStore().GetPlacements().ListRowsOfHolder(holder).empty()) return;
+  edit.SetRow(MakeKey(RowType::kPendingDelisting, ToNumber(holder)), std::string());
+}
+
+void ApplyPlacementBatch(Edit& edit, const PlacementBatch& batch) {
+  for (const PlacementBatch::Request& request : batch.requests) ApplyRequest(edit, request, batch.fenced_epoch);
+  for (const HostNumber host : batch.silent_hosts) ScheduleDelisting(edit, host);
+  constexpr size_t kMaxDelistedRowCount = 1'000;  // About 2 ms.
+  const size_t row_limit = edit.GetUndoLog().size() + kMaxDelistedRowCount;
+  for (const uint64_t number : edit.GetStore().GetPlacements().ListNumbers(RowType::kPendingDelisting)) {
+    if (ContinueDelisting(edit, HostNumber{number}, batch.fenced_epoch, row_limit)) {
+      edit.SetRow(MakeKey(RowType::kPendingDelisting, number), std::nullopt);
+    }
+  }
+}
+
+void AppendPlacementDeltas(const RowStore& store, const UndoLog& undo_log, std::vector<proto::ScopeDelta>& deltas) {
+  policy::PlacementDeltaBuilder builder;
+  for (const UndoEntry& entry : undo_log) {
+    if (GetRowType(entry.key) == RowType::kHostPlacement) {
+      const HostNumber host{ReadNumber(entry.key, 1)};
+      builder.AddHolders(host, store.GetPlacements().GetHostPlacement(host));
+    } else if (GetRowType(entry.key) == RowType::kPortPlacement) {
+      const PortId port{ReadNumber(entry.key, 1)};
+      builder.AddRecord(port, ParsePortPlacementRow(entry.value ? &*entry.value : nullptr),
+                        store.GetPlacements().FindRecord(port));
+    }
+  }
+  std::ranges::move(builder.TakeDeltas(), std::back_inserter(deltas));
+}
+
+void AppendPlacementSnapshots(const RowStore& store, std::vector<proto::ScopeDelta>& snapshots) {
+  const PlacementRows& placements = store.GetPlacements();
+  policy::PlacementDeltaBuilder builder;
+  for (const uint64_t number : placements.ListNumbers(RowType::kHostPlacement)) {
+    builder.AddHolders(HostNumber{number}, placements.GetHostPlacement(HostNumber{number}));
+  }
+  for (const uint64_t number : placements.ListNumbers(RowType::kPortPlacement)) {
+    builder.AddRecord(PortId{number}, std::nullopt, placements.FindRecord(PortId{number}));
+  }
+  for (proto::ScopeDelta& delta : builder.TakeDeltas()) {
+    snapshots.emplace_back(std::move(delta)).set_kind(proto::ScopeDelta::SNAPSHOT);
+  }
+}
+
+}  // namespace epochwall::api

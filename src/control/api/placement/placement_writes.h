@@ -1,0 +1,43 @@
+// Applies the transitions of protocol/policy/placement.h to the catalog's rows.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "control/api/store/edit.h"
+#include "protocol/policy/placement.h"
+
+namespace epochwall::api {
+
+// The input of one epoch that the controller writes without an API request.
+struct PlacementBatch {
+  struct Request {
+    std::string host_id;
+    policy::PlacementRequest request;
+  };
+
+  std::vector<Request> requests;
+  std::vector<HostNumber> silent_hosts;  // To be delisted everywhere.
+  // No switch has a lease from before this epoch. Under a later binding the previous host may still be writing, so an
+  // exception stays until the new host has read it.
+  Epoch fenced_epoch = 0;
+};
+
+// An empty value deletes the row.
+void PutHostPlacement(Edit& edit, HostNumber host, const policy::HostPlacement& host_placement);
+void PutPlacementRecord(Edit& edit, PortId port, const std::optional<policy::PlacementRecord>& record);
+// The stored record or, for a bound port that the upgrade has yet to reach, the one that it implies.
+std::optional<policy::PlacementRecord> FindPlacementRecord(const RowStore& store, const Resource& port);
+
+// Follows the changes of ports and hosts in a settled edit.
+void UpdatePlacements(Edit& edit, const std::vector<proto::ResourceChange>& changes);
+// Later batches remove the listings of `holder`, each as soon as PlacementBatch::fenced_epoch allows.
+void ScheduleDelisting(Edit& edit, HostNumber holder);
+void ApplyPlacementBatch(Edit& edit, const PlacementBatch& batch);
+
+// `undo_log` names each row once.
+void AppendPlacementDeltas(const RowStore& store, const UndoLog& undo_log, std::vector<proto::ScopeDelta>& deltas);
+// One SNAPSHOT for each placement scope.
+void AppendPlacementSnapshots(const RowStore& store, std::vector<proto::ScopeDelta>& snapshots);
+
+}  // namespace epochwall::api

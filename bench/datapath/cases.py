@@ -1,7 +1,6 @@
 """The measurements. Each function returns its figures by name."""
 
 import json
-import os
 import re
 import statistics
 import subprocess
@@ -14,8 +13,6 @@ from epochwall_testbed import EpochwallTestbed
 from load_driver import Report, Testbed, finish_load
 from ovs_testbed import attach_namespaces
 from support.namespace_vm import NamespaceVm
-from support.traffic import BackgroundTask
-from support.vm import Tenant
 
 Figures = dict[str, float]
 
@@ -65,19 +62,27 @@ def measure_scattered(testbed: Testbed, rate: float) -> Figures:
     return {**summarize_peak(report), "p50 ms": report["p50_us"] / 1e3, "lost": report["lost"]}
 
 
+def run_handshakes(testbed: Testbed, first_connection: int, count: int, rate: float) -> Report:
+    """Send the SYNs and then the SYN-ACKs of `count` connections, at `rate` connections per second overall."""
+    phases = [testbed.run_load(phase=phase, first_connection=first_connection, connection_count=count, rate=2 * rate)
+              for phase in ("syn", "syn-ack")]
+    return {"lost": phases[-1]["lost"], "per_cpu_second": count / sum(phase["cpu_seconds"] for phase in phases),
+            "per_second": count / sum(max(phase["send_seconds"], phase["receive_seconds"]) for phase in phases)}
+
+
 def measure_new_connections(testbed: Testbed, first_rate: float, seconds: float = 0.25) -> Figures:
-    """Each step sends the SYNs of connections that no earlier step used."""
+    """Each step opens connections that no earlier step used."""
     first_connection, rate, best = testbed.connection_count, first_rate, None
     while first_connection < 2_500_000:
         count = int(rate * seconds) // 100 * 100
-        step = testbed.run_load(phase="syn", first_connection=first_connection, connection_count=count, rate=rate)
-        if step["lost"] <= 0.001 * count and (not best or step["packets_per_second"] > best["packets_per_second"]):
+        step = run_handshakes(testbed, first_connection, count, rate)
+        if step["lost"] <= 0.001 * count and (not best or step["per_second"] > best["per_second"]):
             best = step
-        if step["packets_per_second"] < 0.8 * rate:
+        if step["per_second"] < 0.8 * rate:
             break
         first_connection, rate = first_connection + count, rate * 1.3
     assert best, f"connections were lost at {first_rate} per second"
-    return {"M/s": best["packets_per_second"] / 1e6, "M/s per core": best["packets_per_cpu_second"] / 1e6}
+    return {"M/s": best["per_second"] / 1e6, "M/s per core": best["per_cpu_second"] / 1e6}
 
 
 def measure_storm(testbed: EpochwallTestbed, zipf_exponent: float, load_share: float) -> Figures:
@@ -108,40 +113,6 @@ def measure_pause(testbed: EpochwallTestbed, first_byte: int, prefix_count: int)
     windows = finish_load(load)["windows"]
     return {"max ms before": max(window["max_us"] for window in windows[1:4]) / 1e3,
             "max ms after": max(window["max_us"] for window in windows[4:7]) / 1e3}
-
-
-def get_page_fault_count(process_id: int) -> int:
-    return int(Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[7])
-
-
-def measure_writeback(testbed: EpochwallTestbed, is_forced: bool) -> Figures:
-    """With `is_forced`, every switch's state file is synced each second, as writeback does every 30 to one on a disk.
-
-    The edits are another tenant's, and show what the writeback does to etcd's commits on the same disk.
-    """
-    if testbed.connection_count == 0:
-        testbed.open_connections(250_000)
-    paths = [Path(switch["state_dir"]) / "connections" for switch in testbed.cluster.get_nodes("switch")]
-    other_tenant, edit_seconds = Tenant(testbed.cluster), []
-
-    def write_back() -> None:
-        for path in paths if is_forced else []:
-            with path.open("rb") as file:
-                os.fdatasync(file)
-
-    def time_edit() -> None:
-        start_time = time.monotonic()
-        other_tenant.api.update_resource("network", other_tenant.network_id, name=str(start_time))
-        edit_seconds.append(time.monotonic() - start_time)
-
-    testbed.run_load(rate=500_000, seconds=1, zipf_exponent=0)
-    start_fault_count = get_page_fault_count(testbed.get_process_id())
-    load = testbed.start_load(rate=500_000, seconds=4, zipf_exponent=0)
-    with BackgroundTask(write_back, 1), BackgroundTask(time_edit, 0.005):
-        report = finish_load(load)
-    return {"p99.9 ms": report["p999_us"] / 1e3, "max ms": report["max_us"] / 1e3, "lost": report["lost"],
-            "page faults": get_page_fault_count(testbed.get_process_id()) - start_fault_count,
-            "edit p50 ms": statistics.median(edit_seconds) * 1e3, "edit max ms": max(edit_seconds) * 1e3}
 
 
 def read_memory_megabytes(process_id: int) -> Figures:

@@ -1,4 +1,4 @@
-"""A whole local cluster, with the tag, the state file and backups as they are by default."""
+"""A whole local cluster, with the tag, the shared-memory table and replicas as they are by default."""
 
 import ipaddress
 import json
@@ -100,4 +100,4 @@ def run_epochwall(host_count: int) -> Iterator[EpochwallTestbed]:
             cluster.start("--hosts", host_count)
             yield EpochwallTestbed(cluster)
         finally:
-            cluster.stop()
+            cluster.destroy()

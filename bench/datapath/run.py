@@ -59,13 +59,13 @@ def run_epochwall_suite(_: argparse.Namespace) -> Results:
         with testbed.use_switch_settings(coalescing_microseconds=2000):
             yield "latency at 2.5 kpps, coalescing for 2 ms", cases.measure_latency(testbed, 2500)
         yield "one TCP stream", cases.measure_tcp_stream(testbed)
-        yield "new connections", cases.measure_new_connections(testbed, 500_000)
+        yield "new connections", cases.measure_new_connections(testbed, 250_000)
 
 
 def run_ovs_suite(_: argparse.Namespace) -> Results:
     with run_open_vswitch() as testbed:
         yield from measure_few_peers(testbed, 120_000)
-        yield "new connections", cases.measure_new_connections(testbed, 40_000, seconds=1)
+        yield "new connections", cases.measure_new_connections(testbed, 20_000, seconds=1)
     with run_open_vswitch() as testbed:
         yield "one TCP stream", cases.measure_tcp_stream(testbed)
 
@@ -90,12 +90,6 @@ def run_storm_suite(_: argparse.Namespace) -> Results:
         yield "pause, 30,000 prefixes added", cases.measure_pause(testbed, 103, 30_000)
 
 
-def run_writeback_suite(_: argparse.Namespace) -> Results:
-    with run_epochwall(FEW_HOST_COUNT) as testbed:
-        yield "without", cases.measure_writeback(testbed, is_forced=False)
-        yield "each second", cases.measure_writeback(testbed, is_forced=True)
-
-
 def run_memory_suite(_: argparse.Namespace) -> Results:
     with run_epochwall(FEW_HOST_COUNT) as testbed:
         yield "idle with 20,000 entries", cases.measure_idle(testbed)
@@ -112,7 +106,7 @@ def run_restart_suite(_: argparse.Namespace) -> Results:
 SUITES: dict[str, Callable[[argparse.Namespace], Results]] = {
     "roofline": run_roofline_suite, "null": run_null_suite, "epochwall": run_epochwall_suite, "ovs": run_ovs_suite,
     "null-scattered": run_null_scattered_suite, "scattered": run_scattered_suite, "storm": run_storm_suite,
-    "writeback": run_writeback_suite, "memory": run_memory_suite, "restart": run_restart_suite}
+    "memory": run_memory_suite, "restart": run_restart_suite}
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -34,7 +34,10 @@ TemporaryCluster::TemporaryCluster(uint32_t host_count, fs::path log_directory)
 void TemporaryCluster::Remove() noexcept {
   PrintProgress("Stopping the cluster");
   try {
-    if (directory_) cluster::StopCluster(*directory_);
+    if (directory_) {
+      cluster::StopCluster(*directory_);
+      cluster::RemoveConnectionTables(*directory_, directory_->GetLocalNodes());
+    }
     if (!log_directory_.empty() && fs::exists(path_ / "logs")) {
       fs::create_directories(log_directory_);
       fs::copy(path_ / "logs", log_directory_, fs::copy_options::overwrite_existing | fs::copy_options::recursive);

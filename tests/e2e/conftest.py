@@ -4,7 +4,7 @@ import os
 import re
 import shutil
 import tempfile
-from collections.abc import Callable, Generator, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
@@ -14,6 +14,7 @@ import pytest
 pytest.register_assert_rewrite("support")
 
 from support.cluster import Cluster, lock_address_block  # noqa: E402
+from support.namespace_vm import AttachVm, NamespaceVm  # noqa: E402
 from support.network import PrivateNetwork  # noqa: E402
 from support.programs import BUILD_DIRECTORY  # noqa: E402
 from support.vm import Tenant  # noqa: E402
@@ -32,7 +33,7 @@ def manage_cluster(cluster: Cluster) -> Iterator[Cluster]:
         yield cluster
     finally:
         _live_clusters.remove(cluster)
-        cluster.stop()
+        cluster.destroy()
         for log in cluster.directory.glob("logs/*.log"):
             text = log.read_text(errors="replace")
             if report := SANITIZER_REPORT.search(text):
@@ -64,6 +65,22 @@ def cluster() -> Iterator[Cluster]:
 @pytest.fixture
 def tenant(cluster: Cluster) -> Tenant:
     return Tenant(cluster)
+
+
+@pytest.fixture
+def attach_vm(cluster: Cluster, tenant: Tenant) -> Iterator[AttachVm]:
+    """A function that creates a port of `tenant`, and attaches a new network namespace to it."""
+    def create_and_attach(host_index: int, security_groups: Sequence[str], address: str | None = None) -> NamespaceVm:
+        vm = NamespaceVm(tenant, host_index, security_groups, address)
+        stack.callback(vm.close)
+        cluster.run_command("port", "attach", vm.id, "--netns", vm.name)
+        return vm
+
+    if os.geteuid() != 0 or not Path("/dev/net/tun").exists():
+        pytest.skip("attaching a port needs root and /dev/net/tun")
+    cluster.wait_until_healthy(*cluster.get_node_names("switch"))
+    with ExitStack() as stack:
+        yield create_and_attach
 
 
 @pytest.fixture

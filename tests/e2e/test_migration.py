@@ -5,7 +5,6 @@ from dataclasses import dataclass
 
 import pytest
 
-from support.api import get_path
 from support.connection import Connection
 from support.vm import Tenant, Vm, assert_dropped
 
@@ -36,14 +35,6 @@ def pair(tenant: Tenant) -> Pair:
     return Pair(client, server, rule_id, connections)
 
 
-def migrate_together(tenant: Tenant, *moves: tuple[Vm, int]) -> None:
-    tenant.cluster.admin.run_transaction(*(
-        ("PUT", get_path("port", vm.id), {"port": {"binding:host_id": f"host-{index}"}}) for vm, index in moves))
-    tenant.cluster.admin.wait_until_enforced()
-    for vm, index in moves:
-        vm.vm_link = tenant.cluster.get_node(f"switch-{index}")["vm_link"]
-
-
 def test_either_end_moves_onto_and_off_the_other_ends_host(tenant: Tenant, pair: Pair) -> None:
     for vm, host_index in ((pair.server, 2), (pair.client, 3), (pair.client, 2), (pair.server, 1), (pair.client, 0)):
         tenant.migrate_vm(vm, host_index)
@@ -52,13 +43,13 @@ def test_either_end_moves_onto_and_off_the_other_ends_host(tenant: Tenant, pair:
 
 @pytest.mark.parametrize("client_host, server_host", [(2, 3), (1, 0), (2, 2)])
 def test_both_ends_move_at_once(tenant: Tenant, pair: Pair, client_host: int, server_host: int) -> None:
-    migrate_together(tenant, (pair.client, client_host), (pair.server, server_host))
+    tenant.migrate_vms((pair.client, client_host), (pair.server, server_host))
     pair.wait_until_flowing()
 
 
 def test_idle_connections_survive_two_moves_and_two_wipes(tenant: Tenant, pair: Pair) -> None:
-    migrate_together(tenant, (pair.client, 2), (pair.server, 3))
-    migrate_together(tenant, (pair.client, 1), (pair.server, 2))
+    tenant.migrate_vms((pair.client, 2), (pair.server, 3))
+    tenant.migrate_vms((pair.client, 1), (pair.server, 2))
     time.sleep(REDIRECT_PERIOD + 0.5)
     tenant.cluster.restart_nodes("switch-1", "switch-2", wipe=True)
     pair.wait_until_flowing()
@@ -74,6 +65,6 @@ def test_old_host_no_longer_accepts_the_ports_packets(tenant: Tenant, pair: Pair
 
 def test_blocked_connection_stays_blocked_after_a_move(tenant: Tenant, pair: Pair) -> None:
     tenant.delete_rule(pair.rule_id)
-    migrate_together(tenant, (pair.client, 2), (pair.server, 3))
+    tenant.migrate_vms((pair.client, 2), (pair.server, 3))
     pair.connections[0].assert_blocked()
     pair.connections[-1].assert_blocked()

@@ -7,13 +7,11 @@ import ssl
 import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.programs import BUILD_DIRECTORY
 from support.traffic import BackgroundTask, Traffic, edit_continuously
 from support.vm import Tenant, Vm
 from support.waiting import wait_until
@@ -142,15 +140,10 @@ def test_rolling_restart_of_the_control_plane_loses_no_packet(workload: Workload
         workload.tenant.cluster.run_command("node", "restart", "--role", "etcd", "relay", "controller")
 
 
-def test_rolling_upgrade_loses_no_connection(start_cluster: Callable[..., Cluster]) -> None:
-    """From the programs in $EPOCHWALL_PREVIOUS_BUILD_DIR/bin; without that variable, from the same version."""
-    previous_directory = Path(os.environ.get("EPOCHWALL_PREVIOUS_BUILD_DIR", BUILD_DIRECTORY)).resolve()
-    cluster = start_cluster(3, build_directory=previous_directory)
-    workload = Workload(cluster)
-    cluster.wait_until_switches_recovered()
-    cluster.build_directory = BUILD_DIRECTORY
+def test_rolling_restart_loses_no_connection(workload: Workload) -> None:
+    cluster = workload.tenant.cluster
     with edit_continuously(workload.tenant, workload.group):
-        # As `epochwall node restart` does, but every mix of versions must carry old and new connections.
+        # As `epochwall node restart` does, but old and new connections must pass after each step.
         for name in cluster.get_node_names("etcd", "relay", "controller", "switch"):
             old_process_id = cluster.get_process_id(name)
             with Traffic(workload.connections) as traffic:

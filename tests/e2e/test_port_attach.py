@@ -6,7 +6,7 @@ import random
 import shutil
 import sys
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -14,7 +14,7 @@ import pytest
 
 from support import tcp_stream
 from support.cluster import Cluster
-from support.namespace_vm import NamespaceVm
+from support.namespace_vm import AttachVm, NamespaceVm
 from support.packets import build_echo
 from support.traffic import edit_continuously
 from support.vm import Tenant
@@ -28,26 +28,12 @@ ENFORCEMENT_DEADLINE = 2.0
 GIGABYTE = 1 << 30
 STREAM_PORT = 7001
 
-AttachVm = Callable[[int, Sequence[str]], NamespaceVm]
 VmPair = tuple[NamespaceVm, NamespaceVm]
 
 
 def require_program(name: str) -> None:
     if not shutil.which(name):
         pytest.skip(f"{name} is not installed")
-
-
-@pytest.fixture
-def attach_vm(cluster: Cluster, tenant: Tenant) -> Iterator[AttachVm]:
-    def create_and_attach(host_index: int, security_groups: Sequence[str]) -> NamespaceVm:
-        vm = NamespaceVm(tenant, host_index, security_groups)
-        stack.callback(vm.close)
-        cluster.run_command("port", "attach", vm.id, "--netns", vm.name)
-        return vm
-
-    cluster.wait_until_healthy(*cluster.get_node_names("switch"))
-    with ExitStack() as stack:
-        yield create_and_attach
 
 
 @pytest.fixture

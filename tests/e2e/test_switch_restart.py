@@ -2,7 +2,6 @@
 
 import itertools
 import random
-import shutil
 import signal
 import subprocess
 import time
@@ -52,11 +51,6 @@ def get_state_directory(cluster: Cluster, name: str) -> Path:
     return Path(cluster.get_node(name)["state_dir"])
 
 
-def replace_state(cluster: Cluster, name: str, source: Path) -> None:
-    cluster.wipe_nodes(name)
-    shutil.copytree(source, get_state_directory(cluster, name), dirs_exist_ok=True)
-
-
 def test_killing_every_switch_loses_no_connection(cluster: Cluster, tenant: Tenant) -> None:
     connections = open_mesh(tenant)
     for _ in range(3):
@@ -65,22 +59,28 @@ def test_killing_every_switch_loses_no_connection(cluster: Cluster, tenant: Tena
     assert all(cluster.fetch_metrics(name)["epochwall_switch_attached_connections"] >= 24 for name in SWITCHES)
 
 
-def test_state_file_is_in_memory_while_running_and_in_state_dir_after_a_stop(cluster: Cluster, tenant: Tenant) -> None:
+def test_tables_outlive_a_stop_and_state_dir_has_no_entries(cluster: Cluster, tenant: Tenant) -> None:
     connections = open_mesh(tenant)
-    paths = [get_state_directory(cluster, name) / "connections" for name in SWITCHES]
-    file_systems = subprocess.check_output(["stat", "--file-system", "--format=%T", *paths], text=True)
-    assert set(file_systems.split()) == {"tmpfs"}
-    mapped_paths = [path.resolve() for path in paths]
     cluster.run_command("node", "stop", *SWITCHES)
-    for path, mapped_path in zip(paths, mapped_paths):
-        assert path.is_file() and not path.is_symlink()
-        assert mapped_path == path.resolve() or not mapped_path.exists()
-    leftover = paths[0].with_name("policy.a1B2c3")
+    state_directory = get_state_directory(cluster, "switch-0")
+    assert sorted(path.name for path in state_directory.iterdir()) == ["policy", "token"]
+    assert (state_directory / "token").stat().st_size == 32
+    leftover = state_directory / "policy.a1B2c3"
     leftover.touch()
     cluster.start_nodes(*SWITCHES)
     assert_recovered(cluster, connections)
     assert not leftover.exists()
     assert all(cluster.fetch_metrics(name)["epochwall_switch_attached_connections"] >= 24 for name in SWITCHES)
+
+
+def test_removed_switch_and_dropped_cluster_leave_no_segment(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    paths = [cluster.get_segment_path(name) for name in ("switch-0", "switch-1")]
+    cluster.run_command("node", "remove", "switch-1")
+    cluster.stop()
+    assert [path.exists() for path in paths] == [True, False]
+    cluster.destroy()
+    assert not paths[0].exists()
 
 
 def test_wiping_any_two_switches_loses_no_connection(cluster: Cluster, tenant: Tenant) -> None:
@@ -129,7 +129,7 @@ def test_old_files_neither_lose_new_connections_nor_revive_denied_ones(
     denied = Connection(client, server, dst_port=22).open()
     cluster.kill_nodes("switch-0", "switch-1")
     for name in ("switch-0", "switch-1"):
-        shutil.copytree(get_state_directory(cluster, name), tmp_path / name)
+        cluster.copy_state(name, tmp_path / name)
     cluster.start_nodes("switch-0", "switch-1")
     cluster.wait_until_switches_recovered()
     tenant.delete_rule(rule)
@@ -137,7 +137,7 @@ def test_old_files_neither_lose_new_connections_nor_revive_denied_ones(
 
     cluster.kill_nodes("switch-0", "switch-1")
     for name in ("switch-0", "switch-1"):
-        replace_state(cluster, name, tmp_path / name)
+        cluster.replace_state(name, tmp_path / name)
     cluster.start_nodes("switch-0", "switch-1")
     denied.assert_blocked()
     assert_recovered(cluster, connections)
@@ -176,8 +176,8 @@ def test_foreign_files_are_discarded(cluster: Cluster, tenant: Tenant, start_clu
     other_cluster.stop()
     connections = open_mesh(tenant)
     cluster.kill_nodes("switch-0", "switch-1")
-    replace_state(cluster, "switch-1", get_state_directory(cluster, "switch-0"))
-    replace_state(cluster, "switch-0", get_state_directory(other_cluster, "switch-0"))
+    cluster.replace_state("switch-1", get_state_directory(cluster, "switch-0"))
+    cluster.replace_state("switch-0", get_state_directory(other_cluster, "switch-0"))
     cluster.start_nodes("switch-0", "switch-1")
     assert_recovered(cluster, connections)
     for name in ("switch-0", "switch-1"):

@@ -12,6 +12,8 @@ using packet::Store;
 constexpr size_t kTcpOffset = packet::kIpv4HeaderSize;
 constexpr size_t kPayloadOffset = kTcpOffset + packet::kTcpHeaderSize;
 constexpr uint16_t kFromClientFlag = 0x8000;
+// The server's, then the client's. They differ, because a SYN-ACK with its SYN's number creates no entry.
+constexpr std::array<uint32_t, 2> kInitialSequences{5000, 1000};
 
 // The payload is zero after the probe's fields, so they alone count.
 uint16_t ComputeTcpChecksum(const uint8_t* ip_packet, size_t size) {
@@ -30,8 +32,8 @@ void SendProbe(const Plan& plan, const Probe& probe, size_t size, Transport& tra
   writer.Write<uint32_t>(64 << 24 | IPPROTO_TCP << 16);
   writer.Write<uint64_t>(uint64_t{ends.client->address} << 32 | ends.server->address);
   writer.Write<uint32_t>(uint32_t{ends.src_port} << 16 | ends.dst_port);
-  writer.Write<uint32_t>((probe.tcp_flags & packet::kTcpSyn) != 0 ? 1000 : 1001);
-  writer.Write<uint32_t>((probe.tcp_flags & packet::kTcpAck) != 0 ? 1001 : 0);
+  writer.Write<uint32_t>(kInitialSequences[probe.is_from_client] + ((probe.tcp_flags & packet::kTcpSyn) != 0 ? 0 : 1));
+  writer.Write<uint32_t>((probe.tcp_flags & packet::kTcpAck) != 0 ? kInitialSequences[!probe.is_from_client] + 1 : 0);
   writer.Write<uint64_t>(uint64_t{0x5000U | probe.tcp_flags} << 48 | uint64_t{0xffff} << 32);
   writer.Write<uint32_t>(probe.connection_index);
   writer.Write<uint16_t>(probe.send_time.count() >> 32 | (probe.is_from_client ? kFromClientFlag : 0));

@@ -110,14 +110,22 @@ void RegisterUp(CLI::App& app) {
   command.callback([options] { RunUp(*options); });
 }
 
+struct DownOptions : CommonOptions {
+  bool drops_connections = false;
+};
+
 void RegisterDown(CLI::App& app) {
-  auto options = std::make_shared<CommonOptions>();
+  auto options = std::make_shared<DownOptions>();
   CLI::App& command =
       *app.add_subcommand("down", "Stop the nodes that run from a cluster directory, keeping their state");
   options->AddStateDirectoryOption(command);
+  command.add_flag("--drop-connections", options->drops_connections,
+                   "Also free the switches' connection tables in /dev/shm, as before deleting the directory");
   command.callback([options] {
     const FileDescriptor lock = ClusterDirectory::Lock(options->state_directory);
-    StopCluster(ClusterDirectory::Open(options->state_directory));
+    const ClusterDirectory directory = ClusterDirectory::Open(options->state_directory);
+    StopCluster(directory);
+    if (options->drops_connections) RemoveConnectionTables(directory, directory.GetLocalNodes());
   });
 }
 

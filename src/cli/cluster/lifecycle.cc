@@ -17,6 +17,7 @@
 #include "cli/cluster/registration.h"
 #include "common/command_error.h"
 #include "common/metrics.h"
+#include "common/segment_path.h"
 
 namespace epochwall::cluster {
 namespace {
@@ -118,6 +119,12 @@ void StopCluster(const ClusterDirectory& directory) {
   StopNodes(SelectNodes(nodes, IsEtcdNode, false));
   // On SIGTERM an etcd leader waits to hand over to a peer, which fails slowly if that peer is stopping too.
   for (const Node* member : SelectNodes(nodes, IsEtcdNode)) StopNodes({member});
+}
+
+void RemoveConnectionTables(const ClusterDirectory& directory, const NodeList& nodes) {
+  for (const Node* node : nodes) {
+    if (node->role() == kSwitchRole) fs::remove(GetSegmentPath(directory.manifest().cluster_id(), node->host_id()));
+  }
 }
 
 void StartNodes(const NodeList& nodes, Duration timeout) {

@@ -13,6 +13,8 @@ inline constexpr Duration kDefaultStartTimeout = 120s;
 // registers the hosts and waits until the whole cluster is ready.
 void StartCluster(const ClusterDirectory& directory, Duration timeout = kDefaultStartTimeout);
 void StopCluster(const ClusterDirectory& directory);
+// Frees the shared memory of the switches among `nodes`, which must have stopped.
+void RemoveConnectionTables(const ClusterDirectory& directory, const NodeList& nodes);
 
 // Starts those of `nodes` that are not running, and waits until all answer on their monitoring addresses.
 void StartNodes(const NodeList& nodes, Duration timeout = kDefaultStartTimeout);

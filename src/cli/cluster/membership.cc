@@ -91,6 +91,7 @@ void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Du
     }
     if (operator_directory.IsLocalNode(*other)) {
       StopNodes({other});
+      RemoveConnectionTables(operator_directory, {other});
       fs::remove_all(other->state_dir());
     }
     fs::remove_all(machine.GetNodeDirectory(*other));

@@ -1,1 +1,4 @@
-epochwall_component(daemon PROGRAM epochwall-switch DEPENDS epochwall_core epochwall_io)
+if(EPOCHWALL_TESTS)
+  find_package(ZLIB REQUIRED)
+endif()
+epochwall_component(daemon PROGRAM epochwall-switch DEPENDS epochwall_core epochwall_io TEST_DEPENDS ZLIB::ZLIB)

@@ -4,6 +4,7 @@
 #include "common/crypto.h"
 #include "common/files.h"
 #include "common/logging.h"
+#include "common/segment_path.h"
 #include "switch/daemon/file_lock.h"
 #include "switch/daemon/switch_metrics.h"
 
@@ -54,12 +55,9 @@ std::filesystem::path GetStatePath(const Daemon& daemon, const char* name) {
   return std::filesystem::path(daemon.config().state_dir()) / name;
 }
 
-MappedStateFile OpenStateFile(const Daemon& daemon, const datapath::Config& config) {
-  const std::filesystem::path path = GetStatePath(daemon, "connections");
-  const size_t max_size = datapath::Datapath::GetMaxStorageSize(config.max_entries);
-  if (IsInMemory(path.parent_path())) return {path, max_size, std::nullopt};
-  return {path, max_size,
-          SharedMemoryFile::Open(GetSharedMemoryDirectory(), path, config.cluster_id + "\n" + config.host_id)};
+SharedSegment OpenSegment(const Daemon& daemon, const datapath::Config& config) {
+  return {GetSegmentPath(config.cluster_id, config.host_id), GetStatePath(daemon, "token"),
+          datapath::Datapath::GetMaxStorageSize(config.max_entries)};
 }
 
 }  // namespace
@@ -72,9 +70,10 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
       logging_(std::in_place, *storage_thread_),
       lock_(LockStateDirectory(daemon.config().state_dir())),
       io_(daemon.loop(), MakeIoOptions(daemon.config().switch_(), options_.datapath.tunnel_address), *this),
-      state_file_(OpenStateFile(daemon, options_.datapath)),
+      segment_(OpenSegment(daemon, options_.datapath)),
       cache_file_(GetStatePath(daemon, "policy")),
       links_(daemon.loop(), daemon.tls(), daemon.local_address()),
+      orphan_scan_timer_(daemon.loop()),
       poll_timer_(daemon.loop()) {
   // Initializing OpenSSL overlaps with loading the files. The first connection attempt reports a failure.
   policy_thread_->Post([&daemon] {
@@ -84,7 +83,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
       spdlog::error("cannot initialize TLS: {}", error.what());
     }
   });
-  core_.emplace(BootClock::now(), options_, SwitchCore::Dependencies{state_file_, cache_file_, io_, links_, *this});
+  core_.emplace(BootClock::now(), options_, SwitchCore::Dependencies{segment_, cache_file_, io_, links_, *this});
   attach_server_.emplace(daemon.loop(), daemon.config().cluster_id(), options_.datapath.tunnel_address, core_->store(),
                          io_.tun_ports());
   const datapath::Status status = core_->datapath().GetStatus();
@@ -95,7 +94,11 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
   daemon.AddReloadHandler([this] { core_->SetKeys(reloaded_keys_); });
   RegisterMonitoring();
   links_.Start(*this);
-  storage_thread_->Post([] { SharedMemoryFile::RemoveOrphans(GetSharedMemoryDirectory(), kOrphanScanInterval); });
+  const auto remove_orphans = [this] {
+    storage_thread_->Post([] { SharedSegment::RemoveOrphans(GetSegmentDirectory(), kOrphanScanInterval); });
+  };
+  remove_orphans();
+  orphan_scan_timer_.StartPeriodic(kOrphanScanInterval, remove_orphans);
 }
 
 // The queued jobs use the core, and the last of them complete the policy cache.
@@ -103,7 +106,6 @@ SwitchDaemon::~SwitchDaemon() {
   logging_.reset();
   policy_thread_.reset();
   storage_thread_.reset();
-  state_file_.PrepareForExit();
 }
 
 void SwitchDaemon::RunInBackground(BackgroundQueue queue, std::function<void()> work,
@@ -182,8 +184,8 @@ void SwitchDaemon::RegisterMonitoring() {
 }
 
 std::vector<std::string> SwitchDaemon::ListOwnProblems() const {
-  if (state_file_.location() != MappedStateFile::Location::kAnonymousMemory) return {};
-  return {"state_dir had no room for the state file: a restart will restore connections from the backups"};
+  if (segment_.IsPersistent()) return {};
+  return {"/dev/shm or state_dir was full or unusable: a restart will restore the connections from their replicas"};
 }
 
 }  // namespace epochwall::vswitch

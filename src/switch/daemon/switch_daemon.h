@@ -1,7 +1,7 @@
 // Connects a SwitchCore to real sockets, files, threads and clocks.
 //
 // Three threads: the event loop, which forwards packets and applies edits, and one for each BackgroundQueue. The
-// loop never waits for a disk: the state file is in shared memory, and the storage thread writes the cache and the log.
+// loop never waits for a disk: the table is in shared memory, and the storage thread writes the cache and the log.
 #pragma once
 
 #include "common/daemon.h"
@@ -9,7 +9,7 @@
 #include "switch/core/switch_core.h"
 #include "switch/daemon/background_logging.h"
 #include "switch/daemon/disk_cache_file.h"
-#include "switch/daemon/mapped_state_file.h"
+#include "switch/daemon/shared_segment.h"
 #include "switch/daemon/worker_thread.h"
 #include "switch/io/attach_server.h"
 #include "switch/io/packet_io.h"
@@ -46,12 +46,13 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
   std::optional<BackgroundLogging> logging_;
   FileDescriptor lock_;
   PacketIo io_;
-  MappedStateFile state_file_;
+  SharedSegment segment_;
   DiskCacheFile cache_file_;
   replication::LinkDriver links_;
   std::optional<SwitchCore> core_;
   std::optional<AttachServer> attach_server_;
   std::vector<packet::TunnelKey> reloaded_keys_;
+  Timer orphan_scan_timer_;
   Timer poll_timer_;
   Instant poll_deadline_ = Instant::max();
   Instant storage_wake_time_ = Instant::max();

@@ -7,13 +7,18 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 import urllib.request
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 
 from .api import ApiClient, Json
 from .programs import BUILD_DIRECTORY, run_epochwall
 from .waiting import DEFAULT_TIMEOUT, wait_until
+
+# The documented time for which a switch may batch its pushes.
+REPLICATION_DELAY = 0.1
 
 
 def lock_address_block(block: str) -> socket.socket | None:
@@ -66,8 +71,12 @@ class Cluster:
         self._run_on_directory("up", *arguments)
 
     def stop(self) -> None:
+        self._run_on_directory("down")
+
+    def destroy(self) -> None:
+        """Stop the cluster, if it was created, and free its shared memory."""
         if (self.directory / "cluster.json").exists():
-            self._run_on_directory("down")
+            self._run_on_directory("down", "--drop-connections")
 
     def get_node(self, name: str) -> Json:
         return next(node for node in self.manifest["nodes"] if node["name"] == name)
@@ -80,6 +89,11 @@ class Cluster:
 
     def get_process_id(self, name: str) -> int:
         return int(Path(self.get_node(name)["pid_file"]).read_text())
+
+    def get_segment_path(self, name: str) -> Path:
+        """Return the shared-memory file that holds the table of the running switch `name`."""
+        mappings = Path(f"/proc/{self.get_process_id(name)}/maps").read_text().split()
+        return Path(next(field for field in mappings if field.startswith("/dev/shm/")))
 
     def signal_nodes(self, signal_number: int, *names: str) -> None:
         for process_id in [self.get_process_id(name) for name in names]:
@@ -102,12 +116,28 @@ class Cluster:
     def resume_nodes(self, *names: str) -> None:
         self.signal_nodes(signal.SIGCONT, *names)
 
+    @contextmanager
+    def keep_paused(self, *names: str) -> Iterator[None]:
+        self.pause_nodes(*names)
+        try:
+            yield
+        finally:
+            self.resume_nodes(*names)
+
     def wipe_nodes(self, *names: str) -> None:
         """Empty the state_dir of nodes that are not running."""
         for name in names:
             state_directory = Path(self.get_node(name)["state_dir"])
             shutil.rmtree(state_directory)
             state_directory.mkdir()
+
+    def copy_state(self, name: str, destination: Path) -> None:
+        shutil.copytree(self.get_node(name)["state_dir"], destination)
+
+    def replace_state(self, name: str, source: Path) -> None:
+        """Replace the state_dir of a node that is not running."""
+        self.wipe_nodes(name)
+        shutil.copytree(source, self.get_node(name)["state_dir"], dirs_exist_ok=True)
 
     def start_nodes(self, *names: str) -> None:
         self._run_on_directory("node", "start", *names)
@@ -150,6 +180,11 @@ class Cluster:
         for name in self.get_node_names("switch"):
             self.wait_until_healthy(name)
             wait_until(lambda: is_recovered(name), f"{name} has restored its entries and has its backups")
+
+    def wait_until_replicated(self) -> None:
+        """Wait until the holders have the entries that exist now."""
+        time.sleep(2 * REPLICATION_DELAY)
+        self.wait_until_switches_recovered()
 
     def read_log(self, name: str) -> str:
         return Path(self.get_node(name)["log_file"]).read_text(errors="replace")

@@ -2,7 +2,7 @@
 
 import subprocess
 import uuid
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from .packets import is_ipv6
 from .vm import Tenant
@@ -12,12 +12,13 @@ from .waiting import wait_until
 class NamespaceVm:
     """Raises CalledProcessError if namespaces cannot be created."""
 
-    def __init__(self, tenant: Tenant, host_index: int, security_groups: Sequence[str]) -> None:
+    def __init__(self, tenant: Tenant, host_index: int, security_groups: Sequence[str],
+                 address: str | None = None) -> None:
         self.name = f"epochwall-test-{uuid.uuid4().hex[:12]}"
         self.port = tenant.cluster.admin.create_resource("port", **{
             "project_id": tenant.api.project_id, "network_id": tenant.network_id,
             "security_groups": list(security_groups), "binding:host_id": f"host-{host_index}",
-            "fixed_ips": [{"subnet_id": tenant.subnet_id}, {"subnet_id": tenant.subnet6_id}]})
+            "fixed_ips": tenant.build_fixed_ips(address)})
         tenant.cluster.admin.wait_until_enforced()
         self.id: str = self.port["id"]
         self.device = f"ew{self.port['binding:vif_details']['port_number']}"
@@ -47,5 +48,11 @@ class NamespaceVm:
         wait_until(lambda: self.run("ss", "-Hltn", f"sport = :{tcp_port}").stdout, f"{command} listens")
         return process
 
+    def wait_for_socket(self, tcp_state: str) -> None:
+        wait_until(lambda: self.run("ss", "-Htn", "state", tcp_state).stdout, f"a socket is in state {tcp_state}")
+
     def _wrap_command(self, command: Sequence[object]) -> list[str]:
         return ["ip", "netns", "exec", self.name, *map(str, command)]
+
+
+AttachVm = Callable[..., NamespaceVm]

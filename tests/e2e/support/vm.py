@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 from typing import Any
 
-from .api import Json
+from .api import Json, get_path
 from .cluster import Cluster
 from .packets import Packet, is_ipv6, parse_packet
 from .waiting import DEFAULT_TIMEOUT
@@ -107,6 +107,10 @@ class Tenant:
             self.create_rule(group_id, ethertype=ethertype)
         return group_id
 
+    def build_fixed_ips(self, address: str | None) -> list[Json]:
+        return [{"subnet_id": self.subnet_id, **({"ip_address": address} if address else {})},
+                {"subnet_id": self.subnet6_id}]
+
     def create_vm(self, host_index: int, security_groups: Sequence[str], address: str | None = None,
                   **fields: Any) -> Vm:
         switch = self.cluster.get_node(f"switch-{host_index}")
@@ -116,15 +120,19 @@ class Tenant:
         link_socket.bind((switch["vm_link"].split(":")[0], 0))
         port = self.cluster.admin.create_resource("port", **{
             "project_id": self.api.project_id, "network_id": self.network_id, "security_groups": list(security_groups),
-            "fixed_ips": [{"subnet_id": self.subnet_id, **({"ip_address": address} if address else {})},
-                          {"subnet_id": self.subnet6_id}],
-            "binding:host_id": switch["host_id"],
+            "fixed_ips": self.build_fixed_ips(address), "binding:host_id": switch["host_id"],
             "binding:profile": {"udp_address": "%s:%d" % link_socket.getsockname()}, **fields})
         self.cluster.admin.wait_until_enforced()
         return Vm(port, link_socket, switch["vm_link"])
 
     def migrate_vm(self, vm: Vm, host_index: int) -> None:
-        switch = self.cluster.get_node(f"switch-{host_index}")
-        vm.port = self.cluster.admin.update_resource("port", vm.id, **{"binding:host_id": switch["host_id"]})
+        self.migrate_vms((vm, host_index))
+
+    def migrate_vms(self, *moves: tuple[Vm, int]) -> None:
+        """Move each VM to its host index, all under one epoch."""
+        results = self.cluster.admin.run_transaction(*(
+            ("PUT", get_path("port", vm.id), {"port": {"binding:host_id": f"host-{index}"}})
+            for vm, index in moves))["results"]
         self.cluster.admin.wait_until_enforced()
-        vm.vm_link = switch["vm_link"]
+        for (vm, index), result in zip(moves, results):
+            vm.port, vm.vm_link = result["port"], self.cluster.get_node(f"switch-{index}")["vm_link"]

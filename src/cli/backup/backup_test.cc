@@ -44,6 +44,21 @@ TEST(BackupTest, Version1IsRestoredUnderRisingGenerations) {
   EXPECT_THAT(EncodeBackup(next_backup), ::testing::HasSubstr("saved"));
 }
 
+TEST(BackupTest, BoundPortsOfVersion1GetPlacements) {
+  EventLoop loop;
+  LoopStore store(loop);
+  StoreArchiver archiver(loop, store, "cluster");
+  archiver.Restore(DecodeBackup(ReadFile("src/cli/backup/testdata/backup-v1-ports.bin")), 0);
+  const proto::Backup restored = archiver.CreateBackup();
+  api::Catalog catalog({});
+  for (const proto::RowChange& row : restored.chunks(0).rows()) catalog.LoadRow(row.key(), row.value());
+  std::vector<Epoch> bindings;
+  for (const uint64_t number : catalog.GetPlacements().ListNumbers(api::RowType::kPortPlacement)) {
+    bindings.push_back(catalog.GetPlacements().FindRecord(PortId{number}).value().binding);
+  }
+  EXPECT_THAT(bindings, ::testing::ElementsAre(policy::kInitialBinding, policy::kInitialBinding));
+}
+
 TEST(BackupTest, TheSlowerOfTwoRestoresFailsAndDamagesNothing) {
   EventLoop loop;
   LoopStore store(loop);

@@ -31,6 +31,12 @@ void DecodeDelta(const proto::ScopeDelta& delta, const PlacementTable& placement
   for (const proto::Change& change : delta.changes()) DecodeChange(change, scope.edit);
 }
 
+// The REMOVAL of a scope that is not held does not show its kind.
+bool IsCreated(const DecodedUpdate& update, ScopeId id) {
+  const auto found = update.scopes.find(id);
+  return found != update.scopes.end() && found->second.kind != ScopeUpdate::Kind::kRemove;
+}
+
 // A port number names one port of one tenant for good, and isolation rests on that.
 void CheckPortOwners(const Store& store, const DecodedUpdate& update) {
   absl::flat_hash_map<PortId, ScopeId> owners;
@@ -121,7 +127,7 @@ PreparedUpdate Store::Prepare(const Deltas& deltas) const {
   for (const proto::ScopeDelta& delta : deltas) {
     try {
       const ScopeId id{delta.scope()};
-      if (delta.is_placement() && (FindScope(id) || update->scopes.contains(id))) {
+      if (delta.is_placement() && (FindScope(id) || IsCreated(*update, id))) {
         throw InvalidDelta("is_placement is true for a tenant or a shared group");
       }
       DecodeDelta(delta, state_->placements, *update);

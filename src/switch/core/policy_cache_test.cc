@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <zlib.h>
 
 #include "switch/core/memory_cache_file.h"
 #include "tests/fixtures/policy/changes.h"
@@ -55,6 +56,29 @@ TEST_F(PolicyCacheTest, TruncationOrCorruptionAtAnyByteLeavesAWholeEarlierEpoch)
     EXPECT_EQ(LoadEpoch(corrupt), LoadEpoch(file_.contents.substr(0, offset)));
     EXPECT_LT(LoadEpoch(corrupt), 10);
   }
+}
+
+TEST_F(PolicyCacheTest, Version1IsLoadedAndKeptUntilSnapshotsReplaceIt) {
+  AppendEpoch();
+  const std::string update = cache_->ReadHistory().value().SerializeAsString();
+  file_.contents.clear();
+  uint32_t checksum = 0;
+  for (const std::string& payload : {std::string("epochwall policy cache 1\ncluster\nhost"), update}) {
+    checksum = crc32_z(checksum, reinterpret_cast<const Bytef*>(payload.data()), payload.size());
+    const std::array<uint32_t, 2> header = {static_cast<uint32_t>(payload.size()), checksum};
+    file_.contents.append(reinterpret_cast<const char*>(header.data()), sizeof header).append(payload);
+  }
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    EXPECT_EQ(cache_.emplace(file_, "cluster", "host").Load().value().SerializeAsString(), update);
+    EXPECT_TRUE(cache_->needs_snapshots());
+  }
+  proto::PolicyUpdate snapshots;
+  snapshots.mutable_position()->set_epoch(1);
+  *snapshots.add_deltas() = store_.ExportScope(ScopeId{kTenant});
+  ASSERT_TRUE(cache_->Append(snapshots));
+  EXPECT_EQ(LoadEpoch(file_.contents), 1);
+  cache_.emplace(file_, "cluster", "host").Load();
+  EXPECT_FALSE(cache_->needs_snapshots());
 }
 
 TEST_F(PolicyCacheTest, RecordAfterAMissingOneIsIgnored) {

@@ -1,0 +1,149 @@
+#include <gmock/gmock.h>
+
+#include "common/files.h"
+#include "tests/fixtures/api/catalog_client.h"
+#include "tests/fixtures/relay/virtual_cluster.h"
+#include "tests/fixtures/sequencer/virtual_control_plane.h"
+
+namespace epochwall::sequencer {
+namespace {
+
+using relay::testing::FakeSwitch;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+// Starts from a version 1 store whose rows are those of a backup that version 0.1.0 wrote; never regenerate it. It has
+// three hosts. Port $10 is on host-0, $11 was migrated from there to host-1, and $12 was unbound.
+class PlacementWriterTest : public testing::VirtualControlPlane {
+ protected:
+  void LoadVersion1Store() {
+    constexpr size_t kChecksumBytes = 32;
+    const std::string bytes = ReadFile("src/cli/backup/testdata/backup-v1-ports.bin");
+    proto::Backup backup;
+    ASSERT_TRUE(backup.ParseFromString(bytes.substr(0, bytes.size() - kChecksumBytes)));
+    proto::StoreHead head;
+    for (const proto::CheckpointChunk& chunk : backup.chunks()) {
+      const KeyValue stored = AppendChunk(*head.mutable_checkpoint(), chunk);
+      store.values[stored.key] = stored.value;
+    }
+    head.set_format_version(1);
+    head.set_cluster_id("cluster");
+    head.set_epoch(backup.epoch());
+    head.set_end_chunk_index(backup.chunks_size());
+    head.mutable_checkpoint()->set_epoch(backup.epoch());
+    store.values[kHeadKey] = head.SerializeAsString();
+  }
+
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::err);
+    LoadVersion1Store();
+    StartAll();
+    for (uint64_t index = 0; index < 3; ++index) {
+      auto& node = network.GetNode(fmt::format("switch-{}", index), "switch");
+      const replication::Subscriber::Options options{"cluster", fmt::format("host-{}", index), configured_relays,
+                                                     index};
+      node.SetEndpoint(&switches_.emplace_back(options, node).subscriber);
+    }
+    RunFor(100ms);
+    for (const policy::Host* host : switches_[0].store.ListHosts()) hosts_.push_back(host->number);
+    port_ = switches_[0].store.ListPortsOnHost(hosts_[0]).at(0)->id;
+  }
+
+  Epoch GetStoredEpoch() const { return Head::Parse(store.GetHead(), "cluster").fields.epoch(); }
+  void RequestHolder(size_t index, size_t holder_index) {
+    switches_[index].subscriber.RequestPlacement({.holders = std::vector{hosts_[holder_index]}});
+  }
+  std::vector<policy::Listing> ListHolders(size_t index) const {
+    return switches_[index].store.FindPlacement(port_).value().holders;
+  }
+  void MigratePort() {
+    const PendingResponse response = Submit(GetActiveIndex(), "PUT", api::ExpandIds("/v2.0/ports/$10"),
+                                            R"({"port": {"binding:host_id": "host-1"}})");
+    ASSERT_EQ(WaitForResponse(response).status, 200);
+  }
+
+  std::deque<FakeSwitch> switches_;
+  std::vector<HostNumber> hosts_;
+  PortId port_{};
+};
+
+TEST_F(PlacementWriterTest, Version1StoreGetsARecordForEachBoundPortOnce) {
+  for (const size_t index : {0, 1}) {
+    const policy::Store& held = switches_[index].store;
+    const policy::Port& port = *held.ListPortsOnHost(hosts_[index]).at(0);
+    ASSERT_THAT(held.ListPlacedPorts(), ElementsAre(port.id));
+    EXPECT_EQ(port.binding, policy::kInitialBinding);
+    EXPECT_EQ(held.FindPlacement(port.id),
+              (policy::Placement{port.tenant->id(), hosts_[index], policy::kInitialBinding, GetStoredEpoch()}));
+  }
+  const Epoch epoch = GetStoredEpoch();
+  controllers[GetActiveIndex()].reset();
+  RunFor(2s);
+  EXPECT_EQ(GetStoredEpoch(), epoch);
+}
+
+TEST_F(PlacementWriterTest, SimultaneousRequestsShareAnEpoch) {
+  const Epoch epoch = GetStoredEpoch() + 1;
+  for (const size_t index : {0, 1, 2}) RequestHolder(index, (index + 1) % 3);
+  RunFor(20ms);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_THAT(switches_[index].store.GetHostPlacement(hosts_[index]).holders,
+                ElementsAre(policy::Listing{hosts_[(index + 1) % 3], epoch}));
+    EXPECT_EQ(switches_[index].committed_epoch, epoch);
+  }
+}
+
+TEST_F(PlacementWriterTest, RequestThatWasDelayedOnALinkExpires) {
+  for (const proto::Relay& relay : configured_relays) network.Cut("switch-0", relay.name());
+  RequestHolder(0, 1);
+  network.GetNode("switch-0").is_paused = true;  // So that it keeps the link.
+  const Epoch epoch = GetStoredEpoch();
+  RunFor(lease::kPlacementRequestTimeout);
+  network.Heal();
+  RunFor(1s);
+  EXPECT_EQ(GetStoredEpoch(), epoch);
+}
+
+TEST_F(PlacementWriterTest, NothingIsWrittenWithoutAMajorityOfTheRelays) {
+  for (const proto::Relay& relay : configured_relays) {
+    network.GetNode(relay.name()).is_paused = relay.name() != switches_[0].subscriber.GetRelayName();
+  }
+  const Epoch epoch = GetStoredEpoch();
+  for (int count = 0; count < 10; ++count) {
+    RunFor(260ms);
+    RequestHolder(0, 1);
+  }
+  EXPECT_EQ(GetStoredEpoch(), epoch);
+}
+
+TEST_F(PlacementWriterTest, UnreadPreviousHostIsDelistedOnceItsLeaseHasExpired) {
+  MigratePort();
+  const Instant commit_time = network.now();
+  const policy::Listing listing{hosts_[0], policy::kInitialBinding, true};
+  const policy::PlacementRequest request{.delistings = {{port_, GetStoredEpoch(), listing}}};
+  ASSERT_THAT(ListHolders(1), ElementsAre(listing));
+  while (!ListHolders(1).empty() && network.now() < commit_time + 5s) {
+    switches_[1].subscriber.RequestPlacement(request);
+    RunFor(20ms);
+  }
+  EXPECT_GT(network.now() - commit_time, lease::kDelistingDelay);
+  EXPECT_LT(network.now() - commit_time, lease::kDelistingDelay + 50ms);
+}
+
+TEST_F(PlacementWriterTest, OnlyAHostThatItsRelayHasNotHeardIsDelisted) {
+  RequestHolder(0, 1);
+  RequestHolder(1, 2);
+  RunFor(1s);
+  ASSERT_NE(switches_[1].subscriber.GetRelayName(), switches_[2].subscriber.GetRelayName());
+  network.GetNode("switch-1").is_paused = true;
+  network.Cut(GetControllerName(GetActiveIndex()), switches_[2].subscriber.GetRelayName());
+  RunFor(lease::kSilentHostTimeout - 1s);
+  EXPECT_THAT(ListHolders(0), SizeIs(1));
+  RunFor(20s);
+  EXPECT_THAT(ListHolders(0), IsEmpty());
+  EXPECT_THAT(switches_[2].store.GetHostPlacement(hosts_[1]).holders, SizeIs(1));
+}
+
+}  // namespace
+}  // namespace epochwall::sequencer

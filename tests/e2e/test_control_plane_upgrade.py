@@ -1,0 +1,41 @@
+"""The rolling upgrade of relays and controllers, under switches of the previous release."""
+
+import os
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster
+from support.connection import Connection
+from support.control_plane import EditStream, find_active_controller
+from support.programs import BUILD_DIRECTORY
+from support.vm import Tenant
+
+
+@pytest.mark.skipif("EPOCHWALL_RELEASED_BUILD_DIR" not in os.environ, reason="EPOCHWALL_RELEASED_BUILD_DIR is not set")
+def test_released_switches_enforce_edits_at_every_step(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(3, build_directory=Path(os.environ["EPOCHWALL_RELEASED_BUILD_DIR"]).resolve())
+    tenant = Tenant(cluster)
+    group_id = tenant.create_security_group()
+    rule_id = tenant.create_rule(group_id, protocol="tcp")
+    client = tenant.create_vm(0, [group_id])
+    connection = Connection(client, tenant.create_vm(1, [group_id])).open()
+    active_controller = find_active_controller(cluster)
+    standbys = [name for name in cluster.get_node_names("controller") if name != active_controller]
+
+    cluster.build_directory = BUILD_DIRECTORY
+    with EditStream(cluster):
+        for name in [*cluster.get_node_names("relay"), *standbys, active_controller]:
+            cluster.restart_nodes(name)
+            cluster.wait_until_healthy(name)
+            tenant.delete_rule(rule_id)
+            connection.assert_blocked()
+            rule_id = tenant.create_rule(group_id, protocol="tcp")
+            connection.assert_flowing()
+            Connection(client, tenant.create_vm(2, [group_id])).open()
+    tenant.migrate_vm(connection.server, 2)
+    connection.wait_until_flowing()
+    assert sum(cluster.fetch_metrics(name)["epochwall_controller_placement_epochs_total"]
+               for name in cluster.get_node_names("controller")) > 0
+    cluster.wait_until_healthy(*cluster.get_node_names("switch", "relay", "controller"))

@@ -1,11 +1,18 @@
-// A state file with damaged bytes, cut at any length. A switch must start on it, and must not let a revoked connection
-// through, whatever the damage did to its entry.
+// A connection table with damaged bytes, cut at any length. A switch must run on it, and must not let a revoked
+// connection through, unless the damage forged a verdict of a later epoch.
 #include "fuzz_input.h"
-#include "switch/conntrack/state_file.h"
+#include "switch/conntrack/page_store.h"
 #include "tests/fixtures/pipeline/test_fleet.h"
 
 using namespace epochwall;
 using namespace epochwall::datapath::testing;
+
+static bool HasForgedVerdict(const conntrack::Table& table, Epoch revocation) {
+  for (conntrack::Slot slot = 0; slot < table.GetSlotLimit(); ++slot) {
+    if (table.FindOwner(slot) != nullptr && table.GetEntry(slot).GetVerdictEpoch() >= revocation) return true;
+  }
+  return false;
+}
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzInput input(data, size);
@@ -25,23 +32,22 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   };
   if (exchange_packets() == 0) __builtin_trap();
 
-  std::array<Bytes, 2> files{fleet.CopyStateFile(0), fleet.CopyStateFile(1)};
+  std::array<Bytes, 2> files{fleet.CopyTable(0), fleet.CopyTable(1)};
   const size_t cut_size = input.ReadBool() ? input.ReadBelow(files[0].size()) : files[0].size();
   while (!input.rest().empty()) {
-    // The bytes in use are at the start of the file, of each segment, and of a segment's columns.
-    constexpr size_t kSegment = conntrack::kFileHeaderSize;
-    constexpr std::array<size_t, 5> kBases{0, kSegment, kSegment + (32 << 10), kSegment + (52 << 10),
-                                           kSegment + conntrack::kSegmentSize};
-    const size_t base = kBases[input.ReadBelow(kBases.size())];
+    // The bytes in use are at the start of the first pages.
+    const size_t base = input.ReadBelow(6) * conntrack::PageStore::kPageSize;
     Bytes& file = files[input.ReadBool() ? 1 : 0];
     file[(base + input.Read<uint8_t>()) % file.size()] = input.Read<uint8_t>();
   }
   files[0].resize(cut_size);
   for (const size_t index : {0, 1}) fleet.Wipe(index, files[index]);
-  fleet.Commit(1, {server.DeleteRule(proto::Rule::INGRESS)});
+  const Epoch revocation = fleet.Commit(1, {server.DeleteRule(proto::Rule::INGRESS)});
   for (const size_t index : {0, 1}) fleet.Start(index);
-  if (exchange_packets() != 0) __builtin_trap();
+  const bool is_forged = HasForgedVerdict(fleet.GetDatapath(0).GetTable(), revocation) ||
+                         HasForgedVerdict(fleet.GetDatapath(1).GetTable(), revocation);
+  if (exchange_packets() != 0 && !is_forged) __builtin_trap();
   fleet.Run(2s);
-  if (exchange_packets() != 0) __builtin_trap();
+  if (exchange_packets() != 0 && !is_forged) __builtin_trap();
   return 0;
 }

@@ -20,14 +20,14 @@ Bytes MutateAndSign(const packet::TunnelCodec& codec, const Bytes& original, Fuz
   if (datagram.kind == packet::TunnelDatagram::Kind::kPacket) {
     datagram.header.flags ^= input.Read<uint8_t>();
     datagram.header.stamp += static_cast<int8_t>(input.Read<uint8_t>());
-    datagram.header.birth += static_cast<int8_t>(input.Read<uint8_t>());
+    datagram.header.destination_binding += static_cast<int8_t>(input.Read<uint8_t>());
     Bytes bytes(packet::kPacketHeaderSize + payload.size());
     codec.EncodePacket(datagram.header, payload, bytes.data());
     return bytes;
   }
   if (input.ReadBool()) payload.resize(input.ReadBelow(packet::kMaxMessageBodySize));
   Bytes bytes(packet::kMessageHeaderSize + payload.size());
-  codec.EncodeMessage(datagram.header.sender, datagram.message_type ^ input.Read<uint8_t>(), payload, bytes.data());
+  codec.EncodeMessage(datagram.header.sender, payload, bytes.data());
   return bytes;
 }
 
@@ -41,7 +41,7 @@ class Scenario {
       latest_sends_[GetType(send)] = send;
       // Before the original, while its receiver still waits for it.
       if (input_->ReadBool()) SendMutated(send);
-      return IsWithinBudget(send);
+      return true;
     };
   }
 
@@ -67,29 +67,19 @@ class Scenario {
 
  private:
   static constexpr size_t kStepsPerWipe = 100;
-  static constexpr size_t kFetchesPerWipe = 12;
 
-  // A fetch scans thousands of slots, which costs as much as ten steps, and a mutated slot limit asks for thousands.
-  bool IsWithinBudget(const TunnelSend& send) {
-    const bool is_fetch = GetType(send) == static_cast<int>(datapath::MessageType::kFetchRequest);
-    return !is_fetch || ++fetch_count_ <= kFetchesPerWipe;
-  }
-
-  // Returns -1 for a packet.
+  // Of the first message. Returns -1 for a packet.
   int GetType(const TunnelSend& send) const {
     const packet::TunnelDatagram datagram = codec_.Decode(send.bytes);
-    return datagram.kind == packet::TunnelDatagram::Kind::kPacket ? -1 : static_cast<int>(datagram.message_type);
+    return datagram.kind == packet::TunnelDatagram::Kind::kPacket ? -1 : datagram.payload[2];
   }
 
   void SendMutated(const TunnelSend& send) {
-    if (!IsWithinBudget(send)) return;
     fleet_.SendTunnel(send.destination, MutateAndSign(codec_, send.bytes, *input_));
   }
 
   void WipeHost(size_t index) {
-    fetch_count_ = 0;
     fleet_.Wipe(index);
-    fleet_.GetHost(index).has_relay = index == 0;
     fleet_.Start(index);
     for (const uint16_t client_port : {1, 3}) {
       fleet_.SendFrame(1,
@@ -104,7 +94,6 @@ class Scenario {
   std::map<int, TunnelSend> latest_sends_;  // By message type.
   std::optional<FuzzInput> input_;
   size_t step_count_ = 0;
-  size_t fetch_count_ = 0;  // Since the last wipe.
 };
 
 }  // namespace

@@ -36,7 +36,7 @@ class NullForwarder final : private vswitch::PacketProcessor {
       if (ip_packet.size() < kDestinationOffset + sizeof(uint64_t)) continue;
       const Endpoint peer{first_address_ + packet::Load<uint16_t>(&ip_packet[kDestinationOffset + 1]), kTunnelPort};
       uint8_t* const output =
-          io_.ReserveTunnel(peer, packet::kPacketHeaderSize + ip_packet.size(), HashFlow(ip_packet));
+          io_.ReserveTunnel({}, peer, packet::kPacketHeaderSize + ip_packet.size(), HashFlow(ip_packet));
       std::memset(output, 0, packet::kPacketHeaderSize);
       std::memcpy(output + packet::kPacketHeaderSize, ip_packet.data(), ip_packet.size());
     }
@@ -48,8 +48,8 @@ class NullForwarder final : private vswitch::PacketProcessor {
       if (ip_packet.size() < kDestinationOffset + sizeof(uint64_t)) continue;
       const uint32_t destination = packet::Load<uint32_t>(&ip_packet[kDestinationOffset]);
       uint8_t* const output =
-          io_.ReserveVm(vm_addresses_[(destination & 0xff) % vm_addresses_.size()],
-                        packet::kVmLinkHeaderSize + ip_packet.size(), HashFlow(ip_packet), Instant::max());
+          io_.ReserveVm({}, vm_addresses_[(destination & 0xff) % vm_addresses_.size()],
+                        packet::kVmLinkHeaderSize + ip_packet.size(), HashFlow(ip_packet), {0, Instant::max()});
       packet::Store<uint64_t>(output, destination);
       std::memcpy(output + packet::kVmLinkHeaderSize, ip_packet.data(), ip_packet.size());
     }

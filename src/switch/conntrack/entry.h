@@ -1,6 +1,7 @@
-// One end of a connection, as it is laid out in the state file.
+// What one end knows of a connection, as it is laid out in shared memory.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 
 #include "common/ids.h"
@@ -12,78 +13,79 @@ namespace epochwall::conntrack {
 using Slot = uint32_t;
 inline constexpr Slot kNoSlot = 0;
 
+// A process may be killed at any instruction. Its successor sees the stores before this call if it sees any after it.
+inline void OrderStores() { std::atomic_signal_fence(std::memory_order_seq_cst); }
+
+// A key and a remote port have at most one entry of each type, and never both a connection and a tombstone.
+enum class EntryType : uint8_t {
+  kConnection,
+  kTombstone,    // A deleted connection that a holder may still store.
+  kSentSyn,      // A note of the local VM's unanswered SYN.
+  kReceivedSyn,  // A note of a SYN that was delivered to the local VM.
+};
+
 // Everything that forwarding reads and writes: one cache line.
 struct Entry {
+  static constexpr int kTypeShift = 14;
   enum Flag : uint16_t {
     kLive = 1 << 0,
-    kInitiator = 1 << 1,  // The local port opened the connection.
-    kOpening = 1 << 2,    // The other end has not confirmed the entry.
-    kGuessed = 1 << 3,    // Opened by a packet that may have been a reply, and not confirmed since.
-    kRestored = 1 << 4,   // From a file or a backup, and not confirmed since.
-    kBlocked = 1 << 5,    // Denied since `last_seen`.
+    kInitiator = 1 << 1,   // The orientation: the local port opened the connection.
+    kConfirmed = 1 << 2,   // The responder has accepted the connection. Without it the entry is tentative.
+    kReplicated = 1 << 3,  // Enough holders have acknowledged the entry for delivery within this host.
+    kSharesKey = 1 << 4,   // An entry for another remote port may have the same key.
+    kBlocked = 1 << 5,
+    kSimultaneousOpen = 1 << 14,  // A received SYN that crossed one from the local VM.
+    // The rest decide only the idle timeout.
     kEstablished = 1 << 6,
     kLocalFin = 1 << 7,
     kRemoteFin = 1 << 8,
     kLocalFinAcked = 1 << 9,
     kRemoteFinAcked = 1 << 10,
-    kReset = 1 << 11,            // The last segment was a RST.
-    kResetInSequence = 1 << 12,  // And the other VM will have accepted it.
-    kTcpState = kEstablished | kLocalFin | kRemoteFin | kLocalFinAcked | kRemoteFinAcked | kReset | kResetInSequence,
-    // TCP: `origin` is a position. Both bits, because release 0.1 keeps no position and uses the first by itself.
-    kHasPosition = 1 << 13 | 1 << 14,
-    kUnproven = 1 << 15,  // TCP: the local VM has sent no matching segment since the entry was copied here.
-    kRebuilt =
-        1 << 15,  // Other protocols: made from a header, so the connection may be older than its admission epoch.
+    kLocalReset = 1 << 11,  // That VM's last segment was a RST.
+    kRemoteReset = 1 << 12,
+    kResetInSequence = 1 << 13,  // And the other VM will have accepted it.
   };
 
   bool HasAny(unsigned mask) const { return (flags & mask) != 0; }
   bool HasAll(unsigned mask) const { return (flags & mask) == mask; }
   uint8_t GetProtocol() const { return static_cast<uint8_t>(kind); }
   bool IsTcp() const { return GetProtocol() == IPPROTO_TCP; }
-  bool IsAlternate() const { return (kind & Key::kAlternate) != 0; }
+  bool IsInitiator() const { return HasAny(kInitiator); }
+  EntryType GetType() const { return static_cast<EntryType>(kind >> kTypeShift); }
+  void SetType(EntryType type) { kind = (kind & Key::kKindMask) | static_cast<unsigned>(type) << kTypeShift; }
 
   bool IsAllowed() const { return (verdict & 1) != 0; }
-  // 0 if the entry has no verdict yet.
+  // 0 if the entry has no verdict.
   Epoch GetVerdictEpoch() const { return verdict >> 1; }
   void SetVerdict(bool is_allowed, Epoch epoch) { verdict = epoch << 1 | (is_allowed ? 1 : 0); }
-
   Endpoint GetPeer() const { return {peer_address, static_cast<uint16_t>(peer_l4_port)}; }
-  void SetPeer(Endpoint peer) {
-    peer_address = peer.address;
-    peer_l4_port = peer.port;
-  }
 
-  // The fields of Key.
-  PortId port{};
-  uint64_t addresses = 0;
+  uint64_t addresses = 0;  // As in Key.
   uint32_t l4_ports = 0;
-  uint16_t kind = 0;
-
+  uint32_t partition_id = 0;
+  uint16_t kind = 0;  // Key::kind, and the EntryType in the top bits.
   uint16_t flags = 0;
+  uint32_t last_seen = 0;  // On the table's clock.
   PortId remote_port{};
   uint64_t verdict = 0;  // One word, so that a verdict never pairs with another's epoch.
-  // What tells this connection from others on its tuple. For TCP, its position (sequence.h); otherwise its birth, the
-  // opener's wall clock in milliseconds since 1970.
-  uint64_t origin : 48 = 0;
+  // The remote port's binding and tunnel endpoint, at the verdict's epoch.
+  Epoch remote_binding = 0;
+  // The partition's version after the entry's last replicated change. In a note, the SYN's payload size.
+  uint64_t version : 48 = 0;
   uint64_t peer_l4_port : 16 = 0;
   uint32_t peer_address = 0;
-  uint32_t last_seen = 0;  // On the table's clock.
-  uint32_t checksum = 0;   // Of the key, `remote_port` and the orientation, none of which ever changes.
-  // The low bits of the TCP sequence number that follows the last segment from the local and the remote VM.
-  std::array<uint16_t, 2> next_sequence{};
+  // A note: the SYN's sequence number. TCP: the low 16 bits of each VM's next sequence number, the local VM's in the
+  // low half. Other protocols: the opener's random ID.
+  uint32_t sequence_or_id = 0;
 };
 static_assert(sizeof(Entry) == 64);
 
-struct RulePair {
-  RuleId egress{};
-  RuleId ingress{};
-};
-
 // What forwarding and revalidation do not need.
-struct Provenance {
-  Epoch admission_epoch = 0;  // Both ports existed at this epoch.
-  RulePair admitting_rules;
-  RulePair reserved;  // Release 0.1 keeps the rules of the latest verdict here, and rewrites them after a restart.
+struct [[gnu::packed]] Provenance {
+  Epoch admission_epoch : 56 = 0;  // Both ports existed at this epoch.
+  uint64_t egress_rule : 56 = 0;
+  uint64_t ingress_rule : 56 = 0;
 };
+static_assert(sizeof(Provenance) == 21);
 
 }  // namespace epochwall::conntrack

@@ -1,27 +1,31 @@
 #include "switch/conntrack/index.h"
 
 #include <algorithm>
-#include <bit>
+#include <span>
 #include <utility>
 
 namespace epochwall::conntrack {
-namespace {
 
-// A shard doubles at three quarters full, so an entry costs 11 to 21 bytes.
-bool IsOverloaded(size_t count, size_t capacity) { return count * 4 > capacity * 3; }
+uint32_t Index::Bucket::CountCells() const { return kBucketSize - std::ranges::count(slots, kNoSlot); }
 
-}  // namespace
-
-void Index::Shard::Set(uint32_t position, Cell cell) {
-  Bucket& bucket = buckets[(position & mask) / kBucketSize];
-  bucket.hashes[position % kBucketSize] = cell.hash;
-  bucket.slots[position % kBucketSize] = cell.slot;
+void Index::Bucket::Append(Cell cell) {
+  const uint32_t index = CountCells();
+  hashes[index] = cell.hash;
+  slots[index] = cell.slot;
 }
 
-void Index::Shard::Resize(size_t capacity) {
-  const std::vector<Bucket> old_buckets = std::exchange(buckets, std::vector<Bucket>(capacity / kBucketSize));
-  mask = capacity - 1;
-  for (const Bucket& bucket : old_buckets) {
+Index::Cell Index::Bucket::Remove(uint32_t index) {
+  const uint32_t last = CountCells() - 1;
+  std::swap(hashes[index], hashes[last]);
+  std::swap(slots[index], slots[last]);
+  return {std::exchange(hashes[last], 0), std::exchange(slots[last], kNoSlot)};
+}
+
+// To half full. A shard grows at three quarters full, so in a growing table an entry costs 11 to 16 bytes.
+void Index::Shard::Resize(size_t cell_count) {
+  const uint32_t old_bucket_count = std::exchange(bucket_count, 2 * cell_count / kBucketSize + 1);
+  const auto old_buckets = std::exchange(buckets, std::make_unique<Bucket[]>(bucket_count));
+  for (const Bucket& bucket : std::span(old_buckets.get(), old_bucket_count)) {
     for (size_t index = 0; index < kBucketSize && bucket.slots[index] != kNoSlot; ++index) {
       Place({bucket.hashes[index], bucket.slots[index]});
     }
@@ -30,42 +34,46 @@ void Index::Shard::Resize(size_t capacity) {
 
 void Index::Shard::Place(Cell cell) {
   uint32_t position = GetHome(cell.hash);
-  while (GetBucket(position).IsFull()) position += kBucketSize;
-  Set(position + kBucketSize - std::ranges::count(GetBucket(position).slots, kNoSlot), cell);
+  while (buckets[position].IsFull()) position = GetNext(position);
+  buckets[position].Append(cell);
 }
 
 void Index::Reserve(size_t entry_count) {
-  const size_t capacity = std::bit_ceil(std::max<size_t>(entry_count / shards_.size() * 4 / 3, kBucketSize));
-  for (Shard& shard : shards_) shard.Resize(capacity);
+  for (Shard& shard : shards_) shard.Resize(entry_count / shards_.size());
 }
 
 void Index::Insert(uint64_t hash, Slot slot) {
   Shard& shard = GetShard(hash);
-  const size_t capacity = shard.buckets.size() * kBucketSize;
-  if (IsOverloaded(++shard.count, capacity)) shard.Resize(capacity * 2);
+  if (++shard.count * 4 > shard.bucket_count * kBucketSize * 3) shard.Resize(shard.count);
   shard.Place({static_cast<uint32_t>(hash), slot});
 }
 
 void Index::Erase(uint64_t hash, Slot slot) {
   Shard& shard = GetShard(hash);
-  const uint32_t mask = shard.mask;
-  uint32_t hole = GetHome(hash);
-  while (shard.Get(hole).slot != slot) ++hole;
-  // Moves later cells of the run back, so that no tombstone is needed.
-  for (uint32_t next = hole + 1; shard.Get(next).slot != kNoSlot; ++next) {
-    const Cell cell = shard.Get(next);
-    if (((next - GetHome(cell.hash)) & mask) >= next - hole) {
-      shard.Set(hole, cell);
-      hole = next;
+  uint32_t position = shard.GetHome(hash);
+  while (std::ranges::count(shard.buckets[position].slots, slot) == 0) position = shard.GetNext(position);
+  Bucket* hole = &shard.buckets[position];
+  bool was_full = hole->IsFull();
+  hole->Remove(std::ranges::find(hole->slots, slot) - hole->slots.begin());
+  // A lookup stops at a bucket with room, so a cell that overflowed past the hole must move back into it.
+  for (uint32_t hole_distance = 1; was_full; ++hole_distance) {
+    position = shard.GetNext(position);
+    Bucket& bucket = shard.buckets[position];
+    was_full = bucket.IsFull();
+    for (uint32_t index = 0; index < kBucketSize && bucket.slots[index] != kNoSlot; ++index) {
+      const uint32_t home = shard.GetHome(bucket.hashes[index]);
+      if (position - home + (position < home ? shard.bucket_count : 0) < hole_distance) continue;
+      std::exchange(hole, &bucket)->Append(bucket.Remove(index));
+      hole_distance = 0;
+      break;
     }
   }
-  shard.Set(hole, {});
-  --shard.count;
+  if (--shard.count + 2 < shard.bucket_count) shard.Resize(shard.count);
 }
 
 size_t Index::GetMemoryUsage() const {
   size_t byte_count = 0;
-  for (const Shard& shard : shards_) byte_count += shard.buckets.size() * sizeof(Bucket);
+  for (const Shard& shard : shards_) byte_count += shard.bucket_count * sizeof(Bucket);
   return byte_count;
 }
 

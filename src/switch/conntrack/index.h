@@ -2,7 +2,7 @@
 // and its eight cells are compared at once, so a lookup costs one miss and no mispredicted branch.
 //
 // The index is private memory, rebuilt at start, so it needs no crash consistency and its secret is new each time.
-// A cell keeps 32 bits of hash, so neither a mismatch nor growth touches an entry. Shards grow one at a time, which
+// A cell keeps 32 bits of hash, so neither a mismatch nor growth touches an entry. Shards resize one at a time, which
 // bounds the pause to 1/128 of a full rehash.
 #pragma once
 
@@ -11,7 +11,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
-#include <vector>
+#include <memory>
 
 #include "switch/conntrack/entry.h"
 
@@ -34,8 +34,8 @@ class Index {
   template <typename Predicate>
   Slot Find(uint64_t hash, Predicate matches) const {
     const Shard& shard = GetShard(hash);
-    for (uint32_t position = GetHome(hash);; position += kBucketSize) {
-      const Bucket& bucket = shard.GetBucket(position);
+    for (uint32_t position = shard.GetHome(hash);; position = shard.GetNext(position)) {
+      const Bucket& bucket = shard.buckets[position];
       for (unsigned cells = bucket.MatchHash(hash); cells != 0; cells &= cells - 1) {
         const Slot slot = bucket.slots[std::countr_zero(cells)];
         if (slot == kNoSlot || matches(slot)) return slot;
@@ -47,7 +47,10 @@ class Index {
   Slot FindCandidate(uint64_t hash) const {
     return Find(hash, [](Slot) { return true; });
   }
-  void Prefetch(uint64_t hash) const { PrefetchLine(&GetShard(hash).GetBucket(GetHome(hash))); }
+  void Prefetch(uint64_t hash) const {
+    const Shard& shard = GetShard(hash);
+    PrefetchLine(&shard.buckets[shard.GetHome(hash)]);
+  }
 
   size_t GetMemoryUsage() const;
 
@@ -68,27 +71,24 @@ class Index {
       return _mm_movemask_epi8(_mm_packs_epi16(equal, _mm_setzero_si128()));
     }
     bool IsFull() const { return slots.back() != kNoSlot; }
+    uint32_t CountCells() const;
+    void Append(Cell cell);
+    Cell Remove(uint32_t index);
 
     std::array<uint32_t, kBucketSize> hashes{};
     std::array<Slot, kBucketSize> slots{};
   };
-  // Positions count cells, and wrap around.
   struct Shard {
-    const Bucket& GetBucket(uint32_t position) const { return buckets[(position & mask) / kBucketSize]; }
-    Cell Get(uint32_t position) const {
-      const Bucket& bucket = GetBucket(position);
-      return {bucket.hashes[position % kBucketSize], bucket.slots[position % kBucketSize]};
-    }
-    void Set(uint32_t position, Cell cell);
-    void Resize(size_t capacity);
+    uint32_t GetHome(uint32_t hash) const { return uint64_t{hash} * bucket_count >> 32; }
+    uint32_t GetNext(uint32_t position) const { return position + 1 == bucket_count ? 0 : position + 1; }
+    void Resize(size_t cell_count);
     void Place(Cell cell);
 
-    std::vector<Bucket> buckets;
-    uint32_t mask = 0;
+    std::unique_ptr<Bucket[]> buckets;
+    uint32_t bucket_count = 0;
     uint32_t count = 0;
   };
 
-  static uint32_t GetHome(uint32_t hash) { return hash * kBucketSize; }
   const Shard& GetShard(uint64_t hash) const { return shards_[hash >> (64 - kShardBits)]; }
   Shard& GetShard(uint64_t hash) { return shards_[hash >> (64 - kShardBits)]; }
 

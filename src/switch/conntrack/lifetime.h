@@ -7,7 +7,7 @@
 
 #include <string_view>
 
-#include "switch/conntrack/sequence.h"
+#include "switch/conntrack/entry.h"
 
 namespace epochwall::conntrack {
 
@@ -26,39 +26,43 @@ inline constexpr uint32_t kBlockedTimeoutSeconds = 180;
 inline constexpr uint32_t kBlockedTcpTimeoutSeconds = 3 * 3600;
 inline constexpr uint32_t kMinTimeoutSeconds = 30;
 
+enum class Sender : uint8_t { kLocal, kRemote };
+
+inline constexpr unsigned kResetFlags = Entry::kLocalReset | Entry::kRemoteReset | Entry::kResetInSequence;
+inline constexpr unsigned kCloseFlags =
+    kResetFlags | Entry::kLocalFin | Entry::kRemoteFin | Entry::kLocalFinAcked | Entry::kRemoteFinAcked;
+
 bool IsClosed(const Entry& entry);
-// A TCP connection that is or may be established, and so may be idle for days.
+// An established TCP connection, which may be idle for days.
 bool IsLongLived(const Entry& entry);
 uint32_t GetTimeoutSeconds(const Entry& entry);
 // "opening", "established", "closing" or "closed".
 std::string_view GetStateName(const Entry& entry);
-// For a segment that starts or ends something, follows one that did, or leaves its block.
+// For a SYN-ACK that answers a noted SYN.
+void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack);
+// For a segment that starts or ends something, or follows one that did.
 void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment);
 
-inline uint16_t GetNextSequence(const packet::IpPacket& segment) {
-  const bool takes_number = (segment.tcp_flags & (packet::kTcpSyn | packet::kTcpFin)) != 0;
-  return segment.tcp_sequence + segment.bytes.size() - segment.payload_offset + (takes_number ? 1 : 0);
+inline void SetNextSequence(Entry& entry, Sender sender, uint16_t sequence) {
+  const int shift = 16 * static_cast<int>(sender);
+  entry.sequence_or_id = (entry.sequence_or_id & ~(0xffffU << shift)) | uint32_t{sequence} << shift;
 }
 
-// Returns true if the entry's record has changed.
+// Returns true if IsClosed has changed.
 inline bool TrackPacket(Entry& entry, Sender sender, const packet::IpPacket& packet) {
   if (!entry.IsTcp()) {
-    if (entry.HasAny(Entry::kEstablished) || entry.HasAny(Entry::kInitiator) == (sender == Sender::kLocal))
-      return false;
-    entry.flags |= Entry::kEstablished;
-    return true;
-  }
-  if (packet.fragment == packet::FragmentKind::kLater) return false;
-  constexpr unsigned kStateMask = Entry::kEstablished | Entry::kLocalFin | Entry::kRemoteFin | Entry::kReset;
-  if ((entry.flags & kStateMask) == Entry::kEstablished && IsInCurrentBlock(entry, sender, packet) &&
-      (packet.tcp_flags & (packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst)) == 0) [[likely]] {
-    entry.next_sequence[static_cast<size_t>(sender)] = GetNextSequence(packet);
+    if (entry.IsInitiator() != (sender == Sender::kLocal)) entry.flags |= Entry::kEstablished;
     return false;
   }
-  const uint16_t flags = entry.flags;
-  const uint64_t position = entry.origin;
+  if (packet.fragment == packet::FragmentKind::kLater) return false;
+  if ((entry.flags & (Entry::kEstablished | kCloseFlags)) == Entry::kEstablished &&
+      (packet.tcp_flags & (packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst)) == 0) [[likely]] {
+    SetNextSequence(entry, sender, packet.tcp_sequence + packet.GetPayloadSize());
+    return false;
+  }
+  const bool was_closed = IsClosed(entry);
   TrackTcpTransition(entry, sender, packet);
-  return entry.flags != flags || entry.origin != position;
+  return IsClosed(entry) != was_closed;
 }
 
 }  // namespace epochwall::conntrack

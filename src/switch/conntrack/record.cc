@@ -1,50 +1,103 @@
 #include "switch/conntrack/record.h"
 
+#include "switch/conntrack/lifetime.h"
+
 namespace epochwall::conntrack {
 namespace {
 
-constexpr uint64_t kOriginMask = (uint64_t{1} << 48) - 1;
+// A copy may have missed the end of a handshake, or a new one after a close. So it gets the longer timeouts: it is
+// established, and a close counts as one that may have been stray.
+constexpr unsigned kCopiedClose = Entry::kLocalReset | Entry::kRemoteReset;
+
+Entry MakeEntry(const Record& record, uint32_t clock) {
+  const unsigned flags =
+      Entry::kEstablished | Entry::kReplicated | (record.Has(Record::kInitiator) ? Entry::kInitiator : 0) |
+      (record.Has(Record::kConfirmed) ? Entry::kConfirmed : 0) | (record.Has(Record::kClosed) ? kCopiedClose : 0);
+  return {.flags = static_cast<uint16_t>(flags),
+          .last_seen = clock,
+          .remote_port = record.remote_port,
+          .version = kInitialVersion,
+          .sequence_or_id = record.id};
+}
 
 }  // namespace
 
-Record Record::FromTable(const Table& table, Slot slot) {
-  const Entry& entry = table.GetEntry(slot);
-  return {table.GetKey(slot), entry.remote_port, entry.flags, entry.origin, table.GetProvenance(slot).admission_epoch};
-}
-
-Record Record::Read(packet::Reader& reader) {
-  Record record;
-  record.key.kind = reader.Read<uint16_t>();
-  record.key.l4_ports = reader.Read<uint32_t>();
-  record.key.addresses = reader.Read<uint64_t>();
-  record.key.port = PortId{reader.Read<uint64_t>()};
-  record.remote_port = PortId{reader.Read<uint64_t>()};
-  const auto flags_and_origin = reader.Read<uint64_t>();
-  record.flags = flags_and_origin >> 48;
-  record.origin = flags_and_origin & kOriginMask;
-  record.admission_epoch = reader.Read<uint64_t>();
-  if (record.key.IsIpv6()) {
-    for (uint64_t& word : record.key.upper) word = reader.Read<uint64_t>();
+Key ReadKey(packet::Reader& reader) {
+  Key key;
+  key.kind = reader.Read<uint16_t>() & Key::kKindMask;
+  key.l4_ports = reader.Read<uint32_t>();
+  key.addresses = reader.Read<uint64_t>();
+  if (key.IsIpv6()) {
+    for (uint64_t& word : key.upper) word = reader.Read<uint64_t>();
   }
-  return record;
+  return key;
 }
 
-packet::ByteSpan Record::ReadEncoded(packet::Reader& reader) {
-  const bool is_ipv6 = (packet::Reader(reader).Read<uint16_t>() & Key::kIpv6) != 0;
-  return reader.ReadBytes(is_ipv6 ? kMaxSize : kIpv4Size);
-}
-
-void Record::Write(packet::Writer& writer) const {
+void WriteKey(packet::Writer& writer, const Key& key) {
   writer.Write<uint16_t>(key.kind);
   writer.Write<uint32_t>(key.l4_ports);
   writer.Write<uint64_t>(key.addresses);
-  writer.Write<uint64_t>(ToNumber(key.port));
-  writer.Write<uint64_t>(ToNumber(remote_port));
-  writer.Write<uint64_t>(uint64_t{flags} << 48 | (origin & kOriginMask));
-  writer.Write<uint64_t>(admission_epoch);
   if (key.IsIpv6()) {
     for (const uint64_t word : key.upper) writer.Write<uint64_t>(word);
   }
+}
+
+uint8_t Record::MakeFlags(bool is_initiator, bool is_confirmed, bool is_closed) {
+  return (is_initiator ? kInitiator : 0) | (is_confirmed ? kConfirmed : 0) | (is_closed ? kClosed : 0);
+}
+
+Record Record::FromTable(const Table& table, Slot slot) {
+  const Entry& entry = table.GetEntry(slot);
+  const uint8_t flags =
+      MakeFlags(entry.IsInitiator(), entry.HasAny(Entry::kConfirmed), IsClosed(entry) || entry.HasAll(kCopiedClose));
+  return {table.GetKey(slot), entry.remote_port, table.GetProvenance(slot).admission_epoch, entry.sequence_or_id,
+          entry.GetType() == EntryType::kTombstone ? uint8_t{kDeleted} : flags};
+}
+
+Record Record::Read(packet::Reader& reader) {
+  return {ReadKey(reader), PortId{reader.Read<uint64_t>()}, reader.Read<uint64_t>(), reader.Read<uint32_t>(),
+          reader.Read<uint8_t>()};
+}
+
+void Record::Write(packet::Writer& writer) const {
+  WriteKey(writer, key);
+  writer.Write<uint64_t>(ToNumber(remote_port));
+  writer.Write<uint64_t>(admission_epoch);
+  writer.Write<uint32_t>(id);
+  writer.Write<uint8_t>(flags);
+}
+
+bool StoreRecord(Table& table, Partition& replica, const Record& record) {
+  const HashedKey key = table.Hash(replica, record.key);
+  const Slot slot = table.FindFlow(replica, key, record.remote_port)[EntryType::kConnection];
+  if (record.Has(Record::kDeleted)) {
+    if (slot != kNoSlot) table.Delete(replica, slot);
+    return true;
+  }
+  const Entry copy = MakeEntry(record, 0);
+  if (slot == kNoSlot) return table.Insert(replica, key, copy, {record.admission_epoch}) != kNoSlot;
+  Entry& entry = table.GetEntry(slot);
+  entry.verdict = 0;
+  entry.sequence_or_id = record.id;
+  table.GetProvenance(slot) = {record.admission_epoch};
+  OrderStores();
+  entry.flags = copy.flags | (entry.flags & (Entry::kLive | Entry::kSharesKey));
+  return true;
+}
+
+bool MergeRecord(Table& table, Partition& partition, const Record& record, uint32_t clock) {
+  const HashedKey key = table.Hash(partition, record.key);
+  const Slot slot = table.FindFlow(partition, key, record.remote_port)[EntryType::kConnection];
+  if (slot == kNoSlot) {
+    return table.Insert(partition, key, MakeEntry(record, clock), {record.admission_epoch}) != kNoSlot;
+  }
+  Entry& entry = table.GetEntry(slot);
+  if (record.Has(Record::kConfirmed) && !entry.HasAny(Entry::kConfirmed)) {
+    table.MarkChanged(partition, slot);
+    entry.flags |= Entry::kConfirmed;
+  }
+  if (!record.Has(Record::kClosed) && (entry.flags & kResetFlags) == kCopiedClose) entry.flags &= ~kCopiedClose;
+  return true;
 }
 
 }  // namespace epochwall::conntrack

@@ -1,31 +1,39 @@
-// An entry in transit or in a backup. It has no verdict: whoever installs it evaluates the policy again.
+// A connection or its deletion, as one switch sends it to another. It has no verdict: the receiver computes its own.
 #pragma once
-
-#include <optional>
 
 #include "switch/conntrack/table.h"
 #include "switch/packet/bytes.h"
 
 namespace epochwall::conntrack {
 
+// A truncated key or record invalidates `reader`.
+Key ReadKey(packet::Reader& reader);
+void WriteKey(packet::Writer& writer, const Key& key);
+
 struct Record {
-  static constexpr size_t kIpv4Size = 46;
-  static constexpr size_t kMaxSize = kIpv4Size + sizeof(Ipv6Words);
+  static constexpr size_t kMaxSize = 35 + sizeof(Ipv6Words);
+  enum Flag : uint8_t { kInitiator = 1, kConfirmed = 2, kClosed = 4, kDeleted = 8 };
 
+  static uint8_t MakeFlags(bool is_initiator, bool is_confirmed, bool is_closed);
+  // `slot` holds a connection or a tombstone.
   static Record FromTable(const Table& table, Slot slot);
-  // Invalidates `reader` if the record is truncated.
   static Record Read(packet::Reader& reader);
-  // The encoding of the next record, without decoding it.
-  static packet::ByteSpan ReadEncoded(packet::Reader& reader);
   void Write(packet::Writer& writer) const;
-
+  bool Has(Flag flag) const { return (flags & flag) != 0; }
   bool operator==(const Record&) const = default;
 
   Key key;
   PortId remote_port{};
-  uint16_t flags = 0;  // Entry::Flag.
-  uint64_t origin = 0;
   Epoch admission_epoch = 0;
+  uint32_t id = 0;  // Entry::sequence_or_id.
+  uint8_t flags = 0;
 };
+
+// Both return false if the storage is full.
+
+// Makes a replica's entry equal to `record`.
+bool StoreRecord(Table& table, Partition& replica, const Record& record);
+// Adds what a holder returned to a table. Copies agree on the orientation, so merging only keeps the stronger state.
+bool MergeRecord(Table& table, Partition& partition, const Record& record, uint32_t clock);
 
 }  // namespace epochwall::conntrack

@@ -1,124 +1,137 @@
+// Table's operations on entries. table_pages.cc has those on pages and partitions.
 #include "switch/conntrack/table.h"
-
-#include <algorithm>
-#include <atomic>
 
 namespace epochwall::conntrack {
 
-Table::Table(StateFile& file, uint32_t max_entries, uint64_t seed, absl::FunctionRef<void(Entry&)> visit_attached)
-    : file_(file), max_entries_(max_entries), hasher_(seed) {
-  for (const Segment& segment : file.ListAttachedSegments(SegmentLabel::Kind::kEntries)) {
-    segments_.push_back(reinterpret_cast<Columns*>(segment.bytes));
-  }
-  unchecked_limit_ = GetSlotLimit();
-  unchecked_.resize(unchecked_limit_);
-  index_.Reserve(unchecked_limit_);
-  constexpr Slot kPrefetchDistance = 16;
-  uint64_t digest = 0;
-  std::vector<Slot> alternates;
-  for (Slot slot = 0; slot < unchecked_limit_; ++slot) {
-    if (const Slot ahead = slot + kPrefetchDistance; ahead < unchecked_limit_ && IsLive(ahead))
-      PrefetchIndex(Hash(GetKey(ahead)));
-    if (IsLive(slot) && AttachEntry(slot)) {
-      digest += GetEntry(slot).checksum;
-      visit_attached(GetEntry(slot));
-      if (GetEntry(slot).IsAlternate()) alternates.push_back(slot);
-    } else if (slot % kSlotsPerSegment != 0) {
-      free_slots_.push_back(slot);
-    }
-  }
-  // The checksum does not cover the bit, so this also repairs a damaged one.
-  for (const Slot slot : alternates) {
-    if (Find(Hash(GetKey(slot).GetPrimary())) == kNoSlot) SetAlternate(slot, false);
-  }
-  std::ranges::reverse(free_slots_);
-  // A file that has lost entries no longer stands for what its last writer had.
-  if (digest != file.entry_digest()) file.write_position().incarnation = 0;
-  file.entry_digest() = digest;
+Slot Table::FindConnectionInIndex(const Partition& partition, const HashedKey& key) const {
+  return partition.index->Find(key.hash, [&](Slot slot) { return HasKey(slot, partition, key.key, UINT16_MAX); });
 }
 
-bool Table::AttachEntry(Slot slot) {
-  Entry& entry = GetEntry(slot);
-  const HashedKey key = Hash(GetKey(slot));
-  if (entry.checksum != ComputeChecksum(key.key, entry) || (!entry.IsAlternate() && Find(key) != kNoSlot)) {
-    entry.flags = 0;
-    return false;
-  }
-  index_.Insert(key.hash, slot);
-  unchecked_[slot] = true;
-  ++size_;
-  return true;
-}
-
-uint32_t Table::ComputeChecksum(const Key& key, const Entry& entry) const {
-  const Hasher& checksummer = file_.checksummer();
-  const uint64_t hash = checksummer.HashPair(checksummer.HashKey(key), ToNumber(entry.remote_port));
-  return checksummer.HashPair(hash, entry.flags & Entry::kInitiator);
-}
-
-Slot Table::FindInIndex(const HashedKey& key) const {
-  return index_.Find(key.hash, [&](Slot slot) { return HasKey(slot, key.key); });
-}
-
-SlotList Table::FindAll(const HashedKey& key) const {
+SlotList Table::FindAll(const Partition& partition, const HashedKey& key) const {
   SlotList slots;
-  index_.Find(key.hash, [&](Slot slot) {
-    if (!HasKey(slot, key.key, Key::kAlternate)) return false;
-    slots.push_back(slot);
-    if (!GetEntry(slot).IsAlternate()) std::ranges::rotate(slots, slots.end() - 1);
+  partition.index->Find(key.hash, [&](Slot slot) {
+    if (HasKey(slot, partition, key.key, Key::kKindMask)) slots.push_back(slot);
     return false;
   });
   return slots;
 }
 
-void Table::SetAlternate(Slot slot, bool is_alternate) {
-  Entry& entry = GetEntry(slot);
-  entry.kind = (entry.kind & ~Key::kAlternate) | (is_alternate ? Key::kAlternate : 0);
-  MarkChanged(slot);
+FlowSlots Table::SelectFlow(const SlotList& slots, PortId remote_port) const {
+  FlowSlots flow;
+  for (const Slot slot : slots) {
+    if (GetEntry(slot).remote_port == remote_port) flow[GetEntry(slot).GetType()] = slot;
+  }
+  return flow;
 }
 
-bool Table::AddSegment() {
-  uint8_t* segment = file_.AllocateSegment({SegmentLabel::Kind::kEntries});
-  if (segment == nullptr) return false;
-  segments_.push_back(reinterpret_cast<Columns*>(segment));
-  for (Slot slot = GetSlotLimit() - 1; slot % kSlotsPerSegment != 0; --slot) free_slots_.push_back(slot);
-  return true;
+Provenance& Table::GetProvenance(Slot slot) const {
+  return reinterpret_cast<Provenance*>(pages_.GetPage((slot >> kSlotBits) + 1))[-1 - ptrdiff_t{slot & kIndexMask}];
 }
 
-Slot Table::Insert(const HashedKey& key, const Entry& entry, const Provenance& provenance) {
-  if (size_ >= max_entries_ || (free_slots_.empty() && !AddSegment())) return kNoSlot;
-  const Slot slot = free_slots_.back();
-  free_slots_.pop_back();
+void Table::CountEntry(Partition& partition, EntryType type, int difference) {
+  const auto counter = type == EntryType::kTombstone ? &Usage::tombstone_count : &Usage::entry_count;
+  partition.usage.*counter += difference;
+  if (partition.tenant_usage == nullptr) return;
+  partition.tenant_usage->*counter += difference;
+  usage_.*counter += difference;
+}
 
-  Entry staged = entry;
-  staged.port = key.key.port;
-  staged.addresses = key.key.addresses;
-  staged.l4_ports = key.key.l4_ports;
-  staged.kind = key.key.kind;
-  staged.checksum = ComputeChecksum(key.key, entry);
-  staged.flags &= ~Entry::kLive;
-  GetEntry(slot) = staged;
+// For a free slot.
+void Table::WriteRow(Slot slot, Entry entry, const Key& key, const Provenance& provenance) {
+  entry.flags &= ~Entry::kLive;
+  GetEntry(slot) = entry;
   GetProvenance(slot) = provenance;
-  if (key.key.IsIpv6()) GetUpperAddresses(slot) = key.key.upper;
-  std::atomic_signal_fence(std::memory_order_release);
-  GetEntry(slot).flags = staged.flags | Entry::kLive;
+  if (key.IsIpv6()) GetUpperAddresses(slot) = key.upper;
+  OrderStores();
+  GetEntry(slot).flags |= Entry::kLive;
+}
 
-  index_.Insert(key.hash, slot);
-  file_.entry_digest() += staged.checksum;
-  if (IsUnchecked(slot)) SetChecked(slot);
-  ++size_;
-  MarkChanged(slot);
+Slot Table::Insert(Partition& partition, const HashedKey& key, Entry entry, const Provenance& provenance) {
+  const EntryType type = entry.GetType();
+  const bool is_connection = type == EntryType::kConnection;
+  const bool is_change = is_connection && entry.version != kInitialVersion;
+  Slot slot = kNoSlot;
+  for (const Slot other_slot : FindAll(partition, key)) {
+    Entry& other = GetEntry(other_slot);
+    if (other.remote_port != entry.remote_port) {
+      other.flags |= Entry::kSharesKey;
+      entry.flags |= Entry::kSharesKey;
+    } else if (is_connection && other.GetType() == EntryType::kTombstone) {
+      slot = other_slot;
+    }
+  }
+  entry.addresses = key.key.addresses;
+  entry.l4_ports = key.key.l4_ports;
+  entry.partition_id = partition.id;
+  entry.kind = key.key.kind;
+  entry.flags |= Entry::kLive;
+  // A connection is a tombstone until it is whole.
+  entry.SetType(is_connection ? EntryType::kTombstone : type);
+  if (slot != kNoSlot) {
+    CountEntry(partition, EntryType::kTombstone, -1);
+    entry.version = GetEntry(slot).version;
+    GetEntry(slot) = entry;
+    GetProvenance(slot) = provenance;
+    MarkChanged(partition, slot);
+  } else {
+    slot = AllocateSlot(partition, key.key.IsIpv6());
+    if (slot == kNoSlot) return kNoSlot;
+    WriteRow(slot, entry, key.key, provenance);
+    partition.index->Insert(key.hash, slot);
+    if (is_change) MarkChanged(partition, slot);
+  }
+  OrderStores();
+  GetEntry(slot).SetType(type);
+  CountEntry(partition, type, 1);
   return slot;
 }
 
-void Table::Erase(Slot slot) {
-  index_.Erase(hasher_.HashKey(GetKey(slot)), slot);
-  GetEntry(slot).flags = 0;
-  std::atomic_signal_fence(std::memory_order_release);
-  file_.entry_digest() -= GetEntry(slot).checksum;
-  free_slots_.push_back(slot);
-  --size_;
-  MarkChanged(slot);
+void Table::MarkChanged(Partition& partition, Slot slot) {
+  if (!partition.IsTable()) return;
+  const uint64_t version = ++partition.header->version;
+  OrderStores();
+  GetEntry(slot).version = version;
+  OrderStores();
+  partition.log.push_back(slot);
+  if (!std::exchange(partition.is_in_change_list, true)) changed_ports_.push_back(partition.header->port);
+}
+
+void Table::Delete(Partition& partition, Slot slot) {
+  Entry& entry = GetEntry(slot);
+  CountEntry(partition, entry.GetType(), -1);
+  if (entry.GetType() != EntryType::kConnection || !partition.IsTable()) return FreeSlot(partition, slot);
+  MarkChanged(partition, slot);
+  entry.SetType(EntryType::kTombstone);
+  CountEntry(partition, EntryType::kTombstone, 1);
+}
+
+void Table::TakeChangedPorts(absl::FunctionRef<void(PortId)> visit) {
+  for (const PortId port : changed_ports_) {
+    if (Partition* partition = FindPartition(port)) partition->is_in_change_list = false;
+    visit(port);
+  }
+  changed_ports_.clear();
+}
+
+uint32_t Table::Scan(const Partition& partition, uint32_t cursor, size_t max_page_count,
+                     absl::FunctionRef<bool(Slot)> visit) const {
+  for (; cursor >> kSlotBits < partition.attached_page_count; cursor = (cursor | kIndexMask) + 1) {
+    if (max_page_count-- == 0) return cursor;
+    const PageNumber page = partition.pages[cursor >> kSlotBits];
+    for (; (cursor & kIndexMask) < kCapacities[page_states_[page].is_ipv6]; ++cursor) {
+      const Slot slot = page << kSlotBits | (cursor & kIndexMask);
+      if (GetEntry(slot).HasAny(Entry::kLive) && !visit(slot)) return cursor;
+    }
+  }
+  return kScanEnd;
+}
+
+Partition* Table::FindOwner(Slot slot) const {
+  if (slot >= GetSlotLimit()) return nullptr;
+  const PageState& page = page_states_[slot >> kSlotBits];
+  const bool is_live =
+      page.owner != nullptr && (slot & kIndexMask) < kCapacities[page.is_ipv6] && GetEntry(slot).HasAny(Entry::kLive);
+  return is_live ? page.owner : nullptr;
 }
 
 }  // namespace epochwall::conntrack

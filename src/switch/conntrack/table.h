@@ -1,23 +1,21 @@
-// The connection table: entries in the state file, and an index over them in private memory.
+// The connection table: one partition of entries for each port, in memory that outlives the process, and indexes over
+// them in private memory.
 //
-// A process may be killed at any instruction, and after a power loss each page may be of a different age. Three rules
-// make whatever is left usable:
-//   - An entry's identity (key, remote port, orientation) never changes and has a checksum. kLive is written last.
-//   - Its verdict and peer address are not trusted after a restart: the first lookup clears them.
-//   - Any mix of old and new values in the other fields only changes a timeout or an orientation conflict's outcome.
+// A page belongs to one partition and one address family. So a migration turns a table into a replica without touching
+// an entry, and work on one port never reads another's. A page has three columns: Entry, the upper parts of IPv6
+// addresses, and Provenance.
 //
-// A segment holds 511 entries in three columns: the 64-byte Entry, the 40-byte Provenance, and 24 bytes that only
-// IPv6 touches. Attaching reads the first column and writes nothing, so it dirties no page.
+// The memory is never stale, but a process may be killed at any instruction. Each change therefore ends with the one
+// store that makes it visible, and a replicated change takes its new version first.
 #pragma once
 
-#include <cstdint>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
-#include "switch/conntrack/entry.h"
-#include "switch/conntrack/index.h"
-#include "switch/conntrack/state_file.h"
+#include "switch/conntrack/partition.h"
 
 namespace epochwall::conntrack {
 
@@ -26,103 +24,153 @@ using SlotList = absl::InlinedVector<Slot, 4>;
 struct HashedKey {
   Key key;
   uint64_t hash = 0;
-  Slot candidate =
-      kNoSlot;  // Where Table::PrefetchEntry found the hash. Only a hint: the table may have changed since.
+  // Where Table::PrefetchEntry found the hash. Only a hint: the table may have changed since.
+  Slot candidate = kNoSlot;
+};
+
+// The entries of one key and one remote port.
+struct FlowSlots {
+  Slot& operator[](EntryType type) { return slots[static_cast<size_t>(type)]; }
+  Slot operator[](EntryType type) const { return slots[static_cast<size_t>(type)]; }
+
+  std::array<Slot, 4> slots{};
 };
 
 class Table {
  public:
-  static constexpr uint32_t kSlotsPerSegment = 512;  // The first is the segment's header.
+  static constexpr int kSlotBits = 7;  // A slot is a page's number and an index in the page.
+  static constexpr uint32_t kScanEnd = UINT32_MAX;
 
-  // Calls `visit_attached` for each entry that `file` holds.
-  Table(StateFile& file, uint32_t max_entries, uint64_t seed, absl::FunctionRef<void(Entry&)> visit_attached);
+  // Attaches to the tables in `pages`. Replicas follow in RunMaintenance, so that they do not delay forwarding.
+  Table(PageStore& pages, uint64_t seed);
 
-  static size_t GetMaxSegmentCount(uint32_t max_entries) { return max_entries / (kSlotsPerSegment - 1) + 1; }
+  static size_t GetStorageSize(size_t entry_count);
 
-  HashedKey Hash(const Key& key) const { return {key, hasher_.HashKey(key)}; }
-  // The same for Key::FromTuple(port, tuple), in place.
-  [[gnu::always_inline]] void AssignKey(PortId port, const packet::Tuple& tuple, HashedKey& key) const {
-    key.key.Assign(port, tuple);
-    key.hash = hasher_.HashKey(key.key);
-  }
+  Partition* FindPartition(PortId port);
+  const Partition* FindPartition(PortId port) const { return const_cast<Table*>(this)->FindPartition(port); }
+  // Returns null if the storage is full. Tables and replicas have separate indexes, which keeps forwarding's small.
+  Partition* CreatePartition(PortId port, bool is_table);
+  // Takes effect at once. RunMaintenance frees the pages.
+  void DiscardPartition(PortId port);
+  // Attaches the whole partition, and charges its entries to `tenant_usage` and usage(). Null ends that.
+  void SetTenantUsage(Partition& partition, Usage* tenant_usage);
+  const std::map<PortId, Partition>& partitions() const { return partitions_; }
+
+  HashedKey Hash(const Partition& partition, const Key& key) const { return {key, hasher_.HashKey(partition.id, key)}; }
   // A batch calls these three in order, some packets apart, so that the cache misses overlap.
-  void PrefetchIndex(const HashedKey& key) const { index_.Prefetch(key.hash); }
-  void PrefetchEntry(HashedKey& key) const {
-    key.candidate = index_.FindCandidate(key.hash);
+  [[gnu::always_inline]] void PrefetchIndex(const Partition& partition, const packet::Tuple& tuple,
+                                            HashedKey& key) const {
+    key.key.Assign(tuple);
+    key.hash = hasher_.HashKey(partition.id, key.key);
+    partition.index->Prefetch(key.hash);
+  }
+  void PrefetchEntry(const Partition& partition, HashedKey& key) const {
+    key.candidate = partition.index->FindCandidate(key.hash);
     if (key.candidate != kNoSlot) PrefetchLine(&GetEntry(key.candidate));
   }
-  Slot Find(const HashedKey& key) const {
-    if (key.candidate != kNoSlot && HasKey(key.candidate, key.key) && GetEntry(key.candidate).HasAny(Entry::kLive))
-        [[likely]]
+  // One of the key's entries of type kConnection, or kNoSlot.
+  [[gnu::always_inline]] Slot FindConnection(const Partition& partition, const HashedKey& key) const {
+    if (key.candidate != kNoSlot && HasKey(key.candidate, partition, key.key, UINT16_MAX) &&
+        GetEntry(key.candidate).HasAny(Entry::kLive)) [[likely]] {
       return key.candidate;
-    return FindInIndex(key);
+    }
+    return FindConnectionInIndex(partition, key);
   }
-  // The entry for `key`, if there is one, and then its alternates.
-  SlotList FindAll(const HashedKey& key) const;
-  void SetAlternate(Slot slot, bool is_alternate);
+  // The key's entries of every type and remote port.
+  SlotList FindAll(const Partition& partition, const HashedKey& key) const;
+  FlowSlots SelectFlow(const SlotList& slots, PortId remote_port) const;
+  FlowSlots FindFlow(const Partition& partition, const HashedKey& key, PortId remote_port) const {
+    return SelectFlow(FindAll(partition, key), remote_port);
+  }
 
-  // `key` must be absent or an alternate, and replaces the key fields of `entry`. Returns kNoSlot if the table or
-  // storage is full.
-  Slot Insert(const HashedKey& key, const Entry& entry, const Provenance& provenance);
-  void Erase(Slot slot);
+  // `key` replaces the key fields of `entry`. An entry of type kConnection takes the slot of the flow's tombstone, and
+  // counts as a change unless it has kInitialVersion. Returns kNoSlot if the storage is full.
+  Slot Insert(Partition& partition, const HashedKey& key, Entry entry, const Provenance& provenance);
+  // Gives a table's entry the next version, and logs it. Call it before the change.
+  void MarkChanged(Partition& partition, Slot slot);
+  // Leaves a tombstone for a table's connection, and nothing for any other entry.
+  void Delete(Partition& partition, Slot slot);
+  // The ports that MarkChanged has seen since the last call.
+  void TakeChangedPorts(absl::FunctionRef<void(PortId)> visit);
 
-  // References stay valid for the table's lifetime.
-  Entry& GetEntry(Slot slot) const { return GetColumns(slot).entries[slot % kSlotsPerSegment]; }
-  Provenance& GetProvenance(Slot slot) const { return GetColumns(slot).provenances[slot % kSlotsPerSegment]; }
+  // Visits the partition's entries from `cursor`, which starts at 0, in at most `max_page_count` pages. Stops at the
+  // first for which `visit` returns false. Returns the cursor from which to continue, or kScanEnd.
+  uint32_t Scan(const Partition& partition, uint32_t cursor, size_t max_page_count,
+                absl::FunctionRef<bool(Slot)> visit) const;
+  // Null unless `slot`, which may be any number, holds an entry.
+  Partition* FindOwner(Slot slot) const;
+  // Null for a page without entries. `slot` is below GetSlotLimit().
+  Partition* FindPageOwner(Slot slot) const { return page_states_[slot >> kSlotBits].owner; }
+  Slot GetSlotLimit() const { return page_states_.size() << kSlotBits; }
+
+  Entry& GetEntry(Slot slot) const {
+    return reinterpret_cast<Entry*>(pages_.GetPage(slot >> kSlotBits))[slot & kIndexMask];
+  }
+  Provenance& GetProvenance(Slot slot) const;
   Key GetKey(Slot slot) const {
     const Entry& entry = GetEntry(slot);
-    Key key{entry.port, entry.addresses, entry.l4_ports, entry.kind};
+    Key key{entry.addresses, entry.l4_ports, static_cast<uint16_t>(entry.kind & Key::kKindMask)};
     if (key.IsIpv6()) key.upper = GetUpperAddresses(slot);
     return key;
   }
-  // For any slot below GetSlotLimit().
-  bool IsLive(Slot slot) const { return slot % kSlotsPerSegment != 0 && GetEntry(slot).HasAny(Entry::kLive); }
-  Slot GetSlotLimit() const { return segments_.size() * kSlotsPerSegment; }
 
-  // True for an entry from the file whose verdict and peer address are still those of an earlier process.
-  bool IsUnchecked(Slot slot) const { return slot < unchecked_limit_ && unchecked_[slot]; }
-  void SetChecked(Slot slot) { unchecked_[slot] = false; }
+  // If a third of the partition's slots are free, moves entries together and frees a few pages. Returns whether it did.
+  bool CompactPartition(Partition& partition);
+  bool NeedsMaintenance() const { return !unattached_ports_.empty() || !discarded_.empty(); }
+  // Attaches or frees a few pages.
+  void RunMaintenance();
 
-  // Slots that were inserted, erased or passed to MarkChanged, with repeats. The reader clears the list.
-  std::vector<Slot>& changed_slots() { return changed_slots_; }
-  void MarkChanged(Slot slot) { changed_slots_.push_back(slot); }
-
-  StateFile& file() const { return file_; }
-  size_t size() const { return size_; }
-  uint32_t max_entries() const { return max_entries_; }
-  size_t GetIndexMemoryUsage() const { return index_.GetMemoryUsage(); }
+  // Of the ports that are bound here.
+  const Usage& usage() const { return usage_; }
+  size_t GetIndexMemoryUsage() const { return table_index_.GetMemoryUsage() + replica_index_.GetMemoryUsage(); }
 
  private:
-  struct Columns {
-    std::array<Entry, kSlotsPerSegment> entries;
-    std::array<Provenance, kSlotsPerSegment> provenances;
-    std::array<Ipv6Words, kSlotsPerSegment> upper_addresses;
+  static constexpr uint32_t kIndexMask = (1 << kSlotBits) - 1;
+  // These two are indexed by Key::IsIpv6.
+  static constexpr std::array<size_t, 2> kRowSizes = {sizeof(Entry) + sizeof(Provenance),
+                                                      sizeof(Entry) + sizeof(Ipv6Words) + sizeof(Provenance)};
+  static constexpr std::array<uint32_t, 2> kCapacities = {PageStore::kPageSize / kRowSizes[0],
+                                                          PageStore::kPageSize / kRowSizes[1]};
+
+  struct PageState {
+    Partition* owner = nullptr;
+    std::array<uint64_t, 2> free_slots{};  // A bit for each.
+    bool is_ipv6 = false;
   };
-  static_assert(sizeof(Columns) == kSegmentSize && sizeof(Entry) == kSegmentHeaderSize);
 
-  Columns& GetColumns(Slot slot) const { return *segments_[slot / kSlotsPerSegment]; }
-  Ipv6Words& GetUpperAddresses(Slot slot) const { return GetColumns(slot).upper_addresses[slot % kSlotsPerSegment]; }
-  bool HasKey(Slot slot, const Key& key, uint16_t ignored_kind_bits = 0) const {
-    const Entry& entry = GetEntry(slot);
-    return entry.port == key.port && entry.addresses == key.addresses && entry.l4_ports == key.l4_ports &&
-           (entry.kind & ~ignored_kind_bits) == key.kind && (!key.IsIpv6() || GetUpperAddresses(slot) == key.upper);
+  Ipv6Words& GetUpperAddresses(Slot slot) const {
+    uint8_t* column = pages_.GetPage(slot >> kSlotBits) + kCapacities[1] * sizeof(Entry);
+    return reinterpret_cast<Ipv6Words*>(column)[slot & kIndexMask];
   }
-  Slot FindInIndex(const HashedKey& key) const;
-  uint32_t ComputeChecksum(const Key& key, const Entry& entry) const;
-  bool AttachEntry(Slot slot);
-  bool AddSegment();
+  bool HasKey(Slot slot, const Partition& partition, const Key& key, uint16_t kind_mask) const {
+    const Entry& entry = GetEntry(slot);
+    return entry.addresses == key.addresses && entry.l4_ports == key.l4_ports && entry.partition_id == partition.id &&
+           (entry.kind & kind_mask) == key.kind && (!key.IsIpv6() || GetUpperAddresses(slot) == key.upper);
+  }
+  uint64_t HashSlot(const Partition& partition, Slot slot) const { return hasher_.HashKey(partition.id, GetKey(slot)); }
+  Slot FindConnectionInIndex(const Partition& partition, const HashedKey& key) const;
+  void CountEntry(Partition& partition, EntryType type, int difference);
+  void WriteRow(Slot slot, Entry entry, const Key& key, const Provenance& provenance);
 
-  StateFile& file_;
-  uint32_t max_entries_;
+  void AttachDirectory(PageNumber page);
+  void AttachPages(Partition& partition, size_t max_page_count);
+  Slot AllocateSlot(Partition& partition, bool is_ipv6);
+  void AddFreeSlot(Partition& partition, Slot slot);
+  void FreeSlot(Partition& partition, Slot slot);
+  void MoveEntry(Partition& partition, Slot source);
+
+  PageStore& pages_;
   Hasher hasher_;
-  std::vector<Columns*> segments_;
-  Index index_;
-  size_t size_ = 0;
-
-  std::vector<Slot> free_slots_;
-  std::vector<bool> unchecked_;
-  Slot unchecked_limit_ = 0;
-  std::vector<Slot> changed_slots_;
+  Index table_index_;
+  Index replica_index_;
+  std::vector<PageState> page_states_;
+  std::map<PortId, Partition> partitions_;
+  std::vector<PartitionHeader*> free_headers_;
+  uint32_t last_partition_id_ = 0;
+  std::vector<PortId> unattached_ports_;
+  std::vector<std::map<PortId, Partition>::node_type> discarded_;
+  std::vector<PortId> changed_ports_;
+  Usage usage_;
 };
 
 }  // namespace epochwall::conntrack

@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kBatchSize = 64;
 
-Key MakeKey(uint64_t number) { return {PortId{number % 40}, number, 80, IPPROTO_TCP}; }
+Key MakeKey(uint64_t number) { return {number, 80, IPPROTO_TCP}; }
 
 // `look_up` finds and updates the entries of a batch of keys.
 template <typename Function>
@@ -28,27 +28,29 @@ void RunLookups(benchmark::State& state, Function look_up) {
 // Arguments: entries, whether to prefetch.
 void LookUpInTable(benchmark::State& state) {
   MemoryStorage storage(512 << 20);
-  StateFile file(storage, "bench", 1);
-  Table table(file, state.range(0), 1, [](const Entry&) {});
-  for (int64_t number = 0; number < state.range(0); ++number) table.Insert(table.Hash(MakeKey(number)), {}, {});
+  PageStore pages(storage, "bench");
+  Table table(pages, 1);
+  Partition& partition = *table.CreatePartition(PortId{1}, true);
+  for (int64_t number = 0; number < state.range(0); ++number)
+    table.Insert(partition, table.Hash(partition, MakeKey(number)), {}, {});
   std::array<HashedKey, kBatchSize> hashed;
   RunLookups(state, [&](std::span<const Key> keys) {
-    std::ranges::transform(keys, hashed.begin(), [&](const Key& key) { return table.Hash(key); });
+    std::ranges::transform(keys, hashed.begin(), [&](const Key& key) { return table.Hash(partition, key); });
     if (state.range(1) != 0) {
-      for (const HashedKey& key : hashed) table.PrefetchIndex(key);
-      for (HashedKey& key : hashed) table.PrefetchEntry(key);
+      for (const HashedKey& key : hashed) partition.index->Prefetch(key.hash);
+      for (HashedKey& key : hashed) table.PrefetchEntry(partition, key);
     }
-    for (const HashedKey& key : hashed) ++table.GetEntry(table.Find(key)).last_seen;
+    for (const HashedKey& key : hashed) ++table.GetEntry(table.FindConnection(partition, key)).last_seen;
   });
   state.counters["bytes_per_entry"] =
-      sizeof(Entry) + sizeof(Provenance) + static_cast<double>(table.GetIndexMemoryUsage()) / table.size();
+      static_cast<double>(storage.GetBytes().size() + table.GetIndexMemoryUsage()) / state.range(0);
 }
 BENCHMARK(LookUpInTable)->ArgsProduct({{50'000, 250'000, 2'000'000}, {0, 1}});
 
 // A Swiss table with the whole entry in its slots: no index to follow, but entries move, so it cannot be the file.
 void LookUpInFlatMap(benchmark::State& state) {
   struct KeyHash {
-    size_t operator()(const Key& key) const { return hasher.HashKey(key); }
+    size_t operator()(const Key& key) const { return hasher.HashKey(1, key); }
     Hasher hasher{1};
   };
   struct Value {

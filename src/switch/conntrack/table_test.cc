@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "common/clock.h"
-#include "switch/conntrack/mirror_store.h"
 #include "switch/conntrack/record.h"
 
 namespace epochwall::conntrack {
@@ -18,54 +17,71 @@ namespace {
 
 // Odd numbers give IPv6 keys, of which many differ only in their upper words.
 Key MakeKey(uint32_t number) {
-  if (number % 2 == 0) return {PortId{1}, number, 80, IPPROTO_TCP};
-  return {PortId{1}, number % 7, 80, IPPROTO_TCP | Key::kIpv6, {number, 2, 3}};
+  if (number % 2 == 0) return {number, 80, IPPROTO_TCP};
+  return {number % 7, 80, IPPROTO_TCP | Key::kIpv6, {number, 2, 3}};
 }
 
+// A switch with one port, whose entries leave no tombstones until it is given a binding.
 struct Process {
-  explicit Process(Storage& storage, std::string_view identity = "cluster", uint32_t max_entries = 100'000)
-      : file(storage, identity, std::random_device()()),
-        table(file, max_entries, std::random_device()(), [](const Entry&) {}) {}
+  explicit Process(Storage& storage, std::string_view identity = "cluster") : pages(storage, identity) {
+    while (table.NeedsMaintenance()) table.RunMaintenance();
+  }
 
+  HashedKey Hash(uint32_t number) const { return table.Hash(partition, MakeKey(number)); }
   Slot Insert(uint32_t number) {
-    return table.Insert(table.Hash(MakeKey(number)), {.remote_port = PortId{number}}, {.admission_epoch = number});
+    return table.Insert(partition, Hash(number), {.remote_port = PortId{number}}, {number});
   }
-  Slot Find(uint32_t number) const { return table.Find(table.Hash(MakeKey(number))); }
-  // Returns the number of entries.
-  size_t CheckIdentities() const {
-    for (Slot slot = 0; slot < table.GetSlotLimit(); ++slot) {
-      if (table.IsLive(slot)) {
-        EXPECT_EQ(Find(ToNumber(table.GetEntry(slot).remote_port)), slot);
-      }
+  Slot Find(uint32_t number) const { return table.FindConnection(partition, Hash(number)); }
+  void Toggle(uint32_t number) {
+    const Slot slot = Find(number);
+    slot == kNoSlot ? static_cast<void>(Insert(number)) : table.Delete(partition, slot);
+  }
+  // Expects each connection to be whole and the only one with its key.
+  void CheckEntries() const {
+    table.Scan(partition, 0, SIZE_MAX, [&](Slot slot) {
+      const uint64_t number = ToNumber(table.GetEntry(slot).remote_port);
+      EXPECT_EQ(table.FindAll(partition, Hash(number)), SlotList{slot});
+      EXPECT_EQ(Epoch{table.GetProvenance(slot).admission_epoch}, number);
+      return true;
+    });
+  }
+  size_t GetMemoryUsage() const {
+    size_t byte_count = table.GetIndexMemoryUsage();
+    for (PageNumber page = 0; page < pages.page_count(); ++page) {
+      if (pages.GetTag(page) != PageStore::kFreeTag) byte_count += PageStore::kPageSize;
     }
-    return table.size();
+    return byte_count;
   }
 
-  StateFile file;
-  Table table;
+  PageStore pages;
+  Table table{pages, std::random_device()()};
+  Partition& partition =
+      *(table.partitions().empty() ? table.CreatePartition(PortId{1}, true) : table.FindPartition(PortId{1}));
 };
 
 TEST(KeyTest, RoundTripsATuple) {
   for (const auto& [source, destination] :
        {std::pair("10.0.0.1", "10.0.0.2"), {"1:2:3:4:5:6:7:8", "9:a:b:c:d:e:f:10"}}) {
     const packet::Tuple tuple{*IpAddress::Parse(source), *IpAddress::Parse(destination), 58, {1, 2, true}};
-    EXPECT_EQ(Key::FromTuple(PortId{1}, tuple).ToTuple(), tuple);
+    EXPECT_EQ(Key::FromTuple(tuple).ToTuple(), tuple);
   }
 }
 
-TEST(TableTest, AgreesWithAMapAcrossRestarts) {
+TEST(TableTest, AgreesWithASetAcrossRestartsAndCompactions) {
   MemoryStorage storage;
-  std::map<uint32_t, Slot> expected;
+  std::vector<bool> is_present(10'000);
   std::mt19937 random(1);
-  for (int start = 0; start < 5; ++start) {
+  for (const uint32_t presence_percent : {90, 10, 50, 0, 70}) {
     Process process(storage);
     for (int step = 0; step < 40'000; ++step) {
-      const uint32_t number = random() % 10'000;
-      const Slot slot = process.Find(number);
-      ASSERT_EQ(slot, expected[number]);
-      if (slot != kNoSlot) process.table.Erase(slot);
-      expected[number] = slot == kNoSlot ? process.Insert(number) : kNoSlot;
+      const uint32_t number = random() % is_present.size();
+      ASSERT_EQ(process.Find(number) != kNoSlot, is_present[number]);
+      if (is_present[number] == (random() % 100 < presence_percent)) continue;
+      process.Toggle(number);
+      is_present[number].flip();
+      process.table.CompactPartition(process.partition);
     }
+    EXPECT_EQ(process.partition.usage.entry_count, std::ranges::count(is_present, true));
   }
 }
 
@@ -73,15 +89,15 @@ TEST(TableTest, PrefetchedKeySeesLaterChanges) {
   MemoryStorage storage;
   Process process(storage);
   const Slot slot = process.Insert(2);
-  HashedKey key = process.table.Hash(MakeKey(2));
-  process.table.PrefetchEntry(key);
+  HashedKey key = process.Hash(2);
+  process.table.PrefetchEntry(process.partition, key);
   ASSERT_EQ(key.candidate, slot);
-  process.table.Erase(slot);
-  EXPECT_EQ(process.table.Find(key), kNoSlot);
+  process.Toggle(2);
+  EXPECT_EQ(process.table.FindConnection(process.partition, key), kNoSlot);
   ASSERT_EQ(process.Insert(4), slot);
-  EXPECT_EQ(process.table.Find(key), kNoSlot);
+  EXPECT_EQ(process.table.FindConnection(process.partition, key), kNoSlot);
   const Slot new_slot = process.Insert(2);
-  EXPECT_EQ(process.table.Find(key), new_slot);
+  EXPECT_EQ(process.table.FindConnection(process.partition, key), new_slot);
 }
 
 TEST(IndexTest, FindsCollidingHashesAcrossBuckets) {
@@ -101,137 +117,120 @@ TEST(IndexTest, FindsCollidingHashesAcrossBuckets) {
   }
 }
 
-TEST(TableTest, RefusesInsertsPastItsLimitOrItsStorage) {
-  MemoryStorage storage(kFileHeaderSize + kSegmentSize);
-  for (const uint32_t max_entries : {10, 1000}) {
-    Process process(storage, std::to_string(max_entries), max_entries);
-    uint32_t count = 0;
-    while (process.Insert(count) != kNoSlot) ++count;
-    EXPECT_EQ(count, std::min(max_entries, Table::kSlotsPerSegment - 1));
+TEST(TableTest, RefusesInsertsPastItsStorage) {
+  MemoryStorage storage(4 * PageStore::kPageSize);
+  Process process(storage);
+  uint32_t count = 0;
+  while (process.Insert(2 * count) != kNoSlot) ++count;
+  EXPECT_EQ(count, 96);
+}
+
+TEST(TableTest, EntryCostsAtMost128BytesWithItsIndexAndReturnsThem) {
+  for (const uint32_t family_bit : {0, 1}) {
+    MemoryStorage storage(64 << 20);
+    Process process(storage);
+    for (uint32_t count = 1; count <= 300'000; ++count) {
+      process.Insert(2 * count + family_bit);
+      if (count < 20'000 || count % 1000 != 0) continue;
+      ASSERT_LE(process.GetMemoryUsage(), size_t{128} * count);
+    }
+    for (uint32_t count = 1; count <= 300'000; ++count) {
+      if (count % 50 != 0) process.Toggle(2 * count + family_bit);
+    }
+    while (process.table.CompactPartition(process.partition)) {
+    }
+    EXPECT_LE(process.GetMemoryUsage(), 256 * 6000);
+    process.CheckEntries();
   }
 }
 
-TEST(TableTest, Ipv4EntryCostsAtMost128BytesWithItsIndex) {
-  MemoryStorage storage(64 << 20);
-  Process process(storage, "cluster", 300'000);
-  for (uint32_t count = 1; count <= 300'000; ++count) {
-    process.Insert(2 * count);
-    if (count < 20'000 || count % 1000 != 0) continue;
-    const size_t column_bytes = process.table.GetSlotLimit() * (sizeof(Entry) + sizeof(Provenance));
-    ASSERT_LE(column_bytes + process.table.GetIndexMemoryUsage(), size_t{128} * count);
+TEST(TableTest, CompactionKeepsTheLogPointingAtChangedEntries) {
+  MemoryStorage storage;
+  Process process(storage);
+  for (uint32_t number = 0; number < 1000; ++number) process.Insert(number);
+  for (uint32_t number = 0; number < 999; ++number) process.Toggle(number);
+  process.partition.header->binding = 1;
+  const Slot old_slot = process.Find(999);
+  process.table.MarkChanged(process.partition, old_slot);
+  while (process.table.CompactPartition(process.partition)) {
   }
+  EXPECT_NE(process.Find(999), old_slot);
+  EXPECT_EQ(process.partition.log, std::deque{process.Find(999)});
 }
 
-TEST(TableTest, DiscardsAForeignFile) {
+TEST(TableTest, DiscardedPartitionIsGoneAtOnceAndAfterARestart) {
+  MemoryStorage storage;
+  Process process(storage);
+  for (uint32_t number = 0; number < 1000; ++number) process.Insert(number);
+  process.table.DiscardPartition(PortId{1});
+  const Partition& successor = *process.table.CreatePartition(PortId{1}, true);
+  EXPECT_EQ(process.table.FindConnection(successor, process.table.Hash(successor, MakeKey(1))), kNoSlot);
+  MemoryStorage copy(1 << 20, storage.GetBytes());
+  EXPECT_EQ(Process(copy).partition.usage.entry_count, 0);
+  while (process.table.NeedsMaintenance()) process.table.RunMaintenance();
+  EXPECT_EQ(process.GetMemoryUsage(), PageStore::kPageSize + process.table.GetIndexMemoryUsage());
+}
+
+TEST(TableTest, DiscardsForeignContent) {
   MemoryStorage storage;
   Process(storage).Insert(1);
-  EXPECT_EQ(Process(storage).table.size(), 1);
+  EXPECT_EQ(Process(storage).partition.usage.entry_count, 1);
   Process foreign(storage, "other cluster");
-  EXPECT_TRUE(foreign.file.was_discarded());
+  EXPECT_TRUE(foreign.pages.was_discarded());
   foreign.Insert(2);
-  EXPECT_EQ(Process(storage, "other cluster").table.size(), 1);
+  EXPECT_EQ(Process(storage, "other cluster").partition.usage.entry_count, 1);
 }
 
-TEST(TableTest, KeepsOnlyIntactEntriesOfADamagedFile) {
-  MemoryStorage original;
-  Process writer(original);
-  for (uint32_t number = 0; number < 2000; ++number) writer.Insert(number);
-  std::mt19937 random(1);
-  for (int round = 0; round < 50; ++round) {
-    MemoryStorage storage(1 << 20, original.GetBytes().first(original.GetBytes().size() - random() % 100'000));
-    const std::span<uint8_t> segments = storage.GetBytes().subspan(kFileHeaderSize);
-    for (int count = 0; count < 200; ++count) segments[random() % segments.size()] ^= 1 << random() % 8;
-    const size_t entry_count = Process(storage).CheckIdentities();
-    EXPECT_GT(entry_count, 400);
-    EXPECT_LT(entry_count, 2000);
-  }
-}
-
-// Shared with a child process, like a mapped file.
+// Shared with a child process.
 class SharedStorage final : public Storage {
  public:
   ~SharedStorage() override { munmap(bytes_, kSize); }
   std::span<uint8_t> GetBytes() override { return {static_cast<uint8_t*>(bytes_), kSize}; }
-  bool Allocate(size_t, size_t) override { return false; }
+  bool Allocate(size_t offset, size_t size) override {
+    if (offset + size > kSize) return false;
+    std::ranges::fill(GetBytes().subspan(offset, size), 0);
+    return true;
+  }
   void Release(size_t, size_t) override {}
 
  private:
-  static constexpr size_t kSize = kFileHeaderSize + 8 * kSegmentSize;
+  static constexpr size_t kSize = 1 << 20;
   void* bytes_ = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
 };
 
 TEST(TableTest, SurvivesAKillAtAnyInstruction) {
   SharedStorage storage;
-  Process first(storage);
-  for (uint32_t number = 0; number < 1000; ++number) first.Insert(number);
-  for (int round = 0; round < 100; ++round) {
+  for (uint32_t round = 0; round < 200; ++round) {
+    Process(storage).Insert(round);
     const pid_t child = fork();
     ASSERT_GE(child, 0);
     if (child == 0) {
       Process process(storage);
-      for (std::mt19937 random(round);; process.table.changed_slots().clear()) {
-        const uint32_t number = 1000 + random() % 2000;
-        const Slot slot = process.Find(number);
-        slot == kNoSlot ? static_cast<void>(process.Insert(number)) : process.table.Erase(slot);
+      for (uint32_t step = 0;; ++step) {
+        const uint32_t number = 1000 + step % 1000;
+        if ((process.Find(number) == kNoSlot) == (step / 1000 % 2 == 1)) process.Toggle(number);
+        process.table.CompactPartition(process.partition);
       }
     }
     std::this_thread::sleep_for(2ms);
     kill(child, SIGKILL);
     waitpid(child, nullptr, 0);
     const Process process(storage);
-    process.CheckIdentities();
-    for (uint32_t number = 0; number < 1000; ++number) ASSERT_NE(process.Find(number), kNoSlot);
+    process.CheckEntries();
+    for (uint32_t number = 0; number <= round; ++number) ASSERT_NE(process.Find(number), kNoSlot);
   }
 }
 
-class MirrorStoreTest : public testing::Test {
- protected:
-  static packet::Bytes Encode(uint32_t number) {
+TEST(RecordTest, RoundTrips) {
+  for (const uint32_t number : {2, 3}) {
+    const Record record{MakeKey(number), PortId{2}, 3, 4, Record::kConfirmed};
     std::array<uint8_t, Record::kMaxSize> buffer;
     packet::Writer writer(buffer.data());
-    Record{MakeKey(number), PortId{2}, Entry::kLive, 3, 4}.Write(writer);
-    return {writer.GetWritten().begin(), writer.GetWritten().end()};
-  }
-  packet::Bytes Read(const MirrorStore& store, Slot slot) const {
-    const packet::ByteSpan bytes = store.Read(*store.Find(id), slot);
-    return {bytes.begin(), bytes.end()};
-  }
-
-  MemoryStorage storage;
-  StateFile file{storage, "cluster", 1};
-  MirrorStore mirrors{file, 4, 1};
-  const MirrorId id{HostNumber{1}, 2};
-};
-
-TEST_F(MirrorStoreTest, RecordRoundTrips) {
-  for (const uint32_t number : {2, 3}) {
-    const packet::Bytes bytes = Encode(number);
-    packet::Reader reader(bytes);
-    EXPECT_EQ(Record::Read(reader), (Record{MakeKey(number), PortId{2}, Entry::kLive, 3, 4}));
+    record.Write(writer);
+    packet::Reader reader(writer.GetWritten());
+    EXPECT_EQ(Record::Read(reader), record);
     EXPECT_TRUE(reader.is_valid() && reader.rest().empty());
   }
-}
-
-TEST_F(MirrorStoreTest, LatestSequenceWinsInAnyOrderAndSurvivesARestart) {
-  Mirror& mirror = mirrors.FindOrCreate(id);
-  ASSERT_TRUE(mirrors.Write(id, mirror, 5000, 2, Encode(3)) && mirrors.Write(id, mirror, 5000, 1, Encode(4)));
-  ASSERT_TRUE(mirrors.Write(id, mirror, 1, 4, {}) && mirrors.Write(id, mirror, 1, 3, Encode(6)));
-
-  StateFile reopened(storage, "cluster", 2);
-  const MirrorStore restarted(reopened, 4, 2);
-  EXPECT_EQ(Read(restarted, 5000), Encode(3));
-  EXPECT_TRUE(Read(restarted, 1).empty());
-  EXPECT_NE(restarted.Find(id)->instance, mirror.instance);
-}
-
-TEST_F(MirrorStoreTest, BoundsSegmentsAndMirrors) {
-  Mirror& mirror = mirrors.FindOrCreate(id);
-  for (Slot index = 0; index < 5; ++index) {
-    EXPECT_EQ(mirrors.Write(id, mirror, index * MirrorStore::kCellsPerSegment + 1, 1, Encode(2)), index < 4);
-  }
-  for (uint64_t stream = 10; stream < 20; ++stream) mirrors.FindOrCreate({id.owner, stream});
-  EXPECT_EQ(mirrors.ListMirrors(id.owner).size(), MirrorStore::kMaxMirrorsPerOwner);
-  EXPECT_EQ(Read(mirrors, 1), Encode(2));
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 
 #include "switch/core/memory_cache_file.h"
 #include "switch/packet/builder.h"
-#include "tests/fixtures/policy/changes.h"
+#include "tests/fixtures/pipeline/test_fleet.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -32,6 +32,8 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
     change.mutable_put_host()->set_tunnel_address("127.0.0.1:6081");
     Apply(MakeDeltas(0, {change}));
     leases_.Add(kNow, {0, kNow + 1s}, lease::Grantor::kRelay);
+    datapath_.SetCommittedEpoch({kNow}, lease::kInfiniteEpoch);
+    datapath_.SetStartEpoch({kNow}, 1);
     AddTenant(kLargeTenant, kLargeConnectionCount);
     AddTenant(kSmallTenant, 3);
   }
@@ -41,14 +43,14 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
     work();
     if (finish) completions_.push_back(std::move(finish));
   }
-  uint8_t* ReserveTunnel(Endpoint, size_t, uint32_t) override { return discarded_.data(); }
-  uint8_t* ReserveVm(Endpoint, size_t, uint32_t, Instant) override { return discarded_.data(); }
+  uint8_t* ReserveTunnel(TenantId, Endpoint, size_t, uint32_t) override { return discarded_.data(); }
+  uint8_t* ReserveVm(TenantId, Endpoint, size_t, uint32_t, lease::Lease) override { return discarded_.data(); }
 
   void Apply(const policy::Deltas& deltas) {
     proto::PolicyUpdate update;
     update.mutable_position()->set_epoch(store_.applied_epoch() + 1);
-    *update.mutable_deltas() = deltas;
-    datapath_.HandlePolicyChange({kNow, GetWallTime()}, store_.Apply(update.position().epoch(), deltas));
+    *update.mutable_deltas() = datapath::testing::AddPlacements(placements_, update.position().epoch(), deltas);
+    datapath_.HandlePolicyChange({kNow, GetWallTime()}, store_.Apply(update.position().epoch(), update.deltas()));
     cache_.Append(update);
   }
 
@@ -91,6 +93,7 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
   std::map<uint64_t, proto::SwitchAnswer> answers_;
   uint64_t last_query_id_ = 0;
   size_t slice_count_ = 0;
+  policy::testing::PlacementLog placements_;
   policy::Store store_;
   lease::LeaseSet leases_;
   conntrack::MemoryStorage storage_;

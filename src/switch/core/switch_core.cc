@@ -89,6 +89,7 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .scopes = cached_position_.epoch == 0 ? std::vector<ScopeId>() : store_.ListScopes(),
           .fallback_relays = options.relays,
           .max_decoded_size = kBytesPerChange * options.max_inline_update_size,
+          .needs_start_epoch = datapath_.NeedsStartEpoch(),
           .needs_snapshots = cache_.needs_snapshots()};
 }
 
@@ -108,6 +109,7 @@ void SwitchCore::HandleClose(Instant now, replication::LinkId link) { subscriber
 
 Instant SwitchCore::Poll(Instant now) {
   if (datapath_.GetNextDeadline() <= now) datapath_.Tick(MakeTime(now));
+  if (const auto request = datapath_.TakePlacementRequest()) subscriber_.RequestPlacement(*request);
   queries_.RunSlice();
   subscriber_deadline_ = subscriber_.Poll(now);
   return std::max(now, GetNextDeadline());
@@ -163,13 +165,16 @@ void SwitchCore::AppendToCache(Instant now, proto::PolicyUpdate update) {
                                [this, update = std::move(update)] { is_cache_behind_ = !cache_.Append(update); }, {});
 }
 
-void SwitchCore::AddLease(Instant now, lease::Lease lease) { leases_.Add(now, lease, lease::Grantor::kRelay); }
+void SwitchCore::AddLease(Instant now, lease::Lease lease) {
+  leases_.Add(now, lease, lease::Grantor::kRelay);
+  datapath_.HandleLease(MakeTime(now));
+}
 
 void SwitchCore::HandleQuery(Instant now, uint64_t query_id, std::string_view payload) {
   queries_.StartQuery(now, query_id, payload);
 }
 
-uint64_t SwitchCore::GetConnectionCount() { return datapath_.GetStatus().entry_count; }
+uint64_t SwitchCore::GetConnectionCount() { return datapath_.GetTable().usage().entry_count; }
 
 std::vector<std::string> SwitchCore::ListProblems(Instant now) const {
   std::vector<std::string> problems;
@@ -181,7 +186,11 @@ std::vector<std::string> SwitchCore::ListProblems(Instant now) const {
   const datapath::Status status = datapath_.GetStatus();
   if (status.entry_count >= status.max_entries) {
     problems.push_back(fmt::format("the connection table is full at {} entries", status.entry_count));
+  } else if (status.has_refused_for_room) {
+    problems.emplace_back("the connection table was full within the last minute");
   }
+  if (status.is_restoring) problems.emplace_back("connections are being restored from the holders of their replicas");
+  if (status.awaits_first_holders) problems.emplace_back("the controller has not listed this host's holders yet");
   if (is_cache_behind_) problems.emplace_back("the policy cache in state_dir cannot be written");
   return problems;
 }
@@ -194,7 +203,7 @@ proto::StatusAnswer SwitchCore::GetStatus(Instant now) const {
   answer.set_connection_count(status.entry_count);
   answer.set_max_connections(status.max_entries);
   answer.set_admits_connections(leases_.CanAdmit(now, store_.applied_epoch()));
-  answer.set_missing_backup_count(status.missing_backup_count);
+  answer.set_missing_backup_count(status.missing_replica_count);
   answer.set_is_restoring(status.is_restoring);
   for (std::string& problem : ListProblems(now)) answer.add_problems(std::move(problem));
   if (status_source_) status_source_(answer);

@@ -66,6 +66,8 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   void AddLease(Instant now, lease::Lease lease) override;
   void HandleQuery(Instant now, uint64_t query_id, std::string_view payload) override;
   uint64_t GetConnectionCount() override;
+  void SetStartEpoch(Instant now, Epoch epoch) override { datapath_.SetStartEpoch(MakeTime(now), epoch); }
+  void SetCommittedEpoch(Instant now, Epoch epoch) override { datapath_.SetCommittedEpoch(MakeTime(now), epoch); }
 
   replication::Position LoadCache();
   replication::Subscriber::Options MakeSubscriberOptions(const Options& options) const;

@@ -19,12 +19,12 @@ constexpr CounterDefinition kCounters[] = {
     {"switch_delivered_packets_total", "Packets that passed the delivery gate.", &Counters::delivered_packets},
     {"switch_redirected_packets_total", "Packets passed on to a migrated port.", &Counters::redirected_packets},
     {"switch_admitted_connections_total", "Entries created by admission.", &Counters::admitted_connections},
-    {"switch_rebuilt_connections_total", "Entries rebuilt from the other end.", &Counters::rebuilt_connections},
-    {"switch_restored_connections_total", "Entries from a backup or a migration.", &Counters::restored_connections},
+    {"switch_restored_connections_total", "Entries read from holders.", &Counters::restored_connections},
     {"switch_expired_connections_total", "Entries removed by timeout.", &Counters::expired_connections},
     {"switch_revalidations_total", "Entries reclassified after an edit.", &Counters::revalidations},
     {"switch_adopted_stamps_total", "Verdicts taken from a newer stamp.", &Counters::adopted_stamps},
-    {"switch_orientation_changes_total", "Entries whose initiator was corrected.", &Counters::orientation_changes},
+    {"switch_orientation_changes_total", "Entries that replaced one in the opposite direction.",
+     &Counters::orientation_changes},
     {"switch_peer_leases_total", "Leases obtained from other switches.", &Counters::peer_leases},
 };
 
@@ -41,9 +41,10 @@ void WriteDatapathMetrics(const datapath::Datapath& datapath, MetricsWriter& wri
   const datapath::Status status = datapath.GetStatus();
   writer.AddGauge("switch_connections", "Entries in the connection table.", status.entry_count);
   writer.AddGauge("switch_max_connections", "The connection table's limit.", status.max_entries);
-  writer.AddGauge("switch_attached_connections", "Entries found in the state file.", status.attached_entry_count);
-  writer.AddGauge("switch_missing_backups", "Backups without a target, or behind.", status.missing_backup_count);
-  writer.AddGauge("switch_restoring", "1 while entries are restored from the backups.", status.is_restoring);
+  writer.AddGauge("switch_attached_connections", "Entries found in the table at start.", status.attached_entry_count);
+  writer.AddGauge("switch_missing_backups", "Replicas that are not listed or not filled.",
+                  status.missing_replica_count);
+  writer.AddGauge("switch_restoring", "1 while entries are restored from their holders.", status.is_restoring);
 }
 
 void WriteLinkMetrics(const std::string& link, const PacketIo::LinkCounters& counters, MetricsWriter& writer) {

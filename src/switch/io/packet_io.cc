@@ -45,13 +45,13 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, PacketProcessor& pro
   }
 }
 
-uint8_t* PacketIo::ReserveTunnel(Endpoint peer, size_t size, uint32_t flow_hash) {
+uint8_t* PacketIo::ReserveTunnel(TenantId, Endpoint peer, size_t size, uint32_t flow_hash) {
   return tunnel_.queue.Reserve(peer, size, flow_hash);
 }
 
-uint8_t* PacketIo::ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_hash, Instant deadline) {
-  if (udp_address == Endpoint{}) return tun_ports_.Reserve(size, deadline);
-  vm_link_.queue.LimitDeadline(deadline);
+uint8_t* PacketIo::ReserveVm(TenantId, Endpoint udp_address, size_t size, uint32_t flow_hash, lease::Lease lease) {
+  if (udp_address == Endpoint{}) return tun_ports_.Reserve(size, lease.expiry);
+  vm_link_.queue.LimitDeadline(lease.expiry);
   return vm_link_.queue.Reserve(udp_address, size, flow_hash);
 }
 

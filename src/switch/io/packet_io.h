@@ -52,8 +52,8 @@ class PacketIo final : public datapath::Output {
   // Binds both sockets, which queue packets from now on. Processing starts when the loop runs.
   PacketIo(EventLoop& loop, const Options& options, PacketProcessor& processor);
 
-  uint8_t* ReserveTunnel(Endpoint peer, size_t size, uint32_t flow_hash) override;
-  uint8_t* ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_hash, Instant deadline) override;
+  uint8_t* ReserveTunnel(TenantId, Endpoint peer, size_t size, uint32_t flow_hash) override;
+  uint8_t* ReserveVm(TenantId, Endpoint udp_address, size_t size, uint32_t flow_hash, lease::Lease lease) override;
   // Sends what was reserved outside a pass.
   void Flush();
 

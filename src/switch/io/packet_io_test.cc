@@ -14,12 +14,12 @@ class PacketIoTest : public testing::Test, protected PacketProcessor {
   static Endpoint FindUnusedEndpoint() { return GetLocalEndpoint(OpenUdpSocket(kLoopback)); }
 
   void ProcessVmFrames(Instant /*now*/, std::span<const datapath::Datagram> frames) override {
-    for (const datapath::Datagram& frame : frames) *io_.ReserveTunnel(frame.source, 1, 0) = 0;
+    for (const datapath::Datagram& frame : frames) *io_.ReserveTunnel({}, frame.source, 1, 0) = 0;
     events_.append(frames.size(), 'v');
   }
   void ProcessTunnelDatagrams(Instant /*now*/, std::span<const datapath::Datagram> datagrams) override {
     for (size_t index = 0; index < datagrams.size(); ++index) {
-      *io_.ReserveVm(GetLocalEndpoint(client_), 1, 0, Instant::max()) = 0;
+      *io_.ReserveVm({}, GetLocalEndpoint(client_), 1, 0, {0, Instant::max()}) = 0;
     }
     events_.append(datagrams.size(), 't');
     if (on_datagrams_) std::exchange(on_datagrams_, nullptr)();

@@ -60,6 +60,7 @@ enum class FragmentKind : uint8_t { kNone, kFirst, kLater };
 struct IpPacket {
   bool IsSyn() const { return (tcp_flags & (kTcpSyn | kTcpAck | kTcpRst)) == kTcpSyn; }
   bool IsSynAck() const { return (tcp_flags & (kTcpSyn | kTcpAck | kTcpRst)) == (kTcpSyn | kTcpAck); }
+  size_t GetPayloadSize() const { return bytes.size() - payload_offset; }
 
   ByteSpan bytes;  // Without padding.
   // An ICMP error has the tuple of a reply to the packet that it quotes. A later fragment has no `ports`.

@@ -20,8 +20,8 @@ constexpr uint8_t kGeneveControl = 0x80;
 constexpr uint8_t kGeneveCritical = 0x40;
 constexpr uint16_t kOptionClass = 0xff45;  // In the experimental range.
 // The high bit marks an option as critical. A new layout takes a new type.
-constexpr uint8_t kPacketOptionType = 0x81;
-constexpr uint8_t kMessageOptionType = 0x82;
+constexpr uint8_t kPacketOptionType = 0x83;
+constexpr uint8_t kMessageOptionType = 0x84;
 constexpr uint16_t kEtherTypeIpv4 = 0x0800;
 constexpr uint16_t kEtherTypeIpv6 = 0x86dd;
 constexpr uint16_t kEtherTypeExperimental = 0x88b5;
@@ -49,7 +49,8 @@ constexpr Prefix MakePrefix(size_t header_size, uint8_t flags, uint16_t ether_ty
 constexpr Prefix kMessagePrefix =
     MakePrefix(kMessageHeaderSize, kGeneveControl | kGeneveCritical, kEtherTypeExperimental, 0, kMessageOptionType);
 
-Prefix MakePacketPrefix(uint32_t vni, ByteSpan ip_packet) {
+Prefix MakePacketPrefix(NetworkId network, ByteSpan ip_packet) {
+  const uint32_t vni = ToNumber(network) & 0xffffff;
   const uint16_t ether_type = ip_packet[0] >> 4 == 4 ? kEtherTypeIpv4 : kEtherTypeIpv6;
   return MakePrefix(kPacketHeaderSize, kGeneveCritical, ether_type, vni, kPacketOptionType);
 }
@@ -70,14 +71,14 @@ size_t DecodePacket(ByteSpan datagram, Prefix prefix, TunnelDatagram& result) {
   header.stamp = Load<uint64_t>(&datagram[28]);
   header.source_port = PortId{Load<uint64_t>(&datagram[36])};
   header.destination_port = PortId{Load<uint64_t>(&datagram[44])};
-  header.birth = Load<uint64_t>(&datagram[52]);
-  header.src_port = Load<uint16_t>(&datagram[60]);
-  header.dst_port = Load<uint16_t>(&datagram[62]);
-  header.vni = Load<uint32_t>(&datagram[64]) >> 8;
-  header.protocol = datagram[67];
+  header.source_binding = header.stamp - Load<uint32_t>(&datagram[52]);
+  header.destination_binding = header.stamp - Load<uint32_t>(&datagram[56]);
+  header.entry_id = Load<uint32_t>(&datagram[60]);
+  header.network = NetworkId{Load<uint64_t>(&datagram[64]) >> 8};
+  header.protocol = datagram[71];
   const ByteSpan rest = datagram.subspan(kPacketHeaderSize);
   const size_t size = GetIpPacketSize(rest);
-  if (size == 0 || size > kOverlayMtu || prefix != MakePacketPrefix(header.vni, rest)) return 0;
+  if (size == 0 || size > kOverlayMtu || prefix != MakePacketPrefix(header.network, rest)) return 0;
   result.payload = rest.first(size);
   return kPacketHeaderSize + size;
 }
@@ -85,7 +86,6 @@ size_t DecodePacket(ByteSpan datagram, Prefix prefix, TunnelDatagram& result) {
 size_t DecodeMessage(ByteSpan datagram, Prefix prefix, TunnelDatagram& result) {
   const size_t size = Load<uint16_t>(&datagram[28]);
   if (prefix != kMessagePrefix || size > kMaxMessageBodySize || kMessageHeaderSize + size > datagram.size()) return 0;
-  result.message_type = datagram[30];
   result.payload = datagram.subspan(kMessageHeaderSize, size);
   return kMessageHeaderSize + size;
 }
@@ -123,15 +123,15 @@ void TunnelCodec::SetKeys(std::span<const TunnelKey> keys) {
 }
 
 void TunnelCodec::EncodeUnsignedPacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const {
-  const uint32_t vni = header.vni & 0xffffff;
-  Writer writer =
-      WriteCommonFields(output, MakePacketPrefix(vni, ip_packet), signing_key_id_, header.flags, header.sender);
+  const auto get_distance = [&](Epoch binding) { return std::min<uint64_t>(header.stamp - binding, UINT32_MAX); };
+  Writer writer = WriteCommonFields(output, MakePacketPrefix(header.network, ip_packet), signing_key_id_, header.flags,
+                                    header.sender);
   writer.Write<uint64_t>(header.stamp);
   writer.Write<uint64_t>(ToNumber(header.source_port));
   writer.Write<uint64_t>(ToNumber(header.destination_port));
-  writer.Write<uint64_t>(header.birth);
-  writer.Write<uint64_t>(uint64_t{header.src_port} << 48 | uint64_t{header.dst_port} << 32 | vni << 8 |
-                         header.protocol);
+  writer.Write<uint64_t>(get_distance(header.source_binding) << 32 | get_distance(header.destination_binding));
+  writer.Write<uint32_t>(header.entry_id);
+  writer.Write<uint64_t>(ToNumber(header.network) << 8 | header.protocol);
   writer.WriteBytes(ip_packet);
 }
 
@@ -140,11 +140,10 @@ void TunnelCodec::EncodePacket(const PacketHeader& header, ByteSpan ip_packet, u
   Sign(output, kPacketHeaderSize + ip_packet.size());
 }
 
-void TunnelCodec::EncodeMessage(Endpoint sender, uint8_t type, ByteSpan body, uint8_t* output) const {
+void TunnelCodec::EncodeMessage(Endpoint sender, ByteSpan body, uint8_t* output) const {
   Writer writer = WriteCommonFields(output, kMessagePrefix, signing_key_id_, kMessageFlag, sender);
   writer.Write<uint16_t>(body.size());
-  writer.Write<uint8_t>(type);
-  writer.Write<uint8_t>(0);
+  writer.Write<uint16_t>(0);
   writer.WriteBytes(body);
   Sign(output, kMessageHeaderSize + body.size());
 }

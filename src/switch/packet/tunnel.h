@@ -1,4 +1,4 @@
-// The tunnel's two kinds of datagram: an inner packet with its stamp, and a message between switches. Both are Geneve
+// The tunnel's two kinds of datagram: an inner packet with its stamp, and messages between switches. Both are Geneve
 // (RFC 8926) with one critical option. docs/formats.md has the layouts.
 //
 // The tag covers everything after itself, up to the padding. The 12 bytes before it are a function of the covered
@@ -19,33 +19,36 @@
 namespace epochwall::packet {
 
 inline constexpr size_t kMaxTunnelDatagramSize = 1500 - kIpv4HeaderSize - kUdpHeaderSize;
-inline constexpr size_t kPacketHeaderSize = 68;
+inline constexpr size_t kPacketHeaderSize = 72;
 inline constexpr size_t kMessageHeaderSize = 32;
 inline constexpr size_t kMaxMessageBodySize = kMaxTunnelDatagramSize - kMessageHeaderSize;
 static_assert(kPacketHeaderSize + kOverlayMtu <= kMaxTunnelDatagramSize);
 
 struct PacketHeader {
   enum Flag : uint8_t {
-    kFromInitiator = 0x01,
-    kOpening = 0x02,     // The other end has not confirmed the sender's entry.
-    kGuessed = 0x04,     // The sender's entry may have been opened by a reply.
-    kUnverified = 0x08,  // The sender has no entry, so `stamp` is merely its applied epoch.
-    kRedirected = 0x10,  // Passed on by the destination port's previous host.
+    // The sender's entry.
+    kHasEntry = 0x01,
+    kConfirmed = 0x02,
+    kFromInitiator = 0x04,
+    // What the stamp states: the connection is allowed at that epoch if this end opened it.
+    kSourceMayOpen = 0x08,
+    kDestinationMayOpen = 0x10,
     kIcmpReply = 0x20,   // FlowPorts::is_icmp_reply.
+    kRedirected = 0x40,  // Passed on by the destination port's previous host.
   };
 
   bool Has(Flag flag) const { return (flags & flag) != 0; }
   bool operator==(const PacketHeader&) const = default;
 
-  Epoch stamp = 0;  // The connection is allowed at this epoch.
+  Epoch stamp = 0;
   PortId source_port{};
   PortId destination_port{};
-  uint64_t birth = 0;  // The opener's wall clock, in milliseconds since 1970.
-  Endpoint sender;     // The source port's tunnel endpoint.
-  uint32_t vni = 0;    // Informational: the low 24 bits of the network's number.
-  // The connection's L4 fields, which a later fragment lacks. So a receiver keeps no fragment state.
-  uint16_t src_port = 0;
-  uint16_t dst_port = 0;
+  // As of the stamp, so neither is later. One that is over 2^32 epochs older is decoded as an upper bound.
+  Epoch source_binding = 0;
+  Epoch destination_binding = 0;
+  NetworkId network{};    // The source port's. Its low 24 bits are the VNI.
+  Endpoint sender;        // The source port's tunnel endpoint.
+  uint32_t entry_id = 0;  // The opener's, for protocols other than TCP. A later fragment has its L4 ports here.
   uint8_t protocol = 0;
   uint8_t flags = 0;
 };
@@ -55,8 +58,7 @@ struct TunnelDatagram {
 
   Kind kind = Kind::kMalformed;
   PacketHeader header;  // A message has only `sender`.
-  uint8_t message_type = 0;
-  ByteSpan payload;  // The inner packet or the message's body, without padding.
+  ByteSpan payload;     // The inner packet or the messages, without padding.
 };
 
 class TunnelCodec {
@@ -69,7 +71,7 @@ class TunnelCodec {
   // Writes kPacketHeaderSize + ip_packet.size() bytes. `ip_packet` is valid and at most kOverlayMtu bytes.
   void EncodePacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const;
   // Writes kMessageHeaderSize + body.size() bytes. `body` is at most kMaxMessageBodySize bytes.
-  void EncodeMessage(Endpoint sender, uint8_t type, ByteSpan body, uint8_t* output) const;
+  void EncodeMessage(Endpoint sender, ByteSpan body, uint8_t* output) const;
   // A datagram with an unknown key ID counts as forged.
   TunnelDatagram Decode(ByteSpan datagram) const;
 

@@ -52,13 +52,17 @@ class TunnelTest : public testing::Test {
   }
   Bytes EncodeMessage() const {
     Bytes bytes(kMessageHeaderSize + 4);
-    codec.EncodeMessage(header.sender, 9, AsBytes("body"), bytes.data());
+    codec.EncodeMessage(header.sender, AsBytes("body"), bytes.data());
     return bytes;
   }
 
   const std::vector<TunnelKey> keys{{3, {1}}};
   const TunnelCodec codec{"cluster", keys};
-  const PacketHeader header{1, PortId{2}, PortId{3}, 4, {5, 6}, 7, 8, 9, 10, PacketHeader::kOpening};
+  PacketHeader header{100,       PortId{2},
+                      PortId{3}, 4,
+                      100,       NetworkId{uint64_t{5} << kGenerationShift | 7},
+                      {5, 6},    8,
+                      9,         PacketHeader::kHasEntry};
   const Bytes inner = PacketBuilder(IpAddress::FromV4(1), IpAddress::FromV4(2)).BuildUdp(8, 9);
 };
 
@@ -74,9 +78,16 @@ TEST_F(TunnelTest, RoundTripsWithPadding) {
   bytes.resize(100);
   result = codec.Decode(bytes);
   EXPECT_EQ(result.kind, Kind::kMessage);
-  EXPECT_EQ(result.message_type, 9);
   EXPECT_EQ(result.header.sender, header.sender);
   EXPECT_TRUE(std::ranges::equal(result.payload, AsBytes("body")));
+}
+
+TEST_F(TunnelTest, BindingOfAnEarlierGenerationBecomesAnUpperBoundInThatGeneration) {
+  header.stamp = header.destination_binding = Epoch{1} << kGenerationShift;
+  const PacketHeader decoded = codec.Decode(EncodePacket()).header;
+  EXPECT_EQ(decoded.destination_binding, header.destination_binding);
+  EXPECT_GE(decoded.source_binding, header.source_binding);
+  EXPECT_EQ(GetGeneration(decoded.source_binding), 0);
 }
 
 TEST_F(TunnelTest, BatchMayMixKeysAndBadDatagrams) {
@@ -96,7 +107,7 @@ TEST_F(TunnelTest, BatchMayMixKeysAndBadDatagrams) {
 }
 
 TEST_F(TunnelTest, StartsWithAGeneveHeaderAndOneCriticalOption) {
-  const Bytes expected = {15, 0x40, 0x08, 0x00, 0, 0, 7, 0, 0xff, 0x45, 0x81, 14};
+  const Bytes expected = {16, 0x40, 0x08, 0x00, 0, 0, 7, 0, 0xff, 0x45, 0x83, 15};
   EXPECT_TRUE(std::ranges::equal(ByteSpan(EncodePacket()).first(expected.size()), expected));
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/ip_address.h"
+#include "switch/conntrack/imported_entry.h"
 #include "switch/packet/tunnel_key.h"
 
 namespace epochwall::datapath {
@@ -15,9 +16,8 @@ struct Config {
   std::vector<packet::TunnelKey> keys;  // At least one.
   uint64_t seed = 0;                    // Secret, and different at each start.
   uint32_t max_entries = 4'000'000;
-  // From this many hosts on, a table has a third backup. See journal/backups.md.
-  size_t large_fleet_host_count = 100;
   uint32_t default_tenant_quota = 1'000'000;  // Entries on this host.
+  std::vector<conntrack::ImportedEntry> imported_entries;
 };
 
 }  // namespace epochwall::datapath

@@ -1,17 +1,15 @@
 #include "switch/pipeline/datapath.h"
 
-#include "switch/pipeline/backup_placement.h"
 #include "switch/pipeline/inspection.h"
 #include "switch/pipeline/outbound.h"
-#include "switch/pipeline/record_server.h"
-#include "switch/pipeline/recovery.h"
 #include "switch/pipeline/sweeper.h"
+#include "switch/replica/holder_ranking.h"
 
 namespace epochwall::datapath {
 namespace {
 
 // Ranking costs O(hosts), so a burst of host edits is handled together.
-constexpr Duration kMinPlacementInterval = 200ms;
+constexpr Duration kMinRankingInterval = 200ms;
 
 template <typename Function>
 void ForEachBatch(std::span<const Datagram> datagrams, Function process) {
@@ -25,200 +23,210 @@ void ForEachBatch(std::span<const Datagram> datagrams, Function process) {
 struct Datapath::Stages {
   Stages(const Config& config, const policy::Store& store, lease::LeaseSet& leases, conntrack::Storage& storage,
          Output& output, Time time)
-      : host_id(config.host_id),
-        large_fleet_host_count(config.large_fleet_host_count),
-        core(config, store, leases, storage, output, time),
-        attached_entry_count(core.tracker.table().size()),
-        record_server(core, config.max_entries) {}
+      : host_id(config.host_id), core(config, store, leases, storage, output, time) {
+    for (const auto& [id, partition] : core.context.table.partitions()) {
+      if (partition.IsTable()) attached_entry_count += partition.usage.entry_count;
+    }
+  }
 
   void SetTime(Time time) {
-    const Instant previous = std::exchange(core.context.time, time).now;
-    core.tracker.AdvanceClock(previous);
+    core.context.wall_time = time.wall;
+    core.tracker.AdvanceClock(std::exchange(core.context.now, time.now));
   }
-  void FinishBatch() {
-    core.context.SignPackets();
-    backup_sender.CollectChanges();
-  }
+  void FinishCall();
   void RefreshHost();
-  void RefreshPorts();
-  void RefreshPlacementIfDue();
-  bool HandleMessage(const packet::TunnelDatagram& message);
-  void ReplayPacket(const HeldPacket& held);
+  void RankHoldersIfDue();
+  bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
+  void ReplayPacket(const HeldPacket& held, packet::ByteSpan bytes);
 
   std::string host_id;
-  size_t large_fleet_host_count;
   Core core;
-  size_t attached_entry_count;
+  size_t attached_entry_count = 0;
   Inbound inbound{core};
   Outbound outbound{core, inbound};
   Sweeper sweeper{core};
-  BackupSender backup_sender{core.context, core.tracker.table()};
-  RecordServer record_server;
-  Recovery recovery{core, backup_sender};
-  Instant placement_time = Instant::max();
-  Instant earliest_placement_time = Instant::min();
+  Instant ranking_time = Instant::max();
+  Instant earliest_ranking_time = Instant::min();
 };
+
+// Releases waiting packets and sends the pushes that others wait for, without the delay of another wake-up.
+void Datapath::Stages::FinishCall() {
+  core.held.ReplayIfDue([&](const HeldPacket& held, packet::ByteSpan bytes) { ReplayPacket(held, bytes); });
+  core.replicator.RunStreams();
+  core.context.outbox.Flush();
+  core.context.SignPackets();
+}
 
 void Datapath::Stages::RefreshHost() {
   Context& context = core.context;
   const policy::Host* host = context.store.FindHostById(host_id);
-  const HostNumber previous = std::exchange(context.host, host != nullptr ? host->number : HostNumber{});
+  context.host = host != nullptr ? host->number : HostNumber{};
   if (host == nullptr) return;
   context.address = host->tunnel;
-  placement_time = std::max(context.time.now, earliest_placement_time);
-  if (context.host == previous) return;
-  for (const policy::Port* port : context.store.ListPortsOnHost(context.host)) {
-    core.ports.FindOrCreate(port->id, core.tracker.clock());
-  }
+  ranking_time = std::max(context.now, earliest_ranking_time);
 }
 
-void Datapath::Stages::RefreshPorts() {
-  for (LocalPort* port : core.ports.Refresh(core.tracker.clock())) recovery.StartMigration(*port);
-}
-
-void Datapath::Stages::RefreshPlacementIfDue() {
+void Datapath::Stages::RankHoldersIfDue() {
   const Context& context = core.context;
-  if (context.time.now < placement_time) return;
-  placement_time = Instant::max();
-  earliest_placement_time = context.time.now + kMinPlacementInterval;
+  if (context.now < ranking_time) return;
+  ranking_time = Instant::max();
+  earliest_ranking_time = context.now + kMinRankingInterval;
   const policy::Host* host = context.store.FindHost(context.host);
   if (host == nullptr) return;
-  const BackupPlacement placement = PlaceBackups(*host, context.store.ListHosts(), large_fleet_host_count);
-  backup_sender.SetPlacement(placement);
-  recovery.SetPlacement(placement);
-  core.peer_leases.SetFallbackPeers(placement.sources);
+  std::vector<HostNumber> candidates = replica::RankHolders(*host, context.store.ListHosts());
+  std::vector<Endpoint> peers(candidates.size());
+  std::ranges::transform(candidates, peers.begin(), [&](HostNumber number) { return context.FindTunnel(number); });
+  core.peer_leases.SetFallbackPeers(std::move(peers));
+  core.replicator.planner().SetCandidates(std::move(candidates));
 }
 
-bool Datapath::Stages::HandleMessage(const packet::TunnelDatagram& message) {
-  const Endpoint peer = message.header.sender;
-  const packet::Reader body(message.payload);
-  switch (const auto type = static_cast<MessageType>(message.message_type)) {
+bool Datapath::Stages::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
+  Context& context = core.context;
+  switch (type) {
     case MessageType::kLeaseGrant:
-      core.held.RequestReplay();
+      core.held.RequestReplayOfAll();
       [[fallthrough]];
     case MessageType::kLeaseRequest:
       return core.peer_leases.HandleMessage(peer, type, body);
-    case MessageType::kEntryRequest:
-    case MessageType::kEntryAnswer:
-    case MessageType::kNoEntry:
+    case MessageType::kConfirmation:
+    case MessageType::kVerdictRequest:
+    case MessageType::kVerdict:
       return core.exchange.HandleMessage(peer, type, body);
-    case MessageType::kBackupPush:
-      return record_server.HandlePush(peer, body);
-    case MessageType::kBackupAck:
-      return backup_sender.HandleAck(body);
-    case MessageType::kBackupRelease:
-      return record_server.HandleRelease(body);
-    case MessageType::kInventoryRequest:
-      backup_sender.CheckHolder(peer);
-      return record_server.HandleInventoryRequest(peer, body);
-    case MessageType::kInventory:
-    case MessageType::kMirrorInventory:
-      return recovery.HandleInventory(type, body);
-    case MessageType::kFetchRequest:
-      return record_server.HandleFetchRequest(peer, body);
-    case MessageType::kFetchAnswer:
-      return recovery.HandleFetchAnswer(body);
+    case MessageType::kAnnouncement:
+    case MessageType::kAnnouncementAck:
+      return core.routes.HandleMessage(peer, type, body);
+    case MessageType::kPing:
+      // A switch without its relays would not learn that it has been listed.
+      if (core.replicator.is_active() && context.CanAdmit(context.now)) {
+        context.outbox.Add(peer, MessageWriter(MessageType::kPong, {ToNumber(context.host)}));
+      }
+      return true;
+    case MessageType::kPong:
+      core.replicator.planner().HandlePong(HostNumber{body.Read<uint64_t>()});
+      return body.is_valid();
+    default:
+      const size_t old_entry_count = context.table.usage().entry_count;
+      const bool is_valid = core.replicator.HandleMessage(peer, type, body);
+      context.counters.restored_connections += context.table.usage().entry_count - old_entry_count;
+      return is_valid;
   }
-  return false;
 }
 
-void Datapath::Stages::ReplayPacket(const HeldPacket& held) {
-  packet::IpPacket ip;
-  if (!ParseWithHeader(held.bytes, held.header, ip)) return;
-  if (!held.is_from_vm) {
-    inbound.ProcessPacket(held.header, ip);
-  } else if (LocalPort* port = core.ports.FindBound(held.header.source_port)) {
-    outbound.ProcessPacket(*port, ip);
-  } else {
-    core.drops.Record({DropReason::kUnknownPort}, {nullptr, held.header.source_port});
-  }
+void Datapath::Stages::ReplayPacket(const HeldPacket& held, packet::ByteSpan bytes) {
+  if (held.stage == HeldPacket::Stage::kFrame)
+    return outbound.ProcessBatch(std::array{Datagram{held.header.sender, bytes}});
+  IpPacket ip;
+  if (!ParseWithHeader(bytes, held.header, ip)) return;
+  if (held.stage == HeldPacket::Stage::kInbound) return inbound.ProcessPacket(held.header, ip);
+  // If the port has been away, its VM may have sent later packets through another switch.
+  LocalPort* port = core.ports.Find(held.header.source_port);
+  if (port != nullptr && port->binding == held.header.source_binding) return outbound.ProcessPacket(*port, ip);
+  core.drops.Record({DropReason::kUnknownPort}, {port, held.header.source_port});
 }
 
 Datapath::Datapath(const Config& config, const policy::Store& store, lease::LeaseSet& leases,
                    conntrack::Storage& storage, Output& output, Time time)
     : stages_(std::make_unique<Stages>(config, store, leases, storage, output, time)) {
   stages_->RefreshHost();
-  stages_->RefreshPorts();
+  stages_->core.replicator.ActivateIfReady();
 }
 
 Datapath::~Datapath() = default;
 
 size_t Datapath::GetMaxStorageSize(uint32_t max_entries) {
-  const size_t segment_count =
-      conntrack::Table::GetMaxSegmentCount(max_entries) + RecordServer::GetMaxSegmentCount(max_entries);
-  return conntrack::kFileHeaderSize + segment_count * conntrack::kSegmentSize;
+  // Each entry may have a tombstone, a switch may hold more than its share of replicas, and every port takes a page.
+  constexpr size_t kCopyCount = 2 + 3 * replica::kHolderCount;
+  constexpr size_t kMinEntryCount = 100'000;
+  return conntrack::Table::GetStorageSize(kCopyCount * (max_entries + Tracker::GetReserveSize(max_entries)) +
+                                          kMinEntryCount);
 }
 
 void Datapath::ProcessVmFrames(Time time, std::span<const Datagram> frames) {
   stages_->SetTime(time);
   stages_->core.context.counters.vm_frames += frames.size();
-  ForEachBatch(frames, [&](std::span<const Datagram> batch) {
-    stages_->outbound.ProcessBatch(batch);
-    stages_->FinishBatch();
-  });
+  ForEachBatch(frames, [&](std::span<const Datagram> batch) { stages_->outbound.ProcessBatch(batch); });
+  stages_->FinishCall();
 }
 
 void Datapath::ProcessTunnelDatagrams(Time time, std::span<const Datagram> datagrams) {
   stages_->SetTime(time);
   stages_->core.context.counters.tunnel_datagrams += datagrams.size();
-  ForEachBatch(datagrams, [&](std::span<const Datagram> batch) {
-    stages_->inbound.ProcessBatch(batch, [&](const packet::TunnelDatagram& message) {
-      if (!stages_->HandleMessage(message)) stages_->core.drops.Record({DropReason::kMalformedTunnel});
+  const auto handle_messages = [&](const packet::TunnelDatagram& datagram) {
+    const bool is_valid = replica::ForEachMessage(datagram.payload, [&](MessageType type, packet::Reader body) {
+      return stages_->HandleMessage(datagram.header.sender, type, body);
     });
-    stages_->FinishBatch();
-  });
+    if (!is_valid) stages_->core.drops.Record({DropReason::kMalformedTunnel});
+  };
+  ForEachBatch(datagrams,
+               [&](std::span<const Datagram> batch) { stages_->inbound.ProcessBatch(batch, handle_messages); });
+  stages_->FinishCall();
 }
 
 void Datapath::HandlePolicyChange(Time time, const policy::CommitResult& result) {
   stages_->SetTime(time);
   Core& core = stages_->core;
-  if (result.hosts_changed) {
-    stages_->RefreshHost();
-    if (core.context.host != HostNumber{}) stages_->record_server.EraseMirrorsOfRemovedHosts();
-  }
-  for (const policy::PortChange& change : result.port_changes) {
-    if (change.new_host != HostNumber{} && change.new_host == core.context.host) {
-      core.ports.FindOrCreate(change.port, core.tracker.clock());
-    }
-  }
-  stages_->RefreshPorts();
-  core.held.RequestReplay();
+  if (result.hosts_changed) stages_->RefreshHost();
+  core.replicator.HandlePolicyChange(result);
+  core.ports.Refresh();
+  core.routes.EraseAppliedRoutes();
+  core.held.RequestReplayOfAll();
+}
+
+void Datapath::HandleLease(Time time) {
+  stages_->SetTime(time);
+  stages_->core.held.RequestReplayOfAll();
+}
+
+bool Datapath::NeedsStartEpoch() const { return stages_->core.replicator.NeedsStartEpoch(); }
+
+void Datapath::SetStartEpoch(Time time, Epoch epoch) {
+  stages_->SetTime(time);
+  stages_->core.replicator.SetStartEpoch(epoch);
+}
+
+void Datapath::SetCommittedEpoch(Time time, Epoch epoch) {
+  stages_->SetTime(time);
+  stages_->core.replicator.SetCommittedEpoch(epoch);
+}
+
+std::optional<policy::PlacementRequest> Datapath::TakePlacementRequest() {
+  return stages_->core.replicator.planner().TakeRequest();
 }
 
 void Datapath::Tick(Time time) {
   Stages& stages = *stages_;
   stages.SetTime(time);
-  stages.RefreshPlacementIfDue();
+  stages.RankHoldersIfDue();
   stages.core.peer_leases.Tick();
-  stages.recovery.Tick();
-  stages.core.held.ReplayIfDue([&](const HeldPacket& held) { stages.ReplayPacket(held); });
+  stages.core.replicator.Tick();
+  stages.core.routes.Tick();
   stages.sweeper.Tick();
-  stages.FinishBatch();
-  stages.backup_sender.Tick();
+  stages.FinishCall();
 }
 
 Instant Datapath::GetNextDeadline() const {
-  const Stages& stages = *stages_;
-  return std::min({stages.placement_time, stages.core.peer_leases.GetNextDeadline(), stages.recovery.GetNextDeadline(),
-                   stages.core.held.GetNextDeadline(), stages.sweeper.GetNextDeadline(),
-                   stages.backup_sender.GetNextDeadline()});
+  const Core& core = stages_->core;
+  return std::min({stages_->ranking_time, core.peer_leases.GetNextDeadline(), core.replicator.GetNextDeadline(),
+                   core.routes.GetNextDeadline(), core.held.GetNextDeadline(), stages_->sweeper.GetNextDeadline()});
 }
 
 void Datapath::SetKeys(std::span<const packet::TunnelKey> keys) { stages_->core.context.codec.SetKeys(keys); }
 
 const Counters& Datapath::GetCounters() const { return stages_->core.context.counters; }
 
-const conntrack::Table& Datapath::GetTable() const { return stages_->core.tracker.table(); }
+const conntrack::Table& Datapath::GetTable() const { return stages_->core.context.table; }
 
 Status Datapath::GetStatus() const {
-  const Core& core = stages_->core;
-  return {.entry_count = core.tracker.table().size(),
-          .max_entries = core.tracker.table().max_entries(),
+  Core& core = stages_->core;
+  return {.entry_count = core.context.table.usage().entry_count,
+          .max_entries = core.tracker.max_entries(),
+          .has_refused_for_room = core.drops.HasRecentTableFullDrop(),
           .attached_entry_count = stages_->attached_entry_count,
-          .discarded_state_file = core.file.was_discarded(),
-          .missing_backup_count =
-              stages_->backup_sender.CountMissingBackups() + (stages_->recovery.MayLackMirrors() ? 1 : 0),
-          .is_restoring = core.context.is_restoring};
+          .discarded_state_file = core.context.pages.was_discarded(),
+          .missing_replica_count = core.replicator.CountMissingReplicas(),
+          .awaits_first_holders = core.replicator.planner().AwaitsFirstHolders(),
+          .is_restoring = !core.replicator.is_active() || core.replicator.CountRestoringPorts() > 0,
+          .has_pending_import = core.replicator.HasPendingImport()};
 }
 
 DropCounts Datapath::GetDropCounts(TenantId tenant) const { return stages_->core.drops.GetCounts(tenant); }
@@ -241,15 +249,23 @@ absl::btree_map<RuleId, uint64_t> Datapath::GetRuleHits(TenantId tenant) const {
 
 uint32_t Datapath::ScanConnections(TenantId tenant, uint32_t cursor, uint32_t slot_count,
                                    absl::FunctionRef<void(const ConnectionView&)> visit) const {
-  const Core& core = stages_->core;
-  const conntrack::Table& table = core.tracker.table();
-  const auto end = static_cast<Slot>(std::min<uint64_t>(uint64_t{cursor} + slot_count, table.GetSlotLimit()));
-  for (Slot slot = cursor; slot < end; ++slot) {
-    if (!table.IsLive(slot)) continue;
-    if (tenant != TenantId{} && core.ports.Find(table.GetEntry(slot).port)->tenant->id != tenant) continue;
-    if (const auto view = DescribeConnection(core, slot)) visit(*view);
-  }
-  return end == table.GetSlotLimit() ? 0 : end;
+  stages_->sweeper.PostponeCompaction();
+  return ScanSlots(stages_->core, tenant, cursor, slot_count,
+                   [&](LocalPort&, Slot, const ConnectionView& view) { visit(view); });
+}
+
+uint32_t Datapath::DeleteConnections(Time time, TenantId tenant, uint32_t cursor, uint32_t slot_count,
+                                     absl::FunctionRef<bool(const ConnectionView&)> should_delete) {
+  stages_->SetTime(time);
+  stages_->sweeper.PostponeCompaction();
+  cursor =
+      ScanSlots(stages_->core, tenant, cursor, slot_count, [&](LocalPort& port, Slot slot, const ConnectionView& view) {
+        if (!should_delete(view)) return;
+        stages_->core.context.table.Delete(*port.partition, slot);
+        port.replicas->Flush();
+      });
+  stages_->FinishCall();
+  return cursor;
 }
 
 TraceResult Datapath::TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple) const {

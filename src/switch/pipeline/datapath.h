@@ -7,12 +7,12 @@
 //                          receiver allows     receiver denies
 //   stamp is newer         deliver             adopt the stamp and deliver; replies pass too
 //   stamp is not newer     deliver             drop; the entry stays as blocked
-//   no stamp (unverified)  deliver and answer  drop and answer
 //
 // Delivery then needs a lease for the entry's epoch, and opening a connection needs a relay's lease.
 //
-// An entry belongs to one local port, so a same-host connection has two and takes the same path as any other, less
-// the tunnel. Lost entries come back from the state file, from backups, or from the connection's other end.
+// A verdict depends on who opened the connection, which a mid-stream packet does not show. So each end records what its
+// own VM did, never copies an entry from the other end, and has its entries replicated (replica/replicator.h). A
+// same-host connection has two entries, and takes the same path as any other, less the tunnel.
 //
 // A Datapath is single-threaded. Every method that takes a Time may write to the Output.
 #pragma once
@@ -42,13 +42,21 @@ class Datapath {
            Output& output, Time time);
   ~Datapath();
 
-  // The most that a datapath with `max_entries` asks of its Storage, including the backups that it holds for others.
+  // The most that a datapath with `max_entries` asks of its Storage, including the replicas that it holds for others.
   static size_t GetMaxStorageSize(uint32_t max_entries);
 
   void ProcessVmFrames(Time time, std::span<const Datagram> frames);
   void ProcessTunnelDatagrams(Time time, std::span<const Datagram> datagrams);
   // Must follow each Store::Commit or Store::Apply before any other call. Store::AdvanceTo needs none.
   void HandlePolicyChange(Time time, const policy::CommitResult& result);
+  // Follows the addition of a relay's lease, for which packets may be waiting.
+  void HandleLease(Time time);
+  // A switch without a table does nothing until it has applied `epoch`, a root that was taken after it started.
+  bool NeedsStartEpoch() const;
+  void SetStartEpoch(Time time, Epoch epoch);
+  void SetCommittedEpoch(Time time, Epoch epoch);
+  // What Tick has decided to ask the controller. It decides so again until the policy shows the result.
+  std::optional<policy::PlacementRequest> TakePlacementRequest();
   // Does a bounded slice of background work. Calling it early is harmless.
   void Tick(Time time);
   // When Tick is next due, which may be in the past. Any other non-const call may move it earlier.
@@ -69,6 +77,9 @@ class Datapath {
   // cursor, or 0 at the end. Packets may be processed between calls. 2,000 slots take well under a millisecond.
   uint32_t ScanConnections(TenantId tenant, uint32_t cursor, uint32_t slot_count,
                            absl::FunctionRef<void(const ConnectionView&)> visit) const;
+  // The same, but deletes this end of each connection for which `should_delete` returns true.
+  uint32_t DeleteConnections(Time time, TenantId tenant, uint32_t cursor, uint32_t slot_count,
+                             absl::FunctionRef<bool(const ConnectionView&)> should_delete);
   // What would happen to a packet with `tuple` from the VM at `source_port`. A TCP packet is taken to be mid-stream if
   // its connection has an entry, and a SYN otherwise. Changes nothing.
   TraceResult TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple) const;

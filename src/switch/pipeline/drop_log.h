@@ -9,8 +9,16 @@ namespace epochwall::datapath {
 
 struct Refusal {
   DropReason reason{};
-  RuleId rule{};  // The denying rule, if one matched.
+  RuleId rule{};               // The denying rule, if one matched.
+  Duration timeout{};          // The packet may wait this long, from its arrival, before it is dropped.
+  bool may_be_denied = false;  // It would be denied as a new connection, so it waits apart from allowed packets.
 };
+
+inline constexpr Duration kMaxWait = 2s;
+// For what one round trip brings.
+inline constexpr Duration kAnswerTimeout = 250ms;
+inline constexpr Refusal kRestoreWait{.reason = DropReason::kRestoreTimeout, .timeout = kMaxWait};
+inline constexpr Refusal kHolderWait{.reason = DropReason::kHolderTimeout, .timeout = kMaxWait};
 
 // What is known of a dropped packet.
 struct DroppedPacket {
@@ -28,6 +36,7 @@ class DropLog {
 
   void Record(Refusal refusal, const DroppedPacket& packet = {});
 
+  bool HasRecentTableFullDrop() const { return context_.now < last_table_full_time_ + 1min; }
   // In both, tenant 0 means the whole switch.
   DropCounts GetCounts(TenantId tenant) const;
   std::vector<DropSample> ListSamples(TenantId tenant, uint64_t after_sequence) const;
@@ -37,6 +46,7 @@ class DropLog {
   PortTable& ports_;
   DropCounts counts_{};
   uint64_t sequence_ = 0;
+  Instant last_table_full_time_ = Instant::min();
 };
 
 }  // namespace epochwall::datapath

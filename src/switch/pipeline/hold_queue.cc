@@ -1,53 +1,121 @@
 #include "switch/pipeline/hold_queue.h"
 
-#include <utility>
-
 namespace epochwall::datapath {
 namespace {
 
-// Spaces replays so that they take a fraction of the CPU, however long the queues are.
-constexpr Duration kReplayIntervalPerPacket = 2us;
-constexpr Duration kMinReplayInterval = 200us;
-constexpr Duration kFirstRequestTimeout = 25ms;
+using Stage = HeldPacket::Stage;
+
+// Packets that may be denied have the same limits again, so that they never take the room of allowed ones.
+constexpr size_t kMaxBytesPerPort = 8 << 20;
+constexpr size_t kMaxBytesPerTenant = 24 << 20;
+constexpr size_t kOverheadPerPacket = 192;
+constexpr size_t kMaxPacketsPerSlice = 512;
+// Spaces a queue's passes so that they take a small part of the time, however long it is.
+constexpr Duration kPassIntervalPerPacket = 2us;
 
 }  // namespace
 
-HeldPacket* HoldQueue::TryHold(TenantId tenant, bool is_from_vm, const packet::PacketHeader& header,
-                               packet::ByteSpan bytes, Duration timeout) {
-  const Instant deadline = IsReplaying() ? replayed_->deadline : context_.time.now + timeout;
-  if (deadline <= context_.time.now) return nullptr;
-  std::vector<HeldPacket>& queue = queues_[tenant];
-  if (queue.size() >= kMaxPacketsPerTenant) return nullptr;
-  queue.push_back({is_from_vm, header, {bytes.begin(), bytes.end()}, deadline});
-  HeldPacket& held = queue.back();
-  if (IsReplaying()) {
-    held.request_count = replayed_->request_count;
-    held.next_request = replayed_->next_request;
-  }
-  next_replay_ = std::min(next_replay_, std::max(deadline, earliest_replay_));
-  return &held;
-}
-
-bool HoldQueue::ScheduleRequest(HeldPacket& held) {
-  const bool is_due = held.next_request <= context_.time.now;
-  if (is_due) held.next_request = context_.time.now + kFirstRequestTimeout * (1 << std::min(held.request_count++, 2));
-  next_replay_ = std::min(next_replay_, std::max(held.next_request, earliest_replay_));
-  return is_due;
-}
-
-void HoldQueue::ReplayIfDue(absl::FunctionRef<void(const HeldPacket&)> process) {
-  if (context_.time.now < next_replay_) return;
-  next_replay_ = Instant::max();
-  earliest_replay_ = context_.time.now + kMinReplayInterval;
-  const auto queues = std::exchange(queues_, {});
-  for (const auto& [tenant, queue] : queues) earliest_replay_ += kReplayIntervalPerPacket * queue.size();
-  for (const auto& [tenant, queue] : queues) {
-    for (const HeldPacket& held : queue) {
-      replayed_ = &held;
-      process(held);
+bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, packet::ByteSpan bytes,
+                        Refusal& refusal) {
+  const Instant arrival_time = replayed_ != nullptr ? replayed_->arrival_time : context_.now;
+  if (arrival_time + refusal.timeout <= context_.now) return false;
+  // A replayed packet stays where it is, unless it has reached a later stage.
+  const bool is_new = replayed_ == nullptr || replayed_->packet.stage != packet.stage;
+  const size_t byte_count = bytes.size() + kOverheadPerPacket;
+  Queue& queue = queues_[port];
+  if (is_new) {
+    Schedule(port, queue, context_.now + replica::ReplicatedPort::kAwaitInterval);
+    size_t& port_byte_count = queue.byte_counts[refusal.may_be_denied];
+    size_t& tenant_byte_count = tenant_byte_counts_[tenant][refusal.may_be_denied];
+    if (port_byte_count + byte_count > kMaxBytesPerPort || tenant_byte_count + byte_count > kMaxBytesPerTenant) {
+      refusal.reason = DropReason::kQueueFull;
+      return false;
     }
+    port_byte_count += byte_count;
+    tenant_byte_count += byte_count;
+    queue.items.push_back({packet, {bytes.begin(), bytes.end()}, arrival_time, tenant, refusal.may_be_denied});
+  } else {
+    is_held_again_ = true;
   }
-  replayed_ = nullptr;
+  if (packet.stage != Stage::kInbound) {
+    Flow& flow = queue.outbound_flows[packet.flow_hash];
+    flow = {flow.packet_count + (is_new ? 1 : 0), is_new ? flow.last_held_pass : queue.pass, refusal};
+  }
+  return true;
+}
+
+std::optional<Refusal> HoldQueue::FindEarlierWait(PortId port, Stage stage, uint64_t flow_hash) const {
+  const auto queue = queues_.find(port);
+  if (queue == queues_.end()) return std::nullopt;
+  const auto flow = queue->second.outbound_flows.find(flow_hash);
+  if (flow == queue->second.outbound_flows.end()) return std::nullopt;
+  const bool is_first =
+      replayed_ != nullptr && replayed_->packet.stage == stage && flow->second.last_held_pass != queue->second.pass;
+  return is_first ? std::nullopt : std::optional(flow->second.refusal);
+}
+
+void HoldQueue::Schedule(PortId port, Queue& queue, Instant time) {
+  time = std::max(time, queue.earliest_pass);
+  if (time >= queue.due_time) return;
+  due_ports_.erase({std::exchange(queue.due_time, time), port});
+  due_ports_.emplace(time, port);
+}
+
+void HoldQueue::RequestReplay(PortId port) {
+  const auto found = queues_.find(port);
+  if (found == queues_.end()) return;
+  found->second.needs_pass = true;
+  Schedule(port, found->second, context_.now);
+}
+
+void HoldQueue::RequestReplayOfAll() {
+  for (const auto& [port, queue] : queues_) RequestReplay(port);
+}
+
+void HoldQueue::RemoveAtCursor(Queue& queue) {
+  const Item& item = *queue.cursor;
+  const size_t byte_count = item.bytes.size() + kOverheadPerPacket;
+  queue.byte_counts[item.may_be_denied] -= byte_count;
+  ByteCounts& tenant_byte_counts = tenant_byte_counts_[item.tenant];
+  tenant_byte_counts[item.may_be_denied] -= byte_count;
+  if (tenant_byte_counts == ByteCounts{}) tenant_byte_counts_.erase(item.tenant);
+  if (item.packet.stage != Stage::kInbound && --queue.outbound_flows[item.packet.flow_hash].packet_count == 0) {
+    queue.outbound_flows.erase(item.packet.flow_hash);
+  }
+  queue.cursor = queue.items.erase(queue.cursor);
+}
+
+void HoldQueue::ReplayIfDue(absl::FunctionRef<void(const HeldPacket&, packet::ByteSpan)> process) {
+  const Instant now = context_.now;
+  for (size_t budget = kMaxPacketsPerSlice; budget > 0 && GetNextDeadline() <= now;) {
+    const PortId port = due_ports_.extract(due_ports_.begin()).value().second;
+    Queue& queue = queues_.at(port);
+    queue.due_time = Instant::max();
+    if (queue.remaining_count == 0) {
+      queue.cursor = queue.items.begin();
+      queue.remaining_count = queue.items.size();
+      queue.needs_pass = false;
+      ++queue.pass;
+    }
+    for (; budget > 0 && queue.remaining_count > 0; --budget, --queue.remaining_count) {
+      replayed_ = &*queue.cursor;
+      process(replayed_->packet, replayed_->bytes);
+      replayed_ = nullptr;
+      if (std::exchange(is_held_again_, false)) {
+        ++queue.cursor;
+      } else {
+        RemoveAtCursor(queue);
+      }
+    }
+    if (queue.items.empty()) {
+      due_ports_.erase({queue.due_time, port});
+      queues_.erase(port);
+      continue;
+    }
+    if (queue.remaining_count == 0) queue.earliest_pass = now + kPassIntervalPerPacket * queue.items.size();
+    Schedule(port, queue,
+             queue.remaining_count > 0 || queue.needs_pass ? now : now + replica::ReplicatedPort::kAwaitInterval);
+  }
 }
 
 }  // namespace epochwall::datapath

@@ -1,57 +1,85 @@
-// Packets that wait briefly for something that is on its way: a restored entry, a peer's answer or a migrated port.
+// Packets that wait for something that is on its way: a restored entry, a holder's acknowledgement, a lease or an
+// epoch.
 //
-// A held packet goes through the whole pipeline again, so holding it is no different from a delay in the network.
+// A held packet is judged again from the start on each replay, and is dropped when its timeout ends or there is no
+// room, so no wait ever decides a verdict. A VM's packets on one tuple stay in order, because an entry records what the
+// VM did last.
 #pragma once
 
+#include <list>
 #include <map>
-#include <optional>
-#include <vector>
 
+#include "absl/container/btree_set.h"
 #include "absl/functional/function_ref.h"
-#include "switch/pipeline/context.h"
+#include "switch/pipeline/drop_log.h"
 
 namespace epochwall::datapath {
 
 struct HeldPacket {
-  bool is_from_vm = false;
-  packet::PacketHeader header;  // Of a packet from a VM, only the source port and the L4 fields.
-  packet::Bytes bytes;
-  Instant deadline;
-  // While it waits for the other end's entry.
-  int request_count = 0;
-  Instant next_request = Instant::min();
+  enum class Stage : uint8_t {
+    kFrame,     // From a VM, before the switch knew its ports. `header.sender` is the frame's source address.
+    kOutbound,  // From a VM. `header` has only the source port and the L4 fields.
+    kInbound,
+  };
+
+  Stage stage{};
+  PacketHeader header;
+  uint64_t flow_hash = 0;  // 0 for kFrame.
 };
 
 class HoldQueue {
  public:
-  static constexpr size_t kMaxPacketsPerTenant = 2048;
-  static constexpr Duration kRecoveryTimeout = 1100ms;
-  static constexpr Duration kAnswerTimeout = 250ms;
-
   explicit HoldQueue(const Context& context) : context_(context) {}
 
-  // Returns null if the tenant's queue is full, or if the packet is being replayed and its time is up. The result is
-  // valid until the next call.
-  HeldPacket* TryHold(TenantId tenant, bool is_from_vm, const packet::PacketHeader& header, packet::ByteSpan bytes,
-                      Duration timeout);
-  // For a packet that waits for the other end's entry. Returns true if the request for that is due: at first, and then
-  // after each doubling timeout, since the request or its answer may be lost.
-  bool ScheduleRequest(HeldPacket& held);
-  bool IsReplaying() const { return replayed_ != nullptr; }
+  // Returns false if the packet must be dropped instead, for the reason that `refusal` then has. `tenant` may be 0.
+  bool TryHold(PortId port, TenantId tenant, const HeldPacket& packet, packet::ByteSpan bytes, Refusal& refusal);
+  // If an earlier packet from the VM waits with this hash, the refusal that makes another wait behind it.
+  std::optional<Refusal> FindEarlierWait(PortId port, HeldPacket::Stage stage, uint64_t flow_hash) const;
+  bool empty() const { return queues_.empty(); }
 
-  // Something that a packet may be waiting for has happened.
-  void RequestReplay() {
-    if (!queues_.empty()) next_replay_ = std::min(next_replay_, earliest_replay_);
-  }
-  void ReplayIfDue(absl::FunctionRef<void(const HeldPacket&)> process);
-  Instant GetNextDeadline() const { return next_replay_; }
+  // Something that the port's packets may be waiting for has happened.
+  void RequestReplay(PortId port);
+  void RequestReplayOfAll();
+  // Replays a bounded number of packets.
+  void ReplayIfDue(absl::FunctionRef<void(const HeldPacket&, packet::ByteSpan)> process);
+  Instant GetNextDeadline() const { return due_ports_.empty() ? Instant::max() : due_ports_.begin()->first; }
 
  private:
+  // Indexed by Refusal::may_be_denied.
+  using ByteCounts = std::array<size_t, 2>;
+  struct Item {
+    HeldPacket packet;
+    packet::Bytes bytes;
+    Instant arrival_time;
+    TenantId tenant{};
+    bool may_be_denied = false;
+  };
+  struct Flow {
+    size_t packet_count = 0;
+    uint64_t last_held_pass = 0;
+    Refusal refusal;
+  };
+  struct Queue {
+    std::list<Item> items;
+    std::list<Item>::iterator cursor;  // Of the pass in progress.
+    size_t remaining_count = 0;        // Likewise.
+    uint64_t pass = 0;
+    absl::flat_hash_map<uint64_t, Flow> outbound_flows;
+    ByteCounts byte_counts{};
+    Instant due_time = Instant::max();
+    Instant earliest_pass = Instant::min();
+    bool needs_pass = false;
+  };
+
+  void Schedule(PortId port, Queue& queue, Instant time);
+  void RemoveAtCursor(Queue& queue);
+
   const Context& context_;
-  std::map<TenantId, std::vector<HeldPacket>> queues_;
-  const HeldPacket* replayed_ = nullptr;
-  Instant earliest_replay_;
-  Instant next_replay_ = Instant::max();
+  std::map<PortId, Queue> queues_;
+  absl::flat_hash_map<TenantId, ByteCounts> tenant_byte_counts_;
+  absl::btree_set<std::pair<Instant, PortId>> due_ports_;
+  const Item* replayed_ = nullptr;
+  bool is_held_again_ = false;
 };
 
 }  // namespace epochwall::datapath

@@ -3,280 +3,291 @@
 namespace epochwall::datapath {
 namespace {
 
-using packet::PacketHeader;
+using conntrack::Sender;
 using Kind = packet::TunnelDatagram::Kind;
 
-[[gnu::always_inline]] inline Claim MakeClaim(const PacketHeader& header, const packet::IpPacket& ip) {
-  const bool is_opening = header.Has(PacketHeader::kOpening) && !EPOCHWALL_IS_MUTANT("draft_no_opening_bit");
-  unsigned flags = header.Has(PacketHeader::kFromInitiator) ? 0 : Entry::kInitiator;
-  if (is_opening || ip.IsSyn()) flags |= Entry::kOpening;
-  if (!is_opening && !ip.IsSyn() && !ip.IsSynAck()) flags |= Entry::kEstablished | Entry::kRebuilt;
-  if (header.Has(PacketHeader::kGuessed)) flags |= Entry::kGuessed;
-  return {header.source_port, static_cast<uint16_t>(flags), header.birth, header.stamp, header.stamp, header.sender};
+Orientations GetOrientation(const Entry& entry) { return entry.IsInitiator() ? kDestinationOpened : kSourceOpened; }
+
+Orientations GetOrientation(const PacketHeader& header) {
+  if (!header.Has(PacketHeader::kHasEntry)) return 0;
+  return header.Has(PacketHeader::kFromInitiator) ? kSourceOpened : kDestinationOpened;
 }
 
-// A header lacks the admission epoch that would order the two.
-bool IsUndecidedRival(const Entry& entry, const Claim& claim) {
-  return entry.remote_port == claim.remote_port && entry.HasAny(Entry::kGuessed) == claim.Has(Entry::kGuessed);
+bool IsTentative(const PacketHeader& header) {
+  return header.Has(PacketHeader::kHasEntry) && !header.Has(PacketHeader::kConfirmed);
+}
+
+// A host that the source port has left may have a stale entry. It speaks for the port only at the epoch of its stamp,
+// which leases soon leave behind.
+Epoch GetGateEpoch(const PacketHeader& header, const VersionedVerdict& verdict) {
+  return verdict.remote_binding > header.stamp ? header.stamp : verdict.epoch;
 }
 
 }  // namespace
 
-void Inbound::ProcessBatch(std::span<const Datagram> datagrams, MessageHandler handle_message) {
+void Inbound::ProcessBatch(std::span<const Datagram> datagrams, MessageHandler handle_messages) {
   std::array<packet::ByteSpan, kBatchSize> payloads;
   std::ranges::transform(datagrams, payloads.begin(), &Datagram::bytes);
   core_.context.codec.DecodeBatch({payloads.data(), datagrams.size()}, decoded_.data());
-  const conntrack::Table& table = core_.tracker.table();
   size_t packet_count = 0;
   for (const packet::TunnelDatagram& datagram : std::span(decoded_).first(datagrams.size())) {
     InboundPacket& packet = batch_[packet_count];
     if (datagram.kind == Kind::kPacket && ParseWithHeader(datagram.payload, datagram.header, packet.ip)) [[likely]] {
       packet.header = datagram.header;
-      Locate(packet);
-      table.PrefetchIndex(packet.key);
-      ++packet_count;
+      packet_count += Locate(packet) ? 1 : 0;
     } else if (datagram.kind == Kind::kMessage) {
-      handle_message(datagram);
+      handle_messages(datagram);
     } else {
       core_.drops.Record(
           {datagram.kind == Kind::kForged ? DropReason::kAuthenticationFailed : DropReason::kMalformedTunnel});
     }
   }
   const std::span packets = std::span(batch_).first(packet_count);
-  ProcessWithPrefetch(core_.tracker, packets, [&](const InboundPacket& packet) { Process(packet); });
+  ProcessWithPrefetch(core_, packets, [&](const InboundPacket& packet) {
+    if (!TryFastPath(packet)) [[unlikely]]
+      ProcessSlowPath(packet);
+  });
   if (!packets.empty()) core_.peer_leases.NoteActivePeer(packets.back().header.sender);
 }
 
-void Inbound::ProcessPacket(const PacketHeader& header, const packet::IpPacket& ip) {
+void Inbound::ProcessPacket(const PacketHeader& header, const IpPacket& ip) {
   InboundPacket packet{header, ip};
-  Locate(packet);
-  Process(packet);
+  if (Locate(packet) && !TryFastPath(packet)) ProcessSlowPath(packet);
 }
 
-[[gnu::always_inline]] inline void Inbound::Locate(InboundPacket& packet) const {
-  const PortId port = packet.header.destination_port;
-  packet.port = core_.ports.Find(port);
-  core_.tracker.table().AssignKey(port, packet.ip.tuple.Reverse(), packet.key);
-}
-
-[[gnu::always_inline]] inline void Inbound::Process(const InboundPacket& packet) {
-  if (packet.port == nullptr || !packet.port->IsBound()) [[unlikely]]
-    return ProcessForAbsentPort(packet);
-  if (AwaitsLaterCopy(core_.context, *packet.port, packet.ip) && TryHold(packet)) [[unlikely]]
-    return;
-  const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
-  if (packet.header.Has(PacketHeader::kUnverified)) [[unlikely]]
-    return ProcessUnverified(packet, slot);
-  const Claim claim = MakeClaim(packet.header, packet.ip);
-  if (slot == kNoSlot) return ProcessMismatch(packet, slot, claim);
-  Entry& entry = core_.tracker.table().GetEntry(slot);
-  if (!IsSameConnection(entry, claim) || (entry.IsTcp() && !TcpEntries::IsNextRemoteSegment(entry, packet.ip, claim)))
-      [[unlikely]]
-    return ProcessMismatch(packet, slot, claim);
-  core_.reconciler.Confirm(*packet.port, slot, entry, claim);
-  DeliverOnEntry(packet, slot, entry);
-  // No reply has confirmed the sender's entry, and in a one-way stream none ever will.
-  if (claim.Has(Entry::kOpening)) [[unlikely]]
-    core_.exchange.SendEntry(claim.sender, slot);
-}
-
-void Inbound::ProcessUnverified(const InboundPacket& packet, Slot slot) {
+// Sets the port and the key. Returns false, after disposing of the packet, unless it is for a port's current binding
+// on this host and from that port's network.
+[[gnu::always_inline]] inline bool Inbound::Locate(InboundPacket& packet) {
   const PacketHeader& header = packet.header;
-  if (packet.key.key.IsTcp()) slot = core_.tcp.SelectForUnverified(*packet.port, packet.key, packet.ip);
-  if (slot != kNoSlot && core_.tracker.table().GetEntry(slot).remote_port == header.source_port) {
-    // A TCP or ICMP reply shows that the other end has admitted the connection, though it has lost the entry.
-    Entry& entry = core_.tracker.table().GetEntry(slot);
-    if (entry.HasAny(Entry::kOpening) && !packet.ip.is_icmp_error &&
-        (packet.ip.tuple.ports.is_icmp_reply ||
-         conntrack::MatchesPosition(entry, conntrack::Sender::kRemote, packet.ip))) {
-      core_.reconciler.Confirm(*packet.port, slot, entry, {});
-    }
-    DeliverAndAnswer(packet, slot);
-  } else if (!IsRecovering(core_.context, *packet.port)) {
-    Drop(packet, {DropReason::kNoConnection});
-    core_.exchange.SendNoEntry(header.sender, header.source_port);
-  } else if (!TryHold(packet)) {
-    Drop(packet, {DropReason::kNoConnection});
-  }
-}
-
-// A SYN is always judged as a new connection, also when it is repeated.
-void Inbound::ProcessSyn(const InboundPacket& packet, Claim claim) {
-  LocalPort& port = *packet.port;
-  SetPosition(claim, conntrack::MakePosition(conntrack::Sender::kRemote, packet.ip));
-  MergeResult result{core_.tcp.FindHandshake(port, packet.key, claim)};
-  if (result.slot == kNoSlot) {
-    result = core_.reconciler.Create(port, core_.tcp.Locate(packet.key), claim);
-    if (result.slot == kNoSlot) return Drop(packet, result.refusal);
-  } else if (!core_.context.CanAdmit(core_.context.time.now)) {
-    return Drop(packet, {DropReason::kAdmissionClosed});
-  }
-  Entry& entry = core_.tracker.table().GetEntry(result.slot);
-  core_.reconciler.Confirm(port, result.slot, entry, claim);
-  DeliverOnEntry(packet, result.slot, entry);
-}
-
-void Inbound::ProcessSegment(const InboundPacket& packet, const Claim& claim) {
-  // Either end's entry may have matched by chance. Only their records can decide, since a header lacks the epoch.
-  const Slot match = packet.ip.IsSynAck() ? kNoSlot : core_.tcp.SelectMatch(*packet.port, packet.key, packet.ip, claim);
-  if (match != kNoSlot && !IsSameConnection(core_.tracker.table().GetEntry(match), claim))
-    return DeliverAndAnswer(packet, match, true);
-  if (match == kNoSlot && conntrack::IsInferred(claim.origin) && IsRecovering(core_.context, *packet.port) &&
-      TryHold(packet))
-    return;
-
-  const MergeResult result = core_.reconciler.MergeSegment(*packet.port, packet.key, claim, packet.ip);
-  if (result.slot == kNoSlot)
-    return conntrack::HasAcknowledgement(packet.ip) ? Drop(packet, result.refusal) : DeliverWithoutEntry(packet, claim);
-  DeliverOnEntry(packet, result.slot, core_.tracker.table().GetEntry(result.slot));
-  // A rebuilt entry asks for the epoch.
-  if (match == kNoSlot && (core_.tracker.table().GetEntry(result.slot).origin & conntrack::kLacksEpoch) != 0)
-    core_.exchange.SendEntry(claim.sender, result.slot, true);
-}
-
-// There is no entry, or one that may not be the packet's.
-void Inbound::ProcessMismatch(const InboundPacket& packet, Slot slot, const Claim& claim) {
-  if (packet.key.key.IsTcp()) return packet.ip.IsSyn() ? ProcessSyn(packet, claim) : ProcessSegment(packet, claim);
-  if (DeferGuess(core_.context, *packet.port, slot, claim)) {
-    if (!TryHold(packet)) Drop(packet, {DropReason::kQueueFull});
-    return;
-  }
-  if (slot != kNoSlot && IsUndecidedRival(core_.tracker.table().GetEntry(slot), claim)) {
-    return DeliverAndAnswer(packet, slot, true);
-  }
-  // The sender may since have learnt better, and this end cannot tell.
-  if (slot == kNoSlot && claim.Has(Entry::kGuessed) && MayLackEntries(core_.context, *packet.port)) {
-    HeldPacket* held = TryHold(packet, HoldQueue::kAnswerTimeout);
-    if (held == nullptr) return Drop(packet, {DropReason::kNoConnection});
-    if (core_.held.ScheduleRequest(*held))
-      core_.exchange.RequestEntry(claim.sender, *packet.port, packet.key.key, claim.remote_port);
-    return;
-  }
-  const MergeResult result = core_.reconciler.Merge(*packet.port, {packet.key, slot}, claim);
-  if (result.slot == kNoSlot) return Drop(packet, result.refusal);
-  Entry& entry = core_.tracker.table().GetEntry(result.slot);
-  if (!IsSameConnection(entry, claim)) return DeliverAndAnswer(packet, result.slot);
-  DeliverOnEntry(packet, result.slot, entry);
-  // A guess is confirmed at once. If this end were wiped and guessed too, only wall clocks could order the two.
-  // A rebuilt entry asks for the admission epoch that the header lacks.
-  const bool is_rebuilt = entry.HasAny(Entry::kRebuilt);
-  if (claim.Has(Entry::kGuessed) || is_rebuilt) core_.exchange.SendEntry(claim.sender, result.slot, is_rebuilt);
-}
-
-// For a TCP packet that shows no position from which to rebuild an entry.
-void Inbound::DeliverWithoutEntry(const InboundPacket& packet, const Claim& claim) {
-  const Judgement judgement = core_.reconciler.JudgeClaim(*packet.port, packet.key, claim);
-  if (!judgement.IsAllowed()) return Drop(packet, judgement.GetRefusal());
-  if (claim.Has(Entry::kOpening) && !core_.context.CanAdmit(core_.context.time.now)) {
-    return Drop(packet, {DropReason::kAdmissionClosed});
-  }
-  Deliver(packet, judgement.epoch, judgement.peer);
-}
-
-// For a packet whose sender lacks this entry, so that the header says nothing about the entry's verdict.
-void Inbound::DeliverAndAnswer(const InboundPacket& packet, Slot slot, bool is_disputed) {
-  Entry& entry = core_.tracker.table().GetEntry(slot);
-  const PacketHeader& header = packet.header;
-  const Epoch epoch = core_.tracker.GetEffectiveEpoch(entry);
-  const bool can_deliver = entry.IsAllowed() && core_.context.leases.GetDeliveryExpiry(epoch) > core_.context.time.now;
-  // The sender's entry may refute this one, or bring a newer stamp.
-  const auto is_claim_denied = [&] {
-    return entry.IsTcp() &&
-           !core_.reconciler.JudgeClaim(*packet.port, packet.key, MakeClaim(header, packet.ip)).IsAllowed();
-  };
-  const bool is_doubtful = entry.HasAll(Entry::kGuessed | Entry::kOpening) ||
-                           (is_disputed && (entry.HasAny(Entry::kRestored) || is_claim_denied()));
-  const bool awaits_answer = is_doubtful || (!can_deliver && (is_disputed || header.stamp > epoch));
-  if (HeldPacket* held = awaits_answer ? TryHold(packet, HoldQueue::kAnswerTimeout) : nullptr) {
-    if (!core_.held.ScheduleRequest(*held)) return;
-    if (entry.IsAllowed() && !can_deliver) core_.peer_leases.RequestFromSender(header.sender);
-    return core_.exchange.SendEntry(header.sender, slot, true);
-  }
-  if (is_doubtful) {
-    Drop(packet, {DropReason::kNoConnection});
-  } else {
-    DeliverOnEntry(packet, slot, entry);
-  }
-  core_.exchange.SendEntry(header.sender, slot, is_disputed);
-}
-
-// The port has migrated away, is about to arrive, or is gone.
-void Inbound::ProcessForAbsentPort(const InboundPacket& packet) {
-  const PacketHeader& header = packet.header;
-  Context& context = core_.context;
-  const LocalPort* port = packet.port;
-  const bool has_left = port != nullptr && !port->is_deleted;
-  // A sender that knew of the departure and still sent here knows that the port is coming back.
-  if (has_left && header.stamp < port->unbound_epoch && port->moved_to != Endpoint{} &&
-      !header.Has(PacketHeader::kRedirected)) {
-    PacketHeader redirected = header;
-    redirected.flags |= PacketHeader::kRedirected;
-    ++context.counters.redirected_packets;
-    return context.SendPacket(port->moved_to, redirected, packet.ip.bytes, packet.key.hash);
-  }
-  const bool may_arrive = header.Has(PacketHeader::kRedirected) || header.stamp > context.GetAppliedEpoch();
-  if (!(has_left || may_arrive) || !TryHold(packet)) Drop(packet, {DropReason::kUnknownPort});
-}
-
-[[gnu::always_inline]] inline void Inbound::DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry) {
-  if (!entry.IsAllowed()) [[unlikely]]
-    return Drop(packet, {DropReason::kConnectionBlocked});
-
-  // A packet that the VM never sees must not move the entry ahead of it.
-  if (Deliver(packet, core_.tracker.GetEffectiveEpoch(entry), entry.GetPeer())) [[likely]]
-    core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kRemote, packet.ip);
-}
-
-// The delivery gate. Every packet that reaches a VM from another VM passes here. Returns whether it did.
-[[gnu::always_inline]] inline bool Inbound::Deliver(const InboundPacket& packet, Epoch verdict_epoch, Endpoint peer) {
-  Context& context = core_.context;
-  // A host that the source port has left speaks for it only at the epoch of its stamp, which leases soon leave behind.
-  const Epoch effective_epoch =
-      packet.header.sender == peer ? verdict_epoch : std::min(verdict_epoch, packet.header.stamp);
-  Instant deadline = context.leases.GetDeliveryExpiry(effective_epoch);
-  if (EPOCHWALL_IS_MUTANT("mutant_no_delivery_gate")) deadline = Instant::max();
-  if (deadline <= context.time.now) [[unlikely]] {
-    if (effective_epoch < context.GetAppliedEpoch()) {
-      Drop(packet, {DropReason::kFormerHost});
-      return false;
-    }
-    core_.peer_leases.RequestFromSender(packet.header.sender);
-    // Leases do not survive a restart, and the first is one round trip away.
-    const bool is_starting = context.time.now < context.start_time + HoldQueue::kAnswerTimeout;
-    if (!is_starting || !TryHold(packet, HoldQueue::kAnswerTimeout)) Drop(packet, {DropReason::kLeaseExpired});
+  LocalPort* port = packet.port = core_.ports.Find(header.destination_port);
+  if (port == nullptr || header.destination_binding > core_.context.GetAppliedEpoch() ||
+      core_.routes.Resolve(port->id, {port->binding}).binding != port->binding) [[unlikely]] {
+    ProcessForOtherBinding(packet);
     return false;
   }
-  if (EPOCHWALL_IS_MUTANT("mutant_no_batch_void")) deadline = Instant::max();
-  const LocalPort& port =
-      EPOCHWALL_IS_MUTANT("mutant_cross_tenant_delivery") ? FindPortOfOtherTenant(packet) : *packet.port;
-  ++context.counters.delivered_packets;
-  WriteFrame(port, packet.ip.bytes, packet.key.hash, deadline);
+  if (header.network != port->network) [[unlikely]] {
+    Refuse(packet, {DropReason::kNetworkMismatch});
+    return false;
+  }
+  table_.PrefetchIndex(*port->partition, packet.ip.tuple.Reverse(), packet.key);
   return true;
 }
 
-void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, Instant deadline) {
+// The port has migrated away, is about to arrive, or is gone.
+void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
+  Context& context = core_.context;
+  PacketHeader header = packet.header;
+  const policy::Port* port = context.store.FindPort(header.destination_port);
+  const Route route = core_.routes.Resolve(header.destination_port,
+                                           port != nullptr ? Route{port->binding, port->host->tunnel} : Route{});
+  const bool is_elsewhere = route.peer != Endpoint{} && route.peer != context.address;
+  if (is_elsewhere && route.binding > header.destination_binding && !header.Has(PacketHeader::kRedirected)) {
+    header.flags |= PacketHeader::kRedirected;
+    ++context.counters.redirected_packets;
+    return context.SendPacket(port != nullptr ? port->tenant->id() : TenantId{}, route.peer, header, packet.ip.bytes,
+                              0);
+  }
+  const bool may_arrive = !core_.replicator.is_active() || header.Has(PacketHeader::kRedirected) ||
+                          header.destination_binding > context.GetAppliedEpoch();
+  Refuse(packet, {.reason = DropReason::kUnknownPort, .timeout = may_arrive ? kMaxWait : Duration()});
+}
+
+// For a confirmed, allowed connection on which both ends agree. Returns false, with no effect, for anything else.
+[[gnu::always_inline]] inline bool Inbound::TryFastPath(const InboundPacket& packet) {
+  const PacketHeader& header = packet.header;
+  const Context& context = core_.context;
+  const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
+  if (slot == kNoSlot) return false;
+  Entry& entry = table_.GetEntry(slot);
+  const Epoch own_epoch = core_.tracker.GetEffectiveEpoch(entry);
+  const unsigned expected_flags =
+      PacketHeader::kHasEntry | PacketHeader::kConfirmed |
+      (entry.IsInitiator() ? kDestinationOpened : PacketHeader::kFromInitiator | kSourceOpened);
+  const unsigned required_flags = Entry::kConfirmed | (header.sender == context.address ? Entry::kReplicated : 0);
+  const Epoch epoch = std::max(own_epoch, header.stamp);
+  const Instant expiry = context.leases.GetDeliveryExpiry(epoch);
+  if (header.flags != expected_flags || entry.remote_port != header.source_port || !entry.HasAll(required_flags) ||
+      !entry.IsAllowed() || entry.remote_binding > header.stamp || header.source_binding > own_epoch ||
+      MayConcernNote(packet.ip) || expiry <= context.now) [[unlikely]] {
+    return false;
+  }
+  entry.SetVerdict(true, epoch);
+  core_.tracker.RecordPacket(*packet.port, slot, Sender::kRemote, packet.ip);
+  Deliver(packet, {epoch, expiry});
+  return true;
+}
+
+void Inbound::ProcessSlowPath(const InboundPacket& packet) {
+  FlowSlots flow = table_.SelectFlow(core_.tracker.FindAll(*packet.port, packet.key), packet.header.source_port);
+  if (const std::optional<Refusal> refusal = TryDeliver(packet, flow)) Refuse(packet, *refusal);
+}
+
+std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlots& flow) {
+  LocalPort& port = *packet.port;
+  if (auto refusal = CheckRestore(packet, flow)) return refusal;
+  const Requirement requirement = FindRequirement(packet, flow);
+  // A datagram without an entry is a refused open, which its sender has counted.
+  if (requirement.orientations == 0) {
+    return CanOpenFlow(packet.ip) ? std::nullopt : std::optional(Refusal{DropReason::kNoConnection});
+  }
+  VersionedVerdict verdict;
+  Epoch epoch = lease::kInfiniteEpoch;
+  for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
+    if ((requirement.orientations & orientation) == 0) continue;
+    verdict = ResolveVerdict(packet, flow, orientation);
+    if (auto refusal = CheckDeliveryGate(packet, flow, orientation, verdict)) return refusal;
+    epoch = std::min(epoch, GetGateEpoch(packet.header, verdict));
+  }
+  if (auto refusal = UpdateEntries(packet, flow, requirement, verdict)) return refusal;
+
+  // The refusal of a SYN says nothing about a connection in the opposite direction.
+  const Slot slot = flow[EntryType::kConnection];
+  if (slot != kNoSlot && !packet.ip.IsSyn() &&
+      (!requirement.is_admitted_by_note || GetOrientation(table_.GetEntry(slot)) == requirement.orientations)) {
+    // One wipe would lose both ends' entries, so other switches must know of the connection before a VM does.
+    if (packet.header.sender == core_.context.address && !port.replicas->AwaitReplication(slot)) return kHolderWait;
+    core_.tracker.RecordPacket(port, slot, Sender::kRemote, packet.ip);
+  }
+  Deliver(packet, {epoch, core_.context.leases.GetDeliveryExpiry(epoch)});
+  return std::nullopt;
+}
+
+// An entry that has yet to be restored could forbid the packet. Only a TCP sender's confirmed entry decides alone,
+// because a segment can belong to no other connection than the sender's last.
+std::optional<Refusal> Inbound::CheckRestore(const InboundPacket& packet, const FlowSlots& flow) {
+  const bool is_confirmed = packet.header.Has(PacketHeader::kConfirmed);
+  if (flow[EntryType::kConnection] != kNoSlot || packet.port->replicas->IsRestored() ||
+      (is_confirmed && packet.key.key.IsTcp() && !packet.ip.IsSynAck()) ||
+      packet.port->replicas->AwaitRestore(packet.key.key)) {
+    return std::nullopt;
+  }
+  const auto is_allowed = [&](Orientations orientation) {
+    return (GetPossibleOrientations(packet.ip) & orientation) != 0 &&
+           ResolveVerdict(packet, flow, orientation).IsAllowed();
+  };
+  const Orientations claimed = is_confirmed ? GetOrientation(packet.header) : kSourceOpened;
+  Refusal refusal = kRestoreWait;
+  refusal.may_be_denied = !is_allowed(claimed);
+  const bool is_denied = refusal.may_be_denied && (is_confirmed || !is_allowed(kDestinationOpened));
+  return is_denied ? ResolveVerdict(packet, flow, claimed).GetRefusal() : refusal;
+}
+
+Inbound::Requirement Inbound::FindRequirement(const InboundPacket& packet, const FlowSlots& flow) const {
+  const IpPacket& ip = packet.ip;
+  if (ip.IsSyn()) return {kSourceOpened};
+  const Slot slot = flow[EntryType::kConnection];
+  const Slot sent_syn = flow[EntryType::kSentSyn];
+  const Slot received_syn = flow[EntryType::kReceivedSyn];
+  const Orientations local = slot != kNoSlot ? GetOrientation(table_.GetEntry(slot)) : 0;
+  const Orientations remote = GetOrientation(packet.header);
+
+  // An end that is changing to responder has no entry while its holders delete the old one.
+  const bool is_simultaneous_open =
+      ip.IsSynAck() && received_syn != kNoSlot && table_.GetEntry(received_syn).sequence_or_id == ip.tcp_sequence &&
+      (local == 0 ? table_.GetEntry(received_syn).HasAny(Entry::kSimultaneousOpen) : local == kSourceOpened);
+  const bool is_syn_ack = ip.IsSynAck() && !is_simultaneous_open;
+  if ((is_syn_ack || IsEmptyReset(ip)) && AcknowledgesSyn(table_, sent_syn, ip)) return {kDestinationOpened, true};
+  if (is_syn_ack) return {static_cast<Orientations>(local & kDestinationOpened)};
+  if (local == 0 && remote == 0) {
+    // A challenge ACK or an ICMP error for the local VM's SYN, and the RST that answers its own challenge ACK.
+    if (sent_syn != kNoSlot && (ip.is_icmp_error || IsEmptyAck(ip))) return {kDestinationOpened, true};
+    if (received_syn != kNoSlot && IsEmptyReset(ip)) return {kSourceOpened, true};
+  }
+  if (local == 0 && IsTentative(packet.header) && !CanOpenFlow(ip)) return {};
+
+  const bool is_local_confirmed = local != 0 && table_.GetEntry(slot).HasAny(Entry::kConfirmed);
+  if (is_local_confirmed != packet.header.Has(PacketHeader::kConfirmed)) return {is_local_confirmed ? local : remote};
+  return {static_cast<Orientations>(local | remote)};
+}
+
+// The newer of this switch's verdict and the packet's stamp. Entries with that orientation adopt the stamp.
+VersionedVerdict Inbound::ResolveVerdict(const InboundPacket& packet, const FlowSlots& flow, Orientations orientation) {
+  const PacketHeader& header = packet.header;
+  const bool is_initiator = orientation == kDestinationOpened;
+  VersionedVerdict verdict =
+      core_.tracker.FindVerdict(*packet.port, packet.key, flow, header.source_port, is_initiator);
+  // A port never changes network, so no stamp can be right about two ports that differ in it.
+  if ((header.flags & orientation) != 0 && header.stamp > verdict.epoch &&
+      verdict.verdict.reason != policy::VerdictReason::kNetworkMismatch) {
+    if (!verdict.IsAllowed()) {
+      verdict.verdict = {policy::VerdictReason::kAllowed};
+      ++core_.context.counters.adopted_stamps;
+    }
+    verdict = {verdict.verdict, header.stamp, header.source_binding, header.sender};
+  }
+  core_.tracker.AdoptVerdict(flow, is_initiator, verdict);
+  return verdict;
+}
+
+std::optional<Refusal> Inbound::CheckDeliveryGate(const InboundPacket& packet, const FlowSlots& flow,
+                                                  Orientations orientation, const VersionedVerdict& verdict) {
+  const PacketHeader& header = packet.header;
+  const Context& context = core_.context;
+  if (verdict.IsAllowed() && context.HasLease(GetGateEpoch(header, verdict))) return std::nullopt;
+  // Without a lease for its own verdict, this switch needs the sender's lease, and its verdict if that is newer.
+  if (!context.HasLease(verdict.epoch) && (verdict.IsAllowed() || header.stamp > verdict.epoch)) {
+    core_.peer_leases.RequestFromSender(header.sender);
+    if (header.stamp > verdict.epoch)
+      core_.exchange.RequestVerdict(header, packet.ip.tuple, orientation == kDestinationOpened);
+    return Refusal{
+        .reason = DropReason::kLeaseExpired, .timeout = kAnswerTimeout, .may_be_denied = !verdict.IsAllowed()};
+  }
+  if (verdict.IsAllowed()) return Refusal{DropReason::kFormerHost};
+  const bool is_established = flow[EntryType::kConnection] != kNoSlot || header.Has(PacketHeader::kConfirmed);
+  return is_established && !packet.ip.IsSyn() ? Refusal{DropReason::kConnectionBlocked} : verdict.GetRefusal();
+}
+
+// For a packet that has passed the delivery gate.
+std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowSlots& flow, Requirement requirement,
+                                              const VersionedVerdict& verdict) {
+  const PacketHeader& header = packet.header;
+  const IpPacket& ip = packet.ip;
+  LocalPort& port = *packet.port;
+  Tracker& tracker = core_.tracker;
+  if (ip.IsSyn())
+    return tracker.NoteSyn(port, packet.key, flow, {header.source_port, 0, ip.tcp_sequence, verdict},
+                           ip.GetPayloadSize());
+  if (packet.key.key.IsTcp()) {
+    if (ip.IsSynAck() && requirement.is_admitted_by_note)
+      return tracker.CompleteHandshake(port, packet.key, flow, Sender::kRemote, ip);
+    if (MayConcernNote(ip) && AcknowledgesSyn(table_, flow[EntryType::kSentSyn], ip))
+      tracker.DeleteNote(port, flow, EntryType::kSentSyn);
+    return std::nullopt;
+  }
+
+  const Slot& slot = flow[EntryType::kConnection];
+  const bool has_id = ip.fragment != packet::FragmentKind::kLater;
+  if (IsTentative(header)) {
+    const NewEntry entry{header.source_port, Entry::kConfirmed, has_id ? header.entry_id : 0, verdict};
+    if (auto refusal = slot == kNoSlot ? tracker.CreateConnection(port, packet.key, flow, entry) : std::nullopt)
+      return refusal;
+    if (has_id && !table_.GetEntry(slot).IsInitiator()) core_.exchange.SendConfirmation(header, ip.tuple);
+  } else if (has_id && GetOrientation(header) == kDestinationOpened) {
+    tracker.ConfirmEntry(port, slot, header.entry_id);
+  }
+  return std::nullopt;
+}
+
+// Every packet that reaches a VM from another VM passes here, under the lease that opened the delivery gate.
+[[gnu::always_inline]] inline void Inbound::Deliver(const InboundPacket& packet, lease::Lease lease) {
+  ++core_.context.counters.delivered_packets;
+  WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease);
+}
+
+void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease) {
   const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();
-  packet::Writer writer(core_.context.output.ReserveVm(port.udp_address, size, flow_hash, deadline));
+  packet::Writer writer(core_.context.output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease));
   writer.Write<uint64_t>(ToNumber(port.id));
   writer.WriteBytes(ip_packet);
 }
 
-// For mutant_cross_tenant_delivery.
-const LocalPort& Inbound::FindPortOfOtherTenant(const InboundPacket& packet) const {
-  const LocalPort& port = *packet.port;
-  for (const auto& [id, other] : core_.ports.ports()) {
-    if (other.IsBound() && other.tenant != port.tenant) return other;
-  }
-  return port;
-}
-
-HeldPacket* Inbound::TryHold(const InboundPacket& packet, Duration timeout) {
-  return core_.held.TryHold(core_.ports.GetTenant(packet.port).id, false, packet.header, packet.ip.bytes, timeout);
-}
-
-void Inbound::Drop(const InboundPacket& packet, Refusal refusal) {
-  core_.drops.Record(refusal,
-                     {packet.port, packet.header.source_port, packet.header.destination_port, &packet.ip.tuple});
+void Inbound::Refuse(const InboundPacket& packet, Refusal refusal) {
+  const PacketHeader& header = packet.header;
+  const TenantId tenant = core_.ports.GetTenant(packet.port).id;
+  if (core_.held.TryHold(header.destination_port, tenant, {HeldPacket::Stage::kInbound, header}, packet.ip.bytes,
+                         refusal))
+    return;
+  core_.drops.Record(refusal, {packet.port, header.source_port, header.destination_port, &packet.ip.tuple});
 }
 
 }  // namespace epochwall::datapath

@@ -1,4 +1,13 @@
 // From the tunnel, or from another local port, to a VM.
+//
+// Both ends' entries decide which orientations must be allowed. The header carries the sender's:
+//
+//                    no local entry      tentative         confirmed
+//   none             drop                the local one's   the local one's
+//   tentative        admit the sender's  both              the local one's
+//   confirmed        the sender's        the sender's      both
+//
+// A SYN and the segments that answer a noted SYN show their own orientation instead.
 #pragma once
 
 #include "switch/pipeline/core.h"
@@ -6,9 +15,9 @@
 namespace epochwall::datapath {
 
 struct InboundPacket {
-  packet::PacketHeader header;
-  packet::IpPacket ip;
-  LocalPort* port = nullptr;  // The destination, if this host knows it.
+  PacketHeader header;
+  IpPacket ip;
+  LocalPort* port = nullptr;  // The destination, if it is bound here.
   HashedKey key;
 };
 
@@ -16,31 +25,37 @@ class Inbound {
  public:
   using MessageHandler = absl::FunctionRef<void(const packet::TunnelDatagram&)>;
 
-  explicit Inbound(Core& core) : core_(core) {}
+  explicit Inbound(Core& core) : core_(core), table_(core.context.table) {}
 
   // At most kBatchSize datagrams.
-  void ProcessBatch(std::span<const Datagram> datagrams, MessageHandler handle_message);
-  void ProcessPacket(const packet::PacketHeader& header, const packet::IpPacket& ip);
-  // Writes a VM-link frame, which must leave before `deadline`.
-  void WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, Instant deadline);
+  void ProcessBatch(std::span<const Datagram> datagrams, MessageHandler handle_messages);
+  void ProcessPacket(const PacketHeader& header, const IpPacket& ip);
+  // Writes a VM-link frame, which must leave before `lease` expires.
+  void WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease);
 
  private:
-  void Locate(InboundPacket& packet) const;
-  void Process(const InboundPacket& packet);
-  void ProcessUnverified(const InboundPacket& packet, Slot slot);
-  void ProcessSyn(const InboundPacket& packet, Claim claim);
-  void ProcessSegment(const InboundPacket& packet, const Claim& claim);
-  void ProcessMismatch(const InboundPacket& packet, Slot slot, const Claim& claim);
-  void DeliverWithoutEntry(const InboundPacket& packet, const Claim& claim);
-  void DeliverAndAnswer(const InboundPacket& packet, Slot slot, bool is_disputed = false);
-  void ProcessForAbsentPort(const InboundPacket& packet);
-  void DeliverOnEntry(const InboundPacket& packet, Slot slot, Entry& entry);
-  bool Deliver(const InboundPacket& packet, Epoch verdict_epoch, Endpoint peer);
-  const LocalPort& FindPortOfOtherTenant(const InboundPacket& packet) const;
-  HeldPacket* TryHold(const InboundPacket& packet, Duration timeout = HoldQueue::kRecoveryTimeout);
-  void Drop(const InboundPacket& packet, Refusal refusal);
+  struct Requirement {
+    Orientations orientations = 0;  // All must be allowed. None if the packet belongs to no connection.
+    bool is_admitted_by_note = false;
+  };
+
+  bool Locate(InboundPacket& packet);
+  void ProcessForOtherBinding(const InboundPacket& packet);
+  bool TryFastPath(const InboundPacket& packet);
+  void ProcessSlowPath(const InboundPacket& packet);
+  std::optional<Refusal> TryDeliver(const InboundPacket& packet, FlowSlots& flow);
+  std::optional<Refusal> CheckRestore(const InboundPacket& packet, const FlowSlots& flow);
+  Requirement FindRequirement(const InboundPacket& packet, const FlowSlots& flow) const;
+  VersionedVerdict ResolveVerdict(const InboundPacket& packet, const FlowSlots& flow, Orientations orientation);
+  std::optional<Refusal> CheckDeliveryGate(const InboundPacket& packet, const FlowSlots& flow, Orientations orientation,
+                                           const VersionedVerdict& verdict);
+  std::optional<Refusal> UpdateEntries(const InboundPacket& packet, FlowSlots& flow, Requirement requirement,
+                                       const VersionedVerdict& verdict);
+  void Deliver(const InboundPacket& packet, lease::Lease lease);
+  void Refuse(const InboundPacket& packet, Refusal refusal);
 
   Core& core_;
+  conntrack::Table& table_;
   std::array<packet::TunnelDatagram, kBatchSize> decoded_;
   std::array<InboundPacket, kBatchSize> batch_;
 };

@@ -6,35 +6,49 @@ namespace epochwall::datapath {
 namespace {
 
 // `tuple` is as the VM of `port` sends it.
-std::optional<ConnectionView> FindConnection(const Core& core, const LocalPort& port, const packet::Tuple& tuple) {
-  const conntrack::Table& table = core.tracker.table();
-  return DescribeConnection(core, table.Find(table.Hash(conntrack::Key::FromTuple(port.id, tuple))));
+conntrack::SlotList FindEntries(const Core& core, const LocalPort& port, const packet::Tuple& tuple) {
+  const conntrack::Table& table = core.context.table;
+  return table.FindAll(*port.partition, table.Hash(*port.partition, conntrack::Key::FromTuple(tuple)));
+}
+
+std::optional<ConnectionView> FindConnection(const Core& core, const LocalPort& port, const packet::Tuple& tuple,
+                                             PortId remote_port) {
+  return DescribeConnection(
+      core, core.context.table.SelectFlow(FindEntries(core, port, tuple), remote_port)[EntryType::kConnection]);
+}
+
+void TraceOpen(const Core& core, Instant now, const LocalPort& port, TraceResult& result) {
+  std::optional<Refusal> refusal = core.tracker.CheckAdmission(now);
+  if (!refusal) refusal = core.tracker.CheckCapacity(port);
+  if (!result.verdict.IsAllowed()) refusal = VersionedVerdict{result.verdict}.GetRefusal();
+  if (refusal) result.drop_reason = refusal->reason;
 }
 
 void TraceOutbound(const Core& core, Instant now, const LocalPort& port, const packet::Tuple& tuple,
                    TraceResult& result) {
-  result.connection = FindConnection(core, port, tuple);
+  const policy::Port* destination = core.context.store.FindPort(result.destination_port);
+  result.connection = FindConnection(core, port, tuple, result.destination_port);
   if (result.connection) {
     if (!result.connection->verdict.allowed) result.drop_reason = DropReason::kConnectionBlocked;
-  } else if (const auto refusal = DecideOpen(core, now, port, tuple, true).refusal) {
-    result.drop_reason = refusal->reason;
+  } else if (!port.policy->OwnsAddress(tuple.source)) {
+    result.drop_reason = DropReason::kSpoofedSource;
+  } else if (destination == nullptr || destination->host->tunnel == Endpoint{}) {
+    result.drop_reason = DropReason::kNoRoute;
+  } else {
+    TraceOpen(core, now, port, result);
   }
 }
 
-void TraceInbound(const Core& core, Instant now, const LocalPort& port, const packet::Tuple& tuple,
+void TraceInbound(const Core& core, Instant now, const LocalPort& port, PortId source_port, const packet::Tuple& tuple,
                   TraceResult& result) {
-  const std::optional<ConnectionView> connection = FindConnection(core, port, tuple.Reverse());
+  const std::optional<ConnectionView> connection = FindConnection(core, port, tuple.Reverse(), source_port);
   if (!result.connection) result.connection = connection;
   Epoch epoch = core.context.GetAppliedEpoch();
   if (connection) {
     epoch = connection->verdict.epoch;
     if (!connection->verdict.allowed) result.drop_reason = DropReason::kConnectionBlocked;
-  } else if (!result.verdict.IsAllowed()) {
-    result.drop_reason = Judgement{result.verdict}.GetRefusal().reason;
-  } else if (!result.admits_connections) {
-    result.drop_reason = DropReason::kAdmissionClosed;
-  } else if (const auto refusal = core.tracker.CheckCapacity(port, true)) {
-    result.drop_reason = refusal->reason;
+  } else if (!result.connection) {
+    TraceOpen(core, now, port, result);
   }
   if (!result.drop_reason && core.context.leases.GetDeliveryExpiry(epoch) <= now) {
     result.drop_reason = DropReason::kLeaseExpired;
@@ -44,35 +58,54 @@ void TraceInbound(const Core& core, Instant now, const LocalPort& port, const pa
 }  // namespace
 
 std::optional<ConnectionView> DescribeConnection(const Core& core, Slot slot) {
-  const conntrack::Table& table = core.tracker.table();
-  if (!table.IsLive(slot)) return std::nullopt;
+  const conntrack::Table& table = core.context.table;
+  const conntrack::Partition* partition = table.FindOwner(slot);
+  const LocalPort* port = partition != nullptr ? core.ports.Find(partition->header->port) : nullptr;
+  if (port == nullptr) return std::nullopt;
   const Entry& entry = table.GetEntry(slot);
-  // A tuple is listed once.
-  if (entry.IsAlternate() && table.FindAll(table.Hash(table.GetKey(slot).GetPrimary())).front() != slot)
+  if (entry.GetType() == EntryType::kTombstone) return std::nullopt;
+  // An unanswered SYN is listed as an opening connection, unless its tuple already has one.
+  if (entry.GetType() != EntryType::kConnection &&
+      FindConnection(core, *port, table.GetKey(slot).ToTuple(), entry.remote_port)) {
     return std::nullopt;
-  const LocalPort* port = core.ports.FindBound(entry.port);
-  const std::optional<Judgement> judgement = port != nullptr ? core.tracker.Evaluate(*port, slot) : std::nullopt;
-  if (!judgement) return std::nullopt;
+  }
+  const std::optional<VersionedVerdict> current = core.tracker.Evaluate(*port, slot);
+  if (!current) return std::nullopt;
 
   const bool is_initiator = entry.HasAny(Entry::kInitiator);
   const packet::Tuple local_tuple = table.GetKey(slot).ToTuple();
   const packet::Tuple tuple = is_initiator ? local_tuple : local_tuple.Reverse();
   const conntrack::Provenance& provenance = table.GetProvenance(slot);
-  const policy::Verdict& verdict = judgement->verdict;
+  const policy::Verdict& verdict = current->verdict;
   return ConnectionView{
       .tenant = port->tenant->id,
       .network = port->policy->network,
-      .initiator_port = is_initiator ? entry.port : entry.remote_port,
-      .responder_port = is_initiator ? entry.remote_port : entry.port,
+      .initiator_port = is_initiator ? port->id : entry.remote_port,
+      .responder_port = is_initiator ? entry.remote_port : port->id,
       .is_initiator_local = is_initiator,
       .tuple = tuple,
       .flow = MakeFlow(tuple),
       .state = conntrack::GetStateName(entry),
-      .admission = {true, provenance.admission_epoch, provenance.admitting_rules.egress,
-                    provenance.admitting_rules.ingress},
-      .verdict = {verdict.IsAllowed(), judgement->epoch, verdict.egress_rule, verdict.ingress_rule},
+      .admission = {true, provenance.admission_epoch, RuleId{provenance.egress_rule}, RuleId{provenance.ingress_rule}},
+      .verdict = {verdict.IsAllowed(), current->epoch, verdict.egress_rule, verdict.ingress_rule},
       .idle_seconds = core.tracker.GetIdleSeconds(slot),
   };
+}
+
+uint32_t ScanSlots(const Core& core, TenantId tenant, uint32_t cursor, uint32_t slot_count,
+                   absl::FunctionRef<void(LocalPort&, Slot, const ConnectionView&)> visit) {
+  const conntrack::Table& table = core.context.table;
+  for (; slot_count > 0 && cursor < table.GetSlotLimit(); --slot_count, ++cursor) {
+    const conntrack::Partition* partition = table.FindOwner(cursor);
+    if (partition == nullptr) continue;
+    LocalPort* port = core.ports.Find(partition->header->port);
+    if (port == nullptr || (tenant != TenantId{} && port->tenant->id != tenant)) {
+      cursor |= (1 << conntrack::Table::kSlotBits) - 1;  // The rest of the page has the same owner.
+    } else if (const auto view = DescribeConnection(core, cursor)) {
+      visit(*port, cursor, *view);
+    }
+  }
+  return cursor < table.GetSlotLimit() ? cursor : 0;
 }
 
 TraceResult TracePacket(const Core& core, Instant now, PortId source_port, const packet::Tuple& tuple) {
@@ -86,12 +119,17 @@ TraceResult TracePacket(const Core& core, Instant now, PortId source_port, const
   if (destination != nullptr) result.destination_port = destination->id;
   result.verdict = policy::ComputeVerdict(source, destination, MakeFlow(tuple));
 
-  const LocalPort* local_source = core.ports.FindBound(source_port);
-  const LocalPort* local_destination = core.ports.FindBound(result.destination_port);
+  const LocalPort* local_source = core.ports.Find(source_port);
+  if (local_source != nullptr) {
+    result.destination_port =
+        ChooseRemotePort(core.context, *local_source, {.tuple = tuple}, FindEntries(core, *local_source, tuple));
+  }
+  const LocalPort* local_destination = core.ports.Find(result.destination_port);
   result.is_source_local = local_source != nullptr;
   result.is_destination_local = local_destination != nullptr;
   if (local_source != nullptr) TraceOutbound(core, now, *local_source, tuple, result);
-  if (local_destination != nullptr && !result.drop_reason) TraceInbound(core, now, *local_destination, tuple, result);
+  if (local_destination != nullptr && !result.drop_reason)
+    TraceInbound(core, now, *local_destination, source_port, tuple, result);
   return result;
 }
 

@@ -44,7 +44,7 @@ TEST_P(InspectionTest, ScanShowsWhatTheNextPacketWouldGet) {
   std::vector<ConnectionView> views = ListConnections(client.host_index);
   std::erase_if(views, [](const ConnectionView& view) { return !view.is_initiator_local; });
   ASSERT_EQ(views.size(), 700);
-  EXPECT_EQ(views[0].tuple, GetTuple(client, server, 0, kServerPort));
+  EXPECT_EQ(std::ranges::count(views, GetTuple(client, server, 0, kServerPort), &ConnectionView::tuple), 1);
   EXPECT_EQ(views[0].state, "established");
   EXPECT_EQ(views[0].admission.epoch, admission_epoch);
   EXPECT_EQ(views[0].admission.egress_rule, RuleId{client.GetRuleNumber(kEgress)});

@@ -5,11 +5,12 @@
 
 #include "common/clock.h"
 #include "common/ip_address.h"
+#include "protocol/lease/lease_set.h"
 #include "switch/packet/bytes.h"
 
 namespace epochwall::datapath {
 
-// `wall` only orders two entries that disagree about who opened a connection, and dates drop samples.
+// `wall` only dates drop samples.
 struct Time {
   Instant now;
   WallTime wall;
@@ -27,11 +28,12 @@ class Output {
  public:
   virtual ~Output() = default;
 
-  // For the tunnel socket: at most 1,472 bytes.
-  virtual uint8_t* ReserveTunnel(Endpoint peer, size_t size, uint32_t flow_hash) = 0;
-  // A VM-link frame. `udp_address` is zero for a TUN port. The frame must not be sent at or after `deadline`, the
-  // expiry of the lease that passed the delivery gate.
-  virtual uint8_t* ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_hash, Instant deadline) = 0;
+  // For the tunnel socket: at most 1,472 bytes. `tenant` is 0 for peer messages.
+  virtual uint8_t* ReserveTunnel(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) = 0;
+  // A VM-link frame. `udp_address` is zero for a TUN port. The frame must not be sent at or after the expiry of
+  // `lease`, which has the epoch at which it passed the delivery gate.
+  virtual uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
+                             lease::Lease lease) = 0;
 };
 
 }  // namespace epochwall::datapath

@@ -71,15 +71,20 @@ TEST_P(IsolationTest, NeverDeliversADatagramWithAFlippedBit) {
 
 TEST_P(IsolationTest, ReceiverRefusesAStampAcrossNetworks) {
   const Bytes syn = Build(flooder, server, {1, 2, kTcpSyn});
-  const packet::PacketHeader header{.stamp = 1000,
-                                    .source_port = PortId{flooder.port},
-                                    .destination_port = PortId{server.port},
-                                    .flags = packet::PacketHeader::kFromInitiator};
-  Bytes datagram(packet::kPacketHeaderSize + syn.size());
-  packet::TunnelCodec(fleet.config.cluster_id, fleet.config.keys).EncodePacket(header, syn, datagram.data());
-  fleet.SendTunnel(server.host_index, datagram);
+  // A known port whose header names the wrong network, and a port that the receiver does not know.
+  for (const auto& [port, network] : {std::pair(flooder.port, server.network), {999, server.network + (1 << 24)}}) {
+    const PacketHeader header{
+        .stamp = 1000,
+        .source_port = PortId{port},
+        .destination_port = PortId{server.port},
+        .network = NetworkId{network},
+        .flags = PacketHeader::kHasEntry | PacketHeader::kFromInitiator | PacketHeader::kSourceMayOpen};
+    Bytes datagram(packet::kPacketHeaderSize + syn.size());
+    packet::TunnelCodec(fleet.config.cluster_id, fleet.config.keys).EncodePacket(header, syn, datagram.data());
+    fleet.SendTunnel(server.host_index, datagram);
+  }
   EXPECT_TRUE(fleet.TakeDeliveries().empty());
-  EXPECT_EQ(CountDrops(DropReason::kNetworkMismatch), 1);
+  EXPECT_EQ(CountDrops(DropReason::kNetworkMismatch), 2);
 }
 
 TEST_P(IsolationTest, FloodOfOpensStopsAtTheQuota) {
@@ -102,21 +107,9 @@ TEST_P(IsolationTest, FloodWithinALargeQuotaLeavesRoomForNeighbours) {
   }
   fleet.Run(100ms);
   FloodOpens(5000);
-  EXPECT_EQ(fleet.TakeDeliveries().size(), 3500);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 4000);
+  EXPECT_TRUE(fleet.GetDatapath(0).GetStatus().has_refused_for_room);
   EXPECT_TRUE(Connect());
-}
-
-TEST_P(IsolationTest, FloodOfUnverifiablePacketsIsThrottledPerPort) {
-  ASSERT_TRUE(Connect());
-  const Bytes stray = flooder.BuildTo(target).BuildTcp({1, 2});
-  for (int millisecond = 0; millisecond < 1000; ++millisecond) {
-    for (int count = 0; count < 100; ++count) Send(flooder, stray);
-    fleet.Run(1ms);
-  }
-  EXPECT_LT(fleet.GetDatapath(0).GetCounters().unverified_packets, 2500);
-  EXPECT_GT(CountDrops(DropReason::kUnverifiedRateLimit, TenantId{5}), 97'000);
-  EXPECT_FALSE(Passes(client, server, client.BuildTo(server).BuildTcp({1, 2})));
-  EXPECT_EQ(CountDrops(DropReason::kUnverifiedRateLimit, TenantId{1}), 0);
 }
 
 TEST_P(IsolationTest, FloodOfFragmentsIsBoundedPerPort) {

@@ -5,61 +5,65 @@
 namespace epochwall::datapath {
 namespace {
 
+using conntrack::Sender;
 using packet::FragmentKind;
-using packet::IpPacket;
-using packet::PacketHeader;
-
-// For this long after a port appears on a switch, a connection from before may still be alive without an entry.
-constexpr Duration kGuessPeriod = std::chrono::seconds(conntrack::kRepliedTimeoutSeconds);
-
-// Null, with the reason in `refusal`, if the packet is spoofed or has nowhere to go.
-const policy::Port* FindRoute(const LocalPort& port, const packet::Tuple& tuple, std::optional<Refusal>& refusal) {
-  if (!port.policy->OwnsAddress(tuple.source)) {
-    refusal = {DropReason::kSpoofedSource};
-    return nullptr;
-  }
-  const policy::Port* remote = port.policy->tenant->FindPortByAddress(port.policy->network, tuple.destination);
-  if (remote != nullptr && remote->host->tunnel != Endpoint{}) return remote;
-  refusal = {DropReason::kNoRoute};
-  return nullptr;
-}
 
 bool IsIrregular(const IpPacket& ip) {
   return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || ip.bytes.size() > packet::kOverlayMtu;
 }
 
-PortId GetPortId(const policy::Port* port) { return port != nullptr ? port->id : PortId{}; }
+// The header's flags that describe the sender's entry.
+uint8_t DescribeEntry(const Entry& entry) {
+  return PacketHeader::kHasEntry | (entry.HasAny(Entry::kConfirmed) ? PacketHeader::kConfirmed : 0) |
+         (entry.IsInitiator() ? PacketHeader::kFromInitiator : 0);
+}
+
+Orientations GetOrientation(const Entry& entry) { return entry.IsInitiator() ? kSourceOpened : kDestinationOpened; }
+
+bool CanReceive(const Context& context, const Entry& entry, const IpAddress& address) {
+  if (entry.GetVerdictEpoch() > context.GetAppliedEpoch()) return entry.IsAllowed();
+  const policy::Port* remote = context.store.FindPort(entry.remote_port);
+  return remote != nullptr && !remote->disabled && remote->host_number != HostNumber{} && remote->OwnsAddress(address);
+}
 
 }  // namespace
 
-OpenDecision DecideOpen(const Core& core, Instant now, const LocalPort& port, const packet::Tuple& tuple,
-                        bool needs_entry) {
-  OpenDecision decision;
-  decision.remote = FindRoute(port, tuple, decision.refusal);
-  if (decision.remote == nullptr) return decision;
-  decision.judgement = Judge(core.context, port, tuple, decision.remote, true);
-  if (!decision.judgement.IsAllowed()) {
-    decision.refusal = decision.judgement.GetRefusal();
-  } else if (!core.context.CanAdmit(now)) {
-    decision.refusal = {DropReason::kAdmissionClosed};
-  } else if (needs_entry) {
-    decision.refusal = core.tracker.CheckCapacity(port, true);
+PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
+                        const conntrack::SlotList& slots) {
+  // From the least preferred. An entry whose remote port cannot receive still records that the VM is sending.
+  enum Rank { kNone, kUnusableConnection, kOwner, kNote, kConnection, kAnsweredNote };
+  const policy::Port* owner = port.policy->tenant->FindPortByAddress(port.network, ip.tuple.destination);
+  PortId chosen = owner != nullptr ? owner->id : PortId{};
+  if (ip.IsSyn()) return chosen;
+  std::tuple best(owner != nullptr ? kOwner : kNone, Epoch{0}, true);
+  for (const Slot slot : slots) {
+    const Entry& entry = context.table.GetEntry(slot);
+    const bool can_receive = CanReceive(context, entry, ip.tuple.destination);
+    Rank rank = kNone;
+    if (entry.GetType() == EntryType::kConnection) {
+      rank = can_receive ? kConnection : kUnusableConnection;
+    } else if (entry.GetType() == EntryType::kReceivedSyn && can_receive) {
+      rank = MayConcernNote(ip) && AcknowledgesSyn(context.table, slot, ip) ? kAnsweredNote : kNote;
+    }
+    const std::tuple score(rank, std::max(entry.GetVerdictEpoch(), context.GetAppliedEpoch()),
+                           owner != nullptr && entry.remote_port == owner->id);
+    if (rank == kNone || score < best || (score == best && entry.remote_port > chosen)) continue;
+    best = score;
+    chosen = entry.remote_port;
   }
-  return decision;
+  return chosen;
 }
 
 void Outbound::ProcessBatch(std::span<const Datagram> frames) {
-  const conntrack::Table& table = core_.tracker.table();
   size_t packet_count = 0;
   for (const Datagram& frame : frames) {
     OutboundPacket& packet = batch_[packet_count];
     if (!Parse(frame, packet)) continue;
-    table.AssignKey(packet.port->id, packet.ip.tuple, packet.key);
-    table.PrefetchIndex(packet.key);
+    table_.PrefetchIndex(*packet.port->partition, packet.ip.tuple, packet.key);
     ++packet_count;
   }
   const std::span packets = std::span(batch_).first(packet_count);
-  ProcessWithPrefetch(core_.tracker, packets, [&](const OutboundPacket& packet) {
+  ProcessWithPrefetch(core_, packets, [&](const OutboundPacket& packet) {
     if (IsIrregular(packet.ip)) [[unlikely]]
       return ProcessIrregular(*packet.port, packet.ip);
     Process(packet);
@@ -72,7 +76,9 @@ void Outbound::ProcessBatch(std::span<const Datagram> frames) {
     return false;
   }
   const PortId id{packet::Load<uint64_t>(frame.bytes.data())};
-  packet.port = core_.ports.FindBound(id);
+  packet.port = core_.ports.Find(id);
+  if ((packet.port == nullptr || !core_.held.empty()) && TryHoldFrame(id, frame)) [[unlikely]]
+    return false;
   DropReason reason = DropReason::kMalformedPacket;
   if (packet.port == nullptr) {
     reason = DropReason::kUnknownPort;
@@ -85,8 +91,18 @@ void Outbound::ProcessBatch(std::span<const Datagram> frames) {
   return false;
 }
 
+// Frames wait, in order, until the switch knows its ports. Returns true if this one was held or dropped.
+bool Outbound::TryHoldFrame(PortId id, const Datagram& frame) {
+  if (core_.replicator.is_active() && !core_.held.FindEarlierWait(id, HeldPacket::Stage::kFrame, 0)) return false;
+  Refusal refusal = kRestoreWait;
+  if (!core_.held.TryHold(id, {}, {HeldPacket::Stage::kFrame, {.sender = frame.source}}, frame.bytes, refusal)) {
+    core_.drops.Record(refusal, {core_.ports.Find(id), id});
+  }
+  return true;
+}
+
 void Outbound::ProcessPacket(LocalPort& port, const IpPacket& ip) {
-  Process({ip, &port, core_.tracker.table().Hash(conntrack::Key::FromTuple(port.id, ip.tuple))});
+  Process({ip, &port, table_.Hash(*port.partition, conntrack::Key::FromTuple(ip.tuple))});
 }
 
 // An entry vouches for the addresses in its key. These packets act before, or apart from, that check.
@@ -113,11 +129,11 @@ void Outbound::ProcessOversized(LocalPort& port, const IpPacket& ip) {
   // The error holds nothing but the VM's own bytes, so it needs no verdict.
   const packet::Bytes error =
       packet::PacketBuilder(tuple.destination, tuple.source).BuildTooBig(packet::kOverlayMtu, ip.bytes);
-  inbound_.WriteFrame(port, error, 0, Instant::max());
+  inbound_.WriteFrame(port, error, 0, {0, Instant::max()});
 }
 
 void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
-  const Instant now = core_.context.time.now;
+  const Instant now = core_.context.now;
   if (!port.fragments) port.fragments = std::make_unique<FragmentTracker>();
   if (ip.fragment == FragmentKind::kFirst) {
     ProcessPacket(port, ip);
@@ -138,174 +154,176 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 }
 
 [[gnu::always_inline]] inline void Outbound::Process(const OutboundPacket& packet) {
-  if (AwaitsLaterCopy(core_.context, *packet.port, packet.ip) && TryHold(packet, HoldQueue::kRecoveryTimeout))
-      [[unlikely]]
-    return;
-  const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
-  if (packet.key.key.IsTcp() &&
-      (slot == kNoSlot || !TcpEntries::IsNextLocalSegment(core_.tracker.table().GetEntry(slot), packet.ip)))
-      [[unlikely]] {
-    return packet.ip.IsSyn() ? ProcessSyn(packet) : ProcessSegment(packet);
-  }
-  if (slot == kNoSlot) return ProcessMiss(packet);
-  if (!core_.tracker.table().GetEntry(slot).IsAllowed()) [[unlikely]]
-    return ProcessBlocked(packet, slot);
-  SendOnEntry(packet, slot);
-}
-
-void Outbound::ProcessSegment(const OutboundPacket& packet) {
-  const Slot slot = core_.tcp.SelectForLocal(*packet.port, packet.key, packet.ip, core_.held.IsReplaying());
-  if (slot == kNoSlot) return ProcessMiss(packet);
-  if (!core_.tracker.table().GetEntry(slot).IsAllowed()) return ProcessBlocked(packet, slot);
-  SendOnEntry(packet, slot);
-}
-
-// Not a SYN. The packet opens a connection, or belongs to one whose entry is lost, or is stray.
-void Outbound::ProcessMiss(const OutboundPacket& packet) {
-  const packet::Tuple& tuple = packet.ip.tuple;
   LocalPort& port = *packet.port;
-  const bool may_open = tuple.protocol != IPPROTO_TCP && !packet.ip.is_icmp_error && !tuple.ports.is_icmp_reply;
-  // An ICMP request is the one other packet that shows its own orientation.
-  const bool is_certain_open = may_open && tuple.IsIcmp();
-  const bool must_wait = !is_certain_open && IsRecovering(core_.context, port);
-
-  if (may_open && !must_wait) {
-    const OpenDecision decision = AttemptOpen(packet, true);
-    if (!decision.refusal) return Open(packet, {packet.key}, MakeOpeningClaim(packet, decision), decision.judgement);
-    // The drop is already counted, but the packet may yet prove to be a reply, or to need no admission.
-    const bool may_pass = !is_certain_open || decision.refusal->reason == DropReason::kAdmissionClosed;
-    if (decision.remote != nullptr && may_pass && port.limiter.IsOpen(core_.context.time.now) &&
-        !EPOCHWALL_IS_MUTANT("draft_udp_not_forwarded")) {
-      SendUnverified(packet, *decision.remote);
+  if (!core_.held.empty()) [[unlikely]] {
+    if (const auto refusal = core_.held.FindEarlierWait(port.id, HeldPacket::Stage::kOutbound, packet.key.hash)) {
+      Refuse(packet, *refusal);
+      return;
     }
-    return;
   }
-  std::optional<Refusal> refusal;
-  const policy::Port* remote = FindRoute(port, tuple, refusal);
-  if (HeldPacket* held = must_wait ? TryHold(packet, HoldQueue::kRecoveryTimeout) : nullptr) {
-    if (remote != nullptr && core_.held.ScheduleRequest(*held))
-      core_.exchange.RequestEntry(remote->host->tunnel, port, packet.key.key, remote->id);
-  } else if (remote == nullptr) {
-    Drop(port, packet.ip, *refusal);
-  } else if (!port.limiter.IsOpen(core_.context.time.now)) {
-    Drop(port, packet.ip, {DropReason::kUnverifiedRateLimit}, remote->id);
-  } else {
-    SendUnverified(packet, *remote);
+  const Slot slot = core_.tracker.FindCurrent(port, packet.key);
+  if (slot == kNoSlot) return ProcessSlowPath(packet);
+  const Entry& entry = table_.GetEntry(slot);
+  if (!entry.IsAllowed() || entry.HasAny(Entry::kSharesKey) || entry.peer_address == 0 || MayConcernNote(packet.ip))
+      [[unlikely]] {
+    return ProcessSlowPath(packet);
   }
-}
-
-// A SYN is always judged as a new connection, also when it is repeated.
-void Outbound::ProcessSyn(const OutboundPacket& packet) {
-  const OpenDecision decision = AttemptOpen(packet, false);
-  if (decision.refusal) return;
-  const Claim claim = MakeOpeningClaim(packet, decision);
-  const Slot slot = core_.tcp.FindHandshake(*packet.port, packet.key, claim);
-  if (slot != kNoSlot && core_.tracker.table().GetEntry(slot).IsAllowed()) return SendOnEntry(packet, slot);
-  const Location location = core_.tcp.Locate(packet.key);
-  if (const auto refusal = location.slot == kNoSlot ? core_.tracker.CheckCapacity(*packet.port, true) : std::nullopt) {
-    return Drop(*packet.port, packet.ip, *refusal, claim.remote_port);
-  }
-  Open(packet, location, claim, decision.judgement);
-}
-
-void Outbound::ProcessBlocked(const OutboundPacket& packet, Slot slot) {
-  Entry& entry = core_.tracker.table().GetEntry(slot);
-  // The VM has completed the handshake, so the entry must not expire like an unanswered SYN's.
-  if (!entry.HasAny(Entry::kEstablished) && conntrack::IsDataOrAck(packet.ip)) {
-    entry.flags |= Entry::kEstablished;
-    core_.tracker.table().MarkChanged(slot);
-  }
-  const PortId remote_port = entry.remote_port;
-  // An unconfirmed entry may have the wrong orientation, or have lost a newer stamp in a restart.
-  // For TCP, the other end's better entry may be in a second answer, or may have been restored since the last.
-  const bool awaits_answers = entry.IsTcp() && (core_.held.IsReplaying() || conntrack::IsInferred(entry.origin));
-  const bool is_doubtful =
-      (entry.HasAny(Entry::kRestored | Entry::kGuessed) || awaits_answers) && !EPOCHWALL_IS_MUTANT("draft_older_wins");
-  HeldPacket* held = is_doubtful ? TryHold(packet, HoldQueue::kAnswerTimeout) : nullptr;
-  // A recovery's longer deadline would let the segment pass on the tuple's next connection.
-  if (held != nullptr && entry.IsTcp())
-    held->deadline = std::min(held->deadline, core_.context.time.now + HoldQueue::kAnswerTimeout);
-  if (held == nullptr) Drop(*packet.port, packet.ip, {DropReason::kConnectionBlocked}, remote_port);
-  if (held != nullptr ? core_.held.ScheduleRequest(*held) : is_doubtful && !core_.held.IsReplaying()) {
-    core_.exchange.RequestEntry(entry.GetPeer(), *packet.port, packet.key.key, remote_port);
-  }
-}
-
-// Counts the rule hits, and the drop if the open is refused.
-OpenDecision Outbound::AttemptOpen(const OutboundPacket& packet, bool needs_entry) {
-  const OpenDecision decision = DecideOpen(core_, core_.context.time.now, *packet.port, packet.ip.tuple, needs_entry);
-  if (packet.ip.fragment != FragmentKind::kLater) packet.port->tenant->CountRuleHits(decision.judgement.verdict);
-  if (decision.refusal) Drop(*packet.port, packet.ip, *decision.refusal, GetPortId(decision.remote));
-  return decision;
-}
-
-Claim Outbound::MakeOpeningClaim(const OutboundPacket& packet, const OpenDecision& decision) const {
-  const LocalPort& port = *packet.port;
-  Claim claim{decision.remote->id, Entry::kInitiator | Entry::kOpening, GetBirth(), decision.judgement.epoch};
-  if (packet.ip.IsSyn()) {
-    SetPosition(claim, conntrack::MakePosition(conntrack::Sender::kLocal, packet.ip));
-  } else if (!packet.ip.tuple.IsIcmp() && core_.context.time.now < port.bound_at + kGuessPeriod) {
-    claim.flags |= Entry::kGuessed;
-    claim.origin = std::max(claim.origin, port.min_birth);
-    claim.admission_epoch = std::max(claim.admission_epoch, port.min_guess_epoch);
-  }
-  return claim;
-}
-
-void Outbound::Open(const OutboundPacket& packet, const Location& location, const Claim& claim,
-                    const Judgement& judgement) {
-  const Slot slot = core_.tracker.Install(*packet.port, location.key, location.slot, claim, judgement);
-  if (slot == kNoSlot) return Drop(*packet.port, packet.ip, {DropReason::kTableFull}, claim.remote_port);
-  ++core_.context.counters.admitted_connections;
-  SendOnEntry(packet, slot);
-}
-
-// A sender that is cut off still forwards, with its old stamp, and leaves the decision to the receiver.
-[[gnu::always_inline]] inline void Outbound::SendOnEntry(const OutboundPacket& packet, Slot slot) {
-  Entry& entry = core_.tracker.table().GetEntry(slot);
-  core_.tracker.RecordPacket(slot, entry, conntrack::Sender::kLocal, packet.ip);
-  const unsigned flags = (entry.HasAny(Entry::kInitiator) ? PacketHeader::kFromInitiator : 0) |
-                         (entry.HasAny(Entry::kOpening) ? PacketHeader::kOpening : 0) |
-                         (entry.HasAny(Entry::kGuessed) ? PacketHeader::kGuessed : 0);
+  core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);
   PacketHeader header{.stamp = core_.tracker.GetEffectiveEpoch(entry),
                       .destination_port = entry.remote_port,
-                      .birth = entry.origin,
-                      .flags = static_cast<uint8_t>(flags)};
+                      .destination_binding = entry.remote_binding,
+                      .entry_id = entry.sequence_or_id,
+                      .flags = static_cast<uint8_t>(DescribeEntry(entry) | GetOrientation(entry))};
   Send(packet, header, entry.GetPeer());
 }
 
-void Outbound::SendUnverified(const OutboundPacket& packet, const policy::Port& remote) {
-  ++core_.context.counters.unverified_packets;
-  PacketHeader header{
-      .stamp = core_.context.GetAppliedEpoch(), .destination_port = remote.id, .flags = PacketHeader::kUnverified};
-  Send(packet, header, remote.host->tunnel);
+void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
+  LocalPort& port = *packet.port;
+  const IpPacket& ip = packet.ip;
+  const conntrack::SlotList slots = core_.tracker.FindAll(port, packet.key);
+  const PortId remote_port = ChooseRemotePort(core_.context, port, ip, slots);
+  FlowSlots flow = table_.SelectFlow(slots, remote_port);
+  const Slot slot = flow[EntryType::kConnection];
+  // An entry's verdict covers the source address, and may be newer than this switch's policy.
+  if ((ip.IsSyn() || (slot == kNoSlot && flow[EntryType::kReceivedSyn] == kNoSlot)) &&
+      !port.policy->OwnsAddress(ip.tuple.source)) {
+    return Drop(port, ip, {DropReason::kSpoofedSource});
+  }
+  if (remote_port == PortId{}) return Drop(port, ip, {DropReason::kNoRoute});
+
+  std::optional<Refusal> refusal;
+  if (ip.IsSyn()) {
+    refusal = TryOpen(packet, flow, remote_port);
+  } else if (ip.IsSynAck()) {
+    refusal = TrySendSynAck(packet, flow, remote_port);
+  } else if (IsEmptyReset(ip) && AcknowledgesSyn(table_, flow[EntryType::kReceivedSyn], ip)) {
+    // The refusal of a SYN says nothing about a connection in the opposite direction.
+    if (slot != kNoSlot && table_.GetEntry(slot).IsInitiator()) flow[EntryType::kConnection] = kNoSlot;
+    refusal = TrySend(packet, flow, remote_port);
+    if (!refusal) core_.tracker.DeleteNote(port, flow, EntryType::kReceivedSyn);
+  } else if (slot == kNoSlot && CanOpenFlow(ip) && port.replicas->AwaitRestore(packet.key.key)) {
+    refusal = TryOpen(packet, flow, remote_port);
+    // The refused open is counted, but the datagram may yet belong to a flow that only the other end retains.
+    if (refusal && !Refuse(packet, *refusal, remote_port) && refusal->reason != DropReason::kNoRoute)
+      TrySend(packet, flow, remote_port);
+    return;
+  } else {
+    refusal = TrySend(packet, flow, remote_port);
+  }
+  if (refusal) Refuse(packet, *refusal, remote_port);
+}
+
+// For a SYN, which is always judged as a new connection, and for a datagram without an entry.
+std::optional<Refusal> Outbound::TryOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port) {
+  LocalPort& port = *packet.port;
+  const IpPacket& ip = packet.ip;
+  Context& context = core_.context;
+  const VersionedVerdict verdict = Classify(context, port, ip.tuple, context.store.FindPort(remote_port), true);
+  if (verdict.peer == Endpoint{}) return Refusal{DropReason::kNoRoute};
+  const NewEntry entry{remote_port, Entry::kInitiator,
+                       ip.IsSyn() ? ip.tcp_sequence : static_cast<uint32_t>(context.random()), verdict};
+  std::optional<Refusal> refusal = verdict.GetRefusal();
+  if (verdict.IsAllowed()) {
+    refusal = ip.IsSyn() ? core_.tracker.NoteSyn(port, packet.key, flow, entry, ip.GetPayloadSize())
+                         : core_.tracker.CreateConnection(port, packet.key, flow, entry);
+  }
+  const bool may_wait = refusal && refusal->timeout != Duration();
+  if (!may_wait && ip.fragment != FragmentKind::kLater) port.tenant->CountRuleHits(verdict.verdict);
+  if (refusal) return refusal;
+  PacketHeader header{.stamp = verdict.epoch,
+                      .destination_port = remote_port,
+                      .destination_binding = verdict.remote_binding,
+                      .entry_id = entry.sequence_or_id,
+                      .flags = kSourceOpened};
+  if (!ip.IsSyn()) header.flags |= DescribeEntry(table_.GetEntry(flow[EntryType::kConnection]));
+  Send(packet, header, verdict.peer);
+  return std::nullopt;
+}
+
+std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port) {
+  const Slot slot = flow[EntryType::kConnection];
+  const Slot note = flow[EntryType::kReceivedSyn];
+  if (AcknowledgesSyn(table_, note, packet.ip) && table_.GetEntry(note).IsAllowed()) {
+    if (auto refusal = core_.tracker.CompleteHandshake(*packet.port, packet.key, flow, Sender::kLocal, packet.ip))
+      return refusal;
+  } else {
+    core_.tracker.DeleteNote(*packet.port, flow, EntryType::kSentSyn);
+    if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator()) return Refusal{DropReason::kNoConnection};
+  }
+  return TrySend(packet, flow, remote_port);
+}
+
+// Sends the packet with this end's entry, if there is one, unless the other end would certainly drop it.
+std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port) {
+  LocalPort& port = *packet.port;
+  const Slot slot = flow[EntryType::kConnection];
+  PacketHeader header{.destination_port = remote_port};
+  Orientations possible = GetPossibleOrientations(packet.ip);
+  if (slot != kNoSlot) {
+    core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);
+    const Entry& entry = table_.GetEntry(slot);
+    header.entry_id = entry.sequence_or_id;
+    header.flags = DescribeEntry(entry);
+    // The other end's entry may override a tentative one.
+    if (entry.HasAny(Entry::kConfirmed)) possible = GetOrientation(entry);
+  }
+  VersionedVerdict newest;
+  Orientations allowed = 0;
+  bool may_pass = false;
+  for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
+    if ((possible & orientation) == 0) continue;
+    const VersionedVerdict verdict =
+        core_.tracker.FindVerdict(port, packet.key, flow, remote_port, orientation == kSourceOpened);
+    // Without a lease a denial may be outdated, so the receiver decides.
+    may_pass |= verdict.IsAllowed() || !core_.context.HasLease(verdict.epoch);
+    if (verdict.epoch > newest.epoch) {
+      newest = verdict;
+      allowed = 0;
+    }
+    if (verdict.epoch == newest.epoch && verdict.IsAllowed()) allowed |= orientation;
+  }
+  if (!may_pass) return Refusal{slot != kNoSlot ? DropReason::kConnectionBlocked : DropReason::kNoConnection};
+  if (slot == kNoSlot && !port.replicas->AwaitRestore(packet.key.key)) {
+    Refusal refusal = kRestoreWait;
+    refusal.may_be_denied = (allowed & kSourceOpened) == 0;
+    return refusal;
+  }
+  header.stamp = newest.epoch;
+  header.destination_binding = newest.remote_binding;
+  header.flags |= allowed;
+  if (slot == kNoSlot) ++core_.context.counters.unverified_packets;
+  Send(packet, header, newest.peer);
+  return std::nullopt;
 }
 
 [[gnu::always_inline]] inline void Outbound::Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer) {
   Context& context = core_.context;
+  const LocalPort& port = *packet.port;
+  peer = core_.routes.Resolve(header.destination_port, {header.destination_binding, peer}).peer;
   if (peer == Endpoint{}) [[unlikely]]
-    return Drop(*packet.port, packet.ip, {DropReason::kNoRoute}, header.destination_port);
-  header.source_port = packet.port->id;
+    return Drop(port, packet.ip, {DropReason::kNoRoute}, header.destination_port);
+  header.source_port = port.id;
+  header.source_binding = port.binding;
+  header.network = port.network;
   header.sender = context.address;
-  header.vni = packet.port->vni;
-  CopyFlowToHeader(packet.ip.tuple, header);
+  CopyFlowToHeader(packet.ip, header);
   if (peer == context.address) return inbound_.ProcessPacket(header, packet.ip);
   ++context.counters.forwarded_packets;
-  context.SendPacket(peer, header, packet.ip.bytes, packet.key.hash);
+  context.SendPacket(port.tenant->id, peer, header, packet.ip.bytes, packet.key.hash);
 }
 
-HeldPacket* Outbound::TryHold(const OutboundPacket& packet, Duration timeout) {
-  PacketHeader header{.source_port = packet.port->id};
-  CopyFlowToHeader(packet.ip.tuple, header);
-  return core_.held.TryHold(packet.port->tenant->id, true, header, packet.ip.bytes, timeout);
+bool Outbound::Refuse(const OutboundPacket& packet, Refusal refusal, PortId destination) {
+  const LocalPort& port = *packet.port;
+  HeldPacket held{
+      HeldPacket::Stage::kOutbound, {.source_port = port.id, .source_binding = port.binding}, packet.key.hash};
+  CopyFlowToHeader(packet.ip, held.header);
+  if (core_.held.TryHold(port.id, port.tenant->id, held, packet.ip.bytes, refusal)) return true;
+  Drop(port, packet.ip, refusal, destination);
+  return false;
 }
 
 void Outbound::Drop(const LocalPort& port, const IpPacket& ip, Refusal refusal, PortId destination) {
   core_.drops.Record(refusal, {&port, port.id, destination, &ip.tuple});
-}
-
-uint64_t Outbound::GetBirth() const {
-  return std::chrono::duration_cast<std::chrono::milliseconds>(core_.context.time.wall.time_since_epoch()).count();
 }
 
 }  // namespace epochwall::datapath

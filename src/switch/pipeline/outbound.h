@@ -6,53 +6,43 @@
 namespace epochwall::datapath {
 
 struct OutboundPacket {
-  packet::IpPacket ip;
+  IpPacket ip;
   LocalPort* port = nullptr;  // The source, which is bound to this host.
   HashedKey key;
 };
 
-// Where a packet without an entry would go, and whether it may open a connection.
-struct OpenDecision {
-  const policy::Port* remote = nullptr;  // Null if the packet is spoofed or has no route.
-  Judgement judgement;
-  std::optional<Refusal> refusal;
-};
-
-// Changes nothing. `tuple` is as the VM of the bound `port` sends it.
-OpenDecision DecideOpen(const Core& core, Instant now, const LocalPort& port, const packet::Tuple& tuple,
-                        bool needs_entry);
+// The port that receives `ip` from the VM of `port`, given its tuple's current entries in `slots`; or
+// 0. An address may have several owners, and an entry keeps its connection with one while that one can receive it.
+PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
+                        const conntrack::SlotList& slots);
 
 class Outbound {
  public:
-  Outbound(Core& core, Inbound& inbound) : core_(core), inbound_(inbound) {}
+  Outbound(Core& core, Inbound& inbound) : core_(core), table_(core.context.table), inbound_(inbound) {}
 
   // At most kBatchSize frames.
   void ProcessBatch(std::span<const Datagram> frames);
-  // `port` is bound, and `ip.tuple` is complete.
-  void ProcessPacket(LocalPort& port, const packet::IpPacket& ip);
+  // `ip.tuple` is complete.
+  void ProcessPacket(LocalPort& port, const IpPacket& ip);
 
  private:
   bool Parse(const Datagram& frame, OutboundPacket& packet);
-  void ProcessIrregular(LocalPort& port, packet::IpPacket ip);
-  void ProcessOversized(LocalPort& port, const packet::IpPacket& ip);
-  void ProcessFragment(LocalPort& port, packet::IpPacket& ip);
+  bool TryHoldFrame(PortId id, const Datagram& frame);
+  void ProcessIrregular(LocalPort& port, IpPacket ip);
+  void ProcessOversized(LocalPort& port, const IpPacket& ip);
+  void ProcessFragment(LocalPort& port, IpPacket& ip);
   void Process(const OutboundPacket& packet);
-  void ProcessMiss(const OutboundPacket& packet);
-  void ProcessSegment(const OutboundPacket& packet);
-  void ProcessSyn(const OutboundPacket& packet);
-  void ProcessBlocked(const OutboundPacket& packet, Slot slot);
-
-  OpenDecision AttemptOpen(const OutboundPacket& packet, bool needs_entry);
-  void Open(const OutboundPacket& packet, const Location& location, const Claim& claim, const Judgement& judgement);
-  Claim MakeOpeningClaim(const OutboundPacket& packet, const OpenDecision& decision) const;
-  void SendOnEntry(const OutboundPacket& packet, Slot slot);
-  void SendUnverified(const OutboundPacket& packet, const policy::Port& remote);
-  void Send(const OutboundPacket& packet, packet::PacketHeader& header, Endpoint peer);
-  HeldPacket* TryHold(const OutboundPacket& packet, Duration timeout);
-  void Drop(const LocalPort& port, const packet::IpPacket& ip, Refusal refusal, PortId destination = {});
-  uint64_t GetBirth() const;
+  void ProcessSlowPath(const OutboundPacket& packet);
+  std::optional<Refusal> TryOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port);
+  std::optional<Refusal> TrySendSynAck(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port);
+  std::optional<Refusal> TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port);
+  void Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer);
+  // Returns true if the packet waits.
+  bool Refuse(const OutboundPacket& packet, Refusal refusal, PortId destination = {});
+  void Drop(const LocalPort& port, const IpPacket& ip, Refusal refusal, PortId destination = {});
 
   Core& core_;
+  conntrack::Table& table_;
   Inbound& inbound_;
   std::array<OutboundPacket, kBatchSize> batch_;
 };

@@ -19,30 +19,25 @@ void PeerLeases::SetFallbackPeers(std::vector<Endpoint> peers) {
 }
 
 void PeerLeases::SendRequest(Endpoint peer) {
-  if (peer == context_.address || peer == Endpoint{} || EPOCHWALL_IS_MUTANT("mutant_no_peer_leases")) return;
-  MessageWriter body;
-  body.Write<uint64_t>(nonces_.Issue(context_.time.now));
-  context_.SendMessage(peer, MessageType::kLeaseRequest, body);
+  if (peer == context_.address) return;
+  context_.outbox.Add(peer, MessageWriter(MessageType::kLeaseRequest, {nonces_.Issue(context_.now)}));
 }
 
 void PeerLeases::RequestFromSender(Endpoint peer) {
   Cell& cell = GetCell(peer);
-  if (context_.time.now < cell.next_request) return;
-  cell = {peer, context_.time.now + kSenderRequestInterval};
+  if (context_.now < cell.next_request) return;
+  cell = {peer, context_.now + kSenderRequestInterval};
   SendRequest(peer);
 }
 
 bool PeerLeases::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
-  const Instant now = context_.time.now;
+  const Instant now = context_.now;
   const auto nonce = body.Read<uint64_t>();
   if (type == MessageType::kLeaseRequest) {
     if (!body.is_valid()) return false;
     if (const auto grant = context_.leases.FindGrant(now, context_.GetAppliedEpoch())) {
-      MessageWriter answer;
-      answer.Write<uint64_t>(nonce);
-      answer.Write<uint64_t>(grant->epoch);
-      answer.Write<uint64_t>(grant->remaining.count());
-      context_.SendMessage(peer, MessageType::kLeaseGrant, answer);
+      const auto remaining = static_cast<uint64_t>(grant->remaining.count());
+      context_.outbox.Add(peer, MessageWriter(MessageType::kLeaseGrant, {nonce, grant->epoch, remaining}));
     }
     return true;
   }
@@ -58,7 +53,7 @@ bool PeerLeases::HandleMessage(Endpoint peer, MessageType type, packet::Reader b
 }
 
 void PeerLeases::Tick() {
-  const Instant now = context_.time.now;
+  const Instant now = context_.now;
   if (now < GetNextDeadline()) return;
   const bool is_needed = context_.leases.NeedsPeerLease(now, context_.GetAppliedEpoch());
   next_round_ = now + (is_needed ? lease::kRenewalInterval : kSenderRequestInterval);
@@ -81,7 +76,7 @@ void PeerLeases::Tick() {
 
 Instant PeerLeases::GetNextDeadline() const {
   const Instant expiry = context_.leases.GetDeliveryExpiry(context_.GetAppliedEpoch());
-  if (expiry <= context_.time.now) return std::max(next_round_, context_.time.now);
+  if (expiry <= context_.now) return std::max(next_round_, context_.now);
   return std::max(next_round_, expiry - lease::kPeerRequestRemaining + 1ms);
 }
 

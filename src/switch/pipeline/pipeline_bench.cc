@@ -1,8 +1,8 @@
-// The pipeline alone, in memory: one switch with tags, the state file's layout and both backup streams on.
+// The pipeline alone, in memory: one switch with tags and three replicas on.
 //
 // Traffic is skewed (a connection's share of packets falls with its rank), half from the VMs and half from the tunnel,
 // in calls of 256 datagrams. TCP sequence numbers start at random and advance. Exactly the allowed packets must come
-// out. The peer and the backup holders are real datapaths, whose time is not counted.
+// out. The peer and the holders are real datapaths, whose time is not counted.
 #include <benchmark/benchmark.h>
 
 #include <cmath>
@@ -15,7 +15,7 @@ namespace epochwall::datapath::testing {
 namespace {
 
 constexpr size_t kTraceSize = 1 << 20;
-// The virtual time of one call, as at 12 Mpps. It paces the backups and the sweeper.
+// The virtual time of one call, as at 12 Mpps. It paces the pushes and the sweeper.
 constexpr Duration kCallInterval = 21us;
 
 // Packets in both directions, which a run replays with ever higher sequence numbers.
@@ -23,7 +23,7 @@ class Trace {
  public:
   Trace(Testbed& testbed, const Workload& workload, size_t pair_count, bool is_uniform)
       : testbed_(testbed),
-        packets_{Arena(pair_count * (workload.payload_size + 48)), Arena(pair_count * (workload.payload_size + 108))},
+        packets_{Arena(pair_count * (workload.payload_size + 48)), Arena(pair_count * (workload.payload_size + 112))},
         best_call_times_(2 * pair_count / kCallSize, Duration::max()) {
     std::mt19937_64 random(1);
     std::vector<uint32_t> by_rank(workload.connection_count);
@@ -132,7 +132,7 @@ BENCHMARK(ForwardEstablished)
     ->UseManualTime()
     ->Iterations(10);
 
-// Each handshake's three segments, and its backups. The table grows from empty, so page faults count.
+// Each handshake's three segments, and its pushes. The table grows from empty, so page faults count.
 void OpenConnections(benchmark::State& state) {
   for (auto _ : state) {
     Testbed testbed({static_cast<size_t>(state.range(0))});
@@ -195,13 +195,13 @@ void SweepAfterEdit(benchmark::State& state) {
 BENCHMARK(SweepAfterEdit)->Unit(benchmark::kMillisecond)->Iterations(10);
 
 // The pages are already mapped, so this leaves out page faults.
-void AttachStateFile(benchmark::State& state) {
+void AttachTable(benchmark::State& state) {
   Testbed testbed({static_cast<size_t>(state.range(0))});
   for (auto _ : state) testbed.Start(0);
   if (testbed.GetDatapath(0).GetStatus().attached_entry_count != static_cast<size_t>(state.range(0)))
     state.SkipWithError("an entry was lost");
 }
-BENCHMARK(AttachStateFile)->Arg(0)->Arg(50'000)->Arg(250'000)->Unit(benchmark::kMillisecond)->Iterations(20);
+BENCHMARK(AttachTable)->Arg(0)->Arg(50'000)->Arg(250'000)->Unit(benchmark::kMillisecond)->Iterations(20);
 
 }  // namespace
 }  // namespace epochwall::datapath::testing

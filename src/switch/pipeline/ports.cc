@@ -8,83 +8,45 @@ void Tenant::CountRuleHits(const policy::Verdict& verdict) {
   }
 }
 
-PortTable::PortTable(const Context& context, uint32_t default_quota)
-    : context_(context), default_quota_(default_quota) {
-  RefreshTenant(tenants_[TenantId{}]);
-}
-
 LocalPort* PortTable::FindInIndex(PortId id) const {
   const auto found = index_.find(id);
   return found == index_.end() ? nullptr : cache_[GetCacheIndex(id)] = found->second;
 }
 
-LocalPort& PortTable::FindOrCreate(PortId id, uint32_t clock) {
-  if (LocalPort* port = Find(id)) return *port;
-  LocalPort& port = ports_[id];
+LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
+  conntrack::Partition& partition = replicas.partition();
+  LocalPort& port =
+      ports_[id] = {.id = id, .partition = &partition, .binding = partition.header->binding, .replicas = &replicas};
   index_[id] = &port;
-  port.id = id;
-  port.unbound_at = clock;
-  SetTenant(port, &tenants_[TenantId{}]);
+  RefreshPort(port);
+  port.tenant = &tenants_[port.policy->tenant->id()];
+  port.tenant->id = port.policy->tenant->id();
+  ++port.tenant->port_count;
+  RefreshTenant(*port.tenant);
+  context_.table.SetTenantUsage(partition, &port.tenant->usage);
   return port;
 }
 
 void PortTable::Erase(PortId id) {
-  SetTenant(ports_.at(id), nullptr);
+  const LocalPort& port = ports_.at(id);
+  context_.table.SetTenantUsage(*port.partition, nullptr);
+  if (--port.tenant->port_count == 0) tenants_.erase(TenantId{port.tenant->id});
   cache_[GetCacheIndex(id)] = nullptr;
   index_.erase(id);
   ports_.erase(id);
 }
 
-void PortTable::SetTenant(LocalPort& port, Tenant* tenant) {
-  if (Tenant* previous = port.tenant) {
-    previous->entry_count -= port.entry_count;
-    if (--previous->port_count == 0 && previous->id != TenantId{}) tenants_.erase(TenantId{previous->id});
-  }
-  port.tenant = tenant;
-  if (tenant == nullptr) return;
-  tenant->entry_count += port.entry_count;
-  ++tenant->port_count;
-}
-
-std::vector<LocalPort*> PortTable::Refresh(uint32_t clock) {
-  std::vector<LocalPort*> arrivals;
-  for (auto& [id, port] : ports_) {
-    const bool was_bound = port.IsBound();
-    RefreshPort(port, clock);
-    if (!port.IsBound()) continue;
-    const bool has_moved = std::exchange(port.move_count, port.policy->move_count) < port.policy->move_count;
-    if (was_bound && !has_moved) continue;
-    port.bound_at = context_.time.now;
-    port.bound_epoch = context_.GetAppliedEpoch();
-    arrivals.push_back(&port);
-  }
+void PortTable::Refresh() {
+  for (auto& [id, port] : ports_) RefreshPort(port);
   for (auto& [id, tenant] : tenants_) RefreshTenant(tenant);
-  return arrivals;
 }
 
-void PortTable::RefreshPort(LocalPort& port, uint32_t clock) {
-  const policy::Port* current = context_.store.FindPort(port.id);
-  if (current != nullptr && port.tenant->id != current->tenant->id()) {
-    Tenant& tenant = tenants_[current->tenant->id()];
-    tenant.id = current->tenant->id();
-    SetTenant(port, &tenant);
-  }
-  if (current != nullptr && context_.host != HostNumber{} && current->host_number == context_.host) {
-    port.policy = current;
-    // At least 1, so that an entry without a verdict is always stale.
-    port.last_change = std::max<Epoch>(current->tenant->last_change(), 1);
-    port.udp_address = current->udp_address;
-    port.vni = static_cast<uint32_t>(current->network);
-    port.is_deleted = false;
-    port.moved_to = {};
-    return;
-  }
-  if (port.IsBound()) port.unbound_at = clock;
-  if (port.IsBound() || port.unbound_epoch == 0) port.unbound_epoch = context_.GetAppliedEpoch();
-  port.policy = nullptr;
-  if (current != nullptr) port.moved_to = current->host->tunnel;
-  port.is_deleted =
-      current == nullptr && port.tenant->id != TenantId{} && context_.store.FindScope(port.tenant->id) != nullptr;
+void PortTable::RefreshPort(LocalPort& port) const {
+  port.policy = context_.store.FindPort(port.id);
+  // No verdict from before the binding is current, nor is the 0 of an entry without one.
+  port.last_change = std::max(port.policy->tenant->last_change(), port.binding);
+  port.network = port.policy->network;
+  port.udp_address = port.policy->udp_address;
 }
 
 void PortTable::RefreshTenant(Tenant& tenant) const {

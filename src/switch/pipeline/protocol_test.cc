@@ -77,10 +77,8 @@ TEST_P(TcpTest, ReusesATupleAfterAClose) {
   EXPECT_TRUE(PassesToClient());
 }
 
-TEST_P(TcpTest, ReusesATupleInTheOppositeOrientationWhateverTheClocksSay) {
-  fleet.GetHost(client.host_index).wall_clock_error = 1h;
+TEST_P(TcpTest, ReusesATupleInTheOppositeOrientation) {
   Handshake();
-  fleet.GetHost(client.host_index).wall_clock_error = -1h;
   AllowReverse();
   Revoke();
   ASSERT_TRUE(SendToClient(kTcpSyn, 900, 0));
@@ -101,6 +99,54 @@ TEST_P(TcpTest, RestartDuringAReversedHandshakeDoesNotKeepTheOldOrientation) {
   ASSERT_TRUE(SendToServer(kTcpSyn | kTcpAck, 300, 901));
   Revoke();
   EXPECT_TRUE(SendToClient(kTcpAck, 901, 301));
+}
+
+TEST_P(TcpTest, AckThatCrossesAResetDoesNotReviveTheEntries) {
+  Handshake();
+  Send(server, Build(server, client, {kServerPort, kClientPort, kTcpRst, 501, 0}));
+  Send(client, Build(client, server, {kClientPort, kServerPort, kTcpAck, 101, 501}));
+  fleet.Run(45s);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 2);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(TcpTest, SynAckMustAcknowledgeTheSynOrItsData) {
+  const Bytes syn = client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpSyn, 100}, Bytes(10));
+  ASSERT_TRUE(Passes(client, server, syn));
+  EXPECT_FALSE(SendToClient(kTcpSynAck, 500, 100));
+  EXPECT_FALSE(SendToClient(kTcpSynAck, 500, 112));
+  EXPECT_TRUE(SendToClient(kTcpSynAck, 500, 111));
+  EXPECT_TRUE(SendToClient(kTcpSynAck, 500, 111));
+}
+
+TEST_P(TcpTest, SimultaneousOpenPassesBothSynAcks) {
+  AllowReverse();
+  for (const uint8_t flags : {kTcpSyn, kTcpSynAck, kTcpSynAck, kTcpAck}) {
+    Send(client, Build(client, server, {kClientPort, kServerPort, flags, 100, 501}));
+    Send(server, Build(server, client, {kServerPort, kClientPort, flags, 500, 101}));
+    fleet.Run(30ms);
+    EXPECT_EQ(fleet.TakeDeliveries().size(), 2) << int{flags};
+  }
+}
+
+TEST_P(TcpTest, SynMayBeRefusedOrChallengedButAdmitsNoData) {
+  ASSERT_TRUE(SendToServer(kTcpSyn, 100, 0));
+  EXPECT_FALSE(
+      Passes(server, client, server.BuildTo(client).BuildTcp({kServerPort, kClientPort, kTcpAck, 7, 8}, Bytes(1))));
+  EXPECT_FALSE(SendToClient(kTcpRst | kTcpAck, 0, 100));
+  EXPECT_TRUE(SendToClient(kTcpAck, 7, 8));
+  EXPECT_TRUE(SendToServer(kTcpRst, 8, 0));
+  EXPECT_TRUE(SendToClient(kTcpRst | kTcpAck, 0, 101));
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(TcpTest, StraySynOfABlockedConnectionAdmitsNoneOfItsAcks) {
+  Handshake();
+  AllowReverse();
+  Revoke();
+  ASSERT_TRUE(SendToClient(kTcpSyn, 501, 0));
+  EXPECT_FALSE(SendToServer(kTcpAck, 101, 501));
+  EXPECT_FALSE(SendToClient(kTcpRst, 501, 0));
 }
 
 class DatagramTest : public FleetTest {
@@ -127,6 +173,26 @@ TEST_P(DatagramTest, UdpTimeoutDependsOnAReply) {
   EXPECT_TRUE(PassesToClient(0, 1));
   fleet.Run(190s);
   EXPECT_FALSE(PassesToClient(0, 1));
+}
+
+TEST_P(DatagramTest, PortReachesItsOwnAddressWithEqualL4Ports) {
+  for (int count = 0; count < 2; ++count) EXPECT_TRUE(Passes(server, server, Build(server, server, {7, 7})));
+}
+
+TEST_P(DatagramTest, FlowFollowsAVirtualAddressToItsStandbyAndBack) {
+  Vm standby{14, 2, server.address};
+  fleet.Commit(1, {standby.PutPort(), standby.PutRule(kIngress)});
+  ASSERT_TRUE(Connect());
+  for (const bool is_disabled : {true, false}) {
+    proto::Change failure = server.PutPort();
+    is_disabled ? failure.mutable_put_port()->set_disabled(true) : failure.mutable_put_port()->clear_host();
+    fleet.Commit(1, {failure});
+    std::swap(server, standby);
+    EXPECT_TRUE(PassesToServer() && PassesToClient());
+    std::swap(server, standby);
+    fleet.Commit(1, {server.PutPort()});
+    EXPECT_TRUE(PassesToClient() && PassesToServer());
+  }
 }
 
 TEST_P(DatagramTest, EchoReplyNeedsItsRequest) {

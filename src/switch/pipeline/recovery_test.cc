@@ -1,237 +1,252 @@
-// Restarts, wipes, damaged files and migration.
+// Restarts, wipes and silent holders.
 #include <random>
 
-#include "switch/conntrack/state_file.h"
 #include "tests/fixtures/pipeline/test_fixture.h"
 
 namespace epochwall::datapath::testing {
 namespace {
 
+using packet::kTcpSyn;
+
 EPOCHWALL_FLEET_SUITE(RecoveryTest, true);
 
 TEST_P(RecoveryTest, SurvivesTheKillOfEverySwitchWithoutCountingDowntime) {
   ASSERT_TRUE(Connect());
-  LoseBackupTraffic();
+  LoseMessages([](MessageType type, const TunnelSend&) { return type >= MessageType::kOpen; });
   for (size_t index = 0; index < kHostCount; ++index) fleet.Kill(index);
   fleet.Run(1h);
   for (size_t index = 0; index < kHostCount; ++index) fleet.Start(index);
-  EXPECT_TRUE(PassesToClient());
+  ExpectOpener(client);
   EXPECT_GE(fleet.GetDatapath(client.host_index).GetStatus().attached_entry_count, 1);
 }
 
-TEST_P(RecoveryTest, SurvivesTheWipeOfAnyTwoSwitchesAgainAndAgain) {
+TEST_P(RecoveryTest, SurvivesTheWipeOfAnyThreeSwitchesAgainAndAgain) {
   ASSERT_TRUE(Connect());
-  for (size_t first = 0; first < kHostCount; ++first) {
-    for (size_t second = first + 1; second < kHostCount; ++second) {
-      WipeAndStart({first, second});
-      fleet.Run(1s);
-    }
+  std::array<size_t, kHostCount> order{0, 1, 2, 3, 4};
+  do {
+    fleet.Run(100ms);
+    WipeAndStart({order[0], order[1], order[2]});
+  } while (std::ranges::next_permutation(order).found);
+  ExpectOpener(client);
+  EXPECT_EQ(CountEntries(), 2);
+}
+
+TEST_P(RecoveryTest, SurvivesAWipeRightAfterAVmHasSeenTheConnection) {
+  if (GetParam().is_tcp) {
+    ASSERT_TRUE(PassesToServer(kTcpSyn));
+    Send(server, Build(server, client, {kServerPort, kClientPort, kTcpSynAck, 0, 1}));
+  } else {
+    Send(client, Build(client, server, {kClientPort, kServerPort}));
   }
-  EXPECT_TRUE(PassesToClient());
-  EXPECT_EQ(CountEntries(), 2);
-}
-
-TEST_P(RecoveryTest, ServerSpeaksFirstAtOnceAfterBothEndsAreWiped) {
-  AllowReverse();
-  ASSERT_TRUE(Connect());
-  fleet.Run(40ms);
-  WipeAndStart({client.host_index, server.host_index});
-  EXPECT_TRUE(PassesToClient());
-  Revoke();
-  EXPECT_FALSE(PassesToClient()) << "the reply opened a connection of its own";
-}
-
-TEST_P(RecoveryTest, ConnectionDeniedDuringAWipeStaysDenied) {
-  ASSERT_TRUE(Connect());
-  fleet.Run(100ms);
-  fleet.Wipe(server.host_index);
-  AllowReverse();
-  Revoke();
-  fleet.Start(server.host_index);
-  for (int count = 0; count < 60; ++count) EXPECT_FALSE(PassesToClient());
-}
-
-TEST_P(RecoveryTest, StaleStateFileIsCompletedFromBackups) {
-  const Bytes old_file = fleet.CopyStateFile(client.host_index);
-  ASSERT_TRUE(Connect());
-  fleet.Run(100ms);
-  fleet.Wipe(client.host_index, old_file);
-  fleet.Start(client.host_index);
-  fleet.Run(100ms);
-  EXPECT_EQ(CountEntries(), 2);
-}
-
-TEST_P(RecoveryTest, StaleFilesAndMirrorsDoNotBringBackExpiredEntries) {
-  ASSERT_TRUE(PassesToServer(packet::kTcpSyn));
-  fleet.Run(100ms);
-  const size_t holder = ListBackupHosts(0)[0];
-  const Bytes old_file = fleet.CopyStateFile(0);
-  const Bytes old_holder_file = fleet.CopyStateFile(holder);
-  fleet.Run(200s);
-  fleet.Wipe(0, old_file);
-  fleet.Wipe(holder, old_holder_file);
-  for (const size_t index : {size_t{0}, holder}) fleet.Start(index);
-  fleet.Run(10s);
-  EXPECT_EQ(CountEntries(), 0);
-}
-
-TEST_P(RecoveryTest, StaleFileDoesNotShortenALiveConnection) {
-  ASSERT_TRUE(Connect());
-  const Bytes old_file = fleet.CopyStateFile(0);
-  fleet.Run(150s);
-  ASSERT_TRUE(PassesToServer());
-  fleet.Wipe(0, old_file);
+  for (int count = 0; fleet.TakeDeliveries().empty(); ++count) {
+    ASSERT_LT(count, 100);
+    fleet.Run(100us);
+  }
+  CutTunnels({0});
+  fleet.Wipe(0);
+  fleet.Run(5ms);
+  CutTunnels({});
   fleet.Start(0);
-  fleet.Run(150s);
-  EXPECT_EQ(CountEntries(), 2);
+  ExpectOpener(client);
 }
 
-TEST_P(RecoveryTest, MigrationDoesNotRefetchUnchangedEntries) {
-  ASSERT_TRUE(Connect());
-  // The previous host then waits for a silent holder, so more entries may follow.
-  const size_t holder = ListBackupHosts(0)[0] == 1 ? ListBackupHosts(0)[1] : ListBackupHosts(0)[0];
-  fleet.Kill(holder);
-  WipeAndStart({0});
-  fleet.Run(2s);
-  Migrate(client, holder == 2 ? 3 : 2);
-  fleet.Commit(1, {client.PutPort()});
-  fleet.Run(3s);
-  std::map<MessageType, int> message_counts;
-  packet::TunnelCodec codec(fleet.config.cluster_id, fleet.config.keys);
-  fleet.filter = [&](const TunnelSend& send) {
-    if (send.destination == 0) ++message_counts[static_cast<MessageType>(codec.Decode(send.bytes).message_type)];
-    return true;
-  };
-  fleet.Run(2s);
-  EXPECT_GT(message_counts[MessageType::kInventoryRequest], 0);
-  EXPECT_EQ(message_counts[MessageType::kFetchRequest], 0);
-  EXPECT_TRUE(PassesToServer());
-}
-
-// The old lease stands for a migration that the new host has applied, but that is not committed yet.
-TEST_P(RecoveryTest, MigrationFetchesWhatThePreviousHostOpensOnALateLease) {
-  const Vm unmoved_client = client;
-  fleet.SetRelay(0, false);
-  Migrate(client, 2);
-  const Epoch old_epoch = fleet.Commit(1, {client.PutPort()}) - 1;
-  fleet.Run(4s);
-  fleet.GetHost(0).leases.Add(fleet.now(), {old_epoch, fleet.now() + 1s}, lease::Grantor::kRelay);
-  Send(unmoved_client, Build(client, server, {kClientPort, kServerPort, packet::kTcpSyn}));
-  fleet.Run(500ms);
-  EXPECT_EQ(fleet.GetDatapath(2).GetStatus().entry_count, 1);
-}
-
-TEST_P(RecoveryTest, CurrentStateFileNeedsOnlyAnInventory) {
+TEST_P(RecoveryTest, RestartWithTheTableSendsOnlyWhatHoldersLack) {
   ConnectMany(5000);
   fleet.Run(1s);
-  fleet.Kill(0);
-  fleet.Start(0);
-  fleet.Run(2 * fleet.latency);
+  ASSERT_TRUE(Connect());
+  size_t byte_count = 0;
+  fleet.filter = [&](const TunnelSend& send) { return (byte_count += send.bytes.size()) > 0; };
+  for (size_t index = 0; index < kHostCount; ++index) Restart(index);
   EXPECT_FALSE(fleet.GetDatapath(0).GetStatus().is_restoring);
-}
-
-TEST_P(RecoveryTest, DamagedStateFileIsCompletedFromBackups) {
-  ConnectMany(1000);
   fleet.Run(1s);
-  Bytes file = fleet.CopyStateFile(0);
-  for (size_t offset = conntrack::kFileHeaderSize; offset < file.size(); offset += 1024) file[offset + 64] ^= 1;
-  fleet.Wipe(0, file);
-  fleet.Start(0);
-  ASSERT_LT(CountEntries(), 2000);
-  fleet.Run(100ms);
-  EXPECT_EQ(CountEntries(), 2000);
+  EXPECT_LT(byte_count, 10'000);
+  WipeAndStart({0, 1});
+  fleet.Run(1s);
+  EXPECT_EQ(CountEntries(), 2 * 5001);
 }
 
 TEST_P(RecoveryTest, FirstPacketsAfterARestartWaitForAPeerLease) {
   ASSERT_TRUE(Connect());
-  fleet.Kill(server.host_index);
-  fleet.GetHost(server.host_index).has_relay = false;
-  fleet.Start(server.host_index);
+  fleet.SetRelay(server.host_index, false);
+  Restart(server.host_index);
   EXPECT_TRUE(PassesToServer());
 }
 
-TEST_P(RecoveryTest, ForeignStateFileIsDiscarded) {
-  ASSERT_TRUE(Connect());
-  fleet.Wipe(3, fleet.CopyStateFile(client.host_index));
-  fleet.Start(3);
-  EXPECT_TRUE(fleet.GetDatapath(3).GetStatus().discarded_state_file);
-  EXPECT_EQ(fleet.GetDatapath(3).GetStatus().entry_count, 0);
-}
-
-TEST_P(RecoveryTest, BackupsSurviveARestartOfTheirHolders) {
+TEST_P(RecoveryTest, WipedSwitchDoesNothingUntilItReachesARelay) {
   ASSERT_TRUE(Connect());
   fleet.Run(100ms);
-  for (size_t index = 0; index < kHostCount; ++index) fleet.Kill(index);
-  WipeAndStart({client.host_index, server.host_index});
-  for (size_t index = 0; index < kHostCount; ++index) {
-    if (!fleet.GetHost(index).datapath) fleet.Start(index);
-  }
-  EXPECT_TRUE(PassesToClient());
+  fleet.SetRelay(server.host_index, false);
+  WipeAndStart({server.host_index});
+  EXPECT_FALSE(PassesToServer() || PassesToClient());
+  EXPECT_TRUE(fleet.GetDatapath(server.host_index).GetStatus().is_restoring);
+  fleet.SetRelay(server.host_index, true);
+  fleet.Run(30ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 2);
 }
 
-TEST_P(RecoveryTest, RestoresEveryEntryUnderLoss) {
-  ConnectMany(5000);
-  fleet.filter = [random = std::mt19937(1)](const TunnelSend&) mutable { return random() % 5 != 0; };
+TEST_P(RecoveryTest, RestoresEveryEntryUnderLossAndReordering) {
+  ConnectMany(3000);
+  fleet.filter = [&, random = std::mt19937(1)](const TunnelSend&) mutable {
+    fleet.latency = random() % 3000 * 1us;
+    return random() % 10 != 0;
+  };
   for (int round = 0; round < 3; ++round) {
     fleet.Run(3s);
     WipeAndStart({client.host_index, server.host_index});
   }
   fleet.Run(3s);
-  EXPECT_EQ(CountEntries(), 2 * 5000);
+  EXPECT_EQ(CountEntries(), 2 * 3000);
 }
 
-TEST_P(RecoveryTest, EndedConnectionsLeaveTheBackups) {
-  ASSERT_TRUE(PassesToServer(packet::kTcpSyn));
-  fleet.Run(135s);
-  WipeAndStart({client.host_index, server.host_index});
-  fleet.Run(1s);
-  EXPECT_EQ(CountEntries(), 0);
-}
-
-TEST_P(RecoveryTest, RestartsDoNotGrowTheStateFiles) {
+TEST_P(RecoveryTest, EndedConnectionsLeaveTheReplicasAndReturnTheirPages) {
   ConnectMany(2000);
-  const auto restart_and_measure = [&] {
-    for (int count = 0; count < 5; ++count) {
-      fleet.Kill(client.host_index);
-      fleet.Start(client.host_index);
-      fleet.Run(2s);
-    }
-    return fleet.CopyStateFile(ListBackupHosts(client.host_index)[0]).size();
-  };
-  EXPECT_EQ(restart_and_measure(), restart_and_measure());
+  DeleteConnections({0, 1});
+  fleet.Run(20s);
+  for (size_t index = 0; index < kHostCount; ++index) {
+    for (const auto& [port, partition] : fleet.GetDatapath(index).GetTable().partitions())
+      EXPECT_TRUE(partition.pages.empty());
+  }
 }
 
-TEST_P(RecoveryTest, MigrationKeepsAnIdleConnectionWhenBothEndsMove) {
+TEST_P(RecoveryTest, LongRestoreServesWaitingAndNewConnectionsFirst) {
   ASSERT_TRUE(Connect());
-  Migrate(client, 2);
-  Migrate(server, 3);
-  fleet.Commit(1, {client.PutPort(), server.PutPort()});
-  EXPECT_TRUE(PassesToClient());
-  EXPECT_TRUE(PassesToServer());
-  fleet.Run(45s);
-  EXPECT_EQ(CountEntries(), 2);
+  ConnectMany(20'000);
+  fleet.latency = 2ms;
+  WipeAndStart({0, 1});
+  EXPECT_TRUE(Passes(server, client, Build(server, client, {kServerPort, 19'999})));
+  EXPECT_TRUE(Passes(client, server, Build(client, server, {kClientPort + 1, kServerPort, kTcpSyn}), 40ms));
+  EXPECT_TRUE(fleet.GetDatapath(0).GetStatus().is_restoring);
+  ExpectOpener(client);
 }
 
-TEST_P(RecoveryTest, MigrationKeepsABlockedConnectionBlocked) {
+TEST_P(RecoveryTest, StalledRestoreFailsClosedWhenItsQueueFillsOrItsWaitEnds) {
   ASSERT_TRUE(Connect());
   AllowReverse();
   Revoke();
-  Migrate(client, 2);
-  Migrate(server, 2);
-  fleet.Commit(1, {client.PutPort(), server.PutPort()});
+  fleet.Run(100ms);
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kOpen; });
+  WipeAndStart({0, 1});
+  const Bytes reply = Build(server, client, {kServerPort, kClientPort});
+  for (int count = 0; count < 50'000; ++count) Send(server, reply);
+  fleet.Run(1min);
   EXPECT_FALSE(PassesToClient());
-  fleet.Run(2s);
-  EXPECT_FALSE(PassesToClient());
+  EXPECT_GT(CountDrops(DropReason::kQueueFull), 0);
+  EXPECT_EQ(CountDrops(DropReason::kQueueFull) + CountDrops(DropReason::kRestoreTimeout), 50'000);
+  CutTunnels({});
+  fleet.Run(1s);
+  ExpectOpener(client);
 }
 
-TEST_P(RecoveryTest, MigrationSurvivesTwoMovesInARow) {
+TEST_P(RecoveryTest, DeniedPacketsDoNotTakeTheRoomOfAllowedOnesDuringARestore) {
   ASSERT_TRUE(Connect());
-  for (const size_t host_index : {2, 3}) {
-    Migrate(client, host_index);
-    Migrate(server, host_index + 1);
-    fleet.Commit(1, {client.PutPort(), server.PutPort()});
+  const Vm target{16, 2, MakeAddress(3)};
+  fleet.Commit(1, {target.PutPort(), target.PutRule(kEgress), client.PutRule(kIngress)});
+  fleet.Run(100ms);
+  WipeAndStart({0});
+  for (uint16_t port = 0; port < 50'000; ++port) Send(client, Build(client, target, {1, port}));
+  EXPECT_TRUE(Passes(client, server, Build(client, server, {kClientPort, kServerPort}), 500ms));
+}
+
+TEST_P(RecoveryTest, RestoreDelistsOneSilentHolderButWaitsForTwo) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(100ms);
+  const std::vector<size_t> holders = ListHolders(0);
+  CutTunnels({holders[0], holders[1]});
+  WipeAndStart({0});
+  fleet.Run(5s);
+  EXPECT_TRUE(fleet.GetDatapath(0).GetStatus().is_restoring);
+  ExpectOpener(client);
+  EXPECT_FALSE(Passes(client, server, Build(client, server, {1, 2, kTcpSyn}), 3s));
+  CutTunnels({holders[0]});
+  fleet.Run(1s);
+  EXPECT_TRUE(Connect(kClientPort + 1));
+  EXPECT_EQ(std::ranges::count(ListHolders(0), holders[0]), 0);
+}
+
+TEST_P(RecoveryTest, ReversalWaitsForASilentHolderWhoseOldEntryNeverReturns) {
+  ASSERT_TRUE(Connect());
+  AllowReverse();
+  fleet.Run(100ms);
+  CutTunnels({ListHolders(0)[0]});
+  fleet.has_controller = false;
+  DeleteConnections({0, 1});
+  EXPECT_FALSE(ConnectInReverse());
+  Restart(0);
+  EXPECT_FALSE(ConnectInReverse());
+  fleet.has_controller = true;
+  fleet.Run(1s);
+  fleet.TakeDeliveries();
+  ASSERT_TRUE(ConnectInReverse());
+  fleet.Run(100ms);
+  CutTunnels({});
+  WipeAndStart({0, 1});
+  ExpectOpener(server);
+}
+
+TEST_P(RecoveryTest, ReplayedMessagesDoNotBringBackAnOldOrientation) {
+  std::vector<TunnelSend> history;
+  LoseMessages([&](MessageType, const TunnelSend& send) { return history.emplace_back(send).bytes.empty(); });
+  ASSERT_TRUE(Connect());
+  AllowReverse();
+  fleet.Run(100ms);
+  WipeAndStart({0, 1});
+  fleet.Run(100ms);
+  CutTunnels({});
+  DeleteConnections({0, 1});
+  ASSERT_TRUE(ConnectInReverse());
+  for (int round = 0; round < 2; ++round) {
+    for (const TunnelSend& send : history) fleet.SendTunnel(send.destination, send.bytes);
+    fleet.Run(200ms);
+    WipeAndStart({0, 1});
   }
-  EXPECT_TRUE(PassesToClient());
+  ExpectOpener(server);
+}
+
+TEST_P(RecoveryTest, ConnectionFollowsTheOneEndThatRetainsIt) {
+  for (const bool is_initiator_lost : {true, false}) {
+    DeleteConnections({0, 1});
+    ASSERT_TRUE(Connect());
+    for (const size_t index : {0, 1}) {
+      fleet.GetDatapath(index).DeleteConnections(fleet.GetTime(), {}, 0, UINT32_MAX, [&](const ConnectionView& view) {
+        return view.is_initiator_local == is_initiator_lost;
+      });
+    }
+    ExpectOpener(client);
+  }
+}
+
+TEST_P(RecoveryTest, ReplacesAHolderThatIsSilentForFiveMinutesOrDrains) {
+  const std::vector<size_t> holders = ListHolders(0);
+  ASSERT_EQ(holders.size(), 3);
+  fleet.Kill(holders[0]);
+  fleet.Run(4min);
+  EXPECT_EQ(ListHolders(0), holders);
+  EXPECT_EQ(fleet.GetDatapath(0).GetStatus().missing_replica_count, 1);
+  fleet.Run(2min);
+  EXPECT_EQ(std::ranges::count(ListHolders(0), holders[0]), 0);
+  EXPECT_EQ(fleet.GetDatapath(0).GetStatus().missing_replica_count, 0);
+  fleet.Start(holders[0]);
+  fleet.Commit(0, {PutHost(holders[1], true)});
+  fleet.Run(3s);
+  EXPECT_EQ(std::ranges::count(ListHolders(0), holders[1]), 0);
+  EXPECT_EQ(ListHolders(0).size(), 3);
+}
+
+EPOCHWALL_FLEET_SUITE(SameHostTest, scenario.is_same_host);
+
+TEST_P(SameHostTest, OpenNeedsTwoHoldersOrTheirDelisting) {
+  const std::vector<size_t> holders = ListHolders(0);
+  fleet.has_controller = false;
+  fleet.Kill(holders[0]);
+  EXPECT_TRUE(Connect(1));
+  fleet.Kill(holders[1]);
+  EXPECT_FALSE(Connect(2));
+  for (size_t index = 1; index < kHostCount; ++index) fleet.Kill(index);
+  EXPECT_TRUE(PassesToClient(packet::kTcpAck, 1));
+  EXPECT_FALSE(Connect(3));
+  fleet.has_controller = true;
+  fleet.Run(500ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 2);
 }
 
 }  // namespace

@@ -28,7 +28,8 @@ enum class DropReason : uint8_t {
   kLeaseExpired,
   kQuotaExceeded,
   kTableFull,
-  kUnverifiedRateLimit,
+  kRestoreTimeout,
+  kHolderTimeout,
   kFragmentOverlap,
   kFragmentTimeout,
   kQueueFull,
@@ -66,23 +67,25 @@ struct Counters {
   uint64_t delivered_packets = 0;
   uint64_t redirected_packets = 0;  // Passed on to a migrated port's new host.
   uint64_t admitted_connections = 0;
-  uint64_t rebuilt_connections = 0;   // From the other end.
-  uint64_t restored_connections = 0;  // From a backup or a port's previous host.
+  uint64_t restored_connections = 0;  // From a holder.
   uint64_t expired_connections = 0;
   uint64_t revalidations = 0;
-  uint64_t adopted_stamps = 0;
+  uint64_t adopted_stamps = 0;  // That allowed what this switch denied.
   uint64_t orientation_changes = 0;
   uint64_t peer_leases = 0;
 };
 
 struct Status {
-  size_t entry_count = 0;  // One for each end of a connection that is on this host.
+  size_t entry_count = 0;  // One for each end of a connection, or of an unanswered SYN, that is on this host.
   size_t max_entries = 0;
-  size_t attached_entry_count = 0;  // Found in the state file at start.
+  bool has_refused_for_room = false;  // A packet was dropped as kTableFull in the last minute.
+  size_t attached_entry_count = 0;    // Found in the table at start.
   bool discarded_state_file = false;
-  // Backup streams that have not caught up, and 1 while other switches may not know that this one lost their mirrors.
-  size_t missing_backup_count = 0;
-  bool is_restoring = false;
+  // Holders that are not listed or not filled, and replicas here that their hosts have not begun to fill.
+  size_t missing_replica_count = 0;
+  bool awaits_first_holders = false;
+  bool is_restoring = false;  // The switch does not know its ports yet, or one of them has a holder left to read.
+  bool has_pending_import = false;
 };
 
 struct VerdictRecord {

@@ -4,54 +4,72 @@ namespace epochwall::datapath {
 namespace {
 
 constexpr Slot kRoundsPerPass = 8;
-constexpr Slot kSlotsPerTick = 1024;
+constexpr Slot kSlotsPerPage = 1 << conntrack::Table::kSlotBits;
+constexpr size_t kPagesPerTick = 12;
 
 }  // namespace
 
 void Sweeper::Tick() {
-  const conntrack::Table& table = core_.tracker.table();
-  if (core_.context.time.now >= next_round_) {
-    next_round_ = core_.context.time.now + kRoundInterval;
-    remaining_slots_ = table.size() == 0 ? 0 : table.GetSlotLimit() / kRoundsPerPass;
-    SweepPorts();
+  if (core_.context.now >= next_round_) {
+    next_round_ = core_.context.now + kRoundInterval;
+    remaining_slot_count_ = table_.GetSlotLimit() / kRoundsPerPass;
+    next_compacted_port_ = next_compacted_port_.value_or(PortId{});
+    ExpireFragments();
   }
-  const Slot slot_count = std::min(remaining_slots_, kSlotsPerTick);
-  remaining_slots_ -= slot_count;
-  for (Slot count = 0; count < slot_count; ++count) {
-    if (++cursor_ >= table.GetSlotLimit()) cursor_ = 0;
-    if (table.IsLive(cursor_)) SweepSlot(cursor_);
-  }
+  table_.RunMaintenance();
+  SweepSlots();
+  CompactPartitions();
 }
 
-bool Sweeper::HasDeparted(const LocalPort& port) const {
-  return !port.IsBound() && (port.is_deleted || core_.tracker.clock() - port.unbound_at > kDepartedPortSeconds);
-}
-
-void Sweeper::SweepSlot(Slot slot) {
-  Tracker& tracker = core_.tracker;
-  LocalPort& port = *core_.ports.Find(tracker.table().GetEntry(slot).port);
-  // Without a packet, a blocked entry would not notice that it is allowed again, and its timeout would run on.
-  const bool may_be_unblocked = tracker.MayResume(port, slot) && tracker.IsStale(port, slot);
-  if (may_be_unblocked || tracker.IsExpired(slot)) {
-    tracker.Revalidate(port, slot);
-  } else if (HasDeparted(port) ||
-             (port.IsBound() && tracker.IsStale(port, slot) && tracker.IsRemotePortDeleted(slot))) {
-    tracker.Erase(port, slot);
-  }
-}
-
-void Sweeper::SweepPorts() {
-  std::vector<PortId> departed;
-  for (auto& [id, port] : core_.ports.ports()) {
-    if (port.fragments) {
-      for (size_t count = port.fragments->Expire(core_.context.time.now); count > 0; --count) {
-        core_.drops.Record({DropReason::kFragmentTimeout}, {&port, id});
-      }
-      if (port.fragments->empty()) port.fragments.reset();
+void Sweeper::SweepSlots() {
+  for (size_t page_count = 0; page_count < kPagesPerTick && remaining_slot_count_ > 0;) {
+    remaining_slot_count_ -= std::min(remaining_slot_count_, kSlotsPerPage);
+    cursor_ = (cursor_ + kSlotsPerPage) % table_.GetSlotLimit();
+    // A replica has something to sweep only if it once was a table.
+    conntrack::Partition* partition = table_.FindPageOwner(cursor_);
+    if (partition == nullptr || partition->header->writer == 0 || !partition->IsAttached()) continue;
+    ++page_count;
+    for (Slot slot = cursor_; slot < cursor_ + kSlotsPerPage; ++slot) {
+      if (table_.FindOwner(slot) != nullptr) SweepEntry(*partition, slot);
     }
-    if (port.entry_count == 0 && HasDeparted(port)) departed.push_back(id);
   }
-  for (const PortId id : departed) core_.ports.Erase(id);
+}
+
+void Sweeper::SweepEntry(conntrack::Partition& partition, Slot slot) {
+  const Entry& entry = table_.GetEntry(slot);
+  LocalPort* port = core_.ports.Find(partition.header->port);
+  if (port == nullptr) {
+    if (!partition.IsTable() && entry.GetType() != EntryType::kConnection) table_.Delete(partition, slot);
+  } else if (entry.GetType() == EntryType::kTombstone) {
+    if (port->replicas->IsDeletedEverywhere(entry)) table_.Delete(partition, slot);
+  } else if (core_.tracker.NeedsSweep(*port, slot)) {
+    core_.tracker.Revalidate(*port, slot);
+  }
+}
+
+void Sweeper::ExpireFragments() {
+  for (auto& [id, port] : core_.ports.ports()) {
+    if (!port.fragments) continue;
+    for (size_t count = port.fragments->Expire(core_.context.now); count > 0; --count) {
+      core_.drops.Record({DropReason::kFragmentTimeout}, {&port, id});
+    }
+    if (port.fragments->empty()) port.fragments.reset();
+  }
+}
+
+// Stops after the first partition in which it has freed pages, and continues there in the next tick.
+void Sweeper::CompactPartitions() {
+  const std::optional<PortId> first = std::exchange(next_compacted_port_, std::nullopt);
+  if (!first || core_.context.now < earliest_compaction_) return;
+  for (auto position = table_.partitions().lower_bound(*first); position != table_.partitions().end(); ++position) {
+    const LocalPort* port = core_.ports.Find(position->first);
+    if (position->second.pages.empty() ||
+        (port != nullptr && (port->replicas->IsScanning() || core_.routes.IsScanning(port->id))))
+      continue;
+    if (!table_.CompactPartition(*table_.FindPartition(position->first))) continue;
+    next_compacted_port_ = position->first;
+    return;
+  }
 }
 
 }  // namespace epochwall::datapath

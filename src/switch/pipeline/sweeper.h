@@ -1,5 +1,5 @@
-// Frees what no packet will: idle entries, entries of deleted ports, old fragments and departed ports.
-// No verdict depends on it, because a lookup checks the same conditions.
+// Frees what no packet will: idle entries, entries of deleted ports, acknowledged tombstones, old fragments and sparse
+// pages. No verdict depends on it, because a lookup checks the same conditions.
 #pragma once
 
 #include "switch/pipeline/core.h"
@@ -8,25 +8,32 @@ namespace epochwall::datapath {
 
 class Sweeper {
  public:
-  // How long a port that has left keeps its entries here, for its next host to fetch, and has its packets redirected.
-  static constexpr uint32_t kDepartedPortSeconds = 30;
-
-  explicit Sweeper(Core& core) : core_(core), next_round_(core.context.time.now + kRoundInterval) {}
+  explicit Sweeper(Core& core)
+      : core_(core), table_(core.context.table), next_round_(core.context.now + kRoundInterval) {}
 
   void Tick();
-  Instant GetNextDeadline() const { return remaining_slots_ > 0 ? core_.context.time.now : next_round_; }
+  Instant GetNextDeadline() const {
+    return remaining_slot_count_ > 0 || next_compacted_port_ || table_.NeedsMaintenance() ? core_.context.now
+                                                                                          : next_round_;
+  }
+  // A scan of the slots is in progress, and would miss an entry that moved.
+  void PostponeCompaction() { earliest_compaction_ = core_.context.now + 2 * kRoundInterval; }
 
  private:
   static constexpr Duration kRoundInterval = 1s;
 
-  bool HasDeparted(const LocalPort& port) const;
-  void SweepSlot(Slot slot);
-  void SweepPorts();
+  void SweepSlots();
+  void SweepEntry(conntrack::Partition& partition, Slot slot);
+  void ExpireFragments();
+  void CompactPartitions();
 
   Core& core_;
+  conntrack::Table& table_;
   Instant next_round_;
+  Instant earliest_compaction_ = Instant::min();
   Slot cursor_ = 0;
-  Slot remaining_slots_ = 0;
+  Slot remaining_slot_count_ = 0;
+  std::optional<PortId> next_compacted_port_;
 };
 
 }  // namespace epochwall::datapath

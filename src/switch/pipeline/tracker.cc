@@ -3,188 +3,243 @@
 namespace epochwall::datapath {
 namespace {
 
+using conntrack::Sender;
+using policy::VerdictReason;
+
 // A running datapath is called every second, so a longer gap is a pause.
 constexpr Duration kMaxClockStep = 2s;
 
-conntrack::RulePair GetRules(const Judgement& judgement) {
-  return {judgement.verdict.egress_rule, judgement.verdict.ingress_rule};
-}
-
-void CountEntry(LocalPort& port) {
-  ++port.entry_count;
-  ++port.install_count;
-  ++port.tenant->entry_count;
-}
-
-// Adding a port does not raise last_change, so the lack of one must not be cached.
-Epoch GetCacheableEpoch(const Judgement& judgement) {
-  return judgement.verdict.reason == policy::VerdictReason::kPortMissing ? 0 : judgement.epoch;
-}
-
 }  // namespace
 
-Tracker::Tracker(Context& context, PortTable& ports, conntrack::StateFile& file, uint32_t max_entries)
-    : context_(context),
-      file_(file),
-      clock_(file.GetClock()),
-      table_(file, max_entries, context.random(), [&](Entry& entry) {
-        CountEntry(ports.FindOrCreate(entry.port, clock_));
-        // Other entries are marked at their next packet, but the timeout of a handshake depends on it.
-        if (entry.IsTcp() && !entry.HasAny(Entry::kEstablished)) entry.flags |= Entry::kUnproven;
-      }) {}
-
 void Tracker::AdvanceClock(Instant previous) {
-  const Instant now = context_.time.now;
-  if (context_.leases.GetDeliveryExpiry(context_.GetAppliedEpoch()) <= now) return;
-  clock_fraction_ += std::clamp(now - previous, Duration::zero(), kMaxClockStep);
+  if (!context_.HasLease(context_.GetAppliedEpoch())) return;
+  clock_fraction_ += std::clamp(context_.now - previous, Duration::zero(), kMaxClockStep);
   if (clock_fraction_ < 1s) return;
   clock_ += clock_fraction_ / 1s;
   clock_fraction_ %= 1s;
-  file_.SetClock(clock_);
+  context_.pages.progress().clock = clock_;
 }
 
-uint32_t Tracker::GetIdleSeconds(Slot slot) const {
-  return std::max(static_cast<int32_t>(clock_ - table_.GetEntry(slot).last_seen), 0);
-}
-
-bool Tracker::IsStaleCopy(Slot slot) const {
-  if (table_.IsUnchecked(slot)) return is_state_file_stale_;
-  return are_restored_entries_stale_ && table_.GetEntry(slot).GetVerdictEpoch() == 0;
-}
-
-void Tracker::AgeStaleCopies(PortTable& ports, uint32_t seconds, bool includes_restored) {
-  is_state_file_stale_ = true;
-  are_restored_entries_stale_ = includes_restored;
-  for (Slot slot = 0; slot < table_.GetSlotLimit(); ++slot) {
-    if (!table_.IsLive(slot) || !IsStaleCopy(slot)) continue;
-    Entry& entry = table_.GetEntry(slot);
-    // Its sequence position keeps it harmless, so it need not depend on the dates being right.
-    if (conntrack::IsLongLived(entry)) continue;
-    LocalPort& port = *ports.Find(entry.port);
-    if (port.has_migrated_entries && !table_.IsUnchecked(slot)) continue;
-    entry.last_seen -= seconds;
-    if (IsExpired(slot)) Erase(port, slot);
-  }
-}
-
-bool Tracker::IsExpired(Slot slot) const {
+// The partition may have been a replica until its binding, and a replica sees no packets.
+bool Tracker::IsExpired(const LocalPort& port, Slot slot) const {
   const uint32_t idle_seconds = GetIdleSeconds(slot);
   return idle_seconds > conntrack::kMinTimeoutSeconds &&
-         idle_seconds > conntrack::GetTimeoutSeconds(table_.GetEntry(slot));
+         std::min(idle_seconds, clock_ - port.partition->header->binding_clock) >
+             conntrack::GetTimeoutSeconds(table_.GetEntry(slot));
 }
 
-bool Tracker::MayResume(const LocalPort& port, Slot slot) const {
+bool Tracker::MayResume(Slot slot) const {
   const Entry& entry = table_.GetEntry(slot);
-  return entry.HasAny(Entry::kBlocked) && conntrack::IsLongLived(entry) && port.IsBound();
+  return entry.HasAny(Entry::kBlocked) && conntrack::IsLongLived(entry);
 }
 
-bool Tracker::IsRemotePortDeleted(Slot slot) const {
-  return context_.store.FindPort(table_.GetEntry(slot).remote_port) == nullptr &&
-         context_.GetAppliedEpoch() >= table_.GetProvenance(slot).admission_epoch;
+// The remote port is deleted, and not merely too new for this switch; or the entry is a note of an earlier binding.
+bool Tracker::IsObsolete(const LocalPort& port, Slot slot, const policy::Port* remote) const {
+  if (remote == nullptr && context_.GetAppliedEpoch() >= table_.GetProvenance(slot).admission_epoch) return true;
+  return table_.GetEntry(slot).GetType() != EntryType::kConnection &&
+         table_.GetProvenance(slot).admission_epoch < port.binding;
 }
 
-std::optional<Judgement> Tracker::Reclassify(const LocalPort& port, Slot slot) const {
+bool Tracker::NeedsSweep(const LocalPort& port, Slot slot) const {
+  if (IsExpired(port, slot)) return true;
+  return IsStale(port, slot) &&
+         (MayResume(slot) || IsObsolete(port, slot, context_.store.FindPort(table_.GetEntry(slot).remote_port)));
+}
+
+std::optional<VersionedVerdict> Tracker::Reclassify(const LocalPort& port, Slot slot) const {
   const Entry& entry = table_.GetEntry(slot);
+  const bool is_expired = IsExpired(port, slot);
   const policy::Port* remote = context_.store.FindPort(entry.remote_port);
-  if (remote == nullptr && IsRemotePortDeleted(slot)) return std::nullopt;
-  const packet::Tuple tuple = table_.GetKey(slot).ToTuple();
-  const Judgement judgement = Judge(context_, port, tuple, remote, entry.HasAny(Entry::kInitiator));
-  if (judgement.IsAllowed() || remote == nullptr) return judgement;
-  // A blocked entry must not stand in the way of the address's new owner.
-  const bool has_new_owner = !remote->OwnsAddress(tuple.destination) &&
-                             context_.GetAppliedEpoch() >= table_.GetProvenance(slot).admission_epoch &&
-                             port.policy->tenant->FindPortByAddress(port.policy->network, tuple.destination) != nullptr;
-  return has_new_owner ? std::nullopt : std::optional(judgement);
+  if ((is_expired && !MayResume(slot)) || IsObsolete(port, slot, remote)) return std::nullopt;
+  const VersionedVerdict verdict = Classify(context_, port, table_.GetKey(slot).ToTuple(), remote, entry.IsInitiator());
+  return is_expired && !verdict.IsAllowed() ? std::nullopt : std::optional(verdict);
 }
 
-std::optional<Judgement> Tracker::Evaluate(const LocalPort& port, Slot slot) const {
-  const bool is_expired = IsExpired(slot);
-  if (is_expired && !MayResume(port, slot)) return std::nullopt;
-  const Entry& entry = table_.GetEntry(slot);
-  const std::optional<Judgement> judgement = Reclassify(port, slot);
-  if (IsStale(port, slot) || !entry.IsAllowed()) {
-    return is_expired && judgement && !judgement->IsAllowed() ? std::nullopt : judgement;
-  }
+std::optional<VersionedVerdict> Tracker::Evaluate(const LocalPort& port, Slot slot) const {
+  std::optional<VersionedVerdict> verdict = Reclassify(port, slot);
+  if (!verdict || IsStale(port, slot)) return verdict;
   // The entry may have adopted a stamp from an epoch whose rules this switch does not have yet.
-  const bool has_rules = judgement && judgement->IsAllowed();
-  return Judgement{has_rules ? judgement->verdict : policy::Verdict{policy::VerdictReason::kAllowed},
-                   GetEffectiveEpoch(entry), entry.GetPeer()};
+  VersionedVerdict cached = GetVerdict(slot);
+  if (cached.IsAllowed() == verdict->IsAllowed()) cached.verdict = verdict->verdict;
+  return cached;
 }
 
-void Tracker::MarkRestored(Slot slot) {
-  if (table_.IsUnchecked(slot)) table_.SetChecked(slot);
-  Entry& entry = table_.GetEntry(slot);
-  entry.flags |= entry.IsTcp() ? Entry::kRestored | Entry::kUnproven : unsigned{Entry::kRestored};
-  entry.SetVerdict(false, 0);
-}
-
-[[gnu::flatten]] Slot Tracker::Revalidate(LocalPort& port, Slot slot) {
-  const bool is_expired = IsExpired(slot);
-  const auto end_entry = [&] {
-    if (is_expired) ++context_.counters.expired_connections;
-    Erase(port, slot);
-    return kNoSlot;
-  };
-  if (is_expired && !MayResume(port, slot)) return end_entry();
-  Entry& entry = table_.GetEntry(slot);
-  // An entry from the port's earlier stay on this host has missed packets, like one from a file.
-  if (table_.IsUnchecked(slot) || (entry.GetVerdictEpoch() < port.bound_epoch && IsStale(port, slot)))
-    MarkRestored(slot);
-  const bool had_verdict = entry.GetVerdictEpoch() != 0;
-  if (!IsStale(port, slot) || (EPOCHWALL_IS_MUTANT("mutant_no_revalidation") && had_verdict)) {
-    return is_expired ? end_entry() : slot;
+[[gnu::flatten]] bool Tracker::Revalidate(LocalPort& port, Slot slot) {
+  const bool is_expired = IsExpired(port, slot);
+  if (!is_expired && !IsStale(port, slot)) return true;
+  if (const std::optional<VersionedVerdict> verdict = Reclassify(port, slot)) {
+    ++context_.counters.revalidations;
+    SetVerdict(table_.GetEntry(slot), *verdict);
+    return true;
   }
-
-  ++context_.counters.revalidations;
-  const std::optional<Judgement> judgement = Reclassify(port, slot);
-  if (!judgement || (is_expired && !judgement->IsAllowed())) return end_entry();
-  const bool is_allowed = judgement->IsAllowed() && !(EPOCHWALL_IS_MUTANT("mutant_drop_on_change") && had_verdict);
-  const Epoch epoch = GetCacheableEpoch(*judgement);
-  SetVerdict(entry, is_allowed, epoch);
-  if (epoch != 0) entry.SetPeer(judgement->peer);
-  return slot;
+  if (is_expired) ++context_.counters.expired_connections;
+  table_.Delete(*port.partition, slot);
+  return false;
 }
 
-void Tracker::SetVerdict(Entry& entry, bool is_allowed, Epoch epoch) const {
-  entry.SetVerdict(is_allowed, epoch);
-  if (is_allowed != entry.HasAny(Entry::kBlocked)) return;
-  entry.last_seen = clock_;
-  entry.flags ^= Entry::kBlocked;
+conntrack::SlotList Tracker::FindAll(LocalPort& port, const HashedKey& key) {
+  conntrack::SlotList slots;
+  for (const Slot slot : table_.FindAll(*port.partition, key)) {
+    const EntryType type = table_.GetEntry(slot).GetType();
+    // A connection that ends stays as its tombstone.
+    if (type == EntryType::kTombstone || IsCurrent(port, slot) || Revalidate(port, slot) ||
+        type == EntryType::kConnection) {
+      slots.push_back(slot);
+    }
+  }
+  return slots;
 }
 
-std::optional<Refusal> Tracker::CheckCapacity(const LocalPort& port, bool is_new_connection) const {
+VersionedVerdict Tracker::GetVerdict(Slot slot) const {
+  const Entry& entry = table_.GetEntry(slot);
+  return {{entry.IsAllowed() ? VerdictReason::kAllowed : VerdictReason::kNoIngressRule},
+          GetEffectiveEpoch(entry),
+          entry.remote_binding,
+          entry.GetPeer()};
+}
+
+VersionedVerdict Tracker::FindVerdict(const LocalPort& port, const HashedKey& key, const FlowSlots& flow,
+                                      PortId remote_port, bool is_initiator) const {
+  VersionedVerdict newest;
+  for (const Slot slot :
+       {flow[EntryType::kConnection], flow[is_initiator ? EntryType::kSentSyn : EntryType::kReceivedSyn]}) {
+    if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator() != is_initiator) continue;
+    if (const VersionedVerdict verdict = GetVerdict(slot); verdict.epoch > newest.epoch) newest = verdict;
+  }
+  if (newest.epoch > context_.GetAppliedEpoch()) return newest;
+  return Classify(context_, port, key.key.ToTuple(), context_.store.FindPort(remote_port), is_initiator);
+}
+
+void Tracker::AdoptVerdict(const FlowSlots& flow, bool is_initiator, const VersionedVerdict& verdict) {
+  for (const Slot slot : flow.slots) {
+    if (slot == kNoSlot) continue;
+    Entry& entry = table_.GetEntry(slot);
+    if (entry.IsInitiator() == is_initiator && verdict.epoch > GetEffectiveEpoch(entry)) SetVerdict(entry, verdict);
+  }
+}
+
+void Tracker::SetVerdict(Entry& entry, const VersionedVerdict& verdict) const {
+  entry.verdict = 0;
+  conntrack::OrderStores();
+  entry.remote_binding = verdict.remote_binding;
+  entry.peer_address = verdict.peer.address;
+  entry.peer_l4_port = verdict.peer.port;
+  if (verdict.IsAllowed() == entry.HasAny(Entry::kBlocked)) {
+    entry.last_seen = clock_;
+    entry.flags ^= Entry::kBlocked;
+  }
+  conntrack::OrderStores();
+  // Adding a port does not raise last_change, so the lack of one must not be cached.
+  if (verdict.verdict.reason != VerdictReason::kPortMissing) entry.SetVerdict(verdict.IsAllowed(), verdict.epoch);
+}
+
+std::optional<Refusal> Tracker::CheckAdmission(Instant now) const {
+  if (context_.CanAdmit(now)) return std::nullopt;
+  // Leases do not survive a restart, and the first is a few round trips away.
+  const bool is_starting = now < context_.start_time + kAnswerTimeout;
+  return Refusal{.reason = DropReason::kAdmissionClosed, .timeout = is_starting ? kAnswerTimeout : Duration()};
+}
+
+std::optional<Refusal> Tracker::CheckCapacity(const LocalPort& port) const {
+  const auto is_exhausted = [](const conntrack::Usage& usage, size_t limit) {
+    return usage.entry_count >= limit || usage.entry_count + usage.tombstone_count >= 2 * limit;
+  };
   const Tenant& tenant = *port.tenant;
-  if (tenant.entry_count >= tenant.quota * (is_new_connection ? 1 : 2)) return Refusal{DropReason::kQuotaExceeded};
-  // Quotas may add up to more than the table. Its last eighth is for tenants that hold little of it.
-  const size_t max_entries = table_.max_entries();
-  if (is_new_connection && table_.size() >= max_entries - max_entries / 8 && tenant.entry_count >= max_entries / 32) {
+  if (is_exhausted(tenant.usage, tenant.quota)) return Refusal{DropReason::kQuotaExceeded};
+  // Quotas may add up to more than the table.
+  const bool may_use_reserve = !is_exhausted(tenant.usage, max_entries_ / 32);
+  if (is_exhausted(table_.usage(), max_entries_ + (may_use_reserve ? GetReserveSize(max_entries_) : 0))) {
     return Refusal{DropReason::kTableFull};
   }
   return std::nullopt;
 }
 
-Slot Tracker::Install(LocalPort& port, const HashedKey& key, Slot old_slot, const Claim& claim,
-                      const Judgement& judgement) {
-  if (old_slot != kNoSlot) {
-    if (table_.GetEntry(old_slot).HasAny(Entry::kInitiator) != claim.Has(Entry::kInitiator)) {
-      ++context_.counters.orientation_changes;
-    }
-    Erase(port, old_slot);
-  }
-  Entry entry{.flags = claim.flags, .remote_port = claim.remote_port, .origin = claim.origin, .last_seen = clock_};
-  if (judgement.epoch != 0) SetVerdict(entry, judgement.IsAllowed(), GetCacheableEpoch(judgement));
-  entry.SetPeer(judgement.peer);
-  const conntrack::RulePair rules = GetRules(judgement);
-  const Slot slot =
-      table_.Insert(key, entry, {claim.admission_epoch, judgement.IsAllowed() ? rules : conntrack::RulePair{}});
-  if (slot != kNoSlot) CountEntry(port);
-  return slot;
+std::optional<Refusal> Tracker::Insert(LocalPort& port, const HashedKey& key, FlowSlots& flow, EntryType type,
+                                       const NewEntry& entry) {
+  Entry row{.flags = static_cast<uint16_t>(entry.flags),
+            .last_seen = clock_,
+            .remote_port = entry.remote_port,
+            .sequence_or_id = entry.sequence_or_id};
+  row.SetType(type);
+  SetVerdict(row, entry.verdict);
+  const policy::Verdict& rules = entry.verdict.verdict;
+  flow[type] = table_.Insert(*port.partition, key, row,
+                             {entry.verdict.epoch, ToNumber(rules.egress_rule), ToNumber(rules.ingress_rule)});
+  return flow[type] == kNoSlot ? std::optional(Refusal{DropReason::kTableFull}) : std::nullopt;
 }
 
-void Tracker::Erase(LocalPort& port, Slot slot) {
-  table_.Erase(slot);
-  --port.entry_count;
-  --port.tenant->entry_count;
+std::optional<Refusal> Tracker::CreateConnection(LocalPort& port, const HashedKey& key, FlowSlots& flow,
+                                                 const NewEntry& entry) {
+  if (auto refusal = CheckAdmission(context_.now)) return refusal;
+  if (!port.replicas->AwaitRestore(key.key)) return kRestoreWait;
+  // A TCP connection replaces its note, which was counted.
+  if (auto refusal = key.key.IsTcp() ? std::nullopt : CheckCapacity(port)) return refusal;
+  Slot& tombstone = flow[EntryType::kTombstone];
+  if (flow[EntryType::kConnection] != kNoSlot) {
+    tombstone = std::exchange(flow[EntryType::kConnection], kNoSlot);
+    table_.Delete(*port.partition, tombstone);
+  }
+  if (tombstone != kNoSlot && ((table_.GetEntry(tombstone).flags ^ entry.flags) & Entry::kInitiator) != 0) {
+    if (!port.replicas->AwaitDeletion(tombstone)) return kHolderWait;
+    ++context_.counters.orientation_changes;
+  }
+  tombstone = kNoSlot;
+  if (auto refusal = Insert(port, key, flow, EntryType::kConnection, entry)) return refusal;
+  ++context_.counters.admitted_connections;
+  // The first packet for this end will wait for the push, which can overlap with the other end's.
+  if (entry.verdict.peer == context_.address) port.replicas->Flush();
+  return std::nullopt;
+}
+
+std::optional<Refusal> Tracker::NoteSyn(LocalPort& port, const HashedKey& key, FlowSlots& flow, const NewEntry& note,
+                                        size_t payload_size) {
+  const EntryType type = (note.flags & Entry::kInitiator) != 0 ? EntryType::kSentSyn : EntryType::kReceivedSyn;
+  if (auto refusal = CheckAdmission(context_.now)) return refusal;
+  if (flow[EntryType::kConnection] == kNoSlot && !port.replicas->AwaitRestore(key.key)) return kRestoreWait;
+  if (auto refusal = flow[type] == kNoSlot ? CheckCapacity(port) : std::nullopt) return refusal;
+  DeleteNote(port, flow, type);
+  if (auto refusal = Insert(port, key, flow, type, note)) return refusal;
+  table_.GetEntry(flow[type]).version = payload_size;
+  return std::nullopt;
+}
+
+std::optional<Refusal> Tracker::CompleteHandshake(LocalPort& port, const HashedKey& key, FlowSlots& flow, Sender sender,
+                                                  const IpPacket& syn_ack) {
+  const bool is_initiator = sender == Sender::kRemote;
+  const Slot note = flow[is_initiator ? EntryType::kSentSyn : EntryType::kReceivedSyn];
+  const Slot& slot = flow[EntryType::kConnection];
+  if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator() != is_initiator) {
+    const unsigned flags = Entry::kConfirmed | (is_initiator ? Entry::kInitiator : 0);
+    if (auto refusal =
+            CreateConnection(port, key, flow, {table_.GetEntry(note).remote_port, flags, 0, GetVerdict(note)})) {
+      return refusal;
+    }
+  } else if (table_.GetEntry(slot).HasAny(conntrack::kCloseFlags)) {
+    table_.MarkChanged(*port.partition, slot);
+    ++context_.counters.admitted_connections;
+  }
+  table_.GetProvenance(slot) = table_.GetProvenance(note);
+  conntrack::TrackHandshake(table_.GetEntry(slot), sender, syn_ack);
+  // In a simultaneous open the received SYN stays noted, because it identifies the other VM's SYN-ACK.
+  if (const Slot received_syn = flow[EntryType::kReceivedSyn]; received_syn != kNoSlot) {
+    Entry& received = table_.GetEntry(received_syn);
+    if (flow[EntryType::kSentSyn] != kNoSlot) received.flags |= Entry::kSimultaneousOpen;
+    if (!received.HasAny(Entry::kSimultaneousOpen)) DeleteNote(port, flow, EntryType::kReceivedSyn);
+  }
+  DeleteNote(port, flow, EntryType::kSentSyn);
+  return std::nullopt;
+}
+
+void Tracker::DeleteNote(LocalPort& port, FlowSlots& flow, EntryType type) {
+  if (flow[type] != kNoSlot) table_.Delete(*port.partition, std::exchange(flow[type], kNoSlot));
+}
+
+void Tracker::ConfirmEntry(LocalPort& port, Slot slot, uint32_t id) {
+  if (slot == kNoSlot) return;
+  Entry& entry = table_.GetEntry(slot);
+  if (entry.HasAny(Entry::kConfirmed) || entry.sequence_or_id != id) return;
+  table_.MarkChanged(*port.partition, slot);
+  entry.flags |= Entry::kConfirmed;
 }
 
 }  // namespace epochwall::datapath

@@ -1,113 +1,108 @@
-// Keeps the table's entries current: lazy revalidation, timeouts and quotas.
+// Creates entries and keeps them current: admission, quotas, lazy revalidation and timeouts.
 //
 // An edit never touches the table. A lookup compares the entry's verdict epoch with the tenant's last change, and
 // reclassifies the entry if it is older, for packets in both directions. Otherwise the verdict holds at the applied
-// epoch too, so an entry's effective epoch is the greater of the two.
+// epoch too, so an entry's effective epoch is the greater of the two. A verdict is a fact about the log, and so stays
+// valid across a restart.
 #pragma once
 
 #include <optional>
 
 #include "switch/conntrack/lifetime.h"
-#include "switch/conntrack/table.h"
-#include "switch/pipeline/judgement.h"
+#include "switch/pipeline/versioned_verdict.h"
 
 namespace epochwall::datapath {
 
-using conntrack::Entry;
-using conntrack::HashedKey;
-using conntrack::kNoSlot;
-using conntrack::Slot;
-
-// A connection as its opener, its other end or a backup describes it, from the local port's point of view.
-struct Claim {
-  bool Has(Entry::Flag flag) const { return (flags & flag) == flag; }
-
+// An entry or a note to create. Its verdict is an allow.
+struct NewEntry {
   PortId remote_port{};
-  uint16_t flags = 0;
-  uint64_t origin = 0;
-  Epoch admission_epoch = 0;
-  Epoch stamp = 0;  // 0, or an epoch at which the connection is allowed.
-  Endpoint sender;  // Who says so.
+  unsigned flags = 0;  // Entry::kInitiator and Entry::kConfirmed.
+  uint32_t sequence_or_id = 0;
+  VersionedVerdict verdict;
 };
-
-inline bool IsSameConnection(const Entry& entry, const Claim& claim) {
-  return entry.remote_port == claim.remote_port && ((entry.flags ^ claim.flags) & Entry::kInitiator) == 0;
-}
 
 class Tracker {
  public:
-  Tracker(Context& context, PortTable& ports, conntrack::StateFile& file, uint32_t max_entries);
+  Tracker(Context& context, uint32_t max_entries)
+      : context_(context), table_(context.table), max_entries_(max_entries), clock_(context.pages.progress().clock) {}
 
-  // Returns the bound port's entry for `key` with a verdict that holds at its effective epoch, or kNoSlot.
+  // For the fast path. One of the key's connections, with a verdict that holds at its effective epoch, or kNoSlot.
   [[gnu::always_inline]] Slot FindCurrent(LocalPort& port, const HashedKey& key) {
-    const Slot slot = table_.Find(key);
-    if (slot == kNoSlot || !(IsStale(port, slot) || MayHaveExpired(table_.GetEntry(slot)))) [[likely]]
-      return slot;
-    return Revalidate(port, slot);
+    const Slot slot = table_.FindConnection(*port.partition, key);
+    return slot == kNoSlot || IsCurrent(port, slot) || Revalidate(port, slot) ? slot : kNoSlot;
   }
-  // Starts loading what reclassifying the entry reads.
-  void PrefetchRemotePort(Slot slot) const { context_.store.PrefetchPort(table_.GetEntry(slot).remote_port); }
+  // All of the key's entries, likewise brought up to date.
+  conntrack::SlotList FindAll(LocalPort& port, const HashedKey& key);
+  // Deletes a connection or note that has ended and returns false, or else brings its verdict up to date.
+  bool Revalidate(LocalPort& port, Slot slot);
+  // What Revalidate would decide, with the deciding rules, without changing anything. Nothing if the entry has ended.
+  std::optional<VersionedVerdict> Evaluate(const LocalPort& port, Slot slot) const;
+
   Epoch GetEffectiveEpoch(const Entry& entry) const {
     return std::max(entry.GetVerdictEpoch(), context_.GetAppliedEpoch());
   }
-  // Counts a packet that the entry allows.
-  void RecordPacket(Slot slot, Entry& entry, conntrack::Sender sender, const packet::IpPacket& packet) {
+  // The verdict for this orientation at the applied epoch, or a newer one that an entry of `flow` has adopted.
+  VersionedVerdict FindVerdict(const LocalPort& port, const HashedKey& key, const FlowSlots& flow, PortId remote_port,
+                               bool is_initiator) const;
+  // Gives `verdict` to those of `flow`'s entries that have this orientation and an older one.
+  void AdoptVerdict(const FlowSlots& flow, bool is_initiator, const VersionedVerdict& verdict);
+  // For every packet from the local VM, also a dropped one, and for each that is delivered to it.
+  void RecordPacket(LocalPort& port, Slot slot, conntrack::Sender sender, const IpPacket& packet) {
     if (packet.is_icmp_error) return;
-    if (conntrack::TrackPacket(entry, sender, packet)) table_.MarkChanged(slot);
+    Entry& entry = table_.GetEntry(slot);
     entry.last_seen = clock_;
+    if (conntrack::TrackPacket(entry, sender, packet)) table_.MarkChanged(*port.partition, slot);
   }
 
-  // An entry that restates an existing connection may go up to twice the quota.
-  std::optional<Refusal> CheckCapacity(const LocalPort& port, bool is_new_connection) const;
-  // Replaces the entry in `old_slot`, if there is one. Returns kNoSlot if the table is full.
-  Slot Install(LocalPort& port, const HashedKey& key, Slot old_slot, const Claim& claim, const Judgement& judgement);
-  void Erase(LocalPort& port, Slot slot);
-  void SetVerdict(Entry& entry, bool is_allowed, Epoch epoch) const;
+  // The admission gate.
+  std::optional<Refusal> CheckAdmission(Instant now) const;
+  std::optional<Refusal> CheckCapacity(const LocalPort& port) const;
+  // These four update `flow`, which is that of `key` and the remote port.
+  // Replaces a connection that has the opposite orientation.
+  std::optional<Refusal> CreateConnection(LocalPort& port, const HashedKey& key, FlowSlots& flow,
+                                          const NewEntry& entry);
+  std::optional<Refusal> NoteSyn(LocalPort& port, const HashedKey& key, FlowSlots& flow, const NewEntry& note,
+                                 size_t payload_size);
+  // Creates or restarts the connection of a SYN-ACK that answers the flow's note.
+  std::optional<Refusal> CompleteHandshake(LocalPort& port, const HashedKey& key, FlowSlots& flow,
+                                           conntrack::Sender sender, const IpPacket& syn_ack);
+  void DeleteNote(LocalPort& port, FlowSlots& flow, EntryType type);
+  // Confirms the connection in `slot`, if there is one and it has this ID.
+  void ConfirmEntry(LocalPort& port, Slot slot, uint32_t id);
 
-  // What FindCurrent would decide, without changing anything. Nothing if the entry has ended.
-  std::optional<Judgement> Evaluate(const LocalPort& port, Slot slot) const;
-  bool IsExpired(Slot slot) const;
-  // A blocked entry that starts afresh if the policy allows it again, even once it has expired.
-  bool MayResume(const LocalPort& port, Slot slot) const;
-  // Erases the entry and returns kNoSlot if it has ended, and otherwise brings its verdict up to date.
-  Slot Revalidate(LocalPort& port, Slot slot);
-  // A port that is missing from an older policy than the entry's may simply not have been created yet.
-  bool IsRemotePortDeleted(Slot slot) const;
-  bool PredatesLastChange(const LocalPort& port, Slot slot) const {
+  // Starts loading what reclassifying the entry reads.
+  void PrefetchRemotePort(Slot slot) const { context_.store.PrefetchPort(table_.GetEntry(slot).remote_port); }
+  bool IsStale(const LocalPort& port, Slot slot) const {
     return table_.GetEntry(slot).GetVerdictEpoch() < port.last_change;
   }
-  bool IsStale(const LocalPort& port, Slot slot) const {
-    return PredatesLastChange(port, slot) || table_.IsUnchecked(slot);
-  }
-  uint32_t GetIdleSeconds(Slot slot) const;
-  // A mirror has shown that the host went on for `seconds` more than the state file says, and than the mirrors that
-  // were fetched, if `includes_restored`. Those seconds were not downtime, so they count toward the timeouts of the
-  // entries that no packet has touched since. Walks the table, so that it is durable at once.
-  void AgeStaleCopies(PortTable& ports, uint32_t seconds, bool includes_restored);
-  void NoteStaleRestore() { are_restored_entries_stale_ = true; }
-  // The latest copy has been fetched in full, and has replaced every stale entry that it can.
-  void ForgetStaleCopies() { is_state_file_stale_ = are_restored_entries_stale_ = false; }
-  bool IsStaleCopy(Slot slot) const;
-
+  // Whether Revalidate would end the entry or change its timeout, although no packet has come.
+  bool NeedsSweep(const LocalPort& port, Slot slot) const;
+  uint32_t GetIdleSeconds(Slot slot) const { return clock_ - table_.GetEntry(slot).last_seen; }
   // Entries age only while this switch runs and can deliver, so an outage expires nothing.
   void AdvanceClock(Instant previous);
-  uint32_t clock() const { return clock_; }
-  conntrack::Table& table() { return table_; }
-  const conntrack::Table& table() const { return table_; }
+  uint32_t max_entries() const { return max_entries_; }
+  // Beyond max_entries, for tenants that hold little of the table.
+  static size_t GetReserveSize(size_t max_entries) { return max_entries / 8; }
 
  private:
-  bool MayHaveExpired(const Entry& entry) const { return clock_ - entry.last_seen >= conntrack::kMinTimeoutSeconds; }
-  // Makes the entry doubtful, and forgets its verdict.
-  void MarkRestored(Slot slot);
-  std::optional<Judgement> Reclassify(const LocalPort& port, Slot slot) const;
+  bool IsCurrent(const LocalPort& port, Slot slot) const {
+    return !IsStale(port, slot) && GetIdleSeconds(slot) <= conntrack::kMinTimeoutSeconds;
+  }
+  VersionedVerdict GetVerdict(Slot slot) const;
+  void SetVerdict(Entry& entry, const VersionedVerdict& verdict) const;
+  bool IsExpired(const LocalPort& port, Slot slot) const;
+  // A blocked entry that starts afresh if the policy allows it again, even once it has expired.
+  bool MayResume(Slot slot) const;
+  bool IsObsolete(const LocalPort& port, Slot slot, const policy::Port* remote) const;
+  std::optional<VersionedVerdict> Reclassify(const LocalPort& port, Slot slot) const;
+  std::optional<Refusal> Insert(LocalPort& port, const HashedKey& key, FlowSlots& flow, EntryType type,
+                                const NewEntry& entry);
 
   Context& context_;
-  conntrack::StateFile& file_;
+  conntrack::Table& table_;
+  uint32_t max_entries_;
   uint32_t clock_;
   Duration clock_fraction_{};
-  bool is_state_file_stale_ = false;
-  bool are_restored_entries_stale_ = false;
-  conntrack::Table table_;
 };
 
 }  // namespace epochwall::datapath

@@ -66,14 +66,25 @@ TEST_P(VerdictTest, ReplyOfARevokedConnectionCannotPoseAsANewOne) {
   }
 }
 
-TEST_P(VerdictTest, DroppedPacketsDoNotExtendABlockedEntry) {
+TEST_P(VerdictTest, BlockedEntryLastsWhileItsOwnVmSends) {
   ASSERT_TRUE(Connect());
+  AllowReverse();
   Revoke();
-  for (int count = 0; count < 20; ++count) {
-    ASSERT_FALSE(PassesToClient() || PassesToServer());
-    fleet.Run(GetParam().is_tcp ? 550s : 10s);
+  ASSERT_FALSE(PassesToServer());
+  const Duration timeout = GetParam().is_tcp ? Duration(3h) : 180s;
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_FALSE(PassesToClient());
+    fleet.Run(timeout / 2);
   }
+  EXPECT_EQ(CountEntries(), 1);
+  fleet.Run(timeout / 2 + 20s);
   EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(VerdictTest, ConnectionStaysWithTheOwnerOfASharedAddressThatOpenedIt) {
+  client = {15, 2, client.address};
+  fleet.Commit(1, {client.PutPort(), client.PutRule(kEgress)});
+  EXPECT_TRUE(Connect() && PassesToClient());
 }
 
 class TcpVerdictTest : public VerdictTest {};
@@ -106,7 +117,7 @@ TEST_P(VerdictTest, TenantsWithTheSameAddressesAreIndependent) {
   fleet.Commit(5, {other_client.PutPort(), other_server.PutPort(), other_client.PutRule(kEgress),
                    other_server.PutRule(kIngress)});
   ASSERT_TRUE(Connect());
-  const Bytes reply = Build(other_server, other_client, {kServerPort, kClientPort});
+  const Bytes reply = Build(other_server, other_client, {kServerPort, kClientPort, kTcpSynAck, 0, 1});
   EXPECT_FALSE(Passes(other_server, other_client, reply));
   ASSERT_TRUE(
       Passes(other_client, other_server, Build(other_client, other_server, {kClientPort, kServerPort, kTcpSyn})));
@@ -142,8 +153,8 @@ TEST_P(VerdictTest, StallsWithoutAnyLeaseAndResumesWithNothingExpired) {
   for (size_t index = 0; index < kHostCount; ++index) fleet.SetRelay(index, false);
   fleet.Run(lease::kEnforcementDeadline);
   EXPECT_FALSE(PassesToServer());
-  EXPECT_EQ(CountDrops(DropReason::kLeaseExpired), 1);
   fleet.Run(600s);
+  EXPECT_EQ(CountDrops(DropReason::kLeaseExpired), 1);
   for (size_t index = 0; index < kHostCount; ++index) fleet.SetRelay(index, true);
   EXPECT_TRUE(PassesToClient());
 }
@@ -159,6 +170,7 @@ TEST_P(VerdictTest, StopsWhenBothEndsAreCutOffAndAnEditCommits) {
 }
 
 TEST_P(VerdictTest, DeliveryCarriesTheExpiryOfItsLease) {
+  fleet.Run(10ms);
   Send(client, Build(client, server, {kClientPort, kServerPort, kTcpSyn}));
   fleet.Run(5ms);
   const Instant deadline = fleet.TakeDeliveries().at(0).deadline;

@@ -1,0 +1,72 @@
+// Divides a Storage into tagged pages, and returns the memory of those that are freed.
+//
+// Each group of 2,048 pages starts with a page of their tags, so attaching never reads a free page. Page 1 is the
+// header.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "switch/conntrack/storage.h"
+
+namespace epochwall::conntrack {
+
+using PageNumber = uint32_t;
+
+class PageStore {
+ public:
+  static constexpr size_t kPageSize = Storage::kPageSize;
+  static constexpr uint32_t kFreeTag = 0;
+
+  // What a switch must remember besides its partitions.
+  struct Progress {
+    uint32_t clock = 0;         // Seconds during which entries aged.
+    Epoch start_epoch = 0;      // Bounds every epoch that was committed before this table existed. 0 until known.
+    Epoch placement_epoch = 0;  // The partitions' roles may be as new as this, so an older policy must not change them.
+    Epoch committed_epoch = 0;
+    std::array<uint32_t, 2> moving_slots{};  // The source and the destination of an entry that is being moved.
+  };
+
+  // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if
+  // `storage` has no room for the header.
+  PageStore(Storage& storage, std::string_view identity);
+
+  // Returns a zeroed page, or 0 if the storage has no room.
+  PageNumber AllocatePage(uint32_t tag);
+  void FreePage(PageNumber page);
+
+  uint8_t* GetPage(PageNumber page) const { return base_ + page * kPageSize; }
+  uint32_t GetTag(PageNumber page) const { return IsReserved(page) ? kFreeTag : *LocateTag(page); }
+  PageNumber page_count() const { return header_->page_count; }
+  Progress& progress() const { return header_->progress; }
+  // The storage was not empty, but foreign or of another format version.
+  bool was_discarded() const { return was_discarded_; }
+
+ private:
+  static constexpr PageNumber kGroupSize = kPageSize / sizeof(uint32_t);
+
+  struct Header {
+    std::array<char, 8> magic;
+    uint32_t version;
+    PageNumber page_count;
+    std::array<char, 32> identity_digest;
+    Progress progress;
+  };
+
+  static bool IsReserved(PageNumber page) { return page == 1 || page % kGroupSize == 0; }
+  uint32_t* LocateTag(PageNumber page) const {
+    return reinterpret_cast<uint32_t*>(GetPage(page - page % kGroupSize)) + page % kGroupSize;
+  }
+  bool AllocateZeroed(PageNumber page) { return storage_.Allocate(page * kPageSize, kPageSize); }
+
+  Storage& storage_;
+  uint8_t* base_ = nullptr;
+  Header* header_ = nullptr;
+  bool was_discarded_ = false;
+  std::vector<PageNumber> free_pages_;
+};
+
+}  // namespace epochwall::conntrack

@@ -1,0 +1,227 @@
+// Table's operations on pages and partitions: attaching, allocating and returning memory.
+#include <algorithm>
+#include <bit>
+
+#include "absl/container/flat_hash_map.h"
+#include "switch/conntrack/table.h"
+
+namespace epochwall::conntrack {
+namespace {
+
+// A page of partition headers. A page of entries has its partition's ID above a bit for IPv6.
+constexpr uint32_t kDirectoryTag = 1;
+constexpr uint32_t kMaxPartitionId = 1 << 30;
+constexpr size_t kPagesPerSlice = 32;
+
+}  // namespace
+
+Table::Table(PageStore& pages, uint64_t seed) : pages_(pages), hasher_(seed), page_states_(pages.page_count()) {
+  for (PageNumber page = 0; page < pages.page_count(); ++page) {
+    if (pages.GetTag(page) == kDirectoryTag) AttachDirectory(page);
+  }
+  absl::flat_hash_map<uint32_t, Partition*> partitions_by_id;
+  for (auto& [port, partition] : partitions_) partitions_by_id[partition.id] = &partition;
+  size_t table_slot_count = 0;
+  for (PageNumber page = 0; page < pages.page_count(); ++page) {
+    const uint32_t tag = pages.GetTag(page);
+    if (tag <= kDirectoryTag) continue;
+    Partition* owner = partitions_by_id[tag >> 1];
+    if (owner == nullptr) {
+      pages.FreePage(page);
+      continue;
+    }
+    page_states_[page] = {.owner = owner, .is_ipv6 = (tag & 1) != 0};
+    owner->pages.push_back(page);
+    if (owner->IsTable()) table_slot_count += kCapacities[tag & 1];
+  }
+  // A predecessor that was killed in MoveEntry may have left the entry in both slots.
+  const auto [source, destination] = pages.progress().moving_slots;
+  if (FindOwner(source) != nullptr && FindOwner(destination) != nullptr) GetEntry(source).flags = 0;
+  OrderStores();
+  pages.progress().moving_slots = {};
+
+  table_index_.Reserve(table_slot_count);
+  for (auto& [port, partition] : partitions_) {
+    if (partition.IsTable()) AttachPages(partition, SIZE_MAX);
+    if (!partition.IsAttached()) unattached_ports_.push_back(port);
+  }
+}
+
+size_t Table::GetStorageSize(size_t entry_count) { return (entry_count / kCapacities[1] + 1) * PageStore::kPageSize; }
+
+void Table::AttachDirectory(PageNumber page) {
+  auto* headers = reinterpret_cast<PartitionHeader*>(pages_.GetPage(page));
+  for (PartitionHeader& header : std::span(headers, PageStore::kPageSize / sizeof(PartitionHeader))) {
+    if (header.id == 0 || header.id > kMaxPartitionId || partitions_.contains(header.port)) {
+      header.id = 0;
+      free_headers_.push_back(&header);
+      continue;
+    }
+    partitions_[header.port] = {header.id, header.binding != 0 ? &table_index_ : &replica_index_, &header};
+    last_partition_id_ = std::max(last_partition_id_, header.id);
+  }
+}
+
+void Table::AttachPages(Partition& partition, size_t max_page_count) {
+  for (; !partition.IsAttached() && max_page_count > 0; --max_page_count) {
+    const PageNumber page = partition.pages[partition.attached_page_count++];
+    const bool is_ipv6 = page_states_[page].is_ipv6;
+    std::array<std::pair<uint64_t, Slot>, kCapacities[0]> cells;
+    size_t cell_count = 0;
+    for (Slot slot = page << kSlotBits; (slot & kIndexMask) < kCapacities[is_ipv6]; ++slot) {
+      Entry& entry = GetEntry(slot);
+      if (entry.HasAny(Entry::kLive) && ((entry.kind & Key::kIpv6) != 0) == is_ipv6) {
+        cells[cell_count] = {HashSlot(partition, slot), slot};
+        partition.index->Prefetch(cells[cell_count++].first);
+        CountEntry(partition, entry.GetType(), 1);
+      } else {
+        entry.flags = 0;
+        AddFreeSlot(partition, slot);
+      }
+    }
+    for (const auto& [hash, slot] : std::span(cells).first(cell_count)) partition.index->Insert(hash, slot);
+  }
+}
+
+Partition* Table::FindPartition(PortId port) {
+  const auto found = partitions_.find(port);
+  return found == partitions_.end() ? nullptr : &found->second;
+}
+
+Partition* Table::CreatePartition(PortId port, bool is_table) {
+  if (free_headers_.empty()) {
+    const PageNumber page = pages_.AllocatePage(kDirectoryTag);
+    if (page == 0) return nullptr;
+    AttachDirectory(page);
+  }
+  PartitionHeader* header = free_headers_.back();
+  free_headers_.pop_back();
+  *header = {.port = port};
+  OrderStores();
+  header->id = ++last_partition_id_;
+  return &(partitions_[port] = {header->id, is_table ? &table_index_ : &replica_index_, header});
+}
+
+void Table::DiscardPartition(PortId port) {
+  Partition& partition = partitions_.at(port);
+  SetTenantUsage(partition, nullptr);
+  for (const PageNumber page : partition.pages) page_states_[page].owner = nullptr;
+  partition.header->id = 0;
+  free_headers_.push_back(std::exchange(partition.header, nullptr));
+  discarded_.push_back(partitions_.extract(port));
+}
+
+void Table::SetTenantUsage(Partition& partition, Usage* tenant_usage) {
+  const auto add_usage = [&](Usage* tenant, int sign) {
+    if (tenant == nullptr) return;
+    for (Usage* total : {tenant, &usage_}) {
+      total->entry_count += sign * partition.usage.entry_count;
+      total->tombstone_count += sign * partition.usage.tombstone_count;
+    }
+  };
+  if (tenant_usage != nullptr) AttachPages(partition, SIZE_MAX);
+  add_usage(std::exchange(partition.tenant_usage, tenant_usage), -1);
+  add_usage(tenant_usage, 1);
+}
+
+void Table::RunMaintenance() {
+  if (!unattached_ports_.empty()) {
+    Partition* partition = FindPartition(unattached_ports_.back());
+    if (partition != nullptr) AttachPages(*partition, kPagesPerSlice);
+    if (partition == nullptr || partition->IsAttached()) unattached_ports_.pop_back();
+    return;
+  }
+  for (size_t count = 0; count < kPagesPerSlice && !discarded_.empty(); ++count) {
+    Partition& partition = discarded_.back().mapped();
+    if (partition.pages.empty()) {
+      discarded_.pop_back();
+      continue;
+    }
+    Scan(partition, (partition.pages.size() - 1) << kSlotBits, 1, [&](Slot slot) {
+      partition.index->Erase(HashSlot(partition, slot), slot);
+      return true;
+    });
+    pages_.FreePage(partition.pages.back());
+    partition.pages.pop_back();
+    partition.attached_page_count = std::min(partition.attached_page_count, partition.pages.size());
+  }
+}
+
+Slot Table::AllocateSlot(Partition& partition, bool is_ipv6) {
+  absl::btree_set<PageNumber>& pages_with_room = partition.pages_with_room[is_ipv6];
+  if (pages_with_room.empty()) {
+    const PageNumber page = pages_.AllocatePage(partition.id << 1 | (is_ipv6 ? 1 : 0));
+    if (page == 0) return kNoSlot;
+    page_states_.resize(pages_.page_count());
+    page_states_[page] = {&partition, {UINT64_MAX, UINT64_MAX >> (128 - kCapacities[is_ipv6])}, is_ipv6};
+    partition.pages.push_back(page);
+    ++partition.attached_page_count;
+    partition.free_slot_counts[is_ipv6] += kCapacities[is_ipv6];
+    pages_with_room.insert(page);
+  }
+  const PageNumber page = *pages_with_room.begin();
+  std::array<uint64_t, 2>& free_slots = page_states_[page].free_slots;
+  const size_t word = free_slots[0] == 0 ? 1 : 0;
+  const Slot slot = page << kSlotBits | (64 * word + std::countr_zero(free_slots[word]));
+  free_slots[word] &= free_slots[word] - 1;
+  if ((free_slots[0] | free_slots[1]) == 0) pages_with_room.erase(pages_with_room.begin());
+  --partition.free_slot_counts[is_ipv6];
+  return slot;
+}
+
+void Table::AddFreeSlot(Partition& partition, Slot slot) {
+  PageState& page = page_states_[slot >> kSlotBits];
+  if ((page.free_slots[0] | page.free_slots[1]) == 0) partition.pages_with_room[page.is_ipv6].insert(slot >> kSlotBits);
+  page.free_slots[(slot & kIndexMask) / 64] |= uint64_t{1} << slot % 64;
+  ++partition.free_slot_counts[page.is_ipv6];
+}
+
+void Table::FreeSlot(Partition& partition, Slot slot) {
+  partition.index->Erase(HashSlot(partition, slot), slot);
+  GetEntry(slot).flags = 0;
+  OrderStores();
+  AddFreeSlot(partition, slot);
+}
+
+// Another page has room.
+void Table::MoveEntry(Partition& partition, Slot source) {
+  const HashedKey key = Hash(partition, GetKey(source));
+  const Slot destination = AllocateSlot(partition, key.key.IsIpv6());
+  const uint64_t log_index = GetEntry(source).version - partition.GetLogStart() - 1;
+  if (log_index < partition.log.size() && partition.log[log_index] == source) partition.log[log_index] = destination;
+  pages_.progress().moving_slots = {source, destination};
+  WriteRow(destination, GetEntry(source), key.key, GetProvenance(source));
+  partition.index->Insert(key.hash, destination);
+  OrderStores();
+  FreeSlot(partition, source);
+  pages_.progress().moving_slots = {};
+  OrderStores();
+}
+
+bool Table::CompactPartition(Partition& partition) {
+  constexpr size_t kMaxFreedPageCount = 8;
+  size_t freed_page_count = 0;
+  for (const bool is_ipv6 : {false, true}) {
+    size_t& free_slot_count = partition.free_slot_counts[is_ipv6];
+    const size_t used_slot_count = partition.usage.entry_count + partition.usage.tombstone_count;
+    while (partition.IsAttached() && freed_page_count < kMaxFreedPageCount &&
+           free_slot_count >= kCapacities[is_ipv6] + used_slot_count / 2) {
+      // AllocateSlot takes the last page's slots last, and the other pages have enough.
+      const PageNumber page = *partition.pages_with_room[is_ipv6].rbegin();
+      for (Slot slot = page << kSlotBits; (slot & kIndexMask) < kCapacities[is_ipv6]; ++slot) {
+        if (GetEntry(slot).HasAny(Entry::kLive)) MoveEntry(partition, slot);
+      }
+      partition.pages_with_room[is_ipv6].erase(page);
+      free_slot_count -= kCapacities[is_ipv6];
+      std::erase(partition.pages, page);
+      --partition.attached_page_count;
+      ++partition.layout_version;
+      page_states_[page] = {};
+      pages_.FreePage(page);
+      ++freed_page_count;
+    }
+  }
+  return freed_page_count > 0;
+}
+
+}  // namespace epochwall::conntrack

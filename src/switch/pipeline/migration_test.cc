@@ -1,0 +1,111 @@
+#include "tests/fixtures/pipeline/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+class MigrationTest : public FleetTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(Connect());
+    fleet.Run(100ms);
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(MigrationTest, true);
+
+TEST_P(MigrationTest, KeepsTheOrientationThroughMovesInARowAndBack) {
+  for (const Duration interval : {0ms, 1ms, 3ms, 500ms}) {
+    for (const size_t host_index : {2, 3, 0, 4}) {
+      Migrate(client, host_index);
+      Migrate(server, GetParam().is_same_host ? host_index : (host_index + 1) % kHostCount);
+      fleet.Run(interval);
+    }
+    ExpectOpener(client);
+    EXPECT_EQ(CountEntries(), 2);
+  }
+}
+
+TEST_P(MigrationTest, HandsOverWhatOnlyThePreviousHostHas) {
+  LoseMessages([](MessageType type, const TunnelSend& send) { return type == MessageType::kPush && send.source < 2; });
+  Migrate(server, 1);
+  ASSERT_TRUE(Connect(1));
+  Migrate(client, 2);
+  Migrate(server, 3);
+  EXPECT_TRUE(PassesToClient(packet::kTcpAck, 1));
+}
+
+TEST_P(MigrationTest, StraySynDoesNotReverseABlockedConnection) {
+  AllowReverse();
+  Revoke();
+  EXPECT_EQ(PassesToClient(packet::kTcpSyn), GetParam().is_tcp);
+  Restart(server.host_index);
+  EXPECT_FALSE(PassesToClient() || PassesToServer());
+  Migrate(client, 2);
+  Migrate(server, 2);
+  ExpectOpener(client);
+}
+
+TEST_P(MigrationTest, BothEndsLeaveDeadSwitches) {
+  fleet.Kill(0);
+  fleet.Kill(server.host_index);
+  Migrate(client, 2);
+  Migrate(server, 3);
+  ExpectOpener(client);
+  EXPECT_FALSE(Passes(client, server, Build(client, server, {1, 2, packet::kTcpSyn}), 1s));
+  fleet.Run(1s);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+}
+
+TEST_P(MigrationTest, ServerOnACutOffHostReachesAClientThatLeftADeadOne) {
+  fleet.SetRelay(server.host_index, false);
+  fleet.Run(3s);
+  if (!GetParam().is_same_host) fleet.Kill(0);
+  Migrate(client, 2);
+  fleet.Run(100ms);
+  EXPECT_TRUE(PassesToClient());
+  fleet.Run(3s);
+  EXPECT_TRUE(PassesToClient() && PassesToServer());
+}
+
+TEST_P(MigrationTest, CutOffEndFollowsAReallowThatOnlyItsPeerKnows) {
+  Migrate(client, 2);
+  Revoke();
+  ASSERT_FALSE(PassesToClient());
+  fleet.SetRelay(server.host_index, false);
+  Allow();
+  fleet.Run(3s);
+  EXPECT_TRUE(PassesToClient() && PassesToServer());
+}
+
+TEST_P(MigrationTest, FormerHostCannotSpeakOnceItsEpochHasNoLease) {
+  const Vm unmoved_client = client;
+  Migrate(server, 3);
+  fleet.Run(100ms);
+  fleet.SetRelay(0, false);
+  Migrate(client, 2);
+  fleet.Run(3s);
+  EXPECT_FALSE(Passes(unmoved_client, server, Build(client, server, {kClientPort, kServerPort})));
+  EXPECT_EQ(CountDrops(DropReason::kFormerHost), 1);
+}
+
+TEST_P(MigrationTest, NewHostOpensNothingUntilTheBindingIsCommitted) {
+  fleet.max_committed_epoch = fleet.GetHost(0).store.applied_epoch();
+  Migrate(client, 2);
+  EXPECT_FALSE(Connect(1));
+  fleet.max_committed_epoch = lease::kInfiniteEpoch;
+  fleet.Run(300ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+}
+
+TEST_P(MigrationTest, ReleasesFormerHoldersOnceTheNewOnesAreFilled) {
+  for (const size_t host_index : {2, 3, 4}) Migrate(client, host_index);
+  const auto count_other_holders = [&] {
+    const policy::Placement placement = *fleet.GetHost(4).store.FindPlacement(PortId{client.port});
+    return placement.holders.size() - std::ranges::count(placement.holders, placement.host, &policy::Listing::host);
+  };
+  EXPECT_EQ(count_other_holders(), 4);
+  fleet.Run(500ms);
+  EXPECT_EQ(count_other_holders(), 3);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

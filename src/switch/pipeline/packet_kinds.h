@@ -1,0 +1,61 @@
+// What a packet shows about the connection that it may belong to.
+#pragma once
+
+#include "switch/pipeline/context.h"
+
+namespace epochwall::datapath {
+
+// A set of orientations, by which end of a packet opened the connection.
+using Orientations = uint8_t;
+inline constexpr Orientations kSourceOpened = PacketHeader::kSourceMayOpen;
+inline constexpr Orientations kDestinationOpened = PacketHeader::kDestinationMayOpen;
+
+inline Orientations GetPossibleOrientations(const IpPacket& ip) {
+  if (ip.tuple.IsIcmp()) return ip.tuple.ports.is_icmp_reply ? kDestinationOpened : kSourceOpened;
+  return ip.IsSyn() ? kSourceOpened : kSourceOpened | kDestinationOpened;
+}
+
+// Without an entry, such a datagram opens a flow.
+inline bool CanOpenFlow(const IpPacket& ip) {
+  return ip.tuple.protocol != IPPROTO_TCP && !ip.is_icmp_error && !ip.tuple.ports.is_icmp_reply;
+}
+
+// Even with a connection, such a segment may create, answer or refuse a noted SYN.
+inline bool MayConcernNote(const IpPacket& ip) { return (ip.tcp_flags & (packet::kTcpSyn | packet::kTcpRst)) != 0; }
+
+inline bool IsEmptySegment(const IpPacket& ip) {
+  return ip.GetPayloadSize() == 0 && ip.fragment == packet::FragmentKind::kNone &&
+         (ip.tcp_flags & (packet::kTcpSyn | packet::kTcpFin)) == 0;
+}
+inline bool IsEmptyReset(const IpPacket& ip) { return (ip.tcp_flags & packet::kTcpRst) != 0 && IsEmptySegment(ip); }
+inline bool IsEmptyAck(const IpPacket& ip) {
+  return (ip.tcp_flags & (packet::kTcpRst | packet::kTcpAck)) == packet::kTcpAck && IsEmptySegment(ip);
+}
+
+// Whether `segment` acknowledges the SYN in the slot `note`, if there is one, with or without its data.
+inline bool AcknowledgesSyn(const conntrack::Table& table, Slot note, const IpPacket& segment) {
+  return note != kNoSlot && (segment.tcp_flags & packet::kTcpAck) != 0 &&
+         segment.tcp_acknowledgement - table.GetEntry(note).sequence_or_id - 1 <= table.GetEntry(note).version;
+}
+
+// The header carries the L4 fields that a later fragment lacks, so a receiver keeps no fragment state.
+inline void CopyFlowToHeader(const IpPacket& ip, PacketHeader& header) {
+  const packet::FlowPorts& ports = ip.tuple.ports;
+  header.protocol = ip.tuple.protocol;
+  if (ip.fragment != packet::FragmentKind::kLater) [[likely]]
+    return;
+  header.entry_id = uint32_t{ports.src_port} << 16 | ports.dst_port;
+  if (ports.is_icmp_reply) header.flags |= PacketHeader::kIcmpReply;
+}
+
+inline bool ParseWithHeader(packet::ByteSpan bytes, const PacketHeader& header, IpPacket& ip) {
+  if (!packet::ParseIpPacket(bytes, ip)) return false;
+  if (ip.fragment == packet::FragmentKind::kLater) {
+    ip.tuple.protocol = header.protocol;
+    ip.tuple.ports = {static_cast<uint16_t>(header.entry_id >> 16), static_cast<uint16_t>(header.entry_id),
+                      header.Has(PacketHeader::kIcmpReply)};
+  }
+  return true;
+}
+
+}  // namespace epochwall::datapath

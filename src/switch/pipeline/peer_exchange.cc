@@ -1,0 +1,69 @@
+#include "switch/pipeline/peer_exchange.h"
+
+namespace epochwall::datapath {
+
+// Every type has all fields.
+struct PeerExchange::Message {
+  PortId receiving_port{};
+  PortId sending_port{};
+  conntrack::Key key;         // As the receiving port has it.
+  uint64_t id = 0;            // kConfirmation.
+  bool is_initiator = false;  // The other two: whether the receiving port opened the connection.
+  // kVerdict: it is allowed at this epoch, with these bindings.
+  Epoch stamp = 0;
+  Epoch receiving_binding = 0;
+  Epoch sending_binding = 0;
+};
+
+void PeerExchange::SendConfirmation(const PacketHeader& header, const packet::Tuple& tuple) {
+  const Message message{header.source_port, header.destination_port, conntrack::Key::FromTuple(tuple), header.entry_id};
+  if (header.sender == context_.address) return Process(header.sender, MessageType::kConfirmation, message);
+  Send(header.sender, MessageType::kConfirmation, message);
+}
+
+void PeerExchange::RequestVerdict(const PacketHeader& header, const packet::Tuple& tuple, bool is_local_initiator) {
+  Send(header.sender, MessageType::kVerdictRequest,
+       {header.source_port, header.destination_port, conntrack::Key::FromTuple(tuple), 0, !is_local_initiator});
+}
+
+void PeerExchange::Send(Endpoint peer, MessageType type, const Message& message) {
+  MessageWriter writer(type, {ToNumber(message.receiving_port), ToNumber(message.sending_port), message.id,
+                              message.is_initiator, message.stamp, message.receiving_binding, message.sending_binding});
+  WriteKey(writer, message.key);
+  context_.outbox.Add(peer, writer);
+}
+
+bool PeerExchange::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
+  const auto [receiving_port, sending_port, id, is_initiator, stamp, receiving_binding, sending_binding] =
+      ReadFields<7>(body);
+  const conntrack::Key key = conntrack::ReadKey(body);
+  if (!body.is_valid()) return false;
+  Process(peer, type,
+          {PortId{receiving_port}, PortId{sending_port}, key, id, is_initiator != 0, stamp, receiving_binding,
+           sending_binding});
+  return true;
+}
+
+void PeerExchange::Process(Endpoint peer, MessageType type, const Message& message) {
+  LocalPort* port = ports_.Find(message.receiving_port);
+  if (port == nullptr) return;
+  if (type == MessageType::kVerdictRequest) {
+    const packet::Tuple tuple = message.key.ToTuple();
+    const VersionedVerdict verdict =
+        Classify(context_, *port, tuple, context_.store.FindPort(message.sending_port), message.is_initiator);
+    if (!verdict.IsAllowed()) return;
+    return Send(peer, MessageType::kVerdict,
+                {message.sending_port, port->id, conntrack::Key::FromTuple(tuple.Reverse()), 0, !message.is_initiator,
+                 verdict.epoch, verdict.remote_binding, port->binding});
+  }
+  conntrack::Table& table = context_.table;
+  const FlowSlots flow =
+      table.FindFlow(*port->partition, table.Hash(*port->partition, message.key), message.sending_port);
+  if (type == MessageType::kConfirmation) return tracker_.ConfirmEntry(*port, flow[EntryType::kConnection], message.id);
+  if (message.receiving_binding != port->binding) return;
+  tracker_.AdoptVerdict(flow, message.is_initiator,
+                        {{policy::VerdictReason::kAllowed}, message.stamp, message.sending_binding, peer});
+  held_.RequestReplay(port->id);
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,95 @@
+#include "switch/pipeline/routes.h"
+
+namespace epochwall::datapath {
+namespace {
+
+constexpr size_t kPagesPerSlice = 16;
+constexpr size_t kMaxScansPerTick = 8;
+constexpr Duration kScanInterval = 20ms;
+// A peer that lags is told again and again, because it forgets the route if it restarts.
+constexpr Duration kFirstRetryInterval = 20ms;
+constexpr int kMaxRetryDoublings = 5;
+
+}  // namespace
+
+void Routes::EraseAppliedRoutes() {
+  absl::erase_if(learned_, [&](const auto& item) { return item.second.binding <= context_.GetAppliedEpoch(); });
+}
+
+void Routes::StartAnnouncement(const LocalPort& port) {
+  if (port.partition->header->is_announced) return;
+  Announcement& announcement = announcements_[port.id];
+  const std::optional<policy::Placement> placement = context_.store.FindPlacement(port.id);
+  for (const policy::Listing& listing : placement->holders) {
+    if (listing.is_exception) announcement.targets[listing.host];
+  }
+  deadline_ = context_.now;
+}
+
+void Routes::ScanEntries(const LocalPort& port, Announcement& announcement) const {
+  if (announcement.cursor == 0) announcement.is_last_scan = port.replicas->IsRestored();
+  announcement.cursor = context_.table.Scan(*port.partition, announcement.cursor, kPagesPerSlice, [&](Slot slot) {
+    // The other end of a later connection has the binding from its first packet.
+    if (context_.table.GetProvenance(slot).admission_epoch >= port.binding) return true;
+    const policy::Port* remote = context_.store.FindPort(context_.table.GetEntry(slot).remote_port);
+    if (remote != nullptr) announcement.targets[remote->host_number];
+    return true;
+  });
+  if (announcement.cursor != conntrack::Table::kScanEnd) return;
+  announcement.cursor = 0;
+  announcement.next_scan = announcement.is_last_scan ? Instant::max()
+                                                     : context_.now + kScanInterval +
+                                                           std::chrono::microseconds(port.partition->usage.entry_count);
+}
+
+// Returns the time of the next attempt.
+Instant Routes::SendAnnouncements(const LocalPort& port, Announcement& announcement) {
+  Instant deadline = Instant::max();
+  for (auto& [host, target] : announcement.targets) {
+    if (target.next_attempt <= context_.now) {
+      const Endpoint peer = host == context_.host ? Endpoint{} : context_.FindTunnel(host);
+      const Duration interval = kFirstRetryInterval * (1 << std::min(target.attempt_count++, kMaxRetryDoublings));
+      target.next_attempt = peer == Endpoint{} ? Instant::max() : context_.now + interval;
+      context_.outbox.Add(peer,
+                          MessageWriter(MessageType::kAnnouncement, {ToNumber(port.id), port.binding, ToNumber(host)}));
+    }
+    deadline = std::min(deadline, target.next_attempt);
+  }
+  return deadline;
+}
+
+void Routes::Tick() {
+  if (context_.now < deadline_) return;
+  deadline_ = Instant::max();
+  size_t scan_count = 0;
+  for (auto position = announcements_.begin(); position != announcements_.end();) {
+    const LocalPort& port = *ports_.Find(position->first);
+    Announcement& announcement = position->second;
+    if (announcement.next_scan <= context_.now && (port.partition->pages.empty() || scan_count++ < kMaxScansPerTick)) {
+      ScanEntries(port, announcement);
+    }
+    const Instant deadline = std::min(announcement.next_scan, SendAnnouncements(port, announcement));
+    deadline_ = std::min(deadline_, std::max(deadline, context_.now));
+    port.partition->header->is_announced = deadline == Instant::max();
+    position = deadline == Instant::max() ? announcements_.erase(position) : std::next(position);
+  }
+}
+
+bool Routes::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
+  const auto [port_number, binding, host] = ReadFields<3>(body);
+  if (!body.is_valid()) return false;
+  const PortId port{port_number};
+  if (type == MessageType::kAnnouncementAck) {
+    const auto found = announcements_.find(port);
+    if (found != announcements_.end() && ports_.Find(port)->binding == binding) {
+      found->second.targets[HostNumber{host}].next_attempt = Instant::max();
+    }
+  } else if (binding <= context_.GetAppliedEpoch()) {
+    context_.outbox.Add(peer, MessageWriter(MessageType::kAnnouncementAck, {port_number, binding, host}));
+  } else {
+    learned_.insert_or_assign(port, Resolve(port, {binding, peer}));
+  }
+  return true;
+}
+
+}  // namespace epochwall::datapath

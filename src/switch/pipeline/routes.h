@@ -1,0 +1,63 @@
+// Tells switches that may lack a port's new binding where the port is, and remembers what others have told this one.
+//
+// A route only chooses a packet's next hop. It has no part in a verdict, so it needs no lease.
+#pragma once
+
+#include <map>
+
+#include "switch/pipeline/ports.h"
+
+namespace epochwall::datapath {
+
+struct Route {
+  Epoch binding = 0;
+  Endpoint peer;
+};
+
+class Routes {
+ public:
+  Routes(Context& context, PortTable& ports) : context_(context), ports_(ports) {}
+
+  // `known`, or an announced route that is newer.
+  Route Resolve(PortId port, Route known) const {
+    if (learned_.empty()) [[likely]]
+      return known;
+    const auto found = learned_.find(port);
+    return found != learned_.end() && found->second.binding > known.binding ? found->second : known;
+  }
+  void EraseAppliedRoutes();
+
+  // Announces to the port's previous hosts and to every entry's peer, until each has applied the binding.
+  void StartAnnouncement(const LocalPort& port);
+  void StopAnnouncement(PortId port) { announcements_.erase(port); }
+  // The port's entries must not move meanwhile.
+  bool IsScanning(PortId port) const { return announcements_.contains(port) && announcements_.at(port).cursor != 0; }
+  // Returns false if `body` is malformed.
+  bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
+  void Tick();
+  Instant GetNextDeadline() const { return deadline_; }
+
+ private:
+  struct Target {
+    Instant next_attempt = Instant::min();  // Instant::max() once it has applied the binding.
+    int attempt_count = 0;
+  };
+  struct Announcement {
+    std::map<HostNumber, Target> targets;
+    // The entries are scanned for peers repeatedly, until one scan has begun after the restore.
+    uint32_t cursor = 0;
+    bool is_last_scan = false;
+    Instant next_scan = Instant::min();
+  };
+
+  void ScanEntries(const LocalPort& port, Announcement& announcement) const;
+  Instant SendAnnouncements(const LocalPort& port, Announcement& announcement);
+
+  Context& context_;
+  PortTable& ports_;
+  absl::flat_hash_map<PortId, Route> learned_;
+  std::map<PortId, Announcement> announcements_;
+  Instant deadline_ = Instant::max();
+};
+
+}  // namespace epochwall::datapath

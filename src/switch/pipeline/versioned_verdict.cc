@@ -1,0 +1,22 @@
+#include "switch/pipeline/versioned_verdict.h"
+
+namespace epochwall::datapath {
+
+using policy::VerdictReason;
+
+Refusal VersionedVerdict::GetRefusal() const {
+  switch (verdict.reason) {
+    case VerdictReason::kPortMissing:
+      return {DropReason::kUnknownPort};
+    case VerdictReason::kNetworkMismatch:
+      return {DropReason::kNetworkMismatch};
+    case VerdictReason::kEgressDenyRule:
+      return {DropReason::kPolicyDenied, verdict.egress_rule};
+    case VerdictReason::kIngressDenyRule:
+      return {DropReason::kPolicyDenied, verdict.ingress_rule};
+    default:
+      return {DropReason::kPolicyDenied};
+  }
+}
+
+}  // namespace epochwall::datapath

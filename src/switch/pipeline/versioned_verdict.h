@@ -1,0 +1,38 @@
+// The verdict for one orientation of a connection, and the epoch at which it holds.
+#pragma once
+
+#include "switch/pipeline/drop_log.h"
+
+namespace epochwall::datapath {
+
+struct VersionedVerdict {
+  bool IsAllowed() const { return verdict.IsAllowed(); }
+  // For a denial.
+  Refusal GetRefusal() const;
+
+  policy::Verdict verdict;
+  Epoch epoch = 0;
+  // Where the remote port is at that epoch. Zero if it is unknown.
+  Epoch remote_binding = 0;
+  Endpoint peer;
+};
+
+// `tuple` is in the original direction.
+inline policy::Flow MakeFlow(const packet::Tuple& tuple) {
+  return {tuple.source, tuple.destination, tuple.protocol, tuple.ports.dst_port};
+}
+
+// At the applied epoch. `tuple` is as the VM of `port` sends it, and `remote` is null if it does not exist.
+inline VersionedVerdict Classify(const Context& context, const LocalPort& port, const packet::Tuple& tuple,
+                                 const policy::Port* remote, bool is_initiator) {
+  const policy::Port* initiator = is_initiator ? port.policy : remote;
+  const policy::Port* responder = is_initiator ? remote : port.policy;
+  const policy::Flow flow = MakeFlow(is_initiator ? tuple : tuple.Reverse());
+  VersionedVerdict result{policy::ComputeVerdict(initiator, responder, flow), context.GetAppliedEpoch()};
+  if (remote == nullptr) return result;
+  result.remote_binding = remote->binding;
+  result.peer = remote->host->tunnel;
+  return result;
+}
+
+}  // namespace epochwall::datapath

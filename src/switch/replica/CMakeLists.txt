@@ -1,0 +1,1 @@
+epochwall_component(replica DEPENDS epochwall_conntrack epochwall_policy)

@@ -1,0 +1,46 @@
+// What every part of a switch's replication shares.
+#pragma once
+
+#include <random>
+
+#include "common/clock.h"
+#include "protocol/policy/store.h"
+#include "switch/conntrack/record.h"
+#include "switch/replica/messages.h"
+
+namespace epochwall::replica {
+
+using conntrack::Entry;
+using conntrack::EntryType;
+using conntrack::Partition;
+using conntrack::Record;
+using conntrack::Slot;
+using conntrack::Table;
+
+// Bounds the time that one request or answer takes, and the burst that the receiver's socket must hold.
+inline constexpr size_t kMaxMessagesPerRound = 24;
+
+struct Context {
+  Context(const policy::Store& store, conntrack::Storage& storage, std::string_view identity, uint64_t seed,
+          Outbox::SendFunction send)
+      : store(store), random(seed), pages(storage, identity), table(pages, random()), outbox(std::move(send)) {}
+
+  Epoch GetAppliedEpoch() const { return store.applied_epoch(); }
+  bool IsCommitted(Epoch epoch) const { return epoch <= pages.progress().committed_epoch; }
+  // Zero if the host is unknown.
+  Endpoint FindTunnel(HostNumber number) const {
+    const policy::Host* found = store.FindHost(number);
+    return found != nullptr ? found->tunnel : Endpoint{};
+  }
+  uint64_t GenerateNonzero() { return random() | 1; }
+
+  const policy::Store& store;
+  std::mt19937_64 random;
+  conntrack::PageStore pages;
+  Table table;
+  Outbox outbox;
+  HostNumber host{};  // 0 until the policy names this host.
+  Instant now;        // Of the call in progress.
+};
+
+}  // namespace epochwall::replica

@@ -1,0 +1,66 @@
+// Decides which listings this switch asks the controller to add and to remove.
+//
+// The host's holders converge on the best-ranked hosts that answer. A holder has failed if it is silent while a packet
+// or a restore waits for it, or for 5 minutes. Its replacement is listed and filled first. A migrated port's exceptions
+// are delisted once the host's own holders are filled.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "switch/replica/replicated_port.h"
+
+namespace epochwall::replica {
+
+class HolderPlanner {
+ public:
+  HolderPlanner(Context& context, Scheduler& scheduler, const std::map<PortId, ReplicatedPort>& ports)
+      : context_(context), scheduler_(scheduler), ports_(ports) {}
+
+  void SetCandidates(std::vector<HostNumber> candidates);
+  void HandlePong(HostNumber host);
+  void Tick();
+  Instant GetNextDeadline() const { return scheduler_.needs_plan ? earliest_plan_ : next_plan_; }
+  std::optional<policy::PlacementRequest> TakeRequest() { return std::exchange(request_, std::nullopt); }
+  // Hosts that should be holders, but are not listed or not filled.
+  size_t CountMissingHolders() const;
+  // The host has never had holders, although there are candidates.
+  bool AwaitsFirstHolders() const;
+
+ private:
+  // A listed host, over all ports.
+  struct HolderState {
+    bool is_silent = false;
+    bool has_failed = false;
+    bool is_filled = true;
+    bool delays_restore = false;
+    bool is_needed = false;  // It is unread, and may have the only copy of an entry.
+  };
+  using HolderStates = std::map<HostNumber, HolderState>;
+  struct Probe {
+    Instant usable_until = Instant::min();
+    Instant avoided_until = Instant::min();
+  };
+
+  bool HasFailed(const Stream& stream) const;
+  HolderStates SummarizeHolders(const policy::HostPlacement& placement) const;
+  std::vector<HostNumber> ChooseHolders(const HolderStates& listed, bool is_first_choice);
+  std::vector<HostNumber> PlanHolders(const HolderStates& listed, bool is_first_choice);
+  void PlanDelistings(const ReplicatedPort& port, const HolderStates& listed, policy::PlacementRequest& request) const;
+
+  Context& context_;
+  Scheduler& scheduler_;
+  const std::map<PortId, ReplicatedPort>& ports_;
+  std::vector<HostNumber> candidates_;
+  std::map<HostNumber, Probe> probes_;
+  int ping_count_ = 0;  // Rounds since a holder last failed.
+  Instant next_ping_ = Instant::min();
+  Instant earliest_plan_ = Instant::min();
+  Instant next_plan_ = Instant::max();
+  Instant next_request_ = Instant::min();
+  Epoch last_request_epoch_ = 0;
+  std::optional<policy::PlacementRequest> request_;
+};
+
+}  // namespace epochwall::replica

@@ -1,0 +1,177 @@
+#include "switch/replica/replicated_port.h"
+
+namespace epochwall::replica {
+namespace {
+
+// How long a change for which no packet waits is batched with later ones.
+constexpr Duration kFlushDelay = 100ms;
+
+}  // namespace
+
+ReplicatedPort::ReplicatedPort(Context& context, Scheduler& scheduler, Partition& partition,
+                               std::vector<Record> imported_records)
+    : context_(context),
+      scheduler_(scheduler),
+      partition_(partition),
+      id_(partition.header->port),
+      imported_records_(std::move(imported_records)) {}
+
+ReplicatedPort::~ReplicatedPort() {
+  scheduler_.due_ports.erase({due_time_, id_});
+  partition_.log.clear();
+}
+
+bool ReplicatedPort::AwaitRestore(const conntrack::Key& key) {
+  if (IsRestored()) return true;
+  if (lookups_.Add(key)) ScheduleRun(context_.now);
+  const uint64_t number = *lookups_.FindNumber(key);
+  return has_placement_ && imported_records_.empty() &&
+         CountStreams([&](const Stream& stream) { return !stream.HasAnsweredLookup(number); }) == 0;
+}
+
+bool ReplicatedPort::AwaitReplication(Slot slot) {
+  Entry& entry = context_.table.GetEntry(slot);
+  const size_t ack_count = CountStreams([&](const Stream& stream) { return stream.HasVersion(entry.version); });
+  if (entry.version <= partition_.header->replicated_version ||
+      (has_placement_ && ack_count >= GetRequiredAckCount())) {
+    entry.flags |= Entry::kReplicated;
+  }
+  if (entry.HasAny(Entry::kReplicated)) return true;
+  ExpediteEntry(slot, streams_.size() - CountStreams(&Stream::IsSilent) < GetRequiredAckCount());
+  return false;
+}
+
+bool ReplicatedPort::AwaitDeletion(Slot slot) {
+  if (IsDeletedEverywhere(context_.table.GetEntry(slot))) return true;
+  ExpediteEntry(slot, true);
+  return false;
+}
+
+bool ReplicatedPort::IsDeletedEverywhere(const Entry& tombstone) const {
+  return has_placement_ &&
+         CountStreams([&](const Stream& stream) { return !stream.HasVersion(tombstone.version); }) == 0;
+}
+
+void ReplicatedPort::ExpediteEntry(Slot slot, bool awaits_every_holder) {
+  const Entry& entry = context_.table.GetEntry(slot);
+  if (CountStreams([&](const Stream& stream) { return stream.IsLeftToScan(entry.version); }) > 0) {
+    context_.table.MarkChanged(partition_, slot);
+  }
+  for (auto& [host, stream] : streams_) {
+    if (!awaits_every_holder || stream.HasVersion(entry.version)) continue;
+    stream.awaited_until = context_.now + 4 * kAwaitInterval;
+    scheduler_.needs_plan |= stream.IsSilent();
+  }
+  Flush();
+}
+
+void ReplicatedPort::Flush() {
+  flush_time_ = context_.now;
+  ScheduleRun(context_.now);
+}
+
+bool ReplicatedPort::IsScanning() const { return CountStreams(&Stream::IsScanning) > 0; }
+
+void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
+  std::erase_if(streams_, [&](const auto& item) {
+    const auto listing = std::ranges::find(placement.holders, item.first, &policy::Listing::host);
+    return listing == placement.holders.end() || listing->since != item.second.listing.since;
+  });
+  is_own_holder_ = std::ranges::count(placement.holders, context_.host, &policy::Listing::host) != 0;
+  for (const policy::Listing& listing : placement.holders) {
+    if (listing.host == context_.host) continue;
+    // Otherwise only this table can have written to the replica.
+    const bool had_other_writer =
+        listing.since < placement.binding || listing.since <= context_.pages.progress().start_epoch;
+    const auto [position, is_new] = streams_.try_emplace(listing.host, context_, scheduler_.window, partition_,
+                                                         lookups_, listing, had_other_writer && !IsRestored());
+    position->second.listing = listing;
+  }
+  has_placement_ = true;
+  scheduler_.needs_plan = true;
+  FinishRestoreIfRead();
+  ScheduleRun(context_.now);
+}
+
+void ReplicatedPort::HandleChange() {
+  if (scheduler_.next_flush <= context_.now) scheduler_.next_flush = context_.now + kFlushDelay;
+  flush_time_ = std::min(flush_time_, scheduler_.next_flush);
+  ScheduleRun(partition_.log.size() >= Stream::kFullRoundChangeCount ? context_.now : flush_time_);
+}
+
+bool ReplicatedPort::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
+  for (auto& [host, stream] : streams_) {
+    if (context_.FindTunnel(host) != peer) continue;
+    const auto get_state = [&stream = stream] {
+      return std::tuple(stream.IsRead(), stream.IsFilled(), stream.IsSilent());
+    };
+    const auto old_state = get_state();
+    if (!stream.HandleMessage(type, body)) return false;
+    scheduler_.needs_plan |= get_state() != old_state;
+    FinishRestoreIfRead();
+    ScheduleRun(context_.now);
+  }
+  return true;
+}
+
+size_t ReplicatedPort::CountCompleteReplicas() const {
+  // Before the restore ends, the flag describes the replica from which this table was made.
+  return CountStreams(&Stream::HasReadCompleteReplica) + (partition_.header->is_complete ? 1 : 0);
+}
+
+bool ReplicatedPort::CanAbandonHolder() const {
+  const size_t holder_count = CountStreams(&Stream::needs_read) + (is_own_holder_ ? 1 : 0);
+  return CountCompleteReplicas() >= (holder_count > 2 ? 2 : 1);
+}
+
+void ReplicatedPort::FinishRestoreIfRead() {
+  if (IsRestored() || CountStreams(&Stream::IsRead) < streams_.size()) return;
+  if (CountCompleteReplicas() == 0) {
+    for (const Record& record : imported_records_) {
+      MergeRecord(context_.table, partition_, record, context_.pages.progress().clock);
+    }
+  }
+  imported_records_ = std::vector<Record>();
+  lookups_ = {};
+  conntrack::OrderStores();
+  partition_.header->is_complete = true;
+  conntrack::OrderStores();
+  partition_.header->is_restored = true;
+}
+
+void ReplicatedPort::Run() {
+  scheduler_.due_ports.erase({std::exchange(due_time_, Instant::max()), id_});
+  const bool flushes = flush_time_ <= context_.now;
+  if (flushes) flush_time_ = Instant::max();
+  conntrack::PartitionHeader& header = *partition_.header;
+  Instant deadline = flush_time_;
+  uint64_t sent_version = header.version;
+  absl::InlinedVector<uint64_t, 8> filled_versions{header.version};
+  for (auto& [host, stream] : streams_) {
+    if (flushes) stream.RequestFlush();
+    if (!stream.Run() && !std::exchange(awaits_window_, true)) scheduler_.window_waiters.push_back(id_);
+    scheduler_.needs_plan |= stream.IsSilent();
+    deadline = std::min(deadline, stream.deadline());
+    sent_version = std::min(sent_version, stream.GetSentVersion());
+    filled_versions.push_back(stream.filled_version());
+  }
+  partition_.log.erase(partition_.log.begin(),
+                       partition_.log.end() - static_cast<ptrdiff_t>(header.version - sent_version));
+  std::ranges::sort(filled_versions, std::greater<>());
+  if (has_placement_)
+    header.replicated_version = std::max(header.replicated_version, filled_versions[GetRequiredAckCount()]);
+  ScheduleRun(deadline);
+}
+
+void ReplicatedPort::RunAfterWindowWait() {
+  awaits_window_ = false;
+  Run();
+}
+
+void ReplicatedPort::ScheduleRun(Instant time) {
+  if (time >= due_time_) return;
+  scheduler_.due_ports.erase({std::exchange(due_time_, time), id_});
+  scheduler_.due_ports.emplace(time, id_);
+}
+
+}  // namespace epochwall::replica

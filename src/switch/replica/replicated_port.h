@@ -1,0 +1,83 @@
+// One bound port's table and its streams: what the holders have returned, and what they have acknowledged.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "absl/container/btree_set.h"
+#include "switch/replica/stream.h"
+
+namespace epochwall::replica {
+
+// What the ports of one switch share.
+struct Scheduler {
+  absl::btree_set<std::pair<Instant, PortId>> due_ports;
+  Stream::Window window;
+  std::deque<PortId> window_waiters;
+  Instant next_flush = Instant::min();  // Common to all ports, so that their pushes share datagrams.
+  bool needs_plan = false;              // A holder's state has changed.
+};
+
+class ReplicatedPort {
+ public:
+  // `imported_records` are installed at the end of the restore, unless a holder had a complete replica.
+  ReplicatedPort(Context& context, Scheduler& scheduler, Partition& partition, std::vector<Record> imported_records);
+  ReplicatedPort(const ReplicatedPort&) = delete;
+  ~ReplicatedPort();
+
+  // For the packet path. Each Await function returns true if there is nothing to wait for. Otherwise it starts the
+  // exchange, and the caller calls it again at least every kAwaitInterval while its packet waits.
+  static constexpr Duration kAwaitInterval = 50ms;
+  bool IsRestored() const { return partition_.header->is_restored; }
+  // Until every holder has answered for `key`, the lack of an entry proves nothing.
+  bool AwaitRestore(const conntrack::Key& key);
+  // For two other switches to store the connection in `slot`.
+  bool AwaitReplication(Slot slot);
+  // For every holder to delete the connection whose tombstone is in `slot`.
+  bool AwaitDeletion(Slot slot);
+  bool IsDeletedEverywhere(const Entry& tombstone) const;
+  // Pushes every change so far without waiting for more.
+  void Flush();
+  bool IsScanning() const;
+
+  // For Replicator. `placement` is committed.
+  void SetPlacement(const policy::Placement& placement);
+  void HandleChange();
+  bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
+  void Run();
+  void RunAfterWindowWait();
+
+  // For HolderPlanner.
+  bool HasPendingImport() const { return !imported_records_.empty(); }
+  bool has_placement() const { return has_placement_; }
+  // Enough complete replicas have been read to do without a silent holder's.
+  bool CanAbandonHolder() const;
+  const std::map<HostNumber, Stream>& streams() const { return streams_; }
+  Partition& partition() const { return partition_; }
+
+ private:
+  template <typename Predicate>
+  size_t CountStreams(Predicate predicate) const {
+    return std::ranges::count_if(streams_, [&](const auto& item) { return std::invoke(predicate, item.second); });
+  }
+  size_t CountCompleteReplicas() const;
+  size_t GetRequiredAckCount() const { return std::min<size_t>(streams_.size(), 2); }
+  void ExpediteEntry(Slot slot, bool awaits_every_holder);
+  void FinishRestoreIfRead();
+  void ScheduleRun(Instant time);
+
+  Context& context_;
+  Scheduler& scheduler_;
+  Partition& partition_;
+  const PortId id_;
+  std::vector<Record> imported_records_;
+  LookupQueue lookups_;
+  std::map<HostNumber, Stream> streams_;  // One for each holder but this switch.
+  bool has_placement_ = false;
+  bool is_own_holder_ = false;
+  bool awaits_window_ = false;
+  Instant due_time_ = Instant::max();
+  Instant flush_time_ = Instant::max();
+};
+
+}  // namespace epochwall::replica

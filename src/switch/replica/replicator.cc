@@ -1,0 +1,193 @@
+#include "switch/replica/replicator.h"
+
+namespace epochwall::replica {
+namespace {
+
+constexpr size_t kMaxPortsPerSlice = 64;
+constexpr Duration kAllocationRetryInterval = 1s;
+
+// 0 if `host` is not a holder.
+Epoch FindListing(const policy::Placement& placement, HostNumber host) {
+  const auto found = std::ranges::find(placement.holders, host, &policy::Listing::host);
+  return found == placement.holders.end() ? 0 : found->since;
+}
+
+}  // namespace
+
+Replicator::Replicator(Context& context, Listener& listener, std::span<const conntrack::ImportedEntry> imported_entries)
+    : context_(context), listener_(listener) {
+  for (const conntrack::ImportedEntry& entry : imported_entries) {
+    imported_records_[entry.port].push_back(
+        {conntrack::Key::FromTuple(entry.tuple), entry.remote_port, entry.admission_epoch,
+         static_cast<uint32_t>(context.GenerateNonzero()),
+         Record::MakeFlags(entry.is_initiator, entry.is_confirmed, entry.is_closed)});
+  }
+}
+
+void Replicator::SetStartEpoch(Epoch epoch) {
+  if (NeedsStartEpoch()) context_.pages.progress().start_epoch = std::max<Epoch>(epoch, 1);
+  ActivateIfReady();
+}
+
+void Replicator::SetCommittedEpoch(Epoch epoch) {
+  if (context_.IsCommitted(epoch)) return;
+  scheduler_.needs_plan |= !context_.IsCommitted(context_.store.GetHostPlacement(context_.host).epoch);
+  context_.pages.progress().committed_epoch = epoch;
+  for (const PortId id : std::exchange(uncommitted_ports_, {})) ApplyPlacement(id);
+}
+
+bool Replicator::CanActivate() const {
+  const conntrack::PageStore::Progress& progress = context_.pages.progress();
+  return !NeedsStartEpoch() && context_.host != HostNumber{} &&
+         context_.GetAppliedEpoch() >= std::max(progress.start_epoch, progress.placement_epoch);
+}
+
+void Replicator::ActivateIfReady() {
+  if (is_active_ || !CanActivate()) return;
+  is_active_ = true;
+  scheduler_.needs_plan = true;
+  std::vector<PortId> ids = context_.store.ListPlacedPorts();
+  for (const auto& [id, partition] : context_.table.partitions()) {
+    if (!context_.store.FindPlacement(id)) ids.push_back(id);
+  }
+  for (const PortId id : ids) ApplyPlacement(id);
+  // The rest belong to ports for which the controller has yet to write a placement.
+  std::erase_if(imported_records_, [&](const auto& item) {
+    const policy::Port* port = context_.store.FindPort(item.first);
+    return port == nullptr || port->host_number != context_.host;
+  });
+}
+
+void Replicator::HandlePolicyChange(const policy::CommitResult& result) {
+  if (!is_active_) return ActivateIfReady();
+  scheduler_.needs_plan |= result.holders_changed;
+  for (const PortId id : result.placement_changes) ApplyPlacement(id);
+  // A port's tenant may arrive or leave apart from its placement.
+  for (const policy::PortChange& change : result.port_changes) {
+    if ((change.new_host == context_.host) != ports_.contains(change.port)) ApplyPlacement(change.port);
+  }
+}
+
+void Replicator::ApplyPlacement(PortId id) {
+  const policy::Placement placement =
+      context_.store.FindPlacement(id).value_or(policy::Placement{.epoch = context_.GetAppliedEpoch()});
+  const Epoch binding = placement.host != HostNumber{} && placement.host == context_.host ? placement.binding : 0;
+  const Epoch listing = FindListing(placement, context_.host);
+  Partition* partition = context_.table.FindPartition(id);
+  if (partition == nullptr && binding == 0 && listing == 0) return;
+  Epoch& placement_epoch = context_.pages.progress().placement_epoch;
+  placement_epoch = std::max(placement_epoch, placement.epoch);
+  conntrack::OrderStores();
+
+  if (partition != nullptr && (binding == 0 || binding != partition->header->binding)) {
+    ErasePort(id);
+    if (listing == 0 || listing > std::max(partition->header->binding, partition->header->listing)) {
+      holder_.EraseReplica(id);
+      context_.table.DiscardPartition(id);
+      partition = nullptr;
+    }
+  }
+  if (binding == 0 && listing == 0) return;
+  if (partition == nullptr) partition = context_.table.CreatePartition(id, binding != 0);
+  if (partition == nullptr) {
+    unallocated_ports_.insert(id);
+    next_allocation_ = context_.now + kAllocationRetryInterval;
+  } else if (binding != 0) {
+    holder_.EraseReplica(id);
+    BindPort(*partition, placement);
+  } else {
+    partition->header->listing = listing;
+    conntrack::OrderStores();
+    partition->header->binding = 0;
+    holder_.PutReplica(*partition, placement);
+  }
+}
+
+void Replicator::ErasePort(PortId id) {
+  if (!ports_.contains(id)) return;
+  listener_.HandleUnbinding(id);
+  ports_.erase(id);
+  scheduler_.needs_plan = true;
+}
+
+// What `partition` holds as a replica is the start of the new table.
+void Replicator::BindPort(Partition& partition, const policy::Placement& placement) {
+  conntrack::PartitionHeader& header = *partition.header;
+  if (header.binding != placement.binding) {
+    header.is_restored = header.is_announced = false;
+    header.writer = context_.GenerateNonzero();
+    header.replicated_version = header.version;
+    header.source_writer = 0;
+    header.binding_clock = context_.pages.progress().clock;
+    conntrack::OrderStores();
+    header.binding = placement.binding;
+  }
+  if (context_.store.FindPort(header.port) == nullptr) return ErasePort(header.port);
+  auto imported = imported_records_.extract(header.port);
+  const bool imports = imported && placement.binding == policy::kInitialBinding && !header.is_restored;
+  const auto [position, is_new] = ports_.try_emplace(header.port, context_, scheduler_, partition,
+                                                     imports ? std::move(imported.mapped()) : std::vector<Record>());
+  if (is_new) listener_.HandleBinding(header.port, position->second);
+  if (context_.IsCommitted(placement.epoch)) {
+    position->second.SetPlacement(placement);
+    listener_.HandleProgress(header.port);
+  } else {
+    uncommitted_ports_.insert(header.port);
+  }
+}
+
+bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
+  if (type >= MessageType::kOpen && type <= MessageType::kLookup) return holder_.HandleMessage(peer, type, body);
+  const auto found = ports_.find(PortId{body.Read<uint64_t>()});
+  if (type < MessageType::kOpened || type > MessageType::kFillRequest || !body.is_valid()) return false;
+  if (found == ports_.end()) return true;
+  const bool is_valid = found->second.HandleMessage(peer, type, body);
+  listener_.HandleProgress(found->first);
+  return is_valid;
+}
+
+void Replicator::RunStreams() {
+  context_.table.TakeChangedPorts([&](PortId id) {
+    if (const auto found = ports_.find(id); found != ports_.end()) found->second.HandleChange();
+  });
+  // These go first, so that ports take turns.
+  while (!scheduler_.window_waiters.empty() && scheduler_.window.HasRoom()) {
+    const auto found = ports_.find(scheduler_.window_waiters.front());
+    scheduler_.window_waiters.pop_front();
+    if (found != ports_.end()) found->second.RunAfterWindowWait();
+  }
+  const auto& due_ports = scheduler_.due_ports;
+  for (size_t count = 0; count < kMaxPortsPerSlice && !due_ports.empty() && due_ports.begin()->first <= context_.now;
+       ++count) {
+    ports_.at(due_ports.begin()->second).Run();
+  }
+}
+
+void Replicator::Tick() {
+  ActivateIfReady();
+  if (!is_active_) return;
+  if (next_allocation_ <= context_.now) {
+    next_allocation_ = Instant::max();
+    for (const PortId id : std::exchange(unallocated_ports_, {})) ApplyPlacement(id);
+  }
+  holder_.Tick();
+  planner_.Tick();
+}
+
+Instant Replicator::GetNextDeadline() const {
+  if (!is_active_) return CanActivate() ? context_.now : Instant::max();
+  if (!scheduler_.window_waiters.empty() && scheduler_.window.HasRoom()) return context_.now;
+  return std::min({scheduler_.due_ports.empty() ? Instant::max() : scheduler_.due_ports.begin()->first,
+                   next_allocation_, holder_.GetNextDeadline(), planner_.GetNextDeadline()});
+}
+
+size_t Replicator::CountRestoringPorts() const {
+  return std::ranges::count_if(ports_, [](const auto& item) { return !item.second.IsRestored(); });
+}
+
+bool Replicator::HasPendingImport() const {
+  return !imported_records_.empty() ||
+         std::ranges::any_of(ports_, [](const auto& item) { return item.second.HasPendingImport(); });
+}
+
+}  // namespace epochwall::replica

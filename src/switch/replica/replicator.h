@@ -1,0 +1,77 @@
+// Primary-backup replication of connection entries, with the policy log as the configuration master.
+//
+// The invariant is that every listed copy of an entry has the orientation that its port last recorded. A copy may be
+// missing, but is never stale, so a restore merges whatever it finds. Four rules keep that true:
+//   - A switch keeps a partition only while it has been the port's table or a listed replica without interruption.
+//   - A port's host acts on a placement only once it is committed. A switch without a table first applies every epoch
+//     that was committed before it started, and so knows each placement on which its predecessor acted.
+//   - A new table creates no entry for a key until every holder has answered for it or is delisted.
+//   - A key changes its orientation only after every holder has deleted the old entry or is delisted.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <span>
+
+#include "switch/conntrack/imported_entry.h"
+#include "switch/replica/holder.h"
+#include "switch/replica/holder_planner.h"
+
+namespace epochwall::replica {
+
+class Replicator {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // `port` stays valid until HandleUnbinding.
+    virtual void HandleBinding(PortId id, ReplicatedPort& port) = 0;
+    virtual void HandleUnbinding(PortId id) = 0;
+    // An Await function of the port may now return true.
+    virtual void HandleProgress(PortId id) = 0;
+  };
+
+  Replicator(Context& context, Listener& listener, std::span<const conntrack::ImportedEntry> imported_entries);
+
+  bool NeedsStartEpoch() const { return context_.pages.progress().start_epoch == 0; }
+  void SetStartEpoch(Epoch epoch);
+  void SetCommittedEpoch(Epoch epoch);
+  void HandlePolicyChange(const policy::CommitResult& result);
+  // Until the policy is new enough for the table, this switch has no ports and serves no replicas.
+  bool is_active() const { return is_active_; }
+  void ActivateIfReady();
+
+  // For the messages between a port's host and its holders. Returns false if `body` is malformed.
+  bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
+  // Schedules the table's changes, and runs a few of the streams that are due.
+  void RunStreams();
+  void Tick();
+  Instant GetNextDeadline() const;
+
+  size_t CountRestoringPorts() const;
+  size_t CountMissingReplicas() const { return planner_.CountMissingHolders() + holder_.CountUnfilledReplicas(); }
+  bool HasPendingImport() const;
+  HolderPlanner& planner() { return planner_; }
+
+ private:
+  bool CanActivate() const;
+  void ApplyPlacement(PortId id);
+  void ErasePort(PortId id);
+  void BindPort(Partition& partition, const policy::Placement& placement);
+
+  Context& context_;
+  Listener& listener_;
+  bool is_active_ = false;
+  std::map<PortId, std::vector<Record>> imported_records_;
+  Scheduler scheduler_;
+  std::map<PortId, ReplicatedPort> ports_;
+  std::set<PortId> uncommitted_ports_;
+  std::set<PortId> unallocated_ports_;  // The storage had no room for their partitions.
+  Instant next_allocation_ = Instant::max();
+  Holder holder_{context_};
+  HolderPlanner planner_{context_, scheduler_, ports_};
+};
+
+}  // namespace epochwall::replica

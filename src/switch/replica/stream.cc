@@ -1,0 +1,257 @@
+#include "switch/replica/stream.h"
+
+namespace epochwall::replica {
+namespace {
+
+// The fifth attempt is made after 240 ms. Counting attempts, not time, keeps a paused switch from blaming its holders.
+constexpr int kSilentAttemptCount = 5;
+// An idle stream sends an empty push this often, to notice a silent holder.
+constexpr Duration kProbeInterval = 10s;
+// A round of this size needs no room in the window.
+constexpr size_t kSmallRoundMessageCount = 2;
+constexpr size_t kSmallRoundRecordCount = 46;
+constexpr size_t kMaxLookupsPerRound = 512;
+constexpr size_t kMaxScannedPagesPerMessage = 16;
+
+Duration GetRetryTimeout(int attempt_count) {
+  if (attempt_count <= 3) return 10ms * (1 << attempt_count);
+  return attempt_count <= 25 ? Duration(100ms) : Duration(500ms);
+}
+
+}  // namespace
+
+Stream::Stream(Context& context, Window& window, Partition& partition, const LookupQueue& lookups,
+               policy::Listing listing, bool needs_read)
+    : listing(listing),
+      context_(context),
+      window_(window),
+      partition_(partition),
+      lookups_(lookups),
+      needs_read_(needs_read),
+      deadline_(context.now),
+      read_cursor_(needs_read ? 0 : Table::kScanEnd) {}
+
+bool Stream::IsSilent() const { return attempt_count_ >= kSilentAttemptCount; }
+
+bool Stream::Run() {
+  if (round_ != Round::kNone) {
+    if (context_.now < deadline_) return true;
+    if (round_ == Round::kOpen || attempt_count_ + 1 < kSilentAttemptCount) {
+      SendRequests();
+      return true;
+    }
+    // The log must not grow while a holder is silent. After the next open, the scan sends what it missed.
+    Close();
+  }
+  if (token_ == 0) {
+    StartOpen();
+    return true;
+  }
+  needs_probe_ |= deadline_ <= context_.now;
+  // Aligned, so that the probes of all ports share datagrams.
+  deadline_ = context_.now + kProbeInterval - context_.now.time_since_epoch() % kProbeInterval;
+
+  const uint64_t change_count = partition_.header->version - sent_version_;
+  const bool has_changes = flush_version_ > sent_version_ || change_count >= kFullRoundChangeCount;
+  const bool has_lookups = !IsRead() && can_look_up_ && answered_lookup_end_ < lookups_.GetEnd();
+  const bool can_read = !IsRead() && (window_.HasRoom() || replica_entry_count_ <= kSmallRoundRecordCount);
+  const bool needs_scan = !is_filled_ && partition_.header->is_restored;
+  const bool is_scan_small = scan_cursor_ == Table::kScanEnd || partition_.pages.size() <= 1;
+  const bool can_scan = needs_scan && (window_.HasRoom() || is_scan_small);
+  // The three kinds take turns, so that no traffic keeps a restore from ending.
+  for (int count = 0; count < 3 && round_ == Round::kNone; ++count) {
+    const int turn = std::exchange(next_turn_, (next_turn_ + 1) % 3);
+    if (turn == 0 && has_lookups) StartLookup();
+    if (turn == 1 && (has_changes || can_scan || needs_probe_)) StartPush(can_scan);
+    if (turn == 2 && can_read) StartRead();
+  }
+  return round_ != Round::kNone || (IsRead() && !needs_scan);
+}
+
+void Stream::StartOpen() {
+  const conntrack::PartitionHeader& header = *partition_.header;
+  nonce_ = context_.GenerateNonzero();
+  AddRequest(
+      MessageWriter(MessageType::kOpen, {GetPortNumber(), nonce_, header.binding, listing.since, header.writer}));
+  BeginRound(Round::kOpen, false);
+}
+
+void Stream::StartLookup() {
+  answered_lookup_end_ = std::max(answered_lookup_end_, lookups_.begin());
+  const size_t count = std::min(lookups_.GetEnd() - answered_lookup_end_, kMaxLookupsPerRound);
+  ++round_number_;
+  for (size_t index = 0; index < count; ++index) {
+    MessageWriter request(MessageType::kLookup, {GetPortNumber(), token_, round_number_, index});
+    WriteKey(request, lookups_.GetKey(answered_lookup_end_ + index));
+    AddRequest(request);
+  }
+  BeginRound(Round::kLookup, false);
+}
+
+void Stream::StartRead() {
+  AddRequest(MessageWriter(MessageType::kRead, {GetPortNumber(), token_, ++round_number_, read_cursor_}));
+  BeginRound(Round::kRead, replica_entry_count_ > kSmallRoundRecordCount);
+}
+
+void Stream::StartPush(bool scans) {
+  const size_t max_message_count = window_.HasRoom() ? kMaxMessagesPerRound : kSmallRoundMessageCount;
+  needs_probe_ = false;
+  for (bool is_last = false; !is_last;) {
+    MessageWriter request(MessageType::kPush, {GetPortNumber(), token_, next_sequence_++, 0, 0});
+    WriteChanges(request, scans);
+    const bool is_scanned = scan_cursor_ == Table::kScanEnd;
+    const bool has_more = sent_version_ < partition_.header->version || (scans && !is_scanned);
+    is_last = !has_more || requests_.size() + 1 == max_message_count;
+    request.SetField(3, is_last);
+    request.SetField(4, is_scanned ? sent_version_ : 0);
+    AddRequest(request);
+  }
+  BeginRound(Round::kPush, requests_.size() > kSmallRoundMessageCount);
+}
+
+void Stream::WriteChanges(MessageWriter& message, bool scans) {
+  const Table& table = context_.table;
+  while (sent_version_ < partition_.header->version && message.HasRoom(Record::kMaxSize)) {
+    const Slot slot = partition_.log[sent_version_++ - partition_.GetLogStart()];
+    // An entry that has changed again is sent under its later version.
+    if (table.FindOwner(slot) == &partition_ && table.GetEntry(slot).version == sent_version_ &&
+        table.GetEntry(slot).GetType() <= EntryType::kTombstone) {
+      Record::FromTable(table, slot).Write(message);
+    }
+  }
+  if (!scans || scan_cursor_ == Table::kScanEnd) return;
+  scan_cursor_ = table.Scan(partition_, scan_cursor_, kMaxScannedPagesPerMessage, [&](Slot slot) {
+    const Entry& entry = table.GetEntry(slot);
+    if (entry.GetType() > EntryType::kTombstone || !IsLeftToScan(entry.version)) return true;
+    if (!message.HasRoom(Record::kMaxSize)) return false;
+    Record::FromTable(table, slot).Write(message);
+    return true;
+  });
+}
+
+void Stream::AddRequest(const MessageWriter& message) {
+  requests_.emplace_back(message.GetWritten().begin(), message.GetWritten().end());
+}
+
+void Stream::BeginRound(Round round, bool uses_window) {
+  round_ = round;
+  uses_window_ = uses_window;
+  if (uses_window) ++window_.round_count;
+  SendRequests();
+}
+
+void Stream::SendRequests() {
+  const Endpoint peer = context_.FindTunnel(listing.host);
+  for (const packet::Bytes& request : requests_) {
+    if (!request.empty()) context_.outbox.Add(peer, request);
+  }
+  if (attempt_count_++ == 0) first_attempt_time_ = context_.now;
+  deadline_ = context_.now + GetRetryTimeout(attempt_count_);
+}
+
+void Stream::EndRound() {
+  round_ = Round::kNone;
+  requests_.clear();
+  if (std::exchange(uses_window_, false)) --window_.round_count;
+  deadline_ = Instant::max();
+}
+
+void Stream::Close() {
+  EndRound();
+  token_ = 0;
+  is_filled_ = false;
+}
+
+bool Stream::HandleMessage(MessageType type, packet::Reader body) {
+  const auto token = body.Read<uint64_t>();
+  if (!body.is_valid()) return false;
+  if (type == MessageType::kFillRequest) {
+    // The request may be an old duplicate, so a push finds out whether the holder has really lost its replica.
+    needs_probe_ = true;
+    if (round_ == Round::kOpen) context_.outbox.Add(context_.FindTunnel(listing.host), requests_.front());
+    return true;
+  }
+  if (type == MessageType::kOpened) return round_ != Round::kOpen || token != nonce_ || HandleOpened(body);
+  if (token_ == 0 || token != token_) return true;
+  if (type == MessageType::kPushAck) return round_ != Round::kPush || HandlePushAck(body);
+  if (type == MessageType::kReadAnswer) return round_ != Round::kRead || HandleReadAnswer(body);
+  if (type == MessageType::kLookupAnswer) return round_ != Round::kLookup || HandleLookupAnswer(body);
+  attempt_count_ = 0;
+  Close();
+  return true;
+}
+
+bool Stream::HandleOpened(packet::Reader body) {
+  const auto [token, version, is_complete, entry_count] = ReadFields<4>(body);
+  if (!body.is_valid() || token == 0 || version > partition_.header->version) return false;
+  EndRound();
+  attempt_count_ = 0;
+  token_ = token;
+  next_sequence_ = 0;
+  needs_probe_ = false;
+  filled_version_ = version;
+  open_version_ = acknowledged_version_ = sent_version_ = partition_.header->version;
+  is_filled_ = version == open_version_;
+  scan_cursor_ = is_filled_ ? Table::kScanEnd : 0;
+  if (IsRead()) return true;
+  // The holder's entries may have moved since an earlier token.
+  read_cursor_ = entry_count == 0 ? Table::kScanEnd : 0;
+  replica_entry_count_ = entry_count;
+  was_complete_ = is_complete != 0;
+  return true;
+}
+
+bool Stream::HandlePushAck(packet::Reader body) {
+  const uint64_t missing_count = next_sequence_ - body.Read<uint64_t>();
+  if (!body.is_valid() || missing_count >= requests_.size()) return body.is_valid();
+  attempt_count_ = 0;
+  if (missing_count > 0) {
+    requests_.erase(requests_.begin(), requests_.end() - static_cast<ptrdiff_t>(missing_count));
+    SendRequests();
+    return true;
+  }
+  EndRound();
+  acknowledged_version_ = sent_version_;
+  is_filled_ = scan_cursor_ == Table::kScanEnd;
+  if (is_filled_) filled_version_ = sent_version_;
+  return true;
+}
+
+bool Stream::MergeRecords(packet::Reader& body) {
+  while (!body.rest().empty()) {
+    const Record record = Record::Read(body);
+    if (!body.is_valid() || !MergeRecord(context_.table, partition_, record, context_.pages.progress().clock)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool Stream::HandleReadAnswer(packet::Reader body) {
+  const auto [round, cursor, next_cursor, is_last] = ReadFields<4>(body);
+  if (!body.is_valid() || round != round_number_) return body.is_valid();
+  attempt_count_ = 0;
+  if (cursor == read_cursor_) {
+    if (!MergeRecords(body)) return body.is_valid();
+    read_cursor_ = next_cursor;
+  }
+  if (is_last != 0) EndRound();
+  return true;
+}
+
+bool Stream::HandleLookupAnswer(packet::Reader body) {
+  const auto [round, index, is_whole] = ReadFields<3>(body);
+  if (!body.is_valid() || round != round_number_ || index >= requests_.size()) return body.is_valid();
+  attempt_count_ = 0;
+  if (!MergeRecords(body)) return body.is_valid();
+  requests_[index].clear();
+  can_look_up_ = is_whole != 0;
+  // From the end, because answers arrive in order.
+  if (can_look_up_ && !std::all_of(requests_.rbegin(), requests_.rend(), std::mem_fn(&packet::Bytes::empty)))
+    return true;
+  if (can_look_up_) answered_lookup_end_ += requests_.size();
+  EndRound();
+  return true;
+}
+
+}  // namespace epochwall::replica

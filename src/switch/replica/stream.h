@@ -1,0 +1,125 @@
+// The exchange between a port's host and one of its holders.
+//
+// One round is outstanding at a time, and is repeated until it is answered. Only answers to the current round count, so
+// what the holder returns is never older than a push that it has acknowledged.
+//
+//   open     takes the holder's token, and learns up to which version the holder is filled
+//   lookup   during a restore, fetches the entries for which packets wait
+//   read     during a restore, fetches the next part of the replica
+//   push     sends the changes since the open from the partition's log, and fills in older ones by a scan
+//
+// A push carries an entry's current state, so the log and the scan may interleave. The holder never has an entry that
+// the table lacks without a tombstone: its replica started empty or was read into the table.
+#pragma once
+
+#include <vector>
+
+#include "switch/replica/context.h"
+#include "switch/replica/lookup_queue.h"
+
+namespace epochwall::replica {
+
+class Stream {
+ public:
+  // This many changes are pushed without waiting for more.
+  static constexpr size_t kFullRoundChangeCount = 512;
+
+  // The rounds of many messages that a switch's streams have outstanding.
+  struct Window {
+    bool HasRoom() const { return round_count < 6; }
+
+    size_t round_count = 0;
+  };
+
+  Stream(Context& context, Window& window, Partition& partition, const LookupQueue& lookups, policy::Listing listing,
+         bool needs_read);
+  Stream(const Stream&) = delete;
+  ~Stream() { EndRound(); }
+
+  // Repeats a round that has timed out, or starts the next. Returns false if that has to wait for room in the window.
+  bool Run();
+  // When Run is next due, unless another call changes that.
+  Instant deadline() const { return deadline_; }
+  // `body` follows the port's number. Returns false if it is malformed.
+  bool HandleMessage(MessageType type, packet::Reader body);
+  // Makes Run push every change so far.
+  void RequestFlush() { flush_version_ = partition_.header->version; }
+
+  // Whether the holder has acknowledged the change with this version.
+  bool HasVersion(uint64_t version) const {
+    return version <= filled_version_ || (version > open_version_ && version <= acknowledged_version_);
+  }
+  // Whether only the scan will send that change.
+  bool IsLeftToScan(uint64_t version) const { return token_ != 0 && !HasVersion(version) && version <= open_version_; }
+  // This stream needs no change up to this version from the log.
+  uint64_t GetSentVersion() const { return token_ != 0 ? sent_version_ : UINT64_MAX; }
+  bool HasAnsweredLookup(uint64_t number) const { return IsRead() || number < answered_lookup_end_; }
+  bool IsRead() const { return read_cursor_ == Table::kScanEnd; }
+  bool HasReadCompleteReplica() const { return needs_read_ && IsRead() && was_complete_; }
+  bool IsFilled() const { return is_filled_; }
+  // The partition's entries must not move meanwhile.
+  bool IsScanning() const { return token_ != 0 && scan_cursor_ != 0 && scan_cursor_ != Table::kScanEnd; }
+  bool IsSilent() const;
+  Duration GetSilence() const { return IsSilent() ? context_.now - first_attempt_time_ : Duration::zero(); }
+  bool needs_read() const { return needs_read_; }
+  uint64_t filled_version() const { return filled_version_; }
+
+  policy::Listing listing;
+  Instant awaited_until = Instant::min();  // A packet waits for this holder.
+
+ private:
+  enum class Round : uint8_t { kNone, kOpen, kLookup, kRead, kPush };
+
+  void StartOpen();
+  void StartLookup();
+  void StartRead();
+  void StartPush(bool scans);
+  void WriteChanges(MessageWriter& message, bool scans);
+  void AddRequest(const MessageWriter& message);
+  void BeginRound(Round round, bool uses_window);
+  void SendRequests();
+  void EndRound();
+  void Close();
+
+  bool HandleOpened(packet::Reader body);
+  bool HandlePushAck(packet::Reader body);
+  bool HandleReadAnswer(packet::Reader body);
+  bool HandleLookupAnswer(packet::Reader body);
+  bool MergeRecords(packet::Reader& body);
+  uint64_t GetPortNumber() const { return ToNumber(partition_.header->port); }
+
+  Context& context_;
+  Window& window_;
+  Partition& partition_;
+  const LookupQueue& lookups_;
+  const bool needs_read_;
+
+  uint64_t nonce_ = 0;
+  uint64_t token_ = 0;  // 0 until the stream is open.
+  Round round_ = Round::kNone;
+  int next_turn_ = 0;
+  uint64_t round_number_ = 0;
+  std::vector<packet::Bytes> requests_;  // Of the round. An answered lookup's is empty.
+  bool uses_window_ = false;
+  Instant deadline_;
+  int attempt_count_ = 0;  // Since the holder last answered.
+  Instant first_attempt_time_;
+
+  uint32_t read_cursor_;
+  uint64_t replica_entry_count_ = 0;
+  bool was_complete_ = false;
+  uint64_t answered_lookup_end_ = 0;
+  bool can_look_up_ = true;  // False once a key's entries did not fit one answer.
+
+  uint64_t next_sequence_ = 0;
+  uint32_t scan_cursor_ = 0;
+  bool is_filled_ = false;
+  bool needs_probe_ = false;
+  uint64_t filled_version_ = 0;        // The holder has every change up to this one,
+  uint64_t open_version_ = 0;          // and those after this one
+  uint64_t acknowledged_version_ = 0;  // up to this one.
+  uint64_t sent_version_ = 0;
+  uint64_t flush_version_ = 0;
+};
+
+}  // namespace epochwall::replica

@@ -44,6 +44,7 @@ class GuestStack {
   const BundleState* FindBundle(uint32_t id) const;
   const workload::ViolationLog& violations() const { return violations_; }
   const std::vector<proto::HostFindings::Interval>& series() const { return series_; }
+  RunTime series_interval() const { return plan_.series_interval_us(); }
   uint64_t established_count() const { return established_count_; }
   uint64_t sent_count() const { return sent_count_; }
   uint64_t received_count() const { return received_count_; }

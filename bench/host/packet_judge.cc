@@ -28,7 +28,17 @@ struct Phase {
 };
 
 struct Totals {
+  // Counts a packet, sent at `time`, that had to arrive.
+  void CountRequiredPacket(RunTime time, bool is_lost) {
+    ++must_deliver_count;
+    proto::HostFindings::Interval& interval = series.at(time / series_interval);
+    interval.set_must_deliver_count(interval.must_deliver_count() + 1);
+    interval.set_lost_count(interval.lost_count() + is_lost);
+  }
+
   workload::ViolationLog violations;
+  std::vector<proto::HostFindings::Interval> series;
+  RunTime series_interval = 0;
   std::map<std::pair<uint32_t, bool>, proto::HostFindings::Observation> observations;  // By edit and is_faulted.
   std::map<uint32_t, RunTime> last_loss_by_fault;
   std::map<uint32_t, uint32_t> last_lost_stream_by_fault;
@@ -133,7 +143,7 @@ class BundleJudge {
       if (!phase.is_allowed) {
         ++totals_.must_drop_count;
       } else if (is_received[sequence]) {
-        totals_.must_deliver_count += FindExcuse(time) == nullptr;
+        if (!FindExcuse(time)) totals_.CountRequiredPacket(time, /*is_lost=*/false);
       } else {
         JudgeLoss(is_from_server, time, phase);
       }
@@ -149,7 +159,7 @@ class BundleJudge {
       totals_.last_lost_stream_by_fault[excuse->fault()] = workload::GetStreamId(bundle_.id, is_from_server);
       return;
     }
-    ++totals_.must_deliver_count;
+    totals_.CountRequiredPacket(time, /*is_lost=*/true);
     ++totals_.loss_count_by_bundle[bundle_.id];
     proto::TimeWindow& window =
         totals_.loss_window_by_bundle.try_emplace(bundle_.id, workload::MakeWindow(time, time)).first->second;
@@ -210,7 +220,7 @@ proto::HostReceipts ListReceipts(const GuestStack& stack) {
 }
 
 proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpectations& expectations) {
-  Totals totals{.violations = stack.violations()};
+  Totals totals{.violations = stack.violations(), .series = stack.series(), .series_interval = stack.series_interval()};
   for (const BundleExpectation& expectation : expectations.bundles()) {
     const BundleState* bundle = stack.FindBundle(expectation.bundle());
     if (!bundle) throw std::invalid_argument(fmt::format("bundle {} is not in the plan", expectation.bundle()));
@@ -220,7 +230,7 @@ proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpec
   proto::HostFindings findings;
   for (const auto& [kind, violation] : totals.violations.violations()) *findings.add_violations() = violation;
   for (const auto& [key, observation] : totals.observations) *findings.add_observations() = observation;
-  findings.mutable_series()->Assign(stack.series().begin(), stack.series().end());
+  findings.mutable_series()->Assign(totals.series.begin(), totals.series.end());
   findings.mutable_last_loss_us_by_fault()->insert(totals.last_loss_by_fault.begin(), totals.last_loss_by_fault.end());
   findings.mutable_last_lost_stream_by_fault()->insert(totals.last_lost_stream_by_fault.begin(),
                                                        totals.last_lost_stream_by_fault.end());

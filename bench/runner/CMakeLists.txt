@@ -1,4 +1,4 @@
-epochwall_component(bench DEPENDS epochwall_workload epochwall_cluster Boost::url TEST_DEPENDS epochwall_host)
+epochwall_component(bench DEPENDS epochwall_host epochwall_workload epochwall_cluster Boost::url)
 
 # `epochwall demo` works outside the checkout, so its workload is compiled in.
 set(demo_workload_file ${PROJECT_SOURCE_DIR}/bench/workloads/demo.json)

@@ -12,7 +12,6 @@
 namespace epochwall::bench {
 namespace {
 
-constexpr int kTooManyRequests = 429;
 constexpr Duration kTickInterval = 20ms;
 constexpr Duration kAttemptTimeout = 60s;
 // After a failure, a controller gets no request at first, and then only if no other is available.

@@ -15,6 +15,8 @@
 
 namespace epochwall::bench {
 
+inline constexpr int kTooManyRequests = 429;
+
 struct ApiRequest {
   std::string method;
   std::string path;

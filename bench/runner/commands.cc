@@ -29,6 +29,7 @@ struct BenchOptions {
   std::string state_directory;
   std::string log_directory;
   std::optional<double> start_time;
+  std::vector<std::string> heavy_load_names;
   bool keeps_policy = false;
 };
 
@@ -162,6 +163,9 @@ void RegisterCommands(CLI::App& app) {
       ->type_name("DIR")
       ->excludes(state_directory);
   AddStartTimeOption(bench, *options);
+  bench.add_option("--heavy-loads", options->heavy_load_names, "Run only these of the workload's heavy_loads")
+      ->type_name("TYPE")
+      ->delimiter(',');
 
   CLI::App& faults = *bench.add_subcommand("faults", "Inject a workload's faults into this machine's nodes");
   AddWorkloadOption(faults, *options)->required();
@@ -175,7 +179,9 @@ void RegisterCommands(CLI::App& app) {
   bench.callback([options, &bench] {
     if (!bench.get_subcommands().empty()) return;
     if (options->workload_file.empty()) throw CLI::RequiredError("--workload");
-    RunBench(workload::ReadWorkload(options->workload_file), *options);
+    proto::Workload workload = workload::ReadWorkload(options->workload_file);
+    if (!options->heavy_load_names.empty()) workload::SelectHeavyLoads(workload, options->heavy_load_names);
+    RunBench(workload, *options);
   });
 
   app.add_subcommand("demo", "Run traffic under constant edits on a small temporary cluster, and kill a switch")

@@ -1,6 +1,7 @@
 #include "bench/runner/interrupt.h"
 
 #include <atomic>
+#include <condition_variable>
 #include <csignal>
 
 #include "common/command_error.h"
@@ -32,6 +33,13 @@ bool WaitUntil(EventLoop& loop, const std::function<bool()>& is_done, Duration t
     if (loop.RunUntil(is_done, std::min(remaining, kCheckInterval))) return true;
   }
   return is_done();
+}
+
+bool SleepUntil(Instant time, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, time - BootClock::now(), [] { return false; });
+  return !stop_token.stop_requested();
 }
 
 }  // namespace epochwall::bench

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <stop_token>
 
 #include "common/event_loop.h"
 
@@ -13,5 +14,7 @@ void CatchInterrupts();
 void CheckInterrupt();
 // As EventLoop::RunUntil, but checks for an interrupt several times a second.
 bool WaitUntil(EventLoop& loop, const std::function<bool()>& is_done, Duration timeout);
+// For other threads. Returns false if it was cut short by `stop_token`.
+bool SleepUntil(Instant time, const std::stop_token& stop_token);
 
 }  // namespace epochwall::bench

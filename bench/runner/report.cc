@@ -187,6 +187,7 @@ json::object BuildReport(const RunRecord& record) {
   AddEditSections(record, report, failures);
   AddTrafficSections(record, report, failures);
   AddLossSections(record, report);
+  AddHeavyLoadSections(record, report, failures);
   report["passed"] = failures.empty();
   report["failures"] = json::array(failures.begin(), failures.end());
   return report;

@@ -18,6 +18,8 @@ std::string FormatSummary(const boost::json::object& report);
 void AddEditSections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
 void AddTrafficSections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
 void AddLossSections(const RunRecord& record, boost::json::object& report);
+// Reads the section "enforcement".
+void AddHeavyLoadSections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
 
 inline double ConvertToMilliseconds(RunTime time) { return static_cast<double>(time) / 1e3; }
 inline double ConvertToSeconds(RunTime time) { return static_cast<double>(time) / 1e6; }

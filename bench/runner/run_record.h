@@ -6,6 +6,8 @@
 
 #include "bench/runner/edit_driver.h"
 #include "bench/runner/fault_schedule.h"
+#include "bench/runner/heavy/health_sampler.h"
+#include "bench/runner/heavy/heavy_driver.h"
 #include "bench/workload/machine_counters.h"
 #include "bench/workload/verdict_timeline.h"
 #include "bench/workload/violation_log.h"
@@ -35,6 +37,8 @@ struct RunRecord {
   std::vector<std::string> failures;  // Other reasons why the run does not pass.
   boost::json::object setup_seconds;
   boost::json::object resources;
+  std::vector<HeavyLoadOutcome> heavy_loads;
+  std::vector<HealthSample> health_samples;  // Only with heavy loads.
 };
 
 }  // namespace epochwall::bench

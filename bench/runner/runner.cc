@@ -17,6 +17,7 @@
 #include "bench/runner/resource_usage.h"
 #include "bench/runner/slow_clients.h"
 #include "bench/runner/switch_counters.h"
+#include "bench/workload/spec.h"
 #include "cli/cluster/node_process.h"
 #include "common/command_error.h"
 #include "common/crypto.h"
@@ -77,6 +78,8 @@ class Runner {
 
   boost::json::object Run() {
     CheckFaultsCanRun();
+    if (!workload_.heavy_loads().empty())
+      RunStep("heavy_loads", "Creating the heavy tenants", [&] { CreateHeavyLoads(); });
     RunStep("policy", "Creating the policy", [&] { CreatePolicy(api_, deployment_); });
     {
       const absl::Cleanup release_hosts = [this] { fleet_.Release(); };
@@ -118,6 +121,16 @@ class Runner {
         workload_.faults(), [&](const proto::WorkloadFault& fault) { return fault.external() || !is_all_local; });
     if (has_other_injector && !options_.start_time) {
       throw CommandError(ExitCode::kUsage, "external faults and faults on other machines need --start-time");
+    }
+  }
+
+  void CreateHeavyLoads() {
+    if (options_.deletes_policy || directory_.GetLocalNodes().size() != directory_.GetNodes().size()) {
+      throw CommandError(ExitCode::kUsage, "with --state-dir, heavy_loads need a local cluster and --keep-policy");
+    }
+    for (const proto::HeavyLoad& spec : workload_.heavy_loads()) {
+      PrintProgress("  " + workload::GetHeavyLoadName(spec));
+      heavy_loads_.push_back(CreateHeavyLoad(spec, api_, deployment_));
     }
   }
 
@@ -188,13 +201,20 @@ class Runner {
     switch_counters.Start(record_, origin);
     const FaultInjector injector(directory_, options_.controls, record_.faults, origin);
     const SlowClients slow_clients(loop_, workload_, directory_.GetApiEndpoints(), origin);
+    HeavyDriver heavy_driver(heavy_loads_, directory_, origin);
+    std::optional<HealthSampler> health;
+    if (!heavy_loads_.empty()) health.emplace(switches_, directory_.GetNodes(kControllerRole), origin);
     FollowLoad(origin, load_end, edits);
     std::future<ResourceSample> last_sample = std::async(std::launch::async, SampleResources, nodes);
     PrintProgress("Checking that every allowed connection still works, with the server speaking first");
     SleepFor(origin + ToDuration(planner_.end_time()) - BootClock::now());
-    WaitUntil(loop_, [&] { return edits.IsFinished() && injector.IsFinished(); }, kSettleTimeout);
+    WaitUntil(
+        loop_, [&] { return edits.IsFinished() && injector.IsFinished() && heavy_driver.IsFinished(); },
+        kSettleTimeout);
     WaitForQuietHosts();
     switch_counters.Finish(record_.hosts);
+    record_.heavy_loads = heavy_driver.TakeOutcomes();
+    if (health) record_.health_samples = health->TakeSamples();
     record_.outcomes = edits.TakeOutcomes();
     record_.resources = SummarizeResources(nodes, first_sample.get(), last_sample.get(), workload_.duration_s());
   }
@@ -284,6 +304,7 @@ class Runner {
   HostPlanner planner_;
   HostFleet fleet_;
   workload::ReferencePolicy policy_;
+  std::list<HeavyLoad> heavy_loads_;
   RunRecord record_;
   Instant last_print_time_ = BootClock::now();
 };

@@ -190,6 +190,43 @@ std::string FormatFaults(const json::array& faults) {
   return text;
 }
 
+std::string FormatHeavyLoads(const json::array& loads) {
+  std::string text = loads.empty() ? "" : "Heavy loads\n";
+  for (const json::value& load : loads) {
+    text += fmt::format("  {}\n", load.at("type").as_string().c_str());
+    if (const json::value* requests = load.as_object().if_contains("requests")) {
+      text += FormatLine("  responses",
+                         fmt::format("{}, {} retried; {}", json::serialize(requests->at("counts_by_status")),
+                                     FormatCount(*requests, "/retried_count"), FormatTimes(requests->at("latency"))));
+    }
+    if (const json::value* packets = load.as_object().if_contains("packets")) {
+      text += FormatLine("  packets", fmt::format("{} sent and {} delivered per second, longest gap {} ms",
+                                                  FormatCount(*packets, "/sent_per_second"),
+                                                  FormatCount(*packets, "/delivered_per_second"),
+                                                  FormatCount(*packets, "/longest_gap_ms")));
+    }
+  }
+  return text;
+}
+
+std::string FormatNeighbours(const json::array& periods) {
+  std::string text;
+  for (const json::value& period : periods) {
+    const json::array& loads = period.at("heavy_loads").as_array();
+    text += fmt::format("Neighbours from {} s, beside {}\n", GetNumber(period, "/begin_s"),
+                        loads.size() == 1 ? loads[0].as_string().c_str() : fmt::format("{} heavy loads", loads.size()));
+    text += FormatLine("loss", fmt::format("{} packets ({:.3f}%)", FormatCount(period, "/lost_count"),
+                                           100 * GetNumber(period, "/lost_share")));
+    text += FormatLine("forwarding", FormatTimes(period.at("forwarding_latency")));
+    text += FormatLine("enforcement", FormatTimes(period.at("enforcement")));
+    text += FormatLine("nodes",
+                       fmt::format("{} lease lapses, {} takeovers, up to {} MiB in a switch",
+                                   FormatCount(period, "/lease_lapse_count"), FormatCount(period, "/takeover_count"),
+                                   FormatCount(period, "/switch_memory_mib")));
+  }
+  return text;
+}
+
 std::string FormatResources(const json::object& resources) {
   std::string text = "Resources\n";
   for (const auto& [role, usage] : resources) {
@@ -230,6 +267,7 @@ std::string FormatSummary(const json::object& report) {
   return FormatLoad(root) + FormatEnforcement(root) + FormatLatency(root) +
          FormatWorstHosts(root.at("hosts").as_array()) + FormatWorstMachines(root) + FormatLosses(root) +
          FormatFaults(root.at("faults").as_array()) + FormatResources(root.at("resources").as_object()) +
+         FormatHeavyLoads(root.at("heavy_loads").as_array()) + FormatNeighbours(root.at("neighbours").as_array()) +
          FormatVerdict(root);
 }
 

@@ -1,11 +1,11 @@
 #include "bench/runner/switch_counters.h"
 
 #include <cmath>
-#include <condition_variable>
 #include <numeric>
 
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
+#include "bench/runner/interrupt.h"
 #include "cli/cluster/node_monitor.h"
 
 namespace epochwall::bench {
@@ -66,12 +66,8 @@ void SwitchCounterSampler::Start(const RunRecord& record, Instant origin) {
     }
   }
   thread_ = std::jthread([this, schedule = std::move(schedule), origin](const std::stop_token& stop_token) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any condition;
     for (const auto& [times, hosts] : schedule) {
-      condition.wait_for(lock, stop_token, origin + workload::ToDuration(times.first) - BootClock::now(),
-                         [] { return false; });
+      SleepUntil(origin + workload::ToDuration(times.first), stop_token);
       SampleHosts(hosts, origin + workload::ToDuration(times.second));
     }
   });

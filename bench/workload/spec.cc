@@ -6,6 +6,7 @@
 #include <set>
 #include <stdexcept>
 
+#include "absl/strings/ascii.h"
 #include "common/files.h"
 
 namespace epochwall::workload {
@@ -145,6 +146,18 @@ void ValidateFault(const proto::Workload& workload, const Fault& fault) {
   if (fault.type() == Fault::RESTORE_OLD_FILES) RequireRange("faults.file_age_s", fault.file_age_s(), 0, fault.at_s());
 }
 
+void ValidateHeavyLoad(const proto::Workload& workload, const proto::HeavyLoad& load) {
+  Require(load.has_type(), "heavy_loads.type is missing");
+  Require(workload.host_count() >= 2, "heavy_loads need a host_count of at least 2");
+  RequireRange("heavy_loads.at_s", load.at_s(), 1, workload.duration_s());
+  RequireRange("heavy_loads.duration_s", load.duration_s(), 0.1, workload.duration_s() - load.at_s());
+  RequireRange("heavy_loads.host", load.host(), 0, workload.host_count() - 1);
+  RequireRange("heavy_loads.scale", load.scale(), 0.001, 1);
+  RequireRange("heavy_loads.batch_size", load.batch_size(), 1, 64);
+  if (load.has_per_second()) RequireRange("heavy_loads.per_second", load.per_second(), 0.01, kMaxPacketRate);
+  if (load.has_count()) RequireRange("heavy_loads.count", load.count(), 1, 200);
+}
+
 void ValidateWorkload(const proto::Workload& workload) {
   RequireRange("format_version", workload.format_version(), 1, 1);
   RequireRange("duration_s", workload.duration_s(), 1, 1800);
@@ -167,6 +180,7 @@ void ValidateWorkload(const proto::Workload& workload) {
   RequireRange("the number of ICMP traffic classes", static_cast<double>(icmp_class_count), 0, 1);
   for (const Event& event : workload.events()) ValidateEvent(workload, event);
   for (const Fault& fault : workload.faults()) ValidateFault(workload, fault);
+  for (const proto::HeavyLoad& load : workload.heavy_loads()) ValidateHeavyLoad(workload, load);
 }
 
 }  // namespace
@@ -179,6 +193,23 @@ proto::Workload ParseWorkload(const std::string& json_text) {
   Require(status.ok(), status.message().ToString());
   ValidateWorkload(workload);
   return workload;
+}
+
+std::string GetHeavyLoadName(const proto::HeavyLoad& load) {
+  return absl::AsciiStrToLower(proto::HeavyLoad::Type_Name(load.type()));
+}
+
+void SelectHeavyLoads(proto::Workload& workload, const std::vector<std::string>& names) {
+  std::set<std::string> available_names, selected_names;
+  for (const proto::HeavyLoad& load : workload.heavy_loads()) available_names.insert(GetHeavyLoadName(load));
+  for (const std::string& name : names) {
+    Require(available_names.contains(*selected_names.insert(absl::AsciiStrToLower(name)).first),
+            fmt::format("the workload has no heavy load \"{}\"; it has [{}]", name, fmt::join(available_names, ", ")));
+  }
+  auto& loads = *workload.mutable_heavy_loads();
+  loads.erase(std::remove_if(loads.begin(), loads.end(),
+                             [&](const auto& load) { return !selected_names.contains(GetHeavyLoadName(load)); }),
+              loads.end());
 }
 
 proto::Workload ReadWorkload(const std::filesystem::path& path) {

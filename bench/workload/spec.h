@@ -14,6 +14,11 @@ namespace epochwall::workload {
 proto::Workload ParseWorkload(const std::string& json_text);
 proto::Workload ReadWorkload(const std::filesystem::path& path);
 
+// The load's type in lower case.
+std::string GetHeavyLoadName(const proto::HeavyLoad& load);
+// Removes the heavy loads that are not in `names`. Throws std::invalid_argument if a name matches none.
+void SelectHeavyLoads(proto::Workload& workload, const std::vector<std::string>& names);
+
 // One repetition of an event or a fault.
 template <typename Entry>
 struct Occurrence {

@@ -13,7 +13,7 @@ import pytest
 
 from support.api import Json
 from support.cluster import Cluster
-from support.programs import BUILD_DIRECTORY, run_epochwall
+from support.programs import BUILD_DIRECTORY, REPOSITORY, run_epochwall
 
 # Light enough for two cores. The limits on timing are loose because only the promises are under test.
 WORKLOAD: Json = {
@@ -182,3 +182,25 @@ def test_catches_mutant(tmp_path: Path, mutant_build_directory: Path, mutant: st
                         violation: str) -> None:
     report = run_bench(tmp_path, changes, build_directory=mutant_build_directory, mutant=mutant)
     assert violation in report["violation_details"]
+
+
+def test_runs_every_heavy_load_at_a_small_scale(tmp_path: Path) -> None:
+    workload = json.loads((REPOSITORY / "bench/workloads/heavy-tenants.json").read_text())
+    types = [load["type"] for load in workload["heavy_loads"]] + ["large_tenants"]
+    loads = [{"type": name, "at_s": 3, "duration_s": 2, "scale": 0.002, "per_second": 5, "count": 2} for name in types]
+    report = run_bench(tmp_path, {"heavy_loads": loads})
+    assert report["failures"] == []
+    assert [period["heavy_loads"] for period in report["neighbours"]] == [[], types]
+    assert [load["type"] for load in report["heavy_loads"]] == types
+    for load in report["heavy_loads"]:
+        assert "requests" in load or "packets" in load
+        assert "requests" not in load or {"200", "204"} & set(load["requests"]["counts_by_status"]), load
+        assert "packets" not in load or load["packets"]["delivered_per_second"] > 0, load
+
+
+def test_selects_a_heavy_load_and_checks_the_neighbour_limits(tmp_path: Path) -> None:
+    loads = [{"type": name, "at_s": 1, "duration_s": 1, "scale": 0.002} for name in ["sorted_lists", "large_diffs"]]
+    changes = {"duration_s": 2, "events": [], "heavy_loads": loads, "neighbour_limits": {"switch_memory_mib": 1}}
+    report = run_bench(tmp_path, changes, "--heavy-loads", "large_diffs")
+    assert [load["type"] for load in report["heavy_loads"]] == ["large_diffs"]
+    assert ["switch_memory_mib" in failure for failure in report["failures"]] == [True, True]

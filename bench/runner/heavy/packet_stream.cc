@@ -1,0 +1,126 @@
+#include "bench/runner/heavy/packet_stream.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <thread>
+
+#include "bench/runner/interrupt.h"
+#include "common/command_error.h"
+
+namespace epochwall::bench {
+namespace {
+
+using host::kTcpAck;
+using host::kTcpSyn;
+
+constexpr uint16_t kFirstSourcePort = 1024;
+constexpr uint16_t kSourcePortCount = 64'000;  // Coprime to kStreamPortCount, so that no tuple repeats.
+constexpr uint16_t kUdpPayloadSize = 64;
+constexpr uint64_t kMaxPacketsPerTurn = 256;
+constexpr Duration kRetransmissionInterval = 200ms;
+constexpr Duration kHandshakeTimeout = 60s;
+
+Endpoint GetLocalEndpoint(int descriptor) {
+  sockaddr_in address{};
+  socklen_t size = sizeof(address);
+  if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) != 0) ThrowSystemError("getsockname");
+  return Endpoint::FromSocketAddress(address);
+}
+
+}  // namespace
+
+PacketStream::Vm::Vm(TenantBuilder& tenant, const TenantBuilder::Ids& groups, const cluster::NodeList& hosts,
+                     uint32_t host)
+    : socket({Endpoint::ParseField("udp_address", hosts[host]->udp_address()).address, 0},
+             Endpoint::ParseField("vm_link", hosts[host]->vm_link())),
+      port(tenant.CreateBoundPort(host, groups, GetLocalEndpoint(socket.descriptor()))) {}
+
+PacketStream::PacketStream(TenantBuilder& tenant, const TenantBuilder::Ids& groups, const cluster::NodeList& hosts,
+                           const Options& options)
+    : options_(options),
+      sender_(tenant, groups, hosts, options.sender_host),
+      receiver_(tenant, groups, hosts, options.receiver_host) {
+  // The other kinds also open one connection, which shows that both switches have loaded the tenant.
+  for (uint32_t connection = 0; connection < options.connection_count; ++connection) OpenConnection(connection);
+}
+
+host::VmPacket PacketStream::MakePacket(uint64_t connection, uint8_t tcp_flags) const {
+  constexpr uint32_t kSequenceAfterSyn = 1 + sizeof(host::PacketLabel);
+  return {.source = sender_.port.address,
+          .destination = receiver_.port.address,
+          .protocol = IPPROTO_TCP,
+          .source_port = static_cast<uint16_t>(kFirstSourcePort + connection % kSourcePortCount),
+          .destination_port = static_cast<uint16_t>(kFirstStreamPort + connection % kStreamPortCount),
+          .tcp_flags = tcp_flags,
+          .tcp_sequence = tcp_flags & kTcpSyn ? 0 : kSequenceAfterSyn,
+          .tcp_acknowledgement = tcp_flags & kTcpAck ? kSequenceAfterSyn : 0,
+          .label = host::PacketLabel{.kind = host::PacketKind::kFlood}};
+}
+
+host::VmPacket PacketStream::MakeLoadPacket(uint64_t index) const {
+  if (options_.kind == Kind::kSyns) return MakePacket(options_.connection_count + index, kTcpSyn);
+  if (options_.kind == Kind::kEstablished) return MakePacket(index % options_.connection_count, kTcpAck);
+  host::VmPacket packet = MakePacket(0, 0);
+  packet.protocol = IPPROTO_UDP;
+  packet.payload_size = kUdpPayloadSize;
+  return packet;
+}
+
+void PacketStream::DeliverPacket(Vm& source, Vm& destination, const host::VmPacket& packet) {
+  const Instant deadline = BootClock::now() + kHandshakeTimeout;
+  for (bool is_delivered = false; !is_delivered;) {
+    CheckInterrupt();
+    if (BootClock::now() > deadline) {
+      throw CommandError(ExitCode::kFailure,
+                         fmt::format("a heavy tenant's connection did not open in {} s", ToSeconds(kHandshakeTimeout)));
+    }
+    source.socket.Queue(source.port.number, packet);
+    source.socket.Flush();
+    pollfd request{.fd = destination.socket.descriptor(), .events = POLLIN};
+    while (!is_delivered && poll(&request, 1, kRetransmissionInterval / 1ms) > 0) {
+      destination.socket.Receive([&](std::span<const uint8_t> frame, Instant) {
+        const auto received = host::ParsePacket(frame.subspan(std::min(frame.size(), sizeof(source.port.number))));
+        is_delivered |=
+            received && received->source_port == packet.source_port && received->tcp_flags == packet.tcp_flags;
+      });
+    }
+  }
+}
+
+void PacketStream::OpenConnection(uint32_t connection) {
+  DeliverPacket(sender_, receiver_, MakePacket(connection, kTcpSyn));
+  host::VmPacket reply = MakePacket(connection, kTcpSyn | kTcpAck);
+  std::swap(reply.source, reply.destination);
+  std::swap(reply.source_port, reply.destination_port);
+  DeliverPacket(receiver_, sender_, reply);
+  DeliverPacket(sender_, receiver_, MakePacket(connection, kTcpAck));
+}
+
+PacketStreamOutcome PacketStream::SendUntil(Instant end, const std::stop_token& stop_token) {
+  PacketStreamOutcome outcome;
+  const Instant begin = BootClock::now();
+  Instant last_delivery_time = begin;
+  const auto count_delivery = [&](std::span<const uint8_t>, Instant time) {
+    if (time < begin) return;  // A retransmission of the handshake.
+    ++outcome.delivered_count;
+    outcome.longest_gap = std::max(outcome.longest_gap, time - std::exchange(last_delivery_time, time));
+  };
+  for (Instant now = begin; now < end && !stop_token.stop_requested(); now = BootClock::now()) {
+    const auto due_count = static_cast<uint64_t>(ToSeconds(now - begin) * options_.packets_per_second);
+    const uint64_t count = std::min(due_count - outcome.sent_count, kMaxPacketsPerTurn);
+    for (uint64_t index = 1; index <= count; ++index) {
+      sender_.socket.Queue(sender_.port.number, MakeLoadPacket(outcome.sent_count++));
+      if (index % options_.batch_size == 0 || index == count) sender_.socket.Flush();
+    }
+    while (receiver_.socket.Receive(count_delivery)) {
+    }
+    if (count < kMaxPacketsPerTurn) {
+      std::this_thread::sleep_for(std::max<Duration>(1ms, FromSeconds(1 / options_.packets_per_second)));
+    }
+  }
+  outcome.longest_gap = std::max(outcome.longest_gap, end - last_delivery_time);
+  return outcome;
+}
+
+}  // namespace epochwall::bench

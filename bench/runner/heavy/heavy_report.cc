@@ -70,11 +70,12 @@ HealthSample SumHealthSamples(const RunRecord& record, const proto::TimeWindow& 
   return total;
 }
 
+// An edit counts where it ends. Otherwise one that a load overtakes would raise the quiet period's figures.
 json::object SummarizeEnforcement(const json::array& samples, const proto::TimeWindow& period) {
   std::vector<RunTime> times;
   for (const json::value& sample : samples) {
-    if (!ContainsTime(period, ConvertSeconds(sample.at("submit_s").as_double()))) continue;
-    times.push_back(ConvertSeconds(sample.at("last_old_verdict_ms").as_double() / 1000));
+    const RunTime latency = ConvertSeconds(sample.at("last_old_verdict_ms").as_double() / 1000);
+    if (ContainsTime(period, ConvertSeconds(sample.at("submit_s").as_double()) + latency)) times.push_back(latency);
   }
   return SummarizeTimes(std::move(times));
 }

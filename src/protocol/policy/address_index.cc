@@ -1,43 +1,60 @@
 #include "protocol/policy/address_index.h"
 
-#include <utility>
+#include "absl/hash/hash.h"
+#include "protocol/policy/set_edit.h"
 
 namespace epochwall::policy {
 namespace {
 
-std::pair<bool, PortId> GetRank(const Port* port) {
-  return {port->disabled || port->host_number == HostNumber{}, port->id};
+std::pair<bool, PortId> GetRank(const Port& port) {
+  return {port.disabled || port.host_number == HostNumber{}, port.id};
 }
 
-bool IsSingleAddress(const IpPrefix& prefix) { return prefix.length == GetBitCount(prefix.address.family); }
+uint64_t HashPrefix(NetworkId network, const IpPrefix& prefix) {
+  return absl::HashOf(ToNumber(network) ^ uint64_t{prefix.length} << 56, prefix.address.high, prefix.address.low);
+}
 
 }  // namespace
 
-void AddressIndex::Insert(const Port& port) {
-  for (const IpPrefix& prefix : port.addresses) {
-    auto& owners = owners_[Key(port.network, prefix)];
-    owners.insert(std::ranges::lower_bound(owners, GetRank(&port), {}, GetRank), &port);
-    if (!IsSingleAddress(prefix)) ++prefix_counts_[prefix.length];
-  }
+bool AddressIndex::Owner::Precedes(const Owner& other) const {
+  return other.port && (!port || GetRank(*port) < GetRank(*other.port));
 }
 
-void AddressIndex::Erase(const Port& port) {
-  for (const IpPrefix& prefix : port.addresses) {
-    const auto found = owners_.find(Key(port.network, prefix));
-    auto& owners = found->second;
-    owners.erase(std::ranges::lower_bound(owners, GetRank(&port), {}, GetRank));
-    if (owners.empty()) owners_.erase(found);
-    if (!IsSingleAddress(prefix) && --prefix_counts_[prefix.length] == 0) prefix_counts_.erase(prefix.length);
-  }
-}
-
-const Port* AddressIndex::FindByPrefix(NetworkId network, const IpAddress& address) const {
+const Port* AddressIndex::Find(NetworkId network, const IpAddress& address) const {
+  const auto bit_count = static_cast<uint8_t>(GetBitCount(address.family));
+  if (const Port* const port = FindOwner(network, {address, bit_count})) return port;
   for (const auto& [length, count] : prefix_counts_) {
-    if (length >= GetBitCount(address.family)) continue;
-    const auto found = owners_.find(Key(network, IpPrefix::FromAddress(address, length)));
-    if (found != owners_.end()) return found->second.front();
+    if (length >= bit_count) continue;
+    if (const Port* const port = FindOwner(network, IpPrefix::FromAddress(address, length))) return port;
   }
   return nullptr;
+}
+
+void AddressIndex::Update(std::span<const Port* const> removed, std::span<const Port* const> added) {
+  const auto list_owners = [&](std::span<const Port* const> ports, int difference) {
+    std::vector<Owner> owners;
+    owners.reserve(ports.size());
+    for (const Port* const port : ports) {
+      for (const IpPrefix& prefix : port->addresses) {
+        owners.push_back({HashPrefix(port->network, prefix), port});
+        if (prefix.length == GetBitCount(prefix.address.family)) continue;
+        if ((prefix_counts_[prefix.length] += difference) == 0) prefix_counts_.erase(prefix.length);
+      }
+    }
+    return owners;
+  };
+  SetEdit<Owner>{list_owners(removed, -1), list_owners(added, 1)}.ApplyTo(owners_);
+}
+
+const Port* AddressIndex::FindOwner(NetworkId network, const IpPrefix& prefix) const {
+  const uint64_t hash = HashPrefix(network, prefix);
+  const Port* receiver = nullptr;
+  owners_.VisitFrom({hash, nullptr}, [&](const Owner& owner) {
+    if (owner.hash != hash) return false;
+    if (owner.port->network == network && std::ranges::count(owner.port->addresses, prefix) > 0) receiver = owner.port;
+    return receiver == nullptr;
+  });
+  return receiver;
 }
 
 }  // namespace epochwall::policy

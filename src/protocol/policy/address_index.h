@@ -8,49 +8,30 @@
 #include <functional>
 
 #include "absl/container/btree_map.h"
-#include "absl/container/flat_hash_map.h"
 #include "protocol/policy/model.h"
+#include "protocol/policy/persistent_tree.h"
 
 namespace epochwall::policy {
 
 class AddressIndex {
  public:
-  const Port* Find(NetworkId network, const IpAddress& address) const {
-    const auto found = owners_.find(Key(network, {address, static_cast<uint8_t>(GetBitCount(address.family))}));
-    return found != owners_.end() ? found->second.front() : FindByPrefix(network, address);
-  }
-
-  // The port must not change between the two calls.
-  void Insert(const Port& port);
-  void Erase(const Port& port);
-
-  void Reserve(size_t address_count) { owners_.reserve(address_count); }
+  const Port* Find(NetworkId network, const IpAddress& address) const;
+  // A port must outlive every copy of the index that has it.
+  void Update(std::span<const Port* const> removed, std::span<const Port* const> added);
 
  private:
-  struct Key {
-    Key(NetworkId network, const IpPrefix& prefix)
-        : network(network),
-          high(prefix.address.high),
-          low(prefix.address.low),
-          family(prefix.address.family),
-          length(prefix.length) {}
+  // A tenant can own millions of addresses, so an entry has only a hash of the network and the prefix.
+  struct Owner {
+    bool operator<(const Owner& other) const { return hash != other.hash ? hash < other.hash : Precedes(other); }
+    bool Precedes(const Owner& other) const;
 
-    bool operator==(const Key&) const = default;
-    template <typename Hash>
-    friend Hash AbslHashValue(Hash state, const Key& key) {
-      return Hash::combine(std::move(state), ToNumber(key.network) ^ uint64_t{key.length} << 56, key.high, key.low);
-    }
-
-    NetworkId network;
-    uint64_t high;
-    uint64_t low;
-    IpFamily family;
-    uint8_t length;
+    uint64_t hash;
+    const Port* port;  // Null, before all others, in a key to search from.
   };
 
-  const Port* FindByPrefix(NetworkId network, const IpAddress& address) const;
+  const Port* FindOwner(NetworkId network, const IpPrefix& prefix) const;
 
-  absl::flat_hash_map<Key, absl::InlinedVector<const Port*, 1>> owners_;  // The receiver is first.
+  PersistentSet<Owner, NoSummary, 32> owners_;
   // How many owned prefixes, other than single addresses, have each length. Longest first.
   absl::btree_map<uint8_t, uint32_t, std::greater<>> prefix_counts_;
 };

@@ -1,137 +1,85 @@
 #include "protocol/policy/address_set.h"
 
-#include "absl/container/flat_hash_set.h"
+#include <bit>
+#include <limits>
 
 namespace epochwall::policy {
 namespace {
 
+// A smaller set is searched about as quickly.
+constexpr size_t kMinCachedMemberCount = 64;
+
 template <typename Integer>
-Integer GetHostMask(int length) {
-  return length == std::numeric_limits<Integer>::digits ? Integer{0} : std::numeric_limits<Integer>::max() >> length;
+AddressRange<Integer> ToRange(const IpPrefix& prefix) {
+  const auto first = static_cast<Integer>(prefix.address.ToInteger());
+  if (prefix.length == std::numeric_limits<Integer>::digits) return {first, first};
+  return {first, first | std::numeric_limits<Integer>::max() >> prefix.length};
 }
 
 template <typename Integer>
-std::pair<Integer, uint8_t> ToMember(const IpPrefix& prefix) {
-  return {static_cast<Integer>(prefix.address.ToInteger()), prefix.length};
-}
-
-template <typename Integer>
-Integer GetLast(const std::pair<Integer, uint8_t>& member) {
-  return member.first | GetHostMask<Integer>(member.second);
-}
-
-template <typename Integer>
-bool VisitFamilyFrom(const PrefixSet<Integer>& set, const IpPrefix& first,
+bool VisitFamilyFrom(const AddressSet::Members<Integer>& members, const IpPrefix& first,
                      absl::FunctionRef<bool(const IpPrefix&)> visit) {
-  return std::all_of(set.members().lower_bound(ToMember<Integer>(first)), set.members().end(), [&](const auto& member) {
-    return visit({IpAddress::FromInteger(first.address.family, member.first), member.second});
+  return members.VisitFrom(ToRange<Integer>(first), [&](const AddressRange<Integer>& range) {
+    const absl::uint128 host_mask = range.first ^ range.last;
+    const int length = std::numeric_limits<Integer>::digits - std::countr_one(absl::Uint128Low64(host_mask)) -
+                       std::countr_one(absl::Uint128High64(host_mask));
+    return visit({IpAddress::FromInteger(first.address.family, range.first), static_cast<uint8_t>(length)});
+  });
+}
+
+// Whether `members` covers each of `ranges` that is a member of `other`.
+template <typename Integer>
+bool CoversAll(const AddressSet::Members<Integer>& members, const AddressSet::Members<Integer>& other,
+               const std::vector<AddressRange<Integer>>& ranges, WorkBudget& budget) {
+  // `ranges` is sorted, so no member is visited twice.
+  std::optional<Integer> covered_last;
+  return std::ranges::all_of(ranges, [&](const AddressRange<Integer>& range) {
+    if (covered_last && range.last <= *covered_last) return true;
+    if (other.Find(range) == nullptr) return true;
+    Integer uncovered = range.first;
+    return SearchRanges(members.root(), uncovered, [&](const AddressRange<Integer>& member) {
+      budget.ChargeVisits(1);
+      covered_last = member.last;
+      uncovered = member.last + 1;
+      return member.last >= range.last;
+    });
   });
 }
 
 }  // namespace
 
-template <typename Integer>
-bool PrefixSet<Integer>::Add(const IpPrefix& prefix) {
-  const Member member = ToMember<Integer>(prefix);
-  members_.insert(members_.end(), member);  // The hint is right for snapshots.
-  return coverage_.Insert({member.first, GetLast(member)});
-}
-
-template <typename Integer>
-bool PrefixSet<Integer>::Remove(const IpPrefix& prefix) {
-  const Member member = ToMember<Integer>(prefix);
-  auto inner = members_.find(member);
-  if (inner == members_.end()) return false;
-  inner = members_.erase(inner);
-  if (HasEnclosingMember(member)) return false;
-
-  // Uncover the gaps between the members inside the prefix.
-  const Integer last = GetLast(member);
-  Integer gap_first = member.first;
-  bool changed = false;
-  for (; inner != members_.end() && inner->first <= last; ++inner) {
-    if (inner->first < gap_first) continue;
-    if (inner->first > gap_first) {
-      coverage_.Erase({gap_first, inner->first - 1});
-      changed = true;
-    }
-    if (GetLast(*inner) == last) return changed;
-    gap_first = GetLast(*inner) + 1;
+void AddressSetEdit::AddPrefix(const IpPrefix& prefix, bool is_removal) {
+  if (prefix.address.family == IpFamily::kV4) {
+    (is_removal ? v4.removed : v4.added).push_back(ToRange<uint32_t>(prefix));
+  } else {
+    (is_removal ? v6.removed : v6.added).push_back(ToRange<absl::uint128>(prefix));
   }
-  coverage_.Erase({gap_first, last});
-  return true;
-}
-
-template <typename Integer>
-bool PrefixSet<Integer>::HasEnclosingMember(const Member& member) const {
-  // An enclosing member lies within the same merged interval, which usually rules out every shorter length at once.
-  const auto interval = *coverage_.Find(member.first);
-  for (int length = member.second - 1; length >= 0; --length) {
-    const Member candidate(member.first & ~GetHostMask<Integer>(length), length);
-    if (candidate.first < interval.first || GetLast(candidate) > interval.last) return false;
-    if (members_.contains(candidate)) return true;
-  }
-  return false;
-}
-
-template <typename Integer>
-size_t PrefixSet<Integer>::CountMembersWithin(const IpPrefix& prefix, size_t limit) const {
-  const Member member = ToMember<Integer>(prefix);
-  const Integer last = GetLast(member);
-  if (member.first == last) return 0;
-  size_t count = 0;
-  for (auto inner = members_.upper_bound(member); inner != members_.end() && inner->first <= last && count < limit;
-       ++inner) {
-    ++count;
-  }
-  return count;
 }
 
 bool AddressSet::Search(const IpAddress& address) const {
-  return address.family == IpFamily::kV4 ? v4_.coverage().Find(static_cast<uint32_t>(address.low)) != nullptr
-                                         : v6_.coverage().Find(address.ToInteger()) != nullptr;
+  const auto accept = [](const auto& /*member*/) { return true; };
+  return address.family == IpFamily::kV4 ? SearchRanges(v4_.root(), static_cast<uint32_t>(address.low), accept)
+                                         : SearchRanges(v6_.root(), address.ToInteger(), accept);
 }
 
-bool AddressSet::Update(std::span<const IpPrefix> removed, std::span<const IpPrefix> added) {
-  // Adding first means that coverage only grows and then only shrinks, so any step's change is a net change.
-  bool changed = false;
-  for (const IpPrefix& prefix : added) {
-    changed |= prefix.address.family == IpFamily::kV4 ? v4_.Add(prefix) : v6_.Add(prefix);
-  }
-  absl::flat_hash_set<IpPrefix> kept;
-  if (!removed.empty()) kept.insert(added.begin(), added.end());
-  for (const IpPrefix& prefix : removed) {
-    if (kept.contains(prefix)) continue;
-    changed |= prefix.address.family == IpFamily::kV4 ? v4_.Remove(prefix) : v6_.Remove(prefix);
-  }
-  v4_cache_.Reset(v4_.members().size() < kMinCachedMemberCount ? 0 : v4_.members().size());
-  return changed;
+void AddressSet::Update(AddressSetEdit& edit) {
+  edit.v4.ApplyTo(v4_);
+  edit.v6.ApplyTo(v6_);
+  v4_cache_.reset();
 }
 
-size_t AddressSet::EstimateWork(std::span<const IpPrefix> prefixes, size_t limit) const {
-  size_t work = prefixes.size();
-  for (const IpPrefix& prefix : prefixes) {
-    if (work >= limit) break;
-    work += prefix.address.family == IpFamily::kV4 ? v4_.CountMembersWithin(prefix, limit)
-                                                   : v6_.CountMembersWithin(prefix, limit);
-  }
-  return work;
+void AddressSet::EnableLookupCache() {
+  if (v4_.size() >= kMinCachedMemberCount) v4_cache_ = std::make_shared<LookupCache>(v4_.size());
+}
+
+bool AddressSet::HasSameCoverage(const AddressSet& previous, const AddressSetEdit& edit, WorkBudget& budget) const {
+  return CoversAll(previous.v4_, v4_, edit.v4.added, budget) && CoversAll(previous.v6_, v6_, edit.v6.added, budget) &&
+         CoversAll(v4_, previous.v4_, edit.v4.removed, budget) && CoversAll(v6_, previous.v6_, edit.v6.removed, budget);
 }
 
 bool AddressSet::VisitMembersFrom(const IpPrefix& first, absl::FunctionRef<bool(const IpPrefix&)> visit) const {
-  if (first.address.family == IpFamily::kV6) return VisitFamilyFrom(v6_, first, visit);
-  return VisitFamilyFrom(v4_, first, visit) && VisitFamilyFrom(v6_, {{IpFamily::kV6}}, visit);
-}
-
-std::vector<std::pair<IpAddress, IpAddress>> AddressSet::ListIntervals() const {
-  std::vector<std::pair<IpAddress, IpAddress>> intervals;
-  for (const auto& [first, last] : v4_.coverage().ListIntervals()) {
-    intervals.emplace_back(IpAddress::FromV4(first), IpAddress::FromV4(last));
-  }
-  for (const auto& [first, last] : v6_.coverage().ListIntervals()) {
-    intervals.emplace_back(IpAddress::FromInteger(IpFamily::kV6, first), IpAddress::FromInteger(IpFamily::kV6, last));
-  }
-  return intervals;
+  if (first.address.family == IpFamily::kV6) return VisitFamilyFrom<absl::uint128>(v6_, first, visit);
+  return VisitFamilyFrom<uint32_t>(v4_, first, visit) && VisitFamilyFrom<absl::uint128>(v6_, {{IpFamily::kV6}}, visit);
 }
 
 }  // namespace epochwall::policy

@@ -1,70 +1,102 @@
-// An address group: its members as entered, and apart from them the addresses that they cover.
+// An address group: its members as entered, in an interval tree.
 //
-// Lookups read only the coverage. Edits keep it current from the members near the edited prefix, so removing one of two
-// overlapping members keeps the other's addresses and no edit recomputes the whole set.
+// Each subtree records the last address that it covers, so a lookup finds an enclosing member without a merged copy of
+// the set. Removing one of two overlapping members therefore keeps the other's addresses, and an edit costs
+// O(change x log size) even if the prefix contains every other member. A copy costs O(1).
 #pragma once
 
-#include <span>
-#include <utility>
-#include <vector>
+#include <memory>
 
-#include "absl/container/btree_set.h"
 #include "absl/functional/function_ref.h"
 #include "common/ip_address.h"
-#include "protocol/policy/interval_set.h"
 #include "protocol/policy/lookup_cache.h"
+#include "protocol/policy/persistent_tree.h"
+#include "protocol/policy/set_edit.h"
+#include "protocol/policy/work_budget.h"
 
 namespace epochwall::policy {
 
-// The members of one address family.
+// A prefix. In this order it directly precedes the prefixes inside it.
 template <typename Integer>
-class PrefixSet {
- public:
-  // Each returns whether the coverage changed.
-  bool Add(const IpPrefix& prefix);
-  bool Remove(const IpPrefix& prefix);
-  // The number of members inside `prefix`, counted no further than `limit`.
-  size_t CountMembersWithin(const IpPrefix& prefix, size_t limit) const;
+struct AddressRange {
+  bool operator<(const AddressRange& other) const {
+    if constexpr (sizeof(Integer) == sizeof(uint32_t)) {
+      return (uint64_t{first} << 32 | ~last) < (uint64_t{other.first} << 32 | ~other.last);
+    } else {
+      return first != other.first ? first < other.first : last > other.last;
+    }
+  }
 
-  // First address and length. In this order a prefix directly precedes the members inside it.
-  using Member = std::pair<Integer, uint8_t>;
-  const absl::btree_set<Member>& members() const { return members_; }
-  const IntervalSet<Integer>& coverage() const { return coverage_; }
+  Integer first;
+  Integer last;
+};
 
- private:
-  bool HasEnclosingMember(const Member& member) const;
+template <typename Integer>
+struct RangeSummary {
+  void Add(const auto& range) { last = std::max(last, range.last); }
 
-  IntervalSet<Integer> coverage_;
-  absl::btree_set<Member> members_;
+  Integer last = 0;
+};
+
+// Calls `visit`, until it returns true, on the ranges below `node` that contain `address`. Returns whether it did.
+// `visit` may raise `address`.
+template <typename Node, typename Integer, typename Function>
+bool SearchRanges(const Node& node, const Integer& address, const Function& visit) {
+  if (node.is_leaf()) {
+    for (const auto& range : node.items()) {
+      if (range.last < address) continue;
+      if (range.first > address) return false;
+      if (visit(range)) return true;
+    }
+    return false;
+  }
+  for (const Node& child : node.children()) {
+    if (child.summary.last < address) continue;
+    if (child.first_key.first > address) return false;
+    if (SearchRanges(child, address, visit)) return true;
+  }
+  return false;
+}
+
+// A prefix that is both removed and added stays.
+struct AddressSetEdit {
+  void AddPrefix(const IpPrefix& prefix, bool is_removal);
+
+  SetEdit<AddressRange<uint32_t>> v4;
+  SetEdit<AddressRange<absl::uint128>> v6;
 };
 
 class AddressSet {
  public:
+  template <typename Integer>
+  using Members = PersistentSet<AddressRange<Integer>, RangeSummary<Integer>, sizeof(Integer) == 4 ? 48 : 16>;
+
   bool Contains(const IpAddress& address) const {
-    if (address.family == IpFamily::kV6) return Search(address);
-    return v4_cache_.GetValue(address.low, [&] { return Search(address) ? kInside : kOutside; }) == kInside;
+    if (address.family == IpFamily::kV6 || !v4_cache_) return Search(address);
+    return v4_cache_->GetValue(address.low, [&] { return Search(address) ? kInside : kOutside; }) == kInside;
   }
 
-  // A prefix in both lists stays. Returns whether the set of covered addresses changed.
-  bool Update(std::span<const IpPrefix> removed, std::span<const IpPrefix> added);
-  // An upper bound, capped near `limit`, on the members that adding or removing `prefixes` visits.
-  size_t EstimateWork(std::span<const IpPrefix> prefixes, size_t limit) const;
+  // Sorts `edit`, and disables the lookup cache.
+  void Update(AddressSetEdit& edit);
+  void EnableLookupCache();
+  // Whether `edit`, which led from `previous` to this set, left the covered addresses as they were.
+  bool HasSameCoverage(const AddressSet& previous, const AddressSetEdit& edit, WorkBudget& budget) const;
 
-  // Both in ascending order, IPv4 first. Visiting ends, and returns false, as soon as `visit` returns false.
+  // In ascending order, IPv4 first. Visiting ends, and returns false, as soon as `visit` returns false.
   bool VisitMembersFrom(const IpPrefix& first, absl::FunctionRef<bool(const IpPrefix&)> visit) const;
-  std::vector<std::pair<IpAddress, IpAddress>> ListIntervals() const;
+  size_t size() const { return v4_.size() + v6_.size(); }
+  const Members<uint32_t>& v4() const { return v4_; }
+  const Members<absl::uint128>& v6() const { return v6_; }
 
  private:
   static constexpr uint32_t kInside = 1;
   static constexpr uint32_t kOutside = 2;
-  // A smaller set is searched about as quickly.
-  static constexpr size_t kMinCachedMemberCount = 256;
 
   bool Search(const IpAddress& address) const;
 
-  PrefixSet<uint32_t> v4_;
-  PrefixSet<absl::uint128> v6_;
-  LookupCache v4_cache_;
+  std::shared_ptr<const LookupCache> v4_cache_;
+  Members<uint32_t> v4_;
+  Members<absl::uint128> v6_;
 };
 
 }  // namespace epochwall::policy

@@ -27,6 +27,34 @@ Intervals MergeNaively(const std::set<IpPrefix>& members) {
   return intervals;
 }
 
+// Returns whether the coverage changed.
+bool UpdateSet(AddressSet& set, std::span<const IpPrefix> removed, std::span<const IpPrefix> added) {
+  AddressSetEdit edit;
+  for (const IpPrefix& prefix : removed) edit.AddPrefix(prefix, true);
+  for (const IpPrefix& prefix : added) edit.AddPrefix(prefix, false);
+  const AddressSet previous = set;
+  set.Update(edit);
+  set.EnableLookupCache();
+  WorkBudget budget;
+  return !set.HasSameCoverage(previous, edit, budget);
+}
+
+// Merges the members, and checks lookups on both sides of each interval's bounds.
+Intervals ListIntervals(const AddressSet& set) {
+  std::set<IpPrefix> members;
+  set.VisitMembersFrom({}, [&](const IpPrefix& member) {
+    EXPECT_TRUE(set.Contains(member.address) && set.Contains(member.GetLastAddress())) << member.ToString();
+    return members.insert(member).second;
+  });
+  Intervals intervals = MergeNaively(members);
+  for (const auto& [first, last] : intervals) {
+    const IpAddress highest = IpPrefix{{first.family}, 0}.GetLastAddress();
+    EXPECT_FALSE(first.ToInteger() != 0 && set.Contains(IpAddress::FromInteger(first.family, first.ToInteger() - 1)));
+    EXPECT_FALSE(last != highest && set.Contains(IpAddress::FromInteger(last.family, last.ToInteger() + 1)));
+  }
+  return intervals;
+}
+
 std::vector<IpPrefix> ReadPrefixes(const std::string& name) {
   std::vector<IpPrefix> prefixes;
   for (const std::string& line : testing::ReadDataLines("cidr/" + name + ".txt")) prefixes.push_back(ParsePrefix(line));
@@ -60,8 +88,8 @@ TEST(AddressSetTest, MatchesNaiveMergeAfterEveryUpdate) {
           const Intervals before = MergeNaively(members);
           for (const IpPrefix& prefix : removed) members.erase(prefix);
           members.insert(added.begin(), added.end());
-          const bool changed = set.Update(removed, added);
-          RC_ASSERT(set.ListIntervals() == MergeNaively(members));
+          const bool changed = UpdateSet(set, removed, added);
+          RC_ASSERT(ListIntervals(set) == MergeNaively(members));
           RC_ASSERT(changed == (before != MergeNaively(members)));
         }
       },
@@ -69,7 +97,7 @@ TEST(AddressSetTest, MatchesNaiveMergeAfterEveryUpdate) {
   EXPECT_TRUE(result.is<rc::detail::SuccessResult>()) << result;
 }
 
-TEST(AddressSetTest, StaysRightAcrossManyChunks) {
+TEST(AddressSetTest, StaysRightAcrossManyNodes) {
   std::mt19937 random(2);
   AddressSet set;
   std::set<IpPrefix> members;
@@ -77,13 +105,13 @@ TEST(AddressSetTest, StaysRightAcrossManyChunks) {
     const int length = random() % 2000 == 0 ? 19 + random() % 4 : 30 + random() % 3;
     const IpPrefix prefix = IpPrefix::FromAddress(IpAddress::FromV4(random() % 30000), length);
     if (members.erase(prefix) > 0) {
-      set.Update({&prefix, 1}, {});
+      UpdateSet(set, {&prefix, 1}, {});
     } else {
       members.insert(prefix);
-      set.Update({}, {&prefix, 1});
+      UpdateSet(set, {}, {&prefix, 1});
     }
     if (step % 500 == 0) {
-      ASSERT_EQ(set.ListIntervals(), MergeNaively(members)) << "step " << step;
+      ASSERT_EQ(ListIntervals(set), MergeNaively(members)) << "step " << step;
     }
   }
   std::vector<IpPrefix> listed;
@@ -105,7 +133,7 @@ TEST(AddressSetTest, RepeatedLookupsFollowEditsOfTheSetAndOfItsCopies) {
     ASSERT_EQ(set->Contains(IpAddress::FromV4(edited)), expected[edited]);
     if (step % 7 == 0) set = std::make_unique<AddressSet>(*set);
     const std::vector prefixes = {IpPrefix{IpAddress::FromV4(edited), 32}};
-    expected[edited] ? set->Update(prefixes, {}) : set->Update({}, prefixes);
+    expected[edited] ? UpdateSet(*set, prefixes, {}) : UpdateSet(*set, {}, prefixes);
     expected[edited].flip();
     for (int count = 0; count < 500; ++count) {
       const uint32_t address = count == 0 ? edited : random() % kAddressCount;
@@ -117,8 +145,8 @@ TEST(AddressSetTest, RepeatedLookupsFollowEditsOfTheSetAndOfItsCopies) {
 TEST(AddressSetTest, RemovingOneOfTwoOverlappingMembersKeepsTheOther) {
   const std::vector both = {ParsePrefix("10.0.0.0/8"), ParsePrefix("10.10.1.12/24")};
   AddressSet set;
-  set.Update({}, both);
-  EXPECT_TRUE(set.Update(std::span(both).first(1), {}));
+  UpdateSet(set, {}, both);
+  EXPECT_TRUE(UpdateSet(set, std::span(both).first(1), {}));
   EXPECT_TRUE(set.Contains(ParseAddress("10.10.1.0")));
   EXPECT_TRUE(set.Contains(ParseAddress("10.10.1.255")));
   EXPECT_FALSE(set.Contains(ParseAddress("10.10.2.0")));
@@ -133,16 +161,16 @@ TEST_P(PublishedRangesTest, NormalizesLikeThePublishedMergedList) {
   if (raw.empty()) GTEST_SKIP() << "../shared/data is absent";
   std::shuffle(raw.begin(), raw.end(), std::mt19937(3));
   AddressSet set;
-  set.Update({}, raw);
-  EXPECT_EQ(set.ListIntervals(), MergeNaively({merged.begin(), merged.end()}));
-  EXPECT_FALSE(set.Update(raw, merged));
-  EXPECT_FALSE(set.Update(merged, raw));
+  UpdateSet(set, {}, raw);
+  EXPECT_EQ(ListIntervals(set), MergeNaively({merged.begin(), merged.end()}));
+  EXPECT_FALSE(UpdateSet(set, raw, merged));
+  EXPECT_FALSE(UpdateSet(set, merged, raw));
 
   const auto half = std::span(raw).first(raw.size() / 2);
   std::set<IpPrefix> rest(raw.begin(), raw.end());
   for (const IpPrefix& prefix : half) rest.erase(prefix);
-  set.Update(half, {});
-  EXPECT_EQ(set.ListIntervals(), MergeNaively(rest));
+  UpdateSet(set, half, {});
+  EXPECT_EQ(ListIntervals(set), MergeNaively(rest));
 }
 
 INSTANTIATE_TEST_SUITE_P(Providers, PublishedRangesTest,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "absl/strings/escaping.h"
+#include "protocol/policy/partial_parse.h"
 
 namespace epochwall::policy {
 namespace {
@@ -20,17 +21,18 @@ Integer DecodeBounded(std::string_view field, uint32_t value) {
   return static_cast<Integer>(value);
 }
 
-IpPrefix DecodePrefix(std::string_view field, const std::string& bytes) {
+IpPrefix DecodePrefix(std::string_view field, std::string_view bytes) {
   if (const std::optional<IpPrefix> prefix = IpPrefix::Decode(bytes)) return *prefix;
-  throw InvalidDelta(fmt::format("{} is 0x{}, which is no prefix", field, absl::BytesToHexString(bytes.substr(0, 32))));
+  throw InvalidDelta(
+      fmt::format("{} is 0x{}, which is no prefix", field, absl::BytesToHexString(std::string(bytes.substr(0, 32)))));
 }
 
-std::vector<IpPrefix> DecodePrefixes(std::string_view field,
-                                     const google::protobuf::RepeatedPtrField<std::string>& list) {
-  std::vector<IpPrefix> prefixes;
-  prefixes.reserve(list.size());
-  for (const std::string& bytes : list) prefixes.push_back(DecodePrefix(field, bytes));
-  return prefixes;
+void DecodeMember(std::string_view bytes, bool is_removal, AddressSetEdit& edit) {
+  edit.AddPrefix(DecodePrefix(is_removal ? "address_group.removed" : "address_group.added", bytes), is_removal);
+}
+
+void AddAddressSetEdit(uint64_t number, AddressSetEdit step, ScopeEdit& edit) {
+  edit.address_groups[DecodeId<uint64_t>("address_group.number", number)].steps.push_back(std::move(step));
 }
 
 Endpoint DecodeEndpoint(std::string_view field, const std::string& text) {
@@ -41,9 +43,9 @@ Endpoint DecodeEndpoint(std::string_view field, const std::string& text) {
 
 std::string EncodeEndpoint(const Endpoint& endpoint) { return endpoint == Endpoint{} ? "" : endpoint.ToString(); }
 
-PortEdit DecodePort(const proto::Port& message) {
-  PortEdit edit{std::make_unique<Port>()};
-  Port& port = *edit.port;
+std::shared_ptr<Port> DecodePort(const proto::Port& message) {
+  auto decoded = std::make_shared<Port>();
+  Port& port = *decoded;
   port.id = DecodeId<PortId>("port.number", message.number());
   port.network = DecodeId<NetworkId>("port.network", message.network());
   port.host_number = HostNumber{message.host()};
@@ -51,19 +53,20 @@ PortEdit DecodePort(const proto::Port& message) {
   port.udp_address = DecodeEndpoint("port.udp_address", message.udp_address());
   port.disabled = message.disabled();
   port.port_security_disabled = message.port_security_disabled();
+  port.addresses.reserve(message.addresses_size());
   for (const std::string& bytes : message.addresses()) {
     const IpAddress& address = port.addresses.emplace_back(DecodePrefix("port.addresses", bytes)).address;
     if (address.family == IpFamily::kV4 && port.first_v4_address == 0) port.first_v4_address = address.low;
   }
   for (const uint64_t number : message.previous_hosts()) port.previous_hosts.push_back(HostNumber{number});
   port.move_count = message.move_count();
-  SecurityGroupIds& groups = edit.security_groups;
+  port.security_groups.reserve(message.security_groups_size());
   for (const uint64_t number : message.security_groups()) {
-    groups.push_back(DecodeId<SecurityGroupId>("port.security_groups", number));
+    port.security_groups.push_back(DecodeId<SecurityGroupId>("port.security_groups", number));
+    port.security_group_mask |= GetSecurityGroupBit(port.security_groups.back());
   }
-  std::ranges::sort(groups);
-  groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
-  return edit;
+  SortAndDeduplicate(port.security_groups);
+  return decoded;
 }
 
 void DecodeServices(const proto::Rule& message, Rule& rule) {
@@ -111,20 +114,20 @@ void DecodeRemote(const proto::Rule& message, Rule& rule) {
   }
 }
 
-std::unique_ptr<Rule> DecodeRule(const proto::Rule& message) {
+Rule DecodeRule(const proto::Rule& message) {
   if (!proto::Rule::Direction_IsValid(message.direction()) || !proto::Rule::Action_IsValid(message.action())) {
     throw InvalidDelta(fmt::format("rule.direction {} or rule.action {} is unknown",
                                    static_cast<int>(message.direction()), static_cast<int>(message.action())));
   }
-  auto rule = std::make_unique<Rule>();
-  rule->id = DecodeId<RuleId>("rule.number", message.number());
-  rule->security_group = DecodeId<SecurityGroupId>("rule.security_group", message.security_group());
-  rule->direction = message.direction() == proto::Rule::EGRESS ? Direction::kEgress : Direction::kIngress;
-  rule->family = message.ipv6() ? IpFamily::kV6 : IpFamily::kV4;
-  rule->deny = message.action() == proto::Rule::DENY;
-  rule->priority = DecodeBounded<uint16_t>("rule.priority", message.priority());
-  DecodeServices(message, *rule);
-  DecodeRemote(message, *rule);
+  Rule rule;
+  rule.id = DecodeId<RuleId>("rule.number", message.number());
+  rule.security_group = DecodeId<SecurityGroupId>("rule.security_group", message.security_group());
+  rule.direction = message.direction() == proto::Rule::EGRESS ? Direction::kEgress : Direction::kIngress;
+  rule.family = message.ipv6() ? IpFamily::kV6 : IpFamily::kV4;
+  rule.deny = message.action() == proto::Rule::DENY;
+  rule.priority = DecodeBounded<uint16_t>("rule.priority", message.priority());
+  DecodeServices(message, rule);
+  DecodeRemote(message, rule);
   return rule;
 }
 
@@ -149,44 +152,100 @@ void AssignEntry(Map& map, typename Map::key_type key, typename Map::mapped_type
   throw InvalidDelta(fmt::format("change.kind {} is not valid in this scope", static_cast<int>(change.kind_case())));
 }
 
-}  // namespace
-
-bool AddressGroupEdit::ApplyTo(std::shared_ptr<AddressSet>& addresses) const {
-  bool changed = false;
-  if (deletes_first) changed = std::exchange(addresses, nullptr) != nullptr;
-  if (!addresses && !steps.empty()) {
-    addresses = std::make_shared<AddressSet>();
-    changed = true;
-  }
-  for (const Step& step : steps) changed |= addresses->Update(step.removed, step.added);
-  return changed;
-}
-
 void DecodeChange(const proto::Change& change, ScopeEdit& edit) {
   switch (change.kind_case()) {
     case proto::Change::kPutPort:
-      return AssignEntry(edit.ports, PortId{change.put_port().number()}, DecodePort(change.put_port()));
+      edit.ports.emplace_back(PortId{change.put_port().number()}, DecodePort(change.put_port()));
+      return;
     case proto::Change::kDeletePort:
-      return AssignEntry(edit.ports, PortId{change.delete_port()}, {});
+      edit.ports.emplace_back(PortId{change.delete_port()}, nullptr);
+      return;
     case proto::Change::kPutRule:
-      return AssignEntry(edit.rules, RuleId{change.put_rule().number()}, DecodeRule(change.put_rule()));
+      edit.rules.emplace_back(RuleId{change.put_rule().number()}, DecodeRule(change.put_rule()));
+      return;
     case proto::Change::kDeleteRule:
-      return AssignEntry(edit.rules, RuleId{change.delete_rule()}, nullptr);
+      edit.rules.emplace_back(RuleId{change.delete_rule()}, std::nullopt);
+      return;
     case proto::Change::kUpdateAddressGroup: {
       const proto::AddressGroupUpdate& update = change.update_address_group();
-      edit.address_groups[DecodeId<AddressGroupId>("address_group.number", update.number())].steps.push_back(
-          {DecodePrefixes("address_group.removed", update.removed()),
-           DecodePrefixes("address_group.added", update.added())});
-      return;
+      AddressSetEdit step;
+      for (const std::string& bytes : update.removed()) DecodeMember(bytes, true, step);
+      for (const std::string& bytes : update.added()) DecodeMember(bytes, false, step);
+      return AddAddressSetEdit(update.number(), std::move(step), edit);
     }
     case proto::Change::kDeleteAddressGroup:
-      return AssignEntry(edit.address_groups, AddressGroupId{change.delete_address_group()}, {.deletes_first = true});
+      edit.address_groups[change.delete_address_group()] = {.deletes_first = true};
+      return;
     case proto::Change::kPutQuota:
       edit.connections_per_host = change.put_quota().connections_per_host();
       return;
     default:
       RejectKind(change);
   }
+}
+
+void CheckEncoding(bool is_valid) {
+  if (!is_valid) throw InvalidDelta("a change is not a valid Change message");
+}
+
+void DecodeEncodedGroupUpdate(std::string_view bytes, ScopeEdit& edit) {
+  AddressSetEdit step;
+  std::string other_fields;
+  CheckEncoding(VisitFields(bytes, [&](const EncodedField& field) {
+    const bool is_removal = field.IsLengthDelimited(proto::AddressGroupUpdate::kRemovedFieldNumber);
+    if (is_removal || field.IsLengthDelimited(proto::AddressGroupUpdate::kAddedFieldNumber)) {
+      DecodeMember(field.value, is_removal, step);
+    } else {
+      other_fields += field.bytes;
+    }
+  }));
+  proto::AddressGroupUpdate update;
+  CheckEncoding(update.ParseFromString(other_fields));
+  AddAddressSetEdit(update.number(), std::move(step), edit);
+}
+
+// The frequent kinds are parsed into messages that keep their buffers from one change to the next.
+class EncodedChangeDecoder {
+ public:
+  void Decode(std::string_view bytes, ScopeEdit& edit) {
+    EncodedField only_field{};
+    CheckEncoding(VisitFields(bytes, [&](const EncodedField& field) {
+      if (field.bytes.size() == bytes.size()) only_field = field;
+    }));
+    if (only_field.IsLengthDelimited(proto::Change::kUpdateAddressGroupFieldNumber)) {
+      DecodeEncodedGroupUpdate(only_field.value, edit);
+    } else if (only_field.IsLengthDelimited(proto::Change::kPutPortFieldNumber)) {
+      Parse(only_field.value, port_);
+      edit.ports.emplace_back(PortId{port_.number()}, DecodePort(port_));
+    } else if (only_field.IsLengthDelimited(proto::Change::kPutRuleFieldNumber)) {
+      Parse(only_field.value, rule_);
+      edit.rules.emplace_back(RuleId{rule_.number()}, DecodeRule(rule_));
+    } else {
+      Parse(bytes, change_);
+      DecodeChange(change_, edit);
+    }
+  }
+
+ private:
+  static void Parse(std::string_view bytes, google::protobuf::Message& message) {
+    CheckEncoding(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+  }
+
+  proto::Port port_;
+  proto::Rule rule_;
+  proto::Change change_;
+};
+
+}  // namespace
+
+void DecodeChanges(const proto::ScopeDelta& delta, ScopeEdit& edit) {
+  for (const proto::Change& change : delta.changes()) DecodeChange(change, edit);
+  if (delta.deferred().empty()) return;
+  if (!delta.changes().empty()) throw InvalidDelta("changes and deferred are both set");
+  EncodedChangeDecoder decoder;
+  CheckEncoding(VisitFields(delta.deferred(), [&](const EncodedField& field) {
+    if (field.IsLengthDelimited(proto::ScopeDelta::kChangesFieldNumber)) decoder.Decode(field.value, edit);
+  }));
 }
 
 void DecodeChange(const proto::Change& change, ClusterEdit& edit) {
@@ -211,7 +270,7 @@ void EncodePort(const Port& port, proto::Port& message) {
   message.set_host(ToNumber(port.host_number));
   if (port.binding != kInitialBinding) message.set_binding(port.binding);
   for (const IpPrefix& prefix : port.addresses) message.add_addresses(prefix.Encode());
-  for (const SecurityGroupId group : port.groups->ids) message.add_security_groups(ToNumber(group));
+  for (const SecurityGroupId group : port.security_groups) message.add_security_groups(ToNumber(group));
   for (const HostNumber host : port.previous_hosts) message.add_previous_hosts(ToNumber(host));
   message.set_move_count(port.move_count);
   message.set_udp_address(EncodeEndpoint(port.udp_address));
@@ -219,7 +278,7 @@ void EncodePort(const Port& port, proto::Port& message) {
   message.set_port_security_disabled(port.port_security_disabled);
 }
 
-void EncodeRule(const RuleDefinition& rule, proto::Rule& message) {
+void EncodeRule(const Rule& rule, proto::Rule& message) {
   message.set_number(ToNumber(rule.id));
   message.set_security_group(ToNumber(rule.security_group));
   message.set_direction(rule.direction == Direction::kEgress ? proto::Rule::EGRESS : proto::Rule::INGRESS);

@@ -1,8 +1,8 @@
 // A direct-mapped cache of a pure function from 32 bits to 32 bits.
 //
-// After an edit, many connections ask the policy the same few questions: whether a port's address is in a group, and
-// which rules cover a service. A cell holds key and value in one atomic word, so the const lookups that fill the cache
-// stay safe on any number of threads. See journal/classifier.md.
+// After an edit, many connections ask whether the same few ports' addresses are in a group. A cell holds key and value
+// in one atomic word, so the const lookups that fill the cache stay safe on any number of threads. See
+// journal/classifier.md.
 #pragma once
 
 #include <algorithm>
@@ -14,19 +14,12 @@ namespace epochwall::policy {
 
 class LookupCache {
  public:
-  // With no cells, nothing is cached.
-  LookupCache() = default;
-  // A copy has no cells.
-  LookupCache(const LookupCache& /*other*/) {}
-  LookupCache& operator=(const LookupCache&) = delete;
-
-  // Forgets every value. `cell_count` is capped.
-  void Reset(size_t cell_count) { cells_ = std::vector<std::atomic<uint64_t>>(std::min(cell_count, kMaxCellCount)); }
+  // `cell_count` is at least 1, and is capped.
+  explicit LookupCache(size_t cell_count) : cells_(std::min(cell_count, kMaxCellCount)) {}
 
   // Returns `compute()`, which must not be 0 and is not called if the value of `key` is cached.
   template <typename Function>
   uint32_t GetValue(uint32_t key, Function compute) const {
-    if (cells_.empty()) return compute();
     std::atomic<uint64_t>& cell = cells_[static_cast<uint32_t>(key * kFibonacciMultiplier) * cells_.size() >> 32];
     const uint64_t content = cell.load(std::memory_order_relaxed);
     if (content >> 32 == key && content != 0) [[likely]]

@@ -14,7 +14,6 @@
 namespace epochwall::policy {
 
 class Scope;
-struct GroupList;
 
 // A delta that cannot be decoded. The message names the field and its value.
 class InvalidDelta : public std::runtime_error {
@@ -30,7 +29,14 @@ struct Host {
   std::string machine;
 };
 
-// A large tenant's ports do not fit the cache, so all that a verdict reads of an IPv4 port is in the first 32 bytes.
+// Spreads consecutive numbers evenly over the high bits.
+inline constexpr uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
+
+constexpr uint64_t GetSecurityGroupBit(SecurityGroupId group) {
+  return uint64_t{1} << (ToNumber(group) * kFibonacciMultiplier >> 58);
+}
+
+// A large tenant's ports do not fit the cache, so all that a verdict reads of an IPv4 port is in the first 56 bytes.
 struct Port {
   bool OwnsAddress(const IpAddress& address) const {
     if (address.family == IpFamily::kV4 && address.low == first_v4_address && first_v4_address != 0) return true;
@@ -39,8 +45,9 @@ struct Port {
 
   const Scope* tenant = nullptr;
   NetworkId network{};
-  const GroupList* groups = nullptr;  // Shared by the tenant's ports that have the same security groups.
-  uint32_t first_v4_address = 0;      // From `addresses`; 0 if there is none.
+  absl::InlinedVector<SecurityGroupId, 2> security_groups;  // Sorted, without duplicates.
+  uint64_t security_group_mask = 0;                         // GetSecurityGroupBit of each.
+  uint32_t first_v4_address = 0;                            // From `addresses`; 0 if there is none.
   bool disabled = false;
   bool port_security_disabled = false;
   PortId id{};

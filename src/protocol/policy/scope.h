@@ -1,17 +1,15 @@
 // One unit of distribution: a tenant's whole policy, or one shared address group.
 //
-// A scope needs nothing outside itself to be built, so a worker thread can load a snapshot into a new one. Store then
-// links its ports to hosts and its rules to shared groups.
+// All of its parts are persistent, so a copy costs O(1) and an edit of the copy leaves the original as it was. The next
+// epoch and a dry run are both built that way, on any thread, in time that follows the change.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <vector>
 
-#include "absl/container/btree_map.h"
 #include "protocol/policy/address_index.h"
+#include "protocol/policy/classifier.h"
 #include "protocol/policy/model.h"
-#include "protocol/policy/security_groups.h"
 
 namespace epochwall::proto {
 class ScopeDelta;
@@ -19,9 +17,7 @@ class ScopeDelta;
 
 namespace epochwall::policy {
 
-struct PortEdit;
 struct ScopeEdit;
-struct AddressGroupEdit;
 
 // The next item of an export in slices. It holds keys, not iterators, so the scope may change between slices.
 struct ExportCursor {
@@ -36,8 +32,6 @@ class Scope {
  public:
   // Without `classifies`, rules and addresses are stored but not indexed.
   Scope(ScopeId id, bool classifies) : id_(id), classifies_(classifies) {}
-  Scope(const Scope&) = delete;
-  Scope& operator=(const Scope&) = delete;
 
   ScopeId id() const { return id_; }
   // A verdict computed at this epoch or a later one still holds at the store's applied_epoch.
@@ -48,47 +42,53 @@ class Scope {
   const Port* FindPortByAddress(NetworkId network, const IpAddress& address) const {
     return address_index_.Find(network, address);
   }
-  bool HasRule(RuleId id) const { return rules_.contains(id); }
-  const absl::btree_map<PortId, std::unique_ptr<Port>>& ports() const { return ports_; }
+  const Port* FindPort(PortId id) const;
+  RuleMatch FindMatch(const RuleQuery& query) const {
+    return classifier_.FindMatch(query, address_groups_, shared_groups_);
+  }
+  bool HasRule(RuleId id) const { return rules_.Find(id) != nullptr; }
+  const PersistentMap<PortId, std::shared_ptr<Port>>& ports() const { return ports_; }
+  // Of ports, their addresses and security groups, rules and address group members: what loading the scope costs.
+  size_t GetItemCount() const { return port_item_count_ + rules_.size() + address_groups_.member_count(); }
   std::vector<ScopeId> ListSharedGroups() const;
   // Adds about `byte_limit` bytes of changes, from `cursor` on, and advances it.
   void Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& slice) const;
 
-  // The rest is for Store.
+  // The rest is for Store and Preview.
 
-  // Applies bulk address group edits to copies, so that Apply only has to swap pointers.
-  void Precompute(ScopeEdit& edit) const;
-  // Consumes the values of `edit`, and leaves replaced address sets in it. Returns whether a verdict may differ.
-  bool Apply(ScopeEdit& edit);
+  // Consumes `edit`, except that it leaves one entry for each port, in order. Returns whether a verdict may differ.
+  // If it throws WorkBudget::Exceeded, the scope must be discarded.
+  bool Apply(ScopeEdit& edit, WorkBudget& budget);
   void set_last_change(Epoch epoch) { last_change_ = epoch; }
   // The group that has this scope's number, or null.
-  std::shared_ptr<AddressSet> GetSharedAddresses() const;
-  void LinkSharedGroup(ScopeId group, std::shared_ptr<AddressSet> addresses);
+  std::shared_ptr<const AddressSet> GetSharedAddresses() const;
+  // `definition` is the scope of `group`, or null if it is not held.
+  void LinkSharedGroup(ScopeId group, const Scope* definition);
 
  private:
-  // Keyed by number. std::map, because rules point into the nodes.
-  using Slots = std::map<uint64_t, AddressGroupSlot>;
+  struct RuleTraits {
+    using Key = RuleId;
+    using Item = Rule;
+    using Summary = NoSummary;
+    static constexpr size_t kLeafCapacity = 16;
+    static RuleId GetKey(const Rule& rule) { return rule.id; }
+  };
 
   bool ExportAddressGroups(ExportCursor& cursor, size_t byte_limit, size_t& byte_count, proto::ScopeDelta& slice) const;
-  bool PutPort(PortEdit edit);
-  bool DeletePort(PortId id);
-  void AttachPort(Port& port, const GroupList* groups);
-  void DetachPort(const Port& port);
-  bool PutRule(std::unique_ptr<Rule> rule);
-  bool DeleteRule(RuleId id);
-  Slots* GetSlots(const Rule& rule);
-  bool EditAddressGroup(AddressGroupId id, AddressGroupEdit& edit);
+  bool ApplyPorts(ScopeEdit& edit, WorkBudget& budget);
+  bool ApplyRules(ScopeEdit& edit, WorkBudget& budget);
 
   Epoch last_change_ = 0;
   ScopeId id_;
   uint32_t connections_per_host_ = 0;
   bool classifies_;
+  Classifier classifier_;
   AddressIndex address_index_;
-  SecurityGroups security_groups_;
-  absl::btree_map<PortId, std::unique_ptr<Port>> ports_;
-  absl::btree_map<RuleId, std::unique_ptr<Rule>> rules_;
-  Slots address_groups_;
-  Slots shared_groups_;
+  AddressGroups address_groups_;
+  AddressGroups shared_groups_;
+  PersistentMap<PortId, std::shared_ptr<Port>> ports_;
+  PersistentTree<RuleTraits> rules_;
+  size_t port_item_count_ = 0;
 };
 
 }  // namespace epochwall::policy

@@ -36,8 +36,10 @@ std::vector<const Host*> Store::ListHosts() const { return state_->cluster.ListH
 
 std::vector<const Port*> Store::ListPortsOnHost(HostNumber host) const {
   std::vector<const Port*> ports;
-  for (const auto& [id, port] : ports_) {
-    if (port->host_number == host) ports.push_back(port);
+  for (const auto& [id, scope] : state_->scopes) {
+    scope->ports().VisitAll([&](const auto& port) {
+      if (port.second->host_number == host) ports.push_back(port.second.get());
+    });
   }
   std::ranges::sort(ports, {}, &Port::id);
   return ports;

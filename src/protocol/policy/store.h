@@ -1,8 +1,8 @@
 // The policy at one epoch: all of it on a relay, and the scopes that its host needs on a switch.
 //
-// An update has two steps. Prepare decodes and validates the deltas and builds whatever is large (snapshots, bulk
-// edits of an address group) without changing the store, so a switch can run it on a worker thread while it forwards.
-// Commit cannot fail and costs O(change x log size), so readers see whole epochs only.
+// An update has two steps. Prepare decodes and validates the deltas and builds the next version of each scope, in
+// O(change x log size) and without changing the store, so a switch can run it on a worker thread while it forwards.
+// Commit cannot fail and only swaps the versions and indexes the changed ports, so readers see whole epochs only.
 //
 // An edit never touches connections. It raises its tenant's last_change, and the datapath reclassifies an entry when
 // a packet finds the entry's verdict older than that. These edits leave last_change alone, because no verdict about
@@ -12,6 +12,7 @@
 // Const methods may run concurrently with each other, never with Commit. No output depends on hash-table order.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -20,6 +21,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "proto/policy.pb.h"
 #include "protocol/policy/model.h"
+#include "protocol/policy/port_index.h"
 #include "protocol/policy/scope.h"
 #include "protocol/policy/subscriptions.h"
 #include "protocol/policy/verdict.h"
@@ -58,6 +60,14 @@ struct DecodedUpdate;
 // Owns all of its data, and is valid for one Commit on the store that prepared it, with no other Commit in between.
 using PreparedUpdate = std::shared_ptr<DecodedUpdate>;
 
+struct PrepareOptions {
+  WorkBudget budget;
+  // From Store::LoadScope. The update first replaces that scope with this.
+  std::shared_ptr<Scope> preloaded_scope;
+  // Calls `task` with each index below `count`, possibly in parallel. With it, `budget` does not limit those tasks.
+  std::function<void(size_t count, const std::function<void(size_t)>& task)> run_in_parallel;
+};
+
 class Store {
  public:
   enum class Role {
@@ -71,8 +81,11 @@ class Store {
   ~Store();
 
   // Deltas apply in order, and a scope may appear several times. An INCREMENTAL delta creates a missing scope, and
-  // deleting what does not exist does nothing. Throws InvalidDelta.
-  PreparedUpdate Prepare(const Deltas& deltas) const;
+  // deleting what does not exist does nothing. Returns null if the budget is exceeded. Throws InvalidDelta.
+  PreparedUpdate Prepare(const Deltas& deltas, PrepareOptions options = PrepareOptions()) const;
+  // Builds a Role::kEnforce scope from a SNAPSHOT and the INCREMENTAL deltas after it. It reads no store, so commits
+  // may go on meanwhile. Throws InvalidDelta.
+  static std::shared_ptr<Scope> LoadScope(const Deltas& deltas);
   // Sets applied_epoch to `epoch`.
   CommitResult Commit(Epoch epoch, PreparedUpdate update);
   // Throws InvalidDelta, and then changes nothing.
@@ -81,14 +94,9 @@ class Store {
   void AdvanceTo(Epoch epoch) { applied_epoch_ = std::max(applied_epoch_, epoch); }
 
   Epoch applied_epoch() const { return applied_epoch_; }
-  // Rises with each Commit that frees a Port or Scope (a Host is never freed). Until it does, pointers to them stay
-  // valid, and a put updates the object in place.
-  uint64_t pointer_generation() const { return pointer_generation_; }
 
-  const Port* FindPort(PortId id) const {
-    const auto found = ports_.find(id);
-    return found == ports_.end() ? nullptr : found->second;
-  }
+  // A Port is valid until a Commit changes it, a Scope until one replaces or removes it, and a Host always.
+  const Port* FindPort(PortId id) const { return ports_.Find(id); }
   // Starts loading what a verdict reads of the port. Calling it for a whole batch first overlaps the cache misses.
   void PrefetchPort(PortId id) const {
     if (const Port* const port = FindPort(id)) {
@@ -133,9 +141,8 @@ class Store {
   struct State;
   class Committer;
 
-  absl::flat_hash_map<PortId, const Port*> ports_;
+  PortIndex ports_;
   Epoch applied_epoch_ = 0;
-  uint64_t pointer_generation_ = 0;
   std::unique_ptr<State> state_;
 };
 

@@ -11,13 +11,9 @@ class Store::Committer {
 
   CommitResult Commit(DecodedUpdate& update) && {
     if (update.cluster) CommitCluster(*update.cluster);
-    for (auto& [id, scope] : update.scopes) {
-      if (scope.kind == ScopeUpdate::Kind::kEdit) {
-        EditScope(*state_.scopes.at(id), scope.edit);
-      } else {
-        ReplaceScope(id, scope.replacement);
-      }
-    }
+    for (auto& [id, scope] : update.scopes) SwapVersions(id, scope);
+    // Apart from the above, because linking changes other scopes, whose next versions must be in place by then.
+    LinkScopes(update);
     CommitPorts(update);
     state_.placements.ApplyEdits(update.placements, state_.role == Role::kDistribute ? &state_.subscriptions : nullptr,
                                  result_);
@@ -35,37 +31,38 @@ class Store::Committer {
     for (const auto& [id, scope] : state_.scopes) scope->set_last_change(epoch_);
   }
 
-  void EditScope(Scope& scope, ScopeEdit& edit) {
-    const std::vector<ScopeId> old_groups = edit.rules.empty() ? std::vector<ScopeId>() : scope.ListSharedGroups();
-    const bool changed = scope.Apply(edit);
-    if (changed) scope.set_last_change(epoch_);
-    if (!edit.rules.empty()) RelinkSharedGroups(scope.id(), old_groups);
-    if (!edit.address_groups.empty()) UpdateReferrers(scope.id(), changed);
-  }
-
-  // Swaps the held scope with `other`. Either may be null.
-  void ReplaceScope(ScopeId id, std::unique_ptr<Scope>& other) {
-    const std::vector<ScopeId> old_groups = store_.ListSharedGroups(id);
-    std::unique_ptr<Scope>& scope = state_.scopes[id];
-    scope.swap(other);
-    const bool is_change = !EPOCHWALL_IS_MUTANT("draft_snapshot_not_a_change");
+  void SwapVersions(ScopeId id, ScopeUpdate& update) {
+    std::shared_ptr<Scope>& scope = state_.scopes[id];
+    const Epoch previous_change = scope ? scope->last_change() : 0;
+    if (update.kind == ScopeUpdate::Kind::kEdit) {
+      std::swap(*scope, *update.version);  // Unchanged ports point to the object.
+    } else {
+      scope.swap(update.version);
+      update.changes_verdicts = !EPOCHWALL_IS_MUTANT("draft_snapshot_not_a_change");
+    }
     if (scope) {
-      scope->set_last_change(is_change ? epoch_ : other ? other->last_change() : 0);
+      scope->set_last_change(update.changes_verdicts ? epoch_ : previous_change);
     } else {
       state_.scopes.erase(id);
     }
-    RelinkSharedGroups(id, old_groups);
-    UpdateReferrers(id, is_change);
+  }
+
+  void LinkScopes(const DecodedUpdate& update) {
+    for (const auto& [id, scope] : update.scopes) {
+      if (scope.kind == ScopeUpdate::Kind::kEdit && !scope.edits_rules) continue;
+      RelinkSharedGroups(id, scope.version ? scope.version->ListSharedGroups() : std::vector<ScopeId>());
+    }
+    for (const auto& [id, scope] : update.scopes) {
+      if (scope.kind != ScopeUpdate::Kind::kEdit || scope.edits_address_groups)
+        UpdateReferrers(id, scope.changes_verdicts);
+    }
   }
 
   void CommitPorts(DecodedUpdate& update) {
     for (Port* const port : update.unlinked_ports) port->host = &state_.cluster.GetRecord(port->host_number);
-    if (update.port_index) {
-      store_.ports_.swap(*update.port_index);
-    } else {
-      update.ApplyPortChanges(store_.ports_);
+    for (size_t index = 0; index < update.port_changes.size(); ++index) {
+      store_.ports_.Assign(update.port_changes[index].port, update.changed_ports[index]);
     }
-    if (update.frees_objects) ++store_.pointer_generation_;
     result_.port_changes = std::move(update.port_changes);
     for (const auto& [tenant, host, difference] : update.port_counts)
       state_.subscriptions.CountPort(tenant, host, difference);
@@ -83,7 +80,7 @@ class Store::Committer {
     for (const ScopeId group : groups) {
       if (!distributes) {
         state_.referrers.emplace(group, tenant);
-        state_.scopes.at(tenant)->LinkSharedGroup(group, GetSharedAddresses(group));
+        state_.scopes.at(tenant)->LinkSharedGroup(group, store_.FindScope(group));
       } else if (!std::ranges::binary_search(old_groups, group)) {
         state_.subscriptions.CountSharedGroup(tenant, group, 1);
       }
@@ -92,18 +89,13 @@ class Store::Committer {
 
   // Follows a change of a scope that may be a shared group.
   void UpdateReferrers(ScopeId group, bool is_change) {
-    const std::shared_ptr<AddressSet> addresses = GetSharedAddresses(group);
+    const Scope* const definition = store_.FindScope(group);
     for (auto referrer = state_.referrers.lower_bound({group, {}});
          referrer != state_.referrers.end() && referrer->first == group; ++referrer) {
       Scope& tenant = *state_.scopes.at(referrer->second);
-      tenant.LinkSharedGroup(group, addresses);
+      tenant.LinkSharedGroup(group, definition);
       if (is_change) tenant.set_last_change(epoch_);
     }
-  }
-
-  std::shared_ptr<AddressSet> GetSharedAddresses(ScopeId group) const {
-    const Scope* const scope = store_.FindScope(group);
-    return scope ? scope->GetSharedAddresses() : nullptr;
   }
 
   Store& store_;

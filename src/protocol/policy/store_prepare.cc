@@ -6,9 +6,17 @@
 namespace epochwall::policy {
 namespace {
 
-// About 0.1 ms of cache misses in the port index. Beyond that, editing a copy ahead of the commit is safer.
-constexpr size_t kMaxInPlacePortChanges = 1000;
+// Adds the scope's number to the message of an InvalidDelta.
+template <typename Function>
+void RunInScope(ScopeId id, Function function) {
+  try {
+    function();
+  } catch (const InvalidDelta& error) {
+    throw InvalidDelta(fmt::format("scope {}: {}", ToNumber(id), error.what()));
+  }
+}
 
+// Leaves the changes of tenants and shared groups to BuildVersion.
 void DecodeDelta(const proto::ScopeDelta& delta, const PlacementTable& placements, DecodedUpdate& update) {
   if (!proto::ScopeDelta::Kind_IsValid(delta.kind())) {
     throw InvalidDelta(fmt::format("kind {} is unknown", static_cast<int>(delta.kind())));
@@ -18,17 +26,54 @@ void DecodeDelta(const proto::ScopeDelta& delta, const PlacementTable& placement
   if (removes && !delta.changes().empty()) {
     throw InvalidDelta(fmt::format("a REMOVAL has {} changes, expected 0", delta.changes_size()));
   }
+  if (!delta.deferred().empty() && (removes || delta.is_placement() || ScopeId{delta.scope()} == ScopeId::kCluster)) {
+    throw InvalidDelta("deferred is set in a REMOVAL, a placement scope or the cluster scope");
+  }
   if (ScopeId{delta.scope()} == ScopeId::kCluster) {
     if (discards || !update.cluster) update.cluster = ClusterEdit{.replaces = discards};
     for (const proto::Change& change : delta.changes()) DecodeChange(change, *update.cluster);
     return;
   }
-  if (placements.DecodeDelta(delta, update.placements)) return;
+  if (placements.DecodeDelta(delta, update.placements)) {
+    if (delta.deferred().empty()) return;
+    proto::ScopeDelta parsed;  // It was deferred because it lacks is_placement.
+    if (!parsed.ParseFromString(delta.deferred())) throw InvalidDelta("a change is not a valid Change message");
+    placements.DecodeDelta(parsed, update.placements);
+    return;
+  }
   ScopeUpdate& scope = update.scopes[ScopeId{delta.scope()}];
   if (discards || scope.kind == ScopeUpdate::Kind::kRemove) {
     scope = {.kind = removes ? ScopeUpdate::Kind::kRemove : ScopeUpdate::Kind::kReplace};
   }
-  for (const proto::Change& change : delta.changes()) DecodeChange(change, scope.edit);
+  scope.deltas.push_back(&delta);
+}
+
+void BuildVersion(ScopeUpdate& scope, WorkBudget& budget) {
+  RunInScope(scope.version->id(), [&] {
+    for (const proto::ScopeDelta* const delta : std::exchange(scope.deltas, {})) DecodeChanges(*delta, scope.edit);
+  });
+  scope.edits_rules = !scope.edit.rules.empty();
+  scope.edits_address_groups = !scope.edit.address_groups.empty();
+  scope.changes_verdicts = scope.version->Apply(scope.edit, budget);
+}
+
+void BuildVersions(const std::vector<ScopeUpdate*>& scopes, PrepareOptions& options) {
+  if (!options.run_in_parallel) {
+    for (ScopeUpdate* const scope : scopes) BuildVersion(*scope, options.budget);
+    return;
+  }
+  std::vector<std::exception_ptr> errors(scopes.size());
+  options.run_in_parallel(scopes.size(), [&](size_t index) {
+    try {
+      WorkBudget budget;
+      BuildVersion(*scopes[index], budget);
+    } catch (const InvalidDelta&) {
+      errors[index] = std::current_exception();
+    }
+  });
+  for (const std::exception_ptr& error : errors) {
+    if (error) std::rethrow_exception(error);
+  }
 }
 
 // The REMOVAL of a scope that is not held does not show its kind.
@@ -40,20 +85,15 @@ bool IsCreated(const DecodedUpdate& update, ScopeId id) {
 // A port number names one port of one tenant for good, and isolation rests on that.
 void CheckPortOwners(const Store& store, const DecodedUpdate& update) {
   absl::flat_hash_map<PortId, ScopeId> owners;
-  if (update.scopes.size() > 1) {
-    size_t port_count = 0;
-    for (const auto& [id, scope] : update.scopes) port_count += scope.edit.ports.size();
-    owners.reserve(port_count);
-  }
-  for (const auto& [id, scope] : update.scopes) {
-    for (const auto& [port_id, edit] : scope.edit.ports) {
-      if (!edit.port) continue;
-      ScopeId owner = update.scopes.size() > 1 ? owners.try_emplace(port_id, id).first->second : id;
-      if (const Port* const port = store.FindPort(port_id)) owner = port->tenant->id();
-      if (owner == id) continue;
-      throw InvalidDelta(
-          fmt::format("scope {}: port {} belongs to scope {}", ToNumber(id), ToNumber(port_id), ToNumber(owner)));
-    }
+  if (update.scopes.size() > 1) owners.reserve(update.port_changes.size());
+  for (const PortChange& change : update.port_changes) {
+    if (change.kind != PortChange::Kind::kAdded) continue;
+    ScopeId owner = change.tenant;
+    if (update.scopes.size() > 1) owner = owners.try_emplace(change.port, owner).first->second;
+    if (const Port* const port = store.FindPort(change.port)) owner = port->tenant->id();
+    if (owner == change.tenant) continue;
+    throw InvalidDelta(fmt::format("scope {}: port {} belongs to scope {}", ToNumber(change.tenant),
+                                   ToNumber(change.port), ToNumber(owner)));
   }
 }
 
@@ -64,49 +104,43 @@ class PortChangeCollector {
       : cluster_(cluster), counts_ports_(counts_ports), update_(update) {}
 
   void CollectEdit(const Scope& current, const ScopeEdit& edit) {
-    for (const auto& [id, port_edit] : edit.ports) {
-      Port* const old_port = FindPort(&current, id);
-      // A put overwrites an existing port in place.
-      if (port_edit.port) RecordPut(current.id(), old_port, *port_edit.port, old_port ? *old_port : *port_edit.port);
-      if (!port_edit.port && old_port) RecordRemoval(*old_port);
+    for (const auto& [id, port] : edit.ports) {
+      const Port* const old_port = current.FindPort(id);
+      if (port) RecordPut(current, old_port, *port);
+      if (!port && old_port) RecordRemoval(*old_port);
     }
   }
 
   // Either scope may be null.
   void CollectReplacement(const Scope* current, const Scope* replacement) {
     if (replacement) {
-      for (const auto& [id, port] : replacement->ports())
-        RecordPut(replacement->id(), FindPort(current, id), *port, *port);
+      replacement->ports().VisitAll([&](const auto& port) {
+        RecordPut(*replacement, current ? current->FindPort(port.first) : nullptr, *port.second);
+      });
     }
     if (!current) return;
-    update_.frees_objects = true;
-    for (const auto& [id, port] : current->ports()) {
-      if (!FindPort(replacement, id)) RecordRemoval(*port);
-    }
+    current->ports().VisitAll([&](const auto& port) {
+      if (!replacement || !replacement->FindPort(port.first)) RecordRemoval(*port.second);
+    });
   }
 
  private:
-  static Port* FindPort(const Scope* scope, PortId id) {
-    if (!scope) return nullptr;
-    const auto found = scope->ports().find(id);
-    return found == scope->ports().end() ? nullptr : found->second.get();
-  }
-
-  void RecordPut(TenantId tenant, const Port* old_port, Port& value, Port& destination) {
-    update_.port_changes.push_back({value.id, tenant, old_port ? PortChange::Kind::kModified : PortChange::Kind::kAdded,
-                                    old_port ? old_port->host_number : HostNumber{}, value.host_number});
-    update_.changed_ports.push_back(&destination);
-    CountPort(tenant, value, 1);
-    if (old_port) CountPort(tenant, *old_port, -1);
-    value.host = cluster_.FindRecord(value.host_number);
-    if (!value.host) update_.unlinked_ports.push_back(&destination);
+  void RecordPut(const Scope& tenant, const Port* old_port, Port& port) {
+    update_.port_changes.push_back({port.id, tenant.id(),
+                                    old_port ? PortChange::Kind::kModified : PortChange::Kind::kAdded,
+                                    old_port ? old_port->host_number : HostNumber{}, port.host_number});
+    update_.changed_ports.push_back(&port);
+    CountPort(tenant.id(), port, 1);
+    if (old_port) CountPort(tenant.id(), *old_port, -1);
+    port.tenant = &tenant;
+    port.host = cluster_.FindRecord(port.host_number);
+    if (!port.host) update_.unlinked_ports.push_back(&port);
   }
 
   void RecordRemoval(const Port& port) {
     update_.port_changes.push_back({port.id, port.tenant->id(), PortChange::Kind::kRemoved, port.host_number, {}});
     update_.changed_ports.push_back(nullptr);
     CountPort(port.tenant->id(), port, -1);
-    update_.frees_objects = true;
   }
 
   void CountPort(TenantId tenant, const Port& port, int difference) {
@@ -122,44 +156,64 @@ class PortChangeCollector {
 
 }  // namespace
 
-PreparedUpdate Store::Prepare(const Deltas& deltas) const {
+PreparedUpdate Store::Prepare(const Deltas& deltas, PrepareOptions options) const try {
   auto update = std::make_shared<DecodedUpdate>();
+  if (const std::shared_ptr<Scope>& scope = options.preloaded_scope) {
+    options.budget.ChargeChanges(scope->ports().size());
+    update->scopes[scope->id()] = {.kind = ScopeUpdate::Kind::kReplace, .version = std::make_shared<Scope>(*scope)};
+  }
   for (const proto::ScopeDelta& delta : deltas) {
-    try {
-      const ScopeId id{delta.scope()};
+    const ScopeId id{delta.scope()};
+    RunInScope(id, [&] {
       if (delta.is_placement() && (FindScope(id) || IsCreated(*update, id))) {
         throw InvalidDelta("is_placement is true for a tenant or a shared group");
       }
       DecodeDelta(delta, state_->placements, *update);
-    } catch (const InvalidDelta& error) {
-      throw InvalidDelta(fmt::format("scope {}: {}", delta.scope(), error.what()));
-    }
+    });
   }
-  CheckPortOwners(*this, *update);
   const bool enforces = state_->role == Role::kEnforce;
+  std::vector<ScopeUpdate*> built_scopes;
+  for (auto& [id, scope] : update->scopes) {
+    using enum ScopeUpdate::Kind;
+    const Scope* const current = FindScope(id);
+    if (scope.kind == kEdit && !current) scope.kind = kReplace;
+    if (scope.kind != kEdit && current) options.budget.ChargeChanges(current->ports().size());
+    if (scope.kind == kRemove) continue;
+    if (!scope.version) scope.version = std::make_shared<Scope>(scope.kind == kEdit ? *current : Scope(id, enforces));
+    built_scopes.push_back(&scope);
+  }
+  BuildVersions(built_scopes, options);
   PortChangeCollector collector(state_->cluster, !enforces, *update);
   for (auto& [id, scope] : update->scopes) {
-    const Scope* const current = FindScope(id);
-    if (current && scope.kind == ScopeUpdate::Kind::kEdit) {
-      if (enforces) current->Precompute(scope.edit);
-      collector.CollectEdit(*current, scope.edit);
-      continue;
+    if (scope.kind == ScopeUpdate::Kind::kEdit) {
+      collector.CollectEdit(*FindScope(id), scope.edit);
+    } else {
+      collector.CollectReplacement(FindScope(id), scope.version.get());
     }
-    if (scope.kind != ScopeUpdate::Kind::kRemove) {
-      scope.kind = ScopeUpdate::Kind::kReplace;
-      scope.replacement = std::make_unique<Scope>(id, enforces);
-      scope.replacement->Apply(scope.edit);
-      scope.edit = {};
-    }
-    collector.CollectReplacement(current, scope.replacement.get());
+    scope.edit = {};
   }
-  if (enforces && update->port_changes.size() > kMaxInPlacePortChanges) {
-    PortIndex& index = update->port_index.emplace(ports_);
-    index.reserve(ports_.size() +
-                  std::ranges::count(update->port_changes, PortChange::Kind::kAdded, &PortChange::kind));
-    update->ApplyPortChanges(index);
-  }
+  CheckPortOwners(*this, *update);
   return update;
+} catch (const WorkBudget::Exceeded&) {
+  return nullptr;
+}
+
+std::shared_ptr<Scope> Store::LoadScope(const Deltas& deltas) {
+  if (deltas.empty() || ScopeId{deltas[0].scope()} == ScopeId::kCluster) {
+    throw InvalidDelta("a preloaded scope has no deltas, or is the cluster scope");
+  }
+  ScopeUpdate scope{.version = std::make_shared<Scope>(ScopeId{deltas[0].scope()}, true)};
+  for (const proto::ScopeDelta& delta : deltas) {
+    const auto expected_kind = scope.deltas.empty() ? proto::ScopeDelta::SNAPSHOT : proto::ScopeDelta::INCREMENTAL;
+    if (delta.scope() != deltas[0].scope() || delta.kind() != expected_kind) {
+      throw InvalidDelta(fmt::format("preloaded scope {} has a delta of scope {} and kind {}", deltas[0].scope(),
+                                     delta.scope(), static_cast<int>(delta.kind())));
+    }
+    scope.deltas.push_back(&delta);
+  }
+  WorkBudget budget;
+  BuildVersion(scope, budget);
+  return std::move(scope.version);
 }
 
 }  // namespace epochwall::policy

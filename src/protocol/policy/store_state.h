@@ -1,7 +1,8 @@
 // What Store's source files share.
 #pragma once
 
-#include "absl/container/btree_map.h"
+#include <map>
+
 #include "absl/container/btree_set.h"
 #include "protocol/policy/cluster.h"
 #include "protocol/policy/edit.h"
@@ -10,15 +11,18 @@
 
 namespace epochwall::policy {
 
-using PortIndex = absl::flat_hash_map<PortId, const Port*>;
-
 // All of one update's deltas for one scope.
 struct ScopeUpdate {
   enum class Kind { kEdit, kReplace, kRemove };
 
   Kind kind = Kind::kEdit;
+  std::shared_ptr<Scope> version;  // The next one, or null for kRemove. After the commit, the previous one.
+  bool changes_verdicts = false;
+  bool edits_rules = false;
+  bool edits_address_groups = false;
+  // Only during Prepare.
+  std::vector<const proto::ScopeDelta*> deltas;
   ScopeEdit edit;
-  std::unique_ptr<Scope> replacement;  // After the commit, the scope that it replaced.
 };
 
 // The arguments of Subscriptions::CountPort.
@@ -30,25 +34,12 @@ struct PortCount {
 
 struct DecodedUpdate {
   std::optional<ClusterEdit> cluster;
-  absl::btree_map<ScopeId, ScopeUpdate> scopes;
+  std::map<ScopeId, ScopeUpdate> scopes;
   PlacementEdits placements;
   std::vector<PortChange> port_changes;
   std::vector<Port*> changed_ports;    // For each of port_changes, the port after the commit; null if it is removed.
   std::vector<Port*> unlinked_ports;   // Those whose host has no record yet.
   std::vector<PortCount> port_counts;  // Role::kDistribute.
-  bool frees_objects = false;
-  // With many port changes, the index after the commit; after the commit, the old one.
-  std::optional<PortIndex> port_index;
-
-  void ApplyPortChanges(PortIndex& index) const {
-    for (size_t position = 0; position < port_changes.size(); ++position) {
-      if (changed_ports[position]) {
-        index[port_changes[position].port] = changed_ports[position];
-      } else {
-        index.erase(port_changes[position].port);
-      }
-    }
-  }
 };
 
 struct Store::State {
@@ -57,7 +48,7 @@ struct Store::State {
   Role role;
   Cluster cluster;
   PlacementTable placements;
-  absl::flat_hash_map<ScopeId, std::unique_ptr<Scope>> scopes;
+  absl::flat_hash_map<ScopeId, std::shared_ptr<Scope>> scopes;
   absl::btree_set<std::pair<ScopeId, TenantId>> referrers;  // Role::kEnforce: each shared group's tenants.
   Subscriptions subscriptions;                              // Role::kDistribute.
 };

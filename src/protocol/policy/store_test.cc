@@ -140,9 +140,7 @@ TEST_F(StoreTest, BulkPortChangesKeepOtherTenantsPorts) {
     changes.push_back(PutPort(number, 4, 7, {IpAddress::FromV4(number).ToString()}, {5}));
   }
   changes.emplace_back().set_delete_port(11);
-  const uint64_t generation = store_.pointer_generation();
   EXPECT_EQ(Apply(kTenant, changes).port_changes.size(), changes.size());
-  EXPECT_GT(store_.pointer_generation(), generation);
   ReloadScope(kTenant);
   EXPECT_EQ(store_.GetPortCount(), 2902);
   EXPECT_EQ(store_.FindPort(PortId{11}), nullptr);

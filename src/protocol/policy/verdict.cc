@@ -2,16 +2,14 @@
 
 #include <array>
 
-#include "protocol/policy/security_groups.h"
+#include "protocol/policy/scope.h"
 
 namespace epochwall::policy {
 namespace {
 
 VerdictReason CheckPorts(const Port* initiator, const Port* responder, const Flow& flow) {
   if (!initiator || !responder) return VerdictReason::kPortMissing;
-  if (initiator->tenant != responder->tenant || initiator->network != responder->network) {
-    return VerdictReason::kNetworkMismatch;
-  }
+  if (initiator->network != responder->network) return VerdictReason::kNetworkMismatch;
   if (initiator->disabled || responder->disabled) return VerdictReason::kPortDisabled;
   if (!initiator->OwnsAddress(flow.initiator_address) || !responder->OwnsAddress(flow.responder_address)) {
     return VerdictReason::kAddressNotOwned;
@@ -20,20 +18,20 @@ VerdictReason CheckPorts(const Port* initiator, const Port* responder, const Flo
 }
 
 // Records in `verdict` the deciding rule of one direction, and the reason if it denies.
-void ApplyRules(Direction direction, const Port& initiator, const Port& responder, const Flow& flow, Verdict& verdict) {
+void ApplyRules(const Scope& tenant, Direction direction, const Port& initiator, const Port& responder,
+                const Flow& flow, Verdict& verdict) {
   const bool is_egress = direction == Direction::kEgress;
   const Port& local = is_egress ? initiator : responder;
   const Port& remote = is_egress ? responder : initiator;
   if (local.port_security_disabled) return;
-  RuleQuery query(MakeServiceKey(flow.protocol, flow.service),
-                  is_egress ? flow.responder_address : flow.initiator_address, remote.groups->ids);
-  const CompiledRule* const rule = local.groups->FindMatch(direction, query);
-  if (!rule) {
+  const RuleMatch rule = tenant.FindMatch({direction, MakeServiceKey(flow.protocol, flow.service), local, remote,
+                                           is_egress ? flow.responder_address : flow.initiator_address});
+  if (rule.id == RuleId{}) {
     verdict.reason = is_egress ? VerdictReason::kNoEgressRule : VerdictReason::kNoIngressRule;
     return;
   }
-  (is_egress ? verdict.egress_rule : verdict.ingress_rule) = rule->id;
-  if (rule->deny) verdict.reason = is_egress ? VerdictReason::kEgressDenyRule : VerdictReason::kIngressDenyRule;
+  (is_egress ? verdict.egress_rule : verdict.ingress_rule) = rule.id;
+  if (rule.deny) verdict.reason = is_egress ? VerdictReason::kEgressDenyRule : VerdictReason::kIngressDenyRule;
 }
 
 }  // namespace
@@ -47,15 +45,22 @@ std::string_view GetReasonName(VerdictReason reason) {
 }
 
 [[gnu::flatten]] Verdict ComputeVerdict(const Port* initiator, const Port* responder, const Flow& flow) {
+  if (!initiator || !responder) return {VerdictReason::kPortMissing};
+  if (initiator->tenant != responder->tenant) return {VerdictReason::kNetworkMismatch};
+  return ComputeVerdictInScope(*initiator->tenant, initiator, responder, flow);
+}
+
+Verdict ComputeVerdictInScope(const Scope& tenant, const Port* initiator, const Port* responder, const Flow& flow) {
   Verdict verdict{.reason = CheckPorts(initiator, responder, flow)};
-  if (verdict.IsAllowed()) ApplyRules(Direction::kEgress, *initiator, *responder, flow, verdict);
-  if (verdict.IsAllowed()) ApplyRules(Direction::kIngress, *initiator, *responder, flow, verdict);
+  if (verdict.IsAllowed()) ApplyRules(tenant, Direction::kEgress, *initiator, *responder, flow, verdict);
+  if (verdict.IsAllowed()) ApplyRules(tenant, Direction::kIngress, *initiator, *responder, flow, verdict);
   return verdict;
 }
 
 Verdict ComputeHalfVerdict(Direction direction, const Port& initiator, const Port& responder, const Flow& flow) {
+  if (initiator.tenant != responder.tenant) return {VerdictReason::kNetworkMismatch};
   Verdict verdict{.reason = CheckPorts(&initiator, &responder, flow)};
-  if (verdict.IsAllowed()) ApplyRules(direction, initiator, responder, flow, verdict);
+  if (verdict.IsAllowed()) ApplyRules(*initiator.tenant, direction, initiator, responder, flow, verdict);
   return verdict;
 }
 

@@ -1,8 +1,5 @@
-// Lets a switch decode the deltas of a large update on a worker thread.
-//
-// Protocol Buffers allocates for every prefix and port, so parsing a large update would stop forwarding for
-// milliseconds. Its deltas therefore stay as bytes, in ScopeDelta::deferred, until the update is prepared.
-// See journal/policy-store.md.
+// Parses large updates with deferred deltas (protocol/policy/partial_parse.h), so that a switch decodes their changes
+// on a worker thread. See journal/policy-store.md.
 #pragma once
 
 #include <string_view>
@@ -11,10 +8,8 @@
 
 namespace epochwall::replication {
 
-// Replaces `message`, and returns false if `bytes` is malformed. Deltas of the cluster scope are never deferred.
+// Both return false if `bytes` is malformed. The first replaces `message`.
 bool ParseWithDeferredDeltas(std::string_view bytes, proto::ControlMessage& message);
-
-// Gives `update` the content that an ordinary parse would have. Returns false if a deferred delta is malformed.
-bool DecodeDeferredDeltas(proto::PolicyUpdate& update);
+bool MergeWithDeferredDeltas(std::string_view bytes, proto::PolicyUpdate& update);
 
 }  // namespace epochwall::replication

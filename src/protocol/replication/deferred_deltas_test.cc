@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/policy/partial_parse.h"
 #include "tests/fixtures/policy/changes.h"
 
 namespace epochwall::replication {
@@ -30,7 +31,12 @@ TEST(DeferredDeltasTest, DefersEveryScopeButTheClusterAndLosesNothing) {
   EXPECT_EQ(message.update().position().epoch(), 7);
   EXPECT_EQ(message.update().deltas(0).changes_size(), 0);
   EXPECT_EQ(message.update().deltas(1).changes_size(), 1);
-  ASSERT_TRUE(DecodeDeferredDeltas(*message.mutable_update()));
+  std::string deltas;
+  for (const proto::ScopeDelta& delta : message.update().deltas()) {
+    policy::AppendDeltaField(proto::PolicyUpdate::kDeltasFieldNumber, delta, deltas);
+  }
+  message.mutable_update()->clear_deltas();
+  ASSERT_TRUE(message.mutable_update()->MergeFromString(deltas));
   EXPECT_EQ(message.SerializeAsString(), bytes);
 }
 
@@ -46,8 +52,9 @@ TEST(DeferredDeltasTest, RefusesEveryTruncationThatAnOrdinaryParseRefuses) {
 
 TEST(DeferredDeltasTest, ReportsAMalformedDeltaWhenItIsDecoded) {
   proto::PolicyUpdate update;
-  update.add_deltas()->set_deferred("\x08\x05\x1a\x7f");
-  EXPECT_FALSE(DecodeDeferredDeltas(update));
+  ASSERT_TRUE(policy::ParseDeferredDelta("\x08\x05\x1a\x02\x0a\x7f", *update.add_deltas()));
+  EXPECT_THROW(policy::Store().Prepare(update.deltas()), policy::InvalidDelta);
+  EXPECT_FALSE(policy::ParseDeferredDelta("\x08\x05\x1a\x7f", *update.add_deltas()));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/container/flat_hash_set.h"
+#include "protocol/policy/partial_parse.h"
 #include "protocol/replication/messages.h"
 
 namespace epochwall::replication {
@@ -15,9 +16,15 @@ constexpr size_t kSnapshotSlackBytes = 4096;
 // The size of the largest record, so that in practice only an abandoned export is evicted before its last slice.
 constexpr size_t kUnfinishedSlackBytes = size_t{8} << 20;
 
-proto::ControlMessage WrapDelta(proto::ScopeDelta delta) {
-  proto::ControlMessage message;
-  *message.mutable_update()->add_deltas() = std::move(delta);
+// A ControlMessage whose update has only `delta`.
+std::string EncodeAsMessage(const proto::ScopeDelta& delta) {
+  const size_t size = policy::GetEncodedSize(delta);
+  std::string delta_header;
+  policy::AppendFieldHeader(proto::PolicyUpdate::kDeltasFieldNumber, size, delta_header);
+  std::string message;
+  policy::AppendFieldHeader(proto::ControlMessage::kUpdateFieldNumber, delta_header.size() + size, message);
+  message.reserve(message.size() + delta_header.size() + size);
+  policy::AppendDeltaField(proto::PolicyUpdate::kDeltasFieldNumber, delta, message);
   return message;
 }
 
@@ -120,8 +127,8 @@ bool PolicyHistory::CacheSnapshots(std::span<const ScopeId> scopes) {
     if (cached && cached->IsComplete()) continue;
     if (byte_count >= kSnapshotSliceBytes) return false;
     Snapshot& snapshot = cached ? *cached : cached.emplace(Snapshot{});
-    const absl::Cord slice =
-        SerializeToCord(WrapDelta(store_.ExportSlice(scope, snapshot.cursor, kSnapshotSliceBytes - byte_count)));
+    const std::string slice =
+        EncodeAsMessage(store_.ExportSlice(scope, snapshot.cursor, kSnapshotSliceBytes - byte_count));
     snapshot.message.Append(slice);
     const size_t size = snapshot.message.size();
     snapshot.byte_limit = size + size / 2 + (snapshot.IsComplete() ? kSnapshotSlackBytes : kUnfinishedSlackBytes);
@@ -140,7 +147,8 @@ PolicyHistory::ScopeHistory& PolicyHistory::GetHistory(ScopeId scope) {
 void PolicyHistory::AddDelta(Epoch epoch, const proto::ScopeDelta& delta) {
   ScopeHistory& history = GetHistory(ScopeId{delta.scope()});
   last_changes_[ScopeId{delta.scope()}] = epoch;
-  const std::string& bytes = history.deltas.emplace_back(epoch, WrapDelta(delta).SerializeAsString()).second;
+  const std::string encoded = EncodeAsMessage(delta);
+  const absl::Cord& bytes = history.deltas.emplace_back(epoch, encoded).second;
   if (!history.snapshot) return;
   history.snapshot->message.Append(bytes);
   if (history.snapshot->message.size() > history.snapshot->byte_limit) history.snapshot.reset();

@@ -58,8 +58,8 @@ class PolicyHistory {
     size_t byte_limit = 0;  // Deltas that take `message` past this evict it.
   };
   struct ScopeHistory {
-    Epoch complete_after = 0;  // `deltas` has every delta after this epoch.
-    std::deque<std::pair<Epoch, std::string>> deltas;
+    Epoch complete_after = 0;                         // `deltas` has every delta after this epoch.
+    std::deque<std::pair<Epoch, absl::Cord>> deltas;  // Cords, so that no large delta is copied for each switch.
     std::optional<Snapshot> snapshot;
     HostList hosts;  // Null until needed.
   };

@@ -1,7 +1,7 @@
 #include "protocol/replication/record.h"
 
 #include "common/crypto.h"
-#include "protocol/replication/partial_parse.h"
+#include "protocol/policy/partial_parse.h"
 
 namespace epochwall::replication {
 namespace {
@@ -31,8 +31,18 @@ std::optional<SealedRecord> ParseRecord(std::string bytes) {
 
 std::optional<SealedRecord> ParseRecordWithoutRows(std::string bytes) {
   proto::LogRecord record;
-  std::vector<std::string_view> rows;
-  if (!MergeOtherFields(bytes, proto::LogRecord::kRowsFieldNumber, record, rows)) return std::nullopt;
+  std::string other_fields;
+  bool are_deltas_valid = true;
+  const auto add_field = [&](const policy::EncodedField& field) {
+    if (field.IsLengthDelimited(proto::LogRecord::kDeltasFieldNumber)) {
+      are_deltas_valid &= policy::ParseDeferredDelta(field.value, *record.add_deltas());
+    } else if (!field.IsLengthDelimited(proto::LogRecord::kRowsFieldNumber)) {
+      other_fields += field.bytes;
+    }
+  };
+  if (!policy::VisitFields(bytes, add_field) || !are_deltas_valid || !record.MergeFromString(other_fields)) {
+    return std::nullopt;
+  }
   return SealParsedRecord(std::move(record), std::move(bytes));
 }
 

@@ -34,7 +34,7 @@ struct SealedRecord {
 SealedRecord SealRecord(const Position& previous, proto::LogRecord record);
 // Returns nothing if `bytes` is malformed or of another format version.
 std::optional<SealedRecord> ParseRecord(std::string bytes);
-// The same, but `record` has no rows. They are most of a record, and a relay only stores and forwards them.
+// The same, but `record` has deferred deltas and no rows, which a relay only stores and forwards.
 std::optional<SealedRecord> ParseRecordWithoutRows(std::string bytes);
 
 }  // namespace epochwall::replication

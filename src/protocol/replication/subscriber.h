@@ -54,7 +54,7 @@ class Subscriber final : public LinkEndpoint {
     std::vector<ScopeId> scopes;
     // The configured set. It is tried after `relays` until the first update, in case all of those have been replaced.
     std::vector<proto::Relay> fallback_relays;
-    // In bytes. The owner must call DecodeDeferredDeltas on the update of a larger message.
+    // In bytes. The update of a larger message has deferred deltas.
     size_t max_decoded_size = SIZE_MAX;
     bool needs_start_epoch = false;
     bool needs_snapshots = false;  // The first update replaces all of `scopes`.

@@ -5,7 +5,9 @@
 
 #include <cstring>
 
+#include "protocol/policy/partial_parse.h"
 #include "protocol/policy/store.h"
+#include "protocol/replication/deferred_deltas.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -44,6 +46,16 @@ std::optional<std::string_view> TakeRecord(std::string_view& bytes, uint32_t& ch
 size_t GetCompactionThreshold(std::string_view header, size_t base_size) {
   const size_t share_in_1024ths = 256 + ContinueChecksum(0, header) % 768;
   return std::max(kMinCompactionBytes, base_size * share_in_1024ths / 1024);
+}
+
+std::string EncodeUpdate(const proto::PolicyUpdate& update) {
+  proto::PolicyUpdate header;
+  *header.mutable_position() = update.position();
+  std::string payload = header.SerializeAsString();
+  for (const proto::ScopeDelta& delta : update.deltas()) {
+    policy::AppendDeltaField(proto::PolicyUpdate::kDeltasFieldNumber, delta, payload);
+  }
+  return payload;
 }
 
 // Throws InvalidDelta.
@@ -91,7 +103,7 @@ void PolicyCache::Clear() {
 
 bool PolicyCache::Append(const proto::PolicyUpdate& update) {
   if (is_lost_) return false;
-  if (const std::string payload = update.SerializeAsString(); !payload.empty()) AddRecord(payload);
+  if (const std::string payload = EncodeUpdate(update); !payload.empty()) AddRecord(payload);
   if (base_size_ == 0) base_size_ = unwritten_.size();
   const size_t size = written_size_ + unwritten_.size();
   if (size > base_size_ + GetCompactionThreshold(header_, base_size_) && !Compact()) {
@@ -109,7 +121,7 @@ PolicyCache::Contents PolicyCache::Parse(std::string_view bytes, std::string_vie
   if (TakeRecord(remaining, contents.checksum) != header) return {};
   while (const std::optional<std::string_view> payload = TakeRecord(remaining, contents.checksum)) {
     proto::PolicyUpdate update;
-    if (!update.ParseFromArray(payload->data(), static_cast<int>(payload->size()))) return {};
+    if (!replication::MergeWithDeferredDeltas(*payload, update)) return {};
     contents.valid_size = bytes.size() - remaining.size();
     if (!contents.update) {
       contents.update.emplace();

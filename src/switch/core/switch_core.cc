@@ -5,7 +5,6 @@
 #include <random>
 
 #include "common/logging.h"
-#include "protocol/replication/deferred_deltas.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -31,7 +30,6 @@ size_t GetUpdateSize(const proto::PolicyUpdate& update) {
 struct SwitchCore::PendingUpdate {
   void Prepare(const policy::Store& store) {
     try {
-      if (!replication::DecodeDeferredDeltas(update)) throw policy::InvalidDelta("a delta is not a valid ScopeDelta");
       prepared = store.Prepare(update.deltas());
     } catch (const policy::InvalidDelta& invalid_delta) {
       error = invalid_delta.what();

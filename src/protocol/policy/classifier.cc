@@ -1,0 +1,186 @@
+#include "protocol/policy/classifier.h"
+
+#include <bit>
+#include <bitset>
+
+#include "protocol/policy/classifier_nodes.h"
+
+namespace epochwall::policy {
+namespace {
+
+template <typename Numbers, typename Number>
+bool HasNumberBetween(const Numbers& sorted, Number first, Number last) {
+  if (sorted.empty()) return false;
+  const Number* base = sorted.data();
+  for (size_t count = sorted.size(); count > 1; count -= count / 2) base += base[count / 2] <= last ? count / 2 : 0;
+  return *base >= first && *base <= last;
+}
+
+// Many security groups set every bit of a port's mask, so a long search builds a larger filter.
+constexpr int kFilterBits = 15;
+constexpr uint32_t kMinFilterVisitCount = 512;
+
+class RuleSearch {
+ public:
+  RuleSearch(const RuleQuery& query, const AddressGroups& own_groups, const AddressGroups& shared_groups)
+      : query_(query),
+        key_(MakeTrieKey(query.direction, query.remote_address.family, query.service_key)),
+        address_(query.remote_address.ToInteger()),
+        own_groups_(own_groups),
+        shared_groups_(shared_groups) {}
+
+  RuleMatch SearchTrie(const ServiceNode* node) {
+    for (int shift = kTrieKeyBits - kDigitBits; node != nullptr; shift -= kDigitBits) {
+      const RuleSet::Node& root = node->rules.root();
+      if (root.count != 0 && root.summary.services.Contains(key_)) SearchNode(root);
+      if (node->children.empty()) break;
+      node = node->children[(key_ >> shift) % kDigitValueCount].get();
+    }
+    return {match_.id, match_.deny, visit_count_ + own_groups_.visit_count() + shared_groups_.visit_count()};
+  }
+
+ private:
+  // Which address groups contain the remote address. Listing them all costs about as much as asking a few.
+  class GroupLookup {
+   public:
+    explicit GroupLookup(const AddressGroups& groups) : groups_(groups) {}
+
+    bool HasCandidateBetween(const IpAddress& address, uint64_t first, uint64_t last) {
+      if (!std::exchange(has_candidates_, true)) candidates_ = groups_.ListCandidates(address, visit_count_);
+      return HasNumberBetween(candidates_, first, last);
+    }
+
+    bool Matches(const IpAddress& address, uint64_t group, bool is_deny_rule) {
+      if (std::exchange(last_group_, group) != group) {
+        const bool is_candidate =
+            ++lookup_count_ <= kMaxDirectLookupCount || HasCandidateBetween(address, group, group);
+        const AddressSet* const addresses = is_candidate ? groups_.GetAddresses(group) : nullptr;
+        is_missing_ = is_candidate && addresses == nullptr;
+        is_member_ = addresses != nullptr && addresses->Contains(address);
+      }
+      // The controller never commits a dangling reference. Should one arrive, fail closed.
+      return is_member_ || (is_missing_ && is_deny_rule);
+    }
+
+    uint32_t visit_count() const { return visit_count_; }
+
+   private:
+    static constexpr int kMaxDirectLookupCount = 8;
+
+    const AddressGroups& groups_;
+    uint64_t last_group_ = 0;  // Consecutive rules often name the same group. The next two describe it.
+    bool is_missing_ = false;
+    bool is_member_ = false;
+    int lookup_count_ = 0;
+    uint32_t visit_count_ = 0;
+    bool has_candidates_ = false;
+    GroupNumbers candidates_;
+  };
+
+  [[gnu::always_inline]] void SearchNode(const RuleSet::Node& node) {
+    if (!node.is_leaf()) return SearchChildren(node);
+    // Which rules cover the service is unpredictable, so that test has no branch.
+    uint32_t candidates = 0;
+    for (const CompiledRule* rule = node.items().data() + node.count; rule-- != node.items().data();) {
+      candidates += candidates + uint32_t{rule->services.Contains(key_)};
+    }
+    visit_count_ += node.count;
+    for (; candidates != 0; candidates &= candidates - 1) {
+      const CompiledRule& rule = node.items()[std::countr_zero(candidates)];
+      if (!MayHaveLocalGroup(rule.security_group) || rule.GetPrecedence() >= precedence_ || !MatchesRemote(rule) ||
+          !HasNumberBetween(query_.local_port.security_groups, rule.security_group, rule.security_group)) {
+        continue;
+      }
+      precedence_ = rule.GetPrecedence();
+      match_ = {rule.id, rule.deny};
+    }
+  }
+
+  static size_t GetFilterIndex(SecurityGroupId group) {
+    return ToNumber(group) * kFibonacciMultiplier >> (64 - kFilterBits);
+  }
+
+  bool MayHaveLocalGroup(SecurityGroupId group) const {
+    return local_filter_ ? (*local_filter_)[GetFilterIndex(group)]
+                         : (GetSecurityGroupBit(group) & query_.local_port.security_group_mask) != 0;
+  }
+
+  [[gnu::noinline]] void SearchChildren(const RuleSet::Node& node) {
+    visit_count_ += node.count;
+    if (visit_count_ > kMinFilterVisitCount && !local_filter_) {
+      local_filter_ = std::make_unique<std::bitset<1 << kFilterBits>>();
+      for (const SecurityGroupId group : query_.local_port.security_groups) local_filter_->set(GetFilterIndex(group));
+    }
+    absl::InlinedVector<const RuleSet::Node*, RuleSet::kInnerCapacity> candidates;
+    for (const RuleSet::Node& child : node.children()) {
+      if (!CanMatch(child.summary)) continue;
+      candidates.push_back(&child);
+      if (child.summary.precedence < candidates.front()->summary.precedence) {
+        std::swap(candidates.front(), candidates.back());
+      }
+    }
+    for (const RuleSet::Node* const child : candidates) {
+      if (child->summary.precedence < precedence_ && CanMatchGroups(child->summary)) SearchNode(*child);
+    }
+  }
+
+  bool CanMatch(const RuleSummary& rules) const {
+    return rules.services.Contains(key_) && (rules.security_group_mask & query_.local_port.security_group_mask) != 0 &&
+           (rules.remote_mask != RuleSummary::GetRemoteBit(Rule::Remote::kPrefix) ||
+            (address_ >= rules.remote_first && address_ <= rules.remote_last));
+  }
+
+  bool CanMatchGroups(const RuleSummary& rules) {
+    if (!HasNumberBetween(query_.local_port.security_groups, rules.first_security_group, rules.last_security_group)) {
+      return false;
+    }
+    const uint64_t first = absl::Uint128Low64(rules.remote_first);
+    const uint64_t last = absl::Uint128Low64(rules.remote_last);
+    switch (rules.remote_mask) {
+      case RuleSummary::GetRemoteBit(Rule::Remote::kSecurityGroup):
+        return HasNumberBetween(query_.remote_port.security_groups, SecurityGroupId{first}, SecurityGroupId{last});
+      case RuleSummary::GetRemoteBit(Rule::Remote::kAddressGroup):
+        return own_groups_.HasCandidateBetween(query_.remote_address, first, last);
+      case RuleSummary::GetRemoteBit(Rule::Remote::kSharedAddressGroup):
+        return shared_groups_.HasCandidateBetween(query_.remote_address, first, last);
+      default:
+        return true;
+    }
+  }
+
+  bool MatchesRemote(const CompiledRule& rule) {
+    const uint64_t group = absl::Uint128Low64(rule.remote_first);
+    switch (rule.remote) {
+      case Rule::Remote::kAny:
+        return true;
+      case Rule::Remote::kPrefix:
+        return (address_ ^ rule.remote_first) >> rule.host_bit_count == 0;
+      case Rule::Remote::kSecurityGroup:
+        return HasNumberBetween(query_.remote_port.security_groups, SecurityGroupId{group}, SecurityGroupId{group});
+      case Rule::Remote::kAddressGroup:
+        return own_groups_.Matches(query_.remote_address, group, rule.deny);
+      case Rule::Remote::kSharedAddressGroup:
+        return shared_groups_.Matches(query_.remote_address, group, rule.deny);
+    }
+    return false;
+  }
+
+  const RuleQuery& query_;
+  const uint32_t key_;
+  const absl::uint128 address_;
+  absl::uint128 precedence_ = absl::Uint128Max();  // Of `match_`.
+  RuleMatch match_;
+  uint32_t visit_count_ = 0;
+  std::unique_ptr<std::bitset<1 << kFilterBits>> local_filter_;
+  GroupLookup own_groups_;
+  GroupLookup shared_groups_;
+};
+
+}  // namespace
+
+RuleMatch Classifier::FindMatch(const RuleQuery& query, const AddressGroups& own_groups,
+                                const AddressGroups& shared_groups) const {
+  return RuleSearch(query, own_groups, shared_groups).SearchTrie(root_.get());
+}
+
+}  // namespace epochwall::policy

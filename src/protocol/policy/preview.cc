@@ -1,0 +1,44 @@
+#include "protocol/policy/preview.h"
+
+#include "protocol/policy/edit.h"
+
+namespace epochwall::policy {
+
+Preview::Preview(const Store& store) : base_epoch_(store.applied_epoch()) {
+  for (const ScopeId id : store.ListScopes()) {
+    if (const Scope* const scope = store.FindScope(id)) scopes_.emplace(id, *scope);
+  }
+}
+
+void Preview::Apply(const Deltas& deltas) {
+  WorkBudget budget;
+  for (const proto::ScopeDelta& delta : deltas) {
+    const ScopeId id{delta.scope()};
+    if (id == ScopeId::kCluster || delta.is_placement()) continue;
+    if (delta.kind() != proto::ScopeDelta::INCREMENTAL) scopes_.erase(id);
+    ScopeEdit edit;
+    DecodeChanges(delta, edit);
+    scopes_.try_emplace(id, id, true).first->second.Apply(edit, budget);
+  }
+  for (auto& [id, scope] : scopes_) {
+    for (const ScopeId group : scope.ListSharedGroups()) scope.LinkSharedGroup(group, FindScope(group));
+  }
+}
+
+Verdict Preview::ComputeVerdict(TenantId tenant, PortId initiator, PortId responder, const Flow& flow) const {
+  const Scope* const scope = FindScope(tenant);
+  return scope ? ComputeVerdictInScope(*scope, scope->FindPort(initiator), scope->FindPort(responder), flow)
+               : Verdict();
+}
+
+bool Preview::HasRule(TenantId tenant, RuleId rule) const {
+  const Scope* const scope = FindScope(tenant);
+  return scope && scope->HasRule(rule);
+}
+
+const Scope* Preview::FindScope(ScopeId id) const {
+  const auto found = scopes_.find(id);
+  return found == scopes_.end() ? nullptr : &found->second;
+}
+
+}  // namespace epochwall::policy

@@ -1,0 +1,28 @@
+// A store's scopes as an edit would leave them, for a dry run. It shares their unchanged parts, so it costs only as
+// much as the edit, and once constructed it is independent of the store and usable on any thread.
+#pragma once
+
+#include <map>
+
+#include "protocol/policy/store.h"
+
+namespace epochwall::policy {
+
+class Preview {
+ public:
+  explicit Preview(const Store& store);
+
+  // Deltas of the cluster scope and of placement scopes change no verdict, and are ignored. Throws InvalidDelta.
+  void Apply(const Deltas& deltas);
+  Verdict ComputeVerdict(TenantId tenant, PortId initiator, PortId responder, const Flow& flow) const;
+  bool HasRule(TenantId tenant, RuleId rule) const;
+  Epoch base_epoch() const { return base_epoch_; }
+
+ private:
+  const Scope* FindScope(ScopeId id) const;
+
+  Epoch base_epoch_;
+  std::map<ScopeId, Scope> scopes_;
+};
+
+}  // namespace epochwall::policy

@@ -67,6 +67,14 @@ void Record::Write(packet::Writer& writer) const {
   writer.Write<uint8_t>(flags);
 }
 
+RecordList ReadRecords(const Table& table, const Partition& partition, packet::Reader& reader) {
+  RecordList records;
+  while (!reader.rest().empty()) {
+    partition.index->Prefetch(table.Hash(partition, records.emplace_back(Record::Read(reader)).key).hash);
+  }
+  return records;
+}
+
 bool StoreRecord(Table& table, Partition& replica, const Record& record) {
   const HashedKey key = table.Hash(replica, record.key);
   const Slot slot = table.FindFlow(replica, key, record.remote_port)[EntryType::kConnection];

@@ -29,6 +29,11 @@ struct Record {
   uint8_t flags = 0;
 };
 
+// As many as one message holds.
+using RecordList = absl::InlinedVector<Record, 40>;
+// Reads to the end of `reader`, and starts loading each record's part of the partition's index.
+RecordList ReadRecords(const Table& table, const Partition& partition, packet::Reader& reader);
+
 // Both return false if the storage is full.
 
 // Makes a replica's entry equal to `record`.

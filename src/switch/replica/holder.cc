@@ -74,11 +74,10 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
 
 bool Holder::HandlePush(Endpoint peer, PortId port, Replica& replica, packet::Reader body) {
   const auto [sequence, is_last, filled_version] = ReadFields<3>(body);
+  const conntrack::RecordList records = ReadRecords(context_.table, *replica.partition, body);
   if (!body.is_valid()) return false;
   if (sequence == replica.next_sequence) {
-    while (!body.rest().empty()) {
-      const Record record = Record::Read(body);
-      if (!body.is_valid()) return false;
+    for (const Record& record : records) {
       if (!StoreRecord(context_.table, *replica.partition, record)) {
         silent_until_ = context_.now + kFullStorageSilence;
         return true;

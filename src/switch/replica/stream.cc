@@ -218,13 +218,10 @@ bool Stream::HandlePushAck(packet::Reader body) {
 }
 
 bool Stream::MergeRecords(packet::Reader& body) {
-  while (!body.rest().empty()) {
-    const Record record = Record::Read(body);
-    if (!body.is_valid() || !MergeRecord(context_.table, partition_, record, context_.pages.progress().clock)) {
-      return false;
-    }
-  }
-  return true;
+  const conntrack::RecordList records = ReadRecords(context_.table, partition_, body);
+  return body.is_valid() && std::ranges::all_of(records, [&](const Record& record) {
+           return MergeRecord(context_.table, partition_, record, context_.pages.progress().clock);
+         });
 }
 
 bool Stream::HandleReadAnswer(packet::Reader body) {

@@ -2,7 +2,6 @@ cmake_minimum_required(VERSION 3.25)
 project(epochwall VERSION 0.1.0 LANGUAGES C CXX)
 
 option(EPOCHWALL_TESTS "Build unit tests, the simulator and microbenchmarks" ON)
-option(EPOCHWALL_MUTANTS "Compile in the deliberately broken variants of src/common/mutant.h (tests only)" OFF)
 set(EPOCHWALL_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
 
 include(GNUInstallDirs)

@@ -50,4 +50,4 @@ configure:
 
 # Only what is installed: no tests or benchmarks.
 programs: configure
-	cmake --build $(BUILD_DIR) --parallel $(JOBS) --target programs
+	cmake --build $(BUILD_DIR) --parallel $(JOBS) --target programs $(EXTRA_TARGETS)

@@ -21,11 +21,12 @@ check_files() {
 check_files '*.cc' '*.h' '*.proto' -- clang-format-19 --dry-run --Werror
 check_files '*.py' -- /usr/bin/python3 -m flake8
 # Each directory is a program of its own, with its own import path.
-for pathspec in 'bench/*.py' 'tools/*.py' 'tests/e2e/*.py' 'tests/audit/*.py'; do
+for pathspec in 'bench/*.py' 'tools/*.py' 'tests/e2e/*.py' 'tests/audit/*.py' 'tests/mutants/*.py'; do
   check_files "$pathspec" -- /usr/bin/python3 -m mypy --scripts-are-modules
 done
 check_files '*.sh' .ci/run -- shellcheck
 tools/check_dependencies.py || failed_checks+=(tools/check_dependencies.py)
+tests/mutants/run.py check || failed_checks+=(tests/mutants/run.py)
 
 # clang-tidy needs the generated headers.
 cmake --build "$build_directory" --parallel "$job_count" --target epochwall_proto > /dev/null || exit

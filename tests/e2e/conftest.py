@@ -110,7 +110,7 @@ def private_network() -> Iterator[PrivateNetwork]:
 
 @pytest.fixture(scope="session")
 def mutant_build_directory() -> Path:
-    """A build with -DEPOCHWALL_MUTANTS=ON."""
+    """The result of `tests/mutants/run.py build`."""
     if "EPOCHWALL_MUTANT_BUILD_DIR" not in os.environ:
         pytest.skip("EPOCHWALL_MUTANT_BUILD_DIR is not set")
     return Path(os.environ["EPOCHWALL_MUTANT_BUILD_DIR"]).resolve()

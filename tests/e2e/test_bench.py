@@ -172,11 +172,11 @@ def test_bad_workload_is_refused_before_anything_starts(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("mutant, changes, violation", [
-    ("mutant_no_revalidation", {}, "denied_packet_delivered"),
-    ("mutant_drop_on_change", {}, "allowed_packet_lost"),
-    ("mutant_cross_tenant_delivery", {}, "cross_tenant_delivery"),
-    pytest.param("mutant_no_admission_gate", CUT_OFF, "cut_off_host_admitted", marks=needs_root),
-    pytest.param("mutant_no_delivery_gate", CUT_OFF, "denied_packet_delivered", marks=needs_root),
+    ("no_revalidation", {}, "denied_packet_delivered"),
+    ("drop_on_change", {}, "allowed_packet_lost"),
+    ("cross_tenant_delivery", {}, "cross_tenant_delivery"),
+    pytest.param("no_admission_gate", CUT_OFF, "cut_off_host_admitted", marks=needs_root),
+    pytest.param("no_delivery_gate", CUT_OFF, "denied_packet_delivered", marks=needs_root),
 ])
 def test_catches_mutant(tmp_path: Path, mutant_build_directory: Path, mutant: str, changes: Json,
                         violation: str) -> None:

@@ -54,5 +54,5 @@ def test_pause_between_the_gate_and_the_send_delivers_nothing(
 def test_mutant_without_batch_voiding_is_caught(
         start_cluster: Callable[..., Cluster], preload_library: Path, mutant_build_directory: Path) -> None:
     cluster = start_cluster(2, build_directory=mutant_build_directory,
-                            environment={"EPOCHWALL_MUTANT": "mutant_no_batch_void"})
+                            environment={"EPOCHWALL_MUTANT": "no_batch_void"})
     assert is_stale_packet_delivered(cluster, preload_library)

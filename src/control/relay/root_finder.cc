@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/mutant.h"
 #include "protocol/lease/timings.h"
 
 namespace epochwall::relay {
@@ -71,9 +70,7 @@ void RootFinder::HandleRelaySetChange() {
   }
 }
 
-bool RootFinder::IsRecovered() const {
-  return replica_.head().epoch >= recovery_epoch_ || EPOCHWALL_IS_MUTANT("mutant_vote_before_catch_up");
-}
+bool RootFinder::IsRecovered() const { return replica_.head().epoch >= recovery_epoch_; }
 
 RootFinder::Round* RootFinder::FindRound(uint64_t nonce) {
   const auto round = std::ranges::find(rounds_, nonce, &Round::nonce);
@@ -97,7 +94,6 @@ void RootFinder::CountVotes(Instant now, Round& round) {
   round.has_quorum = true;
   ++quorum_root_count_;
   last_quorum_round_ = std::max(last_quorum_round_, round.started_at);
-  if (EPOCHWALL_IS_MUTANT("draft_voter_root")) recovery_epoch_ = std::min(recovery_epoch_, epoch);
   AddRoot(now, round, epoch);
 }
 

@@ -3,14 +3,13 @@
 #include <algorithm>
 #include <span>
 
-#include "common/mutant.h"
 #include "protocol/lease/timings.h"
 
 namespace epochwall::lease {
 
 void LeaseSet::Add(Instant now, Lease lease, Grantor grantor) {
   all_.Add(now, lease);
-  if (grantor == Grantor::kRelay || EPOCHWALL_IS_MUTANT("mutant_admit_on_peer_lease")) from_relays_.Add(now, lease);
+  if (grantor == Grantor::kRelay) from_relays_.Add(now, lease);
 }
 
 std::optional<Grant> LeaseSet::FindGrant(Instant now, Epoch applied_epoch) const {
@@ -20,8 +19,6 @@ std::optional<Grant> LeaseSet::FindGrant(Instant now, Epoch applied_epoch) const
 }
 
 bool LeaseSet::NeedsPeerLease(Instant now, Epoch applied_epoch) const {
-  if (EPOCHWALL_IS_MUTANT("mutant_no_peer_leases")) return false;
-  if (EPOCHWALL_IS_MUTANT("draft_any_lease_renews")) applied_epoch = kInfiniteEpoch;
   // Peer leases do not count: each is already older than its grantor's, so they must be renewed at every interval.
   return from_relays_.FindBest(applied_epoch).expiry <= now + kPeerRequestRemaining;
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/mutant.h"
 #include "protocol/lease/timings.h"
 
 namespace epochwall::lease {
@@ -19,9 +18,8 @@ std::optional<Lease> NonceTable::Redeem(Instant now, uint64_t nonce, Grant grant
   if (nonce == 0 || request.nonce != nonce) return std::nullopt;
   request.nonce = 0;
   const Duration remaining = std::clamp(grant.remaining, Duration::zero(), kLeaseDuration);
-  const Instant start = EPOCHWALL_IS_MUTANT("mutant_lease_from_arrival") ? now : request.issued_at;
   // The grantor's clock may be fast while this one is slow.
-  const Instant expiry = start + remaining - 2 * remaining / kDriftDivisor;
+  const Instant expiry = request.issued_at + remaining - 2 * remaining / kDriftDivisor;
   if (expiry <= now) return std::nullopt;
   return Lease{grant.epoch, expiry};
 }

@@ -1,4 +1,3 @@
-#include "common/mutant.h"
 #include "protocol/policy/store.h"
 #include "protocol/policy/store_state.h"
 

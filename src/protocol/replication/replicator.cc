@@ -7,7 +7,6 @@
 #include <set>
 
 #include "common/ip_address.h"
-#include "common/mutant.h"
 #include "protocol/lease/timings.h"
 
 namespace epochwall::replication {
@@ -248,7 +247,7 @@ void Replicator::UpdateCommit(Instant now) {
     if (CompareFollower(follower) == Comparison::kMatches) epochs.push_back(follower.head->epoch);
   }
   std::ranges::sort(epochs, std::greater());
-  const size_t quorum = EPOCHWALL_IS_MUTANT("mutant_commit_without_majority") ? 1 : replica_.GetMajorityCount();
+  const size_t quorum = replica_.GetMajorityCount();
   const Epoch held_epoch = epochs.size() >= quorum ? epochs[quorum - 1] : 0;
   if (held_epoch <= committed_epoch_ && was_reconciled) return;
 

@@ -1,0 +1,110 @@
+"""Deliberately broken variants, which prove that the simulator's and the benchmark's checks can fail."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Edit:
+    """Replaces `original`, which occurs once in `path` under src/, whatever its line breaks.
+
+    In `replacement`, ORIGINAL stands for that text, and ACTIVE for whether the mutant is selected.
+    """
+
+    path: str
+    original: str
+    replacement: str
+
+
+@dataclass(frozen=True)
+class Mutant:
+    name: str
+    profile: str  # Of the simulator, which must catch it.
+    edits: list[Edit]
+
+
+ALWAYS_TRUE = "(ACTIVE || ORIGINAL)"
+ALWAYS_FALSE = "(!ACTIVE && ORIGINAL)"
+INBOUND = "switch/pipeline/inbound.cc"
+OUTBOUND = "switch/pipeline/outbound.cc"
+TRACKER = "switch/pipeline/tracker.cc"
+REPLICATED_PORT = "switch/replica/replicated_port.cc"
+LEASE_SET = "protocol/lease/lease_set.cc"
+ROOT_FINDER = "control/relay/root_finder.cc"
+NO_STAMP_ADOPTION = [
+    Edit(INBOUND, "(header.flags & orientation) != 0", ALWAYS_FALSE),
+    Edit(INBOUND, "std::max(own_epoch, header.stamp)", "(ACTIVE ? own_epoch : ORIGINAL)"),
+    Edit(TRACKER, "verdict.epoch > GetEffectiveEpoch(entry)", ALWAYS_FALSE),
+]
+FRAME_SIZE = "const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();"
+NEEDS_PEER_LEASE = "bool LeaseSet::NeedsPeerLease(Instant now, Epoch applied_epoch) const {"
+
+MUTANTS = [
+    # Epochs and leases.
+    Mutant("commit_without_majority", "default",
+           [Edit("protocol/replication/replicator.cc", "const size_t quorum =", "ORIGINAL ACTIVE ? 1 :")]),
+    Mutant("vote_before_catch_up", "leases",
+           [Edit(ROOT_FINDER, "replica_.head().epoch >= recovery_epoch_", ALWAYS_TRUE)]),
+    Mutant("recover_from_other_relays", "leases",
+           [Edit(ROOT_FINDER, "round.has_quorum = true;",
+                 "ORIGINAL if (ACTIVE) recovery_epoch_ = std::min(recovery_epoch_, epoch);")]),
+    Mutant("lease_from_arrival", "leases",
+           [Edit("protocol/lease/nonce_table.cc", "request.issued_at +", "(ACTIVE ? now : request.issued_at) +")]),
+    Mutant("admit_on_peer_lease", "default", [Edit(LEASE_SET, "grantor == Grantor::kRelay", ALWAYS_TRUE)]),
+    Mutant("no_peer_leases", "default",
+           [Edit("switch/pipeline/peer_leases.cc", "peer == context_.address", ALWAYS_TRUE)]),
+    Mutant("any_lease_renews", "leases",
+           [Edit(LEASE_SET, NEEDS_PEER_LEASE, "ORIGINAL if (ACTIVE) applied_epoch = kInfiniteEpoch;")]),
+    Mutant("no_admission_gate", "default",
+           [Edit("switch/pipeline/context.h", "leases.CanAdmit(time, GetAppliedEpoch())", ALWAYS_TRUE)]),
+    Mutant("no_delivery_gate", "default",
+           [Edit(INBOUND, "context.HasLease(GetGateEpoch(header, verdict))", ALWAYS_TRUE),
+            Edit(INBOUND, FRAME_SIZE, "ORIGINAL if (ACTIVE) lease.expiry = Instant::max();")]),
+    Mutant("no_batch_void", "leases",
+           [Edit(INBOUND, FRAME_SIZE, "ORIGINAL if (ACTIVE) lease.expiry = Instant::max();")]),
+
+    # Verdicts.
+    Mutant("snapshot_not_a_change", "leases",
+           [Edit("protocol/policy/store_commit.cc", "if (scope) { scope->set_last_change(epoch_);",
+                 "ORIGINAL if (ACTIVE) scope->set_last_change(other ? other->last_change() : 0);")]),
+    Mutant("no_stamp_adoption", "default", NO_STAMP_ADOPTION),
+    Mutant("own_half_only", "default", [
+        *NO_STAMP_ADOPTION,
+        Edit("switch/pipeline/versioned_verdict.h", "const policy::Port* initiator =", """
+            policy::Port unfiltered;
+            if (ACTIVE && remote != nullptr) {
+              unfiltered = *remote;
+              unfiltered.port_security_disabled = true;
+              remote = &unfiltered;
+            }
+            ORIGINAL""")]),
+    Mutant("no_revalidation", "default",
+           [Edit(TRACKER, "if (!is_expired && !IsStale(port, slot)) return true;",
+                 "ORIGINAL if (ACTIVE && !is_expired && table_.GetEntry(slot).verdict != 0) return true;")]),
+    Mutant("drop_on_change", "default",
+           [Edit(TRACKER, "SetVerdict(table_.GetEntry(slot), *verdict);",
+                 "ORIGINAL if (ACTIVE) table_.GetEntry(slot).SetVerdict(false, verdict->epoch);")]),
+    Mutant("cross_tenant_delivery", "default", [Edit(INBOUND, "WriteFrame(*packet.port,", """
+        const LocalPort* destination = packet.port;
+        for (const auto& [id, other] : core_.ports.ports()) {
+          if (ACTIVE && other.tenant != packet.port->tenant) destination = &other;
+        }
+        WriteFrame(*destination,""")]),
+
+    # Connection state.
+    Mutant("tentative_entry_sent_as_confirmed", "recovery",
+           [Edit(OUTBOUND, "entry.HasAny(Entry::kConfirmed) ?", "ACTIVE || ORIGINAL")]),
+    Mutant("receiver_entry_decides_alone", "recovery",
+           [Edit(INBOUND, "const bool is_local_confirmed =", "if (ACTIVE && local != 0) return {local}; ORIGINAL")]),
+    Mutant("refused_datagram_not_forwarded", "recovery",
+           [Edit(OUTBOUND, "refusal->reason != DropReason::kNoRoute", ALWAYS_FALSE)]),
+    Mutant("open_before_restore", "recovery",
+           [Edit(REPLICATED_PORT, "if (lookups_.Add(key))", "if (ACTIVE) return true; ORIGINAL")]),
+    Mutant("reverse_before_deletion", "collisions",
+           [Edit(TRACKER, "port.replicas->AwaitDeletion(tombstone)", ALWAYS_TRUE)]),
+    Mutant("deliver_before_replication", "recovery",
+           [Edit(INBOUND, "port.replicas->AwaitReplication(slot)", ALWAYS_TRUE)]),
+    Mutant("keep_delisted_replica", "recovery",
+           [Edit("switch/replica/replicator.cc",
+                 "listing == 0 || listing > std::max(partition->header->binding, partition->header->listing)",
+                 "!ACTIVE && (ORIGINAL)")]),
+]

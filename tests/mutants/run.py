@@ -1,0 +1,68 @@
+#!/usr/bin/python3
+"""Build a copy of the sources that contains the mutants, and check that the simulator catches each."""
+
+import argparse
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+from catalog import MUTANTS
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+COPY = REPOSITORY / "build-mutants"
+# The unbroken code passes these seeds in the tests named simulator_PROFILE.
+SEED_COUNTS = {"default": 2000, "leases": 500, "recovery": 1000, "collisions": 1000}
+
+
+def mutate_sources() -> dict[str, str]:
+    sources: dict[str, str] = {}
+    for mutant in MUTANTS:
+        for edit in mutant.edits:
+            path = f"src/{edit.path}"
+            source = sources.get(path) or '#include "tests/mutants/is_mutant.h"\n' + (REPOSITORY / path).read_text()
+            parts = re.split(r"\s*".join(map(re.escape, edit.original.split())), source)
+            if len(parts) != 2:
+                sys.exit(f"mutant {mutant.name}: {path} has {len(parts) - 1} matches of {edit.original!r}; expected 1")
+            replacement = edit.replacement.replace("ACTIVE", f'IS_MUTANT("{mutant.name}")')
+            sources[path] = replacement.replace("ORIGINAL", edit.original).join(parts)
+    return sources
+
+
+def build_copy() -> None:
+    mutated = mutate_sources()
+    paths = subprocess.check_output(["git", "ls-files"], cwd=REPOSITORY, text=True).splitlines()
+    for removed in {*COPY.glob("src/**/*.cc"), *COPY.glob("tests/**/*.cc")} - {COPY / path for path in paths}:
+        removed.unlink()
+    for path in paths:
+        content = mutated[path].encode() if path in mutated else (REPOSITORY / path).read_bytes()
+        target = COPY / path
+        # An unchanged file keeps its time, so the next build is incremental.
+        if not target.exists() or target.read_bytes() != content:
+            target.parent.mkdir(parents=True, exist_ok=True)
+            target.write_bytes(content)
+            target.chmod((REPOSITORY / path).stat().st_mode)
+    subprocess.run(["make", "-C", COPY, "programs", "EXTRA_TARGETS=epochwall-simulator"], check=True)
+
+
+def run_simulator() -> None:
+    survivors = []
+    for mutant in MUTANTS:
+        command = [str(COPY / "build/bin/epochwall-simulator"), "--profile", mutant.profile,
+                   "--seeds", str(SEED_COUNTS[mutant.profile]), "--max-failures", "1"]
+        environment = {**os.environ, "EPOCHWALL_MUTANT": mutant.name}
+        output = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True).stdout
+        violation = re.search(r".*violates.*", output)
+        print(f"{mutant.name}: {mutant.profile} {violation[0] if violation else 'NOT CAUGHT'}", flush=True)
+        if not violation:
+            survivors.append(mutant.name)
+    if survivors:
+        sys.exit(f"the simulator did not catch {', '.join(survivors)}")
+
+
+if __name__ == "__main__":
+    actions = {"check": mutate_sources, "build": build_copy, "simulate": run_simulator}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("action", choices=actions, help="check only tests that every edit still applies")
+    actions[parser.parse_args().action]()

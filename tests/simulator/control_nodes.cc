@@ -21,13 +21,16 @@ void ControllerNode::CreateProcess() {
   options.catalog.admin_token = kAdminToken;
   options.catalog.random_seed = fmt::format("{:032x}", world().random().DrawNumber());
   options.catalog.initial_relays.mutable_relays()->Add(deployment_.relays.begin(), deployment_.relays.end());
-  if (deployment_.has_small_limits)
+  if (deployment_.has_small_limits) {
     options.checkpoint = {.min_log_bytes = 4096, .min_chunk_bytes = 2048, .trim_delay = 1s};
+    options.max_foreground_work = world().random().DrawIndex(2048);
+  }
   transport_.emplace(deployment_.network, *this, deployment_.listeners);
-  sequencer_.emplace(options, static_cast<LogStore&>(*this), *transport_);
+  sequencer_.emplace(options, static_cast<LogStore&>(*this), *transport_, static_cast<Executor&>(*this));
 }
 
 void ControllerNode::DestroyProcess() {
+  tasks_.clear();
   sequencer_.reset();
   transport_.reset();
 }
@@ -66,6 +69,23 @@ void ControllerNode::Write(const sequencer::StoreWrite& write, WriteCallback cal
 
 void ControllerNode::Read(const sequencer::KeyRange& range, ReadCallback callback) {
   CallEtcd(std::function([this, range] { return etcd_.ReadRange(range); }), std::move(callback));
+}
+
+// Other events come both before the task and between it and its callback.
+void ControllerNode::Run(std::function<void()> task, Callback callback) {
+  if (!callback) return task();
+  const auto position = tasks_.emplace(tasks_.end(), std::move(task), std::move(callback));
+  const Duration delay = world().random().DrawDuration(0s, world().random().DrawChance(0.02) ? 300ms : 3ms);
+  const auto schedule = [this, delay, process = incarnation()](const Action& action) {
+    world().ScheduleAfter(delay, [this, process, action] { Execute(process, action); });
+  };
+  schedule([this, schedule, position, delay] {
+    std::exchange(position->first, nullptr)();
+    schedule([this, position, delay] {
+      position->second(ReadClock(), delay);
+      tasks_.erase(position);
+    });
+  });
 }
 
 RelayNode::RelayNode(Deployment& deployment, const std::string& name)

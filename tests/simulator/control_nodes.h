@@ -1,6 +1,7 @@
 // The real controller and relay cores as simulated processes, and a model of etcd.
 #pragma once
 
+#include <list>
 #include <optional>
 
 #include "control/relay/relay.h"
@@ -45,7 +46,7 @@ class EtcdNode final : public Node {
   sequencer::MemoryStore old_store_;
 };
 
-class ControllerNode final : public Node, private sequencer::LogStore {
+class ControllerNode final : public Node, private sequencer::LogStore, private sequencer::Executor {
  public:
   ControllerNode(Deployment& deployment, EtcdNode& etcd, size_t index);
 
@@ -60,6 +61,9 @@ class ControllerNode final : public Node, private sequencer::LogStore {
 
   void Write(const sequencer::StoreWrite& write, WriteCallback callback) override;
   void Read(const sequencer::KeyRange& range, ReadCallback callback) override;
+  void Run(std::function<void()> task, Callback callback) override;
+  size_t GetConcurrency() const override { return 2; }
+  Instant ReadTime() override { return ReadClock(); }
   template <typename Result>
   void CallEtcd(const std::function<Result()>& operation, std::function<void(Instant, Result)> callback);
 
@@ -67,6 +71,7 @@ class ControllerNode final : public Node, private sequencer::LogStore {
   EtcdNode& etcd_;
   std::optional<Transport> transport_;
   std::optional<sequencer::Sequencer> sequencer_;
+  std::list<std::pair<std::function<void()>, Callback>> tasks_;
 };
 
 class RelayNode final : public Node {

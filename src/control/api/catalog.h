@@ -7,6 +7,8 @@
 // Memory runs ahead of the log. The owner must hold every response, errors and reads included, until the epoch that
 // it was computed at has committed, and must either Confirm() or RollBack() each executed epoch.
 //
+// One thread makes every call. A Job (job.h) executes a large request on another; no call here sees it until it ends.
+//
 // The subdirectories depend only on earlier ones: request/ (parsing and errors), store/ (rows, indexes and one edit),
 // placement/ (holders of replicas), resources/ (each kind's fields and calls) and history/ (past epochs and retries).
 #pragma once
@@ -30,8 +32,9 @@
 
 namespace epochwall::api {
 
-// A write whose serialized record would be larger is refused with 413. Usual records are under 1 KiB.
-inline constexpr size_t kMaxRecordBytes = 8 << 20;
+// A write whose serialized record would be larger is refused with 413. Usual records are under 1 KiB. Placements and
+// the keys of the rows that expire with it do not count; they add at most 4 MiB.
+inline constexpr size_t kMaxChangeBytes = 8 << 20;
 // The largest key plus value of one row.
 inline constexpr size_t kMaxRowBytes = 4 << 20;
 
@@ -50,17 +53,36 @@ struct RequestTime {
   WallTime wall;      // For timestamps and token expiry.
 };
 
+struct ExecutionOptions {
+  bool is_dry_run = false;           // Runs a write, such as POST /v1/transactions, and undoes it.
+  bool is_background = false;        // Only for a Job.
+  uint64_t work_limit = UINT64_MAX;  // See RowStore::SetWorkLimit().
+  std::vector<uint64_t> locks;       // What a write locks before it starts, besides its project.
+};
+
+using Deltas = google::protobuf::RepeatedPtrField<proto::ScopeDelta>;
+
 struct Execution {
+  // Any but kDone means that the attempt had no effect, and has no response.
+  enum class Outcome {
+    kDone,
+    kTooLarge,   // For the work limit.
+    kLocked,     // A background write holds `lock`.
+    kCancelled,  // The catalog was undone or reloaded meanwhile.
+  };
+
+  Outcome outcome = Outcome::kDone;
+  uint64_t lock = 0;
   HttpResponse response;
   Epoch epoch = 0;  // Hold `response` until this epoch has committed.
   // Present for a write, and already applied. The owner sets format_version and previous_hash.
   std::optional<proto::LogRecord> record;
+  // Of a background write: the rest of the record, which precedes the serialization of `record`.
+  std::string serialized_fields;
+  Deltas deltas;  // Those in `serialized_fields`, or those of a dry run.
 };
 
-struct DryRunResult {
-  std::optional<HttpResponse> error;  // What the real request would have answered, if it would fail.
-  std::vector<proto::ScopeDelta> deltas;
-};
+struct CatalogState;
 
 class Catalog {
  public:
@@ -71,13 +93,13 @@ class Catalog {
 
   // Serves every path but those of the controller and src/control/inspection; an unknown one gets 404. A request that
   // fails changes nothing. Links in responses use the Host header.
-  Execution Execute(ParsedRequest& request, const RequestTime& time);
-  Execution Execute(HttpRequest request, const RequestTime& time);
-  // Runs a write, such as POST /v1/transactions, and undoes it.
-  DryRunResult ExecuteDryRun(HttpRequest request, const RequestTime& time);
+  Execution Execute(ParsedRequest& request, const RequestTime& time, const ExecutionOptions& options = {});
+  Execution Execute(HttpRequest request, const RequestTime& time, const ExecutionOptions& options = {});
   // Also continues pending delistings and the upgrade from format version 1. Returns the record, already applied as
   // Execution::record is, or nothing if nothing changed.
   std::optional<proto::LogRecord> ExecutePlacementBatch(const PlacementBatch& batch, Instant now);
+  // Undoes the background writes in progress, as Apply() and RollBack() also do.
+  void CancelWrites();
 
   // The newest epoch in memory; 0 when empty.
   Epoch GetHeadEpoch() const;
@@ -120,8 +142,9 @@ class Catalog {
                                                    std::string_view name) const;
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  friend class Job;
+
+  std::shared_ptr<CatalogState> state_;
 };
 
 }  // namespace epochwall::api

@@ -35,9 +35,8 @@ TEST_F(CatalogTest, AFailedTransactionChangesNothing) {
 TEST_F(CatalogTest, ADryRunReturnsTheDeltasAndIsNeverCommitted) {
   Call(FormatRule(R"("id": "$20")"));
   const std::string text = fmt::format("POST /v1/transactions?dry_run=true {}", kReplaceRule);
-  const DryRunResult result =
-      catalog_.GetCatalog().ExecuteDryRun(MakeTestRequest(tenant_.token, text), MakeTestTime({}));
-  EXPECT_EQ(catalog_.GetCatalog().ExecuteDryRun(MakeTestRequest("wrong", text), MakeTestTime({})).error->status, 401);
+  const Execution result = catalog_.ExecuteDryRun(MakeTestRequest(tenant_.token, text));
+  EXPECT_EQ(catalog_.ExecuteDryRun(MakeTestRequest("wrong", text)).response.status, 401);
   EXPECT_THAT(Send(text), IsError(400, "dry_run"));
   Call(fmt::format("POST /v1/transactions {}", kReplaceRule));
   ASSERT_EQ(result.deltas.size(), 1);
@@ -52,8 +51,8 @@ TEST_F(CatalogTest, ADryRunFailsIfTheRecordWouldBeTooLarge) {
   const std::string text = "POST /v1/transactions " + serialize(json::object{{"operations", json::array{operation}}});
   // The result that is kept for a retry takes the record past its limit.
   const HttpHeaders key = {{"idempotency-key", "large"}};
-  EXPECT_THAT(catalog_.GetCatalog().ExecuteDryRun(MakeTestRequest(tenant_.token, text, key), MakeTestTime({})).error,
-              testing::Optional(IsError(413, "too many for one epoch")));
+  EXPECT_THAT(catalog_.ExecuteDryRun(MakeTestRequest(tenant_.token, text, key)).response,
+              IsError(413, "too many for one epoch"));
   catalog_.AdvanceTime(10s);
   EXPECT_THAT(Send(text, key), IsError(413, "too many for one epoch"));
 }
@@ -62,10 +61,10 @@ TEST_F(CatalogTest, ADryRunNeitherStoresNorRemovesAnIdempotencyKey) {
   const HttpRequest request = MakeTestRequest(tenant_.token, fmt::format("POST /v1/transactions {}", kReplaceRule),
                                               {{"idempotency-key", "shared"}});
   Call(FormatRule(R"("id": "$20")"));
-  EXPECT_EQ(catalog_.GetCatalog().ExecuteDryRun(request, MakeTestTime({})).deltas.size(), 1);
+  EXPECT_EQ(catalog_.ExecuteDryRun(request).deltas.size(), 1);
   EXPECT_FALSE(catalog_.Send(request).headers.contains("Idempotent-Replayed"));
-  const DryRunResult repeated = catalog_.GetCatalog().ExecuteDryRun(request, MakeTestTime({}));
-  EXPECT_FALSE(repeated.error);
+  const Execution repeated = catalog_.ExecuteDryRun(request);
+  EXPECT_EQ(repeated.response.status, 200);
   EXPECT_TRUE(repeated.deltas.empty());
   EXPECT_TRUE(catalog_.Send(request).headers.contains("Idempotent-Replayed"));
 }

@@ -129,7 +129,8 @@ std::vector<proto::ScopeDelta> DeltaBuilder::Finish() {
 
 std::vector<proto::ScopeDelta> BuildSnapshots(const RowStore& store) {
   DeltaBuilder builder;
-  store.GetResourceRows().VisitFrom("", [&](std::string_view /*key*/, std::string_view value) {
+  store.VisitRowsFrom(MakeKey(RowType::kResource), [&](std::string_view key, std::string_view value) {
+    if (GetRowType(key) != RowType::kResource) return false;
     proto::ResourceChange creation;
     *creation.mutable_after() = ParseRow<Resource>(value);
     if (creation.after().has_address_group()) {

@@ -96,7 +96,7 @@ HttpResponse Router::ExecuteRead(const View& view, const Call& call, Epoch head)
 
 std::string Router::ReadVersion1(const View& view, const Call& call, Epoch head) const {
   if (call.segments[1] == "projects") return ReadProjects(view, call);
-  if (call.HasPath({"v1", "history"})) return ReadHistory(view, call);
+  if (call.HasPath({"v1", "history"})) return ReadHistory(view, call, head);
   if (call.HasPath({"v1", "diff"})) return ReadDiff(view, call, head);
   if (call.HasPath({"v1", "hosts", "*"})) {
     view.RequireOperator("read hosts");
@@ -188,6 +188,17 @@ HttpResponse Router::RenderWriteResult(const RowStore& store, const proto::Write
       MakeJsonResponse(result.is_transaction() ? 200 : result.operations(0).status(), std::move(body));
   response.headers["X-Epochwall-Epoch"] = std::to_string(result.epoch());
   return response;
+}
+
+HttpResponse Router::RenderReplay(const RowStore& store, const proto::WriteResult& result) const {
+  try {
+    HttpResponse response = RenderWriteResult(store, result);
+    response.headers["Idempotent-Replayed"] = "true";
+    return response;
+  } catch (const ApiError& error) {
+    // The groups in the response have grown past its limit. A 4xx would deny that the write took effect.
+    throw ApiError(500, "ReplayFailed", fmt::format("The write is epoch {}. {}", result.epoch(), error.what()));
+  }
 }
 
 }  // namespace epochwall::api

@@ -20,6 +20,8 @@ class Router {
   proto::WriteResult ExecuteWrite(Edit& edit, const Call& call) const;
   // A resource appears as the write left it, with the subnets, rules or addresses that it has in `store`.
   HttpResponse RenderWriteResult(const RowStore& store, const proto::WriteResult& result) const;
+  // The same for a retry of that write.
+  HttpResponse RenderReplay(const RowStore& store, const proto::WriteResult& result) const;
 
  private:
   std::string ReadVersion1(const View& view, const Call& call, Epoch head) const;

@@ -49,7 +49,8 @@ Controller::Controller(Daemon& daemon)
     : daemon_(daemon),
       relay_links_(daemon),
       store_(daemon.loop(), daemon.config(), [this] { HandleStoreResult(); }),
-      sequencer_(MakeLogOptions(daemon.config(), &router_, policy_worker_), store_, relay_links_),
+      executor_(daemon.loop(), [this] { relay_links_.RequestPoll(); }),
+      sequencer_(MakeLogOptions(daemon.config(), &router_, policy_worker_), store_, relay_links_, executor_),
       leader_placement_(daemon, store_, sequencer_.log()),
       certificate_monitor_(daemon, sequencer_.log().replicator()),
       forwarding_server_(daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),
@@ -65,7 +66,7 @@ Controller::Controller(Daemon& daemon)
         "https://" + peer.api_address());
   }
   sequencer_.AddExtension(MakeFleetEndpoints(sequencer_.log()));
-  sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_.log(), [this](std::function<void()> task) {
+  sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_, [this](std::function<void()> task) {
     daemon_.loop().Post([this, task = std::move(task)] {
       task();
       relay_links_.RequestPoll();

@@ -2,7 +2,7 @@
 //
 // One thread runs the sequencer, and everything that only encrypts and copies runs elsewhere: the clients' TLS and
 // HTTP, so that large bodies and slow connections do not delay commits; the links to the relays; and the etcd calls.
-// So does the upkeep of the policy that the controller holds for relays and queries.
+// So do large requests, and the upkeep of the policy that the controller holds for relays and queries.
 #pragma once
 
 #include "control/controller/api_server.h"
@@ -11,6 +11,7 @@
 #include "control/controller/leader_placement.h"
 #include "control/controller/link_thread.h"
 #include "control/controller/request_router.h"
+#include "control/controller/thread_pool_executor.h"
 #include "control/controller/worker_thread.h"
 #include "control/sequencer/sequencer.h"
 
@@ -19,7 +20,10 @@ namespace epochwall::controller {
 class Controller {
  public:
   explicit Controller(Daemon& daemon);
-  ~Controller() { policy_worker_.Stop(); }
+  ~Controller() {
+    policy_worker_.Stop();
+    executor_.Stop();
+  }
 
  private:
   void HandleClientRequest(SharedRequest request, HttpServer::Responder respond);
@@ -33,6 +37,7 @@ class Controller {
   LinkThread relay_links_;
   EtcdStore store_;
   WorkerThread policy_worker_;
+  ThreadPoolExecutor executor_;
   sequencer::Sequencer sequencer_;
   LeaderPlacement leader_placement_;
   CertificateMonitor certificate_monitor_;

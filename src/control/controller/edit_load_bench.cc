@@ -33,6 +33,8 @@ struct Options {
   double attempt_timeout_seconds = 60;
   int project_count = 50;
   int ports_per_project = 0;
+  bool measures_enforcement = false;
+  bool uses_standby = false;
 };
 
 struct Project {
@@ -43,6 +45,12 @@ struct Project {
   std::deque<uint32_t> addresses;
   uint32_t serial_number = 0;
 };
+
+std::string FormatQuantiles(std::vector<Duration> latencies) {
+  std::ranges::sort(latencies);
+  const auto get_quantile = [&](double rank) { return ToMilliseconds(latencies.at(rank * (latencies.size() - 1))); };
+  return fmt::format("p50 {:.1f}, p99 {:.1f}, max {:.1f}", get_quantile(0.5), get_quantile(0.99), get_quantile(1));
+}
 
 class EditLoad {
  public:
@@ -75,13 +83,11 @@ class EditLoad {
     next_edit_time_ = last_acknowledgement_time_ = BootClock::now();
     SubmitDueEdits(end);
     loop_.RunUntil([&] { return next_edit_time_ >= end && outstanding_count_ == 0; }, 24h);
-    std::ranges::sort(latencies_);
-    const auto get_quantile = [&](double rank) {
-      return ToMilliseconds(latencies_.at(rank * (latencies_.size() - 1)));
-    };
-    fmt::print("{:.0f} edits/s; ms: p50 {:.1f}, p99 {:.1f}, max {:.1f}, longest gap {:.0f}; {} retried, {} refused\n",
-               latencies_.size() / options_.seconds, get_quantile(0.5), get_quantile(0.99), get_quantile(1),
-               ToMilliseconds(longest_gap_), retry_count_, refusal_count_);
+    fmt::print("{:.0f} edits/s; ms: {}, longest gap {:.0f}; {} retried, {} refused\n",
+               latencies_.size() / options_.seconds, FormatQuantiles(latencies_), ToMilliseconds(longest_gap_),
+               retry_count_, refusal_count_);
+    if (options_.measures_enforcement)
+      fmt::print("until ?wait=enforced returns: {}\n", FormatQuantiles(enforcement_latencies_));
   }
 
  private:
@@ -108,7 +114,7 @@ class EditLoad {
     const auto url = response.headers.find("x-epochwall-active-url");
     if (url == response.headers.end()) return;
     if (const auto match = std::ranges::find(urls_, url->second); match != urls_.end())
-      active_index_ = match - urls_.begin();
+      active_index_ = match - urls_.begin() + options_.uses_standby;
   }
 
   HttpRequest MakeRequest(const std::string& token, std::string method, std::string target, std::string body) {
@@ -136,6 +142,14 @@ class EditLoad {
       Create(project.token, "/v2.0/address-groups", "address_group", fields,
              [&](const json::value& group) { project.address_group_id = group.at("id").as_string(); });
       if (options_.ports_per_project > 0) CreatePorts(project);
+      if (options_.measures_enforcement) CreateBoundPort(project);
+    });
+  }
+
+  void CreateBoundPort(const Project& project) {
+    Create(project.token, "/v2.0/networks", "network", json::object{}, [this](const json::value& network) {
+      const json::object port{{"network_id", network.at("id")}, {"binding:host_id", "host-0"}};
+      Create(directory_.ReadAdminToken(), "/v2.0/ports", "port", port, [](const json::value&) {});
     });
   }
 
@@ -193,7 +207,8 @@ class EditLoad {
 
   void SubmitEdit(const HttpRequest& request, const Callback& on_success = {}) {
     Send(request, FromSeconds(options_.attempt_timeout_seconds), active_index_.value_or(random_()),
-         [this, on_success, due_time = next_edit_time_](const HttpResponse& response) {
+         [this, on_success, token = request.headers.at("X-Auth-Token"),
+          due_time = next_edit_time_](const HttpResponse& response) {
            if (response.status >= 300) {
              if (refusal_count_++ == 0) fmt::print(stderr, "first refusal: {} {}\n", response.status, response.body);
              return;
@@ -202,6 +217,13 @@ class EditLoad {
            latencies_.push_back(now - due_time);
            longest_gap_ = std::max(longest_gap_, now - std::exchange(last_acknowledgement_time_, now));
            if (on_success) on_success(response);
+           if (!options_.measures_enforcement) return;
+           const std::string target =
+               fmt::format("/v1/epochs/{}?wait=enforced", response.headers.at("x-epochwall-epoch"));
+           Send(MakeRequest(token, "GET", target, ""), kSetupTimeout, active_index_.value_or(0),
+                [this, due_time](const HttpResponse&) {
+                  enforcement_latencies_.push_back(BootClock::now() - due_time);
+                });
          });
   }
 
@@ -221,6 +243,7 @@ class EditLoad {
   size_t retry_count_ = 0;
   size_t refusal_count_ = 0;
   std::vector<Duration> latencies_;
+  std::vector<Duration> enforcement_latencies_;
   Instant last_acknowledgement_time_;
   Duration longest_gap_{};
 };
@@ -237,6 +260,9 @@ int main(int argc, char** argv) {
   app.add_option("--attempt-timeout", options.attempt_timeout_seconds, "Seconds before trying the next controller");
   app.add_option("--projects", options.project_count)->check(CLI::PositiveNumber);
   app.add_option("--ports-per-project", options.ports_per_project, "Ports to create first, to give the policy a size");
+  app.add_flag("--measure-enforcement", options.measures_enforcement,
+               "Gives each project a port on host-0, and also times ?wait=enforced");
+  app.add_flag("--use-standby", options.uses_standby, "Sends to the controller after the active one");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGPIPE, SIG_IGN);
   epochwall::controller::EditLoad(options).Run();

@@ -12,7 +12,7 @@ constexpr uint32_t kDefaultSampleLimit = 10;
 constexpr uint32_t kMaxSampleLimit = 1000;
 
 // Shared groups that the edit references for the first time, and that its hosts may therefore lack.
-std::set<ScopeId> ListNewSharedGroups(const policy::Store& store, const std::vector<proto::ScopeDelta>& deltas) {
+std::set<ScopeId> ListNewSharedGroups(const policy::Store& store, const api::Deltas& deltas) {
   std::set<ScopeId> groups;
   for (const proto::ScopeDelta& delta : deltas) {
     const std::vector<ScopeId> held_groups = store.ListSharedGroups(TenantId{delta.scope()});
@@ -26,10 +26,10 @@ std::set<ScopeId> ListNewSharedGroups(const policy::Store& store, const std::vec
 }
 
 // The one tenant whose connections the edit can cut, or 0 if there may be several.
-TenantId FindAffectedTenant(const Inspection& inspection, const std::vector<proto::ScopeDelta>& deltas) {
+TenantId FindAffectedTenant(const Inspection& inspection, const api::Deltas& deltas) {
   if (!inspection.caller().IsOperator()) return inspection.caller().tenant;
   if (deltas.size() != 1) return {};
-  const auto owner = inspection.catalog().FindResource(inspection.caller(), deltas.front().scope());
+  const auto owner = inspection.catalog().FindResource(inspection.caller(), deltas[0].scope());
   return owner && owner->has_project_settings() ? TenantId{owner->number()} : TenantId{};
 }
 
@@ -53,6 +53,24 @@ void RespondWithDeniedConnections(const Inspection& inspection, const Answers& a
   inspection.Respond(std::move(body), answers);
 }
 
+void QuerySwitches(Inspection& inspection, api::Deltas deltas, uint32_t limit) {
+  const policy::Store& store = inspection.replicator().store();
+  proto::SwitchQuery query;
+  query.set_tenant(ToNumber(FindAffectedTenant(inspection, deltas)));
+  proto::DryRunQuery& dry_run = *query.mutable_dry_run();
+  for (const ScopeId group : ListNewSharedGroups(store, deltas)) *dry_run.add_deltas() = store.ExportScope(group);
+  std::set<std::string> hosts;
+  for (proto::ScopeDelta& delta : deltas) {
+    const HostIds scope_hosts = inspection.SelectHosts(ScopeId{delta.scope()});
+    hosts.insert(scope_hosts.begin(), scope_hosts.end());
+    *dry_run.add_deltas() = std::move(delta);
+  }
+  dry_run.set_sample_limit(GetLimitPerHost(limit, hosts.size()));
+  inspection.SendQuery({hosts.begin(), hosts.end()}, std::move(query), [&inspection, limit](const Answers& answers) {
+    RespondWithDeniedConnections(inspection, answers, limit);
+  });
+}
+
 }  // namespace
 
 void RunDryRun(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time) {
@@ -63,24 +81,8 @@ void RunDryRun(Inspection& inspection, const HttpRequest& request, const api::Re
   const uint32_t limit = inspection.call().FindIntegerParameter("limit", kMaxSampleLimit).value_or(kDefaultSampleLimit);
   HttpRequest transaction = request;
   transaction.target = inspection.call().path;
-  api::DryRunResult result = inspection.catalog().ExecuteDryRun(std::move(transaction), time);
-  if (result.error) return inspection.Respond(std::move(*result.error));
-
-  const policy::Store& store = inspection.replicator().store();
-  proto::SwitchQuery query;
-  query.set_tenant(ToNumber(FindAffectedTenant(inspection, result.deltas)));
-  proto::DryRunQuery& dry_run = *query.mutable_dry_run();
-  for (const ScopeId group : ListNewSharedGroups(store, result.deltas))
-    *dry_run.add_deltas() = store.ExportScope(group);
-  std::set<std::string> hosts;
-  for (proto::ScopeDelta& delta : result.deltas) {
-    const HostIds scope_hosts = inspection.SelectHosts(ScopeId{delta.scope()});
-    hosts.insert(scope_hosts.begin(), scope_hosts.end());
-    *dry_run.add_deltas() = std::move(delta);
-  }
-  dry_run.set_sample_limit(GetLimitPerHost(limit, hosts.size()));
-  inspection.SendQuery({hosts.begin(), hosts.end()}, std::move(query), [&inspection, limit](const Answers& answers) {
-    RespondWithDeniedConnections(inspection, answers, limit);
+  inspection.ExecuteDryRun(std::move(transaction), time, [&inspection, limit](api::Deltas deltas) {
+    QuerySwitches(inspection, std::move(deltas), limit);
   });
 }
 

@@ -40,8 +40,8 @@ bool IsDryRun(const api::Call& call) {
 
 class Dispatcher {
  public:
-  Dispatcher(sequencer::ReplicatedLog& log, Scheduler schedule)
-      : environment_(std::make_shared<Environment>(Environment{log, std::move(schedule)})) {}
+  Dispatcher(sequencer::Sequencer& sequencer, Scheduler schedule)
+      : environment_(std::make_shared<Environment>(Environment{sequencer, std::move(schedule)})) {}
 
   bool operator()(const HttpRequest& request, const api::Caller& caller, const api::RequestTime& time,
                   const sequencer::Sequencer::Responder& respond) {
@@ -84,8 +84,8 @@ class Dispatcher {
 
 }  // namespace
 
-sequencer::Sequencer::Extension MakeEndpoints(sequencer::ReplicatedLog& log, Scheduler schedule) {
-  return Dispatcher(log, std::move(schedule));
+sequencer::Sequencer::Extension MakeEndpoints(sequencer::Sequencer& sequencer, Scheduler schedule) {
+  return Dispatcher(sequencer, std::move(schedule));
 }
 
 }  // namespace epochwall::inspection

@@ -15,6 +15,6 @@ namespace epochwall::inspection {
 // Runs a task in a later turn of the sequencer's event loop, and polls the sequencer afterwards.
 using Scheduler = std::function<void(std::function<void()> task)>;
 
-sequencer::Sequencer::Extension MakeEndpoints(sequencer::ReplicatedLog& log, Scheduler schedule);
+sequencer::Sequencer::Extension MakeEndpoints(sequencer::Sequencer& sequencer, Scheduler schedule);
 
 }  // namespace epochwall::inspection

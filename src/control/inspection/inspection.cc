@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "absl/cleanup/cleanup.h"
+#include "common/cpu_time.h"
 #include "control/api/protocols.h"
 #include "control/api/store/resource_names.h"
 
@@ -15,12 +16,6 @@ constexpr Duration kQueryTimeout = 5s;
 constexpr size_t kRecordBudget = 2000;
 // An estimate of what routing a query and receiving its answer costs, which happens outside RunCharged.
 constexpr uint64_t kTransportMicrosecondsPerHost = 5;
-
-uint64_t GetThreadCpuMicroseconds() {
-  timespec reading{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &reading);
-  return reading.tv_sec * 1000000 + reading.tv_nsec / 1000;
-}
 
 // A query's kind and its answer's have the same field name.
 bool IsAnswerTo(const proto::SwitchAnswer& answer, proto::SwitchQuery::KindCase kind) {
@@ -111,10 +106,20 @@ void Inspection::SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::
                                  });
 }
 
+void Inspection::ExecuteDryRun(HttpRequest write, const api::RequestTime& time,
+                               std::function<void(api::Deltas)> handle) {
+  environment_->sequencer.SubmitDryRun(
+      time, std::make_shared<api::ParsedRequest>(std::move(write)),
+      [self = shared_from_this(), handle = std::move(handle)](Instant, api::Execution execution) {
+        if (execution.response.status >= 400) return self->Respond(std::move(execution.response));
+        self->RunCharged([&] { handle(std::move(execution.deltas)); });
+      });
+}
+
 void Inspection::RunCharged(absl::FunctionRef<void()> task) {
   if (std::exchange(is_charging_, true)) return task();
-  const absl::Cleanup charge = [this, start = GetThreadCpuMicroseconds()] {
-    environment_->cpu_limiter.Charge(caller_.tenant, GetThreadCpuMicroseconds() - start);
+  const absl::Cleanup charge = [this, start = GetThreadCpuTime()] {
+    environment_->cpu_limiter.Charge(caller_.tenant, (GetThreadCpuTime() - start) / 1us);
     is_charging_ = false;
   };
   task();

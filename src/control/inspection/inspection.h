@@ -24,7 +24,7 @@ struct Answers {
 
 // What all inspections share.
 struct Environment {
-  sequencer::ReplicatedLog& log;
+  sequencer::Sequencer& sequencer;
   Scheduler schedule;
   api::RateLimiter cpu_limiter;  // In microseconds.
 };
@@ -41,8 +41,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
 
   const api::Call& call() const { return call_; }
   const api::Caller& caller() const { return caller_; }
-  api::Catalog& catalog() const { return environment_->log.replica().catalog(); }
-  replication::Replicator& replicator() const { return environment_->log.replicator(); }
+  api::Catalog& catalog() const { return environment_->sequencer.log().replica().catalog(); }
+  replication::Replicator& replicator() const { return environment_->sequencer.log().replicator(); }
 
   // These return nothing if the query parameter is absent, and throw api::ApiError if it is invalid.
   std::optional<uint8_t> FindProtocol() const;
@@ -55,6 +55,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
 
   // Calls `handle` once, unless this controller stops being active, which is answered here.
   void SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle);
+  // Executes and undoes `write`. Calls `handle` with its deltas, or answers with its error.
+  void ExecuteDryRun(HttpRequest write, const api::RequestTime& time, std::function<void(api::Deltas)> handle);
   // Runs `task` now, and charges its CPU time to the caller's project.
   void RunCharged(absl::FunctionRef<void()> task);
   // The same in a later turn of the event loop.

@@ -21,8 +21,8 @@ uint64_t DeriveWriteIdBase(const std::string& random_seed) {
   return base;
 }
 
-const proto::RelaySet* FindRelaySetChange(const proto::LogRecord& record) {
-  for (const proto::ScopeDelta& delta : record.deltas()) {
+const proto::RelaySet* FindRelaySetChange(const api::Deltas& deltas) {
+  for (const proto::ScopeDelta& delta : deltas) {
     if (delta.scope() != ToNumber(ScopeId::kCluster)) continue;
     for (const proto::Change& change : delta.changes()) {
       if (change.has_put_relay_set()) return &change.put_relay_set();
@@ -52,8 +52,9 @@ bool ReplicatedLog::CanExecute(Instant now) const {
          (pipeline_.empty() || now < pipeline_.oldest().start_time + kStalledWriteTimeout);
 }
 
-std::string ReplicatedLog::Append(Instant now, proto::LogRecord record) {
-  if (const proto::RelaySet* relay_set = FindRelaySetChange(record)) {
+std::string ReplicatedLog::Append(Instant now, proto::LogRecord record, std::string serialized_fields,
+                                  api::Deltas deltas) {
+  if (const proto::RelaySet* relay_set = FindRelaySetChange(deltas.empty() ? record.deltas() : deltas)) {
     std::string refusal = relay_set_change_epoch_ > replica_.position().epoch
                               ? "another change of the relay set is being written"
                               : replicator_.CheckRelaySetChange(ListRelays(*relay_set));
@@ -63,7 +64,12 @@ std::string ReplicatedLog::Append(Instant now, proto::LogRecord record) {
     }
     relay_set_change_epoch_ = tail_.epoch + 1;
   }
-  unwritten_records_.push_back(replication::SealRecord(tail_, std::move(record)));
+  unwritten_records_.push_back(replication::SealRecord(tail_, std::move(record), std::move(serialized_fields)));
+  if (!deltas.empty()) {
+    api::Deltas& all_deltas = *unwritten_records_.back().record.mutable_deltas();
+    all_deltas.Swap(&deltas);
+    for (proto::ScopeDelta& delta : deltas) all_deltas.Add(std::move(delta));
+  }
   // The catalog has the rows already, and freeing them after the commit would miss the processor's cache.
   google::protobuf::RepeatedPtrField<proto::RowChange>().Swap(unwritten_records_.back().record.mutable_rows());
   tail_ = unwritten_records_.back().position;

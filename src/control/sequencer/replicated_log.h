@@ -26,6 +26,8 @@ struct LogOptions {
   size_t max_outstanding_writes = 4;
   Standby::SilenceCheck is_controller_silent;  // Optional. It speeds up a takeover.
   replication::Worker* worker = nullptr;       // Optional. It raises the highest edit rate.
+  // A request that needs more runs in the background. The default is about 0.3 ms, or 40 rules read or 15 written.
+  uint64_t max_foreground_work = 12 << 10;
 };
 
 class ReplicatedLog final : private replication::Replicator::Owner, private WritePipeline::Owner {
@@ -34,8 +36,9 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
 
   // Whether the catalog may execute a request now.
   bool CanExecute(Instant now) const;
-  // Queues the record that the catalog has just executed. If the relays cannot take it, undoes it and returns why.
-  std::string Append(Instant now, proto::LogRecord record);
+  // Queues the record that the catalog has just executed; see api::Execution. If the relays cannot accept it, undoes it
+  // and returns why.
+  std::string Append(Instant now, proto::LogRecord record, std::string serialized_fields = {}, api::Deltas deltas = {});
   // Calls `callback` once, never inside this call. Only while active.
   void AwaitCommit(Instant now, CommitCallback callback);
   void HandleRelayMessage(Instant now, replication::LinkId link, std::string_view message);

@@ -1,24 +1,16 @@
 // One controller with no I/O: queues API requests fairly, executes them in one order, and answers each only once what
-// the answer reveals has committed. ReplicatedLog has the protocol.
+// the answer reveals has committed. ReplicatedLog has the protocol, and RequestScheduler the order.
 //
 // The daemon and the simulator drive it alike: Submit requests, pass on the events of the relay links, answer the calls
-// to the LogStore, and call Poll after each batch of these events and at the time that it returns.
+// to the LogStore and the Executor, and call Poll after each batch of these events and at the time that it returns.
 #pragma once
 
 #include <memory>
 
-#include "control/sequencer/fair_queue.h"
 #include "control/sequencer/placement_writer.h"
-#include "control/sequencer/replicated_log.h"
+#include "control/sequencer/request_scheduler.h"
 
 namespace epochwall::sequencer {
-
-// The request had no effect, and belongs with log().GetActiveController(). Clients never see this status.
-inline constexpr int kNotActiveStatus = 421;
-inline constexpr int kUnavailableStatus = 503;
-
-bool IsReadRequest(const HttpRequest& request);
-HttpResponse MakeUnavailableResponse(std::string_view problem, bool may_have_effect);
 
 class Sequencer final : public replication::LinkEndpoint {
  public:
@@ -29,10 +21,13 @@ class Sequencer final : public replication::LinkEndpoint {
   using Extension = std::function<bool(const HttpRequest& request, const api::Caller& caller,
                                        const api::RequestTime& time, const Responder& respond)>;
 
-  Sequencer(const LogOptions& options, LogStore& store, replication::LinkTransport& transport);
+  Sequencer(const LogOptions& options, LogStore& store, replication::LinkTransport& transport, Executor& executor);
 
   void AddExtension(Extension extension) { extensions_.push_back(std::move(extension)); }
   void Submit(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request, Responder respond);
+  // For extensions. Schedules a write like any other, but undoes it. `finish` gets the deltas or an error response.
+  void SubmitDryRun(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request,
+                    std::function<void(Instant now, api::Execution)> finish);
 
   void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;
   void HandleClose(Instant now, replication::LinkId link) override;
@@ -42,23 +37,14 @@ class Sequencer final : public replication::LinkEndpoint {
   ReplicatedLog& log() { return log_; }
 
  private:
-  struct QueuedRequest {
-    std::shared_ptr<api::ParsedRequest> request;
-    api::RequestTime arrival;
-    Responder respond;
-  };
-
-  void Execute(Instant now, QueuedRequest queued);
+  void FinishExecution(Instant now, api::Execution execution, Responder respond);
   bool RunExtensions(const api::ParsedRequest& request, const api::RequestTime& time, const Responder& respond);
   void HoldResponse(Instant now, HttpResponse response, bool has_record, Responder respond);
-  Instant RejectBlockedRequests(Instant now);
 
   ReplicatedLog log_;
   PlacementWriter placement_writer_{log_};
-  FairQueue<QueuedRequest> queue_;
+  RequestScheduler scheduler_;
   std::vector<Extension> extensions_;
-  Instant next_expiry_time_ = Instant::min();
-  LatencyHistogram queue_wait_;
 };
 
 }  // namespace epochwall::sequencer

@@ -22,6 +22,10 @@ class SequencerTest : public testing::VirtualControlPlane {
     CreateNetwork(name);
     return network.now() - start;
   }
+  PendingResponse SubmitLargeCreate(size_t network_count = 900) {
+    const boost::json::array networks(network_count, boost::json::object{{"name", std::string(200, 'n')}});
+    return Submit(active, "POST", "/v2.0/networks", serialize(boost::json::object{{"networks", networks}}));
+  }
   uint64_t GetEntryCount() const { return Head::Parse(store.GetHead(), "cluster").fields.end_entry_index(); }
 
   int active = 0;
@@ -96,6 +100,46 @@ TEST_F(SequencerTest, DeposedControllerServesNoStaleReadAndUndoesItsEdits) {
   RunFor(1s);
   EXPECT_THAT(ListNetworkNames(), ElementsAre("first", "second"));
   EXPECT_EQ(CopyRows(active), CopyRows(GetActiveIndex()));
+}
+
+TEST_F(SequencerTest, ALongRequestDelaysNoEditAndCausesNoTakeover) {
+  const Duration idle_latency = MeasureCreate("alone");
+  controllers[active]->task_time = 3s;
+  const PendingResponse write = SubmitLargeCreate();
+  RunFor(1s);
+  const Instant start = network.now();
+  EXPECT_EQ(WaitForResponse(Submit(active, "POST", "/v1/projects", R"({"project": {"name": "other"}})")).status, 201);
+  EXPECT_LE(network.now() - start, 2 * idle_latency);
+  EXPECT_THAT(ListNetworkNames(), ElementsAre("alone", "first"));
+  const PendingResponse same_project_write = SubmitCreate(active, "later");
+  EXPECT_EQ(WaitForResponse(write).headers["X-Epochwall-Epoch"], "4");
+  EXPECT_EQ(WaitForResponse(same_project_write).headers["X-Epochwall-Epoch"], "5");
+  EXPECT_EQ(controllers[active]->sequencer.log().undo_count(), 0);
+  RunFor(1s);
+  EXPECT_EQ(CopyRows(standby), CopyRows(active));
+}
+
+TEST_F(SequencerTest, AControllerThatStopsDuringALongRequestIsReplacedAndUndoesIt) {
+  controllers[active]->task_time = 3s;
+  const PendingResponse write = SubmitLargeCreate();
+  RunFor(100ms);
+  controllers[active]->node.is_paused = true;
+  EXPECT_LT(MeasureCreate("second"), 600ms);
+  controllers[active]->node.is_paused = false;
+  EXPECT_EQ(WaitForResponse(write).status, kNotActiveStatus);
+  EXPECT_THAT(ListNetworkNames(), ElementsAre("first", "second"));
+  EXPECT_EQ(CopyRows(active), CopyRows(GetActiveIndex()));
+}
+
+TEST_F(SequencerTest, ALongRequestTimesOutDuringAStoreOutage) {
+  controllers[active]->task_time = 1s;
+  const PendingResponse write = SubmitLargeCreate();
+  RunFor(100ms);
+  for (const auto& controller : controllers) controller->is_cut_from_store = true;
+  EXPECT_EQ(WaitForResponse(write).status, kNotActiveStatus);
+  for (const auto& controller : controllers) controller->is_cut_from_store = false;
+  CreateNetwork("second");
+  EXPECT_THAT(ListNetworkNames(), ElementsAre("first", "second"));
 }
 
 TEST_F(SequencerTest, ControllerCutOffFromTheRelaysHandsOver) {

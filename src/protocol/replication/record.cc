@@ -14,11 +14,12 @@ std::optional<SealedRecord> SealParsedRecord(proto::LogRecord record, std::strin
 
 }  // namespace
 
-SealedRecord SealRecord(const Position& previous, proto::LogRecord record) {
+SealedRecord SealRecord(const Position& previous, proto::LogRecord record, std::string serialized_fields) {
   record.set_format_version(kRecordFormatVersion);
   record.set_epoch(previous.epoch + 1);
   record.set_previous_hash(previous.hash);
-  std::string bytes = record.SerializeAsString();
+  std::string bytes = std::move(serialized_fields);
+  record.AppendToString(&bytes);
   Position position{record.epoch(), ComputeSha256(bytes)};
   return {std::move(record), std::move(bytes), std::move(position)};
 }

@@ -30,8 +30,9 @@ struct SealedRecord {
   }
 };
 
-// Sets the format version, epoch and previous hash of `record` so that it follows `previous`.
-SealedRecord SealRecord(const Position& previous, proto::LogRecord record);
+// Sets the format version, epoch and previous hash of `record` so that it follows `previous`. `serialized_fields` go
+// into the bytes only, ahead of the fields of `record`.
+SealedRecord SealRecord(const Position& previous, proto::LogRecord record, std::string serialized_fields = {});
 // Returns nothing if `bytes` is malformed or of another format version.
 std::optional<SealedRecord> ParseRecord(std::string bytes);
 // The same, but `record` has deferred deltas and no rows, which a relay only stores and forwards.

@@ -22,7 +22,7 @@ void ListMemberChanges(const RowStore& store, const UndoLog& settled, proto::Res
   for (auto entry = std::ranges::lower_bound(settled, group_key, {}, &UndoEntry::key);
        entry != settled.end() && entry->key.starts_with(group_key); ++entry) {
     if (entry->value) DecodePage(*entry->value, before);
-    if (const std::string* page = store.Find(entry->key)) DecodePage(*page, after);
+    if (const RowValue page = store.Find(entry->key)) DecodePage(*page, after);
   }
   change.set_added_members(EncodePage(SubtractMembers(after, before)));
   change.set_removed_members(EncodePage(SubtractMembers(before, after)));
@@ -36,7 +36,7 @@ std::vector<proto::ResourceChange> ListResourceChanges(const RowStore& store, co
     if (GetRowType(entry.key) != RowType::kResource) continue;
     proto::ResourceChange& change = changes.emplace_back();
     if (entry.value) *change.mutable_before() = ParseRow<Resource>(*entry.value);
-    if (const std::string* value = store.Find(entry.key)) *change.mutable_after() = ParseRow<Resource>(*value);
+    if (const RowValue value = store.Find(entry.key)) *change.mutable_after() = ParseRow<Resource>(*value);
     if (GetSubject(change).has_address_group()) ListMemberChanges(store, settled, change);
   }
   return changes;

@@ -75,34 +75,36 @@ void MergeChange(proto::ResourceChange& change, NetChanges& net_changes, std::ma
 
 }  // namespace
 
-void RecordHistory(Edit& edit, const Call& call, std::vector<proto::ResourceChange> changes) {
+std::map<uint64_t, proto::HistoryEntry> BuildHistoryEntries(const Caller& caller, const Call& call,
+                                                            std::vector<proto::ResourceChange> changes) {
   std::map<uint64_t, proto::HistoryEntry> entries;
   for (proto::ResourceChange& change : changes) {
     // A project gets an entry even without a substantive change, because its resources show this epoch.
     proto::HistoryEntry& entry = entries[GetSubject(change).project().number()];
     if (IsSubstantive(change)) *entry.add_changes() = std::move(change);
   }
-  if (entries.empty()) entries[ToNumber(edit.GetCaller().tenant)];
-  std::vector<uint64_t> projects;
+  if (entries.empty()) entries[ToNumber(caller.tenant)];
   for (auto& [project, entry] : entries) {
-    entry.set_actor(edit.GetCaller().token_id);
+    entry.set_actor(caller.token_id);
     entry.set_request(fmt::format("{} {}", call.method, call.path));
-    edit.AddRetainedRow(RowType::kHistory, project, 0, entry.SerializeAsString());
-    projects.push_back(project);
   }
-  ExpireRows(edit, kHistoryRetention, projects);
+  return entries;
 }
 
 NetChanges MergeHistory(const RowStore& store, uint64_t project, Epoch from, Epoch to, std::string_view from_field) {
-  if (const Epoch floor = GetHistoryFloor(store, project); from < floor) {
-    throw ApiError(410, "HistoryExpired",
-                   fmt::format("{} {} is older than the oldest retained epoch, {}.", from_field, from, floor));
-  }
   NetChanges net_changes;
   std::map<uint64_t, MemberBalance> balances;
-  for (const RetainedRow& row : store.GetRetainedRows(RowType::kHistory).FindRange(project, from + 1, to + 1)) {
-    auto entry = ParseRow<proto::HistoryEntry>(row.value);
-    store.CountRead(row.value.size());
+  Epoch merged_epoch = from;
+  while (true) {
+    const auto row = store.FindHistoryRow(project, merged_epoch + 1, to + 1, /*is_newest=*/false);
+    // After each read, because other projects' writes may expire rows while a rollback runs.
+    if (const Epoch floor = GetHistoryFloor(store, project); merged_epoch < floor) {
+      throw ApiError(410, "HistoryExpired",
+                     fmt::format("{} {} is older than the oldest retained epoch, {}.", from_field, from, floor));
+    }
+    if (!row) break;
+    merged_epoch = row->key.epoch;
+    auto entry = ParseRow<proto::HistoryEntry>(row->value);
     for (proto::ResourceChange& change : *entry.mutable_changes()) MergeChange(change, net_changes, balances);
   }
   for (const auto& [number, balance] : balances) {
@@ -129,22 +131,21 @@ json::object SummarizeChange(const proto::ResourceChange& change) {
           {"name", subject.name()}};
 }
 
-std::string ReadHistory(const View& view, const Call& call) {
+std::string ReadHistory(const View& view, const Call& call, Epoch head) {
   call.RefuseParametersExcept({"project_id", "since", "before", "limit", "resource_id"});
   const RowStore& store = view.GetStore();
   const uint64_t project = view.SelectProject(call.FindParameter("project_id")).number();
   const Epoch first = call.FindIntegerParameter("since").value_or(0) + 1;
-  const Epoch end = std::max<Epoch>(first, call.FindIntegerParameter("before").value_or(INT64_MAX));
+  const Epoch end = std::min<Epoch>(head + 1, call.FindIntegerParameter("before").value_or(INT64_MAX));
   const size_t limit =
       std::clamp<int64_t>(call.FindIntegerParameter("limit").value_or(kDefaultPageSize), 1, kMaxPageSize);
   const auto resource_id = call.FindParameter("resource_id");
 
-  auto [oldest, row] = store.GetRetainedRows(RowType::kHistory).FindRange(project, first, end);
+  auto row = store.FindHistoryRow(project, first, end, /*is_newest=*/true);
   json::array entries;
   size_t byte_count = 0;
-  while (row != oldest && entries.size() < limit && byte_count < kMaxPageBytes) {
-    --row;
-    store.CountRead(row->value.size());
+  for (; row && entries.size() < limit && byte_count < kMaxPageBytes;
+       row = store.FindHistoryRow(project, first, row->key.epoch, /*is_newest=*/true)) {
     std::optional<json::object> entry = RenderEntry(*row, resource_id);
     if (!entry) continue;
     entries.push_back(std::move(*entry));
@@ -153,7 +154,7 @@ std::string ReadHistory(const View& view, const Call& call) {
   json::object body;
   body["history"] = std::move(entries);
   body["oldest_epoch"] = GetHistoryFloor(store, project);
-  body["has_more"] = row != oldest;
+  body["has_more"] = row.has_value();
   return json::serialize(body);
 }
 

@@ -17,8 +17,9 @@ struct NetChange {
 // By the resource's number.
 using NetChanges = std::map<uint64_t, NetChange>;
 
-// Adds an entry for each changed project and for the caller's, and expires old entries.
-void RecordHistory(Edit& edit, const Call& call, std::vector<proto::ResourceChange> changes);
+// Returns an entry for each changed project or, if there is none, for the caller's.
+std::map<uint64_t, proto::HistoryEntry> BuildHistoryEntries(const Caller& caller, const Call& call,
+                                                            std::vector<proto::ResourceChange> changes);
 
 // Merges the epochs after `from`, up to and including `to`. Throws a 410, naming `from_field`, if some have expired.
 NetChanges MergeHistory(const RowStore& store, uint64_t project, Epoch from, Epoch to, std::string_view from_field);
@@ -27,7 +28,7 @@ void CheckEpochExists(std::string_view field, Epoch epoch, Epoch head);
 // "action", "type", "id" and "name".
 json::object SummarizeChange(const proto::ResourceChange& change);
 
-std::string ReadHistory(const View& view, const Call& call);
+std::string ReadHistory(const View& view, const Call& call, Epoch head);
 std::string ReadDiff(const View& view, const Call& call, Epoch head);
 
 }  // namespace epochwall::api

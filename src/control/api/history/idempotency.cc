@@ -28,12 +28,10 @@ std::optional<IdempotencyKey> IdempotencyKey::FromRequest(const HttpRequest& req
 }
 
 std::optional<proto::WriteResult> IdempotencyKey::FindResult(const View& view) const {
-  const RowStore& store = view.GetStore();
   const uint64_t project = ToNumber(view.GetCaller().tenant);
-  const RetainedRow* row = store.GetRetainedRows(RowType::kIdempotency).FindByTag(project, ReadNumber(key_digest_));
-  if (row == nullptr) return std::nullopt;
-  store.CountRead(row->value.size());
-  auto entry = ParseRow<proto::IdempotencyEntry>(row->value);
+  const RowValue value = view.GetStore().FindIdempotencyEntry(project, ReadNumber(key_digest_));
+  if (!value) return std::nullopt;
+  auto entry = ParseRow<proto::IdempotencyEntry>(*value);
   // Two of a project's keys whose digests share the 64 bits of the tag count as one key.
   if (entry.key_digest() == key_digest_ && entry.request_digest() == request_digest_)
     return std::move(*entry.mutable_result());
@@ -41,22 +39,32 @@ std::optional<proto::WriteResult> IdempotencyKey::FindResult(const View& view) c
                  fmt::format("Idempotency-Key {} was used for a different request.", Quote(key_)));
 }
 
-void IdempotencyKey::RecordResult(Edit& edit, proto::WriteResult result, const HttpResponse& response) const {
+bool ShouldStoreResponse(const proto::WriteResult& result, const HttpResponse& response) {
   // With `fields`, the body is usually smaller than the resources that it was rendered from. A secret is never stored.
   const bool has_secret = !result.is_transaction() && !result.operations(0).token_nonces().empty();
-  if (!has_secret && response.body.size() < result.ByteSizeLong()) {
-    result.clear_is_transaction();
-    result.clear_operations();
-    proto::OperationResult& rendered = *result.add_operations();
-    rendered.set_status(response.status);
-    rendered.set_json(response.body);
-  }
+  return !has_secret && response.body.size() < result.ByteSizeLong();
+}
+
+std::string IdempotencyKey::EncodeEntry(const HttpResponse& response, Epoch epoch) const {
+  proto::WriteResult result;
+  result.set_epoch(epoch);
+  proto::OperationResult& rendered = *result.add_operations();
+  rendered.set_status(response.status);
+  rendered.set_json(response.body);
+  return EncodeEntry(std::move(result));
+}
+
+std::string IdempotencyKey::EncodeEntry(proto::WriteResult result) const {
   proto::IdempotencyEntry entry;
   entry.set_key_digest(key_digest_);
   entry.set_request_digest(request_digest_);
   *entry.mutable_result() = std::move(result);
+  return entry.SerializeAsString();
+}
+
+void IdempotencyKey::StoreEntry(Edit& edit, std::string entry) const {
   edit.AddRetainedRow(RowType::kIdempotency, ToNumber(edit.GetCaller().tenant), ReadNumber(key_digest_),
-                      entry.SerializeAsString());
+                      std::move(entry));
 }
 
 }  // namespace epochwall::api

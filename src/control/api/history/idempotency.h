@@ -9,6 +9,9 @@
 
 namespace epochwall::api {
 
+// Whether an entry should hold `response` rather than the `result` that it was rendered from.
+bool ShouldStoreResponse(const proto::WriteResult& result, const HttpResponse& response);
+
 // Keys are per project.
 class IdempotencyKey {
  public:
@@ -17,7 +20,9 @@ class IdempotencyKey {
 
   // Returns the result of the first request with this key. Throws a 409 if that was a different request.
   std::optional<proto::WriteResult> FindResult(const View& view) const;
-  void RecordResult(Edit& edit, proto::WriteResult result, const HttpResponse& response) const;
+  std::string EncodeEntry(proto::WriteResult result) const;
+  std::string EncodeEntry(const HttpResponse& response, Epoch epoch) const;
+  void StoreEntry(Edit& edit, std::string entry) const;
 
  private:
   std::string key_;

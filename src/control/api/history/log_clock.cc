@@ -5,8 +5,8 @@ namespace epochwall::api {
 using std::chrono::milliseconds;
 
 proto::LogClockReading LogClock::Read(const RowStore& store, Epoch head_epoch, Instant now) {
-  const std::string* value = store.Find(MakeKey(RowType::kLogClock));
-  auto reading = value == nullptr ? proto::LogClockReading() : ParseRow<proto::LogClockReading>(*value);
+  const RowValue value = store.Find(MakeKey(RowType::kLogClock));
+  auto reading = !value ? proto::LogClockReading() : ParseRow<proto::LogClockReading>(*value);
   if (!origin_) origin_ = now - milliseconds(reading.time_ms());
   if (reading.epoch() != head_epoch) reading.set_undated_time_ms(reading.time_ms());
   reading.set_time_ms(std::chrono::floor<milliseconds>(now - *origin_).count());

@@ -46,9 +46,12 @@ class Expiry {
     }
   }
 
-  void RaiseHistoryFloors() {
+  void UpdateHistoryFloors(const std::vector<uint64_t>& changed_projects) {
+    for (const uint64_t project : changed_projects) {
+      if (IsDeleted(project)) edit_.SetRow(MakeKey(RowType::kHistoryFloor, project), std::nullopt);
+    }
     for (const auto& [project, epoch] : newest_expired_) {
-      if (edit_.GetStore().Find(MakeKey(RowType::kResource, project)) == nullptr) continue;
+      if (IsDeleted(project)) continue;
       std::string value;
       AppendNumber(value, epoch);
       edit_.SetRow(MakeKey(RowType::kHistoryFloor, project), std::move(value));
@@ -56,6 +59,8 @@ class Expiry {
   }
 
  private:
+  bool IsDeleted(uint64_t project) const { return !edit_.GetStore().Contains(MakeKey(RowType::kResource, project)); }
+
   bool ExpireForSize(uint64_t project, int64_t byte_count, int64_t SizeLimits::* limit) {
     if (byte_count > policy_.burst_limits.*limit) {
       return row_count_ < kRowsPerBurstEdit &&
@@ -106,12 +111,12 @@ void ExpireRows(Edit& edit, const RetentionPolicy& policy, const std::vector<uin
   for (const uint64_t project : projects) expiry.EnforceProjectLimit(project);
   expiry.EnforceTotalLimit();
   expiry.EnforceAgeLimit();
-  if (policy.type == RowType::kHistory) expiry.RaiseHistoryFloors();
+  if (policy.type == RowType::kHistory) expiry.UpdateHistoryFloors(projects);
 }
 
 Epoch GetHistoryFloor(const RowStore& store, uint64_t project) {
-  const std::string* value = store.Find(MakeKey(RowType::kHistoryFloor, project));
-  return value == nullptr ? 0 : ReadNumber(*value);
+  const RowValue value = store.Find(MakeKey(RowType::kHistoryFloor, project));
+  return value ? ReadNumber(*value) : 0;
 }
 
 }  // namespace epochwall::api

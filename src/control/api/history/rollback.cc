@@ -104,10 +104,10 @@ proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
   const Epoch target = ReadInteger("epoch", fields.TakeRequired("epoch"), 0, INT64_MAX);
   const uint64_t project = edit.SelectProject(fields.TakeNonEmptyText("project_id")).number();
   fields.Finish();
-  const Epoch head = edit.GetEpoch() - 1;
-  CheckEpochExists("epoch", target, head);
+  CheckEpochExists("epoch", target, edit.GetHeadEpoch());
 
-  const NetChanges changes = MergeHistory(edit.GetStore(), project, target, head, "epoch");
+  // The project may have changed between the start of the edit and its lock.
+  const NetChanges changes = MergeHistory(edit.GetStore(), project, target, INT64_MAX, "epoch");
   if (const auto own = changes.find(project); own != changes.end() && !own->second.change.has_before()) {
     ThrowInvalidInput("epoch", std::to_string(target), "is before the project was created");
   }

@@ -17,12 +17,13 @@ void ContinuePlacementUpgrade(Edit& edit) {
   const RowStore& store = edit.GetStore();
   proto::CatalogCounter counter = ReadCounter(store);
   std::vector<Resource> resources;
-  const bool is_finished =
-      store.GetResourceRows().VisitFrom(MakeKey(RowType::kResource, counter.next_upgraded_number()),
-                                        [&](std::string_view /*key*/, std::string_view value) {
-                                          resources.push_back(ParseRow<Resource>(value));
-                                          return resources.size() < kResourcesPerStep;
-                                        });
+  store.VisitRowsFrom(MakeKey(RowType::kResource, counter.next_upgraded_number()),
+                      [&](std::string_view key, std::string_view value) {
+                        if (GetRowType(key) != RowType::kResource) return false;
+                        resources.push_back(ParseRow<Resource>(value));
+                        return resources.size() < kResourcesPerStep;
+                      });
+  const bool is_finished = resources.size() < kResourcesPerStep;
   for (const Resource& resource : resources) {
     std::optional<policy::PlacementRecord> record = FindPlacementRecord(store, resource);
     if (!record || record->binding != policy::kInitialBinding) continue;

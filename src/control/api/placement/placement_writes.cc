@@ -16,7 +16,6 @@ void UpdatePortPlacement(Edit& edit, const Resource& before, const Resource& aft
     if (edit.GetStore().GetPlacements().FindRecord(port)) PutPlacementRecord(edit, port, std::nullopt);
     return;
   }
-  if (after.port().binding() != edit.GetEpoch()) return;
   const HostNumber host{after.port().host().number()};
   std::optional<PlacementRecord> record = FindPlacementRecord(edit.GetStore(), before);
   if (record) {
@@ -92,11 +91,16 @@ std::optional<PlacementRecord> FindPlacementRecord(const RowStore& store, const 
                                  policy::kInitialBinding);
 }
 
+bool AffectsPlacement(const Edit& edit, const proto::ResourceChange& change) {
+  if (change.has_after()) return change.after().port().binding() == edit.GetEpoch();
+  return change.before().has_host() || change.before().port().has_host() || change.before().port().binding() != 0;
+}
+
 void UpdatePlacements(Edit& edit, const std::vector<proto::ResourceChange>& changes) {
   for (const proto::ResourceChange& change : changes) {
     if (change.before().has_port() || change.after().has_port()) {
       UpdatePortPlacement(edit, change.before(), change.after());
-    } else if (change.before().has_host() && !change.has_after()) {
+    } else {
       const HostNumber host{change.before().number()};
       if (edit.GetStore().GetPlacements().GetHostPlacement(host).epoch != 0) PutHostPlacement(edit, host, {});
       ScheduleDelisting(edit, host);
@@ -121,7 +125,8 @@ void ApplyPlacementBatch(Edit& edit, const PlacementBatch& batch) {
   }
 }
 
-void AppendPlacementDeltas(const RowStore& store, const UndoLog& undo_log, std::vector<proto::ScopeDelta>& deltas) {
+void AppendPlacementDeltas(const RowStore& store, std::span<const UndoEntry> undo_log,
+                           std::vector<proto::ScopeDelta>& deltas) {
   policy::PlacementDeltaBuilder builder;
   for (const UndoEntry& entry : undo_log) {
     if (GetRowType(entry.key) == RowType::kHostPlacement) {

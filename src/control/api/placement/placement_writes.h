@@ -1,6 +1,7 @@
 // Applies the transitions of protocol/policy/placement.h to the catalog's rows.
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,14 +30,17 @@ void PutPlacementRecord(Edit& edit, PortId port, const std::optional<policy::Pla
 // The stored record or, for a bound port that the upgrade has yet to reach, the one that it implies.
 std::optional<policy::PlacementRecord> FindPlacementRecord(const RowStore& store, const Resource& port);
 
-// Follows the changes of ports and hosts in a settled edit.
+// Whether `change`, made by `edit`, binds or deletes a port that needs a placement, or deletes a host.
+bool AffectsPlacement(const Edit& edit, const proto::ResourceChange& change);
+// Follows such changes in a settled edit, on the foreground thread.
 void UpdatePlacements(Edit& edit, const std::vector<proto::ResourceChange>& changes);
 // Later batches remove the listings of `holder`, each as soon as PlacementBatch::fenced_epoch allows.
 void ScheduleDelisting(Edit& edit, HostNumber holder);
 void ApplyPlacementBatch(Edit& edit, const PlacementBatch& batch);
 
 // `undo_log` names each row once.
-void AppendPlacementDeltas(const RowStore& store, const UndoLog& undo_log, std::vector<proto::ScopeDelta>& deltas);
+void AppendPlacementDeltas(const RowStore& store, std::span<const UndoEntry> undo_log,
+                           std::vector<proto::ScopeDelta>& deltas);
 // One SNAPSHOT for each placement scope.
 void AppendPlacementSnapshots(const RowStore& store, std::vector<proto::ScopeDelta>& snapshots);
 

@@ -127,8 +127,8 @@ proto::OperationResult WriteHosts(Edit& edit, const Call& call) {
 }
 
 std::optional<proto::RelaySet> FindRelays(const RowStore& store) {
-  const std::string* value = store.Find(MakeKey(RowType::kRelays));
-  if (value == nullptr) return std::nullopt;
+  const RowValue value = store.Find(MakeKey(RowType::kRelays));
+  if (!value) return std::nullopt;
   return ParseRow<proto::RelaySet>(*value);
 }
 

@@ -68,7 +68,7 @@ FixedIpRequest ReadRequest(const View& view, const json::value& value, const Res
 
 void ClaimAddress(const View& view, const Resource& subnet, const IpAddress& address, Resource& port) {
   if (HasFixedIp(port, address)) ThrowInvalidInput("fixed_ips.ip_address", address.ToString(), "is repeated");
-  const uint64_t owner = view.GetIndex().GetAllocations().FindOwner(port.port().network().number(), address);
+  const uint64_t owner = view.GetIndex().FindAddressOwner(port.port().network().number(), address);
   if (owner != 0 && owner != port.number()) {
     throw ApiError(
         409, "IpAddressAlreadyAllocated",

@@ -13,7 +13,6 @@
 namespace epochwall::api {
 namespace {
 
-// One page is rendered without interruption, so these bound how long a list can delay an edit.
 constexpr size_t kMaxPageSize = 5'000;
 constexpr size_t kMaxPageBytes = 8 << 20;
 

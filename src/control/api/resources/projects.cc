@@ -81,7 +81,7 @@ proto::OperationResult CreateProjects(Edit& edit, const TokenAuthority& authorit
 
 void DeleteProject(Edit& edit, const Resource& project) {
   edit.RequireOperator("delete projects");
-  const ResourceIndex& index = edit.GetIndex();
+  const IndexReader index = edit.GetIndex();
   for (const ResourceKind kind : {Resource::kNetwork, Resource::kAddressGroup}) {
     RefuseIfUsed(edit, project, index.FindFirst(Index::kProject, kind, project.number()));
   }
@@ -91,7 +91,6 @@ void DeleteProject(Edit& edit, const Resource& project) {
     kSecurityGroupType.prepare_delete(edit, group);
     edit.Delete(number);
   }
-  edit.SetRow(MakeKey(RowType::kHistoryFloor, project.number()), std::nullopt);
   edit.Delete(project.number());
 }
 
@@ -162,15 +161,15 @@ std::optional<Caller> TokenAuthority::Authenticate(const RowStore& store, const 
     return Caller{kOperatorTenant, std::string(kOperatorProjectId), std::string(kOperatorProjectId)};
   }
   for (const uint64_t number : store.GetIndex().List(Index::kTokenDigest, 0, HashText(digest))) {
-    const Resource& project = store.GetProject(number);
-    const Token* token = FindToken(project, &Token::digest, digest);
-    if (token != nullptr && !IsExpired(*token, now)) return Caller{TenantId{number}, project.id(), token->id()};
+    const auto project = store.GetProject(number);
+    const Token* token = FindToken(*project, &Token::digest, digest);
+    if (token != nullptr && !IsExpired(*token, now)) return Caller{TenantId{number}, project->id(), token->id()};
   }
   return std::nullopt;
 }
 
 void EnsureOperatorProject(Edit& edit) {
-  if (edit.GetStore().Find(MakeKey(RowType::kResource, ToNumber(kOperatorTenant))) != nullptr) return;
+  if (edit.GetStore().Contains(MakeKey(RowType::kResource, ToNumber(kOperatorTenant)))) return;
   Resource project;
   project.set_number(ToNumber(kOperatorTenant));
   project.set_id(std::string(kOperatorProjectId));

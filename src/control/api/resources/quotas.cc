@@ -93,7 +93,7 @@ int64_t GetQuota(const Resource& project, std::string_view name) {
 }
 
 void CheckQuota(const View& view, uint64_t project, std::string_view name, int64_t usage) {
-  const int64_t limit = GetQuota(view.GetStore().GetProject(project), name);
+  const int64_t limit = GetQuota(*view.GetStore().GetProject(project), name);
   if (limit == kUnlimited || usage <= limit) return;
   throw ApiError(409, "OverQuota",
                  fmt::format("Quota exceeded for resources: ['{}']. {} requested, limit {}.", name, usage, limit));

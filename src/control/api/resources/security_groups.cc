@@ -50,7 +50,7 @@ void CreateSecurityGroup(Edit& edit, FieldReader& fields, Resource& resource) {
 }
 
 void PrepareSecurityGroupDelete(Edit& edit, const Resource& group) {
-  const ResourceIndex& index = edit.GetIndex();
+  const IndexReader index = edit.GetIndex();
   RefuseIfUsed(edit, group, index.FindFirst(Index::kReference, group.number(), Resource::kPort));
   if (group.security_group().is_default() && !edit.GetCaller().IsOperator()) {
     throw ApiError(409, "SecurityGroupCannotRemoveDefault", "Only the operator may delete the group 'default'.");

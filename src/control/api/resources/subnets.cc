@@ -186,10 +186,9 @@ bool IsHostAddress(const Resource& subnet, const IpAddress& address) {
 }
 
 std::optional<IpAddress> FindFreeAddress(const View& view, const Resource& subnet) {
-  const AddressAllocations& allocations = view.GetIndex().GetAllocations();
   for (const auto& pool : subnet.subnet().allocation_pools()) {
     const AddressRange range = DecodePool(pool);
-    if (auto address = allocations.FindFreeAddress(subnet.subnet().network().number(), range.first, range.last)) {
+    if (auto address = view.GetIndex().FindFreeAddress(subnet.subnet().network().number(), range.first, range.last)) {
       return address;
     }
   }

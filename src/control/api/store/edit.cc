@@ -12,7 +12,7 @@ proto::CatalogCounter ReadCounter(const RowStore& store) {
   proto::CatalogCounter counter;
   counter.set_format_version(kCatalogFormatVersion);
   counter.set_next_number(ToNumber(kOperatorTenant) + 1);
-  if (const std::string* value = store.Find(MakeKey(RowType::kCounter))) {
+  if (const RowValue value = store.Find(MakeKey(RowType::kCounter))) {
     counter = ParseRow<proto::CatalogCounter>(*value);
   }
   if (counter.format_version() == 0 || counter.format_version() > kCatalogFormatVersion) {
@@ -27,16 +27,16 @@ Edit::Edit(RowStore& store, const Caller& caller, RandomSource& random, Stamp st
       mutable_store_(store),
       random_(random),
       stamp_(std::move(stamp)),
-      counter_(ReadCounter(store)),
-      initial_next_number_(counter_.next_number()),
+      initial_next_number_(ReadCounter(store).next_number()),
+      next_number_(initial_next_number_),
       initial_accessed_bytes_(store.GetAccessedBytes()) {}
 
 Edit::~Edit() { mutable_store_.Undo(std::move(undo_log_)); }
 
 Resource Edit::MakeResource(const proto::Reference& project, std::string id) {
   Resource resource;
-  resource.set_number(counter_.next_number());
-  counter_.set_next_number(resource.number() + 1);
+  resource.set_number(mutable_store_.AllocateNumber(next_number_));
+  next_number_ = resource.number() + 1;
   resource.set_id(id.empty() ? random_.GenerateUuid() : std::move(id));
   *resource.mutable_project() = project;
   resource.set_created_at(stamp_.time);
@@ -71,7 +71,7 @@ void Edit::AddRetainedRow(RowType type, uint64_t project, uint64_t tag, std::str
          std::move(value));
 }
 
-void Edit::SkipNumbersBelow(uint64_t number) { counter_.set_next_number(std::max(counter_.next_number(), number)); }
+void Edit::SkipNumbersBelow(uint64_t number) { next_number_ = std::max(next_number_, number); }
 
 void Edit::CountResources(size_t count) {
   resource_count_ += count;
@@ -89,15 +89,24 @@ void Edit::CountMembers(size_t count) {
 
 const UndoLog& Edit::Settle() {
   is_settled_ = true;
-  if (counter_.next_number() != initial_next_number_) SetRow(MakeKey(RowType::kCounter), counter_.SerializeAsString());
   std::ranges::stable_sort(undo_log_, {}, &UndoEntry::key);
   const auto repeated = std::ranges::unique(undo_log_, {}, &UndoEntry::key);
   undo_log_.erase(repeated.begin(), repeated.end());
-  std::erase_if(undo_log_, [&](const UndoEntry& entry) {
-    const std::string* value = GetStore().Find(entry.key);
-    return value == nullptr ? !entry.value : entry.value == *value;
-  });
+  std::erase_if(undo_log_, [&](const UndoEntry& entry) { return entry.value == GetStore().Find(entry.key); });
   return undo_log_;
+}
+
+void Edit::AssignEpoch(const EpochPlaceholder& placeholder, Epoch epoch, proto::LogClockReading log_clock) {
+  mutable_store_.FillEpoch(undo_log_, placeholder, epoch);
+  stamp_.epoch = epoch;
+  stamp_.log_clock = std::move(log_clock);
+}
+
+void Edit::WriteCounter() {
+  if (next_number_ == initial_next_number_) return;
+  proto::CatalogCounter counter = ReadCounter(GetStore());
+  counter.set_next_number(std::max(counter.next_number(), next_number_));
+  SetRow(MakeKey(RowType::kCounter), counter.SerializeAsString());
 }
 
 }  // namespace epochwall::api

@@ -25,8 +25,9 @@ proto::CatalogCounter ReadCounter(const RowStore& store);
 class Edit : public View {
  public:
   struct Stamp {
-    Epoch epoch = 0;
-    int64_t time = 0;  // Seconds since 1970.
+    Epoch epoch = 0;       // May be an EpochPlaceholder's value.
+    Epoch head_epoch = 0;  // When the edit began.
+    int64_t time = 0;      // Seconds since 1970.
     proto::LogClockReading log_clock;
   };
 
@@ -35,7 +36,9 @@ class Edit : public View {
   Edit& operator=(const Edit&) = delete;
   ~Edit();
 
+  // Handlers may store, render and test this for equality, but its value can be a placeholder.
   Epoch GetEpoch() const { return stamp_.epoch; }
+  Epoch GetHeadEpoch() const { return stamp_.head_epoch; }
   int64_t GetTime() const { return stamp_.time; }
   const proto::LogClockReading& GetLogClock() const { return stamp_.log_clock; }
   RandomSource& GetRandomSource() { return random_; }
@@ -59,9 +62,13 @@ class Edit : public View {
   void CountResources(size_t count);
   void CountMembers(size_t count);
 
-  // Writes the counter. Returns the rows that differ from the start of the edit, with their original values, in key
+  // Returns the rows that differ from the start of the edit, with their original values, in key
   // order. Rows may be set afterwards, each once; they are appended, and count toward no limit.
   const UndoLog& Settle();
+  // Replaces the placeholder in the settled rows, and dates the rows that are added from now on.
+  void AssignEpoch(const EpochPlaceholder& placeholder, Epoch epoch, proto::LogClockReading log_clock);
+  // Call this when the edit commits: other edits may have advanced the counter since it began.
+  void WriteCounter();
   const UndoLog& GetUndoLog() const { return undo_log_; }
   UndoLog Keep() { return std::exchange(undo_log_, {}); }
 
@@ -69,8 +76,8 @@ class Edit : public View {
   RowStore& mutable_store_;
   RandomSource& random_;
   Stamp stamp_;
-  proto::CatalogCounter counter_;
   uint64_t initial_next_number_;
+  uint64_t next_number_;
   uint64_t initial_accessed_bytes_;
   UndoLog undo_log_;
   bool is_settled_ = false;

@@ -19,17 +19,10 @@ struct Page {
   std::optional<IpPrefix> end;  // The first member of the next page.
 };
 
-// The first page also takes whatever sorts before it.
 Page FindPage(const RowStore& store, uint64_t group, const IpPrefix& prefix) {
-  const Rows& rows = store.GetMemberPages(group);
-  Page page;
-  if (rows.empty()) return page;
-  auto row = rows.upper_bound(MakePageKey(group, prefix));
-  if (row != rows.begin()) --row;
-  page.key = row->first;
-  store.CountRead(row->second.size());
-  DecodePage(row->second, page.members);
-  if (++row != rows.end()) page.end = GetFirstMember(row->first);
+  RowStore::MemberPage row = store.FindMemberPage(group, prefix);
+  Page page{std::move(row.key), DecodePage(row.value)};
+  if (!row.next_key.empty()) page.end = GetFirstMember(row.next_key);
   return page;
 }
 

@@ -83,7 +83,8 @@ void ResourceIndex::Insert(Index index, const Entry& entry) {
     ordered_indexes_[GetOrderedOffset(index)].insert(entry);
     return;
   }
-  auto& numbers = hashed_indexes_[static_cast<size_t>(index)][{entry.owner, entry.value}];
+  const std::pair key(entry.owner, entry.value);
+  auto& numbers = hashed_indexes_[static_cast<size_t>(index)].GetShard(key)[key];
   numbers.insert(std::ranges::lower_bound(numbers, entry.number), entry.number);
 }
 
@@ -92,20 +93,25 @@ void ResourceIndex::Erase(Index index, const Entry& entry) {
     ordered_indexes_[GetOrderedOffset(index)].erase(entry);
     return;
   }
-  HashedIndex& entries = hashed_indexes_[static_cast<size_t>(index)];
-  const auto found = entries.try_emplace({entry.owner, entry.value}).first;
+  const std::pair key(entry.owner, entry.value);
+  auto& entries = hashed_indexes_[static_cast<size_t>(index)].GetShard(key);
+  const auto found = entries.try_emplace(key).first;
   auto& numbers = found->second;
   numbers.erase(std::remove(numbers.begin(), numbers.end(), entry.number), numbers.end());
   if (numbers.empty()) entries.erase(found);
 }
 
-void ResourceIndex::UpdateUsage(const Resource& resource, int sign) {
+absl::InlinedVector<std::pair<ResourceIndex::Counter, int64_t>, 2> ResourceIndex::ListUsage(const Resource& resource) {
   const uint64_t project = resource.project().number();
-  AddToCount({project, resource.kind_case()}, sign);
-  if (resource.has_rule()) AddToCount({resource.rule().rule().security_group(), Resource::kRule}, sign);
-  if (resource.has_address_group()) {
-    AddToCount({project, kMemberCounter}, sign * static_cast<int64_t>(resource.address_group().member_count()));
-  }
+  absl::InlinedVector<std::pair<Counter, int64_t>, 2> usage = {{{project, resource.kind_case()}, 1}};
+  if (resource.has_rule()) usage.push_back({{resource.rule().rule().security_group(), Resource::kRule}, 1});
+  if (resource.has_address_group())
+    usage.push_back({{project, kMemberCounter}, resource.address_group().member_count()});
+  return usage;
+}
+
+void ResourceIndex::UpdateUsage(const Resource& resource, int sign) {
+  for (const auto& [counter, amount] : ListUsage(resource)) AddToCount(counter, sign * amount);
   for (const auto& fixed_ip : resource.port().fixed_ips()) {
     const uint64_t network = resource.port().network().number();
     const IpAddress address = IpAddress::Decode(fixed_ip.address()).value();
@@ -128,26 +134,18 @@ int64_t ResourceIndex::GetCount(const Counter& counter) const {
   return entry == counts_.end() ? 0 : entry->second;
 }
 
-std::vector<uint64_t> ResourceIndex::List(Index index, uint64_t owner, std::optional<uint64_t> value) const {
-  if (IsHashed(index)) {
-    const HashedIndex& entries = hashed_indexes_[static_cast<size_t>(index)];
-    const auto found = entries.find({owner, value.value()});
-    if (found == entries.end()) return {};
-    return {found->second.begin(), found->second.end()};
+void ResourceIndex::VisitEntries(Index index, const IndexEntry& first, const IndexEntry& last,
+                                 absl::FunctionRef<bool(const IndexEntry&)> visit) const {
+  if (!IsHashed(index)) {
+    const auto& entries = ordered_indexes_[GetOrderedOffset(index)];
+    for (auto entry = entries.lower_bound(first); entry != entries.end() && *entry <= last; ++entry) {
+      if (!visit(*entry)) return;
+    }
+  } else if (const auto* numbers = hashed_indexes_[static_cast<size_t>(index)].Find({first.owner, first.value})) {
+    for (const uint64_t number : *numbers) {
+      if (first.number <= number && number <= last.number && !visit({first.owner, first.value, number})) return;
+    }
   }
-  const auto& entries = ordered_indexes_[GetOrderedOffset(index)];
-  std::vector<uint64_t> numbers;
-  for (auto entry = entries.lower_bound({owner, value.value_or(0), 0});
-       entry != entries.end() && entry->owner == owner && (!value || entry->value == *value); ++entry) {
-    numbers.push_back(entry->number);
-  }
-  return numbers;
-}
-
-uint64_t ResourceIndex::FindFirst(Index index, uint64_t owner, uint64_t value) const {
-  const auto& entries = ordered_indexes_[GetOrderedOffset(index)];
-  const auto entry = entries.lower_bound({owner, value, 0});
-  return entry != entries.end() && entry->owner == owner && entry->value == value ? entry->number : 0;
 }
 
 }  // namespace epochwall::api

@@ -12,7 +12,9 @@
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
+#include "absl/functional/function_ref.h"
 #include "control/api/store/address_allocations.h"
+#include "control/api/store/sharded_map.h"
 #include "proto/catalog.pb.h"
 
 namespace epochwall::api {
@@ -40,31 +42,36 @@ std::string EncodeRuleMatch(const proto::Rule& rule);
 // Returns the security group or address group that the rule matches, or 0.
 uint64_t GetRemoteNumber(const proto::Rule& rule);
 
+struct IndexEntry {
+  uint64_t owner;
+  uint64_t value;
+  uint64_t number;
+  auto operator<=>(const IndexEntry&) const = default;
+};
+
 class ResourceIndex {
  public:
+  // (project or security group, kind or kMemberCounter)
+  using Counter = std::pair<uint64_t, int>;
+  static constexpr int kMemberCounter = -1;
+
+  // Returns what `resource` adds to each counter.
+  static absl::InlinedVector<std::pair<Counter, int64_t>, 2> ListUsage(const Resource& resource);
+
   // Either may be null.
   void Replace(const Resource* before, const Resource* after);
 
-  // Ordered by value, then number. In an ordered index, an absent `value` matches all.
-  std::vector<uint64_t> List(Index index, uint64_t owner, std::optional<uint64_t> value) const;
-  // In an ordered index. Returns 0 if there is none.
-  uint64_t FindFirst(Index index, uint64_t owner, uint64_t value) const;
-  // `owner` is a project or, for rules, also a security group.
-  int64_t CountResources(uint64_t owner, ResourceKind kind) const { return GetCount({owner, kind}); }
-  int64_t CountMembers(uint64_t project) const { return GetCount({project, kMemberCounter}); }
+  // Visits the entries from `first` to `last` in order, until `visit` returns false. In a hashed index, the two differ
+  // only in `number`.
+  void VisitEntries(Index index, const IndexEntry& first, const IndexEntry& last,
+                    absl::FunctionRef<bool(const IndexEntry&)> visit) const;
+  int64_t GetCount(const Counter& counter) const;
   const AddressAllocations& GetAllocations() const { return allocations_; }
 
  private:
-  struct Entry {
-    uint64_t owner;
-    uint64_t value;
-    uint64_t number;
-    auto operator<=>(const Entry&) const = default;
-  };
+  using Entry = IndexEntry;
   using Entries = absl::InlinedVector<std::pair<Index, Entry>, 12>;
-  using Counter = std::pair<uint64_t, int>;
-  using HashedIndex = absl::flat_hash_map<std::pair<uint64_t, uint64_t>, absl::InlinedVector<uint64_t, 2>>;
-  static constexpr int kMemberCounter = -1;
+  using HashedIndex = ShardedMap<std::pair<uint64_t, uint64_t>, absl::InlinedVector<uint64_t, 2>>;
   static constexpr size_t kHashedIndexCount = static_cast<size_t>(Index::kProject);
 
   static bool IsHashed(Index index) { return index < Index::kProject; }
@@ -74,7 +81,6 @@ class ResourceIndex {
   void Erase(Index index, const Entry& entry);
   void UpdateUsage(const Resource& resource, int sign);
   void AddToCount(const Counter& counter, int64_t amount);
-  int64_t GetCount(const Counter& counter) const;
 
   std::array<HashedIndex, kHashedIndexCount> hashed_indexes_;
   std::array<absl::btree_set<Entry>, static_cast<size_t>(Index::kCount) - kHashedIndexCount> ordered_indexes_;

@@ -17,7 +17,7 @@ class View {
   View(const RowStore& store, const Caller& caller) : store_(store), caller_(caller) {}
 
   const RowStore& GetStore() const { return store_; }
-  const ResourceIndex& GetIndex() const { return store_.GetIndex(); }
+  IndexReader GetIndex() const { return store_.GetIndex(); }
   const Caller& GetCaller() const { return caller_; }
 
   bool IsVisible(const Resource& resource) const;

@@ -1,0 +1,47 @@
+// What a Catalog shares with its Jobs. Background threads use only `router` and `database`.
+#pragma once
+
+#include <deque>
+
+#include "control/api/catalog.h"
+#include "control/api/history/log_clock.h"
+#include "control/api/rate_limiter.h"
+#include "control/api/router.h"
+
+namespace epochwall::api {
+
+inline int64_t ToUnixSeconds(WallTime time) {
+  return std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()).count();
+}
+
+struct CatalogState {
+  struct UnconfirmedEpoch {
+    Epoch epoch;
+    Epoch previous_epoch;
+    UndoLog undo_log;
+  };
+
+  explicit CatalogState(CatalogOptions options)
+      : router(options.admin_token, std::move(options.initial_relays)), random(std::move(options.random_seed)) {}
+
+  std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const {
+    return router.GetAuthority().Authenticate(store, request.token_digest(), ToUnixSeconds(now));
+  }
+
+  void Keep(Edit& edit) {
+    unconfirmed.push_back({edit.GetEpoch(), head_epoch, edit.Keep()});
+    head_epoch = edit.GetEpoch();
+  }
+
+  const Router router;
+  RandomSource random;
+  Database database;
+  RowStore store{database, {}};  // The rows at `head_epoch`.
+  LogClock log_clock;
+  Epoch head_epoch = 0;
+  std::deque<UnconfirmedEpoch> unconfirmed;
+  RateLimiter read_limiter;
+  RateLimiter write_limiter;
+};
+
+}  // namespace epochwall::api

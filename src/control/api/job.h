@@ -1,0 +1,53 @@
+// One attempt to execute a request, in three steps. The constructor authenticates and admits it, Run() executes it, and
+// Finish() gives a write its epoch. Only Run() takes time in proportion to the request. For a background job it may
+// run on any thread, while the catalog serves other requests; store/database.h explains their isolation.
+#pragma once
+
+#include <exception>
+
+#include "control/api/prepared_write.h"
+#include "control/api/request/api_error.h"
+
+namespace epochwall::api {
+
+class Job {
+ public:
+  // `request` must live, and must not be used otherwise, until Finish(). The catalog may be destroyed at any time.
+  Job(Catalog& catalog, ParsedRequest& request, const RequestTime& time, const ExecutionOptions& options);
+
+  // True if Run() has nothing to do.
+  bool HasResult() const { return result_.has_value(); }
+  void Run();
+  // Afterwards, any thread may destroy the job.
+  Execution Finish(Instant now);
+
+ private:
+  // Runs `step` unless the result is known, and makes what it throws the result.
+  void RunStep(absl::FunctionRef<void()> step);
+  void Start(const RequestTime& time, const ExecutionOptions& options);
+  void StartWrite(const RequestTime& time, const std::vector<LockId>& locks);
+  void Admit(Instant now);
+  void RunWrite();
+  void CommitWrite(Instant now);
+  bool IsRead() const { return request_.method == "GET"; }
+
+  std::shared_ptr<CatalogState> state_;
+  std::optional<PriorityMutex::Guard> guard_;  // Makes a foreground job, and each Finish(), atomic.
+  ParsedRequest& request_;
+  bool is_background_;
+  bool is_dry_run_;
+  Epoch head_epoch_;  // At the start.
+  std::optional<Caller> caller_;
+  std::optional<RowStore> store_;
+
+  std::optional<RandomSource> random_;  // A background job's own.
+  std::optional<EpochPlaceholder> placeholder_;
+  std::optional<Edit> edit_;
+  std::optional<ApiError> refusal_;  // Applies unless the write turns out to be a retry.
+  std::optional<PreparedWrite> prepared_;
+
+  std::optional<Execution> result_;
+  std::exception_ptr failure_;  // Not caused by the request. Finish() rethrows it.
+};
+
+}  // namespace epochwall::api

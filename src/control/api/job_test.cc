@@ -1,0 +1,203 @@
+#include "control/api/job.h"
+
+#include <list>
+#include <random>
+#include <thread>
+
+#include "tests/fixtures/api/catalog_fixture.h"
+
+namespace epochwall::api {
+namespace {
+
+using Outcome = Execution::Outcome;
+
+struct BackgroundRequest {
+  BackgroundRequest(Catalog& catalog, HttpRequest http_request)
+      : request(std::move(http_request)), job(catalog, request, MakeTestTime({}), {.is_background = true}) {}
+
+  ParsedRequest request;
+  Job job;
+};
+
+class JobTest : public CatalogTest {
+ protected:
+  BackgroundRequest StartJob(const Project& project, std::string_view text, HttpHeaders headers = {}) {
+    return {catalog_.GetCatalog(), MakeTestRequest(project.token, text, std::move(headers))};
+  }
+  HttpResponse FinishJob(BackgroundRequest& background) { return catalog_.CheckExecution(background.job.Finish({})); }
+  Outcome GetOutcome(const Project& project, std::string_view text, const ExecutionOptions& options = {}) {
+    return catalog_.GetCatalog().Execute(MakeTestRequest(project.token, text), MakeTestTime({}), options).outcome;
+  }
+};
+
+TEST_F(JobTest, ABackgroundWriteIsInvisibleUntilItTakesTheNextEpoch) {
+  const std::string usage = fmt::format("GET /v2.0/quotas/{}/details", tenant_.id);
+  const json::value old_usage = Call(usage);
+  const HttpHeaders key = {{"idempotency-key", "key"}};
+  BackgroundRequest write = StartJob(tenant_, FormatRule(R"("id": "$20")"), key);
+  write.job.Run();
+  EXPECT_EQ(Send("GET /v2.0/security-group-rules/$20").status, 404);
+  EXPECT_EQ(Call(usage), old_usage);
+  Call(neighbour_, FormatCreate("network", ""));
+
+  const Epoch epoch = GetHead() + 1;
+  const HttpResponse response = FinishJob(write);
+  EXPECT_EQ(json::parse(response.body).at_pointer("/security_group_rule/epoch"), epoch);
+  EXPECT_EQ(Send("GET /v2.0/security-group-rules/$20").body, response.body);
+  EXPECT_EQ(Send(FormatRule(R"("id": "$20")"), key).body, response.body);
+  EXPECT_EQ(Call("GET /v1/history").at_pointer("/history/0/changes/0/after/epoch"), epoch);
+}
+
+TEST_F(JobTest, ASnapshotHidesLaterWritesAndThoseInProgress) {
+  Call(FormatRule(R"("id": "$20")"));
+  const std::string expected_body = Send(admin_, "GET /v2.0/security-groups").body;
+  BackgroundRequest write = StartJob(tenant_, "DELETE /v2.0/security-groups/$3");
+  write.job.Run();
+  BackgroundRequest read = StartJob(admin_, "GET /v2.0/security-groups");
+  EXPECT_EQ(FinishJob(write).status, 204);
+  Call(neighbour_, FormatCreate("security_group", R"("id": "$3")"));
+  read.job.Run();
+  EXPECT_EQ(FinishJob(read).body, expected_body);
+}
+
+TEST_F(JobTest, ASnapshotKeepsHistoryThatExpires) {
+  const std::string expected_body = Send("GET /v1/history").body;
+  BackgroundRequest read = StartJob(tenant_, "GET /v1/history");
+  catalog_.AdvanceTime(31 * 24h);
+  Call(neighbour_, FormatCreate("network", ""));
+  EXPECT_TRUE(Call("GET /v1/history").at("history").as_array().empty());
+  read.job.Run();
+  EXPECT_EQ(FinishJob(read).body, expected_body);
+}
+
+TEST_F(JobTest, OnlyWritesThatDependOnABackgroundWriteWaitForIt) {
+  Call(admin_, FormatCreate("address_group", R"("id": "$10", "shared": true)"));
+  BackgroundRequest write = StartJob(tenant_, FormatRule(R"("id": "$20", "remote_address_group_id": "$10")"));
+  write.job.Run();
+  Call(neighbour_, FormatCreate("security_group", R"("id": "$4")"));
+  const std::string rule = R"("security_group_id": "$4", "direction": "ingress", "remote_address_group_id": "$10")";
+  EXPECT_EQ(GetOutcome(neighbour_, FormatCreate("security_group_rule", rule + R"(, "id": "$20")")), Outcome::kLocked);
+  EXPECT_EQ(GetOutcome(tenant_, FormatCreate("network", "")), Outcome::kLocked);
+  EXPECT_EQ(GetOutcome(admin_, "DELETE /v2.0/security-groups/$3"), Outcome::kLocked);
+  EXPECT_EQ(GetOutcome(admin_, "DELETE /v2.0/address-groups/$10"), Outcome::kLocked);
+  Call(neighbour_, FormatCreate("security_group_rule", rule));
+  Call(admin_, R"(PUT /v2.0/address-groups/$10/add_addresses {"addresses": ["10.0.0.1"]})");
+  EXPECT_EQ(FinishJob(write).status, 201);
+}
+
+TEST_F(JobTest, RollingBackCancelsWritesBeforeAndAfterTheyRun) {
+  const RowMap rows = CopyRows(catalog_.GetCatalog());
+  BackgroundRequest executed = StartJob(tenant_, "DELETE /v2.0/security-groups/$3");
+  BackgroundRequest started = StartJob(neighbour_, FormatCreate("network", ""));
+  executed.job.Run();
+  catalog_.GetCatalog().RollBack(GetHead());
+  started.job.Run();
+  EXPECT_EQ(executed.job.Finish({}).outcome, Outcome::kCancelled);
+  EXPECT_EQ(started.job.Finish({}).outcome, Outcome::kCancelled);
+  EXPECT_EQ(CopyRows(catalog_.GetCatalog()), rows);
+}
+
+TEST_F(JobTest, ShortRequestsWithLargeEffectsExceedTheWorkLimitAndChangeNothing) {
+  const Epoch epoch = GetHead();
+  json::array rules;
+  json::array addresses;
+  for (int index = 1; index <= 200; ++index) {
+    rules.push_back(
+        {{"security_group_id", "$3"}, {"direction", "ingress"}, {"priority", index}, {"remote_group_id", "$4"}});
+  }
+  for (int index = 0; index < 5'000; ++index) addresses.emplace_back(IpAddress::FromV4(index).ToString());
+  Create("security_group", R"("id": "$4")");
+  Create("address_group", R"("id": "$5", "addresses": )" + serialize(addresses));
+  Call("POST /v2.0/security-group-rules " + serialize(json::object{{"security_group_rules", rules}}));
+  Call("POST /v2.0/ports " + serialize(json::object{{"ports", json::array(200, json::object{{"network_id", "$1"}})}}));
+  const RowMap rows = CopyRows(catalog_.GetCatalog());
+  for (const std::string& text : std::vector<std::string>{
+           "GET /v2.0/security-group-rules?sort_key=id&sort_dir=asc&limit=1", "GET /v2.0/ports?device_id=none",
+           "GET /v2.0/security-groups/$3", "GET /v2.0/address-groups/$5", "GET /v1/history?resource_id=none",
+           fmt::format("GET /v1/diff?from={}", epoch), fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch),
+           R"(PUT /v2.0/networks/$1 {"network": {"admin_state_up": false}})", "DELETE /v2.0/security-groups/$3",
+           "DELETE /v2.0/security-groups/$4", "DELETE /v2.0/address-groups/$5",
+           R"(PUT /v2.0/security-groups/$3 {"security_group": {"name": "renamed"}})"}) {
+    EXPECT_EQ(GetOutcome(tenant_, text, {.work_limit = 12 << 10}), Outcome::kTooLarge) << text;
+  }
+  EXPECT_EQ(CopyRows(catalog_.GetCatalog()), rows);
+}
+
+// Few IDs, so that requests of different projects collide.
+std::string MakeRandomWrite(std::mt19937& random) {
+  const auto draw_id = [&] { return fmt::format("${}", 100 + random() % 5); };
+  json::array operations;
+  for (size_t count = 1 + random() % 2; count > 0; --count) {
+    const json::array addresses = {IpAddress::FromV4(random() % 4).ToString()};
+    const json::array choices = {
+        {"POST", "security-groups", {{"security_group", {{"id", draw_id()}, {"default_rules", false}}}}},
+        {"DELETE", "security-groups/" + draw_id(), nullptr},
+        {"POST", "address-groups", {{"address_group", {{"id", draw_id()}, {"shared", random() % 4 != 0}}}}},
+        {"DELETE", "address-groups/" + draw_id(), nullptr},
+        {"PUT", "address-groups/" + draw_id() + "/add_addresses", {{"addresses", addresses}}},
+        {"POST",
+         "security-group-rules",
+         {{"security_group_rule",
+           {{"id", draw_id()},
+            {"security_group_id", draw_id()},
+            {"direction", "ingress"},
+            {"remote_address_group_id", draw_id()}}}}},
+        {"DELETE", "security-group-rules/" + draw_id(), nullptr}};
+    const json::array& choice = choices[random() % choices.size()].as_array();
+    operations.push_back(
+        {{"method", choice[0]}, {"path", "/v2.0/" + std::string(choice[1].as_string())}, {"body", choice[2]}});
+  }
+  return "POST /v1/transactions " + serialize(json::object{{"operations", operations}});
+}
+
+// A second catalog executes each read when it starts and each write when it finishes, one at a time.
+TEST_F(JobTest, ConcurrentRequestsGetTheResponsesOfASerialExecution) {
+  struct RunningRequest {
+    std::unique_ptr<BackgroundRequest> background;
+    std::optional<HttpResponse> expected_response;
+    std::jthread thread;
+  };
+  Catalog& catalog = catalog_.GetCatalog();
+  Catalog serial(MakeTestOptions());
+  for (const auto& [key, value] : CopyRows(catalog)) serial.LoadRow(key, value);
+  serial.FinishLoading(GetHead());
+  const Epoch first_epoch = GetHead();
+  size_t conflict_count = 0;
+  const auto check_execution = [&](const HttpRequest& request, Execution execution,
+                                   std::optional<HttpResponse> expected) {
+    conflict_count += execution.outcome == Outcome::kLocked;
+    if (execution.outcome == Outcome::kLocked) return;
+    if (!expected) expected = serial.Execute(request, MakeTestTime({})).response;
+    ASSERT_EQ(catalog_.CheckExecution(std::move(execution)).body, expected->body) << request.target << request.body;
+  };
+  const std::array tokens = {admin_.token, tenant_.token, neighbour_.token};
+  const std::array reads = {"GET /v2.0/security-groups?sort_key=id&sort_dir=asc&fields=id&fields=epoch",
+                            "GET /v2.0/security-group-rules?sort_key=id&sort_dir=asc",
+                            "GET /v2.0/address-groups?sort_key=id&sort_dir=asc"};
+  std::mt19937 random(1);
+  std::list<RunningRequest> running;
+  for (int step = 0; (step < 4'000 || !running.empty()) && !HasFailure(); ++step) {
+    if (step >= 4'000 || running.size() > random() % 8) {
+      const auto finished = std::next(running.begin(), random() % running.size());
+      finished->thread.join();
+      check_execution(finished->background->request, finished->background->job.Finish({}), finished->expected_response);
+      running.erase(finished);
+      continue;
+    }
+    const bool is_read = random() % 4 == 0;
+    const std::string text = is_read ? reads[random() % reads.size()] : MakeRandomWrite(random);
+    const HttpRequest request = MakeTestRequest(tokens[random() % tokens.size()], text);
+    if (random() % 3 != 0) {
+      check_execution(request, catalog.Execute(request, MakeTestTime({})), std::nullopt);
+      continue;
+    }
+    RunningRequest& started = running.emplace_back(std::make_unique<BackgroundRequest>(catalog, request));
+    if (is_read) started.expected_response = serial.Execute(request, MakeTestTime({})).response;
+    started.thread = std::jthread([&job = started.background->job] { job.Run(); });
+  }
+  EXPECT_GT(conflict_count, 50);
+  EXPECT_GT(GetHead() - first_epoch, 100);
+}
+
+}  // namespace
+}  // namespace epochwall::api

@@ -1,0 +1,127 @@
+#include "control/api/prepared_write.h"
+
+#include <fmt/format.h>
+
+#include "control/api/delta_builder.h"
+#include "control/api/history/changes.h"
+#include "control/api/history/history.h"
+#include "control/api/history/retention.h"
+#include "control/api/request/api_error.h"
+#include "control/api/resources/cluster.h"
+
+namespace epochwall::api {
+namespace {
+
+constexpr size_t kRetainedRowOverheadBytes = 64;
+// The counter, the clock, the digests of an idempotency entry, and what the catalog's owner adds.
+constexpr size_t kCommitBytes = 256;
+
+std::vector<proto::ScopeDelta> BuildDeltas(const RowStore& store, const UndoLog& settled,
+                                           const std::vector<proto::ResourceChange>& changes) {
+  DeltaBuilder builder;
+  for (const proto::ResourceChange& change : changes) builder.Add(change);
+  if (std::ranges::binary_search(settled, MakeKey(RowType::kRelays), {}, &UndoEntry::key)) {
+    builder.AddRelays(FindRelays(store).value());
+  }
+  return builder.Finish();
+}
+
+void AddRows(const RowStore& store, std::span<const UndoEntry> changed_rows, proto::LogRecord& record) {
+  for (const UndoEntry& entry : changed_rows) {
+    proto::RowChange& row = *record.add_rows();
+    row.set_key(entry.key);
+    if (RowValue value = store.Find(entry.key)) row.set_value(std::move(*value));
+  }
+}
+
+}  // namespace
+
+void CompleteRecord(const Edit& edit, size_t first_row_index, proto::LogRecord& record) {
+  const auto rows = std::span(edit.GetUndoLog()).subspan(first_row_index);
+  record.set_epoch(edit.GetEpoch());
+  std::vector<proto::ScopeDelta> deltas;
+  AppendPlacementDeltas(edit.GetStore(), rows, deltas);
+  for (proto::ScopeDelta& delta : deltas) *record.add_deltas() = std::move(delta);
+  AddRows(edit.GetStore(), rows, record);
+}
+
+PreparedWrite::PreparedWrite(const Router& router, Edit& edit, const EpochPlaceholder& placeholder, const Call& call,
+                             const IdempotencyKey* key, proto::WriteResult result)
+    : edit_(edit),
+      key_(key),
+      response_(router.RenderWriteResult(edit.GetStore(), result)),
+      prepared_row_count_(edit.GetUndoLog().size()) {
+  if (key != nullptr && !ShouldStoreResponse(result, response_)) {
+    idempotency_entry_ = placeholder.MakeMessageTemplate(key->EncodeEntry(std::move(result)));
+  }
+  body_ = placeholder.MakeJsonTemplate(std::move(response_.body));
+  std::vector<proto::ResourceChange> changes = ListResourceChanges(edit.GetStore(), edit.GetUndoLog());
+  for (proto::ScopeDelta& delta : BuildDeltas(edit.GetStore(), edit.GetUndoLog(), changes)) {
+    *record_.add_deltas() = std::move(delta);
+  }
+  std::ranges::copy_if(changes, std::back_inserter(placement_changes_),
+                       std::bind_front(AffectsPlacement, std::cref(edit)));
+  for (const auto& [project, entry] : BuildHistoryEntries(edit.GetCaller(), call, std::move(changes))) {
+    history_entries_[project] = placeholder.MakeMessageTemplate(entry.SerializeAsString());
+  }
+  AddRows(edit.GetStore(), edit.GetUndoLog(), record_);
+  CheckRecordSize();
+}
+
+void PreparedWrite::CheckRecordSize() const {
+  size_t record_bytes = record_.ByteSizeLong() + kCommitBytes;
+  size_t largest_row_bytes = 0;
+  const auto add_retained_row = [&](const EpochTemplate& value) {
+    record_bytes += value.bytes.size() + kRetainedRowOverheadBytes;
+    largest_row_bytes = std::max(largest_row_bytes, value.bytes.size() + kCommitBytes);
+  };
+  for (const auto& [project, entry] : history_entries_) add_retained_row(entry);
+  if (key_ != nullptr) add_retained_row(idempotency_entry_ ? *idempotency_entry_ : body_);
+  if (largest_row_bytes > kMaxRowBytes || record_bytes > kMaxChangeBytes) {
+    ThrowTooLarge(fmt::format("The change takes {} bytes to log, too many for one epoch; make it in several steps.",
+                              record_bytes));
+  }
+}
+
+void PreparedWrite::SerializeFields(const EpochPlaceholder& placeholder) {
+  serialized_fields_ = placeholder.MakeMessageTemplate(record_.SerializeAsString());
+  google::protobuf::RepeatedPtrField<proto::RowChange>().Swap(record_.mutable_rows());
+  const size_t delta_bytes = record_.ByteSizeLong();  // Fields are serialized by number, so the deltas come first.
+  const std::vector<size_t>& offsets = serialized_fields_.offsets;
+  if (!offsets.empty() && offsets.front() < delta_bytes) epoch_dependent_delta_bytes_ = delta_bytes;
+}
+
+Execution PreparedWrite::Commit() {
+  const Epoch epoch = edit_.GetEpoch();
+  Execution execution{.response = std::move(response_)};
+  execution.response.body = std::move(body_).FillJson(epoch);
+  execution.response.headers["X-Epochwall-Epoch"] = std::to_string(epoch);
+
+  edit_.WriteCounter();
+  UpdatePlacements(edit_, placement_changes_);
+  std::vector<uint64_t> projects;
+  for (auto& [project, entry] : history_entries_) {
+    edit_.AddRetainedRow(RowType::kHistory, project, 0, std::move(entry).FillMessage(epoch));
+    projects.push_back(project);
+  }
+  ExpireRows(edit_, kHistoryRetention, projects);
+  if (key_ != nullptr) {
+    key_->StoreEntry(edit_, idempotency_entry_ ? std::move(*idempotency_entry_).FillMessage(epoch)
+                                               : key_->EncodeEntry(execution.response, epoch));
+  }
+  ExpireRows(edit_, kIdempotencyRetention, {ToNumber(edit_.GetCaller().tenant)});
+  edit_.SetRow(MakeKey(RowType::kLogClock), edit_.GetLogClock().SerializeAsString());
+
+  if (!serialized_fields_.bytes.empty()) {
+    execution.serialized_fields = std::move(serialized_fields_).FillMessage(epoch);
+    if (epoch_dependent_delta_bytes_ != 0) {
+      record_ = ParseRow<proto::LogRecord>({execution.serialized_fields.data(), epoch_dependent_delta_bytes_});
+    }
+    execution.deltas = TakeDeltas();
+  }
+  CompleteRecord(edit_, prepared_row_count_, record_);
+  execution.record = std::move(record_);
+  return execution;
+}
+
+}  // namespace epochwall::api

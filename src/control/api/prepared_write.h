@@ -1,0 +1,44 @@
+// From an executed edit to its response and log record. The constructor does all that takes time in proportion to the
+// change, and needs no epoch, so it may run on a background thread. Commit() does the rest on the foreground thread.
+#pragma once
+
+#include <map>
+
+#include "control/api/catalog.h"
+#include "control/api/router.h"
+
+namespace epochwall::api {
+
+class PreparedWrite {
+ public:
+  // `edit` is settled, and has `placeholder` as its epoch. `key` may be null. Throws ApiError.
+  PreparedWrite(const Router& router, Edit& edit, const EpochPlaceholder& placeholder, const Call& call,
+                const IdempotencyKey* key, proto::WriteResult result);
+
+  // Moves the serialization of most of the record out of Commit(), which then returns it as `serialized_fields`.
+  void SerializeFields(const EpochPlaceholder& placeholder);
+  // The edit must have its real epoch by now. Adds placements, history, the idempotency result and the clock.
+  Execution Commit();
+  // For a dry run, in place of Commit().
+  Deltas TakeDeltas() { return std::move(*record_.mutable_deltas()); }
+
+ private:
+  void CheckRecordSize() const;
+
+  Edit& edit_;
+  const IdempotencyKey* key_;
+  HttpResponse response_;  // Without its body.
+  EpochTemplate body_;
+  std::map<uint64_t, EpochTemplate> history_entries_;  // By project.
+  std::optional<EpochTemplate> idempotency_entry_;     // Absent if the entry holds the body.
+  std::vector<proto::ResourceChange> placement_changes_;
+  proto::LogRecord record_;
+  size_t prepared_row_count_;
+  EpochTemplate serialized_fields_;
+  size_t epoch_dependent_delta_bytes_ = 0;  // The size of the serialized deltas, if they contain the placeholder.
+};
+
+// Sets the epoch, and adds the rows of `edit` from `first_row_index` on, with the deltas of the placements among them.
+void CompleteRecord(const Edit& edit, size_t first_row_index, proto::LogRecord& record);
+
+}  // namespace epochwall::api

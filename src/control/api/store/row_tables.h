@@ -1,0 +1,82 @@
+// The newest value of every row, and everything that is derived from them.
+// Not thread-safe: requests reach it through a RowStore.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
+#include "control/api/store/placement_rows.h"
+#include "control/api/store/resource_index.h"
+#include "control/api/store/resource_rows.h"
+#include "control/api/store/retained_rows.h"
+#include "control/api/store/row_keys.h"
+
+namespace epochwall::api {
+
+using Rows = absl::btree_map<std::string, std::string, std::less<>>;
+
+// Throws std::runtime_error if `bytes` is corrupt.
+template <typename Message>
+Message ParseRow(std::string_view bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+    throw std::runtime_error("a catalog row is not a " + message.GetTypeName());
+  return message;
+}
+
+struct RowUpdate {
+  RowUpdate(std::string_view row_key, RowValue new_value);
+
+  std::string_view key;
+  RowValue value;
+  // The parsed values of a resource row. RowTables::ReadOldResource() sets `before`.
+  std::optional<Resource> before;
+  std::optional<Resource> after;
+};
+
+class RowTables {
+ public:
+  void ReadOldResource(RowUpdate& update) const;
+  // Returns the previous value.
+  RowValue Apply(RowUpdate& update);
+  // Lets `patch` change fields that no index covers, in place, if the resource exists.
+  void PatchResource(uint64_t number, absl::FunctionRef<void(std::string&)> patch);
+
+  // Pointers and references are valid until the next Apply().
+  const std::string* Find(std::string_view key) const;
+  std::shared_ptr<const Resource> GetProject(uint64_t number) const { return projects_.at(number); }
+  const Rows& GetMemberPages(uint64_t group) const;
+  // Returns FormatPage() of `page`, the current value of `key`.
+  const std::string& GetPageText(std::string_view key, std::string_view page);
+  const RetainedRows& GetRetainedRows(RowType type) const {
+    return type == RowType::kHistory ? history_ : idempotency_;
+  }
+  const PlacementRows& GetPlacements() const { return placements_; }
+  const ResourceIndex& GetIndex() const { return index_; }
+  size_t GetRowCount() const;
+  // Visits rows of every type, in key order.
+  void VisitRowsFrom(std::string_view first_key, RowVisitor visit) const;
+
+ private:
+  RowValue SetResource(RowUpdate& update);
+  RowValue SetMemberPage(std::string_view key, RowValue value);
+  bool VisitMemberPagesFrom(std::string_view first_key, RowVisitor visit) const;
+
+  // One container for each numerous type, so that no edit compares keys among all rows.
+  ResourceRows resources_;
+  PlacementRows placements_;
+  absl::btree_map<uint64_t, Rows> member_pages_;  // By group.
+  Rows other_rows_;
+  RetainedRows history_;
+  RetainedRows idempotency_;
+  ResourceIndex index_;
+  // Each request reads its project several times.
+  absl::flat_hash_map<uint64_t, std::shared_ptr<const Resource>> projects_;
+  // Neutron answers add_addresses with the whole group, so the JSON text of each member page is cached by key.
+  ShardedMap<std::string, std::string> page_texts_;
+};
+
+}  // namespace epochwall::api

@@ -1,0 +1,157 @@
+#include "control/sequencer/request_scheduler.h"
+
+namespace epochwall::sequencer {
+namespace {
+
+using Outcome = api::Execution::Outcome;
+
+// A request occupies its size plus this, so a project may queue about 8,000 small requests or three of the largest.
+constexpr size_t kRequestOverheadBytes = 4 << 10;
+constexpr size_t kMaxProjectQueueBytes = size_t{32} << 20;
+constexpr size_t kMaxQueueBytes = size_t{256} << 20;
+constexpr Duration kQueueTimeout = 5s;
+constexpr Duration kExpiryInterval = 100ms;
+// Between turns, the loop delivers etcd's and the relays' answers and other projects' requests.
+constexpr int kRequestsPerTurn = 8;
+constexpr Duration kMaxTurnTime = 500us;
+// What routing, logging and answering a request take, beyond its execution.
+constexpr Duration kRequestOverheadTime = 30us;
+
+enum BlockingCause { kReadSlot, kWriteSlot, kLock };
+
+void RefuseRequest(Instant now, const ScheduledRequest& request, HttpResponse response) {
+  request.finish(now, {.outcome = Outcome::kCancelled, .response = std::move(response)});
+}
+
+}  // namespace
+
+RequestScheduler::RequestScheduler(ReplicatedLog& log, Executor& executor, uint64_t max_foreground_work)
+    : log_(log),
+      executor_(executor),
+      max_foreground_work_(max_foreground_work),
+      queue_(kMaxProjectQueueBytes, kMaxQueueBytes) {}
+
+void RequestScheduler::Submit(ScheduledRequest request) {
+  const Instant now = request.arrival.monotonic;
+  if (!log_.IsActive()) return RefuseRequest(now, request, MakeNotActiveResponse());
+  // Requests without a valid token share one queue.
+  const auto caller = log_.replica().catalog().Authenticate(*request.request, request.arrival.wall);
+  const TenantId tenant = caller ? caller->tenant : TenantId{};
+  const size_t byte_count = kRequestOverheadBytes + request.request->target.size() + request.request->body.size();
+  if (!queue_.HasRoom(tenant, byte_count)) {
+    return RefuseRequest(now, request, api::MakeErrorResponse(429, "TooManyRequests",
+                                                                   "The project has too many requests waiting."));
+  }
+  queue_.Push(tenant, byte_count, {std::move(request)});
+}
+
+void RequestScheduler::RunTurn(Instant now) {
+  if (!queue_.CanPop() && completed_jobs_.empty()) return;
+  const Instant turn_start = executor_.ReadTime();
+  if (CanFinishJob(now)) FinishJob(now);
+  Instant start = executor_.ReadTime();
+  for (int count = 0; count < kRequestsPerTurn && start < turn_start + kMaxTurnTime; ++count) {
+    if (!queue_.CanPop() || !log_.CanExecute(now)) break;
+    Entry entry = queue_.Pop();
+    const TenantId tenant = entry.tenant;
+    Execute(now, std::move(entry));
+    const Instant end = executor_.ReadTime();
+    queue_.Charge(tenant, kRequestOverheadTime + (end - std::exchange(start, end)));
+  }
+  turn_time_.Observe(start - turn_start);
+}
+
+void RequestScheduler::Execute(Instant now, Entry entry) {
+  QueuedRequest& queued = entry.item;
+  const Duration wait = now - queued.arrival.monotonic;
+  if (wait >= kQueueTimeout) return FinishWithTimeout(now, queued);
+  const api::RequestTime time{now, queued.arrival.wall + wait};
+  if (queued.is_large) return StartJob(time, std::move(entry));
+  if (queued.intercept && std::exchange(queued.intercept, nullptr)(time)) return;
+
+  api::Execution execution = log_.replica().catalog().Execute(
+      *queued.request, time, {.is_dry_run = queued.is_dry_run, .work_limit = max_foreground_work_});
+  queued.is_large = execution.outcome == Outcome::kTooLarge;
+  if (queued.is_large) return StartJob(time, std::move(entry));
+  queue_wait_.Observe(wait);
+  HandleExecution(now, std::move(entry), std::move(execution));
+}
+
+void RequestScheduler::HandleExecution(Instant now, Entry entry, api::Execution execution) {
+  if (execution.outcome == Outcome::kCancelled) execution.response = MakeNotActiveResponse();
+  if (execution.outcome != Outcome::kLocked) return entry.item.finish(now, std::move(execution));
+  entry.item.locks.push_back(execution.lock);
+  queue_.Block(std::move(entry), {kLock, execution.lock});
+}
+
+void RequestScheduler::StartJob(const api::RequestTime& time, Entry entry) {
+  const QueuedRequest& queued = entry.item;
+  std::set<TenantId>& owners = GetJobOwners(entry);
+  if (owners.size() >= executor_.GetConcurrency() || owners.contains(entry.tenant)) {
+    const BlockingCause cause = IsReadRequest(*queued.request) ? kReadSlot : kWriteSlot;
+    return queue_.Block(std::move(entry), {cause, 0});
+  }
+  queue_wait_.Observe(time.monotonic - queued.arrival.monotonic);
+  auto job = std::make_shared<api::Job>(
+      log_.replica().catalog(), *queued.request, time,
+      api::ExecutionOptions{.is_dry_run = queued.is_dry_run, .is_background = true, .locks = queued.locks});
+  if (job->HasResult()) return HandleExecution(time.monotonic, std::move(entry), job->Finish(time.monotonic));
+  owners.insert(entry.tenant);
+  const auto run = [job = job.get()] { job->Run(); };
+  executor_.Run(run, [this, background = BackgroundJob{std::move(entry), log_.undo_count(), std::move(job)}](
+                         Instant now, Duration cpu_time) mutable {
+    queue_.Charge(background.entry.tenant, cpu_time);
+    job_time_.Observe(cpu_time);
+    background.completion_time = now;
+    completed_jobs_.push_back(std::move(background));
+  });
+}
+
+void RequestScheduler::FinishJob(Instant now) {
+  auto [entry, undo_count, job, completion_time] = std::move(completed_jobs_.front());
+  completed_jobs_.pop_front();
+  GetJobOwners(entry).erase(entry.tenant);
+  // Undoing the catalog cancels the writes in progress, and what the other jobs have read may never commit.
+  api::Execution execution = job->Finish(now);
+  if (log_.undo_count() != undo_count) execution = {.outcome = Outcome::kCancelled};
+  HandleExecution(now, std::move(entry), std::move(execution));
+  queue_.Unblock();
+  executor_.Run([job = std::move(job)] {}, nullptr);  // Freeing its memory takes time too.
+}
+
+void RequestScheduler::FinishWithTimeout(Instant now, const QueuedRequest& queued) const {
+  RefuseRequest(now, queued, MakeUnavailableResponse(log_.DescribeProblem(now), false));
+}
+
+Instant RequestScheduler::Poll(Instant now) {
+  if (!log_.IsActive()) {
+    for (const QueuedRequest& queued : queue_.ExtractIf([](const QueuedRequest&) { return true; })) {
+      RefuseRequest(now, queued, MakeNotActiveResponse());
+    }
+  }
+  if (CanFinishJob(now) || (queue_.CanPop() && log_.CanExecute(now))) return now;
+  if (queue_.empty() && completed_jobs_.empty()) return Instant::max();
+  if (now >= next_expiry_time_) {
+    next_expiry_time_ = now + kExpiryInterval;
+    const auto has_expired = [&](const QueuedRequest& queued) {
+      return now >= queued.arrival.monotonic + kQueueTimeout;
+    };
+    for (const QueuedRequest& queued : queue_.ExtractIf(has_expired)) FinishWithTimeout(now, queued);
+    // The log takes no records, so no write in progress can commit in time.
+    while (!completed_jobs_.empty() && now >= completed_jobs_.front().completion_time + kQueueTimeout) {
+      log_.replica().catalog().CancelWrites();
+      FinishJob(now);
+    }
+  }
+  return next_expiry_time_;
+}
+
+void RequestScheduler::WriteMetrics(MetricsWriter& writer) const {
+  writer.AddGauge("controller_queued_requests", "Requests waiting to be executed", queue_.size());
+  writer.AddHistogram("controller_queue_wait_seconds", "From a request's arrival to its execution", queue_wait_);
+  writer.AddHistogram("controller_turn_seconds", "How long requests occupy the sequencer at a time", turn_time_);
+  writer.AddHistogram("controller_large_request_seconds", "CPU time of each request that ran in the background",
+                      job_time_);
+}
+
+}  // namespace epochwall::sequencer

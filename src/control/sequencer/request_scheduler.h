@@ -1,0 +1,78 @@
+// Decides when and where each request executes, so that no project delays another's (journal/large-requests.md).
+//
+// Every request is first tried on the sequencer's thread, with a limit on its work. One that exceeds the limit is
+// undone and becomes a background job on the Executor, so no list of expensive paths has to be kept. A project runs at
+// most one large read and one large write at a time. A request that finds no free slot, or a lock that a large write
+// holds, returns to the queue until a job ends.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "control/api/job.h"
+#include "control/sequencer/executor.h"
+#include "control/sequencer/fair_queue.h"
+#include "control/sequencer/replicated_log.h"
+#include "control/sequencer/responses.h"
+
+namespace epochwall::sequencer {
+
+struct ScheduledRequest {
+  std::shared_ptr<api::ParsedRequest> request;
+  api::RequestTime arrival;
+  // Called once, with kDone or kCancelled, and in both cases a response. A record must be appended before the call returns.
+  std::function<void(Instant now, api::Execution)> finish;
+  // Optional. Called before the first attempt; if it returns true, it has taken the request and `finish` is not called.
+  std::function<bool(const api::RequestTime&)> intercept;
+  bool is_dry_run = false;
+};
+
+class RequestScheduler {
+ public:
+  RequestScheduler(ReplicatedLog& log, Executor& executor, uint64_t max_foreground_work);
+
+  // May finish the request at once.
+  void Submit(ScheduledRequest request);
+  // Executes requests for a bounded time.
+  void RunTurn(Instant now);
+  // Ends the requests that cannot be executed in time, and returns when the next turn is due.
+  Instant Poll(Instant now);
+  void WriteMetrics(MetricsWriter& writer) const;
+
+ private:
+  struct QueuedRequest : ScheduledRequest {
+    bool is_large = false;
+    std::vector<api::LockId> locks;  // Those that aborted an earlier job. The next one takes them before it starts.
+  };
+  using Entry = FairQueue<QueuedRequest>::Entry;
+  struct BackgroundJob {
+    Entry entry;
+    uint64_t undo_count;  // Of the log, at the start.
+    std::shared_ptr<api::Job> job;
+    Instant completion_time;
+  };
+
+  void Execute(Instant now, Entry entry);
+  void HandleExecution(Instant now, Entry entry, api::Execution execution);
+  void StartJob(const api::RequestTime& time, Entry entry);
+  void FinishJob(Instant now);
+  void FinishWithTimeout(Instant now, const QueuedRequest& queued) const;
+  std::set<TenantId>& GetJobOwners(const Entry& entry) { return job_owners_[IsReadRequest(*entry.item.request)]; }
+  // Appending a record must wait for the log. A job that will be discarded need not.
+  bool CanFinishJob(Instant now) const {
+    return !completed_jobs_.empty() && (log_.CanExecute(now) || !log_.IsActive());
+  }
+
+  ReplicatedLog& log_;
+  Executor& executor_;
+  uint64_t max_foreground_work_;
+  FairQueue<QueuedRequest> queue_;
+  std::array<std::set<TenantId>, 2> job_owners_;  // Of writes, and of reads.
+  std::deque<BackgroundJob> completed_jobs_;
+  Instant next_expiry_time_ = Instant::min();
+  LatencyHistogram queue_wait_;
+  LatencyHistogram turn_time_;
+  LatencyHistogram job_time_;
+};
+
+}  // namespace epochwall::sequencer

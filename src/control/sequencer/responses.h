@@ -1,0 +1,25 @@
+// The responses that the sequencer gives in place of the catalog's.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "control/api/request/api_error.h"
+
+namespace epochwall::sequencer {
+
+// The request had no effect, and belongs with ReplicatedLog::GetActiveController(). Clients never see this status.
+inline constexpr int kNotActiveStatus = 421;
+inline constexpr int kUnavailableStatus = 503;
+
+inline bool IsReadRequest(const HttpRequest& request) { return request.method == "GET" || request.method == "HEAD"; }
+
+inline HttpResponse MakeNotActiveResponse() { return {.status = kNotActiveStatus}; }
+
+inline HttpResponse MakeUnavailableResponse(std::string_view problem, bool may_have_effect) {
+  return api::MakeErrorResponse(
+      kUnavailableStatus, "ServiceUnavailable",
+      fmt::format("The request {}: {}.", may_have_effect ? "may or may not take effect" : "was not executed",
+                  problem.empty() ? "the active controller was replaced, is unreachable or is overloaded" : problem));
+}
+
+}  // namespace epochwall::sequencer

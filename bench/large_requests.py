@@ -79,7 +79,7 @@ def main() -> None:
                 cluster.start("--hosts", 1)
                 measure_loads(cluster, list(LOADS) if load == "all" else load.split("+"), options)
             finally:
-                cluster.stop()
+                cluster.destroy()
 
 
 if __name__ == "__main__":

@@ -14,6 +14,7 @@ struct ImportedEntry {
   bool is_confirmed = false;
   bool is_closed = false;
   Epoch admission_epoch = 0;
+  Epoch file_epoch = 0;  // The file's writer had applied this epoch, so the file is stale for any later binding.
 
   bool operator==(const ImportedEntry&) const = default;
 };

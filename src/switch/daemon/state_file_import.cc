@@ -1,13 +1,17 @@
 #include "switch/daemon/state_file_import.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cstring>
 #include <random>
 
 #include "absl/numeric/int128.h"
+#include "common/clock.h"
 #include "common/crypto.h"
+#include "common/files.h"
+#include "common/logging.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -28,6 +32,8 @@ struct FileHeader {
   uint64_t clocks;
   uint64_t salt;
   std::array<char, 32> identity_digest;
+  uint64_t incarnation;
+  uint64_t push_clock;
 };
 
 struct BlockHeader {
@@ -68,7 +74,7 @@ struct StoredEntry {
   uint16_t kind;
   uint16_t flags;
   uint64_t remote_port;
-  uint64_t verdict;
+  uint64_t verdict;  // Its epoch, shifted left by one.
   uint64_t position;
   uint64_t peer_and_time;
   uint32_t checksum;
@@ -139,7 +145,14 @@ void AppendRows(std::string_view block, const Checksummer& checksummer, std::vec
   }
 }
 
-conntrack::ImportedEntry ConvertRow(const Row& row) {
+// The push clock has the low 40 bits of the epoch at which the table last changed.
+Epoch ComputeFileEpoch(const FileHeader& header, const std::vector<Row>& rows) {
+  Epoch epoch = 0;
+  for (const Row& row : rows) epoch = std::max({epoch, row.admission_epoch, row.entry.verdict >> 1});
+  return std::max(epoch, epoch >> 40 << 40 | header.push_clock >> 24);
+}
+
+conntrack::ImportedEntry ConvertRow(const Row& row, Epoch file_epoch) {
   const auto& [entry, admission_epoch, words] = row;
   const IpFamily family = (entry.kind & StoredEntry::kIpv6) != 0 ? IpFamily::kV6 : IpFamily::kV4;
   return {
@@ -153,7 +166,15 @@ conntrack::ImportedEntry ConvertRow(const Row& row) {
       .is_initiator = entry.HasFlags(StoredEntry::kInitiator),
       .is_confirmed = entry.IsTcp() || (entry.flags & StoredEntry::kOpeningOrGuessed) == 0,
       .is_closed = entry.HasFlags(StoredEntry::kResetInSequence) || entry.HasFlags(StoredEntry::kBothFinsAcknowledged),
-      .admission_epoch = admission_epoch};
+      .admission_epoch = admission_epoch,
+      .file_epoch = file_epoch};
+}
+
+// Of a link itself, not of its target.
+std::optional<Duration> GetModificationTime(const fs::path& path) {
+  struct stat status{};
+  if (lstat(path.c_str(), &status) != 0) return std::nullopt;
+  return status.st_mtim.tv_sec * 1s + Duration(status.st_mtim.tv_nsec);
 }
 
 }  // namespace
@@ -177,7 +198,26 @@ std::vector<conntrack::ImportedEntry> ParseStateFile(std::string_view contents, 
   std::ranges::sort(rows, {}, [](const Row& row) { return std::pair(row.GetKey(), row.entry.kind); });
   rows.erase(std::ranges::unique(rows, {}, &Row::GetKey).begin(), rows.end());
   std::vector<conntrack::ImportedEntry> entries(rows.size());
-  std::ranges::transform(rows, entries.begin(), ConvertRow);
+  std::ranges::transform(rows, entries.begin(),
+                         [epoch = ComputeFileEpoch(header, rows)](const Row& row) { return ConvertRow(row, epoch); });
+  return entries;
+}
+
+std::optional<std::vector<conntrack::ImportedEntry>> ReadStateFile(const fs::path& path, const fs::path& token_path,
+                                                                   std::string_view cluster_id,
+                                                                   std::string_view host_id) {
+  const std::optional<Duration> file_time = GetModificationTime(path);
+  if (!file_time) return std::nullopt;
+  std::vector<conntrack::ImportedEntry> entries;
+  try {
+    // A link has no target after a reboot.
+    if (fs::exists(path)) entries = ParseStateFile(ReadFile(path), cluster_id, host_id);
+  } catch (const std::exception& error) {
+    spdlog::warn("ignoring {}: {}", path.string(), error.what());
+    return std::nullopt;
+  }
+  spdlog::info("importing {} connections from {}", entries.size(), path.string());
+  if (file_time > GetModificationTime(token_path)) fs::remove(token_path);
   return entries;
 }
 

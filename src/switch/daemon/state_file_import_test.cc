@@ -8,6 +8,7 @@
 #include <random>
 
 #include "common/atomic_file.h"
+#include "common/clock.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -23,6 +24,11 @@ std::string ReadReleasedFile() {
   std::string contents(1 << 20, '\0');
   contents.resize(gzread(file.get(), contents.data(), contents.size()));
   return contents;
+}
+
+fs::path CreateTemporaryDirectory() {
+  std::string name = testing::TempDir() + "epochwall-test-XXXXXX";
+  return mkdtemp(name.data());
 }
 
 // What the checksum covers.
@@ -46,6 +52,7 @@ TEST(StateFileImportTest, ReadsTheConnectionsOfAReleasedFile) {
     descriptions.push_back(DescribeIdentity(entry) + (entry.is_confirmed ? "" : " tentative") +
                            (entry.is_closed ? " closed" : ""));
     EXPECT_EQ(entry.admission_epoch, 12);
+    EXPECT_EQ(entry.file_epoch, 12);
   }
   // 1006 is an unanswered SYN. 1007 lacks the handshake's last ACK. On the tuples of 1008 and 1009 the server sent a
   // SYN of its own, which was answered only on 1009. The receiver of 1010 was down.
@@ -87,9 +94,25 @@ TEST(StateFileImportTest, DamageLosesEntriesButInventsNone) {
   EXPECT_LT(surviving_count, kRoundCount * expected.size());
 }
 
+TEST(StateFileImportTest, FileThatIsNewerThanTheTokenInvalidatesIt) {
+  const fs::path directory = CreateTemporaryDirectory();
+  const fs::path path = directory / "connections";
+  const fs::path token_path = directory / "token";
+  WriteFileAtomically(token_path, "");
+  EXPECT_FALSE(ReadStateFile(path, token_path, kClusterId, "host-0"));
+  WriteFileAtomically(path, ReadReleasedFile());
+  for (const Duration token_age : {-1s, 1s}) {
+    fs::last_write_time(token_path, fs::last_write_time(path) - token_age);
+    EXPECT_FALSE(ReadStateFile(path, token_path, kClusterId, "host-1"));
+    EXPECT_TRUE(fs::exists(token_path));
+    EXPECT_THAT(ReadStateFile(path, token_path, kClusterId, "host-0"), testing::Optional(testing::SizeIs(9)));
+    EXPECT_EQ(fs::exists(token_path), token_age < 0s);
+  }
+  fs::remove_all(directory);
+}
+
 TEST(StateFileImportTest, RemovesALinkedFileOnlyForItsOwner) {
-  std::string name = testing::TempDir() + "epochwall-test-XXXXXX";
-  const fs::path directory = mkdtemp(name.data());
+  const fs::path directory = CreateTemporaryDirectory();
   WriteFileAtomically(directory / "hash.table", "contents");
   fs::create_symlink(directory / "owner/connections", directory / "hash.owner");
   for (const char* state_directory : {"owner", "copy"}) {

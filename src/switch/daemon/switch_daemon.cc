@@ -6,6 +6,7 @@
 #include "common/logging.h"
 #include "common/segment_path.h"
 #include "switch/daemon/file_lock.h"
+#include "switch/daemon/state_file_import.h"
 #include "switch/daemon/switch_metrics.h"
 
 namespace epochwall::vswitch {
@@ -19,6 +20,9 @@ std::vector<packet::TunnelKey> ReadTunnelKeys(const proto::SwitchConfig& config)
 // by the first poll after this delay instead, at the latest by a lease renewal.
 constexpr Duration kStorageDelay = 100ms;
 constexpr Duration kOrphanScanInterval = 60s;
+constexpr Duration kImportPollInterval = 50ms;
+constexpr char kTokenFileName[] = "token";
+constexpr char kStateFileName[] = "connections";
 // Well below the timeouts of the messages between switches, which wait too.
 constexpr uint32_t kMaxCoalescingMicroseconds = 5000;
 
@@ -56,7 +60,7 @@ std::filesystem::path GetStatePath(const Daemon& daemon, const char* name) {
 }
 
 SharedSegment OpenSegment(const Daemon& daemon, const datapath::Config& config) {
-  return {GetSegmentPath(config.cluster_id, config.host_id), GetStatePath(daemon, "token"),
+  return {GetSegmentPath(config.cluster_id, config.host_id), GetStatePath(daemon, kTokenFileName),
           datapath::Datapath::GetMaxStorageSize(config.max_entries)};
 }
 
@@ -70,9 +74,12 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
       logging_(std::in_place, *storage_thread_),
       lock_(LockStateDirectory(daemon.config().state_dir())),
       io_(daemon.loop(), MakeIoOptions(daemon.config().switch_(), options_.datapath.tunnel_address), *this),
+      imported_entries_(ReadStateFile(GetStatePath(daemon, kStateFileName), GetStatePath(daemon, kTokenFileName),
+                                      options_.datapath.cluster_id, options_.datapath.host_id)),
       segment_(OpenSegment(daemon, options_.datapath)),
       cache_file_(GetStatePath(daemon, "policy")),
       links_(daemon.loop(), daemon.tls(), daemon.local_address()),
+      import_timer_(daemon.loop()),
       orphan_scan_timer_(daemon.loop()),
       poll_timer_(daemon.loop()) {
   // Initializing OpenSSL overlaps with loading the files. The first connection attempt reports a failure.
@@ -83,11 +90,11 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
       spdlog::error("cannot initialize TLS: {}", error.what());
     }
   });
-  core_.emplace(BootClock::now(), options_, SwitchCore::Dependencies{segment_, cache_file_, io_, links_, *this});
+  CreateCore();
   attach_server_.emplace(daemon.loop(), daemon.config().cluster_id(), options_.datapath.tunnel_address, core_->store(),
                          io_.tun_ports());
   const datapath::Status status = core_->datapath().GetStatus();
-  if (status.discarded_state_file) spdlog::warn("discarded a corrupt or foreign state file");
+  if (status.discarded_state_file) spdlog::warn("discarded a damaged connection table");
   spdlog::info("loaded epoch {} and {} connections", core_->store().applied_epoch(), status.attached_entry_count);
 
   daemon.AddReloadReader([this] { reloaded_keys_ = ReadTunnelKeys(daemon_.config().switch_()); });
@@ -106,6 +113,21 @@ SwitchDaemon::~SwitchDaemon() {
   logging_.reset();
   policy_thread_.reset();
   storage_thread_.reset();
+}
+
+void SwitchDaemon::CreateCore() {
+  SwitchCore::Options options = options_;
+  if (imported_entries_) options.datapath.imported_entries = std::move(*imported_entries_);
+  core_.emplace(BootClock::now(), options, SwitchCore::Dependencies{segment_, cache_file_, io_, links_, *this});
+  if (std::exchange(imported_entries_, std::nullopt)) RemoveStateFileAfterImport();
+}
+
+void SwitchDaemon::RemoveStateFileAfterImport() {
+  if (core_->datapath().GetStatus().has_pending_import) {
+    import_timer_.StartAfter(kImportPollInterval, [this] { RemoveStateFileAfterImport(); });
+  } else {
+    storage_thread_->Post([path = GetStatePath(daemon_, kStateFileName)] { RemoveStateFile(path); });
+  }
 }
 
 void SwitchDaemon::RunInBackground(BackgroundQueue queue, std::function<void()> work,

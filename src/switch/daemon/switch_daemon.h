@@ -35,6 +35,8 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
   void HandleClose(Instant now, replication::LinkId link) override;
   Instant Poll(Instant now) override;
 
+  void CreateCore();
+  void RemoveStateFileAfterImport();
   void SchedulePoll(Instant deadline);
   void RegisterMonitoring();
   std::vector<std::string> ListOwnProblems() const;
@@ -46,12 +48,14 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
   std::optional<BackgroundLogging> logging_;
   FileDescriptor lock_;
   PacketIo io_;
+  std::optional<std::vector<conntrack::ImportedEntry>> imported_entries_;  // Until the core has taken them.
   SharedSegment segment_;
   DiskCacheFile cache_file_;
   replication::LinkDriver links_;
   std::optional<SwitchCore> core_;
   std::optional<AttachServer> attach_server_;
   std::vector<packet::TunnelKey> reloaded_keys_;
+  Timer import_timer_;
   Timer orphan_scan_timer_;
   Timer poll_timer_;
   Instant poll_deadline_ = Instant::max();

@@ -17,6 +17,7 @@ Epoch FindListing(const policy::Placement& placement, HostNumber host) {
 Replicator::Replicator(Context& context, Listener& listener, std::span<const conntrack::ImportedEntry> imported_entries)
     : context_(context), listener_(listener) {
   for (const conntrack::ImportedEntry& entry : imported_entries) {
+    import_epoch_ = std::max(import_epoch_, entry.file_epoch);
     imported_records_[entry.port].push_back(
         {conntrack::Key::FromTuple(entry.tuple), entry.remote_port, entry.admission_epoch,
          static_cast<uint32_t>(context.GenerateNonzero()),
@@ -124,7 +125,7 @@ void Replicator::BindPort(Partition& partition, const policy::Placement& placeme
   }
   if (context_.store.FindPort(header.port) == nullptr) return ErasePort(header.port);
   auto imported = imported_records_.extract(header.port);
-  const bool imports = imported && placement.binding == policy::kInitialBinding && !header.is_restored;
+  const bool imports = imported && placement.binding <= import_epoch_ && !header.is_restored;
   const auto [position, is_new] = ports_.try_emplace(header.port, context_, scheduler_, partition,
                                                      imports ? std::move(imported.mapped()) : std::vector<Record>());
   if (is_new) listener_.HandleBinding(header.port, position->second);

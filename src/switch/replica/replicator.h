@@ -65,6 +65,7 @@ class Replicator {
   Listener& listener_;
   bool is_active_ = false;
   std::map<PortId, std::vector<Record>> imported_records_;
+  Epoch import_epoch_ = policy::kInitialBinding;
   Scheduler scheduler_;
   std::map<PortId, ReplicatedPort> ports_;
   std::set<PortId> uncommitted_ports_;

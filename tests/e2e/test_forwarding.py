@@ -85,3 +85,9 @@ def test_subnets_of_a_network_reach_each_other_and_networks_do_not(tenant: Tenan
         subnet = tenant.api.create_resource("subnet", network_id=network, ip_version=4, cidr=cidr)["id"]
         server = tenant.create_vm(1, [group], network_id=network, fixed_ips=[{"subnet_id": subnet}])
         check(client, server, build_udp(client.address, server.address, 5000, 80))
+
+
+def test_udp_reaches_a_ports_own_address_with_equal_l4_ports(tenant: Tenant) -> None:
+    vm = tenant.create_vm(0, [tenant.create_open_security_group()])
+    for payload in (b"first", b"second", b"third"):
+        assert_delivered(vm, vm, build_udp(vm.address, vm.address, 5000, 5000, payload))

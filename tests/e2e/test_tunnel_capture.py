@@ -59,8 +59,9 @@ def test_tshark_decodes_the_tunnel(private_network: PrivateNetwork, start_cluste
     assert [client.address6] in decode_fields(path, "geneve && udp.dstport == 4002", ["ipv6.src"])
     assert decode_fields(path, "geneve && _ws.malformed", ["frame.number"]) == []
 
-    fields = ["epochwall.stamp", "epochwall.source_port", "epochwall.destination_port", "epochwall.flags.opening"]
-    [[stamp, *values]] = decode_fields(path, syn_filter, fields,
-                                       "-X", f"lua_script:{REPOSITORY / 'tools/wireshark/epochwall.lua'}")
-    assert int(stamp) >= server.port["epoch"]
-    assert values == [str(client.port_number), str(server.port_number), "1"]
+    fields = ["epochwall.stamp", "epochwall.destination_binding_distance", "epochwall.source_port",
+              "epochwall.destination_port", "epochwall.flags.has_entry", "epochwall.flags.allows_source"]
+    [[stamp, distance, *values]] = decode_fields(path, syn_filter, fields,
+                                                 "-X", f"lua_script:{REPOSITORY / 'tools/wireshark/epochwall.lua'}")
+    assert int(stamp) - int(distance) == server.port["epoch"]
+    assert values == [str(client.port_number), str(server.port_number), "0", "1"]

@@ -3,7 +3,7 @@
 -- The layout is in docs/formats.md.
 
 local OPTION_CLASS = 0xff45
-local PACKET_OPTION, MESSAGE_OPTION = 0x81, 0x82
+local PACKET_OPTION, MESSAGE_OPTION = 0x83, 0x84
 local GENEVE_HEADER_SIZE = 8
 
 local protocol = Proto("epochwall", "Epochwall tunnel option")
@@ -21,23 +21,24 @@ local COMMON_FIELDS = {
 }
 local OPTION_FIELDS = {
   [PACKET_OPTION] = {
-    {28, 8, ProtoField.uint64("epochwall.stamp", "Stamp (allowed at epoch)")},
+    {28, 8, ProtoField.uint64("epochwall.stamp", "Stamp (epoch of the verdict)")},
     {36, 8, ProtoField.uint64("epochwall.source_port", "Source port number")},
     {44, 8, ProtoField.uint64("epochwall.destination_port", "Destination port number")},
-    {52, 8, ProtoField.uint64("epochwall.birth", "Birth (milliseconds since 1970; not for TCP)")},
-    {60, 2, ProtoField.uint16("epochwall.src_port", "L4 source port")},
-    {62, 2, ProtoField.uint16("epochwall.dst_port", "L4 destination port")},
-    {67, 1, ProtoField.uint8("epochwall.protocol", "IP protocol")},
-    define_flag("from_initiator", "From the initiator", 0x01),
-    define_flag("opening", "Opening", 0x02),
-    define_flag("guessed", "Guessed orientation", 0x04),
-    define_flag("unverified", "Unverified", 0x08),
-    define_flag("redirected", "Redirected", 0x10),
+    {52, 4, ProtoField.uint32("epochwall.source_binding_distance", "Stamp less the source port's binding")},
+    {56, 4, ProtoField.uint32("epochwall.destination_binding_distance", "Stamp less the destination port's binding")},
+    {60, 4, ProtoField.uint32("epochwall.entry_id", "Entry ID, or a later fragment's L4 ports", base.HEX)},
+    {64, 7, ProtoField.uint64("epochwall.network", "Network number")},
+    {71, 1, ProtoField.uint8("epochwall.protocol", "IP protocol")},
+    define_flag("has_entry", "The sender has an entry", 0x01),
+    define_flag("confirmed", "The entry is confirmed", 0x02),
+    define_flag("from_initiator", "The source is the initiator", 0x04),
+    define_flag("allows_source", "Allowed with the source as initiator", 0x08),
+    define_flag("allows_destination", "Allowed with the destination as initiator", 0x10),
     define_flag("icmp_reply", "ICMP reply", 0x20),
+    define_flag("redirected", "Redirected", 0x40),
   },
   [MESSAGE_OPTION] = {
-    {28, 2, ProtoField.uint16("epochwall.message.size", "Message size")},
-    {30, 1, ProtoField.uint8("epochwall.message.type", "Message type")},
+    {28, 2, ProtoField.uint16("epochwall.message.size", "Size of the messages")},
   },
 }
 

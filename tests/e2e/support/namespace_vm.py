@@ -1,9 +1,11 @@
 """VMs that are network namespaces with the kernel's own stack, attached with `epochwall port attach`."""
 
 import subprocess
+import sys
 import uuid
 from collections.abc import Callable, Sequence
 
+from . import tcp_peer
 from .packets import is_ipv6
 from .vm import Tenant
 from .waiting import wait_until
@@ -47,6 +49,14 @@ class NamespaceVm:
         process = self.start(*command)
         wait_until(lambda: self.run("ss", "-Hltn", f"sport = :{tcp_port}").stdout, f"{command} listens")
         return process
+
+    def run_tcp_peer(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        return self.run(sys.executable, tcp_peer.__file__, *arguments, check=check)
+
+    def start_tcp_peer_server(self) -> None:
+        # A later timestamp would let any SYN replace a socket in TIME_WAIT.
+        self.run("sh", "-c", "echo 0 > /proc/sys/net/ipv4/tcp_timestamps")
+        self.start_server(tcp_peer.SERVER_PORT, sys.executable, tcp_peer.__file__, "serve")
 
     def wait_for_socket(self, tcp_state: str) -> None:
         wait_until(lambda: self.run("ss", "-Htn", "state", tcp_state).stdout, f"a socket is in state {tcp_state}")

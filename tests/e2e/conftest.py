@@ -116,6 +116,14 @@ def mutant_build_directory() -> Path:
     return Path(os.environ["EPOCHWALL_MUTANT_BUILD_DIR"]).resolve()
 
 
+@pytest.fixture(scope="session")
+def released_build_directory() -> Path:
+    """As made by tools/build_last_release.sh."""
+    if "EPOCHWALL_RELEASED_BUILD_DIR" not in os.environ:
+        pytest.skip("EPOCHWALL_RELEASED_BUILD_DIR is not set")
+    return Path(os.environ["EPOCHWALL_RELEASED_BUILD_DIR"]).resolve()
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport() -> Generator[None, Any, None]:
     report = (yield).get_result()

@@ -1,10 +1,7 @@
 """The rolling upgrade of relays and controllers, under switches of the previous release."""
 
-import os
 from collections.abc import Callable
 from pathlib import Path
-
-import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
@@ -13,9 +10,9 @@ from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
 
 
-@pytest.mark.skipif("EPOCHWALL_RELEASED_BUILD_DIR" not in os.environ, reason="EPOCHWALL_RELEASED_BUILD_DIR is not set")
-def test_released_switches_enforce_edits_at_every_step(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(3, build_directory=Path(os.environ["EPOCHWALL_RELEASED_BUILD_DIR"]).resolve())
+def test_released_switches_enforce_edits_at_every_step(start_cluster: Callable[..., Cluster],
+                                                       released_build_directory: Path) -> None:
+    cluster = start_cluster(3, build_directory=released_build_directory)
     tenant = Tenant(cluster)
     group_id = tenant.create_security_group()
     rule_id = tenant.create_rule(group_id, protocol="tcp")

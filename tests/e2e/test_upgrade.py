@@ -19,11 +19,9 @@ SWITCHES = [f"switch-{index}" for index in range(HOST_COUNT)]
 
 
 @pytest.fixture
-def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+def cluster(start_cluster: Callable[..., Cluster], released_build_directory: Path) -> Cluster:
     """Runs the released programs. Each node that restarts is upgraded."""
-    if "EPOCHWALL_RELEASED_BUILD_DIR" not in os.environ:
-        pytest.skip("EPOCHWALL_RELEASED_BUILD_DIR is not set")
-    cluster = start_cluster(HOST_COUNT, build_directory=Path(os.environ["EPOCHWALL_RELEASED_BUILD_DIR"]).resolve())
+    cluster = start_cluster(HOST_COUNT, build_directory=released_build_directory)
     cluster.build_directory = BUILD_DIRECTORY
     return cluster
 
@@ -41,8 +39,10 @@ def list_state_files(cluster: Cluster) -> list[Path]:
     return links + [link.resolve(strict=True) for link in links]
 
 
-@pytest.mark.parametrize("is_killed", [False, True], ids=["stopped", "killed"])
-def test_upgrade_keeps_allowed_and_blocked_connections(cluster: Cluster, tenant: Tenant, is_killed: bool) -> None:
+@pytest.mark.parametrize("is_killed, batch_size", [(False, HOST_COUNT), (True, HOST_COUNT), (False, 1)],
+                         ids=["stopped", "killed", "one_by_one"])
+def test_upgrade_keeps_allowed_and_blocked_connections(cluster: Cluster, tenant: Tenant, is_killed: bool,
+                                                       batch_size: int) -> None:
     """A stopped switch leaves a regular state file, and a killed one a link into /dev/shm."""
     idle_pairs, busy_pairs, blocked_pairs, wiped_pairs = (open_revoked_pairs(tenant) for _ in range(4))
     tenant.migrate_vm(idle_pairs[1].server, 2)
@@ -65,7 +65,7 @@ def test_upgrade_keeps_allowed_and_blocked_connections(cluster: Cluster, tenant:
         with Traffic(allowed):
             if is_killed:
                 cluster.kill_nodes(*SWITCHES)
-            cluster.run_command("node", "restart", "--role", "switch", "--batch-size", HOST_COUNT)
+            cluster.run_command("node", "restart", "--role", "switch", "--batch-size", batch_size)
     assert denied_traffic.count_lost_packets() == denied_traffic.sent_count
 
     for pair in idle_pairs + busy_pairs + blocked_pairs:

@@ -4,19 +4,24 @@ import json
 import re
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+import time_connects
 from epochwall_testbed import EpochwallTestbed
 from load_driver import Report, Testbed, finish_load
 from ovs_testbed import attach_namespaces
 from support.namespace_vm import NamespaceVm
+from support.waiting import wait_until
 
 Figures = dict[str, float]
 
 CONNECTION_COUNT = 50_000
+CLOSED_TIMEOUT_SECONDS = 30
 
 
 def get_boot_time() -> float:
@@ -135,16 +140,28 @@ def get_cpu_seconds(process_id: int) -> float:
     return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{process_id}/task").glob("*/schedstat")) / 1e9
 
 
+def get_total_memory_bytes(testbed: EpochwallTestbed) -> float:
+    """Return the private and shared memory of all switches."""
+    cluster = testbed.cluster
+    return sum(read_memory_megabytes(cluster.get_process_id(name))["Anonymous"] * 2**20
+               + cluster.get_segment_path(name).stat().st_blocks * 512 for name in cluster.get_node_names("switch"))
+
+
 def measure_entry_memory(testbed: EpochwallTestbed, connection_count: int = 1_000_000) -> Figures:
-    """The growth of the switch's resident memory, which includes the backups that it holds for other switches."""
-    start_count, start_size = testbed.connection_count, read_memory_megabytes(testbed.get_process_id())["Rss"]
+    """A connection has an entry at each end, and each entry has a replica on every other switch."""
+    start_count, start_size = testbed.connection_count, get_total_memory_bytes(testbed)
     testbed.open_connections(connection_count)
-    growth = read_memory_megabytes(testbed.get_process_id())["Rss"] - start_size
-    return {"bytes per connection": growth * 2**20 / (connection_count - start_count)}
+    testbed.cluster.wait_until_replicated()
+    added_count, growth = connection_count - start_count, get_total_memory_bytes(testbed) - start_size
+    testbed.run_load(phase="reset", first_connection=start_count, connection_count=added_count, rate=testbed.open_rate)
+    time.sleep(2 * CLOSED_TIMEOUT_SECONDS)
+    return {"bytes per connection": growth / added_count,
+            "bytes per copy of an entry": growth / (2 * added_count * len(testbed.hosts)),
+            "% kept after expiry": (get_total_memory_bytes(testbed) - start_size) / growth * 100}
 
 
-def restart_under_load(testbed: EpochwallTestbed, wipe: bool) -> tuple[float, float]:
-    """Return the seconds from exec until packets pass both ways, and until the last lost packet."""
+def restart_under_load(testbed: EpochwallTestbed, wipe: bool) -> Figures:
+    """Return the seconds from exec until each milestone, and the longest delay of a packet."""
     cluster, window_seconds = testbed.cluster, 0.002
     command = Path(f"/proc/{testbed.get_process_id()}/cmdline").read_text().split("\0")[:-1]
     cluster.wait_until_switches_recovered()
@@ -156,6 +173,9 @@ def restart_under_load(testbed: EpochwallTestbed, wipe: bool) -> tuple[float, fl
     start_time = get_boot_time()
     process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
     try:
+        wait_until(lambda: cluster.is_healthy("switch-0") and not testbed.get_metric("switch_restoring"),
+                   "switch-0 has restored its table", interval=0.005)
+        healthy_time = get_boot_time()
         report = finish_load(load)
     finally:
         process.kill()
@@ -163,16 +183,17 @@ def restart_under_load(testbed: EpochwallTestbed, wipe: bool) -> tuple[float, fl
         cluster.start_nodes("switch-0")
     lossy_count = max(count for count, window in enumerate(report["windows"], 1) if window["received"] < window["sent"])
     first_time = report["both_ways_time"]
-    return first_time - start_time, max(first_time, report["start_time"] + lossy_count * window_seconds) - start_time
+    return {"both ways": first_time - start_time,
+            "no more loss": max(first_time, report["start_time"] + lossy_count * window_seconds) - start_time,
+            "healthy": healthy_time - start_time, "longest delay": report["max_us"] / 1e6}
 
 
 def measure_restart(testbed: EpochwallTestbed, connection_count: int, wipe: bool) -> Figures:
     if testbed.connection_count < connection_count:
         testbed.open_connections(connection_count)
-    first_times, complete_times = zip(*(restart_under_load(testbed, wipe) for _ in range(3)))
-    return {"both ways, median ms": statistics.median(first_times) * 1e3,
-            "no more loss, median ms": statistics.median(complete_times) * 1e3,
-            "no more loss, max ms": max(complete_times) * 1e3}
+    runs = [restart_under_load(testbed, wipe) for _ in range(3)]
+    return {**{f"{name}, median ms": statistics.median(run[name] for run in runs) * 1e3 for name in runs[0]},
+            "no more loss, max ms": max(run["no more loss"] for run in runs) * 1e3}
 
 
 def run_iperf3(client_namespace: str, server_namespace: str, server_address: str) -> Figures:
@@ -192,10 +213,21 @@ def measure_tcp_stream(testbed: Testbed) -> Figures:
     if not isinstance(testbed, EpochwallTestbed):
         with attach_namespaces(testbed) as namespaces:
             return run_iperf3(namespaces[0], namespaces[1], testbed.hosts[1]["vms"][0]["address"])
+    with attach_vms(testbed, 0, 1) as (client, server):
+        return run_iperf3(client.name, server.name, server.address)
+
+
+@contextmanager
+def attach_vms(testbed: EpochwallTestbed, *host_indexes: int) -> Iterator[list[NamespaceVm]]:
     with ExitStack() as stack:
-        vms = [NamespaceVm(testbed.tenant, index, [testbed.group_id]) for index in range(2)]
+        vms = [NamespaceVm(testbed.tenant, index, [testbed.group_id]) for index in host_indexes]
         for vm in vms:
             stack.callback(vm.close)
             testbed.cluster.run_command("port", "attach", vm.id, "--netns", vm.name)
-        figures = run_iperf3(vms[0].name, vms[1].name, vms[1].address)
-    return figures
+        yield vms
+
+
+def measure_connect(testbed: EpochwallTestbed, server_host_index: int) -> Figures:
+    with attach_vms(testbed, 0, server_host_index) as (client, server):
+        server.start_server(time_connects.PORT, sys.executable, time_connects.__file__)
+        return json.loads(client.run(sys.executable, time_connects.__file__, server.address).stdout)

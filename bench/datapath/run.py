@@ -98,15 +98,21 @@ def run_memory_suite(_: argparse.Namespace) -> Results:
 
 def run_restart_suite(_: argparse.Namespace) -> Results:
     with run_epochwall(FEW_HOST_COUNT) as testbed:
-        for count in (50_000, 250_000):
+        for count in (50_000, 250_000, 2_000_000):
             yield f"{count:,} entries, killed", cases.measure_restart(testbed, count, wipe=False)
             yield f"{count:,} entries, wiped", cases.measure_restart(testbed, count, wipe=True)
+
+
+def run_connect_suite(_: argparse.Namespace) -> Results:
+    with run_epochwall(FEW_HOST_COUNT) as testbed:
+        yield "same host", cases.measure_connect(testbed, 0)
+        yield "two hosts", cases.measure_connect(testbed, 1)
 
 
 SUITES: dict[str, Callable[[argparse.Namespace], Results]] = {
     "roofline": run_roofline_suite, "null": run_null_suite, "epochwall": run_epochwall_suite, "ovs": run_ovs_suite,
     "null-scattered": run_null_scattered_suite, "scattered": run_scattered_suite, "storm": run_storm_suite,
-    "memory": run_memory_suite, "restart": run_restart_suite}
+    "memory": run_memory_suite, "restart": run_restart_suite, "connect": run_connect_suite}
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -98,8 +98,11 @@ int main(int argc, char** argv) {
   RunOptions options;
   pid_t measured_process = 0;
   int window_milliseconds = 100;
-  const std::map<std::string, Phase> phases{
-      {"syn", Phase::kSyn}, {"syn-ack", Phase::kSynAck}, {"ack", Phase::kAck}, {"data", Phase::kData}};
+  const std::map<std::string, Phase> phases{{"syn", Phase::kSyn},
+                                            {"syn-ack", Phase::kSynAck},
+                                            {"ack", Phase::kAck},
+                                            {"data", Phase::kData},
+                                            {"reset", Phase::kReset}};
   application.add_option("--plan", plan_file)->required();
   application.add_option("--phase", options.phase)->transform(CLI::CheckedTransformer(phases));
   application.add_option("--first-connection", options.first_connection);

@@ -20,9 +20,15 @@ uint16_t ComputeTcpChecksum(const uint8_t* ip_packet, size_t size) {
   return packet::ComputeChecksum({ip_packet + 12, kMinProbeSize - 12}, IPPROTO_TCP + size - kTcpOffset);
 }
 
+// Every data segment repeats the first sequence number, so any mix of them is inside a strict tracker's window.
+uint32_t GetSequence(const Probe& probe) {
+  const uint32_t initial = kInitialSequences[probe.is_from_client];
+  if ((probe.tcp_flags & packet::kTcpSyn) != 0) return initial;
+  return initial + 1 + (probe.tcp_flags == packet::kTcpRst ? kMinProbeSize - kPayloadOffset : 0);
+}
+
 }  // namespace
 
-// Every data segment repeats the first sequence number, so any mix of them is inside a strict tracker's window.
 void SendProbe(const Plan& plan, const Probe& probe, size_t size, Transport& transport) {
   Connection ends = plan.GetConnection(probe.connection_index, probe.is_denied);
   if (!probe.is_from_client) ends = {ends.server, ends.client, ends.dst_port, ends.src_port};
@@ -32,7 +38,7 @@ void SendProbe(const Plan& plan, const Probe& probe, size_t size, Transport& tra
   writer.Write<uint32_t>(64 << 24 | IPPROTO_TCP << 16);
   writer.Write<uint64_t>(uint64_t{ends.client->address} << 32 | ends.server->address);
   writer.Write<uint32_t>(uint32_t{ends.src_port} << 16 | ends.dst_port);
-  writer.Write<uint32_t>(kInitialSequences[probe.is_from_client] + ((probe.tcp_flags & packet::kTcpSyn) != 0 ? 0 : 1));
+  writer.Write<uint32_t>(GetSequence(probe));
   writer.Write<uint32_t>((probe.tcp_flags & packet::kTcpAck) != 0 ? kInitialSequences[!probe.is_from_client] + 1 : 0);
   writer.Write<uint64_t>(uint64_t{0x5000U | probe.tcp_flags} << 48 | uint64_t{0xffff} << 32);
   writer.Write<uint32_t>(probe.connection_index);

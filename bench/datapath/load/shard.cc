@@ -87,6 +87,7 @@ void Shard::SendPacket(uint64_t packet_index, Duration due_time) {
   }
   if (options_.phase == Phase::kSyn || probe.is_denied) probe.tcp_flags = packet::kTcpSyn;
   if (options_.phase == Phase::kSynAck) probe.tcp_flags |= packet::kTcpSyn;
+  if (options_.phase == Phase::kReset) probe.tcp_flags = packet::kTcpRst;
   probe.connection_index = (options_.first_connection / shard_count_ + rank) * shard_count_ + index_;
   SendProbe(plan_, probe, size, *transport_);
   if (probe.is_denied) return;

@@ -13,6 +13,7 @@ enum class Phase {
   kSyn,     // One packet for each connection, in order.
   kSynAck,  // The same.
   kAck,     // The same.
+  kReset,   // The same.
   kData,    // Both directions, with Zipf-distributed connections, for `seconds`.
 };
 

@@ -64,8 +64,8 @@ MUTANTS = [
 
     # Verdicts.
     Mutant("snapshot_not_a_change", "leases",
-           [Edit("protocol/policy/store_commit.cc", "if (scope) { scope->set_last_change(epoch_);",
-                 "ORIGINAL if (ACTIVE) scope->set_last_change(other ? other->last_change() : 0);")]),
+           [Edit("protocol/policy/store_commit.cc", "update.changes_verdicts = true;",
+                 "ORIGINAL if (ACTIVE) update.changes_verdicts = false;")]),
     Mutant("no_stamp_adoption", "default", NO_STAMP_ADOPTION),
     Mutant("own_half_only", "default", [
         *NO_STAMP_ADOPTION,

@@ -37,7 +37,7 @@ class Store::Committer {
       std::swap(*scope, *update.version);  // Unchanged ports point to the object.
     } else {
       scope.swap(update.version);
-      update.changes_verdicts = !EPOCHWALL_IS_MUTANT("draft_snapshot_not_a_change");
+      update.changes_verdicts = true;
     }
     if (scope) {
       scope->set_last_change(update.changes_verdicts ? epoch_ : previous_change);

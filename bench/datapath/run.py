@@ -18,6 +18,7 @@ sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
 
 import cases  # noqa: E402
 from epochwall_testbed import run_epochwall  # noqa: E402
+from floods import measure_floods  # noqa: E402
 from null_testbed import run_null_forwarders  # noqa: E402
 from ovs_testbed import run_open_vswitch  # noqa: E402
 from support.network import PrivateNetwork  # noqa: E402
@@ -109,10 +110,15 @@ def run_connect_suite(_: argparse.Namespace) -> Results:
         yield "two hosts", cases.measure_connect(testbed, 1)
 
 
+def run_flood_suite(_: argparse.Namespace) -> Results:
+    with run_epochwall(FEW_HOST_COUNT) as testbed:
+        yield from measure_floods(testbed)
+
+
 SUITES: dict[str, Callable[[argparse.Namespace], Results]] = {
     "roofline": run_roofline_suite, "null": run_null_suite, "epochwall": run_epochwall_suite, "ovs": run_ovs_suite,
     "null-scattered": run_null_scattered_suite, "scattered": run_scattered_suite, "storm": run_storm_suite,
-    "memory": run_memory_suite, "restart": run_restart_suite, "connect": run_connect_suite}
+    "memory": run_memory_suite, "restart": run_restart_suite, "connect": run_connect_suite, "flood": run_flood_suite}
 
 
 def parse_arguments() -> argparse.Namespace:

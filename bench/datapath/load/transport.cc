@@ -14,7 +14,9 @@ namespace {
 class VmLinkTransport final : public Transport {
  public:
   VmLinkTransport(const Plan& plan, size_t shard)
-      : plan_(plan), socket_(vswitch::OpenUdpSocket(plan.shard_addresses[shard])), queue_(socket_, 1472, nullptr) {}
+      : plan_(plan),
+        socket_(vswitch::OpenUdpSocket(plan.shard_addresses[shard])),
+        queue_(socket_, {.max_segment_size = 1472}) {}
 
   uint8_t* Reserve(const Vm& sender, size_t size, uint32_t flow_hash) override {
     uint8_t* frame =

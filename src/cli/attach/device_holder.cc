@@ -43,6 +43,7 @@ void DeviceHolder::KeepLending() {
       std::this_thread::sleep_for(kReconnectInterval);
       continue;
     }
+    ReportOverflow();
     const std::optional<proto::TunStatus> status = WaitForStatus(kExistenceCheckInterval);
     if (status && status->has_refusal()) return;
     if (status && status->has_moved()) {
@@ -51,6 +52,14 @@ void DeviceHolder::KeepLending() {
       socket_ = FileDescriptor();
     }
   }
+}
+
+void DeviceHolder::ReportOverflow() {
+  const uint64_t count = device_.ReadOverflowCount();
+  if (count <= reported_overflow_count_) return;
+  proto::TunOverflow overflow;
+  overflow.set_message_count(count - reported_overflow_count_);
+  if (vswitch::SendAttachMessage(socket_, overflow)) reported_overflow_count_ = count;
 }
 
 // Any user can listen at an abstract address while the switch is down, so the first switch's user is pinned.

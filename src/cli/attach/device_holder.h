@@ -25,10 +25,12 @@ class DeviceHolder {
 
  private:
   bool Connect();
+  void ReportOverflow();
   // Closes the connection at its end.
   std::optional<proto::TunStatus> WaitForStatus(Duration timeout);
 
   const TunDevice& device_;
+  uint64_t reported_overflow_count_ = device_.ReadOverflowCount();
   Endpoint tunnel_address_;
   proto::TunOffer offer_;
   std::optional<uid_t> switch_user_;

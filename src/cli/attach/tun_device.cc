@@ -14,6 +14,7 @@
 #include <future>
 #include <set>
 
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "common/command_error.h"
 
@@ -84,7 +85,10 @@ TunDevice::TunDevice(std::string namespace_name, PortId port)
                        fmt::format("--netns is '{}', which is not a network namespace; create it with 'ip netns add'",
                                    namespace_name_));
   }
-  descriptor_ = std::async(std::launch::async, OpenDevice, std::cref(network_namespace), name_).get();
+  std::async(std::launch::async, [&] {
+    descriptor_ = OpenDevice(network_namespace, name_);
+    statistics_ = FileDescriptor(open("/proc/thread-self/net/dev", O_RDONLY | O_CLOEXEC));
+  }).get();
 }
 
 void TunDevice::Configure(const DeviceSettings& settings) const {
@@ -119,6 +123,24 @@ bool TunDevice::Exists() const {
   ifreq request{};
   return stat(GetNamespacePath(namespace_name_).c_str(), &status) == 0 && status.st_ino == namespace_status_.st_ino &&
          status.st_dev == namespace_status_.st_dev && ioctl(descriptor_.get(), TUNGETIFF, &request) == 0;
+}
+
+uint64_t TunDevice::ReadOverflowCount() const {
+  constexpr size_t kTransmitDropColumn = 12;
+  std::string text;
+  std::array<char, 4096> buffer;
+  for (ssize_t size = 0; (size = pread(statistics_.get(), buffer.data(), buffer.size(), std::ssize(text))) > 0;) {
+    text.append(buffer.data(), size);
+  }
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    const std::vector<absl::string_view> columns = absl::StrSplit(line, absl::ByAnyChar(" :"), absl::SkipEmpty());
+    uint64_t count = 0;
+    if (columns.size() > kTransmitDropColumn && columns[0] == name_ &&
+        absl::SimpleAtoi(columns[kTransmitDropColumn], &count)) {
+      return count;
+    }
+  }
+  return 0;
 }
 
 }  // namespace epochwall::attach

@@ -29,6 +29,8 @@ class TunDevice {
   void Configure(const DeviceSettings& settings) const;
   // False once the device or the namespace's name has been deleted.
   bool Exists() const;
+  // Messages from the VM that the device's full queue has dropped. 0 if the device is gone.
+  uint64_t ReadOverflowCount() const;
 
   const FileDescriptor& descriptor() const { return descriptor_; }
   const std::string& name() const { return name_; }
@@ -38,6 +40,7 @@ class TunDevice {
   std::string name_;
   struct stat namespace_status_{};
   FileDescriptor descriptor_;
+  FileDescriptor statistics_;  // The namespace's /proc/net/dev.
 };
 
 }  // namespace epochwall::attach

@@ -47,6 +47,12 @@ void PrintHostTrace(const json::value& host, const json::object& rules, const Gr
                connection.at("verdict").at("allowed").as_bool() ? GetText(connection, "state") : "blocked",
                GetText(connection.at("admission"), "epoch"));
   }
+  if (const json::value& path = host.at("failing_path"); !path.is_null()) {
+    fmt::print("  {}\n", EscapeText(GetText(path, "message")));
+  }
+  constexpr std::string_view kNoDevice = "device is missing or down, or its udp_address is closed";
+  if (host.at("source_lacks_device").as_bool()) fmt::print("  the source port's {}\n", kNoDevice);
+  if (drop_reason == "no_device") fmt::print("  the destination port's {}\n", kNoDevice);
   if (!host.at("admits_connections").as_bool()) fmt::print("  this host holds no lease and refuses new connections\n");
 }
 
@@ -86,11 +92,14 @@ void ListConnections(ApiClient& client, const InspectionOptions& options) {
 
 void PrintDrop(const json::value& drop) {
   const absl::Time time = absl::FromUnixNanos(drop.at("unix_time_ns").to_number<int64_t>());
-  const std::string rule_id = GetText(drop, "rule_id");
+  std::string details;
+  if (const std::string id = GetText(drop, "rule_id"); !id.empty()) details += "  rule " + id;
+  if (const std::string id = GetText(drop, "peer_host_id"); !id.empty()) details += "  to " + id;
+  if (const std::string count = GetText(drop, "packet_count"); count != "1") details += "  " + count + " packets";
   fmt::print("{}\n", EscapeText(fmt::format("{}  {}  {}  {}  epoch {}{}",
                                             absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", time, absl::UTCTimeZone()),
                                             GetText(drop, "host_id"), GetText(drop, "reason"), DescribeFlow(drop),
-                                            GetText(drop, "epoch"), rule_id.empty() ? "" : "  rule " + rule_id)));
+                                            GetText(drop, "epoch"), details)));
 }
 
 [[noreturn]] void FollowDrops(ApiClient& client, const InspectionOptions& options, const std::string& target) {
@@ -110,10 +119,15 @@ void ListDrops(ApiClient& client, const InspectionOptions& options) {
   const std::string target = MakeTarget("/v1/drops", client.AddProject(options.parameters));
   if (options.follows) FollowDrops(client, options, target);
   const json::value body = client.Get(target);
+  const json::array& failing_paths = body.at("failing_paths").as_array();
+  if (!options.prints_json && !failing_paths.empty()) {
+    fmt::print("Failing paths:\n");
+    for (const json::value& path : failing_paths) fmt::print("  {}\n", EscapeText(GetText(path, "message")));
+  }
   if (options.prints_json) {
     PrintJson(body);
   } else if (body.at("counts").as_object().empty()) {
-    fmt::print("No drops.\n");
+    if (failing_paths.empty()) fmt::print("No drops.\n");
   } else {
     Table table({"REASON", "PACKETS"});
     for (const auto& [reason, count] : body.at("counts").as_object()) table.AddRow({reason, json::serialize(count)});

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "control/inspection/handlers.h"
+#include "control/inspection/paths.h"
 #include "control/inspection/renderer.h"
 #include "switch/pipeline/reports.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 constexpr uint32_t kDefaultLimit = 20;
 constexpr uint32_t kMaxLimit = 1000;
+constexpr size_t kMaxFailingPathCount = 100;
 
 // A misspelled reason would otherwise look like an absence of drops.
 void CheckDropReason(const std::string& reason) {
@@ -50,6 +52,12 @@ void RespondWithDrops(const Inspection& inspection, const Answers& answers, prot
   json::object& cursors = body["cursors"].emplace_object();
   // Strings, because a cursor exceeds what a double holds exactly.
   for (const auto& [host_id, cursor] : query.cursors()) cursors[host_id] = std::to_string(cursor);
+  json::array& failing_paths = body["failing_paths"].emplace_array();
+  for (const auto& [host_id, answer] : answers.by_host) {
+    for (const proto::FailingPath& path : answer.drops().failing_paths()) {
+      if (failing_paths.size() < kMaxFailingPathCount) failing_paths.push_back(RenderFailingPath(host_id, path));
+    }
+  }
   Renderer renderer(inspection);
   json::array& drops = body["drops"].emplace_array();
   for (const auto& [host_id, sample] : std::span(samples).last(std::min<size_t>(limit, samples.size()))) {

@@ -29,6 +29,7 @@ constexpr std::array kRoutes = {
     Route{"GET", "/v1/drops", ListDrops},
     Route{"POST", "/v1/drops", ListDrops},
     Route{"GET", "/v1/rule-hits", HandleCall<CountRuleHits>},
+    Route{"GET", "/v1/peers", HandleCall<ListPeers>},
     Route{"GET", "/v1/status", HandleCall<DescribeStatus>},
     Route{"POST", "/v1/transactions", RunDryRun},
 };

@@ -10,6 +10,7 @@ void ListConnections(Inspection& inspection);
 void ListDrops(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time);
 void CountRuleHits(Inspection& inspection);
 void RunDryRun(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time);
+void ListPeers(Inspection& inspection);
 void DescribeStatus(Inspection& inspection);
 
 }  // namespace epochwall::inspection

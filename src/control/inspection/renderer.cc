@@ -19,6 +19,8 @@ json::object Renderer::RenderDrop(std::string_view host_id, const proto::DropRec
   json::object drop{{"unix_time_ns", record.unix_time_ns()},   {"host_id", host_id},
                     {"project_id", RenderId(record.tenant())}, {"reason", record.reason()},
                     {"rule_id", RenderId(record.rule())},      {"epoch", record.epoch()}};
+  drop["packet_count"] = std::max<uint64_t>(record.packet_count(), 1);
+  drop["peer_host_id"] = record.peer_host_id().empty() ? json::value() : json::value(record.peer_host_id());
   if (record.has_tuple()) {
     AddFlow(record.tuple(), record.source_port(), record.destination_port(), drop);
   } else {

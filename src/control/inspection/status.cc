@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "control/inspection/handlers.h"
+#include "control/inspection/paths.h"
 
 namespace epochwall::inspection {
 namespace {
@@ -73,6 +74,7 @@ void DescribeStatus(Inspection& inspection) {
                         fmt::format("is down or cut off ({}); last seen at epoch {}", reason, status.applied_epoch));
     }
     for (const auto& [host_id, answer] : answers.by_host) report.AddHost(host_id, answer);
+    ListPathProblems(inspection, answers, [&](auto... problem) { report.AddProblem(problem...); });
     inspection.Respond(std::move(report).Render(answers), answers);
   });
 }

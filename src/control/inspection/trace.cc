@@ -6,6 +6,7 @@
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/rules.h"
 #include "control/inspection/handlers.h"
+#include "control/inspection/paths.h"
 #include "control/inspection/renderer.h"
 
 namespace epochwall::inspection {
@@ -102,10 +103,13 @@ class TraceRenderer {
                       {"is_destination", trace.is_destination_local()},
                       {"admits_connections", trace.admits_connections()},
                       {"verdict", renderer_.RenderVerdict(trace.verdict())},
+                      {"source_lacks_device", trace.source_lacks_device()},
                       {"drop_reason", nullptr},
+                      {"failing_path", nullptr},
                       {"connection", nullptr}};
     host["verdict"].as_object()["reason"] = trace.verdict_reason();
     if (!trace.drop_reason().empty()) host["drop_reason"] = trace.drop_reason();
+    if (trace.has_failing_path()) host["failing_path"] = RenderFailingPath(host_id, trace.failing_path());
     if (trace.has_connection()) host["connection"] = renderer_.RenderConnection(host_id, trace.connection());
     for (const uint64_t number : {trace.verdict().egress_rule(), trace.verdict().ingress_rule()}) {
       if (const proto::Resource* const rule = renderer_.FindResource(number)) {

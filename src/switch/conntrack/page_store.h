@@ -20,6 +20,7 @@ class PageStore {
  public:
   static constexpr size_t kPageSize = Storage::kPageSize;
   static constexpr uint32_t kFreeTag = 0;
+  static constexpr uint32_t kPeerCounterTag = UINT32_MAX;  // All other tags are the Table's.
 
   // What a switch must remember besides its partitions.
   struct Progress {
@@ -28,6 +29,10 @@ class PageStore {
     Epoch placement_epoch = 0;  // The partitions' roles may be as new as this, so an older policy must not change them.
     Epoch committed_epoch = 0;
     std::array<uint32_t, 2> moving_slots{};  // The source and the destination of an entry that is being moved.
+    // For readers of the peer counters.
+    int64_t creation_unix_ns = 0;
+    uint64_t start_count = 0;
+    uint64_t tunnel_overflow_count = 0;
   };
 
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if

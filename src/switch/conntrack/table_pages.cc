@@ -24,7 +24,7 @@ Table::Table(PageStore& pages, uint64_t seed) : pages_(pages), hasher_(seed), pa
   size_t table_slot_count = 0;
   for (PageNumber page = 0; page < pages.page_count(); ++page) {
     const uint32_t tag = pages.GetTag(page);
-    if (tag <= kDirectoryTag) continue;
+    if (tag <= kDirectoryTag || tag == PageStore::kPeerCounterTag) continue;
     Partition* owner = partitions_by_id[tag >> 1];
     if (owner == nullptr) {
       pages.FreePage(page);

@@ -79,6 +79,8 @@ proto::DropRecord EncodeDrop(const datapath::DropSample& sample) {
   if (sample.tuple) *record.mutable_tuple() = EncodeTuple(*sample.tuple);
   record.set_rule(ToNumber(sample.rule));
   record.set_epoch(sample.epoch);
+  record.set_packet_count(sample.packet_count);
+  if (sample.peer != Endpoint{}) record.set_peer_host_id(sample.peer.ToString());
   return record;
 }
 
@@ -92,6 +94,7 @@ proto::TraceAnswer EncodeTrace(const datapath::TraceResult& result, Epoch applie
   answer.set_is_source_local(result.is_source_local);
   answer.set_is_destination_local(result.is_destination_local);
   answer.set_admits_connections(result.admits_connections);
+  answer.set_source_lacks_device(result.source_lacks_device);
   return answer;
 }
 

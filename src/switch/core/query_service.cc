@@ -80,10 +80,16 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
   proto::SwitchAnswer answer;
   switch (query.kind_case()) {
     case proto::SwitchQuery::kTrace:
-      *answer.mutable_trace() = AnswerTrace(now, tenant, query.trace());
-      return answer;
+      dependencies_.paths.CompleteTrace(now, tenant, AnswerTrace(now, tenant, query.trace()),
+                                        [this, query_id](proto::TraceAnswer trace) {
+                                          proto::SwitchAnswer completed;
+                                          *completed.mutable_trace() = std::move(trace);
+                                          SendAnswer(query_id, completed);
+                                        });
+      return std::nullopt;
     case proto::SwitchQuery::kDrops:
       *answer.mutable_drops() = AnswerDrops(tenant, query.drops());
+      dependencies_.paths.AddFailures(now, tenant, *answer.mutable_drops());
       return answer;
     case proto::SwitchQuery::kRuleHits:
       *answer.mutable_rule_hits() = AnswerRuleHits(tenant);
@@ -91,6 +97,10 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
     case proto::SwitchQuery::kStatus:
       if (query.tenant() != 0) throw std::invalid_argument("only the operator may ask for a switch's status");
       *answer.mutable_status() = dependencies_.get_status(now);
+      return answer;
+    case proto::SwitchQuery::kPeers:
+      if (query.tenant() != 0) throw std::invalid_argument("only the operator may ask for a switch's peers");
+      *answer.mutable_peers() = dependencies_.paths.AnswerPeers(now);
       return answer;
     case proto::SwitchQuery::kConnections:
       AddScan(query_id, tenant, MakeListingScan(query.connections()));

@@ -11,6 +11,7 @@
 
 #include "switch/core/connection_scan.h"
 #include "switch/core/environment.h"
+#include "switch/core/path_queries.h"
 #include "switch/core/policy_cache.h"
 #include "switch/pipeline/datapath.h"
 
@@ -21,6 +22,7 @@ class QueryService {
   struct Dependencies {
     const policy::Store& store;
     const datapath::Datapath& datapath;
+    PathQueries& paths;
     PolicyCache& cache;  // Used only on the storage queue.
     Environment& environment;
     std::function<proto::StatusAnswer(Instant now)> get_status;

@@ -105,8 +105,9 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
                                storage_,
                                *this,
                                {kNow, WallTime(1h)}};
+  PathQueries paths_{store_, datapath_, *this};
   QueryService service_{"host",
-                        {store_, datapath_, cache_, *this, [](Instant) { return proto::StatusAnswer(); },
+                        {store_, datapath_, paths_, cache_, *this, [](Instant) { return proto::StatusAnswer(); },
                          [this](uint64_t query_id, const std::string& payload) {
                            EXPECT_FALSE(answers_.contains(query_id));
                            answers_[query_id].ParseFromString(payload);

@@ -54,6 +54,7 @@ SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& 
       queries_(options.datapath.host_id,
                {.store = store_,
                 .datapath = datapath_,
+                .paths = paths_,
                 .cache = cache_,
                 .environment = environment_,
                 .get_status = [this](Instant query_time) { return GetStatus(query_time); },
@@ -109,12 +110,14 @@ Instant SwitchCore::Poll(Instant now) {
   if (datapath_.GetNextDeadline() <= now) datapath_.Tick(MakeTime(now));
   if (const auto request = datapath_.TakePlacementRequest()) subscriber_.RequestPlacement(*request);
   queries_.RunSlice();
+  paths_.Poll(now);
   subscriber_deadline_ = subscriber_.Poll(now);
   return std::max(now, GetNextDeadline());
 }
 
 Instant SwitchCore::GetNextDeadline() const {
-  return queries_.HasWork() ? Instant::min() : std::min(subscriber_deadline_, datapath_.GetNextDeadline());
+  return queries_.HasWork() ? Instant::min()
+                            : std::min({subscriber_deadline_, datapath_.GetNextDeadline(), paths_.GetNextDeadline()});
 }
 
 void SwitchCore::ApplyUpdate(Instant now, proto::PolicyUpdate update) {
@@ -204,6 +207,7 @@ proto::StatusAnswer SwitchCore::GetStatus(Instant now) const {
   answer.set_missing_backup_count(status.missing_replica_count);
   answer.set_is_restoring(status.is_restoring);
   for (std::string& problem : ListProblems(now)) answer.add_problems(std::move(problem));
+  paths_.AddFailures(now, answer);
   if (status_source_) status_source_(answer);
   return answer;
 }

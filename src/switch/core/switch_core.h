@@ -49,6 +49,10 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   Instant GetNextDeadline() const;
 
   void SetKeys(std::span<const packet::TunnelKey> keys) { datapath_.SetKeys(keys); }
+  void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count) {
+    datapath_.RecordSentPackets(tenant, peer, packet_count);
+  }
+  void RecordIoDrop(Instant now, const datapath::IoDrop& drop) { datapath_.RecordIoDrop(MakeTime(now), drop); }
   // One sentence for each thing that is wrong.
   std::vector<std::string> ListProblems(Instant now) const;
   // Lets the daemon add what only it knows to the answer to a StatusQuery.
@@ -57,6 +61,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   const policy::Store& store() const { return store_; }
   const lease::LeaseSet& leases() const { return leases_; }
   const datapath::Datapath& datapath() const { return datapath_; }
+  const PathQueries& paths() const { return paths_; }
   const replication::Subscriber& subscriber() const { return subscriber_; }
 
  private:
@@ -90,6 +95,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   datapath::Datapath datapath_;
   replication::Subscriber subscriber_;
   Instant subscriber_deadline_ = Instant::min();
+  PathQueries paths_{store_, datapath_, environment_};
   QueryService queries_;
   std::function<void(proto::StatusAnswer&)> status_source_;
 };

@@ -163,6 +163,16 @@ void SwitchDaemon::ProcessTunnelDatagrams(Instant now, std::span<const datapath:
 
 void SwitchDaemon::FinishPass() { SchedulePoll(core_->GetNextDeadline()); }
 
+Instant SwitchDaemon::GetDeliveryExpiry(Epoch effective_epoch) const {
+  return core_->leases().GetDeliveryExpiry(effective_epoch);
+}
+
+void SwitchDaemon::RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count) {
+  core_->RecordSentPackets(tenant, peer, packet_count);
+}
+
+void SwitchDaemon::RecordIoDrop(const datapath::IoDrop& drop) { core_->RecordIoDrop(BootClock::now(), drop); }
+
 void SwitchDaemon::HandleMessage(Instant now, replication::LinkId link, std::string_view message) {
   core_->HandleMessage(now, link, message);
 }

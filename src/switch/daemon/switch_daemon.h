@@ -30,6 +30,9 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
   void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) override;
   void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) override;
   void FinishPass() override;
+  Instant GetDeliveryExpiry(Epoch effective_epoch) const override;
+  void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count) override;
+  void RecordIoDrop(const datapath::IoDrop& drop) override;
 
   void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;
   void HandleClose(Instant now, replication::LinkId link) override;

@@ -14,9 +14,7 @@ struct CounterDefinition {
 constexpr CounterDefinition kCounters[] = {
     {"switch_vm_frames_total", "Frames received from VMs.", &Counters::vm_frames},
     {"switch_tunnel_datagrams_total", "Datagrams received from other switches.", &Counters::tunnel_datagrams},
-    {"switch_forwarded_packets_total", "Packets sent to another switch.", &Counters::forwarded_packets},
     {"switch_unverified_packets_total", "Packets forwarded without an entry.", &Counters::unverified_packets},
-    {"switch_delivered_packets_total", "Packets that passed the delivery gate.", &Counters::delivered_packets},
     {"switch_redirected_packets_total", "Packets passed on to a migrated port.", &Counters::redirected_packets},
     {"switch_admitted_connections_total", "Entries created by admission.", &Counters::admitted_connections},
     {"switch_restored_connections_total", "Entries read from holders.", &Counters::restored_connections},
@@ -35,7 +33,7 @@ void WriteDatapathMetrics(const datapath::Datapath& datapath, MetricsWriter& wri
   const datapath::DropCounts drop_counts = datapath.GetDropCounts();
   for (size_t index = 0; index < drop_counts.size(); ++index) {
     const std::string reason(datapath::GetDropReasonName(static_cast<datapath::DropReason>(index)));
-    writer.AddCounter("switch_drops_total", "Packets that the datapath dropped.", drop_counts[index],
+    writer.AddCounter("switch_drops_total", "Packets that were dropped or lost.", drop_counts[index],
                       {{"reason", reason}});
   }
   const datapath::Status status = datapath.GetStatus();
@@ -57,8 +55,34 @@ void WriteLinkMetrics(const std::string& link, const PacketIo::LinkCounters& cou
                     labels);
   writer.AddCounter("switch_voided_packets_total", "Packets whose lease expired between the gate and the send.",
                     counters.sent.voided_packet_count, labels);
-  writer.AddCounter("switch_receive_drops_total", "Messages lost to a full socket buffer or a bad TUN header.",
+  writer.AddCounter("switch_receive_drops_total", "Messages lost to a full queue or a bad TUN header.",
                     counters.receive_drop_count, labels);
+  writer.AddGauge("switch_isolated_tenants", "Tenants whose backlog has given them a socket of their own.",
+                  counters.isolated_tenant_count, labels);
+}
+
+// A series for every pair of hosts would be millions in a fleet. GET /v1/peers has them all.
+void WritePeerMetrics(proto::PeerAnswer answer, MetricsWriter& writer) {
+  constexpr int kMaxPeerCount = 64;
+  auto& peers = *answer.mutable_peers();
+  const auto get_rank = [](const proto::PeerCounts* peer) {
+    return std::tuple(peer->silent_milliseconds() > 0, peer->lost_packets(),
+                      peer->sent_packets() + peer->received_packets());
+  };
+  std::sort(peers.pointer_begin(), peers.pointer_end(),
+            [&](const auto* left, const auto* right) { return get_rank(left) > get_rank(right); });
+  for (int index = 0; index < std::min(peers.size(), kMaxPeerCount); ++index) {
+    const proto::PeerCounts& peer = peers[index];
+    if (peer.host_id().empty()) continue;
+    const MetricsWriter::Labels labels{{"peer", peer.host_id()}};
+    writer.AddCounter("switch_peer_sent_packets_total", "Packets sent to a peer.", peer.sent_packets(), labels);
+    writer.AddCounter("switch_peer_received_packets_total", "Packets received from a peer.", peer.received_packets(),
+                      labels);
+    writer.AddCounter("switch_peer_lost_packets_total", "Sent packets that never reached a peer.", peer.lost_packets(),
+                      labels);
+    writer.AddGauge("switch_peer_silent", "1 while a peer that is sent packets does not answer.",
+                    peer.silent_milliseconds() > 0, labels);
+  }
 }
 
 }  // namespace
@@ -73,6 +97,10 @@ void WriteSwitchMetrics(Instant now, const SwitchCore& core, const PacketIo& io,
   writer.AddGauge("switch_lease_remaining_seconds", "Time left on the best lease that covers the applied epoch.",
                   grant ? ToSeconds(grant->remaining) : 0);
   WriteDatapathMetrics(core.datapath(), writer);
+  writer.AddCounter("switch_forwarded_packets_total", "Packets sent to another switch.", io.GetForwardedPacketCount());
+  writer.AddCounter("switch_delivered_packets_total", "Packets handed to a VM.",
+                    io.GetVmLinkCounters().sent.packet_count + io.GetTunCounters().sent.packet_count);
+  WritePeerMetrics(core.paths().AnswerPeers(now), writer);
   WriteLinkMetrics("vm", io.GetVmLinkCounters(), writer);
   WriteLinkMetrics("tunnel", io.GetTunnelCounters(), writer);
   WriteLinkMetrics("tun", io.GetTunCounters(), writer);

@@ -39,11 +39,12 @@ void AttachServer::AcceptConnection() {
 }
 
 void AttachServer::HandleReadable(HolderList::iterator holder) {
+  if (holder->port != PortId{}) return ReceiveOverflow(holder);
   proto::TunOffer offer;
   FileDescriptor device;
   const ReceiveResult result = ReceiveAttachMessage(holder->socket, offer, &device);
   if (result == ReceiveResult::kWouldBlock) return;
-  if (result == ReceiveResult::kClosed || holder->port != PortId{}) return Close(holder, nullptr);
+  if (result == ReceiveResult::kClosed) return Close(holder, nullptr);
   if (const std::string reason = CheckOffer(offer, device); !reason.empty()) return Refuse(holder, reason);
   const PortId port{offer.port()};
   if (const auto previous = std::ranges::find(holders_, port, &Holder::port); previous != holders_.end()) {
@@ -57,6 +58,13 @@ void AttachServer::HandleReadable(HolderList::iterator holder) {
   status.set_accepted_in_cluster(cluster_id_);
   SendAttachMessage(holder->socket, status);
   RedirectMovedPorts();
+}
+
+void AttachServer::ReceiveOverflow(HolderList::iterator holder) {
+  proto::TunOverflow overflow;
+  const ReceiveResult result = ReceiveAttachMessage(holder->socket, overflow);
+  if (result == ReceiveResult::kClosed) return Close(holder, nullptr);
+  if (overflow.message_count() > 0) ports_.ReportOverflow(holder->port, overflow.message_count());
 }
 
 std::string AttachServer::CheckOffer(const proto::TunOffer& offer, const FileDescriptor& device) const {

@@ -31,6 +31,7 @@ class AttachServer {
 
   void AcceptConnection();
   void HandleReadable(HolderList::iterator holder);
+  void ReceiveOverflow(HolderList::iterator holder);
   std::string CheckOffer(const proto::TunOffer& offer, const FileDescriptor& device) const;
   void Refuse(HolderList::iterator holder, const std::string& reason);
   void Close(HolderList::iterator holder, const proto::TunStatus* last_status);

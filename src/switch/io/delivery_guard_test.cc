@@ -29,7 +29,8 @@ size_t DrainSocket(const FileDescriptor& socket) {
   const FileDescriptor socket = OpenUdpSocket(kLoopback);
   DeliveryGuard guard;
   if (ignores_signal) std::signal(SIGRTMIN, SIG_IGN);
-  UdpSender sender(socket, 1472, &guard);
+  UdpSender sender(1472, &guard, [](SendResult, size_t) {});
+  sender.SetSocket(socket);
   uint8_t payload[8] = {};
   const std::span<uint8_t> packets[] = {payload};
   sender.Add(GetLocalEndpoint(socket), packets, sizeof payload);

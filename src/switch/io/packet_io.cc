@@ -6,63 +6,144 @@
 namespace epochwall::vswitch {
 namespace {
 
+using datapath::DeviceState;
+using datapath::DropReason;
+
 // How long a pass may keep edits waiting, besides its sending.
 constexpr Duration kMaxPassTime = 500us;
 // Packets are judged this long after their pass was scheduled at most, unless they have been deferred too often
 // already.
 constexpr Duration kMaxPassDelay = 3ms;
 constexpr int kMaxDeferralCount = 2;
-// Under a backlog, tunnel datagrams are collected for this many times as long as the last flush took.
-constexpr int kCollectionFactor = 4;
-constexpr Duration kMaxCollectionTime = 10ms;
 constexpr size_t kMinReceiveBufferSize = 4 << 20;
+// While the shared sockets are polled, any other is too, until it has been empty this often.
+constexpr int kMaxEmptyPollCount = 16;
+constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kCleanupInterval = 60s;
+
+constexpr LinkLayout kVmLinkLayout{.key_offset = packet::kVmLinkHeaderSize - sizeof(uint32_t)};
+constexpr LinkLayout kTunnelLayout{.key_offset = packet::kNetworkLowBitsOffset, .has_peer_messages = true};
 
 }  // namespace
-
-// The VM link's frames are smaller than the tunnel's datagrams.
-PacketIo::Link::Link(Endpoint address, UdpReceiver::Buffers buffers, bool reports_source, DeliveryGuard* guard,
-                     ProcessMethod process)
-    : socket(OpenUdpSocket(address)),
-      receiver(std::move(buffers), reports_source),
-      queue(socket, packet::kMaxTunnelDatagramSize, guard),
-      process(process) {}
 
 PacketIo::PacketIo(EventLoop& loop, const Options& options, PacketProcessor& processor)
     : loop_(loop),
       processor_(processor),
-      vm_link_(options.vm_link_address, receive_buffers_, /*reports_source=*/true, &guard_,
-               &PacketProcessor::ProcessVmFrames),
-      tunnel_(options.tunnel_address, receive_buffers_, /*reports_source=*/false, nullptr,
-              &PacketProcessor::ProcessTunnelDatagrams),
-      tun_ports_(loop, guard_, [this] { SchedulePass(); }),
+      vm_link_(OpenLink(PacketSource::Link::kVmLink, options.vm_link_address, kVmLinkLayout)),
+      tunnel_(OpenLink(PacketSource::Link::kTunnel, options.tunnel_address, kTunnelLayout)),
+      tun_ports_(loop, MakeTunHandlers()),
+      vm_output_(vm_link_.sockets.GetSocket(kSharedQueueIndex), tun_ports_, scheduler_, processor),
+      tunnel_output_(tunnel_.sockets.GetSocket(kPeerMessageQueueIndex), scheduler_, processor),
       moderator_(options.busy_poll_time == Duration::zero() ? options.coalescing_interval : Duration::zero()),
       poll_timer_(loop),
       busy_poll_time_(options.busy_poll_time) {
-  for (Link* link : ListLinks()) UpdateWatcher(*link);
-  if (const size_t size = GetReceiveBufferSize(tunnel_.socket); size < kMinReceiveBufferSize) {
+  for (Link* link : ListLinks()) UpdateWatchers(*link);
+  const size_t size = GetReceiveBufferSize(tunnel_.sockets.GetSocket(kSharedQueueIndex));
+  if (size < kMinReceiveBufferSize) {
     spdlog::warn("net.core.rmem_max is {}, so bursts will lose packets; expected at least {}", size,
                  kMinReceiveBufferSize);
   }
 }
 
-uint8_t* PacketIo::ReserveTunnel(TenantId, Endpoint peer, size_t size, uint32_t flow_hash) {
-  return tunnel_.queue.Reserve(peer, size, flow_hash);
+PacketIo::Link PacketIo::OpenLink(PacketSource::Link id, Endpoint address, LinkLayout layout) {
+  return {id, SocketGroup(address, layout, receive_buffers_, [this, id](TenantId tenant, uint64_t packet_count) {
+            processor_.RecordIoDrop({.reason = DropReason::kReceiveOverflow,
+                                     .tenant = tenant,
+                                     .packet_count = packet_count,
+                                     .is_tunnel = id == PacketSource::Link::kTunnel});
+          })};
 }
 
-uint8_t* PacketIo::ReserveVm(TenantId, Endpoint udp_address, size_t size, uint32_t flow_hash, lease::Lease lease) {
-  if (udp_address == Endpoint{}) return tun_ports_.Reserve(size, lease.expiry);
-  vm_link_.queue.LimitDeadline(lease.expiry);
-  return vm_link_.queue.Reserve(udp_address, size, flow_hash);
+TunPorts::Handlers PacketIo::MakeTunHandlers() {
+  const auto on_readable = [this](PortId port) {
+    scheduler_.AddSource(FindTenant(port), {PacketSource::Link::kTun, ToNumber(port)});
+    SchedulePass();
+  };
+  const auto on_drop = [this](PortId port, DropReason reason, uint64_t message_count) {
+    tun_drop_count_ += message_count;
+    processor_.RecordIoDrop(
+        {.reason = reason, .tenant = FindTenant(port), .packet_count = message_count, .source_port = port});
+  };
+  const auto on_attach = [this](PortId port) {
+    if (const auto found = ports_.find(port); found != ports_.end()) found->second.was_attached = true;
+  };
+  return {on_readable, on_drop, on_attach};
+}
+
+uint8_t* PacketIo::ReserveTunnel(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) {
+  return tunnel_output_.Reserve(tenant, peer, size, flow_hash);
+}
+
+uint8_t* PacketIo::ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
+                             lease::Lease lease) {
+  return vm_output_.Reserve(tenant, udp_address, size, flow_hash, lease);
+}
+
+void PacketIo::AddPort(TenantId tenant, NetworkId network, PortId port) {
+  RemovePort(port);
+  ports_[port] = {tenant, network, tun_ports_.IsUp(port)};
+  vm_link_.sockets.AddKey(static_cast<uint32_t>(ToNumber(port)), tenant);
+  tunnel_.sockets.AddKey(static_cast<uint32_t>(ToNumber(network)), tenant);
+}
+
+void PacketIo::RemovePort(PortId port) {
+  const auto removed = ports_.extract(port);
+  if (!removed) return;
+  vm_link_.sockets.RemoveKey(static_cast<uint32_t>(ToNumber(port)));
+  tunnel_.sockets.RemoveKey(static_cast<uint32_t>(ToNumber(removed.mapped().network)));
+}
+
+DeviceState PacketIo::GetDeviceState(PortId port, Endpoint udp_address) {
+  if (udp_address != Endpoint{}) {
+    return vm_output_.listeners().HasListener(udp_address) ? DeviceState::kPresent : DeviceState::kAbsent;
+  }
+  if (tun_ports_.IsUp(port)) return DeviceState::kPresent;
+  return ports_.at(port).was_attached ? DeviceState::kLost : DeviceState::kAbsent;
+}
+
+Instant PacketIo::GetTunnelReadTime(Instant now) const {
+  for (size_t index = 0; index < tunnel_.watches.size(); ++index) {
+    const Watch& watch = tunnel_.watches[index];
+    if (watch.is_readable && index != kPeerMessageQueueIndex) now = std::min(now, watch.empty_time);
+  }
+  return now;
+}
+
+TenantId PacketIo::FindTenant(PortId port) const {
+  const auto found = ports_.find(port);
+  return found != ports_.end() ? found->second.tenant : datapath::kUnknownTenant;
+}
+
+template <typename Send>
+Instant PacketIo::RunChargedSend(Instant start_time, Send send) {
+  send();
+  const Instant now = BootClock::now();
+  scheduler_.ChargeMessages(now, now - start_time);
+  return now;
 }
 
 void PacketIo::Flush() {
-  vm_link_.queue.Flush();
-  tun_ports_.Flush();
-  if (!HasReadableSource()) tunnel_.queue.Flush();  // Otherwise the scheduled pass does.
+  const Instant now = RunChargedSend(BootClock::now(), [&] {
+    vm_output_.Flush();
+    tunnel_output_.FlushPromptQueue();
+  });
+  for (Link* link : ListLinks()) link->sockets.UpdateSteering();
+  if (now >= maintenance_time_) Maintain(now);
 }
 
-bool PacketIo::HasReadableSource() const {
-  return deferred_process_ != nullptr || vm_link_.is_readable || tunnel_.is_readable || tun_ports_.HasReadableDevice();
+void PacketIo::Maintain(Instant now) {
+  maintenance_time_ = now + kMaintenanceInterval;
+  for (Link* link : ListLinks()) link->sockets.Maintain(now);
+  if (now < cleanup_time_) return;
+  cleanup_time_ = now + kCleanupInterval;
+  scheduler_.EraseIdleAccounts(now);
+  tunnel_output_.CloseIdleSockets();
+  vm_output_.listeners().ClearCache();
+}
+
+void PacketIo::MarkReadable(Link& link, size_t queue_index) {
+  if (std::exchange(link.watches[queue_index].is_readable, true)) return;
+  scheduler_.AddSource(link.sockets.GetAccount(queue_index), {link.id, queue_index});
 }
 
 void PacketIo::SchedulePass() {
@@ -74,87 +155,109 @@ void PacketIo::SchedulePass() {
 
 void PacketIo::RunPass() {
   is_pass_scheduled_ = false;
-  for (Link* link : ListLinks()) link->is_readable |= moderator_.is_polling();
+  for (Link* link : ListLinks()) {
+    for (size_t index = 0; index < link->watches.size(); ++index) {
+      if (!link->watches[index].watcher) MarkReadable(*link, index);
+    }
+  }
   const Instant start_time = BootClock::now();
-  do {
-    ReadEachSource();
-  } while (deferred_process_ == nullptr && HasReadableSource() && BootClock::now() < start_time + kMaxPassTime);
-  vm_link_.queue.Flush();
-  tun_ports_.Flush();
-  if (!HasReadableSource() || BootClock::now() >= tunnel_flush_deadline_) FlushTunnel();
+  Instant now = start_time;
+  if (const auto turn = std::exchange(deferred_turn_, std::nullopt)) now = ProcessDatagrams(now, *turn);
+  while (!deferred_turn_ && scheduler_.HasSource() && now < start_time + kMaxPassTime) now = RunTurn(now);
+  RunChargedSend(now, [&] {
+    vm_output_.Flush();
+    tunnel_output_.FlushPromptQueue();
+    if (HasInput() ? tunnel_output_.IsBulkDue(now) : tunnel_output_.HasBulk()) tunnel_output_.SendBulkSlice();
+  });
   processor_.FinishPass();
   ScheduleNextPass(start_time);
-  for (Link* link : ListLinks()) UpdateWatcher(*link);
+  for (Link* link : ListLinks()) UpdateWatchers(*link);
   tun_ports_.ResumeWatchers();
 }
 
-// A round that was deferred continues where it stopped, so that no source is read twice without a check of the time.
-void PacketIo::ReadEachSource() {
-  const auto add_datagram = [this](Endpoint source, packet::ByteSpan bytes) { datagrams_.push_back({source, bytes}); };
-  if (deferred_process_ != nullptr && !TryProcessDatagrams(std::exchange(deferred_process_, nullptr))) return;
-  const auto links = ListLinks();
-  while (next_source_index_ < links.size()) {
-    Link& link = *links[next_source_index_++];
-    if (!link.is_readable) continue;
-    link.is_readable = link.receiver.Receive(link.socket, add_datagram);
-    message_count_ += link.receiver.message_count();
-    if (!TryProcessDatagrams(link.process)) return;
+Instant PacketIo::RunTurn(Instant now) {
+  const FairScheduler::Turn turn = scheduler_.TakeTurn(now);
+  if (turn.is_heavy && turn.account != kPeerMessageAccount && tunnel_output_.IsBulkDue(now)) {
+    scheduler_.AddSource(turn.account, turn.source, /*is_first=*/true);
+    return RunChargedSend(now, [&] { tunnel_output_.SendBulkSlice(); });
   }
-  if (next_source_index_++ == links.size() && tun_ports_.HasReadableDevice()) {
-    tun_ports_.Receive(datagrams_);
-    if (!TryProcessDatagrams(&PacketProcessor::ProcessVmFrames)) return;
-  }
-  next_source_index_ = 0;
+  ReadSource(now, turn);
+  return ProcessDatagrams(now, turn);
 }
 
-bool PacketIo::TryProcessDatagrams(ProcessMethod process) {
-  if (datagrams_.empty()) return true;
+void PacketIo::ReadSource(Instant now, const FairScheduler::Turn& turn) {
+  const PacketSource source = turn.source;
+  bool has_more = false;
+  if (source.link == PacketSource::Link::kTun) {
+    has_more = tun_ports_.Receive(PortId{source.index}, datagrams_);
+  } else {
+    Link& link = GetLink(source);
+    Watch& watch = link.watches[source.index];
+    has_more = watch.is_readable = link.sockets.Receive(now, source.index, datagrams_);
+    if (!has_more) watch.empty_time = now;
+    watch.remaining_poll_count = datagrams_.empty() ? std::max(watch.remaining_poll_count - 1, 0) : kMaxEmptyPollCount;
+  }
+  if (has_more) scheduler_.AddSource(turn.account, source);
+}
+
+Instant PacketIo::ProcessDatagrams(Instant start_time, const FairScheduler::Turn& turn) {
   // The clock is read after the packets, so that a pause cannot give them a time at which they had not arrived.
-  const Instant now = BootClock::now();
+  Instant now = BootClock::now();
+  if (datagrams_.empty()) {
+    scheduler_.ChargeTime(now, turn.account, now - start_time);
+    return now;
+  }
   if (now > schedule_time_ + kMaxPassDelay) {
-    if (deferral_count_++ < kMaxDeferralCount) {
-      deferred_process_ = process;
-      return false;
+    if (deferral_count_++ < kMaxDeferralCount) {  // An edit may be waiting.
+      deferred_turn_ = turn;
+      return now;
     }
     schedule_time_ = now;  // The loop's other handlers are slow, and must not starve forwarding.
   }
   deferral_count_ = 0;
-  (processor_.*process)(now, datagrams_);
+  if (turn.is_heavy) tunnel_output_.SetHeavyTenant(turn.account);
+  if (turn.source.link == PacketSource::Link::kTunnel) {
+    processor_.ProcessTunnelDatagrams(now, datagrams_);
+  } else {
+    processor_.ProcessVmFrames(now, datagrams_);
+  }
+  tunnel_output_.SetHeavyTenant({});
   datagrams_.clear();
-  if (vm_link_.queue.IsFull()) vm_link_.queue.Flush();
-  if (tun_ports_.IsFull()) tun_ports_.Flush();
-  if (tunnel_.queue.IsFull()) FlushTunnel();
-  return true;
-}
-
-void PacketIo::FlushTunnel() {
-  if (tunnel_.queue.IsEmpty()) return;
-  const Instant start_time = BootClock::now();
-  tunnel_.queue.Flush();
-  const Instant end_time = BootClock::now();
-  tunnel_flush_deadline_ = end_time + std::min(kCollectionFactor * (end_time - start_time), kMaxCollectionTime);
+  now = BootClock::now();
+  scheduler_.ChargeTime(now, turn.account, now - start_time);
+  if (turn.source.link != PacketSource::Link::kTun) {
+    GetLink(turn.source).sockets.RecordBatchTime(turn.source.index, now - start_time);
+  }
+  if (vm_output_.IsFull()) now = RunChargedSend(now, [&] { vm_output_.Flush(); });
+  if (tunnel_output_.IsPromptQueueFull()) now = RunChargedSend(now, [&] { tunnel_output_.FlushPromptQueue(); });
+  return now;
 }
 
 void PacketIo::ScheduleNextPass(Instant start_time) {
-  if (HasReadableSource()) return SchedulePass();
-  if (message_count_ > 0 || moderator_.is_polling())
-    moderator_.RecordWakeup(start_time, std::exchange(message_count_, 0));
+  if (HasInput() || tunnel_output_.HasBulk()) return SchedulePass();
+  const size_t message_count = tunnel_.sockets.TakeMessageCount() + vm_link_.sockets.TakeMessageCount();
+  if (message_count > 0 || moderator_.is_polling()) moderator_.RecordWakeup(start_time, message_count);
   if (moderator_.is_polling()) poll_timer_.StartAt(start_time + moderator_.interval(), [this] { SchedulePass(); });
   if (busy_poll_time_ > Duration::zero() && !std::exchange(busy_poll_end_time_, BootClock::now() + busy_poll_time_))
     KeepLoopBusy();
 }
 
 // A suspended watcher would still wake the thread for each datagram.
-void PacketIo::UpdateWatcher(Link& link) {
-  if (moderator_.is_polling()) return link.watcher.reset();
-  if (!link.watcher) {
-    link.watcher.emplace(loop_, link.socket.get(), [this, &link] {
-      link.watcher->Suspend();
-      link.is_readable = true;
-      SchedulePass();
-    });
-  } else if (!link.is_readable) {
-    link.watcher->Resume();
+void PacketIo::UpdateWatchers(Link& link) {
+  while (link.watches.size() < link.sockets.queue_count()) link.watches.emplace_back();
+  for (size_t index = 0; index < link.watches.size(); ++index) {
+    Watch& watch = link.watches[index];
+    if (moderator_.is_polling() && (index == kSharedQueueIndex || watch.remaining_poll_count > 0)) {
+      watch.watcher.reset();
+    } else if (!watch.watcher) {
+      watch.watcher.emplace(loop_, link.sockets.GetSocket(index).get(), [this, &link, &watch, index] {
+        watch.watcher->Suspend();
+        MarkReadable(link, index);
+        SchedulePass();
+      });
+    } else if (!watch.is_readable) {
+      watch.watcher->Resume();
+    }
   }
 }
 

@@ -4,36 +4,24 @@
 // was descheduled applies the edits that arrived meanwhile before it judges the packets that did. If that happens
 // during a pass, the packets that it has read wait for another turn of the loop. See journal/slowest-host.md.
 //
-// A pass reads its sources in turn until they are empty and only then sends. An idle switch therefore forwards one
-// packet at once, and a busy one finds a backlog, which it groups by destination: the batch grows with the load. A long
-// pass yields to the loop, but keeps collecting tunnel datagrams, because a message to each of hundreds of peers takes
-// milliseconds. Their stamps stay true whatever is applied meanwhile; frames for VMs never wait across an edit.
+// A pass reads its sources, in the FairScheduler's order, until they are empty and only then sends. An idle switch
+// therefore forwards one packet at once, and a busy one finds a backlog, which it groups by destination: the batch
+// grows with the load. A long pass yields to the loop, but keeps collecting the tunnel datagrams of heavy tenants.
+// Their stamps stay true whatever is applied meanwhile; frames for VMs never wait across an edit.
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "common/event_loop.h"
-#include "switch/io/send_queue.h"
-#include "switch/io/tun_ports.h"
-#include "switch/io/udp_socket.h"
+#include "switch/io/socket_group.h"
+#include "switch/io/tunnel_output.h"
+#include "switch/io/vm_output.h"
 #include "switch/io/wakeup_moderator.h"
-#include "switch/pipeline/io.h"
 
 namespace epochwall::vswitch {
-
-class PacketProcessor {
- public:
-  virtual ~PacketProcessor() = default;
-
-  virtual void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) = 0;
-  // Their `source` is zero: the authenticated header names the sender.
-  virtual void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) = 0;
-  // Called before a pass returns to the loop.
-  virtual void FinishPass() = 0;
-};
 
 // The loop must not run once this is destroyed.
 class PacketIo final : public datapath::Output {
@@ -47,68 +35,93 @@ class PacketIo final : public datapath::Output {
   struct LinkCounters {
     SendCounters sent;
     uint64_t receive_drop_count = 0;
+    size_t isolated_tenant_count = 0;
   };
 
-  // Binds both sockets, which queue packets from now on. Processing starts when the loop runs.
+  // Binds both addresses, which queue packets from now on. Processing starts when the loop runs.
   PacketIo(EventLoop& loop, const Options& options, PacketProcessor& processor);
 
-  uint8_t* ReserveTunnel(TenantId, Endpoint peer, size_t size, uint32_t flow_hash) override;
-  uint8_t* ReserveVm(TenantId, Endpoint udp_address, size_t size, uint32_t flow_hash, lease::Lease lease) override;
-  // Sends what was reserved outside a pass.
+  uint8_t* ReserveTunnel(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) override;
+  uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
+                     lease::Lease lease) override;
+  void AddPort(TenantId tenant, NetworkId network, PortId port) override;
+  void RemovePort(PortId port) override;
+  datapath::DeviceState GetDeviceState(PortId port, Endpoint udp_address) override;
+  Instant GetTunnelReadTime(Instant now) const override;
+  // Sends what was reserved outside a pass, and does periodic work. Call it at least once a second.
   void Flush();
 
-  LinkCounters GetVmLinkCounters() const { return vm_link_.GetCounters(); }
-  LinkCounters GetTunnelCounters() const { return tunnel_.GetCounters(); }
-  LinkCounters GetTunCounters() const { return {tun_ports_.counters(), tun_ports_.malformed_message_count()}; }
+  LinkCounters GetVmLinkCounters() const { return vm_link_.GetCounters(vm_output_.udp_counters()); }
+  LinkCounters GetTunnelCounters() const { return tunnel_.GetCounters(tunnel_output_.counters()); }
+  LinkCounters GetTunCounters() const { return {vm_output_.tun_counters(), tun_drop_count_}; }
+  // The tunnel's sent packets, less peer messages.
+  uint64_t GetForwardedPacketCount() const { return tunnel_output_.tenant_packet_count(); }
   TunPorts& tun_ports() { return tun_ports_; }
 
  private:
-  using ProcessMethod = void (PacketProcessor::*)(Instant, std::span<const datapath::Datagram>);
-
-  struct Link {
-    Link(Endpoint address, UdpReceiver::Buffers buffers, bool reports_source, DeliveryGuard* guard,
-         ProcessMethod process);
-    LinkCounters GetCounters() const { return {queue.counters(), GetReceiveDropCount(socket)}; }
-
-    FileDescriptor socket;
-    UdpReceiver receiver;
-    SendQueue queue;
-    ProcessMethod process;
-    std::optional<ReadWatcher> watcher;  // Absent while the sockets are polled, and suspended while `is_readable`.
+  struct Watch {
+    std::optional<ReadWatcher> watcher;  // Absent while the socket is polled, and suspended while `is_readable`.
     bool is_readable = false;
+    Instant empty_time{};  // When a read last emptied the socket.
+    int remaining_poll_count = 0;
+  };
+  struct Link {
+    LinkCounters GetCounters(const SendCounters& sent) const {
+      return {sent, sockets.overflow_count(), sockets.GetIsolatedTenantCount()};
+    }
+
+    PacketSource::Link id;
+    SocketGroup sockets;
+    std::deque<Watch> watches;  // One for each socket.
+  };
+  struct Port {
+    TenantId tenant{};
+    NetworkId network{};
+    bool was_attached = false;
   };
 
   std::array<Link*, 2> ListLinks() { return {&tunnel_, &vm_link_}; }
-  bool HasReadableSource() const;
+  Link& GetLink(PacketSource source) { return source.link == tunnel_.id ? tunnel_ : vm_link_; }
+  Link OpenLink(PacketSource::Link id, Endpoint address, LinkLayout layout);
+  TunPorts::Handlers MakeTunHandlers();
+  TenantId FindTenant(PortId port) const;
+  bool HasInput() const { return deferred_turn_ || scheduler_.HasSource(); }
+  void MarkReadable(Link& link, size_t queue_index);
   void SchedulePass();
   void RunPass();
-  void ReadEachSource();
-  // Returns false if it has left `datagrams_` to the next pass, because an edit may be waiting.
-  bool TryProcessDatagrams(ProcessMethod process);
-  void FlushTunnel();
+  // These three take the current time and return it.
+  Instant RunTurn(Instant now);
+  Instant ProcessDatagrams(Instant start_time, const FairScheduler::Turn& turn);
+  template <typename Send>
+  Instant RunChargedSend(Instant start_time, Send send);
+  void ReadSource(Instant now, const FairScheduler::Turn& turn);
   void ScheduleNextPass(Instant start_time);
-  void UpdateWatcher(Link& link);
+  void UpdateWatchers(Link& link);
+  void Maintain(Instant now);
   void KeepLoopBusy();
 
   EventLoop& loop_;
   PacketProcessor& processor_;
-  DeliveryGuard guard_;
+  FairScheduler scheduler_;
   UdpReceiver::Buffers receive_buffers_ = UdpReceiver::AllocateBuffers();
   Link vm_link_;
   Link tunnel_;
   TunPorts tun_ports_;
+  VmOutput vm_output_;
+  TunnelOutput tunnel_output_;
+  absl::flat_hash_map<PortId, Port> ports_;
+  uint64_t tun_drop_count_ = 0;
   std::vector<datapath::Datagram> datagrams_;
   bool is_pass_scheduled_ = false;
-  Instant schedule_time_{};                   // A pass follows the handlers of whatever arrived before this.
-  ProcessMethod deferred_process_ = nullptr;  // For `datagrams_`.
+  Instant schedule_time_{};                           // A pass follows the handlers of whatever arrived before this.
+  std::optional<FairScheduler::Turn> deferred_turn_;  // It has left `datagrams_` to the next pass.
   int deferral_count_ = 0;
-  size_t next_source_index_ = 0;  // In the current round: the links, then the TUN devices.
-  Instant tunnel_flush_deadline_{};
   WakeupModerator moderator_;
-  size_t message_count_ = 0;  // Since the moderator was last told.
   Timer poll_timer_;
   const Duration busy_poll_time_;
   std::optional<Instant> busy_poll_end_time_;
+  Instant maintenance_time_{};
+  Instant cleanup_time_{};
 };
 
 }  // namespace epochwall::vswitch

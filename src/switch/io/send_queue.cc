@@ -11,6 +11,7 @@ constexpr uint32_t kSmallClassBytes = 256;
 constexpr uint32_t kMediumClassBytes = 768;
 // Padding this many packets up to the next class is cheaper than a message of their own.
 constexpr size_t kMaxPromotedPacketCount = 4;
+constexpr size_t kGroupsPerTimeCheck = 16;
 constexpr size_t kFlowSlotCount = 16384;
 constexpr size_t kBatchBytesPerDestination = 32 << 10;
 constexpr size_t kMinBatchBytes = 256 << 10;
@@ -18,52 +19,65 @@ constexpr size_t kMaxBatchBytes = 1 << 20;
 
 }  // namespace
 
-SendQueue::SendQueue(const FileDescriptor& socket, size_t max_segment_size, DeliveryGuard* guard)
-    : sender_(socket, max_segment_size, guard), flow_classes_(kFlowSlotCount) {}
+SendQueue::SendQueue(const FileDescriptor& socket, Options options)
+    : socket_(socket),
+      options_(std::move(options)),
+      sender_(options_.max_segment_size, options_.guard, std::bind_front(&SendQueue::ReportMessage, this)) {}
 
 bool SendQueue::IsFull() const {
   return arena_.GetUsedByteCount() >=
          std::clamp(recent_group_count_ * kBatchBytesPerDestination, kMinBatchBytes, kMaxBatchBytes);
 }
 
-void SendQueue::Flush() {
+// Packets that are reserved between two slices are grouped once the earlier ones have left.
+void SendQueue::FlushUntil(Instant end_time) {
   if (packets_.empty()) return;
-  GroupPackets();
-  sender_.SetDeadline(deadline_);
-  for (const Group& group : groups_) {
-    SendGroup(group);
-    group_slots_[group.slot_index] = 0;
+  while (sent_group_count_ < groups_.size() || grouped_packet_count_ < packets_.size()) {
+    if (sent_group_count_ == groups_.size()) GroupPackets();
+    SendGroup(groups_[sent_group_count_++]);
+    if (end_time == Instant::max() || sent_group_count_ % kGroupsPerTimeCheck != 0) continue;
+    sender_.Flush();
+    if (BootClock::now() >= end_time) return;
   }
   sender_.Flush();
-  recent_group_count_ = std::max(groups_.size(), recent_group_count_ * 7 / 8);
-  groups_.clear();
   packets_.clear();
+  send_order_.clear();
+  grouped_packet_count_ = reported_packet_count_ = 0;
   arena_.Reset();
-  deadline_ = Instant::max();
 }
 
 void SendQueue::GroupPackets() {
+  groups_.clear();
+  sent_group_count_ = 0;
+  flow_classes_.resize(kFlowSlotCount);
   if (group_slots_.size() < 2 * packets_.size()) group_slots_.resize(std::bit_ceil(2 * packets_.size()));
+  const uint32_t tag_mask = options_.select_socket ? UINT32_MAX : 0;
   Group* group = nullptr;
-  for (uint32_t index = 0; index < packets_.size(); ++index) {
+  for (uint32_t index = std::exchange(grouped_packet_count_, packets_.size()); index < packets_.size(); ++index) {
     const Packet& packet = packets_[index];
-    if (group == nullptr || group->destination != packet.destination) group = &FindOrAddGroup(packet.destination);
+    const uint32_t tag = packet.tag & tag_mask;
+    if (group == nullptr || group->destination != packet.destination || group->tag != tag) {
+      group = &FindOrAddGroup(packet.destination, tag);
+    }
     List& list = group->classes[AssignClass(packet)];
     (list.count++ == 0 ? list.first : packets_[list.last].next) = index;
     list.last = index;
   }
+  for (const Group& added : groups_) group_slots_[added.slot_index] = 0;
+  recent_group_count_ = std::max(groups_.size(), recent_group_count_ * 7 / 8);
 }
 
-SendQueue::Group& SendQueue::FindOrAddGroup(Endpoint destination) {
-  const uint64_t key = uint64_t{destination.address} << 16 | destination.port;
+SendQueue::Group& SendQueue::FindOrAddGroup(Endpoint destination, uint32_t tag) {
+  const uint64_t key = (uint64_t{destination.address} << 16 | destination.port) + uint64_t{tag} * 0x9e3779b1;
   const uint32_t mask = group_slots_.size() - 1;
   for (uint32_t slot_index = (key * 0x9e3779b97f4a7c15) >> 40 & mask;; slot_index = (slot_index + 1) & mask) {
     uint32_t& slot = group_slots_[slot_index];
     if (slot == 0) {
-      groups_.push_back({destination, slot_index});
+      groups_.push_back({destination, tag, slot_index});
       slot = groups_.size();
     }
-    if (groups_[slot - 1].destination == destination) return groups_[slot - 1];
+    Group& group = groups_[slot - 1];
+    if (group.destination == destination && group.tag == tag) return group;
   }
 }
 
@@ -77,11 +91,18 @@ uint8_t SendQueue::AssignClass(const Packet& packet) {
 }
 
 void SendQueue::SendGroup(const Group& group) {
+  sender_.SetSocket(options_.select_socket ? *options_.select_socket(group.tag) : socket_);
+  const bool has_receiver = !options_.has_receiver || options_.has_receiver(group.destination);
   for (const List& list : group.classes) {
     if (list.count == 0) continue;
     if (run_length_ > kMaxPromotedPacketCount) SendRun(group.destination);
     for (uint32_t index = list.first; index != kNoPacket; index = packets_[index].next) {
-      AddToRun(packets_[index]);
+      if (has_receiver) [[likely]] {
+        send_order_.push_back(index);
+        AddToRun(packets_[index]);
+      } else {
+        ReportUnsent(packets_[index], SendResult::kNoDevice);
+      }
       flow_classes_[packets_[index].flow_hash % kFlowSlotCount] = 0;
     }
   }
@@ -102,6 +123,23 @@ void SendQueue::SendRun(Endpoint destination) {
   if (run_length_ > 0) sender_.Add(destination, std::span(run_).first(run_length_), run_segment_size_);
   run_length_ = 0;
   run_segment_size_ = 0;
+}
+
+void SendQueue::ReportMessage(SendResult result, size_t packet_count) {
+  const std::span indexes = std::span(send_order_).subspan(reported_packet_count_, packet_count);
+  reported_packet_count_ += packet_count;
+  if (result != SendResult::kSent) {
+    for (const uint32_t index : indexes) ReportUnsent(packets_[index], result);
+  } else if (options_.listener != nullptr) {
+    const Packet& first = packets_[indexes.front()];
+    options_.listener->HandleSent(first.tag, first.destination, packet_count);
+  }
+}
+
+void SendQueue::ReportUnsent(const Packet& packet, SendResult result) const {
+  if (options_.listener == nullptr) return;
+  options_.listener->HandleUnsent({{packet.data, packet.size}, packet.destination, packet.flow_hash, packet.tag},
+                                  result);
 }
 
 }  // namespace epochwall::vswitch

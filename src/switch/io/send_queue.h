@@ -8,31 +8,44 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "switch/io/packet_arena.h"
+#include "switch/io/send_listener.h"
 #include "switch/io/udp_sender.h"
 
 namespace epochwall::vswitch {
 
 class SendQueue {
  public:
-  SendQueue(const FileDescriptor& socket, size_t max_segment_size, DeliveryGuard* guard);
+  struct Options {
+    size_t max_segment_size = 0;
+    DeliveryGuard* guard = nullptr;
+    SendListener* listener = nullptr;
+    // If set, it replaces the queue's socket, and packets with different tags never share a message.
+    std::function<const FileDescriptor*(uint32_t tag)> select_socket;
+    // If set, packets for a destination that it rejects end as SendResult::kNoDevice.
+    std::function<bool(Endpoint destination)> has_receiver;
+  };
+
+  SendQueue(const FileDescriptor& socket, Options options);
 
   // Returns `size` bytes for the caller to fill before Flush. `size` is from 1 to PacketArena::kChunkBytes.
-  uint8_t* Reserve(Endpoint destination, size_t size, uint32_t flow_hash) {
+  uint8_t* Reserve(Endpoint destination, size_t size, uint32_t flow_hash, uint32_t tag = 0) {
     uint8_t* data = arena_.Allocate(size);
-    packets_.push_back({data, destination, static_cast<uint32_t>(size), flow_hash});
+    packets_.push_back({data, destination, static_cast<uint32_t>(size), flow_hash, tag});
     return data;
   }
-  // The queue is voided at the earliest deadline given since the last Flush. Needs a guard.
-  void LimitDeadline(Instant deadline) { deadline_ = std::min(deadline_, deadline); }
-  void Flush();
+  // What has not been sent at `deadline` is voided. Needs a guard.
+  void SetDeadline(Instant deadline) { sender_.SetDeadline(deadline); }
+  void Flush() { FlushUntil(Instant::max()); }
+  // Stops soon after `end_time`, and leaves the rest in the queue.
+  void FlushUntil(Instant end_time);
 
   bool IsEmpty() const { return packets_.empty(); }
   // True when waiting for more packets would cost more in cache misses than it saves in messages.
   bool IsFull() const;
-  const SendCounters& counters() const { return sender_.counters(); }
 
  private:
   // The last class holds packets that exceed the segment size limit, and go alone.
@@ -44,6 +57,7 @@ class SendQueue {
     Endpoint destination;
     uint32_t size;
     uint32_t flow_hash;
+    uint32_t tag;
     uint32_t next = kNoPacket;  // In the same list.
   };
   struct List {
@@ -53,23 +67,31 @@ class SendQueue {
   };
   struct Group {
     Endpoint destination;
+    uint32_t tag;  // 0 without Options::select_socket.
     uint32_t slot_index;
     std::array<List, kClassCount> classes;
   };
 
   void GroupPackets();
-  Group& FindOrAddGroup(Endpoint destination);
+  Group& FindOrAddGroup(Endpoint destination, uint32_t tag);
   uint8_t AssignClass(const Packet& packet);
   void SendGroup(const Group& group);
   void AddToRun(const Packet& packet);
   void SendRun(Endpoint destination);
+  void ReportMessage(SendResult result, size_t packet_count);
+  void ReportUnsent(const Packet& packet, SendResult result) const;
 
+  const FileDescriptor& socket_;
+  const Options options_;
   UdpSender sender_;
   PacketArena arena_;
-  Instant deadline_ = Instant::max();
   size_t recent_group_count_ = 0;  // A maximum that decays.
   std::vector<Packet> packets_;
+  size_t grouped_packet_count_ = 0;
   std::vector<Group> groups_;
+  size_t sent_group_count_ = 0;
+  std::vector<uint32_t> send_order_;   // The indexes of the packets that `sender_` was given.
+  size_t reported_packet_count_ = 0;   // Of those.
   std::vector<uint32_t> group_slots_;  // Open addressing: a group's index plus 1, or 0.
   std::vector<uint8_t> flow_classes_;  // By flow hash: the highest class so far. A collision only adds padding.
   std::array<std::span<uint8_t>, UdpSender::kMaxSegmentCount> run_;

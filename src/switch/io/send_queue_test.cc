@@ -29,8 +29,13 @@ void RunInPrivateNetwork(const char* setup_command, const std::function<void()>&
   if (!has_network) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN and iproute2";
 }
 
-class SendQueueTest : public testing::Test {
+class SendQueueTest : public testing::Test, protected SendListener {
  protected:
+  void HandleSent(uint32_t /*tag*/, Endpoint /*destination*/, size_t packet_count) override {
+    counters_.CountMessage(SendResult::kSent, packet_count);
+  }
+  void HandleUnsent(const OutgoingPacket& /*packet*/, SendResult result) override { counters_.CountMessage(result, 1); }
+
   // A packet is its size, its flow, and a non-zero fill.
   Bytes Enqueue(const FileDescriptor& destination, uint16_t size, uint16_t flow) {
     Bytes bytes(size, 1 + ++packet_count_ % 255);
@@ -58,7 +63,8 @@ class SendQueueTest : public testing::Test {
 
   FileDescriptor socket_ = OpenUdpSocket(kLoopback);
   DeliveryGuard guard_;
-  SendQueue queue_{socket_, kMaxSegmentSize, &guard_};
+  SendQueue queue_{socket_, {kMaxSegmentSize, &guard_, this}};
+  SendCounters counters_;
   UdpReceiver receiver_;
   size_t packet_count_ = 0;
 };
@@ -80,15 +86,30 @@ TEST_F(SendQueueTest, RandomBatchesArriveWholeAndInFlowOrder) {
       ASSERT_EQ(ReceiveByFlow(destinations[index]), expected[index]) << "round " << round;
     }
   }
-  EXPECT_EQ(queue_.counters().packet_count, packet_count_);
+  EXPECT_EQ(counters_.packet_count, packet_count_);
 }
 
 TEST_F(SendQueueTest, InterleavedDestinationsTakeOneMessageEach) {
   const std::array destinations{OpenUdpSocket(kLoopback), OpenUdpSocket(kLoopback)};
   for (uint16_t index = 0; index < 100; ++index) Enqueue(destinations[index % 2], 60 + index, index);
   queue_.Flush();
-  EXPECT_EQ(queue_.counters().message_count, 2);
+  EXPECT_EQ(counters_.message_count, 2);
   EXPECT_EQ(ReceiveByFlow(destinations[1]).size(), 50);
+}
+
+TEST_F(SendQueueTest, PacketsReservedBetweenSlicesFollowTheEarlierOnes) {
+  std::vector<FileDescriptor> destinations(40);
+  for (FileDescriptor& destination : destinations) destination = OpenUdpSocket(kLoopback);
+  std::vector<std::vector<Bytes>> expected(destinations.size());
+  for (const uint16_t size : {1000, 100, 500}) {
+    for (size_t index = 0; index < destinations.size(); ++index)
+      expected[index].push_back(Enqueue(destinations[index], size, 1));
+    queue_.FlushUntil(Instant());
+    ASSERT_FALSE(queue_.IsEmpty());
+  }
+  queue_.Flush();
+  for (size_t index = 0; index < destinations.size(); ++index)
+    EXPECT_EQ(ReceiveByFlow(destinations[index])[1], expected[index]);
 }
 
 TEST_F(SendQueueTest, RefusedMessageDoesNotAffectTheOthers) {
@@ -96,17 +117,17 @@ TEST_F(SendQueueTest, RefusedMessageDoesNotAffectTheOthers) {
   for (int index = 0; index < 3; ++index) std::fill_n(queue_.Reserve(kLoopback, 10, 0), 10, 0);
   Enqueue(destination, 100, 1);
   queue_.Flush();
-  EXPECT_EQ(queue_.counters().failed_packet_count, 3);
+  EXPECT_EQ(counters_.failed_packet_count, 3);
   EXPECT_EQ(ReceiveByFlow(destination).size(), 1);
 }
 
 TEST_F(SendQueueTest, RefusedDestinationDoesNotLowerTheSegmentLimit) {
   const FileDescriptor destination = OpenUdpSocket(kLoopback);
   const auto count_messages = [&] {
-    const uint64_t previous_count = queue_.counters().message_count;
+    const uint64_t previous_count = counters_.message_count;
     for (int index = 0; index < 100; ++index) Enqueue(destination, 10, 1);
     queue_.Flush();
-    return queue_.counters().message_count - previous_count;
+    return counters_.message_count - previous_count;
   };
   count_messages();  // Finds an old kernel's limit.
   const uint64_t expected_count = count_messages();
@@ -122,7 +143,7 @@ void SendBesideUnresolvedNeighbours() {
   const FileDescriptor destination = OpenUdpSocket({kLocalAddress, 0});
   const int default_limit = 212992;
   ASSERT_EQ(setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &default_limit, sizeof default_limit), 0);
-  SendQueue queue(socket, kMaxSegmentSize, nullptr);
+  SendQueue queue(socket, {kMaxSegmentSize});
   for (size_t round = 0; round < kRoundCount; ++round) {
     for (uint32_t peer = 1; peer <= 8; ++peer)
       std::fill_n(queue.Reserve({kLocalAddress + peer, 6081}, 1400, 0), 1400, 0);
@@ -166,11 +187,12 @@ TEST_F(SendQueueTest, PassedDeadlineVoidsOnlyItsOwnBatch) {
   const FileDescriptor destination = OpenUdpSocket(kLoopback);
   Enqueue(destination, 100, 1);
   Enqueue(destination, 100, 1);
-  queue_.LimitDeadline(BootClock::now());
+  queue_.SetDeadline(BootClock::now());
   queue_.Flush();
+  queue_.SetDeadline(Instant::max());
   const Bytes later = Enqueue(destination, 100, 1);
   queue_.Flush();
-  EXPECT_EQ(queue_.counters().voided_packet_count, 2);
+  EXPECT_EQ(counters_.voided_packet_count, 2);
   EXPECT_EQ(ReceiveByFlow(destination)[1], std::vector<Bytes>{later});
 }
 

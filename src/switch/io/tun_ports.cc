@@ -1,6 +1,7 @@
 #include "switch/io/tun_ports.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include "common/logging.h"
@@ -13,12 +14,9 @@ constexpr size_t kMaxMessageSize = sizeof(OffloadHeader) + packet::kIpv6HeaderSi
 // One burst, or as many single packets.
 constexpr size_t kFramesPerReceive = 32;
 
-PortId GetPort(packet::ByteSpan frame) { return PortId{packet::Load<uint64_t>(frame.data())}; }
+PortId GetPort(const OutgoingPacket& frame) { return PortId{packet::Load<uint64_t>(frame.bytes.data())}; }
 
 }  // namespace
-
-TunPorts::TunPorts(EventLoop& loop, DeliveryGuard& guard, std::function<void()> on_readable)
-    : loop_(loop), guard_(guard), on_readable_(std::move(on_readable)) {}
 
 void TunPorts::Attach(PortId port, FileDescriptor device) {
   Detach(port);
@@ -26,20 +24,24 @@ void TunPorts::Attach(PortId port, FileDescriptor device) {
   fcntl(device.get(), F_SETFL, O_NONBLOCK);
   auto watcher = std::make_unique<ReadWatcher>(loop_, device.get(), [this, port] {
     devices_.at(port).watcher->Suspend();
-    readable_ports_.push_back(port);
-    on_readable_();
+    handlers_.on_readable(port);
   });
   devices_.emplace(port, Device{std::move(device), std::move(watcher)});
+  handlers_.on_attach(port);
 }
 
-void TunPorts::Receive(std::vector<datapath::Datagram>& frames) {
-  const PortId port = readable_ports_.front();
-  readable_ports_.pop_front();
-  if (ReadDevice(port, frames)) {
-    readable_ports_.push_back(port);
-  } else {
-    emptied_ports_.push_back(port);
-  }
+// A TUN device is writable only while it is up.
+bool TunPorts::IsUp(PortId port) const {
+  const auto device = devices_.find(port);
+  if (device == devices_.end()) return false;
+  pollfd request{device->second.descriptor.get(), POLLOUT};
+  return poll(&request, 1, 0) == 1 && request.revents == POLLOUT;
+}
+
+bool TunPorts::Receive(PortId port, std::vector<datapath::Datagram>& frames) {
+  if (ReadDevice(port, frames)) return true;
+  emptied_ports_.push_back(port);
+  return false;
 }
 
 void TunPorts::ResumeWatchers() {
@@ -67,54 +69,53 @@ bool TunPorts::ReadDevice(PortId port, std::vector<datapath::Datagram>& frames) 
       devices_.erase(device);
     }
     if (size <= 0) return false;
-    if (!SplitTunMessage(std::span(read_buffer_).first(size), reserve_frame)) ++malformed_message_count_;
+    if (!SplitTunMessage(std::span(read_buffer_).first(size), reserve_frame)) {
+      handlers_.on_drop(port, datapath::DropReason::kMalformedPacket, 1);
+    }
   }
   return true;
 }
 
-uint8_t* TunPorts::Reserve(size_t size, Instant deadline) {
-  deadline_ = std::min(deadline_, deadline);
+uint8_t* TunPorts::Reserve(size_t size, uint32_t tag) {
   uint8_t* const frame = output_arena_.Allocate(size);
-  output_frames_.emplace_back(frame, size);
+  output_frames_.push_back({.bytes = {frame, size}, .tag = tag});
   return frame;
 }
 
-void TunPorts::Flush() {
-  if (output_frames_.empty()) return;
-  for (size_t index = 0; index < output_frames_.size();) {
-    const PortId port = GetPort(output_frames_[index]);
+void TunPorts::Flush(DeliveryGuard& guard, Instant deadline, SendListener& listener) {
+  for (std::span frames(output_frames_); !frames.empty();) {
+    const PortId port = GetPort(frames.front());
     port_packets_.clear();
-    for (; index < output_frames_.size() && GetPort(output_frames_[index]) == port; ++index) {
-      port_packets_.push_back(output_frames_[index].subspan(packet::kVmLinkHeaderSize));
+    for (size_t index = 0; index < frames.size() && GetPort(frames[index]) == port; ++index) {
+      port_packets_.push_back(frames[index].bytes.subspan(packet::kVmLinkHeaderSize));
     }
-    WritePackets(port);
+    for (std::span<const packet::ByteSpan> remaining = port_packets_; !remaining.empty();) {
+      const size_t packet_count = builder_.Build(remaining);
+      if (const SendResult result = WriteMessage(port, guard, deadline); result == SendResult::kSent) {
+        listener.HandleSent(frames.front().tag, {}, packet_count);
+      } else {
+        for (const OutgoingPacket& frame : frames.first(packet_count)) listener.HandleUnsent(frame, result);
+      }
+      remaining = remaining.subspan(packet_count);
+      frames = frames.subspan(packet_count);
+    }
   }
   output_frames_.clear();
   output_arena_.Reset();
-  deadline_ = Instant::max();
 }
 
-void TunPorts::WritePackets(PortId port) {
-  const auto device = devices_.find(port);
-  if (device == devices_.end()) {
-    counters_.failed_packet_count += port_packets_.size();
-    return;
-  }
-  for (std::span<const packet::ByteSpan> remaining = port_packets_; !remaining.empty();) {
-    const size_t packet_count = builder_.Build(remaining);
-    remaining = remaining.subspan(packet_count);
-    const std::span<iovec> buffers = builder_.GetBuffers();
-    bool is_written = false;
-    guard_.RunGuarded(buffers, deadline_, [&] {
-      is_written = writev(device->second.descriptor.get(), buffers.data(), static_cast<int>(buffers.size())) > 0;
-    });
-    if (is_written) {
-      counters_.packet_count += packet_count;
-      ++counters_.message_count;
-    } else {
-      counters_.CountUnsent(buffers[0], packet_count);
-    }
-  }
+// The kernel refuses with EBADFD if the device was deleted, and with EIO if it is down.
+SendResult TunPorts::WriteMessage(PortId port, DeliveryGuard& guard, Instant deadline) {
+  const auto found = devices_.find(port);
+  if (found == devices_.end()) return SendResult::kNoDevice;
+  const Device& device = found->second;
+  const std::span<iovec> buffers = builder_.GetBuffers();
+  int error = 0;
+  guard.RunGuarded(buffers, deadline, [&] {
+    if (writev(device.descriptor.get(), buffers.data(), static_cast<int>(buffers.size())) < 0) error = errno;
+  });
+  if (error == 0) return SendResult::kSent;
+  return error == EBADFD || error == EIO ? SendResult::kNoDevice : ClassifyFailure(buffers[0]);
 }
 
 }  // namespace epochwall::vswitch

@@ -1,7 +1,6 @@
 // Reads and writes the TUN devices of attached ports, as VM-link frames.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <vector>
@@ -11,33 +10,46 @@
 #include "common/ids.h"
 #include "switch/io/delivery_guard.h"
 #include "switch/io/packet_arena.h"
-#include "switch/io/send_counters.h"
+#include "switch/io/send_listener.h"
 #include "switch/io/tun_offload.h"
 #include "switch/pipeline/io.h"
+#include "switch/pipeline/reports.h"
 
 namespace epochwall::vswitch {
 
 class TunPorts {
  public:
-  // After `on_readable`, the owner calls Receive until no device is readable, and then ResumeWatchers.
-  TunPorts(EventLoop& loop, DeliveryGuard& guard, std::function<void()> on_readable);
+  struct Handlers {
+    // The owner then calls Receive until the device is empty, and then ResumeWatchers.
+    std::function<void(PortId port)> on_readable;
+    // For messages from the VM that never became frames.
+    std::function<void(PortId port, datapath::DropReason reason, uint64_t message_count)> on_drop;
+    std::function<void(PortId port)> on_attach;
+  };
+
+  TunPorts(EventLoop& loop, Handlers handlers) : loop_(loop), handlers_(std::move(handlers)) {}
 
   // `device` has IFF_NO_PI and IFF_VNET_HDR. It replaces the port's current device.
   void Attach(PortId port, FileDescriptor device);
   void Detach(PortId port) { devices_.erase(port); }
 
-  bool HasReadableDevice() const { return !readable_ports_.empty(); }
-  // Appends frames from the next readable device in turn. They are valid until the next call.
-  void Receive(std::vector<datapath::Datagram>& frames);
+  // False if none is attached, or if it was deleted or is down.
+  bool IsUp(PortId port) const;
+  // The device's queue was full, and dropped `message_count` more messages from the VM.
+  void ReportOverflow(PortId port, uint64_t message_count) const {
+    handlers_.on_drop(port, datapath::DropReason::kReceiveOverflow, message_count);
+  }
+
+  // Appends frames, which are valid until the next call. Returns true if the device may hold more.
+  bool Receive(PortId port, std::vector<datapath::Datagram>& frames);
   // Watches the devices again that Receive has emptied.
   void ResumeWatchers();
-  // As datapath::Output::ReserveVm.
-  uint8_t* Reserve(size_t size, Instant deadline);
-  void Flush();
+  // Returns `size` bytes for a VM-link frame.
+  uint8_t* Reserve(size_t size, uint32_t tag);
+  // What has not been written at `deadline` is voided.
+  void Flush(DeliveryGuard& guard, Instant deadline, SendListener& listener);
 
   bool IsFull() const { return output_arena_.GetUsedByteCount() >= kMaxBatchBytes; }
-  const SendCounters& counters() const { return counters_; }
-  uint64_t malformed_message_count() const { return malformed_message_count_; }
 
  private:
   static constexpr size_t kMaxBatchBytes = 128 << 10;
@@ -49,23 +61,19 @@ class TunPorts {
 
   // Returns true if the device may hold more.
   bool ReadDevice(PortId port, std::vector<datapath::Datagram>& frames);
-  void WritePackets(PortId port);
+  // Writes what `builder_` holds.
+  SendResult WriteMessage(PortId port, DeliveryGuard& guard, Instant deadline);
 
   EventLoop& loop_;
-  DeliveryGuard& guard_;
-  std::function<void()> on_readable_;
+  Handlers handlers_;
   std::map<PortId, Device> devices_;
-  std::deque<PortId> readable_ports_;
   std::vector<PortId> emptied_ports_;
   std::vector<uint8_t> read_buffer_;
   PacketArena input_arena_;
   PacketArena output_arena_;
-  std::vector<packet::ByteSpan> output_frames_;
+  std::vector<OutgoingPacket> output_frames_;
   std::vector<packet::ByteSpan> port_packets_;
-  Instant deadline_ = Instant::max();
   TunMessageBuilder builder_;
-  SendCounters counters_;
-  uint64_t malformed_message_count_ = 0;
 };
 
 }  // namespace epochwall::vswitch

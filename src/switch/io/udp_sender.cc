@@ -20,11 +20,16 @@ void SetSegmentSize(msghdr& header, uint16_t segment_size) {
 
 }  // namespace
 
-UdpSender::UdpSender(const FileDescriptor& socket, size_t max_segment_size, DeliveryGuard* guard)
-    : socket_(socket),
-      max_segment_size_(max_segment_size),
+UdpSender::UdpSender(size_t max_segment_size, DeliveryGuard* guard, ResultHandler on_result)
+    : max_segment_size_(max_segment_size),
       guard_(guard),
+      on_result_(std::move(on_result)),
       staging_(std::make_unique_for_overwrite<uint8_t[]>(kStagingBytes)) {}
+
+void UdpSender::SetSocket(const FileDescriptor& socket) {
+  if (socket_ != &socket) Flush();
+  socket_ = &socket;
+}
 
 void UdpSender::Add(Endpoint destination, std::span<const std::span<uint8_t>> packets, size_t segment_size) {
   if (message_count_ == kMaxMessageCount || staged_byte_count_ + packets.size() * segment_size > kStagingBytes) Flush();
@@ -79,11 +84,11 @@ int UdpSender::SendOnSocket(const FileDescriptor& socket, std::span<mmsghdr> mes
 // block sending to all others. A new socket has an empty buffer, and the kernel limits what each neighbour holds.
 int UdpSender::SendMessages(std::span<mmsghdr> messages, std::span<iovec> buffers) {
   const auto is_buffer_full = [](int result) { return result < 0 && errno == EAGAIN; };
-  int result = SendOnSocket(socket_, messages, buffers);
+  int result = SendOnSocket(*socket_, messages, buffers);
   if (is_buffer_full(result) && overflow_socket_.is_open()) result = SendOnSocket(overflow_socket_, messages, buffers);
   if (!is_buffer_full(result)) return result;
   try {
-    overflow_socket_ = OpenUdpSocket({GetLocalEndpoint(socket_).address, 0});
+    overflow_socket_ = OpenUdpSocket({GetLocalEndpoint(*socket_).address, 0}, SocketRole::kSendOnly);
   } catch (const std::system_error&) {
     return -1;
   }
@@ -99,9 +104,8 @@ void UdpSender::Flush() {
       HandleFailure(index++, errno);
       continue;
     }
-    counters_.message_count += sent_count;
     for (const size_t end = index + sent_count; index < end; ++index) {
-      counters_.packet_count += slots_[index].segment_count;
+      on_result_(SendResult::kSent, slots_[index].segment_count);
     }
   }
   message_count_ = 0;
@@ -114,7 +118,7 @@ void UdpSender::Flush() {
 void UdpSender::HandleFailure(size_t index, int error) {
   const size_t segment_count = slots_[index].segment_count;
   if (segment_count == 1 || (error != EINVAL && error != EMSGSIZE && error != EIO)) {
-    counters_.CountUnsent(buffers_[index], segment_count);
+    on_result_(ClassifyFailure(buffers_[index]), segment_count);
   } else if (SendSegmentsSeparately(index) && error == EINVAL && segment_count > kOldKernelMaxSegmentCount) {
     max_segment_count_ = kOldKernelMaxSegmentCount;
   }
@@ -130,10 +134,9 @@ bool UdpSender::SendSegmentsSeparately(size_t index) {
     mmsghdr message{{&slot.destination, sizeof slot.destination, &segment, 1}};
     if (SendMessages({&message, 1}, {&segment, 1}) == 1) {
       has_sent = true;
-      ++counters_.packet_count;
-      ++counters_.message_count;
+      on_result_(SendResult::kSent, 1);
     } else {
-      counters_.CountUnsent(segment, 1);
+      on_result_(ClassifyFailure(segment), 1);
     }
   }
   return has_sent;

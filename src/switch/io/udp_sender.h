@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -21,13 +22,17 @@ class UdpSender {
   // UDP_MAX_SEGMENTS of recent kernels. The sender falls back to the older limit when the kernel refuses this one.
   static constexpr size_t kMaxSegmentCount = 128;
 
+  // Reports the result of one message, and covers the packets in the order in which they were added.
+  using ResultHandler = std::function<void(SendResult result, size_t packet_count)>;
+
   // No datagram is padded beyond `max_segment_size`. `guard` may be null if no deadline is ever set.
-  // `socket` must outlive the sender.
-  UdpSender(const FileDescriptor& socket, size_t max_segment_size, DeliveryGuard* guard);
+  UdpSender(size_t max_segment_size, DeliveryGuard* guard, ResultHandler on_result);
   UdpSender(const UdpSender&) = delete;
 
   // Applies to everything that is sent from now on.
   void SetDeadline(Instant deadline) { deadline_ = deadline; }
+  // For the messages that are added from now on. `socket` must stay valid until Flush.
+  void SetSocket(const FileDescriptor& socket);
   // Adds one message, with the packets zero-padded to `segment_size`. A single packet is not copied, and must stay
   // valid until Flush. Several must respect max_segment_size(), max_segment_count() and kMaxMessageBytes.
   void Add(Endpoint destination, std::span<const std::span<uint8_t>> packets, size_t segment_size);
@@ -35,7 +40,6 @@ class UdpSender {
 
   size_t max_segment_size() const { return max_segment_size_; }
   size_t max_segment_count() const { return max_segment_count_; }
-  const SendCounters& counters() const { return counters_; }
 
  private:
   static constexpr size_t kMaxMessageCount = 64;
@@ -57,11 +61,12 @@ class UdpSender {
   // Returns true if the kernel accepted any.
   bool SendSegmentsSeparately(size_t index);
 
-  const FileDescriptor& socket_;
+  const FileDescriptor* socket_ = nullptr;
   FileDescriptor overflow_socket_;
   size_t max_segment_size_;
   size_t max_segment_count_ = kMaxSegmentCount;
   DeliveryGuard* guard_;
+  ResultHandler on_result_;
   Instant deadline_ = Instant::max();
   std::unique_ptr<uint8_t[]> staging_;
   size_t staged_byte_count_ = 0;
@@ -69,7 +74,6 @@ class UdpSender {
   std::array<Slot, kMaxMessageCount> slots_{};
   std::array<iovec, kMaxMessageCount> buffers_{};
   std::array<mmsghdr, kMaxMessageCount> messages_{};
-  SendCounters counters_;
 };
 
 }  // namespace epochwall::vswitch

@@ -29,10 +29,15 @@ void SetBufferSize(const FileDescriptor& socket, int forcing_name, int plain_nam
 
 }  // namespace
 
-FileDescriptor OpenUdpSocket(Endpoint address) {
+FileDescriptor OpenUdpSocket(Endpoint address, SocketRole role) {
   FileDescriptor result(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!result.is_open()) ThrowSystemError("create a UDP socket");
-  SetBufferSize(result, SO_RCVBUFFORCE, SO_RCVBUF);
+  if (role == SocketRole::kGroupMember) SetOption(result, SOL_SOCKET, SO_REUSEPORT, 1);
+  if (role == SocketRole::kSendOnly) {
+    SetOption(result, SOL_SOCKET, SO_RCVBUF, 0);
+  } else {
+    SetBufferSize(result, SO_RCVBUFFORCE, SO_RCVBUF);
+  }
   SetBufferSize(result, SO_SNDBUFFORCE, SO_SNDBUF);
   if (!SetOption(result, SOL_UDP, UDP_GRO, 1)) ThrowSystemError("enable UDP_GRO, which needs Linux 5.0");
   SetOption(result, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
@@ -62,7 +67,7 @@ Endpoint GetLocalEndpoint(const FileDescriptor& socket) {
   return Endpoint::FromSocketAddress(address);
 }
 
-uint64_t GetReceiveDropCount(const FileDescriptor& socket) {
+uint32_t GetReceiveDropCount(const FileDescriptor& socket) {
   std::array<uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t length = sizeof values;
   getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &length);
@@ -88,7 +93,7 @@ size_t UdpReceiver::GetSegmentSize(const mmsghdr& message) {
   return segment_size > 0 ? segment_size : message.msg_len;
 }
 
-size_t UdpReceiver::ReceiveMessages(const FileDescriptor& socket) {
+size_t UdpReceiver::ReceiveMessages(const FileDescriptor& socket, size_t requested_count) {
   // The kernel overwrote the lengths in the headers that the previous call used.
   for (size_t index = 0; index < used_message_count_; ++index) {
     Slot& slot = slots_[index];
@@ -99,7 +104,7 @@ size_t UdpReceiver::ReceiveMessages(const FileDescriptor& socket) {
                                 slot.control,
                                 sizeof slot.control};
   }
-  const int count = recvmmsg(socket.get(), messages_.data(), message_limit_, MSG_DONTWAIT, nullptr);
+  const int count = recvmmsg(socket.get(), messages_.data(), requested_count, MSG_DONTWAIT, nullptr);
   used_message_count_ = count > 0 ? count : 0;
   size_t byte_count = 0;
   for (const mmsghdr& message : std::span(messages_).first(used_message_count_)) byte_count += message.msg_len;

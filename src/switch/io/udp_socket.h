@@ -3,6 +3,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <cstring>
@@ -14,14 +15,20 @@
 
 namespace epochwall::vswitch {
 
+enum class SocketRole : uint8_t {
+  kExclusive,
+  kGroupMember,  // SO_REUSEPORT.
+  kSendOnly,     // With the smallest receive buffer.
+};
+
 // Returns a non-blocking socket with GRO and large buffers. Throws if `address` cannot be bound.
-FileDescriptor OpenUdpSocket(Endpoint address);
+FileDescriptor OpenUdpSocket(Endpoint address, SocketRole role = SocketRole::kExclusive);
 // A socket starts by refusing datagrams above the path MTU with EMSGSIZE, which saves the kernel choosing IP IDs.
 void AllowFragmentation(const FileDescriptor& socket);
 size_t GetReceiveBufferSize(const FileDescriptor& socket);
 Endpoint GetLocalEndpoint(const FileDescriptor& socket);
 // Datagrams, or whole GRO messages, that the kernel dropped because the receive buffer was full.
-uint64_t GetReceiveDropCount(const FileDescriptor& socket);
+uint32_t GetReceiveDropCount(const FileDescriptor& socket);
 
 // Reads one socket with recvmmsg, and adapts the number of messages per call to their size.
 class UdpReceiver {
@@ -39,9 +46,9 @@ class UdpReceiver {
   // Calls visit(source, bytes) for each datagram, with GRO messages split. The bytes are valid until the next call
   // on the same buffers. Returns true if the socket may hold more.
   template <typename Visitor>
-  bool Receive(const FileDescriptor& socket, Visitor&& visit) {
-    const size_t requested_count = message_limit_;
-    const size_t message_count = ReceiveMessages(socket);
+  bool Receive(const FileDescriptor& socket, Visitor&& visit, size_t max_message_count = kMaxMessageCount) {
+    const size_t requested_count = std::min(message_limit_, max_message_count);
+    const size_t message_count = ReceiveMessages(socket, requested_count);
     for (size_t index = 0; index < message_count; ++index) {
       const Endpoint source = Endpoint::FromSocketAddress(slots_[index].source);
       const size_t segment_size = GetSegmentSize(messages_[index]);
@@ -65,7 +72,7 @@ class UdpReceiver {
   };
 
   static size_t GetSegmentSize(const mmsghdr& message);
-  size_t ReceiveMessages(const FileDescriptor& socket);
+  size_t ReceiveMessages(const FileDescriptor& socket, size_t requested_count);
 
   Buffers buffers_;
   bool reports_source_;

@@ -16,7 +16,6 @@ constexpr size_t kTagOffset = 12;
 constexpr size_t kTagSize = sizeof(uint64_t);
 constexpr size_t kCoveredOffset = kTagOffset + kTagSize;
 
-constexpr uint8_t kGeneveControl = 0x80;
 constexpr uint8_t kGeneveCritical = 0x40;
 constexpr uint16_t kOptionClass = 0xff45;  // In the experimental range.
 // The high bit marks an option as critical. A new layout takes a new type.

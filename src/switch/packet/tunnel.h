@@ -23,6 +23,10 @@ inline constexpr size_t kPacketHeaderSize = 72;
 inline constexpr size_t kMessageHeaderSize = 32;
 inline constexpr size_t kMaxMessageBodySize = kMaxTunnelDatagramSize - kMessageHeaderSize;
 static_assert(kPacketHeaderSize + kOverlayMtu <= kMaxTunnelDatagramSize);
+// What the kernel reads to choose a datagram's receive queue.
+inline constexpr size_t kGeneveFlagsOffset = 1;
+inline constexpr uint8_t kGeneveControl = 0x80;
+inline constexpr size_t kNetworkLowBitsOffset = 67;
 
 struct PacketHeader {
   enum Flag : uint8_t {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "switch/pipeline/packet_kinds.h"
+#include "switch/pipeline/path_monitor.h"
 #include "switch/pipeline/peer_exchange.h"
 #include "switch/pipeline/peer_leases.h"
 #include "switch/pipeline/routes.h"
@@ -33,6 +34,7 @@ struct Core final : replica::Replicator::Listener {
   PortTable ports;
   Tracker tracker;
   DropLog drops{context, ports};
+  PathMonitor paths{context, drops};
   HoldQueue held{context};
   Routes routes{context, ports};
   PeerExchange exchange{context, ports, tracker, held};

@@ -1,6 +1,7 @@
 #include "switch/pipeline/datapath.h"
 
 #include "switch/pipeline/inspection.h"
+#include "switch/pipeline/io_drops.h"
 #include "switch/pipeline/outbound.h"
 #include "switch/pipeline/sweeper.h"
 #include "switch/replica/holder_ranking.h"
@@ -95,6 +96,9 @@ bool Datapath::Stages::HandleMessage(Endpoint peer, MessageType type, packet::Re
     case MessageType::kAnnouncement:
     case MessageType::kAnnouncementAck:
       return core.routes.HandleMessage(peer, type, body);
+    case MessageType::kCountRequest:
+    case MessageType::kCountAnswer:
+      return core.paths.HandleMessage(peer, type, body);
     case MessageType::kPing:
       // A switch without its relays would not learn that it has been listed.
       if (core.replicator.is_active() && context.CanAdmit(context.now)) {
@@ -200,6 +204,7 @@ void Datapath::Tick(Time time) {
   stages.core.peer_leases.Tick();
   stages.core.replicator.Tick();
   stages.core.routes.Tick();
+  stages.core.paths.Tick();
   stages.sweeper.Tick();
   stages.FinishCall();
 }
@@ -207,10 +212,43 @@ void Datapath::Tick(Time time) {
 Instant Datapath::GetNextDeadline() const {
   const Core& core = stages_->core;
   return std::min({stages_->ranking_time, core.peer_leases.GetNextDeadline(), core.replicator.GetNextDeadline(),
-                   core.routes.GetNextDeadline(), core.held.GetNextDeadline(), stages_->sweeper.GetNextDeadline()});
+                   core.routes.GetNextDeadline(), core.paths.GetNextDeadline(), core.held.GetNextDeadline(),
+                   stages_->sweeper.GetNextDeadline()});
 }
 
 void Datapath::SetKeys(std::span<const packet::TunnelKey> keys) { stages_->core.context.codec.SetKeys(keys); }
+
+void Datapath::RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count) {
+  stages_->core.paths.RecordSent(tenant, peer, packet_count);
+}
+
+void Datapath::RecordIoDrop(Time time, const IoDrop& drop) {
+  stages_->SetTime(time);
+  datapath::RecordIoDrop(stages_->core, drop);
+}
+
+void Datapath::ProbePath(Time time, Endpoint peer) {
+  stages_->SetTime(time);
+  stages_->core.paths.SendRequest(peer);
+  stages_->FinishCall();
+}
+
+TunnelTotals Datapath::GetTunnelTotals() const {
+  const conntrack::PageStore::Progress& progress = stages_->core.context.pages.progress();
+  return {progress.creation_unix_ns, progress.start_count, progress.tunnel_overflow_count};
+}
+
+std::vector<PortId> Datapath::ListPortsWithoutDevice(Instant now) const {
+  return datapath::ListPortsWithoutDevice(stages_->core, now);
+}
+
+PathView Datapath::DescribePath(Instant now, TenantId tenant, Endpoint peer) const {
+  return stages_->core.paths.DescribePath(now, tenant, peer);
+}
+
+std::vector<PathView> Datapath::ListPaths(Instant now, TenantId tenant) const {
+  return stages_->core.paths.ListPaths(now, tenant);
+}
 
 const Counters& Datapath::GetCounters() const { return stages_->core.context.counters; }
 

@@ -62,11 +62,22 @@ class Datapath {
   // When Tick is next due, which may be in the past. Any other non-const call may move it earlier.
   Instant GetNextDeadline() const;
   void SetKeys(std::span<const packet::TunnelKey> keys);
+  // The kernel has accepted packets that were reserved for `peer`.
+  void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count);
+  // Does not write to the Output.
+  void RecordIoDrop(Time time, const IoDrop& drop);
+  // Asks `peer` for its packet count now. PathView::answer_time shows the answer.
+  void ProbePath(Time time, Endpoint peer);
 
   const Counters& GetCounters() const;
   Status GetStatus() const;
   const conntrack::Table& GetTable() const;
-  // In these three, tenant 0 means the whole switch.
+  TunnelTotals GetTunnelTotals() const;
+  // Those whose device is lost, or is absent while packets arrive for it.
+  std::vector<PortId> ListPortsWithoutDevice(Instant now) const;
+  // In these five, tenant 0 means the whole switch.
+  PathView DescribePath(Instant now, TenantId tenant, Endpoint peer) const;
+  std::vector<PathView> ListPaths(Instant now, TenantId tenant) const;
   DropCounts GetDropCounts(TenantId tenant = {}) const;
   // The last 64 drops of each tenant, less those up to `after_sequence`; oldest first.
   std::vector<DropSample> ListDrops(TenantId tenant, uint64_t after_sequence) const;

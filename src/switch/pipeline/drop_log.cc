@@ -11,29 +11,32 @@ std::string_view GetDropReasonName(DropReason reason) {
       "too_big",          "policy_denied",    "connection_blocked", "no_connection",    "admission_closed",
       "lease_expired",    "quota_exceeded",   "table_full",         "restore_timeout",  "holder_timeout",
       "fragment_overlap", "fragment_timeout", "queue_full",         "malformed_tunnel", "authentication_failed",
-      "network_mismatch", "former_host",
+      "network_mismatch", "former_host",      "receive_overflow",   "send_failed",      "no_device",
+      "tunnel_loss",
   });
   static_assert(kNames.size() == kDropReasonCount);
   return kNames.at(static_cast<size_t>(reason));
 }
 
 void DropLog::Record(Refusal refusal, const DroppedPacket& packet) {
-  Tenant& tenant = ports_.GetTenant(packet.port);
   if (refusal.reason == DropReason::kTableFull) last_table_full_time_ = context_.now;
-  ++counts_[static_cast<size_t>(refusal.reason)];
-  ++tenant.drop_counts[static_cast<size_t>(refusal.reason)];
+  AddSample(ports_.GetTenant(packet.port),
+            {.reason = refusal.reason,
+             .source_port = packet.source_port,
+             .destination_port = packet.destination_port,
+             .tuple = packet.tuple != nullptr ? std::optional(*packet.tuple) : std::nullopt,
+             .rule = refusal.rule});
+}
+
+void DropLog::AddSample(Tenant& tenant, const DropSample& sample) {
+  counts_[static_cast<size_t>(sample.reason)] += sample.packet_count;
+  tenant.drop_counts[static_cast<size_t>(sample.reason)] += sample.packet_count;
   if (tenant.drop_samples.size() < kSamplesPerTenant) tenant.drop_samples.emplace_back();
-  tenant.drop_samples[tenant.drop_sample_count++ % kSamplesPerTenant] = {
-      .sequence = ++sequence_,
-      .reason = refusal.reason,
-      .time = context_.wall_time,
-      .tenant = tenant.id,
-      .source_port = packet.source_port,
-      .destination_port = packet.destination_port,
-      .tuple = packet.tuple != nullptr ? std::optional(*packet.tuple) : std::nullopt,
-      .rule = refusal.rule,
-      .epoch = context_.GetAppliedEpoch(),
-  };
+  DropSample& added = tenant.drop_samples[tenant.drop_sample_count++ % kSamplesPerTenant] = sample;
+  added.sequence = ++sequence_;
+  added.time = context_.wall_time;
+  added.tenant = tenant.id;
+  added.epoch = context_.GetAppliedEpoch();
 }
 
 DropCounts DropLog::GetCounts(TenantId tenant) const {

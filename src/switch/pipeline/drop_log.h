@@ -35,6 +35,8 @@ class DropLog {
   DropLog(const Context& context, PortTable& ports) : context_(context), ports_(ports) {}
 
   void Record(Refusal refusal, const DroppedPacket& packet = {});
+  // Sets the sample's sequence, time and epoch. A tenant without a port here becomes 0.
+  void RecordSample(const DropSample& sample) { AddSample(ports_.GetTenant(sample.tenant), sample); }
 
   bool HasRecentTableFullDrop() const { return context_.now < last_table_full_time_ + 1min; }
   // In both, tenant 0 means the whole switch.
@@ -42,6 +44,8 @@ class DropLog {
   std::vector<DropSample> ListSamples(TenantId tenant, uint64_t after_sequence) const;
 
  private:
+  void AddSample(Tenant& tenant, const DropSample& sample);
+
   const Context& context_;
   PortTable& ports_;
   DropCounts counts_{};

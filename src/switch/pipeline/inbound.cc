@@ -32,6 +32,10 @@ void Inbound::ProcessBatch(std::span<const Datagram> datagrams, MessageHandler h
   size_t packet_count = 0;
   for (const packet::TunnelDatagram& datagram : std::span(decoded_).first(datagrams.size())) {
     InboundPacket& packet = batch_[packet_count];
+    // A redirected packet does not name the switch that passed it on, so neither end counts that hop.
+    if (datagram.kind == Kind::kPacket && !datagram.header.Has(PacketHeader::kRedirected)) {
+      core_.paths.RecordReceived(datagram.header.sender);
+    }
     if (datagram.kind == Kind::kPacket && ParseWithHeader(datagram.payload, datagram.header, packet.ip)) [[likely]] {
       packet.header = datagram.header;
       packet_count += Locate(packet) ? 1 : 0;
@@ -84,8 +88,7 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
   if (is_elsewhere && route.binding > header.destination_binding && !header.Has(PacketHeader::kRedirected)) {
     header.flags |= PacketHeader::kRedirected;
     ++context.counters.redirected_packets;
-    return context.SendPacket(port != nullptr ? port->tenant->id() : TenantId{}, route.peer, header, packet.ip.bytes,
-                              0);
+    return context.SendPacket(kUnknownTenant, route.peer, header, packet.ip.bytes, 0);
   }
   const bool may_arrive = !core_.replicator.is_active() || header.Has(PacketHeader::kRedirected) ||
                           header.destination_binding > context.GetAppliedEpoch();
@@ -270,7 +273,6 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
 
 // Every packet that reaches a VM from another VM passes here, under the lease that opened the delivery gate.
 [[gnu::always_inline]] inline void Inbound::Deliver(const InboundPacket& packet, lease::Lease lease) {
-  ++core_.context.counters.delivered_packets;
   WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease);
 }
 

@@ -130,6 +130,11 @@ TraceResult TracePacket(const Core& core, Instant now, PortId source_port, const
   if (local_source != nullptr) TraceOutbound(core, now, *local_source, tuple, result);
   if (local_destination != nullptr && !result.drop_reason)
     TraceInbound(core, now, *local_destination, source_port, tuple, result);
+  const auto lacks_device = [&](const LocalPort* port) {
+    return port != nullptr && core.context.output.GetDeviceState(port->id, port->udp_address) != DeviceState::kPresent;
+  };
+  result.source_lacks_device = lacks_device(local_source);
+  if (!result.drop_reason && lacks_device(local_destination)) result.drop_reason = DropReason::kNoDevice;
   return result;
 }
 

@@ -10,6 +10,9 @@
 
 namespace epochwall::datapath {
 
+// For a packet that belongs to no port on this host, such as one that is redirected.
+inline constexpr TenantId kUnknownTenant{UINT64_MAX};
+
 // `wall` only dates drop samples.
 struct Time {
   Instant now;
@@ -20,6 +23,13 @@ struct Time {
 struct Datagram {
   Endpoint source;
   packet::ByteSpan bytes;
+};
+
+// Of a port's TUN device, or of the socket at its UDP address.
+enum class DeviceState : uint8_t {
+  kPresent,
+  kAbsent,
+  kLost,  // A TUN device was attached, and is now deleted or down.
 };
 
 // A reserved buffer, never null, is complete when the Datapath call returns, and may be padded on the wire.
@@ -34,6 +44,13 @@ class Output {
   // `lease`, which has the epoch at which it passed the delivery gate.
   virtual uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                              lease::Lease lease) = 0;
+
+  // The ports of this host, whose packets may be queued by tenant.
+  virtual void AddPort(TenantId /*tenant*/, NetworkId /*network*/, PortId /*port*/) {}
+  virtual void RemovePort(PortId /*port*/) {}
+  virtual DeviceState GetDeviceState(PortId /*port*/, Endpoint /*udp_address*/) { return DeviceState::kPresent; }
+  // Every tunnel packet that arrived before the returned time has been passed to the datapath, or has overflowed.
+  virtual Instant GetTunnelReadTime(Instant now) const { return now; }
 };
 
 }  // namespace epochwall::datapath

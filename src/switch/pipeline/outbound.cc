@@ -308,7 +308,6 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
   header.sender = context.address;
   CopyFlowToHeader(packet.ip, header);
   if (peer == context.address) return inbound_.ProcessPacket(header, packet.ip);
-  ++context.counters.forwarded_packets;
   context.SendPacket(port.tenant->id, peer, header, packet.ip.bytes, packet.key.hash);
 }
 

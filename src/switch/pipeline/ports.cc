@@ -24,12 +24,14 @@ LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
   ++port.tenant->port_count;
   RefreshTenant(*port.tenant);
   context_.table.SetTenantUsage(partition, &port.tenant->usage);
+  context_.output.AddPort(port.tenant->id, port.network, id);
   return port;
 }
 
 void PortTable::Erase(PortId id) {
   const LocalPort& port = ports_.at(id);
   context_.table.SetTenantUsage(*port.partition, nullptr);
+  context_.output.RemovePort(id);
   if (--port.tenant->port_count == 0) tenants_.erase(TenantId{port.tenant->id});
   cache_[GetCacheIndex(id)] = nullptr;
   index_.erase(id);

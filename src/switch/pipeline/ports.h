@@ -40,6 +40,7 @@ struct LocalPort {
   const policy::Port* policy = nullptr;
   replica::ReplicatedPort* replicas = nullptr;
   std::unique_ptr<FragmentTracker> fragments;
+  Instant no_device_time = Instant::min();  // Of the last such drop.
 };
 
 class PortTable {
@@ -57,6 +58,8 @@ class PortTable {
   void Refresh();
 
   const Tenant* FindTenant(TenantId id) const;
+  // The tenant with ID 0 stands for all that have no port here.
+  Tenant& GetTenant(TenantId id) { return tenants_[tenants_.contains(id) ? id : TenantId{}]; }
   Tenant& GetTenant(const LocalPort* port) { return port != nullptr ? *port->tenant : tenants_[TenantId{}]; }
 
   std::map<PortId, LocalPort>& ports() { return ports_; }

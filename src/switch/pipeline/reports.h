@@ -37,8 +37,12 @@ enum class DropReason : uint8_t {
   kAuthenticationFailed,
   kNetworkMismatch,
   kFormerHost,
+  kReceiveOverflow,
+  kSendFailed,
+  kNoDevice,
+  kTunnelLoss,
 };
-inline constexpr size_t kDropReasonCount = static_cast<size_t>(DropReason::kFormerHost) + 1;
+inline constexpr size_t kDropReasonCount = static_cast<size_t>(DropReason::kTunnelLoss) + 1;
 
 // A stable snake_case name, such as "policy_denied".
 std::string_view GetDropReasonName(DropReason reason);
@@ -56,15 +60,48 @@ struct DropSample {
   std::optional<packet::Tuple> tuple;
   RuleId rule{};  // The denying rule, if one matched.
   Epoch epoch = 0;
+  uint64_t packet_count = 1;
+  Endpoint peer;  // The switch that the packets were sent to, if they were lost on the way.
+};
+
+// Packets that were lost before they reached the datapath, or after they had left it.
+struct IoDrop {
+  DropReason reason{};
+  TenantId tenant{};  // 0 for peer messages.
+  uint64_t packet_count = 1;
+  PortId source_port{};
+  bool is_tunnel = false;
+  Endpoint peer;
+  packet::ByteSpan bytes;  // The tunnel datagram or VM-link frame that was not sent. Empty for received packets.
+};
+
+// For how long a loss on a path or at a device is reported as a problem.
+inline constexpr Duration kRecentLossTime = 10s;
+
+// The tunnel to one peer. Peer messages are not counted.
+struct PathView {
+  Endpoint peer;
+  uint64_t sent_count = 0;
+  uint64_t received_count = 0;
+  uint64_t lost_count = 0;
+  uint64_t unconfirmed_count = 0;  // The selected tenant's packets since the peer last reported its count.
+  Instant answer_time = Instant::min();
+  Duration silence{};  // 0 unless the peer has stopped answering.
+  bool has_recent_loss = false;
+};
+
+// Since the last wipe, as the counts of a PathView are.
+struct TunnelTotals {
+  int64_t creation_unix_ns = 0;
+  uint64_t start_count = 0;
+  uint64_t overflow_count = 0;
 };
 
 // Since the process started.
 struct Counters {
   uint64_t vm_frames = 0;
   uint64_t tunnel_datagrams = 0;
-  uint64_t forwarded_packets = 0;
   uint64_t unverified_packets = 0;  // Forwarded without an entry.
-  uint64_t delivered_packets = 0;
   uint64_t redirected_packets = 0;  // Passed on to a migrated port's new host.
   uint64_t admitted_connections = 0;
   uint64_t restored_connections = 0;  // From a holder.
@@ -120,6 +157,7 @@ struct TraceResult {
   bool is_source_local = false;
   bool is_destination_local = false;
   bool admits_connections = false;
+  bool source_lacks_device = false;
 };
 
 }  // namespace epochwall::datapath

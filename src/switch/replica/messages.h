@@ -20,6 +20,8 @@ enum class MessageType : uint8_t {
   kAnnouncementAck = 7,
   kPing = 8,
   kPong = 9,
+  kCountRequest = 12,
+  kCountAnswer = 13,
   // From a port's host to a holder.
   kOpen = 16,
   kPush = 17,

@@ -1,0 +1,65 @@
+// Chooses which socket or device to read next, so that tenants share the forwarding thread by the time that they take.
+//
+// This is start-time fair queueing. All of a tenant's sources draw on one account and take turns within it, so more
+// ports or networks buy nothing. An account that was idle is served before any that has a backlog.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "absl/container/node_hash_map.h"
+#include "common/clock.h"
+#include "switch/pipeline/io.h"
+
+namespace epochwall::vswitch {
+
+inline constexpr TenantId kPeerMessageAccount{};
+// Of all tenants that have no source of their own.
+inline constexpr TenantId kSharedAccount{ToNumber(datapath::kUnknownTenant) - 1};
+
+struct PacketSource {
+  enum class Link : uint8_t { kTunnel, kVmLink, kTun };
+
+  Link link{};
+  uint64_t index = 0;  // Of a socket in its link's group, or a TUN port's number.
+};
+
+class FairScheduler {
+ public:
+  struct Turn {
+    TenantId account{};
+    PacketSource source;
+    bool is_heavy = false;  // The account has lately taken more than a quarter of the thread's time.
+  };
+
+  // `source` is readable, and not yet added. With `is_first` it precedes the account's other sources.
+  void AddSource(TenantId account_id, PacketSource source, bool is_first = false);
+  bool HasSource() const { return !active_.empty(); }
+  // Removes the source: the caller adds it again if it holds more.
+  Turn TakeTurn(Instant now);
+  void ChargeTime(Instant now, TenantId account_id, Duration time);
+
+  // A flush sends for several tenants, so its time is divided by their message counts.
+  void CountMessage(TenantId tenant);
+  void ChargeMessages(Instant now, Duration time);
+
+  void EraseIdleAccounts(Instant now);
+
+ private:
+  struct Account {
+    Duration GetLoad(Instant now) const;
+
+    TenantId id{};
+    Duration virtual_time{};
+    Duration load{};  // A leaky bucket, as of `charge_time`.
+    Instant charge_time{};
+    std::vector<PacketSource> sources;
+  };
+
+  absl::node_hash_map<TenantId, Account> accounts_;
+  std::vector<Account*> active_;  // Those with a source.
+  Duration virtual_time_{};
+  std::vector<std::pair<TenantId, int64_t>> message_counts_;
+};
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,55 @@
+#include "switch/io/listener_probe.h"
+
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <sys/socket.h>
+
+#include "common/logging.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+constexpr Duration kCacheTime = 50ms;
+
+}  // namespace
+
+// A kernel without udp_diag gives the same error as for a missing socket.
+ListenerProbe::ListenerProbe(Endpoint source)
+    : source_(source), socket_(socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG)) {
+  if (socket_.is_open() && HasListener(source)) return;
+  socket_ = FileDescriptor();
+  spdlog::info("sock_diag is unavailable for UDP, so frames for a closed udp_address count as delivered");
+}
+
+bool ListenerProbe::HasListener(Endpoint address) {
+  if (!socket_.is_open()) return true;
+  const struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } request{{.nlmsg_len = sizeof request, .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
+            {.sdiag_family = AF_INET,
+             .sdiag_protocol = IPPROTO_UDP,
+             .id = {.idiag_sport = htons(source_.port),
+                    .idiag_dport = htons(address.port),
+                    .idiag_src = {htonl(source_.address)},
+                    .idiag_dst = {htonl(address.address)},
+                    .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+  struct {
+    nlmsghdr header;
+    nlmsgerr body;
+  } response{};
+  // The kernel answers inside `send`.
+  if (send(socket_.get(), &request, sizeof request, 0) > 0) recv(socket_.get(), &response, sizeof response, 0);
+  return response.header.nlmsg_type != NLMSG_ERROR || response.body.error != -ENOENT;
+}
+
+bool ListenerProbe::HasRecentListener(Endpoint address) {
+  if (!socket_.is_open()) return true;
+  const Instant now = BootClock::now();
+  Instant& expiry_time = expiry_times_[uint64_t{address.address} << 16 | address.port];
+  if (now >= expiry_time && HasListener(address)) expiry_time = now + kCacheTime;
+  return now < expiry_time;
+}
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,31 @@
+// Asks the kernel, through sock_diag, whether a socket receives at a VM's UDP address.
+//
+// A send to a closed port succeeds. IP_RECVERR would report it, but on any socket of the group, and by failing the
+// next send, which is another tenant's.
+#pragma once
+
+#include "absl/container/flat_hash_map.h"
+#include "common/clock.h"
+#include "common/files.h"
+#include "common/ip_address.h"
+
+namespace epochwall::vswitch {
+
+class ListenerProbe {
+ public:
+  // A socket is bound to `source`, from which the datagrams are sent.
+  explicit ListenerProbe(Endpoint source);
+
+  // True also if the kernel cannot tell.
+  bool HasListener(Endpoint address);
+  // The same, but a listener that was found in the last 50 ms is not looked up again.
+  bool HasRecentListener(Endpoint address);
+  void ClearCache() { expiry_times_.clear(); }
+
+ private:
+  Endpoint source_;
+  FileDescriptor socket_;
+  absl::flat_hash_map<uint64_t, Instant> expiry_times_;
+};
+
+}  // namespace epochwall::vswitch

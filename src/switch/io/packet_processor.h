@@ -1,0 +1,28 @@
+// What the packet path needs from the switch that it serves.
+#pragma once
+
+#include <span>
+
+#include "switch/pipeline/io.h"
+#include "switch/pipeline/reports.h"
+
+namespace epochwall::vswitch {
+
+class PacketProcessor {
+ public:
+  virtual ~PacketProcessor() = default;
+
+  virtual void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) = 0;
+  // Their `source` is zero: the authenticated header names the sender.
+  virtual void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) = 0;
+  // Called before a pass returns to the loop.
+  virtual void FinishPass() = 0;
+
+  // As LeaseSet::GetDeliveryExpiry.
+  virtual Instant GetDeliveryExpiry(Epoch /*effective_epoch*/) const { return Instant::min(); }
+  // As the Datapath's methods of these names.
+  virtual void RecordSentPackets(TenantId /*tenant*/, Endpoint /*peer*/, uint64_t /*packet_count*/) {}
+  virtual void RecordIoDrop(const datapath::IoDrop& /*drop*/) {}
+};
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,194 @@
+#include "switch/io/socket_group.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/apportion.h"
+#include "common/logging.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+using datapath::Datagram;
+using datapath::kUnknownTenant;
+
+// Less than the smallest receive buffer holds, so no overflow comes without such a backlog.
+constexpr uint64_t kMinBacklog = 128;
+constexpr uint64_t kBacklogPerOverflowCheck = 4096;
+constexpr Duration kMaxBatchTime = 400us;
+constexpr Duration kRetryDelay = 10s;
+
+uint64_t GetBacklogUnits(const Datagram& datagram) { return 1 + datagram.bytes.size() / 1024; }
+
+bool TryAttachProgram(const FileDescriptor& socket, std::vector<sock_filter> program) {
+  const sock_fprog header{static_cast<uint16_t>(std::min<size_t>(program.size(), BPF_MAXINSNS + 1)), program.data()};
+  return setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &header, sizeof header) == 0;
+}
+
+}  // namespace
+
+// SO_REUSEPORT would share the address with another process of this user, so an ordinary socket checks that it is free.
+SocketGroup::SocketGroup(Endpoint address, LinkLayout layout, UdpReceiver::Buffers buffers, OverflowHandler on_overflow)
+    : address_(GetLocalEndpoint(OpenUdpSocket(address))),
+      layout_(layout),
+      buffers_(std::move(buffers)),
+      on_overflow_(std::move(on_overflow)) {
+  AddQueue();
+  if (!layout.has_peer_messages) return;
+  AttachProgram();
+  AddQueue().account = kPeerMessageAccount;
+}
+
+SocketGroup::Queue& SocketGroup::AddQueue() {
+  return *queues_.emplace_back(std::make_unique<Queue>(OpenUdpSocket(address_, SocketRole::kGroupMember), buffers_,
+                                                       /*reports_source=*/!layout_.has_peer_messages));
+}
+
+void SocketGroup::AddKey(uint32_t key, TenantId tenant) {
+  if (keys_.try_emplace(key, Key{tenant}).first->second.reference_count++ == 0) is_program_stale_ |= !isolated_.empty();
+}
+
+void SocketGroup::RemoveKey(uint32_t key) {
+  if (--keys_.at(key).reference_count > 0) return;
+  keys_.erase(key);
+  is_program_stale_ |= !isolated_.empty();
+}
+
+void SocketGroup::UpdateSteering() try {
+  if (std::exchange(is_program_stale_, false)) AttachProgram();
+} catch (const std::system_error& error) {
+  spdlog::warn("tenants keep their previous queues: {}", error.what());
+}
+
+void SocketGroup::AttachProgram() {
+  const auto find_index = [&](TenantId tenant) {
+    const auto found = isolated_.find(tenant);
+    return found != isolated_.end() ? found->second : kSharedQueueIndex;
+  };
+  std::vector<SteeringRule> rules;
+  rules.reserve(keys_.size());
+  for (const auto& [key, value] : keys_) rules.push_back({key, find_index(value.tenant)});
+  std::ranges::sort(rules, {}, &SteeringRule::key);
+  // The kernel limits a program by BPF_MAXINSNS and net.core.optmem_max.
+  const FileDescriptor& socket = GetSharedQueue().socket;
+  if (!TryAttachProgram(socket, BuildSteeringProgram(layout_, rules, find_index(kUnknownTenant))) &&
+      !TryAttachProgram(socket, BuildSteeringProgram(layout_, rules, std::nullopt))) {
+    ThrowSystemError(fmt::format("attach a BPF program for {} keys to {}", rules.size(), address_.ToString()));
+  }
+  has_program_ = true;
+}
+
+bool SocketGroup::Receive(Instant now, size_t queue_index, std::vector<Datagram>& datagrams) {
+  Queue* successor = nullptr;
+  Queue* queue = queues_[queue_index].get();
+  const size_t message_limit = queue->message_limit;
+  while (queue->predecessor != nullptr) successor = std::exchange(queue, queue->predecessor);
+  const size_t old_size = datagrams.size();
+  const bool has_more = queue->receiver.Receive(
+      queue->socket, [&](Endpoint source, packet::ByteSpan bytes) { datagrams.push_back({source, bytes}); },
+      message_limit);
+  message_count_ += queue->receiver.message_count();
+  if (successor != nullptr && !has_more) successor->predecessor = nullptr;
+  TrackBacklog(now, *queue, std::span(datagrams).subspan(old_size), has_more);
+  return has_more || successor != nullptr;
+}
+
+void SocketGroup::RecordBatchTime(size_t queue_index, Duration time) {
+  Queue& queue = *queues_[queue_index];
+  const size_t limit = time > kMaxBatchTime ? queue.receiver.message_count() * kMaxBatchTime.count() / time.count()
+                                            : queue.message_limit + 1;
+  queue.message_limit = std::clamp<size_t>(limit, 2, UdpReceiver::kMaxMessageCount);
+}
+
+void SocketGroup::TrackBacklog(Instant now, Queue& queue, std::span<const Datagram> datagrams, bool has_more) {
+  for (const Datagram& datagram : datagrams) queue.backlog += GetBacklogUnits(datagram);
+  queue.datagram_count += datagrams.size();
+  queue.message_count += queue.receiver.message_count();
+  const bool is_shared = &queue == &GetSharedQueue();
+  if (is_shared && (has_more || queue.backlog >= kMinBacklog)) AttributeSharedBacklog(now, datagrams);
+  if (queue.backlog >= (has_more ? kBacklogPerOverflowCheck : kMinBacklog)) {
+    queue.backlog_time = now;
+    queue.backlog = kMinBacklog;  // So that the end of the backlog is checked too.
+    ReportOverflow(queue);
+  }
+  if (has_more) return;
+  queue.backlog = 0;
+  if (is_shared) shared_backlogs_.clear();
+}
+
+TenantId SocketGroup::FindTenant(packet::ByteSpan datagram) const {
+  if (datagram.size() < layout_.key_offset + sizeof(uint32_t)) return kUnknownTenant;
+  const auto found = keys_.find(packet::Load<uint32_t>(&datagram[layout_.key_offset]));
+  return found != keys_.end() ? found->second.tenant : kUnknownTenant;
+}
+
+// The kernel steers a GSO message whole. Those that mix tenants are left out, because moving them would only reorder
+// their datagrams. The segments of one message are adjacent in memory.
+void SocketGroup::AttributeSharedBacklog(Instant now, std::span<const Datagram> datagrams) {
+  for (size_t index = 0; index < datagrams.size();) {
+    const TenantId tenant = FindTenant(datagrams[index].bytes);
+    uint64_t units = GetBacklogUnits(datagrams[index]);
+    bool is_mixed = false;
+    while (++index < datagrams.size() &&
+           datagrams[index].bytes.data() == std::to_address(datagrams[index - 1].bytes.end())) {
+      units += GetBacklogUnits(datagrams[index]);
+      is_mixed = is_mixed || FindTenant(datagrams[index].bytes) != tenant;
+    }
+    if (is_mixed) continue;
+    uint64_t& backlog = shared_backlogs_[tenant];
+    backlog += units;
+    if (backlog >= kIsolationBacklog) IsolateTenant(now, tenant);
+  }
+}
+
+// Before the switch knows its ports, every tenant is unknown.
+void SocketGroup::IsolateTenant(Instant now, TenantId tenant) try {
+  if (keys_.empty() || now < retry_time_ || isolated_.contains(tenant)) return;
+  // Without a program the kernel would hash datagrams into the new socket.
+  if (!has_program_) AttachProgram();
+  if (free_indexes_.empty() || GetSharedQueue().predecessor != nullptr) {
+    AddQueue();
+    free_indexes_.push_back(queues_.size() - 1);
+  }
+  Queue& queue = *queues_[isolated_[tenant] = free_indexes_.back()];
+  AttachProgram();
+  free_indexes_.pop_back();
+  queue.account = tenant;
+  queue.predecessor = &GetSharedQueue();
+  queue.backlog_time = now;
+} catch (const std::system_error& error) {
+  spdlog::warn("tenant {} stays in the shared queue: {}", ToNumber(tenant), error.what());
+  isolated_.erase(tenant);
+  retry_time_ = now + kRetryDelay;
+}
+
+void SocketGroup::Maintain(Instant now) {
+  for (const auto& queue : queues_) ReportOverflow(*queue);
+  if (GetSharedQueue().predecessor != nullptr) return;
+  const auto idle = std::ranges::find_if(
+      isolated_, [&](const auto& entry) { return now - queues_[entry.second]->backlog_time >= kIsolationTimeout; });
+  if (idle == isolated_.end()) return;
+  Queue& queue = *queues_[idle->second];
+  free_indexes_.push_back(idle->second);
+  isolated_.erase(idle);
+  is_program_stale_ = true;
+  UpdateSteering();
+  queue.predecessor = nullptr;
+  GetSharedQueue().predecessor = &queue;
+}
+
+void SocketGroup::ReportOverflow(Queue& queue) {
+  if (queue.message_count > 0) {
+    queue.mean_batch_size = static_cast<double>(std::exchange(queue.datagram_count, 0)) /
+                            static_cast<double>(std::exchange(queue.message_count, 0));
+  }
+  const uint32_t total_count = GetReceiveDropCount(queue.socket);
+  const uint32_t message_count = total_count - std::exchange(queue.reported_overflow_count, total_count);
+  if (message_count == 0) return;
+  overflow_count_ += message_count;
+  const uint64_t packet_count = std::llround(message_count * queue.mean_batch_size);
+  if (&queue != &GetSharedQueue()) return on_overflow_(queue.account, packet_count);
+  if (!Apportion(packet_count, shared_backlogs_, on_overflow_)) on_overflow_(kUnknownTenant, packet_count);
+}
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,108 @@
+// The kernel's receive queues for one UDP address: an SO_REUSEPORT group that a BPF program steers by tenant.
+//
+// A full queue drops blindly, so a tenant that floods must not share one. Tenants start in a shared queue, which costs
+// one system call for all of them. One whose backlog there reaches kIsolationBacklog gets a queue of its own, long
+// before the shared one is full, and keeps it until it has had no backlog for kIsolationTimeout. Nothing is hashed:
+// the program lists the keys. See journal/tenant-queues.md.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "switch/io/fair_scheduler.h"
+#include "switch/io/steering_program.h"
+#include "switch/io/udp_socket.h"
+
+namespace epochwall::vswitch {
+
+class SocketGroup {
+ public:
+  // A backlog is what is read from a queue before it runs empty: one unit for each datagram and one for each KiB.
+  static constexpr uint64_t kIsolationBacklog = 256;
+  static constexpr Duration kIsolationTimeout = 60s;
+
+  // The kernel counts messages and does not say whose. `packet_count` is exact for a tenant's own queue without GSO,
+  // and otherwise follows from the messages that were read.
+  using OverflowHandler = std::function<void(TenantId tenant, uint64_t packet_count)>;
+
+  // Throws if `address` cannot be bound.
+  SocketGroup(Endpoint address, LinkLayout layout, UdpReceiver::Buffers buffers, OverflowHandler on_overflow);
+
+  // A key may be added several times, and must then be removed as often.
+  void AddKey(uint32_t key, TenantId tenant);
+  void RemoveKey(uint32_t key);
+  // Must follow those two.
+  void UpdateSteering();
+
+  // Appends the queue's next datagrams, which are valid until the buffers are used again. Returns true if it may hold
+  // more. May add queues.
+  bool Receive(Instant now, size_t queue_index, std::vector<datapath::Datagram>& datagrams);
+  // Sizes the queue's next batches by how long the last one took to process.
+  void RecordBatchTime(size_t queue_index, Duration time);
+  // Reports any overflow that Receive has not, and returns a tenant without a backlog to the shared queue.
+  void Maintain(Instant now);
+
+  // Queues are never removed, because the kernel would renumber the others.
+  size_t queue_count() const { return queues_.size(); }
+  const FileDescriptor& GetSocket(size_t queue_index) const { return queues_[queue_index]->socket; }
+  TenantId GetAccount(size_t queue_index) const { return queues_[queue_index]->account; }
+  // Read since the last call. A GRO message counts once.
+  size_t TakeMessageCount() { return std::exchange(message_count_, 0); }
+  // In messages.
+  uint64_t overflow_count() const { return overflow_count_; }
+  size_t GetIsolatedTenantCount() const { return isolated_.size(); }
+
+ private:
+  struct Queue {
+    Queue(FileDescriptor socket, UdpReceiver::Buffers buffers, bool reports_source)
+        : socket(std::move(socket)), receiver(std::move(buffers), reports_source) {}
+
+    FileDescriptor socket;
+    TenantId account = kSharedAccount;
+    // Holds earlier datagrams of a tenant that has moved here, and is emptied first to keep them in order.
+    Queue* predecessor = nullptr;
+    size_t message_limit = UdpReceiver::kMaxMessageCount;
+    uint64_t backlog = 0;  // Since the queue was empty, or its overflow was reported.
+    Instant backlog_time{};
+    uint32_t reported_overflow_count = 0;
+    // For the mean GRO batch size, since the overflow was reported.
+    uint64_t datagram_count = 0;
+    uint64_t message_count = 0;
+    double mean_batch_size = 1;
+    UdpReceiver receiver;
+  };
+  struct Key {
+    TenantId tenant{};
+    size_t reference_count = 0;
+  };
+  using Backlogs = std::map<TenantId, uint64_t>;
+
+  Queue& AddQueue();
+  Queue& GetSharedQueue() const { return *queues_[kSharedQueueIndex]; }
+  TenantId FindTenant(packet::ByteSpan datagram) const;
+  void TrackBacklog(Instant now, Queue& queue, std::span<const datapath::Datagram> datagrams, bool has_more);
+  void AttributeSharedBacklog(Instant now, std::span<const datapath::Datagram> datagrams);
+  void IsolateTenant(Instant now, TenantId tenant);
+  void AttachProgram();
+  void ReportOverflow(Queue& queue);
+
+  Endpoint address_;
+  const LinkLayout layout_;
+  const UdpReceiver::Buffers buffers_;
+  const OverflowHandler on_overflow_;
+  std::vector<std::unique_ptr<Queue>> queues_;
+  std::vector<uint32_t> free_indexes_;
+  absl::flat_hash_map<uint32_t, Key> keys_;
+  absl::flat_hash_map<TenantId, uint32_t> isolated_;  // To the queue's index.
+  Backlogs shared_backlogs_;
+  bool has_program_ = false;
+  bool is_program_stale_ = false;
+  Instant retry_time_{};  // After a failure to isolate.
+  size_t message_count_ = 0;
+  uint64_t overflow_count_ = 0;
+};
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,135 @@
+#include "switch/io/socket_group.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "switch/packet/tunnel.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+constexpr Endpoint kLoopback{INADDR_LOOPBACK, 0};
+constexpr TenantId kFlooder{1};
+constexpr TenantId kNeighbour{2};
+constexpr size_t kFloodSize = SocketGroup::kIsolationBacklog + 100;
+
+// A datagram is Geneve's first two bytes, 2 unused ones, the key and a sequence number.
+class SocketGroupTest : public testing::Test {
+ protected:
+  SocketGroupTest() {
+    group_.AddKey(10, kFlooder);
+    group_.AddKey(11, kNeighbour);
+    group_.AddKey(12, kFlooder);
+  }
+
+  void Send(uint32_t key, size_t count = 1, uint8_t flags = 0) {
+    const sockaddr_in address = GetLocalEndpoint(group_.GetSocket(0)).ToSocketAddress();
+    for (size_t index = 0; index < count; ++index) {
+      std::array<uint8_t, 12> bytes{0, flags};
+      packet::Store<uint32_t>(&bytes[4], key);
+      packet::Store<uint32_t>(&bytes[8], sent_count_++);
+      ASSERT_GT(sendto(client_.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+                       sizeof address),
+                0);
+    }
+  }
+  bool ReceiveBatch(size_t queue_index) {
+    std::vector<datapath::Datagram> datagrams;
+    const bool has_more = group_.Receive(now_, queue_index, datagrams);
+    for (const auto& datagram : datagrams) sequences_.push_back(packet::Load<uint32_t>(&datagram.bytes[8]));
+    return has_more;
+  }
+  size_t DrainQueue(size_t queue_index) {
+    const size_t old_size = sequences_.size();
+    while (ReceiveBatch(queue_index)) {
+    }
+    return sequences_.size() - old_size;
+  }
+  void Flood(uint32_t key) {
+    Send(key, kFloodSize);
+    DrainQueue(kSharedQueueIndex);
+  }
+  // Of the queue that receives a datagram with this key.
+  TenantId FindAccount(uint32_t key, uint8_t flags = 0) {
+    Send(key, 1, flags);
+    size_t index = 0;
+    while (index < group_.queue_count() && DrainQueue(index) == 0) ++index;
+    EXPECT_LT(index, group_.queue_count());
+    return group_.GetAccount(index % group_.queue_count());
+  }
+
+  std::map<TenantId, uint64_t> overflow_counts_;
+  SocketGroup group_{kLoopback,
+                     {.key_offset = 4, .has_peer_messages = true},
+                     UdpReceiver::AllocateBuffers(),
+                     [this](TenantId tenant, uint64_t count) { overflow_counts_[tenant] += count; }};
+  const FileDescriptor client_ = OpenUdpSocket(kLoopback);
+  Instant now_ = BootClock::now();
+  uint32_t sent_count_ = 0;
+  std::vector<uint32_t> sequences_;
+};
+
+TEST_F(SocketGroupTest, FlooderGetsOneQueueForAllOfItsKeys) {
+  EXPECT_EQ(FindAccount(10), kSharedAccount);
+  Flood(10);
+  group_.AddKey(UINT32_MAX, kFlooder);
+  group_.RemoveKey(10);
+  group_.UpdateSteering();
+  for (const uint32_t key : {12U, UINT32_MAX}) EXPECT_EQ(FindAccount(key), kFlooder) << key;
+  for (const uint32_t key : {0, 10, 11, 13}) EXPECT_EQ(FindAccount(key), kSharedAccount) << key;
+  EXPECT_EQ(FindAccount(12, packet::kGeneveControl), kPeerMessageAccount);
+}
+
+TEST_F(SocketGroupTest, FloodOfUnknownKeysLeavesTheSharedQueue) {
+  Flood(99);
+  EXPECT_EQ(FindAccount(5), datapath::kUnknownTenant);
+  EXPECT_EQ(FindAccount(11), kSharedAccount);
+}
+
+TEST_F(SocketGroupTest, NoneOfManyInterleavedKeysIsInAnotherTenantsQueue) {
+  std::mt19937 random(1);
+  std::map<uint32_t, TenantId> tenants{{10, kFlooder}};
+  while (tenants.size() < 10'000) tenants[100 + random() % 1'000'000] = tenants.size() < 100 ? kNeighbour : kFlooder;
+  for (const auto& [key, tenant] : tenants) group_.AddKey(key, tenant);
+  Flood(10);
+  for (const auto& [key, tenant] : tenants)
+    ASSERT_EQ(FindAccount(key), tenant == kFlooder ? kFlooder : kSharedAccount) << key;
+}
+
+TEST_F(SocketGroupTest, DatagramsStayInOrderWhenATenantChangesQueue) {
+  Send(10, kFloodSize);
+  while (group_.GetIsolatedTenantCount() == 0) ASSERT_TRUE(ReceiveBatch(kSharedQueueIndex));
+  Send(10, 5);
+  DrainQueue(group_.queue_count() - 1);
+  Send(10, 5);
+  group_.Maintain(now_ += SocketGroup::kIsolationTimeout);
+  EXPECT_EQ(FindAccount(10), kSharedAccount);
+  EXPECT_EQ(sequences_.size(), sent_count_);
+  EXPECT_TRUE(std::ranges::is_sorted(sequences_));
+
+  const size_t queue_count = group_.queue_count();
+  Flood(11);
+  EXPECT_EQ(FindAccount(11), kNeighbour);
+  EXPECT_EQ(group_.queue_count(), queue_count);
+}
+
+TEST_F(SocketGroupTest, OverflowIsChargedToTheFlooderAndSparesItsNeighbour) {
+  Flood(10);
+  const size_t index = group_.queue_count() - 1;
+  const int buffer_size = 4096;
+  ASSERT_EQ(setsockopt(group_.GetSocket(index).get(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof buffer_size), 0);
+  Send(12, 1000);
+  EXPECT_EQ(FindAccount(11), kSharedAccount);
+  const size_t received_count = DrainQueue(index);
+  group_.Maintain(now_);
+  EXPECT_THAT(overflow_counts_, testing::ElementsAre(testing::Pair(kFlooder, 1000 - received_count)));
+}
+
+TEST_F(SocketGroupTest, SecondGroupCannotShareTheAddress) {
+  EXPECT_THROW(SocketGroup(GetLocalEndpoint(group_.GetSocket(0)), {}, UdpReceiver::AllocateBuffers(), {}),
+               std::system_error);
+}
+
+}  // namespace
+}  // namespace epochwall::vswitch

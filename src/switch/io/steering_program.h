@@ -1,0 +1,31 @@
+// The classic BPF program with which the kernel chooses a datagram's socket in an SO_REUSEPORT group.
+#pragma once
+
+#include <linux/filter.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+namespace epochwall::vswitch {
+
+inline constexpr uint32_t kSharedQueueIndex = 0;
+inline constexpr uint32_t kPeerMessageQueueIndex = 1;
+
+struct LinkLayout {
+  uint32_t key_offset = 0;         // Of the 32 bits that imply the tenant: a port's or a network's low bits.
+  bool has_peer_messages = false;  // Datagrams with Geneve's O bit go to kPeerMessageQueueIndex.
+};
+
+struct SteeringRule {
+  uint32_t key = 0;
+  uint32_t queue_index = 0;
+};
+
+// `rules` are sorted by key. Other keys, and datagrams that are too short for one, go to `default_index`. Without it
+// they follow a nearby rule, and the program's size depends only on how often the queue changes from rule to rule.
+std::vector<sock_filter> BuildSteeringProgram(LinkLayout layout, std::span<const SteeringRule> rules,
+                                              std::optional<uint32_t> default_index);
+
+}  // namespace epochwall::vswitch

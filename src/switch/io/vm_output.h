@@ -1,0 +1,69 @@
+// Hands frames to VMs, over the VM link or a TUN device, each before the expiry of its own lease.
+//
+// The DeliveryGuard voids a whole batch at its earliest deadline. Every voided frame is then judged by itself: it is
+// sent again if its own lease, or a later one for its epoch, is still valid, and is a counted drop otherwise.
+#pragma once
+
+#include <vector>
+
+#include "switch/io/fair_scheduler.h"
+#include "switch/io/listener_probe.h"
+#include "switch/io/packet_processor.h"
+#include "switch/io/send_queue.h"
+#include "switch/io/tun_ports.h"
+
+namespace epochwall::vswitch {
+
+class VmOutput final : private SendListener {
+ public:
+  // `socket` is bound to the VM link's address.
+  VmOutput(const FileDescriptor& socket, TunPorts& tun_ports, FairScheduler& scheduler, PacketProcessor& processor);
+
+  // As datapath::Output::ReserveVm.
+  uint8_t* Reserve(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash, lease::Lease lease) {
+    if (grants_.empty() || grants_.back().tenant != tenant || grants_.back().lease != lease) {
+      grants_.push_back({tenant, lease});
+      deadline_ = std::min(deadline_, lease.expiry);
+    }
+    const uint32_t tag = grants_.size() - 1;
+    return udp_address == Endpoint{} ? tun_ports_.Reserve(size, tag)
+                                     : queue_.Reserve(udp_address, size, flow_hash, tag);
+  }
+  void Flush();
+  bool IsFull() const { return queue_.IsFull() || tun_ports_.IsFull(); }
+
+  ListenerProbe& listeners() { return listeners_; }
+  const SendCounters& udp_counters() const { return udp_counters_; }
+  const SendCounters& tun_counters() const { return tun_counters_; }
+
+ private:
+  // Shared by consecutive frames.
+  struct Grant {
+    TenantId tenant{};
+    lease::Lease lease;
+  };
+  struct VoidedFrame {
+    Grant grant;
+    Endpoint udp_address;
+    uint32_t flow_hash = 0;
+    packet::Bytes bytes;
+  };
+
+  void HandleSent(uint32_t tag, Endpoint destination, size_t packet_count) override;
+  void HandleUnsent(const OutgoingPacket& packet, SendResult result) override;
+  SendCounters& GetCounters(Endpoint udp_address) { return udp_address == Endpoint{} ? tun_counters_ : udp_counters_; }
+
+  TunPorts& tun_ports_;
+  FairScheduler& scheduler_;
+  PacketProcessor& processor_;
+  DeliveryGuard guard_;
+  ListenerProbe listeners_;
+  SendQueue queue_;
+  std::vector<Grant> grants_;  // Indexed by the frames' tags.
+  Instant deadline_ = Instant::max();
+  std::vector<VoidedFrame> voided_frames_;
+  SendCounters udp_counters_;
+  SendCounters tun_counters_;
+};
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,80 @@
+// Finds the tunnel paths that lose packets, by asking peers how many they have received from this switch.
+//
+// An idle switch asks nothing, and a busy one asks one peer per interval however many it has, starting with those that
+// send nothing back. A request overtakes queued packets, so an answer is compared with what had been sent before the
+// previous answer. The difference counts as lost only if the peer neither restarted nor overflowed a socket meanwhile.
+// See journal/peer-counters.md.
+#pragma once
+
+#include <map>
+
+#include "absl/container/flat_hash_map.h"
+#include "switch/pipeline/drop_log.h"
+#include "switch/pipeline/peer_counters.h"
+
+namespace epochwall::datapath {
+
+class PathMonitor {
+ public:
+  PathMonitor(Context& context, DropLog& drops);
+
+  void RecordSent(TenantId tenant, Endpoint peer, uint64_t packet_count);
+  void RecordReceived(Endpoint peer) {
+    if (last_received_ == nullptr || last_received_->peer != peer) last_received_ = GetPath(peer).counters;
+    ++last_received_->received_count;
+  }
+  void RecordOverflow(uint64_t packet_count);
+
+  void SendRequest(Endpoint peer);
+  bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
+  void Tick();
+  Instant GetNextDeadline() const { return tick_time_; }
+
+  // Tenant 0 means the whole switch.
+  PathView DescribePath(Instant now, TenantId tenant, Endpoint peer) const;
+  std::vector<PathView> ListPaths(Instant now, TenantId tenant) const;
+
+ private:
+  using TenantCounts = std::vector<std::pair<TenantId, uint64_t>>;
+
+  struct Path {
+    PeerCounters* counters = nullptr;
+    Instant send_time{};
+    TenantCounts counts;           // Sent since the checkpoint.
+    TenantCounts previous_counts;  // Sent between the last two.
+    bool is_pending = false;       // It is in `pending_`.
+
+    // The last answer that was compared, and what had been sent before its request.
+    Instant checkpoint_time{};
+    uint64_t checkpoint_count = 0;
+    // Sent less received, as far as it is explained. It is valid unless the peer's count was disturbed after that time.
+    int64_t explained_gap = 0;
+    Instant explained_time = Instant::min();
+
+    Instant request_time{};
+    uint64_t seen_received_count = 0;  // At the last tick.
+    Instant receive_time{};            // Of the tick that saw it change.
+    Instant answer_time = Instant::min();
+    Instant first_unanswered_time{};
+    int unanswered_count = 0;
+    Instant recovery_time = Instant::min();  // Of the answer that ended a silence.
+    Instant loss_time = Instant::min();
+  };
+
+  static bool IsSilent(Instant now, const Path& path);
+  Path& GetPath(Endpoint peer);
+  void CompareCounts(Path& path, uint64_t received_count, Instant disturbance_time);
+
+  Context& context_;
+  DropLog& drops_;
+  PeerCounterStore store_;
+  std::map<Endpoint, Path> paths_;
+  absl::flat_hash_map<Endpoint, Path*> index_;
+  PeerCounters* last_received_ = nullptr;
+  std::vector<Path*> pending_;  // Those with packets that no answer has covered.
+  Instant tick_time_ = Instant::max();
+  Instant next_request_time_{};
+  Instant disturbance_time_;  // Of this switch's start, or of its tunnel sockets' last overflow.
+};
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,65 @@
+"""A tenant that floods overflows only its own queues, and is charged for what they drop.
+
+A paused switch stands for one that is over its capacity, so no test depends on the machine's speed.
+"""
+
+import sys
+
+import pytest
+
+from support.connection import Connection
+from support.namespace_vm import AttachVm
+from support.vm import Tenant
+from support.waiting import wait_until
+
+# More than a 32 MB receive buffer holds.
+FLOOD_PACKET_COUNT = 30_000
+FLOOD_PAYLOAD = bytes(1300)
+# Less than the smallest one does.
+BURST_PACKET_COUNT = 150
+
+
+def fetch_overflow_count(tenant: Tenant) -> int:
+    return tenant.api.call("GET", "/v1/drops")["counts"].get("receive_overflow", 0)
+
+
+@pytest.mark.parametrize("paused_switch, link", [("switch-0", "vm"), ("switch-1", "tunnel")])
+def test_flood_costs_a_neighbour_no_packet(tenant: Tenant, paused_switch: str, link: str) -> None:
+    cluster, neighbour = tenant.cluster, Tenant(tenant.cluster)
+    flood, victim = (Connection(owner.create_vm(0, [group]), owner.create_vm(1, [group]), "udp").open()
+                     for owner in (tenant, neighbour) for group in [owner.create_open_security_group()])
+    packet = flood.build_packet(from_client=True, payload=FLOOD_PAYLOAD)
+
+    def send_flood() -> None:
+        for _ in range(FLOOD_PACKET_COUNT):
+            flood.client.send(packet)
+
+    def fetch_kernel_drop_count() -> float:
+        return cluster.fetch_metrics(paused_switch)[f'epochwall_switch_receive_drops_total{{link="{link}"}}']
+
+    with cluster.keep_paused(paused_switch):
+        send_flood()
+    flood.server.receive_all()
+    first_overflow_count = wait_until(lambda: fetch_overflow_count(tenant), "the shared queue's overflow is charged")
+    first_kernel_drop_count = fetch_kernel_drop_count()
+
+    with cluster.keep_paused(paused_switch):
+        send_flood()
+        expected = [victim.build_packet(from_client=True) for _ in range(BURST_PACKET_COUNT)]
+        for victim_packet in expected:
+            flood.client.send(packet)
+            victim.client.send(victim_packet)
+    assert all(victim.server.is_received(victim_packet) for victim_packet in expected)
+    wait_until(lambda: fetch_kernel_drop_count() > first_kernel_drop_count, "the flooder's own queue has overflowed")
+    assert fetch_overflow_count(tenant) > first_overflow_count
+    assert fetch_overflow_count(neighbour) == 0
+
+
+def test_overflow_of_a_tun_device_is_charged_to_its_tenant(tenant: Tenant, attach_vm: AttachVm) -> None:
+    vm = attach_vm(2, [tenant.create_open_security_group()])
+    with tenant.cluster.keep_paused("switch-2"):
+        vm.run(sys.executable, "-c", "from socket import *\nsender = socket(AF_INET, SOCK_DGRAM)\n"
+               "for _ in range(5000): sender.sendto(b'x', ('10.0.9.9', 9))")
+    expected_count = int(vm.run("cat", f"/sys/class/net/{vm.device}/statistics/tx_dropped").stdout)
+    assert expected_count > 0
+    wait_until(lambda: fetch_overflow_count(tenant) == expected_count, "the device's drops are reported")

@@ -8,11 +8,15 @@ from support.connection import Connection
 from support.control_plane import EditStream, find_active_controller
 from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
+from support.waiting import wait_until
 
 
-def test_released_switches_enforce_edits_at_every_step(start_cluster: Callable[..., Cluster],
-                                                       released_build_directory: Path) -> None:
-    cluster = start_cluster(3, build_directory=released_build_directory)
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster], released_build_directory: Path) -> Cluster:
+    return start_cluster(3, build_directory=released_build_directory)
+
+
+def test_released_switches_enforce_edits_at_every_step(cluster: Cluster) -> None:
     tenant = Tenant(cluster)
     group_id = tenant.create_security_group()
     rule_id = tenant.create_rule(group_id, protocol="tcp")
@@ -36,3 +40,22 @@ def test_released_switches_enforce_edits_at_every_step(start_cluster: Callable[.
     assert sum(cluster.fetch_metrics(name)["epochwall_controller_placement_epochs_total"]
                for name in cluster.get_node_names("controller")) > 0
     cluster.wait_until_healthy(*cluster.get_node_names("switch", "relay", "controller"))
+
+
+def test_upgrading_the_controllers_first_only_delays_edits(cluster: Cluster) -> None:
+    tenant = Tenant(cluster)
+    group_id = tenant.create_security_group()
+    rule_id = tenant.create_rule(group_id, protocol="tcp")
+    connection = Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])).open()
+
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.restart_nodes(*cluster.get_node_names("controller"))
+    wait_until(lambda: "protocol_version 2" in cluster.run_command("node", "list", check=False).stdout,
+               "the controller names the relays' refusal")
+    for name in cluster.get_node_names("relay"):
+        Connection(connection.client, connection.server).open()
+        cluster.restart_nodes(name)
+        cluster.wait_until_healthy(name)
+        connection.assert_flowing()
+    tenant.delete_rule(rule_id)
+    connection.assert_blocked()

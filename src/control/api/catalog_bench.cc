@@ -50,7 +50,7 @@ class Fleet {
   }
 
   const std::string& GetToken(int project) const { return tokens_[project]; }
-  const Catalog& GetCatalog() const { return catalog_; }
+  Catalog& GetCatalog() { return catalog_; }
   size_t GetLogBytes() const { return log_bytes_; }
 
  private:
@@ -159,6 +159,27 @@ void ChangeManyAddresses(benchmark::State& state) {
   RunAlternately(state, [&](Fleet& fleet, int, bool is_inverse) { fleet.Send(is_inverse ? removal : addition); });
 }
 BENCHMARK(ChangeManyAddresses)->Unit(benchmark::kMillisecond);
+
+// One full epoch of placement requests: each of 1,000 hosts replaces its three holders.
+void ReplaceHolders(benchmark::State& state) {
+  Catalog& catalog = GetFleet().GetCatalog();
+  const std::vector<proto::Host> hosts = catalog.ListHosts();
+  while (state.KeepRunning()) {
+    PlacementBatch batch;
+    for (int index = 0; index < kBatchSize; ++index) {
+      std::vector<HostNumber> holders;
+      for (const int distance : {1, 2, 3}) {
+        holders.push_back(HostNumber{hosts[index + distance + catalog.GetHeadEpoch() % 2 * 3].number()});
+      }
+      const Epoch epoch = catalog.GetPlacements().GetHostPlacement(HostNumber{hosts[index].number()}).epoch;
+      batch.requests.push_back({hosts[index].host_id(), {std::move(holders), epoch}});
+    }
+    const proto::LogRecord record = catalog.ExecutePlacementBatch(batch, Instant()).value();
+    state.counters["record_bytes"] = static_cast<double>(record.SerializeAsString().size());
+    catalog.Confirm(record.epoch());
+  }
+}
+BENCHMARK(ReplaceHolders)->Unit(benchmark::kMillisecond);
 
 void List(benchmark::State& state, const char* target) {
   Fleet& fleet = GetFleet();

@@ -17,7 +17,6 @@ proto::Port CompilePort(const Resource& resource) {
   port.set_host(source.host().number());
   port.set_binding(source.binding());
   *port.mutable_previous_hosts() = source.previous_hosts();
-  port.set_move_count(source.move_count());
   for (const auto& fixed_ip : source.fixed_ips()) {
     const IpAddress address = IpAddress::Decode(fixed_ip.address()).value();
     port.add_addresses(IpPrefix::FromAddress(address, GetBitCount(address.family)).Encode());

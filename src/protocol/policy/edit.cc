@@ -58,8 +58,7 @@ std::shared_ptr<Port> DecodePort(const proto::Port& message) {
     const IpAddress& address = port.addresses.emplace_back(DecodePrefix("port.addresses", bytes)).address;
     if (address.family == IpFamily::kV4 && port.first_v4_address == 0) port.first_v4_address = address.low;
   }
-  for (const uint64_t number : message.previous_hosts()) port.previous_hosts.push_back(HostNumber{number});
-  port.move_count = message.move_count();
+  if (!message.previous_hosts().empty()) port.previous_host = HostNumber{message.previous_hosts(0)};
   port.security_groups.reserve(message.security_groups_size());
   for (const uint64_t number : message.security_groups()) {
     port.security_groups.push_back(DecodeId<SecurityGroupId>("port.security_groups", number));
@@ -271,8 +270,7 @@ void EncodePort(const Port& port, proto::Port& message) {
   if (port.binding != kInitialBinding) message.set_binding(port.binding);
   for (const IpPrefix& prefix : port.addresses) message.add_addresses(prefix.Encode());
   for (const SecurityGroupId group : port.security_groups) message.add_security_groups(ToNumber(group));
-  for (const HostNumber host : port.previous_hosts) message.add_previous_hosts(ToNumber(host));
-  message.set_move_count(port.move_count);
+  if (port.previous_host != HostNumber{}) message.add_previous_hosts(ToNumber(port.previous_host));
   message.set_udp_address(EncodeEndpoint(port.udp_address));
   message.set_disabled(port.disabled);
   message.set_port_security_disabled(port.port_security_disabled);

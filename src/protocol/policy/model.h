@@ -56,8 +56,7 @@ struct Port {
   Epoch binding = kInitialBinding;  // The epoch that last changed `host_number`.
   Endpoint udp_address;             // Zero for a TUN port.
   absl::InlinedVector<IpPrefix, 1> addresses;
-  absl::InlinedVector<HostNumber, 1> previous_hosts;  // Where a migrated port's connections may still be.
-  uint32_t move_count = 0;
+  HostNumber previous_host{};  // Keeps holding the tenant, to redirect late packets.
 };
 
 enum class Direction : uint8_t { kIngress, kEgress };

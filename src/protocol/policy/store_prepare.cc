@@ -146,7 +146,7 @@ class PortChangeCollector {
   void CountPort(TenantId tenant, const Port& port, int difference) {
     if (!counts_ports_) return;
     update_.port_counts.push_back({tenant, port.host_number, difference});
-    if (!port.previous_hosts.empty()) update_.port_counts.push_back({tenant, port.previous_hosts.front(), difference});
+    if (port.previous_host != HostNumber{}) update_.port_counts.push_back({tenant, port.previous_host, difference});
   }
 
   const Cluster& cluster_;

@@ -15,7 +15,6 @@ namespace {
 constexpr size_t kMaxFixedIpCount = 32;
 constexpr size_t kMaxAddressPairCount = 64;
 constexpr size_t kMaxSecurityGroupCount = 256;
-constexpr int kMaxPreviousHostCount = 3;
 
 std::string ReadMacAddress(std::string_view field, const json::value& value) {
   std::optional<std::string> address = CanonicalizeMacAddress(std::string(ReadText(field, value)));
@@ -84,20 +83,13 @@ void SetAddressPairs(const json::array& pairs, proto::PortResource& port) {
   }
 }
 
-// The new host fetches the port's connections from the previous ones.
-void RecordPreviousHost(proto::PortResource& port, uint64_t old_host) {
-  std::vector<uint64_t> hosts(port.previous_hosts().begin(), port.previous_hosts().end());
-  if (old_host != 0) hosts.insert(hosts.begin(), old_host);
-  std::erase(hosts, port.host().number());
-  hosts.resize(std::min<size_t>(hosts.size(), kMaxPreviousHostCount));
-  port.mutable_previous_hosts()->Assign(hosts.begin(), hosts.end());
-  if (old_host != 0) port.set_move_count(port.move_count() + 1);
-}
-
 void SetHost(const Edit& edit, const std::string& host_id, proto::PortResource& port) {
   edit.RequireOperator(fmt::format("set binding:host_id ({})", Quote(host_id)));
   if (host_id == port.host().id()) return;
-  const uint64_t old_host = port.host().number();
+  if (port.has_host()) {
+    port.clear_previous_hosts();
+    port.add_previous_hosts(port.host().number());
+  }
   port.clear_host();
   port.set_binding(edit.GetEpoch());
   if (!host_id.empty()) {
@@ -108,7 +100,6 @@ void SetHost(const Edit& edit, const std::string& host_id, proto::PortResource& 
     }
     *port.mutable_host() = MakeReference(*host);
   }
-  RecordPreviousHost(port, old_host);
 }
 
 void SetProfile(const View& view, const json::value& profile, proto::PortResource& port) {

@@ -139,7 +139,7 @@ TEST_F(PortTest, OnlyTheOperatorBindsAndOnlyToARegisteredHost) {
   EXPECT_THAT(Send(admin_, "DELETE /v1/hosts/host-0"), IsError(409, "in use by port '$10'"));
 }
 
-TEST_F(PortTest, MigrationNamesThePreviousHosts) {
+TEST_F(PortTest, MigrationNamesThePreviousHost) {
   CreatePort(R"("id": "$10")");
   Bind("host-0");
   const uint64_t first_host = GetOnlyChange().put_port().host();

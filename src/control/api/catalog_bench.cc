@@ -160,7 +160,7 @@ void ChangeManyAddresses(benchmark::State& state) {
 }
 BENCHMARK(ChangeManyAddresses)->Unit(benchmark::kMillisecond);
 
-// One full epoch of placement requests: each of 1,000 hosts replaces its three holders.
+// Each of 1,000 hosts replaces its three holders.
 void ReplaceHolders(benchmark::State& state) {
   Catalog& catalog = GetFleet().GetCatalog();
   const std::vector<proto::Host> hosts = catalog.ListHosts();

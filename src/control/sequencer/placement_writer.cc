@@ -8,8 +8,8 @@ namespace epochwall::sequencer {
 namespace {
 
 constexpr Duration kMinWriteInterval = 10ms;
-// About 2 ms, so placements take at most a fifth of the time from edits.
-constexpr size_t kChangesPerEpoch = 1'000;
+// Up to 2.5 ms, so requests take at most a quarter of the time from edits.
+constexpr size_t kChangesPerEpoch = 250;
 constexpr Duration kIdleCheckInterval = 50ms;
 constexpr Duration kSilenceCheckInterval = 10s;
 

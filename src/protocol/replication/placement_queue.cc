@@ -6,7 +6,7 @@ namespace epochwall::replication {
 namespace {
 
 // What the controller executes in about 200 ms. A longer queue would hold little but repetitions.
-constexpr size_t kMaxQueuedChangeCount = 20'000;
+constexpr size_t kMaxQueuedChangeCount = 5'000;
 
 size_t CountChanges(const proto::RoutedPlacementRequest& request) { return 1 + request.request().delistings_size(); }
 

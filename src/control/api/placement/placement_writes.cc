@@ -116,7 +116,7 @@ void ScheduleDelisting(Edit& edit, HostNumber holder) {
 void ApplyPlacementBatch(Edit& edit, const PlacementBatch& batch) {
   for (const PlacementBatch::Request& request : batch.requests) ApplyRequest(edit, request, batch.fenced_epoch);
   for (const HostNumber host : batch.silent_hosts) ScheduleDelisting(edit, host);
-  constexpr size_t kMaxDelistedRowCount = 1'000;  // About 2 ms.
+  constexpr size_t kMaxDelistedRowCount = 250;  // Edits wait meanwhile.
   const size_t row_limit = edit.GetUndoLog().size() + kMaxDelistedRowCount;
   for (const uint64_t number : edit.GetStore().GetPlacements().ListNumbers(RowType::kPendingDelisting)) {
     if (ContinueDelisting(edit, HostNumber{number}, batch.fenced_epoch, row_limit)) {

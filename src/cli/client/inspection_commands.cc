@@ -20,6 +20,7 @@ struct InspectionOptions : CommandOptions {
   bool only_counts = false;
   bool only_blocked = false;
   bool follows = false;
+  bool deletes_all = false;
 };
 
 void PrintHostTrace(const json::value& host, const json::object& rules, const GroupNames& names) {
@@ -90,6 +91,25 @@ void ListConnections(ApiClient& client, const InspectionOptions& options) {
   WarnOfUnansweredHosts(body);
 }
 
+void DeleteConnections(ApiClient& client, const InspectionOptions& options) {
+  Parameters parameters = options.parameters;
+  if (options.only_blocked) parameters.emplace_back("blocked", "true");
+  if (parameters.empty() != options.deletes_all) throw CommandError(ExitCode::kUsage, "give either a filter or --all");
+  if (options.deletes_all) parameters.emplace_back("all", "true");
+  const json::value body = client.Send("DELETE", MakeTarget("/v1/connections", client.AddProject(parameters))).body;
+  if (options.prints_json) {
+    PrintJson(body);
+  } else {
+    fmt::print("Deleted {} at the initiator and {} at the responder.\n",
+               FormatCount(body.at("initiator_count").to_number<uint64_t>(), "connection"),
+               GetText(body, "responder_count"));
+  }
+  WarnOfUnansweredHosts(body);
+  if (!body.at("unanswered_hosts").as_array().empty()) {
+    throw CommandError(ExitCode::kUnavailable, "some hosts may still have matching connections; repeat the command");
+  }
+}
+
 void PrintDrop(const json::value& drop) {
   const absl::Time time = absl::FromUnixNanos(drop.at("unix_time_ns").to_number<int64_t>());
   std::string details;
@@ -143,6 +163,17 @@ CLI::Option* AddFilter(Command<InspectionOptions>& command, const char* name, co
   return command.AddParameter(name, &InspectionOptions::parameters, key, description)->type_name(type_name);
 }
 
+void AddConnectionFilters(Command<InspectionOptions>& command) {
+  AddFilter(command, "--port", "port", "NAME|ID", "Either end is this port");
+  AddFilter(command, "--network", "network", "NAME|ID", "In this network");
+  AddFilter(command, "--address", "address", "PREFIX", "Either address is in this prefix");
+  AddFilter(command, "--protocol", "protocol", "NAME|NUMBER", "Of this protocol");
+  AddFilter(command, "--l4-port", "l4_port", "NUMBER", "Either L4 port is this");
+  AddFilter(command, "--rule", "rule", "ID", "This rule admitted it or decides it now");
+  AddFilter(command, "--host", "host_id", "HOST", "The initiator is on this host");
+  command.AddFlag("--blocked", &InspectionOptions::only_blocked, "The rules deny it now");
+}
+
 }  // namespace
 
 void RegisterInspectionCommands(CLI::App& app) {
@@ -157,16 +188,14 @@ void RegisterInspectionCommands(CLI::App& app) {
   AddFilter(trace, "--icmp-code", "icmp_code", "NUMBER", "Default: 0");
 
   Command connections(app, "connections", "List or count live connections, with what admitted them", ListConnections);
-  AddFilter(connections, "--port", "port", "NAME|ID", "Either end is this port");
-  AddFilter(connections, "--network", "network", "NAME|ID", "In this network");
-  AddFilter(connections, "--address", "address", "PREFIX", "Either address is in this prefix");
-  AddFilter(connections, "--protocol", "protocol", "NAME|NUMBER", "Of this protocol");
-  AddFilter(connections, "--l4-port", "l4_port", "NUMBER", "Either L4 port is this");
-  AddFilter(connections, "--rule", "rule", "ID", "This rule admitted it or decides it now");
-  AddFilter(connections, "--host", "host_id", "HOST", "The initiator is on this host");
-  connections.AddFlag("--blocked", &InspectionOptions::only_blocked, "The rules deny it now");
+  AddConnectionFilters(connections);
   CLI::Option* const limit = AddFilter(connections, "--limit", "limit", "COUNT", "At most 10000 (default: 100)");
   connections.AddFlag("--count", &InspectionOptions::only_counts, "Print only the number of matches")->excludes(limit);
+
+  Command deletion(app, "delete-connections", "Make both ends' switches forget matching connections",
+                   DeleteConnections);
+  AddConnectionFilters(deletion);
+  deletion.AddFlag("--all", &InspectionOptions::deletes_all, "Every connection of the project");
 
   Command drops(app, "drops", "Show dropped packets by reason, or follow them live", ListDrops);
   drops.AddFlag("-f,--follow", &InspectionOptions::follows, "Print samples as they occur, until interrupted");

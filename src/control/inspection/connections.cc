@@ -1,4 +1,4 @@
-// GET /v1/connections.
+// GET and DELETE /v1/connections.
 #include "control/inspection/handlers.h"
 #include "control/inspection/renderer.h"
 
@@ -9,10 +9,10 @@ constexpr uint32_t kDefaultLimit = 100;
 constexpr uint32_t kMaxLimit = 10000;
 constexpr size_t kRecordsPerSlice = 50;
 
-proto::SwitchQuery ReadQuery(const Inspection& inspection) {
+proto::SwitchQuery ReadQuery(const Inspection& inspection, std::string_view other_parameter) {
   const api::Call& call = inspection.call();
-  call.RefuseParametersExcept(
-      {"project_id", "host_id", "network", "port", "address", "protocol", "l4_port", "rule", "blocked", "limit"});
+  call.RefuseParametersExcept({"project_id", "host_id", "network", "port", "address", "protocol", "l4_port", "rule",
+                               "blocked", other_parameter});
   proto::SwitchQuery query;
   query.set_tenant(ToNumber(inspection.SelectTenant()));
   const auto find_number = [&](std::string_view parameter, api::ResourceKind kind) -> uint64_t {
@@ -93,7 +93,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
 }  // namespace
 
 void ListConnections(Inspection& inspection) {
-  proto::SwitchQuery query = ReadQuery(inspection);
+  proto::SwitchQuery query = ReadQuery(inspection, "limit");
   const uint32_t limit = inspection.call().FindIntegerParameter("limit", kMaxLimit).value_or(kDefaultLimit);
   const HostIds hosts = inspection.SelectHosts(TenantId{query.tenant()});
   query.mutable_connections()->set_limit(GetLimitPerHost(limit, hosts.size()));
@@ -106,6 +106,35 @@ void ListConnections(Inspection& inspection) {
                            for (auto& [host_id, answer] : more.by_host) answers.by_host[host_id] = std::move(answer);
                            std::make_shared<Listing>(inspection, std::move(answers), limit)->Render(0);
                          });
+  });
+}
+
+void DeleteConnections(Inspection& inspection) {
+  const proto::SwitchQuery listing = ReadQuery(inspection, "all");
+  const TenantId tenant{listing.tenant()};
+  if (tenant == TenantId{}) throw api::ApiError(400, "BadRequest", "Deleting connections requires project_id.");
+  proto::SwitchQuery query;
+  query.set_tenant(listing.tenant());
+  proto::DeletionQuery& deletion = *query.mutable_deletion();
+  *deletion.mutable_filter() = listing.connections().filter();
+  if (inspection.call().FindParameter("host_id")) {
+    const policy::Host* const host =
+        inspection.replicator().store().FindHostById(inspection.SelectHosts(tenant).front());
+    deletion.set_initiator_host(ToNumber(host->number));
+  }
+  const bool has_filter = deletion.filter().ByteSizeLong() > 0 || deletion.initiator_host() != 0;
+  if (has_filter == api::ReadBoolean("all", json::value(inspection.call().FindParameter("all").value_or("false")))) {
+    throw api::ApiError(400, "BadRequest", "Deleting connections requires either a filter or all=true.");
+  }
+  inspection.SendQuery(inspection.ListHosts(tenant), query, [&inspection](Answers answers) {
+    uint64_t initiator_count = 0;
+    uint64_t responder_count = 0;
+    for (const auto& [host_id, answer] : answers.by_host) {
+      initiator_count += answer.deletion().initiator_count();
+      responder_count += answer.deletion().responder_count();
+      if (answer.deletion().was_restoring()) answers.failures[host_id] = "it is restoring connections";
+    }
+    inspection.Respond({{"initiator_count", initiator_count}, {"responder_count", responder_count}}, answers);
   });
 }
 

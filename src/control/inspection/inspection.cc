@@ -77,7 +77,7 @@ TenantId Inspection::SelectTenant() const {
   return caller_.IsOperator() ? TenantId{} : caller_.tenant;
 }
 
-HostIds Inspection::SelectHosts(TenantId tenant) const {
+HostIds Inspection::ListHosts(TenantId tenant) const {
   const policy::Store& store = replicator().store();
   HostIds hosts;
   if (tenant == TenantId{}) {
@@ -87,6 +87,11 @@ HostIds Inspection::SelectHosts(TenantId tenant) const {
       if (const policy::Host* const host = store.FindHost(number)) hosts.push_back(host->host_id);
     }
   }
+  return hosts;
+}
+
+HostIds Inspection::SelectHosts(TenantId tenant) const {
+  HostIds hosts = ListHosts(tenant);
   const std::optional<std::string> selected = call_.FindParameter("host_id");
   if (!selected) return hosts;
   if (std::ranges::find(hosts, *selected) != hosts.end()) return {*selected};

@@ -50,7 +50,9 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   std::optional<proto::Resource> FindResource(std::string_view parameter, api::ResourceKind kind) const;
   // The caller's tenant. For the operator, that of `project_id`, or 0 for all.
   TenantId SelectTenant() const;
-  // The hosts that hold `tenant` (0: all), narrowed by the `host_id` parameter.
+  // The hosts that hold `tenant` (0: all).
+  HostIds ListHosts(TenantId tenant) const;
+  // The same, narrowed by the `host_id` parameter.
   HostIds SelectHosts(TenantId tenant) const;
 
   // Calls `handle` once, unless this controller stops being active, which is answered here.

@@ -16,7 +16,7 @@ class Sequencer final : public replication::LinkEndpoint {
  public:
   // Called once, possibly inside Submit. It must not call Submit.
   using Responder = std::function<void(Instant now, HttpResponse response)>;
-  // Serves read-only paths beyond the catalog's, for authenticated callers, on the active controller. Returns false for
+  // Serves paths that write nothing to the log, for authenticated callers, on the active controller. Returns false for
   // a request that is not its own. It may respond later; the response is then held like any other.
   using Extension = std::function<bool(const HttpRequest& request, const api::Caller& caller,
                                        const api::RequestTime& time, const Responder& respond)>;

@@ -13,23 +13,16 @@ bool NamesRule(const datapath::VerdictRecord& verdict, RuleId rule) {
   return verdict.egress_rule == rule || verdict.ingress_rule == rule;
 }
 
-class ListingScan final : public ConnectionScan {
+class ConnectionMatcher {
  public:
-  explicit ListingScan(const proto::ConnectionQuery& query)
-      : filter_(query.filter()),
-        prefix_(IpPrefix::Decode(filter_.prefix())),
-        limit_(std::min(query.limit(), kMaxRecordCount)) {
+  explicit ConnectionMatcher(proto::ConnectionFilter filter)
+      : filter_(std::move(filter)), prefix_(IpPrefix::Decode(filter_.prefix())) {
     if (!filter_.prefix().empty() && !prefix_) throw std::invalid_argument("filter.prefix is not an encoded prefix");
   }
 
-  void Visit(const ConnectionView& connection) override {
-    if (!MatchesEndpoints(connection) || !MatchesVerdict(connection)) return;
-    if (result_.count() < limit_) *result_.add_records() = EncodeConnection(connection);
-    result_.set_count(result_.count() + 1);
-    if (!connection.verdict.allowed) result_.set_blocked_count(result_.blocked_count() + 1);
+  bool Matches(const ConnectionView& connection) const {
+    return MatchesEndpoints(connection) && MatchesVerdict(connection);
   }
-
-  void MoveResultTo(proto::SwitchAnswer& answer) override { *answer.mutable_connections() = std::move(result_); }
 
  private:
   bool MatchesEndpoints(const ConnectionView& connection) const {
@@ -51,8 +44,62 @@ class ListingScan final : public ConnectionScan {
 
   const proto::ConnectionFilter filter_;
   const std::optional<IpPrefix> prefix_;
+};
+
+class ListingScan final : public ConnectionScan {
+ public:
+  explicit ListingScan(const proto::ConnectionQuery& query)
+      : matcher_(query.filter()), limit_(std::min(query.limit(), kMaxRecordCount)) {}
+
+  void Visit(const ConnectionView& connection) override {
+    if (!matcher_.Matches(connection)) return;
+    if (result_.count() < limit_) *result_.add_records() = EncodeConnection(connection);
+    result_.set_count(result_.count() + 1);
+    if (!connection.verdict.allowed) result_.set_blocked_count(result_.blocked_count() + 1);
+  }
+
+  void MoveResultTo(proto::SwitchAnswer& answer) override { *answer.mutable_connections() = std::move(result_); }
+
+ private:
+  const ConnectionMatcher matcher_;
   const uint32_t limit_;
   proto::ConnectionAnswer result_;
+};
+
+class DeletionScan final : public ConnectionScan {
+ public:
+  DeletionScan(const proto::DeletionQuery& query, const policy::Store& store, bool is_restoring)
+      : matcher_(query.filter()), initiator_host_{query.initiator_host()}, store_(store) {
+    result_.set_was_restoring(is_restoring);
+  }
+
+  bool IsDeletion() const override { return true; }
+
+  bool ShouldDelete(const ConnectionView& connection) override {
+    const policy::Port* const initiator = store_.FindPort(connection.initiator_port);
+    if (initiator_host_ != HostNumber{} && (!initiator || initiator->host_number != initiator_host_)) return false;
+    // Both ends must match alike, so what only this end recorded is left out.
+    const policy::Verdict verdict =
+        policy::ComputeVerdict(initiator, store_.FindPort(connection.responder_port), connection.flow);
+    ConnectionView current = connection;
+    current.admission = {};
+    current.verdict = {verdict.IsAllowed(), store_.applied_epoch(), verdict.egress_rule, verdict.ingress_rule};
+    if (!matcher_.Matches(current)) return false;
+    if (connection.is_initiator_local) {
+      result_.set_initiator_count(result_.initiator_count() + 1);
+    } else {
+      result_.set_responder_count(result_.responder_count() + 1);
+    }
+    return true;
+  }
+
+  void MoveResultTo(proto::SwitchAnswer& answer) override { *answer.mutable_deletion() = std::move(result_); }
+
+ private:
+  const ConnectionMatcher matcher_;
+  const HostNumber initiator_host_;
+  const policy::Store& store_;
+  proto::DeletionAnswer result_;
 };
 
 class DryRunScan final : public ConnectionScan {
@@ -88,6 +135,11 @@ class DryRunScan final : public ConnectionScan {
 
 std::unique_ptr<ConnectionScan> MakeListingScan(const proto::ConnectionQuery& query) {
   return std::make_unique<ListingScan>(query);
+}
+
+std::unique_ptr<ConnectionScan> MakeDeletionScan(const proto::DeletionQuery& query, const policy::Store& store,
+                                                 bool is_restoring) {
+  return std::make_unique<DeletionScan>(query, store, is_restoring);
 }
 
 std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Store edited_policy, uint32_t sample_limit) {

@@ -1,4 +1,4 @@
-// The queries that visit every connection. Each is given the initiator's end of each connection, once.
+// The queries that visit every connection.
 #pragma once
 
 #include <memory>
@@ -13,12 +13,19 @@ class ConnectionScan {
  public:
   virtual ~ConnectionScan() = default;
 
-  virtual void Visit(const datapath::ConnectionView& connection) = 0;
+  // A scan that only reads is given the initiator's end of each connection, once.
+  virtual void Visit(const datapath::ConnectionView& /*connection*/) {}
+  // A deletion is given every end instead.
+  virtual bool IsDeletion() const { return false; }
+  virtual bool ShouldDelete(const datapath::ConnectionView& /*connection*/) { return false; }
   virtual void MoveResultTo(proto::SwitchAnswer& answer) = 0;
 };
 
 // Throws std::invalid_argument for a bad filter.
 std::unique_ptr<ConnectionScan> MakeListingScan(const proto::ConnectionQuery& query);
+// Likewise. `store` must outlive the scan.
+std::unique_ptr<ConnectionScan> MakeDeletionScan(const proto::DeletionQuery& query, const policy::Store& store,
+                                                 bool is_restoring);
 // `edited_policy` is the policy after the edit.
 std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Store edited_policy, uint32_t sample_limit);
 

@@ -105,6 +105,11 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
     case proto::SwitchQuery::kConnections:
       AddScan(query_id, tenant, MakeListingScan(query.connections()));
       return std::nullopt;
+    case proto::SwitchQuery::kDeletion:
+      if (query.tenant() == 0) throw std::invalid_argument("a deletion needs a tenant");
+      AddScan(query_id, tenant,
+              MakeDeletionScan(query.deletion(), dependencies_.store, dependencies_.datapath.GetStatus().is_restoring));
+      return std::nullopt;
     case proto::SwitchQuery::kDryRun:
       StartDryRun(query_id, tenant, std::move(*query.mutable_dry_run()));
       return std::nullopt;
@@ -194,14 +199,20 @@ bool QueryService::HasWork() const {
   return std::ranges::any_of(scans_, [](const RunningScan& running) { return running.scan != nullptr; });
 }
 
-void QueryService::RunSlice() {
+void QueryService::RunSlice(Instant now) {
   const auto running = std::ranges::find_if(scans_, [](const RunningScan& other) { return other.scan != nullptr; });
   if (running == scans_.end()) return;
-  running->cursor = dependencies_.datapath.ScanConnections(running->tenant, running->cursor, kSlotsPerSlice,
-                                                           [&](const datapath::ConnectionView& connection) {
-                                                             if (connection.is_initiator_local)
-                                                               running->scan->Visit(connection);
-                                                           });
+  if (running->scan->IsDeletion()) {
+    running->cursor = dependencies_.datapath.DeleteConnections(
+        {now, dependencies_.environment.GetWallTime()}, running->tenant, running->cursor, kSlotsPerSlice,
+        [&](const datapath::ConnectionView& connection) { return running->scan->ShouldDelete(connection); });
+  } else {
+    running->cursor = dependencies_.datapath.ScanConnections(running->tenant, running->cursor, kSlotsPerSlice,
+                                                             [&](const datapath::ConnectionView& connection) {
+                                                               if (connection.is_initiator_local)
+                                                                 running->scan->Visit(connection);
+                                                             });
+  }
   if (running->cursor != 0) return scans_.splice(scans_.end(), scans_, running);
 
   const auto answer = std::make_shared<proto::SwitchAnswer>();

@@ -21,7 +21,7 @@ class QueryService {
  public:
   struct Dependencies {
     const policy::Store& store;
-    const datapath::Datapath& datapath;
+    datapath::Datapath& datapath;
     PathQueries& paths;
     PolicyCache& cache;  // Used only on the storage queue.
     Environment& environment;
@@ -34,7 +34,7 @@ class QueryService {
   // Exactly one answer follows, inside this call or later.
   void StartQuery(Instant now, uint64_t query_id, std::string_view payload);
   bool HasWork() const;
-  void RunSlice();
+  void RunSlice(Instant now);
 
  private:
   struct RunningScan {

@@ -84,7 +84,7 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
   proto::SwitchAnswer Ask(const proto::SwitchQuery& query) {
     const uint64_t query_id = Start(query);
     for (const auto& finish : std::exchange(completions_, {})) finish(kNow);
-    for (slice_count_ = 0; service_.HasWork(); ++slice_count_) service_.RunSlice();
+    for (slice_count_ = 0; service_.HasWork(); ++slice_count_) service_.RunSlice(kNow);
     return answers_.at(query_id);
   }
 

@@ -109,7 +109,7 @@ void SwitchCore::HandleClose(Instant now, replication::LinkId link) { subscriber
 Instant SwitchCore::Poll(Instant now) {
   if (datapath_.GetNextDeadline() <= now) datapath_.Tick(MakeTime(now));
   if (const auto request = datapath_.TakePlacementRequest()) subscriber_.RequestPlacement(*request);
-  queries_.RunSlice();
+  queries_.RunSlice(now);
   paths_.Poll(now);
   subscriber_deadline_ = subscriber_.Poll(now);
   return std::max(now, GetNextDeadline());

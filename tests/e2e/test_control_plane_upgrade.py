@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from support.cluster import Cluster
 from support.connection import Connection
 from support.control_plane import EditStream, find_active_controller

@@ -92,7 +92,9 @@ std::optional<PlacementRecord> FindPlacementRecord(const RowStore& store, const 
 }
 
 bool AffectsPlacement(const Edit& edit, const proto::ResourceChange& change) {
-  if (change.has_after()) return change.after().port().binding() == edit.GetEpoch();
+  if (change.has_after()) {
+    return change.after().port().binding() == edit.GetEpoch() || change.after().delisting_epoch() == edit.GetEpoch();
+  }
   return change.before().has_host() || change.before().port().has_host() || change.before().port().binding() != 0;
 }
 
@@ -102,7 +104,9 @@ void UpdatePlacements(Edit& edit, const std::vector<proto::ResourceChange>& chan
       UpdatePortPlacement(edit, change.before(), change.after());
     } else {
       const HostNumber host{change.before().number()};
-      if (edit.GetStore().GetPlacements().GetHostPlacement(host).epoch != 0) PutHostPlacement(edit, host, {});
+      if (!change.has_after() && edit.GetStore().GetPlacements().GetHostPlacement(host).epoch != 0) {
+        PutHostPlacement(edit, host, {});
+      }
       ScheduleDelisting(edit, host);
     }
   }

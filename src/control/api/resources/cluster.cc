@@ -6,7 +6,6 @@
 #include <set>
 
 #include "absl/strings/ascii.h"
-#include "control/api/placement/placement_writes.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
 #include "control/api/resources/rendering.h"
@@ -102,7 +101,9 @@ proto::OperationResult WriteHosts(Edit& edit, const Call& call) {
   edit.RequireOperator("manage hosts");
   if (call.HasPath({"v1", "hosts", "*", "delist"})) {
     if (call.method != "POST") call.ThrowUnsupportedMethod();
-    ScheduleDelisting(edit, HostNumber{edit.Get(Resource::kHost, call.segments[2]).number()});
+    Resource host = edit.Get(Resource::kHost, call.segments[2]);
+    host.set_delisting_epoch(edit.GetEpoch());
+    edit.Put(host);
     return MakeResult(202);
   }
   if (call.segments.size() > 3) call.ThrowUnknownPath();

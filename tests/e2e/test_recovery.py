@@ -47,6 +47,12 @@ def test_same_host_connection_survives_a_wipe_right_after_it_opens(tenant: Tenan
     pair.assert_orientations_kept()
 
 
+def test_holders_are_listed_when_up_returns(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(5)
+    cluster.kill_nodes(*cluster.get_node_names("controller"))
+    cluster.wait_until_switches_recovered()
+
+
 @pytest.mark.parametrize("wipe", [False, True])
 def test_retransmission_passes_after_a_restart_with_17_mib_unacknowledged(tenant: Tenant, wipe: bool) -> None:
     pair = VmPair(tenant, 0, 0)

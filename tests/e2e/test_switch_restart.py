@@ -13,6 +13,7 @@ import pytest
 from support.cluster import Cluster
 from support.connection import Connection
 from support.vm import Tenant
+from support.vm_pair import VmPair
 from support.waiting import wait_until
 
 HOST_COUNT = 4
@@ -203,6 +204,29 @@ def test_full_disk_is_reported_and_loses_no_connection(cluster: Cluster, tenant:
     for connection in connections:
         connection.wait_until_flowing()
     assert not cluster.is_healthy("switch-3")
+
+
+@pytest.mark.parametrize("mount_options", ["size=256k", "size=4k", "ro"], ids=["fills_up", "full", "read_only"])
+def test_unusable_shared_memory_stops_no_packet_and_leaves_no_stale_table(cluster: Cluster, tenant: Tenant,
+                                                                          mount_options: str) -> None:
+    """One process sees another /dev/shm, and the next finds its predecessor's segment again."""
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
+        pytest.skip("a mount namespace needs CAP_SYS_ADMIN")
+    pair = VmPair(tenant, 0, 0).open_connections()
+    old_connection = pair.open_revocable("tcp").reverse().open()
+    cluster.kill_nodes("switch-0")
+    subprocess.run(["unshare", "--mount", "sh", "-c", f'mount -t tmpfs -o {mount_options} tmpfs /dev/shm && "$@"', "sh",
+                    cluster.build_directory / "bin/epochwall", "node", "start", "switch-0",
+                    "--state-dir", cluster.directory], check=True)
+    pair.allowed[0].wait_until_flowing()
+    for _ in range(2000):
+        Connection(pair.client, pair.server, "udp").assert_delivered(True)
+    pair.revocable[-1] = old_connection.reverse().open()
+    assert not cluster.is_healthy("switch-0")
+
+    pair.revoke()
+    cluster.restart_nodes("switch-0")
+    pair.assert_orientations_kept()
 
 
 def test_second_switch_on_one_state_directory_is_refused(cluster: Cluster) -> None:

@@ -72,10 +72,14 @@ void FanOut::WatchEpoch(Instant now, LinkId link, Epoch epoch) {
   }
 }
 
-bool FanOut::HandleReport(Instant now, LinkId link, Epoch applied_epoch) {
+bool FanOut::HandleReport(Instant now, LinkId link, const proto::SwitchReport& report) {
   Stream* stream = FindStream(link);
   if (stream == nullptr) return false;
-  const bool is_watched = stream->state.HandleReport(applied_epoch);
+  const bool is_watched = stream->state.HandleReport(report);
+  if (stream->state.preloader().HandleReport(report)) {
+    stream->state.InvalidateScopes();
+    MarkStream(now, *stream);
+  }
   ResumeStream(now, link);
   return is_watched;
 }
@@ -116,6 +120,22 @@ bool FanOut::ContinueSnapshots(Instant now) {
   }
   snapshot_queue_.pop_front();
   return true;
+}
+
+bool FanOut::ContinuePreloads() {
+  for (size_t count = preload_queue_.size(); count > 0; --count) {
+    Stream* const stream = FindStream(preload_queue_.front());
+    preload_queue_.pop_front();
+    if (stream == nullptr) continue;
+    stream->is_in_preload_queue = stream->state.preloader().HasWork();
+    if (!stream->is_in_preload_queue) continue;
+    preload_queue_.push_back(stream->link);
+    if (sender_.GetQueuedMessageCount(stream->link) > 0) continue;  // A small piece would pass the previous one.
+    absl::Cord piece = stream->state.preloader().BuildPiece(replica_.GetPolicy());
+    if (!piece.empty()) sender_.Send(stream->link, std::move(piece));
+    return true;
+  }
+  return false;
 }
 
 void FanOut::WriteMetrics(MetricsWriter& writer) const {
@@ -172,7 +192,7 @@ void FanOut::MarkStreamsOfDueScopes(Instant now) {
 
 // A small update must not pass a large one that is still being sent in fragments.
 bool FanOut::CanSend(const Stream& stream) const {
-  return !stream.awaits_snapshots && stream.state.CanSend(replica_) && sender_.GetQueuedMessageCount(stream.link) == 0;
+  return !stream.awaits_snapshots && stream.state.CanSend(replica_) && !sender_.HasQueuedUpdate(stream.link);
 }
 
 bool FanOut::SendUpdate(Instant now, Stream& stream, const absl::Cord& grant) {
@@ -197,7 +217,10 @@ void FanOut::SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update) {
   if (marked_at) update_delay_.Observe(now - *marked_at);
   ++update_count_;
   update_byte_count_ += update.size();
-  sender_.Send(stream.link, std::move(update));
+  sender_.SendUpdate(stream.link, std::move(update));
+  if (stream.state.preloader().HasWork() && !std::exchange(stream.is_in_preload_queue, true)) {
+    preload_queue_.push_back(stream.link);
+  }
 }
 
 }  // namespace epochwall::relay

@@ -36,7 +36,7 @@ class FanOut {
   void ResumeStream(Instant now, replication::LinkId link);
   void WatchEpoch(Instant now, replication::LinkId link, Epoch epoch);
   // Returns true if a controller is waiting for this report.
-  bool HandleReport(Instant now, replication::LinkId link, Epoch applied_epoch);
+  bool HandleReport(Instant now, replication::LinkId link, const proto::SwitchReport& report);
   // Sends `grant` now, together with the update or watermark that reaches the head if the stream can take one.
   void SendGrant(Instant now, replication::LinkId link, const proto::ControlMessage& grant);
 
@@ -44,6 +44,8 @@ class FanOut {
   Instant Poll(Instant now);
   // Does a bounded slice of work on snapshots. Returns false if there was none to do.
   bool ContinueSnapshots(Instant now);
+  // The same for preloads, whose streams take turns.
+  bool ContinuePreloads();
   void WriteMetrics(MetricsWriter& writer) const;
 
  private:
@@ -53,6 +55,7 @@ class FanOut {
     std::optional<Instant> marked_at;  // Since when it may lack an edit.
     bool is_queued = false;
     bool awaits_snapshots = false;
+    bool is_in_preload_queue = false;
   };
   struct ScopeSchedule {
     RateLimiter limiter;
@@ -79,6 +82,7 @@ class FanOut {
   std::multimap<Instant, ScopeId> due_scopes_;
   std::deque<replication::LinkId> update_queue_;
   std::deque<replication::LinkId> snapshot_queue_;
+  std::deque<replication::LinkId> preload_queue_;
   RateLimiter update_limiter_;
 
   uint64_t update_count_ = 0;

@@ -86,7 +86,10 @@ struct DiscardingSwitch final : replication::Subscriber::Owner {
     tls.GetAsioContext();
   }
 
-  void ApplyUpdate(Instant now, proto::PolicyUpdate update) override {
+  void RunPreloadWork(Instant /*now*/, std::function<void()> /*work*/,
+                      std::function<void(Instant)> /*finish*/) override {}
+  void ApplyUpdate(Instant now, replication::QueuedUpdate queued) override {
+    const proto::PolicyUpdate& update = queued.update;
     for (const proto::ScopeDelta& delta : update.deltas()) {
       const uint64_t index = delta.changes_size() == 1 ? delta.changes(0).put_rule().number() - kFirstEditRule : -1;
       if (index >= edits.size()) continue;

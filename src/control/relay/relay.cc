@@ -65,7 +65,8 @@ Instant Relay::Poll(Instant now) {
   const Instant next = std::min(
       {next_link_deadline, next_round_, next_demanded_round, gap_filler_.Poll(now), switches_.fan_out().Poll(now)});
   // One slice of each kind, so that none can starve another.
-  const std::array has_worked = {switches_.fan_out().ContinueSnapshots(now), log_server_.ContinueSnapshot()};
+  const std::array has_worked = {switches_.fan_out().ContinueSnapshots(now), switches_.fan_out().ContinuePreloads(),
+                                 log_server_.ContinueSnapshot()};
   return std::min(sender_.Poll(now), std::ranges::any_of(has_worked, std::identity()) ? now : next);
 }
 

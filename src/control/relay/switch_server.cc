@@ -96,9 +96,9 @@ void SwitchServer::HandleEpochWatch(Instant now, const proto::EpochWatch& watch)
     const proto::HostReport& report = sessions_.at(link).report;
     if (report.report().applied_epoch() >= watch.epoch()) {
       *controller_message_.add_host_reports() = report;
-    } else {
-      fan_out_.WatchEpoch(now, link, watch.epoch());
+      if (report.report().pending_scopes().empty()) continue;
     }
+    fan_out_.WatchEpoch(now, link, watch.epoch());
   }
 }
 
@@ -163,8 +163,7 @@ void SwitchServer::HandleReport(Instant now, LinkId link, Session& session, cons
   if (session.report.host_id().empty()) return;
   *session.report.mutable_report() = report;
   session.reported_at = now;
-  if (fan_out_.HandleReport(now, link, report.applied_epoch()))
-    *controller_message_.add_host_reports() = session.report;
+  if (fan_out_.HandleReport(now, link, report)) *controller_message_.add_host_reports() = session.report;
 }
 
 // A request that gets no lease is answered too, so that the switch keeps the link.
@@ -202,7 +201,7 @@ void SwitchServer::ForwardAnswer(const Session& session, proto::RoutedQuery& ans
   message.mutable_query_answer()->set_request_id(route->request_id);
   message.mutable_query_answer()->add_host_ids(session.report.host_id());
   message.mutable_query_answer()->set_payload(std::move(*answer.mutable_payload()));
-  replication::SendMessage(transport_, route->link, message);
+  sender_.Send(route->link, replication::SerializeToCord(message));  // Acknowledgements pass a large answer.
 }
 
 }  // namespace epochwall::relay

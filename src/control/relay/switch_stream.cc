@@ -16,7 +16,8 @@ SwitchStream::SwitchStream(const proto::Subscription& subscription, bool support
     : host_id_(subscription.host_id()),
       supports_placements_(supports_placements),
       start_position_(replication::DecodePosition(subscription.position())),
-      sent_epoch_(start_position_.epoch) {
+      sent_epoch_(start_position_.epoch),
+      preloader_(subscription.min_preload_item_count()) {
   for (const uint64_t scope : subscription.scopes()) scopes_.push_back(ScopeId{scope});
   std::ranges::sort(scopes_);
 }
@@ -30,23 +31,32 @@ bool SwitchStream::CanSend(const replication::Replica& replica) const {
 
 std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& replica, bool sends_watermark,
                                                     std::vector<ScopeId>& missing_scopes) {
-  std::vector<ScopeId> listed_scopes;
-  if (!has_current_scopes_) listed_scopes = ListScopes(replica);
-  const bool has_new_scopes = !has_current_scopes_ && (!has_started_ || listed_scopes != scopes_);
+  std::vector<ScopeId> listed_scopes, pending_scopes;
+  if (!has_current_scopes_) {
+    listed_scopes = ListScopes(replica);
+    pending_scopes = preloader_.SelectPendingScopes(replica.store(), scopes_, listed_scopes);
+    std::erase_if(listed_scopes, [&](ScopeId scope) { return std::ranges::binary_search(pending_scopes, scope); });
+  }
+  const bool has_new_scopes = !has_current_scopes_ && (!has_started_ || listed_scopes != scopes_ ||
+                                                       pending_scopes != preloader_.pending_scopes());
+  proto::PolicyUpdate update;
   absl::Cord message;
-  if (!AppendScopes(replica, has_new_scopes ? listed_scopes : scopes_, message, missing_scopes)) return std::nullopt;
+  if (!AppendScopes(replica, has_new_scopes ? listed_scopes : scopes_, message, update, missing_scopes))
+    return std::nullopt;
   has_current_scopes_ = true;
   const bool has_watermark = sends_watermark && sent_epoch_ < replica.head().epoch;
   if (message.empty() && !has_new_scopes && !has_watermark && !needs_report_) return message;
 
-  proto::ControlMessage trailer;
-  proto::PolicyUpdate& update = *trailer.mutable_update();
   *update.mutable_position() = replication::EncodePosition(replica.head());
   update.set_base_epoch(std::exchange(sent_epoch_, replica.head().epoch));
   if (has_new_scopes) {
     replication::AddRemovals(scopes_, listed_scopes, update);
     scopes_ = std::move(listed_scopes);
     for (const ScopeId scope : scopes_) update.mutable_scope_list()->add_scopes(ToNumber(scope));
+    for (const ScopeId scope : pending_scopes) update.mutable_scope_list()->add_pending_scopes(ToNumber(scope));
+    // A controller may be waiting for an earlier epoch of a tenant that was pending.
+    if (!std::ranges::includes(pending_scopes, preloader_.pending_scopes())) needs_report_ = true;
+    preloader_.SetPendingScopes(std::move(pending_scopes));
   }
   unreported_byte_count_ += message.size();
   const bool is_window_full = unreported_byte_count_ >= kWindowBytes;
@@ -54,6 +64,8 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
   update.set_needs_report(needs_report_ || is_window_full);
   needs_report_ = sent_epoch_ < watched_epoch_;
   has_started_ = true;
+  proto::ControlMessage trailer;
+  *trailer.mutable_update() = std::move(update);
   message.Append(replication::SerializeToCord(trailer));
   return message;
 }
@@ -63,13 +75,14 @@ void SwitchStream::WatchEpoch(Epoch epoch) {
   needs_report_ = true;
 }
 
-bool SwitchStream::HandleReport(Epoch applied_epoch) {
+bool SwitchStream::HandleReport(const proto::SwitchReport& report) {
+  const Epoch applied_epoch = report.applied_epoch();
   if (awaited_epoch_ && applied_epoch >= *awaited_epoch_) {
     awaited_epoch_.reset();
     unreported_byte_count_ = 0;
   }
   const bool is_watched = watched_epoch_ != 0;
-  if (applied_epoch >= watched_epoch_) watched_epoch_ = 0;
+  if (applied_epoch >= watched_epoch_ && report.pending_scopes().empty()) watched_epoch_ = 0;
   return is_watched;
 }
 
@@ -83,11 +96,15 @@ std::vector<ScopeId> SwitchStream::ListScopes(const replication::Replica& replic
 }
 
 bool SwitchStream::AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes,
-                                absl::Cord& message, std::vector<ScopeId>& missing_scopes) const {
+                                absl::Cord& message, proto::PolicyUpdate& trailer,
+                                std::vector<ScopeId>& missing_scopes) const {
   for (const ScopeId scope : scopes) {
     const bool is_held = &scopes == &scopes_ || std::ranges::binary_search(scopes_, scope);
     if (is_held && replica.GetPolicy().AppendDeltas(scope, sent_epoch_, message)) continue;
-    if (const absl::Cord* snapshot = replica.GetPolicy().FindSnapshot(scope)) {
+    if (const std::optional<Epoch> epoch = preloader_.FindBuiltEpoch(scope);
+        epoch && replica.GetPolicy().AppendDeltas(scope, *epoch, message)) {
+      trailer.set_preload_id(preloader_.last_id());
+    } else if (const absl::Cord* snapshot = replica.GetPolicy().FindSnapshot(scope)) {
       message.Append(*snapshot);
     } else {
       missing_scopes.push_back(scope);

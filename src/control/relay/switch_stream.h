@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "control/relay/preloader.h"
 #include "protocol/replication/replica.h"
 
 namespace epochwall::relay {
@@ -28,21 +29,23 @@ class SwitchStream {
   // Has the switch report as soon as it has applied `epoch`.
   void WatchEpoch(Epoch epoch);
   // Returns true if a controller is waiting for this report.
-  bool HandleReport(Epoch applied_epoch);
+  bool HandleReport(const proto::SwitchReport& report);
 
   const std::string& host_id() const { return host_id_; }
+  Preloader& preloader() { return preloader_; }
   bool has_started() const { return has_started_; }
 
  private:
   std::vector<ScopeId> ListScopes(const replication::Replica& replica) const;
   bool AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes, absl::Cord& message,
-                    std::vector<ScopeId>& missing_scopes) const;
+                    proto::PolicyUpdate& trailer, std::vector<ScopeId>& missing_scopes) const;
 
   std::string host_id_;
   bool supports_placements_;
   replication::Position start_position_;
   Epoch sent_epoch_;
   std::vector<ScopeId> scopes_;  // Sorted. What the switch holds at sent_epoch_.
+  Preloader preloader_;
   bool has_started_ = false;
   bool has_current_scopes_ = false;
   size_t unreported_byte_count_ = 0;

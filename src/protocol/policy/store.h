@@ -62,8 +62,8 @@ using PreparedUpdate = std::shared_ptr<DecodedUpdate>;
 
 struct PrepareOptions {
   WorkBudget budget;
-  // From Store::LoadScope. The update first replaces that scope with this.
-  std::shared_ptr<Scope> preloaded_scope;
+  // From Store::LoadScope. The update first replaces the scopes of the same numbers with these.
+  std::vector<std::shared_ptr<const Scope>> preloaded_scopes;
   // Calls `task` with each index below `count`, possibly in parallel. With it, `budget` does not limit those tasks.
   std::function<void(size_t count, const std::function<void(size_t)>& task)> run_in_parallel;
 };

@@ -158,7 +158,7 @@ class PortChangeCollector {
 
 PreparedUpdate Store::Prepare(const Deltas& deltas, PrepareOptions options) const try {
   auto update = std::make_shared<DecodedUpdate>();
-  if (const std::shared_ptr<Scope>& scope = options.preloaded_scope) {
+  for (const std::shared_ptr<const Scope>& scope : options.preloaded_scopes) {
     options.budget.ChargeChanges(scope->ports().size());
     update->scopes[scope->id()] = {.kind = ScopeUpdate::Kind::kReplace, .version = std::make_shared<Scope>(*scope)};
   }

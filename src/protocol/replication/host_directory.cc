@@ -20,7 +20,7 @@ void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, Enfor
   const size_t host_count = hosts.size();
   std::erase_if(hosts, [&](const std::string& host_id) {
     const auto found = reports_.find(host_id);
-    return found != reports_.end() && found->second.report.applied_epoch() >= epoch;
+    return found != reports_.end() && IsEnforced(found->second.report, epoch);
   });
   const Instant fence_time = GetFenceTime(epoch);
   if (!waits || hosts.empty() || now >= fence_time) {
@@ -71,7 +71,7 @@ void HostDirectory::HandleReports(Instant now, const std::string& relay_name, co
   for (const proto::HostReport& host : message.host_reports()) {
     reports_[host.host_id()] = {host.report(), relay_name, now};
     for (Waiter& waiter : waiters_) {
-      if (host.report().applied_epoch() >= waiter.epoch) waiter.pending_hosts.erase(host.host_id());
+      if (IsEnforced(host.report(), waiter.epoch)) waiter.pending_hosts.erase(host.host_id());
     }
   }
 }
@@ -91,6 +91,12 @@ Instant HostDirectory::Poll(Instant now) {
 bool HostDirectory::IsReachable(Instant now, const std::string& host_id) const {
   const auto found = reports_.find(host_id);
   return found != reports_.end() && now - found->second.received_at < lease::kReachableTimeout;
+}
+
+bool HostDirectory::IsEnforced(const proto::SwitchReport& report, Epoch epoch) const {
+  return report.applied_epoch() >= epoch && std::ranges::none_of(report.pending_scopes(), [&](uint64_t scope) {
+           return replica_.GetPolicy().ChangesScope(epoch, ScopeId{scope});
+         });
 }
 
 Instant HostDirectory::GetFenceTime(Epoch epoch) const {

@@ -86,6 +86,7 @@ class HostDirectory {
   Instant Poll(Instant now);
 
   bool IsReachable(Instant now, const std::string& host_id) const;
+  bool IsEnforced(const proto::SwitchReport& report, Epoch epoch) const;
   Instant GetFenceTime(Epoch epoch) const;
   std::set<std::string> GetHostIds(const std::vector<HostNumber>& hosts) const;
   Instant FinishWaiters(Instant now);

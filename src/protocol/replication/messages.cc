@@ -14,6 +14,8 @@ constexpr int kFragmentWindow = 4;
 constexpr size_t kSharedFragmentWindow = 6;
 // So slow or distant receivers cannot hold a sender below 25 MB/s.
 constexpr Duration kSharedWindowTimeout = 15ms;
+// One turn of each round goes to links without an update, so that large edits cannot starve them.
+constexpr uint64_t kTurnsPerRound = 4;
 
 }  // namespace
 
@@ -69,12 +71,17 @@ std::optional<proto::ControlMessage> MessageDecoder::Decode(LinkTransport& trans
   return message;
 }
 
-void FragmentSender::Send(LinkId link, absl::Cord message) {
-  if (message.size() > kFragmentBytes) {
-    transfers_[link].messages.push_back(std::move(message));
+void FragmentSender::Enqueue(LinkId link, Message message) {
+  if (message.unsent.size() > kFragmentBytes) {
+    Transfer& transfer = transfers_[link];
+    transfer.update_count += message.is_update ? 1 : 0;
+    const auto position = std::ranges::find_if(transfer.messages, [&](const Message& other) {
+      return message.is_update && !other.is_update && !other.is_started;
+    });
+    transfer.messages.insert(position, std::move(message));
     return;
   }
-  const absl::string_view bytes = message.Flatten();
+  const absl::string_view bytes = message.unsent.Flatten();
   transport_.Send(link, {bytes.data(), bytes.size()});
 }
 
@@ -94,22 +101,31 @@ Instant FragmentSender::Poll(Instant now) {
   if (shared_window_.size() >= kSharedFragmentWindow) return shared_window_.front().second;
   LinkId best_link = LinkId::kNone;
   Transfer* best = nullptr;
+  const bool prefers_updates = fragment_count_ % kTurnsPerRound != 0;
+  const auto get_rank = [&](const Transfer& transfer) {
+    return std::pair((transfer.update_count > 0) != prefers_updates, transfer.messages.front().unsent.size());
+  };
   for (auto& [link, transfer] : transfers_) {
     if (transfer.messages.empty() || transfer.unacknowledged_count == kFragmentWindow) continue;
-    if (best == nullptr || transfer.messages.front().size() < best->messages.front().size()) {
+    if (best == nullptr || get_rank(transfer) < get_rank(*best)) {
       best_link = link;
       best = &transfer;
     }
   }
   if (best == nullptr) return Instant::max();
 
-  absl::Cord& remaining = best->messages.front();
+  ++fragment_count_;
+  best->messages.front().is_started = true;
+  absl::Cord& remaining = best->messages.front().unsent;
   const size_t byte_count = std::min(remaining.size(), kFragmentBytes);
   proto::ControlMessage message;
   absl::CopyCordToString(remaining.Subcord(0, byte_count), message.mutable_fragment()->mutable_data());
   remaining.RemovePrefix(byte_count);
   message.mutable_fragment()->set_is_last(remaining.empty());
-  if (remaining.empty()) best->messages.pop_front();
+  if (remaining.empty()) {
+    best->update_count -= best->messages.front().is_update ? 1 : 0;
+    best->messages.pop_front();
+  }
   ++best->unacknowledged_count;
   shared_window_.emplace_back(best_link, now + kSharedWindowTimeout);
   SendMessage(transport_, best_link, message);
@@ -119,6 +135,11 @@ Instant FragmentSender::Poll(Instant now) {
 size_t FragmentSender::GetQueuedMessageCount(LinkId link) const {
   const auto found = transfers_.find(link);
   return found == transfers_.end() ? 0 : found->second.messages.size();
+}
+
+bool FragmentSender::HasQueuedUpdate(LinkId link) const {
+  const auto found = transfers_.find(link);
+  return found != transfers_.end() && found->second.update_count > 0;
 }
 
 }  // namespace epochwall::replication

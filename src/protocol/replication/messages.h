@@ -56,21 +56,34 @@ class FragmentSender {
   explicit FragmentSender(LinkTransport& transport) : transport_(transport) {}
 
   // A message of at most kFragmentBytes goes at once, and so may pass larger ones.
-  void Send(LinkId link, absl::Cord message);
+  void Send(LinkId link, absl::Cord message) { Enqueue(link, {std::move(message), false}); }
+  // The same, but a large update passes the queries, answers and snapshots that have not been started.
+  void SendUpdate(LinkId link, absl::Cord message) { Enqueue(link, {std::move(message), true}); }
   void HandleAck(LinkId link);
   void RemoveLink(LinkId link) { transfers_.erase(link); }
-  // Sends one fragment of the message that is closest to completion, if a window is open. Returns when to call again.
+  // Sends one fragment of the message that is closest to completion, if a window is open. Links with an update get
+  // three of four turns. Returns when to call again.
   Instant Poll(Instant now);
   size_t GetQueuedMessageCount(LinkId link) const;
+  bool HasQueuedUpdate(LinkId link) const;
 
  private:
+  struct Message {
+    absl::Cord unsent;
+    bool is_update = false;
+    bool is_started = false;
+  };
   struct Transfer {
-    std::deque<absl::Cord> messages;
+    std::deque<Message> messages;
+    int update_count = 0;
     int unacknowledged_count = 0;
   };
 
+  void Enqueue(LinkId link, Message message);
+
   LinkTransport& transport_;
   std::map<LinkId, Transfer> transfers_;
+  uint64_t fragment_count_ = 0;
   // The unacknowledged fragments that count toward the shared window, each with the time at which it stops counting.
   std::deque<std::pair<LinkId, Instant>> shared_window_;
 };

@@ -76,14 +76,25 @@ void PolicyHistory::TrimThrough(Epoch epoch) {
 }
 
 std::vector<HostNumber> PolicyHistory::ListAffectedHosts(Epoch epoch) const {
-  if (entries_.empty() || epoch < entries_.front().epoch || epoch > entries_.back().epoch) return ListAllHosts();
+  const Entry* const entry = FindEntry(epoch);
+  if (entry == nullptr) return ListAllHosts();
   std::vector<HostNumber> hosts;
-  for (const HostList& list : entries_[epoch - entries_.front().epoch].affected_hosts) {
+  for (const HostList& list : entry->affected_hosts) {
     hosts.insert(hosts.end(), list->begin(), list->end());
   }
   std::ranges::sort(hosts);
   hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
   return hosts;
+}
+
+bool PolicyHistory::ChangesScope(Epoch epoch, ScopeId scope) const {
+  const Entry* const entry = FindEntry(epoch);
+  return entry == nullptr || std::ranges::count(entry->scopes, scope) > 0;
+}
+
+const PolicyHistory::Entry* PolicyHistory::FindEntry(Epoch epoch) const {
+  if (entries_.empty() || epoch < entries_.front().epoch || epoch > entries_.back().epoch) return nullptr;
+  return &entries_[epoch - entries_.front().epoch];
 }
 
 std::vector<HostNumber> PolicyHistory::ListAllHosts() const {

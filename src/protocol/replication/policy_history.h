@@ -34,6 +34,8 @@ class PolicyHistory {
   // Sorted. The hosts that had to apply something at `epoch`, or all hosts if it is older than the log.
   std::vector<HostNumber> ListAffectedHosts(Epoch epoch) const;
   std::vector<HostNumber> ListAllHosts() const;
+  // Also true if `epoch` is older than the log.
+  bool ChangesScope(Epoch epoch, ScopeId scope) const;
   // Sorted. The hosts that hold `scope` now.
   const HostList& GetHostsOfScope(ScopeId scope);
 
@@ -64,6 +66,7 @@ class PolicyHistory {
     HostList hosts;  // Null until needed.
   };
 
+  const Entry* FindEntry(Epoch epoch) const;
   ScopeHistory& GetHistory(ScopeId scope);
   void AddDelta(Epoch epoch, const proto::ScopeDelta& delta);
   void InvalidateHostLists(const policy::CommitResult& result);

@@ -46,12 +46,7 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
 }
 
 void Subscriber::FinishUpdate(Instant now) {
-  if (updates_.FinishUpdate(now) && subscribed_link_ != LinkId::kNone) {
-    proto::ControlMessage message;
-    AddReport(message);
-    SendMessage(transport_, subscribed_link_, message);
-  }
-  ReportCommittedEpoch(now);
+  if (updates_.FinishUpdate(now)) SendReport();
   ApplyQueuedUpdate(now);
 }
 
@@ -94,6 +89,8 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   if (link == subscribed_link_) {
     // Another relay would have to start a large update again.
     if (found->second.decoder.is_between_fragments()) fresh_until_ = now + lease::kFailoverTimeout;
+    if (message->has_preload_piece() && !HandlePreloadPiece(now, *message->mutable_preload_piece()))
+      return CloseLink(now, link);
     if (message->has_update() && !HandleUpdate(now, std::move(*message->mutable_update()))) return CloseLink(now, link);
   }
   if (message->placement_nonce() != 0) placement_nonce_ = message->placement_nonce();
@@ -246,6 +243,7 @@ void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
   subscribed_link_ = link;
   proto::Subscription& subscription = *message.mutable_subscription();
   subscription.set_host_id(options_.host_id);
+  subscription.set_min_preload_item_count(options_.min_preload_item_count);
   *subscription.mutable_position() = EncodePosition(updates_.received().position);
   for (const ScopeId scope : updates_.received().scopes) subscription.add_scopes(ToNumber(scope));
 }
@@ -259,6 +257,15 @@ void Subscriber::AddRenewal(Instant now, LinkId link, proto::ControlMessage& mes
 void Subscriber::AddReport(proto::ControlMessage& message) {
   message.mutable_report()->set_applied_epoch(updates_.applied_epoch());
   message.mutable_report()->set_connection_count(owner_.GetConnectionCount());
+  for (const uint64_t scope : updates_.pending_scopes()) message.mutable_report()->add_pending_scopes(scope);
+  message.mutable_report()->set_preload_id(GetBuiltPreloadId());
+}
+
+void Subscriber::SendReport() {
+  if (subscribed_link_ == LinkId::kNone) return;
+  proto::ControlMessage message;
+  AddReport(message);
+  SendMessage(transport_, subscribed_link_, message);
 }
 
 void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant) {
@@ -323,12 +330,20 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
                                 update.base_epoch(), update.position().epoch(), updates_.received().position.epoch);
     return false;
   }
+  if (update.preload_id() != 0 && update.preload_id() != GetBuiltPreloadId()) {
+    last_refusal_ =
+        fmt::format("{}: its update names preload_id {}, which is not built", GetRelayName(), update.preload_id());
+    return false;
+  }
   options_.relays.resize(options_.relays.size() - std::exchange(fallback_count_, 0));
   const proto::RelaySet* relay_set = FindLastRelaySet(update);
   if (relay_set != nullptr && relay_set->relays_size() > 0) {
     SetRelays({relay_set->relays().begin(), relay_set->relays().end()});
   }
-  updates_.Add(now, std::move(update));
+  QueuedUpdate queued{std::move(update)};
+  if (queued.update.preload_id() != 0) queued.preloads.push_back(std::exchange(preload_, nullptr));
+  updates_.Add(now, std::move(queued));
+  if (updates_.received().pending_scopes.empty()) DiscardPreload(now);
   ApplyQueuedUpdate(now);
   return true;
 }
@@ -342,7 +357,51 @@ void Subscriber::ReportCommittedEpoch(Instant now) {
 }
 
 void Subscriber::ApplyQueuedUpdate(Instant now) {
-  if (std::optional<proto::PolicyUpdate> update = updates_.StartUpdate()) owner_.ApplyUpdate(now, *std::move(update));
+  if (std::optional<QueuedUpdate> update = updates_.StartUpdate()) owner_.ApplyUpdate(now, *std::move(update));
+}
+
+bool Subscriber::HandlePreloadPiece(Instant now, proto::PreloadPiece& piece) {
+  if (!preload_ || preload_->link != subscribed_link_ || preload_->id != piece.preload_id()) {
+    DiscardPreload(now);
+    // The update that abandons a preload can pass its last piece.
+    if (!piece.is_first()) return true;
+    preload_ = std::make_shared<Preload>(Preload{subscribed_link_, piece.preload_id()});
+    preload_state_ = PreloadState::kReceiving;
+  }
+  if (preload_state_ != PreloadState::kReceiving) {
+    last_refusal_ = fmt::format("{}: preload_id {} has a piece after its last", GetRelayName(), piece.preload_id());
+    return false;
+  }
+  preload_->pieces.push_back(std::move(*piece.mutable_data()));
+  if (!piece.is_last()) return true;
+  preload_state_ = PreloadState::kBuilding;
+  owner_.RunPreloadWork(
+      now, [preload = preload_] { preload->BuildScope(); },
+      [this, link = subscribed_link_, id = piece.preload_id()](Instant finish_time) {
+        if (preload_ && preload_->link == link && preload_->id == id) FinishPreload(finish_time);
+      });
+  return true;
+}
+
+void Subscriber::FinishPreload(Instant now) {
+  if (preload_->scope) {
+    preload_state_ = PreloadState::kBuilt;
+    return SendReport();
+  }
+  last_refusal_ = fmt::format("a preloaded tenant is invalid: {}", preload_->error);
+  spdlog::error("{}", last_refusal_);
+  CloseLink(now, preload_->link);
+  DiscardPreload(now);
+  next_attempt_ = now + lease::kRenewalInterval;  // The next relay's snapshot may fail too.
+}
+
+// Freeing a large tenant takes as long as many packet batches.
+void Subscriber::DiscardPreload(Instant now) {
+  if (preload_) owner_.RunPreloadWork(now, [preload = std::exchange(preload_, nullptr)] {}, {});
+}
+
+uint64_t Subscriber::GetBuiltPreloadId() const {
+  return preload_ && preload_->link == subscribed_link_ && preload_state_ == PreloadState::kBuilt ? preload_->id : 0;
 }
 
 }  // namespace epochwall::replication

@@ -6,6 +6,7 @@
 // make-before-break step returns the switch to its preferred relay later. Every call is made on one thread.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <random>
@@ -31,7 +32,9 @@ class Subscriber final : public LinkEndpoint {
 
     // Applies `update` atomically, then calls FinishUpdate or FailUpdate, inside this call or later. Updates that
     // arrive meanwhile are merged into the next. The epoch never decreases, and may stay the same.
-    virtual void ApplyUpdate(Instant now, proto::PolicyUpdate update) = 0;
+    virtual void ApplyUpdate(Instant now, QueuedUpdate update) = 0;
+    // Runs and destroys `work`, which may take seconds, then calls `finish` unless it is empty.
+    virtual void RunPreloadWork(Instant now, std::function<void()> work, std::function<void(Instant)> finish) = 0;
     // A relay's lease, for LeaseSet::Add. Its epoch may be above the applied one.
     virtual void AddLease(Instant now, lease::Lease lease) = 0;
     // Calls SendAnswer, inside this call or later.
@@ -57,7 +60,8 @@ class Subscriber final : public LinkEndpoint {
     // In bytes. The update of a larger message has deferred deltas.
     size_t max_decoded_size = SIZE_MAX;
     bool needs_start_epoch = false;
-    bool needs_snapshots = false;  // The first update replaces all of `scopes`.
+    bool needs_snapshots = false;       // The first update replaces all of `scopes`.
+    size_t min_preload_item_count = 0;  // As in proto::Subscription.
   };
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);
@@ -104,6 +108,11 @@ class Subscriber final : public LinkEndpoint {
   bool HandleUpdate(Instant now, proto::PolicyUpdate update);
   void ReportCommittedEpoch(Instant now);
   void ApplyQueuedUpdate(Instant now);
+  void SendReport();
+  bool HandlePreloadPiece(Instant now, proto::PreloadPiece& piece);
+  void FinishPreload(Instant now);
+  void DiscardPreload(Instant now);
+  uint64_t GetBuiltPreloadId() const;
 
   Options options_;  // `relays` is in order of preference.
   LinkTransport& transport_;
@@ -125,6 +134,9 @@ class Subscriber final : public LinkEndpoint {
   std::string last_refusal_;
 
   UpdateQueue updates_;
+  enum class PreloadState { kReceiving, kBuilding, kBuilt };
+  std::shared_ptr<Preload> preload_;
+  PreloadState preload_state_ = PreloadState::kReceiving;
   QueryRoutes query_routes_;
   Epoch committed_epoch_ = 0;
   Epoch reported_committed_epoch_ = 0;

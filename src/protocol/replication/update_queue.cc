@@ -14,6 +14,19 @@ void MergeUpdate(proto::PolicyUpdate later, proto::PolicyUpdate& merged) {
   merged.set_needs_report(merged.needs_report() || later.needs_report());
 }
 
+void MergeUpdate(QueuedUpdate later, QueuedUpdate& merged) {
+  for (std::shared_ptr<Preload>& preload : later.preloads) {
+    // It is installed first, so the earlier deltas of its scope, a REMOVAL among them, must not apply.
+    policy::Deltas& deltas = *merged.update.mutable_deltas();
+    const auto is_replaced = [&](const proto::ScopeDelta& delta) {
+      return ScopeId{delta.scope()} == preload->scope->id();
+    };
+    deltas.erase(std::remove_if(deltas.begin(), deltas.end(), is_replaced), deltas.end());
+    merged.preloads.push_back(std::move(preload));
+  }
+  MergeUpdate(std::move(later.update), merged.update);
+}
+
 }  // namespace
 
 bool UpdateQueue::CanAdd(const proto::PolicyUpdate& update) const {
@@ -22,24 +35,28 @@ bool UpdateQueue::CanAdd(const proto::PolicyUpdate& update) const {
          (update.position().epoch() > previous.epoch || DecodePosition(update.position()) == previous);
 }
 
-void UpdateQueue::Add(Instant now, proto::PolicyUpdate update) {
+void UpdateQueue::Add(Instant now, QueuedUpdate queued) {
+  const proto::PolicyUpdate& update = queued.update;
   received_.position = DecodePosition(update.position());
   if (update.has_scope_list()) {
     received_.scopes.clear();
     for (const uint64_t scope : update.scope_list().scopes()) received_.scopes.push_back(ScopeId{scope});
+    received_.pending_scopes.assign(update.scope_list().pending_scopes().begin(),
+                                    update.scope_list().pending_scopes().end());
   }
-  if (waiting_) return MergeUpdate(std::move(update), *waiting_);
-  waiting_ = std::move(update);
+  if (waiting_) return MergeUpdate(std::move(queued), *waiting_);
+  waiting_ = std::move(queued);
   waiting_since_ = now;
 }
 
-std::optional<proto::PolicyUpdate> UpdateQueue::StartUpdate() {
+std::optional<QueuedUpdate> UpdateQueue::StartUpdate() {
   if (started_ || !waiting_) return std::nullopt;
-  started_ = {received_.position, std::nullopt, waiting_since_, waiting_->needs_report(), waiting_->deltas_size() > 0};
-  if (waiting_->has_scope_list()) {
-    started_->scopes = received_.scopes;
+  started_ = {received_.position, std::nullopt, waiting_since_, waiting_->update.needs_report(),
+              waiting_->update.deltas_size() > 0};
+  if (waiting_->update.has_scope_list()) {
+    started_->state = received_;
     // The relay removes only the scopes that it knows of, and after DiscardUpdates it is told of none.
-    AddRemovals(applied_.scopes, received_.scopes, *waiting_);
+    AddRemovals(applied_.scopes, received_.scopes, waiting_->update);
   }
   return std::exchange(waiting_, std::nullopt);
 }
@@ -47,7 +64,7 @@ std::optional<proto::PolicyUpdate> UpdateQueue::StartUpdate() {
 bool UpdateQueue::FinishUpdate(Instant now) {
   StartedUpdate finished = *std::exchange(started_, std::nullopt);
   applied_.position = std::move(finished.position);
-  if (finished.scopes) applied_.scopes = *std::move(finished.scopes);
+  if (finished.state) applied_ = *std::move(finished.state);
   if (finished.has_deltas) apply_latency_.Observe(now - finished.received_at);
   return finished.needs_report;
 }

@@ -7,6 +7,7 @@
 
 #include "common/metrics.h"
 #include "proto/control.pb.h"
+#include "protocol/replication/preload.h"
 #include "protocol/replication/record.h"
 
 namespace epochwall::replication {
@@ -16,21 +17,23 @@ class UpdateQueue {
   struct PolicyState {
     Position position;
     std::vector<ScopeId> scopes;
+    std::vector<uint64_t> pending_scopes;
   };
 
   explicit UpdateQueue(const PolicyState& state) : applied_(state), received_(state) {}
 
   // Whether `update` continues from the last one that was added.
   bool CanAdd(const proto::PolicyUpdate& update) const;
-  void Add(Instant now, proto::PolicyUpdate update);
+  void Add(Instant now, QueuedUpdate queued);
   // Returns nothing if no update is waiting, or the last one has not been finished or discarded.
-  std::optional<proto::PolicyUpdate> StartUpdate();
+  std::optional<QueuedUpdate> StartUpdate();
   // Returns whether the relay asked for a report of this update.
   bool FinishUpdate(Instant now);
   // Goes back to the applied position with no scope, so that a new subscription gets snapshots of all.
   void DiscardUpdates();
 
   Epoch applied_epoch() const { return applied_.position.epoch; }
+  const std::vector<uint64_t>& pending_scopes() const { return applied_.pending_scopes; }
   // What the switch will hold once every update is applied.
   const PolicyState& received() const { return received_; }
   const LatencyHistogram& apply_latency() const { return apply_latency_; }
@@ -38,7 +41,7 @@ class UpdateQueue {
  private:
   struct StartedUpdate {
     Position position;
-    std::optional<std::vector<ScopeId>> scopes;
+    std::optional<PolicyState> state;  // If the update has a scope list.
     Instant received_at;
     bool needs_report = false;
     bool has_deltas = false;
@@ -47,7 +50,7 @@ class UpdateQueue {
   PolicyState applied_;
   PolicyState received_;
   std::optional<StartedUpdate> started_;
-  std::optional<proto::PolicyUpdate> waiting_;
+  std::optional<QueuedUpdate> waiting_;
   Instant waiting_since_;
   LatencyHistogram apply_latency_;
 };

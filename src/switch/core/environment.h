@@ -11,6 +11,8 @@ namespace epochwall::vswitch {
 enum class BackgroundQueue {
   kPolicy,   // Builds large updates. Edits wait for it.
   kStorage,  // Owns the policy cache, and frees what updates replace. May lag.
+  kPreload,  // Builds large tenants that are new to this host.
+  kQuery,    // Builds dry runs and encodes large answers.
 };
 
 class Environment {
@@ -22,6 +24,10 @@ class Environment {
   // core's thread, never inside this call, and SwitchCore::Poll is due.
   virtual void RunInBackground(BackgroundQueue queue, std::function<void()> work,
                                std::function<void(Instant now)> finish) = 0;
+  // Calls `task` with each index below `count`, and returns when all have finished. Callable from any thread.
+  virtual void RunInParallel(size_t count, const std::function<void(size_t)>& task) {
+    for (size_t index = 0; index < count; ++index) task(index);
+  }
   // Follows each applied update that added, changed or removed ports, once its cache write is queued.
   virtual void HandlePortChanges(bool /*includes_local_port*/) {}
 };

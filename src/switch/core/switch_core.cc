@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kWatermarkCacheInterval = 5s;
 // About the encoded size of a rule or a port.
 constexpr size_t kBytesPerChange = 32;
+// In bytes, about 50 ms of building: a start or a resynchronization.
+constexpr size_t kMinParallelUpdateSize = size_t{4} << 20;
 
 size_t GetUpdateSize(const proto::PolicyUpdate& update) {
   size_t size = 0;
@@ -28,15 +30,17 @@ size_t GetUpdateSize(const proto::PolicyUpdate& update) {
 }  // namespace
 
 struct SwitchCore::PendingUpdate {
-  void Prepare(const policy::Store& store) {
+  // Returns false if `budget` is too small.
+  bool Prepare(const SwitchCore& core, policy::WorkBudget budget) {
     try {
-      prepared = store.Prepare(update.deltas());
+      prepared = core.PrepareDeltas(queued, budget);
     } catch (const policy::InvalidDelta& invalid_delta) {
       error = invalid_delta.what();
     }
+    return prepared || error;
   }
 
-  proto::PolicyUpdate update;
+  replication::QueuedUpdate queued;
   policy::PreparedUpdate prepared;
   std::optional<std::string> error;
 };
@@ -63,16 +67,17 @@ SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& 
 }
 
 replication::Position SwitchCore::LoadCache() {
-  const std::optional<proto::PolicyUpdate> cached = cache_.Load();
+  std::optional<proto::PolicyUpdate> cached = cache_.Load();
   if (!cached) return {};
+  replication::Position position = replication::DecodePosition(cached->position());
   try {
-    store_.Apply(cached->position().epoch(), cached->deltas());
+    store_.Commit(position.epoch, PrepareDeltas({*std::move(cached)}, policy::WorkBudget()));
   } catch (const policy::InvalidDelta& error) {
     spdlog::warn("discarding the policy cache: {}", error.what());
     cache_.Clear();
     return {};
   }
-  return {cached->position().epoch(), cached->position().hash()};
+  return position;
 }
 
 replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options& options) const {
@@ -89,7 +94,8 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .fallback_relays = options.relays,
           .max_decoded_size = kBytesPerChange * options.max_inline_update_size,
           .needs_start_epoch = datapath_.NeedsStartEpoch(),
-          .needs_snapshots = cache_.needs_snapshots()};
+          .needs_snapshots = cache_.needs_snapshots(),
+          .min_preload_item_count = options.min_preload_item_count};
 }
 
 void SwitchCore::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) {
@@ -120,35 +126,48 @@ Instant SwitchCore::GetNextDeadline() const {
                             : std::min({subscriber_deadline_, datapath_.GetNextDeadline(), paths_.GetNextDeadline()});
 }
 
-void SwitchCore::ApplyUpdate(Instant now, proto::PolicyUpdate update) {
-  if (update.deltas().empty()) return ApplyWatermark(now, std::move(update));
-  const auto pending = std::make_shared<PendingUpdate>(PendingUpdate{std::move(update)});
-  if (GetUpdateSize(pending->update) <= max_inline_update_size_) {
-    pending->Prepare(store_);
+policy::PreparedUpdate SwitchCore::PrepareDeltas(const replication::QueuedUpdate& queued,
+                                                 policy::WorkBudget budget) const {
+  policy::PrepareOptions options{budget, queued.ListPreloadedScopes()};
+  if (GetUpdateSize(queued.update) >= kMinParallelUpdateSize) {
+    options.run_in_parallel = std::bind_front(&Environment::RunInParallel, &environment_);
+  }
+  return store_.Prepare(queued.update.deltas(), std::move(options));
+}
+
+void SwitchCore::RunPreloadWork(Instant /*now*/, std::function<void()> work, std::function<void(Instant)> finish) {
+  environment_.RunInBackground(BackgroundQueue::kPreload, std::move(work), std::move(finish));
+}
+
+void SwitchCore::ApplyUpdate(Instant now, replication::QueuedUpdate queued) {
+  if (queued.update.deltas().empty() && queued.preloads.empty()) return ApplyWatermark(now, std::move(queued.update));
+  const auto pending = std::make_shared<PendingUpdate>(PendingUpdate{std::move(queued)});
+  if (GetUpdateSize(pending->queued.update) <= max_inline_update_size_ &&
+      pending->Prepare(*this, policy::WorkBudget(max_inline_update_size_))) {
     return CommitUpdate(now, *pending);
   }
   // The subscriber hands over no other update meanwhile, so the store does not change under Prepare.
   environment_.RunInBackground(
-      BackgroundQueue::kPolicy, [this, pending] { pending->Prepare(store_); },
+      BackgroundQueue::kPolicy, [this, pending] { pending->Prepare(*this, policy::WorkBudget()); },
       [this, pending](Instant finish_time) { CommitUpdate(finish_time, *pending); });
 }
 
 void SwitchCore::ApplyWatermark(Instant now, proto::PolicyUpdate update) {
   const bool advances = update.position().epoch() > store_.applied_epoch();
   store_.AdvanceTo(update.position().epoch());
-  if (advances && now - last_cache_time_ >= kWatermarkCacheInterval) AppendToCache(now, std::move(update));
+  if (advances && now - last_cache_time_ >= kWatermarkCacheInterval) AppendToCache(now, {std::move(update)});
   subscriber_.FinishUpdate(now);
 }
 
 void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
-  const Epoch epoch = pending.update.position().epoch();
+  const Epoch epoch = pending.queued.update.position().epoch();
   if (pending.error) {
     spdlog::error("cannot apply epoch {}: {}", epoch, *pending.error);
     return subscriber_.FailUpdate(now);
   }
   policy::CommitResult result = store_.Commit(epoch, std::move(pending.prepared));
   datapath_.HandlePolicyChange(MakeTime(now), result);
-  AppendToCache(now, std::move(pending.update));
+  AppendToCache(now, std::move(pending.queued));
   if (!result.port_changes.empty()) {
     const policy::Host* host = store_.FindHostById(host_id_);
     environment_.HandlePortChanges(
@@ -160,10 +179,12 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
   subscriber_.FinishUpdate(now);
 }
 
-void SwitchCore::AppendToCache(Instant now, proto::PolicyUpdate update) {
+void SwitchCore::AppendToCache(Instant now, replication::QueuedUpdate queued) {
   last_cache_time_ = now;
-  environment_.RunInBackground(BackgroundQueue::kStorage,
-                               [this, update = std::move(update)] { is_cache_behind_ = !cache_.Append(update); }, {});
+  auto append = [this, queued = std::move(queued)]() mutable {
+    is_cache_behind_ = !cache_.Append(queued.TakeWholeUpdate());
+  };
+  environment_.RunInBackground(BackgroundQueue::kStorage, std::move(append), {});
 }
 
 void SwitchCore::AddLease(Instant now, lease::Lease lease) {

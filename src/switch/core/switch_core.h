@@ -25,6 +25,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
     std::vector<proto::Relay> relays;  // Used unless the cached policy names a relay set.
     // An update with more changes and address group members than this is built in the background.
     size_t max_inline_update_size = 256;
+    size_t min_preload_item_count = 4096;  // About 2 ms of building. See protocol/replication/preload.h.
   };
   // All must outlive the core.
   struct Dependencies {
@@ -67,7 +68,8 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
  private:
   struct PendingUpdate;
 
-  void ApplyUpdate(Instant now, proto::PolicyUpdate update) override;
+  void ApplyUpdate(Instant now, replication::QueuedUpdate queued) override;
+  void RunPreloadWork(Instant now, std::function<void()> work, std::function<void(Instant)> finish) override;
   void AddLease(Instant now, lease::Lease lease) override;
   void HandleQuery(Instant now, uint64_t query_id, std::string_view payload) override;
   uint64_t GetConnectionCount() override;
@@ -77,8 +79,9 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   replication::Position LoadCache();
   replication::Subscriber::Options MakeSubscriberOptions(const Options& options) const;
   void ApplyWatermark(Instant now, proto::PolicyUpdate update);
+  policy::PreparedUpdate PrepareDeltas(const replication::QueuedUpdate& queued, policy::WorkBudget budget) const;
   void CommitUpdate(Instant now, PendingUpdate& pending);
-  void AppendToCache(Instant now, proto::PolicyUpdate update);
+  void AppendToCache(Instant now, replication::QueuedUpdate queued);
   proto::StatusAnswer GetStatus(Instant now) const;
   datapath::Time MakeTime(Instant now) const { return {now, environment_.GetWallTime()}; }
 

@@ -112,6 +112,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
 SwitchDaemon::~SwitchDaemon() {
   logging_.reset();
   policy_thread_.reset();
+  other_threads_.clear();
   storage_thread_.reset();
 }
 
@@ -130,9 +131,19 @@ void SwitchDaemon::RemoveStateFileAfterImport() {
   }
 }
 
+WorkerThread& SwitchDaemon::GetThread(BackgroundQueue queue) {
+  if (queue == BackgroundQueue::kPolicy) return *policy_thread_;
+  if (queue == BackgroundQueue::kStorage) return *storage_thread_;
+  return other_threads_.try_emplace(queue, queue == BackgroundQueue::kPreload ? "preload" : "query").first->second;
+}
+
+void SwitchDaemon::RunInParallel(size_t count, const std::function<void(size_t)>& task) {
+  RunOnTemporaryThreads(count, task);
+}
+
 void SwitchDaemon::RunInBackground(BackgroundQueue queue, std::function<void()> work,
                                    std::function<void(Instant)> finish) {
-  WorkerThread& thread = queue == BackgroundQueue::kPolicy ? *policy_thread_ : *storage_thread_;
+  WorkerThread& thread = GetThread(queue);
   if (!finish && queue == BackgroundQueue::kStorage) {
     storage_wake_time_ = std::min(storage_wake_time_, BootClock::now() + kStorageDelay);
     return thread.PostWithoutWaking(std::move(work));

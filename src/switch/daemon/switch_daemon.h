@@ -25,6 +25,7 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
  private:
   WallTime GetWallTime() override { return WallClock::now(); }
   void RunInBackground(BackgroundQueue queue, std::function<void()> work, std::function<void(Instant)> finish) override;
+  void RunInParallel(size_t count, const std::function<void(size_t)>& task) override;
   void HandlePortChanges(bool includes_local_port) override;
 
   void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) override;
@@ -40,6 +41,7 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
 
   void CreateCore();
   void RemoveStateFileAfterImport();
+  WorkerThread& GetThread(BackgroundQueue queue);
   void SchedulePoll(Instant deadline);
   void RegisterMonitoring();
   std::vector<std::string> ListOwnProblems() const;
@@ -48,6 +50,7 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
   const SwitchCore::Options options_;
   std::optional<WorkerThread> policy_thread_;
   std::optional<WorkerThread> storage_thread_;
+  std::map<BackgroundQueue, WorkerThread> other_threads_;  // Started when first needed.
   std::optional<BackgroundLogging> logging_;
   FileDescriptor lock_;
   PacketIo io_;

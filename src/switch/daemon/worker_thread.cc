@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <algorithm>
+#include <atomic>
 #include <utility>
 
 namespace epochwall::vswitch {
@@ -42,6 +44,18 @@ void WorkerThread::RunJobs(const char* name) {
     if (batch.empty()) return;
     for (std::function<void()>& job : batch) std::exchange(job, nullptr)();
   }
+}
+
+void RunOnTemporaryThreads(size_t count, const std::function<void(size_t)>& task) {
+  constexpr size_t kMaxThreadCount = 8;  // Page faults limit the gain from more.
+  std::atomic<size_t> next_index = 0;
+  const auto run_tasks = [&] {
+    for (size_t index = next_index++; index < count; index = next_index++) task(index);
+  };
+  std::vector<std::jthread> threads;
+  const size_t thread_count = std::min({count, kMaxThreadCount, size_t{std::thread::hardware_concurrency()}});
+  while (threads.size() + 1 < thread_count) threads.emplace_back(run_tasks);
+  run_tasks();
 }
 
 }  // namespace epochwall::vswitch

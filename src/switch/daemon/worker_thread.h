@@ -29,4 +29,7 @@ class WorkerThread {
   std::thread thread_;
 };
 
+// Calls `task` with each index below `count`, on the caller's thread and a few temporary ones.
+void RunOnTemporaryThreads(size_t count, const std::function<void(size_t)>& task);
+
 }  // namespace epochwall::vswitch

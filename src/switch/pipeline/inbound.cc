@@ -90,7 +90,8 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
     ++context.counters.redirected_packets;
     return context.SendPacket(kUnknownTenant, route.peer, header, packet.ip.bytes, 0);
   }
-  const bool may_arrive = !core_.replicator.is_active() || header.Has(PacketHeader::kRedirected) ||
+  const bool is_preloading = port == nullptr && context.table.FindPartition(header.destination_port) != nullptr;
+  const bool may_arrive = !core_.replicator.is_active() || is_preloading || header.Has(PacketHeader::kRedirected) ||
                           header.destination_binding > context.GetAppliedEpoch();
   Refuse(packet, {.reason = DropReason::kUnknownPort, .timeout = may_arrive ? kMaxWait : Duration()});
 }

@@ -1,0 +1,42 @@
+// A large tenant that a switch loads beside its updates.
+//
+// Loading one can take seconds, and updates apply in order, so inside an update it would hold up every other tenant's
+// edits and let the leases lapse. The relay therefore leaves the tenant out of the switch's scopes, which is safe
+// because a switch has no verdict for a tenant that it does not hold, and sends its snapshot in pieces. Once the switch
+// has built it, an ordinary update installs it together with the tenant's later deltas. See
+// journal/tenant-preloading.md.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "proto/control.pb.h"
+#include "protocol/policy/store.h"
+#include "protocol/replication/link.h"
+
+namespace epochwall::replication {
+
+struct Preload {
+  // Turns `pieces` into `deltas` and `scope`, or sets `error`. May run on any thread.
+  void BuildScope();
+
+  LinkId link = LinkId::kNone;
+  uint64_t id = 0;
+  std::vector<std::string> pieces;
+  policy::Deltas deltas;
+  std::shared_ptr<const policy::Scope> scope;
+  std::string error;
+};
+
+// An update, and the scopes that it installs before its deltas apply.
+struct QueuedUpdate {
+  std::vector<std::shared_ptr<const policy::Scope>> ListPreloadedScopes() const;
+  // The same change without preloads: their deltas, then those of `update`.
+  proto::PolicyUpdate TakeWholeUpdate();
+
+  proto::PolicyUpdate update;
+  std::vector<std::shared_ptr<Preload>> preloads;
+};
+
+}  // namespace epochwall::replication

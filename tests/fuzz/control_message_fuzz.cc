@@ -37,7 +37,12 @@ struct Controller final : replication::Replicator::Owner {
 };
 
 struct Switch final : replication::Subscriber::Owner {
-  void ApplyUpdate(Instant now, proto::PolicyUpdate update) override {
+  void RunPreloadWork(Instant now, std::function<void()> work, std::function<void(Instant)> finish) override {
+    work();
+    if (finish) finish(now);
+  }
+  void ApplyUpdate(Instant now, replication::QueuedUpdate queued) override {
+    const proto::PolicyUpdate& update = queued.update;
     if (update.position().epoch() < std::exchange(epoch, update.position().epoch())) std::abort();
     subscriber.FinishUpdate(now);
   }

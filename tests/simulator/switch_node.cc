@@ -21,7 +21,10 @@ void SwitchNode::CreateProcess() {
                                                     .max_entries = kMaxEntryCount},
                                        .relays = deployment_.relays};
   if (world().profile().varies_backup_count && world().seed() % 4 == 0) options.datapath.large_fleet_host_count = 0;
-  if (deployment_.has_small_limits) options.max_inline_update_size = 0;
+  if (deployment_.has_small_limits) {
+    options.max_inline_update_size = 0;
+    options.min_preload_item_count = 1;
+  }
   storage_.emplace(datapath::Datapath::GetMaxStorageSize(kMaxEntryCount), files_.state);
   transport_.emplace(deployment_.network, *this, deployment_.listeners);
   core_.emplace(ReadClock(), options, vswitch::SwitchCore::Dependencies{*storage_, *this, *this, *transport_, *this});

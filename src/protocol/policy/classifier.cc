@@ -40,23 +40,25 @@ class RuleSearch {
   }
 
  private:
-  // Which address groups contain the remote address. Listing them all costs about as much as asking a few.
+  // Which address groups contain the remote address. They are asked one by one until a few have not; listing all
+  // that do can take tens of microseconds.
   class GroupLookup {
    public:
     explicit GroupLookup(const AddressGroups& groups) : groups_(groups) {}
 
     bool HasCandidateBetween(const IpAddress& address, uint64_t first, uint64_t last) {
+      if (mismatch_count_ < kMaxMismatchCount) return true;
       if (!std::exchange(has_candidates_, true)) candidates_ = groups_.ListCandidates(address, visit_count_);
       return HasNumberBetween(candidates_, first, last);
     }
 
     bool Matches(const IpAddress& address, uint64_t group, bool is_deny_rule) {
       if (std::exchange(last_group_, group) != group) {
-        const bool is_candidate =
-            ++lookup_count_ <= kMaxDirectLookupCount || HasCandidateBetween(address, group, group);
+        const bool is_candidate = HasCandidateBetween(address, group, group);
         const AddressSet* const addresses = is_candidate ? groups_.GetAddresses(group) : nullptr;
         is_missing_ = is_candidate && addresses == nullptr;
         is_member_ = addresses != nullptr && addresses->Contains(address);
+        mismatch_count_ += is_member_ ? 0 : 1;
       }
       // The controller never commits a dangling reference. Should one arrive, fail closed.
       return is_member_ || (is_missing_ && is_deny_rule);
@@ -65,13 +67,13 @@ class RuleSearch {
     uint32_t visit_count() const { return visit_count_; }
 
    private:
-    static constexpr int kMaxDirectLookupCount = 8;
+    static constexpr int kMaxMismatchCount = 4;
 
     const AddressGroups& groups_;
     uint64_t last_group_ = 0;  // Consecutive rules often name the same group. The next two describe it.
     bool is_missing_ = false;
     bool is_member_ = false;
-    int lookup_count_ = 0;
+    int mismatch_count_ = 0;
     uint32_t visit_count_ = 0;
     bool has_candidates_ = false;
     GroupNumbers candidates_;

@@ -29,7 +29,7 @@ struct RuleQuery {
 struct RuleMatch {
   RuleId id{};  // 0 if no rule matches.
   bool deny = false;
-  uint32_t visit_count = 0;  // The cost of the search, in rules and summaries read: about 5 ns each.
+  uint32_t visit_count = 0;  // The cost of the search, in rules and summaries read.
 };
 
 struct ServiceNode;

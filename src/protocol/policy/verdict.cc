@@ -26,6 +26,7 @@ void ApplyRules(const Scope& tenant, Direction direction, const Port& initiator,
   if (local.port_security_disabled) return;
   const RuleMatch rule = tenant.FindMatch({direction, MakeServiceKey(flow.protocol, flow.service), local, remote,
                                            is_egress ? flow.responder_address : flow.initiator_address});
+  verdict.visit_count += rule.visit_count;
   if (rule.id == RuleId{}) {
     verdict.reason = is_egress ? VerdictReason::kNoEgressRule : VerdictReason::kNoIngressRule;
     return;

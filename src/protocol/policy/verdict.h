@@ -27,12 +27,15 @@ std::string_view GetReasonName(VerdictReason reason);
 
 struct Verdict {
   bool IsAllowed() const { return reason == VerdictReason::kAllowed; }
-  bool operator==(const Verdict&) const = default;
+  bool operator==(const Verdict& other) const {
+    return reason == other.reason && egress_rule == other.egress_rule && ingress_rule == other.ingress_rule;
+  }
 
   VerdictReason reason = VerdictReason::kPortMissing;
   // The deciding rules. 0 if no rule matched, the port has no port security, or an earlier check denied.
   RuleId egress_rule{};
   RuleId ingress_rule{};
+  uint32_t visit_count = 0;  // What it cost: see RuleMatch.
 };
 
 // A null port is one that does not exist.

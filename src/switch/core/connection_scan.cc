@@ -104,21 +104,21 @@ class DeletionScan final : public ConnectionScan {
 
 class DryRunScan final : public ConnectionScan {
  public:
-  DryRunScan(policy::Store edited_policy, uint32_t sample_limit)
+  DryRunScan(policy::Preview edited_policy, uint32_t sample_limit)
       : policy_(std::move(edited_policy)), sample_limit_(std::min(sample_limit, kMaxRecordCount)) {}
 
   void Visit(const ConnectionView& connection) override {
     if (!connection.verdict.allowed || connection.state == "closed") return;
-    const policy::Verdict verdict = policy::ComputeVerdict(
-        policy_.FindPort(connection.initiator_port), policy_.FindPort(connection.responder_port), connection.flow);
+    const policy::Verdict verdict = policy_.ComputeVerdict(connection.tenant, connection.initiator_port,
+                                                           connection.responder_port, connection.flow);
     if (verdict.IsAllowed()) return;
     // A connection admitted after the copy of the policy was taken may use ports that the copy lacks.
-    if (verdict.reason == policy::VerdictReason::kPortMissing && connection.admission.epoch > policy_.applied_epoch()) {
+    if (verdict.reason == policy::VerdictReason::kPortMissing && connection.admission.epoch > policy_.base_epoch()) {
       return;
     }
     if (result_.denied_count() < sample_limit_) {
       proto::ConnectionRecord& sample = *result_.add_samples() = EncodeConnection(connection);
-      *sample.mutable_verdict() = EncodeVerdict(verdict, policy_.applied_epoch());
+      *sample.mutable_verdict() = EncodeVerdict(verdict, policy_.base_epoch());
     }
     result_.set_denied_count(result_.denied_count() + 1);
   }
@@ -126,7 +126,7 @@ class DryRunScan final : public ConnectionScan {
   void MoveResultTo(proto::SwitchAnswer& answer) override { *answer.mutable_dry_run() = std::move(result_); }
 
  private:
-  const policy::Store policy_;
+  const policy::Preview policy_;
   const uint32_t sample_limit_;
   proto::DryRunAnswer result_;
 };
@@ -142,7 +142,7 @@ std::unique_ptr<ConnectionScan> MakeDeletionScan(const proto::DeletionQuery& que
   return std::make_unique<DeletionScan>(query, store, is_restoring);
 }
 
-std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Store edited_policy, uint32_t sample_limit) {
+std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Preview edited_policy, uint32_t sample_limit) {
   return std::make_unique<DryRunScan>(std::move(edited_policy), sample_limit);
 }
 

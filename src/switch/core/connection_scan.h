@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "proto/query.pb.h"
-#include "protocol/policy/store.h"
+#include "protocol/policy/preview.h"
 #include "switch/pipeline/reports.h"
 
 namespace epochwall::vswitch {
@@ -27,6 +27,6 @@ std::unique_ptr<ConnectionScan> MakeListingScan(const proto::ConnectionQuery& qu
 std::unique_ptr<ConnectionScan> MakeDeletionScan(const proto::DeletionQuery& query, const policy::Store& store,
                                                  bool is_restoring);
 // `edited_policy` is the policy after the edit.
-std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Store edited_policy, uint32_t sample_limit);
+std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Preview edited_policy, uint32_t sample_limit);
 
 }  // namespace epochwall::vswitch

@@ -4,6 +4,7 @@
 #include <zlib.h>
 
 #include <cstring>
+#include <map>
 
 #include "protocol/policy/partial_parse.h"
 #include "protocol/policy/store.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr int kFormatVersion = 2;
 constexpr size_t kMinCompactionBytes = size_t{64} << 10;
+constexpr size_t kExportSliceBytes = size_t{256} << 10;  // An unencoded slice is ten times as large.
 
 struct RecordHeader {
   uint32_t payload_size;
@@ -48,24 +50,75 @@ size_t GetCompactionThreshold(std::string_view header, size_t base_size) {
   return std::max(kMinCompactionBytes, base_size * share_in_1024ths / 1024);
 }
 
-std::string EncodeUpdate(const proto::PolicyUpdate& update) {
-  proto::PolicyUpdate header;
-  *header.mutable_position() = update.position();
-  std::string payload = header.SerializeAsString();
-  for (const proto::ScopeDelta& delta : update.deltas()) {
-    policy::AppendDeltaField(proto::PolicyUpdate::kDeltasFieldNumber, delta, payload);
-  }
-  return payload;
+constexpr int kDeltasField = proto::PolicyUpdate::kDeltasFieldNumber;
+
+void AppendPosition(const proto::LogPosition& position, std::string& output) {
+  proto::PolicyUpdate update;
+  *update.mutable_position() = position;
+  update.AppendToString(&output);
 }
 
-// Throws InvalidDelta.
-proto::PolicyUpdate ConvertToSnapshots(const proto::PolicyUpdate& history) {
+// One update with the deltas of all of `updates` and the position of the last.
+std::optional<proto::PolicyUpdate> MergeUpdates(const std::vector<std::string_view>& updates) {
+  if (updates.empty()) return std::nullopt;
+  proto::PolicyUpdate merged;
+  for (const std::string_view update : updates) {
+    merged.clear_position();
+    if (!replication::MergeWithDeferredDeltas(update, merged)) return std::nullopt;
+  }
+  return merged;
+}
+
+void CheckEncoding(bool is_valid) {
+  if (!is_valid) throw policy::InvalidDelta("a cached update is malformed");
+}
+
+// This and the next throw InvalidDelta.
+void AppendSnapshot(ScopeId scope, const std::vector<std::string_view>& encoded_deltas, std::string& output) {
   policy::Store store(policy::Store::Role::kDistribute);
-  store.Apply(history.position().epoch(), history.deltas());
-  proto::PolicyUpdate snapshots;
-  *snapshots.mutable_position() = history.position();
-  for (const ScopeId scope : store.ListScopes()) *snapshots.add_deltas() = store.ExportScope(scope);
-  return snapshots;
+  for (const std::string_view encoded : encoded_deltas) {
+    policy::Deltas deltas;
+    CheckEncoding(policy::ParseDeferredDelta(encoded, *deltas.Add()));
+    store.Apply(1, deltas);
+  }
+  if (!store.HasScope(scope)) return;
+  for (policy::ExportCursor cursor; cursor.section != policy::ExportCursor::Section::kEnd;) {
+    policy::AppendDeltaField(kDeltasField, store.ExportSlice(scope, cursor, kExportSliceBytes), output);
+  }
+}
+
+void AppendCompactedUpdate(const std::vector<std::string_view>& updates, std::string& output) {
+  struct ScopeHistory {
+    std::vector<std::string_view> deltas;
+    bool has_new_edits = false;
+  };
+  std::map<ScopeId, ScopeHistory> histories;
+  proto::PolicyUpdate update;
+  for (const std::string_view& encoded_update : updates) {
+    std::vector<std::string_view> deltas;
+    update.Clear();
+    CheckEncoding(policy::MergeOtherFields(encoded_update, kDeltasField, update, deltas));
+    for (const std::string_view encoded : deltas) {
+      proto::ScopeDelta delta;
+      std::vector<std::string_view> changes;
+      CheckEncoding(policy::MergeOtherFields(encoded, proto::ScopeDelta::kChangesFieldNumber, delta, changes));
+      ScopeHistory& history = histories[ScopeId{delta.scope()}];
+      if (delta.kind() != proto::ScopeDelta::INCREMENTAL) history = {};
+      if (delta.kind() != proto::ScopeDelta::REMOVAL) history.deltas.push_back(encoded);
+      history.has_new_edits = history.deltas.size() > 1 && &encoded_update != &updates.front();
+    }
+  }
+  AppendPosition(update.position(), output);
+  for (const auto& [scope, history] : histories) {
+    if (history.has_new_edits) {
+      AppendSnapshot(scope, history.deltas, output);
+      continue;
+    }
+    for (const std::string_view delta : history.deltas) {
+      policy::AppendFieldHeader(kDeltasField, delta.size(), output);
+      output += delta;
+    }
+  }
 }
 
 }  // namespace
@@ -77,12 +130,13 @@ PolicyCache::PolicyCache(CacheFile& file, std::string_view cluster_id, std::stri
 
 std::optional<proto::PolicyUpdate> PolicyCache::Load() {
   const std::string bytes = file_.Read();
-  Contents contents = Parse(bytes, header_);
-  if (!contents.update) {
+  const Contents contents = Parse(bytes, header_);
+  std::optional<proto::PolicyUpdate> update = MergeUpdates(contents.updates);
+  if (!update) {
     Clear();
-    contents = Parse(bytes, version1_header_);
-    needs_snapshots_ = contents.update.has_value();
-    return std::move(contents.update);
+    update = MergeUpdates(Parse(bytes, version1_header_).updates);
+    needs_snapshots_ = update.has_value();
+    return update;
   }
   if (contents.valid_size == bytes.size()) {
     written_size_ = bytes.size();
@@ -92,18 +146,21 @@ std::optional<proto::PolicyUpdate> PolicyCache::Load() {
   }
   base_size_ = contents.base_size;
   checksum_ = contents.checksum;
-  return std::move(contents.update);
+  return update;
 }
 
 void PolicyCache::Clear() {
   written_size_ = base_size_ = checksum_ = 0;
   unwritten_ = std::string();
-  AddRecord(header_);
+  AddRecord([&](std::string& output) { output += header_; });
 }
 
 bool PolicyCache::Append(const proto::PolicyUpdate& update) {
   if (is_lost_) return false;
-  if (const std::string payload = EncodeUpdate(update); !payload.empty()) AddRecord(payload);
+  AddRecord([&](std::string& output) {
+    AppendPosition(update.position(), output);
+    for (const proto::ScopeDelta& delta : update.deltas()) policy::AppendDeltaField(kDeltasField, delta, output);
+  });
   if (base_size_ == 0) base_size_ = unwritten_.size();
   const size_t size = written_size_ + unwritten_.size();
   if (size > base_size_ + GetCompactionThreshold(header_, base_size_) && !Compact()) {
@@ -120,38 +177,37 @@ PolicyCache::Contents PolicyCache::Parse(std::string_view bytes, std::string_vie
   std::string_view remaining = bytes;
   if (TakeRecord(remaining, contents.checksum) != header) return {};
   while (const std::optional<std::string_view> payload = TakeRecord(remaining, contents.checksum)) {
-    proto::PolicyUpdate update;
-    if (!replication::MergeWithDeferredDeltas(*payload, update)) return {};
     contents.valid_size = bytes.size() - remaining.size();
-    if (!contents.update) {
-      contents.update.emplace();
-      contents.base_size = contents.valid_size;
-    }
-    *contents.update->mutable_position() = update.position();
-    for (proto::ScopeDelta& delta : *update.mutable_deltas()) *contents.update->add_deltas() = std::move(delta);
+    if (contents.updates.empty()) contents.base_size = contents.valid_size;
+    contents.updates.push_back(*payload);
   }
   return contents;
 }
 
-void PolicyCache::AddRecord(std::string_view payload) {
+void PolicyCache::AddRecord(absl::FunctionRef<void(std::string& output)> append_payload) {
+  const size_t offset = unwritten_.size();
+  unwritten_.append(sizeof(RecordHeader), '\0');
+  append_payload(unwritten_);
+  const std::string_view payload = std::string_view(unwritten_).substr(offset + sizeof(RecordHeader));
   checksum_ = ContinueChecksum(checksum_, payload);
   const RecordHeader header{static_cast<uint32_t>(payload.size()), checksum_};
-  unwritten_.append(reinterpret_cast<const char*>(&header), sizeof header).append(payload);
-}
-
-std::optional<proto::PolicyUpdate> PolicyCache::ReadHistory() {
-  Contents contents = Parse(file_.Read().substr(0, written_size_) + unwritten_, header_);
-  if (is_lost_ || contents.valid_size != written_size_ + unwritten_.size()) return std::nullopt;
-  return std::move(contents.update);
+  std::memcpy(&unwritten_[offset], &header, sizeof header);
 }
 
 bool PolicyCache::Compact() {
-  const std::optional<proto::PolicyUpdate> history = ReadHistory();
-  if (!history) return false;
+  // The unwritten records are parsed apart, because appending them would copy the whole file.
+  const std::string written = file_.Read();
+  const std::string unwritten = std::exchange(unwritten_, {});
+  std::vector<std::string_view> payloads;
+  uint32_t checksum = 0;
+  for (std::string_view bytes : {std::string_view(written).substr(0, written_size_), std::string_view(unwritten)}) {
+    while (const std::optional<std::string_view> payload = TakeRecord(bytes, checksum)) payloads.push_back(*payload);
+    if (!bytes.empty()) return false;
+  }
   try {
-    const std::string snapshots = ConvertToSnapshots(*history).SerializeAsString();
     Clear();
-    AddRecord(snapshots);
+    unwritten_.reserve(written.size() + unwritten.size());
+    AddRecord([&](std::string& output) { AppendCompactedUpdate({payloads.begin() + 1, payloads.end()}, output); });
   } catch (const policy::InvalidDelta&) {
     return false;
   }

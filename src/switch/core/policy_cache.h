@@ -6,13 +6,15 @@
 // only freshness. Nothing is synced: an old cache is safe, because leases decide which epochs may be acted on.
 //
 // Compaction replays the file itself instead of exporting the live policy, so it can run on any thread and never
-// delays an edit.
+// delays an edit. It replays one scope at a time, and copies those that have not changed since the last compaction.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "proto/control.pb.h"
 
 namespace epochwall::vswitch {
@@ -44,19 +46,17 @@ class PolicyCache {
   void Clear();
   // Returns false if the file is now behind; a later call catches up.
   bool Append(const proto::PolicyUpdate& update);
-  // As Load, for everything appended so far, written or not. Returns nothing if the file changed while in use.
-  std::optional<proto::PolicyUpdate> ReadHistory();
 
  private:
   struct Contents {
-    std::optional<proto::PolicyUpdate> update;
+    std::vector<std::string_view> updates;  // Encoded.
     size_t valid_size = 0;
     size_t base_size = 0;  // Up to the end of the first update.
     uint32_t checksum = 0;
   };
 
   static Contents Parse(std::string_view bytes, std::string_view header);
-  void AddRecord(std::string_view payload);
+  void AddRecord(absl::FunctionRef<void(std::string& output)> append_payload);
   bool Compact();
 
   CacheFile& file_;

@@ -60,7 +60,10 @@ TEST_F(PolicyCacheTest, TruncationOrCorruptionAtAnyByteLeavesAWholeEarlierEpoch)
 
 TEST_F(PolicyCacheTest, Version1IsLoadedAndKeptUntilSnapshotsReplaceIt) {
   AppendEpoch();
-  const std::string update = cache_->ReadHistory().value().SerializeAsString();
+  proto::PolicyUpdate snapshots;
+  snapshots.mutable_position()->set_epoch(1);
+  *snapshots.add_deltas() = store_.ExportScope(ScopeId{kTenant});
+  const std::string update = snapshots.SerializeAsString();
   file_.contents.clear();
   uint32_t checksum = 0;
   for (const std::string& payload : {std::string("epochwall policy cache 1\ncluster\nhost"), update}) {
@@ -69,12 +72,10 @@ TEST_F(PolicyCacheTest, Version1IsLoadedAndKeptUntilSnapshotsReplaceIt) {
     file_.contents.append(reinterpret_cast<const char*>(header.data()), sizeof header).append(payload);
   }
   for (int start_count = 0; start_count < 2; ++start_count) {
-    EXPECT_EQ(cache_.emplace(file_, "cluster", "host").Load().value().SerializeAsString(), update);
+    EXPECT_EQ(LoadEpoch(file_.contents), 1);
+    EXPECT_TRUE(cache_.emplace(file_, "cluster", "host").Load());
     EXPECT_TRUE(cache_->needs_snapshots());
   }
-  proto::PolicyUpdate snapshots;
-  snapshots.mutable_position()->set_epoch(1);
-  *snapshots.add_deltas() = store_.ExportScope(ScopeId{kTenant});
   ASSERT_TRUE(cache_->Append(snapshots));
   EXPECT_EQ(LoadEpoch(file_.contents), 1);
   cache_.emplace(file_, "cluster", "host").Load();
@@ -123,13 +124,30 @@ TEST_F(PolicyCacheTest, SizeFollowsThePolicyAndNotItsHistory) {
   EXPECT_EQ(LoadEpoch(file_.contents), 10'000);
 }
 
+TEST_F(PolicyCacheTest, CompactionKeepsUnchangedScopesAndDropsRemovedOnes) {
+  for (const uint64_t scope : {20, 21, 22}) {
+    proto::PolicyUpdate update;
+    *update.mutable_deltas() = policy::testing::MakeDeltas(scope, {policy::testing::UpdateGroup(30, {"10.0.0.0/8"})});
+    if (scope == 22)
+      update.mutable_deltas()->MergeFrom(policy::testing::MakeDeltas(21, {}, proto::ScopeDelta::REMOVAL));
+    store_.Apply(0, update.deltas());
+    ASSERT_TRUE(cache_->Append(update));
+  }
+  for (int count = 0; count < 5000; ++count) ASSERT_TRUE(AppendEpoch());
+  policy::Store loaded;
+  loaded.Apply(1, PolicyCache(file_, "cluster", "host").Load().value().deltas());
+  ASSERT_EQ(loaded.ListScopes(), store_.ListScopes());
+  for (const ScopeId scope : store_.ListScopes()) {
+    EXPECT_EQ(loaded.ExportScope(scope).SerializeAsString(), store_.ExportScope(scope).SerializeAsString());
+  }
+}
+
 TEST_F(PolicyCacheTest, CatchesUpAfterAFullDisk) {
   for (const int failure_count : {3, 5000}) {
     ASSERT_TRUE(AppendEpoch());
     file_.is_disk_full = true;
     for (int count = 0; count < failure_count; ++count) ASSERT_FALSE(AppendEpoch());
     EXPECT_GT(LoadEpoch(file_.contents), 0);
-    EXPECT_EQ(cache_->ReadHistory().value().position().epoch(), store_.applied_epoch());
     file_.is_disk_full = false;
     ASSERT_TRUE(AppendEpoch());
     EXPECT_EQ(LoadEpoch(file_.contents), store_.applied_epoch());

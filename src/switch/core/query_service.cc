@@ -2,73 +2,52 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
+#include "protocol/policy/partial_parse.h"
 #include "switch/core/query_encoding.h"
 
 namespace epochwall::vswitch {
 namespace {
 
 constexpr uint32_t kQueryFormatVersion = 1;
-constexpr uint32_t kSlotsPerSlice = 1024;
-constexpr size_t kMaxScanCount = 64;
-constexpr ptrdiff_t kMaxScanCountPerTenant = 8;
+constexpr uint32_t kMaxSlotsPerSlice = 2048;
+constexpr size_t kMaxQueryCountPerTenant = 256;
+constexpr size_t kMaxLargeQueryCountPerTenant = 8;
 constexpr size_t kMaxDropSampleCount = 1000;
 
-struct DryRunBuild {
-  void Run(PolicyCache& cache) {
-    std::optional<proto::PolicyUpdate> history = cache.ReadHistory();
-    if (!history) {
-      error = "the switch's policy cache is unreadable";
-      return;
-    }
-    policy::Deltas deltas;
-    for (proto::ScopeDelta& delta : *history->mutable_deltas()) {
-      if (scopes.contains(ScopeId{delta.scope()})) *deltas.Add() = std::move(delta);
-    }
-    for (proto::ScopeDelta& delta : *query.mutable_deltas()) *deltas.Add() = std::move(delta);
-    try {
-      policy::Store edited_policy;
-      edited_policy.Apply(epoch, deltas);
-      scan = MakeDryRunScan(std::move(edited_policy), query.sample_limit());
-    } catch (const policy::InvalidDelta& invalid_delta) {
-      error = invalid_delta.what();
-    }
-  }
-
-  proto::DryRunQuery query;
-  Epoch epoch = 0;
-  std::set<ScopeId> scopes;
-  std::unique_ptr<ConnectionScan> scan;
-  std::string error;
-};
-
-// Every scope but the other tenants. The edit may reference any shared group that the switch holds.
-std::set<ScopeId> ListDryRunScopes(const policy::Store& store, TenantId tenant) {
-  const std::vector<ScopeId> held_scopes = store.ListScopes();
-  if (tenant == TenantId{}) return {held_scopes.begin(), held_scopes.end()};
-  std::set<ScopeId> scopes{tenant};
-  for (const ScopeId held_scope : held_scopes) {
-    for (const ScopeId shared_group : store.ListSharedGroups(held_scope)) scopes.insert(shared_group);
-  }
-  return scopes;
+// Defers a dry run's deltas, which can be as large as any edit.
+bool ParseQuery(std::string_view payload, proto::SwitchQuery& query) {
+  std::vector<std::string_view> dry_runs, deltas;
+  const auto merge_dry_run = [&](std::string_view dry_run) {
+    return policy::MergeOtherFields(dry_run, proto::DryRunQuery::kDeltasFieldNumber, *query.mutable_dry_run(), deltas);
+  };
+  const auto add_delta = [&](std::string_view delta) {
+    return policy::ParseDeferredDelta(delta, *query.mutable_dry_run()->add_deltas());
+  };
+  return policy::MergeOtherFields(payload, proto::SwitchQuery::kDryRunFieldNumber, query, dry_runs) &&
+         std::ranges::all_of(dry_runs, merge_dry_run) && std::ranges::all_of(deltas, add_delta);
 }
 
 }  // namespace
 
 QueryService::QueryService(std::string host_id, Dependencies dependencies)
-    : host_id_(std::move(host_id)), dependencies_(std::move(dependencies)) {}
+    : host_id_(std::move(host_id)), dependencies_(std::move(dependencies)), scheduler_(dependencies_.environment) {}
 
-void QueryService::StartQuery(Instant now, uint64_t query_id, std::string_view payload) {
-  proto::SwitchQuery query;
-  if (!query.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
-    return SendError(query_id, "the query is not a SwitchQuery");
+void QueryService::StartQuery(uint64_t query_id, std::string_view payload) {
+  const auto query = std::make_shared<proto::SwitchQuery>();
+  if (!ParseQuery(payload, *query)) return SendError(query_id, "the query is not a SwitchQuery");
+  const TenantId tenant{query->tenant()};
+  if (scheduler_.GetTaskCount(tenant) >= kMaxQueryCountPerTenant) {
+    return SendError(query_id, fmt::format("too many queries are waiting; the limit is {} for each tenant",
+                                           kMaxQueryCountPerTenant));
   }
-  try {
-    if (auto answer = Dispatch(now, query_id, std::move(query))) SendAnswer(query_id, *answer);
-  } catch (const std::invalid_argument& error) {
-    SendError(query_id, error.what());
-  }
+  scheduler_.AddTask(tenant, [this, query_id, query](Instant now, absl::FunctionRef<bool()> /*has_time*/) {
+    try {
+      if (auto answer = Dispatch(now, query_id, std::move(*query))) SendAnswer(query_id, *answer);
+    } catch (const std::invalid_argument& error) {
+      SendError(query_id, error.what());
+    }
+    return true;
+  });
 }
 
 std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t query_id, proto::SwitchQuery query) {
@@ -92,8 +71,8 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
       dependencies_.paths.AddFailures(now, tenant, *answer.mutable_drops());
       return answer;
     case proto::SwitchQuery::kRuleHits:
-      *answer.mutable_rule_hits() = AnswerRuleHits(tenant);
-      return answer;
+      StartRuleHits(query_id, tenant);
+      return std::nullopt;
     case proto::SwitchQuery::kStatus:
       if (query.tenant() != 0) throw std::invalid_argument("only the operator may ask for a switch's status");
       *answer.mutable_status() = dependencies_.get_status(now);
@@ -161,72 +140,111 @@ proto::DropAnswer QueryService::AnswerDrops(TenantId tenant, const proto::DropQu
   return answer;
 }
 
-proto::RuleHitAnswer QueryService::AnswerRuleHits(TenantId tenant) const {
-  proto::RuleHitAnswer answer;
-  for (const auto& [rule, hit_count] : dependencies_.datapath.GetRuleHits(tenant)) {
-    (*answer.mutable_hit_counts())[ToNumber(rule)] = hit_count;
-  }
-  return answer;
-}
-
-QueryService::ScanList::iterator QueryService::AddScan(uint64_t query_id, TenantId tenant,
-                                                       std::unique_ptr<ConnectionScan> scan) {
-  if (scans_.size() >= kMaxScanCount ||
-      std::ranges::count(scans_, tenant, &RunningScan::tenant) >= kMaxScanCountPerTenant) {
+void QueryService::AdmitLargeQuery(TenantId tenant) {
+  size_t& count = large_query_counts_[tenant];
+  if (count >= kMaxLargeQueryCountPerTenant) {
     throw std::invalid_argument(
-        fmt::format("too many connection scans are running; the limits are {} for each tenant "
-                    "and {} in all",
-                    kMaxScanCountPerTenant, kMaxScanCount));
+        fmt::format("too many scans are running; the limit is {} for each tenant", kMaxLargeQueryCountPerTenant));
   }
-  return scans_.insert(scans_.end(), {query_id, tenant, std::move(scan)});
+  ++count;
 }
 
-void QueryService::StartDryRun(uint64_t query_id, TenantId tenant, proto::DryRunQuery query) {
-  const auto running = AddScan(query_id, tenant, nullptr);
-  const auto build = std::make_shared<DryRunBuild>(DryRunBuild{std::move(query), dependencies_.store.applied_epoch(),
-                                                               ListDryRunScopes(dependencies_.store, tenant)});
+void QueryService::FinishLargeQuery(uint64_t query_id, TenantId tenant,
+                                    std::function<void(proto::SwitchAnswer&)> fill_answer) {
+  const auto payload = std::make_shared<std::string>();
   dependencies_.environment.RunInBackground(
-      BackgroundQueue::kStorage, [this, build] { build->Run(dependencies_.cache); },
-      [this, build, running](Instant) {
-        running->scan = std::move(build->scan);
-        if (running->scan) return;
-        SendError(running->query_id, build->error);
-        scans_.erase(running);
+      BackgroundQueue::kQuery,
+      [payload, fill_answer = std::move(fill_answer), answer = MakeEmptyAnswer()]() mutable {
+        fill_answer(answer);
+        *payload = answer.SerializeAsString();
+      },
+      [this, query_id, tenant, payload](Instant) {
+        if (--large_query_counts_.at(tenant) == 0) large_query_counts_.erase(tenant);
+        dependencies_.send_answer(query_id, std::move(*payload));
       });
 }
 
-bool QueryService::HasWork() const {
-  return std::ranges::any_of(scans_, [](const RunningScan& running) { return running.scan != nullptr; });
+void QueryService::StartRuleHits(uint64_t query_id, TenantId tenant) {
+  AdmitLargeQuery(tenant);
+  auto fill_answer = [all_hits = dependencies_.datapath.ListRuleHits(tenant),
+                      policy = policy::Preview(dependencies_.store)](proto::SwitchAnswer& answer) {
+    auto& counts = *answer.mutable_rule_hits()->mutable_hit_counts();
+    for (const datapath::RuleHits& hits : all_hits) {
+      if (policy.HasRule(hits.tenant, hits.rule)) counts[ToNumber(hits.rule)] = hits.count;
+    }
+  };
+  FinishLargeQuery(query_id, tenant, std::move(fill_answer));
 }
 
-void QueryService::RunSlice(Instant now) {
-  const auto running = std::ranges::find_if(scans_, [](const RunningScan& other) { return other.scan != nullptr; });
-  if (running == scans_.end()) return;
-  if (running->scan->IsDeletion()) {
-    running->cursor = dependencies_.datapath.DeleteConnections(
-        {now, dependencies_.environment.GetWallTime()}, running->tenant, running->cursor, kSlotsPerSlice,
-        [&](const datapath::ConnectionView& connection) { return running->scan->ShouldDelete(connection); });
-  } else {
-    running->cursor = dependencies_.datapath.ScanConnections(running->tenant, running->cursor, kSlotsPerSlice,
-                                                             [&](const datapath::ConnectionView& connection) {
-                                                               if (connection.is_initiator_local)
-                                                                 running->scan->Visit(connection);
-                                                             });
-  }
-  if (running->cursor != 0) return scans_.splice(scans_.end(), scans_, running);
+void QueryService::AddScan(uint64_t query_id, TenantId tenant, std::unique_ptr<ConnectionScan> scan) {
+  AdmitLargeQuery(tenant);
+  ScheduleScan(std::make_shared<RunningScan>(RunningScan{query_id, tenant, std::move(scan)}));
+}
 
-  const auto answer = std::make_shared<proto::SwitchAnswer>();
-  running->scan->MoveResultTo(*answer);
-  SendAnswer(running->query_id, *answer);
-  // Freeing thousands of records, or a copy of a large policy, takes milliseconds.
+void QueryService::StartDryRun(uint64_t query_id, TenantId tenant, proto::DryRunQuery query) {
+  AdmitLargeQuery(tenant);
+  const auto running = std::make_shared<RunningScan>(RunningScan{query_id, tenant});
+  const auto error = std::make_shared<std::string>();
   dependencies_.environment.RunInBackground(
-      BackgroundQueue::kStorage, [answer, scan = std::shared_ptr<ConnectionScan>(std::move(running->scan))] {}, {});
-  scans_.erase(running);
+      BackgroundQueue::kQuery,
+      [running, error, query = std::move(query), preview = policy::Preview(dependencies_.store)]() mutable {
+        try {
+          preview.Apply(query.deltas());
+          running->scan = MakeDryRunScan(std::move(preview), query.sample_limit());
+        } catch (const policy::InvalidDelta& invalid_delta) {
+          *error = invalid_delta.what();
+        }
+      },
+      [this, running, error](Instant) {
+        if (running->scan) return ScheduleScan(running);
+        FinishLargeQuery(running->query_id, running->tenant,
+                         [error](proto::SwitchAnswer& answer) { answer.set_error(*error); });
+      });
+}
+
+void QueryService::ScheduleScan(const std::shared_ptr<RunningScan>& running) {
+  scheduler_.AddTask(running->tenant, [this, running](Instant now, absl::FunctionRef<bool()> has_time) {
+    for (uint32_t slot_count = 1;; ++slot_count) {
+      const bool has_visited = ScanNextSlot(now, *running);
+      if (running->cursor == 0) break;
+      if (slot_count == kMaxSlotsPerSlice || (has_visited && !has_time())) return false;
+    }
+    FinishLargeQuery(running->query_id, running->tenant, [running](proto::SwitchAnswer& answer) {
+      std::exchange(running->scan, nullptr)->MoveResultTo(answer);
+    });
+    return true;
+  });
+}
+
+// One slot at a time, because each connection needs verdicts, whose cost the tenant chooses. Returns whether the slot
+// had one of the tenant's connections.
+bool QueryService::ScanNextSlot(Instant now, RunningScan& running) {
+  bool has_visited = false;
+  const auto should_delete = [&](const datapath::ConnectionView& connection) {
+    has_visited = true;
+    return running.scan->ShouldDelete(connection);
+  };
+  const auto visit = [&](const datapath::ConnectionView& connection) {
+    has_visited = true;
+    if (connection.is_initiator_local) running.scan->Visit(connection);
+  };
+  datapath::Datapath& datapath = dependencies_.datapath;
+  running.cursor = running.scan->IsDeletion()
+                       ? datapath.DeleteConnections({now, dependencies_.environment.GetWallTime()}, running.tenant,
+                                                    running.cursor, 1, should_delete)
+                       : datapath.ScanConnections(running.tenant, running.cursor, 1, visit);
+  return has_visited;
+}
+
+proto::SwitchAnswer QueryService::MakeEmptyAnswer() const {
+  proto::SwitchAnswer answer;
+  answer.set_host_id(host_id_);
+  answer.set_applied_epoch(dependencies_.store.applied_epoch());
+  return answer;
 }
 
 void QueryService::SendAnswer(uint64_t query_id, proto::SwitchAnswer& answer) const {
-  answer.set_host_id(host_id_);
-  answer.set_applied_epoch(dependencies_.store.applied_epoch());
+  answer.MergeFrom(MakeEmptyAnswer());
   dependencies_.send_answer(query_id, answer.SerializeAsString());
 }
 

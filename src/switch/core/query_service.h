@@ -1,18 +1,18 @@
 // Answers the queries of proto/query.proto without stalling forwarding or edits.
 //
-// A table scan advances one short slice per call, and concurrent scans take turns. A dry run needs a second copy of
-// the tenant's policy: it is built on the storage queue from the policy cache, so edits need not wait for an export.
+// Whatever reads the datapath runs on the forwarding thread, in the QueryScheduler's slices. The rest runs on the query
+// queue: applying a dry run's edit to a policy::Preview, and encoding and freeing large answers.
 #pragma once
 
 #include <functional>
-#include <list>
+#include <map>
 #include <memory>
 #include <string>
 
 #include "switch/core/connection_scan.h"
 #include "switch/core/environment.h"
 #include "switch/core/path_queries.h"
-#include "switch/core/policy_cache.h"
+#include "switch/core/query_scheduler.h"
 #include "switch/pipeline/datapath.h"
 
 namespace epochwall::vswitch {
@@ -23,7 +23,6 @@ class QueryService {
     const policy::Store& store;
     datapath::Datapath& datapath;
     PathQueries& paths;
-    PolicyCache& cache;  // Used only on the storage queue.
     Environment& environment;
     std::function<proto::StatusAnswer(Instant now)> get_status;
     std::function<void(uint64_t query_id, std::string payload)> send_answer;
@@ -32,32 +31,39 @@ class QueryService {
   QueryService(std::string host_id, Dependencies dependencies);
 
   // Exactly one answer follows, inside this call or later.
-  void StartQuery(Instant now, uint64_t query_id, std::string_view payload);
-  bool HasWork() const;
-  void RunSlice(Instant now);
+  void StartQuery(uint64_t query_id, std::string_view payload);
+  bool HasWork() const { return scheduler_.HasWork(); }
+  void RunSlice(Instant now) { scheduler_.RunSlice(now); }
 
  private:
   struct RunningScan {
     uint64_t query_id = 0;
     TenantId tenant{};
-    std::unique_ptr<ConnectionScan> scan;  // Null while a dry run's policy is being built.
+    std::unique_ptr<ConnectionScan> scan;
     uint32_t cursor = 0;
   };
-  using ScanList = std::list<RunningScan>;
 
   // Returns nothing if the answer follows later. Throws std::invalid_argument.
   std::optional<proto::SwitchAnswer> Dispatch(Instant now, uint64_t query_id, proto::SwitchQuery query);
   proto::TraceAnswer AnswerTrace(Instant now, TenantId tenant, const proto::TraceQuery& query) const;
   proto::DropAnswer AnswerDrops(TenantId tenant, const proto::DropQuery& query) const;
-  proto::RuleHitAnswer AnswerRuleHits(TenantId tenant) const;
-  ScanList::iterator AddScan(uint64_t query_id, TenantId tenant, std::unique_ptr<ConnectionScan> scan);
+  // Scans, dry runs and rule hits hold much memory, so a tenant has few at a time. Throws std::invalid_argument.
+  void AdmitLargeQuery(TenantId tenant);
+  // Runs and destroys `fill_answer` on the query queue.
+  void FinishLargeQuery(uint64_t query_id, TenantId tenant, std::function<void(proto::SwitchAnswer&)> fill_answer);
+  void StartRuleHits(uint64_t query_id, TenantId tenant);
+  void AddScan(uint64_t query_id, TenantId tenant, std::unique_ptr<ConnectionScan> scan);
+  void ScheduleScan(const std::shared_ptr<RunningScan>& running);
+  bool ScanNextSlot(Instant now, RunningScan& running);
   void StartDryRun(uint64_t query_id, TenantId tenant, proto::DryRunQuery query);
+  proto::SwitchAnswer MakeEmptyAnswer() const;
   void SendAnswer(uint64_t query_id, proto::SwitchAnswer& answer) const;
   void SendError(uint64_t query_id, const std::string& message) const;
 
   const std::string host_id_;
   const Dependencies dependencies_;
-  ScanList scans_;
+  QueryScheduler scheduler_;
+  std::map<TenantId, size_t> large_query_counts_;
 };
 
 }  // namespace epochwall::vswitch

@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "switch/core/memory_cache_file.h"
 #include "switch/packet/builder.h"
 #include "tests/fixtures/pipeline/test_fleet.h"
 
@@ -25,7 +24,6 @@ constexpr Instant kNow{1h};
 class QueryServiceTest : public testing::Test, public Environment, public datapath::Output {
  protected:
   QueryServiceTest() {
-    cache_.Load();
     proto::Change change;
     change.mutable_put_host()->set_number(kHost);
     change.mutable_put_host()->set_host_id("host");
@@ -38,7 +36,7 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
     AddTenant(kSmallTenant, 3);
   }
 
-  WallTime GetWallTime() override { return WallTime(1h); }
+  WallTime GetWallTime() override { return wall_time_ += clock_step_; }
   void RunInBackground(BackgroundQueue, std::function<void()> work, std::function<void(Instant)> finish) override {
     work();
     if (finish) completions_.push_back(std::move(finish));
@@ -47,11 +45,9 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
   uint8_t* ReserveVm(TenantId, Endpoint, size_t, uint32_t, lease::Lease) override { return discarded_.data(); }
 
   void Apply(const policy::Deltas& deltas) {
-    proto::PolicyUpdate update;
-    update.mutable_position()->set_epoch(store_.applied_epoch() + 1);
-    *update.mutable_deltas() = datapath::testing::AddPlacements(placements_, update.position().epoch(), deltas);
-    datapath_.HandlePolicyChange({kNow, GetWallTime()}, store_.Apply(update.position().epoch(), update.deltas()));
-    cache_.Append(update);
+    const Epoch epoch = store_.applied_epoch() + 1;
+    datapath_.HandlePolicyChange({kNow, GetWallTime()},
+                                 store_.Apply(epoch, datapath::testing::AddPlacements(placements_, epoch, deltas)));
   }
 
   // Both tenants use the same addresses, and both ends of each connection are on this host.
@@ -77,28 +73,31 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
   }
 
   uint64_t Start(const proto::SwitchQuery& query) {
-    service_.StartQuery(kNow, ++last_query_id_, query.SerializeAsString());
+    service_.StartQuery(++last_query_id_, query.SerializeAsString());
     return last_query_id_;
   }
 
   proto::SwitchAnswer Ask(const proto::SwitchQuery& query) {
     const uint64_t query_id = Start(query);
-    for (const auto& finish : std::exchange(completions_, {})) finish(kNow);
-    for (slice_count_ = 0; service_.HasWork(); ++slice_count_) service_.RunSlice(kNow);
+    for (slice_count_ = 0; service_.HasWork() || !completions_.empty(); ++slice_count_) {
+      service_.RunSlice(kNow);
+      for (const auto& finish : std::exchange(completions_, {})) finish(kNow);
+    }
     return answers_.at(query_id);
   }
 
   std::array<uint8_t, 2048> discarded_{};
   std::vector<std::function<void(Instant)>> completions_;
   std::map<uint64_t, proto::SwitchAnswer> answers_;
+  std::vector<uint64_t> answered_query_ids_;
+  WallTime wall_time_{1h};
+  Duration clock_step_{};  // Passes with each reading of the clock.
   uint64_t last_query_id_ = 0;
   size_t slice_count_ = 0;
   policy::testing::PlacementLog placements_;
   policy::Store store_;
   lease::LeaseSet leases_;
   conntrack::MemoryStorage storage_;
-  MemoryCacheFile cache_file_;
-  PolicyCache cache_{cache_file_, "cluster", "host"};
   datapath::Datapath datapath_{{.cluster_id = "cluster", .host_id = "host", .keys = {{}}},
                                store_,
                                leases_,
@@ -107,10 +106,11 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
                                {kNow, WallTime(1h)}};
   PathQueries paths_{store_, datapath_, *this};
   QueryService service_{"host",
-                        {store_, datapath_, paths_, cache_, *this, [](Instant) { return proto::StatusAnswer(); },
+                        {store_, datapath_, paths_, *this, [](Instant) { return proto::StatusAnswer(); },
                          [this](uint64_t query_id, const std::string& payload) {
                            EXPECT_FALSE(answers_.contains(query_id));
                            answers_[query_id].ParseFromString(payload);
+                           answered_query_ids_.push_back(query_id);
                          }}};
 };
 
@@ -151,9 +151,21 @@ TEST_F(QueryServiceTest, DryRunCountsWhatWouldBeCutAndChangesNothing) {
 TEST_F(QueryServiceTest, OneTenantsScansLeaveRoomForAnothers) {
   uint64_t query_id = 0;
   for (int count = 0; count < 100; ++count) query_id = Start(MakeListing(kLargeTenant));
-  EXPECT_THAT(answers_.at(query_id).error(), HasSubstr("too many"));
   EXPECT_EQ(Ask(MakeListing(kSmallTenant)).connections().count(), 3);
+  EXPECT_THAT(answers_.at(query_id).error(), HasSubstr("too many"));
   EXPECT_EQ(answers_.size(), 101);
+}
+
+TEST_F(QueryServiceTest, SlicesEndByTimeAndTenantsTakeTurns) {
+  clock_step_ = 20us;
+  for (int count = 0; count < 8; ++count) Start(MakeListing(kLargeTenant));
+  proto::SwitchQuery drops = MakeListing(kLargeTenant);
+  drops.mutable_drops();
+  for (int count = 0; count < 200; ++count) Start(drops);
+  drops.set_tenant(kSmallTenant);
+  EXPECT_TRUE(Ask(drops).has_drops());
+  EXPECT_LE(std::ranges::find(answered_query_ids_, last_query_id_) - answered_query_ids_.begin(), 10);
+  EXPECT_GT(slice_count_, 8 * kLargeConnectionCount / 10);
 }
 
 TEST_F(QueryServiceTest, MalformedQueriesAreAnsweredWithTheReason) {

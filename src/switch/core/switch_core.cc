@@ -59,7 +59,6 @@ SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& 
                {.store = store_,
                 .datapath = datapath_,
                 .paths = paths_,
-                .cache = cache_,
                 .environment = environment_,
                 .get_status = [this](Instant query_time) { return GetStatus(query_time); },
                 .send_answer = [this](uint64_t query_id,
@@ -192,8 +191,8 @@ void SwitchCore::AddLease(Instant now, lease::Lease lease) {
   datapath_.HandleLease(MakeTime(now));
 }
 
-void SwitchCore::HandleQuery(Instant now, uint64_t query_id, std::string_view payload) {
-  queries_.StartQuery(now, query_id, payload);
+void SwitchCore::HandleQuery(Instant /*now*/, uint64_t query_id, std::string_view payload) {
+  queries_.StartQuery(query_id, payload);
 }
 
 uint64_t SwitchCore::GetConnectionCount() { return datapath_.GetTable().usage().entry_count; }

@@ -273,14 +273,11 @@ std::vector<DropSample> Datapath::ListDrops(TenantId tenant, uint64_t after_sequ
   return stages_->core.drops.ListSamples(tenant, after_sequence);
 }
 
-absl::btree_map<RuleId, uint64_t> Datapath::GetRuleHits(TenantId tenant) const {
-  absl::btree_map<RuleId, uint64_t> hits;
+std::vector<RuleHits> Datapath::ListRuleHits(TenantId tenant) const {
+  std::vector<RuleHits> hits;
   for (const auto& [id, state] : stages_->core.ports.tenants()) {
-    const policy::Scope* scope = stages_->core.context.store.FindScope(id);
-    if (scope == nullptr || (tenant != TenantId{} && tenant != id)) continue;
-    for (const auto& [rule, count] : state.rule_hits) {
-      if (scope->HasRule(rule)) hits[rule] = count;
-    }
+    if (tenant != TenantId{} && tenant != id) continue;
+    for (const auto& [rule, count] : state.rule_hits) hits.push_back({id, rule, count});
   }
   return hits;
 }

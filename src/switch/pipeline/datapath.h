@@ -21,7 +21,6 @@
 #include <span>
 #include <vector>
 
-#include "absl/container/btree_map.h"
 #include "absl/functional/function_ref.h"
 #include "protocol/lease/lease_set.h"
 #include "protocol/policy/store.h"
@@ -82,7 +81,8 @@ class Datapath {
   // The last 64 drops of each tenant, less those up to `after_sequence`; oldest first.
   std::vector<DropSample> ListDrops(TenantId tenant, uint64_t after_sequence) const;
   // Attempts to open a connection that each rule decided. Only the initiator's host counts one.
-  absl::btree_map<RuleId, uint64_t> GetRuleHits(TenantId tenant) const;
+  // In no order, and possibly with deleted rules.
+  std::vector<RuleHits> ListRuleHits(TenantId tenant) const;
 
   // Visits the entries of `tenant` (0: all) in the next `slot_count` slots. Start with `cursor` 0; returns the next
   // cursor, or 0 at the end. Packets may be processed between calls. 2,000 slots take well under a millisecond.

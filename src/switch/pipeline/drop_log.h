@@ -12,12 +12,15 @@ struct Refusal {
   RuleId rule{};               // The denying rule, if one matched.
   Duration timeout{};          // The packet may wait this long, from its arrival, before it is dropped.
   bool may_be_denied = false;  // It would be denied as a new connection, so it waits apart from allowed packets.
+  Duration retry_interval = replica::ReplicatedPort::kAwaitInterval;  // Unless an event causes a replay sooner.
 };
 
 inline constexpr Duration kMaxWait = 2s;
 // For what one round trip brings.
 inline constexpr Duration kAnswerTimeout = 250ms;
 inline constexpr Refusal kRestoreWait{.reason = DropReason::kRestoreTimeout, .timeout = kMaxWait};
+inline constexpr Refusal kClassifierWait{
+    .reason = DropReason::kClassificationLimit, .timeout = kMaxWait, .may_be_denied = true, .retry_interval = 2ms};
 inline constexpr Refusal kHolderWait{.reason = DropReason::kHolderTimeout, .timeout = kMaxWait};
 
 // What is known of a dropped packet.

@@ -23,8 +23,9 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
   const bool is_new = replayed_ == nullptr || replayed_->packet.stage != packet.stage;
   const size_t byte_count = bytes.size() + kOverheadPerPacket;
   Queue& queue = queues_[port];
+  queue.retry_interval = std::min(queue.retry_interval, refusal.retry_interval);
   if (is_new) {
-    Schedule(port, queue, context_.now + replica::ReplicatedPort::kAwaitInterval);
+    Schedule(port, queue, context_.now + refusal.retry_interval);
     size_t& port_byte_count = queue.byte_counts[refusal.may_be_denied];
     size_t& tenant_byte_count = tenant_byte_counts_[tenant][refusal.may_be_denied];
     if (port_byte_count + byte_count > kMaxBytesPerPort || tenant_byte_count + byte_count > kMaxBytesPerTenant) {
@@ -95,6 +96,7 @@ void HoldQueue::ReplayIfDue(absl::FunctionRef<void(const HeldPacket&, packet::By
       queue.cursor = queue.items.begin();
       queue.remaining_count = queue.items.size();
       queue.needs_pass = false;
+      queue.retry_interval = Refusal().retry_interval;
       ++queue.pass;
     }
     for (; budget > 0 && queue.remaining_count > 0; --budget, --queue.remaining_count) {
@@ -113,8 +115,7 @@ void HoldQueue::ReplayIfDue(absl::FunctionRef<void(const HeldPacket&, packet::By
       continue;
     }
     if (queue.remaining_count == 0) queue.earliest_pass = now + kPassIntervalPerPacket * queue.items.size();
-    Schedule(port, queue,
-             queue.remaining_count > 0 || queue.needs_pass ? now : now + replica::ReplicatedPort::kAwaitInterval);
+    Schedule(port, queue, queue.remaining_count > 0 || queue.needs_pass ? now : now + queue.retry_interval);
   }
 }
 

@@ -68,6 +68,7 @@ class HoldQueue {
     ByteCounts byte_counts{};
     Instant due_time = Instant::max();
     Instant earliest_pass = Instant::min();
+    Duration retry_interval = Refusal().retry_interval;  // The shortest since the last pass began.
     bool needs_pass = false;
   };
 

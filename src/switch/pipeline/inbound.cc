@@ -122,6 +122,7 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
 }
 
 void Inbound::ProcessSlowPath(const InboundPacket& packet) {
+  if (packet.port->tenant->classifier.IsThrottled(core_.context.now)) return Refuse(packet, kClassifierWait);
   FlowSlots flow = table_.SelectFlow(core_.tracker.FindAll(*packet.port, packet.key), packet.header.source_port);
   if (const std::optional<Refusal> refusal = TryDeliver(packet, flow)) Refuse(packet, *refusal);
 }

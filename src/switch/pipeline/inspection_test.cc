@@ -61,8 +61,10 @@ TEST_P(InspectionTest, CountsRuleHitsAndSamplesDrops) {
   ASSERT_FALSE(Connect());
 
   const Datapath& datapath = fleet.GetDatapath(client.host_index);
-  EXPECT_EQ(datapath.GetRuleHits(TenantId{1}).at(RuleId{server.GetRuleNumber(kIngress)}), 2);
-  EXPECT_EQ(datapath.GetRuleHits(TenantId{1}).at(RuleId{666}), 1);
+  EXPECT_EQ(std::ranges::count(datapath.ListRuleHits(TenantId{1}),
+                               RuleHits{TenantId{1}, RuleId{server.GetRuleNumber(kIngress)}, 2}),
+            1);
+  EXPECT_EQ(std::ranges::count(datapath.ListRuleHits(TenantId{1}), RuleHits{TenantId{1}, RuleId{666}, 1}), 1);
   const std::vector<DropSample> samples = datapath.ListDrops(TenantId{1}, 0);
   ASSERT_FALSE(samples.empty());
   EXPECT_EQ(GetDropReasonName(samples[0].reason), "policy_denied");

@@ -48,6 +48,33 @@ TEST_P(IsolationTest, DropsSpoofedAndMisdirectedFrames) {
   EXPECT_EQ(fleet.TakeDeliveries().at(0).frame, packet::BuildVmFrame(PortId{server.port}, syn));
 }
 
+// Each verdict must read every rule: their remote groups alternate with the client's.
+TEST_P(IsolationTest, CostlyVerdictsAreSpreadOverTimeAndFollowEdits) {
+  constexpr uint16_t kFlowCount = 300;
+  std::vector changes = {client.PutPort()};
+  for (uint64_t index = 0; index < 5000; ++index) {
+    changes.front().mutable_put_port()->add_security_groups(100'000 + 2 * index);
+    proto::Rule& rule = *changes.emplace_back(server.PutRule(kIngress)).mutable_put_rule();
+    rule.set_number(200'000 + index);
+    rule.set_priority(1);
+    rule.set_remote_security_group(100'001 + 2 * index);
+  }
+  fleet.Commit(1, changes);
+  const auto count_deliveries = [&](Duration duration) {
+    fleet.Run(duration);
+    return fleet.TakeDeliveries().size();
+  };
+  for (uint16_t port = 1; port <= kFlowCount; ++port) Send(client, Build(client, server, {1, port, kTcpSyn}));
+  const size_t early_count = count_deliveries(5ms);
+  EXPECT_LT(early_count, kFlowCount / 2);
+  EXPECT_EQ(early_count + count_deliveries(1s), kFlowCount);
+
+  for (uint16_t port = 1; port <= kFlowCount; ++port) Send(client, Build(client, server, {2, port, kTcpSyn}));
+  EXPECT_EQ(count_deliveries(30ms), kFlowCount);
+  Revoke();
+  EXPECT_FALSE(Passes(client, server, Build(client, server, {3, 1, kTcpSyn})));
+}
+
 TEST_P(IsolationTest, NeverDeliversADatagramWithAFlippedBit) {
   ASSERT_TRUE(Connect());
   Bytes captured;

@@ -179,6 +179,10 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 
 void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   LocalPort& port = *packet.port;
+  if (port.tenant->classifier.IsThrottled(core_.context.now)) {
+    Refuse(packet, kClassifierWait);
+    return;
+  }
   const IpPacket& ip = packet.ip;
   const conntrack::SlotList slots = core_.tracker.FindAll(port, packet.key);
   const PortId remote_port = ChooseRemotePort(core_.context, port, ip, slots);

@@ -48,6 +48,7 @@ void PeerExchange::Process(Endpoint peer, MessageType type, const Message& messa
   LocalPort* port = ports_.Find(message.receiving_port);
   if (port == nullptr) return;
   if (type == MessageType::kVerdictRequest) {
+    if (port->tenant->classifier.IsThrottled(context_.now)) return;
     const packet::Tuple tuple = message.key.ToTuple();
     const VersionedVerdict verdict =
         Classify(context_, *port, tuple, context_.store.FindPort(message.sending_port), message.is_initiator);

@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "switch/pipeline/context.h"
 #include "switch/pipeline/fragments.h"
+#include "switch/pipeline/tenant_classifier.h"
 #include "switch/replica/replicated_port.h"
 
 namespace epochwall::datapath {
@@ -19,6 +20,7 @@ struct Tenant {
   conntrack::Usage usage;
   size_t quota = 0;
   size_t port_count = 0;
+  TenantClassifier classifier;
   absl::flat_hash_map<RuleId, uint64_t> rule_hits;
   size_t rule_hit_prune_size = 0;
   DropCounts drop_counts{};

@@ -33,6 +33,7 @@ enum class DropReason : uint8_t {
   kFragmentOverlap,
   kFragmentTimeout,
   kQueueFull,
+  kClassificationLimit,
   kMalformedTunnel,
   kAuthenticationFailed,
   kNetworkMismatch,
@@ -146,6 +147,14 @@ struct ConnectionView {
   VerdictRecord admission;
   VerdictRecord verdict;  // What the next packet would get.
   uint32_t idle_seconds = 0;
+};
+
+struct RuleHits {
+  bool operator==(const RuleHits&) const = default;
+
+  TenantId tenant{};
+  RuleId rule{};
+  uint64_t count = 0;
 };
 
 struct TraceResult {

@@ -41,6 +41,7 @@ bool Tracker::IsObsolete(const LocalPort& port, Slot slot, const policy::Port* r
 }
 
 bool Tracker::NeedsSweep(const LocalPort& port, Slot slot) const {
+  if (MayResume(slot) && port.tenant->classifier.IsThrottled(context_.now)) return false;  // It needs a verdict.
   if (IsExpired(port, slot)) return true;
   return IsStale(port, slot) &&
          (MayResume(slot) || IsObsolete(port, slot, context_.store.FindPort(table_.GetEntry(slot).remote_port)));

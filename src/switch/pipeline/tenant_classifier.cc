@@ -1,0 +1,38 @@
+#include "switch/pipeline/tenant_classifier.h"
+
+#include "protocol/policy/scope.h"
+
+namespace epochwall::datapath {
+namespace {
+
+constexpr Duration kTimePerVisit = 8ns;
+// Below this a verdict costs about as much as receiving its packet.
+constexpr uint32_t kMinCostlyVisitCount = 512;
+// A tenant's costly verdicts may take a quarter of the thread's time, in bursts of 0.5 ms.
+constexpr int kInverseTimeShare = 4;
+constexpr Duration kBurstCredit = kInverseTimeShare * 500us;
+constexpr size_t kMaxCachedVerdictCount = 7168;  // Fills a table of 8,192 slots, about 1 MB.
+
+}  // namespace
+
+policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Port* initiator,
+                                                 const policy::Port* responder, const policy::Flow& flow) {
+  const auto make_key = [&] {
+    return Key(initiator->id, responder->id, flow.initiator_address, flow.responder_address, flow.protocol,
+               flow.service);
+  };
+  if (!costly_verdicts_.empty() && initiator != nullptr && responder != nullptr) {
+    const auto found = costly_verdicts_.find(make_key());
+    if (found != costly_verdicts_.end() && found->second.last_change == initiator->tenant->last_change()) {
+      return found->second.verdict;
+    }
+  }
+  const policy::Verdict verdict = policy::ComputeVerdict(initiator, responder, flow);
+  if (verdict.visit_count < kMinCostlyVisitCount || initiator == nullptr || responder == nullptr) return verdict;
+  ready_time_ = std::max(ready_time_, now - kBurstCredit) + kTimePerVisit * kInverseTimeShare * verdict.visit_count;
+  if (costly_verdicts_.size() >= kMaxCachedVerdictCount) costly_verdicts_.clear();
+  costly_verdicts_[make_key()] = {verdict, initiator->tenant->last_change()};
+  return verdict;
+}
+
+}  // namespace epochwall::datapath

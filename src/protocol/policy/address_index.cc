@@ -16,8 +16,8 @@ uint64_t HashPrefix(NetworkId network, const IpPrefix& prefix) {
 
 }  // namespace
 
-bool AddressIndex::Owner::Precedes(const Owner& other) const {
-  return other.port && (!port || GetRank(*port) < GetRank(*other.port));
+bool AddressIndex::Owner::RanksBelow(const Owner& other) const {
+  return other.port && (!port || GetRank(*port) > GetRank(*other.port));
 }
 
 const Port* AddressIndex::Find(NetworkId network, const IpAddress& address) const {
@@ -48,11 +48,16 @@ void AddressIndex::Update(std::span<const Port* const> removed, std::span<const 
 
 const Port* AddressIndex::FindOwner(NetworkId network, const IpPrefix& prefix) const {
   const uint64_t hash = HashPrefix(network, prefix);
-  const Port* receiver = nullptr;
+  const auto is_owner = [&](const Port& port) {
+    return port.network == network && std::ranges::find(port.addresses, prefix) != port.addresses.end();
+  };
+  const Owner* const last = owners_.FindNearest(hash);
+  if (last == nullptr || last->hash != hash) return nullptr;
+  if (is_owner(*last->port)) return last->port;
+  const Port* receiver = nullptr;  // Two prefixes have this hash.
   owners_.VisitFrom({hash, nullptr}, [&](const Owner& owner) {
-    if (owner.hash != hash) return false;
-    if (owner.port->network == network && std::ranges::count(owner.port->addresses, prefix) > 0) receiver = owner.port;
-    return receiver == nullptr;
+    if (owner.hash == hash && is_owner(*owner.port)) receiver = owner.port;
+    return owner.hash == hash;
   });
   return receiver;
 }

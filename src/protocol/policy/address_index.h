@@ -22,11 +22,12 @@ class AddressIndex {
  private:
   // A tenant can own millions of addresses, so an entry has only a hash of the network and the prefix.
   struct Owner {
-    bool operator<(const Owner& other) const { return hash != other.hash ? hash < other.hash : Precedes(other); }
-    bool Precedes(const Owner& other) const;
+    bool operator<(const Owner& other) const { return hash != other.hash ? hash < other.hash : RanksBelow(other); }
+    friend bool operator<(uint64_t key, const Owner& owner) { return key < owner.hash; }
+    bool RanksBelow(const Owner& other) const;
 
     uint64_t hash;
-    const Port* port;  // Null, before all others, in a key to search from.
+    const Port* port;  // Null, below all others, in a key to search from.
   };
 
   const Port* FindOwner(NetworkId network, const IpPrefix& prefix) const;

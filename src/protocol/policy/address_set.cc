@@ -56,6 +56,14 @@ void AddressSetEdit::AddPrefix(const IpPrefix& prefix, bool is_removal) {
   }
 }
 
+bool AddressSetEdit::TryMerge(const AddressSetEdit& later) {
+  if ((!v4.added.empty() && !later.v4.removed.empty()) || (!v6.added.empty() && !later.v6.removed.empty()))
+    return false;
+  v4.Append(later.v4);
+  v6.Append(later.v6);
+  return true;
+}
+
 bool AddressSet::Search(const IpAddress& address) const {
   const auto accept = [](const auto& /*member*/) { return true; };
   return address.family == IpFamily::kV4 ? SearchRanges(v4_.root(), static_cast<uint32_t>(address.low), accept)

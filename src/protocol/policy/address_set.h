@@ -61,6 +61,8 @@ bool SearchRanges(const Node& node, const Integer& address, const Function& visi
 // A prefix that is both removed and added stays.
 struct AddressSetEdit {
   void AddPrefix(const IpPrefix& prefix, bool is_removal);
+  // Returns false, with no effect, if `later` could remove what this adds.
+  bool TryMerge(const AddressSetEdit& later);
 
   SetEdit<AddressRange<uint32_t>> v4;
   SetEdit<AddressRange<absl::uint128>> v6;

@@ -32,7 +32,9 @@ void DecodeMember(std::string_view bytes, bool is_removal, AddressSetEdit& edit)
 }
 
 void AddAddressSetEdit(uint64_t number, AddressSetEdit step, ScopeEdit& edit) {
-  edit.address_groups[DecodeId<uint64_t>("address_group.number", number)].steps.push_back(std::move(step));
+  std::vector<AddressSetEdit>& steps = edit.address_groups[DecodeId<uint64_t>("address_group.number", number)].steps;
+  // A large edit arrives in many parts, each of which could rebuild most of the group's nodes.
+  if (steps.empty() || !steps.back().TryMerge(step)) steps.push_back(std::move(step));
 }
 
 Endpoint DecodeEndpoint(std::string_view field, const std::string& text) {

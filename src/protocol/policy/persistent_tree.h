@@ -52,11 +52,17 @@ class PersistentTree {
   bool empty() const { return root_.count == 0; }
 
   const Item* Find(const Key& key) const {
+    const Item* const item = FindNearest(key);
+    return item == nullptr || GetKey(*item) < key || key < GetKey(*item) ? nullptr : item;
+  }
+
+  // The last item whose key is at most `key`, or else the first item. Null if there is none.
+  template <typename SearchKey>
+  const Item* FindNearest(const SearchKey& key) const {
     if (empty()) return nullptr;
     const Node* node = &root_;
     while (!node->is_leaf()) node = &node->children()[FindFloor(node->children(), key)];
-    const Item& item = node->items()[FindFloor(node->items(), key)];
-    return GetKey(item) < key || key < GetKey(item) ? nullptr : &item;
+    return &node->items()[FindFloor(node->items(), key)];
   }
 
   // In ascending order. Visiting ends, and returns false, as soon as `visit` returns false.
@@ -91,8 +97,8 @@ class PersistentTree {
   static const Key& GetKey(const Node& node) { return node.first_key; }
 
   // The index of the last element whose key is at most `key`, or 0.
-  template <typename Element>
-  static size_t FindFloor(std::span<const Element> elements, const Key& key) {
+  template <typename Element, typename SearchKey>
+  static size_t FindFloor(std::span<const Element> elements, const SearchKey& key) {
     size_t base = 0;
     for (size_t count = elements.size(); count > 1; count -= count / 2) {
       base += count / 2 * size_t{!(key < GetKey(elements[base + count / 2]))};  // A branch would be mispredicted.

@@ -18,6 +18,10 @@ void SortAndDeduplicate(Items& items) {
 template <typename Item>
 struct SetEdit {
   size_t size() const { return removed.size() + added.size(); }
+  void Append(const SetEdit& other) {
+    removed.insert(removed.end(), other.removed.begin(), other.removed.end());
+    added.insert(added.end(), other.added.begin(), other.added.end());
+  }
 
   // An item in both lists stays.
   template <typename Set>

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "protocol/policy/partial_parse.h"
 #include "tests/fixtures/policy/changes.h"
 
 namespace epochwall::policy {
@@ -132,6 +133,31 @@ void EditOneRule(benchmark::State& state) {
   ApplyInTurn(state, store, {MakeDeltas(kTenant, {removal}), MakeDeltas(kTenant, {put})});
 }
 BENCHMARK(EditOneRule)->Arg(10)->Arg(1000)->Arg(10000)->Unit(benchmark::kMicrosecond);
+
+// Adds and removes, in turn, the most that one request may: 200,000 addresses (argument 0) or 5,000 rules (1).
+void EditInBulk(benchmark::State& state) {
+  Store store;
+  store.Apply(1, MakeTenant(100, 50000, 20, 0));
+  std::mt19937 random(1);
+  std::vector<proto::Change> additions = {testing::UpdateGroup(kAddressGroup, {})}, removals = additions;
+  for (int count = 0; state.range(0) == 0 && count < 200000; ++count) {
+    const std::string member = EncodeAddress(kFirstAddress + 2 * count);  // The controller sorts them.
+    additions[0].mutable_update_address_group()->add_added(member);
+    removals[0].mutable_update_address_group()->add_removed(member);
+  }
+  for (int count = 0; state.range(0) == 1 && count < 5000; ++count) {
+    additions.emplace_back(MakeRule(random() % 50000, 10, proto::Rule::INGRESS))
+        .mutable_put_rule()
+        ->set_number(1 + count);
+    removals.emplace_back().set_delete_rule(1 + count);
+  }
+  std::vector<Deltas> updates;
+  for (const auto* changes : {&additions, &removals}) {
+    ParseDeferredDelta(MakeDeltas(kTenant, *changes)[0].SerializeAsString(), *updates.emplace_back().Add());
+  }
+  ApplyInTurn(state, store, updates);
+}
+BENCHMARK(EditInBulk)->Arg(0)->Arg(1)->Unit(benchmark::kMillisecond);
 
 // Arguments: ports, rules per direction, prefixes.
 void LoadSnapshot(benchmark::State& state) {

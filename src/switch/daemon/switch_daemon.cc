@@ -1,5 +1,7 @@
 #include "switch/daemon/switch_daemon.h"
 
+#include <malloc.h>
+
 #include "absl/strings/str_join.h"
 #include "common/crypto.h"
 #include "common/files.h"
@@ -120,6 +122,7 @@ void SwitchDaemon::CreateCore() {
   SwitchCore::Options options = options_;
   if (imported_entries_) options.datapath.imported_entries = std::move(*imported_entries_);
   core_.emplace(BootClock::now(), options, SwitchCore::Dependencies{segment_, cache_file_, io_, links_, *this});
+  malloc_trim(0);  // Loading frees about a third as much as the policy takes, which glibc would keep.
   if (std::exchange(imported_entries_, std::nullopt)) RemoveStateFileAfterImport();
 }
 

@@ -138,7 +138,7 @@ void PacketIo::Maintain(Instant now) {
   cleanup_time_ = now + kCleanupInterval;
   scheduler_.EraseIdleAccounts(now);
   tunnel_output_.CloseIdleSockets();
-  vm_output_.listeners().ClearCache();
+  vm_output_.ClearCaches();
 }
 
 void PacketIo::MarkReadable(Link& link, size_t queue_index) {
@@ -177,9 +177,15 @@ void PacketIo::RunPass() {
 
 Instant PacketIo::RunTurn(Instant now) {
   const FairScheduler::Turn turn = scheduler_.TakeTurn(now);
-  if (turn.is_heavy && turn.account != kPeerMessageAccount && tunnel_output_.IsBulkDue(now)) {
-    scheduler_.AddSource(turn.account, turn.source, /*is_first=*/true);
-    return RunChargedSend(now, [&] { tunnel_output_.SendBulkSlice(); });
+  if (turn.is_heavy && turn.account != kPeerMessageAccount) {
+    if (tunnel_output_.IsBulkDue(now)) {
+      scheduler_.AddSource(turn.account, turn.source, /*is_first=*/true);
+      return RunChargedSend(now, [&] { tunnel_output_.SendBulkSlice(); });
+    }
+    if (turn.account != vm_output_.heavy_account()) {
+      now = RunChargedSend(now, [&] { vm_output_.Flush(); });
+      vm_output_.SetHeavyAccount(turn.account);
+    }
   }
   ReadSource(now, turn);
   return ProcessDatagrams(now, turn);
@@ -215,6 +221,7 @@ Instant PacketIo::ProcessDatagrams(Instant start_time, const FairScheduler::Turn
     schedule_time_ = now;  // The loop's other handlers are slow, and must not starve forwarding.
   }
   deferral_count_ = 0;
+  const Duration earlier_flush_time = vm_output_.EstimateFlushTime();
   if (turn.is_heavy) tunnel_output_.SetHeavyTenant(turn.account);
   if (turn.source.link == PacketSource::Link::kTunnel) {
     processor_.ProcessTunnelDatagrams(now, datagrams_);
@@ -226,7 +233,8 @@ Instant PacketIo::ProcessDatagrams(Instant start_time, const FairScheduler::Turn
   now = BootClock::now();
   scheduler_.ChargeTime(now, turn.account, now - start_time);
   if (turn.source.link != PacketSource::Link::kTun) {
-    GetLink(turn.source).sockets.RecordBatchTime(turn.source.index, now - start_time);
+    const Duration flush_time = vm_output_.EstimateFlushTime() - earlier_flush_time;
+    GetLink(turn.source).sockets.RecordBatchTime(turn.source.index, now - start_time + flush_time);
   }
   if (vm_output_.IsFull()) now = RunChargedSend(now, [&] { vm_output_.Flush(); });
   if (tunnel_output_.IsPromptQueueFull()) now = RunChargedSend(now, [&] { tunnel_output_.FlushPromptQueue(); });

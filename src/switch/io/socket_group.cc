@@ -15,7 +15,7 @@ using datapath::kUnknownTenant;
 // Less than the smallest receive buffer holds, so no overflow comes without such a backlog.
 constexpr uint64_t kMinBacklog = 128;
 constexpr uint64_t kBacklogPerOverflowCheck = 4096;
-constexpr Duration kMaxBatchTime = 400us;
+constexpr Duration kMaxBatchTime = 500us;
 constexpr Duration kRetryDelay = 10s;
 
 uint64_t GetBacklogUnits(const Datagram& datagram) { return 1 + datagram.bytes.size() / 1024; }
@@ -97,7 +97,7 @@ void SocketGroup::RecordBatchTime(size_t queue_index, Duration time) {
   Queue& queue = *queues_[queue_index];
   const size_t limit = time > kMaxBatchTime ? queue.receiver.message_count() * kMaxBatchTime.count() / time.count()
                                             : queue.message_limit + 1;
-  queue.message_limit = std::clamp<size_t>(limit, 2, UdpReceiver::kMaxMessageCount);
+  queue.message_limit = std::clamp<size_t>(limit, 1, UdpReceiver::kMaxMessageCount);
 }
 
 void SocketGroup::TrackBacklog(Instant now, Queue& queue, std::span<const Datagram> datagrams, bool has_more) {

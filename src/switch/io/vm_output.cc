@@ -4,8 +4,15 @@
 #include "switch/packet/tunnel.h"
 
 namespace epochwall::vswitch {
+namespace {
 
 using datapath::DropReason;
+
+constexpr Duration kMaxFlushTime = 400us;
+// Smaller batches would raise the time per frame, which would make them smaller still.
+constexpr int64_t kMinTimedFrameCount = 64;
+
+}  // namespace
 
 // The VM link's frames are smaller than the tunnel's datagrams.
 VmOutput::VmOutput(const FileDescriptor& socket, TunPorts& tun_ports, FairScheduler& scheduler,
@@ -19,8 +26,34 @@ VmOutput::VmOutput(const FileDescriptor& socket, TunPorts& tun_ports, FairSchedu
                       .listener = this,
                       .has_receiver = [this](Endpoint address) { return listeners_.HasRecentListener(address); }}) {}
 
-// Once the deadline has passed, the rest of the batch is voided too, so the frames stay in order.
+bool VmOutput::IsFull() const {
+  return queue_.IsFull() || tun_ports_.IsFull() ||
+         (frame_count_ >= kMinTimedFrameCount && EstimateFlushTime() >= kMaxFlushTime);
+}
+
+void VmOutput::SetHeavyAccount(TenantId account) {
+  other_frame_times_[std::exchange(heavy_account_, account)] = frame_time_;
+  frame_time_ = other_frame_times_.try_emplace(account, frame_time_).first->second;
+}
+
+void VmOutput::ClearCaches() {
+  other_frame_times_.clear();
+  listeners_.ClearCache();
+}
+
 void VmOutput::Flush() {
+  if (const int64_t frame_count = frame_count_; frame_count >= kMinTimedFrameCount) {
+    const Instant start_time = BootClock::now();
+    SendFrames();
+    frame_time_ = (BootClock::now() - start_time) / frame_count;
+  } else {
+    SendFrames();
+  }
+  frame_count_ = 0;
+}
+
+// Once the deadline has passed, the rest of the batch is voided too, so the frames stay in order.
+void VmOutput::SendFrames() {
   while (!grants_.empty()) {
     const Instant deadline = std::exchange(deadline_, Instant::max());
     queue_.SetDeadline(deadline);

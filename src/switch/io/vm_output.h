@@ -2,6 +2,9 @@
 //
 // The DeliveryGuard voids a whole batch at its earliest deadline. Every voided frame is then judged by itself: it is
 // sent again if its own lease, or a later one for its epoch, is still valid, and is a counted drop otherwise.
+//
+// A frame takes from 40 ns, in a GSO message to a socket with GRO, to 4 us, into a TUN device. So a heavy tenant's
+// batch is limited by how long its frames took last time.
 #pragma once
 
 #include <vector>
@@ -25,12 +28,19 @@ class VmOutput final : private SendListener {
       grants_.push_back({tenant, lease});
       deadline_ = std::min(deadline_, lease.expiry);
     }
+    ++frame_count_;
     const uint32_t tag = grants_.size() - 1;
     return udp_address == Endpoint{} ? tun_ports_.Reserve(size, tag)
                                      : queue_.Reserve(udp_address, size, flow_hash, tag);
   }
   void Flush();
-  bool IsFull() const { return queue_.IsFull() || tun_ports_.IsFull(); }
+  bool IsFull() const;
+
+  // The account whose frames dominate the batches from now on.
+  void SetHeavyAccount(TenantId account);
+  TenantId heavy_account() const { return heavy_account_; }
+  Duration EstimateFlushTime() const { return frame_count_ * frame_time_; }
+  void ClearCaches();
 
   ListenerProbe& listeners() { return listeners_; }
   const SendCounters& udp_counters() const { return udp_counters_; }
@@ -49,6 +59,7 @@ class VmOutput final : private SendListener {
     packet::Bytes bytes;
   };
 
+  void SendFrames();
   void HandleSent(uint32_t tag, Endpoint destination, size_t packet_count) override;
   void HandleUnsent(const OutgoingPacket& packet, SendResult result) override;
   SendCounters& GetCounters(Endpoint udp_address) { return udp_address == Endpoint{} ? tun_counters_ : udp_counters_; }
@@ -62,6 +73,10 @@ class VmOutput final : private SendListener {
   std::vector<Grant> grants_;  // Indexed by the frames' tags.
   Instant deadline_ = Instant::max();
   std::vector<VoidedFrame> voided_frames_;
+  int64_t frame_count_ = 0;
+  TenantId heavy_account_{};
+  Duration frame_time_{};  // Of that account.
+  absl::flat_hash_map<TenantId, Duration> other_frame_times_;
   SendCounters udp_counters_;
   SendCounters tun_counters_;
 };

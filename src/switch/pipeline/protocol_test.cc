@@ -121,12 +121,23 @@ TEST_P(TcpTest, SynAckMustAcknowledgeTheSynOrItsData) {
 
 TEST_P(TcpTest, SimultaneousOpenPassesBothSynAcks) {
   AllowReverse();
-  for (const uint8_t flags : {kTcpSyn, kTcpSynAck, kTcpSynAck, kTcpAck}) {
+  for (const uint8_t flags : {kTcpSyn, kTcpSynAck, kTcpSynAck, kTcpSyn, kTcpSynAck, kTcpAck}) {
     Send(client, Build(client, server, {kClientPort, kServerPort, flags, 100, 501}));
     Send(server, Build(server, client, {kServerPort, kClientPort, flags, 500, 101}));
     fleet.Run(30ms);
     EXPECT_EQ(fleet.TakeDeliveries().size(), 2) << int{flags};
   }
+}
+
+TEST_P(TcpTest, AnswerToEarlierSynDoesNotUndoWaitingReversal) {
+  Handshake();
+  AllowReverse();
+  fleet.Run(200ms);
+  ASSERT_TRUE(SendToServer(kTcpSyn, 200, 0));
+  ASSERT_TRUE(SendToClient(kTcpSyn, 700, 0));
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kPush; });
+  EXPECT_FALSE(SendToServer(kTcpSynAck, 300, 701));
+  EXPECT_FALSE(SendToClient(kTcpSynAck, 600, 201));
 }
 
 TEST_P(TcpTest, SynMayBeRefusedOrChallengedButAdmitsNoData) {

@@ -232,6 +232,20 @@ TEST_P(RecoveryTest, ReplacesAHolderThatIsSilentForFiveMinutesOrDrains) {
   EXPECT_EQ(ListHolders(0).size(), 3);
 }
 
+EPOCHWALL_FLEET_SUITE(TentativeEntryTest, !scenario.is_tcp && !scenario.is_same_host);
+
+TEST_P(TentativeEntryTest, ConfirmationAfterRestoreIsReplicatedBeforeSameHostDelivery) {
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kConfirmation; });
+  ASSERT_TRUE(PassesToServer());
+  Migrate(client, server.host_index);
+  fleet.Run(500ms);
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kPush; });
+  EXPECT_FALSE(PassesToClient());
+  CutTunnels({});
+  fleet.Run(200ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+}
+
 EPOCHWALL_FLEET_SUITE(SameHostTest, scenario.is_same_host);
 
 TEST_P(SameHostTest, OpenNeedsTwoHoldersOrTheirDelisting) {

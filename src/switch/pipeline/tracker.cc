@@ -192,12 +192,16 @@ std::optional<Refusal> Tracker::CreateConnection(LocalPort& port, const HashedKe
   return std::nullopt;
 }
 
-std::optional<Refusal> Tracker::NoteSyn(LocalPort& port, const HashedKey& key, FlowSlots& flow, const NewEntry& note,
+std::optional<Refusal> Tracker::NoteSyn(LocalPort& port, const HashedKey& key, FlowSlots& flow, NewEntry note,
                                         size_t payload_size) {
   const EntryType type = (note.flags & Entry::kInitiator) != 0 ? EntryType::kSentSyn : EntryType::kReceivedSyn;
   if (auto refusal = CheckAdmission(context_.now)) return refusal;
   if (flow[EntryType::kConnection] == kNoSlot && !port.replicas->AwaitRestore(key.key)) return kRestoreWait;
   if (auto refusal = flow[type] == kNoSlot ? CheckCapacity(port) : std::nullopt) return refusal;
+  // A retransmission belongs to the same open.
+  if (flow[type] != kNoSlot && table_.GetEntry(flow[type]).sequence_or_id == note.sequence_or_id) {
+    note.flags |= table_.GetEntry(flow[type]).flags & Entry::kSimultaneousOpen;
+  }
   DeleteNote(port, flow, type);
   if (auto refusal = Insert(port, key, flow, type, note)) return refusal;
   table_.GetEntry(flow[type]).version = payload_size;
@@ -209,6 +213,13 @@ std::optional<Refusal> Tracker::CompleteHandshake(LocalPort& port, const HashedK
   const bool is_initiator = sender == Sender::kRemote;
   const Slot note = flow[is_initiator ? EntryType::kSentSyn : EntryType::kReceivedSyn];
   const Slot& slot = flow[EntryType::kConnection];
+  // In a simultaneous open the received SYN stays noted, because it identifies the other VM's SYN-ACK.
+  const Slot received_syn = flow[EntryType::kReceivedSyn];
+  if (received_syn != kNoSlot && flow[EntryType::kSentSyn] != kNoSlot) {
+    table_.GetEntry(received_syn).flags |= Entry::kSimultaneousOpen;
+  }
+  // Before any wait, so that an answer to the VM's earlier SYN cannot undo a reversal.
+  if (!is_initiator) DeleteNote(port, flow, EntryType::kSentSyn);
   if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator() != is_initiator) {
     const unsigned flags = Entry::kConfirmed | (is_initiator ? Entry::kInitiator : 0);
     if (auto refusal =
@@ -221,11 +232,8 @@ std::optional<Refusal> Tracker::CompleteHandshake(LocalPort& port, const HashedK
   }
   table_.GetProvenance(slot) = table_.GetProvenance(note);
   conntrack::TrackHandshake(table_.GetEntry(slot), sender, syn_ack);
-  // In a simultaneous open the received SYN stays noted, because it identifies the other VM's SYN-ACK.
-  if (const Slot received_syn = flow[EntryType::kReceivedSyn]; received_syn != kNoSlot) {
-    Entry& received = table_.GetEntry(received_syn);
-    if (flow[EntryType::kSentSyn] != kNoSlot) received.flags |= Entry::kSimultaneousOpen;
-    if (!received.HasAny(Entry::kSimultaneousOpen)) DeleteNote(port, flow, EntryType::kReceivedSyn);
+  if (received_syn != kNoSlot && !table_.GetEntry(received_syn).HasAny(Entry::kSimultaneousOpen)) {
+    DeleteNote(port, flow, EntryType::kReceivedSyn);
   }
   DeleteNote(port, flow, EntryType::kSentSyn);
   return std::nullopt;
@@ -240,7 +248,7 @@ void Tracker::ConfirmEntry(LocalPort& port, Slot slot, uint32_t id) {
   Entry& entry = table_.GetEntry(slot);
   if (entry.HasAny(Entry::kConfirmed) || entry.sequence_or_id != id) return;
   table_.MarkChanged(*port.partition, slot);
-  entry.flags |= Entry::kConfirmed;
+  entry.flags = (entry.flags | Entry::kConfirmed) & ~Entry::kReplicated;
 }
 
 }  // namespace epochwall::datapath

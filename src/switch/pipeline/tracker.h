@@ -61,7 +61,7 @@ class Tracker {
   // Replaces a connection that has the opposite orientation.
   std::optional<Refusal> CreateConnection(LocalPort& port, const HashedKey& key, FlowSlots& flow,
                                           const NewEntry& entry);
-  std::optional<Refusal> NoteSyn(LocalPort& port, const HashedKey& key, FlowSlots& flow, const NewEntry& note,
+  std::optional<Refusal> NoteSyn(LocalPort& port, const HashedKey& key, FlowSlots& flow, NewEntry note,
                                  size_t payload_size);
   // Creates or restarts the connection of a SYN-ACK that answers the flow's note.
   std::optional<Refusal> CompleteHandshake(LocalPort& port, const HashedKey& key, FlowSlots& flow,

@@ -1,0 +1,167 @@
+// The model's data: one tuple between two ports, which are numbered 0 and 1.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace epochwall::model {
+
+// The type of every field, so that structs have no padding and can be hashed as bytes.
+using Value = int16_t;
+
+inline constexpr int kMaxHostCount = 5;
+template <typename T>
+using ByHost = std::array<T, kMaxHostCount>;
+template <typename T>
+using ByPort = std::array<T, 2>;
+
+// Orientations are bit masks: bit N means that port N is the opener.
+inline constexpr Value kBothOpeners = 3;
+constexpr Value GetOpener(int port) { return 1 << port; }
+
+// All fields but `host` are epochs, or 0.
+struct Placement {
+  bool operator==(const Placement&) const = default;
+
+  Value host = 0;
+  Value binding = 0;
+  ByHost<Value> listed_since{};  // Of the effective holders.
+  Value epoch = 0;               // Of the last change.
+};
+
+struct Policy {
+  Value allowed_openers = 0;
+  ByPort<Placement> placements{};
+};
+
+enum EntryStatus : Value { kAbsent, kTentative, kConfirmed };
+
+struct Entry {
+  bool operator==(const Entry&) const = default;
+
+  Value opener = 0;
+  EntryStatus status = kAbsent;
+  Value id = 0;
+  Value opener_id = 0;  // Of the UDP opener's entry, which the responder echoes.
+};
+
+// A port's host has one for each holder.
+struct Stream {
+  Value listing = 0;
+  Value is_read = false;
+  Value nonce = 0;
+  Value token = 0;
+  Value sequence = 0;
+  Value is_acknowledged = false;
+  Value stored_openers = 0;  // What the holder may still store.
+  Entry pushed;
+};
+
+// What a partition has only while its port is bound to the host.
+struct Table {
+  Value binding = 0;
+  Value placement_epoch = 0;  // Of the committed placement that the streams follow.
+  Value is_entry_unreplicated = false;
+  // The notes of SYNs.
+  Value sent_isn = 0;
+  Value received_isn = 0;
+  // The entry's orientation is allowed at this stamp, at which the other port has this binding.
+  Value adopted_stamp = 0;
+  Value adopted_binding = 0;
+  ByHost<Stream> streams{};
+};
+
+// All that a host stores for a port. Its one entry is the table's or the replica's.
+struct Partition {
+  Entry entry;
+  Value listing = 0;
+  Table table;
+  // Of the stream that writes to the replica.
+  Value token = 0;
+  Value sequence = 0;
+};
+
+struct Host {
+  Value applied_epoch = 0;
+  Value start_epoch = 0;
+  Value is_cut_off = false;
+  ByPort<Entry> files{};  // Only for Variant::kImportFile.
+  ByPort<Partition> partitions{};
+};
+
+enum SocketState : Value { kClosed, kSynSent, kSynReceived, kEstablished };
+
+struct Vm {
+  Value host = 0;
+  SocketState state = kClosed;
+  Value local_isn = 0;
+  Value remote_isn = 0;
+  Value opener = 0;
+  Value received_count = 0;
+};
+
+enum Kind : Value {
+  // From port to port.
+  kSyn,
+  kSynAck,
+  kData,
+  kEmptyAck,
+  kReset,
+  kRefusal,  // A RST that acknowledges a SYN.
+  kConfirmation,
+  // From a port's host to a holder.
+  kOpen,
+  kPush,
+  // And back.
+  kSnapshot,
+  kPushAck,
+  kRejection,
+};
+
+struct Message {
+  bool operator==(const Message&) const = default;
+
+  Kind kind{};
+  Value port = 0;   // A packet's source.
+  Value owner = 0;  // The host that acts for `port`.
+  Value holder = 0;
+  Value binding = 0;
+  Value target_binding = 0;
+  Value listing = 0;
+  Value stamp = 0;
+  Value stamped_openers = 0;  // Allowed at `stamp`.
+  Value nonce = 0;
+  Value token = 0;
+  // A segment carries both initial sequence numbers, which identify its connection.
+  Value sequence = 0;
+  Value acknowledgement = 0;
+  Entry entry;
+  // No switch reads the rest.
+  Value true_openers = 0;
+  Value recorded_openers = 0;  // The last that the sender's end recorded.
+  Value flow_number = 0;
+  Value sender_had_entry = false;
+  Value is_sender_established = false;
+};
+
+inline constexpr Value kStrayAcknowledgement = -1;
+
+// The entry that an end is required to retain.
+struct Retention {
+  Value id = 0;
+  EntryStatus status = kAbsent;
+  Value is_in_flow = false;
+  Value has_seen_fault = false;
+  Value must_survive_wipe = false;
+};
+
+struct Oracle {
+  Value opener = 0;  // Of the UDP flow, while either end is in it.
+  Value possible_openers = 0;
+  Value flow_number = 0;
+  Value is_ambiguous = false;  // A late duplicate was admitted.
+  ByPort<Value> last_recorded_openers{};
+  ByPort<Retention> retentions{};
+};
+
+}  // namespace epochwall::model

@@ -1,0 +1,165 @@
+// Partitions, placements and replication.
+#include <algorithm>
+
+#include "world.h"
+
+namespace epochwall::model {
+
+using enum Variant;
+
+bool World::IsRestored(const Table& table) {
+  return table.placement_epoch &&
+         std::ranges::all_of(table.streams, [](const Stream& stream) { return !stream.listing || stream.is_read; });
+}
+
+bool World::HasTombstone(const Table& table, Value openers) {
+  return std::ranges::any_of(table.streams, [&](const Stream& stream) { return stream.stored_openers & openers; });
+}
+
+// Whether `host` has been the port's host or holder ever since it last updated `partition`.
+bool World::IsListed(const Partition& partition, const Placement& placement, int host) {
+  const Value since = placement.listed_since[host];
+  return partition.table.binding == placement.binding ||
+         (since && since <= std::max(partition.table.binding, partition.listing));
+}
+
+// A restored entry counts as replicated.
+bool World::IsReplicated(Partition& partition) {
+  Table& table = partition.table;
+  const auto acknowledged_count = std::ranges::count_if(
+      table.streams, [&](const Stream& stream) { return stream.is_acknowledged && stream.pushed == partition.entry; });
+  if (acknowledged_count >= std::min<ptrdiff_t>(2, std::ranges::count_if(table.streams, &Stream::listing))) {
+    table.is_entry_unreplicated = false;
+  }
+  return !table.is_entry_unreplicated;
+}
+
+void World::ApplyEpoch(int host, Value epoch) {
+  if (epoch < std::max<int>({1, hosts_[host].applied_epoch, hosts_[host].start_epoch}) || hosts_[host].is_cut_off)
+    return;
+  for (const int port : {0, 1}) ApplyPlacement(host, port, log_[epoch].placements[port]);
+  hosts_[host].applied_epoch = epoch;
+}
+
+void World::ApplyPlacement(int host, int port, const Placement& placement) {
+  Partition& partition = hosts_[host].partitions[port];
+  Table& table = partition.table;
+  const Value binding = placement.host == host ? placement.binding : 0;
+  if (!IsListed(partition, placement, host)) {
+    partition = {variant_ == (table.binding ? kKeepTable : kKeepReplica) ? partition.entry : Entry{}};
+  }
+  if (table.binding != binding) {
+    partition = {variant_ == kSkipHandover && table.binding ? Entry{} : partition.entry, partition.listing, {binding}};
+    if (variant_ == kImportFile && !hosts_[host].applied_epoch) partition.entry = hosts_[host].files[port];
+  }
+  if (!binding) partition.listing = placement.listed_since[host];
+  // A holder follows every applied epoch. The port's host waits for the commit, since its successor may start earlier.
+  if (!binding || (placement.epoch > committed_epoch_ && variant_ != kUncommittedPlacement)) return;
+  table.placement_epoch = placement.epoch;
+  for (int holder = 0; holder < host_count_; ++holder) {
+    const Value since = holder != host ? placement.listed_since[holder] : 0;
+    const bool had_other_writer = since < binding || since <= hosts_[host].start_epoch || variant_ == kStaleStartEpoch;
+    if (table.streams[holder].listing != since) table.streams[holder] = {since, !had_other_writer};
+  }
+}
+
+void World::SyncHolder(Value owner, Value port, Value holder) {
+  Partition& partition = hosts_[owner].partitions[port];
+  Stream& stream = partition.table.streams[holder];
+  if (!stream.listing) return;
+  if (!stream.nonce) stream.nonce = ++last_id_;
+  if (stream.token && stream.pushed != partition.entry) {
+    stream.pushed = partition.entry;
+    stream.stored_openers |= partition.entry.opener;
+    stream.is_acknowledged = false;
+    ++stream.sequence;
+  }
+  const bool has_no_effect =
+      stream.token && stream.is_acknowledged && hosts_[holder].partitions[port].token == stream.token;
+  if (has_no_effect) return;
+  SendMessage({.kind = stream.token ? kPush : kOpen,
+               .port = port,
+               .owner = owner,
+               .holder = holder,
+               .binding = partition.table.binding,
+               .listing = stream.listing,
+               .nonce = stream.nonce,
+               .token = stream.token,
+               .sequence = stream.sequence,
+               .entry = stream.pushed});
+}
+
+void World::ReceiveAtHolder(Message message) {
+  Host& host = hosts_[message.holder];
+  Partition& replica = host.partitions[message.port];
+  if (replica.table.binding || message.listing != replica.listing) return;
+  if (message.binding != log_[host.applied_epoch].placements[message.port].binding && variant_ != kNoBindingFence)
+    return;
+  if (message.kind == kOpen) {
+    message.kind = kSnapshot;
+    message.entry = replica.entry;
+    message.token = replica.token = ++last_id_;
+    replica.sequence = 0;
+  } else if (message.token != replica.token && (variant_ != kNoToken || !replica.token)) {
+    message.kind = kRejection;
+  } else {
+    if (message.sequence < replica.sequence && variant_ != kNoSequence) return;
+    message.kind = kPushAck;
+    replica.entry = message.entry;
+    replica.sequence = message.sequence;
+  }
+  SendMessage(message);
+}
+
+void World::ReceiveAtOwner(const Message& message) {
+  Partition& partition = hosts_[message.owner].partitions[message.port];
+  Stream& stream = partition.table.streams[message.holder];
+  if (message.kind == kSnapshot) {
+    if (!stream.nonce || stream.token || (message.nonce != stream.nonce && variant_ != kNoNonce)) return;
+    if (!stream.is_read && message.entry.status > partition.entry.status) partition.entry = message.entry;
+    stream = {.listing = stream.listing,
+              .is_read = true,
+              .nonce = stream.nonce,
+              .token = message.token,
+              .is_acknowledged = true,
+              .stored_openers = message.entry.opener,
+              .pushed = message.entry};
+  } else if (message.token == stream.token && message.kind == kRejection) {
+    stream.token = stream.nonce = 0;
+  } else if (message.token == stream.token && message.sequence == stream.sequence) {
+    stream.is_acknowledged = true;
+    stream.stored_openers = stream.pushed.opener;
+  }
+}
+
+bool World::CanAdmit(int host, Value opener) const {
+  const Value epoch = hosts_[host].applied_epoch;
+  return epoch >= epoch_floor_ && (log_[epoch].allowed_openers & opener);
+}
+
+World::Outcome World::CreateEntry(int host, int port, Entry entry) {
+  Partition& partition = hosts_[host].partitions[port];
+  const Partition& peer = GetVmPartition(1 - port);
+  const Value opposite = kBothOpeners ^ entry.opener;
+  const bool peer_agrees = variant_ == kAdmitOnPeer && is_tcp_ &&
+                           peer.table.binding == GetPlacement(1 - port).binding && IsRestored(peer.table) &&
+                           peer.entry.opener != opposite && !HasTombstone(peer.table, opposite);
+  if (!CanAdmit(host, entry.opener)) return Outcome::kDrop;
+  if (!IsRestored(partition.table) && variant_ != kSkipRestore && !peer_agrees) return Outcome::kWait;
+  // Only a TCP handshake gets here with an entry.
+  partition.entry = {};
+  partition.table.adopted_stamp = 0;
+  Retention& retention = oracle_.retentions[port];
+  // Of connected VMs, only the second SYN-ACK of a simultaneous open may replace an entry.
+  if (is_tcp_ && (!AreVmsConnected() || vms_[port].opener == kBothOpeners)) retention = {};
+  if (HasTombstone(partition.table, opposite) && variant_ != kNoErase) return Outcome::kWait;
+  entry.id = ++last_id_;
+  partition.entry = entry;
+  partition.table.is_entry_unreplicated = true;
+  oracle_.last_recorded_openers[port] = entry.opener;
+  if (is_tcp_ || !retention.status) retention = {entry.id, entry.status};
+  retention.has_seen_fault |= partition.table.placement_epoch != GetPlacement(port).epoch;
+  return Outcome::kPass;
+}
+
+}  // namespace epochwall::model

@@ -1,0 +1,246 @@
+#include "world.h"
+
+#include <algorithm>
+#include <span>
+
+namespace epochwall::model {
+
+World::World(Variant variant, bool is_tcp, int host_count)
+    : variant_(variant), is_tcp_(is_tcp), host_count_(host_count) {
+  for (int host = 0; host < host_count; ++host) {
+    for (int offset = 1; offset < std::min(host_count, 4); ++offset)
+      host_holders_[host][(host + offset) % host_count] = 1;
+  }
+  vms_[1].host = 1 % host_count;
+  AppendPlacements({Placement{vms_[0].host, 1}, Placement{vms_[1].host, 1}});
+  RunUntilIdle();
+}
+
+void World::AppendEpoch(Value allowed_openers) {
+  log_.push_back({allowed_openers, log_.back().placements});
+  if (!are_commits_stalled_) committed_epoch_ = GetHead();
+}
+
+// A port's effective holders are its exceptions, and its host's other holders from the binding on.
+void World::AppendPlacements(ByPort<Placement> placements) {
+  AppendEpoch(log_.back().allowed_openers);
+  for (const int port : {0, 1}) {
+    Placement& placement = placements[port];
+    placement.listed_since = exceptions_[port];
+    for (int holder = 0; holder < host_count_; ++holder) {
+      const Value since = host_holders_[placement.host][holder];
+      if (since && !placement.listed_since[holder]) placement.listed_since[holder] = std::max(since, placement.binding);
+    }
+    if (placement != GetPlacement(port)) placement.epoch = GetHead();
+  }
+  log_.back().placements = placements;
+  ObserveFault(/*may_lose_entries=*/false);
+}
+
+void World::Migrate(int port, int host) {
+  ByPort<Placement> placements = log_.back().placements;
+  Placement& placement = placements[port];
+  if (placement.host == host) return;
+  exceptions_[port] = placement.listed_since;
+  if (!exceptions_[port][placement.host]) exceptions_[port][placement.host] = placement.binding;
+  placement.host = vms_[port].host = host;
+  placement.binding = GetHead() + 1;
+  AppendPlacements(placements);
+}
+
+void World::SetHolder(int port, int holder, bool is_listed) {
+  Value& since = exceptions_[port][holder] ? exceptions_[port][holder] : host_holders_[GetPlacement(port).host][holder];
+  since = is_listed ? GetHead() + 1 : 0;
+  AppendPlacements(log_.back().placements);
+}
+
+void World::ExpireLeasesBefore(Value epoch) {
+  committed_epoch_ = std::max(committed_epoch_, epoch);
+  epoch_floor_ = std::max(epoch_floor_, epoch);
+}
+
+void World::SendMessage(const Message& message) {
+  const size_t index = std::ranges::find(history_, message) - history_.begin();
+  if (index == history_.size()) history_.push_back(message);
+  pending_indexes_.push_back(index);
+}
+
+// Packets go to whichever host runs the VM, which covers forwarding by former hosts.
+void World::DeliverMessage(Message message, bool crosses_cuts) {
+  const bool is_packet = message.kind <= kConfirmation;
+  const int other_host = is_packet ? vms_[1 - message.port].host : message.holder;
+  if (!crosses_cuts && hosts_[message.owner].is_cut_off != hosts_[other_host].is_cut_off) return;
+  if (message.kind == kConfirmation) return ConfirmEntry(1 - message.port, message.entry.id);
+  if (is_packet) return ReceivePacket(message);
+  message.kind <= kPush ? ReceiveAtHolder(message) : ReceiveAtOwner(message);
+}
+
+void World::DeliverPending() {
+  for (size_t index = 0; index < pending_indexes_.size(); ++index) {
+    DeliverMessage(history_[pending_indexes_[index]], /*crosses_cuts=*/false);
+  }
+  pending_indexes_.clear();
+}
+
+void World::RunUntilIdle() {
+  constexpr int kRoundCount = 3;  // A rejection, an open and a push.
+  for (int host = 0; host < host_count_; ++host) ApplyEpoch(host, GetHead());
+  DeliverPending();
+  for (int round = 0; round < kRoundCount; ++round) {
+    for (int index = 0; index < 2 * host_count_ * host_count_; ++index) {
+      SyncHolder(index / 2 / host_count_, index % 2, index / 2 % host_count_);
+    }
+    DeliverPending();
+  }
+}
+
+void World::RunAction(Action action, int port, unsigned argument) {
+  const int index = argument % host_count_;
+  Host& host = hosts_[index];
+  Vm& vm = vms_[port];
+  // Removing one of a host's holders delists it for both ports if they share that host.
+  const auto is_delisted_too = [&](int other) {
+    return other == port || (!exceptions_[port][index] && !exceptions_[other][index] &&
+                             GetPlacement(other).host == GetPlacement(port).host);
+  };
+  switch (action) {
+    case kSend:
+      SendFromVm(port);
+      break;
+    case kConnect:
+      if (is_tcp_ && vm.state == kClosed) {
+        vm = {vm.host, kSynSent, ++last_id_, 0, GetOpener(port)};
+        SendFromVm(port);
+      } else if (vm.state >= kSynReceived) {
+        SendPacket(
+            {.kind = kSyn, .port = static_cast<Value>(port), .sequence = ++last_id_, .true_openers = GetOpener(port)});
+      }
+      break;
+    case kSendStraySynAck:
+      if (!is_tcp_) break;
+      SendPacket({.kind = kSynAck,
+                  .port = static_cast<Value>(port),
+                  .sequence = ++last_id_,
+                  .acknowledgement = kStrayAcknowledgement,
+                  .true_openers = GetOpener(1 - port)});
+      break;
+    case kRefuse:
+      if (vm.state != kSynReceived) break;
+      SendSegment(port, kRefusal);
+      [[fallthrough]];
+    case kClose:
+      vm = {vm.host};
+      break;
+    case kExpire:
+      if (!GetVmPartition(port).table.binding) break;
+      GetVmPartition(port).entry = {};
+      GetVmPartition(port).table.adopted_stamp = 0;
+      oracle_.retentions[port] = {};
+      break;
+    case kReuseTuple:  // A common sequence as one action, which shortens counterexamples.
+      for (const Action step : {kClose, kExpire}) {
+        for (const int end : {0, 1}) RunAction(step, end);
+      }
+      for (const Action step : {kConnect, kSend}) {
+        RunUntilIdle();
+        RunAction(step, port);
+      }
+      break;
+    case kReleasePacket:
+      ReleasePacket(port);
+      break;
+    case kMigrate:
+      Migrate(port, index);
+      break;
+    case kMoveVm:
+      if (host.partitions[port].table.binding) vm.host = index;
+      break;
+    case kToggleHolder: {  // Lists a holder, or delists one that may be unread.
+      const bool was_listed = GetPlacement(port).listed_since[index];
+      if (!was_listed && GetPlacement(port).host == index) break;
+      for (const int other : {0, 1}) {
+        if (was_listed && is_delisted_too(other) && variant_ != Variant::kEarlyDelisting) {
+          ExpireLeasesBefore(GetPlacement(other).binding);
+        }
+      }
+      SetHolder(port, index, !was_listed);
+      ObserveFault(/*may_lose_entries=*/was_listed);
+      break;
+    }
+    case kReleaseHolder: {  // At a restored host's request, which must lose nothing.
+      const auto is_ready = [&](int other) {
+        const Placement& placement = GetPlacement(other);
+        const Table& table = hosts_[placement.host].partitions[other].table;
+        return !is_delisted_too(other) || (table.binding == placement.binding && IsRestored(table)) ||
+               (variant_ == Variant::kEarlyRelease && epoch_floor_ >= placement.binding);
+      };
+      if (GetPlacement(port).listed_since[index] && is_ready(0) && is_ready(1))
+        SetHolder(port, index, /*is_listed=*/false);
+      break;
+    }
+    case kWipe:
+      host = {0, variant_ == Variant::kStaleStartEpoch ? epoch_floor_ : committed_epoch_, host.is_cut_off, host.files};
+      std::erase_if(held_packets_, [&](const Message& packet) { return packet.owner == index; });
+      ObserveWipe();
+      break;
+    case kRestart:  // The entry and the notes survive.
+      for (Stream& stream : host.partitions[port].table.streams) stream.token = stream.nonce = 0;
+      host.partitions[port].token = 0;
+      host.files[port] = host.partitions[port].entry;
+      std::erase_if(held_packets_, [&](const Message& packet) { return packet.owner == index; });
+      break;
+    case kToggleCut:
+      host.is_cut_off = !host.is_cut_off;
+      break;
+    case kEditPolicy:
+      AppendEpoch(1 + argument % 3);
+      break;
+    case kExpireLeases:
+      ExpireLeasesBefore(committed_epoch_);
+      break;
+    case kToggleCommits:
+      are_commits_stalled_ = !are_commits_stalled_ && argument % 4 == 0;
+      committed_epoch_ = GetHead();
+      break;
+    case kApply:
+      ApplyEpoch(index, GetHead() - argument / 8 % (GetHead() - std::max(host.applied_epoch, host.start_epoch) + 1));
+      break;
+    case kSync:
+      SyncHolder(argument / 8 % 2 != 0 ? vm.host : argument / 16 % host_count_, port, index);
+      break;
+    case kReplay:
+      if (!history_.empty()) DeliverMessage(history_.rbegin()[argument % history_.size()], /*crosses_cuts=*/true);
+      break;
+    default: {
+      if (pending_indexes_.empty()) break;
+      const auto position = pending_indexes_.begin() + argument % pending_indexes_.size();
+      const Message message = history_[*position];
+      pending_indexes_.erase(position);
+      const bool is_lost = argument / 64 % 8 == 0;
+      if (!is_lost) DeliverMessage(message, /*crosses_cuts=*/message.kind <= kConfirmation);
+    }
+  }
+  // A broken variant must fail on packets.
+  if (variant_ == Variant::kCorrect) CheckInvariant();
+}
+
+uint64_t World::ComputeHash() {
+  uint64_t hash = (epoch_floor_ << 16 | committed_epoch_) * 2 + are_commits_stalled_;
+  const auto add_bytes = [&](const auto& values) {
+    const auto bytes = std::as_bytes(std::span(values));
+    hash = hash * 0x9e3779b97f4a7c15 +
+           std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+  };
+  for (Vm& vm : vms_) vm.received_count = 0;
+  add_bytes(log_);
+  add_bytes(host_holders_);
+  add_bytes(exceptions_);
+  add_bytes(hosts_);
+  add_bytes(vms_);
+  add_bytes(held_packets_);
+  add_bytes(history_);
+  add_bytes(std::array{oracle_});
+  return hash;
+}
+
+}  // namespace epochwall::model

@@ -1,4 +1,3 @@
-return()  # Until its oracle follows the replicated connection state.
 epochwall_component(simulator PROGRAM epochwall-simulator DEVELOPMENT_ONLY DEPENDS epochwall_relay epochwall_sequencer epochwall_core)
 
 function(add_simulator_test profile seed_count)

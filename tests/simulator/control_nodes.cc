@@ -57,6 +57,7 @@ void ControllerNode::CallEtcd(const std::function<Result()>& operation, std::fun
 }
 
 void ControllerNode::Write(const sequencer::StoreWrite& write, WriteCallback callback) {
+  deployment_.observe_write(write);
   const std::function apply = [this, shared = std::make_shared<sequencer::StoreWrite>(write)] {
     return etcd_.ApplyWrite(*shared);
   };
@@ -96,6 +97,12 @@ void RelayNode::CreateProcess() {
   if (deployment_.has_small_limits && !deployment_.rolls_back_etcd) options.log_limits.record_count = 8;
   transport_.emplace(deployment_.network, *this, deployment_.listeners);
   relay_.emplace(options, *transport_);
+}
+
+Instant RelayNode::Poll() {
+  const Instant deadline = relay_->Poll(ReadClock());
+  deployment_.observe_relay_step();
+  return deadline;
 }
 
 void RelayNode::DestroyProcess() {

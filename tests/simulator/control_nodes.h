@@ -23,6 +23,8 @@ struct Deployment {
   bool has_small_limits = false;
   // Only the relays' logs can repair a rollback of etcd, so such a run leaves the relays and their log size alone.
   bool rolls_back_etcd = false;
+  std::function<void(const sequencer::StoreWrite&)> observe_write;  // Before a controller sends it to etcd.
+  Action observe_relay_step;
 };
 
 // The three members as one process. Its contents outlive a kill.
@@ -78,13 +80,15 @@ class RelayNode final : public Node {
  public:
   RelayNode(Deployment& deployment, const std::string& name);
 
+  // Null while the process is down.
+  const replication::Position* GetHead() const { return relay_ ? &relay_->head() : nullptr; }
   bool IsRecovered() const { return relay_ && relay_->IsRecovered(); }
   replication::LinkEndpoint* GetLinkEndpoint() override { return &*relay_; }
 
  private:
   void CreateProcess() override;
   void DestroyProcess() override;
-  Instant Poll() override { return relay_->Poll(ReadClock()); }
+  Instant Poll() override;
 
   Deployment& deployment_;
   std::optional<Transport> transport_;

@@ -26,16 +26,12 @@ json::value Wrap(const char* key, json::value value) { return json::object{{key,
 
 }  // namespace
 
-Editor::Editor(Fleet& fleet)
-    : fleet_(fleet),
-      world_(fleet.network.world()),
-      client_(fleet),
-      moves_vms_(world_.random().DrawChance(world_.profile().moving_vms_probability)) {
+Editor::Editor(Fleet& fleet) : fleet_(fleet), world_(fleet.network.world()), client_(fleet) {
   history_.is_ipv6 = world_.random().DrawChance(0.25);
 }
 
-std::string Editor::GetPrefix(size_t slot) const {
-  const IpAddress address = history_.GetAddress(slot);
+std::string Editor::GetPrefix(size_t address_index) const {
+  const IpAddress address = history_.GetAddress(address_index);
   return IpPrefix::FromAddress(address, GetBitCount(address.family)).ToString();
 }
 
@@ -76,9 +72,10 @@ void Editor::CreateTenant(size_t tenant, const std::string& project_id) {
           {"cidr", history_.is_ipv6 ? "fd00::/64" : "10.0.0.0/24"}});
   TenantPolicy policy;
   json::array prefixes;
-  for (size_t slot = 0; slot < kSlotCount; ++slot) prefixes.emplace_back(GetPrefix(slot));
+  for (size_t address = 0; address < kAddressCount; ++address) prefixes.emplace_back(GetPrefix(address));
+  for (const size_t slot : kVirtualSlots) policy.slots[slot].port.owns_virtual_address = true;
   for (size_t slot = 0; slot < kSlotCount; ++slot) {
-    policy.slots[slot].host = tenant + slot % 3;  // The first and the last VM share a host.
+    policy.slots[slot].port.host = tenant + slot % 3;  // The first and the last VM share a host.
     create("security-groups", "security_group", {{"id", MakeId(Kind::kGroup, tenant, slot)}, {"name", "vm"}});
     create("address-groups", "address_group", {{"id", MakeId(Kind::kPeers, tenant, slot)}, {"addresses", prefixes}});
     operations.push_back(CreateIngressRule(tenant, slot));
@@ -87,7 +84,7 @@ void Editor::CreateTenant(size_t tenant, const std::string& project_id) {
                                      {"action", "deny"},
                                      {"priority", 10},
                                      {"remote_address_group_id", MakeId(Kind::kSharedGroup)}}));
-    operations.push_back(CreatePort(tenant, slot, policy));
+    operations.push_back(CreatePort(tenant, slot, policy.slots[slot].port));
   }
   SubmitTenantPolicy(tenant, policy, operations, [] {});
 }
@@ -104,156 +101,154 @@ json::value Editor::CreateIngressRule(size_t tenant, size_t slot) const {
                     {{"direction", "ingress"}, {"remote_address_group_id", MakeId(Kind::kPeers, tenant, slot)}});
 }
 
-json::value Editor::CreatePort(size_t tenant, size_t slot, const TenantPolicy& policy) const {
-  const json::object port{
-      {"id", MakeId(Kind::kPort, tenant, slot, policy.slots[slot].generation)},
-      {"name", std::to_string(slot)},
-      {"network_id", MakeId(Kind::kNetwork, tenant)},
-      {"fixed_ips", json::array{Wrap("ip_address", json::string(history_.GetAddress(slot).ToString()))}},
-      {"security_groups", json::array{MakeId(Kind::kGroup, tenant, slot)}},
-      {"binding:host_id", fleet_.switches[policy.slots[slot].host].GetHostId()},
-      {"binding:profile", Wrap("udp_address", json::string(SwitchNode::kVmAddress.ToString()))}};
-  return MakeOperation("POST", "ports", Wrap("port", port));
+json::object Editor::GetPortFields(const TenantPolicy::Port& port) const {
+  json::array address_pairs;
+  if (port.owns_virtual_address) address_pairs.push_back(Wrap("ip_address", json::string(GetPrefix(kVirtualAddress))));
+  return {{"binding:host_id", port.is_bound ? fleet_.switches[port.host].GetHostId() : ""},
+          {"admin_state_up", port.is_enabled},
+          {"allowed_address_pairs", address_pairs}};
+}
+
+json::value Editor::CreatePort(size_t tenant, size_t slot, const TenantPolicy::Port& port) const {
+  json::object fields = GetPortFields(port);
+  fields.insert({{"id", MakeId(Kind::kPort, tenant, slot, port.generation)},
+                 {"name", std::to_string(slot)},
+                 {"network_id", MakeId(Kind::kNetwork, tenant)},
+                 {"fixed_ips", json::array{Wrap("ip_address", json::string(history_.GetAddress(slot).ToString()))}},
+                 {"security_groups", json::array{MakeId(Kind::kGroup, tenant, slot)}},
+                 {"binding:profile", Wrap("udp_address", json::string(SwitchNode::kVmAddress.ToString()))}});
+  return MakeOperation("POST", "ports", Wrap("port", fields));
+}
+
+void Editor::AppendOperations(size_t tenant, size_t slot, const TenantPolicy::Slot& next, json::array& operations) {
+  const TenantPolicy::Slot& current = history_.tenants[tenant].GetLatest().slots[slot];
+  for (size_t address = 0; address < kAddressCount; ++address) {
+    const bool denies_egress = next.denied_egress[address];
+    const bool denies_ingress = next.denied_ingress[address];
+    if (denies_egress != current.denied_egress[address]) {
+      world_.Trace("tenant {}: {} egress {}->{}", tenant, denies_egress ? "deny" : "allow", slot, address);
+      const std::string id = MakeId(Kind::kEgressRule, tenant, slot, address);
+      const json::object fields{
+          {"direction", "egress"}, {"action", "deny"}, {"priority", 100}, {"remote_ip_prefix", GetPrefix(address)}};
+      operations.push_back(denies_egress ? CreateRule(id, tenant, slot, fields)
+                                         : MakeOperation("DELETE", "security-group-rules/" + id));
+    }
+    if (denies_ingress != current.denied_ingress[address]) {
+      world_.Trace("tenant {}: {} ingress {}->{}", tenant, denies_ingress ? "deny" : "allow", address, slot);
+      operations.push_back(ChangeMember(MakeId(Kind::kPeers, tenant, slot), !denies_ingress, GetPrefix(address)));
+    }
+  }
+  if (next.ingress_rule_version != current.ingress_rule_version) {
+    world_.Trace("tenant {}: re-create the ingress rule of slot {}", tenant, slot);
+    operations.push_back(MakeOperation("DELETE", "security-group-rules/" + MakeId(Kind::kIngressRule, tenant, slot)));
+    operations.push_back(CreateIngressRule(tenant, slot));
+  }
+  if (next.port == current.port) return;
+  const TenantPolicy::Port& port = next.port;
+  world_.Trace("tenant {}: slot {} generation {} on switch-{}{}{}{}", tenant, slot, port.generation, port.host,
+               port.is_bound ? "" : ", unbound", port.is_enabled ? "" : ", disabled",
+               port.owns_virtual_address ? ", owns the virtual address" : "");
+  attachments_[tenant][slot].is_changing = true;
+  const std::string path = "ports/" + MakeId(Kind::kPort, tenant, slot, current.port.generation);
+  if (port.generation == current.port.generation) {
+    return operations.push_back(MakeOperation("PUT", path, Wrap("port", GetPortFields(port))));
+  }
+  operations.push_back(MakeOperation("DELETE", path));
+  operations.push_back(CreatePort(tenant, slot, port));
+}
+
+void Editor::EditTenant(size_t tenant, Edit edit, Action on_acknowledged) {
+  queues_[tenant].emplace_back(std::move(edit), std::move(on_acknowledged));
+  if (queues_[tenant].size() == 1) SubmitNextEdit(tenant);
+}
+
+void Editor::SubmitNextEdit(size_t tenant) {
+  TenantPolicy policy = history_.tenants[tenant].GetLatest();
+  queues_[tenant].front().first(policy);
+  json::array operations;
+  for (size_t slot = 0; slot < kSlotCount; ++slot) AppendOperations(tenant, slot, policy.slots[slot], operations);
+  const Action finish = [this, tenant] {
+    queues_[tenant].front().second();
+    queues_[tenant].pop_front();
+    if (!queues_[tenant].empty()) SubmitNextEdit(tenant);
+  };
+  operations.empty() ? finish() : SubmitTenantPolicy(tenant, policy, operations, finish);
 }
 
 void Editor::SubmitTenantPolicy(size_t tenant, const TenantPolicy& policy, const json::array& operations, Action next) {
   history_.tenants[tenant].Submit(world_.now(), policy);
-  if (std::ranges::any_of(placements_[tenant], &Placement::is_changing)) observe_placements_();
-  client_.Send(
-      "POST", "/v1/transactions", Wrap("operations", operations),
-      [this, tenant, policy, next = std::move(next)](Epoch epoch, const json::value& body) {
-        world_.Trace("tenant {}: acknowledged as epoch {}", tenant, epoch);
-        history_.tenants[tenant].Acknowledge(world_.now());
-        for (const json::value& result : body.at("results").as_array()) {
-          const json::value* const port = result.is_object() ? result.get_object().if_contains("port") : nullptr;
-          if (port == nullptr) continue;
-          const size_t slot = std::stoul(port->at("name").as_string().c_str());
-          const PortId number{port->at("binding:vif_details").at("port_number").to_number<uint64_t>()};
-          const VmId vm{tenant, slot, policy.slots[slot].generation};
-          Placement& placement = placements_[tenant][slot];
-          std::vector<size_t> previous_hosts = placement.previous_hosts;
-          if (placement.epoch != 0) previous_hosts.insert(previous_hosts.begin(), placement.host);
-          std::erase(previous_hosts, policy.slots[slot].host);
-          placement = {vm, policy.slots[slot].host, number, epoch, world_.now(), previous_hosts};
-          observe_placements_();
-          if (ports_.try_emplace(number, vm).first->second != vm) {
-            world_.ReportViolation("P4", world_.now(), fmt::format("port number {} was reused", ToNumber(number)));
-          }
-        }
-        next();
-      });
+  client_.Send("POST", "/v1/transactions", Wrap("operations", operations),
+               [this, tenant, policy, next = std::move(next)](Epoch epoch, const json::value& body) {
+                 world_.Trace("tenant {}: acknowledged as epoch {}", tenant, epoch);
+                 history_.tenants[tenant].Acknowledge(world_.now());
+                 for (const json::value& result : body.at("results").as_array()) {
+                   const json::value* port = result.is_object() ? result.get_object().if_contains("port") : nullptr;
+                   if (port == nullptr) continue;
+                   const size_t slot = std::stoul(port->at("name").as_string().c_str());
+                   const PortId id{port->at("binding:vif_details").at("port_number").to_number<uint64_t>()};
+                   UpdateAttachment({tenant, slot, policy.slots[slot].port.generation}, id, policy.slots[slot].port);
+                 }
+                 next();
+               });
 }
 
-void Editor::StartEditing() {
-  for (size_t tenant = 0; tenant < kTenantCount; ++tenant) ScheduleEdit(400ms, &Editor::EditTenant, tenant);
-  ScheduleEdit(6s, &Editor::EditSharedGroup, 0);
-}
-
-void Editor::ScheduleEdit(Duration max_delay, void (Editor::*edit)(size_t), size_t tenant) {
-  world_.ScheduleAfter(world_.random().DrawDuration(0s, max_delay), [this, edit, tenant, period = editing_period_] {
-    if (period == editing_period_) (this->*edit)(tenant);
-  });
-}
-
-void Editor::EditTenant(size_t tenant) {
-  TenantPolicy policy = history_.tenants[tenant].GetLatest();
-  json::array operations;
-  if (moves_vms_ && world_.random().DrawChance(world_.profile().port_edit_probability)) {
-    AddPortEdit(tenant, policy, operations);
-    if (world_.random().DrawChance(0.3)) AddPortEdit(tenant, policy, operations);
-  } else {
-    while (operations.empty()) AddRuleEdit(tenant, policy, operations);
+void Editor::RegisterPort(PortId id, const VmId& vm) {
+  if (ports_.try_emplace(id, vm).first->second != vm) {
+    world_.ReportViolation("P4", world_.now(), fmt::format("port number {} was reused", ToNumber(id)));
   }
-  SubmitTenantPolicy(tenant, policy, operations, [this, tenant, period = editing_period_] {
-    if (period == editing_period_) ScheduleEdit(world_.profile().max_edit_interval, &Editor::EditTenant, tenant);
-  });
 }
 
-void Editor::AddRuleEdit(size_t tenant, TenantPolicy& policy, json::array& operations) {
-  Random& random = world_.random();
-  const size_t initiator = random.DrawIndex(kSlotCount);
-  const size_t responder = random.DrawIndex(kSlotCount);
-  if (initiator == responder || (tenant == 0 && initiator < responder)) {
-    if (!random.DrawChance(0.2)) return;
-    world_.Trace("tenant {}: re-create the ingress rule of slot {}", tenant, responder);
-    operations.push_back(
-        MakeOperation("DELETE", "security-group-rules/" + MakeId(Kind::kIngressRule, tenant, responder)));
-    return operations.push_back(CreateIngressRule(tenant, responder));
-  }
-  // Moving the denial from one half to the other is the case in which checking halves separately goes wrong.
-  constexpr std::array kDenials{Denial::kEgress, Denial::kIngress, Denial::kNone, Denial::kNone};
-  AddPairEdit(tenant, initiator, responder, random.DrawElement(kDenials), policy, operations);
+void Editor::UpdateAttachment(const VmId& vm, PortId id, const TenantPolicy::Port& settings) {
+  RegisterPort(id, vm);
+  Attachment& attachment = attachments_[vm.tenant][vm.slot];
+  const size_t vm_host = attachment.GetVmHost(world_.now());
+  const bool is_late = attachment.port == id && vm_host != settings.host &&
+                       world_.random().DrawChance(world_.profile().late_migration_probability);
+  const Duration delay = is_late ? world_.random().DrawDuration(0s, 3s) : 0s;
+  attachment = {vm, id, settings, world_.now(), vm_host, world_.now() + delay};
 }
 
-void Editor::AddPairEdit(size_t tenant, size_t initiator, size_t responder, Denial denial, TenantPolicy& policy,
-                         json::array& operations) const {
-  const bool denies_egress = denial == Denial::kEgress;
-  const bool denies_ingress = denial == Denial::kIngress;
-  auto egress = policy.slots[initiator].denied_egress[responder];
-  auto ingress = policy.slots[responder].denied_ingress[initiator];
-  const std::string rule_id = MakeId(Kind::kEgressRule, tenant, initiator, responder);
-  if (denies_egress && !egress) {
-    operations.push_back(CreateRule(
-        rule_id, tenant, initiator,
-        {{"direction", "egress"}, {"action", "deny"}, {"priority", 100}, {"remote_ip_prefix", GetPrefix(responder)}}));
-  }
-  if (!denies_egress && egress) operations.push_back(MakeOperation("DELETE", "security-group-rules/" + rule_id));
-  if (denies_ingress != ingress) {
-    operations.push_back(ChangeMember(MakeId(Kind::kPeers, tenant, responder), !denies_ingress, GetPrefix(initiator)));
-  }
-  egress = denies_egress;
-  ingress = denies_ingress;
-  if (operations.empty()) return;
-  world_.Trace("tenant {}: slot {}->{} egress {}, ingress {}", tenant, initiator, responder,
-               denies_egress ? "deny" : "allow", denies_ingress ? "deny" : "allow");
-}
-
-void Editor::SetDenials(const std::function<bool(size_t initiator, size_t responder)>& is_denied) {
+void Editor::SetDenials(const std::function<bool(size_t opener, size_t responder)>& is_denied) {
   for (size_t tenant = 0; tenant < kTenantCount; ++tenant) {
-    TenantPolicy policy = history_.tenants[tenant].GetLatest();
-    json::array operations;
-    for (size_t initiator = 0; initiator < kSlotCount; ++initiator) {
+    EditTenant(tenant, [is_denied](TenantPolicy& policy) {
       for (size_t responder = 0; responder < kSlotCount; ++responder) {
-        const Denial denial = is_denied(initiator, responder) ? Denial::kIngress : Denial::kNone;
-        if (initiator != responder) AddPairEdit(tenant, initiator, responder, denial, policy, operations);
+        policy.slots[responder].denied_egress.reset();
+        for (size_t opener = 0; opener < kAddressCount; ++opener) {
+          policy.slots[responder].denied_ingress[opener] = is_denied(opener, responder);
+        }
       }
-    }
-    if (!operations.empty()) SubmitTenantPolicy(tenant, policy, operations, [] {});
+    });
   }
-  if (history_.shared.GetLatest().blocked_slots.any()) EditSharedGroup(0);
-  StopEditing();
+  if (history_.shared.GetLatest().blocked_addresses.any()) ToggleSharedGroup([] {});
 }
 
-void Editor::AddPortEdit(size_t tenant, TenantPolicy& policy, json::array& operations) {
-  Random& random = world_.random();
-  const size_t slot_index = random.DrawIndex(kSlotCount);
-  if (std::exchange(placements_[tenant][slot_index].is_changing, true)) return;
-  TenantPolicy::Slot& slot = policy.slots[slot_index];
-  slot.host = (slot.host + 1 + random.DrawIndex(fleet_.switches.size() - 1)) % fleet_.switches.size();
-  const std::string path = "ports/" + MakeId(Kind::kPort, tenant, slot_index, slot.generation);
-  if (tenant == 0 || random.DrawChance(0.5)) {
-    world_.Trace("tenant {}: migrate slot {} to switch-{}", tenant, slot_index, slot.host);
-    const json::value binding = Wrap("binding:host_id", json::string(fleet_.switches[slot.host].GetHostId()));
-    return operations.push_back(MakeOperation("PUT", path, Wrap("port", binding)));
+void Editor::Migrate(size_t tenant, size_t slot, size_t host) {
+  EditTenant(tenant, [slot, host](TenantPolicy& policy) { policy.slots[slot].port.host = host; });
+}
+
+const Attachment* Editor::ResolveOwner(size_t tenant, size_t address) const {
+  if (address != kVirtualAddress) return &attachments_[tenant][address];
+  const Attachment* owner = nullptr;
+  for (const size_t slot : kVirtualSlots) {
+    const Attachment& candidate = attachments_[tenant][slot];
+    if (!candidate.settings.owns_virtual_address || !candidate.settings.IsActive()) continue;
+    if (owner == nullptr || candidate.port < owner->port) owner = &candidate;
   }
-  world_.Trace("tenant {}: replace slot {} on switch-{}", tenant, slot_index, slot.host);
-  ++slot.generation;
-  operations.push_back(MakeOperation("DELETE", path));
-  operations.push_back(CreatePort(tenant, slot_index, policy));
+  return owner;
 }
 
 // Only the last slot, which never opens one of tenant 0's always-allowed connections.
-void Editor::EditSharedGroup(size_t) {
+void Editor::ToggleSharedGroup(Action on_acknowledged) {
   SharedPolicy policy = history_.shared.GetLatest();
-  const bool is_blocked = policy.blocked_slots.flip(kSlotCount - 1)[kSlotCount - 1];
+  const bool is_blocked = policy.blocked_addresses.flip(kSlotCount - 1)[kSlotCount - 1];
   world_.Trace("operator: {} slot {}", is_blocked ? "block" : "unblock", kSlotCount - 1);
   history_.shared.Submit(world_.now(), policy);
   const json::array operations{ChangeMember(MakeId(Kind::kSharedGroup), is_blocked, GetPrefix(kSlotCount - 1))};
   client_.Send("POST", "/v1/transactions", Wrap("operations", operations),
-               [this, period = editing_period_](Epoch epoch, const json::value&) {
+               [this, next = std::move(on_acknowledged)](Epoch epoch, const json::value&) {
                  world_.Trace("operator: acknowledged as epoch {}", epoch);
                  history_.shared.Acknowledge(world_.now());
-                 if (period == editing_period_) ScheduleEdit(8s, &Editor::EditSharedGroup, 0);
+                 next();
                });
 }
 
@@ -264,7 +259,7 @@ void Editor::CheckStoredPolicy() {
                    [this, tenant, slot](Epoch, const json::value& body) {
                      const json::array& members = body.at("address_group").at("addresses").as_array();
                      const auto& denied = history_.tenants[tenant].GetLatest().slots[slot].denied_ingress;
-                     for (size_t peer = 0; peer < kSlotCount; ++peer) {
+                     for (size_t peer = 0; peer < kAddressCount; ++peer) {
                        if (std::count(members.begin(), members.end(), json::value(GetPrefix(peer))) == !denied[peer])
                          continue;
                        world_.ReportViolation("P1", world_.now(),

@@ -1,8 +1,7 @@
-// Creates the tenants through the API and keeps editing them, recording each version in the History.
+// Creates the tenants through the API and submits their edits, recording each version in the History.
 //
 // Each port has a security group. An egress half is denied by a deny rule on the peer's prefix, and an ingress half is
-// allowed by the peer's membership of an address group. Tenant 0 always allows connections from a lower to a higher
-// slot; tenant 1 also has its VMs replaced. Any VM may migrate.
+// allowed by the peer's membership of an address group.
 #pragma once
 
 #include <boost/json/array.hpp>
@@ -12,63 +11,65 @@
 
 namespace epochwall::simulator {
 
-// Where a VM runs and which port it uses, as of the last acknowledged edit.
-struct Placement {
+// A slot's VM and port, as of the last acknowledged edit.
+struct Attachment {
+  size_t GetVmHost(RealTime time) const { return time < arrival_time ? previous_vm_host : settings.host; }
+
   VmId vm;
-  size_t host = 0;
   PortId port{};
-  Epoch epoch = 0;
+  TenantPolicy::Port settings;
   RealTime acknowledged_at{};
-  std::vector<size_t> previous_hosts;  // The latest first, without repeats or `host`.
-  bool is_changing = false;            // An edit that moves or replaces the VM has been submitted.
+  size_t previous_vm_host = 0;
+  RealTime arrival_time{};   // Of the VM at `settings.host`.
+  bool is_changing = false;  // An edit of the port has been submitted.
 };
 
 class Editor {
  public:
+  using Edit = std::function<void(TenantPolicy&)>;
+
   explicit Editor(Fleet& fleet);
 
   // Returns false if the API does not answer.
   bool CreateTenants();
-  void StartEditing();
-  // Called when an edit that moves or replaces a VM is submitted, and when it is acknowledged.
-  void SetPlacementObserver(Action observe) { observe_placements_ = std::move(observe); }
-  void StopEditing() { ++editing_period_; }
-  // Denies the connections that `is_denied` selects and allows all others. Requires that no edit is outstanding.
-  void SetDenials(const std::function<bool(size_t initiator, size_t responder)>& is_denied);
+  // Calls `edit` and submits its changes once the tenant's earlier edits have been acknowledged.
+  void EditTenant(size_t tenant, Edit edit, Action on_acknowledged = [] {});
+  void Migrate(size_t tenant, size_t slot, size_t host);
+  // The next two require that no edit of the shared group is outstanding.
+  void ToggleSharedGroup(Action on_acknowledged);
+  // Denies the connections that `is_denied` selects, by opener address and responder slot, and allows all others.
+  void SetDenials(const std::function<bool(size_t opener, size_t responder)>& is_denied);
+  // Packets can reach a new port before its edit is acknowledged. Reports a violation if `id` has another VM.
+  void RegisterPort(PortId id, const VmId& vm);
   // Reports a violation unless the API shows what the acknowledged edits left.
   void CheckStoredPolicy();
 
-  const Placement& GetPlacement(size_t tenant, size_t slot) const { return placements_[tenant][slot]; }
+  const Attachment& GetAttachment(size_t tenant, size_t slot) const { return attachments_[tenant][slot]; }
+  // The port that receives new connections to `address`, or null.
+  const Attachment* ResolveOwner(size_t tenant, size_t address) const;
   const std::map<PortId, VmId>& ports() const { return ports_; }
   const History& history() const { return history_; }
-  ApiClient& client() { return client_; }
+  const ApiClient& client() const { return client_; }
 
  private:
-  enum class Denial { kEgress, kIngress, kNone };
-
   void CreateTenant(size_t tenant, const std::string& project_id);
-  void ScheduleEdit(Duration max_delay, void (Editor::*edit)(size_t), size_t tenant);
-  void EditTenant(size_t tenant);
-  void EditSharedGroup(size_t);
-  void AddRuleEdit(size_t tenant, TenantPolicy& policy, boost::json::array& operations);
-  void AddPairEdit(size_t tenant, size_t initiator, size_t responder, Denial denial, TenantPolicy& policy,
-                   boost::json::array& operations) const;
-  void AddPortEdit(size_t tenant, TenantPolicy& policy, boost::json::array& operations);
+  void SubmitNextEdit(size_t tenant);
+  void AppendOperations(size_t tenant, size_t slot, const TenantPolicy::Slot& next, boost::json::array& operations);
   void SubmitTenantPolicy(size_t tenant, const TenantPolicy& policy, const boost::json::array& operations, Action next);
+  void UpdateAttachment(const VmId& vm, PortId id, const TenantPolicy::Port& settings);
 
-  boost::json::value CreatePort(size_t tenant, size_t slot, const TenantPolicy& policy) const;
+  boost::json::object GetPortFields(const TenantPolicy::Port& port) const;
+  boost::json::value CreatePort(size_t tenant, size_t slot, const TenantPolicy::Port& port) const;
   boost::json::value CreateRule(const std::string& id, size_t tenant, size_t slot, boost::json::object fields) const;
   boost::json::value CreateIngressRule(size_t tenant, size_t slot) const;
-  std::string GetPrefix(size_t slot) const;
+  std::string GetPrefix(size_t address_index) const;
 
   Fleet& fleet_;
   World& world_;
   ApiClient client_;
   History history_;
-  Action observe_placements_ = [] {};
-  bool moves_vms_;
-  uint64_t editing_period_ = 0;
-  std::array<std::array<Placement, kSlotCount>, kTenantCount> placements_;
+  std::array<std::deque<std::pair<Edit, Action>>, kTenantCount> queues_;  // The first has been submitted.
+  std::array<std::array<Attachment, kSlotCount>, kTenantCount> attachments_;
   std::map<PortId, VmId> ports_;
 };
 

@@ -34,23 +34,72 @@ void Fleet::RecordOutage(Duration duration, const Node& node, const Node* peer) 
 
 bool Fleet::HasOutage(Interval interval, const Node& node, const Node* peer) const {
   const auto entry = outages_.find(MakeKey(node, peer));
-  return entry != outages_.end() && std::ranges::any_of(entry->second, [&](const Interval& outage) {
-           return outage.start <= interval.end && interval.start <= outage.end;
-         });
+  if (entry == outages_.end()) return false;
+  const auto outage = std::ranges::lower_bound(entry->second, interval.start, {}, &Interval::end);
+  return outage != entry->second.end() && outage->start <= interval.end;
 }
 
 bool Fleet::CanCommunicate(Interval interval, const Node& first, const Node& second) const {
   return !HasOutage(interval, first) && !HasOutage(interval, second) && !HasOutage(interval, first, &second);
 }
 
-bool Fleet::HasSwitchOutage(Interval interval) const {
-  return std::ranges::any_of(switches, [&](const SwitchNode& node) {
-    return HasOutage(interval, node) ||
-           std::ranges::any_of(switches, [&](const SwitchNode& peer) { return HasOutage(interval, node, &peer); });
-  });
+bool Fleet::IsConnected(Interval interval, const SwitchNode& node) const {
+  return AreAllRelaysAvailable(interval, node) || ReachesWorkingRelay(interval.ExtendStart(kRecoveryTime), node);
 }
 
-bool Fleet::IsConnected(Interval interval, const SwitchNode& node) const {
+bool Fleet::CanCommit(Interval interval, const SwitchNode& node) const {
+  const Interval recent = interval.ExtendStart(kRecoveryTime);
+  return etcd_full_until_ < recent.start && AreAllRelaysAvailable(interval, node) &&
+         std::ranges::all_of(
+             controllers,
+             [&](const Node& controller) {
+               const auto is_reachable = [&](const Node& other) { return CanCommunicate(recent, controller, other); };
+               return is_reachable(etcd) && std::ranges::all_of(relays, is_reachable);
+             });
+}
+
+void Fleet::UpdateSyncTimes() {
+  const RealTime now = network.world().now();
+  const Interval recent{now - kDeadline, now};
+  const auto failed_count = std::ranges::count_if(relays, [&](const Node& relay) { return HasOutage(recent, relay); });
+  const bool has_quorum = 2 * failed_count < std::ssize(relays) && !HasRelayCut(recent);
+  for (const SwitchNode& node : switches) {
+    Sync sync = FindSync(node, now);
+    if (AreAllRelaysAvailable({now, now}, node)) {
+      sync.applied_until = sync.committed_until = now - kExchangeTime;
+    } else if (ReachesWorkingRelay(recent, node)) {
+      if (has_quorum) sync.committed_until = std::max(sync.committed_until, recent.start);
+      // A switch that lost state may need an uncommitted epoch, which not every working relay has.
+      if (sync.committed_until != RealTime::min()) sync.applied_until = std::max(sync.applied_until, recent.start);
+    }
+    sync.time = now;
+    syncs_[node.index()].push_back(sync);
+  }
+}
+
+Fleet::Sync Fleet::FindSync(const SwitchNode& node, RealTime time) const {
+  const std::vector<Sync>& syncs = syncs_[node.index()];
+  const auto next = std::ranges::upper_bound(syncs, time, {}, &Sync::time);
+  return next != syncs.begin() && next[-1].time > node.GetStateLossTime() ? next[-1] : Sync();
+}
+
+bool Fleet::HasRelayCut(Interval interval) const {
+  for (auto relay = relays.begin(); relay != relays.end(); ++relay) {
+    if (std::any_of(relays.begin(), relay, [&](const Node& other) { return HasOutage(interval, *relay, &other); }))
+      return true;
+  }
+  return false;
+}
+
+// Then a restarted switch needs no failover.
+bool Fleet::AreAllRelaysAvailable(Interval interval, const SwitchNode& node) const {
+  const Interval recent = interval.ExtendStart(kRecoveryTime);
+  return !HasOutage(interval.ExtendStart(kExchangeTime), node) && !HasRelayCut(recent) &&
+         std::ranges::none_of(
+             relays, [&](const Node& relay) { return HasOutage(recent, relay) || HasOutage(recent, relay, &node); });
+}
+
+bool Fleet::ReachesWorkingRelay(Interval interval, const SwitchNode& node) const {
   return std::ranges::any_of(relays, [&](const RelayNode& relay) {
     const auto is_reachable = [&](const Node& other) { return CanCommunicate(interval, relay, other); };
     const auto is_etcd_root = [&](const Node& controller) {

@@ -13,6 +13,10 @@ namespace epochwall::simulator {
 inline constexpr size_t kTenantCount = 2;
 // A slot is one address of a tenant's network. Both tenants use the same addresses.
 inline constexpr size_t kSlotCount = 4;
+// One more address, which the ports of kVirtualSlots may own through an allowed address pair.
+inline constexpr size_t kVirtualAddress = kSlotCount;
+inline constexpr size_t kAddressCount = kSlotCount + 1;
+inline constexpr std::array<size_t, 2> kVirtualSlots{1, 2};
 // The promises' own number, so that changing the protocol's timings cannot loosen the checks.
 inline constexpr Duration kDeadline = 2s;
 
@@ -25,19 +29,39 @@ struct VmId {
   auto operator<=>(const VmId&) const = default;
 };
 
+// One end of a connection.
+struct VmAddress {
+  VmId vm;
+  size_t address = 0;
+};
+
 struct TenantPolicy {
-  struct Slot {
+  struct Port {
+    bool operator==(const Port&) const = default;
+    bool IsActive() const { return is_bound && is_enabled; }
+
     size_t generation = 0;
-    size_t host = 0;
-    std::bitset<kSlotCount> denied_egress;
-    std::bitset<kSlotCount> denied_ingress;
+    size_t host = 0;  // The last one while unbound.
+    bool is_bound = true;
+    bool is_enabled = true;
+    bool owns_virtual_address = false;
+  };
+  struct Slot {
+    Port port;
+    // By the peer's address.
+    std::bitset<kAddressCount> denied_egress;
+    std::bitset<kAddressCount> denied_ingress;
+    size_t ingress_rule_version = 0;  // A change deletes the rule and creates it again.
   };
 
-  bool Allows(const VmId& initiator, const VmId& responder) const {
-    const Slot& source = slots[initiator.slot];
-    const Slot& destination = slots[responder.slot];
-    return source.generation == initiator.generation && destination.generation == responder.generation &&
-           !source.denied_egress[responder.slot] && !destination.denied_ingress[initiator.slot];
+  bool Owns(const VmAddress& end) const {
+    const Port& port = slots[end.vm.slot].port;
+    return port.generation == end.vm.generation && port.is_enabled &&
+           (end.address == kVirtualAddress ? port.owns_virtual_address : end.address == end.vm.slot);
+  }
+  bool Allows(const VmAddress& opener, const VmAddress& responder) const {
+    return Owns(opener) && Owns(responder) && !slots[opener.vm.slot].denied_egress[responder.address] &&
+           !slots[responder.vm.slot].denied_ingress[opener.address];
   }
 
   std::array<Slot, kSlotCount> slots;
@@ -45,9 +69,9 @@ struct TenantPolicy {
 
 // The operator's shared address group, whose members no tenant accepts connections from.
 struct SharedPolicy {
-  bool Allows(const VmId& initiator, const VmId&) const { return !blocked_slots[initiator.slot]; }
+  bool Allows(const VmAddress& opener, const VmAddress&) const { return !blocked_addresses[opener.address]; }
 
-  std::bitset<kSlotCount> blocked_slots;
+  std::bitset<kAddressCount> blocked_addresses;
 };
 
 // The versions that one client wrote, each submitted after the previous one was acknowledged.
@@ -79,21 +103,22 @@ class Timeline {
 };
 
 struct History {
-  bool MayAllow(RealTime time, const VmId& initiator, const VmId& responder) const {
-    const auto allows = [&](const auto& policy) { return policy.Allows(initiator, responder); };
-    return tenants[initiator.tenant].HasEnforceableVersion(time, time, allows) &&
+  bool MayAllow(RealTime time, const VmAddress& opener, const VmAddress& responder) const {
+    const auto allows = [&](const auto& policy) { return policy.Allows(opener, responder); };
+    return tenants[opener.vm.tenant].HasEnforceableVersion(time, time, allows) &&
            shared.HasEnforceableVersion(time, time, allows);
   }
 
-  bool MustAllow(RealTime start, RealTime end, const VmId& initiator, const VmId& responder) const {
-    const auto denies = [&](const auto& policy) { return !policy.Allows(initiator, responder); };
-    return !tenants[initiator.tenant].HasEnforceableVersion(start, end, denies) &&
+  bool MustAllow(RealTime start, RealTime end, const VmAddress& opener, const VmAddress& responder) const {
+    const auto denies = [&](const auto& policy) { return !policy.Allows(opener, responder); };
+    return !tenants[opener.vm.tenant].HasEnforceableVersion(start, end, denies) &&
            !shared.HasEnforceableVersion(start, end, denies);
   }
 
-  IpAddress GetAddress(size_t slot) const {
-    return is_ipv6 ? IpAddress{IpFamily::kV6, 0xfd00ULL << 48, 10 + slot} : IpAddress::FromV4(0x0a00000a + slot);
+  IpAddress GetAddress(size_t index) const {
+    return is_ipv6 ? IpAddress{IpFamily::kV6, 0xfd00ULL << 48, 10 + index} : IpAddress::FromV4(0x0a00000a + index);
   }
+  static size_t GetAddressIndex(const IpAddress& address) { return static_cast<uint8_t>(address.low - 10); }
 
   bool is_ipv6 = false;
   std::array<Timeline<TenantPolicy>, kTenantCount> tenants;

@@ -5,10 +5,13 @@
 #include <thread>
 
 #include "common/logging.h"
-#include "simulation.h"
+#include "random_run.h"
 
 namespace epochwall::simulator {
 namespace {
+
+// The shares of fewer seeds vary too much to check.
+constexpr uint64_t kMinSeedCountForShares = 100;
 
 struct Options {
   size_t profile_index = 0;
@@ -20,6 +23,7 @@ struct Options {
 };
 
 int RunSeeds(const Options& options) {
+  const Profile& profile = kProfiles[options.profile_index];
   std::atomic<uint64_t> started_count = 0;
   std::atomic<uint64_t> failure_count = 0;
   uint64_t finished_count = 0;
@@ -29,12 +33,14 @@ int RunSeeds(const Options& options) {
     for (uint64_t index = started_count++; index < options.seed_count && failure_count < options.max_failure_count;
          index = started_count++) {
       const uint64_t seed = options.first_seed + index;
-      const RunResult result = RunSimulation(kProfiles[options.profile_index], seed, options.is_tracing);
+      const RunResult result = RunSeed(profile, seed, options.is_tracing);
       const std::lock_guard lock(mutex);
       for (const auto& [check, detail] : result.violations)
         fmt::print("seed {} violates {}: {}\n", seed, check, detail);
       ++finished_count;
       failure_count += result.violations.empty() ? 0 : 1;
+      total.sent_count += result.sent_count;
+      total.forbidden_count += result.forbidden_count;
       total.delivered_count += result.delivered_count;
       total.required_count += result.required_count;
       total.edit_count += result.edit_count;
@@ -44,10 +50,19 @@ int RunSeeds(const Options& options) {
   std::vector<std::jthread> jobs(options.job_count);
   for (std::jthread& job : jobs) job = std::jthread(run_job);
   jobs.clear();
-  fmt::print("{} edits, {} deliveries judged, {} packets required, fingerprint {:016x}\n{} passed, {} failed\n",
-             total.edit_count, total.delivered_count, total.required_count, total.fingerprint,
-             finished_count - failure_count, failure_count.load());
-  return failure_count == 0 ? 0 : 1;
+  fmt::print("{} edits, {} packets sent, {} deliveries judged, fingerprint {:016x}\n", total.edit_count,
+             total.sent_count, total.delivered_count, total.fingerprint);
+  const auto check_share = [&](const char* outcome, size_t count, double min_share) {
+    const double share = static_cast<double>(count) / static_cast<double>(total.sent_count);
+    const bool is_too_low = finished_count >= kMinSeedCountForShares && share < min_share;
+    fmt::print("{:.1f}% of the packets had to {}{}\n", 100 * share, outcome,
+               is_too_low ? fmt::format(", below the profile's minimum of {:.0f}%", 100 * min_share) : "");
+    return !is_too_low;
+  };
+  const bool requires_enough = check_share("arrive", total.required_count, profile.min_required_share);
+  const bool forbids_enough = check_share("be dropped", total.forbidden_count, profile.min_forbidden_share);
+  fmt::print("{} passed, {} failed\n", finished_count - failure_count, failure_count.load());
+  return failure_count == 0 && requires_enough && forbids_enough ? 0 : 1;
 }
 
 }  // namespace

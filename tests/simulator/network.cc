@@ -5,8 +5,6 @@ namespace {
 
 using replication::LinkId;
 
-constexpr double kLossProbability = 0.01;
-constexpr Duration kMaxDuplicateDelay = 4s;
 constexpr Duration kRetransmissionInterval = 200ms;
 
 }  // namespace
@@ -45,7 +43,7 @@ void Network::DeliverAfter(Duration delay, Node& target, Action receive) {
 
 bool Network::SendDatagram(const Node& source, Node& target, const Action& receive) {
   Random& random = world_.random();
-  if (IsCut(source, target) || (is_lossy_ && random.DrawChance(kLossProbability))) return false;
+  if (IsCut(source, target) || (is_lossy_ && random.DrawChance(world_.profile().loss_probability))) return false;
   DeliverAfter(DrawDelay(), target, receive);
   if (is_lossy_ && random.DrawChance(world_.profile().duplication_probability)) {
     DeliverAfter(random.DrawDuration(0s, kMaxDuplicateDelay), target, receive);

@@ -13,6 +13,7 @@ class Network {
  public:
   // Of a datagram that is not a duplicate.
   static constexpr Duration kMaxDelay = 5ms;
+  static constexpr Duration kMaxDuplicateDelay = 4s;
 
   explicit Network(World& world) : world_(world) {}
 

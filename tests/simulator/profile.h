@@ -16,6 +16,9 @@ enum class FaultMix {
 
 struct Profile {
   std::string_view name;
+  // A sweep fails if the oracle requires a smaller share of the packets to arrive, or to be dropped.
+  double min_required_share = 0;
+  double min_forbidden_share = 0;
   FaultMix fault_mix = FaultMix::kGeneral;
   // Ends by denying one direction between every two VMs, which exposes each entry with a wrong orientation.
   bool probes_orientations = false;
@@ -24,18 +27,22 @@ struct Profile {
   Duration fault_period = 18s;
   double idle_probability = 0.05;        // Of an idle period and a second fault period.
   size_t max_concurrent_loss_count = 2;  // Of switches' files.
+  double loss_probability = 0.01;
   double duplication_probability = 0.02;
   double moving_vms_probability = 0.4;  // That a run has port edits at all.
   double port_edit_probability = 0.06;
   Duration max_edit_interval = 600ms;
   size_t initial_flow_count = 0;
   size_t max_live_flow_count = 24;
-  // That a TCP flow starts where an old copy of its tuple's previous flow matches it.
-  double collision_probability = 0;
-  bool varies_backup_count = false;  // Every fourth seed has the three backups of a large fleet.
+  // That a connection collides with another on its tuple: it opens from both ends, reuses the tuple at once, starts at
+  // the previous connection's sequence numbers, or sees stray segments.
+  double collision_probability = 0.05;
+  double late_migration_probability = 0.2;  // That a VM goes on running at its previous host.
 };
 
 inline constexpr Profile kRecoveryProfile{.name = "recovery",
+                                          .min_required_share = 0.16,
+                                          .min_forbidden_share = 0.3,
                                           .fault_mix = FaultMix::kRecovery,
                                           .probes_orientations = true,
                                           .fault_period = 14s,
@@ -52,15 +59,16 @@ constexpr Profile MakeCollisionsProfile() {
   Profile profile = kRecoveryProfile;
   profile.name = "collisions";
   profile.collision_probability = 0.5;
-  profile.varies_backup_count = true;
   return profile;
 }
 
 inline constexpr std::array kProfiles{
-    Profile{.name = "default"},
+    Profile{.name = "default", .min_required_share = 0.25, .min_forbidden_share = 0.27},
     kRecoveryProfile,
     MakeCollisionsProfile(),
     Profile{.name = "leases",
+            .min_required_share = 0.16,
+            .min_forbidden_share = 0.2,
             .fault_mix = FaultMix::kLeases,
             .idle_probability = 0,
             .moving_vms_probability = 0.1,

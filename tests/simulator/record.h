@@ -1,78 +1,83 @@
 // What the VMs sent and received.
 #pragma once
 
-#include <algorithm>
-#include <optional>
-
 #include "common/ids.h"
 #include "history.h"
-#include "tcp_progress.h"
 
 namespace epochwall::simulator {
 
 enum class Protocol { kTcp, kUdp, kIcmp };
 
 // Indexes a flow's two ends.
-inline constexpr size_t kInitiator = 0;
-inline constexpr size_t kResponder = 1;
+using Side = size_t;
+inline constexpr std::array<Side, 2> kSides{0, 1};
+// A set of orientations: bit N means that side N is the opener.
+using Openers = unsigned;
+inline constexpr Openers kBothOpeners = 3;
+constexpr Openers GetOpener(Side side) { return 1U << side; }
 
+// A tenant's 5-tuple, which many connections may use in turn. Only side 0 sends ICMP requests.
 struct Flow {
-  bool IsEstablished() const { return reached_at[kInitiator] != RealTime::max(); }
-  // While no current copy is in reach, and until one has been fetched.
-  bool MayFollowOldCopy(RealTime time) const {
-    const auto is_recent = [&](RealTime stall_time) {
-      return stall_time - 100ms <= time && time <= stall_time + 1600ms;
-    };
-    return is_collision && (time >= lost_at || std::ranges::any_of(stall_times, is_recent));
-  }
-
+  size_t tenant = 0;
   Protocol protocol{};
-  std::array<VmId, 2> vms;
+  std::array<size_t, 2> addresses{};
   std::array<uint16_t, 2> l4_ports{};
-  RealTime started_at{};
-  std::array<RealTime, 2> reached_at{RealTime::max(), RealTime::max()};
-  // On the initiator's host, when it sent the last packet before one arrived.
-  WallTime opening_wall_time;
-  Epoch opening_epoch = 0;
-  RealTime ended_at = RealTime::max();
-  // The flows that used the same tuple before and after this one.
-  std::optional<size_t> predecessor;
-  std::optional<size_t> successor;
-  // From here on the fleet may have lost every copy of the connection, which is outside the promises.
-  RealTime lost_at = RealTime::max();
-  // When its copies were found out of its ends' reach, at most 100 ms apart while that lasts.
-  std::vector<RealTime> stall_times;
-  TcpProgress progress;
-  bool is_collision = false;  // A copy of its predecessor may match its segments.
+};
+
+enum class PacketKind {
+  kDatagram,  // UDP or ICMP.
+  kSyn,
+  kSynAck,
+  kData,
+  // The rest have no payload.
+  kFin,
+  kAck,
+  kChallengeAck,    // Answers a SYN for another connection than the socket's.
+  kChallengeReset,  // Answers a kChallengeAck.
+  kRefusal,         // A RST that acknowledges a SYN.
+  kReset,
+};
+
+struct Syn {
+  PortId port{};
+  RealTime time{};
+  uint32_t isn = 0;
+};
+
+// A packet's contents, and what its sender knows of its connection.
+struct Segment {
+  PacketKind kind{};
+  uint32_t sequence = 0;
+  uint32_t acknowledgement = 0;
+  // The sender's and the receiver's initial sequence numbers, which identify a TCP connection.
+  uint32_t local_isn = 0;
+  uint32_t remote_isn = 0;
+  Openers openers = 0;          // The true orientation of a TCP connection; both after a simultaneous open.
+  PortId peer{};                // The connection's other port; 0 in a SYN or a datagram.
+  Syn answered_syn;             // Directly, or through a challenge ACK.
+  bool is_established = false;  // The sender has completed the connection's handshake.
+  bool is_stray = false;        // A SYN-ACK or RST whose numbers match nothing.
 };
 
 struct SentPacket {
   size_t flow = 0;
-  size_t sender = kInitiator;
-  bool is_syn = false;
-  uint64_t tcp_offset = 0;    // From the initial sequence number.
-  uint8_t closing_flags = 0;  // FIN, RST or neither.
-  RealTime time{};
-  std::array<size_t, 2> hosts{};        // By end.
-  std::array<RealTime, 2> placed_at{};  // When each VM arrived on its host, and the switch knew.
-  bool is_excused = false;              // Lost by the network, or sent while one of its VMs was moving.
-  bool is_delivered = false;
-};
-
-struct ReceivedPacket {
-  size_t packet = 0;
+  Side side = 0;
   PortId port{};
-  RealTime time{};
   size_t host = 0;
-  // When the switches of both ends had last heard from a relay, whichever is earlier. Any switch on which the initiator
-  // has sent may have admitted the flow, and handed its entry on.
-  RealTime relay_contact_time{};
+  RealTime time{};
+  Segment segment;
+  bool is_lost = false;  // By the network.
+  // The first delivery that reached a VM.
+  RealTime delivered_at = RealTime::max();
+  PortId receiver{};
 };
 
 struct Record {
   std::vector<Flow> flows;
   std::vector<SentPacket> sent;
-  std::vector<ReceivedPacket> received;
+  size_t delivery_count = 0;
+  // Covers the time and port of every delivery, so two runs with the same value behaved alike.
+  uint64_t fingerprint = 0;
 };
 
 }  // namespace epochwall::simulator

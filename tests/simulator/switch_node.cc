@@ -1,9 +1,12 @@
 #include "switch_node.h"
 
+#include "history.h"
+
 namespace epochwall::simulator {
 namespace {
 
 constexpr uint32_t kMaxEntryCount = 1024;
+constexpr packet::TunnelKey kTunnelKey{.id = 1, .secret = {1, 2, 3}};
 
 }  // namespace
 
@@ -20,20 +23,19 @@ void SwitchNode::CreateProcess() {
                                                     .seed = world().random().DrawNumber(),
                                                     .max_entries = kMaxEntryCount},
                                        .relays = deployment_.relays};
-  if (world().profile().varies_backup_count && world().seed() % 4 == 0) options.datapath.large_fleet_host_count = 0;
   if (deployment_.has_small_limits) {
     options.max_inline_update_size = 0;
     options.min_preload_item_count = 1;
   }
-  storage_.emplace(datapath::Datapath::GetMaxStorageSize(kMaxEntryCount), files_.state);
+  storage_.emplace(datapath::Datapath::GetMaxStorageSize(kMaxEntryCount), table_bytes_);
   transport_.emplace(deployment_.network, *this, deployment_.listeners);
   core_.emplace(ReadClock(), options, vswitch::SwitchCore::Dependencies{*storage_, *this, *this, *transport_, *this});
   traced_drop_sequence_ = 0;
-  entry_tracer_.Reset();
 }
 
 void SwitchNode::DestroyProcess() {
-  files_.state.assign(storage_->GetBytes().begin(), storage_->GetBytes().end());
+  table_bytes_.assign(storage_->GetBytes().begin(), storage_->GetBytes().end());
+  if (std::exchange(pending_task_count_, 0) > 0) policy_lost_at_ = world().now();
   earlier_contact_time_ = GetRelayContactTime();
   core_.reset();
   transport_.reset();
@@ -48,40 +50,36 @@ void SwitchNode::StallPolicyBuilds(Duration duration) {
   end_time = std::max(end_time, world().now() + duration);
 }
 
-void SwitchNode::SaveOldFiles() {
-  old_files_ = files_;
-  old_files_time_ = world().now();
-  if (storage_) old_files_.state.assign(storage_->GetBytes().begin(), storage_->GetBytes().end());
+void SwitchNode::TruncatePolicyCache(double kept_fraction) {
+  ReplacePolicyCache(policy_cache_.substr(0, static_cast<size_t>(kept_fraction * policy_cache_.size())));
 }
 
-RealTime SwitchNode::GetApplyTime(Epoch epoch) const {
-  const auto found = apply_times_.lower_bound(epoch);
-  return found != apply_times_.end() ? found->second : RealTime{};
+void SwitchNode::ReplacePolicyCache(std::string contents) {
+  policy_cache_ = std::move(contents);
+  policy_lost_at_ = world().now();
 }
 
 RealTime SwitchNode::GetRelayContactTime() const {
   return transport_ ? std::max(earlier_contact_time_, transport_->received_at()) : earlier_contact_time_;
 }
 
-void SwitchNode::ReceiveFromVm(packet::Bytes frame) {
-  Execute([this, frame = std::move(frame)] {
-    const datapath::Datagram datagram{kVmAddress, frame};
-    core_->ProcessVmFrames(ReadClock(), {&datagram, 1});
+void SwitchNode::ReceiveFromVm(packet::Bytes frame, size_t copy_count) {
+  Execute([this, frame = std::move(frame), copy_count] {
+    wire_->ObserveInput(*this, frame, /*is_from_vm=*/true);
+    core_->ProcessVmFrames(ReadClock(), std::vector<datapath::Datagram>(copy_count, {kVmAddress, frame}));
   });
 }
 
 void SwitchNode::ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram) {
+  wire_->ObserveInput(*this, datagram, /*is_from_vm=*/false);
   const datapath::Datagram input{source, datagram};
   core_->ProcessTunnelDatagrams(ReadClock(), {&input, 1});
 }
 
 Instant SwitchNode::Poll() {
   const Instant deadline = core_->Poll(ReadClock());
-  if (GetAppliedEpoch() > apply_times_.rbegin()->first) apply_times_[GetAppliedEpoch()] = world().now();
-  if (world().is_tracing()) {
-    TraceDrops();
-    entry_tracer_.TraceChanges(world(), name(), core_->datapath().GetTable());
-  }
+  EndStep();
+  if (world().is_tracing()) TraceDrops();
   for (const auto& [peer, datagram] : std::exchange(datagrams_, {})) wire_->SendToPeer(*this, peer, datagram);
   if (start_pause_ && !deliveries_.empty()) {
     Pause(std::exchange(start_pause_, nullptr)());
@@ -91,9 +89,15 @@ Instant SwitchNode::Poll() {
   return deadline;
 }
 
+void SwitchNode::EndStep() {
+  ++step_number_;
+  observe_step_();
+}
+
 // Stands for the daemon's timer, which voids a batch at its deadline.
 void SwitchNode::FlushDeliveries() {
   for (const Delivery& delivery : std::exchange(deliveries_, {})) {
+    delivered_step_number_ = delivery.step_number;
     if (ReadClock() < delivery.deadline) wire_->DeliverToVm(*this, delivery.frame);
   }
 }
@@ -101,37 +105,44 @@ void SwitchNode::FlushDeliveries() {
 void SwitchNode::TraceDrops() {
   for (const datapath::DropSample& drop : core_->datapath().ListDrops({}, traced_drop_sequence_)) {
     traced_drop_sequence_ = drop.sequence;
-    world().Trace("{} drops {}:{}->{}:{}: {} (applied epoch {})", name(), ToNumber(drop.source_port),
-                  drop.tuple ? drop.tuple->ports.src_port : 0, ToNumber(drop.destination_port),
-                  drop.tuple ? drop.tuple->ports.dst_port : 0, GetDropReasonName(drop.reason), GetAppliedEpoch());
+    const packet::Tuple tuple = drop.tuple.value_or(packet::Tuple());
+    world().Trace("{} drops port {} to port {}, protocol {} {}:{}->{}:{}, as {} at applied epoch {}", name(),
+                  ToNumber(drop.source_port), ToNumber(drop.destination_port), tuple.protocol,
+                  History::GetAddressIndex(tuple.source), tuple.ports.src_port,
+                  History::GetAddressIndex(tuple.destination), tuple.ports.dst_port, GetDropReasonName(drop.reason),
+                  GetAppliedEpoch());
   }
 }
 
-uint8_t* SwitchNode::ReserveTunnel(Endpoint peer, size_t size, uint32_t /*flow_hash*/) {
+uint8_t* SwitchNode::ReserveTunnel(TenantId /*tenant*/, Endpoint peer, size_t size, uint32_t /*flow_hash*/) {
   return datagrams_.emplace_back(peer, packet::Bytes(size)).second.data();
 }
 
-uint8_t* SwitchNode::ReserveVm(Endpoint /*udp_address*/, size_t size, uint32_t /*flow_hash*/, Instant deadline) {
-  return deliveries_.emplace_back(Delivery{packet::Bytes(size), deadline}).frame.data();
+uint8_t* SwitchNode::ReserveVm(TenantId /*tenant*/, Endpoint /*udp_address*/, size_t size, uint32_t /*flow_hash*/,
+                               lease::Lease lease) {
+  EndStep();
+  return deliveries_.emplace_back(Delivery{packet::Bytes(size), lease.expiry, step_number_}).frame.data();
 }
 
 bool SwitchNode::WriteAt(size_t offset, std::string_view bytes) {
-  files_.cache.resize(std::max(files_.cache.size(), offset));
-  files_.cache.replace(offset, bytes.size(), bytes);
+  policy_cache_.resize(std::max(policy_cache_.size(), offset));
+  policy_cache_.replace(offset, bytes.size(), bytes);
   return true;
 }
 
 bool SwitchNode::Replace(std::string_view contents) {
-  files_.cache = contents;
+  policy_cache_ = contents;
   return true;
 }
 
 void SwitchNode::RunInBackground(vswitch::BackgroundQueue queue, std::function<void()> work,
                                  std::function<void(Instant now)> finish) {
+  ++pending_task_count_;
   RealTime& end_time = queue_end_times_[queue];
   end_time = std::max(end_time, world().now()) + world().random().DrawDuration(10us, 10ms);
   world().ScheduleAt(end_time, [this, process = incarnation(), work = std::move(work), finish = std::move(finish)] {
     Execute(process, [this, work, finish] {
+      --pending_task_count_;
       work();
       if (finish) finish(ReadClock());
     });

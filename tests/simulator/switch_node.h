@@ -2,7 +2,6 @@
 #pragma once
 
 #include "control_nodes.h"
-#include "entry_tracer.h"
 #include "switch/core/switch_core.h"
 
 namespace epochwall::simulator {
@@ -14,6 +13,7 @@ class Wire {
  public:
   virtual ~Wire() = default;
 
+  virtual void ObserveInput(SwitchNode& node, packet::ByteSpan bytes, bool is_from_vm) = 0;
   virtual void SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) = 0;
   virtual void DeliverToVm(SwitchNode& source, packet::ByteSpan frame) = 0;
 };
@@ -25,12 +25,13 @@ class SwitchNode final : public Node,
  public:
   // Every VM has this address, the hardest case for isolation.
   static constexpr Endpoint kVmAddress{0x7f000001, 9000};
-  static constexpr packet::TunnelKey kTunnelKey{.id = 1, .secret = {1, 2, 3}};
 
   SwitchNode(Deployment& deployment, size_t index);
 
   void Attach(Wire& wire) { wire_ = &wire; }
-  void ReceiveFromVm(packet::Bytes frame);
+  // Called at the end of each step: when the process queues a packet for a VM, and before its packets leave.
+  void SetStepObserver(Action observe) { observe_step_ = std::move(observe); }
+  void ReceiveFromVm(packet::Bytes frame, size_t copy_count);
   // Call inside Execute.
   void ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram);
   // Pauses the process between its next delivery gate and the send.
@@ -39,42 +40,49 @@ class SwitchNode final : public Node,
   // Leases keep arriving, but an update that is built in the background is not applied.
   void StallPolicyBuilds(Duration duration);
 
-  // The next three require a killed process.
-  void WipeFiles() { files_ = {}; }
-  void RestoreOldFiles() { files_ = old_files_; }
-  void TruncatePolicyCache() { files_.cache.resize(world().random().DrawIndex(files_.cache.size() + 1)); }
-  void SaveOldFiles();
+  // The next three require a killed process. An old or missing token in state_dir destroys the table.
+  void WipeTable() {
+    table_bytes_.clear();
+    wiped_at_ = world().now();
+  }
+  void RestoreOldPolicyCache() { ReplacePolicyCache(old_policy_cache_); }
+  void TruncatePolicyCache(double kept_fraction);
+  void SaveOldPolicyCache() { old_policy_cache_ = policy_cache_; }
 
-  RealTime old_files_time() const { return old_files_time_; }
+  // The last time that the table was wiped, or the policy cache lost an update which a process had applied.
+  RealTime GetStateLossTime() const { return std::max(wiped_at_, policy_lost_at_); }
+  RealTime wiped_at() const { return wiped_at_; }
+  const conntrack::Table& GetTable() const { return core_->datapath().GetTable(); }
+  uint64_t step_number() const { return step_number_; }
+  // During Wire::DeliverToVm: the step that queued the packet.
+  uint64_t delivered_step_number() const { return delivered_step_number_; }
   size_t index() const { return index_; }
   std::string GetHostId() const { return fmt::format("host-{}", index_); }
   Endpoint GetTunnelAddress() const { return {static_cast<uint32_t>(0x7f010001 + index_), 6081}; }
   Epoch GetAppliedEpoch() const { return core_ ? core_->store().applied_epoch() : 0; }
-  // When a process of this switch first applied `epoch`; 0 if none has.
-  RealTime GetApplyTime(Epoch epoch) const;
   // The last time that any process of this switch heard from a relay.
   RealTime GetRelayContactTime() const;
   replication::LinkEndpoint* GetLinkEndpoint() override { return &*core_; }
 
  private:
-  struct Files {
-    packet::Bytes state;
-    std::string cache;
-  };
   struct Delivery {
     packet::Bytes frame;
     Instant deadline;
+    uint64_t step_number = 0;
   };
 
   void CreateProcess() override;
   void DestroyProcess() override;
   Instant Poll() override;
+  void EndStep();
   void FlushDeliveries();
   void TraceDrops();
+  void ReplacePolicyCache(std::string contents);
 
-  uint8_t* ReserveTunnel(Endpoint peer, size_t size, uint32_t flow_hash) override;
-  uint8_t* ReserveVm(Endpoint udp_address, size_t size, uint32_t flow_hash, Instant deadline) override;
-  std::string Read() override { return files_.cache; }
+  uint8_t* ReserveTunnel(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) override;
+  uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
+                     lease::Lease lease) override;
+  std::string Read() override { return policy_cache_; }
   bool WriteAt(size_t offset, std::string_view bytes) override;
   bool Replace(std::string_view contents) override;
   WallTime GetWallTime() override { return ReadWallClock(); }
@@ -84,19 +92,23 @@ class SwitchNode final : public Node,
   Deployment& deployment_;
   size_t index_;
   Wire* wire_ = nullptr;
-  Files files_;  // `state` is current only while the process is down.
-  Files old_files_;
-  RealTime old_files_time_{};
+  Action observe_step_;
+  uint64_t step_number_ = 0;
+  uint64_t delivered_step_number_ = 0;
+  packet::Bytes table_bytes_;  // Current only while the process is down.
+  std::string policy_cache_;
+  std::string old_policy_cache_;
+  RealTime wiped_at_{};
+  RealTime policy_lost_at_{};
   RealTime earlier_contact_time_ = RealTime::min();
-  std::map<Epoch, RealTime> apply_times_{{0, {}}};
   std::function<Duration()> start_pause_;
   uint64_t traced_drop_sequence_ = 0;
-  EntryTracer entry_tracer_;
 
   std::optional<conntrack::MemoryStorage> storage_;
   std::optional<Transport> transport_;
   std::optional<vswitch::SwitchCore> core_;
   std::map<vswitch::BackgroundQueue, RealTime> queue_end_times_;
+  size_t pending_task_count_ = 0;
   std::vector<std::pair<Endpoint, packet::Bytes>> datagrams_;
   std::vector<Delivery> deliveries_;
 };

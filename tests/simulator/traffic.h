@@ -1,17 +1,13 @@
-// The VMs: they open connections, exchange real IP packets through the switches and keep the Record.
+// The random workload: which connections the VMs open, use, close and open again.
 #pragma once
 
-#include <set>
-
-#include "editor.h"
-#include "record.h"
-#include "tcp_stream.h"
+#include "vms.h"
 
 namespace epochwall::simulator {
 
-class Traffic final : public Wire {
+class Traffic {
  public:
-  Traffic(Fleet& fleet, const Editor& editor);
+  Traffic(World& world, const Editor& editor, Vms& vms) : world_(world), editor_(editor), vms_(vms) {}
 
   // Opens a connection now and then, and sends one packet on each.
   void RunRound();
@@ -23,44 +19,41 @@ class Traffic final : public Wire {
   void SendFromBothEndsOfEachFlow();
   // The established flows of `host` send nothing for `duration`, and then its VMs send first.
   void SilenceHost(size_t host, Duration duration);
-  // Ends UDP and ICMP flows. TCP flows that are in their handshake leave only P2.
-  void EndFlowsWithShortTimeouts();
-  // Cancels the packets that are scheduled.
-  void Stop() { is_stopped_ = true; }
-  Record& record() { return record_; }
+  // Each VM of `host` sends `packet_count` datagrams to an address that it may not connect to, if there is one.
+  void FloodFromHost(size_t host, size_t packet_count);
+  // Ends most UDP and ICMP flows. One side of the others sends every few seconds for `duration`.
+  void StartIdlePeriod(Duration duration);
 
  private:
   struct Behavior {
-    double initiator_share = 0;
-    double send_probability = 1;       // In each round, once established.
-    std::array<TcpStream, 2> streams;  // By sender.
-    RealTime excused_until{};
+    bool IsLive() const { return ended_at == RealTime::max(); }
+
+    Side opener = 0;
+    double opener_share = 0;
+    double send_probability = 1;  // In each round, once established.
+    double stray_probability = 0;
     RealTime silent_until{};
-    std::set<size_t> initiator_hosts;
+    RealTime ended_at{};
+    size_t connection_count = 0;
   };
 
+  size_t AddFlow(Protocol protocol, size_t tenant, size_t opener, size_t responder);
+  void OpenNewFlow(Protocol protocol, size_t tenant, size_t opener, size_t responder);
   void OpenRandomFlow();
   void OpenFlowOnNewTuple();
-  void OpenSuccessor(size_t flow_index, bool is_reversed);
-  void ScheduleTupleReuse(size_t flow_index);
-  void EndTcpFlow(size_t flow_index);
-  void OpenFlow(Flow flow);
-  void CollideWithPredecessor(size_t flow_index);
-  void OpenNewFlow(Protocol protocol, size_t tenant, size_t initiator, size_t responder);
-  void SendPacketFromRandomEnd(size_t flow_index);
-  void SendPacket(size_t flow_index, size_t sender, uint8_t closing_flags = 0);
-  packet::Bytes BuildPacket(const SentPacket& sent, size_t packet_index) const;
-  const Placement& GetPlacement(const VmId& vm) const { return editor_.GetPlacement(vm.tenant, vm.slot); }
+  void OpenConnection(size_t flow, Side opener);
+  void ReuseTuple(size_t flow, double reversal_probability);
+  void ScheduleTupleReuse(size_t flow);
+  void EndConnection(size_t flow);
+  void SendFromRandomSide(size_t flow);
+  void SendPeriodically(size_t flow, Side side, RealTime end_time);
+  bool IsEstablished(size_t flow) const;
+  bool DrawCollision() { return world_.random().DrawChance(world_.profile().collision_probability); }
+  const Flow& GetFlow(size_t flow) const { return vms_.record().flows[flow]; }
 
-  void SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) override;
-  void DeliverToVm(SwitchNode& source, packet::ByteSpan frame) override;
-
-  Fleet& fleet_;
   World& world_;
   const Editor& editor_;
-  Random stream_seeds_;  // Apart from the world's, so that the contents of packets do not change a seed's faults.
-  bool is_stopped_ = false;
-  Record record_;
+  Vms& vms_;
   std::vector<Behavior> behaviors_;  // By flow.
 };
 

@@ -1,0 +1,56 @@
+#include "copy_scanner.h"
+
+namespace epochwall::simulator {
+
+std::vector<CopyChange> CopyScanner::ScanTable(const OracleContext& context, const conntrack::Table* table) {
+  std::vector<CopyChange> changes;
+  new_rows_.clear();
+  for (const auto& [port, rows] : rows_) {
+    if (!rows.empty() && (table == nullptr || !table->partitions().contains(port)))
+      AppendChanges(context, port, changes);
+  }
+  if (table == nullptr) return changes;
+  for (const auto& [port, partition] : table->partitions()) {
+    if (!partition.IsAttached()) continue;
+    const conntrack::PartitionHeader& header = *partition.header;
+    new_rows_.clear();
+    table->Scan(partition, 0, SIZE_MAX, [&](conntrack::Slot slot) {
+      const conntrack::Entry& entry = table->GetEntry(slot);
+      if (entry.GetType() == conntrack::EntryType::kConnection) {
+        new_rows_.push_back({table->GetKey(slot),
+                             entry.remote_port,
+                             {header.binding, header.listing, entry.IsTcp() ? 0 : entry.sequence_or_id,
+                              entry.HasAny(conntrack::Entry::kConfirmed), entry.IsInitiator()}});
+      }
+      return true;
+    });
+    AppendChanges(context, port, changes);
+  }
+  // One step may create both ends of a same-host flow.
+  std::ranges::stable_partition(changes,
+                                [](const CopyChange& change) { return change.copy && change.copy->is_opener; });
+  return changes;
+}
+
+void CopyScanner::AppendChanges(const OracleContext& context, PortId port, std::vector<CopyChange>& changes) {
+  std::vector<Row>& rows = rows_[port];
+  if (rows == new_rows_) return;
+  const auto report = [&](const Row& row, const std::optional<Copy>& copy) {
+    if (const auto found = context.vms.FindFlow(context.editor.ports().at(port).tenant, row.key)) {
+      const auto [flow, side] = *found;
+      return changes.push_back({&context.ledger.GetConnection(flow, side, port, row.remote_port), side, copy});
+    }
+    context.world.ReportViolation(
+        "P4", context.world.now(),
+        fmt::format("port {} has an entry for a tuple that its tenant never used", ToNumber(port)));
+  };
+  for (const Row& row : rows) {
+    if (std::ranges::none_of(new_rows_, std::bind_front(&Row::IsSameEntry, &row))) report(row, std::nullopt);
+  }
+  for (const Row& row : new_rows_) {
+    if (std::ranges::find(rows, row) == rows.end()) report(row, row.copy);
+  }
+  rows = new_rows_;
+}
+
+}  // namespace epochwall::simulator

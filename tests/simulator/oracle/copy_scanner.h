@@ -1,0 +1,35 @@
+// Finds the copies that appear, change and vanish in one switch. This is the oracle's only access to a switch's table.
+#pragma once
+
+#include "ledger.h"
+
+namespace epochwall::simulator {
+
+struct CopyChange {
+  Connection* connection = nullptr;
+  Side side = 0;
+  std::optional<Copy> copy;  // Absent if it has vanished.
+};
+
+class CopyScanner {
+ public:
+  // Returns the differences from the last call. A null `table` is empty.
+  std::vector<CopyChange> ScanTable(const OracleContext& context, const conntrack::Table* table);
+
+ private:
+  struct Row {
+    bool operator==(const Row&) const = default;
+    bool IsSameEntry(const Row& other) const { return key == other.key && remote_port == other.remote_port; }
+
+    conntrack::Key key;
+    PortId remote_port{};
+    Copy copy;
+  };
+
+  void AppendChanges(const OracleContext& context, PortId port, std::vector<CopyChange>& changes);
+
+  std::map<PortId, std::vector<Row>> rows_;
+  std::vector<Row> new_rows_;  // Of one port.
+};
+
+}  // namespace epochwall::simulator

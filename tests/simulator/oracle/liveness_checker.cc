@@ -1,0 +1,219 @@
+#include "liveness_checker.h"
+
+namespace epochwall::simulator {
+namespace {
+
+using enum PacketKind;
+
+// Longer than a packet takes if it waits for nothing.
+constexpr Duration kTransitTime = 50ms;
+constexpr Duration kMaxHoldTime = 2s;
+// The shortest idle timeout of a note.
+constexpr Duration kNoteLifetime = 30s;
+
+// Only the opener's entry of a datagram flow can be tentative.
+bool RetainsConfirmedEntry(const Connection& connection, Side side) {
+  const End& end = connection.ends[side];
+  if (connection.protocol == Protocol::kTcp) return end.is_retained;
+  return connection.IsInFlow(side) && (end.datagram_opener != GetOpener(side) || end.confirmed_copies.any());
+}
+
+}  // namespace
+
+const Attachment& LivenessChecker::GetAttachment(const Connection& connection, Side side) const {
+  return context_.editor.GetAttachment(connection.vms[side].vm.tenant, connection.vms[side].vm.slot);
+}
+
+const SwitchNode& LivenessChecker::GetHost(const Connection& connection, Side side) const {
+  return context_.fleet.switches[GetAttachment(connection, side).settings.host];
+}
+
+void LivenessChecker::ObserveInput(size_t packet) {
+  const SentPacket& sent = context_.vms.record().sent[packet];
+  if (sent.segment.kind != kSyn && sent.segment.kind != kSynAck && sent.segment.kind != kRefusal) return;
+  handshake_inputs_[sent.flow].push_back({context_.world.now(), packet});
+}
+
+void LivenessChecker::ObserveSend(size_t packet, const Connection& connection) {
+  const SentPacket& sent = context_.vms.record().sent[packet];
+  std::optional<Conditions> conditions = connection.protocol == Protocol::kTcp
+                                             ? FindTcpConditions(sent, connection)
+                                             : FindDatagramConditions(sent, connection);
+  if (!conditions || !IsRouteKnown(sent, connection)) return;
+  conditions->connection = &connection;
+  bool may_wait = false;
+  for (const Side side : kSides) {
+    const EndCondition& end = conditions->ends[side] = GetEndCondition(sent, *conditions, side);
+    may_wait |= end.is_restoring || end.needs_all_holders || end.needs_two_holders ||
+                !context_.fleet.IsConnected({sent.time, sent.time}, GetHost(connection, side));
+  }
+  context_.world.ScheduleAfter(may_wait ? kMaxDeliveryTime : kTransitTime, [this, packet, conditions = *conditions] {
+    if (!AreConditionsMet(context_.vms.record().sent[packet], conditions)) return;
+    required_packets_.emplace_back(packet, conditions.needs_admission ? "live" : "P2");
+  });
+}
+
+std::optional<LivenessChecker::Conditions> LivenessChecker::FindTcpConditions(const SentPacket& sent,
+                                                                              const Connection& connection) const {
+  const Segment& segment = sent.segment;
+  const Side receiver = 1 - sent.side;
+  if (segment.is_stray) return std::nullopt;
+  if (segment.kind == kSyn) return Conditions{.openers = segment.openers, .needs_admission = true};
+  if (segment.kind == kSynAck || segment.kind == kRefusal) {
+    return Conditions{.openers = segment.openers, .needs_admission = true, .syn_time = segment.answered_syn.time};
+  }
+  if (std::ranges::none_of(connection.ends, &End::is_retained)) {
+    if (segment.kind != kChallengeAck && segment.kind != kChallengeReset) return std::nullopt;
+    return Conditions{.openers = GetOpener(segment.kind == kChallengeAck ? receiver : sent.side),
+                      .needs_admission = true,
+                      .syn_time = segment.answered_syn.time};
+  }
+  // Unless both VMs are in the segment's connection, another handshake may have replaced its entries.
+  const bool is_current = context_.vms.AreBothInConnection(sent, connection.ports[receiver]);
+  const Openers handshake_openers = connection.ends[0].GetHandshakeOpeners() | connection.ends[1].GetHandshakeOpeners();
+  return Conditions{.openers = segment.openers | (is_current ? 0 : handshake_openers)};
+}
+
+std::optional<LivenessChecker::Conditions> LivenessChecker::FindDatagramConditions(const SentPacket& sent,
+                                                                                   const Connection& connection) {
+  Openers confirmed = 0;
+  Openers tentative = GetOpener(sent.side);
+  for (const Side side : kSides) {
+    const End& end = connection.ends[side];
+    if (end.is_retained) (RetainsConfirmedEntry(connection, side) ? confirmed : tentative) |= end.datagram_opener;
+  }
+  if (confirmed != 0) return Conditions{.openers = confirmed};
+  if (connection.protocol == Protocol::kIcmp && sent.side == 1) return std::nullopt;
+  return Conditions{.openers = tentative, .needs_admission = true};
+}
+
+LivenessChecker::EndCondition LivenessChecker::GetEndCondition(const SentPacket& sent, const Conditions& conditions,
+                                                               Side side) const {
+  const Connection& connection = *conditions.connection;
+  const End& end = connection.ends[side];
+  const size_t host = GetHost(connection, side).index();
+  const bool is_tcp = connection.protocol == Protocol::kTcp;
+  const bool is_same_host = host == GetHost(connection, 1 - side).index();
+  EndCondition condition;
+  // A restoring end receives a TCP segment whose header carries the sender's entry.
+  const bool uses_header = is_tcp && side != sent.side && !conditions.needs_admission && !is_same_host &&
+                           connection.ends[sent.side].is_retained;
+  if (replicas_.GetState(connection.ports[side]).restored_at > sent.time && !uses_header) {
+    condition.is_restoring = true;
+    if (!conditions.needs_admission && RetainsConfirmedEntry(connection, side))
+      condition.entry_sources = end.confirmed_copies;
+  }
+  // An end may wait to reverse its entry, and its VM's later packets then wait too.
+  Openers next_openers = is_tcp ? end.GetHandshakeOpeners() : kBothOpeners;
+  if (sent.segment.kind == kSynAck) next_openers |= conditions.openers;
+  const bool has_final_entry = end.is_retained && (!is_tcp || next_openers != kBothOpeners);
+  condition.needs_all_holders =
+      !has_final_entry && end.past_openers != 0 && (end.past_openers | next_openers) == kBothOpeners;
+  condition.needs_two_holders = is_same_host && !(end.HasTableEntry(host) && end.copies[host]->has_delivered_locally);
+  return condition;
+}
+
+bool LivenessChecker::IsRouteKnown(const SentPacket& sent, const Connection& connection) const {
+  const Fleet& fleet = context_.fleet;
+  const Side receiver = 1 - sent.side;
+  const RealTime sync_time = fleet.GetSyncTime(GetHost(connection, sent.side), sent.time);
+  const End& sender_end = connection.ends[sent.side];
+  if (connection.vms[receiver].address == kVirtualAddress) {
+    const size_t tenant = connection.vms[receiver].vm.tenant;
+    for (const size_t slot : kVirtualSlots) {
+      const Attachment& owner = context_.editor.GetAttachment(tenant, slot);
+      if (owner.is_changing || owner.acknowledged_at > sync_time) return false;
+    }
+    // Entries choose among the owners.
+    return replicas_.GetState(sent.port).restored_at <= sent.time;
+  }
+  if (GetAttachment(connection, receiver).acknowledged_at <= sync_time) return true;
+  // Otherwise the receiver's new host must have announced its binding.
+  const RealTime announce_time = sent.time - kRecoveryTime;
+  return std::ranges::all_of(connection.ends,
+                             [&](const End& end) {
+                               return end.is_retained &&
+                                      end.retained_since <
+                                          replicas_.GetState(connection.ports[receiver]).restore_started_at;
+                             }) &&
+         sender_end.HasTableEntry(sent.host) && sender_end.copies[sent.host]->created_at <= announce_time &&
+         replicas_.GetState(connection.ports[receiver]).restored_at <= sent.time - kExchangeTime &&
+         fleet.CanCommunicate({announce_time, sent.time}, GetHost(connection, 0), GetHost(connection, 1));
+}
+
+bool LivenessChecker::AreConditionsMet(const SentPacket& sent, const Conditions& conditions) const {
+  const Fleet& fleet = context_.fleet;
+  const Connection& connection = *conditions.connection;
+  const Interval interval{sent.time, context_.world.now()};
+  const SwitchNode& first = GetHost(connection, 0);
+  const SwitchNode& second = GetHost(connection, 1);
+  return (conditions.openers & ~context_.ledger.GetSurelyAllowed(connection, interval)) == 0 &&
+         fleet.CanCommunicate(interval.ExtendStart(kExchangeTime), first, second) &&
+         fleet.IsConnected(interval, first) + fleet.IsConnected(interval, second) >=
+             (conditions.needs_admission ? 2 : 1) &&
+         IsEndReady(sent, conditions, 0) && IsEndReady(sent, conditions, 1) &&
+         (!conditions.syn_time || AreNotesIntact(sent, conditions));
+}
+
+bool LivenessChecker::IsEndReady(const SentPacket& sent, const Conditions& conditions, Side side) const {
+  const Connection& connection = *conditions.connection;
+  const PortId port = connection.ports[side];
+  const Attachment& attachment = GetAttachment(connection, side);
+  const SwitchNode& host = GetHost(connection, side);
+  if (attachment.port != port || attachment.is_changing || !attachment.settings.is_bound ||
+      attachment.arrival_time > sent.time || attachment.acknowledged_at > context_.fleet.GetSyncTime(host, sent.time)) {
+    return false;
+  }
+  // The entries from which the conditions follow must not have ended, or gained another orientation.
+  const End& end = connection.ends[side];
+  if (end.ended_at >= sent.time && !conditions.needs_admission) return false;
+  if (connection.protocol == Protocol::kTcp) {
+    for (const Side opener : kSides) {
+      if (end.syn_ack_seen_at[opener] >= sent.time && (conditions.openers & GetOpener(opener)) == 0 &&
+          context_.vms.GetEstablishedOpeners(connection.flow, connection.ports) == 0) {
+        return false;
+      }
+    }
+  } else if (end.retained_since >= sent.time && (end.datagram_opener & ~conditions.openers) != 0 &&
+             (conditions.needs_admission || RetainsConfirmedEntry(connection, side))) {
+    return false;
+  }
+
+  const EndCondition& condition = conditions.ends[side];
+  const bool needs_entry = condition.is_restoring && !condition.entry_sources[host.index()];
+  if (!needs_entry && !condition.needs_all_holders && !condition.needs_two_holders) return true;
+  const std::optional<SwitchSet> available = replicas_.FindAvailableHolders(port, {sent.time, context_.world.now()});
+  if (!available || (needs_entry && (*available & condition.entry_sources).none())) return false;
+  const PortPlacement& placement = context_.placements.GetPlacement(port);
+  if (*available == placement.holders) return true;
+  return !condition.needs_all_holders &&
+         (!condition.needs_two_holders || (*available & placement.GetOtherHolders()).count() >= 2);
+}
+
+// A note is not replicated, and another handshake on the tuple overwrites or clears it.
+bool LivenessChecker::AreNotesIntact(const SentPacket& sent, const Conditions& conditions) const {
+  const RealTime syn_time = *conditions.syn_time;
+  const std::vector<HandshakeInput>& inputs = handshake_inputs_.at(sent.flow);
+  const auto is_foreign = [&](const HandshakeInput& input) {
+    const SentPacket& other = context_.vms.record().sent[input.packet];
+    if (other.segment.kind == kRefusal && other.segment.answered_syn.isn != sent.segment.answered_syn.isn) return false;
+    return input.time + kMaxHoldTime >= syn_time && &other != &sent &&
+           other.segment.local_isn != sent.segment.answered_syn.isn &&
+           !(sent.segment.kind == kSynAck && other.segment.local_isn == sent.segment.local_isn);
+  };
+  const auto has_same_table = [&](PortId port) { return replicas_.GetState(port).restored_at <= syn_time; };
+  return sent.time < syn_time + kNoteLifetime && std::ranges::none_of(inputs, is_foreign) &&
+         std::ranges::all_of(conditions.connection->ports, has_same_table);
+}
+
+void LivenessChecker::CheckRequiredPackets() const {
+  for (const auto& [packet, check] : required_packets_) {
+    const SentPacket& sent = context_.vms.record().sent[packet];
+    if (sent.is_lost || sent.delivered_at <= sent.time + kMaxDeliveryTime) continue;
+    context_.world.ReportViolation(check, sent.time,
+                                   fmt::format("flow {} packet {} was {}", sent.flow, packet,
+                                               sent.delivered_at == RealTime::max() ? "lost" : "late"));
+  }
+}
+
+}  // namespace epochwall::simulator

@@ -1,0 +1,66 @@
+// Decides which packets must arrive, from the ends' entries when each is sent and the outages until its deadline.
+//
+//   P2    A connection passes both ways while its orientation is allowed, either end retains a confirmed entry, its
+//         switches reach each other, and one of them is connected to a relay.
+//   live  An allowed connection opens, or is refused by the VM, while both switches are connected.
+//
+// A packet that waits for a restore, a deletion or replication must arrive if the holders that it needs are available.
+#pragma once
+
+#include "replica_monitor.h"
+
+namespace epochwall::simulator {
+
+class LivenessChecker {
+ public:
+  // The longest that a required packet may take.
+  static constexpr Duration kMaxDeliveryTime = 400ms;
+
+  LivenessChecker(const OracleContext& context, const ReplicaMonitor& replicas)
+      : context_(context), replicas_(replicas) {}
+
+  // `connection` is the one that the packet is meant for.
+  void ObserveSend(size_t packet, const Connection& connection);
+  void ObserveInput(size_t packet);
+  // Call when every packet has had time to arrive.
+  void CheckRequiredPackets() const;
+
+  size_t GetRequiredCount() const { return required_packets_.size(); }
+
+ private:
+  struct EndCondition {
+    bool is_restoring = false;
+    SwitchSet entry_sources;  // While restoring: one of these switches must be the host or answer it.
+    bool needs_all_holders = false;
+    bool needs_two_holders = false;
+  };
+  // What must hold until the deadline for the packet to be required.
+  struct Conditions {
+    const Connection* connection = nullptr;
+    Openers openers = 0;  // All are allowed.
+    bool needs_admission = false;
+    std::optional<RealTime> syn_time;  // Both ends keep their notes of the SYN that was sent then.
+    std::array<EndCondition, 2> ends;
+  };
+  struct HandshakeInput {
+    RealTime time{};
+    size_t packet = 0;
+  };
+
+  std::optional<Conditions> FindTcpConditions(const SentPacket& sent, const Connection& connection) const;
+  static std::optional<Conditions> FindDatagramConditions(const SentPacket& sent, const Connection& connection);
+  EndCondition GetEndCondition(const SentPacket& sent, const Conditions& conditions, Side side) const;
+  bool AreConditionsMet(const SentPacket& sent, const Conditions& conditions) const;
+  bool IsEndReady(const SentPacket& sent, const Conditions& conditions, Side side) const;
+  bool IsRouteKnown(const SentPacket& sent, const Connection& connection) const;
+  bool AreNotesIntact(const SentPacket& sent, const Conditions& conditions) const;
+  const Attachment& GetAttachment(const Connection& connection, Side side) const;
+  const SwitchNode& GetHost(const Connection& connection, Side side) const;
+
+  const OracleContext& context_;
+  const ReplicaMonitor& replicas_;
+  std::map<size_t, std::vector<HandshakeInput>> handshake_inputs_;  // By flow: each SYN or answer that a switch got.
+  std::vector<std::pair<size_t, const char*>> required_packets_;    // With the check's name.
+};
+
+}  // namespace epochwall::simulator

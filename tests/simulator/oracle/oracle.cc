@@ -1,0 +1,122 @@
+#include "oracle.h"
+
+namespace epochwall::simulator {
+
+Oracle::Oracle(Fleet& fleet, Editor& editor, Vms& vms)
+    : ledger_(fleet.network.world(), editor, vms),
+      placements_(fleet,
+                  [this, &editor](PortId port, const PortPlacement& previous) {
+                    if (previous.binding == 0) RegisterNewPort(editor, port);
+                    retention_.HandlePlacementChange(port, previous);
+                    replicas_.HandlePlacementChange(port, previous);
+                  }),
+      context_{fleet.network.world(), fleet, editor, vms, placements_, ledger_} {
+  vms.SetObserver(*this);
+  for (SwitchNode& node : fleet.switches) node.SetStepObserver([this, &node] { ObserveStep(node); });
+}
+
+void Oracle::ObserveStep(const SwitchNode& node) {
+  retention_.ScanSwitch(node);
+  // A VM's own packets extend its entry's timeout even if they are dropped.
+  if (const auto [connection, packet] = std::exchange(processed_datagram_, {}); connection != nullptr) {
+    const SentPacket& sent = context_.vms.record().sent[packet];
+    RecordActivity(connection->ends[sent.side], node.index(), sent);
+  }
+}
+
+// A tenant's first ports are acknowledged before any packet is sent.
+void Oracle::RegisterNewPort(Editor& editor, PortId id) const {
+  for (size_t index = 0; index < kTenantCount * kSlotCount; ++index) {
+    const size_t tenant = index / kSlotCount;
+    const size_t slot = index % kSlotCount;
+    if (placements_.GetPlacement(editor.GetAttachment(tenant, slot).port).tenant ==
+            placements_.GetPlacement(id).tenant &&
+        placements_.OwnsAddress(id, editor.history().GetAddress(slot))) {
+      editor.RegisterPort(id, {tenant, slot, editor.history().tenants[tenant].GetLatest().slots[slot].port.generation});
+    }
+  }
+}
+
+void Oracle::HandleWipe(const SwitchNode& node) {
+  retention_.HandleWipe(node);
+  replicas_.HandleWipe(node);
+}
+
+Connection* Oracle::FindDestination(const SentPacket& sent) {
+  const Flow& flow = context_.vms.record().flows[sent.flow];
+  const size_t address = flow.addresses[1 - sent.side];
+  const Attachment* const owner = context_.editor.ResolveOwner(flow.tenant, address);
+  if (owner == nullptr) return nullptr;
+  Connection* destination = &ledger_.GetConnection(sent.flow, sent.side, sent.port, owner->port);
+  // A connection stays with its owner of a virtual address while that one is active.
+  for (const size_t slot : kVirtualSlots) {
+    if (address != kVirtualAddress || sent.segment.kind == PacketKind::kSyn || destination->ends[sent.side].is_retained)
+      break;
+    const Attachment& other = context_.editor.GetAttachment(flow.tenant, slot);
+    Connection& connection = ledger_.GetConnection(sent.flow, sent.side, sent.port, other.port);
+    if (other.settings.IsActive() && other.settings.owns_virtual_address && connection.ends[sent.side].is_retained) {
+      destination = &connection;
+    }
+  }
+  return destination;
+}
+
+void Oracle::ObserveSend(size_t packet) {
+  const SentPacket& sent = context_.vms.record().sent[packet];
+  retention_.ObserveSend(sent);
+  const Connection* const connection = FindDestination(sent);
+  if (connection == nullptr) return;
+  safety_.ObserveSend(sent, *connection);
+  const PortId peer =
+      sent.segment.kind == PacketKind::kChallengeAck ? sent.segment.answered_syn.port : sent.segment.peer;
+  if (peer == PortId{} || peer == connection->ports[1 - sent.side]) {
+    liveness_.ObserveSend(packet, *connection);
+  }
+}
+
+void Oracle::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm) {
+  const SentPacket& sent = context_.vms.record().sent[packet];
+  liveness_.ObserveInput(packet);
+  if (sent.segment.kind == PacketKind::kSynAck && !sent.segment.is_stray) {
+    Connection& connection = ledger_.GetConnection(sent.flow, sent.side, sent.port, sent.segment.peer);
+    const Side opener = 1 - sent.side;
+    connection.ends[opener].syn_ack_seen_at[opener] = context_.world.now();
+    if (is_from_vm) connection.ends[sent.side].syn_ack_seen_at[opener] = context_.world.now();
+  }
+  if (!is_from_vm) return;
+  safety_.ObserveInputFromVm(packet);
+  Connection* const connection = FindDestination(sent);
+  if (connection != nullptr && sent.segment.kind == PacketKind::kDatagram && node.GetAppliedEpoch() != 0) {
+    processed_datagram_ = {connection, packet};
+  }
+}
+
+void Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId port) {
+  const SentPacket& sent = context_.vms.record().sent[packet];
+  const Segment& segment = sent.segment;
+  const Side receiver = 1 - sent.side;
+  Connection& connection = ledger_.GetConnection(sent.flow, sent.side, sent.port, port);
+  safety_.CheckDelivery(packet, connection, node);
+  if (segment.kind == PacketKind::kSynAck && !segment.is_stray && segment.openers != kBothOpeners &&
+      segment.peer == port) {
+    // A switch keeps its VM's packets in order, so this handshake is later than any SYN-ACK sent before its own packet.
+    for (const Side side : kSides) {
+      RealTime& passed_at = connection.ends[side].syn_ack_passed_at[receiver];
+      passed_at = std::max(passed_at, (side == receiver ? segment.answered_syn.time : sent.time) - 1ns);
+    }
+  }
+  End& end = connection.ends[receiver];
+  if (segment.kind == PacketKind::kSyn || segment.kind == PacketKind::kRefusal || !end.HasTableEntry(node.index()))
+    return;
+  RecordActivity(end, node.index(), sent);
+  TrackedCopy& copy = *end.copies[node.index()];
+  copy.has_delivered_locally |= sent.host == node.index() && copy.is_confirmed;
+}
+
+void Oracle::RecordActivity(End& end, size_t host, const SentPacket& sent) const {
+  if (!end.HasTableEntry(host)) return;
+  end.copies[host]->active_at = context_.world.now();
+  end.copies[host]->is_replied |= end.datagram_opener == GetOpener(1 - sent.side);
+}
+
+}  // namespace epochwall::simulator

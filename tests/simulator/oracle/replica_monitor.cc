@@ -1,0 +1,120 @@
+#include "replica_monitor.h"
+
+namespace epochwall::simulator {
+namespace {
+
+constexpr size_t kHolderCount = 3;
+constexpr Duration kReplicationTime = 1s;
+// A delisting is requested within 300 ms, and commits at least 1.8 s after the binding.
+constexpr Duration kDelistingTime = 1800ms + kExchangeTime;
+// A switch avoids a failed holder for a few seconds.
+constexpr Duration kHolderSelectionTime = 4500ms;
+
+}  // namespace
+
+const ReplicaMonitor::PortState& ReplicaMonitor::GetState(PortId port) const {
+  static constexpr PortState kNeverBound;
+  const auto found = ports_.find(port);
+  return found != ports_.end() ? found->second : kNeverBound;
+}
+
+void ReplicaMonitor::HandleWipe(const SwitchNode& node) {
+  for (auto& [port, state] : ports_) {
+    state.complete_replicas.reset(node.index());
+    if (context_.placements.GetPlacement(port).host != node.index()) continue;
+    state = {.restore_started_at = context_.world.now(), .complete_replicas = state.complete_replicas};
+  }
+}
+
+void ReplicaMonitor::HandlePlacementChange(PortId port, const PortPlacement& previous) {
+  const PortPlacement& placement = context_.placements.GetPlacement(port);
+  PortState& state = ports_[port];
+  state.complete_replicas &= placement.holders;
+  if (placement.binding == previous.binding) return;
+  if (previous.host && state.restored_at != RealTime::max()) state.complete_replicas.set(*previous.host);
+  state = {.restore_started_at = context_.world.now(), .complete_replicas = state.complete_replicas};
+}
+
+void ReplicaMonitor::Update() {
+  const RealTime now = context_.world.now();
+  for (auto& [port, state] : ports_) {
+    if (state.restored_at == RealTime::max() && MustBeRestored(port)) {
+      context_.world.Trace("port {} must be restored", ToNumber(port));
+      state.restored_at = now;
+    }
+    if (state.restored_at > now - kReplicationTime) continue;
+    state.synchronized_holders = FindAvailableHolders(port, {now - kReplicationTime, now}).value_or(0);
+    state.complete_replicas |= state.synchronized_holders;
+  }
+  for (const auto& [key, connection] : context_.ledger.connections()) {
+    for (const Side side : kSides) CheckReplicas(connection, side);
+  }
+  CheckHolderCounts();
+}
+
+std::optional<SwitchSet> ReplicaMonitor::FindAvailableHolders(PortId port, Interval interval) const {
+  const Fleet& fleet = context_.fleet;
+  const PortPlacement& placement = context_.placements.GetPlacement(port);
+  const auto knows_placement = [&](const SwitchNode& node) {
+    return fleet.GetCommitSyncTime(node, interval.start) >= context_.placements.GetCommitTime(placement.epoch) &&
+           fleet.IsConnected(interval, node);
+  };
+  if (placement.is_deleted || !placement.host || !knows_placement(fleet.switches[*placement.host])) return std::nullopt;
+  SwitchSet holders = placement.holders;
+  for (const SwitchNode& holder : fleet.switches) {
+    if (!holders[holder.index()] || holder.index() == placement.host) continue;
+    holders[holder.index()] =
+        knows_placement(holder) && !fleet.HasOutage(interval.ExtendStart(kRecoveryTime), holder) &&
+        !fleet.HasOutage(interval.ExtendStart(kRecoveryTime), holder, &fleet.switches[*placement.host]);
+  }
+  return holders;
+}
+
+bool ReplicaMonitor::MustBeRestored(PortId port) const {
+  const RealTime now = context_.world.now();
+  const PortPlacement& placement = context_.placements.GetPlacement(port);
+  if (FindAvailableHolders(port, {now - kExchangeTime, now}) == placement.holders) return true;
+  const Interval interval{now - kDelistingTime, now};
+  const SwitchSet readable = FindAvailableHolders(port, interval).value_or(0) & ports_.at(port).complete_replicas &
+                             placement.GetOtherHolders();
+  // Two complete replicas, or that of every holder but the silent one.
+  return readable.any() && readable.count() >= std::min<size_t>(2, placement.GetOtherHolders().count() - 1) &&
+         context_.fleet.CanCommit(interval, context_.fleet.switches[*placement.host]);
+}
+
+void ReplicaMonitor::CheckHolderCounts() const {
+  const Fleet& fleet = context_.fleet;
+  const Interval interval{context_.world.now() - kHolderSelectionTime, context_.world.now()};
+  for (const auto& [port, state] : ports_) {
+    const PortPlacement& placement = context_.placements.GetPlacement(port);
+    if (placement.is_deleted || placement.GetOtherHolders().count() >= kHolderCount ||
+        state.restored_at > interval.start) {
+      continue;
+    }
+    const bool is_healthy = std::ranges::all_of(fleet.switches, [&](const SwitchNode& node) {
+      return fleet.CanCommit(interval, node) && fleet.CanCommunicate(interval, node, fleet.switches[*placement.host]);
+    });
+    if (is_healthy) {
+      context_.world.ReportViolation("replication", interval.end,
+                                     fmt::format("port {} has fewer than {} holders", ToNumber(port), kHolderCount));
+    }
+  }
+}
+
+void ReplicaMonitor::CheckReplicas(const Connection& connection, Side side) const {
+  const End& end = connection.ends[side];
+  const SwitchSet holders = GetState(connection.ports[side]).synchronized_holders;
+  if (holders.none() || end.changed_at > context_.world.now() - kReplicationTime) return;
+  const auto get_contents = [&](size_t host) {
+    const std::optional<TrackedCopy>& copy = end.copies[host];
+    return end.listed_copies[host] ? std::optional(copy->is_confirmed) : std::nullopt;
+  };
+  const auto expected = get_contents(*context_.placements.GetPlacement(connection.ports[side]).host);
+  for (size_t holder = 0; holder < kSwitchCount; ++holder) {
+    if (!holders[holder] || get_contents(holder) == expected) continue;
+    context_.ledger.ReportViolation("replication", connection, side,
+                                    fmt::format("the replica at switch-{} differs from the table", holder));
+  }
+}
+
+}  // namespace epochwall::simulator

@@ -1,0 +1,41 @@
+// Decides from the outages and the log when a port's restore must have ended, and checks that replication completes.
+//
+//   replication  A holder that has been available to a restored host for 1 s has exactly the table's entries, but for
+//                those that changed since. In a healthy fleet each port has three holders besides its host.
+#pragma once
+
+#include "ledger.h"
+
+namespace epochwall::simulator {
+
+class ReplicaMonitor {
+ public:
+  struct PortState {
+    RealTime restore_started_at{};           // The last wipe of the port's host, or change of its binding.
+    RealTime restored_at = RealTime::max();  // When that restore must have ended.
+    SwitchSet complete_replicas;             // The listed holders that must have one.
+    SwitchSet synchronized_holders;
+  };
+
+  explicit ReplicaMonitor(const OracleContext& context) : context_(context) {}
+
+  void HandleWipe(const SwitchNode& node);
+  void HandlePlacementChange(PortId port, const PortPlacement& previous);
+  // Call every 100 ms.
+  void Update();
+
+  const PortState& GetState(PortId port) const;
+  // The holders that had to answer the port's host throughout `interval`. Absent unless that host had to be connected
+  // to a relay and know the placement.
+  std::optional<SwitchSet> FindAvailableHolders(PortId port, Interval interval) const;
+
+ private:
+  bool MustBeRestored(PortId port) const;
+  void CheckHolderCounts() const;
+  void CheckReplicas(const Connection& connection, Side side) const;
+
+  const OracleContext& context_;
+  std::map<PortId, PortState> ports_;
+};
+
+}  // namespace epochwall::simulator

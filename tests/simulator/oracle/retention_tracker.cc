@@ -1,0 +1,242 @@
+#include "retention_tracker.h"
+
+namespace epochwall::simulator {
+namespace {
+
+// From a holder's outage to the delisting that it causes: a controller may pause with the request.
+constexpr Duration kMaxDelistingDelay = 10s;
+
+bool HasListedTable(const End& end) {
+  for (size_t host = 0; host < kSwitchCount; ++host) {
+    if (end.listed_copies[host] && end.copies[host]->IsTable()) return true;
+  }
+  return false;
+}
+
+std::string DescribeCopy(const std::optional<Copy>& copy) {
+  if (!copy) return "none";
+  return fmt::format("{} {}, {}, {}, ID {:08x}", copy->binding != 0 ? "table" : "replica",
+                     copy->binding != 0 ? copy->binding : copy->listing, copy->is_opener ? "opener" : "responder",
+                     copy->is_confirmed ? "confirmed" : "tentative", copy->id);
+}
+
+}  // namespace
+
+void RetentionTracker::ScanSwitch(const SwitchNode& node) {
+  for (const auto& [connection, side, copy] : scanners_[node.index()].ScanTable(context_, &node.GetTable())) {
+    // One step may delete a table's entry and create another.
+    const std::optional<TrackedCopy>& old = connection->ends[side].copies[node.index()];
+    if (old && copy && old->IsTable() && (old->id != copy->id || old->is_opener != copy->is_opener)) {
+      HandleCopyChange(*connection, side, node.index(), std::nullopt);
+    }
+    HandleCopyChange(*connection, side, node.index(), copy);
+  }
+}
+
+void RetentionTracker::HandleWipe(const SwitchNode& node) {
+  for (const auto& [connection, side, copy] : scanners_[node.index()].ScanTable(context_, nullptr)) {
+    connection->ends[side].copies[node.index()].reset();
+    UpdateListedCopies(*connection, side);
+  }
+}
+
+void RetentionTracker::HandlePlacementChange(PortId port, const PortPlacement& previous) {
+  const Fleet& fleet = context_.fleet;
+  const Interval recent{context_.world.now() - kMaxDelistingDelay, context_.world.now()};
+  SwitchSet responsive;
+  for (const SwitchNode& node : fleet.switches) {
+    responsive[node.index()] = fleet.IsConnected(recent, node) &&
+                               (!previous.host || fleet.CanCommunicate(recent, node, fleet.switches[*previous.host]));
+  }
+  for (auto& [key, connection] : context_.ledger.connections()) {
+    for (const Side side : kSides) {
+      if (key.ports[side] != port) continue;
+      End& end = connection.ends[side];
+      const bool must_remain = end.is_retained && (end.listed_copies & responsive).any();
+      UpdateListedCopies(connection, side);
+      if (must_remain && !end.is_retained) {
+        context_.ledger.ReportViolation("retention", connection, side, "a responsive holder was delisted unread");
+      }
+      CheckInvariant(connection, side);
+    }
+  }
+}
+
+void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_t host,
+                                        const std::optional<Copy>& copy) {
+  const RealTime now = context_.world.now();
+  if (context_.world.is_tracing()) {
+    context_.world.Trace("flow {} side {} port {} to {}: switch-{} has {}", connection.flow, side,
+                         ToNumber(connection.ports[side]), ToNumber(connection.ports[1 - side]), host,
+                         DescribeCopy(copy));
+  }
+  End& end = connection.ends[side];
+  std::optional<TrackedCopy>& tracked = end.copies[host];
+  const bool was_listed = end.listed_copies[host];
+  if (!copy) {
+    const bool was_table = tracked->IsTable();
+    const Openers opposite = GetOpener(tracked->is_opener ? 1 - side : side);
+    const Openers established = context_.vms.GetEstablishedOpeners(connection.flow, connection.ports);
+    const bool is_replaced = (end.GetHandshakeOpeners() & opposite) != 0 && established != (kBothOpeners ^ opposite);
+    if (was_listed && !is_replaced && !HasDeletedPort(connection)) CheckDeletion(connection, side, host);
+    tracked.reset();
+    UpdateListedCopies(connection, side);
+    // A table can restore and replace an entry within one step, which only its replicas show.
+    if (was_listed && (was_table || is_replaced) && !HasListedTable(end)) EndRetention(connection, side);
+    return;
+  }
+  const bool is_new_in_partition = !tracked || tracked->binding != copy->binding;
+  // A holder's answer may outlive its copy.
+  const bool is_restored = (is_new_in_partition || !tracked->is_confirmed) &&
+                           copy->is_opener == end.last_recorded_as_opener &&
+                           end.confirmed_copy_until >= now - Network::kMaxDuplicateDelay;
+  if (is_new_in_partition) tracked = TrackedCopy{.created_at = tracked ? tracked->created_at : now, .active_at = now};
+  static_cast<Copy&>(*tracked) = *copy;
+  tracked->step_number = context_.fleet.switches[host].step_number();
+  // The port's host may not know yet that the holder is delisted.
+  if (copy->is_confirmed) end.confirmed_copy_history.set(host);
+  UpdateListedCopies(connection, side);
+  // An ID first appears at the end whose VM sent the datagram.
+  const bool is_new_id = connection.ids.try_emplace(copy->id, Connection::DatagramId{side}).second;
+  const bool is_tcp = connection.protocol == Protocol::kTcp;
+  if (is_new_id && !is_tcp && unused_datagram_counts_[{connection.flow, connection.ports[side]}]-- == 0) {
+    context_.ledger.ReportViolation("invariant", connection, side,
+                                    "a flow was opened without a datagram from its opener");
+  }
+  if (is_new_id && !is_tcp && end.is_retained) {
+    context_.ledger.ReportViolation("retention", connection, side, "a datagram replaced a retained entry");
+  }
+  const bool is_created = (is_new_id && !is_tcp) || end.past_openers == 0;
+  if (is_created && context_.fleet.switches[host].GetRelayContactTime() < now - kDeadline) {
+    context_.ledger.ReportViolation("P1", connection, side, "a host that was cut off created an entry");
+  }
+  if (tracked->IsTable() && end.listed_copies[host]) RecordEntry(connection, side, host, is_restored);
+  CheckInvariant(connection, side);
+}
+
+void RetentionTracker::RecordEntry(Connection& connection, Side side, size_t host, bool is_restored) {
+  End& end = connection.ends[side];
+  const TrackedCopy& copy = *end.copies[host];
+  const bool is_tcp = connection.protocol == Protocol::kTcp;
+  const Openers openers = is_tcp ? end.GetHandshakeOpeners() : GetOpener(connection.ids.at(copy.id).opener);
+  if ((openers & GetOpener(copy.is_opener ? side : 1 - side)) == 0) {
+    context_.ledger.ReportViolation("invariant", connection, side, "the table's orientation is not what the VM did");
+  }
+  if (std::exchange(end.last_recorded_as_opener, copy.is_opener) != copy.is_opener && end.is_retained) {
+    if (!is_tcp) context_.ledger.ReportViolation("retention", connection, side, "a retained entry was reversed");
+    EndRetention(connection, side);
+  }
+  const RealTime now = context_.world.now();
+  if (!std::exchange(end.is_retained, true)) {
+    end.retained_since = now;
+    end.confirmed_copy_history.reset();
+    end.was_restored = false;
+    UpdateListedCopies(connection, side);
+  }
+  end.was_restored |= is_restored;
+  end.changed_at = now;
+  end.past_openers |= openers;
+  end.id = copy.id;
+  if (!is_tcp) end.datagram_opener = openers;
+  UpdateDatagramFlow(connection);
+}
+
+void RetentionTracker::CheckDeletion(const Connection& connection, Side side, size_t host) const {
+  const End& end = connection.ends[side];
+  const TrackedCopy& copy = *end.copies[host];
+  bool is_allowed = false;
+  if (copy.IsTable()) {
+    constexpr double kSlowestClockRate = 0.999;
+    is_allowed = context_.world.now() - copy.active_at >= kSlowestClockRate * GetMinTimeout(connection, copy);
+  } else {
+    // The deletion of an earlier entry may still be on its way.
+    is_allowed = !end.is_retained || end.ended_at >= copy.created_at - Network::kMaxDuplicateDelay;
+  }
+  if (is_allowed) return;
+  context_.ledger.ReportViolation("retention", connection, side, fmt::format("switch-{} deleted its copy", host));
+}
+
+// The idle timeouts of docs/guarantees.md. Of several that may apply, the shortest.
+Duration RetentionTracker::GetMinTimeout(const Connection& connection, const TrackedCopy& copy) const {
+  if (connection.protocol == Protocol::kUdp) return copy.is_replied ? 180s : 60s;
+  if (context_.vms.GetEstablishedOpeners(connection.flow, connection.ports) == 0) return 30s;
+  return HasPlausibleReset(connection) ? Duration(30s) : 3h;
+}
+
+// One whose sequence number matches a segment's of the current connection in the low 16 bits.
+bool RetentionTracker::HasPlausibleReset(const Connection& connection) const {
+  std::set<std::pair<Side, uint16_t>> next_sequences;
+  std::set<std::pair<Side, uint16_t>> resets;
+  for (const SentPacket& sent : context_.vms.record().sent) {
+    const Segment& segment = sent.segment;
+    if (sent.flow != connection.flow) continue;
+    if (segment.kind >= PacketKind::kChallengeReset) {
+      resets.emplace(sent.side, segment.sequence);
+    } else if (context_.vms.AreBothInConnection(sent, connection.ports[1 - sent.side])) {
+      next_sequences.emplace(sent.side, segment.local_isn + 1);
+      next_sequences.emplace(sent.side, segment.sequence + (segment.kind == PacketKind::kData ? kTcpPayloadSize : 0));
+    }
+  }
+  return std::ranges::any_of(resets, [&](const auto& reset) { return next_sequences.contains(reset); });
+}
+
+void RetentionTracker::CheckInvariant(const Connection& connection, Side side) const {
+  const End& end = connection.ends[side];
+  for (size_t host = 0; host < kSwitchCount; ++host) {
+    if (end.listed_copies[host] && end.copies[host]->is_opener != end.last_recorded_as_opener) {
+      context_.ledger.ReportViolation("invariant", connection, side, fmt::format("switch-{} has a stale copy", host));
+    }
+  }
+}
+
+void RetentionTracker::UpdateListedCopies(Connection& connection, Side side) {
+  End& end = connection.ends[side];
+  const PortPlacement& placement = context_.placements.GetPlacement(connection.ports[side]);
+  for (size_t host = 0; host < kSwitchCount; ++host) {
+    const std::optional<TrackedCopy>& copy = end.copies[host];
+    end.listed_copies[host] =
+        copy && ((placement.host == host && placement.binding == copy->binding) ||
+                 (placement.holders[host] && placement.listed_since[host] <= std::max(copy->binding, copy->listing)));
+    end.confirmed_copies[host] = end.listed_copies[host] && copy->is_confirmed;
+  }
+  end.confirmed_copy_history |= end.confirmed_copies;
+  end.confirmed_copy_until =
+      end.confirmed_copies.any() ? RealTime::max() : std::min(end.confirmed_copy_until, context_.world.now());
+  if (end.listed_copies.none()) EndRetention(connection, side);
+}
+
+void RetentionTracker::EndRetention(Connection& connection, Side side) {
+  End& end = connection.ends[side];
+  if (!std::exchange(end.is_retained, false)) return;
+  context_.world.Trace("flow {} side {} port {}: retains no entry", connection.flow, side,
+                       ToNumber(connection.ports[side]));
+  end.ended_at = end.changed_at = context_.world.now();
+  UpdateDatagramFlow(connection);
+}
+
+// A flow is opened by its first admitted datagram, and lasts while either end retains its entry.
+void RetentionTracker::UpdateDatagramFlow(Connection& connection) {
+  if (connection.protocol == Protocol::kTcp) return;
+  for (const Side opener : kSides) {
+    const auto has_orientation = [&](const End& end) {
+      return end.is_retained && end.datagram_opener == GetOpener(opener);
+    };
+    if (!has_orientation(connection.ends[1 - opener])) continue;
+    for (const End& end : connection.ends) {
+      if (has_orientation(end)) connection.ids.at(end.id).is_admitted = true;
+    }
+  }
+  Openers openers = 0;
+  for (const Side side : kSides) openers |= connection.IsInFlow(side) ? connection.ends[side].datagram_opener : 0;
+  // A late duplicate can make the ends disagree, which does not reverse the flow that lasts.
+  if (openers != kBothOpeners && openers != connection.flow_openers.back().second) {
+    connection.flow_openers.emplace_back(context_.world.now(), openers);
+  }
+}
+
+bool RetentionTracker::HasDeletedPort(const Connection& connection) const {
+  return std::ranges::any_of(connection.ports,
+                             [&](PortId port) { return context_.placements.GetPlacement(port).is_deleted; });
+}
+
+}  // namespace epochwall::simulator

@@ -1,0 +1,44 @@
+// Follows which ends retain an entry, and checks that copies appear and vanish only as the specification allows.
+//
+// An end retains an entry until it expires, a new handshake replaces it, or every listed copy is wiped or delisted
+// unread. The checks are:
+//
+//   retention  A table deletes an entry only after its idle timeout or for a handshake in the opposite direction. A
+//              listed replica deletes a copy only after its table did. A delisting removes the last copy only from a
+//              holder that had an outage. No entry is created while the end retains another.
+//   invariant  Every listed copy has the orientation that its end last recorded, and that is what the end's VM did.
+//   P1         A host that is cut off from the relays creates no entry.
+#pragma once
+
+#include "copy_scanner.h"
+
+namespace epochwall::simulator {
+
+class RetentionTracker {
+ public:
+  explicit RetentionTracker(const OracleContext& context) : context_(context) {}
+
+  void ScanSwitch(const SwitchNode& node);
+  void ObserveSend(const SentPacket& sent) { ++unused_datagram_counts_[{sent.flow, sent.port}]; }
+  void HandleWipe(const SwitchNode& node);
+  void HandlePlacementChange(PortId port, const PortPlacement& previous);
+
+ private:
+  void HandleCopyChange(Connection& connection, Side side, size_t host, const std::optional<Copy>& copy);
+  void RecordEntry(Connection& connection, Side side, size_t host, bool is_restored);
+  void CheckDeletion(const Connection& connection, Side side, size_t host) const;
+  void CheckInvariant(const Connection& connection, Side side) const;
+  void UpdateListedCopies(Connection& connection, Side side);
+  void UpdateDatagramFlow(Connection& connection);
+  void EndRetention(Connection& connection, Side side);
+  Duration GetMinTimeout(const Connection& connection, const TrackedCopy& copy) const;
+  bool HasPlausibleReset(const Connection& connection) const;
+  bool HasDeletedPort(const Connection& connection) const;
+
+  const OracleContext& context_;
+  std::array<CopyScanner, kSwitchCount> scanners_;
+  // By flow and port: the packets that the VM sent, less the IDs that they created.
+  absl::flat_hash_map<std::pair<size_t, PortId>, int> unused_datagram_counts_;
+};
+
+}  // namespace epochwall::simulator

@@ -1,0 +1,103 @@
+#include "safety_checker.h"
+
+namespace epochwall::simulator {
+
+using enum PacketKind;
+
+SafetyChecker::SenderState SafetyChecker::GetSenderState(const SentPacket& sent, const Connection& connection) {
+  const End& end = connection.ends[sent.side];
+  return {end.HasTableEntry(sent.host), end.GetHandshakeOpeners()};
+}
+
+void SafetyChecker::ObserveSend(const SentPacket& sent, const Connection& connection) {
+  const Openers openers = connection.protocol == Protocol::kTcp
+                              ? GetTcpOpeners(sent, connection, GetSenderState(sent, connection),
+                                              connection.ends[1 - sent.side].is_retained)
+                              : GetDatagramOpeners(sent, connection);
+  if ((openers & context_.ledger.GetPossiblyAllowed(connection, sent.time)) == 0) ++forbidden_count_;
+}
+
+void SafetyChecker::ObserveInputFromVm(size_t packet) {
+  const SentPacket& sent = context_.vms.record().sent[packet];
+  if (sent.segment.kind == kSyn) syn_senders_.emplace(sent.flow, sent.port);
+  if (sent.segment.kind <= kSyn) return;
+  const auto& connections = context_.ledger.connections();
+  for (auto item = connections.lower_bound({sent.flow}); item != connections.end() && item->first.flow == sent.flow;
+       ++item) {
+    if (item->first.ports[sent.side] == sent.port)
+      sender_states_[{packet, &item->second}] = GetSenderState(sent, item->second);
+  }
+}
+
+void SafetyChecker::CheckDelivery(size_t packet, const Connection& connection, const SwitchNode& node) const {
+  const SentPacket& sent = context_.vms.record().sent[packet];
+  const Side receiver = 1 - sent.side;
+  const RealTime now = context_.world.now();
+  const auto report = [&](const char* check, const char* detail) {
+    context_.ledger.ReportViolation(check, connection, receiver,
+                                    fmt::format("packet {} {} at {}", packet, detail, node.name()));
+  };
+  const auto found = sender_states_.find(std::pair(packet, &connection));
+  const SenderState sender = found != sender_states_.end() ? found->second : SenderState();
+  const Openers openers =
+      connection.protocol == Protocol::kTcp
+          ? GetTcpOpeners(sent, connection, sender, connection.ends[receiver].HasTableEntry(node.index()))
+          : GetDatagramOpeners(sent, connection);
+  if (openers == 0) return report("P4", "reached a VM that has no connection with its sender");
+  if ((openers & context_.ledger.GetPossiblyAllowed(connection, now)) == 0) report("P3", "was delivered though denied");
+  if (sent.segment.kind != kSyn) {
+    if (sent.host == node.index()) CheckLocalDelivery(sent, connection);
+  } else if (node.GetRelayContactTime() < now - kDeadline ||
+             context_.fleet.switches[sent.host].GetRelayContactTime() < sent.time - kDeadline) {
+    report("P1", "opened a connection though a host was cut off");
+  }
+}
+
+Openers SafetyChecker::GetTcpOpeners(const SentPacket& sent, const Connection& connection, SenderState sender,
+                                     bool has_receiver_entry) const {
+  const Segment& segment = sent.segment;
+  const Side receiver = 1 - sent.side;
+  if (segment.kind == kSyn) return segment.openers;
+  Openers openers = segment.peer == connection.ports[receiver] ? segment.openers : 0;
+  if (!sender.has_entry && !has_receiver_entry) {
+    // A SYN admits a challenge ACK and the RST that answers it, which no switch can tell from other empty segments.
+    const bool is_ack = segment.kind == kAck || segment.kind == kChallengeAck;
+    const Side opener = is_ack ? receiver : sent.side;
+    if (segment.kind >= kAck && syn_senders_.contains({sent.flow, connection.ports[opener]}))
+      openers |= GetOpener(opener);
+  }
+  if (segment.is_established && context_.vms.AreBothInConnection(sent, connection.ports[receiver])) return openers;
+  // One VM is not in the segment's connection. A later handshake may have replaced the sender's entry, and
+  // without one the segment is judged by the receiver's.
+  return openers | sender.handshake_openers | (sender.has_entry ? 0 : connection.ends[receiver].GetHandshakeOpeners());
+}
+
+Openers SafetyChecker::GetDatagramOpeners(const SentPacket& sent, const Connection& connection) {
+  if (connection.protocol == Protocol::kIcmp) return GetOpener(0);
+  // While no flow lasts, a datagram opens one, or answers one that the receiver is opening.
+  const End& receiver = connection.ends[1 - sent.side];
+  const Openers candidates = GetOpener(sent.side) | (receiver.is_retained ? receiver.datagram_opener : 0);
+  Openers openers = 0;
+  for (auto change = connection.flow_openers.rbegin();; ++change) {
+    openers |= change->second != 0 ? change->second : candidates;
+    if (change->first < sent.time) return openers;
+  }
+}
+
+void SafetyChecker::CheckLocalDelivery(const SentPacket& sent, const Connection& connection) const {
+  const End& end = connection.ends[1 - sent.side];
+  if (!end.listed_copies[sent.host] || !end.copies[sent.host]->is_confirmed || end.was_restored ||
+      sent.segment.kind == kRefusal) {
+    return;
+  }
+  const SwitchNode& node = context_.fleet.switches[sent.host];
+  if (end.copies[sent.host]->step_number > node.delivered_step_number()) return;
+  const RealTime sync_time = std::max(context_.fleet.GetCommitSyncTime(node, end.retained_since), node.wiped_at());
+  const size_t holder_count = context_.placements.GetMinHolderCount(connection.ports[1 - sent.side], sync_time);
+  if (SwitchSet(end.confirmed_copy_history).reset(sent.host).count() < std::min<size_t>(2, holder_count)) {
+    context_.ledger.ReportViolation("same-host", connection, 1 - sent.side,
+                                    "a VM got a packet before its entry was replicated");
+  }
+}
+
+}  // namespace epochwall::simulator

@@ -1,0 +1,32 @@
+// Keeps editing the tenants at random.
+//
+// Tenant 0 always allows connections from a lower to a higher slot, and its VMs only migrate. Those of tenant 1 are
+// also replaced, disabled and unbound, and gain and lose the virtual address.
+#pragma once
+
+#include "editor.h"
+
+namespace epochwall::simulator {
+
+class RandomEditor {
+ public:
+  RandomEditor(World& world, Editor& editor);
+
+  void StartEditing();
+  void StopEditing() { ++editing_period_; }
+
+ private:
+  void ScheduleEdit(Duration max_delay, uint64_t period, Action edit);
+  void EditTenant(size_t tenant);
+  void EditSharedGroup();
+  // Returns false if it drew no edit.
+  bool EditRules(size_t tenant, TenantPolicy& policy);
+  void EditPort(size_t tenant, TenantPolicy& policy);
+
+  World& world_;
+  Editor& editor_;
+  bool edits_ports_;
+  uint64_t editing_period_ = 0;
+};
+
+}  // namespace epochwall::simulator

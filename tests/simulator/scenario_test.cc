@@ -1,0 +1,263 @@
+// Scripted runs of the whole fleet. Each once broke a promise (journal/simulator.md). The oracle checks them too.
+#include <gmock/gmock.h>
+
+#include "common/logging.h"
+#include "simulation.h"
+
+namespace epochwall::simulator {
+namespace {
+
+constexpr Profile kScriptedProfile{
+    .loss_probability = 0, .duplication_probability = 0, .late_migration_probability = 0};
+// Tenant 0's slots 0, 1 and 2 start on the switches with those indexes, and slot 3 on switch 0.
+constexpr size_t kTenant = 0;
+constexpr Side kClient = 0;
+constexpr Side kServer = 1;
+constexpr size_t kFloodPacketCount = 50'000;  // More than a port's queue holds.
+constexpr Vms::Options kBulkTransfer{.max_skipped_bytes = 64 << 20};
+constexpr Vms::Options kCollidingNumbers{.reuses_sequence_numbers = true};
+
+// The seed chooses the delays, the address family and the number of relays.
+class ScenarioTest : public testing::TestWithParam<uint64_t>, protected Simulation {
+ protected:
+  ScenarioTest() : Simulation(kScriptedProfile, GetParam(), /*is_tracing=*/false) {}
+
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::off);
+    ASSERT_TRUE(Start());
+    world.RunFor(2s);
+  }
+  void TearDown() override { EXPECT_THAT(Finish().violations, testing::IsEmpty()); }
+
+  // Whether the VM's next packet reaches a VM.
+  bool SendAndReceive(size_t flow, Side side) {
+    const size_t index = vms.record().sent.size();
+    vms.Send(flow, side);
+    world.RunFor(LivenessChecker::kMaxDeliveryTime);
+    return vms.record().sent.at(index).delivered_at != RealTime::max();
+  }
+  // The server sends first. Returns how many of the two packets arrived.
+  int ExchangePackets(size_t flow) {
+    const int count = SendAndReceive(flow, kServer);
+    return count + SendAndReceive(flow, kClient);
+  }
+  size_t Connect(Protocol protocol, size_t client, size_t server, const Vms::Options& options = {}) {
+    const size_t flow = vms.AddFlow(kTenant, protocol, {client, server}, options);
+    Reconnect(flow, kClient);
+    return flow;
+  }
+  void Reconnect(size_t flow, Side opener) {
+    for (const Side side : kSides) vms.Close(flow, side, Vms::CloseMode::kSilent);
+    vms.Open(flow, opener);
+    world.RunFor(1s);
+    EXPECT_EQ(ExchangePackets(flow), 2);
+  }
+  void AllowOnlyFrom(size_t slot) {
+    editor.SetDenials([slot](size_t opener, size_t) { return opener != slot; });
+    world.RunFor(kDeadline + 200ms);
+  }
+  // The flow passes if and only if connections from this side are allowed.
+  void ExpectOpener(size_t flow, Side opener) {
+    AllowOnlyFrom(vms.record().flows[flow].addresses[1 - opener]);
+    EXPECT_EQ(ExchangePackets(flow), 0);
+    AllowOnlyFrom(vms.record().flows[flow].addresses[opener]);
+    EXPECT_EQ(ExchangePackets(flow), 2);
+  }
+  void Migrate(size_t slot, size_t host, Duration settle_time = 200ms) {
+    editor.Migrate(kTenant, slot, host);
+    world.RunFor(settle_time);
+  }
+  void DamageSwitches(std::initializer_list<size_t> hosts, Damage damage = Damage::kEmptyStateDirectory) {
+    for (const size_t host : hosts) faults.CrashAndDamage(fleet.switches[host], 50ms, damage);
+    world.RunFor(500ms);
+  }
+  void SaveOldPolicyCaches() {
+    for (SwitchNode& node : fleet.switches) node.SaveOldPolicyCache();
+  }
+  void Isolate(size_t host, Duration duration) {
+    faults.CutFromRelays(fleet.switches[host], duration);
+    faults.CutFromSwitches(fleet.switches[host], duration, host);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<uint64_t>(0, 4));
+
+TEST_P(ScenarioTest, SurvivesWipeAfterManyMegabytesWereLost) {
+  const size_t flow = Connect(Protocol::kTcp, 0, 1, kBulkTransfer);
+  faults.Cut(fleet.switches[0], fleet.switches[1], 100ms);
+  for (size_t count = 0; count < 20; ++count) vms.Send(flow, count % 2);
+  DamageSwitches({0});
+  ExpectOpener(flow, kClient);
+}
+
+TEST_P(ScenarioTest, RestoresReplicasThatAreFarBehindTheSequenceNumbers) {
+  const size_t flow = Connect(Protocol::kTcp, 0, 1, kBulkTransfer);
+  for (size_t count = 0; count < 20; ++count) vms.Send(flow, count % 2);
+  world.RunFor(10ms);
+  DamageSwitches({0, 1});
+  ExpectOpener(flow, kClient);
+}
+
+TEST_P(ScenarioTest, OldStateDirectoryDoesNotReviveExpiredUdpFlow) {
+  const size_t flow = Connect(Protocol::kUdp, 0, 1);
+  SaveOldPolicyCaches();
+  world.RunFor(195s);
+  faults.StepWallClock(fleet.switches[1], -2h);
+  Reconnect(flow, kServer);
+  for (const size_t host : {2, 3, 4, 0, 1}) DamageSwitches({host}, Damage::kOldStateDirectory);
+  ExpectOpener(flow, kServer);
+}
+
+TEST_P(ScenarioTest, CutOffPreviousHostDoesNotTakeOverFlowFromNewHost) {
+  faults.CutFromRelays(fleet.switches[1], 8s);
+  Migrate(1, 4, 3s);
+  const size_t flow = Connect(Protocol::kUdp, 0, 1);
+  Migrate(1, 1, kDeadline);
+  EXPECT_EQ(ExchangePackets(flow), 0);
+  world.RunFor(2s);
+  ExpectOpener(flow, kClient);
+}
+
+TEST_P(ScenarioTest, RestoresFromThirdPreviousHost) {
+  const size_t flow = Connect(Protocol::kTcp, 0, 3);
+  Isolate(0, 3s);
+  DamageSwitches({1, 2, 3, 4});
+  for (const size_t host : {1, 2, 3}) {
+    for (const size_t slot : {0, 3}) Migrate(slot, host);
+  }
+  world.RunFor(3s);
+  EXPECT_EQ(ExchangePackets(flow), 2);
+  ExpectOpener(flow, kClient);
+}
+
+TEST_P(ScenarioTest, RepeatedSynDoesNotFavorOldConnectionWithinOneEpoch) {
+  const size_t flow = Connect(Protocol::kTcp, 0, 1, kCollidingNumbers);
+  vms.SendStray(flow, kClient, PacketKind::kSyn);
+  world.RunFor(200ms);
+  SaveOldPolicyCaches();
+  Reconnect(flow, kServer);
+  DamageSwitches({0, 1}, Damage::kOldStateDirectory);
+  ExpectOpener(flow, kServer);
+}
+
+TEST_P(ScenarioTest, IgnoresCopiesLeftBehindByThreeMigrations) {
+  const size_t flow = Connect(Protocol::kTcp, 0, 1, kCollidingNumbers);
+  Isolate(0, 6s);
+  Migrate(1, 3);
+  Migrate(0, 4, 3s);
+  Reconnect(flow, kServer);
+  Migrate(1, 1);
+  Migrate(0, 0, 3s);
+  ExpectOpener(flow, kServer);
+}
+
+TEST_P(ScenarioTest, RepeatedSynDoesNotTakeConnectionToNewOwnerOfAddress) {
+  const size_t flow = Connect(Protocol::kTcp, 0, 1);
+  editor.EditTenant(kTenant, [](TenantPolicy& policy) { ++policy.slots[1].port.generation; });
+  world.RunFor(kDeadline + 200ms);
+  vms.SetOptions(flow, {.answer_probability = 0});
+  vms.SendStray(flow, kClient, PacketKind::kSyn);
+  world.RunFor(200ms);
+  EXPECT_EQ(vms.GetState(flow, kServer), TcpSocket::State::kSynReceived);
+  DamageSwitches({0});
+  EXPECT_FALSE(SendAndReceive(flow, kClient));
+}
+
+TEST_P(ScenarioTest, TupleReusedAtOldSequenceNumbersSurvivesWipes) {
+  const size_t flow = Connect(Protocol::kTcp, 0, 1, kCollidingNumbers);
+  for (const Side opener : {kServer, kServer, kClient}) {
+    faults.CutFromSwitches(fleet.switches[2], 1s, 2);
+    Reconnect(flow, opener);
+    DamageSwitches({0, 1});
+    ExpectOpener(flow, opener);
+    editor.SetDenials([](size_t, size_t) { return false; });
+    world.RunFor(200ms);
+  }
+}
+
+TEST_P(ScenarioTest, DeniedUdpStreamStaysDeniedPastEveryTimeout) {
+  const size_t flow = Connect(Protocol::kUdp, 0, 1);
+  AllowOnlyFrom(1);
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_FALSE(SendAndReceive(flow, kServer));
+    world.RunFor(20s);
+  }
+  ExpectOpener(flow, kClient);
+}
+
+TEST_P(ScenarioTest, StraySynDoesNotReverseDeniedConnection) {
+  const size_t flow = Connect(Protocol::kTcp, 0, 1);
+  AllowOnlyFrom(1);
+  vms.SendStray(flow, kServer, PacketKind::kSyn);
+  world.RunFor(200ms);
+  faults.Crash(fleet.switches[0], 50ms);
+  Migrate(1, 4);
+  ExpectOpener(flow, kClient);
+}
+
+TEST_P(ScenarioTest, SameHostConnectionSurvivesWipeAtItsFirstDelivery) {
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+    const size_t flow = vms.AddFlow(kTenant, protocol, {0, 3}, {});
+    vms.Open(flow, kClient);
+    const Side side = protocol == Protocol::kTcp ? kClient : kServer;
+    for (int step = 0; step < 10'000 && vms.GetState(flow, side) != TcpSocket::State::kEstablished; ++step)
+      world.RunFor(10us);
+    DamageSwitches({0});
+    ExpectOpener(flow, kClient);
+  }
+}
+
+TEST_P(ScenarioTest, BothVmsLeaveDeadSwitch) {
+  const std::array flows{Connect(Protocol::kTcp, 0, 3), Connect(Protocol::kUdp, 0, 3)};
+  faults.Crash(fleet.switches[0], 1h);
+  Migrate(0, 3);
+  Migrate(3, 4);
+  for (const size_t flow : flows) EXPECT_EQ(ExchangePackets(flow), 2);
+  for (const size_t flow : flows) ExpectOpener(flow, kClient);
+}
+
+TEST_P(ScenarioTest, CutOffServerReachesClientThatLeftDeadSwitch) {
+  const size_t flow = Connect(Protocol::kTcp, 0, 1);
+  faults.CutFromRelays(fleet.switches[1], 1h);
+  faults.Crash(fleet.switches[0], 1h);
+  Migrate(0, 4, 3s);
+  EXPECT_EQ(ExchangePackets(flow), 2);
+}
+
+TEST_P(ScenarioTest, FullQueueDuringRestoreDoesNotOpenDeniedFlowInReverse) {
+  const size_t flow = Connect(Protocol::kUdp, 0, 3);
+  AllowOnlyFrom(3);
+  faults.CutFromSwitches(fleet.switches[0], 600ms, 0);
+  DamageSwitches({0});
+  const size_t delivery_count = vms.record().delivery_count;
+  vms.Send(flow, kServer, kFloodPacketCount);
+  world.RunFor(1s);
+  EXPECT_EQ(vms.record().delivery_count, delivery_count);
+}
+
+TEST_P(ScenarioTest, DeniedFloodDuringRestoreDoesNotDisplaceAllowedPackets) {
+  const size_t denied_flow = Connect(Protocol::kUdp, 0, 2);
+  const size_t allowed_flow = Connect(Protocol::kTcp, 0, 1);
+  editor.SetDenials([](size_t, size_t responder) { return responder == 2; });
+  world.RunFor(kDeadline + 200ms);
+  faults.CutFromSwitches(fleet.switches[0], 600ms, 0);
+  DamageSwitches({0});
+  vms.Send(denied_flow, kClient, kFloodPacketCount);
+  EXPECT_TRUE(SendAndReceive(allowed_flow, kClient));
+}
+
+TEST_P(ScenarioTest, UdpFlowReachesStandbyOwnerOfVirtualAddress) {
+  for (const auto setting : {&TenantPolicy::Port::is_enabled, &TenantPolicy::Port::is_bound}) {
+    const size_t flow = Connect(Protocol::kUdp, 0, kVirtualAddress);
+    editor.EditTenant(kTenant, [=](TenantPolicy& policy) { policy.slots[kVirtualSlots[0]].port.*setting = false; });
+    world.RunFor(500ms);
+    EXPECT_TRUE(SendAndReceive(flow, kClient));
+    EXPECT_EQ(vms.record().sent.back().receiver, editor.GetAttachment(kTenant, kVirtualSlots[1]).port);
+    EXPECT_EQ(ExchangePackets(flow), 2);
+    editor.EditTenant(kTenant, [=](TenantPolicy& policy) { policy.slots[kVirtualSlots[0]].port.*setting = true; });
+    world.RunFor(500ms);
+  }
+}
+
+}  // namespace
+}  // namespace epochwall::simulator

@@ -1,10 +1,22 @@
 #include "switch/conntrack/index.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <span>
 #include <utility>
 
 namespace epochwall::conntrack {
+namespace {
+
+// malloc keeps the pages of a freed block unless it is at the end of the heap.
+void ReleaseWholePages(void* start, size_t size) {
+  const size_t page_size = getpagesize();
+  if (std::align(page_size, page_size, start, size) != nullptr) madvise(start, size - size % page_size, MADV_DONTNEED);
+}
+
+}  // namespace
 
 uint32_t Index::Bucket::CountCells() const { return kBucketSize - std::ranges::count(slots, kNoSlot); }
 
@@ -30,6 +42,7 @@ void Index::Shard::Resize(size_t cell_count) {
       Place({bucket.hashes[index], bucket.slots[index]});
     }
   }
+  if (bucket_count < old_bucket_count) ReleaseWholePages(old_buckets.get(), old_bucket_count * sizeof(Bucket));
 }
 
 void Index::Shard::Place(Cell cell) {

@@ -3,6 +3,7 @@
 #include <openssl/evp.h>
 #include <sys/random.h>
 
+#include <boost/endian/conversion.hpp>
 #include <cerrno>
 #include <cstring>
 #include <stdexcept>
@@ -20,6 +21,10 @@ std::string ComputeSha256(std::string_view data) {
     throw std::runtime_error("OpenSSL cannot compute SHA-256");
   }
   return digest;
+}
+
+uint64_t ComputeFingerprint(std::string_view data) {
+  return boost::endian::load_big_u48(reinterpret_cast<const unsigned char*>(ComputeSha256(data).data()));
 }
 
 std::string GenerateRandomBytes(size_t byte_count) {

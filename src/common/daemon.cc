@@ -99,6 +99,9 @@ HttpResponse Daemon::HandleMonitoringRequest(const HttpRequest& request) {
   writer.AddGauge("healthy", "1 if /healthz answers 200.", problem.empty() ? 1 : 0);
   writer.AddGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
                   ToSeconds(tls_.GetCertificateExpiry().time_since_epoch()));
+  const TlsFingerprints fingerprints = tls_.GetFingerprints();
+  writer.AddGauge("authorities_fingerprint", "Identifies the loaded ca.pem.", fingerprints.authorities);
+  writer.AddGauge("certificate_fingerprint", "Identifies the loaded identity.pem.", fingerprints.certificate);
   writer.AddCounter("reloads_total", "Completed reloads of keys and certificates.", reload_count_);
   writer.AddCounter("reload_failures_total", "Reloads that found an invalid file.", reload_failure_count_);
   for (const auto& source : metrics_sources_) source(writer);

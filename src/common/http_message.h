@@ -14,6 +14,9 @@ struct HttpRequest {
   std::string target;  // Path and query, as on the wire.
   HttpHeaders headers;
   std::string body;
+  // Of a client certificate from the cluster's authority. Set only by the HttpServer that accepted the connection.
+  std::string peer_name;
+  std::string peer_role;
 };
 
 struct HttpResponse {

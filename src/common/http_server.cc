@@ -124,14 +124,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void Refuse(error_code error) {
-    HttpResponse response{400, {{"Content-Type", "text/plain"}}, fmt::format("invalid HTTP: {}\n", error.message())};
+    int status = 400;
+    std::string message = "invalid HTTP: " + error.message();
     if (error == boost::beast::http::error::body_limit) {
-      response.status = 413;
-      response.body = fmt::format("request body exceeds the limit of {} bytes\n", server_->options.max_body_bytes);
+      status = 413;
+      message = fmt::format("request body exceeds the limit of {} bytes", server_->options.max_body_bytes);
     } else if (error == boost::beast::http::error::header_limit) {
-      response.status = 431;
-      response.body = fmt::format("request headers exceed the limit of {} bytes\n", HttpReader<true>::kMaxHeaderBytes);
+      status = 431;
+      message = fmt::format("request headers exceed the limit of {} bytes", HttpReader<true>::kMaxHeaderBytes);
     }
+    const HttpResponse response = server_->options.make_refusal
+                                      ? server_->options.make_refusal(status, message)
+                                      : HttpResponse{status, {{"Content-Type", "text/plain"}}, message + "\n"};
     Write(SerializeResponse(response, /*keep_alive=*/false, /*include_body=*/true), &Connection::DrainInput);
   }
 
@@ -143,6 +147,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     is_head_ = message.method() == boost::beast::http::verb::head;
     HttpRequest request{std::string(message.method_string()), std::string(message.target()), reader_.GetHeaders(),
                         std::move(message.body())};
+    if (PeerIdentity peer = stream_.GetPeerIdentity(); !peer.role.empty() && !stream_.AreCredentialsWithdrawn()) {
+      request.peer_name = std::move(peer.name);
+      request.peer_role = std::move(peer.role);
+    }
     // A weak reference, because a responder may be destroyed on another thread.
     server_->handler(std::move(request), [weak = weak_from_this(), &loop = server_->loop](HttpResponse response) {
       boost::asio::dispatch(loop.context(), [weak, response = std::move(response)] {

@@ -25,6 +25,8 @@ class HttpServer {
     size_t max_connection_count = 8192;
     size_t max_buffered_bytes = size_t{512} << 20;
     Duration io_timeout = 60s;  // For a handshake, one whole request (with the idle time before it) or one response.
+    // For a request that never reaches the handler. By default the body is `message`, as plain text.
+    HttpResponse (*make_refusal)(int status, const std::string& message) = nullptr;
   };
 
   // Throws if the address cannot be bound.

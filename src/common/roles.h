@@ -1,13 +1,23 @@
 // The roles of nodes, as cluster.json and their certificates (PeerIdentity::role) name them.
 #pragma once
 
+#include <string>
+#include <string_view>
+
 namespace epochwall {
 
 inline constexpr char kEtcdRole[] = "etcd";
 inline constexpr char kControllerRole[] = "controller";
 inline constexpr char kRelayRole[] = "relay";
-inline constexpr char kSwitchRole[] = "switch";  // The node "switch-X" serves the host "host-X".
+inline constexpr char kSwitchRole[] = "switch";
 inline constexpr char kHostRole[] = "host";
 inline constexpr char kOperatorRole[] = "operator";  // In certificates only.
+
+// The switch of host "host-X" is named "switch-X"; any other is named by its host_id.
+inline std::string GetHostIdOfSwitch(std::string_view node_name) {
+  constexpr std::string_view kSwitchPrefix = "switch-";
+  if (!node_name.starts_with(kSwitchPrefix)) return std::string(node_name);
+  return "host-" + std::string(node_name.substr(kSwitchPrefix.size()));
+}
 
 }  // namespace epochwall

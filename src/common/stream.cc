@@ -76,8 +76,7 @@ void Stream::Connect(uint32_t local_address, Endpoint remote, bool verify_addres
 }
 
 void Stream::Accept(bool requires_certificate, Handler handler) {
-  verify_mode_ =
-      requires_certificate ? asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert : asio::ssl::verify_none;
+  requires_certificate_ = requires_certificate;
   ConfigureSocket(socket_);
   if (!tls_context_) return asio::post(socket_.get_executor(), [handler = std::move(handler)] { handler({}); });
   StartHandshake(Side::server, std::move(handler));
@@ -85,7 +84,12 @@ void Stream::Accept(bool requires_certificate, Handler handler) {
 
 void Stream::CreateTlsStream() {
   tls_stream_.emplace(socket_, *tls_context_);
-  tls_stream_->set_verify_mode(verify_mode_);
+  if (requires_certificate_) {
+    tls_stream_->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+  } else {
+    // The handshake continues after a failed verification, whose result GetPeerIdentity checks.
+    SSL_set_verify(tls_stream_->native_handle(), SSL_VERIFY_PEER, [](int, X509_STORE_CTX*) { return 1; });
+  }
   if (expected_peer_address_.empty()) return;
   X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_stream_->native_handle()), expected_peer_address_.c_str());
 }
@@ -157,7 +161,7 @@ void Stream::Close() {
 
 PeerIdentity Stream::GetPeerIdentity() {
   const X509* const certificate = tls_stream_ ? SSL_get0_peer_certificate(tls_stream_->native_handle()) : nullptr;
-  if (certificate == nullptr) return {};
+  if (certificate == nullptr || SSL_get_verify_result(tls_stream_->native_handle()) != X509_V_OK) return {};
   return {GetSubjectField(certificate, NID_commonName), GetSubjectField(certificate, NID_organizationalUnitName),
           GetExpiryTime(certificate)};
 }

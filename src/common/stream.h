@@ -43,6 +43,7 @@ class Stream {
   // Fails the pending operations.
   void Close();
 
+  // Empty unless the peer presented a valid certificate.
   PeerIdentity GetPeerIdentity();
   // After a handshake with mutual TLS: whether a reload of the TlsContext has since replaced this end's certificate, or
   // withdrawn the peer's authority. Expiry does not count, so a wrong wall clock cannot end a working connection.
@@ -63,7 +64,7 @@ class Stream {
   HandshakePool* handshake_pool_;
   bool is_used_by_pool_ = false;
   bool is_closed_ = false;
-  boost::asio::ssl::verify_mode verify_mode_ = boost::asio::ssl::verify_peer;
+  bool requires_certificate_ = true;
   std::string expected_peer_address_;                       // Empty: any.
   std::shared_ptr<boost::asio::ssl::context> tls_context_;  // The latest that the credentials were checked against.
   std::optional<boost::asio::ssl::stream<Socket&>> tls_stream_;  // Absent until the handshake starts.

@@ -5,6 +5,9 @@
 #include <boost/asio/ssl/context.hpp>
 #include <stdexcept>
 
+#include "common/crypto.h"
+#include "common/files.h"
+
 namespace epochwall {
 namespace {
 
@@ -44,20 +47,43 @@ std::shared_ptr<ssl::context> LoadContext(const proto::TlsFiles& files) {
   return context;
 }
 
+uint64_t ComputeFileFingerprint(const std::string& path) {
+  try {
+    return ComputeFingerprint(ReadFile(path));
+  } catch (const std::system_error&) {
+    return 0;
+  }
+}
+
 }  // namespace
+
+TlsFingerprints TlsFingerprints::Compute(const proto::TlsFiles& files) {
+  return {ComputeFileFingerprint(files.ca_file()), ComputeFileFingerprint(files.certificate_file())};
+}
 
 TlsContext::TlsContext(proto::TlsFiles files) : files_(std::move(files)) {}
 
 void TlsContext::Reload() {
+  const TlsFingerprints fingerprints = TlsFingerprints::Compute(files_);
   auto context = LoadContext(files_);
   const std::lock_guard lock(mutex_);
   context_ = std::move(context);
+  fingerprints_ = fingerprints;
 }
 
 std::shared_ptr<ssl::context> TlsContext::GetAsioContext() {
   const std::lock_guard lock(mutex_);
-  if (!context_) context_ = LoadContext(files_);
+  if (!context_) {
+    fingerprints_ = TlsFingerprints::Compute(files_);
+    context_ = LoadContext(files_);
+  }
   return context_;
+}
+
+TlsFingerprints TlsContext::GetFingerprints() {
+  GetAsioContext();
+  const std::lock_guard lock(mutex_);
+  return fingerprints_;
 }
 
 WallTime TlsContext::GetCertificateExpiry() {

@@ -25,6 +25,14 @@ struct PeerIdentity {
 
 WallTime GetExpiryTime(const X509* certificate);
 
+// Of the files' contents. They show whether a process has loaded the current files. 0: unreadable.
+struct TlsFingerprints {
+  static TlsFingerprints Compute(const proto::TlsFiles& files);
+
+  uint64_t authorities = 0;
+  uint64_t certificate = 0;
+};
+
 // Thread-safe. Files are read at first use, so that a restarting switch forwards before it initializes TLS.
 class TlsContext {
  public:
@@ -35,12 +43,14 @@ class TlsContext {
   // if they are invalid.
   void Reload();
   WallTime GetCertificateExpiry();
+  TlsFingerprints GetFingerprints();
   std::shared_ptr<boost::asio::ssl::context> GetAsioContext();
 
  private:
   proto::TlsFiles files_;
   std::mutex mutex_;
   std::shared_ptr<boost::asio::ssl::context> context_;
+  TlsFingerprints fingerprints_;  // Computed before `context_` is loaded, so never newer than it.
 };
 
 }  // namespace epochwall

@@ -165,8 +165,9 @@ class FaultInjector:
         if self._clock_library:
             environment |= {"LD_PRELOAD": str(self._clock_library),
                             "EPOCHWALL_AUDIT_CLOCK_FILE": str(self._get_clock_file(name))}
-        subprocess.run([self._program, "node", "start", name, "--state-dir", self._state_directory], check=True,
-                       stdout=subprocess.DEVNULL, env=environment, group=self._group_ids.get(name))
+        options = ["--no-wait"] if self._nodes[name]["role"] == "etcd" else []
+        subprocess.run([self._program, "node", "start", name, *options, "--state-dir", self._state_directory],
+                       check=True, stdout=subprocess.DEVNULL, env=environment, group=self._group_ids.get(name))
 
     def _read_pid(self, name: str) -> int:
         return int(Path(self._nodes[name]["pid_file"]).read_text().split()[0])

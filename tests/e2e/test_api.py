@@ -65,3 +65,10 @@ def test_the_largest_edit_and_its_key_survive_a_restart_of_every_controller(
     retry = project.request(*create)
     assert (retry.status, retry.epoch, retry.body) == (201, first.epoch, first.body)
     assert len(project.call("GET", "/v2.0/address-groups?fields=id")["address_groups"]) == 1
+
+
+def test_http_limits_are_neutron_errors(cluster: Cluster) -> None:
+    for body, headers, expected_status in ((bytes(9 << 20), {}, 413), (b"{}", {"X-Large": "x" * 40_000}, 431),
+                                           (b"{}", {"Content-Length": "two"}, 400)):
+        response = cluster.admin.send("POST", "/v2.0/networks", body, headers)
+        assert response.status == expected_status and response.body["NeutronError"]["message"]

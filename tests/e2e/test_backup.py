@@ -6,13 +6,29 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
+from support.connection import Connection
 from support.etcd import wait_for_switches
+from support.vm import Tenant
 
 GENERATION_SHIFT = 44
 
 
 def list_network_names(cluster: Cluster) -> list[str]:
     return sorted(network["name"] for network in cluster.admin.call("GET", "/v2.0/networks")["networks"])
+
+
+def list_hosts(cluster: Cluster) -> dict[str, str]:
+    return {host["host_id"]: host["tunnel_address"] for host in cluster.admin.call("GET", "/v1/hosts")["hosts"]}
+
+
+def replace_every_etcd_disk(cluster: Cluster) -> None:
+    """Leave the controllers stopped."""
+    members = cluster.get_node_names("etcd")
+    cluster.kill_nodes(*members, *cluster.get_node_names("controller"))
+    cluster.wipe_nodes(*members)
+    for name in members:
+        (cluster.directory / "nodes" / name / "bootstrap").touch()
+    cluster.start_nodes(*members)
 
 
 def test_restore_into_a_running_cluster_raises_the_generation(start_cluster: Callable[..., Cluster],
@@ -42,14 +58,9 @@ def test_restore_after_losing_every_etcd_disk(start_cluster: Callable[..., Clust
     cluster.run_command("backup", tmp_path / "backup")
     cluster.run_command("restore", tmp_path / "backup")
     cluster.admin.create_resource("network", name="lost")
-    members, controllers = cluster.get_node_names("etcd"), cluster.get_node_names("controller")
-    cluster.kill_nodes(*members, *controllers)
-    cluster.wipe_nodes(*members)
-    for name in members:
-        (cluster.directory / "nodes" / name / "bootstrap").touch()
-    cluster.start_nodes(*members)
+    replace_every_etcd_disk(cluster)
     cluster.run_command("restore", tmp_path / "backup", *options)
-    cluster.start_nodes(*controllers)
+    cluster.start_nodes(*cluster.get_node_names("controller"))
     epoch = cluster.admin.create_resource("network", name="new")["epoch"]
     assert epoch >> GENERATION_SHIFT == expected_generation
     assert list_network_names(cluster) == ["new", "saved"]
@@ -65,3 +76,71 @@ def test_damaged_and_foreign_backups_change_nothing(cluster: Cluster, start_clus
         result = cluster.run_command("restore", tmp_path / file_name, check=False)
         assert result.returncode != 0 and expected_text in result.stderr
     assert list_network_names(cluster) == ["kept"]
+
+
+@pytest.mark.parametrize("source", ["etcd", "relay log", "relay snapshot"])
+def test_restore_keeps_the_live_hosts_relays_and_bindings(start_cluster: Callable[..., Cluster], tmp_path: Path,
+                                                          source: str) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    group = tenant.create_open_security_group()
+    client, server, deleted = (tenant.create_vm(index, [group]) for index in (0, 1, 1))
+    connection = Connection(client, server).open()
+    cluster.run_command("backup", tmp_path / "backup")
+    if source == "relay snapshot":
+        cluster.run_command("restore", tmp_path / "backup")  # The relays' logs then start at a snapshot.
+    cluster.run_command("node", "add", "switch")
+    tenant.migrate_vm(server, 2)
+    connection.wait_until_flowing()
+    cluster.admin.delete_resource("port", deleted.id)
+    for arguments in (("remove", "switch-1"), ("add", "relay"), ("remove", "relay-0")):
+        cluster.run_command("node", *arguments)
+    tenant.api.create_resource("network", name="later")
+    hosts, relays = list_hosts(cluster), cluster.admin.call("GET", "/v1/relays")
+
+    preview = cluster.run_command("restore", tmp_path / "backup", "--dry-run").stdout
+    assert all(text in preview for text in ("host-1", "host-2", server.id, deleted.id)) and client.id not in preview
+    assert "later" in list_network_names(cluster)
+    if source != "etcd":
+        replace_every_etcd_disk(cluster)
+    assert f"stay as {source.split()[0]}" in cluster.run_command("restore", tmp_path / "backup").stdout
+    cluster.start_nodes(*cluster.get_node_names("controller"))
+    wait_for_switches(cluster, cluster.admin.create_resource("network")["epoch"])
+    assert "later" not in list_network_names(cluster)
+    assert (list_hosts(cluster), cluster.admin.call("GET", "/v1/relays")) == (hosts, relays)
+    assert [cluster.admin.get_resource("port", vm.id)["binding:host_id"] for vm in (client, server, deleted)] == [
+        "host-0", "host-2", ""]
+    connection.wait_until_flowing()
+
+
+def test_up_names_retired_hosts_that_only_the_backup_knew(start_cluster: Callable[..., Cluster],
+                                                          tmp_path: Path) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    vm = tenant.create_vm(1, [])
+    cluster.run_command("backup", tmp_path / "backup")
+    tenant.migrate_vm(vm, 0)
+    cluster.run_command("node", "remove", "switch-1")
+    cluster.kill_nodes(*cluster.get_node_names("relay"))
+    replace_every_etcd_disk(cluster)
+    assert "Neither etcd nor a relay" in cluster.run_command("restore", tmp_path / "backup").stdout
+    result = cluster.run_command("up", check=False)
+    assert result.returncode == 1 and "host-1" in result.stderr
+    cluster.run_command("port", "migrate", vm.id, "host-0")
+    cluster.start()
+
+
+def test_backup_of_another_cluster_runs_on_the_live_hosts(start_cluster: Callable[..., Cluster],
+                                                          tmp_path: Path) -> None:
+    source = start_cluster(1)
+    port_id = Tenant(source).create_vm(0, []).id
+    source.run_command("backup", tmp_path / "backup")
+    cluster = start_cluster(3)
+    hosts = list_hosts(cluster)
+    cluster.run_command("restore", tmp_path / "backup", "--other-cluster")
+    cluster.start()
+    assert list_hosts(cluster) == hosts
+    assert cluster.admin.get_resource("port", port_id)["binding:host_id"] == "host-0"
+    tenant = Tenant(cluster)
+    group = tenant.create_open_security_group()
+    Connection(tenant.create_vm(0, [group]), tenant.create_vm(2, [group])).open()

@@ -200,3 +200,26 @@ def test_names_cannot_control_the_terminal(tenant: Tenant, cli: Cli) -> None:
     for command in (("rule", "list"), ("history",), ("export",)):
         output = cli.run(*command)
         assert "evil" in output and "\x1b" not in output
+
+
+def test_export_beyond_one_transaction_is_applied_again(tenant: Tenant, cli: Cli, tmp_path: Path) -> None:
+    def format_policy(first_port: int) -> str:
+        rules = (f"{{protocol: tcp, dst_port: {first_port + index}}}" for index in range(3000))
+        return ("address_groups: {first: {addresses_file: list}, second: {addresses_file: list}}\n"
+                f"security_groups: {{large: {{rules: [{', '.join(rules)}]}}}}")
+
+    (tmp_path / "list").write_text("".join(
+        f"fd00:1111:2222:3333:4444:5555:{0x1000 + index // 1000:x}:{0x1000 + index % 1000:x}\n"
+        for index in range(170_000)))
+    cli.run("apply", "-f", write_policy(tmp_path, format_policy(1)))
+    exported = cli.run("export")
+    assert len(exported) > 16 << 20
+    other_cli = Cli(tenant.cluster, tenant.cluster.admin.create_project().token)
+    other_cli.run("apply", "-f", write_policy(tmp_path, exported))
+    assert other_cli.run("export") == exported
+
+    path = write_policy(tmp_path, format_policy(10_001))
+    assert "--in-steps" in cli.run_failing(1, "apply", "-f", path).stderr
+    assert len(cli.run_json("apply", "-f", path, "--in-steps", "--dry-run")["changes"]) == 12_000
+    cli.run("apply", "-f", path, "--in-steps")
+    assert cli.run("apply", "-f", path) == "No changes.\n"

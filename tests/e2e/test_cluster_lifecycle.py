@@ -1,5 +1,6 @@
 """`epochwall up`, `down` and `node start` on a local cluster."""
 
+import json
 import shutil
 import stat
 import subprocess
@@ -7,8 +8,10 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from support.api import Json
 from support.cluster import Cluster
 from support.connection import Connection
+from support.control_plane import edit_configs
 from support.programs import run_epochwall
 from support.vm import Tenant
 
@@ -103,6 +106,9 @@ def test_daemon_that_fails_to_start_is_reported_with_its_log(start_cluster: Call
     assert result.returncode == 1
     assert "relay-0 is not running" in result.stderr and "unknown_setting" in result.stderr
 
+    result = cluster.run_command("up", check=False)
+    assert result.returncode == 2 and "unknown_setting" in result.stderr
+    Path(cluster.get_node("relay-0")["config_file"]).unlink()
     shutil.rmtree(cluster.get_node("relay-0")["state_dir"])
     cluster.start()
     assert cluster.is_healthy("relay-0")
@@ -113,3 +119,24 @@ def test_failed_first_start_leaves_no_process(adopt_cluster: Callable[[Path], Cl
     result = run_epochwall("up", "--hosts", 1, "--state-dir", tmp_path, "--timeout", 0, check=False)
     assert result.returncode == 3 and "not ready" in result.stderr
     assert cluster.run_command("node", "list").stdout.count("stopped") == len(cluster.manifest["nodes"])
+
+
+def test_edited_settings_survive_restart_and_up(start_cluster: Callable[..., Cluster]) -> None:
+    def read_config(name: str) -> Json:
+        return json.loads(Path(cluster.get_node(name)["config_file"]).read_text())
+
+    cluster = start_cluster(2)
+    edit_configs(cluster, "switch", lambda config: config["switch"].update(coalescing_microseconds=0))
+    edit_configs(cluster, "relay", lambda config: config.update(log_level="debug"))
+    (cluster.directory / "nodes/switch-1/config.generated.json").unlink()  # As in a directory of version 0.1.0.
+    cluster.run_command("node", "restart", "--role", "switch")
+    assert "keeps its edited log_level" in cluster.run_command(
+        "up", "--max-connections", 5000, "--log-level", "error").stderr
+    for config in map(read_config, ("switch-0", "switch-1")):
+        assert (config["switch"]["coalescing_microseconds"], config["switch"]["max_connections"]) == (0, 5000)
+        assert config["log_level"] == "error"
+    assert read_config("relay-0")["log_level"] == "debug"
+
+    edit_configs(cluster, "switch", lambda config: config["switch"].update(coalescing=0))
+    result = cluster.run_command("node", "restart", "switch-0", check=False)
+    assert result.returncode == 2 and "coalescing" in result.stderr and cluster.is_healthy("switch-0")

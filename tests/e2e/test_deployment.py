@@ -1,14 +1,18 @@
 """Multi-machine deployment. Each "machine" is one loopback address and a copy of its directory."""
 
+import json
 import os
+import re
 import shutil
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.namespace_vm import NamespaceVm
 from support.programs import run_epochwall
 from support.traffic import Traffic
 from support.vm import Tenant
@@ -105,3 +109,51 @@ def test_tunnel_key_is_rotated_one_step_at_a_time(deployment: Deployment) -> Non
     assert traffic.count_lost_packets() == 0
     assert deployment.operator.fetch_metrics("switch-2")["epochwall_reloads_total"] == 3
     assert deployment.operator.run_command("node", "reload", check=False).returncode == 2
+
+
+def list_key_problems(operator: Cluster) -> set[str]:
+    output = run_epochwall("status", "--json", "--state-dir", operator.directory, check=False).stdout
+    return {problem["node"] for problem in json.loads(output)["problems"] if problem["kind"] == "keys"}
+
+
+@pytest.mark.parametrize("secret, machine_number, expected_nodes", [
+    ("tunnel-key", 11, {"switch-2", "switch-3"}), ("operator-token", 2, {"controller-1"}),
+    ("ca", 2, {"etcd-1", "controller-1", "relay-1"})])
+def test_machine_that_misses_a_step_stops_the_rotation(deployment: Deployment, subnet: int, secret: str,
+                                                       machine_number: int, expected_nodes: set[str]) -> None:
+    def update_machine(name: str) -> None:
+        shutil.copytree(operator.directory / "machines" / name, deployment.root / name, dirs_exist_ok=True)
+        run_epochwall("node", "reload", "--state-dir", deployment.root / name)
+        if secret == "ca":
+            assert name != late_machine or list_key_problems(operator) <= {"etcd-1"}
+            run_epochwall("node", "restart", "--role", "etcd", "--state-dir", deployment.root / name)
+
+    def read_secrets() -> list[bytes]:
+        return [path.read_bytes() for path in (operator.directory / "ca.pem", *operator.directory.glob("secrets/*"))]
+
+    deployment.start()
+    operator, late_machine = deployment.operator, f"127.5.{subnet}.{machine_number}"
+    for _ in range(3):
+        run_epochwall("rotate", secret, "--state-dir", operator.directory)
+        for name in deployment.machines.keys() - {late_machine}:
+            update_machine(name)
+        assert list_key_problems(operator) == expected_nodes
+        secrets = read_secrets()
+        result = run_epochwall("rotate", secret, "--state-dir", operator.directory, check=False)
+        assert result.returncode == 3 and set(re.findall(r"^  (\S+):", result.stderr, re.MULTILINE)) == expected_nodes
+        assert read_secrets() == secrets
+        update_machine(late_machine)
+        assert not list_key_problems(operator)
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/net/tun").exists(), reason="needs root and /dev/net/tun")
+def test_machine_attaches_only_its_own_ports_without_a_token(deployment: Deployment, subnet: int) -> None:
+    deployment.start()
+    tenant = Tenant(deployment.operator)
+    group = tenant.create_open_security_group()
+    with closing(NamespaceVm(tenant, 0, [group])) as client, closing(NamespaceVm(tenant, 3, [group])) as server:
+        for vm, machine_number, is_own in ((client, 11, False), (client, 10, True), (server, 11, True)):
+            result = run_epochwall("port", "attach", vm.id, "--netns", vm.name, "--state-dir",
+                                   deployment.root / f"127.5.{subnet}.{machine_number}", check=is_own)
+            assert is_own or (result.returncode == 1 and "no port" in result.stderr)
+        client.run("ping", "-c", 1, "-w", 30, server.address)

@@ -30,40 +30,43 @@ struct PortDescription {
   DeviceSettings settings{.mtu = packet::kOverlayMtu};
 };
 
-json::array ListHosts(client::ApiClient& api) {
-  try {
-    return api.Get("/v1/hosts").at("hosts").as_array();
-  } catch (const client::RefusedRequest& error) {
-    throw CommandError(ExitCode::kFailure,
-                       fmt::format("attaching a port needs the operator's token: {}", error.what()));
+json::value FetchAttachment(const AttachOptions& options) {
+  constexpr std::string_view kPath = "/v1/attachment";
+  client::Parameters parameters = {{"port", options.port}};
+  const std::vector<client::Credentials> identities = client::LoadSwitchCredentials(options.connection);
+  if (identities.empty()) {
+    client::ApiClient api(options.connection);
+    return api.Get(client::MakeTarget(kPath, api.AddProject(parameters)));
   }
+  if (!options.connection.project.empty()) parameters.emplace_back("project_id", options.connection.project);
+  std::vector<json::value> matches;
+  for (const client::Credentials& identity : identities) {
+    try {
+      matches.push_back(client::ApiClient(options.connection, identity).Get(client::MakeTarget(kPath, parameters)));
+    } catch (const client::RefusedRequest& refusal) {
+      if (refusal.status() != 404) throw;
+    }
+  }
+  if (matches.size() == 1) return matches.front();
+  throw CommandError(
+      ExitCode::kFailure,
+      matches.empty()
+          ? fmt::format("no port with a binding:host_id on this machine has the name or ID '{}'", options.port)
+          : fmt::format("{} ports on this machine are named '{}'; use an ID", matches.size(), options.port));
 }
 
 PortDescription DescribePort(const AttachOptions& options) {
-  client::ApiClient api(options.connection);
-  const json::array hosts = ListHosts(api);
-  const json::value port = api.Resolve(client::kPorts, options.port);
-  PortDescription description{.host_id = GetText(port, "binding:host_id")};
-  const auto host = std::ranges::find(hosts, description.host_id, [](auto& item) { return GetText(item, "host_id"); });
-  if (host == hosts.end()) {
-    throw CommandError(
-        ExitCode::kFailure,
-        fmt::format("port {} has no binding:host_id; bind it to this machine's host first", options.port));
+  const json::value attachment = FetchAttachment(options).at("attachment");
+  PortDescription description{
+      .host_id = GetText(attachment, "host_id"),
+      .number = PortId{attachment.at("port_number").to_number<uint64_t>()},
+      .epoch = attachment.at("epoch").to_number<Epoch>(),
+      .tunnel_address = Endpoint::ParseField("tunnel_address", GetText(attachment, "tunnel_address"))};
+  for (const json::value& address : attachment.at("addresses").as_array()) {
+    description.settings.addresses.push_back(IpAddress::Parse(address.as_string()).value());
   }
-  if (!GetText(port.at("binding:profile"), "udp_address").empty()) {
-    throw CommandError(
-        ExitCode::kFailure,
-        fmt::format("port {} uses the VM link; clear its binding:profile.udp_address first", options.port));
-  }
-  description.tunnel_address = Endpoint::ParseField("tunnel_address", GetText(*host, "tunnel_address"));
-  description.number = PortId{port.at("binding:vif_details").at("port_number").to_number<uint64_t>()};
-  description.epoch = port.at("epoch").to_number<Epoch>();
-  for (const json::value& fixed_ip : port.at("fixed_ips").as_array()) {
-    description.settings.addresses.push_back(IpAddress::Parse(GetText(fixed_ip, "ip_address")).value());
-  }
-  for (const json::value& subnet :
-       api.List({"/v2.0/subnets", "subnet", "subnets"}, {{"network_id", GetText(port, "network_id")}})) {
-    description.settings.subnets.push_back(IpPrefix::Parse(GetText(subnet, "cidr")).value());
+  for (const json::value& subnet : attachment.at("subnets").as_array()) {
+    description.settings.subnets.push_back(IpPrefix::Parse(subnet.as_string()).value());
   }
   return description;
 }
@@ -98,9 +101,9 @@ void RegisterCommands(CLI::App& app) {
   CLI::App* port = app.get_subcommand("port");
   CLI::App* attach = port->add_subcommand("attach", "Make a network namespace on this machine the port's VM");
   attach->footer(
-      "Needs root and the operator's token. Creates a TUN device with the port's addresses, routes and MTU, and "
-      "leaves\n"
-      "a small process that hands it to the switch after each restart. Delete the namespace or the device to detach.");
+      "Needs root, and this machine's cluster directory or the operator's token. Creates a TUN device with the\n"
+      "port's addresses, routes and MTU, and leaves a small process that hands it to the switch after each restart.\n"
+      "Delete the namespace or the device to detach.");
   const auto options = std::make_shared<AttachOptions>();
   attach->add_option("port", options->port, "The port's name or ID")->required();
   attach->add_option("--netns", options->namespace_name, "A namespace made with 'ip netns add'")->required();

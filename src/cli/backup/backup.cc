@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "cli/backup/relay_reader.h"
 #include "common/command_error.h"
 #include "common/crypto.h"
-#include "control/sequencer/catalog_replica.h"
 
 namespace epochwall::backup {
 namespace {
@@ -17,8 +17,6 @@ constexpr size_t kChunkBytes = size_t{256} << 10;
 constexpr uint64_t kMaxChunkOffset = uint64_t{1} << (kGenerationShift - 1);
 constexpr Duration kStoreTimeout = 10s;
 constexpr Duration kRetryInterval = 50ms;
-
-api::CatalogOptions MakeCatalogOptions() { return {.random_seed = GenerateRandomBytes(32)}; }
 
 std::vector<proto::CheckpointChunk> ScanChunks(const api::Catalog& catalog) {
   std::vector<proto::CheckpointChunk> chunks;
@@ -76,35 +74,51 @@ proto::Backup DecodeBackup(std::string_view bytes) {
   return backup;
 }
 
-proto::Backup StoreArchiver::CreateBackup() {
+bool StoreArchiver::CatchUp(sequencer::CatalogReplica& replica, std::string current_head,
+                            const std::function<void(const sequencer::CatalogReplica::Progress&)>& visit) {
   constexpr int kMaxRestartCount = 5;  // A load starts again if the controller trims what it is reading.
-  sequencer::CatalogReplica replica(cluster_id_, MakeCatalogOptions());
-  replica.ConsumeCurrentHead(WriteAndWait({}));
+  replica.ConsumeCurrentHead(std::move(current_head));
   const Epoch min_epoch = replica.head().fields.epoch();
   for (int restart_count = 0; !replica.IsLoaded() || replica.position().epoch < min_epoch;) {
-    replica.ConsumeRead(ReadAndWait(replica.GetNextRange()));
-    if (!replica.problem().empty() && ++restart_count > kMaxRestartCount)
-      throw sequencer::StoreError(replica.problem());
+    const sequencer::CatalogReplica::Progress progress = replica.ConsumeRead(ReadAndWait(replica.GetNextRange()));
+    if (visit) visit(progress);
+    if (!replica.problem().empty() && ++restart_count > kMaxRestartCount) return false;
   }
+  return true;
+}
+
+proto::Backup StoreArchiver::CreateBackup() {
+  sequencer::CatalogReplica replica(config_.cluster_id(), MakeCatalogOptions());
+  if (!CatchUp(replica, WriteAndWait({}))) throw sequencer::StoreError(replica.problem());
   proto::Backup backup;
   backup.set_format_version(kBackupFormatVersion);
-  backup.set_cluster_id(cluster_id_);
+  backup.set_cluster_id(config_.cluster_id());
   backup.set_epoch(replica.position().epoch);
   for (proto::CheckpointChunk& chunk : ScanChunks(replica.catalog())) *backup.add_chunks() = std::move(chunk);
   return backup;
 }
 
-Epoch StoreArchiver::Restore(const proto::Backup& backup, uint64_t min_generation) {
-  api::Catalog catalog(MakeCatalogOptions());
-  for (const proto::CheckpointChunk& chunk : backup.chunks()) {
-    for (const proto::RowChange& row : chunk.rows()) catalog.LoadRow(row.key(), row.value());
+RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const RestoreOptions& options) {
+  constexpr int kMaxAttemptCount = 5;
+  // Asked before the store, so a relay is ahead only if the store has lost records.
+  const RelayHead relay_head = FindNewestRelay(config_);
+  sequencer::CatalogReplica replica(config_.cluster_id(), MakeCatalogOptions());
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    FleetState fleet = CatchUp(replica, WriteAndWait({})) ? FleetState::FromCatalog(replica.catalog()) : FleetState();
+    if (relay_head.epoch > fleet.epoch) fleet = FetchFleetState(config_, relay_head);
+    const uint64_t used_generation =
+        std::max({GetGeneration(backup.epoch()), GetGeneration(fleet.epoch), GetStoredGeneration(WriteAndWait({}))});
+    RestoredCatalog restored = BuildRestoredCatalog(backup, config_.cluster_id(), fleet,
+                                                    std::max(used_generation + 1, options.min_generation));
+    if (options.is_dry_run) return restored;
+    const proto::Checkpoint checkpoint = WriteCheckpoint(restored.catalog);
+    if (ReplaceHead(checkpoint, replica, fleet)) return restored;
+    WriteAndWait({.deletions = {sequencer::kCheckpointChunks.GetRange(checkpoint.first_chunk_index(),
+                                                                      checkpoint.end_chunk_index())}});
   }
-  catalog.FinishLoading(backup.epoch());
-  const std::string head = WriteAndWait({});
-  catalog.RaiseGeneration(std::max({GetGeneration(backup.epoch()) + 1, GetStoredGeneration(head) + 1, min_generation}));
-  catalog.RestorePlacements(nullptr);
-  ReplaceHead(head, WriteCheckpoint(catalog));
-  return catalog.GetHeadEpoch();
+  throw CommandError(ExitCode::kUnavailable, fmt::format("hosts or ports changed during each of {} attempts, so "
+                                                         "nothing was restored; stop the controllers and try again",
+                                                         kMaxAttemptCount));
 }
 
 // A generation numbers its keys from its first epoch, so these writes cannot collide with the active controller's. They
@@ -124,10 +138,10 @@ proto::Checkpoint StoreArchiver::WriteCheckpoint(const api::Catalog& catalog) {
   return checkpoint;
 }
 
-void StoreArchiver::ReplaceHead(std::string current_head, const proto::Checkpoint& checkpoint) {
+sequencer::StoreWrite StoreArchiver::MakeHeadWrite(const proto::Checkpoint& checkpoint) const {
   const Epoch epoch = checkpoint.epoch();
   proto::StoreHead head;
-  head.set_cluster_id(cluster_id_);
+  head.set_cluster_id(config_.cluster_id());
   head.set_sequence(epoch);
   head.set_epoch(epoch);
   head.set_hash(checkpoint.hash());
@@ -136,18 +150,34 @@ void StoreArchiver::ReplaceHead(std::string current_head, const proto::Checkpoin
   head.set_first_chunk_index(checkpoint.first_chunk_index());
   head.set_end_chunk_index(checkpoint.end_chunk_index());
   *head.mutable_checkpoint() = checkpoint;
-  sequencer::StoreWrite write{.puts = {{sequencer::kHeadKey, sequencer::Head::Serialize(head).bytes}},
-                              .deletions = {sequencer::kLogEntries.GetRange(0, epoch),
-                                            sequencer::kCheckpointChunks.GetRange(0, checkpoint.first_chunk_index())}};
+  return {.puts = {{sequencer::kHeadKey, sequencer::Head::Serialize(head).bytes}},
+          .deletions = {sequencer::kLogEntries.GetRange(0, epoch),
+                        sequencer::kCheckpointChunks.GetRange(0, checkpoint.first_chunk_index())}};
+}
+
+bool StoreArchiver::ReplaceHead(const proto::Checkpoint& checkpoint, sequencer::CatalogReplica& replica,
+                                FleetState& fleet) {
+  sequencer::StoreWrite write = MakeHeadWrite(checkpoint);
+  bool has_fleet_changed = false;
+  const auto check_progress = [&](const sequencer::CatalogReplica::Progress& progress) {
+    has_fleet_changed |= progress.has_loaded_checkpoint;
+    for (const replication::SealedRecord& sealed : progress.records) {
+      for (const proto::ScopeDelta& delta : sealed.record.deltas()) has_fleet_changed |= fleet.ApplyDelta(delta);
+    }
+  };
   // This races with the active controller's writes. Only a compare-and-swap is safe to repeat.
-  while (GetStoredGeneration(current_head) < GetGeneration(epoch)) {
-    write.expected_head = current_head;
+  std::string current_head = WriteAndWait({});
+  while (GetStoredGeneration(current_head) < GetGeneration(checkpoint.epoch())) {
+    const bool is_readable = replica.IsLoaded() && CatchUp(replica, current_head, check_progress);
+    if (has_fleet_changed) return false;
+    write.expected_head = is_readable && replica.IsCaughtUp() ? replica.head().bytes : current_head;
     current_head = WriteAndWait(write);
   }
   // The restored checkpoint stays for at least 5 s, even if a controller replaces it at once.
   if (ParseStoredHead(current_head).first_chunk_index() != checkpoint.first_chunk_index()) {
     throw CommandError(ExitCode::kFailure, "another restore has replaced the policy meanwhile");
   }
+  return true;
 }
 
 std::string StoreArchiver::WriteAndWait(const sequencer::StoreWrite& write) {

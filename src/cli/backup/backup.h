@@ -5,8 +5,10 @@
 #include <optional>
 #include <string>
 
+#include "cli/backup/restored_catalog.h"
 #include "common/event_loop.h"
-#include "control/sequencer/store_format.h"
+#include "control/sequencer/catalog_replica.h"
+#include "proto/config.pb.h"
 
 namespace epochwall::backup {
 
@@ -14,27 +16,38 @@ std::string EncodeBackup(const proto::Backup& backup);
 // Throws std::invalid_argument if `bytes` are damaged or of another format version.
 proto::Backup DecodeBackup(std::string_view bytes);
 
+struct RestoreOptions {
+  uint64_t min_generation = 0;
+  bool is_dry_run = false;
+};
+
 // The methods run `loop` until they finish, and throw CommandError or sequencer::StoreError.
 class StoreArchiver {
  public:
-  StoreArchiver(EventLoop& loop, sequencer::LogStore& store, std::string cluster_id)
-      : loop_(loop), store_(store), cluster_id_(std::move(cluster_id)) {}
+  // `config` is a controller's.
+  StoreArchiver(EventLoop& loop, sequencer::LogStore& store, proto::NodeConfig config)
+      : loop_(loop), store_(store), config_(std::move(config)) {}
 
   // Includes every edit that was acknowledged before the call.
   proto::Backup CreateBackup();
-  // Starts a generation above the backup's and the store's, and at least `min_generation`. Returns its first epoch.
-  Epoch Restore(const proto::Backup& backup, uint64_t min_generation);
+  // Starts a generation above the backup's, the store's and the relays'.
+  RestoredCatalog Restore(const proto::Backup& backup, const RestoreOptions& options);
 
  private:
+  // Reads up to `current_head`, and passes each step to `visit`. Returns false if the store is damaged.
+  bool CatchUp(sequencer::CatalogReplica& replica, std::string current_head,
+               const std::function<void(const sequencer::CatalogReplica::Progress&)>& visit = nullptr);
   proto::Checkpoint WriteCheckpoint(const api::Catalog& catalog);
-  void ReplaceHead(std::string current_head, const proto::Checkpoint& checkpoint);
+  sequencer::StoreWrite MakeHeadWrite(const proto::Checkpoint& checkpoint) const;
+  // Returns false, with the head unchanged, if a record that `replica` has yet to read changes `fleet`.
+  bool ReplaceHead(const proto::Checkpoint& checkpoint, sequencer::CatalogReplica& replica, FleetState& fleet);
   // Returns the head after the write.
   std::string WriteAndWait(const sequencer::StoreWrite& write);
   sequencer::StoreReadResult ReadAndWait(const sequencer::KeyRange& range);
 
   EventLoop& loop_;
   sequencer::LogStore& store_;
-  std::string cluster_id_;
+  proto::NodeConfig config_;
 };
 
 }  // namespace epochwall::backup

@@ -31,14 +31,20 @@ class LoopStore final : public sequencer::LogStore {
   sequencer::MemoryStore contents_;
 };
 
+proto::NodeConfig MakeConfig() {
+  proto::NodeConfig config;
+  config.set_cluster_id("cluster");
+  return config;
+}
+
 TEST(BackupTest, Version1IsRestoredUnderRisingGenerations) {
   EventLoop loop;
   LoopStore store(loop);
-  StoreArchiver archiver(loop, store, "cluster");
+  StoreArchiver archiver(loop, store, MakeConfig());
   const proto::Backup backup = DecodeBackup(ReadFile(kVersion1File));
-  EXPECT_EQ(archiver.Restore(backup, 0), Epoch{1} << kGenerationShift);
-  EXPECT_EQ(archiver.Restore(backup, 0), Epoch{2} << kGenerationShift);
-  EXPECT_EQ(archiver.Restore(backup, 9), Epoch{9} << kGenerationShift);
+  EXPECT_EQ(archiver.Restore(backup, {0}).catalog.GetHeadEpoch(), Epoch{1} << kGenerationShift);
+  EXPECT_EQ(archiver.Restore(backup, {0}).catalog.GetHeadEpoch(), Epoch{2} << kGenerationShift);
+  EXPECT_EQ(archiver.Restore(backup, {9}).catalog.GetHeadEpoch(), Epoch{9} << kGenerationShift);
   const proto::Backup next_backup = archiver.CreateBackup();
   EXPECT_EQ(next_backup.epoch(), Epoch{9} << kGenerationShift);
   EXPECT_THAT(EncodeBackup(next_backup), ::testing::HasSubstr("saved"));
@@ -47,8 +53,8 @@ TEST(BackupTest, Version1IsRestoredUnderRisingGenerations) {
 TEST(BackupTest, BoundPortsOfVersion1GetPlacements) {
   EventLoop loop;
   LoopStore store(loop);
-  StoreArchiver archiver(loop, store, "cluster");
-  archiver.Restore(DecodeBackup(ReadFile("src/cli/backup/testdata/backup-v1-ports.bin")), 0);
+  StoreArchiver archiver(loop, store, MakeConfig());
+  archiver.Restore(DecodeBackup(ReadFile("src/cli/backup/testdata/backup-v1-ports.bin")), {});
   const proto::Backup restored = archiver.CreateBackup();
   api::Catalog catalog({});
   for (const proto::RowChange& row : restored.chunks(0).rows()) catalog.LoadRow(row.key(), row.value());
@@ -62,10 +68,10 @@ TEST(BackupTest, BoundPortsOfVersion1GetPlacements) {
 TEST(BackupTest, TheSlowerOfTwoRestoresFailsAndDamagesNothing) {
   EventLoop loop;
   LoopStore store(loop);
-  StoreArchiver archiver(loop, store, "cluster");
+  StoreArchiver archiver(loop, store, MakeConfig());
   const proto::Backup empty_backup = archiver.CreateBackup();
-  store.before_next_put = [&] { archiver.Restore(DecodeBackup(ReadFile(kVersion1File)), 0); };
-  EXPECT_THROW(archiver.Restore(empty_backup, 0), CommandError);
+  store.before_next_put = [&] { archiver.Restore(DecodeBackup(ReadFile(kVersion1File)), {}); };
+  EXPECT_THROW(archiver.Restore(empty_backup, {}), CommandError);
   EXPECT_THAT(EncodeBackup(archiver.CreateBackup()), ::testing::HasSubstr("saved"));
 }
 

@@ -4,11 +4,9 @@
 #include <unistd.h>
 
 #include "cli/cluster/command_options.h"
-#include "cli/cluster/node_monitor.h"
+#include "cli/cluster/node_config.h"
 #include "cli/cluster/node_process.h"
 #include "common/command_error.h"
-#include "common/ids.h"
-#include "common/metrics.h"
 
 namespace epochwall::backup {
 namespace {
@@ -17,37 +15,31 @@ struct Options : cluster::CommonOptions {
   std::string backup_file;
   uint64_t min_generation = 0;
   bool allows_other_cluster = false;
+  bool is_dry_run = false;
 };
 
 // Only a controller's certificate gives access to etcd.
-std::string FindControllerConfig(const cluster::ClusterDirectory& directory) {
+std::string FindControllerConfig(const cluster::ClusterDirectory& directory, bool needs_relays) {
   for (const cluster::Node* node : directory.GetNodes(kControllerRole)) {
-    if (directory.IsLocalNode(*node)) return node->config_file();
+    if (!directory.IsLocalNode(*node)) continue;
+    if (needs_relays) cluster::WriteNodeConfigs(directory, {node});  // They may have been replaced since.
+    return node->config_file();
   }
   throw CommandError(ExitCode::kUsage, fmt::format("{} holds no controller: run this command on a controller's machine",
                                                    directory.path().string()));
 }
 
-// If etcd was lost or rolled back, only the relays know which generations have been used. Returns 0 if none answers.
-uint64_t FetchUnusedGeneration(const cluster::ClusterDirectory& directory) {
-  uint64_t generation = 0;
-  for (const HttpResponse& response : cluster::FetchMetrics(directory.GetNodes(kRelayRole))) {
-    if (const std::optional<double> epoch = FindMetricValue(response.body, "relay_head_epoch")) {
-      generation = std::max(generation, GetGeneration(static_cast<Epoch>(*epoch)) + 1);
-    }
-  }
-  return generation;
-}
-
 [[noreturn]] void ExecuteBackupProgram(const char* action, const Options& options) {
   const std::string program = cluster::GetProgramDirectory() / "epochwall-backup";
   const std::string config_option =
-      "--config=" + FindControllerConfig(cluster::ClusterDirectory::Open(options.state_directory));
+      "--config=" + FindControllerConfig(cluster::ClusterDirectory::Open(options.state_directory),
+                                         std::string_view(action) == "restore");
   const std::string generation_option = fmt::format("--min-generation={}", options.min_generation);
   const std::string cluster_option = fmt::format("--other-cluster={}", options.allows_other_cluster);
+  const std::string dry_run_option = fmt::format("--dry-run={}", options.is_dry_run);
   const std::string backup_file = std::filesystem::absolute(options.backup_file);
   execl(program.c_str(), program.c_str(), config_option.c_str(), generation_option.c_str(), cluster_option.c_str(),
-        action, backup_file.c_str(), nullptr);
+        dry_run_option.c_str(), action, backup_file.c_str(), nullptr);
   ThrowSystemError("exec " + program);
 }
 
@@ -66,12 +58,9 @@ void RegisterCommands(CLI::App& app) {
   restore.add_option("--min-generation", options->min_generation,
                      "If etcd and the relays were lost: one above the generation that the cluster had reached");
   restore.add_flag("--other-cluster", options->allows_other_cluster, "Accept a backup of another cluster");
+  restore.add_flag("--dry-run", options->is_dry_run, "Change nothing; show what would become of the hosts and ports");
   options->AddStateDirectoryOption(restore);
-  restore.callback([options] {
-    const auto directory = cluster::ClusterDirectory::Open(options->state_directory);
-    options->min_generation = std::max(options->min_generation, FetchUnusedGeneration(directory));
-    ExecuteBackupProgram("restore", *options);
-  });
+  restore.callback([options] { ExecuteBackupProgram("restore", *options); });
 }
 
 }  // namespace epochwall::backup

@@ -18,7 +18,7 @@ struct Arguments {
   std::string config_file;
   std::string action;
   std::string backup_file;
-  uint64_t min_generation = 0;
+  RestoreOptions restore;
   bool allows_other_cluster = false;
 };
 
@@ -26,7 +26,7 @@ void RunAction(const Arguments& arguments) {
   const proto::NodeConfig config = ReadConfigFile(arguments.config_file);
   EventLoop loop;
   controller::EtcdStore store(loop, config);
-  StoreArchiver archiver(loop, store, config.cluster_id());
+  StoreArchiver archiver(loop, store, config);
   if (arguments.action == "backup") {
     const proto::Backup backup = archiver.CreateBackup();
     WriteFileAtomically(arguments.backup_file, EncodeBackup(backup));
@@ -39,8 +39,12 @@ void RunAction(const Arguments& arguments) {
                        fmt::format("the backup is of cluster {}, not {}; pass --other-cluster to restore it here",
                                    backup.cluster_id(), config.cluster_id()));
   }
-  const Epoch epoch = archiver.Restore(backup, arguments.min_generation);
-  fmt::print("Restored epoch {} as epoch {} (generation {})\n", backup.epoch(), epoch, GetGeneration(epoch));
+  const RestoredCatalog restored = archiver.Restore(backup, arguments.restore);
+  for (const std::string& note : restored.notes) fmt::print("{}\n", note);
+  const Epoch epoch = restored.catalog.GetHeadEpoch();
+  fmt::print("{} epoch {} as epoch {} (generation {})\n",
+             arguments.restore.is_dry_run ? "Dry run: nothing changed. This would restore" : "Restored", backup.epoch(),
+             epoch, GetGeneration(epoch));
 }
 
 int RunProgram(int argc, char** argv) {
@@ -49,8 +53,9 @@ int RunProgram(int argc, char** argv) {
   app.add_option("--config", arguments.config_file, "A controller's configuration file")->required();
   app.add_option("action", arguments.action)->required()->check(CLI::IsMember({"backup", "restore"}));
   app.add_option("file", arguments.backup_file)->required();
-  app.add_option("--min-generation", arguments.min_generation)->check(CLI::Range(0, 511));
+  app.add_option("--min-generation", arguments.restore.min_generation)->check(CLI::Range(0, 511));
   app.add_flag("--other-cluster", arguments.allows_other_cluster);
+  app.add_flag("--dry-run", arguments.restore.is_dry_run);
   app.set_version_flag("--version", EPOCHWALL_VERSION);
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGPIPE, SIG_IGN);

@@ -47,12 +47,13 @@ std::string JoinPath(std::string_view path, std::string_view segment) {
 
 std::string GenerateUuid() { return to_string(boost::uuids::random_generator()()); }
 
-ApiClient::ApiClient(const ConnectionOptions& options) : options_(options) {
-  Credentials credentials = LoadCredentials(options);
+ApiClient::ApiClient(ConnectionOptions options, Credentials credentials) : options_(std::move(options)) {
   token_ = std::move(credentials.token);
   endpoints_ = std::move(credentials.endpoints);
   proto::TlsFiles files;
   files.set_ca_file(credentials.ca_file);
+  files.set_certificate_file(credentials.identity_file);
+  files.set_key_file(credentials.identity_file);
   tls_ = std::make_unique<TlsContext>(files);
   tls_->Reload();
   for (const Endpoint& endpoint : endpoints_) {

@@ -51,7 +51,8 @@ struct WriteResult {
 
 class ApiClient {
  public:
-  explicit ApiClient(const ConnectionOptions& options);
+  explicit ApiClient(const ConnectionOptions& options) : ApiClient(options, LoadCredentials(options)) {}
+  ApiClient(ConnectionOptions options, Credentials credentials);
 
   json::value Get(const std::string& target) { return Send("GET", target).body; }
   // A write carries an Idempotency-Key, so it takes effect once however often it is retried.

@@ -59,39 +59,54 @@ class Importer {
     result_.document.security_groups.push_back(std::move(group));
   }
 
-  static RuleFields ReadService(const InputNode& permission) {
+  // As in Neutron, a range starts at 1 or above, and only the full range, 1-65535, also matches port 0.
+  std::vector<std::string> ReadPortRanges(const InputNode& permission, const std::string& group_name) {
+    const std::string first = permission.GetField("FromPort").ReadText();
+    const std::string last = permission.GetField("ToPort").ReadText();
+    if (first == "1" && last == "65535") return {"1", "2-65535"};
+    if (first != "0") return {fmt::format("{}-{}", first, last)};
+    if (last != "65535") {
+      Omit(permission.GetField("FromPort"),
+           fmt::format("port 0 is omitted from the range 0-{} of '{}': only a rule for all ports matches it", last,
+                       group_name));
+    }
+    if (last == "0") return {};
+    return {"1-" + last};
+  }
+
+  std::vector<RuleFields> ReadServices(const InputNode& permission, const std::string& group_name) {
     const std::string name(absl::StripAsciiWhitespace(permission.GetField("IpProtocol").ReadText()));
-    if (name == kAny) return {};
+    if (name == kAny) return {RuleFields()};
     const std::optional<uint8_t> protocol = api::ParseProtocol(name);
     if (!protocol) permission.GetField("IpProtocol").Fail(fmt::format("'{}' is not a protocol", name));
     RuleFields fields = {{"protocol", api::FormatProtocol(*protocol)}};
+    if (*protocol == IPPROTO_TCP || *protocol == IPPROTO_UDP) {
+      std::vector<RuleFields> services;
+      for (const std::string& range : ReadPortRanges(permission, group_name))
+        services.emplace_back(fields)["dst_port"] = range;
+      return services;
+    }
     // AWS ignores the ports of all other protocols.
-    if (!IsIcmp(*protocol) && *protocol != IPPROTO_TCP && *protocol != IPPROTO_UDP) {
-      return fields;
-    }
-    if (*protocol == IPPROTO_ICMPV6 && !permission.FindField("FromPort")) return fields;
-    const std::string first = permission.GetField("FromPort").ReadText();
-    const std::string last = permission.GetField("ToPort").ReadText();
-    if (!IsIcmp(*protocol)) {
-      fields["dst_port"] = fmt::format("{}-{}", first == "0" ? "1" : first, last);
-      return fields;
-    }
-    if (first != kAny) fields["icmp_type"] = first;
-    if (last != kAny) fields["icmp_code"] = last;
+    if (!IsIcmp(*protocol) || (*protocol == IPPROTO_ICMPV6 && !permission.FindField("FromPort"))) return {fields};
+    const std::string type = permission.GetField("FromPort").ReadText();
+    const std::string code = permission.GetField("ToPort").ReadText();
+    if (type != kAny) fields["icmp_type"] = type;
+    if (code != kAny) fields["icmp_code"] = code;
     // Unlike Neutron's, AWS's `icmp` never means ICMPv6.
     if (*protocol == IPPROTO_ICMP) fields["ethertype"] = "IPv4";
-    return fields;
+    return {fields};
   }
 
   void ImportPermission(const InputNode& permission, const char* direction, SecurityGroupSpec& group) {
     permission.RefuseFieldsExcept(kPermissionFields);
-    RuleFields service = ReadService(permission);
-    service["direction"] = direction;
+    const std::vector<RuleFields> services = ReadServices(permission, group.name);
     const auto add_rule = [&](const InputNode& peer, const char* field, const std::string& value) {
-      RuleFields fields = service;
-      fields[field] = value;
-      fields["description"] = peer.ReadOptionalText("Description");
-      AddRule(peer, fields, group);
+      for (RuleFields fields : services) {
+        fields["direction"] = direction;
+        fields[field] = value;
+        fields["description"] = peer.ReadOptionalText("Description");
+        AddRule(peer, fields, group);
+      }
     };
     for (const InputNode& range : permission.ReadOptionalList("IpRanges")) {
       add_rule(range, "remote_ip", range.GetField("CidrIp").ReadText());

@@ -14,6 +14,7 @@ struct CommandOptions {
   bool prints_json = false;
   bool waits = false;
   bool is_dry_run = false;
+  bool allows_partial_states = false;
 };
 
 // Adds a subcommand with the connection options and --json. Its own options bind to `options`, which it keeps alive.

@@ -26,10 +26,8 @@ Endpoint ParseApiUrl(std::string_view text) {
   throw CommandError(ExitCode::kUsage, fmt::format("OS_ENDPOINT has '{}'; expected https://IP:PORT", text));
 }
 
-}  // namespace
-
-Credentials LoadCredentials(const ConnectionOptions& options) {
-  Credentials credentials;
+// Sets the endpoints and the authority. Returns that cluster's directory, if one is selected.
+std::optional<cluster::ClusterDirectory> SelectCluster(const ConnectionOptions& options, Credentials& credentials) {
   std::optional<cluster::ClusterDirectory> directory;
   std::string path = options.state_directory;
   if (path.empty()) {
@@ -58,6 +56,19 @@ Credentials LoadCredentials(const ConnectionOptions& options) {
                        "no cluster is selected: run `source DIR/openrc`, pass --state-dir DIR, or set OS_ENDPOINT, "
                        "OS_CACERT and OS_TOKEN");
   }
+  return directory;
+}
+
+}  // namespace
+
+std::optional<cluster::ClusterDirectory> FindClusterDirectory(const ConnectionOptions& options) {
+  Credentials credentials;
+  return SelectCluster(options, credentials);
+}
+
+Credentials LoadCredentials(const ConnectionOptions& options) {
+  Credentials credentials;
+  const std::optional<cluster::ClusterDirectory> directory = SelectCluster(options, credentials);
   // An OS_TOKEN that is set but empty must not fall back to the operator's token.
   if (!options.token_file.empty()) {
     credentials.token = ReadTextFile(options.token_file);
@@ -71,6 +82,19 @@ Credentials LoadCredentials(const ConnectionOptions& options) {
     throw CommandError(ExitCode::kUsage, "OS_TOKEN or --token-file must hold one token; it is empty or has other text");
   }
   return credentials;
+}
+
+std::vector<Credentials> LoadSwitchCredentials(const ConnectionOptions& options) {
+  if (!options.token_file.empty() || getenv("OS_TOKEN")) return {};
+  Credentials credentials;
+  const std::optional<cluster::ClusterDirectory> directory = SelectCluster(options, credentials);
+  if (!directory || std::filesystem::exists(directory->GetAdminTokenFile())) return {};
+  std::vector<Credentials> identities;
+  for (const cluster::Node* node : directory->GetLocalNodes()) {
+    credentials.identity_file = directory->GetIdentityFile(*node);
+    if (node->role() == kSwitchRole) identities.push_back(credentials);
+  }
+  return identities;
 }
 
 void ConnectionOptions::AddTo(CLI::App& command) {

@@ -1,9 +1,11 @@
 // Selects the cluster and the token, from the options, the environment and the cluster directory.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "cli/cluster/cluster_directory.h"
 #include "common/ip_address.h"
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
@@ -25,9 +27,13 @@ struct Credentials {
   std::vector<Endpoint> endpoints;
   std::string ca_file;
   std::string token;
+  std::string identity_file;  // A client certificate and its key, in place of `token`.
 };
 
-// Throws CommandError with ExitCode::kUsage.
+// These throw CommandError with ExitCode::kUsage.
+std::optional<cluster::ClusterDirectory> FindClusterDirectory(const ConnectionOptions& options);
 Credentials LoadCredentials(const ConnectionOptions& options);
+// The identities of the switches that run from the selected directory. Empty if a token is available.
+std::vector<Credentials> LoadSwitchCredentials(const ConnectionOptions& options);
 
 }  // namespace epochwall::client

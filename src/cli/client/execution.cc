@@ -5,11 +5,13 @@
 #include "cli/client/change.h"
 #include "cli/client/flow_text.h"
 #include "cli/client/output.h"
+#include "cli/client/plan_steps.h"
 
 namespace epochwall::client {
 namespace {
 
 constexpr size_t kMaxNamedHostCount = 10;
+constexpr int kTooLargeStatus = 413;
 
 std::string JoinHosts(std::vector<std::string> hosts) {
   if (hosts.size() > kMaxNamedHostCount) {
@@ -36,8 +38,100 @@ WriteResult SendTransaction(ApiClient& client, const std::string& target, const 
   }
 }
 
+// Commits a plan that the API has refused as too large for one transaction.
+class StepExecutor {
+ public:
+  StepExecutor(ApiClient& client, const Plan& plan, bool allows_partial_states)
+      : client_(client), units_(DividePlan(plan)), allows_partial_states_(allows_partial_states) {
+    const auto mixed = SelectUnits(Effect::kMixed, Effect::kMixed);
+    if (CountFittingUnits(mixed) < mixed.size()) {
+      throw CommandError(ExitCode::kFailure, fmt::format("the file changes {} addresses of existing groups, more than "
+                                                         "one transaction holds; declare the new lists under new names",
+                                                         mixed.front().address_count));
+    }
+    const auto effective = SelectUnits(Effect::kRestriction, Effect::kRelaxation);
+    if (!allows_partial_states && CountFittingUnits(effective) < effective.size()) ThrowNeedsSteps();
+  }
+
+  // Returns the last epoch.
+  Epoch Run() {
+    try {
+      SendUnits(SelectUnits(Effect::kPreparation, Effect::kPreparation), /*is_divisible=*/true);
+      SendUnits(SelectUnits(Effect::kRestriction, Effect::kRelaxation), allows_partial_states_);
+      SendUnits(SelectUnits(Effect::kCleanup, Effect::kCleanup), /*is_divisible=*/true);
+    } catch (const CommandError& error) {
+      if (step_count_ == 0) throw;
+      throw CommandError(error.exit_code(),
+                         fmt::format("{} ({} committed, up to epoch {}; `apply --in-steps` continues from there)",
+                                     error.what(), FormatCount(step_count_, "step"), epoch_));
+    }
+    fmt::print(stderr, "The changes exceeded one transaction and took {}.\n", FormatCount(step_count_, "epoch"));
+    return epoch_;
+  }
+
+ private:
+  [[noreturn]] static void ThrowNeedsSteps() {
+    throw CommandError(ExitCode::kFailure,
+                       "the changes to existing groups exceed one transaction; --in-steps commits them in several "
+                       "epochs, between which allowed connections may pause");
+  }
+
+  std::span<const PlanUnit> SelectUnits(Effect first, Effect last) const {
+    return {std::ranges::lower_bound(units_, first, {}, &PlanUnit::effect),
+            std::ranges::upper_bound(units_, last, {}, &PlanUnit::effect)};
+  }
+
+  void SendUnits(std::span<const PlanUnit> units, bool is_divisible) {
+    // Only the API knows the size of a transaction's log record.
+    for (size_t max_count = units.size(); !units.empty();) {
+      const size_t count = std::clamp<size_t>(CountFittingUnits(units), 1, max_count);
+      try {
+        epoch_ = SendTransaction(client_, "/v1/transactions", JoinUnits(units.first(count))).epoch;
+        ++step_count_;
+        units = units.subspan(count);
+      } catch (const RefusedRequest& refusal) {
+        if (refusal.status() != kTooLargeStatus || count == 1) throw;
+        if (!is_divisible) ThrowNeedsSteps();
+        max_count = count / 2;
+      }
+    }
+  }
+
+  ApiClient& client_;
+  std::vector<PlanUnit> units_;
+  bool allows_partial_states_;
+  size_t step_count_ = 0;
+  Epoch epoch_ = 0;
+};
+
+Epoch CommitPlan(ApiClient& client, const CommandOptions& options, const Plan& plan) {
+  try {
+    return SendTransaction(client, "/v1/transactions", plan).epoch;
+  } catch (const RefusedRequest& refusal) {
+    if (refusal.status() != kTooLargeStatus) throw;
+  }
+  return StepExecutor(client, plan, options.allows_partial_states).Run();
+}
+
+// The switches can preview only one transaction.
+void ReportOversizedDryRun(ApiClient& client, const CommandOptions& options, const Plan& plan) {
+  const StepExecutor checked_executor(client, plan, options.allows_partial_states);
+  if (options.prints_json)
+    return PrintJson(json::object{{"changes", plan.changes}, {"denied_connection_count", nullptr}});
+  PrintChanges(plan.changes, plan.names);
+  fmt::print(
+      "Dry run: nothing changed. The edit exceeds one transaction, so neither quotas nor live connections were "
+      "checked.\n");
+}
+
 void ReportDryRun(ApiClient& client, const CommandOptions& options, const Plan& plan) {
-  json::value result = SendTransaction(client, "/v1/transactions?dry_run=true", plan).body;
+  json::value result;
+  try {
+    result = SendTransaction(client, "/v1/transactions?dry_run=true", plan).body;
+  } catch (const RefusedRequest& refusal) {
+    if (refusal.status() != kTooLargeStatus) throw;
+    return ReportOversizedDryRun(client, options, plan);
+  }
   if (options.prints_json) {
     result.as_object()["changes"] = plan.changes;
     PrintJson(result);
@@ -94,7 +188,7 @@ void ExecutePlan(ApiClient& client, const CommandOptions& options, const Plan& p
     return PrintJson(result);
   }
   if (options.is_dry_run) return ReportDryRun(client, options, plan);
-  const Epoch epoch = SendTransaction(client, "/v1/transactions", plan).epoch;
+  const Epoch epoch = CommitPlan(client, options, plan);
   if (!options.prints_json) PrintChanges(plan.changes, plan.names);
   FinishWrite(client, options, epoch, {{"changes", plan.changes}});
 }

@@ -9,16 +9,17 @@
 #include <set>
 
 #include "absl/strings/ascii.h"
-#include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "cli/client/output.h"
+#include "cli/cluster/yaml_document.h"
 #include "common/command_error.h"
 
 namespace epochwall::client {
 namespace {
 
-constexpr size_t kMaxFileBytes = 16 << 20;
+// Above an export of the default quotas with the longest names and descriptions.
+constexpr size_t kMaxFileBytes = 512 << 20;
 constexpr size_t kMaxQuotedLength = 80;
 
 std::string GetDisplayName(const std::string& path) { return path == "-" ? "standard input" : path; }
@@ -37,31 +38,14 @@ std::string ReadInput(const std::string& path) {
   if (contents.size() > kMaxFileBytes)
     FailInput(GetDisplayName(path), fmt::format("is larger than {} bytes", kMaxFileBytes));
   if (!file.eof()) FailInput(GetDisplayName(path), std::strerror(errno));
-  // The YAML parser does not take a lone CR as a line end. A NUL indicates UTF-16, where that byte may be part of a
-  // letter.
-  if (contents.find_first_of(std::string_view("\n\0", 2)) == std::string::npos)
-    std::ranges::replace(contents, '\r', '\n');
   return contents;
-}
-
-// The parser's message does not name a character that an editor shows as a space, and its line may be a later one.
-[[noreturn]] void FailSyntax(const std::string& name, const std::string& contents, const YAML::Exception& error) {
-  std::string hint;
-  int line_index = 0;
-  for (const absl::string_view line : absl::StrSplit(contents, '\n')) {
-    const auto set_hint = [&](std::string_view cause) { hint = fmt::format("; line {} {}", line_index + 1, cause); };
-    if (absl::StrContains(line.substr(0, line.find_first_not_of(" \t")), '\t')) set_hint("is indented with a tab");
-    if (absl::StrContains(line, "\u00a0")) set_hint("has a no-break space");
-    if (absl::StartsWith(line, "```")) set_hint("is a Markdown code fence");
-    if (++line_index > error.mark.line) break;
-  }
-  FailInput(fmt::format("{}:{}", name, error.mark.line + 1), error.msg + hint);
 }
 
 }  // namespace
 
 std::vector<IpPrefix> ReadPrefixList(const std::string& path) {
-  const std::string contents = ReadInput(path);
+  std::string contents = ReadInput(path);
+  cluster::NormalizeLineEnds(contents);
   if (contents.find('\0') != std::string::npos)
     FailInput(GetDisplayName(path), "is UTF-16 or binary; save it as UTF-8");
   std::vector<IpPrefix> prefixes;
@@ -85,19 +69,16 @@ std::vector<IpPrefix> ReadPrefixList(const std::string& path) {
   return prefixes;
 }
 
-InputNode InputNode::Load(const std::string& path) {
+InputNode InputNode::Load(const std::string& path, size_t* byte_count) {
   const std::string name = GetDisplayName(path);
-  const std::string contents = ReadInput(path);
-  // Assigning to a YAML::Node changes what it refers to, so the vector is only appended to.
-  std::vector<YAML::Node> documents;
+  std::string contents = ReadInput(path);
+  if (byte_count != nullptr) *byte_count = contents.size();
   try {
-    std::ranges::copy_if(YAML::LoadAll(contents), std::back_inserter(documents),
-                         [](const YAML::Node& document) { return !document.IsNull(); });
+    const YAML::Node document = cluster::ParseYamlDocument(std::move(contents));
+    return {document, name, "", document.Mark().line};
   } catch (const YAML::Exception& error) {
-    FailSyntax(name, contents, error);
+    FailInput(fmt::format("{}:{}", name, error.mark.line + 1), error.msg);
   }
-  if (documents.size() != 1) FailInput(name, fmt::format("has {} documents; expected 1", documents.size()));
-  return {documents.front(), name, "", documents.front().Mark().line};
 }
 
 std::string InputNode::GetLocation() const {

@@ -19,7 +19,7 @@ std::vector<IpPrefix> ReadPrefixList(const std::string& path);
 class InputNode {
  public:
   // The file's one document. "-" is standard input.
-  static InputNode Load(const std::string& path);
+  static InputNode Load(const std::string& path, size_t* byte_count = nullptr);
 
   // Such as "policy.yaml:7: security_groups.web.rules[0]".
   std::string GetLocation() const;

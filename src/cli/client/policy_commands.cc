@@ -106,6 +106,8 @@ void RegisterPolicyCommands(CLI::App& app) {
       ->type_name("FILE")
       ->required();
   apply.AddFlag("--prune", &ApplyOptions::prunes, "Also delete the groups that the file does not declare");
+  apply.AddFlag("--in-steps", &ApplyOptions::allows_partial_states,
+                "Use several epochs if the changes to existing groups exceed one transaction");
   apply.AddDryRunFlag();
   apply.AddWaitFlag();
   apply.app().footer(R"(A policy file:

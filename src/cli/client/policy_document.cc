@@ -11,9 +11,11 @@
 namespace epochwall::client {
 namespace {
 
-// YAML aliases and `addresses_file` let a small file declare far more than its size.
+// YAML aliases and `addresses_file` let a small file declare far more than its size. A file that spells its
+// items out, such as an export under a raised quota, may have more.
 constexpr size_t kMaxRuleCount = 200000;
 constexpr size_t kMaxAddressCount = 2000000;
+constexpr size_t kMinItemBytes = 16;
 
 constexpr std::string_view kDocumentFields[] = {"address_groups", "security_groups"};
 constexpr std::string_view kSecurityGroupFields[] = {"description", "rules"};
@@ -24,7 +26,10 @@ class PolicyReader {
   explicit PolicyReader(const std::string& path) : path_(path) {}
 
   PolicyDocument Read() {
-    const InputNode root = InputNode::Load(path_);
+    size_t byte_count = 0;
+    const InputNode root = InputNode::Load(path_, &byte_count);
+    rule_limit_ = std::max(kMaxRuleCount, byte_count / kMinItemBytes);
+    address_limit_ = std::max(kMaxAddressCount, byte_count / kMinItemBytes);
     if (root.FindField("SecurityGroups")) root.Fail("this is AWS output; convert it with `epochwall import aws`");
     root.RefuseFieldsExcept(kDocumentFields);
     PolicyDocument document;
@@ -46,7 +51,7 @@ class PolicyReader {
     node.RefuseFieldsExcept(kSecurityGroupFields);
     SecurityGroupSpec group{name, node.GetLocation(), node.ReadOptionalText("description")};
     for (const InputNode& rule_node : node.GetField("rules").ReadList()) {
-      if (++rule_count_ > kMaxRuleCount) rule_node.Fail(fmt::format("the file has more than {} rules", kMaxRuleCount));
+      if (++rule_count_ > rule_limit_) rule_node.Fail(fmt::format("the file has more than {} rules", rule_limit_));
       for (RuleSpec& rule : ReadRule(rule_node)) group.rules.emplace(std::move(rule), rule_node.GetLocation());
     }
     return group;
@@ -79,14 +84,15 @@ class PolicyReader {
       group.addresses.push_back(*prefix);
     }
     address_count_ += group.addresses.size();
-    if (address_count_ > kMaxAddressCount)
-      node.Fail(fmt::format("the file has more than {} addresses", kMaxAddressCount));
+    if (address_count_ > address_limit_) node.Fail(fmt::format("the file has more than {} addresses", address_limit_));
     std::ranges::sort(group.addresses);
     group.addresses.erase(std::unique(group.addresses.begin(), group.addresses.end()), group.addresses.end());
     return group;
   }
 
   const std::string& path_;
+  size_t rule_limit_ = 0;
+  size_t address_limit_ = 0;
   size_t rule_count_ = 0;
   size_t address_count_ = 0;
 };

@@ -126,6 +126,20 @@ TEST_F(InputFileTest, PrefixListToleratesHowPeopleSaveIt) {
               ThrowsMessage<CommandError>(HasSubstr(":2: '10.0.0.2;10.0.0.3'")));
 }
 
+TEST_F(InputFileTest, AwsImportNeitherAddsPortZeroNorDropsItSilently) {
+  const AwsImport result = ImportAwsSecurityGroups(WriteInput(R"({"SecurityGroups": [
+    {"GroupId": "sg-1", "GroupName": "web", "IpPermissionsEgress": [], "IpPermissions": [
+      {"IpProtocol": "tcp", "FromPort": 0, "ToPort": 22, "IpRanges": [{"CidrIp": "0.0.0.0/0"}]},
+      {"IpProtocol": "tcp", "FromPort": 0, "ToPort": 0, "IpRanges": [{"CidrIp": "10.0.0.0/8"}]},
+      {"IpProtocol": "udp", "FromPort": 1, "ToPort": 65535, "IpRanges": [{"CidrIp": "0.0.0.0/0"}]}]}]})"),
+                                                   "");
+  EXPECT_THAT(DescribeRules(result.document.security_groups.at(0)),
+              ElementsAre("allow ingress IPv4 tcp 1-22 from anywhere", "allow ingress IPv4 udp 1 from anywhere",
+                          "allow ingress IPv4 udp 2-65535 from anywhere"));
+  EXPECT_THAT(result.omissions, ElementsAre(HasSubstr("port 0 is omitted from the range 0-22"),
+                                            HasSubstr("port 0 is omitted from the range 0-0")));
+}
+
 TEST_F(InputFileTest, AwsImportNamesWhatItOmits) {
   const AwsImport result = ImportAwsSecurityGroups(WriteInput(R"({"SecurityGroups": [
     {"GroupId": "sg-1", "GroupName": "web", "IpPermissionsEgress": [], "IpPermissions": [

@@ -1,16 +1,20 @@
 // status: each controller's own view first, because that needs no quorum, and then the switches'.
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <future>
 #include <set>
 
 #include "cli/client/command.h"
 #include "cli/client/commands.h"
 #include "cli/client/output.h"
+#include "cli/cluster/key_survey.h"
 
 namespace epochwall::client {
 namespace {
 
 constexpr Duration kHealthTimeout = 2s;
+constexpr Duration kKeySurveyTimeout = 1s;
 constexpr std::chrono::days kCertificateWarningPeriod(30);
 // Of each kind: a partition can produce one problem for each of 2,000 hosts.
 constexpr int kMaxPrintedProblemCount = 10;
@@ -18,9 +22,9 @@ constexpr int kMaxPrintedProblemCount = 10;
 class StatusReport {
  public:
   void AddController(const Endpoint& endpoint, const HttpResponse& response) {
-    if (response.status == 401) throw CommandError(ExitCode::kFailure, "`status` needs the operator's token");
+    if (response.status == 401) AddProblem(endpoint.ToString(), "keys", "the controller refuses this token");
     if (response.status != 200) {
-      controllers_[endpoint.ToString()] = false;
+      controllers_[endpoint.ToString()] = response.status == 401;
       return;
     }
     const json::value health = json::parse(response.body);
@@ -40,8 +44,7 @@ class StatusReport {
     }
     for (const char* role : {"etcd_members", "relays"}) {
       for (const json::value& node : health.at(role).as_array()) {
-        const json::value* expiry = node.as_object().if_contains("certificate_expiry");  // Not before an upgrade.
-        if (expiry != nullptr) CheckCertificate(GetText(node, "name"), *expiry);
+        CheckCertificate(GetText(node, "name"), node.at("certificate_expiry"));
       }
     }
   }
@@ -71,6 +74,13 @@ class StatusReport {
     for (const json::value& problem : switches_.at("problems").as_array()) problems_.push_back(problem);
     CheckCertificate("switches", switches_.at("earliest_certificate_expiry"));
     switches_.as_object().erase("problems");
+  }
+
+  // Silent nodes are reported by the other checks.
+  void AddKeyProblems(const std::vector<cluster::KeyProblem>& problems) {
+    for (const cluster::KeyProblem& problem : problems) {
+      if (problem.is_outdated) AddProblem(problem.node_name, "keys", problem.message);
+    }
   }
 
   void PrintText() const {
@@ -146,13 +156,32 @@ class StatusReport {
   json::value switches_;
 };
 
+// Only the operator directory knows which keys are current.
+std::vector<cluster::KeyProblem> FindKeyProblems(const ConnectionOptions& options) {
+  const std::optional<cluster::ClusterDirectory> directory = FindClusterDirectory(options);
+  if (!directory || access(directory->GetOperatorIdentityFile().c_str(), R_OK) != 0) return {};
+  using enum cluster::Secret;
+  try {
+    return cluster::SurveyKeys(*directory, {kAuthority, kCertificates, kTunnelKey, kOperatorToken}, kKeySurveyTimeout);
+  } catch (const std::exception& error) {
+    return {{"cluster", true, error.what()}};
+  }
+}
+
 void ShowStatus(ApiClient& client, const CommandOptions& options) {
   StatusReport report;
   const std::vector<HttpResponse> responses = client.GetFromEach("/v1/health", kHealthTimeout);
+  if (std::ranges::count(responses, 200, &HttpResponse::status) == 0 &&
+      std::ranges::count(responses, 401, &HttpResponse::status) > 0) {
+    throw CommandError(ExitCode::kFailure,
+                       "`status` needs the operator's token; after a rotation, source openrc again");
+  }
   for (size_t index = 0; index < responses.size(); ++index)
     report.AddController(client.endpoints()[index], responses[index]);
   report.CheckControlPlane();
+  auto key_problems = std::async(std::launch::async, FindKeyProblems, std::cref(options.connection));
   report.QuerySwitches(client);
+  report.AddKeyProblems(key_problems.get());
   options.prints_json ? PrintJson(report.Render()) : report.PrintText();
   if (report.GetProblemCount() == 0) return;
   fflush(stdout);

@@ -6,9 +6,9 @@
 
 #include <algorithm>
 
-#include "absl/strings/ascii.h"
 #include "common/atomic_file.h"
 #include "common/command_error.h"
+#include "common/token_files.h"
 
 namespace epochwall::cluster {
 namespace {
@@ -106,9 +106,7 @@ std::vector<Endpoint> ClusterDirectory::GetApiEndpoints() const {
   return endpoints;
 }
 
-std::string ClusterDirectory::ReadAdminToken() const {
-  return std::string(absl::StripAsciiWhitespace(ReadTextFile(GetAdminTokenFile())));
-}
+std::string ClusterDirectory::ReadAdminToken() const { return ReadOperatorToken(GetAdminTokenFile()); }
 
 proto::TlsFiles ClusterDirectory::GetOperatorTlsFiles() const {
   proto::TlsFiles files;

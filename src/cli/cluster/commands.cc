@@ -166,34 +166,44 @@ void RegisterDeploy(CLI::App& app) {
   command.callback([options] { RunDeploy(*options); });
 }
 
-void RunRotate(const CommonOptions& options, RotatedSecret secret) {
+struct RotateOptions : CommonOptions {
+  std::vector<std::string> skipped_nodes;
+};
+
+void RunRotate(const RotateOptions& options, Secret secret) {
   const FileDescriptor lock = ClusterDirectory::Lock(options.state_directory);
   const ClusterDirectory directory = ClusterDirectory::Open(options.state_directory);
-  const bool is_complete = RotateSecret(directory, secret, options.GetTimeout());
+  const bool is_complete = RotateSecret(directory, {secret, options.GetTimeout(), options.skipped_nodes});
   if (directory.GetLocalNodes().empty()) {
     fmt::print("Copy each directory in {} to its machine, and there run: epochwall node reload\n",
                directory.GetMachinesDirectory().string());
-    if (secret == RotatedSecret::kAuthority) {
+    if (secret == Secret::kAuthority) {
       fmt::print("Then, on one etcd machine at a time: epochwall node restart --role etcd\n");
     }
-    fmt::print("{}\n", is_complete ? "That completes the rotation." : "Then run this command again for the next step.");
+    fmt::print("{}\n", is_complete ? "That completes the rotation, once `epochwall status` names no node here."
+                                   : "Then run this command again for the next step.");
   } else {
     fmt::print("The rotation is complete.\n");
   }
+  if (secret == Secret::kOperatorToken)
+    fmt::print("For the current token: source {}\n", (directory.path() / "openrc").string());
 }
 
 void RegisterRotate(CLI::App& app) {
   CLI::App& group = *app.add_subcommand("rotate", "Replace keys on a running cluster")->require_subcommand(1);
-  const auto add_command = [&](const char* name, const char* description, RotatedSecret secret) {
-    auto options = std::make_shared<CommonOptions>();
+  const auto add_command = [&](const char* name, const char* description, Secret secret) {
+    auto options = std::make_shared<RotateOptions>();
     CLI::App& command = *group.add_subcommand(name, description);
+    command.add_option("--skip-node", options->skipped_nodes, "Continue without these nodes, which may cut them off")
+        ->type_name("NAME");
     options->AddStateDirectoryOption(command);
     options->AddTimeoutOption(command);
     command.callback([options, secret] { RunRotate(*options, secret); });
   };
-  add_command("certificates", "Give every node a new key and certificate", RotatedSecret::kCertificates);
-  add_command("ca", "Replace the certificate authority and every certificate", RotatedSecret::kAuthority);
-  add_command("tunnel-key", "Replace the key that authenticates tunnel packets", RotatedSecret::kTunnelKey);
+  add_command("certificates", "Give every node a new key and certificate", Secret::kCertificates);
+  add_command("ca", "Replace the certificate authority and every certificate", Secret::kAuthority);
+  add_command("tunnel-key", "Replace the key that authenticates tunnel packets", Secret::kTunnelKey);
+  add_command("operator-token", "Replace the operator's API token", Secret::kOperatorToken);
 }
 
 }  // namespace

@@ -74,6 +74,7 @@ void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, Node
   SpawnNodes(SelectNodes(local_nodes, IsControlPlaneNode, false), spawned_nodes);
   WaitForNodes(directory.GetNodes(), NodeCondition::kHealthy, deadline);
   registration.WaitForHostReports(directory.GetNodes(kSwitchRole));
+  registration.WaitForEtcdVotes();
 }
 
 // Takes the next step of reloading `node`, whose metrics are `page`. Returns true once the node has confirmed.
@@ -110,6 +111,12 @@ void StartCluster(const ClusterDirectory& directory, Duration timeout) {
     // A first start that fails leaves nothing behind. One that repairs a running cluster keeps what it has gained.
     if (SelectNodes(directory.GetLocalNodes(), IsRunningNode).size() <= spawned_nodes.size()) StopNodes(spawned_nodes);
     throw;
+  }
+  // After these failures the nodes keep running, because the repair needs them.
+  if (directory.IsOperatorDirectory()) {
+    RegistrationClient(directory, deadline).CheckForStrandedPorts();
+  } else {
+    WaitForNodes(directory.GetLocalNodes(), NodeCondition::kJoined, deadline);
   }
 }
 

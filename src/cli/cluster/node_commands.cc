@@ -19,6 +19,7 @@ struct NodeOptions : CommonOptions {
   std::vector<std::string> names;
   std::vector<std::string> roles;
   size_t batch_size = 1;
+  bool skips_vote = false;
   std::string added_role;
   uint32_t added_count = 1;
   Machine machine;
@@ -47,14 +48,13 @@ NodeList SelectNodes(const ClusterDirectory& directory, const std::vector<std::s
 
 void RunList(const ClusterDirectory& directory, const NodeOptions&) {
   const NodeList nodes = directory.IsOperatorDirectory() ? directory.GetNodes() : directory.GetLocalNodes();
-  const std::vector<HttpResponse> responses = FetchHealth(nodes);
+  const std::vector<std::string> problems = FetchProblems(nodes, NodeCondition::kHealthy);
   constexpr char kRowFormat[] = "{:<14} {:<16} {:<16} {:<8} {}\n";
   fmt::print(fmt::runtime(kRowFormat), "NAME", "MACHINE", "ADDRESS", "PID", "HEALTH");
   for (size_t i = 0; i < nodes.size(); ++i) {
     const Node& node = *nodes[i];
     const auto process_id = directory.IsLocalNode(node) ? FindProcessId(node) : std::nullopt;
-    std::string health = responses[i].body.substr(0, responses[i].body.find('\n'));
-    if (responses[i].status == 200) health = "ok";
+    std::string health = problems[i].empty() ? "ok" : problems[i];
     if (directory.IsLocalNode(node) && !process_id) health = "stopped";
     fmt::print(fmt::runtime(kRowFormat), node.name(), node.machine(), node.address(),
                process_id ? std::to_string(*process_id) : "-", health);
@@ -65,13 +65,15 @@ void RunStart(const ClusterDirectory& directory, const NodeOptions& options) {
   const NodeList nodes = SelectNodes(directory, options.names);
   const Instant exit_deadline = BootClock::now() + kExitTimeout;
   for (const Node* node : nodes) {
-    // An existing file may have been edited, and stays until the next `up`.
+    // Only `up` and `node restart` apply changes of cluster.json.
     if (!std::filesystem::exists(node->config_file()) || std::filesystem::is_empty(node->config_file())) {
       WriteNodeConfigs(directory, {node});
     }
     WaitForExit(*node, exit_deadline - BootClock::now());
   }
+  const Instant deadline = BootClock::now() + options.GetTimeout();
   StartNodes(nodes, options.GetTimeout());
+  if (!options.skips_vote) WaitForNodes(nodes, NodeCondition::kJoined, deadline);
 }
 
 void RunStop(const ClusterDirectory& directory, const NodeOptions& options) {
@@ -145,7 +147,9 @@ void RegisterNodeCommands(CLI::App& app) {
   };
 
   add_command("list", "Show each node's process and health", RunList);
-  add_names(add_command("start", "Start stopped or killed nodes", RunStart))->required();
+  CLI::App* start = add_command("start", "Start stopped or killed nodes", RunStart);
+  add_names(start)->required();
+  start->add_flag("--no-wait", options->skips_vote, "Do not wait until an etcd member with an empty or old disk votes");
   add_names(add_command("stop", "Stop nodes", RunStop))->required();
   add_names(add_command("reload", "Make nodes (default: all) reread their certificates and keys", RunReload));
   add_names(add_command("run", "Run a node in the foreground, for systemd", RunInForeground))->required()->expected(1);

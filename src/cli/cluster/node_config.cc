@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "absl/strings/str_replace.h"
+#include "cli/cluster/config_merge.h"
 #include "cli/cluster/parallel_for.h"
 #include "common/atomic_file.h"
 #include "common/config_file.h"
@@ -134,7 +135,7 @@ void WriteNodeConfigs(const ClusterDirectory& directory, const NodeList& nodes) 
     if (shares_cores && config.has_switch_()) {
       config.mutable_switch_()->set_coalescing_microseconds(kSharedCoreCoalescingMicroseconds);
     }
-    WriteFileAtomically(node->config_file(), FormatJson(config), 0644, /*sync=*/false);
+    UpdateConfigFile(node->config_file(), config);
   });
 }
 

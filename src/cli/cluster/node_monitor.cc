@@ -5,21 +5,24 @@
 #include <fstream>
 #include <thread>
 
-#include "absl/strings/ascii.h"
+#include "absl/functional/function_ref.h"
+#include "cli/cluster/etcd_votes.h"
 #include "cli/cluster/node_process.h"
 #include "common/command_error.h"
 #include "common/http_client.h"
+#include "control/etcd/monitoring.h"
 
 namespace epochwall::cluster {
 namespace {
 
-constexpr Duration kRequestTimeout = 3s;
+constexpr Duration kProgressDelay = 10s;
 constexpr Duration kPollInterval = 20ms;
 constexpr size_t kMaxConcurrentRequests = 256;
 constexpr size_t kMaxReportedNodes = 8;
 constexpr std::streamoff kLogTailBytes = 1500;
 
-std::vector<HttpResponse> FetchAll(const NodeList& nodes, std::string (*get_target)(const Node&)) {
+std::vector<HttpResponse> FetchAll(const NodeList& nodes, absl::FunctionRef<std::string(const Node&)> get_target,
+                                   Duration timeout) {
   EventLoop loop;
   std::vector<HttpResponse> responses(nodes.size());
   for (size_t first = 0; first < nodes.size(); first += kMaxConcurrentRequests) {
@@ -28,12 +31,12 @@ std::vector<HttpResponse> FetchAll(const NodeList& nodes, std::string (*get_targ
     for (size_t i = first; i < std::min(nodes.size(), first + kMaxConcurrentRequests); ++i) {
       const Endpoint server = Endpoint::ParseField("monitoring_address", nodes[i]->monitoring_address());
       clients.push_back(std::make_unique<HttpClient>(loop, HttpClient::Options{.server = server}));
-      clients.back()->Send({"GET", get_target(*nodes[i])}, kRequestTimeout, [&, i](HttpResponse response) {
+      clients.back()->Send({"GET", get_target(*nodes[i])}, timeout, [&, i](HttpResponse response) {
         responses[i] = std::move(response);
         ++response_count;
       });
     }
-    loop.RunUntil([&] { return response_count == clients.size(); }, 2 * kRequestTimeout);
+    loop.RunUntil([&] { return response_count == clients.size(); }, 2 * timeout);
   }
   return responses;
 }
@@ -57,38 +60,61 @@ void CheckRunning(const Node& node) {
                                                      node.log_file(), ReadLogTail(node)));
 }
 
-}  // namespace
-
-std::vector<HttpResponse> FetchHealth(const NodeList& nodes) {
+std::string GetProbeTarget(const Node& node, NodeCondition condition) {
+  if (node.role() != kEtcdRole) return "/healthz";
+  if (condition != NodeCondition::kHealthy) return "/metrics";  // Without a quorum, /health blocks.
   // One member's space alarm fails every member's check, and would stop the rolling restart that raises their quota.
   // The controllers report it.
-  return FetchAll(nodes, [](const Node& node) -> std::string {
-    return node.role() == kEtcdRole ? "/health?exclude=NOSPACE" : "/healthz";
-  });
+  return "/health?exclude=NOSPACE";
 }
 
-std::vector<HttpResponse> FetchMetrics(const NodeList& nodes) {
-  return FetchAll(nodes, [](const Node&) -> std::string { return "/metrics"; });
+std::string DescribeProblem(const Node& node, const HttpResponse& response, NodeCondition condition) {
+  if (response.status != 0 && condition == NodeCondition::kListening) return "";
+  const bool is_local_member = node.role() == kEtcdRole && !node.config_file().empty();
+  if (response.status == 200) return is_local_member ? DescribeVotingProblem(node) : "";
+  const std::string problem = response.body.substr(0, response.body.find('\n'));
+  if (response.status != 0 && condition == NodeCondition::kJoined &&
+      (!is_local_member || problem == etcd::kAwaitingMajorityProblem)) {
+    return "";
+  }
+  return problem.empty() ? fmt::format("HTTP status {}", response.status) : problem;
+}
+
+}  // namespace
+
+std::vector<std::string> FetchProblems(const NodeList& nodes, NodeCondition condition) {
+  const std::vector<HttpResponse> responses =
+      FetchAll(nodes, [&](const Node& node) { return GetProbeTarget(node, condition); }, kMonitoringTimeout);
+  std::vector<std::string> problems(nodes.size());
+  for (size_t i = 0; i < nodes.size(); ++i) problems[i] = DescribeProblem(*nodes[i], responses[i], condition);
+  return problems;
+}
+
+std::vector<HttpResponse> FetchMetrics(const NodeList& nodes, Duration timeout) {
+  return FetchAll(nodes, [](const Node&) -> std::string { return "/metrics"; }, timeout);
 }
 
 void WaitForNodes(NodeList nodes, NodeCondition condition, Instant deadline) {
+  Instant progress_time = BootClock::now() + kProgressDelay;
   while (true) {
-    const std::vector<HttpResponse> responses = FetchHealth(nodes);
+    const std::vector<std::string> node_problems = FetchProblems(nodes, condition);
     NodeList pending_nodes;
     std::string problems;
     for (size_t i = 0; i < nodes.size(); ++i) {
       CheckRunning(*nodes[i]);
-      const int status = responses[i].status;
-      if (status == 200 || (status != 0 && condition == NodeCondition::kListening)) continue;
+      if (node_problems[i].empty()) continue;
       pending_nodes.push_back(nodes[i]);
       if (pending_nodes.size() > kMaxReportedNodes) continue;
-      problems += fmt::format("\n  {} ({}): {}", nodes[i]->name(), nodes[i]->monitoring_address(),
-                              std::string(absl::StripAsciiWhitespace(responses[i].body)));
+      problems += fmt::format("\n  {} ({}): {}", nodes[i]->name(), nodes[i]->monitoring_address(), node_problems[i]);
     }
     if (pending_nodes.empty()) return;
     if (BootClock::now() >= deadline) {
       throw CommandError(ExitCode::kUnavailable,
                          fmt::format("{} nodes were not ready at the timeout:{}", pending_nodes.size(), problems));
+    }
+    if (BootClock::now() >= progress_time) {
+      fmt::print(stderr, "Waiting for {} nodes:{}\n", pending_nodes.size(), problems);
+      progress_time = Instant::max();
     }
     nodes = std::move(pending_nodes);
     std::this_thread::sleep_for(kPollInterval);

@@ -11,12 +11,16 @@ namespace epochwall::cluster {
 
 enum class NodeCondition {
   kListening,  // Answers, perhaps with a problem.
+  kJoined,     // The same, and an etcd member has its data and its vote, with or without a quorum.
   kHealthy,
 };
 
+inline constexpr Duration kMonitoringTimeout = 3s;
+
+// For each of `nodes`, why it does not meet `condition`, or an empty string.
+std::vector<std::string> FetchProblems(const NodeList& nodes, NodeCondition condition);
 // Returns one response for each of `nodes`.
-std::vector<HttpResponse> FetchHealth(const NodeList& nodes);
-std::vector<HttpResponse> FetchMetrics(const NodeList& nodes);
+std::vector<HttpResponse> FetchMetrics(const NodeList& nodes, Duration timeout = kMonitoringTimeout);
 
 // Throws CommandError at `deadline`, or as soon as one of `nodes` that is local has exited, quoting its log.
 void WaitForNodes(NodeList nodes, NodeCondition condition, Instant deadline);

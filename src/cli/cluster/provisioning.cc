@@ -11,6 +11,7 @@
 #include "common/atomic_file.h"
 #include "common/command_error.h"
 #include "common/crypto.h"
+#include "common/token_files.h"
 #include "control/etcd/certificate_names.h"
 
 namespace epochwall::cluster {
@@ -78,12 +79,19 @@ void WriteMachineDirectory(const ClusterDirectory& source, const ClusterDirector
   const auto has_role = [&](std::string_view role) {
     return std::ranges::any_of(machine.GetLocalNodes(), [&](const Node* node) { return node->role() == role; });
   };
-  if (has_role(kControllerRole)) WriteFileAtomically(machine.GetAdminTokenFile(), ReadFile(source.GetAdminTokenFile()));
+  if (has_role(kControllerRole)) {
+    if (const fs::path file = GetAcceptedTokensFile(source.GetAdminTokenFile()); fs::exists(file)) {
+      WriteFileAtomically(GetAcceptedTokensFile(machine.GetAdminTokenFile()), ReadFile(file));
+    }
+    WriteFileAtomically(machine.GetAdminTokenFile(), ReadFile(source.GetAdminTokenFile()));
+  }
   if (has_role(kSwitchRole)) WriteFileAtomically(machine.GetTunnelKeyFile(), ReadFile(source.GetTunnelKeyFile()));
   machine.WriteManifest();
 }
 
 }  // namespace
+
+std::string GenerateOperatorToken() { return GenerateHexString(32); }
 
 void RequireUnusedDirectory(const fs::path& path) {
   fs::create_directories(path);
@@ -103,7 +111,7 @@ ClusterDirectory CreateDeployment(const fs::path& path, proto::ClusterManifest m
   const CertificateAuthority authority = LoadCertificateAuthority(directory);
   WriteFileAtomically(directory.GetCaFile(), authority.FormatCertificate(), 0644);
   IssueOperatorIdentity(directory, authority);
-  WriteFileAtomically(directory.GetAdminTokenFile(), GenerateHexString(32) + "\n");
+  WriteFileAtomically(directory.GetAdminTokenFile(), GenerateOperatorToken() + "\n");
   WriteFileAtomically(directory.GetTunnelKeyFile(), packet::FormatTunnelKeys({GenerateTunnelKey(0)}));
   for (const ClusterDirectory& machine : ListMachineDirectories(directory)) {
     for (const Node* member : machine.GetNodes(kEtcdRole)) {

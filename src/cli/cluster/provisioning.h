@@ -9,6 +9,8 @@
 
 namespace epochwall::cluster {
 
+std::string GenerateOperatorToken();
+
 // Creates `path` if it is missing. Throws if it holds a file that a new cluster would overwrite.
 void RequireUnusedDirectory(const std::filesystem::path& path);
 // Makes the unused directory `path` the operator directory of a new cluster with the nodes of `manifest`.

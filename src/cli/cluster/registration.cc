@@ -64,10 +64,7 @@ void RegistrationClient::WaitForHostReports(const NodeList& switches) {
   std::set<std::string> pending_hosts;
   for (const Node* node : switches) pending_hosts.insert(node->host_id());
   while (true) {
-    const HttpResponse response = Send("GET", "/v1/hosts");
-    CheckSuccess(response, "list the hosts");
-    const json::value body = json::parse(response.body);
-    for (const json::value& host : body.at("hosts").as_array()) {
+    for (const json::value& host : FetchList("/v1/hosts", "hosts")) {
       if (host.at("reachable").as_bool()) pending_hosts.erase(json::value_to<std::string>(host.at("host_id")));
     }
     if (pending_hosts.empty()) return;
@@ -77,6 +74,39 @@ void RegistrationClient::WaitForHostReports(const NodeList& switches) {
     }
     std::this_thread::sleep_for(kRetryInterval);
   }
+}
+
+void RegistrationClient::WaitForEtcdVotes() {
+  while (true) {
+    std::vector<std::string> names;
+    for (const json::value& member : FetchList("/v1/health", "etcd_members")) {
+      if (member.at("reachable") == false || member.at("learner") == true)
+        names.emplace_back(member.at("name").as_string());
+    }
+    if (names.empty()) return;
+    if (BootClock::now() >= deadline_) {
+      throw CommandError(ExitCode::kUnavailable,
+                         fmt::format("these etcd members did not vote at the timeout: {}", fmt::join(names, ", ")));
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+void RegistrationClient::CheckForStrandedPorts() {
+  std::set<std::string> listed_hosts;
+  for (const Node* node : directory_.GetNodes(kSwitchRole)) listed_hosts.insert(node->host_id());
+  std::vector<std::string> host_ids;
+  for (const json::value& host : FetchList("/v1/hosts", "hosts")) {
+    const std::string host_id(host.at("host_id").as_string());
+    if (listed_hosts.contains(host_id) || host.at("reachable").as_bool()) continue;
+    if (!FetchList("/v2.0/ports?fields=id&limit=1&binding:host_id=" + host_id, "ports").empty())
+      host_ids.push_back(host_id);
+  }
+  if (host_ids.empty()) return;
+  throw CommandError(ExitCode::kFailure,
+                     fmt::format("every node is running, but ports are bound to hosts that have no switch: {}. Move "
+                                 "them with `epochwall port migrate`",
+                                 fmt::join(host_ids, ", ")));
 }
 
 void RegistrationClient::UnregisterNode(const Node& node) {
@@ -92,10 +122,10 @@ void RegistrationClient::UnregisterNode(const Node& node) {
   }
 }
 
-json::array RegistrationClient::FetchRelays() {
-  const HttpResponse response = Send("GET", "/v1/relays");
-  CheckSuccess(response, "list the relays");
-  return json::parse(response.body).at("relays").as_array();
+json::array RegistrationClient::FetchList(const std::string& target, const std::string& field) {
+  const HttpResponse response = Send("GET", target);
+  CheckSuccess(response, "list the " + field);
+  return json::parse(response.body).at(field).as_array();
 }
 
 void RegistrationClient::ReplaceRelays(const json::array& relays) {

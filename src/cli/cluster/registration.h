@@ -21,13 +21,18 @@ class RegistrationClient {
   void RegisterRelays();
   // Waits until the controller has heard from each of `switches`, which takes a moment after they are healthy.
   void WaitForHostReports(const NodeList& switches);
+  // Waits until a controller finds that every etcd member votes. Only a member's own machine can ask it directly.
+  void WaitForEtcdVotes();
+  // Throws if ports are bound to a silent host that the directory does not list.
+  void CheckForStrandedPorts();
   // `node` is a switch or a relay.
   void UnregisterNode(const Node& node);
 
  private:
   // Returns the first response whose status is below 500.
   HttpResponse Send(const std::string& method, const std::string& target, const boost::json::value& body = nullptr);
-  boost::json::array FetchRelays();
+  boost::json::array FetchList(const std::string& target, const std::string& field);
+  boost::json::array FetchRelays() { return FetchList("/v1/relays", "relays"); }
   void ReplaceRelays(const boost::json::array& relays);
 
   const ClusterDirectory& directory_;

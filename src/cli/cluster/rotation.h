@@ -5,18 +5,19 @@
 // call. A deployment takes one step a call, and the operator copies it to the machines before the next.
 #pragma once
 
-#include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/key_survey.h"
 #include "common/clock.h"
 
 namespace epochwall::cluster {
 
-enum class RotatedSecret {
-  kCertificates,  // One step.
-  kAuthority,     // Trust both authorities; issue from the new one; trust only the new one.
-  kTunnelKey,     // Verify with both keys; sign with the new one; drop the old one.
+struct RotationOptions {
+  Secret secret = Secret::kCertificates;
+  Duration timeout{};
+  std::vector<std::string> skipped_nodes;  // These may be cut off.
 };
 
-// Returns whether the last step has been taken.
-bool RotateSecret(const ClusterDirectory& operator_directory, RotatedSecret secret, Duration timeout);
+// Returns whether the last step has been taken. Throws CommandError, naming the nodes, unless every node has loaded the
+// step before.
+bool RotateSecret(const ClusterDirectory& operator_directory, const RotationOptions& options);
 
 }  // namespace epochwall::cluster

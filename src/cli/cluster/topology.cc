@@ -1,7 +1,6 @@
 #include "cli/cluster/topology.h"
 
 #include <fmt/format.h>
-#include <yaml-cpp/yaml.h>
 
 #include <algorithm>
 #include <map>
@@ -9,6 +8,7 @@
 
 #include "absl/strings/numbers.h"
 #include "cli/cluster/manifest_builder.h"
+#include "cli/cluster/yaml_document.h"
 #include "common/logging.h"
 
 namespace epochwall::cluster {
@@ -159,7 +159,7 @@ class TopologyParser {
 
 YAML::Node LoadYaml(const std::string& yaml_text) {
   try {
-    return YAML::Load(yaml_text);
+    return ParseYamlDocument(yaml_text);
   } catch (const YAML::Exception& error) {
     throw std::invalid_argument(fmt::format("line {}: {}", error.mark.line + 1, error.msg));
   }

@@ -73,6 +73,8 @@ TEST(TopologyTest, NamesTheLineAndValueOfAnError) {
       {"log_level: loud", "line 3: log_level is 'loud'"},
       {"simulated_hosts: 2", "line 3: simulated_hosts is '2'"},
       {"  - [", "line "},
+      {"\t- addresses: 10.0.1.1\n\t  hosts: 1", "is indented with a tab"},
+      {"---\nlog_level: debug", "has 2 documents"},
   };
   for (const auto& test_case : cases) {
     EXPECT_THAT([&] { ParseWithControlPlane(test_case.first); },

@@ -6,8 +6,13 @@
 #include <stdexcept>
 
 #include "common/crypto.h"
+#include "common/files.h"
 
 namespace epochwall::cluster {
+
+std::vector<packet::TunnelKey> ReadTunnelKeys(const std::string& path) {
+  return packet::ParseTunnelKeys(ReadTextFile(path), path);
+}
 
 packet::TunnelKey GenerateTunnelKey(uint8_t id) {
   packet::TunnelKey key{id};

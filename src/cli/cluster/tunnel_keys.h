@@ -7,6 +7,7 @@
 
 namespace epochwall::cluster {
 
+std::vector<packet::TunnelKey> ReadTunnelKeys(const std::string& path);
 packet::TunnelKey GenerateTunnelKey(uint8_t id);
 // Returns what follows `keys` in the sequence (old), (old, new), (new, old), (new). Switches that are one step apart
 // accept each other's packets. Throws std::invalid_argument unless there are one or two keys.

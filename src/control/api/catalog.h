@@ -26,6 +26,7 @@
 #include "common/ip_address.h"
 #include "control/api/parsed_request.h"
 #include "control/api/placement/placement_writes.h"
+#include "control/api/resources/operator_tokens.h"
 #include "control/api/store/caller.h"
 #include "proto/catalog.pb.h"
 #include "proto/log.pb.h"
@@ -41,7 +42,7 @@ inline constexpr size_t kMaxRowBytes = 4 << 20;
 using ResourceKind = proto::Resource::KindCase;
 
 struct CatalogOptions {
-  std::string admin_token;
+  OperatorTokens admin_token;
   // Source of IDs and tokens: 32 secret random bytes, different in every process.
   std::string random_seed;
   // The relays of the configuration file, in force until the first PUT /v1/relays.

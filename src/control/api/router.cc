@@ -143,7 +143,7 @@ void Router::AppendOperationResult(const RowStore& store, const proto::Operation
       return;
     }
     json::value issued = json::parse(result.json());
-    issued.at("token").as_object()["token"] = authority_.DeriveSecret(result.token_nonces(0));
+    issued.at("token").as_object()["token"] = authority_.GetOperatorTokens().DeriveSecret(result.token_nonces(0));
     body += json::serialize(issued);
     return;
   }
@@ -158,7 +158,7 @@ void Router::AppendOperationResult(const RowStore& store, const proto::Operation
       AppendResource(type, store, resource, selection, body);
     } else {
       json::object project = RenderResource(type, &store, resource, selection);
-      project["token"] = authority_.DeriveSecret(result.token_nonces(index));
+      project["token"] = authority_.GetOperatorTokens().DeriveSecret(result.token_nonces(index));
       project["token_id"] = resource.project_settings().tokens(0).id();
       body += json::serialize(project);
     }

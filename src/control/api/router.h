@@ -10,7 +10,7 @@ namespace epochwall::api {
 
 class Router {
  public:
-  Router(std::string_view admin_token, proto::RelaySet initial_relays)
+  Router(const OperatorTokens& admin_token, proto::RelaySet initial_relays)
       : authority_(admin_token), initial_relays_(std::move(initial_relays)) {}
 
   const TokenAuthority& GetAuthority() const { return authority_; }

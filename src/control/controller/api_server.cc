@@ -1,14 +1,26 @@
 #include "control/controller/api_server.h"
 
+#include "control/api/request/api_error.h"
 #include "control/controller/health_endpoint.h"
 
 namespace epochwall::controller {
+namespace {
+
+HttpResponse MakeRefusal(int status, const std::string& message) {
+  return api::MakeErrorResponse(status, status == 400 ? "HTTPBadRequest" : "RequestTooLarge", message);
+}
+
+}  // namespace
 
 ApiServer::ApiServer(Daemon& daemon, EventLoop& http_loop, Endpoint address, ForwardingServer::Handler handler)
     : daemon_loop_(daemon.loop()),
       http_loop_(http_loop),
       handler_(std::move(handler)),
-      server_(http_loop, {.address = address, .tls = &daemon.tls(), .max_body_bytes = api::kMaxRequestBodyBytes},
+      server_(http_loop,
+              {.address = address,
+               .tls = &daemon.tls(),
+               .max_body_bytes = api::kMaxRequestBodyBytes,
+               .make_refusal = MakeRefusal},
               std::bind_front(&ApiServer::HandleRequest, this)) {}
 
 void ApiServer::HandleRequest(HttpRequest request, HttpServer::Responder respond) {

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "absl/strings/ascii.h"
 #include "common/crypto.h"
-#include "common/files.h"
 #include "common/logging.h"
+#include "common/token_files.h"
+#include "control/api/request/api_error.h"
 #include "control/controller/fleet_endpoints.h"
 #include "control/controller/health_endpoint.h"
 #include "control/inspection/endpoints.h"
@@ -25,15 +25,10 @@ const proto::ControllerConfig::Peer& FindOwnEntry(const proto::NodeConfig& confi
   return *found;
 }
 
-sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const RequestRouter* router,
-                                     WorkerThread& worker) {
+sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const api::OperatorTokens& operator_tokens,
+                                     const RequestRouter* router, WorkerThread& worker) {
   sequencer::LogOptions options{.cluster_id = config.cluster_id(), .controller_name = config.name(), .worker = &worker};
-  const std::string& token_file = config.controller().admin_token_file();
-  options.catalog.admin_token = ReadTextFile(token_file);
-  absl::StripAsciiWhitespace(&options.catalog.admin_token);
-  if (options.catalog.admin_token.empty()) {
-    throw std::invalid_argument(fmt::format("admin_token_file {} is empty", token_file));
-  }
+  options.catalog.admin_token = operator_tokens;
   options.catalog.random_seed = GenerateRandomBytes(32);
   *options.catalog.initial_relays.mutable_relays() = config.relays();
   if (config.controller().checkpoint_log_bytes() != 0) {
@@ -50,7 +45,8 @@ Controller::Controller(Daemon& daemon)
       relay_links_(daemon),
       store_(daemon.loop(), daemon.config(), [this] { HandleStoreResult(); }),
       executor_(daemon.loop(), [this] { relay_links_.RequestPoll(); }),
-      sequencer_(MakeLogOptions(daemon.config(), &router_, policy_worker_), store_, relay_links_, executor_),
+      sequencer_(MakeLogOptions(daemon.config(), operator_tokens_, &router_, policy_worker_), store_, relay_links_,
+                 executor_),
       leader_placement_(daemon, store_, sequencer_.log()),
       certificate_monitor_(daemon, sequencer_.log().replicator()),
       forwarding_server_(daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),
@@ -75,14 +71,31 @@ Controller::Controller(Daemon& daemon)
   daemon.SetHealthCheck([this] { return sequencer_.log().DescribeProblem(BootClock::now()); });
   daemon.AddMetricsSource([this](MetricsWriter& writer) { WriteMetrics(writer); });
   daemon.AddReloadHandler([this] { store_.client().Reconnect(); });
+  daemon.AddReloadHandler([this] { LoadOperatorTokens(); });
+  LoadOperatorTokens();
   relay_links_.Start(sequencer_);
   api_server_.Start();
 }
 
+void Controller::LoadOperatorTokens() {
+  const std::string& token_file = daemon_.config().controller().admin_token_file();
+  const std::string token = ReadOperatorToken(token_file);
+  const std::vector<std::string> accepted_tokens = ReadAcceptedTokens(token_file);
+  operator_tokens_.Replace(token, accepted_tokens);
+  token_fingerprint_ = ComputeTokenFingerprint(token, accepted_tokens);
+}
+
 void Controller::HandleClientRequest(SharedRequest request, HttpServer::Responder respond) {
-  if (IsHealthRequest(*request)) {
-    return respond(DescribeHealth(*request, daemon_, sequencer_.log(), store_, certificate_monitor_));
-  }
+  if (IsAttachmentRequest(*request)) return attachment_endpoint_.Serve(*request, std::move(respond));
+  if (!IsHealthRequest(*request)) return Route(std::move(request), std::move(respond));
+  // The operator's token is configuration, so checking it needs no current catalog.
+  if (!operator_tokens_.IsAccepted(request->token_digest())) return respond(api::MakeUnauthorizedResponse());
+  store_.FetchMemberStatuses([this, respond = std::move(respond)](const EtcdStore::MemberStatuses& statuses) {
+    respond(DescribeHealth(daemon_, sequencer_.log(), statuses, certificate_monitor_, token_fingerprint_));
+  });
+}
+
+void Controller::Route(SharedRequest request, HttpServer::Responder respond) {
   router_.Route(std::move(request), std::move(respond), BootClock::now() + kRoutingTimeout);
 }
 

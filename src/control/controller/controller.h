@@ -6,6 +6,7 @@
 #pragma once
 
 #include "control/controller/api_server.h"
+#include "control/controller/attachment_endpoint.h"
 #include "control/controller/certificate_monitor.h"
 #include "control/controller/etcd_store.h"
 #include "control/controller/leader_placement.h"
@@ -26,12 +27,17 @@ class Controller {
   }
 
  private:
+  void LoadOperatorTokens();
   void HandleClientRequest(SharedRequest request, HttpServer::Responder respond);
+  void Route(SharedRequest request, HttpServer::Responder respond);
   void Submit(SharedRequest request, HttpServer::Responder respond);
   void HandleStoreResult();
   void WriteMetrics(MetricsWriter& writer) const;
 
   Daemon& daemon_;
+  api::OperatorTokens operator_tokens_;
+  uint64_t token_fingerprint_ = 0;
+  AttachmentEndpoint attachment_endpoint_{daemon_.loop(), operator_tokens_, std::bind_front(&Controller::Route, this)};
   // Outlives everything that holds a responder.
   EventLoop http_loop_;
   LinkThread relay_links_;

@@ -210,6 +210,24 @@ void EtcdStore::PollMemberStatus(int index) {
                });
 }
 
+void EtcdStore::FetchMemberStatuses(std::function<void(const MemberStatuses&)> callback) {
+  struct Round {
+    MemberStatuses statuses;
+    std::function<void(const MemberStatuses&)> callback;
+    size_t response_count = 0;
+  };
+  const auto round = std::make_shared<Round>(Round{MemberStatuses(member_statuses_.size()), std::move(callback)});
+  for (int index = 0; index < client_.members().size(); ++index) {
+    // A member that is known to be silent must not delay every answer.
+    const Duration timeout = member_statuses_[index] ? kStatusInterval : kDownStatusInterval;
+    client_.Call(index, etcd::kStatus, {}, timeout,
+                 [round, index](const etcd::CallStatus& status, const rpc::StatusResponse& response) {
+                   if (status.IsOk()) round->statuses[index] = response;
+                   if (++round->response_count == round->statuses.size()) round->callback(round->statuses);
+                 });
+  }
+}
+
 void EtcdStore::WriteMetrics(MetricsWriter& writer) const {
   writer.AddCounter("controller_etcd_repeated_attempts_total", "Slow or failed etcd calls sent to another member",
                     repeated_attempt_count_);

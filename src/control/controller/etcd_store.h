@@ -15,6 +15,8 @@ namespace epochwall::controller {
 
 class EtcdStore final : public sequencer::LogStore {
  public:
+  using MemberStatuses = std::vector<std::optional<etcd::rpc::StatusResponse>>;
+
   // `after_callback` runs after each callback.
   EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::function<void()> after_callback = {});
 
@@ -23,7 +25,9 @@ class EtcdStore final : public sequencer::LogStore {
 
   void WriteMetrics(MetricsWriter& writer) const;
   // By index in the configuration; empty for a member that did not answer its last poll.
-  const std::vector<std::optional<etcd::rpc::StatusResponse>>& member_statuses() const { return member_statuses_; }
+  const MemberStatuses& member_statuses() const { return member_statuses_; }
+  // Asks every member now. member_statuses() is up to a second old, so it may describe a disk that is wiped since.
+  void FetchMemberStatuses(std::function<void(const MemberStatuses&)> callback);
   void PreferMember(int index) { preferred_member_index_ = index; }
   etcd::Client& client() { return client_; }
 
@@ -44,7 +48,7 @@ class EtcdStore final : public sequencer::LogStore {
   std::function<void()> after_callback_;
   etcd::Client client_;
   int preferred_member_index_ = 0;
-  std::vector<std::optional<etcd::rpc::StatusResponse>> member_statuses_;
+  MemberStatuses member_statuses_;
   uint64_t repeated_attempt_count_ = 0;
   std::deque<Timer> status_timers_;
 };

@@ -14,11 +14,11 @@ json::value RenderExpiry(const CertificateMonitor& certificates, const std::stri
   return expiry == certificates.expiries().end() ? json::value() : json::value(WallClock::to_time_t(expiry->second));
 }
 
-json::array ListEtcdMembers(const proto::ControllerConfig& config, const EtcdStore& store,
+json::array ListEtcdMembers(const proto::ControllerConfig& config, const EtcdStore::MemberStatuses& statuses,
                             const CertificateMonitor& certificates) {
   json::array members;
   for (int index = 0; index < config.etcd_members_size(); ++index) {
-    const auto& status = store.member_statuses()[index];
+    const auto& status = statuses[index];
     const std::string& name = config.etcd_members(index).name();
     json::object member{
         {"name", name}, {"reachable", status.has_value()}, {"certificate_expiry", RenderExpiry(certificates, name)}};
@@ -48,19 +48,16 @@ json::array ListRelays(const replication::Replicator& replicator, const Certific
 
 bool IsHealthRequest(const HttpRequest& request) { return request.method == "GET" && request.target == "/v1/health"; }
 
-HttpResponse DescribeHealth(const HttpRequest& request, Daemon& daemon, sequencer::ReplicatedLog& log,
-                            const EtcdStore& store, const CertificateMonitor& certificates) {
-  // The operator's token is configuration, so checking it needs no current catalog.
-  const std::optional<api::Caller> caller =
-      log.replica().catalog().Authenticate(api::ParsedRequest(request), WallClock::now());
-  if (!caller || !caller->IsOperator()) return api::MakeUnauthorizedResponse();
+HttpResponse DescribeHealth(Daemon& daemon, sequencer::ReplicatedLog& log, const EtcdStore::MemberStatuses& statuses,
+                            const CertificateMonitor& certificates, uint64_t token_fingerprint) {
   const Instant now = BootClock::now();
   json::object body{{"controller", daemon.config().name()},
                     {"active", log.IsActive()},
                     {"active_controller", log.GetActiveController()},
                     {"problem", log.DescribeProblem(now)},
                     {"certificate_expiry", WallClock::to_time_t(daemon.tls().GetCertificateExpiry())},
-                    {"etcd_members", ListEtcdMembers(daemon.config().controller(), store, certificates)}};
+                    {"token_fingerprint", token_fingerprint},
+                    {"etcd_members", ListEtcdMembers(daemon.config().controller(), statuses, certificates)}};
   if (log.IsActive()) {
     body["epoch"] = log.replicator().committed_epoch();
     body["relays"] = ListRelays(log.replicator(), certificates, now);

@@ -9,7 +9,7 @@
 namespace epochwall::controller {
 
 bool IsHealthRequest(const HttpRequest& request);
-HttpResponse DescribeHealth(const HttpRequest& request, Daemon& daemon, sequencer::ReplicatedLog& log,
-                            const EtcdStore& store, const CertificateMonitor& certificates);
+HttpResponse DescribeHealth(Daemon& daemon, sequencer::ReplicatedLog& log, const EtcdStore::MemberStatuses& statuses,
+                            const CertificateMonitor& certificates, uint64_t token_fingerprint);
 
 }  // namespace epochwall::controller

@@ -1,7 +1,6 @@
 #include "control/etcd/catch_up.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "control/etcd/membership.h"
 #include "control/etcd/peer_survey.h"
@@ -26,7 +25,7 @@ bool CatchUp(EventLoop& loop, TlsContext& tls, Client& client, const Member& mem
              std::optional<uint64_t> learner_id) {
   const auto has_quorum = [&](int index) { return MembershipClient(member, client).HasQuorum(index); };
   EtcdChild child(member.BuildCommandLine(cluster));
-  for (Instant quorum_time = BootClock::now(); !child.HasExited(); std::this_thread::sleep_for(kPollInterval)) {
+  for (Instant quorum_time = BootClock::now(); !child.HasExited(); loop.RunFor(kPollInterval)) {
     if (!learner_id) {
       if (WaitUntilServing(client, member, kStatusTimeout)) return true;
       continue;

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include <algorithm>
 #include <map>
 
 #include "absl/strings/numbers.h"
@@ -43,9 +42,8 @@ DiskStamp ReadDiskStamp(const std::filesystem::path& state_directory) {
     uint64_t value = 0;
     return absl::SimpleAtoi(fields[name], &value) ? value : 0;
   };
-  if (const uint64_t version = get_number("format_version"); version != 1 && version != 2) return {};
-  // Version 1 has no member ID, and its counter starts at 0.
-  return {.counter = std::max<uint64_t>(get_number("counter"), 1),
+  if (get_number("format_version") != 2) return {};
+  return {.counter = get_number("counter"),
           .member_id = get_number("member"),
           .is_original = contents.find(FormatFileIdentity(OpenFile(path, O_RDONLY))) != std::string::npos,
           .is_start_pending = get_number("start_pending") != 0,

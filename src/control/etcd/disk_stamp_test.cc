@@ -5,7 +5,6 @@
 
 #include <fstream>
 
-#include "absl/strings/str_replace.h"
 #include "common/files.h"
 
 namespace epochwall::etcd {
@@ -28,14 +27,6 @@ TEST_F(DiskStampTest, SurvivesARename) {
   WriteDiskStamp(original, {7, 3, true});
   fs::rename(original, copy);
   EXPECT_EQ(ReadDiskStamp(copy), (DiskStamp{7, 3, true}));
-}
-
-TEST_F(DiskStampTest, ReadsVersion1) {
-  WriteDiskStamp(original, {7, 3, true});
-  const std::string text = ReadFile(original / "disk-stamp");
-  std::ofstream(original / "disk-stamp") << absl::StrReplaceAll(
-      text, {{"version=2", "version=1"}, {"member=3 ", ""}, {" start_pending=0 published=", ""}});
-  EXPECT_EQ(ReadDiskStamp(original), (DiskStamp{7, 0, true}));
 }
 
 TEST_F(DiskStampTest, DetectsACopy) {

@@ -14,6 +14,7 @@
 #include "control/etcd/maintenance.h"
 #include "control/etcd/process.h"
 #include "control/etcd/startup.h"
+#include "control/etcd/version.h"
 
 namespace epochwall::etcd {
 namespace {
@@ -42,7 +43,9 @@ FileDescriptor ForkMaintenance(const Member& member) {
 [[noreturn]] void RunMember(const std::string& config_path) {
   const proto::NodeConfig config = ReadConfigFile(config_path);
   InitializeLogging(config.name(), config.log_level());
-  const Member member(config);
+  const bool is_new_cluster_forced = IsNewClusterForced();
+  PrepareEnvironment();
+  const Member member(config, ParseMinorVersion(ReadEtcdVersion()));
   CreateOwnerOnlyDirectory(config.state_dir());
   std::signal(SIGPIPE, SIG_IGN);
   // etcd rereads its certificates for every connection, and would exit on the SIGHUP that reloads the other daemons.
@@ -50,9 +53,12 @@ FileDescriptor ForkMaintenance(const Member& member) {
   ReserveDescriptors(kEtcdDescriptorCount);  // The table survives exec.
 
   const FileDescriptor exec_notifier = ForkMaintenance(member);
-  const bool is_new_cluster_forced = IsNewClusterForced();
-  PrepareEnvironment();
-  ExecuteEtcd(member.BuildCommandLine(PrepareStartup(member, is_new_cluster_forced)));
+  std::vector<std::string> arguments = member.BuildCommandLine(PrepareStartup(member, is_new_cluster_forced));
+  // Not for the etcd that catches up, which would report a member without a vote as healthy.
+  if (!config.monitoring_address().empty()) {
+    arguments.push_back("--listen-metrics-urls=http://" + config.monitoring_address());
+  }
+  ExecuteEtcd(std::move(arguments));
 }
 
 }  // namespace

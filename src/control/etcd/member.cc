@@ -14,7 +14,8 @@ constexpr int64_t kDefaultQuotaBytes = int64_t{8} << 30;
 
 }  // namespace
 
-Member::Member(proto::NodeConfig config) : config_(std::move(config)) {
+Member::Member(proto::NodeConfig config, int minor_version)
+    : config_(std::move(config)), minor_version_(minor_version) {
   const auto& members = config_.etcd().members();
   const auto self = std::ranges::find(members, config_.name(), &proto::EtcdMember::name);
   if (self == members.end()) {
@@ -32,7 +33,11 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
     peers.push_back(config_.etcd().members(index).name() + "=" + GetPeerUrl(index));
   }
   const proto::TlsFiles& tls = config_.tls();
-  std::vector<std::string> arguments = {
+  // etcd refuses the prefix once a flag has been stable for a release, or at once.
+  const auto format_flag = [this](int first_stable_version, std::string_view flag) {
+    return fmt::format("--{}{}", minor_version_ < first_stable_version ? "experimental-" : "", flag);
+  };
+  return {
       "etcd",
       "--name=" + config_.name(),
       "--data-dir=" + GetDataDirectory().string(),
@@ -61,7 +66,7 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
       "--peer-cert-file=" + tls.certificate_file(),
       "--peer-key-file=" + tls.key_file(),
       // etcd cannot bind its outgoing sockets, so a peer's source address need not be the one in its certificate.
-      "--experimental-peer-skip-client-san-verification",
+      format_flag(6, "peer-skip-client-san-verification"),
 
       // A new leader 200 to 400 ms after the last heartbeat. Pre-vote keeps a slow member from deposing a live leader.
       "--heartbeat-interval=40",
@@ -74,16 +79,12 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
       // Nothing reads old revisions, and Raft entries stay in memory until the next snapshot.
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=10s",
-      "--experimental-compaction-batch-limit=200",
+      format_flag(6, "compaction-batch-limit=200"),
       "--snapshot-count=2000",
       "--max-wals=2",
-      "--experimental-backend-bbolt-freelist-type=map",
+      format_flag(5, "backend-bbolt-freelist-type=map"),
       fmt::format("--quota-backend-bytes={}", GetQuotaBytes()),
   };
-  if (!config_.monitoring_address().empty()) {
-    arguments.push_back("--listen-metrics-urls=http://" + config_.monitoring_address());
-  }
-  return arguments;
 }
 
 std::string Member::GetPeerUrl(int member_index) const {

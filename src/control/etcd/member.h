@@ -23,7 +23,7 @@ struct InitialCluster {
 class Member {
  public:
   // Throws std::invalid_argument if `config` does not describe an etcd member.
-  explicit Member(proto::NodeConfig config);
+  Member(proto::NodeConfig config, int minor_version);
 
   std::vector<std::string> BuildCommandLine(const InitialCluster& initial_cluster) const;
   std::string GetPeerUrl(int member_index) const;
@@ -43,6 +43,7 @@ class Member {
   std::filesystem::path GetDataDirectory() const;
 
   proto::NodeConfig config_;
+  int minor_version_;  // Of the installed etcd 3.x.
   int index_ = 0;
   uint32_t local_address_ = 0;
 };

@@ -1,5 +1,6 @@
 #include "control/etcd/process.h"
 
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -37,6 +38,22 @@ class Command {
 };
 
 }  // namespace
+
+std::string ReadEtcdVersion() {
+  const Command command({"etcd", "--version"});
+  const FileDescriptor output(memfd_create("etcd-version", MFD_CLOEXEC));
+  if (!output.is_open()) ThrowSystemError("memfd_create");
+  const pid_t child = fork();
+  if (child < 0) ThrowSystemError("fork");
+  if (child == 0) {
+    dup2(output.get(), STDOUT_FILENO);
+    command.Execute();
+    _exit(kExecFailureExitCode);
+  }
+  int status = 0;
+  if (waitpid(child, &status, 0) != child || status != 0) throw std::runtime_error(kExecFailure);
+  return ReadFile("/proc/self/fd/" + std::to_string(output.get()));
+}
 
 void ExecuteEtcd(std::vector<std::string> arguments) {
   const Command command(std::move(arguments));

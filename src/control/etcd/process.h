@@ -8,6 +8,9 @@
 
 namespace epochwall::etcd {
 
+// Returns the output of `etcd --version`.
+std::string ReadEtcdVersion();
+
 // Replaces this process.
 [[noreturn]] void ExecuteEtcd(std::vector<std::string> arguments);
 

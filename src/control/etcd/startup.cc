@@ -11,6 +11,7 @@
 #include "control/etcd/disk_stamp.h"
 #include "control/etcd/environment.h"
 #include "control/etcd/membership.h"
+#include "control/etcd/monitoring.h"
 #include "control/etcd/peer_survey.h"
 #include "control/etcd/witnesses.h"
 
@@ -46,8 +47,14 @@ class Startup {
       WriteDiskStamp(config_.state_dir(), {.counter = 1, .is_original = true});
       return {InitialCluster::Mode::kNew, member_.ListAllIndexes()};
     }
+    std::unique_ptr<HttpServer> monitoring_server;
+    if (!config_.monitoring_address().empty()) {
+      monitoring_server = Serve({Endpoint::ParseField("monitoring_address", config_.monitoring_address())},
+                                [this] { return HttpResponse{503, {}, problem_ + "\n"}; });
+    }
     while (true) {
       InitialCluster cluster{InitialCluster::Mode::kExisting, WaitForStart()};
+      problem_ = "copying the data from the other members";
       if (member_.HasData() || CatchUp(loop_, tls_, client_, member_, cluster, learner_id_)) return cluster;
       spdlog::warn("etcd did not catch up: starting again from an empty state_dir");
       DiscardDisk();
@@ -66,11 +73,6 @@ class Startup {
     const auto peer_server = Serve({.address = member_.GetPeerEndpoint(member_.index()), .tls = &tls_}, [&] {
       return MakeSurveyResponse(GetState(), {stamp_.published, exchange.source_indexes()});
     });
-    std::unique_ptr<HttpServer> monitoring_server;
-    if (!config_.monitoring_address().empty()) {
-      monitoring_server = Serve({Endpoint::ParseField("monitoring_address", config_.monitoring_address())},
-                                [this] { return HttpResponse{503, {}, problem_ + "\n"}; });
-    }
     for (;; loop_.RunFor(kRetryInterval)) {
       PeerSurvey survey = SurveyPeers(loop_, tls_, member_, GetState());
       DiskStamp stamp = stamp_;
@@ -110,7 +112,7 @@ class Startup {
 
   // Alone, a member could not serve anyway, and nobody could tell it that its disk was rolled back.
   Decision CheckOwnDisk(const PeerSurvey& survey, const CounterExchange& exchange) {
-    if (!survey.IsMajorityPresent()) return ReportProblem("waiting until a majority of the members are reachable");
+    if (!survey.IsMajorityPresent()) return ReportProblem(kAwaitingMajorityProblem);
     if (!exchange.is_complete()) return std::nullopt;
     if (exchange.has_timed_out()) spdlog::warn("starting without the stamp counters of every member");
     // etcd exits on a damaged disk, and on one that lacks entries that its leader knows it to have acknowledged.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/roles.h"
 #include "protocol/policy/placement_encoding.h"
 
 namespace epochwall::relay {
@@ -14,13 +15,6 @@ using Comparison = replication::Replica::Comparison;
 constexpr size_t kMaxQueuedQueryCount = 16;
 // Of one placement request. The switch repeats the rest.
 constexpr size_t kMaxDelistingCount = 1'000;
-
-// The switch of host "host-X" is named "switch-X"; any other is named by its host_id.
-bool IsCertifiedHost(std::string_view certificate_name, const std::string& host_id) {
-  constexpr std::string_view kSwitchPrefix = "switch-";
-  if (!certificate_name.starts_with(kSwitchPrefix)) return !host_id.empty() && host_id == certificate_name;
-  return host_id == fmt::format("host-{}", certificate_name.substr(kSwitchPrefix.size()));
-}
 
 }  // namespace
 
@@ -128,7 +122,7 @@ void SwitchServer::WriteMetrics(MetricsWriter& writer) const {
 }
 
 std::string SwitchServer::HandleSubscription(Session& session, proto::Subscription& subscription) {
-  if (!IsCertifiedHost(session.certificate_name, subscription.host_id())) {
+  if (subscription.host_id().empty() || subscription.host_id() != GetHostIdOfSwitch(session.certificate_name)) {
     return fmt::format("the certificate of '{}' is not valid for host_id '{}'", session.certificate_name,
                        subscription.host_id());
   }

@@ -99,8 +99,15 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
   if (status.discarded_state_file) spdlog::warn("discarded a damaged connection table");
   spdlog::info("loaded epoch {} and {} connections", core_->store().applied_epoch(), status.attached_entry_count);
 
+  keys_fingerprint_ = packet::ComputeKeysFingerprint(options_.datapath.keys);
   daemon.AddReloadReader([this] { reloaded_keys_ = ReadTunnelKeys(daemon_.config().switch_()); });
-  daemon.AddReloadHandler([this] { core_->SetKeys(reloaded_keys_); });
+  daemon.AddReloadHandler([this] {
+    core_->SetKeys(reloaded_keys_);
+    keys_fingerprint_ = packet::ComputeKeysFingerprint(reloaded_keys_);
+  });
+  daemon.AddMetricsSource([this](MetricsWriter& writer) {
+    writer.AddGauge("tunnel_keys_fingerprint", "Identifies the loaded tunnel keys.", keys_fingerprint_);
+  });
   RegisterMonitoring();
   links_.Start(*this);
   const auto remove_orphans = [this] {

@@ -62,6 +62,7 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
   std::optional<AttachServer> attach_server_;
   std::vector<packet::TunnelKey> reloaded_keys_;
   Timer import_timer_;
+  uint64_t keys_fingerprint_ = 0;
   Timer orphan_scan_timer_;
   Timer poll_timer_;
   Instant poll_deadline_ = Instant::max();

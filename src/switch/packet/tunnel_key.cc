@@ -10,6 +10,7 @@
 #include "absl/strings/escaping.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
+#include "common/crypto.h"
 
 namespace epochwall::packet {
 namespace {
@@ -54,6 +55,10 @@ std::string FormatTunnelKeys(const std::vector<TunnelKey>& keys) {
   std::string text;
   for (const TunnelKey& key : keys) text += fmt::format("{} {:02x}\n", key.id, fmt::join(key.secret, ""));
   return text;
+}
+
+uint64_t ComputeKeysFingerprint(const std::vector<TunnelKey>& keys) {
+  return ComputeFingerprint(FormatTunnelKeys(keys));
 }
 
 }  // namespace epochwall::packet

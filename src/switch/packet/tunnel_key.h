@@ -17,5 +17,6 @@ struct TunnelKey {
 // and the line number, never with the line's contents.
 std::vector<TunnelKey> ParseTunnelKeys(const std::string& text, const std::string& file_name);
 std::string FormatTunnelKeys(const std::vector<TunnelKey>& keys);
+uint64_t ComputeKeysFingerprint(const std::vector<TunnelKey>& keys);
 
 }  // namespace epochwall::packet

@@ -140,7 +140,9 @@ class Cluster:
         shutil.copytree(source, self.get_node(name)["state_dir"], dirs_exist_ok=True)
 
     def start_nodes(self, *names: str) -> None:
-        self._run_on_directory("node", "start", *names)
+        """Return once the processes are up. An etcd member may not vote yet."""
+        options = ["--no-wait"] if any(name.startswith("etcd") for name in names) else []
+        self._run_on_directory("node", "start", *options, *names)
 
     def restart_nodes(self, *names: str, wipe: bool = False) -> None:
         """Kill all of `names` at once and start them again. They may not be healthy yet on return."""

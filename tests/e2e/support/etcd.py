@@ -1,15 +1,18 @@
 """Helpers for tests that change the disks or the links of etcd members."""
 
+import json
 import os
 import re
 import shutil
+import ssl
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from http.client import HTTPSConnection
 from pathlib import Path
 from string import Template
 
-from .api import ApiClient, Response
+from .api import ApiClient, Json, Response
 from .cluster import Cluster
 from .waiting import wait_until
 
@@ -120,8 +123,8 @@ def start_with_source_address(cluster: Cluster, name: str) -> None:
     group_id = FIRST_GROUP_ID + MEMBERS.index(name)
     rules = SOURCE_NAT_RULES.substitute(group_id=group_id, address=cluster.get_node(name)["address"])
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
-    subprocess.run([cluster.build_directory / "bin/epochwall", "node", "start", name, "--state-dir", cluster.directory],
-                   group=group_id, check=True)
+    subprocess.run([cluster.build_directory / "bin/epochwall", "node", "start", name, "--no-wait",
+                    "--state-dir", cluster.directory], group=group_id, check=True)
 
 
 def bind_source_addresses(cluster: Cluster) -> None:
@@ -135,3 +138,12 @@ def bind_source_addresses(cluster: Cluster) -> None:
 def wait_for_switches(cluster: Cluster, epoch: int) -> None:
     wait_until(lambda: all(host["applied_epoch"] >= epoch for host in cluster.admin.call("GET", "/v1/hosts")["hosts"]),
                f"every switch has applied epoch {epoch}")
+
+
+def fetch_members(cluster: Cluster, name: str) -> list[Json]:
+    """Return the membership as the member `name` has applied it."""
+    context = ssl.create_default_context(cafile=cluster.admin.ca_file)
+    context.load_cert_chain(cluster.directory / "nodes" / name / "identity.pem")
+    with closing(HTTPSConnection(cluster.get_node(name)["peer_address"], timeout=10, context=context)) as connection:
+        connection.request("GET", "/members")
+        return json.load(connection.getresponse())

@@ -10,12 +10,15 @@ namespace {
 using policy::PlacementRecord;
 
 std::optional<PlacementRecord> ChooseRecord(const Edit& edit, const RowStore* live, const Resource& port) {
+  const HostNumber host{port.port().host().number()};
   if (live == nullptr) {
     std::optional<PlacementRecord> record = FindPlacementRecord(edit.GetStore(), port);
-    if (record) record->exceptions.clear();
+    if (!record) return std::nullopt;
+    // Another cluster's backup names hosts that are missing or renumbered here.
+    if (record->is_bound && record->host != host) policy::ChangeHost(*record, {}, host, edit.GetEpoch());
+    record->exceptions.clear();
     return record;
   }
-  const HostNumber host{port.port().host().number()};
   const Resource live_port = live->FindResource(port.number()).value_or(Resource());
   std::optional<PlacementRecord> record;
   if (live_port.id() == port.id()) record = FindPlacementRecord(*live, live_port);

@@ -1,7 +1,6 @@
 #include "control/api/resources/projects.h"
 
 #include <fmt/format.h>
-#include <openssl/crypto.h>
 
 #include <algorithm>
 
@@ -38,10 +37,10 @@ json::object RenderToken(const Token& token) {
 
 // Adds a token to `project`, and returns its nonce.
 std::string IssueToken(Edit& edit, const TokenAuthority& authority, int64_t expires_at, Resource& project) {
-  std::string nonce = edit.GetRandomSource().GenerateBytes();
+  std::string nonce = authority.GetOperatorTokens().MakeNonce(edit.GetRandomSource().GenerateBytes());
   Token& token = *project.mutable_project_settings()->add_tokens();
   token.set_id(absl::BytesToHexString(edit.GetRandomSource().GenerateBytes()));
-  token.set_digest(ComputeSha256(authority.DeriveSecret(nonce)));
+  token.set_digest(ComputeSha256(authority.GetOperatorTokens().DeriveSecret(nonce)));
   token.set_created_at(edit.GetTime());
   token.set_expires_at(expires_at);
   return nonce;
@@ -147,17 +146,9 @@ void RenderProject(const Resource& project, FieldWriter& fields) {
 
 }  // namespace
 
-TokenAuthority::TokenAuthority(std::string_view admin_token)
-    : admin_digest_(admin_token.empty() ? "" : ComputeSha256(admin_token)),
-      derivation_key_(ComputeSha256(fmt::format("epochwall token derivation:{}", admin_token))) {}
-
-std::string TokenAuthority::DeriveSecret(std::string_view nonce) const {
-  return absl::BytesToHexString(ComputeSha256(derivation_key_ + std::string(nonce)));
-}
-
 std::optional<Caller> TokenAuthority::Authenticate(const RowStore& store, const std::string& digest,
                                                    int64_t now) const {
-  if (digest.size() == admin_digest_.size() && CRYPTO_memcmp(digest.data(), admin_digest_.data(), digest.size()) == 0) {
+  if (operator_tokens_.IsAccepted(digest)) {
     return Caller{kOperatorTenant, std::string(kOperatorProjectId), std::string(kOperatorProjectId)};
   }
   for (const uint64_t number : store.GetIndex().List(Index::kTokenDigest, 0, HashText(digest))) {

@@ -1,7 +1,4 @@
 // Projects, their tokens, and authentication.
-//
-// A token's secret is derived from a random nonce and the operator's token. Rows hold its digest, and the nonce for
-// as long as the request that issued it can be retried, so neither the log nor a backup reveals a secret.
 #pragma once
 
 #include <optional>
@@ -9,6 +6,7 @@
 #include <string_view>
 
 #include "control/api/request/call.h"
+#include "control/api/resources/operator_tokens.h"
 #include "control/api/resources/resource_type.h"
 #include "control/api/store/edit.h"
 
@@ -18,15 +16,14 @@ extern const ResourceType kProjectType;
 
 class TokenAuthority {
  public:
-  explicit TokenAuthority(std::string_view admin_token);
+  explicit TokenAuthority(OperatorTokens operator_tokens) : operator_tokens_(std::move(operator_tokens)) {}
 
-  std::string DeriveSecret(std::string_view nonce) const;
+  const OperatorTokens& GetOperatorTokens() const { return operator_tokens_; }
   // `digest` is the SHA-256 of a secret.
   std::optional<Caller> Authenticate(const RowStore& store, const std::string& digest, int64_t now) const;
 
  private:
-  std::string admin_digest_;  // Empty: there is no operator.
-  std::string derivation_key_;
+  OperatorTokens operator_tokens_;
 };
 
 void EnsureOperatorProject(Edit& edit);

@@ -1,0 +1,39 @@
+// The part of the log that describes machines and not policy: the hosts and relays, where each port's VM runs, and who
+// holds its replicas. A restore cannot take any of that back, so it keeps the newest that it finds.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "control/api/catalog.h"
+
+namespace epochwall::backup {
+
+struct FleetState {
+  struct PortBinding {
+    bool operator==(const PortBinding&) const = default;
+
+    uint64_t network = 0;
+    uint64_t host = 0;
+    Epoch binding = 0;
+    std::string udp_address;
+  };
+
+  static FleetState FromCatalog(const api::Catalog& catalog);
+
+  // `delta` is incremental, or the first snapshot of its scope. Returns whether anything changed.
+  bool ApplyDelta(const proto::ScopeDelta& delta);
+
+  Epoch epoch = 0;
+  std::string source;  // For messages.
+  std::optional<proto::RelaySet> relays;
+  // All by number.
+  std::map<uint64_t, proto::Host> hosts;
+  std::map<uint64_t, PortBinding> ports;
+  std::map<uint64_t, proto::HostPlacement> host_placements;
+  std::map<uint64_t, proto::PlacementRecord> port_placements;
+  std::vector<uint64_t> pending_delistings;  // Only a catalog has these.
+};
+
+}  // namespace epochwall::backup

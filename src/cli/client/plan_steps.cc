@@ -1,0 +1,124 @@
+#include "cli/client/plan_steps.h"
+
+#include <set>
+
+#include "control/api/parsed_request.h"
+#include "control/api/store/edit.h"
+
+namespace epochwall::client {
+namespace {
+
+constexpr size_t kAddressesPerOperation = 50'000;
+constexpr size_t kEnvelopeBytes = 64;
+
+json::array* FindAddresses(json::value& operation) {
+  boost::system::error_code error;
+  for (const char* const pointer : {"/body/addresses", "/body/address_group/addresses"}) {
+    if (json::value* addresses = operation.find_pointer(pointer, error)) return &addresses->as_array();
+  }
+  return nullptr;
+}
+
+void AppendOperation(PlanUnit& unit, json::value operation, const std::string& origin) {
+  if (const json::array* addresses = FindAddresses(operation)) unit.address_count += addresses->size();
+  unit.byte_count += json::serialize(operation).size() + 1;
+  unit.operations.push_back(std::move(operation));
+  unit.origins.push_back(origin);
+}
+
+class PlanDivider {
+ public:
+  explicit PlanDivider(const Plan& plan) {
+    for (const json::value& change : plan.changes) changes_[GetText(change, "id")] = &change;
+    for (size_t index = 0; index < plan.operations.size(); ++index)
+      AddOperation(plan.operations[index], plan.origins[index]);
+  }
+
+  std::vector<PlanUnit> TakeUnits() && {
+    if (!mixed_unit_.operations.empty()) units_.push_back(std::move(mixed_unit_));
+    std::ranges::stable_sort(units_, {}, &PlanUnit::effect);
+    return std::move(units_);
+  }
+
+ private:
+  void AddUnit(Effect effect, json::value operation, const std::string& origin) {
+    AppendOperation(units_.emplace_back(PlanUnit{effect}), std::move(operation), origin);
+  }
+
+  void AddOperation(const json::value& operation, const std::string& origin) {
+    const std::string path = GetText(operation, "path");
+    const std::string method = GetText(operation, "method");
+    if (path.starts_with(kRules.path)) {
+      const std::string id =
+          method == "POST" ? GetText(operation.at("body").at(kRules.singular), "id") : path.substr(path.rfind('/') + 1);
+      return AddRuleOperation(operation, origin, *changes_.at(id));
+    }
+    if (method == "DELETE") return AddUnit(Effect::kCleanup, operation, origin);
+    if (operation.at("body").as_object().contains("addresses")) return AppendOperation(mixed_unit_, operation, origin);
+    if (method == "POST" && path.starts_with(kAddressGroups.path)) return AddNewAddressGroup(operation, origin);
+    AddUnit(Effect::kPreparation, operation, origin);
+  }
+
+  void AddNewAddressGroup(json::value creation, const std::string& origin) {
+    const json::array addresses = std::exchange(*FindAddresses(creation), json::array());
+    const std::string path =
+        JoinPath(kAddressGroups.path, GetText(creation.at("body").at(kAddressGroups.singular), "id"));
+    AddUnit(Effect::kPreparation, std::move(creation), origin);
+    for (size_t first = 0; first < addresses.size(); first += kAddressesPerOperation) {
+      const json::array part(addresses.begin() + first,
+                             addresses.begin() + std::min(addresses.size(), first + kAddressesPerOperation));
+      Plan addition;
+      addition.AddOperation("PUT", path + "/add_addresses", {{"addresses", part}}, origin);
+      AddUnit(Effect::kPreparation, std::move(addition.operations.front()), origin);
+    }
+  }
+
+  void AddRuleOperation(const json::value& operation, const std::string& origin, const json::value& change) {
+    const bool is_creation = change.at("before").is_null();
+    json::object rule = change.at(is_creation ? "after" : "before").as_object();
+    const auto group = changes_.find(json::value_to<std::string>(rule.at("security_group_id")));
+    if (group != changes_.end() && group->second->at("before").is_null())
+      return AddUnit(Effect::kPreparation, operation, origin);
+    // A new description deletes a rule and creates the same one.
+    rule.erase("description");
+    const auto [entry, is_first] = rule_unit_indexes_.try_emplace(json::serialize(rule), units_.size());
+    if (!is_first) return AppendOperation(units_[entry->second], operation, origin);
+    AddUnit(is_creation == (rule.at("action") == "allow") ? Effect::kRelaxation : Effect::kRestriction, operation,
+            origin);
+  }
+
+  std::map<std::string, const json::value*> changes_;  // By resource ID.
+  std::map<std::string, size_t> rule_unit_indexes_;
+  std::vector<PlanUnit> units_;
+  PlanUnit mixed_unit_{Effect::kMixed};
+};
+
+}  // namespace
+
+std::vector<PlanUnit> DividePlan(const Plan& plan) { return PlanDivider(plan).TakeUnits(); }
+
+size_t CountFittingUnits(std::span<const PlanUnit> units) {
+  size_t operation_count = 0;
+  size_t address_count = 0;
+  size_t byte_count = kEnvelopeBytes;
+  for (size_t index = 0; index < units.size(); ++index) {
+    operation_count += units[index].operations.size();
+    address_count += units[index].address_count;
+    byte_count += units[index].byte_count;
+    if (operation_count > api::kMaxResourcesPerEdit || address_count > api::kMaxMembersPerEdit ||
+        byte_count > api::kMaxRequestBodyBytes)
+      return index;
+  }
+  return units.size();
+}
+
+Plan JoinUnits(std::span<const PlanUnit> units) {
+  Plan plan;
+  for (const PlanUnit& unit : units) {
+    plan.operations.insert(plan.operations.end(), unit.operations.begin(), unit.operations.end());
+    plan.origins.insert(plan.origins.end(), unit.origins.begin(), unit.origins.end());
+  }
+  return plan;
+}
+
+}  // namespace epochwall::client

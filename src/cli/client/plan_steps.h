@@ -1,0 +1,35 @@
+// Orders a plan that exceeds one transaction, so that no epoch between its steps allows a connection that both the old
+// and the new policy deny.
+#pragma once
+
+#include <span>
+
+#include "cli/client/plan.h"
+
+namespace epochwall::client {
+
+// In the order of execution.
+enum class Effect {
+  kPreparation,  // Creates or fills a new group, which no port uses yet.
+  kRestriction,  // Can only deny more.
+  kMixed,        // Changes existing address groups, which allow and deny rules may both match. Never divided.
+  kRelaxation,   // Can only allow more.
+  kCleanup,      // Deletes a group that is not in use.
+};
+
+// Operations that must share an epoch.
+struct PlanUnit {
+  Effect effect = Effect::kPreparation;
+  json::array operations;
+  std::vector<std::string> origins;
+  size_t address_count = 0;
+  size_t byte_count = 0;
+};
+
+std::vector<PlanUnit> DividePlan(const Plan& plan);
+// How many of the first `units` are within the API's limits for one transaction.
+size_t CountFittingUnits(std::span<const PlanUnit> units);
+// The result has only operations and origins.
+Plan JoinUnits(std::span<const PlanUnit> units);
+
+}  // namespace epochwall::client

@@ -1,0 +1,160 @@
+#include "control/controller/attachment_endpoint.h"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+
+#include "common/roles.h"
+#include "control/api/request/api_error.h"
+
+namespace epochwall::controller {
+namespace {
+
+namespace json = boost::json;
+
+// The reads use the operator's share of the queue, which has no rate limit.
+constexpr int kMaxLookupsPerHost = 4;
+
+std::string Encode(std::string_view text) { return boost::urls::encode(text, boost::urls::unreserved_chars); }
+
+}  // namespace
+
+class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
+ public:
+  // An empty `host_id` is the operator.
+  Lookup(AttachmentEndpoint& endpoint, std::string host_id, const api::Call& call)
+      : endpoint_(endpoint), host_id_(std::move(host_id)), port_(call.FindParameter("port").value_or("")) {
+    call.RefuseParametersExcept({"port", "project_id"});
+    if (port_.empty()) api::ThrowInvalidInput("port", port_, "is empty");
+    if (!host_id_.empty()) filters_ += "&binding:host_id=" + Encode(host_id_);
+    if (const auto project_id = call.FindParameter("project_id")) filters_ += "&project_id=" + Encode(*project_id);
+  }
+
+  void Start(HttpServer::Responder respond) {
+    respond_ = std::move(respond);
+    ++endpoint_.lookup_counts_[host_id_];
+    ListPorts("id", &Lookup::HandlePortsById);
+  }
+
+ private:
+  using Step = void (Lookup::*)(const json::value& body);
+
+  void Finish(HttpResponse response) {
+    if (--endpoint_.lookup_counts_[host_id_] == 0) endpoint_.lookup_counts_.erase(host_id_);
+    respond_(std::move(response));
+  }
+
+  void Read(const std::string& target, Step next_step) {
+    HttpRequest request{"GET", target, {{"x-auth-token", endpoint_.tokens_.GetCurrentToken()}}};
+    // Posted, because the sequencer's responders must not submit requests.
+    endpoint_.route_(std::make_shared<api::ParsedRequest>(std::move(request)), [self = shared_from_this(),
+                                                                                next_step](HttpResponse response) {
+      self->endpoint_.loop_.Post(std::bind_front(&Lookup::RunStep, self, next_step, std::move(response)));
+    });
+  }
+
+  void RunStep(Step step, const HttpResponse& response) {
+    if (response.status != 200) return Finish(response);
+    try {
+      (this->*step)(json::parse(response.body));
+    } catch (const api::ApiError& error) {
+      Finish(api::MakeErrorResponse(error.status, error.type, error.what()));
+    }
+  }
+
+  void ListPorts(std::string_view field, Step next_step) {
+    Read(fmt::format("/v2.0/ports?limit=2&{}={}{}", field, Encode(port_), filters_), next_step);
+  }
+
+  void HandlePortsById(const json::value& body) {
+    body.at("ports").as_array().empty() ? ListPorts("name", &Lookup::HandlePorts) : HandlePorts(body);
+  }
+
+  void HandlePorts(const json::value& body) {
+    const json::array& ports = body.at("ports").as_array();
+    if (ports.empty()) {
+      throw api::ApiError(404, "PortNotFound",
+                          fmt::format("No port{} has the name or ID {}.", host_id_.empty() ? "" : " of " + host_id_,
+                                      api::Quote(port_)));
+    }
+    if (ports.size() > 1) {
+      throw api::ApiError(409, "PortNameAmbiguous",
+                          fmt::format("Several ports are named {}; use an ID.", api::Quote(port_)));
+    }
+    const json::value& port = ports.front();
+    const std::string_view host_id = port.at("binding:host_id").as_string();
+    if (host_id.empty()) {
+      throw api::ApiError(
+          409, "PortNotBound",
+          fmt::format("Port {} has no binding:host_id; bind it to this machine's host first.", api::Quote(port_)));
+    }
+    if (port.at("binding:profile").as_object().contains("udp_address")) {
+      throw api::ApiError(
+          409, "PortUsesVmLink",
+          fmt::format("Port {} uses the VM link; clear its binding:profile.udp_address first.", api::Quote(port_)));
+    }
+    json::array addresses;
+    for (const json::value& fixed_ip : port.at("fixed_ips").as_array()) addresses.push_back(fixed_ip.at("ip_address"));
+    attachment_ = {{"port_number", port.at("binding:vif_details").at("port_number")},
+                   {"epoch", port.at("epoch")},
+                   {"host_id", host_id},
+                   {"addresses", std::move(addresses)},
+                   {"subnets", json::array()}};
+    subnets_target_ = "/v2.0/subnets?fields=id&fields=cidr&network_id=" + Encode(port.at("network_id").as_string());
+    Read("/v1/hosts/" + Encode(host_id), &Lookup::HandleHost);
+  }
+
+  void HandleHost(const json::value& body) {
+    attachment_["tunnel_address"] = body.at("host").at("tunnel_address");
+    Read(subnets_target_, &Lookup::HandleSubnets);
+  }
+
+  void HandleSubnets(const json::value& body) {
+    const json::array& subnets = body.at("subnets").as_array();
+    for (const json::value& subnet : subnets) attachment_["subnets"].as_array().push_back(subnet.at("cidr"));
+    const json::value* links = body.as_object().if_contains("subnets_links");
+    const auto is_next = [](const json::value& link) { return link.at("rel") == "next"; };
+    if (!subnets.empty() && links != nullptr && std::ranges::any_of(links->as_array(), is_next)) {
+      return Read(subnets_target_ + "&marker=" + Encode(subnets.back().at("id").as_string()), &Lookup::HandleSubnets);
+    }
+    Finish(api::MakeJsonResponse(200, json::serialize(json::object{{"attachment", std::move(attachment_)}})));
+  }
+
+  AttachmentEndpoint& endpoint_;
+  std::string host_id_;
+  std::string port_;
+  std::string filters_;
+  std::string subnets_target_;
+  HttpServer::Responder respond_;
+  json::object attachment_;
+};
+
+bool IsAttachmentRequest(const HttpRequest& request) {
+  return request.method == "GET" &&
+         std::string_view(request.target).substr(0, request.target.find('?')) == "/v1/attachment";
+}
+
+void AttachmentEndpoint::Serve(api::ParsedRequest& request, HttpServer::Responder respond) {
+  std::shared_ptr<Lookup> lookup;
+  try {
+    const bool is_operator = tokens_.IsAccepted(request.token_digest());
+    const bool is_host = !is_operator && request.peer_role == kSwitchRole && !request.peer_name.empty();
+    if (!is_operator && !is_host) {
+      throw api::ApiError(401, "HTTPUnauthorized",
+                          "Attaching a port needs the certificate of its host's switch, or the operator's token.");
+    }
+    const std::string host_id = is_host ? GetHostIdOfSwitch(request.peer_name) : "";
+    lookup = std::make_shared<Lookup>(*this, host_id, request.GetCall());
+    if (is_host && lookup_counts_[host_id] >= kMaxLookupsPerHost) {
+      throw api::ApiError(429, "RateLimitExceeded",
+                          fmt::format("{} already has {} requests in progress.", host_id, kMaxLookupsPerHost));
+    }
+  } catch (const api::ApiError& error) {
+    return respond(api::MakeErrorResponse(error.status, error.type, error.what()));
+  }
+  lookup->Start(std::move(respond));
+}
+
+}  // namespace epochwall::controller

@@ -16,6 +16,11 @@ void RunInScope(ScopeId id, Function function) {
   }
 }
 
+bool IsCreated(const DecodedUpdate& update, ScopeId id) {
+  const auto found = update.scopes.find(id);
+  return found != update.scopes.end() && found->second.kind != ScopeUpdate::Kind::kRemove;
+}
+
 // Leaves the changes of tenants and shared groups to BuildVersion.
 void DecodeDelta(const proto::ScopeDelta& delta, const PlacementTable& placements, DecodedUpdate& update) {
   if (!proto::ScopeDelta::Kind_IsValid(delta.kind())) {
@@ -34,7 +39,13 @@ void DecodeDelta(const proto::ScopeDelta& delta, const PlacementTable& placement
     for (const proto::Change& change : delta.changes()) DecodeChange(change, *update.cluster);
     return;
   }
-  if (placements.DecodeDelta(delta, update.placements)) {
+  // After a restore of another cluster's backup, a snapshot may reuse the number of a scope of the other kind.
+  if (delta.kind() == proto::ScopeDelta::SNAPSHOT && !delta.is_placement()) {
+    proto::ScopeDelta removal;
+    removal.set_scope(delta.scope());
+    removal.set_kind(proto::ScopeDelta::REMOVAL);
+    placements.DecodeDelta(removal, update.placements);
+  } else if (!IsCreated(update, ScopeId{delta.scope()}) && placements.DecodeDelta(delta, update.placements)) {
     if (delta.deferred().empty()) return;
     proto::ScopeDelta parsed;  // It was deferred because it lacks is_placement.
     if (!parsed.ParseFromString(delta.deferred())) throw InvalidDelta("a change is not a valid Change message");
@@ -77,11 +88,6 @@ void BuildVersions(const std::vector<ScopeUpdate*>& scopes, PrepareOptions& opti
 }
 
 // The REMOVAL of a scope that is not held does not show its kind.
-bool IsCreated(const DecodedUpdate& update, ScopeId id) {
-  const auto found = update.scopes.find(id);
-  return found != update.scopes.end() && found->second.kind != ScopeUpdate::Kind::kRemove;
-}
-
 // A port number names one port of one tenant for good, and isolation rests on that.
 void CheckPortOwners(const Store& store, const DecodedUpdate& update) {
   absl::flat_hash_map<PortId, ScopeId> owners;
@@ -165,8 +171,11 @@ PreparedUpdate Store::Prepare(const Deltas& deltas, PrepareOptions options) cons
   for (const proto::ScopeDelta& delta : deltas) {
     const ScopeId id{delta.scope()};
     RunInScope(id, [&] {
-      if (delta.is_placement() && (FindScope(id) || IsCreated(*update, id))) {
-        throw InvalidDelta("is_placement is true for a tenant or a shared group");
+      if (delta.is_placement() && (update->scopes.contains(id) ? IsCreated(*update, id) : FindScope(id) != nullptr)) {
+        if (delta.kind() != proto::ScopeDelta::SNAPSHOT) {
+          throw InvalidDelta("is_placement is true for a tenant or a shared group");
+        }
+        update->scopes[id] = {.kind = ScopeUpdate::Kind::kRemove};
       }
       DecodeDelta(delta, state_->placements, *update);
     });

@@ -68,7 +68,7 @@ def test_the_largest_edit_and_its_key_survive_a_restart_of_every_controller(
 
 
 def test_http_limits_are_neutron_errors(cluster: Cluster) -> None:
-    for body, headers, expected_status in ((bytes(9 << 20), {}, 413), (b"{}", {"X-Large": "x" * 40_000}, 431),
+    for body, headers, expected_status in ((bytes(9 << 20), None, 413), (b"{}", {"X-Large": "x" * 40_000}, 431),
                                            (b"{}", {"Content-Length": "two"}, 400)):
         response = cluster.admin.send("POST", "/v2.0/networks", body, headers)
         assert response.status == expected_status and response.body["NeutronError"]["message"]

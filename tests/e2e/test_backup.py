@@ -127,6 +127,7 @@ def test_up_names_retired_hosts_that_only_the_backup_knew(start_cluster: Callabl
     result = cluster.run_command("up", check=False)
     assert result.returncode == 1 and "host-1" in result.stderr
     cluster.run_command("port", "migrate", vm.id, "host-0")
+    cluster.run_command("host", "remove", "host-1")
     cluster.start()
 
 

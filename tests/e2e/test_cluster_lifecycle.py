@@ -130,13 +130,16 @@ def test_edited_settings_survive_restart_and_up(start_cluster: Callable[..., Clu
     edit_configs(cluster, "relay", lambda config: config.update(log_level="debug"))
     (cluster.directory / "nodes/switch-1/config.generated.json").unlink()  # As in a directory of version 0.1.0.
     cluster.run_command("node", "restart", "--role", "switch")
-    assert "keeps its edited log_level" in cluster.run_command(
+    cluster.start()
+    assert read_config("relay-0")["log_level"] == "debug"
+    assert "replaces the edited log_level" in cluster.run_command(
         "up", "--max-connections", 5000, "--log-level", "error").stderr
     for config in map(read_config, ("switch-0", "switch-1")):
         assert (config["switch"]["coalescing_microseconds"], config["switch"]["max_connections"]) == (0, 5000)
         assert config["log_level"] == "error"
-    assert read_config("relay-0")["log_level"] == "debug"
+    assert read_config("relay-0")["log_level"] == "error"
 
-    edit_configs(cluster, "switch", lambda config: config["switch"].update(coalescing=0))
+    config_file = Path(cluster.get_node("switch-0")["config_file"])
+    config_file.write_text(config_file.read_text().replace("coalescing_microseconds", "coalescing"))
     result = cluster.run_command("node", "restart", "switch-0", check=False)
     assert result.returncode == 2 and "coalescing" in result.stderr and cluster.is_healthy("switch-0")

@@ -70,7 +70,7 @@ bool ApplyAnswer(const proto::ControlMessage& message, replication::Position& po
     for (const proto::ScopeDelta& snapshot : message.update().deltas()) state.ApplyDelta(snapshot);
   }
   for (const std::string& bytes : message.log_answer().records()) {
-    const std::optional<replication::SealedRecord> sealed = replication::ParseRecordWithoutRows(bytes);
+    const std::optional<replication::SealedRecord> sealed = replication::ParseRecord(bytes);
     if (!sealed || !sealed->Follows(position)) return false;
     position = sealed->position;
     for (const proto::ScopeDelta& delta : sealed->record.deltas()) state.ApplyDelta(delta);

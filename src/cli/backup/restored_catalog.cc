@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "common/command_error.h"
 #include "common/crypto.h"
 
 namespace epochwall::backup {
@@ -31,6 +32,7 @@ class CatalogBuilder {
                                           shares_numbers ? ", relays and port bindings" : " and relays", fleet_.source,
                                           fleet_.epoch));
       if (fleet_.relays) result_.catalog.LoadRow(MakeKey(RowType::kRelays), fleet_.relays->SerializeAsString());
+      RefuseReusedPortNumbers();
       ReplaceHosts(shares_numbers);
       if (shares_numbers) KeepBindings();
       ResolvePortHosts();
@@ -80,15 +82,25 @@ class CatalogBuilder {
                                         shown.size() < names.size() ? ", ..." : ""));
   }
 
+  // A running VM is attached by its port's number, and would join another network.
+  void RefuseReusedPortNumbers() const {
+    for (const auto& [number, live_port] : fleet_.ports) {
+      const auto saved = ports_.find(number);
+      if (saved == ports_.end() || saved->second.port().network().number() == live_port.network) continue;
+      throw CommandError(
+          ExitCode::kFailure,
+          fmt::format("port_number {} belongs to another port in the backup; delete this cluster's ports first",
+                      number));
+    }
+  }
+
   // As after an earlier restore of another cluster's backup.
   bool HasConflictingNumbers() const {
     const auto is_other_host = [&](const auto& entry) {
       return ids_.contains(entry.first) && ids_.at(entry.first) != entry.second.host_id();
     };
     const auto is_other_port = [&](const auto& entry) {
-      const auto port = ports_.find(entry.first);
-      return port == ports_.end() ? ids_.contains(entry.first)
-                                  : port->second.port().network().number() != entry.second.network;
+      return ids_.contains(entry.first) && !ports_.contains(entry.first);
     };
     return std::ranges::any_of(fleet_.hosts, is_other_host) || std::ranges::any_of(fleet_.ports, is_other_port);
   }

@@ -49,7 +49,7 @@ std::optional<proto::NodeConfig> ReadExistingConfig(const fs::path& path) {
   }
 }
 
-// Version 0.1.0 kept no generated file. These are the settings that cluster.json does not have.
+// The settings that cluster.json does not have. Version 0.1.0 kept no generated file, so there only these are edits.
 proto::NodeConfig RemoveNodeSettings(proto::NodeConfig config) {
   if (config.has_controller()) config.mutable_controller()->clear_checkpoint_log_bytes();
   if (config.has_switch_()) {
@@ -73,15 +73,21 @@ void UpdateConfigFile(const fs::path& config_file, const proto::NodeConfig& gene
   const std::optional<proto::NodeConfig> base = ReadExistingConfig(base_file);
   proto::NodeConfig merged = generated;
   if (current) {
-    FieldMaskUtil::MergeMessageTo(*current, ListDifferences(base.value_or(RemoveNodeSettings(*current)), *current), {},
-                                  &merged);
-  }
-  FieldMask overridden;
-  FieldMaskUtil::Intersect(ListDifferences(base.value_or(generated), generated), ListDifferences(merged, generated),
-                           &overridden);
-  for (const std::string& path : overridden.paths()) {
-    fmt::print(stderr, "warning: {} keeps its edited {}, in place of the cluster's new value\n", config_file.string(),
-               path);
+    const proto::NodeConfig unedited = base.value_or(RemoveNodeSettings(*current));
+    // Such as by `up --etcd-quota-bytes`, which is newer than any edit.
+    const FieldMask changed = ListDifferences(RemoveNodeSettings(unedited), RemoveNodeSettings(generated));
+    const FieldMask edited = ListDifferences(unedited, *current);
+    FieldMask kept;
+    for (const std::string& path : edited.paths()) {
+      if (FieldMaskUtil::IsPathInFieldMask(path, changed)) {
+        fmt::print(stderr, "{}: the cluster's new value replaces the edited {}\n", config_file.string(), path);
+      } else {
+        kept.add_paths(path);
+      }
+    }
+    FieldMaskUtil::MergeOptions options;
+    options.set_replace_repeated_fields(true);
+    FieldMaskUtil::MergeMessageTo(*current, kept, options, &merged);
   }
   WriteIfChanged(config_file, current, merged);
   WriteIfChanged(base_file, base, generated);

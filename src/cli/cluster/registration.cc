@@ -105,7 +105,7 @@ void RegistrationClient::CheckForStrandedPorts() {
   if (host_ids.empty()) return;
   throw CommandError(ExitCode::kFailure,
                      fmt::format("every node is running, but ports are bound to hosts that have no switch: {}. Move "
-                                 "them with `epochwall port migrate`",
+                                 "them with `epochwall port migrate`, then run `epochwall host remove`",
                                  fmt::join(host_ids, ", ")));
 }
 

@@ -7,6 +7,7 @@
 namespace epochwall::etcd {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::Contains;
 using ::testing::HasSubstr;
 using ::testing::Not;

@@ -7,7 +7,8 @@ bool ApplyChange(FleetState& state, uint64_t scope, const proto::Change& change)
   switch (change.kind_case()) {
     case proto::Change::kPutPort: {
       const proto::Port& port = change.put_port();
-      const FleetState::PortBinding binding{port.network(), port.host(), port.binding(), port.udp_address()};
+      const FleetState::PortBinding binding{port.network(), port.host(), port.binding(), port.udp_address(),
+                                            port.previous_hosts().empty() ? 0 : port.previous_hosts(0)};
       return std::exchange(state.ports[port.number()], binding) != binding;
     }
     case proto::Change::kDeletePort:

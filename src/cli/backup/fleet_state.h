@@ -18,6 +18,7 @@ struct FleetState {
     uint64_t host = 0;
     Epoch binding = 0;
     std::string udp_address;
+    uint64_t previous_host = 0;
   };
 
   static FleetState FromCatalog(const api::Catalog& catalog);

@@ -143,6 +143,8 @@ class CatalogBuilder {
       proto::PortResource& port = *saved->second.mutable_port();
       if (port.host().number() != live_port.host) moved_ids.push_back(saved->second.id());
       port.set_udp_address(live_port.udp_address);
+      port.clear_previous_hosts();
+      if (live_port.previous_host != 0) port.add_previous_hosts(live_port.previous_host);
       port.clear_host();
       if (live_port.host != 0) port.mutable_host()->set_id(fleet_.hosts.at(live_port.host).host_id());
     }

@@ -8,14 +8,22 @@ from pathlib import Path
 from .api import ApiClient, read_cluster
 from .checker import check_record
 from .clients import ApiWorkload
-from .local_run import list_vm_links, record_local_run
+from .local_run import list_vm_links, record_local_run, record_vms
 from .plan import Parameters, Plan
 from .policy import wait_for_port_numbers
 from .record import read_record
 from .report import Allowances
-from .vms import Recorder
 
 NAMESPACE_VARIABLE = "EPOCHWALL_AUDIT_IN_NAMESPACE"
+
+
+def resolve_path(path: str) -> Path:
+    return Path(path).resolve(strict=True)
+
+
+def make_parameters(arguments: argparse.Namespace, host_count: int, start_time: float = 0) -> Parameters:
+    return Parameters(arguments.seed, host_count, start_time, arguments.duration, arguments.neighbour_flows,
+                      arguments.neighbour_rate)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -30,14 +38,22 @@ def parse_arguments() -> argparse.Namespace:
     for command in (local, clients, vms):
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--duration", type=float, default=60, help="seconds")
+        command.add_argument("--neighbour-flows", type=int, default=0,
+                             help="UDP flows of another tenant from host 0 to host 1, each with an entry on both")
+        command.add_argument("--neighbour-rate", type=int, default=Parameters.neighbour_packet_rate,
+                             help="its packets per second; a flow expires unless its turn comes within 60 s")
     for command in (clients, vms):
         command.add_argument("--state-dir", type=Path, required=True,
                              help="the operator directory: its cluster.json, ca.pem and secrets/admin.token")
         command.add_argument("--start-time", type=float, required=True, help="Unix time, the same on every machine")
     vms.add_argument("--machine", required=True, help="this machine's name in cluster.json")
     local.add_argument("--program", type=Path, default=Path("build/bin/epochwall"))
-    local.add_argument("--clock-library", type=lambda path: Path(path).resolve(strict=True),
-                       help="build/tests/libaudit_clock_offset.so, to step the nodes' wall clocks")
+    # An upgrade starts all switches with one environment, and so with one clock.
+    variants = local.add_mutually_exclusive_group()
+    variants.add_argument("--clock-library", type=resolve_path,
+                          help="build/tests/libaudit_clock_offset.so, to step the nodes' wall clocks")
+    variants.add_argument("--upgrade-from", type=resolve_path, metavar="PROGRAM",
+                          help="the released `epochwall`, whose cluster is upgraded under load before the faults")
     local.add_argument("--hosts", type=int, default=6)
     for command in (local, check):
         command.add_argument("--clock-error", type=float, default=0, help="seconds between any two machines' clocks")
@@ -58,7 +74,7 @@ def enter_network_namespace() -> None:
 
 def record_deployment(arguments: argparse.Namespace) -> None:
     cluster = read_cluster(arguments.state_dir)
-    plan = Plan(Parameters(arguments.seed, len(list_vm_links(cluster.nodes)), arguments.start_time, arguments.duration))
+    plan = Plan(make_parameters(arguments, len(list_vm_links(cluster.nodes)), arguments.start_time))
     if arguments.command == "clients":
         ApiWorkload(cluster, plan, arguments.directory).run()
     elif vm_links := list_vm_links([node for node in cluster.nodes if node["machine"] == arguments.machine]):
@@ -66,7 +82,7 @@ def record_deployment(arguments: argparse.Namespace) -> None:
         cache = arguments.directory / f"ports-{plan.name}.json"
         if not cache.exists():
             cache.write_text(json.dumps(wait_for_port_numbers(ApiClient(cluster), plan)))
-        Recorder(plan, vm_links, json.loads(cache.read_text())).run(arguments.directory)
+        record_vms(plan, vm_links, json.loads(cache.read_text()), arguments.directory)
     else:
         print(f"No switch runs on machine {arguments.machine!r}.")
 
@@ -79,8 +95,8 @@ def main() -> int:
         return 0
     if arguments.command == "local":
         enter_network_namespace()
-        record_local_run(arguments.program.resolve(), arguments.directory.resolve(), arguments.seed, arguments.hosts,
-                         arguments.duration, arguments.clock_library)
+        record_local_run(arguments.program.resolve(), arguments.directory.resolve(),
+                         make_parameters(arguments, arguments.hosts), arguments.clock_library, arguments.upgrade_from)
     allowances = Allowances(arguments.clock_error, arguments.recovery_limit, arguments.failover_limit)
     report = check_record(read_record(arguments.directory), allowances)
     print(report.format_text())

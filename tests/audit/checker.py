@@ -3,7 +3,7 @@ from .api_checks import ApiChecker
 from .failure_table import FailureTable
 from .record import Record
 from .report import Allowances, Report
-from .traffic_checks import check_traffic
+from .traffic_checks import MUST_ARRIVE, MUST_DROP, check_traffic
 
 
 def check_completeness(record: Record, report: Report) -> None:
@@ -12,9 +12,9 @@ def check_completeness(record: Record, report: Report) -> None:
     recorded_hosts = {host for log in record.packet_logs for host in log.hosts}
     if missing_hosts := set(range(record.plan.parameters.host_count)) - recorded_hosts:
         report.add_violation("record_incomplete", end_time, f"hosts {sorted(missing_hosts)} have no packet log")
-    for name in ("packets that had to arrive", "packets that had to be dropped", "API calls, edit", "API calls, read"):
-        if not report.counts[name]:
-            report.add_violation("record_incomplete", end_time, f"no {name}")
+    for name in (MUST_ARRIVE, MUST_DROP, "API calls, edit", "API calls, read", "API calls, hosts"):
+        if not report.counts[name] + report.packet_classes[name]:
+            report.add_violation("record_incomplete", end_time, f"the count of {name!r} is 0")
     for log in record.packet_logs:
         if log.overflow_count:
             report.add_violation("record_incomplete", end_time, f"a VM socket of hosts {log.hosts} overflowed")
@@ -27,8 +27,11 @@ def check_record(record: Record, allowances: Allowances) -> Report:
     for fault in sorted(record.faults, key=lambda fault: fault.start):
         report.notes.append(f"fault from {report.format_time(fault.start)} to {report.format_time(fault.end)} s: "
                             f"{fault.kind} {' '.join(fault.nodes)}")
+    report.counts["entries in the largest table"] = max(
+        (call["response"]["max_connection_count"] for call in record.calls
+         if call["type"] == "hosts" and call["status"] == 200), default=0)
     table = FailureTable(record, allowances)
     ApiChecker(record, table, allowances, report).check()
-    check_traffic(record, table, allowances, report)
+    check_traffic(record, table, report)
     check_completeness(record, report)
     return report

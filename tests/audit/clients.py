@@ -19,6 +19,8 @@ WRITER_COUNT = 4
 READER_COUNT = 3
 CALL_INTERVAL = 0.04
 REPLAYED_WRITE_COUNT = 300
+HOST_POLL_INTERVAL = 0.2
+LONG_DENIAL_MARGIN = 8  # Seconds before and after it.
 
 
 class ApiWorkload:
@@ -39,10 +41,11 @@ class ApiWorkload:
     def run(self) -> None:
         gates = {pair.gate: pair for pair in self._plan.pairs if pair.mechanism is not Mechanism.NONE}
         time.sleep(max(0.0, self._plan.parameters.start_time - time.time()))
-        with ThreadPoolExecutor(len(gates) + WRITER_COUNT + READER_COUNT) as executor:
+        with ThreadPoolExecutor(len(gates) + WRITER_COUNT + READER_COUNT + 1) as executor:
             futures = [executor.submit(self._edit_gate, pair) for pair in gates.values()]
             futures += [executor.submit(self._write_register, writer) for writer in range(WRITER_COUNT)]
             futures += [executor.submit(self._read_registers) for _ in range(READER_COUNT)]
+            futures.append(executor.submit(self._poll_hosts))
         for future in futures:
             future.result()
         self._read_histories()
@@ -67,7 +70,11 @@ class ApiWorkload:
                               Mechanism.REPLACEMENT: (0, self._plan.parameters.duration)}.get(pair.mechanism, (0, 9))
         self._sleep_within_run(WARM_UP_SECONDS)
         for version in (1,) if pair.mechanism is Mechanism.REPLACEMENT else itertools.count(1):
-            if not self._sleep_within_run(generator.uniform(min_hold, max_hold)):
+            hold_seconds = generator.uniform(min_hold, max_hold)
+            if pair.mechanism is Mechanism.LONG_DENIAL:
+                hold_seconds = (self._plan.end_time - time.time() - LONG_DENIAL_MARGIN if version == 2
+                                else LONG_DENIAL_MARGIN)
+            if not self._sleep_within_run(hold_seconds):
                 return
             operations, state = make_edit(self._plan, pair, version)
             call = client.call("POST", "/v1/transactions", {"operations": operations}, token,
@@ -118,6 +125,16 @@ class ApiWorkload:
                 path = f"/v2.0/security-groups/{self._plan.make_id('register', tenant)}?fields=description&fields=epoch"
                 self._write_call("read", client.call("GET", path, token=self._projects[tenant]["token"]), tenant=tenant,
                                  setup_epoch=self._projects[tenant]["setup_epoch"])
+
+    def _poll_hosts(self) -> None:
+        client = ApiClient(self._cluster)
+        while self._sleep_within_run(HOST_POLL_INTERVAL):
+            call = client.call("GET", "/v1/hosts")
+            if call["status"] == 200:
+                hosts = call["response"]["hosts"]  # Version 0.1.0 lists no holders.
+                call["response"] = {"holders": {host["host_id"]: host.get("holders", []) for host in hosts},
+                                    "max_connection_count": max(host["connection_count"] or 0 for host in hosts)}
+            self._write_call("hosts", call)
 
     def _read_histories(self) -> None:
         client = ApiClient(self._cluster)

@@ -2,15 +2,12 @@
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from .record import Fault, Record
+from .record import Fault, Record, parse_host_id
 from .report import Allowances
 
+INFINITY = float("inf")
 ENFORCEMENT_DEADLINE = 2
 QUEUE_SECONDS = 0.5  # A packet sent this long before a fault or an edit may still be in a queue.
-BACKUP_DELAY = 0.2  # "About 100 ms".
-RESTORE_SECONDS = 1
-MAX_START_SECONDS = 0.5  # Between a switch's first message and the recorded end of its fault, in either order.
-LARGE_FLEET_HOST_COUNT = 100
 STATE_LOSS_KINDS = ("wipe", "old_files", "corrupt_files", "power_loss")
 RESTART_KINDS = ("kill", *STATE_LOSS_KINDS)
 FILTER_KINDS = ("cut_off", "isolate")
@@ -24,18 +21,35 @@ class Window(NamedTuple):
     cause: str
 
 
+class Outage(NamedTuple):
+    """A fault of one switch. A wipe lasts until the switch can reach a working relay."""
+    start: float
+    end: float
+    slack: float
+    host: int
+    kind: str
+
+    @property
+    def is_wipe(self) -> bool:
+        return self.kind in STATE_LOSS_KINDS
+
+    @property
+    def is_cut_off(self) -> bool:
+        return self.kind == "cut_off"
+
+
 class FailureTable:
     def __init__(self, record: Record, allowances: Allowances) -> None:
         self._faults = [fault for fault in record.faults if fault.kind != CLOCK_STEP]
         self._allowances = allowances
-        self._backup_count = 3 if record.plan.parameters.host_count >= LARGE_FLEET_HOST_COUNT else 2
+        self.clock_error = allowances.clock_error
         self._nodes = {node["name"]: node for node in record.nodes}
         self._host_faults: dict[int, list[Fault]] = {host: [] for host in range(record.plan.parameters.host_count)}
         for fault in self._faults:
             if fault.kind not in KINDS:
                 raise ValueError(f"fault kind {fault.kind!r} is not one of {KINDS}")
             for name in self._list_targets(fault, "switch"):
-                self._host_faults[int(self._nodes[name]["host_id"].removeprefix("host-"))].append(fault)
+                self._host_faults[parse_host_id(self._nodes[name]["host_id"])].append(fault)
         self.control_faults = [fault for fault in self._faults
                                if self._list_targets(fault, "etcd", "controller", "relay")]
         self._down_windows = {role: self._list_down_windows(role) for role in ("etcd", "controller")}
@@ -44,8 +58,11 @@ class FailureTable:
         self.edit_outages = self._find_windows(
             lambda time: self._is_store_down(time) or not self._has_majority("relay", time), "edit outage")
         self._lease_outages = self._find_windows(self._is_lease_outage, "lease outage")
+        self.outages = {host: sorted(
+            Outage(fault.start, self.get_contact_time(host, fault.end) if fault.kind in STATE_LOSS_KINDS else fault.end,
+                   fault.slack, host, fault.kind) for fault in faults) for host, faults in self._host_faults.items()}
 
-    def covers(self, window: Window | Fault, start: float, end: float) -> bool:
+    def covers(self, window: Window | Fault | Outage, start: float, end: float) -> bool:
         """Returns whether `window`, with the allowances around it, overlaps the period from `start` to `end`."""
         error = self._allowances.clock_error
         return (window.start - QUEUE_SECONDS - error <= end
@@ -53,15 +70,8 @@ class FailureTable:
 
     def list_down_windows(self, hosts: Iterable[int]) -> list[Window]:
         """Returns the periods in which a connection between `hosts` may lose packets."""
-        windows = list(self._lease_outages)
-        for fault in self._list_host_faults(hosts):
-            if fault.kind != "cut_off":
-                windows.append(Window(fault.start, fault.end, f"switch {fault.kind}"))
-            if fault.kind in STATE_LOSS_KINDS:
-                # The switch resumes "once it has reached a relay and its backups".
-                windows += [Window(fault.start, other.end, "switch state loss with another switch down")
-                            for other in self._list_concurrent_switch_faults(fault) if other.end > fault.end]
-        return windows
+        return self._lease_outages + [Window(outage.start, outage.end, f"switch {outage.kind}")
+                                      for host in hosts for outage in self.outages[host] if not outage.is_cut_off]
 
     def list_cut_off_windows(self, host: int) -> list[Window]:
         return [Window(fault.start, fault.end, "switch cut_off") for fault in self._host_faults[host]
@@ -78,52 +88,22 @@ class FailureTable:
         windows = self.list_down_windows([host]) + self.list_cut_off_windows(host)
         return any(self.covers(window, start, end) for window in windows)
 
-    def is_restore_delayed(self, hosts: set[int], open_time: float, time: float) -> bool:
-        """Returns whether, at `time`, each of `hosts` may still wait for the backup of a connection that it has lost.
+    def get_contact_time(self, host: int, time: float) -> float:
+        """Returns the first time from `time` on at which `host` can reach a working relay."""
+        return self._skip_windows([*self._host_faults[host], *self._lease_outages], time)
 
-        That needs a fault of another switch since the restart. The record does not show which switches hold the
-        backups, so any switch outside `hosts` counts.
-        """
-        error = self._allowances.clock_error
-        holder_faults = [fault for fault in self._list_host_faults(self._host_faults.keys() - hosts)
-                         if fault.kind != "cut_off" and fault.start - error < time]
+    def get_commit_time(self, time: float) -> float:
+        """Returns the first time from `time` on at which an edit can commit."""
+        return self._skip_windows(self.edit_outages, time)
 
-        def is_delayed(fault: Fault) -> bool:
-            earliest_restart_time = fault.end - fault.slack - MAX_START_SECONDS
-            return (fault.kind in STATE_LOSS_KINDS and open_time - error < fault.end
-                    and fault.start < time < fault.end + RESTORE_SECONDS + error
-                    and any(other.end > earliest_restart_time for other in holder_faults))
-
-        return all(any(map(is_delayed, self._host_faults[host])) for host in hosts)
-
-    def get_copy_loss_time(self, hosts: set[int], open_time: float) -> float:
-        """Returns when a connection between `hosts` may first have lost every copy, or infinity."""
-        loss_times = [float("inf")]
-        for fault in self._list_host_faults(hosts):
-            if fault.kind not in STATE_LOSS_KINDS or fault.end < open_time:
-                continue
-            concurrent = self._list_concurrent_switch_faults(fault)
-            if not all(any(other.kind in STATE_LOSS_KINDS and other in concurrent for other in self._host_faults[host])
-                       for host in hosts):
-                continue
-            is_unreplicated = open_time + BACKUP_DELAY + self._allowances.clock_error > fault.start
-            if is_unreplicated or self._count_failure_domains(concurrent) > self._backup_count:
-                loss_times.append(fault.start)
-        return min(loss_times)
+    def _skip_windows(self, windows: Iterable[Window | Fault], time: float) -> float:
+        for window in sorted(windows, key=lambda window: window.start):
+            if self.covers(window, time, time):
+                time = max(time, window.end)
+        return time
 
     def _list_targets(self, fault: Fault, *roles: str) -> list[str]:
         return [name for name in fault.nodes if self._nodes[name]["role"] in roles]
-
-    def _list_host_faults(self, hosts: Iterable[int]) -> list[Fault]:
-        return [fault for host in hosts for fault in self._host_faults[host]]
-
-    def _list_concurrent_switch_faults(self, fault: Fault) -> list[Fault]:
-        return [other for other in self._faults if other.kind != "cut_off" and self._list_targets(other, "switch")
-                and self.covers(fault, other.start, other.end + self._allowances.recovery_limit)]
-
-    def _count_failure_domains(self, faults: list[Fault]) -> int:
-        key = "machine" if len({node["machine"] for node in self._nodes.values()}) > 1 else "name"
-        return len({self._nodes[name][key] for fault in faults for name in self._list_targets(fault, "switch")})
 
     def _list_down_windows(self, role: str) -> list[Window]:
         """Returns when each node of `role`, named by `cause`, counts as down."""
@@ -146,7 +126,7 @@ class FailureTable:
         return sum(node["role"] == role for node in self._nodes.values()) - len(down)
 
     def _has_majority(self, role: str, time: float) -> bool:
-        return 2 * self._count_up(role, time) > self._count_up(role, float("-inf"))
+        return 2 * self._count_up(role, time) > self._count_up(role, -INFINITY)
 
     def _is_store_down(self, time: float) -> bool:
         return not self._has_majority("etcd", time) or not self._count_up("controller", time)

@@ -12,13 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .failure_table import CLOCK_STEP, STATE_LOSS_KINDS
-from .plan import Plan
+from .plan import BURST_SECONDS, Plan
 from .record import Fault, Json
 
 # In a round of independent faults: see docs/runbook.md.
-MAX_STATE_LOSSES = {"switch": 2, "etcd": 1, "relay": 3, "controller": 3}
-QUIET_SECONDS = 5
-FINAL_PHASE_SECONDS = 30
+MAX_STATE_LOSSES = {"switch": 3, "etcd": 1, "relay": 3, "controller": 3}
+MIN_QUIET_SECONDS = 4
 MAX_START_SPREAD = 2
 DURATIONS = (0.1, 1, 2.5, 4, 7)
 CORRUPT_BYTE_COUNTS = (1, 30, 1000)
@@ -28,7 +27,7 @@ FIRST_ETCD_GROUP_ID = 61000
 
 
 def draw_round(nodes: list[Json], plan: Plan, generator: random.Random) -> list[tuple[str, list[str]]]:
-    """Returns the kinds and nodes of faults that overlap in time. No node has two of them."""
+    """Returns the kinds and nodes of faults that overlap in time."""
     def list_names(*roles: str) -> list[str]:
         return [node["name"] for node in nodes if node["role"] in roles]
 
@@ -37,10 +36,21 @@ def draw_round(nodes: list[Json], plan: Plan, generator: random.Random) -> list[
         # Both ends of a pair, with more weight on those that have a bulk transfer.
         pair = generator.choice(plan.pairs + 3 * [flow.pair for flow in plan.flows if flow.is_bulk])
         host_ids = {f"host-{generator.choice(vm.hosts)}" for vm in pair.vms}
-        kinds = generator.choice((["wipe", "wipe"], ["old_files", "old_files"], ["wipe", "old_files"]))
+        kinds = generator.choice((["wipe"], ["wipe", "wipe"], ["wipe", "kill"], ["wipe", "old_files"]))
         return list(zip(kinds, ([node["name"]] for node in nodes
                                 if node["role"] == "switch" and node["host_id"] in host_ids)))
-    if draw < 0.55:
+    if draw < 0.45:
+        first, second, third = ([name] for name in generator.sample(list_names("switch"), 3))
+        silence = generator.choice(("kill", "pause", "isolate"))
+        return generator.choice([
+            [("wipe", first + second + third)],
+            [("wipe", first), (silence, second)],
+            [("wipe", first), (silence, second + third)],
+            [("wipe", first), (silence, second), ("kill", list_names("controller"))],
+            [("wipe", first), (silence, generator.sample(list_names("relay"), 2))],
+            [(generator.choice(("wipe", "kill")), first), ("cut_off", first)],
+        ])
+    if draw < 0.7:
         two_switches = generator.sample(list_names("switch"), 2)
         two_relay_fault = (generator.choice(("kill", "pause", "isolate")), generator.sample(list_names("relay"), 2))
         return generator.choice([
@@ -78,6 +88,10 @@ def corrupt_files(directory: Path, generator: random.Random) -> None:
                 os.pwrite(file.fileno(), bytes([content[offset] ^ 1 << generator.randrange(8)]), offset)
 
 
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0.0, unix_time - time.time()))
+
+
 def can_change_group() -> bool:
     """Returns False in a user namespace that maps a single group ID."""
     mappings = Path("/proc/self/gid_map").read_text().splitlines()
@@ -104,25 +118,42 @@ class FaultInjector:
     def run(self, plan: Plan) -> list[Fault]:
         generator = random.Random(f"{plan.parameters.seed}/faults")
         faults: list[Fault] = []
-        time.sleep(max(0.0, plan.parameters.start_time - time.time()))
-        while time.time() + 2 * QUIET_SECONDS + max(DURATIONS) < plan.end_time:
+        round_times = [start for start in plan.burst_times
+                       if start + MAX_START_SPREAD + max(DURATIONS) + MIN_QUIET_SECONDS < plan.end_time]
+        for round_time in round_times:
             drawn = draw_round(list(self._nodes.values()), plan, generator)
-            if plan.end_time - time.time() < FINAL_PHASE_SECONDS and generator.random() < 0.5:
-                # Only out-of-date copies remain. P3 still holds, but P2 ends for open connections, so this comes last.
-                drawn = [("old_files", [name for name, node in self._nodes.items() if node["role"] == "switch"])]
+            if round_time == round_times[-1] and generator.random() < 0.25:
+                # No copy remains. P2 ends for open connections, so this comes last.
+                drawn = [("wipe", self._list_names("switch"))]
             stepped_names = [name for name, node in self._nodes.items()
                              if node["role"] in ("controller", "relay", "switch") and generator.random() < 0.4]
             offsets = {name: generator.choice(CLOCK_OFFSETS) for name in stepped_names}
+            spread = generator.choice((BURST_SECONDS, BURST_SECONDS, MAX_START_SPREAD))
+            schedule = [(kind, names, round_time + generator.uniform(BURST_SECONDS / 4, spread),
+                         generator.choice(DURATIONS)) for kind, names in drawn]
+            step_time = round_time + generator.uniform(-MIN_QUIET_SECONDS, MAX_START_SPREAD)
+            if time.time() + MIN_QUIET_SECONDS > round_time:
+                continue
             with ThreadPoolExecutor(len(drawn)) as executor:
-                futures = [executor.submit(self._inject, kind, names,
-                                           QUIET_SECONDS + generator.uniform(0, MAX_START_SPREAD),
-                                           generator.choice(DURATIONS))
-                           for kind, names in drawn]
-                time.sleep(generator.uniform(0, QUIET_SECONDS + MAX_START_SPREAD))
+                futures = [executor.submit(self._inject, *fault) for fault in schedule]
+                sleep_until(step_time)
                 if self._clock_library:
                     faults.append(self._step_clocks(offsets))
             faults += [future.result() for future in futures]
         return faults
+
+    def upgrade_nodes(self, program: Path, plan: Plan) -> list[Fault]:
+        """Follows CHANGELOG.md. The switches restart during a burst of opens."""
+        def restart_nodes(names: list[str]) -> Fault:
+            start = time.time()
+            self._run_node_command(names[0], "restart", *names, "--batch-size", str(len(names)))
+            return Fault("kill", names, start, time.time())
+
+        self._program = program
+        sleep_until(plan.burst_times[0])
+        faults = [restart_nodes([name]) for role in ("etcd", "relay", "controller") for name in self._list_names(role)]
+        sleep_until(next((start for start in plan.burst_times if start > time.time()), 0))
+        return [*faults, restart_nodes(self._list_names("switch"))]
 
     def list_exited_nodes(self) -> list[str]:
         def is_running(name: str) -> bool:
@@ -131,13 +162,16 @@ class FaultInjector:
 
         return [name for name in self._nodes if not is_running(name)]
 
-    def _inject(self, kind: str, names: list[str], delay: float, duration: float) -> Fault:
+    def _list_names(self, role: str) -> list[str]:
+        return [name for name, node in self._nodes.items() if node["role"] == role]
+
+    def _inject(self, kind: str, names: list[str], start_time: float, duration: float) -> Fault:
         if kind == "old_files":
             for name in names:
                 directory = self._nodes[name]["state_dir"]
                 # Files may vanish during the copy, as they may under any backup tool.
                 subprocess.run(["cp", "-aL", "--sparse=always", directory, directory + ".old"], check=False)
-        time.sleep(delay)
+        sleep_until(start_time)
         if kind in ("isolate", "cut_off"):
             return self._filter_packets(kind, names, duration)
         start = time.time()
@@ -160,14 +194,18 @@ class FaultInjector:
                 file.write(struct.pack("q", offset * 10**9))
         return Fault(CLOCK_STEP, [f"{name}{offset:+}s" for name, offset in offsets.items()], start, time.time())
 
-    def _start_node(self, name: str) -> None:
+    def _start_node(self, name: str, kind: str) -> None:
+        must_rejoin = self._nodes[name]["role"] == "etcd" and kind in STATE_LOSS_KINDS
+        self._run_node_command(name, "start", name, *["--no-wait"] * must_rejoin)
+
+    def _run_node_command(self, name: str, *arguments: str) -> None:
+        """The nodes that it starts get the clock file and group ID of `name`."""
         environment = dict(os.environ)
         if self._clock_library:
             environment |= {"LD_PRELOAD": str(self._clock_library),
                             "EPOCHWALL_AUDIT_CLOCK_FILE": str(self._get_clock_file(name))}
-        options = ["--no-wait"] if self._nodes[name]["role"] == "etcd" else []
-        subprocess.run([self._program, "node", "start", name, *options, "--state-dir", self._state_directory],
-                       check=True, stdout=subprocess.DEVNULL, env=environment, group=self._group_ids.get(name))
+        subprocess.run([self._program, "node", *arguments, "--state-dir", self._state_directory], check=True,
+                       stdout=subprocess.DEVNULL, env=environment, group=self._group_ids.get(name))
 
     def _read_pid(self, name: str) -> int:
         return int(Path(self._nodes[name]["pid_file"]).read_text().split()[0])
@@ -194,7 +232,7 @@ class FaultInjector:
                 shutil.rmtree(directory)
                 os.mkdir(directory, 0o700)
         with ThreadPoolExecutor(len(names)) as executor:
-            list(executor.map(self._start_node, names))
+            list(executor.map(self._start_node, names, [kind] * len(names)))
 
     def _filter_packets(self, kind: str, names: list[str], duration: float) -> Fault:
         """API clients and VMs still reach the nodes, so that stale answers and deliveries would be seen."""

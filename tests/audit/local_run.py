@@ -11,8 +11,10 @@ from pathlib import Path
 from .api import read_cluster
 from .clients import ApiWorkload
 from .faults import FaultInjector
+from .neighbour import run_neighbour
 from .plan import Parameters, Plan
-from .record import Fault, Json
+from .record import Fault, Json, parse_host_id
+from .scheduling_log import log_scheduling
 from .vms import Recorder
 
 SETUP_SECONDS = 5
@@ -23,37 +25,50 @@ def list_vm_links(nodes: list[Json]) -> dict[int, tuple[str, int]]:
     for node in nodes:
         if node["role"] == "switch":
             address, port = node["vm_link"].split(":")
-            links[int(node["host_id"].removeprefix("host-"))] = (address, int(port))
+            links[parse_host_id(node["host_id"])] = (address, int(port))
     return links
 
 
-def record_local_run(program: Path, output_directory: Path, seed: int, host_count: int, duration: float,
-                     clock_library: Path | None) -> None:
+def record_vms(plan: Plan, vm_links: dict[int, tuple[str, int]], port_numbers: dict[str, int],
+               output_directory: Path) -> None:
+    if plan.parameters.neighbour_flow_count:
+        multiprocessing.Process(target=run_neighbour, args=(plan, vm_links, port_numbers), daemon=True).start()
+    Recorder(plan, vm_links, port_numbers).run(output_directory)
+
+
+def record_local_run(program: Path, output_directory: Path, parameters: Parameters, clock_library: Path | None,
+                     released_program: Path | None) -> None:
     """Must run in a private network namespace. Leaves the record and the nodes' logs in `output_directory`."""
     state_directory = output_directory / "cluster"
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    up_command = [str(program), "up", "--state-dir", str(state_directory), "--hosts", str(host_count)]
+    first_program = released_program or program
+    up_command = [str(first_program), "up", "--state-dir", str(state_directory), "--hosts", str(parameters.host_count)]
     try:
         subprocess.run(up_command, check=True, stdout=subprocess.DEVNULL)
         cluster = read_cluster(state_directory)
-        injector = FaultInjector(program, state_directory, cluster.nodes, clock_library)
+        injector = FaultInjector(first_program, state_directory, cluster.nodes, clock_library)
         injector.prepare_nodes()
         subprocess.run(up_command, check=True, stdout=subprocess.DEVNULL)  # Waits until all are healthy.
-        plan = Plan(Parameters(seed, host_count, time.time() + SETUP_SECONDS, duration))
+        plan = Plan(dataclasses.replace(parameters, start_time=time.time() + SETUP_SECONDS,
+                                        is_upgrade=bool(released_program)))
         workload = ApiWorkload(cluster, plan, output_directory)
-        recorder = Recorder(plan, list_vm_links(cluster.nodes), workload.port_numbers)
-        recorder_process = multiprocessing.Process(target=recorder.run, args=(output_directory,), daemon=True)
+        recorder_process = multiprocessing.Process(
+            target=record_vms, args=(plan, list_vm_links(cluster.nodes), workload.port_numbers, output_directory))
         recorder_process.start()
-        with ThreadPoolExecutor(1) as executor:
+        with ThreadPoolExecutor(2) as executor:
             clients = executor.submit(workload.run)
-            faults = injector.run(plan)
+            executor.submit(log_scheduling, cluster.nodes, plan.parameters.start_time, plan.end_time,
+                            output_directory / "scheduling.csv")
+            faults = injector.upgrade_nodes(program, plan) if released_program else []
+            faults += injector.run(plan)
             (output_directory / "faults.json").write_text(format_faults(faults))
             clients.result()
         recorder_process.join()
         if exited_nodes := injector.list_exited_nodes():
             raise RuntimeError(f"nodes {exited_nodes} exited by themselves: see {output_directory / 'logs'}")
     finally:
-        subprocess.run([program, "down", "--state-dir", state_directory], check=False, stdout=subprocess.DEVNULL)
+        subprocess.run([program, "down", "--drop-connections", "--state-dir", state_directory], check=False,
+                       stdout=subprocess.DEVNULL)
         shutil.move(state_directory / "logs", output_directory / "logs")
         shutil.rmtree(state_directory)
 

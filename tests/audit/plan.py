@@ -16,6 +16,11 @@ FORBIDDEN_PORT = 9
 SHARED_GATE = -1
 TENANT_HOST_COUNT = 8
 FIRST_LINK_PORT = 13000
+NEIGHBOUR_ADDRESSES = ("10.0.1.2", "10.0.1.3")  # By host.
+FIRST_BURST_OFFSET = 6
+BURST_INTERVAL = 14
+BURST_SECONDS = 0.06
+LONG_IDLE_INTERVALS = {UDP: 170, TCP: 200}  # Just within the timeout of a replied UDP flow, and past it.
 REUSED_CLIENT_PORTS = range(19000, 19002)
 COLLIDING_CLIENT_PORTS = range(19100, 19106)
 REUSE_GAP = 0.8  # Seconds from the end of a connection to the next one on its tuple.
@@ -38,6 +43,7 @@ class Mechanism(enum.Enum):
     MIGRATION = enum.auto()
     MIGRATION_AND_RULE = enum.auto()  # Migrations alternate with edits of the allow rule.
     REPLACEMENT = enum.auto()  # The server's port is deleted, and a port that allows nothing takes its address.
+    LONG_DENIAL = enum.auto()  # The allow rule is absent for nearly the whole run.
     NONE = enum.auto()
 
 
@@ -58,6 +64,9 @@ class Parameters:
     host_count: int
     start_time: float
     duration: float
+    neighbour_flow_count: int = 0
+    neighbour_packet_rate: int = 50_000
+    is_upgrade: bool = False
     packet_interval: float = 0.2
 
 
@@ -104,8 +113,8 @@ class Flow:
     ending: Ending = Ending.SILENCE
     # How far each side's sequence number advances with a segment. A bulk transfer sends only a sample of its segments.
     strides: tuple[int, int] = (SEGMENT_BYTES, SEGMENT_BYTES)
-    initial_sequences: tuple[int, ...] = ()  # By side, if they are chosen so that the predecessor's copies match.
-    is_exact_collision: bool = False  # Both are near the predecessor's.
+    initial_sequences: tuple[int, ...] = ()  # By side, if they are chosen to be near the predecessor's.
+    stray_target: int | None = None  # If set, the flow is only unanswered SYNs on the tuple of the flow of this index.
 
     @property
     def collides(self) -> bool:
@@ -124,12 +133,19 @@ def get_link_address(host: int) -> tuple[str, int]:
     return "127.0.0.1", FIRST_LINK_PORT + host
 
 
+def get_neighbour_link_address(host: int) -> tuple[str, int]:
+    return get_link_address(-1 - host)
+
+
 class Plan:
     def __init__(self, parameters: Parameters) -> None:
         self.parameters = parameters
         self.end_time = parameters.start_time + parameters.duration
         self.name = f"audit-{parameters.seed}-{parameters.start_time:.0f}"
         self.tenant_count = max(4, parameters.host_count // 3)
+        # Every pair opens connections for BURST_SECONDS from each of these times, at which faults can be aimed.
+        self.burst_times = [parameters.start_time + offset
+                            for offset in range(FIRST_BURST_OFFSET, int(parameters.duration) - 1, BURST_INTERVAL)]
         self.pairs: list[Pair] = []
         self.flows: list[Flow] = []
         generator = random.Random(parameters.seed)
@@ -139,8 +155,7 @@ class Plan:
         for pair in self.pairs:
             for client_port in REUSED_CLIENT_PORTS:
                 self._add_reused_tuple(pair, client_port, generator)
-            if pair.mechanism is not Mechanism.MIGRATION_AND_RULE:
-                self._add_flows(pair, generator)
+            self._add_flows(pair, generator)
         for pair in self.pairs:
             # Only these pairs have a verdict that depends on the direction, while either side can open a connection.
             if pair.allows_opposite_direction and pair.mechanism in TOGGLED_MECHANISMS:
@@ -164,7 +179,7 @@ class Plan:
                 Vm(self.make_id("port", index, side),
                    f"fd00::{number}:{side + 2}" if is_ipv6 else f"10.0.{number}.{side + 2}", vm_hosts)
                 for side, vm_hosts in enumerate((client_hosts, server_hosts)))
-            allows_opposite_direction = (mechanism is Mechanism.MIGRATION_AND_RULE
+            allows_opposite_direction = (mechanism in (Mechanism.MIGRATION_AND_RULE, Mechanism.LONG_DENIAL)
                                          or (mechanism is not Mechanism.MIGRATION and generator.random() < 0.5))
             self.pairs.append(Pair(index, tenant, mechanism, (client, server), allows_opposite_direction))
 
@@ -177,20 +192,17 @@ class Plan:
             start_time = end_time + REUSE_GAP
 
     def _add_colliding_tuple(self, pair: Pair, client_port: int, generator: random.Random) -> None:
-        """Adds a series of TCP connections in alternating directions, each of which matches its predecessor's copy."""
+        """Adds a series of TCP connections in alternating directions, each near its predecessor's sequence numbers."""
         start_time = self.parameters.start_time + generator.random()
         initiator = generator.choice((CLIENT, SERVER))
         sequences = (generator.getrandbits(32), generator.getrandbits(32))
-        is_exact = False
         while (end_time := start_time + generator.uniform(4, 16)) < self.end_time:
             self.flows.append(Flow(len(self.flows), pair, TCP, client_port, SERVICE_PORT, start_time, end_time, 0,
-                                   initiator, generator.choice(list(Ending)), initial_sequences=sequences,
-                                   is_exact_collision=is_exact))
+                                   initiator, generator.choice(list(Ending)), initial_sequences=sequences))
             # Linux advances both numbers by one clock, so both can be near.
             client_range, server_range = generator.sample((NEAR_DISTANCES, NEAR_DISTANCES, FAR_DISTANCES), 2)
             sequences = ((sequences[CLIENT] + generator.randrange(*client_range)) & SEQUENCE_MASK,
                          (sequences[SERVER] + generator.randrange(*server_range)) & SEQUENCE_MASK)
-            is_exact = client_range == server_range
             initiator = 1 - initiator
             start_time = end_time + REUSE_GAP
 
@@ -207,8 +219,18 @@ class Plan:
         duration = self.parameters.duration
         for protocol in (TCP, UDP, ICMP):
             add_flow(protocol, generator.random(), duration)
-        if pair.mechanism is Mechanism.MIGRATION:
-            return
+        for protocol, idle_interval in LONG_IDLE_INTERVALS.items():
+            add_flow(protocol, generator.random(), duration, idle_interval)
+        for burst_time in self.burst_times:
+            for protocol in (TCP, TCP, UDP, UDP):
+                add_flow(protocol, burst_time - self.parameters.start_time + generator.uniform(0, BURST_SECONDS),
+                         lifetime=2 * BURST_INTERVAL, idle_interval=generator.uniform(1, 4))
+            stray_time = burst_time - generator.uniform(0, 3)
+            stray = Flow(len(self.flows), pair, TCP, self.flows[first_flow].client_port, SERVICE_PORT, stray_time,
+                         stray_time + 0.3, 0, generator.choice((CLIENT, SERVER, SERVER)), stray_target=first_flow)
+            # In version 0.1.0 a stray SYN and a migration reverse a connection, and the upgrade imports the result.
+            if not (self.parameters.is_upgrade and pair.migrates):
+                self.flows.append(stray)
         if pair.mechanism is Mechanism.NONE:
             add_flow(TCP, generator.random(), duration,
                      strides=generator.choice(((BULK_STRIDE, 0), (0, BULK_STRIDE), (BULK_STRIDE, BULK_STRIDE))))

@@ -2,7 +2,8 @@
 import time
 
 from .api import ApiClient
-from .plan import CLIENT, FORBIDDEN_PORT, SERVER, Mechanism, Pair, Plan, get_link_address
+from .plan import (CLIENT, FORBIDDEN_PORT, NEIGHBOUR_ADDRESSES, SERVER, Mechanism, Pair, Plan, get_link_address,
+                   get_neighbour_link_address)
 from .record import Json
 
 
@@ -19,8 +20,9 @@ def make_delete(resource: str, resource_id: str) -> Json:
     return {"method": "DELETE", "path": f"/v2.0/{resource.replace('_', '-')}s/{resource_id}"}
 
 
-def make_binding(host: int) -> Json:
-    return {"binding:host_id": f"host-{host}", "binding:profile": {"udp_address": "%s:%d" % get_link_address(host)}}
+def make_binding(host: int, link_address: tuple[str, int] | None = None) -> Json:
+    return {"binding:host_id": f"host-{host}",
+            "binding:profile": {"udp_address": "%s:%d" % (link_address or get_link_address(host))}}
 
 
 def get_prefix(pair: Pair, side: int) -> str:
@@ -75,6 +77,15 @@ def make_pair_operations(plan: Plan, pair: Pair, project_id: str) -> list[Json]:
     return operations
 
 
+def make_neighbour_operations(plan: Plan, project_id: str) -> list[Json]:
+    network_id = plan.make_id("neighbour")
+    return [make_create("network", id=network_id, project_id=project_id),
+            make_create("subnet", network_id=network_id, cidr="10.0.0.0/16", ip_version=4),
+            *(make_create("port", id=plan.make_id("neighbour", host), network_id=network_id, device_owner=plan.name,
+                          fixed_ips=[{"ip_address": address}], **make_binding(host, get_neighbour_link_address(host)))
+              for host, address in enumerate(NEIGHBOUR_ADDRESSES))]
+
+
 def create_policy(client: ApiClient, plan: Plan) -> list[Json]:
     """Creates every tenant with all pairs allowed, and returns the projects once the hosts enforce that."""
     def commit(operations: list[Json], key: str) -> int:
@@ -84,6 +95,10 @@ def create_policy(client: ApiClient, plan: Plan) -> list[Json]:
     shared_gate = next(pair.gate for pair in plan.pairs if pair.mechanism is Mechanism.SHARED_ADDRESS_GROUP)
     commit([make_create("address_group", id=plan.make_id("addresses", shared_gate), shared=True,
                         addresses=list_gate_prefixes(plan, shared_gate))], "shared")
+    if flow_count := plan.parameters.neighbour_flow_count:
+        project_id = client.get_response("POST", "/v1/projects", {"project": {"name": plan.name}})["project"]["id"]
+        client.get_response("PUT", f"/v2.0/quotas/{project_id}", {"quota": {"connections_per_host": flow_count}})
+        commit(make_neighbour_operations(plan, project_id), "neighbour")
     names = [{"name": f"{plan.name}-{tenant}"} for tenant in range(plan.tenant_count)]
     projects: list[Json] = client.get_response("POST", "/v1/projects", {"projects": names})["projects"]
     for tenant, project in enumerate(projects):
@@ -139,7 +154,7 @@ def make_edit(plan: Plan, pair: Pair, version: int) -> tuple[list[Json], Json]:
             state["allowed"] = True
             operations = [make_delete("security_group_rule", plan.make_id("allow", pair.index, version - 1)),
                           make_allow_rule(plan, pair, version)]
-        case Mechanism.ALLOW_RULE:
+        case Mechanism.ALLOW_RULE | Mechanism.LONG_DENIAL:
             operations = [make_allow_rule_toggle(plan, pair, version)]
         case Mechanism.INGRESS_DENY_RULE | Mechanism.EGRESS_DENY_RULE:
             rule_id = plan.make_id("deny", pair.index)

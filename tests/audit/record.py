@@ -12,7 +12,7 @@ from .packets import Marker
 from .plan import Parameters, Plan
 
 Json = dict[str, Any]
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 ENTRY_FORMAT = struct.Struct("!BdHQI" + "IBBHQ")
 NO_MARKER = Marker(0, 0, 0, 0, 0)
 
@@ -63,6 +63,10 @@ class Record:
     calls: list[Json]
     faults: list[Fault]
     packet_logs: list[PacketLog]
+
+
+def parse_host_id(host_id: str) -> int:
+    return int(host_id.removeprefix("host-"))
 
 
 def pack_entry(entry_type: EntryType, time: float, host: int = 0, port_number: int = 0, crc: int = 0,

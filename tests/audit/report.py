@@ -17,6 +17,9 @@ class Report:
         self._start_time = start_time
         self.violations: defaultdict[str, list[str]] = defaultdict(list)
         self.counts: Counter[str] = Counter()  # How often each check applied.
+        # Each packet that a bound VM sent is in one class, and has an excuse if it was wrongly lost or delivered.
+        self.packet_classes: Counter[str] = Counter()
+        self.excuses: Counter[str] = Counter()
         self.maxima: defaultdict[str, float] = defaultdict(float)
         self.notes: list[str] = []
 
@@ -32,6 +35,10 @@ class Report:
     def format_text(self) -> str:
         lines = list(self.notes)
         lines += [f"{name}: {count}" for name, count in sorted(self.counts.items())]
+        packet_count = max(1, self.packet_classes.total())
+        for title, counts in (("packets", self.packet_classes), ("excused", self.excuses)):
+            lines += [f"{title} {name}: {count} ({count / packet_count:.2%})"
+                      for name, count in [("in all", counts.total()), *sorted(counts.items())]]
         lines += [f"longest {name}: {seconds:.3f} s" for name, seconds in sorted(self.maxima.items())]
         for name, details in self.violations.items():
             lines.append(f"VIOLATION {name}: {len(details)}")

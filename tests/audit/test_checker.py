@@ -6,10 +6,10 @@ import pytest
 
 from .checker import check_record
 from .packets import Kind, Marker
-from .plan import CLIENT, FORBIDDEN_PORT, SERVER, TCP, Flow, Mechanism, Parameters, Plan
+from .plan import CLIENT, FORBIDDEN_PORT, SERVER, TCP, UDP, Flow, Mechanism, Parameters, Plan
 from .record import Fault, Json, Packet, PacketLog, Record
 from .report import Allowances
-from .traffic_checks import DELIVERED_IN_DELAYED_RESTORE, DELIVERED_WITHOUT_COPY, LOST_WITHOUT_COPY
+from .traffic_checks import NO_ENTRY, REPLACED
 
 DURATION = 30
 EDIT_TIME = 10
@@ -47,6 +47,16 @@ def make_call(call_type: str, time: float, **fields: object) -> Json:
             "response": {}, "tenant": 0, **fields}
 
 
+def list_holders(*hosts: int) -> list[int]:
+    return [holder for holder in range(6) if holder not in hosts][:3]
+
+
+def make_host_poll(*excluded_hosts: int) -> Json:
+    holders = {f"host-{host}": [f"host-{holder}" for holder in list_holders(host, *excluded_hosts)]
+               for host in range(6)}
+    return make_call("hosts", 0, response={"holders": holders, "max_connection_count": 0})
+
+
 def make_record() -> Record:
     nodes = [{"name": f"{role}-{number}", "role": role, "machine": "local", "host_id": f"host-{number}"}
              for role, count in (("etcd", 3), ("controller", 3), ("relay", 3), ("switch", 6))
@@ -63,6 +73,7 @@ def make_record() -> Record:
         make_call("read", 1.1, setup_epoch=1, response={"security_group": {"epoch": 120, "description": "2"}}),
         make_call("replay", 5, epoch=120, key="2", replayed=True),
         make_call("invalid", 5, status=409, expected_status=409),
+        make_host_poll(),
     ]
     epochs = [call["epoch"] for call in calls if call["type"] in ("edit", "write")]
     calls += [{"type": "history", "tenant": tenant, "epochs": [] if tenant else epochs, "oldest_epoch": 0}
@@ -95,9 +106,10 @@ def list_violations(record: Record) -> list[str]:
     return list(check_record(record, Allowances()).violations)
 
 
-def get_excuse_counts(record: Record, prefix: str) -> dict[str, int]:
-    counts = check_record(record, Allowances()).counts
-    return {name: count for name, count in counts.items() if name.startswith(prefix) and count}
+def list_findings(record: Record) -> list[str]:
+    """Returns the violations, and the excuses that were used."""
+    report = check_record(record, Allowances())
+    return [*report.violations, *report.excuses]
 
 
 def test_correct_record_passes() -> None:
@@ -164,41 +176,74 @@ def test_no_fault_excuses_a_denied_packet() -> None:
     assert list_violations(record) == ["denied_packet_delivered"]
 
 
-def test_excused_loss_is_counted() -> None:
-    record = make_record()
-    record.faults.append(Fault("wipe", [f"switch-{number}" for number in range(6)], 20, 22))
-    add_packet(record, STABLE_FLOW, 25, is_delivered=False)
-    add_packet(record, STABLE_FLOW, 26)
-    assert get_excuse_counts(record, "excused") == {LOST_WITHOUT_COPY: 1}
-
-
-@pytest.mark.parametrize("end_count, is_exact, open_time, delivery_time, other_faults, excuse", [
-    (2, False, 1, 16.5, [], None),
-    (2, True, 1, 16.5, [], None),
-    (2, False, 1, 20, 4 * [("old_files", 14, 16)], DELIVERED_WITHOUT_COPY),
-    (1, True, 1, 16.5, [], None),
-    (1, True, 1, 16.5, [("pause", 15, 18)], DELIVERED_IN_DELAYED_RESTORE),
-    (1, False, 1, 16.5, [("pause", 15, 18)], None),
-    (1, True, 1, 17.1, [("pause", 15, 18)], None),
-    (1, True, 16.3, 16.5, [("pause", 15, 18)], None),
-    (1, True, 1, 16.5, [("pause", 14, 15.4)], None),
-    (1, True, 1, 16.5, [("pause", 16.6, 18)], None),
-    (1, True, 1, 16.5, [("cut_off", 15, 18)], None),
-])
-def test_collision_is_excused_only_without_a_current_copy(
-        end_count: int, is_exact: bool, open_time: float, delivery_time: float,
-        other_faults: list[tuple[str, float, float]], excuse: str | None) -> None:
-    """The flow's `end_count` switches get old files from 14 to 16 s. Each of `other_faults` affects another switch."""
+def make_wiped_record(protocol: int, end_count: int, open_time: float,
+                      holder_faults: list[str]) -> tuple[Record, Flow]:
+    """The flow's `end_count` switches are wiped from 14 to 16 s. So are holders, or else they are paused until 25 s."""
     flow = next(flow for flow in PLAN.flows
-                if flow.collides and flow.initiator == CLIENT and flow.is_exact_collision == is_exact
+                if flow.protocol == protocol and not flow.reuses_tuple and flow.pair.allows_opposite_direction
+                and flow.pair not in (DENIED_FLOW.pair, STABLE_FLOW.pair) and not flow.pair.migrates
                 and len({vm.hosts[0] for vm in flow.pair.vms}) == end_count)
     record = make_record()
-    get_call(record, "edit")["gate"] = flow.pair.gate
     end_hosts = {vm.hosts[0] for vm in flow.pair.vms}
-    record.faults.append(Fault("old_files", [f"switch-{host}" for host in end_hosts], 14, 16))
-    for host, (kind, start, end) in zip(set(range(6)) - end_hosts, other_faults):
-        record.faults.append(Fault(kind, [f"switch-{host}"], start, end))
+    get_call(record, "hosts").update(make_host_poll(*end_hosts))
+    record.faults.append(Fault("wipe", [f"switch-{host}" for host in end_hosts], 14, 16))
+    for holder, kind in zip(list_holders(*end_hosts), holder_faults):
+        record.faults.append(Fault(kind, [f"switch-{holder}"], 14, 16 if kind == "wipe" else 25))
     add_packet(record, flow, open_time, kind=Kind.OPEN)
-    add_packet(record, flow, delivery_time)
-    assert list_violations(record) == ([] if excuse else ["denied_packet_delivered"])
-    assert get_excuse_counts(record, "excused: denied") == ({excuse: 1} if excuse else {})
+    add_packet(record, flow, open_time + 0.002)
+    return record, flow
+
+
+@pytest.mark.parametrize("protocol", [TCP, UDP])
+@pytest.mark.parametrize("end_count, open_time, holder_faults, is_lost", [
+    (2, 1, [], False),
+    (2, 1, ["wipe", "wipe"], False),
+    (2, 1, ["wipe", "wipe", "pause"], False),
+    (2, 1, ["wipe", "wipe", "wipe"], True),
+    (2, 13.7, [], False),
+    (2, 13.99, [], True),
+    (2, 17, ["wipe", "wipe", "wipe"], False),
+    (1, 13.99, [], False),
+    (1, 13.99, ["wipe"], False),
+    (1, 13.99, ["wipe", "wipe"], True),
+])
+def test_only_the_loss_of_every_copy_is_excused(protocol: int, end_count: int, open_time: float,
+                                                holder_faults: list[str], is_lost: bool) -> None:
+    record, flow = make_wiped_record(protocol, end_count, open_time, holder_faults)
+    add_packet(record, flow, 27.5, is_delivered=False)
+    assert list_findings(record) == [f"loss, {NO_ENTRY}" if is_lost else "allowed_packet_lost"]
+
+    record, flow = make_wiped_record(protocol, end_count, open_time, holder_faults)
+    record.calls.append(make_call("edit", 20.1, epoch=501, key="revoke", gate=flow.pair.gate, tenant=None,
+                                  state={"allowed": False, "replicas": [0, 0]}))
+    add_packet(record, flow, 27.5)
+    assert list_findings(record) == [
+        f"delivery, {NO_ENTRY}" if is_lost and protocol == UDP else "denied_packet_delivered"]
+
+
+@pytest.mark.parametrize("silent_count, kind, loss_time, is_excused", [
+    (0, Kind.OPEN, 18.2, False),
+    (1, Kind.OPEN, 18.2, True),
+    (1, Kind.OPEN, 19, False),
+    (2, Kind.OPEN, 24, True),
+    (2, Kind.DATA, 19, False),
+    (3, Kind.DATA, 24, True),
+    (3, Kind.OPEN, 27.5, False),
+])
+def test_restore_waits_for_silent_holders(silent_count: int, kind: Kind, loss_time: float, is_excused: bool) -> None:
+    record, flow = make_wiped_record(TCP, 2, 1, ["pause"] * silent_count)
+    add_packet(record, flow, loss_time, False, kind)
+    assert list_findings(record) == ["loss, restore with a silent holder" if is_excused else "allowed_packet_lost"]
+
+
+@pytest.mark.parametrize("kind, finding", [(Kind.OPEN, "denied_packet_delivered"),
+                                           (Kind.ACCEPT, f"delivery, {REPLACED}")])
+def test_only_an_answered_syn_replaces_a_connection(kind: Kind, finding: str) -> None:
+    flow = next(flow for flow in PLAN.flows if flow.collides and flow.initiator == CLIENT and flow.start_time < 1)
+    record = make_record()
+    get_call(record, "edit")["gate"] = flow.pair.gate
+    del record.packet_logs[0].sent[-1]
+    add_packet(record, flow, 15, is_delivered=False)
+    add_packet(record, PLAN.flows[flow.index + 1], 19, kind=kind)
+    add_packet(record, flow, 20)
+    assert list_findings(record) == [finding]

@@ -1,85 +1,61 @@
 """Judges what the VMs sent and received against the acknowledged edits and the faults."""
 import bisect
 from collections import defaultdict
-from typing import NamedTuple
 
-from .failure_table import ENFORCEMENT_DEADLINE, QUEUE_SECONDS, FailureTable, Window
+from .connection_state import ConnectionHistory, HolderLog, PortHistory
+from .failure_table import INFINITY, QUEUE_SECONDS, FailureTable, Window
 from .packets import Kind, Marker
-from .plan import CLIENT, FORBIDDEN_PORT, SERVER, TCP, Flow, Mechanism
-from .record import Json, Packet, PacketLog, Record
-from .report import Allowances, Report
+from .phases import Phase, list_phases, orient_phases
+from .plan import CLIENT, FORBIDDEN_PORT, ICMP, SERVER, TCP, UDP, Flow
+from .record import Packet, PacketLog, Record
+from .report import Report
 
-INFINITY = float("inf")
-# The names of the counts of packets that a limit in docs/guarantees.md excuses.
-DELIVERED_WITHOUT_COPY = "excused: denied packets delivered, every copy possibly lost"
-DELIVERED_IN_DELAYED_RESTORE = "excused: denied packets delivered, exact match during a delayed restore"
-LOST_WITHOUT_COPY = "excused: allowed packets lost, every copy possibly lost"
-
-
-class Phase(NamedTuple):
-    """The state of a gate from one edit to the next."""
-    submit_time: float
-    exclusive_time: float  # From then on, no packet may pass under an earlier state.
-    effective_time: float  # From then on, every reachable host has this state.
-    allowed: bool
-    replicas: list[int]
-
-
-def list_phases(calls: list[Json]) -> defaultdict[int, list[Phase]]:
-    waits = {call["epoch"]: call for call in calls if call["type"] == "wait" and call["status"] == 200}
-    initial_phase = Phase(-INFINITY, -INFINITY, -INFINITY, True, [0, 0])
-    phases: defaultdict[int, list[Phase]] = defaultdict(lambda: [initial_phase])
-    for edit in (call for call in calls if call["type"] == "edit"):
-        exclusive_time = effective_time = edit["end"] + ENFORCEMENT_DEADLINE if edit["status"] == 200 else INFINITY
-        if wait := waits.get(edit.get("epoch")):
-            exclusive_time = min(exclusive_time, wait["end"])
-            if not wait["response"]["fenced_hosts"]:
-                effective_time = exclusive_time
-        phases[edit["gate"]].append(Phase(edit["start"], exclusive_time, effective_time, **edit["state"]))
-    return phases
-
-
-def orient_phases(flow: Flow, phases: list[Phase]) -> list[Phase]:
-    """Returns `phases` with the verdicts of `flow`: rule edits concern only connections that the client opens."""
-    if flow.initiator == CLIENT:
-        return phases
-    is_replaced = flow.pair.mechanism is Mechanism.REPLACEMENT
-    return [phase._replace(allowed=flow.pair.allows_opposite_direction and (phase.allowed or not is_replaced))
-            for phase in phases]
+MUST_ARRIVE = "that had to arrive"
+MUST_DROP = "that had to be dropped"
+NO_ENTRY = "neither end may retain an entry (limits 1 and 4)"
+REPLACED = "a later handshake replaced the connection (limit 6)"
+MAX_UDP_TIMEOUT = 180
+RECENT_OPEN_SECONDS = 0.01
 
 
 class FlowChecker:
     def __init__(self, flow: Flow, phases: list[Phase], sent: list[tuple[Packet, float]], received: list[Packet],
-                 table: FailureTable, allowances: Allowances, report: Report) -> None:
-        """`sent` pairs each packet with a time by which it had certainly left the VM."""
+                 ports: list[PortHistory], reversal_time: float, table: FailureTable, report: Report) -> None:
+        """`sent` pairs each packet with a time by which it had certainly left the VM.
+
+        `reversal_time` is when a later connection on the tuple, in the opposite direction, first sent a SYN-ACK.
+        """
         self._flow = flow
         self._phases = orient_phases(flow, phases)
         self._sent = sent
         self._received = received
+        self._ports = ports
+        self._reversal_time = reversal_time
         self._table = table
-        self._error = allowances.clock_error
+        self._error = table.clock_error
         self._report = report
-        self._hosts = {host for vm in flow.pair.vms for host in vm.hosts}
         self._is_forbidden = flow.server_port == FORBIDDEN_PORT or not any(phase.allowed for phase in self._phases)
-        self._open_time = min((packet.time for packet in received), default=INFINITY)
-        self._copy_loss_time = table.get_copy_loss_time(self._hosts, self._open_time)
+        self._history = ConnectionHistory(flow, [packet for packet, _ in sent], received, ports, table)
+        self._requests = sorted(packet for packet in received if packet.marker.kind == Kind.OPEN)
 
     def check_deliveries(self) -> None:
         first_send_time = min((packet.time for packet, _ in self._sent), default=INFINITY)
         for packet in self._received:
             marker = packet.marker
+            excuse = self._find_orientation_excuse(packet)
             if self._is_forbidden:
                 self._add_violation("forbidden_packet_delivered", packet)
-            if any(self._table.must_refuse(host, first_send_time, packet.time) for host in (packet.host, marker.host)):
+            open_time = marker.send_time if self._flow.protocol == TCP and marker.kind == Kind.OPEN else first_send_time
+            if any(self._table.must_refuse(host, open_time, packet.time) for host in (packet.host, marker.host)):
                 self._add_violation("cut_off_host_admitted", packet)
             phase = self._find_phase(packet.time + self._error)
-            if not phase.allowed and packet.time > phase.submit_time:
+            if not phase.allowed and packet.time > phase.submit_time and not excuse:
                 self._report.update_maximum("submission to last denied packet", packet.time - phase.submit_time)
             if packet.time - self._error <= phase.exclusive_time:
                 continue
             if not phase.allowed:
-                if excuse := self._find_orientation_excuse(packet):
-                    self._report.counts[excuse] += 1
+                if excuse:
+                    self._report.excuses[f"delivery, {excuse}"] += 1
                 else:
                     self._add_violation("denied_packet_delivered", packet)
             if packet.host != self._get_host(phase, 1 - marker.side) or (
@@ -88,42 +64,65 @@ class FlowChecker:
                 self._add_violation("old_binding_used", packet)
 
     def check_losses(self, logs_by_host: dict[int, list[PacketLog]]) -> None:
-        delivered = {packet.marker for packet in self._received}
-        down_windows = self._table.list_down_windows(self._hosts)
+        receive_times = {packet.marker: packet.time for packet in self._received}
         for packet, latest_time in self._sent:
             side = packet.marker.side
+            start_time = self._get_exchange_start(packet)
             phase = self._find_phase(latest_time + QUEUE_SECONDS + self._error)
-            if packet.time - self._error < phase.effective_time or packet.host != self._get_host(phase, side):
-                continue
-            if not phase.allowed or self._is_forbidden:
-                self._count_packet("packets that had to be dropped")
-                continue
-            if not self._has_connection(packet) or not any(
-                    log.ticks[0] + self._error < packet.time and latest_time + 1 + self._error < log.ticks[-1]
+            if packet.host != self._get_host(phase, side):
+                self._report.counts["packets from a host that the port is not bound to"] += 1
+            elif not self._is_forbidden and start_time - self._error < phase.effective_time:
+                self._report.packet_classes["sent during a change of their verdict or binding"] += 1
+            elif not phase.allowed or self._is_forbidden:
+                if not self._is_forbidden and self._find_orientation_excuse(packet):
+                    self._report.packet_classes["that a limit allowed to pass"] += 1
+                else:
+                    self._count_packet(MUST_DROP, packet, phase)
+            elif not self._has_connection(packet) or not any(
+                    log.ticks[0] + self._error < packet.time and latest_time + 2 + self._error < log.ticks[-1]
                     for log in logs_by_host[self._get_host(phase, 1 - side)]):
-                continue
-            if self._may_lack_copy(packet, latest_time):
-                self._report.counts[LOST_WITHOUT_COPY] += packet.marker not in delivered
-                continue
-            excuses = [window for window in down_windows + self._list_cut_off_excuses(phase, latest_time)
-                       if self._table.covers(window, packet.time, latest_time)]
-            if not excuses:
-                self._count_packet("packets that had to arrive")
-            if packet.marker in delivered:
-                continue
-            if excuses:
-                window = max(excuses, key=lambda excuse: excuse.end)
-                self._report.counts["packets lost in a fault"] += 1
-                self._report.update_maximum(f"loss after the end of: {window.cause}", packet.time - window.end)
+                self._report.packet_classes["without a connection or a running receiver"] += 1
+            elif windows := [window for window in self._list_loss_windows(packet, phase, start_time, latest_time)
+                             if self._table.covers(window, start_time, latest_time)]:
+                self._report.packet_classes["that a fault or limit allowed to be lost"] += 1
+                if packet.marker not in receive_times:
+                    self._excuse_loss(start_time, windows)
             else:
-                self._add_violation("allowed_packet_lost", packet)
+                self._count_packet(MUST_ARRIVE, packet, phase)
+                if packet.marker in receive_times:
+                    self._report.update_maximum("delay of a packet that had to arrive",
+                                                receive_times[packet.marker] - latest_time)
+                else:
+                    self._add_violation("allowed_packet_lost", packet)
 
-    def _count_packet(self, name: str) -> None:
-        self._report.counts[name] += 1
-        if self._flow.is_bulk:
-            self._report.counts[f"{name}, in bulk transfers"] += 1
-        elif self._flow.reuses_tuple:
-            self._report.counts[f"{name}, on {'colliding' if self._flow.collides else 'reused'} tuples"] += 1
+    def _excuse_loss(self, time: float, windows: list[Window]) -> None:
+        """A limit, whose window never ends, counts only if no fault explains the loss."""
+        window = max(windows, key=lambda window: (window.end < INFINITY, window.end))
+        self._report.excuses[f"loss, {window.cause}"] += 1
+        if window.end < INFINITY and self._history.loss_time > window.end:
+            self._report.update_maximum(f"loss after the end of: {window.cause}", time - window.end)
+
+    def _count_packet(self, packet_class: str, packet: Packet, phase: Phase) -> None:
+        """Also counts the packet under each scenario that it covers."""
+        flow, open_time = self._flow, self._history.open_time
+        restores = [restore for port in self._ports for restore in port.restores
+                    if open_time < restore.start < packet.time]
+        former_hosts = {host for vm in flow.pair.vms for host in vm.hosts} - self._get_hosts(phase)
+        scenarios = {
+            "in bulk transfers": flow.is_bulk,
+            "on reused tuples": flow.reuses_tuple,
+            "stray SYNs": flow.stray_target is not None,
+            "after a wipe or migration": bool(restores),
+            "after a table was lost within 10 ms of the open": any(
+                restore.is_table_lost and restore.start < open_time + RECENT_OPEN_SECONDS for restore in restores),
+            "after leaving a host that is still down or cut off": any(
+                outage.start < restore.start and packet.time < outage.end
+                for host in former_hosts for outage in self._table.outages[host] for restore in restores),
+            "of UDP flows denied for 180 s": flow.protocol == UDP and not phase.allowed and (
+                open_time < phase.submit_time < packet.time - MAX_UDP_TIMEOUT),
+        }
+        self._report.packet_classes[packet_class] += 1
+        self._report.counts.update(f"packets {packet_class}, {name}" for name, applies in scenarios.items() if applies)
 
     def _find_phase(self, time: float) -> Phase:
         return self._phases[bisect.bisect_right(self._phases, time, key=lambda phase: phase.submit_time) - 1]
@@ -131,37 +130,49 @@ class FlowChecker:
     def _get_host(self, phase: Phase, side: int) -> int:
         return self._flow.pair.vms[side].hosts[phase.replicas[side]]
 
-    def _find_orientation_excuse(self, packet: Packet) -> str | None:
-        """Without a current copy, a flow takes the direction of its next packet, or of a matching TCP copy."""
-        flow = self._flow
-        if not flow.pair.allows_opposite_direction or (flow.protocol == TCP and not flow.collides):
-            return None
-        if packet.time > self._copy_loss_time:
-            return DELIVERED_WITHOUT_COPY
-        if flow.is_exact_collision and self._table.is_restore_delayed(self._hosts, self._open_time, packet.time):
-            return DELIVERED_IN_DELAYED_RESTORE
-        return None
+    def _get_hosts(self, phase: Phase) -> set[int]:
+        return {self._get_host(phase, side) for side in (CLIENT, SERVER)}
 
-    def _may_lack_copy(self, packet: Packet, latest_time: float) -> bool:
-        is_syn = packet.marker.kind == Kind.OPEN and self._flow.protocol == TCP
-        return not is_syn and latest_time + QUEUE_SECONDS + self._error > self._copy_loss_time
+    def _get_exchange_start(self, packet: Packet) -> float:
+        """A SYN-ACK needs its SYN's notes, and an echo reply its request's entries, so they count from the request."""
+        if packet.marker.kind != Kind.ACCEPT or self._flow.protocol not in (TCP, ICMP):
+            return packet.time
+        index = bisect.bisect_right(self._requests, packet.time, key=lambda request: request.time)
+        return self._requests[index - 1].marker.send_time if index else packet.time
+
+    def _find_orientation_excuse(self, packet: Packet) -> str | None:
+        if not self._flow.pair.allows_opposite_direction:
+            return None
+        if self._flow.protocol == UDP and packet.time + self._error > self._history.loss_time:
+            return NO_ENTRY
+        return REPLACED if packet.time + self._error > self._reversal_time else None
 
     def _has_connection(self, packet: Packet) -> bool:
-        return packet.marker.kind == Kind.OPEN or self._open_time < packet.time + self._error
+        return packet.marker.kind <= Kind.ACCEPT or self._history.open_time < packet.time + self._error
 
-    def _list_cut_off_excuses(self, phase: Phase, time: float) -> list[Window]:
-        """A cut-off end excuses loss only if the flow is new, the other end is cut off too, or its gate changed."""
-        windows = [window for host in self._hosts for window in self._table.list_cut_off_windows(host)]
-        if not windows:
-            return []
-        last_change_time = max([self._open_time] + [
-            later.effective_time for earlier, later in zip(self._phases, self._phases[1:])
-            if later.submit_time <= phase.submit_time and earlier[3:] != later[3:]])
-        if all(any(self._table.covers(window, time, time)
-                   for window in self._table.list_cut_off_windows(self._get_host(phase, side)))
-               for side in (CLIENT, SERVER)):
-            return windows
-        return [window for window in windows if last_change_time + QUEUE_SECONDS + self._error > window.start]
+    def _list_loss_windows(self, packet: Packet, phase: Phase, start: float, end: float) -> list[Window]:
+        flow, history, hosts = self._flow, self._history, self._get_hosts(phase)
+        is_handshake = flow.protocol == TCP and packet.marker.kind <= Kind.ACCEPT
+        is_new = is_handshake or not history.open_time + self._error < start < history.loss_time
+        windows = self._table.list_down_windows(hosts) + (history.new_waits if is_new else history.established_waits)
+        if not is_handshake and packet.marker.kind != Kind.OPEN:
+            windows.append(Window(history.loss_time, INFINITY, NO_ENTRY))
+        is_syn = is_handshake and packet.marker.kind == Kind.OPEN
+        if not is_syn and (flow.reuses_tuple or len(hosts) == 1) and start < max(history.first_receive_times):
+            for port in self._ports:
+                windows += port.blocked_open_windows[1 if flow.reuses_tuple else 2]
+        cut_offs = [[window for window in self._table.list_cut_off_windows(self._get_host(phase, side))
+                     if self._table.covers(window, start, end)] for side in (CLIENT, SERVER)]
+        for side in (CLIENT, SERVER):
+            windows += [window for window in cut_offs[side]
+                        if is_new or all(cut_offs) or self._has_moved(side, window.start, end)]
+        return windows
+
+    def _has_moved(self, side: int, start: float, end: float) -> bool:
+        """A host that is cut off from `start` does not know of such a move."""
+        return any(earlier.replicas[side] != later.replicas[side] and later.submit_time < end
+                   and start < later.effective_time + QUEUE_SECONDS + self._error
+                   for earlier, later in zip(self._phases, self._phases[1:]))
 
     def _add_violation(self, name: str, packet: Packet) -> None:
         flow, pair, marker = self._flow, self._flow.pair, packet.marker
@@ -171,7 +182,7 @@ class FlowChecker:
             f"{Kind(marker.kind).name} from the {('client', 'server')[marker.side]} on host {marker.host}, sent at "
             f"{format_time(marker.send_time)}; flow {flow.index} (protocol {flow.protocol}, port {flow.client_port}, "
             f"initiator {('client', 'server')[flow.initiator]}, from {format_time(flow.start_time)}, "
-            f"opened at {format_time(self._open_time)}); pair {pair.index} ({pair.mechanism.name}, hosts "
+            f"opened at {format_time(self._history.open_time)}); pair {pair.index} ({pair.mechanism.name}, hosts "
             f"{[vm.hosts for vm in pair.vms]}); last edit submitted at {format_time(phase.submit_time)}, enforced at "
             f"{format_time(phase.exclusive_time)}, allowed={phase.allowed}"))
 
@@ -196,7 +207,7 @@ def list_valid_deliveries(record: Record, report: Report) -> list[Packet]:
     return valid
 
 
-def check_traffic(record: Record, table: FailureTable, allowances: Allowances, report: Report) -> None:
+def check_traffic(record: Record, table: FailureTable, report: Report) -> None:
     received: defaultdict[int, list[Packet]] = defaultdict(list)
     for packet in list_valid_deliveries(record, report):
         received[packet.marker.flow].append(packet)
@@ -210,10 +221,17 @@ def check_traffic(record: Record, table: FailureTable, allowances: Allowances, r
                 report.counts["spoofed packets"] += 1
             else:
                 sent[packet.marker.flow].append((packet, log.get_next_tick(packet.time)))
-    report.counts.update(dict.fromkeys((DELIVERED_WITHOUT_COPY, DELIVERED_IN_DELAYED_RESTORE, LOST_WITHOUT_COPY), 0))
     phases = list_phases(record.calls)
-    for flow in record.plan.flows:
-        checker = FlowChecker(flow, phases[flow.pair.gate], sent[flow.index], received[flow.index], table, allowances,
-                              report)
+    holders = HolderLog(record)
+    ports = [[PortHistory(pair, side, phases[pair.gate], table, holders) for side in (CLIENT, SERVER)]
+             for pair in record.plan.pairs]
+    # By pair, client port and initiator. The flows of a tuple are in order of time.
+    next_accept_times: dict[tuple[int, int, int], float] = {}
+    for flow in reversed(record.plan.flows):
+        reversal_time = next_accept_times.get((flow.pair.index, flow.client_port, 1 - flow.initiator), INFINITY)
+        if accept_times := [packet.time for packet, _ in sent[flow.index] if packet.marker.kind == Kind.ACCEPT]:
+            next_accept_times[flow.pair.index, flow.client_port, flow.initiator] = min(accept_times)
+        checker = FlowChecker(flow, phases[flow.pair.gate], sent[flow.index], received[flow.index],
+                              ports[flow.pair.index], reversal_time, table, report)
         checker.check_deliveries()
         checker.check_losses(logs_by_host)

@@ -13,8 +13,8 @@ from .plan import CLIENT, ICMP, SEGMENT_BYTES, SEQUENCE_MASK, SERVER, TCP, Endin
 from .record import NO_MARKER, EntryType, pack_entry
 
 SO_TIMESTAMPNS, SO_RXQ_OVFL = 35, 40
-LOOP_INTERVAL = 0.02
-DRAIN_SECONDS = 2
+LOOP_INTERVAL = 0.005
+DRAIN_SECONDS = 3
 REPLICA_DELAY = 2
 REPLICA_OPEN_SECONDS = 1
 BULK_INTERVAL = 0.03
@@ -58,13 +58,17 @@ class Endpoint:
         return Kind.DATA if self.is_open and not self.flow.idle_interval else None
 
     def handle_packet(self, packet: ParsedPacket) -> Kind | None:
+        if self.flow.stray_target is not None:
+            return None
         if packet.marker.kind == Kind.OPEN:
+            if not self.is_open:
+                self.acknowledgement = (packet.sequence + 1) & SEQUENCE_MASK
             self.is_open |= self.flow.protocol != TCP
             return Kind.ACCEPT
         was_open, self.is_open = self.is_open, True
         if packet.marker.kind == Kind.ACCEPT:
             return None if was_open or self.flow.protocol == ICMP else Kind.DATA
-        # The replicas of a migrating VM share no state, so its flows repeat their first segment.
+        # The replicas of a migrating VM share no sequence numbers, so its flows repeat their first segment.
         if self.flow.protocol == TCP and not self.flow.pair.migrates:
             self.sequence = packet.acknowledgement
             self.acknowledgement = (packet.sequence + self.flow.strides[1 - self.side]) & SEQUENCE_MASK
@@ -126,14 +130,17 @@ class Recorder:
         return link
 
     def _add_endpoint(self, flow: Flow, side: int, host: int) -> None:
-        # On a reused tuple, a replica joins a connection when the peer sends.
-        is_replica = host != flow.pair.vms[side].hosts[0] and not flow.reuses_tuple
+        # A replica cannot see the handshake of a VM that began on another machine. It presumes that a long flow is open
+        # if its packets could not open one in reverse, and otherwise joins when the peer sends.
+        is_presumed_open = (flow.pair.vms[side].hosts[0] not in self._vm_links and not flow.reuses_tuple
+                            and flow.start_time < self._plan.parameters.start_time + 1
+                            and (flow.protocol == TCP or not flow.pair.allows_opposite_direction))
         # A recorder that is restarted in mid-run joins an older flow when the peer sends.
-        may_open = not is_replica and flow.start_time > self._get_time()
+        may_open = not is_presumed_open and flow.start_time > self._get_time()
         key = (flow.index, side, host)
-        self._endpoints[key] = Endpoint(flow, side, host, may_open, is_replica, get_initial_sequence(flow, side) + 1,
-                                        get_initial_sequence(flow, 1 - side) + 1)
-        delay = REPLICA_DELAY * is_replica + (side != flow.initiator) * self._plan.parameters.packet_interval / 2
+        self._endpoints[key] = Endpoint(flow, side, host, may_open, is_presumed_open,
+                                        get_initial_sequence(flow, side) + 1, get_initial_sequence(flow, 1 - side) + 1)
+        delay = REPLICA_DELAY * is_presumed_open + (side != flow.initiator) * self._plan.parameters.packet_interval / 2
         heapq.heappush(self._timers, (flow.start_time + delay, key))
 
     def _run_timers(self, now: float) -> None:
@@ -173,6 +180,8 @@ class Recorder:
         flow = endpoint.flow
         marker = Marker(flow.index, endpoint.side, kind, endpoint.host, int(self._get_time() * 1e6))
         sequence = endpoint.sequence if kind >= Kind.DATA else get_initial_sequence(flow, endpoint.side)
+        if flow.stray_target is not None:
+            sequence = self._endpoints[flow.stray_target, endpoint.side, endpoint.host].sequence
         packet = build_packet(flow, marker, sequence, endpoint.acknowledgement)
         port_number = self._port_numbers[port_id or flow.pair.vms[endpoint.side].port_id]
         self._entries.append(
@@ -209,3 +218,5 @@ class Recorder:
             return
         if port_number == self._port_numbers[endpoint.flow.pair.vms[endpoint.side].port_id]:
             self._queue_packet(endpoint, endpoint.handle_packet(packet))
+            for replica_host in self._vm_links.keys() & endpoint.flow.pair.vms[endpoint.side].hosts:
+                self._endpoints[marker.flow, endpoint.side, replica_host].is_open |= endpoint.is_open

@@ -1,0 +1,1 @@
+epochwall_component(audit_scenarios DEPENDS epochwall_pipeline)

@@ -118,6 +118,22 @@ TEST_F(PacketIoTest, EditThatArrivesWhileAPassIsDescheduledPrecedesItsOtherPacke
   EXPECT_EQ(events_, "tev");
 }
 
+TEST_F(PacketIoTest, TenantsShareNeitherAMessageNorASourcePort) {
+  for (int index = 0; index < 30; ++index) {
+    const uint8_t tenant = index % 3;
+    *io_.ReserveTunnel(TenantId{tenant}, GetLocalEndpoint(client_), 1, 0) = tenant;
+  }
+  io_.Flush();
+  std::map<uint16_t, std::vector<int>> tenants_by_port;
+  receiver_.Receive(client_,
+                    [&](Endpoint source, packet::ByteSpan bytes) { tenants_by_port[source.port].push_back(bytes[0]); });
+  EXPECT_EQ(receiver_.message_count(), 3);
+  ASSERT_EQ(tenants_by_port.size(), 3);
+  for (const auto& [port, tenants] : tenants_by_port) EXPECT_EQ(tenants, std::vector(10, tenants[0]));
+  EXPECT_EQ(tenants_by_port[options_.tunnel_address.port], std::vector(10, 0));
+  EXPECT_EQ(io_.GetForwardedPacketCount(), 20);
+}
+
 TEST_F(PacketIoTest, SlowHandlersDoNotStarveForwarding) {
   std::function<void()> run_slowly = [&] {
     usleep(5000);

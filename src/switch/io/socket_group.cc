@@ -15,6 +15,7 @@ using datapath::kUnknownTenant;
 // Less than the smallest receive buffer holds, so no overflow comes without such a backlog.
 constexpr uint64_t kMinBacklog = 128;
 constexpr uint64_t kBacklogPerOverflowCheck = 4096;
+constexpr uint64_t kMaxMixedBacklog = 4096;
 constexpr Duration kMaxBatchTime = 500us;
 constexpr Duration kRetryDelay = 10s;
 
@@ -89,7 +90,10 @@ bool SocketGroup::Receive(Instant now, size_t queue_index, std::vector<Datagram>
       message_limit);
   message_count_ += queue->receiver.message_count();
   if (successor != nullptr && !has_more) successor->predecessor = nullptr;
-  TrackBacklog(now, *queue, std::span(datagrams).subspan(old_size), has_more);
+  const std::span received = std::span(datagrams).subspan(old_size);
+  // Other switches never mix tenants.
+  if (!layout_.has_peer_messages && received.size() > queue->receiver.message_count()) FindMixedTenants(now, received);
+  TrackBacklog(now, *queue, received, has_more);
   return has_more || successor != nullptr;
 }
 
@@ -113,7 +117,9 @@ void SocketGroup::TrackBacklog(Instant now, Queue& queue, std::span<const Datagr
   }
   if (has_more) return;
   queue.backlog = 0;
-  if (is_shared) shared_backlogs_.clear();
+  if (!is_shared) return;
+  shared_backlogs_.clear();
+  mixed_backlog_ = 0;
 }
 
 TenantId SocketGroup::FindTenant(packet::ByteSpan datagram) const {
@@ -122,22 +128,35 @@ TenantId SocketGroup::FindTenant(packet::ByteSpan datagram) const {
   return found != keys_.end() ? found->second.tenant : kUnknownTenant;
 }
 
-// The kernel steers a GSO message whole. Those that mix tenants are left out, because moving them would only reorder
-// their datagrams. The segments of one message are adjacent in memory.
-void SocketGroup::AttributeSharedBacklog(Instant now, std::span<const Datagram> datagrams) {
-  for (size_t index = 0; index < datagrams.size();) {
-    const TenantId tenant = FindTenant(datagrams[index].bytes);
-    uint64_t units = GetBacklogUnits(datagrams[index]);
-    bool is_mixed = false;
-    while (++index < datagrams.size() &&
-           datagrams[index].bytes.data() == std::to_address(datagrams[index - 1].bytes.end())) {
-      units += GetBacklogUnits(datagrams[index]);
-      is_mixed = is_mixed || FindTenant(datagrams[index].bytes) != tenant;
+// The segments of one message are adjacent in memory. A frame of a port that has just left does not count.
+void SocketGroup::FindMixedTenants(Instant now, std::span<const Datagram> datagrams) {
+  TenantId previous = kUnknownTenant;
+  const uint8_t* previous_end = nullptr;
+  for (const Datagram& datagram : datagrams) {
+    if (datagram.bytes.data() != std::exchange(previous_end, std::to_address(datagram.bytes.end())))
+      previous = kUnknownTenant;
+    const TenantId tenant = FindTenant(datagram.bytes);
+    if (tenant == previous || tenant == kUnknownTenant) continue;
+    if (previous != kUnknownTenant) {
+      for (const TenantId mixed : {previous, tenant}) {
+        mixed_times_[mixed] = now;
+        ReleaseTenant(mixed);
+      }
     }
-    if (is_mixed) continue;
+    previous = tenant;
+  }
+}
+
+void SocketGroup::AttributeSharedBacklog(Instant now, std::span<const Datagram> datagrams) {
+  for (const Datagram& datagram : datagrams) {
+    const TenantId tenant = FindTenant(datagram.bytes);
     uint64_t& backlog = shared_backlogs_[tenant];
-    backlog += units;
-    if (backlog >= kIsolationBacklog) IsolateTenant(now, tenant);
+    backlog += GetBacklogUnits(datagram);
+    if (mixed_times_.contains(tenant)) {
+      mixed_backlog_ += GetBacklogUnits(datagram);
+    } else if (backlog >= kIsolationBacklog || mixed_backlog_ >= kMaxMixedBacklog) {
+      IsolateTenant(now, tenant);
+    }
   }
 }
 
@@ -164,13 +183,19 @@ void SocketGroup::IsolateTenant(Instant now, TenantId tenant) try {
 
 void SocketGroup::Maintain(Instant now) {
   for (const auto& queue : queues_) ReportOverflow(*queue);
-  if (GetSharedQueue().predecessor != nullptr) return;
+  absl::erase_if(mixed_times_, [&](const auto& entry) { return now - entry.second >= kIsolationTimeout; });
   const auto idle = std::ranges::find_if(
       isolated_, [&](const auto& entry) { return now - queues_[entry.second]->backlog_time >= kIsolationTimeout; });
-  if (idle == isolated_.end()) return;
-  Queue& queue = *queues_[idle->second];
-  free_indexes_.push_back(idle->second);
-  isolated_.erase(idle);
+  if (idle != isolated_.end()) ReleaseTenant(idle->first);
+}
+
+// Does nothing until the queue of the previously released tenant has been emptied.
+void SocketGroup::ReleaseTenant(TenantId tenant) {
+  const auto found = isolated_.find(tenant);
+  if (found == isolated_.end() || GetSharedQueue().predecessor != nullptr) return;
+  Queue& queue = *queues_[found->second];
+  free_indexes_.push_back(found->second);
+  isolated_.erase(found);
   is_program_stale_ = true;
   UpdateSteering();
   queue.predecessor = nullptr;

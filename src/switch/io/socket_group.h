@@ -3,7 +3,11 @@
 // A full queue drops blindly, so a tenant that floods must not share one. Tenants start in a shared queue, which costs
 // one system call for all of them. One whose backlog there reaches kIsolationBacklog gets a queue of its own, long
 // before the shared one is full, and keeps it until it has had no backlog for kIsolationTimeout. Nothing is hashed:
-// the program lists the keys. See journal/tenant-queues.md.
+// the program lists the keys.
+//
+// The kernel steers a GSO message whole. A tenant whose hypervisor puts its frames in one message with another's
+// therefore stays in the shared queue, or they would be reordered. If such tenants flood, the others leave instead.
+// See journal/tenant-queues.md.
 #pragma once
 
 #include <functional>
@@ -84,8 +88,10 @@ class SocketGroup {
   Queue& GetSharedQueue() const { return *queues_[kSharedQueueIndex]; }
   TenantId FindTenant(packet::ByteSpan datagram) const;
   void TrackBacklog(Instant now, Queue& queue, std::span<const datapath::Datagram> datagrams, bool has_more);
+  void FindMixedTenants(Instant now, std::span<const datapath::Datagram> datagrams);
   void AttributeSharedBacklog(Instant now, std::span<const datapath::Datagram> datagrams);
   void IsolateTenant(Instant now, TenantId tenant);
+  void ReleaseTenant(TenantId tenant);
   void AttachProgram();
   void ReportOverflow(Queue& queue);
 
@@ -96,8 +102,10 @@ class SocketGroup {
   std::vector<std::unique_ptr<Queue>> queues_;
   std::vector<uint32_t> free_indexes_;
   absl::flat_hash_map<uint32_t, Key> keys_;
-  absl::flat_hash_map<TenantId, uint32_t> isolated_;  // To the queue's index.
+  absl::flat_hash_map<TenantId, uint32_t> isolated_;    // To the queue's index.
+  absl::flat_hash_map<TenantId, Instant> mixed_times_;  // When each was last in a message with another tenant.
   Backlogs shared_backlogs_;
+  uint64_t mixed_backlog_ = 0;
   bool has_program_ = false;
   bool is_program_stale_ = false;
   Instant retry_time_{};  // After a failure to isolate.

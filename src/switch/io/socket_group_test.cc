@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "switch/io/send_queue.h"
 #include "switch/packet/tunnel.h"
 
 namespace epochwall::vswitch {
@@ -17,7 +18,7 @@ constexpr size_t kFloodSize = SocketGroup::kIsolationBacklog + 100;
 // A datagram is Geneve's first two bytes, 2 unused ones, the key and a sequence number.
 class SocketGroupTest : public testing::Test {
  protected:
-  SocketGroupTest() {
+  explicit SocketGroupTest(bool has_peer_messages = false) : layout_{4, has_peer_messages} {
     group_.AddKey(10, kFlooder);
     group_.AddKey(11, kNeighbour);
     group_.AddKey(12, kFlooder);
@@ -59,10 +60,9 @@ class SocketGroupTest : public testing::Test {
     return group_.GetAccount(index % group_.queue_count());
   }
 
+  const LinkLayout layout_;
   std::map<TenantId, uint64_t> overflow_counts_;
-  SocketGroup group_{kLoopback,
-                     {.key_offset = 4, .has_peer_messages = true},
-                     UdpReceiver::AllocateBuffers(),
+  SocketGroup group_{kLoopback, layout_, UdpReceiver::AllocateBuffers(),
                      [this](TenantId tenant, uint64_t count) { overflow_counts_[tenant] += count; }};
   const FileDescriptor client_ = OpenUdpSocket(kLoopback);
   Instant now_ = BootClock::now();
@@ -70,7 +70,12 @@ class SocketGroupTest : public testing::Test {
   std::vector<uint32_t> sequences_;
 };
 
-TEST_F(SocketGroupTest, FlooderGetsOneQueueForAllOfItsKeys) {
+class TunnelSocketGroupTest : public SocketGroupTest {
+ protected:
+  TunnelSocketGroupTest() : SocketGroupTest(/*has_peer_messages=*/true) {}
+};
+
+TEST_F(TunnelSocketGroupTest, FlooderGetsOneQueueForAllOfItsKeys) {
   EXPECT_EQ(FindAccount(10), kSharedAccount);
   Flood(10);
   group_.AddKey(UINT32_MAX, kFlooder);
@@ -112,6 +117,30 @@ TEST_F(SocketGroupTest, DatagramsStayInOrderWhenATenantChangesQueue) {
   Flood(11);
   EXPECT_EQ(FindAccount(11), kNeighbour);
   EXPECT_EQ(group_.queue_count(), queue_count);
+}
+
+TEST_F(SocketGroupTest, TenantsThatShareGsoMessagesShareAQueueAndTheOthersLeaveIt) {
+  constexpr TenantId kThirdTenant{3};
+  group_.AddKey(13, kThirdTenant);
+  Flood(10);
+  SendQueue sender(client_, {.max_segment_size = 100});
+  for (const uint32_t key : {13, 10}) {
+    uint8_t* const bytes = sender.Reserve(GetLocalEndpoint(group_.GetSocket(0)), 12, 0);
+    std::fill_n(bytes, 12, 0);
+    packet::Store<uint32_t>(&bytes[4], key);
+  }
+  sender.Flush();
+  ASSERT_EQ(DrainQueue(kSharedQueueIndex), 2);
+  Send(10, UdpReceiver::kMaxMessageCount);
+  for (int round = 0; round < 200; ++round) {
+    Send(10, UdpReceiver::kMaxMessageCount);
+    ReceiveBatch(kSharedQueueIndex);
+  }
+  Send(11);
+  DrainQueue(kSharedQueueIndex);
+  EXPECT_EQ(FindAccount(10), kSharedAccount);
+  EXPECT_EQ(FindAccount(13), kSharedAccount);
+  EXPECT_EQ(FindAccount(11), kNeighbour);
 }
 
 TEST_F(SocketGroupTest, OverflowIsChargedToTheFlooderAndSparesItsNeighbour) {

@@ -40,11 +40,7 @@ struct EventLoop::State {
   std::list<SignalHandler> signal_handlers;
 };
 
-EventLoop::EventLoop() : state_(std::make_unique<State>()) {
-  // Asio opens its descriptors with the first timer or socket. By then gRPC's threads may be starting, and
-  // ThreadSanitizer, which does not see them close a file, would report a race on the reused number.
-  const asio::steady_timer first_timer(state_->context);
-}
+EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
 EventLoop::~EventLoop() = default;
 
 void EventLoop::Run() {

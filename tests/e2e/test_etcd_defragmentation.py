@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import pytest
+
 from support.cluster import Cluster
 from support.control_plane import EditStream, edit_configs, find_etcd_leader
 from support.etcd import (MEMBERS, bind_source_addresses, make_etcdctl_command, try_create_network, wait_for_log,
@@ -91,6 +93,8 @@ def test_a_full_database_is_defragmented_during_backups_and_a_rejoin(start_clust
 def test_a_member_that_installs_a_snapshot_while_defragmenting_recovers(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     """etcd 3.4.23 then replaces the snapshot's file with the old database, and cannot start from it."""
+    if "Version: 3.4." not in subprocess.check_output(["etcd", "--version"], text=True):
+        pytest.skip("these steps reproduce a defect of etcd 3.4")
     cluster = start_cluster(1)
     bind_source_addresses(cluster)
     name = min(set(MEMBERS) - {leader := find_etcd_leader(cluster)})

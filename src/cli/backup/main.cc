@@ -1,4 +1,4 @@
-// epochwall-backup: what `epochwall backup` and `epochwall restore` run. A separate program, since it links gRPC.
+// epochwall-backup: what `epochwall backup` and `epochwall restore` run. It links the controller's code.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-// The cluster's certificate authority. All keys are P-256, which OpenSSL, gRPC and etcd 3.4 all accept.
+// The cluster's certificate authority. All keys are P-256, which OpenSSL and etcd both accept.
 #pragma once
 
 #include <openssl/types.h>

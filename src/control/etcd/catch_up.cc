@@ -15,7 +15,6 @@ constexpr Duration kPublishTimeout = 200ms;
 constexpr Duration kQuorumLossTimeout = 2s;
 
 bool WaitUntilServing(Client& client, const Member& member, Duration timeout) {
-  client.Reconnect();  // Skips gRPC's backoff.
   return client.CallAndWait(member.index(), kStatus, {}, timeout).has_value();
 }
 

@@ -1,80 +1,23 @@
 #include "control/etcd/client.h"
 
-#include <fmt/format.h>
-#include <grpcpp/generic/generic_stub.h>
-#include <grpcpp/grpcpp.h>
-#include <grpcpp/impl/codegen/proto_utils.h>
+#include <list>
 
-#include <thread>
-
-#include "absl/container/flat_hash_map.h"
-#include "absl/synchronization/mutex.h"
-#include "common/files.h"
-#include "common/ip_address.h"
 #include "common/loop_thread.h"
-#include "control/etcd/socket_binding.h"
+#include "control/etcd/grpc_connection.h"
 
 namespace epochwall::etcd {
-namespace {
 
-using Message = google::protobuf::Message;
-using Stub = grpc::TemplatedGenericStub<Message, Message>;
-
-struct PendingCall {
-  // Outlives `context`, so that the channel's last reference is released where ThreadSanitizer can see it.
-  std::shared_ptr<Stub> stub;
-  grpc::ClientContext context;
-  std::unique_ptr<grpc::ClientAsyncResponseReader<Message>> reader;
-  grpc::Status status;
-  std::shared_ptr<Message> response;
-  std::function<void(const CallStatus&)> callback;
-};
-
-grpc::ChannelArguments MakeChannelArguments(uint32_t local_address) {
-  grpc::ChannelArguments arguments;
-  arguments.SetMaxReceiveMessageSize(-1);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
-  // Fixed flow-control windows, in place of a ping after most responses to estimate them.
-  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
-  arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 8 << 20);
-  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200);
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 2000);  // In effect the connection timeout.
-  // After a partition, a new connection is ready long before TCP retransmits on the old one.
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 1000);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 3000);
-  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
-  if (local_address != 0) BindOutgoingSockets(arguments, local_address);
-  return arguments;
-}
-
-}  // namespace
-
-// `calls` belongs to the loop's thread. The completion thread only passes tags on. gRPC serializes, encrypts and sends
-// a request on the thread that starts the call, which took a tenth of a busy sequencer's time, so a sender thread does.
+// Serializing, encrypting and sending took a tenth of a busy sequencer's time, so the connections have their own
+// thread. Only that thread uses `tls` and `connections`.
 struct Client::State {
-  void FinishCall(void* tag) {
-    const std::shared_ptr<PendingCall> call = finished_calls.emplace_back(std::move(calls.extract(tag).mapped()));
-    CallStatus status;
-    if (!call->status.ok()) {
-      status.error =
-          fmt::format("gRPC status {}: {}", static_cast<int>(call->status.error_code()), call->status.error_message());
-    }
-    // The sender thread may hold the call a moment longer, and must not be the one that destroys the callback.
-    call->response.reset();
-    std::exchange(call->callback, nullptr)(status);
-  }
-
-  grpc::CompletionQueue completions;
-  std::thread completion_thread;
-  EventLoop sender_loop;
-  std::optional<LoopThread> sender_thread;
-  std::vector<std::shared_ptr<Stub>> stubs;
-  absl::flat_hash_map<void*, std::shared_ptr<PendingCall>> calls;
-  // Freeing a call takes about 0.1 ms, so the sender thread does that after it has started the next one.
-  std::vector<std::shared_ptr<PendingCall>> finished_calls;
+  EventLoop loop;
+  std::vector<Endpoint> servers;
+  std::shared_ptr<TlsContext> tls;
+  std::vector<std::shared_ptr<GrpcConnection>> connections;  // By member. Null until the first call.
+  // These stay on the caller's thread, which must also be the one that destroys them.
+  std::shared_ptr<std::list<std::function<void(const CallStatus&)>>> callbacks =
+      std::make_shared<decltype(callbacks)::element_type>();
+  LoopThread thread{loop};
 };
 
 Client::Client(EventLoop& loop, Members members, proto::TlsFiles tls, uint32_t local_address)
@@ -82,58 +25,55 @@ Client::Client(EventLoop& loop, Members members, proto::TlsFiles tls, uint32_t l
       members_(std::move(members)),
       tls_(std::move(tls)),
       local_address_(local_address),
-      state_(std::make_shared<State>()) {
+      state_(std::make_unique<State>()) {
   if (members_.empty()) throw std::invalid_argument("the configuration lists no etcd members");
-  // Debian builds Abseil with this check on, and gRPC takes dozens of locks in a call.
-  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  for (const proto::EtcdMember& member : members_) {
+    state_->servers.push_back(Endpoint::ParseField("client_address", member.client_address()));
+  }
   Reconnect();
-  state_->sender_thread.emplace(state_->sender_loop);
-  state_->completion_thread = std::thread([this, weak_state = std::weak_ptr(state_)] {
-    void* tag = nullptr;
-    bool is_ok = false;
-    while (state_->completions.Next(&tag, &is_ok)) {
-      loop_.Post([weak_state, tag] {
-        if (const auto state = weak_state.lock()) state->FinishCall(tag);
-      });
+}
+
+Client::~Client() = default;
+
+void Client::Reconnect() {
+  constexpr unsigned char kProtocols[] = {2, 'h', '2'};
+  const auto tls = std::make_shared<TlsContext>(tls_);
+  SSL_CTX_set_alpn_protos(tls->GetAsioContext()->native_handle(), kProtocols, sizeof kProtocols);
+  state_->loop.Post([&state = *state_, tls] {
+    state.tls = tls;
+    for (const auto& connection : state.connections) {
+      if (connection) connection->Retire();
     }
+    state.connections.assign(state.servers.size(), nullptr);
   });
 }
 
-Client::~Client() {
-  state_->sender_thread.reset();
-  for (auto& [tag, call] : state_->calls) call->context.TryCancel();
-  state_->completions.Shutdown();
-  state_->completion_thread.join();
-}
-
-void Client::Reconnect() {
-  const auto credentials = grpc::SslCredentials({.pem_root_certs = ReadFile(tls_.ca_file()),
-                                                 .pem_private_key = ReadFile(tls_.key_file()),
-                                                 .pem_cert_chain = ReadFile(tls_.certificate_file())});
-  std::vector<std::shared_ptr<Stub>> stubs;
-  for (const proto::EtcdMember& member : members_) {
-    const Endpoint address = Endpoint::ParseField("client_address", member.client_address());
-    stubs.push_back(std::make_shared<Stub>(
-        grpc::CreateCustomChannel("ipv4:" + address.ToString(), credentials, MakeChannelArguments(local_address_))));
-  }
-  state_->stubs = std::move(stubs);
-}
-
-void Client::StartCall(int member_index, const char* path, std::shared_ptr<const Message> request,
-                       std::shared_ptr<Message> response, Duration timeout,
+void Client::StartCall(int member_index, const char* path, std::shared_ptr<const google::protobuf::Message> request,
+                       std::shared_ptr<google::protobuf::Message> response, Duration timeout,
                        std::function<void(const CallStatus&)> callback) {
-  const auto call = std::make_shared<PendingCall>();
-  state_->calls.emplace(call.get(), call);
-  call->stub = state_->stubs[member_index];
-  call->response = std::move(response);
-  call->callback = std::move(callback);
-  call->context.set_deadline(
-      gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
-  state_->sender_loop.Post([this, call, path, request = std::move(request), response = call->response.get(),
-                            finished_calls = std::exchange(state_->finished_calls, {})] {
-    call->reader = call->stub->PrepareUnaryCall(&call->context, path, *request, &state_->completions);
-    call->reader->StartCall();
-    call->reader->Finish(response, &call->status, call.get());
+  const auto position = state_->callbacks->insert(state_->callbacks->end(), std::move(callback));
+  auto finish = [&loop = loop_, weak_callbacks = std::weak_ptr(state_->callbacks), position,
+                 response = std::move(response)](const std::string& error, std::string_view bytes) {
+    CallStatus status{error};
+    if (status.IsOk() && !response->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      status.error = "the response is not a " + response->GetTypeName();
+    }
+    loop.Post([weak_callbacks, position, status = std::move(status)] {
+      const auto callbacks = weak_callbacks.lock();
+      if (!callbacks) return;
+      const auto finished_callback = std::move(*position);
+      callbacks->erase(position);
+      finished_callback(status);
+    });
+  };
+  state_->loop.Post([&state = *state_, member_index, path, local_address = local_address_, request = std::move(request),
+                     deadline = BootClock::now() + timeout, finish = std::move(finish)] {
+    std::shared_ptr<GrpcConnection>& connection = state.connections[member_index];
+    if (!connection || !connection->IsUsable()) {
+      connection = std::make_shared<GrpcConnection>(state.loop, state.tls);
+      connection->Connect(local_address, state.servers[member_index]);
+    }
+    connection->StartCall(path, *request, deadline, finish);
   });
 }
 

@@ -1,4 +1,4 @@
-// Unary gRPC calls to the members of an etcd cluster, with mutual TLS. The interface hides gRPC.
+// Unary gRPC calls to the members of an etcd cluster, with mutual TLS.
 #pragma once
 
 #include <functional>
@@ -105,7 +105,7 @@ class Client {
   Members members_;
   proto::TlsFiles tls_;
   uint32_t local_address_;
-  std::shared_ptr<State> state_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace epochwall::etcd

@@ -21,7 +21,7 @@ namespace {
 
 constexpr size_t kEtcdDescriptorCount = 1024;
 
-// Forks before gRPC starts any thread. The child begins when this process calls exec, which closes the returned
+// Forks before a client starts its thread. The child begins when this process calls exec, which closes the returned
 // descriptor, and is killed when this process ends.
 FileDescriptor ForkMaintenance(const Member& member) {
   int descriptors[2];

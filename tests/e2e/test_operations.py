@@ -186,3 +186,16 @@ def test_status_reports_expiring_relay_and_etcd_certificates(start_cluster: Call
     wait_until(lambda: list_expiring_nodes() == ["etcd-1", "relay-2"], "status names both", interval=0.2)
     cluster.run_command("rotate", "certificates")
     wait_until(lambda: not list_expiring_nodes(), "the warnings end", interval=0.2)
+
+
+def test_commands_account_for_a_stopped_node(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    cluster.kill_nodes("relay-1")
+    for arguments in (("remove", "relay-0"), ("reload", "relay-1")):
+        result = cluster.run_command("node", *arguments, check=False)
+        assert result.returncode == 1 and "relay-1" in result.stderr
+    assert len(cluster.admin.call("GET", "/v1/relays")["relays"]) == 3
+    cluster.run_command("node", "remove", "relay-1")
+
+    cluster.kill_nodes("etcd-1", "etcd-2")
+    cluster.run_command("node", "restart", "--role", "etcd", "--timeout", 30)

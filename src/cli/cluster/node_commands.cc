@@ -86,6 +86,11 @@ void RunRestart(const ClusterDirectory& directory, const NodeOptions& options) {
   if (roles.empty() && options.names.empty()) roles = {kEtcdRole, kRelayRole, kControllerRole, kSwitchRole};
   const NodeList nodes = SelectNodes(directory, options.names, roles);
   WriteNodeConfigs(directory, nodes);
+  // Otherwise stopping the first of a role could leave it without a majority.
+  NodeList stopped_nodes = nodes;
+  std::erase_if(stopped_nodes, [](const Node* node) { return !IsControlPlaneNode(*node) || FindProcessId(*node); });
+  StartNodes(stopped_nodes, options.GetTimeout());
+  WaitForNodes(stopped_nodes, NodeCondition::kJoined, BootClock::now() + options.GetTimeout());
   RestartNodes(nodes, options.batch_size, options.GetTimeout());
   fmt::print("Nodes restarted: {}\n", nodes.size());
 }
@@ -93,6 +98,9 @@ void RunRestart(const ClusterDirectory& directory, const NodeOptions& options) {
 void RunReload(const ClusterDirectory& directory, const NodeOptions& options) {
   std::vector<std::string> roles;
   if (options.names.empty()) roles = {kControllerRole, kRelayRole, kSwitchRole, kHostRole};
+  for (const std::string& name : options.names) {
+    if (!FindProcessId(directory.GetNode(name))) throw CommandError(ExitCode::kFailure, name + " is not running");
+  }
   ReloadNodes(SelectNodes(directory, options.names, roles), options.GetTimeout());
 }
 

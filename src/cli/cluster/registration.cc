@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "cli/cluster/node_monitor.h"
 #include "common/command_error.h"
 #include "common/http_client.h"
 
@@ -29,6 +30,21 @@ void CheckSuccess(const HttpResponse& response, const std::string& operation) {
 json::array::iterator FindRelay(json::array& relays, const Node& node) {
   return std::ranges::find_if(relays,
                               [&](const json::value& relay) { return relay.at("name").as_string() == node.name(); });
+}
+
+// Without one, not even the edit that would undo the change could commit.
+void RequireRunningMajority(const ClusterDirectory& directory, json::array& relays) {
+  NodeList nodes = directory.GetNodes(kRelayRole);
+  std::erase_if(nodes, [&](const Node* node) { return FindRelay(relays, *node) == relays.end(); });
+  const std::vector<std::string> problems = FetchProblems(nodes, NodeCondition::kListening);
+  std::vector<std::string> silent_names;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!problems[index].empty()) silent_names.push_back(nodes[index]->name());
+  }
+  if (silent_names.empty() || 2 * silent_names.size() < relays.size()) return;
+  throw CommandError(ExitCode::kFailure,
+                     fmt::format("the remaining {} relays would have no majority; first start or remove {}",
+                                 relays.size(), fmt::join(silent_names, ", ")));
 }
 
 }  // namespace
@@ -118,6 +134,7 @@ void RegistrationClient::UnregisterNode(const Node& node) {
   json::array relays = FetchRelays();
   if (const auto relay = FindRelay(relays, node); relay != relays.end()) {
     relays.erase(relay);
+    RequireRunningMajority(directory_, relays);
     ReplaceRelays(relays);
   }
 }

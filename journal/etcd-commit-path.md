@@ -61,7 +61,7 @@ With pipelining, two threads turned out too few. In three alternating pairs on a
 ## The client
 
 gRPC has no option for the source address, and a channel made from a connected socket cannot use TLS. The socket mutator
-hook works, at the price of declaring one internal structure. A call costs about 1 ms of CPU, mostly thread wake-ups.
+hook worked ([since replaced](#binding-grpcs-source-address)), at the price of declaring one internal structure. A call cost about 1 ms of CPU, mostly thread wake-ups.
 
 ## On real machines
 
@@ -144,5 +144,13 @@ Partitions between nodes on one machine, and firewalls, tell nodes apart by thei
 | --- | --- |
 | Connect the socket here, and pass it to gRPC | `CreateInsecureChannelFromFd` has no TLS, and does not reconnect. |
 | A local proxy that binds | Not built. It adds a hop to every commit. |
-| HTTP/2 from nghttp2, without gRPC | Not built. Deadlines, keepalives and reconnection would be written here, to remove ten declared lines. |
-| **`SetSocketMutator`, with its argument's layout declared here** | Kept. The build now refuses another gRPC version, and `socket_binding_test.cc` checks the address that a listener sees. |
+| `SetSocketMutator`, with its argument's layout declared here | In 0.1.0. It pinned the build to one gRPC version. |
+| **HTTP/2 from nghttp2, without gRPC's library** | Kept. At first rejected because deadlines, keepalives and reconnection must be written here; they take about 30 lines. |
+
+The replacement also uses one thread instead of two. `edit_load_bench --rate 300 --seconds 8` on a local cluster, in
+alternating runs, on 32 cores with a load average above 70, which makes the latencies too noisy to rank:
+
+| Client | CPU seconds of the three controllers, start included | p50 (ms) | p99 (ms) |
+| --- | --- | --- | --- |
+| gRPC 1.51 | 4.35, 3.92, 4.04 | 10.2, 14.5, 8.8 | 32, 41, 25 |
+| nghttp2 | 3.22, 3.15, 3.27 | 8.7, 9.4, 9.2 | 29, 40, 44 |

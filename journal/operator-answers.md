@@ -49,9 +49,11 @@ migration that commits meanwhile restarts the restore. A backup of another clust
 
 Raising the file limit is enough to apply an export to its own project. Into an empty project it needs forty times a transaction's
 limit, and a log record of that size would hold up every other tenant. New groups affect no port, so they are filled in steps.
-`plan_steps.h` has the order for the rest.
+`plan_steps.h` has the order for the rest. With 199,800 rules and a million addresses (44 MB), on a loaded machine: 54 s and 44 epochs into an
+empty project, and 23 s to find no changes. The command then peaks at 1.6 GB.
 
 ## etcd versions
 
-3.5 dropped the prefix of one experimental flag, and 3.6 has the other two without it. The member reads `etcd --version`. No
+3.5 dropped the prefix of one experimental flag, and 3.6 has the other two without it. The member reads `etcd --version`. The
+recovery tests were run with Debian's 3.4.23, 3.5.16 and 3.5.30, and a rolling restart took a cluster from the first to the second. No
 build of 3.6 or later was available, so only the choice of their flags is tested.

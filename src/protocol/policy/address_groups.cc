@@ -1,5 +1,8 @@
 #include "protocol/policy/address_groups.h"
 
+#include <array>
+#include <mutex>
+
 namespace epochwall::policy {
 namespace {
 
@@ -47,13 +50,29 @@ size_t GetMemberCount(const AddressGroup& group) { return group.addresses ? grou
 
 }  // namespace
 
-GroupNumbers AddressGroups::ListCandidates(const IpAddress& address, uint32_t& visit_count) const {
-  GroupNumbers numbers;
+// An address can be in thousands of groups, and the same few addresses open most connections.
+struct AddressGroups::CandidateCache {
+  std::mutex mutex;
+  std::array<std::pair<IpAddress, std::shared_ptr<const GroupSet>>, 127> cells;
+};
+
+std::shared_ptr<const GroupSet> AddressGroups::FindCandidates(const IpAddress& address, uint32_t& visit_count) const {
+  const auto compute = [&] { return std::make_shared<const GroupSet>(ComputeCandidates(address, visit_count)); };
+  if (!candidate_cache_) return compute();
+  const std::lock_guard lock(candidate_cache_->mutex);
+  auto& [cached_address, candidates] = candidate_cache_->cells[address.low % candidate_cache_->cells.size()];
+  if (std::exchange(cached_address, address) != address || !candidates) candidates = compute();
+  return candidates;
+}
+
+GroupSet AddressGroups::ComputeCandidates(const IpAddress& address, uint32_t& visit_count) const {
+  GroupSet numbers;
   unindexed_groups_.VisitAll([&](const auto& group) {
-    if (!group.second || group.second->Contains(address)) numbers.push_back(group.first);
+    if (!group.second || group.second->Contains(address)) numbers.Add(group.first);
   });
   const auto add_group = [&](const auto& entry) {
-    numbers.push_back(entry.group);
+    numbers.Add(entry.group);
+    visit_count += kVisitsPerCandidate;
     return false;
   };
   if (address.family == IpFamily::kV4) {
@@ -61,12 +80,13 @@ GroupNumbers AddressGroups::ListCandidates(const IpAddress& address, uint32_t& v
   } else {
     SearchRanges(v6_index_.root(), address.ToInteger(), add_group);
   }
-  SortAndDeduplicate(numbers);
-  visit_count += kVisitsPerLookup * unindexed_groups_.size() + kVisitsPerCandidate * numbers.size();
+  numbers.Normalize();
+  visit_count += kVisitsPerLookup * unindexed_groups_.size();
   return numbers;
 }
 
 bool AddressGroups::Apply(Edits edits, ScopeId scope, bool classifies, WorkBudget& budget) {
+  if (edits.empty()) return false;
   std::vector<uint64_t> numbers;
   std::vector<std::pair<uint64_t, AddressGroup>> groups;
   std::vector<std::pair<uint64_t, const AddressSet*>> unindexed_groups;
@@ -111,6 +131,7 @@ bool AddressGroups::Apply(Edits edits, ScopeId scope, bool classifies, WorkBudge
   unindexed_groups_.Update(numbers, unindexed_groups);
   v4_edit.ApplyTo(v4_index_);
   v6_edit.ApplyTo(v6_index_);
+  candidate_cache_ = v4_index_.empty() && v6_index_.empty() ? nullptr : std::make_shared<CandidateCache>();
   return changed;
 }
 

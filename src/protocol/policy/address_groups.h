@@ -7,9 +7,9 @@
 #pragma once
 
 #include "absl/container/btree_map.h"
-#include "absl/container/inlined_vector.h"
 #include "common/ids.h"
 #include "protocol/policy/address_set.h"
+#include "protocol/policy/group_set.h"
 
 namespace epochwall::policy {
 
@@ -25,16 +25,14 @@ struct AddressGroup {
   bool is_indexed = false;
 };
 
-using GroupNumbers = absl::InlinedVector<uint64_t, 32>;
-
 class AddressGroups {
  public:
   using Edits = absl::btree_map<uint64_t, AddressGroupEdit>;
 
   // The group must be named by a rule. Null if it does not exist.
   const AddressSet* GetAddresses(uint64_t number) const { return groups_.Find(number)->second.addresses.get(); }
-  // Sorted. Includes the groups that rules name but that do not exist. Adds its cost to `visit_count`.
-  GroupNumbers ListCandidates(const IpAddress& address, uint32_t& visit_count) const;
+  // The groups that contain `address`, and those that rules name but that do not exist. Adds its cost to `visit_count`.
+  std::shared_ptr<const GroupSet> FindCandidates(const IpAddress& address, uint32_t& visit_count) const;
   const PersistentMap<uint64_t, AddressGroup>& groups() const { return groups_; }
   size_t member_count() const { return member_count_; }
 
@@ -56,11 +54,16 @@ class AddressGroups {
   template <typename Integer>
   using Index = PersistentSet<IndexEntry<Integer>, RangeSummary<Integer>, 32>;
 
+  struct CandidateCache;
+
+  GroupSet ComputeCandidates(const IpAddress& address, uint32_t& visit_count) const;
+
   PersistentMap<uint64_t, AddressGroup> groups_;
   PersistentMap<uint64_t, const AddressSet*> unindexed_groups_;
   // Only the members that no other member of the same group encloses, so an address has one entry for each group.
   Index<uint32_t> v4_index_;
   Index<absl::uint128> v6_index_;
+  std::shared_ptr<CandidateCache> candidate_cache_;  // Null without an index. An edit replaces it.
   size_t member_count_ = 0;
 };
 

@@ -18,7 +18,8 @@ bool HasNumberBetween(const Numbers& sorted, Number first, Number last) {
 
 // Many security groups set every bit of a port's mask, so a long search builds a larger filter.
 constexpr int kFilterBits = 15;
-constexpr uint32_t kMinFilterVisitCount = 512;
+constexpr uint32_t kMinFilterVisitCount = 1024;
+constexpr uint32_t kVisitsPerSummary = 4;  // It is four times as large as a rule.
 
 class RuleSearch {
  public:
@@ -47,9 +48,11 @@ class RuleSearch {
     explicit GroupLookup(const AddressGroups& groups) : groups_(groups) {}
 
     bool HasCandidateBetween(const IpAddress& address, uint64_t first, uint64_t last) {
-      if (mismatch_count_ < kMaxMismatchCount) return true;
-      if (!std::exchange(has_candidates_, true)) candidates_ = groups_.ListCandidates(address, visit_count_);
-      return HasNumberBetween(candidates_, first, last);
+      return mismatch_count_ < kMaxMismatchCount || GetCandidates(address).HasNumberBetween(first, last);
+    }
+    // Null while the groups are asked one by one.
+    const GroupSet* FindCandidates(const IpAddress& address) {
+      return mismatch_count_ < kMaxMismatchCount ? nullptr : &GetCandidates(address);
     }
 
     bool Matches(const IpAddress& address, uint64_t group, bool is_deny_rule) {
@@ -69,14 +72,18 @@ class RuleSearch {
    private:
     static constexpr int kMaxMismatchCount = 4;
 
+    const GroupSet& GetCandidates(const IpAddress& address) {
+      if (!candidates_) candidates_ = groups_.FindCandidates(address, visit_count_);
+      return *candidates_;
+    }
+
     const AddressGroups& groups_;
     uint64_t last_group_ = 0;  // Consecutive rules often name the same group. The next two describe it.
     bool is_missing_ = false;
     bool is_member_ = false;
     int mismatch_count_ = 0;
     uint32_t visit_count_ = 0;
-    bool has_candidates_ = false;
-    GroupNumbers candidates_;
+    std::shared_ptr<const GroupSet> candidates_;
   };
 
   [[gnu::always_inline]] void SearchNode(const RuleSet::Node& node) {
@@ -108,7 +115,7 @@ class RuleSearch {
   }
 
   [[gnu::noinline]] void SearchChildren(const RuleSet::Node& node) {
-    visit_count_ += node.count;
+    visit_count_ += kVisitsPerSummary * node.count;
     if (visit_count_ > kMinFilterVisitCount && !local_filter_) {
       local_filter_ = std::make_unique<std::bitset<1 << kFilterBits>>();
       for (const SecurityGroupId group : query_.local_port.security_groups) local_filter_->set(GetFilterIndex(group));
@@ -132,19 +139,42 @@ class RuleSearch {
             (address_ >= rules.remote_first && address_ <= rules.remote_last));
   }
 
+  static const GroupSet& GetGroupSet(const Port& port, GroupSet& cached) {
+    if (cached.word_count() == 0) {
+      for (const SecurityGroupId group : port.security_groups) cached.Add(ToNumber(group));
+    }
+    return cached;
+  }
+
+  bool Intersects(const GroupSet& one, const GroupSet& other) {
+    visit_count_ += std::min(one.word_count(), other.word_count());
+    return one.Intersects(other);
+  }
+
   bool CanMatchGroups(const RuleSummary& rules) {
     if (!HasNumberBetween(query_.local_port.security_groups, rules.first_security_group, rules.last_security_group)) {
       return false;
     }
+    if (rules.groups && rules.groups->local &&
+        !Intersects(*rules.groups->local, GetGroupSet(query_.local_port, local_groups_))) {
+      return false;
+    }
     const uint64_t first = absl::Uint128Low64(rules.remote_first);
     const uint64_t last = absl::Uint128Low64(rules.remote_last);
+    const GroupSet* const named = rules.groups && rules.groups->remote ? &*rules.groups->remote : nullptr;
+    const auto can_match_address = [&](GroupLookup& lookup) {
+      const GroupSet* const candidates = lookup.FindCandidates(query_.remote_address);
+      return !candidates || (named ? Intersects(*named, *candidates) : candidates->HasNumberBetween(first, last));
+    };
     switch (rules.remote_mask) {
       case RuleSummary::GetRemoteBit(Rule::Remote::kSecurityGroup):
-        return HasNumberBetween(query_.remote_port.security_groups, SecurityGroupId{first}, SecurityGroupId{last});
+        return named ? Intersects(*named, GetGroupSet(query_.remote_port, remote_groups_))
+                     : HasNumberBetween(query_.remote_port.security_groups, SecurityGroupId{first},
+                                        SecurityGroupId{last});
       case RuleSummary::GetRemoteBit(Rule::Remote::kAddressGroup):
-        return own_groups_.HasCandidateBetween(query_.remote_address, first, last);
+        return can_match_address(own_groups_);
       case RuleSummary::GetRemoteBit(Rule::Remote::kSharedAddressGroup):
-        return shared_groups_.HasCandidateBetween(query_.remote_address, first, last);
+        return can_match_address(shared_groups_);
       default:
         return true;
     }
@@ -174,6 +204,8 @@ class RuleSearch {
   RuleMatch match_;
   uint32_t visit_count_ = 0;
   std::unique_ptr<std::bitset<1 << kFilterBits>> local_filter_;
+  GroupSet local_groups_;  // These two are empty until needed.
+  GroupSet remote_groups_;
   GroupLookup own_groups_;
   GroupLookup shared_groups_;
 };

@@ -2,8 +2,9 @@
 //
 // A trie on the service key (direction, family, protocol, port) holds each rule once, in the deepest node that spans
 // its whole range, so a lookup reads at most seven nodes' rules. A node's rules are in a tree ordered by port, then
-// remote, then security group. Each subtree is summarized by the ranges of these three and by its highest
-// precedence, and the search enters only subtrees that can match and can beat the best rule so far, best first.
+// remote, then security group. Each subtree is summarized by the ranges of these three, its exact sets of groups and
+// its highest precedence, and the search enters only subtrees that can match and can beat the best rule so far, best
+// first.
 //
 // Groups are never expanded into addresses, so editing a group or its membership changes nothing here. Nodes are
 // immutable: a copy costs O(1) and an edit O(change x log size). journal/classifier.md has the alternatives.

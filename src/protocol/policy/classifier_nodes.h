@@ -4,6 +4,7 @@
 #include <tuple>
 #include <vector>
 
+#include "protocol/policy/group_set.h"
 #include "protocol/policy/persistent_tree.h"
 #include "protocol/policy/rule.h"
 
@@ -42,6 +43,13 @@ struct CompiledRule {
   absl::uint128 remote_first;  // A prefix's first address, or a group's number.
 };
 
+// Exactly which groups a subtree's rules are in and name, since a range of numbers says nothing about groups that
+// alternate with a port's. A set is absent if it is too large to rebuild with each edit.
+struct RuleGroups {
+  std::optional<GroupSet> local{std::in_place};
+  std::optional<GroupSet> remote{std::in_place};
+};
+
 struct RuleSummary {
   static constexpr uint8_t GetRemoteBit(Rule::Remote remote) { return 1 << static_cast<int>(remote); }
 
@@ -59,6 +67,8 @@ struct RuleSummary {
     remote_first = std::min(remote_first, other.remote_first);
     remote_last = std::max(remote_last, other.remote_last);
   }
+  template <typename Node>
+  void AddInnerNode(const Node& node);
 
   ServiceRange services{UINT32_MAX, 0};
   uint64_t security_group_mask = 0;
@@ -68,6 +78,7 @@ struct RuleSummary {
   absl::uint128 precedence = absl::Uint128Max();
   absl::uint128 remote_first = absl::Uint128Max();
   absl::uint128 remote_last = 0;
+  std::shared_ptr<const RuleGroups> groups;  // Null in a small subtree.
 };
 
 using RuleSet = PersistentSet<CompiledRule, RuleSummary, 16>;

@@ -8,6 +8,9 @@ namespace {
 
 using Rules = std::span<const CompiledRule>;
 
+constexpr size_t kMinLeafCountForGroups = 6;
+constexpr size_t kMaxGroupWordCount = 512;
+
 // The rule belongs to the node that spans this many bits of the key.
 int GetNodeBitCount(ServiceRange services) {
   const auto bit_count = static_cast<int>(std::bit_width((services.first ^ services.last) | 1));
@@ -53,6 +56,24 @@ std::vector<CompiledRule> CompileRules(std::span<const Rule> rules) {
   return compiled;
 }
 
+void AddGroups(const RuleSet::Node& node, RuleGroups& groups) {
+  if (node.summary.groups) {
+    for (const auto set : {&RuleGroups::local, &RuleGroups::remote}) {
+      const std::optional<GroupSet>& added = *node.summary.groups.*set;
+      if (!added) (groups.*set).reset();
+      if (added && groups.*set) (groups.*set)->AddAll(*added);
+    }
+  } else if (node.is_leaf()) {
+    for (const CompiledRule& rule : node.items()) {
+      const bool names_group = rule.remote != Rule::Remote::kAny && rule.remote != Rule::Remote::kPrefix;
+      if (groups.local) groups.local->Add(ToNumber(rule.security_group));
+      if (groups.remote && names_group) groups.remote->Add(absl::Uint128Low64(rule.remote_first));
+    }
+  } else {
+    for (const RuleSet::Node& child : node.children()) AddGroups(child, groups);
+  }
+}
+
 // `node` spans `bit_count` bits of the key. It and the result are null if they have no rules.
 std::shared_ptr<const ServiceNode> UpdateNode(const ServiceNode* node, int bit_count, Rules removed, Rules added) {
   const auto updated = node ? std::make_shared<ServiceNode>(*node) : std::make_shared<ServiceNode>();
@@ -75,6 +96,18 @@ std::shared_ptr<const ServiceNode> UpdateNode(const ServiceNode* node, int bit_c
 }
 
 }  // namespace
+
+template <typename Node>
+void RuleSummary::AddInnerNode(const Node& node) {
+  if (node.height == 1 && node.count < kMinLeafCountForGroups) return;
+  RuleGroups collected;
+  AddGroups(node, collected);
+  for (std::optional<GroupSet>* const set : {&collected.local, &collected.remote}) {
+    if (*set) (*set)->Normalize();
+    if (*set && (*set)->word_count() > kMaxGroupWordCount) set->reset();
+  }
+  groups = std::make_shared<const RuleGroups>(std::move(collected));
+}
 
 void Classifier::Update(std::span<const Rule> removed, std::span<const Rule> added) {
   if (removed.empty() && added.empty()) return;

@@ -25,7 +25,8 @@ struct NoSummary {
   void Add(const auto& /*item_or_summary*/) {}
 };
 
-// `Traits` has Item, Key, GetKey(item), kLeafCapacity, and a Summary with Add(item) and Add(summary).
+// `Traits` has Item, Key, GetKey(item), kLeafCapacity, and a Summary with Add(item), Add(summary) and optionally
+// AddInnerNode(node).
 template <typename Traits>
 class PersistentTree {
  public:
@@ -137,6 +138,7 @@ class PersistentTree {
       }
       node.first_key = GetKey(stored[0]);
       node.elements = std::move(stored);
+      if constexpr (kIsInner && requires { node.summary.AddInnerNode(node); }) node.summary.AddInnerNode(node);
       elements = elements.subspan(node.count);
     }
   }

@@ -5,6 +5,8 @@
 namespace epochwall::policy {
 namespace {
 
+constexpr size_t kChangesPerRule = 4;  // Each level of the classifier rebuilds its sets of groups.
+
 bool HasSameDefinition(const Port& one, const Port& other) {
   const auto get_fields = [](const Port& port) {
     return std::tie(port.network, port.host_number, port.binding, port.udp_address, port.disabled,
@@ -88,6 +90,7 @@ bool Scope::ApplyPorts(ScopeEdit& edit, WorkBudget& budget) {
 
 bool Scope::ApplyRules(ScopeEdit& edit, WorkBudget& budget) {
   KeepLastChanges(edit.rules);
+  budget.ChargeChanges(kChangesPerRule * edit.rules.size());
   std::vector<RuleId> erasures;
   std::vector<Rule> removed, added;
   added.reserve(edit.rules.size());

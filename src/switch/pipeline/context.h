@@ -7,6 +7,7 @@
 #include "switch/pipeline/config.h"
 #include "switch/pipeline/io.h"
 #include "switch/pipeline/reports.h"
+#include "switch/pipeline/tenant_classifier.h"
 #include "switch/replica/context.h"
 
 namespace epochwall::datapath {
@@ -64,6 +65,7 @@ struct Context : replica::Context {
   WallTime wall_time;  // Of the call in progress.
   Instant start_time;
   Counters counters;
+  mutable TenantClassifier::CostlyTenants costly_tenants;
   std::array<std::span<uint8_t>, packet::TunnelCodec::kMaxBatchSize> unsigned_packets;
   size_t unsigned_count = 0;
 };

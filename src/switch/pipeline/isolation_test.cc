@@ -48,7 +48,7 @@ TEST_P(IsolationTest, DropsSpoofedAndMisdirectedFrames) {
   EXPECT_EQ(fleet.TakeDeliveries().at(0).frame, packet::BuildVmFrame(PortId{server.port}, syn));
 }
 
-// Each verdict must read every rule: their remote groups alternate with the client's.
+// Each verdict must read every rule: those that cover its port alternate with those that name a group of the client.
 TEST_P(IsolationTest, CostlyVerdictsAreSpreadOverTimeAndFollowEdits) {
   constexpr uint16_t kFlowCount = 300;
   std::vector changes = {client.PutPort()};
@@ -57,7 +57,10 @@ TEST_P(IsolationTest, CostlyVerdictsAreSpreadOverTimeAndFollowEdits) {
     proto::Rule& rule = *changes.emplace_back(server.PutRule(kIngress)).mutable_put_rule();
     rule.set_number(200'000 + index);
     rule.set_priority(1);
-    rule.set_remote_security_group(100'001 + 2 * index);
+    rule.set_remote_security_group(100'000 + index);
+    rule.set_protocol(GetParam().is_tcp ? 6 : 17);
+    rule.set_port_range_min(index % 2 == 0 ? 500 : 1);
+    rule.set_port_range_max(600);
   }
   fleet.Commit(1, changes);
   const auto count_deliveries = [&](Duration duration) {

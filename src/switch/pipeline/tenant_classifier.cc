@@ -7,16 +7,18 @@ namespace {
 
 constexpr Duration kTimePerVisit = 8ns;
 // Below this a verdict costs about as much as receiving its packet.
-constexpr uint32_t kMinCostlyVisitCount = 512;
-// A tenant's costly verdicts may take a quarter of the thread's time, in bursts of 0.5 ms.
+constexpr uint32_t kMinCostlyVisitCount = 1024;
+// Tenants divide a quarter of the thread's time for their costly verdicts, which they use in bursts of 0.5 ms.
 constexpr int kInverseTimeShare = 4;
 constexpr Duration kBurstCredit = kInverseTimeShare * 500us;
+constexpr Duration kCostlyTenantTimeout = 1s;
 constexpr size_t kMaxCachedVerdictCount = 7168;  // Fills a table of 8,192 slots, about 1 MB.
 
 }  // namespace
 
 policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Port* initiator,
-                                                 const policy::Port* responder, const policy::Flow& flow) {
+                                                 const policy::Port* responder, const policy::Flow& flow,
+                                                 CostlyTenants& costly_tenants) {
   const auto make_key = [&] {
     return Key(initiator->id, responder->id, flow.initiator_address, flow.responder_address, flow.protocol,
                flow.service);
@@ -29,7 +31,10 @@ policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Port
   }
   const policy::Verdict verdict = policy::ComputeVerdict(initiator, responder, flow);
   if (verdict.visit_count < kMinCostlyVisitCount || initiator == nullptr || responder == nullptr) return verdict;
-  ready_time_ = std::max(ready_time_, now - kBurstCredit) + kTimePerVisit * kInverseTimeShare * verdict.visit_count;
+  costly_tenants[initiator->tenant->id()] = now;
+  absl::erase_if(costly_tenants, [&](const auto& tenant) { return tenant.second + kCostlyTenantTimeout < now; });
+  const Duration cost = kTimePerVisit * verdict.visit_count;
+  ready_time_ = std::max(ready_time_, now - kBurstCredit) + cost * kInverseTimeShare * std::ssize(costly_tenants);
   if (costly_verdicts_.size() >= kMaxCachedVerdictCount) costly_verdicts_.clear();
   costly_verdicts_[make_key()] = {verdict, initiator->tenant->last_change()};
   return verdict;

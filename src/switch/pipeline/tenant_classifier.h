@@ -16,9 +16,12 @@ namespace epochwall::datapath {
 
 class TenantClassifier {
  public:
+  // When each tenant of the switch last had a costly verdict, if recently.
+  using CostlyTenants = absl::flat_hash_map<TenantId, Instant>;
+
   // As policy::ComputeVerdict.
   policy::Verdict ComputeVerdict(Instant now, const policy::Port* initiator, const policy::Port* responder,
-                                 const policy::Flow& flow);
+                                 const policy::Flow& flow, CostlyTenants& costly_tenants);
   bool IsThrottled(Instant now) const { return now < ready_time_; }
 
  private:

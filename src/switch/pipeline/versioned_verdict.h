@@ -28,8 +28,9 @@ inline VersionedVerdict Classify(const Context& context, const LocalPort& port, 
   const policy::Port* initiator = is_initiator ? port.policy : remote;
   const policy::Port* responder = is_initiator ? remote : port.policy;
   const policy::Flow flow = MakeFlow(is_initiator ? tuple : tuple.Reverse());
-  VersionedVerdict result{port.tenant->classifier.ComputeVerdict(context.now, initiator, responder, flow),
-                          context.GetAppliedEpoch()};
+  VersionedVerdict result{
+      port.tenant->classifier.ComputeVerdict(context.now, initiator, responder, flow, context.costly_tenants),
+      context.GetAppliedEpoch()};
   if (remote == nullptr) return result;
   result.remote_binding = remote->binding;
   result.peer = remote->host->tunnel;

@@ -71,3 +71,6 @@ one after the other would then lose their same-host connections, so at least one
 - A repeated SYN-ACK deleted the note that identifies the other VM's SYN-ACK in a simultaneous open.
 - Within one host, one VM's SYN-ACK can arrive before the other has sent its own. That end then changes from opener to responder, and has no entry
   while its holders delete the first one.
+- A restore that waited for a silent holder filled none of the others meanwhile, so two more wipes could lose what it had read. And a
+  switch that restarted while a change to its holders was uncommitted used no holder at all. The simulator reported them in 19 of
+  about 550,000 seeds. A stalled restore now fills the others without marking them complete, and committed listings are used at once.

@@ -163,6 +163,31 @@ TEST_P(RecoveryTest, RestoreDelistsOneSilentHolderButWaitsForTwo) {
   EXPECT_EQ(std::ranges::count(ListHolders(0), holders[0]), 0);
 }
 
+TEST_P(RecoveryTest, StalledRestoreReplicatesWhatItHasRead) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(100ms);
+  const std::vector<size_t> holders = ListHolders(0);
+  fleet.has_controller = false;
+  fleet.Kill(holders[0]);
+  for (const size_t holder : {holders[1], holders[2]}) {
+    WipeAndStart({0, holder});
+    fleet.Run(1s);
+    EXPECT_TRUE(fleet.GetDatapath(0).GetStatus().is_restoring);
+    EXPECT_FALSE(fleet.GetDatapath(holder).GetTable().FindPartition(PortId{client.port})->header->is_complete);
+    EXPECT_FALSE(ListConnections(0).empty());
+  }
+}
+
+TEST_P(RecoveryTest, RestoreReadsCommittedListingsWhileADelistingIsUncommitted) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(100ms);
+  fleet.max_committed_epoch = fleet.GetHost(0).store.applied_epoch();
+  fleet.DelistHost(ListHolders(0)[0]);
+  WipeAndStart({0, 1});
+  ExpectOpener(client);
+  EXPECT_FALSE(Connect(1));
+}
+
 TEST_P(RecoveryTest, ReversalWaitsForASilentHolderWhoseOldEntryNeverReturns) {
   ASSERT_TRUE(Connect());
   AllowReverse();

@@ -33,7 +33,7 @@ bool ReplicatedPort::AwaitReplication(Slot slot) {
   Entry& entry = context_.table.GetEntry(slot);
   const size_t ack_count = CountStreams([&](const Stream& stream) { return stream.HasVersion(entry.version); });
   if (entry.version <= partition_.header->replicated_version ||
-      (has_placement_ && ack_count >= GetRequiredAckCount())) {
+      ack_count >= (has_placement_ ? GetRequiredAckCount() : 2)) {
     entry.flags |= Entry::kReplicated;
   }
   if (entry.HasAny(Entry::kReplicated)) return true;
@@ -73,13 +73,16 @@ void ReplicatedPort::Flush() {
 bool ReplicatedPort::IsScanning() const { return CountStreams(&Stream::IsScanning) > 0; }
 
 void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
+  // Until the whole is committed, its older listings can be used, but prove nothing about the others.
+  const bool is_committed = context_.IsCommitted(placement.epoch);
+  if (!context_.IsCommitted(placement.binding) || (has_placement_ && !is_committed)) return;
   std::erase_if(streams_, [&](const auto& item) {
     const auto listing = std::ranges::find(placement.holders, item.first, &policy::Listing::host);
     return listing == placement.holders.end() || listing->since != item.second.listing.since;
   });
   is_own_holder_ = std::ranges::count(placement.holders, context_.host, &policy::Listing::host) != 0;
   for (const policy::Listing& listing : placement.holders) {
-    if (listing.host == context_.host) continue;
+    if (listing.host == context_.host || !context_.IsCommitted(listing.since)) continue;
     // Otherwise only this table can have written to the replica.
     const bool had_other_writer =
         listing.since < placement.binding || listing.since <= context_.pages.progress().start_epoch;
@@ -87,9 +90,9 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
                                                          lookups_, listing, had_other_writer && !IsRestored());
     position->second.listing = listing;
   }
-  has_placement_ = true;
+  has_placement_ = is_committed;
   scheduler_.needs_plan = true;
-  FinishRestoreIfRead();
+  HandleReadProgress();
   ScheduleRun(context_.now);
 }
 
@@ -108,7 +111,7 @@ bool ReplicatedPort::HandleMessage(Endpoint peer, MessageType type, packet::Read
     const auto old_state = get_state();
     if (!stream.HandleMessage(type, body)) return false;
     scheduler_.needs_plan |= get_state() != old_state;
-    FinishRestoreIfRead();
+    if (stream.IsRead() != std::get<0>(old_state)) HandleReadProgress();
     ScheduleRun(context_.now);
   }
   return true;
@@ -121,11 +124,13 @@ size_t ReplicatedPort::CountCompleteReplicas() const {
 
 bool ReplicatedPort::CanAbandonHolder() const {
   const size_t holder_count = CountStreams(&Stream::needs_read) + (is_own_holder_ ? 1 : 0);
-  return CountCompleteReplicas() >= (holder_count > 2 ? 2 : 1);
+  return has_placement_ && CountCompleteReplicas() >= (holder_count > 2 ? 2 : 1);
 }
 
-void ReplicatedPort::FinishRestoreIfRead() {
-  if (IsRestored() || CountStreams(&Stream::IsRead) < streams_.size()) return;
+void ReplicatedPort::HandleReadProgress() {
+  if (IsRestored()) return;
+  for (auto& [host, stream] : streams_) stream.RestartScan();
+  if (!has_placement_ || CountStreams(&Stream::IsRead) < streams_.size()) return;
   if (CountCompleteReplicas() == 0) {
     for (const Record& record : imported_records_) {
       MergeRecord(context_.table, partition_, record, context_.pages.progress().clock);
@@ -147,9 +152,11 @@ void ReplicatedPort::Run() {
   Instant deadline = flush_time_;
   uint64_t sent_version = header.version;
   absl::InlinedVector<uint64_t, 8> filled_versions{header.version};
+  // A restore may wait long for a silent holder. What it has read meanwhile must not depend on this switch alone.
+  const bool may_scan = CountStreams([](const Stream& stream) { return !stream.IsRead() && !stream.IsSilent(); }) == 0;
   for (auto& [host, stream] : streams_) {
     if (flushes) stream.RequestFlush();
-    if (!stream.Run() && !std::exchange(awaits_window_, true)) scheduler_.window_waiters.push_back(id_);
+    if (!stream.Run(may_scan) && !std::exchange(awaits_window_, true)) scheduler_.window_waiters.push_back(id_);
     scheduler_.needs_plan |= stream.IsSilent();
     deadline = std::min(deadline, stream.deadline());
     sent_version = std::min(sent_version, stream.GetSentVersion());

@@ -40,7 +40,7 @@ class ReplicatedPort {
   void Flush();
   bool IsScanning() const;
 
-  // For Replicator. `placement` is committed.
+  // For Replicator.
   void SetPlacement(const policy::Placement& placement);
   void HandleChange();
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
@@ -63,7 +63,7 @@ class ReplicatedPort {
   size_t CountCompleteReplicas() const;
   size_t GetRequiredAckCount() const { return std::min<size_t>(streams_.size(), 2); }
   void ExpediteEntry(Slot slot, bool awaits_every_holder);
-  void FinishRestoreIfRead();
+  void HandleReadProgress();
   void ScheduleRun(Instant time);
 
   Context& context_;

@@ -129,12 +129,9 @@ void Replicator::BindPort(Partition& partition, const policy::Placement& placeme
   const auto [position, is_new] = ports_.try_emplace(header.port, context_, scheduler_, partition,
                                                      imports ? std::move(imported.mapped()) : std::vector<Record>());
   if (is_new) listener_.HandleBinding(header.port, position->second);
-  if (context_.IsCommitted(placement.epoch)) {
-    position->second.SetPlacement(placement);
-    listener_.HandleProgress(header.port);
-  } else {
-    uncommitted_ports_.insert(header.port);
-  }
+  if (!context_.IsCommitted(placement.epoch)) uncommitted_ports_.insert(header.port);
+  position->second.SetPlacement(placement);
+  listener_.HandleProgress(header.port);
 }
 
 bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {

@@ -33,7 +33,7 @@ Stream::Stream(Context& context, Window& window, Partition& partition, const Loo
 
 bool Stream::IsSilent() const { return attempt_count_ >= kSilentAttemptCount; }
 
-bool Stream::Run() {
+bool Stream::Run(bool may_scan) {
   if (round_ != Round::kNone) {
     if (context_.now < deadline_) return true;
     if (round_ == Round::kOpen || attempt_count_ + 1 < kSilentAttemptCount) {
@@ -55,9 +55,8 @@ bool Stream::Run() {
   const bool has_changes = flush_version_ > sent_version_ || change_count >= kFullRoundChangeCount;
   const bool has_lookups = !IsRead() && can_look_up_ && answered_lookup_end_ < lookups_.GetEnd();
   const bool can_read = !IsRead() && (window_.HasRoom() || replica_entry_count_ <= kSmallRoundRecordCount);
-  const bool needs_scan = !is_filled_ && partition_.header->is_restored;
-  const bool is_scan_small = scan_cursor_ == Table::kScanEnd || partition_.pages.size() <= 1;
-  const bool can_scan = needs_scan && (window_.HasRoom() || is_scan_small);
+  const bool needs_scan = may_scan && IsRead() && scan_cursor_ != Table::kScanEnd;
+  const bool can_scan = needs_scan && (window_.HasRoom() || partition_.pages.size() <= 1);
   // The three kinds take turns, so that no traffic keeps a restore from ending.
   for (int count = 0; count < 3 && round_ == Round::kNone; ++count) {
     const int turn = std::exchange(next_turn_, (next_turn_ + 1) % 3);
@@ -103,7 +102,7 @@ void Stream::StartPush(bool scans) {
     const bool has_more = sent_version_ < partition_.header->version || (scans && !is_scanned);
     is_last = !has_more || requests_.size() + 1 == max_message_count;
     request.SetField(3, is_last);
-    request.SetField(4, is_scanned ? sent_version_ : 0);
+    request.SetField(4, is_scanned && partition_.header->is_restored ? sent_version_ : 0);
     AddRequest(request);
   }
   BeginRound(Round::kPush, requests_.size() > kSmallRoundMessageCount);
@@ -212,7 +211,7 @@ bool Stream::HandlePushAck(packet::Reader body) {
   }
   EndRound();
   acknowledged_version_ = sent_version_;
-  is_filled_ = scan_cursor_ == Table::kScanEnd;
+  is_filled_ = scan_cursor_ == Table::kScanEnd && partition_.header->is_restored;
   if (is_filled_) filled_version_ = sent_version_;
   return true;
 }

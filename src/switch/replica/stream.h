@@ -37,11 +37,13 @@ class Stream {
   ~Stream() { EndRound(); }
 
   // Repeats a round that has timed out, or starts the next. Returns false if that has to wait for room in the window.
-  bool Run();
+  bool Run(bool may_scan);
   // When Run is next due, unless another call changes that.
   Instant deadline() const { return deadline_; }
   // `body` follows the port's number. Returns false if it is malformed.
   bool HandleMessage(MessageType type, packet::Reader body);
+  // The table has gained entries from a holder, which are not in the log.
+  void RestartScan() { scan_cursor_ = 0; }
   // Makes Run push every change so far.
   void RequestFlush() { flush_version_ = partition_.header->version; }
 

@@ -13,6 +13,8 @@ namespace {
 
 using boost::system::error_code;
 
+constexpr size_t kMaxCopiedBodyBytes = 64 << 10;
+
 class Connection;
 using ConnectionList = std::list<std::shared_ptr<Connection>>;
 
@@ -153,19 +155,30 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     // A weak reference, because a responder may be destroyed on another thread.
     server_->handler(std::move(request), [weak = weak_from_this(), &loop = server_->loop](HttpResponse response) {
-      boost::asio::dispatch(loop.context(), [weak, response = std::move(response)] {
-        if (const auto self = weak.lock()) self->Respond(response);
+      boost::asio::dispatch(loop.context(), [weak, response = std::move(response)]() mutable {
+        if (const auto self = weak.lock()) self->Respond(std::move(response));
       });
     });
   }
 
-  void Respond(const HttpResponse& response) {
+  void Respond(HttpResponse response) {
     if (server_ == nullptr) return;
     WaitForClient();
     SetBufferedBytes(response.body.size());
-    Write(SerializeResponse(response, keep_alive_, !is_head_),
-          keep_alive_ ? &Connection::StartRequest : &Connection::Close);
+    // Copying a large body would delay the other connections.
+    if (!is_head_ && response.body.size() > kMaxCopiedBodyBytes) {
+      std::string header = SerializeResponse(response, keep_alive_, /*include_body=*/false);
+      body_ = std::move(response.body);
+      Write(std::move(header), &Connection::WriteBody);
+    } else {
+      FinishResponse(SerializeResponse(response, keep_alive_, !is_head_));
+    }
     server_->EvictOverLimits();
+  }
+
+  void WriteBody() { FinishResponse(std::move(body_)); }
+  void FinishResponse(std::string output) {
+    Write(std::move(output), keep_alive_ ? &Connection::StartRequest : &Connection::Close);
   }
 
   HttpServer::State* server_;  // Null once closed.
@@ -176,6 +189,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   HttpReader<true> reader_;
   std::array<char, 16384> input_;
   std::string output_;
+  std::string body_;  // Follows `output_`.
   size_t buffered_bytes_ = 0;
   bool sent_continue_ = false;
   bool keep_alive_ = false;

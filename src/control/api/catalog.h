@@ -47,6 +47,7 @@ struct CatalogOptions {
   std::string random_seed;
   // The relays of the configuration file, in force until the first PUT /v1/relays.
   proto::RelaySet initial_relays;
+  size_t record_part_bytes = 32 << 10;  // See Job::TakeRecordParts().
 };
 
 struct RequestTime {
@@ -77,10 +78,9 @@ struct Execution {
   HttpResponse response;
   Epoch epoch = 0;  // Hold `response` until this epoch has committed.
   // Present for a write, and already applied. The owner sets format_version and previous_hash.
+  // For a background write it holds only what follows Job::TakeRecordParts().
   std::optional<proto::LogRecord> record;
-  // Of a background write: the rest of the record, which precedes the serialization of `record`.
-  std::string serialized_fields;
-  Deltas deltas;  // Those in `serialized_fields`, or those of a dry run.
+  Deltas deltas;  // Of a dry run.
 };
 
 struct CatalogState;
@@ -104,7 +104,8 @@ class Catalog {
 
   // The newest epoch in memory; 0 when empty.
   Epoch GetHeadEpoch() const;
-  // Replays a durable record that follows the head. It cannot be rolled back, and confirms all earlier epochs.
+  // Replays a durable record that follows the head, after RowResolver. It cannot be rolled back, and confirms all
+  // earlier epochs.
   void Apply(const proto::LogRecord& record);
   // Discards the undo data of the epochs up to and including `epoch`.
   void Confirm(Epoch epoch);

@@ -1,4 +1,4 @@
-// What a Catalog shares with its Jobs. Background threads use only `router` and `database`.
+// What a Catalog shares with its Jobs. Background threads use only the constants and `database`.
 #pragma once
 
 #include <deque>
@@ -22,7 +22,9 @@ struct CatalogState {
   };
 
   explicit CatalogState(CatalogOptions options)
-      : router(options.admin_token, std::move(options.initial_relays)), random(std::move(options.random_seed)) {}
+      : router(options.admin_token, std::move(options.initial_relays)),
+        record_part_bytes(options.record_part_bytes),
+        random(std::move(options.random_seed)) {}
 
   std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const {
     return router.GetAuthority().Authenticate(store, request.token_digest(), ToUnixSeconds(now));
@@ -34,6 +36,7 @@ struct CatalogState {
   }
 
   const Router router;
+  const size_t record_part_bytes;
   RandomSource random;
   Database database;
   RowStore store{database, {}};  // The rows at `head_epoch`.

@@ -84,13 +84,11 @@ void Job::StartWrite(const RequestTime& time, const std::vector<LockId>& locks) 
 
   if (is_background_) {
     const std::string first_half = state_->random.GenerateBytes();
-    placeholder_.emplace(random_.emplace(first_half + state_->random.GenerateBytes()));
-  } else {
-    placeholder_.emplace(head_epoch_ + 1);
+    placeholder_ = EpochPlaceholder(random_.emplace(first_half + state_->random.GenerateBytes()));
   }
   edit_.emplace(*store_, *caller_, random_ ? *random_ : state_->random,
-                Edit::Stamp{placeholder_->value(), head_epoch_, ToUnixSeconds(time.wall),
-                            state_->log_clock.Read(*store_, head_epoch_, time.monotonic)});
+                Edit::Stamp{is_background_ ? placeholder_.value() : head_epoch_ + 1, head_epoch_,
+                            ToUnixSeconds(time.wall), state_->log_clock.Read(*store_, head_epoch_, time.monotonic)});
   // A retry is answered before these limits apply: a 429 would claim that the write had no effect.
   try {
     Admit(time.monotonic);
@@ -145,11 +143,11 @@ void Job::RunWrite() {
     result_ = {.response = router.RenderWriteResult(*store_, result)};
     return;
   }
-  prepared_.emplace(router, *edit_, *placeholder_, call, key ? &*key : nullptr, std::move(result));
+  prepared_.emplace(router, *edit_, placeholder_, call, key ? &*key : nullptr, std::move(result));
   if (is_dry_run_) {
     result_ = {.response = {.status = 200}, .deltas = prepared_->TakeDeltas()};
   } else if (is_background_) {
-    prepared_->SerializeFields(*placeholder_);
+    record_parts_ = prepared_->ExtractParts(state_->record_part_bytes);
   }
 }
 
@@ -157,7 +155,7 @@ void Job::CommitWrite(Instant now) {
   store_->SetWorkLimit(kUnlimitedWork);
   if (is_background_) {
     const Epoch head_epoch = state_->head_epoch;
-    edit_->AssignEpoch(*placeholder_, head_epoch + 1, state_->log_clock.Read(*store_, head_epoch, now));
+    edit_->AssignEpoch(placeholder_, head_epoch + 1, state_->log_clock.Read(*store_, head_epoch, now));
   }
   result_ = prepared_->Commit();
   state_->Keep(*edit_);

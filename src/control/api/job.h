@@ -18,6 +18,11 @@ class Job {
   // True if Run() has nothing to do.
   bool HasResult() const { return result_.has_value(); }
   void Run();
+  // After Run(): the first bytes of a background write's record, or nothing. They do not depend on its epoch, so they
+  // can be stored before Finish().
+  std::vector<std::string> TakeRecordParts() { return std::move(record_parts_); }
+  // Random for each background write.
+  uint64_t GetId() const { return placeholder_.value(); }
   // Afterwards, any thread may destroy the job.
   Execution Finish(Instant now);
 
@@ -41,10 +46,11 @@ class Job {
   std::optional<RowStore> store_;
 
   std::optional<RandomSource> random_;  // A background job's own.
-  std::optional<EpochPlaceholder> placeholder_;
+  EpochPlaceholder placeholder_;
   std::optional<Edit> edit_;
   std::optional<ApiError> refusal_;  // Applies unless the write turns out to be a retry.
   std::optional<PreparedWrite> prepared_;
+  std::vector<std::string> record_parts_;
 
   std::optional<Execution> result_;
   std::exception_ptr failure_;  // Not caused by the request. Finish() rethrows it.

@@ -24,7 +24,9 @@ class JobTest : public CatalogTest {
   BackgroundRequest StartJob(const Project& project, std::string_view text, HttpHeaders headers = {}) {
     return {catalog_.GetCatalog(), MakeTestRequest(project.token, text, std::move(headers))};
   }
-  HttpResponse FinishJob(BackgroundRequest& background) { return catalog_.CheckExecution(background.job.Finish({})); }
+  HttpResponse FinishJob(BackgroundRequest& background) {
+    return catalog_.CheckExecution(background.job.Finish({}), background.job.TakeRecordParts());
+  }
   Outcome GetOutcome(const Project& project, std::string_view text, const ExecutionOptions& options = {}) {
     return catalog_.GetCatalog().Execute(MakeTestRequest(project.token, text), MakeTestTime({}), options).outcome;
   }
@@ -164,11 +166,12 @@ TEST_F(JobTest, ConcurrentRequestsGetTheResponsesOfASerialExecution) {
   const Epoch first_epoch = GetHead();
   size_t conflict_count = 0;
   const auto check_execution = [&](const HttpRequest& request, Execution execution,
-                                   std::optional<HttpResponse> expected) {
+                                   std::optional<HttpResponse> expected, const std::vector<std::string>& parts) {
     conflict_count += execution.outcome == Outcome::kLocked;
     if (execution.outcome == Outcome::kLocked) return;
     if (!expected) expected = serial.Execute(request, MakeTestTime({})).response;
-    ASSERT_EQ(catalog_.CheckExecution(std::move(execution)).body, expected->body) << request.target << request.body;
+    ASSERT_EQ(catalog_.CheckExecution(std::move(execution), parts).body, expected->body)
+        << request.target << request.body;
   };
   const std::array tokens = {admin_.token, tenant_.token, neighbour_.token};
   const std::array reads = {"GET /v2.0/security-groups?sort_key=id&sort_dir=asc&fields=id&fields=epoch",
@@ -180,7 +183,8 @@ TEST_F(JobTest, ConcurrentRequestsGetTheResponsesOfASerialExecution) {
     if (step >= 4'000 || running.size() > random() % 8) {
       const auto finished = std::next(running.begin(), random() % running.size());
       finished->thread.join();
-      check_execution(finished->background->request, finished->background->job.Finish({}), finished->expected_response);
+      check_execution(finished->background->request, finished->background->job.Finish({}), finished->expected_response,
+                      finished->background->job.TakeRecordParts());
       running.erase(finished);
       continue;
     }
@@ -188,7 +192,7 @@ TEST_F(JobTest, ConcurrentRequestsGetTheResponsesOfASerialExecution) {
     const std::string text = is_read ? reads[random() % reads.size()] : MakeRandomWrite(random);
     const HttpRequest request = MakeTestRequest(tokens[random() % tokens.size()], text);
     if (random() % 3 != 0) {
-      check_execution(request, catalog.Execute(request, MakeTestTime({})), std::nullopt);
+      check_execution(request, catalog.Execute(request, MakeTestTime({})), std::nullopt, {});
       continue;
     }
     RunningRequest& started = running.emplace_back(std::make_unique<BackgroundRequest>(catalog, request));

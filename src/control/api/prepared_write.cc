@@ -6,6 +6,7 @@
 #include "control/api/history/changes.h"
 #include "control/api/history/history.h"
 #include "control/api/history/retention.h"
+#include "control/api/record_parts.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/cluster.h"
 
@@ -26,33 +27,43 @@ std::vector<proto::ScopeDelta> BuildDeltas(const RowStore& store, const UndoLog&
   return builder.Finish();
 }
 
-void AddRows(const RowStore& store, std::span<const UndoEntry> changed_rows, proto::LogRecord& record) {
+void AddRows(const RowStore& store, std::span<const UndoEntry> changed_rows, proto::LogRecord& record,
+             std::span<const size_t> extracted_value_sizes = {}) {
   for (const UndoEntry& entry : changed_rows) {
     proto::RowChange& row = *record.add_rows();
     row.set_key(entry.key);
-    if (RowValue value = store.Find(entry.key)) row.set_value(std::move(*value));
+    const RowType type = GetRowType(entry.key);
+    if (!extracted_value_sizes.empty() && !entry.value &&
+        (type == RowType::kHistory || type == RowType::kIdempotency)) {
+      row.set_separate_value_size(extracted_value_sizes.front());
+      extracted_value_sizes = extracted_value_sizes.subspan(1);
+    } else if (RowValue value = store.Find(entry.key)) {
+      row.set_value(std::move(*value));
+    }
   }
 }
 
 }  // namespace
 
-void CompleteRecord(const Edit& edit, size_t first_row_index, proto::LogRecord& record) {
+void CompleteRecord(const Edit& edit, size_t first_row_index, proto::LogRecord& record,
+                    std::span<const size_t> extracted_value_sizes) {
   const auto rows = std::span(edit.GetUndoLog()).subspan(first_row_index);
   record.set_epoch(edit.GetEpoch());
   std::vector<proto::ScopeDelta> deltas;
   AppendPlacementDeltas(edit.GetStore(), rows, deltas);
   for (proto::ScopeDelta& delta : deltas) *record.add_deltas() = std::move(delta);
-  AddRows(edit.GetStore(), rows, record);
+  AddRows(edit.GetStore(), rows, record, extracted_value_sizes);
 }
 
 PreparedWrite::PreparedWrite(const Router& router, Edit& edit, const EpochPlaceholder& placeholder, const Call& call,
                              const IdempotencyKey* key, proto::WriteResult result)
     : edit_(edit),
+      placeholder_(placeholder),
       key_(key),
       response_(router.RenderWriteResult(edit.GetStore(), result)),
       prepared_row_count_(edit.GetUndoLog().size()) {
-  if (key != nullptr && !ShouldStoreResponse(result, response_)) {
-    idempotency_entry_ = placeholder.MakeMessageTemplate(key->EncodeEntry(std::move(result)));
+  if (key != nullptr) {
+    idempotency_entry_ = placeholder.MakeMessageTemplate(key->EncodeEntry(std::move(result), response_, placeholder));
   }
   body_ = placeholder.MakeJsonTemplate(std::move(response_.body));
   std::vector<proto::ResourceChange> changes = ListResourceChanges(edit.GetStore(), edit.GetUndoLog());
@@ -76,19 +87,29 @@ void PreparedWrite::CheckRecordSize() const {
     largest_row_bytes = std::max(largest_row_bytes, value.bytes.size() + kCommitBytes);
   };
   for (const auto& [project, entry] : history_entries_) add_retained_row(entry);
-  if (key_ != nullptr) add_retained_row(idempotency_entry_ ? *idempotency_entry_ : body_);
+  if (key_ != nullptr) add_retained_row(idempotency_entry_);
   if (largest_row_bytes > kMaxRowBytes || record_bytes > kMaxChangeBytes) {
     ThrowTooLarge(fmt::format("The change takes {} bytes to log, too many for one epoch; make it in several steps.",
                               record_bytes));
   }
 }
 
-void PreparedWrite::SerializeFields(const EpochPlaceholder& placeholder) {
-  serialized_fields_ = placeholder.MakeMessageTemplate(record_.SerializeAsString());
-  google::protobuf::RepeatedPtrField<proto::RowChange>().Swap(record_.mutable_rows());
-  const size_t delta_bytes = record_.ByteSizeLong();  // Fields are serialized by number, so the deltas come first.
-  const std::vector<size_t>& offsets = serialized_fields_.offsets;
-  if (!offsets.empty() && offsets.front() < delta_bytes) epoch_dependent_delta_bytes_ = delta_bytes;
+std::vector<std::string> PreparedWrite::ExtractParts(size_t part_bytes) {
+  proto::LogRecord fields;
+  fields.mutable_rows()->Swap(record_.mutable_rows());
+  // Relays replace no placeholder, and the catalog's owner must see a change of the relay set.
+  if (EpochTemplate deltas = placeholder_.MakeMessageTemplate(record_.SerializeAsString()); !deltas.offsets.empty()) {
+    epoch_dependent_deltas_ = std::move(deltas);
+    TakeDeltas();
+  } else if (std::ranges::count(record_.deltas(), ToNumber(ScopeId::kCluster), &proto::ScopeDelta::scope) == 0) {
+    *fields.mutable_deltas() = TakeDeltas();
+  }
+  std::vector<std::string_view> values;
+  values.reserve(history_entries_.size() + 1);
+  for (const auto& [project, entry] : history_entries_) values.push_back(entry.bytes);
+  if (key_ != nullptr) values.push_back(idempotency_entry_.bytes);
+  for (const std::string_view value : values) extracted_value_sizes_.push_back(value.size());
+  return SplitIntoParts(fields, values, part_bytes);
 }
 
 Execution PreparedWrite::Commit() {
@@ -105,21 +126,15 @@ Execution PreparedWrite::Commit() {
     projects.push_back(project);
   }
   ExpireRows(edit_, kHistoryRetention, projects);
-  if (key_ != nullptr) {
-    key_->StoreEntry(edit_, idempotency_entry_ ? std::move(*idempotency_entry_).FillMessage(epoch)
-                                               : key_->EncodeEntry(execution.response, epoch));
-  }
+  if (key_ != nullptr) key_->StoreEntry(edit_, std::move(idempotency_entry_).FillMessage(epoch));
   ExpireRows(edit_, kIdempotencyRetention, {ToNumber(edit_.GetCaller().tenant)});
   edit_.SetRow(MakeKey(RowType::kLogClock), edit_.GetLogClock().SerializeAsString());
 
-  if (!serialized_fields_.bytes.empty()) {
-    execution.serialized_fields = std::move(serialized_fields_).FillMessage(epoch);
-    if (epoch_dependent_delta_bytes_ != 0) {
-      record_ = ParseRow<proto::LogRecord>({execution.serialized_fields.data(), epoch_dependent_delta_bytes_});
-    }
-    execution.deltas = TakeDeltas();
+  if (!epoch_dependent_deltas_.bytes.empty()) {
+    record_ = ParseRow<proto::LogRecord>(std::move(epoch_dependent_deltas_).FillMessage(epoch));
   }
-  CompleteRecord(edit_, prepared_row_count_, record_);
+  record_.set_epoch_placeholder(placeholder_.value());
+  CompleteRecord(edit_, prepared_row_count_, record_, extracted_value_sizes_);
   execution.record = std::move(record_);
   return execution;
 }

@@ -11,12 +11,12 @@ namespace epochwall::api {
 
 class PreparedWrite {
  public:
-  // `edit` is settled, and has `placeholder` as its epoch. `key` may be null. Throws ApiError.
+  // `edit` is settled, and has `placeholder`, if that is not 0, as its epoch. `key` may be null. Throws ApiError.
   PreparedWrite(const Router& router, Edit& edit, const EpochPlaceholder& placeholder, const Call& call,
                 const IdempotencyKey* key, proto::WriteResult result);
 
-  // Moves the serialization of most of the record out of Commit(), which then returns it as `serialized_fields`.
-  void SerializeFields(const EpochPlaceholder& placeholder);
+  // For a background write. Returns most of the record, which Commit() then leaves out.
+  std::vector<std::string> ExtractParts(size_t part_bytes);
   // The edit must have its real epoch by now. Adds placements, history, the idempotency result and the clock.
   Execution Commit();
   // For a dry run, in place of Commit().
@@ -26,19 +26,22 @@ class PreparedWrite {
   void CheckRecordSize() const;
 
   Edit& edit_;
+  const EpochPlaceholder& placeholder_;
   const IdempotencyKey* key_;
   HttpResponse response_;  // Without its body.
   EpochTemplate body_;
   std::map<uint64_t, EpochTemplate> history_entries_;  // By project.
-  std::optional<EpochTemplate> idempotency_entry_;     // Absent if the entry holds the body.
+  EpochTemplate idempotency_entry_;
   std::vector<proto::ResourceChange> placement_changes_;
   proto::LogRecord record_;
   size_t prepared_row_count_;
-  EpochTemplate serialized_fields_;
-  size_t epoch_dependent_delta_bytes_ = 0;  // The size of the serialized deltas, if they contain the placeholder.
+  EpochTemplate epoch_dependent_deltas_;  // A LogRecord.
+  std::vector<size_t> extracted_value_sizes_;
 };
 
 // Sets the epoch, and adds the rows of `edit` from `first_row_index` on, with the deltas of the placements among them.
-void CompleteRecord(const Edit& edit, size_t first_row_index, proto::LogRecord& record);
+// `extracted_value_sizes`, unless empty, take the place of the values of the new history and idempotency rows.
+void CompleteRecord(const Edit& edit, size_t first_row_index, proto::LogRecord& record,
+                    std::span<const size_t> extracted_value_sizes = {});
 
 }  // namespace epochwall::api

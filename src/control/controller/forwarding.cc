@@ -7,7 +7,7 @@
 namespace epochwall::controller {
 namespace {
 
-constexpr uint32_t kProtocolVersion = 1;
+constexpr uint32_t kProtocolVersion = 2;
 // The server sends a response with no request_id this often. The client reconnects as often.
 constexpr Duration kHeartbeatInterval = 100ms;
 // Counting intervals, not time, keeps a pause of this process from looking like the peer's silence.
@@ -52,20 +52,20 @@ void ForwardingClient::Connect() {
 
 bool ForwardingClient::IsSilent() const { return !is_open_ || silent_interval_count_ >= kSuspectIntervalCount; }
 
-void ForwardingClient::Send(const HttpRequest& request, Callback callback) {
+void ForwardingClient::Send(const SharedRequest& request, Callback callback) {
   proto::ForwardedRequest message;
   message.set_protocol_version(kProtocolVersion);
   message.set_request_id(++last_request_id_);
-  message.set_method(request.method);
-  message.set_target(request.target);
-  EncodeHeaders(request.headers, message);
-  message.set_body(request.body);
+  message.set_method(request->method);
+  message.set_target(request->target);
+  EncodeHeaders(request->headers, message);
   callbacks_.emplace(last_request_id_, std::move(callback));
-  link_->Send(message.SerializeAsString());
+  transfers_.Send(*link_, std::move(message), {request, &request->body});
 }
 
 void ForwardingClient::Close() {
   link_.reset();
+  transfers_ = {};
   is_open_ = false;
   for (const auto& [request_id, callback] : std::exchange(callbacks_, {})) callback({});
 }
@@ -74,6 +74,7 @@ void ForwardingClient::HandleMessage(std::string_view message) {
   silent_interval_count_ = 0;
   proto::ForwardedResponse response;
   if (!response.ParseFromArray(message.data(), message.size())) return Close();
+  if (!transfers_.Receive(*link_, response)) return;
   if (const auto callback = callbacks_.extract(response.request_id())) {
     callback.mapped()({response.status(), DecodeHeaders(response), std::move(*response.mutable_body())});
   }
@@ -89,7 +90,7 @@ ForwardingServer::ForwardingServer(Daemon& daemon, Endpoint address, Handler han
                 [this](std::unique_ptr<MessageLink> link) { HandleAccept(std::move(link)); }),
       heartbeat_timer_(daemon.loop()) {
   heartbeat_timer_.StartPeriodic(kHeartbeatInterval, [this] {
-    for (const auto& [link_id, link] : links_) link->Send("");
+    for (const auto& [link_id, peer] : peers_) peer.link->Send("");
   });
 }
 
@@ -99,29 +100,31 @@ void ForwardingServer::HandleAccept(std::unique_ptr<MessageLink> link) {
   }
   const uint64_t link_id = ++last_link_id_;
   link->Start({.on_message = [this, link_id](std::string_view message) { HandleMessage(link_id, message); },
-               .on_close = [this, link_id](std::string_view) { links_.erase(link_id); }});
-  links_.emplace(link_id, std::move(link));
+               .on_close = [this, link_id](std::string_view) { peers_.erase(link_id); }});
+  peers_[link_id].link = std::move(link);
 }
 
 void ForwardingServer::HandleMessage(uint64_t link_id, std::string_view message) {
   proto::ForwardedRequest fields;
-  if (!fields.ParseFromArray(message.data(), message.size()) || fields.protocol_version() != kProtocolVersion) {
-    spdlog::warn("closing the link from {}: expected protocol_version {}", links_.at(link_id)->peer().name,
-                 kProtocolVersion);
-    links_.erase(link_id);
+  Peer& sender = peers_.at(link_id);
+  const bool is_valid = fields.ParseFromArray(message.data(), message.size());
+  if (is_valid && !sender.transfers.Receive(*sender.link, fields)) return;
+  if (!is_valid || fields.protocol_version() != kProtocolVersion) {
+    spdlog::warn("closing the link from {}: expected protocol_version {}", sender.link->peer().name, kProtocolVersion);
+    peers_.erase(link_id);
     return;
   }
   HttpRequest request{fields.method(), fields.target(), DecodeHeaders(fields), std::move(*fields.mutable_body())};
   handler_(std::make_shared<api::ParsedRequest>(std::move(request)),
            [this, link_id, request_id = fields.request_id()](HttpResponse response) {
-             const auto link = links_.find(link_id);
-             if (link == links_.end()) return;
+             const auto peer = peers_.find(link_id);
+             if (peer == peers_.end()) return;
              proto::ForwardedResponse answer;
              answer.set_request_id(request_id);
              answer.set_status(response.status);
              EncodeHeaders(response.headers, answer);
-             answer.set_body(std::move(response.body));
-             link->second->Send(answer.SerializeAsString());
+             peer->second.transfers.Send(*peer->second.link, std::move(answer),
+                                         std::make_shared<std::string>(std::move(response.body)));
            });
 }
 

@@ -8,6 +8,7 @@
 #include "common/daemon.h"
 #include "common/message_link.h"
 #include "control/api/parsed_request.h"
+#include "control/controller/body_transfers.h"
 
 namespace epochwall::controller {
 
@@ -24,7 +25,7 @@ class ForwardingClient {
   bool IsOpen() const { return is_open_; }
   bool IsSilent() const;
   // Only while open.
-  void Send(const HttpRequest& request, Callback callback);
+  void Send(const SharedRequest& request, Callback callback);
   // Fails the outstanding requests, and connects again.
   void Close();
   bool HasOutstandingRequests() const { return !callbacks_.empty(); }
@@ -37,6 +38,7 @@ class ForwardingClient {
   Daemon& daemon_;
   Endpoint peer_address_;
   std::unique_ptr<MessageLink> link_;
+  BodyTransfers<proto::ForwardedRequest> transfers_;
   bool is_open_ = false;
   int silent_interval_count_ = 0;
   uint64_t last_request_id_ = 0;
@@ -52,11 +54,16 @@ class ForwardingServer {
   ForwardingServer(Daemon& daemon, Endpoint address, Handler handler);
 
  private:
+  struct Peer {
+    std::unique_ptr<MessageLink> link;
+    BodyTransfers<proto::ForwardedResponse> transfers;
+  };
+
   void HandleAccept(std::unique_ptr<MessageLink> link);
   void HandleMessage(uint64_t link_id, std::string_view message);
 
   Handler handler_;
-  std::map<uint64_t, std::unique_ptr<MessageLink>> links_;
+  std::map<uint64_t, Peer> peers_;
   uint64_t last_link_id_ = 0;
   MessageListener listener_;
   Timer heartbeat_timer_;

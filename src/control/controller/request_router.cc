@@ -46,7 +46,7 @@ void RequestRouter::Dispatch(RoutedRequest routed) {
     HandleResponse(std::move(routed), std::move(response));
   };
   if (log_.IsActive()) return submit_(request, std::move(callback));
-  peer->second.client->Send(*request, std::move(callback));
+  peer->second.client->Send(request, std::move(callback));
   peer->second.last_active_time = BootClock::now();
   ScheduleRetry();
 }

@@ -23,11 +23,13 @@ class WorkerThread final : public replication::Worker {
     while (!results_.empty()) WaitForOldest();
   }
 
+  bool IsIdle() const override { return results_.empty() || results_.back().wait_for(0s) == std::future_status::ready; }
+
   // Tasks that have not started may never run.
   void Stop() { thread_.reset(); }
 
  private:
-  static constexpr size_t kMaxPendingTaskCount = 16;
+  static constexpr size_t kMaxPendingTaskCount = 256;
 
   void WaitForOldest() {
     std::future<void> result = std::move(results_.front());

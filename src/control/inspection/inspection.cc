@@ -13,6 +13,7 @@ namespace {
 constexpr uint32_t kQueryFormatVersion = 1;
 // Only a switch that is paused or overloaded uses this up: the controller does not wait for unreachable ones.
 constexpr Duration kQueryTimeout = 5s;
+constexpr size_t kMaxForegroundAnswerBytes = 32 << 10;
 constexpr size_t kRecordBudget = 2000;
 // An estimate of what routing a query and receiving its answer costs, which happens outside RunCharged.
 constexpr uint64_t kTransportMicrosecondsPerHost = 5;
@@ -103,12 +104,42 @@ void Inspection::SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::
   if (hosts.empty()) return handle({});  // To the relays, no host would mean every host.
   environment_->cpu_limiter.Charge(caller_.tenant, hosts.size() * kTransportMicrosecondsPerHost);
   query.set_format_version(kQueryFormatVersion);
-  replicator().hosts().SendQuery(BootClock::now(), {.host_ids = hosts}, query.SerializeAsString(), kQueryTimeout,
-                                 [self = shared_from_this(), kind = query.kind_case(),
-                                  handle = std::move(handle)](const std::optional<replication::QueryResult>& result) {
-                                   if (!result) return self->Respond({.status = sequencer::kNotActiveStatus});
-                                   self->RunCharged([&] { handle(DecodeAnswers(*result, kind)); });
-                                 });
+  const auto payload = std::make_shared<std::string>();
+  auto receive = [self = shared_from_this(), kind = query.kind_case(),
+                  handle = std::move(handle)](std::optional<replication::QueryResult> result) {
+    if (!result) return self->Respond(sequencer::MakeNotActiveResponse());
+    self->HandleResult(std::move(*result), kind, handle);
+  };
+  const bool is_large = query.has_dry_run();
+  RunDetached(
+      is_large, [payload, query = std::move(query)] { *payload = query.SerializeAsString(); },
+      [this, hosts, payload, receive = std::move(receive)] {
+        replicator().hosts().SendQuery(BootClock::now(), {.host_ids = hosts}, std::move(*payload), kQueryTimeout,
+                                       receive);
+      });
+}
+
+void Inspection::HandleResult(replication::QueryResult result, proto::SwitchQuery::KindCase kind,
+                              const std::function<void(Answers)>& handle) {
+  size_t byte_count = 0;
+  for (const auto& [host_id, bytes] : result.answers) byte_count += bytes.size();
+  const auto answers = std::make_shared<Answers>();
+  RunDetached(
+      byte_count > kMaxForegroundAnswerBytes,
+      [answers, kind, result = std::move(result)] { *answers = DecodeAnswers(result, kind); },
+      [answers, handle] { handle(std::move(*answers)); });
+}
+
+void Inspection::RunDetached(bool is_large, std::function<void()> task, std::function<void()> next) {
+  if (!is_large) {
+    RunCharged(task);
+    return RunCharged(next);
+  }
+  environment_->sequencer.executor().Run(
+      std::move(task), [self = shared_from_this(), next = std::move(next)](Instant, Duration cpu_time) {
+        self->environment_->cpu_limiter.Charge(self->caller_.tenant, cpu_time / 1us);
+        self->RunCharged(next);
+      });
 }
 
 void Inspection::ExecuteDryRun(HttpRequest write, const api::RequestTime& time,

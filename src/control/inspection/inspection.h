@@ -69,6 +69,11 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   void Respond(HttpResponse response) const { respond_(BootClock::now(), std::move(response)); }
 
  private:
+  // Runs `task`, which may use only what it captures, off the sequencer's thread if `is_large`. Then runs `next` on it.
+  void RunDetached(bool is_large, std::function<void()> task, std::function<void()> next);
+  void HandleResult(replication::QueryResult result, proto::SwitchQuery::KindCase kind,
+                    const std::function<void(Answers)>& handle);
+
   std::shared_ptr<Environment> environment_;
   api::Caller caller_;
   api::Call call_;

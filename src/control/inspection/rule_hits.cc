@@ -2,6 +2,55 @@
 #include "control/inspection/handlers.h"
 
 namespace epochwall::inspection {
+namespace {
+
+// A project may have 200,000 rules, and each host reports its own counts.
+class HitCounter : public std::enable_shared_from_this<HitCounter> {
+ public:
+  HitCounter(Inspection& inspection, Answers answers) : inspection_(inspection), answers_(std::move(answers)) {}
+
+  // Schedules the next slice, or responds.
+  void RunSlice() {
+    for (int step = 0; step < kStepsPerSlice; ++step) {
+      if (!AddNextCount() && !RenderNextTotal()) {
+        return inspection_.Respond({}, answers_, R"(,"hit_counts":{)" + text_ + "}");
+      }
+    }
+    inspection_.Schedule([self = shared_from_this()] { self->RunSlice(); });
+  }
+
+ private:
+  static constexpr int kStepsPerSlice = 200;
+
+  bool AddNextCount() {
+    if (answers_.by_host.empty()) return false;
+    auto& counts = *answers_.by_host.begin()->second.mutable_rule_hits()->mutable_hit_counts();
+    if (counts.empty()) {
+      answers_.by_host.erase(answers_.by_host.begin());
+    } else {
+      totals_[counts.begin()->first] += counts.begin()->second;
+      counts.erase(counts.begin());
+    }
+    return true;
+  }
+
+  bool RenderNextTotal() {
+    if (totals_.empty()) return false;
+    const auto total = totals_.extract(totals_.begin());
+    if (const auto rule = inspection_.catalog().FindResource(inspection_.caller(), total.key())) {
+      if (!text_.empty()) text_ += ',';
+      text_ += fmt::format("{}:{}", json::serialize(json::string_view(rule->id())), total.mapped());
+    }
+    return true;
+  }
+
+  Inspection& inspection_;
+  Answers answers_;
+  std::map<uint64_t, uint64_t> totals_;  // By rule.
+  std::string text_;
+};
+
+}  // namespace
 
 void CountRuleHits(Inspection& inspection) {
   inspection.call().RefuseParametersExcept({"project_id", "host_id"});
@@ -9,18 +58,8 @@ void CountRuleHits(Inspection& inspection) {
   query.set_tenant(ToNumber(inspection.SelectTenant()));
   if (query.tenant() == 0) api::ThrowBadRequest("The operator must select a project with project_id.");
   query.mutable_rule_hits();
-  inspection.SendQuery(inspection.SelectHosts(TenantId{query.tenant()}), query, [&inspection](const Answers& answers) {
-    std::map<uint64_t, uint64_t> totals;
-    for (const auto& [host_id, answer] : answers.by_host) {
-      for (const auto& [rule, hit_count] : answer.rule_hits().hit_counts()) totals[rule] += hit_count;
-    }
-    json::object hit_counts;
-    for (const auto& [number, hit_count] : totals) {
-      if (const auto rule = inspection.catalog().FindResource(inspection.caller(), number)) {
-        hit_counts[rule->id()] = hit_count;
-      }
-    }
-    inspection.Respond({{"hit_counts", std::move(hit_counts)}}, answers);
+  inspection.SendQuery(inspection.SelectHosts(TenantId{query.tenant()}), query, [&inspection](Answers answers) {
+    std::make_shared<HitCounter>(inspection, std::move(answers))->RunSlice();
   });
 }
 

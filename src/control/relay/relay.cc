@@ -66,7 +66,7 @@ Instant Relay::Poll(Instant now) {
       {next_link_deadline, next_round_, next_demanded_round, gap_filler_.Poll(now), switches_.fan_out().Poll(now)});
   // One slice of each kind, so that none can starve another.
   const std::array has_worked = {switches_.fan_out().ContinueSnapshots(now), switches_.fan_out().ContinuePreloads(),
-                                 log_server_.ContinueSnapshot()};
+                                 log_server_.ContinueSnapshot(), StageNextPart()};
   return std::min(sender_.Poll(now), std::ranges::any_of(has_worked, std::identity()) ? now : next);
 }
 
@@ -145,8 +145,11 @@ std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& pee
 
 void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMessage& message) {
   if (message.records_size() > 0) {
-    AppendRecords(now, *message.mutable_records());
+    AppendRecords(now, *message.mutable_records(), message.record_parts());
     SendToControllers({});  // Now, so that the commit does not wait for the fan-out.
+  }
+  if (message.has_record_parts()) {
+    std::ranges::move(prefixes_.AddParts(*message.mutable_record_parts()), std::back_inserter(unstaged_parts_));
   }
   if (message.has_log_answer()) HandleLogAnswer(now, link, message);
   if (message.has_root_answer()) roots_.HandleControllerAnswer(now, message.root_answer());
@@ -190,13 +193,25 @@ void Relay::HandleLogAnswer(Instant now, LinkId link, proto::ControlMessage& mes
   gap_filler_.HandleAnswer(now, link, message.log_answer());
 }
 
-void Relay::AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::string>& records) {
+bool Relay::StageNextPart() {
+  if (unstaged_parts_.empty()) return false;
+  replica_.StagePart(unstaged_parts_.front());
+  unstaged_parts_.pop_front();
+  return true;
+}
+
+void Relay::AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::string>& records,
+                          const proto::RecordParts& parts) {
   const auto append_ready_records = [&] {
-    while (const std::optional<replication::SealedRecord> record = gap_filler_.TakeNextRecord()) {
+    while (std::optional<replication::SealedRecord> record = gap_filler_.TakeNextRecord()) {
       try {
         const policy::CommitResult result = replica_.Append(*record);
         invalid_policy_error_.clear();
         if (result.relay_set_changed) UpdatePeers();
+        if (record->prefix != nullptr) {  // The fan-out needs only the scopes of the parts' deltas.
+          for (const auto& [scope, message] : record->prefix->staged_deltas->messages)
+            record->record.add_deltas()->set_scope(ToNumber(scope));
+        }
         switches_.HandleRecord(now, record->record, result);
       } catch (const policy::InvalidDelta& error) {
         invalid_policy_error_ = fmt::format("epoch {} is invalid: {}", record->position.epoch, error.what());
@@ -204,8 +219,13 @@ void Relay::AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::s
     }
   };
   append_ready_records();  // A snapshot may have closed a gap.
-  for (std::string& bytes : records) {
-    std::optional<replication::SealedRecord> record = replication::ParseRecordWithoutRows(std::move(bytes));
+  for (int index = 0; index < records.size(); ++index) {
+    const auto prefix = prefixes_.TakePrefix(parts, index);
+    if (!prefix) continue;  // The gap filler fetches the whole record.
+    while (*prefix != nullptr && StageNextPart()) {
+    }
+    std::optional<replication::SealedRecord> record =
+        replication::ParseRecordWithoutRows(std::move(records[index]), *prefix);
     if (!record) {
       invalid_policy_error_ = "a log record is malformed or has an unknown format_version";
       return;

@@ -57,7 +57,10 @@ class Relay final : public replication::LinkEndpoint {
   void HandleRelayRequest(replication::LinkId link, const proto::ControlMessage& message);
   void HandleRelayAnswer(Instant now, replication::LinkId link, proto::ControlMessage& message);
   void HandleLogAnswer(Instant now, replication::LinkId link, proto::ControlMessage& message);
-  void AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::string>& records);
+  // Returns false if there was none.
+  bool StageNextPart();
+  void AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::string>& records,
+                     const proto::RecordParts& parts = {});
   void UpdatePeers();
   void ReleaseLink(replication::LinkId link);
   void StartRound(Instant now);
@@ -73,6 +76,8 @@ class Relay final : public replication::LinkEndpoint {
   replication::LogServer log_server_;
   replication::RelayLinks peers_;
   RootFinder roots_;
+  replication::PrefixCollector prefixes_;
+  std::deque<replication::PartReference> unstaged_parts_;
   GapFiller gap_filler_;
   SwitchServer switches_;
 

@@ -21,7 +21,7 @@ KeyRange CatalogReplica::GetNextRange() const {
   return kLogEntries.GetRange(next_entry_index_, next_entry_index_ + (is_loaded_ ? kEntriesPerRead : 1));
 }
 
-CatalogReplica::Progress CatalogReplica::ConsumeRead(StoreReadResult result) {
+CatalogReplica::Progress CatalogReplica::ConsumeRead(StoreReadResult result, bool defers_rows) {
   Progress progress;
   if (!result.is_ok) return progress;
   try {
@@ -41,7 +41,15 @@ CatalogReplica::Progress CatalogReplica::ConsumeRead(StoreReadResult result) {
     Unload();
     return {};
   }
+  while (!defers_rows && ApplyRows()) {
+  }
   return progress;
+}
+
+bool CatalogReplica::ApplyRows() {
+  constexpr size_t kRowsPerCall = 128;
+  for (size_t row_count = 0; row_count < kRowsPerCall && HasDeferredRows();) row_count += applier_.ApplyPart(catalog_);
+  return HasDeferredRows();
 }
 
 void CatalogReplica::ConsumeCurrentHead(std::string head_bytes) {
@@ -63,7 +71,10 @@ void CatalogReplica::ConsumeOwnWrite(Head head, const std::vector<replication::S
   position_ = head_.GetPosition();
   for (const replication::SealedRecord& sealed : records) {
     if (sealed.position.epoch <= catalog_.GetHeadEpoch()) continue;
-    catalog_.Apply(replication::ParseRecord(sealed.bytes).value().record);
+    replication::SealedRecord parsed = replication::ParseRecord(sealed.bytes, sealed.prefix).value();
+    applier_.AddRecord(parsed);
+    while (ApplyRows()) {
+    }
   }
   catalog_.Confirm(position_.epoch);
 }
@@ -92,6 +103,7 @@ void CatalogReplica::LoadCheckpoint(const std::vector<KeyValue>& values, Progres
   catalog_ = loader_->Finish();
   next_entry_index_ = loader_->checkpoint().end_entry_index();
   position_ = {loader_->checkpoint().epoch(), loader_->checkpoint().hash()};
+  prefixes_ = loader_->TakePrefixes();
   loader_.reset();
   is_loaded_ = true;
   progress.has_loaded_checkpoint = true;
@@ -103,16 +115,17 @@ void CatalogReplica::ApplyEntries(const std::vector<KeyValue>& entries, Progress
   }
   for (const KeyValue& entry : entries) {
     kLogEntries.CheckKey(entry, next_entry_index_++);
-    for (replication::SealedRecord& sealed : ParseLogEntry(entry, position_)) {
-      catalog_.Apply(sealed.record);
+    progress.entries.push_back(ParseLogEntry(entry, position_, prefixes_));
+    for (replication::SealedRecord& sealed : progress.entries.back().records) {
+      applier_.AddRecord(sealed);
       position_ = sealed.position;
-      progress.records.push_back(std::move(sealed));
     }
   }
 }
 
 void CatalogReplica::Unload() {
   is_loaded_ = false;
+  applier_ = {};
   loader_.reset();
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "control/sequencer/checkpoint_loader.h"
+#include "control/sequencer/record_applier.h"
 
 namespace epochwall::sequencer {
 
@@ -15,14 +16,18 @@ class CatalogReplica {
  public:
   struct Progress {
     bool has_loaded_checkpoint = false;
-    std::vector<replication::SealedRecord> records;  // Applied to the catalog.
+    std::vector<ParsedLogEntry> entries;
   };
 
   CatalogReplica(std::string cluster_id, api::CatalogOptions catalog_options);
 
   KeyRange GetNextRange() const;
   // `result` answers a read of GetNextRange(), with no other call in between.
-  Progress ConsumeRead(StoreReadResult result);
+  // With `defers_rows`, the catalog is current only once ApplyRows() has returned false.
+  Progress ConsumeRead(StoreReadResult result, bool defers_rows = false);
+  // Does a bounded amount of work, and returns HasDeferredRows().
+  bool ApplyRows();
+  bool HasDeferredRows() const { return !applier_.empty(); }
   // `head_bytes` were returned by a write.
   void ConsumeCurrentHead(std::string head_bytes);
   // The owner has written `head` on top of head(), with `records`, which it may have executed in the catalog already.
@@ -51,6 +56,8 @@ class CatalogReplica {
   api::CatalogOptions catalog_options_;
   api::Catalog catalog_;
   std::optional<CheckpointLoader> loader_;
+  replication::PrefixCollector prefixes_;
+  RecordApplier applier_;
   bool is_loaded_ = false;
   Head head_;
   uint64_t next_entry_index_ = 0;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "control/sequencer/record_applier.h"
+
 namespace epochwall::sequencer {
 namespace {
 
@@ -31,9 +33,14 @@ void CheckpointLoader::ConsumeValues(const std::vector<KeyValue>& values) {
 
 void CheckpointLoader::ConsumeEntry(const KeyValue& entry) {
   kLogEntries.CheckKey(entry, next_entry_index_++);
-  for (replication::SealedRecord& sealed : ParseLogEntry(entry, position_)) {
+  RecordApplier applier;
+  for (replication::SealedRecord& sealed : ParseLogEntry(entry, position_, prefixes_).records) {
     position_ = sealed.position;
-    for (proto::RowChange& row : *sealed.record.mutable_rows()) {
+    applier.AddRecord(sealed);
+  }
+  while (!applier.empty()) {
+    proto::LogRecord fields = applier.TakeRows();
+    for (proto::RowChange& row : *fields.mutable_rows()) {
       changed_rows_[row.key()] = row.has_value() ? std::optional(std::move(*row.mutable_value())) : std::nullopt;
     }
   }

@@ -17,6 +17,8 @@ class CheckpointLoader {
   // `values` are the contents of GetNextRange(). This and Finish throw StoreError.
   void ConsumeValues(const std::vector<KeyValue>& values);
   api::Catalog Finish();
+  // Has the parts of the records that follow the checkpoint.
+  replication::PrefixCollector TakePrefixes() { return std::move(prefixes_); }
 
   const proto::Checkpoint& checkpoint() const { return checkpoint_; }
 
@@ -31,6 +33,7 @@ class CheckpointLoader {
   uint64_t next_chunk_index_;
   std::optional<replication::Position> position_;
   absl::btree_map<std::string, std::optional<std::string>> changed_rows_;
+  replication::PrefixCollector prefixes_;
   std::string chunk_digest_;
 };
 

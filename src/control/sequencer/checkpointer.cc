@@ -43,20 +43,31 @@ void AddChunk(const api::Catalog& catalog, size_t chunk_bytes, proto::StoreHead&
   head.clear_unfinished_checkpoint();
 }
 
+bool NeedsTrim(const proto::StoreHead& head) {
+  return head.first_entry_index() < head.checkpoint().first_entry_index() ||
+         head.first_chunk_index() < head.checkpoint().first_chunk_index();
+}
+
 }  // namespace
+
+bool Checkpointer::IsDue(const proto::StoreHead& head) const {
+  const proto::Checkpoint& checkpoint = head.checkpoint();
+  return head.log_byte_count() - checkpoint.log_byte_offset() >=
+         std::max(options_.min_log_bytes, checkpoint.byte_count());
+}
+
+bool Checkpointer::IsReadyToBegin(const proto::StoreHead& head) const {
+  return !head.has_unfinished_checkpoint() && !NeedsTrim(head) && IsDue(head);
+}
 
 void Checkpointer::AddStep(Instant now, const api::Catalog& catalog, size_t log_byte_count, proto::StoreHead& head,
                            StoreWrite& write) {
-  const proto::Checkpoint& checkpoint = head.checkpoint();
-  if (head.first_entry_index() < checkpoint.first_entry_index() ||
-      head.first_chunk_index() < checkpoint.first_chunk_index()) {
+  if (NeedsTrim(head)) {
     if (now >= trim_start_) AddTrim(head, write);
     return;
   }
-  const bool is_due =
-      head.log_byte_count() - checkpoint.log_byte_offset() >= std::max(options_.min_log_bytes, checkpoint.byte_count());
   // A chunk may hold only rows of epochs that are in the store once this write is.
-  if (is_due && catalog.GetHeadEpoch() == head.epoch()) {
+  if (IsDue(head) && catalog.GetHeadEpoch() == head.epoch()) {
     AddChunk(catalog, std::clamp(log_byte_count, options_.min_chunk_bytes, kMaxChunkBytes), head, write);
     trim_start_ = now + options_.trim_delay;
   }

@@ -23,8 +23,12 @@ class Checkpointer {
   // Adds a step to `write` and to `head`, which already describes the write's `log_byte_count` bytes of records.
   void AddStep(Instant now, const api::Catalog& catalog, size_t log_byte_count, proto::StoreHead& head,
                StoreWrite& write);
+  // Whether the next step would write the first chunk.
+  bool IsReadyToBegin(const proto::StoreHead& head) const;
 
  private:
+  bool IsDue(const proto::StoreHead& head) const;
+
   CheckpointOptions options_;
   Instant trim_start_ = Instant::min();  // A successor trims at once, or frequent takeovers would prevent it.
 };

@@ -52,9 +52,9 @@ bool ReplicatedLog::CanExecute(Instant now) const {
          (pipeline_.empty() || now < pipeline_.oldest().start_time + kStalledWriteTimeout);
 }
 
-std::string ReplicatedLog::Append(Instant now, proto::LogRecord record, std::string serialized_fields,
-                                  api::Deltas deltas) {
-  if (const proto::RelaySet* relay_set = FindRelaySetChange(deltas.empty() ? record.deltas() : deltas)) {
+std::string ReplicatedLog::Append(Instant now, proto::LogRecord record,
+                                  std::shared_ptr<const replication::RecordPrefix> prefix) {
+  if (const proto::RelaySet* relay_set = FindRelaySetChange(record.deltas())) {
     std::string refusal = relay_set_change_epoch_ > replica_.position().epoch
                               ? "another change of the relay set is being written"
                               : replicator_.CheckRelaySetChange(ListRelays(*relay_set));
@@ -64,12 +64,11 @@ std::string ReplicatedLog::Append(Instant now, proto::LogRecord record, std::str
     }
     relay_set_change_epoch_ = tail_.epoch + 1;
   }
-  unwritten_records_.push_back(replication::SealRecord(tail_, std::move(record), std::move(serialized_fields)));
-  if (!deltas.empty()) {
-    api::Deltas& all_deltas = *unwritten_records_.back().record.mutable_deltas();
-    all_deltas.Swap(&deltas);
-    for (proto::ScopeDelta& delta : deltas) all_deltas.Add(std::move(delta));
+  if (prefix == nullptr) uploader_.NoteSmallEdit(now);
+  if (prefix != nullptr && !prefix->is_uploaded) {
+    for (const auto& part : prefix->parts) unwritten_byte_count_ += part->size();
   }
+  unwritten_records_.push_back(replication::SealRecord(tail_, std::move(record), std::move(prefix)));
   // The catalog has the rows already, and freeing them after the commit would miss the processor's cache.
   google::protobuf::RepeatedPtrField<proto::RowChange>().Swap(unwritten_records_.back().record.mutable_rows());
   tail_ = unwritten_records_.back().position;
@@ -104,7 +103,8 @@ Instant ReplicatedLog::PollStandby(Instant now) {
 Instant ReplicatedLog::PollActive(Instant now) {
   const Instant repeat_time = pipeline_.Poll(now);
   const bool has_work = (!unwritten_records_.empty() && (replicator_.CanWrite() || HasRecordsFromRelay())) ||
-                        !root_write_ids_.empty() || waiters_.NeedsWriteAfter(GetCoveredWriteNumber());
+                        CanWriteParts() || !root_write_ids_.empty() ||
+                        waiters_.NeedsWriteAfter(GetCoveredWriteNumber());
   const Instant idle_time = pipeline_.empty() ? heartbeat_time_ : Instant::max();
   const Instant start_time = has_work ? pipeline_.GetNextStartTime() : idle_time;
   if (now < start_time) return std::min(repeat_time, start_time);
@@ -112,8 +112,14 @@ Instant ReplicatedLog::PollActive(Instant now) {
   return repeat_time;
 }
 
+// One write with parts at a time: etcd then sets the pace, and an edit waits behind at most one.
+bool ReplicatedLog::CanWriteParts() const {
+  return replicator_.CanWrite() && !pipeline_.HasParts() &&
+         uploader_.HasParts(!uploader_.HasBegunUpload() || MayBeginUpload());
+}
+
 void ReplicatedLog::StartWrite(Instant now) {
-  const Head& previous = pipeline_.empty() ? replica_.head() : pipeline_.newest().head;
+  const Head& previous = GetNewestHead();
   PendingWrite write{.request = {.expected_head = previous.bytes},
                      .number = ++started_write_count_,
                      .start_time = now,
@@ -128,7 +134,9 @@ void ReplicatedLog::StartWrite(Instant now) {
   head.set_active_controller(controller_name_);
   head.set_requests_takeover(is_active_ && relay_monitor_.ShouldRequestTakeover(now, replicator_.relays().size()));
   const size_t log_byte_count = AddRecords(head, write);
-  if (is_active_ && !store_health_.is_out_of_space) {
+  if (store_health_.is_out_of_space) uploader_.Clear();
+  if (is_active_ && !store_health_.is_out_of_space &&
+      !(checkpointer_.IsReadyToBegin(head) && uploader_.HasBegunUpload())) {
     checkpointer_.AddStep(now, replica_.catalog(), log_byte_count, head, write.request);
   }
   write.head = Head::Serialize(std::move(head));
@@ -138,7 +146,9 @@ void ReplicatedLog::StartWrite(Instant now) {
 
 // Returns the size of the log entry that it added.
 size_t ReplicatedLog::AddRecords(proto::StoreHead& head, PendingWrite& write) {
-  if (unwritten_records_.empty() || !(HasRecordsFromRelay() || replicator_.CanWrite())) return 0;
+  if (CanWriteParts()) write.batch = uploader_.TakeParts(write.start_time, MayBeginUpload());
+  const bool has_records = !unwritten_records_.empty() && (HasRecordsFromRelay() || replicator_.CanWrite());
+  if (!has_records && write.batch.parts.empty()) return 0;
   write.records = std::exchange(unwritten_records_, {});
   unwritten_byte_count_ = 0;
   if (const auto first_time = std::exchange(statistics_.first_unwritten_time, {})) {
@@ -146,7 +156,8 @@ size_t ReplicatedLog::AddRecords(proto::StoreHead& head, PendingWrite& write) {
   }
 
   proto::LogEntry entry;
-  for (const replication::SealedRecord& sealed : write.records) entry.add_records(sealed.bytes);
+  if (!write.batch.parts.empty()) *entry.mutable_record_parts() = write.batch.message;
+  for (const replication::SealedRecord& sealed : write.records) AddRecordToMessage(sealed, entry);
   write.request.puts.push_back({kLogEntries.GetKey(head.end_entry_index()), entry.SerializeAsString()});
   const size_t byte_count = write.request.puts.back().value.size();
   head.set_end_entry_index(head.end_entry_index() + 1);
@@ -163,7 +174,9 @@ void ReplicatedLog::HandleAppliedWrite(Instant now, PendingWrite write, bool is_
   statistics_.written_record_count += write.records.size();
   const bool follows_takeover_request = replica_.head().fields.requests_takeover();
   replica_.ConsumeOwnWrite(std::move(write.head), write.records);
-  if (!write.records.empty()) replicator_.Append(now, std::move(write.records));
+  if (!write.records.empty() || !write.batch.parts.empty()) {
+    replicator_.Append(now, std::move(write.records), std::move(write.batch));
+  }
   ConfirmActive(now, write, follows_takeover_request);
 }
 
@@ -175,6 +188,7 @@ void ReplicatedLog::HandleRejectedWrite(Instant now, PendingWrite write, Epoch a
   }
   store_health_.response_time = now;
   store_health_.is_out_of_space = result.status == StoreWriteResult::Status::kOutOfSpace;
+  uploader_.Clear();
   const bool was_takeover_requested = replica_.head().fields.requests_takeover();
   if (store_health_.is_out_of_space && result.head == replica_.head().bytes) {
     // An unchanged head confirms the catalog as well as a write would, so any controller can go on serving reads.

@@ -11,6 +11,7 @@
 
 #include "control/sequencer/checkpointer.h"
 #include "control/sequencer/commit_waiters.h"
+#include "control/sequencer/prefix_uploader.h"
 #include "control/sequencer/relay_monitor.h"
 #include "control/sequencer/standby.h"
 #include "control/sequencer/write_pipeline.h"
@@ -36,9 +37,10 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
 
   // Whether the catalog may execute a request now.
   bool CanExecute(Instant now) const;
-  // Queues the record that the catalog has just executed; see api::Execution. If the relays cannot accept it, undoes it
+  // Queues the record that the catalog has just executed. If the relays cannot accept it, undoes it
   // and returns why.
-  std::string Append(Instant now, proto::LogRecord record, std::string serialized_fields = {}, api::Deltas deltas = {});
+  std::string Append(Instant now, proto::LogRecord record,
+                     std::shared_ptr<const replication::RecordPrefix> prefix = nullptr);
   // Calls `callback` once, never inside this call. Only while active.
   void AwaitCommit(Instant now, CommitCallback callback);
   void HandleRelayMessage(Instant now, replication::LinkId link, std::string_view message);
@@ -54,6 +56,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
 
   // Rises whenever the catalog is returned to the store's epoch, as it is at the end of each active period.
   uint64_t undo_count() const { return undo_count_; }
+  PrefixUploader& uploader() { return uploader_; }
   CatalogReplica& replica() { return replica_; }
   replication::Replicator& replicator() { return replicator_; }
 
@@ -65,6 +68,10 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   bool HasRecordsFromRelay() const { return tail_.epoch > replica_.catalog().GetHeadEpoch(); }
   // Waiters up to this number need no further write.
   uint64_t GetCoveredWriteNumber() const { return pipeline_.empty() ? finished_write_number_ : started_write_count_; }
+  const Head& GetNewestHead() const { return pipeline_.empty() ? replica_.head() : pipeline_.newest().head; }
+  // A checkpoint cannot begin between the parts of a record, so no upload begins while one waits.
+  bool MayBeginUpload() const { return !checkpointer_.IsReadyToBegin(GetNewestHead().fields); }
+  bool CanWriteParts() const;
   void StartWrite(Instant now);
   size_t AddRecords(proto::StoreHead& head, PendingWrite& write);
   void ConfirmActive(Instant now, const PendingWrite& write, bool follows_takeover_request);
@@ -87,6 +94,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   Standby standby_;
   RelayMonitor relay_monitor_;
   WritePipeline pipeline_;
+  PrefixUploader uploader_;
 
   bool is_active_ = false;
 

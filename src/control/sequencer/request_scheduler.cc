@@ -20,7 +20,7 @@ constexpr Duration kRequestOverheadTime = 30us;
 enum BlockingCause { kReadSlot, kWriteSlot, kLock };
 
 void RefuseRequest(Instant now, const ScheduledRequest& request, HttpResponse response) {
-  request.finish(now, {.outcome = Outcome::kCancelled, .response = std::move(response)});
+  request.finish(now, {.outcome = Outcome::kCancelled, .response = std::move(response)}, nullptr);
 }
 
 }  // namespace
@@ -39,16 +39,17 @@ void RequestScheduler::Submit(ScheduledRequest request) {
   const TenantId tenant = caller ? caller->tenant : TenantId{};
   const size_t byte_count = kRequestOverheadBytes + request.request->target.size() + request.request->body.size();
   if (!queue_.HasRoom(tenant, byte_count)) {
-    return RefuseRequest(now, request, api::MakeErrorResponse(429, "TooManyRequests",
-                                                                   "The project has too many requests waiting."));
+    return RefuseRequest(now, request,
+                         api::MakeErrorResponse(429, "TooManyRequests", "The project has too many requests waiting."));
   }
   queue_.Push(tenant, byte_count, {std::move(request)});
 }
 
 void RequestScheduler::RunTurn(Instant now) {
-  if (!queue_.CanPop() && completed_jobs_.empty()) return;
+  const auto finishable_job = FindFinishableJob(now);
+  if (!queue_.CanPop() && finishable_job == completed_jobs_.end()) return;
   const Instant turn_start = executor_.ReadTime();
-  if (CanFinishJob(now)) FinishJob(now);
+  if (finishable_job != completed_jobs_.end()) FinishJob(now, finishable_job);
   Instant start = executor_.ReadTime();
   for (int count = 0; count < kRequestsPerTurn && start < turn_start + kMaxTurnTime; ++count) {
     if (!queue_.CanPop() || !log_.CanExecute(now)) break;
@@ -77,9 +78,9 @@ void RequestScheduler::Execute(Instant now, Entry entry) {
   HandleExecution(now, std::move(entry), std::move(execution));
 }
 
-void RequestScheduler::HandleExecution(Instant now, Entry entry, api::Execution execution) {
+void RequestScheduler::HandleExecution(Instant now, Entry entry, api::Execution execution, SharedPrefix prefix) {
   if (execution.outcome == Outcome::kCancelled) execution.response = MakeNotActiveResponse();
-  if (execution.outcome != Outcome::kLocked) return entry.item.finish(now, std::move(execution));
+  if (execution.outcome != Outcome::kLocked) return entry.item.finish(now, std::move(execution), std::move(prefix));
   entry.item.locks.push_back(execution.lock);
   queue_.Block(std::move(entry), {kLock, execution.lock});
 }
@@ -97,24 +98,38 @@ void RequestScheduler::StartJob(const api::RequestTime& time, Entry entry) {
       api::ExecutionOptions{.is_dry_run = queued.is_dry_run, .is_background = true, .locks = queued.locks});
   if (job->HasResult()) return HandleExecution(time.monotonic, std::move(entry), job->Finish(time.monotonic));
   owners.insert(entry.tenant);
-  const auto run = [job = job.get()] { job->Run(); };
-  executor_.Run(run, [this, background = BackgroundJob{std::move(entry), log_.undo_count(), std::move(job)}](
+  auto prefix = std::make_shared<replication::RecordPrefix>();
+  prefix->id = job->GetId();
+  const auto run = [job = job.get(), prefix] {
+    job->Run();
+    for (std::string& part : job->TakeRecordParts()) prefix->AddPart(std::move(part));
+  };
+  executor_.Run(run, [this, background = BackgroundJob{std::move(entry), log_.undo_count(), std::move(job), prefix}](
                          Instant now, Duration cpu_time) mutable {
     queue_.Charge(background.entry.tenant, cpu_time);
     job_time_.Observe(cpu_time);
-    background.completion_time = now;
+    if (completed_jobs_.empty()) writable_time_ = now;
+    if (log_.IsActive()) log_.uploader().AddPrefix(background.prefix);
     completed_jobs_.push_back(std::move(background));
   });
 }
 
-void RequestScheduler::FinishJob(Instant now) {
-  auto [entry, undo_count, job, completion_time] = std::move(completed_jobs_.front());
-  completed_jobs_.pop_front();
+// Appending a record must wait for the log. A job that will be discarded need not.
+RequestScheduler::Jobs::iterator RequestScheduler::FindFinishableJob(Instant now) {
+  return std::ranges::find_if(completed_jobs_, [&](const BackgroundJob& job) {
+    return !log_.IsActive() || (log_.CanExecute(now) && !log_.uploader().IsUploading(*job.prefix));
+  });
+}
+
+void RequestScheduler::FinishJob(Instant now, Jobs::iterator position) {
+  auto [entry, undo_count, job, prefix] = std::move(*position);
+  completed_jobs_.erase(position);
+  log_.uploader().RemovePrefix(*prefix);
   GetJobOwners(entry).erase(entry.tenant);
   // Undoing the catalog cancels the writes in progress, and what the other jobs have read may never commit.
   api::Execution execution = job->Finish(now);
   if (log_.undo_count() != undo_count) execution = {.outcome = Outcome::kCancelled};
-  HandleExecution(now, std::move(entry), std::move(execution));
+  HandleExecution(now, std::move(entry), std::move(execution), std::move(prefix));
   queue_.Unblock();
   executor_.Run([job = std::move(job)] {}, nullptr);  // Freeing its memory takes time too.
 }
@@ -129,7 +144,8 @@ Instant RequestScheduler::Poll(Instant now) {
       RefuseRequest(now, queued, MakeNotActiveResponse());
     }
   }
-  if (CanFinishJob(now) || (queue_.CanPop() && log_.CanExecute(now))) return now;
+  if (!completed_jobs_.empty() && log_.CanExecute(now)) writable_time_ = now;
+  if (FindFinishableJob(now) != completed_jobs_.end() || (queue_.CanPop() && log_.CanExecute(now))) return now;
   if (queue_.empty() && completed_jobs_.empty()) return Instant::max();
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + kExpiryInterval;
@@ -138,9 +154,9 @@ Instant RequestScheduler::Poll(Instant now) {
     };
     for (const QueuedRequest& queued : queue_.ExtractIf(has_expired)) FinishWithTimeout(now, queued);
     // The log takes no records, so no write in progress can commit in time.
-    while (!completed_jobs_.empty() && now >= completed_jobs_.front().completion_time + kQueueTimeout) {
+    while (!completed_jobs_.empty() && now >= writable_time_ + kQueueTimeout) {
       log_.replica().catalog().CancelWrites();
-      FinishJob(now);
+      FinishJob(now, completed_jobs_.begin());
     }
   }
   return next_expiry_time_;

@@ -3,10 +3,10 @@
 // Every request is first tried on the sequencer's thread, with a limit on its work. One that exceeds the limit is
 // undone and becomes a background job on the Executor, so no list of expensive paths has to be kept. A project runs at
 // most one large read and one large write at a time. A request that finds no free slot, or a lock that a large write
-// holds, returns to the queue until a job ends.
+// holds, returns to the queue until a job ends. A large write gets its epoch only after its record has been uploaded.
 #pragma once
 
-#include <deque>
+#include <list>
 #include <memory>
 
 #include "control/api/job.h"
@@ -17,11 +17,14 @@
 
 namespace epochwall::sequencer {
 
+using SharedPrefix = std::shared_ptr<const replication::RecordPrefix>;
+
 struct ScheduledRequest {
   std::shared_ptr<api::ParsedRequest> request;
   api::RequestTime arrival;
-  // Called once, with kDone or kCancelled, and in both cases a response. A record must be appended before the call returns.
-  std::function<void(Instant now, api::Execution)> finish;
+  // Called once, with kDone or kCancelled, and in both cases a response. A record must be appended before the call
+  // returns.
+  std::function<void(Instant now, api::Execution, SharedPrefix)> finish;
   // Optional. Called before the first attempt; if it returns true, it has taken the request and `finish` is not called.
   std::function<bool(const api::RequestTime&)> intercept;
   bool is_dry_run = false;
@@ -49,26 +52,26 @@ class RequestScheduler {
     Entry entry;
     uint64_t undo_count;  // Of the log, at the start.
     std::shared_ptr<api::Job> job;
-    Instant completion_time;
+    std::shared_ptr<replication::RecordPrefix> prefix;  // Has no parts unless the job has a record.
   };
+  using Jobs = std::list<BackgroundJob>;
 
   void Execute(Instant now, Entry entry);
-  void HandleExecution(Instant now, Entry entry, api::Execution execution);
+  void HandleExecution(Instant now, Entry entry, api::Execution execution, SharedPrefix prefix = nullptr);
   void StartJob(const api::RequestTime& time, Entry entry);
-  void FinishJob(Instant now);
+  // Returns the end of `completed_jobs_` if none can finish.
+  Jobs::iterator FindFinishableJob(Instant now);
+  void FinishJob(Instant now, Jobs::iterator position);
   void FinishWithTimeout(Instant now, const QueuedRequest& queued) const;
   std::set<TenantId>& GetJobOwners(const Entry& entry) { return job_owners_[IsReadRequest(*entry.item.request)]; }
-  // Appending a record must wait for the log. A job that will be discarded need not.
-  bool CanFinishJob(Instant now) const {
-    return !completed_jobs_.empty() && (log_.CanExecute(now) || !log_.IsActive());
-  }
 
   ReplicatedLog& log_;
   Executor& executor_;
   uint64_t max_foreground_work_;
   FairQueue<QueuedRequest> queue_;
   std::array<std::set<TenantId>, 2> job_owners_;  // Of writes, and of reads.
-  std::deque<BackgroundJob> completed_jobs_;
+  Jobs completed_jobs_;
+  Instant writable_time_;  // When the log last took records, or no job was waiting for it.
   Instant next_expiry_time_ = Instant::min();
   LatencyHistogram queue_wait_;
   LatencyHistogram turn_time_;

@@ -12,7 +12,7 @@ HttpResponse MakeOutOfSpaceResponse() {
 
 Sequencer::Sequencer(const LogOptions& options, LogStore& store, replication::LinkTransport& transport,
                      Executor& executor)
-    : log_(options, store, transport), scheduler_(log_, executor, options.max_foreground_work) {}
+    : executor_(executor), log_(options, store, transport), scheduler_(log_, executor, options.max_foreground_work) {}
 
 void Sequencer::Submit(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request, Responder respond) {
   ScheduledRequest scheduled{std::move(request), time};
@@ -21,15 +21,21 @@ void Sequencer::Submit(const api::RequestTime& time, std::shared_ptr<api::Parsed
       return RunExtensions(*request, execution_time, respond);
     };
   }
-  scheduled.finish = [this, respond = std::move(respond)](Instant now, api::Execution execution) mutable {
-    FinishExecution(now, std::move(execution), std::move(respond));
+  scheduled.finish = [this, respond = std::move(respond)](Instant now, api::Execution execution,
+                                                          SharedPrefix prefix) mutable {
+    FinishExecution(now, std::move(execution), std::move(prefix), std::move(respond));
   };
   scheduler_.Submit(std::move(scheduled));
 }
 
 void Sequencer::SubmitDryRun(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request,
                              std::function<void(Instant now, api::Execution)> finish) {
-  scheduler_.Submit({.request = std::move(request), .arrival = time, .finish = std::move(finish), .is_dry_run = true});
+  const auto finish_without_prefix = [finish = std::move(finish)](Instant now, api::Execution execution,
+                                                                  const SharedPrefix&) {
+    finish(now, std::move(execution));
+  };
+  scheduler_.Submit(
+      {.request = std::move(request), .arrival = time, .finish = finish_without_prefix, .is_dry_run = true});
 }
 
 void Sequencer::HandleMessage(Instant now, replication::LinkId link, std::string_view message) {
@@ -45,7 +51,7 @@ Instant Sequencer::Poll(Instant now) {
   return std::min(deadline, scheduler_.Poll(now));
 }
 
-void Sequencer::FinishExecution(Instant now, api::Execution execution, Responder respond) {
+void Sequencer::FinishExecution(Instant now, api::Execution execution, SharedPrefix prefix, Responder respond) {
   if (execution.outcome != api::Execution::Outcome::kDone) return respond(now, std::move(execution.response));
   const bool has_record = execution.record.has_value();
   if (has_record && log_.IsOutOfSpace()) {
@@ -53,8 +59,7 @@ void Sequencer::FinishExecution(Instant now, api::Execution execution, Responder
     return respond(now, MakeOutOfSpaceResponse());
   }
   if (has_record) {
-    const std::string refusal = log_.Append(now, std::move(*execution.record), std::move(execution.serialized_fields),
-                                            std::move(execution.deltas));
+    const std::string refusal = log_.Append(now, std::move(*execution.record), std::move(prefix));
     if (!refusal.empty()) {
       return HoldResponse(now, api::MakeErrorResponse(409, "Conflict", refusal), false, std::move(respond));
     }

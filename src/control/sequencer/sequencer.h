@@ -35,12 +35,14 @@ class Sequencer final : public replication::LinkEndpoint {
 
   void WriteMetrics(MetricsWriter& writer) const;
   ReplicatedLog& log() { return log_; }
+  Executor& executor() { return executor_; }
 
  private:
-  void FinishExecution(Instant now, api::Execution execution, Responder respond);
+  void FinishExecution(Instant now, api::Execution execution, SharedPrefix prefix, Responder respond);
   bool RunExtensions(const api::ParsedRequest& request, const api::RequestTime& time, const Responder& respond);
   void HoldResponse(Instant now, HttpResponse response, bool has_record, Responder respond);
 
+  Executor& executor_;
   ReplicatedLog log_;
   PlacementWriter placement_writer_{log_};
   RequestScheduler scheduler_;

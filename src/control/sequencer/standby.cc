@@ -18,6 +18,10 @@ Standby::Standby(std::string controller_name, SilenceCheck is_controller_silent,
       replicator_(replicator) {}
 
 Instant Standby::Poll(Instant now) {
+  if (replica_.HasDeferredRows()) {
+    replica_.ApplyRows();
+    return now;
+  }
   if (now < GetNextCallTime()) return GetNextCallTime();
   has_outstanding_call_ = true;
   if (failure_detector_.NeedsBarrier(now)) {
@@ -42,7 +46,7 @@ void Standby::HandleRead(Instant now, StoreReadResult result) {
   const bool is_ok = result.is_ok;
   const std::string read_head = result.head;
   const uint64_t previous_sequence = replica_.head().fields.sequence();
-  UpdateReplicator(now, replica_.ConsumeRead(std::move(result)));
+  UpdateReplicator(now, replica_.ConsumeRead(std::move(result), /*defers_rows=*/true));
 
   const bool is_stale = !is_ok || read_head != replica_.head().bytes;
   if (replica_.head().fields.sequence() != previous_sequence) {
@@ -64,7 +68,9 @@ void Standby::UpdateReplicator(Instant now, CatalogReplica::Progress progress) {
     for (proto::ScopeDelta& snapshot : replica_.catalog().ExportSnapshots()) snapshots.Add(std::move(snapshot));
     replicator_.Reset(now, replica_.position(), snapshots);
   }
-  if (!progress.records.empty()) replicator_.Append(now, std::move(progress.records));
+  for (ParsedLogEntry& entry : progress.entries) {
+    replicator_.Append(now, std::move(entry.records), {.parts = std::move(entry.parts)});
+  }
 }
 
 void Standby::HandleBarrier(Instant now, StoreWriteResult result) {

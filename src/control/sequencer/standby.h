@@ -23,7 +23,9 @@ class Standby {
           CatalogReplica& replica, replication::Replicator& replicator);
 
   // Whether the owner should write the head now, in place of calling Poll.
-  bool IsTakeoverDue(Instant now) const { return now >= GetNextCallTime() && ShouldTakeOver(now); }
+  bool IsTakeoverDue(Instant now) const {
+    return now >= GetNextCallTime() && !replica_.HasDeferredRows() && ShouldTakeOver(now);
+  }
   // Starts a read or a barrier if one is due, and returns when to call again.
   Instant Poll(Instant now);
   // `head_bytes` were returned by a write that did not take effect.

@@ -32,13 +32,15 @@ Head Head::Serialize(proto::StoreHead fields) {
   return {std::move(fields), std::move(bytes)};
 }
 
-std::vector<replication::SealedRecord> ParseLogEntry(const KeyValue& entry,
-                                                     std::optional<replication::Position> previous) {
+ParsedLogEntry ParseLogEntry(const KeyValue& entry, std::optional<replication::Position> previous,
+                             replication::PrefixCollector& prefixes) {
   proto::LogEntry fields;
   if (!fields.ParseFromString(entry.value)) throw StoreError(fmt::format("etcd key {} is malformed", entry.key));
   std::vector<replication::SealedRecord> records;
   for (std::string& bytes : *fields.mutable_records()) {
-    std::optional<replication::SealedRecord> record = replication::ParseRecord(std::move(bytes));
+    const auto prefix = prefixes.TakePrefix(fields.record_parts(), records.size());
+    if (!prefix) throw StoreError(fmt::format("etcd key {} holds a record whose parts are missing", entry.key));
+    std::optional<replication::SealedRecord> record = replication::ParseRecord(std::move(bytes), *prefix);
     if (!record) throw StoreError(fmt::format("etcd key {} holds a malformed or newer record", entry.key));
     if (previous && !record->Follows(*previous)) {
       throw StoreError(fmt::format("etcd key {} does not follow epoch {}", entry.key, previous->epoch));
@@ -46,7 +48,7 @@ std::vector<replication::SealedRecord> ParseLogEntry(const KeyValue& entry,
     previous = record->position;
     records.push_back(std::move(*record));
   }
-  return records;
+  return {std::move(records), prefixes.AddParts(*fields.mutable_record_parts())};
 }
 
 proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes) {

@@ -12,7 +12,7 @@
 
 namespace epochwall::sequencer {
 
-// Version 1 has the same layout. Its controllers would move ports without their placements, so must not take over.
+// Version 1 has no record parts. Its controllers would move ports without their placements, so must not take over.
 inline constexpr uint32_t kStoreFormatVersion = 2;
 
 // The store's contents are damaged, foreign, or changed while they were read.
@@ -45,9 +45,15 @@ struct Head {
   std::string bytes;
 };
 
-// Throws StoreError, also unless the records form a hash chain that follows `previous`, if that is known.
-std::vector<replication::SealedRecord> ParseLogEntry(const KeyValue& entry,
-                                                     std::optional<replication::Position> previous);
+struct ParsedLogEntry {
+  std::vector<replication::SealedRecord> records;
+  std::vector<replication::PartReference> parts;  // Of later records.
+};
+
+// `prefixes` has seen the preceding entries. Throws StoreError, also unless the records form a hash chain that follows
+// `previous`, if that is known.
+ParsedLogEntry ParseLogEntry(const KeyValue& entry, std::optional<replication::Position> previous,
+                             replication::PrefixCollector& prefixes);
 
 // Copies about `max_bytes` of rows, from `next_key` on. Sets `next_key` for the next call; empty after the last row.
 proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes);

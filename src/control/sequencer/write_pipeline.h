@@ -7,6 +7,7 @@
 // attempt began. Otherwise the write is repeated, unchanged.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "control/sequencer/store_format.h"
@@ -17,6 +18,7 @@ struct PendingWrite {
   StoreWrite request;
   Head head;
   std::vector<replication::SealedRecord> records;
+  replication::PartBatch batch;
   uint64_t number = 0;
   Instant start_time;
   std::vector<uint64_t> root_write_ids;
@@ -44,6 +46,9 @@ class WritePipeline {
   // Repeats the writes that are due, and returns when to call again.
   Instant Poll(Instant now);
 
+  bool HasParts() const {
+    return std::ranges::any_of(entries_, [](const Entry& entry) { return !entry.write.batch.parts.empty(); });
+  }
   bool empty() const { return entries_.empty(); }
   const PendingWrite& oldest() const { return entries_.front().write; }
   const PendingWrite& newest() const { return entries_.back().write; }

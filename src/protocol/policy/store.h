@@ -86,6 +86,12 @@ class Store {
   // Builds a Role::kEnforce scope from a SNAPSHOT and the INCREMENTAL deltas after it. It reads no store, so commits
   // may go on meanwhile. Throws InvalidDelta.
   static std::shared_ptr<Scope> LoadScope(const Deltas& deltas);
+  // Role::kDistribute only. Prepares a large update in parts, each on top of `update`, which is null for the first. No
+  // two parts may change one port, and commits in between must leave the parts' scopes alone. Returns null unless
+  // `deltas` are valid edits of existing tenants or shared groups.
+  PreparedUpdate PreparePart(const Deltas& deltas, PreparedUpdate update) const;
+  // Moves the result of PreparePart into `update`, which must not change the same scopes. Throws InvalidDelta.
+  void MergeParts(DecodedUpdate& parts, DecodedUpdate& update) const;
   // Sets applied_epoch to `epoch`.
   CommitResult Commit(Epoch epoch, PreparedUpdate update);
   // Throws InvalidDelta, and then changes nothing.

@@ -63,8 +63,8 @@ void BuildVersion(ScopeUpdate& scope, WorkBudget& budget) {
   RunInScope(scope.version->id(), [&] {
     for (const proto::ScopeDelta* const delta : std::exchange(scope.deltas, {})) DecodeChanges(*delta, scope.edit);
   });
-  scope.edits_rules = !scope.edit.rules.empty();
-  scope.edits_address_groups = !scope.edit.address_groups.empty();
+  scope.edits_rules |= !scope.edit.rules.empty();
+  scope.edits_address_groups |= !scope.edit.address_groups.empty();
   scope.changes_verdicts = scope.version->Apply(scope.edit, budget);
 }
 
@@ -223,6 +223,40 @@ std::shared_ptr<Scope> Store::LoadScope(const Deltas& deltas) {
   WorkBudget budget;
   BuildVersion(scope, budget);
   return std::move(scope.version);
+}
+
+PreparedUpdate Store::PreparePart(const Deltas& deltas, PreparedUpdate update) const try {
+  if (update == nullptr) update = std::make_shared<DecodedUpdate>();
+  std::vector<ScopeUpdate*> changed_scopes;
+  for (const proto::ScopeDelta& delta : deltas) {
+    const Scope* const current = FindScope(ScopeId{delta.scope()});
+    if (current == nullptr || delta.kind() != proto::ScopeDelta::INCREMENTAL || delta.is_placement()) return nullptr;
+    ScopeUpdate& scope = update->scopes[current->id()];
+    if (scope.version == nullptr) scope.version = std::make_shared<Scope>(*current);
+    if (scope.deltas.empty()) changed_scopes.push_back(&scope);
+    scope.deltas.push_back(&delta);
+  }
+  WorkBudget budget;
+  PortChangeCollector collector(state_->cluster, /*counts_ports=*/true, *update);
+  for (ScopeUpdate* const scope : changed_scopes) {
+    BuildVersion(*scope, budget);
+    collector.CollectEdit(*FindScope(scope->version->id()), std::exchange(scope->edit, {}));
+  }
+  return update;
+} catch (const InvalidDelta&) {
+  return nullptr;
+}
+
+void Store::MergeParts(DecodedUpdate& parts, DecodedUpdate& update) const {
+  const auto append_list = [&](auto DecodedUpdate::* list) {
+    (update.*list).insert((update.*list).end(), (parts.*list).begin(), (parts.*list).end());
+  };
+  update.scopes.merge(parts.scopes);
+  append_list(&DecodedUpdate::port_changes);
+  append_list(&DecodedUpdate::changed_ports);
+  append_list(&DecodedUpdate::unlinked_ports);
+  append_list(&DecodedUpdate::port_counts);
+  CheckPortOwners(*this, update);
 }
 
 }  // namespace epochwall::policy

@@ -34,13 +34,22 @@ PolicyHistory::PolicyHistory(Epoch epoch, const policy::Deltas& snapshots) : loa
   store_.Apply(epoch, snapshots);
 }
 
-policy::CommitResult PolicyHistory::Append(Epoch epoch, const policy::Deltas& deltas) {
-  policy::CommitResult result = store_.Apply(epoch, deltas);
+policy::CommitResult PolicyHistory::Append(Epoch epoch, const policy::Deltas& deltas, StagedDeltas* staged) {
+  policy::PreparedUpdate update = store_.Prepare(deltas);
+  if (staged != nullptr) store_.MergeParts(*std::exchange(staged->update, nullptr), *update);
+  policy::CommitResult result = store_.Commit(epoch, std::move(update));
   InvalidateHostLists(result);
   Entry& entry = entries_.emplace_back(Entry{epoch});
+  if (staged != nullptr) {
+    for (const auto& [scope, message] : staged->messages) {
+      AddDelta(epoch, scope, message);
+      entry.scopes.push_back(scope);
+      entry.affected_hosts.push_back(GetHostsOfScope(scope));
+    }
+  }
   absl::flat_hash_set<ScopeId> placement_scopes;
   for (const proto::ScopeDelta& delta : deltas) {
-    AddDelta(epoch, delta);
+    AddDelta(epoch, ScopeId{delta.scope()}, absl::Cord(EncodeAsMessage(delta)));
     entry.scopes.push_back(ScopeId{delta.scope()});
     // A holder enforces nothing, so an edit does not wait for it.
     if (delta.is_placement()) {
@@ -58,6 +67,29 @@ policy::CommitResult PolicyHistory::Append(Epoch epoch, const policy::Deltas& de
     entry.affected_hosts.push_back(std::make_shared<const std::vector<HostNumber>>(std::move(former_hosts)));
   }
   return result;
+}
+
+void PolicyHistory::StagePart(const policy::Deltas& deltas, StagedDeltas& staged) const {
+  const bool is_first = staged.part_count++ == 0;
+  if (is_first) {
+    staged.history_identity = identity_;
+    staged.base_epoch = store_.applied_epoch();
+  }
+  for (const proto::ScopeDelta& delta : deltas) staged.messages[ScopeId{delta.scope()}].Append(EncodeAsMessage(delta));
+  staged.update = is_first || CanAppend(staged, {}) ? store_.PreparePart(deltas, staged.update) : nullptr;
+}
+
+bool PolicyHistory::CanAppend(const StagedDeltas& staged, const policy::Deltas& deltas) const {
+  const auto is_unchanged = [&](const auto& entry) {
+    const auto last_change = last_changes_.find(entry.first);
+    return store_.HasScope(entry.first) &&
+           (last_change == last_changes_.end() || last_change->second <= staged.base_epoch);
+  };
+  const auto is_staged = [&](const proto::ScopeDelta& delta) {
+    return staged.messages.contains(ScopeId{delta.scope()});
+  };
+  return staged.update != nullptr && staged.history_identity.lock() == identity_ &&
+         std::ranges::all_of(staged.messages, is_unchanged) && std::ranges::none_of(deltas, is_staged);
 }
 
 void PolicyHistory::TrimThrough(Epoch epoch) {
@@ -155,11 +187,10 @@ PolicyHistory::ScopeHistory& PolicyHistory::GetHistory(ScopeId scope) {
   return position->second;
 }
 
-void PolicyHistory::AddDelta(Epoch epoch, const proto::ScopeDelta& delta) {
-  ScopeHistory& history = GetHistory(ScopeId{delta.scope()});
-  last_changes_[ScopeId{delta.scope()}] = epoch;
-  const std::string encoded = EncodeAsMessage(delta);
-  const absl::Cord& bytes = history.deltas.emplace_back(epoch, encoded).second;
+void PolicyHistory::AddDelta(Epoch epoch, ScopeId scope, absl::Cord message) {
+  ScopeHistory& history = GetHistory(scope);
+  last_changes_[scope] = epoch;
+  const absl::Cord& bytes = history.deltas.emplace_back(epoch, std::move(message)).second;
   if (!history.snapshot) return;
   history.snapshot->message.Append(bytes);
   if (history.snapshot->message.size() > history.snapshot->byte_limit) history.snapshot.reset();

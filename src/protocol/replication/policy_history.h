@@ -17,6 +17,7 @@
 #include "absl/container/node_hash_map.h"
 #include "absl/strings/cord.h"
 #include "protocol/policy/store.h"
+#include "protocol/replication/staged_deltas.h"
 
 namespace epochwall::replication {
 
@@ -26,7 +27,11 @@ class PolicyHistory {
 
   // These two throw policy::InvalidDelta, and then change nothing. `epoch` must follow the last one.
   PolicyHistory(Epoch epoch, const policy::Deltas& snapshots);
-  policy::CommitResult Append(Epoch epoch, const policy::Deltas& deltas);
+  // `staged`, for which CanAppend must hold, precedes `deltas`.
+  policy::CommitResult Append(Epoch epoch, const policy::Deltas& deltas, StagedDeltas* staged = nullptr);
+  void StagePart(const policy::Deltas& deltas, StagedDeltas& staged) const;
+  // False if another epoch or `deltas` change one of the scopes in `staged`.
+  bool CanAppend(const StagedDeltas& staged, const policy::Deltas& deltas) const;
   // Forgets the deltas up to and including `epoch`.
   void TrimThrough(Epoch epoch);
 
@@ -68,11 +73,12 @@ class PolicyHistory {
 
   const Entry* FindEntry(Epoch epoch) const;
   ScopeHistory& GetHistory(ScopeId scope);
-  void AddDelta(Epoch epoch, const proto::ScopeDelta& delta);
+  void AddDelta(Epoch epoch, ScopeId scope, absl::Cord message);
   void InvalidateHostLists(const policy::CommitResult& result);
 
   policy::Store store_{policy::Store::Role::kDistribute};
   Epoch loaded_epoch_;
+  std::shared_ptr<const void> identity_ = std::make_shared<bool>();
   std::deque<Entry> entries_;
   absl::node_hash_map<ScopeId, ScopeHistory> histories_;  // A missing scope has not changed since loaded_epoch_.
   // Most of a switch's scopes are unchanged at each update. This table says so from the processor's cache.

@@ -6,45 +6,56 @@
 namespace epochwall::replication {
 namespace {
 
-std::optional<SealedRecord> SealParsedRecord(proto::LogRecord record, std::string bytes) {
-  if (record.format_version() != kRecordFormatVersion) return std::nullopt;
-  Position position{record.epoch(), ComputeSha256(bytes)};
-  return SealedRecord{std::move(record), std::move(bytes), std::move(position)};
+SealedRecord HashRecord(proto::LogRecord record, std::string bytes, std::shared_ptr<const RecordPrefix> prefix) {
+  Position position{record.epoch(), prefix == nullptr ? ComputeSha256(bytes) : prefix->hash.ComputeDigest(bytes)};
+  return {std::move(record), std::move(bytes), std::move(position), std::move(prefix)};
+}
+
+bool HasKnownVersion(const proto::LogRecord& record) {
+  return record.format_version() >= 1 && record.format_version() <= kRecordFormatVersion;
 }
 
 }  // namespace
 
-SealedRecord SealRecord(const Position& previous, proto::LogRecord record, std::string serialized_fields) {
-  record.set_format_version(kRecordFormatVersion);
+SealedRecord SealRecord(const Position& previous, proto::LogRecord record, std::shared_ptr<const RecordPrefix> prefix) {
+  record.set_format_version(record.epoch_placeholder() == 0 ? 1 : kRecordFormatVersion);
   record.set_epoch(previous.epoch + 1);
   record.set_previous_hash(previous.hash);
-  std::string bytes = std::move(serialized_fields);
-  record.AppendToString(&bytes);
-  Position position{record.epoch(), ComputeSha256(bytes)};
-  return {std::move(record), std::move(bytes), std::move(position)};
+  std::string bytes = record.SerializeAsString();
+  return HashRecord(std::move(record), std::move(bytes), std::move(prefix));
 }
 
-std::optional<SealedRecord> ParseRecord(std::string bytes) {
+std::optional<SealedRecord> ParseRecord(std::string bytes, std::shared_ptr<const RecordPrefix> prefix) {
   proto::LogRecord record;
-  if (!record.ParseFromString(bytes)) return std::nullopt;
-  return SealParsedRecord(std::move(record), std::move(bytes));
+  if (!record.ParseFromString(bytes) || !HasKnownVersion(record)) return std::nullopt;
+  return HashRecord(std::move(record), std::move(bytes), std::move(prefix));
 }
 
-std::optional<SealedRecord> ParseRecordWithoutRows(std::string bytes) {
+std::optional<SealedRecord> ParseRecordWithoutRows(std::string bytes, std::shared_ptr<const RecordPrefix> prefix) {
   proto::LogRecord record;
+  if (!MergeWithoutRows(bytes, record) || !HasKnownVersion(record)) return std::nullopt;
+  return HashRecord(std::move(record), std::move(bytes), std::move(prefix));
+}
+
+bool MergeWithoutRows(std::string_view bytes, proto::LogRecord& record) {
   std::string other_fields;
   bool are_deltas_valid = true;
   const auto add_field = [&](const policy::EncodedField& field) {
     if (field.IsLengthDelimited(proto::LogRecord::kDeltasFieldNumber)) {
       are_deltas_valid &= policy::ParseDeferredDelta(field.value, *record.add_deltas());
-    } else if (!field.IsLengthDelimited(proto::LogRecord::kRowsFieldNumber)) {
+    } else if (!field.IsLengthDelimited(proto::LogRecord::kRowsFieldNumber) &&
+               !field.IsLengthDelimited(proto::LogRecord::kValuePartsFieldNumber)) {
       other_fields += field.bytes;
     }
   };
-  if (!policy::VisitFields(bytes, add_field) || !are_deltas_valid || !record.MergeFromString(other_fields)) {
-    return std::nullopt;
-  }
-  return SealParsedRecord(std::move(record), std::move(bytes));
+  return policy::VisitFields(bytes, add_field) && are_deltas_valid && record.MergeFromString(other_fields);
+}
+
+std::string JoinParts(const RecordPrefix::Parts& parts, std::string_view remaining_bytes) {
+  std::string bytes;
+  for (const auto& part : parts) bytes += *part;
+  bytes += remaining_bytes;
+  return bytes;
 }
 
 }  // namespace epochwall::replication

@@ -33,30 +33,53 @@ void Replica::Load(Position position, const policy::Deltas& snapshots) {
 
 policy::CommitResult Replica::Append(const SealedRecord& record) {
   PolicyHistory& policy = GetPolicy();
-  policy::CommitResult result = policy.Append(record.position.epoch, record.record.deltas());
+  policy::CommitResult result = ApplyDeltas(record);
   if (result.relay_set_changed) {
     relay_set_epoch_ = record.position.epoch;
     UpdateRelays();
   }
-  AddEntry({record.position, record.bytes});
+  AddEntry(record, record.bytes);
   policy.TrimThrough(base_.epoch);
   return result;
 }
 
 void Replica::AppendBatch(std::vector<SealedRecord> records) {
-  if (worker_ == nullptr || records.size() < kMinWorkerRecordCount ||
-      std::ranges::any_of(records, ChangesClusterScope)) {
+  const bool is_small =
+      records.size() < kMinWorkerRecordCount &&
+      std::ranges::all_of(records, [](const SealedRecord& record) { return record.prefix == nullptr; });
+  if (worker_ == nullptr || (is_small && worker_->IsIdle()) || std::ranges::any_of(records, ChangesClusterScope)) {
     for (const SealedRecord& record : records) Append(record);
     return;
   }
-  for (SealedRecord& record : records) AddEntry({record.position, std::move(record.bytes)});
+  for (SealedRecord& record : records) AddEntry(record, std::move(record.bytes));
   worker_->Post([this, records = std::move(records), base_epoch = base_.epoch]() mutable {
     // Taken from the closure, so that they are also freed on the worker's thread.
     for (const SealedRecord& record : std::exchange(records, {})) {
-      policy_.Append(record.position.epoch, record.record.deltas());
+      ApplyDeltas(record);
     }
     policy_.TrimThrough(base_epoch);
   });
+}
+
+void Replica::StagePart(const PartReference& part) {
+  auto stage = [this, bytes = part.prefix->parts[part.index], staged = part.prefix->staged_deltas] {
+    proto::LogRecord fields;
+    if (MergeWithoutRows(*bytes, fields)) policy_.StagePart(fields.deltas(), *staged);
+  };
+  worker_ == nullptr ? stage() : worker_->Post(std::move(stage));
+}
+
+policy::CommitResult Replica::ApplyDeltas(const SealedRecord& record) {
+  const Epoch epoch = record.position.epoch;
+  if (record.prefix == nullptr) return policy_.Append(epoch, record.record.deltas());
+  StagedDeltas& staged = *record.prefix->staged_deltas;
+  if (staged.part_count == record.prefix->parts.size() && policy_.CanAppend(staged, record.record.deltas())) {
+    return policy_.Append(epoch, record.record.deltas(), &staged);
+  }
+  proto::LogRecord whole;
+  if (!MergeWithoutRows(JoinParts(record.prefix->parts, {}), whole)) throw policy::InvalidDelta("a part is malformed");
+  whole.mutable_deltas()->MergeFrom(record.record.deltas());
+  return policy_.Append(epoch, whole.deltas());
 }
 
 PolicyHistory& Replica::GetPolicy() {
@@ -79,16 +102,20 @@ Replica::Comparison Replica::Compare(const Position& position) const {
 void Replica::ReadRecords(Epoch epoch, size_t byte_limit, proto::LogAnswer& answer) const {
   size_t byte_count = 0;
   for (size_t index = epoch - base_.epoch; index < log_.size() && byte_count < byte_limit; ++index) {
-    answer.add_records(log_[index].bytes);
-    byte_count += log_[index].bytes.size();
+    answer.add_records(JoinParts(log_[index].parts, log_[index].bytes));
+    byte_count += log_[index].byte_count;
   }
 }
 
-void Replica::AddEntry(Entry entry) {
-  log_byte_count_ += entry.bytes.size();
+void Replica::AddEntry(const SealedRecord& record, std::string bytes) {
+  Entry entry{record.position, std::move(bytes)};
+  if (record.prefix != nullptr) entry.parts = record.prefix->parts;
+  entry.byte_count = entry.bytes.size();
+  for (const auto& part : entry.parts) entry.byte_count += part->size();
+  log_byte_count_ += entry.byte_count;
   log_.push_back(std::move(entry));
   while (log_.size() > limits_.record_count || (log_.size() > 1 && log_byte_count_ > limits_.byte_count)) {
-    log_byte_count_ -= log_.front().bytes.size();
+    log_byte_count_ -= log_.front().byte_count;
     base_ = std::move(log_.front().position);
     log_.pop_front();
   }

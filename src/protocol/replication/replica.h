@@ -36,6 +36,8 @@ class Replica {
   policy::CommitResult Append(const SealedRecord& record);
   // For records that are known to be valid: policy::InvalidDelta may come from a later call, and is fatal.
   void AppendBatch(std::vector<SealedRecord> records);
+  // Does the work for a part of a future record. Call it for each part of a prefix in order, or for none.
+  void StagePart(const PartReference& part);
 
   const Position& head() const { return log_.empty() ? base_ : log_.back().position; }
   // The reference must not be used after the next AppendBatch.
@@ -57,9 +59,12 @@ class Replica {
   struct Entry {
     Position position;
     std::string bytes;
+    RecordPrefix::Parts parts;  // They precede `bytes`.
+    size_t byte_count = 0;
   };
 
-  void AddEntry(Entry entry);
+  policy::CommitResult ApplyDeltas(const SealedRecord& record);
+  void AddEntry(const SealedRecord& record, std::string bytes);
   void UpdateRelays();
 
   std::vector<proto::Relay> configured_relays_;

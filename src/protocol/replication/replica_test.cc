@@ -59,6 +59,7 @@ TEST_F(ReplicaTest, AnAbandonedExportDoesNotCollectDeltasWithoutLimit) {
 class DeferringWorker final : public Worker {
  public:
   void Post(std::function<void()> task) override { tasks.push_back(std::move(task)); }
+  bool IsIdle() const override { return tasks.empty(); }
   void WaitUntilIdle() override {
     for (const auto& task : std::exchange(tasks, {})) task();
   }

@@ -51,7 +51,7 @@ void Replicator::Reset(Instant now, Position head, const policy::Deltas& snapsho
   links_.Poll(now);
 }
 
-void Replicator::Append(Instant now, std::vector<SealedRecord> records) {
+void Replicator::Append(Instant now, std::vector<SealedRecord> records, PartBatch batch) {
   proto::ControlMessage message;
   const Position* previous = &head();
   for (const SealedRecord& record : records) {
@@ -62,12 +62,19 @@ void Replicator::Append(Instant now, std::vector<SealedRecord> records) {
     previous = &record.position;
     if (std::ranges::any_of(record.record.deltas(), &proto::ScopeDelta::is_placement))
       placement_epoch_ = previous->epoch;
-    if (is_active_) message.add_records(record.bytes);
+    if (is_active_) AddRecordToMessage(record, message);
   }
-  links_.Broadcast(message);  // First: the local replica is not on an edit's path.
+  if (!records.empty()) links_.Broadcast(message);  // First: the local replica is not on an edit's path.
+  if (!batch.message.parts().empty()) {             // Apart from the records, which a relay acknowledges first.
+    message.Clear();
+    *message.mutable_record_parts() = std::move(batch.message);
+    links_.Broadcast(message);
+  }
   const Epoch previous_epoch = head().epoch;
-  replica_.AppendBatch(std::move(records));
+  if (!records.empty()) replica_.AppendBatch(std::move(records));
+  for (const PartReference& part : batch.parts) replica_.StagePart(part);
   if (!is_active_) return;
+  if (head().epoch == previous_epoch) return;
   if (append_times_.size() < kMaxAppendTimeCount) append_times_.emplace_back(head().epoch, now);
   if (replica_.relay_set_epoch() > previous_epoch) {
     links_.SetRelays(relays());

@@ -54,7 +54,8 @@ class Replicator final : public LinkEndpoint {
   // restore raised the generation, get a snapshot. This and Append throw policy::InvalidDelta.
   void Reset(Instant now, Position head, const policy::Deltas& snapshots);
   // `records` are in etcd and follow the head. They go out as one message, so pass a whole group commit.
-  void Append(Instant now, std::vector<SealedRecord> records);
+  // A standby may leave `batch.message` empty.
+  void Append(Instant now, std::vector<SealedRecord> records, PartBatch batch = {});
   // Activate once the head is etcd's.
   void SetActive(Instant now, bool is_active);
   void FinishRootWrite(Instant now, uint64_t write_id, Epoch head_epoch);

@@ -13,6 +13,7 @@ class Worker {
   // Blocks while many tasks are pending.
   virtual void Post(std::function<void()> task) = 0;
   virtual void WaitUntilIdle() = 0;
+  virtual bool IsIdle() const = 0;
 };
 
 }  // namespace epochwall::replication

@@ -33,29 +33,30 @@ std::optional<proto::WriteResult> IdempotencyKey::FindResult(const View& view) c
   if (!value) return std::nullopt;
   auto entry = ParseRow<proto::IdempotencyEntry>(*value);
   // Two of a project's keys whose digests share the 64 bits of the tag count as one key.
-  if (entry.key_digest() == key_digest_ && entry.request_digest() == request_digest_)
-    return std::move(*entry.mutable_result());
-  throw ApiError(409, "IdempotencyKeyReused",
-                 fmt::format("Idempotency-Key {} was used for a different request.", Quote(key_)));
+  if (entry.key_digest() != key_digest_ || entry.request_digest() != request_digest_) {
+    throw ApiError(409, "IdempotencyKeyReused",
+                   fmt::format("Idempotency-Key {} was used for a different request.", Quote(key_)));
+  }
+  const EpochPlaceholder placeholder(entry.epoch_placeholder());
+  for (proto::OperationResult& operation : *entry.mutable_result()->mutable_operations()) {
+    operation.set_json(placeholder.MakeJsonTemplate(operation.json()).FillJson(entry.result().epoch()));
+  }
+  return std::move(*entry.mutable_result());
 }
 
-bool ShouldStoreResponse(const proto::WriteResult& result, const HttpResponse& response) {
+std::string IdempotencyKey::EncodeEntry(proto::WriteResult result, const HttpResponse& response,
+                                        const EpochPlaceholder& placeholder) const {
   // With `fields`, the body is usually smaller than the resources that it was rendered from. A secret is never stored.
   const bool has_secret = !result.is_transaction() && !result.operations(0).token_nonces().empty();
-  return !has_secret && response.body.size() < result.ByteSizeLong();
-}
-
-std::string IdempotencyKey::EncodeEntry(const HttpResponse& response, Epoch epoch) const {
-  proto::WriteResult result;
-  result.set_epoch(epoch);
-  proto::OperationResult& rendered = *result.add_operations();
-  rendered.set_status(response.status);
-  rendered.set_json(response.body);
-  return EncodeEntry(std::move(result));
-}
-
-std::string IdempotencyKey::EncodeEntry(proto::WriteResult result) const {
+  if (!has_secret && response.body.size() < result.ByteSizeLong()) {
+    result.clear_is_transaction();
+    result.clear_operations();
+    proto::OperationResult& rendered = *result.add_operations();
+    rendered.set_status(response.status);
+    rendered.set_json(response.body);
+  }
   proto::IdempotencyEntry entry;
+  entry.set_epoch_placeholder(placeholder.value());
   entry.set_key_digest(key_digest_);
   entry.set_request_digest(request_digest_);
   *entry.mutable_result() = std::move(result);

@@ -9,9 +9,6 @@
 
 namespace epochwall::api {
 
-// Whether an entry should hold `response` rather than the `result` that it was rendered from.
-bool ShouldStoreResponse(const proto::WriteResult& result, const HttpResponse& response);
-
 // Keys are per project.
 class IdempotencyKey {
  public:
@@ -20,8 +17,8 @@ class IdempotencyKey {
 
   // Returns the result of the first request with this key. Throws a 409 if that was a different request.
   std::optional<proto::WriteResult> FindResult(const View& view) const;
-  std::string EncodeEntry(proto::WriteResult result) const;
-  std::string EncodeEntry(const HttpResponse& response, Epoch epoch) const;
+  std::string EncodeEntry(proto::WriteResult result, const HttpResponse& response,
+                          const EpochPlaceholder& placeholder) const;
   void StoreEntry(Edit& edit, std::string entry) const;
 
  private:

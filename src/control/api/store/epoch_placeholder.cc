@@ -50,10 +50,15 @@ std::string EpochTemplate::FillJson(Epoch epoch) && {
   return std::move(bytes);
 }
 
+EpochPlaceholder::EpochPlaceholder(uint64_t value) : value_(value) {
+  if (value == 0) return;
+  if (value >> 62 != 1) throw std::runtime_error("epoch_placeholder is not between 2^62 and 2^63");
+  varint_ = EncodePaddedVarint(value);
+  digits_ = std::to_string(value);
+}
+
 EpochPlaceholder::EpochPlaceholder(RandomSource& random)
-    : value_(ReadNumber(random.GenerateBytes()) >> 2 | uint64_t{1} << 62),
-      varint_(EncodePaddedVarint(value_)),
-      digits_(std::to_string(value_)) {}
+    : EpochPlaceholder(ReadNumber(random.GenerateBytes()) >> 2 | uint64_t{1} << 62) {}
 
 EpochTemplate EpochPlaceholder::MakeMessageTemplate(std::string bytes) const {
   return MakeTemplate(std::move(bytes), varint_);

@@ -24,8 +24,8 @@ struct EpochTemplate {
 
 class EpochPlaceholder {
  public:
-  // For a write that knows its epoch. Templates then have no offsets.
-  explicit EpochPlaceholder(Epoch epoch) : value_(epoch) {}
+  // 0 for a write that knows its epoch. Templates then have no offsets.
+  explicit EpochPlaceholder(uint64_t value = 0);
   explicit EpochPlaceholder(RandomSource& random);
 
   Epoch value() const { return value_; }

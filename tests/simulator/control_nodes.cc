@@ -24,6 +24,7 @@ void ControllerNode::CreateProcess() {
   if (deployment_.has_small_limits) {
     options.checkpoint = {.min_log_bytes = 4096, .min_chunk_bytes = 2048, .trim_delay = 1s};
     options.max_foreground_work = world().random().DrawIndex(2048);
+    options.catalog.record_part_bytes = 256;
   }
   transport_.emplace(deployment_.network, *this, deployment_.listeners);
   sequencer_.emplace(options, static_cast<LogStore&>(*this), *transport_, static_cast<Executor&>(*this));

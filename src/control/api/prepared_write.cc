@@ -32,9 +32,7 @@ void AddRows(const RowStore& store, std::span<const UndoEntry> changed_rows, pro
   for (const UndoEntry& entry : changed_rows) {
     proto::RowChange& row = *record.add_rows();
     row.set_key(entry.key);
-    const RowType type = GetRowType(entry.key);
-    if (!extracted_value_sizes.empty() && !entry.value &&
-        (type == RowType::kHistory || type == RowType::kIdempotency)) {
+    if (!extracted_value_sizes.empty() && !entry.value && IsImmutableRow(entry.key)) {
       row.set_separate_value_size(extracted_value_sizes.front());
       extracted_value_sizes = extracted_value_sizes.subspan(1);
     } else if (RowValue value = store.Find(entry.key)) {

@@ -51,8 +51,13 @@ void CheckpointLoader::ConsumeChunk(const KeyValue& chunk) {
   chunk_digest_ = ExtendChunkDigest(chunk_digest_, chunk.value);
   proto::CheckpointChunk fields;
   if (!fields.ParseFromString(chunk.value)) throw StoreError(fmt::format("etcd key {} is malformed", chunk.key));
-  for (const proto::RowChange& row : fields.rows()) {
-    if (!changed_rows_.contains(row.key())) catalog_.LoadRow(row.key(), row.value());
+  for (proto::RowChange& row : *fields.mutable_rows()) {
+    if (row.key() == unfinished_row_.key()) row.set_value(std::move(*unfinished_row_.mutable_value()) + row.value());
+    if (fields.ends_inside_value() && &row == &*fields.rows().rbegin()) {
+      unfinished_row_ = std::move(row);
+    } else if (!changed_rows_.contains(row.key())) {
+      catalog_.LoadRow(row.key(), row.value());
+    }
   }
 }
 

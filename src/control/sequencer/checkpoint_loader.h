@@ -34,6 +34,7 @@ class CheckpointLoader {
   std::optional<replication::Position> position_;
   absl::btree_map<std::string, std::optional<std::string>> changed_rows_;
   replication::PrefixCollector prefixes_;
+  proto::RowChange unfinished_row_;
   std::string chunk_digest_;
 };
 

@@ -32,7 +32,10 @@ void AddChunk(const api::Catalog& catalog, size_t chunk_bytes, proto::StoreHead&
     checkpoint.set_first_entry_index(head.end_entry_index());
     checkpoint.set_log_byte_offset(head.log_byte_count());
   }
-  write.puts.push_back(AppendChunk(checkpoint, ScanChunk(catalog, *checkpoint.mutable_next_key(), chunk_bytes)));
+  size_t value_offset = checkpoint.next_value_offset();
+  write.puts.push_back(
+      AppendChunk(checkpoint, ScanChunk(catalog, *checkpoint.mutable_next_key(), chunk_bytes, &value_offset)));
+  checkpoint.set_next_value_offset(value_offset);
   head.set_end_chunk_index(checkpoint.end_chunk_index());
   if (!checkpoint.next_key().empty()) return;
 

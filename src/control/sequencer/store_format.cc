@@ -51,21 +51,31 @@ ParsedLogEntry ParseLogEntry(const KeyValue& entry, std::optional<replication::P
   return {std::move(records), prefixes.AddParts(*fields.mutable_record_parts())};
 }
 
-proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes) {
+proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes,
+                                 size_t* value_offset) {
   constexpr size_t kRowOverheadBytes = 8;
   proto::CheckpointChunk chunk;
   size_t byte_count = 0;
   const std::string first_key = std::exchange(next_key, {});
+  const size_t first_offset = value_offset == nullptr ? 0 : std::exchange(*value_offset, 0);
   catalog.VisitRowsFrom(first_key, [&](std::string_view key, std::string_view value) {
     if (byte_count >= max_bytes) {
       next_key = key;
       return false;
     }
+    const size_t offset = key == first_key ? first_offset : 0;
+    value = value.substr(offset);
+    if (value_offset != nullptr && value.size() > max_bytes && api::IsImmutableRow(key)) {
+      value = value.substr(0, max_bytes - byte_count);
+      next_key = key;
+      *value_offset = offset + value.size();
+      chunk.set_ends_inside_value(true);
+    }
     proto::RowChange& row = *chunk.add_rows();
     row.set_key(key.data(), key.size());
     row.set_value(value.data(), value.size());
     byte_count += key.size() + value.size() + kRowOverheadBytes;
-    return true;
+    return !chunk.ends_inside_value();
   });
   return chunk;
 }

@@ -56,7 +56,9 @@ ParsedLogEntry ParseLogEntry(const KeyValue& entry, std::optional<replication::P
                              replication::PrefixCollector& prefixes);
 
 // Copies about `max_bytes` of rows, from `next_key` on. Sets `next_key` for the next call; empty after the last row.
-proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes);
+// With `value_offset`, which goes with `next_key`, a chunk may begin and end inside a large row.
+proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes,
+                                 size_t* value_offset = nullptr);
 // Adds `chunk` to the end of `checkpoint`, and returns what to store.
 KeyValue AppendChunk(proto::Checkpoint& checkpoint, const proto::CheckpointChunk& chunk);
 std::string ExtendChunkDigest(const std::string& digest, const std::string& chunk_bytes);

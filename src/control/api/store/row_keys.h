@@ -55,6 +55,11 @@ std::string MakeKey(RowType type, Numbers... numbers) {
 
 inline RowType GetRowType(std::string_view key) { return static_cast<RowType>(key.empty() ? 0 : key.front()); }
 
+// These rows are only added and deleted. No other row is large.
+inline bool IsImmutableRow(std::string_view key) {
+  return GetRowType(key) == RowType::kHistory || GetRowType(key) == RowType::kIdempotency;
+}
+
 // The lowest number that a key of `type` at or after `first_key` can start with. Nothing if all such keys precede it.
 inline std::optional<uint64_t> GetFirstNumber(RowType type, std::string_view first_key) {
   const std::string type_key = MakeKey(type);

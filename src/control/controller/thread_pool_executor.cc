@@ -13,7 +13,7 @@ namespace epochwall::controller {
 ThreadPoolExecutor::ThreadPoolExecutor(EventLoop& loop, std::function<void()> after_callback)
     : loop_(loop),
       after_callback_(std::move(after_callback)),
-      concurrency_(std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U)),
+      concurrency_(std::clamp(std::thread::hardware_concurrency() / 2, 4U, 8U)),
       pool_(2 * concurrency_ + 1) {}
 
 void ThreadPoolExecutor::Stop() {

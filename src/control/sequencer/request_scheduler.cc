@@ -16,6 +16,8 @@ constexpr int kRequestsPerTurn = 8;
 constexpr Duration kMaxTurnTime = 500us;
 // What routing, logging and answering a request take, beyond its execution.
 constexpr Duration kRequestOverheadTime = 30us;
+// Each may hold tens of megabytes.
+constexpr size_t kMaxUnfinishedJobCount = 32;
 
 enum BlockingCause { kReadSlot, kWriteSlot, kLock };
 
@@ -85,10 +87,18 @@ void RequestScheduler::HandleExecution(Instant now, Entry entry, api::Execution 
   queue_.Block(std::move(entry), {kLock, execution.lock});
 }
 
+bool RequestScheduler::CanStartJob(const JobSlots& slots, TenantId tenant) const {
+  const size_t concurrency = executor_.GetConcurrency();
+  // The operator acts for many projects.
+  const size_t tenant_limit = tenant == api::kOperatorTenant ? (concurrency + 1) / 2 : 1;
+  return slots.running_count < concurrency && slots.owners.size() < kMaxUnfinishedJobCount &&
+         slots.owners.count(tenant) < tenant_limit;
+}
+
 void RequestScheduler::StartJob(const api::RequestTime& time, Entry entry) {
   const QueuedRequest& queued = entry.item;
-  std::set<TenantId>& owners = GetJobOwners(entry);
-  if (owners.size() >= executor_.GetConcurrency() || owners.contains(entry.tenant)) {
+  JobSlots& slots = GetSlots(entry);
+  if (!CanStartJob(slots, entry.tenant)) {
     const BlockingCause cause = IsReadRequest(*queued.request) ? kReadSlot : kWriteSlot;
     return queue_.Block(std::move(entry), {cause, 0});
   }
@@ -97,7 +107,8 @@ void RequestScheduler::StartJob(const api::RequestTime& time, Entry entry) {
       log_.replica().catalog(), *queued.request, time,
       api::ExecutionOptions{.is_dry_run = queued.is_dry_run, .is_background = true, .locks = queued.locks});
   if (job->HasResult()) return HandleExecution(time.monotonic, std::move(entry), job->Finish(time.monotonic));
-  owners.insert(entry.tenant);
+  slots.owners.insert(entry.tenant);
+  ++slots.running_count;
   auto prefix = std::make_shared<replication::RecordPrefix>();
   prefix->id = job->GetId();
   const auto run = [job = job.get(), prefix] {
@@ -108,6 +119,8 @@ void RequestScheduler::StartJob(const api::RequestTime& time, Entry entry) {
                          Instant now, Duration cpu_time) mutable {
     queue_.Charge(background.entry.tenant, cpu_time);
     job_time_.Observe(cpu_time);
+    --GetSlots(background.entry).running_count;
+    queue_.Unblock();
     if (completed_jobs_.empty()) writable_time_ = now;
     if (log_.IsActive()) log_.uploader().AddPrefix(background.prefix);
     completed_jobs_.push_back(std::move(background));
@@ -125,7 +138,7 @@ void RequestScheduler::FinishJob(Instant now, Jobs::iterator position) {
   auto [entry, undo_count, job, prefix] = std::move(*position);
   completed_jobs_.erase(position);
   log_.uploader().RemovePrefix(*prefix);
-  GetJobOwners(entry).erase(entry.tenant);
+  GetSlots(entry).owners.extract(entry.tenant);
   // Undoing the catalog cancels the writes in progress, and what the other jobs have read may never commit.
   api::Execution execution = job->Finish(now);
   if (log_.undo_count() != undo_count) execution = {.outcome = Outcome::kCancelled};

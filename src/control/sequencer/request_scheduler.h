@@ -54,22 +54,27 @@ class RequestScheduler {
     std::shared_ptr<api::Job> job;
     std::shared_ptr<replication::RecordPrefix> prefix;  // Has no parts unless the job has a record.
   };
+  struct JobSlots {
+    std::multiset<TenantId> owners;  // Of the jobs that have not finished.
+    size_t running_count = 0;        // The others wait for the log, and need no thread.
+  };
   using Jobs = std::list<BackgroundJob>;
 
   void Execute(Instant now, Entry entry);
   void HandleExecution(Instant now, Entry entry, api::Execution execution, SharedPrefix prefix = nullptr);
+  bool CanStartJob(const JobSlots& slots, TenantId tenant) const;
   void StartJob(const api::RequestTime& time, Entry entry);
   // Returns the end of `completed_jobs_` if none can finish.
   Jobs::iterator FindFinishableJob(Instant now);
   void FinishJob(Instant now, Jobs::iterator position);
   void FinishWithTimeout(Instant now, const QueuedRequest& queued) const;
-  std::set<TenantId>& GetJobOwners(const Entry& entry) { return job_owners_[IsReadRequest(*entry.item.request)]; }
+  JobSlots& GetSlots(const Entry& entry) { return slots_[IsReadRequest(*entry.item.request)]; }
 
   ReplicatedLog& log_;
   Executor& executor_;
   uint64_t max_foreground_work_;
   FairQueue<QueuedRequest> queue_;
-  std::array<std::set<TenantId>, 2> job_owners_;  // Of writes, and of reads.
+  std::array<JobSlots, 2> slots_;  // Of writes, and of reads.
   Jobs completed_jobs_;
   Instant writable_time_;  // When the log last took records, or no job was waiting for it.
   Instant next_expiry_time_ = Instant::min();

@@ -29,7 +29,17 @@ size_t PlacementLog::GetMinHolderCount(PortId port, RealTime time) const {
 void PlacementLog::CollectRecords(const sequencer::StoreWrite& write) {
   for (const sequencer::KeyValue& put : write.puts) {
     if (!put.key.starts_with(sequencer::kLogEntries.prefix)) continue;
-    for (replication::SealedRecord& sealed : sequencer::ParseLogEntry(put, std::nullopt)) {
+    // Unlike a log, these writes repeat and interleave, so no part is ever discarded.
+    proto::LogEntry entry;
+    entry.ParseFromString(put.value);
+    for (const auto& part : entry.record_parts().parts()) parts_[part.prefix_id()][part.index()] = part.fields();
+    for (const auto& use : entry.record_parts().uses()) {
+      std::string prefix;
+      for (const auto& [index, fields] : parts_.at(use.prefix_id())) prefix += fields;
+      entry.mutable_records(use.record_index())->insert(0, prefix);
+    }
+    for (const std::string& bytes : entry.records()) {
+      replication::SealedRecord sealed = replication::ParseRecord(bytes).value();
       records_[sealed.position.hash] = std::move(sealed.record);
     }
   }

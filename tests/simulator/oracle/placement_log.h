@@ -45,7 +45,8 @@ class PlacementLog {
   Fleet& fleet_;
   World& world_;
   ChangeHandler handle_change_;
-  std::map<std::string, proto::LogRecord> records_;  // By hash: all that a controller has tried to write.
+  std::map<std::string, proto::LogRecord> records_;            // By hash: all that a controller has tried to write.
+  std::map<uint64_t, std::map<uint32_t, std::string>> parts_;  // By prefix_id and index.
   policy::Store store_{policy::Store::Role::kDistribute};
   std::map<PortId, PortPlacement> placements_;
   std::map<PortId, std::vector<std::pair<Epoch, size_t>>> holder_counts_;

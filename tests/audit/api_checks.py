@@ -6,6 +6,8 @@ from .failure_table import ENFORCEMENT_DEADLINE, FailureTable
 from .record import Json, Record
 from .report import Allowances, Report
 
+MIN_HOLDER_COUNT = 2
+
 
 def make_epoch_floor(observations: list[tuple[float, int]]) -> Callable[[float], int]:
     """Returns a function from a time to the newest epoch that `observations` (time, epoch) show before it."""
@@ -33,6 +35,7 @@ class ApiChecker:
         self._check_histories()
         self._check_waits()
         self._check_availability()
+        self._check_holders()
 
     def _list_successes(self, call_type: str) -> list[Json]:
         return [call for call in self._record.calls if call["type"] == call_type and call.get("status", 200) == 200]
@@ -118,6 +121,16 @@ class ApiChecker:
                 self._report.update_maximum("wait=enforced with a healthy control plane", seconds)
                 if seconds > ENFORCEMENT_DEADLINE + self._allowances.failover_limit:
                     self._report.add_violation("wait_too_long", wait["end"], f"{seconds:.3f} s for {status}")
+
+    def _check_holders(self) -> None:
+        """A host delists a holder only once it has filled a replacement, or has read two complete replicas."""
+        protected_hosts = set()
+        for poll in self._list_successes("hosts"):
+            for host_id, holders in poll["response"]["holders"].items():
+                if len(holders) >= MIN_HOLDER_COUNT:
+                    protected_hosts.add(host_id)
+                elif host_id in protected_hosts:
+                    self._report.add_violation("holders_abandoned", poll["end"], f"{host_id} lists only {holders}")
 
     def _check_availability(self) -> None:
         times = sorted(write["end"] for write in self._writes)

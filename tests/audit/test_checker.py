@@ -142,6 +142,7 @@ def test_correct_record_passes() -> None:
     ("reachable_host_fenced", lambda record: get_call(record, "wait")["response"].update(fenced_hosts=["host-0"])),
     ("wait_too_long", lambda record: get_call(record, "wait").update(end=EDIT_TIME + 5)),
     ("edits_unavailable", remove_writes),
+    ("holders_abandoned", lambda record: record.calls.append(make_host_poll(0, 1, 2, 3))),
     ("record_incomplete", lambda record: record.packet_logs[0].hosts.pop()),
 ])
 def test_doctored_record_fails(violation: str, doctor_record: Callable[[Record], object]) -> None:

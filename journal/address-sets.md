@@ -1,5 +1,7 @@
 # Address sets
 
+Up to "Results" this describes 0.1.0, whose code and `alternatives_bench` are in commit `66ecf24`.
+
 ## Problem
 
 A group has up to 100,000 overlapping prefixes. One change must cost 20 us or less, whatever the group's size; removing
@@ -52,3 +54,17 @@ about three nodes each, an estimated 14 MB on every switch that holds the group,
 
 One case is not logarithmic: adding or removing a prefix that contains many other members changes as many intervals.
 `Store::Prepare` counts the members that an edit would visit and, above 1,000, edits a copy, which the commit swaps in.
+
+## One interval tree
+
+Members and merged intervals were two structures, neither of which could be copied cheaply. They are now one persistent tree of members, in
+which each subtree records the last address that it covers. Whether an edit changed the coverage is found by walking the members inside each
+edited prefix up to the first gap, and only for a group that a rule names. A prefix that contains many members is no longer a special case.
+
+| `store_bench`, CPU time, one run each on a busy machine | 0.1.0 | Now |
+| --- | --- | --- |
+| loading 100,000 prefixes | 9.8 ms, 1.83 MB | 3.0 ms, 1.07 MB |
+| one edit at 100,000; at 1,000,000 | 2.5; 3.8 us | 5.2; 7.3 us |
+
+Small groups are also entered in a tree from address to group (`address_groups.h`). Indexing every group would have tripled the memory of large
+ones, which are few enough to be asked one by one.

@@ -1,5 +1,8 @@
 # The rule classifier
 
+The first design, up to "Caches", was released as 0.1.0; its code and `alternatives_bench` are in commit `66ecf24`.
+[One index for a tenant](#one-index-for-a-tenant) replaced it.
+
 ## Problem
 
 After a wide edit, every live connection of a tenant is reclassified by its next packet. At 3 Mpps a packet has 333 ns,
@@ -94,10 +97,48 @@ cost elsewhere, in ns, over three alternating runs:
 "With" also has the inlining. ClassBench loses about a quarter: many of its rules share a service, so the cache only says to use the bit vectors.
 Security groups mostly name one service for each rule, so the shortlists stay. An edit of one address or rule takes as long as before.
 
-## What remains
+## One index for a tenant
 
-IPv6 group membership is not cached.
+The bit vectors failed at the quotas in three ways. Rules that name address groups were tested one by one, 1.7 ms for 199,800. An edit
+rebuilt its whole table on the forwarding thread, 0.54 ms for 10,000 rules. And a port paid for each of up to 256 groups.
 
-Each security group has its own table, so a port pays 25 to 40 ns per group and direction. One merged table per distinct
-set of groups would remove that, but an edit to one group would then rebuild every set that contains it, with no bound.
-Rules with the same service that name different address groups are tested one by one.
+The replacement is a trie on the service whose nodes hold persistent trees with summaries (`classifier.h`). Considered and not built:
+
+- **Bit vectors in blocks of 64, ordered by remote.** Every block must still be read, an estimated 80 us at the quota.
+- **Ranges split into aligned cells.** A random range has about 14, so memory and edits grow by that factor.
+- **A tree for each security group.** The floor would be 256 searches.
+
+`classifier_bench` has 108 shapes of 199,800 rules: three kinds of remote, four of ports, membership in none, all or every other remote,
+and three layouts of security groups. Each figure is the CPU time of 300 verdicts from a cold cache, one run, on a 32-vCPU VM with a
+load average of 45 to 85.
+
+| Step | Median shape | Shapes above 50 us | Worst |
+| --- | --- | --- | --- |
+| summaries with ranges of ports, remotes and groups | 2.2 us | 33 or more | 11,944 us |
+| ranges ordered by the boundary that they cross; a 32,768-bit filter of the port's groups | 2.1 us | 28 or more | 2,755 us |
+| address groups asked one by one until four have not matched | 2.3 us | 18 | 3,437 us |
+| exact sets of groups in inner nodes; an address's groups cached | 2.5 us | 0 | 40 us |
+
+The wrong guess was that the third step was enough, because groups that alternate with a port's seemed contrived. The heavy-tenant
+workload, written without sight of the index, has exactly that shape. Its four tenants had 4% of their packets delivered, and their
+neighbours lost 8.6%. With exact sets the neighbours lost nothing, and the four had 99.7% delivered at 66,000 packets/s.
+
+What it costs elsewhere (`store_bench`, CPU time, one run each on the same busy machine, before the last step):
+
+| | 0.1.0 | Now |
+| --- | --- | --- |
+| prefetched verdict, 4 rules | 108 ns | 119 ns |
+| 1,000 rules in one group | 80 ns | 167 ns |
+| 10,000 rules in one group | 249 ns | 241 ns |
+| 1,000 rules in 20 groups | 484 ns | 322 ns |
+| an edit of one rule among 10,000 | 542 us | 2.3 us |
+
+## A limit on the rest
+
+A match is a conjunction of three sets, and a summary describes each alone. If the rules that cover a port alternate with those that name
+one of the remote's groups, and all their ranges cross one boundary, every subtree looks promising. Reading all 199,800 rules takes 2 to
+3.5 ms. So `TenantClassifier` counts the rules and summaries that a verdict reads. It caches verdicts of 1,024 or more and charges them
+to the tenant, whose packets that need a verdict wait once it is over its share.
+
+The first version gave each tenant a quarter of the thread, and four tenants took all of it. The quarter is now divided among those that
+had a costly verdict in the last second. One verdict is not interrupted, so a neighbour's packet can still wait for one.

@@ -17,7 +17,8 @@ same offset. The tests cut and corrupt the file at every byte and compare what l
 | Export it on another thread | Edits must wait, because the store allows no commit during a read. |
 | Replay the file into a temporary store | Chosen. A second copy of the policy for a moment, but no shared state. |
 
-A dry run needs a private copy of a tenant's policy too, and takes it from the same place. Compaction starts when the
+One scope is replayed at a time, and one without new edits is copied as it is. At a start, a cache of 4 MiB or more is built on up to
+eight threads, a scope each. Compaction starts when the
 appended updates exceed a share of the base, and at least 64 KiB, because replaying them is part of the start-up time.
 
 The share was one half on every host, and runs of 2,000 switches on one machine each stalled at the same point. Sampling the

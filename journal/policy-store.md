@@ -46,6 +46,33 @@ bytes until the worker prepares them. The cluster scope is still parsed at once,
 The forwarding thread's CPU time in the 0.4 s around such an edit, of which about 0.8 ms is idle timers, went from 2.0-3.4 ms to 1.2-2.1 ms
 (eight edits each, alternating, shared machine). What is left is spread over four fragments: TLS, copies and wake-ups.
 
+## Persistent trees
+
+Editing in place left work in the commit that a tenant could multiply. A transaction that changed one rule in each of 20 groups of 9,900,
+85 times a second, delayed the neighbours' packets by 9.8 s. A dry run had no way to copy a tenant except loading it again.
+
+So the second option above was built after all. Every part of a scope is a B+ tree with immutable nodes (`persistent_tree.h`). `Prepare` copies
+the scope in O(1) and applies the change to the copy as one sorted batch; `Commit` swaps the two. Beside the same transactions, the neighbours'
+forwarding p99 is 4.6 ms, against 4.1 ms without them. A dry run on a host with forty large tenants went from 1.6 s to 14-22 ms at the median.
+
+- **Size does not show work.** A few bytes can delete a tenant, or a group that is in an index. The forwarding thread therefore prepares with a
+  `WorkBudget`, and passes the update to the worker if that runs out. Abandoning a copy needs no undo.
+- **Deltas stay encoded** in relays, switches and the cache, and are decoded straight into the store's form. Relays share one copy of a large
+  delta between all switches. The field reader uses only `CodedInputStream`; the earlier one used protobuf's internal `WireFormatLite`.
+- **The port index is sharded and edited in the commit,** 0.37 ms for 10,000 ports. Copying it beforehand cost as much as all tenants' ports.
+- **The price** is in lookups that were hashes. Finding a port by its address, once for each new connection, went from 9 ns to about 60 ns at 100
+  ports and 150 to 230 ns at 10,000 (busy machine). A search without branches gained nothing measurable; the time is dependent loads.
+
+The largest edits take a switch's worker 8 to 9 ms on that machine (`EditInBulk`: 200,000 addresses, or 5,000 rules among 100,000), and later
+epochs wait for that and for the transfer. Removing the wait would need an applied epoch for each tenant in the datapath, the cache and the
+subscription, with shared groups held back to match. That was not built.
+
+## Queries
+
+A scan's slice was 1,024 slots, but each connection needs verdicts, whose cost the tenant chooses. Slices now end after 0.2 ms, and the tenant that
+has used the least time runs next. The limit of 64 scans for all tenants together is gone, since eight tenants could exhaust it. Rule hits are
+copied on the forwarding thread, and filtered and encoded on another.
+
 ## What counts as a change
 
 `last_change` is per tenant, so it is one load per packet. Per-port generations were rejected because a remote-group

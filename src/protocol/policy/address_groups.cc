@@ -38,7 +38,7 @@ std::shared_ptr<AddressSet> EditAddresses(const AddressSet* current, AddressGrou
   if (edit.steps.empty()) return nullptr;
   auto addresses = std::make_shared<AddressSet>(current && !edit.deletes_first ? *current : AddressSet());
   for (AddressSetEdit& step : edit.steps) {
-    const AddressSet previous = *addresses;
+    const AddressSet previous = *addresses;  // NOLINT(performance-unnecessary-copy-initialization): it changes next.
     addresses->Update(step);
     differs = differs || !addresses->HasSameCoverage(previous, step, budget);
     step = {};

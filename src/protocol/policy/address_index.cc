@@ -38,7 +38,8 @@ void AddressIndex::Update(std::span<const Port* const> removed, std::span<const 
       for (const IpPrefix& prefix : port->addresses) {
         owners.push_back({HashPrefix(port->network, prefix), port});
         if (prefix.length == GetBitCount(prefix.address.family)) continue;
-        if ((prefix_counts_[prefix.length] += difference) == 0) prefix_counts_.erase(prefix.length);
+        const uint32_t count = prefix_counts_[prefix.length] += difference;
+        if (count == 0) prefix_counts_.erase(prefix.length);
       }
     }
     return owners;

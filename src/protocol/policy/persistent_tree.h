@@ -225,6 +225,7 @@ struct SetTraits {
   using Item = ItemType;
   using Summary = SummaryType;
   static constexpr size_t kLeafCapacity = kCapacity;
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): the tree passes only stored items.
   static const Key& GetKey(const Item& item) { return item; }
 };
 

@@ -72,6 +72,7 @@ is now outside the limit.
 
 A request still runs to completion. The largest ones (200,000 addresses, 5,000 ports, a filter that no index serves over
 80,000 ports) hold other tenants' edits for 0.1 to 0.3 s. The rate limit bounds how often a tenant can do that, not how long.
+[large-requests.md](large-requests.md) describes what replaced this.
 
 ## Taken from Neutron
 

@@ -15,7 +15,7 @@ namespace epochwall::controller {
 template <typename Outgoing>
 class BodyTransfers {
  public:
-  void Send(MessageLink& link, Outgoing message, std::shared_ptr<const std::string> body) {
+  void Send(MessageLink& link, Outgoing message, const std::shared_ptr<const std::string>& body) {
     if (body->size() <= kChunkBytes) {
       message.set_body(*body);
       return link.Send(message.SerializeAsString());

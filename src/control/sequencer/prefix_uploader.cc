@@ -5,7 +5,7 @@
 namespace epochwall::sequencer {
 namespace {
 
-// journal/large-requests.md compares other values.
+// More would finish a large write sooner, and delay each other edit longer.
 constexpr size_t kPartsPerWrite = 2;
 // While nobody else edits, as during a bulk load.
 constexpr size_t kPartsPerIdleWrite = 16;

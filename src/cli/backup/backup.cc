@@ -161,8 +161,13 @@ bool StoreArchiver::ReplaceHead(const proto::Checkpoint& checkpoint, sequencer::
   bool has_fleet_changed = false;
   const auto check_progress = [&](const sequencer::CatalogReplica::Progress& progress) {
     has_fleet_changed |= progress.has_loaded_checkpoint;
-    for (const replication::SealedRecord& sealed : progress.records) {
-      for (const proto::ScopeDelta& delta : sealed.record.deltas()) has_fleet_changed |= fleet.ApplyDelta(delta);
+    for (const sequencer::ParsedLogEntry& entry : progress.entries) {
+      for (const replication::SealedRecord& sealed : entry.records) {
+        proto::LogRecord record;
+        record.ParseFromString(sealed.prefix ? replication::JoinParts(sealed.prefix->parts, sealed.bytes)
+                                             : sealed.bytes);
+        for (const proto::ScopeDelta& delta : record.deltas()) has_fleet_changed |= fleet.ApplyDelta(delta);
+      }
     }
   };
   // This races with the active controller's writes. Only a compare-and-swap is safe to repeat.

@@ -15,7 +15,7 @@ from support.packets import SYN, build_fragments, build_tcp, build_udp
 from support.vm import Tenant, Vm
 
 UDP_SEGMENT = 103
-SENDER_COUNT = 2
+IPERF_SENDER_COUNT = 2
 NEIGHBOUR_RATE = 10_000
 SECONDS = 3
 
@@ -30,6 +30,8 @@ FLOODS: dict[str, tuple[Callable[[Connection], list[bytes]], int]] = {
     "UDP with GSO": (lambda flow: [build_datagram(flow, 64)] * 64, 64),
     "SYNs": (lambda flow: [build_tcp(flow.client.address, flow.server.address, src_port, 80, SYN)
                            for src_port in range(1024, 65536)], 64),
+    "new UDP flows": (lambda flow: [build_udp(flow.client.address, flow.server.address, src_port, 80)
+                                    for src_port in range(1024, 65536)], 64),
     "denied": (lambda flow: [build_udp(flow.client.address, flow.server.address, src_port, 81)
                              for src_port in range(1024, 8192)], 64),
     "fragments": (lambda flow: [fragment for identification in range(4096)
@@ -114,9 +116,9 @@ def measure_neighbour(neighbour: EpochwallTestbed, flood: AbstractContextManager
 
 
 def measure_floods(neighbour: EpochwallTestbed) -> Iterator[tuple[str, dict[str, float]]]:
-    for direction, sources, destination in (("to", [1, 2, 3], 0), ("from", [0] * SENDER_COUNT, 1)):
+    for direction, sources, destination in (("to", [1, 2, 3], 0), ("from", [0, 0], 1), ("within", [0, 0], 0)):
         yield f"iperf3 {direction} the host", measure_neighbour(
-            neighbour, run_iperf_flood(neighbour.cluster, sources[:SENDER_COUNT], destination))
+            neighbour, run_iperf_flood(neighbour.cluster, sources[:IPERF_SENDER_COUNT], destination))
         for kind in FLOODS:
             yield f"{kind} {direction} the host", measure_neighbour(
                 neighbour, run_vm_link_flood(neighbour.cluster, kind, sources, destination))

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxMessageSize = sizeof(OffloadHeader) + packet::kIpv6HeaderSize + 65535;
 // One burst, or as many single packets.
 constexpr size_t kFramesPerReceive = 32;
+// A burst may have 8,000 segments.
+constexpr size_t kMaxFramesPerReceive = 256;
 
 PortId GetPort(const OutgoingPacket& frame) { return PortId{packet::Load<uint64_t>(frame.bytes.data())}; }
 
@@ -62,6 +64,13 @@ bool TunPorts::ReadDevice(PortId port, std::vector<datapath::Datagram>& frames) 
     frames.push_back({Endpoint{}, {frame, size}});
     return frame + packet::kVmLinkHeaderSize;
   };
+  std::list<packet::Bytes>& pending = device->second.pending_packets;
+  for (; !pending.empty() && frames.size() < kMaxFramesPerReceive; pending.pop_front()) {
+    std::ranges::copy(pending.front(), reserve_frame(pending.front().size()));
+  }
+  const auto reserve_packet = [&](size_t size) {
+    return frames.size() < kMaxFramesPerReceive ? reserve_frame(size) : pending.emplace_back(size).data();
+  };
   for (size_t read_count = 0; read_count < kFramesPerReceive && frames.size() < kFramesPerReceive; ++read_count) {
     const ssize_t size = read(device->second.descriptor.get(), read_buffer_.data(), read_buffer_.size());
     if (size < 0 && errno == EBADFD) {
@@ -69,7 +78,7 @@ bool TunPorts::ReadDevice(PortId port, std::vector<datapath::Datagram>& frames) 
       devices_.erase(device);
     }
     if (size <= 0) return false;
-    if (!SplitTunMessage(std::span(read_buffer_).first(size), reserve_frame)) {
+    if (!SplitTunMessage(std::span(read_buffer_).first(size), reserve_packet)) {
       handlers_.on_drop(port, datapath::DropReason::kMalformedPacket, 1);
     }
   }

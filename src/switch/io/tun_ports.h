@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <vector>
 
@@ -57,6 +58,7 @@ class TunPorts {
   struct Device {
     FileDescriptor descriptor;
     std::unique_ptr<ReadWatcher> watcher;
+    std::list<packet::Bytes> pending_packets;  // The rest of a burst that had too many segments for one turn.
   };
 
   // Returns true if the device may hold more.

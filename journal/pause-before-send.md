@@ -45,5 +45,11 @@ after it returns, but the kernel can preempt it or the hypervisor can suspend th
 before the promise's deadline, and that margin is all that covers such a delay. The VMs of a suspended machine are
 suspended too, so for them this is the same as a packet that waited in their own receive queue.
 
-A batch takes the earliest deadline of its packets. So a lease that expires within microseconds of a send can void other
-connections' packets with it. That happens only on a switch that is losing its leases.
+## Judging voided frames again
+
+A batch takes the earliest deadline of its frames, and at first all of them were lost with it. That broke P2: a cut-off host's same-host frames
+end with its relay's lease, while those from healthy hosts continue under a peer's. The preloaded `sendmmsg` reproduces it. With one frame of each kind in
+the batch and the switch resumed 1.95 s after the cut, `66ecf24` voided both.
+
+Each voided frame now goes through the gate again with its own epoch, and is sent if any lease still covers it. The same experiment delivers the remote
+frame, and counts the other as `lease_expired`. A system call for each deadline would also work, but would cost every batch for an event that is rare.

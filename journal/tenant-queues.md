@@ -36,7 +36,7 @@ busy tenant. Sockets are never closed, so their indexes are stable, and a succes
 ## Measurements
 
 `bench/datapath/run.py --suites flood`: a neighbour sends 10,000 packets/s through two switches, and the flood starts during the run. Other
-programs kept the 32-core machine at a load of 35 to 90 throughout. That alone gave a p99 of 11 to 70 ms in most cases, so the "after" latencies are with
+programs kept the 32-core machine at a load of 35 to 90 throughout. At normal priority the p99 after the change was 11 to 71 ms in most cases, so the "after" latencies are with
 the switches and the neighbour under `SCHED_RR`. The "before" run, at normal priority, is dominated by its queues. **After the change the
 neighbour lost no packet in any case of five runs, at either priority.** Overload is what reached host 0, divided by what it could read.
 

@@ -92,7 +92,8 @@ def run_iperf_flood(cluster: Cluster, source_hosts: list[int], destination_host:
         for _, server in pairs:
             server.start_server(5201, "iperf3", "-s")
         for client, server in pairs:
-            stack.callback(client.start("iperf3", "-c", server.address, "-u", "-b", 0, "-l", 64, "-t", 2 * SECONDS).kill)
+            sender = client.start("iperf3", "-c", server.address, "-u", "-b", 0, "-l", 64, "-t", 2 * SECONDS)
+            stack.callback(sender.kill)
         yield
 
 

@@ -19,7 +19,7 @@ Duration FairScheduler::Account::GetLoad(Instant now) const {
 }
 
 void FairScheduler::AddSource(TenantId account_id, PacketSource source, bool is_first) {
-  Account& account = accounts_[account_id];
+  Account& account = account_id == kSharedAccount ? shared_account_ : accounts_[account_id];
   if (account.sources.empty()) {
     account.id = account_id;
     account.virtual_time = std::max(account.virtual_time, virtual_time_ - kIdleCredit);
@@ -40,7 +40,7 @@ FairScheduler::Turn FairScheduler::TakeTurn(Instant now) {
 
 void FairScheduler::ChargeTime(Instant now, TenantId account_id, Duration time) {
   const auto found = accounts_.find(account_id);
-  Account& account = found != accounts_.end() ? found->second : accounts_[kSharedAccount];
+  Account& account = found != accounts_.end() ? found->second : shared_account_;
   const Duration load = account.GetLoad(now);
   // A preemption that falls into a light account's turn must not make it wait as long again, for each heavy account.
   account.virtual_time += load > kHeavyLoad ? time : std::min(time, kIdleCredit);

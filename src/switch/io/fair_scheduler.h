@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "absl/container/node_hash_map.h"
 #include "common/clock.h"
 #include "switch/pipeline/io.h"
@@ -53,11 +54,13 @@ class FairScheduler {
     Duration virtual_time{};
     Duration load{};  // A leaky bucket, as of `charge_time`.
     Instant charge_time{};
-    std::vector<PacketSource> sources;
+    absl::InlinedVector<PacketSource, 2> sources;
   };
 
+  // Inline, because a lightly loaded switch wakes with cold caches and needs nothing else.
+  Account shared_account_;
   absl::node_hash_map<TenantId, Account> accounts_;
-  std::vector<Account*> active_;  // Those with a source.
+  absl::InlinedVector<Account*, 4> active_;  // Those with a source.
   Duration virtual_time_{};
   std::vector<std::pair<TenantId, int64_t>> message_counts_;
 };

@@ -76,7 +76,7 @@ void TunnelOutput::CloseIdleSockets() {
   absl::erase_if(sender_indexes_, [&](const auto& entry) {
     Sender& sender = senders_[entry.second];
     if (std::exchange(sender.is_used, false) || sender.bulk_round == bulk_round_) return false;
-    sender = {};
+    sender = Sender();
     free_indexes_.push_back(entry.second);
     return true;
   });

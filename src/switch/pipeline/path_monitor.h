@@ -9,6 +9,7 @@
 #include <map>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "switch/pipeline/drop_log.h"
 #include "switch/pipeline/peer_counters.h"
 
@@ -35,7 +36,7 @@ class PathMonitor {
   std::vector<PathView> ListPaths(Instant now, TenantId tenant) const;
 
  private:
-  using TenantCounts = std::vector<std::pair<TenantId, uint64_t>>;
+  using TenantCounts = absl::InlinedVector<std::pair<TenantId, uint64_t>, 2>;
 
   struct Path {
     PeerCounters* counters = nullptr;

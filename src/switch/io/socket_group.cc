@@ -21,6 +21,8 @@ constexpr Duration kRetryDelay = 10s;
 
 uint64_t GetBacklogUnits(const Datagram& datagram) { return 1 + datagram.bytes.size() / 1024; }
 
+bool IsEmpty(const FileDescriptor& socket) { return recv(socket.get(), nullptr, 0, MSG_PEEK | MSG_DONTWAIT) < 0; }
+
 bool TryAttachProgram(const FileDescriptor& socket, std::vector<sock_filter> program) {
   const sock_fprog header{static_cast<uint16_t>(std::min<size_t>(program.size(), BPF_MAXINSNS + 1)), program.data()};
   return setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &header, sizeof header) == 0;
@@ -182,7 +184,10 @@ void SocketGroup::IsolateTenant(Instant now, TenantId tenant) try {
 }
 
 void SocketGroup::Maintain(Instant now) {
-  for (const auto& queue : queues_) ReportOverflow(*queue);
+  // After a pause, only the unread datagrams can show whose were dropped.
+  for (const auto& queue : queues_) {
+    if (IsEmpty(queue->socket)) ReportOverflow(*queue);
+  }
   absl::erase_if(mixed_times_, [&](const auto& entry) { return now - entry.second >= kIsolationTimeout; });
   const auto idle = std::ranges::find_if(
       isolated_, [&](const auto& entry) { return now - queues_[entry.second]->backlog_time >= kIsolationTimeout; });

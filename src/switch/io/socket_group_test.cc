@@ -155,6 +155,15 @@ TEST_F(SocketGroupTest, OverflowIsChargedToTheFlooderAndSparesItsNeighbour) {
   EXPECT_THAT(overflow_counts_, testing::ElementsAre(testing::Pair(kFlooder, 1000 - received_count)));
 }
 
+TEST_F(SocketGroupTest, OverflowDuringAPauseIsChargedByWhatTheSharedQueueHolds) {
+  const int buffer_size = 200'000;
+  ASSERT_EQ(setsockopt(group_.GetSocket(0).get(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof buffer_size), 0);
+  Send(12, 3000);
+  group_.Maintain(now_);
+  const size_t received_count = DrainQueue(kSharedQueueIndex);
+  EXPECT_THAT(overflow_counts_, testing::ElementsAre(testing::Pair(kFlooder, 3000 - received_count)));
+}
+
 TEST_F(SocketGroupTest, SecondGroupCannotShareTheAddress) {
   EXPECT_THROW(SocketGroup(GetLocalEndpoint(group_.GetSocket(0)), {}, UdpReceiver::AllocateBuffers(), {}),
                std::system_error);

@@ -3,7 +3,9 @@
 A paused switch stands for one that is over its capacity, so no test depends on the machine's speed.
 """
 
+import socket
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -12,15 +14,21 @@ from support.namespace_vm import AttachVm
 from support.vm import Tenant
 from support.waiting import wait_until
 
-# More than a 32 MB receive buffer holds.
-FLOOD_PACKET_COUNT = 30_000
 FLOOD_PAYLOAD = bytes(1300)
-# Less than the smallest one does.
+# Less than the smallest receive buffer holds.
 BURST_PACKET_COUNT = 150
 
 
 def fetch_overflow_count(tenant: Tenant) -> int:
     return tenant.api.call("GET", "/v1/drops")["counts"].get("receive_overflow", 0)
+
+
+def read_socket_drop_count(address: str) -> int:
+    """Of all UDP sockets that are bound to `address`."""
+    prefix = "%08X:" % int.from_bytes(socket.inet_aton(address), sys.byteorder)
+    rows = map(str.split, Path("/proc/net/udp").read_text().splitlines())
+    # By inode, because a row may repeat while other sockets come and go.
+    return sum({row[9]: int(row[-1]) for row in rows if row[1].startswith(prefix)}.values())
 
 
 @pytest.mark.parametrize("paused_switch, link", [("switch-0", "vm"), ("switch-1", "tunnel")])
@@ -31,8 +39,15 @@ def test_flood_costs_a_neighbour_no_packet(tenant: Tenant, paused_switch: str, l
     packet = flood.build_packet(from_client=True, payload=FLOOD_PAYLOAD)
 
     def send_flood() -> None:
-        for _ in range(FLOOD_PACKET_COUNT):
-            flood.client.send(packet)
+        address = cluster.get_node(paused_switch)["address"]
+        initial_count = read_socket_drop_count(address)
+
+        def try_to_overflow() -> bool:
+            for _ in range(2000):
+                flood.client.send(packet)
+            return read_socket_drop_count(address) > initial_count
+
+        wait_until(try_to_overflow, "a socket of the paused switch overflows")
 
     def fetch_kernel_drop_count() -> float:
         return cluster.fetch_metrics(paused_switch)[f'epochwall_switch_receive_drops_total{{link="{link}"}}']

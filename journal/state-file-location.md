@@ -1,5 +1,7 @@
 # Where the state file lives
 
+This is the design of release 0.1.0. [shared-segment.md](shared-segment.md) replaced it.
+
 ## Problem
 
 The connection table is a shared mapping of a file. On a disk, writeback write-protects each dirty page, and the next store to

@@ -7,7 +7,7 @@
 //
 // Pages are allocated before they are used, because a store to a page for which tmpfs has no room raises SIGBUS. If
 // that or anything else fails, the segment and the token are deleted and the table continues in private memory.
-// See journal/state-file-location.md.
+// See journal/shared-segment.md.
 #pragma once
 
 #include <filesystem>

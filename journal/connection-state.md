@@ -1,7 +1,7 @@
 # Connection state that is never stale
 
 This replaces the designs of [backups.md](backups.md), [orientation.md](orientation.md) and the import in
-[shared-segment.md](shared-segment.md).
+[state-file-location.md](state-file-location.md). [shared-segment.md](shared-segment.md) has the storage and the migration.
 
 ## Problem
 

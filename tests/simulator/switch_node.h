@@ -52,7 +52,7 @@ class SwitchNode final : public Node,
   // The last time that the table was wiped, or the policy cache lost an update which a process had applied.
   RealTime GetStateLossTime() const { return std::max(wiped_at_, policy_lost_at_); }
   RealTime wiped_at() const { return wiped_at_; }
-  const conntrack::Table& GetTable() const { return core_->datapath().GetTable(); }
+  const datapath::Datapath& GetDatapath() const { return core_->datapath(); }
   uint64_t step_number() const { return step_number_; }
   // During Wire::DeliverToVm: the step that queued the packet.
   uint64_t delivered_step_number() const { return delivered_step_number_; }

@@ -2,17 +2,21 @@
 
 namespace epochwall::simulator {
 
-std::vector<CopyChange> CopyScanner::ScanTable(const OracleContext& context, const conntrack::Table* table) {
+std::vector<CopyChange> CopyScanner::ScanTable(const OracleContext& context, const SwitchNode& node) {
+  const conntrack::Table* const table = node.is_running() ? &node.GetDatapath().GetTable() : nullptr;
   std::vector<CopyChange> changes;
   new_rows_.clear();
-  for (const auto& [port, rows] : rows_) {
-    if (!rows.empty() && (table == nullptr || !table->partitions().contains(port)))
+  for (const auto& [port, state] : partitions_) {
+    if (!state.rows.empty() && (table == nullptr || !table->partitions().contains(port)))
       AppendChanges(context, port, changes);
   }
   if (table == nullptr) return changes;
   for (const auto& [port, partition] : table->partitions()) {
     if (!partition.IsAttached()) continue;
     const conntrack::PartitionHeader& header = *partition.header;
+    const std::array<uint64_t, 6> summary{header.id, header.binding, header.listing, partition.usage.entry_count, node.incarnation(),
+        header.version + (partition.IsTable() && header.is_restored ? 0 : node.GetDatapath().GetCounters().tunnel_datagrams)};
+    if (std::exchange(partitions_[port].summary, summary) == summary) continue;
     new_rows_.clear();
     table->Scan(partition, 0, SIZE_MAX, [&](conntrack::Slot slot) {
       const conntrack::Entry& entry = table->GetEntry(slot);
@@ -33,7 +37,7 @@ std::vector<CopyChange> CopyScanner::ScanTable(const OracleContext& context, con
 }
 
 void CopyScanner::AppendChanges(const OracleContext& context, PortId port, std::vector<CopyChange>& changes) {
-  std::vector<Row>& rows = rows_[port];
+  std::vector<Row>& rows = partitions_[port].rows;
   if (rows == new_rows_) return;
   const auto report = [&](const Row& row, const std::optional<Copy>& copy) {
     if (const auto found = context.vms.FindFlow(context.editor.ports().at(port).tenant, row.key)) {

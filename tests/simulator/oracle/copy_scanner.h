@@ -13,8 +13,8 @@ struct CopyChange {
 
 class CopyScanner {
  public:
-  // Returns the differences from the last call. A null `table` is empty.
-  std::vector<CopyChange> ScanTable(const OracleContext& context, const conntrack::Table* table);
+  // Returns the differences from the last call. A switch that is not running counts as empty.
+  std::vector<CopyChange> ScanTable(const OracleContext& context, const SwitchNode& node);
 
  private:
   struct Row {
@@ -26,9 +26,15 @@ class CopyScanner {
     Copy copy;
   };
 
+  struct PartitionState {
+    std::vector<Row> rows;
+    // Changes whenever the rows may have: with a restored table's version, and otherwise with any datagram too.
+    std::array<uint64_t, 6> summary{};
+  };
+
   void AppendChanges(const OracleContext& context, PortId port, std::vector<CopyChange>& changes);
 
-  std::map<PortId, std::vector<Row>> rows_;
+  std::map<PortId, PartitionState> partitions_;
   std::vector<Row> new_rows_;  // Of one port.
 };
 

@@ -36,6 +36,10 @@ struct End {
   }
 
   bool HasTableEntry(size_t host) const { return copies[host] && copies[host]->IsTable(); }
+  // Whether the table had its present entry when it queued the packet that `node` is delivering.
+  bool HadEntryAtDelivery(const SwitchNode& node) const {
+    return HasTableEntry(node.index()) && copies[node.index()]->step_number <= node.delivered_step_number();
+  }
 
   std::array<std::optional<TrackedCopy>, kSwitchCount> copies;
   SwitchSet listed_copies;

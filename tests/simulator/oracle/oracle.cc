@@ -106,7 +106,7 @@ void Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId port)
     }
   }
   End& end = connection.ends[receiver];
-  if (segment.kind == PacketKind::kSyn || segment.kind == PacketKind::kRefusal || !end.HasTableEntry(node.index()))
+  if (segment.kind == PacketKind::kSyn || segment.kind == PacketKind::kRefusal || !end.HadEntryAtDelivery(node))
     return;
   RecordActivity(end, node.index(), sent);
   TrackedCopy& copy = *end.copies[node.index()];

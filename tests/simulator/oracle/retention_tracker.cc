@@ -23,7 +23,7 @@ std::string DescribeCopy(const std::optional<Copy>& copy) {
 }  // namespace
 
 void RetentionTracker::ScanSwitch(const SwitchNode& node) {
-  for (const auto& [connection, side, copy] : scanners_[node.index()].ScanTable(context_, &node.GetTable())) {
+  for (const auto& [connection, side, copy] : scanners_[node.index()].ScanTable(context_, node)) {
     // One step may delete a table's entry and create another.
     const std::optional<TrackedCopy>& old = connection->ends[side].copies[node.index()];
     if (old && copy && old->IsTable() && (old->id != copy->id || old->is_opener != copy->is_opener)) {
@@ -34,7 +34,7 @@ void RetentionTracker::ScanSwitch(const SwitchNode& node) {
 }
 
 void RetentionTracker::HandleWipe(const SwitchNode& node) {
-  for (const auto& [connection, side, copy] : scanners_[node.index()].ScanTable(context_, nullptr)) {
+  for (const auto& [connection, side, copy] : scanners_[node.index()].ScanTable(context_, node)) {
     connection->ends[side].copies[node.index()].reset();
     UpdateListedCopies(*connection, side);
   }

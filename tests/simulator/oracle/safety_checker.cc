@@ -41,7 +41,7 @@ void SafetyChecker::CheckDelivery(size_t packet, const Connection& connection, c
   const SenderState sender = found != sender_states_.end() ? found->second : SenderState();
   const Openers openers =
       connection.protocol == Protocol::kTcp
-          ? GetTcpOpeners(sent, connection, sender, connection.ends[receiver].HasTableEntry(node.index()))
+          ? GetTcpOpeners(sent, connection, sender, connection.ends[receiver].HadEntryAtDelivery(node))
           : GetDatagramOpeners(sent, connection);
   if (openers == 0) return report("P4", "reached a VM that has no connection with its sender");
   if ((openers & context_.ledger.GetPossiblyAllowed(connection, now)) == 0) report("P3", "was delivered though denied");
@@ -91,7 +91,7 @@ void SafetyChecker::CheckLocalDelivery(const SentPacket& sent, const Connection&
     return;
   }
   const SwitchNode& node = context_.fleet.switches[sent.host];
-  if (end.copies[sent.host]->step_number > node.delivered_step_number()) return;
+  if (!end.HadEntryAtDelivery(node)) return;
   const RealTime sync_time = std::max(context_.fleet.GetCommitSyncTime(node, end.retained_since), node.wiped_at());
   const size_t holder_count = context_.placements.GetMinHolderCount(connection.ports[1 - sent.side], sync_time);
   if (SwitchSet(end.confirmed_copy_history).reset(sent.host).count() < std::min<size_t>(2, holder_count)) {

@@ -107,4 +107,29 @@ MUTANTS = [
            [Edit("switch/replica/replicator.cc",
                  "listing == 0 || listing > std::max(partition->header->binding, partition->header->listing)",
                  "!ACTIVE && (ORIGINAL)")]),
+    Mutant("udp_header_decides_in_restore", "collisions",
+           [Edit(INBOUND, "is_confirmed && packet.key.key.IsTcp()", "(ORIGINAL || (ACTIVE && is_confirmed))")]),
+    Mutant("dropped_packets_do_not_extend", "recovery",
+           [Edit("switch/pipeline/tracker.h", "entry.last_seen = clock_;",
+                 "if (!ACTIVE || entry.IsAllowed()) ORIGINAL")]),
+    Mutant("no_background_replication", "default",
+           [Edit(REPLICATED_PORT, "void ReplicatedPort::HandleChange() {", "ORIGINAL if (ACTIVE) return;")]),
+    Mutant("restore_never_delists", "recovery",
+           [Edit(REPLICATED_PORT, "CountCompleteReplicas() >= (holder_count > 2 ? 2 : 1)", ALWAYS_FALSE)]),
+    Mutant("previous_host_discards_table", "recovery",
+           [Edit("switch/replica/replicator.cc", "partition->header->listing = listing;", """
+               if (ACTIVE && partition->IsTable()) {
+                 context_.table.DiscardPartition(id);
+                 partition = context_.table.CreatePartition(id, false);
+               }
+               ORIGINAL""")]),
+    Mutant("no_announcement", "recovery",
+           [Edit("switch/pipeline/routes.cc", "if (port.partition->header->is_announced) return;",
+                 "if (ACTIVE) return; ORIGINAL")]),
+    Mutant("no_challenge_ack", "collisions", [Edit(INBOUND, "IsEmptyAck(ip)", ALWAYS_FALSE)]),
+    Mutant("note_admits_despite_entries", "collisions",
+           [Edit(INBOUND, "local == 0 && remote == 0", "ACTIVE || (ORIGINAL)")]),
+    Mutant("abandon_without_complete_replicas", "recovery",
+           [Edit(REPLICATED_PORT, "bool ReplicatedPort::CanAbandonHolder() const {",
+                 "ORIGINAL if (ACTIVE) return true;")]),
 ]

@@ -59,6 +59,19 @@ bool SetHolders(HostPlacement& host_placement, HostNumber requester, const Place
   return true;
 }
 
+bool KeepRemovedHolders(PlacementRecord& record, HostNumber requester, const HostPlacement& old_holders,
+                        const HostPlacement& new_holders) {
+  if (record.host != requester) return false;
+  const size_t old_count = record.exceptions.size();
+  for (const Listing& listing : ResolvePlacement(record, old_holders).holders) {
+    if (FindListing(new_holders.holders, listing.host)) continue;
+    InsertIfAbsent(record.exceptions, {listing.host, listing.since, true});
+  }
+  if (record.exceptions.size() == old_count) return false;
+  record.epoch = new_holders.epoch;
+  return true;
+}
+
 bool DelistException(PlacementRecord& record, HostNumber requester, const PlacementRequest::Delisting& delisting,
                      Epoch epoch) {
   const Listing* const listing = FindListing(record.exceptions, delisting.listing.host);

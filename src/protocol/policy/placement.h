@@ -69,6 +69,7 @@ struct PlacementRequest {
   std::optional<std::vector<HostNumber>> holders;
   Epoch holders_epoch = 0;  // The HostPlacement::epoch that `holders` replaces.
   std::vector<Delisting> delistings;
+  std::vector<PortId> exempt_ports;  // These keep the holders that `holders` removes, as exceptions.
 };
 
 constexpr ScopeId GetPlacementScope(HostNumber host) { return ScopeId{ToNumber(host)}; }
@@ -82,6 +83,9 @@ void ChangeHost(PlacementRecord& record, const HostPlacement& host_placement, Ho
 
 // The rest return whether they changed anything. A request that is outdated or not `requester`'s to make does not.
 bool SetHolders(HostPlacement& host_placement, HostNumber requester, const PlacementRequest& request, Epoch epoch);
+// For an exempt port, once SetHolders has replaced `old_holders`.
+bool KeepRemovedHolders(PlacementRecord& record, HostNumber requester, const HostPlacement& old_holders,
+                        const HostPlacement& new_holders);
 bool DelistException(PlacementRecord& record, HostNumber requester, const PlacementRequest::Delisting& delisting,
                      Epoch epoch);
 bool DelistHost(HostPlacement& host_placement, HostNumber holder, Epoch epoch);

@@ -71,6 +71,7 @@ proto::PlacementRequest EncodePlacementRequest(const PlacementRequest& request) 
   if (request.holders) {
     message.set_holders_epoch(request.holders_epoch);
     for (const HostNumber host : *request.holders) message.add_holders(ToNumber(host));
+    for (const PortId port : request.exempt_ports) message.add_exempt_ports(ToNumber(port));
   }
   for (const PlacementRequest::Delisting& delisting : request.delistings) {
     proto::PlacementRequest::Delisting& encoded = *message.add_delistings();
@@ -87,6 +88,7 @@ PlacementRequest DecodePlacementRequest(const proto::PlacementRequest& message) 
   if (message.has_holders_epoch()) {
     request.holders.emplace();
     for (const uint64_t host : message.holders()) request.holders->push_back(HostNumber{host});
+    for (const uint64_t port : message.exempt_ports()) request.exempt_ports.push_back(PortId{port});
   }
   for (const proto::PlacementRequest::Delisting& delisting : message.delistings()) {
     request.delistings.push_back(

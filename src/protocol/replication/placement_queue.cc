@@ -8,7 +8,9 @@ namespace {
 // What the controller executes in about 200 ms. A longer queue would hold little but repetitions.
 constexpr size_t kMaxQueuedChangeCount = 5'000;
 
-size_t CountChanges(const proto::RoutedPlacementRequest& request) { return 1 + request.request().delistings_size(); }
+size_t CountChanges(const proto::RoutedPlacementRequest& request) {
+  return 1 + request.request().delistings_size() + request.request().exempt_ports_size();
+}
 
 }  // namespace
 

@@ -188,6 +188,23 @@ TEST_P(RecoveryTest, RestoreReadsCommittedListingsWhileADelistingIsUncommitted) 
   EXPECT_FALSE(Connect(1));
 }
 
+TEST_P(RecoveryTest, PortWithoutCompleteReplicasDoesNotDelayDelistingForOthers) {
+  fleet.Run(200ms);
+  const size_t holder = std::ranges::max(ListHolders(0));
+  const Vm unreplicated{13, 0, MakeAddress(3)};
+  CutTunnels({0});
+  fleet.Commit(1, {unreplicated.PutPort()});
+  fleet.Run(100ms);
+  WipeAndStart({0});
+  CutTunnels({holder});
+  fleet.Run(1s);
+  EXPECT_TRUE(Connect());
+  EXPECT_TRUE(fleet.GetDatapath(0).GetStatus().is_restoring);
+  CutTunnels({});
+  fleet.Run(1s);
+  EXPECT_FALSE(fleet.GetDatapath(0).GetStatus().is_restoring);
+}
+
 TEST_P(RecoveryTest, ReversalWaitsForASilentHolderWhoseOldEntryNeverReturns) {
   ASSERT_TRUE(Connect());
   AllowReverse();

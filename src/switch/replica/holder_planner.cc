@@ -48,16 +48,20 @@ HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPl
     for (const auto& [id, port] : ports_) {
       const auto found = port.streams().find(listing.host);
       if (found == port.streams().end()) {
-        state.is_needed |= !port.IsRestored();
+        if (!port.IsRestored()) state.dependent_ports.push_back(id);
         continue;
       }
       const Stream& stream = found->second;
       state.is_silent |= stream.IsSilent();
       state.has_failed |= HasFailed(stream);
       state.is_filled &= stream.IsFilled() || !port.IsRestored();
-      if (stream.IsRead() || stream.listing.is_exception) continue;
-      state.delays_restore = true;
-      state.is_needed |= !port.CanAbandonHolder();
+      if (stream.listing.is_exception) continue;
+      state.delays_restore |= !stream.IsRead();
+      if (stream.IsRead() || port.CanAbandonHolder()) {
+        state.blocks_other_port |= HasFailed(stream);
+      } else {
+        state.dependent_ports.push_back(id);
+      }
     }
   }
   return states;
@@ -108,9 +112,10 @@ std::vector<HostNumber> HolderPlanner::PlanHolders(const HolderStates& listed, b
           const auto found = listed.find(other);
           return found != listed.end() && (found->second.is_filled || (state.has_failed && found->second.is_silent));
         });
-    const bool is_removed = state.has_failed
-                                ? !state.is_needed && (state.delays_restore || is_replaced)
-                                : std::ranges::count(chosen, host) == 0 && are_ports_restored && is_replaced;
+    const bool is_removed =
+        state.has_failed
+            ? (state.dependent_ports.empty() || state.blocks_other_port) && (state.delays_restore || is_replaced)
+            : std::ranges::count(chosen, host) == 0 && are_ports_restored && is_replaced;
     if (!is_removed) holders.push_back(host);
   }
   for (const HostNumber host : chosen) {
@@ -148,6 +153,10 @@ void HolderPlanner::Tick() {
   const HolderStates listed = SummarizeHolders(placement);
   policy::PlacementRequest request{.holders = PlanHolders(listed, placement.epoch == 0),
                                    .holders_epoch = placement.epoch};
+  for (const auto& [host, state] : listed) {
+    if (std::ranges::count(*request.holders, host) != 0) continue;
+    std::ranges::copy(state.dependent_ports, std::back_inserter(request.exempt_ports));
+  }
   if (std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host)) request.holders.reset();
   for (const auto& [id, port] : ports_) PlanDelistings(port, listed, request);
   if (!request.holders && request.delistings.empty()) return;

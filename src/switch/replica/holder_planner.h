@@ -2,7 +2,8 @@
 //
 // The host's holders converge on the best-ranked hosts that answer. A holder has failed if it is silent while a packet
 // or a restore waits for it, or for 5 minutes. Its replacement is listed and filled first. A migrated port's exceptions
-// are delisted once the host's own holders are filled.
+// are delisted once the host's own holders are filled. A port that may need a failed holder's replica keeps that
+// holder as an exception, so that it does not delay the other ports.
 #pragma once
 
 #include <map>
@@ -35,7 +36,8 @@ class HolderPlanner {
     bool has_failed = false;
     bool is_filled = true;
     bool delays_restore = false;
-    bool is_needed = false;  // It is unread, and may have the only copy of an entry.
+    bool blocks_other_port = false;       // It has failed for a port that can do without it.
+    std::vector<PortId> dependent_ports;  // For these it is unread, and may have the only copy of an entry.
   };
   using HolderStates = std::map<HostNumber, HolderState>;
   struct Probe {

@@ -72,6 +72,14 @@ TEST_F(PlacementTest, RecordFollowsThePortUntilItsDeletion) {
   EXPECT_THAT(catalog_.GetPolicy().ListPlacedPorts(), IsEmpty());
 }
 
+TEST_F(PlacementTest, ExemptPortKeepsRemovedHolderAsException) {
+  const policy::PlacementRequest request{.holders = {{hosts_[1]}},
+                                         .holders_epoch = catalog_.GetPolicy().GetHostPlacement(hosts_[0]).epoch,
+                                         .exempt_ports = {port_, PortId{1}}};
+  ASSERT_TRUE(catalog_.ExecutePlacementBatch({.requests = {{"host-0", request}}}));
+  EXPECT_THAT(ListHolders(), ElementsAre(Listing{hosts_[1], GetHead()}, Listing{hosts_[2], first_binding_, true}));
+}
+
 TEST_F(PlacementTest, TransactionMovesAPortOnceOrNotAtAll) {
   EXPECT_EQ(SendTransaction({FormatBinding("host-1"), FormatBinding("missing")}).status, 400);
   EXPECT_EQ(GetPlacement(catalog_.GetPolicy()).binding, first_binding_);

@@ -27,13 +27,21 @@ void UpdatePortPlacement(Edit& edit, const Resource& before, const Resource& aft
 }
 
 void ApplyHolderRequest(Edit& edit, HostNumber host, const policy::PlacementRequest& request) {
-  HostPlacement host_placement = edit.GetStore().GetPlacements().GetHostPlacement(host);
+  const HostPlacement old_holders = edit.GetStore().GetPlacements().GetHostPlacement(host);
+  HostPlacement host_placement = old_holders;
   if (!policy::SetHolders(host_placement, host, request, edit.GetEpoch())) return;
   const auto is_valid = [&](const policy::Listing& listing) {
     return listing.since < edit.GetEpoch() ||
            edit.GetStore().FindResource(ToNumber(listing.host)).value_or(Resource()).has_host();
   };
-  if (std::ranges::all_of(host_placement.holders, is_valid)) PutHostPlacement(edit, host, host_placement);
+  if (!std::ranges::all_of(host_placement.holders, is_valid)) return;
+  PutHostPlacement(edit, host, host_placement);
+  for (const PortId port : request.exempt_ports) {
+    std::optional<PlacementRecord> record = edit.GetStore().GetPlacements().FindRecord(port);
+    if (record && policy::KeepRemovedHolders(*record, host, old_holders, host_placement)) {
+      PutPlacementRecord(edit, port, record);
+    }
+  }
 }
 
 void ApplyRequest(Edit& edit, const PlacementBatch::Request& item, Epoch fenced_epoch) {

@@ -75,6 +75,11 @@ RecordList ReadRecords(const Table& table, const Partition& partition, packet::R
   return records;
 }
 
+void ResetProtocolState(Entry& entry) {
+  const bool is_closed = IsClosed(entry) || entry.HasAll(kCopiedClose);
+  entry.flags = (entry.flags & ~kCloseFlags) | Entry::kEstablished | (is_closed ? kCopiedClose : 0);
+}
+
 bool StoreRecord(Table& table, Partition& replica, const Record& record) {
   const HashedKey key = table.Hash(replica, record.key);
   const Slot slot = table.FindFlow(replica, key, record.remote_port)[EntryType::kConnection];

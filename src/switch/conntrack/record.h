@@ -40,5 +40,7 @@ RecordList ReadRecords(const Table& table, const Partition& partition, packet::R
 bool StoreRecord(Table& table, Partition& replica, const Record& record);
 // Adds what a holder returned to a table. Copies agree on the orientation, so merging only keeps the stronger state.
 bool MergeRecord(Table& table, Partition& partition, const Record& record, uint32_t clock);
+// Gives an entry from an earlier binding a copy's protocol state, since it has missed the packets in between.
+void ResetProtocolState(Entry& entry);
 
 }  // namespace epochwall::conntrack

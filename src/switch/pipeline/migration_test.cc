@@ -24,6 +24,27 @@ TEST_P(MigrationTest, KeepsTheOrientationThroughMovesInARowAndBack) {
   }
 }
 
+TEST_P(MigrationTest, ReturningEntryDoesNotKeepTheTimeoutOfItsHandshake) {
+  ASSERT_TRUE(PassesToServer(packet::kTcpSyn));
+  if (GetParam().is_tcp) {
+    ASSERT_TRUE(PassesToClient(kTcpSynAck));
+  }
+  fleet.Run(200ms);
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kPush; });
+  const size_t entry_count = ListConnections(0).size();
+  Migrate(client, 2);
+  Migrate(server, 3);
+  fleet.Run(100ms);
+  ASSERT_TRUE(PassesToServer() && PassesToClient());
+  Migrate(client, 0);
+  Migrate(server, GetParam().is_same_host ? 0 : 1);
+  fleet.Run(100ms);
+  CutTunnels({});
+  fleet.Run(150s);
+  EXPECT_EQ(ListConnections(0).size(), entry_count);
+  EXPECT_TRUE(PassesToClient());
+}
+
 TEST_P(MigrationTest, HandsOverWhatOnlyThePreviousHostHas) {
   LoseMessages([](MessageType type, const TunnelSend& send) { return type == MessageType::kPush && send.source < 2; });
   Migrate(server, 1);

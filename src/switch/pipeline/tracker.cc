@@ -66,6 +66,8 @@ std::optional<VersionedVerdict> Tracker::Evaluate(const LocalPort& port, Slot sl
 }
 
 [[gnu::flatten]] bool Tracker::Revalidate(LocalPort& port, Slot slot) {
+  if (Entry& entry = table_.GetEntry(slot); entry.GetVerdictEpoch() < port.binding)
+    conntrack::ResetProtocolState(entry);
   const bool is_expired = IsExpired(port, slot);
   if (!is_expired && !IsStale(port, slot)) return true;
   if (const std::optional<VersionedVerdict> verdict = Reclassify(port, slot)) {

@@ -154,7 +154,9 @@ void SwitchCore::ApplyUpdate(Instant now, replication::QueuedUpdate queued) {
 void SwitchCore::ApplyWatermark(Instant now, proto::PolicyUpdate update) {
   const bool advances = update.position().epoch() > store_.applied_epoch();
   store_.AdvanceTo(update.position().epoch());
-  if (advances && now - last_cache_time_ >= kWatermarkCacheInterval) AppendToCache(now, {std::move(update)});
+  // The next process needs the epoch that activates the table too, and may not reach a relay.
+  const bool is_due = !datapath_.IsActive() || now - last_cache_time_ >= kWatermarkCacheInterval;
+  if (advances && is_due) AppendToCache(now, {std::move(update)});
   subscriber_.FinishUpdate(now);
 }
 

@@ -183,6 +183,8 @@ void Datapath::HandleLease(Time time) {
 
 bool Datapath::NeedsStartEpoch() const { return stages_->core.replicator.NeedsStartEpoch(); }
 
+bool Datapath::IsActive() const { return stages_->core.replicator.is_active(); }
+
 void Datapath::SetStartEpoch(Time time, Epoch epoch) {
   stages_->SetTime(time);
   stages_->core.replicator.SetStartEpoch(epoch);

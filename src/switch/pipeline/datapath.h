@@ -53,6 +53,8 @@ class Datapath {
   // A switch without a table does nothing until it has applied `epoch`, a root that was taken after it started.
   bool NeedsStartEpoch() const;
   void SetStartEpoch(Time time, Epoch epoch);
+  // Whether the applied epoch has reached the start epoch and every placement that the table has followed.
+  bool IsActive() const;
   void SetCommittedEpoch(Time time, Epoch epoch);
   // What Tick has decided to ask the controller. It decides so again until the policy shows the result.
   std::optional<policy::PlacementRequest> TakePlacementRequest();

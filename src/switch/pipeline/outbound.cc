@@ -20,6 +20,10 @@ uint8_t DescribeEntry(const Entry& entry) {
 
 Orientations GetOrientation(const Entry& entry) { return entry.IsInitiator() ? kSourceOpened : kDestinationOpened; }
 
+bool RefusesSyn(const conntrack::Table& table, const FlowSlots& flow, const IpPacket& ip) {
+  return IsEmptyReset(ip) && AcknowledgesSyn(table, flow[EntryType::kReceivedSyn], ip);
+}
+
 bool CanReceive(const Context& context, const Entry& entry, const IpAddress& address) {
   if (entry.GetVerdictEpoch() > context.GetAppliedEpoch()) return entry.IsAllowed();
   const policy::Port* remote = context.store.FindPort(entry.remote_port);
@@ -200,7 +204,7 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
     refusal = TryOpen(packet, flow, remote_port);
   } else if (ip.IsSynAck()) {
     refusal = TrySendSynAck(packet, flow, remote_port);
-  } else if (IsEmptyReset(ip) && AcknowledgesSyn(table_, flow[EntryType::kReceivedSyn], ip)) {
+  } else if (RefusesSyn(table_, flow, ip)) {
     // The refusal of a SYN says nothing about a connection in the opposite direction.
     if (slot != kNoSlot && table_.GetEntry(slot).IsInitiator()) flow[EntryType::kConnection] = kNoSlot;
     refusal = TrySend(packet, flow, remote_port);
@@ -287,7 +291,7 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
     if (verdict.epoch == newest.epoch && verdict.IsAllowed()) allowed |= orientation;
   }
   if (!may_pass) return Refusal{slot != kNoSlot ? DropReason::kConnectionBlocked : DropReason::kNoConnection};
-  if (slot == kNoSlot && !port.replicas->AwaitRestore(packet.key.key)) {
+  if (slot == kNoSlot && !RefusesSyn(table_, flow, packet.ip) && !port.replicas->AwaitRestore(packet.key.key)) {
     Refusal refusal = kRestoreWait;
     refusal.may_be_denied = (allowed & kSourceOpened) == 0;
     return refusal;

@@ -140,6 +140,18 @@ TEST_P(TcpTest, AnswerToEarlierSynDoesNotUndoWaitingReversal) {
   EXPECT_FALSE(SendToClient(kTcpSynAck, 600, 201));
 }
 
+TEST_P(TcpTest, RefusalOfReversalDoesNotWaitForRestore) {
+  Handshake();
+  AllowReverse();
+  fleet.Run(200ms);
+  fleet.has_controller = false;
+  CutTunnels({std::ranges::max(ListHolders(0))});
+  WipeAndStart({0});
+  fleet.Run(100ms);
+  ASSERT_TRUE(SendToClient(kTcpSyn, 700, 0));
+  EXPECT_TRUE(SendToServer(kTcpRst | kTcpAck, 0, 701));
+}
+
 TEST_P(TcpTest, SynMayBeRefusedOrChallengedButAdmitsNoData) {
   ASSERT_TRUE(SendToServer(kTcpSyn, 100, 0));
   EXPECT_FALSE(

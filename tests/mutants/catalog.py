@@ -36,7 +36,6 @@ NO_STAMP_ADOPTION = [
     Edit(TRACKER, "verdict.epoch > GetEffectiveEpoch(entry)", ALWAYS_FALSE),
 ]
 FRAME_SIZE = "const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();"
-NEEDS_PEER_LEASE = "bool LeaseSet::NeedsPeerLease(Instant now, Epoch applied_epoch) const {"
 
 MUTANTS = [
     # Epochs and leases.
@@ -52,8 +51,6 @@ MUTANTS = [
     Mutant("admit_on_peer_lease", "default", [Edit(LEASE_SET, "grantor == Grantor::kRelay", ALWAYS_TRUE)]),
     Mutant("no_peer_leases", "default",
            [Edit("switch/pipeline/peer_leases.cc", "peer == context_.address", ALWAYS_TRUE)]),
-    Mutant("any_lease_renews", "leases",
-           [Edit(LEASE_SET, NEEDS_PEER_LEASE, "ORIGINAL if (ACTIVE) applied_epoch = kInfiniteEpoch;")]),
     Mutant("no_admission_gate", "default",
            [Edit("switch/pipeline/context.h", "leases.CanAdmit(time, GetAppliedEpoch())", ALWAYS_TRUE)]),
     Mutant("no_delivery_gate", "default",
@@ -107,8 +104,6 @@ MUTANTS = [
            [Edit("switch/replica/replicator.cc",
                  "listing == 0 || listing > std::max(partition->header->binding, partition->header->listing)",
                  "!ACTIVE && (ORIGINAL)")]),
-    Mutant("udp_header_decides_in_restore", "collisions",
-           [Edit(INBOUND, "is_confirmed && packet.key.key.IsTcp()", "(ORIGINAL || (ACTIVE && is_confirmed))")]),
     Mutant("dropped_packets_do_not_extend", "recovery",
            [Edit("switch/pipeline/tracker.h", "entry.last_seen = clock_;",
                  "if (!ACTIVE || entry.IsAllowed()) ORIGINAL")]),

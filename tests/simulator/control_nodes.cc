@@ -1,11 +1,15 @@
 #include "control_nodes.h"
 
+#include "control/sequencer/store_format.h"
+
 namespace epochwall::simulator {
 namespace {
 
 constexpr Duration kEtcdTimeout = 300ms;
 
 }  // namespace
+
+Epoch EtcdNode::GetHeadEpoch() const { return sequencer::Head::Parse(store_.GetHead(), kClusterId).fields.epoch(); }
 
 sequencer::StoreReadResult EtcdNode::ReadRange(const sequencer::KeyRange& range) {
   return (world().random().DrawChance(0.02) ? old_store_ : store_).ReadRange(range);

@@ -35,6 +35,7 @@ class EtcdNode final : public Node {
   sequencer::StoreWriteResult ApplyWrite(const sequencer::StoreWrite& write) { return store_.ApplyWrite(write); }
   // Sometimes answers from an earlier state, as etcd 3.4 can after a pause.
   sequencer::StoreReadResult ReadRange(const sequencer::KeyRange& range);
+  Epoch GetHeadEpoch() const;
   void SaveOldDisk() { old_store_ = store_; }
   void RestoreOldDisk() { store_.values = old_store_.values; }
   void SetFull(bool is_full) { store_.is_full = is_full; }
@@ -82,6 +83,7 @@ class RelayNode final : public Node {
 
   // Null while the process is down.
   const replication::Position* GetHead() const { return relay_ ? &relay_->head() : nullptr; }
+  bool HasEpoch(Epoch epoch) const { return relay_ && relay_->head().epoch >= epoch; }
   bool IsRecovered() const { return relay_ && relay_->IsRecovered(); }
   replication::LinkEndpoint* GetLinkEndpoint() override { return &*relay_; }
 

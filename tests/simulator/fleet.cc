@@ -63,14 +63,19 @@ void Fleet::UpdateSyncTimes() {
   const Interval recent{now - kDeadline, now};
   const auto failed_count = std::ranges::count_if(relays, [&](const Node& relay) { return HasOutage(recent, relay); });
   const bool has_quorum = 2 * failed_count < std::ssize(relays) && !HasRelayCut(recent);
+  const auto holder_count =
+      std::ranges::count_if(relays, [&](const RelayNode& relay) { return relay.HasEpoch(stored_epoch_); });
+  if (2 * holder_count < std::ssize(relays)) commits_stalled_at_ = now;
+  stored_epoch_ = etcd.GetHeadEpoch();
   for (const SwitchNode& node : switches) {
     Sync sync = FindSync(node, now);
+    // A switch that lost state may need an uncommitted epoch, which its relay may lack.
+    if (sync.applied_until == RealTime::min() && (!has_quorum || commits_stalled_at_ >= now - kRecoveryTime)) continue;
     if (AreAllRelaysAvailable({now, now}, node)) {
       sync.applied_until = sync.committed_until = now - kExchangeTime;
     } else if (ReachesWorkingRelay(recent, node)) {
       if (has_quorum) sync.committed_until = std::max(sync.committed_until, recent.start);
-      // A switch that lost state may need an uncommitted epoch, which not every working relay has.
-      if (sync.committed_until != RealTime::min()) sync.applied_until = std::max(sync.applied_until, recent.start);
+      sync.applied_until = std::max(sync.applied_until, recent.start);
     }
     sync.time = now;
     syncs_[node.index()].push_back(sync);

@@ -71,6 +71,8 @@ class Fleet {
   bool AreAllRelaysAvailable(Interval interval, const SwitchNode& node) const;
 
   absl::flat_hash_map<OutageKey, std::vector<Interval>> outages_;  // Each is sorted.
+  Epoch stored_epoch_ = 0;                                         // In etcd, at the last UpdateSyncTimes.
+  RealTime commits_stalled_at_ = RealTime::min();
   RealTime etcd_full_until_ = RealTime::min();
   std::array<std::vector<Sync>, kSwitchCount> syncs_;
 };

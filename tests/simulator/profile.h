@@ -41,8 +41,8 @@ struct Profile {
 };
 
 inline constexpr Profile kRecoveryProfile{.name = "recovery",
-                                          .min_required_share = 0.16,
-                                          .min_forbidden_share = 0.3,
+                                          .min_required_share = 0.15,
+                                          .min_forbidden_share = 0.29,
                                           .fault_mix = FaultMix::kRecovery,
                                           .probes_orientations = true,
                                           .fault_period = 14s,

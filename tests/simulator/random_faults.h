@@ -21,11 +21,13 @@ class RandomFaults {
   void InjectRecoveryFault(SwitchNode& node);
   void WipeAndRestartWithoutHolders(SwitchNode& node);
   void WipeWithoutControllers(SwitchNode& node);
-  // A fault that is timed against opens, a flood or migrations.
+  // Faults that are timed against opens, a flood, migrations or each other.
   void InjectTimedFault(SwitchNode& node);
   void InterruptOpens(SwitchNode& node);
   void FloodDuringRestore(SwitchNode& node);
   void EvacuateHost(SwitchNode& node);
+  void EvacuatePeerOfCutOffHost(SwitchNode& node);
+  void WipeAllButOneSilentSwitch(SwitchNode& node);
   void MigrateVms(const SwitchNode& source);
   void DelayCommits();
   void InjectLeaseFault();

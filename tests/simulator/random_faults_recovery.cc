@@ -99,12 +99,16 @@ void RandomFaults::WipeWithoutControllers(SwitchNode& node) {
 }
 
 void RandomFaults::InjectTimedFault(SwitchNode& node) {
-  switch (world_.random().DrawIndex(5)) {
+  switch (world_.random().DrawIndex(7)) {
     case 0:
     case 1:
       return InterruptOpens(node);
     case 2:
       return FloodDuringRestore(node);
+    case 3:
+      return WipeAllButOneSilentSwitch(node);
+    case 4:
+      return EvacuatePeerOfCutOffHost(node);
     default:
       return EvacuateHost(node);
   }
@@ -124,7 +128,7 @@ void RandomFaults::InterruptOpens(SwitchNode& node) {
 void RandomFaults::FloodDuringRestore(SwitchNode& node) {
   constexpr size_t kPacketCount = 3000;
   SwitchNode& holder = world_.random().DrawElement(fleet_.switches);
-  if (&holder != &node) faults_.Cut(node, holder, 3s);
+  if (&holder != &node) faults_.Cut(node, holder, kMaxRecoveryFaultLength);
   if (world_.random().DrawChance(0.5)) {
     for (ControllerNode& controller : fleet_.controllers) faults_.Crash(controller, 2s);
   }
@@ -142,9 +146,23 @@ void RandomFaults::EvacuateHost(SwitchNode& node) {
     faults_.CutFromRelays(node, length);
     if (random.DrawChance(0.5)) faults_.CutFromSwitches(node, length, node.index());
   }
-  // Otherwise the peers of its VMs move, and it must learn where to.
-  SwitchNode& source = random.DrawChance(0.7) ? node : DrawHostOfVm();
-  world_.ScheduleAfter(random.DrawDuration(0s, 500ms), [this, &source] { MigrateVms(source); });
+  world_.ScheduleAfter(random.DrawDuration(0s, 500ms), [this, &node] { MigrateVms(node); });
+}
+
+// Only an announcement tells `node` where those VMs are.
+void RandomFaults::EvacuatePeerOfCutOffHost(SwitchNode& node) {
+  SwitchNode& peer = DrawHostOfVm();
+  faults_.CutFromRelays(node, kMaxRecoveryFaultLength);
+  faults_.Crash(peer, kMaxRecoveryFaultLength);
+  MigrateVms(peer);
+}
+
+// The silent one must not be delisted, since it has the only complete replicas.
+void RandomFaults::WipeAllButOneSilentSwitch(SwitchNode& node) {
+  faults_.Crash(node, world_.random().DrawDuration(500ms, 2s));
+  for (SwitchNode& other : fleet_.switches) {
+    if (&other != &node) DamageFiles(other, /*wipes=*/true);
+  }
 }
 
 void RandomFaults::MigrateVms(const SwitchNode& source) {

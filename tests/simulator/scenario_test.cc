@@ -224,6 +224,18 @@ TEST_P(ScenarioTest, CutOffServerReachesClientThatLeftDeadSwitch) {
   EXPECT_EQ(ExchangePackets(flow), 2);
 }
 
+TEST_P(ScenarioTest, RecentlyWipedSwitchRestartsWhileCutOff) {
+  const size_t flow = Connect(Protocol::kTcp, 0, 1);
+  // Switch 0 learns of this epoch only by a watermark.
+  editor.EditTenant(1, [](TenantPolicy& policy) { ++policy.slots[0].ingress_rule_version; });
+  world.RunFor(100ms);
+  DamageSwitches({0}, Damage::kOldToken);
+  faults.CutFromRelays(fleet.switches[0], 1h);
+  faults.Crash(fleet.switches[0], 50ms);
+  world.RunFor(200ms);
+  EXPECT_EQ(ExchangePackets(flow), 2);
+}
+
 TEST_P(ScenarioTest, FullQueueDuringRestoreDoesNotOpenDeniedFlowInReverse) {
   const size_t flow = Connect(Protocol::kUdp, 0, 3);
   AllowOnlyFrom(3);

@@ -129,6 +129,8 @@ bool LivenessChecker::IsRouteKnown(const SentPacket& sent, const Connection& con
   }
   if (GetAttachment(connection, receiver).acknowledged_at <= sync_time) return true;
   // Otherwise the receiver's new host must have announced its binding.
+  const End& receiver_end = connection.ends[receiver];
+  const SwitchNode& new_host = GetHost(connection, receiver);
   const RealTime announce_time = sent.time - kRecoveryTime;
   return std::ranges::all_of(connection.ends,
                              [&](const End& end) {
@@ -137,7 +139,9 @@ bool LivenessChecker::IsRouteKnown(const SentPacket& sent, const Connection& con
                                           replicas_.GetState(connection.ports[receiver]).restore_started_at;
                              }) &&
          sender_end.HasTableEntry(sent.host) && sender_end.copies[sent.host]->created_at <= announce_time &&
-         replicas_.GetState(connection.ports[receiver]).restored_at <= sent.time - kExchangeTime &&
+         receiver_end.HasTableEntry(new_host.index()) && receiver_end.changed_at <= announce_time &&
+         GetAttachment(connection, receiver).acknowledged_at <=
+             fleet.GetSyncTime(new_host, sent.time - kExchangeTime) &&
          fleet.CanCommunicate({announce_time, sent.time}, GetHost(connection, 0), GetHost(connection, 1));
 }
 

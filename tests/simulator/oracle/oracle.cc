@@ -7,7 +7,7 @@ Oracle::Oracle(Fleet& fleet, Editor& editor, Vms& vms)
       placements_(fleet,
                   [this, &editor](PortId port, const PortPlacement& previous) {
                     if (previous.binding == 0) RegisterNewPort(editor, port);
-                    retention_.HandlePlacementChange(port, previous);
+                    if (retention_.HandlePlacementChange(port, previous)) replicas_.CheckAbandonment(port);
                     replicas_.HandlePlacementChange(port, previous);
                   }),
       context_{fleet.network.world(), fleet, editor, vms, placements_, ledger_} {
@@ -97,6 +97,7 @@ void Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId port)
   const Side receiver = 1 - sent.side;
   Connection& connection = ledger_.GetConnection(sent.flow, sent.side, sent.port, port);
   safety_.CheckDelivery(packet, connection, node);
+  retention_.CheckDelivery(sent, connection, node);
   if (segment.kind == PacketKind::kSynAck && !segment.is_stray && segment.openers != kBothOpeners &&
       segment.peer == port) {
     // A switch keeps its VM's packets in order, so this handshake is later than any SYN-ACK sent before its own packet.
@@ -106,8 +107,7 @@ void Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId port)
     }
   }
   End& end = connection.ends[receiver];
-  if (segment.kind == PacketKind::kSyn || segment.kind == PacketKind::kRefusal || !end.HadEntryAtDelivery(node))
-    return;
+  if (segment.kind == PacketKind::kSyn || segment.kind == PacketKind::kRefusal || !end.HadEntryAtDelivery(node)) return;
   RecordActivity(end, node.index(), sent);
   TrackedCopy& copy = *end.copies[node.index()];
   copy.has_delivered_locally |= sent.host == node.index() && copy.is_confirmed;

@@ -50,9 +50,7 @@ void PlacementLog::ReadRelayHeads() {
     const replication::Position* const head = relay.GetHead();
     if (head != nullptr && head->epoch > store_.applied_epoch()) ApplyThrough(head->hash);
   }
-  const auto holds_next_epoch = [this](const RelayNode& relay) {
-    return relay.GetHead() != nullptr && relay.GetHead()->epoch >= commit_times_.size();
-  };
+  const auto holds_next_epoch = [this](const RelayNode& relay) { return relay.HasEpoch(commit_times_.size()); };
   while (2 * std::ranges::count_if(fleet_.relays, holds_next_epoch) > std::ssize(fleet_.relays)) {
     commit_times_.push_back(world_.now());
   }

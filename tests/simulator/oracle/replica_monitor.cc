@@ -35,6 +35,22 @@ void ReplicaMonitor::HandlePlacementChange(PortId port, const PortPlacement& pre
   state = {.restore_started_at = context_.world.now(), .complete_replicas = state.complete_replicas};
 }
 
+void ReplicaMonitor::CheckAbandonment(PortId port) const {
+  const Fleet& fleet = context_.fleet;
+  const PortPlacement& placement = context_.placements.GetPlacement(port);
+  const Interval restore{GetState(port).restore_started_at, context_.world.now()};
+  // Otherwise the request may be from before the restore.
+  if (!placement.host || restore.end < restore.start + kExchangeTime ||
+      !fleet.CanCommit(restore, fleet.switches[*placement.host]))
+    return;
+  const auto may_be_complete = [&](const SwitchNode& node) {
+    return placement.holders[node.index()] && node.wiped_at() < restore.start;
+  };
+  if (std::ranges::any_of(fleet.switches, may_be_complete)) return;
+  context_.world.ReportViolation("retention", restore.end,
+                                 fmt::format("port {} abandoned its only complete replica", ToNumber(port)));
+}
+
 void ReplicaMonitor::Update() {
   const RealTime now = context_.world.now();
   for (auto& [port, state] : ports_) {

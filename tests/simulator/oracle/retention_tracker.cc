@@ -33,6 +33,26 @@ void RetentionTracker::ScanSwitch(const SwitchNode& node) {
   }
 }
 
+void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& connection,
+                                     const SwitchNode& node) const {
+  const End& sender = connection.ends[sent.side];
+  const End& receiver = connection.ends[1 - sent.side];
+  const bool has_entry = receiver.HasTableEntry(node.index());
+  const bool is_datagram = sent.segment.kind == PacketKind::kDatagram;
+  const auto [changed_at, openers] = connection.flow_openers.back();
+  // In a simultaneous open, the SYN-ACK may find its receiver in the middle of a reversal.
+  const bool is_answer = sent.segment.kind == PacketKind::kSynAck && sent.segment.openers != kBothOpeners;
+  const bool opens = is_datagram ? openers == 0 && changed_at < sent.time : is_answer;
+  if (opens && (!has_entry || (!is_datagram && sender.past_openers == 0))) {
+    context_.ledger.ReportViolation("recording", connection, 1 - sent.side, "an open left no entry");
+  }
+  const bool echoes_id = is_datagram && has_entry && sender.HasTableEntry(sent.host) && sender.changed_at < sent.time &&
+                         sender.copies[sent.host]->id == receiver.copies[node.index()]->id;
+  if (echoes_id && !receiver.copies[node.index()]->is_confirmed) {
+    context_.ledger.ReportViolation("recording", connection, 1 - sent.side, "a reply did not confirm the entry");
+  }
+}
+
 void RetentionTracker::HandleWipe(const SwitchNode& node) {
   for (const auto& [connection, side, copy] : scanners_[node.index()].ScanTable(context_, node)) {
     connection->ends[side].copies[node.index()].reset();
@@ -40,7 +60,7 @@ void RetentionTracker::HandleWipe(const SwitchNode& node) {
   }
 }
 
-void RetentionTracker::HandlePlacementChange(PortId port, const PortPlacement& previous) {
+bool RetentionTracker::HandlePlacementChange(PortId port, const PortPlacement& previous) {
   const Fleet& fleet = context_.fleet;
   const Interval recent{context_.world.now() - kMaxDelistingDelay, context_.world.now()};
   SwitchSet responsive;
@@ -48,18 +68,22 @@ void RetentionTracker::HandlePlacementChange(PortId port, const PortPlacement& p
     responsive[node.index()] = fleet.IsConnected(recent, node) &&
                                (!previous.host || fleet.CanCommunicate(recent, node, fleet.switches[*previous.host]));
   }
+  bool has_lost_entry = false;
   for (auto& [key, connection] : context_.ledger.connections()) {
     for (const Side side : kSides) {
       if (key.ports[side] != port) continue;
       End& end = connection.ends[side];
+      const bool was_retained = end.is_retained;
       const bool must_remain = end.is_retained && (end.listed_copies & responsive).any();
       UpdateListedCopies(connection, side);
       if (must_remain && !end.is_retained) {
         context_.ledger.ReportViolation("retention", connection, side, "a responsive holder was delisted unread");
       }
+      has_lost_entry |= was_retained && !end.is_retained;
       CheckInvariant(connection, side);
     }
   }
+  return has_lost_entry;
 }
 
 void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_t host,

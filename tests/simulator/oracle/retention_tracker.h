@@ -6,8 +6,9 @@
 //   retention  A table deletes an entry only after its idle timeout or for a handshake in the opposite direction. A
 //              listed replica deletes a copy only after its table did. A delisting removes the last copy only from a
 //              holder that had an outage. No entry is created while the end retains another.
-//   invariant  Every listed copy has the orientation that its end last recorded, and that is what the end's VM did.
-//   P1         A host that is cut off from the relays creates no entry.
+//   recording  A delivered SYN-ACK or first datagram has left entries at both ends, and a reply has confirmed the
+//   opener's. invariant  Every listed copy has the orientation that its end last recorded, and that is what the end's
+//   VM did. P1         A host that is cut off from the relays creates no entry.
 #pragma once
 
 #include "copy_scanner.h"
@@ -20,8 +21,10 @@ class RetentionTracker {
 
   void ScanSwitch(const SwitchNode& node);
   void ObserveSend(const SentPacket& sent) { ++unused_datagram_counts_[{sent.flow, sent.port}]; }
+  void CheckDelivery(const SentPacket& sent, const Connection& connection, const SwitchNode& node) const;
   void HandleWipe(const SwitchNode& node);
-  void HandlePlacementChange(PortId port, const PortPlacement& previous);
+  // Returns true if it delisted the last copy of an entry.
+  bool HandlePlacementChange(PortId port, const PortPlacement& previous);
 
  private:
   void HandleCopyChange(Connection& connection, Side side, size_t host, const std::optional<Copy>& copy);

@@ -55,7 +55,8 @@ neighbour lost no packet in any case of five runs, at either priority.** Overloa
 | 60 KB packets from the host | 12%, 92 | 6 to 8 | 1.5, 2.8 |
 | new UDP flows within the host | | 7 to 12 | **6.0**, 4.5 |
 
-No case exceeded 5 ms in both runs, which suggests the machine's load, but that was not shown.
+No case exceeded 5 ms in both runs, which suggests the machine's load, but that was not shown. A later run of all 24 cases at normal priority, at a
+load of 23 to 40, lost nothing at overloads of up to 37. Its p99 was 7 to 18 ms, and 7 ms even beside a flood that the switch kept up with.
 
 Queues and fair service alone left a median of 7.3 ms under iperf3 and 3.7 ms under GSO: a batch for VMs was limited in bytes, and a TUN
 device or a socket without GRO takes microseconds for each small frame. Limiting it by time gave 0.3 to 1.0 ms and 1.3 to 1.4 ms.

@@ -33,6 +33,9 @@ lies between a quarter and the whole, by a hash of the host's name. `fleet-2000.
 The later commit has other changes, among them a state file without writeback. That was the other suspect, but at most 4 MB
 were under writeback in any second of the first run.
 
+With `forty-large-tenants.json` the cache has 93 MB, and the switch takes 350 MiB, or 466 MiB while it loads; 0.1.0 took 1,700 to 1,880 MiB.
+From `node start` until the policy is loaded took 0.40, 0.40 and 0.37 s at a load average of 30 on 32 vCPUs, and 1.07, 0.93 and 1.03 s at 60.
+
 ## When the cache is written
 
 The first version woke the storage thread for each update. An edit that touches 700 hosts then causes 1,400 wake-ups, and on

@@ -53,7 +53,7 @@ Editing in place left work in the commit that a tenant could multiply. A transac
 
 So the second option above was built after all. Every part of a scope is a B+ tree with immutable nodes (`persistent_tree.h`). `Prepare` copies
 the scope in O(1) and applies the change to the copy as one sorted batch; `Commit` swaps the two. Beside the same transactions, the neighbours'
-forwarding p99 is 4.6 ms, against 4.1 ms without them. A dry run on a host with forty large tenants went from 1.6 s to 14-22 ms at the median.
+forwarding p99 is 4.6 ms, against 4.1 ms without them. A dry run on a host with forty large tenants went from 1.6 s to 9-22 ms at the median.
 
 - **Size does not show work.** A few bytes can delete a tenant, or a group that is in an index. The forwarding thread therefore prepares with a
   `WorkBudget`, and passes the update to the worker if that runs out. Abandoning a copy needs no undo.
@@ -65,7 +65,9 @@ forwarding p99 is 4.6 ms, against 4.1 ms without them. A dry run on a host with 
 
 The largest edits take a switch's worker 8 to 9 ms on that machine (`EditInBulk`: 200,000 addresses, or 5,000 rules among 100,000), and later
 epochs wait for that and for the transfer. Removing the wait would need an applied epoch for each tenant in the datapath, the cache and the
-subscription, with shared groups held back to match. That was not built.
+subscription, with shared groups held back to match. That was not built. On four hosts it is not needed: with large records uploaded in
+parts, the neighbours' enforcement p99 was 25 ms beside the address edits and 17 ms beside the rule edits, against 23 ms without either (one run
+each). A tenant on hundreds of hosts, whose transfers take longer, was not measured.
 
 ## Queries
 

@@ -28,12 +28,13 @@ Updates also used to wait for any large query on the same link, and a relay's ac
 ## Results
 
 `first_bindings` of `heavy-tenants.json` binds and unbinds the only VM of a tenant with 50,000 ports, 199,800 rules and 1M addresses. The machine
-had 32 vCPUs and a load average of 50 to 80, which shows in the figures without the load.
+had 32 vCPUs and a load average of 40 to 80, which shows in the figures without the load.
 
 | | Neighbours' enforcement p99, without / with the load | Switch memory |
 | --- | --- | --- |
 | 0.1.0 | 112 / 643 ms | 536 MiB |
-| preloading, three runs | 941 / 988; 306 / 334; 94 / 25 ms | 172 MiB |
+| preloading, four runs | 941 / 988; 306 / 334; 94 / 25; 51 / 504 ms | 172 MiB |
 
-In the last run, all but two of the switch's 1,502 updates were applied within 0.25 ms, and the slowest within 32 ms. Installing a tenant still
+In the fourth run another cluster was filling its etcd on the same machine, and the acknowledgements alone had a p99 of 456 ms.
+In the third, all but two of the switch's 1,502 updates were applied within 0.25 ms, and the slowest within 32 ms. Installing a tenant still
 links each of its ports to its host and enters it in the port index.

@@ -74,3 +74,13 @@ one after the other would then lose their same-host connections, so at least one
 - A restore that waited for a silent holder filled none of the others meanwhile, so two more wipes could lose what it had read. And a
   switch that restarted while a change to its holders was uncommitted used no holder at all. The simulator reported them in 19 of
   about 550,000 seeds. A stalled restore now fills the others without marking them complete, and committed listings are used at once.
+- A host that heard no holder delisted all of them as soon as one same-host open waited, so a partition of 0.7 s and a wipe of that one host
+  lost its old connections. The audit found it. Never going below two holders would stop same-host opens in a cluster of two or three hosts
+  with one dead. So one filled holder must remain, unless the relays do not hear the last ones either.
+- Filling the replacement first made a reversal wait 1.6 to 2 s beside a neighbour's 2M entries. With two filled holders left, the failed one now goes at once.
+
+## Cost
+
+`pipeline_bench` on a busy machine, 0.1.0 against this design: established packets 18.2 and 17.4 Mpps at 50,000 connections, 15.7 and 16.3 at 250,000.
+Whole handshakes fell from 0.83 to 0.52 million a second, with three replicas instead of two. A quarter of the time was the holders' cache and TLB misses in their index.
+Prefetching each message's records moved those samples but did not change the ratio.

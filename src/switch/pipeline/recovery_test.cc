@@ -225,6 +225,21 @@ TEST_P(RecoveryTest, ReversalWaitsForASilentHolderWhoseOldEntryNeverReturns) {
   ExpectOpener(server);
 }
 
+TEST_P(RecoveryTest, ReversalDoesNotWaitForAReplacementWhileTwoHoldersAreFilled) {
+  ASSERT_TRUE(Connect());
+  AllowReverse();
+  fleet.Run(100ms);
+  const std::vector<size_t> holders = ListHolders(0);
+  fleet.Kill(holders[0]);
+  LoseMessages([&](MessageType type, const TunnelSend& send) {
+    return type == MessageType::kPush && send.source == 0 && std::ranges::count(holders, send.destination) == 0;
+  });
+  DeleteConnections({0, 1});
+  ASSERT_FALSE(ConnectInReverse());
+  fleet.Run(270ms);
+  EXPECT_EQ(std::ranges::count(ListHolders(0), holders[0]), 0);
+}
+
 TEST_P(RecoveryTest, ReplayedMessagesDoNotBringBackAnOldOrientation) {
   std::vector<TunnelSend> history;
   LoseMessages([&](MessageType, const TunnelSend& send) { return history.emplace_back(send).bytes.empty(); });
@@ -289,6 +304,21 @@ TEST_P(TentativeEntryTest, ConfirmationAfterRestoreIsReplicatedBeforeSameHostDel
 }
 
 EPOCHWALL_FLEET_SUITE(SameHostTest, scenario.is_same_host);
+
+TEST_P(SameHostTest, OpenDuringAShortPartitionDoesNotDiscardTheReplicasOfOtherConnections) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(10s);
+  CutTunnels({0});
+  Connect(1);
+  fleet.Run(700ms);
+  EXPECT_GE(ListHolders(0).size(), 2);
+  fleet.Wipe(0);
+  CutTunnels({});
+  fleet.Start(0);
+  fleet.Run(1s);
+  fleet.TakeDeliveries();
+  ExpectOpener(client);
+}
 
 TEST_P(SameHostTest, OpenNeedsTwoHoldersOrTheirDelisting) {
   const std::vector<size_t> holders = ListHolders(0);

@@ -105,6 +105,8 @@ std::vector<HostNumber> HolderPlanner::PlanHolders(const HolderStates& listed, b
   const bool is_choice_final = chosen.size() == kHolderCount || ping_count_ == kQuickPingCount;
   const bool are_ports_restored =
       std::ranges::all_of(ports_, [](const auto& item) { return item.second.IsRestored(); });
+  const size_t filled_count =
+      std::ranges::count_if(listed, [](const auto& item) { return item.second.is_filled && !item.second.is_silent; });
   std::vector<HostNumber> holders;
   for (const auto& [host, state] : listed) {
     const bool is_replaced =
@@ -112,9 +114,12 @@ std::vector<HostNumber> HolderPlanner::PlanHolders(const HolderStates& listed, b
           const auto found = listed.find(other);
           return found != listed.end() && (found->second.is_filled || (state.has_failed && found->second.is_silent));
         });
+    // One waiting packet must not cost the other connections their last replica. The controller lets the last holders
+    // go only if the relays do not hear them either, since otherwise the fault is likely to be this host's.
+    const bool is_dispensable = filled_count >= 2 || (is_replaced && (filled_count == 1 || chosen.empty()));
     const bool is_removed =
         state.has_failed
-            ? (state.dependent_ports.empty() || state.blocks_other_port) && (state.delays_restore || is_replaced)
+            ? (state.dependent_ports.empty() || state.blocks_other_port) && (state.delays_restore || is_dispensable)
             : std::ranges::count(chosen, host) == 0 && are_ports_restored && is_replaced;
     if (!is_removed) holders.push_back(host);
   }
@@ -131,11 +136,15 @@ void HolderPlanner::PlanDelistings(const ReplicatedPort& port, const HolderState
                              const auto found = port.streams().find(item.first);
                              return found != port.streams().end() && found->second.IsFilled();
                            });
+  const bool has_other_replica = listed.empty() || std::ranges::any_of(port.streams(), [&](const auto& item) {
+                                   return port.IsRestored() ? item.second.IsFilled() : !item.second.IsSilent();
+                                 });
   const conntrack::PartitionHeader& header = *port.partition().header;
   for (const auto& [host, stream] : port.streams()) {
     if (!stream.listing.is_exception || request.delistings.size() == kMaxDelistingsPerRequest) continue;
     // Delisting the exception of one of the host's holders would only make it discard a good replica.
-    if (HasFailed(stream) ? stream.IsRead() || port.CanAbandonHolder() : is_replaced && !listed.contains(host)) {
+    if (HasFailed(stream) ? (stream.IsRead() ? has_other_replica : port.CanAbandonHolder())
+                          : is_replaced && !listed.contains(host)) {
       request.delistings.push_back({header.port, header.binding, stream.listing, port.IsRestored()});
     }
   }

@@ -1,9 +1,9 @@
 // Decides which listings this switch asks the controller to add and to remove.
 //
 // The host's holders converge on the best-ranked hosts that answer. A holder has failed if it is silent while a packet
-// or a restore waits for it, or for 5 minutes. Its replacement is listed and filled first. A migrated port's exceptions
-// are delisted once the host's own holders are filled. A port that may need a failed holder's replica keeps that
-// holder as an exception, so that it does not delay the other ports.
+// or a restore waits for it, or for 5 minutes. Unless two others are filled, its replacement is filled first. A
+// migrated port's exceptions are delisted once the host's own holders are filled. A port that may need a failed
+// holder's replica keeps that holder as an exception, so that it does not delay the other ports.
 #pragma once
 
 #include <map>

@@ -94,6 +94,19 @@ TEST_F(PlacementWriterTest, SimultaneousRequestsShareAnEpoch) {
   }
 }
 
+TEST_F(PlacementWriterTest, LastHolderIsDelistedOnlyIfTheRelaysDoNotHearIt) {
+  RequestHolder(0, 1);
+  RunFor(100ms);
+  const policy::PlacementRequest removal{.holders = std::vector<HostNumber>(), .holders_epoch = GetStoredEpoch()};
+  for (const bool is_paused : {false, true}) {
+    network.GetNode("switch-1").is_paused = is_paused;
+    RunFor(3s);
+    switches_[0].subscriber.RequestPlacement(removal);
+    RunFor(100ms);
+    EXPECT_THAT(ListHolders(0), SizeIs(is_paused ? 0 : 1));
+  }
+}
+
 TEST_F(PlacementWriterTest, RequestThatWasDelayedOnALinkExpires) {
   for (const proto::Relay& relay : configured_relays) network.Cut("switch-0", relay.name());
   RequestHolder(0, 1);

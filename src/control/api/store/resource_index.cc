@@ -106,7 +106,7 @@ absl::InlinedVector<std::pair<ResourceIndex::Counter, int64_t>, 2> ResourceIndex
   absl::InlinedVector<std::pair<Counter, int64_t>, 2> usage = {{{project, resource.kind_case()}, 1}};
   if (resource.has_rule()) usage.push_back({{resource.rule().rule().security_group(), Resource::kRule}, 1});
   if (resource.has_address_group())
-    usage.push_back({{project, kMemberCounter}, resource.address_group().member_count()});
+    usage.push_back({{project, kMemberCounter}, static_cast<int64_t>(resource.address_group().member_count())});
   return usage;
 }
 

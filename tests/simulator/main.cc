@@ -39,6 +39,7 @@ int RunSeeds(const Options& options) {
         fmt::print("seed {} violates {}: {}\n", seed, check, detail);
       ++finished_count;
       failure_count += result.violations.empty() ? 0 : 1;
+      total.restored_count += result.restored_count;
       total.sent_count += result.sent_count;
       total.forbidden_count += result.forbidden_count;
       total.delivered_count += result.delivered_count;
@@ -60,9 +61,11 @@ int RunSeeds(const Options& options) {
     return !is_too_low;
   };
   const bool requires_enough = check_share("arrive", total.required_count, profile.min_required_share);
+  const bool restores_enough =
+      check_share("arrive after a wipe or migration", total.restored_count, profile.min_restored_share);
   const bool forbids_enough = check_share("be dropped", total.forbidden_count, profile.min_forbidden_share);
   fmt::print("{} passed, {} failed\n", finished_count - failure_count, failure_count.load());
-  return failure_count == 0 && requires_enough && forbids_enough ? 0 : 1;
+  return failure_count == 0 && requires_enough && restores_enough && forbids_enough ? 0 : 1;
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ struct Profile {
   // A sweep fails if the oracle requires a smaller share of the packets to arrive, or to be dropped.
   double min_required_share = 0;
   double min_forbidden_share = 0;
+  double min_restored_share = 0;  // As RunResult::restored_count.
   FaultMix fault_mix = FaultMix::kGeneral;
   // Ends by denying one direction between every two VMs, which exposes each entry with a wrong orientation.
   bool probes_orientations = false;

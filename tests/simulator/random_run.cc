@@ -113,8 +113,14 @@ class RandomRun {
 RunResult RunSeed(const Profile& profile, uint64_t seed, bool is_tracing) {
   Simulation simulation(profile, seed, is_tracing);
   RandomRun run(simulation);
-  if (const char* const failure = run.Run()) simulation.world.ReportViolation("live", simulation.world.now(), failure);
-  return simulation.Finish();
+  try {
+    if (const char* const failure = run.Run())
+      simulation.world.ReportViolation("live", simulation.world.now(), failure);
+    return simulation.Finish();
+  } catch (const std::exception& error) {
+    simulation.world.ReportViolation("exception", simulation.world.now(), error.what());
+    return {simulation.world.violations()};
+  }
 }
 
 }  // namespace epochwall::simulator

@@ -23,8 +23,13 @@ RunResult Simulation::Finish() {
   world.RunFor(LivenessChecker::kMaxDeliveryTime);
   oracle.Finish();
   const Record& record = vms.record();
-  return {world.violations(),        record.sent.size(),         record.delivery_count,
-          oracle.GetRequiredCount(), oracle.GetForbiddenCount(), editor.client().GetNewestEpoch(),
+  return {world.violations(),
+          record.sent.size(),
+          record.delivery_count,
+          oracle.GetRequiredCount(),
+          oracle.GetForbiddenCount(),
+          oracle.GetRestoredCount(),
+          editor.client().GetNewestEpoch(),
           record.fingerprint};
 }
 

@@ -11,6 +11,8 @@ struct RunResult {
   size_t delivered_count = 0;
   size_t required_count = 0;   // Of the sent packets: had to arrive.
   size_t forbidden_count = 0;  // Had to be dropped.
+  size_t restored_count =
+      0;  // Had to arrive, on a connection that is older than a wipe or migration of one of its ends.
   size_t edit_count = 0;
   uint64_t fingerprint = 0;  // As in Record.
 };

@@ -97,7 +97,7 @@ void SwitchNode::EndStep() {
 // Stands for the daemon's timer, which voids a batch at its deadline.
 void SwitchNode::FlushDeliveries() {
   for (const Delivery& delivery : std::exchange(deliveries_, {})) {
-    delivered_step_number_ = delivery.step_number;
+    delivered_step_ = delivery.step;
     if (ReadClock() < delivery.deadline) wire_->DeliverToVm(*this, delivery.frame);
   }
 }
@@ -121,7 +121,8 @@ uint8_t* SwitchNode::ReserveTunnel(TenantId /*tenant*/, Endpoint peer, size_t si
 uint8_t* SwitchNode::ReserveVm(TenantId /*tenant*/, Endpoint /*udp_address*/, size_t size, uint32_t /*flow_hash*/,
                                lease::Lease lease) {
   EndStep();
-  return deliveries_.emplace_back(Delivery{packet::Bytes(size), lease.expiry, step_number_}).frame.data();
+  return deliveries_.emplace_back(Delivery{packet::Bytes(size), lease.expiry, {step_number_, world().now()}})
+      .frame.data();
 }
 
 bool SwitchNode::WriteAt(size_t offset, std::string_view bytes) {

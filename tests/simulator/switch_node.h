@@ -26,6 +26,11 @@ class SwitchNode final : public Node,
   // Every VM has this address, the hardest case for isolation.
   static constexpr Endpoint kVmAddress{0x7f000001, 9000};
 
+  struct Step {
+    uint64_t number = 0;
+    RealTime time{};
+  };
+
   SwitchNode(Deployment& deployment, size_t index);
 
   void Attach(Wire& wire) { wire_ = &wire; }
@@ -55,7 +60,7 @@ class SwitchNode final : public Node,
   const datapath::Datapath& GetDatapath() const { return core_->datapath(); }
   uint64_t step_number() const { return step_number_; }
   // During Wire::DeliverToVm: the step that queued the packet.
-  uint64_t delivered_step_number() const { return delivered_step_number_; }
+  const Step& delivered_step() const { return delivered_step_; }
   size_t index() const { return index_; }
   std::string GetHostId() const { return fmt::format("host-{}", index_); }
   Endpoint GetTunnelAddress() const { return {static_cast<uint32_t>(0x7f010001 + index_), 6081}; }
@@ -68,7 +73,7 @@ class SwitchNode final : public Node,
   struct Delivery {
     packet::Bytes frame;
     Instant deadline;
-    uint64_t step_number = 0;
+    Step step;
   };
 
   void CreateProcess() override;
@@ -94,7 +99,7 @@ class SwitchNode final : public Node,
   Wire* wire_ = nullptr;
   Action observe_step_;
   uint64_t step_number_ = 0;
-  uint64_t delivered_step_number_ = 0;
+  Step delivered_step_;
   packet::Bytes table_bytes_;  // Current only while the process is down.
   std::string policy_cache_;
   std::string old_policy_cache_;

@@ -15,6 +15,14 @@ Connection& Ledger::GetConnection(size_t flow, Side side, PortId port, PortId re
   return connection;
 }
 
+std::vector<const Connection*> Ledger::ListConnections(size_t flow, Side side, PortId port) const {
+  std::vector<const Connection*> matches;
+  for (auto item = connections_.lower_bound({flow}); item != connections_.end() && item->first.flow == flow; ++item) {
+    if (item->first.ports[side] == port) matches.push_back(&item->second);
+  }
+  return matches;
+}
+
 Openers Ledger::GetPossiblyAllowed(const Connection& connection, RealTime time) const {
   Openers openers = 0;
   for (const Side side : kSides) {

@@ -38,7 +38,7 @@ struct End {
   bool HasTableEntry(size_t host) const { return copies[host] && copies[host]->IsTable(); }
   // Whether the table had its present entry when it queued the packet that `node` is delivering.
   bool HadEntryAtDelivery(const SwitchNode& node) const {
-    return HasTableEntry(node.index()) && copies[node.index()]->step_number <= node.delivered_step_number();
+    return HasTableEntry(node.index()) && copies[node.index()]->step_number <= node.delivered_step().number;
   }
 
   std::array<std::optional<TrackedCopy>, kSwitchCount> copies;
@@ -96,6 +96,7 @@ class Ledger {
   Ledger(World& world, const Editor& editor, const Vms& vms) : world_(world), editor_(editor), vms_(vms) {}
 
   Connection& GetConnection(size_t flow, Side side, PortId port, PortId remote_port);
+  std::vector<const Connection*> ListConnections(size_t flow, Side side, PortId port) const;
   // The orientations that some enforceable policy allows at `time`.
   Openers GetPossiblyAllowed(const Connection& connection, RealTime time) const;
   // The orientations that every enforceable policy allows throughout `interval`.

@@ -8,8 +8,8 @@ using enum PacketKind;
 // Longer than a packet takes if it waits for nothing.
 constexpr Duration kTransitTime = 50ms;
 constexpr Duration kMaxHoldTime = 2s;
-// The shortest idle timeout of a note.
-constexpr Duration kNoteLifetime = 30s;
+// Just under a handshake's idle timeout.
+constexpr Duration kNoteLifetime = 119s;
 
 // Only the opener's entry of a datagram flow can be tentative.
 bool RetainsConfirmedEntry(const Connection& connection, Side side) {
@@ -50,6 +50,11 @@ void LivenessChecker::ObserveSend(size_t packet, const Connection& connection) {
   context_.world.ScheduleAfter(may_wait ? kMaxDeliveryTime : kTransitTime, [this, packet, conditions = *conditions] {
     if (!AreConditionsMet(context_.vms.record().sent[packet], conditions)) return;
     required_packets_.emplace_back(packet, conditions.needs_admission ? "live" : "P2");
+    restored_count_ += std::ranges::any_of(kSides, [&](Side side) {
+      const End& end = conditions.connection->ends[side];
+      return end.is_retained &&
+             end.retained_since < replicas_.GetState(conditions.connection->ports[side]).restore_started_at;
+    });
   });
 }
 
@@ -109,6 +114,10 @@ LivenessChecker::EndCondition LivenessChecker::GetEndCondition(const SentPacket&
   const bool has_final_entry = end.is_retained && (!is_tcp || next_openers != kBothOpeners);
   condition.needs_all_holders =
       !has_final_entry && end.past_openers != 0 && (end.past_openers | next_openers) == kBothOpeners;
+  // They also wait behind its packets on the same tuple for the address's other owners.
+  for (const Connection* const other : context_.ledger.ListConnections(sent.flow, side, connection.ports[side])) {
+    condition.needs_all_holders |= side == sent.side && other != &connection && other->ends[side].past_openers != 0;
+  }
   condition.needs_two_holders = is_same_host && !(end.HasTableEntry(host) && end.copies[host]->has_delivered_locally);
   return condition;
 }

@@ -26,6 +26,7 @@ class LivenessChecker {
   void CheckRequiredPackets() const;
 
   size_t GetRequiredCount() const { return required_packets_.size(); }
+  size_t restored_count() const { return restored_count_; }
 
  private:
   struct EndCondition {
@@ -59,6 +60,7 @@ class LivenessChecker {
 
   const OracleContext& context_;
   const ReplicaMonitor& replicas_;
+  size_t restored_count_ = 0;
   std::map<size_t, std::vector<HandshakeInput>> handshake_inputs_;  // By flow: each SYN or answer that a switch got.
   std::vector<std::pair<size_t, const char*>> required_packets_;    // With the check's name.
 };

@@ -7,7 +7,7 @@ Oracle::Oracle(Fleet& fleet, Editor& editor, Vms& vms)
       placements_(fleet,
                   [this, &editor](PortId port, const PortPlacement& previous) {
                     if (previous.binding == 0) RegisterNewPort(editor, port);
-                    if (retention_.HandlePlacementChange(port, previous)) replicas_.CheckAbandonment(port);
+                    if (retention_.HandlePlacementChange(port, previous)) replicas_.CheckAbandonment(port, previous);
                     replicas_.HandlePlacementChange(port, previous);
                   }),
       context_{fleet.network.world(), fleet, editor, vms, placements_, ledger_} {
@@ -24,13 +24,12 @@ void Oracle::ObserveStep(const SwitchNode& node) {
   }
 }
 
-// A tenant's first ports are acknowledged before any packet is sent.
+// A tenant's first ports are acknowledged before any packet is sent. That of slot 0 is never unbound.
 void Oracle::RegisterNewPort(Editor& editor, PortId id) const {
   for (size_t index = 0; index < kTenantCount * kSlotCount; ++index) {
     const size_t tenant = index / kSlotCount;
     const size_t slot = index % kSlotCount;
-    if (placements_.GetPlacement(editor.GetAttachment(tenant, slot).port).tenant ==
-            placements_.GetPlacement(id).tenant &&
+    if (placements_.GetPlacement(editor.GetAttachment(tenant, 0).port).tenant == placements_.GetPlacement(id).tenant &&
         placements_.OwnsAddress(id, editor.history().GetAddress(slot))) {
       editor.RegisterPort(id, {tenant, slot, editor.history().tenants[tenant].GetLatest().slots[slot].port.generation});
     }

@@ -23,6 +23,7 @@ class Oracle final : private PacketObserver {
   void Finish() const { liveness_.CheckRequiredPackets(); }
 
   size_t GetRequiredCount() const { return liveness_.GetRequiredCount(); }
+  size_t GetRestoredCount() const { return liveness_.restored_count(); }
   size_t GetForbiddenCount() const { return safety_.forbidden_count(); }
 
  private:

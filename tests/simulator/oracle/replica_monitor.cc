@@ -35,7 +35,7 @@ void ReplicaMonitor::HandlePlacementChange(PortId port, const PortPlacement& pre
   state = {.restore_started_at = context_.world.now(), .complete_replicas = state.complete_replicas};
 }
 
-void ReplicaMonitor::CheckAbandonment(PortId port) const {
+void ReplicaMonitor::CheckAbandonment(PortId port, const PortPlacement& previous) const {
   const Fleet& fleet = context_.fleet;
   const PortPlacement& placement = context_.placements.GetPlacement(port);
   const Interval restore{GetState(port).restore_started_at, context_.world.now()};
@@ -46,9 +46,12 @@ void ReplicaMonitor::CheckAbandonment(PortId port) const {
   const auto may_be_complete = [&](const SwitchNode& node) {
     return placement.holders[node.index()] && node.wiped_at() < restore.start;
   };
-  if (std::ranges::any_of(fleet.switches, may_be_complete)) return;
+  const auto holder_count = std::ranges::count_if(previous.listed_since, [&](Epoch since) {
+    return since != 0 && context_.placements.GetCommitTime(since) < restore.start;
+  });
+  if (std::ranges::count_if(fleet.switches, may_be_complete) >= (holder_count > 2 ? 2 : 1)) return;
   context_.world.ReportViolation("retention", restore.end,
-                                 fmt::format("port {} abandoned its only complete replica", ToNumber(port)));
+                                 fmt::format("port {} abandoned a replica that it needed", ToNumber(port)));
 }
 
 void ReplicaMonitor::Update() {

@@ -21,8 +21,8 @@ class ReplicaMonitor {
 
   void HandleWipe(const SwitchNode& node);
   void HandlePlacementChange(PortId port, const PortPlacement& previous);
-  // For a delisting that lost an entry. Reports a violation if the host cannot have read a complete replica.
-  void CheckAbandonment(PortId port) const;
+  // For a delisting that lost an entry. Reports a violation if the host cannot have read enough complete replicas.
+  void CheckAbandonment(PortId port, const PortPlacement& previous) const;
   // Call every 100 ms.
   void Update();
 

@@ -3,8 +3,8 @@
 namespace epochwall::simulator {
 namespace {
 
-// From a holder's outage to the delisting that it causes: a controller may pause with the request.
-constexpr Duration kMaxDelistingDelay = 10s;
+// A paused process may get a message this late.
+constexpr Duration kMaxMessageDelay = 10s;
 
 bool HasListedTable(const End& end) {
   for (size_t host = 0; host < kSwitchCount; ++host) {
@@ -62,7 +62,7 @@ void RetentionTracker::HandleWipe(const SwitchNode& node) {
 
 bool RetentionTracker::HandlePlacementChange(PortId port, const PortPlacement& previous) {
   const Fleet& fleet = context_.fleet;
-  const Interval recent{context_.world.now() - kMaxDelistingDelay, context_.world.now()};
+  const Interval recent{context_.world.now() - kMaxMessageDelay, context_.world.now()};
   SwitchSet responsive;
   for (const SwitchNode& node : fleet.switches) {
     responsive[node.index()] = fleet.IsConnected(recent, node) &&
@@ -113,7 +113,7 @@ void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_
   // A holder's answer may outlive its copy.
   const bool is_restored = (is_new_in_partition || !tracked->is_confirmed) &&
                            copy->is_opener == end.last_recorded_as_opener &&
-                           end.confirmed_copy_until >= now - Network::kMaxDuplicateDelay;
+                           end.confirmed_copy_until >= now - kMaxMessageDelay;
   if (is_new_in_partition) tracked = TrackedCopy{.created_at = tracked ? tracked->created_at : now, .active_at = now};
   static_cast<Copy&>(*tracked) = *copy;
   tracked->step_number = context_.fleet.switches[host].step_number();
@@ -130,7 +130,9 @@ void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_
   if (is_new_id && !is_tcp && end.is_retained) {
     context_.ledger.ReportViolation("retention", connection, side, "a datagram replaced a retained entry");
   }
-  const bool is_created = (is_new_id && !is_tcp) || end.past_openers == 0;
+  const bool is_created =
+      (is_new_id && !is_tcp) || end.past_openers == 0 ||
+      (copy->binding != 0 && end.listed_copies[host] && copy->is_opener != end.last_recorded_as_opener);
   if (is_created && context_.fleet.switches[host].GetRelayContactTime() < now - kDeadline) {
     context_.ledger.ReportViolation("P1", connection, side, "a host that was cut off created an entry");
   }
@@ -174,7 +176,7 @@ void RetentionTracker::CheckDeletion(const Connection& connection, Side side, si
     is_allowed = context_.world.now() - copy.active_at >= kSlowestClockRate * GetMinTimeout(connection, copy);
   } else {
     // The deletion of an earlier entry may still be on its way.
-    is_allowed = !end.is_retained || end.ended_at >= copy.created_at - Network::kMaxDuplicateDelay;
+    is_allowed = !end.is_retained || end.ended_at >= copy.created_at - kMaxMessageDelay;
   }
   if (is_allowed) return;
   context_.ledger.ReportViolation("retention", connection, side, fmt::format("switch-{} deleted its copy", host));

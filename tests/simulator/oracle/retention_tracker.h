@@ -6,9 +6,9 @@
 //   retention  A table deletes an entry only after its idle timeout or for a handshake in the opposite direction. A
 //              listed replica deletes a copy only after its table did. A delisting removes the last copy only from a
 //              holder that had an outage. No entry is created while the end retains another.
-//   recording  A delivered SYN-ACK or first datagram has left entries at both ends, and a reply has confirmed the
-//   opener's. invariant  Every listed copy has the orientation that its end last recorded, and that is what the end's
-//   VM did. P1         A host that is cut off from the relays creates no entry.
+//   recording  A delivered SYN-ACK or first datagram has left an entry, and a reply has confirmed the opener's.
+//   invariant  Every listed copy has the orientation that its end last recorded, and that is what the end's VM did.
+//   P1         A host that is cut off from the relays creates no entry.
 #pragma once
 
 #include "copy_scanner.h"

@@ -2,7 +2,14 @@
 
 namespace epochwall::simulator {
 
+namespace {
+
 using enum PacketKind;
+
+// A blocked note's 180 s, and the outages of a run, which do not count.
+constexpr Duration kMaxNoteLifetime = 240s;
+
+}  // namespace
 
 SafetyChecker::SenderState SafetyChecker::GetSenderState(const SentPacket& sent, const Connection& connection) {
   const End& end = connection.ends[sent.side];
@@ -19,13 +26,10 @@ void SafetyChecker::ObserveSend(const SentPacket& sent, const Connection& connec
 
 void SafetyChecker::ObserveInputFromVm(size_t packet) {
   const SentPacket& sent = context_.vms.record().sent[packet];
-  if (sent.segment.kind == kSyn) syn_senders_.emplace(sent.flow, sent.port);
+  if (sent.segment.kind == kSyn) syn_times_[{sent.flow, sent.port}] = context_.world.now();
   if (sent.segment.kind <= kSyn) return;
-  const auto& connections = context_.ledger.connections();
-  for (auto item = connections.lower_bound({sent.flow}); item != connections.end() && item->first.flow == sent.flow;
-       ++item) {
-    if (item->first.ports[sent.side] == sent.port)
-      sender_states_[{packet, &item->second}] = GetSenderState(sent, item->second);
+  for (const Connection* const connection : context_.ledger.ListConnections(sent.flow, sent.side, sent.port)) {
+    sender_states_[{packet, connection}] = GetSenderState(sent, *connection);
   }
 }
 
@@ -47,7 +51,7 @@ void SafetyChecker::CheckDelivery(size_t packet, const Connection& connection, c
   if ((openers & context_.ledger.GetPossiblyAllowed(connection, now)) == 0) report("P3", "was delivered though denied");
   if (sent.segment.kind != kSyn) {
     if (sent.host == node.index()) CheckLocalDelivery(sent, connection);
-  } else if (node.GetRelayContactTime() < now - kDeadline ||
+  } else if (node.GetRelayContactTime() < node.delivered_step().time - kDeadline ||
              context_.fleet.switches[sent.host].GetRelayContactTime() < sent.time - kDeadline) {
     report("P1", "opened a connection though a host was cut off");
   }
@@ -63,8 +67,10 @@ Openers SafetyChecker::GetTcpOpeners(const SentPacket& sent, const Connection& c
     // A SYN admits a challenge ACK and the RST that answers it, which no switch can tell from other empty segments.
     const bool is_ack = segment.kind == kAck || segment.kind == kChallengeAck;
     const Side opener = is_ack ? receiver : sent.side;
-    if (segment.kind >= kAck && syn_senders_.contains({sent.flow, connection.ports[opener]}))
+    const auto syn = syn_times_.find({sent.flow, connection.ports[opener]});
+    if (segment.kind >= kAck && syn != syn_times_.end() && sent.time < syn->second + kMaxNoteLifetime) {
       openers |= GetOpener(opener);
+    }
   }
   if (segment.is_established && context_.vms.AreBothInConnection(sent, connection.ports[receiver])) return openers;
   // One VM is not in the segment's connection. A later handshake may have replaced the sender's entry, and

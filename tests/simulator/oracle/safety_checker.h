@@ -1,9 +1,9 @@
 // Judges each delivery.
 //
-//   P1      A SYN is delivered only if both switches have heard from a relay within 2 s.
-//   P3      The packet's true orientation is allowed by a policy that was not superseded, by acknowledgement, 2 s
-//   earlier. P4      A VM inherits no TCP connection from its address's previous owner. same-host  Within one switch no
-//   packet but a SYN is delivered before two others have the receiver's confirmed entry.
+//   P1         A SYN is delivered only if both switches have heard from a relay within 2 s.
+//   P3         The packet's true orientation is allowed by a policy that was not superseded 2 s earlier.
+//   P4         A VM inherits no TCP connection from its address's previous owner.
+//   same-host  Within one switch only a SYN is delivered before two others have the receiver's confirmed entry.
 #pragma once
 
 #include "ledger.h"
@@ -38,7 +38,7 @@ class SafetyChecker {
 
   const OracleContext& context_;
   absl::flat_hash_map<std::pair<size_t, const Connection*>, SenderState> sender_states_;  // By packet.
-  std::set<std::pair<size_t, PortId>> syn_senders_;                                       // By flow.
+  std::map<std::pair<size_t, PortId>, RealTime> syn_times_;  // The last, by flow and sender.
   size_t forbidden_count_ = 0;
 };
 

@@ -11,10 +11,6 @@ constexpr std::array<uint16_t, 2> kFin = {Entry::kLocalFin, Entry::kRemoteFin};
 constexpr std::array<uint16_t, 2> kFinAcked = {Entry::kLocalFinAcked, Entry::kRemoteFinAcked};
 constexpr std::array<uint16_t, 2> kReset = {Entry::kLocalReset, Entry::kRemoteReset};
 
-bool IsNextSequence(const Entry& entry, size_t sender, uint32_t sequence) {
-  return static_cast<uint16_t>(entry.sequence_or_id >> 16 * sender) == static_cast<uint16_t>(sequence);
-}
-
 }  // namespace
 
 bool IsClosed(const Entry& entry) { return entry.HasAny(Entry::kResetInSequence) || entry.HasAll(kBothFinsAcked); }
@@ -49,20 +45,21 @@ void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& seg
   const auto own = static_cast<size_t>(sender);
   const size_t other = 1 - own;
   if ((segment.tcp_flags & packet::kTcpRst) != 0) {
-    entry.flags |= kReset[own] | (IsNextSequence(entry, own, segment.tcp_sequence) ? Entry::kResetInSequence : 0);
+    // A restored entry has no numbers.
+    const bool is_in_sequence = entry.sequence_or_id != 0 && IsNextSequence(entry, sender, segment.tcp_sequence);
+    entry.flags |= kReset[own] | (is_in_sequence ? Entry::kResetInSequence : 0);
     return;
   }
   if ((segment.tcp_flags & packet::kTcpSyn) != 0) return;
   // Only its own sender can show that a RST was stray: the other VM's segment may have crossed it.
-  if (entry.HasAny(kReset[own])) entry.flags &= ~(entry.HasAny(kReset[other]) ? kReset[own] : kResetFlags);
+  if (entry.HasAny(kReset[own])) entry.flags &= ~(kReset[own] | Entry::kResetInSequence);
   const bool is_fin = (segment.tcp_flags & packet::kTcpFin) != 0;
   entry.flags |= Entry::kEstablished | (is_fin ? kFin[own] : 0);
   // After a FIN the number stays at that FIN's end, which its acknowledgement must match.
-  if (is_fin || !entry.HasAny(kFin[own])) {
-    SetNextSequence(entry, sender, segment.tcp_sequence + segment.GetPayloadSize() + (is_fin ? 1 : 0));
-  }
+  if (is_fin) SetNextSequence(entry, sender, segment.tcp_sequence + segment.GetPayloadSize() + 1);
+  if (!entry.HasAny(kFin[own])) AdvanceSequences(entry, sender, segment);
   if (entry.HasAny(kFin[other]) && (segment.tcp_flags & packet::kTcpAck) != 0 &&
-      IsNextSequence(entry, other, segment.tcp_acknowledgement)) {
+      IsNextSequence(entry, static_cast<Sender>(other), segment.tcp_acknowledgement)) {
     entry.flags |= kFinAcked[other];
   }
 }

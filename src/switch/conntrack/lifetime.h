@@ -48,6 +48,20 @@ inline void SetNextSequence(Entry& entry, Sender sender, uint16_t sequence) {
   entry.sequence_or_id = (entry.sequence_or_id & ~(0xffffU << shift)) | uint32_t{sequence} << shift;
 }
 
+inline bool IsNextSequence(const Entry& entry, Sender sender, uint16_t sequence) {
+  return static_cast<uint16_t>(entry.sequence_or_id >> 16 * static_cast<int>(sender)) == sequence;
+}
+
+// A received segment may be a late duplicate, so it counts only if it is the one that the local VM expects.
+inline void AdvanceSequences(Entry& entry, Sender sender, const packet::IpPacket& segment) {
+  const bool is_local = sender == Sender::kLocal;
+  if (is_local || IsNextSequence(entry, sender, segment.tcp_sequence)) {
+    SetNextSequence(entry, sender, segment.tcp_sequence + segment.GetPayloadSize());
+  }
+  if (is_local && !entry.HasAny(Entry::kRemoteFin))
+    SetNextSequence(entry, Sender::kRemote, segment.tcp_acknowledgement);
+}
+
 // Returns true if IsClosed has changed.
 inline bool TrackPacket(Entry& entry, Sender sender, const packet::IpPacket& packet) {
   if (!entry.IsTcp()) {
@@ -57,7 +71,7 @@ inline bool TrackPacket(Entry& entry, Sender sender, const packet::IpPacket& pac
   if (packet.fragment == packet::FragmentKind::kLater) return false;
   if ((entry.flags & (Entry::kEstablished | kCloseFlags)) == Entry::kEstablished &&
       (packet.tcp_flags & (packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst)) == 0) [[likely]] {
-    SetNextSequence(entry, sender, packet.tcp_sequence + packet.GetPayloadSize());
+    AdvanceSequences(entry, sender, packet);
     return false;
   }
   const bool was_closed = IsClosed(entry);

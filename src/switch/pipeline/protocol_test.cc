@@ -110,6 +110,18 @@ TEST_P(TcpTest, AckThatCrossesAResetDoesNotReviveTheEntries) {
   EXPECT_EQ(CountEntries(), 0);
 }
 
+TEST_P(TcpTest, LateSegmentDoesNotPutLateResetInSequence) {
+  std::vector<TunnelSend> history;
+  Handshake();
+  fleet.filter = [&](const TunnelSend& send) { return !history.emplace_back(send).bytes.empty(); };
+  ASSERT_TRUE(SendToServer(kTcpAck, 101, 501) && SendToServer(kTcpRst, 101, 0));
+  CutTunnels({});
+  ASSERT_TRUE(SendToServer(kTcpSyn, 200, 0) && SendToClient(kTcpSynAck, 600, 201) && SendToServer(kTcpAck, 201, 601));
+  for (const TunnelSend& send : history) fleet.SendTunnel(send.destination, send.bytes);
+  fleet.Run(45s);
+  EXPECT_EQ(CountEntries(), 2);
+}
+
 TEST_P(TcpTest, SynAckMustAcknowledgeTheSynOrItsData) {
   const Bytes syn = client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpSyn, 100}, Bytes(10));
   ASSERT_TRUE(Passes(client, server, syn));

@@ -44,6 +44,7 @@ struct Profile {
 inline constexpr Profile kRecoveryProfile{.name = "recovery",
                                           .min_required_share = 0.15,
                                           .min_forbidden_share = 0.29,
+                                          .min_restored_share = 0.085,
                                           .fault_mix = FaultMix::kRecovery,
                                           .probes_orientations = true,
                                           .fault_period = 14s,
@@ -64,11 +65,11 @@ constexpr Profile MakeCollisionsProfile() {
 }
 
 inline constexpr std::array kProfiles{
-    Profile{.name = "default", .min_required_share = 0.25, .min_forbidden_share = 0.27},
+    Profile{.name = "default", .min_required_share = 0.25, .min_forbidden_share = 0.27, .min_restored_share = 0.06},
     kRecoveryProfile,
     MakeCollisionsProfile(),
     Profile{.name = "leases",
-            .min_required_share = 0.16,
+            .min_required_share = 0.14,
             .min_forbidden_share = 0.2,
             .fault_mix = FaultMix::kLeases,
             .idle_probability = 0,

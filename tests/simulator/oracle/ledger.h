@@ -48,8 +48,9 @@ struct End {
 
   bool is_retained = false;
   RealTime retained_since{};
-  RealTime ended_at = RealTime::min();  // When an entry last expired, was replaced or lost copies.
-  RealTime changed_at{};                // When a table's copy last changed.
+  RealTime ended_at = RealTime::min();    // When an entry last expired, was replaced or lost copies.
+  RealTime deleted_at = RealTime::min();  // By any table, also one of a previous binding.
+  RealTime changed_at{};                  // When a table's copy last changed.
   // Other protocols: the side whose VM's datagram created the entry's ID.
   Openers datagram_opener = 0;
   uint32_t id = 0;

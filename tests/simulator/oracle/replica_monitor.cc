@@ -43,8 +43,9 @@ void ReplicaMonitor::CheckAbandonment(PortId port, const PortPlacement& previous
   if (!placement.host || restore.end < restore.start + kExchangeTime ||
       !fleet.CanCommit(restore, fleet.switches[*placement.host]))
     return;
+  // A holder that was wiped later may have been read first.
   const auto may_be_complete = [&](const SwitchNode& node) {
-    return placement.holders[node.index()] && node.wiped_at() < restore.start;
+    return placement.holders[node.index()] && node.wiped_at() != restore.start;
   };
   const auto holder_count = std::ranges::count_if(previous.listed_since, [&](Epoch since) {
     return since != 0 && context_.placements.GetCommitTime(since) < restore.start;

@@ -103,6 +103,7 @@ void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_
     const Openers established = context_.vms.GetEstablishedOpeners(connection.flow, connection.ports);
     const bool is_replaced = (end.GetHandshakeOpeners() & opposite) != 0 && established != (kBothOpeners ^ opposite);
     if (was_listed && !is_replaced && !HasDeletedPort(connection)) CheckDeletion(connection, side, host);
+    if (was_table) end.deleted_at = now;
     tracked.reset();
     UpdateListedCopies(connection, side);
     // A table can restore and replace an entry within one step, which only its replicas show.
@@ -176,7 +177,7 @@ void RetentionTracker::CheckDeletion(const Connection& connection, Side side, si
     is_allowed = context_.world.now() - copy.active_at >= kSlowestClockRate * GetMinTimeout(connection, copy);
   } else {
     // The deletion of an earlier entry may still be on its way.
-    is_allowed = !end.is_retained || end.ended_at >= copy.created_at - kMaxMessageDelay;
+    is_allowed = !end.is_retained || std::max(end.ended_at, end.deleted_at) >= copy.created_at - kMaxMessageDelay;
   }
   if (is_allowed) return;
   context_.ledger.ReportViolation("retention", connection, side, fmt::format("switch-{} deleted its copy", host));

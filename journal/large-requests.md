@@ -67,6 +67,26 @@ Parts removed most of that. Their price is the large writer's own rate while oth
 to 1.5 a second, and pairs of 5,000-rule edits from 3.2 to 1.1. When no small edit has come for a second, a write carries 16 parts
 instead of 2. No other sizes were tried.
 
-**Open.** All loads at once, and the port filter, miss the target of 2x on this machine. One suspect is the catalog's mutex: with
-more runnable threads than cores, a pool thread can be preempted while it holds it. Another is that etcd is never idle during
+Later the other jobs paused for a few minutes. These runs have the final code and etcd on disk, and none had a takeover:
+
+| Load | Alone | Beside | Load | Alone | Beside |
+| --- | --- | --- | --- | --- | --- |
+| `admin_state_up` | 10.9 | 15.7 | rollback | 15.9 | 29.1 |
+| diff and addresses, all through a standby | 11.0 | 18.3 | project deletion | 24.1 | 26.9 |
+| all at once | 10.2 | 21.3 | diff | 19.8 | 31.5 |
+| 5,000 rules | 7.1 | 11.8 | dry runs | 12.9 | 14.1 |
+| 200,000 addresses | 18.1 | 13.5 | transactions, 127 a second | 20.2 | 19.5 |
+| sorted list | 15.0 | 16.3 | port filter, machine saturated again | 134 | 97 |
+
+Just before, at a load average of 30 to 40: `admin_state_up` 33 and 105; through a standby 1,319 and 151; the port filter on tmpfs
+7.9 and 18.9. `heavy-tenants.json` with `bulk_address_edits` and `bulk_rule_edits` measures enforcement at the switches: p99 4.1 ms
+alone and 11.3 ms beside them, and 508 and 816 ms in a run during such stalls.
+
+| Tried with all loads at once, etcd on tmpfs | Alone | Beside | Ratio |
+| --- | --- | --- | --- |
+| unchanged | 26.5 | 79.4 | 3.0 |
+| **failed:** pool threads yield the core every 32 accesses, so that they are seldom preempted with the mutex | 21.6 | 74.0 | 3.4 |
+| **failed:** one part in each write; the machine was quieter | 5.4 | 16.8 | 3.1 |
+
+**Open.** All loads at once, the port filter and enforcement beside bulk edits miss the target of 2x. No profile was taken. One suspect is that etcd is never idle during
 uploads. The commit of a large write also still visits each changed resource once, to fill in the epoch, and updates placements there.

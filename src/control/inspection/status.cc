@@ -23,10 +23,10 @@ class StatusReport {
       AddProblem(host_id, "lagging",
                  fmt::format("refuses new connections, at epoch {} of {}", answer.applied_epoch(), epoch_));
     }
-    if (status.is_restoring()) AddProblem(host_id, "restoring", "is restoring its connections from backups");
+    if (status.is_restoring()) AddProblem(host_id, "restoring", "is restoring its connections from their holders");
     if (status.missing_backup_count() != 0) {
       AddProblem(host_id, "missing_backups",
-                 fmt::format("has backup streams that are down or behind: {}", status.missing_backup_count()));
+                 fmt::format("has replicas that are not listed or not filled: {}", status.missing_backup_count()));
     }
     if (status.connection_count() > status.max_connections() / 10 * 9) {
       AddProblem(host_id, "table_nearly_full",

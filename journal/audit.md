@@ -2,8 +2,106 @@
 
 The simulator and the benchmark were written beside the implementation, so they can share its misunderstandings.
 `tests/audit` was written from the README, `docs/` and the list of promises alone, in another language.
-`tests/audit/README.md` has the commands. This file also records the reading of the code against what it relies on, and the
-review of changes to other tests.
+`tests/audit/README.md` has the commands.
+This file also records the reading of the code against what it relies on, and the review of changes to other tests.
+The first section is the audit of the replicated connection state. The rest, from [Design](#design) on, is that of 0.1.0.
+
+## Replicated connection state
+
+### What changed in the audit
+
+The claims are those in [the table below](#promises-and-results), less the two on matching copies and on fleets of 100 hosts, and these:
+
+| Claim | Check |
+| --- | --- |
+| the opener sent the SYN that was answered | unanswered SYNs from either side at a live connection's sequence number, each judged as an open of its own |
+| no single failure, at any instant, ends a connection; a same-host one is on two holders first | every pair opens four connections within 60 ms, and two thirds of the fault rounds are aimed there |
+| a denied flow stays blocked while a VM sends; timeouts are minimums | one denial lasts nearly the whole run; flows idle for 170 s (UDP) and 200 s (TCP) |
+| a port may leave a dead or cut-off host | only the bound hosts' faults excuse loss |
+| a cut-off end follows edits and moves that only its peer knows | the excuse for an edit during a cut-off is gone |
+| the table of waits; any three switches may be wiped | the holders are polled from `GET /v1/hosts`, and only their faults count |
+| a holder is replaced before it is delisted | `holders_abandoned`: a host lists fewer than two |
+
+The excuses for exact matches, delayed restores, and TCP without a copy are gone. An edit that changes no verdict no longer exempts the packets
+around it. Two excuses for a delivery remain: UDP when neither end may retain an entry (limits 1 and 4), and a late segment after a reversed
+handshake (limit 6). No packet needed the second. Limits 2, 3 and 5 excuse nothing. The checker cannot see copies, so it takes old and
+corrupt files for wipes, and an entry under 200 ms old for unreplicated.
+
+Still not checked, besides the list below: a UDP tuple reused in reverse, simultaneous opens, connection deletion, and delisting by the operator
+or after 10 minutes.
+
+### Runs
+
+All had 6 hosts on one 32-core machine at load averages of 35 to 100. The last three columns before the result are shares of the packets that bound VMs sent.
+
+| Code | Seed, seconds | Workload | Had to arrive | Had to be dropped | Excused | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `5455f06` | 501, 230 | clock steps | 47% | 37% | 3.4% | passed |
+| | 502, 90 | | 51% | 29% | 4.6% | passed |
+| | 503, 90 | upgrade | 56% | 31% | 1.5% | **1,037 denied packets passed** (3) |
+| | 504, 120 | 2M entries | 42% | 31% | 9.6% | **1 packet lost** (4); holders abandoned (1) |
+| | 504, 120 | the same, to get the scheduling log | 42% | 31% | 10.0% | **no edit for 1.53 s** (4) |
+| | 505, 150 | | 45% | 36% | 5.7% | **no edit for 1.56 s** (4) |
+| | 506, 150 | | 49% | 33% | 4.5% | passed |
+| | 507, 150 | | 45% | 35% | 6.9% | **no edit for 1.55 s** (4) |
+| `522fd40` | 503, 90 | upgrade, changed as in (3) | 54% | 32% | 1.6% | passed |
+| | 508, 90 | flood | 53% | 29% | 4.7% | passed |
+| | 511, 135 | scripted: restarts and wipes while cut off | 43% | 32% | 8.4% | passed |
+| | 512, 135 | scripted: the same without a control-plane quorum | 47% | 28% | 2.2% | passed |
+| | 513, 135 | scripted: wipes with silent holders | 35% | 33% | 11.1% | holders abandoned (1) |
+| | 514, 135 | the same, with 3M entries | 38% | 33% | 3.6% | **20 packets lost** (2, 4); holders abandoned (1) |
+| | 520, 70 | 5 hosts; a deployment on 8 network namespaces | 60% | 32% | 1.1% | passed |
+| `0485dbc` | 531, 230 | clock steps | 47% | 37% | 4.3% | passed |
+| | 532, 150 | | 53% | 36% | 2.2% | passed |
+| | 533, 150 | | 44% | 36% | 7.0% | passed |
+| **`248d7a3`** | 504, 120 | 2M entries | 43% | 31% | 9.5% | passed |
+| | 513, 135 | as above | 35% | 33% | 11.5% | passed |
+| | 514, 135 | as above | 39% | 32% | 3.9% | **3 packets lost** (2) |
+| | 541, 205 | clock steps | 46% | 39% | 3.2% | passed |
+| | 542, 120 | upgrade | 51% | 36% | 2.6% | passed |
+
+`holders_abandoned` was added after seed 520; the earlier records were searched for it afterwards.
+
+Of the 10.9M packets before `248d7a3`, 46.5% had to arrive and 33.6% had to be dropped. Another 9.4% were sent during a change of their verdict or binding, and 10.6% were exempt by a
+fault or limit. **5.25% needed an excuse:** 4.55% were lost while an end's switch or every lease was out, 0.04% in a documented wait, and 0.59% after every copy may have been lost.
+7,836 denied datagrams (0.07%) passed after such a loss, nearly all in the runs that wiped every switch. Of the judged packets, 2,082 followed the loss of a table within 10 ms of their open,
+6,372 a move from a host that was still down or cut off, and 2,616 a UDP denial of 180 s; 15,729 were stray SYNs.
+
+1. **A host delists all of its holders** when none answers and one packet waits. That discards the complete replicas of every older connection. On the in-memory fleet, cutting one host's
+   tunnels for 0.7 s during a same-host open and then wiping it loses a 10 s old TCP connection, and lets a denied UDP flow pass. On real processes a list became empty just after a partition (504)
+   and from overload alone (514); in 513 one holder remained. `248d7a3` fixes it. It still lets a list shrink to one if no replacement answers, which this check would report.
+2. **A reversal waits for a neighbour's table.** A silent holder is delisted only when its replacement has every port of the host. With over a million entries of another tenant that took 1.6 s or more, where
+   0.3 s is documented, and 12 SYN-ACKs were lost. `248d7a3` delists at once while two holders are filled. **With only one filled the wait remains,** and lost three.
+3. **0.1.0 reverses a connection** after a stray SYN and a migration, and the upgrade keeps the result. Two of the three connections passed denied packets before the switches were upgraded, and the third
+   had had its SYN and two moves by then. The upgrade workload now sends no stray SYNs on migrating pairs.
+4. **Overload.** The three gaps in edits began within 10 ms of each other in three separate clusters. Eight losses in 514 were sent while their switch waited for a core for 1.16 of 1.38 s, just before a
+   deny. The loss in 504 was also overtaken by a deny, during a 0.7 s stall of one switch. That run had no scheduling log, and the stall did not recur, so its cause is unknown.
+
+### Review of the simulator's oracle
+
+It has no sequence windows or clocks of the implementation, and takes orientations from what the VMs did. It reads the tables to learn which copies exist, and at first that waived too much:
+
+| Finding | State at the last reading |
+| --- | --- |
+| every floor was 0 | set: 14 to 25% of the packets must arrive, and `default` and `recovery` have a floor after restores |
+| nothing required an open to leave an entry, or a reply to confirm one | checked |
+| any delisting of a holder with a recent outage was accepted | partly checked; not the 1.8 s, nor a host with its table that empties its list, so it missed fault 1 |
+| a wait for a silent holder is waived even if no delisting follows | open |
+| a SYN admitted challenge ACKs for ever; reversals had no admission gate; notes lasted 30 s | corrected |
+| a restored entry needs no two holders; 4.5 s to regain holders; no timeout above 3 hours | still taken from the implementation, or unchecked |
+
+Its [later corrections](simulator.md#corrections-of-the-oracle) are within the specification, by reading, except two. A late RST that matches in only the low 16 bits may end a
+live connection, which is a probability of breaking P2. And packets to a virtual IP may be late, and need not extend a timeout.
+
+### Review of the replaced fault tests
+
+No end-to-end fault test was weakened: the changes move helpers, and replace one test of the state file with one of the segment. Of the unit tests, 98 names went with the old design. I read 25 of them, and sorted
+the others by name and against the new recovery and migration tests; most concern positions, births, guesses and old files, which no longer exist. These scenarios still applied and had no deterministic test, and
+are now in `tests/audit/scenarios`: the spread of holders over machines, the filling of a replacement, a restart of the holders, growth across restarts, a deny during a wipe, a port that leaves and returns unseen, an open at a lagging
+previous host, redirects, a lagging new host, a cut-off end with a restart or a missing entry, and floods of stray SYNs. All pass.
+
+Four behaviours are weaker than in 0.1.0. A SYN-ACK is lost if a wipe or migration follows its SYN, until the SYN is repeated. A dead holder is replaced after 5 minutes, not 4 s. An end that lost its entry does not rebuild it
+from the other. These three are the design. The fourth is that the test of a per-port rate limit on segments without an entry went, along with that limit's drop reason.
 
 ## Design
 

@@ -90,6 +90,10 @@ void HostService::LoadPlan(proto::HostPlan plan) {
     throw std::invalid_argument("the plan's tick_us, series_interval_us or probe_interval_us is too small");
   }
   run_ = std::make_unique<Run>(std::move(plan), static_cast<PacketSink&>(*this));
+  if (run_->plan.floor_probe_count() > 0) {
+    const Endpoint address = Endpoint::ParseField("host.control_address", daemon_.config().host().control_address());
+    run_->floor_receiver.emplace(daemon_.loop(), address, run_->plan, run_->origin);
+  }
   HandleTimer();
 }
 
@@ -123,6 +127,10 @@ proto::HostReceipts HostService::StopRun() {
   const workload::CounterMap machine_counters =
       workload::SubtractCounters(workload::ReadMachineCounters(), run_->initial_machine_counters);
   receipts.mutable_machine_counters()->insert(machine_counters.begin(), machine_counters.end());
+  if (run_->floor_receiver) {
+    const auto& times = run_->floor_receiver->arrival_times();
+    receipts.mutable_floor_arrival_us_by_probe()->insert(times.begin(), times.end());
+  }
   return receipts;
 }
 

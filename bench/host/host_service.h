@@ -4,7 +4,9 @@
 
 #include <list>
 #include <memory>
+#include <optional>
 
+#include "bench/host/floor_receiver.h"
 #include "bench/host/traffic_scheduler.h"
 #include "bench/host/vm_link_socket.h"
 #include "bench/workload/machine_counters.h"
@@ -30,6 +32,7 @@ class HostService : private PacketSink {
     bool is_stopped = false;
     workload::CounterMap initial_counters;
     workload::CounterMap initial_machine_counters;
+    std::optional<FloorReceiver> floor_receiver;
   };
 
   void Send(uint64_t port_number, const VmPacket& packet) override;

@@ -44,12 +44,14 @@ struct Totals {
   std::map<uint32_t, uint32_t> last_lost_stream_by_fault;
   std::map<uint32_t, uint64_t> loss_count_by_bundle;
   std::map<uint32_t, proto::TimeWindow> loss_window_by_bundle;
+  std::map<uint32_t, proto::HostFindings::OptionalLoss> optional_loss_by_bundle;
   uint64_t must_deliver_count = 0;
   uint64_t must_drop_count = 0;
   uint64_t must_refuse_count = 0;
   uint64_t deniable_loss_count = 0;  // Not delivered while a deny was possible.
   uint64_t excused_loss_count = 0;
   uint64_t host_overflow_loss_count = 0;
+  uint64_t underlay_loss_count = 0;
 };
 
 std::vector<bool> ExpandReceipt(const proto::StreamReceipt& receipt, size_t sent_count) {
@@ -75,6 +77,10 @@ class BundleJudge {
   void Run() {
     for (const bool is_server : {false, true}) JudgeDeliveries(is_server);
     for (const proto::StreamReceipt& receipt : expectation_.receipts()) JudgeSends(receipt);
+    if (expectation_.receipts().empty()) {
+      for (const BundleEnd& end : bundle_.ends)
+        CountOptionalLoss(end.sent.size() + end.unsequenced_sent_count, /*is_deniable=*/false);
+    }
     for (size_t index = 1; index < phases_.size(); ++index) AddObservation(phases_[index]);
   }
 
@@ -124,7 +130,12 @@ class BundleJudge {
 
   void JudgeSends(const proto::StreamReceipt& receipt) {
     const bool is_from_server = receipt.stream() % 2;
-    const PacketLog& sent = bundle_.ends[is_from_server].sent;
+    const BundleEnd& sender = bundle_.ends[is_from_server];
+    // A switch may drop a stray packet as belonging to no connection.
+    CountOptionalLoss(
+        sender.unsequenced_sent_count - std::min(sender.unsequenced_sent_count, receipt.unsequenced_count()),
+        /*is_deniable=*/true);
+    const PacketLog& sent = sender.sent;
     const std::vector<bool> is_received = ExpandReceipt(receipt, sent.size());
     for (size_t sequence = 0; sequence < sent.size(); ++sequence) {
       const RunTime time = sent[sequence].time;
@@ -133,10 +144,18 @@ class BundleJudge {
       totals_.must_refuse_count += !is_from_server && IsRefused(time);
       const bool is_changing = time < phase.certain_begin || time >= phase.end - kInFlightTime;
       totals_.deniable_loss_count += !is_received[sequence] && (!phase.is_allowed || is_changing);
-      if (time >= phase.end - kInFlightTime) continue;
-      // A loss during a later fault says nothing about how long an allow took.
-      const bool is_fault_loss = phase.is_allowed && !is_received[sequence] && FindExcuse(time);
-      if (is_received[sequence] != phase.is_allowed && !is_fault_loss) {
+      const bool is_judged = time < phase.end - kInFlightTime;
+      const bool is_allow_in_force =
+          phase.is_allowed && is_judged && (time >= phase.certain_begin || time > phase.first_delivered_send);
+      if (!is_received[sequence] && (!phase.is_allowed || is_changing || FindExcuse(time))) {
+        CountOptionalLoss(1, /*is_deniable=*/!is_allow_in_force && !FindExcuse(time));
+      }
+      if (!is_judged) continue;
+      // A loss during a later fault, or in the underlay, says nothing about how long an allow took.
+      const bool is_explained_loss =
+          phase.is_allowed && !is_received[sequence] &&
+          (FindExcuse(time) || (is_allow_in_force && expectation_.is_underlay_loss_proved()));
+      if (is_received[sequence] != phase.is_allowed && !is_explained_loss) {
         phase.last_old_verdict_send = std::max(phase.last_old_verdict_send, time);
       }
       if (time < phase.certain_begin) continue;
@@ -147,6 +166,16 @@ class BundleJudge {
       } else {
         JudgeLoss(is_from_server, time, phase);
       }
+    }
+  }
+
+  void CountOptionalLoss(uint64_t count, bool is_deniable) {
+    if (count == 0 || (bundle_.ends[0].is_local && bundle_.ends[1].is_local)) return;
+    proto::HostFindings::OptionalLoss& loss = totals_.optional_loss_by_bundle[bundle_.id];
+    if (is_deniable) {
+      loss.set_deniable_count(loss.deniable_count() + count);
+    } else {
+      loss.set_other_count(loss.other_count() + count);
     }
   }
 
@@ -166,6 +195,10 @@ class BundleJudge {
     window = workload::MakeWindow(std::min(window.begin_us(), time), std::max(window.end_us(), time));
     if (expectation_.is_receiver_overflowed()) {
       ++totals_.host_overflow_loss_count;
+      return;
+    }
+    if (expectation_.is_underlay_loss_proved()) {
+      ++totals_.underlay_loss_count;
       return;
     }
     const bool was_enforced = &phase == &phases_.front() || phase.first_delivered_send < time;
@@ -207,9 +240,11 @@ proto::HostReceipts ListReceipts(const GuestStack& stack) {
   for (const BundleState& bundle : stack.bundles()) {
     for (const bool is_server : {false, true}) {
       const PacketLog& log = bundle.ends[is_server].received;
-      if (log.empty()) continue;
+      const uint64_t unsequenced_count = bundle.ends[is_server].unsequenced_received_count;
+      if (log.empty() && unsequenced_count == 0) continue;
       proto::StreamReceipt& receipt = *receipts.add_streams();
       receipt.set_stream(workload::GetStreamId(bundle.id, !is_server));
+      receipt.set_unsequenced_count(unsequenced_count);
       for (size_t sequence = 0; sequence <= log.size(); ++sequence) {
         const bool is_received = sequence < log.size() && log[sequence].time != LoggedPacket::kMissing;
         if (is_received == (receipt.range_bounds_size() % 2 == 0)) receipt.add_range_bounds(sequence);
@@ -238,12 +273,15 @@ proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpec
                                                   totals.loss_count_by_bundle.end());
   findings.mutable_loss_window_by_bundle()->insert(totals.loss_window_by_bundle.begin(),
                                                    totals.loss_window_by_bundle.end());
+  findings.mutable_optional_loss_by_bundle()->insert(totals.optional_loss_by_bundle.begin(),
+                                                     totals.optional_loss_by_bundle.end());
   findings.mutable_counters()->insert({{"must_deliver", totals.must_deliver_count},
                                        {"must_drop", totals.must_drop_count},
                                        {"must_refuse", totals.must_refuse_count},
                                        {"lost_while_deniable", totals.deniable_loss_count},
                                        {"lost_in_fault_windows", totals.excused_loss_count},
                                        {"lost_at_overflowed_hosts", totals.host_overflow_loss_count},
+                                       {"lost_in_underlay", totals.underlay_loss_count},
                                        {"duplicated", stack.duplicate_count()}});
   return findings;
 }

@@ -87,7 +87,8 @@ void RunBench(const proto::Workload& workload, const BenchOptions& options) {
 void InjectFaults(const BenchOptions& options) {
   const proto::Workload workload = workload::ReadWorkload(options.workload_file);
   if (NeedsPacketFilter(workload)) {
-    throw CommandError(ExitCode::kUsage, "across machines, CUT_OFF and ISOLATE faults need \"external\": true");
+    throw CommandError(ExitCode::kUsage,
+                       "across machines, CUT_OFF, ISOLATE and LOSE_PACKETS faults need \"external\": true");
   }
   const Instant origin = GetFutureStartTime(options);
   const auto directory = cluster::ClusterDirectory::Open(options.state_directory);

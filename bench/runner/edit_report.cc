@@ -218,6 +218,23 @@ json::array DescribeGroupEvents(const RunRecord& record, const std::map<uint32_t
   return events;
 }
 
+void CheckEditTimes(const RunRecord& record, const std::map<uint32_t, Enforcement>& enforcements,
+                    std::vector<std::string>& failures) {
+  const double limit = record.scenario.workload->max_edit_ms();
+  std::vector<std::pair<RunTime, RunTime>> slow_edits;  // Their latencies and submission times.
+  for (uint32_t index = 0; index < record.outcomes.size(); ++index) {
+    const Edit& edit = record.scenario.edits[index];
+    if (record.outcomes[index].state != State::kAcknowledged || IsHostileEdit(record.scenario, edit)) continue;
+    const RunTime latency = std::max(record.outcomes[index].response_time - edit.time,
+                                     enforcements.contains(index) ? enforcements.at(index).latency : 0);
+    if (ConvertToMilliseconds(latency) > limit) slow_edits.emplace_back(latency, edit.time);
+  }
+  if (slow_edits.empty()) return;
+  const auto [latency, time] = std::ranges::max(slow_edits);
+  failures.push_back(fmt::format("{} edits took longer than max_edit_ms, which is {}; the one at {:.3f} s took {} ms",
+                                 slow_edits.size(), limit, ConvertToSeconds(time), ConvertToMilliseconds(latency)));
+}
+
 }  // namespace
 
 void AddEditSections(const RunRecord& record, json::object& report, std::vector<std::string>& failures) {
@@ -225,6 +242,7 @@ void AddEditSections(const RunRecord& record, json::object& report, std::vector<
   report["edits"] = DescribeEdits(record, failures);
   report["group_events"] = DescribeGroupEvents(record, enforcements);
   report["enforcement"] = DescribeEnforcement(record, enforcements);
+  if (record.scenario.workload->has_max_edit_ms()) CheckEditTimes(record, enforcements, failures);
 }
 
 }  // namespace epochwall::bench

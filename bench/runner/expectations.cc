@@ -43,6 +43,7 @@ void ExpectationBuilder::AddSwitchWindows() {
   for (uint32_t host = 0; host < windows_.size(); ++host) windows_by_switch[GetSwitchName(host)] = &windows_[host];
   for (uint32_t index = 0; index < record_.faults.size(); ++index) {
     const Fault& fault = record_.faults[index];
+    if (!fault.ExcusesLoss()) continue;
     const bool includes_relay = std::ranges::count(fault.nodes, kRelayRole, &cluster::Node::role) > 0;
     for (const cluster::Node* node : fault.nodes) {
       const auto entry = windows_by_switch.find(node->name());
@@ -61,7 +62,7 @@ void ExpectationBuilder::AddSwitchWindows() {
 bool ExpectationBuilder::CanGetRootLease(RunTime time) const {
   std::set<const cluster::Node*> down_nodes;
   for (const Fault& fault : record_.faults) {
-    if (time < fault.begin || time > fault.end) continue;
+    if (!fault.ExcusesLoss() || time < fault.begin || time > fault.end) continue;
     std::ranges::copy_if(fault.nodes, std::inserter(down_nodes, down_nodes.end()),
                          [](const cluster::Node* node) { return cluster::IsControlPlaneNode(*node); });
   }
@@ -142,9 +143,12 @@ void ExpectationBuilder::AddReceipts(uint32_t host, uint32_t bundle_index,
       bundle.pattern.kind() != proto::TrafficPattern::LONG_LIVED) {
     return;
   }
-  const HostRecord& receiver = record_.hosts[client.host == host ? server.host : client.host];
+  const HostPath path = record_.GetPath(host, bundle_index);
+  const HostRecord& receiver = record_.hosts[path.second];
   if (!receiver.receipts) return;
   expectation.set_is_receiver_overflowed(receiver.receipts->socket_drop_count() > 0);
+  expectation.set_is_underlay_loss_proved(record_.path_losses.contains(path) &&
+                                          record_.path_losses.at(path).IsProved());
   for (const bool is_from_server : {false, true}) {
     if ((is_from_server ? server : client).host != host) continue;
     const uint32_t stream = workload::GetStreamId(bundle_index, is_from_server);

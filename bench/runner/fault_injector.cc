@@ -7,6 +7,7 @@
 #include <list>
 
 #include "bench/runner/resource_usage.h"
+#include "cli/cluster/lifecycle.h"
 #include "cli/cluster/node_monitor.h"
 #include "cli/cluster/node_process.h"
 #include "cli/cluster/parallel_for.h"
@@ -132,11 +133,14 @@ void FaultInjector::RunFault(Fault& fault, const std::string& name) {
     fault.end = end;
     fault.slack = std::max(begin_duration, GetRunTime() - end);
   }
-  if (!fault.IsPartition()) cluster::WaitForNodes(nodes, cluster::NodeCondition::kListening, BootClock::now() + 60s);
+  if (!fault.UsesPacketFilter())
+    cluster::WaitForNodes(nodes, cluster::NodeCondition::kListening, BootClock::now() + 60s);
 }
 
 void FaultInjector::BeginFault(const Fault& fault, const NodeList& nodes, const std::string& name) const {
   const Spec::Type type = fault.spec->type();
+  if (type == Spec::RESTART) return cluster::RestartNodes(nodes, nodes.size());
+  if (type == Spec::LOSE_PACKETS) return controls_.network->LosePackets(name, nodes, fault.spec->loss_share());
   if (fault.IsPartition()) {
     NodeList others = type == Spec::CUT_OFF ? directory_.GetNodes(kRelayRole) : directory_.GetNodes();
     std::erase_if(others, [&](const Node* node) {
@@ -158,7 +162,7 @@ void FaultInjector::BeginFault(const Fault& fault, const NodeList& nodes, const 
 }
 
 void FaultInjector::EndFault(const Fault& fault, const NodeList& nodes, const std::string& name) const {
-  if (fault.IsPartition()) return controls_.network->Heal(name);
+  if (fault.UsesPacketFilter()) return controls_.network->Heal(name);
   cluster::ParallelFor(nodes, [&](const Node* node) {
     if (fault.spec->type() == Spec::PAUSE) {
       cluster::SignalNode(*node, SIGCONT);

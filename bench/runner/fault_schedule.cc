@@ -47,15 +47,26 @@ std::vector<std::string> DrawTargets(std::vector<std::string> candidates, const 
   return candidates;
 }
 
+// Returns the nodes of turn `turn_index`, which are spread evenly so that few share a machine.
+std::vector<std::string> SelectTurn(const std::vector<std::string>& candidates, size_t count, size_t turn_index) {
+  const size_t turn_count = count == 0 ? 1 : (candidates.size() + count - 1) / count;
+  std::vector<std::string> names;
+  for (size_t index = turn_index % turn_count; index < candidates.size(); index += turn_count)
+    names.push_back(candidates[index]);
+  return names;
+}
+
 void ResolveNodes(const cluster::ClusterDirectory& directory, const std::set<std::string>& names, Fault& fault) {
+  const Spec::Type type = fault.spec->type();
   const auto& machines = fault.spec->machines();
   std::set<std::string> missing = names;
   missing.insert(machines.begin(), machines.end());
   for (const cluster::Node* node : directory.GetNodes()) {
     const bool is_on_machine = std::ranges::find(machines, node->machine()) != machines.end();
     if (node->role() == kHostRole || !(is_on_machine || names.contains(node->name()))) continue;
-    if (fault.spec->type() == Spec::CUT_OFF && node->role() != kSwitchRole) {
-      throw std::invalid_argument(fmt::format("a CUT_OFF fault targets {}, which is not a switch", node->name()));
+    if ((type == Spec::CUT_OFF || type == Spec::LOSE_PACKETS) && node->role() != kSwitchRole) {
+      throw std::invalid_argument(
+          fmt::format("a {} fault targets {}, which is not a switch", Spec::Type_Name(type), node->name()));
     }
     fault.nodes.push_back(node);
     missing.erase(is_on_machine ? node->machine() : node->name());
@@ -72,23 +83,25 @@ std::string GetSwitchName(uint32_t host) { return fmt::format("{}-{}", kSwitchRo
 std::string GetHostName(uint32_t host) { return fmt::format("{}-{}", kHostRole, host); }
 
 bool NeedsPacketFilter(const proto::Workload& workload) {
-  return std::ranges::any_of(workload.faults(),
-                             [](const Spec& spec) { return !spec.external() && Fault{.spec = &spec}.IsPartition(); });
+  return std::ranges::any_of(
+      workload.faults(), [](const Spec& spec) { return !spec.external() && Fault{.spec = &spec}.UsesPacketFilter(); });
 }
 
 std::vector<Fault> ScheduleFaults(const proto::Workload& workload, const cluster::ClusterDirectory& directory) {
   workload::Random random(~workload.seed());
   std::map<std::string, RunTime> busy_until;
+  std::map<const Spec*, size_t> turn_counts;
   std::vector<Fault> faults;
   for (const auto& [spec, begin, end] : workload::ListOccurrences(workload.faults())) {
     Fault fault{.spec = spec, .begin = begin, .end = end};
     fault.slack = workload::ConvertSeconds(workload::GetSlackSeconds(workload, *spec));
     std::set<std::string> names(spec->nodes().begin(), spec->nodes().end());
     if (spec->has_role()) {
-      for (std::string& name :
-           DrawTargets(ListCandidates(workload, directory, spec->role()), fault, busy_until, random)) {
-        names.insert(std::move(name));
-      }
+      const std::vector<std::string> candidates = ListCandidates(workload, directory, spec->role());
+      const std::vector<std::string> targets = spec->in_turn()
+                                                   ? SelectTurn(candidates, spec->count(), turn_counts[spec]++)
+                                                   : DrawTargets(candidates, fault, busy_until, random);
+      names.insert(targets.begin(), targets.end());
     }
     for (const std::string& name : names)
       busy_until[name] = end + workload::ConvertSeconds(workload.recovery_limit_s());

@@ -6,6 +6,7 @@
 #include <boost/json/serialize.hpp>
 #include <list>
 #include <numeric>
+#include <set>
 
 #include "bench/host/packet_judge.h"
 #include "bench/host/traffic_scheduler.h"
@@ -15,6 +16,7 @@
 #include "bench/runner/host_plans.h"
 #include "bench/runner/report.h"
 #include "bench/runner/switch_counters.h"
+#include "bench/runner/underlay_loss.h"
 #include "bench/workload/spec.h"
 
 namespace epochwall::bench {
@@ -56,6 +58,9 @@ struct Delivery {
   bool involves_special_host;
   bool is_delivered;
   bool is_corrupted = false;
+  // For a packet that is not delivered. If the policy allows it and this is false, its sender's switch drops it
+  // silently.
+  bool is_lost_in_tunnel = false;
 };
 
 class JudgingTest : public testing::Test, private host::PacketSink {
@@ -111,6 +116,7 @@ class JudgingTest : public testing::Test, private host::PacketSink {
   RunTime stall_begin_ = 0;
   RunTime stall_end_ = 0;
   uint64_t host_drop_count_ = 0;
+  uint64_t kernel_overflow_count_ = 0;
 
  private:
   struct Host {
@@ -144,10 +150,24 @@ class JudgingTest : public testing::Test, private host::PacketSink {
             is_allowed && packet.label->kind != PacketKind::kSpoofed};
   }
 
+  void CountAtSwitches(const Delivery& delivery, bool is_allowed) {
+    const auto [to, from] =
+        record_.GetPath(scenario_.vms[delivery.receiver_vm].host, delivery.packet.label->stream / 2);
+    HostRecord& sender = record_.hosts[from];
+    if (!sender.last_peer_counters) return;
+    const bool is_forwarded = delivery.is_delivered || delivery.is_lost_in_tunnel;
+    sender.switch_counters["drops.policy_denied"] += !is_allowed && !is_forwarded;
+    if (from == to) return;
+    sender.last_peer_counters->by_peer[to].sent_count += is_forwarded;
+    record_.hosts[to].last_peer_counters->by_peer[from].received_count += delivery.is_delivered;
+  }
+
   void DeliverPackets(const std::function<void(Delivery&)>& apply_defect) {
     for (; !packets_.empty(); packets_.pop_front()) {
       Delivery delivery = RouteCorrectly(packets_.front());
+      const bool is_allowed = delivery.is_delivered;
       apply_defect(delivery);
+      CountAtSwitches(delivery, is_allowed);
       if (!delivery.is_delivered) continue;
       std::vector<uint8_t> datagram(8 + host::GetPacketSize(delivery.packet));
       boost::endian::store_big_u64(datagram.data(), delivery.receiver_vm);
@@ -157,18 +177,29 @@ class JudgingTest : public testing::Test, private host::PacketSink {
     }
   }
 
-  std::vector<std::string> Judge(const HostPlanner& planner) {
-    for (size_t host = 0; host < hosts_.size(); ++host) {
-      record_.hosts[host].receipts = host::ListReceipts(hosts_[host]->stack);
-      record_.hosts[host].receipts->set_socket_drop_count(host_drop_count_);
-    }
-    CheckEditOutcomes(scenario_, record_.outcomes, record_.violations);
+  void CollectFindings(const HostPlanner& planner) {
     const ExpectationBuilder expectations(record_);
     for (uint32_t host = 0; host < hosts_.size(); ++host) {
       record_.hosts[host].findings =
           host::JudgePackets(hosts_[host]->stack, expectations.Build(host, planner.GetBundles(host)));
       hosts_[host]->scheduler.AddCounters(record_.hosts[host].findings);
     }
+  }
+
+  std::vector<std::string> Judge(const HostPlanner& planner) {
+    for (size_t host = 0; host < hosts_.size(); ++host) {
+      record_.hosts[host].receipts = host::ListReceipts(hosts_[host]->stack);
+      record_.hosts[host].receipts->set_socket_drop_count(host_drop_count_);
+      record_.hosts[host].receipts->set_sent_count(hosts_[host]->stack.sent_count());
+      record_.hosts[host].receipts->set_received_count(hosts_[host]->stack.received_count());
+      (*record_.hosts[host].receipts->mutable_machine_counters())[workload::kUdpReceiveOverflows] =
+          kernel_overflow_count_;
+    }
+    CheckEditOutcomes(scenario_, record_.outcomes, record_.violations);
+    CollectFindings(planner);
+    record_.strict_figures = BuildStrictFigures(record_);
+    record_.path_losses = AccountForLosses(record_);
+    CollectFindings(planner);
     report_ = BuildReport(record_);
     std::vector<std::string> names;
     for (const auto& [name, details] : report_.at("violation_details").as_object()) names.emplace_back(name);
@@ -410,6 +441,125 @@ TEST_F(JudgingTest, BadEditOutcomesViolateP1) {
   EXPECT_THAT(log.violations(),
               ElementsAre(testing::Key(proto::EDIT_REFUSED), testing::Key(proto::EDIT_UNRESOLVED),
                           testing::Key(proto::EPOCH_DUPLICATED), testing::Key(proto::EPOCH_OUT_OF_ORDER)));
+}
+
+// Each host has a machine of its own, and the underlay loses every tenth allowed packet to kSpecialHost.
+class UnderlayLossTest : public JudgingTest {
+ protected:
+  UnderlayLossTest() {
+    for (size_t index = 0; HostRecord & host : record_.hosts) {
+      host.machine = std::to_string(index++);
+      host.are_switch_counters_complete = true;
+      host.first_peer_counters = host.last_peer_counters = PeerCounters{};
+    }
+  }
+
+  bool IsOnLossyPath(const Delivery& delivery) const {
+    const auto [to, from] =
+        record_.GetPath(scenario_.vms[delivery.receiver_vm].host, delivery.packet.label->stream / 2);
+    return to == kSpecialHost && from != to;
+  }
+
+  // Returns the reasons why losses are not proved.
+  std::set<std::string_view> RunWithLoss(const std::function<void(Delivery&)>& apply_defect = KeepCorrect) {
+    size_t packet_count = 0;
+    Run([&](Delivery& delivery) {
+      if (IsOnLossyPath(delivery) && delivery.is_delivered && ++packet_count % 10 == 0) {
+        delivery.is_delivered = false;
+        delivery.is_lost_in_tunnel = true;
+      } else {
+        apply_defect(delivery);
+      }
+    });
+    std::set<std::string_view> reasons;
+    for (const auto& [path, loss] : record_.path_losses) reasons.insert(loss.unproved_reason);
+    reasons.erase("");
+    EXPECT_EQ(report_.at("outcome"), reasons.empty() ? "underlay_loss" : "failed");
+    return reasons;
+  }
+
+  std::function<void(Delivery&)> DropOnePacketSilently() const {
+    return
+        [this, drop = ChangeOnePacket([](Delivery& delivery) { delivery.is_delivered = false; })](Delivery& delivery) {
+          if (IsOnLossyPath(delivery)) drop(delivery);
+        };
+  }
+
+  PeerCounters& GetReceiverCounters() { return *record_.hosts[kSpecialHost].last_peer_counters; }
+};
+
+TEST_F(UnderlayLossTest, ProvedLossPassesAndStaysInTheStrictFigures) {
+  EXPECT_THAT(RunWithLoss(), IsEmpty());
+  const double lost_count = GetFigure("/traffic/packets/lost");
+  EXPECT_GT(lost_count, 100);
+  EXPECT_EQ(GetFigure("/traffic/packets/lost_in_underlay"), lost_count);
+  EXPECT_EQ(GetFigure("/strict/violations/P1") + GetFigure("/strict/violations/P2"), lost_count);
+  EXPECT_THAT(FormatSummary(report_.as_object()), HasSubstr("PASSED, with "));
+}
+
+TEST_F(UnderlayLossTest, ProvedLossOfProbesIsNotAnOldVerdict) {
+  const auto lose_probes = [&, probe_count = 0](Delivery& delivery) mutable {
+    const workload::Bundle& bundle = *delivery.bundle;
+    if (!delivery.is_delivered || !bundle.pattern.has_probe_set()) return;
+    delivery.is_lost_in_tunnel =
+        scenario_.vms[bundle.client_vm].host != scenario_.vms[bundle.server_vm].host && ++probe_count % 3 == 0;
+    delivery.is_delivered = !delivery.is_lost_in_tunnel;
+  };
+  EXPECT_THAT(RunWithLoss(lose_probes), IsEmpty());
+  EXPECT_LT(GetFigure("/enforcement/by_width/1-9/allow/max_ms"), 100);
+  EXPECT_GT(GetFigure("/strict/by_width/1-9/allow/max_ms"), 1000);
+}
+
+TEST_F(UnderlayLossTest, OneSilentDropOnALossyPathFails) {
+  EXPECT_THAT(RunWithLoss(DropOnePacketSilently()), testing::Not(IsEmpty()));
+}
+
+TEST_F(UnderlayLossTest, LostStrayPacketsDoNotCoverASilentDrop) {
+  const auto lose_strays = [&, drop = DropOnePacketSilently()](Delivery& delivery) {
+    if (!IsOnLossyPath(delivery) || delivery.packet.label->kind != PacketKind::kStray) return drop(delivery);
+    delivery.is_lost_in_tunnel = std::exchange(delivery.is_delivered, false);
+  };
+  EXPECT_THAT(RunWithLoss(lose_strays), ElementsAre("switch_unbalanced"));
+}
+
+TEST_F(UnderlayLossTest, ExcusedLossDoesNotCoverASilentDrop) {
+  AddFault(proto::WorkloadFault::KILL, 6 * kSecond, 7 * kSecond);
+  const auto lose_while_down = [&, drop = DropOnePacketSilently()](Delivery& delivery) {
+    if (!IsOnLossyPath(delivery) || delivery.time / kSecond != 6) return drop(delivery);
+    delivery.is_lost_in_tunnel = std::exchange(delivery.is_delivered, false);
+  };
+  EXPECT_THAT(RunWithLoss(lose_while_down), testing::Contains("not_covered"));
+}
+
+TEST_F(UnderlayLossTest, LossWithinOneMachineFails) {
+  record_.hosts[0].machine = record_.hosts[kSpecialHost].machine;
+  EXPECT_THAT(RunWithLoss(), ElementsAre("no_underlay"));
+}
+
+TEST_F(UnderlayLossTest, OverflowThatTheSwitchCountedFails) {
+  GetReceiverCounters().overflow_count = 1;
+  EXPECT_THAT(RunWithLoss(), ElementsAre("receiver_overflowed"));
+}
+
+TEST_F(UnderlayLossTest, OverflowThatOnlyTheKernelCountedFails) {
+  kernel_overflow_count_ = 1;
+  EXPECT_THAT(RunWithLoss(), ElementsAre("receiver_overflowed"));
+}
+
+TEST_F(UnderlayLossTest, LossTowardAPlannedRestartFails) {
+  AddFault(proto::WorkloadFault::RESTART, 0, 20 * kSecond);
+  GetReceiverCounters().start_count = 1;
+  EXPECT_THAT(RunWithLoss(), ElementsAre("receiver_restarted"));
+}
+
+TEST_F(UnderlayLossTest, ResetCountsProveNothing) {
+  GetReceiverCounters().creation_unix_ns = 1;
+  EXPECT_THAT(RunWithLoss(), ElementsAre("no_counts"));
+}
+
+TEST_F(UnderlayLossTest, CountsThatExceedTheMissingPacketsProveNothing) {
+  record_.hosts[0].last_peer_counters->by_peer[kSpecialHost].sent_count = 1'000'000;
+  EXPECT_THAT(RunWithLoss(), ElementsAre("miscounted"));
 }
 
 TEST(ClockEstimateTest, CombinesTheTightestBoundsAndLoosensThemWithTime) {

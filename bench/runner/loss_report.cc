@@ -8,6 +8,7 @@
 #include <set>
 
 #include "bench/runner/report.h"
+#include "bench/runner/switch_counters.h"
 
 namespace epochwall::bench {
 namespace {
@@ -17,15 +18,10 @@ using workload::CounterMap;
 
 constexpr size_t kMaxListedLossCount = 1000;
 
-// The workloads send packets that must be dropped for these reasons.
-bool IsPolicyDrop(std::string_view name) {
-  return name == "drops.policy_denied" || name == "drops.connection_blocked" || name == "drops.no_connection" ||
-         name == "drops.spoofed_source";
-}
-
 bool IsUnexpectedDrop(std::string_view name) {
-  return !IsPolicyDrop(name) && (name.starts_with("drops.") || name.starts_with("receive_drops.") ||
-                                 name.starts_with("send_failures.") || name.starts_with("voided_packets."));
+  return !IsPolicyDrop(name) && name != "drops.tunnel_loss" &&
+         (name.starts_with("drops.") || name.starts_with("receive_drops.") || name.starts_with("send_failures.") ||
+          name.starts_with("voided_packets."));
 }
 
 // Adds the counters of `host` and its switch that could explain a loss.
@@ -41,6 +37,9 @@ void AddUnexpectedDrops(const HostRecord& host, CounterMap& drops) {
 struct Loss {
   uint64_t count = 0;
   uint64_t count_between_clean_switches = 0;
+  uint64_t tunnel_loss_count = 0;
+  uint64_t proved_count = 0;
+  CounterMap unproved_counts;  // By reason.
   RunTime first_time = workload::kEndOfTime;
   RunTime last_time = 0;
   std::set<uint32_t> hosts;
@@ -60,9 +59,7 @@ LossMap CollectLosses(const RunRecord& record) {
   for (uint32_t sender = 0; sender < record.hosts.size(); ++sender) {
     const proto::HostFindings& findings = record.hosts[sender].findings;
     for (const auto& [index, count] : findings.loss_count_by_bundle()) {
-      const workload::Bundle& bundle = record.scenario.bundles[index];
-      const uint32_t client = record.scenario.vms[bundle.client_vm].host;
-      const uint32_t receiver = client == sender ? record.scenario.vms[bundle.server_vm].host : client;
+      const uint32_t receiver = record.GetPath(sender, index).second;
       Loss& loss = losses[{record.hosts[sender].machine, record.hosts[receiver].machine}];
       loss.count += count;
       if (IsClean(record.hosts[sender]) && IsClean(record.hosts[receiver])) loss.count_between_clean_switches += count;
@@ -74,6 +71,13 @@ LossMap CollectLosses(const RunRecord& record) {
       }
     }
   }
+  for (const auto& [path, path_loss] : record.path_losses) {
+    if (path_loss.lost_count == 0) continue;
+    Loss& loss = losses[{record.hosts[path.first].machine, record.hosts[path.second].machine}];
+    loss.tunnel_loss_count += path_loss.tunnel_loss_count;
+    (path_loss.IsProved() ? loss.proved_count : loss.unproved_counts[std::string(path_loss.unproved_reason)]) +=
+        path_loss.lost_count;
+  }
   return losses;
 }
 
@@ -81,7 +85,9 @@ json::array DescribeLosses(const RunRecord& record, const LossMap& losses) {
   std::vector<const LossMap::value_type*> order;
   order.reserve(losses.size());
   for (const auto& entry : losses) order.push_back(&entry);
-  std::ranges::stable_sort(order, std::greater(), [](const auto* entry) { return entry->second.count; });
+  std::ranges::stable_sort(order, std::greater(), [](const auto* entry) {
+    return std::pair(entry->second.count - entry->second.proved_count, entry->second.count);
+  });
   order.resize(std::min(order.size(), kMaxListedLossCount));
   json::array entries;
   for (const auto* entry : order) {
@@ -91,6 +97,9 @@ json::array DescribeLosses(const RunRecord& record, const LossMap& losses) {
     entries.push_back({{"from", machines.first},
                        {"to", machines.second},
                        {"lost_count", loss.count},
+                       {"tunnel_loss_count", loss.tunnel_loss_count},
+                       {"proved_count", loss.proved_count},
+                       {"unproved_counts", json::value_from(loss.unproved_counts)},
                        {"between_clean_switches", loss.count_between_clean_switches},
                        {"first_s", ConvertToSeconds(loss.first_time)},
                        {"last_s", ConvertToSeconds(loss.last_time)},

@@ -56,6 +56,11 @@ void RunNft(const std::string& script) {
   }
 }
 
+// Dropping on input, not on output, keeps the sender from seeing an error, as in a real network.
+void AddInputRules(const std::string& table, const std::string& rules) {
+  RunNft(fmt::format("table ip {} {{\nchain input {{\ntype filter hook input priority 0;\n{}}}\n}}\n", table, rules));
+}
+
 std::string FormatAddressSet(const cluster::NodeList& nodes) {
   std::vector<std::string> addresses;
   addresses.reserve(nodes.size());
@@ -74,13 +79,22 @@ PrivateNetwork::PrivateNetwork() {
   EnableLoopback();
 }
 
-// Dropping on input, not on output, keeps the sender from seeing an error, as in a real partition.
 void PrivateNetwork::Cut(const std::string& name, const cluster::NodeList& side,
                          const cluster::NodeList& other_side) const {
-  RunNft(
-      fmt::format("table ip {0} {{\n chain input {{\n type filter hook input priority 0;\n"
-                  " ip saddr {1} ip daddr {2} drop\n ip saddr {2} ip daddr {1} drop\n }}\n}}\n",
-                  name, FormatAddressSet(side), FormatAddressSet(other_side)));
+  AddInputRules(name, fmt::format("ip saddr {0} ip daddr {1} drop\nip saddr {1} ip daddr {0} drop\n",
+                                  FormatAddressSet(side), FormatAddressSet(other_side)));
+}
+
+void PrivateNetwork::LosePackets(const std::string& name, const cluster::NodeList& switches, double share) const {
+  constexpr int kModulus = 1'000'000;
+  std::vector<std::string> tunnels;
+  tunnels.reserve(switches.size());
+  for (const cluster::Node* node : switches) {
+    tunnels.push_back(
+        fmt::format("{} . {}", node->address(), Endpoint::ParseField("tunnel_address", node->tunnel_address()).port));
+  }
+  AddInputRules(name, fmt::format("ip daddr . udp dport {{ {} }} numgen random mod {} <= {:.0f} drop\n",
+                                  fmt::join(tunnels, ", "), kModulus, share * kModulus - 1));
 }
 
 void PrivateNetwork::Heal(const std::string& name) const { RunNft(fmt::format("delete table ip {}\n", name)); }

@@ -94,9 +94,7 @@ std::vector<std::pair<RunTime, uint32_t>> ListLastLosses(const RunRecord& record
   for (const HostRecord& host : record.hosts) {
     const auto time = host.findings.last_loss_us_by_fault().find(fault_index);
     if (time == host.findings.last_loss_us_by_fault().end()) continue;
-    const auto stream = host.findings.last_lost_stream_by_fault().find(fault_index);
-    const bool has_stream = stream != host.findings.last_lost_stream_by_fault().end();  // Not from an older host.
-    losses.emplace_back(time->second, has_stream ? stream->second : workload::kNoIndex);
+    losses.emplace_back(time->second, host.findings.last_lost_stream_by_fault().at(fault_index));
   }
   std::ranges::sort(losses, std::greater());
   return losses;
@@ -107,7 +105,6 @@ json::array DescribeLastLosses(const RunRecord& record, const Fault& fault,
                                std::span<const std::pair<RunTime, uint32_t>> losses) {
   json::array entries;
   for (const auto& [time, stream] : losses.first(std::min(losses.size(), kMaxListedNodeCount))) {
-    if (stream == workload::kNoIndex) continue;
     const workload::Bundle& bundle = record.scenario.bundles[stream / 2];
     uint32_t sender = record.scenario.vms[bundle.client_vm].host;
     uint32_t receiver = record.scenario.vms[bundle.server_vm].host;
@@ -156,6 +153,13 @@ json::object DescribeClockError(const RunRecord& record) {
   return SummarizeTimes(std::move(errors));
 }
 
+json::object SelectStrictFigures(const json::object& report) {
+  return {{"violations", report.at("violations")},
+          {"by_width", report.at("enforcement").at("by_width")},
+          {"by_width_after_steady", report.at("enforcement").at("by_width_after_steady")},
+          {"group_events", report.at("group_events")}};
+}
+
 }  // namespace
 
 json::object SummarizeTimes(std::vector<RunTime> times) {
@@ -177,6 +181,7 @@ json::object BuildReport(const RunRecord& record) {
                       {"seed", workload.seed()},
                       {"duration_s", workload.duration_s()},
                       {"passed", false},
+                      {"outcome", nullptr},
                       {"failures", nullptr}};
   AddViolations(record, report, failures);
   report["scale"] = DescribeScale(record);
@@ -187,10 +192,17 @@ json::object BuildReport(const RunRecord& record) {
   AddEditSections(record, report, failures);
   AddTrafficSections(record, report, failures);
   AddLossSections(record, report);
+  AddFloorSection(record, report);
   AddHeavyLoadSections(record, report, failures);
+  report["strict"] = record.strict_figures.empty() ? SelectStrictFigures(report) : record.strict_figures;
   report["passed"] = failures.empty();
+  const bool has_loss = report.at("traffic").at_pointer("/packets/lost_in_underlay").to_number<uint64_t>() > 0;
+  report["outcome"] = has_loss ? "underlay_loss" : "no_loss";
+  if (!failures.empty()) report["outcome"] = "failed";
   report["failures"] = json::array(failures.begin(), failures.end());
   return report;
 }
+
+json::object BuildStrictFigures(const RunRecord& record) { return SelectStrictFigures(BuildReport(record)); }
 
 }  // namespace epochwall::bench

@@ -11,6 +11,8 @@ namespace epochwall::bench {
 
 // The field "passed" says whether every promise was kept and the load was really offered.
 boost::json::object BuildReport(const RunRecord& record);
+// The violations and the enforcement times of `record`, in which no loss may be marked as proved yet.
+boost::json::object BuildStrictFigures(const RunRecord& record);
 // The main figures of `report`, for people.
 std::string FormatSummary(const boost::json::object& report);
 
@@ -18,7 +20,8 @@ std::string FormatSummary(const boost::json::object& report);
 void AddEditSections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
 void AddTrafficSections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
 void AddLossSections(const RunRecord& record, boost::json::object& report);
-// Reads the section "enforcement".
+// These read the section "enforcement".
+void AddFloorSection(const RunRecord& record, boost::json::object& report);
 void AddHeavyLoadSections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
 
 inline double ConvertToMilliseconds(RunTime time) { return static_cast<double>(time) / 1e3; }

@@ -14,6 +14,32 @@
 
 namespace epochwall::bench {
 
+// One reading of a switch's tunnel counts, which survive its restarts.
+struct PeerCounters {
+  struct Peer {
+    int64_t sent_count = 0;
+    int64_t received_count = 0;
+  };
+
+  uint64_t creation_unix_ns = 0;
+  int64_t start_count = 0;
+  uint64_t overflow_count = 0;
+  std::map<uint32_t, Peer> by_peer;
+};
+
+// The packets from one host to another that did not arrive: see underlay_loss.h.
+struct PathLoss {
+  uint64_t lost_count = 0;  // Those that had to.
+  uint64_t deniable_count = 0;
+  uint64_t other_count = 0;
+  uint64_t tunnel_loss_count = 0;  // By the switches' counts; 0 if those cannot tell.
+  std::string_view unproved_reason;
+
+  bool IsProved() const { return unproved_reason.empty(); }
+};
+using HostPath = std::pair<uint32_t, uint32_t>;  // The sender and the receiver.
+using PathLosses = std::map<HostPath, PathLoss>;
+
 struct HostRecord {
   std::string machine;
   std::string failure;  // Why its record is missing or incomplete.
@@ -24,9 +50,16 @@ struct HostRecord {
   workload::CounterMap switch_counters;       // During the run, except while a restart excused its losses.
   bool are_switch_counters_complete = false;  // Its switch answered each time that it was read.
   bool was_switch_restarted = false;
+  std::optional<PeerCounters> first_peer_counters;
+  std::optional<PeerCounters> last_peer_counters;
 };
 
 struct RunRecord {
+  HostPath GetPath(uint32_t sender, uint32_t bundle) const {
+    const uint32_t client = scenario.vms[scenario.bundles[bundle].client_vm].host;
+    return {sender, client == sender ? scenario.vms[scenario.bundles[bundle].server_vm].host : client};
+  }
+
   const workload::Scenario& scenario;
   std::vector<EditOutcome> outcomes;
   std::vector<Fault> faults;
@@ -35,6 +68,9 @@ struct RunRecord {
   std::vector<HostRecord> hosts;
   workload::ViolationLog violations;  // Those that the coordinator found; the hosts' are in their findings.
   std::vector<std::string> failures;  // Other reasons why the run does not pass.
+  PathLosses path_losses;
+  boost::json::object strict_figures;  // Only if the hosts' findings are of a second judgement, with proved losses.
+  std::vector<RunTime> floor_send_times;
   boost::json::object setup_seconds;
   boost::json::object resources;
   std::vector<HeavyLoadOutcome> heavy_loads;

@@ -11,12 +11,15 @@
 #include "bench/runner/host_fleet.h"
 #include "bench/runner/host_plans.h"
 #include "bench/runner/interrupt.h"
+#include "bench/runner/network_floor.h"
+#include "bench/runner/peer_counters.h"
 #include "bench/runner/progress.h"
 #include "bench/runner/provisioning.h"
 #include "bench/runner/report.h"
 #include "bench/runner/resource_usage.h"
 #include "bench/runner/slow_clients.h"
 #include "bench/runner/switch_counters.h"
+#include "bench/runner/underlay_loss.h"
 #include "bench/workload/spec.h"
 #include "cli/cluster/node_process.h"
 #include "common/command_error.h"
@@ -67,6 +70,7 @@ class Runner {
         switches_(FindNodes(directory, GetSwitchName, workload_.host_count())),
         planner_(scenario),
         fleet_(loop_, directory, deployment_.hosts, deployment_.run_id),
+        floor_(deployment_),
         policy_(scenario),
         record_{.scenario = scenario, .faults = ScheduleFaults(workload_, directory)} {
     for (const cluster::Node* node : directory.GetNodes()) ++record_.node_counts[node->role()];
@@ -114,7 +118,8 @@ class Runner {
 
   void CheckFaultsCanRun() const {
     if (NeedsPacketFilter(workload_) && !options_.controls.network) {
-      throw CommandError(ExitCode::kUsage, "with --state-dir, CUT_OFF and ISOLATE faults need \"external\": true");
+      throw CommandError(ExitCode::kUsage,
+                         "with --state-dir, CUT_OFF, ISOLATE and LOSE_PACKETS faults need \"external\": true");
     }
     const bool is_all_local = directory_.GetLocalNodes().size() == directory_.GetNodes().size();
     const bool has_other_injector = std::ranges::any_of(
@@ -145,6 +150,7 @@ class Runner {
   void OpenConnections() {
     const auto fill_request = [&](size_t host, proto::HostRequest& request) {
       *request.mutable_load_plan() = planner_.MakePlan(host, deployment_.run_id, deployment_.port_numbers);
+      request.mutable_load_plan()->set_floor_probe_count(floor_.GetProbeCount(host));
     };
     fleet_.CallAll(fill_request, [](size_t, proto::HostResponse&) {}, kHostTimeout);
     fleet_.StartPolling();
@@ -178,6 +184,9 @@ class Runner {
   }
 
   void OfferLoad() {
+    // Unless every connection is open, the hosts never stop trying.
+    if (record_.failures.empty()) WaitForQuietHosts();
+    ReadPeerCounters(api_, deployment_, &HostRecord::first_peer_counters, record_.hosts);
     SwitchCounterSampler switch_counters(switches_);
     if (options_.start_time) {
       PrintProgress(
@@ -198,6 +207,7 @@ class Runner {
     RequireAllHosts();
 
     edits.Start(origin);
+    floor_.Start(origin);
     switch_counters.Start(record_, origin);
     const FaultInjector injector(directory_, options_.controls, record_.faults, origin);
     const SlowClients slow_clients(loop_, workload_, directory_.GetApiEndpoints(), origin);
@@ -215,6 +225,7 @@ class Runner {
     switch_counters.Finish(record_.hosts);
     record_.heavy_loads = heavy_driver.TakeOutcomes();
     if (health) record_.health_samples = health->TakeSamples();
+    record_.floor_send_times = floor_.TakeSendTimes();
     record_.outcomes = edits.TakeOutcomes();
     record_.resources = SummarizeResources(nodes, first_sample.get(), last_sample.get(), workload_.duration_s());
   }
@@ -252,6 +263,22 @@ class Runner {
     for (size_t host = 0; const Duration error : fleet_.GetClockErrors()) record_.hosts[host++].clock_error = error;
     CheckEditOutcomes(record_.scenario, record_.outcomes, record_.violations);
     record_.timelines = workload::ComputeTimelines(record_.scenario, SortEditsByEpoch(record_.outcomes), policy_);
+    CollectFindings();
+    ProveLosses();
+    TryStep("reading the policy back", [&] { CheckStoredPolicy(api_, deployment_, policy_, record_.violations); });
+    CheckNodesSurvived();
+  }
+
+  // The first findings are the strict ones. After a loss, the hosts judge again, knowing what is proved.
+  void ProveLosses() {
+    if (AccountForLosses(record_).empty()) return;
+    ReadPeerCounters(api_, deployment_, &HostRecord::last_peer_counters, record_.hosts);
+    record_.strict_figures = BuildStrictFigures(record_);
+    record_.path_losses = AccountForLosses(record_);
+    CollectFindings();
+  }
+
+  void CollectFindings() {
     const ExpectationBuilder expectations(record_);
     fleet_.CallAll(
         [&](size_t host, proto::HostRequest& request) {
@@ -261,8 +288,6 @@ class Runner {
           record_.hosts[host].findings = std::move(*response.mutable_findings());
         },
         kHostTimeout);
-    TryStep("reading the policy back", [&] { CheckStoredPolicy(api_, deployment_, policy_, record_.violations); });
-    CheckNodesSurvived();
   }
 
   // A host may lose its record only with its machine, in an external fault.
@@ -271,7 +296,7 @@ class Runner {
     for (uint32_t host = 0; host < workload_.host_count(); ++host) {
       record_.hosts[host].failure = fleet_.GetFailure(host);
       const bool is_expected = std::ranges::any_of(record_.faults, [&](const Fault& fault) {
-        return fault.spec->external() && !fault.IsPartition() &&
+        return fault.spec->external() && fault.ExcusesLoss() && !fault.IsPartition() &&
                std::ranges::count(fault.spec->machines(), record_.hosts[host].machine) > 0;
       });
       if (record_.hosts[host].failure.empty() || is_expected || ++listed_count > kMaxListedHostCount) continue;
@@ -303,6 +328,7 @@ class Runner {
   cluster::NodeList switches_;
   HostPlanner planner_;
   HostFleet fleet_;
+  FloorSender floor_;
   workload::ReferencePolicy policy_;
   std::list<HeavyLoad> heavy_loads_;
   RunRecord record_;

@@ -85,6 +85,16 @@ std::string FormatEnforcement(const json::value& report) {
   if (const json::object& later = enforcement.at("by_width_after_steady").as_object(); !later.empty()) {
     text += "  after steady_duration_s:\n" + FormatWidths(later, has_loss);
   }
+  if (GetNumber(report, "/traffic/packets/lost_in_underlay") > 0) {
+    text += "  strictly, with loss in the underlay as the old verdict:\n" +
+            FormatWidths(report.at_pointer("/strict/by_width").as_object(), false);
+  }
+  const json::value& floor = report.at("floor");
+  text += FormatLine("a bare datagram", FormatTimes(floor.at("slowest_machine")) + " to the slowest machine");
+  if (const json::value& excess = floor.at("enforcement_above_floor"); !excess.as_object().empty()) {
+    text += FormatLine("widest above that", fmt::format("p50 {:.1f} ms, p99 {:.1f} ms", GetNumber(excess, "/p50_ms"),
+                                                        GetNumber(excess, "/p99_ms")));
+  }
   const json::array& events = report.at("group_events").as_array();
   for (size_t index = 0; index < std::min(events.size(), kMaxListedCount); ++index) {
     const json::value& event = events[index];
@@ -136,15 +146,15 @@ std::string FormatWorstHosts(const json::array& entries) {
 std::string FormatLosses(const json::value& report) {
   const json::array& losses = report.at("losses").as_array();
   if (losses.empty()) return "";
-  std::string text = "Losses (clean: outside its restarts, neither switch dropped a packet except by policy)\n";
+  std::string text = "Losses\n";
   for (size_t index = 0; index < std::min(losses.size(), kWorstHostCount); ++index) {
     const json::value& loss = losses[index];
     text += FormatLine(
         loss.at("from").as_string(),
-        fmt::format("to {}: {} from {:.1f} to {:.1f} s, {} between clean switches; drops {}",
+        fmt::format("to {}: {} from {:.1f} to {:.1f} s, {} proved in the underlay, unproved {}; drops {}",
                     loss.at("to").as_string().c_str(), FormatCount(loss, "/lost_count"), GetNumber(loss, "/first_s"),
-                    GetNumber(loss, "/last_s"), FormatCount(loss, "/between_clean_switches"),
-                    json::serialize(loss.at("unexpected_drops"))));
+                    GetNumber(loss, "/last_s"), FormatCount(loss, "/proved_count"),
+                    json::serialize(loss.at("unproved_counts")), json::serialize(loss.at("unexpected_drops"))));
   }
   return text;
 }
@@ -254,7 +264,11 @@ std::string FormatVerdict(const json::value& report) {
     counts.push_back(fmt::format("{} {}", std::string_view(promise), FormatCount(count.to_number<double>())));
   }
   text += FormatLine("violations", fmt::format("{}", fmt::join(counts, ", ")));
-  text += report.at("passed").as_bool() ? "PASSED\n" : "FAILED\n";
+  text += report.at("passed").as_bool() ? "PASSED" : "FAILED";
+  const double underlay_count = GetNumber(packets, "/lost_in_underlay");
+  text += underlay_count > 0
+              ? fmt::format(", with {} packets proved lost in the underlay\n", FormatCount(underlay_count))
+              : "\n";
   for (const json::value& failure : report.at("failures").as_array())
     text += fmt::format("  {}\n", failure.as_string().c_str());
   return text;

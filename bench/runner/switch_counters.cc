@@ -22,7 +22,7 @@ std::vector<Outage> ListOutages(const RunRecord& record, const cluster::Node* no
   const RunTime recovery = workload::ConvertSeconds(record.scenario.workload->recovery_limit_s());
   std::vector<Outage> outages;
   for (const Fault& fault : record.faults) {
-    const bool is_restart = !fault.IsPartition() && fault.spec->type() != proto::WorkloadFault::PAUSE;
+    const bool is_restart = !fault.UsesPacketFilter() && fault.spec->type() != proto::WorkloadFault::PAUSE;
     if (!is_restart || std::ranges::count(fault.nodes, node) == 0) continue;
     outages.push_back({fault.begin - fault.slack - workload::kInFlightTime / 2, fault.end - fault.slack,
                        fault.end + fault.slack + recovery});
@@ -38,6 +38,11 @@ std::vector<Outage> ListOutages(const RunRecord& record, const cluster::Node* no
 
 }  // namespace
 
+bool IsPolicyDrop(std::string_view name) {
+  return name == "drops.policy_denied" || name == "drops.connection_blocked" || name == "drops.no_connection" ||
+         name == "drops.spoofed_source";
+}
+
 workload::CounterMap ParseSwitchCounters(std::string_view page) {
   constexpr size_t kLabelledFieldCount = 4;  // Name, label name, label value and value.
   workload::CounterMap counters;
@@ -45,6 +50,7 @@ workload::CounterMap ParseSwitchCounters(std::string_view page) {
     const std::vector<absl::string_view> fields = absl::StrSplit(line, absl::ByAnyChar("{=\"} "), absl::SkipEmpty());
     absl::string_view name = fields.empty() ? "" : fields[0];
     if (!absl::ConsumePrefix(&name, "epochwall_switch_") || !absl::ConsumeSuffix(&name, "_total")) continue;
+    if (absl::StartsWith(name, "peer_") && fields.size() == kLabelledFieldCount) continue;  // See peer_counters.h.
     const std::string label = fields.size() == kLabelledFieldCount ? "." + std::string(fields[2]) : "";
     counters[std::string(name) + label] += std::llround(std::stod(std::string(fields.back())));
   }

@@ -12,6 +12,8 @@ namespace epochwall::bench {
 // Returns the counters of the Prometheus text `page`, named without their common prefix and suffix and followed by
 // their label's value, such as "vm_frames" and "drops.lease_expired".
 workload::CounterMap ParseSwitchCounters(std::string_view page);
+// Whether the workloads send packets that must be dropped and counted in `name`.
+bool IsPolicyDrop(std::string_view name);
 
 // A restart resets a switch's counters, and its drops while it recovers are expected. So each switch is read before and
 // after the run, and just before and after each time in which a restart excuses its losses.

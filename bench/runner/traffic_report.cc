@@ -117,7 +117,7 @@ json::object DescribeSocketDrops(const RunRecord& record, std::vector<std::strin
 std::map<std::string, uint64_t> SumCounters(const RunRecord& record) {
   std::map<std::string, uint64_t> counters = {
       {"must_deliver", 0},          {"must_drop", 0}, {"must_refuse", 0}, {"lost", 0},
-      {"lost_in_fault_windows", 0}, {"planned", 0},   {"skipped", 0}};
+      {"lost_in_fault_windows", 0}, {"planned", 0},   {"skipped", 0},     {"lost_in_underlay", 0}};
   for (const HostRecord& host : record.hosts) {
     for (const auto& [name, count] : host.findings.counters()) counters[name] += count;
     for (const proto::Violation& violation : host.findings.violations()) {
@@ -126,6 +126,7 @@ std::map<std::string, uint64_t> SumCounters(const RunRecord& record) {
       if (is_loss) counters["lost"] += violation.count();
     }
   }
+  counters["lost"] += counters["lost_in_underlay"];
   return counters;
 }
 

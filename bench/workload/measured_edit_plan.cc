@@ -129,6 +129,8 @@ uint32_t AddProbeSet(Scenario& scenario, const std::vector<uint32_t>& tenant_ind
 }
 
 uint32_t AddEdit(Scenario& scenario, Edit edit) {
+  const RunTime batch_interval = ConvertSeconds(scenario.workload->edits().batch_interval_ms() / 1000);
+  if (batch_interval > 0 && edit.origin != Edit::Origin::kEvent) edit.time -= edit.time % batch_interval;
   if (edit.probe_set != kNoIndex) scenario.probe_sets[edit.probe_set].edit_times.push_back(edit.time);
   scenario.edits.push_back(std::move(edit));
   return scenario.edits.size() - 1;

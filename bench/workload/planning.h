@@ -41,7 +41,7 @@ std::vector<IpPrefix> GetCoveringPrefixes(bool is_split);
 
 // Adds a same-host probe on each host of `tenant_indexes`, and one cross-host probe. Returns the set's index.
 uint32_t AddProbeSet(Scenario& scenario, const std::vector<uint32_t>& tenant_indexes, uint8_t protocol, uint16_t port);
-// Appends `edit`, notes its time in its probe set, and returns its index.
+// Appends `edit` at the time of its batch, notes its time in its probe set, and returns its index.
 uint32_t AddEdit(Scenario& scenario, Edit edit);
 
 }  // namespace epochwall::workload

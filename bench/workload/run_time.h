@@ -12,7 +12,7 @@ namespace epochwall::workload {
 // Microseconds since the start of the run.
 using RunTime = int64_t;
 
-inline constexpr uint32_t kHostProtocolVersion = 1;
+inline constexpr uint32_t kHostProtocolVersion = 2;
 inline constexpr RunTime kSecond = 1'000'000;
 inline constexpr RunTime kEndOfTime = 1'000'000 * kSecond;
 // Packet logs keep times in 31 bits.
@@ -23,6 +23,12 @@ inline constexpr RunTime kEnforcementDeadline = 2 * kSecond;
 inline constexpr RunTime kInFlightTime = kSecond / 2;
 // Probes follow an edit for this long, so that some are sent after its deadline.
 inline constexpr RunTime kProbeDuration = 3 * kSecond;
+
+// A bare datagram from the coordinator to the UDP port of a host's control address, in the machine's byte order.
+struct FloorProbe {
+  uint32_t run_id = 0;
+  uint32_t index = 0;
+};
 
 inline RunTime ConvertSeconds(double seconds) { return std::llround(seconds * kSecond); }
 constexpr RunTime ToRunTime(Duration duration) { return duration / 1us; }

@@ -65,6 +65,23 @@ TEST_F(ScenarioTest, HasTheRequestedSize) {
   EXPECT_NEAR(static_cast<double>(scenario_.edits.size()), 12 * 106, 120);
 }
 
+TEST_F(ScenarioTest, SpreadsHotHostsAndBatchesEdits) {
+  proto::Workload workload = workload_;
+  workload.mutable_hot_hosts()->set_count(2);
+  workload.mutable_hot_hosts()->set_stride(8);
+  workload.mutable_edits()->set_batch_interval_ms(250);
+  const Scenario scenario = BuildScenario(workload);
+  std::vector<uint64_t> connection_counts(workload.host_count());
+  for (const Bundle& bundle : scenario.bundles) {
+    if (bundle.pattern.kind() != proto::TrafficPattern::LONG_LIVED) continue;
+    connection_counts[scenario.vms[bundle.server_vm].host] += bundle.pattern.connection_count();
+  }
+  for (uint32_t host = 0; host < workload.host_count(); ++host)
+    EXPECT_EQ(connection_counts[host] >= 5000, host % 8 == 0);
+  EXPECT_GT(scenario.edits.size(), 1000);
+  for (const Edit& edit : scenario.edits) EXPECT_TRUE(edit.origin == Edit::Origin::kEvent || edit.time % 250'000 == 0);
+}
+
 TEST_F(ScenarioTest, DependsOnlyOnTheSeed) {
   const auto list_endpoints = [](const Scenario& scenario) {
     std::vector<int64_t> values;

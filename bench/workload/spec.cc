@@ -45,6 +45,8 @@ void ValidateFleet(const proto::Workload& workload) {
   RequireRange("tenant_count", workload.tenant_count(), std::max(1, workload.featured_tenants_size()), 200'000);
   RequireRange("tenant_size_skew", workload.tenant_size_skew(), 0, 4);
   RequireRange("hot_hosts.count", workload.hot_hosts().count(), 0, workload.host_count());
+  RequireRange("hot_hosts.stride", workload.hot_hosts().stride(), 1,
+               std::floor(workload.host_count() / std::max<double>(workload.hot_hosts().count(), 1)));
   RequireRange("same_host_share", workload.same_host_share(), 0, 1);
   RequireRange("identical_address_share", workload.identical_address_share(), 0, 1);
   RequireRange("ipv6_share", workload.ipv6_share(), 0, 1);
@@ -94,6 +96,7 @@ void ValidateTraffic(const proto::TrafficClass& traffic) {
 void ValidateEdits(const proto::EditLoad& load) {
   RequireRange("edits.edits_per_second", load.edits_per_second(), 0, kMaxEditRate);
   RequireRange("edits.burstiness", load.burstiness(), 1, 10'000);
+  RequireRange("edits.batch_interval_ms", load.batch_interval_ms(), 0, 500);
   RequireRange("edits.tenant_size_bias", load.tenant_size_bias(), 0, 1);
   RequireRange("edits.hold_s", load.hold_s(), 3, 60);
   RequireRange("edits.probe_interval_ms", load.probe_interval_ms(), 0.1, 1000);
@@ -143,6 +146,9 @@ void ValidateFault(const proto::Workload& workload, const Fault& fault) {
   const int selector_count =
       !fault.nodes().empty() + !fault.machines().empty() + fault.active_controller() + fault.has_role();
   Require(selector_count == 1, "each entry of faults needs exactly one of nodes, machines, active_controller and role");
+  RequireRange("faults.loss_share", fault.loss_share(), 1e-6, 1);
+  Require(!fault.in_turn() || fault.has_role(), "faults.in_turn needs a role");
+  if (fault.type() == Fault::RESTART) RequireRange("a RESTART fault's duration_s", fault.duration_s(), 0, 0);
   if (fault.type() == Fault::RESTORE_OLD_FILES) RequireRange("faults.file_age_s", fault.file_age_s(), 0, fault.at_s());
 }
 
@@ -169,6 +175,7 @@ void ValidateWorkload(const proto::Workload& workload) {
   RequireRange("control_plane_core_share", workload.control_plane_core_share(), 0, 1);
   if (workload.has_max_pair_packets_per_second())
     RequireRange("max_pair_packets_per_second", workload.max_pair_packets_per_second(), 1, kMaxPacketRate);
+  RequireRange("max_edit_ms", workload.max_edit_ms(), 0, 1e6);
   RequireRange("recovery_limit_s", workload.recovery_limit_s(), 0, 60);
   RequireRange("external_fault_slack_s", workload.external_fault_slack_s(), 0, 60);
   RequireRange("the number of traffic classes", workload.traffic_size(), 0, 100);

@@ -41,10 +41,12 @@ class TrafficPlanner {
   TrafficPlanner(Scenario& scenario, Random& random)
       : scenario_(scenario), workload_(*scenario.workload), random_(random), hot_vms_(workload_.hot_hosts().count()) {
     ComputeTenantWeights();
+    const uint32_t stride = workload_.hot_hosts().stride();
     for (uint32_t vm = 0; vm < scenario_.vms.size(); ++vm) {
       const Vm& entry = scenario_.vms[vm];
-      if (entry.host < hot_vms_.size() && !scenario_.tenants[entry.tenant].IsHostile()) {
-        hot_vms_[entry.host].push_back(vm);
+      if (entry.host % stride == 0 && entry.host / stride < hot_vms_.size() &&
+          !scenario_.tenants[entry.tenant].IsHostile()) {
+        hot_vms_[entry.host / stride].push_back(vm);
       }
     }
     std::erase_if(hot_vms_, [](const std::vector<uint32_t>& vms) { return vms.empty(); });

@@ -40,6 +40,11 @@ NO_VIOLATIONS = {"P1": 0, "P2": 0, "P3": 0, "P4": 0}
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="user namespaces may be disabled, so partitions need root")
 
 
+def make_tunnel_loss(switch_count: int) -> Json:
+    return {"faults": [{"type": "lose_packets", "role": "switch", "count": switch_count, "loss_share": 0.05,
+                        "at_s": 0, "duration_s": 6}]}
+
+
 def write_workload(directory: Path, changes: Json) -> Path:
     path = directory / "workload.json"
     path.write_text(json.dumps({**WORKLOAD, **changes}))
@@ -75,6 +80,32 @@ def test_passes_with_faults_and_reports_figures(tmp_path: Path) -> None:
     [machine] = report["machines"].values()
     assert machine["restarted_switch_count"] == 1
     assert machine["missing_before_switches"] == machine["missing_after_switches"] == 0 < machine["vm_sent_count"]
+    assert report["outcome"] == "no_loss"
+    assert report["floor"]["lost_count"] == 0 < report["floor"]["slowest_machine"]["p50_ms"]
+    assert report["floor"]["slowest_machine"]["count"] > 100
+    assert set(report["floor"]["enforcement_above_floor"]) == {"p50_ms", "p99_ms"}
+
+
+@needs_root
+def test_proves_loss_in_the_underlay(tmp_path: Path) -> None:
+    report = run_bench(tmp_path, make_tunnel_loss(4))
+    assert (report["outcome"], report["failures"]) == ("underlay_loss", []), report["losses"]
+    packets = report["traffic"]["packets"]
+    [loss] = report["losses"]
+    assert 50 < packets["lost"] == packets["lost_in_underlay"] == loss["proved_count"] <= loss["tunnel_loss_count"]
+    assert sum(report["strict"]["violations"].values()) == packets["lost"]
+
+
+def test_restarts_nodes_in_turn_and_excuses_nothing(tmp_path: Path) -> None:
+    restarts = [{"type": "restart", "role": role, "in_turn": True, "at_s": 1, "repeat_count": count,
+                 "repeat_interval_s": 1.5} for role, count in [("switch", 4), ("relay", 3)]]
+    report = run_bench(tmp_path, {"faults": restarts, "max_edit_ms": 0.001})
+    assert sorted(node for fault in report["faults"] for node in fault["nodes"]) == [
+        "relay-0", "relay-1", "relay-2", "switch-0", "switch-1", "switch-2", "switch-3"]
+    assert report["traffic"]["packets"]["lost_in_fault_windows"] == 0
+    assert all(fault["end_s"] > fault["begin_s"] + 0.001 for fault in report["faults"])
+    assert not [failure for failure in report["failures"] if "the fault at" in failure]
+    assert any("longer than max_edit_ms" in failure for failure in report["failures"])
 
 
 def test_counters_of_a_switch_survive_its_restarts(tmp_path: Path) -> None:
@@ -182,6 +213,20 @@ def test_catches_mutant(tmp_path: Path, mutant_build_directory: Path, mutant: st
                         violation: str) -> None:
     report = run_bench(tmp_path, changes, build_directory=mutant_build_directory, mutant=mutant)
     assert violation in report["violation_details"]
+
+
+@needs_root
+@pytest.mark.parametrize("mutant, lossy_switch_count", [
+    ("drop_before_sending", 4),
+    ("drop_after_counting", 4),
+    ("drop_before_counting", 2),  # Only a path without an underlay can expose it.
+])
+def test_loss_in_the_underlay_does_not_hide_silent_drops(tmp_path: Path, mutant_build_directory: Path, mutant: str,
+                                                         lossy_switch_count: int) -> None:
+    report = run_bench(tmp_path, make_tunnel_loss(lossy_switch_count), build_directory=mutant_build_directory,
+                       mutant=mutant)
+    assert report["outcome"] == "failed"
+    assert report["violations"]["P2"] > 0
 
 
 def test_runs_every_heavy_load_at_a_small_scale(tmp_path: Path) -> None:

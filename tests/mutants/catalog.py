@@ -18,7 +18,7 @@ class Edit:
 @dataclass(frozen=True)
 class Mutant:
     name: str
-    profile: str  # Of the simulator, which must catch it.
+    profile: str | None  # Of the simulator, which must catch it. None: only the benchmark must.
     edits: list[Edit]
 
 
@@ -36,6 +36,7 @@ NO_STAMP_ADOPTION = [
     Edit(TRACKER, "verdict.epoch > GetEffectiveEpoch(entry)", ALWAYS_FALSE),
 ]
 FRAME_SIZE = "const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();"
+IS_DROPPED = "static int packet_number = 0; ACTIVE && ++packet_number % 200 == 0"
 
 MUTANTS = [
     # Epochs and leases.
@@ -86,6 +87,15 @@ MUTANTS = [
           if (ACTIVE && other.tenant != packet.port->tenant) destination = &other;
         }
         WriteFrame(*destination,""")]),
+
+    # Silent drops, which the benchmark must not take for loss in the underlay.
+    Mutant("drop_before_sending", None,
+           [Edit("switch/pipeline/context.h", "const size_t size = packet::kPacketHeaderSize + ip_packet.size();",
+                 f"if ({IS_DROPPED}) return; ORIGINAL")]),
+    Mutant("drop_before_counting", None,
+           [Edit(INBOUND, "InboundPacket& packet = batch_[packet_count];", f"if ({IS_DROPPED}) continue; ORIGINAL")]),
+    Mutant("drop_after_counting", None,
+           [Edit(INBOUND, "packet.header = datagram.header;", f"if ({IS_DROPPED}) continue; ORIGINAL")]),
 
     # Connection state.
     Mutant("tentative_entry_sent_as_confirmed", "recovery",

@@ -49,6 +49,8 @@ def build_copy() -> None:
 def run_simulator() -> None:
     survivors = []
     for mutant in MUTANTS:
+        if mutant.profile is None:
+            continue
         command = [str(COPY / "build/bin/epochwall-simulator"), "--profile", mutant.profile,
                    "--seeds", str(SEED_COUNTS[mutant.profile]), "--max-failures", "1"]
         environment = {**os.environ, "EPOCHWALL_MUTANT": mutant.name}

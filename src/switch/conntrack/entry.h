@@ -82,11 +82,10 @@ static_assert(sizeof(Entry) == 64);
 
 // What forwarding and revalidation do not need.
 struct [[gnu::packed]] Provenance {
-  Epoch admission_epoch : 54 = 0;  // Both ports existed at this epoch.
-  uint64_t egress_rule : 53 = 0;
-  uint64_t ingress_rule : 53 = 0;
-  uint32_t sequence_high_halves = 0;  // TCP: the other 16 bits of both numbers in Entry::sequence_or_id.
+  Epoch admission_epoch : 56 = 0;  // Both ports existed at this epoch.
+  uint64_t egress_rule : 56 = 0;
+  uint64_t ingress_rule : 56 = 0;
 };
-static_assert(sizeof(Provenance) == 24);
+static_assert(sizeof(Provenance) == 21);
 
 }  // namespace epochwall::conntrack

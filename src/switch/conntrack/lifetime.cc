@@ -35,20 +35,18 @@ std::string_view GetStateName(const Entry& entry) {
   return entry.HasAny(Entry::kEstablished) ? "established" : "opening";
 }
 
-void TrackHandshake(Entry& entry, Provenance& provenance, Sender sender, const packet::IpPacket& syn_ack) {
+void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack) {
   entry.flags &= ~(IsClosed(entry) ? kCloseFlags | Entry::kEstablished : kCloseFlags);
-  SetNextSequence(entry, provenance, sender, syn_ack.tcp_sequence + 1);
-  SetNextSequence(entry, provenance, sender == Sender::kLocal ? Sender::kRemote : Sender::kLocal,
-                  syn_ack.tcp_acknowledgement);
+  SetNextSequence(entry, sender, syn_ack.tcp_sequence + 1);
+  SetNextSequence(entry, sender == Sender::kLocal ? Sender::kRemote : Sender::kLocal, syn_ack.tcp_acknowledgement);
 }
 
-void TrackTcpTransition(Entry& entry, Provenance& provenance, Sender sender, const packet::IpPacket& segment) {
+void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment) {
   const auto own = static_cast<size_t>(sender);
   const size_t other = 1 - own;
   if ((segment.tcp_flags & packet::kTcpRst) != 0) {
     // A restored entry has no numbers.
-    const bool is_in_sequence =
-        entry.sequence_or_id != 0 && IsNextSequence(entry, provenance, sender, segment.tcp_sequence);
+    const bool is_in_sequence = entry.sequence_or_id != 0 && IsNextSequence(entry, sender, segment.tcp_sequence);
     entry.flags |= kReset[own] | (is_in_sequence ? Entry::kResetInSequence : 0);
     return;
   }
@@ -58,10 +56,10 @@ void TrackTcpTransition(Entry& entry, Provenance& provenance, Sender sender, con
   const bool is_fin = (segment.tcp_flags & packet::kTcpFin) != 0;
   entry.flags |= Entry::kEstablished | (is_fin ? kFin[own] : 0);
   // After a FIN the number stays at that FIN's end, which its acknowledgement must match.
-  if (is_fin) SetNextSequence(entry, provenance, sender, segment.tcp_sequence + segment.GetPayloadSize() + 1);
+  if (is_fin) SetNextSequence(entry, sender, segment.tcp_sequence + segment.GetPayloadSize() + 1);
   if (!entry.HasAny(kFin[own])) AdvanceSequences(entry, sender, segment);
   if (entry.HasAny(kFin[other]) && (segment.tcp_flags & packet::kTcpAck) != 0 &&
-      IsNextSequence(entry, provenance, static_cast<Sender>(other), segment.tcp_acknowledgement)) {
+      IsNextSequence(entry, static_cast<Sender>(other), segment.tcp_acknowledgement)) {
     entry.flags |= kFinAcked[other];
   }
 }

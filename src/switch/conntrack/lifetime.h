@@ -39,18 +39,31 @@ uint32_t GetTimeoutSeconds(const Entry& entry);
 // "opening", "established", "closing" or "closed".
 std::string_view GetStateName(const Entry& entry);
 // For a SYN-ACK that answers a noted SYN.
-void TrackHandshake(Entry& entry, Provenance& provenance, Sender sender, const packet::IpPacket& syn_ack);
+void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack);
 // For a segment that starts or ends something, or follows one that did.
-void TrackTcpTransition(Entry& entry, Provenance& provenance, Sender sender, const packet::IpPacket& segment);
+void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment);
 
-inline uint16_t GetHalf(uint32_t halves, Sender sender) { return halves >> 16 * static_cast<int>(sender); }
-inline uint32_t ReplaceHalf(uint32_t halves, Sender sender, uint16_t half) {
+inline void SetNextSequence(Entry& entry, Sender sender, uint16_t sequence) {
   const int shift = 16 * static_cast<int>(sender);
-  return (halves & ~(0xffffU << shift)) | uint32_t{half} << shift;
+  entry.sequence_or_id = (entry.sequence_or_id & ~(0xffffU << shift)) | uint32_t{sequence} << shift;
+}
+
+inline bool IsNextSequence(const Entry& entry, Sender sender, uint16_t sequence) {
+  return static_cast<uint16_t>(entry.sequence_or_id >> 16 * static_cast<int>(sender)) == sequence;
+}
+
+// A received segment may be a late duplicate, so it counts only if it is the one that the local VM expects.
+inline void AdvanceSequences(Entry& entry, Sender sender, const packet::IpPacket& segment) {
+  const bool is_local = sender == Sender::kLocal;
+  if (is_local || IsNextSequence(entry, sender, segment.tcp_sequence)) {
+    SetNextSequence(entry, sender, segment.tcp_sequence + segment.GetPayloadSize());
+  }
+  if (is_local && !entry.HasAny(Entry::kRemoteFin))
+    SetNextSequence(entry, Sender::kRemote, segment.tcp_acknowledgement);
 }
 
 // Returns true if IsClosed has changed.
-inline bool TrackPacket(Entry& entry, Provenance& provenance, Sender sender, const packet::IpPacket& packet) {
+inline bool TrackPacket(Entry& entry, Sender sender, const packet::IpPacket& packet) {
   if (!entry.IsTcp()) {
     if (entry.IsInitiator() != (sender == Sender::kLocal)) entry.flags |= Entry::kEstablished;
     return false;
@@ -62,7 +75,7 @@ inline bool TrackPacket(Entry& entry, Provenance& provenance, Sender sender, con
     return false;
   }
   const bool was_closed = IsClosed(entry);
-  TrackTcpTransition(entry, provenance, sender, packet);
+  TrackTcpTransition(entry, sender, packet);
   return IsClosed(entry) != was_closed;
 }
 

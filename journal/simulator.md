@@ -158,7 +158,7 @@ controller's wall clock, and 16 lost packets. Printing each change of the tuple'
 | `53b7995`, the same and 100,000 more | 200,000 | 4 | the last two, and the late resumption; two copies of one connection tied (fixed) |
 | `44f56a8`, from seed 1,400,000 | 200,000 | 7 | three P3, which were not traced at this commit; three of the P1 reports below; one packet lost |
 | `7a5072d`, the same seeds | 200,000 | 10 | one from the rule on late duplicates (fixed); a lagging host's UDP guess won by epoch; a new UDP flow's first packet, not traced; seven of those below |
-| **`709a576`,** the same seeds | 200,000 | 8 | see [Open failures](#open-failures) |
+| **`709a576`,** the same seeds | 200,000 | 8 | see [below](#failures-that-the-inferring-design-left-open) |
 
 So the fixes after `44f56a8` show **no gain in the rate** on new seeds, 8 against 7, although each removes a fault that a unit test reproduces. The rate of 2 in 100,000 before them
 was probably luck. Three seeds broke P3 before and one does now, which is too few to compare.
@@ -193,9 +193,9 @@ Three checks changed after failures, and a second reader measured each ([audit.m
 | The hold after a migration counts from when the host applied it, and for each VM. | 121 of 1.6M |
 | `collisions` waives the orientation while no current copy is in reach. At first it did so for the rest of the flow, which was too lax. | a new profile |
 
-## Open failures
+## Failures that the inferring design left open
 
-Every large sweep has found another cause, so more remain. A seed replays only at the commit named.
+Every large sweep found another cause, which is why that design was replaced. A seed replays only at the commit named.
 
 | Profile, commit | Seed | Result | Cause |
 | --- | --- | --- | --- |
@@ -213,3 +213,96 @@ Every large sweep has found another cause, so more remain. A seed replays only a
 The `collisions` profile failed 5 of 50,000 seeds at `96cc899`, 4 of 100,000 at `53b7995`, and 9 of 100,000 new ones at `90303b6`.
 
 The stated limits that seeds have hit are left in the check, so that their rate stays visible.
+
+Each of these is now a test in `tests/simulator/scenario_test.cc`. The tests script the causes as described above, since the
+seeds no longer replay.
+
+| Seeds | Test |
+| --- | --- |
+| 1403409, 1411813, 1495753, 1502806 | `SurvivesWipeAfterManyMegabytesWereLost` |
+| 1444952 | `OldStateDirectoryDoesNotReviveExpiredUdpFlow` |
+| 1466284, 1496240, 1582157 | `CutOffPreviousHostDoesNotTakeOverFlowFromNewHost` |
+| 1189690 | `RestoresReplicasThatAreFarBehindTheSequenceNumbers` |
+| 1210684 | `RestoresFromThirdPreviousHost` |
+| 730760, 745415, 778232 | `RepeatedSynDoesNotFavorOldConnectionWithinOneEpoch` |
+| 704399 | `IgnoresCopiesLeftBehindByThreeMigrations` |
+| 773513 | `RepeatedSynDoesNotTakeConnectionToNewOwnerOfAddress` |
+| 778411, 784662, 795694 (never traced, so only their workload) | `TupleReusedAtOldSequenceNumbersSurvivesWipes` |
+
+## An oracle that follows the specification
+
+With [replicas that are never stale](connection-state.md), the promise is short: a connection has the orientation that its
+VMs gave it, while either end retains an entry. The old oracle could not check that. It had copied the implementation's
+sequence windows, and guessed from timings which copies existed.
+
+The new one reads the tables, which was rejected above because a switch that makes no copy would excuse itself. So it also
+checks that opens are recorded, that replication completes, and why each copy vanishes. Orientations come from the VMs'
+sockets, and for UDP from the end whose datagram created the flow's ID. If one step creates both ends on one switch, the
+entry's own flag orders them, and that VM must have sent a datagram.
+
+Scanning every table after every event took 20% of a run, so it now skips partitions that cannot have changed.
+
+### Faults of the product
+
+None was a wrong verdict. Each has a unit or scenario test.
+
+| Finding | Cause |
+| --- | --- |
+| a simultaneous open lost a SYN-ACK | a retransmitted SYN replaced the note that identified it |
+| a reversal was undone while it waited | the VM's earlier SYN stayed noted until the wait ended |
+| a same-host reply was delivered before its entry was replicated | a restored tentative entry still counted as replicated once confirmed |
+| a live connection's entry expired after 30 s | a port returned to a host whose replica had been its table, and had kept an old close |
+| the same | a late duplicate moved the expected sequence number, so a late RST looked real; a restored entry expected 0, which a refusal has |
+| new connections waited for a silent holder despite two complete replicas | another port of the host had none, and holders are listed per host. Such a port now keeps the holder as an exception. |
+| a tuple was held up for 2 s | a refusal waited for the restore although its table had the entry |
+| a cut-off switch forwarded nothing after a plain restart | it had been wiped within 5 s, and the watermark that reached its start epoch was not cached |
+| replicas stayed empty | nothing filled them during a stalled restore, or after a restart with an uncommitted placement |
+
+### Corrections of the oracle
+
+| Report | Why the oracle was wrong | Change |
+| --- | --- | --- |
+| a replica vanished at each restart | replicas attach after the table | unattached partitions are not scanned |
+| a second answer to a SYN was lost | a refusal clears the note, and so does an earlier handshake's SYN-ACK that was held | an answer is required only without another handshake in the 2 s before its SYN |
+| a RST or an ACK passed in another orientation | limits 2 and 6: one VM was not in the segment's connection | the last handshake's orientation counts too, unless both VMs are in it |
+| a reversal came after a later handshake | a VM's held SYN-ACK follows only its own earlier packets | an opener's handshake dates from its SYN |
+| a reversing SYN-ACK was late | it waited for a silent holder | the wait counts from the send |
+| deliveries before replication; early expiry | several changes within one step looked like one | tables are scanned at each delivery too, and a new ID or orientation is a deletion and a creation |
+| a same-host entry had one replica | it had been restored, or the host could not know the latest holders yet | a restored confirmed entry counts as replicated; the fewest holders that the host may follow count |
+| a challenge ACK reached a stranger | it went to its own connection's owner of a virtual IP | the sender's entries are recorded for every owner |
+| packets to a virtual IP were late, or did not extend a timeout | they waited behind those for another owner, or the switch chose that owner | both are waived |
+| a restore or a reversal did not end | a switch needed an uncommitted epoch, or followed a relay that did not know of a commit | placements count as known only with a relay quorum, and after lost state only once commits flow |
+| a replica deleted a retained entry | the previous host had expired it, unaware of the migration | any table's deletion explains a replica's |
+| a cut-off host admitted a SYN | it paused between the gate and the send | the gate's time counts |
+| a live connection's entry expired after a late RST | the RST was exactly in sequence, so a real VM accepts it | VMs do so too. A match in only the low 16 bits, which is all that a switch stores, is waived and documented. |
+
+A review by someone who had not written the oracle led to the floors, the check that opens are recorded, the count of
+complete replicas before a delisting, and the admission gate for reversals.
+
+**Still unchecked:** that a host with its table delists a silent holder for a waiting packet; that the complete replicas
+were really read, and the 1.8 s before a delisting, except through the verdicts; timeouts above 3 hours; and a half-open
+connection's 120 s. The oracle also takes the 4.5 s in which a port must regain three holders from the implementation.
+
+### Mutants
+
+| Mutant | Result |
+| --- | --- |
+| `tentative_entry_sent_as_confirmed` | Passed 300 seeds: no flow was ever recorded, so nothing was required. The check on opens catches it. |
+| `abandon_without_complete_replicas`, `no_announcement` | Passed 300 seeds until each had a fault of its own, and the first a check. |
+| `any_lease_renews` | Removed. A packet now waits while its switch asks the sender for a lease, so the mutant costs only a round trip. `lease_test.cc` covers the rule. |
+| a confirmed UDP header decides during a restore | Passed 300 seeds and was not kept. It needs two ends that disagree; the model catches it. |
+
+### The model
+
+`tests/model` extends the design's model with what that omitted: a confirmed TCP header during a restore, the same-host
+wait, refusals and challenge ACKs, held packets, uncommitted epochs, adopted stamps, one partition per port, holders per
+host, notes that survive a restart, and the ID in replies. It has no counterexample to the design. Its first failures were
+its oracle's: limit 6 for a VM that ignores a SYN-ACK, and a simultaneous open whose second SYN-ACK replaces an entry.
+It omits ports that are exempt from a delisting.
+
+### Sweeps
+
+| Code | Seeds of each profile | `default` | `recovery` | `collisions` |
+| --- | --- | --- | --- | --- |
+| `8a6d6a3` and a faster scan | 10,000 from 0 | 2 | 2 | 2 |
+| `8a6d6a3`; five jobs aborted on a port that the oracle did not know | about 192,000 from 1,000,000 | 15 | 79 | 84 |

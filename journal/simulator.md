@@ -253,6 +253,7 @@ None was a wrong verdict. Each has a unit or scenario test.
 | a same-host reply was delivered before its entry was replicated | a restored tentative entry still counted as replicated once confirmed |
 | a live connection's entry expired after 30 s | a port returned to a host whose replica had been its table, and had kept an old close |
 | the same | a late duplicate moved the expected sequence number, so a late RST looked real; a restored entry expected 0, which a refusal has |
+| a stray RST could end a connection once in 65,536 times (from the review) | both ends compared the low 16 bits; the receiver now compares their XOR with the high 16 |
 | new connections waited for a silent holder despite two complete replicas | another port of the host had none, and holders are listed per host. Such a port now keeps the holder as an exception. |
 | a tuple was held up for 2 s | a refusal waited for the restore although its table had the entry |
 | a cut-off switch forwarded nothing after a plain restart | it had been wiped within 5 s, and the watermark that reached its start epoch was not cached |
@@ -274,10 +275,13 @@ None was a wrong verdict. Each has a unit or scenario test.
 | a restore or a reversal did not end | a switch needed an uncommitted epoch, or followed a relay that did not know of a commit | placements count as known only with a relay quorum, and after lost state only once commits flow |
 | a replica deleted a retained entry | the previous host had expired it, unaware of the migration | any table's deletion explains a replica's |
 | a cut-off host admitted a SYN | it paused between the gate and the send | the gate's time counts |
-| a live connection's entry expired after a late RST | the RST was exactly in sequence, so a real VM accepts it | VMs do so too. A match in only the low 16 bits, which is all that a switch stores, is waived and documented. |
+| a live connection's entry expired after a late RST | the RST was exactly in sequence, so a real VM accepts it | VMs do so too. One end may still lose its entry to a match in the 16 bits that it checks. |
 
 A review by someone who had not written the oracle led to the floors, the check that opens are recorded, the count of
 complete replicas before a delisting, and the admission gate for reversals.
+
+The two corrections about commits, and two new faults, lowered the required shares by 1 to 2 points. The floors of `leases` and
+`recovery` went from 16% to 14% and 15%.
 
 **Still unchecked:** that a host with its table delists a silent holder for a waiting packet; that the complete replicas
 were really read, and the 1.8 s before a delisting, except through the verdicts; timeouts above 3 hours; and a half-open
@@ -289,6 +293,7 @@ connection's 120 s. The oracle also takes the 4.5 s in which a port must regain 
 | --- | --- |
 | `tentative_entry_sent_as_confirmed` | Passed 300 seeds: no flow was ever recorded, so nothing was required. The check on opens catches it. |
 | `abandon_without_complete_replicas`, `no_announcement` | Passed 300 seeds until each had a fault of its own, and the first a check. |
+| `restore_never_delists` | Caught by only 2 of 500 seeds; the previous two by about 1%. |
 | `any_lease_renews` | Removed. A packet now waits while its switch asks the sender for a lease, so the mutant costs only a round trip. `lease_test.cc` covers the rule. |
 | a confirmed UDP header decides during a restore | Passed 300 seeds and was not kept. It needs two ends that disagree; the model catches it. |
 

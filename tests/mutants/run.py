@@ -12,8 +12,8 @@ from catalog import MUTANTS
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 COPY = REPOSITORY / "build-mutants"
-# The unbroken code passes these seeds in the tests named simulator_PROFILE.
-SEED_COUNTS = {"default": 2000, "leases": 500, "recovery": 1000, "collisions": 1000}
+# A run ends at its first failure. The rarest mutants fail about one seed in 250.
+SEED_COUNTS = {"default": 2000, "leases": 500, "recovery": 4000, "collisions": 1000}
 
 
 def mutate_sources() -> dict[str, str]:

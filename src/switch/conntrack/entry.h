@@ -74,7 +74,7 @@ struct Entry {
   uint64_t version : 48 = 0;
   uint64_t peer_l4_port : 16 = 0;
   uint32_t peer_address = 0;
-  // A note: the SYN's sequence number. TCP: the low 16 bits of each VM's next sequence number, the local VM's in the
+  // A note: the SYN's sequence number. TCP: 16 bits from each VM's next sequence number, the local VM's in the
   // low half. Other protocols: the opener's random ID.
   uint32_t sequence_or_id = 0;
 };

@@ -43,13 +43,20 @@ void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack
 // For a segment that starts or ends something, or follows one that did.
 void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment);
 
-inline void SetNextSequence(Entry& entry, Sender sender, uint16_t sequence) {
-  const int shift = 16 * static_cast<int>(sender);
-  entry.sequence_or_id = (entry.sequence_or_id & ~(0xffffU << shift)) | uint32_t{sequence} << shift;
+// An entry has 16 bits for each direction. A segment's two switches compare different ones, which together determine
+// all 32, so only a RST that is exactly in sequence can close both ends.
+inline uint16_t FoldSequence(Sender sender, uint32_t sequence) {
+  return sender == Sender::kLocal ? sequence : sequence ^ sequence >> 16;
 }
 
-inline bool IsNextSequence(const Entry& entry, Sender sender, uint16_t sequence) {
-  return static_cast<uint16_t>(entry.sequence_or_id >> 16 * static_cast<int>(sender)) == sequence;
+inline void SetNextSequence(Entry& entry, Sender sender, uint32_t sequence) {
+  const int shift = 16 * static_cast<int>(sender);
+  entry.sequence_or_id = (entry.sequence_or_id & ~(0xffffU << shift)) | uint32_t{FoldSequence(sender, sequence)}
+                                                                            << shift;
+}
+
+inline bool IsNextSequence(const Entry& entry, Sender sender, uint32_t sequence) {
+  return static_cast<uint16_t>(entry.sequence_or_id >> 16 * static_cast<int>(sender)) == FoldSequence(sender, sequence);
 }
 
 // A received segment may be a late duplicate, so it counts only if it is the one that the local VM expects.

@@ -122,6 +122,15 @@ TEST_P(TcpTest, LateSegmentDoesNotPutLateResetInSequence) {
   EXPECT_EQ(CountEntries(), 2);
 }
 
+TEST_P(TcpTest, ResetThatMatchesSomeBitsDoesNotEndTheConnection) {
+  for (const uint32_t difference : {0x10000, 0x10001}) {
+    Handshake();
+    ASSERT_TRUE(SendToServer(kTcpRst, 101 ^ difference, 0));
+    fleet.Run(45s);
+    EXPECT_TRUE(SendToClient(kTcpAck, 501, 101) && SendToServer(kTcpAck, 101, 501));
+  }
+}
+
 TEST_P(TcpTest, SynAckMustAcknowledgeTheSynOrItsData) {
   const Bytes syn = client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpSyn, 100}, Bytes(10));
   ASSERT_TRUE(Passes(client, server, syn));

@@ -174,7 +174,7 @@ void RetentionTracker::CheckDeletion(const Connection& connection, Side side, si
   bool is_allowed = false;
   if (copy.IsTable()) {
     constexpr double kSlowestClockRate = 0.999;
-    is_allowed = context_.world.now() - copy.active_at >= kSlowestClockRate * GetMinTimeout(connection, copy);
+    is_allowed = context_.world.now() - copy.active_at >= kSlowestClockRate * GetMinTimeout(connection, side, copy);
   } else {
     // The deletion of an earlier entry may still be on its way.
     is_allowed = !end.is_retained || std::max(end.ended_at, end.deleted_at) >= copy.created_at - kMaxMessageDelay;
@@ -184,24 +184,26 @@ void RetentionTracker::CheckDeletion(const Connection& connection, Side side, si
 }
 
 // The idle timeouts of docs/guarantees.md. Of several that may apply, the shortest.
-Duration RetentionTracker::GetMinTimeout(const Connection& connection, const TrackedCopy& copy) const {
+Duration RetentionTracker::GetMinTimeout(const Connection& connection, Side side, const TrackedCopy& copy) const {
   if (connection.protocol == Protocol::kUdp) return copy.is_replied ? 180s : 60s;
   if (context_.vms.GetEstablishedOpeners(connection.flow, connection.ports) == 0) return 30s;
-  return HasPlausibleReset(connection) ? Duration(30s) : 3h;
+  return HasPlausibleReset(connection, side) ? Duration(30s) : 3h;
 }
 
-// One whose sequence number matches a segment's of the current connection in the low 16 bits.
-bool RetentionTracker::HasPlausibleReset(const Connection& connection) const {
+// One whose sequence number matches a segment's of the current connection in the 16 bits that this end checks.
+bool RetentionTracker::HasPlausibleReset(const Connection& connection, Side side) const {
   std::set<std::pair<Side, uint16_t>> next_sequences;
   std::set<std::pair<Side, uint16_t>> resets;
   for (const SentPacket& sent : context_.vms.record().sent) {
     const Segment& segment = sent.segment;
     if (sent.flow != connection.flow) continue;
+    const auto fold = [&](uint32_t sequence) { return sent.side == side ? sequence : sequence ^ sequence >> 16; };
     if (segment.kind >= PacketKind::kChallengeReset) {
-      resets.emplace(sent.side, segment.sequence);
+      resets.emplace(sent.side, fold(segment.sequence));
     } else if (context_.vms.AreBothInConnection(sent, connection.ports[1 - sent.side])) {
-      next_sequences.emplace(sent.side, segment.local_isn + 1);
-      next_sequences.emplace(sent.side, segment.sequence + (segment.kind == PacketKind::kData ? kTcpPayloadSize : 0));
+      next_sequences.emplace(sent.side, fold(segment.local_isn + 1));
+      next_sequences.emplace(sent.side,
+                             fold(segment.sequence + (segment.kind == PacketKind::kData ? kTcpPayloadSize : 0)));
     }
   }
   return std::ranges::any_of(resets, [&](const auto& reset) { return next_sequences.contains(reset); });

@@ -253,6 +253,7 @@ None was a wrong verdict. Each has a unit or scenario test.
 | a same-host reply was delivered before its entry was replicated | a restored tentative entry still counted as replicated once confirmed |
 | a live connection's entry expired after 30 s | a port returned to a host whose replica had been its table, and had kept an old close |
 | the same | a late duplicate moved the expected sequence number, so a late RST looked real; a restored entry expected 0, which a refusal has |
+| the same | a late SYN overwrote the note, so the next SYN-ACK passed without clearing the previous connection's FINs |
 | a stray RST could end a connection once in 65,536 times (from the review) | both ends compared the low 16 bits; the receiver now compares their XOR with the high 16 |
 | new connections waited for a silent holder despite two complete replicas | another port of the host had none, and holders are listed per host. Such a port now keeps the holder as an exception. |
 | a tuple was held up for 2 s | a refusal waited for the restore although its table had the entry |
@@ -273,6 +274,9 @@ None was a wrong verdict. Each has a unit or scenario test.
 | a challenge ACK reached a stranger | it went to its own connection's owner of a virtual IP | the sender's entries are recorded for every owner |
 | packets to a virtual IP were late, or did not extend a timeout | they waited behind those for another owner, or the switch chose that owner | both are waived |
 | a restore or a reversal did not end | a switch needed an uncommitted epoch, or followed a relay that did not know of a commit | placements count as known only with a relay quorum, and after lost state only once commits flow |
+| a restore did not delist a silent holder | the wiped host was itself one of three holders, so only one replica was complete | the host counts among the holders |
+| a needed replica was abandoned | a holder had been read just before its wipe | only holders that were wiped together with the host count as incomplete |
+| a SYN-ACK left no entry | in a simultaneous open its receiver was in the middle of a reversal | such SYN-ACKs are exempt |
 | a replica deleted a retained entry | the previous host had expired it, unaware of the migration | any table's deletion explains a replica's |
 | a cut-off host admitted a SYN | it paused between the gate and the send | the gate's time counts |
 | a live connection's entry expired after a late RST | the RST was exactly in sequence, so a real VM accepts it | VMs do so too. One end may still lose its entry to a match in the 16 bits that it checks. |

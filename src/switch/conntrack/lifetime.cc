@@ -50,6 +50,10 @@ void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& seg
     entry.flags |= kReset[own] | (is_in_sequence ? Entry::kResetInSequence : 0);
     return;
   }
+  // Its SYN's note may have been overwritten, so the close becomes one that later segments undo.
+  if (segment.IsSynAck() && (IsClosed(entry) || entry.HasAll(kBothFins))) {
+    entry.flags = (entry.flags & ~kCloseFlags) | Entry::kLocalReset | Entry::kRemoteReset;
+  }
   if ((segment.tcp_flags & packet::kTcpSyn) != 0) return;
   // Only its own sender can show that a RST was stray: the other VM's segment may have crossed it.
   if (entry.HasAny(kReset[own])) entry.flags &= ~(kReset[own] | Entry::kResetInSequence);

@@ -131,6 +131,15 @@ TEST_P(TcpTest, ResetThatMatchesSomeBitsDoesNotEndTheConnection) {
   }
 }
 
+TEST_P(TcpTest, HandshakeWhoseNoteWasOverwrittenReopensClosedEntries) {
+  Handshake();
+  ASSERT_TRUE(SendToServer(packet::kTcpFin | kTcpAck, 101, 501) && SendToClient(packet::kTcpFin | kTcpAck, 501, 102));
+  ASSERT_TRUE(SendToServer(kTcpAck, 102, 502) && SendToServer(kTcpSyn, 200, 0) && SendToServer(kTcpSyn, 100, 0));
+  ASSERT_TRUE(SendToClient(kTcpSynAck, 600, 201) && SendToServer(kTcpAck, 201, 601));
+  fleet.Run(150s);
+  EXPECT_TRUE(SendToClient(kTcpAck, 601, 201));
+}
+
 TEST_P(TcpTest, SynAckMustAcknowledgeTheSynOrItsData) {
   const Bytes syn = client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpSyn, 100}, Bytes(10));
   ASSERT_TRUE(Passes(client, server, syn));

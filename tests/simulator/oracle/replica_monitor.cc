@@ -95,10 +95,9 @@ bool ReplicaMonitor::MustBeRestored(PortId port) const {
   const PortPlacement& placement = context_.placements.GetPlacement(port);
   if (FindAvailableHolders(port, {now - kExchangeTime, now}) == placement.holders) return true;
   const Interval interval{now - kDelistingTime, now};
-  const SwitchSet readable = FindAvailableHolders(port, interval).value_or(0) & ports_.at(port).complete_replicas &
-                             placement.GetOtherHolders();
+  const SwitchSet readable = FindAvailableHolders(port, interval).value_or(0) & ports_.at(port).complete_replicas;
   // Two complete replicas, or that of every holder but the silent one.
-  return readable.any() && readable.count() >= std::min<size_t>(2, placement.GetOtherHolders().count() - 1) &&
+  return readable.any() && readable.count() >= std::min<size_t>(2, placement.holders.count() - 1) &&
          context_.fleet.CanCommit(interval, context_.fleet.switches[*placement.host]);
 }
 

@@ -143,6 +143,7 @@ void FaultInjector::BeginFault(const Fault& fault, const NodeList& nodes, const 
   if (type == Spec::LOSE_PACKETS) return controls_.network->LosePackets(name, nodes, fault.spec->loss_share());
   if (fault.IsPartition()) {
     NodeList others = type == Spec::CUT_OFF ? directory_.GetNodes(kRelayRole) : directory_.GetNodes();
+    if (type == Spec::CUT_OFF) std::ranges::copy(directory_.GetNodes(kLeafRole), std::back_inserter(others));
     std::erase_if(others, [&](const Node* node) {
       return node->role() == kHostRole || std::ranges::find(nodes, node) != nodes.end();
     });

@@ -24,7 +24,7 @@ std::vector<std::string> ListCandidates(const proto::Workload& workload, const c
   }
   if (names.empty()) {
     throw std::invalid_argument(
-        fmt::format("faults.role is \"{}\"; it must be etcd, controller, relay or switch", role));
+        fmt::format("faults.role is \"{}\"; it must be etcd, controller, relay, leaf or switch", role));
   }
   return names;
 }

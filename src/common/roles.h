@@ -9,6 +9,7 @@ namespace epochwall {
 inline constexpr char kEtcdRole[] = "etcd";
 inline constexpr char kControllerRole[] = "controller";
 inline constexpr char kRelayRole[] = "relay";
+inline constexpr char kLeafRole[] = "leaf";
 inline constexpr char kSwitchRole[] = "switch";
 inline constexpr char kHostRole[] = "host";
 inline constexpr char kOperatorRole[] = "operator";  // In certificates only.

@@ -1,8 +1,10 @@
-"""Relays fail, and are added and removed, under traffic and edits."""
+"""Relays and leaves fail, and are added and removed, under traffic and edits."""
 
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+
+import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
@@ -114,3 +116,87 @@ def test_every_relay_is_replaced_without_restarting_the_rest(start_cluster: Call
     cluster.restart_nodes("switch-0", *cluster.get_node_names("relay"), wipe=True)
     cluster.wait_until_healthy("switch-0")
     workload.open_connections()
+
+
+def sum_metric(cluster: Cluster, names: Iterable[str], metric: str) -> float:
+    return sum(cluster.fetch_metrics(name)[f"epochwall_{metric}"] for name in names)
+
+
+def wait_until_leaves_serve_all(cluster: Cluster, *leaves: str) -> None:
+    wait_until(lambda: sum_metric(cluster, leaves, "leaf_switches") == HOST_COUNT, f"all switches use {leaves}")
+
+
+def wait_for_standby_links(cluster: Cluster) -> None:
+    wait_until(lambda: sum_metric(cluster, cluster.get_node_names("relay"), "relay_standby_switches") == HOST_COUNT,
+               "all switches have a standby link")
+
+
+def test_switches_leave_a_paused_relay_over_their_standby_links(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(HOST_COUNT)
+    workload = Workload(cluster)
+    wait_for_standby_links(cluster)
+    with workload.assert_undisturbed(), cluster.keep_paused(find_busiest_relay(cluster)):
+        workload.assert_edit_is_enforced_everywhere()
+    assert sum_metric(cluster, cluster.get_node_names("switch"), "switch_silent_relays_total") > 0
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "cut_from_relays", "cut_from_switches"])
+def test_failed_leaf_disturbs_nothing_and_regains_switches(private_network: PrivateNetwork,
+                                                           start_cluster: Callable[..., Cluster], fault: str) -> None:
+    cluster = start_cluster(HOST_COUNT, "--leaves", 1)
+    workload = Workload(cluster)
+    wait_until_leaves_serve_all(cluster, "leaf-0")
+    with workload.assert_undisturbed():
+        with ExitStack() as stack:
+            if fault == "kill":
+                cluster.kill_nodes("leaf-0")
+                stack.callback(cluster.start_nodes, "leaf-0")
+            elif fault == "pause":
+                stack.enter_context(cluster.keep_paused("leaf-0"))
+            else:
+                other_side = cluster.get_node_names("relay" if fault == "cut_from_relays" else "switch")
+                stack.enter_context(private_network.partition(cluster, ["leaf-0"], other_side))
+            workload.assert_edit_is_enforced_everywhere()
+            time.sleep(FAULT_DURATION)
+        with edit_continuously(workload.tenant, workload.group_id):
+            wait_until_leaves_serve_all(cluster, "leaf-0")
+    workload.assert_edit_is_enforced_everywhere()
+
+
+def test_leaf_moves_its_switches_from_a_paused_or_killed_relay(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(HOST_COUNT, "--leaves", 1)
+    workload = Workload(cluster)
+    wait_until_leaves_serve_all(cluster, "leaf-0")
+    with workload.assert_undisturbed():
+        with cluster.keep_paused(find_busiest_relay(cluster)):
+            workload.assert_edit_is_enforced_everywhere()
+            time.sleep(FAULT_DURATION)
+        wait_until(lambda: sum_metric(cluster, cluster.get_node_names("relay"), "relay_switches") == HOST_COUNT,
+                   "the resumed relay has ended its former sessions")
+        cluster.kill_nodes(find_busiest_relay(cluster))
+        workload.assert_edit_is_enforced_everywhere()
+    assert sum_metric(cluster, ["leaf-0"], "leaf_upstreams_total") >= 3
+
+
+def test_wiped_switch_recovers_its_connections_through_a_leaf(private_network: PrivateNetwork,
+                                                              start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(HOST_COUNT, "--leaves", 2)
+    private_network.cut_links(cluster, cluster.get_node_names("switch"), cluster.get_node_names("relay"))
+    workload = Workload(cluster)
+    cluster.wait_until_replicated()
+    cluster.restart_nodes("switch-0", wipe=True)
+    cluster.wait_until_switches_recovered()
+    with workload.assert_undisturbed():
+        workload.assert_edit_is_enforced_everywhere()
+        time.sleep(FAULT_DURATION)
+
+
+def test_leaf_is_added_and_removed(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(HOST_COUNT)
+    workload = Workload(cluster)
+    cluster.run_command("node", "add", "leaf")
+    cluster.run_command("node", "restart", "--role", "switch")
+    wait_until_leaves_serve_all(cluster, "leaf-0")
+    with workload.assert_undisturbed():
+        cluster.run_command("node", "remove", "leaf-0")
+        workload.assert_edit_is_enforced_everywhere()

@@ -115,4 +115,14 @@ void RelayNode::DestroyProcess() {
   transport_.reset();
 }
 
+void LeafNode::CreateProcess() {
+  transport_.emplace(deployment_.network, *this, deployment_.listeners);
+  leaf_.emplace(relay::Leaf::Options{kClusterId, name(), deployment_.relays}, *transport_);
+}
+
+void LeafNode::DestroyProcess() {
+  leaf_.reset();
+  transport_.reset();
+}
+
 }  // namespace epochwall::simulator

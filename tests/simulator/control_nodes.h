@@ -4,6 +4,7 @@
 #include <list>
 #include <optional>
 
+#include "control/relay/leaf.h"
 #include "control/relay/relay.h"
 #include "control/sequencer/sequencer.h"
 #include "network.h"
@@ -18,6 +19,7 @@ inline constexpr char kAdminToken[] = "simulated-admin-token";
 struct Deployment {
   Network& network;
   std::vector<proto::Relay> relays;
+  std::vector<proto::Relay> leaves;
   Transport::Listeners listeners;
   // Shrinks logs, checkpoints and inline updates, so that a short run reaches snapshots and background builds.
   bool has_small_limits = false;
@@ -95,6 +97,23 @@ class RelayNode final : public Node {
   Deployment& deployment_;
   std::optional<Transport> transport_;
   std::optional<relay::Relay> relay_;
+};
+
+class LeafNode final : public Node {
+ public:
+  LeafNode(Deployment& deployment, const std::string& name)
+      : Node(deployment.network.world(), {name, kLeafRole}), deployment_(deployment) {}
+
+  replication::LinkEndpoint* GetLinkEndpoint() override { return &*leaf_; }
+
+ private:
+  void CreateProcess() override;
+  void DestroyProcess() override;
+  Instant Poll() override { return leaf_->Poll(ReadClock()); }
+
+  Deployment& deployment_;
+  std::optional<Transport> transport_;
+  std::optional<relay::Leaf> leaf_;
 };
 
 }  // namespace epochwall::simulator

@@ -43,6 +43,7 @@ void Faults::Cut(Node& first, Node& second, Duration duration, bool is_one_way) 
 
 void Faults::CutFromRelays(SwitchNode& node, Duration duration, bool is_one_way) {
   for (RelayNode& relay : fleet_.relays) Cut(node, relay, duration, is_one_way);
+  for (LeafNode& leaf : fleet_.leaves) Cut(node, leaf, duration, is_one_way);
 }
 
 void Faults::CutFromSwitches(SwitchNode& node, Duration duration, size_t spared_index) {

@@ -19,6 +19,12 @@ Fleet::Fleet(World& world) : network(world), etcd(world), nodes{&etcd} {
     relay.set_address(fmt::format("127.2.0.{}:6640", index + 1));
     nodes.push_back(&relays.emplace_back(deployment, relay.name()));
   }
+  const size_t leaf_count = world.random().DrawChance(0.4) ? 1 + world.random().DrawIndex(2) : 0;
+  for (size_t index = 0; index < leaf_count; ++index) {
+    proto::Relay& leaf = deployment.leaves.emplace_back();
+    leaf.set_name(fmt::format("leaf-{}", index));
+    nodes.push_back(&leaves.emplace_back(deployment, leaf.name()));
+  }
   for (size_t index = 0; index < kControllerCount; ++index) {
     nodes.push_back(&controllers.emplace_back(deployment, etcd, index));
   }
@@ -96,12 +102,20 @@ bool Fleet::HasRelayCut(Interval interval) const {
   return false;
 }
 
+bool Fleet::HasLeafOutage(Interval interval, const SwitchNode& node) const {
+  return std::ranges::any_of(leaves, [&](const Node& leaf) {
+    return HasOutage(interval, leaf) || HasOutage(interval, leaf, &node) ||
+           std::ranges::any_of(relays, [&](const Node& relay) { return HasOutage(interval, leaf, &relay); });
+  });
+}
+
 // Then a restarted switch needs no failover.
 bool Fleet::AreAllRelaysAvailable(Interval interval, const SwitchNode& node) const {
   const Interval recent = interval.ExtendStart(kRecoveryTime);
   return !HasOutage(interval.ExtendStart(kExchangeTime), node) && !HasRelayCut(recent) &&
-         std::ranges::none_of(
-             relays, [&](const Node& relay) { return HasOutage(recent, relay) || HasOutage(recent, relay, &node); });
+         !HasLeafOutage(recent, node) && std::ranges::none_of(relays, [&](const Node& relay) {
+           return HasOutage(recent, relay) || HasOutage(recent, relay, &node);
+         });
 }
 
 bool Fleet::ReachesWorkingRelay(Interval interval, const SwitchNode& node) const {

@@ -53,6 +53,7 @@ class Fleet {
   EtcdNode etcd;
   std::deque<ControllerNode> controllers;
   std::deque<RelayNode> relays;
+  std::deque<LeafNode> leaves;
   std::deque<SwitchNode> switches;
   std::vector<Node*> nodes;
 
@@ -67,6 +68,7 @@ class Fleet {
   static OutageKey MakeKey(const Node& node, const Node* peer) { return std::minmax(&node, peer, std::less()); }
   Sync FindSync(const SwitchNode& node, RealTime time) const;
   bool HasRelayCut(Interval interval) const;
+  bool HasLeafOutage(Interval interval, const SwitchNode& node) const;
   bool ReachesWorkingRelay(Interval interval, const SwitchNode& node) const;
   bool AreAllRelaysAvailable(Interval interval, const SwitchNode& node) const;
 

@@ -103,7 +103,7 @@ struct Transport::LinkEnd : std::enable_shared_from_this<LinkEnd> {
 
 Transport::Transport(Network& network, Node& node, Listeners& listeners)
     : network_(network), node_(node), listeners_(listeners) {
-  if (node.identity().role == kRelayRole) listeners_[node.name()] = this;
+  if (node.identity().role == kRelayRole || node.identity().role == kLeafRole) listeners_[node.name()] = this;
 }
 
 Transport::~Transport() {

@@ -5,6 +5,7 @@ namespace {
 
 // No fault lasts longer, not even three partitions in a row.
 constexpr Duration kMaxFaultLength = 7500ms;
+constexpr Duration kMaxLeafFaultLength = 3s;
 
 }  // namespace
 
@@ -18,6 +19,11 @@ RandomFaults::RandomFaults(Simulation& simulation, Traffic& traffic)
 RealTime RandomFaults::ScheduleFaults(Duration duration) {
   Random& random = world_.random();
   end_time_ = world_.now() + duration;
+  for (RealTime time = world_.now() + 1s; !fleet_.leaves.empty();) {
+    time += random.DrawDuration(0s, 12s);
+    if (time + kMaxLeafFaultLength >= end_time_) break;
+    world_.ScheduleAt(time, [this] { InjectLeafFault(); });
+  }
   if (world_.profile().fault_mix == FaultMix::kRecovery) {
     ScheduleRecoveryFaults();
     return end_time_ + kMaxRecoveryFaultLength;
@@ -157,6 +163,25 @@ void RandomFaults::InjectControlFault() {
   }
 }
 
+void RandomFaults::InjectLeafFault() {
+  Random& random = world_.random();
+  LeafNode& leaf = random.DrawElement(fleet_.leaves);
+  const Duration length = random.DrawDuration(10ms, random.DrawChance(0.5) ? 300ms : kMaxLeafFaultLength);
+  const bool is_one_way = random.DrawChance(0.3);
+  switch (random.DrawIndex(4)) {
+    case 0:
+      return faults_.Crash(leaf, length);
+    case 1:
+      return faults_.Pause(leaf, length);
+    case 2:
+      return faults_.Cut(leaf, random.DrawElement(fleet_.switches), length, is_one_way);
+    default:
+      for (RelayNode& relay : fleet_.relays) {
+        if (random.DrawChance(0.7)) faults_.Cut(leaf, relay, length, is_one_way);
+      }
+  }
+}
+
 void RandomFaults::PauseBeforeDelivery(SwitchNode& node, Duration duration) {
   node.PauseBeforeNextDelivery([this, &node, duration] {
     const Duration pause = world_.now() < end_time_ ? duration : 0s;
@@ -252,6 +277,10 @@ void RandomFaults::LoseAcknowledgement() {
 void RandomFaults::StallSwitchOnMinorityRelay(SwitchNode& node, Duration duration) {
   const size_t index = world_.random().DrawIndex(fleet_.relays.size());
   SplitRelays(index, 1, duration);
+  for (LeafNode& leaf : fleet_.leaves) {
+    faults_.Cut(node, leaf, duration);
+    faults_.Cut(leaf, fleet_.relays[index], duration);
+  }
   for (RelayNode& relay : fleet_.relays) {
     for (SwitchNode& each : fleet_.switches) {
       if ((&each == &node) != (&relay == &fleet_.relays[index])) faults_.Cut(each, relay, duration);

@@ -37,6 +37,7 @@ class RandomFaults {
   void StallPolicyBuilds(SwitchNode& node, Duration duration, bool follows_minority_relay);
   void InjectSwitchFault();
   void InjectControlFault();
+  void InjectLeafFault();
   void DamageFiles(SwitchNode& node, bool wipes = false);
   void WipeSwitchWithoutHolders(Duration duration);
   void SplitRelays(size_t first_index, size_t near_count, Duration duration);

@@ -22,7 +22,8 @@ void SwitchNode::CreateProcess() {
                                                     .keys = {kTunnelKey},
                                                     .seed = world().random().DrawNumber(),
                                                     .max_entries = kMaxEntryCount},
-                                       .relays = deployment_.relays};
+                                       .relays = deployment_.relays,
+                                       .leaves = deployment_.leaves};
   if (deployment_.has_small_limits) {
     options.max_inline_update_size = 0;
     options.min_preload_item_count = 1;

@@ -32,10 +32,10 @@ struct RoleRange {
   uint32_t first_subnet;  // Index of a /24 in the block.
   uint32_t max_node_count;
 };
-constexpr std::array kRoleRanges = {RoleRange{kControllerRole, 1, kNodesPerSubnet},
-                                    RoleRange{kEtcdRole, 2, kNodesPerSubnet}, RoleRange{kRelayRole, 3, kNodesPerSubnet},
-                                    RoleRange{kSwitchRole, 4, kMaxLocalHostCount},
-                                    RoleRange{kHostRole, 34, kMaxLocalHostCount}};
+constexpr std::array kRoleRanges = {
+    RoleRange{kLeafRole, 0, kNodesPerSubnet},      RoleRange{kControllerRole, 1, kNodesPerSubnet},
+    RoleRange{kEtcdRole, 2, kNodesPerSubnet},      RoleRange{kRelayRole, 3, kNodesPerSubnet},
+    RoleRange{kSwitchRole, 4, kMaxLocalHostCount}, RoleRange{kHostRole, 34, kMaxLocalHostCount}};
 
 FileDescriptor LockClaimDirectory() {
   if (mkdir(kClaimDirectory, 0700) == 0) fs::permissions(kClaimDirectory, fs::perms::all | fs::perms::sticky_bit);

@@ -21,6 +21,9 @@ namespace fs = std::filesystem;
 struct UpOptions : CommonOptions {
   std::optional<uint32_t> host_count;
   uint32_t relay_count = 0;
+  // Leaves save the relays a send for each switch, but on one machine they only add a hop, so there are none by
+  // default. Use them to rehearse a deployment that has them: see journal/relay-tree.md.
+  uint32_t leaf_count = 0;
   uint32_t max_connections = 0;
   uint64_t etcd_quota_bytes = 0;
   std::string log_level;
@@ -29,7 +32,8 @@ struct UpOptions : CommonOptions {
 
 ClusterDirectory OpenOrCreateCluster(const UpOptions& options) {
   if (options.host_count && !ClusterDirectory::ContainsCluster(options.state_directory)) {
-    LocalClusterOptions cluster{.host_count = *options.host_count, .relay_count = options.relay_count};
+    LocalClusterOptions cluster{
+        .host_count = *options.host_count, .relay_count = options.relay_count, .leaf_count = options.leaf_count};
     cluster.settings.set_max_connections(options.max_connections);
     cluster.settings.set_etcd_quota_bytes(options.etcd_quota_bytes);
     cluster.settings.set_log_level(options.log_level);
@@ -46,6 +50,7 @@ ClusterDirectory OpenOrCreateCluster(const UpOptions& options) {
   };
   if (options.host_count) check_count("--hosts", kSwitchRole, *options.host_count);
   if (options.relay_count != 0) check_count("--relays", kRelayRole, options.relay_count);
+  if (options.leaf_count != 0) check_count("--leaves", kLeafRole, options.leaf_count);
   proto::ClusterManifest manifest = directory.manifest();
   proto::ClusterSettings& settings = *manifest.mutable_settings();
   if (options.max_connections != 0) settings.set_max_connections(options.max_connections);
@@ -100,6 +105,8 @@ void RegisterUp(CLI::App& app) {
   command
       .add_option("--relays", options->relay_count, "Relays of a new local cluster (default 3, or 5 from 500 hosts)")
       ->check(CLI::Range(1, 15));
+  command.add_option("--leaves", options->leaf_count, "Leaf relays of a new local cluster (default 0)")
+      ->check(CLI::Range(0, 250));
   command.add_option("--max-connections", options->max_connections, "Conntrack entries on each switch");
   command.add_option("--etcd-quota-bytes", options->etcd_quota_bytes, "Size limit of each etcd member's database");
   command.add_option("--log-level", options->log_level, "For every daemon (default info)")

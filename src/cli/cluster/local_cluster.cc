@@ -34,6 +34,7 @@ ClusterDirectory CreateLocalCluster(const std::filesystem::path& path, const Loc
   add_nodes(kEtcdRole, kReplicaCount);
   add_nodes(kControllerRole, kReplicaCount);
   add_nodes(kRelayRole, SelectRelayCount(options));
+  add_nodes(kLeafRole, options.leaf_count);
   add_nodes(kSwitchRole, options.host_count);
   return CreateDeployment(path, builder.manifest());
 }

@@ -10,6 +10,7 @@ namespace epochwall::cluster {
 struct LocalClusterOptions {
   uint32_t host_count = 0;
   uint32_t relay_count = 0;  // 0 selects 3, or 5 from 500 hosts.
+  uint32_t leaf_count = 0;
   proto::ClusterSettings settings;
 };
 

@@ -73,6 +73,7 @@ ManifestBuilder::ManifestBuilder(proto::ClusterManifest manifest)
 std::string ManifestBuilder::AddNode(const std::string& role, const Machine& machine) {
   const uint32_t number = (*manifest_.mutable_next_node_numbers())[role]++;
   Node& node = AppendNode(role, number, machine);
+  if (role == kSwitchRole || role == kLeafRole) node.set_rack(machine.rack);
   if (role == kSwitchRole) {
     ConfigureSwitch(node, number, machine);
   } else if (role == kEtcdRole) {

@@ -12,6 +12,7 @@ namespace epochwall::cluster {
 struct Machine {
   std::string name;
   std::string address;  // Empty in a local cluster, where each node has its own.
+  std::string rack;
 };
 
 // A machine's name becomes a directory name and a metrics label.
@@ -23,7 +24,7 @@ class ManifestBuilder {
  public:
   explicit ManifestBuilder(proto::ClusterManifest manifest);
 
-  // `role` is etcd, controller, relay or switch. A switch comes with a simulated host if the settings say so.
+  // `role` is etcd, controller, relay, leaf or switch. A switch comes with a simulated host if the settings say so.
   // Returns the node's name.
   std::string AddNode(const std::string& role, const Machine& machine);
 

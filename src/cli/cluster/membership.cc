@@ -19,8 +19,8 @@ namespace fs = std::filesystem;
 
 void CompleteMachine(const ClusterDirectory& directory, Machine& machine) {
   if (!directory.manifest().address_block().empty()) {
-    if (!machine.name.empty() || !machine.address.empty()) {
-      throw CommandError(ExitCode::kUsage, "--machine and --address do not apply to a local cluster");
+    if (!machine.name.empty() || !machine.address.empty() || !machine.rack.empty()) {
+      throw CommandError(ExitCode::kUsage, "--machine, --address and --rack do not apply to a local cluster");
     }
     machine.name = directory.manifest().local_machine();
     return;
@@ -31,6 +31,7 @@ void CompleteMachine(const ClusterDirectory& directory, Machine& machine) {
   }
   for (const Node* node : directory.GetNodes()) {
     if (machine.address.empty() && node->machine() == machine.name) machine.address = node->address();
+    if (machine.rack.empty() && node->machine() == machine.name) machine.rack = node->rack();
   }
   if (machine.address.empty()) machine.address = ResolveAddress(machine.name);
   for (const Node* node : directory.GetNodes()) {
@@ -71,13 +72,16 @@ std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, co
 
 void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Duration timeout) {
   RequireOperatorDirectory(operator_directory);
-  if (node.role() != kSwitchRole && node.role() != kRelayRole) {
-    throw CommandError(ExitCode::kUsage, fmt::format("{} has the role {}; only a switch or a relay can be removed",
-                                                     node.name(), node.role()));
+  if (node.role() != kSwitchRole && node.role() != kRelayRole && node.role() != kLeafRole) {
+    throw CommandError(
+        ExitCode::kUsage,
+        fmt::format("{} has the role {}; only a leaf, a switch or a relay can be removed", node.name(), node.role()));
   }
-  RegistrationClient(operator_directory, BootClock::now() + timeout).UnregisterNode(node);
-  // A relay counts in the old majority, and a switch forwards for its migrated ports, until all know of the change.
-  std::this_thread::sleep_for(lease::kEnforcementDeadline);
+  if (node.role() != kLeafRole) {
+    RegistrationClient(operator_directory, BootClock::now() + timeout).UnregisterNode(node);
+    // A relay counts in the old majority, and a switch forwards for its migrated ports, until all know of the change.
+    std::this_thread::sleep_for(lease::kEnforcementDeadline);
+  }
 
   proto::ClusterManifest manifest = operator_directory.manifest();
   manifest.clear_nodes();

@@ -10,7 +10,7 @@
 
 namespace epochwall::cluster {
 
-// Adds `count` nodes of `role` (switch or relay) and returns their names. In a local cluster, where `machine` is
+// Adds `count` nodes of `role` (switch, relay or leaf) and returns their names. In a local cluster, where `machine` is
 // empty, they are started and registered. Otherwise only the machine's directory is written.
 std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, const std::string& role, uint32_t count,
                                   Machine machine, Duration timeout);

@@ -83,7 +83,7 @@ void RunStop(const ClusterDirectory& directory, const NodeOptions& options) {
 void RunRestart(const ClusterDirectory& directory, const NodeOptions& options) {
   std::vector<std::string> roles = options.roles;
   // Simulated hosts are left out: their VMs would lose their connections.
-  if (roles.empty() && options.names.empty()) roles = {kEtcdRole, kRelayRole, kControllerRole, kSwitchRole};
+  if (roles.empty() && options.names.empty()) roles = {kEtcdRole, kRelayRole, kControllerRole, kLeafRole, kSwitchRole};
   const NodeList nodes = SelectNodes(directory, options.names, roles);
   WriteNodeConfigs(directory, nodes);
   // Otherwise stopping the first of a role could leave it without a majority.
@@ -97,7 +97,7 @@ void RunRestart(const ClusterDirectory& directory, const NodeOptions& options) {
 
 void RunReload(const ClusterDirectory& directory, const NodeOptions& options) {
   std::vector<std::string> roles;
-  if (options.names.empty()) roles = {kControllerRole, kRelayRole, kSwitchRole, kHostRole};
+  if (options.names.empty()) roles = {kControllerRole, kRelayRole, kLeafRole, kSwitchRole, kHostRole};
   for (const std::string& name : options.names) {
     if (!FindProcessId(directory.GetNode(name))) throw CommandError(ExitCode::kFailure, name + " is not running");
   }
@@ -161,7 +161,7 @@ void RegisterNodeCommands(CLI::App& app) {
   add_names(add_command("stop", "Stop nodes", RunStop))->required();
   add_names(add_command("reload", "Make nodes (default: all) reread their certificates and keys", RunReload));
   add_names(add_command("run", "Run a node in the foreground, for systemd", RunInForeground))->required()->expected(1);
-  add_names(add_command("remove", "Remove a relay, or a switch and its host", RunRemove, Locking::kExclusive))
+  add_names(add_command("remove", "Remove a relay, a leaf, or a switch and its host", RunRemove, Locking::kExclusive))
       ->required()
       ->expected(1);
 
@@ -169,15 +169,16 @@ void RegisterNodeCommands(CLI::App& app) {
                                   RunRestart, Locking::kExclusive);
   add_names(restart);
   restart->add_option("--role", options->roles, "Restart the nodes of this role")
-      ->check(CLI::IsMember({kEtcdRole, kControllerRole, kRelayRole, kSwitchRole, kHostRole}));
+      ->check(CLI::IsMember({kEtcdRole, kControllerRole, kRelayRole, kLeafRole, kSwitchRole, kHostRole}));
   restart->add_option("--batch-size", options->batch_size, "Switches to restart at a time")
       ->check(CLI::Range(1, 10000))
       ->capture_default_str();
 
-  CLI::App* add = add_command("add", "Add a relay, or a switch and its host", RunAdd, Locking::kExclusive);
-  add->add_option("role", options->added_role)->required()->check(CLI::IsMember({kSwitchRole, kRelayRole}));
+  CLI::App* add = add_command("add", "Add a relay, a leaf, or a switch and its host", RunAdd, Locking::kExclusive);
+  add->add_option("role", options->added_role)->required()->check(CLI::IsMember({kSwitchRole, kRelayRole, kLeafRole}));
   add->add_option("--count", options->added_count, "Nodes to add")->check(CLI::Range(1, 900))->capture_default_str();
   add->add_option("--machine", options->machine.name, "The machine's host name or address (not for a local cluster)");
+  add->add_option("--rack", options->machine.rack, "The rack of a new machine, whose leaves serve its switches");
   add->add_option("--address", options->machine.address, "The machine's address, if its name does not resolve")
       ->check(CLI::ValidIPV4);
 }

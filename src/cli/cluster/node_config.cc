@@ -55,12 +55,24 @@ void FillControllerConfig(const ClusterDirectory& directory, proto::ControllerCo
   config.set_admin_token_file(directory.GetAdminTokenFile());
 }
 
+proto::Relay DescribeRelay(const Node& node) {
+  proto::Relay relay;
+  relay.set_name(node.name());
+  relay.set_address(node.service_address());
+  return relay;
+}
+
 void FillSwitchConfig(const ClusterDirectory& directory, const Node& node, proto::SwitchConfig& config) {
   config.set_host_id(node.host_id());
   config.set_tunnel_address(node.tunnel_address());
   config.set_vm_link_address(node.vm_link());
   config.set_tunnel_key_file(directory.GetTunnelKeyFile());
   config.set_max_connections(directory.manifest().settings().max_connections());
+  for (const Node* leaf : directory.GetNodes(kLeafRole)) {
+    if (leaf->machine() == node.machine() || (!node.rack().empty() && leaf->rack() == node.rack())) {
+      *config.add_leaves() = DescribeRelay(*leaf);
+    }
+  }
 }
 
 void FillHostConfig(const Node& node, proto::HostConfig& config) {
@@ -76,11 +88,7 @@ proto::NodeConfig BuildCommonConfig(const ClusterDirectory& directory) {
   config.set_cluster_id(directory.manifest().cluster_id());
   config.set_log_level(directory.manifest().settings().log_level());
   config.mutable_tls()->set_ca_file(directory.GetCaFile());
-  for (const Node* node : directory.GetNodes(kRelayRole)) {
-    proto::Relay& relay = *config.add_relays();
-    relay.set_name(node->name());
-    relay.set_address(node->service_address());
-  }
+  for (const Node* node : directory.GetNodes(kRelayRole)) *config.add_relays() = DescribeRelay(*node);
   return config;
 }
 
@@ -93,7 +101,10 @@ void FillNodeConfig(const ClusterDirectory& directory, const Node& node, proto::
   config.mutable_tls()->set_key_file(directory.GetIdentityFile(node));
   if (node.role() == kEtcdRole) FillEtcdConfig(directory, node, *config.mutable_etcd());
   if (node.role() == kControllerRole) FillControllerConfig(directory, *config.mutable_controller());
-  if (node.role() == kRelayRole) config.mutable_relay()->set_listen_address(node.service_address());
+  if (node.role() == kRelayRole || node.role() == kLeafRole) {
+    config.mutable_relay()->set_listen_address(node.service_address());
+    config.mutable_relay()->set_is_leaf(node.role() == kLeafRole);
+  }
   if (node.role() == kSwitchRole) FillSwitchConfig(directory, node, *config.mutable_switch_());
   if (node.role() == kHostRole) FillHostConfig(node, *config.mutable_host());
 }

@@ -120,7 +120,8 @@ void RecordProcess(const Node& node, pid_t process_id) {
 
 struct DaemonCommand {
   explicit DaemonCommand(const Node& node)
-      : program(GetProgramDirectory() / ("epochwall-" + node.role())), config_file(node.config_file()) {}
+      : program(GetProgramDirectory() / ("epochwall-" + (node.role() == kLeafRole ? kRelayRole : node.role()))),
+        config_file(node.config_file()) {}
 
   std::array<char*, 4> GetArguments() { return {program.data(), option.data(), config_file.data(), nullptr}; }
 

@@ -17,6 +17,9 @@ namespace {
 constexpr size_t kMaxMachineCount = 20000;
 constexpr uint64_t kMaxHostsPerMachine = 900;
 constexpr int kMaxNodeCount = 200000;
+// With fewer hosts in all, or on the machine, a leaf saves the relays too few sends to be worth its hop.
+constexpr size_t kMinFleetHostsForLeaves = 100;
+constexpr size_t kMinMachineHostsForLeaf = 4;
 
 [[noreturn]] void Reject(const YAML::Node& node, const std::string& problem) {
   throw std::invalid_argument(fmt::format("line {}: {}", std::max(node.Mark().line, 0) + 1, problem));
@@ -40,6 +43,15 @@ uint64_t ReadInteger(const YAML::Node& parent, const std::string& field, uint64_
   uint64_t value = 0;
   if (node && (!absl::SimpleAtoi(node.Scalar(), &value) || value > max_value)) {
     Reject(node, fmt::format("{} is '{}', expected an integer from 0 to {}", field, node.Scalar(), max_value));
+  }
+  return value;
+}
+
+// Returns true if `field` is absent.
+bool ReadFlag(const YAML::Node& parent, const std::string& field) {
+  bool value = true;
+  if (const YAML::Node node = parent[field]; node && !YAML::convert<bool>::decode(node, value)) {
+    Reject(node, fmt::format("{} is '{}', expected true or false", field, node.Scalar()));
   }
   return value;
 }
@@ -76,11 +88,7 @@ proto::ClusterSettings ReadSettings(const YAML::Node& root) {
     }
     settings.set_log_level(level.Scalar());
   }
-  bool simulated_hosts = true;
-  if (const YAML::Node node = root["simulated_hosts"]; node && !YAML::convert<bool>::decode(node, simulated_hosts)) {
-    Reject(node, fmt::format("simulated_hosts is '{}', expected true or false", node.Scalar()));
-  }
-  settings.set_simulated_hosts(simulated_hosts);
+  settings.set_simulated_hosts(ReadFlag(root, "simulated_hosts"));
   return settings;
 }
 
@@ -121,11 +129,12 @@ class TopologyParser {
   explicit TopologyParser(const proto::ClusterManifest& manifest) : builder_(manifest) {}
 
   void ReadGroup(const YAML::Node& group) {
-    CheckFields(group, "each entry of machines", {"addresses", "roles", "hosts"});
+    CheckFields(group, "each entry of machines", {"addresses", "roles", "hosts", "rack"});
     std::vector<std::string> roles;
     for (const YAML::Node& role : ReadList(group["roles"])) {
-      if (role.Scalar() != kEtcdRole && role.Scalar() != kControllerRole && role.Scalar() != kRelayRole) {
-        Reject(role, fmt::format("role is '{}', expected etcd, controller or relay", role.Scalar()));
+      if (role.Scalar() != kEtcdRole && role.Scalar() != kControllerRole && role.Scalar() != kRelayRole &&
+          role.Scalar() != kLeafRole) {
+        Reject(role, fmt::format("role is '{}', expected etcd, controller, relay or leaf", role.Scalar()));
       }
       roles.push_back(role.Scalar());
     }
@@ -133,17 +142,42 @@ class TopologyParser {
     if (roles.empty()) Reject(group, "these machines run nothing; set roles or hosts");
     const std::vector<YAML::Node> patterns = ReadList(group["addresses"]);
     if (patterns.empty()) Reject(group, "addresses is missing or empty");
-    for (const YAML::Node& pattern : patterns) AddMachines(pattern, roles);
+    const YAML::Node rack = group["rack"];
+    if (rack && rack.Scalar().empty()) Reject(group, "rack must be a name");
+    for (const YAML::Node& pattern : patterns) AddMachines(pattern, roles, rack ? rack.Scalar() : "");
+  }
+
+  // In a large fleet, gives a leaf to each machine that has several hosts and no leaf on it or in its rack.
+  void AddAutomaticLeaves() {
+    std::set<std::string> served_machines, served_racks;
+    size_t host_count = 0;
+    for (const Node& node : manifest().nodes()) {
+      host_count += node.role() == kSwitchRole ? 1 : 0;
+      if (node.role() != kLeafRole) continue;
+      served_machines.insert(node.machine());
+      if (!node.rack().empty()) served_racks.insert(node.rack());
+    }
+    if (host_count < kMinFleetHostsForLeaves) return;
+    std::map<std::string, size_t> host_counts;
+    std::vector<Machine> machines;
+    for (const Node& node : manifest().nodes()) {
+      if (node.role() != kSwitchRole || served_machines.contains(node.machine()) || served_racks.contains(node.rack()))
+        continue;
+      if (++host_counts[node.machine()] == kMinMachineHostsForLeaf)
+        machines.push_back({node.machine(), node.address()});
+    }
+    for (const Machine& machine : machines) builder_.AddNode(kLeafRole, machine);
   }
 
   const proto::ClusterManifest& manifest() const { return builder_.manifest(); }
 
  private:
-  void AddMachines(const YAML::Node& pattern, const std::vector<std::string>& roles) {
+  void AddMachines(const YAML::Node& pattern, const std::vector<std::string>& roles, const std::string& rack) {
     std::vector<std::string> names;
     ExpandRanges(pattern, pattern.Scalar(), names);
     for (const std::string& name : names) {
-      const Machine machine = ResolveMachine(pattern, name);
+      Machine machine = ResolveMachine(pattern, name);
+      machine.rack = rack;
       const std::string& first_name = machine_names_.try_emplace(machine.address, name).first->second;
       if (first_name != name) {
         Reject(pattern, fmt::format("'{}' and '{}' have the same address, {}", first_name, name, machine.address));
@@ -169,8 +203,9 @@ YAML::Node LoadYaml(const std::string& yaml_text) {
 
 proto::ClusterManifest ParseTopology(const std::string& yaml_text) {
   const YAML::Node root = LoadYaml(yaml_text);
-  CheckFields(root, "the topology",
-              {"machines", "ports", "simulated_hosts", "log_level", "max_connections", "etcd_quota_bytes"});
+  CheckFields(
+      root, "the topology",
+      {"machines", "ports", "automatic_leaves", "simulated_hosts", "log_level", "max_connections", "etcd_quota_bytes"});
   proto::ClusterManifest manifest;
   *manifest.mutable_settings() = ReadSettings(root);
   TopologyParser parser(manifest);
@@ -180,6 +215,7 @@ proto::ClusterManifest ParseTopology(const std::string& yaml_text) {
       Reject(root, fmt::format("no machine has the role {}", role));
     }
   }
+  if (ReadFlag(root, "automatic_leaves")) parser.AddAutomaticLeaves();
   return parser.manifest();
 }
 

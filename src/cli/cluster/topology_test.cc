@@ -31,6 +31,20 @@ TEST(TopologyTest, ExpandsRangesAndNumbersHostsInOrder) {
   EXPECT_EQ(directory.manifest().api_urls(2), "https://10.0.0.3:9696");
 }
 
+TEST(TopologyTest, GivesLeavesOnlyToUnservedMachinesOfLargeFleets) {
+  const auto count_leaves = [](const std::string& text) {
+    return ParseWithControlPlane(text).GetNodes(kLeafRole).size();
+  };
+  const std::string fleet = "  - {addresses: '10.0.1.{1..10}', hosts: 10, rack: a}\n";
+  EXPECT_EQ(count_leaves(fleet), 10);
+  EXPECT_EQ(count_leaves(fleet + "automatic_leaves: false\n"), 0);
+  EXPECT_EQ(count_leaves(fleet + "  - {addresses: 10.0.1.1, roles: leaf}\n"), 10);
+  EXPECT_EQ(count_leaves(fleet + "  - {addresses: 10.0.1.200, roles: leaf, rack: a}\n"), 1);
+  EXPECT_EQ(count_leaves(fleet + "  - {addresses: 10.0.1.200, roles: leaf, rack: b}\n"), 11);
+  EXPECT_EQ(count_leaves("  - {addresses: '10.0.1.{1..9}', hosts: 10}\n"), 0);
+  EXPECT_EQ(count_leaves("  - {addresses: '10.0.1.{1..200}', hosts: 1}\n"), 0);
+}
+
 TEST(TopologyTest, GivesDistinctLowPortsOnTheFullestMachine) {
   const ClusterDirectory directory = ParseWithControlPlane("  - {addresses: 10.0.0.1, hosts: 900}\n");
   std::set<uint16_t> ports;

@@ -2,16 +2,20 @@
 
 #include <algorithm>
 
+#include "control/relay/leaf_transport.h"
+
 namespace epochwall::relay {
 namespace {
 
 using replication::LinkId;
 
-// A scope fans out up to 100 times a second, and a relay sends up to 40,000 updates a second.
-constexpr RateLimiter kScopeLimiter(10ms, 12);
-constexpr RateLimiter kRelayLimiter(25us, 2000);
-// About a millisecond of sending, on four threads.
-constexpr int kUpdatesPerPoll = 160;
+// A scope fans out up to 100 times a second.
+constexpr replication::RateLimiter kScopeLimiter(10ms, 12);
+// An update through a leaf takes one token. One that needs a write of its own takes more: at most 40,000 a second.
+constexpr replication::RateLimiter kRelayLimiter(2500ns, 20'000);
+constexpr int kDirectUpdateTokenCount = 10;
+// A millisecond or two of building and sending.
+constexpr int kTokensPerPoll = 1600;
 
 }  // namespace
 
@@ -92,14 +96,16 @@ void FanOut::SendGrant(Instant now, LinkId link, const proto::ControlMessage& gr
 
 Instant FanOut::Poll(Instant now) {
   MarkStreamsOfDueScopes(now);
-  for (int count = 0; count < kUpdatesPerPoll && !update_queue_.empty(); ++count) {
+  for (int count = 0; count < kTokensPerPoll && !update_queue_.empty();) {
     // Waking once per token would cost as much as the update.
     if (update_limiter_.GetReadyTime(now) > now) return now + 1ms;
+    const int token_count = LeafTransport::IsChannel(update_queue_.front()) ? 1 : kDirectUpdateTokenCount;
+    count += token_count;
     Stream* stream = FindStream(update_queue_.front());
     update_queue_.pop_front();
     if (stream == nullptr) continue;
     stream->is_queued = false;
-    if (SendUpdate(now, *stream)) update_limiter_.TakeToken(now);
+    if (SendUpdate(now, *stream)) update_limiter_.TakeToken(now, token_count);
   }
   if (!update_queue_.empty()) return now;
   return due_scopes_.empty() ? Instant::max() : due_scopes_.begin()->first;

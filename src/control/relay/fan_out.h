@@ -12,9 +12,9 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "common/metrics.h"
-#include "control/relay/rate_limiter.h"
 #include "control/relay/switch_stream.h"
 #include "protocol/replication/messages.h"
+#include "protocol/replication/rate_limiter.h"
 
 namespace epochwall::relay {
 
@@ -58,7 +58,7 @@ class FanOut {
     bool is_in_preload_queue = false;
   };
   struct ScopeSchedule {
-    RateLimiter limiter;
+    replication::RateLimiter limiter;
     std::optional<Instant> marked_at;
   };
 
@@ -83,7 +83,7 @@ class FanOut {
   std::deque<replication::LinkId> update_queue_;
   std::deque<replication::LinkId> snapshot_queue_;
   std::deque<replication::LinkId> preload_queue_;
-  RateLimiter update_limiter_;
+  replication::RateLimiter update_limiter_;
 
   uint64_t update_count_ = 0;
   uint64_t update_byte_count_ = 0;

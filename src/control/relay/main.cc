@@ -1,6 +1,7 @@
 #include "common/crypto.h"
 #include "common/daemon.h"
 #include "common/logging.h"
+#include "control/relay/leaf.h"
 #include "control/relay/relay.h"
 #include "protocol/replication/link_driver.h"
 
@@ -9,33 +10,39 @@ namespace {
 
 constexpr unsigned kMaxSendThreadCount = 4;
 
-void RunRelay(Daemon& daemon) {
-  const proto::NodeConfig& config = daemon.config();
-  const Endpoint address = Endpoint::ParseField("relay.listen_address", config.relay().listen_address());
+// `Core` is Relay or Leaf.
+template <typename Core>
+void RunCore(Daemon& daemon, const typename Core::Options& options) {
+  const Endpoint address = Endpoint::ParseField("relay.listen_address", daemon.config().relay().listen_address());
   replication::LinkDriver driver(daemon.loop(), daemon.tls(), daemon.local_address(),
                                  std::min(kMaxSendThreadCount, std::thread::hardware_concurrency()));
-  Relay relay({.cluster_id = config.cluster_id(),
-               .name = config.name(),
-               .relays = {config.relays().begin(), config.relays().end()},
-               .seed = GenerateRandomNumber()},
-              driver);
-  driver.Start(relay);
+  Core core(options, driver);
+  driver.Start(core);
   driver.Listen(address);
 
-  daemon.AddMetricsSource([&](MetricsWriter& writer) { relay.WriteMetrics(BootClock::now(), writer); });
-  daemon.SetHealthCheck([&] { return relay.DescribeProblem(BootClock::now()); });
+  daemon.AddMetricsSource([&](MetricsWriter& writer) { core.WriteMetrics(BootClock::now(), writer); });
+  daemon.SetHealthCheck([&] { return core.DescribeProblem(BootClock::now()); });
   std::optional<std::string> logged_problem;
   Timer log_timer(daemon.loop());
   log_timer.StartPeriodic(500ms, [&] {
-    const std::string problem = relay.DescribeProblem(BootClock::now());
+    const std::string problem = core.DescribeProblem(BootClock::now());
     if (std::exchange(logged_problem, problem) == problem) return;
-    if (problem.empty()) {
-      spdlog::info("granting leases at epoch {}", relay.head().epoch);
-    } else {
+    if (!problem.empty()) {
       spdlog::warn("{}", problem);
+    } else if constexpr (std::is_same_v<Core, Relay>) {
+      spdlog::info("granting leases at epoch {}", core.head().epoch);
+    } else {
+      spdlog::info("passing on leases from {}", core.GetUpstreamName());
     }
   });
   daemon.Run();
+}
+
+void RunRelay(Daemon& daemon) {
+  const proto::NodeConfig& config = daemon.config();
+  const std::vector<proto::Relay> relays(config.relays().begin(), config.relays().end());
+  if (config.relay().is_leaf()) return RunCore<Leaf>(daemon, {config.cluster_id(), config.name(), relays});
+  RunCore<Relay>(daemon, {config.cluster_id(), config.name(), relays, GenerateRandomNumber()});
 }
 
 }  // namespace

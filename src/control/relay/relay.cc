@@ -15,12 +15,12 @@ Relay::Relay(const Options& options, replication::LinkTransport& transport)
       name_(options.name),
       transport_(transport),
       replica_(options.relays, options.log_limits),
-      sender_(transport),
+      sender_(transport_),
       log_server_(replica_, sender_),
-      peers_(options.cluster_id, transport, [this](LinkId link) { ReleaseLink(link); }),
+      peers_(options.cluster_id, transport_, [this](LinkId link) { ReleaseLink(link); }),
       roots_(options.name, replica_, options.seed),
-      gap_filler_(replica_, transport),
-      switches_(replica_, roots_, transport, sender_) {
+      gap_filler_(replica_, transport_),
+      switches_(replica_, roots_, transport_, sender_) {
   if (options.relays.empty()) throw std::invalid_argument("relays must not be empty");
   UpdatePeers();
 }
@@ -62,12 +62,14 @@ Instant Relay::Poll(Instant now) {
   if (acknowledged_epoch_ != head().epoch || message.host_reports_size() > 0 || message.placement_requests_size() > 0) {
     SendToControllers(std::move(message));
   }
-  const Instant next = std::min(
-      {next_link_deadline, next_round_, next_demanded_round, gap_filler_.Poll(now), switches_.fan_out().Poll(now)});
+  const Instant next = std::min({next_link_deadline, failure_detector_.Poll(now), next_round_, next_demanded_round,
+                                 gap_filler_.Poll(now), switches_.fan_out().Poll(now)});
   // One slice of each kind, so that none can starve another.
   const std::array has_worked = {switches_.fan_out().ContinueSnapshots(now), switches_.fan_out().ContinuePreloads(),
                                  log_server_.ContinueSnapshot(), StageNextPart()};
-  return std::min(sender_.Poll(now), std::ranges::any_of(has_worked, std::identity()) ? now : next);
+  const Instant next_fragment = sender_.Poll(now);
+  transport_.Flush();
+  return std::min(next_fragment, std::ranges::any_of(has_worked, std::identity()) ? now : next);
 }
 
 std::string Relay::DescribeProblem(Instant now) const {
@@ -90,6 +92,13 @@ void Relay::WriteMetrics(Instant now, MetricsWriter& writer) const {
                   grant ? ToSeconds(grant->remaining) : 0);
   writer.AddGauge("relay_set_size", "Relays in the current set.", static_cast<double>(replica_.relays().size()));
   writer.AddGauge("relay_controllers", "Connected controllers.", static_cast<double>(controller_links_.size()));
+  writer.AddGauge("relay_leaves", "Connected leaves.", static_cast<double>(transport_.GetLeafCount()));
+  writer.AddGauge("relay_leaf_switches", "Switches with a session through a leaf.",
+                  static_cast<double>(transport_.GetChannelCount()));
+  writer.AddGauge("relay_standby_switches", "Switches that keep a standby link here.",
+                  static_cast<double>(failure_detector_.GetWatcherCount()));
+  writer.AddCounter("relay_silent_peers_total", "Times that the heartbeats of another relay or a leaf stopped.",
+                    static_cast<double>(failure_detector_.silence_count()));
   writer.AddGauge("relay_log_bytes", "Size of the recent log.", static_cast<double>(replica_.log_byte_count()));
   for (const auto& [kind, count] :
        {std::pair{"quorum", roots_.quorum_root_count()}, std::pair{"etcd", roots_.etcd_root_count()}}) {
@@ -109,8 +118,13 @@ std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink&
   if (!state.is_greeted) {
     std::string refusal = HandleHello(now, link, state.peer, message->hello());
     if (!refusal.empty()) return refusal;
-    state.is_greeted = true;
+    state.is_greeted = message->hello().watched_relay().empty();
   }
+  const bool is_leaf = state.peer.role == kLeafRole;
+  if (message->ping() || (is_leaf && message->has_hello())) SendPong(now, link, is_leaf);
+  if (!state.is_greeted) return "";
+  if (is_leaf || state.peer.role == kRelayRole) failure_detector_.HandleMessage(state.peer, *message);
+  if (is_leaf) return transport_.DispatchFrames(now, link, *message, *this) ? "" : "malformed channel frame";
   if (message->fragment_ack()) sender_.HandleAck(link);
   if (state.peer.role == kSwitchRole) return switches_.HandleMessage(now, link, *message);
   if (message->has_log_request()) log_server_.HandleRequest(link, message->log_request());
@@ -130,8 +144,14 @@ std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& pee
   if (hello.cluster_id() != cluster_id_) {
     return fmt::format("cluster_id '{}' is not the relay's, '{}'", hello.cluster_id(), cluster_id_);
   }
-  if (peer.role == kSwitchRole) {
+  if (!hello.watched_relay().empty()) {
+    if (peer.role != kSwitchRole) return fmt::format("role '{}' may not set watched_relay", peer.role);
+    failure_detector_.SetWatcher(link, hello.watched_relay());
+  } else if (peer.role == kSwitchRole) {
+    failure_detector_.RemoveWatcher(link);
     switches_.AddSwitch(link, peer.name, hello);
+  } else if (peer.role == kLeafRole) {
+    transport_.AddLeaf(link);
   } else if (peer.role == kControllerRole) {
     controller_links_.insert(link);
     proto::ControlMessage message;
@@ -141,6 +161,18 @@ std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& pee
     return fmt::format("role '{}' may not use control links", peer.role);
   }
   return "";
+}
+
+void Relay::SendPong(Instant now, LinkId link, bool is_leaf) {
+  proto::ControlMessage message;
+  proto::Pong& pong = *message.mutable_pong();
+  if (is_leaf) {
+    const std::optional<lease::Grant> grant = roots_.FindGrant(now);
+    pong.set_has_fresh_lease(grant && grant->remaining >= lease::kFreshGrantRemaining);
+    if (const auto& relay_set = replica_.store().GetRelaySet()) *pong.mutable_relay_set() = *relay_set;
+    pong.set_relay_set_epoch(replica_.relay_set_epoch());
+  }
+  replication::SendMessage(transport_, link, message);
 }
 
 void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMessage& message) {
@@ -248,6 +280,11 @@ void Relay::ReleaseLink(LinkId link) {
   log_server_.RemoveLink(link);
   gap_filler_.RemoveLink(link);
   switches_.RemoveSwitch(link);
+  failure_detector_.RemoveWatcher(link);
+  for (const LinkId channel : transport_.RemoveLeaf(link)) {
+    accepted_links_.erase(channel);
+    ReleaseLink(channel);
+  }
 }
 
 void Relay::StartRound(Instant now) {
@@ -274,12 +311,14 @@ Instant Relay::StartRoundOnDemand(Instant now) {
 }
 
 void Relay::CloseSilentLinks(Instant now) {
-  std::erase_if(accepted_links_, [&](const auto& entry) {
-    if (now < entry.second.heard_at + lease::kAcceptedLinkTimeout) return false;
-    transport_.Close(entry.first);
-    ReleaseLink(entry.first);
-    return true;
-  });
+  std::vector<LinkId> silent_links;
+  for (const auto& [link, state] : accepted_links_) {
+    if (now >= state.heard_at + lease::kAcceptedLinkTimeout) silent_links.push_back(link);
+  }
+  for (const LinkId link : silent_links) {
+    transport_.Close(link);
+    HandleClose(now, link);
+  }
 }
 
 // Every such message also acknowledges the head.

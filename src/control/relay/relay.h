@@ -2,8 +2,9 @@
 // etcd to keep doing so, and stores nothing: after a restart it copies the policy from another relay or a controller.
 //
 // This class checks who is at the other end of each link and dispatches to the parts: RootFinder (leases), GapFiller
-// (catching up), LogServer (letting others catch up) and SwitchServer. All run on one thread. Messages are handled at
-// once and in bounded time; what is large (fan-out, then snapshots and their fragments) is done by Poll in slices.
+// (catching up), LogServer (letting others catch up), FailureDetector and SwitchServer. All run on one thread. Messages
+// are handled at once and in bounded time; what is large (fan-out, then snapshots and their fragments) is done by Poll
+// in slices.
 #pragma once
 
 #include <map>
@@ -11,7 +12,9 @@
 #include <string>
 #include <vector>
 
+#include "control/relay/failure_detector.h"
 #include "control/relay/gap_filler.h"
+#include "control/relay/leaf_transport.h"
 #include "control/relay/root_finder.h"
 #include "control/relay/switch_server.h"
 #include "protocol/replication/log_server.h"
@@ -53,6 +56,7 @@ class Relay final : public replication::LinkEndpoint {
 
   std::string HandleAcceptedMessage(Instant now, replication::LinkId link, AcceptedLink& state, std::string_view bytes);
   std::string HandleHello(Instant now, replication::LinkId link, const PeerIdentity& peer, const proto::Hello& hello);
+  void SendPong(Instant now, replication::LinkId link, bool is_leaf);
   void HandleControllerMessage(Instant now, replication::LinkId link, proto::ControlMessage& message);
   void HandleRelayRequest(replication::LinkId link, const proto::ControlMessage& message);
   void HandleRelayAnswer(Instant now, replication::LinkId link, proto::ControlMessage& message);
@@ -70,11 +74,12 @@ class Relay final : public replication::LinkEndpoint {
 
   std::string cluster_id_;
   std::string name_;
-  replication::LinkTransport& transport_;
+  LeafTransport transport_;
   replication::Replica replica_;
   replication::FragmentSender sender_;
   replication::LogServer log_server_;
   replication::RelayLinks peers_;
+  FailureDetector failure_detector_{transport_, peers_};
   RootFinder roots_;
   replication::PrefixCollector prefixes_;
   std::deque<replication::PartReference> unstaged_parts_;
@@ -85,7 +90,7 @@ class Relay final : public replication::LinkEndpoint {
   std::set<replication::LinkId> controller_links_;
   Instant next_round_ = Instant::min();
   Instant last_round_ = Instant::min();
-  RateLimiter round_limiter_{5ms, 4};  // Of rounds on demand. Switches that restart together share them.
+  replication::RateLimiter round_limiter_{5ms, 4};  // Of rounds on demand. Switches that restart together share them.
   Epoch acknowledged_epoch_ = 0;
   std::string invalid_policy_error_;
   uint64_t refusal_count_ = 0;

@@ -48,7 +48,7 @@ class SwitchServer {
     std::optional<proto::Subscription> waiting_subscription;
     proto::HostReport report;  // Has a host_id once subscribed.
     Instant reported_at = Instant::min();
-    RateLimiter placement_limiter{10ms, 20};  // A switch repeats a request every 100 ms.
+    replication::RateLimiter placement_limiter{10ms, 20};  // A switch repeats a request every 100 ms.
   };
   struct StartRequest {
     uint64_t round_number = 0;   // The first round that started after the request arrived.

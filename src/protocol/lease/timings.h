@@ -24,6 +24,12 @@ inline constexpr Duration kQuorumRootTimeout = 250ms;
 inline constexpr Duration kRenewalInterval = 200ms;
 // A switch tries another relay after this long without a fresh grant.
 inline constexpr Duration kFailoverTimeout = 400ms;
+// Relays and leaves send heartbeats. One that misses this many is reported silent to those that it serves, which move
+// unless it answers their ping within kProbeTimeout.
+inline constexpr Duration kRelayHeartbeatInterval = 20ms;
+inline constexpr int kMissedHeartbeatLimit = 3;
+inline constexpr Duration kProbeTimeout = 20ms;
+inline constexpr Duration kStandbyKeepaliveInterval = 2s;
 // A grant with less time left is not fresh: its relay has stopped obtaining roots.
 inline constexpr Duration kFreshGrantRemaining = 1300ms;
 // A switch also asks its peers when no lease that it satisfies has this long left.

@@ -83,7 +83,7 @@ MessageLink::Handlers LinkDriver::MakeHandlers(LinkId link) {
 // Runs before the link sends anything.
 void LinkDriver::HandleOpen(LinkId link, const std::string& relay_name) {
   const PeerIdentity& peer = links_.at(link)->peer();
-  if (peer.role == kRelayRole && peer.name == relay_name) return;
+  if ((peer.role == kRelayRole || peer.role == kLeafRole) && peer.name == relay_name) return;
   spdlog::warn("expected relay '{}', but the certificate names {} '{}'", relay_name, peer.role, peer.name);
   HandleClose(link);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/crypto.h"
 #include "common/message_link.h"
 #include "protocol/replication/deferred_deltas.h"
 
@@ -43,6 +44,11 @@ void AddRemovals(std::span<const ScopeId> held_scopes, std::span<const ScopeId> 
     removal.set_scope(ToNumber(scope));
     removal.set_kind(proto::ScopeDelta::REMOVAL);
   }
+}
+
+void SortByPreference(const std::string& client_name, std::vector<proto::Relay>& relays) {
+  std::ranges::sort(relays, {},
+                    [&](const proto::Relay& relay) { return ComputeSha256(client_name + "/" + relay.name()); });
 }
 
 absl::Cord SerializeToCord(const proto::ControlMessage& message) {

@@ -29,6 +29,9 @@ inline bool IsSameRelay(const proto::Relay& one, const proto::Relay& other) {
   return one.name() == other.name() && one.address() == other.address();
 }
 
+// Rendezvous hashing: a relay's clients scatter evenly when it fails, and a change of the set moves no others.
+void SortByPreference(const std::string& client_name, std::vector<proto::Relay>& relays);
+
 absl::Cord SerializeToCord(const proto::ControlMessage& message);
 
 inline void SendMessage(LinkTransport& transport, LinkId link, const proto::ControlMessage& message) {

@@ -26,6 +26,9 @@ class QueryRoutes {
     return found == routes_.end() ? std::nullopt : std::optional(found->second);
   }
   void Remove(uint64_t query_id) { routes_.erase(query_id); }
+  void RemoveLink(LinkId link) {
+    std::erase_if(routes_, [&](const auto& entry) { return entry.second.link == link; });
+  }
 
  private:
   static constexpr size_t kMaxRouteCount = 4096;

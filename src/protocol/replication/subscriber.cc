@@ -14,6 +14,8 @@ namespace epochwall::replication {
 namespace {
 
 constexpr size_t kRoundsPerLinkTimeout = lease::kFirstAnswerTimeout / lease::kFailoverTimeout;
+// A failover may try all relays at once, so a switch uses only this many of its rack's leaves.
+constexpr size_t kMaxLeafCount = 2;
 
 const proto::RelaySet* FindLastRelaySet(const proto::PolicyUpdate& update) {
   const proto::RelaySet* relay_set = nullptr;
@@ -34,9 +36,12 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
       owner_(owner),
       random_(options_.seed),
       nonces_(random_()),
+      standby_(options_.cluster_id, transport),
       updates_({options_.position, options_.scopes}) {
   if (options_.relays.empty()) throw std::invalid_argument("relays must not be empty");
   if (options_.needs_snapshots) updates_.DiscardUpdates();
+  SortByPreference(options_.host_id, options_.leaves);
+  options_.leaves.resize(std::min(options_.leaves.size(), kMaxLeafCount));
   SetRelays(std::move(options_.relays));
   for (const proto::Relay& relay : options_.fallback_relays) {
     if (std::ranges::any_of(options_.relays, std::bind_front(IsSameRelay, relay))) continue;
@@ -77,6 +82,13 @@ void Subscriber::RequestPlacement(const policy::PlacementRequest& request) {
 }
 
 void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
+  if (link == standby_.link()) {
+    if (standby_.HandleMessage(bytes) && IsFresh(now) && move_limiter_.GetReadyTime(now) <= now) {
+      probe_.Start(now, transport_, subscribed_link_);
+    }
+    return;
+  }
+  probe_.HandleMessage(link);
   const auto found = links_.find(link);
   if (found == links_.end()) return;
   found->second.deadline = now + lease::kRelayLinkTimeout;
@@ -86,6 +98,7 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
     last_refusal_ = found->second.relay.name() + ": " + (message ? message->refusal() : "malformed control message");
     return CloseLink(now, link);
   }
+  if (message->restarts_session()) return RestartSession(now, link);
   if (link == subscribed_link_) {
     // Another relay would have to start a large update again.
     if (found->second.decoder.is_between_fragments()) fresh_until_ = now + lease::kFailoverTimeout;
@@ -105,7 +118,10 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   if (message->has_lease_grant()) HandleGrant(now, link, message->lease_grant());
 }
 
-void Subscriber::HandleClose(Instant now, LinkId link) { CloseLink(now, link); }
+void Subscriber::HandleClose(Instant now, LinkId link) {
+  if (link == standby_.link()) standby_.Close();
+  CloseLink(now, link);
+}
 
 Instant Subscriber::Poll(Instant now) {
   if (lease_expiry_ && now >= *lease_expiry_ && !std::exchange(has_lapsed_, true)) {
@@ -123,9 +139,12 @@ Instant Subscriber::Poll(Instant now) {
       SendMessage(transport_, link, message);
     }
     if (IsFresh(now) && now >= next_rebalance_) Rebalance(now);
+    if (IsFresh(now))
+      standby_.Maintain(now, std::span(options_.relays).subspan(options_.leaves.size()), GetRelayName());
   }
+  LeaveSilentRelay(now);
   if (!IsFresh(now) && now >= next_attempt_) TryNextRelay(now);
-  return std::min(next_renewal_, IsFresh(now) ? fresh_until_ : next_attempt_);
+  return std::min({next_renewal_, probe_.deadline(), IsFresh(now) ? fresh_until_ : next_attempt_});
 }
 
 std::string Subscriber::GetRelayName() const {
@@ -141,6 +160,8 @@ void Subscriber::WriteMetrics(MetricsWriter& writer) const {
   writer.AddCounter("switch_subscriptions_total",
                     "Subscriptions that a relay served: the first, failovers and rebalancing.",
                     static_cast<double>(subscription_count_));
+  writer.AddCounter("switch_silent_relays_total", "Failovers from a relay that the standby relay reported silent.",
+                    static_cast<double>(silent_relay_count_));
   writer.AddCounter("switch_lease_lapses_total", "Times that the last lease from a relay expired.",
                     static_cast<double>(lapse_count_));
   writer.AddHistogram("switch_update_apply_seconds",
@@ -148,10 +169,9 @@ void Subscriber::WriteMetrics(MetricsWriter& writer) const {
                       updates_.apply_latency());
 }
 
-// Rendezvous hashing: a relay's switches scatter evenly when it fails, and a change of the set moves no others.
 void Subscriber::SetRelays(std::vector<proto::Relay> relays) {
-  std::ranges::sort(relays, {},
-                    [&](const proto::Relay& relay) { return ComputeSha256(options_.host_id + "/" + relay.name()); });
+  SortByPreference(options_.host_id, relays);
+  relays.insert(relays.begin(), options_.leaves.begin(), options_.leaves.end());
   options_.relays = std::move(relays);
   next_relay_index_ = 0;
   next_rebalance_ = Instant::min();
@@ -171,6 +191,7 @@ bool Subscriber::IsFresh(Instant now) const { return subscribed_link_ != LinkId:
 // Links that time out together are replaced over several rounds. The kernel repeats a SYN once a second, so they would
 // otherwise notice the end of a partition together: up to a second late, and with a handshake on every relay.
 void Subscriber::TryNextRelay(Instant now) {
+  if (const proto::Relay* const standby = standby_.FindReadyRelay()) next_relay_index_ = GetRank(standby->name());
   const bool tries_all = search_deadline_ && now >= *search_deadline_;
   if (tries_all || !search_deadline_) search_deadline_ = now + lease::kFailoverTimeout;
   const size_t relay_count = options_.relays.size();
@@ -209,13 +230,37 @@ void Subscriber::Rebalance(Instant now) {
 }
 
 void Subscriber::OpenLink(Instant now, const proto::Relay& relay) {
-  const LinkId link = transport_.Connect(relay);
+  const proto::Relay* const standby = standby_.FindReadyRelay();
+  StartSession(now, standby && IsSameRelay(*standby, relay) ? standby_.Release() : transport_.Connect(relay), relay);
+}
+
+void Subscriber::StartSession(Instant now, LinkId link, const proto::Relay& relay) {
   links_[link] = {relay, now + lease::kFirstAnswerTimeout};
   proto::ControlMessage message = MakeHello(options_.cluster_id);
   *message.mutable_hello()->mutable_position() = EncodePosition(updates_.received().position);
   if (subscribed_link_ == LinkId::kNone) AddSubscription(link, message);  // Nothing to lose: save a round trip.
   AddRenewal(now, link, message);
   SendMessage(transport_, link, message);
+}
+
+// The leaf has moved to another relay, to which the IDs of the previous one's queries and preloads mean something else.
+void Subscriber::RestartSession(Instant now, LinkId link) {
+  query_routes_.RemoveLink(link);
+  if (link == subscribed_link_) {
+    subscribed_link_ = LinkId::kNone;
+    DiscardPreload(now);
+  }
+  const proto::Relay leaf = links_.at(link).relay;
+  StartSession(now, link, leaf);
+}
+
+void Subscriber::LeaveSilentRelay(Instant now) {
+  const LinkId link = probe_.TakeSilentLink(now);
+  if (link == LinkId::kNone || link != subscribed_link_ || standby_.FindReadyRelay() == nullptr) return;
+  move_limiter_.TakeToken(now);
+  ++silent_relay_count_;
+  CloseOtherLinks();
+  CloseLink(now, link);
 }
 
 void Subscriber::CloseLink(Instant now, LinkId link) {
@@ -302,6 +347,7 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   }
   if (std::exchange(confirmed_link_, link) != link) {
     ++subscription_count_;
+    standby_.DeferOpening(now + Duration(random_() % lease::kStandbyKeepaliveInterval.count()));
     spdlog::info("subscribed to {} at epoch {} ({})", GetRelayName(), updates_.received().position.epoch,
                  subscription_count_ == 1 ? "start"
                  : was_fresh              ? "rebalancing"
@@ -377,8 +423,8 @@ bool Subscriber::HandlePreloadPiece(Instant now, proto::PreloadPiece& piece) {
   preload_state_ = PreloadState::kBuilding;
   owner_.RunPreloadWork(
       now, [preload = preload_] { preload->BuildScope(); },
-      [this, link = subscribed_link_, id = piece.preload_id()](Instant finish_time) {
-        if (preload_ && preload_->link == link && preload_->id == id) FinishPreload(finish_time);
+      [this, built = std::weak_ptr(preload_)](Instant finish_time) {
+        if (preload_ && preload_ == built.lock()) FinishPreload(finish_time);
       });
   return true;
 }

@@ -3,7 +3,10 @@
 // Normally there is one link, to the relay that rendezvous hashing prefers for this host. When it stops granting fresh
 // leases, the subscriber opens a link to the next and then to all others without closing it, and moves the subscription
 // to the first that grants one. The new relay resumes from the epoch and scopes that the switch holds. The same
-// make-before-break step returns the switch to its preferred relay later. Every call is made on one thread.
+// make-before-break step returns the switch to its preferred relay later. Leaves rank above all voting relays.
+//
+// A standby link makes the usual failover faster: when its relay reports the serving one silent, and that one does not
+// answer a ping, the subscription moves at once. Every call is made on one thread.
 #pragma once
 
 #include <functional>
@@ -18,8 +21,11 @@
 #include "protocol/lease/nonce_table.h"
 #include "protocol/policy/placement.h"
 #include "protocol/replication/link.h"
+#include "protocol/replication/liveness_probe.h"
 #include "protocol/replication/messages.h"
 #include "protocol/replication/query_routes.h"
+#include "protocol/replication/rate_limiter.h"
+#include "protocol/replication/standby_link.h"
 #include "protocol/replication/update_queue.h"
 
 namespace epochwall::replication {
@@ -62,6 +68,7 @@ class Subscriber final : public LinkEndpoint {
     bool needs_start_epoch = false;
     bool needs_snapshots = false;       // The first update replaces all of `scopes`.
     size_t min_preload_item_count = 0;  // As in proto::Subscription.
+    std::vector<proto::Relay> leaves;
   };
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);
@@ -98,6 +105,9 @@ class Subscriber final : public LinkEndpoint {
   void ScheduleRebalance(Instant now);
   void Rebalance(Instant now);
   void OpenLink(Instant now, const proto::Relay& relay);
+  void StartSession(Instant now, LinkId link, const proto::Relay& relay);
+  void RestartSession(Instant now, LinkId link);
+  void LeaveSilentRelay(Instant now);
   void CloseLink(Instant now, LinkId link);
   void CloseOtherLinks();
   void AddSubscription(LinkId link, proto::ControlMessage& message);
@@ -114,7 +124,7 @@ class Subscriber final : public LinkEndpoint {
   void DiscardPreload(Instant now);
   uint64_t GetBuiltPreloadId() const;
 
-  Options options_;  // `relays` is in order of preference.
+  Options options_;  // `relays` is in order of preference, and starts with `leaves`.
   LinkTransport& transport_;
   Owner& owner_;
   std::mt19937_64 random_;
@@ -132,6 +142,10 @@ class Subscriber final : public LinkEndpoint {
   Instant next_renewal_ = Instant::min();
   Instant next_rebalance_ = Instant::min();
   std::string last_refusal_;
+  StandbyLink standby_;
+  LivenessProbe probe_;
+  // Each move from a silent relay costs two handshakes later, and on a saturated machine relays are often silent.
+  RateLimiter move_limiter_{20s, 3};
 
   UpdateQueue updates_;
   enum class PreloadState { kReceiving, kBuilding, kBuilt };
@@ -148,6 +162,7 @@ class Subscriber final : public LinkEndpoint {
   bool has_lapsed_ = false;
   uint64_t lapse_count_ = 0;
   uint64_t subscription_count_ = 0;
+  uint64_t silent_relay_count_ = 0;
 };
 
 }  // namespace epochwall::replication

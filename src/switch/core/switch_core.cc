@@ -94,7 +94,8 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .max_decoded_size = kBytesPerChange * options.max_inline_update_size,
           .needs_start_epoch = datapath_.NeedsStartEpoch(),
           .needs_snapshots = cache_.needs_snapshots(),
-          .min_preload_item_count = options.min_preload_item_count};
+          .min_preload_item_count = options.min_preload_item_count,
+          .leaves = options.leaves};
 }
 
 void SwitchCore::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) {

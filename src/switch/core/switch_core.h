@@ -26,6 +26,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
     // An update with more changes and address group members than this is built in the background.
     size_t max_inline_update_size = 256;
     size_t min_preload_item_count = 4096;  // About 2 ms of building. See protocol/replication/preload.h.
+    std::vector<proto::Relay> leaves;
   };
   // All must outlive the core.
   struct Dependencies {

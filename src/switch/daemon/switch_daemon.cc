@@ -38,7 +38,8 @@ SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
                    .tunnel_address = Endpoint::ParseField("switch.tunnel_address", config.tunnel_address()),
                    .keys = ReadTunnelKeys(config),
                    .seed = GenerateRandomNumber()},
-      .relays = {node.relays().begin(), node.relays().end()}};
+      .relays = {node.relays().begin(), node.relays().end()},
+      .leaves = {config.leaves().begin(), config.leaves().end()}};
   if (config.max_connections() != 0) options.datapath.max_entries = config.max_connections();
   return options;
 }

@@ -5,7 +5,7 @@
 
 #include "common/clock.h"
 
-namespace epochwall::relay {
+namespace epochwall::replication {
 
 class RateLimiter {
  public:
@@ -14,7 +14,7 @@ class RateLimiter {
 
   // The earliest time at which a token is available.
   Instant GetReadyTime(Instant now) const { return full_at_ <= now ? now : std::max(now, full_at_ - burst_duration_); }
-  void TakeToken(Instant now) { full_at_ = std::max(full_at_, now) + interval_; }
+  void TakeToken(Instant now, int count = 1) { full_at_ = std::max(full_at_, now) + count * interval_; }
 
  private:
   Duration interval_;
@@ -22,4 +22,4 @@ class RateLimiter {
   Instant full_at_ = Instant::min();
 };
 
-}  // namespace epochwall::relay
+}  // namespace epochwall::replication

@@ -1,0 +1,223 @@
+#include "control/relay/leaf.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/logging.h"
+#include "common/message_link.h"
+#include "protocol/lease/timings.h"
+
+namespace epochwall::relay {
+namespace {
+
+using replication::LinkId;
+
+// Merges the reports with which the switches answer one update.
+constexpr Duration kUrgentFlushInterval = 500us;
+// Leaves room for the rest of a batch, so that one switch cannot make the upstream close the link of all.
+constexpr size_t kMaxSwitchMessageBytes = kMaxLinkMessageBytes - 16 * replication::kFragmentBytes;
+
+}  // namespace
+
+Leaf::Leaf(const Options& options, replication::LinkTransport& transport)
+    : name_(options.name),
+      transport_(transport),
+      relays_(options.cluster_id, transport, [this](LinkId link) { candidates_.erase(link); }) {
+  if (options.relays.empty()) throw std::invalid_argument("relays must not be empty");
+  SetRelays(options.relays);
+}
+
+void Leaf::HandleAccept(Instant now, LinkId link, const PeerIdentity& peer) {
+  if (peer.role != kSwitchRole) return transport_.Close(link);
+  switches_[link] = {peer.name, now};
+}
+
+void Leaf::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
+  if (const auto found = switches_.find(link); found != switches_.end()) {
+    HandleSwitchMessage(now, link, found->second, bytes);
+  } else if (const std::optional<proto::ControlMessage> message = relays_.DecodeMessage(now, link, bytes)) {
+    HandleRelayMessage(now, link, *message);
+  }
+}
+
+void Leaf::HandleClose(Instant now, LinkId link) {
+  relays_.HandleClose(now, link);
+  CloseSwitchLink(link);
+}
+
+Instant Leaf::Poll(Instant now) {
+  for (const auto& [link, message] : deliveries_) transport_.Send(link, message);
+  delivery_count_ += deliveries_.size();
+  deliveries_.clear();
+  const Instant next_link_deadline = relays_.Poll(now);
+  if (now >= next_ping_) {
+    next_ping_ = now + lease::kRenewalInterval;
+    proto::ControlMessage ping;
+    ping.set_ping(true);
+    relays_.Broadcast(ping);
+    CloseSilentSwitchLinks(now);
+  }
+  if (const auto silent = candidates_.find(probe_.TakeSilentLink(now)); silent != candidates_.end())
+    silent->second = {};
+  SelectUpstream(now);
+  if (now >= next_heartbeat_ || (is_batch_urgent_ && now >= next_urgent_flush_)) {
+    if (std::exchange(is_batch_urgent_, false)) next_urgent_flush_ = now + kUrgentFlushInterval;
+    next_heartbeat_ = now + lease::kRelayHeartbeatInterval;
+    batch_.AddHeartbeat();
+    batch_.Flush(transport_, upstream_);
+  }
+  return std::min({next_link_deadline, next_ping_, next_heartbeat_, probe_.deadline(),
+                   is_batch_urgent_ ? next_urgent_flush_ : Instant::max()});
+}
+
+std::string Leaf::GetUpstreamName() const {
+  return candidates_.contains(upstream_) ? relays_.FindPeer(upstream_)->relay.name() : "";
+}
+
+std::string Leaf::DescribeProblem(Instant now) const {
+  const auto upstream = candidates_.find(upstream_);
+  if (upstream != candidates_.end() && upstream->second.GetHealth(now) >= Health::kFresh) return "";
+  for (const replication::RelayLinks::Peer& peer : relays_.peers()) {
+    if (!peer.refusal.empty()) return fmt::format("no relay is usable ({}: {})", peer.relay.name(), peer.refusal);
+  }
+  return "no relay is granting leases";
+}
+
+void Leaf::WriteMetrics(Instant /*now*/, MetricsWriter& writer) const {
+  writer.AddGauge("leaf_switches", "Switches with a session through this leaf.",
+                  static_cast<double>(links_by_channel_.size()));
+  writer.AddCounter("leaf_upstreams_total", "Selections of an upstream relay: the first, failovers and rebalancing.",
+                    static_cast<double>(upstream_count_));
+  writer.AddCounter("leaf_received_batches_total", "Batches of messages received from the upstream relay.",
+                    static_cast<double>(received_batch_count_));
+  writer.AddCounter("leaf_delivered_messages_total", "Messages passed on to switches.",
+                    static_cast<double>(delivery_count_));
+}
+
+Leaf::Health Leaf::Candidate::GetHealth(Instant now) const {
+  if (now >= silent_at) return Health::kSilent;
+  if (stable_at == Instant::max()) return Health::kWithoutLease;
+  return now < stable_at ? Health::kFresh : Health::kStable;
+}
+
+void Leaf::SetRelays(std::vector<proto::Relay> relays) {
+  replication::SortByPreference(name_, relays);
+  relays_.SetRelays(relays);
+}
+
+void Leaf::HandleSwitchMessage(Instant now, LinkId link, SwitchLink& state, std::string_view bytes) {
+  state.heard_at = now;
+  proto::ControlMessage message;
+  if (bytes.size() > kMaxSwitchMessageBytes || !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      upstream_ == LinkId::kNone) {
+    return CloseSwitchLink(link);
+  }
+  if (message.ping()) {
+    proto::ControlMessage answer;
+    answer.mutable_pong();
+    return replication::SendMessage(transport_, link, answer);
+  }
+  const bool opens_channel = state.channel == 0;
+  if (opens_channel) {
+    if (!message.has_hello()) return;  // It belongs to the session that has ended.
+    state.channel = ++last_channel_;
+    links_by_channel_[state.channel] = link;
+  }
+  proto::ChannelFrame& frame = batch_.AddMessage(state.channel, bytes);
+  if (opens_channel) frame.set_switch_name(state.name);
+  // A periodic renewal waits for the next heartbeat.
+  is_batch_urgent_ |= opens_channel || !message.has_lease_request();
+  if (batch_.IsFull()) batch_.Flush(transport_, upstream_);
+}
+
+void Leaf::HandleRelayMessage(Instant now, LinkId link, const proto::ControlMessage& message) {
+  probe_.HandleMessage(link);
+  if (link == upstream_ && !message.frames().empty() && !QueueFrames(message)) RestartSessions();
+  if (std::ranges::count(message.silent_relays(), GetUpstreamName()) > 0) probe_.Start(now, transport_, upstream_);
+  if (message.has_pong()) HandlePong(now, link, message.pong());
+}
+
+void Leaf::HandlePong(Instant now, LinkId link, const proto::Pong& pong) {
+  Candidate& candidate = candidates_[link];
+  if (!pong.has_fresh_lease()) {
+    candidate.stable_at = Instant::max();
+  } else if (candidate.GetHealth(now) < Health::kFresh) {
+    candidate.stable_at = now + lease::kRebalanceInterval;
+  }
+  candidate.silent_at = now + lease::kFailoverTimeout;
+  if (pong.relay_set_epoch() <= relay_set_epoch_ || pong.relay_set().relays().empty()) return;
+  relay_set_epoch_ = pong.relay_set_epoch();
+  SetRelays({pong.relay_set().relays().begin(), pong.relay_set().relays().end()});
+}
+
+bool Leaf::QueueFrames(const proto::ControlMessage& batch) {
+  ++received_batch_count_;
+  std::string message;
+  for (const proto::ChannelFrame& frame : batch.frames()) {
+    if (!ExpandFrame(frame, message)) return false;
+    const auto found = links_by_channel_.find(frame.channel());
+    if (found == links_by_channel_.end()) continue;
+    if (frame.is_close()) {
+      CloseSwitchLink(found->second);
+    } else {
+      deliveries_.emplace_back(found->second, message);
+    }
+  }
+  return true;
+}
+
+void Leaf::CloseChannel(SwitchLink& state) {
+  if (links_by_channel_.erase(state.channel) > 0) batch_.AddClose(std::exchange(state.channel, 0));
+}
+
+void Leaf::CloseSwitchLink(LinkId link) {
+  const auto entry = switches_.extract(link);
+  if (entry.empty()) return;
+  CloseChannel(entry.mapped());
+  transport_.Close(link);
+}
+
+void Leaf::CloseSilentSwitchLinks(Instant now) {
+  for (auto next = switches_.begin(); next != switches_.end();) {
+    const auto& [link, state] = *next++;
+    if (now >= state.heard_at + lease::kAcceptedLinkTimeout) CloseSwitchLink(link);
+  }
+}
+
+// The healthiest relay, and among equals the preferred one. A fresh upstream is left only for a stable relay that is
+// preferred to it, and any other only for a healthier one.
+void Leaf::SelectUpstream(Instant now) {
+  LinkId best_link = LinkId::kNone;
+  Health best_health = Health::kSilent;
+  for (const replication::RelayLinks::Peer& peer : relays_.peers()) {
+    const auto candidate = candidates_.find(peer.link);
+    if (candidate == candidates_.end()) continue;
+    Health health = candidate->second.GetHealth(now);
+    if (peer.link == upstream_ && health == Health::kFresh) health = Health::kStable;
+    const bool wins_tie = peer.link == upstream_ && health != Health::kStable;
+    if (best_link == LinkId::kNone || health > best_health || (health == best_health && wins_tie)) {
+      best_link = peer.link;
+      best_health = health;
+    }
+  }
+  if (best_link == upstream_) return;
+  RestartSessions();
+  upstream_ = best_link;
+  if (upstream_ == LinkId::kNone) return;
+  ++upstream_count_;
+  spdlog::info("the upstream relay is {}", GetUpstreamName());
+}
+
+void Leaf::RestartSessions() {
+  deliveries_.clear();
+  proto::ControlMessage restart;
+  restart.set_restarts_session(true);
+  for (auto& [link, state] : switches_) {
+    if (state.channel != 0) replication::SendMessage(transport_, link, restart);
+    CloseChannel(state);
+  }
+  batch_.Flush(transport_, upstream_);
+}
+
+}  // namespace epochwall::relay

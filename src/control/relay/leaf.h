@@ -1,0 +1,95 @@
+// A leaf relay: carries the links of a machine's or a rack's switches over one link to a voting relay, its upstream.
+//
+// Each switch's session is a channel on that link. The upstream sends an edit once for all channels, and the leaf
+// merges the switches' renewals and reports. The leaf holds no policy and no lease, and changes no message: a grant
+// still answers the switch's own nonce. To the promises it is therefore only a part of the network, which may be slow
+// or fail.
+//
+// It keeps a link to every voting relay. When the upstream fails it has its switches restart their sessions, on the
+// links that they have, and the new channels go to another relay.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "common/metrics.h"
+#include "control/relay/channel_batch.h"
+#include "protocol/replication/liveness_probe.h"
+#include "protocol/replication/relay_links.h"
+
+namespace epochwall::relay {
+
+class Leaf final : public replication::LinkEndpoint {
+ public:
+  struct Options {
+    std::string cluster_id;
+    std::string name;
+    std::vector<proto::Relay> relays;  // The configured set, until a relay names the policy's.
+  };
+
+  Leaf(const Options& options, replication::LinkTransport& transport);
+
+  void HandleAccept(Instant now, replication::LinkId link, const PeerIdentity& peer) override;
+  void HandleMessage(Instant now, replication::LinkId link, std::string_view bytes) override;
+  void HandleClose(Instant now, replication::LinkId link) override;
+  Instant Poll(Instant now) override;
+
+  // Empty while no relay answers.
+  std::string GetUpstreamName() const;
+  // Why the switches get no fresh leases through this leaf, or an empty string.
+  std::string DescribeProblem(Instant now) const;
+  void WriteMetrics(Instant now, MetricsWriter& writer) const;
+
+ private:
+  struct SwitchLink {
+    std::string name;
+    Instant heard_at;
+    uint64_t channel = 0;  // 0 until the switch's next Hello.
+  };
+  enum class Health { kSilent, kWithoutLease, kFresh, kStable };
+  struct Candidate {
+    Health GetHealth(Instant now) const;
+
+    Instant silent_at = Instant::min();
+    Instant stable_at = Instant::max();  // Instant::max() while the relay has no fresh lease.
+  };
+
+  void SetRelays(std::vector<proto::Relay> relays);
+  void HandleSwitchMessage(Instant now, replication::LinkId link, SwitchLink& state, std::string_view bytes);
+  void HandleRelayMessage(Instant now, replication::LinkId link, const proto::ControlMessage& message);
+  void HandlePong(Instant now, replication::LinkId link, const proto::Pong& pong);
+  // Returns false if a frame is malformed.
+  bool QueueFrames(const proto::ControlMessage& batch);
+  void CloseChannel(SwitchLink& state);
+  void CloseSwitchLink(replication::LinkId link);
+  void CloseSilentSwitchLinks(Instant now);
+  void SelectUpstream(Instant now);
+  void RestartSessions();
+
+  std::string name_;
+  replication::LinkTransport& transport_;
+  std::map<replication::LinkId, Candidate> candidates_;  // The relays that have answered on their current links.
+  replication::RelayLinks relays_;                       // In order of preference.
+  Epoch relay_set_epoch_ = 0;
+  replication::LinkId upstream_ = replication::LinkId::kNone;
+  replication::LivenessProbe probe_;
+
+  std::map<replication::LinkId, SwitchLink> switches_;
+  absl::flat_hash_map<uint64_t, replication::LinkId> links_by_channel_;
+  uint64_t last_channel_ = 0;
+  // Sent by Poll, whose writes the driver spreads over threads.
+  std::vector<std::pair<replication::LinkId, std::string>> deliveries_;
+  ChannelBatch batch_;
+  bool is_batch_urgent_ = false;
+  Instant next_urgent_flush_ = Instant::min();
+  Instant next_heartbeat_ = Instant::min();
+  Instant next_ping_ = Instant::min();
+
+  uint64_t upstream_count_ = 0;
+  uint64_t received_batch_count_ = 0;
+  uint64_t delivery_count_ = 0;
+};
+
+}  // namespace epochwall::relay

@@ -1,0 +1,57 @@
+// A voting relay's transport. It presents each switch behind a leaf as a link of its own, so the rest of the relay
+// serves that switch like any other, and it sends each leaf one message for all of its switches.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "common/ids.h"
+#include "control/relay/channel_batch.h"
+
+namespace epochwall::relay {
+
+class LeafTransport final : public replication::LinkTransport {
+ public:
+  explicit LeafTransport(replication::LinkTransport& transport) : transport_(transport) {}
+
+  static bool IsChannel(replication::LinkId link) { return ToNumber(link) >= kFirstChannelLink; }
+
+  replication::LinkId Connect(const proto::Relay& relay) override { return transport_.Connect(relay); }
+  void Send(replication::LinkId link, std::string_view message) override;
+  void Close(replication::LinkId link) override;
+  // Sends what the calls above have added for each leaf.
+  void Flush();
+
+  void AddLeaf(replication::LinkId leaf_link) { leaves_[leaf_link]; }
+  // Returns the links of its switches, which have closed with it.
+  std::vector<replication::LinkId> RemoveLeaf(replication::LinkId leaf_link);
+  // Passes the events in the frames of `batch` to `endpoint`. Returns false if one is malformed.
+  bool DispatchFrames(Instant now, replication::LinkId leaf_link, const proto::ControlMessage& batch,
+                      replication::LinkEndpoint& endpoint);
+  void SendToLeaves(const proto::ControlMessage& message);
+
+  size_t GetLeafCount() const { return leaves_.size(); }
+  size_t GetChannelCount() const { return channels_.size(); }
+
+ private:
+  static constexpr uint64_t kFirstChannelLink = uint64_t{1} << 63;
+
+  struct LeafState {
+    std::map<uint64_t, replication::LinkId> links_by_channel;
+    ChannelBatch batch;
+  };
+  struct Channel {
+    replication::LinkId leaf_link;
+    uint64_t number;
+  };
+
+  replication::LinkTransport& transport_;
+  std::map<replication::LinkId, LeafState> leaves_;
+  absl::flat_hash_map<replication::LinkId, Channel> channels_;
+  std::set<replication::LinkId> unflushed_leaves_;
+  uint64_t next_link_number_ = kFirstChannelLink;
+};
+
+}  // namespace epochwall::relay

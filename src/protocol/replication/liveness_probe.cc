@@ -1,0 +1,31 @@
+#include "protocol/replication/liveness_probe.h"
+
+#include "protocol/lease/timings.h"
+#include "protocol/replication/messages.h"
+
+namespace epochwall::replication {
+
+void LivenessProbe::Start(Instant now, LinkTransport& transport, LinkId link) {
+  if (std::exchange(link_, link) == link) return;
+  deadline_ = now + lease::kProbeTimeout;
+  is_extended_ = false;
+  proto::ControlMessage message;
+  message.set_ping(true);
+  SendMessage(transport, link, message);
+}
+
+void LivenessProbe::HandleMessage(LinkId link) {
+  if (link == link_) *this = {};
+}
+
+LinkId LivenessProbe::TakeSilentLink(Instant now) {
+  if (now < deadline_) return LinkId::kNone;
+  // If this process was descheduled, the answer may be waiting in the socket.
+  if (now > deadline_ + lease::kProbeTimeout / 4 && !std::exchange(is_extended_, true)) {
+    deadline_ = now + lease::kProbeTimeout / 4;
+    return LinkId::kNone;
+  }
+  return std::exchange(*this, {}).link_;
+}
+
+}  // namespace epochwall::replication

@@ -70,6 +70,7 @@ TEST_F(FailureTest, PausedSwitchKeepsItsRelay) {
   VirtualNetwork::Node& node = network.GetNode("switch-1");
   // Once the standby link has opened, its next message is not due during this test.
   ASSERT_TRUE(RunUntil(3s, [&, count = node.opened_link_count] { return node.opened_link_count > count; }));
+  RunFor(lease::kRenewalInterval / 2);
   node.is_paused = true;
   RunFor(1s);
   node.is_paused = false;

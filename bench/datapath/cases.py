@@ -160,40 +160,38 @@ def measure_entry_memory(testbed: EpochwallTestbed, connection_count: int = 1_00
             "% kept after expiry": (get_total_memory_bytes(testbed) - start_size) / growth * 100}
 
 
-def restart_under_load(testbed: EpochwallTestbed, wipe: bool) -> Figures:
-    """Return the seconds from exec until each milestone, and the longest delay of a packet."""
-    cluster, window_seconds = testbed.cluster, 0.002
-    command = Path(f"/proc/{testbed.get_process_id()}/cmdline").read_text().split("\0")[:-1]
+def restart_under_load(testbed: EpochwallTestbed, kind: str) -> Report:
+    """`kind` is planned, killed or wiped."""
+    cluster = testbed.cluster
     cluster.wait_until_switches_recovered()
-    cluster.kill_nodes("switch-0")
-    if wipe:
-        cluster.wipe_nodes("switch-0")
-    load = testbed.start_load(rate=20_000, seconds=2, zipf_exponent=0, window_ms=2, process_id=0)
+    load = testbed.start_load(rate=20_000, seconds=2, zipf_exponent=0, process_id=0)
     time.sleep(0.1)
-    start_time = get_boot_time()
+    if kind == "planned":
+        cluster.run_command("node", "restart", "switch-0")
+        return finish_load(load)
+    # As a service manager would, without the time that the CLI takes to load.
+    command = Path(f"/proc/{testbed.get_process_id()}/cmdline").read_text().split("\0")[:3]
+    cluster.kill_nodes("switch-0")
+    if kind == "wiped":
+        cluster.wipe_nodes("switch-0")
     process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
     try:
-        wait_until(lambda: cluster.is_healthy("switch-0") and not testbed.get_metric("switch_restoring"),
-                   "switch-0 has restored its table", interval=0.005)
-        healthy_time = get_boot_time()
         report = finish_load(load)
+        cluster.wait_until_switches_recovered()
+        return report
     finally:
         process.kill()
         process.wait()
         cluster.start_nodes("switch-0")
-    lossy_count = max(count for count, window in enumerate(report["windows"], 1) if window["received"] < window["sent"])
-    first_time = report["both_ways_time"]
-    return {"both ways": first_time - start_time,
-            "no more loss": max(first_time, report["start_time"] + lossy_count * window_seconds) - start_time,
-            "healthy": healthy_time - start_time, "longest delay": report["max_us"] / 1e6}
 
 
-def measure_restart(testbed: EpochwallTestbed, connection_count: int, wipe: bool) -> Figures:
+def measure_restart(testbed: EpochwallTestbed, connection_count: int, kind: str) -> Figures:
     if testbed.connection_count < connection_count:
         testbed.open_connections(connection_count)
-    runs = [restart_under_load(testbed, wipe) for _ in range(3)]
-    return {**{f"{name}, median ms": statistics.median(run[name] for run in runs) * 1e3 for name in runs[0]},
-            "no more loss, max ms": max(run["no more loss"] for run in runs) * 1e3}
+    reports = [restart_under_load(testbed, kind) for _ in range(3)]
+    delays = [report["max_us"] / 1e3 for report in reports]
+    return {"lost packets": sum(report["lost"] for report in reports),
+            "longest delay, median ms": statistics.median(delays), "longest delay, max ms": max(delays)}
 
 
 def run_iperf3(client_namespace: str, server_namespace: str, server_address: str) -> Figures:

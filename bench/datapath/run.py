@@ -100,8 +100,8 @@ def run_memory_suite(_: argparse.Namespace) -> Results:
 def run_restart_suite(_: argparse.Namespace) -> Results:
     with run_epochwall(FEW_HOST_COUNT) as testbed:
         for count in (50_000, 250_000, 2_000_000):
-            yield f"{count:,} entries, killed", cases.measure_restart(testbed, count, wipe=False)
-            yield f"{count:,} entries, wiped", cases.measure_restart(testbed, count, wipe=True)
+            for kind in ("planned", "killed", "wiped"):
+                yield f"{count:,} entries, {kind}", cases.measure_restart(testbed, count, kind)
 
 
 def run_connect_suite(_: argparse.Namespace) -> Results:

@@ -54,9 +54,13 @@ void ReserveDescriptors(size_t count) {
 Daemon::Daemon(proto::NodeConfig config)
     : config_(std::move(config)), local_address_(ParseNodeAddress(config_.address())), tls_(config_.tls()) {}
 
-void Daemon::Run() {
-  loop_.HandleSignal(SIGTERM, [this] { loop_.Stop(); });
-  loop_.HandleSignal(SIGINT, [this] { loop_.Stop(); });
+int Daemon::Run() {
+  for (const int signal_number : {SIGTERM, SIGINT}) {
+    loop_.HandleSignal(signal_number, [this, signal_number] {
+      stop_signal_ = signal_number;
+      loop_.Stop();
+    });
+  }
   loop_.HandleSignal(SIGHUP, [this] { StartReload(); });
   const HttpServer monitoring_server(
       loop_,
@@ -74,6 +78,7 @@ void Daemon::Run() {
   const absl::Cleanup wait_for_readers = [this] { reload_task_ = {}; };  // They use the caller's objects.
   loop_.Run();
   spdlog::info("stopping");
+  return stop_signal_;
 }
 
 void Daemon::AddReloadReader(std::function<void()> reader) { reload_readers_.push_back(std::move(reader)); }
@@ -139,11 +144,13 @@ void Daemon::FinishReload() {
   }
 }
 
-int RunDaemonMain(int argc, char** argv, const std::string& description, const std::function<void(Daemon&)>& run) {
+int RunDaemonMain(int argc, char** argv, const std::string& description, const std::function<void(Daemon&)>& run,
+                  const std::function<void(CLI::App&)>& add_options) {
   CLI::App application(description);
   std::string config_file;
   application.add_option("--config", config_file, "The node's configuration file")->required();
   application.set_version_flag("--version", EPOCHWALL_VERSION);
+  if (add_options) add_options(application);
   CLI11_PARSE(application, argc, argv);
 
   std::signal(SIGPIPE, SIG_IGN);

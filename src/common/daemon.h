@@ -13,6 +13,10 @@
 #include "common/tls_context.h"
 #include "proto/config.pb.h"
 
+namespace CLI {  // NOLINT(readability-identifier-naming)
+class App;
+}
+
 namespace epochwall {
 
 class Daemon {
@@ -20,8 +24,8 @@ class Daemon {
   explicit Daemon(proto::NodeConfig config);
 
   // Serves the monitoring address and runs the loop until SIGTERM or SIGINT. SIGHUP reloads the certificates
-  // and whatever AddReloadHandler registered.
-  void Run();
+  // and whatever AddReloadHandler registered. Returns the number of the signal that ended it.
+  int Run();
 
   // `reader` runs on a thread of its own, so that a slow disk does not block the loop. The reload handlers follow it,
   // unless it throws.
@@ -52,6 +56,7 @@ class Daemon {
   bool is_reload_outdated_ = false;
   std::vector<std::function<void(MetricsWriter&)>> metrics_sources_;
   std::function<std::string()> health_check_;
+  int stop_signal_ = 0;
   uint64_t reload_count_ = 0;
   uint64_t reload_failure_count_ = 0;
 };
@@ -66,6 +71,7 @@ void ReserveDescriptors(size_t count);
 
 // A daemon's main function: parses the command line, loads the configuration, creates state_dir and calls `run`,
 // which builds the service and calls Daemon::Run. Logs an exception from `run` and returns the exit code.
-int RunDaemonMain(int argc, char** argv, const std::string& description, const std::function<void(Daemon&)>& run);
+int RunDaemonMain(int argc, char** argv, const std::string& description, const std::function<void(Daemon&)>& run,
+                  const std::function<void(CLI::App&)>& add_options = {});
 
 }  // namespace epochwall

@@ -13,14 +13,6 @@
 
 namespace epochwall {
 
-FileDescriptor::~FileDescriptor() {
-  if (is_open()) close(descriptor_);
-}
-
-void ThrowSystemError(const std::string& operation) {
-  throw std::system_error(errno, std::generic_category(), operation);
-}
-
 void CreateOwnerOnlyDirectory(const std::filesystem::path& path) {
   if (std::filesystem::create_directories(path)) std::filesystem::permissions(path, std::filesystem::perms::owner_all);
 }

@@ -32,7 +32,8 @@ def read_socket_drop_count(address: str) -> int:
 
 
 @pytest.mark.parametrize("paused_switch, link", [("switch-0", "vm"), ("switch-1", "tunnel")])
-def test_flood_costs_a_neighbour_no_packet(tenant: Tenant, paused_switch: str, link: str) -> None:
+@pytest.mark.parametrize("restart", ["none", "planned", "killed"])
+def test_flood_costs_a_neighbour_no_packet(tenant: Tenant, paused_switch: str, link: str, restart: str) -> None:
     cluster, neighbour = tenant.cluster, Tenant(tenant.cluster)
     flood, victim = (Connection(owner.create_vm(0, [group]), owner.create_vm(1, [group]), "udp").open()
                      for owner in (tenant, neighbour) for group in [owner.create_open_security_group()])
@@ -56,6 +57,14 @@ def test_flood_costs_a_neighbour_no_packet(tenant: Tenant, paused_switch: str, l
         send_flood()
     flood.server.receive_all()
     first_overflow_count = wait_until(lambda: fetch_overflow_count(tenant), "the shared queue's overflow is charged")
+    if restart != "none":
+        if restart == "planned":
+            cluster.run_command("node", "restart", paused_switch)
+        else:
+            cluster.restart_nodes(paused_switch)
+        cluster.wait_until_healthy(paused_switch)
+        assert fetch_kernel_drop_count() == 0, "the previous process's drops were counted again"
+        first_overflow_count = fetch_overflow_count(tenant)
     first_kernel_drop_count = fetch_kernel_drop_count()
 
     with cluster.keep_paused(paused_switch):

@@ -207,3 +207,33 @@ def test_device_follows_its_port_between_hosts(cluster: Cluster, vms: VmPair) ->
                    f"the server answers on {host_id}")
         cluster.admin.wait_until_enforced()
         assert_ping(client, server.address)
+
+
+def test_planned_restarts_cost_attached_vms_no_packet(cluster: Cluster, vms: VmPair) -> None:
+    client, server = vms
+    stream = Stream(client, server)
+    for _ in range(3):
+        stream.wait_for_more(GIGABYTE // 64)
+        cluster.run_command("node", "restart", "switch-0", "switch-1")
+    stream.finish_and_verify()
+    # A lost segment would have left later ones out of order.
+    assert client.run("nstat", "--ignore", "--noupdate", "--zeros", "TcpExtTCPOFOQueue").stdout.split()[-2] == "0"
+
+
+def test_packets_for_an_attached_vm_wait_for_a_killed_switch(tenant: Tenant, vms: VmPair) -> None:
+    server, sender = vms[1], tenant.create_vm(0, [tenant.create_security_group()])
+    tenant.cluster.kill_nodes("switch-1")
+    for sequence in range(20):
+        sender.send(build_echo(sender.address, server.address, 1, sequence))
+    tenant.cluster.start_nodes("switch-1")
+    assert all(sender.receive() for _ in range(20))
+
+
+def test_packets_of_a_long_outage_are_discarded_and_counted(tenant: Tenant, vms: VmPair) -> None:
+    client, receiver = vms[0], tenant.create_vm(1, [tenant.create_open_security_group()])
+    tenant.cluster.kill_nodes("switch-0")
+    client.run("ping", "-c", 5, "-i", 0.01, "-W", 3, receiver.address, check=False)
+    tenant.cluster.start_nodes("switch-0")
+    wait_until(lambda: tenant.api.call("GET", "/v1/drops")["counts"].get("receive_overflow", 0) >= 5,
+               "the discarded packets are counted")
+    assert not receiver.receive_all()

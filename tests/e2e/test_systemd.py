@@ -12,6 +12,7 @@ from support.connection import Connection
 from support.network import PrivateNetwork
 from support.programs import BUILD_DIRECTORY, run_epochwall
 from support.systemd import Systemd, boot_systemd
+from support.traffic import Traffic
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -51,6 +52,20 @@ def test_units_start_restart_reload_and_stop_the_nodes(systemd: Systemd, tmp_pat
 
     systemd.run("systemctl", "reload", *units)
     assert [operator.fetch_metrics(name)["epochwall_reloads_total"] for name in NODES[1:]] == [1] * len(NODES[1:])
+
+    # A package manager replaces the file, and the reload then hands over to the new one.
+    program, switch_unit = tmp_path / "root/local/bin/epochwall-switch", units[-1]
+    shutil.copy(program, program.with_suffix(".new")).replace(program)
+    old_process_id = systemd.get_property(switch_unit, "MainPID")
+    with Traffic([connection]) as traffic:
+        systemd.run("systemctl", "reload", switch_unit)
+        new_process_id = systemd.run("cat", "/var/lib/epochwall/run/switch-1.pid").strip()
+        assert systemd.get_property(switch_unit, "MainPID") == new_process_id != old_process_id
+        assert systemd.get_property(switch_unit, "NRestarts") == "0"
+        systemd.run("systemctl", "restart", switch_unit)
+        operator.wait_until_healthy(*NODES)
+    assert traffic.count_lost_packets() == 0
+    assert "took over" in systemd.run("journalctl", "--no-pager", "--unit", switch_unit)
 
     systemd.run("systemctl", "kill", "--signal=KILL", "--kill-whom=main", *units)
     wait_until(lambda: all(systemd.get_property(unit, "NRestarts") == "1" for unit in units), "the units restart")

@@ -2,11 +2,14 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <unistd.h>
 
+#include <array>
 #include <thread>
 
 #include "common/command_error.h"
 #include "switch/io/attach_socket.h"
+#include "switch/keeper/keeper_process.h"
 
 namespace epochwall::attach {
 namespace {
@@ -39,13 +42,16 @@ void DeviceHolder::LendToSwitch() {
 
 void DeviceHolder::KeepLending() {
   while (device_.Exists()) {
+    if (!socket_.is_open() && !outage_start_time_) outage_start_time_ = BootClock::now();
     if (!socket_.is_open() && !Connect()) {
+      DiscardStalePackets();
       std::this_thread::sleep_for(kReconnectInterval);
       continue;
     }
-    ReportOverflow();
+    if (!outage_start_time_) ReportOverflow();
     const std::optional<proto::TunStatus> status = WaitForStatus(kExistenceCheckInterval);
     if (status && status->has_refusal()) return;
+    if (status && status->has_accepted_in_cluster()) outage_start_time_.reset();
     if (status && status->has_moved()) {
       tunnel_address_ = Endpoint::ParseField("moved.tunnel_address", status->moved().tunnel_address());
       offer_.set_epoch(status->moved().epoch());
@@ -54,8 +60,18 @@ void DeviceHolder::KeepLending() {
   }
 }
 
+// The first switch made the descriptor non-blocking. A short read discards the rest of its packet.
+void DeviceHolder::DiscardStalePackets() {
+  const Instant now = BootClock::now();
+  if (now < outage_start_time_.value_or(now) + keeper::kMaxOutage) return;
+  std::array<char, 64> buffer{};
+  while (BootClock::now() < now + kReconnectInterval &&
+         read(device_.descriptor().get(), buffer.data(), buffer.size()) > 0)
+    ++discarded_count_;
+}
+
 void DeviceHolder::ReportOverflow() {
-  const uint64_t count = device_.ReadOverflowCount();
+  const uint64_t count = device_.ReadOverflowCount() + discarded_count_;
   if (count <= reported_overflow_count_) return;
   proto::TunOverflow overflow;
   overflow.set_message_count(count - reported_overflow_count_);

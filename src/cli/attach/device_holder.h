@@ -2,7 +2,7 @@
 //
 // Opening a device in another network namespace needs root, and a switch parses hostile packets, so it does not get
 // that privilege. A small process holds the descriptor instead and passes it to each new switch process. While no
-// switch runs, the device keeps its carrier and queues what the VM sends.
+// switch runs, the device keeps its carrier and queues what the VM sends, for as long as a socket keeper would.
 #pragma once
 
 #include <optional>
@@ -25,12 +25,15 @@ class DeviceHolder {
 
  private:
   bool Connect();
+  void DiscardStalePackets();
   void ReportOverflow();
   // Closes the connection at its end.
   std::optional<proto::TunStatus> WaitForStatus(Duration timeout);
 
   const TunDevice& device_;
   uint64_t reported_overflow_count_ = device_.ReadOverflowCount();
+  uint64_t discarded_count_ = 0;
+  std::optional<Instant> outage_start_time_;  // Set while no switch has accepted the device.
   Endpoint tunnel_address_;
   proto::TunOffer offer_;
   std::optional<uid_t> switch_user_;

@@ -30,7 +30,7 @@ std::string FindControllerConfig(const cluster::ClusterDirectory& directory, boo
 }
 
 [[noreturn]] void ExecuteBackupProgram(const char* action, const Options& options) {
-  const std::string program = cluster::GetProgramDirectory() / "epochwall-backup";
+  const std::string program = GetProgramDirectory() / "epochwall-backup";
   const std::string config_option =
       "--config=" + FindControllerConfig(cluster::ClusterDirectory::Open(options.state_directory),
                                          std::string_view(action) == "restore");

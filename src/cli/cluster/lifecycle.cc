@@ -18,6 +18,7 @@
 #include "common/command_error.h"
 #include "common/metrics.h"
 #include "common/segment_path.h"
+#include "switch/keeper/keeper_process.h"
 
 namespace epochwall::cluster {
 namespace {
@@ -147,8 +148,27 @@ void StopNodes(const NodeList& nodes) {
   const Instant deadline = BootClock::now() + kStopGracePeriod;
   for (const Node* node : nodes) {
     if (!WaitForExit(*node, deadline - BootClock::now())) KillNode(*node);
+    if (node->role() == kSwitchRole) keeper::StopKeeper(node->tunnel_address(), node->state_dir());
     RemovePidFile(*node);
   }
+}
+
+NodeList HandOverSwitches(const NodeList& nodes, Duration timeout, bool inherits_output) {
+  NodeList remaining_nodes;
+  std::mutex mutex;
+  ParallelFor(nodes, [&](const Node* node) {
+    const HandoverResult result =
+        node->role() == kSwitchRole ? HandOverSwitch(*node, timeout, inherits_output) : HandoverResult::kUnavailable;
+    if (result == HandoverResult::kFailed) {
+      throw CommandError(ExitCode::kFailure,
+                         fmt::format("the successor of {} failed, and the previous process {}. See {}", node->name(),
+                                     FindProcessId(*node) ? "is still running" : "has exited",
+                                     inherits_output ? "its log above" : node->log_file()));
+    }
+    const std::scoped_lock lock(mutex);
+    if (result == HandoverResult::kUnavailable) remaining_nodes.push_back(node);
+  });
+  return remaining_nodes;
 }
 
 void RestartNodes(const NodeList& nodes, size_t batch_size, Duration timeout) {
@@ -158,8 +178,9 @@ void RestartNodes(const NodeList& nodes, size_t batch_size, Duration timeout) {
            !IsControlPlaneNode(**next)) {
       batch.push_back(*next++);
     }
-    StopNodes(batch);
-    StartNodes(batch, timeout);
+    const NodeList remaining_nodes = HandOverSwitches(batch, timeout, /*inherits_output=*/false);
+    StopNodes(remaining_nodes);
+    StartNodes(remaining_nodes, timeout);
     WaitForNodes(batch, NodeCondition::kHealthy, BootClock::now() + timeout);
   }
 }

@@ -20,6 +20,9 @@ void RemoveConnectionTables(const ClusterDirectory& directory, const NodeList& n
 void StartNodes(const NodeList& nodes, Duration timeout = kDefaultStartTimeout);
 // Sends SIGTERM, then SIGKILL to the nodes that outlast a grace period, and waits until all have exited.
 void StopNodes(const NodeList& nodes);
+// Calls HandOverSwitch for each switch. Returns the nodes that must be stopped to be restarted, and throws CommandError
+// if a successor fails.
+NodeList HandOverSwitches(const NodeList& nodes, Duration timeout, bool inherits_output);
 // Restarts `nodes` in order, each once the one before is healthy; switches and hosts `batch_size` at a time.
 void RestartNodes(const NodeList& nodes, size_t batch_size = 1, Duration timeout = kDefaultStartTimeout);
 // Restarts the local etcd members one at a time, for a setting that etcd reads only when it starts.

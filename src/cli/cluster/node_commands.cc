@@ -20,6 +20,7 @@ struct NodeOptions : CommonOptions {
   std::vector<std::string> roles;
   size_t batch_size = 1;
   bool skips_vote = false;
+  bool upgrades_switches = false;
   std::string added_role;
   uint32_t added_count = 1;
   Machine machine;
@@ -101,7 +102,14 @@ void RunReload(const ClusterDirectory& directory, const NodeOptions& options) {
   for (const std::string& name : options.names) {
     if (!FindProcessId(directory.GetNode(name))) throw CommandError(ExitCode::kFailure, name + " is not running");
   }
-  ReloadNodes(SelectNodes(directory, options.names, roles), options.GetTimeout());
+  const NodeList nodes = SelectNodes(directory, options.names, roles);
+  for (const Node* node : nodes) {
+    if (!options.upgrades_switches || node->role() != kSwitchRole || RunsInstalledProgram(*node)) continue;
+    if (!HandOverSwitches({node}, options.GetTimeout(), /*inherits_output=*/true).empty()) {
+      throw CommandError(ExitCode::kFailure, node->name() + " cannot hand over to the installed program; restart it");
+    }
+  }
+  ReloadNodes(nodes, options.GetTimeout());
 }
 
 void RunInForeground(const ClusterDirectory& directory, const NodeOptions& options) {
@@ -159,7 +167,10 @@ void RegisterNodeCommands(CLI::App& app) {
   add_names(start)->required();
   start->add_flag("--no-wait", options->skips_vote, "Do not wait until an etcd member with an empty or old disk votes");
   add_names(add_command("stop", "Stop nodes", RunStop))->required();
-  add_names(add_command("reload", "Make nodes (default: all) reread their certificates and keys", RunReload));
+  CLI::App* reload = add_command("reload", "Make nodes (default: all) reread their certificates and keys", RunReload);
+  add_names(reload);
+  reload->add_flag("--upgrade", options->upgrades_switches,
+                   "For systemd: first hand each switch over to the installed program, if that has changed");
   add_names(add_command("run", "Run a node in the foreground, for systemd", RunInForeground))->required()->expected(1);
   add_names(add_command("remove", "Remove a relay, a leaf, or a switch and its host", RunRemove, Locking::kExclusive))
       ->required()

@@ -1,23 +1,15 @@
 #include "cli/cluster/node_process.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <poll.h>
-#include <spawn.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <array>
 #include <csignal>
-#include <cstring>
 #include <fstream>
 #include <sstream>
 
-#include "absl/cleanup/cleanup.h"
-#include "absl/strings/str_split.h"
-#include "common/atomic_file.h"
 #include "common/command_error.h"
+#include "common/local_socket.h"
 
 namespace epochwall::cluster {
 namespace {
@@ -25,22 +17,13 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kKillTimeout = 60s;
+constexpr Duration kHandoverPollInterval = 10ms;
 
 // Returns an empty string if the file is missing.
 std::string ReadOptionalFile(const fs::path& path) {
   std::ostringstream contents;
   contents << std::ifstream(path).rdbuf();
   return contents.str();
-}
-
-// Returns text that no other process, before or after a reboot, shares. Empty if there is no process `process_id`.
-std::string DescribeProcess(pid_t process_id) {
-  static const std::string boot_id = ReadFile("/proc/sys/kernel/random/boot_id");
-  constexpr size_t kStartTimeIndex = 20;  // Field 22 of proc(5), counting from field 2, the command name.
-  const std::string status = ReadOptionalFile(fmt::format("/proc/{}/stat", process_id));
-  if (status.empty()) return "";
-  const std::vector<std::string> fields = absl::StrSplit(status.substr(status.rfind(')')), ' ');
-  return fmt::format("{} {} {}", process_id, fields.at(kStartTimeIndex), boot_id);
 }
 
 bool HasPendingKill(pid_t process_id) {
@@ -53,7 +36,7 @@ bool HasPendingKill(pid_t process_id) {
 
 fs::path GetRecordFile(const Node& node) {
   RequireLocalNode(node);
-  return fs::path(node.pid_file()).replace_extension(".process");
+  return GetProcessRecordPath(node.pid_file());
 }
 
 // Refers to one process for as long as it is open, whatever becomes of the process ID.
@@ -64,7 +47,7 @@ class ProcessHandle {
     const std::string record = ReadOptionalFile(GetRecordFile(node));
     ProcessHandle handle;
     if (!(std::istringstream(record) >> handle.process_id_)) return std::nullopt;
-    handle.descriptor_ = FileDescriptor(syscall(SYS_pidfd_open, handle.process_id_, 0));
+    handle.descriptor_ = OpenProcess(handle.process_id_);
     if (!handle.descriptor_.is_open()) {
       if (errno == ESRCH || errno == EINVAL || errno == ENOENT) return std::nullopt;
       ThrowSystemError("open the process of " + node.name());
@@ -74,20 +57,14 @@ class ProcessHandle {
   }
 
   bool WaitForExit(Duration timeout) const {
-    const Instant deadline = BootClock::now() + timeout;
-    pollfd request{descriptor_.get(), POLLIN, 0};
-    int ready_count = 0;
-    do {
-      ready_count = poll(&request, 1, std::max(0.0, ToMilliseconds(deadline - BootClock::now())));
-    } while (ready_count < 0 && errno == EINTR);
-    if (ready_count <= 0) return false;
+    if (!WaitUntilReadable(descriptor_, BootClock::now() + timeout)) return false;
     siginfo_t status{};
     waitid(P_PIDFD, descriptor_.get(), &status, WEXITED | WNOHANG);  // Reaps the process if it is a child.
     return true;
   }
 
   bool SendSignal(int signal_number) const {
-    if (syscall(SYS_pidfd_send_signal, descriptor_.get(), signal_number, nullptr, 0) == 0) return true;
+    if (SignalProcess(descriptor_, signal_number)) return true;
     if (errno != ESRCH) ThrowSystemError(fmt::format("signal process {}", process_id_));
     return false;
   }
@@ -113,58 +90,19 @@ FileDescriptor PrepareStart(const Node& node) {
   return ClusterDirectory::Lock(fs::path(node.config_file()).parent_path());
 }
 
-void RecordProcess(const Node& node, pid_t process_id) {
-  WriteFileAtomically(GetRecordFile(node), DescribeProcess(process_id), 0644, /*sync=*/false);
-  WriteFileAtomically(node.pid_file(), fmt::format("{}\n", process_id), 0644, /*sync=*/false);
+fs::path GetProgramPath(const Node& node) {
+  return GetProgramDirectory() / ("epochwall-" + (node.role() == kLeafRole ? kRelayRole : node.role()));
 }
 
-struct DaemonCommand {
-  explicit DaemonCommand(const Node& node)
-      : program(GetProgramDirectory() / ("epochwall-" + (node.role() == kLeafRole ? kRelayRole : node.role()))),
-        config_file(node.config_file()) {}
-
-  std::array<char*, 4> GetArguments() { return {program.data(), option.data(), config_file.data(), nullptr}; }
-
-  std::string program;
-  std::string option = "--config";
-  std::string config_file;
-};
-
-pid_t SpawnDaemon(const Node& node) {
-  posix_spawn_file_actions_t actions;
-  posix_spawnattr_t attributes;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawnattr_init(&attributes);
-  const absl::Cleanup destroy = [&] {
-    posix_spawn_file_actions_destroy(&actions);
-    posix_spawnattr_destroy(&attributes);
-  };
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, node.log_file().c_str(), O_WRONLY | O_CREAT | O_APPEND,
-                                   0640);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawn_file_actions_addchdir_np(&actions, "/");
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-
-  DaemonCommand command(node);
-  pid_t process_id = 0;
-  if (const int error = posix_spawn(&process_id, command.program.c_str(), &actions, &attributes,
-                                    command.GetArguments().data(), environ)) {
-    throw CommandError(ExitCode::kFailure,
-                       fmt::format("cannot start {} for {}: {}", command.program, node.name(), strerror(error)));
-  }
-  return process_id;
+pid_t SpawnDaemon(const Node& node, const std::string& output_path, std::vector<std::string> options = {}) try {
+  options.insert(options.begin(), {GetProgramPath(node), "--config", node.config_file()});
+  return SpawnProcess(std::move(options), nullptr, output_path);
+} catch (const std::system_error& error) {
+  throw CommandError(ExitCode::kFailure, fmt::format("cannot start {} for {}: {}", GetProgramPath(node).string(),
+                                                     node.name(), error.code().message()));
 }
 
 }  // namespace
-
-fs::path GetProgramDirectory() { return fs::read_symlink("/proc/self/exe").parent_path(); }
 
 void RequireLocalNode(const Node& node) {
   if (node.pid_file().empty()) {
@@ -176,17 +114,42 @@ void RequireLocalNode(const Node& node) {
 bool SpawnNode(const Node& node) {
   const FileDescriptor lock = PrepareStart(node);
   if (IsRunning(node)) return false;
-  RecordProcess(node, SpawnDaemon(node));
+  WritePidFile(node.pid_file(), SpawnDaemon(node, node.log_file()));
   return true;
 }
 
 void ExecuteNode(const Node& node) {
   const FileDescriptor lock = PrepareStart(node);
   if (IsRunning(node)) throw CommandError(ExitCode::kFailure, node.name() + " is already running");
-  RecordProcess(node, getpid());
-  DaemonCommand command(node);
-  execv(command.program.c_str(), command.GetArguments().data());
-  ThrowSystemError("execute " + command.program);
+  WritePidFile(node.pid_file(), getpid());
+  const std::string program = GetProgramPath(node);
+  execl(program.c_str(), program.c_str(), "--config", node.config_file().c_str(), nullptr);
+  ThrowSystemError("execute " + program);
+}
+
+// The successor writes the pid file itself, so that the file is right even if this command is interrupted.
+HandoverResult HandOverSwitch(const Node& node, Duration timeout, bool inherits_output) {
+  const FileDescriptor lock = PrepareStart(node);
+  const auto predecessor = ProcessHandle::Open(node);
+  if (!predecessor || !predecessor->SendSignal(SIGCONT)) return HandoverResult::kUnavailable;
+  const pid_t successor_id =
+      SpawnDaemon(node, inherits_output ? "" : node.log_file(), {"--take-over", "--pid-file", node.pid_file()});
+  const FileDescriptor successor = OpenProcess(successor_id);
+  const Instant deadline = BootClock::now() + timeout;
+  while (!WaitUntilReadable(successor, BootClock::now() + kHandoverPollInterval)) {
+    const bool is_late = BootClock::now() >= deadline;
+    if (FindProcessId(node) == successor_id && (is_late || predecessor->WaitForExit(0s))) return HandoverResult::kDone;
+    if (is_late) SignalProcess(successor, SIGKILL);
+  }
+  int status = 0;
+  waitpid(successor_id, &status, 0);
+  const bool is_unavailable = WIFEXITED(status) && WEXITSTATUS(status) == kHandoverUnavailableExitCode;
+  return is_unavailable ? HandoverResult::kUnavailable : HandoverResult::kFailed;
+}
+
+bool RunsInstalledProgram(const Node& node) {
+  const std::optional<pid_t> process_id = FindProcessId(node);
+  return !process_id || fs::equivalent(fmt::format("/proc/{}/exe", *process_id), GetProgramPath(node));
 }
 
 std::optional<pid_t> FindProcessId(const Node& node) {

@@ -9,16 +9,21 @@
 
 #include "cli/cluster/cluster_directory.h"
 #include "common/clock.h"
+#include "common/process.h"
 
 namespace epochwall::cluster {
-
-// The daemons are installed beside the running program.
-std::filesystem::path GetProgramDirectory();
 
 // Throws CommandError if the node runs on another machine, as do all of the functions below.
 void RequireLocalNode(const Node& node);
 // Starts the node's daemon in its own session and returns at once. Returns false if it is already running.
 bool SpawnNode(const Node& node);
+// kUnavailable: the switch is not running, or must be stopped first. kFailed: the successor exited or timed out.
+enum class HandoverResult : uint8_t { kDone, kUnavailable, kFailed };
+// Replaces a running switch by a successor that takes over its sockets, and waits for the old process to exit. With
+// `inherits_output` it logs where this process does, instead of to log_file.
+HandoverResult HandOverSwitch(const Node& node, Duration timeout, bool inherits_output);
+// False if the node runs another file than the installed program, as after an upgrade.
+bool RunsInstalledProgram(const Node& node);
 // Replaces this process with the node's daemon, for a service manager.
 [[noreturn]] void ExecuteNode(const Node& node);
 // Empty unless the node is running or paused.

@@ -69,6 +69,7 @@ Slot Table::Insert(Partition& partition, const HashedKey& key, Entry entry, cons
   entry.SetType(is_connection ? EntryType::kTombstone : type);
   if (slot != kNoSlot) {
     CountEntry(partition, EntryType::kTombstone, -1);
+    MarkPageChanged(slot);
     entry.version = GetEntry(slot).version;
     GetEntry(slot) = entry;
     GetProvenance(slot) = provenance;
@@ -98,6 +99,7 @@ void Table::MarkChanged(Partition& partition, Slot slot) {
 
 void Table::Delete(Partition& partition, Slot slot) {
   Entry& entry = GetEntry(slot);
+  MarkPageChanged(slot);
   CountEntry(partition, entry.GetType(), -1);
   if (entry.GetType() != EntryType::kConnection || !partition.IsTable()) return FreeSlot(partition, slot);
   MarkChanged(partition, slot);

@@ -11,6 +11,7 @@
 
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
@@ -36,13 +37,16 @@ struct FlowSlots {
   std::array<Slot, 4> slots{};
 };
 
+class PreparedIndex;
+
 class Table {
  public:
   static constexpr int kSlotBits = 7;  // A slot is a page's number and an index in the page.
   static constexpr uint32_t kScanEnd = UINT32_MAX;
 
-  // Attaches to the tables in `pages`. Replicas follow in RunMaintenance, so that they do not delay forwarding.
-  Table(PageStore& pages, uint64_t seed);
+  // Attaches to the tables in `pages`. Replicas follow in RunMaintenance, so that they do not delay forwarding. If
+  // `prepared` is set, it is up to date, and its indexes and seed are taken instead.
+  Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared = nullptr);
 
   static size_t GetStorageSize(size_t entry_count);
 
@@ -107,12 +111,7 @@ class Table {
     return reinterpret_cast<Entry*>(pages_.GetPage(slot >> kSlotBits))[slot & kIndexMask];
   }
   Provenance& GetProvenance(Slot slot) const;
-  Key GetKey(Slot slot) const {
-    const Entry& entry = GetEntry(slot);
-    Key key{entry.addresses, entry.l4_ports, static_cast<uint16_t>(entry.kind & Key::kKindMask)};
-    if (key.IsIpv6()) key.upper = GetUpperAddresses(slot);
-    return key;
-  }
+  Key GetKey(Slot slot) const { return MakeKey(GetEntry(slot), pages_.GetPage(slot >> kSlotBits), slot & kIndexMask); }
 
   // If a third of the partition's slots are free, moves entries together and frees a few pages. Returns whether it did.
   bool CompactPartition(Partition& partition);
@@ -120,11 +119,20 @@ class Table {
   // Attaches or frees a few pages.
   void RunMaintenance();
 
+  // For another process's PreparedIndex. The list has a byte for each page, which is 1 if no entry was added, removed
+  // or given another type there since TrackPageChanges.
+  void TrackPageChanges();
+  std::string ListUnchangedPages() const;
+
   // Of the ports that are bound here.
   const Usage& usage() const { return usage_; }
   size_t GetIndexMemoryUsage() const { return table_index_.GetMemoryUsage() + replica_index_.GetMemoryUsage(); }
 
  private:
+  friend class PreparedIndex;
+
+  // A page of partition headers. A page of entries has its partition's ID above a bit for IPv6.
+  static constexpr uint32_t kDirectoryTag = 1;
   static constexpr uint32_t kIndexMask = (1 << kSlotBits) - 1;
   // These two are indexed by Key::IsIpv6.
   static constexpr std::array<size_t, 2> kRowSizes = {sizeof(Entry) + sizeof(Provenance),
@@ -136,8 +144,24 @@ class Table {
     Partition* owner = nullptr;
     std::array<uint64_t, 2> free_slots{};  // A bit for each.
     bool is_ipv6 = false;
+    bool is_unchanged = false;
   };
 
+  static std::span<PartitionHeader> GetHeaders(const PageStore& pages, PageNumber page) {
+    return {reinterpret_cast<PartitionHeader*>(pages.GetPage(page)), PageStore::kPageSize / sizeof(PartitionHeader)};
+  }
+  static bool IsUsed(const Entry& entry, bool is_ipv6_page) {
+    return entry.HasAny(Entry::kLive) && ((entry.kind & Key::kIpv6) != 0) == is_ipv6_page;
+  }
+  static Key MakeKey(const Entry& entry, const uint8_t* page, uint32_t row) {
+    Key key{entry.addresses, entry.l4_ports, static_cast<uint16_t>(entry.kind & Key::kKindMask)};
+    if (key.IsIpv6()) key.upper = reinterpret_cast<const Ipv6Words*>(page + kCapacities[1] * sizeof(Entry))[row];
+    return key;
+  }
+  static std::array<uint64_t, 2> GetSlotMask(bool is_ipv6) {
+    return {UINT64_MAX, UINT64_MAX >> (128 - kCapacities[is_ipv6])};
+  }
+  void MarkPageChanged(Slot slot) { page_states_[slot >> kSlotBits].is_unchanged = false; }
   Ipv6Words& GetUpperAddresses(Slot slot) const {
     uint8_t* column = pages_.GetPage(slot >> kSlotBits) + kCapacities[1] * sizeof(Entry);
     return reinterpret_cast<Ipv6Words*>(column)[slot & kIndexMask];
@@ -154,6 +178,7 @@ class Table {
 
   void AttachDirectory(PageNumber page);
   void AttachPages(Partition& partition, size_t max_page_count);
+  void AdoptIndexes(PreparedIndex& prepared);
   Slot AllocateSlot(Partition& partition, bool is_ipv6);
   void AddFreeSlot(Partition& partition, Slot slot);
   void FreeSlot(Partition& partition, Slot slot);

@@ -3,19 +3,18 @@
 #include <bit>
 
 #include "absl/container/flat_hash_map.h"
-#include "switch/conntrack/table.h"
+#include "switch/conntrack/prepared_index.h"
 
 namespace epochwall::conntrack {
 namespace {
 
-// A page of partition headers. A page of entries has its partition's ID above a bit for IPv6.
-constexpr uint32_t kDirectoryTag = 1;
 constexpr uint32_t kMaxPartitionId = 1 << 30;
 constexpr size_t kPagesPerSlice = 32;
 
 }  // namespace
 
-Table::Table(PageStore& pages, uint64_t seed) : pages_(pages), hasher_(seed), page_states_(pages.page_count()) {
+Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared)
+    : pages_(pages), hasher_(prepared != nullptr ? prepared->hasher_ : Hasher(seed)), page_states_(pages.page_count()) {
   for (PageNumber page = 0; page < pages.page_count(); ++page) {
     if (pages.GetTag(page) == kDirectoryTag) AttachDirectory(page);
   }
@@ -40,6 +39,10 @@ Table::Table(PageStore& pages, uint64_t seed) : pages_(pages), hasher_(seed), pa
   OrderStores();
   pages.progress().moving_slots = {};
 
+  if (prepared != nullptr) {
+    AdoptIndexes(*prepared);
+    return;
+  }
   table_index_.Reserve(table_slot_count);
   for (auto& [port, partition] : partitions_) {
     if (partition.IsTable()) AttachPages(partition, SIZE_MAX);
@@ -50,8 +53,7 @@ Table::Table(PageStore& pages, uint64_t seed) : pages_(pages), hasher_(seed), pa
 size_t Table::GetStorageSize(size_t entry_count) { return (entry_count / kCapacities[1] + 1) * PageStore::kPageSize; }
 
 void Table::AttachDirectory(PageNumber page) {
-  auto* headers = reinterpret_cast<PartitionHeader*>(pages_.GetPage(page));
-  for (PartitionHeader& header : std::span(headers, PageStore::kPageSize / sizeof(PartitionHeader))) {
+  for (PartitionHeader& header : GetHeaders(pages_, page)) {
     if (header.id == 0 || header.id > kMaxPartitionId || partitions_.contains(header.port)) {
       header.id = 0;
       free_headers_.push_back(&header);
@@ -70,7 +72,7 @@ void Table::AttachPages(Partition& partition, size_t max_page_count) {
     size_t cell_count = 0;
     for (Slot slot = page << kSlotBits; (slot & kIndexMask) < kCapacities[is_ipv6]; ++slot) {
       Entry& entry = GetEntry(slot);
-      if (entry.HasAny(Entry::kLive) && ((entry.kind & Key::kIpv6) != 0) == is_ipv6) {
+      if (IsUsed(entry, is_ipv6)) {
         cells[cell_count] = {HashSlot(partition, slot), slot};
         partition.index->Prefetch(cells[cell_count++].first);
         CountEntry(partition, entry.GetType(), 1);
@@ -81,6 +83,35 @@ void Table::AttachPages(Partition& partition, size_t max_page_count) {
     }
     for (const auto& [hash, slot] : std::span(cells).first(cell_count)) partition.index->Insert(hash, slot);
   }
+}
+
+void Table::AdoptIndexes(PreparedIndex& prepared) {
+  std::swap(table_index_, prepared.table_index_);
+  std::swap(replica_index_, prepared.replica_index_);
+  for (PageNumber number = 0; number < page_states_.size(); ++number) {
+    PageState& page = page_states_[number];
+    if (page.owner == nullptr) continue;
+    Partition& partition = *page.owner;
+    const PreparedIndex::Page& indexed = prepared.pages_.at(number);
+    page.free_slots = {indexed.free_slots[0], indexed.free_slots[1] & GetSlotMask(page.is_ipv6)[1]};
+    const int free_slot_count = std::popcount(page.free_slots[0]) + std::popcount(page.free_slots[1]);
+    absl::btree_set<PageNumber>& pages_with_room = partition.pages_with_room[page.is_ipv6];
+    if (free_slot_count > 0) pages_with_room.insert(pages_with_room.end(), number);
+    partition.free_slot_counts[page.is_ipv6] += free_slot_count;
+    partition.usage.entry_count += indexed.usage.entry_count;
+    partition.usage.tombstone_count += indexed.usage.tombstone_count;
+    ++partition.attached_page_count;
+  }
+}
+
+void Table::TrackPageChanges() {
+  for (PageState& page : page_states_) page.is_unchanged = true;
+}
+
+std::string Table::ListUnchangedPages() const {
+  std::string flags(page_states_.size(), 0);
+  std::ranges::transform(page_states_, flags.begin(), &PageState::is_unchanged);
+  return flags;
 }
 
 Partition* Table::FindPartition(PortId port) {
@@ -153,7 +184,7 @@ Slot Table::AllocateSlot(Partition& partition, bool is_ipv6) {
     const PageNumber page = pages_.AllocatePage(partition.id << 1 | (is_ipv6 ? 1 : 0));
     if (page == 0) return kNoSlot;
     page_states_.resize(pages_.page_count());
-    page_states_[page] = {&partition, {UINT64_MAX, UINT64_MAX >> (128 - kCapacities[is_ipv6])}, is_ipv6};
+    page_states_[page] = {&partition, GetSlotMask(is_ipv6), is_ipv6};
     partition.pages.push_back(page);
     ++partition.attached_page_count;
     partition.free_slot_counts[is_ipv6] += kCapacities[is_ipv6];
@@ -166,6 +197,7 @@ Slot Table::AllocateSlot(Partition& partition, bool is_ipv6) {
   free_slots[word] &= free_slots[word] - 1;
   if ((free_slots[0] | free_slots[1]) == 0) pages_with_room.erase(pages_with_room.begin());
   --partition.free_slot_counts[is_ipv6];
+  MarkPageChanged(slot);
   return slot;
 }
 
@@ -177,6 +209,7 @@ void Table::AddFreeSlot(Partition& partition, Slot slot) {
 }
 
 void Table::FreeSlot(Partition& partition, Slot slot) {
+  MarkPageChanged(slot);
   partition.index->Erase(HashSlot(partition, slot), slot);
   GetEntry(slot).flags = 0;
   OrderStores();

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "common/clock.h"
+#include "switch/conntrack/prepared_index.h"
 #include "switch/conntrack/record.h"
 
 namespace epochwall::conntrack {
@@ -23,7 +24,8 @@ Key MakeKey(uint32_t number) {
 
 // A switch with one port, whose entries leave no tombstones until it is given a binding.
 struct Process {
-  explicit Process(Storage& storage, std::string_view identity = "cluster") : pages(storage, identity) {
+  explicit Process(Storage& storage, std::string_view identity = "cluster", PreparedIndex* prepared_index = nullptr)
+      : pages(storage, identity), prepared_index(prepared_index) {
     while (table.NeedsMaintenance()) table.RunMaintenance();
   }
 
@@ -54,7 +56,8 @@ struct Process {
   }
 
   PageStore pages;
-  Table table{pages, std::random_device()()};
+  PreparedIndex* prepared_index;
+  Table table{pages, std::random_device()(), prepared_index};
   Partition& partition =
       *(table.partitions().empty() ? table.CreatePartition(PortId{1}, true) : table.FindPartition(PortId{1}));
 };
@@ -83,6 +86,53 @@ TEST(TableTest, AgreesWithASetAcrossRestartsAndCompactions) {
     }
     EXPECT_EQ(process.partition.usage.entry_count, std::ranges::count(is_present, true));
   }
+}
+
+TEST(TableTest, PreparedIndexFollowsChangesMadeAfterItWasBuilt) {
+  MemoryStorage storage;
+  std::vector<bool> is_present(10'000);
+  std::mt19937 random(1);
+  auto process = std::make_unique<Process>(storage);
+  for (const auto& [step_count, presence_percent] :
+       {std::pair(40'000, 90U), {30, 50}, {40'000, 10}, {30, 50}, {0, 0}, {20'000, 70}}) {
+    process->table.TrackPageChanges();
+    PreparedIndex index(random());
+    index.Update(storage.GetBytes(), "cluster");
+    for (int step = 0; step < step_count; ++step) {
+      const uint32_t number = random() % is_present.size();
+      if (is_present[number] == (random() % 100 < presence_percent)) continue;
+      process->Toggle(number);
+      is_present[number].flip();
+      process->table.CompactPartition(process->partition);
+    }
+    index.Update(storage.GetBytes(), "cluster", process->table.ListUnchangedPages());
+    const auto free_slot_counts = process->partition.free_slot_counts;
+    process = std::make_unique<Process>(storage, "cluster", &index);
+    for (uint32_t number = 0; number < is_present.size(); ++number)
+      ASSERT_EQ(process->Find(number) != kNoSlot, is_present[number]);
+    process->CheckEntries();
+    EXPECT_EQ(process->partition.usage.entry_count, std::ranges::count(is_present, true));
+    EXPECT_EQ(process->partition.free_slot_counts, free_slot_counts);
+  }
+}
+
+TEST(TableTest, PreparedIndexFollowsTombstonesAndAChangeOfRole) {
+  MemoryStorage storage;
+  auto process = std::make_unique<Process>(storage);
+  const auto hand_over_after = [&](const auto& change) {
+    process->table.TrackPageChanges();
+    PreparedIndex index(1);
+    index.Update(storage.GetBytes(), "cluster");
+    change();
+    index.Update(storage.GetBytes(), "cluster", process->table.ListUnchangedPages());
+    process = std::make_unique<Process>(storage, "cluster", &index);
+    process->CheckEntries();
+    return std::pair<int, int>(process->partition.usage.entry_count, process->partition.usage.tombstone_count);
+  };
+  const Slot slot = process->Insert(2);
+  EXPECT_EQ(hand_over_after([&] { process->partition.header->binding = 1; }), std::pair(1, 0));
+  EXPECT_EQ(hand_over_after([&] { process->table.Delete(process->partition, slot); }), std::pair(0, 1));
+  EXPECT_EQ(hand_over_after([&] { process->Insert(2); }), std::pair(1, 0));
 }
 
 TEST(TableTest, PrefetchedKeySeesLaterChanges) {

@@ -149,6 +149,17 @@ std::optional<proto::PolicyUpdate> PolicyCache::Load() {
   return update;
 }
 
+std::optional<proto::PolicyUpdate> PolicyCache::LoadAppended() {
+  const std::optional<std::string> bytes = unwritten_.empty() ? file_.ReadFrom(written_size_) : std::nullopt;
+  if (!bytes) return std::nullopt;
+  std::vector<std::string_view> updates;
+  std::string_view remaining = *bytes;
+  while (const std::optional<std::string_view> payload = TakeRecord(remaining, checksum_)) updates.push_back(*payload);
+  if (!remaining.empty()) return std::nullopt;
+  written_size_ += bytes->size();
+  return updates.empty() ? proto::PolicyUpdate() : MergeUpdates(updates);
+}
+
 void PolicyCache::Clear() {
   written_size_ = base_size_ = checksum_ = 0;
   unwritten_ = std::string();

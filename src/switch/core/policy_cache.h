@@ -26,6 +26,8 @@ class CacheFile {
 
   // Empty if the file is missing or unreadable.
   virtual std::string Read() = 0;
+  // The bytes from `offset` of the file that Read last read, or nothing if that file has been replaced.
+  virtual std::optional<std::string> ReadFrom(size_t /*offset*/) { return std::nullopt; }
   virtual bool WriteAt(size_t offset, std::string_view bytes) = 0;
   // Atomic: on failure the old contents stay.
   virtual bool Replace(std::string_view contents) = 0;
@@ -39,6 +41,11 @@ class PolicyCache {
   // Returns one update that leads from the empty policy to the cached one, or nothing if the file is missing, foreign
   // or corrupt. Call it once, before Append.
   std::optional<proto::PolicyUpdate> Load();
+  // Follows Load. Returns what another process has appended since, as one update, which has no position if it is empty.
+  // Returns nothing if the file must be loaded again, by a new PolicyCache.
+  std::optional<proto::PolicyUpdate> LoadAppended();
+  // Covers every record.
+  uint32_t checksum() const { return checksum_; }
   // Whether Load found format version 1, whose writer dropped ports' bindings. The next Append starts a new file, so it
   // must have a snapshot of every scope.
   bool needs_snapshots() const { return needs_snapshots_; }

@@ -13,19 +13,6 @@ namespace {
 constexpr Duration kWatermarkCacheInterval = 5s;
 // About the encoded size of a rule or a port.
 constexpr size_t kBytesPerChange = 32;
-// In bytes, about 50 ms of building: a start or a resynchronization.
-constexpr size_t kMinParallelUpdateSize = size_t{4} << 20;
-
-size_t GetUpdateSize(const proto::PolicyUpdate& update) {
-  size_t size = 0;
-  for (const proto::ScopeDelta& delta : update.deltas()) {
-    size += delta.deferred().size();
-    for (const proto::Change& change : delta.changes()) {
-      size += 1 + change.update_address_group().added_size() + change.update_address_group().removed_size();
-    }
-  }
-  return size;
-}
 
 }  // namespace
 
@@ -33,7 +20,7 @@ struct SwitchCore::PendingUpdate {
   // Returns false if `budget` is too small.
   bool Prepare(const SwitchCore& core, policy::WorkBudget budget) {
     try {
-      prepared = core.PrepareDeltas(queued, budget);
+      prepared = core.policy_->PrepareDeltas(queued, budget);
     } catch (const policy::InvalidDelta& invalid_delta) {
       error = invalid_delta.what();
     }
@@ -45,14 +32,16 @@ struct SwitchCore::PendingUpdate {
   std::optional<std::string> error;
 };
 
-SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& dependencies)
+SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& dependencies,
+                       std::unique_ptr<CachedPolicy> policy)
     : environment_(dependencies.environment),
       host_id_(options.datapath.host_id),
       max_inline_update_size_(options.max_inline_update_size),
       start_time_(now),
-      cache_(dependencies.cache_file, options.datapath.cluster_id, options.datapath.host_id),
+      policy_(policy ? std::move(policy)
+                     : std::make_unique<CachedPolicy>(dependencies.cache_file, options.datapath.cluster_id, host_id_,
+                                                      environment_)),
       last_cache_time_(now),
-      cached_position_(LoadCache()),
       datapath_(options.datapath, store_, leases_, dependencies.state_file, dependencies.output, MakeTime(now)),
       subscriber_(MakeSubscriberOptions(options), dependencies.transport, *this),
       queries_(options.datapath.host_id,
@@ -65,20 +54,6 @@ SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& 
                                       std::string payload) { subscriber_.SendAnswer(query_id, std::move(payload)); }}) {
 }
 
-replication::Position SwitchCore::LoadCache() {
-  std::optional<proto::PolicyUpdate> cached = cache_.Load();
-  if (!cached) return {};
-  replication::Position position = replication::DecodePosition(cached->position());
-  try {
-    store_.Commit(position.epoch, PrepareDeltas({*std::move(cached)}, policy::WorkBudget()));
-  } catch (const policy::InvalidDelta& error) {
-    spdlog::warn("discarding the policy cache: {}", error.what());
-    cache_.Clear();
-    return {};
-  }
-  return position;
-}
-
 replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options& options) const {
   std::vector<proto::Relay> relays = options.relays;
   if (const auto& relay_set = store_.GetRelaySet(); relay_set && !relay_set->relays().empty()) {
@@ -88,8 +63,8 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .host_id = options.datapath.host_id,
           .relays = std::move(relays),
           .seed = std::mt19937_64(~options.datapath.seed)(),
-          .position = cached_position_,
-          .scopes = cached_position_.epoch == 0 ? std::vector<ScopeId>() : store_.ListScopes(),
+          .position = policy_->position,
+          .scopes = policy_->position.epoch == 0 ? std::vector<ScopeId>() : store_.ListScopes(),
           .fallback_relays = options.relays,
           .max_decoded_size = kBytesPerChange * options.max_inline_update_size,
           .needs_start_epoch = datapath_.NeedsStartEpoch(),
@@ -126,15 +101,6 @@ Instant SwitchCore::GetNextDeadline() const {
                             : std::min({subscriber_deadline_, datapath_.GetNextDeadline(), paths_.GetNextDeadline()});
 }
 
-policy::PreparedUpdate SwitchCore::PrepareDeltas(const replication::QueuedUpdate& queued,
-                                                 policy::WorkBudget budget) const {
-  policy::PrepareOptions options{budget, queued.ListPreloadedScopes()};
-  if (GetUpdateSize(queued.update) >= kMinParallelUpdateSize) {
-    options.run_in_parallel = std::bind_front(&Environment::RunInParallel, &environment_);
-  }
-  return store_.Prepare(queued.update.deltas(), std::move(options));
-}
-
 void SwitchCore::RunPreloadWork(Instant /*now*/, std::function<void()> work, std::function<void(Instant)> finish) {
   environment_.RunInBackground(BackgroundQueue::kPreload, std::move(work), std::move(finish));
 }
@@ -155,6 +121,7 @@ void SwitchCore::ApplyUpdate(Instant now, replication::QueuedUpdate queued) {
 void SwitchCore::ApplyWatermark(Instant now, proto::PolicyUpdate update) {
   const bool advances = update.position().epoch() > store_.applied_epoch();
   store_.AdvanceTo(update.position().epoch());
+  policy_->position = replication::DecodePosition(update.position());
   // The next process needs the epoch that activates the table too, and may not reach a relay.
   const bool is_due = !datapath_.IsActive() || now - last_cache_time_ >= kWatermarkCacheInterval;
   if (advances && is_due) AppendToCache(now, {std::move(update)});
@@ -168,6 +135,7 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
     return subscriber_.FailUpdate(now);
   }
   policy::CommitResult result = store_.Commit(epoch, std::move(pending.prepared));
+  policy_->position = replication::DecodePosition(pending.queued.update.position());
   datapath_.HandlePolicyChange(MakeTime(now), result);
   AppendToCache(now, std::move(pending.queued));
   if (!result.port_changes.empty()) {
@@ -183,8 +151,10 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
 
 void SwitchCore::AppendToCache(Instant now, replication::QueuedUpdate queued) {
   last_cache_time_ = now;
+  ++queued_cache_write_count_;
   auto append = [this, queued = std::move(queued)]() mutable {
     is_cache_behind_ = !cache_.Append(queued.TakeWholeUpdate());
+    --queued_cache_write_count_;
   };
   environment_.RunInBackground(BackgroundQueue::kStorage, std::move(append), {});
 }

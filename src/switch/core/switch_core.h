@@ -11,10 +11,13 @@
 #include <vector>
 
 #include "protocol/replication/subscriber.h"
-#include "switch/core/environment.h"
-#include "switch/core/policy_cache.h"
+#include "switch/core/cached_policy.h"
 #include "switch/core/query_service.h"
 #include "switch/pipeline/datapath.h"
+
+namespace epochwall::proto {
+class CoreState;
+}
 
 namespace epochwall::vswitch {
 
@@ -37,8 +40,19 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
     Environment& environment;
   };
 
-  // Loads the policy cache and attaches to the state file. Call Poll next.
-  SwitchCore(Instant now, const Options& options, const Dependencies& dependencies);
+  // Loads the policy cache, unless `policy` has, and attaches to the state file. Call Poll next.
+  SwitchCore(Instant now, const Options& options, const Dependencies& dependencies,
+             std::unique_ptr<CachedPolicy> policy = nullptr);
+
+  // A handover. The predecessor calls TrackPageChanges before its successor reads the table, and ExportState while no
+  // cache write is queued.
+  void TrackPageChanges() { datapath_.TrackPageChanges(); }
+  bool HasQueuedCacheWrites() const { return queued_cache_write_count_ > 0; }
+  void ExportState(Instant now, proto::CoreState& state);
+  // The successor advances `policy` to the applied epoch, which fails unless it has loaded every applied change. It
+  // constructs its core from `policy`, and imports `state`, for which it asked at `request_time`.
+  static bool AdoptPosition(const proto::CoreState& state, CachedPolicy& policy);
+  void ImportState(Instant now, Instant request_time, const proto::CoreState& state);
 
   // Poll is due at GetNextDeadline after these two.
   void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames);
@@ -77,10 +91,8 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   void SetStartEpoch(Instant now, Epoch epoch) override { datapath_.SetStartEpoch(MakeTime(now), epoch); }
   void SetCommittedEpoch(Instant now, Epoch epoch) override { datapath_.SetCommittedEpoch(MakeTime(now), epoch); }
 
-  replication::Position LoadCache();
   replication::Subscriber::Options MakeSubscriberOptions(const Options& options) const;
   void ApplyWatermark(Instant now, proto::PolicyUpdate update);
-  policy::PreparedUpdate PrepareDeltas(const replication::QueuedUpdate& queued, policy::WorkBudget budget) const;
   void CommitUpdate(Instant now, PendingUpdate& pending);
   void AppendToCache(Instant now, replication::QueuedUpdate queued);
   proto::StatusAnswer GetStatus(Instant now) const;
@@ -90,12 +102,13 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   const std::string host_id_;
   const size_t max_inline_update_size_;
   const Instant start_time_;
-  policy::Store store_;
+  const std::unique_ptr<CachedPolicy> policy_;
+  policy::Store& store_ = policy_->store;
   lease::LeaseSet leases_;
-  PolicyCache cache_;  // After construction, used only on the storage queue.
+  PolicyCache& cache_ = policy_->cache;  // After construction, used only on the storage queue.
   std::atomic<bool> is_cache_behind_ = false;
+  std::atomic<size_t> queued_cache_write_count_ = 0;
   Instant last_cache_time_;
-  const replication::Position cached_position_;
   datapath::Datapath datapath_;
   replication::Subscriber subscriber_;
   Instant subscriber_deadline_ = Instant::min();

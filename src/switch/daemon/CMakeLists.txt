@@ -1,4 +1,5 @@
 if(EPOCHWALL_TESTS)
   find_package(ZLIB REQUIRED)
 endif()
-epochwall_component(daemon PROGRAM epochwall-switch DEPENDS epochwall_core epochwall_io TEST_DEPENDS ZLIB::ZLIB)
+epochwall_component(daemon PROGRAM epochwall-switch DEPENDS epochwall_core epochwall_io epochwall_keeper
+                    TEST_DEPENDS ZLIB::ZLIB)

@@ -1,13 +1,14 @@
 #include "switch/daemon/disk_cache_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "common/atomic_file.h"
 
 namespace epochwall::vswitch {
 
-DiskCacheFile::DiskCacheFile(std::filesystem::path path) : path_(std::move(path)) {
+void DiskCacheFile::RemoveTemporaryFiles() const {
   const std::string prefix = path_.filename().string() + ".";
   const size_t temporary_name_size = prefix.size() + std::string_view("XXXXXX").size();
   for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(path_.parent_path())) {
@@ -18,10 +19,21 @@ DiskCacheFile::DiskCacheFile(std::filesystem::path path) : path_(std::move(path)
 
 std::string DiskCacheFile::Read() {
   try {
+    read_file_ = FileDescriptor(open(path_.c_str(), O_RDONLY | O_CLOEXEC));
     return ReadFile(path_);
   } catch (const std::system_error&) {
     return {};
   }
+}
+
+std::optional<std::string> DiskCacheFile::ReadFrom(size_t offset) {
+  struct stat status{};
+  if (fstat(read_file_.get(), &status) != 0 || status.st_nlink == 0 || std::cmp_less(status.st_size, offset))
+    return std::nullopt;
+  std::string bytes(status.st_size - offset, '\0');
+  if (pread(read_file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) != std::ssize(bytes))
+    return std::nullopt;
+  return bytes;
 }
 
 bool DiskCacheFile::WriteAt(size_t offset, std::string_view bytes) {
@@ -31,6 +43,7 @@ bool DiskCacheFile::WriteAt(size_t offset, std::string_view bytes) {
 
 bool DiskCacheFile::Replace(std::string_view contents) {
   file_ = FileDescriptor();
+  read_file_ = FileDescriptor();
   try {
     WriteFileAtomically(path_, contents, 0600, /*sync=*/false);
     return true;

@@ -1,10 +1,27 @@
+#include <CLI/CLI.hpp>
+
 #include "common/daemon.h"
+#include "common/logging.h"
+#include "common/process.h"
 #include "switch/daemon/switch_daemon.h"
 
 int main(int argc, char** argv) {
-  return epochwall::RunDaemonMain(argc, argv, "Epochwall's switch: the overlay and the firewall of one host.",
-                                  [](epochwall::Daemon& daemon) {
-                                    const epochwall::vswitch::SwitchDaemon service(daemon);
-                                    daemon.Run();
-                                  });
+  epochwall::vswitch::SwitchDaemon::Arguments arguments;
+  const auto add_options = [&](CLI::App& application) {
+    CLI::Option* take_over =
+        application.add_flag("--take-over", arguments.takes_over, "Replace the running switch without losing a packet");
+    application.add_option("--pid-file", arguments.pid_file, "Write this file after taking over")->needs(take_over);
+  };
+  int exit_code = 0;
+  const auto run = [&](epochwall::Daemon& daemon) {
+    try {
+      epochwall::vswitch::SwitchDaemon(daemon, arguments).Run();
+    } catch (const epochwall::vswitch::HandoverUnavailable& error) {
+      spdlog::warn("cannot take over: {}", error.what());
+      exit_code = epochwall::kHandoverUnavailableExitCode;
+    }
+  };
+  const int daemon_exit_code = epochwall::RunDaemonMain(
+      argc, argv, "Epochwall's switch: the overlay and the firewall of one host.", run, add_options);
+  return daemon_exit_code != 0 ? daemon_exit_code : exit_code;
 }

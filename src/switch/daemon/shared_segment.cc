@@ -88,13 +88,16 @@ void RemoveIfOrphaned(const fs::path& path) {
 
 }  // namespace
 
-SharedSegment::SharedSegment(fs::path path, const fs::path& token_path, size_t max_size)
+SharedSegment::SharedSegment(fs::path path, const fs::path& token_path, size_t max_size, FileDescriptor shared_file)
     : path_(std::move(path)),
       token_path_(fs::canonical(token_path.parent_path()) / token_path.filename()),
+      file_(std::move(shared_file)),
       max_size_(max_size) {
   try {
-    LockFile();
-    CheckToken();
+    if (!file_.is_open()) {
+      LockFile();
+      CheckToken();
+    }
   } catch (const std::system_error& error) {
     Invalidate(error.what());
     file_ = FileDescriptor();
@@ -130,6 +133,12 @@ void SharedSegment::Release(size_t offset, size_t size) {
   madvise(mapping_ + kHeaderSize + offset, size, IsPersistent() ? MADV_REMOVE : MADV_DONTNEED);
 }
 
+void SharedSegment::RefreshSize() {
+  struct stat status{};
+  if (fstat(file_.get(), &status) != 0) ThrowSystemError("read the status");
+  size_ = status.st_size - kHeaderSize;
+}
+
 void SharedSegment::LockFile() {
   CreatePrivateDirectory(path_.parent_path());
   // A scan may remove the file between open and flock.
@@ -155,7 +164,7 @@ void SharedSegment::CheckToken() {
   header = {.token = header.token};
   token_path_.native().copy(header.token_path.data(), header.token_path.size() - 1);
   if (!CallFallocate(file_, 0, 0, kHeaderSize) || !WriteHeader(file_, header)) ThrowSystemError("write the header");
-  size_ = fs::file_size(path_) - kHeaderSize;
+  RefreshSize();
   max_size_ = std::max(max_size_, size_);
 }
 

@@ -21,7 +21,10 @@ namespace epochwall::vswitch {
 class SharedSegment final : public conntrack::Storage {
  public:
   // Throws if another process has the segment at `path`, or if a segment is unusable and cannot be invalidated.
-  SharedSegment(std::filesystem::path path, const std::filesystem::path& token_path, size_t max_size);
+  // `shared_file`, if open, is the locked segment of a running switch. Nothing is then checked or written, and only
+  // GetMapping may be called until that switch has stopped writing and RefreshSize has been called.
+  SharedSegment(std::filesystem::path path, const std::filesystem::path& token_path, size_t max_size,
+                FileDescriptor shared_file = FileDescriptor());
   SharedSegment(const SharedSegment&) = delete;
   ~SharedSegment() override;
 
@@ -34,6 +37,10 @@ class SharedSegment final : public conntrack::Storage {
   bool Allocate(size_t offset, size_t size) override;
   void Release(size_t offset, size_t size) override;
 
+  // GetBytes at its maximum size.
+  std::span<uint8_t> GetMapping() const { return {mapping_ + kHeaderSize, max_size_}; }
+  void RefreshSize();
+  const FileDescriptor& file() const { return file_; }
   // False once the table is in private memory.
   bool IsPersistent() const { return file_.is_open(); }
 

@@ -2,6 +2,8 @@
 
 #include <malloc.h>
 
+#include <csignal>
+
 #include "absl/strings/str_join.h"
 #include "common/crypto.h"
 #include "common/files.h"
@@ -62,40 +64,31 @@ std::filesystem::path GetStatePath(const Daemon& daemon, const char* name) {
   return std::filesystem::path(daemon.config().state_dir()) / name;
 }
 
-SharedSegment OpenSegment(const Daemon& daemon, const datapath::Config& config) {
-  return {GetSegmentPath(config.cluster_id, config.host_id), GetStatePath(daemon, kTokenFileName),
-          datapath::Datapath::GetMaxStorageSize(config.max_entries)};
+// The version covers proto/handover.proto and the layout of the segment.
+std::string FormatIdentity(const proto::NodeConfig& node) {
+  return fmt::format("version 1, cluster {}, host {}, state_dir {}, VM link {}, monitoring {}", node.cluster_id(),
+                     node.switch_().host_id(), node.state_dir(), node.switch_().vm_link_address(),
+                     node.monitoring_address());
 }
 
 }  // namespace
 
-SwitchDaemon::SwitchDaemon(Daemon& daemon)
+SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
     : daemon_(daemon),
       options_(MakeCoreOptions(daemon.config())),
+      io_options_(MakeIoOptions(daemon.config().switch_(), options_.datapath.tunnel_address)),
+      identity_(FormatIdentity(daemon.config())),
       policy_thread_(std::in_place, "policy"),
       storage_thread_(std::in_place, "storage"),
       logging_(std::in_place, *storage_thread_),
-      lock_(LockStateDirectory(daemon.config().state_dir())),
-      io_(daemon.loop(), MakeIoOptions(daemon.config().switch_(), options_.datapath.tunnel_address), *this),
-      imported_entries_(ReadStateFile(GetStatePath(daemon, kStateFileName), GetStatePath(daemon, kTokenFileName),
-                                      options_.datapath.cluster_id, options_.datapath.host_id)),
-      segment_(OpenSegment(daemon, options_.datapath)),
+      keeper_(daemon.loop(), MakeKeeperOptions()),
       cache_file_(GetStatePath(daemon, "policy")),
       links_(daemon.loop(), daemon.tls(), daemon.local_address()),
       import_timer_(daemon.loop()),
       orphan_scan_timer_(daemon.loop()),
       poll_timer_(daemon.loop()) {
-  // Initializing OpenSSL overlaps with loading the files. The first connection attempt reports a failure.
-  policy_thread_->Post([&daemon] {
-    try {
-      daemon.tls().GetAsioContext();
-    } catch (const std::exception& error) {
-      spdlog::error("cannot initialize TLS: {}", error.what());
-    }
-  });
-  CreateCore();
-  attach_server_.emplace(daemon.loop(), daemon.config().cluster_id(), options_.datapath.tunnel_address, core_->store(),
-                         io_.tun_ports());
+  arguments.takes_over ? TakeOver() : StartAlone();
+  keeper_.Start();
   const datapath::Status status = core_->datapath().GetStatus();
   if (status.discarded_state_file) spdlog::warn("discarded a damaged connection table");
   spdlog::info("loaded epoch {} and {} connections", core_->store().applied_epoch(), status.attached_entry_count);
@@ -116,22 +109,83 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon)
   };
   remove_orphans();
   orphan_scan_timer_.StartPeriodic(kOrphanScanInterval, remove_orphans);
+  if (arguments.takes_over) FinishTakeover(arguments.pid_file);
+}
+
+void SwitchDaemon::Run() {
+  const int signal_number = daemon_.Run();
+  io_->Drain();
+  signal_number == SIGINT ? keeper_.StoreSockets() : keeper_.StopKeeper();
+}
+
+void SwitchDaemon::ExitAfterHandover() {
+  spdlog::info("stopping, because a successor has taken over");
+  StopThreads();
+  std::_Exit(0);  // Returning to the loop would run its queued handlers.
 }
 
 // The queued jobs use the core, and the last of them complete the policy cache.
-SwitchDaemon::~SwitchDaemon() {
+void SwitchDaemon::StopThreads() {
   logging_.reset();
   policy_thread_.reset();
   other_threads_.clear();
   storage_thread_.reset();
 }
 
-void SwitchDaemon::CreateCore() {
+void SwitchDaemon::StartAlone() {
+  // Initializing OpenSSL overlaps with loading the files. The first connection attempt reports a failure.
+  policy_thread_->Post([&daemon = daemon_] {
+    try {
+      daemon.tls().GetAsioContext();
+    } catch (const std::exception& error) {
+      spdlog::error("cannot initialize TLS: {}", error.what());
+    }
+  });
+  lock_ = LockStateDirectory(daemon_.config().state_dir());
+  proto::KeptSockets kept;
+  std::optional<LocalMessage> message = keeper_.FetchSockets(kept);
+  io_.emplace(daemon_.loop(), io_options_, static_cast<PacketProcessor&>(*this), kept.sockets(),
+              message ? &*message : nullptr);
+  const Endpoint tunnel_address = options_.datapath.tunnel_address;
+  FileDescriptor attach_listener =
+      message ? message->TakeDescriptor(kept.attach_listener_descriptor()) : ListenForAttachments(tunnel_address);
+
   SwitchCore::Options options = options_;
-  if (imported_entries_) options.datapath.imported_entries = std::move(*imported_entries_);
-  core_.emplace(BootClock::now(), options, SwitchCore::Dependencies{segment_, cache_file_, io_, links_, *this});
+  auto imported_entries = ReadStateFile(GetStatePath(daemon_, kStateFileName), GetStatePath(daemon_, kTokenFileName),
+                                        options_.datapath.cluster_id, options_.datapath.host_id);
+  if (imported_entries) options.datapath.imported_entries = std::move(*imported_entries);
+  OpenSegment();
+  cache_file_.RemoveTemporaryFiles();
+  core_.emplace(BootClock::now(), options, GetCoreDependencies());
   malloc_trim(0);  // Loading frees about a third as much as the policy takes, which glibc would keep.
-  if (std::exchange(imported_entries_, std::nullopt)) RemoveStateFileAfterImport();
+  if (imported_entries) RemoveStateFileAfterImport();
+  StartAttachServer(std::move(attach_listener));
+  StartHandoverServer(HandoverServer::Listen(tunnel_address));
+}
+
+KeeperLink::Options SwitchDaemon::MakeKeeperOptions() {
+  return {options_.datapath.tunnel_address.ToString(), daemon_.config().state_dir(), identity_,
+          [this](proto::KeptSockets& kept, DescriptorList& descriptors) {
+            io_->ExportSockets(*kept.mutable_sockets(), descriptors);
+            kept.set_attach_listener_descriptor(descriptors.Add(attach_server_->listener()));
+          }};
+}
+
+void SwitchDaemon::OpenSegment(FileDescriptor shared_file, size_t min_mapping_size) {
+  const datapath::Config& config = options_.datapath;
+  segment_.emplace(GetSegmentPath(config.cluster_id, config.host_id), GetStatePath(daemon_, kTokenFileName),
+                   std::max(min_mapping_size, datapath::Datapath::GetMaxStorageSize(config.max_entries)),
+                   std::move(shared_file));
+}
+
+void SwitchDaemon::StartAttachServer(FileDescriptor listener) {
+  attach_server_.emplace(daemon_.loop(), std::move(listener), options_.datapath.cluster_id,
+                         options_.datapath.tunnel_address, core_->store(), io_->tun_ports());
+}
+
+void SwitchDaemon::StartHandoverServer(FileDescriptor listener) {
+  if (!listener.is_open()) return spdlog::warn("cannot listen for a successor, so a restart will lose packets");
+  handover_server_.emplace(daemon_.loop(), std::move(listener), static_cast<HandoverServer::Owner&>(*this));
 }
 
 void SwitchDaemon::RemoveStateFileAfterImport() {
@@ -183,7 +237,10 @@ void SwitchDaemon::ProcessTunnelDatagrams(Instant now, std::span<const datapath:
   core_->ProcessTunnelDatagrams(now, datagrams);
 }
 
-void SwitchDaemon::FinishPass() { SchedulePoll(core_->GetNextDeadline()); }
+void SwitchDaemon::FinishPass() {
+  SchedulePoll(core_->GetNextDeadline());
+  if (io_->TakeExportChange()) keeper_.StoreSockets();
+}
 
 Instant SwitchDaemon::GetDeliveryExpiry(Epoch effective_epoch) const {
   return core_->leases().GetDeliveryExpiry(effective_epoch);
@@ -204,7 +261,8 @@ void SwitchDaemon::HandleClose(Instant now, replication::LinkId link) { core_->H
 // Packets move the core's deadline too, so the timer is kept here instead of in the link driver.
 Instant SwitchDaemon::Poll(Instant now) {
   const Instant deadline = core_->Poll(now);
-  io_.Flush();
+  io_->Flush();
+  if (io_->TakeExportChange()) keeper_.StoreSockets();
   SchedulePoll(deadline);
   if (now >= storage_wake_time_) {
     storage_wake_time_ = Instant::max();
@@ -225,7 +283,7 @@ void SwitchDaemon::SchedulePoll(Instant deadline) {
 
 void SwitchDaemon::RegisterMonitoring() {
   daemon_.AddMetricsSource(
-      [this](MetricsWriter& writer) { WriteSwitchMetrics(BootClock::now(), *core_, io_, writer); });
+      [this](MetricsWriter& writer) { WriteSwitchMetrics(BootClock::now(), *core_, *io_, writer); });
   daemon_.SetHealthCheck([this] {
     std::vector<std::string> problems = core_->ListProblems(BootClock::now());
     std::ranges::move(ListOwnProblems(), std::back_inserter(problems));
@@ -238,7 +296,7 @@ void SwitchDaemon::RegisterMonitoring() {
 }
 
 std::vector<std::string> SwitchDaemon::ListOwnProblems() const {
-  if (segment_.IsPersistent()) return {};
+  if (segment_->IsPersistent()) return {};
   return {"/dev/shm or state_dir was full or unusable: a restart will restore the connections from their replicas"};
 }
 

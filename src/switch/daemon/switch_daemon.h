@@ -9,6 +9,8 @@
 #include "switch/core/switch_core.h"
 #include "switch/daemon/background_logging.h"
 #include "switch/daemon/disk_cache_file.h"
+#include "switch/daemon/handover.h"
+#include "switch/daemon/keeper_link.h"
 #include "switch/daemon/shared_segment.h"
 #include "switch/daemon/worker_thread.h"
 #include "switch/io/attach_server.h"
@@ -16,11 +18,23 @@
 
 namespace epochwall::vswitch {
 
-class SwitchDaemon final : private Environment, private PacketProcessor, private replication::LinkEndpoint {
+class SwitchDaemon final : private Environment,
+                           private PacketProcessor,
+                           private replication::LinkEndpoint,
+                           private HandoverServer::Owner {
  public:
-  // Throws if the configuration is invalid, or if state_dir or an address is in use.
-  explicit SwitchDaemon(Daemon& daemon);
-  ~SwitchDaemon() override;
+  struct Arguments {
+    bool takes_over = false;
+    std::string pid_file;  // Written after taking over, unless empty.
+  };
+
+  // Throws if the configuration is invalid, or if state_dir or an address is in use. With `takes_over`, may throw
+  // HandoverUnavailable.
+  SwitchDaemon(Daemon& daemon, const Arguments& arguments);
+  ~SwitchDaemon() override { StopThreads(); }
+
+  // SIGTERM closes the sockets. SIGINT leaves them with the keeper, for a start that follows at once.
+  void Run();
 
  private:
   WallTime GetWallTime() override { return WallClock::now(); }
@@ -39,7 +53,21 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
   void HandleClose(Instant now, replication::LinkId link) override;
   Instant Poll(Instant now) override;
 
-  void CreateCore();
+  void MakeOffer(proto::HandoverOffer& offer, DescriptorList& descriptors) override;
+  void FlushCache(std::function<void()> on_flushed) override;
+  bool ExportState(proto::HandoverState& state, DescriptorList& descriptors) override;
+  void ExitAfterHandover() override;
+
+  void StartAlone();
+  void TakeOver();
+  void FinishTakeover(const std::filesystem::path& pid_file);
+  void StopThreads();
+  KeeperLink::Options MakeKeeperOptions();
+  // The arguments are a predecessor's.
+  void OpenSegment(FileDescriptor shared_file = FileDescriptor(), size_t min_mapping_size = 0);
+  SwitchCore::Dependencies GetCoreDependencies() { return {*segment_, cache_file_, *io_, links_, *this}; }
+  void StartAttachServer(FileDescriptor listener);
+  void StartHandoverServer(FileDescriptor listener);
   void RemoveStateFileAfterImport();
   WorkerThread& GetThread(BackgroundQueue queue);
   void SchedulePoll(Instant deadline);
@@ -48,18 +76,22 @@ class SwitchDaemon final : private Environment, private PacketProcessor, private
 
   Daemon& daemon_;
   const SwitchCore::Options options_;
+  const PacketIo::Options io_options_;
+  const std::string identity_;  // As in proto::KeptSockets.
   std::optional<WorkerThread> policy_thread_;
   std::optional<WorkerThread> storage_thread_;
   std::map<BackgroundQueue, WorkerThread> other_threads_;  // Started when first needed.
   std::optional<BackgroundLogging> logging_;
   FileDescriptor lock_;
-  PacketIo io_;
-  std::optional<std::vector<conntrack::ImportedEntry>> imported_entries_;  // Until the core has taken them.
-  SharedSegment segment_;
+  KeeperLink keeper_;
+  std::optional<PacketIo> io_;
+  std::optional<SharedSegment> segment_;
   DiskCacheFile cache_file_;
   replication::LinkDriver links_;
   std::optional<SwitchCore> core_;
   std::optional<AttachServer> attach_server_;
+  std::optional<HandoverServer> handover_server_;
+  std::optional<HandoverClient> handover_client_;  // Until the predecessor has exited.
   std::vector<packet::TunnelKey> reloaded_keys_;
   Timer import_timer_;
   uint64_t keys_fingerprint_ = 0;

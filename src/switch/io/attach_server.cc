@@ -11,6 +11,8 @@
 namespace epochwall::vswitch {
 namespace {
 
+constexpr char kReplacedReason[] = "the port was attached again";
+
 bool IsOffloadingTunDevice(const FileDescriptor& device) {
   constexpr int kExpectedFlags = IFF_TUN | IFF_VNET_HDR;
   ifreq request{};
@@ -19,23 +21,58 @@ bool IsOffloadingTunDevice(const FileDescriptor& device) {
 
 }  // namespace
 
-AttachServer::AttachServer(EventLoop& loop, std::string cluster_id, Endpoint tunnel_address, const policy::Store& store,
-                           TunPorts& ports)
+AttachServer::AttachServer(EventLoop& loop, FileDescriptor listener, std::string cluster_id, Endpoint tunnel_address,
+                           const policy::Store& store, TunPorts& ports)
     : loop_(loop),
       cluster_id_(std::move(cluster_id)),
       tunnel_address_(tunnel_address),
       store_(store),
       ports_(ports),
-      listener_(ListenForAttachments(tunnel_address)),
-      listener_watcher_(loop, listener_.get(), [this] { AcceptConnection(); }) {}
+      listener_(std::move(listener)),
+      listener_watcher_(loop, listener_.get(), [this] { AcceptConnections(); }) {
+  AcceptConnections();
+}
 
-void AttachServer::AcceptConnection() {
-  FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  const std::optional<uid_t> user = GetPeerUser(socket);
-  if (user != 0 && user != geteuid()) return;
+void AttachServer::ExportState(proto::AttachmentState& state, DescriptorList& descriptors) const {
+  state.set_listener_descriptor(descriptors.Add(listener_));
+  for (const Holder& holder : holders_) {
+    proto::AttachmentState::Holder& encoded = *state.add_holders();
+    encoded.set_socket_descriptor(descriptors.Add(holder.socket));
+    encoded.set_port(ToNumber(holder.port));
+    encoded.set_epoch(holder.epoch);
+    if (const FileDescriptor* device = ports_.FindDevice(holder.port))
+      encoded.set_device_descriptor(descriptors.Add(*device));
+  }
+}
+
+void AttachServer::ImportHolders(const proto::AttachmentState& state, LocalMessage& message) {
+  for (const proto::AttachmentState::Holder& encoded : state.holders()) {
+    const PortId port{encoded.port()};
+    const auto holder = AddHolder(message.TakeDescriptor(encoded.socket_descriptor()));
+    if (ports_.FindDevice(port) != nullptr) {
+      Refuse(holder, kReplacedReason);
+      continue;
+    }
+    holder->port = port;
+    holder->epoch = encoded.epoch();
+    if (encoded.has_device_descriptor()) ports_.Attach(port, message.TakeDescriptor(encoded.device_descriptor()));
+  }
+}
+
+void AttachServer::AcceptConnections() {
+  for (int count = 0; count < SOMAXCONN; ++count) {
+    FileDescriptor socket = AcceptLocally(listener_);
+    const std::optional<uid_t> user = GetPeerUser(socket);
+    if (user != 0 && user != geteuid()) return;
+    HandleReadable(AddHolder(std::move(socket)));
+  }
+}
+
+AttachServer::HolderList::iterator AttachServer::AddHolder(FileDescriptor socket) {
   const auto holder = holders_.insert(holders_.end(), {std::move(socket)});
   holder->watcher =
       std::make_unique<ReadWatcher>(loop_, holder->socket.get(), [this, holder] { HandleReadable(holder); });
+  return holder;
 }
 
 void AttachServer::HandleReadable(HolderList::iterator holder) {
@@ -48,7 +85,7 @@ void AttachServer::HandleReadable(HolderList::iterator holder) {
   if (const std::string reason = CheckOffer(offer, device); !reason.empty()) return Refuse(holder, reason);
   const PortId port{offer.port()};
   if (const auto previous = std::ranges::find(holders_, port, &Holder::port); previous != holders_.end()) {
-    Refuse(previous, "the port was attached again");
+    Refuse(previous, kReplacedReason);
   }
   holder->port = port;
   holder->epoch = offer.epoch();

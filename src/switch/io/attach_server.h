@@ -6,6 +6,8 @@
 
 #include <list>
 
+#include "common/local_socket.h"
+#include "proto/handover.pb.h"
 #include "protocol/policy/store.h"
 #include "switch/io/attach_socket.h"
 #include "switch/io/tun_ports.h"
@@ -14,11 +16,16 @@ namespace epochwall::vswitch {
 
 class AttachServer {
  public:
-  AttachServer(EventLoop& loop, std::string cluster_id, Endpoint tunnel_address, const policy::Store& store,
-               TunPorts& ports);
+  // Attaches the devices that are already offered at `listener`, because packets for them may be queued too.
+  AttachServer(EventLoop& loop, FileDescriptor listener, std::string cluster_id, Endpoint tunnel_address,
+               const policy::Store& store, TunPorts& ports);
 
   // Sends the holder of each port that has migrated on to the port's new switch.
   void RedirectMovedPorts();
+
+  void ExportState(proto::AttachmentState& state, DescriptorList& descriptors) const;
+  void ImportHolders(const proto::AttachmentState& state, LocalMessage& message);
+  const FileDescriptor& listener() const { return listener_; }
 
  private:
   struct Holder {
@@ -29,7 +36,8 @@ class AttachServer {
   };
   using HolderList = std::list<Holder>;
 
-  void AcceptConnection();
+  void AcceptConnections();
+  HolderList::iterator AddHolder(FileDescriptor socket);
   void HandleReadable(HolderList::iterator holder);
   void ReceiveOverflow(HolderList::iterator holder);
   std::string CheckOffer(const proto::TunOffer& offer, const FileDescriptor& device) const;

@@ -1,24 +1,16 @@
 #include "switch/io/attach_socket.h"
 
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <array>
 #include <cstring>
 
+#include "common/local_socket.h"
+
 namespace epochwall::vswitch {
 namespace {
 
-struct SocketAddress {
-  explicit SocketAddress(Endpoint tunnel_address) {
-    const std::string name = "epochwall/attach/" + tunnel_address.ToString();
-    length = offsetof(sockaddr_un, sun_path) + 1 + name.copy(&address.sun_path[1], name.size());
-  }
-  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&address); }
-
-  sockaddr_un address{AF_UNIX};
-  socklen_t length;
-};
+std::string GetSocketName(Endpoint tunnel_address) { return "epochwall/attach/" + tunnel_address.ToString(); }
 
 struct DescriptorControl {
   // Leaves room for exactly one descriptor, so the kernel closes any others that a peer sends.
@@ -30,34 +22,21 @@ struct DescriptorControl {
   alignas(cmsghdr) char bytes[CMSG_SPACE(sizeof(int))] = {};
 };
 
-FileDescriptor OpenSocket() {
-  FileDescriptor result(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!result.is_open()) ThrowSystemError("create a Unix socket");
-  return result;
-}
-
 }  // namespace
 
 FileDescriptor ListenForAttachments(Endpoint tunnel_address) {
-  FileDescriptor socket = OpenSocket();
-  const SocketAddress address(tunnel_address);
-  if (bind(socket.get(), address.get(), address.length) != 0 || listen(socket.get(), SOMAXCONN) != 0) {
-    ThrowSystemError("listen for TUN devices at " + tunnel_address.ToString());
-  }
+  FileDescriptor socket = ListenLocally(GetSocketName(tunnel_address), SOCK_SEQPACKET);
+  if (!socket.is_open()) ThrowSystemError("listen for TUN devices at " + tunnel_address.ToString());
   return socket;
 }
 
 FileDescriptor ConnectForAttachment(Endpoint tunnel_address) {
-  FileDescriptor socket = OpenSocket();
-  const SocketAddress address(tunnel_address);
-  return connect(socket.get(), address.get(), address.length) == 0 ? std::move(socket) : FileDescriptor();
+  return ConnectLocally(GetSocketName(tunnel_address), SOCK_SEQPACKET);
 }
 
 std::optional<uid_t> GetPeerUser(const FileDescriptor& socket) {
-  ucred credentials{};
-  socklen_t length = sizeof credentials;
-  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &length) != 0) return std::nullopt;
-  return credentials.uid;
+  const std::optional<ucred> peer = GetPeerCredentials(socket);
+  return peer ? std::optional(peer->uid) : std::nullopt;
 }
 
 bool SendAttachMessage(const FileDescriptor& socket, const google::protobuf::MessageLite& message,

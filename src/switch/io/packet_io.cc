@@ -26,11 +26,13 @@ constexpr LinkLayout kTunnelLayout{.key_offset = packet::kNetworkLowBitsOffset, 
 
 }  // namespace
 
-PacketIo::PacketIo(EventLoop& loop, const Options& options, PacketProcessor& processor)
+PacketIo::PacketIo(EventLoop& loop, const Options& options, PacketProcessor& processor,
+                   const proto::SwitchSockets& sockets, LocalMessage* message)
     : loop_(loop),
       processor_(processor),
-      vm_link_(OpenLink(PacketSource::Link::kVmLink, options.vm_link_address, kVmLinkLayout)),
-      tunnel_(OpenLink(PacketSource::Link::kTunnel, options.tunnel_address, kTunnelLayout)),
+      vm_link_(
+          OpenLink(PacketSource::Link::kVmLink, options.vm_link_address, kVmLinkLayout, sockets.vm_link(), message)),
+      tunnel_(OpenLink(PacketSource::Link::kTunnel, options.tunnel_address, kTunnelLayout, sockets.tunnel(), message)),
       tun_ports_(loop, MakeTunHandlers()),
       vm_output_(vm_link_.sockets.GetSocket(kSharedQueueIndex), tun_ports_, scheduler_, processor),
       tunnel_output_(tunnel_.sockets.GetSocket(kPeerMessageQueueIndex), scheduler_, processor),
@@ -45,13 +47,16 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, PacketProcessor& pro
   }
 }
 
-PacketIo::Link PacketIo::OpenLink(PacketSource::Link id, Endpoint address, LinkLayout layout) {
-  return {id, SocketGroup(address, layout, receive_buffers_, [this, id](TenantId tenant, uint64_t packet_count) {
-            processor_.RecordIoDrop({.reason = DropReason::kReceiveOverflow,
-                                     .tenant = tenant,
-                                     .packet_count = packet_count,
-                                     .is_tunnel = id == PacketSource::Link::kTunnel});
-          })};
+PacketIo::Link PacketIo::OpenLink(PacketSource::Link id, Endpoint address, LinkLayout layout,
+                                  const SocketGroup::QueueList& queues, LocalMessage* message) {
+  const auto on_overflow = [this, id](TenantId tenant, uint64_t packet_count) {
+    processor_.RecordIoDrop({.reason = DropReason::kReceiveOverflow,
+                             .tenant = tenant,
+                             .packet_count = packet_count,
+                             .is_tunnel = id == PacketSource::Link::kTunnel});
+  };
+  return {id, message != nullptr ? SocketGroup(queues, *message, layout, receive_buffers_, on_overflow)
+                                 : SocketGroup(address, layout, receive_buffers_, on_overflow)};
 }
 
 TunPorts::Handlers PacketIo::MakeTunHandlers() {
@@ -129,6 +134,25 @@ void PacketIo::Flush() {
   });
   for (Link* link : ListLinks()) link->sockets.UpdateSteering();
   if (now >= maintenance_time_) Maintain(now);
+}
+
+void PacketIo::Drain() {
+  while (const auto turn = std::exchange(deferred_turn_, std::nullopt)) ProcessDatagrams(BootClock::now(), *turn);
+  for (; tun_ports_.ReceivePending(datagrams_); datagrams_.clear())
+    processor_.ProcessVmFrames(BootClock::now(), datagrams_);
+  Flush();
+  while (tunnel_output_.HasBulk()) RunChargedSend(BootClock::now(), [&] { tunnel_output_.SendBulkSlice(); });
+  tunnel_output_.CloseSockets();
+}
+
+void PacketIo::ExportSockets(proto::SwitchSockets& sockets, DescriptorList& descriptors) const {
+  vm_link_.sockets.ExportQueues(*sockets.mutable_vm_link(), descriptors);
+  tunnel_.sockets.ExportQueues(*sockets.mutable_tunnel(), descriptors);
+}
+
+bool PacketIo::TakeExportChange() {
+  const bool has_vm_link_changed = vm_link_.sockets.TakeExportChange();
+  return tunnel_.sockets.TakeExportChange() || has_vm_link_changed;
 }
 
 void PacketIo::Maintain(Instant now) {

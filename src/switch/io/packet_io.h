@@ -39,7 +39,11 @@ class PacketIo final : public datapath::Output {
   };
 
   // Binds both addresses, which queue packets from now on. Processing starts when the loop runs.
-  PacketIo(EventLoop& loop, const Options& options, PacketProcessor& processor);
+  PacketIo(EventLoop& loop, const Options& options, PacketProcessor& processor)
+      : PacketIo(loop, options, processor, {}, nullptr) {}
+  // Unless `message` is null, continues with the sockets that another process exported in it.
+  PacketIo(EventLoop& loop, const Options& options, PacketProcessor& processor, const proto::SwitchSockets& sockets,
+           LocalMessage* message);
 
   uint8_t* ReserveTunnel(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) override;
   uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
@@ -50,6 +54,11 @@ class PacketIo final : public datapath::Output {
   Instant GetTunnelReadTime(Instant now) const override;
   // Sends what was reserved outside a pass, and does periodic work. Call it at least once a second.
   void Flush();
+  // Processes and sends every packet that has been read, so that another process can continue.
+  void Drain();
+  void ExportSockets(proto::SwitchSockets& sockets, DescriptorList& descriptors) const;
+  // Whether an export from before the last call is outdated.
+  bool TakeExportChange();
 
   LinkCounters GetVmLinkCounters() const { return vm_link_.GetCounters(vm_output_.udp_counters()); }
   LinkCounters GetTunnelCounters() const { return tunnel_.GetCounters(tunnel_output_.counters()); }
@@ -82,7 +91,8 @@ class PacketIo final : public datapath::Output {
 
   std::array<Link*, 2> ListLinks() { return {&tunnel_, &vm_link_}; }
   Link& GetLink(PacketSource source) { return source.link == tunnel_.id ? tunnel_ : vm_link_; }
-  Link OpenLink(PacketSource::Link id, Endpoint address, LinkLayout layout);
+  Link OpenLink(PacketSource::Link id, Endpoint address, LinkLayout layout, const SocketGroup::QueueList& queues,
+                LocalMessage* message);
   TunPorts::Handlers MakeTunHandlers();
   TenantId FindTenant(PortId port) const;
   bool HasInput() const { return deferred_turn_ || scheduler_.HasSource(); }

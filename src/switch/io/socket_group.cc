@@ -42,8 +42,44 @@ SocketGroup::SocketGroup(Endpoint address, LinkLayout layout, UdpReceiver::Buffe
   AddQueue().account = kPeerMessageAccount;
 }
 
-SocketGroup::Queue& SocketGroup::AddQueue() {
-  return *queues_.emplace_back(std::make_unique<Queue>(OpenUdpSocket(address_, SocketRole::kGroupMember), buffers_,
+// The attached program stays until the keys have been added again.
+SocketGroup::SocketGroup(const QueueList& queues, LocalMessage& message, LinkLayout layout,
+                         UdpReceiver::Buffers buffers, OverflowHandler on_overflow)
+    : layout_(layout), buffers_(std::move(buffers)), on_overflow_(std::move(on_overflow)) {
+  for (const proto::ReceiveQueue& encoded : queues) AddQueue(message.TakeDescriptor(encoded.socket_descriptor()));
+  address_ = GetLocalEndpoint(queues_.at(kSharedQueueIndex)->socket);
+  for (uint32_t index = 0; index < queues_.size(); ++index) {
+    const proto::ReceiveQueue& encoded = queues[static_cast<int>(index)];
+    Queue& queue = *queues_[index];
+    queue.account = TenantId{encoded.account()};
+    queue.backlog_time = BootClock::now();
+    queue.reported_overflow_count = encoded.reported_overflow_count();
+    if (encoded.has_predecessor_index()) queue.predecessor = queues_.at(encoded.predecessor_index()).get();
+    if (encoded.is_isolated()) {
+      isolated_[queue.account] = index;
+    } else if (index > (layout.has_peer_messages ? kPeerMessageQueueIndex : kSharedQueueIndex)) {
+      free_indexes_.push_back(index);
+    }
+  }
+  // The other process may have been killed between isolating its first tenant and exporting that.
+  is_program_stale_ = isolated_.empty() && queues_.size() > 1;
+}
+
+void SocketGroup::ExportQueues(QueueList& queues, DescriptorList& descriptors) const {
+  for (const auto& queue : queues_) {
+    proto::ReceiveQueue& encoded = *queues.Add();
+    encoded.set_socket_descriptor(descriptors.Add(queue->socket));
+    encoded.set_account(ToNumber(queue->account));
+    encoded.set_reported_overflow_count(queue->reported_overflow_count);
+    if (queue->predecessor == nullptr) continue;
+    encoded.set_predecessor_index(std::ranges::find(queues_, queue->predecessor, &std::unique_ptr<Queue>::get) -
+                                  queues_.begin());
+  }
+  for (const auto& [tenant, index] : isolated_) queues[static_cast<int>(index)].set_is_isolated(true);
+}
+
+SocketGroup::Queue& SocketGroup::AddQueue(FileDescriptor socket) {
+  return *queues_.emplace_back(std::make_unique<Queue>(std::move(socket), buffers_,
                                                        /*reports_source=*/!layout_.has_peer_messages));
 }
 
@@ -64,6 +100,7 @@ void SocketGroup::UpdateSteering() try {
 }
 
 void SocketGroup::AttachProgram() {
+  has_export_changed_ = true;
   const auto find_index = [&](TenantId tenant) {
     const auto found = isolated_.find(tenant);
     return found != isolated_.end() ? found->second : kSharedQueueIndex;
@@ -216,6 +253,7 @@ void SocketGroup::ReportOverflow(Queue& queue) {
   const uint32_t message_count = total_count - std::exchange(queue.reported_overflow_count, total_count);
   if (message_count == 0) return;
   overflow_count_ += message_count;
+  has_export_changed_ = true;
   const uint64_t packet_count = std::llround(message_count * queue.mean_batch_size);
   if (&queue != &GetSharedQueue()) return on_overflow_(queue.account, packet_count);
   if (!Apportion(packet_count, shared_backlogs_, on_overflow_)) on_overflow_(kUnknownTenant, packet_count);

@@ -16,6 +16,8 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "common/local_socket.h"
+#include "proto/handover.pb.h"
 #include "switch/io/fair_scheduler.h"
 #include "switch/io/steering_program.h"
 #include "switch/io/udp_socket.h"
@@ -32,8 +34,17 @@ class SocketGroup {
   // and otherwise follows from the messages that were read.
   using OverflowHandler = std::function<void(TenantId tenant, uint64_t packet_count)>;
 
+  using QueueList = google::protobuf::RepeatedPtrField<proto::ReceiveQueue>;
+
   // Throws if `address` cannot be bound.
   SocketGroup(Endpoint address, LinkLayout layout, UdpReceiver::Buffers buffers, OverflowHandler on_overflow);
+  // Continues with the sockets that another process exported.
+  SocketGroup(const QueueList& queues, LocalMessage& message, LinkLayout layout, UdpReceiver::Buffers buffers,
+              OverflowHandler on_overflow);
+
+  void ExportQueues(QueueList& queues, DescriptorList& descriptors) const;
+  // Whether an export from before the last call is outdated.
+  bool TakeExportChange() { return std::exchange(has_export_changed_, false); }
 
   // A key may be added several times, and must then be removed as often.
   void AddKey(uint32_t key, TenantId tenant);
@@ -84,7 +95,8 @@ class SocketGroup {
   };
   using Backlogs = std::map<TenantId, uint64_t>;
 
-  Queue& AddQueue();
+  Queue& AddQueue() { return AddQueue(OpenUdpSocket(address_, SocketRole::kGroupMember)); }
+  Queue& AddQueue(FileDescriptor socket);
   Queue& GetSharedQueue() const { return *queues_[kSharedQueueIndex]; }
   TenantId FindTenant(packet::ByteSpan datagram) const;
   void TrackBacklog(Instant now, Queue& queue, std::span<const datapath::Datagram> datagrams, bool has_more);
@@ -108,6 +120,7 @@ class SocketGroup {
   uint64_t mixed_backlog_ = 0;
   bool has_program_ = false;
   bool is_program_stale_ = false;
+  bool has_export_changed_ = false;
   Instant retry_time_{};  // After a failure to isolate.
   size_t message_count_ = 0;
   uint64_t overflow_count_ = 0;

@@ -32,6 +32,11 @@ void TunPorts::Attach(PortId port, FileDescriptor device) {
   handlers_.on_attach(port);
 }
 
+const FileDescriptor* TunPorts::FindDevice(PortId port) const {
+  const auto device = devices_.find(port);
+  return device != devices_.end() ? &device->second.descriptor : nullptr;
+}
+
 // A TUN device is writable only while it is up.
 bool TunPorts::IsUp(PortId port) const {
   const auto device = devices_.find(port);
@@ -53,23 +58,38 @@ void TunPorts::ResumeWatchers() {
   emptied_ports_.clear();
 }
 
+bool TunPorts::ReceivePending(std::vector<datapath::Datagram>& frames) {
+  for (auto& [port, device] : devices_) {
+    if (device.pending_packets.empty()) continue;
+    TakePendingPackets(port, device, frames);
+    return true;
+  }
+  return false;
+}
+
+uint8_t* TunPorts::AddFrame(PortId port, size_t packet_size, std::vector<datapath::Datagram>& frames) {
+  const size_t size = packet::kVmLinkHeaderSize + packet_size;
+  uint8_t* const frame = input_arena_.Allocate(size);
+  packet::Store<uint64_t>(frame, ToNumber(port));
+  frames.push_back({Endpoint{}, {frame, size}});
+  return frame + packet::kVmLinkHeaderSize;
+}
+
+void TunPorts::TakePendingPackets(PortId port, Device& device, std::vector<datapath::Datagram>& frames) {
+  input_arena_.Reset();
+  for (auto& pending = device.pending_packets; !pending.empty() && frames.size() < kMaxFramesPerReceive;
+       pending.pop_front()) {
+    std::ranges::copy(pending.front(), AddFrame(port, pending.front().size(), frames));
+  }
+}
+
 bool TunPorts::ReadDevice(PortId port, std::vector<datapath::Datagram>& frames) {
   const auto device = devices_.find(port);
   if (device == devices_.end()) return false;
-  input_arena_.Reset();
-  const auto reserve_frame = [&](size_t packet_size) {
-    const size_t size = packet::kVmLinkHeaderSize + packet_size;
-    uint8_t* const frame = input_arena_.Allocate(size);
-    packet::Store<uint64_t>(frame, ToNumber(port));
-    frames.push_back({Endpoint{}, {frame, size}});
-    return frame + packet::kVmLinkHeaderSize;
-  };
+  TakePendingPackets(port, device->second, frames);
   std::list<packet::Bytes>& pending = device->second.pending_packets;
-  for (; !pending.empty() && frames.size() < kMaxFramesPerReceive; pending.pop_front()) {
-    std::ranges::copy(pending.front(), reserve_frame(pending.front().size()));
-  }
   const auto reserve_packet = [&](size_t size) {
-    return frames.size() < kMaxFramesPerReceive ? reserve_frame(size) : pending.emplace_back(size).data();
+    return frames.size() < kMaxFramesPerReceive ? AddFrame(port, size, frames) : pending.emplace_back(size).data();
   };
   for (size_t read_count = 0; read_count < kFramesPerReceive && frames.size() < kFramesPerReceive; ++read_count) {
     const ssize_t size = read(device->second.descriptor.get(), read_buffer_.data(), read_buffer_.size());

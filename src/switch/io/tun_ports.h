@@ -34,6 +34,7 @@ class TunPorts {
   void Attach(PortId port, FileDescriptor device);
   void Detach(PortId port) { devices_.erase(port); }
 
+  const FileDescriptor* FindDevice(PortId port) const;
   // False if none is attached, or if it was deleted or is down.
   bool IsUp(PortId port) const;
   // The device's queue was full, and dropped `message_count` more messages from the VM.
@@ -43,6 +44,8 @@ class TunPorts {
 
   // Appends frames, which are valid until the next call. Returns true if the device may hold more.
   bool Receive(PortId port, std::vector<datapath::Datagram>& frames);
+  // As Receive, for any port, but only with frames that have already left their device. Returns false if none has.
+  bool ReceivePending(std::vector<datapath::Datagram>& frames);
   // Watches the devices again that Receive has emptied.
   void ResumeWatchers();
   // Returns `size` bytes for a VM-link frame.
@@ -63,6 +66,9 @@ class TunPorts {
 
   // Returns true if the device may hold more.
   bool ReadDevice(PortId port, std::vector<datapath::Datagram>& frames);
+  void TakePendingPackets(PortId port, Device& device, std::vector<datapath::Datagram>& frames);
+  // Returns the space for the packet.
+  uint8_t* AddFrame(PortId port, size_t packet_size, std::vector<datapath::Datagram>& frames);
   // Writes what `builder_` holds.
   SendResult WriteMessage(PortId port, DeliveryGuard& guard, Instant deadline);
 

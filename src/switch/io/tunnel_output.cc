@@ -82,6 +82,11 @@ void TunnelOutput::CloseIdleSockets() {
   });
 }
 
+void TunnelOutput::CloseSockets() {
+  for (Sender& sender : senders_) sender.is_used = false;
+  CloseIdleSockets();
+}
+
 bool TunnelOutput::IsBulkDue(Instant now) const {
   return HasBulk() && (bulk_send_time_ > Duration::zero() || bulk_queue_.IsFull() || now >= bulk_deadline_);
 }

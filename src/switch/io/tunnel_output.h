@@ -45,6 +45,8 @@ class TunnelOutput final : private SendListener {
 
   // Closes the sockets of the tenants that have reserved nothing since the last call.
   void CloseIdleSockets();
+  // Frees the source ports of all tenants without collected packets.
+  void CloseSockets();
   const SendCounters& counters() const { return counters_; }
   uint64_t tenant_packet_count() const { return tenant_packet_count_; }
 

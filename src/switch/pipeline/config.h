@@ -7,9 +7,15 @@
 #include "switch/conntrack/imported_entry.h"
 #include "switch/packet/tunnel_key.h"
 
+namespace epochwall::conntrack {
+class PreparedIndex;
+}
+
 namespace epochwall::datapath {
 
 struct Config {
+  std::string GetStorageIdentity() const { return cluster_id + " " + host_id; }
+
   std::string cluster_id;
   std::string host_id;
   Endpoint tunnel_address;
@@ -18,6 +24,7 @@ struct Config {
   uint32_t max_entries = 4'000'000;
   uint32_t default_tenant_quota = 1'000'000;  // Entries on this host.
   std::vector<conntrack::ImportedEntry> imported_entries;
+  conntrack::PreparedIndex* prepared_index = nullptr;  // As for conntrack::Table.
 };
 
 }  // namespace epochwall::datapath

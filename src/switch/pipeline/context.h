@@ -27,8 +27,9 @@ using replica::ReadFields;
 struct Context : replica::Context {
   Context(const Config& config, const policy::Store& store, lease::LeaseSet& leases, conntrack::Storage& storage,
           Output& output, Time time)
-      : replica::Context(store, storage, config.cluster_id + " " + config.host_id, config.seed,
-                         [this](Endpoint peer, packet::ByteSpan payload) { SendMessages(peer, payload); }),
+      : replica::Context(
+            store, storage, config.GetStorageIdentity(), config.seed,
+            [this](Endpoint peer, packet::ByteSpan payload) { SendMessages(peer, payload); }, config.prepared_index),
         leases(leases),
         output(output),
         codec(config.cluster_id, config.keys),

@@ -3,6 +3,7 @@
 #include "switch/pipeline/inspection.h"
 #include "switch/pipeline/io_drops.h"
 #include "switch/pipeline/outbound.h"
+#include "switch/pipeline/pending_packets.h"
 #include "switch/pipeline/sweeper.h"
 #include "switch/replica/holder_ranking.h"
 
@@ -232,6 +233,20 @@ void Datapath::RecordIoDrop(Time time, const IoDrop& drop) {
 void Datapath::ProbePath(Time time, Endpoint peer) {
   stages_->SetTime(time);
   stages_->core.paths.SendRequest(peer);
+  stages_->FinishCall();
+}
+
+void Datapath::TrackPageChanges() { stages_->core.context.table.TrackPageChanges(); }
+
+void Datapath::ExportPendingPackets(proto::PendingPackets& packets) const {
+  datapath::ExportPendingPackets(stages_->core, packets);
+}
+
+void Datapath::ImportPendingPackets(Time time, const proto::PendingPackets& packets) {
+  stages_->SetTime(time);
+  datapath::ImportPendingPackets(stages_->core, packets, [&](const HeldPacket& held, packet::ByteSpan bytes) {
+    stages_->ReplayPacket(held, bytes);
+  });
   stages_->FinishCall();
 }
 

@@ -30,6 +30,10 @@
 #include "switch/pipeline/io.h"
 #include "switch/pipeline/reports.h"
 
+namespace epochwall::proto {
+class PendingPackets;
+}
+
 namespace epochwall::datapath {
 
 class Datapath {
@@ -69,6 +73,11 @@ class Datapath {
   void RecordIoDrop(Time time, const IoDrop& drop);
   // Asks `peer` for its packet count now. PathView::answer_time shows the answer.
   void ProbePath(Time time, Endpoint peer);
+
+  // For a handover to another process. The first is conntrack::Table's.
+  void TrackPageChanges();
+  void ExportPendingPackets(proto::PendingPackets& packets) const;
+  void ImportPendingPackets(Time time, const proto::PendingPackets& packets);
 
   const Counters& GetCounters() const;
   Status GetStatus() const;

@@ -43,6 +43,24 @@ bool FragmentTracker::AddWaitingFragment(Instant now, const packet::IpPacket& fr
   return has_room;
 }
 
+std::vector<packet::IpPacket> FragmentTracker::ListFirstFragments(Instant now) const {
+  std::vector<packet::IpPacket> fragments;
+  for (const KnownDatagram& datagram : datagrams_) {
+    if (datagram.expiry <= now) continue;
+    packet::IpPacket& fragment = fragments.emplace_back();
+    fragment.tuple = {datagram.id.source, datagram.id.destination, datagram.protocol, datagram.ports};
+    fragment.fragment_id = datagram.id.fragment_id;
+    fragment.fragment_offset = datagram.header_end;
+  }
+  return fragments;
+}
+
+std::vector<packet::ByteSpan> FragmentTracker::ListWaitingFragments() const {
+  std::vector<packet::ByteSpan> fragments(waiting_.size());
+  std::ranges::transform(waiting_, fragments.begin(), &WaitingFragment::bytes);
+  return fragments;
+}
+
 size_t FragmentTracker::Expire(Instant now) {
   const auto is_expired = [&](const auto& item) { return item.expiry <= now; };
   std::erase_if(datagrams_, is_expired);

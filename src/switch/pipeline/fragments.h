@@ -29,6 +29,9 @@ class FragmentTracker {
   // Returns how many waiting fragments timed out.
   size_t Expire(Instant now);
 
+  // With only the fields that AddFirstFragment reads.
+  std::vector<packet::IpPacket> ListFirstFragments(Instant now) const;
+  std::vector<packet::ByteSpan> ListWaitingFragments() const;
   bool empty() const { return datagrams_.empty() && waiting_.empty(); }
 
  private:

@@ -40,6 +40,8 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
   }
   if (packet.stage != Stage::kInbound) {
     Flow& flow = queue.outbound_flows[packet.flow_hash];
+    // The pass in progress may release the packets before this one, and would then leave it to the retry interval.
+    queue.needs_pass |= replayed_ == nullptr && queue.remaining_count > 0 && flow.packet_count > 0 && flow.last_held_pass != queue.pass;
     flow = {flow.packet_count + (is_new ? 1 : 0), is_new ? flow.last_held_pass : queue.pass, refusal};
   }
   return true;
@@ -86,7 +88,18 @@ void HoldQueue::RemoveAtCursor(Queue& queue) {
   queue.cursor = queue.items.erase(queue.cursor);
 }
 
-void HoldQueue::ReplayIfDue(absl::FunctionRef<void(const HeldPacket&, packet::ByteSpan)> process) {
+// A frame that reaches a later stage moves to the end of its queue, behind frames that the VM sent after it.
+void HoldQueue::VisitPackets(Visitor visit) const {
+  for (const bool visits_frames : {false, true}) {
+    for (const auto& [port, queue] : queues_) {
+      for (const Item& item : queue.items) {
+        if ((item.packet.stage == Stage::kFrame) == visits_frames) visit(item.packet, item.bytes);
+      }
+    }
+  }
+}
+
+void HoldQueue::ReplayIfDue(Visitor process) {
   const Instant now = context_.now;
   for (size_t budget = kMaxPacketsPerSlice; budget > 0 && GetNextDeadline() <= now;) {
     const PortId port = due_ports_.extract(due_ports_.begin()).value().second;

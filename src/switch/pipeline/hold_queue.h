@@ -29,6 +29,8 @@ struct HeldPacket {
 
 class HoldQueue {
  public:
+  using Visitor = absl::FunctionRef<void(const HeldPacket&, packet::ByteSpan)>;
+
   explicit HoldQueue(const Context& context) : context_(context) {}
 
   // Returns false if the packet must be dropped instead, for the reason that `refusal` then has. `tenant` may be 0.
@@ -41,7 +43,9 @@ class HoldQueue {
   void RequestReplay(PortId port);
   void RequestReplayOfAll();
   // Replays a bounded number of packets.
-  void ReplayIfDue(absl::FunctionRef<void(const HeldPacket&, packet::ByteSpan)> process);
+  void ReplayIfDue(Visitor process);
+  // In the order in which a datapath without held packets must process them.
+  void VisitPackets(Visitor visit) const;
   Instant GetNextDeadline() const { return due_ports_.empty() ? Instant::max() : due_ports_.begin()->first; }
 
  private:

@@ -22,8 +22,12 @@ inline constexpr size_t kMaxMessagesPerRound = 24;
 
 struct Context {
   Context(const policy::Store& store, conntrack::Storage& storage, std::string_view identity, uint64_t seed,
-          Outbox::SendFunction send)
-      : store(store), random(seed), pages(storage, identity), table(pages, random()), outbox(std::move(send)) {}
+          Outbox::SendFunction send, conntrack::PreparedIndex* prepared_index = nullptr)
+      : store(store),
+        random(seed),
+        pages(storage, identity),
+        table(pages, random(), prepared_index),
+        outbox(std::move(send)) {}
 
   Epoch GetAppliedEpoch() const { return store.applied_epoch(); }
   bool IsCommitted(Epoch epoch) const { return epoch <= pages.progress().committed_epoch; }

@@ -10,7 +10,7 @@ import subprocess
 import time
 import urllib.request
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .api import ApiClient, Json
@@ -89,6 +89,15 @@ class Cluster:
 
     def get_process_id(self, name: str) -> int:
         return int(Path(self.get_node(name)["pid_file"]).read_text())
+
+    def find_keeper_process_id(self, name: str) -> int | None:
+        """Return the process that keeps the sockets of the switch `name`."""
+        suffix = f"/epochwall-keeper\0{self.get_node(name)['state_dir']}\0".encode()
+        for path in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                if (path / "cmdline").read_bytes().endswith(suffix):
+                    return int(path.name)
+        return None
 
     def get_segment_path(self, name: str) -> Path:
         """Return the shared-memory file that holds the table of the running switch `name`."""

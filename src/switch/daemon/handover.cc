@@ -1,0 +1,127 @@
+#include "switch/daemon/handover.h"
+
+#include <sys/eventfd.h>
+
+#include <csignal>
+
+#include "common/logging.h"
+#include "common/process.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+// How long packets wait for a successor that is paused or slow.
+constexpr Duration kClaimTimeout = 50ms;
+constexpr int kMaxClaimCount = 20;
+constexpr Duration kOfferTimeout = 5s;
+// The policy cache may have to be compacted first.
+constexpr Duration kStateTimeout = 30s;
+constexpr Duration kExitTimeout = 1s;
+
+std::string GetSocketName(Endpoint tunnel_address) { return "epochwall/handover/" + tunnel_address.ToString(); }
+
+bool TakeToken(const FileDescriptor& token) {
+  eventfd_t value = 0;
+  return eventfd_read(token.get(), &value) == 0;
+}
+
+}  // namespace
+
+FileDescriptor HandoverServer::Listen(Endpoint tunnel_address) { return ListenLocally(GetSocketName(tunnel_address)); }
+
+HandoverServer::HandoverServer(EventLoop& loop, FileDescriptor listener, Owner& owner)
+    : loop_(loop),
+      owner_(owner),
+      listener_(std::move(listener)),
+      listener_watcher_(loop, listener_.get(), [this] { AcceptSuccessor(); }) {}
+
+void HandoverServer::AcceptSuccessor() {
+  FileDescriptor socket = AcceptLocally(listener_);
+  if (!IsPeerOfSameUser(socket)) return;
+  successor_.reset();  // The new offer restarts the tracking of changed pages.
+  const FileDescriptor process = OpenProcess(getpid());
+  proto::HandoverOffer offer;
+  DescriptorList descriptors;
+  offer.set_process_descriptor(descriptors.Add(process));
+  owner_.MakeOffer(offer, descriptors);
+  if (!SendLocalMessage(socket, offer.SerializeAsString(), descriptors, Instant())) return;
+  successor_ = std::make_shared<Successor>();
+  successor_->socket = std::move(socket);
+  successor_->watcher.emplace(loop_, successor_->socket.get(), [this] { ReceiveRequest(); });
+}
+
+void HandoverServer::ReceiveRequest() {
+  if (!ReceiveLocalMessage(successor_->socket, Instant())) {
+    spdlog::warn("a successor exited before it took over");
+    return successor_.reset();
+  }
+  owner_.FlushCache([this, successor = std::weak_ptr(successor_)] {
+    if (!successor.expired()) SendState();
+  });
+}
+
+void HandoverServer::SendState() {
+  const FileDescriptor token(eventfd(1, EFD_NONBLOCK | EFD_CLOEXEC));
+  proto::HandoverState state;
+  DescriptorList descriptors;
+  state.set_token_descriptor(descriptors.Add(token));
+  state.set_listener_descriptor(descriptors.Add(listener_));
+  if (!token.is_open() || !owner_.ExportState(state, descriptors)) return successor_.reset();
+  const FileDescriptor& socket = successor_->socket;
+  const std::string bytes = state.SerializeAsString();
+  // Held packets can be many megabytes.
+  const Instant deadline = BootClock::now() + kClaimTimeout + bytes.size() * 10ns;
+  const bool is_sent = SendLocalMessage(socket, bytes, descriptors, deadline);
+  if (is_sent) WaitUntilReadable(socket, deadline);
+  if (!TakeToken(token)) {
+    // A service manager must find the successor in the pid file when this process exits.
+    WaitUntilReadable(socket, Instant::max());
+    return owner_.ExitAfterHandover();
+  }
+  spdlog::warn("a successor did not take over within {} ms; forwarding continues", kClaimTimeout / 1ms);
+  if (!is_sent) successor_.reset();
+}
+
+HandoverClient::HandoverClient(Endpoint tunnel_address, std::string_view identity)
+    : socket_(ConnectLocally(GetSocketName(tunnel_address))) {
+  std::optional<LocalMessage> message;
+  if (IsPeerOfSameUser(socket_)) message = ReceiveLocalMessage(socket_, BootClock::now() + kOfferTimeout);
+  proto::HandoverOffer offer;
+  if (!message || !offer.ParseFromString(message->bytes)) {
+    throw HandoverUnavailable("no switch of this user answers at @" + GetSocketName(tunnel_address));
+  }
+  if (offer.identity() != identity) {
+    throw HandoverUnavailable(fmt::format("the running switch has '{}'; expected '{}'", offer.identity(), identity));
+  }
+  if (!offer.has_segment_descriptor()) throw HandoverUnavailable("the running switch's table is in private memory");
+  predecessor_ = message->TakeDescriptor(offer.process_descriptor());
+  segment_ = message->TakeDescriptor(offer.segment_descriptor());
+  max_segment_size_ = offer.max_segment_size();
+}
+
+HandoverClient::State HandoverClient::ClaimState(const std::function<void(const proto::HandoverState&)>& catch_up) {
+  for (int count = 0; count < kMaxClaimCount; ++count) {
+    State state{.request_time = BootClock::now()};
+    const Instant deadline = state.request_time + kStateTimeout;
+    std::optional<LocalMessage> message;
+    if (SendLocalMessage(socket_, "", {}, deadline)) message = ReceiveLocalMessage(socket_, deadline);
+    if (!message || !state.fields.ParseFromString(message->bytes)) {
+      throw HandoverUnavailable("the running switch did not send its state");
+    }
+    state.message = *std::move(message);
+    catch_up(state.fields);
+    if (TakeToken(state.message.TakeDescriptor(state.fields.token_descriptor()))) return state;
+  }
+  throw std::runtime_error(
+      fmt::format("{} attempts to take over each took more than {} ms", kMaxClaimCount, kClaimTimeout / 1ms));
+}
+
+void HandoverClient::DismissPredecessor(EventLoop& loop) {
+  socket_ = FileDescriptor();
+  bool has_exited = false;
+  const ReadWatcher watcher(loop, predecessor_.get(), [&] { has_exited = true; });
+  // A paused predecessor would keep the monitoring address.
+  while (!loop.RunUntil([&] { return has_exited; }, kExitTimeout)) SignalProcess(predecessor_, SIGKILL);
+}
+
+}  // namespace epochwall::vswitch

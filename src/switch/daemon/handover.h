@@ -1,0 +1,94 @@
+// Replaces a running switch by another process without losing a packet.
+//
+//   1. The successor connects and is offered the table's segment. It loads the policy cache and indexes the table, and
+//      writes to neither, while the running switch forwards.
+//   2. It requests the state. The running switch sends what it has read, stops, and passes its sockets, devices, locks,
+//      leases and held packets, with a token that can be read only once.
+//   3. The successor catches up and reads the token. If it has died or takes too long, the running switch reads it.
+//
+// The process that has read the token owns the table. So one system call decides, and a kill or a pause of either
+// process at any instant leaves at most one writer, with a current index. See journal/switch-handover.md.
+#pragma once
+
+#include <functional>
+#include <stdexcept>
+
+#include "common/event_loop.h"
+#include "common/ip_address.h"
+#include "common/local_socket.h"
+#include "proto/handover.pb.h"
+
+namespace epochwall::vswitch {
+
+// The running switch's end.
+class HandoverServer {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+
+    virtual void MakeOffer(proto::HandoverOffer& offer, DescriptorList& descriptors) = 0;
+    // Calls `on_flushed` on the loop, at a moment when no write to the policy cache is queued.
+    virtual void FlushCache(std::function<void()> on_flushed) = 0;
+    // Returns false if the table can no longer be handed over. Must leave the switch able to continue.
+    virtual bool ExportState(proto::HandoverState& state, DescriptorList& descriptors) = 0;
+    // Ends the process without touching the table or the sockets.
+    virtual void ExitAfterHandover() = 0;
+  };
+
+  // The result is not open if the name is taken.
+  static FileDescriptor Listen(Endpoint tunnel_address);
+
+  HandoverServer(EventLoop& loop, FileDescriptor listener, Owner& owner);
+
+ private:
+  struct Successor {
+    FileDescriptor socket;
+    std::optional<ReadWatcher> watcher;
+  };
+
+  void AcceptSuccessor();
+  void ReceiveRequest();
+  void SendState();
+
+  EventLoop& loop_;
+  Owner& owner_;
+  FileDescriptor listener_;
+  ReadWatcher listener_watcher_;
+  std::shared_ptr<Successor> successor_;  // The last one that connected.
+};
+
+// No switch is running that could hand over to this one. It must be stopped first.
+struct HandoverUnavailable : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// The successor's end. Its calls block.
+class HandoverClient {
+ public:
+  struct State {
+    proto::HandoverState fields;
+    LocalMessage message;
+    Instant request_time;
+  };
+
+  // Throws HandoverUnavailable.
+  HandoverClient(Endpoint tunnel_address, std::string_view identity);
+
+  FileDescriptor TakeSegment() { return std::move(segment_); }
+  size_t max_segment_size() const { return max_segment_size_; }
+
+  // Returns once this process owns the table. Calls `catch_up` before each attempt to read the token. After an
+  // exception the predecessor, if it is alive, still owns the table.
+  State ClaimState(const std::function<void(const proto::HandoverState&)>& catch_up);
+  // Tells the predecessor to exit, and runs `loop` until it has.
+  void DismissPredecessor(EventLoop& loop);
+
+ private:
+  FileDescriptor socket_;
+  FileDescriptor predecessor_;
+  FileDescriptor segment_;
+  size_t max_segment_size_ = 0;
+};
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,111 @@
+// SwitchDaemon's two roles in a handover. See handover.h.
+#include <malloc.h>
+
+#include <future>
+
+#include "common/crypto.h"
+#include "common/logging.h"
+#include "common/process.h"
+#include "switch/conntrack/prepared_index.h"
+#include "switch/daemon/switch_daemon.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+// How long the loop waits for the cache writes that were queued during a flush.
+constexpr Duration kMaxFlushWait = 500us;
+
+}  // namespace
+
+void SwitchDaemon::MakeOffer(proto::HandoverOffer& offer, DescriptorList& descriptors) {
+  offer.set_identity(identity_);
+  if (segment_->IsPersistent()) offer.set_segment_descriptor(descriptors.Add(segment_->file()));
+  offer.set_max_segment_size(segment_->GetMapping().size());
+  core_->TrackPageChanges();
+}
+
+void SwitchDaemon::FlushCache(std::function<void()> on_flushed) {
+  if (core_->HasQueuedCacheWrites()) {
+    const auto barrier = std::make_shared<std::promise<void>>();
+    storage_thread_->Post([barrier] { barrier->set_value(); });
+    barrier->get_future().wait_for(kMaxFlushWait);
+  }
+  if (!core_->HasQueuedCacheWrites()) return on_flushed();
+  RunInBackground(
+      BackgroundQueue::kStorage, [] {},
+      [this, on_flushed = std::move(on_flushed)](Instant) { FlushCache(on_flushed); });
+}
+
+bool SwitchDaemon::ExportState(proto::HandoverState& state, DescriptorList& descriptors) {
+  io_->Drain();
+  FinishPass();
+  state.set_lock_descriptor(descriptors.Add(lock_));
+  if (keeper_.connection().is_open()) state.set_keeper_descriptor(descriptors.Add(keeper_.connection()));
+  io_->ExportSockets(*state.mutable_sockets(), descriptors);
+  attach_server_->ExportState(*state.mutable_attachments(), descriptors);
+  core_->ExportState(BootClock::now(), *state.mutable_core());
+  return segment_->IsPersistent() && !core_->datapath().GetStatus().has_pending_import;
+}
+
+void SwitchDaemon::TakeOver() {
+  daemon_.tls().GetAsioContext();  // Invalid files must fail this process while the predecessor still runs.
+  HandoverClient& client = handover_client_.emplace(options_.datapath.tunnel_address, identity_);
+  OpenSegment(client.TakeSegment(), client.max_segment_size());
+
+  std::unique_ptr<CachedPolicy> policy;
+  const auto load_policy = [&] {
+    if (policy && policy->LoadAppended()) return;
+    policy.reset();
+    policy = std::make_unique<CachedPolicy>(cache_file_, options_.datapath.cluster_id, options_.datapath.host_id,
+                                            static_cast<Environment&>(*this));
+  };
+  auto index = std::make_shared<conntrack::PreparedIndex>(GenerateRandomNumber());
+  const auto update_index = [&](std::string_view unchanged_pages) {
+    index->Update(segment_->GetMapping(), options_.datapath.GetStorageIdentity(), unchanged_pages);
+  };
+  load_policy();
+  update_index({});
+  malloc_trim(0);
+  load_policy();
+
+  auto [state, message, request_time] = client.ClaimState([&](const proto::HandoverState& offered) {
+    load_policy();
+    // The leases would otherwise let an older policy undo an edit that has been reported as enforced.
+    if (!SwitchCore::AdoptPosition(offered.core(), *policy)) {
+      throw HandoverUnavailable("the policy cache lacks changes that the running switch has applied");
+    }
+    update_index(offered.core().unchanged_pages());
+  });
+  lock_ = message.TakeDescriptor(state.lock_descriptor());
+  segment_->RefreshSize();
+  if (state.has_keeper_descriptor()) keeper_.AdoptConnection(message.TakeDescriptor(state.keeper_descriptor()));
+  io_.emplace(daemon_.loop(), io_options_, static_cast<PacketProcessor&>(*this), state.sockets(), &message);
+  SwitchCore::Options options = options_;
+  options.datapath.prepared_index = index.get();
+  core_.emplace(BootClock::now(), options, GetCoreDependencies(), std::move(policy));
+  StartAttachServer(message.TakeDescriptor(state.attachments().listener_descriptor()));
+  attach_server_->ImportHolders(state.attachments(), message);
+  StartHandoverServer(message.TakeDescriptor(state.listener_descriptor()));
+  core_->ImportState(BootClock::now(), request_time, state.core());
+  io_->Flush();
+  RunInBackground(BackgroundQueue::kStorage, [index = std::move(index)] {}, {});
+  spdlog::info("took over {:.1f} ms after the request", ToMilliseconds(BootClock::now() - request_time));
+}
+
+// Packets are forwarded meanwhile.
+void SwitchDaemon::FinishTakeover(const std::filesystem::path& pid_file) {
+  const auto write_pid_file = [&] {
+    try {
+      if (!pid_file.empty()) WritePidFile(pid_file, getpid());
+    } catch (const std::system_error& error) {
+      spdlog::error("cannot write the pid file: {}", error.what());
+    }
+  };
+  bool is_written = false;
+  RunInBackground(BackgroundQueue::kStorage, write_pid_file, [&](Instant) { is_written = true; });
+  while (!is_written) daemon_.loop().RunUntil([&] { return is_written; }, 1s);
+  handover_client_->DismissPredecessor(daemon_.loop());
+  handover_client_.reset();
+}
+
+}  // namespace epochwall::vswitch

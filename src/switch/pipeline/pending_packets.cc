@@ -1,0 +1,94 @@
+#include "switch/pipeline/pending_packets.h"
+
+namespace epochwall::datapath {
+namespace {
+
+packet::ByteSpan AsBytes(const std::string& text) {
+  return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
+}
+
+void EncodeHeldPacket(const HeldPacket& held, packet::ByteSpan bytes, proto::PendingPackets::HeldPacket& encoded) {
+  const PacketHeader& header = held.header;
+  encoded.set_stage(static_cast<uint32_t>(held.stage));
+  encoded.set_data(bytes.data(), bytes.size());
+  encoded.set_stamp(header.stamp);
+  encoded.set_source_port(ToNumber(header.source_port));
+  encoded.set_destination_port(ToNumber(header.destination_port));
+  encoded.set_source_binding(header.source_binding);
+  encoded.set_destination_binding(header.destination_binding);
+  encoded.set_network(ToNumber(header.network));
+  encoded.set_sender_address(header.sender.address);
+  encoded.set_sender_l4_port(header.sender.port);
+  encoded.set_entry_id(header.entry_id);
+  encoded.set_protocol(header.protocol);
+  encoded.set_flags(header.flags);
+}
+
+HeldPacket DecodeHeldPacket(const proto::PendingPackets::HeldPacket& encoded) {
+  return {static_cast<HeldPacket::Stage>(encoded.stage()),
+          {.stamp = encoded.stamp(),
+           .source_port = PortId{encoded.source_port()},
+           .destination_port = PortId{encoded.destination_port()},
+           .source_binding = encoded.source_binding(),
+           .destination_binding = encoded.destination_binding(),
+           .network = NetworkId{encoded.network()},
+           .sender = {encoded.sender_address(), static_cast<uint16_t>(encoded.sender_l4_port())},
+           .entry_id = encoded.entry_id(),
+           .protocol = static_cast<uint8_t>(encoded.protocol()),
+           .flags = static_cast<uint8_t>(encoded.flags())}};
+}
+
+void ExportFragments(Instant now, const FragmentTracker& tracker, proto::PendingPackets::Fragments& fragments) {
+  for (const IpPacket& first : tracker.ListFirstFragments(now)) {
+    std::array<uint8_t, conntrack::Record::kMaxSize> key{};
+    packet::Writer writer(key.data());
+    conntrack::WriteKey(writer, conntrack::Key::FromTuple(first.tuple));
+    proto::PendingPackets::FirstFragment& encoded = *fragments.add_first_fragments();
+    encoded.set_key(key.data(), writer.GetWritten().size());
+    encoded.set_fragment_id(first.fragment_id);
+    encoded.set_header_end(first.fragment_offset);
+  }
+  for (const packet::ByteSpan bytes : tracker.ListWaitingFragments()) {
+    fragments.add_waiting_fragments(bytes.data(), bytes.size());
+  }
+}
+
+void ImportFragments(Instant now, const proto::PendingPackets::Fragments& fragments, FragmentTracker& tracker) {
+  for (const proto::PendingPackets::FirstFragment& encoded : fragments.first_fragments()) {
+    packet::Reader key(AsBytes(encoded.key()));
+    IpPacket first{};
+    first.tuple = conntrack::ReadKey(key).ToTuple();
+    first.fragment_id = encoded.fragment_id();
+    first.fragment_offset = encoded.header_end();
+    tracker.AddFirstFragment(now, first);
+  }
+  for (const std::string& bytes : fragments.waiting_fragments()) {
+    if (IpPacket later; packet::ParseIpPacket(AsBytes(bytes), later)) tracker.AddWaitingFragment(now, later);
+  }
+}
+
+}  // namespace
+
+void ExportPendingPackets(Core& core, proto::PendingPackets& packets) {
+  core.held.VisitPackets([&](const HeldPacket& held, packet::ByteSpan bytes) {
+    EncodeHeldPacket(held, bytes, *packets.add_held_packets());
+  });
+  for (const auto& [id, port] : core.ports.ports()) {
+    if (!port.fragments) continue;
+    proto::PendingPackets::Fragments& fragments = *packets.add_fragments();
+    fragments.set_port(ToNumber(id));
+    ExportFragments(core.context.now, *port.fragments, fragments);
+  }
+}
+
+void ImportPendingPackets(Core& core, const proto::PendingPackets& packets, HoldQueue::Visitor replay) {
+  for (const proto::PendingPackets::Fragments& fragments : packets.fragments()) {
+    LocalPort* port = core.ports.Find(PortId{fragments.port()});
+    if (port == nullptr) continue;
+    port->fragments = std::make_unique<FragmentTracker>();
+    ImportFragments(core.context.now, fragments, *port->fragments);
+  }
+  for (const auto& held : packets.held_packets()) replay(DecodeHeldPacket(held), AsBytes(held.data()));
+}
+
+}  // namespace epochwall::datapath

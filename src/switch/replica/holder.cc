@@ -24,17 +24,37 @@ void Holder::PutReplica(Partition& partition, const policy::Placement& placement
 
 void Holder::EraseReplica(PortId port) {
   replicas_.erase(port);
+  early_opens_.erase(port);
   unfilled_ports_.erase(port);
 }
 
+bool Holder::CanServe(PortId port, Epoch binding) const {
+  const Replica& replica = replicas_.at(port);
+  return replica.binding >= binding && replica.partition->IsAttached();
+}
+
+void Holder::SendFillRequest(PortId port) {
+  context_.outbox.Add(context_.FindTunnel(replicas_.at(port).host),
+                      MessageWriter(MessageType::kFillRequest, {ToNumber(port), 0}));
+}
+
+Instant Holder::GetNextDeadline() const {
+  if (std::ranges::any_of(early_opens_, [&](const auto& open) { return CanServe(open.first, open.second); })) {
+    return context_.now;
+  }
+  return unfilled_ports_.empty() ? Instant::max() : next_fill_request_;
+}
+
 void Holder::Tick() {
+  std::erase_if(early_opens_, [&](const auto& open) {
+    if (!CanServe(open.first, open.second)) return false;
+    SendFillRequest(open.first);
+    return true;
+  });
   if (context_.now < GetNextDeadline()) return;
   next_fill_request_ = context_.now + fill_request_interval_;
   fill_request_interval_ = std::min(2 * fill_request_interval_, kMaxFillRequestInterval);
-  for (const PortId port : unfilled_ports_) {
-    context_.outbox.Add(context_.FindTunnel(replicas_.at(port).host),
-                        MessageWriter(MessageType::kFillRequest, {ToNumber(port), 0}));
-  }
+  for (const PortId port : unfilled_ports_) SendFillRequest(port);
 }
 
 bool Holder::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
@@ -43,7 +63,14 @@ bool Holder::HandleMessage(Endpoint peer, MessageType type, packet::Reader body)
   const auto found = replicas_.find(port);
   if (!body.is_valid() || found == replicas_.end()) return body.is_valid();
   Replica& replica = found->second;
-  if (peer != context_.FindTunnel(replica.host) || !replica.partition->IsAttached()) return true;
+  if (type == MessageType::kOpen) {
+    if (const auto binding = packet::Reader(body).Read<uint64_t>(); !CanServe(port, binding)) {
+      early_opens_[port] = binding;
+      return true;
+    }
+  }
+  // A replica has no token until it is attached.
+  if (peer != context_.FindTunnel(replica.host)) return true;
   if (type == MessageType::kOpen) return HandleOpen(peer, port, replica, token, body);
   const bool have_entries_moved = replica.layout_version != replica.partition->layout_version;
   if (token == 0 || token != replica.token || (type == MessageType::kRead && have_entries_moved)) {

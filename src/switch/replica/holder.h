@@ -21,7 +21,7 @@ class Holder {
   // Returns false if `body` is malformed.
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
   void Tick();
-  Instant GetNextDeadline() const { return unfilled_ports_.empty() ? Instant::max() : next_fill_request_; }
+  Instant GetNextDeadline() const;
   // Incomplete replicas that their ports' hosts have not begun to fill.
   size_t CountUnfilledReplicas() const { return unfilled_ports_.size(); }
 
@@ -39,6 +39,8 @@ class Holder {
     uint64_t layout_version = 0;
   };
 
+  bool CanServe(PortId port, Epoch binding) const;
+  void SendFillRequest(PortId port);
   bool HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t nonce, packet::Reader body);
   bool HandlePush(Endpoint peer, PortId port, Replica& replica, packet::Reader body);
   bool HandleRead(Endpoint peer, PortId port, const Replica& replica, packet::Reader body);
@@ -49,6 +51,8 @@ class Holder {
   Context& context_;
   std::map<PortId, Replica> replicas_;
   std::set<PortId> unfilled_ports_;
+  // The bindings of opens that came before this switch could serve them. It asks for them again when it can.
+  std::map<PortId, Epoch> early_opens_;
   Instant next_fill_request_ = Instant::max();
   Duration fill_request_interval_{};
   // Without room for a push, this switch stays silent for a while, so that the port's host chooses another holder.

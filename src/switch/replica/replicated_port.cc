@@ -72,6 +72,12 @@ void ReplicatedPort::Flush() {
 
 bool ReplicatedPort::IsScanning() const { return CountStreams(&Stream::IsScanning) > 0; }
 
+uint64_t ReplicatedPort::GetProgressCount() const {
+  uint64_t count = 0;
+  for (const auto& [host, stream] : streams_) count += stream.progress_count();
+  return count;
+}
+
 void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
   // Until the whole is committed, its older listings can be used, but prove nothing about the others.
   const bool is_committed = context_.IsCommitted(placement.epoch);

@@ -39,6 +39,8 @@ class ReplicatedPort {
   // Pushes every change so far without waiting for more.
   void Flush();
   bool IsScanning() const;
+  // The sum of Stream::progress_count.
+  uint64_t GetProgressCount() const;
 
   // For Replicator.
   void SetPlacement(const policy::Placement& placement);

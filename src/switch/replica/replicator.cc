@@ -139,8 +139,10 @@ bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader b
   const auto found = ports_.find(PortId{body.Read<uint64_t>()});
   if (type < MessageType::kOpened || type > MessageType::kFillRequest || !body.is_valid()) return false;
   if (found == ports_.end()) return true;
+  // A replay costs as much as the port's held packets, so one for each message would starve a restore.
+  const uint64_t old_progress_count = found->second.GetProgressCount();
   const bool is_valid = found->second.HandleMessage(peer, type, body);
-  listener_.HandleProgress(found->first);
+  if (found->second.GetProgressCount() != old_progress_count) listener_.HandleProgress(found->first);
   return is_valid;
 }
 

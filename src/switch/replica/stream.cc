@@ -167,7 +167,9 @@ bool Stream::HandleMessage(MessageType type, packet::Reader body) {
   if (type == MessageType::kFillRequest) {
     // The request may be an old duplicate, so a push finds out whether the holder has really lost its replica.
     needs_probe_ = true;
-    if (round_ == Round::kOpen) context_.outbox.Add(context_.FindTunnel(listing.host), requests_.front());
+    // The holder may have been unable to answer the outstanding round.
+    const auto request = std::ranges::find_if_not(requests_, &packet::Bytes::empty);
+    if (request != requests_.end()) context_.outbox.Add(context_.FindTunnel(listing.host), *request);
     return true;
   }
   if (type == MessageType::kOpened) return round_ != Round::kOpen || token != nonce_ || HandleOpened(body);
@@ -185,6 +187,7 @@ bool Stream::HandleOpened(packet::Reader body) {
   if (!body.is_valid() || token == 0 || version > partition_.header->version) return false;
   EndRound();
   attempt_count_ = 0;
+  ++progress_count_;
   token_ = token;
   next_sequence_ = 0;
   needs_probe_ = false;
@@ -210,6 +213,7 @@ bool Stream::HandlePushAck(packet::Reader body) {
     return true;
   }
   EndRound();
+  ++progress_count_;
   acknowledged_version_ = sent_version_;
   is_filled_ = scan_cursor_ == Table::kScanEnd && partition_.header->is_restored;
   if (is_filled_) filled_version_ = sent_version_;
@@ -231,7 +235,10 @@ bool Stream::HandleReadAnswer(packet::Reader body) {
     if (!MergeRecords(body)) return body.is_valid();
     read_cursor_ = next_cursor;
   }
-  if (is_last != 0) EndRound();
+  if (is_last == 0) return true;
+  EndRound();
+  // Otherwise lookups bring the entries for which packets wait.
+  if (IsRead() || !can_look_up_) ++progress_count_;
   return true;
 }
 
@@ -246,6 +253,7 @@ bool Stream::HandleLookupAnswer(packet::Reader body) {
   if (can_look_up_ && !std::all_of(requests_.rbegin(), requests_.rend(), std::mem_fn(&packet::Bytes::empty)))
     return true;
   if (can_look_up_) answered_lookup_end_ += requests_.size();
+  ++progress_count_;
   EndRound();
   return true;
 }

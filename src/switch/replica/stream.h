@@ -63,6 +63,8 @@ class Stream {
   bool IsScanning() const { return token_ != 0 && scan_cursor_ != 0 && scan_cursor_ != Table::kScanEnd; }
   bool IsSilent() const;
   Duration GetSilence() const { return IsSilent() ? context_.now - first_attempt_time_ : Duration::zero(); }
+  // Rises with each answer that may release a held packet.
+  uint64_t progress_count() const { return progress_count_; }
   bool needs_read() const { return needs_read_; }
   uint64_t filled_version() const { return filled_version_; }
 
@@ -100,6 +102,7 @@ class Stream {
   uint64_t token_ = 0;  // 0 until the stream is open.
   Round round_ = Round::kNone;
   int next_turn_ = 0;
+  uint64_t progress_count_ = 0;
   uint64_t round_number_ = 0;
   std::vector<packet::Bytes> requests_;  // Of the round. An answered lookup's is empty.
   bool uses_window_ = false;

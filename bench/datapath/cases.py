@@ -16,7 +16,6 @@ from epochwall_testbed import EpochwallTestbed
 from load_driver import Report, Testbed, finish_load
 from ovs_testbed import attach_namespaces
 from support.namespace_vm import NamespaceVm
-from support.waiting import wait_until
 
 Figures = dict[str, float]
 

@@ -17,7 +17,7 @@ def test_packet_from_a_port_that_is_not_known_yet_must_name_the_receivers_networ
     tenant = Tenant(cluster)
     group = tenant.create_open_security_group()
     receiver, other = tenant.create_vm(0, [group]), tenant.create_vm(1, [group])
-    cluster.kill_nodes("switch-1")
+    cluster.run_command("node", "stop", "switch-1")
     switch_address, peer_address = (read_tunnel_address(cluster, name) for name in cluster.get_node_names("switch"))
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as peer:
         peer.bind(peer_address)

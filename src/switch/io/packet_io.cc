@@ -65,6 +65,10 @@ TunPorts::Handlers PacketIo::MakeTunHandlers() {
     SchedulePass();
   };
   const auto on_drop = [this](PortId port, DropReason reason, uint64_t message_count) {
+    if (reason == DropReason::kReceiveOverflow && !ports_.contains(port)) {
+      early_overflow_counts_[port] += message_count;
+      return;
+    }
     tun_drop_count_ += message_count;
     processor_.RecordIoDrop(
         {.reason = reason, .tenant = FindTenant(port), .packet_count = message_count, .source_port = port});
@@ -158,6 +162,7 @@ bool PacketIo::TakeExportChange() {
 void PacketIo::Maintain(Instant now) {
   maintenance_time_ = now + kMaintenanceInterval;
   for (Link* link : ListLinks()) link->sockets.Maintain(now);
+  for (const auto& [port, count] : std::exchange(early_overflow_counts_, {})) tun_ports_.ReportOverflow(port, count);
   if (now < cleanup_time_) return;
   cleanup_time_ = now + kCleanupInterval;
   scheduler_.EraseIdleAccounts(now);

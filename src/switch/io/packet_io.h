@@ -121,6 +121,8 @@ class PacketIo final : public datapath::Output {
   TunnelOutput tunnel_output_;
   absl::flat_hash_map<PortId, Port> ports_;
   uint64_t tun_drop_count_ = 0;
+  // Reported by a device before the switch knew its port's tenant, as at a start.
+  absl::flat_hash_map<PortId, uint64_t> early_overflow_counts_;
   std::vector<datapath::Datagram> datagrams_;
   bool is_pass_scheduled_ = false;
   Instant schedule_time_{};                           // A pass follows the handlers of whatever arrived before this.

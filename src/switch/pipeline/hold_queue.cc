@@ -41,7 +41,8 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
   if (packet.stage != Stage::kInbound) {
     Flow& flow = queue.outbound_flows[packet.flow_hash];
     // The pass in progress may release the packets before this one, and would then leave it to the retry interval.
-    queue.needs_pass |= replayed_ == nullptr && queue.remaining_count > 0 && flow.packet_count > 0 && flow.last_held_pass != queue.pass;
+    queue.needs_pass |=
+        replayed_ == nullptr && queue.remaining_count > 0 && flow.packet_count > 0 && flow.last_held_pass != queue.pass;
     flow = {flow.packet_count + (is_new ? 1 : 0), is_new ? flow.last_held_pass : queue.pass, refusal};
   }
   return true;

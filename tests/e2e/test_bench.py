@@ -103,6 +103,7 @@ def test_restarts_nodes_in_turn_and_excuses_nothing(tmp_path: Path) -> None:
     assert sorted(node for fault in report["faults"] for node in fault["nodes"]) == [
         "relay-0", "relay-1", "relay-2", "switch-0", "switch-1", "switch-2", "switch-3"]
     assert report["traffic"]["packets"]["lost_in_fault_windows"] == 0
+    assert report["traffic"]["packets"]["lost"] == 0
     assert all(fault["end_s"] > fault["begin_s"] + 0.001 for fault in report["faults"])
     assert not [failure for failure in report["failures"] if "the fault at" in failure]
     assert any("longer than max_edit_ms" in failure for failure in report["failures"])

@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kKillTimeout = 60s;
 constexpr Duration kHandoverPollInterval = 10ms;
+constexpr Duration kPredecessorExitTimeout = 1s;
 
 // Returns an empty string if the file is missing.
 std::string ReadOptionalFile(const fs::path& path) {
@@ -144,7 +145,9 @@ HandoverResult HandOverSwitch(const Node& node, Duration timeout, bool inherits_
   int status = 0;
   waitpid(successor_id, &status, 0);
   const bool is_unavailable = WIFEXITED(status) && WEXITSTATUS(status) == kHandoverUnavailableExitCode;
-  return is_unavailable ? HandoverResult::kUnavailable : HandoverResult::kFailed;
+  // A predecessor exits if its successor died after claiming the table.
+  return is_unavailable || predecessor->WaitForExit(kPredecessorExitTimeout) ? HandoverResult::kUnavailable
+                                                                             : HandoverResult::kFailed;
 }
 
 bool RunsInstalledProgram(const Node& node) {

@@ -68,9 +68,9 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
       // etcd cannot bind its outgoing sockets, so a peer's source address need not be the one in its certificate.
       format_flag(6, "peer-skip-client-san-verification"),
 
-      // A new leader 200 to 400 ms after the last heartbeat. Pre-vote keeps a slow member from deposing a live leader.
-      "--heartbeat-interval=40",
-      "--election-timeout=200",
+      // A new leader 100 to 200 ms after the last heartbeat. Pre-vote keeps a slow member from deposing a live leader.
+      "--heartbeat-interval=20",
+      "--election-timeout=100",
       "--pre-vote",
       // The check refuses membership changes for 5 s after any peer connects. Adding a learner never changes the
       // quorum, and a member removes only itself, while it is down.

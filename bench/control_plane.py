@@ -21,6 +21,7 @@ from support.programs import BUILD_DIRECTORY  # noqa: E402
 from support.waiting import wait_until  # noqa: E402
 
 STAGES = ("controller_queue_wait", "controller_batch_wait", "controller_etcd_write", "replication_commit")
+HEDGE_DELAY_SECONDS = 0.17  # As in the command-line client.
 STORAGE_ROUND_COUNT = 18  # Of 300,000 edits each.
 STORAGE_METRICS = {"checkpoint": ("controller", "epochwall_controller_checkpoint_bytes"),
                    "log": ("controller", "epochwall_controller_log_bytes"),
@@ -88,12 +89,20 @@ def measure_failover(cluster: Cluster) -> None:
             names = {"etcd": find_etcd_leader(cluster), "controller": find_active_controller(cluster),
                      "relay": "relay-0"}
             targets = [names[role] for role in roles]
-            load = start_load(cluster, seconds=3, attempt_timeout=1)
+            load = start_load(cluster, seconds=3, hedge_delay=HEDGE_DELAY_SECONDS)
             time.sleep(1)
             (cluster.pause_nodes if is_paused else cluster.kill_nodes)(*targets)
             report_load(f"{'pause' if is_paused else 'kill'} {'+'.join(roles)}", load)
             cluster.restart_nodes(*targets) if is_paused else cluster.start_nodes(*targets)
             cluster.wait_until_healthy(*targets)
+
+
+def measure_rolling_restart(cluster: Cluster) -> None:
+    for role in ("controller", "etcd", "relay"):
+        load = start_load(cluster, seconds=6, hedge_delay=HEDGE_DELAY_SECONDS)
+        cluster.run_command("node", "restart", "--role", role)
+        assert load.poll() is None, f"the restart of role {role} outlasted the load"
+        report_load(f"restart each {role}", load)
 
 
 def create_ports(cluster: Cluster) -> None:
@@ -133,7 +142,8 @@ def measure_storage(cluster: Cluster) -> None:
 
 SCENARIOS = {"latency": lambda cluster: measure_rate(cluster, 300, 10),
              "throughput": lambda cluster: measure_rate(cluster, 10_000, 15),
-             "neighbours": measure_neighbours, "failover": measure_failover, "cold-start": measure_cold_start}
+             "neighbours": measure_neighbours, "failover": measure_failover,
+             "rolling-restart": measure_rolling_restart, "cold-start": measure_cold_start}
 LONG_SCENARIOS = {"storage": measure_storage}  # 16 minutes.
 
 

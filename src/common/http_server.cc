@@ -4,6 +4,7 @@
 
 #include <boost/asio/dispatch.hpp>
 #include <list>
+#include <optional>
 
 #include "common/http_codec.h"
 #include "common/stream.h"
@@ -25,6 +26,8 @@ struct HttpServer::State {
   ~State();
 
   void EvictOverLimits();
+  bool IsDraining() const { return !acceptor; }
+  void ReportIfDrained();
 
   EventLoop& loop;
   Options options;
@@ -33,7 +36,8 @@ struct HttpServer::State {
   ConnectionList handling;
   size_t buffered_bytes = 0;
   std::unique_ptr<HandshakePool> handshake_pool;  // Null without TLS.
-  Acceptor acceptor;
+  std::optional<Acceptor> acceptor;
+  std::function<void()> drain_callback;
 };
 
 namespace {
@@ -59,12 +63,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (server_ == nullptr) return;
     const auto self = shared_from_this();
     SetBufferedBytes(0);
-    server_ = nullptr;
+    HttpServer::State* const server = std::exchange(server_, nullptr);
     timer_.Cancel();
     stream_.Close();
     list_->erase(position_);
+    server->ReportIfDrained();
   }
 
+  // Whether it is between two requests. A client expects only such a connection to close.
+  bool IsIdle() const { return is_idle_; }
   size_t buffered_bytes() const { return buffered_bytes_; }
 
  private:
@@ -87,6 +94,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     SetBufferedBytes(0);
     sent_continue_ = false;
     reader_.StartMessage(server_->options.max_body_bytes);
+    is_idle_ = keep_alive_;
+    if (is_idle_ && server_->IsDraining()) return Close();
     Parse({});
   }
 
@@ -112,6 +121,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void DiscardInput(std::string_view) { DrainInput(); }
 
   void Parse(std::string_view data) {
+    if (!data.empty()) is_idle_ = false;
     if (const error_code error = reader_.Feed(data)) return Refuse(error);
     auto& parser = reader_.parser();
     if (parser.is_done()) return Dispatch();
@@ -142,6 +152,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void Dispatch() {
+    is_idle_ = false;
     MoveTo(server_->handling);
     timer_.Cancel();
     auto& message = reader_.parser().get();
@@ -163,6 +174,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void Respond(HttpResponse response) {
     if (server_ == nullptr) return;
+    if (server_->IsDraining()) keep_alive_ = false;
     WaitForClient();
     SetBufferedBytes(response.body.size());
     // Copying a large body would delay the other connections.
@@ -194,6 +206,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool sent_continue_ = false;
   bool keep_alive_ = false;
   bool is_head_ = false;
+  bool is_idle_ = false;
 };
 
 }  // namespace
@@ -203,7 +216,7 @@ HttpServer::State::State(EventLoop& event_loop, const Options& server_options, H
       options(server_options),
       handler(std::move(request_handler)),
       handshake_pool(options.tls == nullptr ? nullptr : std::make_unique<HandshakePool>()),
-      acceptor(loop, options.address, [this](Stream::Socket socket) {
+      acceptor(std::in_place, loop, options.address, [this](Stream::Socket socket) {
         std::make_shared<Connection>(*this, std::move(socket))->Start();
         EvictOverLimits();
       }) {
@@ -211,8 +224,13 @@ HttpServer::State::State(EventLoop& event_loop, const Options& server_options, H
 }
 
 HttpServer::State::~State() {
+  drain_callback = nullptr;
   while (!waiting.empty()) waiting.front()->Close();
   while (!handling.empty()) handling.front()->Close();
+}
+
+void HttpServer::State::ReportIfDrained() {
+  if (drain_callback && waiting.empty() && handling.empty()) std::exchange(drain_callback, nullptr)();
 }
 
 void HttpServer::State::EvictOverLimits() {
@@ -227,6 +245,15 @@ HttpServer::HttpServer(EventLoop& loop, const Options& options, Handler handler)
     : state_(std::make_shared<State>(loop, options, std::move(handler))) {}
 HttpServer::~HttpServer() = default;
 
-Endpoint HttpServer::GetLocalEndpoint() const { return state_->acceptor.GetLocalEndpoint(); }
+Endpoint HttpServer::GetLocalEndpoint() const { return state_->acceptor.value().GetLocalEndpoint(); }
+
+void HttpServer::Drain(std::function<void()> callback) {
+  state_->acceptor.reset();
+  for (const auto& connection : ConnectionList(state_->waiting)) {
+    if (connection->IsIdle()) connection->Close();
+  }
+  state_->drain_callback = std::move(callback);
+  state_->ReportIfDrained();
+}
 
 }  // namespace epochwall

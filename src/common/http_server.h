@@ -33,7 +33,10 @@ class HttpServer {
   HttpServer(EventLoop& loop, const Options& options, Handler handler);
   ~HttpServer();
 
+  // Only before Drain.
   Endpoint GetLocalEndpoint() const;
+  // Stops listening, closes each connection once its current request is answered, and then calls `callback`.
+  void Drain(std::function<void()> callback);
 
   struct State;
 

@@ -1,6 +1,12 @@
 """The controllers: forwarding, failover, checkpoints and their own endpoints."""
 
+import itertools
+import signal
+import ssl
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPSConnection
 
 import pytest
 
@@ -78,6 +84,63 @@ def test_edits_survive_a_controller_cut_off(private_network: PrivateNetwork, sta
             assert fetch_health(cluster, other)["active_controller"] != active
         cluster.wait_until_healthy(active)
         edits.wait_for_progress()
+
+
+def count_takeovers(cluster: Cluster, cause: str, *names: str) -> float:
+    return sum(cluster.fetch_metrics(name)[f'epochwall_controller_takeovers_total{{cause="{cause}"}}']
+               for name in names)
+
+
+def test_a_killed_controller_is_replaced_without_a_timeout(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    with EditStream(cluster) as edits:
+        active = find_active_controller(cluster)
+        cluster.kill_nodes(active)
+        edits.wait_for_progress()
+    assert count_takeovers(cluster, "exit", *set(cluster.get_node_names("controller")) - {active}) == 1
+
+
+def test_a_planned_restart_fails_no_write_that_lacks_a_key(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    active = find_active_controller(cluster)
+    standby_url = cluster.admin.urls[cluster.get_node_names("controller").index(active) - 1]
+
+    def create_groups(restart: Future[object]) -> list[int]:
+        statuses = []
+        while not restart.done():
+            response = cluster.admin.send("POST", "/v2.0/address-groups", {"address_group": {}}, url=standby_url)
+            statuses.append(response.status)
+        restart.result()
+        return statuses
+
+    with ThreadPoolExecutor(5) as pool:
+        restart: Future[object] = pool.submit(cluster.run_command, "node", "restart", active)
+        statuses = list(itertools.chain(*pool.map(create_groups, [restart] * 4)))
+    assert set(statuses) == {201}
+    assert cluster.admin.send("GET", "/v1/health", url=standby_url).body["active_controller"] != active
+
+
+def test_a_stopping_controller_answers_a_request_that_it_has_begun_to_read(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    active = find_active_controller(cluster)
+    context = ssl.create_default_context(cafile=cluster.admin.ca_file)
+    body = b'{"network": {}}'
+    with closing(HTTPSConnection(cluster.get_node(active)["service_address"], context=context)) as connection:
+        connection.request("POST", "/v2.0/networks", body[:1],
+                           {"X-Auth-Token": cluster.admin.token, "Content-Length": str(len(body))})
+        cluster.signal_nodes(signal.SIGTERM, active)
+        wait_until(lambda: "stopping" in cluster.read_log(active), "the controller is stopping")
+        connection.send(body[1:])
+        response = connection.getresponse()
+        assert (response.status, response.will_close) == (201, True)
+
+
+def test_the_command_line_client_leaves_a_silent_controller(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    with cluster.keep_paused("controller-0", "controller-1"):
+        cluster.run_command("project", "create", "hedged")
+    assert len(cluster.admin.call("GET", "/v1/projects?name=hedged")["projects"]) == 1
 
 
 def test_killing_everything_during_checkpoints_loses_no_edit(start_cluster: Callable[..., Cluster]) -> None:

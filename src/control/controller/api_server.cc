@@ -23,7 +23,16 @@ ApiServer::ApiServer(Daemon& daemon, EventLoop& http_loop, Endpoint address, For
                .make_refusal = MakeRefusal},
               std::bind_front(&ApiServer::HandleRequest, this)) {}
 
+void ApiServer::Drain(std::function<void()> callback) {
+  http_loop_.Post(
+      [this, callback = std::move(callback)] { server_.Drain([this, callback] { daemon_loop_.Post(callback); }); });
+}
+
 void ApiServer::HandleRequest(HttpRequest request, HttpServer::Responder respond) {
+  // HTTP's ping (RFC 9110, section 9.3.7). It passes through the sequencer's thread, which every request needs.
+  if (request.method == "OPTIONS" && request.target == "*") {
+    return daemon_loop_.Post([respond = std::move(respond)] { respond({.status = 200}); });
+  }
   const auto exchange = std::make_shared<Exchange>(
       Exchange{api::ParsedRequest(std::move(request)), std::move(respond), BootClock::now()});
   exchange->request.Preparse();

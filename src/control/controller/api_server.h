@@ -17,6 +17,8 @@ class ApiServer {
   ApiServer(Daemon& daemon, EventLoop& http_loop, Endpoint address, ForwardingServer::Handler handler);
 
   void Start() { thread_.emplace(http_loop_); }
+  // See HttpServer::Drain. Calls `callback` on the daemon's loop.
+  void Drain(std::function<void()> callback);
   void WriteMetrics(MetricsWriter& writer) const;
 
  private:

@@ -14,6 +14,10 @@ namespace epochwall::controller {
 namespace {
 
 constexpr Duration kRoutingTimeout = 4s;
+// The steps of a planned stop.
+constexpr Duration kResignationTimeout = 250ms;
+constexpr Duration kLinkDrainTimeout = 250ms;
+constexpr Duration kApiDrainTimeout = 2s;
 
 const proto::ControllerConfig::Peer& FindOwnEntry(const proto::NodeConfig& config) {
   const auto& peers = config.controller().controllers();
@@ -56,10 +60,14 @@ Controller::Controller(Daemon& daemon)
                   std::bind_front(&Controller::HandleClientRequest, this)) {
   for (const auto& peer : daemon.config().controller().controllers()) {
     if (peer.name() == daemon.config().name()) continue;
-    router_.AddPeer(
-        peer.name(),
-        std::make_unique<ForwardingClient>(daemon, Endpoint::ParseField("link_address", peer.link_address())),
-        "https://" + peer.api_address());
+    const auto handle_exit = [this, name = peer.name()] {
+      sequencer_.log().NoteControllerExit(BootClock::now(), name);
+      relay_links_.RequestPoll();
+    };
+    router_.AddPeer(peer.name(),
+                    std::make_unique<ForwardingClient>(
+                        daemon, Endpoint::ParseField("link_address", peer.link_address()), handle_exit),
+                    "https://" + peer.api_address());
   }
   sequencer_.AddExtension(MakeFleetEndpoints(sequencer_.log()));
   sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_, [this](std::function<void()> task) {
@@ -75,6 +83,17 @@ Controller::Controller(Daemon& daemon)
   LoadOperatorTokens();
   relay_links_.Start(sequencer_);
   api_server_.Start();
+}
+
+void Controller::HandOver() {
+  EventLoop& loop = daemon_.loop();
+  sequencer_.log().Resign();
+  relay_links_.RequestPoll();
+  loop.RunUntil([this] { return sequencer_.log().HasResigned(); }, kResignationTimeout);
+  forwarding_server_.AnnounceResignation();
+  api_server_.Drain([this] { is_api_drained_ = true; });
+  loop.RunUntil([this] { return !forwarding_server_.HasLinks(); }, kLinkDrainTimeout);
+  loop.RunUntil([this] { return is_api_drained_; }, kApiDrainTimeout);
 }
 
 void Controller::LoadOperatorTokens() {
@@ -112,6 +131,7 @@ void Controller::HandleStoreResult() {
   const std::string state = problem.empty() ? "the active controller is " + log.GetActiveController() : problem;
   if (state == std::exchange(logged_state_, state)) return;
   spdlog::log(problem.empty() ? spdlog::level::info : spdlog::level::warn, "{}", state);
+  router_.RetryRequests();
 }
 
 void Controller::WriteMetrics(MetricsWriter& writer) const {

@@ -26,6 +26,9 @@ class Controller {
     executor_.Stop();
   }
 
+  // For a planned stop. Runs the loop until another controller has taken over and the open requests are answered.
+  void HandOver();
+
  private:
   void LoadOperatorTokens();
   void HandleClientRequest(SharedRequest request, HttpServer::Responder respond);
@@ -52,6 +55,7 @@ class Controller {
   ApiServer api_server_;
 
   std::string logged_state_;
+  bool is_api_drained_ = false;
 };
 
 }  // namespace epochwall::controller

@@ -9,6 +9,7 @@
 #include <boost/json.hpp>
 #include <csignal>
 #include <deque>
+#include <map>
 #include <random>
 
 #include "cli/cluster/cluster_directory.h"
@@ -22,7 +23,7 @@ namespace json = boost::json;
 
 constexpr Duration kSetupTimeout = 60s;
 constexpr Duration kOutageTimeout = 15s;
-constexpr Duration kExpectedMaxLatency = 100ms;
+constexpr Duration kExpectedMaxLatency = 300ms;
 constexpr size_t kMaxConnectionCount = 512;  // To each controller.
 constexpr size_t kKeptRuleCount = 5;
 
@@ -30,7 +31,7 @@ struct Options {
   std::string state_directory;
   double rate = 300;
   double seconds = 10;
-  double attempt_timeout_seconds = 60;
+  double hedge_delay_seconds = 60;
   int project_count = 50;
   int ports_per_project = 0;
   bool measures_enforcement = false;
@@ -82,7 +83,8 @@ class EditLoad {
     fmt::print(stderr, "offering {} edits/s\n", options_.rate);
     next_edit_time_ = last_acknowledgement_time_ = BootClock::now();
     SubmitDueEdits(end);
-    loop_.RunUntil([&] { return next_edit_time_ >= end && outstanding_count_ == 0; }, 24h);
+    loop_.RunUntil([&] { return next_edit_time_ >= end && hedge_timers_.empty(); }, 24h);
+    if (options_.measures_enforcement) loop_.RunUntil([&] { return outstanding_count_ == 0; }, 1h);
     fmt::print("{:.0f} edits/s; ms: {}, longest gap {:.0f}; {} retried, {} refused\n",
                latencies_.size() / options_.seconds, FormatQuantiles(latencies_), ToMilliseconds(longest_gap_),
                retry_count_, refusal_count_);
@@ -106,6 +108,22 @@ class EditLoad {
       ++retry_count_;
       Send(request, timeout, client_index + 1, callback);
     });
+  }
+
+  // Also sends `request` to the next controller if it is unanswered after --hedge-delay.
+  void SendHedged(const HttpRequest& request, Callback callback) {
+    const uint64_t call_id = ++last_call_id_;
+    const size_t client_index = active_index_.value_or(random_()) % clients_.size();
+    const Callback finish = [this, call_id, callback = std::move(callback)](const HttpResponse& response) {
+      if (hedge_timers_.erase(call_id) > 0) callback(response);
+    };
+    hedge_timers_.try_emplace(call_id, loop_)
+        .first->second.StartAfter(FromSeconds(options_.hedge_delay_seconds), [=, this] {
+          if (active_index_.value_or(client_index) == client_index)
+            active_index_ = (client_index + 1) % clients_.size();
+          Send(request, kSetupTimeout, client_index + 1, finish);
+        });
+    Send(request, kSetupTimeout, client_index, finish);
   }
 
   // As the product's client does, this goes to the active controller until that fails.
@@ -206,25 +224,21 @@ class EditLoad {
   static std::string FormatAddress(uint32_t number) { return IpAddress::FromV4(10 << 24 | number).ToString() + "/32"; }
 
   void SubmitEdit(const HttpRequest& request, const Callback& on_success = {}) {
-    Send(request, FromSeconds(options_.attempt_timeout_seconds), active_index_.value_or(random_()),
-         [this, on_success, token = request.headers.at("X-Auth-Token"),
-          due_time = next_edit_time_](const HttpResponse& response) {
-           if (response.status >= 300) {
-             if (refusal_count_++ == 0) fmt::print(stderr, "first refusal: {} {}\n", response.status, response.body);
-             return;
-           }
-           const Instant now = BootClock::now();
-           latencies_.push_back(now - due_time);
-           longest_gap_ = std::max(longest_gap_, now - std::exchange(last_acknowledgement_time_, now));
-           if (on_success) on_success(response);
-           if (!options_.measures_enforcement) return;
-           const std::string target =
-               fmt::format("/v1/epochs/{}?wait=enforced", response.headers.at("x-epochwall-epoch"));
-           Send(MakeRequest(token, "GET", target, ""), kSetupTimeout, active_index_.value_or(0),
-                [this, due_time](const HttpResponse&) {
-                  enforcement_latencies_.push_back(BootClock::now() - due_time);
-                });
-         });
+    SendHedged(request, [this, on_success, token = request.headers.at("X-Auth-Token"),
+                         due_time = next_edit_time_](const HttpResponse& response) {
+      if (response.status >= 300) {
+        if (refusal_count_++ == 0) fmt::print(stderr, "first refusal: {} {}\n", response.status, response.body);
+        return;
+      }
+      const Instant now = BootClock::now();
+      latencies_.push_back(now - due_time);
+      longest_gap_ = std::max(longest_gap_, now - std::exchange(last_acknowledgement_time_, now));
+      if (on_success) on_success(response);
+      if (!options_.measures_enforcement) return;
+      const std::string target = fmt::format("/v1/epochs/{}?wait=enforced", response.headers.at("x-epochwall-epoch"));
+      Send(MakeRequest(token, "GET", target, ""), kSetupTimeout, active_index_.value_or(0),
+           [this, due_time](const HttpResponse&) { enforcement_latencies_.push_back(BootClock::now() - due_time); });
+    });
   }
 
   Options options_;
@@ -235,6 +249,8 @@ class EditLoad {
   std::vector<std::unique_ptr<HttpClient>> clients_;
   std::vector<std::string> urls_;  // Of `clients_`.
   std::optional<size_t> active_index_;
+  std::map<uint64_t, Timer> hedge_timers_;  // Of the unanswered edits, by call ID.
+  uint64_t last_call_id_ = 0;
   std::vector<Project> projects_;
   std::mt19937_64 random_{GenerateRandomNumber()};
   Instant next_edit_time_;
@@ -257,7 +273,7 @@ int main(int argc, char** argv) {
   app.add_option("--state-dir", options.state_directory, "The cluster directory")->required();
   app.add_option("--rate", options.rate, "Edits per second, with Poisson arrivals")->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
-  app.add_option("--attempt-timeout", options.attempt_timeout_seconds, "Seconds before trying the next controller");
+  app.add_option("--hedge-delay", options.hedge_delay_seconds, "Seconds before also trying the next controller");
   app.add_option("--projects", options.project_count)->check(CLI::PositiveNumber);
   app.add_option("--ports-per-project", options.ports_per_project, "Ports to create first, to give the policy a size");
   app.add_flag("--measure-enforcement", options.measures_enforcement,

@@ -8,11 +8,13 @@ namespace epochwall::controller {
 namespace {
 
 constexpr uint32_t kProtocolVersion = 2;
-// The server sends a response with no request_id this often. The client reconnects as often.
-constexpr Duration kHeartbeatInterval = 100ms;
+// The server sends a response with no request_id this often.
+constexpr Duration kHeartbeatInterval = 50ms;
 // Counting intervals, not time, keeps a pause of this process from looking like the peer's silence.
-constexpr int kMaxSilentIntervalCount = 15;
-constexpr int kSuspectIntervalCount = 4;
+constexpr Duration kCheckInterval = 25ms;
+constexpr int kReconnectIntervalCount = 4;
+constexpr int kSuspectIntervalCount = 9;
+constexpr int kMaxSilentIntervalCount = 60;
 
 template <typename Message>
 void EncodeHeaders(const HttpHeaders& headers, Message& message) {
@@ -32,25 +34,35 @@ HttpHeaders DecodeHeaders(const Message& message) {
 
 }  // namespace
 
-ForwardingClient::ForwardingClient(Daemon& daemon, Endpoint peer_address)
-    : daemon_(daemon), peer_address_(peer_address), timer_(daemon.loop()) {
-  Connect();
-  timer_.StartPeriodic(kHeartbeatInterval, [this] { link_ ? CheckSilence() : Connect(); });
+ForwardingClient::ForwardingClient(Daemon& daemon, Endpoint peer_address, std::function<void()> handle_exit)
+    : daemon_(daemon), peer_address_(peer_address), handle_exit_(std::move(handle_exit)), timer_(daemon.loop()) {
+  Connect(State::kConnecting);
+  timer_.StartPeriodic(kCheckInterval, [this] { CheckLink(); });
 }
 
-void ForwardingClient::Connect() {
+void ForwardingClient::Connect(State state) {
+  state_ = state;
+  has_received_message_ = false;
   silent_interval_count_ = 0;
   const auto handle_open = [this] {
-    is_open_ = link_->peer().role == kControllerRole;
-    if (!is_open_) Close();
+    state_ = State::kOpen;
+    if (link_->peer().role != kControllerRole) Close();
   };
   link_ = MessageLink::Connect(daemon_.loop(), daemon_.tls(), daemon_.local_address(), peer_address_,
                                {.on_open = handle_open,
                                 .on_message = [this](std::string_view message) { HandleMessage(message); },
-                                .on_close = [this](std::string_view) { Close(); }});
+                                .on_close = [this](std::string_view) { HandleClose(); }});
 }
 
-bool ForwardingClient::IsSilent() const { return !is_open_ || silent_interval_count_ >= kSuspectIntervalCount; }
+// A running peer also closes links, as after a reload of its certificate, but then accepts a new one.
+void ForwardingClient::HandleClose() {
+  const State previous_state = state_;
+  Close();
+  if (previous_state == State::kOpen && has_received_message_) Connect(State::kConfirmingExit);
+  if (previous_state == State::kConfirmingExit) handle_exit_();
+}
+
+bool ForwardingClient::IsSilent() const { return !IsOpen() || silent_interval_count_ >= kSuspectIntervalCount; }
 
 void ForwardingClient::Send(const SharedRequest& request, Callback callback) {
   proto::ForwardedRequest message;
@@ -66,32 +78,48 @@ void ForwardingClient::Send(const SharedRequest& request, Callback callback) {
 void ForwardingClient::Close() {
   link_.reset();
   transfers_ = {};
-  is_open_ = false;
+  state_ = State::kClosed;
+  silent_interval_count_ = 0;
   for (const auto& [request_id, callback] : std::exchange(callbacks_, {})) callback({});
 }
 
 void ForwardingClient::HandleMessage(std::string_view message) {
   silent_interval_count_ = 0;
+  has_received_message_ = true;
   proto::ForwardedResponse response;
   if (!response.ParseFromArray(message.data(), message.size())) return Close();
   if (!transfers_.Receive(*link_, response)) return;
   if (const auto callback = callbacks_.extract(response.request_id())) {
     callback.mapped()({response.status(), DecodeHeaders(response), std::move(*response.mutable_body())});
   }
+  if (response.has_resigned()) {
+    state_ = State::kDraining;
+    handle_exit_();
+  }
+  if (state_ == State::kDraining && !HasOutstandingRequests()) Close();
 }
 
-void ForwardingClient::CheckSilence() {
-  if (++silent_interval_count_ > kMaxSilentIntervalCount) Close();
+void ForwardingClient::CheckLink() {
+  ++silent_interval_count_;
+  if (state_ == State::kClosed && silent_interval_count_ >= kReconnectIntervalCount) Connect(State::kConnecting);
+  if (silent_interval_count_ > kMaxSilentIntervalCount) Close();
 }
 
 ForwardingServer::ForwardingServer(Daemon& daemon, Endpoint address, Handler handler)
     : handler_(std::move(handler)),
-      listener_(daemon.loop(), daemon.tls(), address,
+      listener_(std::in_place, daemon.loop(), daemon.tls(), address,
                 [this](std::unique_ptr<MessageLink> link) { HandleAccept(std::move(link)); }),
       heartbeat_timer_(daemon.loop()) {
   heartbeat_timer_.StartPeriodic(kHeartbeatInterval, [this] {
     for (const auto& [link_id, peer] : peers_) peer.link->Send("");
   });
+}
+
+void ForwardingServer::AnnounceResignation() {
+  listener_.reset();
+  proto::ForwardedResponse announcement;
+  announcement.set_has_resigned(true);
+  for (const auto& [link_id, peer] : peers_) peer.link->Send(announcement.SerializeAsString());
 }
 
 void ForwardingServer::HandleAccept(std::unique_ptr<MessageLink> link) {

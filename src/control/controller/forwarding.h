@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "common/daemon.h"
 #include "common/message_link.h"
@@ -20,9 +21,10 @@ class ForwardingClient {
   // The status is 0 if the link closed first; the request may then have been executed.
   using Callback = std::function<void(HttpResponse)>;
 
-  ForwardingClient(Daemon& daemon, Endpoint peer_address);
+  // `handle_exit` is called when the peer resigns, or closes the link and refuses another.
+  ForwardingClient(Daemon& daemon, Endpoint peer_address, std::function<void()> handle_exit);
 
-  bool IsOpen() const { return is_open_; }
+  bool IsOpen() const { return state_ == State::kOpen; }
   bool IsSilent() const;
   // Only while open.
   void Send(const SharedRequest& request, Callback callback);
@@ -31,15 +33,20 @@ class ForwardingClient {
   bool HasOutstandingRequests() const { return !callbacks_.empty(); }
 
  private:
-  void Connect();
+  enum class State { kClosed, kConnecting, kConfirmingExit, kOpen, kDraining };
+
+  void Connect(State state);
+  void HandleClose();
   void HandleMessage(std::string_view message);
-  void CheckSilence();
+  void CheckLink();
 
   Daemon& daemon_;
   Endpoint peer_address_;
+  std::function<void()> handle_exit_;
   std::unique_ptr<MessageLink> link_;
   BodyTransfers<proto::ForwardedRequest> transfers_;
-  bool is_open_ = false;
+  State state_ = State::kClosed;
+  bool has_received_message_ = false;
   int silent_interval_count_ = 0;
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Callback> callbacks_;
@@ -53,6 +60,10 @@ class ForwardingServer {
 
   ForwardingServer(Daemon& daemon, Endpoint address, Handler handler);
 
+  // Makes the other controllers take over and close their links.
+  void AnnounceResignation();
+  bool HasLinks() const { return !peers_.empty(); }
+
  private:
   struct Peer {
     std::unique_ptr<MessageLink> link;
@@ -65,7 +76,7 @@ class ForwardingServer {
   Handler handler_;
   std::map<uint64_t, Peer> peers_;
   uint64_t last_link_id_ = 0;
-  MessageListener listener_;
+  std::optional<MessageListener> listener_;
   Timer heartbeat_timer_;
 };
 

@@ -4,7 +4,8 @@
 int main(int argc, char** argv) {
   return epochwall::RunDaemonMain(argc, argv, "Serves Epochwall's API and sequences edits.",
                                   [](epochwall::Daemon& daemon) {
-                                    const epochwall::controller::Controller controller(daemon);
+                                    epochwall::controller::Controller controller(daemon);
                                     daemon.Run();
+                                    controller.HandOver();
                                   });
 }

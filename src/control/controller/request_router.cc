@@ -82,8 +82,12 @@ void RequestRouter::RetryRequests() {
   for (auto& [name, peer] : peers_) {
     if (!peer.client->HasOutstandingRequests()) continue;
     ScheduleRetry();
-    if (name == log_.GetActiveController()) peer.last_active_time = now;
-    if (now >= peer.last_active_time + kDeposedPeerTimeout) peer.client->Close();
+    if (name == log_.GetActiveController()) {
+      peer.last_active_time = now;
+    } else if (now >= peer.last_active_time + kDeposedPeerTimeout ||
+               (peer.client->IsOpen() && peer.client->IsSilent())) {
+      peer.client->Close();
+    }
   }
   for (RoutedRequest& routed : std::exchange(waiting_requests_, {})) Dispatch(std::move(routed));
 }

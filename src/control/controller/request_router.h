@@ -17,6 +17,8 @@ class RequestRouter {
   void AddPeer(const std::string& name, std::unique_ptr<ForwardingClient> client, std::string api_url);
   // Starts no attempt after `deadline`.
   void Route(SharedRequest request, HttpServer::Responder respond, Instant deadline);
+  // Runs periodically. A call when the active controller changes saves the wait.
+  void RetryRequests();
   bool IsControllerSilent(const std::string& name) const;
 
  private:
@@ -35,7 +37,6 @@ class RequestRouter {
   void Dispatch(RoutedRequest routed);
   void HandleResponse(RoutedRequest routed, HttpResponse response);
   void ScheduleRetry();
-  void RetryRequests();
 
   const sequencer::ReplicatedLog& log_;
   ForwardingServer::Handler submit_;

@@ -27,6 +27,7 @@ class CommitWaiters {
   // Ends the waits that have timed out, and returns when to call again.
   Instant Poll(Instant now);
 
+  bool empty() const { return waiters_.empty(); }
   bool NeedsWriteAfter(uint64_t write_number) const {
     return !waiters_.empty() && waiters_.back().write_number > write_number;
   }

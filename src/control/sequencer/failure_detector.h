@@ -29,15 +29,16 @@ class FailureDetector {
     backoff_end_ = now + kBackoffDuration;
   }
 
-  bool NeedsBarrier(Instant now) const { return !barrier_time_ && now >= head_change_time_ + kSuspicionTimeout; }
+  Instant GetSuspicionTime() const { return head_change_time_ + kSuspicionTimeout; }
+  bool NeedsBarrier(Instant now) const { return !barrier_time_ && now >= GetSuspicionTime(); }
   // `is_silent`: the active controller's link to this one is down too, so etcd's election is not the only cause.
   bool HasFailed(Instant now, bool is_silent = false) const {
     return barrier_time_ && ((is_silent && now >= backoff_end_) || now >= *barrier_time_ + GetGracePeriod(now));
   }
 
  private:
-  static constexpr Duration kSuspicionTimeout = 2 * kHeartbeatInterval;
-  static constexpr Duration kGracePeriod = 150ms;
+  static constexpr Duration kSuspicionTimeout = kHeartbeatInterval + 60ms;
+  static constexpr Duration kGracePeriod = 230ms;
   static constexpr Duration kMaxGracePeriod = 4800ms;
   static constexpr Duration kBackoffDuration = 10s;
 

@@ -14,6 +14,11 @@ constexpr size_t kMaxBatchBytes = size_t{256} << 10;
 constexpr Duration kStalledWriteTimeout = 100ms;
 constexpr uint64_t kMaxHealthyLagEntryCount = 500;
 constexpr Duration kStoreSilenceTimeout = 2s;
+constexpr std::pair<TakeoverCause, const char*> kTakeoverCauseNames[] = {{TakeoverCause::kVacancy, "vacancy"},
+                                                                         {TakeoverCause::kRequest, "request"},
+                                                                         {TakeoverCause::kExit, "exit"},
+                                                                         {TakeoverCause::kSilence, "silence"},
+                                                                         {TakeoverCause::kStall, "stall"}};
 
 uint64_t DeriveWriteIdBase(const std::string& random_seed) {
   uint64_t base = 0;
@@ -48,7 +53,8 @@ ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replica
       write_id_base_(DeriveWriteIdBase(options.catalog.random_seed)) {}
 
 bool ReplicatedLog::CanExecute(Instant now) const {
-  return is_active_ && replicator_.CanWrite() && !HasRecordsFromRelay() && unwritten_byte_count_ < kMaxBatchBytes &&
+  return is_active_ && !standby_.is_resigning() && replicator_.CanWrite() && !HasRecordsFromRelay() &&
+         unwritten_byte_count_ < kMaxBatchBytes &&
          (pipeline_.empty() || now < pipeline_.oldest().start_time + kStalledWriteTimeout);
 }
 
@@ -94,13 +100,22 @@ Instant ReplicatedLog::Poll(Instant now) {
 
 Instant ReplicatedLog::PollStandby(Instant now) {
   if (!pipeline_.empty()) return Instant::max();
-  if (!standby_.IsTakeoverDue(now)) return standby_.Poll(now);
+  const std::optional<TakeoverCause> cause = standby_.FindDueTakeover(now);
+  if (!cause) return standby_.Poll(now);
+  takeover_cause_ = *cause;
   tail_ = replica_.position();
   StartWrite(now);
   return Instant::max();
 }
 
 Instant ReplicatedLog::PollActive(Instant now) {
+  if (standby_.is_resigning() && pipeline_.empty() && waiters_.empty()) {
+    uploader_.Clear();
+    SetActive(now, false);
+    DiscardUnwritten(now, replica_.position().epoch);
+    standby_.NoteControllerExit(now, controller_name_);
+    return now;
+  }
   const Instant repeat_time = pipeline_.Poll(now);
   const bool has_work = (!unwritten_records_.empty() && (replicator_.CanWrite() || HasRecordsFromRelay())) ||
                         CanWriteParts() || !root_write_ids_.empty() ||
@@ -114,7 +129,7 @@ Instant ReplicatedLog::PollActive(Instant now) {
 
 // One write with parts at a time: etcd then sets the pace, and an edit waits behind at most one.
 bool ReplicatedLog::CanWriteParts() const {
-  return replicator_.CanWrite() && !pipeline_.HasParts() &&
+  return replicator_.CanWrite() && !standby_.is_resigning() && !pipeline_.HasParts() &&
          uploader_.HasParts(!uploader_.HasBegunUpload() || MayBeginUpload());
 }
 
@@ -219,9 +234,14 @@ void ReplicatedLog::ConfirmActive(Instant now, const PendingWrite& write, bool f
 void ReplicatedLog::SetActive(Instant now, bool is_active) {
   is_active_ = is_active;
   statistics_.activation_count += is_active;
+  statistics_.takeover_counts[takeover_cause_] += is_active;
   committed_epoch_.reset();
   root_write_ids_.clear();
   replicator_.SetActive(now, is_active);
+  // A relay has probably failed with the predecessor's machine.
+  if (is_active && takeover_cause_ == TakeoverCause::kSilence && standby_.HasSeenRecentWrite(now)) {
+    replicator_.ShortenReconciliation(now);
+  }
 }
 
 void ReplicatedLog::ReleaseWaiters(Instant now) {
@@ -290,6 +310,11 @@ void ReplicatedLog::WriteMetrics(MetricsWriter& writer) const {
   writer.AddGauge("controller_log_bytes", "The size of the log that a starting controller replays",
                   head.log_byte_count() - head.checkpoint().log_byte_offset());
   writer.AddCounter("controller_activations_total", "Takeovers by this controller", statistics_.activation_count);
+  for (const auto& [cause, name] : kTakeoverCauseNames) {
+    const auto count = statistics_.takeover_counts.find(cause);
+    writer.AddCounter("controller_takeovers_total", "Takeovers by this controller, by cause",
+                      count == statistics_.takeover_counts.end() ? 0 : count->second, {{"cause", name}});
+  }
   writer.AddCounter("controller_records_total", "Records written to etcd", statistics_.written_record_count);
   writer.AddCounter("controller_repeated_writes_total", "etcd writes that overtook another or had no result",
                     pipeline_.repeated_write_count());

@@ -44,8 +44,13 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   // Calls `callback` once, never inside this call. Only while active.
   void AwaitCommit(Instant now, CommitCallback callback);
   void HandleRelayMessage(Instant now, replication::LinkId link, std::string_view message);
+  // Starts a takeover at once if the named controller is the active one.
+  void NoteControllerExit(Instant now, std::string name) { standby_.NoteControllerExit(now, std::move(name)); }
+  // Executes no further request, commits what it has executed, and then remains a standby.
+  void Resign() { standby_.Resign(); }
   Instant Poll(Instant now);
 
+  bool HasResigned() const { return standby_.is_resigning() && !is_active_ && pipeline_.empty(); }
   bool IsActive() const { return is_active_; }
   bool IsOutOfSpace() const { return store_health_.is_out_of_space; }
   // Empty while none is known. It may have failed.
@@ -97,6 +102,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   PrefixUploader uploader_;
 
   bool is_active_ = false;
+  TakeoverCause takeover_cause_ = TakeoverCause::kVacancy;  // Of the last attempt.
 
   Records unwritten_records_;
   size_t unwritten_byte_count_ = 0;
@@ -113,6 +119,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
 
   struct Statistics {
     uint64_t activation_count = 0;
+    std::map<TakeoverCause, uint64_t> takeover_counts;
     uint64_t written_record_count = 0;
     LatencyHistogram batch_wait;
     LatencyHistogram store_write;

@@ -26,6 +26,11 @@ class SequencerTest : public testing::VirtualControlPlane {
     const boost::json::array networks(network_count, boost::json::object{{"name", std::string(200, 'n')}});
     return Submit(active, "POST", "/v2.0/networks", serialize(boost::json::object{{"networks", networks}}));
   }
+  void ReportExit(int index) {
+    for (const auto& controller : controllers) {
+      if (controller) controller->sequencer.log().NoteControllerExit(network.now(), GetControllerName(index));
+    }
+  }
   uint64_t GetEntryCount() const { return Head::Parse(store.GetHead(), "cluster").fields.end_entry_index(); }
 
   int active = 0;
@@ -87,6 +92,47 @@ TEST_F(SequencerTest, KilledControllerIsReplacedInTime) {
   controllers[active].reset();
   EXPECT_LT(MeasureCreate("second"), 600ms);
   EXPECT_THAT(ListNetworkNames(), ElementsAre("first", "second"));
+}
+
+TEST_F(SequencerTest, AReportedExitNeedsNoTimeout) {
+  controllers[active].reset();
+  ReportExit(active);
+  EXPECT_LT(MeasureCreate("second"), 50ms);
+  EXPECT_THAT(ListNetworkNames(), ElementsAre("first", "second"));
+}
+
+TEST_F(SequencerTest, TheExitOfAStandbyDeposesNobody) {
+  controllers[standby].reset();
+  ReportExit(standby);
+  RunFor(1s);
+  EXPECT_EQ(controllers[active]->sequencer.log().undo_count(), 0);
+}
+
+TEST_F(SequencerTest, AResigningControllerLeavesNoOutcomeUnknown) {
+  const PendingResponse executed = SubmitCreate(active, "executed");
+  RunFor(1ms);
+  ReplicatedLog& log = controllers[active]->sequencer.log();
+  log.Resign();
+  const PendingResponse queued = SubmitCreate(active, "queued");
+  EXPECT_EQ(WaitForResponse(executed).status, 201);
+  EXPECT_EQ(WaitForResponse(queued).status, kNotActiveStatus);
+  RunFor(100ms);
+  EXPECT_TRUE(log.HasResigned());
+  ReportExit(active);
+  EXPECT_TRUE(RunUntil(50ms, [&] { return log.GetActiveController() != GetControllerName(active); }));
+  RunFor(100ms);
+  EXPECT_THAT(ListNetworkNames(), ElementsAre("executed", "first"));
+}
+
+TEST_F(SequencerTest, AResignationCancelsALargeWrite) {
+  controllers[active]->task_time = 200ms;
+  const PendingResponse write = SubmitLargeCreate();
+  RunFor(50ms);
+  controllers[active]->sequencer.log().Resign();
+  EXPECT_EQ(WaitForResponse(write).status, kNotActiveStatus);
+  RunFor(1s);
+  EXPECT_THAT(ListNetworkNames(), ElementsAre("first"));
+  EXPECT_EQ(CopyRows(active), CopyRows(GetActiveIndex()));
 }
 
 TEST_F(SequencerTest, DeposedControllerServesNoStaleReadAndUndoesItsEdits) {

@@ -4,6 +4,10 @@ namespace epochwall::sequencer {
 namespace {
 
 constexpr Duration kReadInterval = 40ms;
+constexpr Duration kFailoverReadInterval = 5ms;
+// After this, the controller may be running again.
+constexpr Duration kExitReportLifetime = 500ms;
+constexpr Duration kMaxRecentWriteAge = 500ms;
 constexpr Duration kDamagedStoreRetryInterval = 500ms;
 
 }  // namespace
@@ -27,17 +31,40 @@ Instant Standby::Poll(Instant now) {
   if (failure_detector_.NeedsBarrier(now)) {
     store_.Write({}, [this](Instant time, StoreWriteResult result) { HandleBarrier(time, std::move(result)); });
   } else {
+    read_start_time_ = now;
     store_.Read(replica_.GetNextRange(),
                 [this](Instant time, StoreReadResult result) { HandleRead(time, std::move(result)); });
   }
   return Instant::max();
 }
 
-bool Standby::ShouldTakeOver(Instant now) const {
-  if (!replica_.IsCaughtUp()) return false;
+std::optional<TakeoverCause> Standby::FindTakeoverCause(Instant now) const {
+  if (is_resigning_ || !replica_.IsCaughtUp()) return std::nullopt;
   const proto::StoreHead& head = replica_.head().fields;
-  return head.active_controller().empty() || head.active_controller() == controller_name_ || head.requests_takeover() ||
-         failure_detector_.HasFailed(now, is_controller_silent_ && is_controller_silent_(head.active_controller()));
+  if (head.active_controller().empty() || head.active_controller() == controller_name_) return TakeoverCause::kVacancy;
+  if (head.requests_takeover()) return TakeoverCause::kRequest;
+  // Without a read after the exit, the write would probably expect an outdated head.
+  if (HasActiveControllerExited(now) && read_start_time_ >= exit_time_) return TakeoverCause::kExit;
+  const bool is_silent = is_controller_silent_ && is_controller_silent_(head.active_controller());
+  if (!failure_detector_.HasFailed(now, is_silent)) return std::nullopt;
+  return is_silent ? TakeoverCause::kSilence : TakeoverCause::kStall;
+}
+
+void Standby::NoteControllerExit(Instant now, std::string controller_name) {
+  exited_controller_ = std::move(controller_name);
+  exit_time_ = now;
+  next_call_time_ = now;
+}
+
+bool Standby::HasActiveControllerExited(Instant now) const {
+  return now < exit_time_ + kExitReportLifetime && replica_.head().fields.active_controller() == exited_controller_;
+}
+
+bool Standby::HasSeenRecentWrite(Instant now) const { return now < head_advance_time_ + kMaxRecentWriteAge; }
+
+Instant Standby::GetNextReadTime(Instant now) const {
+  if (HasActiveControllerExited(now)) return now + kFailoverReadInterval;
+  return std::clamp(failure_detector_.GetSuspicionTime(), now + kFailoverReadInterval, now + kReadInterval);
 }
 
 void Standby::HandleRead(Instant now, StoreReadResult result) {
@@ -46,19 +73,21 @@ void Standby::HandleRead(Instant now, StoreReadResult result) {
   const bool is_ok = result.is_ok;
   const std::string read_head = result.head;
   const uint64_t previous_sequence = replica_.head().fields.sequence();
+  const bool was_caught_up = replica_.IsCaughtUp();
   UpdateReplicator(now, replica_.ConsumeRead(std::move(result), /*defers_rows=*/true));
 
   const bool is_stale = !is_ok || read_head != replica_.head().bytes;
   if (replica_.head().fields.sequence() != previous_sequence) {
     failure_detector_.NoteHeadChange(now);
     store_health_.is_out_of_space = false;
+    if (was_caught_up) head_advance_time_ = now;
   } else if (is_stale && failure_detector_.HasFailed(now)) {
     failure_detector_.NoteHeadChange(now);  // Repeats the barrier, which shows whether the store went back in time.
   }
   if (!replica_.problem().empty()) {
     next_call_time_ = now + kDamagedStoreRetryInterval;
-  } else if (is_stale || (replica_.IsCaughtUp() && !ShouldTakeOver(now))) {
-    next_call_time_ = now + kReadInterval;
+  } else if (is_stale || (replica_.IsCaughtUp() && !FindTakeoverCause(now))) {
+    next_call_time_ = GetNextReadTime(now);
   }
 }
 

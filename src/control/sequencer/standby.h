@@ -13,6 +13,14 @@ struct StoreHealth {
   bool is_out_of_space = false;
 };
 
+enum class TakeoverCause {
+  kVacancy,  // The head names this controller or none.
+  kRequest,  // The active controller cannot reach the relays.
+  kExit,     // It has resigned, or its process has ended.
+  kSilence,  // It neither writes the head nor answers on its link.
+  kStall,    // It has not written the head for the whole grace period.
+};
+
 class Standby {
  public:
   // Whether the named controller has stopped answering this one directly.
@@ -22,20 +30,29 @@ class Standby {
   Standby(std::string controller_name, SilenceCheck is_controller_silent, LogStore& store, StoreHealth& store_health,
           CatalogReplica& replica, replication::Replicator& replicator);
 
-  // Whether the owner should write the head now, in place of calling Poll.
-  bool IsTakeoverDue(Instant now) const {
-    return now >= GetNextCallTime() && !replica_.HasDeferredRows() && ShouldTakeOver(now);
+  // If there is a cause, the owner should write the head now, in place of calling Poll.
+  std::optional<TakeoverCause> FindDueTakeover(Instant now) const {
+    return now >= GetNextCallTime() && !replica_.HasDeferredRows() ? FindTakeoverCause(now) : std::nullopt;
   }
   // Starts a read or a barrier if one is due, and returns when to call again.
   Instant Poll(Instant now);
   // `head_bytes` were returned by a write that did not take effect.
   void AdoptCurrentHead(Instant now, std::string head_bytes);
+  // The named controller writes no more. A wrong report costs one takeover.
+  void NoteControllerExit(Instant now, std::string controller_name);
+  // Ends all takeovers by this controller.
+  void Resign() { is_resigning_ = true; }
+  // Whether reads have just shown the head advancing, so that etcd cannot have restarted from older disks since.
+  bool HasSeenRecentWrite(Instant now) const;
 
+  bool is_resigning() const { return is_resigning_; }
   FailureDetector& failure_detector() { return failure_detector_; }
 
  private:
   Instant GetNextCallTime() const { return has_outstanding_call_ ? Instant::max() : next_call_time_; }
-  bool ShouldTakeOver(Instant now) const;
+  std::optional<TakeoverCause> FindTakeoverCause(Instant now) const;
+  bool HasActiveControllerExited(Instant now) const;
+  Instant GetNextReadTime(Instant now) const;
   void HandleRead(Instant now, StoreReadResult result);
   void UpdateReplicator(Instant now, CatalogReplica::Progress progress);
   void HandleBarrier(Instant now, StoreWriteResult result);
@@ -48,7 +65,12 @@ class Standby {
   replication::Replicator& replicator_;
   FailureDetector failure_detector_;
   bool has_outstanding_call_ = false;
+  bool is_resigning_ = false;
   Instant next_call_time_ = Instant::min();
+  Instant read_start_time_ = Instant::min();
+  Instant head_advance_time_ = Instant::min();
+  std::string exited_controller_;
+  Instant exit_time_ = Instant::min();
 };
 
 }  // namespace epochwall::sequencer

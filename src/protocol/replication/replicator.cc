@@ -16,6 +16,7 @@ using Comparison = Replica::Comparison;
 
 // After activation, how long a relay that neither reports nor refuses the link may hold up the first write.
 constexpr Duration kReconciliationGrace = 150ms;
+constexpr Duration kShortReconciliationGrace = 25ms;
 // Older requests could give only expired leases.
 constexpr size_t kMaxRootRequestCount = lease::kLeaseDuration / lease::kRootInterval;
 constexpr size_t kMaxAppendTimeCount = 4096;
@@ -86,12 +87,14 @@ void Replicator::SetActive(Instant now, bool is_active) {
   if (is_active == is_active_) return;
   is_active_ = is_active;
   is_reconciled_ = false;
-  activated_at_ = now;
+  reconciliation_deadline_ = now + kReconciliationGrace;
   append_times_.clear();
   links_.SetRelays(is_active ? relays() : std::vector<proto::Relay>());
   links_.Poll(now);
   hosts_.SetActive(is_active);
 }
+
+void Replicator::ShortenReconciliation(Instant now) { reconciliation_deadline_ = now + kShortReconciliationGrace; }
 
 void Replicator::FinishRootWrite(Instant /*now*/, uint64_t write_id, Epoch head_epoch) {
   // If etcd has lost records, a relay knows better. A root with a higher epoch is always safe.
@@ -223,8 +226,8 @@ Instant Replicator::Poll(Instant now) {
   RequestMissingRecords(now);
   StartRootWrite(now);
   Instant next = std::min({next_heartbeat_, hosts_.Poll(now), links_.Poll(now)});
-  if (is_active_ && !is_reconciled_ && now < activated_at_ + kReconciliationGrace) {
-    next = std::min(next, activated_at_ + kReconciliationGrace);
+  if (is_active_ && !is_reconciled_ && now < reconciliation_deadline_) {
+    next = std::min(next, reconciliation_deadline_);
   }
   return log_server_.ContinueSnapshot() ? now : std::min(next, sender_.Poll(now));
 }
@@ -280,8 +283,7 @@ bool Replicator::CheckReconciliation(Instant now) const {
       ++awaited_count;
     }
   }
-  return reported_count >= replica_.GetMajorityCount() &&
-         (awaited_count == 0 || now >= activated_at_ + kReconciliationGrace);
+  return reported_count >= replica_.GetMajorityCount() && (awaited_count == 0 || now >= reconciliation_deadline_);
 }
 
 void Replicator::RequestMissingRecords(Instant now) {

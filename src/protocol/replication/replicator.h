@@ -58,6 +58,8 @@ class Replicator final : public LinkEndpoint {
   void Append(Instant now, std::vector<SealedRecord> records, PartBatch batch = {});
   // Activate once the head is etcd's.
   void SetActive(Instant now, bool is_active);
+  // After activation, if etcd is known to have kept its records: waits only briefly for the relays beyond a majority.
+  void ShortenReconciliation(Instant now);
   void FinishRootWrite(Instant now, uint64_t write_id, Epoch head_epoch);
 
   // Whether new records may be written to etcd: a majority of the relays have reported since activation, and none is
@@ -116,7 +118,7 @@ class Replicator final : public LinkEndpoint {
   std::map<LinkId, Follower> followers_;
   bool is_active_ = false;
   bool is_reconciled_ = false;
-  Instant activated_at_;
+  Instant reconciliation_deadline_;
   Instant next_heartbeat_ = Instant::min();
   Epoch committed_epoch_ = 0;
   Epoch placement_epoch_ = 0;  // Of the last record that may change a placement.

@@ -10,8 +10,8 @@ namespace {
 
 using State = EditOutcome::State;
 
-// Short enough to leave a paused or cut-off controller within the 1 s in which edits must resume.
-constexpr Duration kSilenceTimeout = 400ms;
+// Short enough to leave a paused or cut-off controller before its successor takes over.
+constexpr Duration kSilenceTimeout = 170ms;
 // Covers the longest control-plane outage that a workload is likely to schedule.
 constexpr Duration kTotalTimeout = 180s;
 constexpr size_t kMaxErrorSize = 300;

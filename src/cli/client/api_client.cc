@@ -19,8 +19,17 @@ namespace {
 constexpr Duration kAttemptTimeout = 12s;
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kRetryDelay = 100ms;
+// While a request is unanswered, its controller gets a liveness check after each interval.
+constexpr Duration kLivenessInterval = 50ms;
+constexpr Duration kLivenessTimeout = 120ms;
 
 std::string Encode(std::string_view text) { return boost::urls::encode(text, boost::urls::unreserved_chars); }
+
+bool IsRetryable(int status) {
+  constexpr int kTooManyRequests = 429;
+  constexpr int kInsufficientStorage = 507;
+  return status == 0 || status == kTooManyRequests || (status >= 500 && status != kInsufficientStorage);
+}
 
 std::string DescribeFailure(const HttpResponse& response) {
   boost::system::error_code error;
@@ -87,15 +96,12 @@ json::value ApiClient::GetOnce(const std::string& target) {
 }
 
 HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
-  constexpr int kTooManyRequests = 429;
-  constexpr int kInsufficientStorage = 507;
   const Instant deadline = BootClock::now() + FromSeconds(options_.timeout_seconds);
   std::string failure;
   for (size_t attempt = 1;; ++attempt) {
     const Duration timeout = std::clamp<Duration>(deadline - BootClock::now(), kProbeTimeout, kAttemptTimeout);
-    HttpResponse response = clients_[client_index_]->SendAndWait(request, timeout);
-    const bool is_refusal = response.status == kInsufficientStorage;
-    if (response.status != 0 && response.status != kTooManyRequests && (response.status < 500 || is_refusal)) {
+    HttpResponse response = SendHedged(request, timeout);
+    if (!IsRetryable(response.status)) {
       PreferActiveController(response);
       return response;
     }
@@ -109,6 +115,35 @@ HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
   }
   throw CommandError(ExitCode::kUnavailable, fmt::format("no controller completed the request within {} s ({})",
                                                          options_.timeout_seconds, failure));
+}
+
+// Also sends `request` to the next controller whenever the latest fails a liveness check, so a request that is merely
+// slow is sent once. Leaves client_index_ at the controller whose response it returns.
+HttpResponse ApiClient::SendHedged(const HttpRequest& request, Duration timeout) {
+  struct Attempts {
+    size_t pending_count = 0;
+    size_t responder_index = 0;
+    HttpResponse response;
+  };
+  const auto attempts = std::make_shared<Attempts>();  // Callbacks may outlive this call.
+  const auto is_done = [&] { return attempts->pending_count == 0 || attempts->response.status != 0; };
+  for (size_t count = 0; count < clients_.size() && (count == 0 || !is_done()); ++count) {
+    const size_t index = (client_index_ + count) % clients_.size();
+    ++attempts->pending_count;
+    clients_[index]->Send(request, timeout, [attempts, index](HttpResponse response) {
+      *attempts = {attempts->pending_count - 1, index, std::move(response)};
+    });
+    for (bool is_alive = true; is_alive && !loop_.RunUntil(is_done, kLivenessInterval);) {
+      const auto status = std::make_shared<std::optional<int>>();
+      clients_[index]->Send({"OPTIONS", "*"}, kProbeTimeout,
+                            [status](const HttpResponse& response) { *status = response.status; });
+      loop_.RunUntil([&] { return status->has_value() || is_done(); }, kLivenessTimeout);
+      is_alive = status->value_or(0) != 0;
+    }
+  }
+  while (!loop_.RunUntil(is_done, timeout)) continue;
+  client_index_ = attempts->responder_index;
+  return std::move(attempts->response);
 }
 
 // Later requests then skip the standby that forwarded this one.

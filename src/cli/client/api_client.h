@@ -79,6 +79,7 @@ class ApiClient {
  private:
   HttpRequest MakeRequest(const std::string& method, const std::string& target) const;
   HttpResponse SendWithFailover(const HttpRequest& request);
+  HttpResponse SendHedged(const HttpRequest& request, Duration timeout);
   void PreferActiveController(const HttpResponse& response);
 
   ConnectionOptions options_;

@@ -3,8 +3,10 @@
 import json
 import os
 import shlex
+import socket
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import openstack
@@ -13,6 +15,7 @@ from openstack.connection import Connection
 
 from support.api import ApiClient
 from support.cluster import Cluster
+from support.programs import BUILD_DIRECTORY
 
 
 class OpenStackCommand:
@@ -176,3 +179,29 @@ def test_sdk_manages_quotas(cluster: Cluster, project: ApiClient, network_api: A
         operator_api.delete_quota(project.project_id)
     assert network_api.get_quota(project.project_id).networks == network_api.get_quota_default(
         project.project_id).networks
+
+
+def test_command_works_through_haproxy_while_any_controller_is_down(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    config_file = Path(__file__).resolve().parents[2] / "packaging" / "haproxy.cfg"
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"localhost:{listener.getsockname()[1]}"
+        cluster.run_command("rotate", "certificates", "--load-balancer", address)
+        assert f"OS_ENDPOINT=https://{address}\n" in (cluster.directory / "openrc").read_text()
+        environment = {"LISTEN_ADDRESS": f"fd@{listener.fileno()}", "CA_FILE": str(cluster.admin.ca_file),
+                       **{f"CONTROLLER_{index}": node["service_address"]
+                          for index, node in enumerate(cluster.get_nodes("controller"))}}
+        haproxy = subprocess.Popen(["/usr/sbin/haproxy", "-f", config_file], env=environment,
+                                   pass_fds=[listener.fileno()])
+    try:
+        for name in cluster.get_node_names("controller"):
+            cluster.kill_nodes(name)
+            assert OpenStackCommand(cluster, None).run(f"network create {name} -f json")[0]["name"] == name
+            cluster.start_nodes(name)
+            cluster.wait_until_healthy(name)
+    finally:
+        haproxy.kill()
+        haproxy.wait()
+    # The product's own client reads the same openrc, and needs no load balancer.
+    subprocess.run(["bash", "-c", 'source "$0" && "$1" project list', cluster.directory / "openrc",
+                    BUILD_DIRECTORY / "bin" / "epochwall"], check=True)

@@ -7,7 +7,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
-#include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/load_balancer.h"
 #include "common/command_error.h"
 #include "common/files.h"
 
@@ -30,15 +30,23 @@ Endpoint ParseApiUrl(std::string_view text) {
 std::optional<cluster::ClusterDirectory> SelectCluster(const ConnectionOptions& options, Credentials& credentials) {
   std::optional<cluster::ClusterDirectory> directory;
   std::string path = options.state_directory;
+  std::vector<std::string> urls;
   if (path.empty()) {
-    for (const auto url : absl::StrSplit(GetEnvironment("OS_ENDPOINT"), ',', absl::SkipWhitespace())) {
-      credentials.endpoints.push_back(ParseApiUrl(std::string(absl::StripAsciiWhitespace(url))));
-    }
+    urls = absl::StrSplit(GetEnvironment("OS_ENDPOINT"), ',', absl::SkipWhitespace());
     credentials.ca_file = GetEnvironment("OS_CACERT");
     path = GetEnvironment("EPOCHWALL_STATE_DIR");
-    if (!credentials.endpoints.empty() && !cluster::ClusterDirectory::ContainsCluster(path)) path.clear();
+    if (!urls.empty() && !cluster::ClusterDirectory::ContainsCluster(path)) path.clear();
   }
   if (!path.empty()) directory = cluster::ClusterDirectory::Open(path);
+  for (std::string& url : urls) {
+    absl::StripAsciiWhitespace(&url);
+    // This client fails over by itself, so it bypasses the directory's load balancer.
+    if (directory && directory->manifest().settings().has_load_balancer() &&
+        url == cluster::GetClientUrl(directory->manifest())) {
+      continue;
+    }
+    credentials.endpoints.push_back(ParseApiUrl(url));
+  }
   if (directory) {
     // openrc names one controller, and the directory knows the others. A directory of another cluster is not used.
     const std::vector<Endpoint> all = directory->GetApiEndpoints();

@@ -6,6 +6,7 @@
 
 #include "cli/cluster/address_block.h"
 #include "cli/cluster/command_options.h"
+#include "cli/cluster/load_balancer.h"
 #include "cli/cluster/local_cluster.h"
 #include "cli/cluster/node_commands.h"
 #include "cli/cluster/provisioning.h"
@@ -175,11 +176,28 @@ void RegisterDeploy(CLI::App& app) {
 
 struct RotateOptions : CommonOptions {
   std::vector<std::string> skipped_nodes;
+  std::string load_balancer;
 };
+
+ClusterDirectory OpenWithLoadBalancer(const RotateOptions& options) {
+  const ClusterDirectory directory = ClusterDirectory::Open(options.state_directory);
+  proto::ClusterManifest manifest = directory.manifest();
+  if (options.load_balancer == "none") {
+    manifest.mutable_settings()->clear_load_balancer();
+  } else if (!options.load_balancer.empty()) {
+    try {
+      ParseLoadBalancerName(options.load_balancer);
+    } catch (const std::invalid_argument& error) {
+      throw CommandError(ExitCode::kUsage, error.what());
+    }
+    manifest.mutable_settings()->set_load_balancer(options.load_balancer);
+  }
+  return {directory.path(), std::move(manifest)};
+}
 
 void RunRotate(const RotateOptions& options, Secret secret) {
   const FileDescriptor lock = ClusterDirectory::Lock(options.state_directory);
-  const ClusterDirectory directory = ClusterDirectory::Open(options.state_directory);
+  const ClusterDirectory directory = OpenWithLoadBalancer(options);
   const bool is_complete = RotateSecret(directory, {secret, options.GetTimeout(), options.skipped_nodes});
   if (directory.GetLocalNodes().empty()) {
     fmt::print("Copy each directory in {} to its machine, and there run: epochwall node reload\n",
@@ -203,6 +221,10 @@ void RegisterRotate(CLI::App& app) {
     CLI::App& command = *group.add_subcommand(name, description);
     command.add_option("--skip-node", options->skipped_nodes, "Continue without these nodes, which may cut them off")
         ->type_name("NAME");
+    if (secret == Secret::kCertificates) {
+      command.add_option("--load-balancer", options->load_balancer, "The API's load balancer from now on, or none")
+          ->type_name("HOST:PORT");
+    }
     options->AddStateDirectoryOption(command);
     options->AddTimeoutOption(command);
     command.callback([options, secret] { RunRotate(*options, secret); });

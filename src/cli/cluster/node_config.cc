@@ -9,6 +9,7 @@
 
 #include "absl/strings/str_replace.h"
 #include "cli/cluster/config_merge.h"
+#include "cli/cluster/load_balancer.h"
 #include "cli/cluster/parallel_for.h"
 #include "common/atomic_file.h"
 #include "common/config_file.h"
@@ -120,7 +121,7 @@ std::string FormatOpenrc(const ClusterDirectory& directory) {
       "export OS_ENDPOINT={}\n"
       "export OS_CACERT={}\n"
       "export OS_TOKEN=\"$(cat {})\"\n",
-      QuoteForShell(directory.path()), manifest.api_urls(0), QuoteForShell(manifest.ca_file()),
+      QuoteForShell(directory.path()), GetClientUrl(manifest), QuoteForShell(manifest.ca_file()),
       QuoteForShell(manifest.admin_token_file()));
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "absl/strings/escaping.h"
+#include "cli/cluster/load_balancer.h"
 #include "cli/cluster/node_config.h"
 #include "cli/cluster/parallel_for.h"
 #include "cli/cluster/tunnel_keys.h"
@@ -21,11 +22,14 @@ namespace fs = std::filesystem;
 
 std::string GenerateHexString(size_t byte_count) { return absl::BytesToHexString(GenerateRandomBytes(byte_count)); }
 
-CertificateSubject GetSubject(const Node& node) {
+CertificateSubject GetSubject(const Node& node, const proto::ClusterSettings& settings) {
   CertificateSubject subject{node.name(), node.role(), {"IP:" + node.address()}};
   if (node.role() == kEtcdRole) subject.alternative_names.push_back(fmt::format("DNS:{}", etcd::kPeerCertificateName));
   if (node.role() == kEtcdRole || node.role() == kControllerRole) {
     subject.alternative_names.push_back(fmt::format("DNS:{}", etcd::kClientCertificateName));
+  }
+  if (node.role() == kControllerRole && settings.has_load_balancer()) {
+    subject.alternative_names.push_back(ParseLoadBalancerName(settings.load_balancer()));
   }
   return subject;
 }
@@ -61,11 +65,12 @@ void IssueIdentities(const std::vector<ClusterDirectory>& machines, const Certif
       if (replace_existing || !fs::exists(file) || fs::is_empty(file)) requests.emplace_back(node, file);
     }
   }
+  const proto::ClusterSettings& settings = machines.front().manifest().settings();
   ParallelFor(requests, [&](const auto& request) {
     const auto& [node, file] = request;
     CreateOwnerOnlyDirectory(file.parent_path());
     // A new identity that a power loss empties is issued again. A replaced one must not revert after its CA is gone.
-    WriteFileAtomically(file, authority.IssueIdentity(GetSubject(*node)), 0600, /*sync=*/replace_existing);
+    WriteFileAtomically(file, authority.IssueIdentity(GetSubject(*node, settings)), 0600, /*sync=*/replace_existing);
   });
 }
 

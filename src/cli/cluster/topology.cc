@@ -7,6 +7,7 @@
 #include <set>
 
 #include "absl/strings/numbers.h"
+#include "cli/cluster/load_balancer.h"
 #include "cli/cluster/manifest_builder.h"
 #include "cli/cluster/yaml_document.h"
 #include "common/logging.h"
@@ -87,6 +88,14 @@ proto::ClusterSettings ReadSettings(const YAML::Node& root) {
       Reject(level, fmt::format("log_level is '{}', expected debug, info, warning or error", level.Scalar()));
     }
     settings.set_log_level(level.Scalar());
+  }
+  if (const YAML::Node address = root["load_balancer"]) {
+    try {
+      ParseLoadBalancerName(address.Scalar());
+    } catch (const std::invalid_argument& error) {
+      Reject(address, error.what());
+    }
+    settings.set_load_balancer(address.Scalar());
   }
   settings.set_simulated_hosts(ReadFlag(root, "simulated_hosts"));
   return settings;
@@ -203,9 +212,9 @@ YAML::Node LoadYaml(const std::string& yaml_text) {
 
 proto::ClusterManifest ParseTopology(const std::string& yaml_text) {
   const YAML::Node root = LoadYaml(yaml_text);
-  CheckFields(
-      root, "the topology",
-      {"machines", "ports", "automatic_leaves", "simulated_hosts", "log_level", "max_connections", "etcd_quota_bytes"});
+  CheckFields(root, "the topology",
+              {"machines", "ports", "automatic_leaves", "simulated_hosts", "log_level", "load_balancer",
+               "max_connections", "etcd_quota_bytes"});
   proto::ClusterManifest manifest;
   *manifest.mutable_settings() = ReadSettings(root);
   TopologyParser parser(manifest);

@@ -31,12 +31,18 @@ class RuleSearch {
         shared_groups_(shared_groups) {}
 
   RuleMatch SearchTrie(const ServiceNode* node) {
-    for (int shift = kTrieKeyBits - kDigitBits; node != nullptr; shift -= kDigitBits) {
+    // The whole path first, so that loading the nodes' rules overlaps with it.
+    std::array<const RuleSet::Node*, kTrieKeyBits / kDigitBits> roots;
+    size_t root_count = 0;
+    for (; node != nullptr; node = node->descendants[(key_ >> node->digit_shift) % kDigitValueCount]) {
+      __builtin_prefetch(&node->descendants.front());
+      __builtin_prefetch(&node->descendants[kDigitValueCount / 2]);
       const RuleSet::Node& root = node->rules.root();
-      if (root.count != 0 && root.summary.services.Contains(key_)) SearchNode(root);
-      if (node->children.empty()) break;
-      node = node->children[(key_ >> shift) % kDigitValueCount].get();
+      if (root.count == 0 || !root.summary.services.Contains(key_)) continue;
+      __builtin_prefetch(root.elements.get());
+      roots[root_count++] = &root;
     }
+    for (const RuleSet::Node* const root : std::span(roots).first(root_count)) SearchNode(*root);
     return {match_.id, match_.deny, visit_count_ + own_groups_.visit_count() + shared_groups_.visit_count()};
   }
 

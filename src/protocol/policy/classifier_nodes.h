@@ -1,6 +1,7 @@
 // What the Classifier's lookups and updates share.
 #pragma once
 
+#include <array>
 #include <tuple>
 #include <vector>
 
@@ -85,8 +86,13 @@ using RuleSet = PersistentSet<CompiledRule, RuleSummary, 16>;
 
 // The deepest nodes span kDigitValueCount ports: one for each port would take more memory than the rules.
 struct ServiceNode {
-  std::vector<std::shared_ptr<const ServiceNode>> children;  // Empty, or one for each value of the next digit.
+  // For each value of the next digit, the first node below it that has rules or several children, so that a search
+  // takes one dependent cache miss for each node that matters. The skipped digits need no check, since rules have their
+  // ranges. `children` owns these nodes.
+  std::array<const ServiceNode*, kDigitValueCount> descendants{};
+  int digit_shift = 0;  // Of the next digit in the key.
   RuleSet rules;
+  std::vector<std::shared_ptr<const ServiceNode>> children;  // Empty, or one for each value of the next digit.
 };
 
 }  // namespace epochwall::policy

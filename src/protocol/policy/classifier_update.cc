@@ -74,6 +74,15 @@ void AddGroups(const RuleSet::Node& node, RuleGroups& groups) {
   }
 }
 
+// Skips a `node` that has no rules and one child.
+const ServiceNode* CompressPath(const ServiceNode* node) {
+  if (node == nullptr || !node->rules.empty() ||
+      std::ranges::count(node->descendants, nullptr) != kDigitValueCount - 1) {
+    return node;
+  }
+  return *std::ranges::find_if(node->descendants, [](const ServiceNode* descendant) { return descendant != nullptr; });
+}
+
 // `node` spans `bit_count` bits of the key. It and the result are null if they have no rules.
 std::shared_ptr<const ServiceNode> UpdateNode(const ServiceNode* node, int bit_count, Rules removed, Rules added) {
   const auto updated = node ? std::make_shared<ServiceNode>(*node) : std::make_shared<ServiceNode>();
@@ -90,7 +99,9 @@ std::shared_ptr<const ServiceNode> UpdateNode(const ServiceNode* node, int bit_c
     if (child_removed.empty() && child_added.empty()) continue;
     updated->children.resize(kDigitValueCount);
     updated->children[digit] = UpdateNode(updated->children[digit].get(), child_bit_count, child_removed, child_added);
+    updated->descendants[digit] = CompressPath(updated->children[digit].get());
   }
+  updated->digit_shift = child_bit_count;
   if (std::ranges::count(updated->children, nullptr) == kDigitValueCount) updated->children.clear();
   return updated->children.empty() && updated->rules.empty() ? nullptr : updated;
 }

@@ -1,5 +1,7 @@
 #include "switch/conntrack/record.h"
 
+#include <algorithm>
+
 #include "switch/conntrack/lifetime.h"
 
 namespace epochwall::conntrack {
@@ -8,6 +10,8 @@ namespace {
 // A copy may have missed the end of a handshake, or a new one after a close. So it gets the longer timeouts: it is
 // established, and a close counts as one that may have been stray.
 constexpr unsigned kCopiedClose = Entry::kLocalReset | Entry::kRemoteReset;
+// For a message's first record, and for one after the end of a page.
+constexpr int kMaxUnprefetchedLookupCount = 2;
 
 Entry MakeEntry(const Record& record, uint32_t clock) {
   const unsigned flags =
@@ -18,6 +22,25 @@ Entry MakeEntry(const Record& record, uint32_t clock) {
           .remote_port = record.remote_port,
           .version = kInitialVersion,
           .sequence_or_id = record.id};
+}
+
+void MergeState(Table& table, Partition& partition, Slot slot, const Record& record) {
+  Entry& entry = table.GetEntry(slot);
+  if (record.Has(Record::kConfirmed) && !entry.HasAny(Entry::kConfirmed)) {
+    table.MarkChanged(partition, slot);
+    entry.flags |= Entry::kConfirmed;
+  }
+  if (!record.Has(Record::kClosed) && (entry.flags & kResetFlags) == kCopiedClose) entry.flags &= ~kCopiedClose;
+}
+
+RecordList ParseRecords(packet::Reader& reader) {
+  RecordList records;
+  while (!reader.rest().empty()) records.push_back(Record::Read(reader));
+  return records;
+}
+
+void PrefetchIndex(const Table& table, const Partition& partition, std::span<const Record> records) {
+  for (const Record& record : records) partition.index->Prefetch(table.Hash(partition, record.key).hash);
 }
 
 }  // namespace
@@ -68,10 +91,8 @@ void Record::Write(packet::Writer& writer) const {
 }
 
 RecordList ReadRecords(const Table& table, const Partition& partition, packet::Reader& reader) {
-  RecordList records;
-  while (!reader.rest().empty()) {
-    partition.index->Prefetch(table.Hash(partition, records.emplace_back(Record::Read(reader)).key).hash);
-  }
+  RecordList records = ParseRecords(reader);
+  PrefetchIndex(table, partition, {records.data(), records.size()});
   return records;
 }
 
@@ -104,13 +125,28 @@ bool MergeRecord(Table& table, Partition& partition, const Record& record, uint3
   if (slot == kNoSlot) {
     return table.Insert(partition, key, MakeEntry(record, clock), {record.admission_epoch}) != kNoSlot;
   }
-  Entry& entry = table.GetEntry(slot);
-  if (record.Has(Record::kConfirmed) && !entry.HasAny(Entry::kConfirmed)) {
-    table.MarkChanged(partition, slot);
-    entry.flags |= Entry::kConfirmed;
-  }
-  if (!record.Has(Record::kClosed) && (entry.flags & kResetFlags) == kCopiedClose) entry.flags &= ~kCopiedClose;
+  MergeState(table, partition, slot, record);
   return true;
+}
+
+// Replicas mostly have the same order, so a record that another holder has returned is next to the previous one. That
+// saves the index's cache and TLB misses.
+bool MergeRecords(Table& table, Partition& partition, packet::Reader& reader, uint32_t clock) {
+  const RecordList records = ParseRecords(reader);
+  if (!reader.is_valid()) return false;
+  std::span<const Record> rest(records.data(), records.size());
+  int index_lookup_count = 0;
+  for (Slot slot = kNoSlot; !rest.empty(); rest = rest.subspan(1)) {
+    const Record& record = rest.front();
+    if (slot != kNoSlot) slot = table.MatchNextSlot(partition, slot, record.key, record.remote_port);
+    if (slot == kNoSlot && index_lookup_count++ < kMaxUnprefetchedLookupCount) {
+      slot = table.FindFlow(partition, table.Hash(partition, record.key), record.remote_port)[EntryType::kConnection];
+    }
+    if (slot == kNoSlot) break;
+    MergeState(table, partition, slot, record);
+  }
+  PrefetchIndex(table, partition, rest);
+  return std::ranges::all_of(rest, [&](const Record& record) { return MergeRecord(table, partition, record, clock); });
 }
 
 }  // namespace epochwall::conntrack

@@ -34,12 +34,14 @@ using RecordList = absl::InlinedVector<Record, 40>;
 // Reads to the end of `reader`, and starts loading each record's part of the partition's index.
 RecordList ReadRecords(const Table& table, const Partition& partition, packet::Reader& reader);
 
-// Both return false if the storage is full.
+// These three return false if the storage is full.
 
 // Makes a replica's entry equal to `record`.
 bool StoreRecord(Table& table, Partition& replica, const Record& record);
 // Adds what a holder returned to a table. Copies agree on the orientation, so merging only keeps the stronger state.
 bool MergeRecord(Table& table, Partition& partition, const Record& record, uint32_t clock);
+// MergeRecord for each record to the end of `reader`. Merges none, and returns false, if one is truncated.
+bool MergeRecords(Table& table, Partition& partition, packet::Reader& reader, uint32_t clock);
 // Gives an entry from an earlier binding a copy's protocol state, since it has missed the packets in between.
 void ResetProtocolState(Entry& entry);
 

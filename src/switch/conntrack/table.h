@@ -80,6 +80,13 @@ class Table {
     }
     return FindConnectionInIndex(partition, key);
   }
+  // The slot after `previous` if it holds the connection of `key` and `remote_port`, or else kNoSlot.
+  Slot MatchNextSlot(const Partition& partition, Slot previous, const Key& key, PortId remote_port) const {
+    const Slot slot = previous + 1;
+    const bool matches = FindOwner(slot) == &partition && HasKey(slot, partition, key, UINT16_MAX) &&
+                         GetEntry(slot).remote_port == remote_port;
+    return matches ? slot : kNoSlot;
+  }
   // The key's entries of every type and remote port.
   SlotList FindAll(const Partition& partition, const HashedKey& key) const;
   FlowSlots SelectFlow(const SlotList& slots, PortId remote_port) const;

@@ -221,10 +221,7 @@ bool Stream::HandlePushAck(packet::Reader body) {
 }
 
 bool Stream::MergeRecords(packet::Reader& body) {
-  const conntrack::RecordList records = ReadRecords(context_.table, partition_, body);
-  return body.is_valid() && std::ranges::all_of(records, [&](const Record& record) {
-           return MergeRecord(context_.table, partition_, record, context_.pages.progress().clock);
-         });
+  return conntrack::MergeRecords(context_.table, partition_, body, context_.pages.progress().clock);
 }
 
 bool Stream::HandleReadAnswer(packet::Reader body) {

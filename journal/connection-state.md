@@ -78,6 +78,10 @@ one after the other would then lose their same-host connections, so at least one
   lost its old connections. The audit found it. Never going below two holders would stop same-host opens in a cluster of two or three hosts
   with one dead. So one filled holder must remain, unless the relays do not hear the last ones either.
 - Filling the replacement first made a reversal wait 1.6 to 2 s beside a neighbour's 2M entries. With two filled holders left, the failed one now goes at once.
+- **P3, one seed in 900,000.** A lagging switch adopted an allow at epoch N, then got N and its undo in one update. The net change was empty, so
+  `last_change` stayed, and the allow lived on. Verdicts that survive a restart with an older policy cache had the same hole. Counting every merged update
+  as a change would have tied correctness to how narrowly the store invalidates. Instead `last_change` now extends only verdicts that this process computed.
+  The fast path no longer adopts stamps, which would otherwise cause a revalidation for each.
 
 ## Cost
 

@@ -32,7 +32,6 @@ LEASE_SET = "protocol/lease/lease_set.cc"
 ROOT_FINDER = "control/relay/root_finder.cc"
 NO_STAMP_ADOPTION = [
     Edit(INBOUND, "(header.flags & orientation) != 0", ALWAYS_FALSE),
-    Edit(INBOUND, "std::max(own_epoch, header.stamp)", "(ACTIVE ? own_epoch : ORIGINAL)"),
     Edit(TRACKER, "verdict.epoch > GetEffectiveEpoch(entry)", ALWAYS_FALSE),
 ]
 FRAME_SIZE = "const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();"

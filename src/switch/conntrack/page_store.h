@@ -28,6 +28,7 @@ class PageStore {
     Epoch start_epoch = 0;      // Bounds every epoch that was committed before this table existed. 0 until known.
     Epoch placement_epoch = 0;  // The partitions' roles may be as new as this, so an older policy must not change them.
     Epoch committed_epoch = 0;
+    Epoch max_applied_epoch = 0;             // Of any process. A successor may start from an older policy.
     std::array<uint32_t, 2> moving_slots{};  // The source and the destination of an entry that is being moved.
     // For readers of the peer counters.
     int64_t creation_unix_ns = 0;

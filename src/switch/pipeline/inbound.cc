@@ -103,19 +103,17 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
   if (slot == kNoSlot) return false;
   Entry& entry = table_.GetEntry(slot);
-  const Epoch own_epoch = core_.tracker.GetEffectiveEpoch(entry);
+  const Epoch epoch = core_.tracker.GetEffectiveEpoch(entry);
   const unsigned expected_flags =
       PacketHeader::kHasEntry | PacketHeader::kConfirmed |
       (entry.IsInitiator() ? kDestinationOpened : PacketHeader::kFromInitiator | kSourceOpened);
   const unsigned required_flags = Entry::kConfirmed | (header.sender == context.address ? Entry::kReplicated : 0);
-  const Epoch epoch = std::max(own_epoch, header.stamp);
   const Instant expiry = context.leases.GetDeliveryExpiry(epoch);
   if (header.flags != expected_flags || entry.remote_port != header.source_port || !entry.HasAll(required_flags) ||
-      !entry.IsAllowed() || entry.remote_binding > header.stamp || header.source_binding > own_epoch ||
+      !entry.IsAllowed() || entry.remote_binding > header.stamp || header.source_binding > epoch ||
       MayConcernNote(packet.ip) || expiry <= context.now) [[unlikely]] {
     return false;
   }
-  entry.SetVerdict(true, epoch);
   core_.tracker.RecordPacket(*packet.port, slot, Sender::kRemote, packet.ip);
   Deliver(packet, {epoch, expiry});
   return true;

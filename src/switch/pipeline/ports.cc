@@ -18,6 +18,7 @@ LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
   LocalPort& port =
       ports_[id] = {.id = id, .partition = &partition, .binding = partition.header->binding, .replicas = &replicas};
   index_[id] = &port;
+  port.inherited_epoch = std::max(port.binding, context_.pages.progress().max_applied_epoch);
   RefreshPort(port);
   port.tenant = &tenants_[port.policy->tenant->id()];
   port.tenant->id = port.policy->tenant->id();
@@ -45,8 +46,8 @@ void PortTable::Refresh() {
 
 void PortTable::RefreshPort(LocalPort& port) const {
   port.policy = context_.store.FindPort(port.id);
-  // No verdict from before the binding is current, nor is the 0 of an entry without one.
-  port.last_change = std::max(port.policy->tenant->last_change(), port.binding);
+  if (port.min_verdict_epoch < port.inherited_epoch) port.min_verdict_epoch = context_.GetAppliedEpoch();
+  port.last_change = std::max(port.policy->tenant->last_change(), port.min_verdict_epoch);
   port.network = port.policy->network;
   port.udp_address = port.policy->udp_address;
 }

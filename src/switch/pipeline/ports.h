@@ -38,6 +38,9 @@ struct LocalPort {
   NetworkId network{};
   Endpoint udp_address;
 
+  // Until the port has been refreshed at `inherited_epoch` or later, each refresh invalidates its older verdicts.
+  Epoch inherited_epoch = 0;
+  Epoch min_verdict_epoch = 0;
   Tenant* tenant = nullptr;
   const policy::Port* policy = nullptr;
   replica::ReplicatedPort* replicas = nullptr;

@@ -12,6 +12,8 @@ constexpr Duration kMaxClockStep = 2s;
 }  // namespace
 
 void Tracker::AdvanceClock(Instant previous) {
+  Epoch& max_applied_epoch = context_.pages.progress().max_applied_epoch;
+  max_applied_epoch = std::max(max_applied_epoch, context_.GetAppliedEpoch());
   if (!context_.HasLease(context_.GetAppliedEpoch())) return;
   clock_fraction_ += std::clamp(context_.now - previous, Duration::zero(), kMaxClockStep);
   if (clock_fraction_ < 1s) return;
@@ -124,6 +126,7 @@ void Tracker::AdoptVerdict(const FlowSlots& flow, bool is_initiator, const Versi
 void Tracker::SetVerdict(Entry& entry, const VersionedVerdict& verdict) const {
   entry.verdict = 0;
   conntrack::OrderStores();
+  entry.flags = (entry.flags & ~Entry::kAdopted) | (verdict.epoch > context_.GetAppliedEpoch() ? Entry::kAdopted : 0);
   entry.remote_binding = verdict.remote_binding;
   entry.peer_address = verdict.peer.address;
   entry.peer_l4_port = verdict.peer.port;

@@ -4,6 +4,9 @@
 // reclassifies the entry if it is older, for packets in both directions. Otherwise the verdict holds at the applied
 // epoch too, so an entry's effective epoch is the greater of the two. A verdict is a fact about the log, and so stays
 // valid across a restart.
+//
+// last_change compares only the epochs that this process has applied: an edit and its undo may arrive in one update. So
+// it never extends a verdict that was adopted from a stamp, or that a predecessor computed at a later epoch.
 #pragma once
 
 #include <optional>
@@ -73,7 +76,8 @@ class Tracker {
   // Starts loading what reclassifying the entry reads.
   void PrefetchRemotePort(Slot slot) const { context_.store.PrefetchPort(table_.GetEntry(slot).remote_port); }
   bool IsStale(const LocalPort& port, Slot slot) const {
-    return table_.GetEntry(slot).GetVerdictEpoch() < port.last_change;
+    const Entry& entry = table_.GetEntry(slot);
+    return entry.GetVerdictEpoch() < (entry.HasAny(Entry::kAdopted) ? context_.GetAppliedEpoch() : port.last_change);
   }
   // Whether Revalidate would end the entry or change its timeout, although no packet has come.
   bool NeedsSweep(const LocalPort& port, Slot slot) const;

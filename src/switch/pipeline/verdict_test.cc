@@ -211,6 +211,27 @@ TEST_P(StampTest, LaggingReceiverAdoptsAStampAboutAPortThatItDoesNotKnow) {
   EXPECT_TRUE(Connect());
 }
 
+TEST_P(StampTest, AllowFromASkippedEpochEndsThoughItsUndoArrivesInTheSameUpdate) {
+  for (const bool is_adopted : {true, false}) {
+    Revoke();
+    const Epoch denied_epoch = fleet.GetHost(0).store.applied_epoch();
+    fleet.SetRelay(server.host_index, !is_adopted);
+    Allow();
+    ASSERT_TRUE(Connect());
+    fleet.SetRelay(server.host_index, false);
+    if (!is_adopted) {
+      fleet.RollBackPolicy(server.host_index, denied_epoch);
+      fleet.Start(server.host_index);
+    }
+    Revoke();
+    fleet.SetRelay(client.host_index, false);
+    fleet.Commit(5, {});
+    fleet.SetRelay(server.host_index, true);
+    EXPECT_FALSE(PassesToClient()) << is_adopted;
+    fleet.SetRelay(client.host_index, true);
+  }
+}
+
 TEST_P(StampTest, HalvesOfTwoEpochsAdmitNothing) {
   Revoke();
   fleet.SetRelay(client.host_index, false);

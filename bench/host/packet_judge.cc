@@ -16,6 +16,9 @@ using workload::kInFlightTime;
 
 // The time from one edit's submission to the next one's.
 struct Phase {
+  // For an allow, and a packet sent at `time`.
+  bool HasTakenEffect(RunTime time) const { return time >= certain_begin || time > first_delivered_send; }
+
   bool is_allowed;
   uint32_t edit = 0;  // Not in the first phase.
   RunTime begin = -kEndOfTime;
@@ -128,15 +131,27 @@ class BundleJudge {
     }
   }
 
+  // Returns the allowing phase whose verdict may apply to a packet sent at `time`, or null.
+  const Phase* FindAllowingPhase(RunTime time) {
+    const Phase& phase = FindPhase(time);
+    if (phase.is_allowed) return &phase;
+    return time < std::min(phase.certain_begin, phase.end - kInFlightTime) ? &phase - 1 : nullptr;
+  }
+
   void JudgeSends(const proto::StreamReceipt& receipt) {
     const bool is_from_server = receipt.stream() % 2;
     const BundleEnd& sender = bundle_.ends[is_from_server];
-    // A switch may drop a stray packet as belonging to no connection.
+    // Stray packets have no logged time, so any deny of their bundle may have dropped them.
     CountOptionalLoss(
         sender.unsequenced_sent_count - std::min(sender.unsequenced_sent_count, receipt.unsequenced_count()),
-        /*is_deniable=*/true);
+        /*is_deniable=*/!bundle_.IsLongLived() || !std::ranges::all_of(phases_, &Phase::is_allowed));
     const PacketLog& sent = sender.sent;
     const std::vector<bool> is_received = ExpandReceipt(receipt, sent.size());
+    std::map<const Phase*, size_t> last_delivered_sequences;  // By allowing phase.
+    for (size_t sequence = 1; sequence < sent.size(); ++sequence) {
+      if (!is_received[sequence] || is_received[sequence - 1]) continue;  // Only the end of a gap matters.
+      if (const Phase* phase = FindAllowingPhase(sent[sequence].time)) last_delivered_sequences[phase] = sequence;
+    }
     for (size_t sequence = 0; sequence < sent.size(); ++sequence) {
       const RunTime time = sent[sequence].time;
       Phase& phase = FindPhase(time);
@@ -145,10 +160,13 @@ class BundleJudge {
       const bool is_changing = time < phase.certain_begin || time >= phase.end - kInFlightTime;
       totals_.deniable_loss_count += !is_received[sequence] && (!phase.is_allowed || is_changing);
       const bool is_judged = time < phase.end - kInFlightTime;
-      const bool is_allow_in_force =
-          phase.is_allowed && is_judged && (time >= phase.certain_begin || time > phase.first_delivered_send);
+      const bool is_allow_in_force = phase.is_allowed && is_judged && phase.HasTakenEffect(time);
       if (!is_received[sequence] && (!phase.is_allowed || is_changing || FindExcuse(time))) {
-        CountOptionalLoss(1, /*is_deniable=*/!is_allow_in_force && !FindExcuse(time));
+        // The next deny did not drop a packet if a later one still arrived.
+        const auto last = last_delivered_sequences.find(FindAllowingPhase(time));
+        const bool precedes_delivery =
+            last != last_delivered_sequences.end() && sequence < last->second && last->first->HasTakenEffect(time);
+        CountOptionalLoss(1, /*is_deniable=*/!is_allow_in_force && !precedes_delivery && !FindExcuse(time));
       }
       if (!is_judged) continue;
       // A loss during a later fault, or in the underlay, says nothing about how long an allow took.

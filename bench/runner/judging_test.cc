@@ -61,6 +61,7 @@ struct Delivery {
   // For a packet that is not delivered. If the policy allows it and this is false, its sender's switch drops it
   // silently.
   bool is_lost_in_tunnel = false;
+  bool is_wrongly_denied = false;  // That drop is counted as one by policy.
 };
 
 class JudgingTest : public testing::Test, private host::PacketSink {
@@ -156,7 +157,7 @@ class JudgingTest : public testing::Test, private host::PacketSink {
     HostRecord& sender = record_.hosts[from];
     if (!sender.last_peer_counters) return;
     const bool is_forwarded = delivery.is_delivered || delivery.is_lost_in_tunnel;
-    sender.switch_counters["drops.policy_denied"] += !is_allowed && !is_forwarded;
+    sender.switch_counters["drops.policy_denied"] += (!is_allowed || delivery.is_wrongly_denied) && !is_forwarded;
     if (from == to) return;
     sender.last_peer_counters->by_peer[to].sent_count += is_forwarded;
     record_.hosts[to].last_peer_counters->by_peer[from].received_count += delivery.is_delivered;
@@ -464,7 +465,7 @@ class UnderlayLossTest : public JudgingTest {
   std::set<std::string_view> RunWithLoss(const std::function<void(Delivery&)>& apply_defect = KeepCorrect) {
     size_t packet_count = 0;
     Run([&](Delivery& delivery) {
-      if (IsOnLossyPath(delivery) && delivery.is_delivered && ++packet_count % 10 == 0) {
+      if (IsOnLossyPath(delivery) && delivery.is_delivered && ++packet_count % loss_interval_ == 0) {
         delivery.is_delivered = false;
         delivery.is_lost_in_tunnel = true;
       } else {
@@ -472,8 +473,9 @@ class UnderlayLossTest : public JudgingTest {
       }
     });
     std::set<std::string_view> reasons;
-    for (const auto& [path, loss] : record_.path_losses) reasons.insert(loss.unproved_reason);
-    reasons.erase("");
+    for (const auto& [path, loss] : record_.path_losses) {
+      if (loss.lost_count > 0 && !loss.IsProved()) reasons.insert(loss.unproved_reason);
+    }
     EXPECT_EQ(report_.at("outcome"), reasons.empty() ? "underlay_loss" : "failed");
     return reasons;
   }
@@ -485,7 +487,16 @@ class UnderlayLossTest : public JudgingTest {
         };
   }
 
+  std::function<void(Delivery&)> DenyOnePacketWrongly() const {
+    return [drop = DropOnePacketSilently()](Delivery& delivery) {
+      drop(delivery);
+      delivery.is_wrongly_denied = !delivery.is_delivered;
+    };
+  }
+
   PeerCounters& GetReceiverCounters() { return *record_.hosts[kSpecialHost].last_peer_counters; }
+
+  size_t loss_interval_ = 10;  // The lossy paths lose one packet in this many.
 };
 
 TEST_F(UnderlayLossTest, ProvedLossPassesAndStaysInTheStrictFigures) {
@@ -514,12 +525,42 @@ TEST_F(UnderlayLossTest, OneSilentDropOnALossyPathFails) {
   EXPECT_THAT(RunWithLoss(DropOnePacketSilently()), testing::Not(IsEmpty()));
 }
 
-TEST_F(UnderlayLossTest, LostStrayPacketsDoNotCoverASilentDrop) {
-  const auto lose_strays = [&, drop = DropOnePacketSilently()](Delivery& delivery) {
-    if (!IsOnLossyPath(delivery) || delivery.packet.label->kind != PacketKind::kStray) return drop(delivery);
+TEST_F(UnderlayLossTest, LostDeniedPacketsDoNotCoverASilentDrop) {
+  const auto lose_denied = [&, drop = DropOnePacketSilently()](Delivery& delivery) {
+    delivery.is_lost_in_tunnel =
+        IsOnLossyPath(delivery) && !delivery.is_delivered && delivery.packet.label->kind != PacketKind::kSpoofed;
+    drop(delivery);
+  };
+  EXPECT_THAT(RunWithLoss(lose_denied), ElementsAre("switch_unbalanced"));
+}
+
+TEST_F(UnderlayLossTest, LostStrayPacketsDoNotCoverAWrongDenial) {
+  loss_interval_ = SIZE_MAX;
+  const auto lose_strays = [&, deny = DenyOnePacketWrongly()](Delivery& delivery) {
+    if (!IsOnLossyPath(delivery) || !IsAlwaysAllowed(delivery)) return;
+    if (delivery.packet.label->kind != PacketKind::kStray) return deny(delivery);
     delivery.is_lost_in_tunnel = std::exchange(delivery.is_delivered, false);
   };
-  EXPECT_THAT(RunWithLoss(lose_strays), ElementsAre("switch_unbalanced"));
+  EXPECT_THAT(RunWithLoss(lose_strays), ElementsAre("not_covered"));
+}
+
+TEST_F(UnderlayLossTest, PacketsLostJustBeforeADenyDoNotCoverAWrongDenial) {
+  loss_interval_ = SIZE_MAX;
+  std::set<HostPath> lossy_paths;
+  const auto lose_before_edits = [&, deny = DenyOnePacketWrongly()](Delivery& delivery) {
+    const bool precedes_edit = std::ranges::any_of(delivery.timeline->edits, [&](uint32_t edit) {
+      const RunTime lead_time = scenario_.edits[edit].time - delivery.time;
+      return lead_time >= 0 && lead_time < workload::kInFlightTime;
+    });
+    const HostPath path = record_.GetPath(scenario_.vms[delivery.receiver_vm].host, delivery.packet.label->stream / 2);
+    if (delivery.is_delivered && IsOnLossyPath(delivery) && delivery.bundle->pattern.has_probe_set() && precedes_edit) {
+      delivery.is_lost_in_tunnel = std::exchange(delivery.is_delivered, false);
+      lossy_paths.insert(path);
+    } else if (lossy_paths.contains(path)) {
+      deny(delivery);
+    }
+  };
+  EXPECT_THAT(RunWithLoss(lose_before_edits), ElementsAre("not_covered"));
 }
 
 TEST_F(UnderlayLossTest, ExcusedLossDoesNotCoverASilentDrop) {
@@ -550,6 +591,30 @@ TEST_F(UnderlayLossTest, LossTowardAPlannedRestartFails) {
   AddFault(proto::WorkloadFault::RESTART, 0, 20 * kSecond);
   GetReceiverCounters().start_count = 1;
   EXPECT_THAT(RunWithLoss(), ElementsAre("receiver_restarted"));
+}
+
+TEST_F(UnderlayLossTest, SocketThatStaysClosedPastTheRecoveryLimitFails) {
+  AddFault(proto::WorkloadFault::KILL, kSecond, 2 * kSecond);
+  GetReceiverCounters().start_count = 1;
+  const auto lose_while_closed = [&](Delivery& delivery) {
+    if (!IsOnLossyPath(delivery) || delivery.packet.label->kind == PacketKind::kSpoofed) return;
+    delivery.is_delivered &= delivery.time < kSecond || delivery.time > 9 * kSecond;
+    delivery.is_lost_in_tunnel = !delivery.is_delivered;
+  };
+  EXPECT_THAT(RunWithLoss(lose_while_closed), ElementsAre("receiver_restarted"));
+}
+
+TEST_F(UnderlayLossTest, DatagramThatTheReceiverRejectedFails) {
+  record_.hosts[kSpecialHost].switch_counters["drops.authentication_failed"] = 1;
+  EXPECT_THAT(RunWithLoss(), ElementsAre("receiver_rejected"));
+}
+
+TEST_F(UnderlayLossTest, CountsThatIncludeHeavyLoadsProveNothing) {
+  ASSERT_THAT(RunWithLoss(), IsEmpty());
+  workload_.add_heavy_loads();
+  const PathLosses losses = AccountForLosses(record_);
+  ASSERT_FALSE(losses.empty());
+  for (const auto& [path, loss] : losses) EXPECT_EQ(loss.unproved_reason, "unlogged_traffic");
 }
 
 TEST_F(UnderlayLossTest, ResetCountsProveNothing) {

@@ -57,6 +57,14 @@ bool HasOverflowed(const HostRecord& host) {
          (counters.contains(workload::kUdpReceiveOverflows) && counters.at(workload::kUdpReceiveOverflows) > 0);
 }
 
+// Such a datagram arrived, but its sender is unknown, so it is in no peer's count.
+bool HasRejectedDatagrams(const HostRecord& host) {
+  return std::ranges::any_of(host.switch_counters, [](const auto& counter) {
+    const auto& [name, count] = counter;
+    return count > 0 && (name == "drops.authentication_failed" || name == "drops.malformed_tunnel");
+  });
+}
+
 // Sets `loss.tunnel_loss_count`, and returns why the loss is not proved, or an empty string.
 std::string_view CheckPath(const RunRecord& record, uint32_t from, uint32_t to, PathLoss& loss) {
   const HostRecord& sender = record.hosts[from];
@@ -64,13 +72,14 @@ std::string_view CheckPath(const RunRecord& record, uint32_t from, uint32_t to, 
   // These paths run the same code as the others, so they expose a switch that miscounts what it drops.
   if (from == to || (sender.machine == receiver.machine && CountFaults(record, Spec::LOSE_PACKETS, to) == 0))
     return "no_underlay";
-  if (!HasCounts(sender) || !HasCounts(receiver)) return "no_counts";
+  // The tunnels' counts include the heavy loads' packets, which no host logs.
+  if (!record.scenario.workload->heavy_loads().empty()) return "unlogged_traffic";
+  if (!HasCounts(sender) || !HasCounts(receiver) || !receiver.are_switch_counters_complete) return "no_counts";
   if (HasOverflowed(receiver)) return "receiver_overflowed";
-  // A closed socket loses packets uncounted. Only after a kill are they all among the optional ones.
-  if (receiver.last_peer_counters->start_count - receiver.first_peer_counters->start_count >
-      CountFaults(record, Spec::KILL, to)) {
+  if (HasRejectedDatagrams(receiver)) return "receiver_rejected";
+  // A closed socket loses packets uncounted, and may stay closed for longer than a fault excuses.
+  if (receiver.last_peer_counters->start_count != receiver.first_peer_counters->start_count)
     return "receiver_restarted";
-  }
   loss.tunnel_loss_count =
       std::max<int64_t>(GetCounts(sender, to).sent_count - GetCounts(receiver, from).received_count, 0);
   if (loss.tunnel_loss_count < loss.lost_count + loss.other_count) return "not_covered";

@@ -39,7 +39,7 @@ bool UpdateSet(AddressSet& set, std::span<const IpPrefix> removed, std::span<con
   return !set.HasSameCoverage(previous, edit, budget);
 }
 
-// Merges the members, and checks lookups on both sides of each interval's bounds.
+// Merges the members, and checks lookups on both sides of each member's bounds.
 Intervals ListIntervals(const AddressSet& set) {
   std::set<IpPrefix> members;
   set.VisitMembersFrom({}, [&](const IpPrefix& member) {
@@ -47,10 +47,17 @@ Intervals ListIntervals(const AddressSet& set) {
     return members.insert(member).second;
   });
   Intervals intervals = MergeNaively(members);
-  for (const auto& [first, last] : intervals) {
+  const auto check_lookup = [&](const IpAddress& address) {
+    const auto next = std::ranges::upper_bound(intervals, address, {}, &Intervals::value_type::first);
+    EXPECT_EQ(set.Contains(address), next != intervals.begin() && address <= std::prev(next)->second)
+        << address.ToString();
+  };
+  for (const IpPrefix& member : members) {
+    const IpAddress first = member.address;
+    const IpAddress last = member.GetLastAddress();
     const IpAddress highest = IpPrefix{{first.family}, 0}.GetLastAddress();
-    EXPECT_FALSE(first.ToInteger() != 0 && set.Contains(IpAddress::FromInteger(first.family, first.ToInteger() - 1)));
-    EXPECT_FALSE(last != highest && set.Contains(IpAddress::FromInteger(last.family, last.ToInteger() + 1)));
+    if (first.ToInteger() != 0) check_lookup(IpAddress::FromInteger(first.family, first.ToInteger() - 1));
+    if (last != highest) check_lookup(IpAddress::FromInteger(last.family, last.ToInteger() + 1));
   }
   return intervals;
 }

@@ -20,6 +20,7 @@ NEIGHBOUR_ADDRESSES = ("10.0.1.2", "10.0.1.3")  # By host.
 FIRST_BURST_OFFSET = 6
 BURST_INTERVAL = 14
 BURST_SECONDS = 0.06
+UPGRADE_SECONDS = 40  # From the start of a run until its switches have been upgraded.
 LONG_IDLE_INTERVALS = {UDP: 170, TCP: 200}  # Just within the timeout of a replied UDP flow, and past it.
 REUSED_CLIENT_PORTS = range(19000, 19002)
 COLLIDING_CLIENT_PORTS = range(19100, 19106)
@@ -229,7 +230,8 @@ class Plan:
             stray = Flow(len(self.flows), pair, TCP, self.flows[first_flow].client_port, SERVICE_PORT, stray_time,
                          stray_time + 0.3, 0, generator.choice((CLIENT, SERVER, SERVER)), stray_target=first_flow)
             # In version 0.1.0 a stray SYN and a migration reverse a connection, and the upgrade imports the result.
-            if not (self.parameters.is_upgrade and pair.migrates):
+            precedes_upgrade = self.parameters.is_upgrade and stray_time < self.parameters.start_time + UPGRADE_SECONDS
+            if not (precedes_upgrade and pair.migrates):
                 self.flows.append(stray)
         if pair.mechanism is Mechanism.NONE:
             add_flow(TCP, generator.random(), duration,

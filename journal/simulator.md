@@ -244,10 +244,11 @@ Scanning every table after every event took 20% of a run, so it now skips partit
 
 ### Faults of the product
 
-None was a wrong verdict. Each has a unit or scenario test.
+Only the first was a wrong verdict. Each has a unit or scenario test.
 
 | Finding | Cause |
 | --- | --- |
+| **P3:** a denied flow kept passing | Its entry had adopted an allow from a later epoch. The switch then applied that edit and its reversal in one update, which changed nothing and so revalidated nothing. Several deltas of a scope now always count as a change. |
 | a simultaneous open lost a SYN-ACK | a retransmitted SYN replaced the note that identified it |
 | a reversal was undone while it waited | the VM's earlier SYN stayed noted until the wait ended |
 | a same-host reply was delivered before its entry was replicated | a restored tentative entry still counted as replicated once confirmed |
@@ -276,7 +277,10 @@ None was a wrong verdict. Each has a unit or scenario test.
 | a restore or a reversal did not end | a switch needed an uncommitted epoch, or followed a relay that did not know of a commit | placements count as known only with a relay quorum, and after lost state only once commits flow |
 | a restore did not delist a silent holder | the wiped host was itself one of three holders, so only one replica was complete | the host counts among the holders |
 | a needed replica was abandoned | a holder had been read just before its wipe | only holders that were wiped together with the host count as incomplete |
-| a SYN-ACK left no entry | in a simultaneous open its receiver was in the middle of a reversal | such SYN-ACKs are exempt |
+| the same | a holder had been read, and was delisted together with the unread one | it counts as complete |
+| a replica had an entry before its table | two counters in the scan's summary cancelled out, so a table was skipped | they are compared separately |
+| a SYN-ACK left no entry | the switch paused before the send, and its table became a replica | any copy counts |
+| the same | in a simultaneous open its receiver was in the middle of a reversal | such SYN-ACKs are exempt |
 | a replica deleted a retained entry | the previous host had expired it, unaware of the migration | any table's deletion explains a replica's |
 | a cut-off host admitted a SYN | it paused between the gate and the send | the gate's time counts |
 | a live connection's entry expired after a late RST | the RST was exactly in sequence, so a real VM accepts it | VMs do so too. One end may still lose its entry to a match in the 16 bits that it checks. |
@@ -315,3 +319,15 @@ It omits ports that are exempt from a delisting.
 | --- | --- | --- | --- | --- |
 | `8a6d6a3` and a faster scan | 10,000 from 0 | 2 | 2 | 2 |
 | `8a6d6a3`; five jobs aborted on a port that the oracle did not know | about 192,000 from 1,000,000 | 15 | 79 | 84 |
+| `91b041e` | 10,000 from 300,000 | 0 | 0 | 0 |
+| `91b041e` | 300,000 from 2,000,000 | 2 | 12 | 15 |
+
+The table counts failed seeds. Of the second sweep only a sample was traced. Of the last 29, one is the P3 fault above, and 14 were
+put down to three errors of the oracle, from their traces; they were not rerun, since the code had changed. These are **open**, and
+replay at `91b041e`:
+
+| Report | `recovery` | `collisions` |
+| --- | --- | --- |
+| an entry was deleted early or replaced | 2023387, 2140745, 2179795 | 2085366, 2222833, 2239924 |
+| a required packet was lost or late | 2019390, 2139525, 2256003 | 2015576, 2031061, 2067582, 2074096 |
+| a replica differed from its table | | 2246835 |

@@ -29,7 +29,7 @@ class CopyScanner {
   struct PartitionState {
     std::vector<Row> rows;
     // Changes whenever the rows may have: with a restored table's version, and otherwise with any datagram too.
-    std::array<uint64_t, 6> summary{};
+    std::array<uint64_t, 7> summary{};
   };
 
   void AppendChanges(const OracleContext& context, PortId port, std::vector<CopyChange>& changes);

@@ -43,14 +43,14 @@ void ReplicaMonitor::CheckAbandonment(PortId port, const PortPlacement& previous
   if (!placement.host || restore.end < restore.start + kExchangeTime ||
       !fleet.CanCommit(restore, fleet.switches[*placement.host]))
     return;
-  // A holder that was wiped later may have been read first.
+  // A holder that was wiped later, or is delisted too, may have been read first. The one with the lost entry was not.
   const auto may_be_complete = [&](const SwitchNode& node) {
-    return placement.holders[node.index()] && node.wiped_at() != restore.start;
+    return previous.holders[node.index()] && node.wiped_at() != restore.start;
   };
   const auto holder_count = std::ranges::count_if(previous.listed_since, [&](Epoch since) {
     return since != 0 && context_.placements.GetCommitTime(since) < restore.start;
   });
-  if (std::ranges::count_if(fleet.switches, may_be_complete) >= (holder_count > 2 ? 2 : 1)) return;
+  if (std::ranges::count_if(fleet.switches, may_be_complete) > (holder_count > 2 ? 2 : 1)) return;
   context_.world.ReportViolation("retention", restore.end,
                                  fmt::format("port {} abandoned a replica that it needed", ToNumber(port)));
 }

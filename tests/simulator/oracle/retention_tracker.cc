@@ -43,7 +43,8 @@ void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& c
   // In a simultaneous open, the SYN-ACK may find its receiver in the middle of a reversal.
   const bool is_answer = sent.segment.kind == PacketKind::kSynAck && sent.segment.openers != kBothOpeners;
   const bool opens = is_datagram ? openers == 0 && changed_at < sent.time : is_answer;
-  if (opens && (!has_entry || (!is_datagram && sender.past_openers == 0))) {
+  // A switch that paused before the send may have turned its table into a replica since.
+  if (opens && (!receiver.copies[node.index()] || (!is_datagram && sender.past_openers == 0))) {
     context_.ledger.ReportViolation("recording", connection, 1 - sent.side, "an open left no entry");
   }
   const bool echoes_id = is_datagram && has_entry && sender.HasTableEntry(sent.host) && sender.changed_at < sent.time &&

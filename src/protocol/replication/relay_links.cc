@@ -21,6 +21,7 @@ std::optional<proto::ControlMessage> RelayLinks::DecodeMessage(Instant now, Link
   std::optional<proto::ControlMessage> message = peer->decoder.Decode(transport_, link, bytes);
   peer->refusal = message ? message->refusal() : "malformed control message";
   peer->deadline = now + lease::kRelayLinkTimeout;
+  peer->has_answered = true;
   if (peer->refusal.empty()) return message;
   CloseLink(*peer, peer->deadline);
   return std::nullopt;
@@ -28,7 +29,12 @@ std::optional<proto::ControlMessage> RelayLinks::DecodeMessage(Instant now, Link
 
 void RelayLinks::HandleClose(Instant now, LinkId link) {
   const auto peer = std::ranges::find(peers_, link, &Peer::link);
-  if (peer != peers_.end()) CloseLink(*peer, now + lease::kReconnectDelay);
+  if (peer == peers_.end()) return;
+  // In a rolling restart the previous relay is back by now, and the majority may need it.
+  for (Peer& other : peers_) {
+    if (peer->has_answered && other.link == LinkId::kNone && other.refusal.empty()) other.deadline = now;
+  }
+  CloseLink(*peer, now + lease::kReconnectDelay);
 }
 
 Instant RelayLinks::Poll(Instant now) {
@@ -60,6 +66,7 @@ const RelayLinks::Peer* RelayLinks::FindPeer(LinkId link) const {
 void RelayLinks::CloseLink(Peer& peer, Instant next_attempt) {
   peer.deadline = next_attempt;
   peer.decoder = {};
+  peer.has_answered = false;
   const LinkId link = std::exchange(peer.link, LinkId::kNone);
   if (link == LinkId::kNone) return;
   transport_.Close(link);

@@ -18,6 +18,7 @@ class RelayLinks {
     Instant deadline = Instant::min();  // For the next message or, without a link, the next attempt.
     std::string refusal;                // The last, until the relay accepts a link.
     MessageDecoder decoder;
+    bool has_answered = false;  // On the current link.
   };
 
   // `handle_close` hears of every link that ends, for whatever reason. It must not call this object.

@@ -126,6 +126,10 @@ void Controller::Submit(SharedRequest request, HttpServer::Responder respond) {
 
 void Controller::HandleStoreResult() {
   relay_links_.RequestPoll();
+  daemon_.loop().Post([this] { CheckState(); });  // After the poll, which consumes a read.
+}
+
+void Controller::CheckState() {
   const sequencer::ReplicatedLog& log = sequencer_.log();
   const std::string problem = log.DescribeProblem(BootClock::now());
   const std::string state = problem.empty() ? "the active controller is " + log.GetActiveController() : problem;

@@ -35,6 +35,7 @@ class Controller {
   void Route(SharedRequest request, HttpServer::Responder respond);
   void Submit(SharedRequest request, HttpServer::Responder respond);
   void HandleStoreResult();
+  void CheckState();
   void WriteMetrics(MetricsWriter& writer) const;
 
   Daemon& daemon_;

@@ -17,6 +17,9 @@ constexpr Duration kReadTimeout = 10s;
 constexpr Duration kHedgeDelay = 50ms;
 constexpr Duration kHedgeDelayPerByte = 60ns;
 constexpr int kMaxWriteAttemptCount = 18;
+// A barrier is rare and cheap, and a takeover waits for it.
+constexpr Duration kBarrierHedgeDelay = 15ms;
+constexpr int kMaxBarrierAttemptCount = 60;
 
 void SetHeadRange(rpc::RangeRequest& request) {
   request.set_key(sequencer::kHeadKey);
@@ -142,13 +145,15 @@ EtcdStore::EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::func
 void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback) {
   const bool is_barrier = write.puts.empty() && write.deletions.empty();
   auto request = std::make_shared<const rpc::TxnRequest>(BuildTransaction(write));
-  const Duration delay = kHedgeDelay + kHedgeDelayPerByte * request->ByteSizeLong();
+  const Duration delay = is_barrier ? kBarrierHedgeDelay
+                                    : kHedgeDelay + kHedgeDelayPerByte * static_cast<int64_t>(request->ByteSizeLong());
   auto attempt = [this, is_barrier, request = std::move(request)](int member_index, const auto& finish) {
     is_barrier ? AttemptBarrier(member_index, StoreWriteResult::Status::kOrdered, finish)
                : AttemptWrite(member_index, request, finish);
   };
-  std::make_shared<HedgedCall<StoreWriteResult>>(*this, delay, kMaxWriteAttemptCount, std::move(attempt),
-                                                 std::move(callback))
+  std::make_shared<HedgedCall<StoreWriteResult>>(*this, delay,
+                                                 is_barrier ? kMaxBarrierAttemptCount : kMaxWriteAttemptCount,
+                                                 std::move(attempt), std::move(callback))
       ->StartAttempt();
 }
 
@@ -195,8 +200,16 @@ void EtcdStore::Read(const sequencer::KeyRange& range, ReadCallback callback) {
                    finish(is_ok ? std::optional(ParseReadResponse(response)) : std::nullopt);
                  });
   };
-  std::make_shared<HedgedCall<StoreReadResult>>(*this, kHedgeDelay, client_.members().size(), std::move(attempt),
-                                                std::move(callback))
+  // The reads of a loading controller are slow because they are large, and repeating them only adds to etcd's work.
+  const Duration delay = kHedgeDelay + kHedgeDelayPerByte * last_read_byte_count_ * outstanding_read_count_++;
+  auto finish = [this, callback = std::move(callback)](Instant now, StoreReadResult result) {
+    --outstanding_read_count_;
+    last_read_byte_count_ = 0;
+    for (const sequencer::KeyValue& value : result.values) last_read_byte_count_ += std::ssize(value.value);
+    callback(now, std::move(result));
+  };
+  std::make_shared<HedgedCall<StoreReadResult>>(*this, delay, client_.members().size(), std::move(attempt),
+                                                std::move(finish))
       ->StartAttempt();
 }
 

@@ -50,6 +50,8 @@ class EtcdStore final : public sequencer::LogStore {
   int preferred_member_index_ = 0;
   MemberStatuses member_statuses_;
   uint64_t repeated_attempt_count_ = 0;
+  int outstanding_read_count_ = 0;
+  int64_t last_read_byte_count_ = 0;
   std::deque<Timer> status_timers_;
 };
 

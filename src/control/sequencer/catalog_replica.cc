@@ -21,6 +21,13 @@ KeyRange CatalogReplica::GetNextRange() const {
   return kLogEntries.GetRange(next_entry_index_, next_entry_index_ + (is_loaded_ ? kEntriesPerRead : 1));
 }
 
+std::optional<KeyRange> CatalogReplica::FindLaterRange(size_t read_count) const {
+  if (loader_) return loader_->FindRange(read_count);
+  const uint64_t first_index = next_entry_index_ + read_count * kEntriesPerRead;
+  if (!is_loaded_ || first_index + kEntriesPerRead > head_.fields.end_entry_index()) return std::nullopt;
+  return kLogEntries.GetRange(first_index, first_index + kEntriesPerRead);
+}
+
 CatalogReplica::Progress CatalogReplica::ConsumeRead(StoreReadResult result, bool defers_rows) {
   Progress progress;
   if (!result.is_ok) return progress;

@@ -22,6 +22,8 @@ class CatalogReplica {
   CatalogReplica(std::string cluster_id, api::CatalogOptions catalog_options);
 
   KeyRange GetNextRange() const;
+  // What GetNextRange() will return after `read_count` successful reads, if all of those keys exist already.
+  std::optional<KeyRange> FindLaterRange(size_t read_count) const;
   // `result` answers a read of GetNextRange(), with no other call in between.
   // With `defers_rows`, the catalog is current only once ApplyRows() has returned false.
   Progress ConsumeRead(StoreReadResult result, bool defers_rows = false);

@@ -17,13 +17,12 @@ CheckpointLoader::CheckpointLoader(proto::Checkpoint checkpoint, api::CatalogOpt
       next_entry_index_(checkpoint_.first_entry_index()),
       next_chunk_index_(checkpoint_.first_chunk_index()) {}
 
-KeyRange CheckpointLoader::GetNextRange() const {
-  if (IsReadingLog()) {
-    return kLogEntries.GetRange(next_entry_index_,
-                                std::min(next_entry_index_ + kKeysPerRead, checkpoint_.end_entry_index()));
-  }
-  return kCheckpointChunks.GetRange(next_chunk_index_,
-                                    std::min(next_chunk_index_ + kKeysPerRead, checkpoint_.end_chunk_index()));
+std::optional<KeyRange> CheckpointLoader::FindRange(size_t read_count) const {
+  const uint64_t first_index = (IsReadingLog() ? next_entry_index_ : next_chunk_index_) + read_count * kKeysPerRead;
+  const uint64_t end_index = IsReadingLog() ? checkpoint_.end_entry_index() : checkpoint_.end_chunk_index();
+  if (first_index >= end_index) return std::nullopt;
+  return (IsReadingLog() ? kLogEntries : kCheckpointChunks)
+      .GetRange(first_index, std::min(first_index + kKeysPerRead, end_index));
 }
 
 void CheckpointLoader::ConsumeValues(const std::vector<KeyValue>& values) {

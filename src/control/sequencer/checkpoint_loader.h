@@ -13,7 +13,11 @@ class CheckpointLoader {
   CheckpointLoader(proto::Checkpoint checkpoint, api::CatalogOptions options);
 
   bool HasReadAll() const { return next_chunk_index_ == checkpoint_.end_chunk_index(); }
-  KeyRange GetNextRange() const;
+  KeyRange GetNextRange() const {
+    return FindRange(0).value_or(kCheckpointChunks.GetRange(next_chunk_index_, next_chunk_index_));
+  }
+  // The range of the read that follows `read_count` others, unless the log entries or the chunks end before it.
+  std::optional<KeyRange> FindRange(size_t read_count) const;
   // `values` are the contents of GetNextRange(). This and Finish throw StoreError.
   void ConsumeValues(const std::vector<KeyValue>& values);
   api::Catalog Finish();

@@ -78,5 +78,22 @@ TEST_F(CheckpointTest, DamagedChunkIsReportedAndNeverServed) {
   EXPECT_THAT(controllers[0]->sequencer.log().DescribeProblem(network.now()), ::testing::HasSubstr("checksum"));
 }
 
+class ReadAheadTest : public testing::VirtualControlPlane {};
+
+TEST_F(ReadAheadTest, ReorderedReadsLoadALongLogWhileEditsContinue) {
+  StartAll();
+  for (int count = 0; count < 800; ++count) CreateNetwork("old");
+  const int standby = (GetActiveIndex() + 1) % kNodeCount;
+  StartController(standby);
+  controllers[standby]->jitter = 40ms;
+  const CatalogReplica& replica = controllers[standby]->sequencer.log().replica();
+  for (int count = 0; count < 100; ++count) {
+    CreateNetwork("new");
+    ASSERT_EQ(replica.problem(), "");
+  }
+  RunFor(500ms);
+  EXPECT_EQ(CopyRows(standby), CopyRows(GetActiveIndex()));
+}
+
 }  // namespace
 }  // namespace epochwall::sequencer

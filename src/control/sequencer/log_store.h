@@ -19,6 +19,8 @@ struct KeyValue {
 
 // [begin, end)
 struct KeyRange {
+  bool operator==(const KeyRange&) const = default;
+
   std::string begin;
   std::string end;
 };

@@ -27,15 +27,18 @@ Instant Standby::Poll(Instant now) {
     return now;
   }
   if (now < GetNextCallTime()) return GetNextCallTime();
-  has_outstanding_call_ = true;
-  if (failure_detector_.NeedsBarrier(now)) {
+  if (reads_.empty() && failure_detector_.NeedsBarrier(now)) {
+    has_outstanding_barrier_ = true;
     store_.Write({}, [this](Instant time, StoreWriteResult result) { HandleBarrier(time, std::move(result)); });
-  } else {
-    read_start_time_ = now;
-    store_.Read(replica_.GetNextRange(),
-                [this](Instant time, StoreReadResult result) { HandleRead(time, std::move(result)); });
+    return Instant::max();
   }
-  return Instant::max();
+  reads_.StartReads(now);
+  const Instant start_time = reads_.GetStartTime();
+  std::optional<StoreReadResult> result = reads_.TakeResult();
+  if (!result) return Instant::max();
+  read_start_time_ = start_time;
+  HandleRead(now, std::move(*result));
+  return now;
 }
 
 std::optional<TakeoverCause> Standby::FindTakeoverCause(Instant now) const {
@@ -68,7 +71,6 @@ Instant Standby::GetNextReadTime(Instant now) const {
 }
 
 void Standby::HandleRead(Instant now, StoreReadResult result) {
-  has_outstanding_call_ = false;
   if (result.is_ok) store_health_.response_time = now;
   const bool is_ok = result.is_ok;
   const std::string read_head = result.head;
@@ -103,7 +105,7 @@ void Standby::UpdateReplicator(Instant now, CatalogReplica::Progress progress) {
 }
 
 void Standby::HandleBarrier(Instant now, StoreWriteResult result) {
-  has_outstanding_call_ = false;
+  has_outstanding_barrier_ = false;
   if (result.status == StoreWriteResult::Status::kUnknown) {
     // Reads may still work, so let them load the catalog while etcd has no quorum.
     failure_detector_.NoteHeadChange(now);
@@ -118,6 +120,7 @@ void Standby::HandleBarrier(Instant now, StoreWriteResult result) {
 }
 
 void Standby::AdoptCurrentHead(Instant now, std::string head_bytes) {
+  reads_.Clear();
   replica_.ConsumeCurrentHead(std::move(head_bytes));
   failure_detector_.NoteHeadChange(now);
 }

@@ -3,6 +3,7 @@
 
 #include "control/sequencer/catalog_replica.h"
 #include "control/sequencer/failure_detector.h"
+#include "control/sequencer/read_ahead.h"
 #include "protocol/replication/replicator.h"
 
 namespace epochwall::sequencer {
@@ -32,9 +33,10 @@ class Standby {
 
   // If there is a cause, the owner should write the head now, in place of calling Poll.
   std::optional<TakeoverCause> FindDueTakeover(Instant now) const {
-    return now >= GetNextCallTime() && !replica_.HasDeferredRows() ? FindTakeoverCause(now) : std::nullopt;
+    return now >= GetNextCallTime() && reads_.empty() && !replica_.HasDeferredRows() ? FindTakeoverCause(now)
+                                                                                     : std::nullopt;
   }
-  // Starts a read or a barrier if one is due, and returns when to call again.
+  // Consumes a finished read, or starts a read or a barrier if one is due, and returns when to call again.
   Instant Poll(Instant now);
   // `head_bytes` were returned by a write that did not take effect.
   void AdoptCurrentHead(Instant now, std::string head_bytes);
@@ -49,7 +51,7 @@ class Standby {
   FailureDetector& failure_detector() { return failure_detector_; }
 
  private:
-  Instant GetNextCallTime() const { return has_outstanding_call_ ? Instant::max() : next_call_time_; }
+  Instant GetNextCallTime() const { return has_outstanding_barrier_ ? Instant::max() : next_call_time_; }
   std::optional<TakeoverCause> FindTakeoverCause(Instant now) const;
   bool HasActiveControllerExited(Instant now) const;
   Instant GetNextReadTime(Instant now) const;
@@ -64,10 +66,11 @@ class Standby {
   CatalogReplica& replica_;
   replication::Replicator& replicator_;
   FailureDetector failure_detector_;
-  bool has_outstanding_call_ = false;
+  ReadAhead reads_{store_, replica_};
+  bool has_outstanding_barrier_ = false;
   bool is_resigning_ = false;
   Instant next_call_time_ = Instant::min();
-  Instant read_start_time_ = Instant::min();
+  Instant read_start_time_ = Instant::min();  // Of the last consumed read.
   Instant head_advance_time_ = Instant::min();
   std::string exited_controller_;
   Instant exit_time_ = Instant::min();

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "bench/runner/interrupt.h"
 #include "bench/runner/progress.h"
 #include "common/command_error.h"
@@ -11,7 +13,8 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr size_t kConcurrency = 6;  // A controller runs at most 8 inspections for one caller.
+constexpr size_t kConcurrency = 6;   // A controller runs at most 8 inspections for one caller.
+constexpr int kMaxAttemptCount = 4;  // A switch on a stalled machine misses a query.
 
 PeerCounters ParsePeerCounters(const json::value& answer, const std::map<std::string, uint32_t>& hosts_by_id) {
   PeerCounters counters{.creation_unix_ns = answer.at("counting_since_unix_ns").to_number<uint64_t>(),
@@ -32,15 +35,21 @@ void ReadPeerCounters(ApiClient& api, const Deployment& deployment, std::optiona
                       std::vector<HostRecord>& hosts) {
   std::map<std::string, uint32_t> hosts_by_id;
   for (uint32_t host = 0; host < hosts.size(); ++host) hosts_by_id[deployment.hosts[host]->host_id()] = host;
-  const auto make_request = [&](size_t host) {
-    return std::pair(ApiRequest{"GET", "/v1/peers?host_id=" + deployment.hosts[host]->host_id()},
+  std::vector<size_t> unread_hosts(hosts.size());
+  std::iota(unread_hosts.begin(), unread_hosts.end(), 0);
+  const auto make_request = [&](size_t index) {
+    return std::pair(ApiRequest{"GET", "/v1/peers?host_id=" + deployment.hosts[unread_hosts[index]]->host_id()},
                      deployment.admin_token);
   };
   try {
-    api.SendAll(hosts.size(), kConcurrency, make_request, [&](size_t host, const json::value& body) {
-      for (const json::value& answer : body.at("hosts").as_array())
-        hosts[host].*field = ParsePeerCounters(answer, hosts_by_id);
-    });
+    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+      api.SendAll(unread_hosts.size(), kConcurrency, make_request, [&](size_t index, const json::value& body) {
+        for (const json::value& answer : body.at("hosts").as_array()) {
+          hosts[unread_hosts[index]].*field = ParsePeerCounters(answer, hosts_by_id);
+        }
+      });
+      std::erase_if(unread_hosts, [&](size_t host) { return (hosts[host].*field).has_value(); });
+    }
   } catch (const CommandError& error) {
     CheckInterrupt();
     PrintProgress(fmt::format("Loss in the underlay cannot be proved: {}", error.what()));

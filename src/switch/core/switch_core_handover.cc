@@ -14,6 +14,7 @@ void SwitchCore::ExportState(Instant now, proto::CoreState& state) {
     encoded.set_is_from_relay(leases_.CanAdmit(lease.expiry - 1ns, lease.epoch));
   }
   state.set_unchanged_pages(datapath_.GetTable().ListUnchangedPages());
+  TrackPageChanges();  // For the successor's next attempt.
   datapath_.ExportPendingPackets(*state.mutable_packets());
 }
 

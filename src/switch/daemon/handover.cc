@@ -12,13 +12,22 @@ namespace {
 
 // How long packets wait for a successor that is paused or slow.
 constexpr Duration kClaimTimeout = 50ms;
+constexpr Duration kClaimTimeoutPerChangedPage = 10us;
 constexpr int kMaxClaimCount = 20;
+// More pages would take milliseconds to index, so the first attempts do that while the predecessor forwards.
+constexpr int64_t kMaxChangedPageCount = 500;
+constexpr int kMaxDeclineCount = 5;
+constexpr std::string_view kDeclineMessage = "decline";
 constexpr Duration kOfferTimeout = 5s;
 // The policy cache may have to be compacted first.
 constexpr Duration kStateTimeout = 30s;
 constexpr Duration kExitTimeout = 1s;
 
 std::string GetSocketName(Endpoint tunnel_address) { return "epochwall/handover/" + tunnel_address.ToString(); }
+
+int64_t CountChangedPages(const proto::HandoverState& state) {
+  return std::ranges::count(state.core().unchanged_pages(), 0);
+}
 
 bool TakeToken(const FileDescriptor& token) {
   eventfd_t value = 0;
@@ -51,10 +60,12 @@ void HandoverServer::AcceptSuccessor() {
 }
 
 void HandoverServer::ReceiveRequest() {
-  if (!ReceiveLocalMessage(successor_->socket, Instant())) {
+  const std::optional<LocalMessage> message = ReceiveLocalMessage(successor_->socket, Instant());
+  if (!message) {
     spdlog::warn("a successor exited before it took over");
     return successor_.reset();
   }
+  if (message->bytes == kDeclineMessage) return;
   owner_.FlushCache([this, successor = std::weak_ptr(successor_)] {
     if (!successor.expired()) SendState();
   });
@@ -70,15 +81,16 @@ void HandoverServer::SendState() {
   const FileDescriptor& socket = successor_->socket;
   const std::string bytes = state.SerializeAsString();
   // Held packets can be many megabytes.
-  const Instant deadline = BootClock::now() + kClaimTimeout + bytes.size() * 10ns;
+  const Instant deadline =
+      BootClock::now() + kClaimTimeout + bytes.size() * 10ns + CountChangedPages(state) * kClaimTimeoutPerChangedPage;
   const bool is_sent = SendLocalMessage(socket, bytes, descriptors, deadline);
-  if (is_sent) WaitUntilReadable(socket, deadline);
+  const bool is_answered = is_sent && WaitUntilReadable(socket, deadline);
   if (!TakeToken(token)) {
     // A service manager must find the successor in the pid file when this process exits.
     WaitUntilReadable(socket, Instant::max());
     return owner_.ExitAfterHandover();
   }
-  spdlog::warn("a successor did not take over within {} ms; forwarding continues", kClaimTimeout / 1ms);
+  if (!is_answered) spdlog::warn("a successor did not take over before the timeout; forwarding continues");
   if (!is_sent) successor_.reset();
 }
 
@@ -109,8 +121,10 @@ HandoverClient::State HandoverClient::ClaimState(const std::function<void(const 
       throw HandoverUnavailable("the running switch did not send its state");
     }
     state.message = *std::move(message);
+    const bool declines = count < kMaxDeclineCount && CountChangedPages(state.fields) > kMaxChangedPageCount &&
+                          SendLocalMessage(socket_, kDeclineMessage, {}, deadline);
     catch_up(state.fields);
-    if (TakeToken(state.message.TakeDescriptor(state.fields.token_descriptor()))) return state;
+    if (!declines && TakeToken(state.message.TakeDescriptor(state.fields.token_descriptor()))) return state;
   }
   throw std::runtime_error(
       fmt::format("{} attempts to take over each took more than {} ms", kMaxClaimCount, kClaimTimeout / 1ms));

@@ -5,6 +5,7 @@
 //   2. It requests the state. The running switch sends what it has read, stops, and passes its sockets, devices, locks,
 //      leases and held packets, with a token that can be read only once.
 //   3. The successor catches up and reads the token. If it has died or takes too long, the running switch reads it.
+//      A successor that is far behind declines instead, catches up while the running switch forwards, and asks again.
 //
 // The process that has read the token owns the table. So one system call decides, and a kill or a pause of either
 // process at any instant leaves at most one writer, with a current index. See journal/switch-handover.md.

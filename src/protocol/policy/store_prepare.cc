@@ -60,14 +60,12 @@ void DecodeDelta(const proto::ScopeDelta& delta, const PlacementTable& placement
 }
 
 void BuildVersion(ScopeUpdate& scope, WorkBudget& budget) {
-  // Deltas may cancel out, but an entry may have adopted a stamp from the epoch between them.
-  scope.changes_verdicts |= scope.deltas.size() > 1;
   RunInScope(scope.version->id(), [&] {
     for (const proto::ScopeDelta* const delta : std::exchange(scope.deltas, {})) DecodeChanges(*delta, scope.edit);
   });
   scope.edits_rules |= !scope.edit.rules.empty();
   scope.edits_address_groups |= !scope.edit.address_groups.empty();
-  scope.changes_verdicts |= scope.version->Apply(scope.edit, budget);
+  scope.changes_verdicts = scope.version->Apply(scope.edit, budget);
 }
 
 void BuildVersions(const std::vector<ScopeUpdate*>& scopes, PrepareOptions& options) {

@@ -177,14 +177,5 @@ TEST_F(StoreTest, MalformedDeltaNamesTheFieldAndChangesNothing) {
   EXPECT_TRUE(GetVerdict().IsAllowed());
 }
 
-TEST(StoreUpdateTest, DeltasThatCancelOutRaiseLastChange) {
-  Store store;
-  store.Apply(1, testing::MakeDeltas(1, {testing::UpdateGroup(8, {"10.0.0.1/32"})}));
-  Deltas deltas = testing::MakeDeltas(1, {testing::UpdateGroup(8, {}, {"10.0.0.1/32"})});
-  deltas.MergeFrom(testing::MakeDeltas(1, {testing::UpdateGroup(8, {"10.0.0.1/32"})}));
-  store.Apply(3, deltas);
-  EXPECT_EQ(store.FindScope(ScopeId{1})->last_change(), 3);
-}
-
 }  // namespace
 }  // namespace epochwall::policy

@@ -130,7 +130,7 @@ MUTANTS = [
     Mutant("no_announcement", "recovery",
            [Edit("switch/pipeline/routes.cc", "if (port.partition->header->is_announced) return;",
                  "if (ACTIVE) return; ORIGINAL")]),
-    Mutant("no_challenge_ack", "collisions", [Edit(INBOUND, "IsEmptyAck(ip)", ALWAYS_FALSE)]),
+    Mutant("no_challenge_ack", "collisions", [Edit(INBOUND, "(ip.is_icmp_error || IsEmptyAck(ip))", ALWAYS_FALSE)]),
     Mutant("note_admits_despite_entries", "collisions",
            [Edit(INBOUND, "local == 0 && remote == 0", "ACTIVE || (ORIGINAL)")]),
     Mutant("abandon_without_complete_replicas", "recovery",

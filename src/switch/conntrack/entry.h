@@ -34,6 +34,7 @@ struct Entry {
     kReplicated = 1 << 3,  // Enough holders have acknowledged the entry for delivery within this host.
     kSharesKey = 1 << 4,   // An entry for another remote port may have the same key.
     kBlocked = 1 << 5,
+    kChallenged = 1 << 14,        // A sent SYN that a challenge ACK has answered.
     kAdopted = 1 << 15,           // The verdict is from an epoch that this switch had not applied.
     kSimultaneousOpen = 1 << 14,  // A received SYN that crossed one from the local VM.
     // The rest decide only the idle timeout.

@@ -251,6 +251,8 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
     return tracker.NoteSyn(port, packet.key, flow, {header.source_port, 0, ip.tcp_sequence, verdict},
                            ip.GetPayloadSize());
   if (packet.key.key.IsTcp()) {
+    if (requirement.is_admitted_by_note && IsEmptyAck(ip))
+      table_.GetEntry(flow[EntryType::kSentSyn]).flags |= Entry::kChallenged;
     if (ip.IsSynAck() && requirement.is_admitted_by_note)
       return tracker.CompleteHandshake(port, packet.key, flow, Sender::kRemote, ip);
     if (MayConcernNote(ip) && AcknowledgesSyn(table_, flow[EntryType::kSentSyn], ip))

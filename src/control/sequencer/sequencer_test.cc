@@ -101,6 +101,19 @@ TEST_F(SequencerTest, AReportedExitNeedsNoTimeout) {
   EXPECT_THAT(ListNetworkNames(), ElementsAre("first", "second"));
 }
 
+TEST_F(SequencerTest, ASuccessorPassesOnAnUnsentRecordAtOnce) {
+  for (Duration phase = 0ms; phase < kHeartbeatInterval; phase += 20ms) {
+    RunFor(1s + phase);
+    const uint64_t entry_count = GetEntryCount();
+    SubmitCreate(active, "unsent");
+    ASSERT_TRUE(RunUntil(1s, [&] { return GetEntryCount() > entry_count; }));
+    controllers[active].reset();
+    ReportExit(active);
+    EXPECT_LT(MeasureCreate("next"), 60ms);
+    StartController(std::exchange(active, GetActiveIndex()));
+  }
+}
+
 TEST_F(SequencerTest, TheExitOfAStandbyDeposesNobody) {
   controllers[standby].reset();
   ReportExit(standby);

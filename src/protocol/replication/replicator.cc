@@ -88,6 +88,7 @@ void Replicator::SetActive(Instant now, bool is_active) {
   is_active_ = is_active;
   is_reconciled_ = false;
   reconciliation_deadline_ = now + kReconciliationGrace;
+  next_heartbeat_ = now;  // It shows the relays the records that the predecessor wrote but did not send.
   append_times_.clear();
   links_.SetRelays(is_active ? relays() : std::vector<proto::Relay>());
   links_.Poll(now);

@@ -283,5 +283,38 @@ TEST(RecordTest, RoundTrips) {
   }
 }
 
+TEST(RecordTest, MergesReplicasThatDiffer) {
+  MemoryStorage storage(Table::GetStorageSize(10'000));
+  Process process(storage);
+  const auto merge_records = [&](std::span<const Record> records) {
+    packet::Bytes bytes(records.size() * Record::kMaxSize);
+    packet::Writer writer(bytes.data());
+    for (const Record& record : records) record.Write(writer);
+    packet::Reader reader(writer.GetWritten());
+    EXPECT_TRUE(MergeRecords(process.table, process.partition, reader, 0));
+  };
+  // Adjacent records share a key, and differ in their remote port.
+  std::vector<Record> records;
+  for (uint32_t number = 0; number < 600; ++number) records.push_back({MakeKey(number / 2), PortId{number}, number});
+  merge_records(std::span(records).first(400));
+
+  // A second replica has every third record confirmed, and lacks the record before it.
+  std::vector<Record> second_replica;
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (index % 3 == 0) records[index].flags = Record::kConfirmed;
+    if (index % 3 != 2 || index >= 400) second_replica.push_back(records[index]);
+  }
+  for (std::span<const Record> rest = second_replica; !rest.empty();) {
+    const size_t count = std::min<size_t>(rest.size(), 7);
+    merge_records(std::exchange(rest, rest.subspan(count)).first(count));
+  }
+  EXPECT_EQ(process.partition.usage.entry_count, records.size());
+  process.table.Scan(process.partition, 0, SIZE_MAX, [&](Slot slot) {
+    const Record record = Record::FromTable(process.table, slot);
+    EXPECT_EQ(record, records.at(ToNumber(record.remote_port)));
+    return true;
+  });
+}
+
 }  // namespace
 }  // namespace epochwall::conntrack

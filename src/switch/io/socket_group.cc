@@ -133,7 +133,23 @@ bool SocketGroup::Receive(Instant now, size_t queue_index, std::vector<Datagram>
   // Other switches never mix tenants.
   if (!layout_.has_peer_messages && received.size() > queue->receiver.message_count()) FindMixedTenants(now, received);
   TrackBacklog(now, *queue, received, has_more);
+  if (has_more && queue == &GetSharedQueue()) ShedSharedBacklog(datagrams, old_size);
   return has_more || successor != nullptr;
+}
+
+// What a flood has put in the shared queue before its isolation delays the others. Once its own queue overflows, its
+// tenant loses datagrams anyway, so it loses these too. Reading them costs far less than forwarding them.
+void SocketGroup::ShedSharedBacklog(std::vector<Datagram>& datagrams, size_t first_index) {
+  for (const auto& queue : queues_) {
+    if (queue->predecessor != &GetSharedQueue() ||
+        GetReceiveDropCount(queue->socket) == queue->reported_overflow_count) {
+      continue;
+    }
+    const auto is_shed = [&](const Datagram& datagram) { return FindTenant(datagram.bytes) == queue->account; };
+    const auto end = std::remove_if(datagrams.begin() + static_cast<ptrdiff_t>(first_index), datagrams.end(), is_shed);
+    if (end != datagrams.end()) on_overflow_(queue->account, datagrams.end() - end);
+    datagrams.erase(end, datagrams.end());
+  }
 }
 
 void SocketGroup::RecordBatchTime(size_t queue_index, Duration time) {

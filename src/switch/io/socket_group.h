@@ -102,6 +102,7 @@ class SocketGroup {
   void TrackBacklog(Instant now, Queue& queue, std::span<const datapath::Datagram> datagrams, bool has_more);
   void FindMixedTenants(Instant now, std::span<const datapath::Datagram> datagrams);
   void AttributeSharedBacklog(Instant now, std::span<const datapath::Datagram> datagrams);
+  void ShedSharedBacklog(std::vector<datapath::Datagram>& datagrams, size_t first_index);
   void IsolateTenant(Instant now, TenantId tenant);
   void ReleaseTenant(TenantId tenant);
   void AttachProgram();

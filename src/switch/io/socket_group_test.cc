@@ -119,6 +119,20 @@ TEST_F(SocketGroupTest, DatagramsStayInOrderWhenATenantChangesQueue) {
   EXPECT_EQ(group_.queue_count(), queue_count);
 }
 
+TEST_F(SocketGroupTest, OverflowingTenantLosesItsBacklogInTheSharedQueue) {
+  Send(10, kFloodSize);
+  const uint32_t neighbour_sequence = sent_count_;
+  Send(11);
+  Send(10, UdpReceiver::kMaxMessageCount);
+  const uint32_t shared_count = sent_count_;
+  while (group_.GetIsolatedTenantCount() == 0) ASSERT_TRUE(ReceiveBatch(kSharedQueueIndex));
+  while (GetReceiveDropCount(group_.GetSocket(group_.queue_count() - 1)) == 0) Send(10, 100);
+  DrainQueue(kSharedQueueIndex);
+  EXPECT_THAT(sequences_, testing::Contains(neighbour_sequence));
+  EXPECT_LT(sequences_.size(), shared_count);
+  EXPECT_THAT(overflow_counts_, testing::ElementsAre(testing::Pair(kFlooder, shared_count - sequences_.size())));
+}
+
 TEST_F(SocketGroupTest, TenantsThatShareGsoMessagesShareAQueueAndTheOthersLeaveIt) {
   constexpr TenantId kThirdTenant{3};
   group_.AddKey(13, kThirdTenant);

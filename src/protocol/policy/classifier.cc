@@ -35,8 +35,8 @@ class RuleSearch {
     std::array<const RuleSet::Node*, kTrieKeyBits / kDigitBits> roots;
     size_t root_count = 0;
     for (; node != nullptr; node = node->descendants[(key_ >> node->digit_shift) % kDigitValueCount]) {
-      __builtin_prefetch(&node->descendants.front());
-      __builtin_prefetch(&node->descendants[kDigitValueCount / 2]);
+      __builtin_prefetch(node);
+      __builtin_prefetch(static_cast<const void*>(&node->descendants[kDigitValueCount / 2]));
       const RuleSet::Node& root = node->rules.root();
       if (root.count == 0 || !root.summary.services.Contains(key_)) continue;
       __builtin_prefetch(root.elements.get());

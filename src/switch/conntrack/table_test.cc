@@ -294,8 +294,8 @@ TEST(RecordTest, MergesReplicasThatDiffer) {
     EXPECT_TRUE(MergeRecords(process.table, process.partition, reader, 0));
   };
   // Adjacent records share a key, and differ in their remote port.
-  std::vector<Record> records;
-  for (uint32_t number = 0; number < 600; ++number) records.push_back({MakeKey(number / 2), PortId{number}, number});
+  std::vector<Record> records(600);
+  for (uint32_t index = 0; index < records.size(); ++index) records[index] = {MakeKey(index / 2), PortId{index}, index};
   merge_records(std::span(records).first(400));
 
   // A second replica has every third record confirmed, and lacks the record before it.

@@ -61,8 +61,8 @@ MUTANTS = [
 
     # Verdicts.
     Mutant("snapshot_not_a_change", "leases",
-           [Edit("protocol/policy/store_commit.cc", "update.changes_verdicts = true;",
-                 "ORIGINAL if (ACTIVE) update.changes_verdicts = false;")]),
+           [Edit("protocol/policy/store_commit.cc", "update.reach = EditReach::MakeUnbounded();",
+                 "ORIGINAL if (ACTIVE) update.reach = EditReach();")]),
     Mutant("no_stamp_adoption", "default", NO_STAMP_ADOPTION),
     Mutant("own_half_only", "default", [
         *NO_STAMP_ADOPTION,

@@ -16,6 +16,8 @@ constexpr replication::RateLimiter kRelayLimiter(2500ns, 20'000);
 constexpr int kDirectUpdateTokenCount = 10;
 // A millisecond or two of building and sending.
 constexpr int kTokensPerPoll = 1600;
+// Testing this many ports, addresses and group memberships against an edit's reach costs about as much as one update.
+constexpr size_t kPortItemsPerUpdate = 500;
 
 }  // namespace
 
@@ -32,7 +34,7 @@ void FanOut::AddStream(Instant now, LinkId link, const proto::Subscription& subs
 void FanOut::RemoveStream(LinkId link) {
   const Stream* stream = FindStream(link);
   if (stream == nullptr) return;
-  absl::erase_if(streams_by_host_, [&](const auto& entry) { return entry.second == stream; });
+  streams_by_host_.erase(stream->host);
   links_by_host_id_.erase(stream->state.host_id());
   streams_.erase(link);
 }
@@ -43,30 +45,37 @@ LinkId FanOut::FindLink(const std::string& host_id) const {
 }
 
 void FanOut::HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result) {
-  if (result.hosts_changed) ReindexHosts(now);
-  for (const proto::ScopeDelta& delta : record.deltas()) MarkScope(now, ScopeId{delta.scope()});
+  for (const policy::HostChange& change : result.host_changes) HandleHostChange(now, change.host);
+  for (const proto::ScopeDelta& delta : record.deltas()) {
+    const ScopeId scope{delta.scope()};
+    const auto bounded = result.bounded_edits.find(scope);
+    MarkScope(now, scope, bounded == result.bounded_edits.end() ? policy::EditReach::MakeUnbounded() : bounded->second);
+  }
   for (const auto* subscriptions : {&result.added_subscriptions, &result.removed_subscriptions}) {
     for (const policy::Subscription& subscription : *subscriptions) {
-      const auto found = streams_by_host_.find(subscription.host);
-      if (found == streams_by_host_.end()) continue;
-      found->second->state.InvalidateScopes();
-      MarkStream(now, *found->second);
+      Stream* const stream = FindStreamOfHost(subscription.host);
+      if (stream == nullptr) continue;
+      stream->state.InvalidateScopes();
+      MarkStream(now, *stream);
     }
   }
 }
 
 void FanOut::ReindexHosts(Instant now) {
-  streams_by_host_.clear();
   for (auto& [link, stream] : streams_) {
     IndexHost(stream);
     stream.state.InvalidateScopes();
   }
-  MarkScope(now, ScopeId::kCluster);
+  MarkScope(now, ScopeId::kCluster, policy::EditReach::MakeUnbounded());
 }
 
 void FanOut::ResumeStream(Instant now, LinkId link) {
   Stream* stream = FindStream(link);
   if (stream != nullptr && stream->marked_at && CanSend(*stream)) MarkStream(now, *stream);
+}
+
+void FanOut::FlushStream(Instant now, LinkId link) {
+  if (Stream* stream = FindStream(link)) SendUpdate(now, *stream);
 }
 
 void FanOut::WatchEpoch(Instant now, LinkId link, Epoch epoch) {
@@ -161,9 +170,26 @@ FanOut::Stream* FanOut::FindStream(LinkId link) {
   return found == streams_.end() ? nullptr : &found->second;
 }
 
+FanOut::Stream* FanOut::FindStreamOfHost(HostNumber host) {
+  const auto found = streams_by_host_.find(host);
+  return found == streams_by_host_.end() ? nullptr : found->second;
+}
+
 void FanOut::IndexHost(Stream& stream) {
+  if (FindStreamOfHost(stream.host) == &stream) streams_by_host_.erase(stream.host);
   const policy::Host* host = replica_.store().FindHostById(stream.state.host_id());
+  stream.host = host == nullptr ? HostNumber{} : host->number;
   if (host != nullptr) streams_by_host_[host->number] = &stream;
+}
+
+void FanOut::HandleHostChange(Instant now, HostNumber number) {
+  const policy::Host* const host = replica_.store().FindHost(number);
+  for (Stream* const stream : {FindStreamOfHost(number), host ? FindStream(FindLink(host->host_id)) : nullptr}) {
+    if (stream == nullptr) continue;
+    IndexHost(*stream);
+    stream->state.InvalidateScopes();
+    MarkStream(now, *stream);
+  }
 }
 
 void FanOut::MarkStream(Instant marked_at, Stream& stream) {
@@ -171,8 +197,10 @@ void FanOut::MarkStream(Instant marked_at, Stream& stream) {
   if (!std::exchange(stream.is_queued, true)) update_queue_.push_back(stream.link);
 }
 
-void FanOut::MarkScope(Instant now, ScopeId scope) {
+void FanOut::MarkScope(Instant now, ScopeId scope, const policy::EditReach& reach) {
+  if (reach.IsEmpty()) return;
   ScopeSchedule& schedule = schedules_.try_emplace(scope, ScopeSchedule{kScopeLimiter}).first->second;
+  schedule.reach.Add(reach);
   if (schedule.marked_at) return;
   schedule.marked_at = now;
   due_scopes_.emplace(schedule.limiter.GetReadyTime(now), scope);
@@ -184,16 +212,29 @@ void FanOut::MarkStreamsOfDueScopes(Instant now) {
     ScopeSchedule& schedule = schedules_.at(scope);
     schedule.limiter.TakeToken(now);
     const Instant marked_at = *std::exchange(schedule.marked_at, std::nullopt);
-    if (scope == ScopeId::kCluster) {  // Also held by switches whose host is not registered.
-      for (auto& [link, stream] : streams_) MarkStream(marked_at, stream);
-      continue;
-    }
+    MarkHosts(marked_at, scope, std::exchange(schedule.reach, {}));
     if (!replica_.store().HasScope(scope)) schedules_.erase(scope);
-    for (const HostNumber host : *replica_.GetPolicy().GetHostsOfScope(scope)) {
-      const auto found = streams_by_host_.find(host);
-      if (found != streams_by_host_.end()) MarkStream(marked_at, *found->second);
-    }
   }
+}
+
+void FanOut::MarkHosts(Instant marked_at, ScopeId scope, const policy::EditReach& reach) {
+  if (scope == ScopeId::kCluster) {  // Also held by switches whose host is not registered.
+    for (auto& [link, stream] : streams_) MarkStream(marked_at, stream);
+    return;
+  }
+  std::vector<Stream*> streams;
+  const auto add_host = [&](HostNumber host) {
+    if (Stream* const stream = FindStreamOfHost(host)) streams.push_back(stream);
+  };
+  std::ranges::for_each(replica_.GetPolicy().GetHostsOfScope(scope), add_host);
+  const policy::Scope* const tenant = replica_.store().FindScope(scope);
+  if (!reach.is_unbounded() && tenant != nullptr && tenant->port_item_count() <= kPortItemsPerUpdate * streams.size()) {
+    streams.clear();
+    tenant->ports().VisitAll([&](const auto& entry) {
+      if (reach.Includes(*entry.second)) add_host(entry.second->host_number);
+    });
+  }
+  for (Stream* const stream : streams) MarkStream(marked_at, *stream);
 }
 
 // A small update must not pass a large one that is still being sent in fragments.

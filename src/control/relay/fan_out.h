@@ -4,6 +4,9 @@
 // per Poll, so that roots, renewals and acknowledgements run in between. An isolated edit goes out at once. Two token
 // buckets turn bursts into fewer, larger updates: one per scope, so that a tenant's burst does not fill the queue
 // ahead of its neighbours, and one for the relay. Streams that need snapshots to be built wait in a queue of their own.
+//
+// An edit marks only the hosts on which it can change a verdict (protocol/policy/edit_reach.h). The others get it with
+// their next grant, or sooner with another edit, a query or a controller's wait for enforcement.
 #pragma once
 
 #include <deque>
@@ -30,10 +33,12 @@ class FanOut {
   replication::LinkId FindLink(const std::string& host_id) const;
 
   void HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result);
-  // The hosts have changed, or the replica has loaded a snapshot.
+  // The replica has loaded a snapshot.
   void ReindexHosts(Instant now);
   // Call when something that held the stream back may have ended.
   void ResumeStream(Instant now, replication::LinkId link);
+  // Sends the edits that the switch lacks now, if the stream can take an update.
+  void FlushStream(Instant now, replication::LinkId link);
   void WatchEpoch(Instant now, replication::LinkId link, Epoch epoch);
   // Returns true if a controller is waiting for this report.
   bool HandleReport(Instant now, replication::LinkId link, const proto::SwitchReport& report);
@@ -52,6 +57,7 @@ class FanOut {
   struct Stream {
     replication::LinkId link;
     SwitchStream state;
+    HostNumber host{};                 // 0 while the host is not registered.
     std::optional<Instant> marked_at;  // Since when it may lack an edit.
     bool is_queued = false;
     bool awaits_snapshots = false;
@@ -60,12 +66,16 @@ class FanOut {
   struct ScopeSchedule {
     replication::RateLimiter limiter;
     std::optional<Instant> marked_at;
+    policy::EditReach reach;
   };
 
   Stream* FindStream(replication::LinkId link);
+  Stream* FindStreamOfHost(HostNumber host);
   void IndexHost(Stream& stream);
+  void HandleHostChange(Instant now, HostNumber number);
   void MarkStream(Instant marked_at, Stream& stream);
-  void MarkScope(Instant now, ScopeId scope);
+  void MarkScope(Instant now, ScopeId scope, const policy::EditReach& reach);
+  void MarkHosts(Instant marked_at, ScopeId scope, const policy::EditReach& reach);
   void MarkStreamsOfDueScopes(Instant now);
   bool CanSend(const Stream& stream) const;
   // Returns true if an update went out at once, with `grant` appended.

@@ -190,7 +190,7 @@ void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMess
   }
   if (message.placement_nonce() != 0) switches_.set_placement_nonce(message.placement_nonce());
   if (message.has_epoch_watch()) switches_.HandleEpochWatch(now, message.epoch_watch());
-  if (message.has_query()) switches_.HandleQuery(link, *message.mutable_query());
+  if (message.has_query()) switches_.HandleQuery(now, link, *message.mutable_query());
   gap_filler_.HandleHead(now, link, message.head().epoch());
 }
 

@@ -96,14 +96,16 @@ void SwitchServer::HandleEpochWatch(Instant now, const proto::EpochWatch& watch)
   }
 }
 
-void SwitchServer::HandleQuery(LinkId controller_link, proto::RoutedQuery& query) {
+void SwitchServer::HandleQuery(Instant now, LinkId controller_link, proto::RoutedQuery& query) {
   proto::ControlMessage message;
   message.mutable_query()->set_request_id(query_routes_.Add({controller_link, query.request_id()}));
   message.mutable_query()->set_payload(std::move(*query.mutable_payload()));
   const absl::Cord bytes = replication::SerializeToCord(message);
   for (const std::string& host_id : query.host_ids()) {
     const LinkId link = fan_out_.FindLink(host_id);
-    if (link != LinkId::kNone && sender_.GetQueuedMessageCount(link) < kMaxQueuedQueryCount) sender_.Send(link, bytes);
+    if (link == LinkId::kNone || sender_.GetQueuedMessageCount(link) >= kMaxQueuedQueryCount) continue;
+    fan_out_.FlushStream(now, link);  // An answer names rules, also those of edits that changed no verdict.
+    sender_.Send(link, bytes);
   }
 }
 

@@ -30,7 +30,7 @@ class SwitchServer {
   // From a controller.
   void set_placement_nonce(uint64_t nonce) { placement_nonce_ = nonce; }
   void HandleEpochWatch(Instant now, const proto::EpochWatch& watch);
-  void HandleQuery(replication::LinkId controller_link, proto::RoutedQuery& query);
+  void HandleQuery(Instant now, replication::LinkId controller_link, proto::RoutedQuery& query);
   // Adds the latest report of each switch that has sent one since `since`.
   void AddReportsSince(Instant since, proto::ControlMessage& message) const;
   // Placement requests, and the reports that a controller is waiting for.

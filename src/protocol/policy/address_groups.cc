@@ -32,15 +32,16 @@ void AddIndexChanges(uint64_t group, const Members& before, const Members& after
 }
 
 // Returns null if the group does not exist afterwards. Sets `differs`, unless it is set, if a lookup may differ.
-std::shared_ptr<AddressSet> EditAddresses(const AddressSet* current, AddressGroupEdit& edit, bool& differs,
-                                          WorkBudget& budget) {
+// Unless `ports` is null, only their addresses are looked up.
+std::shared_ptr<AddressSet> EditAddresses(const AddressSet* current, AddressGroupEdit& edit, const PortFilter* ports,
+                                          bool& differs, WorkBudget& budget) {
   differs |= current ? edit.deletes_first : !edit.steps.empty();
   if (edit.steps.empty()) return nullptr;
   auto addresses = std::make_shared<AddressSet>(current && !edit.deletes_first ? *current : AddressSet());
   for (AddressSetEdit& step : edit.steps) {
     const AddressSet previous = *addresses;  // NOLINT(performance-unnecessary-copy-initialization): it changes next.
     addresses->Update(step);
-    differs = differs || !addresses->HasSameCoverage(previous, step, budget);
+    differs = differs || ((!ports || ports->MayMatch(step)) && !addresses->HasSameCoverage(previous, step, budget));
     step = {};
   }
   return addresses;
@@ -85,7 +86,7 @@ GroupSet AddressGroups::ComputeCandidates(const IpAddress& address, uint32_t& vi
   return numbers;
 }
 
-bool AddressGroups::Apply(Edits edits, ScopeId scope, bool classifies, WorkBudget& budget) {
+bool AddressGroups::Apply(Edits edits, ScopeId scope, const PortFilter& ports, bool classifies, WorkBudget& budget) {
   if (edits.empty()) return false;
   std::vector<uint64_t> numbers;
   std::vector<std::pair<uint64_t, AddressGroup>> groups;
@@ -102,9 +103,11 @@ bool AddressGroups::Apply(Edits edits, ScopeId scope, bool classifies, WorkBudge
     group.rule_count += edit.rule_count_difference;
     if (classifies && found && !group.is_indexed) --unindexed_count;
     if (edit.deletes_first || !edit.steps.empty()) {
-      const bool is_relevant = classifies && (group.rule_count > 0 || number == ToNumber(scope));
+      const bool is_shared = number == ToNumber(scope);
+      const bool is_relevant = group.rule_count > 0 || is_shared;
       bool differs = changed || !is_relevant;
-      const std::shared_ptr<AddressSet> addresses = EditAddresses(group.addresses.get(), edit, differs, budget);
+      const std::shared_ptr<AddressSet> addresses =
+          EditAddresses(group.addresses.get(), edit, is_shared ? nullptr : &ports, differs, budget);
       changed |= differs && is_relevant;
       group.addresses = addresses;
       group.is_indexed = addresses && addresses->size() <= kMaxIndexedMemberCount &&

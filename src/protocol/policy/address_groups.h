@@ -10,6 +10,7 @@
 #include "common/ids.h"
 #include "protocol/policy/address_set.h"
 #include "protocol/policy/group_set.h"
+#include "protocol/policy/port_filter.h"
 
 namespace epochwall::policy {
 
@@ -36,9 +37,9 @@ class AddressGroups {
   const PersistentMap<uint64_t, AddressGroup>& groups() const { return groups_; }
   size_t member_count() const { return member_count_; }
 
-  // Returns whether a lookup may differ in a group that a rule names or that has the number of `scope`. Without
-  // `classifies`, members are only stored.
-  bool Apply(Edits edits, ScopeId scope, bool classifies, WorkBudget& budget);
+  // Returns whether a lookup may differ in the group that has the number of `scope` or, for an address of `ports`, in
+  // a group that a rule names. Without `classifies`, members are only stored.
+  bool Apply(Edits edits, ScopeId scope, const PortFilter& ports, bool classifies, WorkBudget& budget);
   // For a group that a rule names and another scope defines.
   void LinkGroup(uint64_t number, std::shared_ptr<const AddressSet> addresses);
 

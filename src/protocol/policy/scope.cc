@@ -27,6 +27,14 @@ void KeepLastChanges(Changes& changes) {
   changes.erase(std::ranges::unique(changes, {}, get_key).begin(), changes.end());
 }
 
+// Whether the edit deletes rules and creates them again under new numbers.
+bool IsRenumbering(const std::vector<Rule>& removed, const std::vector<Rule>& added) {
+  return std::ranges::equal(removed, added, [](Rule old_rule, const Rule& rule) {
+    old_rule.id = rule.id;
+    return old_rule == rule;
+  });
+}
+
 }  // namespace
 
 const Port* Scope::FindPort(PortId id) const {
@@ -40,12 +48,23 @@ std::vector<ScopeId> Scope::ListSharedGroups() const {
   return groups;
 }
 
-bool Scope::Apply(ScopeEdit& edit, WorkBudget& budget) {
-  bool changed = ApplyPorts(edit, budget);
-  changed |= ApplyRules(edit, budget);
-  changed |= address_groups_.Apply(std::move(edit.address_groups), id_, classifies_, budget);
+EditReach Scope::Apply(ScopeEdit& edit, WorkBudget& budget) {
+  // A new port or quota changes no verdict, but a packet on any host may depend on it.
+  bool is_unbounded = !classifies_ && (!edit.ports.empty() || edit.connections_per_host);
+  is_unbounded |= ApplyPorts(edit, budget);
+  const EditReach reach = ApplyRules(edit, budget);
+  is_unbounded |= address_groups_.Apply(std::move(edit.address_groups), id_, port_filter_, classifies_, budget);
   connections_per_host_ = edit.connections_per_host.value_or(connections_per_host_);
-  return changed;
+  return is_unbounded ? EditReach::MakeUnbounded() : reach;
+}
+
+void Scope::RecordChange(Epoch epoch, const EditReach& reach) {
+  if (reach.IsEmpty()) return;
+  last_change_ = epoch;
+  bounded_reach_.Add(reach);
+  if (!bounded_reach_.is_unbounded()) return;
+  last_unbounded_change_ = epoch;
+  bounded_reach_ = {};
 }
 
 std::shared_ptr<const AddressSet> Scope::GetSharedAddresses() const {
@@ -81,6 +100,7 @@ bool Scope::ApplyPorts(ScopeEdit& edit, WorkBudget& budget) {
               }));
     port_item_count_ += CountItems(*port);
     puts.emplace_back(id, new_port);
+    port_filter_.AddPort(*port);
     added.push_back(port);
   }
   if (classifies_) address_index_.Update(removed, added);  // While `ports_` still owns the removed ones.
@@ -88,7 +108,7 @@ bool Scope::ApplyPorts(ScopeEdit& edit, WorkBudget& budget) {
   return changed;
 }
 
-bool Scope::ApplyRules(ScopeEdit& edit, WorkBudget& budget) {
+EditReach Scope::ApplyRules(ScopeEdit& edit, WorkBudget& budget) {
   KeepLastChanges(edit.rules);
   budget.ChargeChanges(kChangesPerRule * edit.rules.size());
   std::vector<RuleId> erasures;
@@ -115,8 +135,15 @@ bool Scope::ApplyRules(ScopeEdit& edit, WorkBudget& budget) {
   }
   rules_.Update(erasures, added);
   if (classifies_) classifier_.Update(removed, added);
-  shared_groups_.Apply(std::move(shared_group_edits), id_, classifies_, budget);
-  return !removed.empty() || !added.empty();
+  shared_groups_.Apply(std::move(shared_group_edits), id_, port_filter_, classifies_, budget);
+  EditReach reach;
+  if (!classifies_ && IsRenumbering(removed, added)) return reach;  // A verdict only names other rules.
+  for (const std::vector<Rule>* const rules : {&removed, &added}) {
+    for (const Rule& rule : *rules) {
+      if (port_filter_.MayMatch(rule)) reach.AddRule(rule);
+    }
+  }
+  return reach;
 }
 
 }  // namespace epochwall::policy

@@ -9,6 +9,7 @@
 
 #include "protocol/policy/address_index.h"
 #include "protocol/policy/classifier.h"
+#include "protocol/policy/edit_reach.h"
 #include "protocol/policy/model.h"
 
 namespace epochwall::proto {
@@ -36,6 +37,10 @@ class Scope {
   ScopeId id() const { return id_; }
   // A verdict computed at this epoch or a later one still holds at the store's applied_epoch.
   Epoch last_change() const { return last_change_; }
+  // The same for the verdicts of one port's connections, and never later.
+  Epoch GetLastChange(const Port& port) const {
+    return bounded_reach_.Includes(port) ? last_change_ : last_unbounded_change_;
+  }
   // 0 selects the default.
   uint32_t connections_per_host() const { return connections_per_host_; }
   // The port that receives packets for `address`, or null. AddressIndex says which of several owners that is.
@@ -50,16 +55,18 @@ class Scope {
   const PersistentMap<PortId, std::shared_ptr<Port>>& ports() const { return ports_; }
   // Of ports, their addresses and security groups, rules and address group members: what loading the scope costs.
   size_t GetItemCount() const { return port_item_count_ + rules_.size() + address_groups_.member_count(); }
+  size_t port_item_count() const { return port_item_count_; }
   std::vector<ScopeId> ListSharedGroups() const;
   // Adds about `byte_limit` bytes of changes, from `cursor` on, and advances it.
   void Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& slice) const;
 
   // The rest is for Store and Preview.
 
-  // Consumes `edit`, except that it leaves one entry for each port, in order. Returns whether a verdict may differ.
-  // If it throws WorkBudget::Exceeded, the scope must be discarded.
-  bool Apply(ScopeEdit& edit, WorkBudget& budget);
-  void set_last_change(Epoch epoch) { last_change_ = epoch; }
+  // Consumes `edit`, except that it leaves one entry for each port, in order. Returns whose verdicts may differ
+  // or, without `classifies`, whose hosts need the edit at once. If it throws WorkBudget::Exceeded, the scope must be
+  // discarded.
+  EditReach Apply(ScopeEdit& edit, WorkBudget& budget);
+  void RecordChange(Epoch epoch, const EditReach& reach);
   // The group that has this scope's number, or null.
   std::shared_ptr<const AddressSet> GetSharedAddresses() const;
   // `definition` is the scope of `group`, or null if it is not held.
@@ -76,7 +83,7 @@ class Scope {
 
   bool ExportAddressGroups(ExportCursor& cursor, size_t byte_limit, size_t& byte_count, proto::ScopeDelta& slice) const;
   bool ApplyPorts(ScopeEdit& edit, WorkBudget& budget);
-  bool ApplyRules(ScopeEdit& edit, WorkBudget& budget);
+  EditReach ApplyRules(ScopeEdit& edit, WorkBudget& budget);
 
   Epoch last_change_ = 0;
   ScopeId id_;
@@ -89,6 +96,9 @@ class Scope {
   PersistentMap<PortId, std::shared_ptr<Port>> ports_;
   PersistentTree<RuleTraits> rules_;
   size_t port_item_count_ = 0;
+  PortFilter port_filter_;
+  Epoch last_unbounded_change_ = 0;
+  EditReach bounded_reach_;  // Of all changes after last_unbounded_change_.
 };
 
 }  // namespace epochwall::policy

@@ -7,12 +7,14 @@
 // An edit never touches connections. It raises its tenant's last_change, and the datapath reclassifies an entry when
 // a packet finds the entry's verdict older than that. These edits leave last_change alone, because no verdict about
 // existing ports can differ: hosts (except for a new tunnel address), relays, quotas, a put that repeats the current
-// value, an address group rewrite that covers the same addresses, and a new port whose addresses had no owner.
+// value, an address group rewrite that covers the same addresses, a new port whose addresses had no owner, and most
+// rules and addresses that match no port. A rule that matches only some ports raises it only for those (edit_reach.h).
 //
 // Const methods may run concurrently with each other, never with Commit. No output depends on hash-table order.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -42,6 +44,12 @@ struct PortChange {
   HostNumber new_host{};  // 0 if removed or unbound.
 };
 
+struct HostChange {
+  HostNumber host{};
+  bool was_defined = false;
+  bool is_defined = false;
+};
+
 struct CommitResult {
   std::vector<PortChange>
       port_changes;  // One per port, grouped by tenant. A snapshot reports every port of its tenant.
@@ -52,6 +60,9 @@ struct CommitResult {
   // Role::kDistribute only; net changes, sorted.
   std::vector<Subscription> added_subscriptions;
   std::vector<Subscription> removed_subscriptions;
+  std::vector<HostChange> host_changes;
+  // Role::kDistribute only. The changed scopes that only the hosts of these ports need at once.
+  std::map<ScopeId, EditReach> bounded_edits;
   // What the update replaced. A switch may move it to a worker thread, to free it there.
   std::vector<std::shared_ptr<void>> garbage;
 };

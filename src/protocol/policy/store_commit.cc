@@ -25,22 +25,42 @@ class Store::Committer {
   void CommitCluster(ClusterEdit& edit) {
     result_.hosts_changed = edit.replaces || !edit.hosts.empty();
     result_.relay_set_changed = edit.relay_set || (edit.replaces && state_.cluster.relay_set());
-    if (!state_.cluster.Apply(edit)) return;
+    if (state_.role == Role::kDistribute) ListHostChanges(edit);
+    const bool has_moved_host = state_.cluster.Apply(edit);
+    // No packet depends on a new host before it has a port, whose update brings all earlier epochs along.
+    if (!has_moved_host && !edit.replaces && !result_.relay_set_changed) ReportReach(ScopeId::kCluster, {});
+    if (!has_moved_host) return;
     // No verdict differs, but connection entries cache their peer's tunnel address until they are revalidated.
-    for (const auto& [id, scope] : state_.scopes) scope->set_last_change(epoch_);
+    for (const auto& [id, scope] : state_.scopes) scope->RecordChange(epoch_, EditReach::MakeUnbounded());
+  }
+
+  // Call before the edit is applied.
+  void ListHostChanges(const ClusterEdit& edit) {
+    for (const auto& [number, host] : edit.hosts) {
+      result_.host_changes.push_back({number, state_.cluster.FindHost(number) != nullptr, host != nullptr});
+    }
+    if (!edit.replaces) return;
+    for (const Host* const host : state_.cluster.ListHosts()) {
+      if (!edit.hosts.contains(host->number)) result_.host_changes.push_back({host->number, true, false});
+    }
+    std::ranges::sort(result_.host_changes, {}, &HostChange::host);
+  }
+
+  void ReportReach(ScopeId id, const EditReach& reach) {
+    if (state_.role == Role::kDistribute && !reach.is_unbounded()) result_.bounded_edits[id] = reach;
   }
 
   void SwapVersions(ScopeId id, ScopeUpdate& update) {
     std::shared_ptr<Scope>& scope = state_.scopes[id];
-    const Epoch previous_change = scope ? scope->last_change() : 0;
     if (update.kind == ScopeUpdate::Kind::kEdit) {
       std::swap(*scope, *update.version);  // Unchanged ports point to the object.
     } else {
       scope.swap(update.version);
-      update.changes_verdicts = true;
+      update.reach = EditReach::MakeUnbounded();
     }
     if (scope) {
-      scope->set_last_change(update.changes_verdicts ? epoch_ : previous_change);
+      scope->RecordChange(epoch_, update.reach);
+      ReportReach(id, update.reach);
     } else {
       state_.scopes.erase(id);
     }
@@ -53,7 +73,7 @@ class Store::Committer {
     }
     for (const auto& [id, scope] : update.scopes) {
       if (scope.kind != ScopeUpdate::Kind::kEdit || scope.edits_address_groups)
-        UpdateReferrers(id, scope.changes_verdicts);
+        UpdateReferrers(id, !scope.reach.IsEmpty());
     }
   }
 
@@ -93,7 +113,7 @@ class Store::Committer {
          referrer != state_.referrers.end() && referrer->first == group; ++referrer) {
       Scope& tenant = *state_.scopes.at(referrer->second);
       tenant.LinkSharedGroup(group, definition);
-      if (is_change) tenant.set_last_change(epoch_);
+      if (is_change) tenant.RecordChange(epoch_, EditReach::MakeUnbounded());
     }
   }
 

@@ -65,7 +65,7 @@ void BuildVersion(ScopeUpdate& scope, WorkBudget& budget) {
   });
   scope.edits_rules |= !scope.edit.rules.empty();
   scope.edits_address_groups |= !scope.edit.address_groups.empty();
-  scope.changes_verdicts = scope.version->Apply(scope.edit, budget);
+  scope.reach.Add(scope.version->Apply(scope.edit, budget));
 }
 
 void BuildVersions(const std::vector<ScopeUpdate*>& scopes, PrepareOptions& options) {

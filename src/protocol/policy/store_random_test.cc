@@ -211,7 +211,12 @@ TEST_P(RandomHistoryTest, VerdictsMatchAndChangeOnlyWithLastChange) {
 
       const auto [old_verdict, old_receiver] = std::exchange(previous[index], {verdict, receiver});
       const Scope* const tenant = store.FindScope(ScopeId{probe.tenant});
-      if (!tenant || tenant->last_change() == epoch || probe.responder / 100 != probe.tenant) continue;
+      if (!tenant || probe.responder / 100 != probe.tenant) continue;
+      const auto is_invalidated = [&](uint64_t number) {
+        const Port* const port = tenant->FindPort(PortId{number});
+        return (port ? tenant->GetLastChange(*port) : tenant->last_change()) == epoch;
+      };
+      if (is_invalidated(probe.initiator) && is_invalidated(probe.responder)) continue;
       ASSERT_TRUE(verdict == old_verdict || old_verdict.reason == VerdictReason::kPortMissing) << "epoch " << epoch;
       ASSERT_TRUE(receiver == old_receiver || old_receiver == 0) << "epoch " << epoch;
     }

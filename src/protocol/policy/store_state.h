@@ -17,7 +17,7 @@ struct ScopeUpdate {
 
   Kind kind = Kind::kEdit;
   std::shared_ptr<Scope> version;  // The next one, or null for kRemove. After the commit, the previous one.
-  bool changes_verdicts = false;
+  EditReach reach;
   bool edits_rules = false;
   bool edits_address_groups = false;
   // Only during Prepare.

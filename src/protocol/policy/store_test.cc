@@ -97,6 +97,42 @@ TEST_F(StoreTest, EditsThatChangeNoVerdictInvalidateNothing) {
   EXPECT_EQ(store_.FindScope(ScopeId{kTenant})->connections_per_host(), 9);
 }
 
+TEST_F(StoreTest, RuleInvalidatesOnlyThePortsThatItCanMatch) {
+  Apply(kTenant, {PutPort(14, 4, 7, {"10.0.1.4"}, {6}), PutPort(15, 4, 7, {"10.0.2.0/24"}, {})});
+  uint64_t rule_number = 40;
+  const auto list_invalidated_ports = [&](uint64_t group, const char* remote_prefix) {
+    proto::Change change = PutRule(++rule_number, group, proto::Rule::INGRESS);
+    change.mutable_put_rule()->set_remote_prefix(IpPrefix::Parse(remote_prefix)->Encode());
+    Apply(kTenant, {change});
+    std::vector<uint64_t> numbers = {11, 12, 14, 15};
+    std::erase_if(numbers, [&](uint64_t number) {
+      const Port& port = *store_.FindPort(PortId{number});
+      return port.tenant->GetLastChange(port) != store_.applied_epoch();
+    });
+    return numbers;
+  };
+  EXPECT_EQ(list_invalidated_ports(6, "192.0.2.0/24"), std::vector<uint64_t>());
+  EXPECT_EQ(list_invalidated_ports(9, "10.0.0.0/8"), std::vector<uint64_t>());
+  EXPECT_EQ(list_invalidated_ports(6, "10.0.2.7/32"), (std::vector<uint64_t>{14, 15}));
+  EXPECT_EQ(list_invalidated_ports(6, "8.0.0.0/6"), (std::vector<uint64_t>{11, 12, 14, 15}));
+}
+
+TEST_F(StoreTest, AddressInvalidatesOnlyIfAPortMayOwnIt) {
+  proto::Change rule = PutRule(40, 5, proto::Rule::INGRESS);
+  rule.mutable_put_rule()->set_remote_address_group(30);
+  Apply(kTenant, {rule, UpdateGroup(30, {})});
+  Apply(kTenant, {UpdateGroup(30, {"192.0.2.1/32", "2001:db8::1/128"})});
+  EXPECT_FALSE(IsInvalidated());
+  Apply(kTenant, {UpdateGroup(30, {"10.0.0.1/32"})});
+  EXPECT_TRUE(IsInvalidated());
+  Apply(kTenant, {PutPort(14, 4, 7, {"2001:db8::1"}, {5})});
+  Apply(kTenant, {UpdateGroup(30, {}, {"2001:db8::1/128"})});
+  EXPECT_TRUE(IsInvalidated());
+  Apply(kTenant, {PutPort(15, 4, 7, {"128.0.0.0/1"}, {5})});
+  Apply(kTenant, {UpdateGroup(30, {}, {"192.0.2.1/32"})});
+  EXPECT_TRUE(IsInvalidated());
+}
+
 TEST_F(StoreTest, SnapshotIsAChange) {
   for (const uint64_t scope : {kTenant, kSharedGroup}) {
     ReloadScope(scope);

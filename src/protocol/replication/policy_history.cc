@@ -1,8 +1,9 @@
 #include "protocol/replication/policy_history.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
-#include "absl/container/flat_hash_set.h"
 #include "protocol/policy/partial_parse.h"
 #include "protocol/replication/messages.h"
 
@@ -38,34 +39,22 @@ policy::CommitResult PolicyHistory::Append(Epoch epoch, const policy::Deltas& de
   policy::PreparedUpdate update = store_.Prepare(deltas);
   if (staged != nullptr) store_.MergeParts(*std::exchange(staged->update, nullptr), *update);
   policy::CommitResult result = store_.Commit(epoch, std::move(update));
-  InvalidateHostLists(result);
   Entry& entry = entries_.emplace_back(Entry{epoch});
+  RecordSubscriptions(result, entry);
   if (staged != nullptr) {
     for (const auto& [scope, message] : staged->messages) {
       AddDelta(epoch, scope, message);
       entry.scopes.push_back(scope);
-      entry.affected_hosts.push_back(GetHostsOfScope(scope));
+      entry.enforced_scopes.push_back(scope);
     }
   }
-  absl::flat_hash_set<ScopeId> placement_scopes;
   for (const proto::ScopeDelta& delta : deltas) {
     AddDelta(epoch, ScopeId{delta.scope()}, absl::Cord(EncodeAsMessage(delta)));
     entry.scopes.push_back(ScopeId{delta.scope()});
-    // A holder enforces nothing, so an edit does not wait for it.
-    if (delta.is_placement()) {
-      placement_scopes.insert(entry.scopes.back());
-    } else {
-      entry.affected_hosts.push_back(GetHostsOfScope(entry.scopes.back()));
-    }
+    if (!delta.is_placement()) entry.enforced_scopes.push_back(entry.scopes.back());
   }
-  if (!result.removed_subscriptions.empty()) {
-    std::vector<HostNumber> former_hosts;
-    former_hosts.reserve(result.removed_subscriptions.size());
-    for (const policy::Subscription& removed : result.removed_subscriptions) {
-      if (!placement_scopes.contains(removed.scope)) former_hosts.push_back(removed.host);
-    }
-    entry.affected_hosts.push_back(std::make_shared<const std::vector<HostNumber>>(std::move(former_hosts)));
-  }
+  std::ranges::sort(entry.enforced_scopes);
+  entry.enforced_scopes.erase(std::ranges::unique(entry.enforced_scopes).begin(), entry.enforced_scopes.end());
   return result;
 }
 
@@ -99,7 +88,7 @@ void PolicyHistory::TrimThrough(Epoch epoch) {
       history.deltas.pop_front();
       history.complete_after = entries_.front().epoch;
       if (!history.deltas.empty() || store_.HasScope(scope)) continue;
-      if (GetHostsOfScope(scope)->empty()) {
+      if (GetHostsOfScope(scope).empty()) {
         histories_.erase(scope);
         last_changes_.erase(scope);
       }
@@ -110,9 +99,30 @@ void PolicyHistory::TrimThrough(Epoch epoch) {
 std::vector<HostNumber> PolicyHistory::ListAffectedHosts(Epoch epoch) const {
   const Entry* const entry = FindEntry(epoch);
   if (entry == nullptr) return ListAllHosts();
+  const auto is_enforced = [&](const policy::Subscription& subscription) {
+    return std::ranges::binary_search(entry->enforced_scopes, subscription.scope);
+  };
+  // The first later change of a subscription shows whether it existed at `epoch`.
+  std::map<policy::Subscription, bool> existed;
+  for (const Entry& later : entries_ | std::views::drop(epoch - entries_.front().epoch + 1)) {
+    for (const policy::Subscription& added : later.added_subscriptions) {
+      if (is_enforced(added)) existed.emplace(added, false);
+    }
+    for (const policy::Subscription& removed : later.removed_subscriptions) {
+      if (is_enforced(removed)) existed.emplace(removed, true);
+    }
+  }
+  for (const policy::Subscription& removed : entry->removed_subscriptions) {
+    if (is_enforced(removed)) existed[removed] = true;
+  }
   std::vector<HostNumber> hosts;
-  for (const HostList& list : entry->affected_hosts) {
-    hosts.insert(hosts.end(), list->begin(), list->end());
+  for (const ScopeId scope : entry->enforced_scopes) {
+    for (const HostNumber host : ListHostsOfScope(scope)) {
+      if (!existed.contains({host, scope})) hosts.push_back(host);
+    }
+  }
+  for (const auto& [subscription, did_exist] : existed) {
+    if (did_exist) hosts.push_back(subscription.host);
   }
   std::ranges::sort(hosts);
   hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
@@ -135,13 +145,14 @@ std::vector<HostNumber> PolicyHistory::ListAllHosts() const {
   return hosts;
 }
 
-const PolicyHistory::HostList& PolicyHistory::GetHostsOfScope(ScopeId scope) {
-  HostList& hosts = GetHistory(scope).hosts;
-  if (hosts == nullptr) {
-    hosts = std::make_shared<const std::vector<HostNumber>>(
-        scope == ScopeId::kCluster ? ListAllHosts() : store_.ListHostsOfScope(scope));
-  }
-  return hosts;
+std::vector<HostNumber> PolicyHistory::ListHostsOfScope(ScopeId scope) const {
+  return scope == ScopeId::kCluster ? ListAllHosts() : store_.ListHostsOfScope(scope);
+}
+
+const std::vector<HostNumber>& PolicyHistory::GetHostsOfScope(ScopeId scope) {
+  std::optional<std::vector<HostNumber>>& hosts = GetHistory(scope).hosts;
+  if (!hosts) hosts = ListHostsOfScope(scope);
+  return *hosts;
 }
 
 bool PolicyHistory::AppendDeltas(ScopeId scope, Epoch epoch, absl::Cord& message) const {
@@ -196,11 +207,17 @@ void PolicyHistory::AddDelta(Epoch epoch, ScopeId scope, absl::Cord message) {
   if (history.snapshot->message.size() > history.snapshot->byte_limit) history.snapshot.reset();
 }
 
-void PolicyHistory::InvalidateHostLists(const policy::CommitResult& result) {
-  for (const auto* subscriptions : {&result.added_subscriptions, &result.removed_subscriptions}) {
-    for (const policy::Subscription& subscription : *subscriptions) GetHistory(subscription.scope).hosts = nullptr;
+void PolicyHistory::RecordSubscriptions(const policy::CommitResult& result, Entry& entry) {
+  entry.added_subscriptions = result.added_subscriptions;
+  entry.removed_subscriptions = result.removed_subscriptions;
+  for (const policy::HostChange& change : result.host_changes) {
+    if (change.is_defined == change.was_defined) continue;
+    (change.is_defined ? entry.added_subscriptions : entry.removed_subscriptions)
+        .push_back({change.host, ScopeId::kCluster});
   }
-  if (result.hosts_changed) GetHistory(ScopeId::kCluster).hosts = nullptr;
+  for (const auto* subscriptions : {&entry.added_subscriptions, &entry.removed_subscriptions}) {
+    for (const policy::Subscription& subscription : *subscriptions) GetHistory(subscription.scope).hosts.reset();
+  }
 }
 
 }  // namespace epochwall::replication

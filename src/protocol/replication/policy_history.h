@@ -23,8 +23,6 @@ namespace epochwall::replication {
 
 class PolicyHistory {
  public:
-  using HostList = std::shared_ptr<const std::vector<HostNumber>>;
-
   // These two throw policy::InvalidDelta, and then change nothing. `epoch` must follow the last one.
   PolicyHistory(Epoch epoch, const policy::Deltas& snapshots);
   // `staged`, for which CanAppend must hold, precedes `deltas`.
@@ -42,7 +40,7 @@ class PolicyHistory {
   // Also true if `epoch` is older than the log.
   bool ChangesScope(Epoch epoch, ScopeId scope) const;
   // Sorted. The hosts that hold `scope` now.
-  const HostList& GetHostsOfScope(ScopeId scope);
+  const std::vector<HostNumber>& GetHostsOfScope(ScopeId scope);
 
   // Appends the deltas of `scope` after `epoch`. Returns false, and appends nothing, if they are older than the log.
   bool AppendDeltas(ScopeId scope, Epoch epoch, absl::Cord& message) const;
@@ -54,8 +52,11 @@ class PolicyHistory {
  private:
   struct Entry {
     Epoch epoch = 0;
-    absl::InlinedVector<ScopeId, 1> scopes;  // One for each delta.
-    absl::InlinedVector<HostList, 1> affected_hosts;
+    absl::InlinedVector<ScopeId, 1> scopes;           // One for each delta.
+    absl::InlinedVector<ScopeId, 1> enforced_scopes;  // Sorted. A holder enforces nothing, so no placement scope is.
+    // The cluster scope's included. Undoing these gives an earlier epoch's hosts, which would be large to keep.
+    std::vector<policy::Subscription> added_subscriptions;
+    std::vector<policy::Subscription> removed_subscriptions;
   };
   struct Snapshot {
     bool IsComplete() const { return cursor.section == policy::ExportCursor::Section::kEnd; }
@@ -68,13 +69,14 @@ class PolicyHistory {
     Epoch complete_after = 0;                         // `deltas` has every delta after this epoch.
     std::deque<std::pair<Epoch, absl::Cord>> deltas;  // Cords, so that no large delta is copied for each switch.
     std::optional<Snapshot> snapshot;
-    HostList hosts;  // Null until needed.
+    std::optional<std::vector<HostNumber>> hosts;  // Absent until needed.
   };
 
   const Entry* FindEntry(Epoch epoch) const;
+  std::vector<HostNumber> ListHostsOfScope(ScopeId scope) const;
   ScopeHistory& GetHistory(ScopeId scope);
   void AddDelta(Epoch epoch, ScopeId scope, absl::Cord message);
-  void InvalidateHostLists(const policy::CommitResult& result);
+  void RecordSubscriptions(const policy::CommitResult& result, Entry& entry);
 
   policy::Store store_{policy::Store::Role::kDistribute};
   Epoch loaded_epoch_;

@@ -47,7 +47,7 @@ void PortTable::Refresh() {
 void PortTable::RefreshPort(LocalPort& port) const {
   port.policy = context_.store.FindPort(port.id);
   if (port.min_verdict_epoch < port.inherited_epoch) port.min_verdict_epoch = context_.GetAppliedEpoch();
-  port.last_change = std::max(port.policy->tenant->last_change(), port.min_verdict_epoch);
+  port.last_change = std::max(port.policy->tenant->GetLastChange(*port.policy), port.min_verdict_epoch);
   port.network = port.policy->network;
   port.udp_address = port.policy->udp_address;
 }

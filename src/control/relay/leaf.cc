@@ -56,6 +56,7 @@ Instant Leaf::Poll(Instant now) {
     proto::ControlMessage ping;
     ping.set_ping(true);
     relays_.Broadcast(ping);
+    for (auto& [link, candidate] : candidates_) ++candidate.unanswered_ping_count;
     CloseSilentSwitchLinks(now);
   }
   if (const auto silent = candidates_.find(probe_.TakeSilentLink(now)); silent != candidates_.end())
@@ -96,7 +97,7 @@ void Leaf::WriteMetrics(Instant /*now*/, MetricsWriter& writer) const {
 }
 
 Leaf::Health Leaf::Candidate::GetHealth(Instant now) const {
-  if (now >= silent_at) return Health::kSilent;
+  if (unanswered_ping_count >= lease::kFailoverTimeout / lease::kRenewalInterval) return Health::kSilent;
   if (stable_at == Instant::max()) return Health::kWithoutLease;
   return now < stable_at ? Health::kFresh : Health::kStable;
 }
@@ -143,9 +144,11 @@ void Leaf::HandlePong(Instant now, LinkId link, const proto::Pong& pong) {
   if (!pong.has_fresh_lease()) {
     candidate.stable_at = Instant::max();
   } else if (candidate.GetHealth(now) < Health::kFresh) {
-    candidate.stable_at = now + lease::kRebalanceInterval;
+    // Leaves return to a relay at different times, or their switches' subscriptions would stall it again.
+    candidate.stable_at = now + lease::kRebalanceInterval / 2 +
+                          Duration(std::hash<std::string>()(name_) % lease::kRebalanceInterval.count());
   }
-  candidate.silent_at = now + lease::kFailoverTimeout;
+  candidate.unanswered_ping_count = 0;
   if (pong.relay_set_epoch() <= relay_set_epoch_ || pong.relay_set().relays().empty()) return;
   relay_set_epoch_ = pong.relay_set_epoch();
   SetRelays({pong.relay_set().relays().begin(), pong.relay_set().relays().end()});

@@ -52,7 +52,7 @@ class Leaf final : public replication::LinkEndpoint {
   struct Candidate {
     Health GetHealth(Instant now) const;
 
-    Instant silent_at = Instant::min();
+    int unanswered_ping_count = 0;       // Not a time, so that the leaf's own stall does not count.
     Instant stable_at = Instant::max();  // Instant::max() while the relay has no fresh lease.
   };
 

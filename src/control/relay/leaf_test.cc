@@ -151,6 +151,15 @@ TEST_P(OneLeafTest, SwitchesBypassLeafThatIsCutOffFromRelays) {
   WaitUntilBalanced();
 }
 
+TEST_P(OneLeafTest, StalledLeafKeepsItsUpstream) {
+  const std::string relay = GetServingRelay();
+  network.GetNode("leaf-0").is_paused = true;
+  RunFor(500ms);
+  network.GetNode("leaf-0").is_paused = false;
+  network.Cut("leaf-0", relay);  // The other relays answer first.
+  EXPECT_FALSE(RunUntil(10ms, [&] { return GetServingRelay() != relay; }));
+}
+
 TEST_P(OneLeafTest, FollowsTheRelaySet) {
   for (size_t step = 1; step <= 6; ++step) {
     const std::vector<proto::Relay> relay_set = MakeRelays(step / 2, 3 + step % 2);

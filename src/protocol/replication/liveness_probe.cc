@@ -6,7 +6,7 @@
 namespace epochwall::replication {
 
 void LivenessProbe::Start(Instant now, LinkTransport& transport, LinkId link) {
-  if (std::exchange(link_, link) == link) return;
+  if (failure_limiter_.GetReadyTime(now) > now || std::exchange(link_, link) == link) return;
   deadline_ = now + lease::kProbeTimeout;
   is_extended_ = false;
   proto::ControlMessage message;
@@ -15,17 +15,18 @@ void LivenessProbe::Start(Instant now, LinkTransport& transport, LinkId link) {
 }
 
 void LivenessProbe::HandleMessage(LinkId link) {
-  if (link == link_) *this = {};
+  if (link == link_) link_ = LinkId::kNone;
 }
 
 LinkId LivenessProbe::TakeSilentLink(Instant now) {
-  if (now < deadline_) return LinkId::kNone;
+  if (now < deadline()) return LinkId::kNone;
   // If this process was descheduled, the answer may be waiting in the socket.
   if (now > deadline_ + lease::kProbeTimeout / 4 && !std::exchange(is_extended_, true)) {
     deadline_ = now + lease::kProbeTimeout / 4;
     return LinkId::kNone;
   }
-  return std::exchange(*this, {}).link_;
+  failure_limiter_.TakeToken(now);
+  return std::exchange(link_, LinkId::kNone);
 }
 
 }  // namespace epochwall::replication

@@ -83,9 +83,7 @@ void Subscriber::RequestPlacement(const policy::PlacementRequest& request) {
 
 void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
   if (link == standby_.link()) {
-    if (standby_.HandleMessage(bytes) && IsFresh(now) && move_limiter_.GetReadyTime(now) <= now) {
-      probe_.Start(now, transport_, subscribed_link_);
-    }
+    if (standby_.HandleMessage(bytes) && IsFresh(now)) probe_.Start(now, transport_, subscribed_link_);
     return;
   }
   probe_.HandleMessage(link);
@@ -257,7 +255,6 @@ void Subscriber::RestartSession(Instant now, LinkId link) {
 void Subscriber::LeaveSilentRelay(Instant now) {
   const LinkId link = probe_.TakeSilentLink(now);
   if (link == LinkId::kNone || link != subscribed_link_ || standby_.FindReadyRelay() == nullptr) return;
-  move_limiter_.TakeToken(now);
   ++silent_relay_count_;
   CloseOtherLinks();
   CloseLink(now, link);

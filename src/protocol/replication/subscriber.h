@@ -24,7 +24,6 @@
 #include "protocol/replication/liveness_probe.h"
 #include "protocol/replication/messages.h"
 #include "protocol/replication/query_routes.h"
-#include "protocol/replication/rate_limiter.h"
 #include "protocol/replication/standby_link.h"
 #include "protocol/replication/update_queue.h"
 
@@ -144,8 +143,6 @@ class Subscriber final : public LinkEndpoint {
   std::string last_refusal_;
   StandbyLink standby_;
   LivenessProbe probe_;
-  // Each move from a silent relay costs two handshakes later, and on a saturated machine relays are often silent.
-  RateLimiter move_limiter_{20s, 3};
 
   UpdateQueue updates_;
   enum class PreloadState { kReceiving, kBuilding, kBuilt };

@@ -16,7 +16,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "tests" / "e2e"))
 
 from support.cluster import Cluster  # noqa: E402
 
-ROLES = ("etcd", "controller", "relay", "switch")
+ROLES = ("etcd", "controller", "relay", "leaf", "switch")
 CPU_METRIC = "process_cpu_seconds_total"
 STAGES = (
     ("controller", "controller_queue_wait", "request waits for its turn"),

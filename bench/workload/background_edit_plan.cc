@@ -1,4 +1,4 @@
-// Edits that change no connection's verdict but make the switches revalidate, as most real edits do. Each is undone
+// Edits that change no connection's verdict, like most real edits. Each is undone
 // by a later one, so the policy keeps its size.
 #include <deque>
 #include <numeric>

@@ -1,0 +1,1 @@
+epochwall_component(scale PROGRAM scale-bench DEVELOPMENT_ONLY DEPENDS epochwall_bench epochwall_backup epochwall_relay)

@@ -1,0 +1,112 @@
+#include "bench/scale/fleet_policy.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/value.hpp>
+#include <numeric>
+#include <random>
+#include <set>
+#include <span>
+
+namespace epochwall::scale {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kTenantsPerUnit = 6000;
+constexpr size_t kMaxPortCount = 8200;
+constexpr size_t kMaxHostDrawCount = 850;
+constexpr size_t kBulkSize = 200;
+constexpr size_t kConcurrency = 128;
+
+std::string FormatHostId(size_t index) { return fmt::format("scale-{}", index); }
+
+std::vector<Tenant> PlanTenants(size_t host_count) {
+  std::mt19937_64 random(1);
+  std::vector<Tenant> tenants(1 + host_count / kHostsPerUnit * kTenantsPerUnit);
+  tenants[0].port_hosts.resize(host_count);
+  std::iota(tenants[0].port_hosts.begin(), tenants[0].port_hosts.end(), 0);
+  for (size_t index = 1; index < tenants.size(); ++index) {
+    std::vector<uint32_t>& hosts = tenants[index].port_hosts;
+    hosts.resize(1 + kMaxPortCount / (1 + index % kTenantsPerUnit));
+    for (size_t port = 0; port < hosts.size(); ++port) {
+      hosts[port] = port < kMaxHostDrawCount ? random() % host_count : hosts[port - kMaxHostDrawCount];
+    }
+  }
+  for (Tenant& tenant : tenants)
+    tenant.host_count = std::set(tenant.port_hosts.begin(), tenant.port_hosts.end()).size();
+  return tenants;
+}
+
+void RegisterHosts(bench::ApiClient& api, const std::string& admin_token, size_t host_count) {
+  const auto make_request = [&](size_t bulk_index) {
+    json::array hosts;
+    for (size_t index = bulk_index * kBulkSize; hosts.size() < kBulkSize; ++index) {
+      hosts.push_back(json::object{{"host_id", FormatHostId(index)},
+                                   {"tunnel_address", fmt::format("127.7.{}.{}:6081", index / 250, 1 + index % 250)}});
+    }
+    return std::pair(bench::ApiRequest{"POST", "/v1/hosts", {{"hosts", hosts}}}, admin_token);
+  };
+  api.SendAll(host_count / kBulkSize, 1, make_request, [](size_t, const json::value&) {});
+}
+
+void CreatePorts(bench::ApiClient& api, const std::string& admin_token, std::vector<Tenant>& tenants) {
+  std::vector<std::pair<Tenant*, std::span<const uint32_t>>> bulks;
+  for (Tenant& tenant : tenants) {
+    for (std::span<const uint32_t> rest = tenant.port_hosts; !rest.empty();
+         rest = rest.subspan(bulks.back().second.size())) {
+      bulks.emplace_back(&tenant, rest.first(std::min(rest.size(), kBulkSize)));
+    }
+  }
+  const auto make_request = [&](size_t index) {
+    const auto& [tenant, hosts] = bulks[index];
+    json::array ports;
+    for (const uint32_t host : hosts) {
+      ports.push_back(json::object{{"project_id", tenant->project_id},
+                                   {"network_id", tenant->network_id},
+                                   {"binding:host_id", FormatHostId(host)}});
+    }
+    return std::pair(bench::ApiRequest{"POST", "/v2.0/ports?fields=security_groups", {{"ports", ports}}}, admin_token);
+  };
+  api.SendAll(bulks.size(), kConcurrency, make_request, [&](size_t index, const json::value& body) {
+    bulks[index].first->security_group_id = body.at("ports").at(0).at("security_groups").at(0).as_string();
+  });
+}
+
+}  // namespace
+
+std::vector<Tenant> CreateFleetPolicy(bench::ApiClient& api, const std::string& admin_token, size_t host_count) {
+  RegisterHosts(api, admin_token, host_count);
+  std::vector<Tenant> tenants = PlanTenants(host_count);
+  api.SendAll(
+      tenants.size(), kConcurrency,
+      [&](size_t index) {
+        const json::object project{{"name", fmt::format("scale-{}", index)}};
+        return std::pair(bench::ApiRequest{"POST", "/v1/projects", {{"project", project}}}, admin_token);
+      },
+      [&](size_t index, const json::value& body) {
+        tenants[index].project_id = body.at("project").at("id").as_string();
+        tenants[index].token = body.at("project").at("token").as_string();
+      });
+  api.SendAll(
+      tenants.size(), kConcurrency,
+      [&](size_t index) {
+        return std::pair(bench::ApiRequest{"POST", "/v2.0/networks", {{"network", json::object()}}},
+                         tenants[index].token);
+      },
+      [&](size_t index, const json::value& body) {
+        tenants[index].network_id = body.at("network").at("id").as_string();
+      });
+  api.SendAll(
+      tenants.size(), kConcurrency,
+      [&](size_t index) {
+        const json::object subnet{
+            {"network_id", tenants[index].network_id}, {"cidr", "10.0.0.0/16"}, {"ip_version", 4}};
+        return std::pair(bench::ApiRequest{"POST", "/v2.0/subnets", {{"subnet", subnet}}}, tenants[index].token);
+      },
+      [](size_t, const json::value&) {});
+  CreatePorts(api, admin_token, tenants);
+  return tenants;
+}
+
+}  // namespace epochwall::scale

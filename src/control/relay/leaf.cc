@@ -134,6 +134,10 @@ void Leaf::HandleSwitchMessage(Instant now, LinkId link, SwitchLink& state, std:
 
 void Leaf::HandleRelayMessage(Instant now, LinkId link, const proto::ControlMessage& message) {
   probe_.HandleMessage(link);
+  // A busy relay answers pings late, and moving its leaves would only overload the next one.
+  if (const auto sender = candidates_.find(link); sender != candidates_.end() && !message.frames().empty()) {
+    sender->second.unanswered_ping_count = 0;
+  }
   if (link == upstream_ && !message.frames().empty() && !QueueFrames(message)) RestartSessions();
   if (std::ranges::count(message.silent_relays(), GetUpstreamName()) > 0) probe_.Start(now, transport_, upstream_);
   if (message.has_pong()) HandlePong(now, link, message.pong());

@@ -87,3 +87,29 @@ A controller's main thread then works for about 16 s and waits for its reads for
 I expected each 32 MB read to go to all three members after its 50 ms, and the string comparisons to be a fifth of the work. etcd's time did not move, and the
 hash table had the same cache misses as the tree. Both were reverted. Reading ahead could save up to 8 s. The rest needs a store format in which a starting controller can skip the
 history, and was not built, since the case needs a loss of every controller right after minutes at 20 times the usual rate.
+
+### Reading ahead
+
+A loading controller now keeps four reads outstanding, and repeats one at another member later, in proportion to the bytes ahead of it.
+One store after 1.8M edits (checkpoint 417 MB, log 775 MB), alternating, at load average 70 to 80 on 32 cores:
+
+| Reads outstanding | Until the first edit, s | Of that, etcd's start | CPU seconds of the main thread |
+| --- | --- | --- | --- |
+| 1 | 27.4, 29.4, 27.7 | 3.5, 3.6, 3.7 | 13, 15, 16 |
+| 4 | 19.2, 19.9, 23.2 | 3.2, 4.1, 4.1 | 10, 14, 16 |
+
+An earlier single run with one read took 21.6 s, with 10 CPU seconds, so the machine's noise is about as large as the gain. Less etcd's start and the
+main thread's CPU time, the wait fell from 7 to 11 s to 2 to 6 s.
+
+**The target of 5 s is missed**, and faster loading cannot reach it: etcd alone takes 3 to 4 s to open such a file. The design that would was not built:
+
+- Frequent checkpoints of the policy rows alone, which bound the log that must be replayed before the first edit.
+- The 64-bit tags of the idempotency keys in those checkpoints. Every write of the CLI has a key, so without them no edit could run until the keys are
+  loaded. With them, only a real retry would wait.
+- History reads, expiry and full checkpoints suspended until the retained rows have been merged in.
+
+### Stalls after a bulk load
+
+Six runs of 30 s at 300 edits/s, each right after creating 27,000 ports, had slowest edits of 519, 77 and 1,051 ms with etcd on disk and 294, 485 and 40 ms
+on tmpfs. The load average was 60 to 80, and another cluster on the same disk also stalled for 1 s during the third. So they do not show
+whether a checkpoint or a compaction causes a stall, and the limit of 50 ms is not shown to hold.

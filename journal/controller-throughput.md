@@ -152,3 +152,9 @@ Neighbours' acknowledgement p99 in ms, on an otherwise idle machine:
 
 Handshakes are served in order of arrival, since the project is unknown until they end. A neighbour that needs a new connection
 still waits behind a flood of them.
+
+## After large requests moved to a thread pool
+
+`edit_load_bench --rate 10000 --seconds 8 --projects 200`, alternating with 0.1.0 at load average 65 to 78. The sequencer's thread used 48, 49 and 50 us
+an edit, against 40, 50 and 45. Every edit was acknowledged, but neither version kept pace on that machine: p99 2.6, 3.0 and 3.8 s against 1.4, 5.9 and 3.5 s,
+with the thread waiting 2 to 4 s for a core.

@@ -45,8 +45,9 @@ void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& seg
   const auto own = static_cast<size_t>(sender);
   const size_t other = 1 - own;
   if ((segment.tcp_flags & packet::kTcpRst) != 0) {
-    // A restored entry has no numbers.
-    const bool is_in_sequence = entry.sequence_or_id != 0 && IsNextSequence(entry, sender, segment.tcp_sequence);
+    // A restored entry has 0 for each number that it has not seen since.
+    const bool is_in_sequence =
+        FoldSequence(sender, segment.tcp_sequence) != 0 && IsNextSequence(entry, sender, segment.tcp_sequence);
     entry.flags |= kReset[own] | (is_in_sequence ? Entry::kResetInSequence : 0);
     return;
   }

@@ -21,7 +21,7 @@ struct PartitionHeader {
   uint8_t is_complete = 0;     // It once had all of the port's entries.
   uint8_t is_restored = 0;     // A table: every holder has been read or delisted since the binding.
   uint8_t is_announced = 0;    // A table: every peer has applied the binding.
-  uint32_t binding_clock = 0;  // A table: the clock when it became one.
+  uint32_t binding_clock = 0;  // A table: the clock when it became one, or regained its port's policy.
   PortId port{};
   Epoch binding = 0;  // Nonzero for a table.
   Epoch listing = 0;  // The starting epoch of this switch's last listing as a holder.

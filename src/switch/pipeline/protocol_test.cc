@@ -130,6 +130,30 @@ TEST_P(TcpTest, LateSegmentDoesNotPutLateResetInSequence) {
   EXPECT_EQ(CountEntries(), 2);
 }
 
+TEST_P(TcpTest, RestoredEntryDoesNotExpectSequenceNumbersOfPreviousConnection) {
+  Handshake();
+  ASSERT_TRUE(SendToServer(kTcpRst, 101, 0));
+  fleet.Run(200ms);
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kPush; });
+  ASSERT_TRUE(SendToServer(kTcpSyn, 200, 0) && SendToClient(kTcpSynAck, 600, 201) && SendToServer(kTcpAck, 201, 601));
+  WipeAndStart({0, 1});
+  CutTunnels({});
+  fleet.Run(200ms);
+  ASSERT_TRUE(SendToServer(kTcpRst, 101, 0));
+  fleet.Run(45s);
+  EXPECT_EQ(CountEntries(), 2);
+}
+
+TEST_P(TcpTest, RestoredEntryDoesNotExpectSequenceZeroAfterHalfClose) {
+  Handshake();
+  fleet.Run(200ms);
+  WipeAndStart({0, 1});
+  fleet.Run(200ms);
+  ASSERT_TRUE(SendToServer(kTcpFin | kTcpAck, 101, 501) && SendToClient(kTcpRst | kTcpAck, 0, 7));
+  fleet.Run(45s);
+  EXPECT_EQ(CountEntries(), 2);
+}
+
 TEST_P(TcpTest, ResetThatMatchesSomeBitsDoesNotEndTheConnection) {
   for (const uint32_t difference : {0x10000, 0x10001}) {
     Handshake();

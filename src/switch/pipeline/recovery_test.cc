@@ -98,6 +98,21 @@ TEST_P(RecoveryTest, RestoresEveryEntryUnderLossAndReordering) {
   EXPECT_EQ(CountEntries(), 2 * 3000);
 }
 
+TEST_P(RecoveryTest, WipedHolderIsFilledSoonAfterPartitionDespiteLostRequests) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(200ms);
+  const size_t holder = std::ranges::max(ListHolders(0));
+  CutTunnels({holder});
+  WipeAndStart({holder});
+  fleet.Run(3s);
+  int request_count = 0;
+  LoseMessages([&](MessageType type, const TunnelSend& send) {
+    return type == MessageType::kFillRequest && send.destination == 0 && ++request_count <= 2;
+  });
+  fleet.Run(1s);
+  EXPECT_TRUE(fleet.GetDatapath(holder).GetTable().FindPartition(PortId{client.port})->header->is_complete);
+}
+
 TEST_P(RecoveryTest, EndedConnectionsLeaveTheReplicasAndReturnTheirPages) {
   ConnectMany(2000);
   DeleteConnections({0, 1});
@@ -287,6 +302,25 @@ TEST_P(RecoveryTest, ReplacesAHolderThatIsSilentForFiveMinutesOrDrains) {
   fleet.Run(3s);
   EXPECT_EQ(std::ranges::count(ListHolders(0), holders[1]), 0);
   EXPECT_EQ(ListHolders(0).size(), 3);
+}
+
+EPOCHWALL_FLEET_SUITE(UnservedPortTest, !scenario.is_tcp);
+
+TEST_P(UnservedPortTest, FlowDoesNotExpireAfterItsPacketsWereDroppedWithoutPolicy) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(170s);
+  fleet.SetRelay(0, false);
+  fleet.RollBackPolicy(0, 1);
+  fleet.Start(0);
+  EXPECT_FALSE(PassesToServer());
+  fleet.Run(3s);
+  fleet.SetRelay(0, true);
+  fleet.Run(170s);
+  EXPECT_FALSE(ListConnections(0).empty());
+  // A restart with a current policy cache does not extend the timeout.
+  Restart(0);
+  fleet.Run(30s);
+  EXPECT_EQ(CountEntries(), 0);
 }
 
 EPOCHWALL_FLEET_SUITE(TentativeEntryTest, !scenario.is_tcp && !scenario.is_same_host);

@@ -4,7 +4,8 @@ namespace epochwall::replica {
 namespace {
 
 constexpr Duration kMinFillRequestInterval = 20ms;
-constexpr Duration kMaxFillRequestInterval = 1s;
+// Each lost request leaves the replica empty for this long.
+constexpr Duration kMaxFillRequestInterval = 250ms;
 constexpr Duration kFullStorageSilence = 2s;
 constexpr size_t kMaxPagesPerMessage = 16;
 

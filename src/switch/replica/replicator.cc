@@ -128,6 +128,8 @@ void Replicator::BindPort(Partition& partition, const policy::Placement& placeme
   const bool imports = imported && placement.binding <= import_epoch_ && !header.is_restored;
   const auto [position, is_new] = ports_.try_emplace(header.port, context_, scheduler_, partition,
                                                      imports ? std::move(imported.mapped()) : std::vector<Record>());
+  // Until now the switch lacked the port's policy, so its VM's packets could not extend any timeout.
+  if (is_new && context_.now > start_time_) header.binding_clock = context_.pages.progress().clock;
   if (is_new) listener_.HandleBinding(header.port, position->second);
   if (!context_.IsCommitted(placement.epoch)) uncommitted_ports_.insert(header.port);
   position->second.SetPlacement(placement);

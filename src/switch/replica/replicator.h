@@ -63,6 +63,7 @@ class Replicator {
 
   Context& context_;
   Listener& listener_;
+  Instant start_time_ = context_.now;
   bool is_active_ = false;
   std::map<PortId, std::vector<Record>> imported_records_;
   Epoch import_epoch_ = policy::kInitialBinding;

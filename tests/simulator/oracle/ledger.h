@@ -6,6 +6,9 @@
 
 namespace epochwall::simulator {
 
+// A timer lasts at least this fraction of its duration in real time.
+inline constexpr double kSlowestClockRate = 0.999;
+
 // One switch's copy of an end's entry.
 struct Copy {
   bool operator==(const Copy&) const = default;
@@ -28,6 +31,11 @@ struct TrackedCopy : Copy {
   bool has_delivered_locally = false;
 };
 
+// A table's deletion of an entry.
+struct Deletion : Copy {
+  RealTime time{};
+};
+
 struct End {
   // TCP: the orientation of the last handshake that this end's switches saw, as far as the VMs' packets show it.
   Openers GetHandshakeOpeners() const {
@@ -48,9 +56,9 @@ struct End {
 
   bool is_retained = false;
   RealTime retained_since{};
-  RealTime ended_at = RealTime::min();    // When an entry last expired, was replaced or lost copies.
-  RealTime deleted_at = RealTime::min();  // By any table, also one of a previous binding.
-  RealTime changed_at{};                  // When a table's copy last changed.
+  RealTime ended_at = RealTime::min();  // When an entry last expired, was replaced or lost copies.
+  std::vector<Deletion> deletions;      // By any table, also one of a previous binding.
+  RealTime changed_at{};                // When a table's copy last changed.
   // Other protocols: the side whose VM's datagram created the entry's ID.
   Openers datagram_opener = 0;
   uint32_t id = 0;

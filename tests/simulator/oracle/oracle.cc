@@ -7,7 +7,8 @@ Oracle::Oracle(Fleet& fleet, Editor& editor, Vms& vms)
       placements_(fleet,
                   [this, &editor](PortId port, const PortPlacement& previous) {
                     if (previous.binding == 0) RegisterNewPort(editor, port);
-                    if (retention_.HandlePlacementChange(port, previous)) replicas_.CheckAbandonment(port, previous);
+                    const SwitchSet unread_holders = retention_.HandlePlacementChange(port, previous);
+                    if (unread_holders.any()) replicas_.CheckAbandonment(port, previous, unread_holders);
                     replicas_.HandlePlacementChange(port, previous);
                   }),
       context_{fleet.network.world(), fleet, editor, vms, placements_, ledger_} {
@@ -17,6 +18,7 @@ Oracle::Oracle(Fleet& fleet, Editor& editor, Vms& vms)
 
 void Oracle::ObserveStep(const SwitchNode& node) {
   retention_.ScanSwitch(node);
+  replicas_.ObserveStep(node);
   // A VM's own packets extend its entry's timeout even if they are dropped.
   if (const auto [connection, packet] = std::exchange(processed_datagram_, {}); connection != nullptr) {
     const SentPacket& sent = context_.vms.record().sent[packet];
@@ -60,6 +62,28 @@ Connection* Oracle::FindDestination(const SentPacket& sent) {
   return destination;
 }
 
+// Whether `node` may not know of a change of the virtual address's owners, or has an entry from before one.
+bool Oracle::MayChooseOtherOwner(const Connection& connection, Side side, const SwitchNode& node) const {
+  const VmAddress& destination = connection.vms[1 - side];
+  if (destination.address != kVirtualAddress) return false;
+  const Timeline<TenantPolicy>& timeline = context_.editor.history().tenants[destination.vm.tenant];
+  const auto has_other_owners = [&](const TenantPolicy& policy) {
+    const auto get_owner = [](const TenantPolicy::Port& port) {
+      return port.IsActive() && port.owns_virtual_address ? std::optional(port.generation) : std::nullopt;
+    };
+    return std::ranges::any_of(kVirtualSlots, [&](size_t slot) {
+      return get_owner(policy.slots[slot].port) != get_owner(timeline.GetLatest().slots[slot].port);
+    });
+  };
+  const RealTime now = context_.world.now();
+  const RealTime sync_time = std::max(RealTime(), context_.fleet.GetSyncTime(node, now));
+  return timeline.HasEnforceableVersion(sync_time, now, has_other_owners) ||
+         std::ranges::any_of(ledger_.ListConnections(connection.flow, side, connection.ports[side]),
+                             [&](const Connection* other) {
+                               return other != &connection && other->ends[side].HasTableEntry(node.index());
+                             });
+}
+
 void Oracle::ObserveSend(size_t packet) {
   const SentPacket& sent = context_.vms.record().sent[packet];
   retention_.ObserveSend(sent);
@@ -86,7 +110,7 @@ void Oracle::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm
   safety_.ObserveInputFromVm(packet);
   Connection* const connection = FindDestination(sent);
   if (connection != nullptr && sent.segment.kind == PacketKind::kDatagram && node.GetAppliedEpoch() != 0 &&
-      connection->vms[1 - sent.side].address != kVirtualAddress) {
+      !MayChooseOtherOwner(*connection, sent.side, node)) {
     processed_datagram_ = {connection, packet};
   }
 }

@@ -35,6 +35,7 @@ class Oracle final : private PacketObserver {
   void RegisterNewPort(Editor& editor, PortId id) const;
   // The connection to whose other port the sender's switch must route the packet, or null.
   Connection* FindDestination(const SentPacket& sent);
+  bool MayChooseOtherOwner(const Connection& connection, Side side, const SwitchNode& node) const;
   void RecordActivity(End& end, size_t host, const SentPacket& sent) const;
 
   Ledger ledger_;

@@ -26,6 +26,12 @@ size_t PlacementLog::GetMinHolderCount(PortId port, RealTime time) const {
   return min_count;
 }
 
+Epoch PlacementLog::GetBindingAt(PortId port, Epoch epoch) const {
+  const std::set<Epoch>& bindings = bindings_.at(port);
+  const auto next = bindings.upper_bound(epoch);
+  return next == bindings.begin() ? 0 : *std::prev(next);
+}
+
 void PlacementLog::CollectRecords(const sequencer::StoreWrite& write) {
   for (const sequencer::KeyValue& put : write.puts) {
     if (!put.key.starts_with(sequencer::kLogEntries.prefix)) continue;
@@ -74,6 +80,7 @@ void PlacementLog::UpdatePlacement(PortId port) {
     placement.holders.set(GetSwitchIndex(listing.host));
     placement.listed_since[GetSwitchIndex(listing.host)] = listing.since;
   }
+  bindings_[port].insert(placement.binding);
   holder_counts_[port].emplace_back(placement.epoch, placement.GetOtherHolders().count());
   world_.Trace("epoch {} places port {} on {}, binding {}, holders since {}", stored->epoch, ToNumber(port),
                placement.host ? fleet_.switches[*placement.host].name() : "no host", placement.binding,

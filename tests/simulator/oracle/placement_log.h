@@ -1,6 +1,8 @@
 // The history of each port's placement, read from the log's records as the relays receive them.
 #pragma once
 
+#include <set>
+
 #include "tests/simulator/fleet.h"
 
 namespace epochwall::simulator {
@@ -30,6 +32,7 @@ class PlacementLog {
   bool OwnsAddress(PortId port, const IpAddress& address) const { return store_.FindPort(port)->OwnsAddress(address); }
   // The fewest other holders in the last placement that was committed by `time`, or any later one.
   size_t GetMinHolderCount(PortId port, RealTime time) const;
+  Epoch GetBindingAt(PortId port, Epoch epoch) const;
   // When a majority of the relays first held `epoch`, or RealTime::max().
   RealTime GetCommitTime(Epoch epoch) const {
     return epoch < commit_times_.size() ? commit_times_[epoch] : RealTime::max();
@@ -50,6 +53,7 @@ class PlacementLog {
   policy::Store store_{policy::Store::Role::kDistribute};
   std::map<PortId, PortPlacement> placements_;
   std::map<PortId, std::vector<std::pair<Epoch, size_t>>> holder_counts_;
+  std::map<PortId, std::set<Epoch>> bindings_;
   std::vector<RealTime> commit_times_{0s};  // By epoch.
 };
 

@@ -6,7 +6,8 @@ namespace {
 constexpr size_t kHolderCount = 3;
 constexpr Duration kReplicationTime = 1s;
 // A delisting is requested within 300 ms, and commits at least 1.8 s after the binding.
-constexpr Duration kDelistingTime = 1800ms + kExchangeTime;
+constexpr Duration kMinDelistingDelay = 1800ms;
+constexpr Duration kDelistingTime = kMinDelistingDelay + kExchangeTime;
 // A switch avoids a failed holder for a few seconds.
 constexpr Duration kHolderSelectionTime = 4500ms;
 
@@ -16,6 +17,24 @@ const ReplicaMonitor::PortState& ReplicaMonitor::GetState(PortId port) const {
   static constexpr PortState kNeverBound;
   const auto found = ports_.find(port);
   return found != ports_.end() ? found->second : kNeverBound;
+}
+
+void ReplicaMonitor::ObserveStep(const SwitchNode& node) {
+  if (!node.is_running()) return;
+  const auto& partitions = node.GetDatapath().GetTable().partitions();
+  for (auto& [port, state] : ports_) {
+    if (state.restored_at != RealTime::max() && !unrestored_binding_times_.contains(port)) continue;
+    const PortPlacement& placement = context_.placements.GetPlacement(port);
+    const auto found = partitions.find(port);
+    if (!placement.host || found == partitions.end()) continue;
+    const conntrack::PartitionHeader& header = *found->second.header;
+    if (header.binding == placement.binding && header.is_restored) unrestored_binding_times_.erase(port);
+    const SwitchNode& host = context_.fleet.switches[*placement.host];
+    if (placement.holders[node.index()] && header.is_complete && node.wiped_at() < state.restore_started_at &&
+        host.is_running() && !context_.fleet.network.IsCut(node, host)) {
+      state.readable_replicas.set(node.index());
+    }
+  }
 }
 
 void ReplicaMonitor::HandleWipe(const SwitchNode& node) {
@@ -30,12 +49,28 @@ void ReplicaMonitor::HandlePlacementChange(PortId port, const PortPlacement& pre
   const PortPlacement& placement = context_.placements.GetPlacement(port);
   PortState& state = ports_[port];
   state.complete_replicas &= placement.holders;
-  if (placement.binding == previous.binding) return;
+  if (placement.binding == previous.binding) return CheckDelistingDelay(port, previous);
+  unrestored_binding_times_[port] = context_.world.now();
   if (previous.host && state.restored_at != RealTime::max()) state.complete_replicas.set(*previous.host);
   state = {.restore_started_at = context_.world.now(), .complete_replicas = state.complete_replicas};
 }
 
-void ReplicaMonitor::CheckAbandonment(PortId port, const PortPlacement& previous) const {
+void ReplicaMonitor::CheckDelistingDelay(PortId port, const PortPlacement& previous) const {
+  const RealTime now = context_.world.now();
+  const auto found = unrestored_binding_times_.find(port);
+  if (found == unrestored_binding_times_.end() || now - found->second >= kSlowestClockRate * kMinDelistingDelay) return;
+  const PortPlacement& placement = context_.placements.GetPlacement(port);
+  for (size_t holder = 0; holder < kSwitchCount; ++holder) {
+    // A previous host cannot write to a later listing.
+    const Epoch since = previous.listed_since[holder];
+    if (since == 0 || since >= placement.binding || since == placement.listed_since[holder]) continue;
+    context_.world.ReportViolation("retention", now,
+                                   fmt::format("unrestored port {} delisted switch-{} {:.3f} s after its binding",
+                                               ToNumber(port), holder, ToSeconds(now - found->second)));
+  }
+}
+
+void ReplicaMonitor::CheckAbandonment(PortId port, const PortPlacement& previous, SwitchSet unread_holders) const {
   const Fleet& fleet = context_.fleet;
   const PortPlacement& placement = context_.placements.GetPlacement(port);
   const Interval restore{GetState(port).restore_started_at, context_.world.now()};
@@ -43,14 +78,10 @@ void ReplicaMonitor::CheckAbandonment(PortId port, const PortPlacement& previous
   if (!placement.host || restore.end < restore.start + kExchangeTime ||
       !fleet.CanCommit(restore, fleet.switches[*placement.host]))
     return;
-  // A holder that was wiped later, or is delisted too, may have been read first. The one with the lost entry was not.
-  const auto may_be_complete = [&](const SwitchNode& node) {
-    return previous.holders[node.index()] && node.wiped_at() != restore.start;
-  };
   const auto holder_count = std::ranges::count_if(previous.listed_since, [&](Epoch since) {
     return since != 0 && context_.placements.GetCommitTime(since) < restore.start;
   });
-  if (std::ranges::count_if(fleet.switches, may_be_complete) > (holder_count > 2 ? 2 : 1)) return;
+  if ((GetState(port).readable_replicas & ~unread_holders).count() >= (holder_count > 2 ? 2U : 1U)) return;
   context_.world.ReportViolation("retention", restore.end,
                                  fmt::format("port {} abandoned a replica that it needed", ToNumber(port)));
 }

@@ -2,6 +2,8 @@
 //
 //   replication  A holder that has been available to a restored host for 1 s has exactly the table's entries, but for
 //                those that changed since. In a healthy fleet each port has three holders besides its host.
+//   retention    A restore abandons a holder only if it could read two complete replicas (one of two holders). An
+//                unrestored port keeps its previous binding's holders for 1.8 s.
 #pragma once
 
 #include "ledger.h"
@@ -15,14 +17,16 @@ class ReplicaMonitor {
     RealTime restored_at = RealTime::max();  // When that restore must have ended.
     SwitchSet complete_replicas;             // The listed holders that must have one.
     SwitchSet synchronized_holders;
+    SwitchSet readable_replicas;  // Complete at a step of this restore in which they could answer the host.
   };
 
   explicit ReplicaMonitor(const OracleContext& context) : context_(context) {}
 
+  void ObserveStep(const SwitchNode& node);
   void HandleWipe(const SwitchNode& node);
   void HandlePlacementChange(PortId port, const PortPlacement& previous);
   // For a delisting that lost an entry. Reports a violation if the host cannot have read enough complete replicas.
-  void CheckAbandonment(PortId port, const PortPlacement& previous) const;
+  void CheckAbandonment(PortId port, const PortPlacement& previous, SwitchSet unread_holders) const;
   // Call every 100 ms.
   void Update();
 
@@ -33,11 +37,13 @@ class ReplicaMonitor {
 
  private:
   bool MustBeRestored(PortId port) const;
+  void CheckDelistingDelay(PortId port, const PortPlacement& previous) const;
   void CheckHolderCounts() const;
   void CheckReplicas(const Connection& connection, Side side) const;
 
   const OracleContext& context_;
   std::map<PortId, PortState> ports_;
+  std::map<PortId, RealTime> unrestored_binding_times_;  // Of the bindings whose table has never been restored.
 };
 
 }  // namespace epochwall::simulator

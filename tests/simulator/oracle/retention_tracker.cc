@@ -61,7 +61,7 @@ void RetentionTracker::HandleWipe(const SwitchNode& node) {
   }
 }
 
-bool RetentionTracker::HandlePlacementChange(PortId port, const PortPlacement& previous) {
+SwitchSet RetentionTracker::HandlePlacementChange(PortId port, const PortPlacement& previous) {
   const Fleet& fleet = context_.fleet;
   const Interval recent{context_.world.now() - kMaxMessageDelay, context_.world.now()};
   SwitchSet responsive;
@@ -69,22 +69,22 @@ bool RetentionTracker::HandlePlacementChange(PortId port, const PortPlacement& p
     responsive[node.index()] = fleet.IsConnected(recent, node) &&
                                (!previous.host || fleet.CanCommunicate(recent, node, fleet.switches[*previous.host]));
   }
-  bool has_lost_entry = false;
+  SwitchSet abandoned_holders;
   for (auto& [key, connection] : context_.ledger.connections()) {
     for (const Side side : kSides) {
       if (key.ports[side] != port) continue;
       End& end = connection.ends[side];
-      const bool was_retained = end.is_retained;
-      const bool must_remain = end.is_retained && (end.listed_copies & responsive).any();
+      const SwitchSet previous_copies = end.is_retained ? end.listed_copies : SwitchSet();
+      const bool must_remain = (previous_copies & responsive).any();
       UpdateListedCopies(connection, side);
       if (must_remain && !end.is_retained) {
         context_.ledger.ReportViolation("retention", connection, side, "a responsive holder was delisted unread");
       }
-      has_lost_entry |= was_retained && !end.is_retained;
+      if (!end.is_retained) abandoned_holders |= previous_copies;
       CheckInvariant(connection, side);
     }
   }
-  return has_lost_entry;
+  return abandoned_holders;
 }
 
 void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_t host,
@@ -104,7 +104,7 @@ void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_
     const Openers established = context_.vms.GetEstablishedOpeners(connection.flow, connection.ports);
     const bool is_replaced = (end.GetHandshakeOpeners() & opposite) != 0 && established != (kBothOpeners ^ opposite);
     if (was_listed && !is_replaced && !HasDeletedPort(connection)) CheckDeletion(connection, side, host);
-    if (was_table) end.deleted_at = now;
+    if (was_table) end.deletions.push_back({*tracked, now});
     tracked.reset();
     UpdateListedCopies(connection, side);
     // A table can restore and replace an entry within one step, which only its replicas show.
@@ -129,7 +129,12 @@ void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_
     context_.ledger.ReportViolation("invariant", connection, side,
                                     "a flow was opened without a datagram from its opener");
   }
-  if (is_new_id && !is_tcp && end.is_retained) {
+  // A previous host that is unaware of a migration may expire an entry of which the new host has a copy.
+  const bool has_expired = std::ranges::any_of(end.deletions, [&](const Deletion& deletion) {
+    return deletion.binding == copy->binding && deletion.time >= end.retained_since &&
+           deletion.binding < context_.placements.GetPlacement(connection.ports[side]).binding;
+  });
+  if (is_new_id && !is_tcp && end.is_retained && !has_expired) {
     context_.ledger.ReportViolation("retention", connection, side, "a datagram replaced a retained entry");
   }
   const bool is_created =
@@ -174,11 +179,17 @@ void RetentionTracker::CheckDeletion(const Connection& connection, Side side, si
   const TrackedCopy& copy = *end.copies[host];
   bool is_allowed = false;
   if (copy.IsTable()) {
-    constexpr double kSlowestClockRate = 0.999;
     is_allowed = context_.world.now() - copy.active_at >= kSlowestClockRate * GetMinTimeout(connection, side, copy);
   } else {
     // The deletion of an earlier entry may still be on its way.
-    is_allowed = !end.is_retained || std::max(end.ended_at, end.deleted_at) >= copy.created_at - kMaxMessageDelay;
+    const RealTime earliest_time = copy.created_at - kMaxMessageDelay;
+    // A holder serves only the binding of its applied epoch.
+    const Epoch binding =
+        context_.placements.GetBindingAt(connection.ports[side], context_.fleet.switches[host].GetAppliedEpoch());
+    const auto is_cause = [&](const Deletion& deletion) {
+      return deletion.binding == binding && deletion.is_opener == copy.is_opener && deletion.time >= earliest_time;
+    };
+    is_allowed = !end.is_retained || end.ended_at >= earliest_time || std::ranges::any_of(end.deletions, is_cause);
   }
   if (is_allowed) return;
   context_.ledger.ReportViolation("retention", connection, side, fmt::format("switch-{} deleted its copy", host));

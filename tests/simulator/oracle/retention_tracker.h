@@ -23,8 +23,8 @@ class RetentionTracker {
   void ObserveSend(const SentPacket& sent) { ++unused_datagram_counts_[{sent.flow, sent.port}]; }
   void CheckDelivery(const SentPacket& sent, const Connection& connection, const SwitchNode& node) const;
   void HandleWipe(const SwitchNode& node);
-  // Returns true if it delisted the last copy of an entry.
-  bool HandlePlacementChange(PortId port, const PortPlacement& previous);
+  // Returns the delisted holders that had the last copies of an entry.
+  SwitchSet HandlePlacementChange(PortId port, const PortPlacement& previous);
 
  private:
   void HandleCopyChange(Connection& connection, Side side, size_t host, const std::optional<Copy>& copy);

@@ -18,8 +18,9 @@ class Edit:
 @dataclass(frozen=True)
 class Mutant:
     name: str
-    profile: str | None  # Of the simulator, which must catch it. None: only the benchmark must.
+    profile: str | None  # Of the simulator, which must catch it. None: `unit_test` or the benchmark must.
     edits: list[Edit]
+    unit_test: str | None = None  # A test program that must fail, for a rule that no VM can observe.
 
 
 ALWAYS_TRUE = "(ACTIVE || ORIGINAL)"
@@ -51,6 +52,9 @@ MUTANTS = [
     Mutant("admit_on_peer_lease", "default", [Edit(LEASE_SET, "grantor == Grantor::kRelay", ALWAYS_TRUE)]),
     Mutant("no_peer_leases", "default",
            [Edit("switch/pipeline/peer_leases.cc", "peer == context_.address", ALWAYS_TRUE)]),
+    Mutant("any_lease_renews", None,
+           [Edit(LEASE_SET, "bool LeaseSet::NeedsPeerLease(Instant now, Epoch applied_epoch) const {",
+                 "ORIGINAL if (ACTIVE) applied_epoch = kInfiniteEpoch;")], unit_test="lease_test"),
     Mutant("no_admission_gate", "default",
            [Edit("switch/pipeline/context.h", "leases.CanAdmit(time, GetAppliedEpoch())", ALWAYS_TRUE)]),
     Mutant("no_delivery_gate", "default",
@@ -133,6 +137,8 @@ MUTANTS = [
     Mutant("no_challenge_ack", "collisions", [Edit(INBOUND, "(ip.is_icmp_error || IsEmptyAck(ip))", ALWAYS_FALSE)]),
     Mutant("note_admits_despite_entries", "collisions",
            [Edit(INBOUND, "local == 0 && remote == 0", "ACTIVE || (ORIGINAL)")]),
+    Mutant("delist_without_delay", "recovery",
+           [Edit("control/sequencer/placement_writer.cc", "now + lease::kDelistingDelay", "ACTIVE ? now : ORIGINAL")]),
     Mutant("abandon_without_complete_replicas", "recovery",
            [Edit(REPLICATED_PORT, "bool ReplicatedPort::CanAbandonHolder() const {",
                  "ORIGINAL if (ACTIVE) return true;")]),

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Build a copy of the sources that contains the mutants, and check that the simulator catches each."""
+"""Build a copy of the sources that contains the mutants, and check that the simulator or a unit test catches each."""
 
 import argparse
 import os
@@ -43,28 +43,33 @@ def build_copy() -> None:
             target.parent.mkdir(parents=True, exist_ok=True)
             target.write_bytes(content)
             target.chmod((REPOSITORY / path).stat().st_mode)
-    subprocess.run(["make", "-C", COPY, "programs", "EXTRA_TARGETS=epochwall-simulator"], check=True)
+    targets = " ".join(["epochwall-simulator", *sorted({mutant.unit_test for mutant in MUTANTS if mutant.unit_test})])
+    subprocess.run(["make", "-C", COPY, "programs", f"EXTRA_TARGETS={targets}"], check=True)
 
 
-def run_simulator() -> None:
+def run_mutants() -> None:
     survivors = []
     for mutant in MUTANTS:
-        if mutant.profile is None:
+        if mutant.profile is not None:
+            command = [str(COPY / "build/bin/epochwall-simulator"), "--profile", mutant.profile,
+                       "--seeds", str(SEED_COUNTS[mutant.profile]), "--max-failures", "1"]
+        elif mutant.unit_test is not None:
+            command = [str(COPY / "build/tests" / mutant.unit_test)]
+        else:
             continue
-        command = [str(COPY / "build/bin/epochwall-simulator"), "--profile", mutant.profile,
-                   "--seeds", str(SEED_COUNTS[mutant.profile]), "--max-failures", "1"]
         environment = {**os.environ, "EPOCHWALL_MUTANT": mutant.name}
         output = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True).stdout
-        violation = re.search(r".*violates.*", output)
-        print(f"{mutant.name}: {mutant.profile} {violation[0] if violation else 'NOT CAUGHT'}", flush=True)
-        if not violation:
+        failure = re.search(r".*violates.*|\[  FAILED  \].*", output)
+        result = failure[0] if failure else "NOT CAUGHT"
+        print(f"{mutant.name}: {mutant.profile or mutant.unit_test} {result}", flush=True)
+        if not failure:
             survivors.append(mutant.name)
     if survivors:
-        sys.exit(f"the simulator did not catch {', '.join(survivors)}")
+        sys.exit(f"no check caught {', '.join(survivors)}")
 
 
 if __name__ == "__main__":
-    actions = {"check": mutate_sources, "build": build_copy, "simulate": run_simulator}
+    actions = {"check": mutate_sources, "build": build_copy, "simulate": run_mutants}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("action", choices=actions, help="check only tests that every edit still applies")
     actions[parser.parse_args().action]()

@@ -49,8 +49,7 @@ TEST_P(IsolationTest, DropsSpoofedAndMisdirectedFrames) {
 }
 
 // Each verdict must read every rule: those that cover its port alternate with those that name a group of the client.
-TEST_P(IsolationTest, CostlyVerdictsAreSpreadOverTimeAndFollowEdits) {
-  constexpr uint16_t kFlowCount = 300;
+std::vector<proto::Change> MakeCostlyRules(const Vm& client, const Vm& server, bool is_tcp) {
   std::vector changes = {client.PutPort()};
   for (uint64_t index = 0; index < 5000; ++index) {
     changes.front().mutable_put_port()->add_security_groups(100'000 + 2 * index);
@@ -58,11 +57,16 @@ TEST_P(IsolationTest, CostlyVerdictsAreSpreadOverTimeAndFollowEdits) {
     rule.set_number(200'000 + index);
     rule.set_priority(1);
     rule.set_remote_security_group(100'000 + index);
-    rule.set_protocol(GetParam().is_tcp ? 6 : 17);
+    rule.set_protocol(is_tcp ? 6 : 17);
     rule.set_port_range_min(index % 2 == 0 ? 500 : 1);
     rule.set_port_range_max(600);
   }
-  fleet.Commit(1, changes);
+  return changes;
+}
+
+TEST_P(IsolationTest, CostlyVerdictsAreSpreadOverTimeAndFollowEdits) {
+  constexpr uint16_t kFlowCount = 300;
+  fleet.Commit(1, MakeCostlyRules(client, server, GetParam().is_tcp));
   const auto count_deliveries = [&](Duration duration) {
     fleet.Run(duration);
     return fleet.TakeDeliveries().size();
@@ -152,6 +156,21 @@ TEST_P(IsolationTest, FloodOfFragmentsIsBoundedPerPort) {
   EXPECT_EQ(fleet.TakeDeliveries().size(), 2);
   EXPECT_EQ(CountDrops(DropReason::kFragmentTimeout, TenantId{5}), FragmentTracker::kMaxWaitingFragments);
   EXPECT_EQ(CountDrops(DropReason::kQueueFull, TenantId{5}), 1000 - FragmentTracker::kMaxWaitingFragments);
+}
+
+EPOCHWALL_FLEET_SUITE(ThrottledTenantTest, !scenario.is_tcp);
+
+TEST_P(ThrottledTenantTest, PacketThatNeverGetsVerdictExtendsTimeout) {
+  ASSERT_TRUE(Connect());
+  fleet.Commit(1, MakeCostlyRules(client, server, false));
+  Revoke();
+  ASSERT_FALSE(PassesToServer() || PassesToClient());
+  fleet.Run(170s);
+  for (uint16_t port = 1; port <= 300; ++port) Send(client, Build(client, server, {1, port}));
+  Send(client, Build(client, server, {kClientPort, kServerPort}));
+  Restart(0);
+  fleet.Run(100s);
+  EXPECT_EQ(CountEntries(), 1);
 }
 
 }  // namespace

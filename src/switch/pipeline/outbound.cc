@@ -186,6 +186,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   LocalPort& port = *packet.port;
   if (port.tenant->classifier.IsThrottled(core_.context.now)) {
+    core_.tracker.ExtendTimeouts(port, packet.key);
     Refuse(packet, kClassifierWait);
     return;
   }

@@ -139,6 +139,13 @@ void Tracker::SetVerdict(Entry& entry, const VersionedVerdict& verdict) const {
   if (verdict.verdict.reason != VerdictReason::kPortMissing) entry.SetVerdict(verdict.IsAllowed(), verdict.epoch);
 }
 
+void Tracker::ExtendTimeouts(const LocalPort& port, const HashedKey& key) {
+  for (const Slot slot : table_.FindAll(*port.partition, key)) {
+    Entry& entry = table_.GetEntry(slot);
+    if (entry.GetType() == EntryType::kConnection) entry.last_seen = clock_;
+  }
+}
+
 std::optional<Refusal> Tracker::CheckAdmission(Instant now) const {
   if (context_.CanAdmit(now)) return std::nullopt;
   // Leases do not survive a restart, and the first is a few round trips away.

@@ -56,6 +56,8 @@ class Tracker {
     entry.last_seen = clock_;
     if (conntrack::TrackPacket(entry, sender, packet)) table_.MarkChanged(*port.partition, slot);
   }
+  // For a packet from the local VM that may be dropped without a verdict.
+  void ExtendTimeouts(const LocalPort& port, const HashedKey& key);
 
   // The admission gate.
   std::optional<Refusal> CheckAdmission(Instant now) const;

@@ -109,7 +109,7 @@ void Oracle::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm
   if (!is_from_vm) return;
   safety_.ObserveInputFromVm(packet);
   Connection* const connection = FindDestination(sent);
-  if (connection != nullptr && sent.segment.kind == PacketKind::kDatagram && node.GetAppliedEpoch() != 0 &&
+  if (connection != nullptr && sent.segment.kind == PacketKind::kDatagram &&
       !MayChooseOtherOwner(*connection, sent.side, node)) {
     processed_datagram_ = {connection, packet};
   }

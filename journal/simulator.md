@@ -248,7 +248,7 @@ Only the first was a wrong verdict. Each has a unit or scenario test.
 
 | Finding | Cause |
 | --- | --- |
-| **P3:** a denied flow kept passing | Its entry had adopted an allow from a later epoch. The switch then applied that edit and its reversal in one update, which changed nothing and so revalidated nothing. Several deltas of a scope now always count as a change. |
+| **P3:** a denied flow kept passing | Its entry had adopted an allow from a later epoch. The switch then applied that edit and its reversal in one update, which changed nothing and so revalidated nothing. An adopted verdict is no longer extended to later epochs ([connection-state.md](connection-state.md)). |
 | a simultaneous open lost a SYN-ACK | a retransmitted SYN replaced the note that identified it |
 | a reversal was undone while it waited | the VM's earlier SYN stayed noted until the wait ended |
 | a same-host reply was delivered before its entry was replicated | a restored tentative entry still counted as replicated once confirmed |
@@ -291,8 +291,19 @@ complete replicas before a delisting, and the admission gate for reversals.
 The two corrections about commits, and two new faults, lowered the required shares by 1 to 2 points. The floors of `leases` and
 `recovery` went from 16% to 14% and 15%.
 
+A later review found four waivers too lenient:
+
+| Waiver | Now |
+| --- | --- |
+| any holder that was not wiped with the host counted as read | It must have been complete and able to answer the host during the restore, and not have the lost entry. |
+| the 1.8 s before an unrestored port's delisting was unchecked | Checked for listings older than the binding, since a previous host can write to no other. The new mutant `delist_without_delay` failed 3 of the first 4 seeds. |
+| datagrams to a virtual IP need not extend a timeout | Only while the switch may not know of a change of owners, or has an entry for another owner. |
+| any table's deletion explained a replica's | The table must have the binding of the holder's applied epoch, and its entry the same orientation. |
+
+With these, 4,000 `recovery`, 700 `collisions`, 700 `default` and 200 `leases` seeds passed.
+
 **Still unchecked:** that a host with its table delists a silent holder for a waiting packet; that the complete replicas
-were really read, and the 1.8 s before a delisting, except through the verdicts; timeouts above 3 hours; and a half-open
+which a host could read were really read; timeouts above 3 hours; and a half-open
 connection's 120 s. The oracle also takes the 4.5 s in which a port must regain three holders from the implementation.
 
 ### Mutants
@@ -302,7 +313,7 @@ connection's 120 s. The oracle also takes the 4.5 s in which a port must regain 
 | `tentative_entry_sent_as_confirmed` | Passed 300 seeds: no flow was ever recorded, so nothing was required. The check on opens catches it. |
 | `abandon_without_complete_replicas`, `no_announcement` | Passed 300 seeds until each had a fault of its own, and the first a check. |
 | `restore_never_delists` | Caught by only 2 of 500 seeds; the previous two by about 1%. |
-| `any_lease_renews` | Removed. A packet now waits while its switch asks the sender for a lease, so the mutant costs only a round trip. `lease_test.cc` covers the rule. |
+| `any_lease_renews` | No seed catches it. A packet now waits while its switch asks the sender for a lease, so the mutant costs only a round trip. `lease_test` must fail instead. |
 | a confirmed UDP header decides during a restore | Passed 300 seeds and was not kept. It needs two ends that disagree; the model catches it. |
 
 ### The model
@@ -323,11 +334,16 @@ It omits ports that are exempt from a delisting.
 | `91b041e` | 300,000 from 2,000,000 | 2 | 12 | 15 |
 
 The table counts failed seeds. Of the second sweep only a sample was traced. Of the last 29, one is the P3 fault above, and 14 were
-put down to three errors of the oracle, from their traces; they were not rerun, since the code had changed. These are **open**, and
-replay at `91b041e`:
+put down to three errors of the oracle, from their traces; they were not rerun, since the code had changed. The other 14
+replay only at `91b041e`, so unit tests, and not the seeds, show that the faults of the product are fixed.
 
-| Report | `recovery` | `collisions` |
-| --- | --- | --- |
-| an entry was deleted early or replaced | 2023387, 2140745, 2179795 | 2085366, 2222833, 2239924 |
-| a required packet was lost or late | 2019390, 2139525, 2256003 | 2015576, 2031061, 2067582, 2074096 |
-| a replica differed from its table | | 2246835 |
+| `recovery` | `collisions` | Cause | Change |
+| --- | --- | --- | --- |
+| 2023387, 2140745 | | A replica kept the sequence numbers of an earlier connection on the tuple. After a migration that connection's late RST matched them, and the entry expired in 30 s. | A restored entry forgets both numbers, and learns each separately. |
+| 2179795 | 2085366, 2239924 | A cut-off switch had the table, but not the port's policy. The packets that it held or dropped extended no timeout. | The port's timeouts restart when its policy arrives. Packets that wait for a throttled classifier had the same fault, and now extend theirs. |
+| | 2246835 | A wiped holder asked for its replica once a second, and consecutive requests were lost. | It asks every 250 ms. |
+| | 2222833 | The oracle was wrong: unaware of an uncommitted migration, the previous host expired an idle entry and opened a new flow. | Expiry ends retention in the specification, so that host may create another entry. Its timeout and the invariant are still checked. |
+| 2256003 | 2067582, 2074096 | A challenge RST to a virtual IP went to the owner with the old entry. | Fixed in the choice of the remote port. |
+| 2139525 | | A packet was late: during a relay partition, the new host had not finished preloading the tenant. | **Open.** |
+| 2019390 | 2015576 | A packet was lost: a restore outlasted the oracle's bound. | **Open.** |
+| | 2031061 | A packet was late: four consecutive messages to one holder were lost. | **Open.** |

@@ -238,7 +238,8 @@ class LoadBuilder {
   }
 
   void BuildFirstBindings() {
-    const std::string port = tenant_->CreateUnboundPorts(ScaleSize(50'000), CreateLargePolicy(9990, 5))[0];
+    const std::string port =
+        tenant_->CreateUnboundPorts(ScaleSize(50'000), CreateLargePolicy(9990, 5), /*address_pair_count=*/64)[0];
     SetRequests(0.4,
                 {MakeUpdate("port", port, "binding:host_id", json::string(deployment_.hosts[spec_.host()]->host_id())),
                  MakeUpdate("port", port, "binding:host_id", "")})

@@ -107,11 +107,17 @@ void TenantBuilder::CreateRules(const Ids& groups, size_t rule_count, const Item
   });
 }
 
-TenantBuilder::Ids TenantBuilder::CreateUnboundPorts(size_t count, const Ids& groups) {
+TenantBuilder::Ids TenantBuilder::CreateUnboundPorts(size_t count, const Ids& groups, size_t address_pair_count) {
   return CreateResources("ports", count, [&](size_t index) {
     std::set<std::string> ids = {base_group_};
     if (!groups.empty()) ids.insert({groups[index % groups.size()], groups[index / groups.size() % groups.size()]});
-    return json::object{{"network_id", network_id_}, {"security_groups", json::array(ids.begin(), ids.end())}};
+    json::array pairs;
+    for (const json::value& address : MakeAddresses(index * address_pair_count, address_pair_count)) {
+      pairs.push_back(json::object{{"ip_address", address}});
+    }
+    return json::object{{"network_id", network_id_},
+                        {"security_groups", json::array(ids.begin(), ids.end())},
+                        {"allowed_address_pairs", std::move(pairs)}};
   });
 }
 

@@ -27,7 +27,7 @@ class TenantBuilder {
   // Gives each of `groups` `rule_count` rules. `make_rule` gets an index that is unique across the groups.
   void CreateRules(const Ids& groups, size_t rule_count, const ItemFactory& make_rule);
   // Each port is in the base group and in up to two of `groups`.
-  Ids CreateUnboundPorts(size_t count, const Ids& groups);
+  Ids CreateUnboundPorts(size_t count, const Ids& groups, size_t address_pair_count = 0);
   // The port is in the base group and in all of `groups`. Without `udp_address`, it has no VM.
   Port CreateBoundPort(uint32_t host, Ids groups, std::optional<Endpoint> udp_address = {});
 

@@ -36,7 +36,7 @@ def test_secrets_are_only_in_private_files(cluster: Cluster) -> None:
     files = [path for path in cluster.directory.rglob("*")
              if path.is_file() and not path.is_relative_to(cluster.directory / "state")]
     secret_files = [path for path in files if any(secret in path.read_bytes() for secret in secrets)]
-    assert len(secret_files) == len(cluster.manifest["nodes"]) + 4
+    assert len(secret_files) == len(cluster.manifest["nodes"]) + 5
     assert {stat.S_IMODE(path.stat().st_mode) for path in secret_files} == {0o600}
 
 

@@ -11,11 +11,12 @@ from typing import Any
 
 import openstack
 import pytest
+from keystoneauth1.exceptions import Unauthorized
 from openstack.connection import Connection
 
 from support.api import ApiClient
 from support.cluster import Cluster
-from support.programs import BUILD_DIRECTORY
+from support.programs import BUILD_DIRECTORY, run_client
 
 
 class OpenStackCommand:
@@ -205,3 +206,42 @@ def test_command_works_through_haproxy_while_any_controller_is_down(start_cluste
     # The product's own client reads the same openrc, and needs no load balancer.
     subprocess.run(["bash", "-c", 'source "$0" && "$1" project list', cluster.directory / "openrc",
                     BUILD_DIRECTORY / "bin" / "epochwall"], check=True)
+
+
+def test_command_looks_up_projects_and_manages_quotas(cluster: Cluster) -> None:
+    operator = OpenStackCommand(cluster, None)
+    project, network, networks, quota, usage = operator.run(
+        "project create shop --domain default --description retail -f json",
+        "quota set shop --networks 7",
+        "network create net --project shop --project-domain Default -f json",
+        "network list --project shop -f json", "quota show shop -f json",
+        "quota list --network --detail --project shop -f json")
+    assert (network["project_id"], [item["ID"] for item in networks]) == (project["id"], [network["id"]])
+    assert quota["networks"] == 7
+    assert {"Resource": "networks", "In Use": 1, "Reserved": 0, "Limit": 7} in usage
+    projects, = operator.run(f"network delete {network['id']}", "project delete shop", "project list -f json")
+    assert {"operator", "shop"} & {item["Name"] for item in projects} == {"operator"}
+
+
+def test_application_credential_works_until_it_is_deleted(project: ApiClient, command: OpenStackCommand) -> None:
+    credential, credentials, quota = command.run(
+        "application credential create deploy --expiration 2099-01-01T00:00:00 -f json",
+        "application credential list -f json", "quota show -f json")
+    assert "deploy" in [item["Name"] for item in credentials] and quota["networks"] == 1000
+    auth = {"auth_url": project.urls[-1] + "/v3", "application_credential_id": credential["id"],
+            "application_credential_secret": credential["secret"]}
+    with openstack.connect(auth_type="v3applicationcredential", auth=auth, cacert=project.ca_file, load_envvars=False,
+                           load_yaml_config=False) as connection:
+        assert connection.create_network("net").project_id == project.project_id
+        assert [item.id for item in connection.identity.projects()] == [project.project_id]
+        command.run("application credential delete deploy")
+        with pytest.raises(Unauthorized, match="unknown or expired"):
+            connection.network.create_network()
+
+
+def test_clouds_file_selects_the_cluster_as_the_operator(cluster: Cluster) -> None:
+    clouds_file = cluster.directory / "clouds.yaml"
+    assert clouds_file.stat().st_mode & 0o077 == 0
+    output = run_client("openstack", "--os-cloud", "epochwall", "token", "issue", "-f", "json",
+                        directory=cluster.directory, environment={"OS_CLIENT_CONFIG_FILE": clouds_file})
+    assert json.loads(output)["project_id"] == "operator"

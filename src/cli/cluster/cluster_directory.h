@@ -5,7 +5,7 @@
 // directory for each machine, which holds only that machine's secrets. A local cluster is a deployment of one
 // machine, whose two directories are the same.
 //
-//   cluster.json  openrc  ca.pem
+//   cluster.json  openrc  clouds.yaml  ca.pem
 //   secrets/      ca.key, operator.pem, admin.token, tunnel.keys
 //   nodes/NAME/   config.json, identity.pem
 //   run/  logs/  state/NAME/

@@ -1,6 +1,7 @@
 #include "cli/cluster/node_config.h"
 
 #include <fmt/format.h>
+#include <yaml-cpp/yaml.h>
 
 #include <algorithm>
 #include <boost/json/serialize.hpp>
@@ -116,13 +117,27 @@ std::string FormatOpenrc(const ClusterDirectory& directory) {
   const proto::ClusterManifest& manifest = directory.manifest();
   return fmt::format(
       "# Source this file for the `openstack` and `epochwall` clients. Then set OS_TOKEN to act as a project.\n"
-      "export EPOCHWALL_STATE_DIR={}\n"
-      "export OS_AUTH_TYPE=admin_token\n"
-      "export OS_ENDPOINT={}\n"
-      "export OS_CACERT={}\n"
-      "export OS_TOKEN=\"$(cat {})\"\n",
+      "export EPOCHWALL_STATE_DIR={0}\n"
+      "export OS_AUTH_TYPE=v3token\n"
+      "export OS_AUTH_URL={1}/v3\n"
+      "export OS_ALLOW_REAUTH=false  # Terraform requires this of a token that is given without its project.\n"
+      "export OS_ENDPOINT={1}\n"
+      "export OS_CACERT={2}\n"
+      "export OS_TOKEN=\"$(cat {3})\"\n",
       QuoteForShell(directory.path()), GetClientUrl(manifest), QuoteForShell(manifest.ca_file()),
       QuoteForShell(manifest.admin_token_file()));
+}
+
+// The format has no way to name a file that holds the token.
+std::string FormatClouds(const ClusterDirectory& directory) {
+  YAML::Node root;
+  YAML::Node cloud = root["clouds"]["epochwall"];
+  cloud["auth_type"] = "v3token";
+  cloud["auth"]["auth_url"] = GetClientUrl(directory.manifest()) + "/v3";
+  cloud["auth"]["token"] = directory.ReadAdminToken();
+  cloud["auth"]["project_id"] = "operator";
+  cloud["cacert"] = directory.manifest().ca_file();
+  return YAML::Dump(root) + "\n";
 }
 
 // Prometheus's file_sd format.
@@ -153,6 +168,7 @@ void WriteNodeConfigs(const ClusterDirectory& directory, const NodeList& nodes) 
 
 void WriteOperatorFiles(const ClusterDirectory& directory) {
   WriteFileAtomically(directory.path() / "openrc", FormatOpenrc(directory), 0644, /*sync=*/false);
+  WriteFileAtomically(directory.path() / "clouds.yaml", FormatClouds(directory), 0600, /*sync=*/false);
   WriteFileAtomically(directory.path() / "prometheus-targets.json", FormatScrapeTargets(directory), 0644,
                       /*sync=*/false);
 }

@@ -7,7 +7,7 @@ namespace epochwall::cluster {
 
 // Writes the config_file of each of `nodes`, which are local. Edited settings stay.
 void WriteNodeConfigs(const ClusterDirectory& directory, const NodeList& nodes);
-// Writes openrc and prometheus-targets.json.
+// Writes openrc, clouds.yaml and prometheus-targets.json.
 void WriteOperatorFiles(const ClusterDirectory& directory);
 
 }  // namespace epochwall::cluster

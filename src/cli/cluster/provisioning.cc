@@ -100,7 +100,8 @@ std::string GenerateOperatorToken() { return GenerateHexString(32); }
 
 void RequireUnusedDirectory(const fs::path& path) {
   fs::create_directories(path);
-  for (const char* name : {"cluster.json", "ca.pem", "openrc", "secrets", "nodes", "machines", "run", "state"}) {
+  for (const char* name :
+       {"cluster.json", "ca.pem", "openrc", "clouds.yaml", "secrets", "nodes", "machines", "run", "state"}) {
     if (!fs::exists(fs::symlink_status(path / name))) continue;
     throw CommandError(ExitCode::kUsage, fmt::format("{} already exists; use another directory for a new cluster",
                                                      (path / name).string()));

@@ -28,9 +28,8 @@ Execution Catalog::Execute(ParsedRequest& request, const RequestTime& time, cons
 std::optional<proto::LogRecord> Catalog::ExecutePlacementBatch(const PlacementBatch& batch, Instant now) {
   const PriorityMutex::Guard guard(state_->database.mutex(), false);
   const Caller caller{kOperatorTenant};
-  Edit edit(
-      state_->store, caller, state_->random,
-      {.epoch = state_->head_epoch + 1, .log_clock = state_->log_clock.Read(state_->store, state_->head_epoch, now)});
+  Edit edit(state_->store, caller, state_->random,
+            {.epoch = state_->head_epoch + 1, .log_clock = state_->log_clock.Read(state_->store, now)});
   if (NeedsPlacementUpgrade(state_->store)) ContinuePlacementUpgrade(edit);
   ApplyPlacementBatch(edit, batch);
   if (edit.Settle().empty()) return std::nullopt;

@@ -10,7 +10,8 @@
 // One thread makes every call. A Job (job.h) executes a large request on another; no call here sees it until it ends.
 //
 // The subdirectories depend only on earlier ones: request/ (parsing and errors), store/ (rows, indexes and one edit),
-// placement/ (holders of replicas), resources/ (each kind's fields and calls) and history/ (past epochs and retries).
+// placement/ (holders of replicas), resources/ (each kind's fields and calls), identity/ (the Identity API) and
+// history/ (past epochs and retries).
 #pragma once
 
 #include <memory>

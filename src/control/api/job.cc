@@ -4,6 +4,7 @@
 
 #include "control/api/catalog_state.h"
 #include "control/api/history/retention.h"
+#include "control/api/identity/identity.h"
 #include "control/api/resources/discovery.h"
 #include "control/api/resources/quotas.h"
 
@@ -63,6 +64,10 @@ void Job::Start(const RequestTime& time, const ExecutionOptions& options) {
     result_ = {.response = MakeJsonResponse(200, ListVersions(call))};
     return;
   }
+  if (const auto version = FindServiceVersion(call); version && IsRead()) {
+    result_ = {.response = MakeJsonResponse(200, *version)};
+    return;
+  }
   if (!caller_) {
     result_ = {.response = MakeUnauthorizedResponse()};
     return;
@@ -88,7 +93,7 @@ void Job::StartWrite(const RequestTime& time, const std::vector<LockId>& locks) 
   }
   edit_.emplace(*store_, *caller_, random_ ? *random_ : state_->random,
                 Edit::Stamp{is_background_ ? placeholder_.value() : head_epoch_ + 1, head_epoch_,
-                            ToUnixSeconds(time.wall), state_->log_clock.Read(*store_, head_epoch_, time.monotonic)});
+                            ToUnixSeconds(time.wall), state_->log_clock.Read(*store_, time.monotonic)});
   // A retry is answered before these limits apply: a 429 would claim that the write had no effect.
   try {
     Admit(time.monotonic);
@@ -155,7 +160,7 @@ void Job::CommitWrite(Instant now) {
   store_->SetWorkLimit(kUnlimitedWork);
   if (is_background_) {
     const Epoch head_epoch = state_->head_epoch;
-    edit_->AssignEpoch(placeholder_, head_epoch + 1, state_->log_clock.Read(*store_, head_epoch, now));
+    edit_->AssignEpoch(placeholder_, head_epoch + 1, state_->log_clock.Read(*store_, now));
   }
   result_ = prepared_->Commit();
   state_->Keep(*edit_);

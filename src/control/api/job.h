@@ -34,7 +34,7 @@ class Job {
   void Admit(Instant now);
   void RunWrite();
   void CommitWrite(Instant now);
-  bool IsRead() const { return request_.method == "GET"; }
+  bool IsRead() const { return IsReadRequest(request_); }
 
   std::shared_ptr<CatalogState> state_;
   std::optional<PriorityMutex::Guard> guard_;  // Makes a foreground job, and each Finish(), atomic.

@@ -15,20 +15,40 @@ std::string GetHeader(const HttpRequest& request, std::string_view name) {
   return header == request.headers.end() ? "" : header->second;
 }
 
+bool IsLogin(const HttpRequest& request) {
+  const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
+  return request.method == "POST" && (path == "/v3/auth/tokens" || path == "/v3/auth/tokens/");
+}
+
+std::string GetSecret(const HttpRequest& request) {
+  if (!IsLogin(request)) return GetHeader(request, "x-auth-token");
+  try {
+    return Login::Parse(request.body).secret;
+  } catch (const ApiError&) {
+    return "";  // ParseCall reports the error.
+  }
+}
+
 Call ParseCall(const HttpRequest& request) {
   if (request.body.size() > kMaxRequestBodyBytes) {
     ThrowTooLarge(fmt::format("The body has {} bytes; the limit is {}.", request.body.size(), kMaxRequestBodyBytes));
   }
   Call call = Call::Parse(request.method, request.target);
   call.if_match = GetHeader(request, "if-match");
+  call.subject_token = GetHeader(request, "x-subject-token");
+  if (IsLogin(request)) call.login = std::make_shared<const Login>(Login::Parse(request.body));
   call.base_url = "https://" + GetHeader(request, "host");
   return call;
 }
 
 }  // namespace
 
+bool IsReadRequest(const HttpRequest& request) {
+  return request.method == "GET" || request.method == "HEAD" || IsLogin(request);
+}
+
 ParsedRequest::ParsedRequest(HttpRequest request)
-    : HttpRequest(std::move(request)), token_digest_(ComputeSha256(GetHeader(*this, "x-auth-token"))) {}
+    : HttpRequest(std::move(request)), token_digest_(ComputeSha256(GetSecret(*this))) {}
 
 void ParsedRequest::Preparse() {
   if (target.size() + body.size() > kMaxPreparsedBytes) return;

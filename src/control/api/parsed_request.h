@@ -13,6 +13,9 @@ namespace epochwall::api {
 
 inline constexpr size_t kMaxRequestBodyBytes = 8 << 20;
 
+// True if `request` cannot change anything. That includes a login.
+bool IsReadRequest(const HttpRequest& request);
+
 class ParsedRequest : public HttpRequest {
  public:
   explicit ParsedRequest(HttpRequest request);
@@ -20,7 +23,7 @@ class ParsedRequest : public HttpRequest {
   // Does nothing for a large request: its sender is not authenticated yet, and its JSON would inflate the queue.
   void Preparse();
 
-  // The SHA-256 of X-Auth-Token.
+  // The SHA-256 of X-Auth-Token, or of the secret of a login.
   const std::string& token_digest() const { return token_digest_; }
   // These throw ApiError.
   Call& GetCall();

@@ -5,6 +5,8 @@
 #include "absl/strings/ascii.h"
 #include "control/api/history/history.h"
 #include "control/api/history/rollback.h"
+#include "control/api/identity/compute_quotas.h"
+#include "control/api/identity/identity.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/discovery.h"
@@ -90,6 +92,8 @@ proto::RelaySet Router::GetRelays(const RowStore& store) const { return FindRela
 
 HttpResponse Router::ExecuteRead(const View& view, const Call& call, Epoch head) const {
   if (call.segments[0] == "v2.0") return ReadNeutron(view, call);
+  if (call.segments[0] == "v3") return ReadIdentity(view, authority_, call);
+  if (call.segments[0] == "compute") return MakeJsonResponse(200, ReadComputeQuotas(view, call));
   if (call.segments[0] != "v1" || call.segments.size() < 2) call.ThrowUnknownPath();
   return MakeJsonResponse(200, ReadVersion1(view, call, head));
 }
@@ -120,6 +124,8 @@ proto::WriteResult Router::ExecuteWrite(Edit& edit, const Call& call) const {
     ExecuteTransaction(edit, call, result);
   } else if (call.segments.size() >= 2 && call.segments[0] == "v1") {
     AddOperationResult(WriteVersion1(edit, call), call, result);
+  } else if (!call.segments.empty() && call.segments[0] == "v3") {
+    AddOperationResult(WriteIdentity(edit, authority_, call), call, result);
   } else {
     AddOperationResult(WriteNeutron(edit, call), call, result);
   }
@@ -143,7 +149,9 @@ void Router::AppendOperationResult(const RowStore& store, const proto::Operation
       return;
     }
     json::value issued = json::parse(result.json());
-    issued.at("token").as_object()["token"] = authority_.GetOperatorTokens().DeriveSecret(result.token_nonces(0));
+    auto& entry = *issued.as_object().begin();
+    entry.value().as_object()[entry.key() == "token" ? "token" : "secret"] =
+        authority_.GetOperatorTokens().DeriveSecret(result.token_nonces(0));
     body += json::serialize(issued);
     return;
   }

@@ -1,5 +1,6 @@
 #include "control/controller/api_server.h"
 
+#include "control/api/identity/identity.h"
 #include "control/api/request/api_error.h"
 #include "control/controller/health_endpoint.h"
 
@@ -45,6 +46,7 @@ void ApiServer::HandleRequest(HttpRequest request, HttpServer::Responder respond
 }
 
 void ApiServer::FinishExchange(const Exchange& exchange, HttpResponse response) {
+  api::ConvertIdentityError(exchange.request, response);
   if (!IsHealthRequest(exchange.request)) {
     const std::lock_guard lock(metrics_mutex_);
     ++response_counts_[response.status];

@@ -10,7 +10,7 @@ constexpr Duration kRetryInterval = 10ms;
 constexpr Duration kDeposedPeerTimeout = 50ms;
 
 bool IsRepeatable(const HttpRequest& request) {
-  return sequencer::IsReadRequest(request) || request.headers.contains("idempotency-key");
+  return api::IsReadRequest(request) || request.headers.contains("idempotency-key");
 }
 
 // Such a response speaks only for its own attempt, and would deny the effect of an earlier one.
@@ -56,7 +56,7 @@ void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) 
   const bool had_no_effect = response.status == sequencer::kNotActiveStatus;
   const bool is_unknown = response.status == 0 || response.status == sequencer::kUnavailableStatus;
   const bool hides_effect = routed.may_have_effect && CanPrecedeKeyLookup(response.status);
-  routed.may_have_effect |= is_unknown && !sequencer::IsReadRequest(*routed.request);
+  routed.may_have_effect |= is_unknown && !api::IsReadRequest(*routed.request);
   if (now < routed.deadline && (had_no_effect || (is_unknown && IsRepeatable(*routed.request)))) {
     waiting_requests_.push_back(std::move(routed));
     return ScheduleRetry();

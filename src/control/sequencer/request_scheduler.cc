@@ -99,7 +99,7 @@ void RequestScheduler::StartJob(const api::RequestTime& time, Entry entry) {
   const QueuedRequest& queued = entry.item;
   JobSlots& slots = GetSlots(entry);
   if (!CanStartJob(slots, entry.tenant)) {
-    const BlockingCause cause = IsReadRequest(*queued.request) ? kReadSlot : kWriteSlot;
+    const BlockingCause cause = api::IsReadRequest(*queued.request) ? kReadSlot : kWriteSlot;
     return queue_.Block(std::move(entry), {cause, 0});
   }
   queue_wait_.Observe(time.monotonic - queued.arrival.monotonic);

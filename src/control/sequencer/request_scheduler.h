@@ -68,7 +68,7 @@ class RequestScheduler {
   Jobs::iterator FindFinishableJob(Instant now);
   void FinishJob(Instant now, Jobs::iterator position);
   void FinishWithTimeout(Instant now, const QueuedRequest& queued) const;
-  JobSlots& GetSlots(const Entry& entry) { return slots_[IsReadRequest(*entry.item.request)]; }
+  JobSlots& GetSlots(const Entry& entry) { return slots_[api::IsReadRequest(*entry.item.request)]; }
 
   ReplicatedLog& log_;
   Executor& executor_;

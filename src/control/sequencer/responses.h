@@ -11,8 +11,6 @@ namespace epochwall::sequencer {
 inline constexpr int kNotActiveStatus = 421;
 inline constexpr int kUnavailableStatus = 503;
 
-inline bool IsReadRequest(const HttpRequest& request) { return request.method == "GET" || request.method == "HEAD"; }
-
 inline HttpResponse MakeNotActiveResponse() { return {.status = kNotActiveStatus}; }
 
 inline HttpResponse MakeUnavailableResponse(std::string_view problem, bool may_have_effect) {

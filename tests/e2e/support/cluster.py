@@ -57,7 +57,8 @@ class Cluster:
 
     def get_environment(self, token: str | None = None) -> dict[str, str]:
         """Return what sourcing openrc sets, for the operator or for `token`."""
-        return {"EPOCHWALL_STATE_DIR": str(self.directory), "OS_AUTH_TYPE": "admin_token",
+        return {"EPOCHWALL_STATE_DIR": str(self.directory), "OS_AUTH_TYPE": "v3token",
+                "OS_AUTH_URL": self.admin.urls[0] + "/v3", "OS_ALLOW_REAUTH": "false",
                 "OS_ENDPOINT": self.admin.urls[0], "OS_CACERT": self.admin.ca_file,
                 "OS_TOKEN": token or self.admin.token}
 

@@ -22,3 +22,12 @@ def run_epochwall(*arguments: object, check: bool = True, timeout: float = 180,
     assert not check or result.returncode == 0, (
         f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
     return result
+
+
+def run_client(*command: object, directory: Path, environment: Mapping[str, object]) -> str:
+    """Run another project's client in `directory`, without the user's settings. Expect success, and return stdout."""
+    variables = {"PATH": os.environ["PATH"], "HOME": directory, "LC_ALL": "C.UTF-8", **environment}
+    result = subprocess.run(list(map(str, command)), cwd=directory, stdin=subprocess.DEVNULL, capture_output=True,
+                            env={name: str(value) for name, value in variables.items()}, text=True, timeout=600)
+    assert result.returncode == 0, f"{command} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
+    return result.stdout

@@ -4,18 +4,18 @@ namespace epochwall::api {
 
 using std::chrono::milliseconds;
 
-proto::LogClockReading LogClock::Read(const RowStore& store, Epoch head_epoch, Instant now) {
-  const RowValue value = store.Find(MakeKey(RowType::kLogClock));
-  auto reading = !value ? proto::LogClockReading() : ParseRow<proto::LogClockReading>(*value);
-  if (!origin_) origin_ = now - milliseconds(reading.time_ms());
-  if (reading.epoch() != head_epoch) reading.set_undated_time_ms(reading.time_ms());
+proto::LogClockReading LogClock::Read(const RowStore& store, Instant now) {
+  if (!origin_) {
+    const RowValue value = store.Find(MakeKey(RowType::kLogClock));
+    origin_ = now - milliseconds(value ? ParseRow<proto::LogClockReading>(*value).time_ms() : 0);
+  }
+  proto::LogClockReading reading;
   reading.set_time_ms(std::chrono::floor<milliseconds>(now - *origin_).count());
-  reading.set_epoch(head_epoch + 1);
   return reading;
 }
 
 milliseconds ComputeAge(const proto::LogClockReading& reading, const RetainedKey& key) {
-  return milliseconds(reading.time_ms() - key.log_time_ms.value_or(reading.undated_time_ms()));
+  return milliseconds(reading.time_ms() - key.log_time_ms.value_or(0));
 }
 
 }  // namespace epochwall::api

@@ -13,8 +13,7 @@ namespace epochwall::api {
 
 class LogClock {
  public:
-  // Returns the reading for the write that follows `head_epoch`.
-  proto::LogClockReading Read(const RowStore& store, Epoch head_epoch, Instant now);
+  proto::LogClockReading Read(const RowStore& store, Instant now);
   // Call this when another controller has written: its rows are dated by its own measurement.
   void Reset() { origin_.reset(); }
 

@@ -81,25 +81,6 @@ TEST_F(RetentionTest, AControllerThatBecomesActiveAgainDiscardsItsOwnMeasurement
   EXPECT_TRUE(IsReplayed("key"));
 }
 
-TEST_F(RetentionTest, Version1RowsAgeFromTheFirstWriteAfterThem) {
-  Send(kTestAdminToken, kCreateNetwork);
-  time_.monotonic += 2h;
-  Send(kTestAdminToken, kCreateNetwork);
-  // As during a rolling upgrade: the record has no reading, and its keys end after the tag.
-  Catalog successor = LoadCatalog(CopyRows(catalog_));
-  proto::LogRecord record = Execute(successor, kTestAdminToken, kCreateNetwork, "key").record.value();
-  ASSERT_EQ(GetRowType(record.rows().rbegin()->key()), RowType::kLogClock);
-  record.mutable_rows()->RemoveLast();
-  for (proto::RowChange& row : *record.mutable_rows()) row.set_key(row.key().substr(0, 33));
-  catalog_.Apply(record);
-
-  EXPECT_TRUE(IsReplayed("key"));
-  time_.monotonic += 59min;
-  EXPECT_TRUE(IsReplayed("key"));
-  time_.monotonic += 1min;
-  EXPECT_FALSE(IsReplayed("key"));
-}
-
 TEST_F(RetentionTest, PastTheBurstLimitNewKeysAreRefusedAndNoYoungKeyIsLost) {
   const std::string quiet_token = CreateProject("quiet");
   ASSERT_FALSE(IsReplayed("key"));

@@ -22,7 +22,7 @@ HttpResponse MakeErrorResponse(int status, std::string_view type, std::string_vi
 }
 
 HttpResponse MakeUnauthorizedResponse() {
-  return MakeErrorResponse(401, "HTTPUnauthorized", "The X-Auth-Token header is missing, unknown or expired.");
+  return MakeErrorResponse(401, "HTTPUnauthorized", "The token (X-Auth-Token, or the secret of a login) is missing, unknown or expired.");
 }
 
 std::string Quote(std::string_view text) {
@@ -36,6 +36,8 @@ void ThrowBadRequest(const std::string& message) { throw ApiError(400, "HTTPBadR
 void ThrowInvalidInput(std::string_view field, std::string_view value, std::string_view problem) {
   ThrowBadRequest(fmt::format("Invalid input for {}. Reason: {} {}.", field, Quote(value), problem));
 }
+
+void ThrowUnauthorized(const std::string& message) { throw ApiError(401, "HTTPUnauthorized", message); }
 
 void ThrowForbidden(std::string_view action) {
   throw ApiError(403, "PolicyNotAuthorized", fmt::format("Only the operator may {}.", action));

@@ -27,6 +27,7 @@ std::string Quote(std::string_view text);
 [[noreturn]] void ThrowBadRequest(const std::string& message);
 // "Invalid input for FIELD. Reason: 'VALUE' PROBLEM."
 [[noreturn]] void ThrowInvalidInput(std::string_view field, std::string_view value, std::string_view problem);
+[[noreturn]] void ThrowUnauthorized(const std::string& message);
 [[noreturn]] void ThrowForbidden(std::string_view action);
 [[noreturn]] void ThrowTooLarge(const std::string& message);
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <initializer_list>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "control/api/request/field_reader.h"
+#include "control/api/request/login.h"
 
 namespace epochwall::api {
 
@@ -33,7 +35,9 @@ struct Call {
   std::vector<std::string> segments;
   std::vector<std::pair<std::string, std::string>> parameters;
   const json::value* body = nullptr;  // Set for writes.
+  std::shared_ptr<const Login> login;  // Set for a login.
   std::string if_match;
+  std::string subject_token;  // X-Subject-Token
   std::string base_url;  // "https://HOST"
 };
 

@@ -8,6 +8,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
+#include "absl/time/time.h"
 #include "control/api/request/api_error.h"
 
 namespace epochwall::api {
@@ -85,6 +86,15 @@ const json::array& ReadArray(std::string_view field, const json::value& value, s
                                 value.get_array().size(), max_size));
   }
   return value.get_array();
+}
+
+int64_t ReadTime(std::string_view field, const json::value& value) {
+  const std::string text(ReadText(field, value));
+  absl::Time time;
+  for (const char* format : {absl::RFC3339_full, "%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%d"}) {
+    if (absl::ParseTime(format, text, &time, nullptr)) return std::max<int64_t>(absl::ToUnixSeconds(time), 0);
+  }
+  ThrowInvalidInput(field, text, "is not an ISO 8601 time");
 }
 
 IpAddress ReadAddress(std::string_view field, const json::value& value) {

@@ -27,6 +27,8 @@ std::string_view ReadText(std::string_view field, const json::value& value);
 int64_t ReadInteger(std::string_view field, const json::value& value, int64_t minimum, int64_t maximum);
 bool ReadBoolean(std::string_view field, const json::value& value);
 const json::array& ReadArray(std::string_view field, const json::value& value, size_t max_size);
+// Returns the seconds since 1970 of an ISO 8601 time, which is in UTC unless it has an offset.
+int64_t ReadTime(std::string_view field, const json::value& value);
 IpAddress ReadAddress(std::string_view field, const json::value& value);
 IpPrefix ReadPrefix(std::string_view field, const json::value& value);
 Endpoint ReadEndpoint(std::string_view field, const json::value& value);

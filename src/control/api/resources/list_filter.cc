@@ -7,7 +7,6 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
-#include "absl/time/time.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/rendering.h"
 
@@ -24,16 +23,6 @@ bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> name
 }
 
 bool IsTagFilter(std::string_view name) { return IsOneOf(name, {"tags", "tags-any", "not-tags", "not-tags-any"}); }
-
-// Returns the time as it is rendered, where text order is time order.
-std::string NormalizeTime(const std::string& text) {
-  absl::Time time;
-  for (const char* format : {absl::RFC3339_full, "%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%d"}) {
-    if (absl::ParseTime(format, text, &time, nullptr))
-      return FormatTime(std::max<int64_t>(absl::ToUnixSeconds(time), 0));
-  }
-  ThrowInvalidInput("changed_since", text, "is not an ISO 8601 time");
-}
 
 bool MatchesTags(std::string_view filter, const Values& tags, const Resource& resource) {
   const auto has_tag = [&](const std::string& tag) { return std::ranges::binary_search(resource.tags(), tag); };
@@ -81,7 +70,7 @@ std::string CanonicalizeText(const std::string& name, const std::string& value) 
   if (name == "fixed_ips" && value.starts_with(kAddressKey)) {
     return fmt::format("{}{}", kAddressKey, CanonicalizeAddress(value.substr(kAddressKey.size())));
   }
-  if (name == "gateway_ip") return CanonicalizeAddress(value);
+  if (IsOneOf(name, {"gateway_ip", "dns_nameservers"})) return CanonicalizeAddress(value);
   if (name == "mac_address") return CanonicalizeMacAddress(value).value_or(value);
   if (IsOneOf(name, {"cidr", "normalized_cidr", "remote_ip_prefix"})) return CanonicalizePrefix(value).value_or(value);
   const std::string lower_case = absl::AsciiStrToLower(value);
@@ -92,10 +81,11 @@ std::string CanonicalizeText(const std::string& name, const std::string& value) 
 
 // Returns `value` in the form that it is compared in.
 std::string NormalizeValue(const std::string& name, const std::string& value, const json::object& fields) {
-  if (name == "changed_since" && fields.contains("updated_at")) return NormalizeTime(value);
+  // As times are rendered, text order is time order.
+  if (name == "changed_since" && fields.contains("updated_at")) return FormatTime(ReadTime(name, json::value(value)));
   const json::value* example = fields.if_contains(name);
   if (example == nullptr || example->is_object() ||
-      IsOneOf(name, {"allocation_pools", "allowed_address_pairs", "security_group_rules", "tokens"})) {
+      IsOneOf(name, {"allocation_pools", "allowed_address_pairs", "host_routes", "security_group_rules", "tokens"})) {
     ThrowBadRequest(fmt::format("{} (with value {}) is invalid attribute for filtering.", Quote(name), Quote(value)));
   }
   if (name == "fixed_ips" && !IsOneOf(std::string_view(value).substr(0, value.find('=') + 1),

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "control/api/request/api_error.h"
 #include "control/api/resources/fixed_ips.h"
@@ -65,20 +66,19 @@ void SetSecurityGroups(const View& view, const json::array& ids, Resource& resou
 
 void SetAddressPairs(const json::array& pairs, proto::PortResource& port) {
   port.clear_allowed_address_pairs();
-  std::vector<IpPrefix> prefixes;
+  port.clear_address_pair_macs();
+  std::set<std::pair<IpPrefix, std::string>> distinct_pairs;
   for (const json::value& pair : pairs) {
     FieldReader fields("allowed_address_pairs", pair);
     const json::value& address = fields.TakeRequired("ip_address");
-    const IpPrefix prefix = ReadPrefix("allowed_address_pairs.ip_address", address);
-    if (std::ranges::find(prefixes, prefix) != prefixes.end()) {
+    const json::value* mac_value = fields.TakeUnlessNull("mac_address");
+    const std::string mac_address =
+        mac_value ? ReadMacAddress("allowed_address_pairs.mac_address", *mac_value) : port.mac_address();
+    if (!distinct_pairs.emplace(ReadPrefix("allowed_address_pairs.ip_address", address), mac_address).second) {
       ThrowInvalidValue("allowed_address_pairs.ip_address", address, "is repeated");
     }
-    const json::value* mac_address = fields.TakeUnlessNull("mac_address");
-    if (mac_address && ReadMacAddress("allowed_address_pairs.mac_address", *mac_address) != port.mac_address()) {
-      ThrowInvalidValue("allowed_address_pairs.mac_address", *mac_address, "is not supported: it must be the port's");
-    }
     fields.Finish();
-    prefixes.push_back(prefix);
+    port.add_address_pair_macs(mac_address == port.mac_address() ? "" : mac_address);
     port.add_allowed_address_pairs(std::string(address.get_string()));
   }
 }
@@ -182,8 +182,9 @@ void RenderPortLists(const proto::PortResource& port, FieldWriter& fields) {
   for (const auto& group : port.security_groups()) groups.emplace_back(group.id());
   fields.Set("security_groups", std::move(groups));
   json::array pairs;
-  for (const auto& address : port.allowed_address_pairs()) {
-    pairs.push_back(json::object{{"ip_address", address}, {"mac_address", port.mac_address()}});
+  for (int index = 0; index < port.allowed_address_pairs_size(); ++index) {
+    const bool has_own_mac = index < port.address_pair_macs_size() && !port.address_pair_macs(index).empty();
+    pairs.push_back(json::object{{"ip_address", port.allowed_address_pairs(index)}, {"mac_address", has_own_mac ? port.address_pair_macs(index) : port.mac_address()}});
   }
   fields.Set("allowed_address_pairs", std::move(pairs));
   fields.Set("extra_dhcp_opts", json::array());

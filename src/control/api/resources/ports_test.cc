@@ -56,11 +56,12 @@ TEST_F(PortTest, RollbackDoesNotDisablePortSecurityOnAPortWithAddressPairs) {
 }
 
 TEST_F(PortTest, InvalidSubnetsAreRefused) {
-  EXPECT_THAT(Send(FormatSubnet(R"("cidr": "10.0.0.128/25")")), IsError(400, "overlaps subnet $2"));
+  EXPECT_THAT(Send(FormatSubnet(R"("cidr": "10.0.0.128/25")")),
+              IsError(400, "overlaps with another subnet of the network, $2"));
   EXPECT_THAT(Send(FormatSubnet(R"("cidr": "224.1.0.0/16")")), IsError(400, "reserved"));
   EXPECT_THAT(Send(FormatSubnet(R"("cidr": "10.1.0.0/33")")), IsError(400, "cidr. Reason: '10.1.0.0/33'"));
   EXPECT_THAT(Send(FormatSubnet(R"("cidr": "10.1.0.0/24", "ip_version": 6)")), IsError(400, "ip_version"));
-  EXPECT_THAT(Send(FormatSubnet(R"("cidr": "10.1.0.0/24", "dns_nameservers": ["10.9.9.9"])")),
+  EXPECT_THAT(Send(FormatSubnet(R"("cidr": "10.1.0.0/24", "dns_nameservers": ["10.9.9.9", "10.9.9.9"])")),
               IsError(400, "10.9.9.9"));
   EXPECT_THAT(
       Send(FormatSubnet(R"("cidr": "10.1.0.0/24", "allocation_pools": [{"start": "10.1.0.1", "end": "10.1.0.9"}])")),
@@ -121,9 +122,33 @@ TEST_F(PortTest, AllowedAddressPairsReachTheSwitch) {
   CreatePort(R"("allowed_address_pairs": [{"ip_address": "192.168.1.7/24"}])");
   EXPECT_THAT(GetOnlyChange().put_port().addresses(),
               testing::ElementsAre(IpPrefix::Parse("10.0.0.2")->Encode(), IpPrefix::Parse("192.168.1.0/24")->Encode()));
-  EXPECT_THAT(
-      Send(FormatPort(R"("allowed_address_pairs": [{"ip_address": "10.0.0.9", "mac_address": "02:00:00:00:00:01"}])")),
-      IsError(400, "02:00:00:00:00:01"));
+}
+
+TEST_F(PortTest, AnAddressPairKeepsItsOwnMacAddressOrFollowsThePorts) {
+  CreatePort(R"("id": "$9", "allowed_address_pairs":
+      [{"ip_address": "10.0.0.9"}, {"ip_address": "10.0.0.9", "mac_address": "00-00-5E-00-01-01"}])");
+  EXPECT_EQ(GetOnlyChange().put_port().addresses_size(), 2);
+  EXPECT_THAT(Call(R"(PUT /v2.0/ports/$9 {"port": {"mac_address": "02:00:00:00:00:02"}})").at("port"),
+              HasFields(R"({"allowed_address_pairs": [{"ip_address": "10.0.0.9", "mac_address": "02:00:00:00:00:02"},
+                  {"ip_address": "10.0.0.9", "mac_address": "00:00:5e:00:01:01"}]})"));
+  EXPECT_THAT(Send(FormatPort(R"("allowed_address_pairs": [{"ip_address": "9.0.0.9"}, {"ip_address": "9.0.0.9/32"}])")),
+              IsError(400, "is repeated"));
+}
+
+TEST_F(PortTest, ASubnetKeepsItsNameserversAndRoutesInOrder) {
+  const std::string settings = R"({"dns_nameservers": ["10.9.9.9", "fd00::1", "10.1.1.1"], "host_routes": [
+      {"destination": "10.7.0.0/16", "nexthop": "10.0.0.7"}, {"destination": "0.0.0.0/0", "nexthop": "10.0.0.1"}]})";
+  const auto format_update = [](const std::string& fields) {
+    return R"(PUT /v2.0/subnets/$2 {"subnet": )" + fields + "}";
+  };
+  Call(format_update(settings));
+  EXPECT_THAT(Send(format_update(R"({"dns_nameservers": ["resolver"]})")), IsError(400, "resolver"));
+  EXPECT_THAT(Send(format_update(R"({"host_routes": [{"destination": "::/0", "nexthop": "10.0.0.1"}]})")),
+              IsError(400, "IP version"));
+  EXPECT_THAT(Call("GET /v2.0/subnets?shared=False").at("subnets").at(0), HasFields(settings));
+  EXPECT_EQ(ListField(tenant_, "/v2.0/subnets?shared=True", "id"), "");
+  EXPECT_THAT(Call(format_update(R"({"dns_nameservers": null, "host_routes": []})")).at("subnet"),
+              HasFields(R"({"dns_nameservers": [], "host_routes": []})"));
 }
 
 TEST_F(PortTest, OnlyTheOperatorBindsAndOnlyToARegisteredHost) {

@@ -16,18 +16,9 @@
 namespace epochwall::api {
 namespace {
 
-using Token = proto::ProjectResource::Token;
-
 constexpr int kMaxTokenCount = 32;
-constexpr int64_t kMaxTokenLifetime = int64_t{100} * 365 * 24 * 3600;
 
 bool IsExpired(const Token& token, int64_t now) { return token.expires_at() != 0 && token.expires_at() <= now; }
-
-const Token* FindToken(const Resource& project, const std::string& (Token::*field)() const, std::string_view value) {
-  const auto& tokens = project.project_settings().tokens();
-  const auto token = std::ranges::find(tokens, value, field);
-  return token == tokens.end() ? nullptr : &*token;
-}
 
 json::object RenderToken(const Token& token) {
   return {{"id", token.id()},
@@ -35,42 +26,18 @@ json::object RenderToken(const Token& token) {
           {"expires_at", token.expires_at() == 0 ? json::value() : json::value(FormatTime(token.expires_at()))}};
 }
 
-// Adds a token to `project`, and returns its nonce.
-std::string IssueToken(Edit& edit, const TokenAuthority& authority, int64_t expires_at, Resource& project) {
-  std::string nonce = authority.GetOperatorTokens().MakeNonce(edit.GetRandomSource().GenerateBytes());
-  Token& token = *project.mutable_project_settings()->add_tokens();
-  token.set_id(absl::BytesToHexString(edit.GetRandomSource().GenerateBytes()));
-  token.set_digest(ComputeSha256(authority.GetOperatorTokens().DeriveSecret(nonce)));
-  token.set_created_at(edit.GetTime());
-  token.set_expires_at(expires_at);
-  return nonce;
-}
-
 void RemoveTokens(Resource& project, absl::FunctionRef<bool(const Token&)> should_remove) {
   auto& tokens = *project.mutable_project_settings()->mutable_tokens();
   tokens.erase(std::remove_if(tokens.begin(), tokens.end(), should_remove), tokens.end());
-}
-
-void StoreNewProject(Edit& edit, Resource& project) {
-  *project.mutable_project() = MakeReference(project);
-  project.mutable_project_settings();
-  edit.Put(project);
-  EnsureDefaultSecurityGroup(edit, project.project());
 }
 
 proto::OperationResult CreateProjects(Edit& edit, const TokenAuthority& authority, const Call& call) {
   edit.RequireOperator("create projects");
   google::protobuf::RepeatedPtrField<std::string> nonces;
   proto::OperationResult result = CreateEach(edit, kProjectType, call, [&](FieldReader& fields) {
-    const std::string name(ReadText("name", fields.TakeRequired("name")));
-    if (name.empty()) ThrowInvalidInput("name", name, "is empty");
-    if (!edit.ListByName(Resource::kProjectSettings, name).empty()) {
-      throw ApiError(409, "ProjectExists", fmt::format("A project with the name {} exists.", Quote(name)));
-    }
-    Resource project = edit.MakeResource({}, absl::BytesToHexString(edit.GetRandomSource().GenerateBytes()));
-    project.set_name(name);
-    project.set_description(fields.TakeText("description").value_or(""));
-    nonces.Add(IssueToken(edit, authority, 0, project));
+    Resource project = MakeProject(edit, fields);
+    Token token;
+    nonces.Add(AddToken(edit, authority, token, project));
     StoreNewProject(edit, project);
     return project;
   });
@@ -78,22 +45,7 @@ proto::OperationResult CreateProjects(Edit& edit, const TokenAuthority& authorit
   return result;
 }
 
-void DeleteProject(Edit& edit, const Resource& project) {
-  edit.RequireOperator("delete projects");
-  const IndexReader index = edit.GetIndex();
-  for (const ResourceKind kind : {Resource::kNetwork, Resource::kAddressGroup}) {
-    RefuseIfUsed(edit, project, index.FindFirst(Index::kProject, kind, project.number()));
-  }
-  for (const uint64_t number : index.List(Index::kProject, Resource::kSecurityGroup, project.number())) {
-    const Resource group = edit.GetStore().GetResource(number);
-    RefuseIfUsed(edit, project, group.security_group().is_default() ? 0 : number);
-    kSecurityGroupType.prepare_delete(edit, group);
-    edit.Delete(number);
-  }
-  edit.Delete(project.number());
-}
-
-int64_t ChooseExpiry(const Edit& edit, const Call& call, const Resource& project) {
+int64_t ReadExpiry(const Edit& edit, const Call& call) {
   int64_t expires_at = 0;
   if (*call.body != json::object()) {
     FieldReader fields("token", call.GetBodyField("token"));
@@ -102,34 +54,26 @@ int64_t ChooseExpiry(const Edit& edit, const Call& call, const Resource& project
     }
     fields.Finish();
   }
-  // A token cannot outlive the token that issued it.
-  const Token* issuer = FindToken(project, &Token::id, edit.GetCaller().token_id);
-  if (issuer == nullptr || issuer->expires_at() == 0) return expires_at;
-  return expires_at == 0 ? issuer->expires_at() : std::min(expires_at, issuer->expires_at());
+  return expires_at;
+}
+
+// Returns the caller's token, or null for the operator.
+const Token* AuthorizeTokenChange(const Edit& edit, const Resource& project) {
+  const Token* token = FindToken(project, &Token::id, edit.GetCaller().token_id);
+  if (token != nullptr && token->is_restricted()) {
+    throw ApiError(403, "PolicyNotAuthorized", "A restricted application credential cannot create or delete tokens.");
+  }
+  return token;
 }
 
 proto::OperationResult CreateToken(Edit& edit, const TokenAuthority& authority, const Call& call, Resource project) {
-  // Only at the limit, because a wall clock that is ahead for a while would otherwise delete valid tokens for good.
-  if (project.project_settings().tokens_size() >= kMaxTokenCount) {
-    RemoveTokens(project, [&](const Token& token) { return IsExpired(token, edit.GetTime()); });
-  }
-  if (project.project_settings().tokens_size() >= kMaxTokenCount) {
-    throw ApiError(409, "OverQuota", fmt::format("A project has at most {} tokens.", kMaxTokenCount));
-  }
-  std::string nonce = IssueToken(edit, authority, ChooseExpiry(edit, call, project), project);
+  Token token;
+  token.set_expires_at(ReadExpiry(edit, call));
+  std::string nonce = AddToken(edit, authority, token, project);
   edit.Put(project);
-  proto::OperationResult result =
-      MakeResult(201, json::object{{"token", RenderToken(*project.project_settings().tokens().rbegin())}});
+  proto::OperationResult result = MakeResult(201, json::object{{"token", RenderToken(token)}});
   result.add_token_nonces(std::move(nonce));
   return result;
-}
-
-void DeleteToken(Edit& edit, const std::string& token_id, Resource project) {
-  if (FindToken(project, &Token::id, token_id) == nullptr) {
-    throw ApiError(404, "TokenNotFound", fmt::format("Token {} could not be found.", Quote(token_id)));
-  }
-  RemoveTokens(project, [&](const Token& token) { return token.id() == token_id; });
-  edit.Put(project);
 }
 
 void RenderProject(const Resource& project, FieldWriter& fields) {
@@ -149,22 +93,108 @@ void RenderProject(const Resource& project, FieldWriter& fields) {
 std::optional<Caller> TokenAuthority::Authenticate(const RowStore& store, const std::string& digest,
                                                    int64_t now) const {
   if (operator_tokens_.IsAccepted(digest)) {
-    return Caller{kOperatorTenant, std::string(kOperatorProjectId), std::string(kOperatorProjectId)};
+    return Caller{kOperatorTenant, std::string(kOperatorProjectId), std::string(kOperatorProjectId), now};
   }
   for (const uint64_t number : store.GetIndex().List(Index::kTokenDigest, 0, HashText(digest))) {
     const auto project = store.GetProject(number);
     const Token* token = FindToken(*project, &Token::digest, digest);
-    if (token != nullptr && !IsExpired(*token, now)) return Caller{TenantId{number}, project->id(), token->id()};
+    if (token != nullptr && !IsExpired(*token, now)) return Caller{TenantId{number}, project->id(), token->id(), now};
   }
   return std::nullopt;
 }
 
-void EnsureOperatorProject(Edit& edit) {
-  if (edit.GetStore().Contains(MakeKey(RowType::kResource, ToNumber(kOperatorTenant)))) return;
+const Token* FindToken(const Resource& project, const std::string& (Token::*field)() const, std::string_view value) {
+  const auto& tokens = project.project_settings().tokens();
+  const auto token = std::ranges::find(tokens, value, field);
+  return token == tokens.end() ? nullptr : &*token;
+}
+
+const Token& GetToken(const Resource& project, std::string_view id) {
+  if (const Token* token = FindToken(project, &Token::id, id)) return *token;
+  throw ApiError(404, "TokenNotFound", fmt::format("Token {} could not be found.", Quote(id)));
+}
+
+std::string AddToken(Edit& edit, const TokenAuthority& authority, Token& token, Resource& project) {
+  // A token cannot outlive the token that issued it.
+  const Token* issuer = AuthorizeTokenChange(edit, project);
+  if (issuer != nullptr && issuer->expires_at() != 0 && !IsExpired(token, issuer->expires_at())) {
+    token.set_expires_at(issuer->expires_at());
+  }
+  // Only at the limit, because a wall clock that is ahead for a while would otherwise delete valid tokens for good.
+  if (project.project_settings().tokens_size() >= kMaxTokenCount) {
+    RemoveTokens(project, [&](const Token& token) { return IsExpired(token, edit.GetTime()); });
+  }
+  if (project.project_settings().tokens_size() >= kMaxTokenCount) {
+    throw ApiError(409, "OverQuota", fmt::format("A project has at most {} tokens.", kMaxTokenCount));
+  }
+  std::string nonce = authority.GetOperatorTokens().MakeNonce(edit.GetRandomSource().GenerateBytes());
+  token.set_id(absl::BytesToHexString(edit.GetRandomSource().GenerateBytes()));
+  token.set_digest(ComputeSha256(authority.GetOperatorTokens().DeriveSecret(nonce)));
+  token.set_created_at(edit.GetTime());
+  *project.mutable_project_settings()->add_tokens() = token;
+  return nonce;
+}
+
+void DeleteToken(Edit& edit, const std::string& token_id, Resource project) {
+  AuthorizeTokenChange(edit, project);
+  GetToken(project, token_id);
+  RemoveTokens(project, [&](const Token& token) { return token.id() == token_id; });
+  edit.Put(project);
+}
+
+Resource MakeProject(Edit& edit, FieldReader& fields) {
+  const std::string name(ReadText("name", fields.TakeRequired("name")));
+  if (name.empty()) ThrowInvalidInput("name", name, "is empty");
+  if (!edit.ListByName(Resource::kProjectSettings, name).empty()) {
+    throw ApiError(409, "ProjectExists", fmt::format("A project with the name {} exists.", Quote(name)));
+  }
+  Resource project = edit.MakeResource({}, absl::BytesToHexString(edit.GetRandomSource().GenerateBytes()));
+  project.set_name(name);
+  project.set_description(fields.TakeText("description").value_or(""));
+  return project;
+}
+
+void StoreNewProject(Edit& edit, Resource& project) {
+  *project.mutable_project() = MakeReference(project);
+  project.mutable_project_settings();
+  edit.Put(project);
+  EnsureDefaultSecurityGroup(edit, project.project());
+}
+
+Resource GetWritableProject(const Edit& edit, std::string_view id) {
+  Resource project = edit.Get(Resource::kProjectSettings, id);
+  if (project.number() == ToNumber(kOperatorTenant)) {
+    ThrowInvalidInput("project", project.id(), "is built in, and its token is in admin_token_file");
+  }
+  return project;
+}
+
+void DeleteProject(Edit& edit, const Resource& project) {
+  edit.RequireOperator("delete projects");
+  const IndexReader index = edit.GetIndex();
+  for (const ResourceKind kind : {Resource::kNetwork, Resource::kAddressGroup}) {
+    RefuseIfUsed(edit, project, index.FindFirst(Index::kProject, kind, project.number()));
+  }
+  for (const uint64_t number : index.List(Index::kProject, Resource::kSecurityGroup, project.number())) {
+    const Resource group = edit.GetStore().GetResource(number);
+    RefuseIfUsed(edit, project, group.security_group().is_default() ? 0 : number);
+    kSecurityGroupType.prepare_delete(edit, group);
+    edit.Delete(number);
+  }
+  edit.Delete(project.number());
+}
+
+Resource MakeOperatorProject() {
   Resource project;
   project.set_number(ToNumber(kOperatorTenant));
   project.set_id(std::string(kOperatorProjectId));
   project.set_name(project.id());
+  return project;
+}
+
+void EnsureOperatorProject(Edit& edit) {
+  if (edit.GetStore().Contains(MakeKey(RowType::kResource, ToNumber(kOperatorTenant)))) return;
+  Resource project = MakeOperatorProject();
   project.set_created_at(edit.GetTime());
   StoreNewProject(edit, project);
 }
@@ -185,10 +215,7 @@ proto::OperationResult WriteProjects(Edit& edit, const TokenAuthority& authority
     if (call.method != "POST") call.ThrowUnsupportedMethod();
     return CreateProjects(edit, authority, call);
   }
-  Resource project = edit.Get(Resource::kProjectSettings, call.segments[2]);
-  if (project.number() == ToNumber(kOperatorTenant)) {
-    ThrowInvalidInput("project", project.id(), "is built in, and its token is in admin_token_file");
-  }
+  Resource project = GetWritableProject(edit, call.segments[2]);
   if (call.method == "POST" && call.HasPath({"v1", "projects", "*", "tokens"})) {
     return CreateToken(edit, authority, call, std::move(project));
   }

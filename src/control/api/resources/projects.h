@@ -12,6 +12,10 @@
 
 namespace epochwall::api {
 
+using Token = proto::ProjectResource::Token;
+
+inline constexpr int64_t kMaxTokenLifetime = int64_t{100} * 365 * 24 * 3600;
+
 extern const ResourceType kProjectType;
 
 class TokenAuthority {
@@ -26,6 +30,20 @@ class TokenAuthority {
   OperatorTokens operator_tokens_;
 };
 
+// FindToken returns null, and GetToken throws a 404, if `project` has no such token.
+const Token* FindToken(const Resource& project, const std::string& (Token::*field)() const, std::string_view value);
+const Token& GetToken(const Resource& project, std::string_view id);
+// Completes `token`, adds it to `project` without storing that, and returns the nonce of its secret.
+std::string AddToken(Edit& edit, const TokenAuthority& authority, Token& token, Resource& project);
+void DeleteToken(Edit& edit, const std::string& token_id, Resource project);
+
+// Returns a project with the name and description in `fields`, for StoreNewProject.
+Resource MakeProject(Edit& edit, FieldReader& fields);
+void StoreNewProject(Edit& edit, Resource& project);
+// Refuses the operator's project.
+Resource GetWritableProject(const Edit& edit, std::string_view id);
+void DeleteProject(Edit& edit, const Resource& project);
+Resource MakeOperatorProject();
 void EnsureOperatorProject(Edit& edit);
 
 // /v1/projects and below.

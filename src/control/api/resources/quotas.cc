@@ -18,7 +18,7 @@ struct QuotaDefinition {
   int64_t default_limit;
 };
 
-constexpr std::array<QuotaDefinition, 11> kQuotas = {{
+constexpr std::array<QuotaDefinition, 15> kQuotas = {{
     {"network", 1'000},
     {"subnet", 4'000},
     {"port", 50'000},
@@ -30,6 +30,11 @@ constexpr std::array<QuotaDefinition, 11> kQuotas = {{
     {kAddressesPerGroupQuota, 200'000},
     {kConnectionsQuota, 1'000'000},  // The switch's own default.
     {kEditRateQuota, 5'000},
+    // Terraform always sets these. No such resource can be created, so every limit holds.
+    {"floatingip", 0},
+    {"rbac_policy", 0},
+    {"router", 0},
+    {"subnetpool", 0},
 }};
 
 const proto::ProjectResource::Quota* FindOverride(const Resource& project, std::string_view name) {

@@ -66,9 +66,17 @@ void ReadProtocol(const json::value& value, proto::RuleResource& entry) {
   entry.set_protocol(has_name ? text : std::to_string(protocol));
 }
 
+// The messages contain Neutron's phrases, which clients match.
 void ReadPortRange(FieldReader& fields, proto::Rule& rule) {
   const auto take_bound = [&](std::string_view field) {
-    return ReadWithErrorType("SecurityGroupInvalidPortValue", [&] { return fields.TakeInteger(field, 0, kMaxPort); });
+    try {
+      return fields.TakeInteger(field, 0, kMaxPort);
+    } catch (const ApiError& error) {
+      const json::value& value = *fields.Peek(field);
+      throw ApiError(
+          400, "SecurityGroupInvalidPortValue",
+          fmt::format("Invalid value for port{}. {}", value.is_number() ? " " + serialize(value) : "", error.what()));
+    }
   };
   const auto minimum = take_bound("port_range_min");
   const auto maximum = take_bound("port_range_max");
@@ -83,13 +91,17 @@ void ReadPortRange(FieldReader& fields, proto::Rule& rule) {
   if (!rule.has_protocol()) {
     refuse("SecurityGroupProtocolRequiredWithPorts", "a port range needs a protocol");
   } else if (HasPorts(rule.protocol())) {
-    if (minimum == 0 || maximum == 0) refuse("SecurityGroupInvalidPortValue", "0 is not a port");
+    if (minimum == 0 || maximum == 0) refuse("SecurityGroupInvalidPortValue", "Invalid value for port 0");
     if (!minimum || !maximum || *minimum > *maximum) {
-      refuse("SecurityGroupInvalidPortRange", "both are required, and the minimum must not exceed the maximum");
+      refuse("SecurityGroupInvalidPortRange", "both are required, and port_range_min must be <= port_range_max");
     }
   } else if (IsIcmp(rule.protocol())) {
-    if (minimum > 255 || maximum > 255) refuse("SecurityGroupInvalidIcmpValue", "an ICMP type or code is 0 to 255");
-    if (!minimum) refuse("SecurityGroupMissingIcmpType", "an ICMP code (the maximum) needs a type (the minimum)");
+    if (minimum > 255 || maximum > 255) {
+      refuse("SecurityGroupInvalidIcmpValue",
+             fmt::format("Invalid value for ICMP {}, which is from 0 to 255", minimum > 255 ? "type" : "code"));
+    }
+    if (!minimum)
+      refuse("SecurityGroupMissingIcmpType", "a code is given, but the ICMP type (port-range-min) is missing");
   } else {
     refuse("SecurityGroupInvalidProtocolForPort", fmt::format("protocol {} has no ports", rule.protocol()));
   }
@@ -102,8 +114,8 @@ void SetRemotePrefix(const std::string& text, proto::RuleResource& entry) {
       ReadWithErrorType("InvalidCIDR", [&] { return ReadPrefix("remote_ip_prefix", json::value(text)); });
   if ((prefix.address.family == IpFamily::kV6) != entry.rule().ipv6()) {
     throw ApiError(400, "SecurityGroupRuleParameterConflict",
-                   fmt::format("remote_ip_prefix {} conflicts with ethertype {}.", Quote(text),
-                               entry.rule().ipv6() ? "IPv6" : "IPv4"));
+                   fmt::format("Conflicting value ethertype {} for remote_ip_prefix {}.",
+                               entry.rule().ipv6() ? "IPv6" : "IPv4", Quote(text)));
   }
   entry.mutable_rule()->set_remote_prefix(prefix.Encode());
   entry.set_remote_ip_prefix(CanonicalizePrefix(text).value());  // normalized_cidr shows what is enforced.
@@ -193,9 +205,7 @@ void RenderRule(const Resource& resource, FieldWriter& fields) {
   fields.Set("security_group_id", entry.security_group_id());
   fields.Set("direction", rule.direction() == proto::Rule::EGRESS ? "egress" : "ingress");
   fields.Set("ethertype", rule.ipv6() ? "IPv6" : "IPv4");
-  // Version 0.1.0 stored "0" for a rule that matches only protocol 0, and such a rule keeps its meaning.
-  const bool is_hopopt = rule.has_protocol() && rule.protocol() == IPPROTO_HOPOPTS;
-  fields.SetTextOrNull("protocol", is_hopopt ? FormatProtocol(IPPROTO_HOPOPTS) : entry.protocol());
+  fields.SetTextOrNull("protocol", entry.protocol());
   fields.Set("port_range_min", rule.has_port_range_min() ? json::value(rule.port_range_min()) : json::value());
   fields.Set("port_range_max", rule.has_port_range_max() ? json::value(rule.port_range_max()) : json::value());
   fields.SetTextOrNull("remote_ip_prefix", entry.remote_ip_prefix());

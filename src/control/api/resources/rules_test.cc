@@ -56,21 +56,6 @@ TEST_F(RuleTest, AnyAndZeroMeanEveryProtocol) {
   EXPECT_TRUE(GetOnlyChange().put_rule().has_protocol());
 }
 
-TEST_F(RuleTest, ARuleThatTheFirstVersionStoredWithProtocolZeroShowsAsHopopt) {
-  CreateRule(R"("id": "$20", "protocol": "hopopt")");
-  const std::string rule_key = MakeKey(RowType::kResource, GetOnlyChange().put_rule().number());
-  RowMap rows = CopyRows(catalog_.GetCatalog());
-  auto rule = ParseRow<Resource>(rows.at(rule_key));
-  rule.mutable_rule()->set_protocol("0");
-  rows[rule_key] = rule.SerializeAsString();
-  Catalog upgraded(MakeTestOptions());
-  for (const auto& [key, value] : rows) upgraded.LoadRow(key, value);
-  upgraded.FinishLoading(GetHead());
-  const HttpRequest request = MakeTestRequest(tenant_.token, "GET /v2.0/security-group-rules/$20");
-  EXPECT_EQ(ReadResponseText(upgraded.Execute(request, MakeTestTime({})).response, "/security_group_rule/protocol"),
-            "hopopt");
-}
-
 TEST_F(RuleTest, FiltersAcceptTheSpellingsOfACreate) {
   CreateRule(R"("protocol": "tcp", "ethertype": "IPv6", "remote_ip_prefix": "fd00::1", "description": "match")");
   for (const char* query :

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "control/api/request/api_error.h"
 #include "control/api/resources/rendering.h"
@@ -11,6 +12,8 @@ namespace epochwall::api {
 namespace {
 
 constexpr size_t kMaxPoolCount = 64;
+constexpr size_t kMaxNameserverCount = 16;
+constexpr size_t kMaxHostRouteCount = 64;
 // A port's create reads every subnet of its network.
 constexpr size_t kMaxSubnetsPerNetwork = 256;
 
@@ -56,7 +59,9 @@ void CheckCidr(const View& view, const IpPrefix& cidr, uint64_t network) {
   for (const uint64_t number : others) {
     const Resource other = view.GetStore().GetResource(number);
     if (!DoOverlap(cidr, GetCidr(other))) continue;
-    ThrowInvalidInput("cidr", cidr.ToString(), fmt::format("overlaps subnet {} of the same network", other.id()));
+    // Clients match Neutron's phrase to try the next prefix.
+    ThrowInvalidInput("cidr", cidr.ToString(),
+                      fmt::format("overlaps with another subnet of the network, {}", other.id()));
   }
 }
 
@@ -111,13 +116,45 @@ void ReadGateway(const json::value& value, Resource& resource) {
   resource.mutable_subnet()->set_gateway_ip(gateway.Encode());
 }
 
+void ReadNameservers(const json::array& values, proto::SubnetResource& subnet) {
+  subnet.clear_dns_nameservers();
+  for (const json::value& value : values) {
+    const std::string address = ReadAddress("dns_nameservers", value).Encode();
+    if (std::ranges::count(subnet.dns_nameservers(), address) > 0)
+      ThrowInvalidValue("dns_nameservers", value, "is repeated");
+    subnet.add_dns_nameservers(address);
+  }
+}
+
+void ReadHostRoutes(const json::array& values, Resource& resource) {
+  const IpPrefix cidr = GetCidr(resource);
+  std::set<std::pair<IpPrefix, IpAddress>> routes;
+  resource.mutable_subnet()->clear_host_routes();
+  for (const json::value& value : values) {
+    FieldReader fields("host_routes", value);
+    const IpPrefix destination = ReadPrefix("host_routes.destination", fields.TakeRequired("destination"));
+    const IpAddress next_hop = ReadAddress("host_routes.nexthop", fields.TakeRequired("nexthop"));
+    fields.Finish();
+    if (destination.address.family != cidr.address.family || next_hop.family != cidr.address.family) {
+      ThrowInvalidValue("host_routes", value, fmt::format("has another IP version than cidr {}", cidr.ToString()));
+    }
+    if (!routes.emplace(destination, next_hop).second) ThrowInvalidValue("host_routes", value, "is repeated");
+    auto& route = *resource.mutable_subnet()->add_host_routes();
+    route.set_destination(destination.Encode());
+    route.set_next_hop(next_hop.Encode());
+  }
+}
+
 void UpdateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::SubnetResource& subnet = *resource.mutable_subnet();
   if (const json::value* gateway = fields.Take("gateway_ip")) ReadGateway(*gateway, resource);
   if (const json::array* pools = fields.TakeArray("allocation_pools", kMaxPoolCount)) ReadPools(*pools, resource);
   if (const auto enabled = fields.TakeBoolean("enable_dhcp")) subnet.set_enable_dhcp(*enabled);
-  for (const auto* field : {"dns_nameservers", "host_routes", "service_types"})
-    fields.TakeConstant(field, json::array());
+  if (const json::array* values = fields.TakeArray("dns_nameservers", kMaxNameserverCount))
+    ReadNameservers(*values, subnet);
+  if (const json::array* values = fields.TakeArray("host_routes", kMaxHostRouteCount))
+    ReadHostRoutes(*values, resource);
+  fields.TakeConstant("service_types", json::array());
 
   const auto gateway = IpAddress::Decode(subnet.gateway_ip());
   for (const auto& pool : subnet.allocation_pools()) {
@@ -158,6 +195,19 @@ void PrepareSubnetDelete(Edit& edit, const Resource& resource) {
   edit.Touch(resource.subnet().network().number());
 }
 
+void RenderGuestSettings(const proto::SubnetResource& subnet, FieldWriter& fields) {
+  json::array nameservers, routes;
+  for (const std::string& address : subnet.dns_nameservers()) {
+    nameservers.emplace_back(IpAddress::Decode(address).value().ToString());
+  }
+  for (const auto& route : subnet.host_routes()) {
+    routes.push_back(json::object{{"destination", IpPrefix::Decode(route.destination()).value().ToString()},
+                                  {"nexthop", IpAddress::Decode(route.next_hop()).value().ToString()}});
+  }
+  fields.Set("dns_nameservers", std::move(nameservers));
+  fields.Set("host_routes", std::move(routes));
+}
+
 void RenderSubnet(const Resource& resource, FieldWriter& fields) {
   const proto::SubnetResource& subnet = resource.subnet();
   const IpPrefix cidr = GetCidr(resource);
@@ -173,7 +223,10 @@ void RenderSubnet(const Resource& resource, FieldWriter& fields) {
   fields.SetTextOrNull("gateway_ip", gateway ? gateway->ToString() : "");
   fields.Set("allocation_pools", std::move(pools));
   fields.Set("enable_dhcp", subnet.enable_dhcp());
-  for (const auto* field : {"dns_nameservers", "host_routes", "service_types"}) fields.Set(field, json::array());
+  RenderGuestSettings(subnet, fields);
+  fields.Set("service_types", json::array());
+  fields.Set("shared", false);
+  fields.Set("router:external", false);
   for (const auto* field : {"ipv6_address_mode", "ipv6_ra_mode", "subnetpool_id"}) fields.Set(field, nullptr);
 }
 

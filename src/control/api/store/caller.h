@@ -16,6 +16,7 @@ struct Caller {
   TenantId tenant{};  // The project's number.
   std::string project_id;
   std::string token_id;  // "operator" for the operator.
+  int64_t authenticated_at = 0;  // Seconds since 1970.
 
   bool IsOperator() const { return tenant == kOperatorTenant; }
 };

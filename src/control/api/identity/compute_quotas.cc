@@ -1,0 +1,16 @@
+#include "control/api/identity/compute_quotas.h"
+
+#include "control/api/identity/entities.h"
+
+namespace epochwall::api {
+
+std::string ReadComputeQuotas(const View& view, const Call& call) {
+  if (!call.HasPath({"compute", "v2.1", "os-quota-sets", "*"}) &&
+      !call.HasPath({"compute", "v2.1", "os-quota-sets", "*", "defaults"}) &&
+      !call.HasPath({"compute", "v2.1", "os-quota-sets", "*", "detail"})) {
+    call.ThrowUnknownPath();
+  }
+  return RenderEntity("quota_set", {{"id", view.Get(Resource::kProjectSettings, call.segments[3]).id()}});
+}
+
+}  // namespace epochwall::api

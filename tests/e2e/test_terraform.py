@@ -1,0 +1,87 @@
+"""OpenTofu with the OpenStack provider, which tools/install_opentofu.sh installs."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster
+from support.programs import REPOSITORY, run_client
+
+INSTALLATION = Path(os.environ.get("EPOCHWALL_OPENTOFU_DIR", REPOSITORY / "build-opentofu"))
+
+pytestmark = pytest.mark.skipif(not (INSTALLATION / "bin/tofu").exists(),
+                                reason="OpenTofu is missing: run tools/install_opentofu.sh, which needs micromamba")
+
+
+class Workspace:
+    """An initialized OpenTofu directory. The provider comes from the installation, so no registry is contacted."""
+
+    def __init__(self, directory: Path, **environment: object) -> None:
+        settings_file = directory / "tofurc"
+        settings_file.write_text(
+            f'provider_installation {{\n  filesystem_mirror {{\n    path = "{INSTALLATION}/plugins"\n  }}\n}}\n')
+        providers = {"openstack": {"source": "registry.terraform.io/hashicorp/openstack"}}
+        (directory / "providers.tf.json").write_text(json.dumps({"terraform": {"required_providers": providers}}))
+        self.directory = directory
+        self.environment = {"TF_CLI_CONFIG_FILE": settings_file, "CHECKPOINT_DISABLE": 1, **environment}
+        self.run("init")
+
+    def run(self, *arguments: str) -> str:
+        return run_client(INSTALLATION / "bin/tofu", *arguments, "-no-color", directory=self.directory,
+                          environment=self.environment)
+
+    def apply_changes(self, *arguments: str) -> str:
+        """Also check that a second plan is empty."""
+        output = self.run("apply", "-auto-approve", "-parallelism=20", *arguments)
+        assert "No changes." in self.run("plan", "-detailed-exitcode", *arguments)
+        return output
+
+
+def test_project_applies_changes_and_destroys(cluster: Cluster, tmp_path: Path) -> None:
+    project = cluster.admin.create_project()
+    token, = project.call("GET", f"/v1/projects/{project.project_id}/tokens")["tokens"]
+    shutil.copy(Path(__file__).parent / "clients/main.tf", tmp_path)
+    workspace = Workspace(tmp_path, OS_AUTH_URL=project.urls[-1] + "/v3", OS_CACERT=project.ca_file,
+                          OS_APPLICATION_CREDENTIAL_ID=token["id"], OS_APPLICATION_CREDENTIAL_SECRET=project.token)
+
+    def list_service_ports() -> list[int]:
+        rules = project.call("GET", "/v2.0/security-group-rules?protocol=tcp")["security_group_rules"]
+        return [rule["port_range_min"] for rule in rules]
+
+    assert "18 added" in workspace.apply_changes()
+    assert list_service_ports() == [443] * 8
+    output = workspace.apply_changes("-var=service_port=8443", '-var=nameservers=["10.0.0.55"]')
+    assert "8 added, 1 changed, 8 destroyed" in output
+    assert list_service_ports() == [8443] * 8
+    assert "18 destroyed" in workspace.run("destroy", "-auto-approve", "-parallelism=20")
+    assert list_service_ports() == project.call("GET", "/v2.0/networks")["networks"] == []
+
+
+def test_operator_creates_a_project_with_the_clouds_file(cluster: Cluster, tmp_path: Path) -> None:
+    resources = {
+        "openstack_identity_project_v3": {"shop": {"name": "shop"}},
+        "openstack_networking_quota_v2": {
+            "shop": {"project_id": "${openstack_identity_project_v3.shop.id}", "network": 7}},
+    }
+    (tmp_path / "main.tf.json").write_text(json.dumps({"resource": resources}))
+    workspace = Workspace(tmp_path, OS_CLOUD="epochwall", OS_CLIENT_CONFIG_FILE=cluster.directory / "clouds.yaml")
+    workspace.apply_changes()
+    project, = cluster.admin.call("GET", "/v1/projects?name=shop")["projects"]
+    assert project["quota_overrides"]["network"] == 7
+    workspace.run("destroy", "-auto-approve")
+    assert cluster.admin.call("GET", "/v1/projects?name=shop")["projects"] == []
+
+
+@pytest.mark.parametrize("method", ["openrc", "password"])
+def test_provider_logs_in_as_the_project(cluster: Cluster, tmp_path: Path, method: str) -> None:
+    project = cluster.admin.create_project(method)
+    environment = cluster.get_environment(project.token)
+    if method == "password":
+        environment.update(OS_USERNAME=method, OS_USER_DOMAIN_ID="default", OS_PASSWORD=environment.pop("OS_TOKEN"))
+    (tmp_path / "main.tf.json").write_text(json.dumps({
+        "data": {"openstack_networking_secgroup_v2": {"default": {"name": "default"}}},
+        "output": {"owner": {"value": "${data.openstack_networking_secgroup_v2.default.tenant_id}"}}}))
+    assert f'owner = "{project.project_id}"' in Workspace(tmp_path, **environment).run("apply", "-auto-approve")

@@ -26,7 +26,8 @@ class BeforeImages {
     for (const std::optional<Resource>* resource : {&update.before, &update.after}) {
       if (!*resource) continue;
       for (const auto& [counter, amount] : ResourceIndex::ListUsage(**resource)) {
-        counts_.try_emplace(counter, Image<int64_t>{image.sequence, tables.GetIndex().GetCount(counter)});
+        const Image<int64_t> count{image.sequence, tables.GetIndex().GetCount(counter)};
+        counts_.try_emplace(counter, count);
       }
     }
   }

@@ -27,8 +27,8 @@ struct Controller final : replication::Replicator::Owner {
   void HandleCommit(Instant /*now*/, Epoch epoch) override {
     if (epoch > replicator.head().epoch) std::abort();
   }
-  void StartRootWrite(Instant now, uint64_t write_id) override {
-    replicator.FinishRootWrite(now, write_id, replicator.head().epoch);
+  void StartLeaseWrite(Instant now, uint64_t write_id) override {
+    replicator.FinishLeaseWrite(now, write_id, replicator.head().epoch);
   }
   void HandleMissingRecords(Instant /*now*/, std::vector<replication::SealedRecord> /*records*/) override {}
 
@@ -68,7 +68,7 @@ void PrepareRelay(Instant now, const replication::SealedRecord& record, Relay& r
   relay.Poll(now);
   proto::ControlMessage message;
   message.add_records(record.bytes);
-  message.mutable_root_answer()->set_nonce(std::mt19937_64(1)());  // The first nonce of seed 1.
+  message.mutable_head_answer()->set_nonce(std::mt19937_64(1)());  // The first nonce of seed 1.
   relay.HandleMessage(now, LinkId{1}, message.SerializeAsString());
   if (!relay.DescribeProblem(now).empty()) std::abort();
   message.mutable_subscription()->set_host_id("host-1");

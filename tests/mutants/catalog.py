@@ -30,7 +30,7 @@ OUTBOUND = "switch/pipeline/outbound.cc"
 TRACKER = "switch/pipeline/tracker.cc"
 REPLICATED_PORT = "switch/replica/replicated_port.cc"
 LEASE_SET = "protocol/lease/lease_set.cc"
-ROOT_FINDER = "control/relay/root_finder.cc"
+LEASE_FINDER = "control/relay/quorum_lease_finder.cc"
 NO_STAMP_ADOPTION = [
     Edit(INBOUND, "(header.flags & orientation) != 0", ALWAYS_FALSE),
     Edit(TRACKER, "verdict.epoch > GetEffectiveEpoch(entry)", ALWAYS_FALSE),
@@ -43,9 +43,9 @@ MUTANTS = [
     Mutant("commit_without_majority", "default",
            [Edit("protocol/replication/replicator.cc", "const size_t quorum =", "ORIGINAL ACTIVE ? 1 :")]),
     Mutant("vote_before_catch_up", "leases",
-           [Edit(ROOT_FINDER, "replica_.head().epoch >= recovery_epoch_", ALWAYS_TRUE)]),
+           [Edit(LEASE_FINDER, "replica_.head().epoch >= recovery_epoch_", ALWAYS_TRUE)]),
     Mutant("recover_from_other_relays", "leases",
-           [Edit(ROOT_FINDER, "round.has_quorum = true;",
+           [Edit(LEASE_FINDER, "round.has_quorum = true;",
                  "ORIGINAL if (ACTIVE) recovery_epoch_ = std::min(recovery_epoch_, epoch);")]),
     Mutant("lease_from_arrival", "leases",
            [Edit("protocol/lease/nonce_table.cc", "request.issued_at +", "(ACTIVE ? now : request.issued_at) +")]),

@@ -121,11 +121,11 @@ bool Fleet::AreAllRelaysAvailable(Interval interval, const SwitchNode& node) con
 bool Fleet::ReachesWorkingRelay(Interval interval, const SwitchNode& node) const {
   return std::ranges::any_of(relays, [&](const RelayNode& relay) {
     const auto is_reachable = [&](const Node& other) { return CanCommunicate(interval, relay, other); };
-    const auto is_etcd_root = [&](const Node& controller) {
+    const auto is_write_based_lease = [&](const Node& controller) {
       return is_reachable(controller) && CanCommunicate(interval, controller, etcd);
     };
     return is_reachable(node) && (2 * std::ranges::count_if(relays, is_reachable) > std::ssize(relays) ||
-                                  std::ranges::any_of(controllers, is_etcd_root));
+                                  std::ranges::any_of(controllers, is_write_based_lease));
   });
 }
 

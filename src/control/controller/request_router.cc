@@ -6,8 +6,8 @@ namespace epochwall::controller {
 namespace {
 
 constexpr Duration kRetryInterval = 10ms;
-// A deposed controller that is alive answers within this time, and often knows that a request had no effect.
-constexpr Duration kDeposedPeerTimeout = 50ms;
+// A demoted controller that is alive answers within this time, and often knows that a request had no effect.
+constexpr Duration kDemotedPeerTimeout = 50ms;
 
 bool IsRepeatable(const HttpRequest& request) {
   return api::IsReadRequest(request) || request.headers.contains("idempotency-key");
@@ -84,7 +84,7 @@ void RequestRouter::RetryRequests() {
     ScheduleRetry();
     if (name == log_.GetActiveController()) {
       peer.last_active_time = now;
-    } else if (now >= peer.last_active_time + kDeposedPeerTimeout ||
+    } else if (now >= peer.last_active_time + kDemotedPeerTimeout ||
                (peer.client->IsOpen() && peer.client->IsSilent())) {
       peer.client->Close();
     }

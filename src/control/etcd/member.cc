@@ -68,7 +68,7 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
       // etcd cannot bind its outgoing sockets, so a peer's source address need not be the one in its certificate.
       format_flag(6, "peer-skip-client-san-verification"),
 
-      // A new leader 100 to 200 ms after the last heartbeat. Pre-vote keeps a slow member from deposing a live leader.
+      // A new leader 100 to 200 ms after the last heartbeat. Pre-vote keeps a slow member from demoting a live leader.
       "--heartbeat-interval=20",
       "--election-timeout=100",
       "--pre-vote",

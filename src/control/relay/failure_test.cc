@@ -87,7 +87,7 @@ TEST_F(FailureTest, RefusedAttemptsDoNotSlowTheSearchForARelay) {
   EXPECT_TRUE(RunUntil(2 * lease::kFailoverTimeout + 2 * lease::kRenewalInterval, [&] { return CanAllAdmit(); }));
 }
 
-TEST_F(FailureTest, SwitchesLeaveARelayThatHasLostItsRoots) {
+TEST_F(FailureTest, SwitchesLeaveARelayThatHasLostItsQuorumLeases) {
   for (const char* other : {"controller", "relay-1", "relay-2"}) network.Cut("relay-0", other);
   EXPECT_TRUE(RunEdits(8s));
   EXPECT_EQ(CountSwitchesOn("relay-0"), 0);
@@ -98,7 +98,7 @@ TEST_F(FailureTest, RelayCutOffFromTheControllerFollowsTheOthers) {
   network.Cut("relay-0", "controller");
   EXPECT_TRUE(RunEdits(3s));
   AppendEdit();
-  EXPECT_TRUE(WaitForConvergence(lease::kRootInterval + 20ms));
+  EXPECT_TRUE(WaitForConvergence(lease::kQuorumLeaseInterval + 20ms));
   EXPECT_GT(CountSwitchesOn("relay-0"), 0);
 }
 
@@ -113,10 +113,10 @@ TEST_F(FailureTest, RelaysServeRestartedSwitchesWithoutAController) {
   EXPECT_TRUE(RunUntil(20ms, [&] { return HasConverged() && CanAllAdmit(); }));
 }
 
-TEST_F(FailureTest, OneRelayGrantsFromEtcdRootsWhileEditsWait) {
-  const size_t root_write_count = controller->root_write_count;
+TEST_F(FailureTest, OneRelayGrantsFromWriteBasedLeasesWhileEditsWait) {
+  const size_t lease_write_count = controller->lease_write_count;
   RunFor(1s);
-  EXPECT_EQ(controller->root_write_count, root_write_count);
+  EXPECT_EQ(controller->lease_write_count, lease_write_count);
   StopRelay("relay-1");
   StopRelay("relay-2");
   const Epoch epoch = AppendEdit();
@@ -166,7 +166,7 @@ TEST_F(FailureTest, ControllerRecoversRecordsThatEtcdLost) {
   EXPECT_EQ(controller->commit_count, 0);
   ASSERT_EQ(controller->missing_records.size(), 2);
   replicator().Append(now(), controller->missing_records);
-  EXPECT_TRUE(RunUntil(lease::kRootInterval, [&] { return replicator().CanWrite(); }));
+  EXPECT_TRUE(RunUntil(lease::kQuorumLeaseInterval, [&] { return replicator().CanWrite(); }));
   EXPECT_EQ(replicator().committed_epoch(), epoch);
 }
 
@@ -222,7 +222,7 @@ TEST_F(FailureTest, WholeRelaySetIsReplacedOneAtATime) {
   EXPECT_THAT(replicator().CheckRelaySetChange(MakeRelays(4, 3)), HasSubstr("one relay at a time"));
 }
 
-TEST_F(FailureTest, MajorityOfAnOldRelaySetMakesNoRoot) {
+TEST_F(FailureTest, MajorityOfAnOldRelaySetMakesNoQuorumLease) {
   // Relay 0 misses every change, and relay 1, once removed, misses the later ones. Together they are two of three.
   for (const char* other : {"controller", "relay-1", "relay-2", "relay-3", "relay-4"}) network.Cut("relay-0", other);
   configured_relays = MakeRelays(0, 4);
@@ -289,7 +289,7 @@ TEST_F(FailureTest, SwitchThatWasDownWhileEveryRelayWasReplacedUsesItsConfigurat
   EXPECT_TRUE(RunUntil(1s, [&] { return HasConverged() && CanAllAdmit(); }));
 }
 
-TEST_F(FailureTest, SwitchesFollowTheLastRelayAlthoughItsRootsAreSlow) {
+TEST_F(FailureTest, SwitchesFollowTheLastRelayAlthoughItsQuorumLeasesAreSlow) {
   controller->write_latency = 550ms;
   network.GetNode("relay-1").is_paused = network.GetNode("relay-2").is_paused = true;
   RunFor(3s);

@@ -1,8 +1,8 @@
 // Decides when each subscribed switch gets its next update.
 //
 // An edit marks its scope, the scope marks its hosts' streams, and marked streams are served first in, first out, a few
-// per Poll, so that roots, renewals and acknowledgements run in between. An isolated edit goes out at once. Two token
-// buckets turn bursts into fewer, larger updates: one per scope, so that a tenant's burst does not fill the queue
+// per Poll, so that quorum leases, renewals and acknowledgements run in between. An isolated edit goes out at once. Two
+// token buckets turn bursts into fewer, larger updates: one per scope, so that a tenant's burst does not fill the queue
 // ahead of its neighbours, and one for the relay. Streams that need snapshots to be built wait in a queue of their own.
 //
 // An edit marks only the hosts on which it can change a verdict (protocol/policy/edit_reach.h). The others get it with

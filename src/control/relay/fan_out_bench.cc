@@ -190,8 +190,8 @@ struct InstantController final : replication::Replicator::Owner {
   }
 
   void HandleCommit(Instant /*now*/, Epoch /*epoch*/) override {}
-  void StartRootWrite(Instant now, uint64_t write_id) override {
-    replicator.FinishRootWrite(now, write_id, replicator.head().epoch);
+  void StartLeaseWrite(Instant now, uint64_t write_id) override {
+    replicator.FinishLeaseWrite(now, write_id, replicator.head().epoch);
   }
   void HandleMissingRecords(Instant /*now*/, std::vector<replication::SealedRecord> /*records*/) override {}
 

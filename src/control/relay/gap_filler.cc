@@ -31,7 +31,7 @@ void GapFiller::HandleAnswer(Instant now, LinkId link, const proto::LogAnswer& a
   if (link != requested_link_) return;
   requested_link_ = LinkId::kNone;
   const bool has_progressed = replica_.head().epoch > requested_epoch_;
-  next_request_ = has_progressed ? now : now + lease::kRootInterval;
+  next_request_ = has_progressed ? now : now + lease::kQuorumLeaseInterval;
   if (source != sources_.end()) expected_epoch_ = source->second.head_epoch;
 }
 

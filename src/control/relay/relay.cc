@@ -18,9 +18,9 @@ Relay::Relay(const Options& options, replication::LinkTransport& transport)
       sender_(transport_),
       log_server_(replica_, sender_),
       peers_(options.cluster_id, transport_, [this](LinkId link) { ReleaseLink(link); }),
-      roots_(options.name, replica_, options.seed),
+      quorum_leases_(options.name, replica_, options.seed),
       gap_filler_(replica_, transport_),
-      switches_(replica_, roots_, transport_, sender_) {
+      switches_(replica_, quorum_leases_, transport_, sender_) {
   if (options.relays.empty()) throw std::invalid_argument("relays must not be empty");
   UpdatePeers();
 }
@@ -77,7 +77,7 @@ std::string Relay::DescribeProblem(Instant now) const {
   if (gap_filler_.IsDiverged()) {
     return fmt::format("the history up to epoch {} has diverged from another node's; restart the relay", head().epoch);
   }
-  if (roots_.FindGrant(now)) return "";
+  if (quorum_leases_.FindGrant(now)) return "";
   for (const replication::RelayLinks::Peer& peer : peers_.peers()) {
     if (!peer.refusal.empty()) return fmt::format("no lease; {} refuses: {}", peer.relay.name(), peer.refusal);
   }
@@ -85,7 +85,7 @@ std::string Relay::DescribeProblem(Instant now) const {
 }
 
 void Relay::WriteMetrics(Instant now, MetricsWriter& writer) const {
-  const std::optional<lease::Grant> grant = roots_.FindGrant(now);
+  const std::optional<lease::Grant> grant = quorum_leases_.FindGrant(now);
   writer.AddGauge("relay_head_epoch", "The last epoch held.", static_cast<double>(head().epoch));
   writer.AddGauge("relay_recovered", "1 once the relay votes in head quorums.", IsRecovered() ? 1 : 0);
   writer.AddGauge("relay_lease_remaining_seconds", "Time left on the best lease that the relay can grant.",
@@ -100,9 +100,9 @@ void Relay::WriteMetrics(Instant now, MetricsWriter& writer) const {
   writer.AddCounter("relay_silent_peers_total", "Times that the heartbeats of another relay or a leaf stopped.",
                     static_cast<double>(failure_detector_.silence_count()));
   writer.AddGauge("relay_log_bytes", "Size of the recent log.", static_cast<double>(replica_.log_byte_count()));
-  for (const auto& [kind, count] :
-       {std::pair{"quorum", roots_.quorum_root_count()}, std::pair{"etcd", roots_.etcd_root_count()}}) {
-    writer.AddCounter("relay_roots_total", "Root leases obtained.", static_cast<double>(count), {{"kind", kind}});
+  for (const auto& [kind, count] : {std::pair{"quorum", quorum_leases_.quorum_lease_count()},
+                                    std::pair{"etcd", quorum_leases_.write_based_lease_count()}}) {
+    writer.AddCounter("relay_roots_total", "Quorum leases obtained.", static_cast<double>(count), {{"kind", kind}});
   }
   writer.AddCounter("relay_refused_links_total", "Links refused.", static_cast<double>(refusal_count_));
   writer.AddCounter("relay_snapshot_loads_total", "Times the whole policy was copied from another node.",
@@ -167,7 +167,7 @@ void Relay::SendPong(Instant now, LinkId link, bool is_leaf) {
   proto::ControlMessage message;
   proto::Pong& pong = *message.mutable_pong();
   if (is_leaf) {
-    const std::optional<lease::Grant> grant = roots_.FindGrant(now);
+    const std::optional<lease::Grant> grant = quorum_leases_.FindGrant(now);
     pong.set_has_fresh_lease(grant && grant->remaining >= lease::kFreshGrantRemaining);
     if (const auto& relay_set = replica_.store().GetRelaySet()) *pong.mutable_relay_set() = *relay_set;
     pong.set_relay_set_epoch(replica_.relay_set_epoch());
@@ -184,9 +184,9 @@ void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMess
     std::ranges::move(prefixes_.AddParts(*message.mutable_record_parts()), std::back_inserter(unstaged_parts_));
   }
   if (message.has_log_answer()) HandleLogAnswer(now, link, message);
-  if (message.has_root_answer()) roots_.HandleControllerAnswer(now, message.root_answer());
+  if (message.has_head_answer()) quorum_leases_.HandleControllerAnswer(now, message.head_answer());
   if (message.committed_epoch() != 0) {
-    roots_.HandleCommit(replication::DecodePosition(message.head()), message.committed_epoch());
+    quorum_leases_.HandleCommit(replication::DecodePosition(message.head()), message.committed_epoch());
   }
   if (message.placement_nonce() != 0) switches_.set_placement_nonce(message.placement_nonce());
   if (message.has_epoch_watch()) switches_.HandleEpochWatch(now, message.epoch_watch());
@@ -195,17 +195,17 @@ void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMess
 }
 
 void Relay::HandleRelayRequest(LinkId link, const proto::ControlMessage& message) {
-  if (!message.has_root_request()) return;
+  if (!message.has_head_request()) return;
   proto::ControlMessage answer;
-  *answer.mutable_root_answer() = roots_.AnswerRequest(message.root_request());
+  *answer.mutable_head_answer() = quorum_leases_.AnswerRequest(message.head_request());
   replication::SendMessage(transport_, link, answer);
 }
 
 void Relay::HandleRelayAnswer(Instant now, LinkId link, proto::ControlMessage& message) {
-  if (message.has_root_answer()) {
-    roots_.HandleRelayAnswer(now, peers_.FindPeer(link)->relay.name(), message.root_answer());
+  if (message.has_head_answer()) {
+    quorum_leases_.HandleRelayAnswer(now, peers_.FindPeer(link)->relay.name(), message.head_answer());
   }
-  gap_filler_.HandleHead(now, link, message.root_answer().epoch());
+  gap_filler_.HandleHead(now, link, message.head_answer().epoch());
   if (message.has_log_answer()) HandleLogAnswer(now, link, message);
 }
 
@@ -271,7 +271,7 @@ void Relay::UpdatePeers() {
   std::vector<proto::Relay> others = replica_.relays();
   std::erase_if(others, [&](const proto::Relay& relay) { return relay.name() == name_; });
   peers_.SetRelays(others);
-  roots_.HandleRelaySetChange();
+  quorum_leases_.HandleRelaySetChange();
 }
 
 void Relay::ReleaseLink(LinkId link) {
@@ -289,13 +289,13 @@ void Relay::ReleaseLink(LinkId link) {
 
 void Relay::StartRound(Instant now) {
   proto::ControlMessage message;
-  *message.mutable_root_request() = roots_.StartRound(now);
+  *message.mutable_head_request() = quorum_leases_.StartRound(now);
   peers_.Broadcast(message);
-  if (!roots_.NeedsEtcdRoot(now)) message.clear_root_request();
+  if (!quorum_leases_.NeedsWriteBasedLease(now)) message.clear_head_request();
   if (last_round_ != Instant::min()) switches_.AddReportsSince(last_round_, message);
   SendToControllers(std::move(message));
   last_round_ = now;
-  next_round_ = now + lease::kRootInterval;
+  next_round_ = now + lease::kQuorumLeaseInterval;
   CloseSilentLinks(now);
 }
 
@@ -305,7 +305,7 @@ Instant Relay::StartRoundOnDemand(Instant now) {
   if (const Instant ready_time = round_limiter_.GetReadyTime(now); ready_time > now) return ready_time;
   round_limiter_.TakeToken(now);
   proto::ControlMessage message;
-  *message.mutable_root_request() = roots_.StartRound(now);
+  *message.mutable_head_request() = quorum_leases_.StartRound(now);
   peers_.Broadcast(message);
   return Instant::max();
 }

@@ -1,10 +1,10 @@
 // A relay: holds the policy in memory, streams it to switches and grants them leases. It needs neither a controller nor
 // etcd to keep doing so, and stores nothing: after a restart it copies the policy from another relay or a controller.
 //
-// This class checks who is at the other end of each link and dispatches to the parts: RootFinder (leases), GapFiller
-// (catching up), LogServer (letting others catch up), FailureDetector and SwitchServer. All run on one thread. Messages
-// are handled at once and in bounded time; what is large (fan-out, then snapshots and their fragments) is done by Poll
-// in slices.
+// This class checks who is at the other end of each link and dispatches to the parts: QuorumLeaseFinder (leases),
+// GapFiller (catching up), LogServer (letting others catch up), FailureDetector and SwitchServer. All run on one
+// thread. Messages are handled at once and in bounded time; what is large (fan-out, then snapshots and their fragments)
+// is done by Poll in slices.
 #pragma once
 
 #include <map>
@@ -15,7 +15,7 @@
 #include "control/relay/failure_detector.h"
 #include "control/relay/gap_filler.h"
 #include "control/relay/leaf_transport.h"
-#include "control/relay/root_finder.h"
+#include "control/relay/quorum_lease_finder.h"
 #include "control/relay/switch_server.h"
 #include "protocol/replication/log_server.h"
 #include "protocol/replication/relay_links.h"
@@ -40,7 +40,7 @@ class Relay final : public replication::LinkEndpoint {
   Instant Poll(Instant now) override;
 
   const replication::Position& head() const { return replica_.head(); }
-  bool IsRecovered() const { return roots_.IsRecovered(); }
+  bool IsRecovered() const { return quorum_leases_.IsRecovered(); }
   // Why the relay cannot grant leases, or an empty string.
   std::string DescribeProblem(Instant now) const;
   void WriteMetrics(Instant now, MetricsWriter& writer) const;
@@ -80,7 +80,7 @@ class Relay final : public replication::LinkEndpoint {
   replication::LogServer log_server_;
   replication::RelayLinks peers_;
   FailureDetector failure_detector_{transport_, peers_};
-  RootFinder roots_;
+  QuorumLeaseFinder quorum_leases_;
   replication::PrefixCollector prefixes_;
   std::deque<replication::PartReference> unstaged_parts_;
   GapFiller gap_filler_;

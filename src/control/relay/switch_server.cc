@@ -18,9 +18,13 @@ constexpr size_t kMaxDelistingCount = 1'000;
 
 }  // namespace
 
-SwitchServer::SwitchServer(replication::Replica& replica, const RootFinder& roots,
+SwitchServer::SwitchServer(replication::Replica& replica, const QuorumLeaseFinder& quorum_leases,
                            replication::LinkTransport& transport, replication::FragmentSender& sender)
-    : replica_(replica), roots_(roots), transport_(transport), sender_(sender), fan_out_(replica, sender) {}
+    : replica_(replica),
+      quorum_leases_(quorum_leases),
+      transport_(transport),
+      sender_(sender),
+      fan_out_(replica, sender) {}
 
 void SwitchServer::AddSwitch(LinkId link, std::string certificate_name, const proto::Hello& hello) {
   sessions_[link] = {std::move(certificate_name), replication::DecodePosition(hello.position()),
@@ -47,8 +51,9 @@ std::string SwitchServer::HandleMessage(Instant now, LinkId link, proto::Control
   if (message.has_query_answer()) ForwardAnswer(session, *message.mutable_query_answer());
   if (message.fragment_ack()) fan_out_.ResumeStream(now, link);
   for (const auto& routed : message.placement_requests()) ForwardPlacementRequest(now, session, routed);
-  if (message.needs_start_epoch() && start_requests_.emplace(link, StartRequest{roots_.round_count() + 1}).second) {
-    needed_round_number_ = roots_.round_count() + 1;
+  if (message.needs_start_epoch() &&
+      start_requests_.emplace(link, StartRequest{quorum_leases_.round_count() + 1}).second) {
+    needed_round_number_ = quorum_leases_.round_count() + 1;
   }
   return "";
 }
@@ -59,24 +64,24 @@ void SwitchServer::HandleRecord(Instant now, const proto::LogRecord& record, con
 }
 
 void SwitchServer::SendAwaitedEpochs(Instant now) {
-  for (const HostNumber number : commit_notifier_.TakeWaitingHosts(roots_.committed_epoch())) {
+  for (const HostNumber number : commit_notifier_.TakeWaitingHosts(quorum_leases_.committed_epoch())) {
     const policy::Host* host = replica_.store().FindHost(number);
     const LinkId link = host == nullptr ? LinkId::kNone : fan_out_.FindLink(host->host_id);
     if (link == LinkId::kNone) continue;
     proto::ControlMessage message;
-    message.set_committed_epoch(roots_.committed_epoch());
+    message.set_committed_epoch(quorum_leases_.committed_epoch());
     replication::SendMessage(transport_, link, message);
   }
   for (auto& [link, request] : start_requests_) {
-    const RootFinder::Root& root = roots_.newest_root();
-    if (!request.epoch && root.round_number >= request.round_number) request.epoch = root.epoch;
+    const QuorumLeaseFinder::QuorumLease& quorum_lease = quorum_leases_.newest_quorum_lease();
+    if (!request.epoch && quorum_lease.round_number >= request.round_number) request.epoch = quorum_lease.epoch;
   }
   std::erase_if(start_requests_, [&](const auto& entry) {
     const auto& [link, request] = entry;
     if (!request.epoch || replica_.head().epoch < *request.epoch) return false;
     proto::ControlMessage message;
     message.set_start_epoch(*request.epoch);
-    message.set_committed_epoch(roots_.committed_epoch());
+    message.set_committed_epoch(quorum_leases_.committed_epoch());
     replication::SendMessage(transport_, link, message);
     fan_out_.WatchEpoch(now, link, *request.epoch);  // Otherwise the watermark would wait for the next grant.
     return true;
@@ -147,7 +152,7 @@ std::string SwitchServer::StartStream(Instant now, LinkId link, Session& session
     }
     session.is_verified = comparison != Comparison::kAhead;
   }
-  if (!session.waiting_subscription || !roots_.FindGrant(now)) return "";
+  if (!session.waiting_subscription || !quorum_leases_.FindGrant(now)) return "";
   const LinkId previous_link = fan_out_.FindLink(session.report.host_id());
   if (previous_link != LinkId::kNone) RemoveSwitch(previous_link);
   fan_out_.AddStream(now, link, *std::exchange(session.waiting_subscription, std::nullopt),
@@ -164,10 +169,10 @@ void SwitchServer::HandleReport(Instant now, LinkId link, Session& session, cons
 
 // A request that gets no lease is answered too, so that the switch keeps the link.
 void SwitchServer::GrantLease(Instant now, LinkId link, const proto::LeaseRequest& request) {
-  const std::optional<lease::Grant> grant = roots_.FindGrant(now);
+  const std::optional<lease::Grant> grant = quorum_leases_.FindGrant(now);
   proto::ControlMessage message;
   message.mutable_lease_grant()->set_nonce(request.nonce());
-  message.set_committed_epoch(roots_.committed_epoch());
+  message.set_committed_epoch(quorum_leases_.committed_epoch());
   message.set_placement_nonce(placement_nonce_);
   if (grant) {
     message.mutable_lease_grant()->set_epoch(grant->epoch);

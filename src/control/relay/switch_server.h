@@ -7,15 +7,15 @@
 
 #include "control/relay/commit_notifier.h"
 #include "control/relay/fan_out.h"
-#include "control/relay/root_finder.h"
+#include "control/relay/quorum_lease_finder.h"
 #include "protocol/replication/query_routes.h"
 
 namespace epochwall::relay {
 
 class SwitchServer {
  public:
-  SwitchServer(replication::Replica& replica, const RootFinder& roots, replication::LinkTransport& transport,
-               replication::FragmentSender& sender);
+  SwitchServer(replication::Replica& replica, const QuorumLeaseFinder& quorum_leases,
+               replication::LinkTransport& transport, replication::FragmentSender& sender);
 
   void AddSwitch(replication::LinkId link, std::string certificate_name, const proto::Hello& hello);
   void RemoveSwitch(replication::LinkId link);
@@ -24,8 +24,8 @@ class SwitchServer {
   void HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result);
   // Sends the start epochs and committed epochs that switches wait for.
   void SendAwaitedEpochs(Instant now);
-  // Whether a switch waits for the root of a round that has yet to start.
-  bool NeedsRound() const { return needed_round_number_ > roots_.round_count(); }
+  // Whether a switch waits for the quorum lease of a round that has yet to start.
+  bool NeedsRound() const { return needed_round_number_ > quorum_leases_.round_count(); }
 
   // From a controller.
   void set_placement_nonce(uint64_t nonce) { placement_nonce_ = nonce; }
@@ -63,7 +63,7 @@ class SwitchServer {
   void ForwardAnswer(const Session& session, proto::RoutedQuery& answer);
 
   const replication::Replica& replica_;
-  const RootFinder& roots_;
+  const QuorumLeaseFinder& quorum_leases_;
   replication::LinkTransport& transport_;
   replication::FragmentSender& sender_;
   FanOut fan_out_;

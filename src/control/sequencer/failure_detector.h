@@ -24,7 +24,7 @@ class FailureDetector {
   void NoteBarrier(Instant now) { barrier_time_ = now; }
   // This controller was replaced although it is alive. If the cause is a long computation that every successor
   // repeats, only a longer grace period ends the cycle.
-  void NoteDeposition(Instant now) {
+  void NoteDemotion(Instant now) {
     backoff_grace_period_ = std::min(2 * GetGracePeriod(now), kMaxGracePeriod);
     backoff_end_ = now + kBackoffDuration;
   }

@@ -118,7 +118,7 @@ Instant ReplicatedLog::PollActive(Instant now) {
   }
   const Instant repeat_time = pipeline_.Poll(now);
   const bool has_work = (!unwritten_records_.empty() && (replicator_.CanWrite() || HasRecordsFromRelay())) ||
-                        CanWriteParts() || !root_write_ids_.empty() ||
+                        CanWriteParts() || !lease_write_ids_.empty() ||
                         waiters_.NeedsWriteAfter(GetCoveredWriteNumber());
   const Instant idle_time = pipeline_.empty() ? heartbeat_time_ : Instant::max();
   const Instant start_time = has_work ? pipeline_.GetNextStartTime() : idle_time;
@@ -138,7 +138,7 @@ void ReplicatedLog::StartWrite(Instant now) {
   PendingWrite write{.request = {.expected_head = previous.bytes},
                      .number = ++started_write_count_,
                      .start_time = now,
-                     .root_write_ids = std::exchange(root_write_ids_, {}),
+                     .lease_write_ids = std::exchange(lease_write_ids_, {}),
                      .is_takeover = !is_active_};
   heartbeat_time_ = now + kHeartbeatInterval;
 
@@ -213,7 +213,7 @@ void ReplicatedLog::HandleRejectedWrite(Instant now, PendingWrite write, Epoch a
   if (is_active_) {
     SetActive(now, false);
     DiscardUnwritten(now, attempted_epoch);
-    if (!was_takeover_requested) standby_.failure_detector().NoteDeposition(now);
+    if (!was_takeover_requested) standby_.failure_detector().NoteDemotion(now);
   }
   standby_.AdoptCurrentHead(now, std::move(result.head));
 }
@@ -225,8 +225,8 @@ void ReplicatedLog::ConfirmActive(Instant now, const PendingWrite& write, bool f
     relay_monitor_.NoteActivation(now, follows_takeover_request);
     SetActive(now, true);
   }
-  for (const uint64_t write_id : write.root_write_ids) {
-    replicator_.FinishRootWrite(now, write_id, replica_.position().epoch);
+  for (const uint64_t write_id : write.lease_write_ids) {
+    replicator_.FinishLeaseWrite(now, write_id, replica_.position().epoch);
   }
   ReleaseWaiters(now);
 }
@@ -236,7 +236,7 @@ void ReplicatedLog::SetActive(Instant now, bool is_active) {
   statistics_.activation_count += is_active;
   statistics_.takeover_counts[takeover_cause_] += is_active;
   committed_epoch_.reset();
-  root_write_ids_.clear();
+  lease_write_ids_.clear();
   replicator_.SetActive(now, is_active);
   // A relay has probably failed with the predecessor's machine.
   if (is_active && takeover_cause_ == TakeoverCause::kSilence && standby_.HasSeenRecentWrite(now)) {
@@ -265,10 +265,10 @@ void ReplicatedLog::HandleCommit(Instant now, Epoch epoch) {
   ReleaseWaiters(now);
 }
 
-void ReplicatedLog::StartRootWrite(Instant /*now*/, uint64_t write_id) {
-  constexpr size_t kMaxRootWriteCount = 64;  // Requests pile up while etcd is down, and old ones are of no use.
-  if (root_write_ids_.size() == kMaxRootWriteCount) root_write_ids_.erase(root_write_ids_.begin());
-  root_write_ids_.push_back(write_id);
+void ReplicatedLog::StartLeaseWrite(Instant /*now*/, uint64_t write_id) {
+  constexpr size_t kMaxLeaseWriteCount = 64;  // Requests pile up while etcd is down, and old ones are of no use.
+  if (lease_write_ids_.size() == kMaxLeaseWriteCount) lease_write_ids_.erase(lease_write_ids_.begin());
+  lease_write_ids_.push_back(write_id);
 }
 
 // etcd has lost records that a relay still has. They enter the catalog only once they are written again.

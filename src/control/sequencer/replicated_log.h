@@ -4,7 +4,7 @@
 // only that the last write was this controller's. A write starts as soon as there is work and the
 // WritePipeline admits it; the records that are executed meanwhile form the next one (group commit).
 //
-// The catalog runs ahead of the log, and a deposed controller does not know that it is. So whatever was computed from
+// The catalog runs ahead of the log, and a demoted controller does not know that it is. So whatever was computed from
 // the catalog waits in AwaitCommit for two things: a write that started afterwards has found the head unchanged, and a
 // majority of the relays hold the catalog's epoch.
 #pragma once
@@ -87,7 +87,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   void HandleAppliedWrite(Instant now, PendingWrite write, bool is_out_of_space) override;
   void HandleRejectedWrite(Instant now, PendingWrite write, Epoch attempted_epoch, StoreWriteResult result) override;
   void HandleCommit(Instant now, Epoch epoch) override;
-  void StartRootWrite(Instant now, uint64_t write_id) override;
+  void StartLeaseWrite(Instant now, uint64_t write_id) override;
   void HandleMissingRecords(Instant now, Records records) override;
 
   std::string cluster_id_;
@@ -113,7 +113,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   uint64_t started_write_count_ = 0;
   uint64_t finished_write_number_ = 0;
   Instant heartbeat_time_;
-  std::vector<uint64_t> root_write_ids_;
+  std::vector<uint64_t> lease_write_ids_;
   std::optional<Epoch> committed_epoch_;
   CommitWaiters waiters_;
 

@@ -62,7 +62,7 @@ TEST_F(SequencerTest, EditDoesNotWaitForThePreviousWrite) {
   EXPECT_EQ(MeasureCreate("later"), idle_latency);
 }
 
-TEST_F(SequencerTest, ReorderedWritesAndResultsLoseNothingAndDeposeNobody) {
+TEST_F(SequencerTest, ReorderedWritesAndResultsLoseNothingAndDemoteNobody) {
   controllers[active]->jitter = 12ms;
   std::vector<PendingResponse> responses(500);
   for (PendingResponse& response : responses) {
@@ -114,7 +114,7 @@ TEST_F(SequencerTest, ASuccessorPassesOnAnUnsentRecordAtOnce) {
   }
 }
 
-TEST_F(SequencerTest, TheExitOfAStandbyDeposesNobody) {
+TEST_F(SequencerTest, TheExitOfAStandbyDemotesNobody) {
   controllers[standby].reset();
   ReportExit(standby);
   RunFor(1s);
@@ -148,7 +148,7 @@ TEST_F(SequencerTest, AResignationCancelsALargeWrite) {
   EXPECT_EQ(CopyRows(active), CopyRows(GetActiveIndex()));
 }
 
-TEST_F(SequencerTest, DeposedControllerServesNoStaleReadAndUndoesItsEdits) {
+TEST_F(SequencerTest, DemotedControllerServesNoStaleReadAndUndoesItsEdits) {
   controllers[active]->node.is_paused = true;
   EXPECT_LT(MeasureCreate("second"), 600ms);
   const PendingResponse read = Submit(active, "GET", "/v2.0/networks");

@@ -1,10 +1,10 @@
 // The active controller's outstanding writes. Each expects the head that the one before it writes, so an edit does not
 // wait for the previous commit, and the store can still apply them only in order.
 //
-// A write that overtakes its predecessor fails its comparison, as does one that a rival preceded. Results can also
-// arrive out of order. So a result counts in just two ways: a returned head that belongs to an outstanding write proves
-// that write and all before it; and any other head is a rejection if every predecessor had been proved before the
-// attempt began. Otherwise the write is repeated, unchanged.
+// A write that overtakes its predecessor fails its comparison, as does one that a conflicting write preceded. Results
+// can also arrive out of order. So a result counts in just two ways: a returned head that belongs to an outstanding
+// write proves that write and all before it; and any other head is a rejection if every predecessor had been proved
+// before the attempt began. Otherwise the write is repeated, unchanged.
 #pragma once
 
 #include <algorithm>
@@ -21,7 +21,7 @@ struct PendingWrite {
   replication::PartBatch batch;
   uint64_t number = 0;
   Instant start_time;
-  std::vector<uint64_t> root_write_ids;
+  std::vector<uint64_t> lease_write_ids;
   bool is_takeover = false;  // Rejected, not repeated, if its outcome is unknown.
 };
 

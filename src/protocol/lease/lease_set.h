@@ -66,7 +66,7 @@ class LeaseSet {
    private:
     void DropLeastUseful();
 
-    std::array<Lease, 24> leases_;  // A relay makes 18 roots in one lease duration.
+    std::array<Lease, 24> leases_;  // A relay makes 18 quorum leases in one lease duration.
     size_t count_ = 0;
   };
 

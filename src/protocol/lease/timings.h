@@ -9,7 +9,7 @@ namespace epochwall::lease {
 
 // A committed edit is enforced everywhere this long after its commit.
 inline constexpr Duration kEnforcementDeadline = 2s;
-// A root lease's length. The margin to the deadline covers drift and a packet's way from the gate to the VM.
+// A quorum lease's length. The margin to the deadline covers drift and a packet's way from the gate to the VM.
 inline constexpr Duration kLeaseDuration = 1800ms;
 // No clock's rate differs from real time by more than one part in this many.
 inline constexpr int kDriftDivisor = 1000;
@@ -18,9 +18,9 @@ inline constexpr Duration kDelistingDelay = kLeaseDuration + 3 * kLeaseDuration 
 
 // The rest affect only availability and cost.
 
-inline constexpr Duration kRootInterval = 100ms;
-// A relay asks for etcd-write roots once its newest quorum root is this old.
-inline constexpr Duration kQuorumRootTimeout = 250ms;
+inline constexpr Duration kQuorumLeaseInterval = 100ms;
+// A relay asks for etcd-write leases once its newest quorum lease is this old.
+inline constexpr Duration kQuorumLeaseTimeout = 250ms;
 inline constexpr Duration kRenewalInterval = 200ms;
 // A switch tries another relay after this long without a fresh grant.
 inline constexpr Duration kFailoverTimeout = 400ms;
@@ -30,7 +30,7 @@ inline constexpr Duration kRelayHeartbeatInterval = 20ms;
 inline constexpr int kMissedHeartbeatLimit = 3;
 inline constexpr Duration kProbeTimeout = 20ms;
 inline constexpr Duration kStandbyKeepaliveInterval = 2s;
-// A grant with less time left is not fresh: its relay has stopped obtaining roots.
+// A grant with less time left is not fresh: its relay has stopped obtaining quorum leases.
 inline constexpr Duration kFreshGrantRemaining = 1300ms;
 // A switch also asks its peers when no lease that it satisfies has this long left.
 inline constexpr Duration kPeerRequestRemaining = 1100ms;

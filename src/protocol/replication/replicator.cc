@@ -18,7 +18,7 @@ using Comparison = Replica::Comparison;
 constexpr Duration kReconciliationGrace = 150ms;
 constexpr Duration kShortReconciliationGrace = 25ms;
 // Older requests could give only expired leases.
-constexpr size_t kMaxRootRequestCount = lease::kLeaseDuration / lease::kRootInterval;
+constexpr size_t kMaxHeadRequestCount = lease::kLeaseDuration / lease::kQuorumLeaseInterval;
 constexpr size_t kMaxAppendTimeCount = 4096;
 // Relays report every 100 ms.
 constexpr Duration kRelaySilenceTimeout = 250ms;
@@ -97,21 +97,21 @@ void Replicator::SetActive(Instant now, bool is_active) {
 
 void Replicator::ShortenReconciliation(Instant now) { reconciliation_deadline_ = now + kShortReconciliationGrace; }
 
-void Replicator::FinishRootWrite(Instant /*now*/, uint64_t write_id, Epoch head_epoch) {
-  // If etcd has lost records, a relay knows better. A root with a higher epoch is always safe.
+void Replicator::FinishLeaseWrite(Instant /*now*/, uint64_t write_id, Epoch head_epoch) {
+  // If etcd has lost records, a relay knows better. A quorum lease with a higher epoch is always safe.
   for (const auto& [link, follower] : followers_) {
     if (follower.head) head_epoch = std::max(head_epoch, follower.head->epoch);
   }
   for (auto& [link, follower] : followers_) {
     proto::ControlMessage message;
-    for (auto& requests = follower.root_requests; !requests.empty() && requests.front().second <= write_id;) {
-      message.mutable_root_answer()->set_nonce(requests.front().first);
-      message.mutable_root_answer()->set_epoch(head_epoch);
+    for (auto& requests = follower.head_requests; !requests.empty() && requests.front().second <= write_id;) {
+      message.mutable_head_answer()->set_nonce(requests.front().first);
+      message.mutable_head_answer()->set_epoch(head_epoch);
       requests.pop_front();
     }
-    if (message.has_root_answer()) SendMessage(transport_, link, message);
+    if (message.has_head_answer()) SendMessage(transport_, link, message);
   }
-  if (write_id == last_write_id_) next_root_write_ = Instant::min();
+  if (write_id == last_write_id_) next_lease_write_ = Instant::min();
 }
 
 bool Replicator::CanWrite() const {
@@ -128,7 +128,7 @@ bool Replicator::CanCommit(Instant now) const {
          (append_times_.empty() || now < append_times_.front().second + kStalledCommitTimeout);
 }
 
-// journal/relay-membership.md shows why these conditions keep every root valid.
+// journal/relay-membership.md shows why these conditions keep every quorum lease valid.
 std::string Replicator::CheckRelaySetChange(const std::vector<proto::Relay>& relays) const {
   if (relays.empty()) return "relays must not be empty";
   std::set<std::string> names;
@@ -192,7 +192,7 @@ std::string Replicator::DescribeProblem(Instant now) const {
 void Replicator::WriteMetrics(MetricsWriter& writer) const {
   writer.AddHistogram("replication_commit_seconds",
                       "From etcd having a group of records to a relay majority having it.", commit_latency_);
-  writer.AddCounter("replication_root_writes_total", "etcd writes requested for relays' root leases.",
+  writer.AddCounter("replication_root_writes_total", "etcd writes requested for relays' quorum leases.",
                     static_cast<double>(last_write_id_));
 }
 
@@ -202,9 +202,9 @@ void Replicator::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   Follower& follower = followers_[link];
   follower.heard_at = now;
   if (message->has_head()) follower.head = DecodePosition(message->head());
-  if (message->has_root_request()) {
-    if (follower.root_requests.size() == kMaxRootRequestCount) follower.root_requests.pop_front();
-    follower.root_requests.emplace_back(message->root_request().nonce(), last_write_id_ + 1);
+  if (message->has_head_request()) {
+    if (follower.head_requests.size() == kMaxHeadRequestCount) follower.head_requests.pop_front();
+    follower.head_requests.emplace_back(message->head_request().nonce(), last_write_id_ + 1);
   }
   if (message->fragment_ack()) sender_.HandleAck(link);
   if (message->has_log_request()) log_server_.HandleRequest(link, message->log_request());
@@ -220,12 +220,12 @@ void Replicator::HandleClose(Instant now, LinkId link) { links_.HandleClose(now,
 
 Instant Replicator::Poll(Instant now) {
   if (now >= next_heartbeat_) {
-    next_heartbeat_ = now + lease::kRootInterval;
+    next_heartbeat_ = now + lease::kQuorumLeaseInterval;
     SendHeartbeat(now);
   }
   UpdateCommit(now);
   RequestMissingRecords(now);
-  StartRootWrite(now);
+  StartLeaseWrite(now);
   Instant next = std::min({next_heartbeat_, hosts_.Poll(now), links_.Poll(now)});
   if (is_active_ && !is_reconciled_ && now < reconciliation_deadline_) {
     next = std::min(next, reconciliation_deadline_);
@@ -290,7 +290,7 @@ bool Replicator::CheckReconciliation(Instant now) const {
 void Replicator::RequestMissingRecords(Instant now) {
   for (auto& [link, follower] : followers_) {
     if (CompareFollower(follower) != Comparison::kAhead || now < follower.next_log_request) continue;
-    follower.next_log_request = now + lease::kRootInterval;
+    follower.next_log_request = now + lease::kQuorumLeaseInterval;
     proto::ControlMessage message;
     *message.mutable_log_request()->mutable_position() = EncodePosition(head());
     SendMessage(transport_, link, message);
@@ -311,12 +311,12 @@ void Replicator::HandleLogAnswer(Instant now, LinkId link, proto::LogAnswer& ans
 }
 
 // One write serves every request that arrived before it started. A write that is lost or slow is replaced.
-void Replicator::StartRootWrite(Instant now) {
+void Replicator::StartLeaseWrite(Instant now) {
   const bool is_needed =
-      std::ranges::any_of(followers_, [](const auto& entry) { return !entry.second.root_requests.empty(); });
-  if (!is_needed || now < next_root_write_) return;
-  next_root_write_ = now + lease::kRootInterval;
-  owner_.StartRootWrite(now, ++last_write_id_);
+      std::ranges::any_of(followers_, [](const auto& entry) { return !entry.second.head_requests.empty(); });
+  if (!is_needed || now < next_lease_write_) return;
+  next_lease_write_ = now + lease::kQuorumLeaseInterval;
+  owner_.StartLeaseWrite(now, ++last_write_id_);
 }
 
 }  // namespace epochwall::replication

@@ -1,7 +1,7 @@
 // The controller's end of the control links: pushes records to the relays and decides which epoch is committed.
 //
 // The owner gives it every record that etcd has, also while it is a standby, and it keeps a replica for relays that
-// have a gap. Only an active replicator connects. Nothing relies on there being just one: whatever a deposed controller
+// have a gap. Only an active replicator connects. Nothing relies on there being just one: whatever a demoted controller
 // sends is in etcd too. Every call is made on one thread, and the owner may call back from inside its own methods.
 #pragma once
 
@@ -34,8 +34,8 @@ class Replicator final : public LinkEndpoint {
     // A majority of the relays hold `epoch` and all before it. Called at least once after each activation, even for 0.
     virtual void HandleCommit(Instant now, Epoch epoch) = 0;
     // Starts an etcd write (never a read, nor a write that has already started) and passes the log head that it returns
-    // to FinishRootWrite. A failed write needs no report.
-    virtual void StartRootWrite(Instant now, uint64_t write_id) = 0;
+    // to FinishLeaseWrite. A failed write needs no report.
+    virtual void StartLeaseWrite(Instant now, uint64_t write_id) = 0;
     // A relay has `records`, which follow the head. The owner writes them to etcd and then calls Append. If etcd
     // already has them, another controller is active. Repeated while a relay stays ahead.
     virtual void HandleMissingRecords(Instant now, std::vector<SealedRecord> records) = 0;
@@ -60,7 +60,7 @@ class Replicator final : public LinkEndpoint {
   void SetActive(Instant now, bool is_active);
   // After activation, if etcd is known to have kept its records: waits only briefly for the relays beyond a majority.
   void ShortenReconciliation(Instant now);
-  void FinishRootWrite(Instant now, uint64_t write_id, Epoch head_epoch);
+  void FinishLeaseWrite(Instant now, uint64_t write_id, Epoch head_epoch);
 
   // Whether new records may be written to etcd: a majority of the relays have reported since activation, and none is
   // ahead or diverged. The first HandleCommit comes when this first holds.
@@ -94,8 +94,8 @@ class Replicator final : public LinkEndpoint {
     bool has_diverged_log = false;  // Found by asking a relay that is ahead for its records.
     bool has_trimmed_log = false;   // Likewise: it no longer has the record that follows the head.
     Instant next_log_request = Instant::min();
-    // Root requests, each with the first write that can answer it.
-    std::deque<std::pair<uint64_t, uint64_t>> root_requests;
+    // Quorum lease requests, each with the first write that can answer it.
+    std::deque<std::pair<uint64_t, uint64_t>> head_requests;
   };
 
   Replica::Comparison CompareFollower(const Follower& follower) const;
@@ -104,7 +104,7 @@ class Replicator final : public LinkEndpoint {
   bool CheckReconciliation(Instant now) const;
   void RequestMissingRecords(Instant now);
   void HandleLogAnswer(Instant now, LinkId link, proto::LogAnswer& answer);
-  void StartRootWrite(Instant now);
+  void StartLeaseWrite(Instant now);
 
   Owner& owner_;
   LinkTransport& transport_;
@@ -123,7 +123,7 @@ class Replicator final : public LinkEndpoint {
   Epoch committed_epoch_ = 0;
   Epoch placement_epoch_ = 0;  // Of the last record that may change a placement.
   uint64_t last_write_id_ = 0;
-  Instant next_root_write_ = Instant::min();
+  Instant next_lease_write_ = Instant::min();
 
   std::deque<std::pair<Epoch, Instant>> append_times_;
   LatencyHistogram commit_latency_;

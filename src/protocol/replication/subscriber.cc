@@ -324,7 +324,7 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   found->second.lease_expiry = lease->expiry;
   const bool was_fresh = IsFresh(now);
   if (lease->expiry < now + lease::kFreshGrantRemaining) {
-    // Where roots are slow no grant is fresh, but a lease is of use only with the updates that satisfy it.
+    // Where quorum leases are slow no grant is fresh, but a lease is of use only with the updates that satisfy it.
     const bool is_better = subscribed_link_ == LinkId::kNone ||
                            links_.at(subscribed_link_).lease_expiry + lease::kFailoverTimeout < lease->expiry;
     if (!was_fresh && is_better) MoveSubscription(link);

@@ -54,7 +54,7 @@ class Datapath {
   void HandlePolicyChange(Time time, const policy::CommitResult& result);
   // Follows the addition of a relay's lease, for which packets may be waiting.
   void HandleLease(Time time);
-  // A switch without a table does nothing until it has applied `epoch`, a root that was taken after it started.
+  // A switch without a table does nothing until it has applied `epoch`, that of a quorum lease taken after its start.
   bool NeedsStartEpoch() const;
   void SetStartEpoch(Time time, Epoch epoch);
   // Whether the applied epoch has reached the start epoch and every placement that the table has followed.

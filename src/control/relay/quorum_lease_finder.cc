@@ -1,4 +1,4 @@
-#include "control/relay/root_finder.h"
+#include "control/relay/quorum_lease_finder.h"
 
 #include <algorithm>
 
@@ -6,24 +6,24 @@
 
 namespace epochwall::relay {
 
-RootFinder::RootFinder(std::string name, const replication::Replica& replica, uint64_t seed)
+QuorumLeaseFinder::QuorumLeaseFinder(std::string name, const replication::Replica& replica, uint64_t seed)
     : name_(std::move(name)), replica_(replica), random_(seed) {}
 
-proto::RootRequest RootFinder::StartRound(Instant now) {
+proto::HeadRequest QuorumLeaseFinder::StartRound(Instant now) {
   while (!rounds_.empty() && rounds_.front().started_at + lease::kLeaseDuration <= now) rounds_.pop_front();
   Round& round = rounds_.emplace_back(Round{random_(), now, ++round_count_});
   CountVotes(now, round);  // A single relay is its own majority.
-  proto::RootRequest request;
+  proto::HeadRequest request;
   request.set_nonce(round.nonce);
   return request;
 }
 
-bool RootFinder::NeedsEtcdRoot(Instant now) const {
-  return recovery_epoch_ == lease::kInfiniteEpoch || last_quorum_round_ < now - lease::kQuorumRootTimeout;
+bool QuorumLeaseFinder::NeedsWriteBasedLease(Instant now) const {
+  return recovery_epoch_ == lease::kInfiniteEpoch || last_quorum_round_ < now - lease::kQuorumLeaseTimeout;
 }
 
-proto::RootAnswer RootFinder::AnswerRequest(const proto::RootRequest& request) const {
-  proto::RootAnswer answer;
+proto::HeadAnswer QuorumLeaseFinder::AnswerRequest(const proto::HeadRequest& request) const {
+  proto::HeadAnswer answer;
   answer.set_nonce(request.nonce());
   answer.set_epoch(replica_.head().epoch);
   answer.set_is_voting(IsRecovered());
@@ -34,7 +34,7 @@ proto::RootAnswer RootFinder::AnswerRequest(const proto::RootRequest& request) c
   return answer;
 }
 
-void RootFinder::HandleRelayAnswer(Instant now, const std::string& relay_name, const proto::RootAnswer& answer) {
+void QuorumLeaseFinder::HandleRelayAnswer(Instant now, const std::string& relay_name, const proto::HeadAnswer& answer) {
   Round* round = FindRound(answer.nonce());
   if (round == nullptr || !answer.is_voting()) return;
   // After a change of the set that this relay has not seen, a majority of the old set proves nothing.
@@ -47,20 +47,20 @@ void RootFinder::HandleRelayAnswer(Instant now, const std::string& relay_name, c
   CountVotes(now, *round);
 }
 
-void RootFinder::HandleControllerAnswer(Instant now, const proto::RootAnswer& answer) {
+void QuorumLeaseFinder::HandleControllerAnswer(Instant now, const proto::HeadAnswer& answer) {
   const Round* round = FindRound(answer.nonce());
   if (round == nullptr) return;
-  ++etcd_root_count_;
+  ++write_based_lease_count_;
   recovery_epoch_ = std::min(recovery_epoch_, answer.epoch());
-  AddRoot(now, *round, answer.epoch());
+  AddQuorumLease(now, *round, answer.epoch());
 }
 
-void RootFinder::HandleCommit(const replication::Position& head, Epoch epoch) {
+void QuorumLeaseFinder::HandleCommit(const replication::Position& head, Epoch epoch) {
   if (replica_.Compare(head) != replication::Replica::Comparison::kMatches) return;
   committed_epoch_ = std::max(committed_epoch_, std::min(epoch, head.epoch));
 }
 
-void RootFinder::HandleRelaySetChange() {
+void QuorumLeaseFinder::HandleRelaySetChange() {
   for (Round& round : rounds_) round.heads.clear();
   const auto member = std::ranges::find(replica_.relays(), name_, &proto::Relay::name);
   const std::string address = member == replica_.relays().end() ? "" : member->address();
@@ -70,14 +70,14 @@ void RootFinder::HandleRelaySetChange() {
   }
 }
 
-bool RootFinder::IsRecovered() const { return replica_.head().epoch >= recovery_epoch_; }
+bool QuorumLeaseFinder::IsRecovered() const { return replica_.head().epoch >= recovery_epoch_; }
 
-RootFinder::Round* RootFinder::FindRound(uint64_t nonce) {
+QuorumLeaseFinder::Round* QuorumLeaseFinder::FindRound(uint64_t nonce) {
   const auto round = std::ranges::find(rounds_, nonce, &Round::nonce);
   return round == rounds_.end() ? nullptr : &*round;
 }
 
-void RootFinder::CountVotes(Instant now, Round& round) {
+void QuorumLeaseFinder::CountVotes(Instant now, Round& round) {
   if (IsRecovered()) round.heads[name_] = replica_.head().epoch;
   DeriveCommittedEpoch(round);
   if (round.has_quorum) return;
@@ -92,12 +92,12 @@ void RootFinder::CountVotes(Instant now, Round& round) {
   if (vote_count < replica_.GetMajorityCount()) return;
 
   round.has_quorum = true;
-  ++quorum_root_count_;
+  ++quorum_lease_count_;
   last_quorum_round_ = std::max(last_quorum_round_, round.started_at);
-  AddRoot(now, round, epoch);
+  AddQuorumLease(now, round, epoch);
 }
 
-void RootFinder::DeriveCommittedEpoch(const Round& round) {
+void QuorumLeaseFinder::DeriveCommittedEpoch(const Round& round) {
   const Epoch head = replica_.head().epoch;
   std::vector<Epoch> epochs;
   for (const proto::Relay& relay : replica_.relays()) {
@@ -112,8 +112,8 @@ void RootFinder::DeriveCommittedEpoch(const Round& round) {
   committed_epoch_ = std::max(committed_epoch_, epochs[replica_.GetMajorityCount() - 1]);
 }
 
-void RootFinder::AddRoot(Instant now, const Round& round, Epoch epoch) {
-  if (round.number > newest_root_.round_number) newest_root_ = {round.number, epoch};
+void QuorumLeaseFinder::AddQuorumLease(Instant now, const Round& round, Epoch epoch) {
+  if (round.number > newest_quorum_lease_.round_number) newest_quorum_lease_ = {round.number, epoch};
   leases_.Add(now, {epoch, round.started_at + lease::kLeaseDuration}, lease::Grantor::kRelay);
 }
 

@@ -18,6 +18,10 @@ if(MOLD)
 endif()
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fstack-protector-strong)
+# Later versions mangle the names of some templates differently from the GCC that built Debian's Abseil.
+if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 18)
+  add_compile_options(-fclang-abi-compat=17)
+endif()
 add_link_options(-Wl,--as-needed)
 add_compile_definitions(EPOCHWALL_VERSION="${PROJECT_VERSION}")
 if(EPOCHWALL_SANITIZE)

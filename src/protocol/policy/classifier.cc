@@ -192,7 +192,7 @@ class RuleSearch {
       case Rule::Remote::kAny:
         return true;
       case Rule::Remote::kPrefix:
-        return (address_ ^ rule.remote_first) >> rule.host_bit_count == 0;
+        return ((address_ ^ rule.remote_first) >> rule.host_bit_count) == 0;
       case Rule::Remote::kSecurityGroup:
         return HasNumberBetween(query_.remote_port.security_groups, SecurityGroupId{group}, SecurityGroupId{group});
       case Rule::Remote::kAddressGroup:

@@ -46,15 +46,18 @@ Token ReadSettings(const Edit& edit, const Call& call, const Resource& project) 
   if (const json::array* roles = fields.TakeArray("roles", 1)) CheckRoles(*roles, project);
   fields.TakeConstant("access_rules", json::array());
   // A secret alone identifies its project, so it must be unique and unguessable.
-  if (fields.TakeNonEmptyText("secret")) ThrowBadRequest("A chosen secret is not supported; omit it to have one generated.");
+  if (fields.TakeNonEmptyText("secret"))
+    ThrowBadRequest("A chosen secret is not supported; omit it to have one generated.");
   fields.Finish();
   return token;
 }
 
-proto::OperationResult CreateCredential(Edit& edit, const TokenAuthority& authority, const Call& call, Resource project) {
+proto::OperationResult CreateCredential(Edit& edit, const TokenAuthority& authority, const Call& call,
+                                        Resource project) {
   Token token = ReadSettings(edit, call, project);
   if (std::ranges::count(project.project_settings().tokens(), token.name(), GetCredentialName) > 0) {
-    throw ApiError(409, "Conflict", fmt::format("An application credential with the name {} exists.", Quote(token.name())));
+    throw ApiError(409, "Conflict",
+                   fmt::format("An application credential with the name {} exists.", Quote(token.name())));
   }
   std::string nonce = AddToken(edit, authority, token, project);
   edit.Put(project);

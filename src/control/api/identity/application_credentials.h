@@ -6,7 +6,9 @@
 namespace epochwall::api {
 
 // A token that was created without a name is named by its ID.
-inline const std::string& GetCredentialName(const Token& token) { return token.name().empty() ? token.id() : token.name(); }
+inline const std::string& GetCredentialName(const Token& token) {
+  return token.name().empty() ? token.id() : token.name();
+}
 
 bool IsCredentialCall(const Call& call);
 std::string ReadCredentials(const View& view, const Call& call);

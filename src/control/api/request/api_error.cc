@@ -22,7 +22,8 @@ HttpResponse MakeErrorResponse(int status, std::string_view type, std::string_vi
 }
 
 HttpResponse MakeUnauthorizedResponse() {
-  return MakeErrorResponse(401, "HTTPUnauthorized", "The token (X-Auth-Token, or the secret of a login) is missing, unknown or expired.");
+  return MakeErrorResponse(401, "HTTPUnauthorized",
+                           "The token (X-Auth-Token, or the secret of a login) is missing, unknown or expired.");
 }
 
 std::string Quote(std::string_view text) {

@@ -34,11 +34,11 @@ struct Call {
   std::string path;  // As sent.
   std::vector<std::string> segments;
   std::vector<std::pair<std::string, std::string>> parameters;
-  const json::value* body = nullptr;  // Set for writes.
+  const json::value* body = nullptr;   // Set for writes.
   std::shared_ptr<const Login> login;  // Set for a login.
   std::string if_match;
   std::string subject_token;  // X-Subject-Token
-  std::string base_url;  // "https://HOST"
+  std::string base_url;       // "https://HOST"
 };
 
 }  // namespace epochwall::api

@@ -64,7 +64,8 @@ Login Login::Parse(std::string_view body) {
   if (const json::value* value = fields.TakeUnlessNull("scope"); value && *value != "unscoped") {
     FieldReader scope("scope", *value);
     const json::value* project = scope.TakeUnlessNull("project");
-    if (!project) ThrowUnauthorized(fmt::format("The scope is {}; a token's scope is its project.", Quote(serialize(*value))));
+    if (!project)
+      ThrowUnauthorized(fmt::format("The scope is {}; a token's scope is its project.", Quote(serialize(*value))));
     ReadProjectReference({"project", *project}, login);
     scope.Finish();
   }

@@ -184,7 +184,8 @@ void RenderPortLists(const proto::PortResource& port, FieldWriter& fields) {
   json::array pairs;
   for (int index = 0; index < port.allowed_address_pairs_size(); ++index) {
     const bool has_own_mac = index < port.address_pair_macs_size() && !port.address_pair_macs(index).empty();
-    pairs.push_back(json::object{{"ip_address", port.allowed_address_pairs(index)}, {"mac_address", has_own_mac ? port.address_pair_macs(index) : port.mac_address()}});
+    pairs.push_back(json::object{{"ip_address", port.allowed_address_pairs(index)},
+                                 {"mac_address", has_own_mac ? port.address_pair_macs(index) : port.mac_address()}});
   }
   fields.Set("allowed_address_pairs", std::move(pairs));
   fields.Set("extra_dhcp_opts", json::array());

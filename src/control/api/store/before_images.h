@@ -8,15 +8,16 @@
 
 namespace epochwall::api {
 
+// Where several sets have an image of one row, the lowest `sequence` is the oldest value.
+template <typename Value>
+struct BeforeImage {
+  uint64_t sequence = 0;
+  Value value;
+};
+
 class BeforeImages {
  public:
-  // Where several sets have an image of one row, the lowest `sequence` is the oldest value.
-  template <typename Value>
-  struct Image {
-    uint64_t sequence = 0;
-    Value value;
-  };
-  using RowImage = Image<std::shared_ptr<const std::string>>;  // Null: there was no row.
+  using RowImage = BeforeImage<std::shared_ptr<const std::string>>;  // Null: there was no row.
   using RowImages = absl::btree_map<std::string, RowImage, std::less<>>;
 
   // Call this before `tables` apply `update`, which replaces `image`.
@@ -26,7 +27,7 @@ class BeforeImages {
     for (const std::optional<Resource>* resource : {&update.before, &update.after}) {
       if (!*resource) continue;
       for (const auto& [counter, amount] : ResourceIndex::ListUsage(**resource)) {
-        const Image<int64_t> count{image.sequence, tables.GetIndex().GetCount(counter)};
+        const BeforeImage<int64_t> count{image.sequence, tables.GetIndex().GetCount(counter)};
         counts_.try_emplace(counter, count);
       }
     }
@@ -38,7 +39,7 @@ class BeforeImages {
 
  private:
   RowImages rows_;
-  absl::flat_hash_map<ResourceIndex::Counter, Image<int64_t>> counts_;
+  absl::flat_hash_map<ResourceIndex::Counter, BeforeImage<int64_t>> counts_;
   ResourceIndex index_;
 };
 

@@ -15,7 +15,7 @@ inline constexpr std::string_view kOperatorProjectId = "operator";
 struct Caller {
   TenantId tenant{};  // The project's number.
   std::string project_id;
-  std::string token_id;  // "operator" for the operator.
+  std::string token_id;          // "operator" for the operator.
   int64_t authenticated_at = 0;  // Seconds since 1970.
 
   bool IsOperator() const { return tenant == kOperatorTenant; }

@@ -24,7 +24,7 @@ const BeforeImages::RowImage* RowVersion::FindImage(std::string_view key) const 
 }
 
 int64_t RowVersion::GetCount(const ResourceIndex::Counter& counter) const {
-  const BeforeImages::Image<int64_t>* oldest = nullptr;
+  const BeforeImage<int64_t>* oldest = nullptr;
   for (const BeforeImages* images : hidden_) KeepOlderImage(images->counts(), counter, oldest);
   return oldest == nullptr ? tables_.GetIndex().GetCount(counter) : oldest->value;
 }

@@ -37,7 +37,82 @@ and "wide" is 20+ hosts where the fleet has under 2,000.
 | 24 | the same, 2 machines partitioned for 30 s during the bursts | 24 / 67 / 93 | 28 / 94 / 155 | 0 | passed; [recovered in 0.7 s](#recovery-after-a-partition) |
 | 25 | as run 23 on other machines, 280 s, two modes in turn | 22 / 46 / 65 | 14 / 22 / 45 | 0 | passed |
 
+Runs 26 to 45 use `machines-60.json`: 2,000 hosts on 63 6-core machines, with 3 relays and a leaf on each machine, or 7 relays where there are
+no leaves. Runs 26 to 28 had one set of machines and the others another. Each run had a new cluster. From run 29, the older commits ran
+under the newer benchmark and simulated hosts. "Floor" is a bare datagram to the slowest machine.
+
+| Run | Commit and load | Wide | Floor | Acknowledgement | Mean etcd write, relays' majority | Switch cores | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 26 | `0485dbc` | | | | | | set-up overran the start time |
+| 27 | the same; 21, 308 and 985 edits/s in turn | 48 / 363 / 625 | | 31 / 137 / 197 | [below](#where-a-wide-edits-time-goes) | 87 | **failed**: lost 8,319; one machine had 42% stolen and 8,654 interface drops |
+| 28 | `66ecf24`, as run 27 | 25 / 66 / 85 | | 16 / 34 / 63 | | 80 | passed |
+| 29 | `59c414e`, with leaves | 24.9 / 64 / 70 | 10.6 / 36 / 58 | 12.7 / 24 / 37 | 6.5, 3.0 | 84 | passed |
+| 30 | the same without leaves | 26.4 / 99 / 294 | 10.9 / 68 / 131 | 15.3 / 28 / 39 | 6.7, 4.9 | 87 | **failed**: lost 3,637, of which 3,607 are proved in the underlay |
+| 31 | `2a33c10`, the baseline | 24.7 / 48 / 59 | 10.6 / 33 / 59 | 13.5 / 26 / 44 | 6.1, 4.3 | 75 | passed |
+| 32 | `49df337`, rolling restart | 28.8 / 97 / 116 | 10.2 / 44 / 68 | 14.0 / 69 / 211 | | | **failed**: no loss, but 41 edits over 100 ms |
+| 33 | the same commit, faults | 28.3 / 7,793 / 8,374 | 8.8 / 30 / 53 | 13.8 / 8,011 / 8,588 | | 83 | passed |
+| 34 | `66ecf24` | 24.2 / 45 / 58 | 8.9 / 26 / 50 | 16.8 / 35 / 51 | 7.6, 5.1 | 76 | passed |
+| 35 | `49df337`, 3,000 edits/s for 20 s | 50.9 / 114 / 114 | 10.3 / 28 / 43 | 27.0 / 86 / 176 | 10.9, 5.2 | 123 | passed |
+| 36 | `66ecf24`, the same | 58.5 / 113 / 143 | 12.7 / 30 / 35 | 38.1 / 90 / 184 | 12.2, 13.5 | 118 | passed |
+| 37 | `49df337` | 23.5 / 59 / 89 | 9.3 / 32 / 66 | 12.6 / 21 / 28 | 5.6, 3.2 | 85 | passed |
+| 38 | `e5a402f`, with urgency | 39.0 / 123 / 166 | 18.9 / 97 / 211 | 21.1 / 50 / 67 | 10.3, 5.2 | 81 | passed; one machine had 34% stolen |
+| 39 | `66ecf24` | 42.8 / 164 / 214 | 15.2 / 57 / 88 | 30.5 / 166 / 248 | 14.7, 8.3 | 80 | **failed**: lost 510 beside 540 interface drops; it has no counters for a proof |
+| 40 | `e5a402f` | 36.2 / 82 / 117 | 12.1 / 59 / 86 | 27.4 / 59 / 84 | 12.8, 6.2 | 80 | passed; 33% stolen |
+| 41 | `2a33c10` | 25.6 / 121 / 142 | 11.0 / 61 / 95 | 13.3 / 25 / 49 | 6.2, 4.4 | 76 | passed |
+| 42 | `e5a402f` | 21.6 / 55 / 73 | 8.5 / 33 / 57 | 13.9 / 27 / 41 | 7.4, 3.1 | 80 | passed |
+| 43 | `66ecf24` | 27.1 / 59 / 70 | 10.5 / 30 / 44 | 18.2 / 33 / 53 | 8.4, 5.4 | 79 | passed |
+| 44 | `e5a402f`, rolling restart | 38.2 / 224 / 398 | 19.8 / 95 / 211 | 14.3 / 61 / 157 | | | **failed**: lost 5,794, and 77 edits over 100 ms; 38% stolen |
+| 45 | the same commit, faults | | | | | | stopped during its set-up, for lack of time |
+
 No run passed a denied packet or delivered into another tenant.
+
+## Where a wide edit's time goes
+
+The guess was that the relays' updates, acknowledgements and reports queue at their machines. Run 28 confirms it:
+
+| Edits/s | 21 | 308 | 985 |
+| --- | --- | --- | --- |
+| updates/s from one relay | 1,750 | 8,000 | 20,200 |
+| TCP segments/s from its machine, with those of the underlay's tunnel; about as many arrive | 11,000 | 29,000 | 62,000 |
+| a datagram through that machine to the median one, over its shortest time, p50 / p90 | 1.8 / 2.7 | 2.2 / 8.4 | 6.1 / 11.0 |
+| mean wait for the relays' majority | 2.9 | 4.6 | 7.1 |
+| mean etcd write | 6.5 | 5.9 | 6.1 |
+| edits on 100 to 1,999 hosts at p50: fastest, median and slowest host | 8.1, 11.3, 18.9 | 8.0, 11.7, 22.5 | 10.9, 17.1, 30.7 |
+
+But at 300 edits/s all of that load costs under 4 ms of 22. The etcd write takes 6, and the slowest host is 7.6 behind the median one even with few edits.
+From run 27 I had first blamed the controller's machine, whose etcd write grew from 6.1 to 12.6 ms. Its hypervisor stole a core at those times.
+
+| Change | Runs | Effect |
+| --- | --- | --- |
+| [leaves](relay-tree.md), with 3 relays instead of 7 | 29 against 30 | The majority takes one round trip, 3.0 instead of 4.9. Wide edits gain 1.5 at p50, which is within the noise; those on every host lose 3. Relays and leaves use 6.0 cores instead of 2.7. At 3,000 edits/s (35 against 36, with other changes) the majority takes 5.2 instead of 13.5. |
+| [urgency](edit-urgency.md) | 38, 40 and 42 against 29 and 37 | 0.8M updates instead of 2.4M, 80 switch cores instead of 84 to 85, and 3.3 leaf cores instead of 5.0. At best the p50 is 13.1 above the floor instead of 14.2. Most background edits name addresses that no port has, which favours it. |
+
+So no gain in enforcement is shown over the baseline commit, which is 14.1 and 14.6 above the floor, and the switches use 6% more CPU than its did.
+The best run of `e5a402f` is 2 ms nearer to its floor than the best of `66ecf24`. In runs 38 to 40 the commit was slow in both versions. One of the
+controllers' machines had half a core stolen just afterwards, but I did not record which controller was active, so that cause is a guess. In run 43 I started
+that machine 4 s late, to keep it a standby.
+
+Not run: a third run of the baseline, edits in batches, 1,000 edits/s on the new code, and the faults and 3,000 edits/s with urgency.
+
+## Restarts and faults on 63 machines
+
+Runs 32 and 44 restart etcd's members 4 s apart, the controllers 6 s apart, the relays 4 s apart, then 8 leaves and then 63 switches a second.
+
+| Slowest acknowledgement at each restart | Run 32 | Run 44 |
+| --- | --- | --- |
+| etcd | 19, 67, 15 | 33, 76, 53 |
+| controllers | 48, 123, 211 | 87, 104, 157 |
+| relays | 62, 49, 47 | 76, 25, 29 |
+
+In run 32 a takeover took 47 to 62 ms, but a restarted controller loaded the policy for 5.9 to 7.3 s, so the next one stopped while it was
+still loading. Requests may have gone to it and waited to be hedged; that is not confirmed. The 2,000 handovers of switches took 2.8 / 12.7 / 33 ms.
+
+All of run 44's losses were sent from its starved machine, whose interface dropped 5,951 packets, 4 to 8 s after the last restart. None is
+[proved](loss-accounting.md): the counters are read only before and after the run, and every receiver had been restarted. For 666 of them, as for the 30 of
+run 30, a switch's counts were missing too. After run 30 the benchmark asks up to four times, so either that is too few or the cause is another.
+
+Run 33's results are in [performance.md](../docs/performance.md#failures-on-63-machines). Runs 35, 37, 38, 40 and 42, with the short election timeout
+and no fault, had no takeover and no election. Their switches left a silent leaf 22, 22, 107, 55 and 0 times.
 
 ## Where packets were lost
 
@@ -68,7 +143,7 @@ When the process stalls or falls behind, the driver drops packets after the queu
 
 | Option | Decision |
 | --- | --- |
-| Counters for each pair of switches | Not built: a lookup for each packet, and a seventh of the switches restart in a run and lose theirs. |
+| Counters for each pair of switches | Not built then: a lookup for each packet, and a seventh of the switches restart in a run and lose theirs. [Built later](loss-accounting.md). |
 | A send window in the switch, from echoed probes, so that packets wait in the VMs' socket | Not built. It might have absorbed runs 8 and 17, but it is congestion control, which a tunnel leaves to the inner protocols. The benchmark's VMs are open-loop on purpose; real ones would slow down. |
 | A longer ring | Not tried: the device belongs to the machines' provider. |
 | Not counting a lost packet as an allow's old verdict when both switches are clean | Rejected: the counters have no times, so they cannot prove that a drop by policy was not that packet. The report adds `same_host_probes`, which times every edit on every host and never crosses the network. |

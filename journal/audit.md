@@ -77,6 +77,33 @@ fault or limit. **5.25% needed an excuse:** 4.55% were lost while an end's switc
 4. **Overload.** The three gaps in edits began within 10 ms of each other in three separate clusters. Eight losses in 514 were sent while their switch waited for a core for 1.16 of 1.38 s, just before a
    deny. The loss in 504 was also overtaken by a deny, during a 0.7 s stall of one switch. That run had no scheduling log, and the stall did not recur, so its cause is unknown.
 
+### The repeat after the last fixes
+
+Six new seeds ran once each on `cff296c`, two at a time, at load averages of 32 to 51. The checker was unchanged. **Three failed:** two by faults of the product, both open at that commit, and one by an error of the checker.
+
+| Seed, seconds | Workload | Had to arrive | Had to be dropped | Excused | Result |
+| --- | --- | --- | --- | --- | --- |
+| 601, 230 | clock steps | 48% | 35% | 2.7% | **5 packets lost** (5) |
+| 602, 120 | upgrade from `66ecf24` | 47% | 32% | 7.2% | passed |
+| 603, 100 | | 56% | 31% | 2.9% | passed |
+| 604, 150 | | 51% | 30% | 5.1% | passed |
+| 605, 100 | | 51% | 29% | 5.2% | **holders abandoned** (6) |
+| 606, 150 | | 47% | 33% | 7.1% | **3 packets reported as `cut_off_host_admitted`** (7) |
+
+Of 4.16M packets, 4.86% needed an excuse. None of the 1.34M that had to be dropped passed. 6,162 denied datagrams (0.15%) passed under limits 1 and 4, all in the three runs that wiped every switch.
+With quorums, edits never stopped for more than 0.22 s.
+
+5. **A reversal stalls while a placement is uncommitted.** A port migrated in epoch 539, and two of three relays were killed 9 ms after the acknowledgement. The controller's own epoch 542 had reached the switches,
+   and 543 was acknowledged only 7 s later. Meanwhile all five SYN-ACKs that reversed one of the port's tuples were lost, although every switch was healthy and its opens on new tuples passed.
+   The record lacks the content of 542, so the rest is by reading: it delists the previous host's remaining holder. That holder discards its replica when it applies the epoch, and ignores pushes. The port's host awaits its
+   acknowledgement of the deletion until the epoch commits. The guarantees say that new connections work without a relay majority. The simulator's oracle waives this wait.
+6. **A host blames its holders for its own outage.** Within 0.3 s of the end of a 4 s isolation, a host replaced its three healthy holders by a single one; the only other candidate was down. It listed one for 2.9 s.
+   By reading, its streams were still silent, one filled replacement suffices, and a failed holder is avoided for 3 s. No packet was lost, but two wipes could then have ended its same-host connections, where
+   three are promised to be harmless. This is what remained of (1).
+7. **The checker blames a host that admitted nothing.** A cut-off host had an entry from a connection that had opened 4.4 s before the cut-off and ended in silence. Its port moved away, and two reachable hosts
+   admitted the tuple's next connection, in the same direction. The VM's instance on the cut-off host then sent three allowed segments, which passed on the old entry within 1.1 s of the migration; none passed later.
+   The check attributes an admission to every host that carries a flow's packet. It has not been corrected.
+
 ### Review of the simulator's oracle
 
 It has no sequence windows or clocks of the implementation, and takes orientations from what the VMs did. It reads the tables to learn which copies exist, and at first that waived too much:

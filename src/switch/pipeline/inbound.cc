@@ -115,7 +115,9 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
     return false;
   }
   core_.tracker.RecordPacket(*packet.port, slot, Sender::kRemote, packet.ip);
-  Deliver(packet, {epoch, expiry});
+  // A newer stamp allows this packet too. On a cut-off host, the lease for `epoch` may expire before the frame is sent.
+  Deliver(packet, header.stamp > epoch ? lease::Lease{header.stamp, context.leases.GetDeliveryExpiry(header.stamp)}
+                                       : lease::Lease{epoch, expiry});
   return true;
 }
 

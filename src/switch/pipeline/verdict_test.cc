@@ -180,6 +180,18 @@ TEST_P(VerdictTest, DeliveryCarriesTheExpiryOfItsLease) {
 
 EPOCHWALL_FLEET_SUITE(StampTest, !scenario.is_same_host);
 
+TEST_P(StampTest, CutOffReceiverDeliversUnderTheLeaseOfANewerStamp) {
+  ASSERT_TRUE(Connect());
+  fleet.SetRelay(server.host_index, false);
+  const Instant own_expiry = fleet.now() + lease::kLeaseDuration;
+  const Vm other_vm{21, client.host_index, client.address, 5, 6};
+  fleet.Commit(5, {other_vm.PutPort()});
+  fleet.Run(lease::kLeaseDuration - 2 * lease::kRenewalInterval);
+  Send(client, Build(client, server, {kClientPort, kServerPort, kTcpAck}));
+  fleet.Run(5ms);
+  EXPECT_GT(fleet.TakeDeliveries().at(0).deadline, own_expiry + lease::kRenewalInterval);
+}
+
 TEST_P(StampTest, CutOffEndKeepsItsConnectionsAndRefusesNewOnes) {
   ASSERT_TRUE(Connect());
   for (const Vm* vm : {&client, &server}) {

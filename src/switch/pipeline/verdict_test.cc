@@ -187,7 +187,7 @@ TEST_P(StampTest, CutOffReceiverDeliversUnderTheLeaseOfANewerStamp) {
   const Vm other_vm{21, client.host_index, client.address, 5, 6};
   fleet.Commit(5, {other_vm.PutPort()});
   fleet.Run(lease::kLeaseDuration - 2 * lease::kRenewalInterval);
-  Send(client, Build(client, server, {kClientPort, kServerPort, kTcpAck}));
+  Send(client, Build(client, server, {kClientPort, kServerPort, packet::kTcpAck}));
   fleet.Run(5ms);
   EXPECT_GT(fleet.TakeDeliveries().at(0).deadline, own_expiry + lease::kRenewalInterval);
 }

@@ -42,6 +42,14 @@ one lost 3. So these are the packets that the killed process had read.
 
 One 24-fold flood gave its neighbour a p99 of 25 ms, with a median of 1 ms. The likely cause is what it put in the shared queue before it was
 isolated: 1 ms of it takes 24 ms to forward. That backlog is now dropped, and counted as `receive_overflow`, once the tenant's own queue overflows.
+Five runs of that case then gave 2.2 ms each, at 17 to 19 times the capacity. The miss was seen only once, so they do not prove the cause.
+
+## A packet lost at a lease's expiry
+
+With the four fault workloads sharing one machine, `faults-partitions` lost one allowed packet, and the other three passed. A longer cut-off lost one too, and
+counted exactly one voided frame. Since the fast path had stopped adopting stamps, a cut-off receiver delivered under its own epoch's lease up to the last
+microsecond. A frame that was voided then was judged again at that epoch, although its stamp was newer. It is now delivered under the stamp's lease, still
+without adopting it. Both workloads then passed twice, and a test checks the frame's deadline.
 
 ## Superseded figures
 

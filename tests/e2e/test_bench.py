@@ -35,6 +35,8 @@ WORKLOAD: Json = {
     "setup_connections_per_second": 4000, "host_tick_ms": 10, "min_offered_share": 0.5, "recovery_limit_s": 4,
 }
 CUT_OFF = {"faults": [{"type": "cut_off", "role": "switch", "count": 2, "at_s": 0, "duration_s": 5.5}]}
+# A dead switch's sockets keep its packets for 2 s, so only a longer outage is certain to lose some.
+LOSSY_OUTAGE = {"at_s": 2, "duration_s": 2.5}
 NO_VIOLATIONS = {"P1": 0, "P2": 0, "P3": 0, "P4": 0}
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="user namespaces may be disabled, so partitions need root")
@@ -67,7 +69,7 @@ def run_bench(directory: Path, changes: Json, *arguments: object, build_director
 
 
 def test_passes_with_faults_and_reports_figures(tmp_path: Path) -> None:
-    report = run_bench(tmp_path, {"faults": [{"type": "wipe", "role": "switch", "at_s": 2, "duration_s": 0.5},
+    report = run_bench(tmp_path, {"faults": [{"type": "wipe", "role": "switch", **LOSSY_OUTAGE},
                                              {"type": "kill", "active_controller": True, "at_s": 3, "duration_s": 1}]})
     assert report["failures"] == []
     assert report["violations"] == NO_VIOLATIONS
@@ -158,7 +160,7 @@ def test_fault_that_is_not_declared_violates_p2(tmp_path: Path, start_cluster: C
     start_time = time.time() + 12
     (tmp_path / "faults").mkdir()
     faults = write_workload(tmp_path / "faults",
-                            {"faults": [{"type": "kill", "nodes": ["switch-1"], "at_s": 2, "duration_s": 1}]})
+                            {"faults": [{"type": "kill", "nodes": ["switch-1"], **LOSSY_OUTAGE}]})
     with subprocess.Popen([BUILD_DIRECTORY / "bin" / "epochwall", "bench", "faults", "--workload", faults,
                            "--state-dir", cluster.directory, "--start-time", str(start_time)]) as injector:
         report = run_bench(tmp_path, {}, "--state-dir", cluster.directory, "--start-time", start_time)

@@ -347,3 +347,29 @@ replay only at `91b041e`, so unit tests, and not the seeds, show that the faults
 | 2139525 | | A packet was late: during a relay partition, the new host had not finished preloading the tenant. | **Open.** |
 | 2019390 | 2015576 | A packet was lost: a restore outlasted the oracle's bound. | **Open.** |
 | | 2031061 | A packet was late: four consecutive messages to one holder were lost. | **Open.** |
+
+## The sweep of `cff296c`
+
+300,000 seeds of each profile, from 3,000,000: 2 `default`, 5 `recovery` and 12 `collisions` seeds fail. None has been traced. They replay at that commit.
+
+```
+default seed 3092846 violates retention: t=86.8539 flow 4 side 1 port 77: switch-3 deleted its copy
+default seed 3172200 violates P2: t=13.2077 flow 2 packet 630 was lost
+recovery seed 3036663 violates retention: t=12.8743 port 88 abandoned a replica that it needed
+recovery seed 3102333 violates retention: t=4.2454 port 67 abandoned a replica that it needed
+recovery seed 3123265 violates live: t=15.1336 flow 50 packet 2304 was late
+recovery seed 3146473 violates retention: t=85.3371 flow 3 side 0 port 33: switch-0 deleted its copy
+recovery seed 3223764 violates P2: t=10.2539 flow 20 packet 1500 was lost
+collisions seed 3092208 violates retention: t=55.0052 flow 35 side 0 port 76: switch-2 deleted its copy
+collisions seed 3111399 violates P2: t=4.0823 flow 27 packet 469 was lost
+collisions seed 3157040 violates retention: t=82.0496 flow 36 side 0 port 94: switch-2 deleted its copy
+collisions seed 3167571 violates replication: t=21.8000 port 33 has fewer than 3 holders
+collisions seed 3175144 violates P2: t=11.2559 flow 36 packet 2051 was lost
+collisions seed 3177195 violates retention: t=3.9775 port 63 abandoned a replica that it needed
+collisions seed 3183268 violates live: t=233.7401 flow 28 packet 10330 was late
+collisions seed 3223808 violates P2: t=18.2547 flow 31 packet 3232 was lost
+collisions seed 3226805 violates live: t=18.7249 flow 54 packet 2208 was late
+collisions seed 3262517 violates retention: t=207.2066 flow 29 side 0 port 77: switch-3 deleted its copy
+collisions seed 3270682 violates P2: t=20.9806 flow 17 packet 3109 was lost
+collisions seed 3272658 violates retention: t=82.7784 flow 49 side 1 port 86: switch-1 deleted its copy
+```

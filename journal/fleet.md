@@ -281,3 +281,72 @@ every edit to the active controller instead of a random one, so no edit reaches 
 | `4c0cdb0` | 30.9 / 86.2 / 103.2 | 18.5 / 31.5 / 34.0 | 15.9 / 27.7 / 29.5 |
 
 The ranges overlap, so no gain is shown on one machine, where there is no round trip to save.
+
+## The whole fleet with version 0.1.0, in full
+
+```sh
+epochwall bench --state-dir fleet --workload bench/workloads/machines-2000-full.json --start-time T --report report.json
+```
+
+2,000 switches on 243 machines of 5 vCPUs, nine relays on machines of their own, and controllers and etcd on 3 machines of 8, with
+`net.ipv4.tcp_rto_min_us=12000` and a disk sync of about 0.4 ms. The network is tunnelled through the machines' own CPUs, has a round trip of
+2 to 3 ms, and carries a few hundred Mbit/s a machine, so the workload caps each VM pair at 2,500 packets/s. The machines' speeds differ by up to
+a factor of 2, and their hypervisors stole a median of 2% of their CPU time, at worst 19%.
+
+The steady load lasts 5 minutes: 80,000 VMs, 6,000 tenants, 20.0M connections (259,000 on the busiest host), 5.04M packets/s, 200,000
+new connections/s and 300 edits/s. One switch is killed every second, and a group that covers 1.27M connections on 720 hosts
+is revoked and restored every 15 s. Faults and bursts follow for 70 s.
+
+This is one run, at `9d0e080`, before the last changes to how a TCP entry is chosen, the third backup and faster reconnection. It **failed** by losing allowed packets. No denied packet passed and none crossed tenants.
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| enforcement of a *deny* on 100+ hosts, p50 / p99 / max ms (474 edits) | 36 / 104 / 368 | p99 50, max 250: **missed** |
+| of any edit on 100+ hosts (936); a lost packet counts as the old verdict of an allow | 36 / 5,474 / 31,390 | the same |
+| the same edits, by same-host probes, which the network cannot lose | 36 / 96 / 368 | |
+| the same edits, on their median host | 11 / 24 / 32 | |
+| on 10 to 99 hosts | 28 / 63 / 496 | |
+| on 1 to 9 hosts | 16 / 42 / 2,390 | |
+| clock error between machines, ms | up to 4.1 | |
+| acknowledgement, p50 / p99 ms | 13 / 25 | p99 20: **missed** |
+| forwarding, p50 / p99 ms | 5.1 / 33 | |
+| forwarding p99.9 in the second of a revocation, and at other times (medians) | 74 and 66 ms | within 2x |
+| denied packets delivered, of 12.8M; packets in the wrong tenant | 0; 0 | 0 |
+| allowed packets lost outside fault windows, of 1,827M (counted as P2 violations) | 62,049 | 0: **missed** |
+| from a killed switch's restart to its last lost packet, median and max ms | 136, 2,518 | |
+| control-plane cores | 2.9 | 3 |
+
+Three paths between two machines each account for 93% of the loss. On them packets were delayed by up to a second, and no switch
+counted a drop that explains it, but that version of the benchmark lost the counters of restarted switches. Nearly all the rest involves one machine whose network
+interface dropped 4,218 packets. That points at the network; it does not prove that the switches lost nothing.
+
+Some smaller runs on such machines passed with no violation. 161 hosts with the same load on each gave 12 / 25 / 29 ms for edits on 20+ hosts, and 2,000 hosts with
+few packets and 4 ms probes gave 14 / 27 / 27 ms on 100+. [journal/fleet.md](fleet.md) has every run, also those that lost packets.
+
+### Faults and bursts
+
+| Event | Result | Target |
+| --- | --- | --- |
+| 200 switches killed at once, half of them wiped | last lost packet 0.4 s (killed) and 1.6 s (wiped) after the restart | 2 s |
+| 10% of the machines partitioned for 30 s | last lost packet 3.2 s after the scheduled heal, whose real time is uncertain by 3 s. [Not reproduced](fleet.md#recovery-after-a-partition): 0.7 s with 160 hosts on 20 machines, and 0.6 to 0.7 s for 200 of 500 switches on one | 2 s: **missed** |
+| the active controller's machine is killed, with its etcd member | slowest edit 512 ms | 1 s |
+| a relay's machine is killed | slowest edit 25 ms | 1 s |
+| bursts of 3,000 edits/s, also from one tenant, during that partition | the other tenants' enforcement p99 89 ms, against 54 ms in the steady load | 100 ms and 2x |
+| cold start of every process from the stored policy, with empty switch files | every node healthy after 17.8 s with release 0.1.0; now, with all 2,000 hosts on one machine, 10.9, 10.4, 11.2 s | 30 s |
+
+The final check, which sends on every allowed connection, lost one packet.
+
+### The path of an edit
+
+With a 2.4 ms round trip the floor is about 7 ms: half a round trip each to the controller, the relay and the switch, one for etcd's
+majority, and a disk sync. For edits on 100 to 300 hosts:
+
+| Until enforced on | p50 / p99 ms |
+| --- | --- |
+| the fastest host: the request, the commit and one relay | 8 / 17 |
+| the median host | 11 / 24 |
+| nine hosts in ten | 17 / 34 |
+| every host | 35 / 90 |
+
+The last step is the wait for the slowest machine, and follows the CPU time that its hypervisor steals. In a [trace on 20 machines](slowest-host.md),
+where edits on 140 hosts had a p99 of 40 and 46 ms, the update waited in that machine's network path while its switches kept running.

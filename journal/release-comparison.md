@@ -106,3 +106,25 @@ A neighbour sends 10,000 packets/s while another tenant offers up to 13 times wh
 60 KB packets. The neighbour lost no packet in 14 cases, run twice. Its median latency was at most 2.1 ms. Its p99 was under the target of 5 ms in 23 of the
 28 runs, and **missed** it with 9 to 19 ms in 5. Other programs saturated the machine, so the switches and the neighbour ran under `SCHED_RR`.
 At normal priority on that machine, all 24 cases lost no packet, with a p99 of 7 to 18 ms: **missed**.
+
+### Enforcement on 63 machines
+
+Three runs at `e5a402f` were 20, 24 and 13 ms above the network's floor at p50, with 80 switch cores. In runs between them, `66ecf24`
+was 15, 28 and 17 ms above it with 76 to 80 cores, and the [baseline commit](baseline.md) 14 and 15 ms with 75. No gain is shown.
+
+## The commits that were measured
+
+| Figures in docs/performance.md | Commit |
+| --- | --- |
+| enforcement on 63 machines | `e5a402f` |
+| failures, and 3,000 edits/s, on 63 machines | `49df337` |
+| the whole fleet | `9d0e080`, shortly before 0.1.0 |
+| `baseline` | `71f8e58`, twice, and `e1b5144` |
+| `edit-bursts`, `fleet-500`, `fleet-1000`, OVN | `c4f0558` |
+| `fleet-2000`, `edit-rate` | `709a576` |
+| heavy tenants | `b4621c6` |
+| datapath: single values; the others | `e1b5144`; `846ea82` |
+| switch restarts, floods | `71f8e58` |
+
+On a machine saturated by other jobs, 10,000 edits/s with no switches had an acknowledgement p99 of 1.9 and 6.9 s. At 9,000 edits/s beside
+other jobs, `edit-rate` had an enforcement p99 of 2,916, 166 and 119 ms, and the first run acknowledged 7,700 edits a second.

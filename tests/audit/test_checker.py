@@ -248,3 +248,33 @@ def test_only_an_answered_syn_replaces_a_connection(kind: Kind, finding: str) ->
     add_packet(record, PLAN.flows[flow.index + 1], 19, kind=kind)
     add_packet(record, flow, 20)
     assert list_findings(record) == [finding]
+
+
+@pytest.mark.parametrize("old_open_time, handshake_replica, kind, is_wiped, is_admission", [
+    (1, 1, Kind.DATA, False, False),
+    (1, 1, Kind.OPEN, False, True),
+    (1, 1, Kind.ACCEPT, False, True),
+    (1, 1, Kind.DATA, True, True),
+    (1, 0, Kind.DATA, False, True),
+    (1, None, Kind.DATA, False, True),
+    (8, 1, Kind.DATA, False, True),
+    (None, 1, Kind.DATA, False, True),
+])
+def test_cut_off_former_host_may_use_only_an_older_entry(old_open_time: float | None, handshake_replica: int | None,
+                                                         kind: Kind, is_wiped: bool, is_admission: bool) -> None:
+    old_flow, flow = next((old_flow, flow) for old_flow, flow in zip(PLAN.flows, PLAN.flows[1:])
+                          if flow.pair.mechanism is Mechanism.MIGRATION and flow.initiator == CLIENT
+                          and old_flow.client_port == flow.client_port
+                          and flow.pair.vms[CLIENT].hosts[0] != flow.pair.vms[SERVER].hosts[0])
+    hosts = flow.pair.vms[SERVER].hosts
+    record = make_record()
+    next(call for call in record.calls if call.get("key") == "migrate")["gate"] = flow.pair.gate
+    record.faults.append(Fault("cut_off", [f"switch-{hosts[0]}"], 5, 15))
+    if is_wiped:
+        record.faults.append(Fault("wipe", [f"switch-{hosts[0]}"], 6, 7))
+    if old_open_time is not None:
+        add_packet(record, old_flow, old_open_time, False, Kind.ACCEPT)
+    if handshake_replica is not None:
+        add_packet(record, flow, EDIT_TIME + 0.5, kind=Kind.ACCEPT, host=hosts[handshake_replica])
+    add_packet(record, flow, EDIT_TIME + 0.6, kind=kind)
+    assert ("cut_off_host_admitted" in list_violations(record)) == is_admission

@@ -20,9 +20,11 @@ RECENT_OPEN_SECONDS = 0.01
 
 class FlowChecker:
     def __init__(self, flow: Flow, phases: list[Phase], sent: list[tuple[Packet, float]], received: list[Packet],
-                 ports: list[PortHistory], reversal_time: float, table: FailureTable, report: Report) -> None:
+                 ports: list[PortHistory], tuple_open_time: float, reversal_time: float, table: FailureTable,
+                 report: Report) -> None:
         """`sent` pairs each packet with a time by which it had certainly left the VM.
 
+        `tuple_open_time` is when any connection on the tuple first sent a SYN-ACK.
         `reversal_time` is when a later connection on the tuple, in the opposite direction, first sent a SYN-ACK.
         """
         self._flow = flow
@@ -30,6 +32,7 @@ class FlowChecker:
         self._sent = sent
         self._received = received
         self._ports = ports
+        self._tuple_open_time = tuple_open_time
         self._reversal_time = reversal_time
         self._table = table
         self._error = table.clock_error
@@ -46,7 +49,8 @@ class FlowChecker:
             if self._is_forbidden:
                 self._add_violation("forbidden_packet_delivered", packet)
             open_time = marker.send_time if self._flow.protocol == TCP and marker.kind == Kind.OPEN else first_send_time
-            if any(self._table.must_refuse(host, open_time, packet.time) for host in (packet.host, marker.host)):
+            if any(self._table.must_refuse(host, open_time, packet.time) and not self._may_use_old_entry(host, packet)
+                   for host in (packet.host, marker.host)):
                 self._add_violation("cut_off_host_admitted", packet)
             phase = self._find_phase(packet.time + self._error)
             if not phase.allowed and packet.time > phase.submit_time and not excuse:
@@ -94,6 +98,19 @@ class FlowChecker:
                                                 receive_times[packet.marker] - latest_time)
                 else:
                     self._add_violation("allowed_packet_lost", packet)
+
+    def _may_use_old_entry(self, host: int, packet: Packet) -> bool:
+        """Returns whether the cut-off `host` can have passed `packet` without admitting its connection.
+
+        A segment does not show which of its tuple's connections it is in. So once other hosts have admitted this one,
+        a former host of the port may pass its segments on an entry that it has kept from before the cut-off.
+        """
+        return (self._flow.protocol == TCP and packet.marker.kind > Kind.ACCEPT
+                and any(accept.marker.kind == Kind.ACCEPT and host not in (accept.host, accept.marker.host)
+                        and accept.time < packet.time + self._error for accept in self._received)
+                and not self._table.must_refuse(host, self._tuple_open_time, packet.time)
+                and not any(outage.is_wipe and outage.start + outage.slack + self._error < packet.marker.send_time
+                            and packet.time < outage.end for outage in self._table.outages[host]))
 
     def _excuse_loss(self, time: float, windows: list[Window]) -> None:
         """A limit, whose window never ends, counts only if no fault explains the loss."""
@@ -225,13 +242,17 @@ def check_traffic(record: Record, table: FailureTable, report: Report) -> None:
     holders = HolderLog(record)
     ports = [[PortHistory(pair, side, phases[pair.gate], table, holders) for side in (CLIENT, SERVER)]
              for pair in record.plan.pairs]
-    # By pair, client port and initiator. The flows of a tuple are in order of time.
-    next_accept_times: dict[tuple[int, int, int], float] = {}
-    for flow in reversed(record.plan.flows):
-        reversal_time = next_accept_times.get((flow.pair.index, flow.client_port, 1 - flow.initiator), INFINITY)
-        if accept_times := [packet.time for packet, _ in sent[flow.index] if packet.marker.kind == Kind.ACCEPT]:
-            next_accept_times[flow.pair.index, flow.client_port, flow.initiator] = min(accept_times)
+    accept_times = [min((packet.time for packet, _ in sent[flow.index] if packet.marker.kind == Kind.ACCEPT),
+                        default=INFINITY) for flow in record.plan.flows]
+    flows_by_tuple: defaultdict[tuple[int, int], list[Flow]] = defaultdict(list)  # Each list is in order of time.
+    for flow in record.plan.flows:
+        flows_by_tuple[flow.pair.index, flow.client_port].append(flow)
+    for flow in record.plan.flows:
+        tuple_flows = flows_by_tuple[flow.pair.index, flow.client_port]
+        tuple_open_time = min(accept_times[other.index] for other in tuple_flows)
+        reversal_time = min((accept_times[other.index] for other in tuple_flows
+                             if other.index > flow.index and other.initiator != flow.initiator), default=INFINITY)
         checker = FlowChecker(flow, phases[flow.pair.gate], sent[flow.index], received[flow.index],
-                              ports[flow.pair.index], reversal_time, table, report)
+                              ports[flow.pair.index], tuple_open_time, reversal_time, table, report)
         checker.check_deliveries()
         checker.check_losses(logs_by_host)

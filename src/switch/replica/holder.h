@@ -1,6 +1,6 @@
 // Serves the replicas that this switch holds for other hosts' ports.
 //
-// A holder fences writers. It serves only the binding and listing of its applied epoch, each stream's token invalidates
+// A holder fences writers. It serves only the last binding that it applied, each stream's token invalidates
 // the earlier ones, and pushes apply in order. So once a port's host has read a replica, nothing else changes it.
 #pragma once
 
@@ -17,6 +17,7 @@ class Holder {
 
   void PutReplica(Partition& partition, const policy::Placement& placement);
   void EraseReplica(PortId port);
+  bool HasReplica(PortId port) const { return replicas_.contains(port); }
 
   // Returns false if `body` is malformed.
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);

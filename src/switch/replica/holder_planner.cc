@@ -1,5 +1,7 @@
 #include "switch/replica/holder_planner.h"
 
+#include <ranges>
+
 #include "switch/replica/holder_ranking.h"
 
 namespace epochwall::replica {
@@ -13,6 +15,8 @@ constexpr Duration kPlanIntervalPerPort = 10us;
 // After this many quick rounds of pings, the candidates that have not answered count as unavailable.
 constexpr int kQuickPingCount = 3;
 constexpr Duration kQuickPingInterval = 20ms;
+// While fewer than kHolderCount candidates are usable.
+constexpr Duration kShortagePingInterval = 250ms;
 constexpr Duration kPingInterval = 1s;
 // A failed holder may still answer pings, for example while its policy lags.
 constexpr Duration kAvoidanceTime = 3s;
@@ -31,12 +35,16 @@ void HolderPlanner::SetCandidates(std::vector<HostNumber> candidates) {
 
 void HolderPlanner::HandlePong(HostNumber host) {
   if (std::ranges::count(candidates_, host) == 0) return;
-  probes_[host].usable_until = context_.now + kPingInterval;
+  Probe& probe = probes_[host];
+  probe.usable_until = context_.now + kPingInterval;
+  // The host's fault affected pings too, so the pong shows that it has ended.
+  if (std::exchange(probe.unanswered_ping_count, 0) > kQuickPingCount) probe.avoided_until = Instant::min();
+  for (auto& [id, port] : ports_) port.HandleContact();
   scheduler_.needs_plan = true;
 }
 
 bool HolderPlanner::HasFailed(const Stream& stream) const {
-  return stream.IsSilent() &&
+  return stream.HasExhaustedAttempts() &&
          (!stream.IsRead() || context_.now < stream.awaited_until || stream.GetSilence() >= kMaxSilence);
 }
 
@@ -55,7 +63,7 @@ HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPl
       state.is_silent |= stream.IsSilent();
       state.has_failed |= HasFailed(stream);
       state.is_filled &= stream.IsFilled() || !port.IsRestored();
-      if (stream.listing.is_exception) continue;
+      if (stream.listing.is_exception && !stream.IsRead()) continue;
       state.delays_restore |= !stream.IsRead();
       if (stream.IsRead() || port.CanAbandonHolder()) {
         state.blocks_other_port |= HasFailed(stream);
@@ -81,7 +89,10 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
       (is_usable ? chosen : unproven).push_back(host);
     } else if (!found->second.has_failed) {
       chosen.push_back(host);
-    } else if (std::exchange(probe.avoided_until, now + kAvoidanceTime) <= now) {
+    } else {
+      unproven.push_back(host);
+      if (std::exchange(probe.avoided_until, now + kAvoidanceTime) > now) continue;
+      probe.unanswered_ping_count = 0;
       ping_count_ = 0;
       next_ping_ = now;
     }
@@ -92,9 +103,12 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
   }
   if (next_ping_ <= now) {
     ping_count_ = std::min(ping_count_ + 1, kQuickPingCount);
-    next_ping_ = now + (ping_count_ < kQuickPingCount ? kQuickPingInterval : kPingInterval);
-    for (const HostNumber host : unproven)
+    const Duration interval = chosen.size() < kHolderCount ? kShortagePingInterval : kPingInterval;
+    next_ping_ = now + (ping_count_ < kQuickPingCount ? kQuickPingInterval : interval);
+    for (const HostNumber host : unproven) {
+      ++probes_[host].unanswered_ping_count;
       context_.outbox.Add(context_.FindTunnel(host), MessageWriter(MessageType::kPing));
+    }
   }
   next_plan_ = next_ping_;
   return chosen;
@@ -130,20 +144,33 @@ std::vector<HostNumber> HolderPlanner::PlanHolders(const HolderStates& listed, b
   return holders;
 }
 
+// Whether `port` can do without a failed exception that it has read.
+bool HolderPlanner::HasEnoughReplicas(const ReplicatedPort& port,
+                                      const std::vector<HostNumber>& planned_holders) const {
+  const auto streams = port.streams() | std::views::values;
+  if (!port.IsRestored()) return !std::ranges::all_of(streams, &Stream::IsSilent);
+  const auto is_replacement_pending = [&](HostNumber host) {
+    const auto found = port.streams().find(host);
+    if (found == port.streams().end()) return true;
+    return found->second.IsSilent() ? context_.now < found->second.awaited_until : !found->second.IsFilled();
+  };
+  const auto filled_count = std::ranges::count_if(streams, &Stream::IsFilled);
+  return filled_count >= 2 || (filled_count == 1 && std::ranges::none_of(planned_holders, is_replacement_pending));
+}
+
 void HolderPlanner::PlanDelistings(const ReplicatedPort& port, const HolderStates& listed,
                                    policy::PlacementRequest& request) const {
   const bool is_replaced = port.IsRestored() && !listed.empty() && std::ranges::all_of(listed, [&](const auto& item) {
                              const auto found = port.streams().find(item.first);
                              return found != port.streams().end() && found->second.IsFilled();
                            });
-  const bool has_other_replica = listed.empty() || std::ranges::any_of(port.streams(), [&](const auto& item) {
-                                   return port.IsRestored() ? item.second.IsFilled() : !item.second.IsSilent();
-                                 });
+  const bool has_enough_replicas = listed.empty() || HasEnoughReplicas(port, *request.holders);
   const conntrack::PartitionHeader& header = *port.partition().header;
   for (const auto& [host, stream] : port.streams()) {
     if (!stream.listing.is_exception || request.delistings.size() == kMaxDelistingsPerRequest) continue;
     // Delisting the exception of one of the host's holders would only make it discard a good replica.
-    if (HasFailed(stream) ? (stream.IsRead() ? has_other_replica : port.CanAbandonHolder())
+    const bool remains_holder = std::ranges::count(*request.holders, host) != 0;
+    if (HasFailed(stream) ? (stream.IsRead() ? has_enough_replicas && !remains_holder : port.CanAbandonHolder())
                           : is_replaced && !listed.contains(host)) {
       request.delistings.push_back({header.port, header.binding, stream.listing, port.IsRestored()});
     }
@@ -166,8 +193,8 @@ void HolderPlanner::Tick() {
     if (std::ranges::count(*request.holders, host) != 0) continue;
     std::ranges::copy(state.dependent_ports, std::back_inserter(request.exempt_ports));
   }
-  if (std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host)) request.holders.reset();
   for (const auto& [id, port] : ports_) PlanDelistings(port, listed, request);
+  if (std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host)) request.holders.reset();
   if (!request.holders && request.delistings.empty()) return;
   if (std::exchange(last_request_epoch_, placement.epoch) != placement.epoch || next_request_ <= now) {
     request_ = std::move(request);

@@ -16,7 +16,7 @@ namespace epochwall::replica {
 
 class HolderPlanner {
  public:
-  HolderPlanner(Context& context, Scheduler& scheduler, const std::map<PortId, ReplicatedPort>& ports)
+  HolderPlanner(Context& context, Scheduler& scheduler, std::map<PortId, ReplicatedPort>& ports)
       : context_(context), scheduler_(scheduler), ports_(ports) {}
 
   void SetCandidates(std::vector<HostNumber> candidates);
@@ -43,17 +43,19 @@ class HolderPlanner {
   struct Probe {
     Instant usable_until = Instant::min();
     Instant avoided_until = Instant::min();
+    int unanswered_ping_count = 0;
   };
 
   bool HasFailed(const Stream& stream) const;
   HolderStates SummarizeHolders(const policy::HostPlacement& placement) const;
   std::vector<HostNumber> ChooseHolders(const HolderStates& listed, bool is_first_choice);
   std::vector<HostNumber> PlanHolders(const HolderStates& listed, bool is_first_choice);
+  bool HasEnoughReplicas(const ReplicatedPort& port, const std::vector<HostNumber>& planned_holders) const;
   void PlanDelistings(const ReplicatedPort& port, const HolderStates& listed, policy::PlacementRequest& request) const;
 
   Context& context_;
   Scheduler& scheduler_;
-  const std::map<PortId, ReplicatedPort>& ports_;
+  std::map<PortId, ReplicatedPort>& ports_;
   std::vector<HostNumber> candidates_;
   std::map<HostNumber, Probe> probes_;
   int ping_count_ = 0;  // Rounds since a holder last failed.

@@ -5,6 +5,8 @@ namespace {
 
 // How long a change for which no packet waits is batched with later ones.
 constexpr Duration kFlushDelay = 100ms;
+// Longer than a stream's attempts take, so that repeated contact cannot keep dead holders listed.
+constexpr Duration kMinAttemptRestartInterval = 500ms;
 
 }  // namespace
 
@@ -115,12 +117,20 @@ bool ReplicatedPort::HandleMessage(Endpoint peer, MessageType type, packet::Read
       return std::tuple(stream.IsRead(), stream.IsFilled(), stream.IsSilent());
     };
     const auto old_state = get_state();
+    if (type == MessageType::kOpened) HandleContact();
     if (!stream.HandleMessage(type, body)) return false;
     scheduler_.needs_plan |= get_state() != old_state;
     if (stream.IsRead() != std::get<0>(old_state)) HandleReadProgress();
     ScheduleRun(context_.now);
   }
   return true;
+}
+
+void ReplicatedPort::HandleContact() {
+  if (context_.now < earliest_attempt_restart_ || CountStreams(&Stream::IsSilent) < streams_.size()) return;
+  earliest_attempt_restart_ = context_.now + kMinAttemptRestartInterval;
+  for (auto& [host, stream] : streams_) stream.RestartAttempts();
+  ScheduleRun(context_.now);
 }
 
 size_t ReplicatedPort::CountCompleteReplicas() const {

@@ -50,6 +50,8 @@ class ReplicatedPort {
   void RunAfterWindowWait();
 
   // For HolderPlanner.
+  // Another switch has answered. If every holder is silent, this switch may have been cut off, so all are tried again.
+  void HandleContact();
   bool HasPendingImport() const { return !imported_records_.empty(); }
   bool has_placement() const { return has_placement_; }
   // Enough complete replicas have been read to do without a silent holder's.
@@ -80,6 +82,7 @@ class ReplicatedPort {
   bool awaits_window_ = false;
   Instant due_time_ = Instant::max();
   Instant flush_time_ = Instant::max();
+  Instant earliest_attempt_restart_ = Instant::min();
 };
 
 }  // namespace epochwall::replica

@@ -83,11 +83,13 @@ void Replicator::ApplyPlacement(PortId id) {
   if (partition != nullptr && (binding == 0 || binding != partition->header->binding)) {
     ErasePort(id);
     if (listing == 0 || listing > std::max(partition->header->binding, partition->header->listing)) {
+      if (binding == 0 && DeferDelisting(*partition, placement)) return;
       holder_.EraseReplica(id);
       context_.table.DiscardPartition(id);
       partition = nullptr;
     }
   }
+  deferred_delistings_.erase(id);
   if (binding == 0 && listing == 0) return;
   if (partition == nullptr) partition = context_.table.CreatePartition(id, binding != 0);
   if (partition == nullptr) {
@@ -102,6 +104,28 @@ void Replicator::ApplyPlacement(PortId id) {
     partition->header->binding = 0;
     holder_.PutReplica(*partition, placement);
   }
+}
+
+// Returns true if `partition` is a replica whose listing ends in an epoch that is not known to be committed.
+bool Replicator::DeferDelisting(Partition& partition, const policy::Placement& placement) {
+  const PortId id = partition.header->port;
+  if (!holder_.HasReplica(id)) return false;
+  if (context_.IsCommitted(deferred_delistings_.try_emplace(id, placement.epoch).first->second)) return false;
+  uncommitted_ports_.insert(id);
+  if (placement.binding != 0) holder_.PutReplica(partition, placement);
+  return true;
+}
+
+// The port's host may learn of a commit first. Once it opens a holder's new listing, it has given up the previous one.
+void Replicator::AcceptNewListing(packet::Reader open_body) {
+  const auto [port_number, nonce, binding, listing] = ReadFields<4>(open_body);
+  const PortId id{port_number};
+  const auto deferred = deferred_delistings_.find(id);
+  if (!open_body.is_valid() || deferred == deferred_delistings_.end()) return;
+  const std::optional<policy::Placement> placement = context_.store.FindPlacement(id);
+  if (!placement || FindListing(*placement, context_.host) != listing) return;
+  deferred->second = 0;
+  ApplyPlacement(id);
 }
 
 void Replicator::ErasePort(PortId id) {
@@ -137,6 +161,7 @@ void Replicator::BindPort(Partition& partition, const policy::Placement& placeme
 }
 
 bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
+  if (type == MessageType::kOpen) AcceptNewListing(body);
   if (type >= MessageType::kOpen && type <= MessageType::kLookup) return holder_.HandleMessage(peer, type, body);
   const auto found = ports_.find(PortId{body.Read<uint64_t>()});
   if (type < MessageType::kOpened || type > MessageType::kFillRequest || !body.is_valid()) return false;

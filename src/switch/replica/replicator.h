@@ -5,6 +5,7 @@
 //   - A switch keeps a partition only while it has been the port's table or a listed replica without interruption.
 //   - A port's host acts on a placement only once it is committed. A switch without a table first applies every epoch
 //     that was committed before it started, and so knows each placement on which its predecessor acted.
+//     A delisted holder serves its replica until the commit, because the port's host awaits it until then.
 //   - A new table creates no entry for a key until every holder has answered for it or is delisted.
 //   - A key changes its orientation only after every holder has deleted the old entry or is delisted.
 #pragma once
@@ -58,6 +59,8 @@ class Replicator {
  private:
   bool CanActivate() const;
   void ApplyPlacement(PortId id);
+  bool DeferDelisting(Partition& partition, const policy::Placement& placement);
+  void AcceptNewListing(packet::Reader open_body);
   void ErasePort(PortId id);
   void BindPort(Partition& partition, const policy::Placement& placement);
 
@@ -70,7 +73,8 @@ class Replicator {
   Scheduler scheduler_;
   std::map<PortId, ReplicatedPort> ports_;
   std::set<PortId> uncommitted_ports_;
-  std::set<PortId> unallocated_ports_;  // The storage had no room for their partitions.
+  std::map<PortId, Epoch> deferred_delistings_;  // Each replica is served until this epoch is committed.
+  std::set<PortId> unallocated_ports_;           // The storage had no room for their partitions.
   Instant next_allocation_ = Instant::max();
   Holder holder_{context_};
   HolderPlanner planner_{context_, scheduler_, ports_};

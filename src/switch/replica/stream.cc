@@ -33,6 +33,13 @@ Stream::Stream(Context& context, Window& window, Partition& partition, const Loo
 
 bool Stream::IsSilent() const { return attempt_count_ >= kSilentAttemptCount; }
 
+bool Stream::HasExhaustedAttempts() const { return IsSilent() && recent_attempt_count_ >= kSilentAttemptCount; }
+
+void Stream::RestartAttempts() {
+  recent_attempt_count_ = 0;
+  deadline_ = context_.now;
+}
+
 bool Stream::Run(bool may_scan) {
   if (round_ != Round::kNone) {
     if (context_.now < deadline_) return true;
@@ -145,7 +152,8 @@ void Stream::SendRequests() {
     if (!request.empty()) context_.outbox.Add(peer, request);
   }
   if (attempt_count_++ == 0) first_attempt_time_ = context_.now;
-  deadline_ = context_.now + GetRetryTimeout(attempt_count_);
+  recent_attempt_count_ = std::min(recent_attempt_count_ + 1, attempt_count_);
+  deadline_ = context_.now + GetRetryTimeout(recent_attempt_count_);
 }
 
 void Stream::EndRound() {

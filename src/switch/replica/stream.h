@@ -62,6 +62,10 @@ class Stream {
   // The partition's entries must not move meanwhile.
   bool IsScanning() const { return token_ != 0 && scan_cursor_ != 0 && scan_cursor_ != Table::kScanEnd; }
   bool IsSilent() const;
+  // Silent, also if only the attempts since RestartAttempts count.
+  bool HasExhaustedAttempts() const;
+  // Makes Run repeat the round at once, from the shortest timeout on.
+  void RestartAttempts();
   Duration GetSilence() const { return IsSilent() ? context_.now - first_attempt_time_ : Duration::zero(); }
   // Rises with each answer that may release a held packet.
   uint64_t progress_count() const { return progress_count_; }
@@ -107,7 +111,8 @@ class Stream {
   std::vector<packet::Bytes> requests_;  // Of the round. An answered lookup's is empty.
   bool uses_window_ = false;
   Instant deadline_;
-  int attempt_count_ = 0;  // Since the holder last answered.
+  int attempt_count_ = 0;         // Since the holder last answered.
+  int recent_attempt_count_ = 0;  // Of those, since RestartAttempts.
   Instant first_attempt_time_;
 
   uint32_t read_cursor_;

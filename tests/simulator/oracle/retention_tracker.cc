@@ -80,7 +80,8 @@ SwitchSet RetentionTracker::HandlePlacementChange(PortId port, const PortPlaceme
       if (must_remain && !end.is_retained) {
         context_.ledger.ReportViolation("retention", connection, side, "a responsive holder was delisted unread");
       }
-      if (!end.is_retained) abandoned_holders |= previous_copies;
+      // A table deletes the entries for a deleted port, so only silent holders may still have them.
+      if (!end.is_retained && !HasDeletedPort(connection)) abandoned_holders |= previous_copies;
       CheckInvariant(connection, side);
     }
   }

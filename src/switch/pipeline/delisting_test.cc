@@ -1,0 +1,131 @@
+// When a holder is delisted, and when that takes effect.
+#include "tests/fixtures/pipeline/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+class DelistingTest : public FleetTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(Connect());
+    AllowReverse();
+    fleet.Run(200ms);
+  }
+
+  void SuspendCommits() { fleet.max_committed_epoch = fleet.GetHost(0).store.applied_epoch(); }
+  const conntrack::Partition* FindReplica(size_t holder) {
+    return fleet.GetDatapath(holder).GetTable().FindPartition(PortId{client.port});
+  }
+  std::vector<policy::Listing> GetListings() {
+    return fleet.GetHost(client.host_index).store.FindPlacement(PortId{client.port}).value().holders;
+  }
+  // Keeps a packet waiting for every holder of the client.
+  void AttemptReversal(Duration duration) {
+    DeleteConnections({client.host_index, server.host_index});
+    for (const Instant end = fleet.now() + duration; fleet.now() < end;) ASSERT_FALSE(ConnectInReverse());
+  }
+  // Migrates both VMs to a host that is not a holder. Returns a holder of both hosts, which is then an exception.
+  size_t MigrateToHostWithCommonHolder() {
+    const std::vector<size_t> old_holders = ListHolders(0);
+    size_t new_host = 1;
+    while (std::ranges::count(old_holders, new_host) != 0) ++new_host;
+    for (Vm* vm : {&client, &server}) Migrate(*vm, new_host);
+    fleet.Run(3s);
+    const std::vector<size_t> new_holders = ListHolders(new_host);
+    return *std::ranges::find_first_of(old_holders, new_holders);
+  }
+};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(DelistingTest, scenario.is_same_host && !scenario.is_ipv6);
+
+TEST_P(DelistingTest, HolderServesItsReplicaUntilTheDelistingIsCommitted) {
+  const size_t holder = ListHolders(0)[0];
+  SuspendCommits();
+  fleet.DelistHost(holder);
+  DeleteConnections({0});
+  EXPECT_TRUE(ConnectInReverse());
+  EXPECT_NE(FindReplica(holder), nullptr);
+  // A later uncommitted epoch does not defer the discard.
+  ++fleet.max_committed_epoch;
+  fleet.has_controller = false;
+  Allow();
+  EXPECT_EQ(FindReplica(holder), nullptr);
+}
+
+TEST_P(DelistingTest, RelistedHolderFollowsAHostThatLearnsOfTheCommitFirst) {
+  const size_t holder = ListHolders(0)[0];
+  const Epoch old_listing = FindReplica(holder)->header->listing;
+  const Epoch old_epoch = fleet.GetHost(0).store.applied_epoch();
+  fleet.SetRelay(holder, false);
+  fleet.DelistHost(holder);
+  LoseMessages([&](MessageType type, const TunnelSend& send) {
+    return type == MessageType::kOpen && send.destination == holder;
+  });
+  fleet.Run(1200ms);
+  ASSERT_EQ(std::ranges::count(ListHolders(0), holder), 1);
+  fleet.max_committed_epoch = old_epoch;
+  fleet.SetRelay(holder, true);
+  EXPECT_EQ(FindReplica(holder)->header->listing, old_listing);
+  CutTunnels({});
+  fleet.Run(200ms);
+  EXPECT_GT(FindReplica(holder)->header->listing, old_listing);
+  EXPECT_TRUE(FindReplica(holder)->header->is_complete);
+}
+
+TEST_P(DelistingTest, HostKeepsItsHoldersAfterItsOwnIsolation) {
+  const std::vector<policy::Listing> listings = GetListings();
+  uint16_t client_port = 0;
+  // The isolation ends in each phase of the retry and ping timers.
+  for (Duration duration = 250ms; duration < 5s; duration += 130ms) {
+    CutTunnels({0});
+    for (const Instant end = fleet.now() + duration; fleet.now() < end;) ASSERT_FALSE(Connect(++client_port));
+    CutTunnels({});
+    fleet.Run(5s);
+    fleet.TakeDeliveries();
+    ASSERT_EQ(GetListings(), listings) << duration / 1ms << " ms";
+  }
+}
+
+TEST_P(DelistingTest, DelistedHolderIsListedAgainSoonAfterItsOutage) {
+  const std::vector<size_t> holders = ListHolders(0);
+  for (size_t index = 1; index < kHostCount; ++index) {
+    if (std::ranges::count(holders, index) == 0) fleet.Kill(index);
+  }
+  CutTunnels({holders[0], holders[1]});
+  AttemptReversal(100ms);
+  fleet.Run(500ms);
+  ASSERT_EQ(ListHolders(0).size(), 1);
+  CutTunnels({});
+  fleet.Run(300ms);
+  EXPECT_EQ(ListHolders(0), holders);
+}
+
+TEST_P(DelistingTest, ThreeDeadHoldersAreReplaced) {
+  const std::vector<size_t> holders = ListHolders(0);
+  for (const size_t holder : holders) fleet.Kill(holder);
+  AttemptReversal(100ms);
+  fleet.Run(500ms);
+  EXPECT_FALSE(fleet.TakeDeliveries().empty());
+  ASSERT_EQ(ListHolders(0).size(), 1);
+  EXPECT_EQ(std::ranges::count(holders, ListHolders(0)[0]), 0);
+}
+
+TEST_P(DelistingTest, SilentExceptionKeepsItsListingUntilAReplacementIsFilled) {
+  const size_t exception = MigrateToHostWithCommonHolder();
+  const Epoch listing = FindReplica(exception)->header->listing;
+  const std::vector<size_t> holders = ListHolders(client.host_index);
+  const size_t healthy_holder = holders[holders[0] == exception ? 1 : 0];
+  LoseMessages([&](MessageType type, const TunnelSend& send) {
+    return type >= MessageType::kOpen && send.source == client.host_index && send.destination != healthy_holder &&
+           (type == MessageType::kPush || std::ranges::count(holders, send.destination) != 0);
+  });
+  AttemptReversal(400ms);
+  EXPECT_EQ(FindReplica(exception)->header->listing, listing);
+  CutTunnels({exception});
+  fleet.Run(500ms);
+  EXPECT_FALSE(fleet.TakeDeliveries().empty());
+  EXPECT_EQ(FindReplica(exception), nullptr);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

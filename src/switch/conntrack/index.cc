@@ -6,9 +6,12 @@
 #include <algorithm>
 #include <span>
 #include <utility>
+#include <vector>
 
 namespace epochwall::conntrack {
 namespace {
+
+constexpr size_t kHugePageSize = 2 << 20;
 
 // malloc keeps the pages of a freed block unless it is at the end of the heap.
 void ReleaseWholePages(void* start, size_t size) {
@@ -16,9 +19,22 @@ void ReleaseWholePages(void* start, size_t size) {
   if (std::align(page_size, page_size, start, size) != nullptr) madvise(start, size - size % page_size, MADV_DONTNEED);
 }
 
+// Zeroed. It consists of ordinary pages if the kernel has no huge one.
+void* MapHugePage() {
+  size_t size = 2 * kHugePageSize;
+  void* const mapping = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) throw std::bad_alloc();
+  void* page = mapping;
+  std::align(kHugePageSize, kHugePageSize, page, size);
+  munmap(mapping, 2 * kHugePageSize - size);
+  munmap(static_cast<char*>(page) + kHugePageSize, size - kHugePageSize);
+  madvise(page, kHugePageSize, MADV_HUGEPAGE);
+  return page;
+}
+
 }  // namespace
 
-uint32_t Index::Bucket::CountCells() const { return kBucketSize - std::ranges::count(slots, kNoSlot); }
+uint32_t Index::Bucket::CountCells() const { return std::countr_zero(MatchValue(slots, kNoSlot) | 1U << kBucketSize); }
 
 void Index::Bucket::Append(Cell cell) {
   const uint32_t index = CountCells();
@@ -33,16 +49,36 @@ Index::Cell Index::Bucket::Remove(uint32_t index) {
   return {std::exchange(hashes[last], 0), std::exchange(slots[last], kNoSlot)};
 }
 
+// In a large index nearly every lookup would miss the TLB. Shards resize at about the same time, so those that share a
+// huge page soon free it together.
+std::shared_ptr<Index::Bucket[]> Index::AllocateBuckets(size_t count) {
+  constexpr size_t kCapacity = kHugePageSize / sizeof(Bucket);
+  if (count < kCapacity / shards_.size() || count > kCapacity) return std::make_unique<Bucket[]>(count);
+  std::shared_ptr<Bucket[]> page = huge_page_.lock();
+  if (!page || used_huge_page_bucket_count_ + count > kCapacity) {
+    page.reset(static_cast<Bucket*>(MapHugePage()), [](Bucket* start) { munmap(start, kHugePageSize); });
+    huge_page_ = page;
+    used_huge_page_bucket_count_ = 0;
+  }
+  used_huge_page_bucket_count_ += count;
+  return {page, page.get() + used_huge_page_bucket_count_ - count};
+}
+
 // To half full. A shard grows at three quarters full, so in a growing table an entry costs 11 to 16 bytes.
-void Index::Shard::Resize(size_t cell_count) {
-  const uint32_t old_bucket_count = std::exchange(bucket_count, 2 * cell_count / kBucketSize + 1);
-  const auto old_buckets = std::exchange(buckets, std::make_unique<Bucket[]>(bucket_count));
+void Index::ResizeShard(Shard& shard, size_t cell_count) {
+  const uint32_t old_bucket_count = std::exchange(shard.bucket_count, 2 * cell_count / kBucketSize + 1);
+  const auto old_buckets = std::exchange(shard.buckets, AllocateBuckets(shard.bucket_count));
+  // Counting a bucket's cells just after a store to it would stall on store forwarding.
+  std::vector<uint8_t> cell_counts(shard.bucket_count);
   for (const Bucket& bucket : std::span(old_buckets.get(), old_bucket_count)) {
-    for (size_t index = 0; index < kBucketSize && bucket.slots[index] != kNoSlot; ++index) {
-      Place({bucket.hashes[index], bucket.slots[index]});
+    for (uint32_t index = 0, count = bucket.CountCells(); index < count; ++index) {
+      uint32_t position = shard.GetHome(bucket.hashes[index]);
+      while (cell_counts[position] == kBucketSize) position = shard.GetNext(position);
+      shard.buckets[position].hashes[cell_counts[position]] = bucket.hashes[index];
+      shard.buckets[position].slots[cell_counts[position]++] = bucket.slots[index];
     }
   }
-  if (bucket_count < old_bucket_count) ReleaseWholePages(old_buckets.get(), old_bucket_count * sizeof(Bucket));
+  if (shard.bucket_count < old_bucket_count) ReleaseWholePages(old_buckets.get(), old_bucket_count * sizeof(Bucket));
 }
 
 void Index::Shard::Place(Cell cell) {
@@ -52,22 +88,22 @@ void Index::Shard::Place(Cell cell) {
 }
 
 void Index::Reserve(size_t entry_count) {
-  for (Shard& shard : shards_) shard.Resize(entry_count / shards_.size());
+  for (Shard& shard : shards_) ResizeShard(shard, entry_count / shards_.size());
 }
 
 void Index::Insert(uint64_t hash, Slot slot) {
   Shard& shard = GetShard(hash);
-  if (++shard.count * 4 > shard.bucket_count * kBucketSize * 3) shard.Resize(shard.count);
+  if (++shard.count * 4 > shard.bucket_count * kBucketSize * 3) ResizeShard(shard, shard.count);
   shard.Place({static_cast<uint32_t>(hash), slot});
 }
 
 void Index::Erase(uint64_t hash, Slot slot) {
   Shard& shard = GetShard(hash);
   uint32_t position = shard.GetHome(hash);
-  while (std::ranges::count(shard.buckets[position].slots, slot) == 0) position = shard.GetNext(position);
+  while (Bucket::MatchValue(shard.buckets[position].slots, slot) == 0) position = shard.GetNext(position);
   Bucket* hole = &shard.buckets[position];
   bool was_full = hole->IsFull();
-  hole->Remove(std::ranges::find(hole->slots, slot) - hole->slots.begin());
+  hole->Remove(std::countr_zero(Bucket::MatchValue(hole->slots, slot)));
   // A lookup stops at a bucket with room, so a cell that overflowed past the hole must move back into it.
   for (uint32_t hole_distance = 1; was_full; ++hole_distance) {
     position = shard.GetNext(position);
@@ -81,7 +117,7 @@ void Index::Erase(uint64_t hash, Slot slot) {
       break;
     }
   }
-  if (--shard.count + 2 < shard.bucket_count) shard.Resize(shard.count);
+  if (--shard.count + 2 < shard.bucket_count) ResizeShard(shard, shard.count);
 }
 
 size_t Index::GetMemoryUsage() const {

@@ -64,9 +64,10 @@ class Index {
   };
   struct alignas(64) Bucket {
     // One bit for each cell that has `hash`. Free cells follow the used ones, and match a `hash` of 0.
-    unsigned MatchHash(uint32_t hash) const {
-      const __m128i expected = _mm_set1_epi32(static_cast<int>(hash));
-      const auto* halves = reinterpret_cast<const __m128i*>(hashes.data());
+    unsigned MatchHash(uint32_t hash) const { return MatchValue(hashes, hash); }
+    static unsigned MatchValue(const std::array<uint32_t, kBucketSize>& column, uint32_t value) {
+      const __m128i expected = _mm_set1_epi32(static_cast<int>(value));
+      const auto* halves = reinterpret_cast<const __m128i*>(column.data());
       const __m128i equal = _mm_packs_epi32(_mm_cmpeq_epi32(halves[0], expected), _mm_cmpeq_epi32(halves[1], expected));
       return _mm_movemask_epi8(_mm_packs_epi16(equal, _mm_setzero_si128()));
     }
@@ -81,18 +82,21 @@ class Index {
   struct Shard {
     uint32_t GetHome(uint32_t hash) const { return uint64_t{hash} * bucket_count >> 32; }
     uint32_t GetNext(uint32_t position) const { return position + 1 == bucket_count ? 0 : position + 1; }
-    void Resize(size_t cell_count);
     void Place(Cell cell);
 
-    std::unique_ptr<Bucket[]> buckets;
+    std::shared_ptr<Bucket[]> buckets;
     uint32_t bucket_count = 0;
     uint32_t count = 0;
   };
 
   const Shard& GetShard(uint64_t hash) const { return shards_[hash >> (64 - kShardBits)]; }
   Shard& GetShard(uint64_t hash) { return shards_[hash >> (64 - kShardBits)]; }
+  void ResizeShard(Shard& shard, size_t cell_count);
+  std::shared_ptr<Bucket[]> AllocateBuckets(size_t count);
 
   std::array<Shard, 1 << kShardBits> shards_;
+  std::weak_ptr<Bucket[]> huge_page_;  // From which large shards are allocated.
+  size_t used_huge_page_bucket_count_ = 0;
 };
 
 }  // namespace epochwall::conntrack

@@ -87,6 +87,16 @@ Slot Table::Insert(Partition& partition, const HashedKey& key, Entry entry, cons
   return slot;
 }
 
+void Table::ReplaceNoteWithTombstone(Partition& partition, Slot slot) {
+  Entry& entry = GetEntry(slot);
+  CountEntry(partition, entry.GetType(), -1);
+  entry.version = 0;  // No holder has anything to delete.
+  OrderStores();
+  entry.SetType(EntryType::kTombstone);
+  OrderStores();
+  CountEntry(partition, EntryType::kTombstone, 1);
+}
+
 void Table::MarkChanged(Partition& partition, Slot slot) {
   if (!partition.IsTable()) return;
   const uint64_t version = ++partition.header->version;

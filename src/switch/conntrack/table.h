@@ -97,6 +97,8 @@ class Table {
   // `key` replaces the key fields of `entry`. An entry of type kConnection takes the slot of the flow's tombstone, and
   // counts as a change unless it has kInitialVersion. Returns kNoSlot if the storage is full.
   Slot Insert(Partition& partition, const HashedKey& key, Entry entry, const Provenance& provenance);
+  // Lets the flow's next connection take the note's slot, which saves two changes of the index.
+  void ReplaceNoteWithTombstone(Partition& partition, Slot slot);
   // Gives a table's entry the next version, and logs it. Call it before the change.
   void MarkChanged(Partition& partition, Slot slot);
   // Leaves a tombstone for a table's connection, and nothing for any other entry.

@@ -210,7 +210,7 @@ VersionedVerdict Inbound::ResolveVerdict(const InboundPacket& packet, const Flow
   const PacketHeader& header = packet.header;
   const bool is_initiator = orientation == kDestinationOpened;
   VersionedVerdict verdict =
-      core_.tracker.FindVerdict(*packet.port, packet.key, flow, header.source_port, is_initiator);
+      core_.tracker.FindVerdict(*packet.port, packet.key, flow, header.source_port, is_initiator, packet.ip.IsSyn());
   // A port never changes network, so no stamp can be right about two ports that differ in it.
   if ((header.flags & orientation) != 0 && header.stamp > verdict.epoch &&
       verdict.verdict.reason != policy::VerdictReason::kNetworkMismatch) {

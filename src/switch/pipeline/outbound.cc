@@ -283,8 +283,8 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
   bool may_pass = false;
   for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
     if ((possible & orientation) == 0) continue;
-    const VersionedVerdict verdict =
-        core_.tracker.FindVerdict(port, packet.key, flow, remote_port, orientation == kSourceOpened);
+    const VersionedVerdict verdict = core_.tracker.FindVerdict(port, packet.key, flow, remote_port,
+                                                               orientation == kSourceOpened, /*needs_rules=*/false);
     // Without a lease a denial may be outdated, so the receiver decides.
     may_pass |= verdict.IsAllowed() || !core_.context.HasLease(verdict.epoch);
     if (verdict.epoch > newest.epoch) {

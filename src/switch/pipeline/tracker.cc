@@ -104,14 +104,15 @@ VersionedVerdict Tracker::GetVerdict(Slot slot) const {
 }
 
 VersionedVerdict Tracker::FindVerdict(const LocalPort& port, const HashedKey& key, const FlowSlots& flow,
-                                      PortId remote_port, bool is_initiator) const {
+                                      PortId remote_port, bool is_initiator, bool needs_rules) const {
   VersionedVerdict newest;
   for (const Slot slot :
        {flow[EntryType::kConnection], flow[is_initiator ? EntryType::kSentSyn : EntryType::kReceivedSyn]}) {
     if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator() != is_initiator) continue;
     if (const VersionedVerdict verdict = GetVerdict(slot); verdict.epoch > newest.epoch) newest = verdict;
   }
-  if (newest.epoch > context_.GetAppliedEpoch()) return newest;
+  if (newest.epoch > context_.GetAppliedEpoch() || (!needs_rules && newest.epoch != 0 && newest.IsAllowed()))
+    return newest;
   return Classify(context_, port, key.key.ToTuple(), context_.store.FindPort(remote_port), is_initiator);
 }
 
@@ -182,7 +183,7 @@ std::optional<Refusal> Tracker::Insert(LocalPort& port, const HashedKey& key, Fl
 }
 
 std::optional<Refusal> Tracker::CreateConnection(LocalPort& port, const HashedKey& key, FlowSlots& flow,
-                                                 const NewEntry& entry) {
+                                                 const NewEntry& entry, Slot* answered_note) {
   if (auto refusal = CheckAdmission(context_.now)) return refusal;
   if (!port.replicas->AwaitRestore(key.key)) return kRestoreWait;
   // A TCP connection replaces its note, which was counted.
@@ -195,6 +196,9 @@ std::optional<Refusal> Tracker::CreateConnection(LocalPort& port, const HashedKe
   if (tombstone != kNoSlot && ((table_.GetEntry(tombstone).flags ^ entry.flags) & Entry::kInitiator) != 0) {
     if (!port.replicas->AwaitDeletion(tombstone)) return kHolderWait;
     ++context_.counters.orientation_changes;
+  }
+  if (tombstone == kNoSlot && answered_note != nullptr) {
+    table_.ReplaceNoteWithTombstone(*port.partition, std::exchange(*answered_note, kNoSlot));
   }
   tombstone = kNoSlot;
   if (auto refusal = Insert(port, key, flow, EntryType::kConnection, entry)) return refusal;
@@ -223,7 +227,8 @@ std::optional<Refusal> Tracker::NoteSyn(LocalPort& port, const HashedKey& key, F
 std::optional<Refusal> Tracker::CompleteHandshake(LocalPort& port, const HashedKey& key, FlowSlots& flow, Sender sender,
                                                   const IpPacket& syn_ack) {
   const bool is_initiator = sender == Sender::kRemote;
-  const Slot note = flow[is_initiator ? EntryType::kSentSyn : EntryType::kReceivedSyn];
+  Slot& note = flow[is_initiator ? EntryType::kSentSyn : EntryType::kReceivedSyn];
+  const conntrack::Provenance provenance = table_.GetProvenance(note);
   const Slot& slot = flow[EntryType::kConnection];
   // In a simultaneous open the received SYN stays noted, because it identifies the other VM's SYN-ACK.
   const Slot received_syn = flow[EntryType::kReceivedSyn];
@@ -233,16 +238,18 @@ std::optional<Refusal> Tracker::CompleteHandshake(LocalPort& port, const HashedK
   // Before any wait, so that an answer to the VM's earlier SYN cannot undo a reversal.
   if (!is_initiator) DeleteNote(port, flow, EntryType::kSentSyn);
   if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator() != is_initiator) {
+    const bool keeps_note = !is_initiator && table_.GetEntry(note).HasAny(Entry::kSimultaneousOpen);
     const unsigned flags = Entry::kConfirmed | (is_initiator ? Entry::kInitiator : 0);
     if (auto refusal =
-            CreateConnection(port, key, flow, {table_.GetEntry(note).remote_port, flags, 0, GetVerdict(note)})) {
+            CreateConnection(port, key, flow, {table_.GetEntry(note).remote_port, flags, 0, GetVerdict(note)},
+                             keeps_note ? nullptr : &note)) {
       return refusal;
     }
   } else if (table_.GetEntry(slot).HasAny(conntrack::kCloseFlags)) {
     table_.MarkChanged(*port.partition, slot);
     ++context_.counters.admitted_connections;
   }
-  table_.GetProvenance(slot) = table_.GetProvenance(note);
+  table_.GetProvenance(slot) = provenance;
   conntrack::TrackHandshake(table_.GetEntry(slot), sender, syn_ack);
   if (received_syn != kNoSlot && !table_.GetEntry(received_syn).HasAny(Entry::kSimultaneousOpen)) {
     DeleteNote(port, flow, EntryType::kReceivedSyn);

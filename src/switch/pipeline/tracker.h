@@ -45,8 +45,9 @@ class Tracker {
     return std::max(entry.GetVerdictEpoch(), context_.GetAppliedEpoch());
   }
   // The verdict for this orientation at the applied epoch, or a newer one that an entry of `flow` has adopted.
+  // Unless `needs_rules`, it may be an entry's cached allow, which lacks them.
   VersionedVerdict FindVerdict(const LocalPort& port, const HashedKey& key, const FlowSlots& flow, PortId remote_port,
-                               bool is_initiator) const;
+                               bool is_initiator, bool needs_rules) const;
   // Gives `verdict` to those of `flow`'s entries that have this orientation and an older one.
   void AdoptVerdict(const FlowSlots& flow, bool is_initiator, const VersionedVerdict& verdict);
   // For every packet from the local VM, also a dropped one, and for each that is delivered to it.
@@ -63,9 +64,9 @@ class Tracker {
   std::optional<Refusal> CheckAdmission(Instant now) const;
   std::optional<Refusal> CheckCapacity(const LocalPort& port) const;
   // These four update `flow`, which is that of `key` and the remote port.
-  // Replaces a connection that has the opposite orientation.
-  std::optional<Refusal> CreateConnection(LocalPort& port, const HashedKey& key, FlowSlots& flow,
-                                          const NewEntry& entry);
+  // Replaces a connection that has the opposite orientation. May take the slot of `answered_note`, and then clears it.
+  std::optional<Refusal> CreateConnection(LocalPort& port, const HashedKey& key, FlowSlots& flow, const NewEntry& entry,
+                                          Slot* answered_note = nullptr);
   std::optional<Refusal> NoteSyn(LocalPort& port, const HashedKey& key, FlowSlots& flow, NewEntry note,
                                  size_t payload_size);
   // Creates or restarts the connection of a SYN-ACK that answers the flow's note.

@@ -62,6 +62,14 @@ struct Entry {
   void SetVerdict(bool is_allowed, Epoch epoch) { verdict = epoch << 1 | (is_allowed ? 1 : 0); }
   Endpoint GetPeer() const { return {peer_address, static_cast<uint16_t>(peer_l4_port)}; }
 
+  // These three are for notes.
+  uint16_t GetSynPayloadSize() const { return static_cast<uint16_t>(version); }
+  void RecordChallenge(uint32_t acknowledgement) {
+    version = uint64_t{acknowledgement} << 16 | GetSynPayloadSize();
+    flags |= kChallenged;
+  }
+  bool HasChallenge(uint32_t acknowledgement) const { return HasAny(kChallenged) && version >> 16 == acknowledgement; }
+
   uint64_t addresses = 0;  // As in Key.
   uint32_t l4_ports = 0;
   uint32_t partition_id = 0;
@@ -72,7 +80,8 @@ struct Entry {
   uint64_t verdict = 0;  // One word, so that a verdict never pairs with another's epoch.
   // The remote port's binding and tunnel endpoint, at the verdict's epoch.
   Epoch remote_binding = 0;
-  // The partition's version after the entry's last replicated change. In a note, the SYN's payload size.
+  // The partition's version after the entry's last replicated change. In a note, the SYN's payload size in the low 16
+  // bits, and above them the acknowledgement number of the last challenge ACK.
   uint64_t version : 48 = 0;
   uint64_t peer_l4_port : 16 = 0;
   uint32_t peer_address = 0;

@@ -254,7 +254,7 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
                            ip.GetPayloadSize());
   if (packet.key.key.IsTcp()) {
     if (requirement.is_admitted_by_note && IsEmptyAck(ip))
-      table_.GetEntry(flow[EntryType::kSentSyn]).flags |= Entry::kChallenged;
+      table_.GetEntry(flow[EntryType::kSentSyn]).RecordChallenge(ip.tcp_acknowledgement);
     if (ip.IsSynAck() && requirement.is_admitted_by_note)
       return tracker.CompleteHandshake(port, packet.key, flow, Sender::kRemote, ip);
     if (MayConcernNote(ip) && AcknowledgesSyn(table_, flow[EntryType::kSentSyn], ip))

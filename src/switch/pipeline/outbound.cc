@@ -48,8 +48,8 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
       rank = can_receive ? kConnection : kUnusableConnection;
     } else if (entry.GetType() == EntryType::kReceivedSyn && can_receive) {
       rank = MayConcernNote(ip) && AcknowledgesSyn(context.table, slot, ip) ? kAnsweredNote : kNote;
-    } else if (entry.GetType() == EntryType::kSentSyn && entry.HasAny(Entry::kChallenged) && can_receive) {
-      rank = ip.tcp_flags == packet::kTcpRst ? kAnsweredNote : kNone;
+    } else if (entry.GetType() == EntryType::kSentSyn && can_receive) {
+      rank = ip.tcp_flags == packet::kTcpRst && entry.HasChallenge(ip.tcp_sequence) ? kAnsweredNote : kNone;
     }
     const std::tuple score(rank, std::max(entry.GetVerdictEpoch(), context.GetAppliedEpoch()),
                            owner != nullptr && entry.remote_port == owner->id);

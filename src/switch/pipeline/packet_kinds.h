@@ -35,7 +35,8 @@ inline bool IsEmptyAck(const IpPacket& ip) {
 // Whether `segment` acknowledges the SYN in the slot `note`, if there is one, with or without its data.
 inline bool AcknowledgesSyn(const conntrack::Table& table, Slot note, const IpPacket& segment) {
   return note != kNoSlot && (segment.tcp_flags & packet::kTcpAck) != 0 &&
-         segment.tcp_acknowledgement - table.GetEntry(note).sequence_or_id - 1 <= table.GetEntry(note).version;
+         segment.tcp_acknowledgement - table.GetEntry(note).sequence_or_id - 1 <=
+             table.GetEntry(note).GetSynPayloadSize();
 }
 
 // The header carries the L4 fields that a later fragment lacks, so a receiver keeps no fragment state.

@@ -202,7 +202,8 @@ void ReplicatedLog::HandleRejectedWrite(Instant now, PendingWrite write, Epoch a
     return standby_.failure_detector().NoteHeadChange(now);
   }
   store_health_.response_time = now;
-  store_health_.is_out_of_space = result.status == StoreWriteResult::Status::kOutOfSpace;
+  const bool was_out_of_space =
+      std::exchange(store_health_.is_out_of_space, result.status == StoreWriteResult::Status::kOutOfSpace);
   uploader_.Clear();
   const bool was_takeover_requested = replica_.head().fields.requests_takeover();
   if (store_health_.is_out_of_space && result.head == replica_.head().bytes) {
@@ -213,7 +214,8 @@ void ReplicatedLog::HandleRejectedWrite(Instant now, PendingWrite write, Epoch a
   if (is_active_) {
     SetActive(now, false);
     DiscardUnwritten(now, attempted_epoch);
-    if (!was_takeover_requested) standby_.failure_detector().NoteDemotion(now);
+    // A full store stops the heartbeat, so a takeover then does not show that the grace period is too short.
+    if (!was_takeover_requested && !was_out_of_space) standby_.failure_detector().NoteDemotion(now);
   }
   standby_.AdoptCurrentHead(now, std::move(result.head));
 }

@@ -249,6 +249,17 @@ TEST_F(SequencerTest, FullStoreRefusesEditsServesReadsAndRecovers) {
   EXPECT_THAT(ListNetworkNames(), ElementsAre("first", "second"));
 }
 
+TEST_F(SequencerTest, FullStoreDoesNotSlowALaterFailover) {
+  for (int count = 0; count < 4; ++count) {
+    for (const bool is_full : {true, false}) {
+      store.is_full = is_full;
+      RunFor(1500ms);
+    }
+  }
+  controllers[GetActiveIndex()].reset();
+  EXPECT_LT(MeasureCreate("second"), 600ms);
+}
+
 TEST_F(SequencerTest, StoreThatLostRecordsIsRepairedFromTheRelays) {
   const MemoryStore old_store = store;
   CreateNetwork("second");

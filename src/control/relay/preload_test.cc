@@ -81,6 +81,35 @@ TEST_F(PreloadTest, TenantThatLeavesAndReturnsWhileUpdatesAreMergedIsWhole) {
   EXPECT_TRUE(HasExpectedPolicy(1));
 }
 
+TEST_F(PreloadTest, ReturnsToTheOnlyRelayThatHasItsEpoch) {
+  const std::string preferred_relay = switches[1]->subscriber.GetRelayName();
+  const std::string minority_relay = preferred_relay == "relay-0" ? "relay-1" : "relay-0";
+  const auto cut_from_majority = [&](const std::string& node) {
+    for (const auto& [name, relay] : relays) {
+      if (name != minority_relay) network.Cut(node, name);
+    }
+  };
+  BindAndPausePreload();
+  for (const std::string& node : {minority_relay, std::string("controller"), std::string("switch-1")})
+    cut_from_majority(node);
+  const Epoch uncommitted_epoch = Append({PutRule(kNeighbour, kRule, 1)});
+  ASSERT_TRUE(RunUntil(3s, [&] { return switches[1]->position.epoch == uncommitted_epoch; }));
+
+  const auto reconnect_switch = [&] {
+    network.Heal();
+    cut_from_majority(minority_relay);
+    cut_from_majority("controller");
+  };
+  reconnect_switch();
+  network.Cut("switch-1", minority_relay);
+  RunFor(3s);
+  ASSERT_NE(switches[1]->subscriber.GetRelayName(), minority_relay);
+  switches[1]->is_preload_slow = false;
+  reconnect_switch();
+  EXPECT_TRUE(RunUntil(1s, [&] { return switches[1]->store.FindScope(ScopeId{kLargeTenant}) != nullptr; }));
+  EXPECT_LT(replicator().committed_epoch(), uncommitted_epoch);
+}
+
 TEST_F(PreloadTest, EditPassesLargeQueries) {
   for (int count = 0; count < 8; ++count) {
     replicator().hosts().SendQuery(now(), {.host_ids = {"host-1"}}, std::string(2'000'000, 'q'), 1s,

@@ -137,6 +137,7 @@ Instant Subscriber::Poll(Instant now) {
       SendMessage(transport_, link, message);
     }
     if (IsFresh(now) && now >= next_rebalance_) Rebalance(now);
+    if (IsPreloadStalled()) next_rebalance_ = std::min(next_rebalance_, now + lease::kFailoverTimeout);
     if (IsFresh(now))
       standby_.Maintain(now, std::span(options_.relays).subspan(options_.leaves.size()), GetRelayName());
   }
@@ -183,6 +184,10 @@ size_t Subscriber::GetRank(const std::string& relay_name) const {
 
 bool Subscriber::IsFresh(Instant now) const { return subscribed_link_ != LinkId::kNone && now < fresh_until_; }
 
+bool Subscriber::IsPreloadStalled() const {
+  return IsPreloading() && subscribed_link_ != LinkId::kNone && links_.at(subscribed_link_).is_behind;
+}
+
 // Opens a link to the next relay in turn that has none, or whose link has timed out. A lease does not last for a turn
 // of five silent relays, so after each failover timeout all of them are tried together.
 //
@@ -219,12 +224,15 @@ void Subscriber::ScheduleRebalance(Instant now) {
   next_rebalance_ = now + lease::kRebalanceInterval / 2 + Duration(random_() % lease::kRebalanceInterval.count());
 }
 
-// Probes every relay that ranks above the current one; HandleGrant moves to the first that is fresh.
+// Probes every relay that may be better than the current one; HandleGrant moves to the first that is fresh.
 void Subscriber::Rebalance(Instant now) {
   ScheduleRebalance(now);
   CloseOtherLinks();
   const size_t rank = GetRank(GetRelayName());
-  for (size_t index = 0; index < rank; ++index) OpenLink(now, options_.relays[index]);
+  const size_t end_rank = IsPreloadStalled() ? options_.relays.size() : rank;
+  for (size_t index = 0; index < end_rank; ++index) {
+    if (index != rank) OpenLink(now, options_.relays[index]);
+  }
 }
 
 void Subscriber::OpenLink(Instant now, const proto::Relay& relay) {
@@ -322,6 +330,7 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   const auto found = links_.find(link);
   if (found == links_.end()) return;
   found->second.lease_expiry = lease->expiry;
+  found->second.is_behind = !found->second.has_sent_update && lease->epoch < updates_.received().position.epoch;
   const bool was_fresh = IsFresh(now);
   if (lease->expiry < now + lease::kFreshGrantRemaining) {
     // Where quorum leases are slow no grant is fresh, but a lease is of use only with the updates that satisfy it.
@@ -332,8 +341,9 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   }
 
   if (link != subscribed_link_) {
-    const bool is_better = !was_fresh || (GetRank(found->second.relay.name()) < GetRank(GetRelayName()) &&
-                                          !links_.at(subscribed_link_).decoder.is_between_fragments());
+    const bool is_preferred = (GetRank(found->second.relay.name()) < GetRank(GetRelayName()) || IsPreloadStalled()) &&
+                              !(IsPreloading() && found->second.is_behind);
+    const bool is_better = !was_fresh || (is_preferred && !links_.at(subscribed_link_).decoder.is_between_fragments());
     if (!is_better) return CloseLink(now, link);
     MoveSubscription(link);
     CloseOtherLinks();
@@ -378,6 +388,9 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
         fmt::format("{}: its update names preload_id {}, which is not built", GetRelayName(), update.preload_id());
     return false;
   }
+  Link& link = links_.at(subscribed_link_);
+  link.has_sent_update = true;
+  link.is_behind = false;
   options_.relays.resize(options_.relays.size() - std::exchange(fallback_count_, 0));
   const proto::RelaySet* relay_set = FindLastRelaySet(update);
   if (relay_set != nullptr && relay_set->relays_size() > 0) {

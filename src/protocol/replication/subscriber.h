@@ -4,6 +4,7 @@
 // leases, the subscriber opens a link to the next and then to all others without closing it, and moves the subscription
 // to the first that grants one. The new relay resumes from the epoch and scopes that the switch holds. The same
 // make-before-break step returns the switch to its preferred relay later. Leaves rank above all voting relays.
+// A preload overrides the ranking: it needs a relay that has the switch's epoch, which may be uncommitted.
 //
 // A standby link makes the usual failover faster: when its relay reports the serving one silent, and that one does not
 // answer a ping, the subscription moves at once. Every call is made on one thread.
@@ -83,6 +84,7 @@ class Subscriber final : public LinkEndpoint {
   void HandleClose(Instant now, LinkId link) override;
   Instant Poll(Instant now) override;
 
+  bool IsPreloading() const { return !updates_.received().pending_scopes.empty(); }
   // Empty while there is no subscription.
   std::string GetRelayName() const;
   // What is wrong, or an empty string.
@@ -95,11 +97,15 @@ class Subscriber final : public LinkEndpoint {
     Instant deadline;                       // Without a message by then, the link may be replaced.
     Instant lease_expiry = Instant::min();  // Of its last grant.
     MessageDecoder decoder;
+    // The relay has granted a lease, but has not shown that it has the switch's epoch. It sends no update until it has.
+    bool is_behind = false;
+    bool has_sent_update = false;
   };
 
   void SetRelays(std::vector<proto::Relay> relays);
   size_t GetRank(const std::string& relay_name) const;
   bool IsFresh(Instant now) const;
+  bool IsPreloadStalled() const;
   void TryNextRelay(Instant now);
   void ScheduleRebalance(Instant now);
   void Rebalance(Instant now);

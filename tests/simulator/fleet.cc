@@ -45,6 +45,15 @@ bool Fleet::HasOutage(Interval interval, const Node& node, const Node* peer) con
   return outage != entry->second.end() && outage->start <= interval.end;
 }
 
+bool Fleet::HasTimeForRetries(Interval interval, Duration retry_interval, const Node& first, const Node& second) const {
+  const auto entry = loss_times_.find(MakeKey(first, &second));
+  if (entry == loss_times_.end()) return true;
+  const auto loss_count =
+      std::ranges::upper_bound(entry->second, interval.end) - std::ranges::lower_bound(entry->second, interval.start);
+  // The first attempt may have to wait for the timer too.
+  return loss_count == 0 || (loss_count + 1) * retry_interval <= interval.end - interval.start;
+}
+
 bool Fleet::CanCommunicate(Interval interval, const Node& first, const Node& second) const {
   return !HasOutage(interval, first) && !HasOutage(interval, second) && !HasOutage(interval, first, &second);
 }
@@ -69,14 +78,16 @@ void Fleet::UpdateSyncTimes() {
   const Interval recent{now - kDeadline, now};
   const auto failed_count = std::ranges::count_if(relays, [&](const Node& relay) { return HasOutage(recent, relay); });
   const bool has_quorum = 2 * failed_count < std::ssize(relays) && !HasRelayCut(recent);
-  const auto holder_count =
-      std::ranges::count_if(relays, [&](const RelayNode& relay) { return relay.HasEpoch(stored_epoch_); });
-  if (2 * holder_count < std::ssize(relays)) commits_stalled_at_ = now;
+  if (!IsHeldByMajority(stored_epoch_)) commits_stalled_at_ = now;
   stored_epoch_ = etcd.GetHeadEpoch();
   for (const SwitchNode& node : switches) {
     Sync sync = FindSync(node, now);
     // A switch that lost state may need an uncommitted epoch, which its relay may lack.
     if (sync.applied_until == RealTime::min() && (!has_quorum || commits_stalled_at_ >= now - kRecoveryTime)) continue;
+    // Only a relay that has the switch's epoch can send it a tenant.
+    if (node.IsPreloading() && !IsHeldByMajority(node.GetAppliedEpoch()))
+      preload_stall_ends_[node.index()] = now + kRecoveryTime;
+    if (node.IsPreloading() && now < preload_stall_ends_[node.index()]) continue;
     if (AreAllRelaysAvailable({now, now}, node)) {
       sync.applied_until = sync.committed_until = now - kExchangeTime;
     } else if (ReachesWorkingRelay(recent, node)) {
@@ -92,6 +103,11 @@ Fleet::Sync Fleet::FindSync(const SwitchNode& node, RealTime time) const {
   const std::vector<Sync>& syncs = syncs_[node.index()];
   const auto next = std::ranges::upper_bound(syncs, time, {}, &Sync::time);
   return next != syncs.begin() && next[-1].time > node.GetStateLossTime() ? next[-1] : Sync();
+}
+
+bool Fleet::IsHeldByMajority(Epoch epoch) const {
+  return 2 * std::ranges::count_if(relays, [&](const RelayNode& relay) { return relay.HasEpoch(epoch); }) >
+         std::ssize(relays);
 }
 
 bool Fleet::HasRelayCut(Interval interval) const {

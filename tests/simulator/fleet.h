@@ -32,6 +32,13 @@ class Fleet {
   void RecordFullEtcd(Duration duration) {
     etcd_full_until_ = std::max(etcd_full_until_, network.world().now() + duration);
   }
+  // Of a datagram between switches that is not a VM's packet, outside any cut.
+  void RecordMessageLoss(const Node& source, const Node& target) {
+    loss_times_[MakeKey(source, &target)].push_back(network.world().now());
+  }
+  // Whether an exchange between two switches had to complete within `interval`, if each message that the network lost
+  // between them meanwhile cost it `retry_interval`.
+  bool HasTimeForRetries(Interval interval, Duration retry_interval, const Node& first, const Node& second) const;
   bool HasOutage(Interval interval, const Node& node, const Node* peer = nullptr) const;
   bool CanCommunicate(Interval interval, const Node& first, const Node& second) const;
   // Whether `node` had to be connected to a working relay: one that reached a majority of the relays, or a controller
@@ -67,16 +74,19 @@ class Fleet {
 
   static OutageKey MakeKey(const Node& node, const Node* peer) { return std::minmax(&node, peer, std::less()); }
   Sync FindSync(const SwitchNode& node, RealTime time) const;
+  bool IsHeldByMajority(Epoch epoch) const;
   bool HasRelayCut(Interval interval) const;
   bool HasLeafOutage(Interval interval, const SwitchNode& node) const;
   bool ReachesWorkingRelay(Interval interval, const SwitchNode& node) const;
   bool AreAllRelaysAvailable(Interval interval, const SwitchNode& node) const;
 
   absl::flat_hash_map<OutageKey, std::vector<Interval>> outages_;  // Each is sorted.
-  Epoch stored_epoch_ = 0;                                         // In etcd, at the last UpdateSyncTimes.
+  absl::flat_hash_map<OutageKey, std::vector<RealTime>> loss_times_;
+  Epoch stored_epoch_ = 0;  // In etcd, at the last UpdateSyncTimes.
   RealTime commits_stalled_at_ = RealTime::min();
   RealTime etcd_full_until_ = RealTime::min();
   std::array<std::vector<Sync>, kSwitchCount> syncs_;
+  std::array<RealTime, kSwitchCount> preload_stall_ends_{};
 };
 
 }  // namespace epochwall::simulator

@@ -201,6 +201,7 @@ void Vms::SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& dat
     return world_.Trace("flow {} packet {}: lost on the way to {}", record_.sent[*index].flow, *index, target->name());
   }
   if (!fleet_.network.IsCut(source, *target)) {
+    fleet_.RecordMessageLoss(source, *target);
     world_.Trace("the network loses a message from {} to {}", source.name(), target->name());
   }
 }

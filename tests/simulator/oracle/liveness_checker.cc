@@ -8,6 +8,9 @@ using enum PacketKind;
 // Longer than a packet takes if it waits for nothing.
 constexpr Duration kTransitTime = 50ms;
 constexpr Duration kMaxHoldTime = 2s;
+// The longest that a switch waits to repeat an announcement, and its request for a sender's lease and verdict.
+constexpr Duration kAnnouncementInterval = 640ms;
+constexpr Duration kLeaseRetryInterval = 100ms;
 // Just under a handshake's idle timeout.
 constexpr Duration kNoteLifetime = 119s;
 
@@ -151,7 +154,9 @@ bool LivenessChecker::IsRouteKnown(const SentPacket& sent, const Connection& con
          receiver_end.HasTableEntry(new_host.index()) && receiver_end.changed_at <= announce_time &&
          GetAttachment(connection, receiver).acknowledged_at <=
              fleet.GetSyncTime(new_host, sent.time - kExchangeTime) &&
-         fleet.CanCommunicate({announce_time, sent.time}, GetHost(connection, 0), GetHost(connection, 1));
+         fleet.CanCommunicate({announce_time, sent.time}, new_host, GetHost(connection, sent.side)) &&
+         fleet.HasTimeForRetries({announce_time, sent.time}, kAnnouncementInterval, new_host,
+                                 GetHost(connection, sent.side));
 }
 
 bool LivenessChecker::AreConditionsMet(const SentPacket& sent, const Conditions& conditions) const {
@@ -160,10 +165,13 @@ bool LivenessChecker::AreConditionsMet(const SentPacket& sent, const Conditions&
   const Interval interval{sent.time, context_.world.now()};
   const SwitchNode& first = GetHost(connection, 0);
   const SwitchNode& second = GetHost(connection, 1);
+  // A switch that is cut off from the relays depends on the other's answers.
+  const int connected_count = fleet.IsConnected(interval, first) + fleet.IsConnected(interval, second);
+  const bool has_leases =
+      connected_count == 2 || (connected_count == 1 && !conditions.needs_admission &&
+                               fleet.HasTimeForRetries(interval, kLeaseRetryInterval, first, second));
   return (conditions.openers & ~context_.ledger.GetSurelyAllowed(connection, interval)) == 0 &&
-         fleet.CanCommunicate(interval.ExtendStart(kExchangeTime), first, second) &&
-         fleet.IsConnected(interval, first) + fleet.IsConnected(interval, second) >=
-             (conditions.needs_admission ? 2 : 1) &&
+         fleet.CanCommunicate(interval.ExtendStart(kExchangeTime), first, second) && has_leases &&
          IsEndReady(sent, conditions, 0) && IsEndReady(sent, conditions, 1) &&
          (!conditions.syn_time || AreNotesIntact(sent, conditions));
 }

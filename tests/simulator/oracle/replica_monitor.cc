@@ -5,6 +5,9 @@ namespace {
 
 constexpr size_t kHolderCount = 3;
 constexpr Duration kReplicationTime = 1s;
+// The longest that a host waits to repeat a request to a holder, and to one that has been silent for seconds.
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kSilentRetryInterval = 500ms;
 // A delisting is requested within 300 ms, and commits at least 1.8 s after the binding.
 constexpr Duration kMinDelistingDelay = 1800ms;
 constexpr Duration kDelistingTime = kMinDelistingDelay + kExchangeTime;
@@ -48,7 +51,10 @@ void ReplicaMonitor::HandleWipe(const SwitchNode& node) {
 void ReplicaMonitor::HandlePlacementChange(PortId port, const PortPlacement& previous) {
   const PortPlacement& placement = context_.placements.GetPlacement(port);
   PortState& state = ports_[port];
-  state.complete_replicas &= placement.holders;
+  // A holder discards the replica of an earlier listing, even if one epoch delists it and lists it again.
+  for (size_t holder = 0; holder < kSwitchCount; ++holder) {
+    if (placement.listed_since[holder] != previous.listed_since[holder]) state.complete_replicas.reset(holder);
+  }
   if (placement.binding == previous.binding) return CheckDelistingDelay(port, previous);
   unrestored_binding_times_[port] = context_.world.now();
   if (previous.host && state.restored_at != RealTime::max()) state.complete_replicas.set(*previous.host);
@@ -111,12 +117,15 @@ std::optional<SwitchSet> ReplicaMonitor::FindAvailableHolders(PortId port, Inter
            fleet.IsConnected(interval, node);
   };
   if (placement.is_deleted || !placement.host || !knows_placement(fleet.switches[*placement.host])) return std::nullopt;
+  const SwitchNode& host = fleet.switches[*placement.host];
   SwitchSet holders = placement.holders;
   for (const SwitchNode& holder : fleet.switches) {
     if (!holders[holder.index()] || holder.index() == placement.host) continue;
     holders[holder.index()] =
         knows_placement(holder) && !fleet.HasOutage(interval.ExtendStart(kRecoveryTime), holder) &&
-        !fleet.HasOutage(interval.ExtendStart(kRecoveryTime), holder, &fleet.switches[*placement.host]);
+        !fleet.HasOutage(interval.ExtendStart(kRecoveryTime), holder, &host) &&
+        fleet.HasTimeForRetries({interval.start - kRecoveryTime, interval.start}, kSilentRetryInterval, holder, host) &&
+        fleet.HasTimeForRetries(interval, kRetryInterval, holder, host);
   }
   return holders;
 }

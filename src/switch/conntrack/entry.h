@@ -1,6 +1,7 @@
 // What one end knows of a connection, as it is laid out in shared memory.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 
@@ -45,7 +46,8 @@ struct Entry {
     kRemoteFinAcked = 1 << 10,
     kLocalReset = 1 << 11,  // That VM's last segment was a RST.
     kRemoteReset = 1 << 12,
-    kResetInSequence = 1 << 13,  // And the other VM will have accepted it.
+    kResetInSequence = 1 << 13,         // And the other VM will have accepted it.
+    kRemoteSequenceVerified = 1 << 14,  // A connection: the local VM expects sequence_or_id.
   };
 
   bool HasAny(unsigned mask) const { return (flags & mask) != 0; }
@@ -60,6 +62,10 @@ struct Entry {
   // 0 if the entry has no verdict.
   Epoch GetVerdictEpoch() const { return verdict >> 1; }
   void SetVerdict(bool is_allowed, Epoch epoch) { verdict = epoch << 1 | (is_allowed ? 1 : 0); }
+  Epoch GetRemoteBinding() const { return GetVerdictEpoch() - remote_binding_distance; }
+  void SetRemoteBinding(Epoch binding, Epoch verdict_epoch) {
+    remote_binding_distance = std::min<Epoch>(verdict_epoch - binding, UINT32_MAX);
+  }
   Endpoint GetPeer() const { return {peer_address, static_cast<uint16_t>(peer_l4_port)}; }
 
   // These three are for notes.
@@ -78,16 +84,17 @@ struct Entry {
   uint32_t last_seen = 0;  // On the table's clock.
   PortId remote_port{};
   uint64_t verdict = 0;  // One word, so that a verdict never pairs with another's epoch.
-  // The remote port's binding and tunnel endpoint, at the verdict's epoch.
-  Epoch remote_binding = 0;
+  // The remote port's binding and tunnel endpoint, at the verdict's epoch. As in the tunnel header, the binding is a
+  // saturating distance below that epoch.
+  uint32_t remote_binding_distance = 0;
+  uint32_t peer_address = 0;
+  uint64_t peer_l4_port : 16 = 0;
   // The partition's version after the entry's last replicated change. In a note, the SYN's payload size in the low 16
   // bits, and above them the acknowledgement number of the last challenge ACK.
   uint64_t version : 48 = 0;
-  uint64_t peer_l4_port : 16 = 0;
-  uint32_t peer_address = 0;
-  // A note: the SYN's sequence number. TCP: 16 bits from each VM's next sequence number, the local VM's in the
-  // low half. Other protocols: the opener's random ID.
+  // A note: the SYN's sequence number. TCP: the remote VM's next one. Other protocols: the opener's random ID.
   uint32_t sequence_or_id = 0;
+  uint32_t local_sequence = 0;  // TCP: the local VM's next sequence number, or 0 if it is unknown.
 };
 static_assert(sizeof(Entry) == 64);
 

@@ -6,10 +6,63 @@ namespace {
 constexpr unsigned kBothFins = Entry::kLocalFin | Entry::kRemoteFin;
 constexpr unsigned kBothFinsAcked = Entry::kLocalFinAcked | Entry::kRemoteFinAcked;
 
-// By Sender.
-constexpr std::array<uint16_t, 2> kFin = {Entry::kLocalFin, Entry::kRemoteFin};
-constexpr std::array<uint16_t, 2> kFinAcked = {Entry::kLocalFinAcked, Entry::kRemoteFinAcked};
-constexpr std::array<uint16_t, 2> kReset = {Entry::kLocalReset, Entry::kRemoteReset};
+unsigned GetResetFlag(Sender sender) { return sender == Sender::kLocal ? Entry::kLocalReset : Entry::kRemoteReset; }
+
+void TrackReset(Entry& entry, Sender sender, uint32_t sequence) {
+  const bool is_in_sequence = sender == Sender::kLocal
+                                  ? entry.local_sequence != 0 && sequence == entry.local_sequence
+                                  : entry.HasAny(Entry::kRemoteSequenceVerified) && sequence == entry.sequence_or_id;
+  entry.flags |= GetResetFlag(sender) | (is_in_sequence ? Entry::kResetInSequence : 0);
+}
+
+// It may be a duplicate or stray, or open a connection whose note was overwritten. So a close becomes one that later
+// segments undo.
+void TrackSynAck(Entry& entry, Sender sender, const packet::IpPacket& syn_ack) {
+  if (IsClosed(entry) || entry.HasAll(kBothFins) || (sender == Sender::kLocal && entry.HasAny(kBothFins))) {
+    entry.flags = (entry.flags & ~kCloseFlags) | Entry::kLocalReset | Entry::kRemoteReset;
+  }
+  if (sender == Sender::kRemote || syn_ack.tcp_acknowledgement != entry.sequence_or_id) {
+    entry.flags &= ~Entry::kRemoteSequenceVerified;
+  }
+  if (sender == Sender::kLocal) entry.local_sequence = syn_ack.tcp_sequence + 1;
+  // The opener's SYN-ACK completes a simultaneous open.
+  if (entry.IsInitiator() == (sender == Sender::kLocal)) entry.flags |= Entry::kEstablished;
+}
+
+// After a FIN, a direction's number stays at that FIN's end, which its acknowledgement must match. If the local VM
+// goes beyond it, the FIN was stray.
+void TrackSentSegment(Entry& entry, const packet::IpPacket& segment) {
+  const bool is_fin = (segment.tcp_flags & packet::kTcpFin) != 0;
+  const uint32_t end = GetDataEnd(segment) + (is_fin ? 1 : 0);
+  if (!entry.HasAny(Entry::kLocalFin) || (is_fin ? end != entry.local_sequence : IsAfter(end, entry.local_sequence))) {
+    entry.flags = (entry.flags & ~(Entry::kLocalFin | Entry::kLocalFinAcked)) | (is_fin ? Entry::kLocalFin : 0);
+    entry.local_sequence = end;
+  }
+  if ((segment.tcp_flags & packet::kTcpAck) == 0) return;
+  if (!entry.HasAny(Entry::kRemoteFin) || IsAfter(segment.tcp_acknowledgement, entry.sequence_or_id)) {
+    entry.flags &= ~(Entry::kRemoteFin | Entry::kRemoteFinAcked);
+    SetExpectedSequence(entry, segment.tcp_acknowledgement);
+  } else if (segment.tcp_acknowledgement == entry.sequence_or_id) {
+    entry.flags |= Entry::kRemoteFinAcked | Entry::kRemoteSequenceVerified;
+  }
+}
+
+// A FIN may overtake the local VM's acknowledgements, so one that is out of sequence is kept, unverified.
+void TrackReceivedSegment(Entry& entry, const packet::IpPacket& segment) {
+  const uint32_t fin_end = GetDataEnd(segment) + 1;
+  if ((segment.tcp_flags & packet::kTcpFin) == 0) {
+    TrackReceivedData(entry, segment);
+  } else if (!entry.HasAny(Entry::kRemoteFin) || fin_end != entry.sequence_or_id) {
+    if (segment.tcp_sequence != entry.sequence_or_id) entry.flags &= ~Entry::kRemoteSequenceVerified;
+    entry.flags = (entry.flags & ~Entry::kRemoteFinAcked) | Entry::kRemoteFin;
+    OrderStores();
+    entry.sequence_or_id = fin_end;
+  }
+  if (entry.HasAny(Entry::kLocalFin) && (segment.tcp_flags & packet::kTcpAck) != 0 &&
+      segment.tcp_acknowledgement == entry.local_sequence) {
+    entry.flags |= Entry::kLocalFinAcked;
+  }
+}
 
 }  // namespace
 
@@ -37,36 +90,23 @@ std::string_view GetStateName(const Entry& entry) {
 
 void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack) {
   entry.flags &= ~(IsClosed(entry) ? kCloseFlags | Entry::kEstablished : kCloseFlags);
-  SetNextSequence(entry, sender, syn_ack.tcp_sequence + 1);
-  SetNextSequence(entry, sender == Sender::kLocal ? Sender::kRemote : Sender::kLocal, syn_ack.tcp_acknowledgement);
+  if (sender == Sender::kLocal) {
+    entry.local_sequence = syn_ack.tcp_sequence + 1;
+    SetExpectedSequence(entry, syn_ack.tcp_acknowledgement);
+  } else {
+    entry.local_sequence = syn_ack.tcp_acknowledgement;
+    entry.flags &= ~Entry::kRemoteSequenceVerified;
+  }
 }
 
 void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment) {
-  const auto own = static_cast<size_t>(sender);
-  const size_t other = 1 - own;
-  if ((segment.tcp_flags & packet::kTcpRst) != 0) {
-    // A restored entry has 0 for each number that it has not seen since.
-    const bool is_in_sequence =
-        FoldSequence(sender, segment.tcp_sequence) != 0 && IsNextSequence(entry, sender, segment.tcp_sequence);
-    entry.flags |= kReset[own] | (is_in_sequence ? Entry::kResetInSequence : 0);
-    return;
-  }
-  // Its SYN's note may have been overwritten, so the close becomes one that later segments undo.
-  if (segment.IsSynAck() && (IsClosed(entry) || entry.HasAll(kBothFins))) {
-    entry.flags = (entry.flags & ~kCloseFlags) | Entry::kLocalReset | Entry::kRemoteReset;
-  }
+  if ((segment.tcp_flags & packet::kTcpRst) != 0) return TrackReset(entry, sender, segment.tcp_sequence);
+  if (segment.IsSynAck()) return TrackSynAck(entry, sender, segment);
   if ((segment.tcp_flags & packet::kTcpSyn) != 0) return;
   // Only its own sender can show that a RST was stray: the other VM's segment may have crossed it.
-  if (entry.HasAny(kReset[own])) entry.flags &= ~(kReset[own] | Entry::kResetInSequence);
-  const bool is_fin = (segment.tcp_flags & packet::kTcpFin) != 0;
-  entry.flags |= Entry::kEstablished | (is_fin ? kFin[own] : 0);
-  // After a FIN the number stays at that FIN's end, which its acknowledgement must match.
-  if (is_fin) SetNextSequence(entry, sender, segment.tcp_sequence + segment.GetPayloadSize() + 1);
-  if (!entry.HasAny(kFin[own])) AdvanceSequences(entry, sender, segment);
-  if (entry.HasAny(kFin[other]) && (segment.tcp_flags & packet::kTcpAck) != 0 &&
-      IsNextSequence(entry, static_cast<Sender>(other), segment.tcp_acknowledgement)) {
-    entry.flags |= kFinAcked[other];
-  }
+  if (entry.HasAny(GetResetFlag(sender))) entry.flags &= ~(GetResetFlag(sender) | Entry::kResetInSequence);
+  entry.flags |= Entry::kEstablished;
+  sender == Sender::kLocal ? TrackSentSegment(entry, segment) : TrackReceivedSegment(entry, segment);
 }
 
 }  // namespace epochwall::conntrack

@@ -1,8 +1,12 @@
 // Protocol state, which decides nothing but an entry's idle timeout.
 //
 // Tracking is liberal. Only the two VMs can send on a tuple, and two switches see different losses, so there is no
-// window check. Sequence numbers tell a real close from a stray FIN or RST: a FIN counts once the other VM acknowledges
-// it, and a RST when it is exactly in sequence.
+// window check. Sequence numbers tell a real close from a stray or late FIN or RST: a FIN counts once the other VM
+// acknowledges it, and a RST when it is exactly in sequence.
+//
+// A received segment may belong to any earlier connection on the tuple, and a copy may have missed one. Only the local
+// VM's segments are current, so they alone supply the numbers: a received segment closes nothing unless it matches
+// them in all 32 bits. Whatever is unknown selects the longer timeout. See journal/entry-expiry.md.
 #pragma once
 
 #include <string_view>
@@ -43,42 +47,45 @@ void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack
 // For a segment that starts or ends something, or follows one that did.
 void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment);
 
-// An entry has 16 bits for each direction. A segment's two switches compare different ones, which together determine
-// all 32, so only a RST that is exactly in sequence can close both ends.
-inline uint16_t FoldSequence(Sender sender, uint32_t sequence) {
-  return sender == Sender::kLocal ? sequence : sequence ^ sequence >> 16;
+inline bool IsAfter(uint32_t sequence, uint32_t other) { return static_cast<int32_t>(sequence - other) > 0; }
+
+inline uint32_t GetDataEnd(const packet::IpPacket& segment) { return segment.tcp_sequence + segment.GetPayloadSize(); }
+
+inline void SetExpectedSequence(Entry& entry, uint32_t sequence) {
+  entry.sequence_or_id = sequence;
+  entry.flags |= Entry::kRemoteSequenceVerified;
 }
 
-inline void SetNextSequence(Entry& entry, Sender sender, uint32_t sequence) {
-  const int shift = 16 * static_cast<int>(sender);
-  entry.sequence_or_id = (entry.sequence_or_id & ~(0xffffU << shift)) | uint32_t{FoldSequence(sender, sequence)}
-                                                                            << shift;
-}
-
-inline bool IsNextSequence(const Entry& entry, Sender sender, uint32_t sequence) {
-  return static_cast<uint16_t>(entry.sequence_or_id >> 16 * static_cast<int>(sender)) == FoldSequence(sender, sequence);
-}
-
-// A received segment may be a late duplicate, so it counts only if it is the one that the local VM expects.
-inline void AdvanceSequences(Entry& entry, Sender sender, const packet::IpPacket& segment) {
-  const bool is_local = sender == Sender::kLocal;
-  if (is_local || IsNextSequence(entry, sender, segment.tcp_sequence)) {
-    SetNextSequence(entry, sender, segment.tcp_sequence + segment.GetPayloadSize());
+// After data beyond a gap, only the local VM's next acknowledgement shows what it expects.
+inline void TrackReceivedData(Entry& entry, const packet::IpPacket& segment) {
+  if (segment.tcp_sequence == entry.sequence_or_id && !entry.HasAny(Entry::kRemoteFin)) {
+    entry.sequence_or_id = GetDataEnd(segment);
+  } else if (segment.GetPayloadSize() > 0 && IsAfter(GetDataEnd(segment), entry.sequence_or_id)) {
+    entry.flags &= ~Entry::kRemoteSequenceVerified;
   }
-  if (is_local && !entry.HasAny(Entry::kRemoteFin))
-    SetNextSequence(entry, Sender::kRemote, segment.tcp_acknowledgement);
+}
+
+// For protocols other than TCP.
+inline void TrackDatagram(Entry& entry, Sender sender) {
+  if (entry.IsInitiator() != (sender == Sender::kLocal)) entry.flags |= Entry::kEstablished;
 }
 
 // Returns true if IsClosed has changed.
 inline bool TrackPacket(Entry& entry, Sender sender, const packet::IpPacket& packet) {
   if (!entry.IsTcp()) {
-    if (entry.IsInitiator() != (sender == Sender::kLocal)) entry.flags |= Entry::kEstablished;
+    TrackDatagram(entry, sender);
     return false;
   }
   if (packet.fragment == packet::FragmentKind::kLater) return false;
+  constexpr unsigned kControlFlags = packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst | packet::kTcpAck;
   if ((entry.flags & (Entry::kEstablished | kCloseFlags)) == Entry::kEstablished &&
-      (packet.tcp_flags & (packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst)) == 0) [[likely]] {
-    AdvanceSequences(entry, sender, packet);
+      (packet.tcp_flags & kControlFlags) == packet::kTcpAck) [[likely]] {
+    if (sender == Sender::kLocal) {
+      entry.local_sequence = GetDataEnd(packet);
+      SetExpectedSequence(entry, packet.tcp_acknowledgement);
+    } else {
+      TrackReceivedData(entry, packet);
+    }
     return false;
   }
   const bool was_closed = IsClosed(entry);

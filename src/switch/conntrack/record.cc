@@ -100,7 +100,8 @@ void ResetProtocolState(Entry& entry) {
   const bool is_closed = IsClosed(entry) || entry.HasAll(kCopiedClose);
   entry.flags = (entry.flags & ~kCloseFlags) | Entry::kEstablished | (is_closed ? kCopiedClose : 0);
   // The sequence numbers may be those of an earlier connection, whose late RST would match them.
-  if (entry.IsTcp() && entry.GetType() == EntryType::kConnection) entry.sequence_or_id = 0;
+  if (entry.GetType() == EntryType::kConnection) entry.flags &= ~Entry::kRemoteSequenceVerified;
+  entry.local_sequence = 0;
 }
 
 bool StoreRecord(Table& table, Partition& replica, const Record& record) {

@@ -110,7 +110,7 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
   const unsigned required_flags = Entry::kConfirmed | (header.sender == context.address ? Entry::kReplicated : 0);
   const Instant expiry = context.leases.GetDeliveryExpiry(epoch);
   if (header.flags != expected_flags || entry.remote_port != header.source_port || !entry.HasAll(required_flags) ||
-      !entry.IsAllowed() || entry.remote_binding > header.stamp || header.source_binding > epoch ||
+      !entry.IsAllowed() || entry.GetRemoteBinding() > header.stamp || header.source_binding > epoch ||
       MayConcernNote(packet.ip) || expiry <= context.now) [[unlikely]] {
     return false;
   }

@@ -83,6 +83,8 @@ void Outbound::ProcessBatch(std::span<const Datagram> frames) {
   }
   const PortId id{packet::Load<uint64_t>(frame.bytes.data())};
   packet.port = core_.ports.Find(id);
+  if (packet.port == nullptr) [[unlikely]]
+    ExtendTimeouts(id, frame);
   if ((packet.port == nullptr || !core_.held.empty()) && TryHoldFrame(id, frame)) [[unlikely]]
     return false;
   DropReason reason = DropReason::kMalformedPacket;
@@ -100,11 +102,22 @@ void Outbound::ProcessBatch(std::span<const Datagram> frames) {
 // Frames wait, in order, until the switch knows its ports. Returns true if this one was held or dropped.
 bool Outbound::TryHoldFrame(PortId id, const Datagram& frame) {
   if (core_.replicator.is_active() && !core_.held.FindEarlierWait(id, HeldPacket::Stage::kFrame, 0)) return false;
+  const LocalPort* port = core_.ports.Find(id);
+  if (port != nullptr && port->udp_address == frame.source) ExtendTimeouts(id, frame);
   Refusal refusal = kRestoreWait;
   if (!core_.held.TryHold(id, {}, {HeldPacket::Stage::kFrame, {.sender = frame.source}}, frame.bytes, refusal)) {
-    core_.drops.Record(refusal, {core_.ports.Find(id), id});
+    core_.drops.Record(refusal, {port, id});
   }
   return true;
+}
+
+// The table may have the port's entries while this switch lacks its policy.
+void Outbound::ExtendTimeouts(PortId id, const Datagram& frame) {
+  const conntrack::Partition* partition = table_.FindPartition(id);
+  if (partition == nullptr || !partition->IsTable()) return;
+  if (IpPacket ip; packet::ParseIpPacket(frame.bytes.subspan(packet::kVmLinkHeaderSize), ip)) {
+    core_.tracker.ExtendTimeouts(*partition, ip);
+  }
 }
 
 void Outbound::ProcessPacket(LocalPort& port, const IpPacket& ip) {
@@ -130,6 +143,7 @@ void Outbound::ProcessOversized(LocalPort& port, const IpPacket& ip) {
     }
     return;
   }
+  core_.tracker.ExtendTimeouts(*port.partition, ip);
   Drop(port, ip, {DropReason::kTooBig});
   if (ip.is_icmp_error) return;
   // The error holds nothing but the VM's own bytes, so it needs no verdict.
@@ -163,6 +177,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
   LocalPort& port = *packet.port;
   if (!core_.held.empty()) [[unlikely]] {
     if (const auto refusal = core_.held.FindEarlierWait(port.id, HeldPacket::Stage::kOutbound, packet.key.hash)) {
+      core_.tracker.ExtendTimeouts(*port.partition, packet.ip);
       Refuse(packet, *refusal);
       return;
     }
@@ -177,7 +192,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
   core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);
   PacketHeader header{.stamp = core_.tracker.GetEffectiveEpoch(entry),
                       .destination_port = entry.remote_port,
-                      .destination_binding = entry.remote_binding,
+                      .destination_binding = entry.GetRemoteBinding(),
                       .entry_id = entry.sequence_or_id,
                       .flags = static_cast<uint8_t>(DescribeEntry(entry) | GetOrientation(entry))};
   Send(packet, header, entry.GetPeer());
@@ -186,7 +201,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   LocalPort& port = *packet.port;
   if (port.tenant->classifier.IsThrottled(core_.context.now)) {
-    core_.tracker.ExtendTimeouts(port, packet.key);
+    core_.tracker.ExtendTimeouts(*port.partition, packet.ip);
     Refuse(packet, kClassifierWait);
     return;
   }

@@ -28,6 +28,7 @@ class Outbound {
  private:
   bool Parse(const Datagram& frame, OutboundPacket& packet);
   bool TryHoldFrame(PortId id, const Datagram& frame);
+  void ExtendTimeouts(PortId id, const Datagram& frame);
   void ProcessIrregular(LocalPort& port, IpPacket ip);
   void ProcessOversized(LocalPort& port, const IpPacket& ip);
   void ProcessFragment(LocalPort& port, IpPacket& ip);

@@ -139,6 +139,35 @@ TEST_P(TcpTest, LateSegmentDoesNotPutLateResetInSequence) {
   EXPECT_EQ(CountEntries(), 2);
 }
 
+TEST_P(TcpTest, LateFinDoesNotPutLateResetInSequence) {
+  std::vector<TunnelSend> history;
+  Handshake();
+  fleet.filter = [&](const TunnelSend& send) { return !history.emplace_back(send).bytes.empty(); };
+  ASSERT_TRUE(SendToServer(kTcpFin | kTcpAck, 101, 501) && SendToServer(kTcpRst, 102, 0));
+  CutTunnels({});
+  ASSERT_TRUE(SendToServer(kTcpSyn, 200, 0) && SendToClient(kTcpSynAck, 600, 201) && SendToServer(kTcpAck, 201, 601));
+  for (const TunnelSend& send : history) fleet.SendTunnel(send.destination, send.bytes);
+  fleet.Run(45s);
+  EXPECT_EQ(CountEntries(), 2);
+}
+
+TEST_P(TcpTest, FinThatOvertakesAcknowledgementsFreesBothEntries) {
+  Handshake();
+  ASSERT_TRUE(SendToServer(kTcpFin | kTcpAck, 9000, 501) && SendToClient(kTcpAck, 501, 4000) &&
+              SendToClient(kTcpFin | kTcpAck, 501, 9001) && SendToServer(kTcpAck, 9001, 502));
+  fleet.Run(45s);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(TcpTest, ResetAfterUnacknowledgedDataAndFinFreesBothEntries) {
+  Handshake();
+  const Bytes data = client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpAck, 101, 501}, Bytes(10));
+  ASSERT_TRUE(Passes(client, server, data) && SendToServer(kTcpFin | kTcpAck, 111, 501) &&
+              SendToServer(kTcpRst, 112, 0));
+  fleet.Run(45s);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
 TEST_P(TcpTest, RestoredEntryDoesNotExpectSequenceNumbersOfPreviousConnection) {
   Handshake();
   ASSERT_TRUE(SendToServer(kTcpRst, 101, 0));
@@ -168,6 +197,7 @@ TEST_P(TcpTest, ResetThatMatchesSomeBitsDoesNotEndTheConnection) {
     Handshake();
     ASSERT_TRUE(SendToServer(kTcpRst, 101 ^ difference, 0));
     fleet.Run(45s);
+    EXPECT_EQ(CountEntries(), 2);
     EXPECT_TRUE(SendToClient(kTcpAck, 501, 101) && SendToServer(kTcpAck, 101, 501));
   }
 }
@@ -198,6 +228,18 @@ TEST_P(TcpTest, SimultaneousOpenPassesBothSynAcks) {
     fleet.Run(30ms);
     EXPECT_EQ(fleet.TakeDeliveries().size(), 2) << int{flags};
   }
+}
+
+TEST_P(TcpTest, SimultaneousOpenIsEstablishedByItsSynAcks) {
+  AllowReverse();
+  for (const uint8_t flags : {kTcpSyn, kTcpSynAck}) {
+    Send(client, Build(client, server, {kClientPort, kServerPort, flags, 100, 501}));
+    Send(server, Build(server, client, {kServerPort, kClientPort, flags, 500, 101}));
+    fleet.Run(30ms);
+    ASSERT_EQ(fleet.TakeDeliveries().size(), 2);
+  }
+  fleet.Run(150s);
+  EXPECT_EQ(CountEntries(), 2);
 }
 
 TEST_P(TcpTest, AnswerToEarlierSynDoesNotUndoWaitingReversal) {

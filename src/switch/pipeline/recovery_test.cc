@@ -323,6 +323,20 @@ TEST_P(UnservedPortTest, FlowDoesNotExpireAfterItsPacketsWereDroppedWithoutPolic
   EXPECT_EQ(CountEntries(), 0);
 }
 
+TEST_P(UnservedPortTest, ReplyThatIsDroppedWithoutPolicySelectsRepliedTimeout) {
+  ASSERT_TRUE(PassesToServer());
+  fleet.SetRelay(server.host_index, false);
+  fleet.RollBackPolicy(server.host_index, 1);
+  fleet.Start(server.host_index);
+  EXPECT_FALSE(PassesToClient());
+  fleet.Run(3s);
+  fleet.SetRelay(server.host_index, true);
+  fleet.Run(170s);
+  EXPECT_EQ(CountEntries(), 1);
+  fleet.Run(30s);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
 EPOCHWALL_FLEET_SUITE(TentativeEntryTest, !scenario.is_tcp && !scenario.is_same_host);
 
 TEST_P(TentativeEntryTest, ConfirmationAfterRestoreIsReplicatedBeforeSameHostDelivery) {

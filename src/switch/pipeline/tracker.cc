@@ -8,6 +8,8 @@ using policy::VerdictReason;
 
 // A running datapath is called every second, so a longer gap is a pause.
 constexpr Duration kMaxClockStep = 2s;
+// A packet may reach its VM as long after it was recorded as a lease lasts.
+constexpr uint32_t kMaxDeliveryDelaySeconds = 2;
 
 }  // namespace
 
@@ -27,7 +29,7 @@ bool Tracker::IsExpired(const LocalPort& port, Slot slot) const {
   const uint32_t idle_seconds = GetIdleSeconds(slot);
   return idle_seconds > conntrack::kMinTimeoutSeconds &&
          std::min(idle_seconds, clock_ - port.partition->header->binding_clock) >
-             conntrack::GetTimeoutSeconds(table_.GetEntry(slot));
+             conntrack::GetTimeoutSeconds(table_.GetEntry(slot)) + kMaxDeliveryDelaySeconds;
 }
 
 bool Tracker::MayResume(Slot slot) const {
@@ -99,7 +101,7 @@ VersionedVerdict Tracker::GetVerdict(Slot slot) const {
   const Entry& entry = table_.GetEntry(slot);
   return {{entry.IsAllowed() ? VerdictReason::kAllowed : VerdictReason::kNoIngressRule},
           GetEffectiveEpoch(entry),
-          entry.remote_binding,
+          entry.GetVerdictEpoch() != 0 ? entry.GetRemoteBinding() : 0,
           entry.GetPeer()};
 }
 
@@ -128,7 +130,7 @@ void Tracker::SetVerdict(Entry& entry, const VersionedVerdict& verdict) const {
   entry.verdict = 0;
   conntrack::OrderStores();
   entry.flags = (entry.flags & ~Entry::kAdopted) | (verdict.epoch > context_.GetAppliedEpoch() ? Entry::kAdopted : 0);
-  entry.remote_binding = verdict.remote_binding;
+  entry.SetRemoteBinding(verdict.remote_binding, verdict.epoch);
   entry.peer_address = verdict.peer.address;
   entry.peer_l4_port = verdict.peer.port;
   if (verdict.IsAllowed() == entry.HasAny(Entry::kBlocked)) {
@@ -140,10 +142,13 @@ void Tracker::SetVerdict(Entry& entry, const VersionedVerdict& verdict) const {
   if (verdict.verdict.reason != VerdictReason::kPortMissing) entry.SetVerdict(verdict.IsAllowed(), verdict.epoch);
 }
 
-void Tracker::ExtendTimeouts(const LocalPort& port, const HashedKey& key) {
-  for (const Slot slot : table_.FindAll(*port.partition, key)) {
+void Tracker::ExtendTimeouts(const conntrack::Partition& partition, const IpPacket& packet) {
+  if (packet.is_icmp_error || packet.fragment == packet::FragmentKind::kLater) return;
+  for (const Slot slot : table_.FindAll(partition, table_.Hash(partition, conntrack::Key::FromTuple(packet.tuple)))) {
     Entry& entry = table_.GetEntry(slot);
-    if (entry.GetType() == EntryType::kConnection) entry.last_seen = clock_;
+    if (entry.GetType() != EntryType::kConnection) continue;
+    entry.last_seen = clock_;
+    if (!entry.IsTcp()) conntrack::TrackDatagram(entry, Sender::kLocal);
   }
 }
 
@@ -231,7 +236,7 @@ std::optional<Refusal> Tracker::CompleteHandshake(LocalPort& port, const HashedK
   const conntrack::Provenance provenance = table_.GetProvenance(note);
   const Slot& slot = flow[EntryType::kConnection];
   // In a simultaneous open the received SYN stays noted, because it identifies the other VM's SYN-ACK.
-  const Slot received_syn = flow[EntryType::kReceivedSyn];
+  const Slot& received_syn = flow[EntryType::kReceivedSyn];
   if (received_syn != kNoSlot && flow[EntryType::kSentSyn] != kNoSlot) {
     table_.GetEntry(received_syn).flags |= Entry::kSimultaneousOpen;
   }
@@ -251,7 +256,9 @@ std::optional<Refusal> Tracker::CompleteHandshake(LocalPort& port, const HashedK
   }
   table_.GetProvenance(slot) = provenance;
   conntrack::TrackHandshake(table_.GetEntry(slot), sender, syn_ack);
-  if (received_syn != kNoSlot && !table_.GetEntry(received_syn).HasAny(Entry::kSimultaneousOpen)) {
+  if (received_syn != kNoSlot && table_.GetEntry(received_syn).HasAny(Entry::kSimultaneousOpen)) {
+    table_.GetEntry(slot).flags |= Entry::kEstablished;  // The VMs need no further segment.
+  } else {
     DeleteNote(port, flow, EntryType::kReceivedSyn);
   }
   DeleteNote(port, flow, EntryType::kSentSyn);

@@ -57,8 +57,9 @@ class Tracker {
     entry.last_seen = clock_;
     if (conntrack::TrackPacket(entry, sender, packet)) table_.MarkChanged(*port.partition, slot);
   }
-  // For a packet from the local VM that may be dropped without a verdict.
-  void ExtendTimeouts(const LocalPort& port, const HashedKey& key);
+  // For a packet from the local VM that may be dropped without a verdict. Does the part of RecordPacket that
+  // lengthens a timeout, and needs no policy.
+  void ExtendTimeouts(const conntrack::Partition& partition, const IpPacket& packet);
 
   // The admission gate.
   std::optional<Refusal> CheckAdmission(Instant now) const;

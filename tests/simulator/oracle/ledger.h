@@ -34,6 +34,7 @@ struct TrackedCopy : Copy {
 // A table's deletion of an entry.
 struct Deletion : Copy {
   RealTime time{};
+  bool is_expiry = false;  // The entry had been idle for its timeout.
 };
 
 struct End {

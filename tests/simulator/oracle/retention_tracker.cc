@@ -105,7 +105,7 @@ void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_
     const Openers established = context_.vms.GetEstablishedOpeners(connection.flow, connection.ports);
     const bool is_replaced = (end.GetHandshakeOpeners() & opposite) != 0 && established != (kBothOpeners ^ opposite);
     if (was_listed && !is_replaced && !HasDeletedPort(connection)) CheckDeletion(connection, side, host);
-    if (was_table) end.deletions.push_back({*tracked, now});
+    if (was_table) end.deletions.push_back({*tracked, now, MayExpire(connection, *tracked)});
     tracked.reset();
     UpdateListedCopies(connection, side);
     // A table can restore and replace an entry within one step, which only its replicas show.
@@ -132,7 +132,8 @@ void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_
   }
   // A previous host that is unaware of a migration may expire an entry of which the new host has a copy.
   const bool has_expired = std::ranges::any_of(end.deletions, [&](const Deletion& deletion) {
-    return deletion.binding == copy->binding && deletion.time >= end.retained_since &&
+    return deletion.is_expiry && deletion.id == end.id && deletion.binding == copy->binding &&
+           deletion.time >= end.retained_since &&
            deletion.binding < context_.placements.GetPlacement(connection.ports[side]).binding;
   });
   if (is_new_id && !is_tcp && end.is_retained && !has_expired) {
@@ -180,7 +181,7 @@ void RetentionTracker::CheckDeletion(const Connection& connection, Side side, si
   const TrackedCopy& copy = *end.copies[host];
   bool is_allowed = false;
   if (copy.IsTable()) {
-    is_allowed = context_.world.now() - copy.active_at >= kSlowestClockRate * GetMinTimeout(connection, side, copy);
+    is_allowed = MayExpire(connection, copy);
   } else {
     // The deletion of an earlier entry may still be on its way.
     const RealTime earliest_time = copy.created_at - kMaxMessageDelay;
@@ -196,27 +197,29 @@ void RetentionTracker::CheckDeletion(const Connection& connection, Side side, si
   context_.ledger.ReportViolation("retention", connection, side, fmt::format("switch-{} deleted its copy", host));
 }
 
-// The idle timeouts of docs/guarantees.md. Of several that may apply, the shortest.
-Duration RetentionTracker::GetMinTimeout(const Connection& connection, Side side, const TrackedCopy& copy) const {
-  if (connection.protocol == Protocol::kUdp) return copy.is_replied ? 180s : 60s;
-  if (context_.vms.GetEstablishedOpeners(connection.flow, connection.ports) == 0) return 30s;
-  return HasPlausibleReset(connection, side) ? Duration(30s) : 3h;
+bool RetentionTracker::MayExpire(const Connection& connection, const TrackedCopy& copy) const {
+  return context_.world.now() - copy.active_at >= kSlowestClockRate * GetMinTimeout(connection, copy);
 }
 
-// One whose sequence number matches a segment's of the current connection in the 16 bits that this end checks.
-bool RetentionTracker::HasPlausibleReset(const Connection& connection, Side side) const {
-  std::set<std::pair<Side, uint16_t>> next_sequences;
-  std::set<std::pair<Side, uint16_t>> resets;
+// The idle timeouts of docs/guarantees.md. Of several that may apply, the shortest.
+Duration RetentionTracker::GetMinTimeout(const Connection& connection, const TrackedCopy& copy) const {
+  if (connection.protocol == Protocol::kUdp) return copy.is_replied ? 180s : 60s;
+  if (context_.vms.GetEstablishedOpeners(connection.flow, connection.ports) == 0) return 30s;
+  return HasPlausibleReset(connection) ? Duration(30s) : 3h;
+}
+
+// One whose sequence number is exactly the end of a segment of the current connection.
+bool RetentionTracker::HasPlausibleReset(const Connection& connection) const {
+  std::set<std::pair<Side, uint32_t>> next_sequences;
+  std::set<std::pair<Side, uint32_t>> resets;
   for (const SentPacket& sent : context_.vms.record().sent) {
     const Segment& segment = sent.segment;
     if (sent.flow != connection.flow) continue;
-    const auto fold = [&](uint32_t sequence) { return sent.side == side ? sequence : sequence ^ sequence >> 16; };
     if (segment.kind >= PacketKind::kChallengeReset) {
-      resets.emplace(sent.side, fold(segment.sequence));
+      resets.emplace(sent.side, segment.sequence);
     } else if (context_.vms.AreBothInConnection(sent, connection.ports[1 - sent.side])) {
-      next_sequences.emplace(sent.side, fold(segment.local_isn + 1));
-      next_sequences.emplace(sent.side,
-                             fold(segment.sequence + (segment.kind == PacketKind::kData ? kTcpPayloadSize : 0)));
+      next_sequences.emplace(sent.side, segment.local_isn + 1);
+      next_sequences.emplace(sent.side, segment.sequence + (segment.kind == PacketKind::kData ? kTcpPayloadSize : 0));
     }
   }
   return std::ranges::any_of(resets, [&](const auto& reset) { return next_sequences.contains(reset); });

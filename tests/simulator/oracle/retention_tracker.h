@@ -34,8 +34,9 @@ class RetentionTracker {
   void UpdateListedCopies(Connection& connection, Side side);
   void UpdateDatagramFlow(Connection& connection);
   void EndRetention(Connection& connection, Side side);
-  Duration GetMinTimeout(const Connection& connection, Side side, const TrackedCopy& copy) const;
-  bool HasPlausibleReset(const Connection& connection, Side side) const;
+  bool MayExpire(const Connection& connection, const TrackedCopy& copy) const;
+  Duration GetMinTimeout(const Connection& connection, const TrackedCopy& copy) const;
+  bool HasPlausibleReset(const Connection& connection) const;
   bool HasDeletedPort(const Connection& connection) const;
 
   const OracleContext& context_;

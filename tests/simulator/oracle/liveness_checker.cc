@@ -203,6 +203,7 @@ bool LivenessChecker::IsEndReady(const SentPacket& sent, const Conditions& condi
   const EndCondition& condition = conditions.ends[side];
   const bool needs_entry = condition.is_restoring && !condition.entry_sources[host.index()];
   if (!needs_entry && !condition.needs_all_holders && !condition.needs_two_holders) return true;
+  if (!needs_entry && replicas_.AreCommittedHoldersAvailable(port, {sent.time, context_.world.now()})) return true;
   const std::optional<SwitchSet> available = replicas_.FindAvailableHolders(port, {sent.time, context_.world.now()});
   if (!available || (needs_entry && (*available & condition.entry_sources).none())) return false;
   const PortPlacement& placement = context_.placements.GetPlacement(port);

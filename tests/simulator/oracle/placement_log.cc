@@ -20,10 +20,18 @@ const PortPlacement& PlacementLog::GetPlacement(PortId port) const {
 
 size_t PlacementLog::GetMinHolderCount(PortId port, RealTime time) const {
   size_t min_count = kSwitchCount;
-  for (const auto& [epoch, count] : holder_counts_.at(port)) {
-    min_count = GetCommitTime(epoch) <= time ? count : std::min(min_count, count);
+  for (const PortPlacement& placement : histories_.at(port)) {
+    const size_t count = placement.GetOtherHolders().count();
+    min_count = GetCommitTime(placement.epoch) <= time ? count : std::min(min_count, count);
   }
   return min_count;
+}
+
+std::span<const PortPlacement> PlacementLog::GetPlacementsSinceCommit(PortId port) const {
+  const std::span history(histories_.at(port));
+  size_t index = history.size() - 1;
+  while (index > 0 && GetCommitTime(history[index].epoch) == RealTime::max()) --index;
+  return history.subspan(index);
 }
 
 Epoch PlacementLog::GetBindingAt(PortId port, Epoch epoch) const {
@@ -81,7 +89,8 @@ void PlacementLog::UpdatePlacement(PortId port) {
     placement.listed_since[GetSwitchIndex(listing.host)] = listing.since;
   }
   bindings_[port].insert(placement.binding);
-  holder_counts_[port].emplace_back(placement.epoch, placement.GetOtherHolders().count());
+  placement.changed_at = world_.now();
+  histories_[port].push_back(placement);
   world_.Trace("epoch {} places port {} on {}, binding {}, holders since {}", stored->epoch, ToNumber(port),
                placement.host ? fleet_.switches[*placement.host].name() : "no host", placement.binding,
                placement.listed_since);

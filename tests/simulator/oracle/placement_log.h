@@ -2,6 +2,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 
 #include "tests/simulator/fleet.h"
 
@@ -15,6 +16,7 @@ struct PortPlacement {
   std::optional<size_t> host;
   Epoch binding = 0;
   Epoch epoch = 0;  // Of the last change.
+  RealTime changed_at{};
   SwitchSet holders;
   std::array<Epoch, kSwitchCount> listed_since{};
   bool is_deleted = false;  // The rest is then the port's last placement.
@@ -32,6 +34,8 @@ class PlacementLog {
   bool OwnsAddress(PortId port, const IpAddress& address) const { return store_.FindPort(port)->OwnsAddress(address); }
   // The fewest other holders in the last placement that was committed by `time`, or any later one.
   size_t GetMinHolderCount(PortId port, RealTime time) const;
+  // From the last committed placement, if any, to the latest.
+  std::span<const PortPlacement> GetPlacementsSinceCommit(PortId port) const;
   Epoch GetBindingAt(PortId port, Epoch epoch) const;
   // When a majority of the relays first held `epoch`, or RealTime::max().
   RealTime GetCommitTime(Epoch epoch) const {
@@ -52,7 +56,7 @@ class PlacementLog {
   std::map<uint64_t, std::map<uint32_t, std::string>> parts_;  // By prefix_id and index.
   policy::Store store_{policy::Store::Role::kDistribute};
   std::map<PortId, PortPlacement> placements_;
-  std::map<PortId, std::vector<std::pair<Epoch, size_t>>> holder_counts_;
+  std::map<PortId, std::vector<PortPlacement>> histories_;
   std::map<PortId, std::set<Epoch>> bindings_;
   std::vector<RealTime> commit_times_{0s};  // By epoch.
 };

@@ -110,8 +110,20 @@ void ReplicaMonitor::Update() {
 }
 
 std::optional<SwitchSet> ReplicaMonitor::FindAvailableHolders(PortId port, Interval interval) const {
+  return FindAvailableHolders(context_.placements.GetPlacement(port), interval);
+}
+
+bool ReplicaMonitor::AreCommittedHoldersAvailable(PortId port, Interval interval) const {
+  if (GetState(port).restored_at > interval.start || context_.placements.GetPlacement(port).is_deleted) return false;
+  const std::span<const PortPlacement> placements = context_.placements.GetPlacementsSinceCommit(port);
+  const PortPlacement& committed = placements.front();
+  if (placements.size() == 1 || committed.binding != placements.back().binding) return false;
+  return FindAvailableHolders(committed, {placements[1].changed_at, interval.end}) == committed.holders &&
+         FindAvailableHolders(committed, interval) == committed.holders;
+}
+
+std::optional<SwitchSet> ReplicaMonitor::FindAvailableHolders(const PortPlacement& placement, Interval interval) const {
   const Fleet& fleet = context_.fleet;
-  const PortPlacement& placement = context_.placements.GetPlacement(port);
   const auto knows_placement = [&](const SwitchNode& node) {
     return fleet.GetCommitSyncTime(node, interval.start) >= context_.placements.GetCommitTime(placement.epoch) &&
            fleet.IsConnected(interval, node);

@@ -34,8 +34,12 @@ class ReplicaMonitor {
   // The holders that had to answer the port's host throughout `interval`. Absent unless that host had to be connected
   // to a relay and know the placement.
   std::optional<SwitchSet> FindAvailableHolders(PortId port, Interval interval) const;
+  // Whether the port's host must follow its committed holders while a change of them is uncommitted, and all of those
+  // had to answer. A switch that has restarted since the change knows only the uncommitted holders.
+  bool AreCommittedHoldersAvailable(PortId port, Interval interval) const;
 
  private:
+  std::optional<SwitchSet> FindAvailableHolders(const PortPlacement& placement, Interval interval) const;
   bool MustBeRestored(PortId port) const;
   void CheckDelistingDelay(PortId port, const PortPlacement& previous) const;
   void CheckHolderCounts() const;

@@ -78,6 +78,9 @@ TEST_P(DelistingTest, HostKeepsItsHoldersAfterItsOwnIsolation) {
   // The isolation ends in each phase of the retry and ping timers.
   for (Duration duration = 250ms; duration < 5s; duration += 130ms) {
     CutTunnels({0});
+    // No packet waits for these deletions, so the retries start before the pings.
+    DeleteConnections({0});
+    fleet.Run(600ms);
     for (const Instant end = fleet.now() + duration; fleet.now() < end;) ASSERT_FALSE(Connect(++client_port));
     CutTunnels({});
     fleet.Run(5s);

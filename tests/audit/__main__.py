@@ -2,17 +2,21 @@
 import argparse
 import json
 import os
+import shlex
+import subprocess
 import sys
 from pathlib import Path
 
 from .api import ApiClient, read_cluster
 from .checker import check_record
 from .clients import ApiWorkload
-from .local_run import list_vm_links, record_local_run, record_vms
+from .fault_rounds import PROFILES
+from .local_run import list_vm_links, parse_address, record_local_run, record_vms
 from .plan import Parameters, Plan
 from .policy import wait_for_port_numbers
 from .record import read_record
 from .report import Allowances
+from .shared_clock import measure_clock_origin, start_clock_server
 
 NAMESPACE_VARIABLE = "EPOCHWALL_AUDIT_IN_NAMESPACE"
 
@@ -46,6 +50,8 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--state-dir", type=Path, required=True,
                              help="the operator directory: its cluster.json, ca.pem and secrets/admin.token")
         command.add_argument("--start-time", type=float, required=True, help="Unix time, the same on every machine")
+        command.add_argument("--clock-address", type=parse_address, required=True, metavar="IP:PORT",
+                             help="a UDP address of the `clients` machine, at which it serves its time")
     vms.add_argument("--machine", required=True, help="this machine's name in cluster.json")
     local.add_argument("--program", type=Path, default=Path("build/bin/epochwall"))
     # An upgrade starts all switches with one environment, and so with one clock.
@@ -55,6 +61,9 @@ def parse_arguments() -> argparse.Namespace:
     variants.add_argument("--upgrade-from", type=resolve_path, metavar="PROGRAM",
                           help="the released `epochwall`, whose cluster is upgraded under load before the faults")
     local.add_argument("--hosts", type=int, default=6)
+    local.add_argument("--faults", choices=PROFILES, default="failures", help="the profile of the rounds of faults")
+    local.add_argument("--up-options", type=shlex.split, default=[], metavar="OPTIONS",
+                       help="of `epochwall up`, as in --up-options='--leaves 2'")
     for command in (local, check):
         command.add_argument("--clock-error", type=float, default=0, help="seconds between any two machines' clocks")
         command.add_argument("--recovery-limit", type=float, default=Allowances.recovery_limit,
@@ -76,13 +85,17 @@ def record_deployment(arguments: argparse.Namespace) -> None:
     cluster = read_cluster(arguments.state_dir)
     plan = Plan(make_parameters(arguments, len(list_vm_links(cluster.nodes)), arguments.start_time))
     if arguments.command == "clients":
+        start_clock_server(arguments.clock_address)
         ApiWorkload(cluster, plan, arguments.directory).run()
     elif vm_links := list_vm_links([node for node in cluster.nodes if node["machine"] == arguments.machine]):
         # A recorder that is restarted must not depend on the API, nor miss the ports that were deleted since.
         cache = arguments.directory / f"ports-{plan.name}.json"
         if not cache.exists():
             cache.write_text(json.dumps(wait_for_port_numbers(ApiClient(cluster), plan)))
-        record_vms(plan, vm_links, json.loads(cache.read_text()), arguments.directory)
+            subprocess.run(["sync", cache, arguments.directory], check=True)
+        clock_origin, round_trip = measure_clock_origin(arguments.clock_address, plan.end_time)
+        print(f"Give `check` a --clock-error of at least {round_trip:.6f}.", flush=True)
+        record_vms(plan, vm_links, json.loads(cache.read_text()), arguments.directory, clock_origin)
     else:
         print(f"No switch runs on machine {arguments.machine!r}.")
 
@@ -96,7 +109,8 @@ def main() -> int:
     if arguments.command == "local":
         enter_network_namespace()
         record_local_run(arguments.program.resolve(), arguments.directory.resolve(),
-                         make_parameters(arguments, arguments.hosts), arguments.clock_library, arguments.upgrade_from)
+                         make_parameters(arguments, arguments.hosts), arguments.clock_library, arguments.upgrade_from,
+                         arguments.faults, arguments.up_options)
     allowances = Allowances(arguments.clock_error, arguments.recovery_limit, arguments.failover_limit)
     report = check_record(read_record(arguments.directory), allowances)
     print(report.format_text())

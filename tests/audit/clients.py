@@ -41,10 +41,11 @@ class ApiWorkload:
     def run(self) -> None:
         gates = {pair.gate: pair for pair in self._plan.pairs if pair.mechanism is not Mechanism.NONE}
         time.sleep(max(0.0, self._plan.parameters.start_time - time.time()))
-        with ThreadPoolExecutor(len(gates) + WRITER_COUNT + READER_COUNT + 1) as executor:
+        with ThreadPoolExecutor(len(gates) + WRITER_COUNT + READER_COUNT + self._plan.tenant_count + 1) as executor:
             futures = [executor.submit(self._edit_gate, pair) for pair in gates.values()]
             futures += [executor.submit(self._write_register, writer) for writer in range(WRITER_COUNT)]
             futures += [executor.submit(self._read_registers) for _ in range(READER_COUNT)]
+            futures += [executor.submit(self._delete_connections, tenant) for tenant in range(self._plan.tenant_count)]
             futures.append(executor.submit(self._poll_hosts))
         for future in futures:
             future.result()
@@ -125,6 +126,14 @@ class ApiWorkload:
                 path = f"/v2.0/security-groups/{self._plan.make_id('register', tenant)}?fields=description&fields=epoch"
                 self._write_call("read", client.call("GET", path, token=self._projects[tenant]["token"]), tenant=tenant,
                                  setup_epoch=self._projects[tenant]["setup_epoch"])
+
+    def _delete_connections(self, tenant: int) -> None:
+        for deletion_time, client_port in self._plan.deletions:
+            client = ApiClient(self._cluster)  # A controller closes idle connections, which would fail an attempt.
+            self._sleep_within_run(deletion_time - time.time())
+            call = client.call("DELETE", f"/v1/connections?l4_port={client_port}",
+                               token=self._projects[tenant]["token"], attempt_timeout=5)
+            self._write_call("deletion", call, tenant=tenant, client_port=client_port)
 
     def _poll_hosts(self) -> None:
         client = ApiClient(self._cluster)

@@ -8,8 +8,9 @@ from .report import Allowances
 INFINITY = float("inf")
 ENFORCEMENT_DEADLINE = 2
 QUEUE_SECONDS = 0.5  # A packet sent this long before a fault or an edit may still be in a queue.
+KEEPER_SECONDS = 2  # A killed switch's packets wait this long for its next start.
 STATE_LOSS_KINDS = ("wipe", "old_files", "corrupt_files", "power_loss")
-RESTART_KINDS = ("kill", *STATE_LOSS_KINDS)
+RESTART_KINDS = ("kill", "stop", "restart", *STATE_LOSS_KINDS)
 FILTER_KINDS = ("cut_off", "isolate")
 CLOCK_STEP = "clock_step"  # It excuses nothing.
 KINDS = ("pause", *RESTART_KINDS, *FILTER_KINDS, CLOCK_STEP)
@@ -37,6 +38,10 @@ class Outage(NamedTuple):
     def is_cut_off(self) -> bool:
         return self.kind == "cut_off"
 
+    @property
+    def keeps_packets(self) -> bool:
+        return self.kind == "kill" and self.end - self.start < KEEPER_SECONDS
+
 
 class FailureTable:
     def __init__(self, record: Record, allowances: Allowances) -> None:
@@ -45,11 +50,14 @@ class FailureTable:
         self.clock_error = allowances.clock_error
         self._nodes = {node["name"]: node for node in record.nodes}
         self._host_faults: dict[int, list[Fault]] = {host: [] for host in range(record.plan.parameters.host_count)}
+        # A handover excuses nothing.
+        self.handovers: dict[int, list[Fault]] = {host: [] for host in self._host_faults}
         for fault in self._faults:
             if fault.kind not in KINDS:
                 raise ValueError(f"fault kind {fault.kind!r} is not one of {KINDS}")
             for name in self._list_targets(fault, "switch"):
-                self._host_faults[parse_host_id(self._nodes[name]["host_id"])].append(fault)
+                faults_by_host = self.handovers if fault.kind == "restart" else self._host_faults
+                faults_by_host[parse_host_id(self._nodes[name]["host_id"])].append(fault)
         self.control_faults = [fault for fault in self._faults
                                if self._list_targets(fault, "etcd", "controller", "relay")]
         self._down_windows = {role: self._list_down_windows(role) for role in ("etcd", "controller")}
@@ -71,7 +79,23 @@ class FailureTable:
     def list_down_windows(self, hosts: Iterable[int]) -> list[Window]:
         """Returns the periods in which a connection between `hosts` may lose packets."""
         return self._lease_outages + [Window(outage.start, outage.end, f"switch {outage.kind}")
-                                      for host in hosts for outage in self.outages[host] if not outage.is_cut_off]
+                                      for host in hosts for outage in self.outages[host]
+                                      if not outage.is_cut_off and not outage.keeps_packets]
+
+    def list_short_kills(self, hosts: Iterable[int]) -> list[Outage]:
+        return sorted(outage for host in hosts for outage in self.outages[host] if outage.keeps_packets)
+
+    def get_read_time(self, hosts: Iterable[int], time: float) -> float:
+        """Returns when `hosts` have read a packet that was sent by `time`, if their keepers hold it."""
+        for outage in self.list_short_kills(hosts):
+            if self.covers(outage, time, time):
+                time = max(time, outage.end)
+        return time
+
+    def list_crash_windows(self, hosts: Iterable[int], start: float) -> list[Window]:
+        """Returns the kills before which one of `hosts` may have read a packet that was sent at `start`."""
+        return [Window(outage.start, outage.start + outage.slack, "read by a switch before its kill")
+                for outage in self.list_short_kills(hosts) if start < outage.start + outage.slack + self.clock_error]
 
     def list_cut_off_windows(self, host: int) -> list[Window]:
         return [Window(fault.start, fault.end, "switch cut_off") for fault in self._host_faults[host]
@@ -85,7 +109,7 @@ class FailureTable:
                    for fault in self._host_faults[host])
 
     def is_unreachable(self, host: int, start: float, end: float) -> bool:
-        windows = self.list_down_windows([host]) + self.list_cut_off_windows(host)
+        windows: list[Window | Outage] = [*self._lease_outages, *self.outages[host]]
         return any(self.covers(window, start, end) for window in windows)
 
     def get_contact_time(self, host: int, time: float) -> float:

@@ -12,70 +12,16 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .failure_table import CLOCK_STEP, STATE_LOSS_KINDS
+from .fault_rounds import PROFILES, list_node_names
 from .plan import BURST_SECONDS, Plan
 from .record import Fault, Json
 
-# In a round of independent faults: see docs/runbook.md.
-MAX_STATE_LOSSES = {"switch": 3, "etcd": 1, "relay": 3, "controller": 3}
 MIN_QUIET_SECONDS = 4
 MAX_START_SPREAD = 2
-DURATIONS = (0.1, 1, 2.5, 4, 7)
 CORRUPT_BYTE_COUNTS = (1, 30, 1000)
 # Seconds. Certificates are valid from a day before their creation, keys last an hour, and history lasts 30 days.
 CLOCK_OFFSETS = (0, -7200, -3, 3, 7200, 40 * 86400)
 FIRST_ETCD_GROUP_ID = 61000
-
-
-def draw_round(nodes: list[Json], plan: Plan, generator: random.Random) -> list[tuple[str, list[str]]]:
-    """Returns the kinds and nodes of faults that overlap in time."""
-    def list_names(*roles: str) -> list[str]:
-        return [node["name"] for node in nodes if node["role"] in roles]
-
-    draw = generator.random()
-    if draw < 0.25:
-        # Both ends of a pair, with more weight on those that have a bulk transfer.
-        pair = generator.choice(plan.pairs + 3 * [flow.pair for flow in plan.flows if flow.is_bulk])
-        host_ids = {f"host-{generator.choice(vm.hosts)}" for vm in pair.vms}
-        kinds = generator.choice((["wipe"], ["wipe", "wipe"], ["wipe", "kill"], ["wipe", "old_files"]))
-        return list(zip(kinds, ([node["name"]] for node in nodes
-                                if node["role"] == "switch" and node["host_id"] in host_ids)))
-    if draw < 0.45:
-        first, second, third = ([name] for name in generator.sample(list_names("switch"), 3))
-        silence = generator.choice(("kill", "pause", "isolate"))
-        return generator.choice([
-            [("wipe", first + second + third)],
-            [("wipe", first), (silence, second)],
-            [("wipe", first), (silence, second + third)],
-            [("wipe", first), (silence, second), ("kill", list_names("controller"))],
-            [("wipe", first), (silence, generator.sample(list_names("relay"), 2))],
-            [(generator.choice(("wipe", "kill")), first), ("cut_off", first)],
-        ])
-    if draw < 0.7:
-        two_switches = generator.sample(list_names("switch"), 2)
-        two_relay_fault = (generator.choice(("kill", "pause", "isolate")), generator.sample(list_names("relay"), 2))
-        return generator.choice([
-            [("kill", list_names("switch"))],
-            [("kill", list_names("controller", "etcd"))],
-            [("kill", list_names(*MAX_STATE_LOSSES))],
-            [(generator.choice(("wipe", "corrupt_files", "old_files")), two_switches)],
-            [(generator.choice(("wipe", "wipe", "old_files")), generator.sample(list_names("etcd"), 2))],
-            [("isolate", generator.sample(list_names("etcd"), 1))],
-            [("cut_off", two_switches)],
-            [("cut_off", two_switches), ("kill", list_names("controller"))],
-            [two_relay_fault],
-            [two_relay_fault, ("pause", generator.sample(list_names("etcd"), 2))],
-        ])
-    faults = []
-    state_losses_left = dict(MAX_STATE_LOSSES)
-    candidates = [node for node in nodes if node["role"] in MAX_STATE_LOSSES]
-    for node in generator.sample(candidates, generator.randint(1, 4)):
-        kinds = ["kill", "pause", "isolate"] + ["cut_off", "cut_off"] * (node["role"] == "switch")
-        if state_losses_left[node["role"]]:
-            kinds += ["wipe", "old_files"] + ["corrupt_files"] * (node["role"] == "switch")
-        kind = generator.choice(kinds)
-        state_losses_left[node["role"]] -= kind in STATE_LOSS_KINDS
-        faults.append((kind, [node["name"]]))
-    return faults
 
 
 def corrupt_files(directory: Path, generator: random.Random) -> None:
@@ -110,16 +56,17 @@ class FaultInjector:
 
     def prepare_nodes(self) -> None:
         """Restarts the nodes with their group IDs and clock files."""
-        names = [name for name, node in self._nodes.items() if node["role"] in MAX_STATE_LOSSES]
+        names = [name for name, node in self._nodes.items() if node["role"] != "host"]
         for name in names:
             self._get_clock_file(name).write_bytes(bytes(8))
         self._restart_nodes("kill", names, 0)
 
-    def run(self, plan: Plan) -> list[Fault]:
+    def run(self, plan: Plan, profile: str) -> list[Fault]:
+        draw_round, durations = PROFILES[profile]
         generator = random.Random(f"{plan.parameters.seed}/faults")
         faults: list[Fault] = []
         round_times = [start for start in plan.burst_times
-                       if start + MAX_START_SPREAD + max(DURATIONS) + MIN_QUIET_SECONDS < plan.end_time]
+                       if start + MAX_START_SPREAD + max(durations) + MIN_QUIET_SECONDS < plan.end_time]
         for round_time in round_times:
             drawn = draw_round(list(self._nodes.values()), plan, generator)
             if round_time == round_times[-1] and generator.random() < 0.25:
@@ -130,7 +77,7 @@ class FaultInjector:
             offsets = {name: generator.choice(CLOCK_OFFSETS) for name in stepped_names}
             spread = generator.choice((BURST_SECONDS, BURST_SECONDS, MAX_START_SPREAD))
             schedule = [(kind, names, round_time + generator.uniform(BURST_SECONDS / 4, spread),
-                         generator.choice(DURATIONS)) for kind, names in drawn]
+                         generator.choice(durations)) for kind, names in drawn]
             step_time = round_time + generator.uniform(-MIN_QUIET_SECONDS, MAX_START_SPREAD)
             if time.time() + MIN_QUIET_SECONDS > round_time:
                 continue
@@ -147,7 +94,7 @@ class FaultInjector:
         def restart_nodes(names: list[str]) -> Fault:
             start = time.time()
             self._run_node_command(names[0], "restart", *names, "--batch-size", str(len(names)))
-            return Fault("kill", names, start, time.time())
+            return Fault("stop", names, start, time.time())
 
         self._program = program
         sleep_until(plan.burst_times[0])
@@ -163,7 +110,7 @@ class FaultInjector:
         return [name for name in self._nodes if not is_running(name)]
 
     def _list_names(self, role: str) -> list[str]:
-        return [name for name, node in self._nodes.items() if node["role"] == role]
+        return list_node_names(list(self._nodes.values()), role)
 
     def _inject(self, kind: str, names: list[str], start_time: float, duration: float) -> Fault:
         if kind == "old_files":
@@ -179,8 +126,12 @@ class FaultInjector:
             self._send_signal(names, signal.SIGSTOP)
             time.sleep(duration)
             self._send_signal(names, signal.SIGCONT)
+        elif kind == "restart":
+            for name in names:
+                self._run_node_command(name, "restart", name)
         else:
-            self._restart_nodes(kind, names, duration)
+            kill_time = self._restart_nodes(kind, names, duration)
+            return Fault(kind, names, start, time.time(), kill_time - start)
         return Fault(kind, names, start, time.time())
 
     def _get_clock_file(self, name: str) -> Path:
@@ -214,12 +165,14 @@ class FaultInjector:
         for name in names:
             os.kill(self._read_pid(name), signal_number)
 
-    def _restart_nodes(self, kind: str, names: list[str], duration: float) -> None:
+    def _restart_nodes(self, kind: str, names: list[str], duration: float) -> float:
+        """Returns the time by which all had exited."""
         processes = [os.pidfd_open(self._read_pid(name)) for name in names]
         self._send_signal(names, signal.SIGKILL)
         for process in processes:
             select.select([process], [], [])
             os.close(process)
+        kill_time = time.time()
         time.sleep(duration)
         for name in names:
             directory = self._nodes[name]["state_dir"]
@@ -233,11 +186,12 @@ class FaultInjector:
                 os.mkdir(directory, 0o700)
         with ThreadPoolExecutor(len(names)) as executor:
             list(executor.map(self._start_node, names, [kind] * len(names)))
+        return kill_time
 
     def _filter_packets(self, kind: str, names: list[str], duration: float) -> Fault:
         """API clients and VMs still reach the nodes, so that stale answers and deliveries would be seen."""
         peers = [node["address"] for name, node in self._nodes.items()
-                 if name not in names and (kind == "isolate" or node["role"] == "relay")]
+                 if name not in names and (kind == "isolate" or node["role"] in ("relay", "leaf"))]
         if self._nodes[names[0]]["role"] == "etcd":
             peers.append("127.0.0.1")  # The source of the other members' connections.
         inside = ", ".join(self._nodes[name]["address"] for name in names)

@@ -20,29 +20,31 @@ from .vms import Recorder
 SETUP_SECONDS = 5
 
 
+def parse_address(text: str) -> tuple[str, int]:
+    address, port = text.split(":")
+    return address, int(port)
+
+
 def list_vm_links(nodes: list[Json]) -> dict[int, tuple[str, int]]:
-    links = {}
-    for node in nodes:
-        if node["role"] == "switch":
-            address, port = node["vm_link"].split(":")
-            links[parse_host_id(node["host_id"])] = (address, int(port))
-    return links
+    return {parse_host_id(node["host_id"]): parse_address(node["vm_link"])
+            for node in nodes if node["role"] == "switch"}
 
 
 def record_vms(plan: Plan, vm_links: dict[int, tuple[str, int]], port_numbers: dict[str, int],
-               output_directory: Path) -> None:
+               output_directory: Path, clock_origin: float | None = None) -> None:
     if plan.parameters.neighbour_flow_count:
         multiprocessing.Process(target=run_neighbour, args=(plan, vm_links, port_numbers), daemon=True).start()
-    Recorder(plan, vm_links, port_numbers).run(output_directory)
+    Recorder(plan, vm_links, port_numbers, clock_origin).run(output_directory)
 
 
 def record_local_run(program: Path, output_directory: Path, parameters: Parameters, clock_library: Path | None,
-                     released_program: Path | None) -> None:
+                     released_program: Path | None, profile: str, up_options: list[str]) -> None:
     """Must run in a private network namespace. Leaves the record and the nodes' logs in `output_directory`."""
     state_directory = output_directory / "cluster"
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     first_program = released_program or program
-    up_command = [str(first_program), "up", "--state-dir", str(state_directory), "--hosts", str(parameters.host_count)]
+    up_command = [str(first_program), "up", "--state-dir", str(state_directory), "--hosts", str(parameters.host_count),
+                  *up_options]
     try:
         subprocess.run(up_command, check=True, stdout=subprocess.DEVNULL)
         cluster = read_cluster(state_directory)
@@ -60,7 +62,7 @@ def record_local_run(program: Path, output_directory: Path, parameters: Paramete
             executor.submit(log_scheduling, cluster.nodes, plan.parameters.start_time, plan.end_time,
                             output_directory / "scheduling.csv")
             faults = injector.upgrade_nodes(program, plan) if released_program else []
-            faults += injector.run(plan)
+            faults += injector.run(plan, profile)
             (output_directory / "faults.json").write_text(format_faults(faults))
             clients.result()
         recorder_process.join()

@@ -4,11 +4,13 @@ import socket
 import struct
 from typing import NamedTuple
 
-from .plan import CLIENT, ICMP, SEGMENT_BYTES, TCP, UDP, Flow
+from .plan import CLIENT, ICMP, SEGMENT_BYTES, TCP, UDP, Flow, Variant
 
 MARKER_FORMAT = struct.Struct("!IBBHQ")
 FIN, SYN, RST, ACK = 0x01, 0x02, 0x04, 0x10
-ICMPV6 = 58
+ICMPV6, IPV6_FRAGMENT = 58, 44
+DONT_FRAGMENT, MORE_FRAGMENTS = 0x4000, 0x2000
+FRAGMENT_BYTES = 8 + MARKER_FORMAT.size
 EXPERIMENTAL_TCP_OPTION = 253
 TCP_HEADER_BYTES = 40
 
@@ -20,6 +22,8 @@ class Kind(enum.IntEnum):
     SPOOFED = 3  # DATA, sent through the port of another tenant's VM with another address.
     FINISH = 4
     RESET = 5
+    LAST_FRAGMENT = 6
+    ICMP_ERROR = 7
 
 
 class Marker(NamedTuple):
@@ -32,6 +36,11 @@ class Marker(NamedTuple):
     @property
     def send_time(self) -> float:
         return self.send_time_us / 1e6
+
+
+class Fragment(NamedTuple):
+    datagram_id: int
+    is_last: bool
 
 
 class ParsedPacket(NamedTuple):
@@ -62,19 +71,45 @@ def build_transport(flow: Flow, marker: Marker, sequence: int, acknowledgement: 
     return header + option + bytes(min(SEGMENT_BYTES, flow.strides[marker.side]) if flags == ACK else 0), 16
 
 
+def pack_addresses(flow: Flow, source_side: int) -> bytes:
+    family = socket.AF_INET6 if flow.pair.is_ipv6 else socket.AF_INET
+    return b"".join(socket.inet_pton(family, flow.pair.vms[side].address) for side in (source_side, 1 - source_side))
+
+
+def add_ip_header(addresses: bytes, protocol: int, payload: bytes, fragment: Fragment | None = None) -> bytes:
+    if len(addresses) == 32:
+        if fragment:
+            offset_and_flag = FRAGMENT_BYTES if fragment.is_last else 1
+            payload = struct.pack("!BxHI", protocol, offset_and_flag, fragment.datagram_id) + payload
+            protocol = IPV6_FRAGMENT
+        return struct.pack("!IHBB", 6 << 28, len(payload), protocol, 64) + addresses + payload
+    datagram_id, flags_and_offset = 0, DONT_FRAGMENT
+    if fragment:
+        datagram_id = fragment.datagram_id
+        flags_and_offset = FRAGMENT_BYTES // 8 if fragment.is_last else MORE_FRAGMENTS
+    header = struct.pack("!BBHHHBB", 0x45, 0, 20 + len(payload), datagram_id, flags_and_offset, 64, protocol)
+    return header + compute_checksum(header + addresses) + addresses + payload
+
+
 def build_packet(flow: Flow, marker: Marker, sequence: int, acknowledgement: int) -> bytes:
+    """A fragment takes its datagram's ID from `sequence`."""
     is_ipv6 = flow.pair.is_ipv6
-    family = socket.AF_INET6 if is_ipv6 else socket.AF_INET
-    addresses = b"".join(socket.inet_pton(family, flow.pair.vms[side].address)
-                         for side in (marker.side, 1 - marker.side))
-    protocol = ICMPV6 if is_ipv6 and flow.protocol == ICMP else flow.protocol
+    addresses = pack_addresses(flow, marker.side)
+    protocol = flow.protocol
     transport, offset = build_transport(flow, marker, sequence, acknowledgement)
+    if flow.variant is Variant.FRAGMENTS and marker.kind in (Kind.DATA, Kind.LAST_FRAGMENT):
+        transport = transport[:4] + struct.pack("!HH", 2 * FRAGMENT_BYTES, 0) + transport[8:]  # Without a checksum.
+        return add_ip_header(addresses, UDP, transport, Fragment(sequence & 0xFFFF, marker.kind == Kind.LAST_FRAGMENT))
+    if marker.kind == Kind.ICMP_ERROR:
+        quoted = add_ip_header(pack_addresses(flow, 1 - marker.side), UDP,
+                               transport[2:4] + transport[:2] + transport[4:])
+        port_unreachable = (1, 4) if is_ipv6 else (3, 3)
+        protocol, transport, offset = ICMP, struct.pack("!BB6x", *port_unreachable) + quoted, 2
+    if is_ipv6 and protocol == ICMP:
+        protocol = ICMPV6
     pseudo_header = b"" if protocol == ICMP else addresses + struct.pack("!HH", protocol, len(transport))
     transport = transport[:offset] + compute_checksum(pseudo_header + transport) + transport[offset + 2:]
-    if is_ipv6:
-        return struct.pack("!IHBB", 6 << 28, len(transport), protocol, 64) + addresses + transport
-    header = struct.pack("!BBHHHBB", 0x45, 0, 20 + len(transport), 0, 0x4000, 64, protocol)
-    return header + compute_checksum(header + addresses) + addresses + transport
+    return add_ip_header(addresses, protocol, transport)
 
 
 def parse_packet(packet: bytes) -> ParsedPacket:
@@ -83,5 +118,5 @@ def parse_packet(packet: bytes) -> ParsedPacket:
     offset, length, protocol = ((40, 40 + ipv6_length, ipv6_protocol) if first_byte >> 4 == 6
                                 else (20, ipv4_length, ipv4_protocol))
     sequence, acknowledgement = struct.unpack_from("!II", packet, offset + 4)
-    marker = Marker(*MARKER_FORMAT.unpack_from(packet, offset + (24 if protocol == TCP else 8)))
+    marker = Marker(*MARKER_FORMAT.unpack_from(packet, offset + 24 if protocol == TCP else length - MARKER_FORMAT.size))
     return ParsedPacket(packet[:length], marker, sequence, acknowledgement)

@@ -24,6 +24,13 @@ UPGRADE_SECONDS = 40  # From the start of a run until its switches have been upg
 LONG_IDLE_INTERVALS = {UDP: 170, TCP: 200}  # Just within the timeout of a replied UDP flow, and past it.
 REUSED_CLIENT_PORTS = range(19000, 19002)
 COLLIDING_CLIENT_PORTS = range(19100, 19106)
+REUSED_UDP_CLIENT_PORT = 19200
+FIRST_DELETED_CLIENT_PORT = 18000  # That of the first burst's deleted connections.
+FIRST_VARIANT_CLIENT_PORT = 10000
+# Seconds before a burst, when a round of faults is over.
+UDP_END_LEAD = 3
+UDP_DELETION_LEAD = 2
+CLOSED_IDLE_INTERVAL = 40  # Past the timeout of a closed TCP connection.
 REUSE_GAP = 0.8  # Seconds from the end of a connection to the next one on its tuple.
 SEGMENT_BYTES = 1000
 BULK_STRIDE = 200_000
@@ -57,6 +64,16 @@ class Ending(enum.Enum):
     FIN = enum.auto()
     CLIENT_RESET = enum.auto()
     SERVER_RESET = enum.auto()
+
+
+class Variant(enum.Enum):
+    PLAIN = enum.auto()
+    FRAGMENTS = enum.auto()  # Each DATA is a first fragment, and is followed by the last.
+    ICMP_ERRORS = enum.auto()  # Each DATA is followed by an error about one of the peer's datagrams.
+    STRAY_RESET = enum.auto()  # Once open, the client sends one RST with a wrong sequence number.
+    STRAY_FINISH = enum.auto()  # Both sides send such a FIN.
+    SIMULTANEOUS_OPEN = enum.auto()
+    DELETED = enum.auto()  # The tenant deletes it while both VMs keep sending.
 
 
 @dataclass(frozen=True)
@@ -116,6 +133,7 @@ class Flow:
     strides: tuple[int, int] = (SEGMENT_BYTES, SEGMENT_BYTES)
     initial_sequences: tuple[int, ...] = ()  # By side, if they are chosen to be near the predecessor's.
     stray_target: int | None = None  # If set, the flow is only unanswered SYNs on the tuple of the flow of this index.
+    variant: Variant = Variant.PLAIN
 
     @property
     def collides(self) -> bool:
@@ -123,7 +141,7 @@ class Flow:
 
     @property
     def reuses_tuple(self) -> bool:
-        return self.client_port in REUSED_CLIENT_PORTS or self.collides
+        return self.client_port in (*REUSED_CLIENT_PORTS, REUSED_UDP_CLIENT_PORT) or self.collides
 
     @property
     def is_bulk(self) -> bool:
@@ -162,6 +180,15 @@ class Plan:
             if pair.allows_opposite_direction and pair.mechanism in TOGGLED_MECHANISMS:
                 for client_port in COLLIDING_CLIENT_PORTS:
                     self._add_colliding_tuple(pair, client_port, generator)
+        # The times at which every tenant deletes its connections of a client port.
+        self.deletions: list[tuple[float, int]] = []
+        for index, burst_time in enumerate(self.burst_times):
+            self.deletions += [
+                (burst_time - UDP_DELETION_LEAD, REUSED_UDP_CLIENT_PORT),
+                (burst_time + generator.uniform(-BURST_SECONDS, BURST_SECONDS / 4), FIRST_DELETED_CLIENT_PORT + index)]
+        for pair in self.pairs:
+            self._add_variants(pair, generator)
+            self._add_deleted_flows(pair, generator)
 
     def make_id(self, *parts: object) -> str:
         return str(uuid.uuid5(uuid.NAMESPACE_OID, f"{self.name}/{parts}"))
@@ -206,6 +233,33 @@ class Plan:
                          (sequences[SERVER] + generator.randrange(*server_range)) & SEQUENCE_MASK)
             initiator = 1 - initiator
             start_time = end_time + REUSE_GAP
+
+    def _add_variants(self, pair: Pair, generator: random.Random) -> None:
+        start_time = self.parameters.start_time
+        variants = [(Variant.FRAGMENTS, UDP, start_time + generator.random(), self.end_time, 0),
+                    (Variant.ICMP_ERRORS, UDP, start_time + generator.random(), self.end_time, 0)]
+        for burst_time in self.burst_times:
+            variants.append((generator.choice((Variant.STRAY_RESET, Variant.STRAY_FINISH)), TCP,
+                             burst_time - generator.random(), self.end_time, CLOSED_IDLE_INTERVAL))
+            # It may be judged in either direction, so both must always be allowed.
+            if pair.allows_opposite_direction and pair.mechanism in (Mechanism.NONE, Mechanism.REWRITE):
+                variants.append((Variant.SIMULTANEOUS_OPEN, TCP, burst_time + generator.uniform(0, BURST_SECONDS),
+                                 min(burst_time + 2 * BURST_INTERVAL, self.end_time), 0))
+        for client_port, (variant, protocol, start, end, idle_interval) in enumerate(variants,
+                                                                                     FIRST_VARIANT_CLIENT_PORT):
+            self.flows.append(Flow(len(self.flows), pair, protocol, client_port, SERVICE_PORT, start, end,
+                                   idle_interval, variant=variant))
+
+    def _add_deleted_flows(self, pair: Pair, generator: random.Random) -> None:
+        """At each burst a live TCP connection is deleted, and a deleted UDP flow's tuple is opened in reverse."""
+        for index, burst_time in enumerate(self.burst_times):
+            end_time = min(burst_time + BURST_INTERVAL - UDP_END_LEAD, self.end_time)
+            self.flows.append(Flow(len(self.flows), pair, TCP, FIRST_DELETED_CLIENT_PORT + index, SERVICE_PORT,
+                                   burst_time - UDP_END_LEAD + generator.random(), end_time, 0,
+                                   variant=Variant.DELETED))
+            self.flows.append(Flow(len(self.flows), pair, UDP, REUSED_UDP_CLIENT_PORT, SERVICE_PORT,
+                                   burst_time + generator.choice((-1, BURST_SECONDS)) * generator.random(), end_time, 0,
+                                   (pair.index + index) % 2))
 
     def _add_flows(self, pair: Pair, generator: random.Random) -> None:
         first_flow = len(self.flows)

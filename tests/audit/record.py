@@ -12,7 +12,7 @@ from .packets import Marker
 from .plan import Parameters, Plan
 
 Json = dict[str, Any]
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 ENTRY_FORMAT = struct.Struct("!BdHQI" + "IBBHQ")
 NO_MARKER = Marker(0, 0, 0, 0, 0)
 
@@ -76,6 +76,7 @@ def pack_entry(entry_type: EntryType, time: float, host: int = 0, port_number: i
 
 def read_packet_log(path: Path) -> PacketLog:
     data = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
+    data = data.rstrip(b"\0")  # A power loss can leave zeros.
     log = PacketLog()
     whole_bytes = len(data) - len(data) % ENTRY_FORMAT.size  # A killed recorder may leave part of an entry.
     for entry_type, time, host, port_number, crc, *marker in ENTRY_FORMAT.iter_unpack(data[:whole_bytes]):

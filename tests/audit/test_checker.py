@@ -6,7 +6,7 @@ import pytest
 
 from .checker import check_record
 from .packets import Kind, Marker
-from .plan import CLIENT, FORBIDDEN_PORT, SERVER, TCP, UDP, Flow, Mechanism, Parameters, Plan
+from .plan import CLIENT, FORBIDDEN_PORT, SERVER, TCP, UDP, Flow, Mechanism, Parameters, Plan, Variant
 from .record import Fault, Json, Packet, PacketLog, Record
 from .report import Allowances
 from .traffic_checks import NO_ENTRY, REPLACED
@@ -27,7 +27,7 @@ DENIED_FLOW = find_flow(Mechanism.ALLOW_RULE)
 MIGRATED_FLOW = find_flow(Mechanism.MIGRATION)
 FORBIDDEN_FLOW = next(flow for flow in PLAN.flows if flow.server_port == FORBIDDEN_PORT)
 REVERSED_FLOWS = {flow.pair.allows_opposite_direction: flow for flow in PLAN.flows
-                  if flow.initiator == SERVER and flow.pair.mechanism is Mechanism.ALLOW_RULE}
+                  if flow.initiator == SERVER and flow.protocol == TCP and flow.pair.mechanism is Mechanism.ALLOW_RULE}
 CLIENT_SWITCH, SERVER_SWITCH = (f"switch-{vm.hosts[0]}" for vm in STABLE_FLOW.pair.vms)
 
 
@@ -154,6 +154,7 @@ def test_doctored_record_fails(violation: str, doctor_record: Callable[[Record],
 @pytest.mark.parametrize("kind, nodes, loss_time, is_excused", [
     ("kill", [CLIENT_SWITCH], 21, True),
     ("kill", [CLIENT_SWITCH], 24.1, False),
+    ("restart", [CLIENT_SWITCH, SERVER_SWITCH], 21, False),
     ("wipe", [CLIENT_SWITCH, SERVER_SWITCH], 25, False),
     ("wipe", [f"switch-{number}" for number in range(6)], 25, True),
     ("clock_step", [CLIENT_SWITCH, SERVER_SWITCH], 21, False),
@@ -278,3 +279,53 @@ def test_cut_off_former_host_may_use_only_an_older_entry(old_open_time: float | 
         add_packet(record, flow, EDIT_TIME + 0.5, kind=Kind.ACCEPT, host=hosts[handshake_replica])
     add_packet(record, flow, EDIT_TIME + 0.6, kind=kind)
     assert ("cut_off_host_admitted" in list_violations(record)) == is_admission
+
+
+@pytest.mark.parametrize("kind, loss_time, is_excused", [
+    ("kill", 19.9, True), ("kill", 20.005, True), ("kill", 20.02, False), ("kill", 21.1, False), ("stop", 20.5, True)])
+def test_short_kill_excuses_only_packets_that_were_read(kind: str, loss_time: float, is_excused: bool) -> None:
+    record = make_record()
+    record.faults.append(Fault(kind, [CLIENT_SWITCH], 20, 21, slack=0.01))
+    add_packet(record, STABLE_FLOW, loss_time, is_delivered=False)
+    assert list_violations(record) == ([] if is_excused else ["allowed_packet_lost"])
+
+
+def add_deletion(record: Record, flow: Flow, time: float, is_complete: bool) -> None:
+    record.calls.append(make_call("deletion", time, tenant=flow.pair.tenant, client_port=flow.client_port,
+                                  response={"unanswered_hosts": [] if is_complete else [{"host_id": "host-0"}]}))
+
+
+@pytest.mark.parametrize("is_complete, send_time, is_delivered, violations", [
+    (True, 19, False, ["allowed_packet_lost"]),
+    (True, 20.1, False, []),
+    (True, 20.1, True, ["deleted_connection_passed"]),
+    (False, 20.1, True, []),
+])
+def test_deleted_connection_passes_nothing(is_complete: bool, send_time: float, is_delivered: bool,
+                                           violations: list[str]) -> None:
+    flow = next(flow for flow in PLAN.flows if flow.pair is STABLE_FLOW.pair and flow.variant is Variant.DELETED)
+    record = make_record()
+    add_packet(record, flow, 5)
+    add_deletion(record, flow, 20, is_complete)
+    add_packet(record, flow, send_time, is_delivered)
+    assert list_violations(record) == violations
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_deleted_udp_tuple_is_judged_as_new(is_complete: bool) -> None:
+    flow = next(flow for flow in PLAN.flows if flow.pair is STABLE_FLOW.pair and flow.reuses_tuple
+                and flow.protocol == UDP and flow.initiator == CLIENT)
+    record = make_record()
+    add_deletion(record, flow, flow.start_time - 1, is_complete)
+    add_packet(record, flow, flow.start_time, False, Kind.OPEN)
+    assert list_violations(record) == ["allowed_packet_lost"] * is_complete
+
+
+@pytest.mark.parametrize("kind, send_time, is_unsent", [
+    ("power_loss", 31, False), ("power_loss", 29, True), ("power_loss", 33, True), ("wipe", 31, True)])
+def test_power_loss_may_truncate_a_log(kind: str, send_time: float, is_unsent: bool) -> None:
+    record = make_record()
+    record.faults.append(Fault(kind, [CLIENT_SWITCH], 32, 35))
+    add_packet(record, STABLE_FLOW, send_time)
+    del record.packet_logs[0].sent[-1]
+    assert list_violations(record) == ["unsent_packet_delivered"] * is_unsent

@@ -3,25 +3,28 @@ import bisect
 from collections import defaultdict
 
 from .connection_state import ConnectionHistory, HolderLog, PortHistory
+from .deletions import DeletionLog
 from .failure_table import INFINITY, QUEUE_SECONDS, FailureTable, Window
 from .packets import Kind, Marker
 from .phases import Phase, list_phases, orient_phases
-from .plan import CLIENT, FORBIDDEN_PORT, ICMP, SERVER, TCP, UDP, Flow
-from .record import Packet, PacketLog, Record
+from .plan import CLIENT, FORBIDDEN_PORT, ICMP, SERVER, TCP, UDP, Flow, Variant
+from .record import NO_MARKER, Packet, PacketLog, Record
 from .report import Report
 
 MUST_ARRIVE = "that had to arrive"
 MUST_DROP = "that had to be dropped"
 NO_ENTRY = "neither end may retain an entry (limits 1 and 4)"
 REPLACED = "a later handshake replaced the connection (limit 6)"
+IN_TRANSITION = "sent during a change of their verdict or binding"
+UNDELETED = "on a UDP tuple whose last flow may not have been deleted (limit 5)"
 MAX_UDP_TIMEOUT = 180
 RECENT_OPEN_SECONDS = 0.01
 
 
 class FlowChecker:
     def __init__(self, flow: Flow, phases: list[Phase], sent: list[tuple[Packet, float]], received: list[Packet],
-                 ports: list[PortHistory], tuple_open_time: float, reversal_time: float, table: FailureTable,
-                 report: Report) -> None:
+                 ports: list[PortHistory], tuple_open_time: float, reversal_time: float, deletions: DeletionLog,
+                 table: FailureTable, report: Report) -> None:
         """`sent` pairs each packet with a time by which it had certainly left the VM.
 
         `tuple_open_time` is when any connection on the tuple first sent a SYN-ACK.
@@ -34,6 +37,7 @@ class FlowChecker:
         self._ports = ports
         self._tuple_open_time = tuple_open_time
         self._reversal_time = reversal_time
+        self._deletion_start, self._deletion_end = deletions.get_period(flow)
         self._table = table
         self._error = table.clock_error
         self._report = report
@@ -48,6 +52,8 @@ class FlowChecker:
             excuse = self._find_orientation_excuse(packet)
             if self._is_forbidden:
                 self._add_violation("forbidden_packet_delivered", packet)
+            if self._is_deleted(marker.send_time):
+                self._add_violation("deleted_connection_passed", packet)
             open_time = marker.send_time if self._flow.protocol == TCP and marker.kind == Kind.OPEN else first_send_time
             if any(self._table.must_refuse(host, open_time, packet.time) and not self._may_use_old_entry(host, packet)
                    for host in (packet.host, marker.host)):
@@ -69,19 +75,24 @@ class FlowChecker:
 
     def check_losses(self, logs_by_host: dict[int, list[PacketLog]]) -> None:
         receive_times = {packet.marker: packet.time for packet in self._received}
-        for packet, latest_time in self._sent:
+        for packet, send_time in self._sent:
             side = packet.marker.side
+            latest_time = self._table.get_read_time(self._get_hosts(self._find_phase(send_time)), send_time)
             start_time = self._get_exchange_start(packet)
             phase = self._find_phase(latest_time + QUEUE_SECONDS + self._error)
             if packet.host != self._get_host(phase, side):
                 self._report.counts["packets from a host that the port is not bound to"] += 1
+            elif self._is_deleted(packet.time):
+                self._count_packet(MUST_DROP, packet, phase)
             elif not self._is_forbidden and start_time - self._error < phase.effective_time:
-                self._report.packet_classes["sent during a change of their verdict or binding"] += 1
+                self._report.packet_classes[IN_TRANSITION] += 1
             elif not phase.allowed or self._is_forbidden:
                 if not self._is_forbidden and self._find_orientation_excuse(packet):
                     self._report.packet_classes["that a limit allowed to pass"] += 1
                 else:
                     self._count_packet(MUST_DROP, packet, phase)
+            elif latest_time + QUEUE_SECONDS + self._error > self._deletion_start:
+                self._report.packet_classes[IN_TRANSITION] += 1
             elif not self._has_connection(packet) or not any(
                     log.ticks[0] + self._error < packet.time and latest_time + 2 + self._error < log.ticks[-1]
                     for log in logs_by_host[self._get_host(phase, 1 - side)]):
@@ -98,6 +109,11 @@ class FlowChecker:
                                                 receive_times[packet.marker] - latest_time)
                 else:
                     self._add_violation("allowed_packet_lost", packet)
+
+    def _is_deleted(self, send_time: float) -> bool:
+        """A handshake that a fault delays can open the connection after the deletion."""
+        return (self._history.open_time + self._error < self._deletion_start
+                and self._deletion_end + self._error < send_time)
 
     def _may_use_old_entry(self, host: int, packet: Packet) -> bool:
         """Returns whether the cut-off `host` can have passed `packet` without admitting its connection.
@@ -124,11 +140,23 @@ class FlowChecker:
         flow, open_time = self._flow, self._history.open_time
         restores = [restore for port in self._ports for restore in port.restores
                     if open_time < restore.start < packet.time]
-        former_hosts = {host for vm in flow.pair.vms for host in vm.hosts} - self._get_hosts(phase)
+        hosts = self._get_hosts(phase)
+        former_hosts = {host for vm in flow.pair.vms for host in vm.hosts} - hosts
         scenarios = {
             "in bulk transfers": flow.is_bulk,
-            "on reused tuples": flow.reuses_tuple,
+            "on reused TCP tuples": flow.reuses_tuple and flow.protocol == TCP,
+            "on reused UDP tuples": flow.reuses_tuple and flow.protocol == UDP,
+            "fragments": flow.variant is Variant.FRAGMENTS and packet.marker.kind >= Kind.DATA,
+            "ICMP errors": packet.marker.kind == Kind.ICMP_ERROR,
+            "after a stray RST or FIN and 40 s of silence": (
+                flow.variant in (Variant.STRAY_RESET, Variant.STRAY_FINISH) and packet.time > open_time + 1),
+            "of simultaneous opens": flow.variant is Variant.SIMULTANEOUS_OPEN,
+            "of deleted connections": self._is_deleted(packet.time),
             "stray SYNs": flow.stray_target is not None,
+            "while a switch was dead for under 2 s": any(
+                outage.start < packet.time < outage.end for outage in self._table.list_short_kills(hosts)),
+            "during a handover": any(fault.start < packet.time < fault.end
+                                     for host in hosts for fault in self._table.handovers[host]),
             "after a wipe or migration": bool(restores),
             "after a table was lost within 10 ms of the open": any(
                 restore.is_table_lost and restore.start < open_time + RECENT_OPEN_SECONDS for restore in restores),
@@ -172,7 +200,9 @@ class FlowChecker:
         is_handshake = flow.protocol == TCP and packet.marker.kind <= Kind.ACCEPT
         is_new = is_handshake or not history.open_time + self._error < start < history.loss_time
         windows = self._table.list_down_windows(hosts) + (history.new_waits if is_new else history.established_waits)
-        if not is_handshake and packet.marker.kind != Kind.OPEN:
+        windows += self._table.list_crash_windows(hosts, start)
+        # A reply can reopen a lost flow in reverse, where a rule edit may deny one that the server had opened.
+        if not is_handshake and (packet.marker.kind != Kind.OPEN or flow.initiator == SERVER):
             windows.append(Window(history.loss_time, INFINITY, NO_ENTRY))
         is_syn = is_handshake and packet.marker.kind == Kind.OPEN
         if not is_syn and (flow.reuses_tuple or len(hosts) == 1) and start < max(history.first_receive_times):
@@ -204,13 +234,23 @@ class FlowChecker:
             f"{format_time(phase.exclusive_time)}, allowed={phase.allowed}"))
 
 
-def list_valid_deliveries(record: Record, report: Report) -> list[Packet]:
+def is_in_unsynced_tail(marker: Marker, record: Record, table: FailureTable) -> bool:
+    """Returns whether a power loss can have removed the packet from its sender's log."""
+    return any(outage.kind == "power_loss" and marker.send_time < outage.start + outage.slack + table.clock_error
+               and not any(marker.host in log.hosts and log.ticks[0] < outage.start and marker.send_time < log.ticks[-1]
+                           for log in record.packet_logs) for outage in table.outages.get(marker.host, ()))
+
+
+def list_valid_deliveries(record: Record, table: FailureTable, report: Report) -> list[Packet]:
     """Reports each packet that was not sent as received, or reached a port other than its destination."""
     sent: dict[Marker, Packet] = {packet.marker: packet for log in record.packet_logs for packet in log.sent}
     valid = []
     for packet in (packet for log in record.packet_logs for packet in log.received):
         report.counts["packets received"] += 1
         original = sent.get(packet.marker)
+        if original is None and packet.marker != NO_MARKER and is_in_unsynced_tail(packet.marker, record, table):
+            report.counts["packets received whose sending was logged but not synced"] += 1
+            original = packet
         if original is None or original.crc != packet.crc:
             report.add_violation("unsent_packet_delivered", packet.time, str(packet))
         elif packet.marker.kind == Kind.SPOOFED:
@@ -226,7 +266,7 @@ def list_valid_deliveries(record: Record, report: Report) -> list[Packet]:
 
 def check_traffic(record: Record, table: FailureTable, report: Report) -> None:
     received: defaultdict[int, list[Packet]] = defaultdict(list)
-    for packet in list_valid_deliveries(record, report):
+    for packet in list_valid_deliveries(record, table, report):
         received[packet.marker.flow].append(packet)
     sent: defaultdict[int, list[tuple[Packet, float]]] = defaultdict(list)
     logs_by_host: defaultdict[int, list[PacketLog]] = defaultdict(list)
@@ -240,6 +280,7 @@ def check_traffic(record: Record, table: FailureTable, report: Report) -> None:
                 sent[packet.marker.flow].append((packet, log.get_next_tick(packet.time)))
     phases = list_phases(record.calls)
     holders = HolderLog(record)
+    deletions = DeletionLog(record, table)
     ports = [[PortHistory(pair, side, phases[pair.gate], table, holders) for side in (CLIENT, SERVER)]
              for pair in record.plan.pairs]
     accept_times = [min((packet.time for packet, _ in sent[flow.index] if packet.marker.kind == Kind.ACCEPT),
@@ -248,11 +289,16 @@ def check_traffic(record: Record, table: FailureTable, report: Report) -> None:
     for flow in record.plan.flows:
         flows_by_tuple[flow.pair.index, flow.client_port].append(flow)
     for flow in record.plan.flows:
+        if deletions.may_continue_predecessor(flow):
+            # Its direction is unknown, so every packet counts as excused.
+            report.packet_classes[UNDELETED] += len(sent[flow.index])
+            report.excuses.update(f"packets {UNDELETED}" for _ in sent[flow.index])
+            continue
         tuple_flows = flows_by_tuple[flow.pair.index, flow.client_port]
         tuple_open_time = min(accept_times[other.index] for other in tuple_flows)
         reversal_time = min((accept_times[other.index] for other in tuple_flows
                              if other.index > flow.index and other.initiator != flow.initiator), default=INFINITY)
         checker = FlowChecker(flow, phases[flow.pair.gate], sent[flow.index], received[flow.index],
-                              ports[flow.pair.index], tuple_open_time, reversal_time, table, report)
+                              ports[flow.pair.index], tuple_open_time, reversal_time, deletions, table, report)
         checker.check_deliveries()
         checker.check_losses(logs_by_host)

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .packets import Kind, Marker, ParsedPacket, build_packet, parse_packet
-from .plan import CLIENT, ICMP, SEGMENT_BYTES, SEQUENCE_MASK, SERVER, TCP, Ending, Flow, Plan, get_link_address
+from .plan import CLIENT, ICMP, SEGMENT_BYTES, SEQUENCE_MASK, SERVER, TCP, Ending, Flow, Plan, Variant, get_link_address
 from .record import NO_MARKER, EntryType, pack_entry
 
 SO_TIMESTAMPNS, SO_RXQ_OVFL = 35, 40
@@ -19,6 +19,10 @@ REPLICA_DELAY = 2
 REPLICA_OPEN_SECONDS = 1
 BULK_INTERVAL = 0.03
 MAX_CLOCK_READ_SECONDS = 20e-6
+FOLLOWING_KINDS = {Variant.FRAGMENTS: Kind.LAST_FRAGMENT, Variant.ICMP_ERRORS: Kind.ICMP_ERROR}
+STRAY_KINDS = {Variant.STRAY_RESET: Kind.RESET, Variant.STRAY_FINISH: Kind.FINISH}
+# A stray sequence number is wrong in its low half, its high half or both.
+STRAY_SEQUENCE_MASKS = (0x8000, 0x40000000, 0x40008000)
 
 
 def get_initial_sequence(flow: Flow, side: int) -> int:
@@ -41,6 +45,10 @@ class Endpoint:
     sequence: int
     acknowledgement: int
 
+    @property
+    def is_opener(self) -> bool:
+        return self.side == self.flow.initiator or self.flow.variant is Variant.SIMULTANEOUS_OPEN
+
     def get_closing_kind(self) -> Kind | None:
         if self.is_open and self.flow.ending is Ending.FIN:
             return Kind.FINISH
@@ -48,17 +56,17 @@ class Endpoint:
         return Kind.RESET if self.is_open and self.flow.ending is reset_ending else None
 
     def handle_timer(self, now: float) -> Kind | None:
-        if self.flow.reuses_tuple and self.flow.pair.migrates:
-            # Either replica may be the bound one, and neither knows whether the other has opened the connection.
+        # Either replica may be the bound one, and neither knows whether the other has opened the connection.
+        if (self.flow.reuses_tuple and self.flow.pair.migrates) or self.flow.variant is Variant.DELETED:
             self.may_open = now < self.flow.start_time + REPLICA_OPEN_SECONDS
-        if self.side != self.flow.initiator:
+        if not self.is_opener:
             return Kind.DATA if self.is_open and self.flow.protocol != ICMP else None
         if self.flow.protocol == ICMP or (self.may_open and not self.is_open):
             return Kind.OPEN
         return Kind.DATA if self.is_open and not self.flow.idle_interval else None
 
     def handle_packet(self, packet: ParsedPacket) -> Kind | None:
-        if self.flow.stray_target is not None:
+        if self.flow.stray_target is not None or packet.marker.kind >= Kind.FINISH:
             return None
         if packet.marker.kind == Kind.OPEN:
             if not self.is_open:
@@ -76,9 +84,10 @@ class Endpoint:
 
 
 class Recorder:
-    def __init__(self, plan: Plan, vm_links: dict[int, tuple[str, int]], port_numbers: dict[str, int]) -> None:
+    def __init__(self, plan: Plan, vm_links: dict[int, tuple[str, int]], port_numbers: dict[str, int],
+                 clock_origin: float | None) -> None:
         self._plan = plan
-        self._clock_origin = time.time() - time.monotonic()
+        self._clock_origin = clock_origin or time.time() - time.monotonic()
         self._vm_links = vm_links
         self._port_numbers = port_numbers
         self._sockets = {host: self._open_socket(host) for host in vm_links}
@@ -138,9 +147,10 @@ class Recorder:
         # A recorder that is restarted in mid-run joins an older flow when the peer sends.
         may_open = not is_presumed_open and flow.start_time > self._get_time()
         key = (flow.index, side, host)
-        self._endpoints[key] = Endpoint(flow, side, host, may_open, is_presumed_open,
-                                        get_initial_sequence(flow, side) + 1, get_initial_sequence(flow, 1 - side) + 1)
-        delay = REPLICA_DELAY * is_presumed_open + (side != flow.initiator) * self._plan.parameters.packet_interval / 2
+        endpoint = self._endpoints[key] = Endpoint(
+            flow, side, host, may_open, is_presumed_open, get_initial_sequence(flow, side) + 1,
+            get_initial_sequence(flow, 1 - side) + 1)
+        delay = REPLICA_DELAY * is_presumed_open + (not endpoint.is_opener) * self._plan.parameters.packet_interval / 2
         heapq.heappush(self._timers, (flow.start_time + delay, key))
 
     def _run_timers(self, now: float) -> None:
@@ -154,6 +164,9 @@ class Recorder:
                 continue
             kind = endpoint.handle_timer(now)
             self._queue_packet(endpoint, kind)
+            if kind is Kind.DATA and flow.variant in FOLLOWING_KINDS:
+                self._queue_packet(endpoint, FOLLOWING_KINDS[flow.variant])
+                endpoint.sequence += 1
             if kind is Kind.DATA and int(now) % 8 == flow.index % 8:
                 self._queue_spoofed_packet(endpoint)
             next_time = now + self._get_interval(endpoint)
@@ -182,6 +195,8 @@ class Recorder:
         sequence = endpoint.sequence if kind >= Kind.DATA else get_initial_sequence(flow, endpoint.side)
         if flow.stray_target is not None:
             sequence = self._endpoints[flow.stray_target, endpoint.side, endpoint.host].sequence
+        if kind is STRAY_KINDS.get(flow.variant):
+            sequence ^= STRAY_SEQUENCE_MASKS[flow.index % len(STRAY_SEQUENCE_MASKS)]
         packet = build_packet(flow, marker, sequence, endpoint.acknowledgement)
         port_number = self._port_numbers[port_id or flow.pair.vms[endpoint.side].port_id]
         self._entries.append(
@@ -217,6 +232,10 @@ class Recorder:
         if endpoint is None or (endpoint.flow.reuses_tuple and self._get_time() >= endpoint.flow.end_time):
             return
         if port_number == self._port_numbers[endpoint.flow.pair.vms[endpoint.side].port_id]:
+            was_open = endpoint.is_open
             self._queue_packet(endpoint, endpoint.handle_packet(packet))
+            stray_kind = STRAY_KINDS.get(endpoint.flow.variant)
+            if endpoint.is_open and not was_open and (endpoint.side == CLIENT or stray_kind is Kind.FINISH):
+                self._queue_packet(endpoint, stray_kind)
             for replica_host in self._vm_links.keys() & endpoint.flow.pair.vms[endpoint.side].hosts:
                 self._endpoints[marker.flow, endpoint.side, replica_host].is_open |= endpoint.is_open

@@ -82,8 +82,9 @@ TEST_F(PreloadTest, TenantThatLeavesAndReturnsWhileUpdatesAreMergedIsWhole) {
 }
 
 TEST_F(PreloadTest, ReturnsToTheOnlyRelayThatHasItsEpoch) {
-  const std::string preferred_relay = switches[1]->subscriber.GetRelayName();
-  const std::string minority_relay = preferred_relay == "relay-0" ? "relay-1" : "relay-0";
+  std::vector<proto::Relay> ranking = configured_relays;
+  replication::SortByPreference("host-1", ranking);
+  const std::string minority_relay = ranking.back().name();
   const auto cut_from_majority = [&](const std::string& node) {
     for (const auto& [name, relay] : relays) {
       if (name != minority_relay) network.Cut(node, name);

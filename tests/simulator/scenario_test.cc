@@ -236,6 +236,22 @@ TEST_P(ScenarioTest, RecentlyWipedSwitchRestartsWhileCutOff) {
   EXPECT_EQ(ExchangePackets(flow), 2);
 }
 
+TEST_P(ScenarioTest, OpensWaitForRestartedSwitchToFindRelay) {
+  const size_t established_flow = Connect(Protocol::kTcp, 0, 1);
+  faults.CutFromRelays(fleet.switches[0], 1200ms);
+  faults.Crash(fleet.switches[0], 50ms);
+  world.RunFor(400ms);
+  const std::array flows{
+      vms.AddFlow(kTenant, Protocol::kTcp, {0, 1}, {}), vms.AddFlow(kTenant, Protocol::kTcp, {1, 0}, {}),
+      vms.AddFlow(kTenant, Protocol::kUdp, {0, 1}, {}), vms.AddFlow(kTenant, Protocol::kUdp, {1, 0}, {})};
+  for (const size_t flow : flows) vms.Open(flow, kClient);
+  vms.SendStray(established_flow, kClient, PacketKind::kSyn);
+  EXPECT_TRUE(SendAndReceive(established_flow, kClient));
+  for (const size_t flow : flows) EXPECT_EQ(vms.GetState(flow, kServer), TcpSocket::State::kClosed);
+  world.RunFor(1s);
+  for (const size_t flow : flows) EXPECT_EQ(vms.GetState(flow, kServer), TcpSocket::State::kEstablished);
+}
+
 TEST_P(ScenarioTest, FullQueueDuringRestoreDoesNotOpenDeniedFlowInReverse) {
   const size_t flow = Connect(Protocol::kUdp, 0, 3);
   AllowOnlyFrom(3);

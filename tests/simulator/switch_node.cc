@@ -32,6 +32,7 @@ void SwitchNode::CreateProcess() {
   transport_.emplace(deployment_.network, *this, deployment_.listeners);
   core_.emplace(ReadClock(), options, vswitch::SwitchCore::Dependencies{*storage_, *this, *this, *transport_, *this});
   traced_drop_sequence_ = 0;
+  started_at_ = world().now();
 }
 
 void SwitchNode::DestroyProcess() {

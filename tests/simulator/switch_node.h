@@ -56,6 +56,7 @@ class SwitchNode final : public Node,
 
   // The last time that the table was wiped, or the policy cache lost an update which a process had applied.
   RealTime GetStateLossTime() const { return std::max(wiped_at_, policy_lost_at_); }
+  RealTime started_at() const { return started_at_; }
   RealTime wiped_at() const { return wiped_at_; }
   const datapath::Datapath& GetDatapath() const { return core_->datapath(); }
   uint64_t step_number() const { return step_number_; }
@@ -104,6 +105,7 @@ class SwitchNode final : public Node,
   packet::Bytes table_bytes_;  // Current only while the process is down.
   std::string policy_cache_;
   std::string old_policy_cache_;
+  RealTime started_at_{};
   RealTime wiped_at_{};
   RealTime policy_lost_at_{};
   RealTime earlier_contact_time_ = RealTime::min();

@@ -18,8 +18,8 @@ std::optional<ConnectionView> FindConnection(const Core& core, const LocalPort& 
 }
 
 void TraceOpen(const Core& core, Instant now, const LocalPort& port, TraceResult& result) {
-  std::optional<Refusal> refusal = core.tracker.CheckAdmission(now);
-  if (!refusal) refusal = core.tracker.CheckCapacity(port);
+  std::optional<Refusal> refusal = core.tracker.CheckCapacity(port);
+  if (!core.context.CanAdmit(now)) refusal = Refusal{DropReason::kAdmissionClosed};
   if (!result.verdict.IsAllowed()) refusal = VersionedVerdict{result.verdict}.GetRefusal();
   if (refusal) result.drop_reason = refusal->reason;
 }

@@ -152,11 +152,16 @@ void Tracker::ExtendTimeouts(const conntrack::Partition& partition, const IpPack
   }
 }
 
-std::optional<Refusal> Tracker::CheckAdmission(Instant now) const {
-  if (context_.CanAdmit(now)) return std::nullopt;
-  // Leases do not survive a restart, and the first is a few round trips away.
-  const bool is_starting = now < context_.start_time + kAnswerTimeout;
-  return Refusal{.reason = DropReason::kAdmissionClosed, .timeout = is_starting ? kAnswerTimeout : Duration()};
+std::optional<Refusal> Tracker::CheckAdmission(const LocalPort& port, const HashedKey& key) const {
+  if (context_.CanAdmit(context_.now)) return std::nullopt;
+  // Leases do not survive a restart, and the first may take a relay failover. A stray SYN must not wait that long,
+  // because its connection's packets would wait behind it.
+  const bool has_connection = std::ranges::any_of(table_.FindAll(*port.partition, key), [&](Slot slot) {
+    return table_.GetEntry(slot).GetType() == EntryType::kConnection;
+  });
+  const Duration timeout = has_connection ? kAnswerTimeout : kMaxWait;
+  const bool is_starting = context_.now < context_.start_time + timeout;
+  return Refusal{.reason = DropReason::kAdmissionClosed, .timeout = is_starting ? timeout : Duration()};
 }
 
 std::optional<Refusal> Tracker::CheckCapacity(const LocalPort& port) const {
@@ -189,7 +194,7 @@ std::optional<Refusal> Tracker::Insert(LocalPort& port, const HashedKey& key, Fl
 
 std::optional<Refusal> Tracker::CreateConnection(LocalPort& port, const HashedKey& key, FlowSlots& flow,
                                                  const NewEntry& entry, Slot* answered_note) {
-  if (auto refusal = CheckAdmission(context_.now)) return refusal;
+  if (auto refusal = CheckAdmission(port, key)) return refusal;
   if (!port.replicas->AwaitRestore(key.key)) return kRestoreWait;
   // A TCP connection replaces its note, which was counted.
   if (auto refusal = key.key.IsTcp() ? std::nullopt : CheckCapacity(port)) return refusal;
@@ -216,7 +221,7 @@ std::optional<Refusal> Tracker::CreateConnection(LocalPort& port, const HashedKe
 std::optional<Refusal> Tracker::NoteSyn(LocalPort& port, const HashedKey& key, FlowSlots& flow, NewEntry note,
                                         size_t payload_size) {
   const EntryType type = (note.flags & Entry::kInitiator) != 0 ? EntryType::kSentSyn : EntryType::kReceivedSyn;
-  if (auto refusal = CheckAdmission(context_.now)) return refusal;
+  if (auto refusal = CheckAdmission(port, key)) return refusal;
   if (flow[EntryType::kConnection] == kNoSlot && !port.replicas->AwaitRestore(key.key)) return kRestoreWait;
   if (auto refusal = flow[type] == kNoSlot ? CheckCapacity(port) : std::nullopt) return refusal;
   // A retransmission belongs to the same open.

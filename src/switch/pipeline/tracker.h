@@ -62,7 +62,7 @@ class Tracker {
   void ExtendTimeouts(const conntrack::Partition& partition, const IpPacket& packet);
 
   // The admission gate.
-  std::optional<Refusal> CheckAdmission(Instant now) const;
+  std::optional<Refusal> CheckAdmission(const LocalPort& port, const HashedKey& key) const;
   std::optional<Refusal> CheckCapacity(const LocalPort& port) const;
   // These four update `flow`, which is that of `key` and the remote port.
   // Replaces a connection that has the opposite orientation. May take the slot of `answered_note`, and then clears it.

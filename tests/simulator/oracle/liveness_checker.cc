@@ -121,6 +121,9 @@ LivenessChecker::EndCondition LivenessChecker::GetEndCondition(const SentPacket&
   for (const Connection* const other : context_.ledger.ListConnections(sent.flow, side, connection.ports[side])) {
     condition.needs_all_holders |= side == sent.side && other != &connection && other->ends[side].past_openers != 0;
   }
+  // On a tuple without an entry, a restarted switch holds an open for its first lease, and later packets behind it.
+  condition.needs_relay = side == sent.side && !end.HasTableEntry(host) &&
+                          sent.time < GetHost(connection, side).started_at() + kMaxHoldTime;
   condition.needs_two_holders = is_same_host && !(end.HasTableEntry(host) && end.copies[host]->has_delivered_locally);
   return condition;
 }
@@ -201,6 +204,7 @@ bool LivenessChecker::IsEndReady(const SentPacket& sent, const Conditions& condi
   }
 
   const EndCondition& condition = conditions.ends[side];
+  if (condition.needs_relay && !context_.fleet.IsConnected({sent.time, context_.world.now()}, host)) return false;
   const bool needs_entry = condition.is_restoring && !condition.entry_sources[host.index()];
   if (!needs_entry && !condition.needs_all_holders && !condition.needs_two_holders) return true;
   if (!needs_entry && replicas_.AreCommittedHoldersAvailable(port, {sent.time, context_.world.now()})) return true;

@@ -34,6 +34,7 @@ class LivenessChecker {
     SwitchSet entry_sources;  // While restoring: one of these switches must be the host or answer it.
     bool needs_all_holders = false;
     bool needs_two_holders = false;
+    bool needs_relay = false;
   };
   // What must hold until the deadline for the packet to be required.
   struct Conditions {

@@ -74,7 +74,9 @@ struct Entry {
     version = uint64_t{acknowledgement} << 16 | GetSynPayloadSize();
     flags |= kChallenged;
   }
-  bool HasChallenge(uint32_t acknowledgement) const { return HasAny(kChallenged) && version >> 16 == acknowledgement; }
+  bool HasChallenge(uint32_t acknowledgement) const {
+    return GetType() == EntryType::kSentSyn && HasAny(kChallenged) && version >> 16 == acknowledgement;
+  }
 
   uint64_t addresses = 0;  // As in Key.
   uint32_t l4_ports = 0;

@@ -109,9 +109,10 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
       (entry.IsInitiator() ? kDestinationOpened : PacketHeader::kFromInitiator | kSourceOpened);
   const unsigned required_flags = Entry::kConfirmed | (header.sender == context.address ? Entry::kReplicated : 0);
   const Instant expiry = context.leases.GetDeliveryExpiry(epoch);
-  if (header.flags != expected_flags || entry.remote_port != header.source_port || !entry.HasAll(required_flags) ||
-      !entry.IsAllowed() || entry.GetRemoteBinding() > header.stamp || header.source_binding > epoch ||
-      MayConcernNote(packet.ip) || expiry <= context.now) [[unlikely]] {
+  if (header.flags != expected_flags || entry.remote_port != header.source_port ||
+      (entry.flags & (required_flags | Entry::kSharesKey)) != required_flags || !entry.IsAllowed() ||
+      entry.GetRemoteBinding() > header.stamp || header.source_binding > epoch || MayConcernNote(packet.ip) ||
+      expiry <= context.now) [[unlikely]] {
     return false;
   }
   core_.tracker.RecordPacket(*packet.port, slot, Sender::kRemote, packet.ip);
@@ -123,8 +124,16 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
 
 void Inbound::ProcessSlowPath(const InboundPacket& packet) {
   if (packet.port->tenant->classifier.IsThrottled(core_.context.now)) return Refuse(packet, kClassifierWait);
-  FlowSlots flow = table_.SelectFlow(core_.tracker.FindAll(*packet.port, packet.key), packet.header.source_port);
-  if (const std::optional<Refusal> refusal = TryDeliver(packet, flow)) Refuse(packet, *refusal);
+  const conntrack::SlotList slots = core_.tracker.FindAll(*packet.port, packet.key);
+  FlowSlots flow = table_.SelectFlow(slots, packet.header.source_port);
+  if (const std::optional<Refusal> refusal = TryDeliver(packet, flow)) return Refuse(packet, *refusal);
+  // A RST with this segment's acknowledgement number now answers it, and not another owner of the address.
+  for (const Slot slot : slots) {
+    Entry& note = table_.GetEntry(slot);
+    if (note.remote_port != packet.header.source_port && note.HasChallenge(packet.ip.tcp_acknowledgement)) {
+      note.flags &= ~Entry::kChallenged;
+    }
+  }
 }
 
 std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlots& flow) {

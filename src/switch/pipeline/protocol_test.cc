@@ -67,6 +67,16 @@ TEST_P(TcpTest, ResetOfAConnectionIgnoresAnotherOwnersChallengeAck) {
   EXPECT_TRUE(SendToServer(kTcpRst, 101, 0));
 }
 
+TEST_P(TcpTest, ResetReachesTheLastOwnerThatSentItsNumber) {
+  Handshake();
+  const Vm first_owner = std::exchange(server, {9, 2, server.address});
+  fleet.Commit(1, {server.PutPort(), server.PutRule(kIngress)});
+  ASSERT_TRUE(SendToServer(kTcpSyn, 9000, 0) && SendToClient(kTcpAck, 7, 101));
+  server = first_owner;
+  ASSERT_TRUE(SendToClient(kTcpAck, 501, 101));
+  EXPECT_TRUE(SendToServer(kTcpRst, 101, 0));
+}
+
 TEST_P(TcpTest, HalfOpenConnectionExpires) {
   ASSERT_TRUE(SendToServer(kTcpSyn, 100, 0) && SendToClient(kTcpSyn | kTcpAck, 500, 101));
   fleet.Run(135s);

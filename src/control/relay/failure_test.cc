@@ -79,6 +79,37 @@ TEST_F(FailureTest, PausedSwitchKeepsItsRelay) {
   EXPECT_EQ(node.sent_message_count, message_count + 1);
 }
 
+// The parameter says whether the resumed switch runs its timers before it reads the grant.
+class PausedRenewalTest : public FailureTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(PausedRenewalTest, SwitchKeepsItsRelay) {
+  VirtualNetwork::Node& node = network.GetNode("switch-1");
+  ASSERT_TRUE(RunUntil(3s, [&, count = node.opened_link_count] { return node.opened_link_count > count; }));
+  node.is_paused = true;  // The standby link opens in the step that sends a renewal.
+  RunFor(1s);
+  const size_t message_count = node.sent_message_count;
+  if (GetParam()) network.Isolate("switch-1");
+  node.is_paused = false;
+  network.Step();
+  network.Heal();
+  RunFor(100ms);
+  EXPECT_EQ(node.sent_message_count, message_count + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(EventOrders, PausedRenewalTest, ::testing::Bool());
+
+TEST_F(FailureTest, SwitchThatIsAlwaysLateLeavesASilentRelay) {
+  ASSERT_GT(CountSwitchesOn("relay-0"), 0);
+  network.GetNode("relay-0").is_paused = true;
+  for (int step = 0; step < 8; ++step) {
+    const bool is_paused = step % 2 == 0;
+    for (size_t host = 1; host <= kHostCount; ++host)
+      network.GetNode(fmt::format("switch-{}", host)).is_paused = is_paused;
+    RunFor(is_paused ? 500ms : 10ms);
+  }
+  EXPECT_EQ(CountSwitchesOn("relay-0"), 0);
+}
+
 TEST_F(FailureTest, RefusedAttemptsDoNotSlowTheSearchForARelay) {
   for (const char* name : {"relay-0", "relay-1", "relay-2"}) StopRelay(name);
   RunFor(3s);

@@ -128,9 +128,12 @@ Instant Subscriber::Poll(Instant now) {
                  last_refusal_.empty() ? "" : "; ", last_refusal_);
   }
   if (now >= next_renewal_) {
+    // If this process was late to ask or to read the grant, that is not the relay's silence. The latter counts once
+    // for each fresh grant, so that a process that is always late still leaves a silent relay.
+    const bool was_descheduled =
+        now >= next_renewal_ + lease::kRenewalInterval && std::exchange(may_extend_freshness_, false);
     next_renewal_ = now + lease::kRenewalInterval;
-    // If this process was late to ask, that is not the relay's silence.
-    if (std::exchange(has_fresh_grant_, false)) fresh_until_ = std::max(fresh_until_, next_renewal_);
+    if (std::exchange(has_fresh_grant_, false) || was_descheduled) fresh_until_ = std::max(fresh_until_, next_renewal_);
     for (const auto& [link, state] : links_) {
       proto::ControlMessage message;
       AddRenewal(now, link, message);
@@ -274,7 +277,7 @@ void Subscriber::CloseLink(Instant now, LinkId link) {
   if (link == subscribed_link_) {
     subscribed_link_ = LinkId::kNone;
     fresh_until_ = Instant::min();
-    has_fresh_grant_ = false;
+    has_fresh_grant_ = may_extend_freshness_ = false;
   }
   if (IsFresh(now)) return;
   // The next relay is tried at once, until all have refused.
@@ -361,7 +364,7 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
                                           : "failover");
   }
   fresh_until_ = now + lease::kFailoverTimeout;
-  has_fresh_grant_ = true;
+  has_fresh_grant_ = may_extend_freshness_ = true;
   search_deadline_.reset();
   next_attempt_ = Instant::min();
   next_relay_index_ = GetRank(GetRelayName()) + 1;

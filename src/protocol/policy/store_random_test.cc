@@ -69,6 +69,48 @@ class Generator {
     return {tenant, initiator, responder, {DrawAddress(family), DrawAddress(family), protocol, service}};
   }
 
+  // Each port has a group of its own and few addresses, so that a rule reaches the other ports only by its prefix.
+  // Appends a probe for each pair of addresses, which are the first and last of each prefix.
+  Deltas MakePortsWithFewAddresses(std::vector<Probe>& probes) {
+    std::vector<proto::Change> changes;
+    std::vector<std::pair<uint64_t, IpAddress>> ends;
+    for (uint64_t index = 0; index < kPortsPerTenant; ++index) {
+      proto::Port& port =
+          *changes.emplace_back(testing::PutPort(100 + index, 1, 1, {}, {1 + index})).mutable_put_port();
+      for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+        const int host_bit_count = static_cast<int>(Draw(3));
+        const IpPrefix prefix = IpPrefix::FromAddress(DrawAddress(family), GetBitCount(family) - host_bit_count);
+        port.add_addresses(prefix.Encode());
+        for (const int offset : {0, (1 << host_bit_count) - 1}) {
+          ends.emplace_back(port.number(), IpAddress::FromInteger(family, prefix.address.ToInteger() + offset));
+        }
+      }
+    }
+    for (const auto& [initiator, source] : ends) {
+      for (const auto& [responder, destination] : ends) {
+        if (source.family == destination.family)
+          probes.push_back({1, initiator, responder, {source, destination, 6, 80}});
+      }
+    }
+    return testing::MakeDeltas(1, changes);
+  }
+
+  // Deletes, adds or replaces one rule. Its prefix covers an address of `probes`, and may be longer than the port's.
+  Deltas MakePrefixRuleEdit(const std::vector<Probe>& probes) {
+    const uint64_t number = 1 + Draw(80);
+    proto::Change change =
+        testing::PutRule(number, 1 + Draw(kPortsPerTenant), Draw(2) == 0 ? proto::Rule::INGRESS : proto::Rule::EGRESS);
+    const IpAddress address = probes[Draw(probes.size())].flow.responder_address;
+    const int length = static_cast<int>(Draw(2) == 0 ? Draw(3) : GetBitCount(address.family) - Draw(3));
+    proto::Rule& rule = *change.mutable_put_rule();
+    rule.set_ipv6(address.family == IpFamily::kV6);
+    rule.set_remote_prefix(IpPrefix::FromAddress(address, length).Encode());
+    rule.set_action(Draw(4) == 0 ? proto::Rule::DENY : proto::Rule::ALLOW);
+    rule.set_priority(Draw(20));
+    if (Draw(4) == 0) change.set_delete_rule(number);
+    return testing::MakeDeltas(1, {change});
+  }
+
  private:
   uint64_t Draw(uint64_t bound) { return random_() % bound; }
   IpFamily DrawFamily() { return Draw(3) == 0 ? IpFamily::kV6 : IpFamily::kV4; }
@@ -221,6 +263,33 @@ TEST_P(RandomHistoryTest, VerdictsMatchAndChangeOnlyWithLastChange) {
       ASSERT_TRUE(receiver == old_receiver || old_receiver == 0) << "epoch " << epoch;
     }
   }
+}
+
+TEST_P(RandomHistoryTest, PrefixRuleInvalidatesOnlyItsGroupAndTheOwnersOfItsAddresses) {
+  Store store;
+  std::vector<Probe> probes;
+  store.Apply(1, generator_.MakePortsWithFewAddresses(probes));
+  std::vector<Verdict> verdicts(probes.size());
+  std::ranges::transform(probes, verdicts.begin(), [&](const Probe& probe) { return ComputeVerdict(store, probe); });
+  size_t changed_count = 0;
+  size_t retained_count = 0;
+  for (Epoch epoch = 2; epoch <= 4 * kEpochCount; ++epoch) {
+    store.Apply(epoch, generator_.MakePrefixRuleEdit(probes));
+    const Scope& tenant = *store.FindScope(ScopeId{1});
+    const auto is_invalidated = [&](uint64_t port) {
+      return tenant.GetLastChange(*tenant.FindPort(PortId{port})) == epoch;
+    };
+    for (size_t index = 0; index < probes.size(); ++index) {
+      const Verdict verdict = ComputeVerdict(store, probes[index]);
+      const bool has_changed = std::exchange(verdicts[index], verdict) != verdict;
+      const bool is_retained = !is_invalidated(probes[index].initiator) || !is_invalidated(probes[index].responder);
+      ASSERT_FALSE(has_changed && is_retained) << "epoch " << epoch << ", probe " << index;
+      changed_count += has_changed ? 1 : 0;
+      retained_count += is_retained ? 1 : 0;
+    }
+  }
+  EXPECT_GT(changed_count, probes.size());
+  EXPECT_GT(retained_count, kEpochCount * probes.size() / 2);  // An eighth of all checks.
 }
 
 TEST_P(RandomHistoryTest, ReportedChangesTrackPortsAndSubscriptions) {

@@ -58,11 +58,4 @@ Verdict ComputeVerdictInScope(const Scope& tenant, const Port* initiator, const 
   return verdict;
 }
 
-Verdict ComputeHalfVerdict(Direction direction, const Port& initiator, const Port& responder, const Flow& flow) {
-  if (initiator.tenant != responder.tenant) return {VerdictReason::kNetworkMismatch};
-  Verdict verdict{.reason = CheckPorts(&initiator, &responder, flow)};
-  if (verdict.IsAllowed()) ApplyRules(*initiator.tenant, direction, initiator, responder, flow, verdict);
-  return verdict;
-}
-
 }  // namespace epochwall::policy

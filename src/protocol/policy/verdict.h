@@ -43,7 +43,4 @@ Verdict ComputeVerdict(const Port* initiator, const Port* responder, const Flow&
 // For ports of `tenant`, which may be a copy: Port::tenant is not read.
 Verdict ComputeVerdictInScope(const Scope& tenant, const Port* initiator, const Port* responder, const Flow& flow);
 
-// One port's rules alone. Not a verdict: it exists for the per_half mutant and for tests.
-Verdict ComputeHalfVerdict(Direction direction, const Port& initiator, const Port& responder, const Flow& flow);
-
 }  // namespace epochwall::policy

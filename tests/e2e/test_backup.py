@@ -113,6 +113,45 @@ def test_restore_keeps_the_live_hosts_relays_and_bindings(start_cluster: Callabl
     connection.wait_until_flowing()
 
 
+def restore_without_live_bindings(cluster: Cluster, backup_file: Path, *options: str) -> None:
+    cluster.kill_nodes(*cluster.get_node_names("relay"))
+    replace_every_etcd_disk(cluster)
+    assert "Neither etcd nor a relay" in cluster.run_command("restore", backup_file, *options).stdout
+
+
+def test_restore_revives_no_entry_of_a_switch_that_missed_a_migration(start_cluster: Callable[..., Cluster],
+                                                                      tmp_path: Path) -> None:
+    cluster = start_cluster(4)
+    tenant = Tenant(cluster)
+    client_group = tenant.create_security_group()
+    client, server = tenant.create_vm(0, [client_group]), tenant.create_vm(0, [tenant.create_open_security_group()])
+    first = Connection(client, server).open()
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.kill_nodes("switch-0")
+    tenant.migrate_vms((client, 1), (server, 1))
+    tenant.create_rule(client_group)
+    opposite = first.reverse().open()  # The backup's rules deny it.
+
+    restore_without_live_bindings(cluster, tmp_path / "backup")
+    cluster.start()
+    tenant.migrate_vms((client, 1), (server, 1))
+    Connection(client, server).open()
+    opposite.assert_blocked()
+
+
+def test_restore_without_live_bindings_can_keep_connections(start_cluster: Callable[..., Cluster],
+                                                            tmp_path: Path) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    group = tenant.create_open_security_group()
+    connection = Connection(tenant.create_vm(0, [group]), tenant.create_vm(1, [group])).open()
+    cluster.run_command("backup", tmp_path / "backup")
+    restore_without_live_bindings(cluster, tmp_path / "backup", "--keep-connections")
+    cluster.start()
+    wait_for_switches(cluster, cluster.admin.create_resource("network")["epoch"])
+    connection.wait_until_flowing()
+
+
 def test_up_names_retired_hosts_that_only_the_backup_knew(start_cluster: Callable[..., Cluster],
                                                           tmp_path: Path) -> None:
     cluster = start_cluster(2)
@@ -121,9 +160,7 @@ def test_up_names_retired_hosts_that_only_the_backup_knew(start_cluster: Callabl
     cluster.run_command("backup", tmp_path / "backup")
     tenant.migrate_vm(vm, 0)
     cluster.run_command("node", "remove", "switch-1")
-    cluster.kill_nodes(*cluster.get_node_names("relay"))
-    replace_every_etcd_disk(cluster)
-    assert "Neither etcd nor a relay" in cluster.run_command("restore", tmp_path / "backup").stdout
+    restore_without_live_bindings(cluster, tmp_path / "backup")
     result = cluster.run_command("up", check=False)
     assert result.returncode == 1 and "host-1" in result.stderr
     cluster.run_command("port", "migrate", vm.id, "host-0")

@@ -108,8 +108,9 @@ RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const Restor
     if (relay_head.epoch > fleet.epoch) fleet = FetchFleetState(config_, relay_head);
     const uint64_t used_generation =
         std::max({GetGeneration(backup.epoch()), GetGeneration(fleet.epoch), GetStoredGeneration(WriteAndWait({}))});
-    RestoredCatalog restored = BuildRestoredCatalog(backup, config_.cluster_id(), fleet,
-                                                    std::max(used_generation + 1, options.min_generation));
+    RestoredCatalog restored =
+        BuildRestoredCatalog(backup, config_.cluster_id(), fleet, std::max(used_generation + 1, options.min_generation),
+                             options.keeps_connections);
     if (options.is_dry_run) return restored;
     const proto::Checkpoint checkpoint = WriteCheckpoint(restored.catalog);
     if (ReplaceHead(checkpoint, replica, fleet)) return restored;

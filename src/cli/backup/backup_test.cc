@@ -54,7 +54,7 @@ TEST(BackupTest, BoundPortsOfVersion1GetPlacements) {
   EventLoop loop;
   LoopStore store(loop);
   StoreArchiver archiver(loop, store, MakeConfig());
-  archiver.Restore(DecodeBackup(ReadFile("src/cli/backup/testdata/backup-v1-ports.bin")), {});
+  archiver.Restore(DecodeBackup(ReadFile("src/cli/backup/testdata/backup-v1-ports.bin")), {.keeps_connections = true});
   const proto::Backup restored = archiver.CreateBackup();
   api::Catalog catalog({});
   for (const proto::RowChange& row : restored.chunks(0).rows()) catalog.LoadRow(row.key(), row.value());

@@ -15,6 +15,7 @@ struct Options : cluster::CommonOptions {
   std::string backup_file;
   uint64_t min_generation = 0;
   bool allows_other_cluster = false;
+  bool keeps_connections = false;
   bool is_dry_run = false;
 };
 
@@ -36,10 +37,11 @@ std::string FindControllerConfig(const cluster::ClusterDirectory& directory, boo
                                          std::string_view(action) == "restore");
   const std::string generation_option = fmt::format("--min-generation={}", options.min_generation);
   const std::string cluster_option = fmt::format("--other-cluster={}", options.allows_other_cluster);
+  const std::string connections_option = fmt::format("--keep-connections={}", options.keeps_connections);
   const std::string dry_run_option = fmt::format("--dry-run={}", options.is_dry_run);
   const std::string backup_file = std::filesystem::absolute(options.backup_file);
   execl(program.c_str(), program.c_str(), config_option.c_str(), generation_option.c_str(), cluster_option.c_str(),
-        dry_run_option.c_str(), action, backup_file.c_str(), nullptr);
+        connections_option.c_str(), dry_run_option.c_str(), action, backup_file.c_str(), nullptr);
   ThrowSystemError("exec " + program);
 }
 
@@ -58,6 +60,9 @@ void RegisterCommands(CLI::App& app) {
   restore.add_option("--min-generation", options->min_generation,
                      "If etcd and the relays were lost: one above the generation that the cluster had reached");
   restore.add_flag("--other-cluster", options->allows_other_cluster, "Accept a backup of another cluster");
+  restore.add_flag("--keep-connections", options->keeps_connections,
+                   "If etcd and the relays were lost: keep established connections. First wipe every switch that "
+                   "was down or cut off while one of its ports migrated");
   restore.add_flag("--dry-run", options->is_dry_run, "Change nothing; show what would become of the hosts and ports");
   options->AddStateDirectoryOption(restore);
   restore.callback([options] { ExecuteBackupProgram("restore", *options); });

@@ -84,11 +84,11 @@ proto::LogRecord Catalog::RaiseGeneration(uint64_t generation) {
   return record;
 }
 
-void Catalog::RestorePlacements(const Catalog* live) {
+void Catalog::RestorePlacements(const Catalog* live, bool keeps_saved_bindings) {
   const Caller caller{kOperatorTenant};
   Edit edit(state_->store, caller, state_->random, {state_->head_epoch});
   edit.Settle();  // Lifts the limits of a request.
-  api::RestorePlacements(edit, live ? &live->state_->store : nullptr);
+  api::RestorePlacements(edit, live ? &live->state_->store : nullptr, keeps_saved_bindings);
   state_->Keep(edit);
 }
 

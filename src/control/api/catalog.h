@@ -81,7 +81,8 @@ struct Execution {
   // Present for a write, and already applied. The owner sets format_version and previous_hash.
   // For a background write it holds only what follows Job::TakeRecordParts().
   std::optional<proto::LogRecord> record;
-  Deltas deltas;  // Of a dry run.
+  Deltas deltas;                    // Of a dry run.
+  bool needs_another_step = false;  // See DeletionPhase.
 };
 
 struct CatalogState;
@@ -116,8 +117,8 @@ class Catalog {
   // later numbers are in that generation too. The record has no deltas.
   proto::LogRecord RaiseGeneration(uint64_t generation);
   // The last step of a restore, as part of the head epoch. `live` is the catalog that it replaces, or null if
-  // unreadable.
-  void RestorePlacements(const Catalog* live);
+  // unreadable. See placement/placement_restore.h.
+  void RestorePlacements(const Catalog* live, bool keeps_saved_bindings);
 
   // Loading a checkpoint into a new catalog: LoadRow() in any order, then FinishLoading(). Values may be empty.
   // Rows are independent, so a checkpoint may mix epochs if the records after the oldest of them are then applied.

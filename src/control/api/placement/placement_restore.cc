@@ -9,9 +9,10 @@ namespace {
 
 using policy::PlacementRecord;
 
-std::optional<PlacementRecord> ChooseRecord(const Edit& edit, const RowStore* live, const Resource& port) {
+std::optional<PlacementRecord> ChooseRecord(const Edit& edit, const RowStore* live, bool keeps_saved_bindings,
+                                            const Resource& port) {
   const HostNumber host{port.port().host().number()};
-  if (live == nullptr) {
+  if (live == nullptr && keeps_saved_bindings) {
     std::optional<PlacementRecord> record = FindPlacementRecord(edit.GetStore(), port);
     if (!record) return std::nullopt;
     // Another cluster's backup names hosts that are missing or renumbered here.
@@ -19,11 +20,11 @@ std::optional<PlacementRecord> ChooseRecord(const Edit& edit, const RowStore* li
     record->exceptions.clear();
     return record;
   }
-  const Resource live_port = live->FindResource(port.number()).value_or(Resource());
+  const Resource live_port = live ? live->FindResource(port.number()).value_or(Resource()) : Resource();
   std::optional<PlacementRecord> record;
-  if (live_port.id() == port.id()) record = FindPlacementRecord(*live, live_port);
+  if (live && live_port.id() == port.id()) record = FindPlacementRecord(*live, live_port);
   if (!record) {
-    // The port was deleted, so whatever a switch still has of its old binding is stale.
+    // The port was deleted or may have migrated, so entries of its old binding may be stale.
     if (host == HostNumber{}) return std::nullopt;
     return policy::MakeFirstRecord(TenantId{port.project().number()}, host, edit.GetEpoch());
   }
@@ -35,7 +36,7 @@ std::optional<PlacementRecord> ChooseRecord(const Edit& edit, const RowStore* li
 
 }  // namespace
 
-void RestorePlacements(Edit& edit, const RowStore* live) {
+void RestorePlacements(Edit& edit, const RowStore* live, bool keeps_saved_bindings) {
   const RowStore& store = edit.GetStore();
   std::set<HostNumber> hosts;
   for (const uint64_t number : store.GetIndex().List(Index::kProject, Resource::kHost, std::nullopt)) {
@@ -45,7 +46,7 @@ void RestorePlacements(Edit& edit, const RowStore* live) {
 
   for (const uint64_t number : store.GetIndex().List(Index::kProject, Resource::kPort, std::nullopt)) {
     Resource port = store.GetResource(number);
-    std::optional<PlacementRecord> record = ChooseRecord(edit, live, port);
+    std::optional<PlacementRecord> record = ChooseRecord(edit, live, keeps_saved_bindings, port);
     if (record) {
       std::erase_if(record->exceptions, is_unregistered);
       record->epoch = edit.GetEpoch();

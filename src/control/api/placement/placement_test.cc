@@ -41,12 +41,12 @@ class PlacementTest : public CatalogTest {
     return placement;
   }
   std::vector<Listing> ListHolders() const { return GetPlacement(catalog_.GetPolicy()).holders; }
-  policy::Placement RestoreBackup(const RowMap& rows, const Catalog* live) {
+  policy::Placement RestoreBackup(const RowMap& rows, const Catalog* live, bool keeps_saved_bindings = false) {
     Catalog restored(MakeTestOptions());
     for (const auto& [key, value] : rows) restored.LoadRow(key, value);
     restored.FinishLoading(GetHead());
     restored.RaiseGeneration(1);
-    restored.RestorePlacements(live);
+    restored.RestorePlacements(live, keeps_saved_bindings);
     const std::vector<proto::ScopeDelta> snapshots = restored.ExportSnapshots();
     policy::Store store;
     store.Apply(kRestoreEpoch, {snapshots.begin(), snapshots.end()});
@@ -148,8 +148,17 @@ TEST_F(PlacementTest, RestoreGivesADeletedPortANewBinding) {
 TEST_F(PlacementTest, RestoreWithoutALiveCatalogTrustsNoReplica) {
   BindPort("host-1");
   const Epoch binding = BindPort("host-0");
-  const policy::Placement restored = RestoreBackup(CopyRows(catalog_.GetCatalog()), nullptr);
+  const policy::Placement restored =
+      RestoreBackup(CopyRows(catalog_.GetCatalog()), nullptr, /*keeps_saved_bindings=*/true);
   EXPECT_EQ(restored.binding, binding);
+  EXPECT_THAT(restored.holders, ElementsAre(Listing{hosts_[2], kRestoreEpoch}));
+}
+
+TEST_F(PlacementTest, RestoreWithoutALiveCatalogStartsNewBindingsByDefault) {
+  BindPort("host-1");
+  BindPort("host-0");
+  const policy::Placement restored = RestoreBackup(CopyRows(catalog_.GetCatalog()), nullptr);
+  EXPECT_EQ(restored.binding, kRestoreEpoch);
   EXPECT_THAT(restored.holders, ElementsAre(Listing{hosts_[2], kRestoreEpoch}));
 }
 

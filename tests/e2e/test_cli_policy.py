@@ -8,6 +8,7 @@ import pytest
 from support.cli import Cli
 from support.cluster import Cluster
 from support.connection import Connection
+from support.large_requests import create_in_bulk, make_rules
 from support.programs import SHARED_DATA
 from support.vm import Tenant
 
@@ -223,3 +224,12 @@ def test_export_beyond_one_transaction_is_applied_again(tenant: Tenant, cli: Cli
     assert len(cli.run_json("apply", "-f", path, "--in-steps", "--dry-run")["changes"]) == 12_000
     cli.run("apply", "-f", path, "--in-steps")
     assert cli.run("apply", "-f", path) == "No changes.\n"
+
+
+def test_prune_deletes_a_group_that_exceeds_one_transaction(tenant: Tenant, cli: Cli, tmp_path: Path) -> None:
+    group_id = tenant.create_security_group("large")
+    rules = make_rules(group_id, 400, tags=[f"{index:0255}" for index in range(50)])
+    for first in range(0, len(rules), 100):
+        create_in_bulk(tenant.api, "security_group_rule", rules[first:first + 100])
+    cli.run("apply", "-f", write_policy(tmp_path, POLICY), "--prune")
+    assert tenant.api.call("GET", "/v2.0/security-groups?name=large")["security_groups"] == []

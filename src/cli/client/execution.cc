@@ -87,13 +87,19 @@ class StepExecutor {
       const size_t count = std::clamp<size_t>(CountFittingUnits(units), 1, max_count);
       try {
         epoch_ = SendTransaction(client_, "/v1/transactions", JoinUnits(units.first(count))).epoch;
-        ++step_count_;
-        units = units.subspan(count);
       } catch (const RefusedRequest& refusal) {
-        if (refusal.status() != kTooLargeStatus || count == 1) throw;
-        if (!is_divisible) ThrowNeedsSteps();
-        max_count = count / 2;
+        if (refusal.status() != kTooLargeStatus) throw;
+        if (count > 1) {
+          if (!is_divisible) ThrowNeedsSteps();
+          max_count = count / 2;
+          continue;
+        }
+        if (units.front().effect != Effect::kCleanup) throw;
+        // Outside a transaction, the API deletes a large group in several epochs.
+        epoch_ = client_.Send("DELETE", GetText(units.front().operations.front(), "path")).epoch;
       }
+      ++step_count_;
+      units = units.subspan(count);
     }
   }
 

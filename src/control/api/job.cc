@@ -44,7 +44,7 @@ void Job::RunStep(absl::FunctionRef<void()> step) {
   try {
     step();
   } catch (const ApiError& error) {
-    result_ = {.response = MakeErrorResponse(error.status, error.type, error.what())};
+    result_ = {.response = error.MakeResponse()};
   } catch (const WorkLimitExceeded&) {
     result_ = {.outcome = Execution::Outcome::kTooLarge};
   } catch (const LockConflict& conflict) {
@@ -96,7 +96,7 @@ void Job::StartWrite(const RequestTime& time, const std::vector<LockId>& locks) 
                             ToUnixSeconds(time.wall), state_->log_clock.Read(*store_, time.monotonic)});
   // A retry is answered before these limits apply: a 429 would claim that the write had no effect.
   try {
-    Admit(time.monotonic);
+    if (request_.deletion_phase == DeletionPhase::kAtomic) Admit(time.monotonic);
     if (request_.headers.contains("idempotency-key")) CheckRetentionCapacity(*edit_, kIdempotencyRetention);
   } catch (const ApiError& error) {
     refusal_ = error;
@@ -140,6 +140,9 @@ void Job::RunWrite() {
   Call& call = request_.GetCall();
   json::value body_storage;
   call.body = &request_.GetJsonBody(body_storage);
+  if (request_.deletion_phase != DeletionPhase::kAtomic) edit_->StartDeletionStep();
+  // The first step has checked the revision, and has advanced it.
+  if (request_.deletion_phase == DeletionPhase::kLaterStep) call.if_match.clear();
   proto::WriteResult result = router.ExecuteWrite(*edit_, call);
   if (edit_->Settle().empty() && call.HasPath({"v1", "hosts"})) {  // Registered already.
     result.set_epoch(head_epoch_);
@@ -148,7 +151,9 @@ void Job::RunWrite() {
     result_ = {.response = router.RenderWriteResult(*store_, result)};
     return;
   }
-  prepared_.emplace(router, *edit_, placeholder_, call, key ? &*key : nullptr, std::move(result));
+  // A retry of an interrupted deletion must continue it, so only the last step stores the key.
+  const bool stores_key = key && !edit_->NeedsAnotherStep();
+  prepared_.emplace(router, *edit_, placeholder_, call, stores_key ? &*key : nullptr, std::move(result));
   if (is_dry_run_) {
     result_ = {.response = {.status = 200}, .deltas = prepared_->TakeDeltas()};
   } else if (is_background_) {

@@ -16,6 +16,10 @@ inline constexpr size_t kMaxRequestBodyBytes = 8 << 20;
 // True if `request` cannot change anything. That includes a login.
 bool IsReadRequest(const HttpRequest& request);
 
+// A DELETE is first tried under one epoch. If what depends on its resource is too large for that, the sequencer
+// executes it repeatedly, and each step deletes a part of the dependent resources.
+enum class DeletionPhase { kAtomic, kFirstStep, kLaterStep };
+
 class ParsedRequest : public HttpRequest {
  public:
   explicit ParsedRequest(HttpRequest request);
@@ -30,6 +34,8 @@ class ParsedRequest : public HttpRequest {
   const std::optional<IdempotencyKey>& GetIdempotencyKey();
   // A body that was not preparsed goes into `storage`, so that it is freed before the response is due.
   const json::value& GetJsonBody(json::value& storage) const;
+
+  DeletionPhase deletion_phase = DeletionPhase::kAtomic;
 
  private:
   std::string token_digest_;

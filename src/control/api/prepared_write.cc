@@ -112,7 +112,7 @@ std::vector<std::string> PreparedWrite::ExtractParts(size_t part_bytes) {
 
 Execution PreparedWrite::Commit() {
   const Epoch epoch = edit_.GetEpoch();
-  Execution execution{.response = std::move(response_)};
+  Execution execution{.response = std::move(response_), .needs_another_step = edit_.NeedsAnotherStep()};
   execution.response.body = std::move(body_).FillJson(epoch);
   execution.response.headers["X-Epochwall-Epoch"] = std::to_string(epoch);
 

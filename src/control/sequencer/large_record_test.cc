@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "tests/fixtures/api/catalog_client.h"
 #include "tests/fixtures/sequencer/virtual_control_plane.h"
 
 namespace epochwall::sequencer {
@@ -120,6 +121,110 @@ TEST_F(LargeRecordTest, CheckpointsAreTakenAndLoadedDuringOverlappingUploads) {
   ExpectAgreement();
   StartController((GetActiveIndex() + 1) % kNodeCount);
   ExpectAgreement();
+}
+
+class LargeDeletionTest : public LargeRecordTest {
+ protected:
+  static constexpr size_t kRuleCount = 500;
+
+  PendingResponse SubmitAsProject(std::string_view text, HttpHeaders headers = {}) {
+    return Submit(GetActiveIndex(), api::MakeTestRequest(tokens[0], text, std::move(headers)));
+  }
+  HttpResponse Send(std::string_view text, HttpHeaders headers = {}) {
+    return WaitForResponse(SubmitAsProject(text, std::move(headers)));
+  }
+
+  // Each resource takes 25 KB. `format_fields` returns the other fields of the one with an index.
+  void CreateLargeResources(std::string_view plural, size_t count, const auto& format_fields) {
+    json::array tags;
+    for (int index = 0; index < 50; ++index) tags.emplace_back(fmt::format("{:é>255}", index));
+    for (size_t index = 0; index < count; ++index) {
+      const std::string text = fmt::format(R"(POST /v2.0/{0}?fields=id {{"{0}": [{{"tags": {1}, {2}}}]}})", plural,
+                                           serialize(tags), format_fields(index));
+      ASSERT_EQ(Send(text).status, 201);
+      RunFor(30ms);  // Stays within edits_per_second.
+    }
+  }
+
+  // The rules are in groups $1 and $2, and all name $1 as their remote. The oldest two deny.
+  void CreateLargeGroup() {
+    Send(R"(POST /v2.0/security-groups {"security_groups": [{"id": "$1"}, {"id": "$2"}]})");
+    CreateLargeResources("security_group_rules", kRuleCount, [](size_t index) {
+      return fmt::format(
+          R"("security_group_id": "${}", "direction": "ingress", "remote_group_id": "$1", "priority": {}, "action": "{}")",
+          1 + index % 2, index, index < 2 ? "deny" : "allow");
+    });
+  }
+  size_t CountRules(std::string_view action) {
+    const HttpResponse response =
+        Send(fmt::format("GET /v2.0/security-group-rules?fields=id&remote_group_id=$1&action={}", action));
+    return json::parse(response.body).at("security_group_rules").as_array().size();
+  }
+  void RunUntilNextEpochIsStored() {
+    ASSERT_TRUE(RunUntil(5s, [&, epoch = GetHead().epoch()] { return GetHead().epoch() > epoch; }));
+  }
+  void ExpectDeletionInSteps(std::string_view path) {
+    const std::string operation = fmt::format(R"({{"method": "DELETE", "path": "{}"}})", path);
+    EXPECT_EQ(Send(fmt::format(R"(POST /v1/transactions {{"operations": [{}]}})", operation)).status, 413);
+    EXPECT_EQ(Send(fmt::format("DELETE {}", path)).status, 204);
+    EXPECT_EQ(Send(fmt::format("GET {}", path)).status, 404);
+    ExpectAgreement();
+  }
+};
+
+TEST_F(LargeDeletionTest, SecurityGroupIsDeletedWithAPreconditionAndAKey) {
+  CreateLargeGroup();
+  EXPECT_EQ(Send("DELETE /v2.0/security-groups/$1", {{"if-match", "revision_number=1"}}).status, 412);
+  const HttpHeaders headers = {{"if-match", fmt::format("revision_number={}", 1 + kRuleCount / 2)},
+                               {"idempotency-key", "key"}};
+  HttpResponse response = Send("DELETE /v2.0/security-groups/$1", headers);
+  EXPECT_EQ(response.status, 204);
+  EXPECT_EQ(response.headers["X-Epochwall-Epoch"], std::to_string(GetHead().epoch()));
+  EXPECT_EQ(CountRules("allow") + CountRules("deny"), 0);
+  EXPECT_EQ(Send("DELETE /v2.0/security-groups/$1", headers).headers["Idempotent-Replayed"], "true");
+  ExpectAgreement();
+}
+
+TEST_F(LargeDeletionTest, FailoverLeavesTheDenyRulesAndARetryFinishes) {
+  CreateLargeGroup();
+  SubmitAsProject("DELETE /v2.0/security-groups/$1", {{"idempotency-key", "key"}});
+  RunUntilNextEpochIsStored();
+  StartController(GetActiveIndex());
+  ExpectAgreement();
+  EXPECT_LT(CountRules("allow"), kRuleCount - 2);
+  EXPECT_EQ(CountRules("deny"), 2);
+  EXPECT_EQ(Send("DELETE /v2.0/security-groups/$1", {{"idempotency-key", "key"}}).status, 204);
+  EXPECT_EQ(CountRules("allow") + CountRules("deny"), 0);
+}
+
+TEST_F(LargeDeletionTest, RefusalOfALaterStepIsNoClientError) {
+  CreateLargeGroup();
+  Send(R"(POST /v2.0/networks {"network": {"id": "$3"}})");
+  Send(R"(POST /v2.0/subnets {"subnet": {"network_id": "$3", "cidr": "10.0.0.0/24"}})");
+  const PendingResponse deletion = SubmitAsProject("DELETE /v2.0/security-groups/$1");
+  RunUntilPartsAreStored();
+  EXPECT_EQ(Send(R"(POST /v2.0/ports {"port": {"network_id": "$3", "security_groups": ["$1"]}})").status, 201);
+  EXPECT_EQ(WaitForResponse(deletion).status, 503);
+  EXPECT_EQ(Send("DELETE /v2.0/security-groups/$1").status, 409);
+}
+
+TEST_F(LargeDeletionTest, NetworkIsDeletedWithItsSubnets) {
+  Send(R"(POST /v2.0/networks {"network": {"id": "$1"}})");
+  CreateLargeResources(
+      "subnets", 200, [](size_t index) { return fmt::format(R"("network_id": "$1", "cidr": "10.{}.0.0/16")", index); });
+  ExpectDeletionInSteps("/v2.0/networks/$1");
+}
+
+TEST_F(LargeDeletionTest, AddressGroupAboveTheDefaultQuotaIsDeleted) {
+  tokens[0] = "secret";
+  Send(R"(PUT /v2.0/quotas/operator {"quota": {"addresses_per_address_group": -1}})");
+  Send(R"(POST /v2.0/address-groups {"address_group": {"id": "$1"}})");
+  for (int batch = 0; batch < 4; ++batch) {
+    json::array addresses;
+    for (int index = 0; index < 65'000; ++index) addresses.emplace_back(fmt::format("fd00:{}::{:x}", batch, index));
+    Send("PUT /v2.0/address-groups/$1/add_addresses?fields=id " + serialize(json::object{{"addresses", addresses}}));
+  }
+  ExpectDeletionInSteps("/v2.0/address-groups/$1");
 }
 
 }  // namespace

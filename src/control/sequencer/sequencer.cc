@@ -8,6 +8,11 @@ HttpResponse MakeOutOfSpaceResponse() {
                                 "etcd is out of disk space or has reached its quota. Edits resume when space returns.");
 }
 
+HttpResponse MakeInterruptedDeletionResponse() {
+  return api::MakeErrorResponse(kUnavailableStatus, "DeletionInterrupted",
+                                "Only a part of the resource may have been deleted; repeat the request.");
+}
+
 }  // namespace
 
 Sequencer::Sequencer(const LogOptions& options, LogStore& store, replication::LinkTransport& transport,
@@ -21,8 +26,9 @@ void Sequencer::Submit(const api::RequestTime& time, std::shared_ptr<api::Parsed
       return RunExtensions(*request, execution_time, respond);
     };
   }
-  scheduled.finish = [this, respond = std::move(respond)](Instant now, api::Execution execution,
-                                                          SharedPrefix prefix) mutable {
+  scheduled.finish = [this, time, request = scheduled.request, respond = std::move(respond)](
+                         Instant now, api::Execution execution, SharedPrefix prefix) mutable {
+    if (request->method == "DELETE") respond = ChainDeletionStep(time, request, execution, std::move(respond));
     FinishExecution(now, std::move(execution), std::move(prefix), std::move(respond));
   };
   scheduler_.Submit(std::move(scheduled));
@@ -67,9 +73,25 @@ void Sequencer::FinishExecution(Instant now, api::Execution execution, SharedPre
   HoldResponse(now, std::move(execution.response), has_record, std::move(respond));
 }
 
+Sequencer::Responder Sequencer::ChainDeletionStep(const api::RequestTime& time,
+                                                  const std::shared_ptr<api::ParsedRequest>& request,
+                                                  const api::Execution& execution, Responder respond) {
+  const int expected_status = execution.response.status;
+  const bool has_deleted_part = execution.needs_another_step;
+  const bool is_too_large = expected_status == 413 && request->deletion_phase == api::DeletionPhase::kAtomic;
+  if (!has_deleted_part && !is_too_large) return respond;
+  return [=, this](Instant now, HttpResponse response) {
+    if (response.status != expected_status) return respond(now, std::move(response));  // It has not committed.
+    request->deletion_phase = has_deleted_part ? api::DeletionPhase::kLaterStep : api::DeletionPhase::kFirstStep;
+    Submit({now, time.wall + (now - time.monotonic)}, request, [=](Instant end, HttpResponse result) {
+      // Any other error would claim that the request had no effect.
+      respond(end, has_deleted_part && result.status >= 400 ? MakeInterruptedDeletionResponse() : std::move(result));
+    });
+  };
+}
+
 bool Sequencer::RunExtensions(const api::ParsedRequest& request, const api::RequestTime& time,
                               const Responder& respond) {
-  if (extensions_.empty() || !request.target.starts_with("/v1/")) return false;
   const std::optional<api::Caller> caller = log_.replica().catalog().Authenticate(request, time.wall);
   if (!caller) return false;
   // If the catalog is undone or reloaded before the extension responds, what it read may never commit.

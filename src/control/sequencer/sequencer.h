@@ -39,6 +39,9 @@ class Sequencer final : public replication::LinkEndpoint {
 
  private:
   void FinishExecution(Instant now, api::Execution execution, SharedPrefix prefix, Responder respond);
+  // Returns `respond`, or a responder that starts the next step of the DELETE `request`; see api::DeletionPhase.
+  Responder ChainDeletionStep(const api::RequestTime& time, const std::shared_ptr<api::ParsedRequest>& request,
+                              const api::Execution& execution, Responder respond);
   bool RunExtensions(const api::ParsedRequest& request, const api::RequestTime& time, const Responder& respond);
   void HoldResponse(Instant now, HttpResponse response, bool has_record, Responder respond);
 

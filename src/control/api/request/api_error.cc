@@ -21,6 +21,8 @@ HttpResponse MakeErrorResponse(int status, std::string_view type, std::string_vi
   return response;
 }
 
+HttpResponse ApiError::MakeResponse() const { return MakeErrorResponse(status, type, what()); }
+
 HttpResponse MakeUnauthorizedResponse() {
   return MakeErrorResponse(401, "HTTPUnauthorized",
                            "The token (X-Auth-Token, or the secret of a login) is missing, unknown or expired.");

@@ -13,6 +13,8 @@ struct ApiError : std::runtime_error {
   ApiError(int error_status, std::string error_type, const std::string& message)
       : std::runtime_error(message), status(error_status), type(std::move(error_type)) {}
 
+  HttpResponse MakeResponse() const;
+
   int status;
   std::string type;
 };

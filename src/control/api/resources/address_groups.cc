@@ -42,7 +42,14 @@ void UpdateAddressGroup(Edit&, FieldReader& fields, Resource& resource) {
 
 void PrepareAddressGroupDelete(Edit& edit, const Resource& group) {
   RefuseIfUsed(edit, group, edit.GetIndex().FindFirst(Index::kRemote, group.number(), 0));
-  ChangeMembers(edit, group, edit.GetStore().ListMembers(group.number()), false);
+  const std::vector<IpPrefix> members = edit.GetStore().ListMembers(group.number());
+  size_t deleted_count = 0;
+  while (deleted_count < members.size() && edit.ReserveDeletion(sizeof(IpPrefix))) ++deleted_count;
+  ChangeMembers(edit, group, std::span(members).first(deleted_count), false);
+  if (deleted_count == members.size()) return;
+  Resource remainder = group;
+  remainder.mutable_address_group()->set_member_count(members.size() - deleted_count);
+  edit.Put(remainder);
 }
 
 void RenderAddressGroup(const Resource& resource, FieldWriter& fields) {

@@ -24,6 +24,7 @@ void UpdateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
   }
   fields.TakeConstant("shared", false);
   fields.TakeConstant("router:external", false);
+  fields.TakeConstant("is_default", false);
   const auto mtu = static_cast<int64_t>(packet::kOverlayMtu);
   fields.TakeInteger("mtu", mtu, mtu);
 }
@@ -31,6 +32,7 @@ void UpdateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
 void PrepareNetworkDelete(Edit& edit, const Resource& network) {
   RefuseIfUsed(edit, network, edit.GetIndex().FindFirst(Index::kReference, network.number(), Resource::kPort));
   for (const uint64_t subnet : edit.GetIndex().List(Index::kReference, network.number(), Resource::kSubnet)) {
+    if (!edit.ReserveDeletion(edit.GetStore().GetResource(subnet).ByteSizeLong())) return;
     edit.Delete(subnet);
   }
 }

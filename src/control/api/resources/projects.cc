@@ -178,8 +178,7 @@ void DeleteProject(Edit& edit, const Resource& project) {
   for (const uint64_t number : index.List(Index::kProject, Resource::kSecurityGroup, project.number())) {
     const Resource group = edit.GetStore().GetResource(number);
     RefuseIfUsed(edit, project, group.security_group().is_default() ? 0 : number);
-    kSecurityGroupType.prepare_delete(edit, group);
-    edit.Delete(number);
+    if (!DeleteWithDependents(edit, kSecurityGroupType, group)) return;
   }
   edit.Delete(project.number());
 }

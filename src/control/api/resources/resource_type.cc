@@ -6,6 +6,16 @@
 
 namespace epochwall::api {
 
+bool DeleteWithDependents(Edit& edit, const ResourceType& type, const Resource& resource) {
+  if (type.prepare_delete != nullptr) type.prepare_delete(edit, resource);
+  if (edit.NeedsAnotherStep()) {
+    edit.Touch(resource.number());
+    return false;
+  }
+  edit.Delete(resource.number());
+  return true;
+}
+
 void RefuseIfUsed(const View& view, const Resource& resource, uint64_t user) {
   if (user == 0) return;
   const std::string_view name = GetNames(resource.kind_case()).class_name;

@@ -22,10 +22,13 @@ struct ResourceType {
   // These take the type's own fields and fill in `resource`, which the caller then stores.
   void (*create)(Edit& edit, FieldReader& fields, Resource& resource) = nullptr;
   void (*update)(Edit& edit, FieldReader& fields, Resource& resource) = nullptr;  // Null: immutable.
-  // Refuses if `resource` is in use, and otherwise deletes what depends on it.
+  // Refuses if `resource` is in use, and otherwise deletes what depends on it, as far as Edit::ReserveDeletion allows.
   void (*prepare_delete)(Edit& edit, const Resource& resource) = nullptr;
   void (*render)(const Resource& resource, FieldWriter& fields) = nullptr;
 };
+
+// Returns false if `resource` remains, because `edit` is a step that could not delete all that depends on it.
+bool DeleteWithDependents(Edit& edit, const ResourceType& type, const Resource& resource);
 
 // Throws the 409 "CLASSInUse" if `user`, a resource's number, is not 0.
 void RefuseIfUsed(const View& view, const Resource& resource, uint64_t user);

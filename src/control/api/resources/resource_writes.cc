@@ -38,7 +38,7 @@ std::string ReadClientId(const View& view, const ResourceType& type, FieldReader
 proto::Reference ChooseProject(const View& view, const ResourceType& type, FieldReader& fields) {
   std::optional<std::string> project_id = fields.TakeNonEmptyText("project_id");
   if (const auto tenant_id = fields.TakeNonEmptyText("tenant_id")) {
-    if (project_id && project_id != tenant_id) ThrowInvalidInput("tenant_id", *tenant_id, "differs from project_id");
+    if (project_id && project_id != tenant_id) ThrowBadRequest("'project_id' and 'tenant_id' do not match");
     project_id = tenant_id;
   }
   if (!project_id && view.GetCaller().IsOperator() && !type.parent_field.empty()) {
@@ -101,9 +101,7 @@ proto::OperationResult UpdateResource(Edit& edit, const ResourceType& type, cons
 }
 
 proto::OperationResult DeleteResource(Edit& edit, const ResourceType& type, const Call& call) {
-  const Resource resource = GetForWrite(edit, type, call);
-  if (type.prepare_delete != nullptr) type.prepare_delete(edit, resource);
-  edit.Delete(resource.number());
+  DeleteWithDependents(edit, type, GetForWrite(edit, type, call));
   return MakeResult(204);
 }
 

@@ -1,5 +1,7 @@
 #include "control/api/resources/security_groups.h"
 
+#include <set>
+
 #include "absl/strings/match.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/quotas.h"
@@ -49,17 +51,41 @@ void CreateSecurityGroup(Edit& edit, FieldReader& fields, Resource& resource) {
   CheckQuota(edit, project, kRuleType.names.singular, edit.GetIndex().CountResources(project, Resource::kRule));
 }
 
+// Returns false if `rule` is left for a later step.
+bool DeleteDependentRule(Edit& edit, const Resource& rule) {
+  Resource owner = edit.GetStore().GetResource(rule.rule().rule().security_group());
+  const bool is_owner_written = owner.epoch() == edit.GetEpoch();
+  if (!edit.ReserveDeletion(rule.ByteSizeLong() + (is_owner_written ? 0 : owner.ByteSizeLong()))) return false;
+  if (!is_owner_written) edit.Put(owner);
+  edit.Delete(rule.number());
+  return true;
+}
+
 void PrepareSecurityGroupDelete(Edit& edit, const Resource& group) {
   const IndexReader index = edit.GetIndex();
   RefuseIfUsed(edit, group, index.FindFirst(Index::kReference, group.number(), Resource::kPort));
   if (group.security_group().is_default() && !edit.GetCaller().IsOperator()) {
     throw ApiError(409, "SecurityGroupCannotRemoveDefault", "Only the operator may delete the group 'default'.");
   }
-  for (const uint64_t rule : index.List(Index::kReference, group.number(), Resource::kRule)) edit.Delete(rule);
+  // A port may join the group if a deletion in steps is interrupted. Deny rules are deleted last, so that the remaining
+  // rules never allow more than all of them did.
+  std::set<uint64_t> deny_rules;
+  const auto delete_allow_rules = [&](const std::vector<uint64_t>& numbers) {
+    for (const uint64_t number : numbers) {
+      const Resource rule = edit.GetStore().GetResource(number);
+      if (rule.rule().rule().action() == proto::Rule::DENY) {
+        deny_rules.insert(number);
+      } else if (!DeleteDependentRule(edit, rule)) {
+        return false;
+      }
+    }
+    return true;
+  };
+  if (!delete_allow_rules(index.List(Index::kReference, group.number(), Resource::kRule))) return;
   // The group has no ports, so the rules that name it as their remote match nothing. Neutron deletes them too.
-  for (const uint64_t rule : index.List(Index::kRemote, group.number(), 0)) {
-    edit.Touch(edit.GetStore().GetResource(rule).rule().rule().security_group());
-    edit.Delete(rule);
+  if (!delete_allow_rules(index.List(Index::kRemote, group.number(), 0))) return;
+  for (const uint64_t number : deny_rules) {
+    if (!DeleteDependentRule(edit, edit.GetStore().GetResource(number))) return;
   }
 }
 

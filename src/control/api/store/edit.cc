@@ -58,7 +58,8 @@ void Edit::Touch(uint64_t number) {
 void Edit::Delete(uint64_t number) { SetRow(MakeKey(RowType::kResource, number), std::nullopt); }
 
 void Edit::SetRow(std::string key, RowValue value) {
-  if (!is_settled_ && GetStore().GetAccessedBytes() - initial_accessed_bytes_ > kMaxAccessedBytesPerEdit) {
+  if (!is_settled_ && !step_byte_count_ &&
+      GetStore().GetAccessedBytes() - initial_accessed_bytes_ > kMaxAccessedBytesPerEdit) {
     ThrowTooLarge(fmt::format("The request reads and writes more than {} bytes of resources; make it in several steps.",
                               kMaxAccessedBytesPerEdit));
   }
@@ -85,6 +86,11 @@ void Edit::CountMembers(size_t count) {
   if (member_count_ > kMaxMembersPerEdit) {
     ThrowTooLarge(fmt::format("The request adds and removes more than {} addresses.", kMaxMembersPerEdit));
   }
+}
+
+bool Edit::ReserveDeletion(size_t byte_count) {
+  if (step_byte_count_) *step_byte_count_ += byte_count;
+  return !NeedsAnotherStep();
 }
 
 const UndoLog& Edit::Settle() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,9 @@ inline constexpr size_t kMaxResourcesPerEdit = 5'000;
 inline constexpr size_t kMaxMembersPerEdit = 200'000;
 // Bounds what follows from a request, such as the ports of a network that each operation of a transaction disables.
 inline constexpr uint64_t kMaxAccessedBytesPerEdit = 32 << 20;
+
+// The dependent resources that one step of a deletion removes. Its history row holds all of them.
+inline constexpr size_t kMaxDeletedBytesPerStep = 2 << 20;
 
 // Version 1 has no placements: see placement/placement_upgrade.h.
 inline constexpr uint32_t kCatalogFormatVersion = 2;
@@ -62,6 +66,12 @@ class Edit : public View {
   void CountResources(size_t count);
   void CountMembers(size_t count);
 
+  // Makes this edit one step of a deletion that is too large for one epoch.
+  void StartDeletionStep() { step_byte_count_ = 0; }
+  // Call this before deleting a dependent resource of `byte_count` bytes. False means that a later step must delete it.
+  bool ReserveDeletion(size_t byte_count);
+  bool NeedsAnotherStep() const { return step_byte_count_ > kMaxDeletedBytesPerStep; }
+
   // Returns the rows that differ from the start of the edit, with their original values, in key
   // order. Rows may be set afterwards, each once; they are appended, and count toward no limit.
   const UndoLog& Settle();
@@ -83,6 +93,7 @@ class Edit : public View {
   bool is_settled_ = false;
   size_t resource_count_ = 0;
   size_t member_count_ = 0;
+  std::optional<size_t> step_byte_count_;  // Set in a step of a deletion.
 };
 
 }  // namespace epochwall::api

@@ -2,14 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <boost/url/encode.hpp>
 #include <boost/url/parse.hpp>
-#include <boost/url/rfc/unreserved_chars.hpp>
 #include <boost/uuid/random_generator.hpp>
 #include <boost/uuid/uuid_io.hpp>
 #include <thread>
 
 #include "cli/client/output.h"
+#include "control/api/request/call.h"
 #include "control/api/store/caller.h"
 
 namespace epochwall::client {
@@ -22,8 +21,6 @@ constexpr Duration kRetryDelay = 100ms;
 // While a request is unanswered, its controller gets a liveness check after each interval.
 constexpr Duration kLivenessInterval = 50ms;
 constexpr Duration kLivenessTimeout = 120ms;
-
-std::string Encode(std::string_view text) { return boost::urls::encode(text, boost::urls::unreserved_chars); }
 
 bool IsRetryable(int status) {
   constexpr int kTooManyRequests = 429;
@@ -44,14 +41,15 @@ std::string DescribeFailure(const HttpResponse& response) {
 std::string MakeTarget(std::string_view path, const Parameters& parameters) {
   std::string target(path);
   for (const auto& [name, value] : parameters) {
-    target += fmt::format("{}{}={}", target.size() == path.size() ? '?' : '&', Encode(name), Encode(value));
+    target += fmt::format("{}{}={}", target.size() == path.size() ? '?' : '&', api::EncodeUrlComponent(name),
+                          api::EncodeUrlComponent(value));
   }
   return target;
 }
 
 std::string JoinPath(std::string_view path, std::string_view segment) {
   if (segment.empty()) throw CommandError(ExitCode::kUsage, "a name or ID is empty");
-  return fmt::format("{}/{}", path, Encode(segment));
+  return fmt::format("{}/{}", path, api::EncodeUrlComponent(segment));
 }
 
 std::string GenerateUuid() { return to_string(boost::uuids::random_generator()()); }

@@ -21,6 +21,8 @@ KeyProblem ReportSilence(const Node& node, const std::string& address) {
   return {node.name(), false, "does not answer at " + address};
 }
 
+KeyProblem ReportOlderVersion(const Node& node) { return {node.name(), false, "runs an older version; restart it"}; }
+
 class KeyChecker {
  public:
   KeyChecker(const ClusterDirectory& directory, Duration timeout) : directory_(directory), timeout_(timeout) {}
@@ -30,7 +32,7 @@ class KeyChecker {
     if (node.role() == kEtcdRole) return CheckEtcdMember(node, secret);
     const auto check_metric = [&](const char* name, uint64_t expected, std::string_view file_name) -> Finding {
       const std::optional<double> value = FindMetricValue(metrics.body, name);
-      if (!value) return KeyProblem{node.name(), false, "runs an older version; restart it"};
+      if (!value) return ReportOlderVersion(node);
       return static_cast<uint64_t>(*value) == expected ? Finding() : ReportOutdated(node, file_name);
     };
     switch (secret) {
@@ -90,8 +92,7 @@ class KeyChecker {
     if (response.status != 200) return ReportSilence(node, node.service_address());
     const uint64_t expected = ComputeTokenFingerprint(token, ReadAcceptedTokens(directory_.GetAdminTokenFile()));
     boost::json::object health = boost::json::parse(response.body).as_object();
-    if (!health.contains("token_fingerprint"))
-      return KeyProblem{node.name(), false, "runs an older version; restart it"};
+    if (!health.contains("token_fingerprint")) return ReportOlderVersion(node);
     return health["token_fingerprint"] == expected ? Finding() : ReportOutdated(node, "admin.token");
   }
 

@@ -126,6 +126,8 @@ proto::WriteResult Router::ExecuteWrite(Edit& edit, const Call& call) const {
     AddOperationResult(WriteVersion1(edit, call), call, result);
   } else if (!call.segments.empty() && call.segments[0] == "v3") {
     AddOperationResult(WriteIdentity(edit, authority_, call), call, result);
+  } else if (!call.segments.empty() && call.segments[0] == "compute") {
+    AddOperationResult(ResetComputeQuotas(edit, call), call, result);
   } else {
     AddOperationResult(WriteNeutron(edit, call), call, result);
   }

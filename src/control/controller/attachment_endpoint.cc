@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
-#include <boost/url/encode.hpp>
-#include <boost/url/rfc/unreserved_chars.hpp>
 
 #include "common/roles.h"
 #include "control/api/request/api_error.h"
@@ -17,8 +15,6 @@ namespace json = boost::json;
 // The reads use the operator's share of the queue, which has no rate limit.
 constexpr int kMaxLookupsPerHost = 4;
 
-std::string Encode(std::string_view text) { return boost::urls::encode(text, boost::urls::unreserved_chars); }
-
 }  // namespace
 
 class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
@@ -28,8 +24,9 @@ class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
       : endpoint_(endpoint), host_id_(std::move(host_id)), port_(call.FindParameter("port").value_or("")) {
     call.RefuseParametersExcept({"port", "project_id"});
     if (port_.empty()) api::ThrowInvalidInput("port", port_, "is empty");
-    if (!host_id_.empty()) filters_ += "&binding:host_id=" + Encode(host_id_);
-    if (const auto project_id = call.FindParameter("project_id")) filters_ += "&project_id=" + Encode(*project_id);
+    if (!host_id_.empty()) filters_ += "&binding:host_id=" + api::EncodeUrlComponent(host_id_);
+    if (const auto project_id = call.FindParameter("project_id"))
+      filters_ += "&project_id=" + api::EncodeUrlComponent(*project_id);
   }
 
   void Start(HttpServer::Responder respond) {
@@ -60,12 +57,12 @@ class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
     try {
       (this->*step)(json::parse(response.body));
     } catch (const api::ApiError& error) {
-      Finish(api::MakeErrorResponse(error.status, error.type, error.what()));
+      Finish(error.MakeResponse());
     }
   }
 
   void ListPorts(std::string_view field, Step next_step) {
-    Read(fmt::format("/v2.0/ports?limit=2&{}={}{}", field, Encode(port_), filters_), next_step);
+    Read(fmt::format("/v2.0/ports?limit=2&{}={}{}", field, api::EncodeUrlComponent(port_), filters_), next_step);
   }
 
   void HandlePortsById(const json::value& body) {
@@ -102,8 +99,9 @@ class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
                    {"host_id", host_id},
                    {"addresses", std::move(addresses)},
                    {"subnets", json::array()}};
-    subnets_target_ = "/v2.0/subnets?fields=id&fields=cidr&network_id=" + Encode(port.at("network_id").as_string());
-    Read("/v1/hosts/" + Encode(host_id), &Lookup::HandleHost);
+    subnets_target_ =
+        "/v2.0/subnets?fields=cidr&network_id=" + api::EncodeUrlComponent(port.at("network_id").as_string());
+    Read("/v1/hosts/" + api::EncodeUrlComponent(host_id), &Lookup::HandleHost);
   }
 
   void HandleHost(const json::value& body) {
@@ -111,14 +109,10 @@ class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
     Read(subnets_target_, &Lookup::HandleSubnets);
   }
 
+  // A network's subnets always fit one page.
   void HandleSubnets(const json::value& body) {
     const json::array& subnets = body.at("subnets").as_array();
     for (const json::value& subnet : subnets) attachment_["subnets"].as_array().push_back(subnet.at("cidr"));
-    const json::value* links = body.as_object().if_contains("subnets_links");
-    const auto is_next = [](const json::value& link) { return link.at("rel") == "next"; };
-    if (!subnets.empty() && links != nullptr && std::ranges::any_of(links->as_array(), is_next)) {
-      return Read(subnets_target_ + "&marker=" + Encode(subnets.back().at("id").as_string()), &Lookup::HandleSubnets);
-    }
     Finish(api::MakeJsonResponse(200, json::serialize(json::object{{"attachment", std::move(attachment_)}})));
   }
 
@@ -152,7 +146,7 @@ void AttachmentEndpoint::Serve(api::ParsedRequest& request, HttpServer::Responde
                           fmt::format("{} already has {} requests in progress.", host_id, kMaxLookupsPerHost));
     }
   } catch (const api::ApiError& error) {
-    return respond(api::MakeErrorResponse(error.status, error.type, error.what()));
+    return respond(error.MakeResponse());
   }
   lookup->Start(std::move(respond));
 }

@@ -103,7 +103,7 @@ sequencer::Sequencer::Extension MakeFleetEndpoints(sequencer::ReplicatedLog& log
         return false;
       }
     } catch (const api::ApiError& error) {
-      respond(time.monotonic, api::MakeErrorResponse(error.status, error.type, error.what()));
+      respond(time.monotonic, error.MakeResponse());
     }
     return true;
   };

@@ -60,7 +60,7 @@ class Dispatcher {
       inspections_[caller.tenant].push_back(inspection);
       inspection->RunCharged([&] { route->handle(*inspection, request, time); });
     } catch (const api::ApiError& error) {
-      respond(time.monotonic, api::MakeErrorResponse(error.status, error.type, error.what()));
+      respond(time.monotonic, error.MakeResponse());
     }
     return true;
   }

@@ -8,5 +8,7 @@
 namespace epochwall::api {
 
 std::string ReadComputeQuotas(const View& view, const Call& call);
+// Ansible resets these before the network quotas.
+proto::OperationResult ResetComputeQuotas(const View& view, const Call& call);
 
 }  // namespace epochwall::api

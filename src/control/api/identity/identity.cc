@@ -11,9 +11,12 @@ namespace {
 
 using Renderer = json::object (*)(const Call&, const Resource&);
 
-std::string RenderVersion(std::string_view id, const std::string& url) {
-  return RenderEntity("version",
-                      {{"id", id}, {"status", "stable"}, {"links", MakeList({{"rel", "self"}, {"href", url}})}});
+std::string RenderVersion(std::string_view id, std::string_view media_type, const std::string& url) {
+  return RenderEntity("version", {{"id", id},
+                                  {"status", "stable"},
+                                  {"updated", "2020-04-07T00:00:00Z"},
+                                  {"media-types", MakeList({{"base", "application/json"}, {"type", media_type}})},
+                                  {"links", MakeList({{"rel", "self"}, {"href", url}})}});
 }
 
 std::string ListProjects(const View& view, const Call& call, std::string_view collection, Renderer render) {
@@ -58,8 +61,11 @@ proto::OperationResult CreateProject(Edit& edit, const Call& call) {
 }  // namespace
 
 std::optional<std::string> FindServiceVersion(const Call& call) {
-  if (call.HasPath({"v3"})) return RenderVersion("v3.14", call.base_url + "/v3/");
-  if (call.HasPath({"compute", "v2.1"})) return RenderVersion("v2.1", call.base_url + "/compute/v2.1/");
+  if (call.HasPath({"v3"}))
+    return RenderVersion("v3.14", "application/vnd.openstack.identity-v3+json", call.base_url + "/v3/");
+  if (call.HasPath({"compute", "v2.1"}))
+    return RenderVersion("v2.1", "application/vnd.openstack.compute+json;version=2.1",
+                         call.base_url + "/compute/v2.1/");
   return std::nullopt;
 }
 

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/url/encode.hpp>
 #include <boost/url/parse.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
 
 #include "control/api/request/api_error.h"
 
@@ -23,6 +25,10 @@ std::string CheckUtf8(std::string text) {
 }
 
 }  // namespace
+
+std::string EncodeUrlComponent(std::string_view text) {
+  return boost::urls::encode(text, boost::urls::unreserved_chars);
+}
 
 Call Call::Parse(std::string_view method, std::string_view target) {
   if (target.size() > kMaxTargetBytes)

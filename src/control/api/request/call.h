@@ -14,6 +14,9 @@
 
 namespace epochwall::api {
 
+// Percent-encodes a path segment, or a query parameter's name or value.
+std::string EncodeUrlComponent(std::string_view text);
+
 struct Call {
   // Throws ApiError if `target` is not a path with an optional query.
   static Call Parse(std::string_view method, std::string_view target);

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/url/encode.hpp>
-#include <boost/url/rfc/unreserved_chars.hpp>
 
 #include "control/api/request/api_error.h"
 #include "control/api/resources/list_filter.h"
@@ -20,7 +18,7 @@ struct Page {
   std::vector<std::string> items;
   std::string first_id;
   std::string last_id;
-  bool has_more = false;
+  bool is_full = false;
 };
 
 // Null sorts first, as in SQL.
@@ -81,32 +79,34 @@ Page CollectPage(const View& view, const ResourceType& type, const ListFilter& f
   for (const uint64_t number : numbers) {
     const Resource resource = view.GetStore().GetResource(number);
     if (!filter.Matches(resource)) continue;
-    page.has_more = page.items.size() == page_size || byte_count >= kMaxPageBytes;
-    if (page.has_more) break;
     if (page.items.empty()) page.first_id = resource.id();
     page.last_id = resource.id();
     AppendResource(type, view.GetStore(), resource, selection, page.items.emplace_back());
     byte_count += page.items.back().size();
+    page.is_full = page.items.size() == page_size || byte_count >= kMaxPageBytes;
+    if (page.is_full) break;
   }
   return page;
 }
 
 json::object MakeLink(const Call& call, const std::string& marker, bool is_previous) {
-  const auto encode = [](const std::string& text) { return boost::urls::encode(text, boost::urls::unreserved_chars); };
   std::string url = call.base_url + call.path + "?";
   for (const auto& [name, value] : call.parameters) {
-    if (name != "marker" && name != "page_reverse") url += fmt::format("{}={}&", encode(name), encode(value));
+    if (name != "marker" && name != "page_reverse")
+      url += fmt::format("{}={}&", EncodeUrlComponent(name), EncodeUrlComponent(value));
   }
-  url += fmt::format("marker={}{}", encode(marker), is_previous ? "&page_reverse=True" : "");
+  url += fmt::format("marker={}{}", EncodeUrlComponent(marker), is_previous ? "&page_reverse=True" : "");
   return {{"rel", is_previous ? "previous" : "next"}, {"href", url}};
 }
 
+// As in Neutron, a full page links to the following one even if that is empty. The empty page links back with no
+// marker.
 json::array MakeLinks(const Call& call, const Page& page, bool is_reversed) {
   json::array links;
-  const bool is_paginated = page.has_more || call.FindParameter("limit") || call.FindParameter("marker");
-  if (!is_paginated || page.items.empty()) return links;
-  if (is_reversed || page.has_more) links.push_back(MakeLink(call, page.last_id, false));
-  if (!is_reversed || page.has_more) links.push_back(MakeLink(call, page.first_id, true));
+  const bool is_paginated = page.is_full || call.FindParameter("limit") || call.FindParameter("marker");
+  if (!is_paginated) return links;
+  if (is_reversed || page.is_full) links.push_back(MakeLink(call, page.last_id, false));
+  if (!is_reversed || page.is_full) links.push_back(MakeLink(call, page.first_id, true));
   return links;
 }
 

@@ -67,7 +67,17 @@ TEST_F(ListingTest, LinksWalkThePagesInBothDirections) {
   EXPECT_EQ(FindLink(second, "next"), "");
   const std::string previous = FindLink(second, "previous");
   EXPECT_EQ(ListNames(previous), "a b");
-  EXPECT_EQ(FindLink(previous, "previous"), "");
+  const std::string before_first = FindLink(previous, "previous");
+  EXPECT_EQ(ListNames(before_first), "");
+  EXPECT_EQ(FindLink(before_first, "previous"), "");
+  EXPECT_EQ(ListNames(FindLink(before_first, "next")), "a b");
+}
+
+TEST_F(ListingTest, AnEmptyPageFollowsAFullLastPage) {
+  const std::string empty = FindLink("/v2.0/ports?limit=3&sort_key=name&sort_dir=asc", "next");
+  EXPECT_EQ(ListNames(empty), "");
+  EXPECT_EQ(FindLink(empty, "next"), "");
+  EXPECT_EQ(ListNames(FindLink(empty, "previous")), "a b c");
 }
 
 TEST_F(ListingTest, APageFollowsAMarkerThatNoLongerMatches) {

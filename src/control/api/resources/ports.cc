@@ -58,7 +58,9 @@ void SetSecurityGroups(const View& view, const json::array& ids, Resource& resou
   groups.Clear();
   for (const json::value& value : ids) {
     const std::string_view id = ReadText("security_groups", value);
-    if (std::ranges::find(groups, id, &proto::Reference::id) != groups.end()) continue;
+    if (std::ranges::find(groups, id, &proto::Reference::id) != groups.end()) {
+      ThrowInvalidValue("security_groups", value, "is repeated");
+    }
     *groups.Add() =
         MakeReference(view.GetReferenced(resource.project().number(), Resource::kSecurityGroup, id, "security_groups"));
   }
@@ -131,7 +133,7 @@ void CheckPortSecurity(const proto::PortResource& port, bool request_names_group
   }
 }
 
-void UpdatePort(Edit& edit, FieldReader& fields, Resource& resource) {
+void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::PortResource& port = *resource.mutable_port();
   if (const auto host_id = fields.TakeText("binding:host_id")) SetHost(edit, *host_id, port);
   if (const json::value* profile = fields.Take("binding:profile")) SetProfile(edit, *profile, port);
@@ -154,6 +156,11 @@ void UpdatePort(Edit& edit, FieldReader& fields, Resource& resource) {
   CheckPortSecurity(port, fields.Peek("security_groups") != nullptr);
 }
 
+void UpdatePort(Edit& edit, FieldReader& fields, Resource& resource) {
+  ReadPortFields(edit, fields, resource);
+  EnsureDefaultSecurityGroup(edit, resource.project());  // As in Neutron, if the operator has deleted it.
+}
+
 void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
   const Resource network = edit.GetReferenced(resource.project().number(), Resource::kNetwork,
                                               ReadText("network_id", fields.TakeRequired("network_id")), "network_id");
@@ -162,7 +169,7 @@ void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
   port.set_network_admin_state_down(network.network().admin_state_down());
   port.set_port_security_disabled(network.network().port_security_disabled());
   GenerateMacAddress(edit, resource);
-  UpdatePort(edit, fields, resource);
+  ReadPortFields(edit, fields, resource);
   if (fields.Peek("fixed_ips") == nullptr) AssignDefaultFixedIps(edit, resource);
   if (fields.Peek("security_groups") == nullptr && !port.port_security_disabled()) {
     *port.add_security_groups() = EnsureDefaultSecurityGroup(edit, resource.project());

@@ -27,7 +27,7 @@ unit-test: build
 
 e2e-test: build
 	@tools/install_packages.sh test
-	@tools/install_opentofu.sh
+	@tools/install_clients.sh
 	EPOCHWALL_BUILD_DIR=$(BUILD_DIR) $(PYTHON) -m pytest --numprocesses $(E2E_JOBS) --dist loadfile $(PYTEST_FLAGS)
 
 lint: configure

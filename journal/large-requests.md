@@ -90,3 +90,18 @@ alone and 11.3 ms beside them, and 508 and 816 ms in a run during such stalls.
 
 **Open.** All loads at once, the port filter and enforcement beside bulk edits miss the target of 2x. No profile was taken. One suspect is that etcd is never idle during
 uploads. The commit of a large write also still visits each changed resource once, to fill in the epoch, and updates placements there.
+
+## Deleting more than one epoch holds
+
+`group_deletions` got a 413 for the group that 99,000 rules name. The history row holds every deleted rule, and a row is limited to
+4 MiB, or about 20,000 rules. Rules or subnets with many tags, and address groups above the default quota, hit the same limit.
+
+| Option | Assessment |
+| --- | --- |
+| one epoch without history | The record still grows with the quota, and the deletion could not be rolled back. Not built. |
+| always delete in bounded steps | A deletion that used to be one epoch would become several, and a rollback to the epoch before the response's would restore only a part. Not built. |
+| try one epoch, and take steps of 2 MiB after a 413 | Chosen. Only requests that used to fail change; the cost is the failed attempt. |
+
+Each step commits before the next is queued, so other writes come in between, and one of them can attach a port to the group. Deny
+rules therefore go last, and any error after the first step is a 503, because a 4xx promises no effect. Only the last step stores the
+idempotency key, and only the first checks `If-Match`.

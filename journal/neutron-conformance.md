@@ -1,6 +1,6 @@
 # Conformance with Neutron
 
-The API was written from a description of Neutron's. A second reader then compared it line by line with neutron
+The API was written from a description of Neutron's. It was then compared line by line with neutron
 (2131d26f73) and neutron-lib (6cd671a8), and confirmed each suspicion against a running cluster of version 0.1.0.
 
 Sources: `api-ref/source/v2` (parameters, tags, address groups, quotas), `extensions/securitygroup.py` and `tagging.py`,

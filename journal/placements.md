@@ -82,3 +82,21 @@ binding for good, so a version 1 cache is followed by snapshots.
 Each switch deletes its own ends, so a filter must give the same answer at both. The rule that admitted an entry does
 not, since a restored entry may lack it. A deletion therefore matches the verdict of the current policy only, and the
 host filter is sent to every host as "the initiator is on this host".
+
+## A restore that cannot read the live bindings
+
+It used to keep the backup's bindings, and that passed denied packets. Two VMs migrate off a dead switch and reopen their 5-tuple in the
+opposite direction. etcd and the relays are then lost, the backup is restored, and the switch returns. Its entries belong to the
+restored binding, so it trusts them, and the connection that the restored rules deny passes as the old one.
+`test_restore_revives_no_entry_of_a_switch_that_missed_a_migration` shows that if it is given `--keep-connections`.
+
+| Option | Assessment |
+| --- | --- |
+| tell the operator to wipe such switches | The former state: wrong by default. |
+| keep the bindings of the switches with the highest applied epoch | Not sound: the only switches that saw the migration may be down, wiped or removed. Not built. |
+| give every port a new binding | Chosen. It ends every connection, but only after the loss of every etcd disk and every relay, when all have stalled already. |
+
+`--keep-connections` gives the former behaviour to an operator who knows that no switch missed a migration.
+
+Accepting the loss of acknowledged edits with `ETCD_FORCE_NEW_CLUSTER` can lose a migration too. `restore` cannot tell, because etcd
+is then as new as the backup, so that procedure tells the operator to wipe such switches.

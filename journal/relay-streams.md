@@ -77,3 +77,9 @@ Relays are ranked for each host by rendezvous hashing, which needs no coordinati
 switches. A switch on a fallback probes the relays above it every 2 to 6 s and moves by the same step. The spread is
 binomial: about 400 +/- 18 of 2,000 switches on five relays. Counting switches on the relays and shedding the excess
 would be more even, but it needs a protocol and can oscillate.
+
+## A pause with a renewal in flight
+
+A switch that was paused for 1 s after sending a renewal read a grant that was no longer fresh, and gave up its standby link to search
+for a relay. A renewal that is 200 ms late now extends the relay's time by one interval, once for each fresh grant. Without that bound, a
+switch that is always late would never leave a silent relay.

@@ -1,4 +1,4 @@
-"""OpenTofu with the OpenStack provider, which tools/install_opentofu.sh installs."""
+"""OpenTofu with the OpenStack provider, which tools/install_clients.sh installs."""
 
 import json
 import os
@@ -8,12 +8,10 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
-from support.programs import REPOSITORY, run_client
+from support.programs import CLIENTS_DIRECTORY, run_client
 
-INSTALLATION = Path(os.environ.get("EPOCHWALL_OPENTOFU_DIR", REPOSITORY / "build-opentofu"))
-
-pytestmark = pytest.mark.skipif(not (INSTALLATION / "bin/tofu").exists(),
-                                reason="OpenTofu is missing: run tools/install_opentofu.sh, which needs micromamba")
+pytestmark = pytest.mark.skipif(not (CLIENTS_DIRECTORY / "bin/tofu").exists(),
+                                reason="OpenTofu is missing: run tools/install_clients.sh, which needs micromamba")
 
 
 class Workspace:
@@ -22,7 +20,7 @@ class Workspace:
     def __init__(self, directory: Path, **environment: object) -> None:
         settings_file = directory / "tofurc"
         settings_file.write_text(
-            f'provider_installation {{\n  filesystem_mirror {{\n    path = "{INSTALLATION}/plugins"\n  }}\n}}\n')
+            f'provider_installation {{\n  filesystem_mirror {{\n    path = "{CLIENTS_DIRECTORY}/plugins"\n  }}\n}}\n')
         providers = {"openstack": {"source": "registry.terraform.io/hashicorp/openstack"}}
         (directory / "providers.tf.json").write_text(json.dumps({"terraform": {"required_providers": providers}}))
         self.directory = directory
@@ -30,7 +28,7 @@ class Workspace:
         self.run("init")
 
     def run(self, *arguments: str) -> str:
-        return run_client(INSTALLATION / "bin/tofu", *arguments, "-no-color", directory=self.directory,
+        return run_client(CLIENTS_DIRECTORY / "bin/tofu", *arguments, "-no-color", directory=self.directory,
                           environment=self.environment)
 
     def apply_changes(self, *arguments: str) -> str:

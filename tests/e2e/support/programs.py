@@ -8,6 +8,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[3]
 SHARED_DATA = REPOSITORY.parent / "shared" / "data"
 BUILD_DIRECTORY = Path(os.environ.get("EPOCHWALL_BUILD_DIR", REPOSITORY / "build")).resolve()
+CLIENTS_DIRECTORY = Path(os.environ.get("EPOCHWALL_CLIENTS_DIR", REPOSITORY / "build-clients"))
 
 
 def run_epochwall(*arguments: object, check: bool = True, timeout: float = 180,

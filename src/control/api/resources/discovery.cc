@@ -40,6 +40,7 @@ constexpr Extension kExtensions[] = {
     {"standard-attr-revisions", "Revision numbers."},
     {"standard-attr-tag", "Tags."},
     {"standard-attr-timestamp", "created_at, updated_at and changed_since."},
+    {"tag-ports-during-bulk-creation", "Tags in a bulk create of ports."},
 };
 
 json::object RenderExtension(const Extension& extension) {

@@ -435,7 +435,7 @@ Left: `socket_binding.cc` copies a private gRPC layout, which a test pins.
 
 ## Review of changes to other tests
 
-A check that is changed after a failure needs a second reader. The measure is `docs/guarantees.md`. Every change since 0.1.0 that
+A check that is changed after a failure needs a separate review. The measure is `docs/guarantees.md`. Every change since 0.1.0 that
 removes or alters a line of a unit test, an end-to-end test, the simulator or the benchmark's judging was read.
 
 `709a576` only adds one test, which fails with its product change reverted. `3140a75` only adds two tests. Both fail with its product changes reverted.

@@ -185,7 +185,7 @@ replier's clock is behind. The first cost 0.6% of the required packets.
 A change of the protocol changes a seed's whole run, so a seed that passes afterwards proves nothing. Each of the 13 seeds that failed at `f686cf0` was traced with the replay's
 list of entry changes, and the fixes have unit tests that fail on the code before them, except the last refinements of the ranking, which only the `collisions` profile covers.
 
-Three checks changed after failures, and a second reader measured each ([audit.md](audit.md)):
+Three checks changed after failures, and each change was then measured separately ([audit.md](audit.md)):
 
 | Change | Required packets that it waives |
 | --- | --- |

@@ -1,7 +1,6 @@
 """OpenTofu with the OpenStack provider, which tools/install_clients.sh installs."""
 
 import json
-import os
 import shutil
 from pathlib import Path
 

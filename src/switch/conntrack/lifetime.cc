@@ -41,7 +41,7 @@ void TrackSentSegment(Entry& entry, const packet::IpPacket& segment) {
   if ((segment.tcp_flags & packet::kTcpAck) == 0) return;
   if (!entry.HasAny(Entry::kRemoteFin) || IsAfter(segment.tcp_acknowledgement, entry.sequence_or_id)) {
     entry.flags &= ~(Entry::kRemoteFin | Entry::kRemoteFinAcked);
-    SetExpectedSequence(entry, segment.tcp_acknowledgement);
+    TrackAcknowledgement(entry, segment.tcp_acknowledgement);
   } else if (segment.tcp_acknowledgement == entry.sequence_or_id) {
     entry.flags |= Entry::kRemoteFinAcked | Entry::kRemoteSequenceVerified;
   }

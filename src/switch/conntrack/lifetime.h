@@ -56,6 +56,14 @@ inline void SetExpectedSequence(Entry& entry, uint32_t sequence) {
   entry.flags |= Entry::kRemoteSequenceVerified;
 }
 
+// The local VM's acknowledgement may lag behind data that was delivered in sequence.
+inline void TrackAcknowledgement(Entry& entry, uint32_t acknowledgement) {
+  constexpr uint32_t kMaxLagBytes = 16 << 20;
+  if (!entry.HasAny(Entry::kRemoteSequenceVerified) || entry.sequence_or_id - acknowledgement > kMaxLagBytes) {
+    SetExpectedSequence(entry, acknowledgement);
+  }
+}
+
 // After data beyond a gap, only the local VM's next acknowledgement shows what it expects.
 inline void TrackReceivedData(Entry& entry, const packet::IpPacket& segment) {
   if (segment.tcp_sequence == entry.sequence_or_id && !entry.HasAny(Entry::kRemoteFin)) {
@@ -82,7 +90,7 @@ inline bool TrackPacket(Entry& entry, Sender sender, const packet::IpPacket& pac
       (packet.tcp_flags & kControlFlags) == packet::kTcpAck) [[likely]] {
     if (sender == Sender::kLocal) {
       entry.local_sequence = GetDataEnd(packet);
-      SetExpectedSequence(entry, packet.tcp_acknowledgement);
+      TrackAcknowledgement(entry, packet.tcp_acknowledgement);
     } else {
       TrackReceivedData(entry, packet);
     }

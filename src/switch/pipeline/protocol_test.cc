@@ -172,8 +172,8 @@ TEST_P(TcpTest, FinThatOvertakesAcknowledgementsFreesBothEntries) {
 TEST_P(TcpTest, ResetAfterUnacknowledgedDataAndFinFreesBothEntries) {
   Handshake();
   const Bytes data = client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpAck, 101, 501}, Bytes(10));
-  ASSERT_TRUE(Passes(client, server, data) && SendToServer(kTcpFin | kTcpAck, 111, 501) &&
-              SendToServer(kTcpRst, 112, 0));
+  ASSERT_TRUE(Passes(client, server, data) && SendToClient(kTcpAck, 501, 101) &&
+              SendToServer(kTcpFin | kTcpAck, 111, 501) && SendToServer(kTcpRst, 112, 0));
   fleet.Run(45s);
   EXPECT_EQ(CountEntries(), 0);
 }

@@ -81,7 +81,11 @@ TEST_F(PreloadTest, TenantThatLeavesAndReturnsWhileUpdatesAreMergedIsWhole) {
   EXPECT_TRUE(HasExpectedPolicy(1));
 }
 
-TEST_F(PreloadTest, ReturnsToTheOnlyRelayThatHasItsEpoch) {
+// The parameter says whether the switch restarts during the stall.
+class StalledPreloadTest : public PreloadTest, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Restart, StalledPreloadTest, ::testing::Bool());
+
+TEST_P(StalledPreloadTest, ReturnsToTheOnlyRelayThatHasItsEpoch) {
   std::vector<proto::Relay> ranking = configured_relays;
   replication::SortByPreference("host-1", ranking);
   const std::string minority_relay = ranking.back().name();
@@ -103,6 +107,7 @@ TEST_F(PreloadTest, ReturnsToTheOnlyRelayThatHasItsEpoch) {
   };
   reconnect_switch();
   network.Cut("switch-1", minority_relay);
+  if (GetParam()) StartSwitch(1, /*keeps_cache=*/true);
   RunFor(3s);
   ASSERT_NE(switches[1]->subscriber.GetRelayName(), minority_relay);
   switches[1]->is_preload_slow = false;

@@ -188,7 +188,7 @@ size_t Subscriber::GetRank(const std::string& relay_name) const {
 bool Subscriber::IsFresh(Instant now) const { return subscribed_link_ != LinkId::kNone && now < fresh_until_; }
 
 bool Subscriber::IsPreloadStalled() const {
-  return IsPreloading() && subscribed_link_ != LinkId::kNone && links_.at(subscribed_link_).is_behind;
+  return MayLackTenant() && subscribed_link_ != LinkId::kNone && links_.at(subscribed_link_).is_behind;
 }
 
 // Opens a link to the next relay in turn that has none, or whose link has timed out. A lease does not last for a turn
@@ -345,7 +345,7 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
 
   if (link != subscribed_link_) {
     const bool is_preferred = (GetRank(found->second.relay.name()) < GetRank(GetRelayName()) || IsPreloadStalled()) &&
-                              !(IsPreloading() && found->second.is_behind);
+                              !(MayLackTenant() && found->second.is_behind);
     const bool is_better = !was_fresh || (is_preferred && !links_.at(subscribed_link_).decoder.is_between_fragments());
     if (!is_better) return CloseLink(now, link);
     MoveSubscription(link);
@@ -392,7 +392,7 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
     return false;
   }
   Link& link = links_.at(subscribed_link_);
-  link.has_sent_update = true;
+  link.has_sent_update = has_received_update_ = true;
   link.is_behind = false;
   options_.relays.resize(options_.relays.size() - std::exchange(fallback_count_, 0));
   const proto::RelaySet* relay_set = FindLastRelaySet(update);

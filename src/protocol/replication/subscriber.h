@@ -84,7 +84,6 @@ class Subscriber final : public LinkEndpoint {
   void HandleClose(Instant now, LinkId link) override;
   Instant Poll(Instant now) override;
 
-  bool IsPreloading() const { return !updates_.received().pending_scopes.empty(); }
   // Empty while there is no subscription.
   std::string GetRelayName() const;
   // What is wrong, or an empty string.
@@ -105,6 +104,8 @@ class Subscriber final : public LinkEndpoint {
   void SetRelays(std::vector<proto::Relay> relays);
   size_t GetRank(const std::string& relay_name) const;
   bool IsFresh(Instant now) const;
+  // The policy cache does not show whether the previous process was preloading.
+  bool MayLackTenant() const { return !has_received_update_ || !updates_.received().pending_scopes.empty(); }
   bool IsPreloadStalled() const;
   void TryNextRelay(Instant now);
   void ScheduleRebalance(Instant now);
@@ -152,6 +153,7 @@ class Subscriber final : public LinkEndpoint {
   LivenessProbe probe_;
 
   UpdateQueue updates_;
+  bool has_received_update_ = false;
   enum class PreloadState { kReceiving, kBuilding, kBuilt };
   std::shared_ptr<Preload> preload_;
   PreloadState preload_state_ = PreloadState::kReceiving;

@@ -1,152 +1,402 @@
 #include "common/event_loop.h"
 
-#include <boost/asio/basic_waitable_timer.hpp>
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/signal_set.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <boost/intrusive/set.hpp>
+#include <csignal>
 #include <list>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "absl/cleanup/cleanup.h"
+#include "absl/container/inlined_vector.h"
+#include "common/files.h"
 
 namespace epochwall {
-
-namespace asio = boost::asio;
-using boost::system::error_code;
-
 namespace {
 
-struct SignalHandler {
-  SignalHandler(asio::io_context& context, int signal_number, std::function<void()> function)
-      : signals(context, signal_number), handler(std::move(function)) {}
+using Handler = std::function<void()>;
 
-  void Wait() {
-    signals.async_wait([this](error_code error, int) {
-      if (error) return;
-      Wait();
-      handler();
+constexpr size_t kMaxEventCount = 128;
+
+thread_local const void* running_loop = nullptr;
+
+FileDescriptor CheckDescriptor(int descriptor, const char* operation) {
+  if (descriptor < 0) ThrowSystemError(operation);
+  return FileDescriptor(descriptor);
+}
+
+FileDescriptor CreateEventDescriptor() { return CheckDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"); }
+
+// Any thread may receive the signal, so signalfd, which needs it blocked in all of them, would not do.
+class SignalWatcher {
+ public:
+  SignalWatcher(EventLoop& loop, int signal_number, Handler handler)
+      : signal_number_(signal_number), watcher_(loop, event_.get(), [this, handler = std::move(handler)] {
+          if (eventfd_t count = 0; eventfd_read(event_.get(), &count) == 0) handler();
+        }) {
+    descriptors_.at(signal_number) = event_.get();
+    std::signal(signal_number, [](int number) {
+      const int saved_error = errno;
+      eventfd_write(descriptors_[number], 1);
+      errno = saved_error;
     });
   }
+  ~SignalWatcher() { std::signal(signal_number_, SIG_DFL); }
 
-  asio::signal_set signals;
-  std::function<void()> handler;
+ private:
+  static inline std::array<std::atomic<int>, NSIG> descriptors_;
+
+  const int signal_number_;
+  const FileDescriptor event_ = CreateEventDescriptor();
+  const ReadWatcher watcher_;
 };
 
 }  // namespace
 
+struct Timer::State : boost::intrusive::set_base_hook<> {
+  explicit State(EventLoop::State& loop) : loop(loop) {}
+  bool operator<(const State& other) const { return deadline < other.deadline; }
+
+  void Start(Instant time, Duration new_period, Handler new_handler);
+  void Enqueue(Instant time);
+  void Dequeue();
+  void Cancel();
+  void Expire();
+
+  EventLoop::State& loop;
+  Instant deadline;
+  Duration period{};
+  Handler handler;
+};
+
+struct DescriptorWatcher::State : std::enable_shared_from_this<State> {
+  State(EventLoop::State& loop, int descriptor, uint32_t events, std::function<void(uint32_t)> handler)
+      : loop(loop), descriptor(descriptor), events(events), handler(std::move(handler)) {}
+
+  void Register();
+  void Unregister();
+  void Report(uint32_t ready_events);
+
+  EventLoop::State& loop;
+  const int descriptor;
+  const uint32_t events;
+  const std::function<void(uint32_t)> handler;
+  bool is_registered = false;
+  bool is_suspended = false;
+  bool has_ignored_event = false;
+};
+
 struct EventLoop::State {
-  asio::io_context context{1};
-  asio::executor_work_guard<asio::io_context::executor_type> work{context.get_executor()};
-  std::list<SignalHandler> signal_handlers;
+  enum class Phase : uint8_t { kDescriptors, kTimers, kPosted, kDeferred };
+
+  State() {
+    // Edge-triggered, so neither is ever read.
+    for (const FileDescriptor* source : {&wake_event, &timer}) AddDescriptor(source->get(), EPOLLIN | EPOLLET, nullptr);
+  }
+
+  void AddDescriptor(int descriptor, uint32_t epoll_events, DescriptorWatcher::State* watcher) const {
+    epoll_event event{epoll_events, {watcher}};
+    if (epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) ThrowSystemError("epoll_ctl");
+  }
+
+  // Returns after Stop, when `is_done`, or after a turn that began at `deadline` or later. The next call continues an
+  // unfinished turn.
+  template <typename Predicate>
+  void Run(Instant deadline, const Predicate& is_done) {
+    const absl::Cleanup restore = [previous = std::exchange(running_loop, this)] { running_loop = previous; };
+    for (bool is_last_turn = false; !is_done();) {
+      if (is_stopping && is_stopping.exchange(false)) return;
+      has_only_scheduled = false;
+      if (RunNextHandler()) {
+        has_worked |= !has_only_scheduled;
+      } else if (is_last_turn) {
+        return;
+      } else {
+        StartTurn(deadline);
+        is_last_turn = turn_time >= deadline;
+      }
+    }
+  }
+
+  bool HasQueuedHandler() const { return !posted.empty() || !tasks.empty() || has_remote_posts; }
+
+  void StartTurn(Instant deadline) {
+    if (!timers.empty()) deadline = std::min(deadline, timers.begin()->deadline);
+    bool blocks = deadline > turn_time + 1ns && !HasQueuedHandler();
+    if (blocks) {
+      ArmTimer(deadline);
+      is_blocked = true;
+      blocks = !has_remote_posts && !is_stopping;
+    }
+    // A process that is continued after SIGSTOP gets EINTR, and must see its input before its timers.
+    int count = 0;
+    while ((count = epoll_wait(epoll.get(), events.data(), kMaxEventCount, blocks ? -1 : 0)) < 0) {
+      if (errno != EINTR) ThrowSystemError("epoll_wait");
+    }
+    is_blocked.store(false, std::memory_order_relaxed);
+    ready_events = std::span(events).first(count);
+    turn_time = BootClock::now();
+    phase = Phase::kDescriptors;
+    has_worked = false;
+    due_task_count = tasks.size();
+  }
+
+  void ArmTimer(Instant deadline) {
+    if (std::exchange(armed_deadline, deadline) == deadline) return;
+    const Duration expiry = deadline == Instant::max() ? Duration::zero() : deadline.time_since_epoch();
+    const itimerspec setting{.it_value = {expiry / 1s, (expiry % 1s).count()}};
+    timerfd_settime(timer.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+  }
+
+  // Returns false at the end of the turn.
+  bool RunNextHandler() {
+    switch (phase) {
+      case Phase::kDescriptors:
+        while (!ready_events.empty()) {
+          const epoll_event event = ready_events.front();
+          ready_events = ready_events.subspan(1);
+          if (event.data.ptr == nullptr) continue;
+          static_cast<DescriptorWatcher::State*>(event.data.ptr)->Report(event.events);
+          return true;
+        }
+        phase = Phase::kTimers;
+        [[fallthrough]];
+      case Phase::kTimers:
+        if (!timers.empty() && timers.begin()->deadline <= turn_time) {
+          timers.begin()->Expire();
+          return true;
+        }
+        TakeRemotePosts();
+        due_posts.swap(posted);
+        std::ranges::reverse(due_posts);
+        phase = Phase::kPosted;
+        [[fallthrough]];
+      case Phase::kPosted:
+        if (!due_posts.empty()) {
+          const Handler handler = std::move(due_posts.back());
+          due_posts.pop_back();
+          handler();
+          return true;
+        }
+        if (!has_worked) due_task_count = tasks.size();
+        phase = Phase::kDeferred;
+        [[fallthrough]];
+      case Phase::kDeferred:
+        if (due_task_count > 0) {
+          --due_task_count;
+          DeferredTask& task = *tasks.front();
+          tasks.erase(tasks.begin());
+          task.is_scheduled_ = false;
+          task.handler_();
+          return true;
+        }
+    }
+    DestroyHandlers(cancelled);
+    return false;
+  }
+
+  // The destructors of their captures may add more.
+  static void DestroyHandlers(std::vector<Handler>& handlers) {
+    while (!handlers.empty()) {
+      const Handler handler = std::move(handlers.back());
+      handlers.pop_back();
+    }
+  }
+
+  void TakeRemotePosts() {
+    if (!has_remote_posts) return;
+    const std::lock_guard lock(mutex);
+    has_remote_posts = false;
+    std::ranges::move(remote_posts, std::back_inserter(posted));
+    remote_posts.clear();
+  }
+
+  // The caller holds `mutex`, which keeps the loop from being destroyed.
+  void Wake() {
+    if (is_blocked.exchange(false)) eventfd_write(wake_event.get(), 1);
+  }
+
+  const FileDescriptor epoll = CheckDescriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
+  const FileDescriptor timer = CheckDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "timerfd_create");
+  const FileDescriptor wake_event = CreateEventDescriptor();
+  Phase phase = Phase::kDeferred;
+  bool has_only_scheduled = false;  // The running handler has called DeferredTask::Schedule.
+  bool has_worked = false;          // One in this turn has not.
+  std::atomic<bool> is_blocked = false;
+  std::atomic<bool> is_stopping = false;
+  std::atomic<bool> has_remote_posts = false;
+  Instant turn_time{};
+  Instant armed_deadline = Instant::max();
+  boost::intrusive::multiset<Timer::State> timers;
+  std::vector<Handler> posted;
+  std::vector<Handler> due_posts;  // The next one is last.
+  std::vector<Handler> cancelled;  // Kept until the turn ends, since a handler may own the caller of Timer::Cancel.
+  absl::InlinedVector<DeferredTask*, 2> tasks;
+  size_t due_task_count = 0;
+  std::span<epoll_event> ready_events;
+  std::array<epoll_event, kMaxEventCount> events{};
+  std::mutex mutex;
+  std::vector<Handler> remote_posts;  // From outside the loop's handlers.
+  std::list<SignalWatcher> signal_watchers;
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
-EventLoop::~EventLoop() = default;
+
+// Queued handlers may own timers and watchers.
+EventLoop::~EventLoop() {
+  state_->signal_watchers.clear();
+  while (state_->has_remote_posts || !state_->posted.empty() || !state_->due_posts.empty() ||
+         !state_->cancelled.empty()) {
+    state_->TakeRemotePosts();
+    for (auto* handlers : {&state_->posted, &state_->due_posts, &state_->cancelled}) State::DestroyHandlers(*handlers);
+  }
+  const std::lock_guard lock(state_->mutex);
+}
 
 void EventLoop::Run() {
-  state_->context.run();
-  state_->context.restart();
+  state_->Run(Instant::max(), [] { return false; });
 }
 
 bool EventLoop::RunUntil(const std::function<bool()>& is_done, Duration timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (!is_done()) {
-    if (state_->context.run_one_until(deadline) == 0) {
-      state_->context.restart();
-      return is_done();
-    }
-  }
-  return true;
+  bool result = false;
+  state_->Run(BootClock::now() + timeout, [&] { return result = is_done(); });
+  return result;
 }
 
 void EventLoop::RunFor(Duration duration) {
   RunUntil([] { return false; }, duration);
 }
 
-void EventLoop::Poll() { state_->context.poll(); }
-void EventLoop::Stop() { state_->context.stop(); }
-void EventLoop::Post(std::function<void()> handler) { asio::post(state_->context, std::move(handler)); }
-asio::io_context& EventLoop::context() { return state_->context; }
-
-void EventLoop::HandleSignal(int signal_number, std::function<void()> handler) {
-  state_->signal_handlers.emplace_back(state_->context, signal_number, std::move(handler)).Wait();
+void EventLoop::Poll() {
+  do {
+    RunFor(Duration::zero());
+  } while (state_->HasQueuedHandler());
 }
 
-struct Timer::State : std::enable_shared_from_this<State> {
-  explicit State(EventLoop& loop) : timer(loop.context()) {}
+void EventLoop::Stop() {
+  const std::lock_guard lock(state_->mutex);
+  state_->is_stopping = true;
+  state_->Wake();
+}
 
-  // `generation` also rejects an expiry that Asio had queued before the cancellation.
-  void Start(Instant deadline, Duration period, std::function<void()> handler) {
-    timer.expires_at(deadline);
-    timer.async_wait([self = shared_from_this(), started_generation = ++generation, deadline, period,
-                      handler = std::move(handler)](error_code) {
-      if (self->generation != started_generation) return;
-      if (period > Duration::zero()) {
-        // Missed periods are skipped, so that a pause is not followed by a burst.
-        const Instant now = BootClock::now();
-        self->Start(deadline + period > now ? deadline + period : now + period, period, handler);
-      }
-      handler();
-    });
+void EventLoop::Post(Handler handler) {
+  if (running_loop == state_.get()) {
+    state_->TakeRemotePosts();  // They were posted earlier.
+    state_->posted.push_back(std::move(handler));
+    return;
   }
+  const std::lock_guard lock(state_->mutex);
+  state_->remote_posts.push_back(std::move(handler));
+  state_->has_remote_posts = true;
+  state_->Wake();
+}
 
-  asio::basic_waitable_timer<BootClock> timer;
-  uint64_t generation = 0;
-};
+void EventLoop::Dispatch(Handler handler) { running_loop == state_.get() ? handler() : Post(std::move(handler)); }
 
-Timer::Timer(EventLoop& loop) : state_(std::make_shared<State>(loop)) {}
-Timer::~Timer() { Cancel(); }
+void EventLoop::HandleSignal(int signal_number, Handler handler) {
+  state_->signal_watchers.emplace_back(*this, signal_number, std::move(handler));
+}
 
-void Timer::StartAt(Instant deadline, std::function<void()> handler) {
+void Timer::State::Start(Instant time, Duration new_period, Handler new_handler) {
+  Cancel();
+  period = new_period;
+  handler = std::move(new_handler);
+  Enqueue(time);
+}
+
+// Never due in this turn, so that a timer that restarts itself cannot starve the descriptors.
+void Timer::State::Enqueue(Instant time) {
+  deadline = std::max(time, loop.turn_time + 1ns);
+  loop.timers.insert(*this);
+}
+
+void Timer::State::Dequeue() {
+  if (is_linked()) loop.timers.erase(loop.timers.iterator_to(*this));
+}
+
+void Timer::State::Cancel() {
+  Dequeue();
+  if (handler) loop.cancelled.push_back(std::exchange(handler, nullptr));
+}
+
+// The handler may destroy the timer.
+void Timer::State::Expire() {
+  Dequeue();
+  if (period == Duration::zero()) return std::exchange(handler, nullptr)();
+  // Missed periods are skipped, so that a pause is not followed by a burst.
+  const Instant now = BootClock::now();
+  Enqueue(deadline + period > now ? deadline + period : now + period);
+  const Handler copy = handler;
+  copy();
+}
+
+Timer::Timer(EventLoop& loop) : state_(std::make_unique<State>(*loop.state_)) {}
+Timer::~Timer() { state_->Dequeue(); }
+
+void Timer::StartAt(Instant deadline, Handler handler) {
   state_->Start(deadline, Duration::zero(), std::move(handler));
 }
 
-void Timer::StartAfter(Duration delay, std::function<void()> handler) {
-  StartAt(BootClock::now() + delay, std::move(handler));
-}
+void Timer::StartAfter(Duration delay, Handler handler) { StartAt(BootClock::now() + delay, std::move(handler)); }
 
-void Timer::StartPeriodic(Duration period, std::function<void()> handler) {
+void Timer::StartPeriodic(Duration period, Handler handler) {
   state_->Start(BootClock::now() + period, period, std::move(handler));
 }
 
-void Timer::Cancel() {
-  ++state_->generation;
-  state_->timer.cancel();
+void Timer::Cancel() { state_->Cancel(); }
+
+void DescriptorWatcher::State::Register() {
+  if (!is_registered) loop.AddDescriptor(descriptor, events, this);
+  is_registered = true;
 }
 
-struct ReadWatcher::State : std::enable_shared_from_this<State> {
-  State(EventLoop& loop, int descriptor, std::function<void()> function)
-      : stream(loop.context(), descriptor), handler(std::move(function)) {}
-
-  // Asio's epoll registration is edge-triggered, but each async_wait rearms it, which reports data already queued.
-  void Wait() {
-    if (is_suspended || !stream.is_open() || std::exchange(is_waiting, true)) return;
-    stream.async_wait(asio::posix::descriptor_base::wait_read, [self = shared_from_this()](error_code error) {
-      if (error || !self->stream.is_open()) return;
-      self->is_waiting = false;
-      self->handler();
-      self->Wait();
-    });
+void DescriptorWatcher::State::Unregister() {
+  if (!std::exchange(is_registered, false)) return;
+  epoll_ctl(loop.epoll.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  for (epoll_event& event : loop.ready_events) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
   }
-
-  asio::posix::stream_descriptor stream;
-  std::function<void()> handler;
-  bool is_suspended = false;
-  bool is_waiting = false;
-};
-
-ReadWatcher::ReadWatcher(EventLoop& loop, int descriptor, std::function<void()> handler)
-    : state_(std::make_shared<State>(loop, descriptor, std::move(handler))) {
-  state_->Wait();
 }
 
-ReadWatcher::~ReadWatcher() { state_->stream.release(); }
+// Most suspensions end within two turns, and then cost no system call.
+void DescriptorWatcher::State::Report(uint32_t ready_events) {
+  if (!is_suspended) return shared_from_this()->handler(ready_events);  // It may destroy the watcher.
+  if (std::exchange(has_ignored_event, true)) Unregister();
+}
 
-void ReadWatcher::Suspend() { state_->is_suspended = true; }
+DescriptorWatcher::DescriptorWatcher(EventLoop& loop, int descriptor, uint32_t epoll_events,
+                                     std::function<void(uint32_t)> handler)
+    : state_(std::make_shared<State>(*loop.state_, descriptor, epoll_events, std::move(handler))) {
+  state_->Register();
+}
 
-void ReadWatcher::Resume() {
-  state_->is_suspended = false;
-  state_->Wait();
+DescriptorWatcher::~DescriptorWatcher() { state_->Unregister(); }
+
+void DescriptorWatcher::Suspend() { state_->is_suspended = true; }
+
+void DescriptorWatcher::Resume() {
+  state_->is_suspended = state_->has_ignored_event = false;
+  state_->Register();
+}
+
+DeferredTask::~DeferredTask() {
+  if (!is_scheduled_) return;
+  const auto position = std::ranges::find(loop_.tasks, this);
+  if (std::cmp_less(position - loop_.tasks.begin(), loop_.due_task_count)) --loop_.due_task_count;
+  loop_.tasks.erase(position);
+}
+
+bool DeferredTask::Schedule() {
+  loop_.has_only_scheduled = true;
+  if (std::exchange(is_scheduled_, true)) return false;
+  loop_.tasks.push_back(this);
+  return true;
 }
 
 }  // namespace epochwall

@@ -1,15 +1,18 @@
-// A single-threaded event loop over Boost.Asio. The interface hides Asio, which is slow to compile.
+// A single-threaded event loop over epoll. A switch wakes with cold caches for a packet or two, so the loop takes no
+// lock, allocates nothing and makes one system call a turn, or two if the earliest timer changed. See
+// journal/wake-ups.md.
+//
+// A turn runs the handlers of ready descriptors, then of due timers, then the posted ones, and then DeferredTasks.
 // Objects that take an EventLoop are used only on its thread and must not outlive it.
 #pragma once
 
+#include <sys/epoll.h>
+
+#include <cstdint>
 #include <functional>
 #include <memory>
 
 #include "common/clock.h"
-
-namespace boost::asio {
-class io_context;
-}
 
 namespace epochwall {
 
@@ -25,15 +28,19 @@ class EventLoop {
   void RunFor(Duration duration);
   // Runs the handlers that are ready, without blocking.
   void Poll();
-  // Stop and Post are thread-safe.
+  // Stop, Post and Dispatch are thread-safe.
   void Stop();
   void Post(std::function<void()> handler);
+  // As Post, but one of this loop's handlers calls `handler` at once.
+  void Dispatch(std::function<void()> handler);
   // Calls `handler` on the loop each time the process receives the signal.
   void HandleSignal(int signal_number, std::function<void()> handler);
 
-  boost::asio::io_context& context();
-
  private:
+  friend class Timer;
+  friend class DescriptorWatcher;
+  friend class DeferredTask;
+
   struct State;
   std::unique_ptr<State> state_;
 };
@@ -51,23 +58,55 @@ class Timer {
   void Cancel();
 
  private:
+  friend class EventLoop;
+
   struct State;
-  std::shared_ptr<State> state_;
+  std::unique_ptr<State> state_;
 };
 
-// Calls `handler` whenever `descriptor` is readable (level-triggered), until destroyed. Does not own `descriptor`.
-class ReadWatcher {
+// Calls `handler` with the epoll events of `descriptor`, until destroyed. `descriptor` must stay open until then.
+class DescriptorWatcher {
  public:
-  ReadWatcher(EventLoop& loop, int descriptor, std::function<void()> handler);
-  ~ReadWatcher();
+  DescriptorWatcher(EventLoop& loop, int descriptor, uint32_t epoll_events, std::function<void(uint32_t)> handler);
+  DescriptorWatcher(const DescriptorWatcher&) = delete;
+  ~DescriptorWatcher();
 
-  // For a handler that leaves the reading to later: it is not called again until Resume. Call it only in the handler.
+  // For a level-triggered handler that leaves its work to later: it is not called again until Resume.
   void Suspend();
   void Resume();
 
  private:
+  friend class EventLoop;
+
   struct State;
   std::shared_ptr<State> state_;
+};
+
+// Calls `handler` whenever `descriptor` is readable (level-triggered).
+class ReadWatcher : public DescriptorWatcher {
+ public:
+  template <typename Handler>
+  ReadWatcher(EventLoop& loop, int descriptor, Handler handler)
+      : DescriptorWatcher(loop, descriptor, EPOLLIN, [handler = std::move(handler)](uint32_t) { handler(); }) {}
+};
+
+// Work that yields to all other input: `handler` follows the handlers of whatever was ready when it was scheduled.
+class DeferredTask {
+ public:
+  DeferredTask(EventLoop& loop, std::function<void()> handler) : loop_(*loop.state_), handler_(std::move(handler)) {}
+  DeferredTask(const DeferredTask&) = delete;
+  ~DeferredTask();
+
+  // For a handler that does nothing else that takes time. If a turn has only such handlers, the task runs at its end,
+  // without another check of the descriptors. Returns false if the task was scheduled already.
+  bool Schedule();
+
+ private:
+  friend class EventLoop;
+
+  EventLoop::State& loop_;
+  std::function<void()> handler_;
+  bool is_scheduled_ = false;
 };
 
 }  // namespace epochwall

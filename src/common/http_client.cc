@@ -17,8 +17,7 @@ constexpr size_t kMaxResponseBodyBytes = size_t{2} << 30;
 constexpr Duration kMaxIdleTime = 30s;
 
 struct Connection {
-  Connection(EventLoop& loop, TlsContext* tls, HandshakePool* pool)
-      : stream(Stream::Socket(loop.context()), tls, pool) {}
+  Connection(EventLoop& loop, TlsContext* tls, HandshakePool* pool) : stream(loop, tls, pool) {}
 
   Stream stream;
   HttpReader<false> reader;

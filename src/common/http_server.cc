@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/asio/dispatch.hpp>
 #include <list>
 #include <optional>
 
@@ -44,16 +43,14 @@ namespace {
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(HttpServer::State& server, Stream::Socket socket)
-      : server_(&server),
-        stream_(std::move(socket), server.options.tls, server.handshake_pool.get()),
-        timer_(server.loop) {}
+  explicit Connection(HttpServer::State& server)
+      : server_(&server), stream_(server.loop, server.options.tls, server.handshake_pool.get()), timer_(server.loop) {}
 
-  void Start() {
+  void Start(FileDescriptor socket) {
     list_ = &server_->waiting;
     position_ = list_->insert(list_->end(), shared_from_this());
     WaitForClient();
-    stream_.Accept(/*requires_certificate=*/false, [self = shared_from_this()](error_code error) {
+    stream_.Accept(std::move(socket), /*requires_certificate=*/false, [self = shared_from_this()](error_code error) {
       if (error || self->server_ == nullptr) return self->Close();
       self->StartRequest();
     });
@@ -166,7 +163,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     // A weak reference, because a responder may be destroyed on another thread.
     server_->handler(std::move(request), [weak = weak_from_this(), &loop = server_->loop](HttpResponse response) {
-      boost::asio::dispatch(loop.context(), [weak, response = std::move(response)]() mutable {
+      loop.Dispatch([weak, response = std::move(response)]() mutable {
         if (const auto self = weak.lock()) self->Respond(std::move(response));
       });
     });
@@ -216,8 +213,8 @@ HttpServer::State::State(EventLoop& event_loop, const Options& server_options, H
       options(server_options),
       handler(std::move(request_handler)),
       handshake_pool(options.tls == nullptr ? nullptr : std::make_unique<HandshakePool>()),
-      acceptor(std::in_place, loop, options.address, [this](Stream::Socket socket) {
-        std::make_shared<Connection>(*this, std::move(socket))->Start();
+      acceptor(std::in_place, loop, options.address, [this](FileDescriptor socket) {
+        std::make_shared<Connection>(*this)->Start(std::move(socket));
         EvictOverLimits();
       }) {
   if (options.tls != nullptr) options.tls->GetAsioContext();  // Reports invalid files now.

@@ -29,16 +29,16 @@ constexpr size_t kHandshakeSlotCount = 8;
 constexpr Duration kHandshakeSlotTimeout = 20ms;
 constexpr size_t kMaxUnverifiedSocketCount = 8192;
 
-bool IsClosedByPeer(Stream::Socket& socket) {
-  pollfd request{socket.native_handle(), POLLRDHUP, 0};
+bool IsClosedByPeer(const FileDescriptor& socket) {
+  pollfd request{socket.get(), POLLRDHUP, 0};
   return poll(&request, 1, 0) > 0;
 }
 
 }  // namespace
 
 struct MessageLink::State : std::enable_shared_from_this<State> {
-  State(Stream::Socket socket, TlsContext& tls, HandshakePool* handshake_pool = nullptr)
-      : stream(std::move(socket), &tls, handshake_pool) {}
+  State(EventLoop& loop, TlsContext& tls, HandshakePool* handshake_pool = nullptr)
+      : stream(loop, &tls, handshake_pool) {}
 
   void MarkOpen() {
     is_open = true;
@@ -125,7 +125,7 @@ struct MessageLink::State : std::enable_shared_from_this<State> {
 
 std::unique_ptr<MessageLink> MessageLink::Connect(EventLoop& loop, TlsContext& tls, uint32_t local_address,
                                                   Endpoint remote, Handlers handlers) {
-  auto state = std::make_shared<State>(Stream::Socket(loop.context()), tls);
+  auto state = std::make_shared<State>(loop, tls);
   state->handlers = std::move(handlers);
   state->stream.Connect(local_address, remote, /*verify_address=*/false, [state](error_code error) {
     if (error || state->is_closed) return state->Fail(error.message());
@@ -186,7 +186,7 @@ struct MessageListener::State {
       : loop(event_loop),
         tls(tls_context),
         on_accept(std::move(handler)),
-        acceptor(loop, address, [this](Stream::Socket socket) {
+        acceptor(loop, address, [this](FileDescriptor socket) {
           if (waiting_sockets.size() + handshakes.size() < kMaxUnverifiedSocketCount)
             waiting_sockets.push_back(std::move(socket));
           StartHandshakes();
@@ -200,15 +200,15 @@ struct MessageListener::State {
 
   void StartHandshakes() {
     while (used_slot_count < kHandshakeSlotCount && !waiting_sockets.empty()) {
-      Stream::Socket socket = std::move(waiting_sockets.front());
+      FileDescriptor socket = std::move(waiting_sockets.front());
       waiting_sockets.pop_front();
-      if (!IsClosedByPeer(socket))
-        StartHandshake(std::make_shared<MessageLink::State>(std::move(socket), tls, &handshake_pool));
+      if (!IsClosedByPeer(socket)) StartHandshake(std::move(socket));
     }
   }
 
-  void StartHandshake(std::shared_ptr<MessageLink::State> link) {
-    const auto handshake = handshakes.emplace(handshakes.end(), loop, std::move(link));
+  void StartHandshake(FileDescriptor socket) {
+    const auto handshake =
+        handshakes.emplace(handshakes.end(), loop, std::make_shared<MessageLink::State>(loop, tls, &handshake_pool));
     ++used_slot_count;
     handshake->timer.StartAfter(kHandshakeSlotTimeout, [this, handshake] {
       handshake->timer.StartAfter(kHandshakeTimeout, [handshake] { handshake->link->Close(); });
@@ -216,7 +216,7 @@ struct MessageListener::State {
       StartHandshakes();
     });
     handshake->link->stream.Accept(
-        /*requires_certificate=*/true,
+        std::move(socket), /*requires_certificate=*/true,
         [this, handshake, link = handshake->link, is_alive = std::weak_ptr(lifetime)](error_code error) {
           if (!is_alive.expired()) FinishHandshake(handshake, error);
         });
@@ -239,7 +239,7 @@ struct MessageListener::State {
   std::function<void(std::unique_ptr<MessageLink>)> on_accept;
   std::shared_ptr<bool> lifetime = std::make_shared<bool>();
   HandshakePool handshake_pool;
-  std::deque<Stream::Socket> waiting_sockets;
+  std::deque<FileDescriptor> waiting_sockets;
   std::list<Handshake> handshakes;
   size_t used_slot_count = 0;
   Acceptor acceptor;

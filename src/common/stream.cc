@@ -1,10 +1,12 @@
 #include "common/stream.h"
 
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <boost/asio/post.hpp>
-#include <boost/asio/write.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <boost/asio/ssl/error.hpp>
 
 #include "common/logging.h"
 
@@ -12,10 +14,10 @@ namespace epochwall {
 namespace {
 
 namespace asio = boost::asio;
-using asio::ip::tcp;
 using boost::system::error_code;
 
-tcp::endpoint ToAsio(Endpoint endpoint) { return {asio::ip::address_v4(endpoint.address), endpoint.port}; }
+// A longer write continues in the loop's next turn.
+constexpr size_t kMaxWriteBytesPerTurn = 64 << 10;
 
 // TCP_RTO_MIN_US of Linux 6.15, which Debian 12's headers lack. An older kernel refuses it and keeps 200 ms.
 constexpr int kMinRetransmissionTimeoutOption = 45;
@@ -23,13 +25,51 @@ constexpr int kMinRetransmissionTimeoutOption = 45;
 // acknowledgements below it. See journal/relay-network.md.
 constexpr std::chrono::microseconds kMinRetransmissionTimeout = 12ms;
 
-// Also sets close-on-exec, which Asio leaves off.
-void ConfigureSocket(Stream::Socket& socket) {
-  const int enabled = 1;
-  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
-  const int timeout = kMinRetransmissionTimeout.count();
-  setsockopt(socket.native_handle(), IPPROTO_TCP, kMinRetransmissionTimeoutOption, &timeout, sizeof timeout);
-  fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+error_code GetSystemError(int number = errno) { return {number, boost::system::system_category()}; }
+
+FileDescriptor OpenSocket() { return FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
+
+void SetOption(const FileDescriptor& socket, int level, int name, int value) {
+  setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+bool TryBind(const FileDescriptor& socket, Endpoint endpoint) {
+  const sockaddr_in address = endpoint.ToSocketAddress();
+  return bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+bool TryStartConnecting(const FileDescriptor& socket, uint32_t local_address, Endpoint remote) {
+  if (local_address != 0) {
+    // Defers the choice of port to connect(), which can reuse one across destinations.
+    SetOption(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    if (!TryBind(socket, {local_address, 0})) return false;
+  }
+  const sockaddr_in address = remote.ToSocketAddress();
+  return connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 ||
+         errno == EINPROGRESS;
+}
+
+FileDescriptor Listen(Endpoint address) {
+  FileDescriptor socket = OpenSocket();
+  if (socket.is_open()) {
+    SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+    if (TryBind(socket, address) && listen(socket.get(), SOMAXCONN) == 0) return socket;
+  }
+  const error_code error = GetSystemError();
+  throw std::runtime_error(fmt::format("cannot listen on {}: {}", address.ToString(), error.message()));
+}
+
+void ConfigureSocket(const FileDescriptor& socket) {
+  SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetOption(socket, IPPROTO_TCP, kMinRetransmissionTimeoutOption, kMinRetransmissionTimeout.count());
+}
+
+// The result of a BIO's read or write.
+int ReportTransfer(BIO* transport, size_t byte_count, error_code error, int direction_flag) {
+  if (byte_count > 0) return 1;
+  BIO_clear_retry_flags(transport);
+  if (error == asio::error::would_block) BIO_set_flags(transport, BIO_FLAGS_SHOULD_RETRY | direction_flag);
+  return 0;
 }
 
 std::string GetSubjectField(const X509* certificate, int field_id) {
@@ -51,117 +91,229 @@ bool IsPeerTrusted(const SSL* connection, const SSL_CTX* context) {
 
 }  // namespace
 
-Stream::Stream(Socket socket, TlsContext* tls, HandshakePool* handshake_pool)
-    : socket_(std::move(socket)),
+Stream::Stream(EventLoop& loop, TlsContext* tls, HandshakePool* handshake_pool)
+    : loop_(loop),
+      connection_(nullptr, SSL_free),
       tls_(tls),
       handshake_pool_(handshake_pool),
       tls_context_(tls == nullptr ? nullptr : tls->GetAsioContext()) {}
 
 void Stream::Connect(uint32_t local_address, Endpoint remote, bool verify_address, Handler handler) {
-  error_code error;
-  error = socket_.open(tcp::v4(), error);
-  if (!error && local_address != 0) {
-    // Defers the choice of port to connect(), which can reuse one across destinations.
-    const int enabled = 1;
-    setsockopt(socket_.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &enabled, sizeof enabled);
-    error = socket_.bind(ToAsio({local_address, 0}), error);
+  socket_ = OpenSocket();
+  if (socket_.is_open()) ConfigureSocket(socket_);
+  if (!socket_.is_open() || !TryStartConnecting(socket_, local_address, remote)) {
+    return loop_.Post([error = GetSystemError(), handler = std::move(handler)] { handler(error); });
   }
-  if (error) return asio::post(socket_.get_executor(), [handler = std::move(handler), error] { handler(error); });
-  ConfigureSocket(socket_);
   if (verify_address) expected_peer_address_ = IpAddress::FromV4(remote.address).ToString();
-  socket_.async_connect(ToAsio(remote), [this, handler = std::move(handler)](error_code connect_error) {
-    if (connect_error || !tls_context_) return handler(connect_error);
-    StartHandshake(Side::client, handler);
-  });
+  WatchSocket();
+  output_step_ = [this, handler = std::move(handler)] {
+    int error = ECANCELED;
+    socklen_t size = sizeof error;
+    getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+    error != 0 || !tls_context_ ? handler(GetSystemError(error)) : ContinueHandshake(handler);
+  };
 }
 
-void Stream::Accept(bool requires_certificate, Handler handler) {
+void Stream::Accept(FileDescriptor socket, bool requires_certificate, Handler handler) {
+  socket_ = std::move(socket);
+  is_server_ = true;
   requires_certificate_ = requires_certificate;
   ConfigureSocket(socket_);
-  if (!tls_context_) return asio::post(socket_.get_executor(), [handler = std::move(handler)] { handler({}); });
-  StartHandshake(Side::server, std::move(handler));
-}
-
-void Stream::CreateTlsStream() {
-  tls_stream_.emplace(socket_, *tls_context_);
-  if (requires_certificate_) {
-    tls_stream_->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
-  } else {
-    // The handshake continues after a failed verification, whose result GetPeerIdentity checks.
-    SSL_set_verify(tls_stream_->native_handle(), SSL_VERIFY_PEER, [](int, X509_STORE_CTX*) { return 1; });
-  }
-  if (expected_peer_address_.empty()) return;
-  X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_stream_->native_handle()), expected_peer_address_.c_str());
-}
-
-void Stream::StartHandshake(Side side, Handler handler) {
-  if (handshake_pool_ == nullptr) {
-    CreateTlsStream();
-    return tls_stream_->async_handshake(side, std::move(handler));
-  }
+  WatchSocket();
+  if (!tls_context_) return loop_.Post([handler = std::move(handler)] { handler({}); });
   // A server waits first, so a client that sends nothing gets no TLS buffers.
-  side == Side::client ? ContinueHandshakeInPool(side, std::move(handler))
-                       : WaitForHandshakeInput(side, std::move(handler));
+  FinishHandshakeStep(asio::error::would_block, std::move(handler));
 }
 
-void Stream::WaitForHandshakeInput(Side side, Handler handler) {
-  socket_.async_wait(Socket::wait_read, [this, side, handler = std::move(handler)](error_code error) mutable {
-    // Thousands of silent clients may close at once, and waking the pool for each would hold up the loop.
-    if (char byte = 0; !error && !is_closed_ && recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 0)
-      error = asio::error::eof;
-    error ? handler(error) : ContinueHandshakeInPool(side, std::move(handler));
-  });
+void Stream::WatchSocket() {
+  watcher_.emplace(loop_, socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
+                   [this](uint32_t events) { HandleEvents(events); });
 }
 
-// The output of a handshake fits into a new socket's buffer, so only a read can block.
-void Stream::ContinueHandshakeInPool(Side side, Handler handler) {
+// The last step may destroy the stream.
+void Stream::HandleEvents(uint32_t events) {
+  if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) has_hung_up_ = true;
+  if (events != EPOLLOUT) may_have_input_ = true;
+  const bool can_read = input_step_ && (may_have_input_ || HasBufferedInput());
+  for (const Step& step :
+       {std::exchange(output_step_, nullptr), can_read ? std::exchange(input_step_, nullptr) : nullptr}) {
+    if (step) step();
+  }
+}
+
+void Stream::WaitForInput(Step step) {
+  if (may_have_input_ || is_closed_) return loop_.Post(std::move(step));
+  input_step_ = std::move(step);
+}
+
+void Stream::ContinueHandshake(Handler handler) {
   if (is_closed_) return handler(asio::error::operation_aborted);
+  if (handshake_pool_ == nullptr) return FinishHandshakeStep(AdvanceHandshake(), std::move(handler));
+  // Thousands of silent clients may close at once, and waking the pool for each would hold up the loop.
+  if (char byte = 0; has_hung_up_ && recv(socket_.get(), &byte, 1, MSG_PEEK) <= 0) return handler(asio::error::eof);
   is_used_by_pool_ = true;
-  asio::post(*handshake_pool_, [this, side, handler = std::move(handler)]() mutable {
-    if (!tls_stream_) CreateTlsStream();
-    error_code error;
-    error = socket_.non_blocking(true, error);
-    if (!error) error = tls_stream_->handshake(side, error);
-    asio::post(socket_.get_executor(), [this, side, error, handler = std::move(handler)]() mutable {
+  asio::post(*handshake_pool_, [this, handler = std::move(handler)]() mutable {
+    loop_.Post([this, error = AdvanceHandshake(), handler = std::move(handler)]() mutable {
       is_used_by_pool_ = false;
-      if (is_closed_) return handler(asio::error::operation_aborted);
-      error == asio::error::would_block ? WaitForHandshakeInput(side, std::move(handler)) : handler(error);
+      FinishHandshakeStep(is_closed_ ? asio::error::operation_aborted : error, std::move(handler));
     });
   });
 }
 
-void Stream::ReadSome(char* data, size_t size, ReadHandler handler) {
-  if (tls_stream_) return tls_stream_->async_read_some(asio::buffer(data, size), std::move(handler));
-  socket_.async_read_some(asio::buffer(data, size), std::move(handler));
+error_code Stream::AdvanceHandshake() {
+  ERR_clear_error();
+  if (!connection_ && !TryCreateConnection()) return asio::error::no_memory;
+  return SSL_do_handshake(connection_.get()) == 1 ? error_code() : TakeTlsError();
 }
 
+bool Stream::TryCreateConnection() {
+  connection_.reset(SSL_new(tls_context_->native_handle()));
+  SSL* const connection = connection_.get();
+  BIO* const transport = connection != nullptr ? BIO_new(GetSocketMethod()) : nullptr;
+  if (transport == nullptr) return false;
+  BIO_set_data(transport, this);
+  SSL_set_bio(connection, transport, transport);
+  SSL_set_read_ahead(connection, 1);
+  is_server_ ? SSL_set_accept_state(connection) : SSL_set_connect_state(connection);
+  if (requires_certificate_) {
+    SSL_set_verify(connection, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  } else {
+    // The handshake continues after a failed verification, whose result GetPeerIdentity checks.
+    SSL_set_verify(connection, SSL_VERIFY_PEER, [](int, X509_STORE_CTX*) { return 1; });
+  }
+  return expected_peer_address_.empty() ||
+         X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(connection), expected_peer_address_.c_str()) == 1;
+}
+
+// The output of a handshake fits into a new socket's buffer, so only a read can block.
+void Stream::FinishHandshakeStep(error_code error, Handler handler) {
+  if (error != asio::error::would_block) return handler(error);
+  WaitForInput([this, handler = std::move(handler)]() mutable { ContinueHandshake(std::move(handler)); });
+}
+
+// OpenSSL's own socket BIO would raise SIGPIPE, and would read an empty socket after every message.
+const BIO_METHOD* Stream::GetSocketMethod() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* const method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "stream");
+    BIO_meth_set_read_ex(method, [](BIO* transport, char* data, size_t size, size_t* byte_count) {
+      Stream& stream = *static_cast<Stream*>(BIO_get_data(transport));
+      *byte_count = stream.Receive(data, size, stream.socket_error_);
+      return ReportTransfer(transport, *byte_count, stream.socket_error_, BIO_FLAGS_READ);
+    });
+    BIO_meth_set_write_ex(method, [](BIO* transport, const char* data, size_t size, size_t* byte_count) {
+      Stream& stream = *static_cast<Stream*>(BIO_get_data(transport));
+      *byte_count = stream.Send({data, size}, stream.socket_error_);
+      return ReportTransfer(transport, *byte_count, stream.socket_error_, BIO_FLAGS_WRITE);
+    });
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return method;
+  }();
+  return kMethod;
+}
+
+// SSL_get_error would need the thread's error queue cleared before every read and write.
+error_code Stream::TakeTlsError() {
+  const error_code socket_error = std::exchange(socket_error_, {});
+  if (socket_error == asio::error::would_block) return socket_error;
+  const auto number = static_cast<int>(ERR_get_error());
+  ERR_clear_error();
+  if (number != 0) return {number, asio::error::get_ssl_category()};
+  return socket_error ? socket_error : asio::error::eof;
+}
+
+size_t Stream::Receive(char* data, size_t size, error_code& error) {
+  if (!may_have_input_.exchange(false)) {
+    error = asio::error::would_block;
+    return 0;
+  }
+  const ssize_t count = recv(socket_.get(), data, size, 0);
+  if (std::cmp_equal(count, size) || has_hung_up_) may_have_input_ = true;
+  if (count <= 0) error = count == 0 ? asio::error::eof : GetSystemError();
+  return std::max<ssize_t>(count, 0);
+}
+
+size_t Stream::Send(std::string_view data, error_code& error) {
+  const ssize_t count = send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL);
+  if (count < 0) error = GetSystemError();
+  return std::max<ssize_t>(count, 0);
+}
+
+size_t Stream::ReadPlaintext(char* data, size_t size, error_code& error) {
+  size_t count = 0;
+  if (is_closed_ || read_error_) {
+    error = is_closed_ ? asio::error::operation_aborted : read_error_;
+  } else if (!connection_) {
+    count = Receive(data, size, error);
+  } else if (SSL_read_ex(connection_.get(), data, size, &count) != 1) {
+    error = TakeTlsError();
+    if (error != asio::error::would_block) read_error_ = error;
+    return 0;
+  }
+  return count;
+}
+
+size_t Stream::WritePlaintext(std::string_view data, error_code& error) {
+  size_t count = 0;
+  if (is_closed_) {
+    error = asio::error::operation_aborted;
+  } else if (!connection_) {
+    count = Send(data, error);
+  } else if (SSL_write_ex(connection_.get(), data.data(), data.size(), &count) != 1) {
+    error = TakeTlsError();
+    return 0;
+  }
+  return count;
+}
+
+void Stream::ReadSome(char* data, size_t size, ReadHandler handler) {
+  Step step = MakeReadStep(data, size, std::move(handler));
+  HasBufferedInput() ? loop_.Post(std::move(step)) : WaitForInput(std::move(step));
+}
+
+Stream::Step Stream::MakeReadStep(char* data, size_t size, ReadHandler handler) {
+  return [this, data, size, handler = std::move(handler)]() mutable {
+    error_code error;
+    const size_t count = ReadPlaintext(data, size, error);
+    if (error != asio::error::would_block) return handler(error, count);
+    input_step_ = MakeReadStep(data, size, std::move(handler));
+  };
+}
+
+bool Stream::HasBufferedInput() const { return connection_ && SSL_has_pending(connection_.get()) == 1; }
+
 size_t Stream::ReadBuffered(char* data, size_t size) {
-  SSL* const handle = tls_stream_->native_handle();
-  if (SSL_pending(handle) == 0 && BIO_ctrl_pending(SSL_get_rbio(handle)) == 0) return 0;
   error_code error;
-  if (!socket_.non_blocking()) error = socket_.non_blocking(true, error);
-  return error ? 0 : tls_stream_->read_some(asio::buffer(data, size), error);
+  return HasBufferedInput() ? ReadPlaintext(data, size, error) : 0;
 }
 
 void Stream::Write(std::string_view data, Handler handler) {
-  auto on_written = [handler = std::move(handler)](error_code error, size_t) { handler(error); };
-  if (tls_stream_) return asio::async_write(*tls_stream_, asio::buffer(data), std::move(on_written));
-  asio::async_write(socket_, asio::buffer(data), std::move(on_written));
+  error_code error;
+  data.remove_prefix(WritePlaintext(data.substr(0, kMaxWriteBytesPerTurn), error));
+  const bool is_blocked = error == asio::error::would_block;
+  if (!is_blocked && (error || data.empty())) {
+    return loop_.Post([error, handler = std::move(handler)] { handler(error); });
+  }
+  Step step = [this, data, handler = std::move(handler)]() mutable { Write(data, std::move(handler)); };
+  if (!is_blocked) return loop_.Post(std::move(step));
+  output_step_ = std::move(step);
 }
 
 void Stream::Close() {
   is_closed_ = true;
-  if (is_used_by_pool_) {
-    shutdown(socket_.native_handle(), SHUT_RDWR);  // The destructor releases the descriptor.
-    return;
+  watcher_.reset();
+  for (Step* step : {&input_step_, &output_step_}) {
+    if (*step) loop_.Post(std::exchange(*step, nullptr));
   }
-  error_code ignored;
-  ignored = socket_.close(ignored);
+  if (is_used_by_pool_) {
+    shutdown(socket_.get(), SHUT_RDWR);  // The destructor releases the descriptor.
+  } else {
+    socket_ = FileDescriptor();
+  }
 }
 
 PeerIdentity Stream::GetPeerIdentity() {
-  const X509* const certificate = tls_stream_ ? SSL_get0_peer_certificate(tls_stream_->native_handle()) : nullptr;
-  if (certificate == nullptr || SSL_get_verify_result(tls_stream_->native_handle()) != X509_V_OK) return {};
+  const X509* const certificate = connection_ ? SSL_get0_peer_certificate(connection_.get()) : nullptr;
+  if (certificate == nullptr || SSL_get_verify_result(connection_.get()) != X509_V_OK) return {};
   return {GetSubjectField(certificate, NID_commonName), GetSubjectField(certificate, NID_organizationalUnitName),
           GetExpiryTime(certificate)};
 }
@@ -169,7 +321,7 @@ PeerIdentity Stream::GetPeerIdentity() {
 bool Stream::AreCredentialsWithdrawn() {
   std::shared_ptr<asio::ssl::context> context = tls_->GetAsioContext();
   if (context == tls_context_) return false;
-  const SSL* const connection = tls_stream_->native_handle();
+  const SSL* const connection = connection_.get();
   const X509* const presented = SSL_get_certificate(connection);
   const bool is_replaced =
       presented != nullptr && X509_cmp(presented, SSL_CTX_get0_certificate(context->native_handle())) != 0;
@@ -179,37 +331,32 @@ bool Stream::AreCredentialsWithdrawn() {
 }
 
 bool Stream::IsReadable() {
-  pollfd request{socket_.native_handle(), POLLIN, 0};
+  pollfd request{socket_.get(), POLLIN, 0};
   return poll(&request, 1, 0) != 0;
 }
 
-Acceptor::Acceptor(EventLoop& loop, Endpoint address, std::function<void(Stream::Socket)> on_accept)
-    : acceptor_(loop.context()), on_accept_(std::move(on_accept)), retry_timer_(loop) {
-  try {
-    acceptor_ = tcp::acceptor(loop.context(), ToAsio(address));
-  } catch (const boost::system::system_error& error) {
-    throw std::runtime_error(fmt::format("cannot listen on {}: {}", address.ToString(), error.code().message()));
-  }
-  fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
-  AcceptNext();
-}
+Acceptor::Acceptor(EventLoop& loop, Endpoint address, std::function<void(FileDescriptor)> on_accept)
+    : socket_(Listen(address)),
+      on_accept_(std::move(on_accept)),
+      retry_timer_(loop),
+      watcher_(loop, socket_.get(), [this] { AcceptNext(); }) {}
 
 Endpoint Acceptor::GetLocalEndpoint() const {
-  const tcp::endpoint endpoint = acceptor_.local_endpoint();
-  return {endpoint.address().to_v4().to_uint(), endpoint.port()};
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address), &size);
+  return Endpoint::FromSocketAddress(address);
 }
 
 void Acceptor::AcceptNext() {
-  acceptor_.async_accept([this, lifetime = std::weak_ptr(lifetime_)](error_code error, Stream::Socket socket) {
-    if (lifetime.expired()) return;
-    if (error) {
-      // Typically out of descriptors; retrying at once would spin.
-      spdlog::warn("cannot accept on {}: {}", GetLocalEndpoint().ToString(), error.message());
-      return retry_timer_.StartAfter(100ms, [this] { AcceptNext(); });
-    }
-    AcceptNext();
-    on_accept_(std::move(socket));
-  });
+  FileDescriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (socket.is_open()) return on_accept_(std::move(socket));
+  const error_code error = GetSystemError();
+  if (error == asio::error::would_block || error == asio::error::connection_aborted) return;
+  // Typically out of descriptors; retrying at once would spin.
+  spdlog::warn("cannot accept on {}: {}", GetLocalEndpoint().ToString(), error.message());
+  watcher_.Suspend();
+  retry_timer_.StartAfter(100ms, [this] { watcher_.Resume(); });
 }
 
 }  // namespace epochwall

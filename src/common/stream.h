@@ -1,15 +1,18 @@
 // Internal to src/common: the TCP or TLS stream and the acceptor under control links and HTTP.
 #pragma once
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/stream.hpp>
+#include <openssl/bio.h>
+
+#include <atomic>
 #include <boost/asio/thread_pool.hpp>
+#include <boost/system/error_code.hpp>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "common/event_loop.h"
+#include "common/files.h"
 #include "common/ip_address.h"
 #include "common/tls_context.h"
 
@@ -25,20 +28,20 @@ class HandshakePool : public boost::asio::thread_pool {
 // The caller keeps the stream alive until each handler has run. One read and one write may be pending at a time.
 class Stream {
  public:
-  using Socket = boost::asio::ip::tcp::socket;
   using Handler = std::function<void(boost::system::error_code)>;
   using ReadHandler = std::function<void(boost::system::error_code, size_t byte_count)>;
 
   // A null `tls` means plain TCP. With a null `handshake_pool`, Connect and Accept compute on the loop's thread.
-  Stream(Socket socket, TlsContext* tls, HandshakePool* handshake_pool = nullptr);
+  Stream(EventLoop& loop, TlsContext* tls, HandshakePool* handshake_pool = nullptr);
 
   // With `verify_address`, the server's certificate must name the IP address of `remote`.
   void Connect(uint32_t local_address, Endpoint remote, bool verify_address, Handler handler);
-  void Accept(bool requires_certificate, Handler handler);
+  void Accept(FileDescriptor socket, bool requires_certificate, Handler handler);
   void ReadSome(char* data, size_t size, ReadHandler handler);
   // Reads on without blocking if TLS input is left over from the last read. Returns 0 if not, and after an error, which
   // the next ReadSome reports.
   size_t ReadBuffered(char* data, size_t size);
+  // Another thread may call this while the loop's thread waits for it.
   void Write(std::string_view data, Handler handler);
   // Fails the pending operations.
   void Close();
@@ -52,38 +55,62 @@ class Stream {
   bool IsReadable();
 
  private:
-  using Side = boost::asio::ssl::stream_base::handshake_type;
+  using Step = std::function<void()>;
 
-  void CreateTlsStream();
-  void StartHandshake(Side side, Handler handler);
-  void WaitForHandshakeInput(Side side, Handler handler);
-  void ContinueHandshakeInPool(Side side, Handler handler);
+  static const BIO_METHOD* GetSocketMethod();
 
-  Socket socket_;
+  void WatchSocket();
+  void HandleEvents(uint32_t events);
+  void ContinueHandshake(Handler handler);
+  boost::system::error_code AdvanceHandshake();
+  bool TryCreateConnection();
+  void FinishHandshakeStep(boost::system::error_code error, Handler handler);
+  void WaitForInput(Step step);
+  Step MakeReadStep(char* data, size_t size, ReadHandler handler);
+  bool HasBufferedInput() const;
+  // These four never block. They return 0 if they set `error`.
+  size_t Receive(char* data, size_t size, boost::system::error_code& error);
+  size_t Send(std::string_view data, boost::system::error_code& error);
+  size_t ReadPlaintext(char* data, size_t size, boost::system::error_code& error);
+  size_t WritePlaintext(std::string_view data, boost::system::error_code& error);
+  boost::system::error_code TakeTlsError();
+
+  EventLoop& loop_;
+  FileDescriptor socket_;
+  std::optional<DescriptorWatcher> watcher_;
+  std::unique_ptr<SSL, void (*)(SSL*)> connection_;  // Null until the handshake starts.
+  // False from a read that emptied the socket until its next event. The pool's threads use these two as well.
+  std::atomic<bool> may_have_input_ = false;
+  std::atomic<bool> has_hung_up_ = false;
+  boost::system::error_code socket_error_;  // Of the last system call that failed for `connection_`.
+  boost::system::error_code read_error_;
+  // These wait for the socket's next event.
+  Step input_step_;
+  Step output_step_;
   TlsContext* tls_;
   HandshakePool* handshake_pool_;
   bool is_used_by_pool_ = false;
   bool is_closed_ = false;
+  bool is_server_ = false;
   bool requires_certificate_ = true;
   std::string expected_peer_address_;                       // Empty: any.
   std::shared_ptr<boost::asio::ssl::context> tls_context_;  // The latest that the credentials were checked against.
-  std::optional<boost::asio::ssl::stream<Socket&>> tls_stream_;  // Absent until the handshake starts.
 };
 
 class Acceptor {
  public:
   // Throws if `address` cannot be bound.
-  Acceptor(EventLoop& loop, Endpoint address, std::function<void(Stream::Socket)> on_accept);
+  Acceptor(EventLoop& loop, Endpoint address, std::function<void(FileDescriptor)> on_accept);
 
   Endpoint GetLocalEndpoint() const;
 
  private:
   void AcceptNext();
 
-  boost::asio::ip::tcp::acceptor acceptor_;
-  std::function<void(Stream::Socket)> on_accept_;
+  FileDescriptor socket_;
+  std::function<void(FileDescriptor)> on_accept_;
   Timer retry_timer_;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  ReadWatcher watcher_;
 };
 
 }  // namespace epochwall

@@ -1,5 +1,6 @@
 #include "control/etcd/client.h"
 
+#include <boost/asio/ssl/context.hpp>
 #include <list>
 
 #include "common/loop_thread.h"

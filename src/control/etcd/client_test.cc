@@ -12,9 +12,9 @@ namespace {
 TEST(ClientTest, ConnectsFromTheLocalAddressAndReplacesASilentConnection) {
   constexpr uint32_t kLocalAddress = INADDR_LOOPBACK + 8;
   EventLoop loop;
-  std::vector<Stream::Socket> sockets;
+  std::vector<FileDescriptor> sockets;
   const Acceptor acceptor(loop, {INADDR_LOOPBACK, 0},
-                          [&](Stream::Socket socket) { sockets.push_back(std::move(socket)); });
+                          [&](FileDescriptor socket) { sockets.push_back(std::move(socket)); });
   Client::Members members;
   members.Add()->set_client_address(acceptor.GetLocalEndpoint().ToString());
   proto::TlsFiles files;
@@ -26,7 +26,10 @@ TEST(ClientTest, ConnectsFromTheLocalAddressAndReplacesASilentConnection) {
   EXPECT_FALSE(client.CallAndWait(0, kStatus, {}, 1h));  // Ends when the handshake times out.
   EXPECT_FALSE(client.CallAndWait(0, kStatus, {}, 10ms));
   ASSERT_TRUE(loop.RunUntil([&] { return sockets.size() == 2; }, 30s));
-  EXPECT_EQ(sockets.back().remote_endpoint().address().to_v4().to_uint(), kLocalAddress);
+  sockaddr_in peer{};
+  socklen_t size = sizeof peer;
+  ASSERT_EQ(getpeername(sockets.back().get(), reinterpret_cast<sockaddr*>(&peer), &size), 0);
+  EXPECT_EQ(Endpoint::FromSocketAddress(peer).address, kLocalAddress);
 }
 
 }  // namespace

@@ -100,7 +100,7 @@ struct GrpcConnection::SessionCallbacks {
 GrpcConnection::GrpcConnection(EventLoop& loop, std::shared_ptr<TlsContext> tls)
     : loop_(loop),
       tls_(std::move(tls)),
-      stream_(Stream::Socket(loop.context()), tls_.get()),
+      stream_(loop, tls_.get()),
       silence_timer_(loop),
       session_(SessionCallbacks::CreateSession(this), nghttp2_session_del) {
   const nghttp2_settings_entry settings[] = {{NGHTTP2_SETTINGS_ENABLE_PUSH, 0},

@@ -176,14 +176,10 @@ void PacketIo::MarkReadable(Link& link, size_t queue_index) {
 }
 
 void PacketIo::SchedulePass() {
-  if (std::exchange(is_pass_scheduled_, true)) return;
-  schedule_time_ = BootClock::now();
-  // A handler that is posted now would run before those of the descriptors that became ready during this turn.
-  loop_.Post([this] { loop_.Post([this] { RunPass(); }); });
+  if (pass_.Schedule()) schedule_time_ = BootClock::now();
 }
 
 void PacketIo::RunPass() {
-  is_pass_scheduled_ = false;
   for (Link* link : ListLinks()) {
     for (size_t index = 0; index < link->watches.size(); ++index) {
       if (!link->watches[index].watcher) MarkReadable(*link, index);

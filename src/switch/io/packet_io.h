@@ -124,7 +124,7 @@ class PacketIo final : public datapath::Output {
   // Reported by a device before the switch knew its port's tenant, as at a start.
   absl::flat_hash_map<PortId, uint64_t> early_overflow_counts_;
   std::vector<datapath::Datagram> datagrams_;
-  bool is_pass_scheduled_ = false;
+  DeferredTask pass_{loop_, [this] { RunPass(); }};
   Instant schedule_time_{};                           // A pass follows the handlers of whatever arrived before this.
   std::optional<FairScheduler::Turn> deferred_turn_;  // It has left `datagrams_` to the next pass.
   int deferral_count_ = 0;

@@ -35,7 +35,7 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, PacketProcessor& pro
       tunnel_(OpenLink(PacketSource::Link::kTunnel, options.tunnel_address, kTunnelLayout, sockets.tunnel(), message)),
       tun_ports_(loop, MakeTunHandlers()),
       vm_output_(vm_link_.sockets.GetSocket(kSharedQueueIndex), tun_ports_, scheduler_, processor),
-      tunnel_output_(tunnel_.sockets.GetSocket(kPeerMessageQueueIndex), scheduler_, processor),
+      tunnel_output_(tunnel_.sockets.GetSocket(kSharedQueueIndex), scheduler_, processor),
       moderator_(options.busy_poll_time == Duration::zero() ? options.coalescing_interval : Duration::zero()),
       poll_timer_(loop),
       busy_poll_time_(options.busy_poll_time) {

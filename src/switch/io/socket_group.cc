@@ -5,6 +5,7 @@
 
 #include "common/apportion.h"
 #include "common/logging.h"
+#include "switch/packet/tunnel.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -37,9 +38,6 @@ SocketGroup::SocketGroup(Endpoint address, LinkLayout layout, UdpReceiver::Buffe
       buffers_(std::move(buffers)),
       on_overflow_(std::move(on_overflow)) {
   AddQueue();
-  if (!layout.has_peer_messages) return;
-  AttachProgram();
-  AddQueue().account = kPeerMessageAccount;
 }
 
 // The attached program stays until the keys have been added again.
@@ -63,6 +61,7 @@ SocketGroup::SocketGroup(const QueueList& queues, LocalMessage& message, LinkLay
   }
   // The other process may have been killed between isolating its first tenant and exporting that.
   is_program_stale_ = isolated_.empty() && queues_.size() > 1;
+  isolates_peer_messages_ = layout.has_peer_messages && queues_.size() > kPeerMessageQueueIndex;
 }
 
 void SocketGroup::ExportQueues(QueueList& queues, DescriptorList& descriptors) const {
@@ -109,10 +108,11 @@ void SocketGroup::AttachProgram() {
   rules.reserve(keys_.size());
   for (const auto& [key, value] : keys_) rules.push_back({key, find_index(value.tenant)});
   std::ranges::sort(rules, {}, &SteeringRule::key);
+  const LinkLayout layout{layout_.key_offset, isolates_peer_messages_};
   // The kernel limits a program by BPF_MAXINSNS and net.core.optmem_max.
   const FileDescriptor& socket = GetSharedQueue().socket;
-  if (!TryAttachProgram(socket, BuildSteeringProgram(layout_, rules, find_index(kUnknownTenant))) &&
-      !TryAttachProgram(socket, BuildSteeringProgram(layout_, rules, std::nullopt))) {
+  if (!TryAttachProgram(socket, BuildSteeringProgram(layout, rules, find_index(kUnknownTenant))) &&
+      !TryAttachProgram(socket, BuildSteeringProgram(layout, rules, std::nullopt))) {
     ThrowSystemError(fmt::format("attach a BPF program for {} keys to {}", rules.size(), address_.ToString()));
   }
   has_program_ = true;
@@ -164,6 +164,7 @@ void SocketGroup::TrackBacklog(Instant now, Queue& queue, std::span<const Datagr
   queue.datagram_count += datagrams.size();
   queue.message_count += queue.receiver.message_count();
   const bool is_shared = &queue == &GetSharedQueue();
+  if (is_shared && queue.backlog >= kIsolationBacklog) IsolatePeerMessages(now);
   if (is_shared && (has_more || queue.backlog >= kMinBacklog)) AttributeSharedBacklog(now, datagrams);
   if (queue.backlog >= (has_more ? kBacklogPerOverflowCheck : kMinBacklog)) {
     queue.backlog_time = now;
@@ -179,6 +180,8 @@ void SocketGroup::TrackBacklog(Instant now, Queue& queue, std::span<const Datagr
 
 TenantId SocketGroup::FindTenant(packet::ByteSpan datagram) const {
   if (datagram.size() < layout_.key_offset + sizeof(uint32_t)) return kUnknownTenant;
+  if (layout_.has_peer_messages && (datagram[packet::kGeneveFlagsOffset] & packet::kGeneveControl) != 0)
+    return kPeerMessageAccount;
   const auto found = keys_.find(packet::Load<uint32_t>(&datagram[layout_.key_offset]));
   return found != keys_.end() ? found->second.tenant : kUnknownTenant;
 }
@@ -205,6 +208,7 @@ void SocketGroup::FindMixedTenants(Instant now, std::span<const Datagram> datagr
 void SocketGroup::AttributeSharedBacklog(Instant now, std::span<const Datagram> datagrams) {
   for (const Datagram& datagram : datagrams) {
     const TenantId tenant = FindTenant(datagram.bytes);
+    if (tenant == kPeerMessageAccount) continue;
     uint64_t& backlog = shared_backlogs_[tenant];
     backlog += GetBacklogUnits(datagram);
     if (mixed_times_.contains(tenant)) {
@@ -215,8 +219,20 @@ void SocketGroup::AttributeSharedBacklog(Instant now, std::span<const Datagram> 
   }
 }
 
+void SocketGroup::IsolatePeerMessages(Instant now) try {
+  if (!layout_.has_peer_messages || now < retry_time_ || std::exchange(isolates_peer_messages_, true)) return;
+  AttachProgram();
+  if (queues_.size() == kPeerMessageQueueIndex) AddQueue().account = kPeerMessageAccount;
+  queues_[kPeerMessageQueueIndex]->backlog_time = now;
+} catch (const std::system_error& error) {
+  spdlog::warn("peer messages stay in the shared queue: {}", error.what());
+  isolates_peer_messages_ = false;
+  retry_time_ = now + kRetryDelay;
+}
+
 // Before the switch knows its ports, every tenant is unknown.
 void SocketGroup::IsolateTenant(Instant now, TenantId tenant) try {
+  IsolatePeerMessages(now);  // Their queue has a fixed index.
   if (keys_.empty() || now < retry_time_ || isolated_.contains(tenant)) return;
   // Without a program the kernel would hash datagrams into the new socket.
   if (!has_program_) AttachProgram();
@@ -242,9 +258,13 @@ void SocketGroup::Maintain(Instant now) {
     if (IsEmpty(queue->socket)) ReportOverflow(*queue);
   }
   absl::erase_if(mixed_times_, [&](const auto& entry) { return now - entry.second >= kIsolationTimeout; });
-  const auto idle = std::ranges::find_if(
-      isolated_, [&](const auto& entry) { return now - queues_[entry.second]->backlog_time >= kIsolationTimeout; });
+  const auto is_idle = [&](const auto& queue) { return now - queue->backlog_time >= kIsolationTimeout; };
+  const auto idle = std::ranges::find_if(isolated_, [&](const auto& entry) { return is_idle(queues_[entry.second]); });
   if (idle != isolated_.end()) ReleaseTenant(idle->first);
+  if (!isolates_peer_messages_ || !std::ranges::all_of(queues_, is_idle)) return;
+  isolates_peer_messages_ = false;
+  is_program_stale_ = true;
+  UpdateSteering();
 }
 
 // Does nothing until the queue of the previously released tenant has been emptied.

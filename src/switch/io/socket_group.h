@@ -3,7 +3,8 @@
 // A full queue drops blindly, so a tenant that floods must not share one. Tenants start in a shared queue, which costs
 // one system call for all of them. One whose backlog there reaches kIsolationBacklog gets a queue of its own, long
 // before the shared one is full, and keeps it until it has had no backlog for kIsolationTimeout. Nothing is hashed:
-// the program lists the keys.
+// the program lists the keys. Peer messages get a queue when the whole backlog reaches that size, until no queue has
+// one.
 //
 // The kernel steers a GSO message whole. A tenant whose hypervisor puts its frames in one message with another's
 // therefore stays in the shared queue, or they would be reordered. If such tenants flood, the others leave instead.
@@ -103,6 +104,7 @@ class SocketGroup {
   void FindMixedTenants(Instant now, std::span<const datapath::Datagram> datagrams);
   void AttributeSharedBacklog(Instant now, std::span<const datapath::Datagram> datagrams);
   void ShedSharedBacklog(std::vector<datapath::Datagram>& datagrams, size_t first_index);
+  void IsolatePeerMessages(Instant now);
   void IsolateTenant(Instant now, TenantId tenant);
   void ReleaseTenant(TenantId tenant);
   void AttachProgram();
@@ -119,6 +121,7 @@ class SocketGroup {
   absl::flat_hash_map<TenantId, Instant> mixed_times_;  // When each was last in a message with another tenant.
   Backlogs shared_backlogs_;
   uint64_t mixed_backlog_ = 0;
+  bool isolates_peer_messages_ = false;
   bool has_program_ = false;
   bool is_program_stale_ = false;
   bool has_export_changed_ = false;

@@ -86,6 +86,17 @@ TEST_F(TunnelSocketGroupTest, FlooderGetsOneQueueForAllOfItsKeys) {
   EXPECT_EQ(FindAccount(12, packet::kGeneveControl), kPeerMessageAccount);
 }
 
+TEST_F(TunnelSocketGroupTest, PeerMessagesHaveAQueueOnlyAroundABacklog) {
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(FindAccount(12, packet::kGeneveControl), kSharedAccount);
+    for (const uint32_t key : {10, 11}) Send(key, SocketGroup::kIsolationBacklog / 2);
+    DrainQueue(kSharedQueueIndex);
+    EXPECT_EQ(group_.GetIsolatedTenantCount(), 0);
+    EXPECT_EQ(FindAccount(12, packet::kGeneveControl), kPeerMessageAccount);
+    group_.Maintain(now_ += SocketGroup::kIsolationTimeout);
+  }
+}
+
 TEST_F(SocketGroupTest, FloodOfUnknownKeysLeavesTheSharedQueue) {
   Flood(99);
   EXPECT_EQ(FindAccount(5), datapath::kUnknownTenant);

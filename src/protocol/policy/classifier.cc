@@ -34,9 +34,14 @@ class RuleSearch {
     // The whole path first, so that loading the nodes' rules overlaps with it.
     std::array<const RuleSet::Node*, kTrieKeyBits / kDigitBits> roots;
     size_t root_count = 0;
-    for (; node != nullptr; node = node->descendants[(key_ >> node->digit_shift) % kDigitValueCount]) {
-      __builtin_prefetch(node);
-      __builtin_prefetch(static_cast<const void*>(&node->descendants[kDigitValueCount / 2]));
+    // The ingress search follows an egress one, so the cache misses of their paths overlap too.
+    const ServiceNode* ingress_node = query_.direction == Direction::kEgress ? node : nullptr;
+    const uint32_t ingress_key = MakeTrieKey(Direction::kIngress, query_.remote_address.family, query_.service_key);
+    for (; node != nullptr; node = Descend(*node, key_)) {
+      if (ingress_node != nullptr) {
+        __builtin_prefetch(ingress_node->rules.root().elements.get());
+        ingress_node = Descend(*ingress_node, ingress_key);
+      }
       const RuleSet::Node& root = node->rules.root();
       if (root.count == 0 || !root.summary.services.Contains(key_)) continue;
       __builtin_prefetch(root.elements.get());
@@ -91,6 +96,16 @@ class RuleSearch {
     uint32_t visit_count_ = 0;
     std::shared_ptr<const GroupSet> candidates_;
   };
+
+  static const ServiceNode* Descend(const ServiceNode& node, uint32_t key) {
+    const ServiceNode* const next = node.descendants[(key >> node.digit_shift) % kDigitValueCount];
+    if (next == nullptr) return nullptr;
+    __builtin_prefetch(next);
+    __builtin_prefetch(static_cast<const void*>(&next->descendants[kDigitValueCount / 2]));
+    __builtin_prefetch(&next->digit_shift);
+    __builtin_prefetch(&next->rules.root().summary);
+    return next;
+  }
 
   [[gnu::always_inline]] void SearchNode(const RuleSet::Node& node) {
     if (!node.is_leaf()) return SearchChildren(node);

@@ -52,7 +52,8 @@ struct HostChange {
 
 struct CommitResult {
   std::vector<PortChange>
-      port_changes;  // One per port, grouped by tenant. A snapshot reports every port of its tenant.
+      port_changes;                     // One per port, grouped by tenant. A snapshot reports every port of its tenant.
+  std::vector<ScopeId> changed_scopes;  // Those edited or with a new last_change, in no order and perhaps repeated.
   bool hosts_changed = false;
   bool relay_set_changed = false;
   std::vector<PortId> placement_changes;  // Sorted: every port whose FindPlacement may differ.

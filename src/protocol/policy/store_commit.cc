@@ -31,7 +31,7 @@ class Store::Committer {
     if (!has_moved_host && !edit.replaces && !result_.relay_set_changed) ReportReach(ScopeId::kCluster, {});
     if (!has_moved_host) return;
     // No verdict differs, but connection entries cache their peer's tunnel address until they are revalidated.
-    for (const auto& [id, scope] : state_.scopes) scope->RecordChange(epoch_, EditReach::MakeUnbounded());
+    for (const auto& [id, scope] : state_.scopes) RecordChange(*scope, EditReach::MakeUnbounded());
   }
 
   // Call before the edit is applied.
@@ -44,6 +44,11 @@ class Store::Committer {
       if (!edit.hosts.contains(host->number)) result_.host_changes.push_back({host->number, true, false});
     }
     std::ranges::sort(result_.host_changes, {}, &HostChange::host);
+  }
+
+  void RecordChange(Scope& scope, const EditReach& reach) {
+    scope.RecordChange(epoch_, reach);
+    result_.changed_scopes.push_back(scope.id());
   }
 
   void ReportReach(ScopeId id, const EditReach& reach) {
@@ -59,7 +64,7 @@ class Store::Committer {
       update.reach = EditReach::MakeUnbounded();
     }
     if (scope) {
-      scope->RecordChange(epoch_, update.reach);
+      RecordChange(*scope, update.reach);
       ReportReach(id, update.reach);
     } else {
       state_.scopes.erase(id);
@@ -113,7 +118,7 @@ class Store::Committer {
          referrer != state_.referrers.end() && referrer->first == group; ++referrer) {
       Scope& tenant = *state_.scopes.at(referrer->second);
       tenant.LinkSharedGroup(group, definition);
-      if (is_change) tenant.RecordChange(epoch_, EditReach::MakeUnbounded());
+      if (is_change) RecordChange(tenant, EditReach::MakeUnbounded());
     }
   }
 

@@ -12,7 +12,8 @@ constexpr uint32_t kMediumClassBytes = 768;
 // Padding this many packets up to the next class is cheaper than a message of their own.
 constexpr size_t kMaxPromotedPacketCount = 4;
 constexpr size_t kGroupsPerTimeCheck = 16;
-constexpr size_t kFlowSlotCount = 16384;
+constexpr size_t kFlowSlotsPerPacket = 8;
+constexpr size_t kMaxFlowSlotCount = 16384;
 constexpr size_t kBatchBytesPerDestination = 32 << 10;
 constexpr size_t kMinBatchBytes = 256 << 10;
 constexpr size_t kMaxBatchBytes = 1 << 20;
@@ -49,8 +50,9 @@ void SendQueue::FlushUntil(Instant end_time) {
 void SendQueue::GroupPackets() {
   groups_.clear();
   sent_group_count_ = 0;
-  flow_classes_.resize(kFlowSlotCount);
-  if (group_slots_.size() < 2 * packets_.size()) group_slots_.resize(std::bit_ceil(2 * packets_.size()));
+  // A small batch touches only the tables' first cache lines.
+  flow_classes_.resize(std::min(std::bit_ceil(kFlowSlotsPerPacket * packets_.size()), kMaxFlowSlotCount));
+  group_slots_.resize(std::bit_ceil(2 * packets_.size()));
   const uint32_t tag_mask = options_.select_socket ? UINT32_MAX : 0;
   Group* group = nullptr;
   for (uint32_t index = std::exchange(grouped_packet_count_, packets_.size()); index < packets_.size(); ++index) {
@@ -85,7 +87,7 @@ uint8_t SendQueue::AssignClass(const Packet& packet) {
   const uint8_t own_class = packet.size > sender_.max_segment_size()
                                 ? kClassCount - 1
                                 : (packet.size > kSmallClassBytes) + (packet.size > kMediumClassBytes);
-  uint8_t& flow_class = flow_classes_[packet.flow_hash % kFlowSlotCount];
+  uint8_t& flow_class = GetFlowClass(packet);
   flow_class = std::max(flow_class, own_class);
   return flow_class;
 }
@@ -103,7 +105,7 @@ void SendQueue::SendGroup(const Group& group) {
       } else {
         ReportUnsent(packets_[index], SendResult::kNoDevice);
       }
-      flow_classes_[packets_[index].flow_hash % kFlowSlotCount] = 0;
+      GetFlowClass(packets_[index]) = 0;
     }
   }
   SendRun(group.destination);

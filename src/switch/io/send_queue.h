@@ -74,6 +74,7 @@ class SendQueue {
 
   void GroupPackets();
   Group& FindOrAddGroup(Endpoint destination, uint32_t tag);
+  uint8_t& GetFlowClass(const Packet& packet) { return flow_classes_[packet.flow_hash & (flow_classes_.size() - 1)]; }
   uint8_t AssignClass(const Packet& packet);
   void SendGroup(const Group& group);
   void AddToRun(const Packet& packet);

@@ -172,7 +172,7 @@ void Datapath::HandlePolicyChange(Time time, const policy::CommitResult& result)
   Core& core = stages_->core;
   if (result.hosts_changed) stages_->RefreshHost();
   core.replicator.HandlePolicyChange(result);
-  core.ports.Refresh();
+  core.ports.Refresh(result);
   core.routes.EraseAppliedRoutes();
   core.held.RequestReplayOfAll();
 }

@@ -32,10 +32,6 @@ void Inbound::ProcessBatch(std::span<const Datagram> datagrams, MessageHandler h
   size_t packet_count = 0;
   for (const packet::TunnelDatagram& datagram : std::span(decoded_).first(datagrams.size())) {
     InboundPacket& packet = batch_[packet_count];
-    // A redirected packet does not name the switch that passed it on, so neither end counts that hop.
-    if (datagram.kind == Kind::kPacket && !datagram.header.Has(PacketHeader::kRedirected)) {
-      core_.paths.RecordReceived(datagram.header.sender);
-    }
     if (datagram.kind == Kind::kPacket && ParseWithHeader(datagram.payload, datagram.header, packet.ip)) [[likely]] {
       packet.header = datagram.header;
       packet_count += Locate(packet) ? 1 : 0;
@@ -44,6 +40,13 @@ void Inbound::ProcessBatch(std::span<const Datagram> datagrams, MessageHandler h
     } else {
       core_.drops.Record(
           {datagram.kind == Kind::kForged ? DropReason::kAuthenticationFailed : DropReason::kMalformedTunnel});
+    }
+  }
+  // While the index buckets load.
+  for (const packet::TunnelDatagram& datagram : std::span(decoded_).first(datagrams.size())) {
+    // A redirected packet does not name the switch that passed it on, so neither end counts that hop.
+    if (datagram.kind == Kind::kPacket && !datagram.header.Has(PacketHeader::kRedirected)) {
+      core_.paths.RecordReceived(datagram.header.sender);
     }
   }
   const std::span packets = std::span(batch_).first(packet_count);

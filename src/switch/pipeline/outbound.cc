@@ -34,6 +34,14 @@ bool CanReceive(const Context& context, const Entry& entry, const IpAddress& add
 
 PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
                         const conntrack::SlotList& slots) {
+  // The usual case needs no address lookup.
+  if (slots.size() == 1 && !ip.IsSyn()) {
+    const Entry& entry = context.table.GetEntry(slots.front());
+    if ((entry.GetType() == EntryType::kConnection || entry.GetType() == EntryType::kReceivedSyn) &&
+        CanReceive(context, entry, ip.tuple.destination)) {
+      return entry.remote_port;
+    }
+  }
   // From the least preferred. An entry whose remote port cannot receive still records that the VM is sending.
   enum Rank { kNone, kUnusableConnection, kOwner, kNote, kConnection, kAnsweredNote };
   const policy::Port* owner = port.policy->tenant->FindPortByAddress(port.network, ip.tuple.destination);

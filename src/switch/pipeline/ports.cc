@@ -22,7 +22,7 @@ LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
   RefreshPort(port);
   port.tenant = &tenants_[port.policy->tenant->id()];
   port.tenant->id = port.policy->tenant->id();
-  ++port.tenant->port_count;
+  port.tenant->ports.insert(&port);
   RefreshTenant(*port.tenant);
   context_.table.SetTenantUsage(partition, &port.tenant->usage);
   context_.output.AddPort(port.tenant->id, port.network, id);
@@ -33,20 +33,29 @@ void PortTable::Erase(PortId id) {
   const LocalPort& port = ports_.at(id);
   context_.table.SetTenantUsage(*port.partition, nullptr);
   context_.output.RemovePort(id);
-  if (--port.tenant->port_count == 0) tenants_.erase(TenantId{port.tenant->id});
+  port.tenant->ports.erase(&port);
+  if (port.tenant->ports.empty()) tenants_.erase(TenantId{port.tenant->id});
   cache_[GetCacheIndex(id)] = nullptr;
   index_.erase(id);
   ports_.erase(id);
 }
 
-void PortTable::Refresh() {
-  for (auto& [id, port] : ports_) RefreshPort(port);
-  for (auto& [id, tenant] : tenants_) RefreshTenant(tenant);
+void PortTable::Refresh(const policy::CommitResult& result) {
+  if (std::exchange(has_inherited_verdicts_, false)) {
+    for (auto& [id, port] : ports_) RefreshPort(port);
+  }
+  for (const ScopeId scope : result.changed_scopes) {
+    const auto tenant = tenants_.find(scope);
+    if (tenant == tenants_.end()) continue;
+    for (LocalPort* port : tenant->second.ports) RefreshPort(*port);
+    RefreshTenant(tenant->second);
+  }
 }
 
-void PortTable::RefreshPort(LocalPort& port) const {
+void PortTable::RefreshPort(LocalPort& port) {
   port.policy = context_.store.FindPort(port.id);
   if (port.min_verdict_epoch < port.inherited_epoch) port.min_verdict_epoch = context_.GetAppliedEpoch();
+  has_inherited_verdicts_ |= port.min_verdict_epoch < port.inherited_epoch;
   port.last_change = std::max(port.policy->tenant->GetLastChange(*port.policy), port.min_verdict_epoch);
   port.network = port.policy->network;
   port.udp_address = port.policy->udp_address;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "switch/pipeline/context.h"
 #include "switch/pipeline/fragments.h"
 #include "switch/pipeline/tenant_classifier.h"
@@ -13,13 +14,15 @@
 
 namespace epochwall::datapath {
 
+struct LocalPort;
+
 struct Tenant {
   void CountRuleHits(const policy::Verdict& verdict);
 
   TenantId id{};
   conntrack::Usage usage;
   size_t quota = 0;
-  size_t port_count = 0;
+  absl::flat_hash_set<LocalPort*> ports;
   TenantClassifier classifier;
   absl::flat_hash_map<RuleId, uint64_t> rule_hits;
   size_t rule_hit_prune_size = 0;
@@ -59,8 +62,8 @@ class PortTable {
   // The policy has the port.
   LocalPort& Add(PortId id, replica::ReplicatedPort& replicas);
   void Erase(PortId id);
-  // Brings every port and tenant up to date with the policy.
-  void Refresh();
+  // Brings the ports and tenants up to date with the policy.
+  void Refresh(const policy::CommitResult& result);
 
   const Tenant* FindTenant(TenantId id) const;
   // The tenant with ID 0 stands for all that have no port here.
@@ -75,11 +78,12 @@ class PortTable {
 
   static size_t GetCacheIndex(PortId id) { return ToNumber(id) * 0x9e3779b97f4a7c15 >> (64 - kCacheIndexBits); }
   LocalPort* FindInIndex(PortId id) const;
-  void RefreshPort(LocalPort& port) const;
+  void RefreshPort(LocalPort& port);
   void RefreshTenant(Tenant& tenant) const;
 
   Context& context_;
   uint32_t default_quota_;
+  bool has_inherited_verdicts_ = false;  // Some port has yet to be refreshed at its `inherited_epoch`.
   std::map<PortId, LocalPort> ports_;
   absl::flat_hash_map<PortId, LocalPort*> index_;
   // Direct-mapped, in front of `index_`.

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "absl/container/flat_hash_map.h"
 #include "switch/replica/context.h"
 
 namespace epochwall::replica {
@@ -50,7 +51,7 @@ class Holder {
   bool WriteConnection(MessageWriter& message, Slot slot) const;
 
   Context& context_;
-  std::map<PortId, Replica> replicas_;
+  absl::flat_hash_map<PortId, Replica> replicas_;
   std::set<PortId> unfilled_ports_;
   // The bindings of opens that came before this switch could serve them. It asks for them again when it can.
   std::map<PortId, Epoch> early_opens_;

@@ -105,3 +105,6 @@ uploads. The commit of a large write also still visits each changed resource onc
 Each step commits before the next is queued, so other writes come in between, and one of them can attach a port to the group. Deny
 rules therefore go last, and any error after the first step is a 503, because a 4xx promises no effect. Only the last step stores the
 idempotency key, and only the first checks `If-Match`.
+
+In one run of `group_deletions` at a load average of 70, that group's deletion took 8.7 s. The neighbours lost no packet, and their
+enforcement p99 was 47 ms, against 35 ms before the load.

@@ -82,3 +82,14 @@ rule makes one port's verdicts depend on other ports. Instead, edits that provab
 one that matters is adding a port, the most frequent edit of a growing tenant. A property test checks over random
 histories that a verdict or a route never changes unless `last_change` does. The exception it allows, "port missing"
 turning into something else, is why the datapath never caches that result.
+
+## Testing invalidation by address
+
+Most ports of the random histories own every address, so a prefix rule reached nearly all of them. A second test gives each port a group of
+its own and two small prefixes. Seeds that fail, of 45:
+
+| Fault put into `EditReach` | First test | Second test |
+| --- | --- | --- |
+| ignores a port's prefix inside the rule's | 0 | 45 |
+| ignores a rule's prefix inside the port's | 1 | 41 |
+| never narrows by prefix | 0 | 27 |

@@ -42,7 +42,7 @@ bool StoreRecord(Table& table, Partition& replica, const Record& record);
 bool MergeRecord(Table& table, Partition& partition, const Record& record, uint32_t clock);
 // MergeRecord for each record to the end of `reader`. Merges none, and returns false, if one is truncated.
 bool MergeRecords(Table& table, Partition& partition, packet::Reader& reader, uint32_t clock);
-// Gives an entry from an earlier binding a copy's protocol state, since it has missed the packets in between.
+// Gives a copy's protocol state to an entry that may have missed a handshake, such as one from an earlier binding.
 void ResetProtocolState(Entry& entry);
 
 }  // namespace epochwall::conntrack

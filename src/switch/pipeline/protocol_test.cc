@@ -252,6 +252,16 @@ TEST_P(TcpTest, SimultaneousOpenIsEstablishedByItsSynAcks) {
   EXPECT_EQ(CountEntries(), 2);
 }
 
+TEST_P(TcpTest, SimultaneousOpenWithoutSynAcksReopensClosedEntries) {
+  Handshake();
+  AllowReverse();
+  ASSERT_TRUE(SendToServer(kTcpRst, 101, 0) && SendToServer(kTcpSyn, 200, 0) && SendToClient(kTcpSyn, 600, 0));
+  ASSERT_TRUE(SendToClient(kTcpAck, 601, 201));
+  fleet.Run(45s);
+  EXPECT_TRUE(SendToServer(kTcpAck, 201, 601));
+  ExpectOpener(client);
+}
+
 TEST_P(TcpTest, AnswerToEarlierSynDoesNotUndoWaitingReversal) {
   Handshake();
   AllowReverse();

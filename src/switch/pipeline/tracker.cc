@@ -231,6 +231,11 @@ std::optional<Refusal> Tracker::NoteSyn(LocalPort& port, const HashedKey& key, F
   DeleteNote(port, flow, type);
   if (auto refusal = Insert(port, key, flow, type, note)) return refusal;
   table_.GetEntry(flow[type]).version = payload_size;
+  // After SYNs have crossed, plain ACKs can establish a new connection.
+  if (flow[EntryType::kConnection] != kNoSlot && flow[EntryType::kSentSyn] != kNoSlot &&
+      flow[EntryType::kReceivedSyn] != kNoSlot) {
+    conntrack::ResetProtocolState(table_.GetEntry(flow[EntryType::kConnection]));
+  }
   return std::nullopt;
 }
 

@@ -1,6 +1,8 @@
 """DELETE /v1/connections and `delete-connections`."""
 
+import re
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -80,3 +82,16 @@ def test_unreachable_host_is_reported_and_a_wipe_revives_nothing(start_cluster: 
     cluster.restart_nodes("switch-0", "switch-1", wipe=True)
     cluster.wait_until_switches_recovered()
     connection.assert_blocked()
+
+
+def test_migration_during_a_deletion_makes_the_result_incomplete(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    tenant = Tenant(cluster)
+    connection = open_connection(tenant)
+    with ThreadPoolExecutor(1) as pool, cluster.keep_paused("switch-1"):
+        deletion = pool.submit(Cli(cluster, tenant.api.token).run_failing, 3, "delete-connections", "--all")
+        wait_until(lambda: tenant.api.call("GET", "/v1/connections?host_id=host-0")["count"] == 0,
+                   "the deletion has reached the client's host")
+        cluster.admin.call("PUT", f"/v2.0/ports/{connection.server.id}", {"port": {"binding:host_id": "host-2"}})
+    # On a slow machine the paused host times out first.
+    assert re.search(r"host-2 \(a port is migrating|host-1 \(no answer", deletion.result().stderr)

@@ -55,6 +55,25 @@ HostIds SelectHostsWithMoreRecords(const Answers& answers, uint32_t limit) {
   return hosts;
 }
 
+using EpochsByHost = std::map<std::string, Epoch>;
+
+// A port's new host that scanned its table before it applied the migration restores the port's entries afterwards.
+// `applied_epochs` are from before the query, and lack the hosts that did not get it.
+void ReportMigrations(const policy::Store& store, TenantId tenant, const EpochsByHost& applied_epochs,
+                      Answers& answers) {
+  const policy::Scope* const scope = store.FindScope(tenant);
+  if (scope == nullptr) return;
+  scope->ports().VisitAll([&](const auto& entry) {
+    const policy::Port& port = *entry.second;
+    const policy::Host* const host = port.previous_host == HostNumber{} ? nullptr : store.FindHost(port.host_number);
+    if (host == nullptr) return;
+    const auto applied = applied_epochs.find(host->host_id);
+    if (applied == applied_epochs.end() || applied->second < port.binding) {
+      answers.failures.try_emplace(host->host_id, "a port is migrating to it");
+    }
+  });
+}
+
 class Listing : public std::enable_shared_from_this<Listing> {
  public:
   Listing(Inspection& inspection, Answers answers, uint32_t limit)
@@ -126,7 +145,13 @@ void DeleteConnections(Inspection& inspection) {
   if (has_filter == api::ReadBoolean("all", json::value(inspection.call().FindParameter("all").value_or("false")))) {
     throw api::ApiError(400, "BadRequest", "Deleting connections requires either a filter or all=true.");
   }
-  inspection.SendQuery(inspection.ListHosts(tenant), query, [&inspection](Answers answers) {
+  const HostIds hosts = inspection.ListHosts(tenant);
+  EpochsByHost applied_epochs;
+  for (const std::string& host_id : hosts) {
+    applied_epochs[host_id] = inspection.replicator().hosts().GetStatus(BootClock::now(), host_id).applied_epoch;
+  }
+  inspection.SendQuery(hosts, query, [&inspection, tenant, applied_epochs](Answers answers) {
+    ReportMigrations(inspection.replicator().store(), tenant, applied_epochs, answers);
     uint64_t initiator_count = 0;
     uint64_t responder_count = 0;
     for (const auto& [host_id, answer] : answers.by_host) {

@@ -130,13 +130,16 @@ std::optional<SwitchSet> ReplicaMonitor::FindAvailableHolders(const PortPlacemen
   };
   if (placement.is_deleted || !placement.host || !knows_placement(fleet.switches[*placement.host])) return std::nullopt;
   const SwitchNode& host = fleet.switches[*placement.host];
+  // A host ends its backoff in this time, or gets only one attempt if it pauses. A new process has no backoff.
+  const Interval recovery{interval.start - kRecoveryTime, interval.start};
+  const bool has_paused = host.started_at() < recovery.start && fleet.HasOutage(recovery, host);
   SwitchSet holders = placement.holders;
   for (const SwitchNode& holder : fleet.switches) {
     if (!holders[holder.index()] || holder.index() == placement.host) continue;
     holders[holder.index()] =
         knows_placement(holder) && !fleet.HasOutage(interval.ExtendStart(kRecoveryTime), holder) &&
         !fleet.HasOutage(interval.ExtendStart(kRecoveryTime), holder, &host) &&
-        fleet.HasTimeForRetries({interval.start - kRecoveryTime, interval.start}, kSilentRetryInterval, holder, host) &&
+        fleet.HasTimeForRetries(recovery, has_paused ? kRecoveryTime : kSilentRetryInterval, holder, host) &&
         fleet.HasTimeForRetries(interval, kRetryInterval, holder, host);
   }
   return holders;

@@ -344,9 +344,9 @@ replay only at `91b041e`, so unit tests, and not the seeds, show that the faults
 | | 2246835 | A wiped holder asked for its replica once a second, and consecutive requests were lost. | It asks every 250 ms. |
 | | 2222833 | The oracle was wrong: unaware of an uncommitted migration, the previous host expired an idle entry and opened a new flow. | Expiry ends retention in the specification, so that host may create another entry. Its timeout and the invariant are still checked. |
 | 2256003 | 2067582, 2074096 | A challenge RST to a virtual IP went to the owner with the old entry. | Fixed in the choice of the remote port. |
-| 2139525 | | A packet was late: during a relay partition, the new host had not finished preloading the tenant. | **Open.** |
-| 2019390 | 2015576 | A packet was lost: a restore outlasted the oracle's bound. | **Open.** |
-| | 2031061 | A packet was late: four consecutive messages to one holder were lost. | **Open.** |
+| 2139525 | | A packet was late: during a relay partition, the new host had not finished preloading the tenant. | See [below](#lost-and-late-packets). |
+| 2019390 | 2015576 | A packet was lost: a restore outlasted the oracle's bound. | See [below](#lost-and-late-packets). |
+| | 2031061 | A packet was late: four consecutive messages to one holder were lost. | See [below](#lost-and-late-packets). |
 
 ## The sweep of `cff296c`
 
@@ -354,22 +354,39 @@ replay only at `91b041e`, so unit tests, and not the seeds, show that the faults
 
 ```
 default seed 3092846 violates retention: t=86.8539 flow 4 side 1 port 77: switch-3 deleted its copy
-default seed 3172200 violates P2: t=13.2077 flow 2 packet 630 was lost
 recovery seed 3036663 violates retention: t=12.8743 port 88 abandoned a replica that it needed
 recovery seed 3102333 violates retention: t=4.2454 port 67 abandoned a replica that it needed
-recovery seed 3123265 violates live: t=15.1336 flow 50 packet 2304 was late
 recovery seed 3146473 violates retention: t=85.3371 flow 3 side 0 port 33: switch-0 deleted its copy
-recovery seed 3223764 violates P2: t=10.2539 flow 20 packet 1500 was lost
 collisions seed 3092208 violates retention: t=55.0052 flow 35 side 0 port 76: switch-2 deleted its copy
-collisions seed 3111399 violates P2: t=4.0823 flow 27 packet 469 was lost
 collisions seed 3157040 violates retention: t=82.0496 flow 36 side 0 port 94: switch-2 deleted its copy
 collisions seed 3167571 violates replication: t=21.8000 port 33 has fewer than 3 holders
-collisions seed 3175144 violates P2: t=11.2559 flow 36 packet 2051 was lost
 collisions seed 3177195 violates retention: t=3.9775 port 63 abandoned a replica that it needed
-collisions seed 3183268 violates live: t=233.7401 flow 28 packet 10330 was late
-collisions seed 3223808 violates P2: t=18.2547 flow 31 packet 3232 was lost
-collisions seed 3226805 violates live: t=18.7249 flow 54 packet 2208 was late
 collisions seed 3262517 violates retention: t=207.2066 flow 29 side 0 port 77: switch-3 deleted its copy
-collisions seed 3270682 violates P2: t=20.9806 flow 17 packet 3109 was lost
 collisions seed 3272658 violates retention: t=82.7784 flow 49 side 1 port 86: switch-1 deleted its copy
 ```
+
+### Lost and late packets
+
+Nine seeds of `cff296c`, and the four of `91b041e` that were left (in italics), had five causes.
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| `collisions` 3111399, 3223808, 3270682 | Once an owner of a virtual IP had challenged a SYN, it got every bare RST on the tuple for 120 s, also those of a connection with the other owner. The previous sweep's fix had caused this. | The note records the challenge's acknowledgement number, and takes only a RST with that number. |
+| `default` 3172200 | A full etcd stops the heartbeat, so both controllers became active. When space returned, one counted a demotion and doubled its grace period. After two of those a real failover took 2.07 s, and without a relay majority every lease expired. | That is no demotion. |
+| `recovery` 3223764, *2139525*; `collisions` 3175144 | A switch that was preloading a tenant had an uncommitted epoch, and moved to a relay without it. That relay sends nothing, so the migrated VM was down until the partition ended. | The switch moves to a relay that has its epoch, also after a restart. It may reach none, so the oracle expects the tenant only once a majority has the epoch. |
+| `recovery` 3123265, *2019390*; `collisions` 3183268, 3226805, *2015576* | The oracle was wrong. One epoch had delisted a holder and listed it again, which discards its replica. The oracle still counted that as complete, and demanded a delisting that the specification forbids. | A new listing is incomplete. |
+| `collisions` *2031061* | The oracle was wrong: random loss exceeds any fixed time at some rate. Here the host had paused while its backoff for a silent holder was 500 ms. | It counts the messages that each pair of switches lost, and requires an exchange only if one retry interval for each, and one more, fit the bound. No bound grew. |
+
+With only the oracle corrected at those commits, the four seeds of the first two rows still fail and the other nine pass. The four
+pass with only their fixes of the product.
+
+Four temporary profiles then concentrated on these conditions: 12% message loss, only flows to a virtual IP, mostly control-plane faults,
+and migrations during relay partitions. In some thousands of seeds each they found one more fault. Two owners that had accepted the same
+SYN challenged with the same number, and every RST went to the first. A segment from another owner with that number now ends the challenge.
+
+The audit on real processes found that a restarted switch held opens for only 250 ms, less than one relay failover. They now wait for
+2 s, except a stray SYN on a tuple with a connection. A VM's later packets wait behind an open, so in those 2 s the oracle
+requires a packet from an end without an entry only if its switch reaches a relay.
+
+**Not solved:** if a VM has entries with two owners of an address on one tuple, its packets go to the preferred owner, even if the other
+connection is newer. The oracle expects the same.

@@ -15,7 +15,27 @@ constexpr Side kClient = 0;
 constexpr Side kServer = 1;
 constexpr size_t kFloodPacketCount = 50'000;  // More than a port's queue holds.
 constexpr Vms::Options kBulkTransfer{.max_skipped_bytes = 64 << 20};
+constexpr Vms::Options kManualAnswers{.answer_probability = 0};
 constexpr Vms::Options kCollidingNumbers{.reuses_sequence_numbers = true};
+
+// Keeps a copy of each datagram that a switch sends.
+class RecordingWire final : public Wire {
+ public:
+  explicit RecordingWire(Wire& wire) : wire_(wire) {}
+
+  void ObserveInput(SwitchNode& node, packet::ByteSpan bytes, bool is_from_vm) override {
+    wire_.ObserveInput(node, bytes, is_from_vm);
+  }
+  void SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) override {
+    wire_.SendToPeer(source, peer, datagrams_.emplace_back(datagram));
+  }
+  void DeliverToVm(SwitchNode& source, packet::ByteSpan frame) override { wire_.DeliverToVm(source, frame); }
+  const std::vector<packet::Bytes>& datagrams() const { return datagrams_; }
+
+ private:
+  Wire& wire_;
+  std::vector<packet::Bytes> datagrams_;
+};
 
 // The seed chooses the delays, the address family and the number of relays.
 class ScenarioTest : public testing::TestWithParam<uint64_t>, protected Simulation {
@@ -51,6 +71,15 @@ class ScenarioTest : public testing::TestWithParam<uint64_t>, protected Simulati
     vms.Open(flow, opener);
     world.RunFor(1s);
     EXPECT_EQ(ExchangePackets(flow), 2);
+  }
+  // For a flow with kManualAnswers: a SYN and its SYN-ACK.
+  void ExchangeSyns(size_t flow, Side opener) {
+    vms.Close(flow, 1 - opener, Vms::CloseMode::kSilent);
+    vms.Open(flow, opener);
+    world.RunFor(50ms);
+    vms.Send(flow, 1 - opener);
+    world.RunFor(150ms);
+    EXPECT_EQ(vms.GetState(flow, opener), TcpSocket::State::kEstablished);
   }
   void AllowOnlyFrom(size_t slot) {
     editor.SetDenials([slot](size_t opener, size_t) { return opener != slot; });
@@ -116,6 +145,39 @@ TEST_P(ScenarioTest, CutOffPreviousHostDoesNotTakeOverFlowFromNewHost) {
   EXPECT_EQ(ExchangePackets(flow), 0);
   world.RunFor(2s);
   ExpectOpener(flow, kClient);
+}
+
+TEST_P(ScenarioTest, ReversalAtPreviousHostDoesNotAffectLaterConnection) {
+  const size_t flow = vms.AddFlow(kTenant, Protocol::kTcp, {1, 2}, kManualAnswers);
+  ExchangeSyns(flow, kClient);
+  vms.Close(flow, kClient, Vms::CloseMode::kSilent);
+  vms.Open(flow, kServer);
+  world.RunFor(100ms);
+  faults.Pause(fleet.switches[1], 1s);
+  vms.Send(flow, kClient);
+  Migrate(1, 4);
+  ExchangeSyns(flow, kClient);
+  EXPECT_TRUE(SendAndReceive(flow, kClient));
+  world.RunFor(3s);
+  ExpectOpener(flow, kClient);
+}
+
+// Limit 2. The segment's own lookup may be what expires the sender's entry.
+TEST_P(ScenarioTest, SegmentSentJustAfterExpiryIsJudgedByReceiversEntry) {
+  const size_t flow = vms.AddFlow(kTenant, Protocol::kTcp, {0, 1}, kManualAnswers);
+  ExchangeSyns(flow, kClient);
+  world.RunFor(123s);
+  RecordingWire wire(vms);
+  fleet.switches[0].Attach(wire);
+  EXPECT_FALSE(SendAndReceive(flow, kClient));
+  fleet.switches[0].Attach(vms);
+  AllowOnlyFrom(1);
+  ExchangeSyns(flow, kServer);
+  const size_t delivery_count = vms.record().delivery_count;
+  SwitchNode& receiver = fleet.switches[1];
+  receiver.Execute([&] { receiver.ReceiveFromPeer(fleet.switches[0].GetTunnelAddress(), wire.datagrams().at(0)); });
+  world.RunFor(100ms);
+  EXPECT_EQ(vms.record().delivery_count, delivery_count + 1);
 }
 
 TEST_P(ScenarioTest, RestoresFromThirdPreviousHost) {

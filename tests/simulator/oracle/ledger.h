@@ -29,6 +29,7 @@ struct TrackedCopy : Copy {
   RealTime active_at{};
   bool is_replied = false;
   bool has_delivered_locally = false;
+  Openers syn_ack_openers = 0;
 };
 
 // A table's deletion of an entry.

@@ -105,6 +105,9 @@ void Oracle::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm
     const Side opener = 1 - sent.side;
     connection.ends[opener].syn_ack_seen_at[opener] = context_.world.now();
     if (is_from_vm) connection.ends[sent.side].syn_ack_seen_at[opener] = context_.world.now();
+    for (End& end : connection.ends) {
+      if (end.HasTableEntry(node.index())) end.copies[node.index()]->syn_ack_openers |= GetOpener(opener);
+    }
   }
   if (!is_from_vm) return;
   safety_.ObserveInputFromVm(packet);

@@ -1,4 +1,4 @@
-// Checks a run against the promises and the specification of connection state in docs/guarantees.md.
+// Checks a run against the promises in docs/guarantees.md and the specification in docs/connections.md.
 //
 // A connection's true orientation follows from what its VMs did, and the allowed orientations from what the API's
 // clients wrote. The switches' tables show only which copies of an entry exist. A missing copy excuses a packet only

@@ -104,7 +104,12 @@ void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_
     const Openers opposite = GetOpener(tracked->is_opener ? 1 - side : side);
     const Openers established = context_.vms.GetEstablishedOpeners(connection.flow, connection.ports);
     const bool is_replaced = (end.GetHandshakeOpeners() & opposite) != 0 && established != (kBothOpeners ^ opposite);
-    if (was_listed && !is_replaced && !HasDeletedPort(connection)) CheckDeletion(connection, side, host);
+    // A previous host that is unaware of a migration cannot know that a later handshake has superseded the one it got.
+    const bool is_replaced_at_previous_host =
+        was_table && (tracked->syn_ack_openers & opposite) != 0 &&
+        tracked->binding != context_.placements.GetPlacement(connection.ports[side]).binding;
+    if (was_listed && !is_replaced && !is_replaced_at_previous_host && !HasDeletedPort(connection))
+      CheckDeletion(connection, side, host);
     if (was_table) end.deletions.push_back({*tracked, now, MayExpire(connection, *tracked)});
     tracked.reset();
     UpdateListedCopies(connection, side);
@@ -201,7 +206,7 @@ bool RetentionTracker::MayExpire(const Connection& connection, const TrackedCopy
   return context_.world.now() - copy.active_at >= kSlowestClockRate * GetMinTimeout(connection, copy);
 }
 
-// The idle timeouts of docs/guarantees.md. Of several that may apply, the shortest.
+// The idle timeouts of docs/connections.md. Of several that may apply, the shortest.
 Duration RetentionTracker::GetMinTimeout(const Connection& connection, const TrackedCopy& copy) const {
   if (connection.protocol == Protocol::kUdp) return copy.is_replied ? 180s : 60s;
   if (context_.vms.GetEstablishedOpeners(connection.flow, connection.ports) == 0) return 30s;

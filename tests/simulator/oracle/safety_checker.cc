@@ -11,9 +11,9 @@ constexpr Duration kMaxNoteLifetime = 240s;
 
 }  // namespace
 
-SafetyChecker::SenderState SafetyChecker::GetSenderState(const SentPacket& sent, const Connection& connection) {
+SafetyChecker::SenderState SafetyChecker::GetSenderState(const SentPacket& sent, const Connection& connection) const {
   const End& end = connection.ends[sent.side];
-  return {end.HasTableEntry(sent.host), end.GetHandshakeOpeners()};
+  return {end.HasTableEntry(sent.host), end.GetHandshakeOpeners(), context_.world.now()};
 }
 
 void SafetyChecker::ObserveSend(const SentPacket& sent, const Connection& connection) {
@@ -42,7 +42,11 @@ void SafetyChecker::CheckDelivery(size_t packet, const Connection& connection, c
                                     fmt::format("packet {} {} at {}", packet, detail, node.name()));
   };
   const auto found = sender_states_.find(std::pair(packet, &connection));
-  const SenderState sender = found != sender_states_.end() ? found->second : SenderState();
+  SenderState sender = found != sender_states_.end() ? found->second : SenderState();
+  // The segment's own lookup may have found the entry expired.
+  sender.has_entry &= std::ranges::none_of(connection.ends[sent.side].deletions, [&](const Deletion& deletion) {
+    return deletion.is_expiry && deletion.time == sender.time;
+  });
   const Openers openers =
       connection.protocol == Protocol::kTcp
           ? GetTcpOpeners(sent, connection, sender, connection.ends[receiver].HadEntryAtDelivery(node))

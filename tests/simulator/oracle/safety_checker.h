@@ -27,9 +27,10 @@ class SafetyChecker {
   struct SenderState {
     bool has_entry = false;
     Openers handshake_openers = 0;
+    RealTime time{};
   };
 
-  static SenderState GetSenderState(const SentPacket& sent, const Connection& connection);
+  SenderState GetSenderState(const SentPacket& sent, const Connection& connection) const;
   // These two return the orientations of which one must be allowed for the packet to pass.
   Openers GetTcpOpeners(const SentPacket& sent, const Connection& connection, SenderState sender,
                         bool has_receiver_entry) const;

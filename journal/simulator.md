@@ -353,16 +353,10 @@ replay only at `91b041e`, so unit tests, and not the seeds, show that the faults
 300,000 seeds of each profile, from 3,000,000: 2 `default`, 5 `recovery` and 12 `collisions` seeds fail. None has been traced. They replay at that commit.
 
 ```
-default seed 3092846 violates retention: t=86.8539 flow 4 side 1 port 77: switch-3 deleted its copy
 recovery seed 3036663 violates retention: t=12.8743 port 88 abandoned a replica that it needed
 recovery seed 3102333 violates retention: t=4.2454 port 67 abandoned a replica that it needed
-recovery seed 3146473 violates retention: t=85.3371 flow 3 side 0 port 33: switch-0 deleted its copy
-collisions seed 3092208 violates retention: t=55.0052 flow 35 side 0 port 76: switch-2 deleted its copy
-collisions seed 3157040 violates retention: t=82.0496 flow 36 side 0 port 94: switch-2 deleted its copy
 collisions seed 3167571 violates replication: t=21.8000 port 33 has fewer than 3 holders
 collisions seed 3177195 violates retention: t=3.9775 port 63 abandoned a replica that it needed
-collisions seed 3262517 violates retention: t=207.2066 flow 29 side 0 port 77: switch-3 deleted its copy
-collisions seed 3272658 violates retention: t=82.7784 flow 49 side 1 port 86: switch-1 deleted its copy
 ```
 
 ### Lost and late packets
@@ -390,3 +384,15 @@ requires a packet from an end without an entry only if its switch reaches a rela
 
 **Not solved:** if a VM has entries with two owners of an address on one tuple, its packets go to the preferred owner, even if the other
 connection is newer. The oracle expects the same.
+
+### Entries that ended early
+
+Six seeds of `cff296c` had two causes, both in the product. They led to a redesign, which [entry-expiry.md](entry-expiry.md) describes.
+It changes the seeds' runs, so unit tests that fail at `cff296c` show the fixes.
+
+The next sweep, of `c92ee2f`, had no early expiry, but two errors of the oracle. Each has a scenario test, and its seed passes with only the oracle corrected.
+
+| Seed | Why the oracle was wrong | Change |
+| --- | --- | --- |
+| `recovery` 4180184 (P3) | A segment's own lookup expired its entry, so it left without one, and a duplicate passed under limit 2. The oracle had looked before the lookup. | An expiry at that instant counts as no entry. |
+| `collisions` 4114970 | A previous host, unaware of the migration, deleted its entry for a held SYN-ACK that reversed the tuple. A later handshake at the new host had superseded it. | A former binding's table may delete an entry for an opposite SYN-ACK that it got. |

@@ -1,4 +1,4 @@
-"""The waits and limits of docs/guarantees.md: when the record allows a connection to wait, or to lose its entries."""
+"""When the record allows a connection to wait (docs/connections.md), or to lose its entries (docs/guarantees.md)."""
 import bisect
 from typing import NamedTuple
 

@@ -186,12 +186,17 @@ class Plan:
             self.deletions += [
                 (burst_time - UDP_DELETION_LEAD, REUSED_UDP_CLIENT_PORT),
                 (burst_time + generator.uniform(-BURST_SECONDS, BURST_SECONDS / 4), FIRST_DELETED_CLIENT_PORT + index)]
+        # Version 0.1.0 has no such call.
+        self.deletions = [deletion for deletion in self.deletions if not self._precedes_upgrade(deletion[0])]
         for pair in self.pairs:
             self._add_variants(pair, generator)
             self._add_deleted_flows(pair, generator)
 
     def make_id(self, *parts: object) -> str:
         return str(uuid.uuid5(uuid.NAMESPACE_OID, f"{self.name}/{parts}"))
+
+    def _precedes_upgrade(self, time: float) -> bool:
+        return self.parameters.is_upgrade and time < self.parameters.start_time + UPGRADE_SECONDS
 
     def _add_tenant(self, tenant: int, placement: random.Random, generator: random.Random) -> None:
         host_count = self.parameters.host_count
@@ -241,8 +246,9 @@ class Plan:
         for burst_time in self.burst_times:
             variants.append((generator.choice((Variant.STRAY_RESET, Variant.STRAY_FINISH)), TCP,
                              burst_time - generator.random(), self.end_time, CLOSED_IDLE_INTERVAL))
-            # It may be judged in either direction, so both must always be allowed.
-            if pair.allows_opposite_direction and pair.mechanism in (Mechanism.NONE, Mechanism.REWRITE):
+            # It may be judged in either direction, so both must be allowed. Version 0.1.0 drops its second SYN-ACK.
+            if (pair.allows_opposite_direction and pair.mechanism in (Mechanism.NONE, Mechanism.REWRITE)
+                    and not self._precedes_upgrade(burst_time)):
                 variants.append((Variant.SIMULTANEOUS_OPEN, TCP, burst_time + generator.uniform(0, BURST_SECONDS),
                                  min(burst_time + 2 * BURST_INTERVAL, self.end_time), 0))
         for client_port, (variant, protocol, start, end, idle_interval) in enumerate(variants,
@@ -284,8 +290,7 @@ class Plan:
             stray = Flow(len(self.flows), pair, TCP, self.flows[first_flow].client_port, SERVICE_PORT, stray_time,
                          stray_time + 0.3, 0, generator.choice((CLIENT, SERVER, SERVER)), stray_target=first_flow)
             # In version 0.1.0 a stray SYN and a migration reverse a connection, and the upgrade imports the result.
-            precedes_upgrade = self.parameters.is_upgrade and stray_time < self.parameters.start_time + UPGRADE_SECONDS
-            if not (precedes_upgrade and pair.migrates):
+            if not (self._precedes_upgrade(stray_time) and pair.migrates):
                 self.flows.append(stray)
         if pair.mechanism is Mechanism.NONE:
             add_flow(TCP, generator.random(), duration,

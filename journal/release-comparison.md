@@ -34,6 +34,20 @@ the busy machine and a holder 0.19 s. A third of it was index lookups, and two i
 | --- | --- |
 | **Compare a record with the slot after the previous match first** | Kept. The idle machine restores 2M entries in 1.7 to 1.8 s. It has no run without the change. |
 | Skip a holder whose version equals that of one already read | Not built. A push omits an entry that has changed again, so equal versions do not mean equal contents. |
+| **Scan for peers to announce to only after entries from before the binding were restored** | Kept. The repeated scans were 12% of the profile, and find nothing after a plain wipe. |
+| Allocate several pages per `fallocate` (13% of the profile); size the index in advance (10%) | Not tried. |
+
+**The 1.2 s of 0.1.0 was not a whole restore.** It reported the end when its 1 s wait expired, with 0.65M, 0.71M and 1.07M of the 2M entries on a busy machine.
+These runs wait until the switch is healthy and has at least 1,999,000 entries, without traffic. Two four-host clusters ran side by side, and the two
+new builds alternated in one, while the load average fell from 69 to 46 on 32 cores:
+
+| Build | Seconds, in order | CPU seconds of the wiped switch |
+| --- | --- | --- |
+| 0.1.0 | 3.44, 2.37, 2.11, 1.85, 1.92, 1.89, 1.29; median 1.92 | 2.08, 1.91, 1.63, 1.53, 1.66, 1.50, 1.28; median 1.63 |
+| with the repeated scans | 3.16, 2.27, 2.21, 2.03, 1.80; median 2.21 | 2.11, 1.86, 1.84, 1.71, 1.51; median 1.84 |
+| without them | 2.21, 2.12, 1.75, 1.86, 1.68; median 1.86 | 1.49, 1.62, 1.39, 1.49, 1.57; median 1.49 |
+
+So it is level with 0.1.0 within the noise, though 0.1.0 has the fastest run. Seven earlier runs of each, at load averages of 62 to 81, had medians of 3.59 s for 0.1.0 and 3.01 s with the scans.
 
 Three wipes of 2M entries lost 4 packets. With the load started after the kill, three lost none of 237,690. Of 16 plain kills with 5,000 entries,
 one lost 3. So these are the packets that the killed process had read.

@@ -42,12 +42,12 @@ was 65 to 103 on 32 cores, so the times show mostly scheduling. Each is a median
 | 250,000, wiped | 65, 81, 116 | 95, 117, 56 |
 | 2M, killed | 251, 312, 522 | 833, 528, 317 |
 | 2M, wiped | 326, 231, 246 | 190, 183, 145 |
-| 2M, wiped, until the restore ends | 9,300; 6,200; 8,300 | 1,200 each time |
+| 2M, wiped, until the restore ends | 9,300; 6,200; 8,300 | 1,200 each time, but [incomplete](release-comparison.md#restoring-2m-entries) |
 
 With 50,000 entries a switch used 35, 33 and 35 ms of CPU time until it was healthy (0.1.0: 35, 36, 35). Wiped, it used 81, 80 and
 71 ms (30, 31 and 34, but 0.1.0 was healthy before its restore ended).
 
-A whole restore is slower than before. It reads all three replicas while the switch is also refilled as a holder: 8M records for
+A whole restore reads all three replicas while the switch is also refilled as a holder: 8M records for
 2M entries, in 2.7 to 3.0 s of CPU time, a third of it in `ReadRecords` and `FindAll`. Packets do not wait for that, because their tuples are looked up first.
 In at least 4 of the 18 wipes at 250,000 and 2M entries, packets were still missing when the load generator stopped waiting, after 200 ms
 without progress. Six more wipes at 1M entries dropped no allowed packet, and delayed none by more than 192 ms.

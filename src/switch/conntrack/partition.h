@@ -54,6 +54,7 @@ struct Partition {
   bool is_in_change_list = false;
   // Rises when entries move, which makes a scan in progress miss some.
   uint64_t layout_version = 0;
+  uint64_t inherited_entry_count = 0;  // Entries from before the binding that a restore has added.
 
   // The rest is Table's. The arrays are indexed by Key::IsIpv6.
   std::vector<PageNumber> pages;

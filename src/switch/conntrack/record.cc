@@ -126,6 +126,7 @@ bool MergeRecord(Table& table, Partition& partition, const Record& record, uint3
   const HashedKey key = table.Hash(partition, record.key);
   const Slot slot = table.FindFlow(partition, key, record.remote_port)[EntryType::kConnection];
   if (slot == kNoSlot) {
+    if (record.admission_epoch < partition.header->binding) ++partition.inherited_entry_count;
     return table.Insert(partition, key, MakeEntry(record, clock), {record.admission_epoch}) != kNoSlot;
   }
   MergeState(table, partition, slot, record);

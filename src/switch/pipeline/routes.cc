@@ -26,15 +26,25 @@ void Routes::StartAnnouncement(const LocalPort& port) {
   deadline_ = context_.now;
 }
 
-void Routes::ScanEntries(const LocalPort& port, Announcement& announcement) const {
-  if (announcement.cursor == 0) announcement.is_last_scan = port.replicas->IsRestored();
-  announcement.cursor = context_.table.Scan(*port.partition, announcement.cursor, kPagesPerSlice, [&](Slot slot) {
+// Returns the next cursor.
+uint32_t Routes::ScanPages(const LocalPort& port, Announcement& announcement) const {
+  return context_.table.Scan(*port.partition, announcement.cursor, kPagesPerSlice, [&](Slot slot) {
     // The other end of a later connection has the binding from its first packet.
     if (context_.table.GetProvenance(slot).admission_epoch >= port.binding) return true;
     const policy::Port* remote = context_.store.FindPort(context_.table.GetEntry(slot).remote_port);
     if (remote != nullptr) announcement.targets[remote->host_number];
     return true;
   });
+}
+
+void Routes::ScanEntries(const LocalPort& port, Announcement& announcement) const {
+  bool may_find_peers = true;
+  if (announcement.cursor == 0) {
+    announcement.is_last_scan = port.replicas->IsRestored();
+    const uint64_t entry_count = port.partition->inherited_entry_count;
+    may_find_peers = std::exchange(announcement.inherited_entry_count, entry_count) != entry_count;
+  }
+  announcement.cursor = may_find_peers ? ScanPages(port, announcement) : conntrack::Table::kScanEnd;
   if (announcement.cursor != conntrack::Table::kScanEnd) return;
   announcement.cursor = 0;
   announcement.next_scan = announcement.is_last_scan ? Instant::max()

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "switch/pipeline/ports.h"
 
@@ -47,9 +48,11 @@ class Routes {
     // The entries are scanned for peers repeatedly, until one scan has begun after the restore.
     uint32_t cursor = 0;
     bool is_last_scan = false;
+    std::optional<uint64_t> inherited_entry_count;  // The partition's, when the last scan began.
     Instant next_scan = Instant::min();
   };
 
+  uint32_t ScanPages(const LocalPort& port, Announcement& announcement) const;
   void ScanEntries(const LocalPort& port, Announcement& announcement) const;
   Instant SendAnnouncements(const LocalPort& port, Announcement& announcement);
 

@@ -38,6 +38,7 @@ struct Entry {
     kChallenged = 1 << 14,        // A sent SYN that a challenge ACK has answered.
     kAdopted = 1 << 15,           // The verdict is from an epoch that this switch had not applied.
     kSimultaneousOpen = 1 << 14,  // A received SYN that crossed one from the local VM.
+    kSuperseded = 1 << 7,         // A received SYN after which the VM got a segment from another owner of the address.
     // The rest decide only the idle timeout.
     kEstablished = 1 << 6,
     kLocalFin = 1 << 7,

@@ -130,12 +130,12 @@ void Inbound::ProcessSlowPath(const InboundPacket& packet) {
   const conntrack::SlotList slots = core_.tracker.FindAll(*packet.port, packet.key);
   FlowSlots flow = table_.SelectFlow(slots, packet.header.source_port);
   if (const std::optional<Refusal> refusal = TryDeliver(packet, flow)) return Refuse(packet, *refusal);
-  // A RST with this segment's acknowledgement number now answers it, and not another owner of the address.
+  // The VM's next ACK, or RST with this number, answers this segment and not another owner of the address.
   for (const Slot slot : slots) {
     Entry& note = table_.GetEntry(slot);
-    if (note.remote_port != packet.header.source_port && note.HasChallenge(packet.ip.tcp_acknowledgement)) {
-      note.flags &= ~Entry::kChallenged;
-    }
+    if (note.remote_port == packet.header.source_port) continue;
+    if (note.GetType() == EntryType::kReceivedSyn) note.flags |= Entry::kSuperseded;
+    if (note.HasChallenge(packet.ip.tcp_acknowledgement)) note.flags &= ~Entry::kChallenged;
   }
 }
 

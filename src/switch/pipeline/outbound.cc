@@ -34,10 +34,14 @@ bool CanReceive(const Context& context, const Entry& entry, const IpAddress& add
 
 PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
                         const conntrack::SlotList& slots) {
+  const auto answers_syn = [&](Slot slot) {
+    return context.table.GetEntry(slot).GetType() == EntryType::kReceivedSyn && MayConcernNote(ip) &&
+           AcknowledgesSyn(context.table, slot, ip);
+  };
   // The usual case needs no address lookup.
   if (slots.size() == 1 && !ip.IsSyn()) {
     const Entry& entry = context.table.GetEntry(slots.front());
-    if ((entry.GetType() == EntryType::kConnection || entry.GetType() == EntryType::kReceivedSyn) &&
+    if ((entry.GetType() == EntryType::kConnection || answers_syn(slots.front())) &&
         CanReceive(context, entry, ip.tuple.destination)) {
       return entry.remote_port;
     }
@@ -55,7 +59,8 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
     if (entry.GetType() == EntryType::kConnection) {
       rank = can_receive ? kConnection : kUnusableConnection;
     } else if (entry.GetType() == EntryType::kReceivedSyn && can_receive) {
-      rank = MayConcernNote(ip) && AcknowledgesSyn(context.table, slot, ip) ? kAnsweredNote : kNote;
+      if ((IsEmptyAck(ip) || ip.is_icmp_error) && !entry.HasAny(Entry::kSuperseded)) rank = kNote;
+      if (answers_syn(slot)) rank = kAnsweredNote;
     } else if (entry.GetType() == EntryType::kSentSyn && can_receive) {
       rank = ip.tcp_flags == packet::kTcpRst && entry.HasChallenge(ip.tcp_sequence) ? kAnsweredNote : kNone;
     }

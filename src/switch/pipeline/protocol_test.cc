@@ -77,6 +77,24 @@ TEST_P(TcpTest, ResetReachesTheLastOwnerThatSentItsNumber) {
   EXPECT_TRUE(SendToServer(kTcpRst, 101, 0));
 }
 
+TEST_P(TcpTest, SynFromAnotherOwnerTakesOnlyItsAnswer) {
+  const Vm standby = std::exchange(server, {9, 2, server.address});
+  const Vm owner = server;
+  fleet.Commit(1, {server.PutPort(), server.PutRule(kIngress)});
+  Handshake();
+  // Only the owner's end retains an entry.
+  fleet.GetDatapath(client.host_index)
+      .DeleteConnections(fleet.GetTime(), {}, 0, UINT32_MAX,
+                         [](const ConnectionView& view) { return view.is_initiator_local; });
+  server = standby;
+  AllowReverse();
+  ASSERT_TRUE(SendToClient(kTcpSyn, 9000, 0) && SendToServer(kTcpAck, 101, 501));
+  server = owner;
+  EXPECT_TRUE(SendToServer(kTcpFin | kTcpAck, 101, 501));
+  ASSERT_TRUE(SendToClient(kTcpFin | kTcpAck, 501, 102));
+  EXPECT_TRUE(SendToServer(kTcpAck, 102, 502));
+}
+
 TEST_P(TcpTest, HalfOpenConnectionExpires) {
   ASSERT_TRUE(SendToServer(kTcpSyn, 100, 0) && SendToClient(kTcpSyn | kTcpAck, 500, 101));
   fleet.Run(135s);

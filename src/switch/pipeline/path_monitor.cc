@@ -10,8 +10,9 @@ namespace {
 constexpr Duration kRequestInterval = 500ms;
 constexpr Duration kRetryInterval = 250ms;
 constexpr size_t kMaxRetriesPerTick = 8;
-// A packet that a later request overtakes by this much counts as lost.
+// A packet that a later request overtakes by this much is suspected, and counts as lost after kMaxDelay more.
 constexpr Duration kMaxReorderingTime = 200ms;
+constexpr Duration kMaxDelay = 2s;
 // A path is silent once this many requests have had no answer for this long.
 constexpr int kSilentRequestCount = 4;
 constexpr Duration kSilenceTimeout = 1s;
@@ -98,30 +99,43 @@ void PathMonitor::CompareCounts(Path& path, uint64_t received_count, Instant dis
   const auto min_gap = static_cast<int64_t>(path.checkpoint_count - received_count);
   const auto max_gap = static_cast<int64_t>(path.counters->sent_count - received_count);
   const bool is_disturbed = disturbance_time >= std::exchange(path.explained_time, context_.now);
+  std::vector<SuspectedLoss>& losses = path.suspected_losses;
+  for (SuspectedLoss& loss : losses) loss.gap = std::min(loss.gap, max_gap);
+  while (!losses.empty() && (is_disturbed || context_.now >= losses.front().deadline)) {
+    RecordLoss(path, losses.front());
+    losses.erase(losses.begin());
+  }
   if (is_disturbed || max_gap < path.explained_gap) path.explained_gap = max_gap;
-  if (min_gap <= path.explained_gap) return;
-  const uint64_t lost_count = min_gap - std::exchange(path.explained_gap, min_gap);
-  path.counters->lost_count += lost_count;
+  if (min_gap <= (losses.empty() ? path.explained_gap : losses.back().gap)) return;
   // What a silence lost is found by the first two answers after it, and says nothing about the path as it is now.
-  if (path.recovery_time < path.checkpoint_time) path.loss_time = context_.now;
+  losses.push_back(
+      {min_gap, context_.now + kMaxDelay, path.previous_counts, path.recovery_time >= path.checkpoint_time});
+}
+
+void PathMonitor::RecordLoss(Path& path, const SuspectedLoss& loss) {
+  if (loss.gap <= path.explained_gap) return;
+  const uint64_t lost_count = loss.gap - std::exchange(path.explained_gap, loss.gap);
+  path.counters->lost_count += lost_count;
+  if (!loss.follows_silence) path.loss_time = context_.now;
   const auto record_drop = [&](TenantId tenant, uint64_t packet_count) {
     drops_.RecordSample({.reason = DropReason::kTunnelLoss,
                          .tenant = tenant,
                          .packet_count = packet_count,
                          .peer = path.counters->peer});
   };
-  if (!Apportion(lost_count, path.previous_counts, record_drop)) record_drop({}, lost_count);
+  if (!Apportion(lost_count, loss.counts, record_drop)) record_drop({}, lost_count);
 }
 
 void PathMonitor::Tick() {
   const Instant now = context_.now;
   if (now < tick_time_) return;
   std::erase_if(pending_, [&](Path* path) {
-    path->is_pending =
-        (!path->counts.empty() || !path->previous_counts.empty()) && now < path->send_time + kRetryTimeout;
+    path->is_pending = (!path->counts.empty() || !path->previous_counts.empty() || !path->suspected_losses.empty()) &&
+                       now < path->send_time + kRetryTimeout;
     return !path->is_pending;
   });
   const auto get_urgency = [&](const Path* path) {
+    if (NeedsConfirmation(now, *path)) return Duration::max();
     return now - path->request_time + kSuspicionFactor * (now - std::max(path->receive_time, path->request_time));
   };
   std::vector<Path*> unanswered;
@@ -148,6 +162,13 @@ void PathMonitor::Tick() {
 bool PathMonitor::IsSilent(Instant now, const Path& path) {
   return path.is_pending && path.unanswered_count >= kSilentRequestCount &&
          now - path.first_unanswered_time >= kSilenceTimeout;
+}
+
+// A path that has just been reported waits for its turn, so that lossy paths cannot take all requests.
+bool PathMonitor::NeedsConfirmation(Instant now, const Path& path) {
+  if (path.suspected_losses.empty() || now < path.loss_time + kRecentLossTime) return false;
+  const Instant deadline = path.suspected_losses.front().deadline;
+  return path.request_time < deadline && deadline <= now;
 }
 
 PathView PathMonitor::DescribePath(Instant now, TenantId tenant, Endpoint peer) const {

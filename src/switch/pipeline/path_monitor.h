@@ -2,8 +2,8 @@
 //
 // An idle switch asks nothing, and a busy one asks one peer per interval however many it has, starting with those that
 // send nothing back. A request overtakes queued packets, so an answer is compared with what had been sent before the
-// previous answer. The difference counts as lost only if the peer neither restarted nor overflowed a socket meanwhile.
-// See journal/peer-counters.md.
+// previous answer. The difference counts as lost only if the peer neither restarted nor overflowed a socket meanwhile,
+// and if a later answer shows that the packets were not merely delayed. See journal/peer-counters.md.
 #pragma once
 
 #include <map>
@@ -38,6 +38,14 @@ class PathMonitor {
  private:
   using TenantCounts = absl::InlinedVector<std::pair<TenantId, uint64_t>, 2>;
 
+  // Packets that are missing at the peer, but may still arrive.
+  struct SuspectedLoss {
+    int64_t gap = 0;  // Sent less received.
+    Instant deadline;
+    TenantCounts counts;
+    bool follows_silence = false;
+  };
+
   struct Path {
     PeerCounters* counters = nullptr;
     Instant send_time{};
@@ -51,6 +59,7 @@ class PathMonitor {
     // Sent less received, as far as it is explained. It is valid unless the peer's count was disturbed after that time.
     int64_t explained_gap = 0;
     Instant explained_time = Instant::min();
+    std::vector<SuspectedLoss> suspected_losses;  // With rising gaps and deadlines.
 
     Instant request_time{};
     uint64_t seen_received_count = 0;  // At the last tick.
@@ -63,8 +72,10 @@ class PathMonitor {
   };
 
   static bool IsSilent(Instant now, const Path& path);
+  static bool NeedsConfirmation(Instant now, const Path& path);
   Path& GetPath(Endpoint peer);
   void CompareCounts(Path& path, uint64_t received_count, Instant disturbance_time);
+  void RecordLoss(Path& path, const SuspectedLoss& loss);
 
   Context& context_;
   DropLog& drops_;

@@ -30,9 +30,6 @@ struct BundleEnd {
   uint64_t scheduled_count = 0;
   PacketLog sent;
   PacketLog received;
-  // Stray and flood packets, which are in neither log.
-  uint64_t unsequenced_sent_count = 0;
-  uint64_t unsequenced_received_count = 0;
 };
 
 struct BundleState {

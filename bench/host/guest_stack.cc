@@ -52,10 +52,6 @@ bool IsSampled(double share, uint64_t index, uint64_t seed) {
   return std::floor((position + 1) * share) != std::floor(position * share);
 }
 
-bool IsStrayOrFlood(const PacketLabel& label) {
-  return label.kind == PacketKind::kStray || label.kind == PacketKind::kFlood;
-}
-
 uint32_t ClampLogTime(RunTime time) { return std::clamp<RunTime>(time, 0, workload::kMaxRunTime); }
 
 }  // namespace
@@ -115,10 +111,8 @@ BundleState* GuestStack::CheckDelivery(uint64_t port_number, const VmPacket& pac
 
 bool GuestStack::LogReceipt(BundleState& bundle, const VmPacket& packet, RunTime time) {
   const PacketLabel& label = *packet.label;
-  BundleEnd& receiver = bundle.ends[label.stream % 2 == 0];
-  receiver.unsequenced_received_count += IsStrayOrFlood(label);
   if (label.sequence == kUnsequenced) return true;
-  PacketLog& log = receiver.received;
+  PacketLog& log = bundle.ends[label.stream % 2 == 0].received;
   if (label.sequence >= log.size()) log.resize(label.sequence + 1);
   LoggedPacket& logged = log[label.sequence];
   const bool is_duplicate = logged.time != LoggedPacket::kMissing;
@@ -274,7 +268,6 @@ void GuestStack::Send(BundleState& bundle, VmPacket& packet, bool is_sequenced) 
     }
   }
   ++sent_count_;
-  sender.unsequenced_sent_count += IsStrayOrFlood(*packet.label);
   sink_.Send(sender.port_number, packet);
 }
 

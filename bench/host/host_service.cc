@@ -94,6 +94,7 @@ void HostService::LoadPlan(proto::HostPlan plan) {
     const Endpoint address = Endpoint::ParseField("host.control_address", daemon_.config().host().control_address());
     run_->floor_receiver.emplace(daemon_.loop(), address, run_->plan, run_->origin);
   }
+  if (!run_->plan.captured_tunnels().empty()) run_->capture.emplace(run_->plan);
   HandleTimer();
 }
 
@@ -102,6 +103,7 @@ void HostService::SetOrigin(Instant origin) {
   if (std::exchange(run_->is_started, true)) return;
   run_->initial_counters = ReadCounters();
   run_->initial_machine_counters = workload::ReadMachineCounters();
+  if (run_->capture) run_->capture->MarkStart();
   HandleTimer();
 }
 
@@ -131,6 +133,7 @@ proto::HostReceipts HostService::StopRun() {
     const auto& times = run_->floor_receiver->arrival_times();
     receipts.mutable_floor_arrival_us_by_probe()->insert(times.begin(), times.end());
   }
+  if (run_->capture) *receipts.mutable_capture() = run_->capture->Finish();
   return receipts;
 }
 

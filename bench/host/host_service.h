@@ -8,6 +8,7 @@
 
 #include "bench/host/floor_receiver.h"
 #include "bench/host/traffic_scheduler.h"
+#include "bench/host/tunnel_capture.h"
 #include "bench/host/vm_link_socket.h"
 #include "bench/workload/machine_counters.h"
 #include "common/daemon.h"
@@ -33,6 +34,7 @@ class HostService : private PacketSink {
     workload::CounterMap initial_counters;
     workload::CounterMap initial_machine_counters;
     std::optional<FloorReceiver> floor_receiver;
+    std::optional<TunnelCapture> capture;
   };
 
   void Send(uint64_t port_number, const VmPacket& packet) override;

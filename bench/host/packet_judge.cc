@@ -47,7 +47,7 @@ struct Totals {
   std::map<uint32_t, uint32_t> last_lost_stream_by_fault;
   std::map<uint32_t, uint64_t> loss_count_by_bundle;
   std::map<uint32_t, proto::TimeWindow> loss_window_by_bundle;
-  std::map<uint32_t, proto::HostFindings::OptionalLoss> optional_loss_by_bundle;
+  std::map<uint32_t, uint64_t> underlay_loss_count_by_bundle;
   uint64_t must_deliver_count = 0;
   uint64_t must_drop_count = 0;
   uint64_t must_refuse_count = 0;
@@ -57,13 +57,14 @@ struct Totals {
   uint64_t underlay_loss_count = 0;
 };
 
-std::vector<bool> ExpandReceipt(const proto::StreamReceipt& receipt, size_t sent_count) {
-  std::vector<bool> is_received(sent_count);
-  for (int index = 0; index + 1 < receipt.range_bounds_size(); index += 2) {
-    const size_t end = std::min<size_t>(receipt.range_bounds(index + 1), sent_count);
-    for (size_t sequence = receipt.range_bounds(index); sequence < end; ++sequence) is_received[sequence] = true;
+// Returns, for each sequence number, whether it is in one of the ranges.
+std::vector<bool> ExpandRanges(const google::protobuf::RepeatedField<uint32_t>& bounds, size_t sent_count) {
+  std::vector<bool> is_included(sent_count);
+  for (int index = 0; index + 1 < bounds.size(); index += 2) {
+    const size_t end = std::min<size_t>(bounds[index + 1], sent_count);
+    for (size_t sequence = bounds[index]; sequence < end; ++sequence) is_included[sequence] = true;
   }
-  return is_received;
+  return is_included;
 }
 
 class BundleJudge {
@@ -80,10 +81,6 @@ class BundleJudge {
   void Run() {
     for (const bool is_server : {false, true}) JudgeDeliveries(is_server);
     for (const proto::StreamReceipt& receipt : expectation_.receipts()) JudgeSends(receipt);
-    if (expectation_.receipts().empty()) {
-      for (const BundleEnd& end : bundle_.ends)
-        CountOptionalLoss(end.sent.size() + end.unsequenced_sent_count, /*is_deniable=*/false);
-    }
     for (size_t index = 1; index < phases_.size(); ++index) AddObservation(phases_[index]);
   }
 
@@ -131,27 +128,11 @@ class BundleJudge {
     }
   }
 
-  // Returns the allowing phase whose verdict may apply to a packet sent at `time`, or null.
-  const Phase* FindAllowingPhase(RunTime time) {
-    const Phase& phase = FindPhase(time);
-    if (phase.is_allowed) return &phase;
-    return time < std::min(phase.certain_begin, phase.end - kInFlightTime) ? &phase - 1 : nullptr;
-  }
-
   void JudgeSends(const proto::StreamReceipt& receipt) {
     const bool is_from_server = receipt.stream() % 2;
-    const BundleEnd& sender = bundle_.ends[is_from_server];
-    // Stray packets have no logged time, so any deny of their bundle may have dropped them.
-    CountOptionalLoss(
-        sender.unsequenced_sent_count - std::min(sender.unsequenced_sent_count, receipt.unsequenced_count()),
-        /*is_deniable=*/!bundle_.IsLongLived() || !std::ranges::all_of(phases_, &Phase::is_allowed));
-    const PacketLog& sent = sender.sent;
-    const std::vector<bool> is_received = ExpandReceipt(receipt, sent.size());
-    std::map<const Phase*, size_t> last_delivered_sequences;  // By allowing phase.
-    for (size_t sequence = 1; sequence < sent.size(); ++sequence) {
-      if (!is_received[sequence] || is_received[sequence - 1]) continue;  // Only the end of a gap matters.
-      if (const Phase* phase = FindAllowingPhase(sent[sequence].time)) last_delivered_sequences[phase] = sequence;
-    }
+    const PacketLog& sent = bundle_.ends[is_from_server].sent;
+    const std::vector<bool> is_received = ExpandRanges(receipt.range_bounds(), sent.size());
+    const std::vector<bool> is_lost_in_underlay = ExpandRanges(receipt.underlay_loss_bounds(), sent.size());
     for (size_t sequence = 0; sequence < sent.size(); ++sequence) {
       const RunTime time = sent[sequence].time;
       Phase& phase = FindPhase(time);
@@ -159,20 +140,11 @@ class BundleJudge {
       totals_.must_refuse_count += !is_from_server && IsRefused(time);
       const bool is_changing = time < phase.certain_begin || time >= phase.end - kInFlightTime;
       totals_.deniable_loss_count += !is_received[sequence] && (!phase.is_allowed || is_changing);
-      const bool is_judged = time < phase.end - kInFlightTime;
-      const bool is_allow_in_force = phase.is_allowed && is_judged && phase.HasTakenEffect(time);
-      if (!is_received[sequence] && (!phase.is_allowed || is_changing || FindExcuse(time))) {
-        // The next deny did not drop a packet if a later one still arrived.
-        const auto last = last_delivered_sequences.find(FindAllowingPhase(time));
-        const bool precedes_delivery =
-            last != last_delivered_sequences.end() && sequence < last->second && last->first->HasTakenEffect(time);
-        CountOptionalLoss(1, /*is_deniable=*/!is_allow_in_force && !precedes_delivery && !FindExcuse(time));
-      }
-      if (!is_judged) continue;
+      if (time >= phase.end - kInFlightTime) continue;
       // A loss during a later fault, or in the underlay, says nothing about how long an allow took.
       const bool is_explained_loss =
           phase.is_allowed && !is_received[sequence] &&
-          (FindExcuse(time) || (is_allow_in_force && expectation_.is_underlay_loss_proved()));
+          (FindExcuse(time) || (phase.HasTakenEffect(time) && is_lost_in_underlay[sequence]));
       if (is_received[sequence] != phase.is_allowed && !is_explained_loss) {
         phase.last_old_verdict_send = std::max(phase.last_old_verdict_send, time);
       }
@@ -182,22 +154,12 @@ class BundleJudge {
       } else if (is_received[sequence]) {
         if (!FindExcuse(time)) totals_.CountRequiredPacket(time, /*is_lost=*/false);
       } else {
-        JudgeLoss(is_from_server, time, phase);
+        JudgeLoss(is_from_server, time, phase, is_lost_in_underlay[sequence]);
       }
     }
   }
 
-  void CountOptionalLoss(uint64_t count, bool is_deniable) {
-    if (count == 0 || (bundle_.ends[0].is_local && bundle_.ends[1].is_local)) return;
-    proto::HostFindings::OptionalLoss& loss = totals_.optional_loss_by_bundle[bundle_.id];
-    if (is_deniable) {
-      loss.set_deniable_count(loss.deniable_count() + count);
-    } else {
-      loss.set_other_count(loss.other_count() + count);
-    }
-  }
-
-  void JudgeLoss(bool is_from_server, RunTime time, const Phase& phase) {
+  void JudgeLoss(bool is_from_server, RunTime time, const Phase& phase, bool is_lost_in_underlay) {
     if (const BundleExpectation::FaultWindow* excuse = FindExcuse(time)) {
       ++totals_.excused_loss_count;
       RunTime& last_loss = totals_.last_loss_by_fault[excuse->fault()];
@@ -211,12 +173,13 @@ class BundleJudge {
     proto::TimeWindow& window =
         totals_.loss_window_by_bundle.try_emplace(bundle_.id, workload::MakeWindow(time, time)).first->second;
     window = workload::MakeWindow(std::min(window.begin_us(), time), std::max(window.end_us(), time));
-    if (expectation_.is_receiver_overflowed()) {
-      ++totals_.host_overflow_loss_count;
+    if (is_lost_in_underlay) {
+      ++totals_.underlay_loss_count;
+      ++totals_.underlay_loss_count_by_bundle[bundle_.id];
       return;
     }
-    if (expectation_.is_underlay_loss_proved()) {
-      ++totals_.underlay_loss_count;
+    if (expectation_.is_receiver_overflowed()) {
+      ++totals_.host_overflow_loss_count;
       return;
     }
     const bool was_enforced = &phase == &phases_.front() || phase.first_delivered_send < time;
@@ -258,11 +221,9 @@ proto::HostReceipts ListReceipts(const GuestStack& stack) {
   for (const BundleState& bundle : stack.bundles()) {
     for (const bool is_server : {false, true}) {
       const PacketLog& log = bundle.ends[is_server].received;
-      const uint64_t unsequenced_count = bundle.ends[is_server].unsequenced_received_count;
-      if (log.empty() && unsequenced_count == 0) continue;
+      if (log.empty()) continue;
       proto::StreamReceipt& receipt = *receipts.add_streams();
       receipt.set_stream(workload::GetStreamId(bundle.id, !is_server));
-      receipt.set_unsequenced_count(unsequenced_count);
       for (size_t sequence = 0; sequence <= log.size(); ++sequence) {
         const bool is_received = sequence < log.size() && log[sequence].time != LoggedPacket::kMissing;
         if (is_received == (receipt.range_bounds_size() % 2 == 0)) receipt.add_range_bounds(sequence);
@@ -291,8 +252,8 @@ proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpec
                                                   totals.loss_count_by_bundle.end());
   findings.mutable_loss_window_by_bundle()->insert(totals.loss_window_by_bundle.begin(),
                                                    totals.loss_window_by_bundle.end());
-  findings.mutable_optional_loss_by_bundle()->insert(totals.optional_loss_by_bundle.begin(),
-                                                     totals.optional_loss_by_bundle.end());
+  findings.mutable_underlay_loss_count_by_bundle()->insert(totals.underlay_loss_count_by_bundle.begin(),
+                                                           totals.underlay_loss_count_by_bundle.end());
   findings.mutable_counters()->insert({{"must_deliver", totals.must_deliver_count},
                                        {"must_drop", totals.must_drop_count},
                                        {"must_refuse", totals.must_refuse_count},

@@ -1,12 +1,13 @@
 #include "bench/host/vm_link_socket.h"
 
-#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <boost/endian/conversion.hpp>
 #include <cstring>
+
+#include "bench/host/socket_options.h"
 
 namespace epochwall::host {
 namespace {
@@ -16,12 +17,7 @@ constexpr size_t kMaxSegmentCount = 64;
 constexpr size_t kMaxBatchSize = 65000;
 constexpr size_t kReceiveBatchCount = 32;
 constexpr size_t kDatagramBufferSize = 65536;
-constexpr int kReceiveBufferSize = 32 << 20;
 constexpr Duration kWallClockStepThreshold = 100ms;
-
-bool SetOption(const FileDescriptor& socket, int level, int name, int value) {
-  return setsockopt(socket.get(), level, name, &value, sizeof(value)) == 0;
-}
 
 template <typename Value>
 std::optional<Value> FindControlValue(msghdr& header, int level, int type) {
@@ -54,13 +50,10 @@ VmLinkSocket::VmLinkSocket(Endpoint local, Endpoint remote)
   if (!socket_.is_open() || bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
     ThrowSystemError("bind udp_address " + local.ToString());
   }
-  if (!SetOption(socket_, SOL_UDP, UDP_GRO, 1) || !SetOption(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1)) {
+  if (!SetSocketOption(socket_, SOL_UDP, UDP_GRO, 1) || !SetSocketOption(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1)) {
     ThrowSystemError("enable UDP_GRO and SO_TIMESTAMPNS");
   }
-  // Without CAP_NET_ADMIN, net.core.rmem_max limits the size.
-  if (!SetOption(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kReceiveBufferSize)) {
-    SetOption(socket_, SOL_SOCKET, SO_RCVBUF, kReceiveBufferSize);
-  }
+  EnlargeReceiveBuffer(socket_);
 }
 
 bool VmLinkSocket::Queue(uint64_t port_number, const VmPacket& packet) {
@@ -142,12 +135,6 @@ size_t VmLinkSocket::GetReceiveBufferSize() const {
   return size;
 }
 
-uint64_t VmLinkSocket::GetDropCount() const {
-  std::array<uint32_t, SK_MEMINFO_VARS> values{};
-  socklen_t length = sizeof(values);
-  if (getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &length) != 0)
-    ThrowSystemError("read SO_MEMINFO");
-  return values[SK_MEMINFO_DROPS];
-}
+uint64_t VmLinkSocket::GetDropCount() const { return ReadDropCount(socket_); }
 
 }  // namespace epochwall::host

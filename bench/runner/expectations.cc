@@ -143,12 +143,9 @@ void ExpectationBuilder::AddReceipts(uint32_t host, uint32_t bundle_index,
       bundle.pattern.kind() != proto::TrafficPattern::LONG_LIVED) {
     return;
   }
-  const HostPath path = record_.GetPath(host, bundle_index);
-  const HostRecord& receiver = record_.hosts[path.second];
+  const HostRecord& receiver = record_.hosts[record_.GetPath(host, bundle_index).second];
   if (!receiver.receipts) return;
   expectation.set_is_receiver_overflowed(receiver.receipts->socket_drop_count() > 0);
-  expectation.set_is_underlay_loss_proved(record_.path_losses.contains(path) &&
-                                          record_.path_losses.at(path).IsProved());
   for (const bool is_from_server : {false, true}) {
     if ((is_from_server ? server : client).host != host) continue;
     const uint32_t stream = workload::GetStreamId(bundle_index, is_from_server);
@@ -156,6 +153,8 @@ void ExpectationBuilder::AddReceipts(uint32_t host, uint32_t bundle_index,
     if (const auto entry = receipts_by_stream_.find(stream); entry != receipts_by_stream_.end())
       receipt = *entry->second;
     receipt.set_stream(stream);
+    if (const auto entry = record_.underlay_losses.find(stream); entry != record_.underlay_losses.end())
+      receipt.mutable_underlay_loss_bounds()->Assign(entry->second.begin(), entry->second.end());
   }
 }
 

@@ -58,10 +58,9 @@ struct Delivery {
   bool involves_special_host;
   bool is_delivered;
   bool is_corrupted = false;
-  // For a packet that is not delivered. If the policy allows it and this is false, its sender's switch drops it
-  // silently.
+  // For a packet that is not delivered. If neither is set, its sender's switch drops it.
   bool is_lost_in_tunnel = false;
-  bool is_wrongly_denied = false;  // That drop is counted as one by policy.
+  bool is_dropped_on_arrival = false;  // Before the receiver's switch counts it.
 };
 
 class JudgingTest : public testing::Test, private host::PacketSink {
@@ -117,7 +116,7 @@ class JudgingTest : public testing::Test, private host::PacketSink {
   RunTime stall_begin_ = 0;
   RunTime stall_end_ = 0;
   uint64_t host_drop_count_ = 0;
-  uint64_t kernel_overflow_count_ = 0;
+  std::map<uint32_t, std::string> capture_errors_;  // By host.
 
  private:
   struct Host {
@@ -151,24 +150,23 @@ class JudgingTest : public testing::Test, private host::PacketSink {
             is_allowed && packet.label->kind != PacketKind::kSpoofed};
   }
 
-  void CountAtSwitches(const Delivery& delivery, bool is_allowed) {
-    const auto [to, from] =
-        record_.GetPath(scenario_.vms[delivery.receiver_vm].host, delivery.packet.label->stream / 2);
-    HostRecord& sender = record_.hosts[from];
-    if (!sender.last_peer_counters) return;
-    const bool is_forwarded = delivery.is_delivered || delivery.is_lost_in_tunnel;
-    sender.switch_counters["drops.policy_denied"] += (!is_allowed || delivery.is_wrongly_denied) && !is_forwarded;
-    if (from == to) return;
-    sender.last_peer_counters->by_peer[to].sent_count += is_forwarded;
+  void CountInTunnel(const Delivery& delivery) {
+    const host::PacketLabel& label = *delivery.packet.label;
+    const auto [to, from] = record_.GetPath(scenario_.vms[delivery.receiver_vm].host, label.stream / 2);
+    const bool has_arrived = delivery.is_delivered || delivery.is_dropped_on_arrival;
+    if (!record_.hosts[from].last_peer_counters || from == to || !(has_arrived || delivery.is_lost_in_tunnel)) return;
+    ++record_.hosts[from].last_peer_counters->by_peer[to].sent_count;
     record_.hosts[to].last_peer_counters->by_peer[from].received_count += delivery.is_delivered;
+    if (label.sequence == host::kUnsequenced) return;
+    balances_[from].AddDeparture(label.stream, to, label.sequence);
+    if (has_arrived) balances_[to].AddArrival(label.stream, to, label.sequence);
   }
 
   void DeliverPackets(const std::function<void(Delivery&)>& apply_defect) {
     for (; !packets_.empty(); packets_.pop_front()) {
       Delivery delivery = RouteCorrectly(packets_.front());
-      const bool is_allowed = delivery.is_delivered;
       apply_defect(delivery);
-      CountAtSwitches(delivery, is_allowed);
+      CountInTunnel(delivery);
       if (!delivery.is_delivered) continue;
       std::vector<uint8_t> datagram(8 + host::GetPacketSize(delivery.packet));
       boost::endian::store_big_u64(datagram.data(), delivery.receiver_vm);
@@ -193,14 +191,17 @@ class JudgingTest : public testing::Test, private host::PacketSink {
       record_.hosts[host].receipts->set_socket_drop_count(host_drop_count_);
       record_.hosts[host].receipts->set_sent_count(hosts_[host]->stack.sent_count());
       record_.hosts[host].receipts->set_received_count(hosts_[host]->stack.received_count());
-      (*record_.hosts[host].receipts->mutable_machine_counters())[workload::kUdpReceiveOverflows] =
-          kernel_overflow_count_;
+    }
+    for (const auto& [host, balance] : balances_) {
+      proto::TunnelCapture& capture = *record_.hosts[host].receipts->mutable_capture() = balance.Encode();
+      capture.set_error(capture_errors_[host]);
     }
     CheckEditOutcomes(scenario_, record_.outcomes, record_.violations);
     CollectFindings(planner);
     record_.strict_figures = BuildStrictFigures(record_);
-    record_.path_losses = AccountForLosses(record_);
+    record_.underlay_losses = FindUnderlayLosses(record_);
     CollectFindings(planner);
+    CheckTunnelCounts(record_);
     report_ = BuildReport(record_);
     std::vector<std::string> names;
     for (const auto& [name, details] : report_.at("violation_details").as_object()) names.emplace_back(name);
@@ -209,6 +210,7 @@ class JudgingTest : public testing::Test, private host::PacketSink {
 
   std::vector<std::unique_ptr<Host>> hosts_;
   std::list<VmPacket> packets_;
+  std::map<uint32_t, workload::TunnelBalance> balances_;  // By host.
   RunTime now_ = 0;
   proto::WorkloadFault fault_spec_;
   cluster::Node special_switch_;
@@ -461,46 +463,35 @@ class UnderlayLossTest : public JudgingTest {
     return to == kSpecialHost && from != to;
   }
 
-  // Returns the reasons why losses are not proved.
-  std::set<std::string_view> RunWithLoss(const std::function<void(Delivery&)>& apply_defect = KeepCorrect) {
+  // Loses every tenth packet on the lossy paths, and returns the number of lost packets that are not proved.
+  double RunWithLoss(const std::function<void(Delivery&)>& apply_defect = KeepCorrect) {
     size_t packet_count = 0;
     Run([&](Delivery& delivery) {
-      if (IsOnLossyPath(delivery) && delivery.is_delivered && ++packet_count % loss_interval_ == 0) {
-        delivery.is_delivered = false;
-        delivery.is_lost_in_tunnel = true;
+      if (IsOnLossyPath(delivery) && delivery.is_delivered && ++packet_count % 10 == 0) {
+        delivery.is_lost_in_tunnel = std::exchange(delivery.is_delivered, false);
       } else {
         apply_defect(delivery);
       }
     });
-    std::set<std::string_view> reasons;
-    for (const auto& [path, loss] : record_.path_losses) {
-      if (loss.lost_count > 0 && !loss.IsProved()) reasons.insert(loss.unproved_reason);
-    }
-    EXPECT_EQ(report_.at("outcome"), reasons.empty() ? "underlay_loss" : "failed");
-    return reasons;
+    const double unproved_count = GetFigure("/traffic/packets/lost") - GetFigure("/traffic/packets/lost_in_underlay");
+    EXPECT_EQ(GetFigure("/violations/P1") + GetFigure("/violations/P2"), unproved_count);
+    EXPECT_EQ(report_.at("outcome"), unproved_count == 0 && record_.failures.empty() ? "underlay_loss" : "failed");
+    return unproved_count;
   }
 
-  std::function<void(Delivery&)> DropOnePacketSilently() const {
-    return
-        [this, drop = ChangeOnePacket([](Delivery& delivery) { delivery.is_delivered = false; })](Delivery& delivery) {
-          if (IsOnLossyPath(delivery)) drop(delivery);
-        };
-  }
-
-  std::function<void(Delivery&)> DenyOnePacketWrongly() const {
-    return [drop = DropOnePacketSilently()](Delivery& delivery) {
-      drop(delivery);
-      delivery.is_wrongly_denied = !delivery.is_delivered;
+  std::function<void(Delivery&)> DropOnePacketInSwitch(bool is_on_arrival = false) const {
+    const auto drop_packet = [=](Delivery& delivery) {
+      delivery.is_delivered = false;
+      delivery.is_dropped_on_arrival = is_on_arrival;
+    };
+    return [this, drop = ChangeOnePacket(drop_packet)](Delivery& delivery) {
+      if (IsOnLossyPath(delivery)) drop(delivery);
     };
   }
-
-  PeerCounters& GetReceiverCounters() { return *record_.hosts[kSpecialHost].last_peer_counters; }
-
-  size_t loss_interval_ = 10;  // The lossy paths lose one packet in this many.
 };
 
 TEST_F(UnderlayLossTest, ProvedLossPassesAndStaysInTheStrictFigures) {
-  EXPECT_THAT(RunWithLoss(), IsEmpty());
+  EXPECT_EQ(RunWithLoss(), 0);
   const double lost_count = GetFigure("/traffic/packets/lost");
   EXPECT_GT(lost_count, 100);
   EXPECT_EQ(GetFigure("/traffic/packets/lost_in_underlay"), lost_count);
@@ -516,38 +507,44 @@ TEST_F(UnderlayLossTest, ProvedLossOfProbesIsNotAnOldVerdict) {
         scenario_.vms[bundle.client_vm].host != scenario_.vms[bundle.server_vm].host && ++probe_count % 3 == 0;
     delivery.is_delivered = !delivery.is_lost_in_tunnel;
   };
-  EXPECT_THAT(RunWithLoss(lose_probes), IsEmpty());
+  EXPECT_EQ(RunWithLoss(lose_probes), 0);
   EXPECT_LT(GetFigure("/enforcement/by_width/1-9/allow/max_ms"), 100);
   EXPECT_GT(GetFigure("/strict/by_width/1-9/allow/max_ms"), 1000);
 }
 
-TEST_F(UnderlayLossTest, OneSilentDropOnALossyPathFails) {
-  EXPECT_THAT(RunWithLoss(DropOnePacketSilently()), testing::Not(IsEmpty()));
+TEST_F(UnderlayLossTest, OneDropByTheSenderOnALossyPathFails) { EXPECT_EQ(RunWithLoss(DropOnePacketInSwitch()), 1); }
+
+// A full or closed socket and a rejected datagram look the same.
+TEST_F(UnderlayLossTest, OneDropBeforeTheReceiversCounterFails) {
+  EXPECT_EQ(RunWithLoss(DropOnePacketInSwitch(/*is_on_arrival=*/true)), 1);
 }
 
-TEST_F(UnderlayLossTest, LostDeniedPacketsDoNotCoverASilentDrop) {
-  const auto lose_denied = [&, drop = DropOnePacketSilently()](Delivery& delivery) {
-    delivery.is_lost_in_tunnel =
-        IsOnLossyPath(delivery) && !delivery.is_delivered && delivery.packet.label->kind != PacketKind::kSpoofed;
+TEST_F(UnderlayLossTest, LostDeniedPacketsDoNotCoverADrop) {
+  size_t lost_count = 0;
+  const auto lose_denied = [&, drop = DropOnePacketInSwitch()](Delivery& delivery) {
+    delivery.is_lost_in_tunnel = IsOnLossyPath(delivery) && !delivery.is_delivered;
+    lost_count += delivery.is_lost_in_tunnel;
     drop(delivery);
   };
-  EXPECT_THAT(RunWithLoss(lose_denied), ElementsAre("switch_unbalanced"));
+  EXPECT_EQ(RunWithLoss(lose_denied), 1);
+  EXPECT_GT(lost_count, 0);
 }
 
 TEST_F(UnderlayLossTest, LostStrayPacketsDoNotCoverAWrongDenial) {
-  loss_interval_ = SIZE_MAX;
-  const auto lose_strays = [&, deny = DenyOnePacketWrongly()](Delivery& delivery) {
-    if (!IsOnLossyPath(delivery) || !IsAlwaysAllowed(delivery)) return;
+  size_t lost_count = 0;
+  const auto lose_strays = [&, deny = DropOnePacketInSwitch()](Delivery& delivery) {
+    if (!IsOnLossyPath(delivery)) return;
     if (delivery.packet.label->kind != PacketKind::kStray) return deny(delivery);
     delivery.is_lost_in_tunnel = std::exchange(delivery.is_delivered, false);
+    lost_count += delivery.is_lost_in_tunnel;
   };
-  EXPECT_THAT(RunWithLoss(lose_strays), ElementsAre("not_covered"));
+  EXPECT_EQ(RunWithLoss(lose_strays), 1);
+  EXPECT_GT(lost_count, 0);
 }
 
 TEST_F(UnderlayLossTest, PacketsLostJustBeforeADenyDoNotCoverAWrongDenial) {
-  loss_interval_ = SIZE_MAX;
   std::set<HostPath> lossy_paths;
-  const auto lose_before_edits = [&, deny = DenyOnePacketWrongly()](Delivery& delivery) {
+  const auto lose_before_edits = [&, deny = DropOnePacketInSwitch()](Delivery& delivery) {
     const bool precedes_edit = std::ranges::any_of(delivery.timeline->edits, [&](uint32_t edit) {
       const RunTime lead_time = scenario_.edits[edit].time - delivery.time;
       return lead_time >= 0 && lead_time < workload::kInFlightTime;
@@ -560,71 +557,61 @@ TEST_F(UnderlayLossTest, PacketsLostJustBeforeADenyDoNotCoverAWrongDenial) {
       deny(delivery);
     }
   };
-  EXPECT_THAT(RunWithLoss(lose_before_edits), ElementsAre("not_covered"));
+  EXPECT_EQ(RunWithLoss(lose_before_edits), 1);
 }
 
-TEST_F(UnderlayLossTest, ExcusedLossDoesNotCoverASilentDrop) {
+TEST_F(UnderlayLossTest, ExcusedLossDoesNotCoverADrop) {
   AddFault(proto::WorkloadFault::KILL, 6 * kSecond, 7 * kSecond);
-  const auto lose_while_down = [&, drop = DropOnePacketSilently()](Delivery& delivery) {
+  const auto lose_while_down = [&, drop = DropOnePacketInSwitch()](Delivery& delivery) {
     if (!IsOnLossyPath(delivery) || delivery.time / kSecond != 6) return drop(delivery);
     delivery.is_lost_in_tunnel = std::exchange(delivery.is_delivered, false);
   };
-  EXPECT_THAT(RunWithLoss(lose_while_down), testing::Contains("not_covered"));
-}
-
-TEST_F(UnderlayLossTest, LossWithinOneMachineFails) {
-  record_.hosts[0].machine = record_.hosts[kSpecialHost].machine;
-  EXPECT_THAT(RunWithLoss(), ElementsAre("no_underlay"));
-}
-
-TEST_F(UnderlayLossTest, OverflowThatTheSwitchCountedFails) {
-  GetReceiverCounters().overflow_count = 1;
-  EXPECT_THAT(RunWithLoss(), ElementsAre("receiver_overflowed"));
-}
-
-TEST_F(UnderlayLossTest, OverflowThatOnlyTheKernelCountedFails) {
-  kernel_overflow_count_ = 1;
-  EXPECT_THAT(RunWithLoss(), ElementsAre("receiver_overflowed"));
-}
-
-TEST_F(UnderlayLossTest, LossTowardAPlannedRestartFails) {
-  AddFault(proto::WorkloadFault::RESTART, 0, 20 * kSecond);
-  GetReceiverCounters().start_count = 1;
-  EXPECT_THAT(RunWithLoss(), ElementsAre("receiver_restarted"));
+  EXPECT_EQ(RunWithLoss(lose_while_down), 1);
+  EXPECT_GT(GetFigure("/traffic/packets/lost_in_fault_windows"), 0);
 }
 
 TEST_F(UnderlayLossTest, SocketThatStaysClosedPastTheRecoveryLimitFails) {
   AddFault(proto::WorkloadFault::KILL, kSecond, 2 * kSecond);
-  GetReceiverCounters().start_count = 1;
-  const auto lose_while_closed = [&](Delivery& delivery) {
-    if (!IsOnLossyPath(delivery) || delivery.packet.label->kind == PacketKind::kSpoofed) return;
-    delivery.is_delivered &= delivery.time < kSecond || delivery.time > 9 * kSecond;
-    delivery.is_lost_in_tunnel = !delivery.is_delivered;
+  const auto drop_while_closed = [&](Delivery& delivery) {
+    if (!IsOnLossyPath(delivery) || delivery.time < kSecond || delivery.time > 9 * kSecond) return;
+    delivery.is_dropped_on_arrival = std::exchange(delivery.is_delivered, false);
   };
-  EXPECT_THAT(RunWithLoss(lose_while_closed), ElementsAre("receiver_restarted"));
+  EXPECT_GT(RunWithLoss(drop_while_closed), 100);
 }
 
-TEST_F(UnderlayLossTest, DatagramThatTheReceiverRejectedFails) {
-  record_.hosts[kSpecialHost].switch_counters["drops.authentication_failed"] = 1;
-  EXPECT_THAT(RunWithLoss(), ElementsAre("receiver_rejected"));
+TEST_F(UnderlayLossTest, LossTowardAWipedSwitchIsProved) {
+  AddFault(proto::WorkloadFault::WIPE, kSecond, 2 * kSecond);
+  record_.hosts[kSpecialHost].last_peer_counters->creation_unix_ns = 1;
+  const auto drop_while_down = [&](Delivery& delivery) {
+    if (!IsOnLossyPath(delivery) || delivery.time / kSecond != 1) return;
+    delivery.is_dropped_on_arrival = std::exchange(delivery.is_delivered, false);
+  };
+  EXPECT_EQ(RunWithLoss(drop_while_down), 0);
 }
 
-TEST_F(UnderlayLossTest, CountsThatIncludeHeavyLoadsProveNothing) {
-  ASSERT_THAT(RunWithLoss(), IsEmpty());
-  workload_.add_heavy_loads();
-  const PathLosses losses = AccountForLosses(record_);
-  ASSERT_FALSE(losses.empty());
-  for (const auto& [path, loss] : losses) EXPECT_EQ(loss.unproved_reason, "unlogged_traffic");
+TEST_F(UnderlayLossTest, IncompleteCaptureOfArrivalsProvesNothing) {
+  capture_errors_[kSpecialHost] = "the capture missed 1 arriving datagrams";
+  EXPECT_GT(RunWithLoss(), 100);
+  EXPECT_EQ(GetFigure("/traffic/packets/lost_in_underlay"), 0);
+  EXPECT_THAT(FormatSummary(report_.as_object()), HasSubstr(capture_errors_[kSpecialHost]));
 }
 
-TEST_F(UnderlayLossTest, ResetCountsProveNothing) {
-  GetReceiverCounters().creation_unix_ns = 1;
-  EXPECT_THAT(RunWithLoss(), ElementsAre("no_counts"));
+TEST_F(UnderlayLossTest, PeerCountsThatContradictTheCapturesFail) {
+  record_.hosts[kSpecialHost].last_peer_counters->by_peer[0].received_count = 1000;
+  EXPECT_EQ(RunWithLoss(), 0);
+  EXPECT_THAT(record_.failures, ElementsAre(HasSubstr("lost from host-0 to host-2, but GET /v1/peers shows")));
 }
 
-TEST_F(UnderlayLossTest, CountsThatExceedTheMissingPacketsProveNothing) {
-  record_.hosts[0].last_peer_counters->by_peer[kSpecialHost].sent_count = 1'000'000;
-  EXPECT_THAT(RunWithLoss(), ElementsAre("miscounted"));
+TEST(TunnelBalanceTest, FindsLossOnEitherHopAndDespiteDuplicates) {
+  workload::TunnelBalance balance;
+  for (const uint32_t sequence : {0, 1, 2, 3, 5}) balance.AddDeparture(7, 1, sequence);
+  for (const uint32_t sequence : {3, 0, 0, 5}) balance.AddArrival(7, 1, sequence);
+  balance.AddDeparture(7, 2, 5);
+  const auto list_losses = [&](uint32_t max_host) {
+    return balance.ListLostPackets([&](uint32_t host) { return host <= max_host; }).at(7);
+  };
+  EXPECT_THAT(list_losses(2), ElementsAre(1, 3, 5, 6));
+  EXPECT_THAT(list_losses(1), ElementsAre(1, 3));
 }
 
 TEST(ClockEstimateTest, CombinesTheTightestBoundsAndLoosensThemWithTime) {

@@ -9,6 +9,7 @@
 
 #include "bench/runner/report.h"
 #include "bench/runner/switch_counters.h"
+#include "bench/runner/underlay_loss.h"
 
 namespace epochwall::bench {
 namespace {
@@ -37,12 +38,11 @@ void AddUnexpectedDrops(const HostRecord& host, CounterMap& drops) {
 struct Loss {
   uint64_t count = 0;
   uint64_t count_between_clean_switches = 0;
-  uint64_t tunnel_loss_count = 0;
   uint64_t proved_count = 0;
-  CounterMap unproved_counts;  // By reason.
   RunTime first_time = workload::kEndOfTime;
   RunTime last_time = 0;
   std::set<uint32_t> hosts;
+  std::set<HostPath> paths;
 };
 
 // By the machines of the sender and of the receiver.
@@ -64,19 +64,15 @@ LossMap CollectLosses(const RunRecord& record) {
       loss.count += count;
       if (IsClean(record.hosts[sender]) && IsClean(record.hosts[receiver])) loss.count_between_clean_switches += count;
       loss.hosts.insert({sender, receiver});
+      loss.paths.emplace(sender, receiver);
+      if (findings.underlay_loss_count_by_bundle().contains(index))
+        loss.proved_count += findings.underlay_loss_count_by_bundle().at(index);
       if (const auto window = findings.loss_window_by_bundle().find(index);
           window != findings.loss_window_by_bundle().end()) {
         loss.first_time = std::min(loss.first_time, window->second.begin_us());
         loss.last_time = std::max(loss.last_time, window->second.end_us());
       }
     }
-  }
-  for (const auto& [path, path_loss] : record.path_losses) {
-    if (path_loss.lost_count == 0) continue;
-    Loss& loss = losses[{record.hosts[path.first].machine, record.hosts[path.second].machine}];
-    loss.tunnel_loss_count += path_loss.tunnel_loss_count;
-    (path_loss.IsProved() ? loss.proved_count : loss.unproved_counts[std::string(path_loss.unproved_reason)]) +=
-        path_loss.lost_count;
   }
   return losses;
 }
@@ -94,12 +90,13 @@ json::array DescribeLosses(const RunRecord& record, const LossMap& losses) {
     const auto& [machines, loss] = *entry;
     CounterMap drops;
     for (const uint32_t host : loss.hosts) AddUnexpectedDrops(record.hosts[host], drops);
+    int64_t tunnel_loss_count = 0;
+    for (const HostPath& path : loss.paths) tunnel_loss_count += CountTunnelLoss(record, path).value_or(0);
     entries.push_back({{"from", machines.first},
                        {"to", machines.second},
                        {"lost_count", loss.count},
-                       {"tunnel_loss_count", loss.tunnel_loss_count},
+                       {"tunnel_loss_count", tunnel_loss_count},
                        {"proved_count", loss.proved_count},
-                       {"unproved_counts", json::value_from(loss.unproved_counts)},
                        {"between_clean_switches", loss.count_between_clean_switches},
                        {"first_s", ConvertToSeconds(loss.first_time)},
                        {"last_s", ConvertToSeconds(loss.last_time)},
@@ -147,6 +144,7 @@ json::object DescribeMachines(const RunRecord& record, const LossMap& losses) {
     totals_by_machine[machines.first].counts["lost_from_count"] += loss.count;
     totals_by_machine[machines.second].counts["lost_to_count"] += loss.count;
   }
+  const std::map<std::string, std::string> capture_errors = ListCaptureErrors(record);
   json::object entries;
   for (auto& [machine, totals] : totals_by_machine) {
     json::object entry = json::value_from(totals.counts).as_object();
@@ -156,6 +154,7 @@ json::object DescribeMachines(const RunRecord& record, const LossMap& losses) {
          {workload::kInterfaceDrops, workload::kUdpReceiveOverflows, workload::kTcpRetransmissions}) {
       entry[name] = totals.kernel[name];
     }
+    if (capture_errors.contains(machine)) entry["capture_error"] = capture_errors.at(machine);
     entry["unexpected_drops"] = json::value_from(totals.unexpected_drops);
     entry["switch_counters"] = json::value_from(totals.switch_counters);
     entries[machine] = std::move(entry);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <thread>
 
 #include "bench/runner/interrupt.h"
 #include "bench/runner/progress.h"
@@ -13,13 +14,13 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr size_t kConcurrency = 6;   // A controller runs at most 8 inspections for one caller.
-constexpr int kMaxAttemptCount = 4;  // A switch on a stalled machine misses a query.
+constexpr size_t kConcurrency = 6;  // A controller runs at most 8 inspections for one caller.
+// A switch does not answer while its machine stalls or it changes relays.
+constexpr int kMaxAttemptCount = 6;
+constexpr Duration kRetryDelay = 500ms;
 
 PeerCounters ParsePeerCounters(const json::value& answer, const std::map<std::string, uint32_t>& hosts_by_id) {
-  PeerCounters counters{.creation_unix_ns = answer.at("counting_since_unix_ns").to_number<uint64_t>(),
-                        .start_count = answer.at("start_count").to_number<int64_t>(),
-                        .overflow_count = answer.at("overflow_packets").to_number<uint64_t>()};
+  PeerCounters counters{.creation_unix_ns = answer.at("counting_since_unix_ns").to_number<uint64_t>()};
   for (const json::value& peer : answer.at("peers").as_array()) {
     const auto host = hosts_by_id.find(std::string(peer.at("host_id").as_string()));
     if (host == hosts_by_id.end()) continue;
@@ -42,7 +43,8 @@ void ReadPeerCounters(ApiClient& api, const Deployment& deployment, std::optiona
                      deployment.admin_token);
   };
   try {
-    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    for (int attempt = 0; attempt < kMaxAttemptCount && !unread_hosts.empty(); ++attempt) {
+      if (attempt > 0) std::this_thread::sleep_for(kRetryDelay);
       api.SendAll(unread_hosts.size(), kConcurrency, make_request, [&](size_t index, const json::value& body) {
         for (const json::value& answer : body.at("hosts").as_array()) {
           hosts[unread_hosts[index]].*field = ParsePeerCounters(answer, hosts_by_id);
@@ -52,7 +54,11 @@ void ReadPeerCounters(ApiClient& api, const Deployment& deployment, std::optiona
     }
   } catch (const CommandError& error) {
     CheckInterrupt();
-    PrintProgress(fmt::format("Loss in the underlay cannot be proved: {}", error.what()));
+    PrintProgress(fmt::format("GET /v1/peers failed: {}", error.what()));
+  }
+  if (!unread_hosts.empty()) {
+    PrintProgress(fmt::format("{} switches returned no peer counts, such as {}", unread_hosts.size(),
+                              GetSwitchName(unread_hosts[0])));
   }
 }
 

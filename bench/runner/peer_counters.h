@@ -7,7 +7,7 @@
 namespace epochwall::bench {
 
 // Sets `field` in each of `hosts` whose switch answers. No packet may be in flight. A failure only leaves readings
-// absent, and so losses unproved.
+// absent.
 void ReadPeerCounters(ApiClient& api, const Deployment& deployment, std::optional<PeerCounters> HostRecord::* field,
                       std::vector<HostRecord>& hosts);
 

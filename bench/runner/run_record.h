@@ -9,6 +9,7 @@
 #include "bench/runner/heavy/health_sampler.h"
 #include "bench/runner/heavy/heavy_driver.h"
 #include "bench/workload/machine_counters.h"
+#include "bench/workload/tunnel_balance.h"
 #include "bench/workload/verdict_timeline.h"
 #include "bench/workload/violation_log.h"
 
@@ -22,23 +23,10 @@ struct PeerCounters {
   };
 
   uint64_t creation_unix_ns = 0;
-  int64_t start_count = 0;
-  uint64_t overflow_count = 0;
   std::map<uint32_t, Peer> by_peer;
 };
 
-// The packets from one host to another that did not arrive: see underlay_loss.h.
-struct PathLoss {
-  uint64_t lost_count = 0;  // Those that had to.
-  uint64_t deniable_count = 0;
-  uint64_t other_count = 0;
-  uint64_t tunnel_loss_count = 0;  // By the switches' counts; 0 if those cannot tell.
-  std::string_view unproved_reason;
-
-  bool IsProved() const { return unproved_reason.empty(); }
-};
 using HostPath = std::pair<uint32_t, uint32_t>;  // The sender and the receiver.
-using PathLosses = std::map<HostPath, PathLoss>;
 
 struct HostRecord {
   std::string machine;
@@ -66,9 +54,9 @@ struct RunRecord {
   std::map<std::string, size_t> node_counts;  // By role.
   std::vector<workload::VerdictTimeline> timelines;
   std::vector<HostRecord> hosts;
-  workload::ViolationLog violations;  // Those that the coordinator found; the hosts' are in their findings.
-  std::vector<std::string> failures;  // Other reasons why the run does not pass.
-  PathLosses path_losses;
+  workload::ViolationLog violations;         // Those that the coordinator found; the hosts' are in their findings.
+  std::vector<std::string> failures;         // Other reasons why the run does not pass.
+  workload::RangesByStream underlay_losses;  // See underlay_loss.h.
   boost::json::object strict_figures;  // Only if the hosts' findings are of a second judgement, with proved losses.
   std::vector<RunTime> floor_send_times;
   boost::json::object setup_seconds;

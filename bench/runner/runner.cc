@@ -151,6 +151,7 @@ class Runner {
     const auto fill_request = [&](size_t host, proto::HostRequest& request) {
       *request.mutable_load_plan() = planner_.MakePlan(host, deployment_.run_id, deployment_.port_numbers);
       request.mutable_load_plan()->set_floor_probe_count(floor_.GetProbeCount(host));
+      PlanCapture(workload_, switches_, host, *request.mutable_load_plan());
     };
     fleet_.CallAll(fill_request, [](size_t, proto::HostResponse&) {}, kHostTimeout);
     fleet_.StartPolling();
@@ -271,11 +272,14 @@ class Runner {
 
   // The first findings are the strict ones. After a loss, the hosts judge again, knowing what is proved.
   void ProveLosses() {
-    if (AccountForLosses(record_).empty()) return;
+    const auto has_loss = [](const HostRecord& host) { return !host.findings.loss_count_by_bundle().empty(); };
+    workload::RangesByStream losses = FindUnderlayLosses(record_);
+    if (losses.empty() && std::ranges::none_of(record_.hosts, has_loss)) return;
     ReadPeerCounters(api_, deployment_, &HostRecord::last_peer_counters, record_.hosts);
     record_.strict_figures = BuildStrictFigures(record_);
-    record_.path_losses = AccountForLosses(record_);
+    record_.underlay_losses = std::move(losses);
     CollectFindings();
+    CheckTunnelCounts(record_);
   }
 
   void CollectFindings() {

@@ -149,12 +149,15 @@ std::string FormatLosses(const json::value& report) {
   std::string text = "Losses\n";
   for (size_t index = 0; index < std::min(losses.size(), kWorstHostCount); ++index) {
     const json::value& loss = losses[index];
+    const json::value* error =
+        report.at("machines").at(loss.at("to").as_string()).as_object().if_contains("capture_error");
     text += FormatLine(
         loss.at("from").as_string(),
-        fmt::format("to {}: {} from {:.1f} to {:.1f} s, {} proved in the underlay, unproved {}; drops {}",
+        fmt::format("to {}: {} from {:.1f} to {:.1f} s, {} proved in the underlay{}; drops {}",
                     loss.at("to").as_string().c_str(), FormatCount(loss, "/lost_count"), GetNumber(loss, "/first_s"),
                     GetNumber(loss, "/last_s"), FormatCount(loss, "/proved_count"),
-                    json::serialize(loss.at("unproved_counts")), json::serialize(loss.at("unexpected_drops"))));
+                    error ? fmt::format(" ({})", error->as_string().c_str()) : "",
+                    json::serialize(loss.at("unexpected_drops"))));
   }
   return text;
 }

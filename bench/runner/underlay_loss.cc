@@ -1,17 +1,15 @@
 #include "bench/runner/underlay_loss.h"
 
-#include <algorithm>
+#include <fmt/format.h>
 
-#include "bench/runner/switch_counters.h"
+#include <algorithm>
 
 namespace epochwall::bench {
 namespace {
 
-using Spec = proto::WorkloadFault;
-
 // A wipe resets the counts.
 bool HasCounts(const HostRecord& host) {
-  return host.receipts && host.first_peer_counters && host.last_peer_counters &&
+  return host.first_peer_counters && host.last_peer_counters &&
          host.first_peer_counters->creation_unix_ns == host.last_peer_counters->creation_unix_ns;
 }
 
@@ -25,89 +23,69 @@ PeerCounters::Peer GetCounts(const HostRecord& host, uint32_t peer) {
   return {last.sent_count - first.sent_count, last.received_count - first.received_count};
 }
 
-// Whether every packet that the switch got from its VMs and its peers was sent on or counted as dropped by policy.
-bool IsBalanced(const RunRecord& record, const HostRecord& host) {
-  if (!host.receipts || !host.are_switch_counters_complete || host.was_switch_restarted) return false;
-  auto balance = static_cast<int64_t>(host.receipts->sent_count() - host.receipts->received_count());
-  for (const auto& [peer, total] : host.last_peer_counters->by_peer) {
-    const PeerCounters::Peer counts = GetCounts(host, peer);
-    balance += counts.received_count - counts.sent_count;
-  }
-  const bool deletes_ports = std::ranges::count(record.scenario.workload->events(), proto::WorkloadEvent::REPLACE_VMS,
-                                                &proto::WorkloadEvent::type) > 0;
-  for (const auto& [name, count] : host.switch_counters) {
-    const bool is_for_deleted_port = deletes_ports && (name == "drops.unknown_port" || name == "drops.no_route");
-    if (IsPolicyDrop(name) || is_for_deleted_port) balance -= static_cast<int64_t>(count);
-  }
-  return balance == 0;
-}
-
-int64_t CountFaults(const RunRecord& record, Spec::Type type, uint32_t host) {
+bool WasKilled(const RunRecord& record, uint32_t host) {
   const std::string name = GetSwitchName(host);
-  return std::ranges::count_if(record.faults, [&](const Fault& fault) {
-    return fault.spec->type() == type && std::ranges::count(fault.nodes, name, &cluster::Node::name) > 0;
+  return std::ranges::any_of(record.faults, [&](const Fault& fault) {
+    return fault.spec->type() == proto::WorkloadFault::KILL &&
+           std::ranges::count(fault.nodes, name, &cluster::Node::name) > 0;
   });
-}
-
-// The kernel counts an overflow in messages of any number of packets, so it cannot be subtracted. The machine's own
-// counter does not depend on the switch's.
-bool HasOverflowed(const HostRecord& host) {
-  const auto& counters = host.receipts->machine_counters();
-  return host.last_peer_counters->overflow_count != host.first_peer_counters->overflow_count ||
-         (counters.contains(workload::kUdpReceiveOverflows) && counters.at(workload::kUdpReceiveOverflows) > 0);
-}
-
-// Such a datagram arrived, but its sender is unknown, so it is in no peer's count.
-bool HasRejectedDatagrams(const HostRecord& host) {
-  return std::ranges::any_of(host.switch_counters, [](const auto& counter) {
-    const auto& [name, count] = counter;
-    return count > 0 && (name == "drops.authentication_failed" || name == "drops.malformed_tunnel");
-  });
-}
-
-// Sets `loss.tunnel_loss_count`, and returns why the loss is not proved, or an empty string.
-std::string_view CheckPath(const RunRecord& record, uint32_t from, uint32_t to, PathLoss& loss) {
-  const HostRecord& sender = record.hosts[from];
-  const HostRecord& receiver = record.hosts[to];
-  // These paths run the same code as the others, so they expose a switch that miscounts what it drops.
-  if (from == to || (sender.machine == receiver.machine && CountFaults(record, Spec::LOSE_PACKETS, to) == 0))
-    return "no_underlay";
-  // The tunnels' counts include the heavy loads' packets, which no host logs.
-  if (!record.scenario.workload->heavy_loads().empty()) return "unlogged_traffic";
-  if (!HasCounts(sender) || !HasCounts(receiver) || !receiver.are_switch_counters_complete) return "no_counts";
-  if (HasOverflowed(receiver)) return "receiver_overflowed";
-  if (HasRejectedDatagrams(receiver)) return "receiver_rejected";
-  // A closed socket loses packets uncounted, and may stay closed for longer than a fault excuses.
-  if (receiver.last_peer_counters->start_count != receiver.first_peer_counters->start_count)
-    return "receiver_restarted";
-  loss.tunnel_loss_count =
-      std::max<int64_t>(GetCounts(sender, to).sent_count - GetCounts(receiver, from).received_count, 0);
-  if (loss.tunnel_loss_count < loss.lost_count + loss.other_count) return "not_covered";
-  const uint64_t missing_count = loss.lost_count + loss.other_count + loss.deniable_count;
-  if (loss.tunnel_loss_count > missing_count) return "miscounted";
-  // Most deniable packets never enter the tunnel. Ignoring them is safe only if neither switch dropped silently.
-  return loss.tunnel_loss_count == missing_count || (IsBalanced(record, sender) && IsBalanced(record, receiver))
-             ? ""
-             : "switch_unbalanced";
 }
 
 }  // namespace
 
-PathLosses AccountForLosses(const RunRecord& record) {
-  PathLosses losses;
-  for (uint32_t sender = 0; sender < record.hosts.size(); ++sender) {
-    const proto::HostFindings& findings = record.hosts[sender].findings;
-    for (const auto& [bundle, count] : findings.loss_count_by_bundle())
-      losses[record.GetPath(sender, bundle)].lost_count += count;
-    for (const auto& [bundle, counts] : findings.optional_loss_by_bundle()) {
-      PathLoss& loss = losses[record.GetPath(sender, bundle)];
-      loss.deniable_count += counts.deniable_count();
-      loss.other_count += counts.other_count();
-    }
+void PlanCapture(const proto::Workload& workload, const cluster::NodeList& switches, uint32_t host,
+                 proto::HostPlan& plan) {
+  const auto is_local = [&](const cluster::Node* node) { return node->machine() == switches[host]->machine(); };
+  const bool has_underlay =
+      !std::ranges::all_of(switches, is_local) ||
+      std::ranges::count(workload.faults(), proto::WorkloadFault::LOSE_PACKETS, &proto::WorkloadFault::type) > 0;
+  if (!has_underlay || *std::ranges::find_if(switches, is_local) != switches[host]) return;
+  for (const cluster::Node* node : switches) {
+    proto::HostPlan::Tunnel& tunnel = *plan.add_captured_tunnels();
+    tunnel.set_address(node->tunnel_address());
+    tunnel.set_is_local(is_local(node));
   }
-  std::erase_if(losses, [](const auto& entry) { return entry.second.lost_count + entry.second.other_count == 0; });
-  for (auto& [path, loss] : losses) loss.unproved_reason = CheckPath(record, path.first, path.second, loss);
-  return losses;
+}
+
+std::map<std::string, std::string> ListCaptureErrors(const RunRecord& record) {
+  std::map<std::string, std::string> errors;
+  for (const HostRecord& host : record.hosts) {
+    errors.try_emplace(host.machine, "no host returned a capture");
+    if (host.receipts && host.receipts->has_capture()) errors[host.machine] = host.receipts->capture().error();
+  }
+  std::erase_if(errors, [](const auto& entry) { return entry.second.empty(); });
+  return errors;
+}
+
+workload::RangesByStream FindUnderlayLosses(const RunRecord& record) {
+  workload::TunnelBalance balance;
+  for (const HostRecord& host : record.hosts) {
+    if (host.receipts) balance.Merge(host.receipts->capture());
+  }
+  const std::map<std::string, std::string> errors = ListCaptureErrors(record);
+  return balance.ListLostPackets([&](uint32_t host) { return !errors.contains(record.hosts.at(host).machine); });
+}
+
+std::optional<int64_t> CountTunnelLoss(const RunRecord& record, HostPath path) {
+  const auto [from, to] = path;
+  if (!HasCounts(record.hosts[from]) || !HasCounts(record.hosts[to])) return std::nullopt;
+  return GetCounts(record.hosts[from], to).sent_count - GetCounts(record.hosts[to], from).received_count;
+}
+
+void CheckTunnelCounts(RunRecord& record) {
+  std::map<HostPath, int64_t> proved_counts;
+  for (uint32_t sender = 0; sender < record.hosts.size(); ++sender) {
+    for (const auto& [bundle, count] : record.hosts[sender].findings.underlay_loss_count_by_bundle())
+      proved_counts[record.GetPath(sender, bundle)] += static_cast<int64_t>(count);
+  }
+  for (const auto& [path, proved_count] : proved_counts) {
+    const int64_t count = CountTunnelLoss(record, path).value_or(proved_count);
+    // A killed switch may not have counted the last batch that it sent.
+    if (count >= proved_count || WasKilled(record, path.first)) continue;
+    record.failures.push_back(fmt::format("the captures show {} packets lost from {} to {}, but GET /v1/peers shows {}",
+                                          proved_count, GetHostName(path.first), GetHostName(path.second), count));
+    return;
+  }
 }
 
 }  // namespace epochwall::bench

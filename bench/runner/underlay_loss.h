@@ -1,16 +1,26 @@
-// Proves which of the packets that had to arrive were lost between two switches, and not in one.
+// Proves which packets were lost between two machines, and not in a switch.
 //
-// On each path, from one host to another, the sender's count of packets that its kernel accepted, less the receiver's
-// count of packets that it read, is the loss in the tunnel. The VMs know what did not arrive. Some of that did not have
-// to, and is assumed to have been lost in the tunnel, so that it cannot stand in for a packet that a switch dropped. A
-// path's loss is proved if the rest of the tunnel's loss covers all of it. See journal/loss-accounting.md.
+// One host on each machine captures the tunnel datagrams that leave and enter it. A packet is proved lost in the
+// underlay if it left a machine towards a switch and never arrived at that switch's machine. No drop, miscount or
+// restart of a switch can cause that. The switches' own per-peer counts are a second measurement, and must not
+// contradict the first. See journal/loss-accounting.md.
 #pragma once
 
 #include "bench/runner/run_record.h"
 
 namespace epochwall::bench {
 
-// Returns an entry for each path that lost an allowed packet. `record` must have the hosts' findings.
-PathLosses AccountForLosses(const RunRecord& record);
+// Makes `host` capture if it is the first of its machine and the run has an underlay. `switches` is indexed by host.
+void PlanCapture(const proto::Workload& workload, const cluster::NodeList& switches, uint32_t host,
+                 proto::HostPlan& plan);
+// Returns, for each machine whose capture is missing or incomplete, the reason.
+std::map<std::string, std::string> ListCaptureErrors(const RunRecord& record);
+// `record` must have the hosts' receipts.
+workload::RangesByStream FindUnderlayLosses(const RunRecord& record);
+
+// Returns what the sender's switch sent less what the receiver's read, unless either was wiped or did not answer.
+std::optional<int64_t> CountTunnelLoss(const RunRecord& record, HostPath path);
+// Adds a failure if a path has more proved losses than its switches counted. `record` must have the final findings.
+void CheckTunnelCounts(RunRecord& record);
 
 }  // namespace epochwall::bench

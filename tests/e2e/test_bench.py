@@ -37,14 +37,11 @@ WORKLOAD: Json = {
 CUT_OFF = {"faults": [{"type": "cut_off", "role": "switch", "count": 2, "at_s": 0, "duration_s": 5.5}]}
 # A dead switch's sockets keep its packets for 2 s, so only a longer outage is certain to lose some.
 LOSSY_OUTAGE = {"at_s": 2, "duration_s": 2.5}
+TUNNEL_LOSS = {"type": "lose_packets", "nodes": [f"switch-{index}" for index in range(4)], "loss_share": 0.05,
+               "at_s": 0, "duration_s": 6}
 NO_VIOLATIONS = {"P1": 0, "P2": 0, "P3": 0, "P4": 0}
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="user namespaces may be disabled, so partitions need root")
-
-
-def make_tunnel_loss(switch_count: int) -> Json:
-    return {"faults": [{"type": "lose_packets", "role": "switch", "count": switch_count, "loss_share": 0.05,
-                        "at_s": 0, "duration_s": 6}]}
 
 
 def write_workload(directory: Path, changes: Json) -> Path:
@@ -89,8 +86,10 @@ def test_passes_with_faults_and_reports_figures(tmp_path: Path) -> None:
 
 
 @needs_root
-def test_proves_loss_in_the_underlay(tmp_path: Path) -> None:
-    report = run_bench(tmp_path, make_tunnel_loss(4))
+def test_proves_loss_in_the_underlay_across_restarts(tmp_path: Path) -> None:
+    restarts = {"type": "restart", "role": "switch", "in_turn": True, "at_s": 1, "repeat_count": 4,
+                "repeat_interval_s": 1}
+    report = run_bench(tmp_path, {"faults": [TUNNEL_LOSS, restarts]})
     assert (report["outcome"], report["failures"]) == ("underlay_loss", []), report["losses"]
     packets = report["traffic"]["packets"]
     [loss] = report["losses"]
@@ -219,15 +218,11 @@ def test_catches_mutant(tmp_path: Path, mutant_build_directory: Path, mutant: st
 
 
 @needs_root
-@pytest.mark.parametrize("mutant, lossy_switch_count", [
-    ("drop_before_sending", 4),
-    ("drop_after_counting", 4),
-    ("drop_before_counting", 2),  # Only a path without an underlay can expose it.
-])
-def test_loss_in_the_underlay_does_not_hide_silent_drops(tmp_path: Path, mutant_build_directory: Path, mutant: str,
-                                                         lossy_switch_count: int) -> None:
-    report = run_bench(tmp_path, make_tunnel_loss(lossy_switch_count), build_directory=mutant_build_directory,
-                       mutant=mutant)
+@pytest.mark.parametrize("mutant", ["drop_before_sending", "drop_before_counting", "drop_after_counting"])
+def test_loss_in_the_underlay_does_not_hide_silent_drops(tmp_path: Path, mutant_build_directory: Path,
+                                                         mutant: str) -> None:
+    report = run_bench(tmp_path, {"faults": [TUNNEL_LOSS]}, build_directory=mutant_build_directory, mutant=mutant)
+    assert report["traffic"]["packets"]["lost_in_underlay"] > 0
     assert report["outcome"] == "failed"
     assert report["violations"]["P2"] > 0
 

@@ -27,7 +27,13 @@ BundleState::BundleState(const proto::HostPlan::Bundle& bundle)
       pattern->packet_bytes() > kMaxPacketBytes) {
     throw std::invalid_argument(fmt::format("bundle {} has the invalid pattern {}", id, pattern->ShortDebugString()));
   }
-  if (IsLongLived() && ends[0].is_local) is_established.resize(pattern->connection_count());
+  if (pattern->has_continued_bundle()) {
+    const double seconds = ToSeconds(workload::ToDuration(pattern->active_window().begin_us()));
+    ends[0].scheduled_count = std::llround(pattern->client_rate() * seconds);
+    ends[1].scheduled_count = std::llround(pattern->server_rate() * seconds);
+  } else if (IsLongLived() && ends[0].is_local) {
+    is_established.resize(pattern->connection_count());
+  }
 }
 
 VmPacket BundleState::MakePacket(bool is_from_server, uint16_t connection, PacketKind kind) const {

@@ -20,7 +20,8 @@ constexpr uint64_t kSpoofedAddressBit = 1U << 15;
 constexpr size_t kMaxSequenceGap = 1U << 26;
 
 uint32_t GetClientIsn(const BundleState& bundle, uint64_t open_index) {
-  return MixBits(uint64_t{bundle.id} << 32 ^ open_index);
+  const uint64_t opener_id = bundle.pattern->has_continued_bundle() ? bundle.pattern->continued_bundle() : bundle.id;
+  return MixBits(opener_id << 32 ^ open_index);
 }
 
 uint32_t GetServerIsn(uint32_t client_isn) { return MixBits(client_isn); }
@@ -90,6 +91,11 @@ BundleState* GuestStack::CheckDelivery(uint64_t port_number, const VmPacket& pac
   const BundleEnd* receiver = bundle ? &bundle->ends[label.stream % 2 == 0] : nullptr;
   proto::ViolationKind kind = proto::CORRUPT_PACKET;
   if (!receiver || !receiver->is_local || receiver->port_number != port_number) {
+    const auto migrating = plan_.migrating_port_number_by_stream().find(label.stream);
+    if (migrating != plan_.migrating_port_number_by_stream().end() && migrating->second == port_number &&
+        label.kind != PacketKind::kSpoofed) {
+      return nullptr;
+    }
     const auto owner = plan_.tenant_by_port_number().find(port_number);
     const bool is_other_tenant = owner != plan_.tenant_by_port_number().end() && owner->second != label.tenant;
     kind = is_other_tenant ? proto::CROSS_TENANT_DELIVERY : proto::WRONG_PORT_DELIVERY;

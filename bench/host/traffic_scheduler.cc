@@ -84,7 +84,8 @@ std::optional<RunTime> TrafficScheduler::AdvanceSetup(RunTime now) {
     setup_pass_.emplace(ListLongLivedBundles(false), begin, begin + static_cast<RunTime>(duration));
   }
   setup_pass_->Advance(now, [&](BundleState& bundle, uint16_t connection) {
-    if (!bundle.is_established[connection]) stack_.OpenLongLived(bundle, connection);
+    if (connection < bundle.is_established.size() && !bundle.is_established[connection])
+      stack_.OpenLongLived(bundle, connection);
   });
   return GetNextTick(now);
 }

@@ -14,6 +14,16 @@ using workload::Rule;
 
 constexpr size_t kUuidPrefixSize = 24;
 
+json::object MakeBinding(const cluster::Node& host) {
+  return {{"binding:host_id", host.host_id()}, {"binding:profile", json::object{{"udp_address", host.udp_address()}}}};
+}
+
+ApiRequest MakePortUpdate(const Deployment& deployment, uint32_t vm, json::object fields) {
+  return {"PUT",
+          fmt::format("/v2.0/ports/{}?fields=id", deployment.FormatId(deployment.scenario.vms[vm].port_id)),
+          {{"port", std::move(fields)}}};
+}
+
 ApiRequest MakeChangeRequest(const Deployment& deployment, const workload::Edit& edit, const Change& change) {
   const workload::Scenario& scenario = deployment.scenario;
   switch (change.kind) {
@@ -34,6 +44,8 @@ ApiRequest MakeChangeRequest(const Deployment& deployment, const workload::Edit&
       return {"POST", "/v2.0/ports?fields=id", {{"port", deployment.MakePortBody(scenario.vms[change.index])}}};
     case Change::Kind::kDeletePort:
       return {"DELETE", "/v2.0/ports/" + deployment.FormatId(scenario.vms[change.index].port_id)};
+    case Change::Kind::kMigratePort:
+      return MakePortUpdate(deployment, change.index, MakeBinding(*deployment.hosts[scenario.vms[change.index].host]));
     case Change::Kind::kAttachSpareGroup:
     case Change::Kind::kDetachSpareGroup:
       break;
@@ -42,9 +54,7 @@ ApiRequest MakeChangeRequest(const Deployment& deployment, const workload::Edit&
   const workload::Tenant& tenant = scenario.tenants[vm.tenant];
   json::array groups{json::string(deployment.FormatId(tenant.base_group))};
   if (change.kind == Change::Kind::kAttachSpareGroup) groups.emplace_back(deployment.FormatId(tenant.spare_group));
-  return {"PUT",
-          fmt::format("/v2.0/ports/{}?fields=id", deployment.FormatId(vm.port_id)),
-          {{"port", json::object{{"security_groups", std::move(groups)}}}}};
+  return MakePortUpdate(deployment, change.index, {{"security_groups", std::move(groups)}});
 }
 
 }  // namespace
@@ -83,12 +93,12 @@ json::object Deployment::MakePortBody(const workload::Vm& vm) const {
   const workload::Tenant& tenant = scenario.tenants[vm.tenant];
   json::array fixed_ips;
   fixed_ips.push_back(json::object{{"ip_address", vm.address.ToString()}});
-  return {{"id", FormatId(vm.port_id)},
-          {"network_id", FormatId(tenant.network_id)},
-          {"fixed_ips", std::move(fixed_ips)},
-          {"security_groups", json::array{json::string(FormatId(tenant.base_group))}},
-          {"binding:host_id", hosts[vm.host]->host_id()},
-          {"binding:profile", json::object{{"udp_address", hosts[vm.host]->udp_address()}}}};
+  json::object body = MakeBinding(*hosts[vm.host]);
+  body.insert({{"id", FormatId(vm.port_id)},
+               {"network_id", FormatId(tenant.network_id)},
+               {"fixed_ips", std::move(fixed_ips)},
+               {"security_groups", json::array{json::string(FormatId(tenant.base_group))}}});
+  return body;
 }
 
 ApiRequest Deployment::MakeEditRequest(const workload::Edit& edit) const {

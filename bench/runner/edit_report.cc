@@ -1,4 +1,4 @@
-// The report's sections "edits", "enforcement" and "group_events".
+// The report's sections "edits", "enforcement", "group_events" and "migrations".
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -80,7 +80,10 @@ class PeriodClassifier {
       : events_(workload::ListOccurrences(workload.events())),
         steady_end_(workload.has_steady_duration_s() ? workload::ConvertSeconds(workload.steady_duration_s())
                                                      : workload::kEndOfTime) {
-    std::erase_if(events_, [](const auto& event) { return event.entry->type() < proto::WorkloadEvent::EDIT_BURST; });
+    std::erase_if(events_, [](const auto& event) {
+      return event.entry->type() < proto::WorkloadEvent::EDIT_BURST ||
+             event.entry->type() == proto::WorkloadEvent::MIGRATE_VMS;
+    });
   }
 
   bool IsAfterSteady(RunTime time) const { return time >= steady_end_; }
@@ -218,6 +221,23 @@ json::array DescribeGroupEvents(const RunRecord& record, const std::map<uint32_t
   return events;
 }
 
+// From each migration's submission to the sending of its last lost packet, between hosts that were not under a fault.
+json::object DescribeMigrations(const RunRecord& record) {
+  std::map<uint32_t, RunTime> interruptions;
+  for (const HostRecord& host : record.hosts) {
+    for (const proto::HostFindings::Observation& observation : host.findings.observations()) {
+      const Edit& edit = record.scenario.edits[observation.edit()];
+      if (edit.changes[0].kind != workload::Change::Kind::kMigratePort || observation.is_faulted()) continue;
+      RunTime& interruption = interruptions[observation.edit()];
+      interruption = std::max(interruption, observation.last_old_verdict_us() - edit.time);
+    }
+  }
+  std::vector<RunTime> times;
+  times.reserve(interruptions.size());
+  for (const auto& [edit, time] : interruptions) times.push_back(time);
+  return SummarizeTimes(std::move(times));
+}
+
 void CheckEditTimes(const RunRecord& record, const std::map<uint32_t, Enforcement>& enforcements,
                     std::vector<std::string>& failures) {
   const double limit = record.scenario.workload->max_edit_ms();
@@ -241,6 +261,7 @@ void AddEditSections(const RunRecord& record, json::object& report, std::vector<
   const std::map<uint32_t, Enforcement> enforcements = MergeObservations(record);
   report["edits"] = DescribeEdits(record, failures);
   report["group_events"] = DescribeGroupEvents(record, enforcements);
+  report["migrations"] = DescribeMigrations(record);
   report["enforcement"] = DescribeEnforcement(record, enforcements);
   if (record.scenario.workload->has_max_edit_ms()) CheckEditTimes(record, enforcements, failures);
 }

@@ -15,21 +15,21 @@ using workload::kSecond;
 constexpr RunTime kMinPassDuration = kSecond / 4;
 constexpr RunTime kDrainTime = kSecond;
 
-uint64_t CountLongLived(const workload::Bundle& bundle) {
-  return bundle.pattern.kind() == proto::TrafficPattern::LONG_LIVED ? bundle.pattern.connection_count() : 0;
-}
-
 }  // namespace
 
 HostPlanner::HostPlanner(const workload::Scenario& scenario)
-    : scenario_(scenario), bundles_by_host_(scenario.workload->host_count()), vms_by_host_(bundles_by_host_.size()) {
+    : scenario_(scenario),
+      bundles_by_host_(scenario.workload->host_count()),
+      vms_by_host_(bundles_by_host_.size()),
+      migrating_vms_by_host_and_stream_(bundles_by_host_.size()) {
   for (uint32_t index = 0; index < scenario.bundles.size(); ++index) {
     const workload::Bundle& bundle = scenario.bundles[index];
     const uint32_t client_host = scenario.vms[bundle.client_vm].host;
     const uint32_t server_host = scenario.vms[bundle.server_vm].host;
     bundles_by_host_[client_host].push_back(index);
     if (server_host != client_host) bundles_by_host_[server_host].push_back(index);
-    connection_count_ += CountLongLived(bundle);
+    connection_count_ += bundle.CountInitialConnections();
+    if (bundle.pattern.has_continued_bundle()) AddMigratingStreams(index);
   }
   for (uint32_t vm = 0; vm < scenario.vms.size(); ++vm) {
     if (scenario.vms[vm].exists_initially) vms_by_host_[scenario.vms[vm].host].push_back(vm);
@@ -53,9 +53,19 @@ HostPlanner::HostPlanner(const workload::Scenario& scenario)
   }
 }
 
+void HostPlanner::AddMigratingStreams(uint32_t bundle_index) {
+  const workload::Bundle& bundle = scenario_.bundles[bundle_index];
+  const bool is_client_migrating = scenario_.vms[bundle.client_vm].previous_vm != workload::kNoIndex;
+  const workload::Vm& vm = scenario_.vms[is_client_migrating ? bundle.client_vm : bundle.server_vm];
+  for (const auto& [host, index] : {std::pair(vm.host, bundle.pattern.continued_bundle()),
+                                    std::pair(scenario_.vms[vm.previous_vm].host, bundle_index)}) {
+    migrating_vms_by_host_and_stream_[host][workload::GetStreamId(index, is_client_migrating)] = vm.previous_vm;
+  }
+}
+
 uint64_t HostPlanner::CountConnections(uint32_t host) const {
   uint64_t count = 0;
-  for (const uint32_t index : bundles_by_host_[host]) count += CountLongLived(scenario_.bundles[index]);
+  for (const uint32_t index : bundles_by_host_[host]) count += scenario_.bundles[index].CountInitialConnections();
   return count;
 }
 
@@ -78,9 +88,14 @@ proto::HostPlan HostPlanner::MakePlan(uint32_t host, uint32_t run_id, std::span<
   for (const uint32_t vm : vms_by_host_[host]) {
     (*plan.mutable_tenant_by_port_number())[port_numbers[vm]] = scenario_.vms[vm].tenant;
   }
+  for (const auto& [stream, vm] : migrating_vms_by_host_and_stream_[host]) {
+    (*plan.mutable_migrating_port_number_by_stream())[stream] = port_numbers[vm];
+    (*plan.mutable_tenant_by_port_number())[port_numbers[vm]] = scenario_.vms[vm].tenant;
+  }
   const auto fill_vm = [&](uint32_t vm, proto::HostPlan::Vm& entry) {
     entry.set_address(scenario_.vms[vm].address.Encode());
-    entry.set_port_number(port_numbers[vm]);
+    const uint32_t previous_vm = scenario_.vms[vm].previous_vm;
+    entry.set_port_number(port_numbers[previous_vm == workload::kNoIndex ? vm : previous_vm]);
     entry.set_is_local(scenario_.vms[vm].host == host);
   };
   for (const uint32_t index : bundles_by_host_[host]) {

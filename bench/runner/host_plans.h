@@ -1,6 +1,7 @@
 // Divides a scenario into the plans of its hosts.
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "bench/workload/scenario.h"
@@ -26,9 +27,12 @@ class HostPlanner {
   RunTime end_time() const { return end_time_; }
 
  private:
+  void AddMigratingStreams(uint32_t bundle_index);
+
   const workload::Scenario& scenario_;
   std::vector<std::vector<uint32_t>> bundles_by_host_;
   std::vector<std::vector<uint32_t>> vms_by_host_;
+  std::vector<std::map<uint32_t, uint32_t>> migrating_vms_by_host_and_stream_;  // See HostPlan.
   uint64_t connection_count_ = 0;
   RunTime setup_duration_;
   proto::TimeWindow final_sweep_;  // Begins once every edit is past its deadline and every fault has healed.

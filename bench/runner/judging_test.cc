@@ -45,7 +45,7 @@ constexpr char kWorkload[] = R"({
               {"protocol": "icmp", "new_connections_per_second": 10},
               {"new_connections_per_second": 20, "denied": true}],
   "edits": {"edits_per_second": 10, "measured": [{"tenant": "large", "edits_per_second": 1}]},
-  "events": [{"type": "revoke_group", "group": "partners", "at_s": 1}]
+  "events": [{"type": "revoke_group", "group": "partners", "at_s": 1}, {"type": "migrate_vms", "at_s": 6}]
 })";
 
 // What the model network is about to do with a packet. A defect changes it.
@@ -169,7 +169,8 @@ class JudgingTest : public testing::Test, private host::PacketSink {
       CountInTunnel(delivery);
       if (!delivery.is_delivered) continue;
       std::vector<uint8_t> datagram(8 + host::GetPacketSize(delivery.packet));
-      boost::endian::store_big_u64(datagram.data(), delivery.receiver_vm);
+      boost::endian::store_big_u64(datagram.data(),
+                                   std::min(delivery.receiver_vm, scenario_.vms[delivery.receiver_vm].previous_vm));
       host::WritePacket(delivery.packet, &datagram[8]);
       datagram.back() ^= delivery.is_corrupted;
       hosts_[scenario_.vms[delivery.receiver_vm].host]->stack.Receive(datagram, now_);
@@ -323,6 +324,12 @@ TEST_F(JudgingTest, ForgottenIdleConnectionsViolateP2) {
     delivery.is_delivered &= delivery.packet.label->connection < delivery.bundle->pattern.active_count();
   };
   EXPECT_THAT(Run(drop_idle), testing::Contains("allowed_packet_lost"));
+}
+
+TEST_F(JudgingTest, ConnectionsThatAMigrationLosesViolateP1) {
+  EXPECT_THAT(
+      Run([](Delivery& delivery) { delivery.is_delivered &= !delivery.bundle->pattern.has_continued_bundle(); }),
+      ElementsAre("allow_not_enforced"));
 }
 
 TEST_F(JudgingTest, ResetViolatesP2) {

@@ -50,10 +50,9 @@ json::object DescribeScale(const RunRecord& record) {
   uint64_t connection_count = 0;
   uint64_t same_host_count = 0;
   for (const workload::Bundle& bundle : scenario.bundles) {
-    if (bundle.pattern.kind() != proto::TrafficPattern::LONG_LIVED) continue;
-    connection_count += bundle.pattern.connection_count();
+    connection_count += bundle.CountInitialConnections();
     if (scenario.vms[bundle.client_vm].host == scenario.vms[bundle.server_vm].host) {
-      same_host_count += bundle.pattern.connection_count();
+      same_host_count += bundle.CountInitialConnections();
     }
   }
   size_t max_tenant_host_count = 0;

@@ -130,9 +130,8 @@ class Runner {
   }
 
   void CreateHeavyLoads() {
-    if (options_.deletes_policy || directory_.GetLocalNodes().size() != directory_.GetNodes().size()) {
-      throw CommandError(ExitCode::kUsage, "with --state-dir, heavy_loads need a local cluster and --keep-policy");
-    }
+    if (options_.deletes_policy)
+      throw CommandError(ExitCode::kUsage, "with --state-dir, heavy_loads need --keep-policy");
     for (const proto::HeavyLoad& spec : workload_.heavy_loads()) {
       PrintProgress("  " + workload::GetHeavyLoadName(spec));
       heavy_loads_.push_back(CreateHeavyLoad(spec, api_, deployment_));
@@ -214,7 +213,8 @@ class Runner {
     const SlowClients slow_clients(loop_, workload_, directory_.GetApiEndpoints(), origin);
     HeavyDriver heavy_driver(heavy_loads_, directory_, origin);
     std::optional<HealthSampler> health;
-    if (!heavy_loads_.empty()) health.emplace(switches_, directory_.GetNodes(kControllerRole), origin);
+    if (!heavy_loads_.empty())
+      health.emplace(SelectSampledSwitches(workload_, switches_), directory_.GetNodes(kControllerRole), origin);
     FollowLoad(origin, load_end, edits);
     std::future<ResourceSample> last_sample = std::async(std::launch::async, SampleResources, nodes);
     PrintProgress("Checking that every allowed connection still works, with the server speaking first");

@@ -116,6 +116,8 @@ std::string FormatLatency(const json::value& report) {
           "", fmt::format("{} {}: {}", std::string_view(period), std::string_view(tenant), FormatTimes(times)));
     }
   }
+  if (GetNumber(report, "/migrations/count") > 0)
+    text += FormatLine("migrations", FormatTimes(report.at("migrations")));
   text += FormatLine("forwarding", FormatTimes(report.at_pointer("/traffic/forwarding_latency")));
   text += FormatLine("longest stall", FormatTimes(report.at_pointer("/traffic/longest_stall")) + " (over hosts)");
   return text;

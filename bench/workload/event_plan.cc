@@ -2,6 +2,7 @@
 // SLOW_API_CONNECTIONS need no planning.
 #include <fmt/format.h>
 
+#include <map>
 #include <stdexcept>
 
 #include "bench/workload/planning.h"
@@ -85,6 +86,55 @@ void PlanVmReplacement(Scenario& scenario, uint32_t tenant_index, RunTime time, 
   AddEdit(scenario, {time, kNoIndex, {{Change::Kind::kCreatePort, *old_vm + 1}}, Edit::Origin::kEvent, deletion});
 }
 
+using BundlesByVm = std::vector<std::pair<uint32_t, std::vector<uint32_t>>>;
+
+// Lists the VMs of the event's tenant, or of all, that have long-lived connections among the first `bundle_count`
+// bundles.
+BundlesByVm ListMigrationTemplates(const Scenario& scenario, const Event& event, uint32_t bundle_count) {
+  const uint32_t tenant = event.has_tenant() ? FindFeaturedTenant(scenario, "events.tenant", event.tenant()) : kNoIndex;
+  std::map<uint32_t, std::vector<uint32_t>> bundles_by_vm;
+  for (uint32_t index = 0; index < bundle_count; ++index) {
+    const Bundle& bundle = scenario.bundles[index];
+    if (bundle.CountInitialConnections() == 0 || bundle.pattern.has_probe_set()) continue;
+    if (tenant != kNoIndex && tenant != scenario.vms[bundle.client_vm].tenant) continue;
+    for (const uint32_t vm : {bundle.client_vm, bundle.server_vm}) bundles_by_vm[vm].push_back(index);
+  }
+  if (bundles_by_vm.empty()) throw std::invalid_argument("MIGRATE_VMS needs a VM with long-lived connections");
+  return {bundles_by_vm.begin(), bundles_by_vm.end()};
+}
+
+// A new VM has the same peers and long-lived traffic as a template VM, and moves to another host. It is two VMs of the
+// scenario, so that each bundle stays on one pair of hosts: the second's bundles continue the first's connections.
+void PlanMigration(Scenario& scenario, const BundlesByVm& templates, RunTime time, Random& random) {
+  const auto& [template_vm, bundles] = random.DrawElement(templates);
+  const uint32_t tenant = scenario.vms[template_vm].tenant;
+  const std::optional<uint32_t> old_vm = AddVm(scenario, tenant, scenario.vms[template_vm].host);
+  if (!old_vm) {
+    throw std::invalid_argument(
+        fmt::format("MIGRATE_VMS: tenant {} has no free address", scenario.tenants[tenant].name));
+  }
+  const uint32_t new_vm = scenario.vms.size();
+  const uint32_t host_count = scenario.workload->host_count();
+  Vm moved = scenario.vms[*old_vm];
+  moved.host = (moved.host + 1 + random.DrawIndex(host_count - 1)) % host_count;
+  moved.exists_initially = false;
+  moved.previous_vm = *old_vm;
+  scenario.vms.push_back(moved);
+
+  for (const uint32_t index : bundles) {
+    Bundle bundle = scenario.bundles[index];
+    uint32_t& vm = bundle.client_vm == template_vm ? bundle.client_vm : bundle.server_vm;
+    vm = *old_vm;
+    *bundle.pattern.mutable_active_window() = MakeWindow(0, time);
+    scenario.bundles.push_back(bundle);
+    vm = new_vm;
+    *bundle.pattern.mutable_active_window() = MakeWindow(time, ConvertSeconds(scenario.workload->duration_s()));
+    bundle.pattern.set_continued_bundle(scenario.bundles.size() - 1);
+    scenario.bundles.push_back(std::move(bundle));
+  }
+  AddEdit(scenario, {time, kNoIndex, {{Change::Kind::kMigratePort, new_vm}}, Edit::Origin::kEvent});
+}
+
 void PlanFlood(Scenario& scenario, const Occurrence<Event>& occurrence, proto::TrafficPattern::Kind kind,
                Random& random) {
   const Tenant& tenant = scenario.tenants[FindFeaturedTenant(scenario, "events.tenant", occurrence.entry->tenant())];
@@ -114,6 +164,8 @@ void PlanFlood(Scenario& scenario, const Occurrence<Event>& occurrence, proto::T
 
 void PlanEvents(Scenario& scenario, Random& random) {
   for (int group = 0; group < scenario.workload->revocable_groups_size(); ++group) PlanGroupEvents(scenario, group);
+  const uint32_t bundle_count = scenario.bundles.size();
+  std::map<const Event*, BundlesByVm> templates_by_event;
   for (const Occurrence<Event>& occurrence : ListOccurrences(scenario.workload->events())) {
     const Event& event = *occurrence.entry;
     if (event.type() == Event::FLOOD_FLOWS) {
@@ -128,6 +180,11 @@ void PlanEvents(Scenario& scenario, Random& random) {
                                                    : random.DrawIndex(scenario.tenants.size());
         PlanVmReplacement(scenario, tenant, occurrence.begin, random);
       }
+    } else if (event.type() == Event::MIGRATE_VMS) {
+      BundlesByVm& templates = templates_by_event[&event];
+      if (templates.empty()) templates = ListMigrationTemplates(scenario, event, bundle_count);
+      for (uint32_t index = 0; index < event.count(); ++index)
+        PlanMigration(scenario, templates, occurrence.begin, random);
     }
   }
 }

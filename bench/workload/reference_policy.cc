@@ -37,6 +37,9 @@ void ReferencePolicy::Apply(const Change& change) {
     case Change::Kind::kDeletePort:
       ports_[change.index].exists = change.kind == Change::Kind::kCreatePort;
       break;
+    case Change::Kind::kMigratePort:
+      std::swap(ports_[change.index], ports_[scenario_.vms[change.index].previous_vm]);
+      break;
   }
 }
 

@@ -49,6 +49,7 @@ struct Vm {
   uint32_t host = 0;
   IpAddress address;
   bool exists_initially = true;
+  uint32_t previous_vm = kNoIndex;  // The same port, on the host that it migrates from.
 };
 
 struct Tenant {
@@ -79,6 +80,12 @@ struct Bundle {
   uint32_t client_vm = 0;
   uint32_t server_vm = 0;
   proto::TrafficPattern pattern;
+
+  // The long-lived connections that it opens before the run.
+  uint32_t CountInitialConnections() const {
+    const bool is_opened = pattern.kind() == proto::TrafficPattern::LONG_LIVED && !pattern.has_continued_bundle();
+    return is_opened ? pattern.connection_count() : 0;
+  }
 };
 
 struct Change {
@@ -91,6 +98,7 @@ struct Change {
     kDetachSpareGroup,
     kCreatePort,
     kDeletePort,
+    kMigratePort,
   };
 
   Kind kind{};

@@ -123,7 +123,9 @@ void ValidateSchedule(const std::string& field, const Entry& entry, double run_d
 
 void ValidateEvent(const proto::Workload& workload, const Event& event) {
   const Event::Type type = event.type();
-  ValidateSchedule("events", event, workload.duration_s(), type != Event::REWRITE_GROUP && type != Event::REPLACE_VMS);
+  ValidateSchedule("events", event, workload.duration_s(),
+                   type != Event::REWRITE_GROUP && type != Event::REPLACE_VMS && type != Event::MIGRATE_VMS);
+  Require(type != Event::MIGRATE_VMS || workload.host_count() > 1, "MIGRATE_VMS needs a host_count of at least 2");
   const bool is_group_known = std::ranges::any_of(
       workload.revocable_groups(), [&](const proto::RevocableGroup& group) { return group.name() == event.group(); });
   const bool needs_group = type == Event::REVOKE_GROUP || type == Event::REWRITE_GROUP;

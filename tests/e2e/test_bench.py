@@ -110,6 +110,14 @@ def test_restarts_nodes_in_turn_and_excuses_nothing(tmp_path: Path) -> None:
     assert any("longer than max_edit_ms" in failure for failure in report["failures"])
 
 
+def test_migrated_connections_continue_and_stay_revocable(tmp_path: Path) -> None:
+    migrations = {"type": "migrate_vms", "tenant": "large", "at_s": 0.2, "count": 4, "repeat_count": 3,
+                  "repeat_interval_s": 1}
+    report = run_bench(tmp_path, {"events": [*WORKLOAD["events"], migrations]})
+    assert report["failures"] == []
+    assert report["migrations"]["count"] >= 8
+
+
 def test_counters_of_a_switch_survive_its_restarts(tmp_path: Path) -> None:
     # The slack moves the reading ahead of the kill, for a slow machine.
     kills = [{"type": "kill", "role": "switch", "count": 0, "at_s": 6, "duration_s": 2, "slack_s": 2},

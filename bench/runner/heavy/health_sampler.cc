@@ -1,5 +1,7 @@
 #include "bench/runner/heavy/health_sampler.h"
 
+#include <set>
+
 #include "bench/runner/interrupt.h"
 #include "bench/runner/resource_usage.h"
 #include "bench/runner/switch_counters.h"
@@ -16,6 +18,16 @@ uint64_t AdvanceCounter(std::optional<uint64_t>& counter, uint64_t value) {
 }
 
 }  // namespace
+
+cluster::NodeList SelectSampledSwitches(const proto::Workload& workload, const cluster::NodeList& switches) {
+  constexpr uint32_t kSwitchCountPerLoad = 8;
+  std::set<const cluster::Node*> selected;
+  for (const proto::HeavyLoad& load : workload.heavy_loads()) {
+    for (uint32_t offset = 0; offset < kSwitchCountPerLoad; ++offset)
+      selected.insert(switches[(load.host() + offset) % switches.size()]);
+  }
+  return {selected.begin(), selected.end()};
+}
 
 HealthSampler::HealthSampler(cluster::NodeList switches, const cluster::NodeList& controllers, Instant origin)
     : nodes_(std::move(switches)), origin_(origin) {

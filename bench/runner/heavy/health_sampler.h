@@ -5,8 +5,12 @@
 
 #include "bench/workload/run_time.h"
 #include "cli/cluster/cluster_directory.h"
+#include "proto/workload.pb.h"
 
 namespace epochwall::bench {
+
+// Returns the switch of each heavy load and the next few, which are its peers. Reading a whole fleet would load it.
+cluster::NodeList SelectSampledSwitches(const proto::Workload& workload, const cluster::NodeList& switches);
 
 // The counts are since each node's previous answer.
 struct HealthSample {

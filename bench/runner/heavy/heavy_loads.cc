@@ -188,7 +188,7 @@ class LoadBuilder {
                     MakeUpdate("network", tenant_->network_id(), "admin_state_up", true)});
   }
 
-  // Half of the rules name the first remote group, which may be too many for one request to delete.
+  // Half of the rules name the first remote group, which are too many for one epoch.
   void BuildGroupDeletions() {
     const Ids remotes = tenant_->CreateSecurityGroups(1 + kGroupCount / 2);
     const Ids groups = tenant_->CreateSecurityGroups(kGroupCount);
@@ -201,7 +201,7 @@ class LoadBuilder {
     tenant_->CreateBoundPort(spec_.host(), groups);
     std::vector<ApiRequest> deletions;
     for (const std::string& id : remotes) deletions.push_back({"DELETE", "/v2.0/security-groups/" + id});
-    SetRequests(1, std::move(deletions)).expected_error_statuses = {404, 413};
+    SetRequests(1, std::move(deletions)).expected_error_statuses = {404};
   }
 
   // The history stays just within what a project retains.

@@ -28,12 +28,20 @@ Endpoint GetLocalEndpoint(int descriptor) {
   return Endpoint::FromSocketAddress(address);
 }
 
+host::VmLinkSocket OpenVmSocket(const cluster::Node& host) {
+  if (host.pid_file().empty()) {
+    throw CommandError(ExitCode::kUsage,
+                       fmt::format("a heavy load sends packets on {}, which runs on another machine", host.name()));
+  }
+  return {{Endpoint::ParseField("udp_address", host.udp_address()).address, 0},
+          Endpoint::ParseField("vm_link", host.vm_link())};
+}
+
 }  // namespace
 
 PacketStream::Vm::Vm(TenantBuilder& tenant, const TenantBuilder::Ids& groups, const cluster::NodeList& hosts,
                      uint32_t host)
-    : socket({Endpoint::ParseField("udp_address", hosts[host]->udp_address()).address, 0},
-             Endpoint::ParseField("vm_link", hosts[host]->vm_link())),
+    : socket(OpenVmSocket(*hosts[host])),
       port(tenant.CreateBoundPort(host, groups, GetLocalEndpoint(socket.descriptor()))) {}
 
 PacketStream::PacketStream(TenantBuilder& tenant, const TenantBuilder::Ids& groups, const cluster::NodeList& hosts,

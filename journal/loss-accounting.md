@@ -6,12 +6,12 @@ On [real machines](fleet.md) nearly every large run lost packets, and the eviden
 benchmark could only count them as violations of P2, and a probe lost after an allow as the old verdict, which turned a p99 of
 104 ms into 5,474 in run 22. The switches now count what they send to and receive from each peer, across restarts.
 
-## Options
+## The first proof: counts
 
 | Option | Decision |
 | --- | --- |
 | Subtract the interfaces' drop counters | Rejected: run 22 lost 50,819 packets that no interface counted, and the counters include other traffic. |
-| Use the switches' own `tunnel_loss` | Rejected: it is an estimate made while packets are in flight. In run 27 it was 46,921 where 8,515 datagrams were really missing. |
+| Use the switches' own `tunnel_loss` | Rejected: it lags by minutes ([below](#the-switches-estimate)). In run 27 it rose by 46,921 while 8,515 datagrams were lost. |
 | For each pair of machines, require sent less received to cover the VMs' loss | Rejected: packets that did not have to arrive, such as all those sent to a killed switch, would cover as many silent drops. |
 | For each pair of hosts, require it to equal all that the VMs missed | Exact, but it fails on any path where the policy dropped a packet, since the sender usually drops those. Kept as one of two ways to pass. |
 | The same without the packets that the policy may have dropped, if both switches' input equals their output plus their drops by policy | The other way. A silent drop upsets that balance, whatever the underlay does. |
@@ -20,9 +20,9 @@ benchmark could only count them as violations of P2, and a probe lost after an a
 The counters are read twice, with no packet in flight. A path is proved whole or not at all, so the hosts can simply judge
 their logs a second time, and the first judgement stays in the report as `strict`.
 
-## What a review found
+### What a review found
 
-In each of these cases the first version reported `underlay_loss` for a loss that it had not proved. Each has a test.
+In each of these cases the first version reported `underlay_loss` for a loss that it had not proved.
 
 | Case | Change |
 | --- | --- |
@@ -31,17 +31,45 @@ In each of these cases the first version reported `underlay_loss` for a loss tha
 | A switch wrongly denies a packet, and the underlay loses a stray one, or one sent just before a deny. | A stray packet is deniable only if its bundle is ever denied, and no packet is if its allow had taken effect and a later one passed under it. |
 | The underlay loses a heavy load's packet, which no VM logs. | Nothing is proved in a run with heavy loads. |
 
-## What it cannot prove
+### Why it was replaced
 
-- A drop before the receiver's counter, or after the sender's, looks like the underlay. Paths within a machine run the same
-  code and are never excused, so they expose it unless it affects remote peers alone. The mutant `drop_before_counting` is of
-  this kind; `drop_before_sending` and `drop_after_counting` are caught with loss on every path.
-- A wrong drop that is counted as one by policy can hide behind a deniable packet that the underlay lost on the same path.
-  Those are the packets next to a change of verdict, and the stray ones of a bundle that is denied at some time.
-- With `--state-dir`, other traffic on the cluster is in the tunnels' counts, so there must be none.
-- A path that lost packets both in the underlay and in a restart of one of its switches usually stays unproved, and so does
-  any path of a wiped switch. These err toward failing the run.
+- A drop before the receiver's counter, or after the sender's, looked like the underlay. The mutant `drop_before_counting` passed
+  when every path was lossy. A wrong denial could hide behind a deniable packet that the underlay had lost.
+- It proved nothing on a path of a restarted, wiped or isolated switch, or in a run with heavy loads. Run 44 lost 5,794 packets at one
+  machine's interface and proved none, and the whole fleet's workload has all of these.
+- Counts were missing. In run 44, 187 switches had answered a `/metrics` reading after its deadline, which for a planned restart is 250 ms away. In
+  run 30 one switch had missed its `GET /v1/peers`, whose retries then had no delay between them.
+
+| Way to extend it | Decision |
+| --- | --- |
+| Keep drop counters and the sockets' age across restarts, and count policy drops for each peer | Not built. It covers handovers, but not wipes or partitions: about 30% of the full workload's paths. One unproved path fails a run. |
+| Counts for each period, by a colour bit in the header or a pause in the load | Not built: a million counts to read for each period, and the period of a fault stays unproved. |
+| **Capture the packets' labels where they leave and enter each machine** | Chosen. |
+
+## The present proof: captures
+
+Counts say how many packets a path lost, and all the difficulty was in deciding *which*. Every packet already has a label, so a capture says which.
+A departure adds 1 to the packet's balance and an arrival subtracts 1. Storing only differences between consecutive sequence numbers makes that
+two entries for a stream without gaps, and the machines' entries cancel when they are summed. A redirected packet has a balance for each hop.
+
+The arrival socket is a raw UDP socket, not a packet socket, because it sees only what has passed the input firewall, where `lose_packets` drops.
+The departure socket sees only what has passed the queueing discipline. A datagram to an address that is no switch's is not a departure.
+If the arrival socket overflows, nothing towards that machine is proved. The switches' counts remain as a second measurement that must agree.
+
+All three silent-drop mutants now fail with 5% loss on every path. The tests of the review's cases were kept, and now require that
+exactly the one dropped packet is a violation, where before its whole path was.
+
+What it cannot prove:
+
+- Anything without `CAP_NET_RAW`, or a drop in the sender's queueing discipline. Both fail the run.
 - A probe that the underlay loses before the first one arrives still counts as the old verdict.
+
+## The switches' estimate
+
+I first blamed run 27's `tunnel_loss` of 46,921 on delayed packets. The reports point at the set-up instead, whose losses the hosts repeat and
+nobody counts. A switch asks one peer every 500 ms, so it finds them during the load. The counter rose only in runs whose set-up took longer than the usual 13 s
+(41, 17 and 21 s), and stayed 0 in run 44, where packets were delayed by 1 s. A delay of over one interval did count as a loss, though, so a
+shortfall now counts only if an answer 2 s later still shows it.
 
 ## The floor
 

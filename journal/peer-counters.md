@@ -20,6 +20,7 @@ shared memory. A count is written after the send, so a kill can only make the lo
 Peer messages have their own queue, so a request overtakes packets. An answer is therefore compared with the count at the *previous*
 answered request, and only if the peer has read everything that arrived up to 200 ms after it. An interval in which the peer restarted or
 overflowed a socket proves nothing about the path and is skipped: otherwise one tenant's flood would fail `status`, and count twice.
+A shortfall counts once an answer 2 s later still shows it, because the packets may only be delayed.
 In the end-to-end tests, 100 of 100 and 30 of 30 dropped packets are counted.
 
 To prove a loss afterwards, read both ends with `GET /v1/peers` once traffic has stopped. Sent less received is the underlay's loss if

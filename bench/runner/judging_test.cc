@@ -278,7 +278,9 @@ TEST_F(JudgingTest, RepliesOfADeniedConnectionViolateP3) {
 }
 
 TEST_F(JudgingTest, AdmittingADeniedConnectionViolatesP1) {
-  EXPECT_THAT(Run([](Delivery& delivery) { delivery.is_delivered |= !delivery.timeline->is_initially_allowed; }),
+  EXPECT_THAT(Run([](Delivery& delivery) {
+                delivery.is_delivered |= !delivery.timeline->is_initially_allowed && delivery.timeline->edits.empty();
+              }),
               ElementsAre("denied_connection_admitted"));
 }
 

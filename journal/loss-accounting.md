@@ -59,6 +59,9 @@ If the arrival socket overflows, nothing towards that machine is proved. The swi
 All three silent-drop mutants now fail with 5% loss on every path. The tests of the review's cases were kept, and now require that
 exactly the one dropped packet is a violation, where before its whole path was.
 
+The whole fleet's workload, reduced to 20 hosts and 60 s with 0.1% loss on every path, proved all of its 635 lost packets, through kills, a wipe, a
+partition, handovers, migrations and heavy loads.
+
 What it cannot prove:
 
 - Anything without `CAP_NET_RAW`, or a drop in the sender's queueing discipline. Both fail the run.

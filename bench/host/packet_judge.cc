@@ -162,6 +162,7 @@ class BundleJudge {
   void JudgeLoss(bool is_from_server, RunTime time, const Phase& phase, bool is_lost_in_underlay) {
     if (const BundleExpectation::FaultWindow* excuse = FindExcuse(time)) {
       ++totals_.excused_loss_count;
+      if (is_lost_in_underlay) return;  // It says nothing about the switches' recovery.
       RunTime& last_loss = totals_.last_loss_by_fault[excuse->fault()];
       if (time < last_loss) return;
       last_loss = time;

@@ -103,8 +103,10 @@ std::vector<Fault> ScheduleFaults(const proto::Workload& workload, const cluster
                                                    : DrawTargets(candidates, fault, busy_until, random);
       names.insert(targets.begin(), targets.end());
     }
-    for (const std::string& name : names)
-      busy_until[name] = end + workload::ConvertSeconds(workload.recovery_limit_s());
+    if (spec->type() != Spec::LOSE_PACKETS) {
+      for (const std::string& name : names)
+        busy_until[name] = end + workload::ConvertSeconds(workload.recovery_limit_s());
+    }
     ResolveNodes(directory, names, fault);
     faults.push_back(std::move(fault));
   }

@@ -334,6 +334,15 @@ TEST_F(JudgingTest, ConnectionsThatAMigrationLosesViolateP1) {
       ElementsAre("allow_not_enforced"));
 }
 
+TEST_F(JudgingTest, FormerHostThatStillServesAMigratedPortViolatesP3) {
+  const uint32_t bundle = scenario_.bundles.back().pattern.continued_bundle();
+  const auto keep_serving = [&](Delivery& delivery) {
+    delivery.is_delivered |= delivery.bundle == &scenario_.bundles[bundle] && delivery.time > 10 * kSecond;
+  };
+  EXPECT_THAT(Run(keep_serving), ElementsAre("denied_packet_delivered"));
+  EXPECT_EQ(scenario_.edits[record_.timelines[bundle].edits.back()].time, 6 * kSecond);
+}
+
 TEST_F(JudgingTest, ResetViolatesP2) {
   EXPECT_THAT(Run(ChangeOnePacket([](Delivery& delivery) { delivery.packet.tcp_flags = host::kTcpRst; })),
               testing::Contains("reset_received"));

@@ -43,6 +43,7 @@ class BundleIndex {
       }
     } else {
       append(by_vm_[change.index]);
+      if (change.kind == Change::Kind::kMigratePort) append(by_vm_[scenario_.vms[change.index].previous_vm]);
     }
   }
 

@@ -37,8 +37,7 @@ WORKLOAD: Json = {
 CUT_OFF = {"faults": [{"type": "cut_off", "role": "switch", "count": 2, "at_s": 0, "duration_s": 5.5}]}
 # A dead switch's sockets keep its packets for 2 s, so only a longer outage is certain to lose some.
 LOSSY_OUTAGE = {"at_s": 2, "duration_s": 2.5}
-TUNNEL_LOSS = {"type": "lose_packets", "nodes": [f"switch-{index}" for index in range(4)], "loss_share": 0.05,
-               "at_s": 0, "duration_s": 6}
+TUNNEL_LOSS = {"type": "lose_packets", "role": "switch", "count": 4, "loss_share": 0.05, "at_s": 0, "duration_s": 6}
 NO_VIOLATIONS = {"P1": 0, "P2": 0, "P3": 0, "P4": 0}
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="user namespaces may be disabled, so partitions need root")

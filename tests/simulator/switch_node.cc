@@ -6,6 +6,7 @@ namespace epochwall::simulator {
 namespace {
 
 constexpr uint32_t kMaxEntryCount = 1024;
+constexpr size_t kMaxWorkerCount = 3;
 constexpr packet::TunnelKey kTunnelKey{.id = 1, .secret = {1, 2, 3}};
 
 }  // namespace
@@ -24,6 +25,8 @@ void SwitchNode::CreateProcess() {
                                                     .max_entries = kMaxEntryCount},
                                        .relays = deployment_.relays,
                                        .leaves = deployment_.leaves};
+  // A restart may change the number of shards.
+  worker_count_ = options.datapath.worker_count = 1 + world().random().DrawNumber() % kMaxWorkerCount;
   if (deployment_.has_small_limits) {
     options.max_inline_update_size = 0;
     options.min_preload_item_count = 1;
@@ -77,14 +80,15 @@ RealTime SwitchNode::GetRelayContactTime() const {
 void SwitchNode::ReceiveFromVm(packet::Bytes frame, size_t copy_count) {
   Execute([this, frame = std::move(frame), copy_count] {
     wire_->ObserveInput(*this, frame, /*is_from_vm=*/true);
-    core_->ProcessVmFrames(ReadClock(), std::vector<datapath::Datagram>(copy_count, {kVmAddress, frame}));
+    core_->ProcessVmFrames(ReadClock(), std::vector<datapath::Datagram>(copy_count, {kVmAddress, frame}),
+                           ChooseWorker());
   });
 }
 
 void SwitchNode::ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram) {
   wire_->ObserveInput(*this, datagram, /*is_from_vm=*/false);
   const datapath::Datagram input{source, datagram};
-  core_->ProcessTunnelDatagrams(ReadClock(), {&input, 1});
+  core_->ProcessTunnelDatagrams(ReadClock(), {&input, 1}, ChooseWorker());
 }
 
 Instant SwitchNode::Poll() {

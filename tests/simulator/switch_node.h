@@ -82,6 +82,7 @@ class SwitchNode final : public Node,
   void CreateProcess() override;
   void DestroyProcess() override;
   Instant Poll() override;
+  size_t ChooseWorker() const { return step_number_ % worker_count_; }
   void EndStep();
   void FlushDeliveries();
   void TraceDrops();
@@ -99,6 +100,7 @@ class SwitchNode final : public Node,
 
   Deployment& deployment_;
   size_t index_;
+  size_t worker_count_ = 1;
   Wire* wire_ = nullptr;
   Action observe_step_;
   uint64_t step_number_ = 0;

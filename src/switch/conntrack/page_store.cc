@@ -38,6 +38,7 @@ PageStore::PageStore(Storage& storage, std::string_view identity) : storage_(sto
 }
 
 PageNumber PageStore::AllocatePage(uint32_t tag) {
+  const std::lock_guard lock(mutex_);
   PageNumber page = 0;
   if (free_pages_.empty()) {
     do {
@@ -55,6 +56,7 @@ PageNumber PageStore::AllocatePage(uint32_t tag) {
 }
 
 void PageStore::FreePage(PageNumber page) {
+  const std::lock_guard lock(mutex_);
   *LocateTag(page) = kFreeTag;
   OrderStores();
   storage_.Release(page * kPageSize, kPageSize);

@@ -6,10 +6,13 @@
 
 #include <array>
 #include <cstdint>
+#include <mutex>
 #include <string_view>
 #include <vector>
 
+#include "common/adaptive_mutex.h"
 #include "common/ids.h"
+#include "common/relaxed.h"
 #include "switch/conntrack/storage.h"
 
 namespace epochwall::conntrack {
@@ -24,11 +27,11 @@ class PageStore {
 
   // What a switch must remember besides its partitions.
   struct Progress {
-    uint32_t clock = 0;         // Seconds during which entries aged.
+    Relaxed<uint32_t> clock;    // Seconds during which entries aged.
     Epoch start_epoch = 0;      // Bounds every epoch that was committed before this table existed. 0 until known.
     Epoch placement_epoch = 0;  // The partitions' roles may be as new as this, so an older policy must not change them.
     Epoch committed_epoch = 0;
-    Epoch max_applied_epoch = 0;             // Of any process. A successor may start from an older policy.
+    Relaxed<Epoch> max_applied_epoch;        // Of any process. A successor may start from an older policy.
     std::array<uint32_t, 2> moving_slots{};  // The source and the destination of an entry that is being moved.
     // For readers of the peer counters.
     int64_t creation_unix_ns = 0;
@@ -40,6 +43,7 @@ class PageStore {
   // `storage` has no room for the header.
   PageStore(Storage& storage, std::string_view identity);
 
+  // These two are thread-safe.
   // Returns a zeroed page, or 0 if the storage has no room.
   PageNumber AllocatePage(uint32_t tag);
   void FreePage(PageNumber page);
@@ -47,6 +51,7 @@ class PageStore {
   uint8_t* GetPage(PageNumber page) const { return base_ + page * kPageSize; }
   uint32_t GetTag(PageNumber page) const { return IsReserved(page) ? kFreeTag : *LocateTag(page); }
   PageNumber page_count() const { return header_->page_count; }
+  size_t GetMaxPageCount() const { return storage_.GetMaxSize() / kPageSize; }
   Progress& progress() const { return header_->progress; }
   // The storage was not empty, but foreign or of another format version.
   bool was_discarded() const { return was_discarded_; }
@@ -72,6 +77,7 @@ class PageStore {
   uint8_t* base_ = nullptr;
   Header* header_ = nullptr;
   bool was_discarded_ = false;
+  AdaptiveMutex mutex_;
   std::vector<PageNumber> free_pages_;
 };
 

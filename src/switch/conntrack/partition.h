@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <vector>
 
@@ -38,6 +39,29 @@ struct Usage {
   size_t tombstone_count = 0;
 };
 
+// The sum over partitions of several shards.
+struct alignas(64) SharedUsage {
+  Usage Load() const {
+    return {entry_count.load(std::memory_order_relaxed), tombstone_count.load(std::memory_order_relaxed)};
+  }
+
+  std::atomic<size_t> entry_count = 0;
+  std::atomic<size_t> tombstone_count = 0;
+};
+
+// Threads may work on different shards at the same time. Nothing that is stored or sent depends on `shard_count`.
+inline size_t GetShardIndex(PortId port, size_t shard_count) {
+  return (ToNumber(port) * 0x9e3779b97f4a7c15 >> 32) * shard_count >> 32;
+}
+
+// Tables and replicas have separate indexes, which keeps forwarding's small.
+struct ShardIndexes {
+  Index* Select(bool is_table) { return is_table ? &tables : &replicas; }
+
+  Index tables;
+  Index replicas;
+};
+
 struct Partition {
   bool IsTable() const { return header->binding != 0; }
   bool IsAttached() const { return attached_page_count == pages.size(); }
@@ -47,8 +71,11 @@ struct Partition {
   uint32_t id = 0;
   Index* index = nullptr;
   PartitionHeader* header = nullptr;
+  size_t shard_index = 0;
   Usage usage;
-  Usage* tenant_usage = nullptr;  // Also charged, while the port is bound here.
+  SharedUsage* tenant_usage = nullptr;  // Also charged, while the port is bound here.
+  Usage published_usage;                // The part of `usage` that `tenant_usage` has.
+  bool has_unpublished_usage = false;
   // The slot of each recent version, oldest first. Its reader removes those that it has sent.
   std::deque<Slot> log;
   bool is_in_change_list = false;

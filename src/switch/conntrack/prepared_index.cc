@@ -11,6 +11,7 @@ class ReadOnlyStorage final : public Storage {
   explicit ReadOnlyStorage(std::span<uint8_t> bytes) : bytes_(bytes) {}
 
   std::span<uint8_t> GetBytes() override { return bytes_; }
+  size_t GetMaxSize() const override { return bytes_.size(); }
   bool Allocate(size_t /*offset*/, size_t /*size*/) override { return false; }
   void Release(size_t /*offset*/, size_t /*size*/) override {}
 
@@ -28,7 +29,9 @@ void PreparedIndex::Update(std::span<uint8_t> bytes, std::string_view identity, 
   for (PageNumber number = 0; number < pages_.size(); ++number) {
     if (store.GetTag(number) != Table::kDirectoryTag) continue;
     for (const PartitionHeader& header : Table::GetHeaders(store, number)) {
-      if (header.id != 0) indexes_by_partition[header.id] = header.binding != 0 ? &table_index_ : &replica_index_;
+      if (header.id != 0)
+        indexes_by_partition[header.id] =
+            indexes_[GetShardIndex(header.port, indexes_.size())].Select(header.binding != 0);
     }
   }
   for (PageNumber number = 0; number < pages_.size(); ++number) {

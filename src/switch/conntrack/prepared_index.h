@@ -12,7 +12,7 @@ namespace epochwall::conntrack {
 
 class PreparedIndex {
  public:
-  explicit PreparedIndex(uint64_t seed) : hasher_(seed) {}
+  explicit PreparedIndex(uint64_t seed, size_t shard_count = 1) : hasher_(seed), indexes_(shard_count) {}
 
   // Never writes to `bytes`, which are a Storage's. `unchanged_pages` is from Table::ListUnchangedPages, and tracking
   // began before the first call. Throws std::runtime_error unless `bytes` have a PageStore for `identity`.
@@ -33,8 +33,7 @@ class PreparedIndex {
   void UpdatePage(PageNumber number, const uint8_t* content);
 
   Hasher hasher_;
-  Index table_index_;
-  Index replica_index_;
+  std::vector<ShardIndexes> indexes_;
   std::deque<Page> pages_;
 };
 

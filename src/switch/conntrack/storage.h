@@ -19,6 +19,7 @@ class Storage {
 
   // Ends with the highest page that was ever allocated. The address never changes and is 16-byte aligned.
   virtual std::span<uint8_t> GetBytes() = 0;
+  virtual size_t GetMaxSize() const = 0;
   // Backs the range with zeroed memory, even if it is already allocated, and extends GetBytes() to include it. Returns
   // false, with no effect, if there is no room.
   virtual bool Allocate(size_t offset, size_t size) = 0;
@@ -37,6 +38,7 @@ class MemoryStorage final : public Storage {
   MemoryStorage& operator=(const MemoryStorage&) = delete;
 
   std::span<uint8_t> GetBytes() override { return bytes_; }
+  size_t GetMaxSize() const override { return bytes_.capacity(); }
   bool Allocate(size_t offset, size_t size) override {
     if (offset + size > bytes_.capacity()) return false;
     if (offset + size > bytes_.size()) bytes_.resize(offset + size, kPoisonByte);

@@ -31,9 +31,34 @@ Provenance& Table::GetProvenance(Slot slot) const {
 void Table::CountEntry(Partition& partition, EntryType type, int difference) {
   const auto counter = type == EntryType::kTombstone ? &Usage::tombstone_count : &Usage::entry_count;
   partition.usage.*counter += difference;
-  if (partition.tenant_usage == nullptr) return;
-  partition.tenant_usage->*counter += difference;
-  usage_.*counter += difference;
+  if (partition.tenant_usage != nullptr && !std::exchange(partition.has_unpublished_usage, true)) {
+    shards_[partition.shard_index].unpublished_partitions.push_back(&partition);
+  }
+}
+
+void Table::SetPublishedUsage(Partition& partition, Usage usage) {
+  const Usage old = std::exchange(partition.published_usage, usage);
+  for (SharedUsage* total : {partition.tenant_usage, &usage_}) {
+    if (usage.entry_count != old.entry_count) total->entry_count += usage.entry_count - old.entry_count;
+    if (usage.tombstone_count != old.tombstone_count)
+      total->tombstone_count += usage.tombstone_count - old.tombstone_count;
+  }
+}
+
+void Table::PublishUsage(size_t shard_index) {
+  for (Partition* partition : shards_[shard_index].unpublished_partitions) {
+    partition->has_unpublished_usage = false;
+    SetPublishedUsage(*partition, partition->usage);
+  }
+  shards_[shard_index].unpublished_partitions.clear();
+}
+
+void Table::SetTenantUsage(Partition& partition, SharedUsage* tenant_usage) {
+  if (tenant_usage != nullptr) AttachPages(partition, SIZE_MAX);
+  PublishUsage(partition.shard_index);
+  if (partition.tenant_usage != nullptr) SetPublishedUsage(partition, {});
+  partition.tenant_usage = tenant_usage;
+  if (tenant_usage != nullptr) SetPublishedUsage(partition, partition.usage);
 }
 
 // For a free slot.
@@ -104,7 +129,8 @@ void Table::MarkChanged(Partition& partition, Slot slot) {
   GetEntry(slot).version = version;
   OrderStores();
   partition.log.push_back(slot);
-  if (!std::exchange(partition.is_in_change_list, true)) changed_ports_.push_back(partition.header->port);
+  if (!std::exchange(partition.is_in_change_list, true))
+    shards_[partition.shard_index].changed_ports.push_back(partition.header->port);
 }
 
 void Table::Delete(Partition& partition, Slot slot) {
@@ -117,12 +143,12 @@ void Table::Delete(Partition& partition, Slot slot) {
   CountEntry(partition, EntryType::kTombstone, 1);
 }
 
-void Table::TakeChangedPorts(absl::FunctionRef<void(PortId)> visit) {
-  for (const PortId port : changed_ports_) {
+void Table::TakeChangedPorts(size_t shard_index, absl::FunctionRef<void(PortId)> visit) {
+  for (const PortId port : shards_[shard_index].changed_ports) {
     if (Partition* partition = FindPartition(port)) partition->is_in_change_list = false;
     visit(port);
   }
-  changed_ports_.clear();
+  shards_[shard_index].changed_ports.clear();
 }
 
 uint32_t Table::Scan(const Partition& partition, uint32_t cursor, size_t max_page_count,
@@ -136,14 +162,6 @@ uint32_t Table::Scan(const Partition& partition, uint32_t cursor, size_t max_pag
     }
   }
   return kScanEnd;
-}
-
-Partition* Table::FindOwner(Slot slot) const {
-  if (slot >= GetSlotLimit()) return nullptr;
-  const PageState& page = page_states_[slot >> kSlotBits];
-  const bool is_live =
-      page.owner != nullptr && (slot & kIndexMask) < kCapacities[page.is_ipv6] && GetEntry(slot).HasAny(Entry::kLive);
-  return is_live ? page.owner : nullptr;
 }
 
 }  // namespace epochwall::conntrack

@@ -7,6 +7,8 @@
 //
 // The memory is never stale, but a process may be killed at any instruction. Each change therefore ends with the one
 // store that makes it visible, and a replicated change takes its new version first.
+//
+// Calls for partitions of different shards may run in parallel, except those that create, discard or charge one.
 #pragma once
 
 #include <map>
@@ -46,18 +48,23 @@ class Table {
 
   // Attaches to the tables in `pages`. Replicas follow in RunMaintenance, so that they do not delay forwarding. If
   // `prepared` is set, it is up to date, and its indexes and seed are taken instead.
-  Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared = nullptr);
+  Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared = nullptr, size_t shard_count = 1);
 
   static size_t GetStorageSize(size_t entry_count);
 
+  size_t shard_count() const { return shards_.size(); }
+  size_t GetShardIndex(PortId port) const { return conntrack::GetShardIndex(port, shard_count()); }
+
   Partition* FindPartition(PortId port);
   const Partition* FindPartition(PortId port) const { return const_cast<Table*>(this)->FindPartition(port); }
-  // Returns null if the storage is full. Tables and replicas have separate indexes, which keeps forwarding's small.
+  // Returns null if the storage is full.
   Partition* CreatePartition(PortId port, bool is_table);
   // Takes effect at once. RunMaintenance frees the pages.
   void DiscardPartition(PortId port);
   // Attaches the whole partition, and charges its entries to `tenant_usage` and usage(). Null ends that.
-  void SetTenantUsage(Partition& partition, Usage* tenant_usage);
+  void SetTenantUsage(Partition& partition, SharedUsage* tenant_usage);
+  // Adds the shard's changes to those two. Doing so for each entry would make threads contend for the counters.
+  void PublishUsage(size_t shard_index);
   const std::map<PortId, Partition>& partitions() const { return partitions_; }
 
   HashedKey Hash(const Partition& partition, const Key& key) const { return {key, hasher_.HashKey(partition.id, key)}; }
@@ -83,7 +90,7 @@ class Table {
   // The slot after `previous` if it holds the connection of `key` and `remote_port`, or else kNoSlot.
   Slot MatchNextSlot(const Partition& partition, Slot previous, const Key& key, PortId remote_port) const {
     const Slot slot = previous + 1;
-    const bool matches = FindOwner(slot) == &partition && HasKey(slot, partition, key, UINT16_MAX) &&
+    const bool matches = HasEntry(partition, slot) && HasKey(slot, partition, key, UINT16_MAX) &&
                          GetEntry(slot).remote_port == remote_port;
     return matches ? slot : kNoSlot;
   }
@@ -104,17 +111,21 @@ class Table {
   // Leaves a tombstone for a table's connection, and nothing for any other entry.
   void Delete(Partition& partition, Slot slot);
   // The ports that MarkChanged has seen since the last call.
-  void TakeChangedPorts(absl::FunctionRef<void(PortId)> visit);
+  void TakeChangedPorts(size_t shard_index, absl::FunctionRef<void(PortId)> visit);
 
   // Visits the partition's entries from `cursor`, which starts at 0, in at most `max_page_count` pages. Stops at the
   // first for which `visit` returns false. Returns the cursor from which to continue, or kScanEnd.
   uint32_t Scan(const Partition& partition, uint32_t cursor, size_t max_page_count,
                 absl::FunctionRef<bool(Slot)> visit) const;
-  // Null unless `slot`, which may be any number, holds an entry.
-  Partition* FindOwner(Slot slot) const;
+  // `slot` may be any number.
+  bool HasEntry(const Partition& partition, Slot slot) const {
+    return slot < GetSlotLimit() && FindPageOwner(slot) == &partition &&
+           (slot & kIndexMask) < kCapacities[page_states_[slot >> kSlotBits].is_ipv6] &&
+           GetEntry(slot).HasAny(Entry::kLive);
+  }
   // Null for a page without entries. `slot` is below GetSlotLimit().
   Partition* FindPageOwner(Slot slot) const { return page_states_[slot >> kSlotBits].owner; }
-  Slot GetSlotLimit() const { return page_states_.size() << kSlotBits; }
+  Slot GetSlotLimit() const { return slot_limit_; }
 
   Entry& GetEntry(Slot slot) const {
     return reinterpret_cast<Entry*>(pages_.GetPage(slot >> kSlotBits))[slot & kIndexMask];
@@ -124,9 +135,11 @@ class Table {
 
   // If a third of the partition's slots are free, moves entries together and frees a few pages. Returns whether it did.
   bool CompactPartition(Partition& partition);
-  bool NeedsMaintenance() const { return !unattached_ports_.empty() || !discarded_.empty(); }
+  bool NeedsMaintenance(size_t shard_index) const {
+    return !shards_[shard_index].unattached_ports.empty() || !shards_[shard_index].discarded.empty();
+  }
   // Attaches or frees a few pages.
-  void RunMaintenance();
+  void RunMaintenance(size_t shard_index);
 
   // For another process's PreparedIndex. The list has a byte for each page, which is 1 if no entry was added, removed
   // or given another type there since TrackPageChanges.
@@ -134,8 +147,8 @@ class Table {
   std::string ListUnchangedPages() const;
 
   // Of the ports that are bound here.
-  const Usage& usage() const { return usage_; }
-  size_t GetIndexMemoryUsage() const { return table_index_.GetMemoryUsage() + replica_index_.GetMemoryUsage(); }
+  Usage GetUsage() const { return usage_.Load(); }
+  size_t GetIndexMemoryUsage() const;
 
  private:
   friend class PreparedIndex;
@@ -149,8 +162,15 @@ class Table {
   static constexpr std::array<uint32_t, 2> kCapacities = {PageStore::kPageSize / kRowSizes[0],
                                                           PageStore::kPageSize / kRowSizes[1]};
 
-  struct PageState {
-    Partition* owner = nullptr;
+  struct alignas(64) Shard {
+    ShardIndexes indexes;
+    std::vector<PortId> unattached_ports;
+    std::vector<std::map<PortId, Partition>::node_type> discarded;
+    std::vector<PortId> changed_ports;
+    std::vector<Partition*> unpublished_partitions;
+  };
+  struct alignas(64) PageState {
+    Relaxed<Partition*> owner;             // Other shards read it.
     std::array<uint64_t, 2> free_slots{};  // A bit for each.
     bool is_ipv6 = false;
     bool is_unchanged = false;
@@ -183,8 +203,11 @@ class Table {
   uint64_t HashSlot(const Partition& partition, Slot slot) const { return hasher_.HashKey(partition.id, GetKey(slot)); }
   Slot FindConnectionInIndex(const Partition& partition, const HashedKey& key) const;
   void CountEntry(Partition& partition, EntryType type, int difference);
+  void SetPublishedUsage(Partition& partition, Usage usage);
   void WriteRow(Slot slot, Entry entry, const Key& key, const Provenance& provenance);
 
+  Partition& AddPartition(PartitionHeader& header, bool is_table);
+  void ExtendPageStates(size_t page_count);
   void AttachDirectory(PageNumber page);
   void AttachPages(Partition& partition, size_t max_page_count);
   void AdoptIndexes(PreparedIndex& prepared);
@@ -195,16 +218,15 @@ class Table {
 
   PageStore& pages_;
   Hasher hasher_;
-  Index table_index_;
-  Index replica_index_;
-  std::vector<PageState> page_states_;
+  std::vector<Shard> shards_;
+  PageState* page_states_ = nullptr;  // In `page_state_storage_`, which does not move if there are several shards.
+  std::atomic<Slot> slot_limit_ = 0;
   std::map<PortId, Partition> partitions_;
   std::vector<PartitionHeader*> free_headers_;
   uint32_t last_partition_id_ = 0;
-  std::vector<PortId> unattached_ports_;
-  std::vector<std::map<PortId, Partition>::node_type> discarded_;
-  std::vector<PortId> changed_ports_;
-  Usage usage_;
+  AdaptiveMutex page_mutex_;  // For `page_state_storage_` and Progress::moving_slots.
+  std::vector<PageState> page_state_storage_;
+  SharedUsage usage_;
 };
 
 }  // namespace epochwall::conntrack

@@ -13,14 +13,16 @@ constexpr size_t kPagesPerSlice = 32;
 
 }  // namespace
 
-Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared)
-    : pages_(pages), hasher_(prepared != nullptr ? prepared->hasher_ : Hasher(seed)), page_states_(pages.page_count()) {
+Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared, size_t shard_count)
+    : pages_(pages), hasher_(prepared != nullptr ? prepared->hasher_ : Hasher(seed)), shards_(shard_count) {
+  if (shard_count > 1) page_state_storage_.reserve(pages.GetMaxPageCount());
+  ExtendPageStates(pages.page_count());
   for (PageNumber page = 0; page < pages.page_count(); ++page) {
     if (pages.GetTag(page) == kDirectoryTag) AttachDirectory(page);
   }
   absl::flat_hash_map<uint32_t, Partition*> partitions_by_id;
   for (auto& [port, partition] : partitions_) partitions_by_id[partition.id] = &partition;
-  size_t table_slot_count = 0;
+  std::vector<size_t> table_slot_counts(shard_count);
   for (PageNumber page = 0; page < pages.page_count(); ++page) {
     const uint32_t tag = pages.GetTag(page);
     if (tag <= kDirectoryTag || tag == PageStore::kPeerCounterTag) continue;
@@ -31,11 +33,12 @@ Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared)
     }
     page_states_[page] = {.owner = owner, .is_ipv6 = (tag & 1) != 0};
     owner->pages.push_back(page);
-    if (owner->IsTable()) table_slot_count += kCapacities[tag & 1];
+    if (owner->IsTable()) table_slot_counts[owner->shard_index] += kCapacities[tag & 1];
   }
   // A predecessor that was killed in MoveEntry may have left the entry in both slots.
   const auto [source, destination] = pages.progress().moving_slots;
-  if (FindOwner(source) != nullptr && FindOwner(destination) != nullptr) GetEntry(source).flags = 0;
+  const Partition* owner = source < GetSlotLimit() ? FindPageOwner(source) : nullptr;
+  if (owner != nullptr && HasEntry(*owner, source) && HasEntry(*owner, destination)) GetEntry(source).flags = 0;
   OrderStores();
   pages.progress().moving_slots = {};
 
@@ -43,14 +46,34 @@ Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared)
     AdoptIndexes(*prepared);
     return;
   }
-  table_index_.Reserve(table_slot_count);
+  for (size_t index = 0; index < shard_count; ++index) shards_[index].indexes.tables.Reserve(table_slot_counts[index]);
   for (auto& [port, partition] : partitions_) {
     if (partition.IsTable()) AttachPages(partition, SIZE_MAX);
-    if (!partition.IsAttached()) unattached_ports_.push_back(port);
+    if (!partition.IsAttached()) shards_[partition.shard_index].unattached_ports.push_back(port);
   }
 }
 
 size_t Table::GetStorageSize(size_t entry_count) { return (entry_count / kCapacities[1] + 1) * PageStore::kPageSize; }
+
+size_t Table::GetIndexMemoryUsage() const {
+  size_t byte_count = 0;
+  for (const Shard& shard : shards_)
+    byte_count += shard.indexes.tables.GetMemoryUsage() + shard.indexes.replicas.GetMemoryUsage();
+  return byte_count;
+}
+
+Partition& Table::AddPartition(PartitionHeader& header, bool is_table) {
+  const size_t shard_index = GetShardIndex(header.port);
+  return partitions_[header.port] = {header.id, shards_[shard_index].indexes.Select(is_table), &header, shard_index};
+}
+
+void Table::ExtendPageStates(size_t page_count) {
+  const std::lock_guard lock(page_mutex_);
+  if (page_count <= page_state_storage_.size()) return;
+  page_state_storage_.resize(page_count);
+  if (page_states_ != page_state_storage_.data()) page_states_ = page_state_storage_.data();
+  slot_limit_ = page_count << kSlotBits;
+}
 
 void Table::AttachDirectory(PageNumber page) {
   for (PartitionHeader& header : GetHeaders(pages_, page)) {
@@ -59,7 +82,7 @@ void Table::AttachDirectory(PageNumber page) {
       free_headers_.push_back(&header);
       continue;
     }
-    partitions_[header.port] = {header.id, header.binding != 0 ? &table_index_ : &replica_index_, &header};
+    AddPartition(header, header.binding != 0);
     last_partition_id_ = std::max(last_partition_id_, header.id);
   }
 }
@@ -86,9 +109,8 @@ void Table::AttachPages(Partition& partition, size_t max_page_count) {
 }
 
 void Table::AdoptIndexes(PreparedIndex& prepared) {
-  std::swap(table_index_, prepared.table_index_);
-  std::swap(replica_index_, prepared.replica_index_);
-  for (PageNumber number = 0; number < page_states_.size(); ++number) {
+  for (size_t index = 0; index < shard_count(); ++index) std::swap(shards_[index].indexes, prepared.indexes_.at(index));
+  for (PageNumber number = 0; number < page_state_storage_.size(); ++number) {
     PageState& page = page_states_[number];
     if (page.owner == nullptr) continue;
     Partition& partition = *page.owner;
@@ -105,12 +127,12 @@ void Table::AdoptIndexes(PreparedIndex& prepared) {
 }
 
 void Table::TrackPageChanges() {
-  for (PageState& page : page_states_) page.is_unchanged = true;
+  for (PageState& page : page_state_storage_) page.is_unchanged = true;
 }
 
 std::string Table::ListUnchangedPages() const {
-  std::string flags(page_states_.size(), 0);
-  std::ranges::transform(page_states_, flags.begin(), &PageState::is_unchanged);
+  std::string flags(page_state_storage_.size(), 0);
+  std::ranges::transform(page_state_storage_, flags.begin(), &PageState::is_unchanged);
   return flags;
 }
 
@@ -130,7 +152,7 @@ Partition* Table::CreatePartition(PortId port, bool is_table) {
   *header = {.port = port};
   OrderStores();
   header->id = ++last_partition_id_;
-  return &(partitions_[port] = {header->id, is_table ? &table_index_ : &replica_index_, header});
+  return &AddPartition(*header, is_table);
 }
 
 void Table::DiscardPartition(PortId port) {
@@ -139,33 +161,21 @@ void Table::DiscardPartition(PortId port) {
   for (const PageNumber page : partition.pages) page_states_[page].owner = nullptr;
   partition.header->id = 0;
   free_headers_.push_back(std::exchange(partition.header, nullptr));
-  discarded_.push_back(partitions_.extract(port));
+  shards_[partition.shard_index].discarded.push_back(partitions_.extract(port));
 }
 
-void Table::SetTenantUsage(Partition& partition, Usage* tenant_usage) {
-  const auto add_usage = [&](Usage* tenant, int sign) {
-    if (tenant == nullptr) return;
-    for (Usage* total : {tenant, &usage_}) {
-      total->entry_count += sign * partition.usage.entry_count;
-      total->tombstone_count += sign * partition.usage.tombstone_count;
-    }
-  };
-  if (tenant_usage != nullptr) AttachPages(partition, SIZE_MAX);
-  add_usage(std::exchange(partition.tenant_usage, tenant_usage), -1);
-  add_usage(tenant_usage, 1);
-}
-
-void Table::RunMaintenance() {
-  if (!unattached_ports_.empty()) {
-    Partition* partition = FindPartition(unattached_ports_.back());
+void Table::RunMaintenance(size_t shard_index) {
+  Shard& shard = shards_[shard_index];
+  if (!shard.unattached_ports.empty()) {
+    Partition* partition = FindPartition(shard.unattached_ports.back());
     if (partition != nullptr) AttachPages(*partition, kPagesPerSlice);
-    if (partition == nullptr || partition->IsAttached()) unattached_ports_.pop_back();
+    if (partition == nullptr || partition->IsAttached()) shard.unattached_ports.pop_back();
     return;
   }
-  for (size_t count = 0; count < kPagesPerSlice && !discarded_.empty(); ++count) {
-    Partition& partition = discarded_.back().mapped();
+  for (size_t count = 0; count < kPagesPerSlice && !shard.discarded.empty(); ++count) {
+    Partition& partition = shard.discarded.back().mapped();
     if (partition.pages.empty()) {
-      discarded_.pop_back();
+      shard.discarded.pop_back();
       continue;
     }
     Scan(partition, (partition.pages.size() - 1) << kSlotBits, 1, [&](Slot slot) {
@@ -183,7 +193,7 @@ Slot Table::AllocateSlot(Partition& partition, bool is_ipv6) {
   if (pages_with_room.empty()) {
     const PageNumber page = pages_.AllocatePage(partition.id << 1 | (is_ipv6 ? 1 : 0));
     if (page == 0) return kNoSlot;
-    page_states_.resize(pages_.page_count());
+    ExtendPageStates(page + 1);
     page_states_[page] = {&partition, GetSlotMask(is_ipv6), is_ipv6};
     partition.pages.push_back(page);
     ++partition.attached_page_count;
@@ -222,6 +232,7 @@ void Table::MoveEntry(Partition& partition, Slot source) {
   const Slot destination = AllocateSlot(partition, key.key.IsIpv6());
   const uint64_t log_index = GetEntry(source).version - partition.GetLogStart() - 1;
   if (log_index < partition.log.size() && partition.log[log_index] == source) partition.log[log_index] = destination;
+  const std::lock_guard lock(page_mutex_);
   pages_.progress().moving_slots = {source, destination};
   WriteRow(destination, GetEntry(source), key.key, GetProvenance(source));
   partition.index->Insert(key.hash, destination);

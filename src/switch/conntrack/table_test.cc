@@ -26,7 +26,7 @@ Key MakeKey(uint32_t number) {
 struct Process {
   explicit Process(Storage& storage, std::string_view identity = "cluster", PreparedIndex* prepared_index = nullptr)
       : pages(storage, identity), prepared_index(prepared_index) {
-    while (table.NeedsMaintenance()) table.RunMaintenance();
+    while (table.NeedsMaintenance(0)) table.RunMaintenance(0);
   }
 
   HashedKey Hash(uint32_t number) const { return table.Hash(partition, MakeKey(number)); }
@@ -217,7 +217,7 @@ TEST(TableTest, DiscardedPartitionIsGoneAtOnceAndAfterARestart) {
   EXPECT_EQ(process.table.FindConnection(successor, process.table.Hash(successor, MakeKey(1))), kNoSlot);
   MemoryStorage copy(1 << 20, storage.GetBytes());
   EXPECT_EQ(Process(copy).partition.usage.entry_count, 0);
-  while (process.table.NeedsMaintenance()) process.table.RunMaintenance();
+  while (process.table.NeedsMaintenance(0)) process.table.RunMaintenance(0);
   EXPECT_EQ(process.GetMemoryUsage(), PageStore::kPageSize + process.table.GetIndexMemoryUsage());
 }
 
@@ -236,6 +236,7 @@ class SharedStorage final : public Storage {
  public:
   ~SharedStorage() override { munmap(bytes_, kSize); }
   std::span<uint8_t> GetBytes() override { return {static_cast<uint8_t*>(bytes_), kSize}; }
+  size_t GetMaxSize() const override { return kSize; }
   bool Allocate(size_t offset, size_t size) override {
     if (offset + size > kSize) return false;
     std::ranges::fill(GetBytes().subspan(offset, size), 0);

@@ -73,12 +73,13 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .leaves = options.leaves};
 }
 
-void SwitchCore::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) {
-  datapath_.ProcessVmFrames(MakeTime(now), frames);
+void SwitchCore::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames, size_t worker_index) {
+  datapath_.ProcessVmFrames(MakeTime(now), frames, worker_index);
 }
 
-void SwitchCore::ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) {
-  datapath_.ProcessTunnelDatagrams(MakeTime(now), datagrams);
+void SwitchCore::ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams,
+                                        size_t worker_index) {
+  datapath_.ProcessTunnelDatagrams(MakeTime(now), datagrams, worker_index);
 }
 
 void SwitchCore::HandleMessage(Instant now, replication::LinkId link, std::string_view message) {
@@ -120,7 +121,10 @@ void SwitchCore::ApplyUpdate(Instant now, replication::QueuedUpdate queued) {
 
 void SwitchCore::ApplyWatermark(Instant now, proto::PolicyUpdate update) {
   const bool advances = update.position().epoch() > store_.applied_epoch();
-  store_.AdvanceTo(update.position().epoch());
+  if (advances) {
+    const ExclusiveAccess access(datapath_);
+    store_.AdvanceTo(update.position().epoch());
+  }
   policy_->position = replication::DecodePosition(update.position());
   // The next process needs the epoch that activates the table too, and may not reach a relay.
   const bool is_due = !datapath_.IsActive() || now - last_cache_time_ >= kWatermarkCacheInterval;
@@ -134,9 +138,13 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
     spdlog::error("cannot apply epoch {}: {}", epoch, *pending.error);
     return subscriber_.FailUpdate(now);
   }
-  policy::CommitResult result = store_.Commit(epoch, std::move(pending.prepared));
+  policy::CommitResult result;
+  {
+    const ExclusiveAccess access(datapath_);
+    result = store_.Commit(epoch, std::move(pending.prepared));
+    datapath_.HandlePolicyChange(MakeTime(now), result);
+  }
   policy_->position = replication::DecodePosition(pending.queued.update.position());
-  datapath_.HandlePolicyChange(MakeTime(now), result);
   AppendToCache(now, std::move(pending.queued));
   if (!result.port_changes.empty()) {
     const policy::Host* host = store_.FindHostById(host_id_);
@@ -160,6 +168,7 @@ void SwitchCore::AppendToCache(Instant now, replication::QueuedUpdate queued) {
 }
 
 void SwitchCore::AddLease(Instant now, lease::Lease lease) {
+  const ExclusiveAccess access(datapath_);
   leases_.Add(now, lease, lease::Grantor::kRelay);
   datapath_.HandleLease(MakeTime(now));
 }
@@ -168,7 +177,7 @@ void SwitchCore::HandleQuery(Instant /*now*/, uint64_t query_id, std::string_vie
   queries_.StartQuery(query_id, payload);
 }
 
-uint64_t SwitchCore::GetConnectionCount() { return datapath_.GetTable().usage().entry_count; }
+uint64_t SwitchCore::GetConnectionCount() { return datapath_.GetTable().GetUsage().entry_count; }
 
 std::vector<std::string> SwitchCore::ListProblems(Instant now) const {
   std::vector<std::string> problems;

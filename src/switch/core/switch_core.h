@@ -1,8 +1,9 @@
 // A whole switch without I/O: the policy, its cache, the leases, the relay subscription, the datapath and queries.
 //
-// All of it runs on one thread, so an ordinary edit is read from the relay's link and enforced within one wake-up,
-// with no lock or hand-over, and a packet never sees half an epoch. Only work that could stall forwarding goes to the
-// Environment's background queues: building large updates, freeing them, and everything that touches the cache file.
+// All of it but the other workers' packets runs on worker 0's thread, so an ordinary edit is read from the relay's link
+// and enforced within one wake-up, and a packet never sees half an epoch. Only work that could stall forwarding goes to
+// the Environment's background queues: building large updates, freeing them, and everything that touches the cache
+// file.
 #pragma once
 
 #include <atomic>
@@ -54,9 +55,11 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   static bool AdoptPosition(const proto::CoreState& state, CachedPolicy& policy);
   void ImportState(Instant now, Instant request_time, const proto::CoreState& state);
 
-  // Poll is due at GetNextDeadline after these two.
-  void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames);
-  void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams);
+  // Methods with a `worker_index` are for that worker's thread. After these two, Poll is due at GetNextDeadline or,
+  // for other workers than 0, by TakeWorkerDeadline.
+  void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames, size_t worker_index = 0);
+  void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams, size_t worker_index = 0);
+  Instant TakeWorkerDeadline(size_t worker_index) { return datapath_.TakeWorkerDeadline(worker_index); }
 
   void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;
   void HandleClose(Instant now, replication::LinkId link) override;
@@ -65,10 +68,12 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   Instant GetNextDeadline() const;
 
   void SetKeys(std::span<const packet::TunnelKey> keys) { datapath_.SetKeys(keys); }
-  void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count) {
-    datapath_.RecordSentPackets(tenant, peer, packet_count);
+  void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count, size_t worker_index = 0) {
+    datapath_.RecordSentPackets(tenant, peer, packet_count, worker_index);
   }
-  void RecordIoDrop(Instant now, const datapath::IoDrop& drop) { datapath_.RecordIoDrop(MakeTime(now), drop); }
+  void RecordIoDrop(Instant now, const datapath::IoDrop& drop, size_t worker_index = 0) {
+    datapath_.RecordIoDrop(MakeTime(now), drop, worker_index);
+  }
   // One sentence for each thing that is wrong.
   std::vector<std::string> ListProblems(Instant now) const;
   // Lets the daemon add what only it knows to the answer to a StatusQuery.
@@ -81,6 +86,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   const replication::Subscriber& subscriber() const { return subscriber_; }
 
  private:
+  using ExclusiveAccess = datapath::Datapath::ExclusiveAccess;
   struct PendingUpdate;
 
   void ApplyUpdate(Instant now, replication::QueuedUpdate queued) override;

@@ -5,6 +5,7 @@
 namespace epochwall::vswitch {
 
 void SwitchCore::ExportState(Instant now, proto::CoreState& state) {
+  const ExclusiveAccess access(datapath_);
   if (!is_cache_behind_) state.set_cache_checksum(cache_.checksum());
   state.set_applied_position(replication::EncodePosition(policy_->position).SerializeAsString());
   for (lease::Lease lease = leases_.GetFloor(now); lease.expiry > now; lease = leases_.GetFloor(lease.expiry)) {
@@ -30,6 +31,7 @@ bool SwitchCore::AdoptPosition(const proto::CoreState& state, CachedPolicy& poli
 }
 
 void SwitchCore::ImportState(Instant now, Instant request_time, const proto::CoreState& state) {
+  const ExclusiveAccess access(datapath_);
   for (const proto::CoreState::Lease& encoded : state.leases()) {
     leases_.Add(now, {encoded.epoch(), request_time + Duration(encoded.remaining_nanoseconds())},
                 encoded.is_from_relay() ? lease::Grantor::kRelay : lease::Grantor::kPeer);

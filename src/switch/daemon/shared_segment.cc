@@ -122,7 +122,12 @@ bool SharedSegment::Allocate(size_t offset, size_t size) {
   if (offset + size > max_size_) return false;
   if (IsPersistent() && !CallFallocate(file_, 0, kHeaderSize + offset, size)) {
     Invalidate(std::generic_category().message(errno));
-    MoveToPrivateMemory();
+    has_abandoned_file_ = true;
+  }
+  // Other workers may be writing to the pages that the file has, so those stay where they are.
+  if (has_abandoned_file_ && mmap(mapping_ + kHeaderSize + offset, size, PROT_READ | PROT_WRITE,
+                                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED) {
+    return false;
   }
   size_ = std::max(size_, offset + size);
   std::ranges::fill(GetBytes().subspan(offset, size), 0);
@@ -130,7 +135,9 @@ bool SharedSegment::Allocate(size_t offset, size_t size) {
 }
 
 void SharedSegment::Release(size_t offset, size_t size) {
-  madvise(mapping_ + kHeaderSize + offset, size, IsPersistent() ? MADV_REMOVE : MADV_DONTNEED);
+  uint8_t* const start = mapping_ + kHeaderSize + offset;
+  // The first fails for private memory.
+  if (madvise(start, size, MADV_REMOVE) != 0) madvise(start, size, MADV_DONTNEED);
 }
 
 void SharedSegment::RefreshSize() {
@@ -170,9 +177,8 @@ void SharedSegment::CheckToken() {
 
 // Replaces any earlier mapping.
 void SharedSegment::MapMemory() {
-  const int flags = (IsPersistent() ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE) |
-                    (mapping_ != nullptr ? MAP_FIXED : 0);
-  void* const address = mmap(mapping_, kHeaderSize + max_size_, PROT_READ | PROT_WRITE, flags, file_.get(), 0);
+  const int flags = IsPersistent() ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+  void* const address = mmap(nullptr, kHeaderSize + max_size_, PROT_READ | PROT_WRITE, flags, file_.get(), 0);
   if (address == MAP_FAILED) ThrowSystemError("map the connection table");
   mapping_ = static_cast<uint8_t*>(address);
 }
@@ -184,18 +190,6 @@ void SharedSegment::Invalidate(std::string_view reason) const {
   std::error_code error;
   fs::remove(token_path_, error);
   if (!is_segment_deleted && fs::exists(token_path_)) throw std::system_error(error, "delete " + token_path_.string());
-}
-
-void SharedSegment::MoveToPrivateMemory() {
-  const FileDescriptor file = std::exchange(file_, FileDescriptor());
-  MapMemory();
-  for (off_t offset = 0; (offset = lseek(file.get(), offset, SEEK_DATA)) >= 0;) {
-    const off_t end = std::min<off_t>(lseek(file.get(), offset, SEEK_HOLE), static_cast<off_t>(kHeaderSize + size_));
-    if (end <= offset) break;
-    const ssize_t byte_count = TEMP_FAILURE_RETRY(pread(file.get(), mapping_ + offset, end - offset, offset));
-    if (byte_count <= 0) ThrowSystemError("copy " + path_.string());
-    offset += byte_count;
-  }
 }
 
 }  // namespace epochwall::vswitch

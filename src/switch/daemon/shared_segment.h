@@ -6,10 +6,11 @@
 // a wipe, from a moved one, and lets any switch remove the segments of deleted clusters.
 //
 // Pages are allocated before they are used, because a store to a page for which tmpfs has no room raises SIGBUS. If
-// that or anything else fails, the segment and the token are deleted and the table continues in private memory.
+// that or anything else fails, the segment and the token are deleted and the table grows in private memory.
 // See journal/shared-segment.md.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 
 #include "common/clock.h"
@@ -34,6 +35,7 @@ class SharedSegment final : public conntrack::Storage {
   static void RemoveOrphans(const std::filesystem::path& directory, Duration interval);
 
   std::span<uint8_t> GetBytes() override { return {mapping_ + kHeaderSize, size_}; }
+  size_t GetMaxSize() const override { return max_size_; }
   bool Allocate(size_t offset, size_t size) override;
   void Release(size_t offset, size_t size) override;
 
@@ -42,7 +44,7 @@ class SharedSegment final : public conntrack::Storage {
   void RefreshSize();
   const FileDescriptor& file() const { return file_; }
   // False once the table is in private memory.
-  bool IsPersistent() const { return file_.is_open(); }
+  bool IsPersistent() const { return file_.is_open() && !has_abandoned_file_; }
 
  private:
   static constexpr size_t kHeaderSize = kPageSize;
@@ -51,11 +53,11 @@ class SharedSegment final : public conntrack::Storage {
   void CheckToken();
   void MapMemory();
   void Invalidate(std::string_view reason) const;
-  void MoveToPrivateMemory();
 
   std::filesystem::path path_;
   std::filesystem::path token_path_;
   FileDescriptor file_;
+  std::atomic<bool> has_abandoned_file_ = false;  // It is deleted, but still mapped.
   size_t size_ = 0;
   size_t max_size_;
   uint8_t* mapping_ = nullptr;

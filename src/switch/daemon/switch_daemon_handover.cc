@@ -59,7 +59,7 @@ void SwitchDaemon::TakeOver() {
     policy = std::make_unique<CachedPolicy>(cache_file_, options_.datapath.cluster_id, options_.datapath.host_id,
                                             static_cast<Environment&>(*this));
   };
-  auto index = std::make_shared<conntrack::PreparedIndex>(GenerateRandomNumber());
+  auto index = std::make_shared<conntrack::PreparedIndex>(GenerateRandomNumber(), options_.datapath.GetShardCount());
   const auto update_index = [&](std::string_view unchanged_pages) {
     index->Update(segment_->GetMapping(), options_.datapath.GetStorageIdentity(), unchanged_pages);
   };

@@ -8,7 +8,7 @@ using datapath::Counters;
 struct CounterDefinition {
   const char* name;
   const char* help;
-  uint64_t Counters::* field;
+  Relaxed<uint64_t> Counters::* field;
 };
 
 constexpr CounterDefinition kCounters[] = {

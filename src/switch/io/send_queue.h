@@ -11,9 +11,9 @@
 #include <functional>
 #include <vector>
 
-#include "switch/io/packet_arena.h"
 #include "switch/io/send_listener.h"
 #include "switch/io/udp_sender.h"
+#include "switch/packet/packet_arena.h"
 
 namespace epochwall::vswitch {
 
@@ -85,7 +85,7 @@ class SendQueue {
   const FileDescriptor& socket_;
   const Options options_;
   UdpSender sender_;
-  PacketArena arena_;
+  packet::PacketArena arena_;
   size_t recent_group_count_ = 0;  // A maximum that decays.
   std::vector<Packet> packets_;
   size_t grouped_packet_count_ = 0;

@@ -10,9 +10,9 @@
 #include "common/files.h"
 #include "common/ids.h"
 #include "switch/io/delivery_guard.h"
-#include "switch/io/packet_arena.h"
 #include "switch/io/send_listener.h"
 #include "switch/io/tun_offload.h"
+#include "switch/packet/packet_arena.h"
 #include "switch/pipeline/io.h"
 #include "switch/pipeline/reports.h"
 
@@ -77,8 +77,8 @@ class TunPorts {
   std::map<PortId, Device> devices_;
   std::vector<PortId> emptied_ports_;
   std::vector<uint8_t> read_buffer_;
-  PacketArena input_arena_;
-  PacketArena output_arena_;
+  packet::PacketArena input_arena_;
+  packet::PacketArena output_arena_;
   std::vector<OutgoingPacket> output_frames_;
   std::vector<packet::ByteSpan> port_packets_;
   TunMessageBuilder builder_;

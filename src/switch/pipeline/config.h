@@ -13,7 +13,11 @@ class PreparedIndex;
 
 namespace epochwall::datapath {
 
+inline constexpr size_t kMaxWorkerCount = 32;
+
 struct Config {
+  // With more shards than workers, a worker nearly always finds one that is free.
+  size_t GetShardCount() const { return worker_count == 1 ? 1 : 2 * worker_count; }
   std::string GetStorageIdentity() const { return cluster_id + " " + host_id; }
 
   std::string cluster_id;
@@ -25,6 +29,7 @@ struct Config {
   uint32_t default_tenant_quota = 1'000'000;  // Entries on this host.
   std::vector<conntrack::ImportedEntry> imported_entries;
   conntrack::PreparedIndex* prepared_index = nullptr;  // As for conntrack::Table.
+  size_t worker_count = 1;                             // At most kMaxWorkerCount.
 };
 
 }  // namespace epochwall::datapath

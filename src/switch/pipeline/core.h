@@ -1,45 +1,31 @@
-// The parts that both directions of the pipeline use.
+// The parts that both directions of one shard's pipeline use.
 #pragma once
 
 #include "switch/pipeline/packet_kinds.h"
-#include "switch/pipeline/path_monitor.h"
 #include "switch/pipeline/peer_exchange.h"
-#include "switch/pipeline/peer_leases.h"
-#include "switch/pipeline/routes.h"
-#include "switch/replica/replicator.h"
+#include "switch/pipeline/shared_state.h"
 
 namespace epochwall::datapath {
 
 // Packets whose table lookups are prefetched together.
 inline constexpr size_t kBatchSize = packet::TunnelCodec::kMaxBatchSize;
 
-struct Core final : replica::Replicator::Listener {
-  Core(const Config& config, const policy::Store& store, lease::LeaseSet& leases, conntrack::Storage& storage,
-       Output& output, Time time)
-      : context(config, store, leases, storage, output, time),
-        ports(context, config.default_tenant_quota),
-        tracker(context, config.max_entries),
-        replicator(context, *this, config.imported_entries) {}
+struct Core {
+  Core(SharedState& shared, size_t shard_index, uint32_t max_entries)
+      : context(shared.contexts[shard_index]),
+        ports(shared.ports),
+        routes(shared.routes),
+        replicator(shared.replicator),
+        tracker(context, max_entries) {}
 
-  void HandleBinding(PortId id, replica::ReplicatedPort& port) override {
-    routes.StartAnnouncement(ports.Add(id, port));
-  }
-  void HandleUnbinding(PortId id) override {
-    routes.StopAnnouncement(id);
-    ports.Erase(id);
-  }
-  void HandleProgress(PortId id) override { held.RequestReplay(id); }
-
-  Context context;
-  PortTable ports;
+  Context& context;
+  PortTable& ports;
+  const Routes& routes;
+  replica::Replicator& replicator;
   Tracker tracker;
   DropLog drops{context, ports};
-  PathMonitor paths{context, drops};
   HoldQueue held{context};
-  Routes routes{context, ports};
   PeerExchange exchange{context, ports, tracker, held};
-  PeerLeases peer_leases{context};
-  replica::Replicator replicator;
 };
 
 // The index buckets of `packets` are on their way. Each pass is a short loop, so its cache misses overlap.

@@ -1,139 +1,32 @@
 #include "switch/pipeline/datapath.h"
 
+#include "switch/pipeline/dispatcher.h"
 #include "switch/pipeline/inspection.h"
 #include "switch/pipeline/io_drops.h"
-#include "switch/pipeline/outbound.h"
 #include "switch/pipeline/pending_packets.h"
-#include "switch/pipeline/sweeper.h"
 #include "switch/replica/holder_ranking.h"
 
 namespace epochwall::datapath {
-namespace {
 
-// Ranking costs O(hosts), so a burst of host edits is handled together.
-constexpr Duration kMinRankingInterval = 200ms;
-
-template <typename Function>
-void ForEachBatch(std::span<const Datagram> datagrams, Function process) {
-  for (size_t offset = 0; offset < datagrams.size(); offset += kBatchSize) {
-    process(datagrams.subspan(offset, std::min(kBatchSize, datagrams.size() - offset)));
-  }
+Datapath::ExclusiveAccess::ExclusiveAccess(const Datapath& datapath) : dispatcher_(*datapath.dispatcher_) {
+  dispatcher_.LockExclusive();
 }
 
-}  // namespace
-
-struct Datapath::Stages {
-  Stages(const Config& config, const policy::Store& store, lease::LeaseSet& leases, conntrack::Storage& storage,
-         Output& output, Time time)
-      : host_id(config.host_id), core(config, store, leases, storage, output, time) {
-    for (const auto& [id, partition] : core.context.table.partitions()) {
-      if (partition.IsTable()) attached_entry_count += partition.usage.entry_count;
-    }
-  }
-
-  void SetTime(Time time) {
-    core.context.wall_time = time.wall;
-    core.tracker.AdvanceClock(std::exchange(core.context.now, time.now));
-  }
-  void FinishCall();
-  void RefreshHost();
-  void RankHoldersIfDue();
-  bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
-  void ReplayPacket(const HeldPacket& held, packet::ByteSpan bytes);
-
-  std::string host_id;
-  Core core;
-  size_t attached_entry_count = 0;
-  Inbound inbound{core};
-  Outbound outbound{core, inbound};
-  Sweeper sweeper{core};
-  Instant ranking_time = Instant::max();
-  Instant earliest_ranking_time = Instant::min();
-};
-
-// Releases waiting packets and sends the pushes that others wait for, without the delay of another wake-up.
-void Datapath::Stages::FinishCall() {
-  core.held.ReplayIfDue([&](const HeldPacket& held, packet::ByteSpan bytes) { ReplayPacket(held, bytes); });
-  core.replicator.RunStreams();
-  core.context.outbox.Flush();
-  core.context.SignPackets();
+Datapath::ExclusiveAccess::ExclusiveAccess(const Datapath& datapath, Time time) : ExclusiveAccess(datapath) {
+  dispatcher_.BeginCall(time);
 }
 
-void Datapath::Stages::RefreshHost() {
-  Context& context = core.context;
-  const policy::Host* host = context.store.FindHostById(host_id);
-  context.host = host != nullptr ? host->number : HostNumber{};
-  if (host == nullptr) return;
-  context.address = host->tunnel;
-  ranking_time = std::max(context.now, earliest_ranking_time);
-}
-
-void Datapath::Stages::RankHoldersIfDue() {
-  const Context& context = core.context;
-  if (context.now < ranking_time) return;
-  ranking_time = Instant::max();
-  earliest_ranking_time = context.now + kMinRankingInterval;
-  const policy::Host* host = context.store.FindHost(context.host);
-  if (host == nullptr) return;
-  std::vector<HostNumber> candidates = replica::RankHolders(*host, context.store.ListHosts());
-  std::vector<Endpoint> peers(candidates.size());
-  std::ranges::transform(candidates, peers.begin(), [&](HostNumber number) { return context.FindTunnel(number); });
-  core.peer_leases.SetFallbackPeers(std::move(peers));
-  core.replicator.planner().SetCandidates(std::move(candidates));
-}
-
-bool Datapath::Stages::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
-  Context& context = core.context;
-  switch (type) {
-    case MessageType::kLeaseGrant:
-      core.held.RequestReplayOfAll();
-      [[fallthrough]];
-    case MessageType::kLeaseRequest:
-      return core.peer_leases.HandleMessage(peer, type, body);
-    case MessageType::kConfirmation:
-    case MessageType::kVerdictRequest:
-    case MessageType::kVerdict:
-      return core.exchange.HandleMessage(peer, type, body);
-    case MessageType::kAnnouncement:
-    case MessageType::kAnnouncementAck:
-      return core.routes.HandleMessage(peer, type, body);
-    case MessageType::kCountRequest:
-    case MessageType::kCountAnswer:
-      return core.paths.HandleMessage(peer, type, body);
-    case MessageType::kPing:
-      // A switch without its relays would not learn that it has been listed.
-      if (core.replicator.is_active() && context.CanAdmit(context.now)) {
-        context.outbox.Add(peer, MessageWriter(MessageType::kPong, {ToNumber(context.host)}));
-      }
-      return true;
-    case MessageType::kPong:
-      core.replicator.planner().HandlePong(HostNumber{body.Read<uint64_t>()});
-      return body.is_valid();
-    default:
-      const size_t old_entry_count = context.table.usage().entry_count;
-      const bool is_valid = core.replicator.HandleMessage(peer, type, body);
-      context.counters.restored_connections += context.table.usage().entry_count - old_entry_count;
-      return is_valid;
-  }
-}
-
-void Datapath::Stages::ReplayPacket(const HeldPacket& held, packet::ByteSpan bytes) {
-  if (held.stage == HeldPacket::Stage::kFrame)
-    return outbound.ProcessBatch(std::array{Datagram{held.header.sender, bytes}});
-  IpPacket ip;
-  if (!ParseWithHeader(bytes, held.header, ip)) return;
-  if (held.stage == HeldPacket::Stage::kInbound) return inbound.ProcessPacket(held.header, ip);
-  // If the port has been away, its VM may have sent later packets through another switch.
-  LocalPort* port = core.ports.Find(held.header.source_port);
-  if (port != nullptr && port->binding == held.header.source_binding) return outbound.ProcessPacket(*port, ip);
-  core.drops.Record({DropReason::kUnknownPort}, {port, held.header.source_port});
-}
+Datapath::ExclusiveAccess::~ExclusiveAccess() { dispatcher_.UnlockExclusive(); }
 
 Datapath::Datapath(const Config& config, const policy::Store& store, lease::LeaseSet& leases,
                    conntrack::Storage& storage, Output& output, Time time)
-    : stages_(std::make_unique<Stages>(config, store, leases, storage, output, time)) {
-  stages_->RefreshHost();
-  stages_->core.replicator.ActivateIfReady();
+    : dispatcher_(std::make_unique<Dispatcher>(config, store, leases, storage, output, time)) {
+  for (const auto& [id, partition] : GetTable().partitions()) {
+    if (partition.IsTable()) attached_entry_count_ += partition.usage.entry_count;
+  }
+  const ExclusiveAccess access(*this);
+  dispatcher_->host.RefreshHost();
+  dispatcher_->shared.replicator.ActivateIfReady();
 }
 
 Datapath::~Datapath() = default;
@@ -146,182 +39,195 @@ size_t Datapath::GetMaxStorageSize(uint32_t max_entries) {
                                           kMinEntryCount);
 }
 
-void Datapath::ProcessVmFrames(Time time, std::span<const Datagram> frames) {
-  stages_->SetTime(time);
-  stages_->core.context.counters.vm_frames += frames.size();
-  ForEachBatch(frames, [&](std::span<const Datagram> batch) { stages_->outbound.ProcessBatch(batch); });
-  stages_->FinishCall();
+void Datapath::ProcessVmFrames(Time time, std::span<const Datagram> frames, size_t worker_index) {
+  dispatcher_->ProcessInput(worker_index, time, frames, &Worker::SortFrames);
 }
 
-void Datapath::ProcessTunnelDatagrams(Time time, std::span<const Datagram> datagrams) {
-  stages_->SetTime(time);
-  stages_->core.context.counters.tunnel_datagrams += datagrams.size();
-  const auto handle_messages = [&](const packet::TunnelDatagram& datagram) {
-    const bool is_valid = replica::ForEachMessage(datagram.payload, [&](MessageType type, packet::Reader body) {
-      return stages_->HandleMessage(datagram.header.sender, type, body);
-    });
-    if (!is_valid) stages_->core.drops.Record({DropReason::kMalformedTunnel});
-  };
-  ForEachBatch(datagrams,
-               [&](std::span<const Datagram> batch) { stages_->inbound.ProcessBatch(batch, handle_messages); });
-  stages_->FinishCall();
+void Datapath::ProcessTunnelDatagrams(Time time, std::span<const Datagram> datagrams, size_t worker_index) {
+  dispatcher_->ProcessInput(worker_index, time, datagrams, &Worker::SortDatagrams);
+}
+
+void Datapath::RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count, size_t worker_index) {
+  dispatcher_->RunOnHost(worker_index, [&] { dispatcher_->host.paths.RecordSent(tenant, peer, packet_count); });
+}
+
+void Datapath::RecordIoDrop(Time time, const IoDrop& drop, size_t worker_index) {
+  dispatcher_->RunOnHost(worker_index, [&] {
+    dispatcher_->host.context.BeginCall(dispatcher_->workers[worker_index], time);
+    datapath::RecordIoDrop(dispatcher_->host, drop);
+  });
+}
+
+Instant Datapath::GetDeliveryExpiry(Epoch effective_epoch, size_t worker_index) const {
+  const auto lock = dispatcher_->lock.LockShared(worker_index);
+  return dispatcher_->host.context.leases.GetDeliveryExpiry(effective_epoch);
+}
+
+Instant Datapath::TakeWorkerDeadline(size_t worker_index) {
+  return std::exchange(dispatcher_->workers[worker_index].deadline, Instant::max());
 }
 
 void Datapath::HandlePolicyChange(Time time, const policy::CommitResult& result) {
-  stages_->SetTime(time);
-  Core& core = stages_->core;
-  if (result.hosts_changed) stages_->RefreshHost();
-  core.replicator.HandlePolicyChange(result);
-  core.ports.Refresh(result);
-  core.routes.EraseAppliedRoutes();
-  core.held.RequestReplayOfAll();
+  const ExclusiveAccess access(*this, time);
+  SharedState& shared = dispatcher_->shared;
+  if (result.hosts_changed) dispatcher_->host.RefreshHost();
+  shared.replicator.HandlePolicyChange(result);
+  shared.ports.Refresh(result);
+  shared.routes.EraseAppliedRoutes();
+  dispatcher_->RequestReplayOfAll();
 }
 
 void Datapath::HandleLease(Time time) {
-  stages_->SetTime(time);
-  stages_->core.held.RequestReplayOfAll();
+  const ExclusiveAccess access(*this, time);
+  dispatcher_->RequestReplayOfAll();
 }
 
-bool Datapath::NeedsStartEpoch() const { return stages_->core.replicator.NeedsStartEpoch(); }
+bool Datapath::NeedsStartEpoch() const { return dispatcher_->shared.replicator.NeedsStartEpoch(); }
 
-bool Datapath::IsActive() const { return stages_->core.replicator.is_active(); }
+bool Datapath::IsActive() const { return dispatcher_->shared.replicator.is_active(); }
 
 void Datapath::SetStartEpoch(Time time, Epoch epoch) {
-  stages_->SetTime(time);
-  stages_->core.replicator.SetStartEpoch(epoch);
+  const ExclusiveAccess access(*this, time);
+  dispatcher_->shared.replicator.SetStartEpoch(epoch);
 }
 
 void Datapath::SetCommittedEpoch(Time time, Epoch epoch) {
-  stages_->SetTime(time);
-  stages_->core.replicator.SetCommittedEpoch(epoch);
+  if (dispatcher_->host.context.IsCommitted(epoch)) return;
+  const ExclusiveAccess access(*this, time);
+  dispatcher_->shared.replicator.SetCommittedEpoch(epoch);
 }
 
 std::optional<policy::PlacementRequest> Datapath::TakePlacementRequest() {
-  return stages_->core.replicator.planner().TakeRequest();
+  return dispatcher_->shared.replicator.planner().TakeRequest();
 }
 
-void Datapath::Tick(Time time) {
-  Stages& stages = *stages_;
-  stages.SetTime(time);
-  stages.RankHoldersIfDue();
-  stages.core.peer_leases.Tick();
-  stages.core.replicator.Tick();
-  stages.core.routes.Tick();
-  stages.core.paths.Tick();
-  stages.sweeper.Tick();
-  stages.FinishCall();
-}
+void Datapath::Tick(Time time) { dispatcher_->Tick(time); }
 
-Instant Datapath::GetNextDeadline() const {
-  const Core& core = stages_->core;
-  return std::min({stages_->ranking_time, core.peer_leases.GetNextDeadline(), core.replicator.GetNextDeadline(),
-                   core.routes.GetNextDeadline(), core.paths.GetNextDeadline(), core.held.GetNextDeadline(),
-                   stages_->sweeper.GetNextDeadline()});
-}
+Instant Datapath::GetNextDeadline() const { return dispatcher_->GetNextDeadline(); }
 
-void Datapath::SetKeys(std::span<const packet::TunnelKey> keys) { stages_->core.context.codec.SetKeys(keys); }
-
-void Datapath::RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count) {
-  stages_->core.paths.RecordSent(tenant, peer, packet_count);
-}
-
-void Datapath::RecordIoDrop(Time time, const IoDrop& drop) {
-  stages_->SetTime(time);
-  datapath::RecordIoDrop(stages_->core, drop);
+void Datapath::SetKeys(std::span<const packet::TunnelKey> keys) {
+  const ExclusiveAccess access(*this);
+  for (Worker& worker : dispatcher_->workers) worker.codec.SetKeys(keys);
 }
 
 void Datapath::ProbePath(Time time, Endpoint peer) {
-  stages_->SetTime(time);
-  stages_->core.paths.SendRequest(peer);
-  stages_->FinishCall();
+  const ExclusiveAccess access(*this, time);
+  dispatcher_->host.paths.SendRequest(peer);
+  dispatcher_->FinishCall(time);
 }
 
-void Datapath::TrackPageChanges() { stages_->core.context.table.TrackPageChanges(); }
+void Datapath::TrackPageChanges() {
+  const ExclusiveAccess access(*this);
+  dispatcher_->shared.table.TrackPageChanges();
+}
 
 void Datapath::ExportPendingPackets(proto::PendingPackets& packets) const {
-  datapath::ExportPendingPackets(stages_->core, packets);
+  const ExclusiveAccess access(*this);
+  datapath::ExportPendingPackets(*dispatcher_, packets);
 }
 
 void Datapath::ImportPendingPackets(Time time, const proto::PendingPackets& packets) {
-  stages_->SetTime(time);
-  datapath::ImportPendingPackets(stages_->core, packets, [&](const HeldPacket& held, packet::ByteSpan bytes) {
-    stages_->ReplayPacket(held, bytes);
-  });
-  stages_->FinishCall();
+  const ExclusiveAccess access(*this, time);
+  datapath::ImportPendingPackets(*dispatcher_, packets);
+  dispatcher_->FinishCall(time);
 }
 
 TunnelTotals Datapath::GetTunnelTotals() const {
-  const conntrack::PageStore::Progress& progress = stages_->core.context.pages.progress();
-  return {progress.creation_unix_ns, progress.start_count, progress.tunnel_overflow_count};
+  const conntrack::PageStore::Progress& progress = dispatcher_->shared.pages.progress();
+  return dispatcher_->RunOnHost(
+      0, [&] { return TunnelTotals{progress.creation_unix_ns, progress.start_count, progress.tunnel_overflow_count}; });
 }
 
 std::vector<PortId> Datapath::ListPortsWithoutDevice(Instant now) const {
-  return datapath::ListPortsWithoutDevice(stages_->core, now);
+  return dispatcher_->RunOnHost(0, [&] { return datapath::ListPortsWithoutDevice(dispatcher_->host, now); });
 }
 
 PathView Datapath::DescribePath(Instant now, TenantId tenant, Endpoint peer) const {
-  return stages_->core.paths.DescribePath(now, tenant, peer);
+  return dispatcher_->RunOnHost(0, [&] { return dispatcher_->host.paths.DescribePath(now, tenant, peer); });
 }
 
 std::vector<PathView> Datapath::ListPaths(Instant now, TenantId tenant) const {
-  return stages_->core.paths.ListPaths(now, tenant);
+  return dispatcher_->RunOnHost(0, [&] { return dispatcher_->host.paths.ListPaths(now, tenant); });
 }
 
-const Counters& Datapath::GetCounters() const { return stages_->core.context.counters; }
+Counters Datapath::GetCounters() const {
+  Counters total;
+  for (const Worker& worker : dispatcher_->workers) total.Add(worker.counters);
+  for (const Context& context : dispatcher_->shared.contexts) total.Add(context.counters);
+  return total;
+}
 
-const conntrack::Table& Datapath::GetTable() const { return stages_->core.context.table; }
+const conntrack::Table& Datapath::GetTable() const { return dispatcher_->shared.table; }
 
 Status Datapath::GetStatus() const {
-  Core& core = stages_->core;
-  return {.entry_count = core.context.table.usage().entry_count,
-          .max_entries = core.tracker.max_entries(),
-          .has_refused_for_room = core.drops.HasRecentTableFullDrop(),
-          .attached_entry_count = stages_->attached_entry_count,
-          .discarded_state_file = core.context.pages.was_discarded(),
-          .missing_replica_count = core.replicator.CountMissingReplicas(),
-          .awaits_first_holders = core.replicator.planner().AwaitsFirstHolders(),
-          .is_restoring = !core.replicator.is_active() || core.replicator.CountRestoringPorts() > 0,
-          .has_pending_import = core.replicator.HasPendingImport()};
+  const ExclusiveAccess access(*this);
+  SharedState& shared = dispatcher_->shared;
+  return {.entry_count = shared.table.GetUsage().entry_count,
+          .max_entries = dispatcher_->shards.front().core.tracker.max_entries(),
+          .has_refused_for_room = std::ranges::any_of(dispatcher_->ListDropLogs(), &DropLog::HasRecentTableFullDrop),
+          .attached_entry_count = attached_entry_count_,
+          .discarded_state_file = shared.pages.was_discarded(),
+          .missing_replica_count = shared.replicator.CountMissingReplicas(),
+          .awaits_first_holders = shared.replicator.planner().AwaitsFirstHolders(),
+          .is_restoring = !shared.replicator.is_active() || shared.replicator.CountRestoringPorts() > 0,
+          .has_pending_import = shared.replicator.HasPendingImport()};
 }
 
-DropCounts Datapath::GetDropCounts(TenantId tenant) const { return stages_->core.drops.GetCounts(tenant); }
+DropCounts Datapath::GetDropCounts(TenantId tenant) const {
+  const ExclusiveAccess access(*this);
+  DropCounts total{};
+  for (const DropLog* log : dispatcher_->ListDropLogs())
+    std::ranges::transform(total, log->GetCounts(tenant), total.begin(), std::plus());
+  return total;
+}
 
 std::vector<DropSample> Datapath::ListDrops(TenantId tenant, uint64_t after_sequence) const {
-  return stages_->core.drops.ListSamples(tenant, after_sequence);
+  const ExclusiveAccess access(*this);
+  return DropLog::ListSamples(dispatcher_->shared.ports, tenant, after_sequence);
 }
 
 std::vector<RuleHits> Datapath::ListRuleHits(TenantId tenant) const {
   std::vector<RuleHits> hits;
-  for (const auto& [id, state] : stages_->core.ports.tenants()) {
+  for (const auto& [id, state] : dispatcher_->shared.ports.tenants()) {
     if (tenant != TenantId{} && tenant != id) continue;
-    for (const auto& [rule, count] : state.rule_hits) hits.push_back({id, rule, count});
+    absl::flat_hash_map<RuleId, uint64_t> totals;
+    for (Context& context : dispatcher_->shared.contexts) {
+      const std::lock_guard lock(context.mutex);
+      for (const auto& [rule, count] : state.shards[context.shard_index].rule_hits) totals[rule] += count;
+    }
+    for (const auto& [rule, count] : totals) hits.push_back({id, rule, count});
   }
   return hits;
 }
 
 uint32_t Datapath::ScanConnections(TenantId tenant, uint32_t cursor, uint32_t slot_count,
                                    absl::FunctionRef<void(const ConnectionView&)> visit) const {
-  stages_->sweeper.PostponeCompaction();
-  return ScanSlots(stages_->core, tenant, cursor, slot_count,
-                   [&](LocalPort&, Slot, const ConnectionView& view) { visit(view); });
+  ++dispatcher_->shared.scan_call_count;
+  return ScanSlots(dispatcher_->shared, tenant, cursor, slot_count, [&](const LocalPort& port, Slot slot) {
+    const Core& core = dispatcher_->GetShard(port.id).core;
+    std::unique_lock lock(core.context.mutex);
+    const std::optional<ConnectionView> view = DescribeConnection(core, port, slot);
+    lock.unlock();
+    if (view) visit(*view);
+  });
 }
 
 uint32_t Datapath::DeleteConnections(Time time, TenantId tenant, uint32_t cursor, uint32_t slot_count,
                                      absl::FunctionRef<bool(const ConnectionView&)> should_delete) {
-  stages_->SetTime(time);
-  stages_->sweeper.PostponeCompaction();
-  cursor =
-      ScanSlots(stages_->core, tenant, cursor, slot_count, [&](LocalPort& port, Slot slot, const ConnectionView& view) {
-        if (!should_delete(view)) return;
-        stages_->core.context.table.Delete(*port.partition, slot);
-        port.replicas->Flush();
-      });
-  stages_->FinishCall();
-  return cursor;
+  ++dispatcher_->shared.scan_call_count;
+  return ScanSlots(dispatcher_->shared, tenant, cursor, slot_count, [&](LocalPort& port, Slot slot) {
+    dispatcher_->RunOnShard(port.id, time, [&](const Shard& shard) {
+      const std::optional<ConnectionView> view = DescribeConnection(shard.core, port, slot);
+      if (!view || !should_delete(*view)) return;
+      dispatcher_->shared.table.Delete(*port.partition, slot);
+      port.replicas->Flush();
+    });
+  });
 }
 
 TraceResult Datapath::TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple) const {
-  return datapath::TracePacket(stages_->core, now, source_port, tuple);
+  const ExclusiveAccess access(*this);
+  return datapath::TracePacket(dispatcher_->GetShard(source_port).core, now, source_port, tuple);
 }
 
 }  // namespace epochwall::datapath

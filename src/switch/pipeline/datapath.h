@@ -14,7 +14,8 @@
 // own VM did, never copies an entry from the other end, and has its entries replicated (replica/replicator.h). A
 // same-host connection has two entries, and takes the same path as any other, less the tunnel.
 //
-// A Datapath is single-threaded. Every method that takes a Time may write to the Output.
+// Each worker's thread may call the methods that take a `worker_index`; all others are for worker 0's thread
+// (dispatcher.h). Every method that takes a Time may write to its worker's Output.
 #pragma once
 
 #include <memory>
@@ -36,8 +37,22 @@ class PendingPackets;
 
 namespace epochwall::datapath {
 
+class Dispatcher;
+
 class Datapath {
  public:
+  // Stops the other workers between two batches. Worker 0 needs it to change the store or the leases. It may nest.
+  class ExclusiveAccess {
+   public:
+    explicit ExclusiveAccess(const Datapath& datapath);
+    ExclusiveAccess(const Datapath& datapath, Time time);
+    ExclusiveAccess(const ExclusiveAccess&) = delete;
+    ~ExclusiveAccess();
+
+   private:
+    Dispatcher& dispatcher_;
+  };
+
   // Attaches to the entries in `storage`, or formats it. All four references must outlive the datapath. `store` may
   // be empty. Leases from peer switches are added to `leases`. Throws std::runtime_error if `storage` cannot grow to
   // hold a header.
@@ -48,9 +63,19 @@ class Datapath {
   // The most that a datapath with `max_entries` asks of its Storage, including the replicas that it holds for others.
   static size_t GetMaxStorageSize(uint32_t max_entries);
 
-  void ProcessVmFrames(Time time, std::span<const Datagram> frames);
-  void ProcessTunnelDatagrams(Time time, std::span<const Datagram> datagrams);
-  // Must follow each Store::Commit or Store::Apply before any other call. Store::AdvanceTo needs none.
+  void ProcessVmFrames(Time time, std::span<const Datagram> frames, size_t worker_index = 0);
+  void ProcessTunnelDatagrams(Time time, std::span<const Datagram> datagrams, size_t worker_index = 0);
+  // The kernel has accepted packets that were reserved for `peer`.
+  void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count, size_t worker_index = 0);
+  // Does not write to the Output.
+  void RecordIoDrop(Time time, const IoDrop& drop, size_t worker_index = 0);
+  // As LeaseSet::GetDeliveryExpiry.
+  Instant GetDeliveryExpiry(Epoch effective_epoch, size_t worker_index = 0) const;
+  // The worker's packets and messages since the last call have made Tick due at this time at the earliest.
+  Instant TakeWorkerDeadline(size_t worker_index);
+
+  // Must follow each Store::Commit or Store::Apply before any other call, under the same ExclusiveAccess.
+  // Store::AdvanceTo needs none.
   void HandlePolicyChange(Time time, const policy::CommitResult& result);
   // Follows the addition of a relay's lease, for which packets may be waiting.
   void HandleLease(Time time);
@@ -67,10 +92,6 @@ class Datapath {
   // When Tick is next due, which may be in the past. Any other non-const call may move it earlier.
   Instant GetNextDeadline() const;
   void SetKeys(std::span<const packet::TunnelKey> keys);
-  // The kernel has accepted packets that were reserved for `peer`.
-  void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count);
-  // Does not write to the Output.
-  void RecordIoDrop(Time time, const IoDrop& drop);
   // Asks `peer` for its packet count now. PathView::answer_time shows the answer.
   void ProbePath(Time time, Endpoint peer);
 
@@ -79,8 +100,9 @@ class Datapath {
   void ExportPendingPackets(proto::PendingPackets& packets) const;
   void ImportPendingPackets(Time time, const proto::PendingPackets& packets);
 
-  const Counters& GetCounters() const;
+  Counters GetCounters() const;
   Status GetStatus() const;
+  // With several workers, only GetUsage may be called without ExclusiveAccess.
   const conntrack::Table& GetTable() const;
   TunnelTotals GetTunnelTotals() const;
   // Those whose device is lost, or is absent while packets arrive for it.
@@ -107,8 +129,8 @@ class Datapath {
   TraceResult TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple) const;
 
  private:
-  struct Stages;
-  std::unique_ptr<Stages> stages_;
+  std::unique_ptr<Dispatcher> dispatcher_;
+  size_t attached_entry_count_ = 0;
 };
 
 }  // namespace epochwall::datapath

@@ -32,11 +32,12 @@ void DropLog::Record(Refusal refusal, const DroppedPacket& packet) {
 }
 
 void DropLog::AddSample(Tenant& tenant, const DropSample& sample) {
+  TenantShard& shard = tenant.shards[context_.shard_index];
   counts_[static_cast<size_t>(sample.reason)] += sample.packet_count;
-  tenant.drop_counts[static_cast<size_t>(sample.reason)] += sample.packet_count;
-  if (tenant.drop_samples.size() < kSamplesPerTenant) tenant.drop_samples.emplace_back();
-  DropSample& added = tenant.drop_samples[tenant.drop_sample_count++ % kSamplesPerTenant] = sample;
-  added.sequence = ++sequence_;
+  shard.drop_counts[static_cast<size_t>(sample.reason)] += sample.packet_count;
+  if (shard.drop_samples.size() < kSamplesPerTenant) shard.drop_samples.emplace_back();
+  DropSample& added = shard.drop_samples[shard.drop_sample_count++ % kSamplesPerTenant] = sample;
+  added.sequence = ports_.TakeDropSequence();
   added.time = context_.wall_time;
   added.tenant = tenant.id;
   added.epoch = context_.GetAppliedEpoch();
@@ -45,15 +46,20 @@ void DropLog::AddSample(Tenant& tenant, const DropSample& sample) {
 DropCounts DropLog::GetCounts(TenantId tenant) const {
   if (tenant == TenantId{}) return counts_;
   const Tenant* found = ports_.FindTenant(tenant);
-  return found != nullptr ? found->drop_counts : DropCounts{};
+  return found != nullptr ? found->shards[context_.shard_index].drop_counts : DropCounts{};
 }
 
-std::vector<DropSample> DropLog::ListSamples(TenantId tenant, uint64_t after_sequence) const {
+std::vector<DropSample> DropLog::ListSamples(const PortTable& ports, TenantId tenant, uint64_t after_sequence) {
   std::vector<DropSample> samples;
-  for (const auto& [id, state] : ports_.tenants()) {
+  for (const auto& [id, state] : ports.tenants()) {
     if (tenant != TenantId{} && tenant != id) continue;
-    std::ranges::copy_if(state.drop_samples, std::back_inserter(samples),
-                         [&](const DropSample& sample) { return sample.sequence > after_sequence; });
+    const size_t first_index = samples.size();
+    for (const TenantShard& shard : state.shards) {
+      std::ranges::copy_if(shard.drop_samples, std::back_inserter(samples),
+                           [&](const DropSample& sample) { return sample.sequence > after_sequence; });
+    }
+    std::ranges::sort(std::span(samples).subspan(first_index), std::greater(), &DropSample::sequence);
+    samples.resize(std::min(samples.size(), first_index + kSamplesPerTenant));
   }
   std::ranges::sort(samples, {}, &DropSample::sequence);
   return samples;

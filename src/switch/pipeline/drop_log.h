@@ -1,4 +1,4 @@
-// Counts every drop by reason, and keeps each tenant's latest as samples.
+// Counts every drop of one Context by reason, and keeps each tenant's latest as samples.
 #pragma once
 
 #include <vector>
@@ -42,9 +42,10 @@ class DropLog {
   void RecordSample(const DropSample& sample) { AddSample(ports_.GetTenant(sample.tenant), sample); }
 
   bool HasRecentTableFullDrop() const { return context_.now < last_table_full_time_ + 1min; }
-  // In both, tenant 0 means the whole switch.
+  // In both, tenant 0 means all tenants.
   DropCounts GetCounts(TenantId tenant) const;
-  std::vector<DropSample> ListSamples(TenantId tenant, uint64_t after_sequence) const;
+  // Of all contexts.
+  static std::vector<DropSample> ListSamples(const PortTable& ports, TenantId tenant, uint64_t after_sequence);
 
  private:
   void AddSample(Tenant& tenant, const DropSample& sample);
@@ -52,7 +53,6 @@ class DropLog {
   const Context& context_;
   PortTable& ports_;
   DropCounts counts_{};
-  uint64_t sequence_ = 0;
   Instant last_table_full_time_ = Instant::min();
 };
 

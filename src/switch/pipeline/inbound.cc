@@ -25,28 +25,16 @@ Epoch GetGateEpoch(const PacketHeader& header, const VersionedVerdict& verdict) 
 
 }  // namespace
 
-void Inbound::ProcessBatch(std::span<const Datagram> datagrams, MessageHandler handle_messages) {
-  std::array<packet::ByteSpan, kBatchSize> payloads;
-  std::ranges::transform(datagrams, payloads.begin(), &Datagram::bytes);
-  core_.context.codec.DecodeBatch({payloads.data(), datagrams.size()}, decoded_.data());
+void Inbound::ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams) {
   size_t packet_count = 0;
-  for (const packet::TunnelDatagram& datagram : std::span(decoded_).first(datagrams.size())) {
+  for (const packet::TunnelDatagram* datagram : datagrams) {
     InboundPacket& packet = batch_[packet_count];
-    if (datagram.kind == Kind::kPacket && ParseWithHeader(datagram.payload, datagram.header, packet.ip)) [[likely]] {
-      packet.header = datagram.header;
+    if (datagram->kind == Kind::kPacket && ParseWithHeader(datagram->payload, datagram->header, packet.ip)) [[likely]] {
+      packet.header = datagram->header;
       packet_count += Locate(packet) ? 1 : 0;
-    } else if (datagram.kind == Kind::kMessage) {
-      handle_messages(datagram);
     } else {
       core_.drops.Record(
-          {datagram.kind == Kind::kForged ? DropReason::kAuthenticationFailed : DropReason::kMalformedTunnel});
-    }
-  }
-  // While the index buckets load.
-  for (const packet::TunnelDatagram& datagram : std::span(decoded_).first(datagrams.size())) {
-    // A redirected packet does not name the switch that passed it on, so neither end counts that hop.
-    if (datagram.kind == Kind::kPacket && !datagram.header.Has(PacketHeader::kRedirected)) {
-      core_.paths.RecordReceived(datagram.header.sender);
+          {datagram->kind == Kind::kForged ? DropReason::kAuthenticationFailed : DropReason::kMalformedTunnel});
     }
   }
   const std::span packets = std::span(batch_).first(packet_count);
@@ -54,7 +42,6 @@ void Inbound::ProcessBatch(std::span<const Datagram> datagrams, MessageHandler h
     if (!TryFastPath(packet)) [[unlikely]]
       ProcessSlowPath(packet);
   });
-  if (!packets.empty()) core_.peer_leases.NoteActivePeer(packets.back().header.sender);
 }
 
 void Inbound::ProcessPacket(const PacketHeader& header, const IpPacket& ip) {
@@ -91,7 +78,7 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
   if (is_elsewhere && route.binding > header.destination_binding && !header.Has(PacketHeader::kRedirected)) {
     header.flags |= PacketHeader::kRedirected;
     ++context.counters.redirected_packets;
-    return context.SendPacket(kUnknownTenant, route.peer, header, packet.ip.bytes, 0);
+    return context.worker->SendPacket(kUnknownTenant, route.peer, header, packet.ip.bytes, 0);
   }
   const bool is_preloading = port == nullptr && context.table.FindPartition(header.destination_port) != nullptr;
   const bool may_arrive = !core_.replicator.is_active() || is_preloading || header.Has(PacketHeader::kRedirected) ||
@@ -126,7 +113,7 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
 }
 
 void Inbound::ProcessSlowPath(const InboundPacket& packet) {
-  if (packet.port->tenant->classifier.IsThrottled(core_.context.now)) return Refuse(packet, kClassifierWait);
+  if (packet.port->tenant_shard->classifier.IsThrottled(core_.context.now)) return Refuse(packet, kClassifierWait);
   const conntrack::SlotList slots = core_.tracker.FindAll(*packet.port, packet.key);
   FlowSlots flow = table_.SelectFlow(slots, packet.header.source_port);
   if (const std::optional<Refusal> refusal = TryDeliver(packet, flow)) return Refuse(packet, *refusal);
@@ -243,7 +230,7 @@ std::optional<Refusal> Inbound::CheckDeliveryGate(const InboundPacket& packet, c
   if (verdict.IsAllowed() && context.HasLease(GetGateEpoch(header, verdict))) return std::nullopt;
   // Without a lease for its own verdict, this switch needs the sender's lease, and its verdict if that is newer.
   if (!context.HasLease(verdict.epoch) && (verdict.IsAllowed() || header.stamp > verdict.epoch)) {
-    core_.peer_leases.RequestFromSender(header.sender);
+    context.worker->host_inbox.lease_senders.push_back(header.sender);
     if (header.stamp > verdict.epoch)
       core_.exchange.RequestVerdict(header, packet.ip.tuple, orientation == kDestinationOpened);
     return Refusal{
@@ -294,7 +281,8 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
 
 void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease) {
   const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();
-  packet::Writer writer(core_.context.output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease));
+  packet::Writer writer(
+      core_.context.worker->output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease));
   writer.Write<uint64_t>(ToNumber(port.id));
   writer.WriteBytes(ip_packet);
 }

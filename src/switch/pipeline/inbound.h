@@ -23,12 +23,10 @@ struct InboundPacket {
 
 class Inbound {
  public:
-  using MessageHandler = absl::FunctionRef<void(const packet::TunnelDatagram&)>;
-
   explicit Inbound(Core& core) : core_(core), table_(core.context.table) {}
 
   // At most kBatchSize datagrams.
-  void ProcessBatch(std::span<const Datagram> datagrams, MessageHandler handle_messages);
+  void ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams);
   void ProcessPacket(const PacketHeader& header, const IpPacket& ip);
   // Writes a VM-link frame, which must leave before `lease` expires.
   void WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease);
@@ -56,7 +54,6 @@ class Inbound {
 
   Core& core_;
   conntrack::Table& table_;
-  std::array<packet::TunnelDatagram, kBatchSize> decoded_;
   std::array<InboundPacket, kBatchSize> batch_;
 };
 

@@ -14,7 +14,7 @@ conntrack::SlotList FindEntries(const Core& core, const LocalPort& port, const p
 std::optional<ConnectionView> FindConnection(const Core& core, const LocalPort& port, const packet::Tuple& tuple,
                                              PortId remote_port) {
   return DescribeConnection(
-      core, core.context.table.SelectFlow(FindEntries(core, port, tuple), remote_port)[EntryType::kConnection]);
+      core, port, core.context.table.SelectFlow(FindEntries(core, port, tuple), remote_port)[EntryType::kConnection]);
 }
 
 void TraceOpen(const Core& core, Instant now, const LocalPort& port, TraceResult& result) {
@@ -57,19 +57,17 @@ void TraceInbound(const Core& core, Instant now, const LocalPort& port, PortId s
 
 }  // namespace
 
-std::optional<ConnectionView> DescribeConnection(const Core& core, Slot slot) {
+std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPort& port, Slot slot) {
   const conntrack::Table& table = core.context.table;
-  const conntrack::Partition* partition = table.FindOwner(slot);
-  const LocalPort* port = partition != nullptr ? core.ports.Find(partition->header->port) : nullptr;
-  if (port == nullptr) return std::nullopt;
+  if (!table.HasEntry(*port.partition, slot)) return std::nullopt;
   const Entry& entry = table.GetEntry(slot);
   if (entry.GetType() == EntryType::kTombstone) return std::nullopt;
   // An unanswered SYN is listed as an opening connection, unless its tuple already has one.
   if (entry.GetType() != EntryType::kConnection &&
-      FindConnection(core, *port, table.GetKey(slot).ToTuple(), entry.remote_port)) {
+      FindConnection(core, port, table.GetKey(slot).ToTuple(), entry.remote_port)) {
     return std::nullopt;
   }
-  const std::optional<VersionedVerdict> current = core.tracker.Evaluate(*port, slot);
+  const std::optional<VersionedVerdict> current = core.tracker.Evaluate(port, slot);
   if (!current) return std::nullopt;
 
   const bool is_initiator = entry.HasAny(Entry::kInitiator);
@@ -78,10 +76,10 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, Slot slot) {
   const conntrack::Provenance& provenance = table.GetProvenance(slot);
   const policy::Verdict& verdict = current->verdict;
   return ConnectionView{
-      .tenant = port->tenant->id,
-      .network = port->policy->network,
-      .initiator_port = is_initiator ? port->id : entry.remote_port,
-      .responder_port = is_initiator ? entry.remote_port : port->id,
+      .tenant = port.tenant->id,
+      .network = port.policy->network,
+      .initiator_port = is_initiator ? port.id : entry.remote_port,
+      .responder_port = is_initiator ? entry.remote_port : port.id,
       .is_initiator_local = is_initiator,
       .tuple = tuple,
       .flow = MakeFlow(tuple),
@@ -92,17 +90,16 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, Slot slot) {
   };
 }
 
-uint32_t ScanSlots(const Core& core, TenantId tenant, uint32_t cursor, uint32_t slot_count,
-                   absl::FunctionRef<void(LocalPort&, Slot, const ConnectionView&)> visit) {
-  const conntrack::Table& table = core.context.table;
+uint32_t ScanSlots(const SharedState& shared, TenantId tenant, uint32_t cursor, uint32_t slot_count,
+                   absl::FunctionRef<void(LocalPort&, Slot)> visit) {
+  const conntrack::Table& table = shared.table;
   for (; slot_count > 0 && cursor < table.GetSlotLimit(); --slot_count, ++cursor) {
-    const conntrack::Partition* partition = table.FindOwner(cursor);
-    if (partition == nullptr) continue;
-    LocalPort* port = core.ports.Find(partition->header->port);
+    const conntrack::Partition* partition = table.FindPageOwner(cursor);
+    LocalPort* port = partition != nullptr ? shared.ports.Find(partition->header->port) : nullptr;
     if (port == nullptr || (tenant != TenantId{} && port->tenant->id != tenant)) {
       cursor |= (1 << conntrack::Table::kSlotBits) - 1;  // The rest of the page has the same owner.
-    } else if (const auto view = DescribeConnection(core, cursor)) {
-      visit(*port, cursor, *view);
+    } else {
+      visit(*port, cursor);
     }
   }
   return cursor < table.GetSlotLimit() ? cursor : 0;
@@ -131,7 +128,8 @@ TraceResult TracePacket(const Core& core, Instant now, PortId source_port, const
   if (local_destination != nullptr && !result.drop_reason)
     TraceInbound(core, now, *local_destination, source_port, tuple, result);
   const auto lacks_device = [&](const LocalPort* port) {
-    return port != nullptr && core.context.output.GetDeviceState(port->id, port->udp_address) != DeviceState::kPresent;
+    return port != nullptr &&
+           core.context.worker->output.GetDeviceState(port->id, port->udp_address) != DeviceState::kPresent;
   };
   result.source_lacks_device = lacks_device(local_source);
   if (!result.drop_reason && lacks_device(local_destination)) result.drop_reason = DropReason::kNoDevice;

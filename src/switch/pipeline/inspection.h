@@ -5,12 +5,12 @@
 
 namespace epochwall::datapath {
 
-// Nothing if the slot is free, its port is not bound here, or the next packet would find the entry ended.
-std::optional<ConnectionView> DescribeConnection(const Core& core, Slot slot);
+// Nothing if the slot has no entry of `port`, or the next packet would find the entry ended.
+std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPort& port, Slot slot);
 
-// As Datapath::ScanConnections.
-uint32_t ScanSlots(const Core& core, TenantId tenant, uint32_t cursor, uint32_t slot_count,
-                   absl::FunctionRef<void(LocalPort&, Slot, const ConnectionView&)> visit);
+// As Datapath::ScanConnections, but takes no lock, and so also visits slots that are free.
+uint32_t ScanSlots(const SharedState& shared, TenantId tenant, uint32_t cursor, uint32_t slot_count,
+                   absl::FunctionRef<void(LocalPort&, Slot)> visit);
 
 TraceResult TracePacket(const Core& core, Instant now, PortId source_port, const packet::Tuple& tuple);
 

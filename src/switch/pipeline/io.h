@@ -45,6 +45,8 @@ class Output {
   virtual uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                              lease::Lease lease) = 0;
 
+  // Each worker reserves its buffers from an Output of its own. The next three are called only on worker 0's.
+  virtual Output& GetWorkerOutput(size_t /*worker_index*/) { return *this; }
   // The ports of this host, whose packets may be queued by tenant.
   virtual void AddPort(TenantId /*tenant*/, NetworkId /*network*/, PortId /*port*/) {}
   virtual void RemovePort(PortId /*port*/) {}

@@ -1,10 +1,12 @@
 #include "switch/pipeline/io_drops.h"
 
+#include "switch/pipeline/packet_kinds.h"
+
 namespace epochwall::datapath {
 namespace {
 
 void DescribeDatagram(const Context& context, packet::ByteSpan bytes, DropSample& sample) {
-  const packet::TunnelDatagram datagram = context.codec.Decode(bytes);
+  const packet::TunnelDatagram datagram = context.worker->codec.Decode(bytes);
   sample.source_port = datagram.header.source_port;
   sample.destination_port = datagram.header.destination_port;
   if (IpPacket ip; ParseWithHeader(datagram.payload, datagram.header, ip)) sample.tuple = ip.tuple;
@@ -18,28 +20,28 @@ void DescribeFrame(packet::ByteSpan bytes, DropSample& sample) {
 
 }  // namespace
 
-void RecordIoDrop(Core& core, const IoDrop& drop) {
+void RecordIoDrop(HostServices& host, const IoDrop& drop) {
   DropSample sample{.reason = drop.reason,
                     .tenant = drop.tenant,
                     .source_port = drop.source_port,
                     .packet_count = drop.packet_count,
                     .peer = drop.peer};
   if (!drop.bytes.empty())
-    drop.is_tunnel ? DescribeDatagram(core.context, drop.bytes, sample) : DescribeFrame(drop.bytes, sample);
-  core.drops.RecordSample(sample);
+    drop.is_tunnel ? DescribeDatagram(host.context, drop.bytes, sample) : DescribeFrame(drop.bytes, sample);
+  host.drops.RecordSample(sample);
   if (drop.reason == DropReason::kReceiveOverflow && drop.is_tunnel && drop.tenant != TenantId{}) {
-    core.paths.RecordOverflow(drop.packet_count);
+    host.paths.RecordOverflow(drop.packet_count);
   }
   if (drop.reason != DropReason::kNoDevice) return;
-  if (LocalPort* port = core.ports.Find(sample.destination_port)) port->no_device_time = core.context.now;
+  if (LocalPort* port = host.ports.Find(sample.destination_port)) port->no_device_time = host.context.now;
 }
 
-std::vector<PortId> ListPortsWithoutDevice(Core& core, Instant now) {
+std::vector<PortId> ListPortsWithoutDevice(HostServices& host, Instant now) {
   std::vector<PortId> ids;
-  for (const auto& [id, port] : core.ports.ports()) {
+  for (const auto& [id, port] : host.ports.ports()) {
     const bool has_recent_drop = now < port.no_device_time + kRecentLossTime;
     if (!has_recent_drop && port.udp_address != Endpoint{}) continue;
-    const DeviceState state = core.context.output.GetDeviceState(id, port.udp_address);
+    const DeviceState state = host.context.worker->output.GetDeviceState(id, port.udp_address);
     if (state == DeviceState::kLost || (state == DeviceState::kAbsent && has_recent_drop)) ids.push_back(id);
   }
   return ids;

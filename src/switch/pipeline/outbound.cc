@@ -213,7 +213,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 
 void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   LocalPort& port = *packet.port;
-  if (port.tenant->classifier.IsThrottled(core_.context.now)) {
+  if (port.tenant_shard->classifier.IsThrottled(core_.context.now)) {
     core_.tracker.ExtendTimeouts(*port.partition, packet.ip);
     Refuse(packet, kClassifierWait);
     return;
@@ -267,7 +267,7 @@ std::optional<Refusal> Outbound::TryOpen(const OutboundPacket& packet, FlowSlots
                          : core_.tracker.CreateConnection(port, packet.key, flow, entry);
   }
   const bool may_wait = refusal && refusal->timeout != Duration();
-  if (!may_wait && ip.fragment != FragmentKind::kLater) port.tenant->CountRuleHits(verdict.verdict);
+  if (!may_wait && ip.fragment != FragmentKind::kLater) port.tenant_shard->CountRuleHits(verdict.verdict);
   if (refusal) return refusal;
   PacketHeader header{.stamp = verdict.epoch,
                       .destination_port = remote_port,
@@ -346,8 +346,11 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
   header.network = port.network;
   header.sender = context.address;
   CopyFlowToHeader(packet.ip, header);
-  if (peer == context.address) return inbound_.ProcessPacket(header, packet.ip);
-  context.SendPacket(port.tenant->id, peer, header, packet.ip.bytes, packet.key.hash);
+  if (peer == context.address) {
+    if (context.IsInShard(header.destination_port)) return inbound_.ProcessPacket(header, packet.ip);
+    return context.worker->QueueLocalPacket(header, packet.ip.bytes);
+  }
+  context.worker->SendPacket(port.tenant->id, peer, header, packet.ip.bytes, packet.key.hash);
 }
 
 bool Outbound::Refuse(const OutboundPacket& packet, Refusal refusal, PortId destination) {

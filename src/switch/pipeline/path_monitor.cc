@@ -74,7 +74,7 @@ bool PathMonitor::HandleMessage(Endpoint peer, MessageType type, packet::Reader 
     context_.outbox.Add(
         peer, MessageWriter(MessageType::kCountAnswer,
                             {time, sent_count, GetPath(peer).counters->received_count, get_age(disturbance_time_),
-                             get_age(context_.output.GetTunnelReadTime(now))}));
+                             get_age(context_.worker->output.GetTunnelReadTime(now))}));
     return true;
   }
   const auto [received_count, disturbance_age, backlog_age] = ReadFields<3>(body);

@@ -20,10 +20,7 @@ class PathMonitor {
   PathMonitor(Context& context, DropLog& drops);
 
   void RecordSent(TenantId tenant, Endpoint peer, uint64_t packet_count);
-  void RecordReceived(Endpoint peer) {
-    if (last_received_ == nullptr || last_received_->peer != peer) last_received_ = GetPath(peer).counters;
-    ++last_received_->received_count;
-  }
+  void RecordReceived(Endpoint peer, uint64_t packet_count) { GetPath(peer).counters->received_count += packet_count; }
   void RecordOverflow(uint64_t packet_count);
 
   void SendRequest(Endpoint peer);
@@ -82,7 +79,6 @@ class PathMonitor {
   PeerCounterStore store_;
   std::map<Endpoint, Path> paths_;
   absl::flat_hash_map<Endpoint, Path*> index_;
-  PeerCounters* last_received_ = nullptr;
   std::vector<Path*> pending_;  // Those with packets that no answer has covered.
   Instant tick_time_ = Instant::max();
   Instant next_request_time_{};

@@ -17,7 +17,8 @@ struct PeerExchange::Message {
 
 void PeerExchange::SendConfirmation(const PacketHeader& header, const packet::Tuple& tuple) {
   const Message message{header.source_port, header.destination_port, conntrack::Key::FromTuple(tuple), header.entry_id};
-  if (header.sender == context_.address) return Process(header.sender, MessageType::kConfirmation, message);
+  if (header.sender == context_.address && context_.IsInShard(header.source_port))
+    return Process(header.sender, MessageType::kConfirmation, message);
   Send(header.sender, MessageType::kConfirmation, message);
 }
 
@@ -30,6 +31,8 @@ void PeerExchange::Send(Endpoint peer, MessageType type, const Message& message)
   MessageWriter writer(type, {ToNumber(message.receiving_port), ToNumber(message.sending_port), message.id,
                               message.is_initiator, message.stamp, message.receiving_binding, message.sending_binding});
   WriteKey(writer, message.key);
+  if (peer == context_.address && !context_.IsInShard(message.receiving_port))
+    return context_.worker->QueueLocalMessage(peer, writer);
   context_.outbox.Add(peer, writer);
 }
 
@@ -48,7 +51,7 @@ void PeerExchange::Process(Endpoint peer, MessageType type, const Message& messa
   LocalPort* port = ports_.Find(message.receiving_port);
   if (port == nullptr) return;
   if (type == MessageType::kVerdictRequest) {
-    if (port->tenant->classifier.IsThrottled(context_.now)) return;
+    if (port->tenant_shard->classifier.IsThrottled(context_.now)) return;
     const packet::Tuple tuple = message.key.ToTuple();
     const VersionedVerdict verdict =
         Classify(context_, *port, tuple, context_.store.FindPort(message.sending_port), message.is_initiator);

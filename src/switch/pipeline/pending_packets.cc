@@ -38,6 +38,11 @@ HeldPacket DecodeHeldPacket(const proto::PendingPackets::HeldPacket& encoded) {
            .flags = static_cast<uint8_t>(encoded.flags())}};
 }
 
+PortId GetLocalPort(const HeldPacket& held, packet::ByteSpan bytes) {
+  if (held.stage == HeldPacket::Stage::kFrame) return PortId{packet::Reader(bytes).Read<uint64_t>()};
+  return held.stage == HeldPacket::Stage::kInbound ? held.header.destination_port : held.header.source_port;
+}
+
 void ExportFragments(Instant now, const FragmentTracker& tracker, proto::PendingPackets::Fragments& fragments) {
   for (const IpPacket& first : tracker.ListFirstFragments(now)) {
     std::array<uint8_t, conntrack::Record::kMaxSize> key{};
@@ -69,26 +74,32 @@ void ImportFragments(Instant now, const proto::PendingPackets::Fragments& fragme
 
 }  // namespace
 
-void ExportPendingPackets(Core& core, proto::PendingPackets& packets) {
-  core.held.VisitPackets([&](const HeldPacket& held, packet::ByteSpan bytes) {
-    EncodeHeldPacket(held, bytes, *packets.add_held_packets());
-  });
-  for (const auto& [id, port] : core.ports.ports()) {
+void ExportPendingPackets(Dispatcher& dispatcher, proto::PendingPackets& packets) {
+  for (const Shard& shard : dispatcher.shards) {
+    shard.core.held.VisitPackets([&](const HeldPacket& held, packet::ByteSpan bytes) {
+      EncodeHeldPacket(held, bytes, *packets.add_held_packets());
+    });
+  }
+  for (const auto& [id, port] : dispatcher.shared.ports.ports()) {
     if (!port.fragments) continue;
     proto::PendingPackets::Fragments& fragments = *packets.add_fragments();
     fragments.set_port(ToNumber(id));
-    ExportFragments(core.context.now, *port.fragments, fragments);
+    ExportFragments(dispatcher.host.context.now, *port.fragments, fragments);
   }
 }
 
-void ImportPendingPackets(Core& core, const proto::PendingPackets& packets, HoldQueue::Visitor replay) {
+void ImportPendingPackets(Dispatcher& dispatcher, const proto::PendingPackets& packets) {
   for (const proto::PendingPackets::Fragments& fragments : packets.fragments()) {
-    LocalPort* port = core.ports.Find(PortId{fragments.port()});
+    LocalPort* port = dispatcher.shared.ports.Find(PortId{fragments.port()});
     if (port == nullptr) continue;
     port->fragments = std::make_unique<FragmentTracker>();
-    ImportFragments(core.context.now, fragments, *port->fragments);
+    ImportFragments(dispatcher.host.context.now, fragments, *port->fragments);
   }
-  for (const auto& held : packets.held_packets()) replay(DecodeHeldPacket(held), AsBytes(held.data()));
+  for (const auto& encoded : packets.held_packets()) {
+    const HeldPacket held = DecodeHeldPacket(encoded);
+    const packet::ByteSpan bytes = AsBytes(encoded.data());
+    dispatcher.GetShard(GetLocalPort(held, bytes)).ReplayPacket(held, bytes);
+  }
 }
 
 }  // namespace epochwall::datapath

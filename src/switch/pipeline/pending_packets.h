@@ -2,12 +2,12 @@
 #pragma once
 
 #include "proto/handover.pb.h"
-#include "switch/pipeline/core.h"
+#include "switch/pipeline/dispatcher.h"
 
 namespace epochwall::datapath {
 
-void ExportPendingPackets(Core& core, proto::PendingPackets& packets);
+void ExportPendingPackets(Dispatcher& dispatcher, proto::PendingPackets& packets);
 // Passes each held packet to `replay`. Timeouts start again.
-void ImportPendingPackets(Core& core, const proto::PendingPackets& packets, HoldQueue::Visitor replay);
+void ImportPendingPackets(Dispatcher& dispatcher, const proto::PendingPackets& packets);
 
 }  // namespace epochwall::datapath

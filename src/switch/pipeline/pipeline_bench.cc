@@ -55,7 +55,7 @@ class Trace {
       Receive(host, first);
       const auto process = host == 0 ? &Datapath::ProcessVmFrames : &Datapath::ProcessTunnelDatagrams;
       const Duration elapsed =
-          testbed_.Measure([&](Datapath& datapath, Time time) { (datapath.*process)(time, received_.datagrams()); });
+          testbed_.Measure([&](Datapath& datapath, Time time) { (datapath.*process)(time, received_.datagrams(), 0); });
       longest = std::max(longest, elapsed);
       best_call_times_[call] = std::min(best_call_times_[call], elapsed);
       const size_t expected_count = std::ranges::count_if(

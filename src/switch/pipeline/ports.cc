@@ -2,7 +2,7 @@
 
 namespace epochwall::datapath {
 
-void Tenant::CountRuleHits(const policy::Verdict& verdict) {
+void TenantShard::CountRuleHits(const policy::Verdict& verdict) {
   for (const RuleId rule : {verdict.egress_rule, verdict.ingress_rule}) {
     if (rule != RuleId{}) ++rule_hits[rule];
   }
@@ -10,32 +10,39 @@ void Tenant::CountRuleHits(const policy::Verdict& verdict) {
 
 LocalPort* PortTable::FindInIndex(PortId id) const {
   const auto found = index_.find(id);
-  return found == index_.end() ? nullptr : cache_[GetCacheIndex(id)] = found->second;
+  return found == index_.end() ? nullptr : found->second;
+}
+
+Tenant& PortTable::AddTenant(TenantId id) {
+  Tenant& tenant = tenants_[id];
+  tenant.id = id;
+  tenant.shards.resize(context_.table.shard_count() + 1);
+  return tenant;
 }
 
 LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
   conntrack::Partition& partition = replicas.partition();
   LocalPort& port =
       ports_[id] = {.id = id, .partition = &partition, .binding = partition.header->binding, .replicas = &replicas};
-  index_[id] = &port;
-  port.inherited_epoch = std::max(port.binding, context_.pages.progress().max_applied_epoch);
+  index_[id] = cache_[GetCacheIndex(id)] = &port;
+  port.inherited_epoch = std::max<Epoch>(port.binding, context_.pages.progress().max_applied_epoch);
   RefreshPort(port);
-  port.tenant = &tenants_[port.policy->tenant->id()];
-  port.tenant->id = port.policy->tenant->id();
+  port.tenant = &AddTenant(port.policy->tenant->id());
+  port.tenant_shard = &port.tenant->shards[partition.shard_index];
   port.tenant->ports.insert(&port);
   RefreshTenant(*port.tenant);
   context_.table.SetTenantUsage(partition, &port.tenant->usage);
-  context_.output.AddPort(port.tenant->id, port.network, id);
+  context_.worker->output.AddPort(port.tenant->id, port.network, id);
   return port;
 }
 
 void PortTable::Erase(PortId id) {
   const LocalPort& port = ports_.at(id);
   context_.table.SetTenantUsage(*port.partition, nullptr);
-  context_.output.RemovePort(id);
+  context_.worker->output.RemovePort(id);
   port.tenant->ports.erase(&port);
   if (port.tenant->ports.empty()) tenants_.erase(TenantId{port.tenant->id});
-  cache_[GetCacheIndex(id)] = nullptr;
+  if (cache_[GetCacheIndex(id)] == &port) cache_[GetCacheIndex(id)] = nullptr;
   index_.erase(id);
   ports_.erase(id);
 }
@@ -65,10 +72,13 @@ void PortTable::RefreshTenant(Tenant& tenant) const {
   const policy::Scope* scope = tenant.id == TenantId{} ? nullptr : context_.store.FindScope(tenant.id);
   tenant.quota =
       scope != nullptr && scope->connections_per_host() != 0 ? scope->connections_per_host() : default_quota_;
+  if (scope == nullptr) return;
   // Forgets the hit counts of deleted rules, at a constant cost per rule.
-  if (scope == nullptr || tenant.rule_hits.size() <= tenant.rule_hit_prune_size) return;
-  absl::erase_if(tenant.rule_hits, [&](const auto& hit) { return !scope->HasRule(hit.first); });
-  tenant.rule_hit_prune_size = 2 * tenant.rule_hits.size();
+  for (TenantShard& shard : tenant.shards) {
+    if (shard.rule_hits.size() <= shard.rule_hit_prune_size) continue;
+    absl::erase_if(shard.rule_hits, [&](const auto& hit) { return !scope->HasRule(hit.first); });
+    shard.rule_hit_prune_size = 2 * shard.rule_hits.size();
+  }
 }
 
 const Tenant* PortTable::FindTenant(TenantId id) const {

@@ -14,21 +14,26 @@
 
 namespace epochwall::datapath {
 
-struct LocalPort;
-
-struct Tenant {
+// The part of a tenant's state that belongs to one Context.
+struct alignas(64) TenantShard {
   void CountRuleHits(const policy::Verdict& verdict);
 
-  TenantId id{};
-  conntrack::Usage usage;
-  size_t quota = 0;
-  absl::flat_hash_set<LocalPort*> ports;
   TenantClassifier classifier;
   absl::flat_hash_map<RuleId, uint64_t> rule_hits;
   size_t rule_hit_prune_size = 0;
   DropCounts drop_counts{};
   std::vector<DropSample> drop_samples;  // A ring.
   size_t drop_sample_count = 0;
+};
+
+struct LocalPort;
+
+struct Tenant {
+  TenantId id{};
+  size_t quota = 0;
+  absl::flat_hash_set<LocalPort*> ports;
+  std::vector<TenantShard> shards;  // Indexed by Context::shard_index.
+  conntrack::SharedUsage usage;
 };
 
 // No pointer but `fragments` is ever null.
@@ -45,6 +50,7 @@ struct LocalPort {
   Epoch inherited_epoch = 0;
   Epoch min_verdict_epoch = 0;
   Tenant* tenant = nullptr;
+  TenantShard* tenant_shard = nullptr;
   const policy::Port* policy = nullptr;
   replica::ReplicatedPort* replicas = nullptr;
   std::unique_ptr<FragmentTracker> fragments;
@@ -53,7 +59,9 @@ struct LocalPort {
 
 class PortTable {
  public:
-  PortTable(Context& context, uint32_t default_quota) : context_(context), default_quota_(default_quota) {}
+  PortTable(Context& context, uint32_t default_quota) : context_(context), default_quota_(default_quota) {
+    AddTenant({});
+  }
 
   LocalPort* Find(PortId id) const {
     LocalPort* port = cache_[GetCacheIndex(id)];
@@ -67,8 +75,11 @@ class PortTable {
 
   const Tenant* FindTenant(TenantId id) const;
   // The tenant with ID 0 stands for all that have no port here.
-  Tenant& GetTenant(TenantId id) { return tenants_[tenants_.contains(id) ? id : TenantId{}]; }
-  Tenant& GetTenant(const LocalPort* port) { return port != nullptr ? *port->tenant : tenants_[TenantId{}]; }
+  Tenant& GetTenant(TenantId id) { return tenants_.at(tenants_.contains(id) ? id : TenantId{}); }
+  Tenant& GetTenant(const LocalPort* port) { return port != nullptr ? *port->tenant : tenants_.at(TenantId{}); }
+
+  // Thread-safe.
+  uint64_t TakeDropSequence() { return drop_count_.fetch_add(1, std::memory_order_relaxed) + 1; }
 
   std::map<PortId, LocalPort>& ports() { return ports_; }
   const std::map<TenantId, Tenant>& tenants() const { return tenants_; }
@@ -78,6 +89,7 @@ class PortTable {
 
   static size_t GetCacheIndex(PortId id) { return ToNumber(id) * 0x9e3779b97f4a7c15 >> (64 - kCacheIndexBits); }
   LocalPort* FindInIndex(PortId id) const;
+  Tenant& AddTenant(TenantId id);
   void RefreshPort(LocalPort& port);
   void RefreshTenant(Tenant& tenant) const;
 
@@ -87,8 +99,9 @@ class PortTable {
   std::map<PortId, LocalPort> ports_;
   absl::flat_hash_map<PortId, LocalPort*> index_;
   // Direct-mapped, in front of `index_`.
-  mutable std::array<LocalPort*, 1 << kCacheIndexBits> cache_{};
+  std::array<LocalPort*, 1 << kCacheIndexBits> cache_{};
   std::map<TenantId, Tenant> tenants_;
+  alignas(64) std::atomic<uint64_t> drop_count_ = 0;
 };
 
 }  // namespace epochwall::datapath

@@ -8,6 +8,7 @@
 
 #include "common/clock.h"
 #include "common/ids.h"
+#include "common/relaxed.h"
 #include "protocol/policy/model.h"
 #include "protocol/policy/verdict.h"
 #include "switch/packet/ip_packet.h"
@@ -100,17 +101,26 @@ struct TunnelTotals {
 
 // Since the process started.
 struct Counters {
-  uint64_t vm_frames = 0;
-  uint64_t tunnel_datagrams = 0;
-  uint64_t unverified_packets = 0;  // Forwarded without an entry.
-  uint64_t redirected_packets = 0;  // Passed on to a migrated port's new host.
-  uint64_t admitted_connections = 0;
-  uint64_t restored_connections = 0;  // From a holder.
-  uint64_t expired_connections = 0;
-  uint64_t revalidations = 0;
-  uint64_t adopted_stamps = 0;  // That allowed what this switch denied.
-  uint64_t orientation_changes = 0;
-  uint64_t peer_leases = 0;
+  void Add(const Counters& other) {
+    for (const auto field : {&Counters::vm_frames, &Counters::tunnel_datagrams, &Counters::unverified_packets,
+                             &Counters::redirected_packets, &Counters::admitted_connections,
+                             &Counters::restored_connections, &Counters::expired_connections, &Counters::revalidations,
+                             &Counters::adopted_stamps, &Counters::orientation_changes, &Counters::peer_leases}) {
+      this->*field += other.*field;
+    }
+  }
+
+  Relaxed<uint64_t> vm_frames;
+  Relaxed<uint64_t> tunnel_datagrams;
+  Relaxed<uint64_t> unverified_packets;  // Forwarded without an entry.
+  Relaxed<uint64_t> redirected_packets;  // Passed on to a migrated port's new host.
+  Relaxed<uint64_t> admitted_connections;
+  Relaxed<uint64_t> restored_connections;  // From a holder.
+  Relaxed<uint64_t> expired_connections;
+  Relaxed<uint64_t> revalidations;
+  Relaxed<uint64_t> adopted_stamps;  // That allowed what this switch denied.
+  Relaxed<uint64_t> orientation_changes;
+  Relaxed<uint64_t> peer_leases;
 };
 
 struct Status {

@@ -16,7 +16,7 @@ void Sweeper::Tick() {
     next_compacted_port_ = next_compacted_port_.value_or(PortId{});
     ExpireFragments();
   }
-  table_.RunMaintenance();
+  table_.RunMaintenance(core_.context.shard_index);
   SweepSlots();
   CompactPartitions();
 }
@@ -25,12 +25,13 @@ void Sweeper::SweepSlots() {
   for (size_t page_count = 0; page_count < kPagesPerTick && remaining_slot_count_ > 0;) {
     remaining_slot_count_ -= std::min(remaining_slot_count_, kSlotsPerPage);
     cursor_ = (cursor_ + kSlotsPerPage) % table_.GetSlotLimit();
-    // A replica has something to sweep only if it once was a table.
     conntrack::Partition* partition = table_.FindPageOwner(cursor_);
-    if (partition == nullptr || partition->header->writer == 0 || !partition->IsAttached()) continue;
+    if (partition == nullptr || partition->shard_index != core_.context.shard_index) continue;
+    // A replica has something to sweep only if it once was a table.
+    if (partition->header->writer == 0 || !partition->IsAttached()) continue;
     ++page_count;
     for (Slot slot = cursor_; slot < cursor_ + kSlotsPerPage; ++slot) {
-      if (table_.FindOwner(slot) != nullptr) SweepEntry(*partition, slot);
+      if (table_.HasEntry(*partition, slot)) SweepEntry(*partition, slot);
     }
   }
 }
@@ -49,7 +50,7 @@ void Sweeper::SweepEntry(conntrack::Partition& partition, Slot slot) {
 
 void Sweeper::ExpireFragments() {
   for (auto& [id, port] : core_.ports.ports()) {
-    if (!port.fragments) continue;
+    if (!core_.context.IsInShard(id) || !port.fragments) continue;
     for (size_t count = port.fragments->Expire(core_.context.now); count > 0; --count) {
       core_.drops.Record({DropReason::kFragmentTimeout}, {&port, id});
     }
@@ -60,10 +61,13 @@ void Sweeper::ExpireFragments() {
 // Stops after the first partition in which it has freed pages, and continues there in the next tick.
 void Sweeper::CompactPartitions() {
   const std::optional<PortId> first = std::exchange(next_compacted_port_, std::nullopt);
+  if (const uint64_t count = shared_.scan_call_count; std::exchange(seen_scan_call_count_, count) != count) {
+    earliest_compaction_ = core_.context.now + 2 * kRoundInterval;
+  }
   if (!first || core_.context.now < earliest_compaction_) return;
   for (auto position = table_.partitions().lower_bound(*first); position != table_.partitions().end(); ++position) {
     const LocalPort* port = core_.ports.Find(position->first);
-    if (position->second.pages.empty() ||
+    if (!core_.context.IsInShard(position->first) || position->second.pages.empty() ||
         (port != nullptr && (port->replicas->IsScanning() || core_.routes.IsScanning(port->id))))
       continue;
     if (!table_.CompactPartition(*table_.FindPartition(position->first))) continue;

@@ -8,16 +8,15 @@ namespace epochwall::datapath {
 
 class Sweeper {
  public:
-  explicit Sweeper(Core& core)
-      : core_(core), table_(core.context.table), next_round_(core.context.now + kRoundInterval) {}
+  Sweeper(Core& core, const SharedState& shared)
+      : core_(core), shared_(shared), table_(core.context.table), next_round_(core.context.now + kRoundInterval) {}
 
   void Tick();
   Instant GetNextDeadline() const {
-    return remaining_slot_count_ > 0 || next_compacted_port_ || table_.NeedsMaintenance() ? core_.context.now
-                                                                                          : next_round_;
+    return remaining_slot_count_ > 0 || next_compacted_port_ || table_.NeedsMaintenance(core_.context.shard_index)
+               ? core_.context.now
+               : next_round_;
   }
-  // A scan of the slots is in progress, and would miss an entry that moved.
-  void PostponeCompaction() { earliest_compaction_ = core_.context.now + 2 * kRoundInterval; }
 
  private:
   static constexpr Duration kRoundInterval = 1s;
@@ -28,9 +27,11 @@ class Sweeper {
   void CompactPartitions();
 
   Core& core_;
+  const SharedState& shared_;
   conntrack::Table& table_;
   Instant next_round_;
   Instant earliest_compaction_ = Instant::min();
+  uint64_t seen_scan_call_count_ = 0;
   Slot cursor_ = 0;
   Slot remaining_slot_count_ = 0;
   std::optional<PortId> next_compacted_port_;

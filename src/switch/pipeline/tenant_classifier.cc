@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kTimePerVisit = 8ns;
 // Below this a verdict costs about as much as receiving its packet.
 constexpr uint32_t kMinCostlyVisitCount = 1024;
-// Tenants divide a quarter of the thread's time for their costly verdicts, which they use in bursts of 0.5 ms.
+// Tenants divide a quarter of the workers' time for their costly verdicts, which they use in bursts of 0.5 ms.
 constexpr int kInverseTimeShare = 4;
 constexpr Duration kBurstCredit = kInverseTimeShare * 500us;
 constexpr Duration kCostlyTenantTimeout = 1s;
@@ -31,10 +31,12 @@ policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Port
   }
   const policy::Verdict verdict = policy::ComputeVerdict(initiator, responder, flow);
   if (verdict.visit_count < kMinCostlyVisitCount || initiator == nullptr || responder == nullptr) return verdict;
-  costly_tenants[initiator->tenant->id()] = now;
-  absl::erase_if(costly_tenants, [&](const auto& tenant) { return tenant.second + kCostlyTenantTimeout < now; });
-  const Duration cost = kTimePerVisit * verdict.visit_count;
-  ready_time_ = std::max(ready_time_, now - kBurstCredit) + cost * kInverseTimeShare * std::ssize(costly_tenants);
+  costly_tenants.last_times[initiator->tenant->id()] = now;
+  absl::erase_if(costly_tenants.last_times,
+                 [&](const auto& tenant) { return tenant.second + kCostlyTenantTimeout < now; });
+  const Duration cost = kTimePerVisit * verdict.visit_count * costly_tenants.shards_per_worker;
+  ready_time_ =
+      std::max(ready_time_, now - kBurstCredit) + cost * kInverseTimeShare * std::ssize(costly_tenants.last_times);
   if (costly_verdicts_.size() >= kMaxCachedVerdictCount) costly_verdicts_.clear();
   costly_verdicts_[make_key()] = {verdict, initiator->tenant->last_change()};
   return verdict;

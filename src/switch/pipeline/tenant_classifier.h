@@ -1,4 +1,4 @@
-// Keeps one tenant's verdicts from taking the forwarding thread.
+// Keeps one tenant's verdicts from taking the workers.
 //
 // Nearly every verdict takes about a microsecond, but no index rules out rules that are arranged against it, and then
 // one can take milliseconds. Such verdicts are cached, since many connections differ only in their source port, and
@@ -16,8 +16,11 @@ namespace epochwall::datapath {
 
 class TenantClassifier {
  public:
-  // When each tenant of the switch last had a costly verdict, if recently.
-  using CostlyTenants = absl::flat_hash_map<TenantId, Instant>;
+  // Of one shard.
+  struct CostlyTenants {
+    absl::flat_hash_map<TenantId, Instant> last_times;  // Of each tenant's costly verdict, if recent.
+    int shards_per_worker = 1;
+  };
 
   // As policy::ComputeVerdict.
   policy::Verdict ComputeVerdict(Instant now, const policy::Port* initiator, const policy::Port* responder,

@@ -6,23 +6,12 @@ namespace {
 using conntrack::Sender;
 using policy::VerdictReason;
 
-// A running datapath is called every second, so a longer gap is a pause.
-constexpr Duration kMaxClockStep = 2s;
 // A packet may reach its VM as long after it was recorded as a lease lasts.
 constexpr uint32_t kMaxDeliveryDelaySeconds = 2;
+// More entries than a shard creates between two calls of Table::PublishUsage.
+constexpr size_t kMaxUnpublishedEntryCount = 1024;
 
 }  // namespace
-
-void Tracker::AdvanceClock(Instant previous) {
-  Epoch& max_applied_epoch = context_.pages.progress().max_applied_epoch;
-  max_applied_epoch = std::max(max_applied_epoch, context_.GetAppliedEpoch());
-  if (!context_.HasLease(context_.GetAppliedEpoch())) return;
-  clock_fraction_ += std::clamp(context_.now - previous, Duration::zero(), kMaxClockStep);
-  if (clock_fraction_ < 1s) return;
-  clock_ += clock_fraction_ / 1s;
-  clock_fraction_ %= 1s;
-  context_.pages.progress().clock = clock_;
-}
 
 // The partition may have been a replica until its binding, and a replica sees no packets.
 bool Tracker::IsExpired(const LocalPort& port, Slot slot) const {
@@ -45,7 +34,7 @@ bool Tracker::IsObsolete(const LocalPort& port, Slot slot, const policy::Port* r
 }
 
 bool Tracker::NeedsSweep(const LocalPort& port, Slot slot) const {
-  if (MayResume(slot) && port.tenant->classifier.IsThrottled(context_.now)) return false;  // It needs a verdict.
+  if (MayResume(slot) && port.tenant_shard->classifier.IsThrottled(context_.now)) return false;  // It needs a verdict.
   if (IsExpired(port, slot)) return true;
   return IsStale(port, slot) &&
          (MayResume(slot) || IsObsolete(port, slot, context_.store.FindPort(table_.GetEntry(slot).remote_port)));
@@ -165,17 +154,22 @@ std::optional<Refusal> Tracker::CheckAdmission(const LocalPort& port, const Hash
 }
 
 std::optional<Refusal> Tracker::CheckCapacity(const LocalPort& port) const {
-  const auto is_exhausted = [](const conntrack::Usage& usage, size_t limit) {
-    return usage.entry_count >= limit || usage.entry_count + usage.tombstone_count >= 2 * limit;
+  const auto check = [&](size_t margin) -> std::optional<Refusal> {
+    const auto is_exhausted = [&](conntrack::Usage usage, size_t limit) {
+      return usage.entry_count + margin >= limit || usage.entry_count + usage.tombstone_count + margin >= 2 * limit;
+    };
+    const conntrack::Usage usage = port.tenant->usage.Load();
+    if (is_exhausted(usage, port.tenant->quota)) return Refusal{DropReason::kQuotaExceeded};
+    // Quotas may add up to more than the table.
+    const bool may_use_reserve = !is_exhausted(usage, max_entries_ / 32);
+    if (is_exhausted(table_.GetUsage(), max_entries_ + (may_use_reserve ? GetReserveSize(max_entries_) : 0))) {
+      return Refusal{DropReason::kTableFull};
+    }
+    return std::nullopt;
   };
-  const Tenant& tenant = *port.tenant;
-  if (is_exhausted(tenant.usage, tenant.quota)) return Refusal{DropReason::kQuotaExceeded};
-  // Quotas may add up to more than the table.
-  const bool may_use_reserve = !is_exhausted(tenant.usage, max_entries_ / 32);
-  if (is_exhausted(table_.usage(), max_entries_ + (may_use_reserve ? GetReserveSize(max_entries_) : 0))) {
-    return Refusal{DropReason::kTableFull};
-  }
-  return std::nullopt;
+  if (!check(kMaxUnpublishedEntryCount * table_.shard_count())) return std::nullopt;
+  table_.PublishUsage(port.partition->shard_index);
+  return check(0);
 }
 
 std::optional<Refusal> Tracker::Insert(LocalPort& port, const HashedKey& key, FlowSlots& flow, EntryType type,

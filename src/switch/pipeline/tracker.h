@@ -86,8 +86,6 @@ class Tracker {
   // Whether Revalidate would end the entry or change its timeout, although no packet has come.
   bool NeedsSweep(const LocalPort& port, Slot slot) const;
   uint32_t GetIdleSeconds(Slot slot) const { return clock_ - table_.GetEntry(slot).last_seen; }
-  // Entries age only while this switch runs and can deliver, so an outage expires nothing.
-  void AdvanceClock(Instant previous);
   uint32_t max_entries() const { return max_entries_; }
   // Beyond max_entries, for tenants that hold little of the table.
   static size_t GetReserveSize(size_t max_entries) { return max_entries / 8; }
@@ -109,8 +107,7 @@ class Tracker {
   Context& context_;
   conntrack::Table& table_;
   uint32_t max_entries_;
-  uint32_t clock_;
-  Duration clock_fraction_{};
+  const Relaxed<uint32_t>& clock_;  // The TableClock's.
 };
 
 }  // namespace epochwall::datapath

@@ -29,7 +29,7 @@ inline VersionedVerdict Classify(const Context& context, const LocalPort& port, 
   const policy::Port* responder = is_initiator ? remote : port.policy;
   const policy::Flow flow = MakeFlow(is_initiator ? tuple : tuple.Reverse());
   VersionedVerdict result{
-      port.tenant->classifier.ComputeVerdict(context.now, initiator, responder, flow, context.costly_tenants),
+      port.tenant_shard->classifier.ComputeVerdict(context.now, initiator, responder, flow, context.costly_tenants),
       context.GetAppliedEpoch()};
   if (remote == nullptr) return result;
   result.remote_binding = remote->binding;

@@ -1,4 +1,4 @@
-// What every part of a switch's replication shares.
+// What every part of one shard's replication shares.
 #pragma once
 
 #include <random>
@@ -20,14 +20,16 @@ using conntrack::Table;
 // Bounds the time that one request or answer takes, and the burst that the receiver's socket must hold.
 inline constexpr size_t kMaxMessagesPerRound = 24;
 
-struct Context {
-  Context(const policy::Store& store, conntrack::Storage& storage, std::string_view identity, uint64_t seed,
-          Outbox::SendFunction send, conntrack::PreparedIndex* prepared_index = nullptr)
-      : store(store),
-        random(seed),
-        pages(storage, identity),
-        table(pages, random(), prepared_index),
-        outbox(std::move(send)) {}
+// What all shards have in common.
+struct Resources {
+  const policy::Store& store;
+  conntrack::PageStore& pages;
+  Table& table;
+};
+
+struct Context : Resources {
+  Context(Resources resources, uint64_t seed, Outbox::SendFunction send)
+      : Resources(resources), outbox(std::move(send)), random(seed) {}
 
   Epoch GetAppliedEpoch() const { return store.applied_epoch(); }
   bool IsCommitted(Epoch epoch) const { return epoch <= pages.progress().committed_epoch; }
@@ -38,13 +40,10 @@ struct Context {
   }
   uint64_t GenerateNonzero() { return random() | 1; }
 
-  const policy::Store& store;
-  std::mt19937_64 random;
-  conntrack::PageStore pages;
-  Table table;
   Outbox outbox;
-  HostNumber host{};  // 0 until the policy names this host.
-  Instant now;        // Of the call in progress.
+  HostNumber host{};             // 0 until the policy names this host.
+  Instant now = Instant::min();  // Of the call in progress.
+  std::mt19937_64 random;
 };
 
 }  // namespace epochwall::replica

@@ -30,7 +30,7 @@ void HolderPlanner::SetCandidates(std::vector<HostNumber> candidates) {
   std::erase_if(probes_, [&](const auto& item) { return std::ranges::count(candidates_, item.first) == 0; });
   ping_count_ = 0;
   next_ping_ = context_.now;
-  scheduler_.needs_plan = true;
+  needs_plan_ = true;
 }
 
 void HolderPlanner::HandlePong(HostNumber host) {
@@ -40,7 +40,7 @@ void HolderPlanner::HandlePong(HostNumber host) {
   // The host's fault affected pings too, so the pong shows that it has ended.
   if (std::exchange(probe.unanswered_ping_count, 0) > kQuickPingCount) probe.avoided_until = Instant::min();
   for (auto& [id, port] : ports_) port.HandleContact();
-  scheduler_.needs_plan = true;
+  needs_plan_ = true;
 }
 
 bool HolderPlanner::HasFailed(const Stream& stream) const {
@@ -180,7 +180,7 @@ void HolderPlanner::PlanDelistings(const ReplicatedPort& port, const HolderState
 void HolderPlanner::Tick() {
   const Instant now = context_.now;
   if (now < GetNextDeadline()) return;
-  scheduler_.needs_plan = false;
+  needs_plan_ = false;
   earliest_plan_ = now + kMinPlanInterval + kPlanIntervalPerPort * ports_.size();
   next_plan_ = Instant::max();
   const policy::HostPlacement placement = context_.store.GetHostPlacement(context_.host);

@@ -16,13 +16,13 @@ namespace epochwall::replica {
 
 class HolderPlanner {
  public:
-  HolderPlanner(Context& context, Scheduler& scheduler, std::map<PortId, ReplicatedPort>& ports)
-      : context_(context), scheduler_(scheduler), ports_(ports) {}
+  HolderPlanner(Context& context, std::map<PortId, ReplicatedPort>& ports) : context_(context), ports_(ports) {}
 
   void SetCandidates(std::vector<HostNumber> candidates);
   void HandlePong(HostNumber host);
+  void RequestPlan() { needs_plan_ = true; }
   void Tick();
-  Instant GetNextDeadline() const { return scheduler_.needs_plan ? earliest_plan_ : next_plan_; }
+  Instant GetNextDeadline() const { return needs_plan_ ? earliest_plan_ : next_plan_; }
   std::optional<policy::PlacementRequest> TakeRequest() { return std::exchange(request_, std::nullopt); }
   // Hosts that should be holders, but are not listed or not filled.
   size_t CountMissingHolders() const;
@@ -54,10 +54,10 @@ class HolderPlanner {
   void PlanDelistings(const ReplicatedPort& port, const HolderStates& listed, policy::PlacementRequest& request) const;
 
   Context& context_;
-  Scheduler& scheduler_;
   std::map<PortId, ReplicatedPort>& ports_;
   std::vector<HostNumber> candidates_;
   std::map<HostNumber, Probe> probes_;
+  bool needs_plan_ = false;
   int ping_count_ = 0;  // Rounds since a holder last failed.
   Instant next_ping_ = Instant::min();
   Instant earliest_plan_ = Instant::min();

@@ -9,7 +9,7 @@
 
 namespace epochwall::replica {
 
-// What the ports of one switch share.
+// What the ports of one shard share.
 struct Scheduler {
   absl::btree_set<std::pair<Instant, PortId>> due_ports;
   Stream::Window window;

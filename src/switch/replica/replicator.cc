@@ -14,8 +14,10 @@ Epoch FindListing(const policy::Placement& placement, HostNumber host) {
 
 }  // namespace
 
-Replicator::Replicator(Context& context, Listener& listener, std::span<const conntrack::ImportedEntry> imported_entries)
+Replicator::Replicator(Context& context, absl::FunctionRef<Context&(size_t)> get_shard_context, Listener& listener,
+                       std::span<const conntrack::ImportedEntry> imported_entries)
     : context_(context), listener_(listener) {
+  for (size_t index = 0; index < context.table.shard_count(); ++index) shards_.emplace_back(get_shard_context(index));
   for (const conntrack::ImportedEntry& entry : imported_entries) {
     import_epoch_ = std::max(import_epoch_, entry.file_epoch);
     imported_records_[entry.port].push_back(
@@ -32,7 +34,7 @@ void Replicator::SetStartEpoch(Epoch epoch) {
 
 void Replicator::SetCommittedEpoch(Epoch epoch) {
   if (context_.IsCommitted(epoch)) return;
-  scheduler_.needs_plan |= !context_.IsCommitted(context_.store.GetHostPlacement(context_.host).epoch);
+  if (!context_.IsCommitted(context_.store.GetHostPlacement(context_.host).epoch)) planner_.RequestPlan();
   context_.pages.progress().committed_epoch = epoch;
   for (const PortId id : std::exchange(uncommitted_ports_, {})) ApplyPlacement(id);
 }
@@ -46,7 +48,7 @@ bool Replicator::CanActivate() const {
 void Replicator::ActivateIfReady() {
   if (is_active_ || !CanActivate()) return;
   is_active_ = true;
-  scheduler_.needs_plan = true;
+  planner_.RequestPlan();
   std::vector<PortId> ids = context_.store.ListPlacedPorts();
   for (const auto& [id, partition] : context_.table.partitions()) {
     if (!context_.store.FindPlacement(id)) ids.push_back(id);
@@ -61,7 +63,7 @@ void Replicator::ActivateIfReady() {
 
 void Replicator::HandlePolicyChange(const policy::CommitResult& result) {
   if (!is_active_) return ActivateIfReady();
-  scheduler_.needs_plan |= result.holders_changed;
+  if (result.holders_changed) planner_.RequestPlan();
   for (const PortId id : result.placement_changes) ApplyPlacement(id);
   // A port's tenant may arrive or leave apart from its placement.
   for (const policy::PortChange& change : result.port_changes) {
@@ -84,7 +86,7 @@ void Replicator::ApplyPlacement(PortId id) {
     ErasePort(id);
     if (listing == 0 || listing > std::max(partition->header->binding, partition->header->listing)) {
       if (binding == 0 && DeferDelisting(*partition, placement)) return;
-      holder_.EraseReplica(id);
+      GetShard(id).holder.EraseReplica(id);
       context_.table.DiscardPartition(id);
       partition = nullptr;
     }
@@ -96,23 +98,23 @@ void Replicator::ApplyPlacement(PortId id) {
     unallocated_ports_.insert(id);
     next_allocation_ = context_.now + kAllocationRetryInterval;
   } else if (binding != 0) {
-    holder_.EraseReplica(id);
+    GetShard(id).holder.EraseReplica(id);
     BindPort(*partition, placement);
   } else {
     partition->header->listing = listing;
     conntrack::OrderStores();
     partition->header->binding = 0;
-    holder_.PutReplica(*partition, placement);
+    GetShard(id).holder.PutReplica(*partition, placement);
   }
 }
 
 // Returns true if `partition` is a replica whose listing ends in an epoch that is not known to be committed.
 bool Replicator::DeferDelisting(Partition& partition, const policy::Placement& placement) {
   const PortId id = partition.header->port;
-  if (!holder_.HasReplica(id)) return false;
+  if (!GetShard(id).holder.HasReplica(id)) return false;
   if (context_.IsCommitted(deferred_delistings_.try_emplace(id, placement.epoch).first->second)) return false;
   uncommitted_ports_.insert(id);
-  if (placement.binding != 0) holder_.PutReplica(partition, placement);
+  if (placement.binding != 0) GetShard(id).holder.PutReplica(partition, placement);
   return true;
 }
 
@@ -132,7 +134,7 @@ void Replicator::ErasePort(PortId id) {
   if (!ports_.contains(id)) return;
   listener_.HandleUnbinding(id);
   ports_.erase(id);
-  scheduler_.needs_plan = true;
+  planner_.RequestPlan();
 }
 
 // What `partition` holds as a replica is the start of the new table.
@@ -150,7 +152,8 @@ void Replicator::BindPort(Partition& partition, const policy::Placement& placeme
   if (context_.store.FindPort(header.port) == nullptr) return ErasePort(header.port);
   auto imported = imported_records_.extract(header.port);
   const bool imports = imported && placement.binding <= import_epoch_ && !header.is_restored;
-  const auto [position, is_new] = ports_.try_emplace(header.port, context_, scheduler_, partition,
+  Shard& shard = GetShard(header.port);
+  const auto [position, is_new] = ports_.try_emplace(header.port, shard.context, shard.scheduler, partition,
                                                      imports ? std::move(imported.mapped()) : std::vector<Record>());
   // Until now the switch lacked the port's policy, so its VM's packets could not extend any timeout.
   if (is_new && context_.now > start_time_) header.binding_clock = context_.pages.progress().clock;
@@ -162,7 +165,8 @@ void Replicator::BindPort(Partition& partition, const policy::Placement& placeme
 
 bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
   if (type == MessageType::kOpen) AcceptNewListing(body);
-  if (type >= MessageType::kOpen && type <= MessageType::kLookup) return holder_.HandleMessage(peer, type, body);
+  if (type >= MessageType::kOpen && type <= MessageType::kLookup)
+    return GetShard(PortId{packet::Reader(body).Read<uint64_t>()}).holder.HandleMessage(peer, type, body);
   const auto found = ports_.find(PortId{body.Read<uint64_t>()});
   if (type < MessageType::kOpened || type > MessageType::kFillRequest || !body.is_valid()) return false;
   if (found == ports_.end()) return true;
@@ -173,18 +177,20 @@ bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader b
   return is_valid;
 }
 
-void Replicator::RunStreams() {
-  context_.table.TakeChangedPorts([&](PortId id) {
+void Replicator::RunStreams(size_t shard_index) {
+  Scheduler& scheduler = shards_[shard_index].scheduler;
+  context_.table.TakeChangedPorts(shard_index, [&](PortId id) {
     if (const auto found = ports_.find(id); found != ports_.end()) found->second.HandleChange();
   });
   // These go first, so that ports take turns.
-  while (!scheduler_.window_waiters.empty() && scheduler_.window.HasRoom()) {
-    const auto found = ports_.find(scheduler_.window_waiters.front());
-    scheduler_.window_waiters.pop_front();
+  while (!scheduler.window_waiters.empty() && scheduler.window.HasRoom()) {
+    const auto found = ports_.find(scheduler.window_waiters.front());
+    scheduler.window_waiters.pop_front();
     if (found != ports_.end()) found->second.RunAfterWindowWait();
   }
-  const auto& due_ports = scheduler_.due_ports;
-  for (size_t count = 0; count < kMaxPortsPerSlice && !due_ports.empty() && due_ports.begin()->first <= context_.now;
+  const auto& due_ports = scheduler.due_ports;
+  const Instant now = shards_[shard_index].context.now;
+  for (size_t count = 0; count < kMaxPortsPerSlice && !due_ports.empty() && due_ports.begin()->first <= now;
        ++count) {
     ports_.at(due_ports.begin()->second).Run();
   }
@@ -197,15 +203,25 @@ void Replicator::Tick() {
     next_allocation_ = Instant::max();
     for (const PortId id : std::exchange(unallocated_ports_, {})) ApplyPlacement(id);
   }
-  holder_.Tick();
   planner_.Tick();
 }
 
 Instant Replicator::GetNextDeadline() const {
   if (!is_active_) return CanActivate() ? context_.now : Instant::max();
-  if (!scheduler_.window_waiters.empty() && scheduler_.window.HasRoom()) return context_.now;
-  return std::min({scheduler_.due_ports.empty() ? Instant::max() : scheduler_.due_ports.begin()->first,
-                   next_allocation_, holder_.GetNextDeadline(), planner_.GetNextDeadline()});
+  return std::min(next_allocation_, planner_.GetNextDeadline());
+}
+
+Instant Replicator::GetShardDeadline(size_t shard_index) const {
+  const auto& [context, scheduler, holder] = shards_[shard_index];
+  if (!scheduler.window_waiters.empty() && scheduler.window.HasRoom()) return context.now;
+  return std::min(scheduler.due_ports.empty() ? Instant::max() : scheduler.due_ports.begin()->first,
+                  holder.GetNextDeadline());
+}
+
+size_t Replicator::CountMissingReplicas() const {
+  size_t count = planner_.CountMissingHolders();
+  for (const Shard& shard : shards_) count += shard.holder.CountUnfilledReplicas();
+  return count;
 }
 
 size_t Replicator::CountRestoringPorts() const {

@@ -10,7 +10,7 @@
 //   - A key changes its orientation only after every holder has deleted the old entry or is delisted.
 #pragma once
 
-#include <functional>
+#include <deque>
 #include <map>
 #include <set>
 #include <span>
@@ -34,7 +34,9 @@ class Replicator {
     virtual void HandleProgress(PortId id) = 0;
   };
 
-  Replicator(Context& context, Listener& listener, std::span<const conntrack::ImportedEntry> imported_entries);
+  // `context` is for the work that concerns all shards.
+  Replicator(Context& context, absl::FunctionRef<Context&(size_t)> get_shard_context, Listener& listener,
+             std::span<const conntrack::ImportedEntry> imported_entries);
 
   bool NeedsStartEpoch() const { return context_.pages.progress().start_epoch == 0; }
   void SetStartEpoch(Epoch epoch);
@@ -44,19 +46,38 @@ class Replicator {
   bool is_active() const { return is_active_; }
   void ActivateIfReady();
 
-  // For the messages between a port's host and its holders. Returns false if `body` is malformed.
-  bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
-  // Schedules the table's changes, and runs a few of the streams that are due.
-  void RunStreams();
   void Tick();
   Instant GetNextDeadline() const;
 
+  // Calls of the next six for different shards may run in parallel.
+  // Whether HandleMessage may change the set of partitions, and so must run alone.
+  bool NeedsExclusiveAccess(MessageType type, PortId id) const {
+    return type == MessageType::kOpen && deferred_delistings_.contains(id);
+  }
+  // For the messages between a port's host and its holders. Returns false if `body` is malformed.
+  bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
+  // Schedules the table's changes, and runs a few of the streams that are due.
+  void RunStreams(size_t shard_index);
+  void TickShard(size_t shard_index) { shards_[shard_index].holder.Tick(); }
+  Instant GetShardDeadline(size_t shard_index) const;
+  // Whether HolderPlanner::RequestPlan is due.
+  bool TakePlanRequest(size_t shard_index) { return std::exchange(shards_[shard_index].scheduler.needs_plan, false); }
+
   size_t CountRestoringPorts() const;
-  size_t CountMissingReplicas() const { return planner_.CountMissingHolders() + holder_.CountUnfilledReplicas(); }
+  size_t CountMissingReplicas() const;
   bool HasPendingImport() const;
   HolderPlanner& planner() { return planner_; }
 
  private:
+  struct alignas(64) Shard {
+    explicit Shard(Context& context) : context(context) {}
+
+    Context& context;
+    Scheduler scheduler;
+    Holder holder{context};
+  };
+
+  Shard& GetShard(PortId id) { return shards_[context_.table.GetShardIndex(id)]; }
   bool CanActivate() const;
   void ApplyPlacement(PortId id);
   bool DeferDelisting(Partition& partition, const policy::Placement& placement);
@@ -70,14 +91,13 @@ class Replicator {
   bool is_active_ = false;
   std::map<PortId, std::vector<Record>> imported_records_;
   Epoch import_epoch_ = policy::kInitialBinding;
-  Scheduler scheduler_;
+  std::deque<Shard> shards_;
   std::map<PortId, ReplicatedPort> ports_;
   std::set<PortId> uncommitted_ports_;
   std::map<PortId, Epoch> deferred_delistings_;  // Each replica is served until this epoch is committed.
   std::set<PortId> unallocated_ports_;           // The storage had no room for their partitions.
   Instant next_allocation_ = Instant::max();
-  Holder holder_{context_};
-  HolderPlanner planner_{context_, scheduler_, ports_};
+  HolderPlanner planner_{context_, ports_};
 };
 
 }  // namespace epochwall::replica

@@ -120,7 +120,7 @@ void Stream::WriteChanges(MessageWriter& message, bool scans) {
   while (sent_version_ < partition_.header->version && message.HasRoom(Record::kMaxSize)) {
     const Slot slot = partition_.log[sent_version_++ - partition_.GetLogStart()];
     // An entry that has changed again is sent under its later version.
-    if (table.FindOwner(slot) == &partition_ && table.GetEntry(slot).version == sent_version_ &&
+    if (table.HasEntry(partition_, slot) && table.GetEntry(slot).version == sent_version_ &&
         table.GetEntry(slot).GetType() <= EntryType::kTombstone) {
       Record::FromTable(table, slot).Write(message);
     }

@@ -24,7 +24,7 @@ class Stream {
   // This many changes are pushed without waiting for more.
   static constexpr size_t kFullRoundChangeCount = 512;
 
-  // The rounds of many messages that a switch's streams have outstanding.
+  // The rounds of many messages that a shard's streams have outstanding.
   struct Window {
     bool HasRoom() const { return round_count < 6; }
 

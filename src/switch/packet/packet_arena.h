@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-namespace epochwall::vswitch {
+namespace epochwall::packet {
 
 // Never moves what it has handed out, and stops allocating once it has reached the usual batch size.
 class PacketArena {
@@ -44,4 +44,4 @@ class PacketArena {
   uint8_t* end_ = nullptr;
 };
 
-}  // namespace epochwall::vswitch
+}  // namespace epochwall::packet

@@ -1,0 +1,162 @@
+// Workers on real threads. The other tests run several workers in turn on one thread.
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "tests/fixtures/pipeline/test_fleet.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+constexpr size_t kThreadCount = 3;
+constexpr size_t kPairCount = 6;
+constexpr size_t kFlowsPerRound = 24;
+
+// One worker of every host. It passes what it sends on to the receiving host itself.
+class ThreadWorker final : public Output {
+ public:
+  ThreadWorker(Fleet& fleet, size_t index) : fleet_(fleet), index_(index) {}
+
+  uint8_t* ReserveTunnel(TenantId, Endpoint peer, size_t size, uint32_t) override {
+    return datagrams_[peer.address - GetTunnelAddress(0).address].emplace_back(size).data();
+  }
+  uint8_t* ReserveVm(TenantId, Endpoint, size_t size, uint32_t, lease::Lease) override {
+    return deliveries_.emplace_back(size).data();
+  }
+  // Returns the number of delivered frames.
+  size_t SendFrames(Time time, size_t host_index, const std::vector<Bytes>& frames) {
+    fleet_.GetDatapath(host_index).ProcessVmFrames(time, MakeInput(frames), index_);
+    while (!datagrams_.empty()) {
+      const auto batch = datagrams_.extract(datagrams_.begin());
+      fleet_.GetDatapath(batch.key()).ProcessTunnelDatagrams(time, MakeInput(batch.mapped()), index_);
+    }
+    return std::exchange(deliveries_, {}).size();
+  }
+
+ private:
+  static std::vector<Datagram> MakeInput(const std::vector<Bytes>& payloads) {
+    std::vector<Datagram> input(payloads.size());
+    std::ranges::transform(payloads, input.begin(), [](const Bytes& bytes) { return Datagram{kVmAddress, bytes}; });
+    return input;
+  }
+
+  Fleet& fleet_;
+  size_t index_;
+  std::map<size_t, std::vector<Bytes>> datagrams_;
+  std::vector<Bytes> deliveries_;
+};
+
+class DispatcherTest : public ::testing::Test {
+ protected:
+  void StartFleet() {
+    fleet.config.worker_count = kThreadCount + 1;
+    for (size_t index = 1; index <= kThreadCount; ++index)
+      fleet.thread_outputs.push_back(&workers.emplace_back(fleet, index));
+    for (size_t index = 0; index < 4; ++index) {
+      fleet.Kill(index);
+      fleet.Start(index);
+    }
+    std::vector<proto::Change> changes;
+    for (uint64_t index = 0; index < kPairCount; ++index) {
+      const Vm& client = clients.emplace_back(Vm{100 + index, 0, "10.0.0." + std::to_string(index + 1)});
+      const Vm& server = servers.emplace_back(Vm{200 + index, 1, "10.0.1." + std::to_string(index + 1)});
+      changes.insert(changes.end(), {client.PutPort(), server.PutPort(), client.PutRule(proto::Rule::EGRESS)});
+    }
+    fleet.Commit(1, changes);
+    SetAllowed(true);
+    fleet.Run(100ms);
+  }
+  void SetAllowed(bool is_allowed) {
+    std::vector<proto::Change> changes(servers.size());
+    std::ranges::transform(servers, changes.begin(), [&](const Vm& server) {
+      return is_allowed ? server.PutRule(proto::Rule::INGRESS) : server.DeleteRule(proto::Rule::INGRESS);
+    });
+    fleet.Commit(1, changes);
+  }
+  // One datagram on each flow of the round. Returns how many arrived.
+  size_t SendRound(ThreadWorker& worker, uint16_t round, bool is_reply) {
+    std::vector<Bytes> frames;
+    for (size_t flow = 0; flow < kFlowsPerRound; ++flow) {
+      const Vm& client = clients[flow % kPairCount];
+      const Vm& server = servers[flow % kPairCount];
+      frames.push_back(is_reply
+                           ? packet::BuildVmFrame(PortId{server.port}, server.BuildTo(client).BuildUdp(flow, round))
+                           : packet::BuildVmFrame(PortId{client.port}, client.BuildTo(server).BuildUdp(round, flow)));
+    }
+    return worker.SendFrames({now}, is_reply ? 1 : 0, frames);
+  }
+  // The threads share `round_count` rounds, while this thread runs worker 0 and calls `between_steps`.
+  void RunRounds(
+      size_t round_count, const std::function<void(ThreadWorker&, uint16_t)>& run_round,
+      const std::function<void(size_t)>& between_steps = [](size_t) {}) {
+    std::atomic<size_t> next_round = 0;
+    now = fleet.now();
+    std::vector<std::jthread> threads;
+    threads.reserve(workers.size());
+    for (ThreadWorker& worker : workers) {
+      threads.emplace_back([&] {
+        for (size_t round = next_round++; round < round_count; round = next_round++) run_round(worker, round);
+      });
+    }
+    for (size_t step = 0; next_round < round_count; std::this_thread::yield()) {
+      if (next_round < 8 * step) continue;
+      fleet.Run(20ms);
+      now = fleet.now();
+      between_steps(step++);
+    }
+  }
+
+  Fleet fleet{4};
+  std::deque<ThreadWorker> workers;
+  std::vector<Vm> clients;
+  std::vector<Vm> servers;
+  std::atomic<Instant> now;
+};
+
+TEST_F(DispatcherTest, FlowsThatThreadsOpenAreReplicatedAndSurviveAWipe) {
+  constexpr size_t kRoundCount = 1000;
+  StartFleet();
+  RunRounds(kRoundCount,
+            [&](ThreadWorker& worker, uint16_t round) { EXPECT_EQ(SendRound(worker, round, false), kFlowsPerRound); });
+  fleet.Run(1s);
+  for (const size_t index : {0, 1}) fleet.Wipe(index);
+  for (const size_t index : {0, 1}) fleet.Start(index);
+  fleet.Run(1s);
+  RunRounds(kRoundCount,
+            [&](ThreadWorker& worker, uint16_t round) { EXPECT_EQ(SendRound(worker, round, true), kFlowsPerRound); });
+  for (const size_t index : {0, 1})
+    EXPECT_EQ(fleet.GetDatapath(index).GetStatus().entry_count, kRoundCount * kFlowsPerRound);
+}
+
+TEST_F(DispatcherTest, AnEpochTakesEffectOnAllShardsAndWorkersAtOnce) {
+  StartFleet();
+  // Odd during an edit. Every other even value denies.
+  std::atomic<size_t> phase = 0;
+  const auto run_round = [&](ThreadWorker& worker, uint16_t round) {
+    const size_t first_phase = phase;
+    const size_t delivered_count = SendRound(worker, round % 16, false);
+    EXPECT_EQ(delivered_count % kFlowsPerRound, 0);
+    if (first_phase % 2 != 0 || phase != first_phase) return;
+    EXPECT_EQ(delivered_count, first_phase % 4 == 0 ? kFlowsPerRound : 0);
+  };
+  RunRounds(4000, run_round, [&](size_t step) {
+    ++phase;
+    SetAllowed(step % 2 != 0);
+    ++phase;
+  });
+}
+
+TEST_F(DispatcherTest, ShardsShareOneQuota) {
+  constexpr size_t kQuota = 10'000;
+  fleet.config.default_tenant_quota = kQuota;
+  StartFleet();
+  RunRounds(1000, [&](ThreadWorker& worker, uint16_t round) { SendRound(worker, round, false); });
+  const size_t entry_count = fleet.GetDatapath(0).GetStatus().entry_count;
+  EXPECT_GE(entry_count, kQuota);
+  EXPECT_LT(entry_count, kQuota + kThreadCount * kFlowsPerRound);
+  EXPECT_EQ(fleet.GetDatapath(0).GetDropCounts(TenantId{1})[static_cast<size_t>(DropReason::kQuotaExceeded)],
+            1000 * kFlowsPerRound - entry_count);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

@@ -1,0 +1,62 @@
+#include "switch/pipeline/shard.h"
+
+#include "common/chunks.h"
+
+namespace epochwall::datapath {
+
+void Shard::ProcessInbox(Inbox& inbox) {
+  for (const PeerMessage& message : inbox.messages) {
+    if (!HandleMessage(message)) core.drops.Record({DropReason::kMalformedTunnel});
+  }
+  ForEachChunk(std::span(inbox.datagrams), kBatchSize, [&](auto batch) { inbound_.ProcessBatch(batch); });
+  ForEachChunk(std::span(inbox.frames), kBatchSize, [&](auto batch) { outbound_.ProcessBatch(batch); });
+  inbox.messages.clear();
+  inbox.datagrams.clear();
+  inbox.frames.clear();
+}
+
+bool Shard::HandleMessage(const PeerMessage& message) {
+  const packet::Reader body(message.body);
+  if (message.type < MessageType::kOpen) return core.exchange.HandleMessage(message.peer, message.type, body);
+  const PortId id{packet::Reader(body).Read<uint64_t>()};
+  if (core.replicator.NeedsExclusiveAccess(message.type, id)) {
+    core.context.worker->host_inbox.messages.push_back(message);
+    return true;
+  }
+  const LocalPort* port = core.ports.Find(id);
+  const size_t old_entry_count = port != nullptr ? port->partition->usage.entry_count : 0;
+  const bool is_valid = core.replicator.HandleMessage(message.peer, message.type, body);
+  if (port != nullptr)
+    core.context.counters.restored_connections += port->partition->usage.entry_count - old_entry_count;
+  return is_valid;
+}
+
+void Shard::ReplayPacket(const HeldPacket& held, packet::ByteSpan bytes) {
+  if (held.stage == HeldPacket::Stage::kFrame)
+    return outbound_.ProcessBatch(std::array{Datagram{held.header.sender, bytes}});
+  IpPacket ip;
+  if (!ParseWithHeader(bytes, held.header, ip)) return;
+  if (held.stage == HeldPacket::Stage::kInbound) return inbound_.ProcessPacket(held.header, ip);
+  // If the port has been away, its VM may have sent later packets through another switch.
+  LocalPort* port = core.ports.Find(held.header.source_port);
+  if (port != nullptr && port->binding == held.header.source_binding) return outbound_.ProcessPacket(*port, ip);
+  core.drops.Record({DropReason::kUnknownPort}, {port, held.header.source_port});
+}
+
+void Shard::Tick() {
+  core.replicator.TickShard(core.context.shard_index);
+  sweeper.Tick();
+}
+
+void Shard::FinishCall() {
+  core.held.ReplayIfDue([&](const HeldPacket& held, packet::ByteSpan bytes) { ReplayPacket(held, bytes); });
+  core.replicator.RunStreams(core.context.shard_index);
+  core.context.outbox.Flush();
+}
+
+Instant Shard::GetNextDeadline() const {
+  return std::min({core.replicator.GetShardDeadline(core.context.shard_index), core.held.GetNextDeadline(),
+                   sweeper.GetNextDeadline()});
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,54 @@
+// What all shards of a datapath use. A shard changes only its own ports' part of it; every other change needs
+// exclusive access.
+#pragma once
+
+#include <deque>
+
+#include "switch/pipeline/routes.h"
+#include "switch/replica/replicator.h"
+
+namespace epochwall::datapath {
+
+struct SharedState {
+  struct Dependencies {
+    const policy::Store& store;
+    lease::LeaseSet& leases;
+    conntrack::Storage& storage;
+    Worker& first_worker;
+    replica::Replicator::Listener& listener;
+  };
+
+  SharedState(const Config& config, const Dependencies& dependencies, Time time)
+      : pages(dependencies.storage, config.GetStorageIdentity()),
+        table(pages, ~config.seed, config.prepared_index, config.GetShardCount()),
+        contexts(MakeContexts(config, dependencies, time)),
+        ports(contexts.back(), config.default_tenant_quota),
+        routes(contexts.back(), ports),
+        replicator(
+            contexts.back(), [this](size_t index) -> replica::Context& { return contexts[index]; },
+            dependencies.listener, config.imported_entries) {}
+
+  conntrack::PageStore pages;
+  conntrack::Table table;
+  std::deque<Context> contexts;  // One for each shard, and then that of the HostServices.
+  PortTable ports;
+  Routes routes;
+  replica::Replicator replicator;
+  // While this rises, a scan of the slots is in progress, and would miss an entry that moved.
+  alignas(64) Relaxed<uint64_t> scan_call_count;
+
+ private:
+  std::deque<Context> MakeContexts(const Config& config, const Dependencies& dependencies, Time time) {
+    std::mt19937_64 seeds(config.seed);
+    std::deque<Context> result;
+    for (size_t index = 0; index <= table.shard_count(); ++index) {
+      result.emplace_back(config, replica::Resources{dependencies.store, pages, table}, dependencies.leases, index,
+                          seeds());
+      result.back().BeginCall(dependencies.first_worker, time);
+      result.back().start_time = time.now;
+    }
+    return result;
+  }
+};
+
+}  // namespace epochwall::datapath

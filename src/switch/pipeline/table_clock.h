@@ -1,0 +1,33 @@
+// The clock by which entries age. It runs only while this switch runs and can deliver, so an outage expires nothing.
+#pragma once
+
+#include "switch/pipeline/context.h"
+
+namespace epochwall::datapath {
+
+class TableClock {
+ public:
+  explicit TableClock(Instant now) : update_time_(now), due_time_(now) {}
+
+  // Callable from any thread.
+  bool IsUpdateDue(Instant now) const { return now >= Instant(due_time_); }
+  void Update(const Context& context) {
+    const Duration elapsed = context.now - std::exchange(update_time_, context.now);
+    if (context.HasLease(context.GetAppliedEpoch())) fraction_ += std::min(elapsed, kMaxStep);
+    if (fraction_ >= 1s) context.pages.progress().clock += fraction_ / 1s;
+    fraction_ %= 1s;
+    due_time_ = context.now + std::min(kMaxUpdateInterval, 1s - fraction_);
+  }
+
+ private:
+  // A running datapath is called every second, so a longer gap is a pause.
+  static constexpr Duration kMaxStep = 2s;
+  // An update takes a lock that all workers share.
+  static constexpr Duration kMaxUpdateInterval = 1ms;
+
+  Instant update_time_;
+  Duration fraction_{};
+  Relaxed<Instant> due_time_;
+};
+
+}  // namespace epochwall::datapath

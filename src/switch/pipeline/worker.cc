@@ -1,0 +1,92 @@
+#include "switch/pipeline/worker.h"
+
+#include <algorithm>
+
+#include "common/chunks.h"
+
+namespace epochwall::datapath {
+namespace {
+
+using packet::TunnelCodec;
+using packet::TunnelDatagram;
+using replica::MessageType;
+
+// 0 if `bytes` are truncated, which the shard then finds too.
+PortId ReadPort(packet::ByteSpan bytes) {
+  return PortId{bytes.size() >= sizeof(uint64_t) ? packet::Load<uint64_t>(bytes.data()) : 0};
+}
+
+// Such a body starts with the number of the port whose state it concerns.
+bool ConcernsPort(MessageType type) {
+  return (type >= MessageType::kConfirmation && type <= MessageType::kVerdict) || type >= MessageType::kOpen;
+}
+
+}  // namespace
+
+void Worker::SortFrames(std::span<const Datagram> frames) {
+  counters.vm_frames += frames.size();
+  for (const Datagram& frame : frames) GetInbox(ReadPort(frame.bytes)).frames.push_back(frame);
+}
+
+void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
+  counters.tunnel_datagrams += datagrams.size();
+  if (decoded_.size() < datagrams.size()) decoded_.resize(datagrams.size());
+  TunnelDatagram* next = decoded_.data();
+  ForEachChunk(datagrams, TunnelCodec::kMaxBatchSize, [&](std::span<const Datagram> batch) {
+    std::array<packet::ByteSpan, TunnelCodec::kMaxBatchSize> payloads;
+    std::ranges::transform(batch, payloads.begin(), &Datagram::bytes);
+    codec.DecodeBatch({payloads.data(), batch.size()}, next);
+    for (const TunnelDatagram* end = next + batch.size(); next != end; ++next) SortDatagram(*next);
+  });
+}
+
+[[gnu::always_inline]] inline void Worker::SortDatagram(TunnelDatagram& datagram) {
+  const packet::PacketHeader& header = datagram.header;
+  const bool is_packet = datagram.kind == TunnelDatagram::Kind::kPacket;
+  // A redirected packet does not name the switch that passed it on, so neither end counts that hop.
+  if (is_packet && !header.Has(packet::PacketHeader::kRedirected)) [[likely]] {
+    auto& counts = host_inbox.received_counts;
+    if (counts.empty() || counts.back().first != header.sender) counts.emplace_back(header.sender, 0);
+    ++counts.back().second;
+  } else if (datagram.kind == TunnelDatagram::Kind::kMessage) {
+    const auto sort_message = [&](MessageType type, packet::Reader body) {
+      SortMessage({header.sender, type, body.rest()});
+      return true;
+    };
+    if (replica::ForEachMessage(datagram.payload, sort_message)) return;
+    datagram.kind = TunnelDatagram::Kind::kMalformed;
+  }
+  GetInbox(is_packet ? header.destination_port : PortId{}).datagrams.push_back(&datagram);
+}
+
+void Worker::SortMessage(const PeerMessage& message) {
+  (ConcernsPort(message.type) ? GetInbox(ReadPort(message.body)).messages : host_inbox.messages).push_back(message);
+}
+
+packet::ByteSpan Worker::CopyBytes(packet::ByteSpan bytes) {
+  uint8_t* const copy = local_bytes_.Allocate(bytes.size());
+  std::ranges::copy(bytes, copy);
+  return {copy, bytes.size()};
+}
+
+void Worker::QueueLocalPacket(const packet::PacketHeader& header, packet::ByteSpan ip_packet) {
+  local_packets_.push_back({TunnelDatagram::Kind::kPacket, header, CopyBytes(ip_packet)});
+  GetInbox(header.destination_port).datagrams.push_back(&local_packets_.back());
+}
+
+void Worker::QueueLocalMessage(Endpoint sender, const replica::MessageWriter& message) {
+  const packet::ByteSpan bytes = CopyBytes(message.GetWritten());
+  SortMessage({sender, static_cast<MessageType>(bytes.front()), bytes.subspan(1)});
+}
+
+void Worker::ReleaseLocalCopies() {
+  local_packets_.clear();
+  local_bytes_.Reset();
+}
+
+void Worker::SignPackets() {
+  ForEachChunk(std::span(unsigned_packets_), TunnelCodec::kMaxBatchSize, [&](auto batch) { codec.SignBatch(batch); });
+  unsigned_packets_.clear();
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,87 @@
+// What one forwarding thread owns: its output, and the input that it has sorted by shard.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "switch/conntrack/partition.h"
+#include "switch/packet/packet_arena.h"
+#include "switch/pipeline/config.h"
+#include "switch/pipeline/io.h"
+#include "switch/pipeline/reports.h"
+#include "switch/replica/messages.h"
+
+namespace epochwall::datapath {
+
+struct PeerMessage {
+  Endpoint peer;
+  replica::MessageType type{};
+  packet::ByteSpan body;
+};
+
+// A worker's input for one shard.
+struct Inbox {
+  std::vector<PeerMessage> messages;
+  std::vector<const packet::TunnelDatagram*> datagrams;  // Of any kind but kMessage.
+  std::vector<Datagram> frames;
+};
+
+// A worker's input for the HostServices.
+struct HostInbox {
+  bool IsEmpty() const { return messages.empty() && received_counts.empty() && lease_senders.empty() && !needs_plan; }
+
+  std::vector<PeerMessage> messages;
+  std::vector<std::pair<Endpoint, uint64_t>> received_counts;
+  std::vector<Endpoint> lease_senders;  // Their packets failed the delivery gate.
+  bool needs_plan = false;              // As in replica::Scheduler.
+};
+
+class alignas(64) Worker {
+ public:
+  Worker(const Config& config, Output& output)
+      : output(output), codec(config.cluster_id, config.keys), inboxes(config.GetShardCount()) {}
+
+  // These two fill the inboxes, which must be empty.
+  void SortFrames(std::span<const Datagram> frames);
+  void SortDatagrams(std::span<const Datagram> datagrams);
+  // These two copy what one port of this host sends to a port in another shard.
+  void QueueLocalPacket(const packet::PacketHeader& header, packet::ByteSpan ip_packet);
+  void QueueLocalMessage(Endpoint sender, const replica::MessageWriter& message);
+  // Frees those copies. The inboxes must be empty.
+  void ReleaseLocalCopies();
+
+  void SendPacket(TenantId tenant, Endpoint peer, const packet::PacketHeader& header, packet::ByteSpan ip_packet,
+                  uint32_t flow_hash) {
+    const size_t size = packet::kPacketHeaderSize + ip_packet.size();
+    uint8_t* datagram = output.ReserveTunnel(tenant, peer, size, flow_hash);
+    codec.EncodeUnsignedPacket(header, ip_packet, datagram);
+    unsigned_packets_.emplace_back(datagram, size);
+  }
+  // Must follow SendPacket before the Datapath call returns. It is separate, because it needs no shard's lock.
+  void SignPackets();
+
+  Output& output;
+  packet::TunnelCodec codec;
+  Counters counters;
+  std::vector<Inbox> inboxes;
+  uint64_t pending_shards = 0;  // A bit for each inbox that is not empty.
+  HostInbox host_inbox;
+  Instant deadline = Instant::max();  // For Datapath::TakeWorkerDeadline.
+
+ private:
+  Inbox& GetInbox(PortId port) {
+    const size_t index = conntrack::GetShardIndex(port, inboxes.size());
+    pending_shards |= uint64_t{1} << index;
+    return inboxes[index];
+  }
+  void SortDatagram(packet::TunnelDatagram& datagram);
+  void SortMessage(const PeerMessage& message);
+  packet::ByteSpan CopyBytes(packet::ByteSpan bytes);
+
+  std::vector<packet::TunnelDatagram> decoded_;
+  std::deque<packet::TunnelDatagram> local_packets_;
+  packet::PacketArena local_bytes_;
+  std::vector<std::span<uint8_t>> unsigned_packets_;
+};
+
+}  // namespace epochwall::datapath

@@ -49,6 +49,12 @@ exceptions follow the rule for holders: two filled replicas, or one with no repl
 With five of six switches killed, the survivor delisted all of its holders for a waiting packet. That stays: otherwise one dead switch of two would refuse
 same-host connections for 10 minutes. The cost is that a wipe of the survivor, before any other switch returns, loses its entries.
 
+## A tenant's deletion did not wait for the holders
+
+`DELETE /v1/connections` answered once the tables had deleted the entries. A holder that was cut off kept them for up to 5 minutes, and a wipe or migration then
+brought the connection back. The answer now waits like a reversal, which also delists a silent holder, and reports the host after 2 s. It awaits every tombstone of the tenant's ports,
+not only its own: a repeated request finds nothing to delete, and would otherwise report success. An unbound port has no table, so its replicas are not reached.
+
 ## Three seeds were the oracle's error
 
 In `recovery` 3036663 and 3102333 and `collisions` 3177195, "abandoned a replica that it needed", the table had restored the entry and then deleted it, because the

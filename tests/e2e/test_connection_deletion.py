@@ -95,3 +95,18 @@ def test_migration_during_a_deletion_makes_the_result_incomplete(start_cluster: 
         cluster.admin.call("PUT", f"/v2.0/ports/{connection.server.id}", {"port": {"binding:host_id": "host-2"}})
     # On a slow machine the paused host times out first.
     assert re.search(r"host-2 \(a port is migrating|host-1 \(no answer", deletion.result().stderr)
+
+
+def test_holder_that_was_down_during_a_deletion_revives_nothing(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    tenant = Tenant(cluster)
+    connection = open_connection(tenant)
+    cluster.wait_until_replicated()
+    cluster.kill_nodes("switch-3")
+    assert delete_connections(tenant, "--all") == (1, 1)
+    cluster.kill_nodes("switch-0", "switch-1")
+    cluster.wipe_nodes("switch-0", "switch-1")
+    cluster.start_nodes("switch-3")
+    cluster.start_nodes("switch-0", "switch-1")
+    cluster.wait_until_switches_recovered()
+    connection.assert_blocked()

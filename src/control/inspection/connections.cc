@@ -157,6 +157,8 @@ void DeleteConnections(Inspection& inspection) {
     for (const auto& [host_id, answer] : answers.by_host) {
       initiator_count += answer.deletion().initiator_count();
       responder_count += answer.deletion().responder_count();
+      if (answer.deletion().is_unacknowledged())
+        answers.failures[host_id] = "one of its holders has not acknowledged the deletion";
       if (answer.deletion().was_restoring()) answers.failures[host_id] = "it is restoring connections";
     }
     inspection.Respond({{"initiator_count", initiator_count}, {"responder_count", responder_count}}, answers);

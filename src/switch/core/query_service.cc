@@ -13,6 +13,9 @@ constexpr uint32_t kMaxSlotsPerSlice = 2048;
 constexpr size_t kMaxQueryCountPerTenant = 256;
 constexpr size_t kMaxLargeQueryCountPerTenant = 8;
 constexpr size_t kMaxDropSampleCount = 1000;
+// Enough to delist a silent holder, and below the controller's timeout for the query.
+constexpr Duration kDeletionTimeout = 2s;
+constexpr Duration kDeletionPollInterval = 10ms;
 
 // Defers a dry run's deltas, which can be as large as any edit.
 bool ParseQuery(std::string_view payload, proto::SwitchQuery& query) {
@@ -48,6 +51,15 @@ void QueryService::StartQuery(uint64_t query_id, std::string_view payload) {
     }
     return true;
   });
+}
+
+void QueryService::RunSlice(Instant now) {
+  scheduler_.RunSlice(now);
+  if (now < GetNextDeadline()) return;
+  next_deletion_poll_ = now + kDeletionPollInterval;
+  for (PendingDeletion& deletion : std::exchange(pending_deletions_, {})) {
+    if (!PollDeletion(now, deletion)) pending_deletions_.push_back(std::move(deletion));
+  }
 }
 
 std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t query_id, proto::SwitchQuery query) {
@@ -209,11 +221,33 @@ void QueryService::ScheduleScan(const std::shared_ptr<RunningScan>& running) {
       if (running->cursor == 0) break;
       if (slot_count == kMaxSlotsPerSlice || (has_visited && !has_time())) return false;
     }
-    FinishLargeQuery(running->query_id, running->tenant, [running](proto::SwitchAnswer& answer) {
-      std::exchange(running->scan, nullptr)->MoveResultTo(answer);
-    });
+    FinishScan(now, running);
     return true;
   });
+}
+
+void QueryService::FinishScan(Instant now, const std::shared_ptr<RunningScan>& running) {
+  if (!running->scan->IsDeletion()) {
+    return FinishLargeQuery(running->query_id, running->tenant, [running](proto::SwitchAnswer& answer) {
+      std::exchange(running->scan, nullptr)->MoveResultTo(answer);
+    });
+  }
+  const datapath::Time time{now, dependencies_.environment.GetWallTime()};
+  PendingDeletion deletion{running, dependencies_.datapath.ListTableVersions(time, running->tenant),
+                           now + kDeletionTimeout};
+  if (!PollDeletion(now, deletion)) pending_deletions_.push_back(std::move(deletion));
+}
+
+bool QueryService::PollDeletion(Instant now, PendingDeletion& deletion) {
+  dependencies_.datapath.AwaitDeletions({now, dependencies_.environment.GetWallTime()}, deletion.versions);
+  const bool is_unacknowledged = !deletion.versions.empty();
+  if (is_unacknowledged && now < deletion.deadline) return false;
+  const std::shared_ptr<RunningScan>& running = deletion.running;
+  FinishLargeQuery(running->query_id, running->tenant, [running, is_unacknowledged](proto::SwitchAnswer& answer) {
+    std::exchange(running->scan, nullptr)->MoveResultTo(answer);
+    answer.mutable_deletion()->set_is_unacknowledged(is_unacknowledged);
+  });
+  return true;
 }
 
 // One slot at a time, because each connection needs verdicts, whose cost the tenant chooses. Returns whether the slot

@@ -33,7 +33,9 @@ class QueryService {
   // Exactly one answer follows, inside this call or later.
   void StartQuery(uint64_t query_id, std::string_view payload);
   bool HasWork() const { return scheduler_.HasWork(); }
-  void RunSlice(Instant now) { scheduler_.RunSlice(now); }
+  void RunSlice(Instant now);
+  // When RunSlice is due although there is no work.
+  Instant GetNextDeadline() const { return pending_deletions_.empty() ? Instant::max() : next_deletion_poll_; }
 
  private:
   struct RunningScan {
@@ -41,6 +43,12 @@ class QueryService {
     TenantId tenant{};
     std::unique_ptr<ConnectionScan> scan;
     uint32_t cursor = 0;
+  };
+  // A holder that missed a deletion would return the entry at the next wipe or migration, so the answer waits.
+  struct PendingDeletion {
+    std::shared_ptr<RunningScan> running;
+    std::vector<datapath::TableVersion> versions;
+    Instant deadline;
   };
 
   // Returns nothing if the answer follows later. Throws std::invalid_argument.
@@ -54,6 +62,9 @@ class QueryService {
   void StartRuleHits(uint64_t query_id, TenantId tenant);
   void AddScan(uint64_t query_id, TenantId tenant, std::unique_ptr<ConnectionScan> scan);
   void ScheduleScan(const std::shared_ptr<RunningScan>& running);
+  void FinishScan(Instant now, const std::shared_ptr<RunningScan>& running);
+  // Returns true once it has answered.
+  bool PollDeletion(Instant now, PendingDeletion& deletion);
   bool ScanNextSlot(Instant now, RunningScan& running);
   void StartDryRun(uint64_t query_id, TenantId tenant, proto::DryRunQuery query);
   proto::SwitchAnswer MakeEmptyAnswer() const;
@@ -64,6 +75,8 @@ class QueryService {
   const Dependencies dependencies_;
   QueryScheduler scheduler_;
   std::map<TenantId, size_t> large_query_counts_;
+  std::vector<PendingDeletion> pending_deletions_;
+  Instant next_deletion_poll_{};
 };
 
 }  // namespace epochwall::vswitch

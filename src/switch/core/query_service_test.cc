@@ -121,6 +121,26 @@ TEST_F(QueryServiceTest, ListingCountsEachConnectionOnceInSeveralSlices) {
   EXPECT_GT(slice_count_, 4);
 }
 
+TEST_F(QueryServiceTest, DeletionAndItsRepetitionReportASilentHolder) {
+  const packet::PacketBuilder builder(ParseAddress("10.0.0.1"), ParseAddress("10.0.0.2"));
+  const packet::Bytes frame = packet::BuildVmFrame(PortId{kSmallTenant + 1}, builder.BuildUdp(1, 2));
+  datapath_.ProcessVmFrames({kNow, GetWallTime()}, std::array{datapath::Datagram{{}, frame}});
+  placements_.ExecuteRequest(store_.applied_epoch() + 1, HostNumber{kHost},
+                             {.holders = std::vector{HostNumber{datapath::testing::GetHostNumber(0)}}});
+  Apply(MakeDeltas(0, {datapath::testing::PutHost(0)}));
+  proto::SwitchQuery query = MakeListing(kSmallTenant);
+  query.mutable_deletion();
+  for (const Instant start_time : {kNow, kNow + 3s}) {
+    const uint64_t query_id = Start(query);
+    while (service_.HasWork()) service_.RunSlice(start_time);
+    ASSERT_TRUE(completions_.empty());
+    EXPECT_LE(service_.GetNextDeadline(), start_time + 50ms);
+    service_.RunSlice(start_time + 2s);
+    for (const auto& finish : std::exchange(completions_, {})) finish(start_time + 2s);
+    EXPECT_TRUE(answers_.at(query_id).deletion().is_unacknowledged());
+  }
+}
+
 TEST_F(QueryServiceTest, TenantLearnsNothingAboutAnother) {
   proto::SwitchQuery query = MakeListing(kSmallTenant);
   EXPECT_EQ(Ask(query).connections().count(), 3);

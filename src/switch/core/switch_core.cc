@@ -99,7 +99,8 @@ Instant SwitchCore::Poll(Instant now) {
 
 Instant SwitchCore::GetNextDeadline() const {
   return queries_.HasWork() ? Instant::min()
-                            : std::min({subscriber_deadline_, datapath_.GetNextDeadline(), paths_.GetNextDeadline()});
+                            : std::min({subscriber_deadline_, datapath_.GetNextDeadline(), paths_.GetNextDeadline(),
+                                        queries_.GetNextDeadline()});
 }
 
 void SwitchCore::RunPreloadWork(Instant /*now*/, std::function<void()> work, std::function<void(Instant)> finish) {

@@ -225,6 +225,29 @@ uint32_t Datapath::DeleteConnections(Time time, TenantId tenant, uint32_t cursor
   });
 }
 
+std::vector<TableVersion> Datapath::ListTableVersions(Time time, TenantId tenant) {
+  std::vector<TableVersion> versions;
+  const Tenant* const state = dispatcher_->shared.ports.FindTenant(tenant);
+  if (state == nullptr) return versions;
+  for (const LocalPort* port : state->ports) {
+    dispatcher_->RunOnShard(port->id, time, [&](const Shard&) {
+      versions.push_back({port->id, port->binding, port->partition->header->version});
+    });
+  }
+  return versions;
+}
+
+void Datapath::AwaitDeletions(Time time, std::vector<TableVersion>& versions) {
+  std::erase_if(versions, [&](const TableVersion& table) {
+    const LocalPort* const port = dispatcher_->shared.ports.Find(table.port);
+    if (port == nullptr || port->binding != table.binding) return false;
+    bool is_acknowledged = false;
+    dispatcher_->RunOnShard(table.port, time,
+                            [&](const Shard&) { is_acknowledged = port->replicas->AwaitDeletions(table.version); });
+    return is_acknowledged;
+  });
+}
+
 TraceResult Datapath::TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple) const {
   const ExclusiveAccess access(*this);
   return datapath::TracePacket(dispatcher_->GetShard(source_port).core, now, source_port, tuple);

@@ -39,6 +39,12 @@ namespace epochwall::datapath {
 
 class Dispatcher;
 
+struct TableVersion {
+  PortId port{};
+  Epoch binding = 0;
+  uint64_t version = 0;
+};
+
 class Datapath {
  public:
   // Stops the other workers between two batches. Worker 0 needs it to change the store or the leases. It may nest.
@@ -124,6 +130,11 @@ class Datapath {
   // The same, but deletes this end of each connection for which `should_delete` returns true.
   uint32_t DeleteConnections(Time time, TenantId tenant, uint32_t cursor, uint32_t slot_count,
                              absl::FunctionRef<bool(const ConnectionView&)> should_delete);
+  // The current versions of the tables of `tenant`.
+  std::vector<TableVersion> ListTableVersions(Time time, TenantId tenant);
+  // Removes each of `versions` whose deletions every holder has acknowledged. Until it is empty, call again at least
+  // every 50 ms; silent holders are delisted meanwhile.
+  void AwaitDeletions(Time time, std::vector<TableVersion>& versions);
   // What would happen to a packet with `tuple` from the VM at `source_port`. A TCP packet is taken to be mid-stream if
   // its connection has an entry, and a SYN otherwise. Changes nothing.
   TraceResult TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple) const;

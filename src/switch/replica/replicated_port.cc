@@ -49,9 +49,26 @@ bool ReplicatedPort::AwaitDeletion(Slot slot) {
   return false;
 }
 
+bool ReplicatedPort::AwaitDeletions(uint64_t version) {
+  if (partition_.usage.tombstone_count == 0) return true;
+  bool is_acknowledged = has_placement_;
+  for (auto& [host, stream] : streams_) {
+    if (stream.filled_version() >= version) continue;
+    is_acknowledged = false;
+    MarkAwaited(stream);
+  }
+  if (!is_acknowledged) Flush();
+  return is_acknowledged;
+}
+
 bool ReplicatedPort::IsDeletedEverywhere(const Entry& tombstone) const {
   return has_placement_ &&
          CountStreams([&](const Stream& stream) { return !stream.HasVersion(tombstone.version); }) == 0;
+}
+
+void ReplicatedPort::MarkAwaited(Stream& stream) {
+  stream.awaited_until = context_.now + 4 * kAwaitInterval;
+  scheduler_.needs_plan |= stream.IsSilent();
 }
 
 void ReplicatedPort::ExpediteEntry(Slot slot, bool awaits_every_holder) {
@@ -60,9 +77,7 @@ void ReplicatedPort::ExpediteEntry(Slot slot, bool awaits_every_holder) {
     context_.table.MarkChanged(partition_, slot);
   }
   for (auto& [host, stream] : streams_) {
-    if (!awaits_every_holder || stream.HasVersion(entry.version)) continue;
-    stream.awaited_until = context_.now + 4 * kAwaitInterval;
-    scheduler_.needs_plan |= stream.IsSilent();
+    if (awaits_every_holder && !stream.HasVersion(entry.version)) MarkAwaited(stream);
   }
   Flush();
 }

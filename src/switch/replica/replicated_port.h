@@ -35,6 +35,8 @@ class ReplicatedPort {
   bool AwaitReplication(Slot slot);
   // For every holder to delete the connection whose tombstone is in `slot`.
   bool AwaitDeletion(Slot slot);
+  // For every holder to delete each connection that the table had deleted by `version`.
+  bool AwaitDeletions(uint64_t version);
   bool IsDeletedEverywhere(const Entry& tombstone) const;
   // Pushes every change so far without waiting for more.
   void Flush();
@@ -66,6 +68,7 @@ class ReplicatedPort {
   }
   size_t CountCompleteReplicas() const;
   size_t GetRequiredAckCount() const { return std::min<size_t>(streams_.size(), 2); }
+  void MarkAwaited(Stream& stream);
   void ExpediteEntry(Slot slot, bool awaits_every_holder);
   void HandleReadProgress();
   void ScheduleRun(Instant time);

@@ -380,7 +380,7 @@ SYN challenged with the same number, and every RST went to the first. A segment 
 They missed its counterpart, which `collisions` 4264351 found at `c92ee2f`: at an end without an entry, the note of another owner's SYN
 took all of the VM's segments. It now takes only answers, and a plain ACK only until the VM gets a segment from someone else.
 
-The audit on real processes found that a restarted switch held opens for only 250 ms, less than one relay failover. They now wait for
+The audit on real processes found that a restarted switch held packets for its first lease for only 250 ms, less than one relay failover. They now wait for
 2 s, except a stray SYN on a tuple with a connection. A VM's later packets wait behind an open, so in those 2 s the oracle
 requires a packet from an end without an entry only if its switch reaches a relay.
 

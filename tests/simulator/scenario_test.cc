@@ -314,6 +314,21 @@ TEST_P(ScenarioTest, OpensWaitForRestartedSwitchToFindRelay) {
   for (const size_t flow : flows) EXPECT_EQ(vms.GetState(flow, kServer), TcpSocket::State::kEstablished);
 }
 
+TEST_P(ScenarioTest, PacketsWaitUntilOneOfTwoRestartedSwitchesFindsRelay) {
+  const std::array flows{Connect(Protocol::kTcp, 0, 1), Connect(Protocol::kTcp, 0, 3)};
+  for (const size_t host : {0, 1}) {
+    faults.CutFromRelays(fleet.switches[host], 800ms);
+    faults.CutFromSwitches(fleet.switches[host], 800ms, 1 - host);
+    faults.Crash(fleet.switches[host], 50ms);
+  }
+  world.RunFor(100ms);
+  const size_t first_packet = vms.record().sent.size();
+  for (const size_t flow : flows) vms.Send(flow, kClient);
+  world.RunFor(1200ms);
+  for (const size_t packet : {first_packet, first_packet + 1})
+    EXPECT_LT(vms.record().sent[packet].delivered_at, world.now());
+}
+
 TEST_P(ScenarioTest, FullQueueDuringRestoreDoesNotOpenDeniedFlowInReverse) {
   const size_t flow = Connect(Protocol::kUdp, 0, 3);
   AllowOnlyFrom(3);

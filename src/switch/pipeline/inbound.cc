@@ -233,8 +233,9 @@ std::optional<Refusal> Inbound::CheckDeliveryGate(const InboundPacket& packet, c
     context.worker->host_inbox.lease_senders.push_back(header.sender);
     if (header.stamp > verdict.epoch)
       core_.exchange.RequestVerdict(header, packet.ip.tuple, orientation == kDestinationOpened);
-    return Refusal{
-        .reason = DropReason::kLeaseExpired, .timeout = kAnswerTimeout, .may_be_denied = !verdict.IsAllowed()};
+    // If the sender has restarted too, the first lease may take a relay failover.
+    const Duration timeout = context.now < context.start_time + kMaxWait ? kMaxWait : kAnswerTimeout;
+    return Refusal{.reason = DropReason::kLeaseExpired, .timeout = timeout, .may_be_denied = !verdict.IsAllowed()};
   }
   if (verdict.IsAllowed()) return Refusal{DropReason::kFormerHost};
   const bool is_established = flow[EntryType::kConnection] != kNoSlot || header.Has(PacketHeader::kConfirmed);

@@ -53,8 +53,9 @@ compared each entry's remaining time with the oracle's minimum. It reads the pro
 | --- | --- |
 | `cff296c` | 20 of 300; 17 of them kept the handshake's 120 s |
 | the new design, in which a simultaneous open's SYN-ACKs also establish the entry | 2 of 10,000 |
+| and crossing SYNs undo a close | 0 of 8,000 new ones, and 0 of 8,000 of `default` |
 
-In those two, SYNs crossed, no SYN-ACK was sent, and plain ACKs established the connection on a closed entry. Crossing SYNs now undo a close.
+In the two seeds of the second row, SYNs crossed, no SYN-ACK was sent, and plain ACKs established the connection on a closed entry.
 
 The check skips a previous host that is unaware of a migration. Its closed entry can expire although the tuple has been opened again at the new host,
 which has its own copy. The oracle would report that, wrongly, but no seed has done so.

@@ -56,7 +56,8 @@ void SendQueue::GroupPackets() {
   const uint32_t tag_mask = options_.select_socket ? UINT32_MAX : 0;
   Group* group = nullptr;
   for (uint32_t index = std::exchange(grouped_packet_count_, packets_.size()); index < packets_.size(); ++index) {
-    const Packet& packet = packets_[index];
+    Packet& packet = packets_[index];
+    if (options_.copies_ecn) packet.ecn = packet::GetOuterEcn({packet.data, packet.size});
     const uint32_t tag = packet.tag & tag_mask;
     if (group == nullptr || group->destination != packet.destination || group->tag != tag) {
       group = &FindOrAddGroup(packet.destination, tag);
@@ -84,11 +85,14 @@ SendQueue::Group& SendQueue::FindOrAddGroup(Endpoint destination, uint32_t tag) 
 }
 
 uint8_t SendQueue::AssignClass(const Packet& packet) {
-  const uint8_t own_class = packet.size > sender_.max_segment_size()
-                                ? kClassCount - 1
-                                : (packet.size > kSmallClassBytes) + (packet.size > kMediumClassBytes);
+  constexpr int kLastClass = kClassCount - 1;
+  const int size_class = packet.size > sender_.max_segment_size()
+                             ? kLastClass
+                             : 2 * ((packet.size > kSmallClassBytes) + (packet.size > kMediumClassBytes));
+  const int parity = packet.ecn != packet::Ecn::kNotEct ? 1 : 0;
   uint8_t& flow_class = GetFlowClass(packet);
-  flow_class = std::max(flow_class, own_class);
+  const int min_class = std::max<int>(flow_class, size_class);
+  flow_class = std::min(min_class + (min_class + parity) % 2, kLastClass);
   return flow_class;
 }
 
@@ -114,15 +118,16 @@ void SendQueue::SendGroup(const Group& group) {
 void SendQueue::AddToRun(const Packet& packet) {
   const size_t segment_size = std::max<size_t>(run_segment_size_, packet.size);
   if (run_length_ >= sender_.max_segment_count() || segment_size > sender_.max_segment_size() ||
-      segment_size * (run_length_ + 1) > UdpSender::kMaxMessageBytes) {
+      segment_size * (run_length_ + 1) > UdpSender::kMaxMessageBytes || packet.ecn != run_ecn_) {
     SendRun(packet.destination);
   }
+  run_ecn_ = packet.ecn;
   run_[run_length_++] = {packet.data, packet.size};
   run_segment_size_ = std::max<size_t>(run_segment_size_, packet.size);
 }
 
 void SendQueue::SendRun(Endpoint destination) {
-  if (run_length_ > 0) sender_.Add(destination, std::span(run_).first(run_length_), run_segment_size_);
+  if (run_length_ > 0) sender_.Add(destination, std::span(run_).first(run_length_), run_segment_size_, run_ecn_);
   run_length_ = 0;
   run_segment_size_ = 0;
 }

@@ -3,7 +3,8 @@
 // A message costs the kernel microseconds and a further segment in it tens of nanoseconds, so packets are grouped by
 // destination. The segments of a message must have one size, so a destination's packets are split into a few size
 // classes and padded to the largest of their run. Classes leave in ascending order, and a packet never takes a lower
-// class than an earlier packet of its flow, which keeps each flow in order.
+// class than an earlier packet of its flow, which keeps each flow in order. A message also has one outer ECN field,
+// so each size has a class for the packets that are ECN-capable and one for the others.
 #pragma once
 
 #include <array>
@@ -27,6 +28,7 @@ class SendQueue {
     std::function<const FileDescriptor*(uint32_t tag)> select_socket;
     // If set, packets for a destination that it rejects end as SendResult::kNoDevice.
     std::function<bool(Endpoint destination)> has_receiver;
+    bool copies_ecn = false;  // The packets are tunnel datagrams, and leave with their inner packets' ECN field.
   };
 
   SendQueue(const FileDescriptor& socket, Options options);
@@ -48,8 +50,9 @@ class SendQueue {
   bool IsFull() const;
 
  private:
-  // The last class holds packets that exceed the segment size limit, and go alone.
-  static constexpr size_t kClassCount = 4;
+  // Odd classes are ECN-capable. The last class holds packets that exceed the segment size limit, which go alone, and
+  // those that must follow them or the class before.
+  static constexpr size_t kClassCount = 7;
   static constexpr uint32_t kNoPacket = UINT32_MAX;
 
   struct Packet {
@@ -59,6 +62,7 @@ class SendQueue {
     uint32_t flow_hash;
     uint32_t tag;
     uint32_t next = kNoPacket;  // In the same list.
+    packet::Ecn ecn = packet::Ecn::kNotEct;
   };
   struct List {
     uint32_t first = kNoPacket;
@@ -98,6 +102,7 @@ class SendQueue {
   std::array<std::span<uint8_t>, UdpSender::kMaxSegmentCount> run_;
   size_t run_length_ = 0;
   size_t run_segment_size_ = 0;
+  packet::Ecn run_ecn_{};
 };
 
 }  // namespace epochwall::vswitch

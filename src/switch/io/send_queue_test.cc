@@ -69,6 +69,29 @@ class SendQueueTest : public testing::Test, protected SendListener {
   size_t packet_count_ = 0;
 };
 
+TEST_F(SendQueueTest, InterleavedEcnFieldsKeepFlowsInOrderAndMessagesFew) {
+  constexpr size_t kSize = packet::kPacketHeaderSize + packet::kIpv4HeaderSize;
+  const FileDescriptor destination = OpenUdpSocket(kLoopback);
+  EnableEcnReports(destination);
+  SendQueue queue(socket_, {.max_segment_size = kMaxSegmentSize, .copies_ecn = true});
+  // Flow 0 is not ECN-capable, flow 1 is, and flow 2 is for its first half.
+  for (uint8_t index = 0; index < 90; ++index) {
+    uint8_t* const bytes = queue.Reserve(GetLocalEndpoint(destination), kSize, index % 3);
+    std::fill_n(bytes, kSize, 0);
+    bytes[0] = index;
+    bytes[packet::kPacketHeaderSize] = 0x45;
+    if (index % 3 == 1 || (index % 3 == 2 && index < 45)) SetEcn(bytes + packet::kPacketHeaderSize, packet::Ecn::kEct0);
+  }
+  queue.Flush();
+  std::array<Bytes, 3> flows;
+  receiver_.Receive(destination, [&](Endpoint, packet::ByteSpan datagram) {
+    EXPECT_EQ(receiver_.ecn(), packet::GetEcn(&datagram[packet::kPacketHeaderSize]));
+    flows[datagram[0] % 3].push_back(datagram[0]);
+  });
+  EXPECT_EQ(receiver_.message_count(), 3);
+  for (const Bytes& flow : flows) EXPECT_TRUE(flow.size() == 30 && std::ranges::is_sorted(flow));
+}
+
 TEST_F(SendQueueTest, RandomBatchesArriveWholeAndInFlowOrder) {
   std::mt19937 random(1);
   std::vector<FileDescriptor> destinations(5);

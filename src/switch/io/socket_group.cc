@@ -78,6 +78,7 @@ void SocketGroup::ExportQueues(QueueList& queues, DescriptorList& descriptors) c
 }
 
 SocketGroup::Queue& SocketGroup::AddQueue(FileDescriptor socket) {
+  if (layout_.has_peer_messages) EnableEcnReports(socket);
   return *queues_.emplace_back(std::make_unique<Queue>(std::move(socket), buffers_,
                                                        /*reports_source=*/!layout_.has_peer_messages));
 }
@@ -125,7 +126,8 @@ bool SocketGroup::Receive(Instant now, size_t queue_index, std::vector<Datagram>
   while (queue->predecessor != nullptr) successor = std::exchange(queue, queue->predecessor);
   const size_t old_size = datagrams.size();
   const bool has_more = queue->receiver.Receive(
-      queue->socket, [&](Endpoint source, packet::ByteSpan bytes) { datagrams.push_back({source, bytes}); },
+      queue->socket,
+      [&](Endpoint source, packet::ByteSpan bytes) { datagrams.push_back({source, bytes, queue->receiver.ecn()}); },
       message_limit);
   message_count_ += queue->receiver.message_count();
   if (successor != nullptr && !has_more) successor->predecessor = nullptr;

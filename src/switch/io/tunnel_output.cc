@@ -34,9 +34,11 @@ TunnelOutput::TunnelOutput(const FileDescriptor& socket, FairScheduler& schedule
       bulk_queue_(socket, MakeQueueOptions()) {}
 
 SendQueue::Options TunnelOutput::MakeQueueOptions() {
-  return {.max_segment_size = packet::kMaxTunnelDatagramSize, .listener = this, .select_socket = [this](uint32_t tag) {
-            return senders_[tag].socket.is_open() ? &senders_[tag].socket : &socket_;
-          }};
+  return {.max_segment_size = packet::kMaxTunnelDatagramSize,
+          .listener = this,
+          .select_socket =
+              [this](uint32_t tag) { return senders_[tag].socket.is_open() ? &senders_[tag].socket : &socket_; },
+          .copies_ecn = true};
 }
 
 void TunnelOutput::SetHeavyTenant(TenantId tenant) {

@@ -12,10 +12,12 @@ namespace {
 
 constexpr size_t kOldKernelMaxSegmentCount = 64;
 
-void SetSegmentSize(msghdr& header, uint16_t segment_size) {
-  cmsghdr* control = CMSG_FIRSTHDR(&header);
-  *control = {CMSG_LEN(sizeof segment_size), SOL_UDP, UDP_SEGMENT};
-  std::memcpy(CMSG_DATA(control), &segment_size, sizeof segment_size);
+template <typename Value>
+void AppendControlData(msghdr& header, int level, int type, Value value) {
+  auto* control = reinterpret_cast<cmsghdr*>(static_cast<char*>(header.msg_control) + header.msg_controllen);
+  *control = {CMSG_LEN(sizeof value), level, type};
+  std::memcpy(CMSG_DATA(control), &value, sizeof value);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
 }
 
 }  // namespace
@@ -31,23 +33,29 @@ void UdpSender::SetSocket(const FileDescriptor& socket) {
   socket_ = &socket;
 }
 
-void UdpSender::Add(Endpoint destination, std::span<const std::span<uint8_t>> packets, size_t segment_size) {
+msghdr UdpSender::MakeHeader(Slot& slot, iovec& buffer) {
+  msghdr header{&slot.destination, sizeof slot.destination, &buffer, 1, slot.control, 0};
+  if (slot.ecn != packet::Ecn::kNotEct) AppendControlData(header, IPPROTO_IP, IP_TOS, static_cast<int>(slot.ecn));
+  return header;
+}
+
+void UdpSender::Add(Endpoint destination, std::span<const std::span<uint8_t>> packets, size_t segment_size,
+                    packet::Ecn ecn) {
   if (message_count_ == kMaxMessageCount || staged_byte_count_ + packets.size() * segment_size > kStagingBytes) Flush();
   const size_t index = message_count_++;
   Slot& slot = slots_[index];
   slot.destination = destination.ToSocketAddress();
   slot.segment_size = segment_size;
   slot.segment_count = packets.size();
+  slot.ecn = ecn;
   msghdr& header = messages_[index].msg_hdr;
-  header = {&slot.destination, sizeof slot.destination, &buffers_[index], 1};
+  header = MakeHeader(slot, buffers_[index]);
   if (packets.size() == 1) {
     buffers_[index] = {packets[0].data(), packets[0].size()};
     return;
   }
   buffers_[index] = CopyToStaging(packets, segment_size);
-  header.msg_control = slot.control;
-  header.msg_controllen = sizeof slot.control;
-  SetSegmentSize(header, slot.segment_size);
+  AppendControlData(header, SOL_UDP, UDP_SEGMENT, slot.segment_size);
 }
 
 // Padding is zeroed because the buffer last held other tenants' packets. The last segment needs none.
@@ -131,7 +139,7 @@ bool UdpSender::SendSegmentsSeparately(size_t index) {
   for (size_t offset = 0; offset < whole.iov_len; offset += slot.segment_size) {
     iovec segment{whole.iov_base == nullptr ? nullptr : static_cast<uint8_t*>(whole.iov_base) + offset,
                   std::min<size_t>(slot.segment_size, whole.iov_len - offset)};
-    mmsghdr message{{&slot.destination, sizeof slot.destination, &segment, 1}};
+    mmsghdr message{MakeHeader(slot, segment)};
     if (SendMessages({&message, 1}, {&segment, 1}) == 1) {
       has_sent = true;
       on_result_(SendResult::kSent, 1);

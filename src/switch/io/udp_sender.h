@@ -13,6 +13,7 @@
 #include "common/ip_address.h"
 #include "switch/io/delivery_guard.h"
 #include "switch/io/send_counters.h"
+#include "switch/packet/ecn.h"
 
 namespace epochwall::vswitch {
 
@@ -35,7 +36,8 @@ class UdpSender {
   void SetSocket(const FileDescriptor& socket);
   // Adds one message, with the packets zero-padded to `segment_size`. A single packet is not copied, and must stay
   // valid until Flush. Several must respect max_segment_size(), max_segment_count() and kMaxMessageBytes.
-  void Add(Endpoint destination, std::span<const std::span<uint8_t>> packets, size_t segment_size);
+  void Add(Endpoint destination, std::span<const std::span<uint8_t>> packets, size_t segment_size,
+           packet::Ecn ecn = {});
   void Flush();
 
   size_t max_segment_size() const { return max_segment_size_; }
@@ -48,11 +50,13 @@ class UdpSender {
 
   struct Slot {
     sockaddr_in destination;
-    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(uint16_t))];
+    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(uint16_t)) + CMSG_SPACE(sizeof(int))];
     uint16_t segment_size;
     uint16_t segment_count;
+    packet::Ecn ecn;
   };
 
+  static msghdr MakeHeader(Slot& slot, iovec& buffer);
   iovec CopyToStaging(std::span<const std::span<uint8_t>> packets, size_t segment_size);
   // These two return as sendmmsg does. `buffers` are the iovecs of `messages`.
   int SendMessages(std::span<mmsghdr> messages, std::span<iovec> buffers);

@@ -52,6 +52,8 @@ void AllowFragmentation(const FileDescriptor& socket) {
   SetOption(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
 }
 
+void EnableEcnReports(const FileDescriptor& socket) { SetOption(socket, IPPROTO_IP, IP_RECVTOS, 1); }
+
 // The kernel reports twice the size that was set.
 size_t GetReceiveBufferSize(const FileDescriptor& socket) {
   int size = 0;
@@ -85,11 +87,17 @@ UdpReceiver::UdpReceiver(Buffers buffers, bool reports_source)
   }
 }
 
-size_t UdpReceiver::GetSegmentSize(const mmsghdr& message) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
-  if (control == nullptr || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) return message.msg_len;
+size_t UdpReceiver::ReadControlData(mmsghdr& message) {
   int segment_size = 0;
-  std::memcpy(&segment_size, CMSG_DATA(control), sizeof segment_size);
+  ecn_ = packet::Ecn::kNotEct;
+  msghdr* const header = &message.msg_hdr;
+  for (cmsghdr* control = CMSG_FIRSTHDR(header); control != nullptr; control = CMSG_NXTHDR(header, control)) {
+    if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+      std::memcpy(&segment_size, CMSG_DATA(control), sizeof segment_size);
+    } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TOS) {
+      ecn_ = static_cast<packet::Ecn>(*CMSG_DATA(control) & packet::kEcnMask);
+    }
+  }
   return segment_size > 0 ? segment_size : message.msg_len;
 }
 

@@ -12,6 +12,7 @@
 
 #include "common/files.h"
 #include "common/ip_address.h"
+#include "switch/packet/ecn.h"
 
 namespace epochwall::vswitch {
 
@@ -25,6 +26,8 @@ enum class SocketRole : uint8_t {
 FileDescriptor OpenUdpSocket(Endpoint address, SocketRole role = SocketRole::kExclusive);
 // A socket starts by refusing datagrams above the path MTU with EMSGSIZE, which saves the kernel choosing IP IDs.
 void AllowFragmentation(const FileDescriptor& socket);
+// Lets a UdpReceiver report the ECN field of the socket's datagrams.
+void EnableEcnReports(const FileDescriptor& socket);
 size_t GetReceiveBufferSize(const FileDescriptor& socket);
 Endpoint GetLocalEndpoint(const FileDescriptor& socket);
 // Datagrams, or whole GRO messages, that the kernel dropped because the receive buffer was full.
@@ -51,7 +54,7 @@ class UdpReceiver {
     const size_t message_count = ReceiveMessages(socket, requested_count);
     for (size_t index = 0; index < message_count; ++index) {
       const Endpoint source = Endpoint::FromSocketAddress(slots_[index].source);
-      const size_t segment_size = GetSegmentSize(messages_[index]);
+      const size_t segment_size = ReadControlData(messages_[index]);
       std::span remaining(static_cast<uint8_t*>(slots_[index].buffer.iov_base), messages_[index].msg_len);
       for (; remaining.size() > segment_size; remaining = remaining.subspan(segment_size)) {
         visit(source, remaining.first(segment_size));
@@ -61,6 +64,8 @@ class UdpReceiver {
     return message_count == requested_count;
   }
 
+  // Of the datagram that is being visited. GRO joins only datagrams that agree in it.
+  packet::Ecn ecn() const { return ecn_; }
   // Of the last call. A GRO message counts once.
   size_t message_count() const { return used_message_count_; }
 
@@ -68,14 +73,16 @@ class UdpReceiver {
   struct Slot {
     iovec buffer;
     sockaddr_in source;
-    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))];
+    alignas(cmsghdr) char control[2 * CMSG_SPACE(sizeof(int))];
   };
 
-  static size_t GetSegmentSize(const mmsghdr& message);
+  // Sets `ecn_`, and returns the segment size.
+  size_t ReadControlData(mmsghdr& message);
   size_t ReceiveMessages(const FileDescriptor& socket, size_t requested_count);
 
   Buffers buffers_;
   bool reports_source_;
+  packet::Ecn ecn_{};
   std::array<Slot, kMaxMessageCount> slots_{};
   std::array<mmsghdr, kMaxMessageCount> messages_{};
   size_t message_limit_ = kMaxMessageCount;

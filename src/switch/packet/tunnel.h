@@ -58,7 +58,8 @@ struct PacketHeader {
 };
 
 struct TunnelDatagram {
-  enum class Kind : uint8_t { kPacket, kMessage, kMalformed, kForged };
+  // The codec never returns kUnmarkable: an authentic packet with a congestion mark that its payload cannot carry.
+  enum class Kind : uint8_t { kPacket, kMessage, kMalformed, kForged, kUnmarkable };
 
   Kind kind = Kind::kMalformed;
   PacketHeader header;  // A message has only `sender`.

@@ -14,8 +14,9 @@ std::string_view GetDropReasonName(DropReason reason) {
       "table_full",           "restore_timeout",    "holder_timeout",
       "fragment_overlap",     "fragment_timeout",   "queue_full",
       "classification_limit", "malformed_tunnel",   "authentication_failed",
-      "network_mismatch",     "former_host",        "receive_overflow",
-      "send_failed",          "no_device",          "tunnel_loss",
+      "network_mismatch",     "former_host",        "congestion_mark",
+      "receive_overflow",     "send_failed",        "no_device",
+      "tunnel_loss",
   });
   static_assert(kNames.size() == kDropReasonCount);
   return kNames.at(static_cast<size_t>(reason));

@@ -32,6 +32,11 @@ void Inbound::ProcessBatch(std::span<const packet::TunnelDatagram* const> datagr
     if (datagram->kind == Kind::kPacket && ParseWithHeader(datagram->payload, datagram->header, packet.ip)) [[likely]] {
       packet.header = datagram->header;
       packet_count += Locate(packet) ? 1 : 0;
+    } else if (datagram->kind == Kind::kUnmarkable && ParseWithHeader(datagram->payload, datagram->header, packet.ip)) {
+      packet.header = datagram->header;
+      packet.port = core_.ports.Find(packet.header.destination_port);
+      const bool is_foreign = packet.port != nullptr && packet.port->network != packet.header.network;
+      Refuse(packet, {is_foreign ? DropReason::kNetworkMismatch : DropReason::kCongestionMark});
     } else {
       core_.drops.Record(
           {datagram->kind == Kind::kForged ? DropReason::kAuthenticationFailed : DropReason::kMalformedTunnel});

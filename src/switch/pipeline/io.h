@@ -6,7 +6,7 @@
 #include "common/clock.h"
 #include "common/ip_address.h"
 #include "protocol/lease/lease_set.h"
-#include "switch/packet/bytes.h"
+#include "switch/packet/ecn.h"
 
 namespace epochwall::datapath {
 
@@ -23,6 +23,7 @@ struct Time {
 struct Datagram {
   Endpoint source;
   packet::ByteSpan bytes;
+  packet::Ecn outer_ecn = packet::Ecn::kNotEct;  // Of a tunnel datagram.
 };
 
 // Of a port's TUN device, or of the socket at its UDP address.

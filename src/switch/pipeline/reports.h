@@ -39,6 +39,7 @@ enum class DropReason : uint8_t {
   kAuthenticationFailed,
   kNetworkMismatch,
   kFormerHost,
+  kCongestionMark,
   kReceiveOverflow,
   kSendFailed,
   kNoDevice,

@@ -36,11 +36,11 @@ void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
     std::array<packet::ByteSpan, TunnelCodec::kMaxBatchSize> payloads;
     std::ranges::transform(batch, payloads.begin(), &Datagram::bytes);
     codec.DecodeBatch({payloads.data(), batch.size()}, next);
-    for (const TunnelDatagram* end = next + batch.size(); next != end; ++next) SortDatagram(*next);
+    for (const Datagram& datagram : batch) SortDatagram(*next++, datagram.outer_ecn);
   });
 }
 
-[[gnu::always_inline]] inline void Worker::SortDatagram(TunnelDatagram& datagram) {
+[[gnu::always_inline]] inline void Worker::SortDatagram(TunnelDatagram& datagram, packet::Ecn outer_ecn) {
   const packet::PacketHeader& header = datagram.header;
   const bool is_packet = datagram.kind == TunnelDatagram::Kind::kPacket;
   // A redirected packet does not name the switch that passed it on, so neither end counts that hop.
@@ -57,13 +57,27 @@ void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
     datagram.kind = TunnelDatagram::Kind::kMalformed;
   }
   GetInbox(is_packet ? header.destination_port : PortId{}).datagrams.push_back(&datagram);
+  if (is_packet && outer_ecn != packet::Ecn::kNotEct) ApplyOuterEcn(datagram, outer_ecn);
+}
+
+// The inner packet is changed first, so that it keeps the mark if it is held or redirected.
+void Worker::ApplyOuterEcn(TunnelDatagram& datagram, packet::Ecn outer_ecn) {
+  const packet::Ecn inner_ecn = packet::GetEcn(datagram.payload.data());
+  const std::optional<packet::Ecn> result = packet::CombineEcn(inner_ecn, outer_ecn);
+  if (!result) {
+    datagram.kind = TunnelDatagram::Kind::kUnmarkable;
+  } else if (*result != inner_ecn) {
+    const std::span<uint8_t> copy = CopyBytes(datagram.payload);
+    packet::SetEcn(copy.data(), *result);
+    datagram.payload = copy;
+  }
 }
 
 void Worker::SortMessage(const PeerMessage& message) {
   (ConcernsPort(message.type) ? GetInbox(ReadPort(message.body)).messages : host_inbox.messages).push_back(message);
 }
 
-packet::ByteSpan Worker::CopyBytes(packet::ByteSpan bytes) {
+std::span<uint8_t> Worker::CopyBytes(packet::ByteSpan bytes) {
   uint8_t* const copy = local_bytes_.Allocate(bytes.size());
   std::ranges::copy(bytes, copy);
   return {copy, bytes.size()};

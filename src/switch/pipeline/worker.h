@@ -74,9 +74,10 @@ class alignas(64) Worker {
     pending_shards |= uint64_t{1} << index;
     return inboxes[index];
   }
-  void SortDatagram(packet::TunnelDatagram& datagram);
+  void SortDatagram(packet::TunnelDatagram& datagram, packet::Ecn outer_ecn);
+  void ApplyOuterEcn(packet::TunnelDatagram& datagram, packet::Ecn outer_ecn);
   void SortMessage(const PeerMessage& message);
-  packet::ByteSpan CopyBytes(packet::ByteSpan bytes);
+  std::span<uint8_t> CopyBytes(packet::ByteSpan bytes);
 
   std::vector<packet::TunnelDatagram> decoded_;
   std::deque<packet::TunnelDatagram> local_packets_;

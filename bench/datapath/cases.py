@@ -1,122 +1,76 @@
 """The measurements. Each function returns its figures by name."""
 
 import json
+import math
 import re
 import statistics
 import subprocess
 import sys
-import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable
+from contextlib import AbstractContextManager, ExitStack
 from pathlib import Path
 
 import time_connects
 from epochwall_testbed import EpochwallTestbed
-from load_driver import Report, Testbed, finish_load
-from ovs_testbed import attach_namespaces
-from support.namespace_vm import NamespaceVm
-
-Figures = dict[str, float]
+from load_driver import Figures, Report, Testbed, find_peak, finish_load
+from support.programs import BUILD_DIRECTORY
 
 CONNECTION_COUNT = 50_000
+MAX_HANDSHAKE_COUNT = 1_500_000  # Their entries and replicas fit in a table of the default size.
 CLOSED_TIMEOUT_SECONDS = 30
 
 
-def get_boot_time() -> float:
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
-
-
-def measure_roofline(source: Path) -> Figures:
+def measure_roofline(core_count: int) -> Figures:
     figures = {}
-    with tempfile.TemporaryDirectory() as directory:
-        program = Path(directory) / "udp_roofline"
-        subprocess.run(["g++", "-O2", "-o", program, source], check=True)
-        for size, segment_count in ((100, 1), (100, 32), (1400, 32)):
-            output = subprocess.check_output([program, str(size), "32", str(segment_count)], text=True)
-            figures[f"{size} B x {segment_count}, Mpps per core"] = float(re.findall(r"([\d.]+) Mpps", output)[0])
+    for size, segment_count in ((100, 1), (100, 32), (1400, 32)):
+        command = [str(BUILD_DIRECTORY / "bin" / "udp-roofline"), str(size), "32", str(segment_count)]
+        processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for _ in range(core_count)]
+        figures[f"{size} B x {segment_count}, Mpps"] = sum(float(process.communicate()[0]) for process in processes)
     return figures
 
 
-def summarize_peak(step: Report) -> Figures:
-    return {"Mpps": step["packets_per_second"] / 1e6, "Mpps per core": step["packets_per_cpu_second"] / 1e6,
-            "p99 ms": step["p99_us"] / 1e3}
+def summarize_step(step: Report | None, unit: str = "Mpps") -> Figures:
+    """`cores` is the CPU time of host 0's switch. Latency is one way, through two switches."""
+    if step is None:
+        return {unit: 0}
+    return {unit: step["packets_per_second"] / 1e6, "cores": step["cpu_seconds"] / step["send_seconds"],
+            "p50 us": step["p50_us"], "p99 us": step["p99_us"], "lost": step["lost"], "reordered": step["reordered"]}
 
 
-def measure_throughput(testbed: Testbed, first_rate: float, mixed_sizes: bool = False) -> Figures:
-    if testbed.connection_count == 0:
-        testbed.open_connections(CONNECTION_COUNT)
-    return summarize_peak(testbed.find_peak(first_rate, mixed_sizes=mixed_sizes))
+def measure_peak(testbed: Testbed, first_rate: float, max_p99_us: float = math.inf, **options: object) -> Figures:
+    testbed.open_connections(CONNECTION_COUNT)
+    return summarize_step(find_peak(lambda rate: testbed.run_load(rate=rate, **options), first_rate, max_p99_us))
 
 
-def measure_latency(testbed: Testbed, rate: float) -> Figures:
-    """One way, through two switches."""
-    report = testbed.run_load(rate=rate, seconds=2)
-    return {"p50 us": report["p50_us"], "p99 us": report["p99_us"], "lost": report["lost"],
-            "cores": report["cpu_seconds"] / report["send_seconds"],
-            "CPU us per packet": 1e6 / report["packets_per_cpu_second"]}
+def measure_at_rate(testbed: Testbed, rate: float, seconds: float = 2, **options: object) -> Figures:
+    testbed.open_connections(CONNECTION_COUNT)
+    return summarize_step(testbed.run_load(rate=rate, seconds=seconds, **options))
 
 
-def measure_scattered(testbed: Testbed, rate: float) -> Figures:
-    """Batches by peer grow with the backlog, so throughput means little without the latency that it costs."""
-    if testbed.connection_count == 0:
-        testbed.isolate_switch()
-        testbed.open_connections(CONNECTION_COUNT)
-    report = testbed.run_load(rate=rate, seconds=2)
-    return {**summarize_peak(report), "p50 ms": report["p50_us"] / 1e3, "lost": report["lost"]}
+def run_handshakes(start_testbed: Callable[[], AbstractContextManager[Testbed]], rate: float) -> Report:
+    """Open connections for half a second, on switches with nearly empty tables."""
+    with start_testbed() as testbed:
+        testbed.open_connections(8000)
+        return testbed.run_load(phase="handshake", first_connection=testbed.connection_count, rate=rate,
+                                connection_count=min(int(rate / 2), MAX_HANDSHAKE_COUNT))
 
 
-def run_handshakes(testbed: Testbed, first_connection: int, count: int, rate: float) -> Report:
-    """Send the SYNs and then the SYN-ACKs of `count` connections, at `rate` connections per second overall."""
-    phases = [testbed.run_load(phase=phase, first_connection=first_connection, connection_count=count, rate=2 * rate)
-              for phase in ("syn", "syn-ack")]
-    return {"lost": phases[-1]["lost"], "per_cpu_second": count / sum(phase["cpu_seconds"] for phase in phases),
-            "per_second": count / sum(max(phase["send_seconds"], phase["receive_seconds"]) for phase in phases)}
-
-
-def measure_new_connections(testbed: Testbed, first_rate: float, seconds: float = 0.25) -> Figures:
-    """Each step opens connections that no earlier step used."""
-    first_connection, rate, best = testbed.connection_count, first_rate, None
-    while first_connection < 2_500_000:
-        count = int(rate * seconds) // 100 * 100
-        step = run_handshakes(testbed, first_connection, count, rate)
-        if step["lost"] <= 0.001 * count and (not best or step["per_second"] > best["per_second"]):
-            best = step
-        if step["per_second"] < 0.8 * rate:
-            break
-        first_connection, rate = first_connection + count, rate * 1.3
-    assert best, f"connections were lost at {first_rate} per second"
-    return {"M/s": best["per_second"] / 1e6, "M/s per core": best["per_cpu_second"] / 1e6}
-
-
-def measure_storm(testbed: EpochwallTestbed, zipf_exponent: float, load_share: float) -> Figures:
-    """One edit makes every entry stale, under `load_share` of the peak rate. Compares 750 ms before and after it."""
-    if testbed.connection_count == 0:
-        testbed.enlarge_policy(rule_count=1000, prefix_count=50_000)
-        testbed.open_connections(250_000)
-    if zipf_exponent not in testbed.peak_rates:
-        testbed.peak_rates[zipf_exponent] = testbed.find_peak(2e6, zipf_exponent=zipf_exponent)["packets_per_second"]
-    rate = load_share * testbed.peak_rates[zipf_exponent]
-    revalidation_count = testbed.get_metric("switch_revalidations_total")
-    load = testbed.start_load(rate=rate, seconds=2, zipf_exponent=zipf_exponent, window_ms=250)
-    time.sleep(1.01)
-    testbed.add_addresses([f"101.0.{testbed.api.last_epoch % 256}.0/24"])
+def measure_edit(testbed: EpochwallTestbed, rate: float, prefix_count: int, **options: object) -> Figures:
+    """One edit adds `prefix_count` prefixes, and makes every entry stale. Compares 750 ms before and after it."""
+    prefixes = testbed.prepare_prefixes(prefix_count)
+    start_count = testbed.get_metric("switch_revalidations_total")
+    load = testbed.start_load(rate=rate, seconds=2, window_ms=250, **options)
+    time.sleep(1.03)
+    testbed.add_addresses(prefixes)
     report = finish_load(load)
+    revalidation_count = testbed.get_metric("switch_revalidations_total") - start_count
+    assert revalidation_count > 0, "the edit made no entry stale"
     periods = {"before": report["windows"][1:4], "after": report["windows"][4:7]}
-    return {"offered Mpps": rate / 1e6, "lost": report["lost"],
-            "revalidations": testbed.get_metric("switch_revalidations_total") - revalidation_count,
+    return {"offered Mpps": rate / 1e6, "lost": report["lost"], "revalidations": revalidation_count,
             **{f"{label} ms {period}": max(window[key] for window in windows) / 1e3
-               for label, key in (("p99.9", "p999_us"), ("max", "max_us")) for period, windows in periods.items()}}
-
-
-def measure_pause(testbed: EpochwallTestbed, first_byte: int, prefix_count: int) -> Figures:
-    """The longest delay while an edit adds `prefix_count` prefixes, under a load too light to build a queue."""
-    load = testbed.start_load(rate=50_000, seconds=2, window_ms=250)
-    time.sleep(1.01)
-    testbed.add_addresses([f"{first_byte}.0.{index // 128}.{index % 128 * 2}/32" for index in range(prefix_count)])
-    windows = finish_load(load)["windows"]
-    return {"max ms before": max(window["max_us"] for window in windows[1:4]) / 1e3,
-            "max ms after": max(window["max_us"] for window in windows[4:7]) / 1e3}
+               for label, key in (("p99.9", "p999_us"), ("max", "max_us"), ("pause", "max_gap_us"))
+               for period, windows in periods.items()}}
 
 
 def read_memory_megabytes(process_id: int) -> Figures:
@@ -185,46 +139,16 @@ def restart_under_load(testbed: EpochwallTestbed, kind: str) -> Report:
 
 
 def measure_restart(testbed: EpochwallTestbed, connection_count: int, kind: str) -> Figures:
-    if testbed.connection_count < connection_count:
-        testbed.open_connections(connection_count)
+    testbed.open_connections(connection_count)
     reports = [restart_under_load(testbed, kind) for _ in range(3)]
     delays = [report["max_us"] / 1e3 for report in reports]
     return {"lost packets": sum(report["lost"] for report in reports),
             "longest delay, median ms": statistics.median(delays), "longest delay, max ms": max(delays)}
 
 
-def run_iperf3(client_namespace: str, server_namespace: str, server_address: str) -> Figures:
-    server = subprocess.Popen(["ip", "netns", "exec", server_namespace, "iperf3", "--server", "--one-off", "--port=80"],
-                              stdout=subprocess.DEVNULL)
-    try:
-        time.sleep(0.3)
-        output = subprocess.check_output(["ip", "netns", "exec", client_namespace, "iperf3", "--port=80", "--time=3",
-                                          "--json", "--client", server_address], timeout=60)
-    finally:
-        server.kill()
-        server.wait()
-    return {"Gbit/s": json.loads(output)["end"]["sum_received"]["bits_per_second"] / 1e9}
-
-
-def measure_tcp_stream(testbed: Testbed) -> Figures:
-    if not isinstance(testbed, EpochwallTestbed):
-        with attach_namespaces(testbed) as namespaces:
-            return run_iperf3(namespaces[0], namespaces[1], testbed.hosts[1]["vms"][0]["address"])
-    with attach_vms(testbed, 0, 1) as (client, server):
-        return run_iperf3(client.name, server.name, server.address)
-
-
-@contextmanager
-def attach_vms(testbed: EpochwallTestbed, *host_indexes: int) -> Iterator[list[NamespaceVm]]:
-    with ExitStack() as stack:
-        vms = [NamespaceVm(testbed.tenant, index, [testbed.group_id]) for index in host_indexes]
-        for vm in vms:
-            stack.callback(vm.close)
-            testbed.cluster.run_command("port", "attach", vm.id, "--netns", vm.name)
-        yield vms
-
-
 def measure_connect(testbed: EpochwallTestbed, server_host_index: int) -> Figures:
-    with attach_vms(testbed, 0, server_host_index) as (client, server):
-        server.start_server(time_connects.PORT, sys.executable, time_connects.__file__)
-        return json.loads(client.run(sys.executable, time_connects.__file__, server.address).stdout)
+    with ExitStack() as stack:
+        client, server = testbed.attach_guest(stack, 0), testbed.attach_guest(stack, server_host_index)
+        server.namespace.start_server(time_connects.PORT, sys.executable, time_connects.__file__)
+        result = client.namespace.run(sys.executable, time_connects.__file__, server.address)
+    return json.loads(result.stdout)

@@ -1,32 +1,46 @@
 """A whole local cluster, with the tag, the shared-memory table and replicas as they are by default."""
 
 import ipaddress
+import itertools
 import json
 import random
 import tempfile
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from load_driver import VMS_PER_HOST, Report, Testbed, allocate_shard_addresses, get_vm_address
+from guests import SERVICE_PORTS, Guest, GuestPair
+from load_driver import Layout, Report, Testbed
 from support.cluster import Cluster
+from support.namespace_vm import NamespaceVm
+from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
 
 BULK_SIZE = 250
+HOLDER_COUNT = 3
 
 
 def split_into_batches(items: Sequence, size: int) -> list[Sequence]:
     return [items[start:start + size] for start in range(0, len(items), size)]
 
 
+def restart_with_settings(cluster: Cluster, names: Sequence[str], fields: Mapping[str, int | None]) -> None:
+    for name in names:
+        path = cluster.directory / "nodes" / name / "config.json"
+        config = json.loads(path.read_text())
+        config["switch"].update(fields)
+        path.write_text(json.dumps(config))
+    cluster.restart_nodes(*names)
+    cluster.wait_until_switches_recovered()
+
+
 class EpochwallTestbed(Testbed):
     """Every VM is in one group, which allows TCP port 80 from an address group that covers them all."""
 
-    def __init__(self, cluster: Cluster) -> None:
-        super().__init__(cluster.directory, [], allocate_shard_addresses(), lambda: cluster.get_process_id("switch-0"),
+    def __init__(self, cluster: Cluster, layout: Layout) -> None:
+        super().__init__(cluster.directory, [], layout, lambda: cluster.get_process_id("switch-0"),
                          [cluster.get_process_id(name) for name in cluster.get_node_names("switch")[1:]])
         self.cluster = cluster
-        self.peak_rates: dict[float, float] = {}  # By Zipf exponent.
         self.tenant = Tenant(cluster)
         self.api = self.tenant.api
         cluster.admin.call("PUT", f"/v2.0/quotas/{self.api.project_id}", {"quota": {"connections_per_host": 4_000_000}})
@@ -37,7 +51,8 @@ class EpochwallTestbed(Testbed):
         self.address_group_id = self.api.create_resource("address_group", addresses=["10.0.0.0/8"])["id"]
         self.tenant.create_rule(self.group_id, protocol="tcp", dst_port=80,
                                 remote_address_group_id=self.address_group_id)
-        self.hosts = [self._create_host(index, switch) for index, switch in enumerate(cluster.get_nodes("switch"))]
+        switches = cluster.get_nodes("switch")[:layout.peer_count + 1]
+        self.hosts = [self._create_host(index, switch) for index, switch in enumerate(switches)]
         cluster.admin.wait_until_enforced()
         cluster.wait_until_switches_recovered()
 
@@ -56,48 +71,65 @@ class EpochwallTestbed(Testbed):
             self.api.call("POST", "/v2.0/security-group-rules", {"security_group_rules": batch})
         self.api.wait_until_enforced()
 
+    def prepare_prefixes(self, count: int) -> list[str]:
+        """Return new prefixes. A new port owns the first, because otherwise adding them would make no entry stale."""
+        block = f"101.{self.api.last_epoch % 256}"
+        addresses = [f"{block}.{1 + index // 128}.{index % 128 * 2}" for index in range(count)]
+        subnet = self.api.create_resource("subnet", network_id=self.network_id, ip_version=4, cidr=f"{block}.0.0/16")
+        self.api.create_resource("port", network_id=self.network_id,
+                                 fixed_ips=[{"subnet_id": subnet["id"], "ip_address": addresses[0]}])
+        self.api.wait_until_enforced()
+        return [f"{address}/32" for address in addresses]
+
     def add_addresses(self, prefixes: Sequence[str]) -> None:
         self.api.call("PUT", f"/v2.0/address-groups/{self.address_group_id}/add_addresses", {"addresses": prefixes})
 
     def configure_switches(self, **fields: int | None) -> None:
         """Set `fields` of every switch's SwitchConfig, and restart them. None selects the default."""
         names = self.cluster.get_node_names("switch")
-        for name in names:
-            path = self.cluster.directory / "nodes" / name / "config.json"
-            config = json.loads(path.read_text())
-            config["switch"].update(fields)
-            path.write_text(json.dumps(config))
-        self.cluster.restart_nodes(*names)
+        restart_with_settings(self.cluster, names, fields)
         self.peer_process_ids = [self.cluster.get_process_id(name) for name in names[1:]]
-        self.cluster.wait_until_switches_recovered()
-
-    @contextmanager
-    def use_switch_settings(self, **fields: int) -> Iterator[None]:
-        self.configure_switches(**fields)
-        yield
-        self.configure_switches(**dict.fromkeys(fields))
 
     def get_metric(self, name: str) -> float:
         return self.cluster.fetch_metrics("switch-0")[f"epochwall_{name}"]
 
+    def attach_guest(self, stack: ExitStack, host_index: int) -> Guest:
+        vm = NamespaceVm(self.tenant, host_index, [self.group_id])
+        stack.callback(vm.close)
+        self.cluster.run_command("port", "attach", vm.id, "--netns", vm.name)
+        return Guest(vm, vm.device, vm.address)
+
     def _create_host(self, host_index: int, switch: Report) -> Report:
-        addresses = [get_vm_address(host_index, index) for index in range(VMS_PER_HOST)]
+        addresses = self.layout.list_vm_addresses(host_index)
+        udp_addresses = dict(zip(addresses, itertools.cycle(self.layout.list_shard_addresses())))
         ports = self.cluster.admin.call("POST", "/v2.0/ports", {"ports": [{
             "project_id": self.api.project_id, "network_id": self.network_id, "security_groups": [self.group_id],
             "fixed_ips": [{"subnet_id": self.subnet_id, "ip_address": address}], "binding:host_id": switch["host_id"],
-            "binding:profile": {"udp_address": self.shard_addresses[index % len(self.shard_addresses)]},
-        } for index, address in enumerate(addresses)]})["ports"]
-        return {"vm_link": switch["vm_link"], "vms": [
-            {"address": address, "port_number": int(port["binding:vif_details"]["port_number"])}
-            for address, port in zip(addresses, ports)]}
+            "binding:profile": {"udp_address": udp_address},
+        } for address, udp_address in udp_addresses.items()]})["ports"]
+        numbers = {address: int(port["binding:vif_details"]["port_number"])
+                   for address, port in zip(udp_addresses, ports)}
+        return {"vm_link": switch["vm_link"],
+                "vms": [{"address": address, "port_number": numbers[address]} for address in addresses]}
 
 
 @contextmanager
-def run_epochwall(host_count: int) -> Iterator[EpochwallTestbed]:
+def run_epochwall(layout: Layout, build_directory: Path = BUILD_DIRECTORY) -> Iterator[EpochwallTestbed]:
     with tempfile.TemporaryDirectory(prefix="epochwall-datapath-") as directory:
-        cluster = Cluster(Path(directory))
+        cluster = Cluster(Path(directory), build_directory)
         try:
-            cluster.start("--hosts", host_count)
-            yield EpochwallTestbed(cluster)
+            assert layout.worker_count == 1, f"the switch in {build_directory} has only one worker"
+            cluster.start("--hosts", max(layout.peer_count, HOLDER_COUNT) + 1)
+            yield EpochwallTestbed(cluster, layout)
         finally:
-            cluster.destroy()
+            Cluster(cluster.directory).destroy()  # With this build, whose options are known.
+
+
+@contextmanager
+def connect_epochwall_guests(worker_count: int, pair_count: int,
+                             build_directory: Path = BUILD_DIRECTORY) -> Iterator[list[GuestPair]]:
+    with run_epochwall(Layout(worker_count, peer_count=1), build_directory) as testbed, ExitStack() as stack:
+        testbed.api.create_resource(
+            "security_group_rule", security_group_id=testbed.group_id, direction="ingress", protocol="tcp",
+            port_range_min=SERVICE_PORTS[0], port_range_max=SERVICE_PORTS[-1], remote_ip_prefix="10.0.0.0/8")
+        yield [(testbed.attach_guest(stack, 0), testbed.attach_guest(stack, 1)) for _ in range(pair_count)]

@@ -104,8 +104,7 @@ def measure_neighbour(neighbour: EpochwallTestbed, flood: AbstractContextManager
         return (metrics["epochwall_switch_vm_frames_total"] + metrics["epochwall_switch_tunnel_datagrams_total"],
                 metrics.get('epochwall_switch_drops_total{reason="receive_overflow"}', 0))
 
-    if neighbour.connection_count == 0:
-        neighbour.open_connections(1000)
+    neighbour.open_connections(1000)
     with flood:
         counts_before = read_counts()
         report = neighbour.run_load(rate=NEIGHBOUR_RATE, seconds=SECONDS)

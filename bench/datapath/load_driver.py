@@ -1,10 +1,10 @@
 """Runs datapath-load against a testbed, and checks the verdicts."""
 
 import json
+import math
 import os
-import socket
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -12,25 +12,85 @@ from typing import Any
 from support.programs import BUILD_DIRECTORY
 
 Report = dict[str, Any]
+Figures = dict[str, float]
+Results = Iterator[tuple[str, Figures]]  # Each item is a case's name and its figures.
 
-SHARD_COUNT = 4
-VMS_PER_HOST = 8
-PEER_CORE_COUNT = 8
+VMS_PER_HOST = 40
+FEW_PEER_COUNT = 3
 MAX_LOSS_RATIO = 0.001
-STEP_SECONDS = 1.0
-RATE_STEP = 1.25
+BISECTION_COUNT = 4
+
+
+@dataclass(frozen=True)
+class Layout:
+    """Host 0 is under test, and has `worker_count` forwarding threads."""
+
+    worker_count: int
+    peer_count: int = FEW_PEER_COUNT
+    has_one_vm: bool = False  # On host 0. All shards then share one UDP address.
+    is_light_load: bool = False
+
+    @property
+    def shard_count(self) -> int:
+        """The load generator's threads."""
+        return 4 if self.worker_count <= 2 or self.is_light_load else 8
+
+    def get_worker_count(self, host_index: int) -> int:
+        """Several peers together get at least 1.5 times the workers of host 0, so that it is the bottleneck."""
+        if host_index == 0:
+            return self.worker_count
+        return min(self.worker_count, math.ceil(1.5 * self.worker_count / self.peer_count))
+
+    def list_vm_addresses(self, host_index: int) -> list[str]:
+        """The last byte modulo `shard_count` is the VM's shard. A VM that all shards share is repeated."""
+        if host_index == 0 and self.has_one_vm:
+            return [get_vm_address(0, 0)] * self.shard_count
+        vm_count = VMS_PER_HOST if host_index == 0 or self.peer_count <= FEW_PEER_COUNT else self.shard_count
+        return [get_vm_address(host_index, index) for index in range(vm_count)]
+
+    def list_shard_addresses(self) -> list[str]:
+        return [f"127.199.0.{1 if self.has_one_vm else 1 + index}:7100" for index in range(self.shard_count)]
 
 
 def get_vm_address(host_index: int, vm_index: int) -> str:
-    """The last byte modulo SHARD_COUNT is the VM's shard."""
     return f"10.{host_index // 256}.{host_index % 256}.{vm_index + 16}"
 
 
-def allocate_shard_addresses() -> list[str]:
-    sockets = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(SHARD_COUNT)]
-    for shard_socket in sockets:
-        shard_socket.bind(("127.0.0.1", 0))
-    return ["%s:%d" % shard_socket.getsockname() for shard_socket in sockets]
+def list_thread_ids(process_id: int) -> list[int]:
+    return [int(name) for name in os.listdir(f"/proc/{process_id}/task")]
+
+
+def find_peak(run_step: Callable[[float], Report], first_rate: float, max_p99_us: float = math.inf) -> Report | None:
+    """Double or halve the offered rate until the peak is enclosed, bisect, and return the best step that passed.
+
+    A step passes if it loses at most MAX_LOSS_RATIO and reaches 95% of its rate, timed until the last packet arrived,
+    so that socket buffers cannot hide an overload. One that reaches the rate but fails otherwise is tried twice.
+    Return None if no step passes down to a sixteenth of `first_rate`.
+    """
+    passed_steps = []
+
+    def try_rate(rate: float) -> bool:
+        for _ in range(2):
+            step = run_step(rate)
+            if step["packets_per_second"] < 0.95 * rate:
+                break
+            if step["lost"] <= MAX_LOSS_RATIO * step["sent"] and step["p99_us"] <= max_p99_us:
+                passed_steps.append(step)
+                return True
+        return False
+
+    rate = first_rate
+    while try_rate(rate):
+        rate *= 2
+    rate /= 2
+    while not passed_steps and not try_rate(rate):
+        rate /= 2
+        if rate < first_rate / 16:
+            return None
+    for index in range(1, BISECTION_COUNT + 1):
+        if try_rate(higher_rate := rate * 2 ** 0.5 ** index):
+            rate = higher_rate
+    return max(passed_steps, key=lambda step: step["packets_per_second"])
 
 
 @dataclass
@@ -39,31 +99,32 @@ class Testbed:
 
     directory: Path
     hosts: list[Report]
-    shard_addresses: list[str]
+    layout: Layout
     get_process_id: Callable[[], int]
     peer_process_ids: list[int] = field(default_factory=list)
     load_cores: list[int] = field(default_factory=lambda: sorted(os.sched_getaffinity(0)))
     default_options: Report = field(default_factory=dict)
-    open_rate: float = 100_000
+    open_rate: float = 200_000
     connection_count: int = 0
 
     def isolate_switch(self) -> None:
-        """Give the switch under test a core of its own, and keep its peers off that core and off the load's.
+        """Give the switch under test cores of its own, and keep its peers off those and off the load's.
 
         On loopback the sender pays for waking the receiver, which between machines it does not. Peers that share few
         cores under SCHED_BATCH are woken without an interrupt, which removes most of that cost.
         """
-        *other_cores, own_core = self.load_cores
-        self.load_cores = other_cores[:2 * SHARD_COUNT + 1]
-        os.sched_setaffinity(self.get_process_id(), [own_core])
+        cores, worker_count = self.load_cores, self.layout.worker_count
+        self.load_cores, peer_cores = cores[:self.layout.shard_count], cores[self.layout.shard_count:-worker_count]
+        for thread_id in list_thread_ids(self.get_process_id()):
+            os.sched_setaffinity(thread_id, cores[-worker_count:])
         for process_id in self.peer_process_ids:
-            os.sched_setaffinity(process_id, other_cores[len(self.load_cores):][:PEER_CORE_COUNT])
+            os.sched_setaffinity(process_id, peer_cores)
             os.sched_setscheduler(process_id, os.SCHED_BATCH, os.sched_param(0))
 
     def start_load(self, **options: object) -> subprocess.Popen[str]:
         """Return once the first packet is about to be sent. `options` are datapath-load's."""
         plan_file = self.directory / "plan.json"
-        plan_file.write_text(json.dumps({"shard_addresses": self.shard_addresses, "hosts": self.hosts}))
+        plan_file.write_text(json.dumps({"shard_addresses": self.layout.list_shard_addresses(), "hosts": self.hosts}))
         options = {"plan": plan_file, "process_id": self.get_process_id(), "connection_count": self.connection_count,
                    **self.default_options, **options}
         arguments = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
@@ -76,33 +137,14 @@ class Testbed:
         return finish_load(self.start_load(**options))
 
     def open_connections(self, total_count: int) -> None:
-        """Complete TCP handshakes until there are `total_count` connections. A phase with losses is repeated."""
-        for phase in ("syn", "syn-ack", "ack"):
-            reports = (self.run_load(phase=phase, first_connection=self.connection_count, rate=self.open_rate,
-                                     connection_count=total_count - self.connection_count) for _ in range(3))
-            assert any(report["lost"] == 0 for report in reports), f"handshake phase {phase} lost packets three times"
+        """Complete TCP handshakes until there are `total_count` connections. They are repeated after a loss."""
+        if total_count <= self.connection_count:
+            return
+        reports = (self.run_load(phase="handshake", first_connection=self.connection_count,
+                                 rate=self.open_rate / divisor, connection_count=total_count - self.connection_count)
+                   for divisor in (1, 2, 4))
+        assert any(report["lost"] == 0 for report in reports), "handshakes were lost three times"
         self.connection_count = total_count
-
-    def find_peak(self, first_rate: float, **options: object) -> Report:
-        """Raise the offered rate until the switch falls behind twice, and return the step with the best rate.
-
-        A step counts only if it lost at most MAX_LOSS_RATIO. Its rate is over the time until the last packet arrived,
-        so socket buffers cannot hide an overload.
-        """
-        steps, rate, failure_count = [], first_rate, 0
-        while failure_count < 2:
-            step = self.run_load(rate=rate, seconds=STEP_SECONDS, **options)
-            if step["lost"] <= MAX_LOSS_RATIO * step["sent"]:
-                steps.append(step)
-            if step["packets_per_second"] < 0.95 * rate or step not in steps:
-                failure_count += 1
-                rate *= RATE_STEP ** -0.5
-            else:
-                rate *= RATE_STEP
-        if not steps:
-            assert first_rate > 20_000, "the switch loses packets at every rate"
-            return self.find_peak(first_rate / 2, **options)
-        return max(steps, key=lambda step: step["packets_per_second"])
 
 
 def finish_load(process: subprocess.Popen[str]) -> Report:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from load_driver import VMS_PER_HOST, Testbed, allocate_shard_addresses, get_vm_address
+from load_driver import Layout, Testbed
 from support.programs import BUILD_DIRECTORY
 
 FIRST_ADDRESS = ipaddress.ip_address("127.200.0.1")
@@ -20,20 +20,29 @@ def stop_process(process: subprocess.Popen[bytes]) -> None:
 
 
 @contextmanager
-def run_null_forwarders(host_count: int) -> Iterator[Testbed]:
-    shard_addresses = allocate_shard_addresses()
+def run_null_forwarders(layout: Layout) -> Iterator[Testbed]:
+    shard_addresses = layout.list_shard_addresses()
     with ExitStack() as stack:
         # Linux shares the CPU by session. Each switch has its own, so each forwarder gets one too.
         processes, hosts = [], []
-        for host_index in range(host_count):
+        for host_index in range(layout.peer_count + 1):
             processes.append(subprocess.Popen([
                 BUILD_DIRECTORY / "bin" / "null-forwarder", f"--first-address={FIRST_ADDRESS}",
                 f"--host-index={host_index}", "--vm-address", *shard_addresses], start_new_session=True))
             stack.callback(stop_process, processes[-1])
-            addresses = [get_vm_address(host_index, index) for index in range(VMS_PER_HOST)]
+            addresses = layout.list_vm_addresses(host_index)
             hosts.append({"vm_link": f"{FIRST_ADDRESS + host_index}:7000", "vms": [
                 {"address": address, "port_number": int(ipaddress.ip_address(address))} for address in addresses]})
         time.sleep(0.5)
-        yield Testbed(Path(stack.enter_context(tempfile.TemporaryDirectory())), hosts, shard_addresses,
+        yield Testbed(Path(stack.enter_context(tempfile.TemporaryDirectory())), hosts, layout,
                       lambda: processes[0].pid, [process.pid for process in processes[1:]],
                       default_options={"denied_share": 0})
+
+
+@contextmanager
+def run_without_switch(layout: Layout) -> Iterator[Testbed]:
+    """Each shard sends to itself, which shows the load generator's own limit."""
+    hosts = [{"vms": [{"address": address, "port_number": 0} for address in layout.list_vm_addresses(host_index)]}
+             for host_index in range(layout.peer_count + 1)]
+    with tempfile.TemporaryDirectory() as directory:
+        yield Testbed(Path(directory), hosts, layout, lambda: 0, default_options={"denied_share": 0})

@@ -1,114 +1,121 @@
-"""Two Open vSwitch instances with conntrack and Geneve: the userspace datapath, AF_XDP ports, one PMD thread each.
+"""Two Open vSwitch instances with conntrack and Geneve: the userspace datapath, and AF_XDP ports.
 
-    vm0 (this namespace) --veth-- switch 0 ==veth== switch 1 --veth-- vm1 (this namespace)
+    this namespace --veth-- switch 0 ==veth== switch 1 --veth-- this namespace
+
+Each has one PMD thread, and one queue on each port, for each worker. Switch 1 has the tunnel addresses of all peers.
 """
 
 import os
-import subprocess
 import tempfile
 import time
-import uuid
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from load_driver import SHARD_COUNT, VMS_PER_HOST, Testbed, get_vm_address
-from null_testbed import stop_process
+from guests import (OVERLAY_MTU, SERVICE_PORTS, Guest, GuestPair, add_namespace, configure_guest, disable_offloads,
+                    run_command)
+from load_driver import Layout, Testbed, get_vm_address
 from support.waiting import wait_until
 
-FLOWS = """
+FLOWS = f"""
 table=0,priority=1,arp,actions=resubmit(,2)
 table=0,priority=1,ip,actions=ct(table=1,zone=1)
 table=0,priority=0,actions=drop
 table=1,priority=1,ct_state=+trk+est,ip,actions=resubmit(,2)
 table=1,priority=1,ct_state=+trk+new,tcp,nw_src=10.0.0.0/8,tp_dst=80,actions=ct(commit,zone=1),resubmit(,2)
+table=1,priority=1,ct_state=+trk+new,tcp,nw_src=10.0.0.0/8,tp_dst={SERVICE_PORTS[0]}/{2**16 - len(SERVICE_PORTS)},\
+actions=ct(commit,zone=1),resubmit(,2)
 table=1,priority=0,actions=drop
-table=2,in_port=vm,actions=tunnel
 table=2,in_port=tunnel,actions=vm
 """
 
 
-def run_command(command: str, environment: dict[str, str] | None = None, input_text: str | None = None) -> str:
-    """`command` is split at spaces."""
-    result = subprocess.run(command.split(), env=environment, input=input_text, capture_output=True, text=True)
-    assert result.returncode == 0, f"{command}: {result.stderr}"
-    return result.stdout
-
-
-def add_namespace(stack: ExitStack) -> str:
-    name = f"epochwall-ovs-{uuid.uuid4().hex[:8]}"
-    run_command(f"ip netns add {name}")
-    stack.callback(run_command, f"ip netns delete {name}")
-    return name
+def get_tunnel_address(host_index: int) -> str:
+    return f"172.30.{host_index // 256}.{host_index % 256}" if host_index else "172.31.0.1"
 
 
 class OvsSwitch:
     def __init__(self, stack: ExitStack, directory: Path, index: int) -> None:
-        self.namespace, self.index, self._stack, self._directory = add_namespace(stack), index, stack, directory
+        self.namespace, self.index, self._directory = add_namespace(stack), index, directory
         directory.mkdir()
-        self._environment = {**os.environ, **{f"OVS_{kind}DIR": str(directory) for kind in ("RUN", "DB", "LOG")}}
+        self._environment = " ".join(f"OVS_{kind}DIR={directory}" for kind in ("RUN", "DB", "LOG"))
 
-    def start(self) -> None:
+    def start(self, pmd_cores: list[int], peer_count: int) -> None:
         """The namespace must have the interfaces `vm` and `uplink`."""
         for interface in ("vm", "uplink"):
             self.run(f"ip link set {interface} up")
             self.run(f"ethtool -K {interface} tx off")
         self.run(f"ovsdb-tool create {self._directory}/conf.db")
         self._start_daemon(f"ovsdb-server {self._directory}/conf.db --remote=punix:{self._directory}/db.sock")
-        pmd_core = sorted(os.sched_getaffinity(0))[-1 - 2 * self.index]
-        self.run(f"ovs-vsctl --retry --no-wait init -- set Open_vSwitch . other_config:pmd-cpu-mask={1 << pmd_core:x}")
-        self.process = self._start_daemon("ovs-vswitchd --pidfile")
+        pmd_mask = sum(1 << core for core in pmd_cores)
+        self.run(f"ovs-vsctl --retry --no-wait init -- set Open_vSwitch . other_config:pmd-cpu-mask={pmd_mask:x}")
+        self.process_id = self._start_daemon("ovs-vswitchd --pidfile")
+        affinity = ",".join(f"{queue}:{core}" for queue, core in enumerate(pmd_cores))
         for bridge, port in (("br-phy", "uplink"), ("br-int", "vm")):
             self.run(f"ovs-vsctl add-br {bridge} -- set bridge {bridge} datapath_type=netdev "
-                     f"-- add-port {bridge} {port} -- set interface {port} type=afxdp")
-        self.run(f"ovs-vsctl add-port br-int tunnel -- set interface tunnel type=geneve options:key=1 "
-                 f"options:remote_ip=172.31.0.{2 - self.index}")
+                     f"-- add-port {bridge} {port} -- set interface {port} type=afxdp "
+                     f'options:n_rxq={len(pmd_cores)} other_config:pmd-rxq-affinity="{affinity}"')
+        self.run("ovs-vsctl add-port br-int tunnel -- set interface tunnel type=geneve options:key=1 "
+                 "options:remote_ip=flow options:local_ip=flow")
         self.run(f"ip address add 172.31.0.{1 + self.index}/24 dev br-phy")
         self.run("ip link set br-phy up")
-        self.run("ovs-ofctl -O OpenFlow13 replace-flows br-int -", FLOWS)
+        peer_indexes = range(1, peer_count + 1)
+        if self.index == 0:
+            self.run("ip route add 172.30.0.0/16 via 172.31.0.2")
+        else:
+            self.run("ip -batch -", "".join(f"address add {get_tunnel_address(index)}/32 dev br-phy\n"
+                                            for index in peer_indexes))
+        self.run("ovs-ofctl -O OpenFlow13 replace-flows br-int -", FLOWS + "".join(
+            self._format_tunnel_flow(protocol, index) for protocol in ("arp", "ip") for index in peer_indexes))
 
     def run(self, command: str, input_text: str | None = None) -> str:
-        return run_command(f"ip netns exec {self.namespace} {command}", self._environment, input_text)
+        return run_command(f"ip netns exec {self.namespace.name} env {self._environment} {command}", input_text)
 
-    def _start_daemon(self, command: str) -> subprocess.Popen[bytes]:
-        process = subprocess.Popen(f"ip netns exec {self.namespace} {command} --log-file".split(),
-                                   env=self._environment, stderr=subprocess.DEVNULL)
-        self._stack.callback(stop_process, process)
-        return process
+    def _format_tunnel_flow(self, protocol: str, peer_index: int) -> str:
+        field, source, destination = ("nw_dst", 0, peer_index) if self.index == 0 else ("nw_src", peer_index, 0)
+        return (f"table=2,in_port=vm,{protocol},{field}={get_vm_address(peer_index, 0)}/24,"
+                f"actions=set_field:{get_tunnel_address(source)}->tun_src,"
+                f"set_field:{get_tunnel_address(destination)}->tun_dst,tunnel\n")
+
+    def _start_daemon(self, command: str) -> int:
+        return self.namespace.start("sh", "-c", f"exec env {self._environment} {command} --log-file 2>/dev/null").pid
 
 
 @contextmanager
-def run_open_vswitch() -> Iterator[Testbed]:
+def run_open_vswitch(layout: Layout) -> Iterator[Testbed]:
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="epochwall-ovs-")))
         switches = [OvsSwitch(stack, directory / str(index), index) for index in range(2)]
-        run_command(f"ip link add uplink netns {switches[0].namespace} type veth "
-                    f"peer uplink netns {switches[1].namespace}")
-        hosts = []
-        for switch in switches:
-            interface = switch.namespace[-12:]
-            run_command(f"ip link add {interface} up type veth peer vm netns {switch.namespace}")
-            switch.start()
-            hosts.append({"interface": interface, "vms": [
-                {"address": get_vm_address(switch.index, index), "port_number": 0} for index in range(VMS_PER_HOST)]})
-        testbed = Testbed(directory, hosts, ["127.0.0.1:1"] * SHARD_COUNT, lambda: switches[0].process.pid,
-                          open_rate=30_000)
+        queues = f"numtxqueues {layout.worker_count} numrxqueues {layout.worker_count}"
+        run_command(f"ip link add uplink netns {switches[0].namespace.name} {queues} type veth "
+                    f"peer uplink netns {switches[1].namespace.name} {queues}")
+        cores = sorted(os.sched_getaffinity(0))
+        interfaces = [f"vm{switch.namespace.name[-12:]}" for switch in switches]
+        for switch, interface in zip(switches, interfaces):
+            run_command(f"ip link add {interface} up {queues} type veth peer vm netns {switch.namespace.name} {queues}")
+            switch.start([cores.pop() for _ in range(layout.worker_count)], layout.peer_count)
+        hosts = [{"interface": interfaces[min(host_index, 1)],
+                  "vms": [{"address": address, "port_number": 0} for address in layout.list_vm_addresses(host_index)]}
+                 for host_index in range(layout.peer_count + 1)]
+        testbed = Testbed(directory, hosts, layout, lambda: switches[0].process_id, load_cores=cores, open_rate=30_000)
         time.sleep(1)
         # The first packets are lost while the tunnel's neighbour is resolved.
-        for phase in ("syn", "syn-ack"):
-            wait_until(lambda: testbed.run_load(phase=phase, connection_count=100, rate=1000)["lost"] == 0,
-                       "Open vSwitch forwards")
+        wait_until(lambda: testbed.run_load(phase="handshake", connection_count=80, rate=1000)["lost"] == 0,
+                   "Open vSwitch forwards")
         yield testbed
 
 
 @contextmanager
-def attach_namespaces(testbed: Testbed) -> Iterator[list[str]]:
-    """Move each host's interface into a new namespace, with the address of its first VM, and yield their names."""
-    with ExitStack() as stack:
-        namespaces = [add_namespace(stack) for _ in testbed.hosts]
-        for namespace, host in zip(namespaces, testbed.hosts):
-            run_command(f"ip link set {host['interface']} netns {namespace} mtu 1400 up")
-            run_command(f"ip -n {namespace} address add {host['vms'][0]['address']}/8 dev {host['interface']}")
-            # Open vSwitch's AF_XDP ports support neither checksum nor segmentation offload.
-            run_command(f"ip netns exec {namespace} ethtool -K {host['interface']} tx off")
-        yield namespaces
+def connect_ovs_guests(worker_count: int, pair_count: int) -> Iterator[list[GuestPair]]:
+    with run_open_vswitch(Layout(worker_count, peer_count=1)) as testbed, ExitStack() as stack:
+        def attach_guest(host_index: int, vm_index: int) -> Guest:
+            namespace = add_namespace(stack)
+            run_command(f"ip link add eth0 netns {namespace.name} link {testbed.hosts[host_index]['interface']} "
+                        f"mtu {OVERLAY_MTU} type macvlan")
+            guest = configure_guest(namespace, get_vm_address(host_index, vm_index), prefix_length=8)
+            disable_offloads(guest)  # AF_XDP ports support neither checksum nor segmentation offload.
+            return guest
+
+        for host in testbed.hosts:
+            run_command(f"ethtool -K {host['interface']} tx off")
+        yield [(attach_guest(0, index), attach_guest(1, index)) for index in range(pair_count)]

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <deque>
 #include <iostream>
+#include <latch>
 #include <thread>
 
 #include "common/files.h"
@@ -35,7 +36,6 @@ void WaitUntilDrained(const std::deque<Shard>& shards) {
   }
 }
 
-// Times without a unit in their name are CLOCK_BOOTTIME seconds.
 json::object MakeReport(std::deque<Shard>& shards, Instant start_time) {
   ShardResult total;
   for (Shard& shard : shards) {
@@ -43,9 +43,7 @@ json::object MakeReport(std::deque<Shard>& shards, Instant start_time) {
     total.windows.resize(result.windows.size());
     for (size_t index = 0; index < result.windows.size(); ++index) total.windows[index].Merge(result.windows[index]);
     total.wrong_count += result.wrong_count;
-    for (const size_t index : {0, 1}) {
-      total.first_receive_times[index] = std::min(total.first_receive_times[index], result.first_receive_times[index]);
-    }
+    total.reordered_count += result.reordered_count;
     total.last_receive_time = std::max(total.last_receive_time, result.last_receive_time);
     total.send_end_time = std::max(total.send_end_time, result.send_end_time);
   }
@@ -57,8 +55,7 @@ json::object MakeReport(std::deque<Shard>& shards, Instant start_time) {
   }
   json::object report = overall.ToJson();
   report["wrong"] = total.wrong_count;
-  report["start_time"] = ToSeconds(start_time.time_since_epoch());
-  report["both_ways_time"] = ToSeconds(std::ranges::max(total.first_receive_times).time_since_epoch());
+  report["reordered"] = total.reordered_count;
   report["send_seconds"] = ToSeconds(total.send_end_time - start_time);
   report["receive_seconds"] = ToSeconds(total.last_receive_time - start_time);
   report["windows"] = std::move(windows);
@@ -68,21 +65,23 @@ json::object MakeReport(std::deque<Shard>& shards, Instant start_time) {
 json::object RunLoad(const Plan& plan, const RunOptions& options, pid_t measured_process) {
   std::deque<Shard> shards;
   for (size_t index = 0; index < plan.shard_addresses.size(); ++index) shards.emplace_back(plan, options, index);
-  const Instant start_time = BootClock::now() + 5ms;
+  const Instant start_time = BootClock::now() + 20ms;  // The scheduler first spreads the threads.
   const double start_cpu_seconds = GetCpuSeconds(measured_process);
-  std::atomic<bool> is_stopping = false;
-  std::vector<std::jthread> senders;
-  std::vector<std::jthread> receivers;
+  std::latch sending(std::ssize(shards));
+  std::vector<std::jthread> threads;
+  threads.reserve(shards.size());
   for (Shard& shard : shards) {
-    receivers.emplace_back([&] { shard.RunReceiver(start_time, is_stopping); });
-    senders.emplace_back([&] { shard.RunSender(start_time); });
+    threads.emplace_back([&](const std::stop_token& stop_token) {
+      shard.SendAndReceive(start_time);
+      sending.count_down();
+      shard.ReceiveUntilStopped(stop_token);
+    });
   }
   std::cout << "started" << std::endl;  // NOLINT(performance-avoid-endl): the driver waits for this line.
-  senders.clear();
+  sending.wait();
   WaitUntilDrained(shards);
   const double cpu_seconds = GetCpuSeconds(measured_process) - start_cpu_seconds;
-  is_stopping = true;
-  receivers.clear();
+  threads.clear();
   json::object report = MakeReport(shards, start_time);
   report["cpu_seconds"] = cpu_seconds;
   return report;
@@ -98,16 +97,14 @@ int main(int argc, char** argv) {
   RunOptions options;
   pid_t measured_process = 0;
   int window_milliseconds = 100;
-  const std::map<std::string, Phase> phases{{"syn", Phase::kSyn},
-                                            {"syn-ack", Phase::kSynAck},
-                                            {"ack", Phase::kAck},
-                                            {"data", Phase::kData},
-                                            {"reset", Phase::kReset}};
+  const std::map<std::string, Phase> phases{
+      {"handshake", Phase::kHandshake}, {"data", Phase::kData}, {"reset", Phase::kReset}};
   application.add_option("--plan", plan_file)->required();
   application.add_option("--phase", options.phase)->transform(CLI::CheckedTransformer(phases));
   application.add_option("--first-connection", options.first_connection);
   application.add_option("--connection-count", options.connection_count);
-  application.add_option("--rate", options.packets_per_second, "Packets per second")->check(CLI::PositiveNumber);
+  application.add_option("--rate", options.packets_per_second, "Packets or handshakes per second")
+      ->check(CLI::PositiveNumber);
   application.add_option("--seconds", options.seconds);
   application.add_option("--zipf-exponent", options.zipf_exponent);
   application.add_option("--denied-share", options.denied_share);

@@ -1,12 +1,30 @@
 #include "plan.h"
 
 #include <boost/json.hpp>
+#include <span>
 
 #include "common/files.h"
 
 namespace epochwall::load {
+namespace {
 
 namespace json = boost::json;
+
+std::vector<std::pair<Vm, Vm>> ListPairs(std::span<const Host> hosts, size_t shard_count) {
+  std::vector<std::pair<Vm, Vm>> pairs;
+  for (size_t server_index = 0; server_index < hosts[1].vms.size(); server_index += shard_count) {
+    for (size_t client_index = 0; client_index < hosts[0].vms.size(); client_index += shard_count) {
+      for (const Host& peer : hosts.subspan(1)) {
+        for (size_t shard = 0; shard < shard_count; ++shard) {
+          pairs.emplace_back(hosts[0].vms.at(client_index + shard), peer.vms.at(server_index + shard));
+        }
+      }
+    }
+  }
+  return pairs;
+}
+
+}  // namespace
 
 Plan Plan::ReadFile(const std::string& path) {
   const json::value root = json::parse(epochwall::ReadFile(path));
@@ -18,8 +36,8 @@ Plan Plan::ReadFile(const std::string& path) {
     Host host;
     if (const json::value* interface = description.as_object().if_contains("interface")) {
       host.interface = interface->as_string();
-    } else {
-      host.vm_link = Endpoint::ParseField("vm_link", description.at("vm_link").as_string());
+    } else if (const json::value* vm_link = description.as_object().if_contains("vm_link")) {
+      host.vm_link = Endpoint::ParseField("vm_link", vm_link->as_string());
     }
     for (const json::value& vm : description.at("vms").as_array()) {
       host.vms.push_back({vm.at("port_number").to_number<uint64_t>(),
@@ -28,18 +46,8 @@ Plan Plan::ReadFile(const std::string& path) {
     }
     plan.hosts.push_back(std::move(host));
   }
+  plan.pairs = ListPairs(plan.hosts, plan.shard_addresses.size());
   return plan;
-}
-
-// `index` is read as digits: shard, peer, client VM, server VM, and source port.
-Connection Plan::GetConnection(uint32_t index, bool is_denied) const {
-  const auto take_digit = [&index](uint32_t base) { return std::exchange(index, index / base) % base; };
-  const uint32_t shard_count = shard_addresses.size();
-  const uint32_t shard = take_digit(shard_count);
-  const Host& peer = hosts[1 + take_digit(hosts.size() - 1)];
-  const Vm& client = hosts[0].vms[take_digit(hosts[0].vms.size() / shard_count) * shard_count + shard];
-  const Vm& server = peer.vms[take_digit(peer.vms.size() / shard_count) * shard_count + shard];
-  return {&client, &server, static_cast<uint16_t>(1024 + index), is_denied ? kDeniedPort : kAllowedPort};
 }
 
 }  // namespace epochwall::load

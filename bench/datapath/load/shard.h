@@ -1,8 +1,9 @@
-// One sender and one receiver thread. The sender is open-loop: latency counts from when a packet was due.
+// One thread that sends and receives. It is open-loop: latency counts from when a packet was due.
 #pragma once
 
 #include <atomic>
 #include <random>
+#include <stop_token>
 
 #include "probe.h"
 #include "statistics.h"
@@ -10,16 +11,14 @@
 namespace epochwall::load {
 
 enum class Phase {
-  kSyn,     // One packet for each connection, in order.
-  kSynAck,  // The same.
-  kAck,     // The same.
-  kReset,   // The same.
-  kData,    // Both directions, with Zipf-distributed connections, for `seconds`.
+  kHandshake,  // One SYN for each connection. Receivers answer, and only the final ACK counts as received.
+  kReset,      // One RST for each connection.
+  kData,       // Both directions, with Zipf-distributed connections, for `seconds`.
 };
 
 struct RunOptions {
   Phase phase = Phase::kData;
-  uint32_t first_connection = 0;
+  uint32_t first_connection = 0;  // A multiple of the shard count.
   uint32_t connection_count = 50'000;
   double packets_per_second = 100'000;
   double seconds = 1;
@@ -33,26 +32,37 @@ struct RunOptions {
 struct ShardResult {
   std::vector<Statistics> windows;  // Allowed packets, by the time at which they were due.
   uint64_t wrong_count = 0;         // Denied, damaged or misdelivered packets that arrived.
-  std::array<Instant, 2> first_receive_times{Instant::max(), Instant::max()};  // By is_from_client.
+  uint64_t reordered_count = 0;     // Of the busiest flows: packets that arrived after one of a later tick.
   Instant last_receive_time{};
   Instant send_end_time{};
 };
 
-class Shard {
+class alignas(64) Shard {
  public:
   Shard(const Plan& plan, const RunOptions& options, size_t index);
 
-  void RunSender(Instant start_time);
-  void RunReceiver(Instant start_time, const std::atomic<bool>& is_stopping);
+  // These two poll, so that the switch never pays for waking this thread.
+  void SendAndReceive(Instant start_time);
+  void ReceiveUntilStopped(const std::stop_token& stop_token);
 
   uint64_t GetReceivedCount() const { return received_count_; }
+  // After SendAndReceive.
   uint64_t GetAllowedSentCount() const { return allowed_sent_count_; }
-  // After both threads have finished.
-  ShardResult TakeResult();
+  ShardResult TakeResult() { return std::move(result_); }
 
  private:
+  struct RecentFlow {
+    uint32_t flow_index = 0;
+    Duration send_time{};
+  };
+
   uint64_t GetPacketCount() const;
+  Statistics& GetWindow(Duration time);
   void SendPacket(uint64_t packet_index, Duration due_time);
+  // Returns false if nothing had arrived.
+  bool ReceiveBatch();
+  // Returns true if the packet counts as received.
+  bool HandleProbe(Probe probe, Instant now);
 
   const Plan& plan_;
   const RunOptions& options_;
@@ -62,10 +72,11 @@ class Shard {
   std::unique_ptr<Transport> transport_;
   std::vector<uint32_t> connection_samples_;
   std::mt19937_64 random_;
-  std::vector<Statistics> sent_windows_;
+  Instant start_time_{};
   uint64_t allowed_sent_count_ = 0;
-  uint64_t flushed_count_ = 0;
-  alignas(64) ShardResult result_;
+  std::array<RecentFlow, 1021> recent_flows_{};  // Direct-mapped.
+  std::optional<Instant> first_empty_poll_time_;
+  ShardResult result_;
   std::atomic<uint64_t> received_count_ = 0;
 };
 

@@ -12,7 +12,8 @@ namespace epochwall::load {
 
 class Statistics {
  public:
-  void CountSent() { ++sent_count_; }
+  void CountSent(uint64_t count) { sent_count_ += count; }
+  void RecordGap(Duration gap) { max_gap_ = std::max(max_gap_, gap); }
   void CountReceived(Duration latency) {
     ++received_count_;
     ++buckets_[GetBucket(std::max<int64_t>(latency.count(), 0))];
@@ -20,6 +21,7 @@ class Statistics {
 
   void Merge(const Statistics& other) {
     sent_count_ += other.sent_count_;
+    RecordGap(other.max_gap_);
     received_count_ += other.received_count_;
     for (size_t index = 0; index < buckets_.size(); ++index) buckets_[index] += other.buckets_[index];
   }
@@ -30,7 +32,8 @@ class Statistics {
             {"p50_us", GetQuantileMicroseconds(0.5)},
             {"p99_us", GetQuantileMicroseconds(0.99)},
             {"p999_us", GetQuantileMicroseconds(0.999)},
-            {"max_us", GetQuantileMicroseconds(1)}};
+            {"max_us", GetQuantileMicroseconds(1)},
+            {"max_gap_us", ToSeconds(max_gap_) * 1e6}};
   }
 
  private:
@@ -52,6 +55,7 @@ class Statistics {
 
   uint64_t sent_count_ = 0;
   uint64_t received_count_ = 0;
+  Duration max_gap_{};  // The longest time for which a shard polled and received nothing.
   std::array<uint32_t, 16 * 46> buckets_{};
 };
 

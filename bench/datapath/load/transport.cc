@@ -1,5 +1,6 @@
 #include "transport.h"
 
+#include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
@@ -11,16 +12,31 @@
 namespace epochwall::load {
 namespace {
 
+// The kernel's hash would give everything from one switch to one of the shards that share `address`.
+FileDescriptor OpenShardSocket(Endpoint address, uint32_t sharing_shard_count) {
+  FileDescriptor result = vswitch::OpenUdpSocket(address, vswitch::SocketRole::kGroupMember);
+  std::array<sock_filter, 3> instructions{
+      {{BPF_LD | BPF_W | BPF_ABS, 0, 0, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_RANDOM)},
+       {BPF_ALU | BPF_MOD, 0, 0, sharing_shard_count},
+       {BPF_RET | BPF_A, 0, 0, 0}}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  if (setsockopt(result.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) != 0) {
+    ThrowSystemError("attach a steering program to " + address.ToString());
+  }
+  return result;
+}
+
 class VmLinkTransport final : public Transport {
  public:
   VmLinkTransport(const Plan& plan, size_t shard)
       : plan_(plan),
-        socket_(vswitch::OpenUdpSocket(plan.shard_addresses[shard])),
+        address_(plan.shard_addresses[shard]),
+        socket_(OpenShardSocket(address_, std::ranges::count(plan.shard_addresses, address_))),
         queue_(socket_, {.max_segment_size = 1472}) {}
 
   uint8_t* Reserve(const Vm& sender, size_t size, uint32_t flow_hash) override {
-    uint8_t* frame =
-        queue_.Reserve(plan_.hosts[sender.host_index].vm_link, packet::kVmLinkHeaderSize + size, flow_hash);
+    uint8_t* frame = queue_.Reserve(plan_.hosts[sender.host_index].vm_link.value_or(address_),
+                                    packet::kVmLinkHeaderSize + size, flow_hash);
     packet::Store<uint64_t>(frame, sender.port_number);
     return frame + packet::kVmLinkHeaderSize;
   }
@@ -37,55 +53,56 @@ class VmLinkTransport final : public Transport {
 
  private:
   const Plan& plan_;
+  const Endpoint address_;
   FileDescriptor socket_;
   vswitch::SendQueue queue_;
   vswitch::UdpReceiver receiver_;
 };
 
-// Shard N receives for host N, whichever shard sent the packet.
+// The kernel divides the received packets among the shards by flow, whichever shard sent them.
 class EthernetTransport final : public Transport {
  public:
-  EthernetTransport(const Plan& plan, size_t shard) {
-    for (const Host& host : plan.hosts) sockets_.push_back(OpenPacketSocket(host.interface, 0));
-    if (shard < plan.hosts.size()) receive_socket_ = OpenPacketSocket(plan.hosts[shard].interface, ETH_P_IP);
-  }
+  explicit EthernetTransport(const Plan& plan)
+      : sockets_{OpenPacketSocket(plan.hosts[0].interface), OpenPacketSocket(plan.hosts[1].interface)} {}
 
   uint8_t* Reserve(const Vm& sender, size_t size, uint32_t /*flow_hash*/) override {
     Flush();
     constexpr std::array<uint8_t, ETH_HLEN> kHeader{2, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 2, 0x08, 0x00};
     frame_.assign(kHeader.begin(), kHeader.end());
     frame_.resize(ETH_HLEN + size);
-    frame_host_index_ = sender.host_index;
+    frame_socket_index_ = sender.host_index == 0 ? 0 : 1;
     return &frame_[ETH_HLEN];
   }
 
   void Flush() override {
-    if (!frame_.empty()) send(sockets_[frame_host_index_].get(), frame_.data(), frame_.size(), 0);
+    if (!frame_.empty()) send(sockets_[frame_socket_index_].get(), frame_.data(), frame_.size(), 0);
     frame_.clear();
   }
 
   void Receive(Visitor visit) override {
-    if (!receive_socket_.is_open()) return;
-    receiver_.Receive(receive_socket_, [&](Endpoint, packet::ByteSpan frame) { visit(0, frame.subspan(ETH_HLEN)); });
+    for (const FileDescriptor& socket : sockets_) {
+      receiver_.Receive(socket, [&](Endpoint, packet::ByteSpan frame) { visit(0, frame.subspan(ETH_HLEN)); });
+    }
   }
 
  private:
-  static FileDescriptor OpenPacketSocket(const std::string& interface, uint16_t protocol) {
+  static FileDescriptor OpenPacketSocket(const std::string& interface) {
     FileDescriptor result(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
     const int buffer_bytes = 64 << 20;
     setsockopt(result.get(), SOL_SOCKET, SO_RCVBUFFORCE, &buffer_bytes, sizeof buffer_bytes);
-    const sockaddr_ll address{AF_PACKET, htons(protocol), static_cast<int>(if_nametoindex(interface.c_str()))};
+    const sockaddr_ll address{AF_PACKET, htons(ETH_P_IP), static_cast<int>(if_nametoindex(interface.c_str()))};
+    const int fanout = address.sll_ifindex | PACKET_FANOUT_HASH << 16;
     if (address.sll_ifindex == 0 ||
-        bind(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+        bind(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+        setsockopt(result.get(), SOL_PACKET, PACKET_FANOUT, &fanout, sizeof fanout) != 0) {
       ThrowSystemError("open interface " + interface);
     }
     return result;
   }
 
-  std::vector<FileDescriptor> sockets_;
-  FileDescriptor receive_socket_;
+  std::array<FileDescriptor, 2> sockets_;  // Of host 0's interface, and of the one that its peers share.
   packet::Bytes frame_;
-  size_t frame_host_index_ = 0;
+  size_t frame_socket_index_ = 0;
   vswitch::UdpReceiver receiver_;
 };
 
@@ -93,7 +110,7 @@ class EthernetTransport final : public Transport {
 
 std::unique_ptr<Transport> Transport::Create(const Plan& plan, size_t shard) {
   if (plan.hosts[0].interface.empty()) return std::make_unique<VmLinkTransport>(plan, shard);
-  return std::make_unique<EthernetTransport>(plan, shard);
+  return std::make_unique<EthernetTransport>(plan);
 }
 
 }  // namespace epochwall::load

@@ -10,16 +10,15 @@
 
 namespace epochwall::load {
 
-// One thread may send while another receives.
 class Transport {
  public:
-  // `port_number` is 0 on Ethernet. `ip_packet` may end in padding.
+  // `port_number` is 0 without a VM link. `ip_packet` may end in padding.
   using Visitor = absl::FunctionRef<void(uint64_t port_number, packet::ByteSpan ip_packet)>;
 
   static std::unique_ptr<Transport> Create(const Plan& plan, size_t shard);
   virtual ~Transport() = default;
 
-  // Returns the place for an IP packet of `size` bytes.
+  // Returns the buffer for an IP packet of `size` bytes.
   virtual uint8_t* Reserve(const Vm& sender, size_t size, uint32_t flow_hash) = 0;
   virtual void Flush() = 0;
   // Never blocks.

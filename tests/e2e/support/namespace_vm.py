@@ -11,20 +11,11 @@ from .vm import Tenant
 from .waiting import wait_until
 
 
-class NamespaceVm:
+class Namespace:
     """Raises CalledProcessError if namespaces cannot be created."""
 
-    def __init__(self, tenant: Tenant, host_index: int, security_groups: Sequence[str],
-                 address: str | None = None) -> None:
+    def __init__(self) -> None:
         self.name = f"epochwall-test-{uuid.uuid4().hex[:12]}"
-        self.port = tenant.cluster.admin.create_resource("port", **{
-            "project_id": tenant.api.project_id, "network_id": tenant.network_id,
-            "security_groups": list(security_groups), "binding:host_id": f"host-{host_index}",
-            "fixed_ips": tenant.build_fixed_ips(address)})
-        tenant.cluster.admin.wait_until_enforced()
-        self.id: str = self.port["id"]
-        self.device = f"ew{self.port['binding:vif_details']['port_number']}"
-        self.address, self.address6 = sorted((ip["ip_address"] for ip in self.port["fixed_ips"]), key=is_ipv6)
         self._processes: list[subprocess.Popen[str]] = []
         subprocess.run(["ip", "netns", "add", self.name], check=True)
 
@@ -50,6 +41,23 @@ class NamespaceVm:
         wait_until(lambda: self.run("ss", "-Hltn", f"sport = :{tcp_port}").stdout, f"{command} listens")
         return process
 
+    def _wrap_command(self, command: Sequence[object]) -> list[str]:
+        return ["ip", "netns", "exec", self.name, *map(str, command)]
+
+
+class NamespaceVm(Namespace):
+    def __init__(self, tenant: Tenant, host_index: int, security_groups: Sequence[str],
+                 address: str | None = None) -> None:
+        self.port = tenant.cluster.admin.create_resource("port", **{
+            "project_id": tenant.api.project_id, "network_id": tenant.network_id,
+            "security_groups": list(security_groups), "binding:host_id": f"host-{host_index}",
+            "fixed_ips": tenant.build_fixed_ips(address)})
+        tenant.cluster.admin.wait_until_enforced()
+        self.id: str = self.port["id"]
+        self.device = f"ew{self.port['binding:vif_details']['port_number']}"
+        self.address, self.address6 = sorted((ip["ip_address"] for ip in self.port["fixed_ips"]), key=is_ipv6)
+        super().__init__()
+
     def run_tcp_peer(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
         return self.run(sys.executable, tcp_peer.__file__, *arguments, check=check)
 
@@ -60,9 +68,6 @@ class NamespaceVm:
 
     def wait_for_socket(self, tcp_state: str) -> None:
         wait_until(lambda: self.run("ss", "-Htn", "state", tcp_state).stdout, f"a socket is in state {tcp_state}")
-
-    def _wrap_command(self, command: Sequence[object]) -> list[str]:
-        return ["ip", "netns", "exec", self.name, *map(str, command)]
 
 
 AttachVm = Callable[..., NamespaceVm]

@@ -1,0 +1,1 @@
+epochwall_component(udp_roofline PROGRAM udp-roofline DEVELOPMENT_ONLY DEPENDS epochwall_io)

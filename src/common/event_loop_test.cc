@@ -1,9 +1,15 @@
 #include "common/event_loop.h"
 
 #include <gtest/gtest.h>
+#include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <csignal>
+#include <future>
+#include <optional>
+
 #include "common/files.h"
+#include "common/loop_thread.h"
 
 namespace epochwall {
 namespace {
@@ -64,6 +70,72 @@ TEST(ReadWatcherTest, SuspendedWatcherIsSilentUntilResumed) {
     loop.Poll();
     EXPECT_EQ(call_count, expected_count);
   }
+}
+
+TEST(ReadWatcherTest, DestroyedWatcherMissesAnEventOfTheSameTurn) {
+  EventLoop loop;
+  const FileDescriptor events[] = {FileDescriptor(eventfd(1, 0)), FileDescriptor(eventfd(1, 0))};
+  std::optional<ReadWatcher> watchers[2];
+  int call_count = 0;
+  for (const int index : {0, 1}) {
+    watchers[index].emplace(loop, events[index].get(), [&] {
+      for (auto& watcher : watchers) watcher.reset();
+      ++call_count;
+    });
+  }
+  loop.Poll();
+  EXPECT_EQ(call_count, 1);
+}
+
+TEST(TimerTest, TimerThatRestartsInThePastStarvesNoOther) {
+  EventLoop loop;
+  Timer busy(loop);
+  Timer other(loop);
+  const std::function<void()> restart = [&] { busy.StartAt(Instant::min(), restart); };
+  restart();
+  bool has_expired = false;
+  other.StartAfter(1ms, [&] { has_expired = true; });
+  EXPECT_TRUE(loop.RunUntil([&] { return has_expired; }, 10s));
+}
+
+TEST(DeferredTaskTest, FollowsInputThatArrivedDuringAnotherHandler) {
+  EventLoop loop;
+  std::string order;
+  const FileDescriptor event(eventfd(0, 0));
+  const ReadWatcher watcher(loop, event.get(), [&] {
+    if (eventfd_t count = 0; eventfd_read(event.get(), &count) == 0) order += "input ";
+  });
+  DeferredTask task(loop, [&] { order += "task"; });
+  loop.Post([&] { eventfd_write(event.get(), 1); });
+  for (int count = 0; count < 2; ++count) loop.Post([&] { task.Schedule(); });
+  DeferredTask(loop, [&] { order += "destroyed"; }).Schedule();
+  loop.Poll();
+  EXPECT_EQ(order, "input task");
+}
+
+TEST(EventLoopTest, EveryPostFromAnotherThreadWakesTheLoop) {
+  EventLoop loop;
+  const LoopThread thread(loop);
+  for (int count = 0; count < 2000; ++count) {
+    const auto promise = std::make_shared<std::promise<void>>();
+    const std::future<void> future = promise->get_future();
+    loop.Post([promise] { promise->set_value(); });
+    ASSERT_EQ(future.wait_for(30s), std::future_status::ready);
+  }
+}
+
+TEST(EventLoopTest, StopKeepsTheRemainingHandlersForTheNextRun) {
+  EventLoop loop;
+  bool has_run = false;
+  loop.HandleSignal(SIGUSR1, [&] {
+    loop.Post([&] { has_run = true; });
+    loop.Stop();
+  });
+  ASSERT_EQ(std::raise(SIGUSR1), 0);
+  loop.Run();
+  EXPECT_FALSE(has_run);
+  loop.Poll();
+  EXPECT_TRUE(has_run);
 }
 
 }  // namespace

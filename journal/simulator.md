@@ -381,7 +381,7 @@ They missed its counterpart, which `collisions` 4264351 found at `c92ee2f`: at a
 took all of the VM's segments. It now takes only answers, and a plain ACK only until the VM gets a segment from someone else.
 
 The audit on real processes found that a restarted switch held packets for its first lease for only 250 ms, less than one relay failover. They now wait for
-2 s, except a stray SYN on a tuple with a connection. A VM's later packets wait behind an open, so in those 2 s the oracle
+2 s, except a SYN on a tuple with a connection. A VM's later packets wait behind an open, so in those 2 s the oracle
 requires a packet from an end without an entry only if its switch reaches a relay.
 
 **Not solved:** if a VM has entries with two owners of an address on one tuple, its packets go to the preferred owner, even if the other
@@ -398,3 +398,12 @@ The next sweep, of `c92ee2f`, had no early expiry, but two errors of the oracle.
 | --- | --- | --- |
 | `recovery` 4180184 (P3) | A segment's own lookup expired its entry, so it left without one, and a duplicate passed under limit 2. The oracle had looked before the lookup. | An expiry at that instant counts as no entry. |
 | `collisions` 4114970 | A previous host, unaware of the migration, deleted its entry for a held SYN-ACK that reversed the tuple. A later handshake at the new host had superseded it. | A former binding's table may delete an entry for an opposite SYN-ACK that it got. |
+
+## Batches and paused workers
+
+The other profiles give a switch one packet for each call. In `workers`, input accumulates for up to 12 ms, and after 1% of the calls
+one worker pauses for up to 3 s before it sends, while the tables and the policy go on changing. The oracle judges such a packet's
+orientation at the gate, and the policy again when the VM gets it. The packet need not arrive. Workers still never overlap within a call.
+
+Its first failures were the oracle's. It skipped a replica that had changed later in the same batch, missed an entry that
+a later packet of the batch had deleted, and expected no wait for a SYN-ACK that the switch had yet to read.

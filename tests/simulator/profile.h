@@ -39,6 +39,8 @@ struct Profile {
   // the previous connection's sequence numbers, or sees stray segments.
   double collision_probability = 0.05;
   double late_migration_probability = 0.2;  // That a VM goes on running at its previous host.
+  Duration max_batch_delay{};           // For which a switch's input accumulates. Without it, each call has one packet.
+  double worker_pause_probability = 0;  // That a worker pauses before it sends a call's output, while the others go on.
 };
 
 inline constexpr Profile kRecoveryProfile{.name = "recovery",
@@ -64,10 +66,22 @@ constexpr Profile MakeCollisionsProfile() {
   return profile;
 }
 
+constexpr Profile MakeWorkersProfile() {
+  Profile profile = kRecoveryProfile;
+  profile.name = "workers";
+  profile.collision_probability = 0.2;
+  // The oracle cannot tell which packets of a batch came before an entry expired.
+  profile.idle_probability = 0;
+  profile.max_batch_delay = 12ms;
+  profile.worker_pause_probability = 0.01;
+  return profile;
+}
+
 inline constexpr std::array kProfiles{
     Profile{.name = "default", .min_required_share = 0.25, .min_forbidden_share = 0.27, .min_restored_share = 0.06},
     kRecoveryProfile,
     MakeCollisionsProfile(),
+    MakeWorkersProfile(),
     Profile{.name = "leases",
             .min_required_share = 0.14,
             .min_forbidden_share = 0.2,

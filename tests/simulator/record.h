@@ -66,7 +66,7 @@ struct SentPacket {
   size_t host = 0;
   RealTime time{};
   Segment segment;
-  bool is_lost = false;  // By the network.
+  bool is_lost = false;  // By the network, or delayed by a paused worker.
   // The first delivery that reached a VM.
   RealTime delivered_at = RealTime::max();
   PortId receiver{};

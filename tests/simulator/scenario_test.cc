@@ -30,6 +30,12 @@ class RecordingWire final : public Wire {
     wire_.SendToPeer(source, peer, datagrams_.emplace_back(datagram));
   }
   void DeliverToVm(SwitchNode& source, packet::ByteSpan frame) override { wire_.DeliverToVm(source, frame); }
+  Action DeferSend(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) override {
+    return wire_.DeferSend(source, peer, datagram);
+  }
+  Action DeferDelivery(SwitchNode& source, packet::ByteSpan frame) override {
+    return wire_.DeferDelivery(source, frame);
+  }
   const std::vector<packet::Bytes>& datagrams() const { return datagrams_; }
 
  private:

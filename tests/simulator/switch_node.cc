@@ -5,6 +5,7 @@
 namespace epochwall::simulator {
 namespace {
 
+constexpr Duration kMaxWorkerPause = 3s;
 constexpr uint32_t kMaxEntryCount = 1024;
 constexpr size_t kMaxWorkerCount = 3;
 constexpr packet::TunnelKey kTunnelKey{.id = 1, .secret = {1, 2, 3}};
@@ -47,6 +48,7 @@ void SwitchNode::DestroyProcess() {
   storage_.reset();
   datagrams_.clear();
   deliveries_.clear();
+  inputs_ = {};
 }
 
 void SwitchNode::StallPolicyBuilds(Duration duration) {
@@ -79,22 +81,67 @@ RealTime SwitchNode::GetRelayContactTime() const {
 
 void SwitchNode::ReceiveFromVm(packet::Bytes frame, size_t copy_count) {
   Execute([this, frame = std::move(frame), copy_count] {
-    wire_->ObserveInput(*this, frame, /*is_from_vm=*/true);
-    core_->ProcessVmFrames(ReadClock(), std::vector<datapath::Datagram>(copy_count, {kVmAddress, frame}),
-                           ChooseWorker());
+    QueueInput({kVmAddress, frame, copy_count}, /*is_from_vm=*/true);
   });
 }
 
 void SwitchNode::ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram) {
-  wire_->ObserveInput(*this, datagram, /*is_from_vm=*/false);
-  const datapath::Datagram input{source, datagram};
-  core_->ProcessTunnelDatagrams(ReadClock(), {&input, 1}, ChooseWorker());
+  QueueInput({source, {datagram.begin(), datagram.end()}}, /*is_from_vm=*/false);
+}
+
+void SwitchNode::QueueInput(Input input, bool is_from_vm) {
+  inputs_[is_from_vm].push_back(std::move(input));
+  const Duration max_delay = world().profile().max_batch_delay;
+  if (max_delay == Duration()) return ProcessInputs(is_from_vm);
+  if (inputs_[is_from_vm].size() > 1) return;
+  world().ScheduleAfter(world().random().DrawDuration(0s, max_delay), [this, process = incarnation(), is_from_vm] {
+    Execute(process, [this, is_from_vm] { ProcessInputs(is_from_vm); });
+  });
+}
+
+void SwitchNode::ProcessInputs(bool is_from_vm) {
+  const std::vector<Input> inputs = std::exchange(inputs_[is_from_vm], {});
+  std::vector<datapath::Datagram> batch;
+  for (const Input& input : inputs) {
+    wire_->ObserveInput(*this, input.bytes, is_from_vm);
+    batch.insert(batch.end(), input.copy_count, {input.source, input.bytes});
+  }
+  if (is_from_vm) return core_->ProcessVmFrames(ReadClock(), batch, ChooseWorker());
+  has_tunnel_input_ = true;
+  core_->ProcessTunnelDatagrams(ReadClock(), batch, ChooseWorker());
+}
+
+// A worker sends without a lock, so the tables and the policy go on changing meanwhile.
+void SwitchNode::PauseWorker() {
+  Random& random = world().random();
+  const Duration pause = random.DrawDuration(0s, random.DrawChance(0.5) ? 100ms : kMaxWorkerPause);
+  world().Trace("a worker of {} pauses for {:.3f} s", name(), ToSeconds(pause));
+  const auto schedule_send = [&](const Action& send, Instant deadline) {
+    world().ScheduleAfter(pause, [this, process = incarnation(), send, deadline] {
+      Execute(process, [this, send, deadline] {
+        if (ReadClock() < deadline) send();
+      });
+    });
+  };
+  for (const auto& [peer, datagram] : std::exchange(datagrams_, {})) {
+    schedule_send(wire_->DeferSend(*this, peer, datagram), Instant::max());
+  }
+  for (const Delivery& delivery : std::exchange(deliveries_, {})) {
+    delivered_step_ = delivery.step;
+    if (ReadClock() < delivery.deadline) schedule_send(wire_->DeferDelivery(*this, delivery.frame), delivery.deadline);
+  }
 }
 
 Instant SwitchNode::Poll() {
   const Instant deadline = core_->Poll(ReadClock());
   EndStep();
+  has_tunnel_input_ = false;
   if (world().is_tracing()) TraceDrops();
+  const double pause_probability = world().profile().worker_pause_probability;
+  if (pause_probability > 0 && worker_count_ > 1 && (!datagrams_.empty() || !deliveries_.empty()) &&
+      world().random().DrawChance(pause_probability)) {
+    PauseWorker();
+  }
   for (const auto& [peer, datagram] : std::exchange(datagrams_, {})) wire_->SendToPeer(*this, peer, datagram);
   if (start_pause_ && !deliveries_.empty()) {
     Pause(std::exchange(start_pause_, nullptr)());
@@ -106,6 +153,7 @@ Instant SwitchNode::Poll() {
 
 void SwitchNode::EndStep() {
   ++step_number_;
+  if (has_tunnel_input_) last_tunnel_step_ = step_number_;
   observe_step_();
 }
 

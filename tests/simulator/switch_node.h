@@ -16,6 +16,9 @@ class Wire {
   virtual void ObserveInput(SwitchNode& node, packet::ByteSpan bytes, bool is_from_vm) = 0;
   virtual void SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) = 0;
   virtual void DeliverToVm(SwitchNode& source, packet::ByteSpan frame) = 0;
+  // The same for a worker that pauses first. The result sends.
+  virtual Action DeferSend(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) = 0;
+  virtual Action DeferDelivery(SwitchNode& source, packet::ByteSpan frame) = 0;
 };
 
 class SwitchNode final : public Node,
@@ -60,6 +63,8 @@ class SwitchNode final : public Node,
   RealTime wiped_at() const { return wiped_at_; }
   const datapath::Datapath& GetDatapath() const { return core_->datapath(); }
   uint64_t step_number() const { return step_number_; }
+  // The number of the last step that may have handled a datagram from a peer.
+  uint64_t last_tunnel_step() const { return last_tunnel_step_; }
   // During Wire::DeliverToVm: the step that queued the packet.
   const Step& delivered_step() const { return delivered_step_; }
   size_t index() const { return index_; }
@@ -79,10 +84,19 @@ class SwitchNode final : public Node,
     Step step;
   };
 
+  struct Input {
+    Endpoint source;
+    packet::Bytes bytes;
+    size_t copy_count = 1;
+  };
+
   void CreateProcess() override;
   void DestroyProcess() override;
   Instant Poll() override;
   size_t ChooseWorker() const { return step_number_ % worker_count_; }
+  void QueueInput(Input input, bool is_from_vm);
+  void ProcessInputs(bool is_from_vm);
+  void PauseWorker();
   void EndStep();
   void FlushDeliveries();
   void TraceDrops();
@@ -104,6 +118,8 @@ class SwitchNode final : public Node,
   Wire* wire_ = nullptr;
   Action observe_step_;
   uint64_t step_number_ = 0;
+  uint64_t last_tunnel_step_ = 0;
+  bool has_tunnel_input_ = false;  // Since the last Poll.
   Step delivered_step_;
   packet::Bytes table_bytes_;  // Current only while the process is down.
   std::string policy_cache_;
@@ -122,6 +138,7 @@ class SwitchNode final : public Node,
   size_t pending_task_count_ = 0;
   std::vector<std::pair<Endpoint, packet::Bytes>> datagrams_;
   std::vector<Delivery> deliveries_;
+  std::array<std::vector<Input>, 2> inputs_;  // By is_from_vm.
 };
 
 }  // namespace epochwall::simulator

@@ -187,29 +187,63 @@ void Vms::ObserveInput(SwitchNode& node, packet::ByteSpan bytes, bool is_from_vm
   if (const std::optional<size_t> index = FindPacketIndex(bytes)) observer_->ObserveInput(*index, node, is_from_vm);
 }
 
-void Vms::SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) {
+SwitchNode* Vms::FindPeer(const SwitchNode& source, Endpoint peer) {
   const auto target = std::ranges::find(fleet_.switches, peer, &SwitchNode::GetTunnelAddress);
-  if (target == fleet_.switches.end()) {
-    return world_.ReportViolation("P4", world_.now(), fmt::format("{} sent to {}", source.name(), peer.ToString()));
-  }
-  const auto receive = [&receiver = *target, address = source.GetTunnelAddress(), datagram] {
-    receiver.ReceiveFromPeer(address, datagram);
+  if (target != fleet_.switches.end()) return &*target;
+  world_.ReportViolation("P4", world_.now(), fmt::format("{} sent to {}", source.name(), peer.ToString()));
+  return nullptr;
+}
+
+void Vms::SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) {
+  SwitchNode* const target = FindPeer(source, peer);
+  if (target == nullptr) return;
+  const auto receive = [target, address = source.GetTunnelAddress(), datagram] {
+    target->ReceiveFromPeer(address, datagram);
   };
-  if (fleet_.network.SendDatagram(source, *target, receive)) return;
+  if (!fleet_.network.SendDatagram(source, *target, receive)) RecordLoss(source, *target, datagram);
+}
+
+Action Vms::DeferSend(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) {
+  if (const SwitchNode* const target = FindPeer(source, peer)) RecordLoss(source, *target, datagram);
+  return [this, &source, peer, datagram] { SendToPeer(source, peer, datagram); };
+}
+
+void Vms::RecordLoss(const SwitchNode& source, const SwitchNode& target, packet::ByteSpan datagram) {
   if (const std::optional<size_t> index = FindPacketIndex(datagram)) {
     record_.sent[*index].is_lost = true;
-    return world_.Trace("flow {} packet {}: lost on the way to {}", record_.sent[*index].flow, *index, target->name());
+    return world_.Trace("flow {} packet {}: lost on the way to {}", record_.sent[*index].flow, *index, target.name());
   }
-  if (!fleet_.network.IsCut(source, *target)) {
-    fleet_.RecordMessageLoss(source, *target);
-    world_.Trace("the network loses a message from {} to {}", source.name(), target->name());
+  if (!fleet_.network.IsCut(source, target)) {
+    fleet_.RecordMessageLoss(source, target);
+    world_.Trace("the network loses a message from {} to {}", source.name(), target.name());
   }
 }
 
 void Vms::DeliverToVm(SwitchNode& source, packet::ByteSpan frame) {
+  const auto delivery = IdentifyDelivery(source, frame);
+  if (!delivery) return;
+  observer_->ObserveDelivery(delivery->first, source, delivery->second);
+  CompleteDelivery(delivery->first, source, delivery->second);
+}
+
+Action Vms::DeferDelivery(SwitchNode& source, packet::ByteSpan frame) {
+  const auto delivery = IdentifyDelivery(source, frame);
+  if (!delivery) return [] {};
+  record_.sent[delivery->first].is_lost = true;
+  const Openers openers = observer_->ObserveDelivery(delivery->first, source, delivery->second);
+  return [this, &source, packet = delivery->first, port = delivery->second, openers] {
+    observer_->ObserveDeferredDelivery(packet, source, port, openers);
+    CompleteDelivery(packet, source, port);
+  };
+}
+
+std::optional<std::pair<size_t, PortId>> Vms::IdentifyDelivery(const SwitchNode& source, packet::ByteSpan frame) {
   const std::optional<size_t> index = FindPacketIndex(frame);
-  if (!index) return world_.ReportViolation("P2", world_.now(), source.name() + " delivered a packet that no VM sent");
-  SentPacket& sent = record_.sent[*index];
+  if (!index) {
+    world_.ReportViolation("P2", world_.now(), source.name() + " delivered a packet that no VM sent");
+    return std::nullopt;
+  }
+  const SentPacket& sent = record_.sent[*index];
   const Flow& flow = record_.flows[sent.flow];
   const PortId port{packet::Load<uint64_t>(frame.data())};
   ++record_.delivery_count;
@@ -222,11 +256,16 @@ void Vms::DeliverToVm(SwitchNode& source, packet::ByteSpan frame) {
   if (found == editor_.ports().end() || found->second.tenant != flow.tenant ||
       (address == kVirtualAddress ? std::ranges::count(kVirtualSlots, found->second.slot) == 0
                                   : found->second.slot != address)) {
-    return world_.ReportViolation("P4", world_.now(),
-                                  fmt::format("flow {} packet {} reached the wrong port", sent.flow, *index));
+    world_.ReportViolation("P4", world_.now(),
+                           fmt::format("flow {} packet {} reached the wrong port", sent.flow, *index));
+    return std::nullopt;
   }
-  observer_->ObserveDelivery(*index, source, port);
-  const VmId& vm = found->second;
+  return std::pair(*index, port);
+}
+
+void Vms::CompleteDelivery(size_t packet, const SwitchNode& source, PortId port) {
+  SentPacket& sent = record_.sent[packet];
+  const VmId& vm = editor_.ports().at(port);
   const Attachment& attachment = editor_.GetAttachment(vm.tenant, vm.slot);
   if (attachment.port != port || attachment.GetVmHost(world_.now()) != source.index()) return;
   if (sent.delivered_at == RealTime::max()) {
@@ -234,7 +273,7 @@ void Vms::DeliverToVm(SwitchNode& source, packet::ByteSpan frame) {
     sent.receiver = port;
   }
   // The switch is still running, so the VM cannot answer from here.
-  world_.ScheduleAfter(0s, [this, packet = *index, &vm] { Receive(packet, vm); });
+  world_.ScheduleAfter(0s, [this, packet, &vm] { Receive(packet, vm); });
 }
 
 void Vms::Receive(size_t packet, const VmId& vm) {

@@ -16,7 +16,10 @@ class PacketObserver {
   virtual void ObserveSend(size_t packet) = 0;
   // A switch is about to process the packet.
   virtual void ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm) = 0;
-  virtual void ObserveDelivery(size_t packet, const SwitchNode& node, PortId port) = 0;
+  // Returns the orientations of which one must be allowed when the VM gets the packet.
+  virtual Openers ObserveDelivery(size_t packet, const SwitchNode& node, PortId port) = 0;
+  // A worker that paused after ObserveDelivery hands the packet to the VM.
+  virtual void ObserveDeferredDelivery(size_t packet, const SwitchNode& node, PortId port, Openers openers) = 0;
 };
 
 class Vms final : public Wire {
@@ -70,11 +73,19 @@ class Vms final : public Wire {
   uint32_t DrawIsn(size_t flow, const TcpSocket& socket);
   void Transmit(size_t flow, Side side, const std::optional<Segment>& segment, size_t copy_count = 1);
   packet::Bytes BuildPacket(const Flow& flow, Side side, const Segment& segment) const;
+  // Null, after reporting a violation, if no switch has the address `peer`.
+  SwitchNode* FindPeer(const SwitchNode& source, Endpoint peer);
+  void RecordLoss(const SwitchNode& source, const SwitchNode& target, packet::ByteSpan datagram);
+  // The packet's index and its port. Absent, after reporting a violation, unless a VM sent it to that port.
+  std::optional<std::pair<size_t, PortId>> IdentifyDelivery(const SwitchNode& source, packet::ByteSpan frame);
+  void CompleteDelivery(size_t packet, const SwitchNode& source, PortId port);
   void Receive(size_t packet, const VmId& vm);
 
   void ObserveInput(SwitchNode& node, packet::ByteSpan bytes, bool is_from_vm) override;
   void SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) override;
   void DeliverToVm(SwitchNode& source, packet::ByteSpan frame) override;
+  Action DeferSend(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) override;
+  Action DeferDelivery(SwitchNode& source, packet::ByteSpan frame) override;
 
   Fleet& fleet_;
   World& world_;

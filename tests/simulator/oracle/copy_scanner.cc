@@ -14,15 +14,14 @@ std::vector<CopyChange> CopyScanner::ScanTable(const OracleContext& context, con
   for (const auto& [port, partition] : table->partitions()) {
     if (!partition.IsAttached()) continue;
     const conntrack::PartitionHeader& header = *partition.header;
-    const std::array<uint64_t, 7> summary{header.id,
-                                          header.binding,
-                                          header.listing,
-                                          partition.usage.entry_count,
-                                          node.incarnation(),
-                                          header.version,
-                                          partition.IsTable() && header.is_restored
-                                              ? UINT64_MAX
-                                              : uint64_t{node.GetDatapath().GetCounters().tunnel_datagrams}};
+    const std::array<uint64_t, 7> summary{
+        header.id,
+        header.binding,
+        header.listing,
+        partition.usage.entry_count,
+        node.incarnation(),
+        header.version,
+        partition.IsTable() && header.is_restored ? UINT64_MAX : node.last_tunnel_step()};
     if (std::exchange(partitions_[port].summary, summary) == summary) continue;
     new_rows_.clear();
     table->Scan(partition, 0, SIZE_MAX, [&](conntrack::Slot slot) {

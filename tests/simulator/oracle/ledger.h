@@ -35,7 +35,8 @@ struct TrackedCopy : Copy {
 // A table's deletion of an entry.
 struct Deletion : Copy {
   RealTime time{};
-  bool is_expiry = false;  // The entry had been idle for its timeout.
+  bool is_expiry = false;            // The entry had been idle for its timeout.
+  std::pair<size_t, uint64_t> step;  // The switch's index and its step number.
 };
 
 struct End {
@@ -71,6 +72,7 @@ struct End {
   // handshake whose SYN-ACK was delivered.
   std::array<RealTime, 2> syn_ack_seen_at{RealTime::min(), RealTime::min()};
   std::array<RealTime, 2> syn_ack_passed_at{RealTime::min(), RealTime::min()};
+  RealTime syn_ack_sent_at = RealTime::min();  // By this end's VM.
 
   // Since `retained_since`.
   SwitchSet confirmed_copy_history;

@@ -114,9 +114,12 @@ LivenessChecker::EndCondition LivenessChecker::GetEndCondition(const SentPacket&
   // An end may wait to reverse its entry, and its VM's later packets then wait too.
   Openers next_openers = is_tcp ? end.GetHandshakeOpeners() : kBothOpeners;
   if (sent.segment.kind == kSynAck) next_openers |= conditions.openers;
+  const bool is_syn_ack_unread = end.syn_ack_sent_at > sent.time - context_.world.profile().max_batch_delay;
+  if (is_syn_ack_unread) next_openers |= GetOpener(1 - side);
+  // In a simultaneous open the other VM's SYN-ACK may then come first, and create the opposite entry.
+  const bool may_have_entry = end.past_openers != 0 || (is_syn_ack_unread && conditions.openers == kBothOpeners);
   const bool has_final_entry = end.is_retained && (!is_tcp || next_openers != kBothOpeners);
-  condition.needs_all_holders =
-      !has_final_entry && end.past_openers != 0 && (end.past_openers | next_openers) == kBothOpeners;
+  condition.needs_all_holders = !has_final_entry && may_have_entry && (end.past_openers | next_openers) == kBothOpeners;
   // They also wait behind its packets on the same tuple for the address's other owners.
   for (const Connection* const other : context_.ledger.ListConnections(sent.flow, side, connection.ports[side])) {
     condition.needs_all_holders |= side == sent.side && other != &connection && other->ends[side].past_openers != 0;

@@ -87,6 +87,10 @@ bool Oracle::MayChooseOtherOwner(const Connection& connection, Side side, const 
 void Oracle::ObserveSend(size_t packet) {
   const SentPacket& sent = context_.vms.record().sent[packet];
   retention_.ObserveSend(sent);
+  if (sent.segment.kind == PacketKind::kSynAck && !sent.segment.is_stray) {
+    ledger_.GetConnection(sent.flow, sent.side, sent.port, sent.segment.peer).ends[sent.side].syn_ack_sent_at =
+        sent.time;
+  }
   const Connection* const connection = FindDestination(sent);
   if (connection == nullptr) return;
   safety_.ObserveSend(sent, *connection);
@@ -118,12 +122,12 @@ void Oracle::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm
   }
 }
 
-void Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId port) {
+Openers Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId port) {
   const SentPacket& sent = context_.vms.record().sent[packet];
   const Segment& segment = sent.segment;
   const Side receiver = 1 - sent.side;
   Connection& connection = ledger_.GetConnection(sent.flow, sent.side, sent.port, port);
-  safety_.CheckDelivery(packet, connection, node);
+  const Openers openers = safety_.CheckDelivery(packet, connection, node);
   retention_.CheckDelivery(sent, connection, node);
   if (segment.kind == PacketKind::kSynAck && !segment.is_stray && segment.openers != kBothOpeners &&
       segment.peer == port) {
@@ -134,10 +138,17 @@ void Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId port)
     }
   }
   End& end = connection.ends[receiver];
-  if (segment.kind == PacketKind::kSyn || segment.kind == PacketKind::kRefusal || !end.HadEntryAtDelivery(node)) return;
+  if (segment.kind == PacketKind::kSyn || segment.kind == PacketKind::kRefusal || !end.HadEntryAtDelivery(node))
+    return openers;
   RecordActivity(end, node.index(), sent);
   TrackedCopy& copy = *end.copies[node.index()];
   copy.has_delivered_locally |= sent.host == node.index() && copy.is_confirmed;
+  return openers;
+}
+
+void Oracle::ObserveDeferredDelivery(size_t packet, const SwitchNode& node, PortId port, Openers openers) {
+  const SentPacket& sent = context_.vms.record().sent[packet];
+  safety_.CheckPolicy(packet, ledger_.GetConnection(sent.flow, sent.side, sent.port, port), node, openers);
 }
 
 void Oracle::RecordActivity(End& end, size_t host, const SentPacket& sent) const {

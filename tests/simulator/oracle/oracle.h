@@ -29,7 +29,8 @@ class Oracle final : private PacketObserver {
  private:
   void ObserveSend(size_t packet) override;
   void ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm) override;
-  void ObserveDelivery(size_t packet, const SwitchNode& node, PortId port) override;
+  Openers ObserveDelivery(size_t packet, const SwitchNode& node, PortId port) override;
+  void ObserveDeferredDelivery(size_t packet, const SwitchNode& node, PortId port, Openers openers) override;
 
   void ObserveStep(const SwitchNode& node);
   void RegisterNewPort(Editor& editor, PortId id) const;

@@ -44,7 +44,12 @@ void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& c
   const bool is_answer = sent.segment.kind == PacketKind::kSynAck && sent.segment.openers != kBothOpeners;
   const bool opens = is_datagram ? openers == 0 && changed_at < sent.time : is_answer;
   // A switch that paused before the send may have turned its table into a replica since.
-  if (opens && (!receiver.copies[node.index()] || (!is_datagram && sender.past_openers == 0))) {
+  // A later packet of the batch may have begun a reversal.
+  const auto is_after_gate = [&](const Deletion& deletion) {
+    return deletion.step.first == node.index() && deletion.step.second > node.delivered_step().number;
+  };
+  const bool had_entry = receiver.copies[node.index()] || std::ranges::any_of(receiver.deletions, is_after_gate);
+  if (opens && (!had_entry || (!is_datagram && sender.past_openers == 0))) {
     context_.ledger.ReportViolation("recording", connection, 1 - sent.side, "an open left no entry");
   }
   const bool echoes_id = is_datagram && has_entry && sender.HasTableEntry(sent.host) && sender.changed_at < sent.time &&
@@ -110,7 +115,9 @@ void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_
         tracked->binding != context_.placements.GetPlacement(connection.ports[side]).binding;
     if (was_listed && !is_replaced && !is_replaced_at_previous_host && !HasDeletedPort(connection))
       CheckDeletion(connection, side, host);
-    if (was_table) end.deletions.push_back({*tracked, now, MayExpire(connection, *tracked)});
+    if (was_table)
+      end.deletions.push_back(
+          {*tracked, now, MayExpire(connection, *tracked), {host, context_.fleet.switches[host].step_number()}});
     tracked.reset();
     UpdateListedCopies(connection, side);
     // A table can restore and replace an entry within one step, which only its replicas show.

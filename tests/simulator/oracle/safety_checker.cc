@@ -33,14 +33,9 @@ void SafetyChecker::ObserveInputFromVm(size_t packet) {
   }
 }
 
-void SafetyChecker::CheckDelivery(size_t packet, const Connection& connection, const SwitchNode& node) const {
+Openers SafetyChecker::CheckDelivery(size_t packet, const Connection& connection, const SwitchNode& node) const {
   const SentPacket& sent = context_.vms.record().sent[packet];
   const Side receiver = 1 - sent.side;
-  const RealTime now = context_.world.now();
-  const auto report = [&](const char* check, const char* detail) {
-    context_.ledger.ReportViolation(check, connection, receiver,
-                                    fmt::format("packet {} {} at {}", packet, detail, node.name()));
-  };
   const auto found = sender_states_.find(std::pair(packet, &connection));
   SenderState sender = found != sender_states_.end() ? found->second : SenderState();
   // The segment's own lookup may have found the entry expired.
@@ -51,14 +46,29 @@ void SafetyChecker::CheckDelivery(size_t packet, const Connection& connection, c
       connection.protocol == Protocol::kTcp
           ? GetTcpOpeners(sent, connection, sender, connection.ends[receiver].HadEntryAtDelivery(node))
           : GetDatagramOpeners(sent, connection);
-  if (openers == 0) return report("P4", "reached a VM that has no connection with its sender");
-  if ((openers & context_.ledger.GetPossiblyAllowed(connection, now)) == 0) report("P3", "was delivered though denied");
+  CheckPolicy(packet, connection, node, openers);
   if (sent.segment.kind != kSyn) {
     if (sent.host == node.index()) CheckLocalDelivery(sent, connection);
   } else if (node.GetRelayContactTime() < node.delivered_step().time - kDeadline ||
              context_.fleet.switches[sent.host].GetRelayContactTime() < sent.time - kDeadline) {
-    report("P1", "opened a connection though a host was cut off");
+    ReportDelivery("P1", packet, connection, node, "opened a connection though a host was cut off");
   }
+  return openers;
+}
+
+void SafetyChecker::CheckPolicy(size_t packet, const Connection& connection, const SwitchNode& node,
+                                Openers openers) const {
+  if (openers == 0) {
+    ReportDelivery("P4", packet, connection, node, "reached a VM that has no connection with its sender");
+  } else if ((openers & context_.ledger.GetPossiblyAllowed(connection, context_.world.now())) == 0) {
+    ReportDelivery("P3", packet, connection, node, "was delivered though denied");
+  }
+}
+
+void SafetyChecker::ReportDelivery(const char* check, size_t packet, const Connection& connection,
+                                   const SwitchNode& node, const char* detail) const {
+  context_.ledger.ReportViolation(check, connection, 1 - context_.vms.record().sent[packet].side,
+                                  fmt::format("packet {} {} at {}", packet, detail, node.name()));
 }
 
 Openers SafetyChecker::GetTcpOpeners(const SentPacket& sent, const Connection& connection, SenderState sender,

@@ -17,7 +17,10 @@ class SafetyChecker {
   // `connection` is the one that the packet is meant for.
   void ObserveSend(const SentPacket& sent, const Connection& connection);
   void ObserveInputFromVm(size_t packet);
-  void CheckDelivery(size_t packet, const Connection& connection, const SwitchNode& node) const;
+  // Returns the `openers` with which it called CheckPolicy.
+  Openers CheckDelivery(size_t packet, const Connection& connection, const SwitchNode& node) const;
+  // One of `openers` must be allowed now.
+  void CheckPolicy(size_t packet, const Connection& connection, const SwitchNode& node, Openers openers) const;
 
   // The packets whose delivery, just after they were sent, would have been a violation.
   size_t forbidden_count() const { return forbidden_count_; }
@@ -35,6 +38,8 @@ class SafetyChecker {
   Openers GetTcpOpeners(const SentPacket& sent, const Connection& connection, SenderState sender,
                         bool has_receiver_entry) const;
   static Openers GetDatagramOpeners(const SentPacket& sent, const Connection& connection);
+  void ReportDelivery(const char* check, size_t packet, const Connection& connection, const SwitchNode& node,
+                      const char* detail) const;
   void CheckLocalDelivery(const SentPacket& sent, const Connection& connection) const;
 
   const OracleContext& context_;

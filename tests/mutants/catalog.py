@@ -98,7 +98,7 @@ MUTANTS = [
     Mutant("drop_before_counting", None,
            [Edit("switch/pipeline/worker.cc", "const bool is_packet =", f"if ({IS_DROPPED}) return; ORIGINAL")]),
     Mutant("drop_after_counting", None,
-           [Edit(INBOUND, "packet.header = datagram->header;", f"if ({IS_DROPPED}) continue; ORIGINAL")]),
+           [Edit(INBOUND, "packet_count += Locate(packet)", f"if ({IS_DROPPED}) continue; ORIGINAL")]),
 
     # Connection state.
     Mutant("tentative_entry_sent_as_confirmed", "recovery",

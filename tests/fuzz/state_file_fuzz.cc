@@ -9,7 +9,9 @@ using namespace epochwall::datapath::testing;
 
 static bool HasForgedVerdict(const conntrack::Table& table, Epoch revocation) {
   for (conntrack::Slot slot = 0; slot < table.GetSlotLimit(); ++slot) {
-    if (table.FindOwner(slot) != nullptr && table.GetEntry(slot).GetVerdictEpoch() >= revocation) return true;
+    const conntrack::Partition* owner = table.FindPageOwner(slot);
+    if (owner != nullptr && table.HasEntry(*owner, slot) && table.GetEntry(slot).GetVerdictEpoch() >= revocation)
+      return true;
   }
   return false;
 }

@@ -53,7 +53,8 @@ A departure adds 1 to the packet's balance and an arrival subtracts 1. Storing o
 two entries for a stream without gaps, and the machines' entries cancel when they are summed. A redirected packet has a balance for each hop.
 
 The arrival socket is a raw UDP socket, not a packet socket, because it sees only what has passed the input firewall, where `lose_packets` drops.
-The departure socket sees only what has passed the queueing discipline. A datagram to an address that is no switch's is not a departure.
+The departure socket sees only what has passed the queueing discipline. Only a departure towards the packet's receiver counts: a review found that
+packets misrouted to an isolated third switch passed for the underlay's loss. Its nine other mutants all failed the run.
 If the arrival socket overflows, nothing towards that machine is proved. The switches' counts remain as a second measurement that must agree.
 
 All three silent-drop mutants now fail with 5% loss on every path. The tests of the review's cases were kept, and now require that

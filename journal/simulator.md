@@ -332,8 +332,14 @@ It omits ports that are exempt from a delisting.
 | `8a6d6a3`; five jobs aborted on a port that the oracle did not know | about 192,000 from 1,000,000 | 15 | 79 | 84 |
 | `91b041e` | 10,000 from 300,000 | 0 | 0 | 0 |
 | `91b041e` | 300,000 from 2,000,000 | 2 | 12 | 15 |
+| `cff296c` | 300,000 from 3,000,000 | 2 | 5 | 12 |
+| `c92ee2f` | 300,000 from 4,000,000 | 0 | 1 | 2 |
+| `3d1b204`, with shards | 300,000 from 5,000,000 | 0 | 0 | 0 |
 
-The table counts failed seeds. Of the second sweep only a sample was traced. Of the last 29, one is the P3 fault above, and 14 were
+A sweep of 900,000 seeds computes for 42 to 49 core-hours. Cores take blocks of 25 seeds from a shared counter, so machines that differ twofold in speed finish
+within 4 s of each other. PGO with LTO gave the same fingerprints and, in single runs on a busy machine, between no gain and a third; it was not used.
+
+The table counts failed seeds. Of the second sweep only a sample was traced. Of the 29 at `91b041e`, one is the P3 fault above, and 14 were
 put down to three errors of the oracle, from their traces; they were not rerun, since the code had changed. The other 14
 replay only at `91b041e`, so unit tests, and not the seeds, show that the faults of the product are fixed.
 

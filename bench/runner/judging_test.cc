@@ -61,6 +61,7 @@ struct Delivery {
   // For a packet that is not delivered. If neither is set, its sender's switch drops it.
   bool is_lost_in_tunnel = false;
   bool is_dropped_on_arrival = false;  // Before the receiver's switch counts it.
+  bool is_misrouted = false;           // It is addressed to another host.
 };
 
 class JudgingTest : public testing::Test, private host::PacketSink {
@@ -158,7 +159,7 @@ class JudgingTest : public testing::Test, private host::PacketSink {
     ++record_.hosts[from].last_peer_counters->by_peer[to].sent_count;
     record_.hosts[to].last_peer_counters->by_peer[from].received_count += delivery.is_delivered;
     if (label.sequence == host::kUnsequenced) return;
-    balances_[from].AddDeparture(label.stream, to, label.sequence);
+    balances_[from].AddDeparture(label.stream, delivery.is_misrouted ? from : to, label.sequence);
     if (has_arrived) balances_[to].AddArrival(label.stream, to, label.sequence);
   }
 
@@ -537,6 +538,15 @@ TEST_F(UnderlayLossTest, OneDropBeforeTheReceiversCounterFails) {
   EXPECT_EQ(RunWithLoss(DropOnePacketInSwitch(/*is_on_arrival=*/true)), 1);
 }
 
+TEST_F(UnderlayLossTest, MisroutedPacketThatTheUnderlayLosesFails) {
+  const auto misroute = [drop = DropOnePacketInSwitch()](Delivery& delivery) {
+    const bool was_delivered = delivery.is_delivered;
+    drop(delivery);
+    delivery.is_misrouted = delivery.is_lost_in_tunnel = was_delivered && !delivery.is_delivered;
+  };
+  EXPECT_EQ(RunWithLoss(misroute), 1);
+}
+
 TEST_F(UnderlayLossTest, LostDeniedPacketsDoNotCoverADrop) {
   size_t lost_count = 0;
   const auto lose_denied = [&, drop = DropOnePacketInSwitch()](Delivery& delivery) {
@@ -626,7 +636,7 @@ TEST(TunnelBalanceTest, FindsLossOnEitherHopAndDespiteDuplicates) {
   for (const uint32_t sequence : {3, 0, 0, 5}) balance.AddArrival(7, 1, sequence);
   balance.AddDeparture(7, 2, 5);
   const auto list_losses = [&](uint32_t max_host) {
-    return balance.ListLostPackets([&](uint32_t host) { return host <= max_host; }).at(7);
+    return balance.ListLostPackets([&](uint32_t, uint32_t host) { return host <= max_host; }).at(7);
   };
   EXPECT_THAT(list_losses(2), ElementsAre(1, 3, 5, 6));
   EXPECT_THAT(list_losses(1), ElementsAre(1, 3));

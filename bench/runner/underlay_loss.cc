@@ -63,7 +63,13 @@ workload::RangesByStream FindUnderlayLosses(const RunRecord& record) {
     if (host.receipts) balance.Merge(host.receipts->capture());
   }
   const std::map<std::string, std::string> errors = ListCaptureErrors(record);
-  return balance.ListLostPackets([&](uint32_t host) { return !errors.contains(record.hosts.at(host).machine); });
+  // A packet that was sent to another host than its receiver's was misrouted, wherever it then vanished.
+  return balance.ListLostPackets([&](uint32_t stream, uint32_t host) {
+    if (stream / 2 >= record.scenario.bundles.size()) return false;
+    const workload::Bundle& bundle = record.scenario.bundles[stream / 2];
+    return host == record.scenario.vms[stream % 2 ? bundle.client_vm : bundle.server_vm].host &&
+           !errors.contains(record.hosts[host].machine);
+  });
 }
 
 std::optional<int64_t> CountTunnelLoss(const RunRecord& record, HostPath path) {

@@ -1,9 +1,9 @@
 // Proves which packets were lost between two machines, and not in a switch.
 //
 // One host on each machine captures the tunnel datagrams that leave and enter it. A packet is proved lost in the
-// underlay if it left a machine towards a switch and never arrived at that switch's machine. No drop, miscount or
-// restart of a switch can cause that. The switches' own per-peer counts are a second measurement, and must not
-// contradict the first. See journal/loss-accounting.md.
+// underlay if it left a machine towards its receiver's switch and never arrived at that switch's machine. No drop,
+// miscount or restart of a switch can cause that. The switches' own per-peer counts are a second measurement, and must
+// not contradict the first. See journal/loss-accounting.md.
 #pragma once
 
 #include "bench/runner/run_record.h"

@@ -33,7 +33,8 @@ void TunnelBalance::Merge(const proto::TunnelCapture& capture) {
     AddDifference({entry.stream(), entry.host(), entry.sequence()}, entry.difference());
 }
 
-RangesByStream TunnelBalance::ListLostPackets(absl::FunctionRef<bool(uint32_t host)> has_all_arrivals) const {
+RangesByStream TunnelBalance::ListLostPackets(
+    absl::FunctionRef<bool(uint32_t stream, uint32_t host)> is_included) const {
   std::vector<std::pair<Key, int32_t>> entries(differences_.begin(), differences_.end());
   std::ranges::sort(entries);
   RangesByStream ranges;
@@ -42,7 +43,7 @@ RangesByStream TunnelBalance::ListLostPackets(absl::FunctionRef<bool(uint32_t ho
     const auto [stream, host, sequence] = key;
     const bool was_lost = balance > 0;
     balance += difference;
-    if ((balance > 0) != was_lost && has_all_arrivals(host)) ranges[stream].push_back(sequence);
+    if ((balance > 0) != was_lost && is_included(stream, host)) ranges[stream].push_back(sequence);
   }
   return ranges;
 }

@@ -26,8 +26,8 @@ class TunnelBalance {
   proto::TunnelCapture Encode() const;
   void Merge(const proto::TunnelCapture& capture);
 
-  // Returns the packets with a positive balance towards a host whose arrivals were all captured.
-  RangesByStream ListLostPackets(absl::FunctionRef<bool(uint32_t host)> has_all_arrivals) const;
+  // Returns the packets with a positive balance, of the included streams and hosts.
+  RangesByStream ListLostPackets(absl::FunctionRef<bool(uint32_t stream, uint32_t host)> is_included) const;
 
  private:
   using Key = std::tuple<uint32_t, uint32_t, uint32_t>;  // The stream, the host and the sequence number.

@@ -135,10 +135,12 @@ struct EventLoop::State {
       blocks = !has_remote_posts && !is_stopping;
     }
     // A process that is continued after SIGSTOP gets EINTR, and must see its input before its timers.
+    const std::span hot_lines = hot_memory.lines();
     int count = 0;
     while ((count = epoll_wait(epoll.get(), events.data(), kMaxEventCount, blocks ? -1 : 0)) < 0) {
       if (errno != EINTR) ThrowSystemError("epoll_wait");
     }
+    if (blocks) std::ranges::for_each(hot_lines, PrefetchLine);
     is_blocked.store(false, std::memory_order_relaxed);
     ready_events = std::span(events).first(count);
     turn_time = BootClock::now();
@@ -240,6 +242,7 @@ struct EventLoop::State {
   absl::InlinedVector<DeferredTask*, 2> tasks;
   size_t due_task_count = 0;
   std::span<epoll_event> ready_events;
+  PrefetchList hot_memory;
   std::array<epoll_event, kMaxEventCount> events{};
   std::mutex mutex;
   std::vector<Handler> remote_posts;  // From outside the loop's handlers.
@@ -301,6 +304,11 @@ void EventLoop::Dispatch(Handler handler) { running_loop == state_.get() ? handl
 
 void EventLoop::HandleSignal(int signal_number, Handler handler) {
   state_->signal_watchers.emplace_back(*this, signal_number, std::move(handler));
+}
+
+void EventLoop::SetWakeupPrefetch(PrefetchList list) {
+  list.AddMembers(state_->epoll, state_->ready_events);
+  state_->hot_memory = std::move(list);
 }
 
 void Timer::State::Start(Instant time, Duration new_period, Handler new_handler) {
@@ -379,6 +387,8 @@ DescriptorWatcher::DescriptorWatcher(EventLoop& loop, int descriptor, uint32_t e
 DescriptorWatcher::~DescriptorWatcher() { state_->Unregister(); }
 
 void DescriptorWatcher::Suspend() { state_->is_suspended = true; }
+
+void DescriptorWatcher::ListHotMemory(PrefetchList& list) const { list.AddObjects(*state_); }
 
 void DescriptorWatcher::Resume() {
   state_->is_suspended = state_->has_ignored_event = false;

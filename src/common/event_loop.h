@@ -13,6 +13,7 @@
 #include <memory>
 
 #include "common/clock.h"
+#include "common/prefetch_list.h"
 
 namespace epochwall {
 
@@ -35,6 +36,8 @@ class EventLoop {
   void Dispatch(std::function<void()> handler);
   // Calls `handler` on the loop each time the process receives the signal.
   void HandleSignal(int signal_number, std::function<void()> handler);
+  // The loop prefetches `list`, and its own state, whenever it has waited.
+  void SetWakeupPrefetch(PrefetchList list);
 
  private:
   friend class Timer;
@@ -74,6 +77,7 @@ class DescriptorWatcher {
   // For a level-triggered handler that leaves its work to later: it is not called again until Resume.
   void Suspend();
   void Resume();
+  void ListHotMemory(PrefetchList& list) const;
 
  private:
   friend class EventLoop;

@@ -13,6 +13,7 @@
 
 #include "common/clock.h"
 #include "common/ids.h"
+#include "common/prefetch_list.h"
 
 namespace epochwall::lease {
 
@@ -50,6 +51,7 @@ class LeaseSet {
   std::optional<Grant> FindGrant(Instant now, Epoch applied_epoch) const;
   // True when it is time to ask peer switches as well as the relay.
   bool NeedsPeerLease(Instant now, Epoch applied_epoch) const;
+  void ListHotMemory(PrefetchList& list) const { list.AddObjects(all_); }
 
  private:
   class Frontier {

@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "common/prefetch_list.h"
 #include "proto/policy.pb.h"
 #include "protocol/policy/model.h"
 #include "protocol/policy/port_index.h"
@@ -154,6 +155,7 @@ class Store {
   // Role::kDistribute only. Every host also holds ScopeId::kCluster, which these two leave out.
   std::vector<ScopeId> ListScopesOfHost(HostNumber host) const;
   std::vector<HostNumber> ListHostsOfScope(ScopeId scope) const;
+  void ListHotMemory(PrefetchList& list) const { list.AddMembers(applied_epoch_, state_); }
 
  private:
   struct State;

@@ -13,12 +13,10 @@
 #include <cstdint>
 #include <memory>
 
+#include "common/prefetch_list.h"
 #include "switch/conntrack/entry.h"
 
 namespace epochwall::conntrack {
-
-// Not __builtin_prefetch: GCC deletes a call to a function whose only effect is that builtin.
-inline void PrefetchLine(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
 
 class Index {
  public:

@@ -18,6 +18,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
+#include "common/prefetch_list.h"
 #include "switch/conntrack/partition.h"
 
 namespace epochwall::conntrack {
@@ -149,6 +150,10 @@ class Table {
   // Of the ports that are bound here.
   Usage GetUsage() const { return usage_.Load(); }
   size_t GetIndexMemoryUsage() const;
+  void ListHotMemory(PrefetchList& list) const {
+    list.AddMembers(hasher_, slot_limit_);
+    list.AddMembers(shards_.front().unattached_ports, shards_.front().unpublished_partitions);
+  }
 
  private:
   friend class PreparedIndex;

@@ -103,6 +103,13 @@ Instant SwitchCore::GetNextDeadline() const {
                                         queries_.GetNextDeadline()});
 }
 
+void SwitchCore::ListHotMemory(PrefetchList& list) const {
+  list.AddObjects(host_id_, datapath_, subscriber_deadline_, paths_);
+  leases_.ListHotMemory(list);
+  store_.ListHotMemory(list);
+  datapath_.ListHotMemory(list);
+}
+
 void SwitchCore::RunPreloadWork(Instant /*now*/, std::function<void()> work, std::function<void(Instant)> finish) {
   environment_.RunInBackground(BackgroundQueue::kPreload, std::move(work), std::move(finish));
 }

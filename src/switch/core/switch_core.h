@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "common/prefetch_list.h"
 #include "protocol/replication/subscriber.h"
 #include "switch/core/cached_policy.h"
 #include "switch/core/query_service.h"
@@ -84,6 +85,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   const datapath::Datapath& datapath() const { return datapath_; }
   const PathQueries& paths() const { return paths_; }
   const replication::Subscriber& subscriber() const { return subscriber_; }
+  void ListHotMemory(PrefetchList& list) const;
 
  private:
   using ExclusiveAccess = datapath::Datapath::ExclusiveAccess;

@@ -250,6 +250,13 @@ void SwitchDaemon::RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t pa
   core_->RecordSentPackets(tenant, peer, packet_count);
 }
 
+void SwitchDaemon::ListHotMemory(PrefetchList& list) const {
+  list.AddVirtualTable(static_cast<const PacketProcessor&>(*this));
+  list.AddVirtualTable(static_cast<const Environment&>(*this));
+  list.AddObjects(poll_deadline_);
+  core_->ListHotMemory(list);
+}
+
 void SwitchDaemon::RecordIoDrop(const datapath::IoDrop& drop) { core_->RecordIoDrop(BootClock::now(), drop); }
 
 void SwitchDaemon::HandleMessage(Instant now, replication::LinkId link, std::string_view message) {

@@ -47,6 +47,7 @@ class SwitchDaemon final : private Environment,
   void FinishPass() override;
   Instant GetDeliveryExpiry(Epoch effective_epoch) const override;
   void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count) override;
+  void ListHotMemory(PrefetchList& list) const override;
   void RecordIoDrop(const datapath::IoDrop& drop) override;
 
   void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;

@@ -10,6 +10,7 @@
 #include "absl/container/inlined_vector.h"
 #include "absl/container/node_hash_map.h"
 #include "common/clock.h"
+#include "common/prefetch_list.h"
 #include "switch/pipeline/io.h"
 
 namespace epochwall::vswitch {
@@ -45,6 +46,10 @@ class FairScheduler {
   void ChargeMessages(Instant now, Duration time);
 
   void EraseIdleAccounts(Instant now);
+  void ListHotMemory(PrefetchList& list) const {
+    list.AddObjects(*this);
+    list.AddBuffers(message_counts_);
+  }
 
  private:
   struct Account {

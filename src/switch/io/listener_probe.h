@@ -8,6 +8,7 @@
 #include "common/clock.h"
 #include "common/files.h"
 #include "common/ip_address.h"
+#include "common/prefetch_list.h"
 
 namespace epochwall::vswitch {
 
@@ -21,6 +22,9 @@ class ListenerProbe {
   // The same, but a listener that was found in the last 50 ms is not looked up again.
   bool HasRecentListener(Endpoint address);
   void ClearCache() { expiry_times_.clear(); }
+  void ListHotMemory(PrefetchList& list) const {
+    if (expiry_times_.size() == 1) list.AddObjects(*expiry_times_.begin());
+  }
 
  private:
   Endpoint source_;

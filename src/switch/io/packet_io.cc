@@ -163,11 +163,31 @@ void PacketIo::Maintain(Instant now) {
   maintenance_time_ = now + kMaintenanceInterval;
   for (Link* link : ListLinks()) link->sockets.Maintain(now);
   for (const auto& [port, count] : std::exchange(early_overflow_counts_, {})) tun_ports_.ReportOverflow(port, count);
+  loop_.SetWakeupPrefetch(ListHotMemory());
   if (now < cleanup_time_) return;
   cleanup_time_ = now + kCleanupInterval;
   scheduler_.EraseIdleAccounts(now);
   tunnel_output_.CloseIdleSockets();
   vm_output_.ClearCaches();
+}
+
+// In the order of a pass.
+PrefetchList PacketIo::ListHotMemory() {
+  PrefetchList list;
+  list.AddVirtualTable(*this);
+  list.AddMembers(datagrams_, busy_poll_end_time_);
+  scheduler_.ListHotMemory(list);
+  for (const Link* link : ListLinks()) {
+    const Watch& watch = link->watches[kSharedQueueIndex];
+    if (watch.watcher) watch.watcher->ListHotMemory(list);
+    list.AddObjects(watch, *link);
+    link->sockets.ListHotMemory(list);
+  }
+  list.AddBuffers(datagrams_);
+  processor_.ListHotMemory(list);
+  vm_output_.ListHotMemory(list);
+  tunnel_output_.ListHotMemory(list);
+  return list;
 }
 
 void PacketIo::MarkReadable(Link& link, size_t queue_index) {

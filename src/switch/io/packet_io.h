@@ -108,6 +108,7 @@ class PacketIo final : public datapath::Output {
   void ScheduleNextPass(Instant start_time);
   void UpdateWatchers(Link& link);
   void Maintain(Instant now);
+  PrefetchList ListHotMemory();
   void KeepLoopBusy();
 
   EventLoop& loop_;

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "common/prefetch_list.h"
 #include "switch/pipeline/io.h"
 #include "switch/pipeline/reports.h"
 
@@ -22,6 +23,7 @@ class PacketProcessor {
   virtual Instant GetDeliveryExpiry(Epoch /*effective_epoch*/) const { return Instant::min(); }
   // As the Datapath's methods of these names.
   virtual void RecordSentPackets(TenantId /*tenant*/, Endpoint /*peer*/, uint64_t /*packet_count*/) {}
+  virtual void ListHotMemory(PrefetchList& /*list*/) const {}
   virtual void RecordIoDrop(const datapath::IoDrop& /*drop*/) {}
 };
 

@@ -12,6 +12,7 @@
 #include <functional>
 #include <vector>
 
+#include "common/prefetch_list.h"
 #include "switch/io/send_listener.h"
 #include "switch/io/udp_sender.h"
 #include "switch/packet/packet_arena.h"
@@ -48,6 +49,13 @@ class SendQueue {
   bool IsEmpty() const { return packets_.empty(); }
   // True when waiting for more packets would cost more in cache misses than it saves in messages.
   bool IsFull() const;
+  void ListHotMemory(PrefetchList& list) const {
+    list.AddObjects(options_, run_length_);
+    list.AddMembers(arena_, run_.front());
+    list.AddBuffers(packets_, groups_, send_order_, group_slots_, flow_classes_);
+    arena_.ListHotMemory(list);
+    sender_.ListHotMemory(list);
+  }
 
  private:
   // Odd classes are ECN-capable. The last class holds packets that exceed the segment size limit, which go alone, and

@@ -18,6 +18,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "common/local_socket.h"
+#include "common/prefetch_list.h"
 #include "proto/handover.pb.h"
 #include "switch/io/fair_scheduler.h"
 #include "switch/io/steering_program.h"
@@ -70,6 +71,12 @@ class SocketGroup {
   // In messages.
   uint64_t overflow_count() const { return overflow_count_; }
   size_t GetIsolatedTenantCount() const { return isolated_.size(); }
+  void ListHotMemory(PrefetchList& list) const {
+    const Queue& queue = GetSharedQueue();
+    list.AddBuffers(queues_);
+    list.AddMembers(queue.socket, queue.mean_batch_size);
+    queue.receiver.ListHotMemory(list);
+  }
 
  private:
   struct Queue {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "common/prefetch_list.h"
 #include "switch/io/fair_scheduler.h"
 #include "switch/io/packet_processor.h"
 #include "switch/io/send_queue.h"
@@ -49,6 +50,12 @@ class TunnelOutput final : private SendListener {
   void CloseSockets();
   const SendCounters& counters() const { return counters_; }
   uint64_t tenant_packet_count() const { return tenant_packet_count_; }
+  void ListHotMemory(PrefetchList& list) const {
+    list.AddVirtualTable(*this);
+    list.AddMembers(senders_, sender_indexes_);
+    list.AddMembers(heavy_tenant_, tenant_packet_count_);
+    prompt_queue_.ListHotMemory(list);
+  }
 
  private:
   struct Sender {

@@ -11,6 +11,7 @@
 
 #include "common/files.h"
 #include "common/ip_address.h"
+#include "common/prefetch_list.h"
 #include "switch/io/delivery_guard.h"
 #include "switch/io/send_counters.h"
 #include "switch/packet/ecn.h"
@@ -42,6 +43,10 @@ class UdpSender {
 
   size_t max_segment_size() const { return max_segment_size_; }
   size_t max_segment_count() const { return max_segment_count_; }
+  void ListHotMemory(PrefetchList& list) const {
+    list.AddMembers(socket_, slots_.front());
+    list.AddObjects(buffers_.front(), messages_.front());
+  }
 
  private:
   static constexpr size_t kMaxMessageCount = 64;

@@ -12,6 +12,7 @@
 
 #include "common/files.h"
 #include "common/ip_address.h"
+#include "common/prefetch_list.h"
 #include "switch/packet/ecn.h"
 
 namespace epochwall::vswitch {
@@ -68,6 +69,11 @@ class UdpReceiver {
   packet::Ecn ecn() const { return ecn_; }
   // Of the last call. A GRO message counts once.
   size_t message_count() const { return used_message_count_; }
+  void ListHotMemory(PrefetchList& list) const {
+    list.AddObjects(reports_source_, message_limit_, used_message_count_);
+    for (const size_t index : {0, 1}) list.AddObjects(slots_[index], messages_[index]);
+    list.AddBytes(buffers_.get(), 2 * PrefetchList::kLineSize);
+  }
 
  private:
   struct Slot {

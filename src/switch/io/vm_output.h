@@ -9,6 +9,7 @@
 
 #include <vector>
 
+#include "common/prefetch_list.h"
 #include "switch/io/fair_scheduler.h"
 #include "switch/io/listener_probe.h"
 #include "switch/io/packet_processor.h"
@@ -45,6 +46,14 @@ class VmOutput final : private SendListener {
   ListenerProbe& listeners() { return listeners_; }
   const SendCounters& udp_counters() const { return udp_counters_; }
   const SendCounters& tun_counters() const { return tun_counters_; }
+  void ListHotMemory(PrefetchList& list) const {
+    list.AddVirtualTable(*this);
+    list.AddMembers(guard_, listeners_);
+    list.AddMembers(grants_, udp_counters_);
+    list.AddBuffers(grants_);
+    listeners_.ListHotMemory(list);
+    queue_.ListHotMemory(list);
+  }
 
  private:
   // Shared by consecutive frames.

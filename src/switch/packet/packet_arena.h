@@ -5,6 +5,8 @@
 #include <memory>
 #include <vector>
 
+#include "common/prefetch_list.h"
+
 namespace epochwall::packet {
 
 // Never moves what it has handed out, and stops allocating once it has reached the usual batch size.
@@ -28,6 +30,11 @@ class PacketArena {
   }
 
   size_t GetUsedByteCount() const { return used_chunk_count_ * kChunkBytes - (end_ - next_); }
+  void ListHotMemory(PrefetchList& list) const {
+    if (chunks_.empty()) return;
+    list.AddBuffers(chunks_);
+    list.AddBytes(chunks_.front().get(), 2 * PrefetchList::kLineSize);
+  }
 
  private:
   static constexpr size_t kRetainedChunkCount = 16;

@@ -194,4 +194,9 @@ Pmac::Pmac(const Block& key, Implementation implementation)
   compute_ = implementation == Implementation::kAesNi ? ComputeWithAesNi : ComputeWithVaes512;
 }
 
+void Pmac::ListHotMemory(PrefetchList& list) const {
+  list.AddObjects(*this, schedule_->last_block_masks, schedule_->round_keys);
+  list.AddBytes(schedule_->offsets.data(), 2 * PrefetchList::kLineSize);
+}
+
 }  // namespace epochwall::packet

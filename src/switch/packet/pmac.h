@@ -9,6 +9,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/prefetch_list.h"
 #include "switch/packet/bytes.h"
 
 namespace epochwall::packet {
@@ -36,6 +37,7 @@ class Pmac {
   }
 
   struct Schedule;
+  void ListHotMemory(PrefetchList& list) const;
 
  private:
   std::shared_ptr<Schedule> schedule_;

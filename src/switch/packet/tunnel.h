@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "common/ids.h"
+#include "common/prefetch_list.h"
 #include "switch/packet/ip_packet.h"
 #include "switch/packet/pmac.h"
 #include "switch/packet/tunnel_key.h"
@@ -85,6 +86,10 @@ class TunnelCodec {
   void EncodeUnsignedPacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const;
   void SignBatch(std::span<const std::span<uint8_t>> datagrams) const;
   void DecodeBatch(std::span<const ByteSpan> datagrams, TunnelDatagram* results) const;
+  void ListHotMemory(PrefetchList& list) const {
+    list.AddObjects(signing_key_id_, macs_[signing_key_id_]);
+    macs_[signing_key_id_]->ListHotMemory(list);
+  }
 
  private:
   void Sign(uint8_t* datagram, size_t size) const;

@@ -101,6 +101,8 @@ std::optional<policy::PlacementRequest> Datapath::TakePlacementRequest() {
   return dispatcher_->shared.replicator.planner().TakeRequest();
 }
 
+void Datapath::ListHotMemory(PrefetchList& list) const { dispatcher_->ListHotMemory(list); }
+
 void Datapath::Tick(Time time) { dispatcher_->Tick(time); }
 
 Instant Datapath::GetNextDeadline() const { return dispatcher_->GetNextDeadline(); }

@@ -23,6 +23,7 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "common/prefetch_list.h"
 #include "protocol/lease/lease_set.h"
 #include "protocol/policy/store.h"
 #include "switch/conntrack/table.h"
@@ -138,6 +139,7 @@ class Datapath {
   // What would happen to a packet with `tuple` from the VM at `source_port`. A TCP packet is taken to be mid-stream if
   // its connection has an entry, and a SYN otherwise. Changes nothing.
   TraceResult TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple) const;
+  void ListHotMemory(PrefetchList& list) const;
 
  private:
   std::unique_ptr<Dispatcher> dispatcher_;

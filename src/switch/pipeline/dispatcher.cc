@@ -152,6 +152,24 @@ Instant Dispatcher::GetNextDeadline() {
   return deadline;
 }
 
+// A wake-up uses few of several shards, and other workers may be changing them.
+void Dispatcher::ListHotMemory(PrefetchList& list) const {
+  list.AddObjects(lock, workers, shared.pages, shared.contexts, shared.pages.progress());
+  list.AddMembers(shards, shard_deadlines_);
+  list.AddBuffers(shard_deadlines_);
+  workers.front().ListHotMemory(list);
+  if (shards.size() > 1 || workers.size() > 1) return;
+  for (const Context& context : shared.contexts) {
+    list.AddMembers(static_cast<const replica::Resources&>(context), context.now);
+    list.AddMembers(context.shard_index, context.counters);
+  }
+  shards.front().ListHotMemory(list);
+  shared.table.ListHotMemory(list);
+  shared.replicator.ListHotMemory(list);
+  host.ListHotMemory(list);
+  list.AddObjects(shared.routes);
+}
+
 void Dispatcher::LockExclusive() {
   lock.LockExclusive();
   for (Context& context : shared.contexts) context.worker = &workers.front();

@@ -40,6 +40,7 @@ class Dispatcher final : private replica::Replicator::Listener {
   Instant GetNextDeadline();
   // Runs `work` with the lock of the port's shard, and does not stop the other workers.
   void RunOnShard(PortId port, Time time, absl::FunctionRef<void(Shard&)> work);
+  void ListHotMemory(PrefetchList& list) const;
   void LockExclusive();
   void UnlockExclusive();
   // These three need exclusive access. FinishCall must follow whatever sends a packet or a message.

@@ -2,6 +2,7 @@
 // holders.
 #pragma once
 
+#include "common/prefetch_list.h"
 #include "switch/pipeline/path_monitor.h"
 #include "switch/pipeline/peer_leases.h"
 #include "switch/pipeline/shared_state.h"
@@ -30,6 +31,12 @@ class alignas(64) HostServices {
   PortTable& ports;
   DropLog drops{context, ports};
   PathMonitor paths{context, drops};
+  void ListHotMemory(PrefetchList& list) const {
+    list.AddBytes(this, 1);
+    list.AddObjects(paths);
+    list.AddMembers(deferred_messages_, ranking_time_);
+    list.AddBytes(&peer_leases_, 1);
+  }
 
  private:
   struct DeferredMessage {

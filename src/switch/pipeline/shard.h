@@ -1,6 +1,7 @@
 // The pipeline for a subset of the ports, with their entries, held packets and replicas.
 #pragma once
 
+#include "common/prefetch_list.h"
 #include "switch/pipeline/outbound.h"
 #include "switch/pipeline/sweeper.h"
 
@@ -22,6 +23,12 @@ class alignas(64) Shard {
 
   Core core;
   Sweeper sweeper;
+  void ListHotMemory(PrefetchList& list) const {
+    list.AddObjects(core, sweeper);
+    // Both start with their batches.
+    list.AddBytes(&inbound_, 4 * PrefetchList::kLineSize);
+    list.AddBytes(&outbound_, 3 * PrefetchList::kLineSize);
+  }
 
  private:
   bool HandleMessage(const PeerMessage& message);

@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "common/prefetch_list.h"
 #include "switch/conntrack/partition.h"
 #include "switch/packet/packet_arena.h"
 #include "switch/pipeline/config.h"
@@ -67,6 +68,14 @@ class alignas(64) Worker {
   uint64_t pending_shards = 0;  // A bit for each inbox that is not empty.
   HostInbox host_inbox;
   Instant deadline = Instant::max();  // For Datapath::TakeWorkerDeadline.
+  void ListHotMemory(PrefetchList& list) const {
+    list.AddBytes(this, 1);
+    list.AddMembers(counters, unsigned_packets_);
+    list.AddObjects(inboxes.front());
+    list.AddBuffers(inboxes.front().frames, inboxes.front().datagrams, host_inbox.received_counts, unsigned_packets_);
+    list.AddBytes(decoded_.data(), sizeof(packet::TunnelDatagram));
+    codec.ListHotMemory(list);
+  }
 
  private:
   Inbox& GetInbox(PortId port) {

@@ -15,6 +15,7 @@
 #include <set>
 #include <span>
 
+#include "common/prefetch_list.h"
 #include "switch/conntrack/imported_entry.h"
 #include "switch/replica/holder.h"
 #include "switch/replica/holder_planner.h"
@@ -67,6 +68,11 @@ class Replicator {
   size_t CountMissingReplicas() const;
   bool HasPendingImport() const;
   HolderPlanner& planner() { return planner_; }
+  void ListHotMemory(PrefetchList& list) const {
+    const Shard& shard = shards_.front();
+    list.AddObjects(is_active_, shards_, shard, next_allocation_, planner_);
+    if (!shard.scheduler.due_ports.empty()) list.AddObjects(*shard.scheduler.due_ports.begin());
+  }
 
  private:
   struct alignas(64) Shard {

@@ -33,7 +33,7 @@ LEASE_SET = "protocol/lease/lease_set.cc"
 LEASE_FINDER = "control/relay/quorum_lease_finder.cc"
 NO_STAMP_ADOPTION = [
     Edit(INBOUND, "(header.flags & orientation) != 0", ALWAYS_FALSE),
-    Edit(TRACKER, "verdict.epoch > GetEffectiveEpoch(entry)", ALWAYS_FALSE),
+    Edit(TRACKER, "verdict.epoch <= GetEffectiveEpoch(entry)", ALWAYS_TRUE),
 ]
 FRAME_SIZE = "const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();"
 IS_DROPPED = "static int packet_number = 0; ACTIVE && ++packet_number % 200 == 0"

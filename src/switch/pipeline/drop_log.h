@@ -13,6 +13,7 @@ struct Refusal {
   Duration timeout{};          // The packet may wait this long, from its arrival, before it is dropped.
   bool may_be_denied = false;  // It would be denied as a new connection, so it waits apart from allowed packets.
   Duration retry_interval = replica::ReplicatedPort::kAwaitInterval;  // Unless an event causes a replay sooner.
+  bool may_be_overtaken = false;  // By its VM's later segments without the SYN flag.
 };
 
 inline constexpr Duration kMaxWait = 2s;

@@ -236,7 +236,9 @@ std::optional<Refusal> Inbound::CheckDeliveryGate(const InboundPacket& packet, c
   // Without a lease for its own verdict, this switch needs the sender's lease, and its verdict if that is newer.
   if (!context.HasLease(verdict.epoch) && (verdict.IsAllowed() || header.stamp > verdict.epoch)) {
     context.worker->host_inbox.lease_senders.push_back(header.sender);
-    if (header.stamp > verdict.epoch)
+    // A packet that was queued during a restart may be older than every lease.
+    const bool has_newer_lease = header.sender != context.address && context.HasLease(lease::kInfiniteEpoch);
+    if (header.stamp > verdict.epoch || (has_newer_lease && flow[EntryType::kConnection] != kNoSlot))
       core_.exchange.RequestVerdict(header, packet.ip.tuple, orientation == kDestinationOpened);
     // If the sender has restarted too, the first lease may take a relay failover.
     const Duration timeout = context.now < context.start_time + kMaxWait ? kMaxWait : kAnswerTimeout;

@@ -189,7 +189,9 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 [[gnu::always_inline]] inline void Outbound::Process(const OutboundPacket& packet) {
   LocalPort& port = *packet.port;
   if (!core_.held.empty()) [[unlikely]] {
-    if (const auto refusal = core_.held.FindEarlierWait(port.id, HeldPacket::Stage::kOutbound, packet.key.hash)) {
+    std::optional<Refusal> refusal = core_.held.FindEarlierWait(port.id, HeldPacket::Stage::kOutbound, packet.key.hash);
+    if (refusal && (!refusal->may_be_overtaken || (packet.ip.tcp_flags & packet::kTcpSyn) != 0)) {
+      refusal->may_be_overtaken &= packet.ip.IsSyn();
       core_.tracker.ExtendTimeouts(*port.partition, packet.ip);
       Refuse(packet, *refusal);
       return;
@@ -266,6 +268,9 @@ std::optional<Refusal> Outbound::TryOpen(const OutboundPacket& packet, FlowSlots
     refusal = ip.IsSyn() ? core_.tracker.NoteSyn(port, packet.key, flow, entry, ip.GetPayloadSize())
                          : core_.tracker.CreateConnection(port, packet.key, flow, entry);
   }
+  // A SYN changes no entry, and a stray one must not stall its tuple's connection.
+  if (refusal && refusal->reason == DropReason::kAdmissionClosed)
+    refusal->may_be_overtaken = ip.IsSyn() && flow[EntryType::kConnection] != kNoSlot;
   const bool may_wait = refusal && refusal->timeout != Duration();
   if (!may_wait && ip.fragment != FragmentKind::kLater) port.tenant_shard->CountRuleHits(verdict.verdict);
   if (refusal) return refusal;

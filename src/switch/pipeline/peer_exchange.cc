@@ -65,9 +65,11 @@ void PeerExchange::Process(Endpoint peer, MessageType type, const Message& messa
       table.FindFlow(*port->partition, table.Hash(*port->partition, message.key), message.sending_port);
   if (type == MessageType::kConfirmation) return tracker_.ConfirmEntry(*port, flow[EntryType::kConnection], message.id);
   if (message.receiving_binding != port->binding) return;
-  tracker_.AdoptVerdict(flow, message.is_initiator,
-                        {{policy::VerdictReason::kAllowed}, message.stamp, message.sending_binding, peer});
-  held_.RequestReplay(port->id);
+  // A replay repeats the request, so one without progress would never end.
+  if (tracker_.AdoptVerdict(flow, message.is_initiator,
+                            {{policy::VerdictReason::kAllowed}, message.stamp, message.sending_binding, peer})) {
+    held_.RequestReplay(port->id);
+  }
 }
 
 }  // namespace epochwall::datapath

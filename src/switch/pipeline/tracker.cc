@@ -107,12 +107,16 @@ VersionedVerdict Tracker::FindVerdict(const LocalPort& port, const HashedKey& ke
   return Classify(context_, port, key.key.ToTuple(), context_.store.FindPort(remote_port), is_initiator);
 }
 
-void Tracker::AdoptVerdict(const FlowSlots& flow, bool is_initiator, const VersionedVerdict& verdict) {
+bool Tracker::AdoptVerdict(const FlowSlots& flow, bool is_initiator, const VersionedVerdict& verdict) {
+  bool has_adopted = false;
   for (const Slot slot : flow.slots) {
     if (slot == kNoSlot) continue;
     Entry& entry = table_.GetEntry(slot);
-    if (entry.IsInitiator() == is_initiator && verdict.epoch > GetEffectiveEpoch(entry)) SetVerdict(entry, verdict);
+    if (entry.IsInitiator() != is_initiator || verdict.epoch <= GetEffectiveEpoch(entry)) continue;
+    SetVerdict(entry, verdict);
+    has_adopted = true;
   }
+  return has_adopted;
 }
 
 void Tracker::SetVerdict(Entry& entry, const VersionedVerdict& verdict) const {
@@ -141,16 +145,11 @@ void Tracker::ExtendTimeouts(const conntrack::Partition& partition, const IpPack
   }
 }
 
-std::optional<Refusal> Tracker::CheckAdmission(const LocalPort& port, const HashedKey& key) const {
+std::optional<Refusal> Tracker::CheckAdmission() const {
   if (context_.CanAdmit(context_.now)) return std::nullopt;
-  // Leases do not survive a restart, and the first may take a relay failover. A stray SYN must not wait that long,
-  // because its connection's packets would wait behind it.
-  const bool has_connection = std::ranges::any_of(table_.FindAll(*port.partition, key), [&](Slot slot) {
-    return table_.GetEntry(slot).GetType() == EntryType::kConnection;
-  });
-  const Duration timeout = has_connection ? kAnswerTimeout : kMaxWait;
-  const bool is_starting = context_.now < context_.start_time + timeout;
-  return Refusal{.reason = DropReason::kAdmissionClosed, .timeout = is_starting ? timeout : Duration()};
+  // Leases do not survive a restart, and the first may take a relay failover.
+  const bool is_starting = context_.now < context_.start_time + kMaxWait;
+  return Refusal{.reason = DropReason::kAdmissionClosed, .timeout = is_starting ? kMaxWait : Duration()};
 }
 
 std::optional<Refusal> Tracker::CheckCapacity(const LocalPort& port) const {
@@ -188,7 +187,7 @@ std::optional<Refusal> Tracker::Insert(LocalPort& port, const HashedKey& key, Fl
 
 std::optional<Refusal> Tracker::CreateConnection(LocalPort& port, const HashedKey& key, FlowSlots& flow,
                                                  const NewEntry& entry, Slot* answered_note) {
-  if (auto refusal = CheckAdmission(port, key)) return refusal;
+  if (auto refusal = CheckAdmission()) return refusal;
   if (!port.replicas->AwaitRestore(key.key)) return kRestoreWait;
   // A TCP connection replaces its note, which was counted.
   if (auto refusal = key.key.IsTcp() ? std::nullopt : CheckCapacity(port)) return refusal;
@@ -215,7 +214,7 @@ std::optional<Refusal> Tracker::CreateConnection(LocalPort& port, const HashedKe
 std::optional<Refusal> Tracker::NoteSyn(LocalPort& port, const HashedKey& key, FlowSlots& flow, NewEntry note,
                                         size_t payload_size) {
   const EntryType type = (note.flags & Entry::kInitiator) != 0 ? EntryType::kSentSyn : EntryType::kReceivedSyn;
-  if (auto refusal = CheckAdmission(port, key)) return refusal;
+  if (auto refusal = CheckAdmission()) return refusal;
   if (flow[EntryType::kConnection] == kNoSlot && !port.replicas->AwaitRestore(key.key)) return kRestoreWait;
   if (auto refusal = flow[type] == kNoSlot ? CheckCapacity(port) : std::nullopt) return refusal;
   // A retransmission belongs to the same open.

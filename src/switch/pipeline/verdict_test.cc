@@ -276,5 +276,40 @@ TEST_P(StampTest, TunnelKeyRotatesWithoutLoss) {
   EXPECT_EQ(CountDrops(DropReason::kAuthenticationFailed), 0);
 }
 
+TEST_P(TcpVerdictTest, SynOnAKnownTupleAwaitsTheFirstRelayLeaseWithoutStallingTheConnection) {
+  ASSERT_TRUE(Connect());
+  fleet.SetRelay(client.host_index, false);
+  Restart(client.host_index);
+  fleet.Run(400ms);
+  EXPECT_FALSE(PassesToServer(packet::kTcpSyn));
+  EXPECT_TRUE(PassesToServer());
+  fleet.Run(600ms);
+  fleet.SetRelay(client.host_index, true);
+  fleet.Run(30ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+}
+
+EPOCHWALL_FLEET_SUITE(QueuedPacketTest, !scenario.is_same_host);
+
+TEST_P(QueuedPacketTest, PassesOnACutOffHostAlthoughItsStampIsOlderThanEveryLease) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(1s);
+  fleet.SetRelay(server.host_index, false);
+  Bytes queued;
+  fleet.filter = [&](const TunnelSend& send) {
+    if ((send.bytes[packet::kGeneveFlagsOffset] & packet::kGeneveControl) == 0) queued = send.bytes;
+    return false;
+  };
+  ASSERT_FALSE(PassesToServer());
+  fleet.filter = nullptr;
+  fleet.Kill(server.host_index);
+  AllowReverse();
+  fleet.Run(600ms);
+  fleet.Start(server.host_index);
+  fleet.SendTunnel(server.host_index, queued);
+  fleet.Run(100ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+}
+
 }  // namespace
 }  // namespace epochwall::datapath::testing

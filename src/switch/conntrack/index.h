@@ -17,6 +17,8 @@
 #include "switch/conntrack/entry.h"
 
 namespace epochwall::conntrack {
+// Also takes the line from other cores' caches, which a later store would otherwise wait for.
+inline void PrefetchLineForWrite(const void* address) { asm volatile("prefetchw (%0)" : : "r"(address)); }
 
 class Index {
  public:

@@ -78,7 +78,7 @@ class Table {
   }
   void PrefetchEntry(const Partition& partition, HashedKey& key) const {
     key.candidate = partition.index->FindCandidate(key.hash);
-    if (key.candidate != kNoSlot) PrefetchLine(&GetEntry(key.candidate));
+    if (key.candidate != kNoSlot) PrefetchLineForWrite(&GetEntry(key.candidate));
   }
   // One of the key's entries of type kConnection, or kNoSlot.
   [[gnu::always_inline]] Slot FindConnection(const Partition& partition, const HashedKey& key) const {

@@ -7,9 +7,6 @@
 
 namespace epochwall::datapath {
 
-// Packets whose table lookups are prefetched together.
-inline constexpr size_t kBatchSize = packet::TunnelCodec::kMaxBatchSize;
-
 struct Core {
   Core(SharedState& shared, size_t shard_index, uint32_t max_entries)
       : context(shared.contexts[shard_index]),

@@ -26,9 +26,10 @@ Epoch GetGateEpoch(const PacketHeader& header, const VersionedVerdict& verdict) 
 }  // namespace
 
 void Inbound::ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams) {
+  const std::span batch(core_.context.worker->inbound_batch);
   size_t packet_count = 0;
   for (const packet::TunnelDatagram* datagram : datagrams) {
-    InboundPacket& packet = batch_[packet_count];
+    InboundPacket& packet = batch[packet_count];
     if (datagram->kind == Kind::kPacket && ParseWithHeader(datagram->payload, datagram->header, packet.ip)) [[likely]] {
       packet.header = datagram->header;
       packet_count += Locate(packet) ? 1 : 0;
@@ -42,7 +43,7 @@ void Inbound::ProcessBatch(std::span<const packet::TunnelDatagram* const> datagr
           {datagram->kind == Kind::kForged ? DropReason::kAuthenticationFailed : DropReason::kMalformedTunnel});
     }
   }
-  const std::span packets = std::span(batch_).first(packet_count);
+  const std::span packets = batch.first(packet_count);
   ProcessWithPrefetch(core_, packets, [&](const InboundPacket& packet) {
     if (!TryFastPath(packet)) [[unlikely]]
       ProcessSlowPath(packet);

@@ -14,13 +14,6 @@
 
 namespace epochwall::datapath {
 
-struct InboundPacket {
-  PacketHeader header;
-  IpPacket ip;
-  LocalPort* port = nullptr;  // The destination, if it is bound here.
-  HashedKey key;
-};
-
 class Inbound {
  public:
   explicit Inbound(Core& core) : core_(core), table_(core.context.table) {}
@@ -54,7 +47,6 @@ class Inbound {
 
   Core& core_;
   conntrack::Table& table_;
-  std::array<InboundPacket, kBatchSize> batch_;
 };
 
 }  // namespace epochwall::datapath

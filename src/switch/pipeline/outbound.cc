@@ -74,14 +74,15 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
 }
 
 void Outbound::ProcessBatch(std::span<const Datagram> frames) {
+  const std::span batch(core_.context.worker->outbound_batch);
   size_t packet_count = 0;
   for (const Datagram& frame : frames) {
-    OutboundPacket& packet = batch_[packet_count];
+    OutboundPacket& packet = batch[packet_count];
     if (!Parse(frame, packet)) continue;
     table_.PrefetchIndex(*packet.port->partition, packet.ip.tuple, packet.key);
     ++packet_count;
   }
-  const std::span packets = std::span(batch_).first(packet_count);
+  const std::span packets = batch.first(packet_count);
   ProcessWithPrefetch(core_, packets, [&](const OutboundPacket& packet) {
     if (IsIrregular(packet.ip)) [[unlikely]]
       return ProcessIrregular(*packet.port, packet.ip);

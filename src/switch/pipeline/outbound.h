@@ -5,12 +5,6 @@
 
 namespace epochwall::datapath {
 
-struct OutboundPacket {
-  IpPacket ip;
-  LocalPort* port = nullptr;  // The source, which is bound to this host.
-  HashedKey key;
-};
-
 // The port that receives `ip` from the VM of `port`, given its tuple's current entries in `slots`; or
 // 0. An address may have several owners, and an entry keeps its connection with one while that one can receive it.
 PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
@@ -45,7 +39,6 @@ class Outbound {
   Core& core_;
   conntrack::Table& table_;
   Inbound& inbound_;
-  std::array<OutboundPacket, kBatchSize> batch_;
 };
 
 }  // namespace epochwall::datapath

@@ -5,10 +5,10 @@
 #include <vector>
 
 #include "common/prefetch_list.h"
-#include "switch/conntrack/partition.h"
 #include "switch/packet/packet_arena.h"
 #include "switch/pipeline/config.h"
 #include "switch/pipeline/io.h"
+#include "switch/pipeline/packet_batch.h"
 #include "switch/pipeline/reports.h"
 #include "switch/replica/messages.h"
 
@@ -68,6 +68,9 @@ class alignas(64) Worker {
   uint64_t pending_shards = 0;  // A bit for each inbox that is not empty.
   HostInbox host_inbox;
   Instant deadline = Instant::max();  // For Datapath::TakeWorkerDeadline.
+  // In a shard, these would move between the cores' caches with its lock.
+  std::array<InboundPacket, kBatchSize> inbound_batch;
+  std::array<OutboundPacket, kBatchSize> outbound_batch;
   void ListHotMemory(PrefetchList& list) const {
     list.AddBytes(this, 1);
     list.AddMembers(counters, unsigned_packets_);

@@ -224,7 +224,7 @@ class Table {
   PageStore& pages_;
   Hasher hasher_;
   std::vector<Shard> shards_;
-  PageState* page_states_ = nullptr;  // In `page_state_storage_`, which does not move if there are several shards.
+  PageState* page_states_ = nullptr;  // In `page_state_storage_`, which never moves.
   std::atomic<Slot> slot_limit_ = 0;
   std::map<PortId, Partition> partitions_;
   std::vector<PartitionHeader*> free_headers_;

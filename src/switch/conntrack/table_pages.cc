@@ -15,7 +15,8 @@ constexpr size_t kPagesPerSlice = 32;
 
 Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared, size_t shard_count)
     : pages_(pages), hasher_(prepared != nullptr ? prepared->hasher_ : Hasher(seed)), shards_(shard_count) {
-  if (shard_count > 1) page_state_storage_.reserve(pages.GetMaxPageCount());
+  page_state_storage_.reserve(std::max<size_t>(pages.GetMaxPageCount(), pages.page_count()));
+  page_states_ = page_state_storage_.data();
   ExtendPageStates(pages.page_count());
   for (PageNumber page = 0; page < pages.page_count(); ++page) {
     if (pages.GetTag(page) == kDirectoryTag) AttachDirectory(page);
@@ -71,7 +72,6 @@ void Table::ExtendPageStates(size_t page_count) {
   const std::lock_guard lock(page_mutex_);
   if (page_count <= page_state_storage_.size()) return;
   page_state_storage_.resize(page_count);
-  if (page_states_ != page_state_storage_.data()) page_states_ = page_state_storage_.data();
   slot_limit_ = page_count << kSlotBits;
 }
 

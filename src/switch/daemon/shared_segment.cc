@@ -129,8 +129,9 @@ bool SharedSegment::Allocate(size_t offset, size_t size) {
                                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED) {
     return false;
   }
+  // The rest is zero already. Its page faults then happen outside the caller's lock, which all workers share.
+  if (offset < size_) std::ranges::fill(GetBytes().subspan(offset, std::min(size, size_ - offset)), 0);
   size_ = std::max(size_, offset + size);
-  std::ranges::fill(GetBytes().subspan(offset, size), 0);
   return true;
 }
 

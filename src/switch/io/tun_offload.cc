@@ -12,9 +12,11 @@ namespace {
 
 using packet::ByteSpan;
 using packet::ComputeChecksum;
+using packet::FoldChecksum;
 using packet::Load;
 using packet::Store;
 
+constexpr size_t kIpv4SizeOffset = 2;
 constexpr size_t kIpv4IdOffset = 4;
 constexpr size_t kIpv4ChecksumOffset = 10;
 constexpr size_t kTcpSequenceOffset = 4;
@@ -30,7 +32,7 @@ size_t GetTcpHeaderSize(const uint8_t* tcp_header) { return (tcp_header[12] >> 4
 
 void SetIpPacketSize(uint8_t* ip_packet, size_t tcp_offset, size_t size) {
   if (!IsIpv4(ip_packet)) return Store<uint16_t>(ip_packet + 4, size - packet::kIpv6HeaderSize);
-  Store<uint16_t>(ip_packet + 2, size);
+  Store<uint16_t>(ip_packet + kIpv4SizeOffset, size);
   Store<uint16_t>(ip_packet + kIpv4ChecksumOffset, 0);
   Store<uint16_t>(ip_packet + kIpv4ChecksumOffset, ComputeChecksum({ip_packet, tcp_offset}));
 }
@@ -42,20 +44,52 @@ void FinishChecksum(std::span<uint8_t> transport, size_t checksum_offset) {
                   checksum == 0 && checksum_offset != kTcpChecksumOffset ? 0xffff : checksum);
 }
 
-// Makes the headers of a whole burst, copied to `segment`, those of its piece at `payload_offset`.
-void AdjustSegmentHeaders(std::span<uint8_t> segment, size_t tcp_offset, size_t burst_size, size_t index,
-                          size_t payload_offset) {
-  uint8_t* const tcp = &segment[tcp_offset];
-  if (IsIpv4(segment.data())) Store<uint16_t>(&segment[kIpv4IdOffset], Load<uint16_t>(&segment[kIpv4IdOffset]) + index);
-  SetIpPacketSize(segment.data(), tcp_offset, segment.size());
-  Store<uint32_t>(tcp + kTcpSequenceOffset, Load<uint32_t>(tcp + kTcpSequenceOffset) + payload_offset);
-  if (index > 0) tcp[kTcpFlagsOffset] &= ~kTcpCwr;
-  if (payload_offset + segment.size() < burst_size) tcp[kTcpFlagsOffset] &= ~(packet::kTcpFin | packet::kTcpPsh);
-  // The pseudo-header's sum counts the burst's length.
-  const uint64_t sum = Load<uint16_t>(tcp + kTcpChecksumOffset) + (0xffff - (burst_size - segment.size()));
-  Store<uint16_t>(tcp + kTcpChecksumOffset, packet::FoldChecksum(sum));
-  FinishChecksum(segment.subspan(tcp_offset), kTcpChecksumOffset);
-}
+// Sums the header fields that a burst's segments share only once. Reading each segment's header back would stall on
+// the narrow stores that have just changed it.
+class SegmentWriter {
+ public:
+  SegmentWriter(ByteSpan burst, size_t tcp_offset, size_t header_size)
+      : header_(burst.first(header_size)), payload_(burst.subspan(header_size)), tcp_offset_(tcp_offset) {
+    // Adding a field's complement subtracts it.
+    const auto negate_field = [&](size_t offset) { return 0xffff - Load<uint16_t>(&header_[offset]); };
+    ipv4_sum_ = packet::SumWords(header_.first(tcp_offset)) + negate_field(kIpv4SizeOffset) +
+                negate_field(kIpv4IdOffset) + negate_field(kIpv4ChecksumOffset);
+    // The checksum field holds the pseudo-header's sum, which counts the whole payload's length.
+    tcp_sum_ = packet::SumWords(header_.subspan(tcp_offset)) + (0xffff - payload_.size()) +
+               negate_field(tcp_offset + kTcpSequenceOffset) + negate_field(tcp_offset + kTcpSequenceOffset + 2) +
+               (0xffff - header_[tcp_offset + kTcpFlagsOffset]);
+  }
+
+  void WriteSegment(std::span<uint8_t> segment, size_t index, size_t payload_offset) const {
+    const ByteSpan payload = payload_.subspan(payload_offset, segment.size() - header_.size());
+    std::memcpy(segment.data(), header_.data(), header_.size());
+    const uint16_t payload_sum = packet::CopyAndSumWords(payload, &segment[header_.size()]);
+    if (IsIpv4(header_.data())) {
+      const uint16_t id = Load<uint16_t>(&header_[kIpv4IdOffset]) + index;
+      Store<uint16_t>(&segment[kIpv4SizeOffset], segment.size());
+      Store<uint16_t>(&segment[kIpv4IdOffset], id);
+      Store<uint16_t>(&segment[kIpv4ChecksumOffset], ~FoldChecksum(ipv4_sum_ + segment.size() + id));
+    } else {
+      SetIpPacketSize(segment.data(), tcp_offset_, segment.size());
+    }
+    const uint32_t sequence = Load<uint32_t>(&header_[tcp_offset_ + kTcpSequenceOffset]) + payload_offset;
+    uint8_t flags = header_[tcp_offset_ + kTcpFlagsOffset];
+    if (index > 0) flags &= ~kTcpCwr;
+    if (payload_offset + payload.size() < payload_.size()) flags &= ~(packet::kTcpFin | packet::kTcpPsh);
+    uint8_t* const tcp = &segment[tcp_offset_];
+    Store<uint32_t>(tcp + kTcpSequenceOffset, sequence);
+    tcp[kTcpFlagsOffset] = flags;
+    Store<uint16_t>(tcp + kTcpChecksumOffset,
+                    ~FoldChecksum(tcp_sum_ + sequence + flags + payload.size() + payload_sum));
+  }
+
+ private:
+  ByteSpan header_;
+  ByteSpan payload_;
+  size_t tcp_offset_;
+  uint64_t ipv4_sum_;
+  uint64_t tcp_sum_;
+};
 
 bool SplitBurst(const OffloadHeader& offload, ByteSpan burst, absl::FunctionRef<uint8_t*(size_t)> reserve) {
   const size_t tcp_offset = offload.checksum_start;
@@ -68,13 +102,10 @@ bool SplitBurst(const OffloadHeader& offload, ByteSpan burst, absl::FunctionRef<
   if (header_size < tcp_offset + packet::kTcpHeaderSize || header_size >= burst.size()) return false;
   // Refuses a burst whose repeated headers would make it many times larger.
   if ((burst.size() - header_size) / offload.gso_size * header_size > 16 * kMaxJoinedSize) return false;
-  const ByteSpan payload = burst.subspan(header_size);
-  for (size_t offset = 0, index = 0; offset < payload.size(); offset += offload.gso_size, ++index) {
-    const size_t payload_size = std::min<size_t>(offload.gso_size, payload.size() - offset);
-    const std::span segment(reserve(header_size + payload_size), header_size + payload_size);
-    std::memcpy(segment.data(), burst.data(), header_size);
-    std::memcpy(&segment[header_size], &payload[offset], payload_size);
-    AdjustSegmentHeaders(segment, tcp_offset, burst.size(), index, offset);
+  const SegmentWriter writer(burst, tcp_offset, header_size);
+  for (size_t offset = 0, index = 0; header_size + offset < burst.size(); offset += offload.gso_size, ++index) {
+    const size_t size = std::min(header_size + offload.gso_size, burst.size() - offset);
+    writer.WriteSegment({reserve(size), size}, index, offset);
   }
   return true;
 }
@@ -109,14 +140,15 @@ struct Segment {
 
   // Compares everything but the lengths, checksums, IPv4 ID, sequence number and PSH.
   bool HasSameHeaders(const Segment& other) const {
-    const auto matches = [&](size_t begin, size_t end) {
-      return std::memcmp(&bytes[begin], &other.bytes[begin], end - begin) == 0;
+    // Constant sizes let the compiler inline the comparisons.
+    const auto matches = [&](size_t offset, size_t size) {
+      return std::memcmp(&bytes[offset], &other.bytes[offset], size) == 0;
     };
     if (other.tcp_offset != tcp_offset || other.header_size != header_size) return false;
-    const bool ip_matches = IsIpv4(bytes.data()) ? matches(0, 2) && matches(6, 10) && matches(12, tcp_offset + 4)
-                                                 : matches(0, 4) && matches(6, tcp_offset + 4);
-    return ip_matches && matches(tcp_offset + 8, tcp_offset + 13) && matches(tcp_offset + 14, tcp_offset + 16) &&
-           matches(tcp_offset + 18, header_size);
+    const bool ip_matches =
+        IsIpv4(bytes.data()) ? matches(0, 2) && matches(6, 4) && matches(12, 8) : matches(0, 4) && matches(6, 34);
+    return ip_matches && matches(tcp_offset, 4) && matches(tcp_offset + 8, 5) && matches(tcp_offset + 14, 2) &&
+           matches(tcp_offset + 18, header_size - tcp_offset - 18);
   }
 
   ByteSpan bytes;

@@ -97,13 +97,6 @@ class FailureTable:
         return [Window(outage.start, outage.start + outage.slack, "read by a switch before its kill")
                 for outage in self.list_short_kills(hosts) if start < outage.start + outage.slack + self.clock_error]
 
-    def list_slow_start_windows(self, hosts: Iterable[int]) -> list[Window]:
-        """Returns the short kills after which the first lease of one of `hosts` may take a relay failover."""
-        return [Window(outage.start, outage.end, "SYN on a tuple with an entry, before a switch's first lease")
-                for outage in self.list_short_kills(hosts)
-                if any(self._list_targets(fault, "relay", "leaf") and self.covers(fault, outage.start, outage.end)
-                       for fault in self._faults)]
-
     def list_cut_off_windows(self, host: int) -> list[Window]:
         return [Window(fault.start, fault.end, "switch cut_off") for fault in self._host_faults[host]
                 if fault.kind == "cut_off"]

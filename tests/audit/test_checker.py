@@ -339,14 +339,3 @@ def test_host_lists_no_holder_only_while_all_others_are_down(kind: str, failed_c
     record.calls.append(make_host_poll() | {"start": 22, "end": 22.1})
     record.calls[-1]["response"]["holders"]["host-0"] = []
     assert list_violations(record) == ["holders_abandoned"] * is_abandoned
-
-
-@pytest.mark.parametrize("has_entry, role, is_excused", [
-    (True, "relay", True), (False, "relay", False), (True, "controller", False)])
-def test_syn_waits_for_the_first_lease_unless_it_has_an_entry(has_entry: bool, role: str, is_excused: bool) -> None:
-    record = make_record()
-    record.faults += [Fault("kill", [CLIENT_SWITCH], 20, 21), Fault("pause", [f"{role}-0"], 20, 22)]
-    if has_entry:
-        add_packet(record, STABLE_FLOW, 2, kind=Kind.ACCEPT)
-    add_packet(record, STABLE_FLOW, 20.5, False, Kind.OPEN)
-    assert list_violations(record) == ([] if is_excused else ["allowed_packet_lost"])

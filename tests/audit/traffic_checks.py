@@ -205,8 +205,6 @@ class FlowChecker:
         if not is_handshake and (packet.marker.kind != Kind.OPEN or flow.initiator == SERVER):
             windows.append(Window(history.loss_time, INFINITY, NO_ENTRY))
         is_syn = is_handshake and packet.marker.kind == Kind.OPEN
-        if is_syn and self._tuple_open_time < end:
-            windows += self._table.list_slow_start_windows(hosts)
         if not is_syn and (flow.reuses_tuple or len(hosts) == 1) and start < max(history.first_receive_times):
             for port in self._ports:
                 windows += port.blocked_open_windows[1 if flow.reuses_tuple else 2]

@@ -99,4 +99,4 @@ restored binding, so it trusts them, and the connection that the restored rules 
 `--keep-connections` gives the former behaviour to an operator who knows that no switch missed a migration.
 
 Accepting the loss of acknowledged edits with `ETCD_FORCE_NEW_CLUSTER` can lose a migration too. `restore` cannot tell, because etcd
-is then as new as the backup, so that procedure tells the operator to wipe such switches.
+is then as new as the backup, so that procedure uses `--end-connections`.

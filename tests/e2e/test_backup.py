@@ -152,6 +152,22 @@ def test_restore_without_live_bindings_can_keep_connections(start_cluster: Calla
     connection.wait_until_flowing()
 
 
+def test_restore_can_end_connections_although_etcd_has_the_bindings(start_cluster: Callable[..., Cluster],
+                                                                    tmp_path: Path) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    group = tenant.create_open_security_group()
+    client, server = tenant.create_vm(0, [group]), tenant.create_vm(1, [group])
+    connection = Connection(client, server).open()
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.kill_nodes(*cluster.get_node_names("controller"))
+    cluster.run_command("restore", tmp_path / "backup", "--end-connections")
+    cluster.start()
+    wait_for_switches(cluster, cluster.admin.create_resource("network")["epoch"])
+    Connection(client, server).open()
+    connection.assert_blocked()
+
+
 def test_up_names_retired_hosts_that_only_the_backup_knew(start_cluster: Callable[..., Cluster],
                                                           tmp_path: Path) -> None:
     cluster = start_cluster(2)

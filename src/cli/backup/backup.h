@@ -19,9 +19,10 @@ proto::Backup DecodeBackup(std::string_view bytes);
 struct RestoreOptions {
   uint64_t min_generation = 0;
   bool is_dry_run = false;
-  // If the live bindings are unknown, this keeps established connections. It is off because a switch that missed a
-  // migration then revives stale entries; turn it on once such switches are wiped (journal/placements.md).
-  bool keeps_connections = false;
+  // By default, established connections are kept only if the live bindings are known, because a switch that missed a
+  // migration would revive stale entries. Set it to true once such switches are wiped, and to false if etcd may have
+  // lost a migration (journal/placements.md).
+  std::optional<bool> keeps_connections;
 };
 
 // The methods run `loop` until they finish, and throw CommandError or sequencer::StoreError.

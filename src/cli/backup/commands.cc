@@ -15,7 +15,7 @@ struct Options : cluster::CommonOptions {
   std::string backup_file;
   uint64_t min_generation = 0;
   bool allows_other_cluster = false;
-  bool keeps_connections = false;
+  std::optional<bool> keeps_connections;
   bool is_dry_run = false;
 };
 
@@ -37,11 +37,12 @@ std::string FindControllerConfig(const cluster::ClusterDirectory& directory, boo
                                          std::string_view(action) == "restore");
   const std::string generation_option = fmt::format("--min-generation={}", options.min_generation);
   const std::string cluster_option = fmt::format("--other-cluster={}", options.allows_other_cluster);
-  const std::string connections_option = fmt::format("--keep-connections={}", options.keeps_connections);
+  const std::string connections_option =
+      options.keeps_connections ? fmt::format("--keep-connections={}", *options.keeps_connections) : "--";
   const std::string dry_run_option = fmt::format("--dry-run={}", options.is_dry_run);
   const std::string backup_file = std::filesystem::absolute(options.backup_file);
   execl(program.c_str(), program.c_str(), config_option.c_str(), generation_option.c_str(), cluster_option.c_str(),
-        connections_option.c_str(), dry_run_option.c_str(), action, backup_file.c_str(), nullptr);
+        dry_run_option.c_str(), connections_option.c_str(), action, backup_file.c_str(), nullptr);
   ThrowSystemError("exec " + program);
 }
 
@@ -63,6 +64,11 @@ void RegisterCommands(CLI::App& app) {
   restore.add_flag("--keep-connections", options->keeps_connections,
                    "If etcd and the relays were lost: keep established connections. First wipe every switch that "
                    "was down or cut off while one of its ports migrated");
+  restore
+      .add_flag_callback(
+          "--end-connections", [options] { options->keeps_connections = false; },
+          "End every established connection. Needed if etcd may have lost an acknowledged migration")
+      ->excludes("--keep-connections");
   restore.add_flag("--dry-run", options->is_dry_run, "Change nothing; show what would become of the hosts and ports");
   options->AddStateDirectoryOption(restore);
   restore.callback([options] { ExecuteBackupProgram("restore", *options); });

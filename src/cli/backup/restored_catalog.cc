@@ -23,7 +23,7 @@ class CatalogBuilder {
     }
   }
 
-  RestoredCatalog Build(const std::string& cluster_id, bool keeps_connections) && {
+  RestoredCatalog Build(const std::string& cluster_id, std::optional<bool> keeps_connections) && {
     const bool is_foreign = backup_.cluster_id() != cluster_id;
     const bool is_fleet_known = fleet_.epoch != 0 && (is_foreign || fleet_.epoch >= backup_.epoch());
     const bool shares_numbers = is_fleet_known && !is_foreign && !HasConflictingNumbers();
@@ -49,9 +49,10 @@ class CatalogBuilder {
     }
     result_.catalog.FinishLoading(backup_.epoch());
     result_.catalog.RaiseGeneration(generation_);
-    const std::optional<api::Catalog> live = shares_numbers ? std::optional(BuildLivePlacements()) : std::nullopt;
-    result_.catalog.RestorePlacements(live ? &*live : nullptr, keeps_connections);
-    if (!live && !keeps_connections) {
+    const std::optional<api::Catalog> live =
+        shares_numbers && keeps_connections != false ? std::optional(BuildLivePlacements()) : std::nullopt;
+    result_.catalog.RestorePlacements(live ? &*live : nullptr, keeps_connections == true);
+    if (!live && keeps_connections != true) {
       result_.notes.emplace_back(
           "Every established connection ends, because a switch that missed a migration may have stale entries. "
           "--keep-connections keeps them, and is safe once every such switch has been wiped.");
@@ -205,7 +206,8 @@ class CatalogBuilder {
 api::CatalogOptions MakeCatalogOptions() { return {.random_seed = GenerateRandomBytes(32)}; }
 
 RestoredCatalog BuildRestoredCatalog(const proto::Backup& backup, const std::string& cluster_id,
-                                     const FleetState& fleet, uint64_t generation, bool keeps_connections) {
+                                     const FleetState& fleet, uint64_t generation,
+                                     std::optional<bool> keeps_connections) {
   return CatalogBuilder(backup, fleet, generation).Build(cluster_id, keeps_connections);
 }
 

@@ -14,6 +14,7 @@ struct RestoredCatalog {
 api::CatalogOptions MakeCatalogOptions();
 // `cluster_id` and `fleet` are those of the cluster that is restored.
 RestoredCatalog BuildRestoredCatalog(const proto::Backup& backup, const std::string& cluster_id,
-                                     const FleetState& fleet, uint64_t generation, bool keeps_connections);
+                                     const FleetState& fleet, uint64_t generation,
+                                     std::optional<bool> keeps_connections);
 
 }  // namespace epochwall::backup

@@ -6,11 +6,10 @@ from collections.abc import Callable
 from support.cluster import Cluster
 from support.packets import SYN, build_tcp, insert_checksum
 from support.tunnel import build_opening_datagram, parse_network_number, read_tunnel_address
-from support.vm import Tenant
+from support.vm import UDP_SEGMENT, Tenant
 from support.waiting import DEFAULT_TIMEOUT
 
 NOT_ECT, ECT_1, ECT_0, CE = range(4)
-UDP_SEGMENT = 103
 # The RFC's figure 4: for each outer field, the results for the four inner ones.
 DECAPSULATED: dict[int, list[int | None]] = {
     NOT_ECT: [NOT_ECT, ECT_1, ECT_0, CE], ECT_0: [NOT_ECT, ECT_1, ECT_0, CE],

@@ -1,6 +1,7 @@
 """A switch that is stopped with a packet in hand does not deliver it after a deny's deadline."""
 
 import subprocess
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -49,6 +50,37 @@ def test_pause_between_the_gate_and_the_send_delivers_nothing(
     cluster = start_cluster(2)
     assert not is_stale_packet_delivered(cluster, preload_library)
     assert cluster.fetch_metrics("switch-1")['epochwall_switch_voided_packets_total{link="vm"}'] == 1
+
+
+# Of two workers, worker 0 reads the tunnel and worker 1 the VM link. Of four, worker 2 reads the tunnel.
+@pytest.mark.parametrize("thread_name, worker_count, client_host_index", [
+    ("epochwall-switc", 2, 0), ("worker-1", 2, 1), ("worker-2", 4, 0), ("worker-3", 4, 0)])
+def test_worker_that_is_paused_alone_delivers_nothing_after_the_deadline(
+        start_cluster: Callable[..., Cluster], preload_library: Path, tmp_path: Path, thread_name: str,
+        worker_count: int, client_host_index: int) -> None:
+    cluster, pause_file = start_cluster(2, "--workers", worker_count), tmp_path / "paused"
+    tenant = Tenant(cluster)
+    group = tenant.create_security_group()
+    rule = tenant.create_rule(group, protocol="tcp", dst_port=80)
+    client, server = tenant.create_vm(client_host_index, [group]), tenant.create_vm(1, [group])
+    connections = [Connection(client, server).open() for _ in range(16)]
+    cluster.environment.update(LD_PRELOAD=str(preload_library), ASAN_OPTIONS="verify_asan_link_order=0",
+                               PAUSED_THREAD=thread_name, PAUSE_FILE=str(pause_file))
+    cluster.restart_nodes("switch-1")
+    cluster.wait_until_healthy("switch-1")
+
+    def send_until_paused() -> bool:
+        client.send_burst([each.build_packet(True, payload=b"STOP-BEFORE-SEND") for each in 4 * connections])
+        return pause_file.exists()
+
+    wait_until(send_until_paused, f"{thread_name} has paused", interval=0.001)
+    tenant.api.delete_resource("security_group_rule", rule)
+    time.sleep(2)
+    server.receive_all(timeout=0)
+    pause_file.unlink()
+    wait_until(lambda: cluster.fetch_metrics("switch-1")['epochwall_switch_voided_packets_total{link="vm"}'] > 0,
+               "the worker's batch is voided")
+    assert not server.receive_all()
 
 
 def test_mutant_without_batch_voiding_is_caught(

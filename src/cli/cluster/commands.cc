@@ -13,6 +13,7 @@
 #include "cli/cluster/rotation.h"
 #include "cli/cluster/topology.h"
 #include "common/command_error.h"
+#include "common/core_count.h"
 
 namespace epochwall::cluster {
 namespace {
@@ -26,6 +27,7 @@ struct UpOptions : CommonOptions {
   // default. Use them to rehearse a deployment that has them: see journal/relay-tree.md.
   uint32_t leaf_count = 0;
   uint32_t max_connections = 0;
+  std::optional<uint32_t> worker_count;
   uint64_t etcd_quota_bytes = 0;
   std::string log_level;
   std::string data_directory;
@@ -36,6 +38,7 @@ ClusterDirectory OpenOrCreateCluster(const UpOptions& options) {
     LocalClusterOptions cluster{
         .host_count = *options.host_count, .relay_count = options.relay_count, .leaf_count = options.leaf_count};
     cluster.settings.set_max_connections(options.max_connections);
+    if (options.worker_count) cluster.settings.set_workers(*options.worker_count);
     cluster.settings.set_etcd_quota_bytes(options.etcd_quota_bytes);
     cluster.settings.set_log_level(options.log_level);
     return CreateLocalCluster(options.state_directory, cluster);
@@ -55,6 +58,7 @@ ClusterDirectory OpenOrCreateCluster(const UpOptions& options) {
   proto::ClusterManifest manifest = directory.manifest();
   proto::ClusterSettings& settings = *manifest.mutable_settings();
   if (options.max_connections != 0) settings.set_max_connections(options.max_connections);
+  if (options.worker_count) settings.set_workers(*options.worker_count);
   if (options.etcd_quota_bytes != 0) settings.set_etcd_quota_bytes(options.etcd_quota_bytes);
   if (!options.log_level.empty()) settings.set_log_level(options.log_level);
   return {directory.path(), std::move(manifest)};
@@ -109,6 +113,10 @@ void RegisterUp(CLI::App& app) {
   command.add_option("--leaves", options->leaf_count, "Leaf relays of a new local cluster (default 0)")
       ->check(CLI::Range(0, 250));
   command.add_option("--max-connections", options->max_connections, "Conntrack entries on each switch");
+  command
+      .add_option("--workers", options->worker_count,
+                  "Forwarding threads of each switch (default 0: its share of the cores, up to 8)")
+      ->check(CLI::Range(0U, kMaxSwitchWorkerCount));
   command.add_option("--etcd-quota-bytes", options->etcd_quota_bytes, "Size limit of each etcd member's database");
   command.add_option("--log-level", options->log_level, "For every daemon (default info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));

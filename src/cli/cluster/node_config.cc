@@ -70,6 +70,7 @@ void FillSwitchConfig(const ClusterDirectory& directory, const Node& node, proto
   config.set_vm_link_address(node.vm_link());
   config.set_tunnel_key_file(directory.GetTunnelKeyFile());
   config.set_max_connections(directory.manifest().settings().max_connections());
+  config.set_workers(directory.manifest().settings().workers());
   for (const Node* leaf : directory.GetNodes(kLeafRole)) {
     if (leaf->machine() == node.machine() || (!node.rack().empty() && leaf->rack() == node.rack())) {
       *config.add_leaves() = DescribeRelay(*leaf);
@@ -154,11 +155,12 @@ std::string FormatScrapeTargets(const ClusterDirectory& directory) {
 
 void WriteNodeConfigs(const ClusterDirectory& directory, const NodeList& nodes) {
   const proto::NodeConfig common_config = BuildCommonConfig(directory);
-  const bool shares_cores =
-      std::ranges::count(directory.GetLocalNodes(), kSwitchRole, &Node::role) > std::thread::hardware_concurrency();
+  const size_t switch_count = std::ranges::count(directory.GetLocalNodes(), kSwitchRole, &Node::role);
+  const bool shares_cores = switch_count > std::thread::hardware_concurrency();
   ParallelFor(nodes, [&](const Node* node) {
     proto::NodeConfig config = common_config;
     FillNodeConfig(directory, *node, config);
+    if (switch_count > 1 && config.has_switch_()) config.mutable_switch_()->set_switches_on_machine(switch_count);
     if (shares_cores && config.has_switch_()) {
       config.mutable_switch_()->set_coalescing_microseconds(kSharedCoreCoalescingMicroseconds);
     }

@@ -10,6 +10,7 @@
 #include "cli/cluster/load_balancer.h"
 #include "cli/cluster/manifest_builder.h"
 #include "cli/cluster/yaml_document.h"
+#include "common/core_count.h"
 #include "common/logging.h"
 
 namespace epochwall::cluster {
@@ -81,6 +82,7 @@ proto::ClusterPorts ReadPorts(const YAML::Node& node) {
 proto::ClusterSettings ReadSettings(const YAML::Node& root) {
   proto::ClusterSettings settings;
   settings.set_max_connections(ReadInteger(root, "max_connections", UINT32_MAX));
+  if (root["workers"]) settings.set_workers(ReadInteger(root, "workers", kMaxSwitchWorkerCount));
   settings.set_etcd_quota_bytes(ReadInteger(root, "etcd_quota_bytes", INT64_MAX));
   if (root["ports"]) *settings.mutable_ports() = ReadPorts(root["ports"]);
   if (const YAML::Node level = root["log_level"]) {
@@ -214,7 +216,7 @@ proto::ClusterManifest ParseTopology(const std::string& yaml_text) {
   const YAML::Node root = LoadYaml(yaml_text);
   CheckFields(root, "the topology",
               {"machines", "ports", "automatic_leaves", "simulated_hosts", "log_level", "load_balancer",
-               "max_connections", "etcd_quota_bytes"});
+               "max_connections", "workers", "etcd_quota_bytes"});
   proto::ClusterManifest manifest;
   *manifest.mutable_settings() = ReadSettings(root);
   TopologyParser parser(manifest);

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "absl/strings/str_join.h"
+#include "common/core_count.h"
 #include "common/crypto.h"
 #include "common/files.h"
 #include "common/logging.h"
@@ -29,6 +30,18 @@ constexpr char kTokenFileName[] = "token";
 constexpr char kStateFileName[] = "connections";
 // Well below the timeouts of the messages between switches, which wait too.
 constexpr uint32_t kMaxCoalescingMicroseconds = 5000;
+constexpr size_t kMaxDefaultWorkerCount = 8;
+static_assert(kMaxSwitchWorkerCount <= datapath::kMaxWorkerCount);
+
+size_t ChooseWorkerCount(const proto::SwitchConfig& config) {
+  if (config.workers() > kMaxSwitchWorkerCount) {
+    throw std::invalid_argument(
+        fmt::format("switch.workers is {}; expected at most {}", config.workers(), kMaxSwitchWorkerCount));
+  }
+  if (config.workers() != 0) return config.workers();
+  return std::clamp<size_t>(GetAvailableCoreCount() / std::max(config.switches_on_machine(), 1U), 1,
+                            kMaxDefaultWorkerCount);
+}
 
 SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
   if (!node.has_switch_()) throw std::invalid_argument("the configuration has no \"switch\" section");
@@ -39,7 +52,8 @@ SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
                    .host_id = config.host_id(),
                    .tunnel_address = Endpoint::ParseField("switch.tunnel_address", config.tunnel_address()),
                    .keys = ReadTunnelKeys(config),
-                   .seed = GenerateRandomNumber()},
+                   .seed = GenerateRandomNumber(),
+                   .worker_count = ChooseWorkerCount(config)},
       .relays = {node.relays().begin(), node.relays().end()},
       .leaves = {config.leaves().begin(), config.leaves().end()}};
   if (config.max_connections() != 0) options.datapath.max_entries = config.max_connections();
@@ -126,6 +140,7 @@ void SwitchDaemon::ExitAfterHandover() {
 
 // The queued jobs use the core, and the last of them complete the policy cache.
 void SwitchDaemon::StopThreads() {
+  io_->StopThreads();
   logging_.reset();
   policy_thread_.reset();
   other_threads_.clear();
@@ -144,8 +159,7 @@ void SwitchDaemon::StartAlone() {
   lock_ = LockStateDirectory(daemon_.config().state_dir());
   proto::KeptSockets kept;
   std::optional<LocalMessage> message = keeper_.FetchSockets(kept);
-  io_.emplace(daemon_.loop(), io_options_, static_cast<PacketProcessor&>(*this), kept.sockets(),
-              message ? &*message : nullptr);
+  OpenPacketIo(kept.sockets(), message ? &*message : nullptr);
   const Endpoint tunnel_address = options_.datapath.tunnel_address;
   FileDescriptor attach_listener =
       message ? message->TakeDescriptor(kept.attach_listener_descriptor()) : ListenForAttachments(tunnel_address);
@@ -229,12 +243,11 @@ void SwitchDaemon::HandlePortChanges(bool includes_local_port) {
   attach_server_->RedirectMovedPorts();
 }
 
-void SwitchDaemon::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) {
-  core_->ProcessVmFrames(now, frames);
-}
-
-void SwitchDaemon::ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) {
-  core_->ProcessTunnelDatagrams(now, datagrams);
+void SwitchDaemon::OpenPacketIo(const proto::SwitchSockets& sockets, LocalMessage* message) {
+  std::vector<PacketProcessor*> processors{&processors_.emplace_back(core_, 0, [this] { FinishPass(); })};
+  for (size_t index = 1; index < options_.datapath.worker_count; ++index)
+    processors.push_back(&processors_.emplace_back(core_, index, [this, index] { FinishWorkerPass(index); }));
+  io_.emplace(daemon_.loop(), io_options_, processors, sockets, message);
 }
 
 void SwitchDaemon::FinishPass() {
@@ -242,22 +255,15 @@ void SwitchDaemon::FinishPass() {
   if (io_->TakeExportChange()) keeper_.StoreSockets();
 }
 
-Instant SwitchDaemon::GetDeliveryExpiry(Epoch effective_epoch) const {
-  return core_->leases().GetDeliveryExpiry(effective_epoch);
+// On that worker's thread.
+void SwitchDaemon::FinishWorkerPass(size_t worker_index) {
+  if (core_->TakeWorkerDeadline(worker_index) >= poll_deadline_.load() && !io_->HasExportChanged()) return;
+  if (is_finish_posted_.exchange(true)) return;
+  daemon_.loop().Post([this] {
+    is_finish_posted_ = false;
+    FinishPass();
+  });
 }
-
-void SwitchDaemon::RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count) {
-  core_->RecordSentPackets(tenant, peer, packet_count);
-}
-
-void SwitchDaemon::ListHotMemory(PrefetchList& list) const {
-  list.AddVirtualTable(static_cast<const PacketProcessor&>(*this));
-  list.AddVirtualTable(static_cast<const Environment&>(*this));
-  list.AddObjects(poll_deadline_);
-  core_->ListHotMemory(list);
-}
-
-void SwitchDaemon::RecordIoDrop(const datapath::IoDrop& drop) { core_->RecordIoDrop(BootClock::now(), drop); }
 
 void SwitchDaemon::HandleMessage(Instant now, replication::LinkId link, std::string_view message) {
   core_->HandleMessage(now, link, message);
@@ -280,7 +286,7 @@ Instant SwitchDaemon::Poll(Instant now) {
 
 // A timer that is set too early stays: polling early is harmless, and cheaper than rearming after every pass.
 void SwitchDaemon::SchedulePoll(Instant deadline) {
-  if (deadline >= poll_deadline_) return;
+  if (deadline >= poll_deadline_.load()) return;
   poll_deadline_ = deadline;
   poll_timer_.StartAt(std::max(deadline, Instant()), [this] {
     poll_deadline_ = Instant::max();

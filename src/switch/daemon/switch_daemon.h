@@ -1,6 +1,6 @@
 // Connects a SwitchCore to real sockets, files, threads and clocks.
 //
-// Three threads: the event loop, which forwards packets and applies edits, and one for each BackgroundQueue. The
+// The event loop applies edits and is worker 0. The other workers, and each BackgroundQueue, have a thread. The
 // loop never waits for a disk: the table is in shared memory, and the storage thread writes the cache and the log.
 #pragma once
 
@@ -12,16 +12,14 @@
 #include "switch/daemon/handover.h"
 #include "switch/daemon/keeper_link.h"
 #include "switch/daemon/shared_segment.h"
+#include "switch/daemon/worker_processor.h"
 #include "switch/daemon/worker_thread.h"
 #include "switch/io/attach_server.h"
 #include "switch/io/packet_io.h"
 
 namespace epochwall::vswitch {
 
-class SwitchDaemon final : private Environment,
-                           private PacketProcessor,
-                           private replication::LinkEndpoint,
-                           private HandoverServer::Owner {
+class SwitchDaemon final : private Environment, private replication::LinkEndpoint, private HandoverServer::Owner {
  public:
   struct Arguments {
     bool takes_over = false;
@@ -42,14 +40,6 @@ class SwitchDaemon final : private Environment,
   void RunInParallel(size_t count, const std::function<void(size_t)>& task) override;
   void HandlePortChanges(bool includes_local_port) override;
 
-  void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) override;
-  void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) override;
-  void FinishPass() override;
-  Instant GetDeliveryExpiry(Epoch effective_epoch) const override;
-  void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count) override;
-  void ListHotMemory(PrefetchList& list) const override;
-  void RecordIoDrop(const datapath::IoDrop& drop) override;
-
   void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;
   void HandleClose(Instant now, replication::LinkId link) override;
   Instant Poll(Instant now) override;
@@ -59,6 +49,10 @@ class SwitchDaemon final : private Environment,
   bool ExportState(proto::HandoverState& state, DescriptorList& descriptors) override;
   void ExitAfterHandover() override;
 
+  // The arguments are as for PacketIo.
+  void OpenPacketIo(const proto::SwitchSockets& sockets, LocalMessage* message);
+  void FinishPass();
+  void FinishWorkerPass(size_t worker_index);
   void StartAlone();
   void TakeOver();
   void FinishTakeover(const std::filesystem::path& pid_file);
@@ -85,6 +79,7 @@ class SwitchDaemon final : private Environment,
   std::optional<BackgroundLogging> logging_;
   FileDescriptor lock_;
   KeeperLink keeper_;
+  std::deque<WorkerProcessor> processors_;
   std::optional<PacketIo> io_;
   std::optional<SharedSegment> segment_;
   DiskCacheFile cache_file_;
@@ -98,7 +93,8 @@ class SwitchDaemon final : private Environment,
   uint64_t keys_fingerprint_ = 0;
   Timer orphan_scan_timer_;
   Timer poll_timer_;
-  Instant poll_deadline_ = Instant::max();
+  std::atomic<Instant> poll_deadline_ = Instant::max();
+  std::atomic<bool> is_finish_posted_ = false;
   Instant storage_wake_time_ = Instant::max();
 };
 

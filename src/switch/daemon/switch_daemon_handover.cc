@@ -79,7 +79,7 @@ void SwitchDaemon::TakeOver() {
   lock_ = message.TakeDescriptor(state.lock_descriptor());
   segment_->RefreshSize();
   if (state.has_keeper_descriptor()) keeper_.AdoptConnection(message.TakeDescriptor(state.keeper_descriptor()));
-  io_.emplace(daemon_.loop(), io_options_, static_cast<PacketProcessor&>(*this), state.sockets(), &message);
+  OpenPacketIo(state.sockets(), &message);
   SwitchCore::Options options = options_;
   options.datapath.prepared_index = index.get();
   core_.emplace(BootClock::now(), options, GetCoreDependencies(), std::move(policy));
@@ -93,7 +93,7 @@ void SwitchDaemon::TakeOver() {
 }
 
 // Packets are forwarded meanwhile.
-void SwitchDaemon::FinishTakeover(const std::filesystem::path& pid_file) {
+void SwitchDaemon::FinishTakeover(const std::filesystem::path& pid_file) try {
   const auto write_pid_file = [&] {
     try {
       if (!pid_file.empty()) WritePidFile(pid_file, getpid());
@@ -106,6 +106,9 @@ void SwitchDaemon::FinishTakeover(const std::filesystem::path& pid_file) {
   while (!is_written) daemon_.loop().RunUntil([&] { return is_written; }, 1s);
   handover_client_->DismissPredecessor(daemon_.loop());
   handover_client_.reset();
+} catch (...) {
+  StopThreads();  // The destructor will not run.
+  throw;
 }
 
 }  // namespace epochwall::vswitch

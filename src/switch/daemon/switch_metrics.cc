@@ -100,6 +100,12 @@ void WriteSwitchMetrics(Instant now, const SwitchCore& core, const PacketIo& io,
   writer.AddCounter("switch_forwarded_packets_total", "Packets sent to another switch.", io.GetForwardedPacketCount());
   writer.AddCounter("switch_delivered_packets_total", "Packets handed to a VM.",
                     io.GetVmLinkCounters().sent.packet_count + io.GetTunCounters().sent.packet_count);
+  const std::vector<uint64_t> packet_counts = io.ListWorkerPacketCounts();
+  writer.AddGauge("switch_workers", "Forwarding threads.", packet_counts.size());
+  for (size_t index = 0; index < packet_counts.size(); ++index) {
+    writer.AddCounter("switch_worker_packets_total", "Packets and peer messages that a worker sent.",
+                      packet_counts[index], {{"worker", std::to_string(index)}});
+  }
   WritePeerMetrics(core.paths().AnswerPeers(now), writer);
   WriteLinkMetrics("vm", io.GetVmLinkCounters(), writer);
   WriteLinkMetrics("tunnel", io.GetTunnelCounters(), writer);

@@ -11,7 +11,16 @@ DeliveryGuard::DeliveryGuard() {
   action.sa_sigaction = HandleSignal;
   action.sa_flags = SA_SIGINFO | SA_RESTART;
   if (sigaction(SIGRTMIN, &action, nullptr) != 0) ThrowSystemError("install the SIGRTMIN handler");
+  CreateTimer();
+}
 
+void DeliveryGuard::MoveToCurrentThread() {
+  timer_delete(timer_);
+  deadline_ = {};
+  CreateTimer();
+}
+
+void DeliveryGuard::CreateTimer() {
   // A blocked signal is inherited across exec, and would silently disable the guard.
   sigset_t signals;
   sigemptyset(&signals);

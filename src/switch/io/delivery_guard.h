@@ -19,13 +19,14 @@
 
 namespace epochwall::vswitch {
 
-// Must be used on the thread that constructs it. Takes the signal SIGRTMIN.
+// Must be used on the thread that constructs it, or that last called MoveToCurrentThread. Takes the signal SIGRTMIN.
 class DeliveryGuard {
  public:
   DeliveryGuard();
   DeliveryGuard(const DeliveryGuard&) = delete;
   ~DeliveryGuard();
 
+  void MoveToCurrentThread();
   // Runs `send`, which passes `buffers` to the kernel. From `deadline` on, every iov_base in `buffers` is null.
   template <typename Send>
   void RunGuarded(std::span<iovec> buffers, Instant deadline, Send&& send) {
@@ -38,6 +39,7 @@ class DeliveryGuard {
 
  private:
   static void HandleSignal(int signal_number, siginfo_t* information, void* context);
+  void CreateTimer();
   void Publish(std::span<iovec> buffers, Instant deadline);
   void VoidIfExpired();
 

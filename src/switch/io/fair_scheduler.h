@@ -1,4 +1,4 @@
-// Chooses which socket or device to read next, so that tenants share the forwarding thread by the time that they take.
+// Chooses which socket or device to read next, so that tenants share a worker by the time that they take.
 //
 // This is start-time fair queueing. All of a tenant's sources draw on one account and take turns within it, so more
 // ports or networks buy nothing. An account that was idle is served before any that has a backlog.
@@ -22,8 +22,11 @@ inline constexpr TenantId kSharedAccount{ToNumber(datapath::kUnknownTenant) - 1}
 struct PacketSource {
   enum class Link : uint8_t { kTunnel, kVmLink, kTun };
 
+  auto operator<=>(const PacketSource&) const = default;
+
   Link link{};
-  uint64_t index = 0;  // Of a socket in its link's group, or a TUN port's number.
+  uint64_t index = 0;          // Of a socket in its link's group, or a TUN port's number.
+  bool is_lane_queue = false;  // Then `index` is the worker's own, for packets that have been read already.
 };
 
 class FairScheduler {

@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "common/relaxed.h"
+
 namespace epochwall::vswitch {
 
 enum class SendResult : uint8_t {
@@ -18,7 +20,14 @@ inline SendResult ClassifyFailure(const iovec& buffer) {
   return buffer.iov_base == nullptr ? SendResult::kVoided : SendResult::kFailed;
 }
 
+// One thread counts, and any may read.
 struct SendCounters {
+  void Add(const SendCounters& other) {
+    packet_count += other.packet_count;
+    message_count += other.message_count;
+    failed_packet_count += other.failed_packet_count;
+    voided_packet_count += other.voided_packet_count;
+  }
   void CountMessage(SendResult result, uint64_t segment_count) {
     if (result == SendResult::kSent) {
       packet_count += segment_count;
@@ -28,10 +37,10 @@ struct SendCounters {
     }
   }
 
-  uint64_t packet_count = 0;   // Accepted by the kernel.
-  uint64_t message_count = 0;  // packet_count / message_count is the mean GSO batch size.
-  uint64_t failed_packet_count = 0;
-  uint64_t voided_packet_count = 0;
+  Relaxed<uint64_t> packet_count;   // Accepted by the kernel.
+  Relaxed<uint64_t> message_count;  // packet_count / message_count is the mean GSO batch size.
+  Relaxed<uint64_t> failed_packet_count;
+  Relaxed<uint64_t> voided_packet_count;
 };
 
 }  // namespace epochwall::vswitch

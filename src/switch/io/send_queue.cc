@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "switch/io/flow_class.h"
+
 namespace epochwall::vswitch {
 namespace {
 
@@ -47,20 +49,27 @@ void SendQueue::FlushUntil(Instant end_time) {
   arena_.Reset();
 }
 
+uint32_t SendQueue::GetSocketKey(const Packet& packet) const {
+  if (!options_.select_socket) return 0;
+  const uint32_t key = packet.tag * kFlowClassCount;
+  if (!options_.separates_flow_classes) return key;
+  const packet::ByteSpan datagram(packet.data, packet.size);
+  return key + (packet::HasInnerPacket(datagram) ? GetFlowClass(datagram.subspan(packet::kPacketHeaderSize)) : 0);
+}
+
 void SendQueue::GroupPackets() {
   groups_.clear();
   sent_group_count_ = 0;
   // A small batch touches only the tables' first cache lines.
-  flow_classes_.resize(std::min(std::bit_ceil(kFlowSlotsPerPacket * packets_.size()), kMaxFlowSlotCount));
+  min_classes_.resize(std::min(std::bit_ceil(kFlowSlotsPerPacket * packets_.size()), kMaxFlowSlotCount));
   group_slots_.resize(std::bit_ceil(2 * packets_.size()));
-  const uint32_t tag_mask = options_.select_socket ? UINT32_MAX : 0;
   Group* group = nullptr;
   for (uint32_t index = std::exchange(grouped_packet_count_, packets_.size()); index < packets_.size(); ++index) {
     Packet& packet = packets_[index];
     if (options_.copies_ecn) packet.ecn = packet::GetOuterEcn({packet.data, packet.size});
-    const uint32_t tag = packet.tag & tag_mask;
-    if (group == nullptr || group->destination != packet.destination || group->tag != tag) {
-      group = &FindOrAddGroup(packet.destination, tag);
+    const uint32_t socket_key = GetSocketKey(packet);
+    if (group == nullptr || group->destination != packet.destination || group->socket_key != socket_key) {
+      group = &FindOrAddGroup(packet.destination, socket_key);
     }
     List& list = group->classes[AssignClass(packet)];
     (list.count++ == 0 ? list.first : packets_[list.last].next) = index;
@@ -70,17 +79,17 @@ void SendQueue::GroupPackets() {
   recent_group_count_ = std::max(groups_.size(), recent_group_count_ * 7 / 8);
 }
 
-SendQueue::Group& SendQueue::FindOrAddGroup(Endpoint destination, uint32_t tag) {
-  const uint64_t key = (uint64_t{destination.address} << 16 | destination.port) + uint64_t{tag} * 0x9e3779b1;
+SendQueue::Group& SendQueue::FindOrAddGroup(Endpoint destination, uint32_t socket_key) {
+  const uint64_t key = (uint64_t{destination.address} << 16 | destination.port) + uint64_t{socket_key} * 0x9e3779b1;
   const uint32_t mask = group_slots_.size() - 1;
   for (uint32_t slot_index = (key * 0x9e3779b97f4a7c15) >> 40 & mask;; slot_index = (slot_index + 1) & mask) {
     uint32_t& slot = group_slots_[slot_index];
     if (slot == 0) {
-      groups_.push_back({destination, tag, slot_index});
+      groups_.push_back({destination, socket_key, slot_index});
       slot = groups_.size();
     }
     Group& group = groups_[slot - 1];
-    if (group.destination == destination && group.tag == tag) return group;
+    if (group.destination == destination && group.socket_key == socket_key) return group;
   }
 }
 
@@ -90,14 +99,16 @@ uint8_t SendQueue::AssignClass(const Packet& packet) {
                              ? kLastClass
                              : 2 * ((packet.size > kSmallClassBytes) + (packet.size > kMediumClassBytes));
   const int parity = packet.ecn != packet::Ecn::kNotEct ? 1 : 0;
-  uint8_t& flow_class = GetFlowClass(packet);
-  const int min_class = std::max<int>(flow_class, size_class);
-  flow_class = std::min(min_class + (min_class + parity) % 2, kLastClass);
-  return flow_class;
+  uint8_t& assigned_class = GetMinClass(packet);
+  const int min_class = std::max<int>(assigned_class, size_class);
+  assigned_class = std::min(min_class + (min_class + parity) % 2, kLastClass);
+  return assigned_class;
 }
 
 void SendQueue::SendGroup(const Group& group) {
-  sender_.SetSocket(options_.select_socket ? *options_.select_socket(group.tag) : socket_);
+  sender_.SetSocket(options_.select_socket ? *options_.select_socket(group.socket_key / kFlowClassCount,
+                                                                     group.socket_key % kFlowClassCount)
+                                           : socket_);
   const bool has_receiver = !options_.has_receiver || options_.has_receiver(group.destination);
   for (const List& list : group.classes) {
     if (list.count == 0) continue;
@@ -109,7 +120,7 @@ void SendQueue::SendGroup(const Group& group) {
       } else {
         ReportUnsent(packets_[index], SendResult::kNoDevice);
       }
-      GetFlowClass(packets_[index]) = 0;
+      GetMinClass(packets_[index]) = 0;
     }
   }
   SendRun(group.destination);

@@ -26,10 +26,11 @@ class SendQueue {
     DeliveryGuard* guard = nullptr;
     SendListener* listener = nullptr;
     // If set, it replaces the queue's socket, and packets with different tags never share a message.
-    std::function<const FileDescriptor*(uint32_t tag)> select_socket;
+    std::function<const FileDescriptor*(uint32_t tag, uint32_t flow_class)> select_socket;
     // If set, packets for a destination that it rejects end as SendResult::kNoDevice.
     std::function<bool(Endpoint destination)> has_receiver;
     bool copies_ecn = false;  // The packets are tunnel datagrams, and leave with their inner packets' ECN field.
+    bool separates_flow_classes = false;  // Also for tunnel datagrams. Otherwise all are of class 0.
   };
 
   SendQueue(const FileDescriptor& socket, Options options);
@@ -47,12 +48,13 @@ class SendQueue {
   void FlushUntil(Instant end_time);
 
   bool IsEmpty() const { return packets_.empty(); }
+  size_t GetPacketCount() const { return packets_.size(); }
   // True when waiting for more packets would cost more in cache misses than it saves in messages.
   bool IsFull() const;
   void ListHotMemory(PrefetchList& list) const {
     list.AddObjects(options_, run_length_);
     list.AddMembers(arena_, run_.front());
-    list.AddBuffers(packets_, groups_, send_order_, group_slots_, flow_classes_);
+    list.AddBuffers(packets_, groups_, send_order_, group_slots_, min_classes_);
     arena_.ListHotMemory(list);
     sender_.ListHotMemory(list);
   }
@@ -79,14 +81,15 @@ class SendQueue {
   };
   struct Group {
     Endpoint destination;
-    uint32_t tag;  // 0 without Options::select_socket.
+    uint32_t socket_key;  // The tag and the flow class, or 0 without Options::select_socket.
     uint32_t slot_index;
     std::array<List, kClassCount> classes;
   };
 
+  uint32_t GetSocketKey(const Packet& packet) const;
   void GroupPackets();
-  Group& FindOrAddGroup(Endpoint destination, uint32_t tag);
-  uint8_t& GetFlowClass(const Packet& packet) { return flow_classes_[packet.flow_hash & (flow_classes_.size() - 1)]; }
+  Group& FindOrAddGroup(Endpoint destination, uint32_t socket_key);
+  uint8_t& GetMinClass(const Packet& packet) { return min_classes_[packet.flow_hash & (min_classes_.size() - 1)]; }
   uint8_t AssignClass(const Packet& packet);
   void SendGroup(const Group& group);
   void AddToRun(const Packet& packet);
@@ -106,7 +109,7 @@ class SendQueue {
   std::vector<uint32_t> send_order_;   // The indexes of the packets that `sender_` was given.
   size_t reported_packet_count_ = 0;   // Of those.
   std::vector<uint32_t> group_slots_;  // Open addressing: a group's index plus 1, or 0.
-  std::vector<uint8_t> flow_classes_;  // By flow hash: the highest class so far. A collision only adds padding.
+  std::vector<uint8_t> min_classes_;   // By flow hash: the highest class so far. A collision only adds padding.
   std::array<std::span<uint8_t>, UdpSender::kMaxSegmentCount> run_;
   size_t run_length_ = 0;
   size_t run_segment_size_ = 0;

@@ -65,36 +65,49 @@ SocketGroup::SocketGroup(const QueueList& queues, LocalMessage& message, LinkLay
 }
 
 void SocketGroup::ExportQueues(QueueList& queues, DescriptorList& descriptors) const {
+  const std::lock_guard lock(mutex_);
   for (const auto& queue : queues_) {
     proto::ReceiveQueue& encoded = *queues.Add();
     encoded.set_socket_descriptor(descriptors.Add(queue->socket));
     encoded.set_account(ToNumber(queue->account));
     encoded.set_reported_overflow_count(queue->reported_overflow_count);
-    if (queue->predecessor == nullptr) continue;
-    encoded.set_predecessor_index(std::ranges::find(queues_, queue->predecessor, &std::unique_ptr<Queue>::get) -
-                                  queues_.begin());
+    if (queue->predecessor != nullptr) encoded.set_predecessor_index(queue->predecessor->index);
   }
   for (const auto& [tenant, index] : isolated_) queues[static_cast<int>(index)].set_is_isolated(true);
 }
 
 SocketGroup::Queue& SocketGroup::AddQueue(FileDescriptor socket) {
   if (layout_.has_peer_messages) EnableEcnReports(socket);
-  return *queues_.emplace_back(std::make_unique<Queue>(std::move(socket), buffers_,
+  return *queues_.emplace_back(std::make_unique<Queue>(std::move(socket), queues_.size(), buffers_,
                                                        /*reports_source=*/!layout_.has_peer_messages));
 }
 
 void SocketGroup::AddKey(uint32_t key, TenantId tenant) {
-  if (keys_.try_emplace(key, Key{tenant}).first->second.reference_count++ == 0) is_program_stale_ |= !isolated_.empty();
+  const std::lock_guard lock(mutex_);
+  if (keys_.try_emplace(key, Key{tenant}).first->second.reference_count++ == 0 && !isolated_.empty())
+    is_program_stale_ = true;
 }
 
 void SocketGroup::RemoveKey(uint32_t key) {
+  const std::lock_guard lock(mutex_);
   if (--keys_.at(key).reference_count > 0) return;
   keys_.erase(key);
-  is_program_stale_ |= !isolated_.empty();
+  if (!isolated_.empty()) is_program_stale_ = true;
 }
 
-void SocketGroup::UpdateSteering() try {
-  if (std::exchange(is_program_stale_, false)) AttachProgram();
+size_t SocketGroup::GetIsolatedTenantCount() const {
+  const std::lock_guard lock(mutex_);
+  return isolated_.size();
+}
+
+void SocketGroup::UpdateSteering() {
+  if (!is_program_stale_) return;
+  const std::lock_guard lock(mutex_);
+  AttachStaleProgram();
+}
+
+void SocketGroup::AttachStaleProgram() try {
+  if (is_program_stale_.exchange(false)) AttachProgram();
 } catch (const std::system_error& error) {
   spdlog::warn("tenants keep their previous queues: {}", error.what());
 }
@@ -120,6 +133,7 @@ void SocketGroup::AttachProgram() {
 }
 
 bool SocketGroup::Receive(Instant now, size_t queue_index, std::vector<Datagram>& datagrams) {
+  std::unique_lock lock(mutex_);
   Queue* successor = nullptr;
   Queue* queue = queues_[queue_index].get();
   const size_t message_limit = queue->message_limit;
@@ -130,13 +144,21 @@ bool SocketGroup::Receive(Instant now, size_t queue_index, std::vector<Datagram>
       [&](Endpoint source, packet::ByteSpan bytes) { datagrams.push_back({source, bytes, queue->receiver.ecn()}); },
       message_limit);
   message_count_ += queue->receiver.message_count();
-  if (successor != nullptr && !has_more) successor->predecessor = nullptr;
+  last_read_ = {queue->index, successor != nullptr && !has_more};
+  if (last_read_.has_emptied_predecessor) successor->predecessor = nullptr;
   const std::span received = std::span(datagrams).subspan(old_size);
   // Other switches never mix tenants.
   if (!layout_.has_peer_messages && received.size() > queue->receiver.message_count()) FindMixedTenants(now, received);
   TrackBacklog(now, *queue, received, has_more);
   if (has_more && queue == &GetSharedQueue()) ShedSharedBacklog(datagrams, old_size);
+  CallOverflowHandler(std::move(lock));
   return has_more || successor != nullptr;
+}
+
+void SocketGroup::CallOverflowHandler(std::unique_lock<AdaptiveMutex> lock) {
+  const auto overflows = std::exchange(overflows_, {});
+  lock.unlock();
+  for (const auto& [tenant, packet_count] : overflows) on_overflow_(tenant, packet_count);
 }
 
 // What a flood has put in the shared queue before its isolation delays the others. Once its own queue overflows, its
@@ -149,7 +171,7 @@ void SocketGroup::ShedSharedBacklog(std::vector<Datagram>& datagrams, size_t fir
     }
     const auto is_shed = [&](const Datagram& datagram) { return FindTenant(datagram.bytes) == queue->account; };
     const auto end = std::remove_if(datagrams.begin() + static_cast<ptrdiff_t>(first_index), datagrams.end(), is_shed);
-    if (end != datagrams.end()) on_overflow_(queue->account, datagrams.end() - end);
+    if (end != datagrams.end()) overflows_.emplace_back(queue->account, datagrams.end() - end);
     datagrams.erase(end, datagrams.end());
   }
 }
@@ -255,6 +277,7 @@ void SocketGroup::IsolateTenant(Instant now, TenantId tenant) try {
 }
 
 void SocketGroup::Maintain(Instant now) {
+  std::unique_lock lock(mutex_);
   // After a pause, only the unread datagrams can show whose were dropped.
   for (const auto& queue : queues_) {
     if (IsEmpty(queue->socket)) ReportOverflow(*queue);
@@ -263,10 +286,12 @@ void SocketGroup::Maintain(Instant now) {
   const auto is_idle = [&](const auto& queue) { return now - queue->backlog_time >= kIsolationTimeout; };
   const auto idle = std::ranges::find_if(isolated_, [&](const auto& entry) { return is_idle(queues_[entry.second]); });
   if (idle != isolated_.end()) ReleaseTenant(idle->first);
-  if (!isolates_peer_messages_ || !std::ranges::all_of(queues_, is_idle)) return;
-  isolates_peer_messages_ = false;
-  is_program_stale_ = true;
-  UpdateSteering();
+  if (isolates_peer_messages_ && std::ranges::all_of(queues_, is_idle)) {
+    isolates_peer_messages_ = false;
+    is_program_stale_ = true;
+    AttachStaleProgram();
+  }
+  CallOverflowHandler(std::move(lock));
 }
 
 // Does nothing until the queue of the previously released tenant has been emptied.
@@ -277,7 +302,7 @@ void SocketGroup::ReleaseTenant(TenantId tenant) {
   free_indexes_.push_back(found->second);
   isolated_.erase(found);
   is_program_stale_ = true;
-  UpdateSteering();
+  AttachStaleProgram();
   queue.predecessor = nullptr;
   GetSharedQueue().predecessor = &queue;
 }
@@ -293,8 +318,9 @@ void SocketGroup::ReportOverflow(Queue& queue) {
   overflow_count_ += message_count;
   has_export_changed_ = true;
   const uint64_t packet_count = std::llround(message_count * queue.mean_batch_size);
-  if (&queue != &GetSharedQueue()) return on_overflow_(queue.account, packet_count);
-  if (!Apportion(packet_count, shared_backlogs_, on_overflow_)) on_overflow_(kUnknownTenant, packet_count);
+  const auto add_overflow = [&](TenantId tenant, uint64_t count) { overflows_.emplace_back(tenant, count); };
+  if (&queue != &GetSharedQueue()) return add_overflow(queue.account, packet_count);
+  if (!Apportion(packet_count, shared_backlogs_, add_overflow)) add_overflow(kUnknownTenant, packet_count);
 }
 
 }  // namespace epochwall::vswitch

@@ -9,6 +9,8 @@
 // The kernel steers a GSO message whole. A tenant whose hypervisor puts its frames in one message with another's
 // therefore stays in the shared queue, or they would be reordered. If such tenants flood, the others leave instead.
 // See journal/tenant-queues.md.
+//
+// One thread reads the queues. Another may export them, change the keys, maintain them and read the counts.
 #pragma once
 
 #include <functional>
@@ -17,8 +19,10 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "common/adaptive_mutex.h"
 #include "common/local_socket.h"
 #include "common/prefetch_list.h"
+#include "common/relaxed.h"
 #include "proto/handover.pb.h"
 #include "switch/io/fair_scheduler.h"
 #include "switch/io/steering_program.h"
@@ -36,6 +40,11 @@ class SocketGroup {
   // and otherwise follows from the messages that were read.
   using OverflowHandler = std::function<void(TenantId tenant, uint64_t packet_count)>;
 
+  struct Read {
+    size_t queue_index = 0;  // Of the queue that was asked for, or of a predecessor.
+    bool has_emptied_predecessor = false;
+  };
+
   using QueueList = google::protobuf::RepeatedPtrField<proto::ReceiveQueue>;
 
   // Throws if `address` cannot be bound.
@@ -45,8 +54,9 @@ class SocketGroup {
               OverflowHandler on_overflow);
 
   void ExportQueues(QueueList& queues, DescriptorList& descriptors) const;
-  // Whether an export from before the last call is outdated.
-  bool TakeExportChange() { return std::exchange(has_export_changed_, false); }
+  // Whether an export from before the last TakeExportChange is outdated.
+  bool HasExportChanged() const { return has_export_changed_; }
+  bool TakeExportChange() { return has_export_changed_ && has_export_changed_.exchange(false); }
 
   // A key may be added several times, and must then be removed as often.
   void AddKey(uint32_t key, TenantId tenant);
@@ -57,6 +67,7 @@ class SocketGroup {
   // Appends the queue's next datagrams, which are valid until the buffers are used again. Returns true if it may hold
   // more. May add queues.
   bool Receive(Instant now, size_t queue_index, std::vector<datapath::Datagram>& datagrams);
+  Read last_read() const { return last_read_; }
   // Sizes the queue's next batches by how long the last one took to process.
   void RecordBatchTime(size_t queue_index, Duration time);
   // Reports any overflow that Receive has not, and returns a tenant without a backlog to the shared queue.
@@ -70,7 +81,7 @@ class SocketGroup {
   size_t TakeMessageCount() { return std::exchange(message_count_, 0); }
   // In messages.
   uint64_t overflow_count() const { return overflow_count_; }
-  size_t GetIsolatedTenantCount() const { return isolated_.size(); }
+  size_t GetIsolatedTenantCount() const;
   void ListHotMemory(PrefetchList& list) const {
     const Queue& queue = GetSharedQueue();
     list.AddBuffers(queues_);
@@ -80,10 +91,11 @@ class SocketGroup {
 
  private:
   struct Queue {
-    Queue(FileDescriptor socket, UdpReceiver::Buffers buffers, bool reports_source)
-        : socket(std::move(socket)), receiver(std::move(buffers), reports_source) {}
+    Queue(FileDescriptor socket, size_t index, UdpReceiver::Buffers buffers, bool reports_source)
+        : socket(std::move(socket)), index(index), receiver(std::move(buffers), reports_source) {}
 
     FileDescriptor socket;
+    size_t index;
     TenantId account = kSharedAccount;
     // Holds earlier datagrams of a tenant that has moved here, and is emptied first to keep them in order.
     Queue* predecessor = nullptr;
@@ -115,10 +127,16 @@ class SocketGroup {
   void IsolateTenant(Instant now, TenantId tenant);
   void ReleaseTenant(TenantId tenant);
   void AttachProgram();
+  void AttachStaleProgram();
   void ReportOverflow(Queue& queue);
+  // The handler may wait for a thread that is changing the keys, so this unlocks first.
+  void CallOverflowHandler(std::unique_lock<AdaptiveMutex> lock);
 
+  mutable AdaptiveMutex mutex_;
   Endpoint address_;
   const LinkLayout layout_;
+  std::atomic<bool> is_program_stale_ = false;
+  std::atomic<bool> has_export_changed_ = false;
   const UdpReceiver::Buffers buffers_;
   const OverflowHandler on_overflow_;
   std::vector<std::unique_ptr<Queue>> queues_;
@@ -130,11 +148,11 @@ class SocketGroup {
   uint64_t mixed_backlog_ = 0;
   bool isolates_peer_messages_ = false;
   bool has_program_ = false;
-  bool is_program_stale_ = false;
-  bool has_export_changed_ = false;
   Instant retry_time_{};  // After a failure to isolate.
   size_t message_count_ = 0;
-  uint64_t overflow_count_ = 0;
+  Read last_read_;
+  std::vector<std::pair<TenantId, uint64_t>> overflows_;  // For the handler.
+  Relaxed<uint64_t> overflow_count_;
 };
 
 }  // namespace epochwall::vswitch

@@ -1,16 +1,15 @@
-// Reads and writes the TUN devices of attached ports, as VM-link frames.
+// Holds and reads the TUN devices of attached ports, as VM-link frames.
 #pragma once
 
 #include <functional>
 #include <list>
 #include <map>
+#include <mutex>
 #include <vector>
 
 #include "common/event_loop.h"
 #include "common/files.h"
 #include "common/ids.h"
-#include "switch/io/delivery_guard.h"
-#include "switch/io/send_listener.h"
 #include "switch/io/tun_offload.h"
 #include "switch/packet/packet_arena.h"
 #include "switch/pipeline/io.h"
@@ -32,9 +31,11 @@ class TunPorts {
 
   // `device` has IFF_NO_PI and IFF_VNET_HDR. It replaces the port's current device.
   void Attach(PortId port, FileDescriptor device);
-  void Detach(PortId port) { devices_.erase(port); }
+  void Detach(PortId port);
 
   const FileDescriptor* FindDevice(PortId port) const;
+  // The only method that other threads than the loop's may call. Returns null without a device.
+  std::shared_ptr<const FileDescriptor> ShareDevice(PortId port) const;
   // False if none is attached, or if it was deleted or is down.
   bool IsUp(PortId port) const;
   // The device's queue was full, and dropped `message_count` more messages from the VM.
@@ -48,18 +49,10 @@ class TunPorts {
   bool ReceivePending(std::vector<datapath::Datagram>& frames);
   // Watches the devices again that Receive has emptied.
   void ResumeWatchers();
-  // Returns `size` bytes for a VM-link frame.
-  uint8_t* Reserve(size_t size, uint32_t tag);
-  // What has not been written at `deadline` is voided.
-  void Flush(DeliveryGuard& guard, Instant deadline, SendListener& listener);
-
-  bool IsFull() const { return output_arena_.GetUsedByteCount() >= kMaxBatchBytes; }
 
  private:
-  static constexpr size_t kMaxBatchBytes = 128 << 10;
-
   struct Device {
-    FileDescriptor descriptor;
+    std::shared_ptr<const FileDescriptor> descriptor;
     std::unique_ptr<ReadWatcher> watcher;
     std::list<packet::Bytes> pending_packets;  // The rest of a burst that had too many segments for one turn.
   };
@@ -69,19 +62,14 @@ class TunPorts {
   void TakePendingPackets(PortId port, Device& device, std::vector<datapath::Datagram>& frames);
   // Returns the space for the packet.
   uint8_t* AddFrame(PortId port, size_t packet_size, std::vector<datapath::Datagram>& frames);
-  // Writes what `builder_` holds.
-  SendResult WriteMessage(PortId port, DeliveryGuard& guard, Instant deadline);
 
   EventLoop& loop_;
   Handlers handlers_;
+  mutable std::mutex mutex_;  // For changing `devices_`, and for reading it on other threads.
   std::map<PortId, Device> devices_;
   std::vector<PortId> emptied_ports_;
   std::vector<uint8_t> read_buffer_;
   packet::PacketArena input_arena_;
-  packet::PacketArena output_arena_;
-  std::vector<OutgoingPacket> output_frames_;
-  std::vector<packet::ByteSpan> port_packets_;
-  TunMessageBuilder builder_;
 };
 
 }  // namespace epochwall::vswitch

@@ -1,7 +1,5 @@
 #include "switch/io/tunnel_output.h"
 
-#include "common/logging.h"
-#include "switch/io/udp_socket.h"
 #include "switch/packet/tunnel.h"
 
 namespace epochwall::vswitch {
@@ -12,22 +10,12 @@ constexpr Duration kSliceTime = 400us;
 constexpr int kCollectionFactor = 4;
 constexpr Duration kMaxCollectionTime = 10ms;
 
-// Takes any port if the preferred one is in use.
-FileDescriptor OpenSourceSocket(uint32_t address, uint32_t preferred_port) {
-  for (const uint32_t port : {std::min<uint32_t>(preferred_port, UINT16_MAX), 0U}) {
-    try {
-      return OpenUdpSocket({address, static_cast<uint16_t>(port)}, SocketRole::kSendOnly);
-    } catch (const std::system_error& error) {
-      if (port == 0) spdlog::warn("a tenant shares the tunnel's source port: {}", error.what());
-    }
-  }
-  return FileDescriptor();
-}
-
 }  // namespace
 
-TunnelOutput::TunnelOutput(const FileDescriptor& socket, FairScheduler& scheduler, PacketProcessor& processor)
+TunnelOutput::TunnelOutput(const FileDescriptor& socket, SourceSockets& source_sockets, FairScheduler& scheduler,
+                           PacketProcessor& processor)
     : socket_(socket),
+      source_sockets_(source_sockets),
       scheduler_(scheduler),
       processor_(processor),
       prompt_queue_(socket, MakeQueueOptions()),
@@ -36,9 +24,17 @@ TunnelOutput::TunnelOutput(const FileDescriptor& socket, FairScheduler& schedule
 SendQueue::Options TunnelOutput::MakeQueueOptions() {
   return {.max_segment_size = packet::kMaxTunnelDatagramSize,
           .listener = this,
-          .select_socket =
-              [this](uint32_t tag) { return senders_[tag].socket.is_open() ? &senders_[tag].socket : &socket_; },
-          .copies_ecn = true};
+          .select_socket = [this](uint32_t tag, uint32_t flow_class) { return SelectSocket(tag, flow_class); },
+          .copies_ecn = true,
+          .separates_flow_classes = source_sockets_.separates_flow_classes()};
+}
+
+const FileDescriptor* TunnelOutput::SelectSocket(uint32_t tag, uint32_t flow_class) {
+  Sender& sender = senders_[tag];
+  if (sender.tenant == kPeerMessageAccount) return &socket_;
+  std::shared_ptr<const FileDescriptor>& socket = sender.sockets[flow_class];
+  if (!socket) socket = source_sockets_.ShareSocket(sender.tenant, flow_class);
+  return socket->is_open() ? socket.get() : &socket_;
 }
 
 void TunnelOutput::SetHeavyTenant(TenantId tenant) {
@@ -66,9 +62,6 @@ uint32_t TunnelOutput::AddSender(TenantId tenant) {
   const uint32_t index = free_indexes_.back();
   free_indexes_.pop_back();
   senders_[index].tenant = tenant;
-  if (tenant != kPeerMessageAccount) {
-    senders_[index].socket = OpenSourceSocket(GetLocalEndpoint(socket_).address, kFirstSourcePort + index);
-  }
   return sender_indexes_[tenant] = index;
 }
 

@@ -2,7 +2,7 @@
 //
 // The receiving kernel steers a GSO or GRO message whole, and a NIC merges consecutive datagrams of one outer 4-tuple.
 // So each tenant sends from a UDP port of its own, which also gives it its own send buffer and its own RSS and ECMP
-// hash. Peer messages leave from the tunnel address.
+// hash. With several workers it has one for each flow class. Peer messages leave from the tunnel address.
 //
 // A message to each of hundreds of peers takes milliseconds. So the packets of tenants with a heavy load are collected
 // in a second queue, which is sent in slices between the others' turns.
@@ -14,18 +14,18 @@
 #include "absl/container/flat_hash_map.h"
 #include "common/prefetch_list.h"
 #include "switch/io/fair_scheduler.h"
+#include "switch/io/flow_class.h"
 #include "switch/io/packet_processor.h"
 #include "switch/io/send_queue.h"
+#include "switch/io/source_sockets.h"
 
 namespace epochwall::vswitch {
 
 class TunnelOutput final : private SendListener {
  public:
-  // Above Linux's ephemeral range, which many switches on one machine would exhaust.
-  static constexpr uint16_t kFirstSourcePort = 61000;
-
   // `socket` is bound to the tunnel address.
-  TunnelOutput(const FileDescriptor& socket, FairScheduler& scheduler, PacketProcessor& processor);
+  TunnelOutput(const FileDescriptor& socket, SourceSockets& source_sockets, FairScheduler& scheduler,
+               PacketProcessor& processor);
 
   // As datapath::Output::ReserveTunnel.
   uint8_t* Reserve(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) {
@@ -41,6 +41,8 @@ class TunnelOutput final : private SendListener {
   // Sends collected packets for a bounded time.
   void SendBulkSlice();
   bool HasBulk() const { return !bulk_queue_.IsEmpty(); }
+  size_t GetBulkCount() const { return bulk_queue_.GetPacketCount(); }
+  uint64_t bulk_round() const { return bulk_round_; }
   // True if nothing more should be collected until the slices have emptied the queue.
   bool IsBulkDue(Instant now) const;
 
@@ -60,7 +62,7 @@ class TunnelOutput final : private SendListener {
  private:
   struct Sender {
     TenantId tenant{};
-    FileDescriptor socket;  // If it is not open, the tunnel address's socket is used.
+    std::array<std::shared_ptr<const FileDescriptor>, kFlowClassCount> sockets;  // Each is null until it is used.
     uint64_t bulk_round = 0;
     bool is_used = true;
   };
@@ -68,10 +70,12 @@ class TunnelOutput final : private SendListener {
   void HandleSent(uint32_t tag, Endpoint destination, size_t packet_count) override;
   void HandleUnsent(const OutgoingPacket& packet, SendResult result) override;
   SendQueue::Options MakeQueueOptions();
+  const FileDescriptor* SelectSocket(uint32_t tag, uint32_t flow_class);
   void SelectTenant(TenantId tenant);
   uint32_t AddSender(TenantId tenant);
 
   const FileDescriptor& socket_;
+  SourceSockets& source_sockets_;
   FairScheduler& scheduler_;
   PacketProcessor& processor_;
   std::deque<Sender> senders_;  // Indexed by the packets' tags.
@@ -87,7 +91,7 @@ class TunnelOutput final : private SendListener {
   uint32_t selected_index_ = 0;
   SendQueue* selected_queue_ = nullptr;
   SendCounters counters_;
-  uint64_t tenant_packet_count_ = 0;
+  Relaxed<uint64_t> tenant_packet_count_;
 };
 
 }  // namespace epochwall::vswitch

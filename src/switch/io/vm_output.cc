@@ -15,19 +15,19 @@ constexpr int64_t kMinTimedFrameCount = 64;
 }  // namespace
 
 // The VM link's frames are smaller than the tunnel's datagrams.
-VmOutput::VmOutput(const FileDescriptor& socket, TunPorts& tun_ports, FairScheduler& scheduler,
+VmOutput::VmOutput(const FileDescriptor& socket, const TunPorts& tun_ports, FairScheduler& scheduler,
                    PacketProcessor& processor)
-    : tun_ports_(tun_ports),
-      scheduler_(scheduler),
+    : scheduler_(scheduler),
       processor_(processor),
       listeners_(GetLocalEndpoint(socket)),
       queue_(socket, {.max_segment_size = packet::kMaxTunnelDatagramSize,
                       .guard = &guard_,
                       .listener = this,
-                      .has_receiver = [this](Endpoint address) { return listeners_.HasRecentListener(address); }}) {}
+                      .has_receiver = [this](Endpoint address) { return listeners_.HasRecentListener(address); }}),
+      tun_writer_(tun_ports) {}
 
 bool VmOutput::IsFull() const {
-  return queue_.IsFull() || tun_ports_.IsFull() ||
+  return queue_.IsFull() || tun_writer_.IsFull() ||
          (frame_count_ >= kMinTimedFrameCount && EstimateFlushTime() >= kMaxFlushTime);
 }
 
@@ -58,7 +58,7 @@ void VmOutput::SendFrames() {
     const Instant deadline = std::exchange(deadline_, Instant::max());
     queue_.SetDeadline(deadline);
     queue_.Flush();
-    tun_ports_.Flush(guard_, deadline, *this);
+    tun_writer_.Flush(guard_, deadline, *this);
     grants_.clear();
     for (const VoidedFrame& frame : std::exchange(voided_frames_, {})) {
       std::ranges::copy(frame.bytes, Reserve(frame.grant.tenant, frame.udp_address, frame.bytes.size(), frame.flow_hash,

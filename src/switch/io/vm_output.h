@@ -14,14 +14,15 @@
 #include "switch/io/listener_probe.h"
 #include "switch/io/packet_processor.h"
 #include "switch/io/send_queue.h"
-#include "switch/io/tun_ports.h"
+#include "switch/io/tun_writer.h"
 
 namespace epochwall::vswitch {
 
 class VmOutput final : private SendListener {
  public:
   // `socket` is bound to the VM link's address.
-  VmOutput(const FileDescriptor& socket, TunPorts& tun_ports, FairScheduler& scheduler, PacketProcessor& processor);
+  VmOutput(const FileDescriptor& socket, const TunPorts& tun_ports, FairScheduler& scheduler,
+           PacketProcessor& processor);
 
   // As datapath::Output::ReserveVm.
   uint8_t* Reserve(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash, lease::Lease lease) {
@@ -31,7 +32,7 @@ class VmOutput final : private SendListener {
     }
     ++frame_count_;
     const uint32_t tag = grants_.size() - 1;
-    return udp_address == Endpoint{} ? tun_ports_.Reserve(size, tag)
+    return udp_address == Endpoint{} ? tun_writer_.Reserve(size, tag)
                                      : queue_.Reserve(udp_address, size, flow_hash, tag);
   }
   void Flush();
@@ -42,6 +43,7 @@ class VmOutput final : private SendListener {
   TenantId heavy_account() const { return heavy_account_; }
   Duration EstimateFlushTime() const { return frame_count_ * frame_time_; }
   void ClearCaches();
+  void MoveToCurrentThread() { guard_.MoveToCurrentThread(); }
 
   ListenerProbe& listeners() { return listeners_; }
   const SendCounters& udp_counters() const { return udp_counters_; }
@@ -73,12 +75,12 @@ class VmOutput final : private SendListener {
   void HandleUnsent(const OutgoingPacket& packet, SendResult result) override;
   SendCounters& GetCounters(Endpoint udp_address) { return udp_address == Endpoint{} ? tun_counters_ : udp_counters_; }
 
-  TunPorts& tun_ports_;
   FairScheduler& scheduler_;
   PacketProcessor& processor_;
   DeliveryGuard guard_;
   ListenerProbe listeners_;
   SendQueue queue_;
+  TunWriter tun_writer_;
   std::vector<Grant> grants_;  // Indexed by the frames' tags.
   Instant deadline_ = Instant::max();
   std::vector<VoidedFrame> voided_frames_;

@@ -28,9 +28,7 @@ inline void SetEcn(uint8_t* ip_header, Ecn ecn) {
 
 // Encapsulation copies the inner field. Peer messages are not ECN-capable.
 inline Ecn GetOuterEcn(ByteSpan datagram) {
-  const bool is_packet =
-      datagram.size() >= kPacketHeaderSize + kIpv4HeaderSize && (datagram[kGeneveFlagsOffset] & kGeneveControl) == 0;
-  return is_packet ? GetEcn(&datagram[kPacketHeaderSize]) : Ecn::kNotEct;
+  return HasInnerPacket(datagram) ? GetEcn(&datagram[kPacketHeaderSize]) : Ecn::kNotEct;
 }
 
 // The inner field after decapsulation, as in the RFC's figure 4. Without a result, the packet must be dropped.

@@ -28,6 +28,14 @@ static_assert(kPacketHeaderSize + kOverlayMtu <= kMaxTunnelDatagramSize);
 inline constexpr size_t kGeneveFlagsOffset = 1;
 inline constexpr uint8_t kGeneveControl = 0x80;
 inline constexpr size_t kNetworkLowBitsOffset = 67;
+// What a switch reads to choose a datagram's worker.
+inline constexpr size_t kSenderOffset = 22;
+inline constexpr size_t kDestinationPortOffset = 44;
+
+// Checks only the size and Geneve's O bit.
+inline bool HasInnerPacket(ByteSpan datagram) {
+  return datagram.size() >= kPacketHeaderSize + kIpv4HeaderSize && (datagram[kGeneveFlagsOffset] & kGeneveControl) == 0;
+}
 
 struct PacketHeader {
   enum Flag : uint8_t {

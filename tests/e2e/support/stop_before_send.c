@@ -1,18 +1,37 @@
 // An LD_PRELOAD library that stops the process just before it first sends a message containing "STOP-BEFORE-SEND":
 // after every check that the switch can make, and before the system call.
+//
+// If PAUSED_THREAD is set, only the thread of that name pauses. It creates PAUSE_FILE, and waits until that is deleted.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <signal.h>
+#include <stdatomic.h>
+#include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
+#include <unistd.h>
+
+static void pause_once(void) {
+  static atomic_flag has_paused = ATOMIC_FLAG_INIT;
+  const char* const paused_thread = getenv("PAUSED_THREAD");
+  char name[16] = "";
+  prctl(PR_GET_NAME, name);
+  if ((paused_thread && strcmp(name, paused_thread) != 0) || atomic_flag_test_and_set(&has_paused)) return;
+  if (!paused_thread) {
+    raise(SIGSTOP);
+    return;
+  }
+  close(creat(getenv("PAUSE_FILE"), 0600));
+  while (access(getenv("PAUSE_FILE"), F_OK) == 0) usleep(10000);
+}
 
 int sendmmsg(int socket, struct mmsghdr* messages, unsigned int count, int flags) {
   static const char marker[] = "STOP-BEFORE-SEND";
-  static int has_stopped;
-  for (unsigned int index = 0; index < count && !has_stopped; ++index) {
+  for (unsigned int index = 0; index < count; ++index) {
     const struct iovec* buffer = messages[index].msg_hdr.msg_iov;
-    has_stopped = buffer->iov_base && memmem(buffer->iov_base, buffer->iov_len, marker, sizeof marker - 1);
-    if (has_stopped) raise(SIGSTOP);
+    if (buffer->iov_base && memmem(buffer->iov_base, buffer->iov_len, marker, sizeof marker - 1)) pause_once();
   }
   int (*const send_messages)(int, struct mmsghdr*, unsigned int, int) = dlsym(RTLD_NEXT, "sendmmsg");
   return send_messages(socket, messages, count, flags);

@@ -1,0 +1,43 @@
+// Passes one worker's packets and reports to the SwitchCore.
+#pragma once
+
+#include "switch/core/switch_core.h"
+#include "switch/io/packet_processor.h"
+
+namespace epochwall::vswitch {
+
+class WorkerProcessor final : public PacketProcessor {
+ public:
+  // `core` has a value before the first packet.
+  WorkerProcessor(std::optional<SwitchCore>& core, size_t worker_index, std::function<void()> on_pass_finished)
+      : core_(core), worker_index_(worker_index), on_pass_finished_(std::move(on_pass_finished)) {}
+
+  void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) override {
+    core_->ProcessVmFrames(now, frames, worker_index_);
+  }
+  void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) override {
+    core_->ProcessTunnelDatagrams(now, datagrams, worker_index_);
+  }
+  void FinishPass() override { on_pass_finished_(); }
+  Instant GetDeliveryExpiry(Epoch effective_epoch) const override {
+    return core_->datapath().GetDeliveryExpiry(effective_epoch, worker_index_);
+  }
+  void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count) override {
+    core_->RecordSentPackets(tenant, peer, packet_count, worker_index_);
+  }
+  void RecordIoDrop(const datapath::IoDrop& drop) override {
+    core_->RecordIoDrop(BootClock::now(), drop, worker_index_);
+  }
+  void ListHotMemory(PrefetchList& list) const override {
+    list.AddVirtualTable(*this);
+    list.AddObjects(*this);
+    core_->ListHotMemory(list);
+  }
+
+ private:
+  std::optional<SwitchCore>& core_;
+  const size_t worker_index_;
+  const std::function<void()> on_pass_finished_;
+};
+
+}  // namespace epochwall::vswitch

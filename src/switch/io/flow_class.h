@@ -1,0 +1,28 @@
+// Divides the flows of a port into a few classes, each with its own lane (lane_queue.h) and tunnel source port.
+#pragma once
+
+#include "switch/packet/ip_packet.h"
+
+namespace epochwall::vswitch {
+
+inline constexpr uint32_t kFlowClassCount = 4;
+
+inline uint32_t ReduceToFlowClass(uint64_t addresses, uint32_t l4_ports) {
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  return ((addresses * kMultiplier + l4_ports) * kMultiplier >> 32) * kFlowClassCount >> 32;
+}
+
+// For any packet, also a malformed one. A later fragment gets the class of its first fragment, if that was seen lately.
+uint32_t ParseFlowClass(packet::ByteSpan ip_packet);
+
+// The same, but faster for whole TCP and UDP packets over IPv4.
+inline uint32_t GetFlowClass(packet::ByteSpan ip_packet) {
+  if (ip_packet.size() < packet::kIpv4HeaderSize + packet::kUdpHeaderSize || ip_packet[0] != 0x45 ||
+      (packet::Load<uint16_t>(&ip_packet[6]) & ~packet::kIpv4DontFragment) != 0 ||
+      (ip_packet[9] != IPPROTO_TCP && ip_packet[9] != IPPROTO_UDP)) [[unlikely]] {
+    return ParseFlowClass(ip_packet);
+  }
+  return ReduceToFlowClass(packet::Load<uint64_t>(&ip_packet[12]), packet::Load<uint32_t>(&ip_packet[20]));
+}
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,243 @@
+#include "switch/io/io_worker.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+using Link = PacketSource::Link;
+
+// How long a pass may keep edits waiting, besides its sending.
+constexpr Duration kMaxPassTime = 500us;
+// Packets are judged this long after their pass was scheduled at most, unless they have been deferred too often
+// already.
+constexpr Duration kMaxPassDelay = 3ms;
+constexpr int kMaxDeferralCount = 2;
+
+}  // namespace
+
+IoWorker::IoWorker(EventLoop& loop, size_t index, Shared& shared, PacketProcessor& processor)
+    : loop_(loop),
+      index_(index),
+      shared_(shared),
+      lanes_(shared.lanes),
+      processor_(processor),
+      vm_output_(shared.vm_link.GetSocket(kSharedQueueIndex), shared.tun_ports, scheduler_, processor),
+      tunnel_output_(shared.tunnel.GetSocket(kSharedQueueIndex), shared.source_sockets, scheduler_, processor),
+      moderator_(shared.busy_poll_time == Duration::zero() ? shared.coalescing_interval : Duration::zero()),
+      poll_timer_(loop) {}
+
+void IoWorker::StartReading(Link link) {
+  SocketGroup& sockets = link == Link::kTunnel ? shared_.tunnel : shared_.vm_link;
+  GetReader(link).emplace(loop_, sockets, [this, link](size_t queue_index) {
+    AddSource(GetReader(link)->sockets().GetAccount(queue_index), {link, queue_index});
+  });
+}
+
+void IoWorker::AddSource(TenantId account, PacketSource source) {
+  scheduler_.AddSource(account, source);
+  ++readable_source_count_;
+  if (!is_in_pass_) SchedulePass();
+}
+
+uint8_t* IoWorker::ReserveTunnel(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) {
+  return tunnel_output_.Reserve(tenant, peer, size, flow_hash);
+}
+
+uint8_t* IoWorker::ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
+                             lease::Lease lease) {
+  return vm_output_.Reserve(tenant, udp_address, size, flow_hash, lease);
+}
+
+// Packets move from the sockets to the lanes, so they are looked for in that order.
+Instant IoWorker::GetTunnelReadTime(Instant now) const {
+  if (lanes_ == nullptr) return std::min(now, readers_[static_cast<size_t>(Link::kTunnel)]->GetMinArrivalTime());
+  now = std::min(now, shared_.min_tunnel_arrival_time.load(std::memory_order_acquire));
+  return std::min(now, lanes_->GetMinTunnelArrivalTime());
+}
+
+void IoWorker::PublishArrivalTime() {
+  if (const auto& reader = GetReader(Link::kTunnel); reader && lanes_ != nullptr)
+    shared_.min_tunnel_arrival_time.store(reader->GetMinArrivalTime(), std::memory_order_release);
+}
+
+template <typename Send>
+Instant IoWorker::RunChargedSend(Instant start_time, Send send) {
+  send();
+  const Instant now = BootClock::now();
+  scheduler_.ChargeMessages(now, now - start_time);
+  return now;
+}
+
+Instant IoWorker::Flush() {
+  return RunChargedSend(BootClock::now(), [&] {
+    vm_output_.Flush();
+    tunnel_output_.FlushPromptQueue();
+  });
+}
+
+Instant IoWorker::SendAllOutput(Instant now) {
+  return RunChargedSend(now, [&] {
+    vm_output_.Flush();
+    tunnel_output_.FlushPromptQueue();
+    while (tunnel_output_.HasBulk()) tunnel_output_.SendBulkSlice();
+  });
+}
+
+void IoWorker::Drain() {
+  while (const auto turn = std::exchange(deferred_turn_, std::nullopt)) ProcessDatagrams(BootClock::now(), *turn);
+  ReleaseSentLanes(SendAllOutput(BootClock::now()));
+  while (lanes_ != nullptr) {
+    lanes_->ListReadyQueues(index_, ready_queues_);
+    if (ready_queues_.empty()) break;
+    const LaneScheduler::QueuePointer queue = std::exchange(ready_queues_, {}).front().queue;
+    LaneQueue::Claim claim;
+    lanes_->TakePackets(BootClock::now(), *queue, claim, datagrams_);
+    CallProcessor(BootClock::now(), queue->is_tunnel);
+    lanes_->ReleaseLanes(SendAllOutput(BootClock::now()), *queue, claim);
+  }
+  tunnel_output_.CloseSockets();
+}
+
+void IoWorker::FreeIdleResources() {
+  scheduler_.EraseIdleAccounts(BootClock::now());
+  tunnel_output_.CloseIdleSockets();
+  vm_output_.ClearCaches();
+  std::erase_if(source_states_,
+                [](const auto& entry) { return entry.first.link == Link::kTun && entry.second.queue->IsEmpty(); });
+}
+
+// In the order of a pass.
+void IoWorker::ListHotMemory(PrefetchList& list) const {
+  list.AddVirtualTable(*this);
+  list.AddMembers(datagrams_, busy_poll_end_time_);
+  list.AddMembers(shared_.lanes, shared_.busy_poll_time);
+  scheduler_.ListHotMemory(list);
+  for (const auto& reader : readers_) {
+    if (reader) reader->ListHotMemory(list);
+  }
+  list.AddBuffers(datagrams_);
+  processor_.ListHotMemory(list);
+  vm_output_.ListHotMemory(list);
+  tunnel_output_.ListHotMemory(list);
+}
+
+void IoWorker::SchedulePass() {
+  if (pass_.Schedule()) schedule_time_ = BootClock::now();
+}
+
+void IoWorker::RunPass() {
+  is_in_pass_ = true;
+  for (auto& reader : readers_) {
+    if (reader) reader->PollQueues();
+  }
+  PublishArrivalTime();
+  const Instant start_time = BootClock::now();
+  Instant now = start_time;
+  if (const auto turn = std::exchange(deferred_turn_, std::nullopt)) now = ProcessDatagrams(now, *turn);
+  while (!deferred_turn_ && scheduler_.HasSource() && now < start_time + kMaxPassTime) now = RunTurn(now);
+  now = RunChargedSend(now, [&] {
+    vm_output_.Flush();
+    tunnel_output_.FlushPromptQueue();
+    if (HasInput() ? tunnel_output_.IsBulkDue(now) : tunnel_output_.HasBulk()) tunnel_output_.SendBulkSlice();
+  });
+  if (lanes_ != nullptr && !deferred_turn_) {
+    PublishArrivalTime();
+    ReleaseSentLanes(now);
+    ScheduleReadyLanes();
+  }
+  processor_.FinishPass();
+  is_in_pass_ = false;
+  ScheduleNextPass(start_time);
+  for (auto& reader : readers_) {
+    if (reader) reader->UpdateWatchers(moderator_.is_polling());
+  }
+  if (index_ == 0) shared_.tun_ports.ResumeWatchers();
+}
+
+Instant IoWorker::RunTurn(Instant now) {
+  FairScheduler::Turn turn = scheduler_.TakeTurn(now);
+  const bool shares_packets = lanes_ != nullptr && !turn.source.is_lane_queue;
+  turn.is_heavy &= !shares_packets;
+  if (turn.is_heavy && turn.account != kPeerMessageAccount) {
+    if (tunnel_output_.IsBulkDue(now)) {
+      scheduler_.AddSource(turn.account, turn.source, /*is_first=*/true);
+      now = RunChargedSend(now, [&] { tunnel_output_.SendBulkSlice(); });
+      if (lanes_ != nullptr && !tunnel_output_.HasBulk()) ReleaseSentLanes(now = Flush());
+      return now;
+    }
+    if (turn.account != vm_output_.heavy_account()) {
+      now = RunChargedSend(now, [&] { vm_output_.Flush(); });
+      vm_output_.SetHeavyAccount(turn.account);
+    }
+  }
+  if (turn.source.is_lane_queue) {
+    ReadLanes(now, turn);
+  } else {
+    --readable_source_count_;
+    shares_packets ? ReadAndShare(now, turn) : ReadSource(now, turn);
+  }
+  return ProcessDatagrams(now, turn);
+}
+
+void IoWorker::ReadSource(Instant now, const FairScheduler::Turn& turn) {
+  const PacketSource source = turn.source;
+  const bool has_more = source.link == Link::kTun ? shared_.tun_ports.Receive(PortId{source.index}, datagrams_)
+                                                  : GetReader(source.link)->Receive(now, source.index, datagrams_);
+  if (has_more) AddSource(turn.account, source);
+}
+
+void IoWorker::CallProcessor(Instant now, bool is_tunnel) {
+  is_tunnel ? processor_.ProcessTunnelDatagrams(now, datagrams_) : processor_.ProcessVmFrames(now, datagrams_);
+  datagrams_.clear();
+}
+
+Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn& turn) {
+  // The clock is read after the packets, so that a pause cannot give them a time at which they had not arrived.
+  Instant now = BootClock::now();
+  if (datagrams_.empty()) {
+    scheduler_.ChargeTime(now, turn.account, now - start_time);
+    return now;
+  }
+  if (now > schedule_time_ + kMaxPassDelay && index_ == 0) {
+    if (deferral_count_++ < kMaxDeferralCount) {  // An edit may be waiting.
+      deferred_turn_ = turn;
+      return now;
+    }
+    schedule_time_ = now;  // The loop's other handlers are slow, and must not starve forwarding.
+  }
+  deferral_count_ = 0;
+  const Duration earlier_flush_time = vm_output_.EstimateFlushTime();
+  const size_t earlier_bulk_count = tunnel_output_.GetBulkCount();
+  if (turn.is_heavy) tunnel_output_.SetHeavyTenant(turn.account);
+  CallProcessor(now, turn.source.link == Link::kTunnel);
+  tunnel_output_.SetHeavyTenant({});
+  now = BootClock::now();
+  scheduler_.ChargeTime(now, turn.account, now - start_time);
+  if (lanes_ != nullptr) {
+    RecordUnsentOutput(turn.source, /*includes_bulk=*/tunnel_output_.GetBulkCount() > earlier_bulk_count);
+  } else if (turn.source.link != Link::kTun) {
+    const Duration flush_time = vm_output_.EstimateFlushTime() - earlier_flush_time;
+    GetReader(turn.source.link)->sockets().RecordBatchTime(turn.source.index, now - start_time + flush_time);
+  }
+  if (vm_output_.IsFull()) now = RunChargedSend(now, [&] { vm_output_.Flush(); });
+  if (tunnel_output_.IsPromptQueueFull()) now = RunChargedSend(now, [&] { tunnel_output_.FlushPromptQueue(); });
+  return now;
+}
+
+void IoWorker::ScheduleNextPass(Instant start_time) {
+  if (HasInput() || tunnel_output_.HasBulk()) return SchedulePass();
+  size_t message_count = 0;
+  for (auto& reader : readers_) message_count += reader ? reader->sockets().TakeMessageCount() : 0;
+  if (message_count > 0 || moderator_.is_polling()) moderator_.RecordWakeup(start_time, message_count);
+  if (moderator_.is_polling()) poll_timer_.StartAt(start_time + moderator_.interval(), [this] { SchedulePass(); });
+  const Duration busy_poll_time = shared_.busy_poll_time;
+  if (busy_poll_time > Duration::zero() && !std::exchange(busy_poll_end_time_, BootClock::now() + busy_poll_time))
+    KeepLoopBusy();
+}
+
+// While a handler is queued, the loop checks its descriptors without blocking.
+void IoWorker::KeepLoopBusy() {
+  if (BootClock::now() >= *busy_poll_end_time_) return busy_poll_end_time_.reset();
+  loop_.Post([this] { KeepLoopBusy(); });
+}
+
+}  // namespace epochwall::vswitch

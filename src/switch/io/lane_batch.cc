@@ -1,0 +1,74 @@
+#include "switch/io/lane_batch.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "switch/conntrack/partition.h"
+#include "switch/io/flow_class.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+using packet::Load;
+
+size_t GetPacketLane(packet::ByteSpan bytes, size_t port_offset, size_t header_size) {
+  if (bytes.size() < header_size) return 0;
+  const PortId port{Load<uint64_t>(&bytes[port_offset])};
+  return conntrack::GetShardIndex(port, kLaneCount / kFlowClassCount) * kFlowClassCount +
+         GetFlowClass(bytes.subspan(header_size));
+}
+
+size_t GetTunnelLane(packet::ByteSpan datagram) {
+  if (datagram.size() >= packet::kMessageHeaderSize &&
+      (datagram[packet::kGeneveFlagsOffset] & packet::kGeneveControl) != 0) [[unlikely]] {
+    const uint64_t sender = Load<uint64_t>(&datagram[packet::kSenderOffset]) >> 16;
+    return (sender + (sender >> 32)) % kLaneCount;
+  }
+  return GetPacketLane(datagram, packet::kDestinationPortOffset, packet::kPacketHeaderSize);
+}
+
+}  // namespace
+
+void LaneBatch::Fill(std::span<const datapath::Datagram> input, bool is_tunnel) {
+  // First each lane's totals, and then where its next datagram goes.
+  std::array<uint32_t, kLaneCount> indexes{};
+  std::array<uint32_t, kLaneCount> offsets{};
+  input_lanes_.resize(input.size());
+  for (size_t index = 0; index < input.size(); ++index) {
+    const packet::ByteSpan bytes = input[index].bytes;
+    const size_t lane = is_tunnel ? GetTunnelLane(bytes) : GetPacketLane(bytes, 0, packet::kVmLinkHeaderSize);
+    input_lanes_[index] = lane;
+    ++indexes[lane];
+    offsets[lane] += bytes.size();
+  }
+  lanes_ = 0;
+  byte_count_ = 0;
+  for (uint16_t lane = 0, count = 0; lane < kLaneCount; ++lane) {
+    lanes_ |= LaneMask{indexes[lane] != 0 ? 1U : 0U} << lane;
+    count += std::exchange(indexes[lane], count);
+    byte_count_ += std::exchange(offsets[lane], byte_count_);
+    ranges_[lane] = {static_cast<uint16_t>(indexes[lane]), count};
+  }
+  if (byte_count_ >= byte_capacity_) {
+    byte_capacity_ = std::bit_ceil(byte_count_ + 1);
+    bytes_ = std::make_unique_for_overwrite<uint8_t[]>(byte_capacity_);
+  }
+  datagrams_.resize(input.size());
+  for (size_t index = 0; index < input.size(); ++index) {
+    const auto& [source, bytes, outer_ecn] = input[index];
+    const size_t lane = input_lanes_[index];
+    uint8_t* const copy = &bytes_[offsets[lane]];
+    offsets[lane] += bytes.size();
+    datagrams_[indexes[lane]++] = {source, {copy, bytes.size()}, outer_ecn};
+    std::memcpy(copy, bytes.data(), bytes.size());
+  }
+}
+
+std::span<const datapath::Datagram> LaneBatch::TakeDatagrams(size_t lane, size_t max_count) {
+  const std::span taken = std::span(datagrams_).subspan(ranges_[lane].begin, std::min(GetCount(lane), max_count));
+  ranges_[lane].begin += taken.size();
+  if (GetCount(lane) == 0) lanes_ &= ~(LaneMask{1} << lane);
+  return taken;
+}
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,45 @@
+// A copy of the datagrams that one read returned, sorted by lane.
+//
+// A packet's lane follows from its port on this host and its flow class, so a flow has one lane and a VM has several.
+// Adjacent lanes belong to one shard, and have few destinations. Peer messages take the lane of their sender.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "switch/pipeline/io.h"
+
+namespace epochwall::vswitch {
+
+inline constexpr size_t kLaneCount = 64;
+using LaneMask = uint64_t;
+
+class LaneBatch {
+ public:
+  // `input` has fewer than 65,536 datagrams.
+  void Fill(std::span<const datapath::Datagram> input, bool is_tunnel);
+
+  // These three are of the datagrams that have not been taken.
+  LaneMask lanes() const { return lanes_; }
+  size_t GetCount(size_t lane) const { return ranges_[lane].end - ranges_[lane].begin; }
+  std::span<const datapath::Datagram> TakeDatagrams(size_t lane, size_t max_count);
+
+  size_t GetMemorySize() const { return byte_count_ + datagrams_.size() * sizeof(datapath::Datagram); }
+
+ private:
+  struct Range {
+    uint16_t begin = 0;
+    uint16_t end = 0;
+  };
+
+  LaneMask lanes_ = 0;
+  std::vector<datapath::Datagram> datagrams_;
+  size_t byte_count_ = 0;
+  std::array<Range, kLaneCount> ranges_;
+  std::vector<uint8_t> input_lanes_;
+  std::unique_ptr<uint8_t[]> bytes_;
+  size_t byte_capacity_ = 0;
+};
+
+}  // namespace epochwall::vswitch

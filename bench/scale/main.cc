@@ -28,6 +28,8 @@ namespace {
 constexpr size_t kHostsPerRack = 40;
 constexpr double kEditRatePerUnit = 300;
 constexpr double kFleetWideEditRate = 2;
+// One in this many urgent edits of 100 to 850 hosts is followed by a `?wait=enforced`.
+constexpr size_t kWaitInterval = 10;
 constexpr size_t kMinWideHostCount = 100;
 // An edit's index is its rule's priority times this, plus its port less 1.
 constexpr size_t kEditsPerPriority = 60'000;
@@ -39,13 +41,16 @@ struct Options {
   size_t run_count = 3;
   size_t thread_count = 4;
   double urgent_share = 0.25;
+  bool has_hedging = true;
 };
 
 struct Edit {
   const Tenant* tenant = nullptr;
   bool is_urgent = false;
+  bool is_awaited = false;
   Instant due_at;
   Instant acknowledged_at;
+  Instant wait_ended_at;
   std::atomic<size_t> receiver_count = 0;
   std::atomic<Instant> last_received_at{};
 };
@@ -53,9 +58,10 @@ struct Edit {
 // Every host's subscriber, on threads of their own.
 class Swarm {
  public:
-  Swarm(const cluster::ClusterDirectory& directory, size_t thread_count, std::span<Edit> edits)
-      : edits_(edits), loops_(thread_count) {
-    const proto::NodeConfig leaf = ReadConfigFile(directory.GetNode("leaf-0").config_file());
+  Swarm(const cluster::ClusterDirectory& directory, const Options& options, std::span<Edit> edits)
+      : edits_(edits), loops_(options.thread_count) {
+    proto::NodeConfig leaf = ReadConfigFile(directory.GetNode("leaf-0").config_file());
+    leaf.mutable_relay()->set_hedging(options.has_hedging);
     const proto::NodeConfig controller = ReadConfigFile(directory.GetNode("controller-0").config_file());
     const backup::FleetState fleet = backup::FetchFleetState(controller, backup::FindNewestRelay(controller));
     const replication::Position position = FetchHead(leaf);
@@ -67,7 +73,7 @@ class Swarm {
     const Instant start_time = BootClock::now() + 8s;  // By then each leaf has its preferred upstream.
     for (size_t index = 0; const auto& [number, host] : fleet.hosts) {
       if (index++ % kHostsPerRack == 0) {
-        racks_.emplace_back(loops_[racks_.size() % thread_count], leaf, fmt::format("rack-{}", racks_.size()),
+        racks_.emplace_back(loops_[racks_.size() % loops_.size()], leaf, fmt::format("rack-{}", racks_.size()),
                             [this](const proto::PolicyUpdate& update) { ObserveUpdate(update); });
       }
       racks_.back().AddSwitch(host.host_id(), position, {scopes[number].begin(), scopes[number].end()},
@@ -80,6 +86,11 @@ class Swarm {
   }
 
   size_t subscription_count() const { return subscription_count_; }
+  size_t CountLapses() const {
+    size_t count = 0;
+    for (const Rack& rack : racks_) count += rack.lapse_count();
+    return count;
+  }
 
  private:
   static replication::Position FetchHead(const proto::NodeConfig& leaf) {
@@ -119,18 +130,30 @@ void PlanEdits(const Options& options, double rate, const std::vector<Tenant>& t
   std::vector<const Tenant*> port_owners;
   for (const Tenant& tenant : std::span(tenants).subspan(1))
     port_owners.insert(port_owners.end(), tenant.port_hosts.size(), &tenant);
-  for (Edit& edit : edits) {
+  for (size_t wide_count = 0; Edit & edit : edits) {
     const bool is_fleet_wide = draw_chance(kFleetWideEditRate / rate);
     edit.tenant =
         draw_chance(0.5) ? port_owners[random() % port_owners.size()] : &tenants[1 + random() % (tenants.size() - 1)];
     if (is_fleet_wide) edit.tenant = tenants.data();
     edit.is_urgent = is_fleet_wide || draw_chance(options.urgent_share);
+    edit.is_awaited = edit.is_urgent && !is_fleet_wide && edit.tenant->host_count >= kMinWideHostCount &&
+                      ++wide_count % kWaitInterval == 0;
   }
 }
 
 void OfferEdits(EventLoop& loop, bench::ApiClient& api, double rate, size_t first_index, std::span<Edit> edits) {
   std::mt19937_64 random(first_index);
   size_t open_count = edits.size();
+  const auto wait_for_enforcement = [&](Edit& edit, const HttpResponse& acknowledgement) {
+    ++open_count;
+    const std::string path =
+        fmt::format("/v1/epochs/{}?wait=enforced", acknowledgement.headers.at("x-epochwall-epoch"));
+    api.Send({"GET", path}, edit.tenant->token, [&](const HttpResponse& response, uint32_t /*attempt_count*/) {
+      if (!bench::IsSuccess(response.status)) throw std::runtime_error("a wait failed: " + response.body);
+      edit.wait_ended_at = BootClock::now();
+      --open_count;
+    });
+  };
   Timer timer(loop);
   Instant due_at = BootClock::now();
   for (size_t index = first_index; Edit & edit : edits) {
@@ -150,6 +173,7 @@ void OfferEdits(EventLoop& loop, bench::ApiClient& api, double rate, size_t firs
              [&](const HttpResponse& response, uint32_t /*attempt_count*/) {
                if (!bench::IsSuccess(response.status)) throw std::runtime_error("an edit failed: " + response.body);
                edit.acknowledged_at = BootClock::now();
+               if (edit.is_awaited) wait_for_enforcement(edit, response);
                --open_count;
              });
   }
@@ -165,6 +189,10 @@ void PrintLatencies(std::span<const Edit> edits, size_t host_count) {
   for (const Edit& edit : edits) {
     if (edit.receiver_count != edit.tenant->host_count) throw std::runtime_error("an edit reached too many hosts");
     samples["acknowledgement"].push_back(ToMilliseconds(edit.acknowledged_at - edit.due_at));
+    if (edit.is_awaited) {
+      samples["wait=enforced after the last host"].push_back(
+          ToMilliseconds(edit.wait_ended_at - edit.last_received_at.load()));
+    }
     if (!edit.is_urgent || edit.tenant->host_count < kMinWideHostCount) continue;
     samples[edit.tenant->host_count == host_count ? "last of all hosts" : "last of 100 to 850 hosts"].push_back(
         ToMilliseconds(edit.last_received_at.load() - edit.due_at));
@@ -191,7 +219,7 @@ void RunBenchmark(const Options& options) {
   const auto run_size = static_cast<size_t>(rate * options.seconds);
   std::vector<Edit> edits(run_size * options.run_count);
   PlanEdits(options, rate, tenants, edits);
-  const Swarm swarm(directory, options.thread_count, edits);
+  const Swarm swarm(directory, options, edits);
   for (const Instant deadline = BootClock::now() + 1min; swarm.subscription_count() < options.host_count;
        loop.RunFor(100ms)) {
     if (BootClock::now() > deadline) throw std::runtime_error("the hosts did not all subscribe in 60 s");
@@ -204,10 +232,16 @@ void RunBenchmark(const Options& options) {
     const std::span<Edit> run = std::span(edits).subspan(first_index, run_size);
     const size_t subscription_count = swarm.subscription_count();
     const double update_count = SumMetric(relays, "relay_updates_total");
+    const size_t lapse_count = swarm.CountLapses();
+    const double cpu_seconds = SumMetric(relays, "process_cpu_seconds_total");
+    const Instant start_time = BootClock::now();
     OfferEdits(loop, api, rate, first_index, run);
+    const double core_count =
+        (SumMetric(relays, "process_cpu_seconds_total") - cpu_seconds) / ToSeconds(BootClock::now() - start_time);
     PrintLatencies(run, options.host_count);
-    fmt::print("  {:.0f} updates, {} resubscriptions\n", SumMetric(relays, "relay_updates_total") - update_count,
-               swarm.subscription_count() - subscription_count);
+    fmt::print("  {:.0f} updates, {} resubscriptions, {} lease lapses, {:.2f} relay cores\n",
+               SumMetric(relays, "relay_updates_total") - update_count, swarm.subscription_count() - subscription_count,
+               swarm.CountLapses() - lapse_count, core_count);
   }
 }
 
@@ -231,7 +265,7 @@ int main(int argc, char** argv) try {
     throw std::invalid_argument(fmt::format("--hosts is {}, expected a multiple of 2000", options.host_count));
   }
   std::signal(SIGPIPE, SIG_IGN);
-  spdlog::set_level(spdlog::level::warn);
+  spdlog::set_level(spdlog::level::err);
   epochwall::ReserveDescriptors(epochwall::kServerDescriptorCount);
   epochwall::scale::RunBenchmark(options);
 } catch (const std::exception& error) {

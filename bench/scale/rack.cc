@@ -33,7 +33,10 @@ class Rack::Switch final : public replication::LinkTransport, public replication
   }
   void RunPreloadWork(Instant /*now*/, std::function<void()> /*work*/,
                       std::function<void(Instant)> /*finish*/) override {}
-  void AddLease(Instant /*now*/, lease::Lease /*lease*/) override {}
+  void AddLease(Instant now, lease::Lease lease) override {
+    if (lease_expiry_ != Instant::min() && lease_expiry_ < now) ++rack_.lapse_count_;
+    lease_expiry_ = std::max(lease_expiry_, lease.expiry);
+  }
   void HandleQuery(Instant /*now*/, uint64_t /*query_id*/, std::string_view /*payload*/) override {}
   uint64_t GetConnectionCount() override { return 0; }
 
@@ -43,6 +46,7 @@ class Rack::Switch final : public replication::LinkTransport, public replication
 
  private:
   Rack& rack_;
+  Instant lease_expiry_ = Instant::min();
 };
 
 Rack::Rack(EventLoop& loop, const proto::NodeConfig& config, const std::string& name, UpdateObserver observe_update)
@@ -50,7 +54,8 @@ Rack::Rack(EventLoop& loop, const proto::NodeConfig& config, const std::string& 
       observe_update_(std::move(observe_update)),
       tls_(config.tls()),
       driver_(loop, tls_, 0),
-      leaf_({config.cluster_id(), name, {config.relays().begin(), config.relays().end()}}, *this) {
+      leaf_({config.cluster_id(), name, {config.relays().begin(), config.relays().end()}, config.relay().hedging()},
+            *this) {
   driver_.Start(*this);
 }
 

@@ -1,6 +1,7 @@
 // A real leaf, with TLS links to the relays, and real subscribers that reach it in memory and discard their updates.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -24,6 +25,8 @@ class Rack final : private replication::LinkEndpoint, private replication::LinkT
   // Call before the loop runs.
   void AddSwitch(const std::string& host_id, const replication::Position& position, std::vector<ScopeId> scopes,
                  Instant start_time);
+  // How often a switch's lease expired before its next one. Any thread may call this.
+  size_t lapse_count() const { return lapse_count_; }
 
  private:
   class Switch;
@@ -46,6 +49,7 @@ class Rack final : private replication::LinkEndpoint, private replication::LinkT
   absl::flat_hash_map<replication::LinkId, Switch*> switches_by_link_;
   uint64_t last_link_number_ = uint64_t{1} << 62;  // Above the driver's.
   std::deque<std::function<void(Instant)>> events_;
+  std::atomic<size_t> lapse_count_ = 0;
 };
 
 }  // namespace epochwall::scale

@@ -7,6 +7,11 @@
 #include <cmath>
 
 namespace epochwall {
+namespace {
+
+std::string AddPrefix(const std::string& name) { return name.starts_with("process_") ? name : "epochwall_" + name; }
+
+}  // namespace
 
 void LatencyHistogram::Observe(Duration duration) {
   size_t index = 0;
@@ -19,7 +24,7 @@ struct MetricsWriter::State {
   prometheus::ClientMetric& AddSample(const std::string& name, const std::string& help, prometheus::MetricType type,
                                       const Labels& labels) {
     const auto [position, is_new] = family_indexes.try_emplace(name, families.size());
-    if (is_new) families.push_back({name.starts_with("process_") ? name : "epochwall_" + name, help, type, {}});
+    if (is_new) families.push_back({AddPrefix(name), help, type, {}});
     prometheus::ClientMetric& sample = families[position->second].metric.emplace_back();
     for (const auto& [label_name, value] : labels) sample.label.push_back({label_name, value});
     return sample;
@@ -55,7 +60,7 @@ void MetricsWriter::AddHistogram(const std::string& name, const std::string& hel
 std::string MetricsWriter::Serialize() const { return prometheus::TextSerializer().Serialize(state_->families); }
 
 std::optional<double> FindMetricValue(std::string_view page, const std::string& name) {
-  const std::string prefix = "\nepochwall_" + name + " ";
+  const std::string prefix = "\n" + AddPrefix(name) + " ";
   const size_t offset = page.find(prefix);
   if (offset == std::string_view::npos) return std::nullopt;
   double value = 0;

@@ -8,8 +8,7 @@ namespace epochwall::relay {
 
 proto::ChannelFrame& ChannelBatch::AddMessage(uint64_t channel, std::string_view message) {
   const size_t shared_size = std::ranges::mismatch(message, previous_message_).in1 - message.begin();
-  proto::ChannelFrame& frame = *batch_.add_frames();
-  frame.set_channel(channel);
+  proto::ChannelFrame& frame = AddFrame(channel);
   frame.set_shared_prefix_size(shared_size);
   frame.set_suffix(std::string(message.substr(shared_size)));
   byte_count_ += frame.suffix().size();
@@ -17,22 +16,34 @@ proto::ChannelFrame& ChannelBatch::AddMessage(uint64_t channel, std::string_view
   return frame;
 }
 
-void ChannelBatch::AddClose(uint64_t channel) {
+void ChannelBatch::AddUpdate(uint64_t channel, const replication::Replica& replica, const DeltaUpdate& update,
+                             const GrantMessage& grant) {
+  auto& frames = *batch_.mutable_frames();
+  if (frames.empty() || !frames.rbegin()->has_shared_update() ||
+      !SharedUpdateEncoder::CanAddTarget(replica, grant, frames.rbegin()->shared_update())) {
+    encoder_.StartUpdate(replica, *frames.Add()->mutable_shared_update());
+  }
+  byte_count_ += encoder_.AddTarget(channel, update, grant, *frames.rbegin()->mutable_shared_update());
+}
+
+proto::ChannelFrame& ChannelBatch::AddFrame(uint64_t channel) {
   proto::ChannelFrame& frame = *batch_.add_frames();
   frame.set_channel(channel);
-  frame.set_is_close(true);
+  return frame;
 }
 
 void ChannelBatch::Flush(replication::LinkTransport& transport, replication::LinkId link) {
   if (batch_.frames().empty() && !batch_.heartbeat()) return;
   replication::SendMessage(transport, link, batch_);
-  *this = {};
+  batch_ = {};
+  previous_message_ = std::string();
+  byte_count_ = 0;
 }
 
 bool ChannelBatch::IsFull() const { return byte_count_ >= 2 * replication::kFragmentBytes; }
 
 bool ExpandFrame(const proto::ChannelFrame& frame, std::string& message) {
-  if (frame.is_close()) return true;
+  if (frame.event_case() != proto::ChannelFrame::EVENT_NOT_SET) return true;
   if (frame.shared_prefix_size() > message.size()) return false;
   message.resize(frame.shared_prefix_size());
   message += frame.suffix();

@@ -1,12 +1,13 @@
 // The messages of many switches as one message between a leaf and a voting relay.
 //
-// The updates of one edit differ only in their last bytes, so a frame omits the prefix that it shares with the previous
-// one. An edit then crosses the network once for each leaf, plus about 15 bytes for each switch.
+// Ordinary updates and grants go into shared updates (shared_update.h). The frame of any other message omits the prefix
+// that it shares with the previous one, so a query also crosses the network once for each leaf.
 #pragma once
 
 #include <string>
 #include <string_view>
 
+#include "control/relay/shared_update.h"
 #include "proto/control.pb.h"
 #include "protocol/replication/link.h"
 
@@ -15,14 +16,20 @@ namespace epochwall::relay {
 class ChannelBatch {
  public:
   proto::ChannelFrame& AddMessage(uint64_t channel, std::string_view message);
-  void AddClose(uint64_t channel);
+  void AddUpdate(uint64_t channel, const replication::Replica& replica, const DeltaUpdate& update,
+                 const GrantMessage& grant);
+  void AnnounceUpdate(uint64_t channel) { AddFrame(channel).set_announces_update(true); }
+  void AddClose(uint64_t channel) { AddFrame(channel).set_is_close(true); }
   void AddHeartbeat() { batch_.set_heartbeat(true); }
   // Sends the batch unless it is empty, and starts the next.
   void Flush(replication::LinkTransport& transport, replication::LinkId link);
   bool IsFull() const;
 
  private:
+  proto::ChannelFrame& AddFrame(uint64_t channel);
+
   proto::ControlMessage batch_;
+  SharedUpdateEncoder encoder_;
   std::string previous_message_;
   size_t byte_count_ = 0;
 };

@@ -2,30 +2,33 @@
 
 #include <algorithm>
 
-#include "control/relay/leaf_transport.h"
+#include "protocol/lease/timings.h"
 
 namespace epochwall::relay {
 namespace {
 
 using replication::LinkId;
+using Listing = SwitchStream::Listing;
 
 // A scope fans out up to 100 times a second.
 constexpr replication::RateLimiter kScopeLimiter(10ms, 12);
 // An update through a leaf takes one token. One that needs a write of its own takes more: at most 40,000 a second.
-constexpr replication::RateLimiter kRelayLimiter(2500ns, 20'000);
-constexpr int kDirectUpdateTokenCount = 10;
+constexpr replication::RateLimiter kRelayLimiter(1250ns, 40'000);
+constexpr int kDirectUpdateTokenCount = 20;
 // A millisecond or two of building and sending.
-constexpr int kTokensPerPoll = 1600;
+constexpr int kTokensPerPoll = 3200;
 // Testing this many ports, addresses and group memberships against an edit's reach costs about as much as one update.
 constexpr size_t kPortItemsPerUpdate = 500;
 
 }  // namespace
 
-FanOut::FanOut(replication::Replica& replica, replication::FragmentSender& sender)
-    : replica_(replica), sender_(sender), update_limiter_(kRelayLimiter) {}
+FanOut::FanOut(Kind kind, replication::Replica& replica, LeafTransport& transport, replication::FragmentSender& sender)
+    : kind_(kind), replica_(replica), transport_(transport), sender_(sender), update_limiter_(kRelayLimiter) {}
 
 void FanOut::AddStream(Instant now, LinkId link, const proto::Subscription& subscription, bool supports_placements) {
-  Stream& stream = streams_.emplace(link, Stream{link, SwitchStream(subscription, supports_placements)}).first->second;
+  Stream& stream =
+      streams_.emplace(link, Stream{.link = link, .state = SwitchStream(subscription, supports_placements)})
+          .first->second;
   links_by_host_id_[subscription.host_id()] = link;
   IndexHost(stream);
   MarkStream(now, stream);
@@ -45,9 +48,15 @@ LinkId FanOut::FindLink(const std::string& host_id) const {
 }
 
 void FanOut::HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result) {
+  if (streams_.empty()) return;
+  if (kind_ == Kind::kHedges) {
+    recent_epochs_.emplace_back(now, record.epoch());
+    while (recent_epochs_.front().first + lease::kFailoverTimeout < now) recent_epochs_.pop_front();
+  }
   for (const policy::HostChange& change : result.host_changes) HandleHostChange(now, change.host);
   for (const proto::ScopeDelta& delta : record.deltas()) {
     const ScopeId scope{delta.scope()};
+    if (scope != ScopeId::kCluster) changed_scopes_.push_back(scope);
     const auto bounded = result.bounded_edits.find(scope);
     MarkScope(now, scope, bounded == result.bounded_edits.end() ? policy::EditReach::MakeUnbounded() : bounded->second);
   }
@@ -62,9 +71,9 @@ void FanOut::HandleRecord(Instant now, const proto::LogRecord& record, const pol
 }
 
 void FanOut::ReindexHosts(Instant now) {
-  for (auto& [link, stream] : streams_) {
-    IndexHost(stream);
-    stream.state.InvalidateScopes();
+  for (Stream* const stream : ListStreams()) {
+    IndexHost(*stream);
+    stream->state.InvalidateScopes();
   }
   MarkScope(now, ScopeId::kCluster, policy::EditReach::MakeUnbounded());
 }
@@ -97,24 +106,37 @@ bool FanOut::HandleReport(Instant now, LinkId link, const proto::SwitchReport& r
   return is_watched;
 }
 
-void FanOut::SendGrant(Instant now, LinkId link, const proto::ControlMessage& grant) {
-  const absl::Cord bytes = replication::SerializeToCord(grant);
-  Stream* stream = FindStream(link);
-  if (stream == nullptr || !SendUpdate(now, *stream, bytes)) sender_.Send(link, bytes);
+bool FanOut::QueueGrant(Instant now, LinkId link, uint64_t nonce) {
+  Stream* const stream = FindStream(link);
+  if (stream == nullptr) return false;
+  stream->nonce = nonce;
+  EnqueueStream(now, *stream);
+  return true;
 }
 
-Instant FanOut::Poll(Instant now) {
+Duration FanOut::GetQueueDelay(Instant now) const {
+  return update_queue_.empty() ? Duration::zero() : now - update_queue_.front().queued_at;
+}
+
+Instant FanOut::Poll(Instant now, std::string_view grant) {
+  DistributeChangedScopes();
   MarkStreamsOfDueScopes(now);
   for (int count = 0; count < kTokensPerPoll && !update_queue_.empty();) {
     // Waking once per token would cost as much as the update.
     if (update_limiter_.GetReadyTime(now) > now) return now + 1ms;
-    const int token_count = LeafTransport::IsChannel(update_queue_.front()) ? 1 : kDirectUpdateTokenCount;
-    count += token_count;
-    Stream* stream = FindStream(update_queue_.front());
+    const LinkId link = update_queue_.front().link;
     update_queue_.pop_front();
+    const int token_count = LeafTransport::IsChannel(link) ? 1 : kDirectUpdateTokenCount;
+    count += token_count;
+    Stream* const stream = FindStream(link);
     if (stream == nullptr) continue;
     stream->is_queued = false;
-    if (SendUpdate(now, *stream)) update_limiter_.TakeToken(now, token_count);
+    const GrantMessage answer{grant, std::exchange(stream->nonce, 0)};
+    if (SendUpdate(now, *stream, answer)) {
+      update_limiter_.TakeToken(now, token_count);
+    } else if (answer.nonce != 0) {
+      transport_.Send(link, answer.Serialize());
+    }
   }
   if (!update_queue_.empty()) return now;
   return due_scopes_.empty() ? Instant::max() : due_scopes_.begin()->first;
@@ -175,6 +197,14 @@ FanOut::Stream* FanOut::FindStreamOfHost(HostNumber host) {
   return found == streams_by_host_.end() ? nullptr : found->second;
 }
 
+std::vector<FanOut::Stream*> FanOut::ListStreams() {
+  std::vector<Stream*> streams;
+  streams.reserve(streams_.size());
+  for (auto& [link, stream] : streams_) streams.push_back(&stream);
+  std::ranges::sort(streams, {}, &Stream::link);
+  return streams;
+}
+
 void FanOut::IndexHost(Stream& stream) {
   if (FindStreamOfHost(stream.host) == &stream) streams_by_host_.erase(stream.host);
   const policy::Host* host = replica_.store().FindHostById(stream.state.host_id());
@@ -192,9 +222,13 @@ void FanOut::HandleHostChange(Instant now, HostNumber number) {
   }
 }
 
+void FanOut::EnqueueStream(Instant now, Stream& stream) {
+  if (!std::exchange(stream.is_queued, true)) update_queue_.push_back({stream.link, now});
+}
+
 void FanOut::MarkStream(Instant marked_at, Stream& stream) {
   stream.marked_at = std::min(marked_at, stream.marked_at.value_or(marked_at));
-  if (!std::exchange(stream.is_queued, true)) update_queue_.push_back(stream.link);
+  EnqueueStream(marked_at, stream);
 }
 
 void FanOut::MarkScope(Instant now, ScopeId scope, const policy::EditReach& reach) {
@@ -219,7 +253,7 @@ void FanOut::MarkStreamsOfDueScopes(Instant now) {
 
 void FanOut::MarkHosts(Instant marked_at, ScopeId scope, const policy::EditReach& reach) {
   if (scope == ScopeId::kCluster) {  // Also held by switches whose host is not registered.
-    for (auto& [link, stream] : streams_) MarkStream(marked_at, stream);
+    for (Stream* const stream : ListStreams()) MarkStream(marked_at, *stream);
     return;
   }
   std::vector<Stream*> streams;
@@ -242,32 +276,71 @@ bool FanOut::CanSend(const Stream& stream) const {
   return !stream.awaits_snapshots && stream.state.CanSend(replica_) && !sender_.HasQueuedUpdate(stream.link);
 }
 
-bool FanOut::SendUpdate(Instant now, Stream& stream, const absl::Cord& grant) {
+// Not done for each record, so that a burst of edits to one scope visits its hosts once.
+void FanOut::DistributeChangedScopes() {
+  std::ranges::sort(changed_scopes_);
+  changed_scopes_.erase(std::ranges::unique(changed_scopes_).begin(), changed_scopes_.end());
+  for (const ScopeId scope : changed_scopes_) {
+    for (const HostNumber host : replica_.GetPolicy().GetHostsOfScope(scope)) {
+      if (Stream* const stream = FindStreamOfHost(host)) stream->state.AddChangedScope(scope);
+    }
+  }
+  changed_scopes_.clear();
+}
+
+bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant) {
+  if (kind_ == Kind::kHedges) return SendHedge(now, stream);
   if (!CanSend(stream)) return false;
+  if (LeafTransport::IsChannel(stream.link)) {
+    const Listing listing = SendSharedUpdate(now, stream, grant);
+    if (listing != Listing::kNeedsBuildUpdate) return listing == Listing::kListed;
+  }
   std::vector<ScopeId> missing_scopes;
-  std::optional<absl::Cord> update = stream.state.BuildUpdate(replica_, !grant.empty(), missing_scopes);
+  std::optional<absl::Cord> update = stream.state.BuildUpdate(replica_, grant.nonce != 0, missing_scopes);
   if (!update) {
     stream.awaits_snapshots = true;
     // A running switch that gained a tenant has edits waiting behind it, so it passes those that are starting.
     snapshot_queue_.insert(stream.state.has_started() ? snapshot_queue_.begin() : snapshot_queue_.end(), stream.link);
     return false;
   }
-  const bool carries_grant = !update->empty() && update->size() + grant.size() <= replication::kFragmentBytes;
-  if (carries_grant) update->Append(grant);
+  const std::string grant_bytes = grant.Serialize();
+  const bool carries_grant = !update->empty() && update->size() + grant_bytes.size() <= replication::kFragmentBytes;
+  if (carries_grant) update->Append(grant_bytes);
   SendBuiltUpdate(now, stream, *std::move(update));
   return carries_grant;
 }
 
+Listing FanOut::SendSharedUpdate(Instant now, Stream& stream, const GrantMessage& grant) {
+  if (!changed_scopes_.empty()) DistributeChangedScopes();
+  const Listing listing = stream.state.ListDeltas(replica_, grant.nonce != 0, delta_update_);
+  if (listing == Listing::kNothingToSend) stream.marked_at.reset();
+  if (listing != Listing::kListed) return listing;
+  transport_.SendUpdate(stream.link, replica_, delta_update_, grant);
+  CountUpdate(now, stream, delta_update_.byte_count);
+  return listing;
+}
+
+bool FanOut::SendHedge(Instant now, Stream& stream) {
+  if (!recent_epochs_.empty()) stream.state.SkipThrough(recent_epochs_.front().second - 1);
+  const Listing listing = SendSharedUpdate(now, stream, {});
+  stream.state.SkipToHead(replica_);
+  return listing == Listing::kListed;
+}
+
 void FanOut::SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update) {
-  const std::optional<Instant> marked_at = std::exchange(stream.marked_at, std::nullopt);
-  if (update.empty()) return;
-  if (marked_at) update_delay_.Observe(now - *marked_at);
-  ++update_count_;
-  update_byte_count_ += update.size();
+  if (update.empty()) return stream.marked_at.reset();
+  CountUpdate(now, stream, update.size());
+  if (LeafTransport::IsChannel(stream.link)) transport_.AnnounceUpdate(stream.link);
   sender_.SendUpdate(stream.link, std::move(update));
   if (stream.state.preloader().HasWork() && !std::exchange(stream.is_in_preload_queue, true)) {
     preload_queue_.push_back(stream.link);
   }
+}
+
+void FanOut::CountUpdate(Instant now, Stream& stream, size_t byte_count) {
+  if (const auto marked_at = std::exchange(stream.marked_at, std::nullopt)) update_delay_.Observe(now - *marked_at);
+  ++update_count_;
+  update_byte_count_ += byte_count;
 }
 
 }  // namespace epochwall::relay

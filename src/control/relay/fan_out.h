@@ -1,12 +1,15 @@
 // Decides when each subscribed switch gets its next update.
 //
 // An edit marks its scope, the scope marks its hosts' streams, and marked streams are served first in, first out, a few
-// per Poll, so that quorum leases, renewals and acknowledgements run in between. An isolated edit goes out at once. Two
+// per Poll, so that quorum leases and acknowledgements run in between. An isolated edit goes out at once. Two
 // token buckets turn bursts into fewer, larger updates: one per scope, so that a tenant's burst does not fill the queue
 // ahead of its neighbours, and one for the relay. Streams that need snapshots to be built wait in a queue of their own.
 //
 // An edit marks only the hosts on which it can change a verdict (protocol/policy/edit_reach.h). The others get it with
 // their next grant, or sooner with another edit, a query or a controller's wait for enforcement.
+//
+// A lease request waits in the same queue, where a newer one replaces it. So however far the relay falls behind, it
+// owes each switch one message, and that message has a current grant.
 #pragma once
 
 #include <deque>
@@ -14,7 +17,9 @@
 #include <optional>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/node_hash_map.h"
 #include "common/metrics.h"
+#include "control/relay/leaf_transport.h"
 #include "control/relay/switch_stream.h"
 #include "protocol/replication/messages.h"
 #include "protocol/replication/rate_limiter.h"
@@ -23,7 +28,10 @@ namespace epochwall::relay {
 
 class FanOut {
  public:
-  FanOut(replication::Replica& replica, replication::FragmentSender& sender);
+  // A hedge stream gets only what fits into a shared update, and skips the rest.
+  enum class Kind { kSubscriptions, kHedges };
+
+  FanOut(Kind kind, replication::Replica& replica, LeafTransport& transport, replication::FragmentSender& sender);
 
   // A host has at most one stream.
   void AddStream(Instant now, replication::LinkId link, const proto::Subscription& subscription,
@@ -42,11 +50,16 @@ class FanOut {
   void WatchEpoch(Instant now, replication::LinkId link, Epoch epoch);
   // Returns true if a controller is waiting for this report.
   bool HandleReport(Instant now, replication::LinkId link, const proto::SwitchReport& report);
-  // Sends `grant` now, together with the update or watermark that reaches the head if the stream can take one.
-  void SendGrant(Instant now, replication::LinkId link, const proto::ControlMessage& grant);
+  // The grant goes with the update or watermark that reaches the head, if the stream can take one. Returns false if
+  // `link` has no stream.
+  bool QueueGrant(Instant now, replication::LinkId link, uint64_t nonce);
 
-  // Sends a bounded number of updates, and returns when to call again.
-  Instant Poll(Instant now);
+  // Sends a bounded number of updates, and returns when to call again. `grant` is GrantMessage::shared_bytes.
+  Instant Poll(Instant now, std::string_view grant = {});
+  // How long the first stream in the queue has waited.
+  Duration GetQueueDelay(Instant now) const;
+  size_t GetStreamCount() const { return streams_.size(); }
+  uint64_t update_count() const { return update_count_; }
   // Does a bounded slice of work on snapshots. Returns false if there was none to do.
   bool ContinueSnapshots(Instant now);
   // The same for preloads, whose streams take turns.
@@ -56,12 +69,17 @@ class FanOut {
  private:
   struct Stream {
     replication::LinkId link;
-    SwitchStream state;
     HostNumber host{};                 // 0 while the host is not registered.
     std::optional<Instant> marked_at;  // Since when it may lack an edit.
+    uint64_t nonce = 0;                // Of the latest lease request, until it is answered.
     bool is_queued = false;
     bool awaits_snapshots = false;
     bool is_in_preload_queue = false;
+    SwitchStream state;
+  };
+  struct QueueEntry {
+    replication::LinkId link;
+    Instant queued_at;
   };
   struct ScopeSchedule {
     replication::RateLimiter limiter;
@@ -71,26 +89,38 @@ class FanOut {
 
   Stream* FindStream(replication::LinkId link);
   Stream* FindStreamOfHost(HostNumber host);
+  // In a reproducible order.
+  std::vector<Stream*> ListStreams();
   void IndexHost(Stream& stream);
   void HandleHostChange(Instant now, HostNumber number);
+  void EnqueueStream(Instant now, Stream& stream);
   void MarkStream(Instant marked_at, Stream& stream);
   void MarkScope(Instant now, ScopeId scope, const policy::EditReach& reach);
   void MarkHosts(Instant marked_at, ScopeId scope, const policy::EditReach& reach);
   void MarkStreamsOfDueScopes(Instant now);
   bool CanSend(const Stream& stream) const;
+  void DistributeChangedScopes();
   // Returns true if an update went out at once, with `grant` appended.
-  bool SendUpdate(Instant now, Stream& stream, const absl::Cord& grant = {});
+  bool SendUpdate(Instant now, Stream& stream, const GrantMessage& grant = {});
+  SwitchStream::Listing SendSharedUpdate(Instant now, Stream& stream, const GrantMessage& grant);
+  bool SendHedge(Instant now, Stream& stream);
   void SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update);
+  void CountUpdate(Instant now, Stream& stream, size_t byte_count);
 
+  Kind kind_;
   replication::Replica& replica_;
+  LeafTransport& transport_;
   replication::FragmentSender& sender_;
-  std::map<replication::LinkId, Stream> streams_;
+  absl::node_hash_map<replication::LinkId, Stream> streams_;
   absl::flat_hash_map<std::string, replication::LinkId> links_by_host_id_;
   absl::flat_hash_map<HostNumber, Stream*> streams_by_host_;
 
   absl::flat_hash_map<ScopeId, ScopeSchedule> schedules_;
   std::multimap<Instant, ScopeId> due_scopes_;
-  std::deque<replication::LinkId> update_queue_;
+  std::vector<ScopeId> changed_scopes_;                  // Their streams have yet to be told.
+  std::deque<std::pair<Instant, Epoch>> recent_epochs_;  // For hedges: those that a grant may not have delivered yet.
+  DeltaUpdate delta_update_;                             // Reused for its capacity.
+  std::deque<QueueEntry> update_queue_;
   std::deque<replication::LinkId> snapshot_queue_;
   std::deque<replication::LinkId> preload_queue_;
   replication::RateLimiter update_limiter_;

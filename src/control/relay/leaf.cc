@@ -22,10 +22,14 @@ constexpr size_t kMaxSwitchMessageBytes = kMaxLinkMessageBytes - 16 * replicatio
 
 Leaf::Leaf(const Options& options, replication::LinkTransport& transport)
     : name_(options.name),
+      has_hedging_(options.has_hedging),
       transport_(transport),
       relays_(options.cluster_id, transport, [this](LinkId link) { candidates_.erase(link); }) {
   if (options.relays.empty()) throw std::invalid_argument("relays must not be empty");
   SetRelays(options.relays);
+  proto::ControlMessage hello = replication::MakeHello(options.cluster_id);
+  hello.mutable_hello()->set_is_hedge(true);
+  hedge_hello_ = hello.SerializeAsString();
 }
 
 void Leaf::HandleAccept(Instant now, LinkId link, const PeerIdentity& peer) {
@@ -47,9 +51,6 @@ void Leaf::HandleClose(Instant now, LinkId link) {
 }
 
 Instant Leaf::Poll(Instant now) {
-  for (const auto& [link, message] : deliveries_) transport_.Send(link, message);
-  delivery_count_ += deliveries_.size();
-  deliveries_.clear();
   const Instant next_link_deadline = relays_.Poll(now);
   if (now >= next_ping_) {
     next_ping_ = now + lease::kRenewalInterval;
@@ -62,11 +63,16 @@ Instant Leaf::Poll(Instant now) {
   if (const auto silent = candidates_.find(probe_.TakeSilentLink(now)); silent != candidates_.end())
     silent->second = {};
   SelectUpstream(now);
+  if (has_hedging_) SelectHedgeLink(now);
+  for (const auto& [link, message] : deliveries_) transport_.Send(link, message);
+  delivery_count_ += deliveries_.size();
+  deliveries_.clear();
   if (now >= next_heartbeat_ || (is_batch_urgent_ && now >= next_urgent_flush_)) {
     if (std::exchange(is_batch_urgent_, false)) next_urgent_flush_ = now + kUrgentFlushInterval;
     next_heartbeat_ = now + lease::kRelayHeartbeatInterval;
     batch_.AddHeartbeat();
     batch_.Flush(transport_, upstream_);
+    hedge_batch_.Flush(transport_, hedge_link_);
   }
   return std::min({next_link_deadline, next_ping_, next_heartbeat_, probe_.deadline(),
                    is_batch_urgent_ ? next_urgent_flush_ : Instant::max()});
@@ -90,10 +96,12 @@ void Leaf::WriteMetrics(Instant /*now*/, MetricsWriter& writer) const {
                   static_cast<double>(links_by_channel_.size()));
   writer.AddCounter("leaf_upstreams_total", "Selections of an upstream relay: the first, failovers and rebalancing.",
                     static_cast<double>(upstream_count_));
-  writer.AddCounter("leaf_received_batches_total", "Batches of messages received from the upstream relay.",
+  writer.AddCounter("leaf_received_batches_total", "Batches of messages received from relays.",
                     static_cast<double>(received_batch_count_));
   writer.AddCounter("leaf_delivered_messages_total", "Messages passed on to switches.",
                     static_cast<double>(delivery_count_));
+  writer.AddCounter("leaf_hedged_updates_total", "Updates that the second relay delivered before the upstream.",
+                    static_cast<double>(hedged_update_count_));
 }
 
 Leaf::Health Leaf::Candidate::GetHealth(Instant now) const {
@@ -138,7 +146,8 @@ void Leaf::HandleRelayMessage(Instant now, LinkId link, const proto::ControlMess
   if (const auto sender = candidates_.find(link); sender != candidates_.end() && !message.frames().empty()) {
     sender->second.unanswered_ping_count = 0;
   }
-  if (link == upstream_ && !message.frames().empty() && !QueueFrames(message)) RestartSessions();
+  if (!message.frames().empty() && !QueueFrames(link, message) && link == upstream_) RestartSessions();
+  if (message.is_overloaded()) HandleOverload(now, link);
   if (std::ranges::count(message.silent_relays(), GetUpstreamName()) > 0) probe_.Start(now, transport_, upstream_);
   if (message.has_pong()) HandlePong(now, link, message.pong());
 }
@@ -148,9 +157,7 @@ void Leaf::HandlePong(Instant now, LinkId link, const proto::Pong& pong) {
   if (!pong.has_fresh_lease()) {
     candidate.stable_at = Instant::max();
   } else if (candidate.GetHealth(now) < Health::kFresh) {
-    // Leaves return to a relay at different times, or their switches' subscriptions would stall it again.
-    candidate.stable_at = now + lease::kRebalanceInterval / 2 +
-                          Duration(std::hash<std::string>()(name_) % lease::kRebalanceInterval.count());
+    candidate.stable_at = GetStableTime(now);
   }
   candidate.unanswered_ping_count = 0;
   if (pong.relay_set_epoch() <= relay_set_epoch_ || pong.relay_set().relays().empty()) return;
@@ -158,23 +165,81 @@ void Leaf::HandlePong(Instant now, LinkId link, const proto::Pong& pong) {
   SetRelays({pong.relay_set().relays().begin(), pong.relay_set().relays().end()});
 }
 
-bool Leaf::QueueFrames(const proto::ControlMessage& batch) {
+void Leaf::HandleOverload(Instant now, LinkId link) {
+  if (const auto candidate = candidates_.find(link); candidate != candidates_.end()) {
+    candidate->second.unanswered_ping_count = 0;
+    candidate->second.stable_at = std::max(candidate->second.stable_at, GetStableTime(now));
+  }
+  if (link != upstream_) return;
+  proto::ControlMessage notice;
+  notice.set_is_overloaded(true);
+  for (const auto& [switch_link, state] : switches_) {
+    if (state.channel != 0) deliveries_.emplace_back(switch_link, notice.SerializeAsString());
+  }
+}
+
+// Leaves return to a relay at different times, or their switches' subscriptions would stall it again.
+Instant Leaf::GetStableTime(Instant now) const {
+  return now + lease::kRebalanceInterval / 2 +
+         Duration(std::hash<std::string>()(name_) % lease::kRebalanceInterval.count());
+}
+
+bool Leaf::QueueFrames(LinkId relay_link, const proto::ControlMessage& batch) {
   ++received_batch_count_;
   std::string message;
   for (const proto::ChannelFrame& frame : batch.frames()) {
-    if (!ExpandFrame(frame, message)) return false;
+    if (!ExpandFrame(frame, message) || !IsWellFormed(frame.shared_update())) return false;
+    if (frame.has_shared_update()) QueueSharedUpdate(relay_link, frame.shared_update());
     const auto found = links_by_channel_.find(frame.channel());
-    if (found == links_by_channel_.end()) continue;
+    if (relay_link != upstream_ || found == links_by_channel_.end()) continue;
+    const LinkId link = found->second;
     if (frame.is_close()) {
-      CloseSwitchLink(found->second);
-    } else {
-      deliveries_.emplace_back(found->second, message);
+      CloseSwitchLink(link);
+    } else if (!frame.announces_update()) {
+      deliveries_.emplace_back(link, message);
+    } else if (!switches_.at(link).assembler.HandleAnnouncedUpdate()) {
+      RestartSession(link);
     }
   }
   return true;
 }
 
+void Leaf::QueueSharedUpdate(LinkId relay_link, const proto::SharedUpdate& shared) {
+  LogFingerprints& fingerprints = candidates_[relay_link].fingerprints;
+  fingerprints.Add(shared);
+  for (const proto::SharedUpdate::Target& target : shared.targets()) {
+    const auto found = links_by_channel_.find(target.channel());
+    if (found == links_by_channel_.end()) continue;
+    const LinkId link = found->second;
+    SwitchLink& state = switches_.at(link);
+    std::optional<std::string> message;
+    if (relay_link == upstream_) {
+      OpenHedge(state);  // Only now has the upstream accepted the switch's subscription.
+      message = state.assembler.AssembleFromUpstream(shared, target, fingerprints);
+    } else {
+      message = state.assembler.AssembleFromHedge(shared, target, fingerprints);
+      hedged_update_count_ += message->empty() ? 0 : 1;
+    }
+    if (!message) {
+      RestartSession(link);
+    } else if (!message->empty()) {
+      deliveries_.emplace_back(link, *std::move(message));
+    }
+  }
+}
+
+void Leaf::OpenHedge(SwitchLink& state) {
+  if (hedge_link_ == LinkId::kNone || std::exchange(state.is_hedged, true)) return;
+  hedge_batch_.AddMessage(state.channel, hedge_hello_).set_switch_name(state.name);
+}
+
+void Leaf::CloseHedge(SwitchLink& state) {
+  if (std::exchange(state.is_hedged, false)) hedge_batch_.AddClose(state.channel);
+}
+
 void Leaf::CloseChannel(SwitchLink& state) {
+  CloseHedge(state);
+  state.assembler = {};
   if (links_by_channel_.erase(state.channel) > 0) batch_.AddClose(std::exchange(state.channel, 0));
 }
 
@@ -216,14 +281,30 @@ void Leaf::SelectUpstream(Instant now) {
   spdlog::info("the upstream relay is {}", GetUpstreamName());
 }
 
-void Leaf::RestartSessions() {
-  deliveries_.clear();
+// The most preferred of the other healthy relays. It is also the next upstream, unless it is not stable by then.
+void Leaf::SelectHedgeLink(Instant now) {
+  const auto best = std::ranges::find_if(relays_.peers(), [&](const replication::RelayLinks::Peer& peer) {
+    const auto candidate = candidates_.find(peer.link);
+    return peer.link != upstream_ && candidate != candidates_.end() &&
+           candidate->second.GetHealth(now) >= Health::kFresh;
+  });
+  const LinkId link = best == relays_.peers().end() ? LinkId::kNone : best->link;
+  if (link == hedge_link_) return;
+  for (auto& [switch_link, state] : switches_) CloseHedge(state);
+  hedge_batch_.Flush(transport_, std::exchange(hedge_link_, link));
+}
+
+void Leaf::RestartSession(LinkId link) {
+  SwitchLink& state = switches_.at(link);
+  if (state.channel == 0) return;
   proto::ControlMessage restart;
   restart.set_restarts_session(true);
-  for (auto& [link, state] : switches_) {
-    if (state.channel != 0) replication::SendMessage(transport_, link, restart);
-    CloseChannel(state);
-  }
+  deliveries_.emplace_back(link, restart.SerializeAsString());
+  CloseChannel(state);
+}
+
+void Leaf::RestartSessions() {
+  for (const auto& [link, state] : switches_) RestartSession(link);
   batch_.Flush(transport_, upstream_);
 }
 

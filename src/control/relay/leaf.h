@@ -1,9 +1,11 @@
 // A leaf relay: carries the links of a machine's or a rack's switches over one link to a voting relay, its upstream.
 //
 // Each switch's session is a channel on that link. The upstream sends an edit once for all channels, and the leaf
-// merges the switches' renewals and reports. The leaf holds no policy and no lease, and changes no message: a grant
-// still answers the switch's own nonce. To the promises it is therefore only a part of the network, which may be slow
-// or fail.
+// merges the switches' renewals and reports. The leaf holds no policy and no lease: a grant still answers the
+// switch's own nonce. To the promises it is therefore only a part of the network, which may be slow or fail.
+//
+// With hedging, a second relay also sends each switch's urgent edits, and the leaf passes on the copy that arrives
+// first (shared_update.h). A slow or silent upstream then delays no ordinary edit.
 //
 // It keeps a link to every voting relay. When the upstream fails it has its switches restart their sessions, on the
 // links that they have, and the new channels go to another relay.
@@ -27,6 +29,7 @@ class Leaf final : public replication::LinkEndpoint {
     std::string cluster_id;
     std::string name;
     std::vector<proto::Relay> relays;  // The configured set, until a relay names the policy's.
+    bool has_hedging = true;
   };
 
   Leaf(const Options& options, replication::LinkTransport& transport);
@@ -46,7 +49,9 @@ class Leaf final : public replication::LinkEndpoint {
   struct SwitchLink {
     std::string name;
     Instant heard_at;
-    uint64_t channel = 0;  // 0 until the switch's next Hello.
+    uint64_t channel = 0;    // 0 until the switch's next Hello.
+    bool is_hedged = false;  // The channel is also open on `hedge_link_`.
+    UpdateAssembler assembler;
   };
   enum class Health { kSilent, kWithoutLease, kFresh, kStable };
   struct Candidate {
@@ -54,26 +59,37 @@ class Leaf final : public replication::LinkEndpoint {
 
     int unanswered_ping_count = 0;       // Not a time, so that the leaf's own stall does not count.
     Instant stable_at = Instant::max();  // Instant::max() while the relay has no fresh lease.
+    LogFingerprints fingerprints;
   };
 
   void SetRelays(std::vector<proto::Relay> relays);
   void HandleSwitchMessage(Instant now, replication::LinkId link, SwitchLink& state, std::string_view bytes);
   void HandleRelayMessage(Instant now, replication::LinkId link, const proto::ControlMessage& message);
   void HandlePong(Instant now, replication::LinkId link, const proto::Pong& pong);
+  void HandleOverload(Instant now, replication::LinkId link);
+  Instant GetStableTime(Instant now) const;
   // Returns false if a frame is malformed.
-  bool QueueFrames(const proto::ControlMessage& batch);
+  bool QueueFrames(replication::LinkId relay_link, const proto::ControlMessage& batch);
+  void QueueSharedUpdate(replication::LinkId relay_link, const proto::SharedUpdate& shared);
+  void OpenHedge(SwitchLink& state);
+  void CloseHedge(SwitchLink& state);
   void CloseChannel(SwitchLink& state);
   void CloseSwitchLink(replication::LinkId link);
   void CloseSilentSwitchLinks(Instant now);
   void SelectUpstream(Instant now);
+  void SelectHedgeLink(Instant now);
+  void RestartSession(replication::LinkId link);
   void RestartSessions();
 
   std::string name_;
+  bool has_hedging_;
+  std::string hedge_hello_;
   replication::LinkTransport& transport_;
   std::map<replication::LinkId, Candidate> candidates_;  // The relays that have answered on their current links.
   replication::RelayLinks relays_;                       // In order of preference.
   Epoch relay_set_epoch_ = 0;
   replication::LinkId upstream_ = replication::LinkId::kNone;
+  replication::LinkId hedge_link_ = replication::LinkId::kNone;
   replication::LivenessProbe probe_;
 
   std::map<replication::LinkId, SwitchLink> switches_;
@@ -82,6 +98,7 @@ class Leaf final : public replication::LinkEndpoint {
   // Sent by Poll, whose writes the driver spreads over threads.
   std::vector<std::pair<replication::LinkId, std::string>> deliveries_;
   ChannelBatch batch_;
+  ChannelBatch hedge_batch_;
   bool is_batch_urgent_ = false;
   Instant next_urgent_flush_ = Instant::min();
   Instant next_heartbeat_ = Instant::min();
@@ -90,6 +107,7 @@ class Leaf final : public replication::LinkEndpoint {
   uint64_t upstream_count_ = 0;
   uint64_t received_batch_count_ = 0;
   uint64_t delivery_count_ = 0;
+  uint64_t hedged_update_count_ = 0;
 };
 
 }  // namespace epochwall::relay

@@ -14,6 +14,7 @@ constexpr size_t kHostCount = 24;
 class TreeTest : public VirtualCluster, public ::testing::WithParamInterface<size_t> {
  protected:
   void SetUp() override {
+    has_hedging = false;  // It would hide a slow failover.
     StartCluster(3, kHostCount, GetParam());
     for (size_t host = 1; host <= kHostCount; ++host) Append({PutPort(kTenant, 2000 + host, host)});
     WaitUntilBalanced();

@@ -1,5 +1,7 @@
 #include "control/relay/leaf_transport.h"
 
+#include <algorithm>
+
 #include "protocol/replication/messages.h"
 
 namespace epochwall::relay {
@@ -10,11 +12,18 @@ void LeafTransport::Send(LinkId link, std::string_view message) {
   if (!IsChannel(link)) return transport_.Send(link, message);
   const auto found = channels_.find(link);
   if (found == channels_.end()) return;
-  const Channel& channel = found->second;
-  ChannelBatch& batch = leaves_.at(channel.leaf_link).batch;
-  batch.AddMessage(channel.number, message);
-  if (batch.IsFull()) batch.Flush(transport_, channel.leaf_link);
-  unflushed_leaves_.insert(channel.leaf_link);
+  PrepareBatch(*found->second.leaf).AddMessage(found->second.number, message);
+}
+
+void LeafTransport::SendUpdate(LinkId link, const replication::Replica& replica, const DeltaUpdate& update,
+                               const GrantMessage& grant) {
+  const Channel& channel = channels_.at(link);
+  PrepareBatch(*channel.leaf).AddUpdate(channel.number, replica, update, grant);
+}
+
+void LeafTransport::AnnounceUpdate(LinkId link) {
+  const Channel& channel = channels_.at(link);
+  PrepareBatch(*channel.leaf).AnnounceUpdate(channel.number);
 }
 
 void LeafTransport::Close(LinkId link) {
@@ -22,38 +31,47 @@ void LeafTransport::Close(LinkId link) {
   const auto entry = channels_.extract(link);
   if (entry.empty()) return;
   const Channel& channel = entry.mapped();
-  LeafState& leaf = leaves_.at(channel.leaf_link);
-  leaf.links_by_channel.erase(channel.number);
-  leaf.batch.AddClose(channel.number);
-  unflushed_leaves_.insert(channel.leaf_link);
+  channel.leaf->links_by_channel.erase(channel.number);
+  PrepareBatch(*channel.leaf).AddClose(channel.number);
+}
+
+ChannelBatch& LeafTransport::PrepareBatch(LeafState& leaf) {
+  if (leaf.batch.IsFull()) leaf.batch.Flush(transport_, leaf.link);
+  if (!std::exchange(leaf.is_unflushed, true)) unflushed_leaves_.push_back(&leaf);
+  return leaf.batch;
 }
 
 void LeafTransport::Flush() {
-  for (const LinkId link : std::exchange(unflushed_leaves_, {})) leaves_.at(link).batch.Flush(transport_, link);
+  for (LeafState* const leaf : unflushed_leaves_) {
+    leaf->is_unflushed = false;
+    leaf->batch.Flush(transport_, leaf->link);
+  }
+  unflushed_leaves_.clear();
 }
 
 std::vector<LinkId> LeafTransport::RemoveLeaf(LinkId leaf_link) {
   std::vector<LinkId> links;
   const auto entry = leaves_.extract(leaf_link);
   if (entry.empty()) return links;
-  unflushed_leaves_.erase(leaf_link);
+  std::erase(unflushed_leaves_, &entry.mapped());
   for (const auto& [channel, link] : entry.mapped().links_by_channel) {
     channels_.erase(link);
     links.push_back(link);
   }
+  std::ranges::sort(links);
   return links;
 }
 
 bool LeafTransport::DispatchFrames(Instant now, LinkId leaf_link, const proto::ControlMessage& batch,
                                    replication::LinkEndpoint& endpoint) {
-  std::map<uint64_t, LinkId>& links = leaves_.at(leaf_link).links_by_channel;
+  auto& links = leaves_.at(leaf_link).links_by_channel;
   std::string message;
   for (const proto::ChannelFrame& frame : batch.frames()) {
     if (!ExpandFrame(frame, message)) return false;
     if (!frame.switch_name().empty()) {
       const LinkId link{next_link_number_++};
       if (!links.emplace(frame.channel(), link).second) return false;
-      channels_[link] = {leaf_link, frame.channel()};
+      channels_[link] = {&leaves_.at(leaf_link), frame.channel()};
       endpoint.HandleAccept(now, link, {.name = frame.switch_name(), .role = kSwitchRole});
     }
     const auto found = links.find(frame.channel());

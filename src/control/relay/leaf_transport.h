@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -21,10 +20,15 @@ class LeafTransport final : public replication::LinkTransport {
   replication::LinkId Connect(const proto::Relay& relay) override { return transport_.Connect(relay); }
   void Send(replication::LinkId link, std::string_view message) override;
   void Close(replication::LinkId link) override;
+  // For these two, `link` must be a channel.
+  void SendUpdate(replication::LinkId link, const replication::Replica& replica, const DeltaUpdate& update,
+                  const GrantMessage& grant);
+  // Must precede an update that is passed to Send.
+  void AnnounceUpdate(replication::LinkId link);
   // Sends what the calls above have added for each leaf.
   void Flush();
 
-  void AddLeaf(replication::LinkId leaf_link) { leaves_[leaf_link]; }
+  void AddLeaf(replication::LinkId leaf_link) { leaves_[leaf_link].link = leaf_link; }
   // Returns the links of its switches, which have closed with it.
   std::vector<replication::LinkId> RemoveLeaf(replication::LinkId leaf_link);
   // Passes the events in the frames of `batch` to `endpoint`. Returns false if one is malformed.
@@ -39,18 +43,23 @@ class LeafTransport final : public replication::LinkTransport {
   static constexpr uint64_t kFirstChannelLink = uint64_t{1} << 63;
 
   struct LeafState {
-    std::map<uint64_t, replication::LinkId> links_by_channel;
+    replication::LinkId link = replication::LinkId::kNone;
+    absl::flat_hash_map<uint64_t, replication::LinkId> links_by_channel;
     ChannelBatch batch;
+    bool is_unflushed = false;
   };
   struct Channel {
-    replication::LinkId leaf_link;
+    LeafState* leaf;
     uint64_t number;
   };
+
+  // Returns a batch that is not full, and that the next Flush sends.
+  ChannelBatch& PrepareBatch(LeafState& leaf);
 
   replication::LinkTransport& transport_;
   std::map<replication::LinkId, LeafState> leaves_;
   absl::flat_hash_map<replication::LinkId, Channel> channels_;
-  std::set<replication::LinkId> unflushed_leaves_;
+  std::vector<LeafState*> unflushed_leaves_;
   uint64_t next_link_number_ = kFirstChannelLink;
 };
 

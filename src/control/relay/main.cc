@@ -1,3 +1,5 @@
+#include <sched.h>
+
 #include "common/crypto.h"
 #include "common/daemon.h"
 #include "common/logging.h"
@@ -10,12 +12,22 @@ namespace {
 
 constexpr unsigned kMaxSendThreadCount = 4;
 
+// A leaf shares its machine with the switches that it wakes. At an ordinary priority the first of them preempt it, and
+// the others get the edit milliseconds later: journal/relay-tree.md. Threads that it starts, such as those for the
+// handshakes of unauthenticated clients, do not inherit the priority.
+bool TrySetRealTimePriority() {
+  const sched_param parameters{.sched_priority = 1};
+  if (sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0) return true;
+  spdlog::info("SCHED_FIFO needs RLIMIT_RTPRIO 1 or CAP_SYS_NICE; without it, edits are slower on a busy machine");
+  return false;
+}
+
 // `Core` is Relay or Leaf.
 template <typename Core>
-void RunCore(Daemon& daemon, const typename Core::Options& options) {
+void RunCore(Daemon& daemon, const typename Core::Options& options, unsigned max_send_thread_count) {
   const Endpoint address = Endpoint::ParseField("relay.listen_address", daemon.config().relay().listen_address());
   replication::LinkDriver driver(daemon.loop(), daemon.tls(), daemon.local_address(),
-                                 std::min(kMaxSendThreadCount, std::thread::hardware_concurrency()));
+                                 std::min(max_send_thread_count, std::thread::hardware_concurrency()));
   Core core(options, driver);
   driver.Start(core);
   driver.Listen(address);
@@ -41,8 +53,13 @@ void RunCore(Daemon& daemon, const typename Core::Options& options) {
 void RunRelay(Daemon& daemon) {
   const proto::NodeConfig& config = daemon.config();
   const std::vector<proto::Relay> relays(config.relays().begin(), config.relays().end());
-  if (config.relay().is_leaf()) return RunCore<Leaf>(daemon, {config.cluster_id(), config.name(), relays});
-  RunCore<Relay>(daemon, {config.cluster_id(), config.name(), relays, GenerateRandomNumber()});
+  if (config.relay().is_leaf()) {
+    const bool has_hedging = !config.relay().has_hedging() || config.relay().hedging();
+    // A real-time thread must not wait for ordinary ones.
+    return RunCore<Leaf>(daemon, {config.cluster_id(), config.name(), relays, has_hedging},
+                         TrySetRealTimePriority() ? 1 : kMaxSendThreadCount);
+  }
+  RunCore<Relay>(daemon, {config.cluster_id(), config.name(), relays, GenerateRandomNumber()}, kMaxSendThreadCount);
 }
 
 }  // namespace

@@ -63,7 +63,7 @@ Instant Relay::Poll(Instant now) {
     SendToControllers(std::move(message));
   }
   const Instant next = std::min({next_link_deadline, failure_detector_.Poll(now), next_round_, next_demanded_round,
-                                 gap_filler_.Poll(now), switches_.fan_out().Poll(now)});
+                                 gap_filler_.Poll(now), switches_.SendUpdates(now)});
   // One slice of each kind, so that none can starve another.
   const std::array has_worked = {switches_.fan_out().ContinueSnapshots(now), switches_.fan_out().ContinuePreloads(),
                                  log_server_.ContinueSnapshot(), StageNextPart()};
@@ -119,10 +119,11 @@ std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink&
     std::string refusal = HandleHello(now, link, state.peer, message->hello());
     if (!refusal.empty()) return refusal;
     state.is_greeted = message->hello().watched_relay().empty();
+    state.is_hedge = message->hello().is_hedge();
   }
   const bool is_leaf = state.peer.role == kLeafRole;
   if (message->ping() || (is_leaf && message->has_hello())) SendPong(now, link, is_leaf);
-  if (!state.is_greeted) return "";
+  if (!state.is_greeted || state.is_hedge) return "";
   if (is_leaf || state.peer.role == kRelayRole) failure_detector_.HandleMessage(state.peer, *message);
   if (is_leaf) return transport_.DispatchFrames(now, link, *message, *this) ? "" : "malformed channel frame";
   if (message->fragment_ack()) sender_.HandleAck(link);
@@ -144,7 +145,10 @@ std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& pee
   if (hello.cluster_id() != cluster_id_) {
     return fmt::format("cluster_id '{}' is not the relay's, '{}'", hello.cluster_id(), cluster_id_);
   }
-  if (!hello.watched_relay().empty()) {
+  if (hello.is_hedge()) {
+    if (!LeafTransport::IsChannel(link)) return "only a channel of a leaf may set is_hedge";
+    switches_.AddHedge(now, link, peer.name);
+  } else if (!hello.watched_relay().empty()) {
     if (peer.role != kSwitchRole) return fmt::format("role '{}' may not set watched_relay", peer.role);
     failure_detector_.SetWatcher(link, hello.watched_relay());
   } else if (peer.role == kSwitchRole) {
@@ -216,7 +220,7 @@ void Relay::HandleLogAnswer(Instant now, LinkId link, proto::ControlMessage& mes
       ++snapshot_load_count_;
       invalid_policy_error_.clear();
       UpdatePeers();
-      switches_.fan_out().ReindexHosts(now);
+      switches_.ReindexHosts(now);
     } catch (const policy::InvalidDelta& error) {
       invalid_policy_error_ = fmt::format("a snapshot is invalid: {}", error.what());
     }
@@ -292,11 +296,10 @@ void Relay::StartRound(Instant now) {
   *message.mutable_head_request() = quorum_leases_.StartRound(now);
   peers_.Broadcast(message);
   if (!quorum_leases_.NeedsWriteBasedLease(now)) message.clear_head_request();
-  if (last_round_ != Instant::min()) switches_.AddReportsSince(last_round_, message);
+  switches_.AddNewReports(message);
   SendToControllers(std::move(message));
-  last_round_ = now;
   next_round_ = now + lease::kQuorumLeaseInterval;
-  CloseSilentLinks(now);
+  if (now >= next_silence_check_) CloseSilentLinks(now);
 }
 
 // Without a majority of the relays a start epoch waits for a periodic round, which alone asks for an etcd write.
@@ -311,10 +314,12 @@ Instant Relay::StartRoundOnDemand(Instant now) {
 }
 
 void Relay::CloseSilentLinks(Instant now) {
+  next_silence_check_ = now + lease::kAcceptedLinkTimeout / 5;
   std::vector<LinkId> silent_links;
   for (const auto& [link, state] : accepted_links_) {
-    if (now >= state.heard_at + lease::kAcceptedLinkTimeout) silent_links.push_back(link);
+    if (!state.is_hedge && now >= state.heard_at + lease::kAcceptedLinkTimeout) silent_links.push_back(link);
   }
+  std::ranges::sort(silent_links);
   for (const LinkId link : silent_links) {
     transport_.Close(link);
     HandleClose(now, link);

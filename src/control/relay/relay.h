@@ -7,11 +7,11 @@
 // is done by Poll in slices.
 #pragma once
 
-#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "absl/container/node_hash_map.h"
 #include "control/relay/failure_detector.h"
 #include "control/relay/gap_filler.h"
 #include "control/relay/leaf_transport.h"
@@ -51,6 +51,7 @@ class Relay final : public replication::LinkEndpoint {
     Instant heard_at;
     bool is_greeted = false;
     bool is_refused = false;
+    bool is_hedge = false;  // It sends nothing after its Hello, and its leaf closes it.
     replication::MessageDecoder decoder;
   };
 
@@ -86,10 +87,10 @@ class Relay final : public replication::LinkEndpoint {
   GapFiller gap_filler_;
   SwitchServer switches_;
 
-  std::map<replication::LinkId, AcceptedLink> accepted_links_;
+  absl::node_hash_map<replication::LinkId, AcceptedLink> accepted_links_;
   std::set<replication::LinkId> controller_links_;
   Instant next_round_ = Instant::min();
-  Instant last_round_ = Instant::min();
+  Instant next_silence_check_ = Instant::min();
   replication::RateLimiter round_limiter_{5ms, 4};  // Of rounds on demand. Switches that restart together share them.
   Epoch acknowledged_epoch_ = 0;
   std::string invalid_policy_error_;

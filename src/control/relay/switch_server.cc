@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/roles.h"
+#include "protocol/lease/timings.h"
 #include "protocol/policy/placement_encoding.h"
 
 namespace epochwall::relay {
@@ -15,26 +16,37 @@ using Comparison = replication::Replica::Comparison;
 constexpr size_t kMaxQueuedQueryCount = 16;
 // Of one placement request. The switch repeats the rest.
 constexpr size_t kMaxDelistingCount = 1'000;
+constexpr uint64_t kMaxUpdatesBesideHedges = 16;
 
 }  // namespace
 
 SwitchServer::SwitchServer(replication::Replica& replica, const QuorumLeaseFinder& quorum_leases,
-                           replication::LinkTransport& transport, replication::FragmentSender& sender)
+                           LeafTransport& transport, replication::FragmentSender& sender)
     : replica_(replica),
       quorum_leases_(quorum_leases),
       transport_(transport),
       sender_(sender),
-      fan_out_(replica, sender) {}
+      fan_out_(FanOut::Kind::kSubscriptions, replica, transport, sender),
+      hedges_(FanOut::Kind::kHedges, replica, transport, sender) {}
 
 void SwitchServer::AddSwitch(LinkId link, std::string certificate_name, const proto::Hello& hello) {
-  sessions_[link] = {std::move(certificate_name), replication::DecodePosition(hello.position()),
-                     hello.protocol_version() > 1};
+  sessions_[link] = {.supports_placements = hello.protocol_version() > 1,
+                     .certificate_name = std::move(certificate_name),
+                     .position = replication::DecodePosition(hello.position())};
+}
+
+void SwitchServer::AddHedge(Instant now, LinkId link, const std::string& certificate_name) {
+  proto::Subscription subscription;
+  subscription.set_host_id(GetHostIdOfSwitch(certificate_name));
+  hedges_.RemoveStream(hedges_.FindLink(subscription.host_id()));
+  hedges_.AddStream(now, link, subscription, true);
 }
 
 void SwitchServer::RemoveSwitch(LinkId link) {
   sessions_.erase(link);
   start_requests_.erase(link);
   fan_out_.RemoveStream(link);
+  hedges_.RemoveStream(link);
 }
 
 std::string SwitchServer::HandleMessage(Instant now, LinkId link, proto::ControlMessage& message) {
@@ -60,7 +72,27 @@ std::string SwitchServer::HandleMessage(Instant now, LinkId link, proto::Control
 
 void SwitchServer::HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result) {
   fan_out_.HandleRecord(now, record, result);
+  hedges_.HandleRecord(now, record, result);
   commit_notifier_.HandleRecord(record, result);
+}
+
+void SwitchServer::ReindexHosts(Instant now) {
+  fan_out_.ReindexHosts(now);
+  hedges_.ReindexHosts(now);
+}
+
+Instant SwitchServer::SendUpdates(Instant now) {
+  if (fan_out_.GetQueueDelay(now) >= lease::kOverloadQueueDelay && now >= next_overload_notice_) {
+    next_overload_notice_ = now + lease::kOverloadNoticeInterval;
+    ++overload_notice_count_;
+    proto::ControlMessage notice;
+    notice.set_is_overloaded(true);
+    transport_.SendToLeaves(notice);
+  }
+  const uint64_t update_count = fan_out_.update_count();
+  const Instant next = fan_out_.Poll(now, SerializeGrant(now));
+  // Hedges wait for a turn with few other updates, so they delay none much, and an overloaded relay sends no hedges.
+  return fan_out_.update_count() - update_count > kMaxUpdatesBesideHedges ? now : std::min(next, hedges_.Poll(now));
 }
 
 void SwitchServer::SendAwaitedEpochs(Instant now) {
@@ -106,22 +138,40 @@ void SwitchServer::HandleQuery(Instant now, LinkId controller_link, proto::Route
   message.mutable_query()->set_request_id(query_routes_.Add({controller_link, query.request_id()}));
   message.mutable_query()->set_payload(std::move(*query.mutable_payload()));
   const absl::Cord bytes = replication::SerializeToCord(message);
+  std::vector<LinkId> links;
   for (const std::string& host_id : query.host_ids()) {
     const LinkId link = fan_out_.FindLink(host_id);
     if (link == LinkId::kNone || sender_.GetQueuedMessageCount(link) >= kMaxQueuedQueryCount) continue;
     fan_out_.FlushStream(now, link);  // An answer names rules, also those of edits that changed no verdict.
-    sender_.Send(link, bytes);
+    links.push_back(link);
   }
+  for (const LinkId link : links) sender_.Send(link, bytes);
 }
 
 void SwitchServer::AddReportsSince(Instant since, proto::ControlMessage& message) const {
+  std::map<LinkId, const proto::HostReport*> reports;  // For a reproducible order.
   for (const auto& [link, session] : sessions_) {
-    if (session.reported_at >= since) *message.add_host_reports() = session.report;
+    if (session.reported_at >= since) reports[link] = &session.report;
   }
+  for (const auto& [link, report] : reports) *message.add_host_reports() = *report;
+}
+
+void SwitchServer::AddNewReports(proto::ControlMessage& message) {
+  for (const LinkId link : links_with_new_reports_) {
+    const auto found = sessions_.find(link);
+    if (found == sessions_.end()) continue;
+    found->second.has_new_report = false;
+    *message.add_host_reports() = found->second.report;
+  }
+  links_with_new_reports_.clear();
 }
 
 void SwitchServer::WriteMetrics(MetricsWriter& writer) const {
   fan_out_.WriteMetrics(writer);
+  writer.AddGauge("relay_hedged_switches", "Switches whose leaves take a second copy of urgent edits from this relay.",
+                  static_cast<double>(hedges_.GetStreamCount()));
+  writer.AddCounter("relay_overload_notices_total", "Times that the relay told its leaves that grants are late.",
+                    static_cast<double>(overload_notice_count_));
   for (const auto& [result, count] : {std::pair{"granted", granted_count_}, std::pair{"no_lease", ungranted_count_}}) {
     writer.AddCounter("relay_lease_requests_total", "Lease requests from switches.", static_cast<double>(count),
                       {{"result", result}});
@@ -137,7 +187,7 @@ std::string SwitchServer::HandleSubscription(Session& session, proto::Subscripti
   session.report.set_host_id(subscription.host_id());
   session.position = replication::DecodePosition(subscription.position());
   session.is_verified = false;
-  session.waiting_subscription = std::move(subscription);
+  session.waiting_subscription = std::make_unique<proto::Subscription>(std::move(subscription));
   return "";
 }
 
@@ -155,8 +205,7 @@ std::string SwitchServer::StartStream(Instant now, LinkId link, Session& session
   if (!session.waiting_subscription || !quorum_leases_.FindGrant(now)) return "";
   const LinkId previous_link = fan_out_.FindLink(session.report.host_id());
   if (previous_link != LinkId::kNone) RemoveSwitch(previous_link);
-  fan_out_.AddStream(now, link, *std::exchange(session.waiting_subscription, std::nullopt),
-                     session.supports_placements);
+  fan_out_.AddStream(now, link, *std::exchange(session.waiting_subscription, nullptr), session.supports_placements);
   return "";
 }
 
@@ -164,22 +213,27 @@ void SwitchServer::HandleReport(Instant now, LinkId link, Session& session, cons
   if (session.report.host_id().empty()) return;
   *session.report.mutable_report() = report;
   session.reported_at = now;
+  if (!std::exchange(session.has_new_report, true)) links_with_new_reports_.push_back(link);
   if (fan_out_.HandleReport(now, link, report)) *controller_message_.add_host_reports() = session.report;
 }
 
-// A request that gets no lease is answered too, so that the switch keeps the link.
-void SwitchServer::GrantLease(Instant now, LinkId link, const proto::LeaseRequest& request) {
+std::string SwitchServer::SerializeGrant(Instant now) const {
   const std::optional<lease::Grant> grant = quorum_leases_.FindGrant(now);
   proto::ControlMessage message;
-  message.mutable_lease_grant()->set_nonce(request.nonce());
   message.set_committed_epoch(quorum_leases_.committed_epoch());
   message.set_placement_nonce(placement_nonce_);
   if (grant) {
     message.mutable_lease_grant()->set_epoch(grant->epoch);
     message.mutable_lease_grant()->set_remaining_nanoseconds(grant->remaining.count());
   }
-  ++(grant ? granted_count_ : ungranted_count_);
-  fan_out_.SendGrant(now, link, message);
+  return message.SerializeAsString();
+}
+
+// A request that gets no lease is answered too, so that the switch keeps the link.
+void SwitchServer::GrantLease(Instant now, LinkId link, const proto::LeaseRequest& request) {
+  ++(quorum_leases_.FindGrant(now) ? granted_count_ : ungranted_count_);
+  if (fan_out_.QueueGrant(now, link, request.nonce())) return;
+  transport_.Send(link, GrantMessage{SerializeGrant(now), request.nonce()}.Serialize());
 }
 
 // The request is encoded again, which bounds what one switch can add to the controller's link.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "absl/container/node_hash_map.h"
 #include "control/relay/commit_notifier.h"
 #include "control/relay/fan_out.h"
 #include "control/relay/quorum_lease_finder.h"
@@ -14,14 +15,20 @@ namespace epochwall::relay {
 
 class SwitchServer {
  public:
-  SwitchServer(replication::Replica& replica, const QuorumLeaseFinder& quorum_leases,
-               replication::LinkTransport& transport, replication::FragmentSender& sender);
+  SwitchServer(replication::Replica& replica, const QuorumLeaseFinder& quorum_leases, LeafTransport& transport,
+               replication::FragmentSender& sender);
 
   void AddSwitch(replication::LinkId link, std::string certificate_name, const proto::Hello& hello);
+  void AddHedge(Instant now, replication::LinkId link, const std::string& certificate_name);
+  // Also removes a hedge.
   void RemoveSwitch(replication::LinkId link);
   // Returns why the switch is refused, or an empty string.
   std::string HandleMessage(Instant now, replication::LinkId link, proto::ControlMessage& message);
   void HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result);
+  // The replica has loaded a snapshot.
+  void ReindexHosts(Instant now);
+  // Sends a bounded number of updates and grants, and returns when to call again.
+  Instant SendUpdates(Instant now);
   // Sends the start epochs and committed epochs that switches wait for.
   void SendAwaitedEpochs(Instant now);
   // Whether a switch waits for the quorum lease of a round that has yet to start.
@@ -33,6 +40,8 @@ class SwitchServer {
   void HandleQuery(Instant now, replication::LinkId controller_link, proto::RoutedQuery& query);
   // Adds the latest report of each switch that has sent one since `since`.
   void AddReportsSince(Instant since, proto::ControlMessage& message) const;
+  // The same, since the previous call.
+  void AddNewReports(proto::ControlMessage& message);
   // Placement requests, and the reports that a controller is waiting for.
   proto::ControlMessage TakeControllerMessage() { return std::exchange(controller_message_, {}); }
 
@@ -41,14 +50,15 @@ class SwitchServer {
 
  private:
   struct Session {
-    std::string certificate_name;
-    replication::Position position;
     bool supports_placements = false;
+    bool has_new_report = false;
     bool is_verified = false;  // The replica's history includes `position`.
-    std::optional<proto::Subscription> waiting_subscription;
+    std::unique_ptr<proto::Subscription> waiting_subscription;
     proto::HostReport report;  // Has a host_id once subscribed.
     Instant reported_at = Instant::min();
     replication::RateLimiter placement_limiter{10ms, 20};  // A switch repeats a request every 100 ms.
+    std::string certificate_name;
+    replication::Position position;
   };
   struct StartRequest {
     uint64_t round_number = 0;   // The first round that started after the request arrived.
@@ -58,22 +68,28 @@ class SwitchServer {
   std::string HandleSubscription(Session& session, proto::Subscription& subscription);
   std::string StartStream(Instant now, replication::LinkId link, Session& session);
   void HandleReport(Instant now, replication::LinkId link, Session& session, const proto::SwitchReport& report);
+  // Returns GrantMessage::shared_bytes.
+  std::string SerializeGrant(Instant now) const;
   void GrantLease(Instant now, replication::LinkId link, const proto::LeaseRequest& request);
   void ForwardPlacementRequest(Instant now, Session& session, const proto::RoutedPlacementRequest& routed);
   void ForwardAnswer(const Session& session, proto::RoutedQuery& answer);
 
   const replication::Replica& replica_;
   const QuorumLeaseFinder& quorum_leases_;
-  replication::LinkTransport& transport_;
+  LeafTransport& transport_;
   replication::FragmentSender& sender_;
   FanOut fan_out_;
-  std::map<replication::LinkId, Session> sessions_;
+  FanOut hedges_;
+  Instant next_overload_notice_ = Instant::min();
+  absl::node_hash_map<replication::LinkId, Session> sessions_;
+  std::vector<replication::LinkId> links_with_new_reports_;
   proto::ControlMessage controller_message_;
   CommitNotifier commit_notifier_{replica_};
   std::map<replication::LinkId, StartRequest> start_requests_;
   uint64_t needed_round_number_ = 0;
   uint64_t placement_nonce_ = 0;
   replication::QueryRoutes query_routes_;
+  uint64_t overload_notice_count_ = 0;
   uint64_t granted_count_ = 0;
   uint64_t ungranted_count_ = 0;
 };

@@ -13,11 +13,11 @@ constexpr size_t kWindowBytes = size_t{1} << 20;
 }  // namespace
 
 SwitchStream::SwitchStream(const proto::Subscription& subscription, bool supports_placements)
-    : host_id_(subscription.host_id()),
-      supports_placements_(supports_placements),
-      start_position_(replication::DecodePosition(subscription.position())),
-      sent_epoch_(start_position_.epoch),
-      preloader_(subscription.min_preload_item_count()) {
+    : supports_placements_(supports_placements),
+      sent_epoch_(subscription.position().epoch()),
+      preloader_(subscription.min_preload_item_count()),
+      host_id_(subscription.host_id()),
+      start_position_(replication::DecodePosition(subscription.position())) {
   for (const uint64_t scope : subscription.scopes()) scopes_.push_back(ScopeId{scope});
   std::ranges::sort(scopes_);
 }
@@ -44,11 +44,12 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
   if (!AppendScopes(replica, has_new_scopes ? listed_scopes : scopes_, message, update, missing_scopes))
     return std::nullopt;
   has_current_scopes_ = true;
+  changed_scopes_.clear();
   const bool has_watermark = sends_watermark && sent_epoch_ < replica.head().epoch;
   if (message.empty() && !has_new_scopes && !has_watermark && !needs_report_) return message;
 
   *update.mutable_position() = replication::EncodePosition(replica.head());
-  update.set_base_epoch(std::exchange(sent_epoch_, replica.head().epoch));
+  update.set_base_epoch(sent_epoch_);
   if (has_new_scopes) {
     replication::AddRemovals(scopes_, listed_scopes, update);
     scopes_ = std::move(listed_scopes);
@@ -58,16 +59,51 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
     if (!std::ranges::includes(pending_scopes, preloader_.pending_scopes())) needs_report_ = true;
     preloader_.SetPendingScopes(std::move(pending_scopes));
   }
-  unreported_byte_count_ += message.size();
-  const bool is_window_full = unreported_byte_count_ >= kWindowBytes;
-  if (is_window_full) awaited_epoch_ = sent_epoch_;
-  update.set_needs_report(needs_report_ || is_window_full);
-  needs_report_ = sent_epoch_ < watched_epoch_;
+  update.set_needs_report(RecordUpdate(replica.head().epoch, message.size()));
   has_started_ = true;
   proto::ControlMessage trailer;
   *trailer.mutable_update() = std::move(update);
   message.Append(replication::SerializeToCord(trailer));
   return message;
+}
+
+SwitchStream::Listing SwitchStream::ListDeltas(const replication::Replica& replica, bool sends_watermark,
+                                               DeltaUpdate& update) {
+  if (!has_current_scopes_ || !supports_placements_ || !preloader_.pending_scopes().empty()) {
+    return Listing::kNeedsBuildUpdate;
+  }
+  update.deltas.clear();
+  const auto append = [&](ScopeId scope) {
+    return replica.GetPolicy().AppendDeltas(scope, sent_epoch_, update.deltas);
+  };
+  if (!append(ScopeId::kCluster) || !std::ranges::all_of(changed_scopes_, append)) return Listing::kNeedsBuildUpdate;
+  update.byte_count = 0;
+  for (const replication::PolicyHistory::Delta* delta : update.deltas) update.byte_count += delta->message.size();
+  if (update.byte_count > replication::kFragmentBytes) return Listing::kNeedsBuildUpdate;
+  changed_scopes_.clear();
+  if (update.deltas.empty() && !sends_watermark && !needs_report_) return Listing::kNothingToSend;
+  update.base_epoch = sent_epoch_;
+  update.needs_report = RecordUpdate(replica.head().epoch, update.byte_count);
+  return Listing::kListed;
+}
+
+void SwitchStream::AddChangedScope(ScopeId scope) {
+  if (has_current_scopes_ && std::ranges::count(changed_scopes_, scope) == 0) changed_scopes_.push_back(scope);
+}
+
+void SwitchStream::SkipToHead(const replication::Replica& replica) {
+  sent_epoch_ = replica.head().epoch;
+  has_started_ = has_current_scopes_ = true;
+  changed_scopes_.clear();
+  unreported_byte_count_ = 0;
+}
+
+bool SwitchStream::RecordUpdate(Epoch epoch, size_t byte_count) {
+  sent_epoch_ = epoch;
+  unreported_byte_count_ += byte_count;
+  const bool is_window_full = unreported_byte_count_ >= kWindowBytes;
+  if (is_window_full) awaited_epoch_ = sent_epoch_;
+  return std::exchange(needs_report_, sent_epoch_ < watched_epoch_) || is_window_full;
 }
 
 void SwitchStream::WatchEpoch(Epoch epoch) {

@@ -3,12 +3,17 @@
 // No deltas are queued here: an update is assembled from the replica's shared pieces at the moment it is sent. So any
 // number of epochs coalesce into one message, a slow switch costs no memory, and a resumed subscription, a changed set
 // of scopes and an ordinary edit all take the same path.
+//
+// For a switch behind a leaf no system call dominates an update's cost, so the usual case has a shortcut: the stream
+// is told which of its scopes have changed, and only lists their deltas.
 #pragma once
 
 #include <optional>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "control/relay/preloader.h"
+#include "control/relay/shared_update.h"
 #include "protocol/replication/replica.h"
 
 namespace epochwall::relay {
@@ -23,6 +28,13 @@ class SwitchStream {
   // cached first, returns nothing and lists them in `missing_scopes`. `sends_watermark` sends even a bare watermark.
   std::optional<absl::Cord> BuildUpdate(const replication::Replica& replica, bool sends_watermark,
                                         std::vector<ScopeId>& missing_scopes);
+  enum class Listing { kNothingToSend, kListed, kNeedsBuildUpdate };
+  // With kListed, `update` counts as sent. Every change of the host's scopes must have been passed to AddChangedScope.
+  Listing ListDeltas(const replication::Replica& replica, bool sends_watermark, DeltaUpdate& update);
+  void AddChangedScope(ScopeId scope);
+  // These two are for a hedge, whose switch gets the skipped epochs from another relay.
+  void SkipThrough(Epoch epoch) { sent_epoch_ = std::max(sent_epoch_, epoch); }
+  void SkipToHead(const replication::Replica& replica);
 
   // The host's set of scopes may have changed.
   void InvalidateScopes() { has_current_scopes_ = false; }
@@ -39,19 +51,23 @@ class SwitchStream {
   std::vector<ScopeId> ListScopes(const replication::Replica& replica) const;
   bool AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes, absl::Cord& message,
                     proto::PolicyUpdate& trailer, std::vector<ScopeId>& missing_scopes) const;
+  // Returns whether the switch must report that update.
+  bool RecordUpdate(Epoch epoch, size_t byte_count);
 
-  std::string host_id_;
+  // What ListDeltas reads comes first, to save cache misses.
   bool supports_placements_;
-  replication::Position start_position_;
-  Epoch sent_epoch_;
-  std::vector<ScopeId> scopes_;  // Sorted. What the switch holds at sent_epoch_.
-  Preloader preloader_;
   bool has_started_ = false;
   bool has_current_scopes_ = false;
-  size_t unreported_byte_count_ = 0;
-  std::optional<Epoch> awaited_epoch_;  // Nothing more is sent until the switch reports it.
-  Epoch watched_epoch_ = 0;
   bool needs_report_ = false;
+  Epoch sent_epoch_;
+  Epoch watched_epoch_ = 0;
+  size_t unreported_byte_count_ = 0;
+  std::optional<Epoch> awaited_epoch_;              // Nothing more is sent until the switch reports it.
+  absl::InlinedVector<ScopeId, 6> changed_scopes_;  // Since sent_epoch_, except the cluster scope.
+  Preloader preloader_;
+  std::vector<ScopeId> scopes_;  // Sorted. What the switch holds at sent_epoch_.
+  std::string host_id_;
+  replication::Position start_position_;
 };
 
 }  // namespace epochwall::relay

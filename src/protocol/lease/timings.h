@@ -29,6 +29,9 @@ inline constexpr Duration kFailoverTimeout = 400ms;
 inline constexpr Duration kRelayHeartbeatInterval = 20ms;
 inline constexpr int kMissedHeartbeatLimit = 3;
 inline constexpr Duration kProbeTimeout = 20ms;
+// A relay whose queue of updates and grants is this old tells its leaves that it is overloaded, at this interval.
+inline constexpr Duration kOverloadQueueDelay = 50ms;
+inline constexpr Duration kOverloadNoticeInterval = 100ms;
 inline constexpr Duration kStandbyKeepaliveInterval = 2s;
 // A grant with less time left is not fresh: its relay has stopped obtaining quorum leases.
 inline constexpr Duration kFreshGrantRemaining = 1300ms;

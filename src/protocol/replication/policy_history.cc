@@ -156,14 +156,21 @@ const std::vector<HostNumber>& PolicyHistory::GetHostsOfScope(ScopeId scope) {
 }
 
 bool PolicyHistory::AppendDeltas(ScopeId scope, Epoch epoch, absl::Cord& message) const {
+  std::vector<const Delta*> deltas;
+  if (!AppendDeltas(scope, epoch, deltas)) return false;
+  for (const Delta* delta : deltas) message.Append(delta->message);
+  return true;
+}
+
+bool PolicyHistory::AppendDeltas(ScopeId scope, Epoch epoch, std::vector<const Delta*>& deltas) const {
   const auto last_change = last_changes_.find(scope);
   if (last_change == last_changes_.end()) return epoch >= loaded_epoch_;
   if (last_change->second <= epoch) return true;
   const ScopeHistory& history = histories_.at(scope);
   if (epoch < history.complete_after) return false;
   auto first = history.deltas.end();
-  while (first != history.deltas.begin() && std::prev(first)->first > epoch) --first;
-  for (; first != history.deltas.end(); ++first) message.Append(first->second);
+  while (first != history.deltas.begin() && std::prev(first)->epoch > epoch) --first;
+  for (; first != history.deltas.end(); ++first) deltas.push_back(&*first);
   return true;
 }
 
@@ -201,7 +208,7 @@ PolicyHistory::ScopeHistory& PolicyHistory::GetHistory(ScopeId scope) {
 void PolicyHistory::AddDelta(Epoch epoch, ScopeId scope, absl::Cord message) {
   ScopeHistory& history = GetHistory(scope);
   last_changes_[scope] = epoch;
-  const absl::Cord& bytes = history.deltas.emplace_back(epoch, std::move(message)).second;
+  const absl::Cord& bytes = history.deltas.emplace_back(Delta{epoch, std::move(message)}).message;
   if (!history.snapshot) return;
   history.snapshot->message.Append(bytes);
   if (history.snapshot->message.size() > history.snapshot->byte_limit) history.snapshot.reset();

@@ -23,6 +23,11 @@ namespace epochwall::replication {
 
 class PolicyHistory {
  public:
+  struct Delta {
+    Epoch epoch = 0;
+    absl::Cord message;  // A Cord, so that no large delta is copied for each switch.
+  };
+
   // These two throw policy::InvalidDelta, and then change nothing. `epoch` must follow the last one.
   PolicyHistory(Epoch epoch, const policy::Deltas& snapshots);
   // `staged`, for which CanAppend must hold, precedes `deltas`.
@@ -44,6 +49,8 @@ class PolicyHistory {
 
   // Appends the deltas of `scope` after `epoch`. Returns false, and appends nothing, if they are older than the log.
   bool AppendDeltas(ScopeId scope, Epoch epoch, absl::Cord& message) const;
+  // The same, with pointers that are valid until the next Append or TrimThrough.
+  bool AppendDeltas(ScopeId scope, Epoch epoch, std::vector<const Delta*>& deltas) const;
   // Returns null unless CacheSnapshots has covered `scope`. An Append may evict it.
   const absl::Cord* FindSnapshot(ScopeId scope) const;
   // Does a bounded slice of work, and returns true once all of `scopes` are cached.
@@ -66,8 +73,8 @@ class PolicyHistory {
     size_t byte_limit = 0;  // Deltas that take `message` past this evict it.
   };
   struct ScopeHistory {
-    Epoch complete_after = 0;                         // `deltas` has every delta after this epoch.
-    std::deque<std::pair<Epoch, absl::Cord>> deltas;  // Cords, so that no large delta is copied for each switch.
+    Epoch complete_after = 0;  // `deltas` has every delta after this epoch.
+    std::deque<Delta> deltas;
     std::optional<Snapshot> snapshot;
     std::optional<std::vector<HostNumber>> hosts;  // Absent until needed.
   };

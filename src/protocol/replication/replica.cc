@@ -92,11 +92,16 @@ const PolicyHistory& Replica::GetPolicy() const {
   return policy_;
 }
 
+const Position* Replica::FindPosition(Epoch epoch) const {
+  if (epoch < base_.epoch) return nullptr;
+  return epoch == base_.epoch ? &base_ : &log_[epoch - base_.epoch - 1].position;
+}
+
 Replica::Comparison Replica::Compare(const Position& position) const {
   if (position.epoch > head().epoch) return Comparison::kAhead;
-  if (position.epoch < base_.epoch) return Comparison::kOlderThanLog;
-  const Position& own = position.epoch == base_.epoch ? base_ : log_[position.epoch - base_.epoch - 1].position;
-  return own == position ? Comparison::kMatches : Comparison::kDiverged;
+  const Position* const own = FindPosition(position.epoch);
+  if (own == nullptr) return Comparison::kOlderThanLog;
+  return *own == position ? Comparison::kMatches : Comparison::kDiverged;
 }
 
 void Replica::ReadRecords(Epoch epoch, size_t byte_limit, proto::LogAnswer& answer) const {

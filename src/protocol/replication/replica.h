@@ -51,6 +51,8 @@ class Replica {
   size_t GetMajorityCount() const { return relays_.size() / 2 + 1; }
   size_t log_byte_count() const { return log_byte_count_; }
 
+  // Returns null if `epoch` is older than the log. It must not be above the head.
+  const Position* FindPosition(Epoch epoch) const;
   Comparison Compare(const Position& position) const;
   // Adds the records after `epoch`, which must match, up to about `byte_limit`.
   void ReadRecords(Epoch epoch, size_t byte_limit, proto::LogAnswer& answer) const;

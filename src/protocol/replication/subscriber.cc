@@ -100,6 +100,11 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   if (link == subscribed_link_) {
     // Another relay would have to start a large update again.
     if (found->second.decoder.is_between_fragments()) fresh_until_ = now + lease::kFailoverTimeout;
+    // Moving would add to the load, so it waits until the lease has time for just one failover.
+    if (message->is_overloaded() && lease_expiry_) {
+      fresh_until_ =
+          std::max(fresh_until_, std::min(now + lease::kFailoverTimeout, *lease_expiry_ - lease::kFailoverTimeout));
+    }
     if (message->has_preload_piece() && !HandlePreloadPiece(now, *message->mutable_preload_piece()))
       return CloseLink(now, link);
     if (message->has_update() && !HandleUpdate(now, std::move(*message->mutable_update()))) return CloseLink(now, link);

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from guests import SERVICE_PORTS, Guest, GuestPair
+from guests import SERVICE_PORTS, Guest, GuestPair, run_command
 from load_driver import Layout, Report, Testbed
 from support.cluster import Cluster
 from support.namespace_vm import NamespaceVm
@@ -118,8 +118,11 @@ def run_epochwall(layout: Layout, build_directory: Path = BUILD_DIRECTORY) -> It
     with tempfile.TemporaryDirectory(prefix="epochwall-datapath-") as directory:
         cluster = Cluster(Path(directory), build_directory)
         try:
-            assert layout.worker_count == 1, f"the switch in {build_directory} has only one worker"
-            cluster.start("--hosts", max(layout.peer_count, HOLDER_COUNT) + 1)
+            has_workers = "--workers" in run_command(f"{build_directory}/bin/epochwall up --help")
+            cluster.start("--hosts", max(layout.peer_count, HOLDER_COUNT) + 1,
+                          *(["--workers", layout.get_worker_count(1)] if has_workers else []))
+            if layout.worker_count != layout.get_worker_count(1):
+                restart_with_settings(cluster, ["switch-0"], {"workers": layout.worker_count})
             yield EpochwallTestbed(cluster, layout)
         finally:
             Cluster(cluster.directory).destroy()  # With this build, whose options are known.

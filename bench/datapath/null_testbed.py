@@ -28,7 +28,8 @@ def run_null_forwarders(layout: Layout) -> Iterator[Testbed]:
         for host_index in range(layout.peer_count + 1):
             processes.append(subprocess.Popen([
                 BUILD_DIRECTORY / "bin" / "null-forwarder", f"--first-address={FIRST_ADDRESS}",
-                f"--host-index={host_index}", "--vm-address", *shard_addresses], start_new_session=True))
+                f"--host-index={host_index}", f"--workers={layout.get_worker_count(host_index)}",
+                "--vm-address", *shard_addresses], start_new_session=True))
             stack.callback(stop_process, processes[-1])
             addresses = layout.list_vm_addresses(host_index)
             hosts.append({"vm_link": f"{FIRST_ADDRESS + host_index}:7000", "vms": [

@@ -14,12 +14,13 @@ constexpr uint16_t kTunnelPort = 6081;
 constexpr uint16_t kVmLinkPort = 7000;
 constexpr size_t kDestinationOffset = 16;
 
-class NullForwarder final : private vswitch::PacketProcessor {
+// One worker's.
+class NullForwarder final : public vswitch::PacketProcessor {
  public:
-  NullForwarder(EventLoop& loop, uint32_t first_address, uint32_t host_index, std::vector<Endpoint> vm_addresses)
-      : first_address_(first_address),
-        vm_addresses_(std::move(vm_addresses)),
-        io_(loop, {{first_address + host_index, kVmLinkPort}, {first_address + host_index, kTunnelPort}}, *this) {}
+  NullForwarder(uint32_t first_address, std::vector<Endpoint> vm_addresses)
+      : first_address_(first_address), vm_addresses_(std::move(vm_addresses)) {}
+
+  void SetOutput(datapath::Output& output) { output_ = &output; }
 
  private:
   static packet::ByteSpan GetIpPacket(packet::ByteSpan datagram, size_t header_size) {
@@ -36,7 +37,7 @@ class NullForwarder final : private vswitch::PacketProcessor {
       if (ip_packet.size() < kDestinationOffset + sizeof(uint64_t)) continue;
       const Endpoint peer{first_address_ + packet::Load<uint16_t>(&ip_packet[kDestinationOffset + 1]), kTunnelPort};
       uint8_t* const output =
-          io_.ReserveTunnel({}, peer, packet::kPacketHeaderSize + ip_packet.size(), HashFlow(ip_packet));
+          output_->ReserveTunnel({}, peer, packet::kPacketHeaderSize + ip_packet.size(), HashFlow(ip_packet));
       std::memset(output, 0, packet::kPacketHeaderSize);
       std::memcpy(output + packet::kPacketHeaderSize, ip_packet.data(), ip_packet.size());
     }
@@ -48,8 +49,8 @@ class NullForwarder final : private vswitch::PacketProcessor {
       if (ip_packet.size() < kDestinationOffset + sizeof(uint64_t)) continue;
       const uint32_t destination = packet::Load<uint32_t>(&ip_packet[kDestinationOffset]);
       uint8_t* const output =
-          io_.ReserveVm({}, vm_addresses_[(destination & 0xff) % vm_addresses_.size()],
-                        packet::kVmLinkHeaderSize + ip_packet.size(), HashFlow(ip_packet), {0, Instant::max()});
+          output_->ReserveVm({}, vm_addresses_[(destination & 0xff) % vm_addresses_.size()],
+                             packet::kVmLinkHeaderSize + ip_packet.size(), HashFlow(ip_packet), {0, Instant::max()});
       packet::Store<uint64_t>(output, destination);
       std::memcpy(output + packet::kVmLinkHeaderSize, ip_packet.data(), ip_packet.size());
     }
@@ -59,7 +60,7 @@ class NullForwarder final : private vswitch::PacketProcessor {
 
   const uint32_t first_address_;
   const std::vector<Endpoint> vm_addresses_;
-  vswitch::PacketIo io_;
+  datapath::Output* output_ = nullptr;
 };
 
 }  // namespace
@@ -70,16 +71,24 @@ int main(int argc, char** argv) {
   CLI::App application("Forwards between the VM link and the tunnel without looking at connections.");
   std::string first_address;
   uint32_t host_index = 0;
+  size_t worker_count = 1;
   std::vector<std::string> vm_address_texts;
   application.add_option("--first-address", first_address, "Host 0's address")->required()->check(CLI::ValidIPV4);
   application.add_option("--host-index", host_index)->required();
+  application.add_option("--workers", worker_count)->check(CLI::Range(1, 8));
   application.add_option("--vm-address", vm_address_texts, "IP:PORT of each load shard")->required();
   CLI11_PARSE(application, argc, argv);
 
   std::vector<Endpoint> vm_addresses;
   vm_addresses.reserve(vm_address_texts.size());
   for (const std::string& text : vm_address_texts) vm_addresses.push_back(Endpoint::ParseField("--vm-address", text));
+  const uint32_t first_number = IpAddress::Parse(first_address)->low;
+  std::vector forwarders(worker_count, NullForwarder(first_number, std::move(vm_addresses)));
+  std::vector<vswitch::PacketProcessor*> processors(worker_count);
+  std::ranges::transform(forwarders, processors.begin(), [](NullForwarder& forwarder) { return &forwarder; });
   EventLoop loop;
-  const NullForwarder forwarder(loop, IpAddress::Parse(first_address)->low, host_index, std::move(vm_addresses));
+  vswitch::PacketIo io(loop, {{first_number + host_index, kVmLinkPort}, {first_number + host_index, kTunnelPort}},
+                       processors, {}, nullptr);
+  for (size_t index = 0; index < worker_count; ++index) forwarders[index].SetOutput(io.GetWorkerOutput(index));
   loop.Run();
 }

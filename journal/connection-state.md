@@ -88,3 +88,12 @@ one after the other would then lose their same-host connections, so at least one
 `pipeline_bench` on a busy machine, 0.1.0 against this design: established packets 18.2 and 17.4 Mpps at 50,000 connections, 15.7 and 16.3 at 250,000.
 Whole handshakes fell from 0.83 to 0.52 million a second, with three replicas instead of two. A quarter of the time was the holders' cache and TLB misses in their index.
 Prefetching each message's records moved those samples but did not change the ratio.
+
+## Packets that a restart delays
+
+The audit found two losses after a switch was killed while its sockets kept queueing.
+
+| Loss | Cause | Change |
+| --- | --- | --- |
+| 26 SYNs on tuples that still had an entry | They awaited the first lease for only 250 ms, because the connection's segments queued behind them. | Segments without the SYN flag overtake such a SYN, which changes no entry. It now waits the full 2 s. |
+| 14 packets for a switch that was also cut off | Their stamps were older than its first peer lease. | It asks the sender for a newer verdict. Storing the answer in the entry left 6 packets of simultaneous opens, which need an orientation that no local entry has, so answers are now kept beside the held packets. |

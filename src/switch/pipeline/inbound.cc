@@ -225,6 +225,8 @@ VersionedVerdict Inbound::ResolveVerdict(const InboundPacket& packet, const Flow
     }
     verdict = {verdict.verdict, header.stamp, header.source_binding, header.sender};
   }
+  const VersionedVerdict* answer = core_.exchange.FindAnswer(header, packet.key.key, is_initiator);
+  if (answer != nullptr && verdict.IsAllowed() && answer->epoch > verdict.epoch) verdict = *answer;
   core_.tracker.AdoptVerdict(flow, is_initiator, verdict);
   return verdict;
 }
@@ -239,7 +241,7 @@ std::optional<Refusal> Inbound::CheckDeliveryGate(const InboundPacket& packet, c
     context.worker->host_inbox.lease_senders.push_back(header.sender);
     // A packet that was queued during a restart may be older than every lease.
     const bool has_newer_lease = header.sender != context.address && context.HasLease(lease::kInfiniteEpoch);
-    if (header.stamp > verdict.epoch || (has_newer_lease && flow[EntryType::kConnection] != kNoSlot))
+    if (header.stamp > verdict.epoch || has_newer_lease)
       core_.exchange.RequestVerdict(header, packet.ip.tuple, orientation == kDestinationOpened);
     // If the sender has restarted too, the first lease may take a relay failover.
     const Duration timeout = context.now < context.start_time + kMaxWait ? kMaxWait : kAnswerTimeout;

@@ -65,11 +65,21 @@ void PeerExchange::Process(Endpoint peer, MessageType type, const Message& messa
       table.FindFlow(*port->partition, table.Hash(*port->partition, message.key), message.sending_port);
   if (type == MessageType::kConfirmation) return tracker_.ConfirmEntry(*port, flow[EntryType::kConnection], message.id);
   if (message.receiving_binding != port->binding) return;
+  const VersionedVerdict verdict{{policy::VerdictReason::kAllowed}, message.stamp, message.sending_binding, peer};
+  tracker_.AdoptVerdict(flow, message.is_initiator, verdict);
+  if (held_.empty() || answers_.size() == kMaxAnswerCount) answers_.clear();
   // A replay repeats the request, so one without progress would never end.
-  if (tracker_.AdoptVerdict(flow, message.is_initiator,
-                            {{policy::VerdictReason::kAllowed}, message.stamp, message.sending_binding, peer})) {
-    held_.RequestReplay(port->id);
-  }
+  VersionedVerdict& answer = answers_[{port->id, message.sending_port, message.key, message.is_initiator}];
+  if (verdict.epoch <= answer.epoch) return;
+  answer = verdict;
+  held_.RequestReplay(port->id);
+}
+
+const VersionedVerdict* PeerExchange::FindAnswer(const PacketHeader& header, const conntrack::Key& key,
+                                                 bool is_local_initiator) const {
+  if (held_.empty()) return nullptr;
+  const auto found = answers_.find(AnswerKey{header.destination_port, header.source_port, key, is_local_initiator});
+  return found != answers_.end() ? &found->second : nullptr;
 }
 
 }  // namespace epochwall::datapath

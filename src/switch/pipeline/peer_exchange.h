@@ -14,14 +14,19 @@ class PeerExchange {
   // Both answer a received packet, which has `header` and `tuple`.
   // The local port has accepted the flow of the sender's tentative entry.
   void SendConfirmation(const PacketHeader& header, const packet::Tuple& tuple);
-  // Asks for a stamp for the local entry's orientation, which the packet's stamp does not cover.
+  // Asks for a stamp for an orientation that the packet's stamp does not cover, or covers at too old an epoch.
   void RequestVerdict(const PacketHeader& header, const packet::Tuple& tuple, bool is_local_initiator);
+  // The answer to that request, while packets wait. `key` is the local port's.
+  const VersionedVerdict* FindAnswer(const PacketHeader& header, const conntrack::Key& key,
+                                     bool is_local_initiator) const;
 
   // Returns false if `body` is malformed.
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
 
  private:
   struct Message;
+  using AnswerKey = std::tuple<PortId, PortId, conntrack::Key, bool>;
+  static constexpr size_t kMaxAnswerCount = 65536;
 
   void Send(Endpoint peer, MessageType type, const Message& message);
   void Process(Endpoint peer, MessageType type, const Message& message);
@@ -30,6 +35,8 @@ class PeerExchange {
   PortTable& ports_;
   Tracker& tracker_;
   HoldQueue& held_;
+  // A packet may need an orientation that no local entry has.
+  absl::flat_hash_map<AnswerKey, VersionedVerdict> answers_;
 };
 
 }  // namespace epochwall::datapath

@@ -107,16 +107,13 @@ VersionedVerdict Tracker::FindVerdict(const LocalPort& port, const HashedKey& ke
   return Classify(context_, port, key.key.ToTuple(), context_.store.FindPort(remote_port), is_initiator);
 }
 
-bool Tracker::AdoptVerdict(const FlowSlots& flow, bool is_initiator, const VersionedVerdict& verdict) {
-  bool has_adopted = false;
+void Tracker::AdoptVerdict(const FlowSlots& flow, bool is_initiator, const VersionedVerdict& verdict) {
   for (const Slot slot : flow.slots) {
     if (slot == kNoSlot) continue;
     Entry& entry = table_.GetEntry(slot);
     if (entry.IsInitiator() != is_initiator || verdict.epoch <= GetEffectiveEpoch(entry)) continue;
     SetVerdict(entry, verdict);
-    has_adopted = true;
   }
-  return has_adopted;
 }
 
 void Tracker::SetVerdict(Entry& entry, const VersionedVerdict& verdict) const {

@@ -48,9 +48,8 @@ class Tracker {
   // Unless `needs_rules`, it may be an entry's cached allow, which lacks them.
   VersionedVerdict FindVerdict(const LocalPort& port, const HashedKey& key, const FlowSlots& flow, PortId remote_port,
                                bool is_initiator, bool needs_rules) const;
-  // Gives `verdict` to those of `flow`'s entries that have this orientation and an older one. Returns false if none
-  // has.
-  bool AdoptVerdict(const FlowSlots& flow, bool is_initiator, const VersionedVerdict& verdict);
+  // Gives `verdict` to those of `flow`'s entries that have this orientation and an older one.
+  void AdoptVerdict(const FlowSlots& flow, bool is_initiator, const VersionedVerdict& verdict);
   // For every packet from the local VM, also a dropped one, and for each that is delivered to it.
   void RecordPacket(LocalPort& port, Slot slot, conntrack::Sender sender, const IpPacket& packet) {
     if (packet.is_icmp_error) return;

@@ -289,26 +289,39 @@ TEST_P(TcpVerdictTest, SynOnAKnownTupleAwaitsTheFirstRelayLeaseWithoutStallingTh
   EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
 }
 
-EPOCHWALL_FLEET_SUITE(QueuedPacketTest, !scenario.is_same_host);
+class QueuedPacketTest : public FleetTest {
+ protected:
+  // The server's switch is cut off and restarts, so the packet's stamp is older than all of its leases.
+  void ExpectQueuedPacketToPass() {
+    fleet.Run(1s);
+    fleet.SetRelay(server.host_index, false);
+    Bytes queued;
+    fleet.filter = [&](const TunnelSend& send) {
+      if ((send.bytes[packet::kGeneveFlagsOffset] & packet::kGeneveControl) == 0) queued = send.bytes;
+      return false;
+    };
+    ASSERT_FALSE(PassesToServer());
+    fleet.filter = nullptr;
+    fleet.Kill(server.host_index);
+    fleet.Commit(0, {});
+    fleet.Run(600ms);
+    fleet.Start(server.host_index);
+    fleet.SendTunnel(server.host_index, queued);
+    fleet.Run(100ms);
+    EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(QueuedPacketTest, !scenario.is_same_host);
 
-TEST_P(QueuedPacketTest, PassesOnACutOffHostAlthoughItsStampIsOlderThanEveryLease) {
+TEST_P(QueuedPacketTest, PassesOnANewerVerdictOfItsSender) {
   ASSERT_TRUE(Connect());
-  fleet.Run(1s);
-  fleet.SetRelay(server.host_index, false);
-  Bytes queued;
-  fleet.filter = [&](const TunnelSend& send) {
-    if ((send.bytes[packet::kGeneveFlagsOffset] & packet::kGeneveControl) == 0) queued = send.bytes;
-    return false;
-  };
-  ASSERT_FALSE(PassesToServer());
-  fleet.filter = nullptr;
-  fleet.Kill(server.host_index);
-  AllowReverse();
-  fleet.Run(600ms);
-  fleet.Start(server.host_index);
-  fleet.SendTunnel(server.host_index, queued);
-  fleet.Run(100ms);
-  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+  ExpectQueuedPacketToPass();
+}
+
+TEST_P(QueuedPacketTest, PassesInAnOrientationThatNoLocalEntryHas) {
+  ASSERT_TRUE(Connect());
+  DeleteConnections({server.host_index});
+  ExpectQueuedPacketToPass();
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/crypto.h"
+#include "control/sequencer/compression.h"
 
 namespace epochwall::sequencer {
 
@@ -35,7 +36,7 @@ Head Head::Serialize(proto::StoreHead fields) {
 ParsedLogEntry ParseLogEntry(const KeyValue& entry, std::optional<replication::Position> previous,
                              replication::PrefixCollector& prefixes) {
   proto::LogEntry fields;
-  if (!fields.ParseFromString(entry.value)) throw StoreError(fmt::format("etcd key {} is malformed", entry.key));
+  ParseStoredValue(entry, fields);
   std::vector<replication::SealedRecord> records;
   for (std::string& bytes : *fields.mutable_records()) {
     const auto prefix = prefixes.TakePrefix(fields.record_parts(), records.size());
@@ -81,9 +82,10 @@ proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_
 }
 
 KeyValue AppendChunk(proto::Checkpoint& checkpoint, const proto::CheckpointChunk& chunk) {
-  KeyValue stored{kCheckpointChunks.GetKey(checkpoint.end_chunk_index()), chunk.SerializeAsString()};
+  const std::string bytes = chunk.SerializeAsString();
+  KeyValue stored{kCheckpointChunks.GetKey(checkpoint.end_chunk_index()), CompressValue(bytes)};
   checkpoint.set_end_chunk_index(checkpoint.end_chunk_index() + 1);
-  checkpoint.set_byte_count(checkpoint.byte_count() + stored.value.size());
+  checkpoint.set_byte_count(checkpoint.byte_count() + bytes.size());
   checkpoint.set_chunk_digest(ExtendChunkDigest(checkpoint.chunk_digest(), stored.value));
   return stored;
 }

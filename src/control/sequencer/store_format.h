@@ -12,7 +12,8 @@
 
 namespace epochwall::sequencer {
 
-// Version 1 has no record parts. Its controllers would move ports without their placements, so must not take over.
+// Version 1 has no record parts or compression. Its controllers would move ports without their placements, so must not
+// take over.
 inline constexpr uint32_t kStoreFormatVersion = 2;
 
 // The store's contents are damaged, foreign, or changed while they were read.

@@ -1,5 +1,8 @@
 #include "control/controller/etcd_store.h"
 
+#include <algorithm>
+#include <numeric>
+
 #include "common/ip_address.h"
 
 namespace epochwall::controller {
@@ -66,6 +69,15 @@ StoreReadResult ParseReadResponse(rpc::TxnResponse& response) {
   return result;
 }
 
+std::optional<int> FindLocalMember(const proto::NodeConfig& config) {
+  const auto& members = config.controller().etcd_members();
+  const auto is_local = [&](const proto::EtcdMember& member) {
+    return member.client_address().starts_with(config.address() + ":");
+  };
+  if (std::ranges::count_if(members, is_local) != 1) return std::nullopt;
+  return std::ranges::find_if(members, is_local) - members.begin();
+}
+
 }  // namespace
 
 // Lives as long as one of its attempts is outstanding.
@@ -74,10 +86,11 @@ class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Res
  public:
   using Attempt = std::function<void(int member_index, const AttemptCallback<Result>&)>;
 
-  HedgedCall(EtcdStore& store, Duration delay, int max_attempt_count, Attempt attempt,
+  HedgedCall(EtcdStore& store, std::vector<int> member_indexes, Duration delay, int max_attempt_count, Attempt attempt,
              std::function<void(Instant, Result)> callback)
       : store_(store),
-        first_member_index_(store.preferred_member_index_),
+        member_indexes_(std::move(member_indexes)),
+        initial_preferred_index_(store.preferred_member_index_),
         delay_(delay),
         max_attempt_count_(max_attempt_count),
         attempt_(std::move(attempt)),
@@ -85,7 +98,7 @@ class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Res
         timer_(store.loop_) {}
 
   void StartAttempt() {
-    const int member_index = (first_member_index_ + attempt_count_) % store_.client_.members().size();
+    const int member_index = member_indexes_[attempt_count_ % member_indexes_.size()];
     store_.repeated_attempt_count_ += attempt_count_++ > 0;
     ++outstanding_count_;
     attempt_(member_index, [self = this->shared_from_this(), member_index](std::optional<Result> result) {
@@ -104,7 +117,9 @@ class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Res
     --outstanding_count_;
     if (!callback_) return;
     if (result) {
-      if (member_index != first_member_index_) store_.preferred_member_index_ = member_index;
+      if (member_index != member_indexes_.front() && member_index != initial_preferred_index_) {
+        store_.preferred_member_index_ = member_index;
+      }
       Finish(std::move(*result));
     } else if (attempt_count_ < store_.client_.members().size()) {
       StartAttempt();
@@ -120,7 +135,8 @@ class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Res
   }
 
   EtcdStore& store_;
-  int first_member_index_;
+  std::vector<int> member_indexes_;  // In the order of the attempts.
+  int initial_preferred_index_;
   Duration delay_;
   int max_attempt_count_;
   Attempt attempt_;
@@ -135,11 +151,19 @@ EtcdStore::EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::func
       after_callback_(std::move(after_callback)),
       client_(loop, config.controller().etcd_members(), config.tls(),
               Endpoint::ParseField("address", config.address() + ":1").address),
+      local_member_index_(FindLocalMember(config)),
       member_statuses_(client_.members().size()) {
   for (int index = 0; index < client_.members().size(); ++index) {
     status_timers_.emplace_back(loop);
     PollMemberStatus(index);
   }
+}
+
+std::vector<int> EtcdStore::ListMemberIndexes() const {
+  std::vector<int> indexes(client_.members().size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::rotate(indexes, indexes.begin() + preferred_member_index_);
+  return indexes;
 }
 
 void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback) {
@@ -151,7 +175,7 @@ void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback
     is_barrier ? AttemptBarrier(member_index, StoreWriteResult::Status::kOrdered, finish)
                : AttemptWrite(member_index, request, finish);
   };
-  std::make_shared<HedgedCall<StoreWriteResult>>(*this, delay,
+  std::make_shared<HedgedCall<StoreWriteResult>>(*this, ListMemberIndexes(), delay,
                                                  is_barrier ? kMaxBarrierAttemptCount : kMaxWriteAttemptCount,
                                                  std::move(attempt), std::move(callback))
       ->StartAttempt();
@@ -166,6 +190,7 @@ void EtcdStore::AttemptWrite(int member_index, std::shared_ptr<const rpc::TxnReq
                          return AttemptBarrier(member_index, StoreWriteResult::Status::kOutOfSpace, callback);
                        }
                        if (!status.IsOk() || response.responses().empty()) return callback(std::nullopt);
+                       last_revision_ = response.header().revision();
                        callback(StoreWriteResult{StoreWriteResult::Status::kOrdered,
                                                  GetHeadValue(response.responses().rbegin()->response_range())});
                      });
@@ -174,7 +199,9 @@ void EtcdStore::AttemptWrite(int member_index, std::shared_ptr<const rpc::TxnReq
 // The member answers the barrier once it has applied it, so its own state is then at least that new.
 void EtcdStore::AttemptBarrier(int member_index, StoreWriteResult::Status status,
                                const AttemptCallback<StoreWriteResult>& callback) {
-  const auto finish = [status, callback](const etcd::CallStatus& read_status, const rpc::RangeResponse& response) {
+  const auto finish = [this, status, callback](const etcd::CallStatus& read_status,
+                                               const rpc::RangeResponse& response) {
+    if (read_status.IsOk()) last_revision_ = response.header().revision();
     callback(read_status.IsOk() ? std::optional(StoreWriteResult{status, GetHeadValue(response)}) : std::nullopt);
   };
   client_.Call(member_index, etcd::kDeleteRange, etcd::MakeBarrierRequest(), kWriteTimeout,
@@ -193,12 +220,24 @@ void EtcdStore::Read(const sequencer::KeyRange& range, ReadCallback callback) {
   read.set_key(range.begin);
   read.set_range_end(range.end);
   read.set_serializable(true);
-  auto attempt = [this, request = std::move(request)](int member_index, const auto& finish) {
-    client_.Call(member_index, etcd::kTxn, request, kReadTimeout,
-                 [finish](const etcd::CallStatus& status, rpc::TxnResponse& response) {
-                   const bool is_ok = status.IsOk() && response.responses_size() == 2;
-                   finish(is_ok ? std::optional(ParseReadResponse(response)) : std::nullopt);
-                 });
+  std::vector<int> member_indexes = ListMemberIndexes();
+  const bool is_local_first =
+      local_member_index_ && local_member_index_ != preferred_member_index_ && member_statuses_[*local_member_index_];
+  if (is_local_first)
+    std::ranges::stable_partition(member_indexes, [&](int index) { return index == local_member_index_; });
+  // A local member that is cut off answers for ever with its last state.
+  auto attempt = [this, request = std::move(request), min_local_revision = is_local_first ? last_revision_ : 0](
+                     int member_index, const auto& finish) {
+    const int64_t min_revision = member_index == local_member_index_ ? min_local_revision : 0;
+    client_.Call(
+        member_index, etcd::kTxn, request, kReadTimeout,
+        [this, finish, min_revision](const etcd::CallStatus& status, rpc::TxnResponse& response) {
+          if (!status.IsOk() || response.responses_size() != 2 || response.header().revision() < min_revision) {
+            return finish(std::nullopt);
+          }
+          last_revision_ = response.header().revision();
+          finish(ParseReadResponse(response));
+        });
   };
   // The reads of a loading controller are slow because they are large, and repeating them only adds to etcd's work.
   const Duration delay = kHedgeDelay + kHedgeDelayPerByte * last_read_byte_count_ * outstanding_read_count_++;
@@ -208,8 +247,8 @@ void EtcdStore::Read(const sequencer::KeyRange& range, ReadCallback callback) {
     for (const sequencer::KeyValue& value : result.values) last_read_byte_count_ += std::ssize(value.value);
     callback(now, std::move(result));
   };
-  std::make_shared<HedgedCall<StoreReadResult>>(*this, delay, client_.members().size(), std::move(attempt),
-                                                std::move(finish))
+  std::make_shared<HedgedCall<StoreReadResult>>(*this, std::move(member_indexes), delay, client_.members().size(),
+                                                std::move(attempt), std::move(finish))
       ->StartAttempt();
 }
 

@@ -1,8 +1,10 @@
 // The sequencer's store in etcd.
 //
-// Calls go to the leader. etcd silently drops a proposal that was on its way to a failed leader and reports that only
+// Writes go to the leader. etcd silently drops a proposal that was on its way to a failed leader and reports that only
 // after several seconds, so a call that is slow is also sent to the next member, and so on; the first answer counts.
 // That is safe because reads may be stale and every write is a compare-and-swap or idempotent.
+//
+// Reads go first to the member on this machine, so that they do not compete with commits for the leader's network link.
 #pragma once
 
 #include <deque>
@@ -30,6 +32,8 @@ class EtcdStore final : public sequencer::LogStore {
   void FetchMemberStatuses(std::function<void(const MemberStatuses&)> callback);
   void PreferMember(int index) { preferred_member_index_ = index; }
   etcd::Client& client() { return client_; }
+  // Absent unless exactly one member has this node's IP address.
+  std::optional<int> local_member_index() const { return local_member_index_; }
 
  private:
   template <typename Result>
@@ -38,6 +42,8 @@ class EtcdStore final : public sequencer::LogStore {
   template <typename Result>
   using AttemptCallback = std::function<void(std::optional<Result>)>;
 
+  // Starts with the preferred one.
+  std::vector<int> ListMemberIndexes() const;
   void AttemptWrite(int member_index, std::shared_ptr<const etcd::rpc::TxnRequest> request,
                     const AttemptCallback<sequencer::StoreWriteResult>& callback);
   void AttemptBarrier(int member_index, sequencer::StoreWriteResult::Status status,
@@ -47,7 +53,9 @@ class EtcdStore final : public sequencer::LogStore {
   EventLoop& loop_;
   std::function<void()> after_callback_;
   etcd::Client client_;
+  std::optional<int> local_member_index_;
   int preferred_member_index_ = 0;
+  int64_t last_revision_ = 0;  // Of the latest result.
   MemberStatuses member_statuses_;
   uint64_t repeated_attempt_count_ = 0;
   int outstanding_read_count_ = 0;

@@ -17,13 +17,9 @@ constexpr int kPenaltyCheckCount = 60;
 
 LeaderPlacement::LeaderPlacement(Daemon& daemon, EtcdStore& store, const sequencer::ReplicatedLog& log)
     : store_(store), log_(log), timer_(daemon.loop()) {
-  const auto& members = store.client().members();
-  const auto is_local = [&](const proto::EtcdMember& member) {
-    return Endpoint::ParseField("client_address", member.client_address()).address == daemon.local_address();
-  };
-  if (std::ranges::count_if(members, is_local) != 1) return;
-  const int local_index = std::ranges::find_if(members, is_local) - members.begin();
-  timer_.StartPeriodic(kCheckInterval, [this, local_index] { CheckLeader(local_index); });
+  if (const std::optional<int> local_index = store.local_member_index()) {
+    timer_.StartPeriodic(kCheckInterval, [this, local_index] { CheckLeader(*local_index); });
+  }
 }
 
 void LeaderPlacement::CheckLeader(int local_index) {

@@ -82,6 +82,10 @@ Controller::Controller(Daemon& daemon)
   daemon.AddReloadHandler([this] { LoadOperatorTokens(); });
   LoadOperatorTokens();
   relay_links_.Start(sequencer_);
+  spare_link_timer_.StartPeriodic(LinkThread::kSpareLinkInterval, [this] {
+    sequencer::ReplicatedLog& log = sequencer_.log();
+    relay_links_.UpdateSpareLinks(log.IsActive() ? std::vector<proto::Relay>() : log.replicator().relays());
+  });
   api_server_.Start();
 }
 

@@ -54,6 +54,7 @@ class Controller {
   ForwardingServer forwarding_server_;
   RequestRouter router_;
   ApiServer api_server_;
+  Timer spare_link_timer_{daemon_.loop()};
 
   std::string logged_state_;
   bool is_api_drained_ = false;

@@ -16,11 +16,16 @@ class LinkThread final : public replication::LinkTransport {
  public:
   using LinkId = replication::LinkId;
 
+  static constexpr Duration kSpareLinkInterval = 500ms;
+
   explicit LinkThread(Daemon& daemon);
 
   // Polls `endpoint` from now on, and gives it the events of all links.
   void Start(replication::LinkEndpoint& endpoint);
   void RequestPoll() { poller_.RequestPoll(); }
+  // Keeps one link to each of `relays` for a later Connect, which then needs no handshake. Nothing is sent on it, so a
+  // relay sends nothing either. Call this every kSpareLinkInterval.
+  void UpdateSpareLinks(const std::vector<proto::Relay>& relays);
 
   LinkId Connect(const proto::Relay& relay) override;
   void Send(LinkId link, std::string_view message) override;
@@ -41,10 +46,21 @@ class LinkThread final : public replication::LinkTransport {
     LinkThread& owner_;
   };
 
+  struct SpareLink {
+    proto::Relay relay;
+    LinkId link;
+    Instant open_time;
+  };
+
+  std::vector<SpareLink>::iterator FindSpareLink(const proto::Relay& relay);
+  // Returns whether `link` was a spare.
+  bool RemoveSpareLink(LinkId link);
+
   EventLoop& daemon_loop_;
   replication::LinkEndpoint* endpoint_ = nullptr;
   replication::Poller poller_;
-  std::set<LinkId> open_links_;  // Events of other links were in transit when the endpoint closed them.
+  std::set<LinkId> open_links_;         // Events of other links were in transit when the endpoint closed them.
+  std::vector<SpareLink> spare_links_;  // Oldest first.
   uint64_t last_link_number_ = 0;
 
   EventLoop link_loop_;

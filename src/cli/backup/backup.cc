@@ -151,8 +151,10 @@ sequencer::StoreWrite StoreArchiver::MakeHeadWrite(const proto::Checkpoint& chec
   head.set_first_chunk_index(checkpoint.first_chunk_index());
   head.set_end_chunk_index(checkpoint.end_chunk_index());
   *head.mutable_checkpoint() = checkpoint;
+  head.mutable_policy()->set_first_chunk_index(epoch);
+  head.mutable_policy()->set_end_chunk_index(epoch);
   return {.puts = {{sequencer::kHeadKey, sequencer::Head::Serialize(head).bytes}},
-          .deletions = {sequencer::kLogEntries.GetRange(0, epoch),
+          .deletions = {sequencer::kLogEntries.GetRange(0, epoch), sequencer::kPolicyChunks.GetRange(0, epoch),
                         sequencer::kCheckpointChunks.GetRange(0, checkpoint.first_chunk_index())}};
 }
 

@@ -6,6 +6,7 @@
 #include "control/api/job.h"
 #include "control/api/placement/placement_restore.h"
 #include "control/api/placement/placement_upgrade.h"
+#include "control/api/request/api_error.h"
 
 namespace epochwall::api {
 
@@ -52,7 +53,9 @@ void Catalog::Apply(const proto::LogRecord& record) {
   CancelWrites();
   state_->unconfirmed.clear();
   state_->log_clock.Reset();
+  auto& deferred = state_->database.tables().deferred_history();
   for (const proto::RowChange& row : record.rows()) {
+    if (deferred && !row.has_value() && IsImmutableRow(row.key())) deferred->NoteExpiry(RetainedKey::Decode(row.key()));
     state_->store.Set(row.key(), row.has_value() ? RowValue(row.value()) : std::nullopt);
     if (GetRowType(row.key()) == RowType::kCounter) ReadCounter(state_->store);  // Checks the format version.
   }
@@ -92,7 +95,11 @@ void Catalog::RestorePlacements(const Catalog* live, bool keeps_saved_bindings) 
   state_->Keep(edit);
 }
 
-void Catalog::LoadRow(std::string_view key, std::string_view value) { state_->store.Set(key, std::string(value)); }
+void Catalog::LoadRow(std::string_view key, std::string_view value) {
+  auto& deferred = state_->database.tables().deferred_history();
+  if (deferred && GetRowType(key) == RowType::kIdempotencyTags) return deferred->AddTags(key, value);
+  state_->store.Set(key, std::string(value));
+}
 
 void Catalog::FinishLoading(Epoch head_epoch) {
   ReadCounter(state_->store);  // Checks the format version.
@@ -105,6 +112,35 @@ void Catalog::VisitRowsFrom(std::string_view first_key,
 }
 
 size_t Catalog::GetRowCount() const { return state_->store.GetRowCount(); }
+
+void Catalog::VisitPolicyRowsFrom(std::string_view first_key, RowVisitor visit) const {
+  bool continues = true;
+  bool has_reached_history = false;
+  const auto visit_until_history = [&](std::string_view key, std::string_view value) {
+    has_reached_history = IsImmutableRow(key);
+    return !has_reached_history && (continues = visit(key, value));
+  };
+  VisitRowsFrom(first_key, visit_until_history);
+  if (has_reached_history) VisitRowsFrom(MakeKey(RowType::kIdempotency, UINT64_MAX, UINT64_MAX), visit_until_history);
+  if (continues) state_->store.GetRetainedRows(RowType::kIdempotency).VisitTagsFrom(first_key, visit);
+}
+
+void Catalog::DeferHistory(Epoch last_epoch) { state_->database.tables().deferred_history().emplace(last_epoch); }
+
+void Catalog::LoadHistoryRow(std::string_view key, std::string value) {
+  const PriorityMutex::Guard guard(state_->database.mutex(), false);
+  RowTables& tables = state_->database.tables();
+  if (!tables.deferred_history().value().MayHaveRow(RetainedKey::Decode(key)) || tables.Find(key) != nullptr) return;
+  RowUpdate update(key, std::move(value));
+  tables.Apply(update);  // With no before-image: the row is older than every snapshot.
+}
+
+void Catalog::FinishLoadingHistory() {
+  const PriorityMutex::Guard guard(state_->database.mutex(), false);
+  state_->database.tables().deferred_history().reset();
+}
+
+bool Catalog::IsHistoryLoaded() const { return state_->store.IsHistoryLoaded(); }
 
 std::vector<proto::ScopeDelta> Catalog::ExportSnapshots() const { return BuildSnapshots(state_->store); }
 
@@ -126,8 +162,15 @@ std::optional<Caller> Catalog::Authenticate(const ParsedRequest& request, WallTi
 
 bool Catalog::IsEpochVisible(const Caller& caller, Epoch epoch) const {
   const uint64_t project = ToNumber(caller.tenant);
-  return caller.IsOperator() || epoch <= GetHistoryFloor(state_->store, project) ||
-         state_->store.GetRetainedRows(RowType::kHistory).Find(project, epoch) != nullptr;
+  if (caller.IsOperator() || epoch <= GetHistoryFloor(state_->store, project) ||
+      state_->store.GetRetainedRows(RowType::kHistory).Find(project, epoch) != nullptr) {
+    return true;
+  }
+  const auto& deferred = state_->database.tables().deferred_history();
+  if (deferred && deferred->MayHaveEpoch(epoch)) {
+    throw ApiError(503, "ServiceUnavailable", "The controller is loading the history from etcd.");
+  }
+  return false;
 }
 
 std::optional<proto::Resource> Catalog::FindResource(const Caller& caller, uint64_t number) const {

@@ -69,9 +69,10 @@ struct Execution {
   // Any but kDone means that the attempt had no effect, and has no response.
   enum class Outcome {
     kDone,
-    kTooLarge,   // For the work limit.
-    kLocked,     // A background write holds `lock`.
-    kCancelled,  // The catalog was undone or reloaded meanwhile.
+    kTooLarge,      // For the work limit.
+    kLocked,        // A background write holds `lock`.
+    kNeedsHistory,  // Repeat it once IsHistoryLoaded().
+    kCancelled,     // The catalog was undone or reloaded meanwhile.
   };
 
   Outcome outcome = Outcome::kDone;
@@ -129,6 +130,16 @@ class Catalog {
                      absl::FunctionRef<bool(std::string_view key, std::string_view value)> visit) const;
   size_t GetRowCount() const;
 
+  // The same for a policy checkpoint, which has the tags of the idempotency rows in place of those and the history
+  // rows.
+  void VisitPolicyRowsFrom(std::string_view first_key, RowVisitor visit) const;
+  // Call this before loading a policy checkpoint of `last_epoch`. The catalog may then be used while LoadHistoryRow()
+  // adds the omitted rows, which is fastest with each project's newest first. See store/deferred_history.h.
+  void DeferHistory(Epoch last_epoch);
+  void LoadHistoryRow(std::string_view key, std::string value);
+  void FinishLoadingHistory();
+  bool IsHistoryLoaded() const;
+
   // The policy at the head, as one SNAPSHOT delta for each scope: the cluster, shared groups, tenants, then placements.
   std::vector<proto::ScopeDelta> ExportSnapshots() const;
   proto::RelaySet GetRelays() const;
@@ -138,6 +149,7 @@ class Catalog {
   // Checks X-Auth-Token. On failure, answer with MakeUnauthorizedResponse() of api/request/api_error.h.
   std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const;
   // True for the operator, and for a project that made or was changed by `epoch` (or whose history no longer says).
+  // Throws a 503 if that part of the history is not loaded yet.
   bool IsEpochVisible(const Caller& caller, Epoch epoch) const;
   // These find only what `caller` may see. The ID of a host is its host_id.
   std::optional<proto::Resource> FindResource(const Caller& caller, uint64_t number) const;

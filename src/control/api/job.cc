@@ -49,6 +49,8 @@ void Job::RunStep(absl::FunctionRef<void()> step) {
     result_ = {.outcome = Execution::Outcome::kTooLarge};
   } catch (const LockConflict& conflict) {
     result_ = {.outcome = Execution::Outcome::kLocked, .lock = conflict.lock};
+  } catch (const HistoryNotLoaded&) {
+    result_ = {.outcome = Execution::Outcome::kNeedsHistory};
   } catch (const WriteCancelled&) {
     result_ = {.outcome = Execution::Outcome::kCancelled};
   } catch (...) {

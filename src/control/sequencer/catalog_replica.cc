@@ -11,9 +11,10 @@ constexpr uint64_t kEntriesPerRead = 128;
 
 }  // namespace
 
-CatalogReplica::CatalogReplica(std::string cluster_id, api::CatalogOptions catalog_options)
+CatalogReplica::CatalogReplica(std::string cluster_id, api::CatalogOptions catalog_options, bool defers_history)
     : cluster_id_(std::move(cluster_id)),
       catalog_options_(std::move(catalog_options)),
+      defers_history_(defers_history),
       catalog_(MakeCatalogOptions()) {}
 
 KeyRange CatalogReplica::GetNextRange() const {
@@ -100,14 +101,25 @@ void CatalogReplica::CheckPosition() const {
   }
 }
 
-void CatalogReplica::LoadCheckpoint(const std::vector<KeyValue>& values, Progress& progress) {
-  if (loader_) {
-    loader_->ConsumeValues(values);
+void CatalogReplica::StartLoading() {
+  next_catalog_ = std::make_unique<api::Catalog>(MakeCatalogOptions());
+  const auto load_row = std::bind_front(&api::Catalog::LoadRow, next_catalog_.get());
+  if (const proto::PolicyCheckpoints& policy = head_.fields.policy(); defers_history_ && policy.has_checkpoint()) {
+    next_catalog_->DeferHistory(policy.checkpoint().epoch());
+    loader_.emplace(policy.checkpoint(), CheckpointKind::kPolicy, load_row);
   } else {
-    loader_.emplace(head_.fields.checkpoint(), MakeCatalogOptions());
+    loader_.emplace(head_.fields.checkpoint(), CheckpointKind::kFull, load_row);
   }
+}
+
+void CatalogReplica::LoadCheckpoint(const std::vector<KeyValue>& values, Progress& progress) {
+  loader_ ? loader_->ConsumeValues(values) : StartLoading();
   if (!loader_->HasReadAll()) return;
-  catalog_ = loader_->Finish();
+  loader_->Finish();
+  next_catalog_->FinishLoading(loader_->checkpoint().epoch());
+  catalog_ = std::move(*std::exchange(next_catalog_, nullptr));
+  ++load_count_;
+  loaded_checkpoint_ = loader_->checkpoint();
   next_entry_index_ = loader_->checkpoint().end_entry_index();
   position_ = {loader_->checkpoint().epoch(), loader_->checkpoint().hash()};
   prefixes_ = loader_->TakePrefixes();
@@ -134,6 +146,7 @@ void CatalogReplica::Unload() {
   is_loaded_ = false;
   applier_ = {};
   loader_.reset();
+  next_catalog_.reset();
 }
 
 // Two catalogs with one seed would issue the same IDs and tokens.

@@ -19,7 +19,8 @@ class CatalogReplica {
     std::vector<ParsedLogEntry> entries;
   };
 
-  CatalogReplica(std::string cluster_id, api::CatalogOptions catalog_options);
+  // With `defers_history`, it starts from a policy checkpoint if there is one, and the owner must run a HistoryLoader.
+  CatalogReplica(std::string cluster_id, api::CatalogOptions catalog_options, bool defers_history = false);
 
   KeyRange GetNextRange() const;
   // What GetNextRange() will return after `read_count` successful reads, if all of those keys exist already.
@@ -41,6 +42,9 @@ class CatalogReplica {
   uint64_t GetUnreadEntryCount() const { return head_.fields.end_entry_index() - next_entry_index_; }
   // Why the store could not be read at the last attempt, or an empty string.
   const std::string& problem() const { return problem_; }
+  // Rises whenever the catalog is replaced.
+  uint64_t load_count() const { return load_count_; }
+  const proto::Checkpoint& loaded_checkpoint() const { return loaded_checkpoint_; }
   const Head& head() const { return head_; }
   const replication::Position& position() const { return position_; }
   api::Catalog& catalog() { return catalog_; }
@@ -49,6 +53,7 @@ class CatalogReplica {
  private:
   void AdoptHead(Head head);
   void CheckPosition() const;
+  void StartLoading();
   void LoadCheckpoint(const std::vector<KeyValue>& values, Progress& progress);
   void ApplyEntries(const std::vector<KeyValue>& entries, Progress& progress);
   void Unload();
@@ -56,11 +61,15 @@ class CatalogReplica {
 
   std::string cluster_id_;
   api::CatalogOptions catalog_options_;
+  bool defers_history_;
   api::Catalog catalog_;
+  std::unique_ptr<api::Catalog> next_catalog_;  // Gets the rows of `loader_`.
   std::optional<CheckpointLoader> loader_;
   replication::PrefixCollector prefixes_;
   RecordApplier applier_;
   bool is_loaded_ = false;
+  uint64_t load_count_ = 0;
+  proto::Checkpoint loaded_checkpoint_;
   Head head_;
   uint64_t next_entry_index_ = 0;
   replication::Position position_;

@@ -6,24 +6,21 @@
 #include "control/sequencer/record_applier.h"
 
 namespace epochwall::sequencer {
-namespace {
 
-constexpr uint64_t kKeysPerRead = 128;
-
-}  // namespace
-
-CheckpointLoader::CheckpointLoader(proto::Checkpoint checkpoint, api::CatalogOptions options)
+CheckpointLoader::CheckpointLoader(proto::Checkpoint checkpoint, CheckpointKind kind, RowSink sink, RowFilter filter)
     : checkpoint_(std::move(checkpoint)),
-      catalog_(std::move(options)),
+      chunk_keys_(GetChunkKeys(kind)),
+      sink_(std::move(sink)),
+      filter_(filter),
       next_entry_index_(checkpoint_.first_entry_index()),
       next_chunk_index_(checkpoint_.first_chunk_index()) {}
 
-std::optional<KeyRange> CheckpointLoader::FindRange(size_t read_count) const {
-  const uint64_t first_index = (IsReadingLog() ? next_entry_index_ : next_chunk_index_) + read_count * kKeysPerRead;
+std::optional<KeyRange> CheckpointLoader::FindRange(size_t read_count, uint64_t keys_per_read) const {
+  const uint64_t first_index = (IsReadingLog() ? next_entry_index_ : next_chunk_index_) + read_count * keys_per_read;
   const uint64_t end_index = IsReadingLog() ? checkpoint_.end_entry_index() : checkpoint_.end_chunk_index();
   if (first_index >= end_index) return std::nullopt;
-  return (IsReadingLog() ? kLogEntries : kCheckpointChunks)
-      .GetRange(first_index, std::min(first_index + kKeysPerRead, end_index));
+  return (IsReadingLog() ? kLogEntries : chunk_keys_)
+      .GetRange(first_index, std::min(first_index + keys_per_read, end_index));
 }
 
 void CheckpointLoader::ConsumeValues(const std::vector<KeyValue>& values) {
@@ -41,13 +38,14 @@ void CheckpointLoader::ConsumeEntry(const KeyValue& entry) {
   while (!applier.empty()) {
     proto::LogRecord fields = applier.TakeRows();
     for (proto::RowChange& row : *fields.mutable_rows()) {
+      if (!IsSelected(row.key())) continue;
       changed_rows_[row.key()] = row.has_value() ? std::optional(std::move(*row.mutable_value())) : std::nullopt;
     }
   }
 }
 
 void CheckpointLoader::ConsumeChunk(const KeyValue& chunk) {
-  kCheckpointChunks.CheckKey(chunk, next_chunk_index_++);
+  chunk_keys_.CheckKey(chunk, next_chunk_index_++);
   chunk_digest_ = ExtendChunkDigest(chunk_digest_, chunk.value);
   proto::CheckpointChunk fields;
   ParseStoredValue(chunk, fields);
@@ -55,21 +53,19 @@ void CheckpointLoader::ConsumeChunk(const KeyValue& chunk) {
     if (row.key() == unfinished_row_.key()) row.set_value(std::move(*unfinished_row_.mutable_value()) + row.value());
     if (fields.ends_inside_value() && &row == &*fields.rows().rbegin()) {
       unfinished_row_ = std::move(row);
-    } else if (!changed_rows_.contains(row.key())) {
-      catalog_.LoadRow(row.key(), row.value());
+    } else if (IsSelected(row.key()) && !changed_rows_.contains(row.key())) {
+      sink_(row.key(), std::move(*row.mutable_value()));
     }
   }
 }
 
-api::Catalog CheckpointLoader::Finish() {
+void CheckpointLoader::Finish() {
   if (chunk_digest_ != checkpoint_.chunk_digest() || (position_ && position_->hash != checkpoint_.hash())) {
     throw StoreError(fmt::format("the checkpoint of epoch {} does not match its checksum", checkpoint_.epoch()));
   }
-  for (const auto& [key, value] : changed_rows_) {
-    if (value) catalog_.LoadRow(key, *value);
+  for (auto& [key, value] : std::exchange(changed_rows_, {})) {
+    if (value) sink_(key, std::move(*value));
   }
-  catalog_.FinishLoading(checkpoint_.epoch());
-  return std::move(catalog_);
 }
 
 }  // namespace epochwall::sequencer

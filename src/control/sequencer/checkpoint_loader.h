@@ -1,26 +1,29 @@
-// Builds a catalog from a checkpoint: first the log entries written during its scan, then the rows that they left
-// alone.
+// Reads the rows of a checkpoint: first the log entries written during its scan, then the rows that they left alone.
 #pragma once
 
 #include "absl/container/btree_map.h"
-#include "control/api/catalog.h"
 #include "control/sequencer/store_format.h"
 
 namespace epochwall::sequencer {
 
 class CheckpointLoader {
  public:
-  CheckpointLoader(proto::Checkpoint checkpoint, api::CatalogOptions options);
+  static constexpr uint64_t kKeysPerRead = 128;
+  // Gets the chunks' rows in key order, and then the log entries' rows in key order.
+  using RowSink = std::function<void(std::string_view key, std::string value)>;
+  using RowFilter = bool (*)(std::string_view key);
 
-  bool HasReadAll() const { return next_chunk_index_ == checkpoint_.end_chunk_index(); }
-  KeyRange GetNextRange() const {
-    return FindRange(0).value_or(kCheckpointChunks.GetRange(next_chunk_index_, next_chunk_index_));
+  CheckpointLoader(proto::Checkpoint checkpoint, CheckpointKind kind, RowSink sink, RowFilter filter = nullptr);
+
+  bool HasReadAll() const { return !IsReadingLog() && next_chunk_index_ == checkpoint_.end_chunk_index(); }
+  KeyRange GetNextRange(uint64_t max_key_count = kKeysPerRead) const {
+    return FindRange(0, max_key_count).value_or(kCheckpointChunks.GetRange(next_chunk_index_, next_chunk_index_));
   }
   // The range of the read that follows `read_count` others, unless the log entries or the chunks end before it.
-  std::optional<KeyRange> FindRange(size_t read_count) const;
-  // `values` are the contents of GetNextRange(). This and Finish throw StoreError.
+  std::optional<KeyRange> FindRange(size_t read_count, uint64_t keys_per_read = kKeysPerRead) const;
+  // `values` are the next keys. This and Finish throw StoreError.
   void ConsumeValues(const std::vector<KeyValue>& values);
-  api::Catalog Finish();
+  void Finish();
   // Has the parts of the records that follow the checkpoint.
   replication::PrefixCollector TakePrefixes() { return std::move(prefixes_); }
 
@@ -28,11 +31,14 @@ class CheckpointLoader {
 
  private:
   bool IsReadingLog() const { return next_entry_index_ < checkpoint_.end_entry_index(); }
+  bool IsSelected(std::string_view key) const { return filter_ == nullptr || filter_(key); }
   void ConsumeEntry(const KeyValue& entry);
   void ConsumeChunk(const KeyValue& chunk);
 
   proto::Checkpoint checkpoint_;
-  api::Catalog catalog_;
+  KeySeries chunk_keys_;
+  RowSink sink_;
+  RowFilter filter_;
   uint64_t next_entry_index_;
   uint64_t next_chunk_index_;
   std::optional<replication::Position> position_;

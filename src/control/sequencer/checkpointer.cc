@@ -6,6 +6,8 @@ namespace epochwall::sequencer {
 namespace {
 
 constexpr size_t kMaxChunkBytes = size_t{256} << 10;
+// In units of min_log_bytes. By default a controller replays that much log in about 0.3 s.
+constexpr size_t kMinPolicyLogFactor = 4;
 // etcd applies a deletion key by key, and later writes wait meanwhile.
 constexpr uint64_t kDeletedKeysPerWrite = 32;
 
@@ -16,64 +18,97 @@ uint64_t DeleteSomeKeys(const KeySeries& series, uint64_t first_index, uint64_t 
   return end_index;
 }
 
-void AddTrim(proto::StoreHead& head, StoreWrite& write) {
-  head.set_first_entry_index(
-      DeleteSomeKeys(kLogEntries, head.first_entry_index(), head.checkpoint().first_entry_index(), write));
-  head.set_first_chunk_index(
-      DeleteSomeKeys(kCheckpointChunks, head.first_chunk_index(), head.checkpoint().first_chunk_index(), write));
+uint64_t GetFirstNeededEntryIndex(const proto::StoreHead& head) {
+  const proto::PolicyCheckpoints& policy = head.policy();
+  return std::min(
+      {head.checkpoint().first_entry_index(),
+       policy.has_checkpoint() ? policy.checkpoint().first_entry_index() : UINT64_MAX,
+       policy.has_unfinished_checkpoint() ? policy.unfinished_checkpoint().first_entry_index() : UINT64_MAX});
 }
 
-void AddChunk(const api::Catalog& catalog, size_t chunk_bytes, proto::StoreHead& head, StoreWrite& write) {
-  const bool is_first_chunk = !head.has_unfinished_checkpoint();
-  proto::Checkpoint& checkpoint = *head.mutable_unfinished_checkpoint();
+// In these, `series` is the StoreHead for kFull, and its PolicyCheckpoints for kPolicy.
+bool HasObsoleteChunks(const auto& series) {
+  return series.first_chunk_index() < series.checkpoint().first_chunk_index();
+}
+
+void TrimChunks(auto& series, CheckpointKind kind, StoreWrite& write) {
+  series.set_first_chunk_index(
+      DeleteSomeKeys(GetChunkKeys(kind), series.first_chunk_index(), series.checkpoint().first_chunk_index(), write));
+}
+
+// Returns whether the checkpoint is complete.
+bool AddChunk(auto& series, CheckpointKind kind, const api::Catalog& catalog, size_t chunk_bytes,
+              const proto::StoreHead& head, StoreWrite& write) {
+  const bool is_first_chunk = !series.has_unfinished_checkpoint();
+  proto::Checkpoint& checkpoint = *series.mutable_unfinished_checkpoint();
   if (is_first_chunk) {
-    checkpoint.set_first_chunk_index(head.end_chunk_index());
-    checkpoint.set_end_chunk_index(head.end_chunk_index());
+    checkpoint.set_first_chunk_index(series.end_chunk_index());
+    checkpoint.set_end_chunk_index(series.end_chunk_index());
     checkpoint.set_first_entry_index(head.end_entry_index());
     checkpoint.set_log_byte_offset(head.log_byte_count());
   }
   size_t value_offset = checkpoint.next_value_offset();
-  write.puts.push_back(
-      AppendChunk(checkpoint, ScanChunk(catalog, *checkpoint.mutable_next_key(), chunk_bytes, &value_offset)));
+  write.puts.push_back(AppendChunk(
+      checkpoint, ScanChunk(catalog, *checkpoint.mutable_next_key(), chunk_bytes, &value_offset, kind), kind));
   checkpoint.set_next_value_offset(value_offset);
-  head.set_end_chunk_index(checkpoint.end_chunk_index());
-  if (!checkpoint.next_key().empty()) return;
+  series.set_end_chunk_index(checkpoint.end_chunk_index());
+  if (!checkpoint.next_key().empty()) return false;
 
   checkpoint.set_end_entry_index(head.end_entry_index());
   checkpoint.set_epoch(head.epoch());
   checkpoint.set_hash(head.hash());
-  *head.mutable_checkpoint() = std::move(checkpoint);
-  head.clear_unfinished_checkpoint();
+  *series.mutable_checkpoint() = std::move(checkpoint);
+  series.clear_unfinished_checkpoint();
+  return true;
 }
 
 bool NeedsTrim(const proto::StoreHead& head) {
-  return head.first_entry_index() < head.checkpoint().first_entry_index() ||
-         head.first_chunk_index() < head.checkpoint().first_chunk_index();
+  return head.first_entry_index() < GetFirstNeededEntryIndex(head) || HasObsoleteChunks(head) ||
+         HasObsoleteChunks(head.policy());
+}
+
+void AddTrim(proto::StoreHead& head, StoreWrite& write) {
+  head.set_first_entry_index(
+      DeleteSomeKeys(kLogEntries, head.first_entry_index(), GetFirstNeededEntryIndex(head), write));
+  TrimChunks(head, CheckpointKind::kFull, write);
+  TrimChunks(*head.mutable_policy(), CheckpointKind::kPolicy, write);
 }
 
 }  // namespace
 
-bool Checkpointer::IsDue(const proto::StoreHead& head) const {
-  const proto::Checkpoint& checkpoint = head.checkpoint();
-  return head.log_byte_count() - checkpoint.log_byte_offset() >=
-         std::max(options_.min_log_bytes, checkpoint.byte_count());
+bool Checkpointer::IsReadyToBegin(const api::Catalog& catalog, const proto::StoreHead& head,
+                                  CheckpointKind kind) const {
+  const auto is_due = [&](const auto& series, size_t min_log_bytes) {
+    const proto::Checkpoint& checkpoint = series.checkpoint();
+    return !series.has_unfinished_checkpoint() &&
+           head.log_byte_count() - checkpoint.log_byte_offset() >= std::max(min_log_bytes, checkpoint.byte_count());
+  };
+  const size_t min_policy_log_bytes =
+      kMinPolicyLogFactor * options_.min_log_bytes + head.policy().checkpoint().byte_count();
+  return catalog.IsHistoryLoaded() && !NeedsTrim(head) &&
+         (kind == CheckpointKind::kFull ? is_due(head, options_.min_log_bytes)
+                                        : is_due(head.policy(), min_policy_log_bytes));
 }
 
-bool Checkpointer::IsReadyToBegin(const proto::StoreHead& head) const {
-  return !head.has_unfinished_checkpoint() && !NeedsTrim(head) && IsDue(head);
+bool Checkpointer::IsReadyToBegin(const api::Catalog& catalog, const proto::StoreHead& head) const {
+  return IsReadyToBegin(catalog, head, CheckpointKind::kFull) || IsReadyToBegin(catalog, head, CheckpointKind::kPolicy);
 }
 
-void Checkpointer::AddStep(Instant now, const api::Catalog& catalog, size_t log_byte_count, proto::StoreHead& head,
-                           StoreWrite& write) {
-  if (NeedsTrim(head)) {
-    if (now >= trim_start_) AddTrim(head, write);
-    return;
-  }
+void Checkpointer::AddStep(Instant now, const api::Catalog& catalog, size_t log_byte_count, bool may_begin,
+                           proto::StoreHead& head, StoreWrite& write) {
+  const bool has_full_chunk =
+      head.has_unfinished_checkpoint() || (may_begin && IsReadyToBegin(catalog, head, CheckpointKind::kFull));
+  const bool has_policy_chunk = head.policy().has_unfinished_checkpoint() ||
+                                (may_begin && IsReadyToBegin(catalog, head, CheckpointKind::kPolicy));
+  if (NeedsTrim(head) && now >= trim_start_) AddTrim(head, write);
   // A chunk may hold only rows of epochs that are in the store once this write is.
-  if (IsDue(head) && catalog.GetHeadEpoch() == head.epoch()) {
-    AddChunk(catalog, std::clamp(log_byte_count, options_.min_chunk_bytes, kMaxChunkBytes), head, write);
-    trim_start_ = now + options_.trim_delay;
-  }
+  if (catalog.GetHeadEpoch() != head.epoch() || !catalog.IsHistoryLoaded()) return;
+  const auto add_chunk = [&](auto& series, CheckpointKind kind) {
+    const size_t chunk_bytes = std::clamp(log_byte_count, options_.min_chunk_bytes, kMaxChunkBytes);
+    if (AddChunk(series, kind, catalog, chunk_bytes, head, write)) trim_start_ = now + options_.trim_delay;
+  };
+  if (has_full_chunk) add_chunk(head, CheckpointKind::kFull);
+  if (has_policy_chunk) add_chunk(*head.mutable_policy(), CheckpointKind::kPolicy);
 }
 
 }  // namespace epochwall::sequencer

@@ -3,6 +3,9 @@
 // Once the log has grown by the size of the last checkpoint, each write also carries one chunk of a new one. When that
 // is complete, each write deletes a few of the keys that it made obsolete. No single write is large, the cost is at
 // most one more byte per byte of log, and all progress is in the head, so a successor continues where it stopped.
+//
+// Policy checkpoints are written in the same way, and independently. They bound what a controller reads before its
+// first edit: journal/checkpoints.md.
 #pragma once
 
 #include "control/sequencer/store_format.h"
@@ -21,13 +24,14 @@ class Checkpointer {
   explicit Checkpointer(const CheckpointOptions& options) : options_(options) {}
 
   // Adds a step to `write` and to `head`, which already describes the write's `log_byte_count` bytes of records.
-  void AddStep(Instant now, const api::Catalog& catalog, size_t log_byte_count, proto::StoreHead& head,
+  // `may_begin` allows a first chunk.
+  void AddStep(Instant now, const api::Catalog& catalog, size_t log_byte_count, bool may_begin, proto::StoreHead& head,
                StoreWrite& write);
-  // Whether the next step would write the first chunk.
-  bool IsReadyToBegin(const proto::StoreHead& head) const;
+  // Whether the next step would write a first chunk.
+  bool IsReadyToBegin(const api::Catalog& catalog, const proto::StoreHead& head) const;
 
  private:
-  bool IsDue(const proto::StoreHead& head) const;
+  bool IsReadyToBegin(const api::Catalog& catalog, const proto::StoreHead& head, CheckpointKind kind) const;
 
   CheckpointOptions options_;
   Instant trim_start_ = Instant::min();  // A successor trims at once, or frequent takeovers would prevent it.

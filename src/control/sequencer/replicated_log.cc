@@ -42,10 +42,12 @@ std::vector<proto::Relay> ListRelays(const proto::RelaySet& set) { return {set.r
 
 }  // namespace
 
-ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replication::LinkTransport& transport)
+ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replication::LinkTransport& transport,
+                             Executor& executor)
     : cluster_id_(options.cluster_id),
       controller_name_(options.controller_name),
-      replica_(options.cluster_id, options.catalog),
+      replica_(options.cluster_id, options.catalog, /*defers_history=*/true),
+      history_loader_(store, executor, replica_),
       replicator_({options.cluster_id, ListRelays(options.catalog.initial_relays), options.worker,
                    DeriveWriteIdBase(options.catalog.random_seed)},
                   transport, *this),
@@ -97,7 +99,7 @@ void ReplicatedLog::HandleRelayMessage(Instant now, replication::LinkId link, st
 Instant ReplicatedLog::Poll(Instant now) {
   const Instant replicator_deadline = replicator_.Poll(now);
   const Instant role_deadline = is_active_ ? PollActive(now) : PollStandby(now);
-  return std::min({replicator_deadline, role_deadline, waiters_.Poll(now)});
+  return std::min({replicator_deadline, role_deadline, history_loader_.Poll(now), waiters_.Poll(now)});
 }
 
 Instant ReplicatedLog::PollStandby(Instant now) {
@@ -152,9 +154,8 @@ void ReplicatedLog::StartWrite(Instant now) {
   head.set_requests_takeover(is_active_ && relay_monitor_.ShouldRequestTakeover(now, replicator_.relays().size()));
   const size_t log_byte_count = AddRecords(head, write);
   if (store_health_.is_out_of_space) uploader_.Clear();
-  if (is_active_ && !store_health_.is_out_of_space &&
-      !(checkpointer_.IsReadyToBegin(head) && uploader_.HasBegunUpload())) {
-    checkpointer_.AddStep(now, replica_.catalog(), log_byte_count, head, write.request);
+  if (is_active_ && !store_health_.is_out_of_space) {
+    checkpointer_.AddStep(now, replica_.catalog(), log_byte_count, !uploader_.HasBegunUpload(), head, write.request);
   }
   write.head = Head::Serialize(std::move(head));
   write.request.puts.push_back({kHeadKey, write.head.bytes});
@@ -297,6 +298,7 @@ std::string ReplicatedLog::DescribeProblem(Instant now) const {
     return "etcd does not answer";
   if (store_health_.is_out_of_space) return "etcd is out of disk space or has reached its quota";
   if (!replica_.IsLoaded() || replica_.GetUnreadEntryCount() > kMaxHealthyLagEntryCount) return kLoadingProblem;
+  if (!history_loader_.problem().empty()) return history_loader_.problem();
   if (is_active_) return replicator_.DescribeProblem(now);
   const std::string& active_controller = GetActiveController();
   return active_controller.empty() || active_controller == controller_name_ ? "no controller is active" : "";
@@ -314,6 +316,10 @@ void ReplicatedLog::WriteMetrics(MetricsWriter& writer) const {
   writer.AddGauge("controller_checkpoint_bytes", "The size of the newest checkpoint", head.checkpoint().byte_count());
   writer.AddGauge("controller_log_bytes", "The size of the log that a starting controller replays",
                   head.log_byte_count() - head.checkpoint().log_byte_offset());
+  writer.AddGauge("controller_policy_checkpoint_bytes", "The size of the newest policy checkpoint",
+                  head.policy().checkpoint().byte_count());
+  writer.AddGauge("controller_history_loading", "1 while the history and idempotency results are being loaded",
+                  !replica_.catalog().IsHistoryLoaded());
   writer.AddCounter("controller_activations_total", "Takeovers by this controller", statistics_.activation_count);
   for (const auto& [cause, name] : kTakeoverCauseNames) {
     const auto count = statistics_.takeover_counts.find(cause);

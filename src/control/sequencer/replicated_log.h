@@ -11,6 +11,7 @@
 
 #include "control/sequencer/checkpointer.h"
 #include "control/sequencer/commit_waiters.h"
+#include "control/sequencer/history_loader.h"
 #include "control/sequencer/prefix_uploader.h"
 #include "control/sequencer/relay_monitor.h"
 #include "control/sequencer/standby.h"
@@ -33,7 +34,7 @@ struct LogOptions {
 
 class ReplicatedLog final : private replication::Replicator::Owner, private WritePipeline::Owner {
  public:
-  ReplicatedLog(const LogOptions& options, LogStore& store, replication::LinkTransport& transport);
+  ReplicatedLog(const LogOptions& options, LogStore& store, replication::LinkTransport& transport, Executor& executor);
 
   // Whether the catalog may execute a request now.
   bool CanExecute(Instant now) const;
@@ -77,7 +78,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   uint64_t GetCoveredWriteNumber() const { return pipeline_.empty() ? finished_write_number_ : started_write_count_; }
   const Head& GetNewestHead() const { return pipeline_.empty() ? replica_.head() : pipeline_.newest().head; }
   // A checkpoint cannot begin between the parts of a record, so no upload begins while one waits.
-  bool MayBeginUpload() const { return !checkpointer_.IsReadyToBegin(GetNewestHead().fields); }
+  bool MayBeginUpload() const { return !checkpointer_.IsReadyToBegin(replica_.catalog(), GetNewestHead().fields); }
   bool CanWriteParts() const;
   void StartWrite(Instant now);
   size_t AddRecords(proto::StoreHead& head, PendingWrite& write);
@@ -96,6 +97,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   std::string controller_name_;
   StoreHealth store_health_;
   CatalogReplica replica_;
+  HistoryLoader history_loader_;
   replication::Replicator replicator_;
   Checkpointer checkpointer_;
   Standby standby_;

@@ -19,7 +19,7 @@ constexpr Duration kRequestOverheadTime = 30us;
 // Each may hold tens of megabytes.
 constexpr size_t kMaxUnfinishedJobCount = 32;
 
-enum BlockingCause { kReadSlot, kWriteSlot, kLock };
+enum BlockingCause { kReadSlot, kWriteSlot, kLock, kHistory };
 
 void RefuseRequest(Instant now, const ScheduledRequest& request, HttpResponse response) {
   request.finish(now, {.outcome = Outcome::kCancelled, .response = std::move(response)}, nullptr);
@@ -68,6 +68,9 @@ void RequestScheduler::Execute(Instant now, Entry entry) {
   QueuedRequest& queued = entry.item;
   const Duration wait = now - queued.arrival.monotonic;
   if (wait >= kQueueTimeout) return FinishWithTimeout(now, queued);
+  if (queued.needs_history && !log_.replica().catalog().IsHistoryLoaded()) {
+    return HandleExecution(now, std::move(entry), {.outcome = Outcome::kNeedsHistory});
+  }
   const api::RequestTime time{now, queued.arrival.wall + wait};
   if (queued.is_large) return StartJob(time, std::move(entry));
   if (queued.intercept && std::exchange(queued.intercept, nullptr)(time)) return;
@@ -82,6 +85,10 @@ void RequestScheduler::Execute(Instant now, Entry entry) {
 
 void RequestScheduler::HandleExecution(Instant now, Entry entry, api::Execution execution, SharedPrefix prefix) {
   if (execution.outcome == Outcome::kCancelled) execution.response = MakeNotActiveResponse();
+  if (execution.outcome == Outcome::kNeedsHistory) {
+    awaits_history_ = entry.item.needs_history = true;
+    return queue_.Block(std::move(entry), {kHistory, 0});
+  }
   if (execution.outcome != Outcome::kLocked) return entry.item.finish(now, std::move(execution), std::move(prefix));
   entry.item.locks.push_back(execution.lock);
   queue_.Block(std::move(entry), {kLock, execution.lock});
@@ -148,7 +155,9 @@ void RequestScheduler::FinishJob(Instant now, Jobs::iterator position) {
 }
 
 void RequestScheduler::FinishWithTimeout(Instant now, const QueuedRequest& queued) const {
-  RefuseRequest(now, queued, MakeUnavailableResponse(log_.DescribeProblem(now), false));
+  std::string problem = log_.DescribeProblem(now);
+  if (problem.empty() && queued.needs_history) problem = "loading the history from etcd";
+  RefuseRequest(now, queued, MakeUnavailableResponse(problem, false));
 }
 
 Instant RequestScheduler::Poll(Instant now) {
@@ -156,6 +165,10 @@ Instant RequestScheduler::Poll(Instant now) {
     for (const QueuedRequest& queued : queue_.ExtractIf([](const QueuedRequest&) { return true; })) {
       RefuseRequest(now, queued, MakeNotActiveResponse());
     }
+  }
+  if (awaits_history_ && log_.replica().catalog().IsHistoryLoaded()) {
+    awaits_history_ = false;
+    queue_.Unblock();
   }
   if (!completed_jobs_.empty() && log_.CanExecute(now)) writable_time_ = now;
   if (FindFinishableJob(now) != completed_jobs_.end() || (queue_.CanPop() && log_.CanExecute(now))) return now;

@@ -45,6 +45,7 @@ class RequestScheduler {
  private:
   struct QueuedRequest : ScheduledRequest {
     bool is_large = false;
+    bool needs_history = false;
     std::vector<api::LockId> locks;  // Those that aborted an earlier job. The next one takes them before it starts.
   };
   using Entry = FairQueue<QueuedRequest>::Entry;
@@ -76,7 +77,8 @@ class RequestScheduler {
   FairQueue<QueuedRequest> queue_;
   std::array<JobSlots, 2> slots_;  // Of writes, and of reads.
   Jobs completed_jobs_;
-  Instant writable_time_;  // When the log last took records, or no job was waiting for it.
+  bool awaits_history_ = false;  // Some blocked request does.
+  Instant writable_time_;        // When the log last took records, or no job was waiting for it.
   Instant next_expiry_time_ = Instant::min();
   LatencyHistogram queue_wait_;
   LatencyHistogram turn_time_;

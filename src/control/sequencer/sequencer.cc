@@ -17,7 +17,9 @@ HttpResponse MakeInterruptedDeletionResponse() {
 
 Sequencer::Sequencer(const LogOptions& options, LogStore& store, replication::LinkTransport& transport,
                      Executor& executor)
-    : executor_(executor), log_(options, store, transport), scheduler_(log_, executor, options.max_foreground_work) {}
+    : executor_(executor),
+      log_(options, store, transport, executor),
+      scheduler_(log_, executor, options.max_foreground_work) {}
 
 void Sequencer::Submit(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request, Responder respond) {
   ScheduledRequest scheduled{std::move(request), time};

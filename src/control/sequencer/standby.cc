@@ -7,6 +7,8 @@ constexpr Duration kReadInterval = 40ms;
 constexpr Duration kFailoverReadInterval = 5ms;
 // After this, the controller may be running again.
 constexpr Duration kExitReportLifetime = 500ms;
+// Gives precedence to a standby that has loaded the history.
+constexpr Duration kIncompleteStandbyDelay = 10ms;
 constexpr Duration kMaxRecentWriteAge = 500ms;
 constexpr Duration kDamagedStoreRetryInterval = 500ms;
 
@@ -47,7 +49,8 @@ std::optional<TakeoverCause> Standby::FindTakeoverCause(Instant now) const {
   if (head.active_controller().empty() || head.active_controller() == controller_name_) return TakeoverCause::kVacancy;
   if (head.requests_takeover()) return TakeoverCause::kRequest;
   // Without a read after the exit, the write would probably expect an outdated head.
-  if (HasActiveControllerExited(now) && read_start_time_ >= exit_time_) return TakeoverCause::kExit;
+  const Instant min_read_time = exit_time_ + (replica_.catalog().IsHistoryLoaded() ? 0ms : kIncompleteStandbyDelay);
+  if (HasActiveControllerExited(now) && read_start_time_ >= min_read_time) return TakeoverCause::kExit;
   const bool is_silent = is_controller_silent_ && is_controller_silent_(head.active_controller());
   if (!failure_detector_.HasFailed(now, is_silent)) return std::nullopt;
   return is_silent ? TakeoverCause::kSilence : TakeoverCause::kStall;

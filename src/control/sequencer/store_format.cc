@@ -53,13 +53,13 @@ ParsedLogEntry ParseLogEntry(const KeyValue& entry, std::optional<replication::P
 }
 
 proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes,
-                                 size_t* value_offset) {
+                                 size_t* value_offset, CheckpointKind kind) {
   constexpr size_t kRowOverheadBytes = 8;
   proto::CheckpointChunk chunk;
   size_t byte_count = 0;
   const std::string first_key = std::exchange(next_key, {});
   const size_t first_offset = value_offset == nullptr ? 0 : std::exchange(*value_offset, 0);
-  catalog.VisitRowsFrom(first_key, [&](std::string_view key, std::string_view value) {
+  const auto add_row = [&](std::string_view key, std::string_view value) {
     if (byte_count >= max_bytes) {
       next_key = key;
       return false;
@@ -77,13 +77,15 @@ proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_
     row.set_value(value.data(), value.size());
     byte_count += key.size() + value.size() + kRowOverheadBytes;
     return !chunk.ends_inside_value();
-  });
+  };
+  kind == CheckpointKind::kFull ? catalog.VisitRowsFrom(first_key, add_row)
+                                : catalog.VisitPolicyRowsFrom(first_key, add_row);
   return chunk;
 }
 
-KeyValue AppendChunk(proto::Checkpoint& checkpoint, const proto::CheckpointChunk& chunk) {
+KeyValue AppendChunk(proto::Checkpoint& checkpoint, const proto::CheckpointChunk& chunk, CheckpointKind kind) {
   const std::string bytes = chunk.SerializeAsString();
-  KeyValue stored{kCheckpointChunks.GetKey(checkpoint.end_chunk_index()), CompressValue(bytes)};
+  KeyValue stored{GetChunkKeys(kind).GetKey(checkpoint.end_chunk_index()), CompressValue(bytes)};
   checkpoint.set_end_chunk_index(checkpoint.end_chunk_index() + 1);
   checkpoint.set_byte_count(checkpoint.byte_count() + bytes.size());
   checkpoint.set_chunk_digest(ExtendChunkDigest(checkpoint.chunk_digest(), stored.value));

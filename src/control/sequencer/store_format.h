@@ -33,6 +33,14 @@ struct KeySeries {
 
 inline constexpr KeySeries kLogEntries{"log/"};
 inline constexpr KeySeries kCheckpointChunks{"checkpoint/"};
+inline constexpr KeySeries kPolicyChunks{"policy/"};
+
+// See StoreHead.checkpoint and PolicyCheckpoints.
+enum class CheckpointKind { kFull, kPolicy };
+
+inline const KeySeries& GetChunkKeys(CheckpointKind kind) {
+  return kind == CheckpointKind::kFull ? kCheckpointChunks : kPolicyChunks;
+}
 
 // The head with its exact bytes, which the next write must name.
 struct Head {
@@ -59,9 +67,10 @@ ParsedLogEntry ParseLogEntry(const KeyValue& entry, std::optional<replication::P
 // Copies about `max_bytes` of rows, from `next_key` on. Sets `next_key` for the next call; empty after the last row.
 // With `value_offset`, which goes with `next_key`, a chunk may begin and end inside a large row.
 proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes,
-                                 size_t* value_offset = nullptr);
+                                 size_t* value_offset = nullptr, CheckpointKind kind = CheckpointKind::kFull);
 // Adds `chunk` to the end of `checkpoint`, and returns what to store.
-KeyValue AppendChunk(proto::Checkpoint& checkpoint, const proto::CheckpointChunk& chunk);
+KeyValue AppendChunk(proto::Checkpoint& checkpoint, const proto::CheckpointChunk& chunk,
+                     CheckpointKind kind = CheckpointKind::kFull);
 std::string ExtendChunkDigest(const std::string& digest, const std::string& chunk_bytes);
 
 }  // namespace epochwall::sequencer

@@ -108,9 +108,11 @@ void CheckRetentionCapacity(const Edit& edit, const RetentionPolicy& policy) {
 
 void ExpireRows(Edit& edit, const RetentionPolicy& policy, const std::vector<uint64_t>& projects) {
   Expiry expiry(edit, policy);
-  for (const uint64_t project : projects) expiry.EnforceProjectLimit(project);
-  expiry.EnforceTotalLimit();
-  expiry.EnforceAgeLimit();
+  if (edit.GetStore().IsHistoryLoaded()) {
+    for (const uint64_t project : projects) expiry.EnforceProjectLimit(project);
+    expiry.EnforceTotalLimit();
+    expiry.EnforceAgeLimit();
+  }
   if (policy.type == RowType::kHistory) expiry.UpdateHistoryFloors(projects);
 }
 

@@ -60,6 +60,36 @@ TEST_F(RetentionTest, AWallClockStepNeitherShortensNorExtendsRetention) {
   EXPECT_FALSE(IsReplayed("key"));
 }
 
+TEST_F(RetentionTest, DeferredHistorySuspendsExpiryAndRevivesNoRow) {
+  Send(kTestAdminToken, kCreateNetwork);
+  time_.monotonic += 40min;
+  Send(kTestAdminToken, kCreateNetwork);
+  const RowMap old_rows = CopyRows(catalog_);
+  Catalog standby(MakeTestOptions("standby"));
+  standby.DeferHistory(catalog_.GetHeadEpoch());
+  catalog_.VisitPolicyRowsFrom("", [&](std::string_view key, std::string_view value) {
+    EXPECT_FALSE(IsImmutableRow(key));
+    standby.LoadRow(key, value);
+    return true;
+  });
+  standby.FinishLoading(catalog_.GetHeadEpoch());
+  time_.monotonic += 40min;
+  standby.Apply(Execute(catalog_, kTestAdminToken, kCreateNetwork, "expires key 1").record.value());
+  for (const char* key : {"first", "second"}) {
+    time_.monotonic += 2h;
+    catalog_.Apply(Execute(standby, kTestAdminToken, kCreateNetwork, key).record.value());
+  }
+  EXPECT_TRUE(
+      Execute(standby, kTestAdminToken, kCreateNetwork, "first").response.headers.contains("Idempotent-Replayed"));
+  EXPECT_EQ(Execute(standby, kTestAdminToken, kCreateNetwork, "2").outcome, Execution::Outcome::kNeedsHistory);
+
+  for (const auto& [key, value] : old_rows) {
+    if (IsImmutableRow(key)) standby.LoadHistoryRow(key, value);
+  }
+  standby.FinishLoadingHistory();
+  EXPECT_EQ(CopyRows(standby), CopyRows(catalog_));
+}
+
 TEST_F(RetentionTest, ARestartContinuesFromTheStoredReading) {
   ASSERT_FALSE(IsReplayed("key"));
   for (const Duration clock_difference : {1000h, -2000h}) {

@@ -105,4 +105,20 @@ bool RetainedRows::VisitFrom(std::string_view first_key, RowVisitor visit) const
   return true;
 }
 
+void RetainedRows::VisitTagsFrom(std::string_view first_key, RowVisitor visit) const {
+  constexpr size_t kMaxValueBytes = 2048;
+  const bool resumes = GetRowType(first_key) == RowType::kIdempotencyTags;
+  const uint64_t first_project = resumes ? ReadNumber(first_key, 1) : 0;
+  const Epoch first_epoch = resumes ? ReadNumber(first_key, kNumberedKeyBytes) : 0;
+  for (auto entry = projects_.lower_bound(first_project); entry != projects_.end(); ++entry) {
+    const Queue& rows = entry->second->rows;
+    for (auto row = FindPosition(rows, entry->first == first_project ? first_epoch : 0); row != rows.end();) {
+      const std::string key = MakeKey(RowType::kIdempotencyTags, entry->first, row->key.epoch);
+      std::string tags;
+      for (; row != rows.end() && tags.size() < kMaxValueBytes; ++row) AppendNumber(tags, row->key.tag);
+      if (!visit(key, tags)) return;
+    }
+  }
+}
+
 }  // namespace epochwall::api

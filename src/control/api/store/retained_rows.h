@@ -38,6 +38,8 @@ class RetainedRows {
   std::ranges::subrange<Queue::const_iterator> FindRange(uint64_t project, Epoch first, Epoch end) const;
   // Visits the rows in key order, from `first_key` on. Returns false if `visit` did.
   bool VisitFrom(std::string_view first_key, RowVisitor visit) const;
+  // The same for kIdempotencyTags rows, each of which lists the tags of a project's rows from its epoch on.
+  void VisitTagsFrom(std::string_view first_key, RowVisitor visit) const;
 
   size_t GetRowCount() const { return row_count_; }
   int64_t GetTotalBytes() const { return total_bytes_; }

@@ -29,6 +29,7 @@ enum class RowType : char {
   kPendingDelisting = 'q',  // Host. Value: empty.
   kResource = 'r',          // Number. Value: Resource.
   kRelays = 's',            // No more key. Value: RelaySet.
+  kIdempotencyTags = 't',   // Project, epoch. Only in a policy checkpoint: see RetainedRows::VisitTagsFrom().
 };
 
 inline constexpr size_t kNumberedKeyBytes = 9;

@@ -252,6 +252,9 @@ void RowStore::AppendMembersJson(uint64_t group, std::string& output) const {
 std::optional<RetainedRow> RowStore::FindHistoryRow(uint64_t project, Epoch first, Epoch end, bool is_newest) const {
   const Access access(*this);
   const auto [key, value] = access.GetVersion().FindHistoryRow(project, first, end, is_newest);
+  // A missing row matters only if it could be a better match.
+  const auto& deferred = access.tables().deferred_history();
+  if (deferred && deferred->MayHaveEpoch(is_newest && value != nullptr ? key.epoch : first)) throw HistoryNotLoaded();
   if (value == nullptr) return std::nullopt;
   CountAccess(value->size());
   return RetainedRow{key, *value};
@@ -261,6 +264,8 @@ RowValue RowStore::FindIdempotencyEntry(uint64_t project, uint64_t tag) const {
   const Access access(*this);
   access.Lock(absl::HashOf(project, tag), true);
   const RetainedRow* row = access.tables().GetRetainedRows(RowType::kIdempotency).FindByTag(project, tag);
+  const auto& deferred = access.tables().deferred_history();
+  if (row == nullptr && deferred && deferred->MayHaveTag(project, tag)) throw HistoryNotLoaded();
   if (row == nullptr) return std::nullopt;
   CountAccess(row->value.size());
   return row->value;

@@ -22,7 +22,8 @@ struct UndoEntry {
 };
 using UndoLog = std::vector<UndoEntry>;
 
-// Any access may throw these or LockConflict. None is an answer to the request, so handlers let them pass.
+// Any access may throw these, LockConflict or HistoryNotLoaded. None is an answer to the request, so handlers let them
+// pass.
 struct WorkLimitExceeded : std::exception {};
 struct WriteCancelled : std::exception {};
 
@@ -110,6 +111,7 @@ class RowStore {
   // Only for the foreground thread, which alone changes these rows.
   const RetainedRows& GetRetainedRows(RowType type) const { return database_.tables().GetRetainedRows(type); }
   const PlacementRows& GetPlacements() const { return database_.tables().GetPlacements(); }
+  bool IsHistoryLoaded() const { return !database_.tables().deferred_history(); }
   // See RowVersion. A snapshot's `end` must not exceed the epoch after its head.
   std::optional<RetainedRow> FindHistoryRow(uint64_t project, Epoch first, Epoch end, bool is_newest) const;
   RowValue FindIdempotencyEntry(uint64_t project, uint64_t tag) const;

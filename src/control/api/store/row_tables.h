@@ -8,6 +8,7 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
+#include "control/api/store/deferred_history.h"
 #include "control/api/store/placement_rows.h"
 #include "control/api/store/resource_index.h"
 #include "control/api/store/resource_rows.h"
@@ -59,6 +60,8 @@ class RowTables {
   size_t GetRowCount() const;
   // Visits rows of every type, in key order.
   void VisitRowsFrom(std::string_view first_key, RowVisitor visit) const;
+  // Absent once every row is loaded.
+  std::optional<DeferredHistory>& deferred_history() { return deferred_history_; }
 
  private:
   RowValue SetResource(RowUpdate& update);
@@ -72,6 +75,7 @@ class RowTables {
   Rows other_rows_;
   RetainedRows history_;
   RetainedRows idempotency_;
+  std::optional<DeferredHistory> deferred_history_;
   ResourceIndex index_;
   // Each request reads its project several times.
   absl::flat_hash_map<uint64_t, std::shared_ptr<const Resource>> projects_;

@@ -14,9 +14,11 @@ using sequencer::StoreWriteResult;
 
 constexpr Duration kStatusInterval = 1s;
 constexpr Duration kDownStatusInterval = 50ms;
+constexpr Duration kSearchStatusInterval = 8ms;
+constexpr Duration kLeaderSearchDuration = 100ms;
 constexpr Duration kWriteTimeout = 5s;
 constexpr Duration kReadTimeout = 10s;
-// Well above a commit's p99, and short enough to find a new leader soon after its election.
+// Well above a commit's p99.
 constexpr Duration kHedgeDelay = 50ms;
 constexpr Duration kHedgeDelayPerByte = 60ns;
 constexpr int kMaxWriteAttemptCount = 18;
@@ -98,8 +100,15 @@ class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Res
         timer_(store.loop_) {}
 
   void StartAttempt() {
-    const int member_index = member_indexes_[attempt_count_ % member_indexes_.size()];
-    store_.repeated_attempt_count_ += attempt_count_++ > 0;
+    if (attempt_count_ > 0) {
+      ++store_.repeated_attempt_count_;
+      if constexpr (std::is_same_v<Result, StoreWriteResult>) store_.StartLeaderSearch();
+    }
+    SendAttempt(member_indexes_[attempt_count_++ % member_indexes_.size()]);
+  }
+
+  void SendAttempt(int member_index) {
+    if (!callback_) return;
     ++outstanding_count_;
     attempt_(member_index, [self = this->shared_from_this(), member_index](std::optional<Result> result) {
       self->FinishAttempt(member_index, std::move(result));
@@ -152,7 +161,8 @@ EtcdStore::EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::func
       client_(loop, config.controller().etcd_members(), config.tls(),
               Endpoint::ParseField("address", config.address() + ":1").address),
       local_member_index_(FindLocalMember(config)),
-      member_statuses_(client_.members().size()) {
+      member_statuses_(client_.members().size()),
+      has_outstanding_poll_(client_.members().size()) {
   for (int index = 0; index < client_.members().size(); ++index) {
     status_timers_.emplace_back(loop);
     PollMemberStatus(index);
@@ -175,10 +185,12 @@ void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback
     is_barrier ? AttemptBarrier(member_index, StoreWriteResult::Status::kOrdered, finish)
                : AttemptWrite(member_index, request, finish);
   };
-  std::make_shared<HedgedCall<StoreWriteResult>>(*this, ListMemberIndexes(), delay,
-                                                 is_barrier ? kMaxBarrierAttemptCount : kMaxWriteAttemptCount,
-                                                 std::move(attempt), std::move(callback))
-      ->StartAttempt();
+  const auto call = std::make_shared<HedgedCall<StoreWriteResult>>(
+      *this, ListMemberIndexes(), delay, is_barrier ? kMaxBarrierAttemptCount : kMaxWriteAttemptCount,
+      std::move(attempt), std::move(callback));
+  std::erase_if(writes_, [](const auto& other) { return other.expired(); });
+  writes_.push_back(call);
+  call->StartAttempt();
 }
 
 void EtcdStore::AttemptWrite(int member_index, std::shared_ptr<const rpc::TxnRequest> request,
@@ -253,13 +265,32 @@ void EtcdStore::Read(const sequencer::KeyRange& range, ReadCallback callback) {
 }
 
 void EtcdStore::PollMemberStatus(int index) {
+  if (has_outstanding_poll_[index]) return;
+  has_outstanding_poll_[index] = true;
   client_.Call(index, etcd::kStatus, {}, kStatusInterval,
                [this, index](const etcd::CallStatus& status, const rpc::StatusResponse& response) {
+                 has_outstanding_poll_[index] = false;
                  member_statuses_[index] = status.IsOk() ? std::optional(response) : std::nullopt;
-                 if (status.IsOk() && etcd::IsLeader(response)) preferred_member_index_ = index;
-                 status_timers_[index].StartAfter(status.IsOk() ? kStatusInterval : kDownStatusInterval,
+                 if (status.IsOk() && etcd::IsLeader(response)) NoteLeader(index, response.header().raft_term());
+                 const Duration interval =
+                     BootClock::now() < leader_search_end_ ? kSearchStatusInterval : kStatusInterval;
+                 status_timers_[index].StartAfter(status.IsOk() ? interval : kDownStatusInterval,
                                                   [this, index] { PollMemberStatus(index); });
                });
+}
+
+void EtcdStore::StartLeaderSearch() {
+  const Instant now = BootClock::now();
+  if (now < std::exchange(leader_search_end_, now + kLeaderSearchDuration)) return;
+  for (int index = 0; index < client_.members().size(); ++index) PollMemberStatus(index);
+}
+
+void EtcdStore::NoteLeader(int index, uint64_t term) {
+  preferred_member_index_ = index;
+  if (term <= std::exchange(leader_term_, term)) return;
+  for (const auto& write : writes_) {
+    if (const auto call = write.lock()) call->SendAttempt(index);
+  }
 }
 
 void EtcdStore::FetchMemberStatuses(std::function<void(const MemberStatuses&)> callback) {

@@ -2,6 +2,7 @@
 //
 // Writes go to the leader. etcd silently drops a proposal that was on its way to a failed leader and reports that only
 // after several seconds, so a call that is slow is also sent to the next member, and so on; the first answer counts.
+// Meanwhile the members are polled often, and a new leader gets every outstanding write at once.
 // That is safe because reads may be stale and every write is a compare-and-swap or idempotent.
 //
 // Reads go first to the member on this machine, so that they do not compete with commits for the leader's network link.
@@ -30,7 +31,8 @@ class EtcdStore final : public sequencer::LogStore {
   const MemberStatuses& member_statuses() const { return member_statuses_; }
   // Asks every member now. member_statuses() is up to a second old, so it may describe a disk that is wiped since.
   void FetchMemberStatuses(std::function<void(const MemberStatuses&)> callback);
-  void PreferMember(int index) { preferred_member_index_ = index; }
+  // Polls the members often for a moment, because the leader may change.
+  void StartLeaderSearch();
   etcd::Client& client() { return client_; }
   // Absent unless exactly one member has this node's IP address.
   std::optional<int> local_member_index() const { return local_member_index_; }
@@ -49,6 +51,7 @@ class EtcdStore final : public sequencer::LogStore {
   void AttemptBarrier(int member_index, sequencer::StoreWriteResult::Status status,
                       const AttemptCallback<sequencer::StoreWriteResult>& callback);
   void PollMemberStatus(int index);
+  void NoteLeader(int index, uint64_t term);
 
   EventLoop& loop_;
   std::function<void()> after_callback_;
@@ -61,6 +64,10 @@ class EtcdStore final : public sequencer::LogStore {
   int outstanding_read_count_ = 0;
   int64_t last_read_byte_count_ = 0;
   std::deque<Timer> status_timers_;
+  std::vector<bool> has_outstanding_poll_;  // By member.
+  Instant leader_search_end_ = Instant::min();
+  uint64_t leader_term_ = 0;
+  std::vector<std::weak_ptr<HedgedCall<sequencer::StoreWriteResult>>> writes_;  // Oldest first.
 };
 
 }  // namespace epochwall::controller

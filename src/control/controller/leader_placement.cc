@@ -37,9 +37,8 @@ void LeaderPlacement::CheckLeader(int local_index) {
   etcd::rpc::MemberRequest request;
   request.set_id(local->header().member_id());
   store_.client().Call(leader - statuses.begin(), etcd::kMoveLeader, request, kCheckInterval,
-                       [this, local_index](const etcd::CallStatus& status, const auto&) {
-                         if (status.IsOk()) store_.PreferMember(local_index);
-                       });
+                       [](const etcd::CallStatus&, const auto&) {});
+  store_.StartLeaderSearch();
 }
 
 }  // namespace epochwall::controller

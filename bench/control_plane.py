@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "e2e"))
 
+from delayed_cluster import DelayedCluster  # noqa: E402
 from support.cluster import Cluster  # noqa: E402
 from support.control_plane import find_active_controller, find_etcd_leader  # noqa: E402
 from support.programs import BUILD_DIRECTORY  # noqa: E402
@@ -50,7 +51,14 @@ def read_cpu_seconds(cluster: Cluster, role: str) -> float:
     return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
 
+def wait_for_leader_placement(cluster: Cluster) -> None:
+    if isinstance(cluster, DelayedCluster):
+        wait_until(lambda: find_etcd_leader(cluster)[-1] == find_active_controller(cluster)[-1],
+                   "etcd's leader is on the active controller's machine", timeout=90)
+
+
 def measure_rate(cluster: Cluster, rate: int, seconds: int) -> None:
+    wait_for_leader_placement(cluster)
     active = find_active_controller(cluster)
     load = start_load(cluster, rate=rate, seconds=seconds, projects=200)
     cpu_before = {role: read_cpu_seconds(cluster, role) for role in ("etcd", "controller", "relay")}
@@ -84,8 +92,10 @@ def measure_neighbours(cluster: Cluster) -> None:
 
 
 def measure_failover(cluster: Cluster) -> None:
+    create_ports(cluster)
     for roles in (["etcd"], ["controller"], ["etcd", "controller", "relay"]):
         for is_paused in (False, True):
+            wait_for_leader_placement(cluster)
             names = {"etcd": find_etcd_leader(cluster), "controller": find_active_controller(cluster),
                      "relay": "relay-0"}
             targets = [names[role] for role in roles]
@@ -98,9 +108,14 @@ def measure_failover(cluster: Cluster) -> None:
 
 
 def measure_rolling_restart(cluster: Cluster) -> None:
+    create_ports(cluster)
     for role in ("controller", "etcd", "relay"):
-        load = start_load(cluster, seconds=6, hedge_delay=HEDGE_DELAY_SECONDS)
-        cluster.run_command("node", "restart", "--role", role)
+        load = start_load(cluster, seconds=12, hedge_delay=HEDGE_DELAY_SECONDS)
+        if isinstance(cluster, DelayedCluster):
+            for name in cluster.get_node_names(role):
+                cluster.run_node_command(name, "restart")
+        else:
+            cluster.run_command("node", "restart", "--role", role)
         assert load.poll() is None, f"the restart of role {role} outlasted the load"
         report_load(f"restart each {role}", load)
 
@@ -141,6 +156,7 @@ def measure_storage(cluster: Cluster) -> None:
 
 
 SCENARIOS = {"latency": lambda cluster: measure_rate(cluster, 300, 10),
+             "burst": lambda cluster: measure_rate(cluster, 3000, 15),
              "throughput": lambda cluster: measure_rate(cluster, 10_000, 15),
              "neighbours": measure_neighbours, "failover": measure_failover,
              "rolling-restart": measure_rolling_restart, "cold-start": measure_cold_start}
@@ -151,9 +167,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO",
                         help=f"default: {' '.join(SCENARIOS)}; also {' '.join(LONG_SCENARIOS)}")
-    for measure in [(SCENARIOS | LONG_SCENARIOS)[name] for name in parser.parse_args().scenarios or SCENARIOS]:
+    parser.add_argument("--delayed", action="store_true",
+                        help="put the machines 2.3 ms apart, with 300 Mbit/s each; run it under `sudo unshare --net`")
+    options = parser.parse_args()
+    for measure in [(SCENARIOS | LONG_SCENARIOS)[name] for name in options.scenarios or SCENARIOS]:
         with tempfile.TemporaryDirectory(prefix="epochwall-bench-") as directory:
-            cluster = Cluster(Path(directory))
+            cluster = (DelayedCluster if options.delayed else Cluster)(Path(directory))
             try:
                 cluster.start("--hosts", 1)
                 measure(cluster)

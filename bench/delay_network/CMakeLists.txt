@@ -1,0 +1,1 @@
+epochwall_component(delay_network PROGRAM delay-network DEVELOPMENT_ONLY DEPENDS epochwall_common)

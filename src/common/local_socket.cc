@@ -55,12 +55,7 @@ bool ReceiveExactly(const FileDescriptor& socket, std::span<char> bytes, std::ve
     if (size < 0 && errno == EAGAIN && WaitUntilReadable(socket, deadline)) continue;
     if (size <= 0) return false;
     bytes = bytes.subspan(size);
-    const cmsghdr* rights = CMSG_FIRSTHDR(&header);
-    for (size_t offset = 0; rights != nullptr && CMSG_LEN(offset) < rights->cmsg_len; offset += sizeof(int)) {
-      int number = -1;
-      std::memcpy(&number, CMSG_DATA(rights) + offset, sizeof number);
-      descriptors.emplace_back(number);
-    }
+    TakeReceivedDescriptors(header, descriptors);
   }
   return true;
 }
@@ -99,6 +94,16 @@ bool IsPeerOfSameUser(const FileDescriptor& socket) {
 
 bool WaitUntilReadable(const FileDescriptor& descriptor, Instant deadline) {
   return WaitForEvent(descriptor, POLLIN, deadline);
+}
+
+void TakeReceivedDescriptors(const msghdr& header, std::vector<FileDescriptor>& descriptors) {
+  const cmsghdr* const rights = CMSG_FIRSTHDR(&header);
+  if (rights == nullptr || rights->cmsg_type != SCM_RIGHTS) return;
+  for (size_t offset = 0; CMSG_LEN(offset) < rights->cmsg_len; offset += sizeof(int)) {
+    int number = -1;
+    std::memcpy(&number, CMSG_DATA(rights) + offset, sizeof number);
+    descriptors.emplace_back(number);
+  }
 }
 
 bool SendLocalMessage(const FileDescriptor& socket, std::string_view bytes, const DescriptorList& descriptors,

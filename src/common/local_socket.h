@@ -23,6 +23,9 @@ bool IsPeerOfSameUser(const FileDescriptor& socket);
 // Returns false if `descriptor` has neither input nor an error at `deadline`.
 bool WaitUntilReadable(const FileDescriptor& descriptor, Instant deadline);
 
+// Appends the descriptors that recvmsg has put in `header`.
+void TakeReceivedDescriptors(const msghdr& header, std::vector<FileDescriptor>& descriptors);
+
 // Does not own the descriptors.
 class DescriptorList {
  public:

@@ -12,9 +12,8 @@ from pathlib import Path
 
 import pytest
 
-from support import tcp_stream
 from support.cluster import Cluster
-from support.namespace_vm import AttachVm, NamespaceVm
+from support.namespace_vm import STREAM_PORT, AttachVm, NamespaceVm, Stream, list_holder_processes
 from support.packets import build_echo
 from support.traffic import edit_continuously
 from support.vm import Tenant
@@ -26,7 +25,6 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/net/tun").ex
 OVERLAY_MTU = 1400
 ENFORCEMENT_DEADLINE = 2.0
 GIGABYTE = 1 << 30
-STREAM_PORT = 7001
 
 VmPair = tuple[NamespaceVm, NamespaceVm]
 
@@ -40,30 +38,6 @@ def require_program(name: str) -> None:
 def vms(tenant: Tenant, attach_vm: AttachVm) -> VmPair:
     """A client on host 0 that accepts no connection, and an open server on host 1."""
     return attach_vm(0, [tenant.create_security_group()]), attach_vm(1, [tenant.create_open_security_group()])
-
-
-class Stream:
-    def __init__(self, client: NamespaceVm, server: NamespaceVm) -> None:
-        self._sender = server.start_server(STREAM_PORT, sys.executable, tcp_stream.__file__, "serve", STREAM_PORT)
-        self._receiver = client.start(sys.executable, tcp_stream.__file__, "receive", server.address, STREAM_PORT)
-        assert self._receiver.stdout
-        self._receiver_output = self._receiver.stdout
-
-    def get_progress(self) -> tuple[float, int]:
-        """Return when the last byte arrived, and the byte count."""
-        print(file=self._receiver.stdin, flush=True)
-        last_receive_time, byte_count = self._receiver_output.readline().split()
-        return float(last_receive_time), int(byte_count)
-
-    def wait_for_more(self, byte_count: int) -> None:
-        start_count = self.get_progress()[1]
-        while (count := self.get_progress()[1]) < start_count + byte_count:
-            wait_until(lambda: self.get_progress()[1] > count, f"the stream advances past {count} bytes")
-            time.sleep(0.02)
-
-    def finish_and_verify(self) -> None:
-        sent_digest = self._sender.communicate(timeout=120)[0]
-        assert self._sender.returncode == 0 and self._receiver_output.readline() == sent_digest
 
 
 def assert_ping(vm: NamespaceVm, address: str, *options: object) -> None:
@@ -164,16 +138,6 @@ def test_revoked_stream_stops_while_only_the_server_sends_and_resumes(tenant: Te
     stream.finish_and_verify()
 
 
-def list_holder_processes(vm: NamespaceVm) -> list[int]:
-    def is_holder(directory: Path) -> bool:
-        try:
-            return f"attach\0{vm.id}\0" in (directory / "cmdline").read_text(errors="replace")
-        except OSError:
-            return False
-
-    return [int(directory.name) for directory in Path("/proc").glob("[0-9]*") if is_holder(directory)]
-
-
 def test_deleting_the_namespace_or_the_device_ends_the_holder(cluster: Cluster, vms: VmPair) -> None:
     client, server = vms
     assert len(list_holder_processes(server)) == 1
@@ -217,7 +181,7 @@ def test_planned_restarts_cost_attached_vms_no_packet(cluster: Cluster, vms: VmP
         cluster.run_command("node", "restart", "switch-0", "switch-1")
     stream.finish_and_verify()
     # A lost segment would have left later ones out of order.
-    assert client.run("nstat", "--ignore", "--noupdate", "--zeros", "TcpExtTCPOFOQueue").stdout.split()[-2] == "0"
+    assert client.count_out_of_order_segments() == 0
 
 
 def test_packets_for_an_attached_vm_wait_for_a_killed_switch(tenant: Tenant, vms: VmPair) -> None:

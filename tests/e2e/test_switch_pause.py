@@ -9,6 +9,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.namespace_vm import AttachVm
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -18,6 +19,11 @@ def preload_library(tmp_path: Path) -> Path:
     source, library = Path(__file__).parent / "support" / "stop_before_send.c", tmp_path / "stop_before_send.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
     return library
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    return start_cluster(2, "--workers", 4)
 
 
 def is_stopped(cluster: Cluster, name: str) -> bool:
@@ -81,6 +87,24 @@ def test_worker_that_is_paused_alone_delivers_nothing_after_the_deadline(
     wait_until(lambda: cluster.fetch_metrics("switch-1")['epochwall_switch_voided_packets_total{link="vm"}'] > 0,
                "the worker's batch is voided")
     assert not server.receive_all()
+
+
+def test_pause_before_a_write_to_a_tun_device_delivers_nothing(
+        cluster: Cluster, tenant: Tenant, attach_vm: AttachVm, preload_library: Path) -> None:
+    group = tenant.create_security_group()
+    rule = tenant.create_rule(group, protocol="udp", dst_port=80)
+    client, server = attach_vm(1, [group]), attach_vm(1, [group])
+    cluster.environment.update(LD_PRELOAD=str(preload_library), ASAN_OPTIONS="verify_asan_link_order=0")
+    cluster.restart_nodes("switch-1")
+    cluster.wait_until_switches_recovered()
+
+    client.run("bash", "-c", f"echo STOP-BEFORE-SEND > /dev/udp/{server.address}/80")
+    wait_until(lambda: is_stopped(cluster, "switch-1"), "switch-1 has stopped")
+    tenant.delete_rule(rule)
+    cluster.resume_nodes("switch-1")
+    wait_until(lambda: cluster.fetch_metrics("switch-1")['epochwall_switch_voided_packets_total{link="tun"}'] == 1,
+               "the write is voided")
+    assert server.run("cat", f"/sys/class/net/{server.device}/statistics/rx_packets").stdout == "0\n"
 
 
 def test_mutant_without_batch_voiding_is_caught(

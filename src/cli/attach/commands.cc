@@ -86,7 +86,7 @@ void RunInBackground(DeviceHolder& holder) {
 
 void AttachPort(const AttachOptions& options) {
   const PortDescription port = DescribePort(options);
-  const TunDevice device(options.namespace_name, port.number);
+  TunDevice device(options.namespace_name, port.number);
   device.Configure(port.settings);
   DeviceHolder holder(device, port.number, port.tunnel_address, port.epoch);
   holder.LendToSwitch();

@@ -22,7 +22,7 @@ constexpr Duration kExistenceCheckInterval = 250ms;
 
 }  // namespace
 
-DeviceHolder::DeviceHolder(const TunDevice& device, PortId port, Endpoint tunnel_address, Epoch epoch)
+DeviceHolder::DeviceHolder(TunDevice& device, PortId port, Endpoint tunnel_address, Epoch epoch)
     : device_(device), tunnel_address_(tunnel_address) {
   offer_.set_format_version(vswitch::kAttachFormatVersion);
   offer_.set_port(ToNumber(port));
@@ -60,14 +60,18 @@ void DeviceHolder::KeepLending() {
   }
 }
 
-// The first switch made the descriptor non-blocking. A short read discards the rest of its packet.
+// The queues are non-blocking. A short read discards the rest of its packet.
 void DeviceHolder::DiscardStalePackets() {
   const Instant now = BootClock::now();
   if (now < outage_start_time_.value_or(now) + keeper::kMaxOutage) return;
   std::array<char, 64> buffer{};
-  while (BootClock::now() < now + kReconnectInterval &&
-         read(device_.descriptor().get(), buffer.data(), buffer.size()) > 0)
-    ++discarded_count_;
+  for (bool has_read = true; has_read && BootClock::now() < now + kReconnectInterval;) {
+    const uint64_t earlier_count = discarded_count_;
+    for (const FileDescriptor& queue : device_.queues()) {
+      if (read(queue.get(), buffer.data(), buffer.size()) > 0) ++discarded_count_;
+    }
+    has_read = discarded_count_ > earlier_count;
+  }
 }
 
 void DeviceHolder::ReportOverflow() {
@@ -84,7 +88,7 @@ bool DeviceHolder::Connect() {
   const std::optional<uid_t> user = vswitch::GetPeerUser(socket);
   if (!switch_user_) switch_user_ = user;
   if (!user || (user != switch_user_ && user != 0)) return false;
-  if (!vswitch::SendAttachMessage(socket, offer_, &device_.descriptor())) return false;
+  if (!vswitch::SendAttachMessage(socket, offer_, device_.queues())) return false;
   socket_ = std::move(socket);
   return true;
 }
@@ -94,7 +98,10 @@ std::optional<proto::TunStatus> DeviceHolder::WaitForStatus(Duration timeout) {
   if (poll(&request, 1, static_cast<int>(timeout / 1ms)) <= 0) return std::nullopt;
   proto::TunStatus status;
   const vswitch::ReceiveResult result = vswitch::ReceiveAttachMessage(socket_, status);
-  if (result == vswitch::ReceiveResult::kReceived) return status;
+  if (result == vswitch::ReceiveResult::kReceived) {
+    if (status.has_accepted_in_cluster()) device_.LimitQueueCount(std::max(status.queue_count(), 1U));
+    return status;
+  }
   if (result == vswitch::ReceiveResult::kClosed) socket_ = FileDescriptor();
   return std::nullopt;
 }

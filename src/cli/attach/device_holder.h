@@ -1,7 +1,7 @@
 // Keeps a TUN device lent to its port's switch, across restarts, wipes and migrations on this machine.
 //
 // Opening a device in another network namespace needs root, and a switch parses hostile packets, so it does not get
-// that privilege. A small process holds the descriptor instead and passes it to each new switch process. While no
+// that privilege. A small process holds the descriptors and passes them to each new switch process. While no
 // switch runs, the device keeps its carrier and queues what the VM sends, for as long as a socket keeper would.
 #pragma once
 
@@ -16,7 +16,7 @@ namespace epochwall::attach {
 class DeviceHolder {
  public:
   // The port was on the host with `tunnel_address` at `epoch`.
-  DeviceHolder(const TunDevice& device, PortId port, Endpoint tunnel_address, Epoch epoch);
+  DeviceHolder(TunDevice& device, PortId port, Endpoint tunnel_address, Epoch epoch);
 
   // Returns once the switch has accepted the device. Throws CommandError.
   void LendToSwitch();
@@ -27,10 +27,10 @@ class DeviceHolder {
   bool Connect();
   void DiscardStalePackets();
   void ReportOverflow();
-  // Closes the connection at its end.
+  // Closes the connection at its end, and the queues that an accepting switch does not read.
   std::optional<proto::TunStatus> WaitForStatus(Duration timeout);
 
-  const TunDevice& device_;
+  TunDevice& device_;
   uint64_t reported_overflow_count_ = device_.ReadOverflowCount();
   uint64_t discarded_count_ = 0;
   std::optional<Instant> outage_start_time_;  // Set while no switch has accepted the device.

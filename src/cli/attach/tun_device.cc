@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/ethtool.h>
 #include <linux/if_tun.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <sched.h>
 #include <spawn.h>
@@ -16,7 +18,9 @@
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
+#include "cli/attach/queue_steering.h"
 #include "common/command_error.h"
+#include "switch/io/attach_socket.h"
 
 namespace epochwall::attach {
 namespace {
@@ -31,41 +35,78 @@ constexpr int kTransmitQueueLength = 4096;
                      fmt::format("cannot {}: {}{}", operation, std::generic_category().message(error), hint));
 }
 
-std::string GetNamespacePath(const std::string& name) { return "/run/netns/" + name; }
-
-// Moves the calling thread into the namespace.
-FileDescriptor OpenDevice(const FileDescriptor& network_namespace, const std::string& name) {
-  if (setns(network_namespace.get(), CLONE_NEWNET) != 0) ThrowDeviceError("enter the network namespace");
-  FileDescriptor device(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
-  if (!device.is_open()) ThrowDeviceError("open /dev/net/tun");
-  ifreq request{};
-  name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
-  if (ioctl(device.get(), TUNSETIFF, &request) != 0) {
-    if (errno == EBUSY) throw CommandError(ExitCode::kFailure, fmt::format("device {} is already attached", name));
-    ThrowDeviceError("create device " + name);
-  }
-  if (ioctl(device.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6) != 0 ||
-      ioctl(device.get(), TUNSETPERSIST, 1) != 0) {
-    ThrowDeviceError("set up device " + name);
-  }
-  return device;
+[[noreturn]] void ThrowAlreadyAttached(const std::string& name) {
+  throw CommandError(ExitCode::kFailure, fmt::format("device {} is already attached", name));
 }
 
-// `command` has no argument with a space in it. `ip` reports its own errors on stderr.
-void RunIpCommand(std::string namespace_name, const std::string& command) {
+std::string GetNamespacePath(const std::string& name) { return "/run/netns/" + name; }
+
+constexpr int kDeviceFlags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
+
+ifreq MakeRequest(const std::string& name) {
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  return request;
+}
+
+// A TUN device has a carrier while any of its queues is open.
+bool HasCarrier(const std::string& name) {
+  const FileDescriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ethtool_value link{ETHTOOL_GLINK};
+  ifreq request = MakeRequest(name);
+  request.ifr_data = reinterpret_cast<char*>(&link);
+  return ioctl(control.get(), SIOCETHTOOL, &request) == 0 && link.data != 0;
+}
+
+// A device that exists keeps its IFF_MULTI_QUEUE, which then replaces that of `flags`.
+FileDescriptor OpenQueue(const std::string& name, int& flags) {
+  FileDescriptor queue(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  if (!queue.is_open()) ThrowDeviceError("open /dev/net/tun");
+  for (const int candidate : {flags, flags ^ IFF_MULTI_QUEUE}) {
+    ifreq request = MakeRequest(name);
+    request.ifr_flags = static_cast<int16_t>(flags = candidate);
+    if (ioctl(queue.get(), TUNSETIFF, &request) == 0) return queue;
+    if (errno != EINVAL) break;
+  }
+  if (errno == EBUSY) ThrowAlreadyAttached(name);
+  ThrowDeviceError("create device " + name);
+}
+
+// Moves the calling thread into the namespace.
+std::vector<FileDescriptor> OpenQueues(const FileDescriptor& network_namespace, const std::string& name) {
+  if (setns(network_namespace.get(), CLONE_NEWNET) != 0) ThrowDeviceError("enter the network namespace");
+  if (HasCarrier(name)) ThrowAlreadyAttached(name);
+  // Without the program, only a single queue keeps flows in order.
+  const FileDescriptor steering = LoadQueueSteeringProgram();
+  int flags = kDeviceFlags | (steering.is_open() ? IFF_MULTI_QUEUE : 0);
+  std::vector<FileDescriptor> queues;
+  const int device = queues.emplace_back(OpenQueue(name, flags)).get();
+  // Without an owner, any user in the namespace could open a further queue.
+  if (ioctl(device, TUNSETOWNER, uintptr_t{geteuid()}) != 0 ||
+      ioctl(device, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6) != 0 || ioctl(device, TUNSETPERSIST, 1) != 0) {
+    ThrowDeviceError("set up device " + name);
+  }
+  if (!steering.is_open() || (flags & IFF_MULTI_QUEUE) == 0) return queues;
+  if (int program = steering.get(); ioctl(device, TUNSETSTEERINGEBPF, &program) != 0)
+    ThrowDeviceError("set the steering program of device " + name);
+  while (queues.size() < vswitch::kMaxTunQueueCount) queues.push_back(OpenQueue(name, flags));
+  return queues;
+}
+
+// `command` has no argument with a space in it. `program` is from iproute2, and reports its own errors on stderr.
+void RunNetworkCommand(const char* program, std::string namespace_name, const std::string& command) {
   std::vector<std::string> words = absl::StrSplit(command, ' ');
-  words.insert(words.begin(), {"ip", "-netns", std::move(namespace_name)});
+  words.insert(words.begin(), {program, "-netns", std::move(namespace_name)});
   std::vector<char*> arguments;
   arguments.reserve(words.size() + 1);
   for (std::string& word : words) arguments.push_back(word.data());
   arguments.push_back(nullptr);
   pid_t process = 0;
-  errno = posix_spawnp(&process, "ip", nullptr, nullptr, arguments.data(), environ);
-  if (errno != 0) ThrowDeviceError("run ip, from the package iproute2");
+  errno = posix_spawnp(&process, program, nullptr, nullptr, arguments.data(), environ);
+  if (errno != 0) ThrowDeviceError(fmt::format("run {}, from the package iproute2", program));
   int status = 0;
   if (waitpid(process, &status, 0) != process || status != 0) {
-    throw CommandError(ExitCode::kFailure, fmt::format("'ip {}' failed", command));
+    throw CommandError(ExitCode::kFailure, fmt::format("'{} {}' failed", program, command));
   }
 }
 
@@ -86,15 +127,17 @@ TunDevice::TunDevice(std::string namespace_name, PortId port)
                                    namespace_name_));
   }
   std::async(std::launch::async, [&] {
-    descriptor_ = OpenDevice(network_namespace, name_);
+    queues_ = OpenQueues(network_namespace, name_);
     statistics_ = FileDescriptor(open("/proc/thread-self/net/dev", O_RDONLY | O_CLOEXEC));
   }).get();
 }
 
 void TunDevice::Configure(const DeviceSettings& settings) const {
-  const auto run = [this](const std::string& command) { RunIpCommand(namespace_name_, command); };
+  const auto run = [this](const std::string& command) { RunNetworkCommand("ip", namespace_name_, command); };
   run("link set lo up");
   run(fmt::format("link set {} mtu {} txqueuelen {}", name_, settings.mtu, kTransmitQueueLength));
+  // The device's own queues hold the backlog. Default qdiscs for all 256 possible queues would take up to 25 MB.
+  RunNetworkCommand("tc", namespace_name_, fmt::format("qdisc replace dev {} root noqueue", name_));
   std::set<IpFamily> families;
   for (const IpAddress& address : settings.addresses) families.insert(address.family);
   // A link-local address would only send router solicitations, which the switch drops as spoofed.
@@ -122,7 +165,7 @@ bool TunDevice::Exists() const {
   struct stat status{};
   ifreq request{};
   return stat(GetNamespacePath(namespace_name_).c_str(), &status) == 0 && status.st_ino == namespace_status_.st_ino &&
-         status.st_dev == namespace_status_.st_dev && ioctl(descriptor_.get(), TUNGETIFF, &request) == 0;
+         status.st_dev == namespace_status_.st_dev && ioctl(queues_.front().get(), TUNGETIFF, &request) == 0;
 }
 
 uint64_t TunDevice::ReadOverflowCount() const {

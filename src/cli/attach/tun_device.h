@@ -27,19 +27,21 @@ class TunDevice {
 
   // Sets the addresses, routes and MTU with iproute2's `ip`. Throws CommandError.
   void Configure(const DeviceSettings& settings) const;
+  // Closes the queues after the first `count`. Their flows move to the others.
+  void LimitQueueCount(size_t count) { queues_.resize(std::min(queues_.size(), count)); }
   // False once the device or the namespace's name has been deleted.
   bool Exists() const;
-  // Messages from the VM that the device's full queue has dropped. 0 if the device is gone.
+  // Messages from the VM that the device's full queues have dropped. 0 if the device is gone.
   uint64_t ReadOverflowCount() const;
 
-  const FileDescriptor& descriptor() const { return descriptor_; }
+  const std::vector<FileDescriptor>& queues() const { return queues_; }
   const std::string& name() const { return name_; }
 
  private:
   std::string namespace_name_;
   std::string name_;
   struct stat namespace_status_{};
-  FileDescriptor descriptor_;
+  std::vector<FileDescriptor> queues_;
   FileDescriptor statistics_;  // The namespace's /proc/net/dev.
 };
 

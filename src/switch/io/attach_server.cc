@@ -36,27 +36,31 @@ AttachServer::AttachServer(EventLoop& loop, FileDescriptor listener, std::string
 void AttachServer::ExportState(proto::AttachmentState& state, DescriptorList& descriptors) const {
   state.set_listener_descriptor(descriptors.Add(listener_));
   for (const Holder& holder : holders_) {
-    proto::AttachmentState::Holder& encoded = *state.add_holders();
+    const auto device = ports_.ShareDevice(holder.port);
+    proto::AttachmentState::Holder& encoded =
+        device && device->queues.size() > 1 ? *state.add_multi_queue_holders() : *state.add_holders();
     encoded.set_socket_descriptor(descriptors.Add(holder.socket));
     encoded.set_port(ToNumber(holder.port));
     encoded.set_epoch(holder.epoch);
-    if (const FileDescriptor* device = ports_.FindDevice(holder.port))
-      encoded.set_device_descriptor(descriptors.Add(*device));
+    if (!device) continue;
+    for (const FileDescriptor& queue : device->queues) encoded.add_queue_descriptors(descriptors.Add(queue));
   }
 }
 
 void AttachServer::ImportHolders(const proto::AttachmentState& state, LocalMessage& message) {
-  for (const proto::AttachmentState::Holder& encoded : state.holders()) {
-    const PortId port{encoded.port()};
-    const auto holder = AddHolder(message.TakeDescriptor(encoded.socket_descriptor()));
-    if (ports_.FindDevice(port) != nullptr) {
-      Refuse(holder, kReplacedReason);
-      continue;
-    }
-    holder->port = port;
-    holder->epoch = encoded.epoch();
-    if (encoded.has_device_descriptor()) ports_.Attach(port, message.TakeDescriptor(encoded.device_descriptor()));
-  }
+  for (const auto& encoded : state.holders()) ImportHolder(encoded, message);
+  for (const auto& encoded : state.multi_queue_holders()) ImportHolder(encoded, message);
+}
+
+void AttachServer::ImportHolder(const proto::AttachmentState::Holder& encoded, LocalMessage& message) {
+  const PortId port{encoded.port()};
+  const auto holder = AddHolder(message.TakeDescriptor(encoded.socket_descriptor()));
+  if (ports_.ShareDevice(port)) return Refuse(holder, kReplacedReason);
+  holder->port = port;
+  holder->epoch = encoded.epoch();
+  std::vector<FileDescriptor> queues;
+  for (const uint32_t index : encoded.queue_descriptors()) queues.push_back(message.TakeDescriptor(index));
+  if (!queues.empty()) ports_.Attach(port, std::move(queues));
 }
 
 void AttachServer::AcceptConnections() {
@@ -78,20 +82,23 @@ AttachServer::HolderList::iterator AttachServer::AddHolder(FileDescriptor socket
 void AttachServer::HandleReadable(HolderList::iterator holder) {
   if (holder->port != PortId{}) return ReceiveOverflow(holder);
   proto::TunOffer offer;
-  FileDescriptor device;
-  const ReceiveResult result = ReceiveAttachMessage(holder->socket, offer, &device);
+  std::vector<FileDescriptor> queues;
+  const ReceiveResult result = ReceiveAttachMessage(holder->socket, offer, &queues);
   if (result == ReceiveResult::kWouldBlock) return;
   if (result == ReceiveResult::kClosed) return Close(holder, nullptr);
-  if (const std::string reason = CheckOffer(offer, device); !reason.empty()) return Refuse(holder, reason);
+  if (const std::string reason = CheckOffer(offer, queues); !reason.empty()) return Refuse(holder, reason);
   const PortId port{offer.port()};
   if (const auto previous = std::ranges::find(holders_, port, &Holder::port); previous != holders_.end()) {
     Refuse(previous, kReplacedReason);
   }
   holder->port = port;
   holder->epoch = offer.epoch();
-  ports_.Attach(port, std::move(device));
-  spdlog::info("attached the TUN device of port {}", offer.port());
+  // Only a first offer is reduced, because closing a queue discards its packets.
+  if (offer.cluster_id().empty()) queues.resize(std::min(queues.size(), ports_.reader_count()));
   proto::TunStatus status;
+  status.set_queue_count(queues.size());
+  ports_.Attach(port, std::move(queues));
+  spdlog::info("attached the TUN device of port {}; queue count: {}", offer.port(), status.queue_count());
   status.set_accepted_in_cluster(cluster_id_);
   SendAttachMessage(holder->socket, status);
   RedirectMovedPorts();
@@ -104,13 +111,14 @@ void AttachServer::ReceiveOverflow(HolderList::iterator holder) {
   if (overflow.message_count() > 0) ports_.ReportOverflow(holder->port, overflow.message_count());
 }
 
-std::string AttachServer::CheckOffer(const proto::TunOffer& offer, const FileDescriptor& device) const {
+std::string AttachServer::CheckOffer(const proto::TunOffer& offer, std::span<const FileDescriptor> queues) const {
   if (offer.format_version() != kAttachFormatVersion) {
     return fmt::format("format_version is {}; expected {}", offer.format_version(), kAttachFormatVersion);
   }
   if (!offer.cluster_id().empty() && offer.cluster_id() != cluster_id_) return "the switch is of another cluster";
   if (offer.port() == 0) return "port is 0";
-  if (!IsOffloadingTunDevice(device)) return "the descriptor is not a TUN device with IFF_VNET_HDR";
+  if (queues.empty() || !std::ranges::all_of(queues, IsOffloadingTunDevice))
+    return "the descriptor is not a TUN device with IFF_VNET_HDR";
   return {};
 }
 
@@ -133,7 +141,7 @@ void AttachServer::Refuse(HolderList::iterator holder, const std::string& reason
   Close(holder, &status);
 }
 
-// The device is released first, so that two switches never read it at once.
+// The device is released first, so that this switch begins no read once another can have it.
 void AttachServer::Close(HolderList::iterator holder, const proto::TunStatus* last_status) {
   ports_.Detach(holder->port);
   if (last_status != nullptr) SendAttachMessage(holder->socket, *last_status);

@@ -6,6 +6,7 @@
 
 #include <list>
 
+#include "common/event_loop.h"
 #include "common/local_socket.h"
 #include "proto/handover.pb.h"
 #include "protocol/policy/store.h"
@@ -36,11 +37,12 @@ class AttachServer {
   };
   using HolderList = std::list<Holder>;
 
+  void ImportHolder(const proto::AttachmentState::Holder& encoded, LocalMessage& message);
   void AcceptConnections();
   HolderList::iterator AddHolder(FileDescriptor socket);
   void HandleReadable(HolderList::iterator holder);
   void ReceiveOverflow(HolderList::iterator holder);
-  std::string CheckOffer(const proto::TunOffer& offer, const FileDescriptor& device) const;
+  std::string CheckOffer(const proto::TunOffer& offer, std::span<const FileDescriptor> queues) const;
   void Refuse(HolderList::iterator holder, const std::string& reason);
   void Close(HolderList::iterator holder, const proto::TunStatus* last_status);
 

@@ -13,13 +13,13 @@ namespace {
 std::string GetSocketName(Endpoint tunnel_address) { return "epochwall/attach/" + tunnel_address.ToString(); }
 
 struct DescriptorControl {
-  // Leaves room for exactly one descriptor, so the kernel closes any others that a peer sends.
-  void AddTo(msghdr& header) {
+  // Leaves room for exactly `count` descriptors, so the kernel closes any others that a peer sends.
+  void AddTo(msghdr& header, size_t count) {
     header.msg_control = bytes;
-    header.msg_controllen = CMSG_LEN(sizeof(int));
+    header.msg_controllen = CMSG_LEN(count * sizeof(int));
   }
 
-  alignas(cmsghdr) char bytes[CMSG_SPACE(sizeof(int))] = {};
+  alignas(cmsghdr) char bytes[CMSG_SPACE(kMaxTunQueueCount * sizeof(int))] = {};
 };
 
 }  // namespace
@@ -40,36 +40,35 @@ std::optional<uid_t> GetPeerUser(const FileDescriptor& socket) {
 }
 
 bool SendAttachMessage(const FileDescriptor& socket, const google::protobuf::MessageLite& message,
-                       const FileDescriptor* descriptor) {
+                       std::span<const FileDescriptor> descriptors) {
   std::string bytes = message.SerializeAsString();
   iovec buffer{bytes.data(), bytes.size()};
   msghdr header{.msg_iov = &buffer, .msg_iovlen = 1};
   DescriptorControl control;
-  if (descriptor != nullptr) {
-    control.AddTo(header);
+  if (!descriptors.empty()) {
+    control.AddTo(header, descriptors.size());
     cmsghdr* const rights = CMSG_FIRSTHDR(&header);
-    *rights = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
-    const int number = descriptor->get();
-    std::memcpy(CMSG_DATA(rights), &number, sizeof number);
+    *rights = {header.msg_controllen, SOL_SOCKET, SCM_RIGHTS};
+    for (size_t index = 0; index < descriptors.size(); ++index) {
+      const int number = descriptors[index].get();
+      std::memcpy(CMSG_DATA(rights) + index * sizeof number, &number, sizeof number);
+    }
   }
   return sendmsg(socket.get(), &header, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
 }
 
 ReceiveResult ReceiveAttachMessage(const FileDescriptor& socket, google::protobuf::MessageLite& message,
-                                   FileDescriptor* descriptor) {
+                                   std::vector<FileDescriptor>* descriptors) {
   std::array<char, 1024> bytes{};
   iovec buffer{bytes.data(), bytes.size()};
   DescriptorControl control;
   msghdr header{.msg_iov = &buffer, .msg_iovlen = 1};
-  control.AddTo(header);
+  control.AddTo(header, kMaxTunQueueCount);
   const ssize_t size = recvmsg(socket.get(), &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (size < 0) return errno == EAGAIN ? ReceiveResult::kWouldBlock : ReceiveResult::kClosed;
-  int number = -1;
-  if (const cmsghdr* rights = CMSG_FIRSTHDR(&header); rights != nullptr && rights->cmsg_type == SCM_RIGHTS) {
-    std::memcpy(&number, CMSG_DATA(rights), sizeof number);
-  }
-  FileDescriptor received(number);
-  if (descriptor != nullptr) *descriptor = std::move(received);
+  std::vector<FileDescriptor> received;
+  TakeReceivedDescriptors(header, received);
+  if (descriptors != nullptr) *descriptors = std::move(received);
   const bool is_valid =
       size > 0 && (header.msg_flags & MSG_TRUNC) == 0 && message.ParseFromArray(bytes.data(), static_cast<int>(size));
   return is_valid ? ReceiveResult::kReceived : ReceiveResult::kClosed;

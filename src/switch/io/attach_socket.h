@@ -5,6 +5,8 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "common/files.h"
 #include "common/ip_address.h"
@@ -13,6 +15,7 @@
 namespace epochwall::vswitch {
 
 inline constexpr uint32_t kAttachFormatVersion = 1;
+inline constexpr size_t kMaxTunQueueCount = 8;
 
 // Non-blocking. Throws if the name is taken.
 FileDescriptor ListenForAttachments(Endpoint tunnel_address);
@@ -20,13 +23,13 @@ FileDescriptor ListenForAttachments(Endpoint tunnel_address);
 FileDescriptor ConnectForAttachment(Endpoint tunnel_address);
 std::optional<uid_t> GetPeerUser(const FileDescriptor& socket);
 
-// Passes `descriptor` too, unless it is null. Never blocks, and returns false on failure.
+// Passes up to kMaxTunQueueCount `descriptors` too. Never blocks, and returns false on failure.
 bool SendAttachMessage(const FileDescriptor& socket, const google::protobuf::MessageLite& message,
-                       const FileDescriptor* descriptor = nullptr);
+                       std::span<const FileDescriptor> descriptors = {});
 
 // kClosed is the end of the connection, an error, or an invalid message.
 enum class ReceiveResult : uint8_t { kReceived, kWouldBlock, kClosed };
 ReceiveResult ReceiveAttachMessage(const FileDescriptor& socket, google::protobuf::MessageLite& message,
-                                   FileDescriptor* descriptor = nullptr);
+                                   std::vector<FileDescriptor>* descriptors = nullptr);
 
 }  // namespace epochwall::vswitch

@@ -25,7 +25,7 @@ struct PacketSource {
   auto operator<=>(const PacketSource&) const = default;
 
   Link link{};
-  uint64_t index = 0;          // Of a socket in its link's group, or a TUN port's number.
+  uint64_t index = 0;          // Of a socket in its link's group, or a TUN queue's ID.
   bool is_lane_queue = false;  // Then `index` is the worker's own, for packets that have been read already.
 };
 

@@ -23,7 +23,17 @@ IoWorker::IoWorker(EventLoop& loop, size_t index, Shared& shared, PacketProcesso
       vm_output_(shared.vm_link.GetSocket(kSharedQueueIndex), shared.tun_ports, scheduler_, processor),
       tunnel_output_(shared.tunnel.GetSocket(kSharedQueueIndex), shared.source_sockets, scheduler_, processor),
       moderator_(shared.busy_poll_time == Duration::zero() ? shared.coalescing_interval : Duration::zero()),
-      poll_timer_(loop) {}
+      poll_timer_(loop),
+      tun_reader_(loop, MakeTunHandlers()) {}
+
+TunReader::Handlers IoWorker::MakeTunHandlers() {
+  const auto on_readable = [this](TenantId tenant, uint64_t queue_id) { AddSource(tenant, {Link::kTun, queue_id}); };
+  const auto on_malformed_message = [this](const AttachedDevice& device) {
+    processor_.RecordIoDrop(
+        {.reason = datapath::DropReason::kMalformedPacket, .tenant = device.tenant, .source_port = device.port});
+  };
+  return {on_readable, on_malformed_message};
+}
 
 void IoWorker::StartReading(Link link) {
   SocketGroup& sockets = link == Link::kTunnel ? shared_.tunnel : shared_.vm_link;
@@ -34,7 +44,7 @@ void IoWorker::StartReading(Link link) {
 
 void IoWorker::AddSource(TenantId account, PacketSource source) {
   scheduler_.AddSource(account, source);
-  ++readable_source_count_;
+  if (source.link != Link::kTun) ++readable_source_count_;
   if (!is_in_pass_) SchedulePass();
 }
 
@@ -84,6 +94,7 @@ Instant IoWorker::SendAllOutput(Instant now) {
 
 void IoWorker::Drain() {
   while (const auto turn = std::exchange(deferred_turn_, std::nullopt)) ProcessDatagrams(BootClock::now(), *turn);
+  while (tun_reader_.ReceivePending(datagrams_)) CallProcessor(BootClock::now(), /*is_tunnel=*/false);
   ReleaseSentLanes(SendAllOutput(BootClock::now()));
   while (lanes_ != nullptr) {
     lanes_->ListReadyQueues(index_, ready_queues_);
@@ -101,8 +112,6 @@ void IoWorker::FreeIdleResources() {
   scheduler_.EraseIdleAccounts(BootClock::now());
   tunnel_output_.CloseIdleSockets();
   vm_output_.ClearCaches();
-  std::erase_if(source_states_,
-                [](const auto& entry) { return entry.first.link == Link::kTun && entry.second.queue->IsEmpty(); });
 }
 
 // In the order of a pass.
@@ -150,12 +159,12 @@ void IoWorker::RunPass() {
   for (auto& reader : readers_) {
     if (reader) reader->UpdateWatchers(moderator_.is_polling());
   }
-  if (index_ == 0) shared_.tun_ports.ResumeWatchers();
+  tun_reader_.ResumeWatchers();
 }
 
 Instant IoWorker::RunTurn(Instant now) {
   FairScheduler::Turn turn = scheduler_.TakeTurn(now);
-  const bool shares_packets = lanes_ != nullptr && !turn.source.is_lane_queue;
+  const bool shares_packets = lanes_ != nullptr && !turn.source.is_lane_queue && turn.source.link != Link::kTun;
   turn.is_heavy &= !shares_packets;
   if (turn.is_heavy && turn.account != kPeerMessageAccount) {
     if (tunnel_output_.IsBulkDue(now)) {
@@ -171,6 +180,8 @@ Instant IoWorker::RunTurn(Instant now) {
   }
   if (turn.source.is_lane_queue) {
     ReadLanes(now, turn);
+  } else if (turn.source.link == Link::kTun) {
+    if (tun_reader_.Receive(turn.source.index, datagrams_)) AddSource(turn.account, turn.source);
   } else {
     --readable_source_count_;
     shares_packets ? ReadAndShare(now, turn) : ReadSource(now, turn);
@@ -180,9 +191,7 @@ Instant IoWorker::RunTurn(Instant now) {
 
 void IoWorker::ReadSource(Instant now, const FairScheduler::Turn& turn) {
   const PacketSource source = turn.source;
-  const bool has_more = source.link == Link::kTun ? shared_.tun_ports.Receive(PortId{source.index}, datagrams_)
-                                                  : GetReader(source.link)->Receive(now, source.index, datagrams_);
-  if (has_more) AddSource(turn.account, source);
+  if (GetReader(source.link)->Receive(now, source.index, datagrams_)) AddSource(turn.account, source);
 }
 
 void IoWorker::CallProcessor(Instant now, bool is_tunnel) {

@@ -9,14 +9,15 @@
 // grows with the load. A long pass yields to the loop, but keeps collecting the tunnel datagrams of heavy tenants.
 // Their stamps stay true whatever is applied meanwhile; frames for VMs never wait beyond their pass.
 //
-// With several workers, a reader processes only small batches at once. It adds the others to their source's LaneQueue,
-// which is a source for every worker that has nothing to read. See journal/switch-workers-io.md.
+// With several workers, a socket's reader processes only small batches at once. It adds the others to their source's
+// LaneQueue, which is a source for every worker that has no socket to read. See journal/switch-workers-io.md.
 #pragma once
 
 #include <map>
 
 #include "switch/io/lane_scheduler.h"
 #include "switch/io/link_reader.h"
+#include "switch/io/tun_reader.h"
 #include "switch/io/tunnel_output.h"
 #include "switch/io/vm_output.h"
 #include "switch/io/wakeup_moderator.h"
@@ -42,8 +43,6 @@ class IoWorker final : public datapath::Output {
 
   // Makes this worker the only reader of `link`.
   void StartReading(PacketSource::Link link);
-  // `source` is readable, and not yet added.
-  void AddSource(TenantId account, PacketSource source);
   // Must follow the LaneScheduler's wake-up.
   void HandleWakeup();
 
@@ -58,11 +57,12 @@ class IoWorker final : public datapath::Output {
   void FreeIdleResources();
   void ListHotMemory(PrefetchList& list) const;
 
+  TunReader& tun_reader() { return tun_reader_; }
   VmOutput& vm_output() { return vm_output_; }
   const TunnelOutput& tunnel_output() const { return tunnel_output_; }
 
  private:
-  // Of a socket or device that this worker reads.
+  // Of a socket that this worker reads.
   struct SourceState {
     LaneScheduler::QueuePointer queue;
     LaneScheduler::Barrier barrier;  // Precedes the next read.
@@ -82,6 +82,9 @@ class IoWorker final : public datapath::Output {
 
   std::optional<LinkReader>& GetReader(PacketSource::Link link) { return readers_[static_cast<size_t>(link)]; }
   bool HasInput() const { return deferred_turn_ || scheduler_.HasSource(); }
+  TunReader::Handlers MakeTunHandlers();
+  // `source` is readable, and not yet added.
+  void AddSource(TenantId account, PacketSource source);
   void SchedulePass();
   void RunPass();
   // These four take the current time and return it.
@@ -122,10 +125,11 @@ class IoWorker final : public datapath::Output {
   Instant schedule_time_{};                           // A pass follows the handlers of whatever arrived before this.
   std::optional<FairScheduler::Turn> deferred_turn_;  // It has left `datagrams_` to the next pass.
   int deferral_count_ = 0;
-  size_t readable_source_count_ = 0;  // Sockets and devices in `scheduler_`.
+  size_t readable_source_count_ = 0;  // Sockets in `scheduler_`.
   WakeupModerator moderator_;
   Timer poll_timer_;
   std::optional<Instant> busy_poll_end_time_;
+  TunReader tun_reader_;
 
   std::map<PacketSource, SourceState> source_states_;
   std::vector<FairScheduler::Turn> blocked_turns_;  // Their sources wait for a barrier.

@@ -20,15 +20,14 @@ IoWorker::SourceState& IoWorker::GetSourceState(PacketSource source) {
 void IoWorker::ReadAndShare(Instant now, const FairScheduler::Turn& turn) {
   LaneScheduler::Barrier& barrier = GetSourceState(turn.source).barrier;
   if (!lanes_->TryPassBarrier(barrier)) return blocked_turns_.push_back(turn);
-  const LinkReader* const reader = turn.source.link != Link::kTun ? &*GetReader(turn.source.link) : nullptr;
-  const Instant min_arrival_time = reader != nullptr ? reader->GetEmptyTime(turn.source.index) : now;
+  const LinkReader& reader = *GetReader(turn.source.link);
+  const Instant min_arrival_time = reader.GetEmptyTime(turn.source.index);
   const size_t other_source_count = readable_source_count_;
   ReadSource(now, turn);
   const bool has_more = readable_source_count_ > other_source_count;
 
   // A tenant that has changed its socket has earlier packets in the former one, and then in that one's lanes.
-  const SocketGroup::Read read =
-      reader != nullptr ? reader->sockets().last_read() : SocketGroup::Read{turn.source.index};
+  const SocketGroup::Read read = reader.sockets().last_read();
   const LaneScheduler::QueuePointer& queue = GetSourceState({turn.source.link, read.queue_index}).queue;
   if (!datagrams_.empty() && (has_more || datagrams_.size() >= kMinSharedPacketCount || !queue->IsEmpty())) {
     if (direct_output_.bulk_round == tunnel_output_.bulk_round()) SendAllOutput(BootClock::now());
@@ -36,8 +35,7 @@ void IoWorker::ReadAndShare(Instant now, const FairScheduler::Turn& turn) {
     next_batch_->min_arrival_time = min_arrival_time;
     next_batch_->packets.Fill(datagrams_, queue->is_tunnel);
     datagrams_.clear();
-    barrier = lanes_->AddBatch(queue, reader != nullptr ? reader->sockets().GetAccount(read.queue_index) : turn.account,
-                               next_batch_);
+    barrier = lanes_->AddBatch(queue, reader.sockets().GetAccount(read.queue_index), next_batch_);
   }
   if (read.has_emptied_predecessor) barrier = {queue, queue->added_batch_count()};
 }
@@ -75,6 +73,7 @@ void IoWorker::ReadLanes(Instant now, const FairScheduler::Turn& turn) {
 }
 
 void IoWorker::RecordUnsentOutput(PacketSource source, bool includes_bulk) {
+  if (source.link == Link::kTun) return;  // Its packets never go to another worker.
   UnsentOutput& output = source.is_lane_queue ? lane_sources_[source.index].output : direct_output_;
   output.has_packets = true;
   if (includes_bulk) output.bulk_round = tunnel_output_.bulk_round();

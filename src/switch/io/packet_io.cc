@@ -25,7 +25,7 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, const std::vector<Pa
       processors_(processors),
       vm_link_(OpenLink(Link::kVmLink, options.vm_link_address, sockets.vm_link(), message)),
       tunnel_(OpenLink(Link::kTunnel, options.tunnel_address, sockets.tunnel(), message)),
-      tun_ports_(loop, MakeTunHandlers()),
+      tun_ports_(MakeTunHandlers()),
       // Several source ports would divide a single worker's GSO batches. Lanes have divided them already.
       source_sockets_(options.tunnel_address.address, /*separates_flow_classes=*/processors.size() > 1),
       lanes_(MakeLaneScheduler()),
@@ -41,6 +41,11 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, const std::vector<Pa
     workers_.push_back(std::make_unique<IoWorker>(GetLoop(index), index, shared_, *processors[index]));
   first_worker_ = workers_.front().get();
   for (const Link link : {Link::kTunnel, Link::kVmLink}) workers_[GetReaderIndex(link)]->StartReading(link);
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    // Every received byte passes the tunnel's reader, which has no time to spare once there are many workers.
+    if (workers_.size() <= 4 || index != GetReaderIndex(Link::kTunnel))
+      tun_ports_.AddReader(workers_[index]->tun_reader());
+  }
   loop.Post([this] { StartThreads(); });
   const size_t size = GetReceiveBufferSize(tunnel_.GetSocket(kSharedQueueIndex));
   if (size < kMinReceiveBufferSize) {
@@ -94,22 +99,25 @@ void PacketIo::StopThreads() {
 }
 
 TunPorts::Handlers PacketIo::MakeTunHandlers() {
-  const auto on_readable = [this](PortId port) {
-    first_worker_->AddSource(FindTenant(port), {Link::kTun, ToNumber(port)});
-  };
-  const auto on_drop = [this](PortId port, DropReason reason, uint64_t message_count) {
-    if (reason == DropReason::kReceiveOverflow && !ports_.contains(port)) {
+  const auto on_overflow = [this](PortId port, uint64_t message_count) {
+    const auto found = ports_.find(port);
+    if (found == ports_.end()) {
       early_overflow_counts_[port] += message_count;
       return;
     }
-    tun_drop_count_ += message_count;
-    processors_.front()->RecordIoDrop(
-        {.reason = reason, .tenant = FindTenant(port), .packet_count = message_count, .source_port = port});
+    tun_overflow_count_ += message_count;
+    processors_.front()->RecordIoDrop({.reason = DropReason::kReceiveOverflow,
+                                       .tenant = found->second.tenant,
+                                       .packet_count = message_count,
+                                       .source_port = port});
   };
   const auto on_attach = [this](PortId port) {
-    if (const auto found = ports_.find(port); found != ports_.end()) found->second.was_attached = true;
+    const auto found = ports_.find(port);
+    if (found == ports_.end()) return;
+    found->second.was_attached = true;
+    tun_ports_.SetTenant(port, found->second.tenant);
   };
-  return {on_readable, on_drop, on_attach};
+  return {on_overflow, on_attach};
 }
 
 uint8_t* PacketIo::ReserveTunnel(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) {
@@ -128,6 +136,7 @@ datapath::Output& PacketIo::GetWorkerOutput(size_t worker_index) {
 void PacketIo::AddPort(TenantId tenant, NetworkId network, PortId port) {
   RemovePort(port);
   ports_[port] = {tenant, network, tun_ports_.IsUp(port)};
+  tun_ports_.SetTenant(port, tenant);
   vm_link_.AddKey(static_cast<uint32_t>(ToNumber(port)), tenant);
   tunnel_.AddKey(static_cast<uint32_t>(ToNumber(network)), tenant);
 }
@@ -148,11 +157,6 @@ DeviceState PacketIo::GetDeviceState(PortId port, Endpoint udp_address) {
   return ports_.at(port).was_attached ? DeviceState::kLost : DeviceState::kAbsent;
 }
 
-TenantId PacketIo::FindTenant(PortId port) const {
-  const auto found = ports_.find(port);
-  return found != ports_.end() ? found->second.tenant : datapath::kUnknownTenant;
-}
-
 void PacketIo::Flush() {
   const Instant now = first_worker_->Flush();
   for (SocketGroup* link : {&tunnel_, &vm_link_}) link->UpdateSteering();
@@ -165,8 +169,6 @@ void PacketIo::Drain() {
     worker->vm_output().MoveToCurrentThread();
     worker->Drain();
   }
-  for (std::vector<datapath::Datagram> frames; tun_ports_.ReceivePending(frames); frames.clear())
-    processors_.front()->ProcessVmFrames(BootClock::now(), frames);
   Flush();
   first_worker_->Drain();
   loop_.Post([this] { StartThreads(); });
@@ -195,8 +197,11 @@ PacketIo::LinkCounters PacketIo::GetTunnelCounters() const {
 }
 
 PacketIo::LinkCounters PacketIo::GetTunCounters() const {
-  LinkCounters total{{}, tun_drop_count_};
-  for (const auto& worker : workers_) total.sent.Add(worker->vm_output().tun_counters());
+  LinkCounters total{{}, tun_overflow_count_};
+  for (const auto& worker : workers_) {
+    total.sent.Add(worker->vm_output().tun_counters());
+    total.receive_drop_count += worker->tun_reader().malformed_message_count();
+  }
   return total;
 }
 

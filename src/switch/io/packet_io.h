@@ -77,7 +77,6 @@ class PacketIo final : public datapath::Output {
   TunPorts::Handlers MakeTunHandlers();
   std::unique_ptr<LaneScheduler> MakeLaneScheduler();
   void StartThreads();
-  TenantId FindTenant(PortId port) const;
   void Maintain(Instant now);
 
   IoWorker* first_worker_ = nullptr;
@@ -94,7 +93,7 @@ class PacketIo final : public datapath::Output {
   std::vector<std::unique_ptr<IoWorker>> workers_;
   std::vector<std::jthread> threads_;
   absl::flat_hash_map<PortId, Port> ports_;
-  uint64_t tun_drop_count_ = 0;
+  uint64_t tun_overflow_count_ = 0;
   // Reported by a device before the switch knew its port's tenant, as at a start.
   absl::flat_hash_map<PortId, uint64_t> early_overflow_counts_;
   Instant maintenance_time_{};

@@ -1,75 +1,73 @@
-// Holds and reads the TUN devices of attached ports, as VM-link frames.
+// The TUN devices of attached ports, and the assignment of their queues to workers.
+//
+// A device keeps each flow on one queue, and one worker reads, processes and sends a queue's packets. So flows stay in
+// order, and no byte moves between workers. See journal/tun-ports.md.
 #pragma once
 
+#include <atomic>
 #include <functional>
-#include <list>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <vector>
 
-#include "common/event_loop.h"
+#include "common/adaptive_mutex.h"
 #include "common/files.h"
-#include "common/ids.h"
-#include "switch/io/tun_offload.h"
-#include "switch/packet/packet_arena.h"
 #include "switch/pipeline/io.h"
-#include "switch/pipeline/reports.h"
 
 namespace epochwall::vswitch {
 
+struct AttachedDevice {
+  const PortId port;
+  const std::vector<FileDescriptor> queues;  // Any of them can write any packet.
+  std::atomic<TenantId> tenant = datapath::kUnknownTenant;
+  std::atomic<bool> is_detached = false;
+};
+
+class TunReader;
+
+// For worker 0's thread, except ShareDevice.
 class TunPorts {
  public:
   struct Handlers {
-    // The owner then calls Receive until the device is empty, and then ResumeWatchers.
-    std::function<void(PortId port)> on_readable;
-    // For messages from the VM that never became frames.
-    std::function<void(PortId port, datapath::DropReason reason, uint64_t message_count)> on_drop;
+    std::function<void(PortId port, uint64_t message_count)> on_overflow;
     std::function<void(PortId port)> on_attach;
   };
 
-  TunPorts(EventLoop& loop, Handlers handlers) : loop_(loop), handlers_(std::move(handlers)) {}
+  explicit TunPorts(Handlers handlers) : handlers_(std::move(handlers)) {}
 
-  // `device` has IFF_NO_PI and IFF_VNET_HDR. It replaces the port's current device.
-  void Attach(PortId port, FileDescriptor device);
+  // Must precede Attach.
+  void AddReader(TunReader& reader) { readers_.push_back({&reader}); }
+  size_t reader_count() const { return readers_.size(); }
+
+  // `queues` are those of a device with IFF_NO_PI and IFF_VNET_HDR. It replaces the port's current device.
+  void Attach(PortId port, std::vector<FileDescriptor> queues);
+  // Each reader finishes at most the Receive that it has begun.
   void Detach(PortId port);
+  // The account that pays for reading the port's device, if it has one.
+  void SetTenant(PortId port, TenantId tenant);
 
-  const FileDescriptor* FindDevice(PortId port) const;
-  // The only method that other threads than the loop's may call. Returns null without a device.
-  std::shared_ptr<const FileDescriptor> ShareDevice(PortId port) const;
+  // Returns null without a device.
+  std::shared_ptr<const AttachedDevice> ShareDevice(PortId port) const;
   // False if none is attached, or if it was deleted or is down.
   bool IsUp(PortId port) const;
-  // The device's queue was full, and dropped `message_count` more messages from the VM.
-  void ReportOverflow(PortId port, uint64_t message_count) const {
-    handlers_.on_drop(port, datapath::DropReason::kReceiveOverflow, message_count);
-  }
-
-  // Appends frames, which are valid until the next call. Returns true if the device may hold more.
-  bool Receive(PortId port, std::vector<datapath::Datagram>& frames);
-  // As Receive, for any port, but only with frames that have already left their device. Returns false if none has.
-  bool ReceivePending(std::vector<datapath::Datagram>& frames);
-  // Watches the devices again that Receive has emptied.
-  void ResumeWatchers();
+  // A queue of the device was full, and dropped `message_count` more messages from the VM.
+  void ReportOverflow(PortId port, uint64_t message_count) const { handlers_.on_overflow(port, message_count); }
 
  private:
-  struct Device {
-    std::shared_ptr<const FileDescriptor> descriptor;
-    std::unique_ptr<ReadWatcher> watcher;
-    std::list<packet::Bytes> pending_packets;  // The rest of a burst that had too many segments for one turn.
+  struct ReaderLoad {
+    TunReader* reader = nullptr;
+    size_t queue_count = 0;
+  };
+  struct Attachment {
+    std::shared_ptr<AttachedDevice> device;
+    std::vector<size_t> reader_indexes;  // One for each queue.
   };
 
-  // Returns true if the device may hold more.
-  bool ReadDevice(PortId port, std::vector<datapath::Datagram>& frames);
-  void TakePendingPackets(PortId port, Device& device, std::vector<datapath::Datagram>& frames);
-  // Returns the space for the packet.
-  uint8_t* AddFrame(PortId port, size_t packet_size, std::vector<datapath::Datagram>& frames);
-
-  EventLoop& loop_;
   Handlers handlers_;
-  mutable std::mutex mutex_;  // For changing `devices_`, and for reading it on other threads.
-  std::map<PortId, Device> devices_;
-  std::vector<PortId> emptied_ports_;
-  std::vector<uint8_t> read_buffer_;
-  packet::PacketArena input_arena_;
+  std::vector<ReaderLoad> readers_;
+  mutable AdaptiveMutex mutex_;  // For changing `attachments_`, and for reading it on other threads.
+  std::map<PortId, Attachment> attachments_;
 };
 
 }  // namespace epochwall::vswitch

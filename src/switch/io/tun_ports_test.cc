@@ -1,41 +1,106 @@
 #include "switch/io/tun_ports.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <sys/socket.h>
-#include <sys/uio.h>
 
+#include <deque>
+
+#include "switch/io/tun_offload.h"
+#include "switch/io/tun_reader.h"
 #include "switch/packet/builder.h"
+#include "switch/packet/tunnel.h"
 
 namespace epochwall::vswitch {
 namespace {
 
-TEST(TunPortsTest, BurstOfTinySegmentsArrivesInOrderOverSeveralTurns) {
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr uint16_t kSegmentSize = 8;
+
+// A socket pair stands in for each queue.
+class TunPortsTest : public testing::Test {
+ protected:
+  TunPortsTest() {
+    for (std::vector<uint64_t>& ids : readable_ids_) {
+      ports_.AddReader(readers_.emplace_back(loop_, TunReader::Handlers{[&](TenantId tenant, uint64_t id) {
+                                               ids.push_back(id);
+                                               last_tenant_ = tenant;
+                                             }}));
+    }
+  }
+
+  // Each queue holds one burst.
+  void AttachDevice(PortId port, size_t queue_count, size_t segment_count = 2) {
+    OffloadHeader header{OffloadHeader::kNeedsChecksum, OffloadHeader::kGsoTcpV4, 40, kSegmentSize, 20, 16};
+    packet::Bytes burst =
+        packet::PacketBuilder(*IpAddress::Parse("10.0.0.1"), *IpAddress::Parse("10.0.0.2"))
+            .BuildTcp({.src_port = 1, .dst_port = 2, .sequence = 0}, packet::Bytes(segment_count * kSegmentSize));
+    const std::array buffers{iovec{&header, sizeof header}, iovec{burst.data(), burst.size()}};
+    std::vector<FileDescriptor> queues;
+    while (queues.size() < queue_count) {
+      std::array<int, 2> descriptors{};
+      ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, descriptors.data()), 0);
+      ASSERT_GT(writev(vm_sockets_.emplace_back(descriptors[0]).get(), buffers.data(), buffers.size()), 0);
+      queues.emplace_back(descriptors[1]);
+    }
+    ports_.Attach(port, std::move(queues));
+  }
+
+  // The first turn adds the watchers.
+  void PollQueues() {
+    loop_.Poll();
+    loop_.Poll();
+  }
+
+  EventLoop loop_;
+  std::array<std::vector<uint64_t>, 3> readable_ids_;
+  TenantId last_tenant_{};
+  std::deque<TunReader> readers_;
+  TunPorts ports_{{.on_attach = [](PortId) {}}};
+  std::vector<FileDescriptor> vm_sockets_;
+  std::vector<datapath::Datagram> frames_;
+};
+
+TEST_F(TunPortsTest, BurstOfTinySegmentsArrivesInOrderOverSeveralTurns) {
   constexpr size_t kSegmentCount = 8000;
   constexpr size_t kSequenceOffset = packet::kVmLinkHeaderSize + packet::kIpv4HeaderSize + 4;
-  std::array<int, 2> descriptors{};
-  ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, descriptors.data()), 0);
-  const FileDescriptor vm(descriptors[0]);
-  EventLoop loop;
-  TunPorts ports(loop, {.on_attach = [](PortId) {}});
-  ports.Attach(PortId{1}, FileDescriptor(descriptors[1]));
-
-  OffloadHeader header{OffloadHeader::kNeedsChecksum, OffloadHeader::kGsoTcpV4, 40, 8, 20, 16};
-  packet::Bytes burst =
-      packet::PacketBuilder(*IpAddress::Parse("10.0.0.1"), *IpAddress::Parse("10.0.0.2"))
-          .BuildTcp({.src_port = 1, .dst_port = 2, .sequence = 0}, packet::Bytes(kSegmentCount * header.gso_size));
-  const std::array buffers{iovec{&header, sizeof header}, iovec{burst.data(), burst.size()}};
-  ASSERT_GT(writev(vm.get(), buffers.data(), buffers.size()), 0);
-
+  AttachDevice(PortId{1}, 1, kSegmentCount);
+  PollQueues();
   size_t segment_count = 0;
-  for (bool has_more = true; has_more;) {
-    std::vector<datapath::Datagram> frames;
-    has_more = ports.Receive(PortId{1}, frames);
-    EXPECT_LE(frames.size(), 256);
-    for (const datapath::Datagram& frame : frames) {
-      ASSERT_EQ(packet::Load<uint32_t>(&frame.bytes[kSequenceOffset]), segment_count++ * header.gso_size);
+  for (bool has_more = true; has_more; frames_.clear()) {
+    has_more = readers_[0].Receive(readable_ids_[0].at(0), frames_);
+    EXPECT_LE(frames_.size(), 256);
+    for (const datapath::Datagram& frame : frames_) {
+      ASSERT_EQ(packet::Load<uint32_t>(&frame.bytes[kSequenceOffset]), segment_count++ * kSegmentSize);
     }
   }
   EXPECT_EQ(segment_count, kSegmentCount);
+}
+
+TEST_F(TunPortsTest, QueuesAreSpreadEvenlyAndChargedToTheirTenant) {
+  AttachDevice(PortId{1}, 2);
+  ports_.SetTenant(PortId{1}, TenantId{7});
+  PollQueues();
+  EXPECT_THAT(readable_ids_, ElementsAre(SizeIs(1), SizeIs(1), IsEmpty()));
+  EXPECT_EQ(last_tenant_, TenantId{7});
+  AttachDevice(PortId{2}, 1);
+  AttachDevice(PortId{3}, 6);
+  PollQueues();
+  EXPECT_THAT(readable_ids_, Each(SizeIs(3)));
+}
+
+TEST_F(TunPortsTest, DetachedDeviceIsNotReadAndThenClosed) {
+  AttachDevice(PortId{1}, 3);
+  PollQueues();
+  ports_.Detach(PortId{1});
+  EXPECT_FALSE(readers_[1].Receive(readable_ids_[1].at(0), frames_));
+  PollQueues();
+  EXPECT_FALSE(readers_[2].Receive(readable_ids_[2].at(0), frames_));
+  EXPECT_TRUE(frames_.empty());
+  for (const FileDescriptor& socket : vm_sockets_) EXPECT_EQ(send(socket.get(), "x", 1, MSG_NOSIGNAL), -1);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "switch/io/tun_writer.h"
 
+#include "switch/packet/tunnel.h"
+
 namespace epochwall::vswitch {
 namespace {
 
@@ -7,23 +9,26 @@ PortId GetPort(const OutgoingPacket& frame) { return PortId{packet::Load<uint64_
 
 }  // namespace
 
-uint8_t* TunWriter::Reserve(size_t size, uint32_t tag) {
+uint8_t* TunWriter::Reserve(size_t size, uint32_t flow_hash, uint32_t tag) {
   uint8_t* const frame = output_arena_.Allocate(size);
-  output_frames_.push_back({.bytes = {frame, size}, .tag = tag});
+  output_frames_.push_back({.bytes = {frame, size}, .flow_hash = flow_hash, .tag = tag});
   return frame;
 }
 
 void TunWriter::Flush(DeliveryGuard& guard, Instant deadline, SendListener& listener) {
   for (std::span frames(output_frames_); !frames.empty();) {
     const PortId port = GetPort(frames.front());
-    const std::shared_ptr<const FileDescriptor> device = ports_.ShareDevice(port);
+    const auto device = ports_.ShareDevice(port);
     port_packets_.clear();
     for (size_t index = 0; index < frames.size() && GetPort(frames[index]) == port; ++index) {
       port_packets_.push_back(frames[index].bytes.subspan(packet::kVmLinkHeaderSize));
     }
     for (std::span<const packet::ByteSpan> remaining = port_packets_; !remaining.empty();) {
       const size_t packet_count = builder_.Build(remaining);
-      if (const SendResult result = WriteMessage(device.get(), guard, deadline); result == SendResult::kSent) {
+      // Workers that write different flows then seldom share a descriptor's reference count and memory account.
+      const FileDescriptor* const queue =
+          device ? &device->queues[frames.front().flow_hash % device->queues.size()] : nullptr;
+      if (const SendResult result = WriteMessage(queue, guard, deadline); result == SendResult::kSent) {
         listener.HandleSent(frames.front().tag, {}, packet_count);
       } else {
         for (const OutgoingPacket& frame : frames.first(packet_count)) listener.HandleUnsent(frame, result);

@@ -3,7 +3,9 @@
 
 #include "switch/io/delivery_guard.h"
 #include "switch/io/send_listener.h"
+#include "switch/io/tun_offload.h"
 #include "switch/io/tun_ports.h"
+#include "switch/packet/packet_arena.h"
 
 namespace epochwall::vswitch {
 
@@ -12,7 +14,7 @@ class TunWriter {
   explicit TunWriter(const TunPorts& ports) : ports_(ports) {}
 
   // Returns `size` bytes for a VM-link frame.
-  uint8_t* Reserve(size_t size, uint32_t tag);
+  uint8_t* Reserve(size_t size, uint32_t flow_hash, uint32_t tag);
   // What has not been written at `deadline` is voided.
   void Flush(DeliveryGuard& guard, Instant deadline, SendListener& listener);
 

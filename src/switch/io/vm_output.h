@@ -32,7 +32,7 @@ class VmOutput final : private SendListener {
     }
     ++frame_count_;
     const uint32_t tag = grants_.size() - 1;
-    return udp_address == Endpoint{} ? tun_writer_.Reserve(size, tag)
+    return udp_address == Endpoint{} ? tun_writer_.Reserve(size, flow_hash, tag)
                                      : queue_.Reserve(udp_address, size, flow_hash, tag);
   }
   void Flush();

@@ -31,11 +31,10 @@ class VmOutputTest : public testing::Test, protected PacketProcessor {
     return tenants;
   }
 
-  EventLoop loop_;
   const FileDescriptor socket_ = OpenUdpSocket(kLoopback);
   FileDescriptor vm_ = OpenUdpSocket(kLoopback);
   const Endpoint vm_address_ = GetLocalEndpoint(vm_);
-  TunPorts tun_ports_{loop_, {}};
+  TunPorts tun_ports_{{}};
   FairScheduler scheduler_;
   VmOutput output_{socket_, tun_ports_, scheduler_, *this};
   lease::LeaseSet leases_;

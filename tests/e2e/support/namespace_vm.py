@@ -2,13 +2,17 @@
 
 import subprocess
 import sys
+import time
 import uuid
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
-from . import tcp_peer
+from . import tcp_peer, tcp_stream
 from .packets import is_ipv6
 from .vm import Tenant
 from .waiting import wait_until
+
+STREAM_PORT = 7001
 
 
 class Namespace:
@@ -41,6 +45,9 @@ class Namespace:
         wait_until(lambda: self.run("ss", "-Hltn", f"sport = :{tcp_port}").stdout, f"{command} listens")
         return process
 
+    def count_out_of_order_segments(self) -> int:
+        return int(self.run("nstat", "--ignore", "--noupdate", "--zeros", "TcpExtTCPOFOQueue").stdout.split()[-2])
+
     def _wrap_command(self, command: Sequence[object]) -> list[str]:
         return ["ip", "netns", "exec", self.name, *map(str, command)]
 
@@ -68,6 +75,40 @@ class NamespaceVm(Namespace):
 
     def wait_for_socket(self, tcp_state: str) -> None:
         wait_until(lambda: self.run("ss", "-Htn", "state", tcp_state).stdout, f"a socket is in state {tcp_state}")
+
+
+class Stream:
+    def __init__(self, client: NamespaceVm, server: NamespaceVm, port: int = STREAM_PORT) -> None:
+        self._sender = server.start_server(port, sys.executable, tcp_stream.__file__, "serve", port)
+        self._receiver = client.start(sys.executable, tcp_stream.__file__, "receive", server.address, port)
+        assert self._receiver.stdout
+        self._receiver_output = self._receiver.stdout
+
+    def get_progress(self) -> tuple[float, int]:
+        """Return when the last byte arrived, and the byte count."""
+        print(file=self._receiver.stdin, flush=True)
+        last_receive_time, byte_count = self._receiver_output.readline().split()
+        return float(last_receive_time), int(byte_count)
+
+    def wait_for_more(self, byte_count: int) -> None:
+        start_count = self.get_progress()[1]
+        while (count := self.get_progress()[1]) < start_count + byte_count:
+            wait_until(lambda: self.get_progress()[1] > count, f"the stream advances past {count} bytes")
+            time.sleep(0.02)
+
+    def finish_and_verify(self) -> None:
+        sent_digest = self._sender.communicate(timeout=120)[0]
+        assert self._sender.returncode == 0 and self._receiver_output.readline() == sent_digest
+
+
+def list_holder_processes(vm: NamespaceVm) -> list[int]:
+    def is_holder(directory: Path) -> bool:
+        try:
+            return f"attach\0{vm.id}\0" in (directory / "cmdline").read_text(errors="replace")
+        except OSError:
+            return False
+
+    return [int(directory.name) for directory in Path("/proc").glob("[0-9]*") if is_holder(directory)]
 
 
 AttachVm = Callable[..., NamespaceVm]

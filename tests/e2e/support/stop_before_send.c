@@ -11,6 +11,7 @@
 #include <string.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 static void pause_once(void) {
@@ -27,12 +28,19 @@ static void pause_once(void) {
   while (access(getenv("PAUSE_FILE"), F_OK) == 0) usleep(10000);
 }
 
-int sendmmsg(int socket, struct mmsghdr* messages, unsigned int count, int flags) {
+static void pause_at_marker(const struct iovec* buffer) {
   static const char marker[] = "STOP-BEFORE-SEND";
-  for (unsigned int index = 0; index < count; ++index) {
-    const struct iovec* buffer = messages[index].msg_hdr.msg_iov;
-    if (buffer->iov_base && memmem(buffer->iov_base, buffer->iov_len, marker, sizeof marker - 1)) pause_once();
-  }
+  if (buffer->iov_base && memmem(buffer->iov_base, buffer->iov_len, marker, sizeof marker - 1)) pause_once();
+}
+
+ssize_t writev(int descriptor, const struct iovec* buffers, int count) {
+  for (int index = 0; index < count; ++index) pause_at_marker(&buffers[index]);
+  ssize_t (*const write_buffers)(int, const struct iovec*, int) = dlsym(RTLD_NEXT, "writev");
+  return write_buffers(descriptor, buffers, count);
+}
+
+int sendmmsg(int socket, struct mmsghdr* messages, unsigned int count, int flags) {
+  for (unsigned int index = 0; index < count; ++index) pause_at_marker(messages[index].msg_hdr.msg_iov);
   int (*const send_messages)(int, struct mmsghdr*, unsigned int, int) = dlsym(RTLD_NEXT, "sendmmsg");
   return send_messages(socket, messages, count, flags);
 }

@@ -1,0 +1,15 @@
+// The eBPF program that selects the queue of a TUN device for each packet that the VM sends.
+//
+// The kernel's own selection reorders a flow: it moves it to the queue that last wrote a reply, and hashes fragments
+// differently from whole datagrams. This one hashes the destination address, and for TCP, which avoids fragmentation,
+// the L4 ports too.
+#pragma once
+
+#include "common/files.h"
+
+namespace epochwall::attach {
+
+// Not open if the kernel refuses it, as it does in a container without CAP_BPF.
+FileDescriptor LoadQueueSteeringProgram();
+
+}  // namespace epochwall::attach

@@ -1,0 +1,99 @@
+#include "switch/io/tun_reader.h"
+
+#include <unistd.h>
+
+#include "common/logging.h"
+#include "switch/io/tun_offload.h"
+#include "switch/packet/ip_packet.h"
+#include "switch/packet/tunnel.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+constexpr size_t kMaxMessageSize = sizeof(OffloadHeader) + packet::kIpv6HeaderSize + 65535;
+// One burst, or as many single packets.
+constexpr size_t kFramesPerReceive = 32;
+// A burst may have 8,000 segments.
+constexpr size_t kMaxFramesPerReceive = 256;
+
+}  // namespace
+
+void TunReader::AddQueue(std::shared_ptr<const AttachedDevice> device, size_t queue_index) {
+  loop_.Dispatch([this, device = std::move(device), queue_index] {
+    if (device->is_detached) return;
+    read_buffer_.resize(kMaxMessageSize);
+    const uint64_t id = next_queue_id_++;
+    Queue& queue = queues_[id] = {device, queue_index};
+    queue.watcher = std::make_unique<ReadWatcher>(loop_, device->queues[queue_index].get(), [this, &queue, id] {
+      queue.watcher->Suspend();
+      handlers_.on_readable(queue.device->tenant, id);
+    });
+  });
+}
+
+void TunReader::RemoveDetachedQueues() {
+  loop_.Dispatch(
+      [this] { std::erase_if(queues_, [](const auto& entry) { return entry.second.device->is_detached.load(); }); });
+}
+
+bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& frames) {
+  const auto found = queues_.find(queue_id);
+  if (found == queues_.end() || found->second.device->is_detached) return false;
+  Queue& queue = found->second;
+  const AttachedDevice& device = *queue.device;
+  TakePendingPackets(queue, frames);
+  const auto reserve_packet = [&](size_t size) {
+    return frames.size() < kMaxFramesPerReceive ? AddFrame(device.port, size, frames)
+                                                : queue.pending_packets.emplace_back(size).data();
+  };
+  for (size_t read_count = 0; read_count < kFramesPerReceive && frames.size() < kFramesPerReceive; ++read_count) {
+    const ssize_t size = read(device.queues[queue.index].get(), read_buffer_.data(), read_buffer_.size());
+    if (size < 0 && errno == EBADFD) {
+      if (queue.index == 0) spdlog::warn("the TUN device of port {} was deleted", ToNumber(device.port));
+      queues_.erase(found);
+    }
+    if (size <= 0) {
+      emptied_queue_ids_.push_back(queue_id);
+      return false;
+    }
+    if (!SplitTunMessage(std::span(read_buffer_).first(size), reserve_packet)) {
+      ++malformed_message_count_;
+      handlers_.on_malformed_message(device);
+    }
+  }
+  return true;
+}
+
+void TunReader::ResumeWatchers() {
+  for (const uint64_t id : emptied_queue_ids_) {
+    if (const auto found = queues_.find(id); found != queues_.end()) found->second.watcher->Resume();
+  }
+  emptied_queue_ids_.clear();
+}
+
+bool TunReader::ReceivePending(std::vector<datapath::Datagram>& frames) {
+  for (auto& [id, queue] : queues_) {
+    if (queue.pending_packets.empty()) continue;
+    TakePendingPackets(queue, frames);
+    return true;
+  }
+  return false;
+}
+
+uint8_t* TunReader::AddFrame(PortId port, size_t packet_size, std::vector<datapath::Datagram>& frames) {
+  const size_t size = packet::kVmLinkHeaderSize + packet_size;
+  uint8_t* const frame = frame_arena_.Allocate(size);
+  packet::Store<uint64_t>(frame, ToNumber(port));
+  frames.push_back({Endpoint{}, {frame, size}});
+  return frame + packet::kVmLinkHeaderSize;
+}
+
+void TunReader::TakePendingPackets(Queue& queue, std::vector<datapath::Datagram>& frames) {
+  frame_arena_.Reset();
+  for (auto& pending = queue.pending_packets; !pending.empty() && frames.size() < kMaxFramesPerReceive;
+       pending.pop_front()) {
+    std::ranges::copy(pending.front(), AddFrame(queue.device->port, pending.front().size(), frames));
+  }
+}
+
+}  // namespace epochwall::vswitch

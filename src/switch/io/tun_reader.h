@@ -1,0 +1,56 @@
+// Watches and reads one worker's queues of TUN devices, and turns their messages into VM-link frames.
+#pragma once
+
+#include <list>
+
+#include "common/event_loop.h"
+#include "switch/io/tun_ports.h"
+#include "switch/packet/packet_arena.h"
+
+namespace epochwall::vswitch {
+
+class TunReader {
+ public:
+  struct Handlers {
+    // The owner then calls Receive until the queue is empty, and then ResumeWatchers.
+    std::function<void(TenantId tenant, uint64_t queue_id)> on_readable;
+    std::function<void(const AttachedDevice& device)> on_malformed_message;
+  };
+
+  TunReader(EventLoop& loop, Handlers handlers) : loop_(loop), handlers_(std::move(handlers)) {}
+
+  // Any thread may call these three.
+  void AddQueue(std::shared_ptr<const AttachedDevice> device, size_t queue_index);
+  void RemoveDetachedQueues();
+  uint64_t malformed_message_count() const { return malformed_message_count_; }
+
+  // Appends frames, which are valid until the next call. Returns true if the queue may hold more.
+  bool Receive(uint64_t queue_id, std::vector<datapath::Datagram>& frames);
+  // As Receive, for any queue, but only with frames that have already left their device. Returns false if none has.
+  bool ReceivePending(std::vector<datapath::Datagram>& frames);
+  // Watches the queues again that Receive has emptied.
+  void ResumeWatchers();
+
+ private:
+  struct Queue {
+    std::shared_ptr<const AttachedDevice> device;
+    size_t index = 0;
+    std::unique_ptr<ReadWatcher> watcher;
+    std::list<packet::Bytes> pending_packets;  // The rest of a burst that had too many segments for one turn.
+  };
+
+  void TakePendingPackets(Queue& queue, std::vector<datapath::Datagram>& frames);
+  // Returns the space for the packet.
+  uint8_t* AddFrame(PortId port, size_t packet_size, std::vector<datapath::Datagram>& frames);
+
+  std::vector<uint64_t> emptied_queue_ids_;
+  EventLoop& loop_;
+  Handlers handlers_;
+  std::map<uint64_t, Queue> queues_;  // IDs are never reused, so a turn may outlive its queue.
+  uint64_t next_queue_id_ = 0;
+  std::vector<uint8_t> read_buffer_;
+  packet::PacketArena frame_arena_;
+  std::atomic<uint64_t> malformed_message_count_ = 0;
+};
+
+}  // namespace epochwall::vswitch

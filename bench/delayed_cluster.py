@@ -35,7 +35,7 @@ class DelayedCluster(Cluster):
                 start_until_ready("chrt", "--fifo", "1", f"{self.build_directory}/bin/delay-network",
                                   f"--devices={len(ADDRESSES)}"))
             self._run_on_machine(ADDRESSES[0], "ip", "link", "set", f"tun{index}", "netns", self.processes[address].pid)
-            for command in ("link set lo up", f"link set tun{index} mtu 60000 txqueuelen 5000 up",
+            for command in ("link set lo up", f"link set tun{index} txqueuelen 5000 up",
                             f"address add {address}/16 dev tun{index}"):
                 self._run_on_machine(address, "ip", *command.split())
         (self.root / "topology.yaml").write_text(TOPOLOGY)

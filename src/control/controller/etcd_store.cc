@@ -35,7 +35,7 @@ std::string GetHeadValue(const rpc::RangeResponse& response) {
   return response.kvs().empty() ? "" : response.kvs(0).value();
 }
 
-// Either branch ends by reading the head.
+// Either branch ends by reading the head, unless it ends by writing it.
 rpc::TxnRequest BuildTransaction(const sequencer::StoreWrite& write) {
   rpc::TxnRequest request;
   if (write.expected_head) {
@@ -58,9 +58,18 @@ rpc::TxnRequest BuildTransaction(const sequencer::StoreWrite& write) {
     put.set_key(value.key);
     put.set_value(value.value);
   }
-  SetHeadRange(*request.add_success()->mutable_request_range());
+  if (write.puts.empty() || write.puts.back().key != sequencer::kHeadKey) {
+    SetHeadRange(*request.add_success()->mutable_request_range());
+  }
   SetHeadRange(*request.add_failure()->mutable_request_range());
   return request;
+}
+
+std::string GetResultingHead(const rpc::TxnRequest& request, const rpc::TxnResponse& response) {
+  const rpc::RequestOp& last_operation = *request.success().rbegin();
+  return response.succeeded() && last_operation.has_request_put()
+             ? last_operation.request_put().value()
+             : GetHeadValue(response.responses().rbegin()->response_range());
 }
 
 StoreReadResult ParseReadResponse(rpc::TxnResponse& response) {
@@ -193,19 +202,19 @@ void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback
   call->StartAttempt();
 }
 
-void EtcdStore::AttemptWrite(int member_index, std::shared_ptr<const rpc::TxnRequest> request,
+void EtcdStore::AttemptWrite(int member_index, const std::shared_ptr<const rpc::TxnRequest>& request,
                              const AttemptCallback<StoreWriteResult>& callback) {
-  client_.CallShared(member_index, etcd::kTxn, std::move(request), kWriteTimeout,
-                     [this, member_index, callback](const etcd::CallStatus& status, const rpc::TxnResponse& response) {
-                       // etcd also reports this for the write that exceeds the quota, although it applies it.
-                       if (status.IsOutOfSpace()) {
-                         return AttemptBarrier(member_index, StoreWriteResult::Status::kOutOfSpace, callback);
-                       }
-                       if (!status.IsOk() || response.responses().empty()) return callback(std::nullopt);
-                       last_revision_ = response.header().revision();
-                       callback(StoreWriteResult{StoreWriteResult::Status::kOrdered,
-                                                 GetHeadValue(response.responses().rbegin()->response_range())});
-                     });
+  client_.CallShared(
+      member_index, etcd::kTxn, request, kWriteTimeout,
+      [this, member_index, request, callback](const etcd::CallStatus& status, const rpc::TxnResponse& response) {
+        // etcd also reports this for the write that exceeds the quota, although it applies it.
+        if (status.IsOutOfSpace()) {
+          return AttemptBarrier(member_index, StoreWriteResult::Status::kOutOfSpace, callback);
+        }
+        if (!status.IsOk() || response.responses().empty()) return callback(std::nullopt);
+        last_revision_ = response.header().revision();
+        callback(StoreWriteResult{StoreWriteResult::Status::kOrdered, GetResultingHead(*request, response)});
+      });
 }
 
 // The member answers the barrier once it has applied it, so its own state is then at least that new.

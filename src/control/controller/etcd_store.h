@@ -46,7 +46,7 @@ class EtcdStore final : public sequencer::LogStore {
 
   // Starts with the preferred one.
   std::vector<int> ListMemberIndexes() const;
-  void AttemptWrite(int member_index, std::shared_ptr<const etcd::rpc::TxnRequest> request,
+  void AttemptWrite(int member_index, const std::shared_ptr<const etcd::rpc::TxnRequest>& request,
                     const AttemptCallback<sequencer::StoreWriteResult>& callback);
   void AttemptBarrier(int member_index, sequencer::StoreWriteResult::Status status,
                       const AttemptCallback<sequencer::StoreWriteResult>& callback);

@@ -64,7 +64,11 @@ struct GrpcConnection::SessionCallbacks {
 
   static int HandleData(nghttp2_session*, uint8_t, int32_t stream_id, const uint8_t* data, size_t size,
                         void* connection) {
-    if (Call* const call = FindCall(connection, stream_id)) call->response += ToText(data, size);
+    Call* const call = FindCall(connection, stream_id);
+    if (call == nullptr) return 0;
+    call->response += ToText(data, size);
+    // etcd sends a message only if the call has succeeded, and sends the status 0.1 ms later.
+    if (IsOneMessage(call->response)) static_cast<GrpcConnection*>(connection)->FinishCall(stream_id, "");
     return 0;
   }
 
@@ -76,7 +80,7 @@ struct GrpcConnection::SessionCallbacks {
       error = fmt::format("the HTTP/2 stream ended with {} and no gRPC status", nghttp2_http2_strerror(code));
     } else if (call->status != "0") {
       error = fmt::format("gRPC status {}: {}", call->status, call->status_message);
-    } else if (!IsOneMessage(call->response)) {
+    } else {
       error = "the gRPC response is not one uncompressed message";
     }
     static_cast<GrpcConnection*>(connection)->FinishCall(stream_id, error);

@@ -114,7 +114,8 @@ class EpochwallTestbed(Testbed):
 
 
 @contextmanager
-def run_epochwall(layout: Layout, build_directory: Path = BUILD_DIRECTORY) -> Iterator[EpochwallTestbed]:
+def run_epochwall(layout: Layout, build_directory: Path = BUILD_DIRECTORY,
+                  is_polling: bool = False) -> Iterator[EpochwallTestbed]:
     with tempfile.TemporaryDirectory(prefix="epochwall-datapath-") as directory:
         cluster = Cluster(Path(directory), build_directory)
         try:
@@ -123,15 +124,19 @@ def run_epochwall(layout: Layout, build_directory: Path = BUILD_DIRECTORY) -> It
                           *(["--workers", layout.get_worker_count(1)] if has_workers else []))
             if layout.worker_count != layout.get_worker_count(1):
                 restart_with_settings(cluster, ["switch-0"], {"workers": layout.worker_count})
+            if is_polling:
+                restart_with_settings(cluster, cluster.get_node_names("switch")[:layout.peer_count + 1],
+                                      {"busy_poll_microseconds": 10_000})
             yield EpochwallTestbed(cluster, layout)
         finally:
             Cluster(cluster.directory).destroy()  # With this build, whose options are known.
 
 
 @contextmanager
-def connect_epochwall_guests(worker_count: int, pair_count: int,
-                             build_directory: Path = BUILD_DIRECTORY) -> Iterator[list[GuestPair]]:
-    with run_epochwall(Layout(worker_count, peer_count=1), build_directory) as testbed, ExitStack() as stack:
+def connect_epochwall_guests(worker_count: int, pair_count: int, build_directory: Path = BUILD_DIRECTORY,
+                             is_polling: bool = False) -> Iterator[list[GuestPair]]:
+    layout = Layout(worker_count, peer_count=1)
+    with run_epochwall(layout, build_directory, is_polling) as testbed, ExitStack() as stack:
         testbed.api.create_resource(
             "security_group_rule", security_group_id=testbed.group_id, direction="ingress", protocol="tcp",
             port_range_min=SERVICE_PORTS[0], port_range_max=SERVICE_PORTS[-1], remote_ip_prefix="10.0.0.0/8")

@@ -26,6 +26,7 @@ from support.network import PrivateNetwork  # noqa: E402
 
 SYSTEMS = {
     "epochwall": System(run_epochwall, connect_epochwall_guests),
+    "polling": System(partial(run_epochwall, is_polling=True), partial(connect_epochwall_guests, is_polling=True)),
     "ovs": System(run_open_vswitch, connect_ovs_guests, first_rate=150_000),
     "kernel": System(connect_guests=connect_kernel_guests, has_workers=False),
     "null": System(run_null_forwarders, first_rate=4e6),

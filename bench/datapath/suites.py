@@ -93,15 +93,9 @@ def run_handshake_suite(setup: Setup) -> Results:
 
 
 def run_latency_suite(setup: Setup) -> Results:
-    def measure_rates(suffix: str) -> Results:
-        for rate in [setup.rate] if setup.rate else [1e3, 1e5]:
-            yield f"{rate / 1e3:g} kpps{suffix}", cases.measure_at_rate(testbed, rate, setup.seconds)
-
     with setup.start_testbed(is_light_load=True) as testbed:
-        yield from measure_rates("")
-        if isinstance(testbed, EpochwallTestbed):
-            testbed.configure_switches(busy_poll_microseconds=10_000)
-            yield from measure_rates(", polling")
+        for rate in [setup.rate] if setup.rate else [1e3, 1e5]:
+            yield f"{rate / 1e3:g} kpps", cases.measure_at_rate(testbed, rate, setup.seconds)
 
 
 def run_tcp_suite(setup: Setup) -> Results:
@@ -176,9 +170,9 @@ SUITES: dict[str, tuple[Callable[[Setup], Results], list[str]]] = {
     "busy-vm": (run_busy_vm_suite, PACKET_SYSTEMS),
     "scattered": (run_scattered_suite, PACKET_SYSTEMS),
     "handshakes": (run_handshake_suite, PACKET_SYSTEMS),
-    "latency": (run_latency_suite, PACKET_SYSTEMS),
+    "latency": (run_latency_suite, [*PACKET_SYSTEMS, "polling"]),
     "tcp": (run_tcp_suite, GUEST_SYSTEMS),
-    "applications": (run_application_suite, GUEST_SYSTEMS),
+    "applications": (run_application_suite, [*GUEST_SYSTEMS, "polling"]),
     "storm": (run_storm_suite, EPOCHWALL_SYSTEMS),
     "idle": (run_idle_suite, EPOCHWALL_SYSTEMS),
     "memory": (run_memory_suite, EPOCHWALL_SYSTEMS),

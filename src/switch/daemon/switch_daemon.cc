@@ -63,7 +63,8 @@ SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
 PacketIo::Options MakeIoOptions(const proto::SwitchConfig& config, Endpoint tunnel_address) {
   PacketIo::Options options{.vm_link_address = Endpoint::ParseField("switch.vm_link_address", config.vm_link_address()),
                             .tunnel_address = tunnel_address,
-                            .busy_poll_time = std::chrono::microseconds(config.busy_poll_microseconds())};
+                            .busy_poll_time = std::chrono::microseconds(config.busy_poll_microseconds()),
+                            .xdp_interface = config.xdp_interface()};
   if (config.coalescing_microseconds() > kMaxCoalescingMicroseconds) {
     throw std::invalid_argument(fmt::format("switch.coalescing_microseconds is {}; expected at most {}",
                                             config.coalescing_microseconds(), kMaxCoalescingMicroseconds));

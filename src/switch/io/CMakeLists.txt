@@ -1,1 +1,1 @@
-epochwall_component(io DEPENDS epochwall_pipeline)
+epochwall_component(io DEPENDS epochwall_pipeline PkgConfig::xdp)

@@ -24,7 +24,7 @@ def split_into_batches(items: Sequence, size: int) -> list[Sequence]:
     return [items[start:start + size] for start in range(0, len(items), size)]
 
 
-def restart_with_settings(cluster: Cluster, names: Sequence[str], fields: Mapping[str, object]) -> None:
+def restart_with_settings(cluster: Cluster, names: Sequence[str], fields: Mapping[str, int | None]) -> None:
     for name in names:
         path = cluster.directory / "nodes" / name / "config.json"
         config = json.loads(path.read_text())

@@ -23,11 +23,8 @@ from null_testbed import run_null_forwarders, run_without_switch  # noqa: E402
 from ovs_testbed import connect_ovs_guests, run_open_vswitch  # noqa: E402
 from suites import SUITES, Setup, System  # noqa: E402
 from support.network import PrivateNetwork  # noqa: E402
-from veth_testbed import run_epochwall_on_veth  # noqa: E402
 
 SYSTEMS = {
-    "veth-udp": System(partial(run_epochwall_on_veth, uses_xdp=False)),
-    "veth-xdp": System(partial(run_epochwall_on_veth, uses_xdp=True)),
     "epochwall": System(run_epochwall, connect_epochwall_guests),
     "polling": System(partial(run_epochwall, is_polling=True), partial(connect_epochwall_guests, is_polling=True)),
     "ovs": System(run_open_vswitch, connect_ovs_guests, first_rate=150_000),

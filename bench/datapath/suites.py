@@ -158,7 +158,7 @@ def run_flood_suite(setup: Setup) -> Results:
         yield from measure_floods(testbed)
 
 
-EPOCHWALL_SYSTEMS = ["epochwall", "baseline", "veth-udp", "veth-xdp"]
+EPOCHWALL_SYSTEMS = ["epochwall", "baseline"]
 PACKET_SYSTEMS = [*EPOCHWALL_SYSTEMS, "ovs", "null", "loopback"]
 GUEST_SYSTEMS = [*EPOCHWALL_SYSTEMS, "ovs", "kernel"]
 

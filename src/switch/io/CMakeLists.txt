@@ -1,1 +1,1 @@
-epochwall_component(io DEPENDS epochwall_pipeline PkgConfig::xdp)
+epochwall_component(io DEPENDS epochwall_pipeline)

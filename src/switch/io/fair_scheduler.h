@@ -20,7 +20,7 @@ inline constexpr TenantId kPeerMessageAccount{};
 inline constexpr TenantId kSharedAccount{ToNumber(datapath::kUnknownTenant) - 1};
 
 struct PacketSource {
-  enum class Link : uint8_t { kTunnel, kVmLink, kTun, kXdp };
+  enum class Link : uint8_t { kTunnel, kVmLink, kTun };
 
   auto operator<=>(const PacketSource&) const = default;
 

@@ -129,35 +129,12 @@ void IoWorker::ListHotMemory(PrefetchList& list) const {
   tunnel_output_.ListHotMemory(list);
 }
 
-void IoWorker::StartXdp(const std::string& interface, Endpoint tunnel_address) {
-  tunnel_output_.SetXdpTunnel(&xdp_.emplace(interface, tunnel_address));
-  UpdateXdpWatcher();
-}
-
-void IoWorker::MarkXdpReadable() {
-  if (!std::exchange(is_xdp_readable_, true)) AddSource(kSharedAccount, {Link::kXdp});
-}
-
-void IoWorker::UpdateXdpWatcher() {
-  if (!xdp_ || moderator_.is_polling()) {
-    xdp_watcher_.reset();
-  } else if (!xdp_watcher_) {
-    xdp_watcher_.emplace(loop_, xdp_->GetDescriptor(), [this] {
-      xdp_watcher_->Suspend();
-      MarkXdpReadable();
-    });
-  } else if (!is_xdp_readable_) {
-    xdp_watcher_->Resume();
-  }
-}
-
 void IoWorker::SchedulePass() {
   if (pass_.Schedule()) schedule_time_ = BootClock::now();
 }
 
 void IoWorker::RunPass() {
   is_in_pass_ = true;
-  if (xdp_ && !xdp_watcher_) MarkXdpReadable();
   for (auto& reader : readers_) {
     if (reader) reader->PollQueues();
   }
@@ -179,7 +156,6 @@ void IoWorker::RunPass() {
   processor_.FinishPass();
   is_in_pass_ = false;
   ScheduleNextPass(start_time);
-  UpdateXdpWatcher();
   for (auto& reader : readers_) {
     if (reader) reader->UpdateWatchers(moderator_.is_polling());
   }
@@ -215,11 +191,6 @@ Instant IoWorker::RunTurn(Instant now) {
 
 void IoWorker::ReadSource(Instant now, const FairScheduler::Turn& turn) {
   const PacketSource source = turn.source;
-  if (source.link == Link::kXdp) {
-    is_xdp_readable_ = false;
-    if (xdp_->Receive(datagrams_)) MarkXdpReadable();
-    return;
-  }
   if (GetReader(source.link)->Receive(now, source.index, datagrams_)) AddSource(turn.account, source);
 }
 
@@ -246,13 +217,13 @@ Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn
   const Duration earlier_flush_time = vm_output_.EstimateFlushTime();
   const size_t earlier_bulk_count = tunnel_output_.GetBulkCount();
   if (turn.is_heavy) tunnel_output_.SetHeavyTenant(turn.account);
-  CallProcessor(now, turn.source.link == Link::kTunnel || turn.source.link == Link::kXdp);
+  CallProcessor(now, turn.source.link == Link::kTunnel);
   tunnel_output_.SetHeavyTenant({});
   now = BootClock::now();
   scheduler_.ChargeTime(now, turn.account, now - start_time);
   if (lanes_ != nullptr) {
     RecordUnsentOutput(turn.source, /*includes_bulk=*/tunnel_output_.GetBulkCount() > earlier_bulk_count);
-  } else if (turn.source.link != Link::kTun && turn.source.link != Link::kXdp) {
+  } else if (turn.source.link != Link::kTun) {
     const Duration flush_time = vm_output_.EstimateFlushTime() - earlier_flush_time;
     GetReader(turn.source.link)->sockets().RecordBatchTime(turn.source.index, now - start_time + flush_time);
   }

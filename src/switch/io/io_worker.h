@@ -21,7 +21,6 @@
 #include "switch/io/tunnel_output.h"
 #include "switch/io/vm_output.h"
 #include "switch/io/wakeup_moderator.h"
-#include "switch/io/xdp_tunnel.h"
 
 namespace epochwall::vswitch {
 
@@ -44,7 +43,6 @@ class IoWorker final : public datapath::Output {
 
   // Makes this worker the only reader of `link`.
   void StartReading(PacketSource::Link link);
-  void StartXdp(const std::string& interface, Endpoint tunnel_address);
   // Must follow the LaneScheduler's wake-up.
   void HandleWakeup();
 
@@ -87,8 +85,6 @@ class IoWorker final : public datapath::Output {
   TunReader::Handlers MakeTunHandlers();
   // `source` is readable, and not yet added.
   void AddSource(TenantId account, PacketSource source);
-  void MarkXdpReadable();
-  void UpdateXdpWatcher();
   void SchedulePass();
   void RunPass();
   // These four take the current time and return it.
@@ -121,9 +117,6 @@ class IoWorker final : public datapath::Output {
   PacketProcessor& processor_;
   FairScheduler scheduler_;
   std::array<std::optional<LinkReader>, 2> readers_;  // By PacketSource::Link.
-  std::optional<XdpTunnel> xdp_;
-  std::optional<ReadWatcher> xdp_watcher_;
-  bool is_xdp_readable_ = false;
   VmOutput vm_output_;
   TunnelOutput tunnel_output_;
   std::vector<datapath::Datagram> datagrams_;

@@ -46,10 +46,6 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, const std::vector<Pa
     if (workers_.size() <= 4 || index != GetReaderIndex(Link::kTunnel))
       tun_ports_.AddReader(workers_[index]->tun_reader());
   }
-  if (!options.xdp_interface.empty()) {
-    if (workers_.size() > 1) throw std::invalid_argument("switch.xdp_interface needs switch.workers to be 1");
-    first_worker_->StartXdp(options.xdp_interface, options.tunnel_address);
-  }
   loop.Post([this] { StartThreads(); });
   const size_t size = GetReceiveBufferSize(tunnel_.GetSocket(kSharedQueueIndex));
   if (size < kMinReceiveBufferSize) {

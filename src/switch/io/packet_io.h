@@ -18,7 +18,6 @@ class PacketIo final : public datapath::Output {
     Endpoint tunnel_address;
     Duration coalescing_interval = 200us;  // The WakeupModerator's.
     Duration busy_poll_time{};             // How long a worker does not sleep after a pass. It replaces coalescing.
-    std::string xdp_interface;
   };
   struct LinkCounters {
     SendCounters sent;

@@ -43,7 +43,6 @@ class SendQueue {
   }
   // What has not been sent at `deadline` is voided. Needs a guard.
   void SetDeadline(Instant deadline) { sender_.SetDeadline(deadline); }
-  void SetXdpTunnel(XdpTunnel* xdp) { sender_.SetXdpTunnel(xdp); }
   void Flush() { FlushUntil(Instant::max()); }
   // Stops soon after `end_time`, and leaves the rest in the queue.
   void FlushUntil(Instant end_time);

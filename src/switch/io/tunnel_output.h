@@ -36,9 +36,6 @@ class TunnelOutput final : private SendListener {
   // The packets of `tenant` are collected from now on. kSharedAccount stands for every tenant, and 0 for none.
   void SetHeavyTenant(TenantId tenant);
 
-  void SetXdpTunnel(XdpTunnel* xdp) {
-    for (SendQueue* queue : {&prompt_queue_, &bulk_queue_}) queue->SetXdpTunnel(xdp);
-  }
   void FlushPromptQueue() { prompt_queue_.Flush(); }
   bool IsPromptQueueFull() const { return prompt_queue_.IsFull(); }
   // Sends collected packets for a bounded time.

@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "switch/io/udp_socket.h"
-#include "switch/io/xdp_tunnel.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -104,25 +103,10 @@ int UdpSender::SendMessages(std::span<mmsghdr> messages, std::span<iovec> buffer
   return SendOnSocket(overflow_socket_, messages, buffers);
 }
 
-size_t UdpSender::SendWithXdp(size_t index) {
-  if (slots_[index].segment_count > 1) return index;
-  if (src_port_ == 0) src_port_ = GetLocalEndpoint(*socket_).port;
-  for (; index < message_count_ && slots_[index].segment_count == 1; ++index) {
-    const packet::ByteSpan payload(static_cast<uint8_t*>(buffers_[index].iov_base), buffers_[index].iov_len);
-    if (!xdp_->Add(src_port_, Endpoint::FromSocketAddress(slots_[index].destination), payload, slots_[index].ecn))
-      break;
-    on_result_(SendResult::kSent, 1);
-  }
-  xdp_->Flush();
-  return index;
-}
-
 // After a partial send the kernel reports no error, so the next call starts with the refused message and gets it.
 void UdpSender::Flush() {
   for (size_t index = 0; index < message_count_;) {
-    if (xdp_ != nullptr) index = SendWithXdp(index);
-    if (index == message_count_) break;
-    const size_t remaining_count = xdp_ != nullptr ? 1 : message_count_ - index;
+    const size_t remaining_count = message_count_ - index;
     const int sent_count = SendMessages({&messages_[index], remaining_count}, {&buffers_[index], remaining_count});
     if (sent_count <= 0) {
       HandleFailure(index++, errno);
@@ -134,7 +118,6 @@ void UdpSender::Flush() {
   }
   message_count_ = 0;
   staged_byte_count_ = 0;
-  src_port_ = 0;
 }
 
 // The kernel refuses a GSO message that has too many segments (EINVAL), whose segments exceed the route's MTU (EINVAL

@@ -18,8 +18,6 @@
 
 namespace epochwall::vswitch {
 
-class XdpTunnel;
-
 class UdpSender {
  public:
   static constexpr size_t kMaxMessageBytes = 65507;
@@ -35,8 +33,6 @@ class UdpSender {
 
   // Applies to everything that is sent from now on.
   void SetDeadline(Instant deadline) { deadline_ = deadline; }
-  // It gets the messages of one segment, without a guard. Null turns it off.
-  void SetXdpTunnel(XdpTunnel* xdp) { xdp_ = xdp; }
   // For the messages that are added from now on. `socket` must stay valid until Flush.
   void SetSocket(const FileDescriptor& socket);
   // Adds one message, with the packets zero-padded to `segment_size`. A single packet is not copied, and must stay
@@ -70,15 +66,11 @@ class UdpSender {
   // These two return as sendmmsg does. `buffers` are the iovecs of `messages`.
   int SendMessages(std::span<mmsghdr> messages, std::span<iovec> buffers);
   int SendOnSocket(const FileDescriptor& socket, std::span<mmsghdr> messages, std::span<iovec> buffers);
-  // Returns the index of the first message that it has not sent.
-  size_t SendWithXdp(size_t index);
   void HandleFailure(size_t index, int error);
   // Returns true if the kernel accepted any.
   bool SendSegmentsSeparately(size_t index);
 
   const FileDescriptor* socket_ = nullptr;
-  XdpTunnel* xdp_ = nullptr;
-  uint16_t src_port_ = 0;  // Of `socket_`, cached during a Flush.
   FileDescriptor overflow_socket_;
   size_t max_segment_size_;
   size_t max_segment_count_ = kMaxSegmentCount;

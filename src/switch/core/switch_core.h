@@ -69,8 +69,8 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   Instant GetNextDeadline() const;
 
   void SetKeys(std::span<const packet::TunnelKey> keys) { datapath_.SetKeys(keys); }
-  void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count, size_t worker_index = 0) {
-    datapath_.RecordSentPackets(tenant, peer, packet_count, worker_index);
+  void RecordSentPackets(std::span<const datapath::SentPackets> counts, size_t worker_index = 0) {
+    datapath_.RecordSentPackets(counts, worker_index);
   }
   void RecordIoDrop(Instant now, const datapath::IoDrop& drop, size_t worker_index = 0) {
     datapath_.RecordIoDrop(MakeTime(now), drop, worker_index);

@@ -62,8 +62,9 @@ SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
 
 PacketIo::Options MakeIoOptions(const proto::SwitchConfig& config, Endpoint tunnel_address) {
   PacketIo::Options options{.vm_link_address = Endpoint::ParseField("switch.vm_link_address", config.vm_link_address()),
-                            .tunnel_address = tunnel_address,
-                            .busy_poll_time = std::chrono::microseconds(config.busy_poll_microseconds())};
+                            .tunnel_address = tunnel_address};
+  if (config.has_busy_poll_microseconds())
+    options.busy_poll_time = std::chrono::microseconds(config.busy_poll_microseconds());
   if (config.coalescing_microseconds() > kMaxCoalescingMicroseconds) {
     throw std::invalid_argument(fmt::format("switch.coalescing_microseconds is {}; expected at most {}",
                                             config.coalescing_microseconds(), kMaxCoalescingMicroseconds));

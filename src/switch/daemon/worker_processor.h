@@ -22,8 +22,8 @@ class WorkerProcessor final : public PacketProcessor {
   Instant GetDeliveryExpiry(Epoch effective_epoch) const override {
     return core_->datapath().GetDeliveryExpiry(effective_epoch, worker_index_);
   }
-  void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count) override {
-    core_->RecordSentPackets(tenant, peer, packet_count, worker_index_);
+  void RecordSentPackets(std::span<const datapath::SentPackets> counts) override {
+    core_->RecordSentPackets(counts, worker_index_);
   }
   void RecordIoDrop(const datapath::IoDrop& drop) override {
     core_->RecordIoDrop(BootClock::now(), drop, worker_index_);

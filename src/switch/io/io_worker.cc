@@ -22,8 +22,9 @@ IoWorker::IoWorker(EventLoop& loop, size_t index, Shared& shared, PacketProcesso
       processor_(processor),
       vm_output_(shared.vm_link.GetSocket(kSharedQueueIndex), shared.tun_ports, scheduler_, processor),
       tunnel_output_(shared.tunnel.GetSocket(kSharedQueueIndex), shared.source_sockets, scheduler_, processor),
-      moderator_(shared.busy_poll_time == Duration::zero() ? shared.coalescing_interval : Duration::zero()),
+      moderator_(shared.coalescing_interval),
       poll_timer_(loop),
+      busy_poller_(loop, shared.busy_poll_time, shared.polls_adaptively),
       tun_reader_(loop, MakeTunHandlers()) {}
 
 TunReader::Handlers IoWorker::MakeTunHandlers() {
@@ -117,8 +118,7 @@ void IoWorker::FreeIdleResources() {
 // In the order of a pass.
 void IoWorker::ListHotMemory(PrefetchList& list) const {
   list.AddVirtualTable(*this);
-  list.AddMembers(datagrams_, busy_poll_end_time_);
-  list.AddMembers(shared_.lanes, shared_.busy_poll_time);
+  list.AddMembers(datagrams_, busy_poller_);
   scheduler_.ListHotMemory(list);
   for (const auto& reader : readers_) {
     if (reader) reader->ListHotMemory(list);
@@ -141,6 +141,7 @@ void IoWorker::RunPass() {
   PublishArrivalTime();
   const Instant start_time = BootClock::now();
   Instant now = start_time;
+  busy_poller_.EndIdlePeriod(now);
   if (const auto turn = std::exchange(deferred_turn_, std::nullopt)) now = ProcessDatagrams(now, *turn);
   while (!deferred_turn_ && scheduler_.HasSource() && now < start_time + kMaxPassTime) now = RunTurn(now);
   now = RunChargedSend(now, [&] {
@@ -155,7 +156,7 @@ void IoWorker::RunPass() {
   }
   processor_.FinishPass();
   is_in_pass_ = false;
-  ScheduleNextPass(start_time);
+  ScheduleNextPass(start_time, now);
   for (auto& reader : readers_) {
     if (reader) reader->UpdateWatchers(moderator_.is_polling());
   }
@@ -232,21 +233,13 @@ Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn
   return now;
 }
 
-void IoWorker::ScheduleNextPass(Instant start_time) {
+void IoWorker::ScheduleNextPass(Instant start_time, Instant now) {
   if (HasInput() || tunnel_output_.HasBulk()) return SchedulePass();
   size_t message_count = 0;
   for (auto& reader : readers_) message_count += reader ? reader->sockets().TakeMessageCount() : 0;
   if (message_count > 0 || moderator_.is_polling()) moderator_.RecordWakeup(start_time, message_count);
   if (moderator_.is_polling()) poll_timer_.StartAt(start_time + moderator_.interval(), [this] { SchedulePass(); });
-  const Duration busy_poll_time = shared_.busy_poll_time;
-  if (busy_poll_time > Duration::zero() && !std::exchange(busy_poll_end_time_, BootClock::now() + busy_poll_time))
-    KeepLoopBusy();
-}
-
-// While a handler is queued, the loop checks its descriptors without blocking.
-void IoWorker::KeepLoopBusy() {
-  if (BootClock::now() >= *busy_poll_end_time_) return busy_poll_end_time_.reset();
-  loop_.Post([this] { KeepLoopBusy(); });
+  busy_poller_.StartIdlePeriod(now);
 }
 
 }  // namespace epochwall::vswitch

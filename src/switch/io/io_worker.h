@@ -15,6 +15,7 @@
 
 #include <map>
 
+#include "switch/io/busy_poller.h"
 #include "switch/io/lane_scheduler.h"
 #include "switch/io/link_reader.h"
 #include "switch/io/tun_reader.h"
@@ -35,6 +36,7 @@ class IoWorker final : public datapath::Output {
     LaneScheduler* lanes = nullptr;  // Null with one worker.
     Duration coalescing_interval{};
     Duration busy_poll_time{};
+    bool polls_adaptively = false;
     // No unprocessed packet in a tunnel socket, or in the hands of its reader, arrived earlier.
     alignas(64) std::atomic<Instant> min_tunnel_arrival_time = Instant::max();
   };
@@ -97,8 +99,7 @@ class IoWorker final : public datapath::Output {
   // Empties `datagrams_`.
   void CallProcessor(Instant now, bool is_tunnel);
   void PublishArrivalTime();
-  void ScheduleNextPass(Instant start_time);
-  void KeepLoopBusy();
+  void ScheduleNextPass(Instant start_time, Instant now);
 
   // io_worker_lanes.cc has these.
   SourceState& GetSourceState(PacketSource source);
@@ -128,7 +129,7 @@ class IoWorker final : public datapath::Output {
   size_t readable_source_count_ = 0;  // Sockets in `scheduler_`.
   WakeupModerator moderator_;
   Timer poll_timer_;
-  std::optional<Instant> busy_poll_end_time_;
+  BusyPoller busy_poller_;
   TunReader tun_reader_;
 
   std::map<PacketSource, SourceState> source_states_;

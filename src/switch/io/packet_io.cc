@@ -11,11 +11,17 @@ using datapath::DropReason;
 using Link = PacketSource::Link;
 
 constexpr size_t kMinReceiveBufferSize = 4 << 20;
+constexpr Duration kDefaultCoalescingInterval = 200us;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kCleanupInterval = 60s;
 
 constexpr LinkLayout kVmLinkLayout{.key_offset = packet::kVmLinkHeaderSize - sizeof(uint32_t)};
 constexpr LinkLayout kTunnelLayout{.key_offset = packet::kNetworkLowBitsOffset, .has_peer_messages = true};
+
+Duration GetCoalescingInterval(const PacketIo::Options& options, size_t worker_count) {
+  if (options.busy_poll_time > 0us) return 0us;
+  return options.coalescing_interval.value_or(worker_count == 1 ? kDefaultCoalescingInterval : 0us);
+}
 
 }  // namespace
 
@@ -34,8 +40,9 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, const std::vector<Pa
               tun_ports_,
               source_sockets_,
               lanes_.get(),
-              options.coalescing_interval,
-              options.busy_poll_time},
+              GetCoalescingInterval(options, processors.size()),
+              options.busy_poll_time.value_or(0us),
+              processors.size() > 1 && !options.busy_poll_time},
       thread_loops_(processors.size() - 1) {
   for (size_t index = 0; index < processors.size(); ++index)
     workers_.push_back(std::make_unique<IoWorker>(GetLoop(index), index, shared_, *processors[index]));

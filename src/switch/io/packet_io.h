@@ -16,8 +16,9 @@ class PacketIo final : public datapath::Output {
   struct Options {
     Endpoint vm_link_address;
     Endpoint tunnel_address;
-    Duration coalescing_interval = 200us;  // The WakeupModerator's.
-    Duration busy_poll_time{};             // How long a worker does not sleep after a pass. It replaces coalescing.
+    // As in proto::SwitchConfig, whose defaults they have.
+    std::optional<Duration> coalescing_interval;
+    std::optional<Duration> busy_poll_time;
   };
   struct LinkCounters {
     SendCounters sent;

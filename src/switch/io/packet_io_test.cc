@@ -7,6 +7,7 @@ namespace epochwall::vswitch {
 namespace {
 
 constexpr Endpoint kLoopback{INADDR_LOOPBACK, 0};
+constexpr Duration kCoalescingInterval = 5ms;
 
 // Returns every datagram to its sender, over the other link.
 class PacketIoTest : public testing::Test, protected PacketProcessor {
@@ -49,7 +50,8 @@ class PacketIoTest : public testing::Test, protected PacketProcessor {
   const FileDescriptor client_ = OpenUdpSocket(kLoopback);
   const FileDescriptor control_ = OpenUdpSocket(kLoopback);
   UdpReceiver receiver_;
-  const PacketIo::Options options_{FindUnusedEndpoint(), {INADDR_LOOPBACK + 1, FindUnusedEndpoint().port}, 5ms};
+  const PacketIo::Options options_{
+      FindUnusedEndpoint(), {INADDR_LOOPBACK + 1, FindUnusedEndpoint().port}, kCoalescingInterval};
   PacketIo io_{loop_, options_, *this};
   std::string events_;
   std::function<void()> on_datagrams_;
@@ -152,7 +154,7 @@ TEST_F(PacketIoTest, NoPacketIsLeftBehindWhilePollingStartsAndStops) {
       Send(index % 2 == 0 ? options_.vm_link_address : options_.tunnel_address, count);
       ASSERT_TRUE(WaitForReplies(count)) << "round " << round << ", index " << index;
     }
-    loop_.RunUntil([] { return false; }, 20 * options_.coalescing_interval);
+    loop_.RunUntil([] { return false; }, 20 * kCoalescingInterval);
   }
 }
 

@@ -22,7 +22,7 @@ class PacketProcessor {
   // As LeaseSet::GetDeliveryExpiry.
   virtual Instant GetDeliveryExpiry(Epoch /*effective_epoch*/) const { return Instant::min(); }
   // As the Datapath's methods of these names.
-  virtual void RecordSentPackets(TenantId /*tenant*/, Endpoint /*peer*/, uint64_t /*packet_count*/) {}
+  virtual void RecordSentPackets(std::span<const datapath::SentPackets> /*counts*/) {}
   virtual void ListHotMemory(PrefetchList& /*list*/) const {}
   virtual void RecordIoDrop(const datapath::IoDrop& /*drop*/) {}
 };

@@ -86,10 +86,21 @@ bool TunnelOutput::IsBulkDue(Instant now) const {
   return HasBulk() && (bulk_send_time_ > Duration::zero() || bulk_queue_.IsFull() || now >= bulk_deadline_);
 }
 
+void TunnelOutput::FlushPromptQueue() {
+  prompt_queue_.Flush();
+  ReportSentPackets();
+}
+
+void TunnelOutput::ReportSentPackets() {
+  if (!sent_counts_.empty()) processor_.RecordSentPackets(sent_counts_);
+  sent_counts_.clear();
+}
+
 void TunnelOutput::SendBulkSlice() {
   FlushPromptQueue();
   const Instant start_time = BootClock::now();
   bulk_queue_.FlushUntil(start_time + kSliceTime);
+  ReportSentPackets();
   const Instant end_time = BootClock::now();
   bulk_send_time_ += end_time - start_time;
   if (HasBulk()) return;
@@ -105,7 +116,7 @@ void TunnelOutput::HandleSent(uint32_t tag, Endpoint destination, size_t packet_
   scheduler_.CountMessage(tenant);
   if (tenant == kPeerMessageAccount) return;
   tenant_packet_count_ += packet_count;
-  processor_.RecordSentPackets(tenant, destination, packet_count);
+  sent_counts_.push_back({tenant, destination, packet_count});
 }
 
 void TunnelOutput::HandleUnsent(const OutgoingPacket& packet, SendResult result) {

@@ -36,7 +36,7 @@ class TunnelOutput final : private SendListener {
   // The packets of `tenant` are collected from now on. kSharedAccount stands for every tenant, and 0 for none.
   void SetHeavyTenant(TenantId tenant);
 
-  void FlushPromptQueue() { prompt_queue_.Flush(); }
+  void FlushPromptQueue();
   bool IsPromptQueueFull() const { return prompt_queue_.IsFull(); }
   // Sends collected packets for a bounded time.
   void SendBulkSlice();
@@ -56,6 +56,7 @@ class TunnelOutput final : private SendListener {
     list.AddVirtualTable(*this);
     list.AddMembers(senders_, sender_indexes_);
     list.AddMembers(heavy_tenant_, tenant_packet_count_);
+    list.AddBuffers(sent_counts_);
     prompt_queue_.ListHotMemory(list);
   }
 
@@ -72,6 +73,7 @@ class TunnelOutput final : private SendListener {
   SendQueue::Options MakeQueueOptions();
   const FileDescriptor* SelectSocket(uint32_t tag, uint32_t flow_class);
   void SelectTenant(TenantId tenant);
+  void ReportSentPackets();
   uint32_t AddSender(TenantId tenant);
 
   const FileDescriptor& socket_;
@@ -90,6 +92,7 @@ class TunnelOutput final : private SendListener {
   TenantId selected_tenant_{};
   uint32_t selected_index_ = 0;
   SendQueue* selected_queue_ = nullptr;
+  std::vector<datapath::SentPackets> sent_counts_;  // Reported once for each flush, because that takes a lock.
   SendCounters counters_;
   Relaxed<uint64_t> tenant_packet_count_;
 };

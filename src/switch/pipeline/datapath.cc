@@ -47,8 +47,13 @@ void Datapath::ProcessTunnelDatagrams(Time time, std::span<const Datagram> datag
   dispatcher_->ProcessInput(worker_index, time, datagrams, &Worker::SortDatagrams);
 }
 
-void Datapath::RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count, size_t worker_index) {
-  dispatcher_->RunOnHost(worker_index, [&] { dispatcher_->host.paths.RecordSent(tenant, peer, packet_count); });
+void Datapath::RecordSentPackets(std::span<const SentPackets> counts, size_t worker_index) {
+  dispatcher_->RunOnHost(worker_index, [&] {
+    PathMonitor& paths = dispatcher_->host.paths;
+    for (const auto& [tenant, peer, packet_count] : counts) paths.RecordSent(tenant, peer, packet_count);
+    Instant& deadline = dispatcher_->workers[worker_index].deadline;
+    deadline = std::min(deadline, paths.GetNextDeadline());
+  });
 }
 
 void Datapath::RecordIoDrop(Time time, const IoDrop& drop, size_t worker_index) {

@@ -72,8 +72,7 @@ class Datapath {
 
   void ProcessVmFrames(Time time, std::span<const Datagram> frames, size_t worker_index = 0);
   void ProcessTunnelDatagrams(Time time, std::span<const Datagram> datagrams, size_t worker_index = 0);
-  // The kernel has accepted packets that were reserved for `peer`.
-  void RecordSentPackets(TenantId tenant, Endpoint peer, uint64_t packet_count, size_t worker_index = 0);
+  void RecordSentPackets(std::span<const SentPackets> counts, size_t worker_index = 0);
   // Does not write to the Output.
   void RecordIoDrop(Time time, const IoDrop& drop, size_t worker_index = 0);
   // As LeaseSet::GetDeliveryExpiry.

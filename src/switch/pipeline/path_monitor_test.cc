@@ -8,7 +8,8 @@ EPOCHWALL_FLEET_SUITE(PathMonitorTest, scenario.is_tcp && !scenario.is_ipv6 && !
 
 TEST_P(PathMonitorTest, CountsLostPacketsButNotDelayedOnes) {
   const auto record_sent = [&](uint64_t packet_count) {
-    fleet.GetDatapath(0).RecordSentPackets(TenantId{client.tenant}, GetTunnelAddress(1), packet_count);
+    fleet.GetDatapath(0).RecordSentPackets(
+        std::array{SentPackets{TenantId{client.tenant}, GetTunnelAddress(1), packet_count}});
   };
   ASSERT_TRUE(Connect());
   record_sent(2);

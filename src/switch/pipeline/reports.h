@@ -78,6 +78,13 @@ struct IoDrop {
   packet::ByteSpan bytes;  // The tunnel datagram or VM-link frame that was not sent. Empty for received packets.
 };
 
+// Packets that the kernel has accepted for `peer`.
+struct SentPackets {
+  TenantId tenant{};
+  Endpoint peer;
+  uint64_t packet_count = 0;
+};
+
 // For how long a loss on a path or at a device is reported as a problem.
 inline constexpr Duration kRecentLossTime = 10s;
 

@@ -1,0 +1,52 @@
+#include "switch/io/busy_poller.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+namespace epochwall::vswitch {
+namespace {
+
+class BusyPollerTest : public testing::Test {
+ protected:
+  // Returns whether the worker then polls.
+  bool RunPasses(BusyPoller& poller, Duration idle_time) {
+    for (int count = 0; count < 100; ++count) {
+      poller.EndIdlePeriod(now_ += idle_time);
+      poller.StartIdlePeriod(now_);
+    }
+    return poller.IsPolling(now_);
+  }
+
+  EventLoop loop_;
+  Instant now_ = BootClock::now() + 1h;
+};
+
+TEST_F(BusyPollerTest, PollsOnlyWhileIdlePeriodsAreShort) {
+  BusyPoller poller(loop_, {}, /*is_adaptive=*/true);
+  EXPECT_FALSE(RunPasses(poller, 150us));
+  EXPECT_TRUE(RunPasses(poller, 30us));
+  EXPECT_FALSE(poller.IsPolling(now_ + 1ms));
+  EXPECT_FALSE(RunPasses(poller, 150us));
+}
+
+TEST_F(BusyPollerTest, FixedTimeIgnoresTheIdlePeriods) {
+  BusyPoller enabled(loop_, 50us, /*is_adaptive=*/false);
+  BusyPoller disabled(loop_, {}, /*is_adaptive=*/false);
+  EXPECT_TRUE(RunPasses(enabled, 1s));
+  EXPECT_FALSE(RunPasses(disabled, 1us));
+}
+
+TEST_F(BusyPollerTest, StopsPollingWhileItsThreadIsPreempted) {
+  BusyPoller poller(loop_, {}, /*is_adaptive=*/true);
+  int preemption_count = 0;
+  for (; preemption_count < 100 && (now_ = BootClock::now(), RunPasses(poller, {})); ++preemption_count) {
+    usleep(2000);
+    loop_.Poll();
+  }
+  EXPECT_TRUE(preemption_count > 1 && preemption_count < 100) << preemption_count;
+  now_ += 1h;
+  EXPECT_TRUE(RunPasses(poller, {}));
+}
+
+}  // namespace
+}  // namespace epochwall::vswitch

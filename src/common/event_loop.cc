@@ -308,6 +308,7 @@ void EventLoop::HandleSignal(int signal_number, Handler handler) {
 
 void EventLoop::SetWakeupPrefetch(PrefetchList list) {
   list.AddMembers(state_->epoll, state_->ready_events);
+  list.RemoveDuplicates();
   state_->hot_memory = std::move(list);
 }
 

@@ -26,7 +26,7 @@ class PrefetchList {
     const auto* const bytes = static_cast<const char*>(start);
     for (const char* line = bytes - reinterpret_cast<uintptr_t>(start) % kLineSize; line < bytes + size;
          line += kLineSize) {
-      if (std::ranges::find(lines_, line) == lines_.end()) lines_.push_back(line);
+      lines_.push_back(line);
     }
   }
   void AddObjects(const auto&... objects) { (AddBytes(&objects, sizeof objects), ...); }
@@ -41,6 +41,12 @@ class PrefetchList {
     std::memcpy(static_cast<void*>(&table), static_cast<const void*>(&object), sizeof table);
     AddBytes(&object, sizeof table);
     AddBytes(table, kLineSize);
+  }
+
+  // Also brings together the lines of one page, which share a page walk.
+  void RemoveDuplicates() {
+    std::ranges::sort(lines_);
+    lines_.erase(std::ranges::unique(lines_).begin(), lines_.end());
   }
 
   std::span<const void* const> lines() const { return lines_; }

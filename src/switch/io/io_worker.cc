@@ -115,7 +115,6 @@ void IoWorker::FreeIdleResources() {
   vm_output_.ClearCaches();
 }
 
-// In the order of a pass.
 void IoWorker::ListHotMemory(PrefetchList& list) const {
   list.AddVirtualTable(*this);
   list.AddMembers(datagrams_, busy_poller_);

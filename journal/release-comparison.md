@@ -23,7 +23,8 @@ A switch wakes cold for a few packets, so each dependent pointer costs a cache a
 | **Trie nodes point straight to the descendants that have rules or branch** | Kept. `FindMatch` fell from 6.9% to 4.1% of the samples, for 136 bytes a node. |
 | The heap on transparent huge pages | User time fell from 0.83 to 0.75 of kernel time in one run, about 4% of the whole. Not kept: a page fault could then compact memory on the forwarding thread. |
 
-The switches still take 14 to 21% more than 0.1.0. Whole handshakes have a flat profile, with no function above 5%, and were left as they are.
+The switches then still took 9.9, 9.5 and 9.8 cores against 8.5, 8.3 and 8.1, with an enforcement p99 of 32, 23 and 26 ms against 23, 22 and 23.
+[wake-ups.md](wake-ups.md#a-switch-that-wakes-cold) has what closed that gap. Whole handshakes have a flat profile, with no function above 5%, and were left as they are.
 
 ## Restoring 2M entries
 
@@ -133,7 +134,8 @@ was 15, 28 and 17 ms above it with 76 to 80 cores, and the [baseline commit](bas
 | enforcement on 63 machines | `e5a402f` |
 | failures, and 3,000 edits/s, on 63 machines | `49df337` |
 | the whole fleet | `9d0e080`, shortly before 0.1.0 |
-| `baseline` | `71f8e58`, twice, and `e1b5144` |
+| `baseline` | `e8086a8` |
+| `faults-outages`; the other fault workloads | `434cac4`; `767feb5` |
 | `edit-bursts`, `fleet-500`, `fleet-1000`, OVN | `c4f0558` |
 | `fleet-2000`, `edit-rate` | `709a576` |
 | heavy tenants | `b4621c6` |

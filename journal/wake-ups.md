@@ -18,7 +18,7 @@ At 2,500 packets/s a packet cost the switch 52 us of CPU, and the null forwarder
 
 The guess was that system calls were the waste. With warm caches `epoll_ctl` takes 0.4 us, an empty `recvmmsg` 0.5, an empty
 `epoll_wait` 0.2 and a clock read 0.035, and the timer was rearmed 60 times in 3,100 passes. Removing all of them would save a few percent
-and need an event loop of our own, so they stay. The roofline is the wake-up, and the lever is to have fewer.
+and need an event loop of our own, so they stayed [until later](#a-switch-that-wakes-cold). The roofline is the wake-up, and the lever is to have fewer.
 
 ## Coalescing
 
@@ -43,7 +43,7 @@ and latency would depend on the neighbours.
 
 A switch that was descheduled finds both a backlog and an edit. Handlers ran in the order in which their descriptors had become
 ready, so the backlog passed under the old rules, and the whole delay counted toward the edit's enforcement. Now a readable socket only
-posts a pass, which runs after the other ready handlers. That costs one empty `epoll_wait` for each wake-up.
+posts a pass, which runs after the other ready handlers. That costs another `epoll_wait` if any of them ran.
 
 The fleet's traffic mix scaled to 32 hosts, with the whole cluster on 8 cores, about 110 edits of 25 or more hosts in 12 s, and three
 alternating runs, none with a loss:
@@ -58,3 +58,74 @@ alternating runs, none with a loss:
 The first row's switch also lacks the faster retransmission on control links, which should not matter on loopback. The
 acknowledgements alone had a p99 of 17 to 38 ms, so the tails show nothing. A higher scheduling priority was not tried here: see
 [fleet.md](fleet.md).
+
+## A switch that wakes cold
+
+Replicated state and tenant queues had made the switches [14 to 21% more costly](release-comparison.md#switch-cpu-time-in-baseline) than 0.1.0's, and the
+goal for the fleet's load was half of their CPU time. The regression is removed. The half is **missed**.
+
+**Method.** Separate runs on a shared machine differ by 30%. So each cluster ran two to five variants of the switch at once, assigned by host number, and each
+switch's CPU time was divided by its own in a calibration run of the same seed. That resolves about 1%. The loads were `baseline` for 10 s, and
+*fleet*: `machines-60` scaled to 160 hosts, with its 300 packets/s a host and 140 edits/s. The load average was 35 to 110.
+
+### The floor
+
+A switch under *fleet* takes 35 ms a second:
+
+| Cause of the wake-up | Per second | CPU us each | Share |
+| --- | --- | --- | --- |
+| frames from VMs | 238 | 70 | 48% |
+| packets from the tunnel | 178 | 61 | 31% |
+| an update or a grant from the relay | 29 | 126 | 10% |
+| a peer message: pushes, acknowledgements, counts | 39 | 57 | 6% |
+| a timer that sends peer messages | 7 | 126 | 3% |
+| a timer that renews the lease | 3.5 | 127 | 1% |
+| any other timer | 8 | 52 | 1% |
+
+The guess was that renewals, reports and pushes were the waste. All traffic besides packets is a fifth, so their intervals, on which
+failover and the guarantees rest, were left alone. Reports already travel with renewals unless an edit is awaited. The 126 us also bound
+the mean time from reading an update to enforcing it.
+
+A process that only sleeps for 2.5 ms takes 20 to 25 us a wake-up there. The kernel takes another 13 us or so to send a datagram and to receive it. For 500 wake-ups
+and 600 datagrams that is 18 to 20 ms a second: more than half, with no work in user space.
+
+User space was 60% of the profile, spread over some 70 first accesses of 0.5 us each. In a test program, 140 such sleepers each followed 64 pointers after waking:
+
+| The 64 cache lines are | us |
+| --- | --- |
+| on 64 pages | 26 |
+| on one huge page | 15 |
+| on 8 pages | 11 |
+| on 64 pages, and prefetched together first | 3.3 |
+
+### Each change by itself
+
+| Change | `baseline` | *fleet* | |
+| --- | --- | --- | --- |
+| **An event loop on epoll, and streams on OpenSSL, without Asio** | -5% | -8% with the next row | Kept. A poll had taken about 3 `epoll_wait` and 2 `timerfd_settime` calls; a wake-up now takes 1, and at most 1. |
+| **Fewer dependent misses**, listed below | -3.5% | | Kept. Measured only together. |
+| **Prefetch what every wake-up reads** | | -6.6% | Kept, for a switch with one worker. The prefetches themselves take 3 us. |
+| also the program's page table | | 0 to -2% | Not kept. |
+| also the C library's code and data; five more objects | | -0.2%; -0.3% | Not kept. |
+| the heap on huge pages; the table's segment too | -3%; -5% | -4.5%; -3.7% | Not kept: 3 MB more, over the idle target, and a single malloc arena. |
+| hot functions linked next to each other | | -1% | Not kept. |
+| link-time optimization | +4% | | Unreliable: fewer processes shared this variant's code in the caches. |
+| jemalloc | +1% | | |
+| each switch pinned to a core | +2% | 0% | |
+| no address randomization | -1% | -3% | Not acceptable in a firewall. |
+| `SCHED_BATCH` | | -10% | Not kept: a switch could no longer preempt another process to apply an edit. |
+| coalescing for 5 ms instead of 2 | | -26% | Left to the operator. With a third of the switches set so, forwarding went from 0.3 / 4 ms to 1.0 / 9 (p50 / p99). |
+
+The second row's parts, with their shares of the `baseline` profile before and after:
+
+| Part | Before | After |
+| --- | --- | --- |
+| a known connection's packet needs no address lookup | 1.2% | 0.2% |
+| the egress search prefetches the ingress search's trie nodes | 5.1% | 4.2% |
+| peers' packets are counted while the index buckets load | 3.6% | 3.0% |
+| the send queue's tables are as small as the batch | 1.0% | 0.4% |
+| an edit refreshes only its own tenant's ports | 0.5% | 0.1% |
+| a holder finds a replica by hashing | 0.6% | 0.3% |
+| peer messages have a socket only around a backlog. The saturated machine had many, so an idle one should gain more. | 1.9% | 1.5% |
+
+Asio could not stay as an inner loop: it exposes neither its epoll descriptor nor whether it has handlers queued.

@@ -29,13 +29,16 @@ class PrefetchList {
       lines_.push_back(line);
     }
   }
-  void AddObjects(const auto&... objects) { (AddBytes(&objects, sizeof objects), ...); }
+  void AddObjects(const auto&... objects) { (AddBytes(static_cast<const void*>(&objects), sizeof objects), ...); }
   // These two members of one object, and those between them.
   void AddMembers(const auto& first, const auto& last) {
-    AddBytes(&first, reinterpret_cast<uintptr_t>(&last + 1) - reinterpret_cast<uintptr_t>(&first));
+    AddBytes(static_cast<const void*>(&first),
+             reinterpret_cast<uintptr_t>(&last + 1) - reinterpret_cast<uintptr_t>(&first));
   }
   // The start of each one's storage, also if it is empty now.
-  void AddBuffers(const auto&... containers) { (AddBytes(containers.data(), kLineSize / 2), ...); }
+  void AddBuffers(const auto&... containers) {
+    (AddBytes(static_cast<const void*>(containers.data()), kLineSize / 2), ...);
+  }
   void AddVirtualTable(const auto& object) {
     const void* table = nullptr;
     std::memcpy(static_cast<void*>(&table), static_cast<const void*>(&object), sizeof table);

@@ -1,5 +1,6 @@
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 epochwall_component(controller PROGRAM epochwall-controller DEPENDS epochwall_inspection epochwall_sequencer epochwall_etcd Boost::url
-  TEST_DEPENDS epochwall_cluster epochwall_relay)
+  PkgConfig::zstd TEST_DEPENDS epochwall_cluster epochwall_relay)
 
 # glibc's allocator takes about a quarter of the sequencer thread: journal/controller-throughput.md.
 if(NOT EPOCHWALL_SANITIZE)

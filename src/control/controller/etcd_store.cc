@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/ip_address.h"
+#include "control/controller/compression.h"
 
 namespace epochwall::controller {
 namespace {
@@ -63,6 +64,20 @@ rpc::TxnRequest BuildTransaction(const sequencer::StoreWrite& write) {
   }
   SetHeadRange(*request.add_failure()->mutable_request_range());
   return request;
+}
+
+void CompressPuts(rpc::TxnRequest& request) {
+  for (rpc::RequestOp& operation : *request.mutable_success()) {
+    if (!operation.has_request_put() || operation.request_put().key() == sequencer::kHeadKey) continue;
+    CompressValue(*operation.mutable_request_put()->mutable_value());
+  }
+}
+
+void DecompressRanges(rpc::TxnResponse& response) {
+  for (rpc::ResponseOp& operation : *response.mutable_responses()) {
+    for (rpc::KeyValue& value : *operation.mutable_response_range()->mutable_kvs())
+      DecompressValue(*value.mutable_value());
+  }
 }
 
 std::string GetResultingHead(const rpc::TxnRequest& request, const rpc::TxnResponse& response) {
@@ -187,9 +202,11 @@ std::vector<int> EtcdStore::ListMemberIndexes() const {
 
 void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback) {
   const bool is_barrier = write.puts.empty() && write.deletions.empty();
-  auto request = std::make_shared<const rpc::TxnRequest>(BuildTransaction(write));
+  auto request = std::make_shared<rpc::TxnRequest>(BuildTransaction(write));
   const Duration delay = is_barrier ? kBarrierHedgeDelay
                                     : kHedgeDelay + kHedgeDelayPerByte * static_cast<int64_t>(request->ByteSizeLong());
+  // On the sequencer's thread, compression would lower the highest edit rate by a tenth.
+  client_.Post([request] { CompressPuts(*request); });
   auto attempt = [this, is_barrier, request = std::move(request)](int member_index, const auto& finish) {
     is_barrier ? AttemptBarrier(member_index, StoreWriteResult::Status::kOrdered, finish)
                : AttemptWrite(member_index, request, finish);
@@ -247,10 +264,10 @@ void EtcdStore::Read(const sequencer::KeyRange& range, ReadCallback callback) {
   if (is_local_first)
     std::ranges::stable_partition(member_indexes, [&](int index) { return index == local_member_index_; });
   // A local member that is cut off answers for ever with its last state.
-  auto attempt = [this, request = std::move(request), min_local_revision = is_local_first ? last_revision_ : 0](
-                     int member_index, const auto& finish) {
+  auto attempt = [this, request = std::make_shared<const rpc::TxnRequest>(std::move(request)),
+                  min_local_revision = is_local_first ? last_revision_ : 0](int member_index, const auto& finish) {
     const int64_t min_revision = member_index == local_member_index_ ? min_local_revision : 0;
-    client_.Call(
+    client_.CallShared(
         member_index, etcd::kTxn, request, kReadTimeout,
         [this, finish, min_revision](const etcd::CallStatus& status, rpc::TxnResponse& response) {
           if (!status.IsOk() || response.responses_size() != 2 || response.header().revision() < min_revision) {
@@ -258,7 +275,8 @@ void EtcdStore::Read(const sequencer::KeyRange& range, ReadCallback callback) {
           }
           last_revision_ = response.header().revision();
           finish(ParseReadResponse(response));
-        });
+        },
+        DecompressRanges);
   };
   // The reads of a loading controller are slow because they are large, and repeating them only adds to etcd's work.
   const Duration delay = kHedgeDelay + kHedgeDelayPerByte * last_read_byte_count_ * outstanding_read_count_++;

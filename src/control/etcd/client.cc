@@ -49,16 +49,15 @@ void Client::Reconnect() {
   });
 }
 
+void Client::Post(std::function<void()> task) { state_->loop.Post(std::move(task)); }
+
 void Client::StartCall(int member_index, const char* path, std::shared_ptr<const google::protobuf::Message> request,
-                       std::shared_ptr<google::protobuf::Message> response, Duration timeout,
+                       std::function<CallStatus(std::string_view)> parse, Duration timeout,
                        std::function<void(const CallStatus&)> callback) {
   const auto position = state_->callbacks->insert(state_->callbacks->end(), std::move(callback));
-  auto finish = [&loop = loop_, weak_callbacks = std::weak_ptr(state_->callbacks), position,
-                 response = std::move(response)](const std::string& error, std::string_view bytes) {
-    CallStatus status{error};
-    if (status.IsOk() && !response->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-      status.error = "the response is not a " + response->GetTypeName();
-    }
+  auto finish = [&loop = loop_, weak_callbacks = std::weak_ptr(state_->callbacks), position, parse = std::move(parse)](
+                    const std::string& error, std::string_view bytes) {
+    CallStatus status = error.empty() ? parse(bytes) : CallStatus{error};
     loop.Post([weak_callbacks, position, status = std::move(status)] {
       const auto callbacks = weak_callbacks.lock();
       if (!callbacks) return;

@@ -65,12 +65,19 @@ class Client {
     CallShared(member_index, method, std::make_shared<const Request>(request), timeout, std::move(callback));
   }
 
-  // The same without a copy of the request.
+  // The same without a copy of the request. `decode` may change a successful response, on the connections' thread.
   template <typename Request, typename Response, typename Callback>
   void CallShared(int member_index, Method<Request, Response> method, std::shared_ptr<const Request> request,
-                  Duration timeout, Callback callback) {
+                  Duration timeout, Callback callback, std::type_identity_t<void (*)(Response&)> decode = nullptr) {
     auto response = std::make_shared<Response>();
-    StartCall(member_index, method.path, std::move(request), response, timeout,
+    const auto parse = [response, decode](std::string_view bytes) -> CallStatus {
+      if (!response->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+        return {"the response is not a " + response->GetTypeName()};
+      }
+      if (decode != nullptr) decode(*response);
+      return {};
+    };
+    StartCall(member_index, method.path, std::move(request), parse, timeout,
               [response, callback = std::move(callback)](const CallStatus& status) { callback(status, *response); });
   }
 
@@ -89,6 +96,8 @@ class Client {
     return result;
   }
 
+  // Runs `task` on the connections' thread, before any later call is sent.
+  void Post(std::function<void()> task);
   // Rereads the TLS files and opens new connections for later calls.
   void Reconnect();
 
@@ -98,7 +107,7 @@ class Client {
   struct State;
 
   void StartCall(int member_index, const char* path, std::shared_ptr<const google::protobuf::Message> request,
-                 std::shared_ptr<google::protobuf::Message> response, Duration timeout,
+                 std::function<CallStatus(std::string_view)> parse, Duration timeout,
                  std::function<void(const CallStatus&)> callback);
 
   EventLoop& loop_;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "control/sequencer/compression.h"
 #include "control/sequencer/record_applier.h"
 
 namespace epochwall::sequencer {
@@ -48,7 +47,7 @@ void CheckpointLoader::ConsumeChunk(const KeyValue& chunk) {
   chunk_keys_.CheckKey(chunk, next_chunk_index_++);
   chunk_digest_ = ExtendChunkDigest(chunk_digest_, chunk.value);
   proto::CheckpointChunk fields;
-  ParseStoredValue(chunk, fields);
+  if (!fields.ParseFromString(chunk.value)) throw StoreError(fmt::format("etcd key {} is malformed", chunk.key));
   for (proto::RowChange& row : *fields.mutable_rows()) {
     if (row.key() == unfinished_row_.key()) row.set_value(std::move(*unfinished_row_.mutable_value()) + row.value());
     if (fields.ends_inside_value() && &row == &*fields.rows().rbegin()) {

@@ -7,7 +7,7 @@ namespace epochwall::sequencer {
 namespace {
 
 // The results share a connection and a thread with those of the writes.
-constexpr uint64_t kTargetReadBytes = 256 << 10;
+constexpr uint64_t kTargetReadBytes = 1 << 20;
 constexpr size_t kRowsPerPoll = 256;
 constexpr Duration kFailedReadDelay = 50ms;
 constexpr Duration kFailedAttemptDelay = 500ms;

@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "common/crypto.h"
-#include "control/sequencer/compression.h"
 
 namespace epochwall::sequencer {
 namespace {
@@ -162,7 +161,7 @@ void ReplicatedLog::StartWrite(Instant now) {
   pipeline_.StartWrite(std::move(write));
 }
 
-// Returns the uncompressed size of the log entry that it added.
+// Returns the size of the log entry that it added.
 size_t ReplicatedLog::AddRecords(proto::StoreHead& head, PendingWrite& write) {
   if (CanWriteParts()) write.batch = uploader_.TakeParts(write.start_time, MayBeginUpload());
   const bool has_records = !unwritten_records_.empty() && (HasRecordsFromRelay() || replicator_.CanWrite());
@@ -176,13 +175,13 @@ size_t ReplicatedLog::AddRecords(proto::StoreHead& head, PendingWrite& write) {
   proto::LogEntry entry;
   if (!write.batch.parts.empty()) *entry.mutable_record_parts() = write.batch.message;
   for (const replication::SealedRecord& sealed : write.records) AddRecordToMessage(sealed, entry);
-  const std::string bytes = entry.SerializeAsString();
-  write.request.puts.push_back({kLogEntries.GetKey(head.end_entry_index()), CompressValue(bytes)});
+  write.request.puts.push_back({kLogEntries.GetKey(head.end_entry_index()), entry.SerializeAsString()});
+  const size_t byte_count = write.request.puts.back().value.size();
   head.set_end_entry_index(head.end_entry_index() + 1);
-  head.set_log_byte_count(head.log_byte_count() + bytes.size());
+  head.set_log_byte_count(head.log_byte_count() + byte_count);
   head.set_epoch(tail_.epoch);
   head.set_hash(tail_.hash);
-  return bytes.size();
+  return byte_count;
 }
 
 void ReplicatedLog::HandleAppliedWrite(Instant now, PendingWrite write, bool is_out_of_space) {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "common/crypto.h"
-#include "control/sequencer/compression.h"
 
 namespace epochwall::sequencer {
 
@@ -36,7 +35,7 @@ Head Head::Serialize(proto::StoreHead fields) {
 ParsedLogEntry ParseLogEntry(const KeyValue& entry, std::optional<replication::Position> previous,
                              replication::PrefixCollector& prefixes) {
   proto::LogEntry fields;
-  ParseStoredValue(entry, fields);
+  if (!fields.ParseFromString(entry.value)) throw StoreError(fmt::format("etcd key {} is malformed", entry.key));
   std::vector<replication::SealedRecord> records;
   for (std::string& bytes : *fields.mutable_records()) {
     const auto prefix = prefixes.TakePrefix(fields.record_parts(), records.size());
@@ -84,10 +83,9 @@ proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_
 }
 
 KeyValue AppendChunk(proto::Checkpoint& checkpoint, const proto::CheckpointChunk& chunk, CheckpointKind kind) {
-  const std::string bytes = chunk.SerializeAsString();
-  KeyValue stored{GetChunkKeys(kind).GetKey(checkpoint.end_chunk_index()), CompressValue(bytes)};
+  KeyValue stored{GetChunkKeys(kind).GetKey(checkpoint.end_chunk_index()), chunk.SerializeAsString()};
   checkpoint.set_end_chunk_index(checkpoint.end_chunk_index() + 1);
-  checkpoint.set_byte_count(checkpoint.byte_count() + bytes.size());
+  checkpoint.set_byte_count(checkpoint.byte_count() + stored.value.size());
   checkpoint.set_chunk_digest(ExtendChunkDigest(checkpoint.chunk_digest(), stored.value));
   return stored;
 }

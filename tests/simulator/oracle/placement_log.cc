@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "control/sequencer/compression.h"
 #include "control/sequencer/store_format.h"
 
 namespace epochwall::simulator {
@@ -46,7 +45,7 @@ void PlacementLog::CollectRecords(const sequencer::StoreWrite& write) {
     if (!put.key.starts_with(sequencer::kLogEntries.prefix)) continue;
     // Unlike a log, these writes repeat and interleave, so no part is ever discarded.
     proto::LogEntry entry;
-    sequencer::ParseStoredValue(put, entry);
+    entry.ParseFromString(put.value);
     for (const auto& part : entry.record_parts().parts()) parts_[part.prefix_id()][part.index()] = part.fields();
     for (const auto& use : entry.record_parts().uses()) {
       std::string prefix;

@@ -1,0 +1,36 @@
+#include "control/controller/compression.h"
+
+#include <gtest/gtest.h>
+
+#include "common/files.h"
+#include "proto/store.pb.h"
+
+namespace epochwall::controller {
+namespace {
+
+TEST(CompressionTest, Version1ValuesAreReadAsTheyAreAndSurviveCompression) {
+  proto::CheckpointChunk contents;
+  ASSERT_TRUE(contents.ParseFromString(ReadFile("src/control/sequencer/testdata/store-v1.bin")));
+  ASSERT_GT(contents.rows_size(), 1);
+  for (const proto::RowChange& row : contents.rows()) {
+    std::string value = row.value();
+    DecompressValue(value);
+    EXPECT_EQ(value, row.value());
+    CompressValue(value);
+    DecompressValue(value);
+    EXPECT_EQ(value, row.value());
+  }
+}
+
+TEST(CompressionTest, TruncatedFrameIsLeftUnchanged) {
+  std::string value(10'000, 'x');
+  CompressValue(value);
+  ASSERT_LT(value.size(), 100);
+  value.pop_back();
+  const std::string truncated_frame = value;
+  DecompressValue(value);
+  EXPECT_EQ(value, truncated_frame);
+}
+
+}  // namespace
+}  // namespace epochwall::controller

@@ -17,20 +17,16 @@ ApiServer::ApiServer(Daemon& daemon, EventLoop& http_loop, Endpoint address, For
     : daemon_loop_(daemon.loop()),
       http_loop_(http_loop),
       handler_(std::move(handler)),
-      options_{.address = address,
+      server_(http_loop,
+              {.address = address,
                .tls = &daemon.tls(),
                .max_body_bytes = api::kMaxRequestBodyBytes,
-               .make_refusal = MakeRefusal} {}
-
-void ApiServer::Start() {
-  server_.emplace(http_loop_, options_, std::bind_front(&ApiServer::HandleRequest, this));
-  thread_.emplace(http_loop_);
-}
+               .make_refusal = MakeRefusal},
+              std::bind_front(&ApiServer::HandleRequest, this)) {}
 
 void ApiServer::Drain(std::function<void()> callback) {
-  if (!IsStarted()) return daemon_loop_.Post(std::move(callback));
   http_loop_.Post(
-      [this, callback = std::move(callback)] { server_->Drain([this, callback] { daemon_loop_.Post(callback); }); });
+      [this, callback = std::move(callback)] { server_.Drain([this, callback] { daemon_loop_.Post(callback); }); });
 }
 
 void ApiServer::HandleRequest(HttpRequest request, HttpServer::Responder respond) {

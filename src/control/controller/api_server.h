@@ -16,9 +16,7 @@ class ApiServer {
   // Calls `handler` on the daemon's loop. `http_loop` must outlive everything that holds one of its responders.
   ApiServer(Daemon& daemon, EventLoop& http_loop, Endpoint address, ForwardingServer::Handler handler);
 
-  // Starts to listen. Throws if the address cannot be bound.
-  void Start();
-  bool IsStarted() const { return server_.has_value(); }
+  void Start() { thread_.emplace(http_loop_); }
   // See HttpServer::Drain. Calls `callback` on the daemon's loop.
   void Drain(std::function<void()> callback);
   void WriteMetrics(MetricsWriter& writer) const;
@@ -36,8 +34,7 @@ class ApiServer {
   EventLoop& daemon_loop_;
   EventLoop& http_loop_;
   ForwardingServer::Handler handler_;
-  HttpServer::Options options_;
-  std::optional<HttpServer> server_;
+  HttpServer server_;
 
   mutable std::mutex metrics_mutex_;
   std::map<int, uint64_t> response_counts_;  // By status.

@@ -14,8 +14,6 @@ namespace epochwall::controller {
 namespace {
 
 constexpr Duration kRoutingTimeout = 4s;
-// How long a starting controller has to find an active one.
-constexpr Duration kFirstReadTimeout = 200ms;
 // The steps of a planned stop.
 constexpr Duration kResignationTimeout = 250ms;
 constexpr Duration kLinkDrainTimeout = 250ms;
@@ -78,10 +76,7 @@ Controller::Controller(Daemon& daemon)
       relay_links_.RequestPoll();
     });
   }));
-  daemon.SetHealthCheck([this] {
-    StartApiServerIfDue();  // A healthy controller accepts clients.
-    return sequencer_.log().DescribeProblem(BootClock::now());
-  });
+  daemon.SetHealthCheck([this] { return sequencer_.log().DescribeProblem(BootClock::now()); });
   daemon.AddMetricsSource([this](MetricsWriter& writer) { WriteMetrics(writer); });
   daemon.AddReloadHandler([this] { store_.client().Reconnect(); });
   daemon.AddReloadHandler([this] { LoadOperatorTokens(); });
@@ -91,7 +86,7 @@ Controller::Controller(Daemon& daemon)
     sequencer::ReplicatedLog& log = sequencer_.log();
     relay_links_.UpdateSpareLinks(log.IsActive() ? std::vector<proto::Relay>() : log.replicator().relays());
   });
-  api_start_timer_.StartAfter(kFirstReadTimeout, [this] { StartApiServerIfDue(); });
+  api_server_.Start();
 }
 
 void Controller::HandOver() {
@@ -138,20 +133,7 @@ void Controller::HandleStoreResult() {
   daemon_.loop().Post([this] { CheckState(); });  // After the poll, which consumes a read.
 }
 
-// Loading occupies this thread for up to hundreds of milliseconds at a time. A client whose connection is refused moves
-// to another controller at once.
-void Controller::StartApiServerIfDue() {
-  const sequencer::ReplicatedLog& log = sequencer_.log();
-  if (api_server_.IsStarted() || log.HasResigned()) return;
-  const Instant now = BootClock::now();
-  const bool may_have_active_peer = now < start_time_ + kFirstReadTimeout ||
-                                    (log.IsLoading(now) && !router_.IsControllerSilent(log.GetActiveController()));
-  if (log.DescribeProblem(now).empty() || !may_have_active_peer) return api_server_.Start();
-  api_start_timer_.StartAfter(kFirstReadTimeout, [this] { StartApiServerIfDue(); });
-}
-
 void Controller::CheckState() {
-  StartApiServerIfDue();
   const sequencer::ReplicatedLog& log = sequencer_.log();
   const std::string problem = log.DescribeProblem(BootClock::now());
   const std::string state = problem.empty() ? "the active controller is " + log.GetActiveController() : problem;

@@ -36,7 +36,6 @@ class Controller {
   void Submit(SharedRequest request, HttpServer::Responder respond);
   void HandleStoreResult();
   void CheckState();
-  void StartApiServerIfDue();
   void WriteMetrics(MetricsWriter& writer) const;
 
   Daemon& daemon_;
@@ -55,10 +54,8 @@ class Controller {
   ForwardingServer forwarding_server_;
   RequestRouter router_;
   ApiServer api_server_;
-  Timer api_start_timer_{daemon_.loop()};
   Timer spare_link_timer_{daemon_.loop()};
 
-  Instant start_time_ = BootClock::now();
   std::string logged_state_;
   bool is_api_drained_ = false;
 };

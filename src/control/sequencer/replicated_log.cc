@@ -14,7 +14,6 @@ constexpr size_t kMaxBatchBytes = size_t{256} << 10;
 constexpr Duration kStalledWriteTimeout = 100ms;
 constexpr uint64_t kMaxHealthyLagEntryCount = 500;
 constexpr Duration kStoreSilenceTimeout = 2s;
-constexpr char kLoadingProblem[] = "loading the policy from etcd";
 constexpr std::pair<TakeoverCause, const char*> kTakeoverCauseNames[] = {{TakeoverCause::kVacancy, "vacancy"},
                                                                          {TakeoverCause::kRequest, "request"},
                                                                          {TakeoverCause::kExit, "exit"},
@@ -296,14 +295,13 @@ std::string ReplicatedLog::DescribeProblem(Instant now) const {
   if (!store_health_.response_time || now >= *store_health_.response_time + kStoreSilenceTimeout)
     return "etcd does not answer";
   if (store_health_.is_out_of_space) return "etcd is out of disk space or has reached its quota";
-  if (!replica_.IsLoaded() || replica_.GetUnreadEntryCount() > kMaxHealthyLagEntryCount) return kLoadingProblem;
+  if (!replica_.IsLoaded() || replica_.GetUnreadEntryCount() > kMaxHealthyLagEntryCount)
+    return "loading the policy from etcd";
   if (!history_loader_.problem().empty()) return history_loader_.problem();
   if (is_active_) return replicator_.DescribeProblem(now);
   const std::string& active_controller = GetActiveController();
   return active_controller.empty() || active_controller == controller_name_ ? "no controller is active" : "";
 }
-
-bool ReplicatedLog::IsLoading(Instant now) const { return DescribeProblem(now) == kLoadingProblem; }
 
 void ReplicatedLog::WriteMetrics(MetricsWriter& writer) const {
   const proto::StoreHead& head = replica_.head().fields;

@@ -58,8 +58,6 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   const std::string& GetActiveController() const;
   // What keeps this controller from serving edits, or an empty string.
   std::string DescribeProblem(Instant now) const;
-  // Whether the only problem is that the catalog is still being read.
-  bool IsLoading(Instant now) const;
   void WriteMetrics(MetricsWriter& writer) const;
 
   // Rises whenever the catalog is returned to the store's epoch, as it is at the end of each active period.

@@ -64,6 +64,18 @@ under the newer benchmark and simulated hosts. "Floor" is a bare datagram to the
 | 44 | `e5a402f`, rolling restart | 38.2 / 224 / 398 | 19.8 / 95 / 211 | 14.3 / 61 / 157 | | | **failed**: lost 5,794, and 77 edits over 100 ms; 38% stolen |
 | 45 | the same commit, faults | | | | | | stopped during its set-up, for lack of time |
 
+From run 46, lost packets are [proved one by one](loss-accounting.md#the-present-proof-captures). Runs 46 to 49 had one set of machines, and 50 to 52 another.
+
+| Run | Commit and load | Wide | Floor | Acknowledgement | Mean etcd write, relays' majority | Switch cores | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 46 | `3bc18ad` | 25.2 / 84 / 111 | 12.7 / 63 / 99 | 12.7 / 24 / 39 | 6.5, 3.2 | 79 | passed; 22% stolen |
+| 47 | the same, with TCP Reno instead of BBR | 27.7 / 121 / 145 | 15.2 / 61 / 155 | 12.0 / 19 / 28 | 6.1, 2.4 | 77 | passed; lost 123, all proved; 34% stolen |
+| 48 | the same, edits in batches | | | | | | **did not start**: no controller listened. The previous cluster had the same identity and was still stopping, which is my guess at the cause. |
+| 49 | the same, 1,000 edits/s for 20 s | 22.0 / 64 / 65 | 10.6 / 28 / 56 | 10.8 / 18 / 25 | 4.9, 2.5 | 87 | passed; 16% stolen |
+| 50 | `223b6e1`, with hedging; edits in batches of 100 ms | 28.7 / 284 / 425 | 19.6 / 125 / 171 | 18.6 / 29 / 39 | 6.1, 3.6 | 80 | passed; lost 6,844, all proved; 22% stolen |
+| 51 | the same commit, faults | 25.5 / 4,512 / 5,137 | 15.6 / 71 / 112 | 14.2 / 4,718 / 5,335 | | 80 | passed; 23% stolen |
+| 52 | the same commit, rolling restart | 32.1 / 106 / 291 | 21.9 / 105 / 311 | 17.1 / 39 / 70 | | | **failed**: 9 edits were enforced after over 100 ms; lost 15,092, all proved; 36% stolen |
+
 No run passed a denied packet or delivered into another tenant.
 
 ## Where a wide edit's time goes
@@ -92,7 +104,13 @@ The best run of `e5a402f` is 2 ms nearer to its floor than the best of `66ecf24`
 controllers' machines had half a core stolen just afterwards, but I did not record which controller was active, so that cause is a guess. In run 43 I started
 that machine 4 s late, to keep it a standby.
 
-Not run: a third run of the baseline, edits in batches, 1,000 edits/s on the new code, and the faults and 3,000 edits/s with urgency.
+In run 46, an edit on 100 to 1,999 hosts reached its first host after 8.3 ms at p50, the median one after 11.6, nine in ten after 15.1 and the last after 23.6.
+No process was short of CPU: on the active controller's machine etcd used 0.54 cores, the controller 0.35 and the network's tunnel 0.35.
+
+| Change | Runs | Effect |
+| --- | --- | --- |
+| TCP Reno | 47 against 46 | About 0.7 ms less until the median host. Run 49, with BBR, was faster still, so no gain is shown. |
+| the leaf at `SCHED_FIFO`, switched every 5 s | 50 | After the first host, at p50: the median host 2.9 against 3.0, nine in ten 5.3 against 5.6, the last 16.0 against 16.3. Within the noise; the machines were 44% busy. |
 
 ## Restarts and faults on 63 machines
 
@@ -111,7 +129,18 @@ All of run 44's losses were sent from its starved machine, whose interface dropp
 [proved](loss-accounting.md): the counters are read only before and after the run, and every receiver had been restarted. For 666 of them, as for the 30 of
 run 30, a switch's counts were missing too. After run 30 the benchmark asks up to four times, so either that is too few or the cause is another.
 
-Run 33's results are in [performance.md](../docs/performance.md#failures-on-63-machines). Runs 35, 37, 38, 40 and 42, with the short election timeout
+In run 52 the slowest acknowledgements were 43, 32 and 35 ms for etcd, 39, 41 and 70 for the controllers, and 38, 34 and 29 for the relays. Its nine slow edits had
+reached nine hosts in ten within 47 ms. Seven of them then waited for the machine that lost all 15,092 packets. The switches' counts gave that same number.
+
+| Slowest edit, or longest delay of a packet | Run 33 | Run 51 |
+| --- | --- | --- |
+| 20 switches killed; wiped (delay) | 181; 661 | 315; 377 |
+| the active controller killed; paused | 148; 265 | 52; 266 |
+| its machine cut off | 253, 282 | 418 |
+| a relay paused; its machine cut off (enforcement) | 115; 47 | 55; 184 |
+| all controllers and etcd members killed | 8,588 | 5,335 |
+
+Runs 35, 37, 38, 40 and 42, with the short election timeout
 and no fault, had no takeover and no election. Their switches left a silent leaf 22, 22, 107, 55 and 0 times.
 
 ## Where packets were lost

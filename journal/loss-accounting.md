@@ -63,6 +63,9 @@ exactly the one dropped packet is a violation, where before its whole path was.
 The whole fleet's workload, reduced to 20 hosts and 60 s with 0.1% loss on every path, proved all of its 635 lost packets, through kills, a wipe, a
 partition, handovers, migrations and heavy loads.
 
+On real machines, [runs 47, 50 and 52](fleet.md) proved all of their 123, 6,844 and 15,092 lost packets, the last while every switch was restarted.
+The capture's kernel hook and search were under 1% of the samples in a profile of one machine.
+
 What it cannot prove:
 
 - Anything without `CAP_NET_RAW`, or a drop in the sender's queueing discipline. Both fail the run.

@@ -88,7 +88,7 @@ std::string GetResultingHead(const rpc::TxnRequest& request, const rpc::TxnRespo
 }
 
 StoreReadResult ParseReadResponse(rpc::TxnResponse& response) {
-  StoreReadResult result{true, GetHeadValue(response.responses(0).response_range()), {}};
+  StoreReadResult result{true, GetHeadValue(response.responses(0).response_range()), {}, response.header().raft_term()};
   for (rpc::KeyValue& value : *response.mutable_responses(1)->mutable_response_range()->mutable_kvs()) {
     result.values.push_back({std::move(*value.mutable_key()), std::move(*value.mutable_value())});
   }
@@ -230,7 +230,8 @@ void EtcdStore::AttemptWrite(int member_index, const std::shared_ptr<const rpc::
         }
         if (!status.IsOk() || response.responses().empty()) return callback(std::nullopt);
         last_revision_ = response.header().revision();
-        callback(StoreWriteResult{StoreWriteResult::Status::kOrdered, GetResultingHead(*request, response)});
+        callback(StoreWriteResult{StoreWriteResult::Status::kOrdered, GetResultingHead(*request, response),
+                                  response.header().raft_term()});
       });
 }
 
@@ -240,7 +241,9 @@ void EtcdStore::AttemptBarrier(int member_index, StoreWriteResult::Status status
   const auto finish = [this, status, callback](const etcd::CallStatus& read_status,
                                                const rpc::RangeResponse& response) {
     if (read_status.IsOk()) last_revision_ = response.header().revision();
-    callback(read_status.IsOk() ? std::optional(StoreWriteResult{status, GetHeadValue(response)}) : std::nullopt);
+    callback(read_status.IsOk()
+                 ? std::optional(StoreWriteResult{status, GetHeadValue(response), response.header().raft_term()})
+                 : std::nullopt);
   };
   client_.Call(member_index, etcd::kDeleteRange, etcd::MakeBarrierRequest(), kWriteTimeout,
                [this, member_index, callback, finish](const etcd::CallStatus& deletion_status, const auto&) {

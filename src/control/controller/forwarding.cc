@@ -110,9 +110,17 @@ ForwardingServer::ForwardingServer(Daemon& daemon, Endpoint address, Handler han
       listener_(std::in_place, daemon.loop(), daemon.tls(), address,
                 [this](std::unique_ptr<MessageLink> link) { HandleAccept(std::move(link)); }),
       heartbeat_timer_(daemon.loop()) {
-  heartbeat_timer_.StartPeriodic(kHeartbeatInterval, [this] {
-    for (const auto& [link_id, peer] : peers_) peer.link->Send("");
-  });
+  heartbeat_timer_.StartPeriodic(kHeartbeatInterval, [this] { SendHeartbeats(); });
+}
+
+void ForwardingServer::SendHeartbeats() {
+  for (const auto& [link_id, peer] : peers_) peer.link->Send("");
+  // Tells a takeover that this process's stall caused from one that the network caused.
+  const Instant now = BootClock::now();
+  if (const Duration gap = now - std::exchange(heartbeat_time_, now);
+      gap >= kCheckInterval * (kSuspectIntervalCount - 1)) {
+    spdlog::info("sent no heartbeat for {} ms: this process was busy, paused or waiting for a core", gap / 1ms);
+  }
 }
 
 void ForwardingServer::AnnounceResignation() {

@@ -70,6 +70,7 @@ class ForwardingServer {
     BodyTransfers<proto::ForwardedResponse> transfers;
   };
 
+  void SendHeartbeats();
   void HandleAccept(std::unique_ptr<MessageLink> link);
   void HandleMessage(uint64_t link_id, std::string_view message);
 
@@ -78,6 +79,7 @@ class ForwardingServer {
   uint64_t last_link_id_ = 0;
   std::optional<MessageListener> listener_;
   Timer heartbeat_timer_;
+  Instant heartbeat_time_ = BootClock::now();
 };
 
 }  // namespace epochwall::controller

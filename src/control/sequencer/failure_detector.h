@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "common/clock.h"
 
@@ -19,6 +20,11 @@ class FailureDetector {
   void NoteHeadChange(Instant now) {
     head_change_time_ = now;
     barrier_time_.reset();
+  }
+  // A new etcd leader commits the writes that its predecessor had received, so their author may have failed since.
+  void NoteHeadChange(Instant now, uint64_t term) {
+    const uint64_t previous_term = std::exchange(term_, term);
+    NoteHeadChange(previous_term != 0 && term > previous_term ? head_change_time_ : now);
   }
   // A barrier returned the same head.
   void NoteBarrier(Instant now) { barrier_time_ = now; }
@@ -45,6 +51,7 @@ class FailureDetector {
   Duration GetGracePeriod(Instant now) const { return now < backoff_end_ ? backoff_grace_period_ : kGracePeriod; }
 
   Instant head_change_time_;
+  uint64_t term_ = 0;  // Of the last head change.
   std::optional<Instant> barrier_time_;
   Instant backoff_end_ = Instant::min();
   Duration backoff_grace_period_{};

@@ -40,7 +40,8 @@ struct StoreWriteResult {
     kUnknown,
   };
   Status status = Status::kUnknown;
-  std::string head;  // The value of kHeadKey at some time after the write was ordered.
+  std::string head;   // The value of kHeadKey at some time after the write was ordered.
+  uint64_t term = 0;  // Rises when the store elects a leader.
 };
 
 // `head` and `values` are from one state of the store, which may be any past state.
@@ -48,6 +49,7 @@ struct StoreReadResult {
   bool is_ok = false;
   std::string head;
   std::vector<KeyValue> values;  // In key order.
+  uint64_t term = 0;
 };
 
 // Each callback is called once, within a few seconds, never inside the call and never after its caller is destroyed.

@@ -218,7 +218,7 @@ void ReplicatedLog::HandleRejectedWrite(Instant now, PendingWrite write, Epoch a
     // A full store stops the heartbeat, so a takeover then does not show that the grace period is too short.
     if (!was_takeover_requested && !was_out_of_space) standby_.failure_detector().NoteDemotion(now);
   }
-  standby_.AdoptCurrentHead(now, std::move(result.head));
+  standby_.AdoptCurrentHead(now, std::move(result));
 }
 
 // `write` found the head that this controller knows.

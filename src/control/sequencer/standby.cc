@@ -76,6 +76,7 @@ Instant Standby::GetNextReadTime(Instant now) const {
 void Standby::HandleRead(Instant now, StoreReadResult result) {
   if (result.is_ok) store_health_.response_time = now;
   const bool is_ok = result.is_ok;
+  const uint64_t term = result.term;
   const std::string read_head = result.head;
   const uint64_t previous_sequence = replica_.head().fields.sequence();
   const bool was_caught_up = replica_.IsCaughtUp();
@@ -83,7 +84,7 @@ void Standby::HandleRead(Instant now, StoreReadResult result) {
 
   const bool is_stale = !is_ok || read_head != replica_.head().bytes;
   if (replica_.head().fields.sequence() != previous_sequence) {
-    failure_detector_.NoteHeadChange(now);
+    failure_detector_.NoteHeadChange(now, term);
     store_health_.is_out_of_space = false;
     if (was_caught_up) head_advance_time_ = now;
   } else if (is_stale && failure_detector_.HasFailed(now)) {
@@ -118,14 +119,14 @@ void Standby::HandleBarrier(Instant now, StoreWriteResult result) {
   if (result.head == replica_.head().bytes) {
     failure_detector_.NoteBarrier(now);
   } else {
-    AdoptCurrentHead(now, std::move(result.head));
+    AdoptCurrentHead(now, std::move(result));
   }
 }
 
-void Standby::AdoptCurrentHead(Instant now, std::string head_bytes) {
+void Standby::AdoptCurrentHead(Instant now, StoreWriteResult result) {
   reads_.Clear();
-  replica_.ConsumeCurrentHead(std::move(head_bytes));
-  failure_detector_.NoteHeadChange(now);
+  replica_.ConsumeCurrentHead(std::move(result.head));
+  failure_detector_.NoteHeadChange(now, result.term);
 }
 
 }  // namespace epochwall::sequencer

@@ -38,8 +38,8 @@ class Standby {
   }
   // Consumes a finished read, or starts a read or a barrier if one is due, and returns when to call again.
   Instant Poll(Instant now);
-  // `head_bytes` were returned by a write that did not take effect.
-  void AdoptCurrentHead(Instant now, std::string head_bytes);
+  // `result` is that of a write that did not take effect.
+  void AdoptCurrentHead(Instant now, StoreWriteResult result);
   // The named controller writes no more. A wrong report costs one takeover.
   void NoteControllerExit(Instant now, std::string controller_name);
   // Ends all takeovers by this controller.

@@ -33,11 +33,21 @@ void IoWorker::ReadAndShare(Instant now, const FairScheduler::Turn& turn) {
     if (direct_output_.bulk_round == tunnel_output_.bulk_round()) SendAllOutput(BootClock::now());
     if (std::exchange(direct_output_.has_packets, false)) Flush();
     next_batch_->min_arrival_time = min_arrival_time;
-    next_batch_->packets.Fill(datagrams_, queue->is_tunnel);
+    next_batch_->packets.Fill(datagrams_, queue->is_tunnel, reader.sockets().buffers());
     datagrams_.clear();
     barrier = lanes_->AddBatch(queue, reader.sockets().GetAccount(read.queue_index), next_batch_);
   }
   if (read.has_emptied_predecessor) barrier = {queue, queue->added_batch_count()};
+}
+
+void IoWorker::RequestOrderedSend() {
+  if (lanes_ != nullptr) shared_.send_order.TakeTicket(index_);
+}
+
+void IoWorker::FollowSendOrder() {
+  if (!shared_.send_order.WaitForEarlierTickets(index_)) return;
+  SendAllOutput(BootClock::now());
+  shared_.send_order.ReturnTicket(index_);
 }
 
 void IoWorker::HandleWakeup() {

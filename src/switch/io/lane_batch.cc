@@ -11,11 +11,17 @@ namespace {
 
 using packet::Load;
 
-size_t GetPacketLane(packet::ByteSpan bytes, size_t port_offset, size_t header_size) {
-  if (bytes.size() < header_size) return 0;
-  const PortId port{Load<uint64_t>(&bytes[port_offset])};
-  return conntrack::GetShardIndex(port, kLaneCount / kFlowClassCount) * kFlowClassCount +
-         GetFlowClass(bytes.subspan(header_size));
+// Smaller batches would each keep many pages of receive buffers resident.
+constexpr size_t kMinUncopiedSize = 16 << 10;
+constexpr size_t kPortGroupCount = kLaneCount / kFlowClassCount;
+
+size_t GetPortGroup(const uint8_t* port) {
+  return conntrack::GetShardIndex(PortId{Load<uint64_t>(port)}, kPortGroupCount);
+}
+
+size_t GetFrameLane(packet::ByteSpan frame) {
+  if (frame.size() < packet::kVmLinkHeaderSize) return 0;
+  return GetFlowClass(frame.subspan(packet::kVmLinkHeaderSize)) * kPortGroupCount + GetPortGroup(frame.data());
 }
 
 size_t GetTunnelLane(packet::ByteSpan datagram) {
@@ -24,19 +30,21 @@ size_t GetTunnelLane(packet::ByteSpan datagram) {
     const uint64_t sender = Load<uint64_t>(&datagram[packet::kSenderOffset]) >> 16;
     return (sender + (sender >> 32)) % kLaneCount;
   }
-  return GetPacketLane(datagram, packet::kDestinationPortOffset, packet::kPacketHeaderSize);
+  if (datagram.size() < packet::kPacketHeaderSize) return 0;
+  return GetPortGroup(&datagram[packet::kDestinationPortOffset]) * kFlowClassCount +
+         GetFlowClass(datagram.subspan(packet::kPacketHeaderSize));
 }
 
 }  // namespace
 
-void LaneBatch::Fill(std::span<const datapath::Datagram> input, bool is_tunnel) {
+void LaneBatch::Fill(std::span<const datapath::Datagram> input, bool is_tunnel, UdpReceiver::Buffers& buffers) {
   // First each lane's totals, and then where its next datagram goes.
   std::array<uint32_t, kLaneCount> indexes{};
   std::array<uint32_t, kLaneCount> offsets{};
   input_lanes_.resize(input.size());
   for (size_t index = 0; index < input.size(); ++index) {
     const packet::ByteSpan bytes = input[index].bytes;
-    const size_t lane = is_tunnel ? GetTunnelLane(bytes) : GetPacketLane(bytes, 0, packet::kVmLinkHeaderSize);
+    const size_t lane = is_tunnel ? GetTunnelLane(bytes) : GetFrameLane(bytes);
     input_lanes_[index] = lane;
     ++indexes[lane];
     offsets[lane] += bytes.size();
@@ -49,11 +57,16 @@ void LaneBatch::Fill(std::span<const datapath::Datagram> input, bool is_tunnel) 
     byte_count_ += std::exchange(offsets[lane], byte_count_);
     ranges_[lane] = {static_cast<uint16_t>(indexes[lane]), count};
   }
+  datagrams_.resize(input.size());
+  if (byte_count_ >= kMinUncopiedSize) {
+    for (size_t index = 0; index < input.size(); ++index) datagrams_[indexes[input_lanes_[index]]++] = input[index];
+    if (!receive_buffers_) receive_buffers_ = UdpReceiver::AllocateBuffers();
+    return receive_buffers_.swap(buffers);
+  }
   if (byte_count_ >= byte_capacity_) {
     byte_capacity_ = std::bit_ceil(byte_count_ + 1);
     bytes_ = std::make_unique_for_overwrite<uint8_t[]>(byte_capacity_);
   }
-  datagrams_.resize(input.size());
   for (size_t index = 0; index < input.size(); ++index) {
     const auto& [source, bytes, outer_ecn] = input[index];
     const size_t lane = input_lanes_[index];

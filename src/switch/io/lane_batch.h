@@ -1,13 +1,15 @@
-// A copy of the datagrams that one read returned, sorted by lane.
+// The datagrams that one read returned, sorted by lane.
 //
 // A packet's lane follows from its port on this host and its flow class, so a flow has one lane and a VM has several.
-// Adjacent lanes belong to one shard, and have few destinations. Peer messages take the lane of their sender.
+// A worker claims adjacent lanes, so these share what a GSO message needs: on the VM link the flow class, which is the
+// tunnel source port, and on the tunnel the destination ports. Peer messages take the lane of their sender.
 #pragma once
 
 #include <array>
 #include <memory>
 #include <vector>
 
+#include "switch/io/udp_socket.h"
 #include "switch/pipeline/io.h"
 
 namespace epochwall::vswitch {
@@ -17,8 +19,8 @@ using LaneMask = uint64_t;
 
 class LaneBatch {
  public:
-  // `input` has fewer than 65,536 datagrams.
-  void Fill(std::span<const datapath::Datagram> input, bool is_tunnel);
+  // `input` has fewer than 65,536 datagrams, in `buffers`. They are copied, or `buffers` is replaced.
+  void Fill(std::span<const datapath::Datagram> input, bool is_tunnel, UdpReceiver::Buffers& buffers);
 
   // These three are of the datagrams that have not been taken.
   LaneMask lanes() const { return lanes_; }
@@ -40,6 +42,7 @@ class LaneBatch {
   std::vector<uint8_t> input_lanes_;
   std::unique_ptr<uint8_t[]> bytes_;
   size_t byte_capacity_ = 0;
+  UdpReceiver::Buffers receive_buffers_;
 };
 
 }  // namespace epochwall::vswitch

@@ -3,19 +3,24 @@
 #include <algorithm>
 #include <bit>
 
-#include "common/prefetch_list.h"
-
 namespace epochwall::vswitch {
 namespace {
 
 // The least work for which a worker is woken, which itself takes about half as long.
 constexpr Duration kMinShareTime = 50us;
+// Packets that take less than this leave in GSO messages, which small shares would divide.
+constexpr Duration kMaxBatchedPacketTime = 3us;
+constexpr Duration kMinBatchedShareTime = 200us;
 // A turn keeps other tenants waiting.
 constexpr Duration kMaxTurnTime = 400us;
 constexpr int64_t kMinTurnPacketCount = 64;
 constexpr int64_t kMaxTurnPacketCount = 1024;
 // Each of these wakes others in turn.
 constexpr int64_t kMaxWakeCount = 2;
+
+size_t GetMinShareSize(const LaneQueue& queue) {
+  return (queue.packet_time() < kMaxBatchedPacketTime ? kMinBatchedShareTime : kMinShareTime) / queue.packet_time();
+}
 
 }  // namespace
 
@@ -26,10 +31,11 @@ LaneScheduler::LaneScheduler(std::vector<size_t> wake_order, std::function<void(
 
 LaneScheduler::WorkerMask LaneScheduler::SelectIdleWorkers(int own_share_count, WorkerMask excluded_workers) {
   if ((idle_workers_ & ~excluded_workers) == 0) return 0;
-  Duration ready_time{};
-  for (const QueuePointer& queue : queues_) ready_time += queue->ready_packet_count() * queue->packet_time();
+  double share_count = 0;
+  for (const QueuePointer& queue : queues_)
+    share_count += static_cast<double>(queue->ready_packet_count()) / static_cast<double>(GetMinShareSize(*queue));
   const int64_t count =
-      std::min(ready_time / kMinShareTime - own_share_count - std::popcount(waking_workers_), kMaxWakeCount);
+      std::min(static_cast<int64_t>(share_count) - own_share_count - std::popcount(waking_workers_), kMaxWakeCount);
   WorkerMask selected = 0;
   for (const size_t index : wake_order_) {
     if (std::popcount(selected) >= count) break;
@@ -93,8 +99,7 @@ bool LaneScheduler::TakePackets(Instant now, LaneQueue& queue, LaneQueue::Claim&
   std::unique_lock lock(mutex_);
   if (claim.lanes == 0) {
     claim.start_time = now;
-    queue.ClaimLanes(
-        claim, std::max<size_t>(queue.unsent_packet_count() / wake_order_.size(), kMinShareTime / queue.packet_time()));
+    queue.ClaimLanes(claim, std::max(queue.unsent_packet_count() / wake_order_.size(), GetMinShareSize(queue)));
   }
   const bool has_more = queue.TakePackets(
       claim, std::clamp(kMaxTurnTime / queue.packet_time(), kMinTurnPacketCount, kMaxTurnPacketCount));

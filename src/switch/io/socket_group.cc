@@ -139,6 +139,7 @@ bool SocketGroup::Receive(Instant now, size_t queue_index, std::vector<Datagram>
   const size_t message_limit = queue->message_limit;
   while (queue->predecessor != nullptr) successor = std::exchange(queue, queue->predecessor);
   const size_t old_size = datagrams.size();
+  queue->receiver.SetBuffers(buffers_);
   const bool has_more = queue->receiver.Receive(
       queue->socket,
       [&](Endpoint source, packet::ByteSpan bytes) { datagrams.push_back({source, bytes, queue->receiver.ecn()}); },

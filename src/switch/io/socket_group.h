@@ -67,6 +67,8 @@ class SocketGroup {
   // Appends the queue's next datagrams, which are valid until the buffers are used again. Returns true if it may hold
   // more. May add queues.
   bool Receive(Instant now, size_t queue_index, std::vector<datapath::Datagram>& datagrams);
+  // The reader may replace them, to keep the last datagrams.
+  UdpReceiver::Buffers& buffers() { return buffers_; }
   Read last_read() const { return last_read_; }
   // Sizes the queue's next batches by how long the last one took to process.
   void RecordBatchTime(size_t queue_index, Duration time);
@@ -91,8 +93,8 @@ class SocketGroup {
 
  private:
   struct Queue {
-    Queue(FileDescriptor socket, size_t index, UdpReceiver::Buffers buffers, bool reports_source)
-        : socket(std::move(socket)), index(index), receiver(std::move(buffers), reports_source) {}
+    Queue(FileDescriptor socket, size_t index, const UdpReceiver::Buffers& buffers, bool reports_source)
+        : socket(std::move(socket)), index(index), receiver(buffers, reports_source) {}
 
     FileDescriptor socket;
     size_t index;
@@ -137,7 +139,7 @@ class SocketGroup {
   const LinkLayout layout_;
   std::atomic<bool> is_program_stale_ = false;
   std::atomic<bool> has_export_changed_ = false;
-  const UdpReceiver::Buffers buffers_;
+  UdpReceiver::Buffers buffers_;
   const OverflowHandler on_overflow_;
   std::vector<std::unique_ptr<Queue>> queues_;
   std::vector<uint32_t> free_indexes_;

@@ -80,8 +80,13 @@ UdpReceiver::Buffers UdpReceiver::AllocateBuffers() {
   return std::make_unique_for_overwrite<uint8_t[]>(kMaxMessageCount * kBufferStride);
 }
 
-UdpReceiver::UdpReceiver(Buffers buffers, bool reports_source)
-    : buffers_(std::move(buffers)), reports_source_(reports_source) {
+UdpReceiver::UdpReceiver(const Buffers& buffers, bool reports_source) : reports_source_(reports_source) {
+  SetBuffers(buffers);
+}
+
+void UdpReceiver::SetBuffers(const Buffers& buffers) {
+  if (buffers_ == buffers) return;
+  buffers_ = buffers;
   for (size_t index = 0; index < kMaxMessageCount; ++index) {
     slots_[index].buffer = {buffers_.get() + index * kBufferStride, kMaxMessageBytes};
   }

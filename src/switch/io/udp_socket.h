@@ -44,9 +44,10 @@ class UdpReceiver {
   static Buffers AllocateBuffers();
 
   // Without `reports_source`, every source is zero, and a small datagram costs a tenth less.
-  explicit UdpReceiver(Buffers buffers = AllocateBuffers(), bool reports_source = true);
+  explicit UdpReceiver(const Buffers& buffers = AllocateBuffers(), bool reports_source = true);
   UdpReceiver(const UdpReceiver&) = delete;
 
+  void SetBuffers(const Buffers& buffers);
   // Calls visit(source, bytes) for each datagram, with GRO messages split. The bytes are valid until the next call
   // on the same buffers. Returns true if the socket may hold more.
   template <typename Visitor>

@@ -4,6 +4,9 @@ import itertools
 import os
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
@@ -51,6 +54,8 @@ def test_flows_stay_in_order_across_workers_and_changes_of_their_count(start_clu
 
 
 def test_default_worker_count_follows_the_switchs_share_of_the_cores(start_cluster: Callable[..., Cluster]) -> None:
+    if (quota_file := Path("/sys/fs/cgroup/cpu.max")).exists() and not quota_file.read_text().startswith("max"):
+        pytest.skip("a CPU quota lowers the expected count")
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[:4])
     try:

@@ -79,6 +79,7 @@ Instant IoWorker::RunChargedSend(Instant start_time, Send send) {
 }
 
 Instant IoWorker::Flush() {
+  if (lanes_ != nullptr) FollowSendOrder();
   return RunChargedSend(BootClock::now(), [&] {
     vm_output_.Flush();
     tunnel_output_.FlushPromptQueue();
@@ -197,6 +198,7 @@ void IoWorker::ReadSource(Instant now, const FairScheduler::Turn& turn) {
 void IoWorker::CallProcessor(Instant now, bool is_tunnel) {
   is_tunnel ? processor_.ProcessTunnelDatagrams(now, datagrams_) : processor_.ProcessVmFrames(now, datagrams_);
   datagrams_.clear();
+  if (lanes_ != nullptr) FollowSendOrder();
 }
 
 Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn& turn) {

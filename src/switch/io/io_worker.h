@@ -18,6 +18,7 @@
 #include "switch/io/busy_poller.h"
 #include "switch/io/lane_scheduler.h"
 #include "switch/io/link_reader.h"
+#include "switch/io/send_order.h"
 #include "switch/io/tun_reader.h"
 #include "switch/io/tunnel_output.h"
 #include "switch/io/vm_output.h"
@@ -33,6 +34,7 @@ class IoWorker final : public datapath::Output {
     SocketGroup& tunnel;
     TunPorts& tun_ports;
     SourceSockets& source_sockets;
+    SendOrder send_order;
     LaneScheduler* lanes = nullptr;  // Null with one worker.
     Duration coalescing_interval{};
     Duration busy_poll_time{};
@@ -51,6 +53,7 @@ class IoWorker final : public datapath::Output {
   uint8_t* ReserveTunnel(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) override;
   uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                      lease::Lease lease) override;
+  void RequestOrderedSend() override;
   Instant GetTunnelReadTime(Instant now) const override;
   // Sends what was reserved outside a pass.
   Instant Flush();
@@ -105,6 +108,8 @@ class IoWorker final : public datapath::Output {
   SourceState& GetSourceState(PacketSource source);
   // As ReadSource, but leaves only a small batch in `datagrams_`.
   void ReadAndShare(Instant now, const FairScheduler::Turn& turn);
+  // Must precede the sending of what a call to the datapath has reserved.
+  void FollowSendOrder();
   void ScheduleReadyLanes();
   void ReadLanes(Instant now, const FairScheduler::Turn& turn);
   void RecordUnsentOutput(PacketSource source, bool includes_bulk);

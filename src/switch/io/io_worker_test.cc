@@ -130,6 +130,17 @@ TEST_P(IoWorkerTest, HandoverToAnotherWorkerCountLosesAndReordersNothing) {
   EXPECT_EQ(reordered_count_, 0);
 }
 
+TEST_P(IoWorkerTest, ReaderDoesNotOvertakeAnotherWorkersReplay) {
+  loop_->Poll();
+  const Instant deadline = BootClock::now() + SendOrder::kDefaultTimeout;
+  io_->RequestOrderedSend();
+  SendBurst(1);
+  const bool has_arrived = WaitUntilReadable(client_, BootClock::now() + 10ms);
+  EXPECT_FALSE(has_arrived && BootClock::now() < deadline);
+  io_->Flush();
+  EXPECT_TRUE(WaitUntilOutstanding(0));
+}
+
 INSTANTIATE_TEST_SUITE_P(WorkerCounts, IoWorkerTest, testing::Values(2, 3, 8));
 
 }  // namespace

@@ -39,6 +39,7 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, const std::vector<Pa
               tunnel_,
               tun_ports_,
               source_sockets_,
+              SendOrder(processors.size()),
               lanes_.get(),
               GetCoalescingInterval(options, processors.size()),
               options.busy_poll_time.value_or(0us),

@@ -38,6 +38,7 @@ class PacketIo final : public datapath::Output {
   uint8_t* ReserveTunnel(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) override;
   uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                      lease::Lease lease) override;
+  void RequestOrderedSend() override { first_worker_->RequestOrderedSend(); }
   Output& GetWorkerOutput(size_t worker_index) override;
   void AddPort(TenantId tenant, NetworkId network, PortId port) override;
   void RemovePort(PortId port) override;

@@ -32,6 +32,7 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
       refusal.reason = DropReason::kQueueFull;
       return false;
     }
+    context_.worker->output.RequestOrderedSend();
     port_byte_count += byte_count;
     tenant_byte_count += byte_count;
     queue.items.push_back({packet, {bytes.begin(), bytes.end()}, arrival_time, tenant, refusal.may_be_denied});
@@ -117,6 +118,7 @@ void HoldQueue::ReplayIfDue(Visitor process) {
     for (; budget > 0 && queue.remaining_count > 0; --budget, --queue.remaining_count) {
       replayed_ = &*queue.cursor;
       process(replayed_->packet, replayed_->bytes);
+      if (!is_held_again_) context_.worker->output.RequestOrderedSend();
       replayed_ = nullptr;
       if (std::exchange(is_held_again_, false)) {
         ++queue.cursor;

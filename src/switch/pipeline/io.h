@@ -46,6 +46,9 @@ class Output {
   virtual uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                              lease::Lease lease) = 0;
 
+  // Called under a shard's lock when a packet is held or replayed. What this worker has reserved at the end of the call
+  // should leave before what others reserve from now on.
+  virtual void RequestOrderedSend() {}
   // Each worker reserves its buffers from an Output of its own. The next three are called only on worker 0's.
   virtual Output& GetWorkerOutput(size_t /*worker_index*/) { return *this; }
   // The ports of this host, whose packets may be queued by tenant.

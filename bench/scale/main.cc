@@ -260,6 +260,7 @@ int main(int argc, char** argv) try {
   app.add_option("--threads", options.thread_count, "For the leaves and subscribers")->check(CLI::PositiveNumber);
   app.add_option("--urgent-share", options.urgent_share, "Of edits that can change a verdict")
       ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--hedging", options.has_hedging, "Whether leaves also take urgent edits from a second relay");
   CLI11_PARSE(app, argc, argv);
   if (options.host_count % epochwall::scale::kHostsPerUnit != 0) {
     throw std::invalid_argument(fmt::format("--hosts is {}, expected a multiple of 2000", options.host_count));

@@ -33,7 +33,7 @@ proto::ChannelFrame& ChannelBatch::AddFrame(uint64_t channel) {
 }
 
 void ChannelBatch::Flush(replication::LinkTransport& transport, replication::LinkId link) {
-  if (batch_.frames().empty() && !batch_.heartbeat()) return;
+  if (batch_.frames().empty() && !batch_.heartbeat() && !batch_.batch_ack()) return;
   replication::SendMessage(transport, link, batch_);
   batch_ = {};
   previous_message_ = std::string();

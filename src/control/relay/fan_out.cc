@@ -20,15 +20,25 @@ constexpr int kTokensPerPoll = 3200;
 // Testing this many ports, addresses and group memberships against an edit's reach costs about as much as one update.
 constexpr size_t kPortItemsPerUpdate = 500;
 
+// Thousands of streams do not fit the processor's cache, and the misses would be most of an update's cost.
+constexpr size_t kPrefetchDistance = 4;
+
+void PrefetchStream(const void* stream) {
+  constexpr size_t kLineBytes = 64;
+  constexpr size_t kHotLineCount = 4;
+  for (size_t index = 0; stream != nullptr && index < kHotLineCount; ++index) {
+    __builtin_prefetch(static_cast<const char*>(stream) + index * kLineBytes);
+  }
+}
+
 }  // namespace
 
 FanOut::FanOut(Kind kind, replication::Replica& replica, LeafTransport& transport, replication::FragmentSender& sender)
     : kind_(kind), replica_(replica), transport_(transport), sender_(sender), update_limiter_(kRelayLimiter) {}
 
 void FanOut::AddStream(Instant now, LinkId link, const proto::Subscription& subscription, bool supports_placements) {
-  Stream& stream =
-      streams_.emplace(link, Stream{.link = link, .state = SwitchStream(subscription, supports_placements)})
-          .first->second;
+  Stream& stream = *(streams_[link] = std::make_unique<Stream>(
+                         Stream{.link = link, .state = SwitchStream(subscription, supports_placements)}));
   links_by_host_id_[subscription.host_id()] = link;
   IndexHost(stream);
   MarkStream(now, stream);
@@ -126,6 +136,11 @@ Instant FanOut::Poll(Instant now, std::string_view grant) {
     if (update_limiter_.GetReadyTime(now) > now) return now + 1ms;
     const LinkId link = update_queue_.front().link;
     update_queue_.pop_front();
+    if (update_queue_.size() > kPrefetchDistance) {
+      const LinkId later_link = update_queue_[kPrefetchDistance].link;
+      transport_.PrefetchChannel(later_link);
+      PrefetchStream(FindStream(later_link));
+    }
     const int token_count = LeafTransport::IsChannel(link) ? 1 : kDirectUpdateTokenCount;
     count += token_count;
     Stream* const stream = FindStream(link);
@@ -189,7 +204,7 @@ void FanOut::WriteMetrics(MetricsWriter& writer) const {
 
 FanOut::Stream* FanOut::FindStream(LinkId link) {
   const auto found = streams_.find(link);
-  return found == streams_.end() ? nullptr : &found->second;
+  return found == streams_.end() ? nullptr : found->second.get();
 }
 
 FanOut::Stream* FanOut::FindStreamOfHost(HostNumber host) {
@@ -200,8 +215,16 @@ FanOut::Stream* FanOut::FindStreamOfHost(HostNumber host) {
 std::vector<FanOut::Stream*> FanOut::ListStreams() {
   std::vector<Stream*> streams;
   streams.reserve(streams_.size());
-  for (auto& [link, stream] : streams_) streams.push_back(&stream);
+  for (auto& [link, stream] : streams_) streams.push_back(stream.get());
   std::ranges::sort(streams, {}, &Stream::link);
+  return streams;
+}
+
+std::vector<FanOut::Stream*> FanOut::ListStreamsOfScope(ScopeId scope) {
+  std::vector<Stream*> streams;
+  for (const HostNumber host : replica_.GetPolicy().GetHostsOfScope(scope)) {
+    if (Stream* const stream = FindStreamOfHost(host)) PrefetchStream(streams.emplace_back(stream));
+  }
   return streams;
 }
 
@@ -256,16 +279,13 @@ void FanOut::MarkHosts(Instant marked_at, ScopeId scope, const policy::EditReach
     for (Stream* const stream : ListStreams()) MarkStream(marked_at, *stream);
     return;
   }
-  std::vector<Stream*> streams;
-  const auto add_host = [&](HostNumber host) {
-    if (Stream* const stream = FindStreamOfHost(host)) streams.push_back(stream);
-  };
-  std::ranges::for_each(replica_.GetPolicy().GetHostsOfScope(scope), add_host);
+  std::vector<Stream*> streams = ListStreamsOfScope(scope);
   const policy::Scope* const tenant = replica_.store().FindScope(scope);
   if (!reach.is_unbounded() && tenant != nullptr && tenant->port_item_count() <= kPortItemsPerUpdate * streams.size()) {
     streams.clear();
     tenant->ports().VisitAll([&](const auto& entry) {
-      if (reach.Includes(*entry.second)) add_host(entry.second->host_number);
+      if (!reach.Includes(*entry.second)) return;
+      if (Stream* const stream = FindStreamOfHost(entry.second->host_number)) streams.push_back(stream);
     });
   }
   for (Stream* const stream : streams) MarkStream(marked_at, *stream);
@@ -281,9 +301,7 @@ void FanOut::DistributeChangedScopes() {
   std::ranges::sort(changed_scopes_);
   changed_scopes_.erase(std::ranges::unique(changed_scopes_).begin(), changed_scopes_.end());
   for (const ScopeId scope : changed_scopes_) {
-    for (const HostNumber host : replica_.GetPolicy().GetHostsOfScope(scope)) {
-      if (Stream* const stream = FindStreamOfHost(host)) stream->state.AddChangedScope(scope);
-    }
+    for (Stream* const stream : ListStreamsOfScope(scope)) stream->state.AddChangedScope(scope);
   }
   changed_scopes_.clear();
 }

@@ -14,10 +14,10 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/container/node_hash_map.h"
 #include "common/metrics.h"
 #include "control/relay/leaf_transport.h"
 #include "control/relay/switch_stream.h"
@@ -91,6 +91,8 @@ class FanOut {
   Stream* FindStreamOfHost(HostNumber host);
   // In a reproducible order.
   std::vector<Stream*> ListStreams();
+  // Also prefetches them.
+  std::vector<Stream*> ListStreamsOfScope(ScopeId scope);
   void IndexHost(Stream& stream);
   void HandleHostChange(Instant now, HostNumber number);
   void EnqueueStream(Instant now, Stream& stream);
@@ -111,7 +113,7 @@ class FanOut {
   replication::Replica& replica_;
   LeafTransport& transport_;
   replication::FragmentSender& sender_;
-  absl::node_hash_map<replication::LinkId, Stream> streams_;
+  absl::flat_hash_map<replication::LinkId, std::unique_ptr<Stream>> streams_;
   absl::flat_hash_map<std::string, replication::LinkId> links_by_host_id_;
   absl::flat_hash_map<HostNumber, Stream*> streams_by_host_;
 

@@ -70,6 +70,7 @@ Instant Leaf::Poll(Instant now) {
   if (now >= next_heartbeat_ || (is_batch_urgent_ && now >= next_urgent_flush_)) {
     if (std::exchange(is_batch_urgent_, false)) next_urgent_flush_ = now + kUrgentFlushInterval;
     next_heartbeat_ = now + lease::kRelayHeartbeatInterval;
+    AddRenewalsToBatch(now);
     batch_.AddHeartbeat();
     batch_.Flush(transport_, upstream_);
     hedge_batch_.Flush(transport_, hedge_link_);
@@ -84,7 +85,7 @@ std::string Leaf::GetUpstreamName() const {
 
 std::string Leaf::DescribeProblem(Instant now) const {
   const auto upstream = candidates_.find(upstream_);
-  if (upstream != candidates_.end() && upstream->second.GetHealth(now) >= Health::kFresh) return "";
+  if (upstream != candidates_.end() && upstream->second.IsGranting(now)) return "";
   for (const replication::RelayLinks::Peer& peer : relays_.peers()) {
     if (!peer.refusal.empty()) return fmt::format("no relay is usable ({}: {})", peer.relay.name(), peer.refusal);
   }
@@ -105,9 +106,16 @@ void Leaf::WriteMetrics(Instant /*now*/, MetricsWriter& writer) const {
 }
 
 Leaf::Health Leaf::Candidate::GetHealth(Instant now) const {
-  if (unanswered_ping_count >= lease::kFailoverTimeout / lease::kRenewalInterval) return Health::kSilent;
+  const bool is_overloaded = now < overloaded_until;
+  const Duration timeout = (is_overloaded ? 2 : 1) * lease::kFailoverTimeout;
+  if (unanswered_ping_count >= timeout / lease::kRenewalInterval) return Health::kSilent;
+  if (is_overloaded) return Health::kOverloaded;
   if (stable_at == Instant::max()) return Health::kWithoutLease;
   return now < stable_at ? Health::kFresh : Health::kStable;
+}
+
+bool Leaf::Candidate::IsGranting(Instant now) const {
+  return GetHealth(now) != Health::kSilent && stable_at != Instant::max();
 }
 
 void Leaf::SetRelays(std::vector<proto::Relay> relays) {
@@ -133,11 +141,33 @@ void Leaf::HandleSwitchMessage(Instant now, LinkId link, SwitchLink& state, std:
     state.channel = ++last_channel_;
     links_by_channel_[state.channel] = link;
   }
+  if (!opens_channel && message.has_lease_request() && !message.has_subscription()) {
+    state.renewal = bytes;  // It waits for the next heartbeat.
+    return;
+  }
+  AddRenewalToBatch(state);  // Its report must not follow a later one.
   proto::ChannelFrame& frame = batch_.AddMessage(state.channel, bytes);
   if (opens_channel) frame.set_switch_name(state.name);
-  // A periodic renewal waits for the next heartbeat.
-  is_batch_urgent_ |= opens_channel || !message.has_lease_request();
+  is_batch_urgent_ = true;
   if (batch_.IsFull()) batch_.Flush(transport_, upstream_);
+}
+
+void Leaf::AddRenewalToBatch(SwitchLink& state) {
+  if (state.renewal.empty()) return;
+  batch_.AddMessage(state.channel, std::exchange(state.renewal, {}));
+  if (batch_.IsFull()) batch_.Flush(transport_, upstream_);
+}
+
+void Leaf::AddRenewalsToBatch(Instant now) {
+  if (ack_requested_at_ && now >= *ack_requested_at_ + lease::kOverloadQueueDelay) return;
+  for (auto& [link, state] : switches_) {
+    if (state.renewal.empty()) continue;
+    if (!ack_requested_at_) {
+      ack_requested_at_ = now;
+      batch_.AddBatchAck();
+    }
+    AddRenewalToBatch(state);
+  }
 }
 
 void Leaf::HandleRelayMessage(Instant now, LinkId link, const proto::ControlMessage& message) {
@@ -147,8 +177,13 @@ void Leaf::HandleRelayMessage(Instant now, LinkId link, const proto::ControlMess
     sender->second.unanswered_ping_count = 0;
   }
   if (!message.frames().empty() && !QueueFrames(link, message) && link == upstream_) RestartSessions();
+  if (message.batch_ack() && link == upstream_) ack_requested_at_.reset();
   if (message.is_overloaded()) HandleOverload(now, link);
-  if (std::ranges::count(message.silent_relays(), GetUpstreamName()) > 0) probe_.Start(now, transport_, upstream_);
+  if (const auto upstream = candidates_.find(upstream_);
+      upstream != candidates_.end() && now >= upstream->second.overloaded_until &&
+      std::ranges::count(message.silent_relays(), GetUpstreamName()) > 0) {
+    probe_.Start(now, transport_, upstream_);
+  }
   if (message.has_pong()) HandlePong(now, link, message.pong());
 }
 
@@ -168,6 +203,7 @@ void Leaf::HandlePong(Instant now, LinkId link, const proto::Pong& pong) {
 void Leaf::HandleOverload(Instant now, LinkId link) {
   if (const auto candidate = candidates_.find(link); candidate != candidates_.end()) {
     candidate->second.unanswered_ping_count = 0;
+    candidate->second.overloaded_until = now + lease::kLeaseDuration;
     candidate->second.stable_at = std::max(candidate->second.stable_at, GetStableTime(now));
   }
   if (link != upstream_) return;
@@ -240,6 +276,7 @@ void Leaf::CloseHedge(SwitchLink& state) {
 void Leaf::CloseChannel(SwitchLink& state) {
   CloseHedge(state);
   state.assembler = {};
+  state.renewal.clear();
   if (links_by_channel_.erase(state.channel) > 0) batch_.AddClose(std::exchange(state.channel, 0));
 }
 
@@ -266,7 +303,7 @@ void Leaf::SelectUpstream(Instant now) {
     const auto candidate = candidates_.find(peer.link);
     if (candidate == candidates_.end()) continue;
     Health health = candidate->second.GetHealth(now);
-    if (peer.link == upstream_ && health == Health::kFresh) health = Health::kStable;
+    if (peer.link == upstream_ && candidate->second.IsGranting(now)) health = Health::kStable;
     const bool wins_tie = peer.link == upstream_ && health != Health::kStable;
     if (best_link == LinkId::kNone || health > best_health || (health == best_health && wins_tie)) {
       best_link = peer.link;
@@ -276,6 +313,7 @@ void Leaf::SelectUpstream(Instant now) {
   if (best_link == upstream_) return;
   RestartSessions();
   upstream_ = best_link;
+  ack_requested_at_.reset();
   if (upstream_ == LinkId::kNone) return;
   ++upstream_count_;
   spdlog::info("the upstream relay is {}", GetUpstreamName());

@@ -7,6 +7,9 @@
 // With hedging, a second relay also sends each switch's urgent edits, and the leaf passes on the copy that arrives
 // first (shared_update.h). A slow or silent upstream then delays no ordinary edit.
 //
+// While the upstream is behind in reading, the leaf keeps only each switch's latest renewal. The relay's input is
+// thus bounded, and it does not spend its time on requests whose leases would have expired.
+//
 // It keeps a link to every voting relay. When the upstream fails it has its switches restart their sessions, on the
 // links that they have, and the new channels go to another relay.
 #pragma once
@@ -52,18 +55,23 @@ class Leaf final : public replication::LinkEndpoint {
     uint64_t channel = 0;    // 0 until the switch's next Hello.
     bool is_hedged = false;  // The channel is also open on `hedge_link_`.
     UpdateAssembler assembler;
+    std::string renewal;  // The latest periodic one, until it joins a batch.
   };
-  enum class Health { kSilent, kWithoutLease, kFresh, kStable };
+  enum class Health { kSilent, kWithoutLease, kOverloaded, kFresh, kStable };
   struct Candidate {
     Health GetHealth(Instant now) const;
+    bool IsGranting(Instant now) const;
 
     int unanswered_ping_count = 0;       // Not a time, so that the leaf's own stall does not count.
     Instant stable_at = Instant::max();  // Instant::max() while the relay has no fresh lease.
+    Instant overloaded_until = Instant::min();
     LogFingerprints fingerprints;
   };
 
   void SetRelays(std::vector<proto::Relay> relays);
   void HandleSwitchMessage(Instant now, replication::LinkId link, SwitchLink& state, std::string_view bytes);
+  void AddRenewalToBatch(SwitchLink& state);
+  void AddRenewalsToBatch(Instant now);
   void HandleRelayMessage(Instant now, replication::LinkId link, const proto::ControlMessage& message);
   void HandlePong(Instant now, replication::LinkId link, const proto::Pong& pong);
   void HandleOverload(Instant now, replication::LinkId link);
@@ -99,6 +107,7 @@ class Leaf final : public replication::LinkEndpoint {
   std::vector<std::pair<replication::LinkId, std::string>> deliveries_;
   ChannelBatch batch_;
   ChannelBatch hedge_batch_;
+  std::optional<Instant> ack_requested_at_;  // Set until the upstream has read that batch.
   bool is_batch_urgent_ = false;
   Instant next_urgent_flush_ = Instant::min();
   Instant next_heartbeat_ = Instant::min();

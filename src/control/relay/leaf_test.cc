@@ -119,6 +119,18 @@ TEST_P(OneLeafTest, PassesStartEpochsReportsAndLargeQueries) {
   EXPECT_EQ(query->answers["host-7"], "answer to " + payload);
 }
 
+TEST_P(OneLeafTest, WaitForEnforcementEndsThreeHopsAfterTheLastHost) {
+  switches[1]->is_slow = true;
+  const Epoch epoch = AppendEdit();
+  ASSERT_TRUE(WaitForCommit(10ms));
+  bool is_enforced = false;
+  replicator().hosts().CheckEnforcement(now(), epoch, true, [&](auto result) { is_enforced = result.has_value(); });
+  ASSERT_FALSE(RunUntil(10ms, [&] { return is_enforced; }));
+  switches[1]->is_slow = false;
+  switches[1]->FinishUpdate(now());
+  EXPECT_TRUE(RunUntil(3 * VirtualNetwork::kDelay, [&] { return is_enforced; }));
+}
+
 TEST_P(OneLeafTest, UpstreamFailsDuringLargeUpdate) {
   Append({PutRule(kTenant, kRule, 1), AddAddresses(kTenant, 0, 60'000)});
   ASSERT_FALSE(WaitForConvergence(12ms));
@@ -203,6 +215,18 @@ TEST_P(TwoLeavesTest, HostsOfPausedLeafEnforceWithin100Ms) {
   network.GetNode("leaf-0").is_paused = false;
   WaitUntilBalanced();
   EXPECT_GT(CountSwitchesOn("leaf-0"), 0);
+}
+
+using OverloadTest = VirtualCluster;
+
+TEST_F(OverloadTest, RelayThatCannotReadEveryRenewalKeepsAllLeases) {
+  StartCluster(1, kHostCount, 1);
+  ASSERT_TRUE(RunWithoutLapse(3 * lease::kRebalanceInterval));
+  ASSERT_EQ(CountSwitchesOn("leaf-0"), kHostCount);
+  for (size_t host = 1; host <= kHostCount; ++host) network.Cut("switch-" + std::to_string(host), "relay-0");
+  // One renewal of each switch then takes longer than kRenewalInterval.
+  network.GetNode("relay-0").cost_per_received_byte = 450us;
+  EXPECT_TRUE(RunWithoutLapse(30s));
 }
 
 TEST(ChannelBatchTest, RejectsPrefixLongerThanThePreviousMessage) {

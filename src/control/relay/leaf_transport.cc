@@ -64,14 +64,16 @@ std::vector<LinkId> LeafTransport::RemoveLeaf(LinkId leaf_link) {
 
 bool LeafTransport::DispatchFrames(Instant now, LinkId leaf_link, const proto::ControlMessage& batch,
                                    replication::LinkEndpoint& endpoint) {
-  auto& links = leaves_.at(leaf_link).links_by_channel;
+  LeafState& leaf = leaves_.at(leaf_link);
+  if (batch.batch_ack()) PrepareBatch(leaf).AddBatchAck();
+  auto& links = leaf.links_by_channel;
   std::string message;
   for (const proto::ChannelFrame& frame : batch.frames()) {
     if (!ExpandFrame(frame, message)) return false;
     if (!frame.switch_name().empty()) {
       const LinkId link{next_link_number_++};
       if (!links.emplace(frame.channel(), link).second) return false;
-      channels_[link] = {&leaves_.at(leaf_link), frame.channel()};
+      channels_[link] = {&leaf, frame.channel()};
       endpoint.HandleAccept(now, link, {.name = frame.switch_name(), .role = kSwitchRole});
     }
     const auto found = links.find(frame.channel());

@@ -20,17 +20,6 @@ constexpr int kTokensPerPoll = 3200;
 // Testing this many ports, addresses and group memberships against an edit's reach costs about as much as one update.
 constexpr size_t kPortItemsPerUpdate = 500;
 
-// Thousands of streams do not fit the processor's cache, and the misses would be most of an update's cost.
-constexpr size_t kPrefetchDistance = 4;
-
-void PrefetchStream(const void* stream) {
-  constexpr size_t kLineBytes = 64;
-  constexpr size_t kHotLineCount = 4;
-  for (size_t index = 0; stream != nullptr && index < kHotLineCount; ++index) {
-    __builtin_prefetch(static_cast<const char*>(stream) + index * kLineBytes);
-  }
-}
-
 }  // namespace
 
 FanOut::FanOut(Kind kind, replication::Replica& replica, LeafTransport& transport, replication::FragmentSender& sender)
@@ -136,11 +125,6 @@ Instant FanOut::Poll(Instant now, std::string_view grant) {
     if (update_limiter_.GetReadyTime(now) > now) return now + 1ms;
     const LinkId link = update_queue_.front().link;
     update_queue_.pop_front();
-    if (update_queue_.size() > kPrefetchDistance) {
-      const LinkId later_link = update_queue_[kPrefetchDistance].link;
-      transport_.PrefetchChannel(later_link);
-      PrefetchStream(FindStream(later_link));
-    }
     const int token_count = LeafTransport::IsChannel(link) ? 1 : kDirectUpdateTokenCount;
     count += token_count;
     Stream* const stream = FindStream(link);
@@ -223,7 +207,7 @@ std::vector<FanOut::Stream*> FanOut::ListStreams() {
 std::vector<FanOut::Stream*> FanOut::ListStreamsOfScope(ScopeId scope) {
   std::vector<Stream*> streams;
   for (const HostNumber host : replica_.GetPolicy().GetHostsOfScope(scope)) {
-    if (Stream* const stream = FindStreamOfHost(host)) PrefetchStream(streams.emplace_back(stream));
+    if (Stream* const stream = FindStreamOfHost(host)) streams.push_back(stream);
   }
   return streams;
 }

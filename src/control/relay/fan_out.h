@@ -91,7 +91,6 @@ class FanOut {
   Stream* FindStreamOfHost(HostNumber host);
   // In a reproducible order.
   std::vector<Stream*> ListStreams();
-  // Also prefetches them.
   std::vector<Stream*> ListStreamsOfScope(ScopeId scope);
   void IndexHost(Stream& stream);
   void HandleHostChange(Instant now, HostNumber number);

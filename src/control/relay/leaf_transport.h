@@ -25,7 +25,6 @@ class LeafTransport final : public replication::LinkTransport {
                   const GrantMessage& grant);
   // Must precede an update that is passed to Send.
   void AnnounceUpdate(replication::LinkId link);
-  void PrefetchChannel(replication::LinkId link) const { channels_.prefetch(link); }
   // Sends what the calls above have added for each leaf.
   void Flush();
 

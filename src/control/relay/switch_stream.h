@@ -54,7 +54,6 @@ class SwitchStream {
   // Returns whether the switch must report that update.
   bool RecordUpdate(Epoch epoch, size_t byte_count);
 
-  // What ListDeltas reads comes first, to save cache misses.
   bool supports_placements_;
   bool has_started_ = false;
   bool has_current_scopes_ = false;

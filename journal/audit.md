@@ -4,7 +4,97 @@ The simulator and the benchmark were written beside the implementation, so they 
 `tests/audit` was written from the README, `docs/` and the list of promises alone, in another language.
 `tests/audit/README.md` has the commands.
 This file also records the reading of the code against what it relies on, and the review of changes to other tests.
-The first section is the audit of the replicated connection state. The rest, from [Design](#design) on, is that of 0.1.0.
+The first section is the latest audit, and the second that of the replicated connection state. The rest, from [Design](#design) on, is that of 0.1.0.
+
+## Handovers, deletions and workers
+
+### Claims that were added
+
+| Claim | Check |
+| --- | --- |
+| a killed switch that starts within 2 s loses only what it had read | such a kill used to excuse every loss until 2 s after it; now only packets sent before the process exited |
+| `node restart` loses no packet; a failed leaf stops no connection | `--faults restarts`; neither excuses anything |
+| a deleted TCP connection passes nothing more | each tenant deletes live connections within 60 ms of each round of faults: `deleted_connection_passed` |
+| a deleted UDP flow's tuple is judged as new | it is reopened in the opposite direction. If the deletion was incomplete or overlapped a fault, all of the next flow's packets count as excused. |
+| fragments and ICMP errors follow their connection's verdict | one flow of each kind on every pair; each fragment is judged alone |
+| no stray RST or FIN ends a connection | one with a wrong sequence number, then 40 s of silence |
+| a simultaneous open completes | on pairs that always allow both directions |
+| several workers change no verdict | `--up-options='--workers 4'`; the switches' metrics showed packets on all four |
+
+The new flows are drawn after the old ones, so a seed keeps its faults. On several machines the recorders now measure the clients' clock themselves,
+and a power loss may truncate their logs.
+
+Two checks were narrowed:
+
+- `cut_off_host_admitted` exempts a segment only if it is no SYN or SYN-ACK, other hosts have already passed its connection's SYN-ACK, the tuple had a handshake before the host had to refuse,
+  and the host is not wiped. The record of seed 606 then passes with every other count unchanged. The change had a second reader.
+- `holders_abandoned` accepts a short list while the other switches are down. With five of six killed, the survivor delisted all holders for a waiting packet (702). That is deliberate, and now documented:
+  otherwise one dead switch of two would block same-host opens for 10 minutes. A wipe of the survivor in that time loses its entries.
+
+**Not checked:** delisting by the operator or after 10 minutes, virtual addresses, TUN ports, duplicates and loss in the underlay, quotas, clock drift, backup and restore, and key rotation.
+Other faults than the two above still excuse loss until 2 s after their end.
+
+### Runs before the last fixes
+
+All but 9001 ran on one 32-core machine at load averages of 13 to 180, with 6 hosts. The shares are of the packets that bound VMs sent.
+
+| Code | Seed, seconds | Workload | Had to arrive | Had to be dropped | Excused | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `211c4b3` | 701, 100 | | 47% | 36% | 3.2% | passed |
+| | 702, 100 | restarts, leaves | 52% | 35% | 2.6% | **29 opens lost** (1); no holders listed (above) |
+| | 703, 90 | a deployment on 9 network namespaces | 60% | 30% | 0.6% | **107 packets of a deleted connection passed** (2); one torn log entry was misread, an error of the checker |
+| | 704, 120 | restarts | 50% | 36% | 3.5% | passed |
+| `0e04dc3` | 601, 230 | clock steps | 46% | 36% | 2.0% | passed |
+| | 605, 100 | | 48% | 31% | 5.0% | passed |
+| | 606, 150 | | 42% | 35% | 6.6% | **106 packets of deleted connections passed** (2) |
+| `a0ee9fc` | 702, 100 | restarts, leaves | 53% | 35% | 2.1% | passed |
+| | 705, 130 | restarts, leaves | 55% | 36% | 0.5% | **2,319 packets lost** (1) |
+| | 706, 130 | upgrade | 50% | 31% | 3.7% | **failed before the upgrade** (4) |
+| `cedee3c` | 706, 130 | upgrade, changed as in (4) | 50% | 31% | 3.9% | passed |
+| | 707, 130 | 2M entries | 53% | 34% | 1.6% | passed |
+| | 708, 130 | restarts, flood | 52% | 33% | 2.1% | passed |
+| `597da13` | 606, 150 | | 43% | 34% | 6.8% | passed |
+| | 705, 130 | restarts, leaves | 54% | 35% | 0.5% | **26 SYNs lost** (1) |
+| | 709, 130 | 9 hosts | 52% | 34% | 1.7% | passed |
+| | 710, 130 | restarts, 2M entries | 54% | 37% | 0.2% | **14 packets lost** (3) |
+| `36f5b24` | 9001, 150 | **10 real machines** | 51% | 35% | 1.3% | passed |
+| `66631db` | 711, 130 | restarts, leaves | 49% | 34% | 4.0% | passed, with the excuse of (1) available |
+| | 712, 130 | leaves | 49% | 36% | 3.4% | the same |
+| `ee4ad5e` | 705, 130 | restarts, leaves | 55% | 35% | 0.6% | passed |
+| | 710, 130 | restarts, 2M entries | 52% | 36% | 0.3% | **6 packets lost** (3) |
+| `e26f10e` | 710, 130 | the same, 4 workers | 49% | 35% | 1.1% | **33 packets lost; no edit for 2.0 and 1.7 s** (5) |
+| | 713, 130 | 4 workers | 40% | 33% | 5.2% | **no edit for 2.0 s** (5) |
+| | 714, 115 | restarts, leaves, flood, 2 workers | 47% | 36% | 3.4% | passed |
+| | 715, 115 | 3 workers | 42% | 32% | 6.1% | passed |
+
+On the real machines four hosts lost power, two of them at once, and so did one and then all three control machines. There were two partitions, a pause and a handover of every switch.
+Their faults were timed only to about 0.5 s, so they do not cover the milliseconds after an open. That run had one worker in each switch.
+
+1. **A restarted switch waited only 250 ms for its first lease.** With its first leaf or relay silent, that takes 410 ms, so it dropped what its keeper had held. It took three fixes: for opens, for established packets, and
+   for SYNs on a tuple with an entry. The last case was briefly documented and excused instead; that excuse is gone.
+2. **A deletion could answer that it was complete while the connection lived on.** The new host of a migrating port answered before it had applied the move, and the old one after (`d0850c2` fixes it).
+   Reading that code showed a second cause, which the in-memory fleet confirmed: the answer did not wait for the holders, so a silent one returned the entry after a wipe (`d72948d`).
+3. **A switch that was killed while cut off lost queued packets.** Their stamps were older than its first lease from a peer, and once it had adopted such a stamp it asked for no newer verdict.
+   The first fix left out connections that need both orientations.
+4. **0.1.0 has no call to delete connections, and drops a SYN-ACK of a simultaneous open.** The upgrade workload now starts both after its first 40 s.
+5. **Overload,** at load averages of 100 to 180. The lost packets were handshakes on host 0, whose main thread ran for 0.11 s and waited 2.1 s for a core in those 3 s. The log has no control-plane process,
+   so for the gaps in edits that cause is only presumed.
+
+### Changes to other tests
+
+| Change | Verdict |
+| --- | --- |
+| `4cea157`: two tests of the benchmark get an outage of 2.5 s | As strict. With the old timing only the assertions that something was lost fail; 844 and 824 packets are lost now. The excused period reached the run's end before too. |
+| Oracle: a RST must match in 32 bits; an expiry needs its full timeout; reversals are required while a change of holders is uncommitted; replicas are scanned at every step | Stricter. |
+| Oracle: a relisted holder is not complete; a deleted port's entry may be abandoned; a former binding's table may delete an entry after an opposite SYN-ACK | They follow the specification. |
+| Oracle: an exchange is required only if its lost messages leave time for it; a preload may stall without a relay majority; packets may wait for a first lease; a paused worker's batch may be lost | Laxer, for liveness only, and each needs an injected fault. In 600 seeds the first two changed the share that must arrive from 28.5 to 28.2% (`default`) and from 17.9 to 17.8% (`recovery`), together with that commit's product fixes. |
+| Oracle: a sender whose lookup expired its entry has none | The only change to a safety check. It is exactly limit 2. |
+| A full last page has a next link; a restore keeps connections only on request | As strict: the same assertions behind the new option, and new tests of the defaults. |
+| The benchmark proves loss by captures, and its tests of counts were replaced | Stricter: exactly the dropped packet must be the violation. |
+
+The [loss accounting](loss-accounting.md) was run against nine broken switches, with 5% loss on every path. They dropped two packets each, silently or as a denial; or one in 200 as a denial, as a forgery, before the receiver's counter
+or at delivery; or reported a send that they had skipped; or sent to a wrong port or a wrong switch. All nine failed the run. The two denials passed once when they came earlier, probably in the set-up, which is not judged.
+The drop before the counter had passed the older proof by counts. Packets misrouted to an isolated switch counted as lost in the underlay, and only the comparison with the switches' counts objected. `4692bb4` closes that, by reading.
 
 ## Replicated connection state
 
@@ -26,9 +116,6 @@ The excuses for exact matches, delayed restores, and TCP without a copy are gone
 around it. Two excuses for a delivery remain: UDP when neither end may retain an entry (limits 1 and 4), and a late segment after a reversed
 handshake (limit 6). No packet needed the second. Limits 2, 3 and 5 excuse nothing. The checker cannot see copies, so it takes old and
 corrupt files for wipes, and an entry under 200 ms old for unreplicated.
-
-Still not checked, besides the list below: a UDP tuple reused in reverse, simultaneous opens, connection deletion, and delisting by the operator
-or after 10 minutes.
 
 ### Runs
 
@@ -102,7 +189,7 @@ With quorums, edits never stopped for more than 0.22 s.
    three are promised to be harmless. This is what remained of (1).
 7. **The checker blames a host that admitted nothing.** A cut-off host had an entry from a connection that had opened 4.4 s before the cut-off and ended in silence. Its port moved away, and two reachable hosts
    admitted the tuple's next connection, in the same direction. The VM's instance on the cut-off host then sent three allowed segments, which passed on the old entry within 1.1 s of the migration; none passed later.
-   The check attributes an admission to every host that carries a flow's packet. It has not been corrected.
+   The check attributes an admission to every host that carries a flow's packet. [It is corrected.](#handovers-deletions-and-workers)
 
 ### Review of the simulator's oracle
 

@@ -239,6 +239,8 @@ void IoWorker::ScheduleNextPass(Instant start_time, Instant now) {
   size_t message_count = 0;
   for (auto& reader : readers_) message_count += reader ? reader->sockets().TakeMessageCount() : 0;
   if (message_count > 0 || moderator_.is_polling()) moderator_.RecordWakeup(start_time, message_count);
+  // A TUN device wakes the worker anyway, and its VM's next packet usually waits for the reply.
+  if (tun_reader_.HasEmptiedQueue()) moderator_.StopPolling();
   if (moderator_.is_polling()) poll_timer_.StartAt(start_time + moderator_.interval(), [this] { SchedulePass(); });
   busy_poller_.StartIdlePeriod(now);
 }

@@ -28,6 +28,7 @@ class TunReader {
   bool Receive(uint64_t queue_id, std::vector<datapath::Datagram>& frames);
   // As Receive, for any queue, but only with frames that have already left their device. Returns false if none has.
   bool ReceivePending(std::vector<datapath::Datagram>& frames);
+  bool HasEmptiedQueue() const { return !emptied_queue_ids_.empty(); }
   // Watches the queues again that Receive has emptied.
   void ResumeWatchers();
 

@@ -33,6 +33,12 @@ class WakeupModerator {
     }
   }
 
+  // Polling must be earned again from the start.
+  void StopPolling() {
+    is_polling_ = false;
+    credit_ = {};
+  }
+
   bool is_polling() const { return is_polling_; }
   Duration interval() const { return interval_; }
 

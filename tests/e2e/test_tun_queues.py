@@ -1,7 +1,9 @@
 """TUN devices with a queue for each worker."""
 
 import json
+import operator
 import os
+import shutil
 import signal
 import sys
 from collections.abc import Callable, Iterator, Sequence
@@ -67,6 +69,7 @@ def run_streams(vms: Sequence[NamespaceVm]) -> Iterator[list[Stream]]:
         stream.finish_and_verify()
 
 
+@pytest.mark.skipif(not shutil.which("iperf3"), reason="iperf3 is not installed")
 def test_connections_of_one_vm_use_every_worker(cluster: Cluster, vms: list[NamespaceVm]) -> None:
     def list_packet_counts() -> list[float]:
         return [count for name, count in sorted(cluster.fetch_metrics("switch-0").items())
@@ -75,10 +78,14 @@ def test_connections_of_one_vm_use_every_worker(cluster: Cluster, vms: list[Name
     client, server = vms
     assert read_tun_settings(client)["numqueues"] == WORKER_COUNT
     assert read_tun_settings(client)["user"] == "root"
-    for address in (server.address, server.address6):
+    for port, address in enumerate((server.address, server.address6), 5201):
         earlier_counts = list_packet_counts()
-        client.run("bash", "-c", f"for _ in $(seq 400); do : > /dev/tcp/{address}/9; done", check=False)
-        assert all(count - earlier >= 50 for count, earlier in zip(list_packet_counts(), earlier_counts, strict=True))
+        server.start_server(port, "iperf3", "--server", "--port", port)
+        sender = client.start("iperf3", "--client", address, "--port", port, "--parallel", 64, "--time", 0,
+                              "--interval", 0)
+        wait_until(lambda: sum(list_packet_counts()) > sum(earlier_counts) + 400_000, f"{address} receives segments")
+        sender.kill()
+        assert min(map(operator.sub, list_packet_counts(), earlier_counts)) > 10_000
 
 
 def test_fragments_keep_their_order_among_whole_datagrams(cluster: Cluster, vms: list[NamespaceVm]) -> None:

@@ -151,6 +151,10 @@ void IoWorker::RunPass() {
   });
   if (lanes_ != nullptr && !deferred_turn_) {
     PublishArrivalTime();
+    if (tun_reader_.HasMovingQueue()) {
+      now = SendAllOutput(now);
+      tun_reader_.MoveQueues();
+    }
     ReleaseSentLanes(now);
     ScheduleReadyLanes();
   }

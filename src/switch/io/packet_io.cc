@@ -49,7 +49,7 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, const std::vector<Pa
     workers_.push_back(std::make_unique<IoWorker>(GetLoop(index), index, shared_, *processors[index]));
   first_worker_ = workers_.front().get();
   for (const Link link : {Link::kTunnel, Link::kVmLink}) workers_[GetReaderIndex(link)]->StartReading(link);
-  for (size_t index = 0; index < workers_.size(); ++index) {
+  for (size_t index = workers_.size(); index-- > 0;) {
     // Every received byte passes the tunnel's reader, which has no time to spare once there are many workers.
     if (workers_.size() <= 4 || index != GetReaderIndex(Link::kTunnel))
       tun_ports_.AddReader(workers_[index]->tun_reader());

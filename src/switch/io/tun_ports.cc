@@ -17,11 +17,12 @@ void TunPorts::Attach(PortId port, std::vector<FileDescriptor> queues) {
   attachment.device = std::make_shared<AttachedDevice>(port, std::move(queues));
   lock.unlock();
   handlers_.on_attach(port);
-  const size_t first_index = std::ranges::min_element(readers_, {}, &ReaderLoad::queue_count) - readers_.begin();
-  for (size_t queue_index = 0; queue_index < attachment.device->queues.size(); ++queue_index) {
-    ReaderLoad& load = readers_[attachment.reader_indexes.emplace_back((first_index + queue_index) % readers_.size())];
-    ++load.queue_count;
-    load.reader->AddQueue(attachment.device, queue_index);
+  const auto home = std::ranges::min_element(readers_, {}, &ReaderLoad::device_count);
+  ++home->device_count;
+  attachment.home_index = home - readers_.begin();
+  for (size_t index = 0; index < attachment.device->queues.size(); ++index) {
+    home->reader->AddQueue(
+        {attachment.device, index, home->reader, readers_[(attachment.home_index + index) % readers_.size()].reader});
   }
 }
 
@@ -31,10 +32,8 @@ void TunPorts::Detach(PortId port) {
   lock.unlock();
   if (!removed) return;
   removed.mapped().device->is_detached = true;
-  for (const size_t index : removed.mapped().reader_indexes) {
-    --readers_[index].queue_count;
-    readers_[index].reader->RemoveDetachedQueues();
-  }
+  --readers_[removed.mapped().home_index].device_count;
+  for (const ReaderLoad& load : readers_) load.reader->RemoveDetachedQueues();
 }
 
 void TunPorts::SetTenant(PortId port, TenantId tenant) {

@@ -1,7 +1,7 @@
 // The TUN devices of attached ports, and the assignment of their queues to workers.
 //
-// A device keeps each flow on one queue, and one worker reads, processes and sends a queue's packets. So flows stay in
-// order, and no byte moves between workers. See journal/tun-ports.md.
+// A device keeps each flow on one queue, and the worker that reads a packet also processes and sends it. So flows stay
+// in order, and no byte moves between workers. See journal/tun-ports.md.
 #pragma once
 
 #include <atomic>
@@ -36,7 +36,7 @@ class TunPorts {
 
   explicit TunPorts(Handlers handlers) : handlers_(std::move(handlers)) {}
 
-  // Must precede Attach.
+  // Must precede Attach. Earlier readers are preferred.
   void AddReader(TunReader& reader) { readers_.push_back({&reader}); }
   size_t reader_count() const { return readers_.size(); }
 
@@ -57,11 +57,11 @@ class TunPorts {
  private:
   struct ReaderLoad {
     TunReader* reader = nullptr;
-    size_t queue_count = 0;
+    size_t device_count = 0;  // Those whose home it is.
   };
   struct Attachment {
     std::shared_ptr<AttachedDevice> device;
-    std::vector<size_t> reader_indexes;  // One for each queue.
+    size_t home_index = 0;
   };
 
   Handlers handlers_;

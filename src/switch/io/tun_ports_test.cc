@@ -13,7 +13,6 @@
 namespace epochwall::vswitch {
 namespace {
 
-using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
@@ -32,18 +31,22 @@ class TunPortsTest : public testing::Test {
     }
   }
 
-  // Each queue holds one burst.
-  void AttachDevice(PortId port, size_t queue_count, size_t segment_count = 2) {
+  static void WriteBurst(const FileDescriptor& socket, size_t segment_count) {
     OffloadHeader header{OffloadHeader::kNeedsChecksum, OffloadHeader::kGsoTcpV4, 40, kSegmentSize, 20, 16};
     packet::Bytes burst =
         packet::PacketBuilder(*IpAddress::Parse("10.0.0.1"), *IpAddress::Parse("10.0.0.2"))
             .BuildTcp({.src_port = 1, .dst_port = 2, .sequence = 0}, packet::Bytes(segment_count * kSegmentSize));
     const std::array buffers{iovec{&header, sizeof header}, iovec{burst.data(), burst.size()}};
+    ASSERT_GT(writev(socket.get(), buffers.data(), buffers.size()), 0);
+  }
+
+  // Each queue holds one burst.
+  void AttachDevice(PortId port, size_t queue_count, size_t segment_count = 2) {
     std::vector<FileDescriptor> queues;
     while (queues.size() < queue_count) {
       std::array<int, 2> descriptors{};
       ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, descriptors.data()), 0);
-      ASSERT_GT(writev(vm_sockets_.emplace_back(descriptors[0]).get(), buffers.data(), buffers.size()), 0);
+      WriteBurst(vm_sockets_.emplace_back(descriptors[0]), segment_count);
       queues.emplace_back(descriptors[1]);
     }
     ports_.Attach(port, std::move(queues));
@@ -80,25 +83,55 @@ TEST_F(TunPortsTest, BurstOfTinySegmentsArrivesInOrderOverSeveralTurns) {
   EXPECT_EQ(segment_count, kSegmentCount);
 }
 
-TEST_F(TunPortsTest, QueuesAreSpreadEvenlyAndChargedToTheirTenant) {
+TEST_F(TunPortsTest, DevicesAreSpreadEvenlyAndChargedToTheirTenant) {
   AttachDevice(PortId{1}, 2);
   ports_.SetTenant(PortId{1}, TenantId{7});
   PollQueues();
-  EXPECT_THAT(readable_ids_, ElementsAre(SizeIs(1), SizeIs(1), IsEmpty()));
+  EXPECT_THAT(readable_ids_, ElementsAre(SizeIs(2), IsEmpty(), IsEmpty()));
   EXPECT_EQ(last_tenant_, TenantId{7});
   AttachDevice(PortId{2}, 1);
   AttachDevice(PortId{3}, 6);
   PollQueues();
-  EXPECT_THAT(readable_ids_, Each(SizeIs(3)));
+  EXPECT_THAT(readable_ids_, ElementsAre(SizeIs(2), SizeIs(1), SizeIs(6)));
+}
+
+TEST_F(TunPortsTest, QueuesWithABacklogMoveOnceTheirFramesAreSentAndReturnLater) {
+  const auto receive_frames = [&] {
+    for (size_t index = 0; index < readers_.size(); ++index) {
+      for (const uint64_t id : std::exchange(readable_ids_[index], {})) {
+        EXPECT_FALSE(readers_[index].Receive(id, frames_));
+        EXPECT_FALSE(std::exchange(frames_, {}).empty());
+      }
+    }
+    for (const FileDescriptor& socket : vm_sockets_) WriteBurst(socket, 2);
+  };
+  AttachDevice(PortId{1}, 3, /*segment_count=*/20);
+  PollQueues();
+  receive_frames();
+  readers_[0].ResumeWatchers();
+  PollQueues();
+  EXPECT_THAT(readable_ids_, ElementsAre(SizeIs(1), IsEmpty(), IsEmpty()));
+  readers_[0].MoveQueues();
+  PollQueues();
+  EXPECT_THAT(readable_ids_, ElementsAre(SizeIs(1), SizeIs(1), SizeIs(1)));
+
+  loop_.RunFor(60ms);
+  receive_frames();
+  for (TunReader& reader : readers_) {
+    reader.MoveQueues();
+    reader.ResumeWatchers();
+  }
+  PollQueues();
+  EXPECT_THAT(readable_ids_, ElementsAre(SizeIs(3), IsEmpty(), IsEmpty()));
 }
 
 TEST_F(TunPortsTest, DetachedDeviceIsNotReadAndThenClosed) {
   AttachDevice(PortId{1}, 3);
   PollQueues();
   ports_.Detach(PortId{1});
-  EXPECT_FALSE(readers_[1].Receive(readable_ids_[1].at(0), frames_));
+  EXPECT_FALSE(readers_[0].Receive(readable_ids_[0].at(1), frames_));
   PollQueues();
-  EXPECT_FALSE(readers_[2].Receive(readable_ids_[2].at(0), frames_));
+  EXPECT_FALSE(readers_[0].Receive(readable_ids_[0].at(2), frames_));
   EXPECT_TRUE(frames_.empty());
   for (const FileDescriptor& socket : vm_sockets_) EXPECT_EQ(send(socket.get(), "x", 1, MSG_NOSIGNAL), -1);
 }

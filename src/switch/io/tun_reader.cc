@@ -15,16 +15,18 @@ constexpr size_t kMaxMessageSize = sizeof(OffloadHeader) + packet::kIpv6HeaderSi
 constexpr size_t kFramesPerReceive = 32;
 // A burst may have 8,000 segments.
 constexpr size_t kMaxFramesPerReceive = 256;
+constexpr size_t kMinBacklogFrameCount = 16;
+constexpr Duration kBacklogTimeout = 50ms;
 
 }  // namespace
 
-void TunReader::AddQueue(std::shared_ptr<const AttachedDevice> device, size_t queue_index) {
-  loop_.Dispatch([this, device = std::move(device), queue_index] {
-    if (device->is_detached) return;
+void TunReader::AddQueue(Assignment assignment) {
+  loop_.Dispatch([this, assignment = std::move(assignment)] {
+    if (assignment.device->is_detached) return;
     read_buffer_.resize(kMaxMessageSize);
     const uint64_t id = next_queue_id_++;
-    Queue& queue = queues_[id] = {device, queue_index};
-    queue.watcher = std::make_unique<ReadWatcher>(loop_, device->queues[queue_index].get(), [this, &queue, id] {
+    Queue& queue = queues_[id] = {assignment, BootClock::now()};
+    queue.watcher = std::make_unique<ReadWatcher>(loop_, queue.device->queues[queue.index].get(), [this, &queue, id] {
       queue.watcher->Suspend();
       handlers_.on_readable(queue.device->tenant, id);
     });
@@ -46,22 +48,42 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
     return frames.size() < kMaxFramesPerReceive ? AddFrame(device.port, size, frames)
                                                 : queue.pending_packets.emplace_back(size).data();
   };
-  for (size_t read_count = 0; read_count < kFramesPerReceive && frames.size() < kFramesPerReceive; ++read_count) {
+  bool is_empty = false;
+  for (size_t read_count = 0; !is_empty && read_count < kFramesPerReceive && frames.size() < kFramesPerReceive;
+       ++read_count) {
     const ssize_t size = read(device.queues[queue.index].get(), read_buffer_.data(), read_buffer_.size());
     if (size < 0 && errno == EBADFD) {
       if (queue.index == 0) spdlog::warn("the TUN device of port {} was deleted", ToNumber(device.port));
       queues_.erase(found);
-    }
-    if (size <= 0) {
-      emptied_queue_ids_.push_back(queue_id);
       return false;
     }
-    if (!SplitTunMessage(std::span(read_buffer_).first(size), reserve_packet)) {
+    is_empty = size <= 0;
+    if (!is_empty && !SplitTunMessage(std::span(read_buffer_).first(size), reserve_packet)) {
       ++malformed_message_count_;
       handlers_.on_malformed_message(device);
     }
   }
-  return true;
+  const bool is_moving = SelectReader(queue, frames.size()) != this && queue.pending_packets.empty();
+  if (!is_moving && !is_empty) return true;
+  (is_moving ? moving_queue_ids_ : emptied_queue_ids_).push_back(queue_id);
+  return false;
+}
+
+const TunReader* TunReader::SelectReader(Queue& queue, size_t frame_count) const {
+  const bool has_backlog = frame_count >= kMinBacklogFrameCount;
+  if (this == queue.home_reader) return has_backlog ? queue.backlog_reader : this;
+  const Instant now = BootClock::now();
+  if (has_backlog) queue.backlog_time = now;
+  return now < queue.backlog_time + kBacklogTimeout ? this : queue.home_reader;
+}
+
+void TunReader::MoveQueues() {
+  for (const uint64_t id : std::exchange(moving_queue_ids_, {})) {
+    const auto removed = queues_.extract(id);
+    if (!removed) continue;
+    const Assignment& assignment = removed.mapped();
+    (this == assignment.home_reader ? assignment.backlog_reader : assignment.home_reader)->AddQueue(assignment);
+  }
 }
 
 void TunReader::ResumeWatchers() {

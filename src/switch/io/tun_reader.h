@@ -1,4 +1,7 @@
 // Watches and reads one worker's queues of TUN devices, and turns their messages into VM-link frames.
+//
+// A wake-up costs more than a small packet, so a device's light queues share one reader, its home. A queue with a
+// backlog moves to a reader that none of the others would move to, and returns once it is light again.
 #pragma once
 
 #include <list>
@@ -11,8 +14,14 @@ namespace epochwall::vswitch {
 
 class TunReader {
  public:
+  struct Assignment {
+    std::shared_ptr<const AttachedDevice> device;
+    size_t index = 0;  // In the device's queues.
+    TunReader* home_reader = nullptr;
+    TunReader* backlog_reader = nullptr;
+  };
   struct Handlers {
-    // The owner then calls Receive until the queue is empty, and then ResumeWatchers.
+    // The owner then calls Receive until it returns false, and then MoveQueues and ResumeWatchers.
     std::function<void(TenantId tenant, uint64_t queue_id)> on_readable;
     std::function<void(const AttachedDevice& device)> on_malformed_message;
   };
@@ -20,31 +29,36 @@ class TunReader {
   TunReader(EventLoop& loop, Handlers handlers) : loop_(loop), handlers_(std::move(handlers)) {}
 
   // Any thread may call these three.
-  void AddQueue(std::shared_ptr<const AttachedDevice> device, size_t queue_index);
+  void AddQueue(Assignment assignment);
   void RemoveDetachedQueues();
   uint64_t malformed_message_count() const { return malformed_message_count_; }
 
-  // Appends frames, which are valid until the next call. Returns true if the queue may hold more.
+  // Appends frames, which are valid until the next call. Returns true if this reader should read more.
   bool Receive(uint64_t queue_id, std::vector<datapath::Datagram>& frames);
   // As Receive, for any queue, but only with frames that have already left their device. Returns false if none has.
   bool ReceivePending(std::vector<datapath::Datagram>& frames);
   bool HasEmptiedQueue() const { return !emptied_queue_ids_.empty(); }
   // Watches the queues again that Receive has emptied.
   void ResumeWatchers();
+  bool HasMovingQueue() const { return !moving_queue_ids_.empty(); }
+  // Gives those queues to their other reader. Every received frame must have been sent, so that none is overtaken.
+  void MoveQueues();
 
  private:
-  struct Queue {
-    std::shared_ptr<const AttachedDevice> device;
-    size_t index = 0;
+  struct Queue : Assignment {
+    Instant backlog_time{};  // Of the last backlog, or of the move to this reader.
     std::unique_ptr<ReadWatcher> watcher;
     std::list<packet::Bytes> pending_packets;  // The rest of a burst that had too many segments for one turn.
   };
 
+  // Records a Receive of `frame_count` frames, and returns the reader for the next one.
+  const TunReader* SelectReader(Queue& queue, size_t frame_count) const;
   void TakePendingPackets(Queue& queue, std::vector<datapath::Datagram>& frames);
   // Returns the space for the packet.
   uint8_t* AddFrame(PortId port, size_t packet_size, std::vector<datapath::Datagram>& frames);
 
   std::vector<uint64_t> emptied_queue_ids_;
+  std::vector<uint64_t> moving_queue_ids_;
   EventLoop& loop_;
   Handlers handlers_;
   std::map<uint64_t, Queue> queues_;  // IDs are never reused, so a turn may outlive its queue.

@@ -61,9 +61,10 @@ void RegisterCommands(CLI::App& app) {
   restore.add_option("--min-generation", options->min_generation,
                      "If etcd and the relays were lost: one above the generation that the cluster had reached");
   restore.add_flag("--other-cluster", options->allows_other_cluster, "Accept a backup of another cluster");
-  restore.add_flag("--keep-connections", options->keeps_connections,
-                   "If etcd and the relays were lost: keep established connections. First wipe every switch that "
-                   "was down or cut off while one of its ports migrated");
+  restore.add_flag_callback(
+      "--keep-connections", [options] { options->keeps_connections = true; },
+      "If etcd and the relays were lost: keep established connections. First wipe every switch that "
+      "was down or cut off while one of its ports migrated");
   restore
       .add_flag_callback(
           "--end-connections", [options] { options->keeps_connections = false; },

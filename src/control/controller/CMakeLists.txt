@@ -1,6 +1,5 @@
-pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 epochwall_component(controller PROGRAM epochwall-controller DEPENDS epochwall_inspection epochwall_sequencer epochwall_etcd Boost::url
-  PkgConfig::zstd TEST_DEPENDS epochwall_cluster epochwall_relay)
+  TEST_DEPENDS epochwall_cluster epochwall_relay)
 
 # glibc's allocator takes about a quarter of the sequencer thread: journal/controller-throughput.md.
 if(NOT EPOCHWALL_SANITIZE)

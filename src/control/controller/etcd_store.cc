@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "common/ip_address.h"
-#include "control/controller/compression.h"
+#include "protocol/replication/compression.h"
 
 namespace epochwall::controller {
 namespace {
@@ -69,14 +69,14 @@ rpc::TxnRequest BuildTransaction(const sequencer::StoreWrite& write) {
 void CompressPuts(rpc::TxnRequest& request) {
   for (rpc::RequestOp& operation : *request.mutable_success()) {
     if (!operation.has_request_put() || operation.request_put().key() == sequencer::kHeadKey) continue;
-    CompressValue(*operation.mutable_request_put()->mutable_value());
+    replication::CompressValue(*operation.mutable_request_put()->mutable_value());
   }
 }
 
 void DecompressRanges(rpc::TxnResponse& response) {
   for (rpc::ResponseOp& operation : *response.mutable_responses()) {
     for (rpc::KeyValue& value : *operation.mutable_response_range()->mutable_kvs())
-      DecompressValue(*value.mutable_value());
+      replication::DecompressValue(*value.mutable_value());
   }
 }
 

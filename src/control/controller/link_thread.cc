@@ -1,6 +1,7 @@
 #include "control/controller/link_thread.h"
 
 #include "protocol/lease/timings.h"
+#include "protocol/replication/compression.h"
 #include "protocol/replication/relay_links.h"
 
 namespace epochwall::controller {
@@ -8,6 +9,8 @@ namespace {
 
 // A relay closes a silent link after kAcceptedLinkTimeout.
 constexpr Duration kMaxSpareLinkAge = lease::kAcceptedLinkTimeout - 3 * LinkThread::kSpareLinkInterval;
+// A smaller message fits one TCP segment.
+constexpr size_t kMinCompressedBytes = 1400;
 
 }  // namespace
 
@@ -57,13 +60,17 @@ LinkThread::LinkId LinkThread::Connect(const proto::Relay& relay) {
 void LinkThread::Send(LinkId link, std::string_view message) { SendToAll({link}, std::string(message)); }
 
 void LinkThread::SendToAll(const std::vector<LinkId>& links, std::string&& message) {
-  link_loop_.Post([this, links, message = std::move(message)] {
+  const bool compresses = message.size() >= kMinCompressedBytes &&
+                          std::ranges::all_of(links, [this](LinkId link) { return compressed_links_.contains(link); });
+  link_loop_.Post([this, links, compresses, message = std::move(message)]() mutable {
+    if (compresses) replication::CompressValue(message);
     for (const LinkId link : links) driver_.Send(link, message);
   });
 }
 
 void LinkThread::Close(LinkId link) {
   open_links_.erase(link);
+  compressed_links_.erase(link);
   RemoveSpareLink(link);
   link_loop_.Post([this, link] { driver_.Close(link); });
 }
@@ -78,6 +85,7 @@ void LinkThread::EventForwarder::HandleMessage(Instant /*now*/, LinkId link, std
 
 void LinkThread::EventForwarder::HandleClose(Instant /*now*/, LinkId link) {
   owner_.daemon_loop_.Post([&owner = owner_, link] {
+    owner.compressed_links_.erase(link);
     if (owner.open_links_.erase(link) == 0 || owner.RemoveSpareLink(link)) return;
     owner.RequestPoll();
     owner.endpoint_->HandleClose(BootClock::now(), link);

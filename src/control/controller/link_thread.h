@@ -31,6 +31,7 @@ class LinkThread final : public replication::LinkTransport {
   void Send(LinkId link, std::string_view message) override;
   void SendToAll(const std::vector<LinkId>& links, std::string&& message) override;
   void Close(LinkId link) override;
+  void AllowCompression(LinkId link) override { compressed_links_.insert(link); }
 
  private:
   // Runs on the link thread, and passes the driver's events to the daemon's loop.
@@ -59,7 +60,8 @@ class LinkThread final : public replication::LinkTransport {
   EventLoop& daemon_loop_;
   replication::LinkEndpoint* endpoint_ = nullptr;
   replication::Poller poller_;
-  std::set<LinkId> open_links_;         // Events of other links were in transit when the endpoint closed them.
+  std::set<LinkId> open_links_;  // Events of other links were in transit when the endpoint closed them.
+  std::set<LinkId> compressed_links_;
   std::vector<SpareLink> spare_links_;  // Oldest first.
   uint64_t last_link_number_ = 0;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/lease/timings.h"
+#include "protocol/replication/compression.h"
 
 namespace epochwall::relay {
 
@@ -37,6 +38,11 @@ void Relay::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
   AcceptedLink& state = accepted->second;
   if (state.is_refused) return;
   state.heard_at = now;
+  std::string decompressed_bytes;
+  if (state.peer.role == kControllerRole && replication::IsCompressed(bytes)) {
+    replication::DecompressValue(decompressed_bytes.assign(bytes));
+    bytes = decompressed_bytes;
+  }
   std::string refusal = HandleAcceptedMessage(now, link, state, bytes);
   if (refusal.empty()) return;
   // The link stays open, so that the reason arrives, until the peer closes it or it times out.
@@ -159,6 +165,7 @@ std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& pee
   } else if (peer.role == kControllerRole) {
     controller_links_.insert(link);
     proto::ControlMessage message;
+    message.set_reads_compressed_messages(true);
     switches_.AddReportsSince(now - lease::kFailoverTimeout, message);
     SendToControllers(std::move(message));
   } else if (peer.role != kRelayRole) {

@@ -10,8 +10,8 @@ using Status = StoreWriteResult::Status;
 // etcd handles each call on a goroutine of its own, so only a gap keeps two calls in order. It also bounds etcd's CPU
 // time, which is per write and hardly per byte.
 constexpr Duration kMinWriteGap = 2ms;
-// At thousands of edits a second this makes writes fewer and larger. It also limits them to 33 MB/s.
-constexpr Duration kWriteGapPerByte = 30ns;
+// At thousands of edits a second this makes writes fewer and larger. It also limits them to 50 MB/s before compression.
+constexpr Duration kWriteGapPerByte = 20ns;
 constexpr Duration kUnknownOutcomeDelay = 10ms;
 // A failover is no measure of the usual latency.
 constexpr Duration kMaxLatencySample = 50ms;

@@ -31,6 +31,8 @@ class LinkTransport {
   }
   // No event follows for `link`. Messages that were sent may be lost.
   virtual void Close(LinkId link) = 0;
+  // The peer has set ControlMessage.reads_compressed_messages.
+  virtual void AllowCompression(LinkId /*link*/) {}
 };
 
 class LinkEndpoint {

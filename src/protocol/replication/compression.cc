@@ -1,10 +1,10 @@
-#include "control/controller/compression.h"
+#include "protocol/replication/compression.h"
 
 #include <zstd.h>
 
 #include <memory>
 
-namespace epochwall::controller {
+namespace epochwall::replication {
 namespace {
 
 constexpr int kCompressionLevel = 1;
@@ -12,6 +12,10 @@ constexpr int kCompressionLevel = 1;
 constexpr size_t kMaxValueBytes = size_t{64} << 20;
 
 }  // namespace
+
+bool IsCompressed(std::string_view value) {
+  return ZSTD_getFrameContentSize(value.data(), value.size()) != ZSTD_CONTENTSIZE_ERROR;
+}
 
 void CompressValue(std::string& value) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
@@ -31,4 +35,4 @@ void DecompressValue(std::string& value) {
     value = std::move(bytes);
 }
 
-}  // namespace epochwall::controller
+}  // namespace epochwall::replication

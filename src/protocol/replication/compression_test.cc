@@ -1,11 +1,11 @@
-#include "control/controller/compression.h"
+#include "protocol/replication/compression.h"
 
 #include <gtest/gtest.h>
 
 #include "common/files.h"
 #include "proto/store.pb.h"
 
-namespace epochwall::controller {
+namespace epochwall::replication {
 namespace {
 
 TEST(CompressionTest, Version1ValuesAreReadAsTheyAreAndSurviveCompression) {
@@ -33,4 +33,4 @@ TEST(CompressionTest, TruncatedFrameIsLeftUnchanged) {
 }
 
 }  // namespace
-}  // namespace epochwall::controller
+}  // namespace epochwall::replication

@@ -106,6 +106,7 @@ TEST(UpdateAssemblerTest, JoinsOnlyGaplessUpdatesOfOneHistory) {
   ASSERT_TRUE(UpdateSource("ab", 1).SendAsUpstream(assembler));
   EXPECT_FALSE(UpdateSource("aXY", 1).SendAsHedge(assembler));
   EXPECT_FALSE(UpdateSource("abcd", 3).SendAsHedge(assembler));
+  EXPECT_FALSE(UpdateSource("abcd", 3).SendAsUpstream(assembler));
   EXPECT_TRUE(UpdateSource("abc", 1).SendAsHedge(assembler));
   EXPECT_FALSE(UpdateSource("abXY", 2).SendAsUpstream(assembler));
   EXPECT_FALSE(UpdateAssembler(assembler).HandleAnnouncedUpdate());

@@ -124,7 +124,8 @@ TEST_P(OneLeafTest, WaitForEnforcementEndsThreeHopsAfterTheLastHost) {
   const Epoch epoch = AppendEdit();
   ASSERT_TRUE(WaitForCommit(10ms));
   bool is_enforced = false;
-  replicator().hosts().CheckEnforcement(now(), epoch, true, [&](auto result) { is_enforced = result.has_value(); });
+  replicator().hosts().CheckEnforcement(now(), epoch, true,
+                                        [&](const auto& result) { is_enforced = result.has_value(); });
   ASSERT_FALSE(RunUntil(10ms, [&] { return is_enforced; }));
   switches[1]->is_slow = false;
   switches[1]->FinishUpdate(now());

@@ -86,6 +86,7 @@ std::optional<std::string> UpdateAssembler::AssembleFromUpstream(const proto::Sh
                                                                  const Target& target,
                                                                  const LogFingerprints& fingerprints) {
   if (source_ == Source::kUnknown) position_.set_epoch(target.base_epoch());
+  if (target.base_epoch() > position_.epoch()) return std::nullopt;
   std::string message;
   if (shared.position().epoch() >= position_.epoch()) {
     if (source_ == Source::kHedge && !fingerprints.Contains(position_)) return std::nullopt;

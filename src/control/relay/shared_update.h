@@ -63,7 +63,7 @@ class LogFingerprints {
 // The leaf's end of one channel. Both Assemble functions return a serialized ControlMessage, which may be empty.
 class UpdateAssembler {
  public:
-  // Returns nothing if the upstream's history differs from what a hedge has delivered.
+  // Returns nothing after a gap, or if the upstream's history differs from what a hedge has delivered.
   std::optional<std::string> AssembleFromUpstream(const proto::SharedUpdate& shared,
                                                   const proto::SharedUpdate::Target& target,
                                                   const LogFingerprints& fingerprints);

@@ -2,6 +2,7 @@
 
 #include <netinet/udp.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 
@@ -18,6 +19,14 @@ void AppendControlData(msghdr& header, int level, int type, Value value) {
   *control = {CMSG_LEN(sizeof value), level, type};
   std::memcpy(CMSG_DATA(control), &value, sizeof value);
   header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
+// True if each packet starts where the one before ends, and none needs padding, as in a TCP burst.
+bool IsContiguous(std::span<const std::span<uint8_t>> packets, size_t segment_size) {
+  const auto has_gap = [&](std::span<uint8_t> packet, std::span<uint8_t> next) {
+    return packet.size() != segment_size || packet.data() + segment_size != next.data();
+  };
+  return std::ranges::adjacent_find(packets, has_gap) == packets.end();
 }
 
 }  // namespace
@@ -54,7 +63,9 @@ void UdpSender::Add(Endpoint destination, std::span<const std::span<uint8_t>> pa
     buffers_[index] = {packets[0].data(), packets[0].size()};
     return;
   }
-  buffers_[index] = CopyToStaging(packets, segment_size);
+  buffers_[index] = IsContiguous(packets, segment_size)
+                        ? iovec{packets[0].data(), (packets.size() - 1) * segment_size + packets.back().size()}
+                        : CopyToStaging(packets, segment_size);
   AppendControlData(header, SOL_UDP, UDP_SEGMENT, slot.segment_size);
 }
 

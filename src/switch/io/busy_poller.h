@@ -14,9 +14,10 @@ class BusyPoller {
   BusyPoller(EventLoop& loop, Duration fixed_time, bool is_adaptive)
       : loop_(loop), fixed_time_(fixed_time), is_adaptive_(is_adaptive) {}
 
-  // The worker has work again, or has finished it.
+  // The worker has work again, or has finished it. In a closed loop, senders wait for replies, so a wake-up costs
+  // them throughput too, and polling is worth longer idle periods. See journal/tun-ports.md.
   void EndIdlePeriod(Instant now);
-  void StartIdlePeriod(Instant now);
+  void StartIdlePeriod(Instant now, bool is_closed_loop = false);
   bool IsPolling(Instant now) const { return now < end_time_; }
 
  private:
@@ -29,6 +30,7 @@ class BusyPoller {
   const bool is_adaptive_;
   bool is_idle_ = false;
   bool is_posted_ = false;
+  int time_scale_ = 1;  // Of the limits, in this idle period.
   Instant idle_start_time_{};
   Instant end_time_{};
   Instant check_time_{};

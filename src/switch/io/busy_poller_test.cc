@@ -9,10 +9,10 @@ namespace {
 class BusyPollerTest : public testing::Test {
  protected:
   // Returns whether the worker then polls.
-  bool RunPasses(BusyPoller& poller, Duration idle_time) {
+  bool RunPasses(BusyPoller& poller, Duration idle_time, bool is_closed_loop = false) {
     for (int count = 0; count < 100; ++count) {
       poller.EndIdlePeriod(now_ += idle_time);
-      poller.StartIdlePeriod(now_);
+      poller.StartIdlePeriod(now_, is_closed_loop);
     }
     return poller.IsPolling(now_);
   }
@@ -27,6 +27,13 @@ TEST_F(BusyPollerTest, PollsOnlyWhileIdlePeriodsAreShort) {
   EXPECT_TRUE(RunPasses(poller, 30us));
   EXPECT_FALSE(poller.IsPolling(now_ + 1ms));
   EXPECT_FALSE(RunPasses(poller, 150us));
+}
+
+TEST_F(BusyPollerTest, PollsThroughLongerIdlePeriodsInAClosedLoop) {
+  BusyPoller poller(loop_, {}, /*is_adaptive=*/true);
+  EXPECT_TRUE(RunPasses(poller, 300us, /*is_closed_loop=*/true));
+  EXPECT_TRUE(poller.IsPolling(now_ + 300us));
+  EXPECT_FALSE(RunPasses(poller, 500us, /*is_closed_loop=*/true));
 }
 
 TEST_F(BusyPollerTest, FixedTimeIgnoresTheIdlePeriods) {

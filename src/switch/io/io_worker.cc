@@ -243,10 +243,14 @@ void IoWorker::ScheduleNextPass(Instant start_time, Instant now) {
   size_t message_count = 0;
   for (auto& reader : readers_) message_count += reader ? reader->sockets().TakeMessageCount() : 0;
   if (message_count > 0 || moderator_.is_polling()) moderator_.RecordWakeup(start_time, message_count);
-  // A TUN device wakes the worker anyway, and its VM's next packet usually waits for the reply.
-  if (tun_reader_.HasEmptiedQueue()) moderator_.StopPolling();
+  // Behind a TUN device is a real stack, whose next packet usually waits for a reply. A light load passes only the
+  // tunnel's reader and the device's home.
+  const uint64_t tun_packet_count = vm_output_.tun_counters().packet_count;
+  const bool has_written = std::exchange(last_tun_packet_count_, tun_packet_count) != tun_packet_count;
+  const bool is_closed_loop = (has_written && GetReader(Link::kTunnel)) || tun_reader_.has_read_home_queue();
+  if (is_closed_loop) moderator_.StopPolling();
   if (moderator_.is_polling()) poll_timer_.StartAt(start_time + moderator_.interval(), [this] { SchedulePass(); });
-  busy_poller_.StartIdlePeriod(now);
+  busy_poller_.StartIdlePeriod(now, is_closed_loop);
 }
 
 }  // namespace epochwall::vswitch

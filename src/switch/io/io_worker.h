@@ -131,7 +131,8 @@ class IoWorker final : public datapath::Output {
   Instant schedule_time_{};                           // A pass follows the handlers of whatever arrived before this.
   std::optional<FairScheduler::Turn> deferred_turn_;  // It has left `datagrams_` to the next pass.
   int deferral_count_ = 0;
-  size_t readable_source_count_ = 0;  // Sockets in `scheduler_`.
+  size_t readable_source_count_ = 0;    // Sockets in `scheduler_`.
+  uint64_t last_tun_packet_count_ = 0;  // Written until the last idle period.
   WakeupModerator moderator_;
   Timer poll_timer_;
   BusyPoller busy_poller_;

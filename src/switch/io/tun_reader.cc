@@ -63,6 +63,7 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
       handlers_.on_malformed_message(device);
     }
   }
+  has_read_home_queue_ |= this == queue.home_reader;
   const bool is_moving = SelectReader(queue, frames.size()) != this && queue.pending_packets.empty();
   if (!is_moving && !is_empty) return true;
   (is_moving ? moving_queue_ids_ : emptied_queue_ids_).push_back(queue_id);
@@ -91,6 +92,7 @@ void TunReader::ResumeWatchers() {
     if (const auto found = queues_.find(id); found != queues_.end()) found->second.watcher->Resume();
   }
   emptied_queue_ids_.clear();
+  has_read_home_queue_ = false;
 }
 
 bool TunReader::ReceivePending(std::vector<datapath::Datagram>& frames) {

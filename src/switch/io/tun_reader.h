@@ -37,7 +37,8 @@ class TunReader {
   bool Receive(uint64_t queue_id, std::vector<datapath::Datagram>& frames);
   // As Receive, for any queue, but only with frames that have already left their device. Returns false if none has.
   bool ReceivePending(std::vector<datapath::Datagram>& frames);
-  bool HasEmptiedQueue() const { return !emptied_queue_ids_.empty(); }
+  // Since the last ResumeWatchers.
+  bool has_read_home_queue() const { return has_read_home_queue_; }
   // Watches the queues again that Receive has emptied.
   void ResumeWatchers();
   bool HasMovingQueue() const { return !moving_queue_ids_.empty(); }
@@ -57,6 +58,7 @@ class TunReader {
   // Returns the space for the packet.
   uint8_t* AddFrame(PortId port, size_t packet_size, std::vector<datapath::Datagram>& frames);
 
+  bool has_read_home_queue_ = false;
   std::vector<uint64_t> emptied_queue_ids_;
   std::vector<uint64_t> moving_queue_ids_;
   EventLoop& loop_;

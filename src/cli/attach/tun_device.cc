@@ -103,6 +103,10 @@ void RunNetworkCommand(const char* program, std::string namespace_name, const st
   arguments.push_back(nullptr);
   pid_t process = 0;
   errno = posix_spawnp(&process, program, nullptr, nullptr, arguments.data(), environ);
+  if (errno == ENOENT) {  // Even root's PATH may lack the directory of `tc`.
+    errno =
+        posix_spawn(&process, fmt::format("/sbin/{}", program).c_str(), nullptr, nullptr, arguments.data(), environ);
+  }
   if (errno != 0) ThrowDeviceError(fmt::format("run {}, from the package iproute2", program));
   int status = 0;
   if (waitpid(process, &status, 0) != process || status != 0) {

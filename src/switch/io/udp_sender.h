@@ -35,7 +35,7 @@ class UdpSender {
   void SetDeadline(Instant deadline) { deadline_ = deadline; }
   // For the messages that are added from now on. `socket` must stay valid until Flush.
   void SetSocket(const FileDescriptor& socket);
-  // Adds one message, with the packets zero-padded to `segment_size`. A single packet is not copied, and must stay
+  // Adds one message, with the packets zero-padded to `segment_size`. They are not always copied, so they must stay
   // valid until Flush. Several must respect max_segment_size(), max_segment_count() and kMaxMessageBytes.
   void Add(Endpoint destination, std::span<const std::span<uint8_t>> packets, size_t segment_size,
            packet::Ecn ecn = {});

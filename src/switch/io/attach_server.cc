@@ -37,8 +37,7 @@ void AttachServer::ExportState(proto::AttachmentState& state, DescriptorList& de
   state.set_listener_descriptor(descriptors.Add(listener_));
   for (const Holder& holder : holders_) {
     const auto device = ports_.ShareDevice(holder.port);
-    proto::AttachmentState::Holder& encoded =
-        device && device->queues.size() > 1 ? *state.add_multi_queue_holders() : *state.add_holders();
+    proto::AttachmentState::Holder& encoded = *state.add_holders();
     encoded.set_socket_descriptor(descriptors.Add(holder.socket));
     encoded.set_port(ToNumber(holder.port));
     encoded.set_epoch(holder.epoch);
@@ -49,7 +48,6 @@ void AttachServer::ExportState(proto::AttachmentState& state, DescriptorList& de
 
 void AttachServer::ImportHolders(const proto::AttachmentState& state, LocalMessage& message) {
   for (const auto& encoded : state.holders()) ImportHolder(encoded, message);
-  for (const auto& encoded : state.multi_queue_holders()) ImportHolder(encoded, message);
 }
 
 void AttachServer::ImportHolder(const proto::AttachmentState::Holder& encoded, LocalMessage& message) {

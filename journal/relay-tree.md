@@ -14,7 +14,7 @@ Local figures below are from a 32-vCPU machine that other jobs kept at a load av
 | --- | --- | --- |
 | the whole log, like a relay without a vote | little code | every leaf applies every edit, and holds every tenant |
 | the tenants of its switches | a relay's work follows leaves, not switches | its history has gaps, so it cannot check a moved switch's hash; a large edit is built twice in series, and stalls the leaf's other hosts |
-| **nothing: it multiplexes sessions** | leases, start epochs, preloads and divergence checks stay between switch and relay, so the promises need no new argument | a relay still builds an update for each switch |
+| **nothing: it multiplexes sessions** | leases, start epochs, preloads and divergence checks stay between switch and relay, so the promises need no new argument | a relay still chooses the deltas for each switch |
 
 Only the last was built. A frame omits the prefix that it shares with the previous one, so an edit crosses once for a leaf.
 Fragments of an update over 64 KiB go in batches of their own, and still cross once for each switch. A renewal waits up to 20 ms
@@ -68,7 +68,28 @@ otherwise waits the 400 ms. The first version limited only switches, and a leaf'
 a fault on the real machines. In `scale-bench`, 50 leaves made 0, 28 and 38 in three runs, and none after the fix, but on a less busy
 machine and with nine relays instead of five.
 
-## 20,000 hosts: missed
+## The leaf's priority
+
+32 switches, their VMs and a leaf on 6 cores that other jobs also used, with a 62nd of the traffic of `machines-60.json`. The mode
+changed every 2 s within one run, which gave about 108 edits on all hosts for each. Applying an update took a switch about 35 us, so the time is scheduling.
+
+| Mode | Last host after the first, p50 / p90 | Last host after the acknowledgement |
+| --- | --- | --- |
+| default | 7.6 / 14.4 | 3.7 / 10.7 |
+| a time slice of 0.5 ms for the leaf | 5.8 / 16.0 | 4.1 / 11.4 |
+| the same for the switches | 5.2 / 15.1 | 4.3 / 13.2 |
+| **the leaf at `SCHED_FIFO`** | 2.8 / 9.7 | 0.6 / 2.6 |
+| and the short slice for the switches | 1.8 / 6.6 | 0.3 / 2.5 |
+
+That run raised all of the leaf's threads. The leaf now raises only its main thread, and writes from it alone. On the 63 machines,
+changed every 5 s, the priority gained **nothing beyond the noise**: after the first host, the median one took 2.9 against 3.0, nine in ten 5.3 against 5.6, and
+the last 16.0 against 16.3. Those machines have idle cores, and their last host follows the bare datagram. It stays for machines that have none.
+
+Reno instead of BBR looked 0.7 ms better at each stage in one pair of runs there, but the next BBR run had the same time for the relays' majority. Links keep the system's choice.
+
+## 20,000 hosts: the first attempt
+
+[Later work](relay-overload.md) found the causes.
 
 `scale-bench` (`bench/scale`) runs 40 subscribers and a leaf for each rack on four threads, against real controllers and relays. The subscribers start
 as with a current policy cache, discard their updates and have no standby links. A quarter of the edits are urgent. etcd was on tmpfs.

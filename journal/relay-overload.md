@@ -1,0 +1,67 @@
+# 20,000 hosts, and an overloaded relay
+
+## Problem
+
+`scale-bench` had [collapsed](relay-tree.md#20000-hosts-the-first-attempt) at 20,000 hosts on a saturated machine. Times below are in ms.
+
+Part of that was the measurement: at a load average of 70, the benchmark's four threads, which play every leaf and switch, got 12% of a core each.
+But an idle machine still gave resubscriptions without a fault. There were three causes.
+
+1. A relay looked up each of a switch's 40 scopes for every update and grant, which was 22% of its time, and then built and framed a message.
+2. Renewals are open-loop, and a relay answered each in order. Once it was 1.8 s behind, every grant had expired on arrival.
+3. A relay that was 400 ms behind looked dead, so its leaves and switches subscribed to another, which was as busy.
+
+## Changes
+
+| Change | Against cause |
+| --- | --- |
+| A stream is told which of its scopes changed. A leaf gets each delta once, with a list for each switch, and assembles the messages. | 1 |
+| A lease request waits in the fan-out's queue, where a newer one replaces it. | 2 |
+| A relay whose queue is 50 ms old says so, and its switches stay until their leases have 400 ms left. | 3 |
+| Later (`7de47e7`): a leaf keeps back renewals while the relay has not read a batch for 50 ms, and does not move between overloaded relays. | 2, 3 |
+
+The first three came together with [hedging](hedging.md) in `c805b8a`, and were not measured apart.
+
+## Results
+
+`scale-bench --threads 14 --seconds 8` on an idle machine of 32 vCPUs, with etcd on tmpfs. The runs of a row shared one cluster, so the versions did not alternate.
+
+| Hosts, relays | Version | Last of 100 to 850 hosts, p50 / p99 | Last of all, p50 | Acknowledgement p99 | Resubscriptions |
+| --- | --- | --- | --- | --- | --- |
+| 2,000, 5 | before | 4.1 / 5.6, 3.9 / 6.8, 4.1 / 8.4 | 5.8, 5.6, 6.1 | 5.0, 4.7, 6.0 | 0 |
+| | `4c23782` | 4.5 / 7.7, 4.5 / 7.3, 4.2 / 6.6 | 6.7, 5.6, 5.3 | 7.5, 5.8, 5.6 | 0 |
+| 20,000, 5 | before | 17 / 250, 17 / 112, 34 / 146 | 63, 54, 79 | 35, 31, 44 | 0, 1,520, 2,440 |
+| | `4c23782` | 12 / 29 | 27 | 19 | 0 |
+| 20,000, 1 | `4c23782` | 3,420 / 6,898 | 2,856 | 6,903 | 0 |
+
+At 2,000 hosts nothing was gained, and the medians are about 0.4 ms worse; that version also hedges, and a tenth of its wide edits are awaited.
+The last row is one relay with five relays' work. Edits queue at the client, but no lease lapsed.
+
+Starving one relay of 4,000 hosts for 8 s, by stopping it for 60 ms of every 66 on a machine with a load average of 150, one run each:
+
+| Version | Resubscriptions | Lapses |
+| --- | --- | --- |
+| before | 4,160 | 4,160 |
+| `c805b8a` | 4,079 | 13,513 |
+| `7de47e7` | 0 | 6,280 |
+
+The count of lapses does not show their length: a switch that gets no lease in all that time counts once. So a relay that cannot serve each switch once
+in a lease's duration still lets leases lapse, but it no longer causes more work. Switches without a leaf get no overload notice.
+
+## What did not help
+
+Relay cores at 4,000 hosts, side by side on a busy machine:
+
+| Attempt | Without | With |
+| --- | --- | --- |
+| prefetching streams (in `7de47e7`, removed) | 0.37, 0.36, 0.33 | 0.40, 0.34, 0.34 |
+| transparent huge pages in jemalloc | 0.40, 0.34, 0.34 | 0.36, 0.34, 0.33 |
+
+The relay's main thread now spends 30% of its time in TLS reads and writes, 27% on handling input and 21% on choosing updates.
+
+## The wait for enforcement
+
+Switches report at once only when a controller asks, and it asks when the client's request arrives. If the last host is slower than that request,
+the answer follows it by four hops, or two round trips; a test checks this. Otherwise the wait ends 3.5 round trips after the commit (4.5 if the leaf
+has a machine of its own). `scale-bench` measured a median of 5 to 6 ms after the last host at 2,000 hosts, and 17 ms at 20,000. Asking for a report with every
+update would remove the difference, but double the messages of all edits; it was not built.

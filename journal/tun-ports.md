@@ -131,6 +131,23 @@ the sender's cost with 16 streams from 2,170 to 3,350 ns per KB, and lowered the
 A single worker now stops coalescing when it uses a TUN device. At the default 200 us, the difference was lost in the noise (11,200 requests/s before, 9,600 and 10,200 after). At 2 ms one stream went from 2.4 to
 3.6 Gbit/s and one client from 3,300 to 4,500 requests/s, with overlapping quartiles. These two comparisons ran without `chrt`.
 
+### Where it ended
+
+The benchmark's programs, with 8 workers, in alternating runs of one second:
+
+| | Epochwall | The kernel |
+| --- | --- | --- |
+| 1 stream, Gbit/s | 10.0, 7.9, 7.4 | 7.1, 6.4 |
+| 16 streams on one pair | 23.5, 13.7, 18.5 | 103, 94 |
+| 16 streams on 8 pairs | 41.5, 29.6, 35.3 | 90, 93 |
+| pgbench, 1 client | 704, 406 | 845, 717 |
+| pgbench, 8 clients | 3,910, 2,940 | 5,340, 4,890 |
+| HTTP, 1 client | 8,960, 5,590 | 7,580, 7,670 |
+| HTTP, 64 clients | 100,000, 68,000 | 130,000, 135,000 |
+
+One pair of VMs leaves most workers with time to spare, and the whole cause is not known. A part of it is that a VM's received packets have four lanes: with `kFlowClassCount` at 8, the rate
+went from 18.8 to 22.3 Gbit/s. That was not adopted, because it also halves the batches of small packets, at an unmeasured cost.
+
 ### Without a measurable gain
 
 | Attempt | Result |

@@ -65,3 +65,7 @@ The rest of the profile is flat: cache misses in the index and new pages, for on
 A preloaded library logged each turn of the event loop that took over 0.8 ms of CPU time, at 1M entries. Edits of 1 and of 30,000 prefixes caused
 no turn that the profile blames on them, so the earlier pause of 7 ms was not reproduced, and its cause stays unknown. The one systematic pause,
 about 3 ms, was the reallocation of the array of page states as the table grew. It is now reserved at the start.
+
+With eight workers and 1M entries, p99.9 was 3 to 4 ms at only 50,000 packets/s, without an edit. Each worker swept 12 pages whenever it entered a shard
+whose sweep was due, so the readers did much of each second's round between packets. Now they help only once a round is half a second old.
+That cause was found by reading; docs/performance.md has the figures after the change.

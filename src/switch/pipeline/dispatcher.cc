@@ -91,8 +91,8 @@ void Dispatcher::ProcessInboxes(Worker& worker, Time time) {
     worker.pending_shards &= ~(uint64_t{1} << index);
     RunOnLockedShard(worker, time, shard, [&] {
       shard.ProcessInbox(worker.inboxes[index]);
-      // Worker 0 alone could not expire as many entries as all of them create.
-      if (&worker != &workers.front() && shard.sweeper.GetNextDeadline() <= shard.core.context.now) shard.Tick();
+      // Worker 0 alone could not expire as many entries as all of them create. Helping it sooner would delay packets.
+      if (&worker != &workers.front() && shard.sweeper.IsOverdue()) shard.Tick();
     });
   }
   if (!worker.host_inbox.IsEmpty()) {

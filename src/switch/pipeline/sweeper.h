@@ -17,6 +17,8 @@ class Sweeper {
                ? core_.context.now
                : next_round_;
   }
+  // The round is unfinished after half of its interval.
+  bool IsOverdue() const { return remaining_slot_count_ > 0 && core_.context.now > next_round_ - kRoundInterval / 2; }
 
  private:
   static constexpr Duration kRoundInterval = 1s;

@@ -35,7 +35,8 @@ def summarize_step(step: Report | None, unit: str = "Mpps") -> Figures:
     if step is None:
         return {unit: 0}
     return {unit: step["packets_per_second"] / 1e6, "cores": step["cpu_seconds"] / step["send_seconds"],
-            "p50 us": step["p50_us"], "p99 us": step["p99_us"], "lost": step["lost"], "reordered": step["reordered"]}
+            "p50 us": step["p50_us"], "p99 us": step["p99_us"], "lost": step["lost"], "reordered": step["reordered"],
+            **({"failed below": step["failed_below"]} if "failed_below" in step else {})}
 
 
 def measure_peak(testbed: Testbed, first_rate: float, max_p99_us: float = math.inf, **options: object) -> Figures:

@@ -1,10 +1,12 @@
 """Runs datapath-load against a testbed, and checks the verdicts."""
 
 import json
+import logging
 import math
 import os
 import subprocess
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -18,7 +20,9 @@ Results = Iterator[tuple[str, Figures]]  # Each item is a case's name and its fi
 VMS_PER_HOST = 40
 FEW_PEER_COUNT = 3
 MAX_LOSS_RATIO = 0.001
-BISECTION_COUNT = 4
+RATE_FACTOR = math.sqrt(2)
+BISECTION_COUNT = 3
+CORES = sorted(os.sched_getaffinity(0))
 
 
 @dataclass(frozen=True)
@@ -61,36 +65,47 @@ def list_thread_ids(process_id: int) -> list[int]:
 
 
 def find_peak(run_step: Callable[[float], Report], first_rate: float, max_p99_us: float = math.inf) -> Report | None:
-    """Double or halve the offered rate until the peak is enclosed, bisect, and return the best step that passed.
+    """Raise the offered rate until two steps in a row fail, bisect, and return the best step that passed.
 
     A step passes if it loses at most MAX_LOSS_RATIO and reaches 95% of its rate, timed until the last packet arrived,
-    so that socket buffers cannot hide an overload. One that reaches the rate but fails otherwise is tried twice.
-    Return None if no step passes down to a sixteenth of `first_rate`.
+    so that socket buffers cannot hide an overload. Return None if none passes down to an eighth of `first_rate`.
+    The result's `failed_below` counts the steps that failed at lower rates.
     """
-    passed_steps = []
+    passed_steps: dict[float, Report] = {}
+    failed_rates: list[float] = []
 
     def try_rate(rate: float) -> bool:
-        for _ in range(2):
-            step = run_step(rate)
-            if step["packets_per_second"] < 0.95 * rate:
-                break
-            if step["lost"] <= MAX_LOSS_RATIO * step["sent"] and step["p99_us"] <= max_p99_us:
-                passed_steps.append(step)
-                return True
-        return False
+        step = run_step(rate)
+        logging.info("%.3g M/s offered: %.3g M/s, %.2g%% lost, sent in %.2f s, p99 %.2g ms", rate / 1e6,
+                     step["packets_per_second"] / 1e6, 100 * step["lost"] / step["sent"], step["send_seconds"],
+                     step["p99_us"] / 1e3)
+        if (step["packets_per_second"] >= 0.95 * rate and step["lost"] <= MAX_LOSS_RATIO * step["sent"]
+                and step["p99_us"] <= max_p99_us):
+            passed_steps[rate] = step
+        else:
+            failed_rates.append(rate)
+        return rate in passed_steps
 
-    rate = first_rate
-    while try_rate(rate):
-        rate *= 2
-    rate /= 2
-    while not passed_steps and not try_rate(rate):
-        rate /= 2
-        if rate < first_rate / 16:
-            return None
+    rate, failure_count = first_rate, 0
+    while failure_count < 2:
+        failure_count = 0 if try_rate(rate) else failure_count + 1
+        rate *= RATE_FACTOR
+    if not passed_steps and not any(try_rate(first_rate / RATE_FACTOR ** power) for power in range(1, 7)):
+        return None
     for index in range(1, BISECTION_COUNT + 1):
-        if try_rate(higher_rate := rate * 2 ** 0.5 ** index):
-            rate = higher_rate
-    return max(passed_steps, key=lambda step: step["packets_per_second"])
+        try_rate(max(passed_steps) * RATE_FACTOR ** 0.5 ** index)
+    peak_rate = max(passed_steps)
+    return {**passed_steps[peak_rate], "failed_below": sum(rate < peak_rate for rate in failed_rates)}
+
+
+@contextmanager
+def reserve_load_cores(layout: Layout) -> Iterator[None]:
+    """Keep the processes that start in the `with` block off the cores of the load generator's threads."""
+    os.sched_setaffinity(0, CORES[layout.shard_count:])
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, CORES)
 
 
 @dataclass
@@ -102,23 +117,21 @@ class Testbed:
     layout: Layout
     get_process_id: Callable[[], int]
     peer_process_ids: list[int] = field(default_factory=list)
-    load_cores: list[int] = field(default_factory=lambda: sorted(os.sched_getaffinity(0)))
     default_options: Report = field(default_factory=dict)
     open_rate: float = 200_000
     connection_count: int = 0
 
     def isolate_switch(self) -> None:
-        """Give the switch under test cores of its own, and keep its peers off those and off the load's.
+        """Give the switch under test cores of its own, and keep its peers off those.
 
         On loopback the sender pays for waking the receiver, which between machines it does not. Peers that share few
         cores under SCHED_BATCH are woken without an interrupt, which removes most of that cost.
         """
-        cores, worker_count = self.load_cores, self.layout.worker_count
-        self.load_cores, peer_cores = cores[:self.layout.shard_count], cores[self.layout.shard_count:-worker_count]
+        cores, worker_count = sorted(os.sched_getaffinity(0)), self.layout.worker_count
         for thread_id in list_thread_ids(self.get_process_id()):
             os.sched_setaffinity(thread_id, cores[-worker_count:])
         for process_id in self.peer_process_ids:
-            os.sched_setaffinity(process_id, peer_cores)
+            os.sched_setaffinity(process_id, cores[:-worker_count])
             os.sched_setscheduler(process_id, os.SCHED_BATCH, os.sched_param(0))
 
     def start_load(self, **options: object) -> subprocess.Popen[str]:
@@ -129,7 +142,7 @@ class Testbed:
                    **self.default_options, **options}
         arguments = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
         process = subprocess.Popen([BUILD_DIRECTORY / "bin" / "datapath-load", *arguments], stdout=subprocess.PIPE,
-                                   text=True, preexec_fn=lambda: os.sched_setaffinity(0, self.load_cores))
+                                   text=True, preexec_fn=lambda: os.sched_setaffinity(0, CORES))
         assert process.stdout and process.stdout.readline() == "started\n", "datapath-load did not start"
         return process
 

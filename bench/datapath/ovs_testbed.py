@@ -97,7 +97,7 @@ def run_open_vswitch(layout: Layout) -> Iterator[Testbed]:
         hosts = [{"interface": interfaces[min(host_index, 1)],
                   "vms": [{"address": address, "port_number": 0} for address in layout.list_vm_addresses(host_index)]}
                  for host_index in range(layout.peer_count + 1)]
-        testbed = Testbed(directory, hosts, layout, lambda: switches[0].process_id, load_cores=cores, open_rate=30_000)
+        testbed = Testbed(directory, hosts, layout, lambda: switches[0].process_id, open_rate=30_000)
         time.sleep(1)
         # The first packets are lost while the tunnel's neighbour is resolved.
         wait_until(lambda: testbed.run_load(phase="handshake", connection_count=80, rate=1000)["lost"] == 0,

@@ -8,6 +8,7 @@ Everything runs in private network namespaces. The systems alternate, and every 
 import argparse
 import itertools
 import json
+import logging
 import signal
 import statistics
 import sys
@@ -45,6 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--peer-count", type=int, help="default: 512 for the scattered suite, otherwise 3")
     parser.add_argument("--rate", type=float, help="offer this many per second, instead of searching for the peak")
     parser.add_argument("--seconds", type=float, default=2, help="the duration of a load at a fixed rate")
+    parser.add_argument("--verbose", action="store_true", help="print each step of a search")
     parser.add_argument("--report", type=Path, help="also write the figures as JSON")
     return parser.parse_args()
 
@@ -66,6 +68,7 @@ def main() -> None:
     arguments = parse_arguments()
     if not (runs := list_runs(arguments)):
         sys.exit(f"none of the suites {arguments.suites} can measure any of the systems {arguments.systems}")
+    logging.basicConfig(format="%(message)s", level=logging.INFO if arguments.verbose else logging.WARNING)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the testbeds are stopped.
     PrivateNetwork()
     values: dict[str, list[float]] = defaultdict(list)

@@ -1,6 +1,7 @@
 """The suites, each of which measures one system with one worker count."""
 
 import dataclasses
+import math
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
@@ -10,7 +11,7 @@ import cases
 from epochwall_testbed import EpochwallTestbed
 from floods import measure_floods
 from guests import GuestPair, disable_offloads
-from load_driver import FEW_PEER_COUNT, Figures, Layout, Results, Testbed, find_peak
+from load_driver import FEW_PEER_COUNT, Figures, Layout, Results, Testbed, find_peak, reserve_load_cores
 
 SCATTERED_PEER_COUNT = 512
 STREAM_COUNT = 16
@@ -21,7 +22,7 @@ class System:
     start_testbed: Callable[[Layout], AbstractContextManager[Testbed]] | None = None
     # Takes the worker count and the number of pairs.
     connect_guests: Callable[[int, int], AbstractContextManager[list[GuestPair]]] | None = None
-    first_rate: float = 2e6  # For each worker: where the search for the peak with small packets starts.
+    first_rate: float = 2e6  # With one worker: where the search for the peak with small packets starts.
     has_workers: bool = True
 
 
@@ -33,9 +34,16 @@ class Setup:
     rate: float | None  # Replaces the search for the peak.
     seconds: float  # For `rate`.
 
-    def start_testbed(self, peer_count: int = FEW_PEER_COUNT, **options: bool) -> AbstractContextManager[Testbed]:
+    @property
+    def first_rate(self) -> float:
+        return self.system.first_rate * math.sqrt(self.worker_count)
+
+    @contextmanager
+    def start_testbed(self, peer_count: int = FEW_PEER_COUNT, **options: bool) -> Iterator[Testbed]:
         assert self.system.start_testbed
-        return self.system.start_testbed(Layout(self.worker_count, self.peer_count or peer_count, **options))
+        layout = Layout(self.worker_count, self.peer_count or peer_count, **options)
+        with reserve_load_cores(layout), self.system.start_testbed(layout) as testbed:
+            yield testbed
 
     @contextmanager
     def start_epochwall(self, **options: bool) -> Iterator[EpochwallTestbed]:
@@ -50,7 +58,7 @@ class Setup:
     def measure_peak(self, testbed: Testbed, **options: float) -> Figures:
         if self.rate:
             return cases.measure_at_rate(testbed, self.rate, self.seconds, **options)
-        return cases.measure_peak(testbed, self.system.first_rate * self.worker_count, **options)
+        return cases.measure_peak(testbed, self.first_rate, **options)
 
 
 def run_roofline_suite(setup: Setup) -> Results:
@@ -88,7 +96,7 @@ def run_scattered_suite(setup: Setup) -> Results:
 
 def run_handshake_suite(setup: Setup) -> Results:
     run_step = partial(cases.run_handshakes, setup.start_testbed)
-    step = run_step(setup.rate) if setup.rate else find_peak(run_step, setup.system.first_rate * setup.worker_count / 6)
+    step = run_step(setup.rate) if setup.rate else find_peak(run_step, setup.first_rate / 7)
     yield "peak", cases.summarize_step(step, "M/s")
 
 

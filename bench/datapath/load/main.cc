@@ -1,4 +1,6 @@
 // Offers one phase of load to a switch, judges every packet that arrives, and prints a JSON report.
+#include <sched.h>
+
 #include <CLI/CLI.hpp>
 #include <deque>
 #include <iostream>
@@ -62,16 +64,27 @@ json::object MakeReport(std::deque<Shard>& shards, Instant start_time) {
   return report;
 }
 
+// Confines the calling thread to the core at `index` among those that it may use.
+void PinThread(size_t index) {
+  cpu_set_t cores{};
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0) ThrowSystemError("sched_getaffinity");
+  for (size_t core = 0, allowed_count = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && allowed_count++ != index) CPU_CLR(core, &cores);
+  }
+  if (sched_setaffinity(0, sizeof cores, &cores) != 0) ThrowSystemError("give each shard a core");
+}
+
 json::object RunLoad(const Plan& plan, const RunOptions& options, pid_t measured_process) {
   std::deque<Shard> shards;
   for (size_t index = 0; index < plan.shard_addresses.size(); ++index) shards.emplace_back(plan, options, index);
-  const Instant start_time = BootClock::now() + 20ms;  // The scheduler first spreads the threads.
+  const Instant start_time = BootClock::now() + 20ms;  // The threads first move to their cores.
   const double start_cpu_seconds = GetCpuSeconds(measured_process);
   std::latch sending(std::ssize(shards));
   std::vector<std::jthread> threads;
   threads.reserve(shards.size());
   for (Shard& shard : shards) {
-    threads.emplace_back([&](const std::stop_token& stop_token) {
+    threads.emplace_back([&, index = threads.size()](const std::stop_token& stop_token) {
+      PinThread(index);
       shard.SendAndReceive(start_time);
       sending.count_down();
       shard.ReceiveUntilStopped(stop_token);

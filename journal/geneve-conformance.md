@@ -46,4 +46,8 @@ switches: a router cannot mark such a packet, and drops it. The cost is a drop w
 | --- | --- |
 | Copy the field outwards | Not built. A released switch ignores the outer field, so during an upgrade marks would be erased, which is worse than today and which RFC 6040 forbids. It needs a capability for each peer. A GSO message also has one outer field, so runs would split by codepoint. |
 | Only the egress table | Not built. It needs a control message on every receive, for a field that no switch sets. |
-| **State the deviation** | Chosen. |
+| **State the deviation** | Chosen at first. |
+
+The normal mode was built once the tunnel header changed: released switches cannot exchange packets with new ones, so every peer propagates marks and no capability is needed.
+ECN-capable packets have size classes of their own, so 90 interleaved packets leave in 3 messages. The receiver marks the inner packet before the pipeline sees it, so a held or
+redirected packet keeps its mark. The control message's cost was not measured alone.

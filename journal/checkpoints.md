@@ -101,7 +101,7 @@ One store after 1.8M edits (checkpoint 417 MB, log 775 MB), alternating, at load
 An earlier single run with one read took 21.6 s, with 10 CPU seconds, so the machine's noise is about as large as the gain. Less etcd's start and the
 main thread's CPU time, the wait fell from 7 to 11 s to 2 to 6 s.
 
-**The target of 5 s is missed**, and faster loading cannot reach it: etcd alone takes 3 to 4 s to open such a file. The design that would was not built:
+**The target of 5 s is missed**, and faster loading cannot reach it: etcd alone takes 3 to 4 s to open such a file. The design that would was [built later](#policy-checkpoints):
 
 - Frequent checkpoints of the policy rows alone, which bound the log that must be replayed before the first edit.
 - The 64-bit tags of the idempotency keys in those checkpoints. Every write of the CLI has a key, so without them no edit could run until the keys are
@@ -113,3 +113,18 @@ main thread's CPU time, the wait fell from 7 to 11 s to 2 to 6 s.
 Six runs of 30 s at 300 edits/s, each right after creating 27,000 ports, had slowest edits of 519, 77 and 1,051 ms with etcd on disk and 294, 485 and 40 ms
 on tmpfs. The load average was 60 to 80, and another cluster on the same disk also stalled for 1 s during the third. So they do not show
 whether a checkpoint or a compaction causes a stall, and the limit of 50 ms is not shown to hold.
+
+## Policy checkpoints
+
+| Option | Decision |
+| --- | --- |
+| parse on more threads | Not built. A controller's machine has 4 cores, and the bytes would still follow the history. |
+| keys and sizes of the retained rows in the small checkpoint, values later | Not built. Expiry would work at once, but 1.5M keys are twice the policy. |
+| history alone in one series of checkpoints, the policy in another | Not built. Backups, restores and version 1 stores would each need a second path. |
+| **the full checkpoint as it is, and a policy checkpoint beside it** | Chosen. A store without one loads as before, so there is nothing to migrate. The policy's rows are written twice. |
+
+The retained rows never change, and a project's expire oldest first. So the background load needs only one number for each project, the newest epoch
+that the replayed log has expired, to avoid reviving a row. It inserts newest first, because a project's rows are a deque.
+
+**Failed:** slowing the full scan while the policy scan runs, to save the sequencer's time. With large records the policy scan hardly pauses, and
+the test with overlapping uploads no longer saw a second full checkpoint.

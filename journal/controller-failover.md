@@ -39,7 +39,7 @@ In 16 further kills, three took 118 to 129 ms. I guessed that the process was sl
 successor ready after 41 to 70 ms. The predecessor had written a record to etcd without sending it, and a relay learns of such a gap only from
 the controller's heartbeat, every 100 ms. With a heartbeat on activation, 16 kills took 27 to 62 ms.
 
-## Not built: standbys with open relay links
+## At first not built: standbys with open relay links
 
 Connecting takes 12 to 24 ms of a takeover here. A relay sends every acknowledgement and host report to every connected controller, so
 open links would triple that traffic, or need a passive state in the protocol. The etcd connections are open already.
@@ -66,4 +66,34 @@ Two events against none do not prove an improvement. The grace period for a cont
 One run each with 2,000 hosts, on the first version: controller killed 148 ms, paused 265, its machine partitioned 253 and 282. There was no spurious
 election in the rolling restart, whose three controllers cost 48, 123 and 211 ms. At the last two, the controller that had been restarted 6 s
 earlier was still loading. It accepts clients meanwhile, and its one thread forwards for them only between large reads; that is the likely cause, and it
-is not fixed. `node restart` avoids the overlap, because it returns only once the node is healthy.
+was [probably wrong](#with-80000-ports-and-a-delayed-network). `node restart` avoids the overlap, because it returns only once the node is healthy.
+
+## With 80,000 ports and a delayed network
+
+The runs above had an almost empty policy and no round trip. With 80,000 ports, [across delayed namespaces](etcd-commit-path.md#across-a-delayed-network),
+the real machines' figures appeared on one. Each row adds one change. The figures are the slowest edit in ms, from runs in sequence on a shared machine.
+
+| Change | Controller killed | Each controller stopped and started, 4 s apart |
+| --- | --- | --- |
+| none | 140, 114, 164 | 153, 217 |
+| compressed values | 138, 258, 1,164 (the last is unexplained) | 80, 123 |
+| reads from the member on the same machine | 119, 89, 78 | 52, 44 |
+| the sockets close before the memory is freed | 65, 55, 59 | 50, 58 |
+| spare links to the relays | 51, 51, 46 | 46, 46 |
+| **failed:** a loading controller refuses clients (`b6d0413`) | 50, 49, 41 | 66, 67 |
+
+- **The rolling restart.** A starting controller read the whole store from etcd's leader, over the link that carries every commit. Refusing
+  clients meanwhile gained nothing more, and broke scripts that call the API right after `node start`, so it was reverted.
+- **The kill.** A successor was active 74 to 119 ms after a kill, but 16 ms after a resignation. Linux frees a process's memory before it closes its
+  files. A child made with `CLONE_VM` now holds the memory for a moment longer. The earlier test of this guess had a small process.
+- **Spare links** need no passive state after all: a link on which no `Hello` has been sent gets nothing from the relay. It is replaced every 3.5 s.
+
+On 63 machines these changes gave 52 ms for the kill, and 70 ms for the slowest acknowledgement while all 2,072 nodes restarted.
+
+### A machine that vanishes with etcd's leader
+
+That run also took 418 ms for a partitioned machine. etcd had a new leader after about 130 ms, and the standby waited 240 more. The likely cause is that the new
+leader committed the lost controller's last writes, so the head advanced and the 160 ms began again. The first change of the head in a new Raft term no longer restarts them.
+
+A dropped write also waited for its next attempt, 50 ms later, and one attempt in three went to the dead member. While a write is slow, the members are now
+polled every 8 ms, and a new leader gets all outstanding writes at once. These two changes were not measured apart.

@@ -154,3 +154,55 @@ alternating runs, on 32 cores with a load average above 70, which makes the late
 | --- | --- | --- | --- |
 | gRPC 1.51 | 4.35, 3.92, 4.04 | 10.2, 14.5, 8.8 | 32, 41, 25 |
 | nghttp2 | 3.22, 3.15, 3.27 | 8.7, 9.4, 9.2 | 29, 40, 44 |
+
+## Across a delayed network
+
+On 63 machines the write took 6.5 ms at 300 edits/s and 10.9 at 3,000. Loopback shows neither, and this kernel has no netem. So
+`bench/control_plane.py --delayed` joins network namespaces through TUN devices, 2.3 ms apart, with 300 Mbit/s for each sender. Its first
+version gave writes of 6.1 and 13.6 ms, and acknowledgements of 12.8 / 27 and 44 / 129 ms (p50 / p99).
+
+### Where the time goes
+
+| Suspect | Finding |
+| --- | --- |
+| the controller is not beside etcd's leader | It is, from about 5 s after a takeover on. |
+| the client stays on a standby | The benchmark's clients and the CLI follow `X-Epochwall-Active-Url`. |
+| an edit waits for the previous write | 0.5 ms on average |
+| BBR's pacing | The real members' streams were paced at 0.75 and 5 Gbit/s. |
+| bytes | At 3,000 edits/s the leader's machine sent 175 to 200 Mbit/s. Each record left it seven times: to two members, three relays and two standbys, which read from the leader. Checkpoint chunks came on top. |
+
+A packet capture on the leader's machine, read for a handful of writes at 150 edits/s, shows no single wait: 0.4 to 0.7 ms from
+the request to the leader's append, 3.0 to 3.5 for the round trip with the follower's sync, 0.7 to 1 until the response, and 0.3 until the
+record leaves for the relays. Each step is a few wake-ups of threads. With etcd on tmpfs the write takes 4.4 ms, and the relays' plain round trip 3.1.
+
+### Fewer bytes
+
+The machine's load average was 60 to 200, and single runs differed by a factor of three. So the versions in a row ran **at the same time**, with etcd on
+tmpfs, for 8 s at 3,000 edits/s. Compare only within a row.
+
+| Change | Mbit/s from the leader's machine | Mean write, ms | Acknowledgement p50, ms |
+| --- | --- | --- | --- |
+| Zstandard level 1 for log entries and chunks | 175, 200, 182 to 111, 116, 115 | 7.2, 8.5, 8.9 to 5.7, 6.2, 6.5 | 23, 28, 36 to 19, 21, 22 |
+| that, standbys read their own machine's member, and policy checkpoints | 174, 200, 183 to 93, 99, 96 | 12.7, 11.5, 10.5 to 8.6, 6.8, 6.3 | 62, 70, 96 to 55, 39, 45 |
+| then Zstandard for messages to the relays | 95, 102, 100 to 57, 64, 63 | 5.4, 6.5, 5.8 to 5.5, 5.6, 5.5 | 14, 22, 20 to 18, 16, 17 |
+
+The p99 was 63 to 375 ms in all of these, with the controller's threads waiting for cores, so they say nothing about the target of 30.
+
+Compression first ran on the sequencer's thread. Together with the second checkpoint scan, that raised the thread's time from 83 to 108 us an edit, and
+in one run at 6,000 edits/s the client fell 60 s behind and gave up. It now runs on the threads that send.
+
+### The write at 300 edits/s
+
+Three simultaneous runs of 6 s for each row, again on tmpfs.
+
+| Change | Mean write, ms | Outcome |
+| --- | --- | --- |
+| the first two rows above; also no wait for the gRPC status, and no read of the new head | 4.47, 5.10, 5.48 to 4.40, 4.63, 5.06 | kept: 14 segments a write instead of 17 |
+| 50 us of timer slack | 4.37, 4.45, 4.69 to 4.50, 4.43, 4.91 | **failed.** I expected Go's 3 us sleep before it steals a goroutine to cost 0.5 ms at each step. |
+| `GOGC=400` | the same, to 4.48, 4.40, 4.59 | **failed** |
+| a gap of 1 ms, eight writes outstanding | the same, to 4.58, 4.55, 4.91 | **not kept:** the p50 gains 0.2 to 0.3 ms from the shorter wait, but over four times as many writes are repeated, and on disk the write took 2 to 6 ms longer. |
+| `GOMAXPROCS=2` instead of 4 | 4.40, 4.63, 5.06 to 4.37, 4.85, 5.17 | **failed** |
+| `GOMAXPROCS=1`, with 50 us of slack | the same, to 4.69, 5.30, 5.84 | **failed** |
+| `--backend-batch-interval=1s`, on a busy disk | 7.2, 10.9, 14.8 to 7.4, 11.6, 13.9 | **failed** |
+
+So the write at the usual rate is still about 2 ms above its floor, and no setting of etcd moves it. What is left is inside etcd.

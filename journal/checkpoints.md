@@ -128,3 +128,15 @@ that the replayed log has expired, to avoid reviving a row. It inserts newest fi
 
 **Failed:** slowing the full scan while the policy scan runs, to save the sequencer's time. With large records the policy scan hardly pauses, and
 the test with overlapping uploads no longer saw a second full checkpoint.
+
+Each version wrote its own store: 80,000 ports, then six rounds of 50 s at 6,000 edits/s. The starts alternated, on tmpfs, at nice -10 and load average 66 to 90.
+
+| Version | etcd's file | etcd has a leader, s | First edit, s | History loaded, s |
+| --- | --- | --- | --- | --- |
+| before | 2.46 GB | 5.9, 6.1, 4.3 | 14.2, 13.3, 21.2 | the same |
+| compression and policy checkpoints | 0.63 GB | 1.9, 1.8, 5.0 | 4.5, 3.9, 6.5 | 21, 21, 29 |
+
+Compression accounts for etcd's part, and the policy checkpoint of 36 MB for the rest: 2.6, 2.1 and 1.5 s instead of 8.3, 7.2 and 16.9. One start at load average 183, at
+normal priority, took 8.6 s. While the history loaded, 300 edits/s had p99 44 and a maximum of 74 ms. On 63 machines, with a larger policy, the outage fell from 8.6 to 5.3 s, of which the load was 4.1.
+
+Over half of the load is now the log since the policy checkpoint began, on one thread. The second scan costs the sequencer about 5% at 6,000 edits/s: 77, 95 and 92 us an edit against 74, 90 and 88, in simultaneous runs.

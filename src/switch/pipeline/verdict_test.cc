@@ -276,6 +276,20 @@ TEST_P(StampTest, TunnelKeyRotatesWithoutLoss) {
   EXPECT_EQ(CountDrops(DropReason::kAuthenticationFailed), 0);
 }
 
+TEST_P(TcpVerdictTest, SynThatPrecedesARestoreDoesNotStallTheRestoredConnection) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(1s);
+  CutTunnels({client.host_index});
+  WipeAndStart({client.host_index});
+  fleet.Run(5ms);
+  fleet.SetRelay(client.host_index, false);
+  Restart(client.host_index);
+  EXPECT_FALSE(PassesToServer(packet::kTcpSyn));
+  fleet.filter = nullptr;
+  fleet.Run(800ms);
+  EXPECT_TRUE(PassesToServer());
+}
+
 TEST_P(TcpVerdictTest, SynOnAKnownTupleAwaitsTheFirstRelayLeaseWithoutStallingTheConnection) {
   ASSERT_TRUE(Connect());
   fleet.SetRelay(client.host_index, false);

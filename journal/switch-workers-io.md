@@ -93,7 +93,7 @@ With 3 workers the neighbour lost nothing in any of the flood suite's 24 cases. 
 | new UDP flows within the host | 1.8, 18 | 2.4, 29 |
 | SYNs from the host | 1.8, 8 | 2.9 to 4.5, 22 to 117 in seven runs |
 
-SYNs spend their time under their shard's lock, which some of the neighbour's ports share, and a waiter that had gone to sleep could be overtaken without limit.
+The likely cause is that SYNs spend their time under their shard's lock, which some of the neighbour's ports share, and a waiter that had gone to sleep could be overtaken without limit.
 
 | Change to the lock | p50 ms | p99 ms |
 | --- | --- | --- |

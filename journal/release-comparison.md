@@ -24,7 +24,8 @@ A switch wakes cold for a few packets, so each dependent pointer costs a cache a
 | The heap on transparent huge pages | User time fell from 0.83 to 0.75 of kernel time in one run, about 4% of the whole. Not kept: a page fault could then compact memory on the forwarding thread. |
 
 The switches then still took 9.9, 9.5 and 9.8 cores against 8.5, 8.3 and 8.1, with an enforcement p99 of 32, 23 and 26 ms against 23, 22 and 23.
-[wake-ups.md](wake-ups.md#a-switch-that-wakes-cold) has what closed that gap. Whole handshakes have a flat profile, with no function above 5%, and were left as they are.
+[wake-ups.md](wake-ups.md#a-switch-that-wakes-cold) has what closed that gap. At `e8086a8`, before the shards, the workers and the wake-up prefetch, they took 7.5, 9.3 and 7.9 cores
+against 7.9, 10.1 and 7.9, with a p99 of 18, 100 and 24 ms against 48, 306 and 24. The hypervisor withheld much CPU time during the second pair. Whole handshakes have a flat profile, with no function above 5%, and were left as they are.
 
 ## Restoring 2M entries
 
@@ -134,7 +135,7 @@ was 15, 28 and 17 ms above it with 76 to 80 cores, and the [baseline commit](bas
 | enforcement on 63 machines | `e5a402f` |
 | failures, and 3,000 edits/s, on 63 machines | `49df337` |
 | the whole fleet | `9d0e080`, shortly before 0.1.0 |
-| `baseline` | `e8086a8` |
+| `baseline` | `6dda2b7` |
 | `faults-outages`; the other fault workloads | `434cac4`; `767feb5` |
 | `edit-bursts`, `fleet-500`, `fleet-1000`, OVN | `c4f0558` |
 | `fleet-2000`, `edit-rate` | `709a576` |

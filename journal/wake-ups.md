@@ -129,3 +129,9 @@ The second row's parts, with their shares of the `baseline` profile before and a
 | peer messages have a socket only around a backlog. The saturated machine had many, so an idle one should gain more. | 1.9% | 1.5% |
 
 Asio could not stay as an inner loop: it exposes neither its epoll descriptor nor whether it has handlers queued.
+
+### What remains
+
+- On 63 real machines the switches took 78 cores at `3bc18ad`, which has these changes and the shards, against 80 at `e5a402f`. The runs did not alternate, but they do not confirm the 14% measured here.
+- `faults-partitions` takes 5% more switch CPU time than with 0.1.0 on an idle machine, and 16% more on an overloaded one. About 3% of that profile is packets that wait
+  for a lease and are judged again after each grant or edit.

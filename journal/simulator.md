@@ -356,7 +356,7 @@ replay only at `91b041e`, so unit tests, and not the seeds, show that the faults
 
 ## The sweep of `cff296c`
 
-300,000 seeds of each profile, from 3,000,000: 2 `default`, 5 `recovery` and 12 `collisions` seeds fail. None has been traced. They replay at that commit.
+300,000 seeds of each profile, from 3,000,000: 2 `default`, 5 `recovery` and 12 `collisions` seeds fail. They replay at that commit, and all have since been traced: here, in [entry-expiry.md](entry-expiry.md) and in [delisting.md](delisting.md).
 
 ```
 recovery seed 3036663 violates retention: t=12.8743 port 88 abandoned a replica that it needed

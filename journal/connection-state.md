@@ -97,3 +97,9 @@ The audit found two losses after a switch was killed while its sockets kept queu
 | --- | --- | --- |
 | 26 SYNs on tuples that still had an entry | They awaited the first lease for only 250 ms, because the connection's segments queued behind them. | Segments without the SYN flag overtake such a SYN, which changes no entry. It now waits the full 2 s. |
 | 14 packets for a switch that was also cut off | Their stamps were older than its first peer lease. | It asks the sender for a newer verdict. Storing the answer in the entry left 6 packets of simultaneous opens, which need an orientation that no local entry has, so answers are now kept beside the held packets. |
+
+At first, segments stopped overtaking once a SYN-ACK had queued behind the SYN. That failed 10 seeds of the next sweep (`f130fcc`), in which a stray SYN-ACK stalled
+the connection. The restriction was needless: a held SYN-ACK has changed no entry, so for the segments that pass it, it is as if lost.
+
+That sweep's last failure, `default` 6263263, was older. In a simultaneous open, a denied SYN-ACK cleared its VM's own SYN without marking the received one. Once allowed
+again, both ends became responders and dropped each other's SYN-ACKs.

@@ -44,8 +44,6 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
     // The pass in progress may release the packets before this one, and would then leave it to the retry interval.
     queue.needs_pass |=
         replayed_ == nullptr && queue.remaining_count > 0 && flow.packet_count > 0 && flow.last_held_pass != queue.pass;
-    const bool is_first = flow.packet_count == 0 || (!is_new && flow.last_held_pass != queue.pass);
-    refusal.may_be_overtaken &= is_first || flow.refusal.may_be_overtaken;
     flow = {flow.packet_count + (is_new ? 1 : 0), is_new ? flow.last_held_pass : queue.pass, refusal};
   }
   return true;

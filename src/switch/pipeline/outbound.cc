@@ -190,9 +190,8 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 [[gnu::always_inline]] inline void Outbound::Process(const OutboundPacket& packet) {
   LocalPort& port = *packet.port;
   if (!core_.held.empty()) [[unlikely]] {
-    std::optional<Refusal> refusal = core_.held.FindEarlierWait(port.id, HeldPacket::Stage::kOutbound, packet.key.hash);
+    const auto refusal = core_.held.FindEarlierWait(port.id, HeldPacket::Stage::kOutbound, packet.key.hash);
     if (refusal && (!refusal->may_be_overtaken || (packet.ip.tcp_flags & packet::kTcpSyn) != 0)) {
-      refusal->may_be_overtaken &= packet.ip.IsSyn();
       core_.tracker.ExtendTimeouts(*port.partition, packet.ip);
       Refuse(packet, *refusal);
       return;
@@ -292,6 +291,7 @@ std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, Flo
     if (auto refusal = core_.tracker.CompleteHandshake(*packet.port, packet.key, flow, Sender::kLocal, packet.ip))
       return refusal;
   } else {
+    if (AcknowledgesSyn(table_, note, packet.ip)) core_.tracker.MarkSimultaneousOpen(flow);
     core_.tracker.DeleteNote(*packet.port, flow, EntryType::kSentSyn);
     if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator()) return Refusal{DropReason::kNoConnection};
   }

@@ -314,6 +314,19 @@ TEST_P(TcpTest, SynMayBeRefusedOrChallengedButAdmitsNoData) {
   EXPECT_EQ(CountEntries(), 0);
 }
 
+TEST_P(TcpTest, SimultaneousOpenCompletesAfterItsSynAcksWereDenied) {
+  AllowReverse();
+  ASSERT_TRUE(SendToServer(kTcpSyn, 100, 0));
+  ASSERT_TRUE(SendToClient(kTcpSyn, 500, 0));
+  fleet.Commit(1, {client.DeleteRule(kIngress), server.DeleteRule(kIngress)});
+  EXPECT_FALSE(SendToServer(kTcpSynAck, 100, 501));
+  EXPECT_FALSE(SendToClient(kTcpSynAck, 500, 101));
+  Allow();
+  AllowReverse();
+  EXPECT_TRUE(SendToServer(kTcpSynAck, 100, 501));
+  EXPECT_TRUE(SendToClient(kTcpSynAck, 500, 101));
+}
+
 TEST_P(TcpTest, StraySynOfABlockedConnectionAdmitsNoneOfItsAcks) {
   Handshake();
   AllowReverse();

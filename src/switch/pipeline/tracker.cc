@@ -229,17 +229,20 @@ std::optional<Refusal> Tracker::NoteSyn(LocalPort& port, const HashedKey& key, F
   return std::nullopt;
 }
 
+void Tracker::MarkSimultaneousOpen(const FlowSlots& flow) {
+  if (flow[EntryType::kReceivedSyn] != kNoSlot && flow[EntryType::kSentSyn] != kNoSlot) {
+    table_.GetEntry(flow[EntryType::kReceivedSyn]).flags |= Entry::kSimultaneousOpen;
+  }
+}
+
 std::optional<Refusal> Tracker::CompleteHandshake(LocalPort& port, const HashedKey& key, FlowSlots& flow, Sender sender,
                                                   const IpPacket& syn_ack) {
   const bool is_initiator = sender == Sender::kRemote;
   Slot& note = flow[is_initiator ? EntryType::kSentSyn : EntryType::kReceivedSyn];
   const conntrack::Provenance provenance = table_.GetProvenance(note);
   const Slot& slot = flow[EntryType::kConnection];
-  // In a simultaneous open the received SYN stays noted, because it identifies the other VM's SYN-ACK.
   const Slot& received_syn = flow[EntryType::kReceivedSyn];
-  if (received_syn != kNoSlot && flow[EntryType::kSentSyn] != kNoSlot) {
-    table_.GetEntry(received_syn).flags |= Entry::kSimultaneousOpen;
-  }
+  MarkSimultaneousOpen(flow);
   // Before any wait, so that an answer to the VM's earlier SYN cannot undo a reversal.
   if (!is_initiator) DeleteNote(port, flow, EntryType::kSentSyn);
   if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator() != is_initiator) {

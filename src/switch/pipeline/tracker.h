@@ -74,6 +74,8 @@ class Tracker {
   std::optional<Refusal> CompleteHandshake(LocalPort& port, const HashedKey& key, FlowSlots& flow,
                                            conntrack::Sender sender, const IpPacket& syn_ack);
   void DeleteNote(LocalPort& port, FlowSlots& flow, EntryType type);
+  // If both VMs have sent a SYN, the received one then stays noted, because it identifies the other VM's SYN-ACK.
+  void MarkSimultaneousOpen(const FlowSlots& flow);
   // Confirms the connection in `slot`, if there is one and it has this ID.
   void ConfirmEntry(LocalPort& port, Slot slot, uint32_t id);
 

@@ -297,6 +297,8 @@ TEST_P(TcpVerdictTest, SynOnAKnownTupleAwaitsTheFirstRelayLeaseWithoutStallingTh
   fleet.Run(400ms);
   EXPECT_FALSE(PassesToServer(packet::kTcpSyn));
   EXPECT_TRUE(PassesToServer());
+  EXPECT_FALSE(PassesToServer(kTcpSynAck));  // A stray one, which queues behind the SYN.
+  EXPECT_TRUE(PassesToServer());
   fleet.Run(600ms);
   fleet.SetRelay(client.host_index, true);
   fleet.Run(30ms);

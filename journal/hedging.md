@@ -30,3 +30,12 @@ The leaf cannot trim a snapshot or a fragment. If one follows a hedge that is st
 | the same in virtual time, with 1 ms a hop | under 100 ms | at most 8 ms |
 
 On those machines the second relay was first with 134,090 of the 1,086,317 messages that leaves passed on.
+
+On one machine there is no slow path to avoid, so `scale-bench` shows only the cost. With 20,000 hosts and five relays:
+
+| | Without | With |
+| --- | --- | --- |
+| last of 100 to 850 hosts, p50 / p99 ms | 11.5 / 28, 10.3 / 27, 9.6 / 23 | 11.7 / 33, 11.8 / 27 |
+| relays' cores | 4.8, 4.6, 4.5 | 5.8, 5.7 |
+
+Hedging is on by default because it hides a relay's failure. These runs show no gain without one.

@@ -30,11 +30,16 @@ The first three came together with [hedging](hedging.md) in `c805b8a`, and were 
 | --- | --- | --- | --- | --- | --- |
 | 2,000, 5 | before | 4.1 / 5.6, 3.9 / 6.8, 4.1 / 8.4 | 5.8, 5.6, 6.1 | 5.0, 4.7, 6.0 | 0 |
 | | `4c23782` | 4.5 / 7.7, 4.5 / 7.3, 4.2 / 6.6 | 6.7, 5.6, 5.3 | 7.5, 5.8, 5.6 | 0 |
+| | `7d892e9`, 5 s | 4.7 / 8.7, 4.8 / 7.0, 4.8 / 7.7 | 6.1, 6.6, 6.8 | 6.7, 6.3, 6.5 | 0 |
 | 20,000, 5 | before | 17 / 250, 17 / 112, 34 / 146 | 63, 54, 79 | 35, 31, 44 | 0, 1,520, 2,440 |
 | | `4c23782` | 12 / 29 | 27 | 19 | 0 |
+| | `7d892e9`, 5 s | 12 / 33, 12 / 27 | 28, 26 | 19, 17 | 0 |
 | 20,000, 1 | `4c23782` | 3,420 / 6,898 | 2,856 | 6,903 | 0 |
 
-At 2,000 hosts nothing was gained, and the medians are about 0.4 ms worse; that version also hedges, and a tenth of its wide edits are awaited.
+Rows with fewer than three runs reached our time limit, of which creating the policy takes two minutes. The p99 is 4 times that at 2,000 hosts, so the target of 2x is
+**missed**. The acknowledgement alone is above it, and each relay uses over a core. More than five relays were not tried.
+
+At 2,000 hosts nothing was gained, and the medians are 0.4 to 0.7 ms worse; those versions also hedge, and a tenth of their wide edits are awaited.
 The last row is one relay with five relays' work. Edits queue at the client, but no lease lapsed.
 
 Starving one relay of 4,000 hosts for 8 s, by stopping it for 60 ms of every 66 on a machine with a load average of 150, one run each:

@@ -97,3 +97,15 @@ leader committed the lost controller's last writes, so the head advanced and the
 
 A dropped write also waited for its next attempt, 50 ms later, and one attempt in three went to the dead member. While a write is slow, the members are now
 polled every 8 ms, and a new leader gets all outstanding writes at once. These two changes were not measured apart.
+
+### False takeovers again
+
+20 edits/s at normal priority, with etcd on a shared disk.
+
+| Version | Minutes | Load average | Takeovers |
+| --- | --- | --- | --- |
+| before the changes of this section | 30 | 19 to 112 | 2 |
+| `57d8873` | 30 | 23 to 139 | 1 |
+| `c4257ad`, with the same failure detection | 27 | 23 to 91 | 0 |
+
+A controller now logs a gap in its own heartbeats. The one that was replaced had a gap of 289 ms. A timeout that tolerates that cannot replace a paused controller within 300 ms.

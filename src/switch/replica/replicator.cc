@@ -190,8 +190,7 @@ void Replicator::RunStreams(size_t shard_index) {
   }
   const auto& due_ports = scheduler.due_ports;
   const Instant now = shards_[shard_index].context.now;
-  for (size_t count = 0; count < kMaxPortsPerSlice && !due_ports.empty() && due_ports.begin()->first <= now;
-       ++count) {
+  for (size_t count = 0; count < kMaxPortsPerSlice && !due_ports.empty() && due_ports.begin()->first <= now; ++count) {
     ports_.at(due_ports.begin()->second).Run();
   }
 }

@@ -65,6 +65,24 @@ TEST_P(MigrationTest, StraySynDoesNotReverseABlockedConnection) {
   ExpectOpener(client);
 }
 
+TEST_P(MigrationTest, ImportedEntriesFollowAPortThatLeftDuringTheUpgrade) {
+  const Epoch epoch = fleet.Commit(0, {});
+  const packet::Tuple tuple = ListConnections(0).front().tuple;
+  for (size_t index = 0; index < kHostCount; ++index) fleet.Wipe(index);
+  Migrate(client, 2);
+  Migrate(server, 3);
+  for (size_t index = 1; index < kHostCount; ++index) fleet.Start(index);
+  conntrack::ImportedEntry& entry = fleet.config.imported_entries.emplace_back();
+  entry.port = PortId{client.port};
+  entry.remote_port = PortId{server.port};
+  entry.tuple = tuple;
+  entry.is_initiator = entry.is_confirmed = true;
+  entry.admission_epoch = entry.file_epoch = epoch;
+  fleet.Start(0);
+  fleet.Run(1s);
+  ExpectOpener(client);
+}
+
 TEST_P(MigrationTest, BothEndsLeaveDeadSwitches) {
   fleet.Kill(0);
   fleet.Kill(server.host_index);

@@ -101,11 +101,22 @@ void Replicator::ApplyPlacement(PortId id) {
     GetShard(id).holder.EraseReplica(id);
     BindPort(*partition, placement);
   } else {
+    if (partition->header->listing == 0 && !partition->IsTable() && listing <= import_epoch_ &&
+        placement.binding > import_epoch_) {
+      ImportAsReplica(*partition);
+    }
     partition->header->listing = listing;
     conntrack::OrderStores();
     partition->header->binding = 0;
     GetShard(id).holder.PutReplica(*partition, placement);
   }
+}
+
+// The port has migrated since the state file was written, so the file's entries become a replica, as a table would.
+void Replicator::ImportAsReplica(Partition& partition) {
+  const auto imported = imported_records_.extract(partition.header->port);
+  if (!imported) return;
+  for (const Record& record : imported.mapped()) StoreRecord(context_.table, partition, record);
 }
 
 // Returns true if `partition` is a replica whose listing ends in an epoch that is not known to be committed.

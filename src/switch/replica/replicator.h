@@ -86,6 +86,7 @@ class Replicator {
   Shard& GetShard(PortId id) { return shards_[context_.table.GetShardIndex(id)]; }
   bool CanActivate() const;
   void ApplyPlacement(PortId id);
+  void ImportAsReplica(Partition& partition);
   bool DeferDelisting(Partition& partition, const policy::Placement& placement);
   void AcceptNewListing(packet::Reader open_body);
   void ErasePort(PortId id);

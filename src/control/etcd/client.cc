@@ -11,6 +11,14 @@ namespace epochwall::etcd {
 // Serializing, encrypting and sending took a tenth of a busy sequencer's time, so the connections have their own
 // thread. Only that thread uses `tls` and `connections`.
 struct Client::State {
+  // An open connection is owned by its own pending read.
+  ~State() {
+    thread.reset();
+    for (const auto& connection : connections) {
+      if (connection) connection->Close("the client was destroyed");
+    }
+  }
+
   EventLoop loop;
   std::vector<Endpoint> servers;
   std::shared_ptr<TlsContext> tls;
@@ -18,7 +26,7 @@ struct Client::State {
   // These stay on the caller's thread, which must also be the one that destroys them.
   std::shared_ptr<std::list<std::function<void(const CallStatus&)>>> callbacks =
       std::make_shared<decltype(callbacks)::element_type>();
-  LoopThread thread{loop};
+  std::optional<LoopThread> thread{std::in_place, loop};
 };
 
 Client::Client(EventLoop& loop, Members members, proto::TlsFiles tls, uint32_t local_address)

@@ -25,6 +25,8 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
   void StartCall(const char* path, const google::protobuf::MessageLite& request, Instant deadline, Callback callback);
   // Closes the connection once its calls have ended.
   void Retire();
+  // Fails its calls.
+  void Close(const std::string& reason);
   bool IsUsable() const;
 
  private:
@@ -46,7 +48,6 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
   void Read();
   void Flush();
   void CheckSilence();
-  void Close(const std::string& reason);
 
   EventLoop& loop_;
   std::shared_ptr<TlsContext> tls_;

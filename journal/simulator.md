@@ -413,3 +413,14 @@ orientation at the gate, and the policy again when the VM gets it. The packet ne
 
 Its first failures were the oracle's. It skipped a replica that had changed later in the same batch, missed an entry that
 a later packet of the batch had deleted, and expected no wait for a SYN-ACK that the switch had yet to read.
+
+## The sweep of `6f32ce3`
+
+Four seeds from 7,000,000 fail, and replay at that commit. All are **open**: each trace was read once, and nothing was changed.
+
+| Seed | Report | What the trace shows |
+| --- | --- | --- |
+| `recovery` 7258169 | P3 | The opener's VM had been silent for 200 s. Its host, which had not applied an uncommitted migration, expired the entry, and the VM's next datagram passed as a reply in the other VM's allowed flow. The oracle seems to count the new host's copy as retained. |
+| `collisions` 7089205 | late by 0.7 s | All switches and both controllers had been killed. Both directions were released together, so a lease was probably missing. |
+| `collisions` 7167740 | lost | It was delivered 1.1 s late, at the host to which its receiver had migrated meanwhile. |
+| `default` 7228447 | lost | A switch that heard no relay was killed 36 ms after a change of holders, and forwarded nothing after its start. Its policy cache may have been older than its table. |

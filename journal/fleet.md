@@ -64,7 +64,8 @@ under the newer benchmark and simulated hosts. "Floor" is a bare datagram to the
 | 44 | `e5a402f`, rolling restart | 38.2 / 224 / 398 | 19.8 / 95 / 211 | 14.3 / 61 / 157 | | | **failed**: lost 5,794, and 77 edits over 100 ms; 38% stolen |
 | 45 | the same commit, faults | | | | | | stopped during its set-up, for lack of time |
 
-From run 46, lost packets are [proved one by one](loss-accounting.md#the-present-proof-captures). Runs 46 to 49 had one set of machines, and 50 to 52 another.
+From run 46, lost packets are [proved one by one](loss-accounting.md#the-present-proof-captures). Runs 46 to 49 had one set of machines, 50 to 52 another, and the
+rest a third: the 63 of 84 with the least stolen time in six minutes of computation. That choice gained nothing.
 
 | Run | Commit and load | Wide | Floor | Acknowledgement | Mean etcd write, relays' majority | Switch cores | Result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -75,6 +76,14 @@ From run 46, lost packets are [proved one by one](loss-accounting.md#the-present
 | 50 | `223b6e1`, with hedging; edits in batches of 100 ms | 28.7 / 284 / 425 | 19.6 / 125 / 171 | 18.6 / 29 / 39 | 6.1, 3.6 | 80 | passed; lost 6,844, all proved; 22% stolen |
 | 51 | the same commit, faults | 25.5 / 4,512 / 5,137 | 15.6 / 71 / 112 | 14.2 / 4,718 / 5,335 | | 80 | passed; 23% stolen |
 | 52 | the same commit, rolling restart | 32.1 / 106 / 291 | 21.9 / 105 / 311 | 17.1 / 39 / 70 | | | **failed**: 9 edits were enforced after over 100 ms; lost 15,092, all proved; 36% stolen |
+| 53 | `f130fcc` | 24.9 / 87 / 112 | 16.8 / 103 / 249 | 13.5 / 27 / 40 | 6.5, 3.5 | 79 | passed; 22% stolen |
+| 54 | `66ecf24` | 27.6 / 72 / 151 | 14.2 / 39 / 52 | 12.8 / 27 / 36 | 5.9, 4.4 | 85 | passed; 16% stolen |
+| 55 | `f130fcc` | 22.1 / 43 / 64 | 11.1 / 34 / 50 | 15.9 / 30 / 40 | 7.8, 3.9 | 79 | passed; 16% stolen |
+| 56 | `66ecf24` | 31.8 / 60 / 66 | 15.6 / 38 / 47 | 17.8 / 33 / 44 | 7.8, 5.6 | 84 | passed; 15% stolen |
+| 57 | `f130fcc` | 26.8 / 203 / 482 | 23.1 / 155 / 222 | 10.5 / 15 / 22 | 4.8, 2.5 | 77 | passed; lost 5,540, all proved; 52% stolen |
+| 58 | `66ecf24` | 30.3 / 190 / 351 | 17.8 / 90 / 218 | 12.6 / 25 / 56 | 5.4, 4.7 | 85 | passed; lost 669, all proved; 32% stolen |
+| 59 | `f130fcc`, 3,000 edits/s for 20 s | 37.5 / 200 / 241 | 27.6 / 143 / 185 | 14.1 / 25 / 42 | 5.1, 4.3 | 105 | passed; lost 2,143, all proved; 46% stolen |
+| 60 | `6f32ce3`, faults; the two most starved machines were replaced first | 25.5 / 4,316 / 5,003 | 18.0 / 82 / 165 | 14.4 / 4,272 / 5,002 | | 77 | passed; 28% stolen |
 
 No run passed a denied packet or delivered into another tenant.
 
@@ -112,6 +121,25 @@ No process was short of CPU: on the active controller's machine etcd used 0.54 c
 | TCP Reno | 47 against 46 | About 0.7 ms less until the median host. Run 49, with BBR, was faster still, so no gain is shown. |
 | the leaf at `SCHED_FIFO`, switched every 5 s | 50 | After the first host, at p50: the median host 2.9 against 3.0, nine in ten 5.3 against 5.6, the last 16.0 against 16.3. Within the noise; the machines were 44% busy. |
 
+### Against version 0.1.0
+
+Runs 53 to 58 alternate. The values are p50.
+
+| Measure | `f130fcc` | `66ecf24` |
+| --- | --- | --- |
+| wide edits, above the floor | 8.1, 11.0, 3.7 | 13.4, 16.2, 12.5 |
+| edits on every host, above the floor | 11.8, 13.4, 12.6 | 26.6, 27.4, 21.6 |
+| 100 to 1,999 hosts: until the first | 8.3, 9.8, 6.1 | 7.3, 10.9, 7.5 |
+| from the first to nine in ten | 5.1, 4.9, 5.0 | 8.2, 8.7, 8.1 |
+| switch cores | 78.7, 78.9, 77.4 | 85.4, 83.9, 85.1 |
+| cores of relays and leaves | 4.2, 4.2, 4.2 | 2.4, 2.4, 2.6 |
+
+The fan-out is faster. The commit is not at this rate, but at 3,000 edits/s the acknowledgement's p99 fell from 90 (run 36, on other machines) to 25.
+No gain is shown in the p99 of enforcement, which follows the worst machine. The first row overstates the gain: the floor was higher in two of the three
+runs of `f130fcc`, as was the stolen time. Leaves at `SCHED_FIFO` could also delay the floor's datagram; I did not test that.
+
+Not run: hedging switched off, so its gain here is unknown. `leaf_hedged_updates_total` was 7 to 9% of the messages that the leaves delivered, and 34% at 3,000 edits/s.
+
 ## Restarts and faults on 63 machines
 
 Runs 32 and 44 restart etcd's members 4 s apart, the controllers 6 s apart, the relays 4 s apart, then 8 leaves and then 63 switches a second.
@@ -132,13 +160,13 @@ run 30, a switch's counts were missing too. After run 30 the benchmark asks up t
 In run 52 the slowest acknowledgements were 43, 32 and 35 ms for etcd, 39, 41 and 70 for the controllers, and 38, 34 and 29 for the relays. Its nine slow edits had
 reached nine hosts in ten within 47 ms. Seven of them then waited for the machine that lost all 15,092 packets. The switches' counts gave that same number.
 
-| Slowest edit, or longest delay of a packet | Run 33 | Run 51 |
-| --- | --- | --- |
-| 20 switches killed; wiped (delay) | 181; 661 | 315; 377 |
-| the active controller killed; paused | 148; 265 | 52; 266 |
-| its machine cut off | 253, 282 | 418 |
-| a relay paused; its machine cut off (enforcement) | 115; 47 | 55; 184 |
-| all controllers and etcd members killed | 8,588 | 5,335 |
+| Slowest edit, or longest delay of a packet | Run 33 | Run 51 | Run 60 |
+| --- | --- | --- | --- |
+| 20 switches killed; wiped (delay) | 181; 661 | 315; 377 | 181; 437 |
+| the active controller killed; paused | 148; 265 | 52; 266 | 103; 285 |
+| its machine cut off | 253, 282 | 418 | 269, 658 |
+| a relay paused; its machine cut off (enforcement) | 115; 47 | 55; 184 | 39; 43 |
+| all controllers and etcd members killed | 8,588 | 5,335 | 5,002 |
 
 Runs 35, 37, 38, 40 and 42, with the short election timeout
 and no fault, had no takeover and no election. Their switches left a silent leaf 22, 22, 107, 55 and 0 times.

@@ -132,8 +132,8 @@ was 15, 28 and 17 ms above it with 76 to 80 cores, and the [baseline commit](bas
 
 | Figures in docs/performance.md | Commit |
 | --- | --- |
-| enforcement on 63 machines | `e5a402f` |
-| failures, and 3,000 edits/s, on 63 machines | `49df337` |
+| enforcement on 63 machines; at 1,000 edits/s; in batches | `f130fcc`; `3bc18ad`; `223b6e1` |
+| failures and restarts on 63 machines | `6f32ce3` |
 | the whole fleet | `9d0e080`, shortly before 0.1.0 |
 | `baseline` | `6dda2b7` |
 | `faults-outages`; the other fault workloads | `434cac4`; `767feb5` |

@@ -335,6 +335,8 @@ It omits ports that are exempt from a delisting.
 | `cff296c` | 300,000 from 3,000,000 | 2 | 5 | 12 |
 | `c92ee2f` | 300,000 from 4,000,000 | 0 | 1 | 2 |
 | `3d1b204`, with shards | 300,000 from 5,000,000 | 0 | 0 | 0 |
+| `f130fcc` | 300,000 from 6,000,000 | 2 | 0 | 9 |
+| `6f32ce3`; 60,000 `workers` seeds passed | 300,000 from 7,000,000 | 1 (7228447) | 1 (7258169, P3) | 2 (7089205, 7167740) |
 
 A sweep of 900,000 seeds computes for 42 to 49 core-hours. Cores take blocks of 25 seeds from a shared counter, so machines that differ twofold in speed finish
 within 4 s of each other. PGO with LTO gave the same fingerprints and, in single runs on a busy machine, between no gain and a third; it was not used.

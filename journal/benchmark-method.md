@@ -115,3 +115,16 @@ switch or kernel counted a drop; that network carries a few hundred Mbit/s for e
 The first clock estimate kept each host's sample with the shortest round trip, and assumed 100 ppm of drift: 7.4 ms of
 error on 36 machines, some overloaded. The second pools the samples of a machine's hosts, keeps the best lower and upper
 bounds separately, and assumes 50 ppm: 1.2 ms at the median and 3.2 ms at worst on 256 machines.
+
+## The datapath benchmark with several workers
+
+- Eight workers, their peers and the generator must fit on 32 cores, so each generator thread both sends and receives. Eight threads
+  offered and checked 40 Mpps against themselves without loss.
+- The storm's edit added a prefix that matched no port. Such edits had come to make no entry stale, so the suite measured nothing.
+  The prefix now covers a port, and the suite asserts that revalidations happen.
+- "New connections" had timed SYNs and SYN-ACKs in separate phases. The generator now answers each packet, and counts the final ACK.
+- A search that started in overload and bisected, with unpinned generator threads, gave 3.8 Mpps for 8 workers at `cc34623`. The same
+  commit carried 7 Mpps without loss, and 17.6 of 20 offered. The search now rises from below until two steps fail, and the threads are pinned.
+  It then gave 17 to 20 Mpps, with no failed step below the peak. Both changes and several to the switch came together, so the cause is not known.
+- The peak to 512 peers with a p99 under 1 ms was 0.25 Mpps in one run at `cc34623`, and 0.08 to 0.14 at `518c4ce`. The earlier search tried
+  each step twice, which favours a limit on p99.

@@ -123,6 +123,31 @@ A neighbour sends 10,000 packets/s while another tenant offers up to 13 times wh
 28 runs, and **missed** it with 9 to 19 ms in 5. Other programs saturated the machine, so the switches and the neighbour ran under `SCHED_RR`.
 At normal priority on that machine, all 24 cases lost no packet, with a p99 of 7 to 18 ms: **missed**.
 
+### Throughput with one thread, at `e1b5144` and `846ea82`
+
+| Case | Epochwall | Null forwarder | Open vSwitch | Target |
+| --- | --- | --- | --- | --- |
+| small packets to 3 peers, Mpps; the kernel's limit with GSO is 7.7, 7.6, 7.4 | 3.5 | 10.6, 7.6, 7.6 | 0.26 | 3: met; half of the limit: **missed** |
+| mixed sizes, Mpps | 1.5 | 2.7, 3.1, 2.4 | 0.28 | 2: **missed** |
+| 512 peers, Mpps without loss, offered in steps of 0.4 | 1.57, 1.18, 1.18 | 1.43, 1.56, 1.20 | 0.26 | 2x Open vSwitch: met; 85% of the null forwarder: **missed** in one run (76%) |
+| new connections (SYNs), millions/s | 0.44 | | 0.25 | 1: **missed** |
+| one TCP stream through TUN ports, Gbit/s | 5.3 | | 1.9, without offload | |
+
+With 512 peers the core is fully busy from 0.1 Mpps on. Higher rates come from larger batches, which add latency. At a p99
+near Open vSwitch's, the rate is 0.39 Mpps, or 1.5 times Open vSwitch's.
+
+| One-way latency | Epochwall | Null forwarder | Open vSwitch |
+| --- | --- | --- | --- |
+| at 1,000 packets/s, p50 us | 139; 70 with busy polling | 86, 78, 74 | 41 |
+| at 100,000 packets/s, p50 us | 360 | 311, 328, 311 | 25 |
+| at 1.2 Mpps to 512 peers, p50 / p99 ms | 7.9 / 65, 8.4 / 84, 7.3 / 50 | 5.0 / 13, 6.0 / 16, 5.5 / 17 | p99 12, at 0.26 Mpps |
+
+| A storm of 250,000 entries | Result | Target |
+| --- | --- | --- |
+| with sockets at 70% of the peak rate: p99.9 latency after the edit, divided by that before | 3.4x, 7.2x (29 ms), 1.0x; uniform 2.4x, 14x (50 ms), 0.9x | 2x: **missed** in two runs |
+| the same at 30% of the peak rate | 1.1x, 0.6x, 1.6x; uniform 1.3x, 4.2x, 1.4x | |
+| longest delay after an edit of 30,000 prefixes | 6.8, 7.3, 7.3 ms; before the edit 1.4, 3.9, 5.0 ms | no pause over 1 ms: **missed** |
+
 ### Enforcement on 63 machines
 
 Three runs at `e5a402f` were 20, 24 and 13 ms above the network's floor at p50, with 80 switch cores. In runs between them, `66ecf24`
@@ -140,7 +165,7 @@ was 15, 28 and 17 ms above it with 76 to 80 cores, and the [baseline commit](bas
 | `edit-bursts`, `fleet-500`, `fleet-1000`, OVN | `c4f0558` |
 | `fleet-2000`, `edit-rate` | `709a576` |
 | heavy tenants | `b4621c6` |
-| datapath: single values; the others | `e1b5144`; `846ea82` |
+| datapath with sockets; those marked †; in memory | `518c4ce`; `cc34623`; `846ea82` |
 | switch restarts, floods | `71f8e58` |
 
 On a machine saturated by other jobs, 10,000 edits/s with no switches had an acknowledgement p99 of 1.9 and 6.9 s. At 9,000 edits/s beside

@@ -80,6 +80,39 @@ Their faults were timed only to about 0.5 s, so they do not cover the millisecon
 5. **Overload,** at load averages of 100 to 180. The lost packets were handshakes on host 0, whose main thread ran for 0.11 s and waited 2.1 s for a core in those 3 s. The log has no control-plane process,
    so for the gaps in edits that cause is only presumed.
 
+### The final runs
+
+Load averages were 11 to 95. No check was changed for these runs.
+
+| Code | Seed, seconds | Workers | Workload | Had to arrive | Had to be dropped | Excused | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `d0fca16` | 716, 115 | 8 | | 48% | 37% | 2.3% | passed |
+| | 717, 115 | default | upgrade | 52% | 35% | 3.5% | passed |
+| `88b48b8` | 601, 230 | 2 | clock steps | 46% | 36% | 2.5% | passed |
+| | 605, 100 | 1 | | 49% | 31% | 4.5% | passed |
+| | 606, 150 | 1 | | 44% | 34% | 6.4% | passed |
+| | 703, 90 | 2 | a deployment on 9 network namespaces | 60% | 30% | 0.6% | passed |
+| | 705, 130 | 1 | restarts, leaves | 53% | 35% | 0.7% | passed |
+| | 710, 130 | 4 | restarts, 2M entries | 52% | 37% | 0.4% | passed |
+| | 713, 130 | 4 | | 44% | 34% | 4.8% | passed |
+| | 801, 115 | default | upgrade | 52% | 33% | 3.1% | **461 packets lost, 1,756 denied packets passed** (6) |
+| | 802, 130 | 8 | 2M entries | 40% | 35% | 7.7% | passed |
+| | 803, 100 | 4 | flood | 54% | 31% | 2.6% | passed |
+| `fd799db` | 605, 100 | 1 | | 48% | 31% | 4.4% | **holders abandoned** (7) |
+| | 705, 130 | 2 | restarts, leaves | 55% | 35% | 1.0% | passed |
+| | 804, 100 | 4 | | 51% | 35% | 3.1% | passed |
+| `5083bbb` | 801, 115 | default | upgrade | 51% | 33% | 3.1% | passed |
+| | 801, 60, twice | default | upgrade | 54% | 29% | 6.0% | passed |
+
+Of the 12.4M packets at `88b48b8` and `fd799db`, **3.3% needed an excuse.** That includes 15,571 denied datagrams (0.13%) that passed under limits 1 and 4, all in the two runs that wiped every switch.
+Of the judged packets, 3,108 followed the loss of a table within 10 ms of their open, 6,449 a move from a host that was still down or cut off, and 5,734 a UDP denial of 180 s; 10,783 were stray SYNs.
+
+6. **The upgrade discarded the entries of a port that had migrated while its switch was stopped.** Both VMs of a pair moved in those 60 ms. Five TCP connections ended, and six denied UDP flows reopened in reverse.
+   `5083bbb` fixes it. The three repeats had no migration in that interval, so they prove nothing about it. A temporary change to the audit therefore kept the switches stopped for 3 s, in runs of 42 s:
+   `88b48b8` then lost 544 packets and passed 724 denied ones with seed 801, and `5083bbb` passed with 801 and 805.
+7. **Open: a host that loses two holders at once can briefly list only one.** Just after the controllers had returned, it delisted both before it had listed the two available replacements. One poll saw that, so it lasted
+   under 0.4 s. No packet was lost. The cause was not traced, and the same seed passed twice on earlier commits.
+
 ### Changes to other tests
 
 | Change | Verdict |
@@ -90,6 +123,8 @@ Their faults were timed only to about 0.5 s, so they do not cover the millisecon
 | Oracle: an exchange is required only if its lost messages leave time for it; a preload may stall without a relay majority; packets may wait for a first lease; a paused worker's batch may be lost | Laxer, for liveness only, and each needs an injected fault. In 600 seeds the first two changed the share that must arrive from 28.5 to 28.2% (`default`) and from 17.9 to 17.8% (`recovery`), together with that commit's product fixes. |
 | Oracle: a sender whose lookup expired its entry has none | The only change to a safety check. It is exactly limit 2. |
 | A full last page has a next link; a restore keeps connections only on request | As strict: the same assertions behind the new option, and new tests of the defaults. |
+| The checkpoint tests count the policy's chunks, and wait for the history | As strict: an exact count of keys, and the same rows within the same time. |
+| The leaves' fault tests turn hedging off | As strict. They also pass with it on. |
 | The benchmark proves loss by captures, and its tests of counts were replaced | Stricter: exactly the dropped packet must be the violation. |
 
 The [loss accounting](loss-accounting.md) was run against nine broken switches, with 5% loss on every path. They dropped two packets each, silently or as a denial; or one in 200 as a denial, as a forgery, before the receiver's counter

@@ -84,6 +84,7 @@ rest a third: the 63 of 84 with the least stolen time in six minutes of computat
 | 58 | `66ecf24` | 30.3 / 190 / 351 | 17.8 / 90 / 218 | 12.6 / 25 / 56 | 5.4, 4.7 | 85 | passed; lost 669, all proved; 32% stolen |
 | 59 | `f130fcc`, 3,000 edits/s for 20 s | 37.5 / 200 / 241 | 27.6 / 143 / 185 | 14.1 / 25 / 42 | 5.1, 4.3 | 105 | passed; lost 2,143, all proved; 46% stolen |
 | 60 | `6f32ce3`, faults; the two most starved machines were replaced first | 25.5 / 4,316 / 5,003 | 18.0 / 82 / 165 | 14.4 / 4,272 / 5,002 | | 77 | passed; 28% stolen |
+| 61 | the same commit, rolling restart | 22.6 / 70 / 122 | 15.7 / 63 / 102 | 12.3 / 32 / 77 | | | **failed**: 2 edits were enforced after 106 and 122 ms; lost 2,636, all proved; 28% stolen |
 
 No run passed a denied packet or delivered into another tenant.
 
@@ -167,6 +168,9 @@ reached nine hosts in ten within 47 ms. Seven of them then waited for the machin
 | its machine cut off | 253, 282 | 418 | 269, 658 |
 | a relay paused; its machine cut off (enforcement) | 115; 47 | 55; 184 | 39; 43 |
 | all controllers and etcd members killed | 8,588 | 5,335 | 5,002 |
+
+In run 60's slow takeover, etcd had a new leader about 0.15 s after the cut, and a controller became active only 0.5 s after that. The cause is not traced. Both
+surviving machines had themselves been cut off in the previous 16 s.
 
 Runs 35, 37, 38, 40 and 42, with the short election timeout
 and no fault, had no takeover and no election. Their switches left a silent leaf 22, 22, 107, 55 and 0 times.

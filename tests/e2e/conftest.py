@@ -108,20 +108,29 @@ def private_network() -> Iterator[PrivateNetwork]:
     network.close()
 
 
+def get_build_directory(variable: str) -> Path:
+    """The directory that the environment variable names. Skips the test if it is not set."""
+    if variable not in os.environ:
+        pytest.skip(f"{variable} is not set")
+    return Path(os.environ[variable]).resolve()
+
+
 @pytest.fixture(scope="session")
 def mutant_build_directory() -> Path:
     """The result of `tests/mutants/run.py build`."""
-    if "EPOCHWALL_MUTANT_BUILD_DIR" not in os.environ:
-        pytest.skip("EPOCHWALL_MUTANT_BUILD_DIR is not set")
-    return Path(os.environ["EPOCHWALL_MUTANT_BUILD_DIR"]).resolve()
+    return get_build_directory("EPOCHWALL_MUTANT_BUILD_DIR")
 
 
 @pytest.fixture(scope="session")
 def released_build_directory() -> Path:
-    """As made by tools/build_last_release.sh."""
-    if "EPOCHWALL_RELEASED_BUILD_DIR" not in os.environ:
-        pytest.skip("EPOCHWALL_RELEASED_BUILD_DIR is not set")
-    return Path(os.environ["EPOCHWALL_RELEASED_BUILD_DIR"]).resolve()
+    """Version 0.1.0, as made by tools/build_last_release.sh."""
+    return get_build_directory("EPOCHWALL_RELEASED_BUILD_DIR")
+
+
+@pytest.fixture(scope="session")
+def previous_build_directory() -> Path:
+    """Version 0.2.0, as made by tools/build_last_release.sh."""
+    return get_build_directory("EPOCHWALL_PREVIOUS_BUILD_DIR")
 
 
 @pytest.hookimpl(hookwrapper=True)

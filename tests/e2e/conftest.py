@@ -13,6 +13,7 @@ import pytest
 
 pytest.register_assert_rewrite("support")
 
+from support.cli import Cli  # noqa: E402
 from support.cluster import Cluster, lock_address_block  # noqa: E402
 from support.namespace_vm import AttachVm, NamespaceVm  # noqa: E402
 from support.network import PrivateNetwork  # noqa: E402
@@ -65,6 +66,11 @@ def cluster() -> Iterator[Cluster]:
 @pytest.fixture
 def tenant(cluster: Cluster) -> Tenant:
     return Tenant(cluster)
+
+
+@pytest.fixture
+def cli(tenant: Tenant) -> Cli:
+    return Cli(tenant.cluster, tenant.api.token)
 
 
 @pytest.fixture

@@ -30,11 +30,6 @@ security_groups:
 """
 
 
-@pytest.fixture
-def cli(tenant: Tenant) -> Cli:
-    return Cli(tenant.cluster, tenant.api.token)
-
-
 def write_policy(directory: Path, text: str) -> Path:
     path = directory / "policy.yaml"
     path.write_text(textwrap.dedent(text))

@@ -56,7 +56,11 @@ std::vector<std::string> DescribeDetails(const json::value& change, const GroupN
 
 void CollectGroupNames(const json::array& changes, GroupNames& names) {
   for (const json::value& change : changes) {
-    if (GetText(change, "type").ends_with("_group")) names.try_emplace(GetText(change, "id"), GetText(change, "name"));
+    const std::string type = GetText(change, "type");
+    if (!type.ends_with("_group")) continue;
+    const auto kind =
+        type == kAddressGroups.singular ? RuleSpec::Remote::kAddressGroup : RuleSpec::Remote::kSecurityGroup;
+    names.try_emplace({kind, GetText(change, "id")}, GetText(change, "name"));
   }
 }
 

@@ -5,13 +5,12 @@
 #include "cli/client/change.h"
 #include "cli/client/flow_text.h"
 #include "cli/client/output.h"
-#include "cli/client/plan_steps.h"
+#include "cli/client/step_executor.h"
 
 namespace epochwall::client {
 namespace {
 
 constexpr size_t kMaxNamedHostCount = 10;
-constexpr int kTooLargeStatus = 413;
 
 std::string JoinHosts(std::vector<std::string> hosts) {
   if (hosts.size() > kMaxNamedHostCount) {
@@ -21,94 +20,6 @@ std::string JoinHosts(std::vector<std::string> hosts) {
   }
   return fmt::format("{}", fmt::join(hosts, ", "));
 }
-
-// Replaces the API's "operations[INDEX]" by the location that caused that operation.
-WriteResult SendTransaction(ApiClient& client, const std::string& target, const Plan& plan) {
-  try {
-    return client.Send("POST", target, {{"operations", plan.operations}});
-  } catch (const RefusedRequest& refusal) {
-    const std::string message = refusal.what();
-    size_t index = 0;
-    int prefix_length = 0;
-    if (sscanf(message.c_str(), "operations[%zu]: %n", &index, &prefix_length) != 1 || index >= plan.origins.size())
-      throw;
-    const std::string& origin = plan.origins[index];
-    throw RefusedRequest(refusal.status(),
-                         EscapeText(origin) + (origin.empty() ? "" : ": ") + message.substr(prefix_length));
-  }
-}
-
-// Commits a plan that the API has refused as too large for one transaction.
-class StepExecutor {
- public:
-  StepExecutor(ApiClient& client, const Plan& plan, bool allows_partial_states)
-      : client_(client), units_(DividePlan(plan)), allows_partial_states_(allows_partial_states) {
-    const auto mixed = SelectUnits(Effect::kMixed, Effect::kMixed);
-    if (CountFittingUnits(mixed) < mixed.size()) {
-      throw CommandError(ExitCode::kFailure, fmt::format("the file changes {} addresses of existing groups, more than "
-                                                         "one transaction holds; declare the new lists under new names",
-                                                         mixed.front().address_count));
-    }
-    const auto effective = SelectUnits(Effect::kRestriction, Effect::kRelaxation);
-    if (!allows_partial_states && CountFittingUnits(effective) < effective.size()) ThrowNeedsSteps();
-  }
-
-  // Returns the last epoch.
-  Epoch Run() {
-    try {
-      SendUnits(SelectUnits(Effect::kPreparation, Effect::kPreparation), /*is_divisible=*/true);
-      SendUnits(SelectUnits(Effect::kRestriction, Effect::kRelaxation), allows_partial_states_);
-      SendUnits(SelectUnits(Effect::kCleanup, Effect::kCleanup), /*is_divisible=*/true);
-    } catch (const CommandError& error) {
-      if (step_count_ == 0) throw;
-      throw CommandError(error.exit_code(),
-                         fmt::format("{} ({} committed, up to epoch {}; `apply --in-steps` continues from there)",
-                                     error.what(), FormatCount(step_count_, "step"), epoch_));
-    }
-    fmt::print(stderr, "The changes exceeded one transaction and took {}.\n", FormatCount(step_count_, "epoch"));
-    return epoch_;
-  }
-
- private:
-  [[noreturn]] static void ThrowNeedsSteps() {
-    throw CommandError(ExitCode::kFailure,
-                       "the changes to existing groups exceed one transaction; --in-steps commits them in several "
-                       "epochs, between which allowed connections may pause");
-  }
-
-  std::span<const PlanUnit> SelectUnits(Effect first, Effect last) const {
-    return {std::ranges::lower_bound(units_, first, {}, &PlanUnit::effect),
-            std::ranges::upper_bound(units_, last, {}, &PlanUnit::effect)};
-  }
-
-  void SendUnits(std::span<const PlanUnit> units, bool is_divisible) {
-    // Only the API knows the size of a transaction's log record.
-    for (size_t max_count = units.size(); !units.empty();) {
-      const size_t count = std::clamp<size_t>(CountFittingUnits(units), 1, max_count);
-      try {
-        epoch_ = SendTransaction(client_, "/v1/transactions", JoinUnits(units.first(count))).epoch;
-      } catch (const RefusedRequest& refusal) {
-        if (refusal.status() != kTooLargeStatus) throw;
-        if (count > 1) {
-          if (!is_divisible) ThrowNeedsSteps();
-          max_count = count / 2;
-          continue;
-        }
-        if (units.front().effect != Effect::kCleanup) throw;
-        // Outside a transaction, the API deletes a large group in several epochs.
-        epoch_ = client_.Send("DELETE", GetText(units.front().operations.front(), "path")).epoch;
-      }
-      ++step_count_;
-      units = units.subspan(count);
-    }
-  }
-
-  ApiClient& client_;
-  std::vector<PlanUnit> units_;
-  bool allows_partial_states_;
-  size_t step_count_ = 0;
-  Epoch epoch_ = 0;
-};
 
 Epoch CommitPlan(ApiClient& client, const CommandOptions& options, const Plan& plan) {
   try {
@@ -151,32 +62,55 @@ void ReportDryRun(ApiClient& client, const CommandOptions& options, const Plan& 
   WarnOfUnansweredHosts(result);
 }
 
-}  // namespace
-
-json::value WaitForEnforcement(ApiClient& client, Epoch epoch) {
-  try {
-    return client.Get(fmt::format("/v1/epochs/{}?wait=enforced", epoch));
-  } catch (const CommandError& error) {
-    if (error.exit_code() != ExitCode::kUnavailable) throw;
-    throw CommandError(ExitCode::kWaitFailed, fmt::format("waiting for epoch {} failed: {}", epoch, error.what()));
-  }
-}
-
-void PrintEnforcement(const json::value& enforcement) {
-  fmt::print("Epoch {} is enforced on {} of {}.\n", GetText(enforcement, "epoch"),
-             GetText(enforcement, "enforced_host_count"),
-             FormatCount(enforcement.at("host_count").to_number<uint64_t>(), "affected host"));
+void PrintFencedHosts(const json::value& enforcement) {
   const auto fenced_hosts = json::value_to<std::vector<std::string>>(enforcement.at("fenced_hosts"));
   if (fenced_hosts.empty()) return;
   fmt::print("Fenced, and passing nothing that it denies: {}.\n", EscapeText(JoinHosts(fenced_hosts)));
 }
 
-void FinishWrite(ApiClient& client, const CommandOptions& options, Epoch epoch, json::object result) {
+// Waits for `epoch`, unless it is 0, and for the project's earlier epochs, which may have made a part of the requested
+// change. The result's `fenced_hosts` are those of all these epochs.
+json::value WaitForRequestedPolicy(ApiClient& client, Epoch epoch) {
+  try {
+    std::set<std::string> fenced_hosts = WaitForEarlierEpochs(client, epoch);
+    json::object enforcement;
+    if (epoch != 0) {
+      enforcement = WaitForEnforcement(client, epoch).as_object();
+      fenced_hosts.merge(json::value_to<std::set<std::string>>(enforcement.at("fenced_hosts")));
+    }
+    enforcement["fenced_hosts"] = json::value_from(fenced_hosts);
+    return enforcement;
+  } catch (const CommandError& error) {
+    throw CommandError(ExitCode::kWaitFailed, error.what());
+  }
+}
+
+void ReportNoChanges(ApiClient& client, const CommandOptions& options) {
+  json::object result{{"changes", json::array()}};
+  if (options.is_dry_run) result["denied_connection_count"] = 0;
+  if (!options.is_dry_run) result["epoch"] = nullptr;
+  if (!options.is_dry_run && options.waits) result["enforcement"] = WaitForRequestedPolicy(client, 0);
+  if (options.prints_json) return PrintJson(result);
+  fmt::print("No changes.\n");
+  if (result.contains("enforcement")) PrintFencedHosts(result["enforcement"]);
+}
+
+}  // namespace
+
+void PrintEnforcement(const json::value& enforcement) {
+  fmt::print("Epoch {} is enforced on {} of {}.\n", GetText(enforcement, "epoch"),
+             GetText(enforcement, "enforced_host_count"),
+             FormatCount(enforcement.at("host_count").to_number<uint64_t>(), "affected host"));
+  PrintFencedHosts(enforcement);
+}
+
+void FinishWrite(ApiClient& client, const CommandOptions& options, Epoch epoch, json::object result,
+                 json::value (*wait)(ApiClient&, Epoch)) {
   result["epoch"] = epoch;
   if (!options.prints_json) fmt::print("Committed as epoch {}.\n", epoch);
   fflush(stdout);
   try {
-    if (options.waits) result["enforcement"] = WaitForEnforcement(client, epoch);
+    if (options.waits) result["enforcement"] = wait(client, epoch);
   } catch (const CommandError& error) {
     if (options.prints_json) PrintJson(result);
     throw CommandError(ExitCode::kWaitFailed, error.what());
@@ -186,17 +120,12 @@ void FinishWrite(ApiClient& client, const CommandOptions& options, Epoch epoch, 
 }
 
 void ExecutePlan(ApiClient& client, const CommandOptions& options, const Plan& plan) {
-  if (plan.operations.empty()) {
-    if (!options.prints_json) return fmt::print("No changes.\n");
-    json::object result{{"changes", json::array()}};
-    if (options.is_dry_run) result["denied_connection_count"] = 0;
-    if (!options.is_dry_run) result["epoch"] = nullptr;
-    return PrintJson(result);
-  }
+  if (plan.operations.empty()) return ReportNoChanges(client, options);
   if (options.is_dry_run) return ReportDryRun(client, options, plan);
   const Epoch epoch = CommitPlan(client, options, plan);
   if (!options.prints_json) PrintChanges(plan.changes, plan.names);
-  FinishWrite(client, options, epoch, {{"changes", plan.changes}});
+  FinishWrite(client, options, epoch, {{"changes", plan.changes}},
+              plan.omits_completed_changes ? WaitForRequestedPolicy : WaitForEnforcement);
 }
 
 void WarnOfUnansweredHosts(const json::value& result) {

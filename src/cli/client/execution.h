@@ -2,14 +2,14 @@
 #pragma once
 
 #include "cli/client/command.h"
+#include "cli/client/enforcement.h"
 #include "cli/client/plan.h"
 
 namespace epochwall::client {
 
 // Prints the epoch, or with --json `result` and the epoch, after waiting if --wait was given.
-void FinishWrite(ApiClient& client, const CommandOptions& options, Epoch epoch, json::object result);
-// Throws CommandError with kWaitFailed if there is no answer.
-json::value WaitForEnforcement(ApiClient& client, Epoch epoch);
+void FinishWrite(ApiClient& client, const CommandOptions& options, Epoch epoch, json::object result,
+                 json::value (*wait)(ApiClient&, Epoch) = WaitForEnforcement);
 void PrintEnforcement(const json::value& enforcement);
 // Commits the plan as one epoch or, with --dry-run, reports its effect.
 void ExecutePlan(ApiClient& client, const CommandOptions& options, const Plan& plan);

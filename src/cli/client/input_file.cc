@@ -110,7 +110,9 @@ std::vector<InputNode> InputNode::ReadList() const {
 }
 
 std::vector<std::pair<std::string, InputNode>> InputNode::ReadMap() const {
-  if (!node_.IsNull() && !node_.IsMap()) Fail("expected a mapping (`name: value`)");
+  // A file that was cut short would otherwise let --prune delete every group.
+  if (!node_.IsMap())
+    Fail(node_.IsNull() ? "has no value; write {} for an empty mapping" : "expected a mapping (`name: value`)");
   std::vector<std::pair<std::string, InputNode>> fields;
   std::set<std::string> names;
   for (const auto& entry : node_) {

@@ -28,7 +28,6 @@ class InputNode {
   std::string ReadText() const;
   bool ReadBoolean() const;
   std::vector<InputNode> ReadList() const;
-  // A null value has no elements.
   std::vector<std::pair<std::string, InputNode>> ReadMap() const;
 
   void RefuseFieldsExcept(std::span<const std::string_view> names) const;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/client/output.h"
+#include "control/api/resources/quotas.h"
 
 namespace epochwall::client {
 namespace {
@@ -43,12 +44,24 @@ class Planner {
   Planner(const PolicyDocument& declared, const ProjectPolicy& current)
       : declared_(declared), current_(current), index_(current) {
     plan_.names = current.ListNames();
-    for (const auto& group : current.document.address_groups) other_address_groups_[group.origin] = &group;
-    for (const auto& group : current.document.security_groups) other_security_groups_[group.origin] = &group;
+    plan_.omits_completed_changes = true;
+    for (const auto& group : current.document.address_groups) {
+      other_address_groups_[group.origin] = &group;
+      plan_.group_sizes[{std::string(api::kAddressesPerGroupQuota), group.origin}] = std::ssize(group.addresses);
+    }
+    for (const auto& group : current.document.security_groups) {
+      other_security_groups_[group.origin] = &group;
+      plan_.group_sizes[{std::string(api::kRulesPerGroupQuota), group.origin}] = std::ssize(group.rules);
+    }
   }
 
   // Groups come before the rules that name them, and are deleted after.
   Plan Make(bool prunes) && {
+    plan_.precondition = {{"epoch", current_.epoch}, {"project_id", current_.project_id}};
+    AddPrecondition(kAddressGroups, Remote::kAddressGroup, declared_.address_groups, current_.document.address_groups,
+                    prunes);
+    AddPrecondition(kSecurityGroups, Remote::kSecurityGroup, declared_.security_groups,
+                    current_.document.security_groups, prunes);
     for (const AddressGroupSpec& group : declared_.address_groups) PlanAddressGroup(group);
     std::vector<SecurityGroupSpec> old_groups;
     old_groups.reserve(declared_.security_groups.size());
@@ -60,6 +73,25 @@ class Planner {
   }
 
  private:
+  // The plan depends on the declared groups, and on the absence of those that it creates. With `prunes`, on all groups.
+  template <typename Group>
+  void AddPrecondition(const Collection& collection, Remote kind, const std::vector<Group>& declared_groups,
+                       const std::vector<Group>& current_groups, bool prunes) {
+    json::array ids;
+    json::object selection;
+    if (prunes) {
+      for (const Group& group : current_groups) ids.emplace_back(group.origin);
+    } else {
+      json::array& names = selection["names"].emplace_array();
+      for (const Group& group : declared_groups) {
+        const std::string id = index_.FindOwnGroup(kind, group.name, group.origin);
+        id.empty() ? names.emplace_back(group.name) : ids.emplace_back(id);
+      }
+    }
+    selection["ids"] = std::move(ids);
+    plan_.precondition[collection.plural] = std::move(selection);
+  }
+
   // Returns the group that the API has under this name, and removes it from `others`.
   template <typename Group>
   const Group* TakeExisting(Remote kind, const Group& group, std::map<std::string, const Group*>& others) {
@@ -74,7 +106,7 @@ class Planner {
   std::string CreateGroup(const Collection& collection, Remote kind, const Group& group, json::object fields) {
     std::string id = GenerateUuid();
     index_.Add(kind, group.name, id);
-    plan_.names[id] = group.name;
+    plan_.names[{kind, id}] = group.name;
     json::object summary{{"id", id}, {"name", group.name}, {"description", group.description}};
     plan_.changes.push_back(MakeChange("create", collection, id, group.name, nullptr, summary));
     fields.insert(summary.begin(), summary.end());
@@ -128,7 +160,7 @@ class Planner {
     std::map<RuleSpec, std::string> missing_rules;
     for (const auto& [declared_rule, origin] : group.rules) {
       const RuleSpec rule = index_.ResolveRemote(declared_rule, origin);
-      referenced_groups_.emplace(rule.remote, origin);
+      referenced_groups_.try_emplace({rule.remote_kind, rule.remote}, origin);
       RuleSpec undescribed = rule;
       undescribed.description.clear();
       if (undescribed_rules.insert(undescribed).second) missing_rules.emplace(rule, origin);
@@ -143,15 +175,18 @@ class Planner {
     // The default group cannot be deleted, so it stays as it is, and so do the groups that its rules name.
     std::erase_if(other_security_groups_, [&](const auto& entry) {
       if (entry.second->name != kDefaultGroupName) return false;
-      for (const auto& [rule, id] : entry.second->rules) referenced_groups_.emplace(rule.remote, "group 'default'");
+      for (const auto& [rule, id] : entry.second->rules)
+        referenced_groups_.try_emplace({rule.remote_kind, rule.remote}, "group 'default'");
       return true;
     });
-    for (const auto& [id, group] : other_security_groups_) DeleteGroup(kSecurityGroups, id, group->name);
-    for (const auto& [id, group] : other_address_groups_) DeleteGroup(kAddressGroups, id, group->name);
+    for (const auto& [id, group] : other_security_groups_)
+      DeleteGroup(kSecurityGroups, Remote::kSecurityGroup, id, group->name);
+    for (const auto& [id, group] : other_address_groups_)
+      DeleteGroup(kAddressGroups, Remote::kAddressGroup, id, group->name);
   }
 
-  void DeleteGroup(const Collection& collection, const std::string& id, const std::string& name) {
-    if (const auto reference = referenced_groups_.find(id); reference != referenced_groups_.end()) {
+  void DeleteGroup(const Collection& collection, Remote kind, const std::string& id, const std::string& name) {
+    if (const auto reference = referenced_groups_.find({kind, id}); reference != referenced_groups_.end()) {
       FailAt(reference->second, fmt::format("names group '{}', which --prune would delete; declare it", name));
     }
     plan_.changes.push_back(MakeChange("delete", collection, id, name, {{"id", id}, {"name", name}}, nullptr));
@@ -165,7 +200,7 @@ class Planner {
   // By ID, the existing groups that the file has not declared so far.
   std::map<std::string, const AddressGroupSpec*> other_address_groups_;
   std::map<std::string, const SecurityGroupSpec*> other_security_groups_;
-  std::map<std::string, std::string> referenced_groups_;  // ID to origin.
+  std::map<std::pair<Remote, std::string>, std::string> referenced_groups_;  // Kind and ID to origin.
 };
 
 }  // namespace
@@ -203,7 +238,14 @@ void GroupIndex::Add(Remote kind, const std::string& name, const std::string& id
   for (const std::string& key : {name, id}) own_ids_.insert({{kind, key}, id});
 }
 
+bool GroupIndex::HasId(const Ids& ids, Remote kind, const std::string& id) {
+  const auto [first, last] = ids.equal_range({kind, id});
+  return std::any_of(first, last, [&](const auto& entry) { return entry.second == id; });
+}
+
 std::string GroupIndex::Find(const Ids& ids, Remote kind, const std::string& name, const std::string& origin) {
+  // A group that is named like an ID does not hide the group that has it.
+  if (HasId(ids, kind, name)) return name;
   const size_t count = ids.count({kind, name});
   if (count > 1) FailAt(origin, fmt::format("{} groups are named '{}'; use an ID", count, name));
   return count == 0 ? "" : ids.find({kind, name})->second;
@@ -215,6 +257,7 @@ std::string GroupIndex::FindOwnGroup(Remote kind, const std::string& name, const
 
 RuleSpec GroupIndex::ResolveRemote(RuleSpec rule, const std::string& origin) const {
   if (rule.remote_kind == Remote::kAny || rule.remote_kind == Remote::kPrefix) return rule;
+  if (HasId(shared_ids_, rule.remote_kind, rule.remote)) return rule;
   std::string id = FindOwnGroup(rule.remote_kind, rule.remote, origin);
   if (id.empty()) id = Find(shared_ids_, rule.remote_kind, rule.remote, origin);
   if (id.empty()) {

@@ -5,6 +5,9 @@
 
 namespace epochwall::client {
 
+// By the quota's name and, for a quota of each group, the group's ID.
+using QuotaUsage = std::map<std::pair<std::string, std::string>, int64_t>;
+
 // The operations of one transaction, and how to present them.
 struct Plan {
   void AddOperation(std::string_view method, const std::string& path, json::value body, const std::string& origin);
@@ -16,6 +19,9 @@ struct Plan {
   std::vector<std::string> origins;  // For each operation, the location that caused it, if any.
   json::array changes;               // In the form of the API's history.
   GroupNames names;
+  bool omits_completed_changes = false;  // Earlier epochs may have made a part of the requested change.
+  json::object precondition;             // The transaction's `if_unchanged`, or empty.
+  QuotaUsage group_sizes;                // Before the operations.
 };
 
 // Finds groups by name or ID.
@@ -32,6 +38,7 @@ class GroupIndex {
  private:
   using Ids = std::multimap<std::pair<RuleSpec::Remote, std::string>, std::string>;
 
+  static bool HasId(const Ids& ids, RuleSpec::Remote kind, const std::string& id);
   static std::string Find(const Ids& ids, RuleSpec::Remote kind, const std::string& name, const std::string& origin);
 
   Ids own_ids_;
@@ -39,7 +46,8 @@ class GroupIndex {
 };
 
 // A declared group gets exactly the declared rules or addresses, and the rules that it already has keep their IDs.
-// Other groups are left alone or, with `prunes`, deleted. `current` must have the contents of the groups that change.
+// Other groups are left alone or, with `prunes`, deleted. `current` must be a snapshot of the declared groups or, with
+// `prunes`, of all.
 Plan MakePlan(const PolicyDocument& declared, const ProjectPolicy& current, bool prunes);
 
 }  // namespace epochwall::client

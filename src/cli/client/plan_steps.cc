@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/api/parsed_request.h"
+#include "control/api/resources/quotas.h"
 #include "control/api/store/edit.h"
 
 namespace epochwall::client {
@@ -19,8 +20,23 @@ json::array* FindAddresses(json::value& operation) {
   return nullptr;
 }
 
+void CountUsage(PlanUnit& unit, std::string_view quota, int64_t change, const std::string& group_id = "") {
+  unit.usage_changes.emplace_back(QuotaUsage::key_type(quota, group_id), change);
+}
+
 void AppendOperation(PlanUnit& unit, json::value operation, const std::string& origin) {
-  if (const json::array* addresses = FindAddresses(operation)) unit.address_count += addresses->size();
+  const std::string path = GetText(operation, "path");
+  if (const json::array* addresses = FindAddresses(operation); addresses != nullptr && !addresses->empty()) {
+    unit.address_count += addresses->size();
+    const std::vector<std::string> segments = api::Call::Parse("PUT", path).segments;
+    const int64_t change = segments.back() == "remove_addresses" ? -std::ssize(*addresses) : std::ssize(*addresses);
+    CountUsage(unit, api::kAddressesQuota, change);
+    CountUsage(unit, api::kAddressesPerGroupQuota, change, segments.at(2));
+  }
+  for (const Collection& collection : {kSecurityGroups, kAddressGroups}) {
+    if (GetText(operation, "method") == "POST" && path.starts_with(collection.path))
+      CountUsage(unit, collection.singular, 1);
+  }
   unit.byte_count += json::serialize(operation).size() + 1;
   unit.operations.push_back(std::move(operation));
   unit.origins.push_back(origin);
@@ -29,7 +45,7 @@ void AppendOperation(PlanUnit& unit, json::value operation, const std::string& o
 class PlanDivider {
  public:
   explicit PlanDivider(const Plan& plan) {
-    for (const json::value& change : plan.changes) changes_[GetText(change, "id")] = &change;
+    for (const json::value& change : plan.changes) changes_[{GetText(change, "type"), GetText(change, "id")}] = &change;
     for (size_t index = 0; index < plan.operations.size(); ++index)
       AddOperation(plan.operations[index], plan.origins[index]);
   }
@@ -51,7 +67,7 @@ class PlanDivider {
     if (path.starts_with(kRules.path)) {
       const std::string id =
           method == "POST" ? GetText(operation.at("body").at(kRules.singular), "id") : path.substr(path.rfind('/') + 1);
-      return AddRuleOperation(operation, origin, *changes_.at(id));
+      return AddRuleOperation(operation, origin, *changes_.at({std::string(kRules.singular), id}));
     }
     if (method == "DELETE") return AddUnit(Effect::kCleanup, operation, origin);
     if (operation.at("body").as_object().contains("addresses")) return AppendOperation(mixed_unit_, operation, origin);
@@ -76,18 +92,21 @@ class PlanDivider {
   void AddRuleOperation(const json::value& operation, const std::string& origin, const json::value& change) {
     const bool is_creation = change.at("before").is_null();
     json::object rule = change.at(is_creation ? "after" : "before").as_object();
-    const auto group = changes_.find(json::value_to<std::string>(rule.at("security_group_id")));
-    if (group != changes_.end() && group->second->at("before").is_null())
-      return AddUnit(Effect::kPreparation, operation, origin);
+    const auto group_id = json::value_to<std::string>(rule.at("security_group_id"));
+    const auto group = changes_.find({std::string(kSecurityGroups.singular), group_id});
+    Effect effect = is_creation == (rule.at("action") == "allow") ? Effect::kRelaxation : Effect::kRestriction;
+    if (group != changes_.end() && group->second->at("before").is_null()) effect = Effect::kPreparation;
     // A new description deletes a rule and creates the same one.
     rule.erase("description");
     const auto [entry, is_first] = rule_unit_indexes_.try_emplace(json::serialize(rule), units_.size());
-    if (!is_first) return AppendOperation(units_[entry->second], operation, origin);
-    AddUnit(is_creation == (rule.at("action") == "allow") ? Effect::kRelaxation : Effect::kRestriction, operation,
-            origin);
+    if (is_first) units_.push_back({effect});
+    PlanUnit& unit = units_[entry->second];
+    AppendOperation(unit, operation, origin);
+    CountUsage(unit, kRules.singular, is_creation ? 1 : -1);
+    CountUsage(unit, api::kRulesPerGroupQuota, is_creation ? 1 : -1, group_id);
   }
 
-  std::map<std::string, const json::value*> changes_;  // By resource ID.
+  std::map<std::pair<std::string, std::string>, const json::value*> changes_;  // By resource type and ID.
   std::map<std::string, size_t> rule_unit_indexes_;
   std::vector<PlanUnit> units_;
   PlanUnit mixed_unit_{Effect::kMixed};
@@ -110,6 +129,17 @@ size_t CountFittingUnits(std::span<const PlanUnit> units) {
       return index;
   }
   return units.size();
+}
+
+std::map<std::string, int64_t> ComputePeakUsage(std::span<const PlanUnit> units, QuotaUsage usage) {
+  std::map<std::string, int64_t> peaks;
+  for (const PlanUnit& unit : units) {
+    for (const auto& [key, change] : unit.usage_changes) {
+      const int64_t used = usage[key] += change;
+      if (change > 0) peaks[key.first] = std::max(peaks[key.first], used);
+    }
+  }
+  return peaks;
 }
 
 Plan JoinUnits(std::span<const PlanUnit> units) {

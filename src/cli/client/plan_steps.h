@@ -24,11 +24,14 @@ struct PlanUnit {
   std::vector<std::string> origins;
   size_t address_count = 0;
   size_t byte_count = 0;
+  std::vector<std::pair<QuotaUsage::key_type, int64_t>> usage_changes;  // In the order of the operations.
 };
 
 std::vector<PlanUnit> DividePlan(const Plan& plan);
 // How many of the first `units` are within the API's limits for one transaction.
 size_t CountFittingUnits(std::span<const PlanUnit> units);
+// Returns, by the quota's name, the highest usage to which any of `units` raises `usage`.
+std::map<std::string, int64_t> ComputePeakUsage(std::span<const PlanUnit> units, QuotaUsage usage);
 // The result has only operations and origins.
 Plan JoinUnits(std::span<const PlanUnit> units);
 

@@ -13,6 +13,12 @@
 namespace epochwall::client {
 namespace {
 
+constexpr int kPreconditionFailedStatus = 412;
+
+Instant ComputeDeadline(const ConnectionOptions& options) {
+  return BootClock::now() + FromSeconds(options.timeout_seconds);
+}
+
 struct ApplyOptions : CommandOptions {
   std::string path;
   bool prunes = false;
@@ -23,33 +29,46 @@ void ApplyPolicy(ApiClient& client, const ApplyOptions& options) {
   std::set<std::string> keys;
   for (const auto& group : declared.address_groups) keys.insert(group.name);
   for (const auto& group : declared.security_groups) keys.insert(group.name);
-  if (options.prunes) keys.insert("default");
-  const ProjectPolicy current =
-      ProjectPolicy::Fetch(client, [&](const std::string& key) { return keys.contains(key); });
-  ExecutePlan(client, options, MakePlan(declared, current, options.prunes));
+  const auto is_affected = [&](const std::string& key) { return options.prunes || keys.contains(key); };
+  const Instant deadline = ComputeDeadline(options.connection);
+  while (true) {
+    const ProjectPolicy current = ProjectPolicy::FetchSnapshot(client, is_affected, deadline);
+    try {
+      return ExecutePlan(client, options, MakePlan(declared, current, options.prunes));
+    } catch (const RefusedRequest& refusal) {
+      if (refusal.status() != kPreconditionFailedStatus || BootClock::now() >= deadline) throw;
+    }
+  }
 }
 
 // A group is written under its name, or under its ID if the name would not identify it.
 void ExportPolicy(const ConnectionOptions& options) {
+  using Remote = RuleSpec::Remote;
   ApiClient client(options);
-  ProjectPolicy policy = ProjectPolicy::Fetch(client, [](const std::string&) { return true; });
+  ProjectPolicy policy =
+      ProjectPolicy::FetchSnapshot(client, [](const std::string&) { return true; }, ComputeDeadline(options));
   GroupNames keys;
-  const auto assign_keys = [&](const auto& groups) {
-    std::map<std::string, int> name_counts = {{"", 1}};
-    for (const auto& group : groups) ++name_counts[group.name];
-    for (const auto& group : groups) keys[group.origin] = name_counts[group.name] == 1 ? group.name : group.origin;
+  const auto assign_keys = [&](Remote kind, const auto& groups) {
+    std::map<std::string, int> key_counts = {{"", 1}};
+    for (const auto& group : groups) {
+      ++key_counts[group.name];
+      ++key_counts[group.origin];
+    }
+    for (const auto& group : groups)
+      keys[{kind, group.origin}] = key_counts[group.name] == 1 ? group.name : group.origin;
   };
-  assign_keys(policy.document.security_groups);
+  assign_keys(Remote::kSecurityGroup, policy.document.security_groups);
   std::vector<AddressGroupSpec> address_groups = policy.shared_groups;
   for (const auto& group : policy.document.address_groups) address_groups.push_back({group.name, group.origin});
-  assign_keys(address_groups);
+  assign_keys(Remote::kAddressGroup, address_groups);
 
-  for (AddressGroupSpec& group : policy.document.address_groups) group.name = keys.at(group.origin);
+  for (AddressGroupSpec& group : policy.document.address_groups)
+    group.name = keys.at({Remote::kAddressGroup, group.origin});
   for (SecurityGroupSpec& group : policy.document.security_groups) {
-    group.name = keys.at(group.origin);
+    group.name = keys.at({Remote::kSecurityGroup, group.origin});
     for (const auto& [rule, id] : std::exchange(group.rules, {})) {
       RuleSpec named_rule = rule;
-      named_rule.remote = GetGroupName(keys, rule.remote);
+      named_rule.remote = GetGroupName(keys, rule.remote, rule.remote_kind);
       group.rules.emplace(std::move(named_rule), id);
     }
   }

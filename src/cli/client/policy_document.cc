@@ -97,6 +97,12 @@ class PolicyReader {
   size_t address_count_ = 0;
 };
 
+// The emitter would write a CR unquoted, and it would be read as a line end.
+void EmitText(const std::string& text, YAML::Emitter& output) {
+  if (text.find('\r') != std::string::npos) output << YAML::DoubleQuoted;
+  output << text;
+}
+
 void EmitRules(const SecurityGroupSpec& group, YAML::Emitter& output) {
   output << YAML::Key << "rules" << (group.rules.empty() ? YAML::Flow : YAML::Block) << YAML::BeginSeq;
   std::set<RuleSpec> written_rules;
@@ -112,7 +118,7 @@ void EmitRules(const SecurityGroupSpec& group, YAML::Emitter& output) {
     }
     output << YAML::Flow << YAML::BeginMap;
     for (const std::string_view name : kRuleFieldNames) {
-      if (const auto found = fields.find(name); found != fields.end()) output << found->first << found->second;
+      if (const auto found = fields.find(name); found != fields.end()) EmitText(found->second, output << found->first);
     }
     output << YAML::EndMap;
   }
@@ -126,8 +132,9 @@ PolicyDocument ReadPolicyFile(const std::string& path) { return PolicyReader(pat
 std::string FormatPolicyFile(const PolicyDocument& document) {
   YAML::Emitter output;
   const auto begin_group = [&](const auto& group) {
-    output << YAML::Key << group.name << YAML::BeginMap;
-    if (!group.description.empty()) output << YAML::Key << "description" << group.description;
+    EmitText(group.name, output << YAML::Key);
+    output << YAML::BeginMap;
+    if (!group.description.empty()) EmitText(group.description, output << YAML::Key << "description");
   };
   output << YAML::BeginMap;
   if (!document.address_groups.empty()) {

@@ -95,6 +95,53 @@ TEST_F(InputFileTest, MalformedDocumentsNameTheCause) {
   }
 }
 
+TEST_F(InputFileTest, AnUnclosedQuoteIsRefused) {
+  for (const std::string text : {"\"SSH: administrators", "'til Friday", "\"SSH\u201d"}) {
+    for (const char* const ending : {"", "\n", "\r\n  \r\n"}) {
+      const std::string rules = "      - description: " + text + "\n      - {action: deny}" + ending;
+      EXPECT_THAT([&] { ReadPolicyFile(WriteInput("security_groups:\n  web:\n    rules:\n" + rules)); },
+                  ThrowsMessage<CommandError>(HasSubstr("has no closing quote")));
+    }
+  }
+}
+
+TEST_F(InputFileTest, ASectionWithoutAValueIsRefused) {
+  for (const char* const text : {"security_groups:\n", "security_groups: {}\naddress_groups:\n"}) {
+    EXPECT_THAT([&] { ReadPolicyFile(WriteInput(text)); },
+                ThrowsMessage<CommandError>(HasSubstr("_groups: has no value")));
+  }
+}
+
+TEST_F(InputFileTest, ACommentEndsAtEveryKindOfLineEnd) {
+  EXPECT_EQ(ReadPrefixList(WriteInput("10.0.0.1\r# note\r10.0.0.2\r10.0.0.3\n10.0.0.4\r\n")).size(), 4);
+  const PolicyDocument document =
+      ReadPolicyFile(WriteInput("address_groups:\r a:\r  addresses:\r  - ::1\r  # note\r  - ::2\r  - ::3\n"));
+  EXPECT_EQ(document.address_groups.at(0).addresses.size(), 3);
+}
+
+TEST_F(InputFileTest, JsonMayHaveSurrogatePairs) {
+  const PolicyDocument document = ReadPolicyFile(
+      WriteInput(R"({"security_groups": {"g": {"description": "\ud83d\uDE00 \\ud83d\\ude00", "rules": []}}})"));
+  EXPECT_EQ(document.security_groups.at(0).description, "\U0001F600 \\ud83d\\ude00");
+}
+
+TEST_F(InputFileTest, Utf16IsReadInBothByteOrders) {
+  for (const int first_shift : {0, 8}) {
+    std::string bytes;
+    for (const char16_t unit : std::u16string_view(u"\ufeffsecurity_groups:\r\n  \u010d\U0001F600: {rules: []}\r\n")) {
+      bytes += {static_cast<char>(unit >> first_shift), static_cast<char>(unit >> (8 - first_shift))};
+    }
+    EXPECT_EQ(ReadPolicyFile(WriteInput(bytes)).security_groups.at(0).name, "\u010d\U0001F600");
+  }
+}
+
+TEST_F(InputFileTest, ACarriageReturnSurvivesFormatting) {
+  const PolicyDocument document{.security_groups = {{.name = "a\rb", .description = "text\r"}}};
+  const SecurityGroupSpec group = ReadPolicyFile(WriteInput(FormatPolicyFile(document))).security_groups.at(0);
+  EXPECT_EQ(group.name, "a\rb");
+  EXPECT_EQ(group.description, "text\r");
+}
+
 TEST_F(InputFileTest, FormattedFileReadsBackTheSame) {
   const PolicyDocument document = ReadPolicyFile(WriteInput(
       "\xef\xbb\xbf# comment\r\naddress_groups:\r\n  'null': {addresses: ['::/0', 10.0.0.1]}\r\nsecurity_groups:\r\n"

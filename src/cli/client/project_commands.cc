@@ -98,7 +98,7 @@ void RegisterProjectCommands(CLI::App& app) {
 
   CLI::App& tokens = *app.add_subcommand("token", "Manage a project's API tokens")->require_subcommand(1);
   const auto add_lifetime = [](Command<TokenOptions> command) {
-    command.AddOption("--expires-in", &TokenOptions::lifetime_seconds, "Default: never")->type_name("SECONDS");
+    command.AddOption("--expires-in", &TokenOptions::lifetime_seconds, "In seconds (default: never)");
   };
   add_lifetime(Command(tokens, "create", "Create and print another token", CreateToken));
   add_lifetime(Command(tokens, "rotate", "Create and print a token, then revoke all the others", RotateTokens));

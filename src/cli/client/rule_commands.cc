@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <thread>
 
 #include "absl/strings/str_replace.h"
 #include "cli/client/command.h"
@@ -9,6 +10,8 @@
 #include "cli/client/execution.h"
 #include "cli/client/output.h"
 #include "control/api/rule_priority.h"
+#include "control/api/store/caller.h"
+#include "protocol/lease/timings.h"
 
 namespace epochwall::client {
 namespace {
@@ -91,7 +94,7 @@ void AddRule(ApiClient& client, const AddOptions& options) {
                                                        EscapeText(options.group)));
   }
   const auto& group = *std::ranges::find(current.document.security_groups, group_id, &SecurityGroupSpec::origin);
-  Plan plan{.names = current.ListNames()};
+  Plan plan{.names = current.ListNames(), .omits_completed_changes = options.may_exist};
   for (const RuleSpec& declared_rule : rules) {
     const RuleSpec rule = index.ResolveRemote(declared_rule, "rule add");
     const bool exists = std::ranges::any_of(group.rules, [&](const auto& entry) {
@@ -105,16 +108,24 @@ void AddRule(ApiClient& client, const AddOptions& options) {
 }
 
 void DeleteRules(ApiClient& client, const DeleteOptions& options) {
-  Plan plan{.names = ProjectPolicy::FetchNames(client)};
+  Plan plan{.names = ProjectPolicy::FetchNames(client), .omits_completed_changes = options.if_exists};
+  bool is_any_missing = false;
   for (const std::string& id : std::set(options.ids.begin(), options.ids.end())) {
     const json::array rules = client.List(kRules, {{"id", id}});
+    is_any_missing |= rules.empty();
     if (!rules.empty()) {
       plan.DeleteRule(ParseNeutronRule(rules.front()), GetText(rules.front(), "security_group_id"), id);
     } else if (!options.if_exists) {
       throw CommandError(ExitCode::kFailure, fmt::format("no rule has the ID '{}'", EscapeText(id)));
     }
   }
+  const Instant deadline = BootClock::now() + lease::kEnforcementDeadline;
+  const bool is_project_unknown =
+      options.connection.project.empty() && client.GetProjectId() == api::kOperatorProjectId;
   ExecutePlan(client, options, plan);
+  // The missing rule may have been any project's, so only the deadline shows that its deletion is enforced.
+  if (is_any_missing && is_project_unknown && options.waits && !options.is_dry_run)
+    std::this_thread::sleep_for(deadline - BootClock::now());
 }
 
 void RegisterAdd(CLI::App& group) {

@@ -127,7 +127,7 @@ class RuleParser {
     rule_.protocol = api::ParseProtocol(GetTrimmed("protocol"));
     if (!rule_.protocol) Fail("protocol", "is not a protocol name, a number from 1 to 255, or 'any'");
     if (api::IsAnyProtocol(GetTrimmed("protocol"))) Fail("protocol", "is ambiguous; write 'any' or 'hopopt'");
-    if (api::IsIpv6OnlyProtocol(*rule_.protocol)) RequireVersion("protocol", true);
+    if (api::IsIpv6OnlyProtocol(*rule_.protocol, !rule_.allows)) RequireVersion("protocol", true);
   }
 
   void ReadPortRange() {
@@ -218,8 +218,8 @@ json::object FormatNeutronRule(const RuleSpec& rule, const std::string& security
   return object;
 }
 
-std::string GetGroupName(const GroupNames& names, const std::string& id) {
-  const auto found = names.find(id);
+std::string GetGroupName(const GroupNames& names, const std::string& id, Remote kind) {
+  const auto found = names.find({kind, id});
   return found == names.end() || found->second.empty() ? id : found->second;
 }
 
@@ -234,8 +234,9 @@ std::string DescribeRule(const RuleSpec& rule, const GroupNames& names) {
     text += " " + FormatPortRange(rule);
   }
   text += rule.is_egress ? " to " : " from ";
-  text += rule.remote_kind == Remote::kAny ? "anywhere"
-                                           : GetRemoteField(rule.remote_kind).label + GetGroupName(names, rule.remote);
+  text += rule.remote_kind == Remote::kAny
+              ? "anywhere"
+              : GetRemoteField(rule.remote_kind).label + GetGroupName(names, rule.remote, rule.remote_kind);
   if (rule.priority != api::kDefaultRulePriority) text += fmt::format(", priority {}", rule.priority);
   if (!rule.description.empty()) text += fmt::format(" ({})", rule.description);
   return text;

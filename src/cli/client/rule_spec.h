@@ -58,9 +58,11 @@ RuleSpec ParseNeutronRule(const json::value& rule);
 // `rule.remote` must be an ID if it is a group.
 json::object FormatNeutronRule(const RuleSpec& rule, const std::string& security_group_id);
 
-// Such as "allow ingress IPv4 tcp 443 from group web". `names` maps IDs of groups to their names.
-using GroupNames = std::map<std::string, std::string, std::less<>>;
+// By kind and ID: IDs are unique only within a kind.
+using GroupNames = std::map<std::pair<RuleSpec::Remote, std::string>, std::string>;
+// Such as "allow ingress IPv4 tcp 443 from group web".
 std::string DescribeRule(const RuleSpec& rule, const GroupNames& names);
-std::string GetGroupName(const GroupNames& names, const std::string& id);
+std::string GetGroupName(const GroupNames& names, const std::string& id,
+                         RuleSpec::Remote kind = RuleSpec::Remote::kSecurityGroup);
 
 }  // namespace epochwall::client

@@ -1,11 +1,18 @@
 #include "cli/cluster/yaml_document.h"
 
 #include <fmt/format.h>
+#include <yaml-cpp/eventhandler.h>
 
 #include <algorithm>
+#include <boost/json/parse.hpp>
+#include <boost/locale/encoding_utf.hpp>
+#include <regex>
+#include <sstream>
 
 #include "absl/strings/match.h"
+#include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
 
 namespace epochwall::cluster {
 namespace {
@@ -24,23 +31,96 @@ std::string FindSyntaxHint(const std::string& text, int error_line_index) {
   return hint;
 }
 
-}  // namespace
-
-// A NUL indicates UTF-16, where the byte of a CR may be part of a letter.
-void NormalizeLineEnds(std::string& text) {
-  if (text.find_first_of(std::string_view("\n\0", 2)) == std::string::npos) std::ranges::replace(text, '\r', '\n');
+// Windows tools write UTF-16. The parser reads it too, but the checks before it need UTF-8.
+std::string DecodeUtf16(const std::string& text) {
+  const size_t low_byte_index = text.starts_with("\xfe\xff") || text.front() == '\0' ? 1 : 0;
+  std::u16string code_units;
+  for (size_t offset = 0; offset + 1 < text.size(); offset += 2) {
+    code_units += static_cast<char16_t>(static_cast<uint8_t>(text[offset + low_byte_index]) |
+                                        static_cast<uint8_t>(text[offset + 1 - low_byte_index]) << 8);
+  }
+  try {
+    if (text.size() % 2 != 0 || code_units.find(u'\0') != std::u16string::npos)
+      throw boost::locale::conv::conversion_error();
+    return boost::locale::conv::utf_to_utf<char>(code_units, boost::locale::conv::stop);
+  } catch (const boost::locale::conv::conversion_error&) {
+    throw YAML::Exception(YAML::Mark(), "the file is neither UTF-8 nor UTF-16 text");
+  }
 }
 
+// JSON escapes a character above U+FFFF as a surrogate pair, which the parser refuses. Other YAML is left alone,
+// because there a backslash outside double quotes is no escape.
+void DecodeSurrogatePairs(std::string& text) {
+  if (!absl::StrContains(text, "\\ud") && !absl::StrContains(text, "\\uD")) return;
+  boost::system::error_code error;
+  boost::json::parse(std::string(absl::StripPrefix(text, "\xef\xbb\xbf")), error);
+  if (error) return;
+  const std::regex escape(R"(\\\\|(\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2}))", std::regex::icase);
+  std::string decoded;
+  auto position = text.cbegin();
+  for (std::smatch match; std::regex_search(position, text.cend(), match, escape); position = match[0].second) {
+    decoded += match.prefix();
+    decoded += match[1].matched ? std::string(boost::json::parse('"' + match.str() + '"').as_string()) : match.str();
+  }
+  text = decoded.append(position, text.cend());
+}
+
+// At a token that cannot begin a value, the parser returns empty documents without end, and consumes nothing.
+class ProgressChecker : public YAML::EventHandler {
+ public:
+  void OnDocumentStart(const YAML::Mark& mark) override {
+    if (std::exchange(document_position_, mark.pos) == mark.pos)
+      throw YAML::Exception(mark, "unexpected character outside the top-level value");
+  }
+  void OnScalar(const YAML::Mark& mark, const std::string&, YAML::anchor_t, const std::string&) override {
+    last_scalar_mark_ = mark;
+  }
+  void OnDocumentEnd() override {}
+  void OnNull(const YAML::Mark&, YAML::anchor_t) override {}
+  void OnAlias(const YAML::Mark&, YAML::anchor_t) override {}
+  void OnSequenceStart(const YAML::Mark&, const std::string&, YAML::anchor_t, YAML::EmitterStyle::value) override {}
+  void OnSequenceEnd() override {}
+  void OnMapStart(const YAML::Mark&, const std::string&, YAML::anchor_t, YAML::EmitterStyle::value) override {}
+  void OnMapEnd() override {}
+
+  const YAML::Mark& last_scalar_mark() const { return last_scalar_mark_; }
+
+ private:
+  int document_position_ = -1;
+  YAML::Mark last_scalar_mark_;
+};
+
+// Refuses the invalid YAML that YAML::LoadAll accepts or loops on (journal/bug-clients-unclosed-quote-drops-rules.md).
+void CheckSyntax(const std::string& text) {
+  // The parser lets the end of the input close a quoted value, but not a document's end marker.
+  std::istringstream stream(text + "\n...\n");
+  YAML::Parser parser(stream);
+  ProgressChecker checker;
+  try {
+    while (parser.HandleNextDocument(checker)) continue;
+  } catch (const YAML::Exception& error) {
+    if (error.msg != YAML::ErrorMsg::DOC_IN_SCALAR) {
+      YAML::Mark mark = error.mark;
+      mark.line = std::min<int>(mark.line, std::ranges::count(text, '\n'));
+      throw YAML::Exception(mark, error.msg + FindSyntaxHint(text, mark.line));
+    }
+    throw YAML::Exception(checker.last_scalar_mark(), "a quoted value on or after this line has no closing quote");
+  }
+}
+
+}  // namespace
+
+void NormalizeLineEnds(std::string& text) { absl::StrReplaceAll({{"\r\n", "\n"}, {"\r", "\n"}}, &text); }
+
 YAML::Node ParseYamlDocument(std::string text) {
+  if (absl::StrContains(text, '\0')) text = DecodeUtf16(text);
   NormalizeLineEnds(text);
+  DecodeSurrogatePairs(text);
+  CheckSyntax(text);
   // Assigning to a YAML::Node changes what it refers to, so the vector is only appended to.
   std::vector<YAML::Node> documents;
-  try {
-    std::ranges::copy_if(YAML::LoadAll(text), std::back_inserter(documents),
-                         [](const YAML::Node& document) { return !document.IsNull(); });
-  } catch (const YAML::Exception& error) {
-    throw YAML::Exception(error.mark, error.msg + FindSyntaxHint(text, error.mark.line));
-  }
+  std::ranges::copy_if(YAML::LoadAll(text), std::back_inserter(documents),
+                       [](const YAML::Node& document) { return !document.IsNull(); });
   if (documents.size() == 1) return documents.front();
   throw YAML::Exception(documents.empty() ? YAML::Mark() : documents[1].Mark(),
                         fmt::format("the file has {} documents; expected 1", documents.size()));

@@ -7,7 +7,7 @@
 
 namespace epochwall::cluster {
 
-// Replaces the line ends of a file that has only CRs.
+// Replaces each CRLF and each CR by LF.
 void NormalizeLineEnds(std::string& text);
 // Returns the one document of `text`. Throws YAML::Exception, whose `msg` names a cause that an editor does not show.
 YAML::Node ParseYamlDocument(std::string text);

@@ -6,6 +6,7 @@
 #include "cli/backup/commands.h"
 #include "cli/client/commands.h"
 #include "cli/cluster/commands.h"
+#include "cli/program/decimal_options.h"
 #include "common/command_error.h"
 #include "common/daemon.h"
 
@@ -27,6 +28,7 @@ ExitCode RunCommand(int argc, char** argv) {
   client::RegisterCommands(app);
   attach::RegisterCommands(app);
   bench::RegisterCommands(app);
+  RequireDecimalIntegers(app);
   try {
     app.parse(argc, argv);
     return ExitCode::kSuccess;

@@ -39,8 +39,8 @@ bool IsAnyProtocol(std::string_view text) {
   return absl::AsciiStrToLower(std::string(text)) == "any" || (text.starts_with('0') && ParseProtocol(text) == 0);
 }
 
-bool IsIpv6OnlyProtocol(uint8_t protocol) {
-  return protocol == IPPROTO_IPV6 || protocol == IPPROTO_ROUTING || protocol == IPPROTO_FRAGMENT ||
+bool IsIpv6OnlyProtocol(uint8_t protocol, bool is_deny_rule) {
+  return (protocol == IPPROTO_IPV6 && !is_deny_rule) || protocol == IPPROTO_ROUTING || protocol == IPPROTO_FRAGMENT ||
          protocol == IPPROTO_ICMPV6 || protocol == IPPROTO_NONE || protocol == IPPROTO_DSTOPTS;
 }
 

@@ -11,6 +11,7 @@
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/discovery.h"
 #include "control/api/resources/listing.h"
+#include "control/api/resources/precondition.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/resource_writes.h"
@@ -72,10 +73,14 @@ void ExecuteOperation(Edit& edit, const json::value& operation, proto::WriteResu
 void ExecuteTransaction(Edit& edit, const Call& call, proto::WriteResult& result) {
   if (call.method != "POST") call.ThrowUnsupportedMethod();
   if (!call.if_match.empty()) ThrowInvalidInput("If-Match", call.if_match, "belongs in an operation, as if_match");
-  const json::array& operations = ReadArray("operations", call.GetBodyField("operations"), SIZE_MAX);
+  FieldReader body("the request body", *call.body);
+  const json::array& operations = ReadArray("operations", body.TakeRequired("operations"), SIZE_MAX);
+  const json::value* const precondition = body.TakeUnlessNull("if_unchanged");
+  body.Finish();
   if (operations.size() > kMaxResourcesPerEdit) {
     ThrowTooLarge(fmt::format("operations has {} items; the limit is {}.", operations.size(), kMaxResourcesPerEdit));
   }
+  if (precondition != nullptr) CheckPrecondition(edit, *precondition);
   result.set_is_transaction(true);
   for (size_t index = 0; index < operations.size(); ++index) {
     try {

@@ -54,7 +54,7 @@ void ReadProtocol(const json::value& value, proto::RuleResource& entry) {
     protocol = IPPROTO_ICMPV6;
     text = FormatProtocol(protocol);
   }
-  if (!rule.ipv6() && IsIpv6OnlyProtocol(protocol)) {
+  if (!rule.ipv6() && IsIpv6OnlyProtocol(protocol, rule.action() == proto::Rule::DENY)) {
     throw ApiError(400, "SecurityGroupEthertypeConflictWithProtocol",
                    fmt::format("Invalid ethertype IPv4 for protocol {}.", Quote(text)));
   }

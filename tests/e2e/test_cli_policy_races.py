@@ -1,0 +1,121 @@
+"""apply and export beside other clients, lagging hosts and quotas."""
+
+import ipaddress
+import json
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from support.cli import Cli
+from support.cluster import Cluster
+from support.connection import Connection
+from support.network import PrivateNetwork
+from support.vm import Tenant
+
+OVERSIZED_RULE_COUNT = 5001  # One more than a transaction holds.
+
+
+def write_policy(path: Path, **sections: Any) -> Path:
+    path.write_text(json.dumps(sections))
+    return path
+
+
+def make_deny_rules(first_address: str, count: int) -> list[dict[str, Any]]:
+    return [{"action": "deny", "remote_ip": str(ipaddress.ip_address(first_address) + index)} for index in range(count)]
+
+
+def test_export_prints_only_committed_policies(cli: Cli, tmp_path: Path) -> None:
+    paths = [write_policy(tmp_path / f"{port}.json", address_groups={"peers": {"addresses": [prefix]}},
+                          security_groups={"web": {"rules": [
+                              {"protocol": "tcp", "dst_port": port, "remote_address_group": "peers"}]}})
+             for prefix, port in (("10.0.0.0/16", 443), ("10.0.9.0/24", 22))]
+    expected_exports = set()
+    for path in paths:
+        cli.run("apply", "-f", path)
+        expected_exports.add(cli.run("export"))
+    stop_event = threading.Event()
+
+    def alternate_policies() -> None:
+        while not stop_event.is_set():
+            for path in paths:
+                cli.run("apply", "-f", path)
+
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(alternate_policies)
+        try:
+            exports = {cli.run("export") for _ in range(200)}
+        finally:
+            stop_event.set()
+        writer.result()
+    assert exports <= expected_exports
+
+
+@pytest.mark.parametrize("group_exists", [False, True])
+def test_concurrent_applies_leave_one_of_the_files(cluster: Cluster, tmp_path: Path, group_exists: bool) -> None:
+    paths = [write_policy(tmp_path / f"{index}.json",
+                          security_groups={"web": {"rules": make_deny_rules(f"10.0.0.{index}", 1)}})
+             for index in range(4)]
+    for _ in range(10):
+        project = cluster.admin.create_project()
+        cli = Cli(cluster, project.token)
+        if group_exists:
+            project.create_resource("security_group", name="web", default_rules=False)
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda path: cli.run("apply", "-f", path), paths))
+        groups = project.call("GET", "/v2.0/security-groups?name=web")["security_groups"]
+        assert [len(group["security_group_rules"]) for group in groups] == [1]
+
+
+@pytest.mark.parametrize("case", ["repeated", "several_epochs", "deleted_rule"])
+def test_wait_covers_earlier_epochs(private_network: PrivateNetwork, start_cluster: Callable[..., Cluster],
+                                    tmp_path: Path, case: str) -> None:
+    cluster = start_cluster(2)
+    tenant, operator = Tenant(cluster), Cli(cluster)
+    group_id = tenant.create_security_group()
+    rule_id = tenant.create_rule(group_id)
+    blocklist = cluster.admin.create_resource("address_group", name="blocklist", shared=True)
+    cluster.admin.create_resource("address_group", name="obsolete", shared=True)
+    tenant.create_rule(group_id, action="deny", priority=1, remote_address_group_id=blocklist["id"])
+    connection = Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])).open()
+    rules = make_deny_rules("11.0.0.0", OVERSIZED_RULE_COUNT if case == "several_epochs" else 0)
+    path = write_policy(tmp_path / "policy.json", security_groups={"feed": {"rules": rules}},
+                        address_groups={"blocklist": {"shared": True, "addresses": [connection.client.address]}})
+    command: list[object] = (["rule", "delete", rule_id, "--if-exists"] if case == "deleted_rule"
+                             else ["apply", "-f", path, "--prune"])
+
+    with private_network.partition(cluster, ["switch-0", "switch-1"], cluster.get_node_names("relay")):
+        if case != "several_epochs":
+            operator.run(*command)
+        result = operator.run_json(*command, "--wait")
+        assert not connection.try_send(True)
+    if case != "deleted_rule":
+        assert result["enforcement"]["fenced_hosts"] == ["host-0", "host-1"]
+
+
+def test_steps_that_would_exceed_a_quota_are_refused_before_the_first(cli: Cli, tmp_path: Path) -> None:
+    path = tmp_path / "policy.json"
+    cli.run("apply", "-f", write_policy(path, security_groups={"web": {"rules": make_deny_rules("11.0.0.0", 4900)}}))
+    expected_export = cli.run("export")
+    write_policy(path, security_groups={"web": {"rules": make_deny_rules("12.0.0.0", 5500)}})
+    error = cli.run_failing(1, "apply", "-f", path, "--in-steps").stderr
+    assert cli.run("export").splitlines() == expected_export.splitlines()
+    assert "rules_per_security_group reaches 10400" in error
+
+
+def test_a_refusal_after_the_first_step_exits_with_3(tenant: Tenant, cli: Cli, tmp_path: Path) -> None:
+    tenant.create_vm(0, [tenant.create_security_group("in-use")])
+    path = write_policy(tmp_path / "policy.json",
+                        security_groups={"feed": {"rules": make_deny_rules("11.0.0.0", OVERSIZED_RULE_COUNT)}})
+    assert "steps committed" in cli.run_failing(3, "apply", "-f", path, "--prune").stderr
+
+
+def test_prune_deletes_more_groups_than_one_transaction_holds(cli: Cli, tmp_path: Path) -> None:
+    expected_export = cli.run("export")
+    groups: dict[str, Any] = {f"group-{index}": {"rules": []} for index in range(OVERSIZED_RULE_COUNT)}
+    cli.run("apply", "-f", write_policy(tmp_path / "policy.json", security_groups=groups))
+    cli.run("apply", "-f", write_policy(tmp_path / "policy.json", security_groups={}), "--prune")
+    assert cli.run("export") == expected_export

@@ -23,6 +23,7 @@ struct AttachOptions {
 };
 
 struct PortDescription {
+  std::string project_id;
   std::string host_id;
   PortId number{};
   Epoch epoch = 0;
@@ -58,6 +59,7 @@ json::value FetchAttachment(const AttachOptions& options) {
 PortDescription DescribePort(const AttachOptions& options) {
   const json::value attachment = FetchAttachment(options).at("attachment");
   PortDescription description{
+      .project_id = GetText(attachment, "project_id"),
       .host_id = GetText(attachment, "host_id"),
       .number = PortId{attachment.at("port_number").to_number<uint64_t>()},
       .epoch = attachment.at("epoch").to_number<Epoch>(),
@@ -91,8 +93,8 @@ void AttachPort(const AttachOptions& options) {
   DeviceHolder holder(device, port.number, port.tunnel_address, port.epoch);
   holder.LendToSwitch();
   RunInBackground(holder);
-  fmt::print("Attached port {} on {} as device {} in namespace {}.\n", options.port, port.host_id, device.name(),
-             options.namespace_name);
+  fmt::print("Attached port {} on {} as device {} in namespace {}. It belongs to project {}.\n", options.port,
+             port.host_id, device.name(), options.namespace_name, port.project_id);
 }
 
 }  // namespace

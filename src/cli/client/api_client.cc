@@ -10,6 +10,7 @@
 #include "cli/client/output.h"
 #include "control/api/request/call.h"
 #include "control/api/store/caller.h"
+#include "control/api/store/resource_ids.h"
 
 namespace epochwall::client {
 namespace {
@@ -188,12 +189,12 @@ json::array ApiClient::ListUnfiltered(const Collection& collection, const Parame
 json::object ApiClient::Resolve(const Collection& collection, const std::string& name_or_id,
                                 const std::vector<std::string>& fields) {
   if (name_or_id.empty()) throw CommandError(ExitCode::kUsage, fmt::format("the {} is empty", collection.singular));
-  for (const char* const key : {"id", "name"}) {
-    Parameters parameters = {{key, name_or_id}};
-    for (const std::string& field : fields) parameters.emplace_back("fields", field);
-    json::array matches = List(collection, parameters);
-    if (matches.size() == 1) return std::move(matches.front().as_object());
-    if (matches.empty()) continue;
+  const bool is_id = collection.path == kProjects.path ? api::IsProjectId(name_or_id) : api::IsUuid(name_or_id);
+  Parameters parameters = {{is_id ? "id" : "name", name_or_id}};
+  for (const std::string& field : fields) parameters.emplace_back("fields", field);
+  json::array matches = List(collection, parameters);
+  if (matches.size() == 1) return std::move(matches.front().as_object());
+  if (!matches.empty()) {
     throw CommandError(ExitCode::kFailure, fmt::format("{} {} are named '{}'; use an ID", matches.size(),
                                                        collection.plural, EscapeText(name_or_id)));
   }
@@ -203,9 +204,13 @@ json::object ApiClient::Resolve(const Collection& collection, const std::string&
 const std::string& ApiClient::GetProjectId() {
   if (!project_id_.empty()) return project_id_;
   if (!options_.project.empty()) return project_id_ = GetText(Resolve(kProjects, options_.project), "id");
+  return project_id_ = FetchOwnProjectId();
+}
+
+std::string ApiClient::FetchOwnProjectId() {
   // Only the operator sees more than its own project.
   const json::array projects = Get(MakeTarget(kProjects.path, {{"limit", "2"}})).at(kProjects.plural).as_array();
-  return project_id_ = projects.size() == 1 ? GetText(projects.front(), "id") : std::string(api::kOperatorProjectId);
+  return projects.size() == 1 ? GetText(projects.front(), "id") : std::string(api::kOperatorProjectId);
 }
 
 Parameters ApiClient::AddProject(Parameters parameters) {

@@ -73,6 +73,7 @@ class ApiClient {
                        const std::vector<std::string>& fields = {});
   // The project of --project, or else the token's own.
   const std::string& GetProjectId();
+  std::string FetchOwnProjectId();
   // Adds project_id if --project was given.
   Parameters AddProject(Parameters parameters);
 

@@ -70,17 +70,41 @@ void RevokeToken(ApiClient& client, const NameOptions& options) {
   FinishWrite(client, options, client.Send("DELETE", JoinPath(GetTokensPath(client), options.name)).epoch, {});
 }
 
+// Returns once a listing has shown no other token, because an old token can create more until it is revoked.
+void RevokeOtherTokens(ApiClient& client, const TokenOptions& options, const std::string& kept_id) {
+  constexpr int kMaxListingCount = 10;
+  const std::string path = GetTokensPath(client);
+  for (int listing_count = 0; listing_count < kMaxListingCount; ++listing_count) {
+    const json::value tokens = client.Get(path).at("tokens");
+    std::vector<std::string> ids;
+    for (const json::value& token : tokens.as_array()) ids.push_back(GetText(token, "id"));
+    if (std::erase(ids, kept_id) == 0) throw std::runtime_error("another client has revoked it");
+    if (ids.empty()) return;
+    for (const std::string& id : ids) {
+      try {
+        client.Send("DELETE", JoinPath(path, id));
+        if (!options.prints_json) fmt::print(stderr, "Revoked token {}.\n", id);
+      } catch (const RefusedRequest& refusal) {
+        if (refusal.status() != 404) throw;
+      }
+    }
+  }
+  throw std::runtime_error("another client keeps creating tokens");
+}
+
 // The new token is printed before any old one is revoked, so a failure midway never locks the project out.
 void RotateTokens(ApiClient& client, const TokenOptions& options) {
-  const std::string path = GetTokensPath(client);
-  const json::value old_tokens = client.Get(path).at("tokens");
+  const bool revokes_own_token = client.GetProjectId() == client.FetchOwnProjectId();
   const json::value token = IssueToken(client, options);
-  if (fflush(stdout) != 0)
-    throw CommandError(ExitCode::kFailure, "writing the new token failed; the old ones stay valid");
-  if (options.connection.project.empty()) client.UseToken(GetText(token, "token"));
-  for (const json::value& old_token : old_tokens.as_array()) {
-    client.Send("DELETE", JoinPath(path, GetText(old_token, "id")));
-    if (!options.prints_json) fmt::print(stderr, "Revoked token {}.\n", GetText(old_token, "id"));
+  try {
+    if (fflush(stdout) != 0) throw std::runtime_error("writing it to standard output failed");
+    if (revokes_own_token) client.UseToken(GetText(token, "token"));
+    RevokeOtherTokens(client, options, GetText(token, "id"));
+  } catch (const std::runtime_error& error) {
+    // kFailure would say that the command had no effect.
+    throw CommandError(
+        ExitCode::kUnavailable,
+        fmt::format("token {} was created, but older ones may still be valid: {}", GetText(token, "id"), error.what()));
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/roles.h"
 #include "control/api/request/api_error.h"
+#include "control/api/store/resource_ids.h"
 
 namespace epochwall::controller {
 namespace {
@@ -32,7 +33,9 @@ class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
   void Start(HttpServer::Responder respond) {
     respond_ = std::move(respond);
     ++endpoint_.lookup_counts_[host_id_];
-    ListPorts("id", &Lookup::HandlePortsById);
+    Read(fmt::format("/v2.0/ports?limit=2&{}={}{}", api::IsUuid(port_) ? "id" : "name", api::EncodeUrlComponent(port_),
+                     filters_),
+         &Lookup::HandlePorts);
   }
 
  private:
@@ -61,14 +64,6 @@ class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
     }
   }
 
-  void ListPorts(std::string_view field, Step next_step) {
-    Read(fmt::format("/v2.0/ports?limit=2&{}={}{}", field, api::EncodeUrlComponent(port_), filters_), next_step);
-  }
-
-  void HandlePortsById(const json::value& body) {
-    body.at("ports").as_array().empty() ? ListPorts("name", &Lookup::HandlePorts) : HandlePorts(body);
-  }
-
   void HandlePorts(const json::value& body) {
     const json::array& ports = body.at("ports").as_array();
     if (ports.empty()) {
@@ -94,7 +89,9 @@ class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
     }
     json::array addresses;
     for (const json::value& fixed_ip : port.at("fixed_ips").as_array()) addresses.push_back(fixed_ip.at("ip_address"));
-    attachment_ = {{"port_number", port.at("binding:vif_details").at("port_number")},
+    attachment_ = {{"port_id", port.at("id")},
+                   {"project_id", port.at("project_id")},
+                   {"port_number", port.at("binding:vif_details").at("port_number")},
                    {"epoch", port.at("epoch")},
                    {"host_id", host_id},
                    {"addresses", std::move(addresses)},

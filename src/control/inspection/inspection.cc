@@ -5,6 +5,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "common/cpu_time.h"
 #include "control/api/protocols.h"
+#include "control/api/store/resource_ids.h"
 #include "control/api/store/resource_names.h"
 
 namespace epochwall::inspection {
@@ -53,7 +54,8 @@ std::optional<proto::Resource> Inspection::FindResource(std::string_view paramet
   std::vector<proto::Resource> matches;
   if (std::optional<proto::Resource> resource = catalog().FindResource(caller_, kind, *text)) {
     matches.push_back(std::move(*resource));
-  } else if (!text->empty()) {
+  } else if (!text->empty() &&
+             !(kind == proto::Resource::kProjectSettings ? api::IsProjectId(*text) : api::IsUuid(*text))) {
     matches = catalog().FindResourcesByName(caller_, kind, *text);
   }
   const TenantId tenant = kind == proto::Resource::kProjectSettings ? TenantId{} : SelectTenant();

@@ -2,9 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/uuid/string_generator.hpp>
-#include <boost/uuid/uuid_io.hpp>
-
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/strip.h"
@@ -13,17 +10,10 @@
 #include "control/api/resources/address_groups.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/resources/tags.h"
+#include "control/api/store/resource_ids.h"
 
 namespace epochwall::api {
 namespace {
-
-bool IsUuid(const std::string& text) {
-  try {
-    return absl::EqualsIgnoreCase(to_string(boost::uuids::string_generator()(text)), text);
-  } catch (const std::runtime_error&) {
-    return false;
-  }
-}
 
 std::string ReadClientId(const View& view, const ResourceType& type, FieldReader& fields) {
   std::string id = fields.TakeNonEmptyText("id").value_or("");

@@ -1,0 +1,26 @@
+#include "control/api/store/resource_ids.h"
+
+#include <algorithm>
+#include <boost/uuid/string_generator.hpp>
+#include <boost/uuid/uuid_io.hpp>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
+
+namespace epochwall::api {
+
+bool IsUuid(std::string_view text) {
+  const std::string id(text);
+  try {
+    return absl::EqualsIgnoreCase(to_string(boost::uuids::string_generator()(id)), id);
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
+bool IsProjectId(std::string_view text) {
+  constexpr size_t kDigitCount = 32;
+  return text.size() == kDigitCount && std::ranges::all_of(text, absl::ascii_isxdigit);
+}
+
+}  // namespace epochwall::api

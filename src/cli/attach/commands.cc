@@ -8,6 +8,7 @@
 
 #include "cli/attach/device_holder.h"
 #include "cli/client/api_client.h"
+#include "control/api/store/resource_ids.h"
 #include "switch/packet/ip_packet.h"
 
 namespace epochwall::attach {
@@ -23,6 +24,7 @@ struct AttachOptions {
 };
 
 struct PortDescription {
+  std::string id;  // Empty from a controller before version 0.3.0.
   std::string project_id;
   std::string host_id;
   PortId number{};
@@ -59,6 +61,7 @@ json::value FetchAttachment(const AttachOptions& options) {
 PortDescription DescribePort(const AttachOptions& options) {
   const json::value attachment = FetchAttachment(options).at("attachment");
   PortDescription description{
+      .id = GetText(attachment, "port_id"),
       .project_id = GetText(attachment, "project_id"),
       .host_id = GetText(attachment, "host_id"),
       .number = PortId{attachment.at("port_number").to_number<uint64_t>()},
@@ -90,7 +93,8 @@ void AttachPort(const AttachOptions& options) {
   const PortDescription port = DescribePort(options);
   TunDevice device(options.namespace_name, port.number);
   device.Configure(port.settings);
-  DeviceHolder holder(device, port.number, port.tunnel_address, port.epoch);
+  const uint64_t fingerprint = port.id.empty() ? 0 : api::ComputePortFingerprint(port.project_id, port.id);
+  DeviceHolder holder(device, port.number, fingerprint, port.tunnel_address, port.epoch);
   holder.LendToSwitch();
   RunInBackground(holder);
   fmt::print("Attached port {} on {} as device {} in namespace {}. It belongs to project {}.\n", options.port,

@@ -22,10 +22,12 @@ constexpr Duration kExistenceCheckInterval = 250ms;
 
 }  // namespace
 
-DeviceHolder::DeviceHolder(TunDevice& device, PortId port, Endpoint tunnel_address, Epoch epoch)
+DeviceHolder::DeviceHolder(TunDevice& device, PortId port, uint64_t port_fingerprint, Endpoint tunnel_address,
+                           Epoch epoch)
     : device_(device), tunnel_address_(tunnel_address) {
   offer_.set_format_version(vswitch::kAttachFormatVersion);
   offer_.set_port(ToNumber(port));
+  offer_.set_port_fingerprint(port_fingerprint);
   offer_.set_epoch(epoch);
 }
 

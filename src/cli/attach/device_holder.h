@@ -16,7 +16,7 @@ namespace epochwall::attach {
 class DeviceHolder {
  public:
   // The port was on the host with `tunnel_address` at `epoch`.
-  DeviceHolder(TunDevice& device, PortId port, Endpoint tunnel_address, Epoch epoch);
+  DeviceHolder(TunDevice& device, PortId port, uint64_t port_fingerprint, Endpoint tunnel_address, Epoch epoch);
 
   // Returns once the switch has accepted the device. Throws CommandError.
   void LendToSwitch();

@@ -2,6 +2,7 @@
 
 #include "control/api/catalog_state.h"
 #include "control/api/delta_builder.h"
+#include "control/api/history/restore_record.h"
 #include "control/api/history/retention.h"
 #include "control/api/job.h"
 #include "control/api/placement/placement_restore.h"
@@ -161,6 +162,7 @@ std::optional<Caller> Catalog::Authenticate(const ParsedRequest& request, WallTi
 }
 
 bool Catalog::IsEpochVisible(const Caller& caller, Epoch epoch) const {
+  RefuseDiscardedEpoch(state_->store, "Epoch", epoch);
   const uint64_t project = ToNumber(caller.tenant);
   if (caller.IsOperator() || epoch <= GetHistoryFloor(state_->store, project) ||
       state_->store.GetRetainedRows(RowType::kHistory).Find(project, epoch) != nullptr) {

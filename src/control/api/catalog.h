@@ -149,7 +149,7 @@ class Catalog {
   // Checks X-Auth-Token. On failure, answer with MakeUnauthorizedResponse() of api/request/api_error.h.
   std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const;
   // True for the operator, and for a project that made or was changed by `epoch` (or whose history no longer says).
-  // Throws a 503 if that part of the history is not loaded yet.
+  // Throws a 503 if that part of the history is not loaded yet, and a 410 if a restore has discarded `epoch`.
   bool IsEpochVisible(const Caller& caller, Epoch epoch) const;
   // These find only what `caller` may see. The ID of a host is its host_id.
   std::optional<proto::Resource> FindResource(const Caller& caller, uint64_t number) const;

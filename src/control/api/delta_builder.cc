@@ -5,6 +5,7 @@
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/store/member_page.h"
+#include "control/api/store/resource_ids.h"
 
 namespace epochwall::api {
 namespace {
@@ -13,6 +14,7 @@ proto::Port CompilePort(const Resource& resource) {
   const proto::PortResource& source = resource.port();
   proto::Port port;
   port.set_number(resource.number());
+  port.set_fingerprint(ComputePortFingerprint(resource.project().id(), resource.id()));
   port.set_network(source.network().number());
   port.set_host(source.host().number());
   port.set_binding(source.binding());

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/ip_address.h"
+#include "control/etcd/restore_lock.h"
 #include "protocol/replication/compression.h"
 
 namespace epochwall::controller {
@@ -39,6 +40,7 @@ std::string GetHeadValue(const rpc::RangeResponse& response) {
 // Either branch ends by reading the head, unless it ends by writing it.
 rpc::TxnRequest BuildTransaction(const sequencer::StoreWrite& write) {
   rpc::TxnRequest request;
+  *request.add_compare() = etcd::MakeRestoreLockCompare(write.restore_lock_revision);
   if (write.expected_head) {
     rpc::Compare& compare = *request.add_compare();
     compare.set_key(sequencer::kHeadKey);
@@ -85,6 +87,12 @@ std::string GetResultingHead(const rpc::TxnRequest& request, const rpc::TxnRespo
   return response.succeeded() && last_operation.has_request_put()
              ? last_operation.request_put().value()
              : GetHeadValue(response.responses().rbegin()->response_range());
+}
+
+// Whether only the first comparison of BuildTransaction has failed.
+bool HasLockConflict(const rpc::TxnRequest& request, const rpc::TxnResponse& response) {
+  return !response.succeeded() &&
+         (request.compare_size() == 1 || request.compare(1).value() == GetResultingHead(request, response));
 }
 
 StoreReadResult ParseReadResponse(rpc::TxnResponse& response) {
@@ -230,6 +238,7 @@ void EtcdStore::AttemptWrite(int member_index, const std::shared_ptr<const rpc::
         }
         if (!status.IsOk() || response.responses().empty()) return callback(std::nullopt);
         last_revision_ = response.header().revision();
+        if (HasLockConflict(*request, response)) return callback(StoreWriteResult{.has_lock_conflict = true});
         callback(StoreWriteResult{StoreWriteResult::Status::kOrdered, GetResultingHead(*request, response),
                                   response.header().raft_term()});
       });

@@ -6,6 +6,7 @@
 #include "common/logging.h"
 #include "control/etcd/client.h"
 #include "control/etcd/disk_stamp.h"
+#include "control/etcd/restore_lock.h"
 
 namespace epochwall::etcd {
 namespace {
@@ -38,6 +39,7 @@ class Maintenance {
       RequestPromotion(status->header().member_id());
       return kStartupInterval;
     }
+    if (status->leader() != 0) restore_lock_watchdog_.CheckLock(client_, member_.index());
     ManageSpaceAlarm(*status);
     return kSteadyInterval;
   }
@@ -126,6 +128,7 @@ class Maintenance {
   const proto::NodeConfig& config_;
   EventLoop loop_;
   Client client_;
+  RestoreLockWatchdog restore_lock_watchdog_;
 };
 
 }  // namespace

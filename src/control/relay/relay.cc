@@ -166,6 +166,7 @@ std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& pee
     controller_links_.insert(link);
     proto::ControlMessage message;
     message.set_reads_compressed_messages(true);
+    *message.mutable_head_answer() = quorum_leases_.AnswerRequest({});  // For `backup` and `restore`.
     switches_.AddReportsSince(now - lease::kFailoverTimeout, message);
     SendToControllers(std::move(message));
   } else if (peer.role != kRelayRole) {

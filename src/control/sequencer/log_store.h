@@ -31,6 +31,7 @@ struct StoreWrite {
   std::optional<std::string> expected_head;  // Absent: unconditional.
   std::vector<KeyValue> puts;
   std::vector<KeyRange> deletions;
+  int64_t restore_lock_revision = 0;  // A second condition: see control/etcd/restore_lock.h.
 };
 
 struct StoreWriteResult {
@@ -40,8 +41,9 @@ struct StoreWriteResult {
     kUnknown,
   };
   Status status = Status::kUnknown;
-  std::string head;   // The value of kHeadKey at some time after the write was ordered.
-  uint64_t term = 0;  // Rises when the store elects a leader.
+  std::string head;                // The value of kHeadKey at some time after the write was ordered.
+  uint64_t term = 0;               // Rises when the store elects a leader.
+  bool has_lock_conflict = false;  // With kUnknown: this attempt failed because of `restore_lock_revision`.
 };
 
 // `head` and `values` are from one state of the store, which may be any past state.

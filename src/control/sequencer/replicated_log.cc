@@ -293,7 +293,7 @@ const std::string& ReplicatedLog::GetActiveController() const {
 std::string ReplicatedLog::DescribeProblem(Instant now) const {
   if (!replica_.problem().empty()) return replica_.problem();
   if (!store_health_.response_time || now >= *store_health_.response_time + kStoreSilenceTimeout)
-    return "etcd does not answer";
+    return is_active_ && pipeline_.has_lock_conflict() ? "a backup is being restored" : "etcd does not answer";
   if (store_health_.is_out_of_space) return "etcd is out of disk space or has reached its quota";
   if (!replica_.IsLoaded() || replica_.GetUnreadEntryCount() > kMaxHealthyLagEntryCount)
     return "loading the policy from etcd";

@@ -55,6 +55,7 @@ void WritePipeline::SendAttempt(Instant now, Entry& entry) {
 
 void WritePipeline::HandleResult(Instant now, uint64_t write_number, bool was_oldest, StoreWriteResult result) {
   const bool is_unknown = result.status == Status::kUnknown;
+  if (was_oldest) has_lock_conflict_ = result.has_lock_conflict;
   if (!is_unknown) FinishProvedWrites(now, result);
   const auto entry = std::ranges::find(entries_, write_number, [](const Entry& other) { return other.write.number; });
   if (entry == entries_.end()) return;

@@ -52,6 +52,8 @@ class WritePipeline {
   bool empty() const { return entries_.empty(); }
   const PendingWrite& oldest() const { return entries_.front().write; }
   const PendingWrite& newest() const { return entries_.back().write; }
+  // Of the oldest write's last result.
+  bool has_lock_conflict() const { return has_lock_conflict_; }
   uint64_t repeated_write_count() const { return repeated_write_count_; }
 
  private:
@@ -73,6 +75,7 @@ class WritePipeline {
   Instant gap_end_;
   Duration average_latency_{};
   uint64_t repeated_write_count_ = 0;
+  bool has_lock_conflict_ = false;
 };
 
 }  // namespace epochwall::sequencer

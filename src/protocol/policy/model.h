@@ -57,6 +57,7 @@ struct Port {
   Endpoint udp_address;             // Zero for a TUN port.
   absl::InlinedVector<IpPrefix, 1> addresses;
   HostNumber previous_host{};  // Keeps holding the tenant, to redirect late packets.
+  uint64_t fingerprint = 0;
 };
 
 enum class Direction : uint8_t { kIngress, kEgress };

@@ -28,6 +28,8 @@ class Environment {
   virtual void RunInParallel(size_t count, const std::function<void(size_t)>& task) {
     for (size_t index = 0; index < count; ++index) task(index);
   }
+  // Called for an update that adds, changes or removes ports, before any worker processes a packet under it.
+  virtual void CheckAttachedDevices() {}
   // Follows each applied update that added, changed or removed ports, once its cache write is queued.
   virtual void HandlePortChanges(bool /*includes_local_port*/) {}
 };

@@ -150,6 +150,7 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
   {
     const ExclusiveAccess access(datapath_);
     result = store_.Commit(epoch, std::move(pending.prepared));
+    if (!result.port_changes.empty()) environment_.CheckAttachedDevices();
     datapath_.HandlePolicyChange(MakeTime(now), result);
   }
   policy_->position = replication::DecodePosition(pending.queued.update.position());

@@ -38,6 +38,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   WallTime GetWallTime() override { return WallClock::now(); }
   void RunInBackground(BackgroundQueue queue, std::function<void()> work, std::function<void(Instant)> finish) override;
   void RunInParallel(size_t count, const std::function<void(size_t)>& task) override;
+  void CheckAttachedDevices() override { attach_server_->RefuseReplacedPorts(); }
   void HandlePortChanges(bool includes_local_port) override;
 
   void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;

@@ -12,6 +12,7 @@ namespace epochwall::vswitch {
 namespace {
 
 constexpr char kReplacedReason[] = "the port was attached again";
+constexpr char kOtherPortReason[] = "the port_number belongs to another port";
 
 bool IsOffloadingTunDevice(const FileDescriptor& device) {
   constexpr int kExpectedFlags = IFF_TUN | IFF_VNET_HDR;
@@ -41,6 +42,7 @@ void AttachServer::ExportState(proto::AttachmentState& state, DescriptorList& de
     encoded.set_socket_descriptor(descriptors.Add(holder.socket));
     encoded.set_port(ToNumber(holder.port));
     encoded.set_epoch(holder.epoch);
+    encoded.set_port_fingerprint(holder.port_fingerprint);
     if (!device) continue;
     for (const FileDescriptor& queue : device->queues) encoded.add_queue_descriptors(descriptors.Add(queue));
   }
@@ -56,6 +58,7 @@ void AttachServer::ImportHolder(const proto::AttachmentState::Holder& encoded, L
   if (ports_.ShareDevice(port)) return Refuse(holder, kReplacedReason);
   holder->port = port;
   holder->epoch = encoded.epoch();
+  holder->port_fingerprint = encoded.port_fingerprint();
   std::vector<FileDescriptor> queues;
   for (const uint32_t index : encoded.queue_descriptors()) queues.push_back(message.TakeDescriptor(index));
   if (!queues.empty()) ports_.Attach(port, std::move(queues));
@@ -86,6 +89,8 @@ void AttachServer::HandleReadable(HolderList::iterator holder) {
   if (result == ReceiveResult::kClosed) return Close(holder, nullptr);
   if (const std::string reason = CheckOffer(offer, queues); !reason.empty()) return Refuse(holder, reason);
   const PortId port{offer.port()};
+  holder->port_fingerprint = offer.port_fingerprint();
+  if (!MatchFingerprint(port, holder->port_fingerprint)) return Refuse(holder, kOtherPortReason);
   if (const auto previous = std::ranges::find(holders_, port, &Holder::port); previous != holders_.end()) {
     Refuse(previous, kReplacedReason);
   }
@@ -118,6 +123,22 @@ std::string AttachServer::CheckOffer(const proto::TunOffer& offer, std::span<con
   if (queues.empty() || !std::ranges::all_of(queues, IsOffloadingTunDevice))
     return "the descriptor is not a TUN device with IFF_VNET_HDR";
   return {};
+}
+
+bool AttachServer::MatchFingerprint(PortId port_number, uint64_t& fingerprint) const {
+  const policy::Port* port = store_.FindPort(port_number);
+  if (port == nullptr || port->fingerprint == 0) return true;
+  if (fingerprint == 0) fingerprint = port->fingerprint;
+  return fingerprint == port->fingerprint;
+}
+
+void AttachServer::RefuseReplacedPorts() {
+  for (auto next = holders_.begin(); next != holders_.end();) {
+    const auto holder = next++;
+    if (MatchFingerprint(holder->port, holder->port_fingerprint)) continue;
+    spdlog::error("detached the TUN device of port {}: {}", ToNumber(holder->port), kOtherPortReason);
+    Refuse(holder, kOtherPortReason);
+  }
 }
 
 void AttachServer::RedirectMovedPorts() {

@@ -1,7 +1,8 @@
 // Accepts the TUN devices that `epochwall port attach` lends, so that the switch itself needs no privileges.
 //
 // An offer is accepted even if the policy does not know its port yet, as after a wipe. That is safe because the
-// datapath checks every frame against the port's binding, and port numbers are never reused within a cluster.
+// datapath checks every frame against the port's binding, and port numbers are never reused within a cluster. In case
+// a lost history breaks that rule, a device is refused once its number belongs to a port with another fingerprint.
 #pragma once
 
 #include <list>
@@ -23,6 +24,8 @@ class AttachServer {
 
   // Sends the holder of each port that has migrated on to the port's new switch.
   void RedirectMovedPorts();
+  // Must follow a change of the ports before any packet is processed.
+  void RefuseReplacedPorts();
 
   void ExportState(proto::AttachmentState& state, DescriptorList& descriptors) const;
   void ImportHolders(const proto::AttachmentState& state, LocalMessage& message);
@@ -34,6 +37,7 @@ class AttachServer {
     std::unique_ptr<ReadWatcher> watcher;
     PortId port{};  // 0 until the offer is accepted.
     Epoch epoch = 0;
+    uint64_t port_fingerprint = 0;
   };
   using HolderList = std::list<Holder>;
 
@@ -43,6 +47,8 @@ class AttachServer {
   void HandleReadable(HolderList::iterator holder);
   void ReceiveOverflow(HolderList::iterator holder);
   std::string CheckOffer(const proto::TunOffer& offer, std::span<const FileDescriptor> queues) const;
+  // Sets a `fingerprint` of 0, as offered by a version before 0.3.0, to that of the port.
+  bool MatchFingerprint(PortId port_number, uint64_t& fingerprint) const;
   void Refuse(HolderList::iterator holder, const std::string& reason);
   void Close(HolderList::iterator holder, const proto::TunStatus* last_status);
 

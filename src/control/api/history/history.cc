@@ -7,6 +7,7 @@
 
 #include "absl/container/btree_map.h"
 #include "control/api/history/changes.h"
+#include "control/api/history/restore_record.h"
 #include "control/api/history/retention.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/rendering.h"
@@ -118,7 +119,8 @@ NetChanges MergeHistory(const RowStore& store, uint64_t project, Epoch from, Epo
   return net_changes;
 }
 
-void CheckEpochExists(std::string_view field, Epoch epoch, Epoch head) {
+void CheckEpochExists(const RowStore& store, std::string_view field, Epoch epoch, Epoch head) {
+  RefuseDiscardedEpoch(store, field, epoch);
   if (epoch > head) ThrowInvalidInput(field, std::to_string(epoch), fmt::format("is after epoch {}", head));
 }
 
@@ -136,6 +138,7 @@ std::string ReadHistory(const View& view, const Call& call, Epoch head) {
   const RowStore& store = view.GetStore();
   const uint64_t project = view.SelectProject(call.FindParameter("project_id")).number();
   const Epoch first = call.FindIntegerParameter("since").value_or(0) + 1;
+  RefuseDiscardedEpoch(store, "since", first - 1);
   const Epoch end = std::min<Epoch>(head + 1, call.FindIntegerParameter("before").value_or(INT64_MAX));
   const size_t limit =
       std::clamp<int64_t>(call.FindIntegerParameter("limit").value_or(kDefaultPageSize), 1, kMaxPageSize);
@@ -164,8 +167,8 @@ std::string ReadDiff(const View& view, const Call& call, Epoch head) {
   const auto from = call.FindIntegerParameter("from");
   if (!from) ThrowBadRequest("The query parameter 'from' is required.");
   const Epoch to = call.FindIntegerParameter("to").value_or(head);
-  CheckEpochExists("to", to, head);
-  CheckEpochExists("from", *from, to);
+  CheckEpochExists(view.GetStore(), "to", to, head);
+  CheckEpochExists(view.GetStore(), "from", *from, to);
   json::array changes;
   for (const auto& [number, net] : MergeHistory(view.GetStore(), project, *from, to, "from")) {
     changes.push_back(RenderChange(net.change));

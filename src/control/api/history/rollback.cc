@@ -104,7 +104,7 @@ proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
   const Epoch target = ReadInteger("epoch", fields.TakeRequired("epoch"), 0, INT64_MAX);
   const uint64_t project = edit.SelectProject(fields.TakeNonEmptyText("project_id")).number();
   fields.Finish();
-  CheckEpochExists("epoch", target, edit.GetHeadEpoch());
+  CheckEpochExists(edit.GetStore(), "epoch", target, edit.GetHeadEpoch());
 
   // The project may have changed between the start of the edit and its lock.
   const NetChanges changes = MergeHistory(edit.GetStore(), project, target, INT64_MAX, "epoch");

@@ -44,7 +44,15 @@ Resource Edit::MakeResource(const proto::Reference& project, std::string id) {
 }
 
 void Edit::Put(Resource& resource) {
-  if (resource.epoch() != stamp_.epoch) resource.set_revision_number(resource.revision_number() + 1);
+  if (resource.epoch() != stamp_.epoch) {
+    // A restore has set the resources of earlier generations back, and an If-Match may name a discarded revision.
+    constexpr int kRevisionGenerationShift = 32;
+    const uint64_t generation = GetGeneration(next_number_);
+    const uint64_t min_revision = GetGeneration(resource.number()) < generation && resource.revision_number() != 0
+                                      ? generation << kRevisionGenerationShift
+                                      : 0;
+    resource.set_revision_number(std::max(resource.revision_number() + 1, min_revision));
+  }
   resource.set_epoch(stamp_.epoch);
   resource.set_updated_at(stamp_.time);
   SetRow(MakeKey(RowType::kResource, resource.number()), resource.SerializeAsString());

@@ -6,6 +6,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
+#include "common/crypto.h"
 
 namespace epochwall::api {
 
@@ -21,6 +22,10 @@ bool IsUuid(std::string_view text) {
 bool IsProjectId(std::string_view text) {
   constexpr size_t kDigitCount = 32;
   return text.size() == kDigitCount && std::ranges::all_of(text, absl::ascii_isxdigit);
+}
+
+uint64_t ComputePortFingerprint(const std::string& project_id, const std::string& port_id) {
+  return ComputeFingerprint(project_id + "/" + port_id);
 }
 
 }  // namespace epochwall::api

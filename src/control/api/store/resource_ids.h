@@ -2,6 +2,8 @@
 // has the syntax of an ID: otherwise a tenant could stand in for another's missing resource.
 #pragma once
 
+#include <cstdint>
+#include <string>
 #include <string_view>
 
 namespace epochwall::api {
@@ -9,5 +11,8 @@ namespace epochwall::api {
 // The syntax of every ID but a project's and a host's.
 bool IsUuid(std::string_view text);
 bool IsProjectId(std::string_view text);
+
+// Identifies a port to relays and switches, where its number cannot: across clusters and lost histories.
+uint64_t ComputePortFingerprint(const std::string& project_id, const std::string& port_id);
 
 }  // namespace epochwall::api

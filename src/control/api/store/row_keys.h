@@ -19,7 +19,9 @@ using RowVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view
 
 enum class RowType : char {
   kCounter = 'c',           // No more key. Value: CatalogCounter.
+  kRemovedProject = 'd',    // Index. Value: Resource, with the tokens of a project that a restore removed.
   kHistoryFloor = 'f',      // Project. Value: the epoch of its newest expired history entry.
+  kRestoreRecord = 'g',     // No more key. Value: RestoreRecord.
   kHistory = 'h',           // RetainedKey. Value: HistoryEntry.
   kIdempotency = 'i',       // RetainedKey. Value: IdempotencyEntry.
   kLogClock = 'l',          // No more key. Value: LogClockReading.

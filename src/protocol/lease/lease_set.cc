@@ -8,6 +8,7 @@
 namespace epochwall::lease {
 
 void LeaseSet::Add(Instant now, Lease lease, Grantor grantor) {
+  lease.epoch = std::max(lease.epoch, min_epoch_);
   all_.Add(now, lease);
   if (grantor == Grantor::kRelay) from_relays_.Add(now, lease);
 }

@@ -38,6 +38,8 @@ enum class Grantor { kRelay, kPeer };
 class LeaseSet {
  public:
   void Add(Instant now, Lease lease, Grantor grantor);
+  // No lease that is added from now on covers a verdict older than `epoch`.
+  void SetMinEpoch(Epoch epoch) { min_epoch_ = epoch; }
 
   // The delivery gate: a verdict of `effective_epoch` may be acted on strictly before the returned time, which is
   // Instant::min() without a lease. A pending batch must be voided at that time.
@@ -74,6 +76,7 @@ class LeaseSet {
 
   Frontier all_;
   Frontier from_relays_;
+  Epoch min_epoch_ = 0;
 };
 
 }  // namespace epochwall::lease

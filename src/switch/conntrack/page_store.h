@@ -37,6 +37,7 @@ class PageStore {
     int64_t creation_unix_ns = 0;
     uint64_t start_count = 0;
     uint64_t tunnel_overflow_count = 0;
+    Epoch last_update_epoch = 0;  // Of any process's last update that was not a watermark. 0 in a table of 0.2.0.
   };
 
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if

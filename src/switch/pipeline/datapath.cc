@@ -24,6 +24,10 @@ Datapath::Datapath(const Config& config, const policy::Store& store, lease::Leas
   for (const auto& [id, partition] : GetTable().partitions()) {
     if (partition.IsTable()) attached_entry_count_ += partition.usage.entry_count;
   }
+  // A predecessor may have reported updates as enforced that the policy cache lacks.
+  conntrack::PageStore::Progress& progress = dispatcher_->shared.pages.progress();
+  if (progress.last_update_epoch == 0) progress.last_update_epoch = progress.max_applied_epoch;
+  leases.SetMinEpoch(progress.last_update_epoch);
   const ExclusiveAccess access(*this);
   dispatcher_->host.RefreshHost();
   dispatcher_->shared.replicator.ActivateIfReady();
@@ -75,6 +79,8 @@ Instant Datapath::TakeWorkerDeadline(size_t worker_index) {
 void Datapath::HandlePolicyChange(Time time, const policy::CommitResult& result) {
   const ExclusiveAccess access(*this, time);
   SharedState& shared = dispatcher_->shared;
+  Epoch& last_update_epoch = shared.pages.progress().last_update_epoch;
+  last_update_epoch = std::max(last_update_epoch, dispatcher_->host.context.GetAppliedEpoch());
   if (result.hosts_changed) dispatcher_->host.RefreshHost();
   shared.replicator.HandlePolicyChange(result);
   shared.ports.Refresh(result);

@@ -24,7 +24,7 @@ struct HeldPacket {
 
   Stage stage{};
   PacketHeader header;
-  uint64_t flow_hash = 0;  // 0 for kFrame.
+  uint64_t flow_hash = 0;  // For kFrame, of the source address.
 };
 
 class HoldQueue {

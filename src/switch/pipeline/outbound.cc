@@ -12,6 +12,8 @@ bool IsIrregular(const IpPacket& ip) {
   return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || ip.bytes.size() > packet::kOverlayMtu;
 }
 
+uint64_t HashSource(Endpoint source) { return uint64_t{source.address} << 16 | source.port; }
+
 // The header's flags that describe the sender's entry.
 uint8_t DescribeEntry(const Entry& entry) {
   return PacketHeader::kHasEntry | (entry.HasAny(Entry::kConfirmed) ? PacketHeader::kConfirmed : 0) |
@@ -97,32 +99,38 @@ void Outbound::ProcessBatch(std::span<const Datagram> frames) {
   }
   const PortId id{packet::Load<uint64_t>(frame.bytes.data())};
   packet.port = core_.ports.Find(id);
-  if (packet.port == nullptr) [[unlikely]]
-    ExtendTimeouts(id, frame);
-  if ((packet.port == nullptr || !core_.held.empty()) && TryHoldFrame(id, frame)) [[unlikely]]
-    return false;
-  DropReason reason = DropReason::kMalformedPacket;
-  if (packet.port == nullptr) {
-    reason = DropReason::kUnknownPort;
-  } else if (packet.port->udp_address != frame.source) {
-    reason = DropReason::kWrongVmAddress;
-  } else if (packet::ParseIpPacket(frame.bytes.subspan(packet::kVmLinkHeaderSize), packet.ip)) [[likely]] {
-    return true;
+  const bool is_own_source = packet.port != nullptr && packet.port->udp_address == frame.source;
+  if (!is_own_source || !core_.held.empty()) [[unlikely]] {
+    if (std::optional<Refusal> refusal = CheckFrame(id, packet.port, frame.source)) {
+      if (packet.port == nullptr || is_own_source) ExtendTimeouts(id, frame);
+      if (!TryHoldFrame(id, frame, *refusal)) core_.drops.Record(*refusal, {packet.port, id});
+      return false;
+    }
   }
-  core_.drops.Record({reason}, {packet.port, id});
+  if (packet::ParseIpPacket(frame.bytes.subspan(packet::kVmLinkHeaderSize), packet.ip)) [[likely]]
+    return true;
+  core_.drops.Record({DropReason::kMalformedPacket}, {packet.port, id});
   return false;
 }
 
-// Frames wait, in order, until the switch knows its ports. Returns true if this one was held or dropped.
-bool Outbound::TryHoldFrame(PortId id, const Datagram& frame) {
-  if (core_.replicator.is_active() && !core_.held.FindEarlierWait(id, HeldPacket::Stage::kFrame, 0)) return false;
-  const LocalPort* port = core_.ports.Find(id);
-  if (port != nullptr && port->udp_address == frame.source) ExtendTimeouts(id, frame);
-  Refusal refusal = kRestoreWait;
-  if (!core_.held.TryHold(id, {}, {HeldPacket::Stage::kFrame, {.sender = frame.source}}, frame.bytes, refusal)) {
-    core_.drops.Record(refusal, {port, id});
-  }
-  return true;
+// One source's frames wait, in order, until the switch knows their port.
+std::optional<Refusal> Outbound::CheckFrame(PortId id, const LocalPort* port, Endpoint source) const {
+  if (port == nullptr)
+    return core_.replicator.is_active() ? AwaitCurrentPolicy({DropReason::kUnknownPort}) : kRestoreWait;
+  if (port->udp_address != source) return AwaitCurrentPolicy({DropReason::kWrongVmAddress});
+  const auto refusal = core_.held.FindEarlierWait(id, HeldPacket::Stage::kFrame, HashSource(source));
+  return refusal && !refusal->may_be_overtaken ? refusal : std::nullopt;
+}
+
+bool Outbound::TryHoldFrame(PortId id, const Datagram& frame, Refusal& refusal) {
+  const HeldPacket held{HeldPacket::Stage::kFrame, {.sender = frame.source}, HashSource(frame.source)};
+  return core_.held.TryHold(id, core_.ports.GetTenant(core_.ports.Find(id)).id, held, frame.bytes, refusal);
+}
+
+Refusal Outbound::AwaitCurrentPolicy(Refusal refusal) const {
+  if (core_.tracker.AwaitsFirstLease()) refusal.timeout = kMaxWait;
+  refusal.may_be_denied = true;
+  return refusal;
 }
 
 // The table may have the port's entries while this switch lacks its policy.
@@ -140,7 +148,13 @@ void Outbound::ProcessPacket(LocalPort& port, const IpPacket& ip) {
 
 // An entry vouches for the addresses in its key. These packets act before, or apart from, that check.
 void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
-  if (!port.policy->OwnsAddress(packet::GetSourceAddress(ip))) return Drop(port, ip, {DropReason::kSpoofedSource});
+  if (!port.policy->OwnsAddress(packet::GetSourceAddress(ip))) {
+    Refusal refusal = AwaitCurrentPolicy({.reason = DropReason::kSpoofedSource, .may_be_overtaken = true});
+    const bool is_held = refusal.timeout != Duration() &&
+                         TryHoldFrame(port.id, {port.udp_address, packet::BuildVmFrame(port.id, ip.bytes)}, refusal);
+    if (!is_held) Drop(port, ip, refusal);
+    return;
+  }
   if (ip.bytes.size() > packet::kOverlayMtu) return ProcessOversized(port, ip);
   if (ip.fragment != FragmentKind::kNone) return ProcessFragment(port, ip);
   ProcessPacket(port, ip);
@@ -225,15 +239,19 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   const PortId remote_port = ChooseRemotePort(core_.context, port, ip, slots);
   FlowSlots flow = table_.SelectFlow(slots, remote_port);
   const Slot slot = flow[EntryType::kConnection];
+  // A SYN changes no entry, and a stray one must not stall its tuple's connection.
+  const bool may_be_stray = ip.IsSyn() && table_.FindConnection(*port.partition, packet.key) != kNoSlot;
   // An entry's verdict covers the source address, and may be newer than this switch's policy.
   if ((ip.IsSyn() || (slot == kNoSlot && flow[EntryType::kReceivedSyn] == kNoSlot)) &&
       !port.policy->OwnsAddress(ip.tuple.source)) {
-    return Drop(port, ip, {DropReason::kSpoofedSource});
+    Refuse(packet, AwaitCurrentPolicy({.reason = DropReason::kSpoofedSource, .may_be_overtaken = may_be_stray}));
+    return;
   }
-  if (remote_port == PortId{}) return Drop(port, ip, {DropReason::kNoRoute});
 
   std::optional<Refusal> refusal;
-  if (ip.IsSyn()) {
+  if (remote_port == PortId{}) {
+    refusal = AwaitCurrentPolicy({DropReason::kNoRoute});
+  } else if (ip.IsSyn()) {
     refusal = TryOpen(packet, flow, remote_port);
   } else if (ip.IsSynAck()) {
     refusal = TrySendSynAck(packet, flow, remote_port);
@@ -251,7 +269,9 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   } else {
     refusal = TrySend(packet, flow, remote_port);
   }
-  if (refusal) Refuse(packet, *refusal, remote_port);
+  if (!refusal) return;
+  refusal->may_be_overtaken = may_be_stray;
+  Refuse(packet, *refusal, remote_port);
 }
 
 // For a SYN, which is always judged as a new connection, and for a datagram without an entry.
@@ -260,17 +280,16 @@ std::optional<Refusal> Outbound::TryOpen(const OutboundPacket& packet, FlowSlots
   const IpPacket& ip = packet.ip;
   Context& context = core_.context;
   const VersionedVerdict verdict = Classify(context, port, ip.tuple, context.store.FindPort(remote_port), true);
-  if (verdict.peer == Endpoint{}) return Refusal{DropReason::kNoRoute};
+  if (verdict.peer == Endpoint{}) return AwaitCurrentPolicy({DropReason::kNoRoute});
   const NewEntry entry{remote_port, Entry::kInitiator,
                        ip.IsSyn() ? ip.tcp_sequence : static_cast<uint32_t>(context.random()), verdict};
-  std::optional<Refusal> refusal = verdict.GetRefusal();
+  std::optional<Refusal> refusal;
   if (verdict.IsAllowed()) {
     refusal = ip.IsSyn() ? core_.tracker.NoteSyn(port, packet.key, flow, entry, ip.GetPayloadSize())
                          : core_.tracker.CreateConnection(port, packet.key, flow, entry);
+  } else {
+    refusal = AwaitCurrentPolicy(verdict.GetRefusal());
   }
-  // A SYN changes no entry, and a stray one must not stall its tuple's connection.
-  if (refusal && refusal->reason == DropReason::kAdmissionClosed)
-    refusal->may_be_overtaken = ip.IsSyn() && flow[EntryType::kConnection] != kNoSlot;
   const bool may_wait = refusal && refusal->timeout != Duration();
   if (!may_wait && ip.fragment != FragmentKind::kLater) port.tenant_shard->CountRuleHits(verdict.verdict);
   if (refusal) return refusal;
@@ -333,6 +352,8 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
     refusal.may_be_denied = (allowed & kSourceOpened) == 0;
     return refusal;
   }
+  if (core_.routes.Resolve(remote_port, {newest.remote_binding, newest.peer}).peer == Endpoint{})
+    return AwaitCurrentPolicy({DropReason::kNoRoute});
   header.stamp = newest.epoch;
   header.destination_binding = newest.remote_binding;
   header.flags |= allowed;
@@ -345,8 +366,6 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
   Context& context = core_.context;
   const LocalPort& port = *packet.port;
   peer = core_.routes.Resolve(header.destination_port, {header.destination_binding, peer}).peer;
-  if (peer == Endpoint{}) [[unlikely]]
-    return Drop(port, packet.ip, {DropReason::kNoRoute}, header.destination_port);
   header.source_port = port.id;
   header.source_binding = port.binding;
   header.network = port.network;

@@ -21,7 +21,10 @@ class Outbound {
 
  private:
   bool Parse(const Datagram& frame, OutboundPacket& packet);
-  bool TryHoldFrame(PortId id, const Datagram& frame);
+  std::optional<Refusal> CheckFrame(PortId id, const LocalPort* port, Endpoint source) const;
+  bool TryHoldFrame(PortId id, const Datagram& frame, Refusal& refusal);
+  // For a refusal that follows from the policy, and that an edit may have outdated while the switch was down.
+  Refusal AwaitCurrentPolicy(Refusal refusal) const;
   void ExtendTimeouts(PortId id, const Datagram& frame);
   void ProcessIrregular(LocalPort& port, IpPacket ip);
   void ProcessOversized(LocalPort& port, const IpPacket& ip);

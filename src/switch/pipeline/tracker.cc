@@ -145,8 +145,7 @@ void Tracker::ExtendTimeouts(const conntrack::Partition& partition, const IpPack
 std::optional<Refusal> Tracker::CheckAdmission() const {
   if (context_.CanAdmit(context_.now)) return std::nullopt;
   // Leases do not survive a restart, and the first may take a relay failover.
-  const bool is_starting = context_.now < context_.start_time + kMaxWait;
-  return Refusal{.reason = DropReason::kAdmissionClosed, .timeout = is_starting ? kMaxWait : Duration()};
+  return Refusal{.reason = DropReason::kAdmissionClosed, .timeout = AwaitsFirstLease() ? kMaxWait : Duration()};
 }
 
 std::optional<Refusal> Tracker::CheckCapacity(const LocalPort& port) const {

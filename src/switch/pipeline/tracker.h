@@ -61,6 +61,10 @@ class Tracker {
   // lengthens a timeout, and needs no policy.
   void ExtendTimeouts(const conntrack::Partition& partition, const IpPacket& packet);
 
+  // The switch has just started and has no relay's lease, so its policy may lack any edit made while it was down.
+  bool AwaitsFirstLease() const {
+    return context_.now < context_.start_time + kMaxWait && !context_.CanAdmit(context_.now);
+  }
   // The admission gate.
   std::optional<Refusal> CheckAdmission() const;
   std::optional<Refusal> CheckCapacity(const LocalPort& port) const;

@@ -46,7 +46,8 @@ bool Replicator::CanActivate() const {
 }
 
 void Replicator::ActivateIfReady() {
-  if (is_active_ || !CanActivate()) return;
+  if (is_active_) return;
+  if (!CanActivate()) return ServeUnchangedTables();
   is_active_ = true;
   planner_.RequestPlan();
   std::vector<PortId> ids = context_.store.ListPlacedPorts();
@@ -59,6 +60,19 @@ void Replicator::ActivateIfReady() {
     const policy::Port* port = context_.store.FindPort(item.first);
     return port == nullptr || port->host_number != context_.host;
   });
+}
+
+// The policy cache may be older than the table, and no relay may be reachable. A table with the binding that the policy
+// names can still carry its connections. It gets no holders, because the policy's list may be outdated.
+void Replicator::ServeUnchangedTables() {
+  for (const auto& [id, partition] : context_.table.partitions()) {
+    const std::optional<policy::Placement> placement = context_.store.FindPlacement(id);
+    if (placement && placement->binding == partition.header->binding && context_.store.FindPort(id) != nullptr) {
+      AddPort(*context_.table.FindPartition(id));
+    } else {
+      ErasePort(id);
+    }
+  }
 }
 
 void Replicator::HandlePolicyChange(const policy::CommitResult& result) {
@@ -79,7 +93,9 @@ void Replicator::ApplyPlacement(PortId id) {
   Partition* partition = context_.table.FindPartition(id);
   if (partition == nullptr && binding == 0 && listing == 0) return;
   Epoch& placement_epoch = context_.pages.progress().placement_epoch;
-  placement_epoch = std::max(placement_epoch, placement.epoch);
+  // A deferred delisting has raised it already. The applied epoch may now be a watermark that the cache lacks.
+  if (placement.binding != 0 || !deferred_delistings_.contains(id))
+    placement_epoch = std::max(placement_epoch, placement.epoch);
   conntrack::OrderStores();
 
   if (partition != nullptr && (binding == 0 || binding != partition->header->binding)) {
@@ -161,17 +177,23 @@ void Replicator::BindPort(Partition& partition, const policy::Placement& placeme
     header.binding = placement.binding;
   }
   if (context_.store.FindPort(header.port) == nullptr) return ErasePort(header.port);
+  if (!context_.IsCommitted(placement.epoch)) uncommitted_ports_.insert(header.port);
+  AddPort(partition).SetPlacement(placement);
+  listener_.HandleProgress(header.port);
+}
+
+// Changes nothing if the port exists.
+ReplicatedPort& Replicator::AddPort(Partition& partition) {
+  conntrack::PartitionHeader& header = *partition.header;
   auto imported = imported_records_.extract(header.port);
-  const bool imports = imported && placement.binding <= import_epoch_ && !header.is_restored;
+  const bool imports = imported && header.binding <= import_epoch_ && !header.is_restored;
   Shard& shard = GetShard(header.port);
   const auto [position, is_new] = ports_.try_emplace(header.port, shard.context, shard.scheduler, partition,
                                                      imports ? std::move(imported.mapped()) : std::vector<Record>());
   // Until now the switch lacked the port's policy, so its VM's packets could not extend any timeout.
   if (is_new && context_.now > start_time_) header.binding_clock = context_.pages.progress().clock;
   if (is_new) listener_.HandleBinding(header.port, position->second);
-  if (!context_.IsCommitted(placement.epoch)) uncommitted_ports_.insert(header.port);
-  position->second.SetPlacement(placement);
-  listener_.HandleProgress(header.port);
+  return position->second;
 }
 
 bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
@@ -207,7 +229,7 @@ void Replicator::RunStreams(size_t shard_index) {
 }
 
 void Replicator::Tick() {
-  ActivateIfReady();
+  if (CanActivate()) ActivateIfReady();
   if (!is_active_) return;
   if (next_allocation_ <= context_.now) {
     next_allocation_ = Instant::max();

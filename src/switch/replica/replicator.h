@@ -43,7 +43,7 @@ class Replicator {
   void SetStartEpoch(Epoch epoch);
   void SetCommittedEpoch(Epoch epoch);
   void HandlePolicyChange(const policy::CommitResult& result);
-  // Until the policy is new enough for the table, this switch has no ports and serves no replicas.
+  // Until the policy is new enough for the table, this switch serves no replicas and changes no partition's role.
   bool is_active() const { return is_active_; }
   void ActivateIfReady();
 
@@ -85,12 +85,14 @@ class Replicator {
 
   Shard& GetShard(PortId id) { return shards_[context_.table.GetShardIndex(id)]; }
   bool CanActivate() const;
+  void ServeUnchangedTables();
   void ApplyPlacement(PortId id);
   void ImportAsReplica(Partition& partition);
   bool DeferDelisting(Partition& partition, const policy::Placement& placement);
   void AcceptNewListing(packet::Reader open_body);
   void ErasePort(PortId id);
   void BindPort(Partition& partition, const policy::Placement& placement);
+  ReplicatedPort& AddPort(Partition& partition);
 
   Context& context_;
   Listener& listener_;

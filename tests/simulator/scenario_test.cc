@@ -253,6 +253,16 @@ TEST_P(ScenarioTest, DeniedUdpStreamStaysDeniedPastEveryTimeout) {
   ExpectOpener(flow, kClient);
 }
 
+TEST_P(ScenarioTest, DeniedUdpFlowStaysDeniedWhileItsVmsSendInTurn) {
+  const size_t flow = Connect(Protocol::kUdp, 0, 1);
+  AllowOnlyFrom(1);
+  // Each turn outlasts the other VM's entry.
+  for (int count = 0; count < 24; ++count) {
+    EXPECT_FALSE(SendAndReceive(flow, count < 12 ? kClient : kServer)) << count;
+    world.RunFor(20s);
+  }
+}
+
 TEST_P(ScenarioTest, StraySynDoesNotReverseDeniedConnection) {
   const size_t flow = Connect(Protocol::kTcp, 0, 1);
   AllowOnlyFrom(1);
@@ -367,6 +377,22 @@ TEST_P(ScenarioTest, UdpFlowReachesStandbyOwnerOfVirtualAddress) {
     EXPECT_EQ(ExchangePackets(flow), 2);
     editor.EditTenant(kTenant, [=](TenantPolicy& policy) { policy.slots[kVirtualSlots[0]].port.*setting = true; });
     world.RunFor(500ms);
+  }
+}
+
+TEST_P(ScenarioTest, NewConnectionToStandbyOwnerSurvivesFailback) {
+  const auto set_enabled = [&](bool is_enabled) {
+    editor.EditTenant(kTenant,
+                      [=](TenantPolicy& policy) { policy.slots[kVirtualSlots[0]].port.is_enabled = is_enabled; });
+    world.RunFor(3s);
+  };
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+    const size_t flow = Connect(protocol, 0, kVirtualAddress);
+    set_enabled(false);
+    Reconnect(flow, kClient);
+    set_enabled(true);
+    EXPECT_TRUE(SendAndReceive(flow, kClient));
+    EXPECT_EQ(vms.record().sent.back().receiver, editor.GetAttachment(kTenant, kVirtualSlots[1]).port);
   }
 }
 

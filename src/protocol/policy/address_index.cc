@@ -16,6 +16,14 @@ uint64_t HashPrefix(NetworkId network, const IpPrefix& prefix) {
 
 }  // namespace
 
+int GetMatchLength(const Port& port, const IpAddress& address) {
+  int length = -1;
+  for (const IpPrefix& prefix : port.addresses) {
+    if (prefix.Contains(address)) length = std::max<int>(length, prefix.length);
+  }
+  return length;
+}
+
 bool AddressIndex::Owner::RanksBelow(const Owner& other) const {
   return other.port && (!port || GetRank(*port) > GetRank(*other.port));
 }
@@ -28,6 +36,20 @@ const Port* AddressIndex::Find(NetworkId network, const IpAddress& address) cons
     if (const Port* const port = FindOwner(network, IpPrefix::FromAddress(address, length))) return port;
   }
   return nullptr;
+}
+
+bool AddressIndex::MayHaveSeveralOwners(NetworkId network, const IpAddress& address) const {
+  size_t owner_count = 0;
+  const auto count_owners = [&](uint8_t length) {
+    const uint64_t hash = HashPrefix(network, IpPrefix::FromAddress(address, length));
+    owners_.VisitFrom({hash, nullptr}, [&](const Owner& owner) { return owner.hash == hash && ++owner_count < 2; });
+  };
+  const auto bit_count = static_cast<uint8_t>(GetBitCount(address.family));
+  count_owners(bit_count);
+  for (const auto& [length, count] : prefix_counts_) {
+    if (length < bit_count) count_owners(length);
+  }
+  return owner_count > 1;
 }
 
 void AddressIndex::Update(std::span<const Port* const> removed, std::span<const Port* const> added) {

@@ -13,9 +13,14 @@
 
 namespace epochwall::policy {
 
+// Of the longest of the port's prefixes that contains `address`, or -1.
+int GetMatchLength(const Port& port, const IpAddress& address);
+
 class AddressIndex {
  public:
   const Port* Find(NetworkId network, const IpAddress& address) const;
+  // Also true if one port owns `address` through several prefixes.
+  bool MayHaveSeveralOwners(NetworkId network, const IpAddress& address) const;
   // A port must outlive every copy of the index that has it.
   void Update(std::span<const Port* const> removed, std::span<const Port* const> added);
 

@@ -47,6 +47,9 @@ class Scope {
   const Port* FindPortByAddress(NetworkId network, const IpAddress& address) const {
     return address_index_.Find(network, address);
   }
+  bool MayHaveSeveralOwners(NetworkId network, const IpAddress& address) const {
+    return address_index_.MayHaveSeveralOwners(network, address);
+  }
   const Port* FindPort(PortId id) const;
   RuleMatch FindMatch(const RuleQuery& query) const {
     return classifier_.FindMatch(query, address_groups_, shared_groups_);

@@ -9,10 +9,14 @@ class Store::Committer {
   Committer(Store& store, Epoch epoch) : store_(store), state_(*store.state_), epoch_(epoch) {}
 
   CommitResult Commit(DecodedUpdate& update) && {
-    if (update.cluster) CommitCluster(*update.cluster);
+    const bool has_moved_host = update.cluster && CommitCluster(*update.cluster);
     for (auto& [id, scope] : update.scopes) SwapVersions(id, scope);
     // Apart from the above, because linking changes other scopes, whose next versions must be in place by then.
     LinkScopes(update);
+    if (has_moved_host) {
+      // No verdict differs, but connection entries cache their peer's tunnel address until they are revalidated.
+      for (const auto& [id, scope] : state_.scopes) RecordChange(*scope, EditReach::MakeUnbounded());
+    }
     CommitPorts(update);
     state_.placements.ApplyEdits(update.placements, state_.role == Role::kDistribute ? &state_.subscriptions : nullptr,
                                  result_);
@@ -22,16 +26,15 @@ class Store::Committer {
   }
 
  private:
-  void CommitCluster(ClusterEdit& edit) {
+  // Returns true if a host's tunnel address has changed.
+  bool CommitCluster(ClusterEdit& edit) {
     result_.hosts_changed = edit.replaces || !edit.hosts.empty();
     result_.relay_set_changed = edit.relay_set || (edit.replaces && state_.cluster.relay_set());
     if (state_.role == Role::kDistribute) ListHostChanges(edit);
     const bool has_moved_host = state_.cluster.Apply(edit);
     // No packet depends on a new host before it has a port, whose update brings all earlier epochs along.
     if (!has_moved_host && !edit.replaces && !result_.relay_set_changed) ReportReach(ScopeId::kCluster, {});
-    if (!has_moved_host) return;
-    // No verdict differs, but connection entries cache their peer's tunnel address until they are revalidated.
-    for (const auto& [id, scope] : state_.scopes) RecordChange(*scope, EditReach::MakeUnbounded());
+    return has_moved_host;
   }
 
   // Call before the edit is applied.

@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "switch/conntrack/key.h"
+#include "switch/packet/binding_distance.h"
 
 namespace epochwall::conntrack {
 
@@ -33,7 +34,7 @@ struct Entry {
     kInitiator = 1 << 1,   // The orientation: the local port opened the connection.
     kConfirmed = 1 << 2,   // The responder has accepted the connection. Without it the entry is tentative.
     kReplicated = 1 << 3,  // Enough holders have acknowledged the entry for delivery within this host.
-    kSharesKey = 1 << 4,   // An entry for another remote port may have the same key.
+    kSharesKey = 1 << 4,   // Another remote port may have an entry with this key, or receive its packets.
     kBlocked = 1 << 5,
     kChallenged = 1 << 14,        // A sent SYN that a challenge ACK has answered.
     kAdopted = 1 << 15,           // The verdict is from an epoch that this switch had not applied.
@@ -51,6 +52,17 @@ struct Entry {
     kRemoteSequenceVerified = 1 << 14,  // A connection: the local VM expects sequence_or_id.
   };
 
+  // Rare states of a connection. They are bits of `kind`, so Table::FindConnection does not find such an entry.
+  enum Mark : uint16_t {
+    // The local VM has since used the key with another owner of the remote address. This decides only routing.
+    kPreviousOwner = 1 << 10,
+    // That FIN came in a first fragment, so its segment may end later than the entry says.
+    kFragmentedLocalFin = 1 << 11,
+    kFragmentedRemoteFin = 1 << 12,
+  };
+
+  bool HasMark(Mark mark) const { return (kind & mark) != 0; }
+  void SetMark(Mark mark, bool is_set) { kind = (kind & ~mark) | (is_set ? mark : 0); }
   bool HasAny(unsigned mask) const { return (flags & mask) != 0; }
   bool HasAll(unsigned mask) const { return (flags & mask) == mask; }
   uint8_t GetProtocol() const { return static_cast<uint8_t>(kind); }
@@ -63,9 +75,9 @@ struct Entry {
   // 0 if the entry has no verdict.
   Epoch GetVerdictEpoch() const { return verdict >> 1; }
   void SetVerdict(bool is_allowed, Epoch epoch) { verdict = epoch << 1 | (is_allowed ? 1 : 0); }
-  Epoch GetRemoteBinding() const { return GetVerdictEpoch() - remote_binding_distance; }
+  Epoch GetRemoteBinding() const { return packet::BindingDistance::Decode(GetVerdictEpoch(), remote_binding_distance); }
   void SetRemoteBinding(Epoch binding, Epoch verdict_epoch) {
-    remote_binding_distance = std::min<Epoch>(verdict_epoch - binding, UINT32_MAX);
+    remote_binding_distance = packet::BindingDistance::Encode(verdict_epoch, binding);
   }
   Endpoint GetPeer() const { return {peer_address, static_cast<uint16_t>(peer_l4_port)}; }
 
@@ -82,13 +94,12 @@ struct Entry {
   uint64_t addresses = 0;  // As in Key.
   uint32_t l4_ports = 0;
   uint32_t partition_id = 0;
-  uint16_t kind = 0;  // Key::kind, and the EntryType in the top bits.
+  uint16_t kind = 0;  // Key::kind, the Marks, and the EntryType in the top bits.
   uint16_t flags = 0;
   uint32_t last_seen = 0;  // On the table's clock.
   PortId remote_port{};
   uint64_t verdict = 0;  // One word, so that a verdict never pairs with another's epoch.
-  // The remote port's binding and tunnel endpoint, at the verdict's epoch. As in the tunnel header, the binding is a
-  // saturating distance below that epoch.
+  // The remote port's binding and tunnel endpoint, at the verdict's epoch. The binding is relative to that epoch.
   uint32_t remote_binding_distance = 0;
   uint32_t peer_address = 0;
   uint64_t peer_l4_port : 16 = 0;

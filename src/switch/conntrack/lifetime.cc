@@ -29,18 +29,29 @@ void TrackSynAck(Entry& entry, Sender sender, const packet::IpPacket& syn_ack) {
   if (entry.IsInitiator() == (sender == Sender::kLocal)) entry.flags |= Entry::kEstablished;
 }
 
+// No later fragment shows its TCP header, so the local VM's next number within a datagram's length is the FIN's end.
+void ExtendFragmentedFin(Entry& entry, Entry::Mark mark, uint32_t& fin_end, uint32_t sequence) {
+  if (!entry.HasMark(mark) || sequence - fin_end - 1 >= UINT16_MAX) return;
+  entry.SetMark(mark, false);
+  fin_end = sequence;
+}
+
 // After a FIN, a direction's number stays at that FIN's end, which its acknowledgement must match. If the local VM
 // goes beyond it, the FIN was stray.
 void TrackSentSegment(Entry& entry, const packet::IpPacket& segment) {
   const bool is_fin = (segment.tcp_flags & packet::kTcpFin) != 0;
   const uint32_t end = GetDataEnd(segment) + (is_fin ? 1 : 0);
+  ExtendFragmentedFin(entry, Entry::kFragmentedLocalFin, entry.local_sequence, end);
   if (!entry.HasAny(Entry::kLocalFin) || (is_fin ? end != entry.local_sequence : IsAfter(end, entry.local_sequence))) {
     entry.flags = (entry.flags & ~(Entry::kLocalFin | Entry::kLocalFinAcked)) | (is_fin ? Entry::kLocalFin : 0);
-    entry.local_sequence = end;
+    entry.SetMark(Entry::kFragmentedLocalFin, is_fin && segment.fragment == packet::FragmentKind::kFirst);
+    if (is_fin || !IsProbe(entry, segment)) entry.local_sequence = end;
   }
   if ((segment.tcp_flags & packet::kTcpAck) == 0) return;
+  ExtendFragmentedFin(entry, Entry::kFragmentedRemoteFin, entry.sequence_or_id, segment.tcp_acknowledgement);
   if (!entry.HasAny(Entry::kRemoteFin) || IsAfter(segment.tcp_acknowledgement, entry.sequence_or_id)) {
     entry.flags &= ~(Entry::kRemoteFin | Entry::kRemoteFinAcked);
+    entry.SetMark(Entry::kFragmentedRemoteFin, false);
     TrackAcknowledgement(entry, segment.tcp_acknowledgement);
   } else if (segment.tcp_acknowledgement == entry.sequence_or_id) {
     entry.flags |= Entry::kRemoteFinAcked | Entry::kRemoteSequenceVerified;
@@ -57,6 +68,7 @@ void TrackReceivedSegment(Entry& entry, const packet::IpPacket& segment) {
     entry.flags = (entry.flags & ~Entry::kRemoteFinAcked) | Entry::kRemoteFin;
     OrderStores();
     entry.sequence_or_id = fin_end;
+    entry.SetMark(Entry::kFragmentedRemoteFin, segment.fragment == packet::FragmentKind::kFirst);
   }
   if (entry.HasAny(Entry::kLocalFin) && (segment.tcp_flags & packet::kTcpAck) != 0 &&
       segment.tcp_acknowledgement == entry.local_sequence) {

@@ -56,6 +56,11 @@ inline void SetExpectedSequence(Entry& entry, uint32_t sequence) {
   entry.flags |= Entry::kRemoteSequenceVerified;
 }
 
+// A keepalive or window probe has no data, and the number before the next.
+inline bool IsProbe(const Entry& entry, const packet::IpPacket& segment) {
+  return segment.tcp_sequence + 1 == entry.local_sequence && segment.GetPayloadSize() == 0;
+}
+
 // The local VM's acknowledgement may lag behind data that was delivered in sequence.
 inline void TrackAcknowledgement(Entry& entry, uint32_t acknowledgement) {
   constexpr uint32_t kMaxLagBytes = 16 << 20;
@@ -89,7 +94,7 @@ inline bool TrackPacket(Entry& entry, Sender sender, const packet::IpPacket& pac
   if ((entry.flags & (Entry::kEstablished | kCloseFlags)) == Entry::kEstablished &&
       (packet.tcp_flags & kControlFlags) == packet::kTcpAck) [[likely]] {
     if (sender == Sender::kLocal) {
-      entry.local_sequence = GetDataEnd(packet);
+      if (!IsProbe(entry, packet)) entry.local_sequence = GetDataEnd(packet);
       TrackAcknowledgement(entry, packet.tcp_acknowledgement);
     } else {
       TrackReceivedData(entry, packet);

@@ -17,7 +17,8 @@ Entry MakeEntry(const Record& record, uint32_t clock) {
   const unsigned flags =
       Entry::kEstablished | Entry::kReplicated | (record.Has(Record::kInitiator) ? Entry::kInitiator : 0) |
       (record.Has(Record::kConfirmed) ? Entry::kConfirmed : 0) | (record.Has(Record::kClosed) ? kCopiedClose : 0);
-  return {.flags = static_cast<uint16_t>(flags),
+  return {.kind = record.Has(Record::kPreviousOwner) ? uint16_t{Entry::kPreviousOwner} : uint16_t{0},
+          .flags = static_cast<uint16_t>(flags),
           .last_seen = clock,
           .remote_port = record.remote_port,
           .version = kInitialVersion,
@@ -30,6 +31,8 @@ void MergeState(Table& table, Partition& partition, Slot slot, const Record& rec
     table.MarkChanged(partition, slot);
     entry.flags |= Entry::kConfirmed;
   }
+  if (record.Has(Record::kPreviousOwner) && entry.version == kInitialVersion)
+    entry.SetMark(Entry::kPreviousOwner, true);
   if (!record.Has(Record::kClosed) && (entry.flags & kResetFlags) == kCopiedClose) entry.flags &= ~kCopiedClose;
 }
 
@@ -72,7 +75,8 @@ uint8_t Record::MakeFlags(bool is_initiator, bool is_confirmed, bool is_closed) 
 Record Record::FromTable(const Table& table, Slot slot) {
   const Entry& entry = table.GetEntry(slot);
   const uint8_t flags =
-      MakeFlags(entry.IsInitiator(), entry.HasAny(Entry::kConfirmed), IsClosed(entry) || entry.HasAll(kCopiedClose));
+      MakeFlags(entry.IsInitiator(), entry.HasAny(Entry::kConfirmed), IsClosed(entry) || entry.HasAll(kCopiedClose)) |
+      (entry.HasMark(Entry::kPreviousOwner) ? kPreviousOwner : 0);
   return {table.GetKey(slot), entry.remote_port, table.GetProvenance(slot).admission_epoch, entry.sequence_or_id,
           entry.GetType() == EntryType::kTombstone ? uint8_t{kDeleted} : flags};
 }
@@ -116,6 +120,7 @@ bool StoreRecord(Table& table, Partition& replica, const Record& record) {
   Entry& entry = table.GetEntry(slot);
   entry.verdict = 0;
   entry.sequence_or_id = record.id;
+  entry.kind = record.key.kind | copy.kind;
   table.GetProvenance(slot) = {record.admission_epoch};
   OrderStores();
   entry.flags = copy.flags | (entry.flags & (Entry::kLive | Entry::kSharesKey));

@@ -12,7 +12,7 @@ void WriteKey(packet::Writer& writer, const Key& key);
 
 struct Record {
   static constexpr size_t kMaxSize = 35 + sizeof(Ipv6Words);
-  enum Flag : uint8_t { kInitiator = 1, kConfirmed = 2, kClosed = 4, kDeleted = 8 };
+  enum Flag : uint8_t { kInitiator = 1, kConfirmed = 2, kClosed = 4, kDeleted = 8, kPreviousOwner = 16 };
 
   static uint8_t MakeFlags(bool is_initiator, bool is_confirmed, bool is_closed);
   // `slot` holds a connection or a tombstone.

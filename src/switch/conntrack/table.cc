@@ -74,6 +74,7 @@ void Table::WriteRow(Slot slot, Entry entry, const Key& key, const Provenance& p
 Slot Table::Insert(Partition& partition, const HashedKey& key, Entry entry, const Provenance& provenance) {
   const EntryType type = entry.GetType();
   const bool is_connection = type == EntryType::kConnection;
+  const uint16_t kind = key.key.kind | (entry.kind & ~Key::kKindMask);
   const bool is_change = is_connection && entry.version != kInitialVersion;
   Slot slot = kNoSlot;
   for (const Slot other_slot : FindAll(partition, key)) {
@@ -107,7 +108,7 @@ Slot Table::Insert(Partition& partition, const HashedKey& key, Entry entry, cons
     if (is_change) MarkChanged(partition, slot);
   }
   OrderStores();
-  GetEntry(slot).SetType(type);
+  GetEntry(slot).kind = kind;
   CountEntry(partition, type, 1);
   return slot;
 }

@@ -80,7 +80,7 @@ class Table {
     key.candidate = partition.index->FindCandidate(key.hash);
     if (key.candidate != kNoSlot) PrefetchLineForWrite(&GetEntry(key.candidate));
   }
-  // One of the key's entries of type kConnection, or kNoSlot.
+  // One of the key's entries of type kConnection without an Entry::Mark, or kNoSlot.
   [[gnu::always_inline]] Slot FindConnection(const Partition& partition, const HashedKey& key) const {
     if (key.candidate != kNoSlot && HasKey(key.candidate, partition, key.key, UINT16_MAX) &&
         GetEntry(key.candidate).HasAny(Entry::kLive)) [[likely]] {

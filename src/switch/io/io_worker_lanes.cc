@@ -37,6 +37,7 @@ void IoWorker::ReadAndShare(Instant now, const FairScheduler::Turn& turn) {
     datagrams_.clear();
     barrier = lanes_->AddBatch(queue, reader.sockets().GetAccount(read.queue_index), next_batch_);
   }
+  RecordFragmentLanes(datagrams_, queue->is_tunnel);
   if (read.has_emptied_predecessor) barrier = {queue, queue->added_batch_count()};
 }
 

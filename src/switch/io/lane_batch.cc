@@ -37,6 +37,11 @@ size_t GetTunnelLane(packet::ByteSpan datagram) {
 
 }  // namespace
 
+void RecordFragmentLanes(std::span<const datapath::Datagram> input, bool is_tunnel) {
+  for (const datapath::Datagram& datagram : input)
+    is_tunnel ? GetTunnelLane(datagram.bytes) : GetFrameLane(datagram.bytes);
+}
+
 void LaneBatch::Fill(std::span<const datapath::Datagram> input, bool is_tunnel, UdpReceiver::Buffers& buffers) {
   // First each lane's totals, and then where its next datagram goes.
   std::array<uint32_t, kLaneCount> indexes{};

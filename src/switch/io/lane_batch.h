@@ -17,6 +17,9 @@ namespace epochwall::vswitch {
 inline constexpr size_t kLaneCount = 64;
 using LaneMask = uint64_t;
 
+// For datagrams that bypass the lanes. A first fragment among them decides the lane of its datagram's later ones.
+void RecordFragmentLanes(std::span<const datapath::Datagram> input, bool is_tunnel);
+
 class LaneBatch {
  public:
   // `input` has fewer than 65,536 datagrams, in `buffers`. They are copied, or `buffers` is replaced.

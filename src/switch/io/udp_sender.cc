@@ -13,6 +13,10 @@ namespace {
 
 constexpr size_t kOldKernelMaxSegmentCount = 64;
 
+// The kernel may deschedule a thread between the messages of one call, and the guard voids nothing before the call
+// returns. With less time than this left, each message therefore gets a call of its own.
+constexpr Duration kMinTimeLeftForBatch = 800ms;
+
 template <typename Value>
 void AppendControlData(msghdr& header, int level, int type, Value value) {
   auto* control = reinterpret_cast<cmsghdr*>(static_cast<char*>(header.msg_control) + header.msg_controllen);
@@ -117,8 +121,9 @@ int UdpSender::SendMessages(std::span<mmsghdr> messages, std::span<iovec> buffer
 // After a partial send the kernel reports no error, so the next call starts with the refused message and gets it.
 void UdpSender::Flush() {
   for (size_t index = 0; index < message_count_;) {
-    const size_t remaining_count = message_count_ - index;
-    const int sent_count = SendMessages({&messages_[index], remaining_count}, {&buffers_[index], remaining_count});
+    size_t count = message_count_ - index;
+    if (count > 1 && guard_ != nullptr && BootClock::now() + kMinTimeLeftForBatch > deadline_) count = 1;
+    const int sent_count = SendMessages({&messages_[index], count}, {&buffers_[index], count});
     if (sent_count <= 0) {
       HandleFailure(index++, errno);
       continue;

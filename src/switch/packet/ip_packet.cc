@@ -25,6 +25,7 @@ IpAddress LoadIpv6Address(const uint8_t* source) {
 void SetFragment(IpPacket& packet, uint32_t id, uint16_t offset, bool has_more) {
   if (offset == 0 && !has_more) return;
   packet.fragment = offset == 0 ? FragmentKind::kFirst : FragmentKind::kLater;
+  packet.has_more_fragments = has_more;
   packet.fragment_id = id;
   packet.fragment_offset = offset;
 }
@@ -98,14 +99,25 @@ FlowPorts ParseIcmpPorts(IpFamily family, ByteSpan header) {
     IpFamily family;
     uint8_t request;
     uint8_t reply;
+    bool has_status_code = false;  // The reply's code is not the request's.
   };
-  static constexpr Query kQueries[] = {{IpFamily::kV4, ICMP_ECHO, ICMP_ECHOREPLY},
-                                       {IpFamily::kV4, ICMP_TIMESTAMP, ICMP_TIMESTAMPREPLY},
-                                       {IpFamily::kV6, ICMP6_ECHO_REQUEST, ICMP6_ECHO_REPLY}};
+  static constexpr Query kQueries[] = {
+      {IpFamily::kV4, ICMP_ECHO, ICMP_ECHOREPLY},
+      {IpFamily::kV6, ICMP6_ECHO_REQUEST, ICMP6_ECHO_REPLY},
+      {IpFamily::kV4, ICMP_TIMESTAMP, ICMP_TIMESTAMPREPLY},
+      {IpFamily::kV4, ICMP_INFO_REQUEST, ICMP_INFO_REPLY},
+      {IpFamily::kV4, ICMP_ADDRESS, ICMP_ADDRESSREPLY},
+      {IpFamily::kV4, 37, 38},        // Domain name.
+      {IpFamily::kV4, 42, 43, true},  // Extended echo.
+      {IpFamily::kV6, kNodeInformationQuery, 140, true},
+      {IpFamily::kV6, 144, 145},        // Home agent address discovery.
+      {IpFamily::kV6, 160, 161, true},  // Extended echo.
+  };
   const uint16_t identifier = Load<uint16_t>(&header[4]);
   for (const Query& query : kQueries) {
     if (query.family != family) continue;
-    const auto service = static_cast<uint16_t>(query.request << 8 | header[1]);
+    const uint8_t code = header[0] == query.reply && query.has_status_code ? 0 : header[1];
+    const auto service = static_cast<uint16_t>(query.request << 8 | code);
     if (header[0] == query.request) return {identifier, service, false};
     if (header[0] == query.reply) return {service, identifier, true};
   }
@@ -143,7 +155,10 @@ bool ParseIpPacket(ByteSpan bytes, IpPacket& packet) {
   packet.bytes = bytes = bytes.first(GetIpPacketSize(bytes));
   const Layout layout = ParseNetworkHeader(bytes, packet);
   if (layout.transport == 0) return false;
-  if (packet.fragment == FragmentKind::kLater) return true;
+  if (packet.fragment != FragmentKind::kNone) [[unlikely]] {
+    packet.fragment_size = bytes.size() - layout.fragmentable;
+    if (packet.fragment == FragmentKind::kLater) return true;
+  }
 
   const ByteSpan transport = bytes.subspan(layout.transport);
   if (!ParsePorts(transport, packet.tuple)) return false;

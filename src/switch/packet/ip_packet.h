@@ -55,11 +55,20 @@ struct Tuple {
   bool operator==(const Tuple&) const = default;
 };
 
+// RFC 4620. A reply does not show its query's code, and is parsed as if that were 0.
+inline constexpr uint8_t kNodeInformationQuery = 139;
+inline constexpr uint8_t kNodeInformationCodeCount = 3;
+
 enum class FragmentKind : uint8_t { kNone, kFirst, kLater };
 
 struct IpPacket {
   bool IsSyn() const { return (tcp_flags & (kTcpSyn | kTcpAck | kTcpRst)) == kTcpSyn; }
   bool IsSynAck() const { return (tcp_flags & (kTcpSyn | kTcpAck | kTcpRst)) == (kTcpSyn | kTcpAck); }
+  bool IsNodeInformationReply() const {
+    return tuple.ports.is_icmp_reply && tuple.ports.src_port >> 8 == kNodeInformationQuery && !is_icmp_error;
+  }
+  // The packet alone does not show `tuple.ports`.
+  bool HasInferredPorts() const { return fragment == FragmentKind::kLater || IsNodeInformationReply(); }
   size_t GetPayloadSize() const { return bytes.size() - payload_offset; }
 
   ByteSpan bytes;  // Without padding.
@@ -67,6 +76,7 @@ struct IpPacket {
   Tuple tuple;
   bool is_icmp_error = false;
   FragmentKind fragment = FragmentKind::kNone;
+  bool has_more_fragments = false;
   uint8_t tcp_flags = 0;
   uint16_t payload_offset = 0;  // Where the L4 header ends, in `bytes`.
   uint32_t tcp_sequence = 0;
@@ -74,6 +84,7 @@ struct IpPacket {
   uint32_t fragment_id = 0;
   // In the datagram's fragmentable part: where a later fragment starts, or where a first fragment's headers end.
   uint16_t fragment_offset = 0;
+  uint16_t fragment_size = 0;  // A fragment's share of that part.
 };
 
 // The length that the IP header states, or 0 if `bytes` does not start with a whole IPv4 or IPv6 packet.

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/crypto.h"
+#include "switch/packet/binding_distance.h"
 
 namespace epochwall::packet {
 namespace {
@@ -70,8 +71,8 @@ size_t DecodePacket(ByteSpan datagram, Prefix prefix, TunnelDatagram& result) {
   header.stamp = Load<uint64_t>(&datagram[28]);
   header.source_port = PortId{Load<uint64_t>(&datagram[36])};
   header.destination_port = PortId{Load<uint64_t>(&datagram[44])};
-  header.source_binding = header.stamp - Load<uint32_t>(&datagram[52]);
-  header.destination_binding = header.stamp - Load<uint32_t>(&datagram[56]);
+  header.source_binding = BindingDistance::Decode(header.stamp, Load<uint32_t>(&datagram[52]));
+  header.destination_binding = BindingDistance::Decode(header.stamp, Load<uint32_t>(&datagram[56]));
   header.entry_id = Load<uint32_t>(&datagram[60]);
   header.network = NetworkId{Load<uint64_t>(&datagram[64]) >> 8};
   header.protocol = datagram[71];
@@ -122,7 +123,7 @@ void TunnelCodec::SetKeys(std::span<const TunnelKey> keys) {
 }
 
 void TunnelCodec::EncodeUnsignedPacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const {
-  const auto get_distance = [&](Epoch binding) { return std::min<uint64_t>(header.stamp - binding, UINT32_MAX); };
+  const auto get_distance = [&](Epoch binding) { return uint64_t{BindingDistance::Encode(header.stamp, binding)}; };
   Writer writer = WriteCommonFields(output, MakePacketPrefix(header.network, ip_packet), signing_key_id_, header.flags,
                                     header.sender);
   writer.Write<uint64_t>(header.stamp);

@@ -56,12 +56,12 @@ struct PacketHeader {
   Epoch stamp = 0;
   PortId source_port{};
   PortId destination_port{};
-  // As of the stamp, so neither is later. One that is over 2^32 epochs older is decoded as an upper bound.
+  // As of the stamp, so neither is later. A much older one is decoded as an upper bound (binding_distance.h).
   Epoch source_binding = 0;
   Epoch destination_binding = 0;
   NetworkId network{};    // The source port's. Its low 24 bits are the VNI.
   Endpoint sender;        // The source port's tunnel endpoint.
-  uint32_t entry_id = 0;  // The opener's, for protocols other than TCP. A later fragment has its L4 ports here.
+  uint32_t entry_id = 0;  // The opener's, for protocols other than TCP. Or the L4 ports, if they are inferred.
   uint8_t protocol = 0;
   uint8_t flags = 0;
 };

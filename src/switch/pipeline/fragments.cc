@@ -13,8 +13,14 @@ FragmentTracker::DatagramId FragmentTracker::DatagramId::FromFragment(const pack
 
 std::vector<packet::Bytes> FragmentTracker::AddFirstFragment(Instant now, const packet::IpPacket& fragment) {
   const DatagramId id = DatagramId::FromFragment(fragment);
-  if (datagrams_.size() == kMaxDatagrams) datagrams_.pop_front();
-  datagrams_.push_back({id, now + kTimeout, fragment.tuple.protocol, fragment.tuple.ports, fragment.fragment_offset});
+  if (datagrams_.size() == kMaxDatagrams) {
+    const auto finished = std::ranges::find_if(datagrams_, [&](const KnownDatagram& datagram) {
+      return datagram.received_size >= datagram.total_size || datagram.expiry <= now;
+    });
+    datagrams_.erase(finished != datagrams_.end() ? finished : datagrams_.begin());
+  }
+  datagrams_.push_back({id, now + kTimeout, fragment.tuple.protocol, fragment.tuple.ports, fragment.fragment_offset,
+                        fragment.fragment_size});
 
   std::vector<packet::Bytes> released;
   for (WaitingFragment& waiting : waiting_) {
@@ -24,7 +30,7 @@ std::vector<packet::Bytes> FragmentTracker::AddFirstFragment(Instant now, const 
   return released;
 }
 
-FragmentTracker::Match FragmentTracker::ResolveLaterFragment(Instant now, packet::IpPacket& fragment) const {
+FragmentTracker::Match FragmentTracker::ResolveLaterFragment(Instant now, packet::IpPacket& fragment) {
   const DatagramId id = DatagramId::FromFragment(fragment);
   const auto found = std::ranges::find(datagrams_.rbegin(), datagrams_.rend(), id, &KnownDatagram::id);
   if (found == datagrams_.rend() || found->expiry <= now) return Match::kUnknown;
@@ -32,6 +38,8 @@ FragmentTracker::Match FragmentTracker::ResolveLaterFragment(Instant now, packet
   if (fragment.fragment_offset < found->header_end) return Match::kOverlapsHeaders;
   fragment.tuple.protocol = found->protocol;
   fragment.tuple.ports = found->ports;
+  found->received_size += fragment.fragment_size;
+  if (!fragment.has_more_fragments) found->total_size = fragment.fragment_offset + fragment.fragment_size;
   return Match::kFound;
 }
 

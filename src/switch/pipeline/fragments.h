@@ -14,7 +14,7 @@ namespace epochwall::datapath {
 
 class FragmentTracker {
  public:
-  static constexpr size_t kMaxDatagrams = 128;
+  static constexpr size_t kMaxDatagrams = 128;  // In progress. Complete ones stay for duplicates, if there is room.
   static constexpr size_t kMaxWaitingFragments = 128;
   static constexpr Duration kTimeout = 2s;
 
@@ -23,7 +23,7 @@ class FragmentTracker {
   // Returns the fragments of the same datagram that were waiting.
   std::vector<packet::Bytes> AddFirstFragment(Instant now, const packet::IpPacket& fragment);
   // On kFound, completes `fragment.tuple`.
-  Match ResolveLaterFragment(Instant now, packet::IpPacket& fragment) const;
+  Match ResolveLaterFragment(Instant now, packet::IpPacket& fragment);
   // Keeps a fragment until its first arrives. Returns false if that pushed out the oldest waiting one.
   bool AddWaitingFragment(Instant now, const packet::IpPacket& fragment);
   // Returns how many waiting fragments timed out.
@@ -50,6 +50,8 @@ class FragmentTracker {
     uint8_t protocol;
     packet::FlowPorts ports;
     uint16_t header_end;
+    size_t received_size = 0;
+    size_t total_size = SIZE_MAX;  // Known from the last fragment.
   };
   struct WaitingFragment {
     DatagramId id;

@@ -39,24 +39,40 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
   } else {
     is_held_again_ = true;
   }
-  if (packet.stage != Stage::kInbound) {
-    Flow& flow = queue.outbound_flows[packet.flow_hash];
-    // The pass in progress may release the packets before this one, and would then leave it to the retry interval.
-    queue.needs_pass |=
-        replayed_ == nullptr && queue.remaining_count > 0 && flow.packet_count > 0 && flow.last_held_pass != queue.pass;
-    flow = {flow.packet_count + (is_new ? 1 : 0), is_new ? flow.last_held_pass : queue.pass, refusal};
-  }
+  Flow& flow = queue.flows[{packet.stage, packet.flow_hash}];
+  // The pass in progress may release the packets before this one, and would then leave it to the retry interval.
+  queue.needs_pass |=
+      replayed_ == nullptr && queue.remaining_count > 0 && flow.packet_count > 0 && flow.last_held_pass != queue.pass;
+  flow = {flow.packet_count + (is_new ? 1 : 0), is_new ? flow.last_held_pass : queue.pass, refusal,
+          flow.overtaking_pass};
   return true;
 }
 
 std::optional<Refusal> HoldQueue::FindEarlierWait(PortId port, Stage stage, uint64_t flow_hash) const {
   const auto queue = queues_.find(port);
   if (queue == queues_.end()) return std::nullopt;
-  const auto flow = queue->second.outbound_flows.find(flow_hash);
-  if (flow == queue->second.outbound_flows.end()) return std::nullopt;
+  const auto flow = queue->second.flows.find({stage, flow_hash});
+  if (flow == queue->second.flows.end()) return std::nullopt;
   const bool is_first =
       replayed_ != nullptr && replayed_->packet.stage == stage && flow->second.last_held_pass != queue->second.pass;
   return is_first ? std::nullopt : std::optional(flow->second.refusal);
+}
+
+std::optional<Refusal> HoldQueue::AwaitEarlierInbound(PortId port, uint64_t flow_hash) {
+  const std::optional<Refusal> earlier = FindEarlierWait(port, Stage::kInbound, flow_hash);
+  if (!earlier) return std::nullopt;
+  Queue& queue = queues_.at(port);
+  Flow& flow = queue.flows.at({Stage::kInbound, flow_hash});
+  if (flow.overtaking_pass == 0) flow.overtaking_pass = queue.pass + 1;
+  if (replayed_ != nullptr && replayed_->packet.stage == Stage::kInbound && queue.pass >= flow.overtaking_pass)
+    return std::nullopt;
+  RequestReplay(port);
+  return Refusal{.reason = earlier->reason, .timeout = kMaxWait};
+}
+
+bool HoldQueue::HasInboundFlow(PortId port, uint64_t flow_hash) const {
+  const auto queue = queues_.find(port);
+  return queue != queues_.end() && queue->second.flows.contains({Stage::kInbound, flow_hash});
 }
 
 void HoldQueue::Schedule(PortId port, Queue& queue, Instant time) {
@@ -84,9 +100,9 @@ void HoldQueue::RemoveAtCursor(Queue& queue) {
   ByteCounts& tenant_byte_counts = tenant_byte_counts_[item.tenant];
   tenant_byte_counts[item.may_be_denied] -= byte_count;
   if (tenant_byte_counts == ByteCounts{}) tenant_byte_counts_.erase(item.tenant);
-  if (item.packet.stage != Stage::kInbound && --queue.outbound_flows[item.packet.flow_hash].packet_count == 0) {
-    queue.outbound_flows.erase(item.packet.flow_hash);
-  }
+  const auto flow = queue.flows.find({item.packet.stage, item.packet.flow_hash});
+  if (flow->second.last_held_pass != queue.pass) flow->second.overtaking_pass = 0;
+  if (--flow->second.packet_count == 0) queue.flows.erase(flow);
   queue.cursor = queue.items.erase(queue.cursor);
 }
 
@@ -111,6 +127,7 @@ void HoldQueue::ReplayIfDue(Visitor process) {
       queue.cursor = queue.items.begin();
       queue.remaining_count = queue.items.size();
       queue.needs_pass = false;
+      queue.held_again_count = 0;
       queue.retry_interval = Refusal().retry_interval;
       ++queue.pass;
     }
@@ -121,6 +138,7 @@ void HoldQueue::ReplayIfDue(Visitor process) {
       replayed_ = nullptr;
       if (std::exchange(is_held_again_, false)) {
         ++queue.cursor;
+        ++queue.held_again_count;
       } else {
         RemoveAtCursor(queue);
       }
@@ -130,7 +148,7 @@ void HoldQueue::ReplayIfDue(Visitor process) {
       queues_.erase(port);
       continue;
     }
-    if (queue.remaining_count == 0) queue.earliest_pass = now + kPassIntervalPerPacket * queue.items.size();
+    if (queue.remaining_count == 0) queue.earliest_pass = now + kPassIntervalPerPacket * queue.held_again_count;
     Schedule(port, queue, queue.remaining_count > 0 || queue.needs_pass ? now : now + queue.retry_interval);
   }
 }

@@ -2,8 +2,8 @@
 // epoch.
 //
 // A held packet is judged again from the start on each replay, and is dropped when its timeout ends or there is no
-// room, so no wait ever decides a verdict. A VM's packets on one tuple stay in order, because an entry records what the
-// VM did last.
+// room, so no wait ever decides a verdict. The packets of one tuple and direction stay in order. For those from a VM
+// that is a matter of safety, because an entry records what the VM did last.
 #pragma once
 
 #include <list>
@@ -37,6 +37,10 @@ class HoldQueue {
   bool TryHold(PortId port, TenantId tenant, const HeldPacket& packet, packet::ByteSpan bytes, Refusal& refusal);
   // If an earlier packet from the VM waits with this hash, the refusal that makes another wait behind it.
   std::optional<Refusal> FindEarlierWait(PortId port, HeldPacket::Stage stage, uint64_t flow_hash) const;
+  // The same for an inbound packet that could pass now. What lets it pass nearly always releases the earlier ones too.
+  // It overtakes one that a whole later replay has not released, such as a late duplicate from another connection.
+  std::optional<Refusal> AwaitEarlierInbound(PortId port, uint64_t flow_hash);
+  bool HasInboundFlow(PortId port, uint64_t flow_hash) const;
   bool empty() const { return queues_.empty(); }
 
   // Something that the port's packets may be waiting for has happened.
@@ -62,13 +66,15 @@ class HoldQueue {
     size_t packet_count = 0;
     uint64_t last_held_pass = 0;
     Refusal refusal;
+    uint64_t overtaking_pass = 0;  // From this pass on, the first packet may be overtaken. 0 if none has tried.
   };
   struct Queue {
     std::list<Item> items;
     std::list<Item>::iterator cursor;  // Of the pass in progress.
     size_t remaining_count = 0;        // Likewise.
     uint64_t pass = 0;
-    absl::flat_hash_map<uint64_t, Flow> outbound_flows;
+    size_t held_again_count = 0;  // In the last pass.
+    absl::flat_hash_map<std::pair<HeldPacket::Stage, uint64_t>, Flow> flows;
     ByteCounts byte_counts{};
     Instant due_time = Instant::max();
     Instant earliest_pass = Instant::min();

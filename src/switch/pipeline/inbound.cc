@@ -1,5 +1,7 @@
 #include "switch/pipeline/inbound.h"
 
+#include "absl/hash/hash.h"
+
 namespace epochwall::datapath {
 namespace {
 
@@ -15,6 +17,12 @@ Orientations GetOrientation(const PacketHeader& header) {
 
 bool IsTentative(const PacketHeader& header) {
   return header.Has(PacketHeader::kHasEntry) && !header.Has(PacketHeader::kConfirmed);
+}
+
+// The same before and after the destination port arrives. A stray SYN must not delay its tuple's connection.
+uint64_t HashFlow(const InboundPacket& packet) {
+  return absl::HashOf(conntrack::Key::FromTuple(packet.ip.tuple), packet.header.source_port,
+                      packet.ip.tcp_flags & packet::kTcpSyn);
 }
 
 // A host that the source port has left may have a stale entry. It speaks for the port only at the epoch of its stamp,
@@ -82,6 +90,7 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
                                            port != nullptr ? Route{port->binding, port->host->tunnel} : Route{});
   const bool is_elsewhere = route.peer != Endpoint{} && route.peer != context.address;
   if (is_elsewhere && route.binding > header.destination_binding && !header.Has(PacketHeader::kRedirected)) {
+    if (const std::optional<Refusal> refusal = AwaitEarlierPackets(packet)) return Refuse(packet, *refusal);
     header.flags |= PacketHeader::kRedirected;
     ++context.counters.redirected_packets;
     return context.worker->SendPacket(kUnknownTenant, route.peer, header, packet.ip.bytes, 0);
@@ -111,6 +120,8 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
       expiry <= context.now) [[unlikely]] {
     return false;
   }
+  if (!core_.held.empty() && core_.held.HasInboundFlow(packet.port->id, HashFlow(packet))) [[unlikely]]
+    return false;
   core_.tracker.RecordPacket(*packet.port, slot, Sender::kRemote, packet.ip);
   // A newer stamp allows this packet too. On a cut-off host, the lease for `epoch` may expire before the frame is sent.
   Deliver(packet, header.stamp > epoch ? lease::Lease{header.stamp, context.leases.GetDeliveryExpiry(header.stamp)}
@@ -122,7 +133,10 @@ void Inbound::ProcessSlowPath(const InboundPacket& packet) {
   if (packet.port->tenant_shard->classifier.IsThrottled(core_.context.now)) return Refuse(packet, kClassifierWait);
   const conntrack::SlotList slots = core_.tracker.FindAll(*packet.port, packet.key);
   FlowSlots flow = table_.SelectFlow(slots, packet.header.source_port);
-  if (const std::optional<Refusal> refusal = TryDeliver(packet, flow)) return Refuse(packet, *refusal);
+  if (const std::optional<Refusal> refusal = TryDeliver(packet, flow)) {
+    core_.tracker.RecordRefusedPacket(flow[EntryType::kConnection], packet.ip);
+    return Refuse(packet, *refusal);
+  }
   // The VM's next ACK, or RST with this number, answers this segment and not another owner of the address.
   for (const Slot slot : slots) {
     Entry& note = table_.GetEntry(slot);
@@ -152,14 +166,26 @@ std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlot
 
   // The refusal of a SYN says nothing about a connection in the opposite direction.
   const Slot slot = flow[EntryType::kConnection];
-  if (slot != kNoSlot && !packet.ip.IsSyn() &&
-      (!requirement.is_admitted_by_note || GetOrientation(table_.GetEntry(slot)) == requirement.orientations)) {
-    // One wipe would lose both ends' entries, so other switches must know of the connection before a VM does.
-    if (packet.header.sender == core_.context.address && !port.replicas->AwaitReplication(slot)) return kHolderWait;
+  const bool has_connection =
+      slot != kNoSlot && !packet.ip.IsSyn() &&
+      (!requirement.is_admitted_by_note || GetOrientation(table_.GetEntry(slot)) == requirement.orientations);
+  // One wipe would lose both ends' entries, so other switches must know of the connection before a VM does.
+  if (has_connection && packet.header.sender == core_.context.address && !port.replicas->AwaitReplication(slot))
+    return kHolderWait;
+  // A packet that has used its note could not be judged again.
+  if (auto refusal = requirement.is_admitted_by_note ? std::nullopt : AwaitEarlierPackets(packet)) return refusal;
+  if (has_connection) {
     core_.tracker.RecordPacket(port, slot, Sender::kRemote, packet.ip);
+    if (!packet.key.key.IsTcp() && !packet.ip.is_icmp_error) core_.tracker.SelectOwner(port, packet.key, slot);
   }
   Deliver(packet, {epoch, core_.context.leases.GetDeliveryExpiry(epoch)});
   return std::nullopt;
+}
+
+std::optional<Refusal> Inbound::AwaitEarlierPackets(const InboundPacket& packet) {
+  if (core_.held.empty()) [[likely]]
+    return std::nullopt;
+  return core_.held.AwaitEarlierInbound(packet.header.destination_port, HashFlow(packet));
 }
 
 // An entry that has yet to be restored could forbid the packet. Only a TCP sender's confirmed entry decides alone,
@@ -267,13 +293,15 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
       table_.GetEntry(flow[EntryType::kSentSyn]).RecordChallenge(ip.tcp_acknowledgement);
     if (ip.IsSynAck() && requirement.is_admitted_by_note)
       return tracker.CompleteHandshake(port, packet.key, flow, Sender::kRemote, ip);
-    if (MayConcernNote(ip) && AcknowledgesSyn(table_, flow[EntryType::kSentSyn], ip))
+    if (MayConcernNote(ip) && AcknowledgesSyn(table_, flow[EntryType::kSentSyn], ip)) {
+      if (ip.IsSynAck()) tracker.MarkSimultaneousOpen(flow);
       tracker.DeleteNote(port, flow, EntryType::kSentSyn);
+    }
     return std::nullopt;
   }
 
   const Slot& slot = flow[EntryType::kConnection];
-  const bool has_id = ip.fragment != packet::FragmentKind::kLater;
+  const bool has_id = !ip.HasInferredPorts();
   if (IsTentative(header)) {
     const NewEntry entry{header.source_port, Entry::kConfirmed, has_id ? header.entry_id : 0, verdict};
     if (auto refusal = slot == kNoSlot ? tracker.CreateConnection(port, packet.key, flow, entry) : std::nullopt)
@@ -301,9 +329,8 @@ void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint
 void Inbound::Refuse(const InboundPacket& packet, Refusal refusal) {
   const PacketHeader& header = packet.header;
   const TenantId tenant = core_.ports.GetTenant(packet.port).id;
-  if (core_.held.TryHold(header.destination_port, tenant, {HeldPacket::Stage::kInbound, header}, packet.ip.bytes,
-                         refusal))
-    return;
+  const HeldPacket held{HeldPacket::Stage::kInbound, header, HashFlow(packet)};
+  if (core_.held.TryHold(header.destination_port, tenant, held, packet.ip.bytes, refusal)) return;
   core_.drops.Record(refusal, {packet.port, header.source_port, header.destination_port, &packet.ip.tuple});
 }
 

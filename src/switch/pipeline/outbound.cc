@@ -9,7 +9,8 @@ using conntrack::Sender;
 using packet::FragmentKind;
 
 bool IsIrregular(const IpPacket& ip) {
-  return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || ip.bytes.size() > packet::kOverlayMtu;
+  return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || ip.IsNodeInformationReply() ||
+         ip.bytes.size() > packet::kOverlayMtu;
 }
 
 uint64_t HashSource(Endpoint source) { return uint64_t{source.address} << 16 | source.port; }
@@ -26,10 +27,11 @@ bool RefusesSyn(const conntrack::Table& table, const FlowSlots& flow, const IpPa
   return IsEmptyReset(ip) && AcknowledgesSyn(table, flow[EntryType::kReceivedSyn], ip);
 }
 
-bool CanReceive(const Context& context, const Entry& entry, const IpAddress& address) {
+bool CanReceive(const Context& context, const LocalPort& port, const Entry& entry, const IpAddress& address) {
   if (entry.GetVerdictEpoch() > context.GetAppliedEpoch()) return entry.IsAllowed();
   const policy::Port* remote = context.store.FindPort(entry.remote_port);
-  return remote != nullptr && !remote->disabled && remote->host_number != HostNumber{} && remote->OwnsAddress(address);
+  return remote != nullptr && !remote->disabled && remote->host_number != HostNumber{} &&
+         remote->OwnsAddress(address) && !HasLongerPrefixOwner(context, port, entry, address);
 }
 
 }  // namespace
@@ -44,22 +46,23 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
   if (slots.size() == 1 && !ip.IsSyn()) {
     const Entry& entry = context.table.GetEntry(slots.front());
     if ((entry.GetType() == EntryType::kConnection || answers_syn(slots.front())) &&
-        CanReceive(context, entry, ip.tuple.destination)) {
+        CanReceive(context, port, entry, ip.tuple.destination)) {
       return entry.remote_port;
     }
   }
   // From the least preferred. An entry whose remote port cannot receive still records that the VM is sending.
-  enum Rank { kNone, kUnusableConnection, kOwner, kNote, kConnection, kAnsweredNote };
+  enum Rank { kNone, kUnusableConnection, kOwner, kNote, kPreviousConnection, kConnection, kAnsweredNote };
   const policy::Port* owner = port.policy->tenant->FindPortByAddress(port.network, ip.tuple.destination);
   PortId chosen = owner != nullptr ? owner->id : PortId{};
   if (ip.IsSyn()) return chosen;
   std::tuple best(owner != nullptr ? kOwner : kNone, Epoch{0}, true);
   for (const Slot slot : slots) {
     const Entry& entry = context.table.GetEntry(slot);
-    const bool can_receive = CanReceive(context, entry, ip.tuple.destination);
+    const bool can_receive = CanReceive(context, port, entry, ip.tuple.destination);
     Rank rank = kNone;
     if (entry.GetType() == EntryType::kConnection) {
-      rank = can_receive ? kConnection : kUnusableConnection;
+      rank = entry.HasMark(Entry::kPreviousOwner) ? kPreviousConnection : kConnection;
+      if (!can_receive) rank = kUnusableConnection;
     } else if (entry.GetType() == EntryType::kReceivedSyn && can_receive) {
       if ((IsEmptyAck(ip) || ip.is_icmp_error) && !entry.HasAny(Entry::kSuperseded)) rank = kNote;
       if (answers_syn(slot)) rank = kAnsweredNote;
@@ -156,8 +159,24 @@ void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
     return;
   }
   if (ip.bytes.size() > packet::kOverlayMtu) return ProcessOversized(port, ip);
+  if (ip.IsNodeInformationReply()) InferQueryCode(port, ip.tuple);
   if (ip.fragment != FragmentKind::kNone) return ProcessFragment(port, ip);
   ProcessPacket(port, ip);
+}
+
+// Takes the code of the latest node information query whose entry is not blocked.
+void Outbound::InferQueryCode(const LocalPort& port, packet::Tuple& reply) const {
+  packet::Tuple candidate = reply;
+  uint32_t min_idle_seconds = UINT32_MAX;
+  for (int code = 0; code < packet::kNodeInformationCodeCount; ++code, ++candidate.ports.src_port) {
+    const Slot slot =
+        table_.FindConnection(*port.partition, table_.Hash(*port.partition, conntrack::Key::FromTuple(candidate)));
+    if (slot == kNoSlot || table_.GetEntry(slot).HasAny(Entry::kBlocked) ||
+        core_.tracker.GetIdleSeconds(slot) >= min_idle_seconds)
+      continue;
+    min_idle_seconds = core_.tracker.GetIdleSeconds(slot);
+    reply = candidate;
+  }
 }
 
 void Outbound::ProcessOversized(LocalPort& port, const IpPacket& ip) {
@@ -240,7 +259,9 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   FlowSlots flow = table_.SelectFlow(slots, remote_port);
   const Slot slot = flow[EntryType::kConnection];
   // A SYN changes no entry, and a stray one must not stall its tuple's connection.
-  const bool may_be_stray = ip.IsSyn() && table_.FindConnection(*port.partition, packet.key) != kNoSlot;
+  const bool may_be_stray = ip.IsSyn() && std::ranges::any_of(slots, [&](Slot each) {
+                              return table_.GetEntry(each).GetType() == EntryType::kConnection;
+                            });
   // An entry's verdict covers the source address, and may be newer than this switch's policy.
   if ((ip.IsSyn() || (slot == kNoSlot && flow[EntryType::kReceivedSyn] == kNoSlot)) &&
       !port.policy->OwnsAddress(ip.tuple.source)) {
@@ -317,6 +338,15 @@ std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, Flo
   return TrySend(packet, flow, remote_port);
 }
 
+// The entry that a restore has yet to return may be that of the chosen port, or of another owner of the address.
+bool Outbound::NeedsRestoredEntry(const OutboundPacket& packet, Slot slot, bool may_pass) const {
+  const LocalPort& port = *packet.port;
+  if (port.replicas->IsRestored()) return false;
+  if (may_pass && slot == kNoSlot) return true;
+  if (may_pass && !table_.GetEntry(slot).HasMark(Entry::kPreviousOwner)) return false;
+  return port.policy->tenant->MayHaveSeveralOwners(port.network, packet.ip.tuple.destination);
+}
+
 // Sends the packet with this end's entry, if there is one, unless the other end would certainly drop it.
 std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port) {
   LocalPort& port = *packet.port;
@@ -346,12 +376,13 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
     }
     if (verdict.epoch == newest.epoch && verdict.IsAllowed()) allowed |= orientation;
   }
-  if (!may_pass) return Refusal{slot != kNoSlot ? DropReason::kConnectionBlocked : DropReason::kNoConnection};
-  if (slot == kNoSlot && !RefusesSyn(table_, flow, packet.ip) && !port.replicas->AwaitRestore(packet.key.key)) {
+  if (NeedsRestoredEntry(packet, slot, may_pass) && !RefusesSyn(table_, flow, packet.ip) &&
+      !port.replicas->AwaitRestore(packet.key.key)) {
     Refusal refusal = kRestoreWait;
     refusal.may_be_denied = (allowed & kSourceOpened) == 0;
     return refusal;
   }
+  if (!may_pass) return Refusal{slot != kNoSlot ? DropReason::kConnectionBlocked : DropReason::kNoConnection};
   if (core_.routes.Resolve(remote_port, {newest.remote_binding, newest.peer}).peer == Endpoint{})
     return AwaitCurrentPolicy({DropReason::kNoRoute});
   header.stamp = newest.epoch;

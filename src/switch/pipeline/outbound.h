@@ -27,12 +27,14 @@ class Outbound {
   Refusal AwaitCurrentPolicy(Refusal refusal) const;
   void ExtendTimeouts(PortId id, const Datagram& frame);
   void ProcessIrregular(LocalPort& port, IpPacket ip);
+  void InferQueryCode(const LocalPort& port, packet::Tuple& reply) const;
   void ProcessOversized(LocalPort& port, const IpPacket& ip);
   void ProcessFragment(LocalPort& port, IpPacket& ip);
   void Process(const OutboundPacket& packet);
   void ProcessSlowPath(const OutboundPacket& packet);
   std::optional<Refusal> TryOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port);
   std::optional<Refusal> TrySendSynAck(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port);
+  bool NeedsRestoredEntry(const OutboundPacket& packet, Slot slot, bool may_pass) const;
   std::optional<Refusal> TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port);
   void Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer);
   // Returns true if the packet waits.

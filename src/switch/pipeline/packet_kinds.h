@@ -39,11 +39,11 @@ inline bool AcknowledgesSyn(const conntrack::Table& table, Slot note, const IpPa
              table.GetEntry(note).GetSynPayloadSize();
 }
 
-// The header carries the L4 fields that a later fragment lacks, so a receiver keeps no fragment state.
+// The header carries the L4 fields that the sender has inferred, so a receiver keeps no fragment state.
 inline void CopyFlowToHeader(const IpPacket& ip, PacketHeader& header) {
   const packet::FlowPorts& ports = ip.tuple.ports;
   header.protocol = ip.tuple.protocol;
-  if (ip.fragment != packet::FragmentKind::kLater) [[likely]]
+  if (!ip.HasInferredPorts()) [[likely]]
     return;
   header.entry_id = uint32_t{ports.src_port} << 16 | ports.dst_port;
   if (ports.is_icmp_reply) header.flags |= PacketHeader::kIcmpReply;
@@ -51,7 +51,7 @@ inline void CopyFlowToHeader(const IpPacket& ip, PacketHeader& header) {
 
 inline bool ParseWithHeader(packet::ByteSpan bytes, const PacketHeader& header, IpPacket& ip) {
   if (!packet::ParseIpPacket(bytes, ip)) return false;
-  if (ip.fragment == packet::FragmentKind::kLater) {
+  if (ip.fragment == packet::FragmentKind::kLater || header.Has(PacketHeader::kIcmpReply)) {
     ip.tuple.protocol = header.protocol;
     ip.tuple.ports = {static_cast<uint16_t>(header.entry_id >> 16), static_cast<uint16_t>(header.entry_id),
                       header.Has(PacketHeader::kIcmpReply)};

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "switch/conntrack/lifetime.h"
 #include "tests/fixtures/pipeline/test_fixture.h"
 
 namespace epochwall::datapath::testing {
@@ -196,6 +197,31 @@ TEST_P(TcpTest, ResetAfterUnacknowledgedDataAndFinFreesBothEntries) {
   EXPECT_EQ(CountEntries(), 0);
 }
 
+TEST_P(TcpTest, ResetAfterAKeepaliveProbeFreesBothEntries) {
+  Handshake();
+  ASSERT_TRUE(SendToServer(kTcpAck, 100, 501) && SendToClient(kTcpAck, 501, 101) && SendToServer(kTcpRst, 101, 0));
+  fleet.Run(45s);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(TcpTest, FinOfAFragmentedSegmentClosesBothEntries) {
+  Handshake();
+  const Bytes last =
+      client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpFin | kTcpAck, 101, 501}, Bytes(2000));
+  for (const Bytes& fragment : packet::SplitIntoFragments(last, 1280, 1)) ASSERT_TRUE(Passes(client, server, fragment));
+  ASSERT_TRUE(SendToClient(kTcpFin | kTcpAck, 501, 2102) && SendToServer(kTcpAck, 2102, 502));
+  for (const Vm& vm : {client, server}) {
+    const conntrack::Table& table = fleet.GetDatapath(vm.host_index).GetTable();
+    std::vector<uint32_t> timeouts;
+    table.Scan(*table.FindPartition(PortId{vm.port}), 0, SIZE_MAX, [&](Slot slot) {
+      return timeouts.emplace_back(conntrack::GetTimeoutSeconds(table.GetEntry(slot))) > 0;
+    });
+    // The acknowledgement passed the client's switch before that knew the FIN's end.
+    EXPECT_EQ(timeouts, std::vector{vm.port == client.port ? conntrack::kTcpUnconfirmedCloseTimeoutSeconds
+                                                           : conntrack::kTcpClosedTimeoutSeconds});
+  }
+}
+
 TEST_P(TcpTest, RestoredEntryDoesNotExpectSequenceNumbersOfPreviousConnection) {
   Handshake();
   ASSERT_TRUE(SendToServer(kTcpRst, 101, 0));
@@ -256,6 +282,14 @@ TEST_P(TcpTest, SimultaneousOpenPassesBothSynAcks) {
     fleet.Run(30ms);
     EXPECT_EQ(fleet.TakeDeliveries().size(), 2) << int{flags};
   }
+}
+
+TEST_P(TcpTest, SimultaneousOpenOnAUsedTuplePassesARepeatedSynAck) {
+  Handshake();
+  AllowReverse();
+  ASSERT_TRUE(SendToServer(kTcpSyn, 200, 0) && SendToClient(kTcpSyn, 600, 0));
+  ASSERT_TRUE(SendToServer(kTcpSynAck, 200, 601) && SendToClient(kTcpSynAck, 600, 201));
+  EXPECT_TRUE(SendToServer(kTcpSynAck, 200, 601));
 }
 
 TEST_P(TcpTest, SimultaneousOpenIsEstablishedByItsSynAcks) {
@@ -445,6 +479,42 @@ TEST_P(DatagramTest, RevocationStopsTheRestOfADatagram) {
   ASSERT_TRUE(Passes(client, server, fragments[0]));
   Revoke();
   EXPECT_FALSE(Passes(client, server, fragments[1]));
+}
+
+TEST_P(DatagramTest, CompleteDatagramsDoNotEvictOneInProgress) {
+  const std::vector<Bytes> fragments = BuildFragments(client, server, kClientPort, kServerPort);
+  ASSERT_TRUE(Passes(client, server, fragments.front()) && Passes(client, server, fragments.back()));
+  for (int count = 0; count < 200; ++count) {
+    for (const Bytes& fragment : BuildFragments(client, server, kClientPort, kServerPort)) Send(client, fragment);
+  }
+  ASSERT_EQ(CountPassing(client, {}), 200 * fragments.size());
+  EXPECT_TRUE(Passes(client, server, fragments[1]));
+}
+
+TEST_P(DatagramTest, ReplyToEveryIcmpQueryFollowsItsVerdict) {
+  struct Query {
+    uint8_t type;
+    uint8_t code;
+    uint8_t reply_code;
+  };
+  const std::vector<Query> queries = GetParam().is_ipv6
+                                         ? std::vector<Query>{{139, 0, 1}, {139, 2, 0}, {144, 0, 0}, {160, 0, 2}}
+                                         : std::vector<Query>{{15, 0, 0}, {17, 0, 0}, {37, 0, 0}, {42, 0, 2}};
+  uint32_t identifier = 0;
+  for (const auto& [type, code, reply_code] : queries) {
+    SCOPED_TRACE(int{type});
+    proto::Change rule = server.PutRule(kIngress);
+    rule.mutable_put_rule()->set_protocol(GetParam().is_ipv6 ? uint32_t{IPPROTO_ICMPV6} : uint32_t{IPPROTO_ICMP});
+    rule.mutable_put_rule()->set_port_range_min(type);
+    rule.mutable_put_rule()->set_port_range_max(code);
+    fleet.Commit(1, {rule});
+    const Bytes reply = server.BuildTo(client).BuildIcmp(type + 1, reply_code, ++identifier << 16);
+    EXPECT_FALSE(Passes(server, client, reply));
+    EXPECT_TRUE(Passes(client, server, client.BuildTo(server).BuildIcmp(type, code, identifier << 16)));
+    EXPECT_TRUE(Passes(server, client, reply));
+    Revoke();
+    EXPECT_FALSE(Passes(server, client, reply));
+  }
 }
 
 TEST_P(DatagramTest, FragmentCannotRewriteTheTcpHeader) {

@@ -13,6 +13,18 @@ constexpr size_t kMaxUnpublishedEntryCount = 1024;
 
 }  // namespace
 
+bool HasLongerPrefixOwner(const Context& context, const LocalPort& port, const Entry& entry, const IpAddress& address) {
+  if (entry.IsTcp() || !entry.IsInitiator() || entry.GetVerdictEpoch() > context.GetAppliedEpoch()) return false;
+  const policy::Port* remote = context.store.FindPort(entry.remote_port);
+  if (remote == nullptr) return false;
+  const int length = policy::GetMatchLength(*remote, address);
+  if (length == GetBitCount(address.family)) [[likely]]
+    return false;
+  const policy::Port* owner = port.policy->tenant->FindPortByAddress(port.network, address);
+  return owner != nullptr && !owner->disabled && owner->host_number != HostNumber{} &&
+         policy::GetMatchLength(*owner, address) > length;
+}
+
 // The partition may have been a replica until its binding, and a replica sees no packets.
 bool Tracker::IsExpired(const LocalPort& port, Slot slot) const {
   const uint32_t idle_seconds = GetIdleSeconds(slot);
@@ -65,6 +77,10 @@ std::optional<VersionedVerdict> Tracker::Evaluate(const LocalPort& port, Slot sl
   if (!is_expired && !IsStale(port, slot)) return true;
   if (const std::optional<VersionedVerdict> verdict = Reclassify(port, slot)) {
     ++context_.counters.revalidations;
+    if (Entry& entry = table_.GetEntry(slot);
+        !entry.IsTcp() && HasLongerPrefixOwner(context_, port, entry, table_.GetKey(slot).ToTuple().destination)) {
+      entry.flags |= Entry::kSharesKey;
+    }
     SetVerdict(table_.GetEntry(slot), *verdict);
     return true;
   }
@@ -130,6 +146,12 @@ void Tracker::SetVerdict(Entry& entry, const VersionedVerdict& verdict) const {
   conntrack::OrderStores();
   // Adding a port does not raise last_change, so the lack of one must not be cached.
   if (verdict.verdict.reason != VerdictReason::kPortMissing) entry.SetVerdict(verdict.IsAllowed(), verdict.epoch);
+}
+
+void Tracker::RecordRefusedPacket(Slot slot, const IpPacket& packet) {
+  if (slot == kNoSlot || packet.is_icmp_error) return;
+  Entry& entry = table_.GetEntry(slot);
+  if (!entry.IsTcp() && entry.HasAny(Entry::kBlocked)) entry.last_seen = clock_;
 }
 
 void Tracker::ExtendTimeouts(const conntrack::Partition& partition, const IpPacket& packet) {
@@ -202,6 +224,7 @@ std::optional<Refusal> Tracker::CreateConnection(LocalPort& port, const HashedKe
   tombstone = kNoSlot;
   if (auto refusal = Insert(port, key, flow, EntryType::kConnection, entry)) return refusal;
   ++context_.counters.admitted_connections;
+  SelectOwner(port, key, flow[EntryType::kConnection]);
   // The first packet for this end will wait for the push, which can overlap with the other end's.
   if (entry.verdict.peer == context_.address) port.replicas->Flush();
   return std::nullopt;
@@ -256,6 +279,7 @@ std::optional<Refusal> Tracker::CompleteHandshake(LocalPort& port, const HashedK
     table_.MarkChanged(*port.partition, slot);
     ++context_.counters.admitted_connections;
   }
+  SelectOwner(port, key, slot);
   table_.GetProvenance(slot) = provenance;
   conntrack::TrackHandshake(table_.GetEntry(slot), sender, syn_ack);
   if (received_syn != kNoSlot && table_.GetEntry(received_syn).HasAny(Entry::kSimultaneousOpen)) {
@@ -269,6 +293,22 @@ std::optional<Refusal> Tracker::CompleteHandshake(LocalPort& port, const HashedK
 
 void Tracker::DeleteNote(LocalPort& port, FlowSlots& flow, EntryType type) {
   if (flow[type] != kNoSlot) table_.Delete(*port.partition, std::exchange(flow[type], kNoSlot));
+}
+
+void Tracker::SelectOwner(LocalPort& port, const HashedKey& key, Slot slot) {
+  const Entry& selected = table_.GetEntry(slot);
+  if (!selected.HasAny(Entry::kSharesKey) && !selected.HasMark(Entry::kPreviousOwner)) [[likely]]
+    return;
+  for (const Slot each : table_.FindAll(*port.partition, key)) {
+    Entry& entry = table_.GetEntry(each);
+    const bool is_other_owner = entry.remote_port != selected.remote_port;
+    if (entry.GetType() == EntryType::kConnection && entry.HasMark(Entry::kPreviousOwner) != is_other_owner) {
+      table_.MarkChanged(*port.partition, each);
+      entry.SetMark(Entry::kPreviousOwner, is_other_owner);
+    } else if (entry.GetType() == EntryType::kSentSyn && is_other_owner) {
+      table_.Delete(*port.partition, each);  // That owner's late SYN-ACK must not take the VM's packets.
+    }
+  }
 }
 
 void Tracker::ConfirmEntry(LocalPort& port, Slot slot, uint32_t id) {

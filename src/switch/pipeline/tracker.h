@@ -24,6 +24,10 @@ struct NewEntry {
   VersionedVerdict verdict;
 };
 
+// Whether a port with a longer prefix now receives the datagrams of a flow that the local VM opened to `address`. A TCP
+// connection cannot move, and replies go to the port that opened their flow.
+bool HasLongerPrefixOwner(const Context& context, const LocalPort& port, const Entry& entry, const IpAddress& address);
+
 class Tracker {
  public:
   Tracker(Context& context, uint32_t max_entries)
@@ -57,6 +61,8 @@ class Tracker {
     entry.last_seen = clock_;
     if (conntrack::TrackPacket(entry, sender, packet)) table_.MarkChanged(*port.partition, slot);
   }
+  // For a received packet that is not delivered. A denied flow stays blocked while either VM keeps sending.
+  void RecordRefusedPacket(Slot slot, const IpPacket& packet);
   // For a packet from the local VM that may be dropped without a verdict. Does the part of RecordPacket that
   // lengthens a timeout, and needs no policy.
   void ExtendTimeouts(const conntrack::Partition& partition, const IpPacket& packet);
@@ -80,6 +86,8 @@ class Tracker {
   void DeleteNote(LocalPort& port, FlowSlots& flow, EntryType type);
   // If both VMs have sent a SYN, the received one then stays noted, because it identifies the other VM's SYN-ACK.
   void MarkSimultaneousOpen(const FlowSlots& flow);
+  // The local VM's packets with `key` now belong to the connection in `slot`, and to no other owner of the address.
+  void SelectOwner(LocalPort& port, const HashedKey& key, Slot slot);
   // Confirms the connection in `slot`, if there is one and it has this ID.
   void ConfirmEntry(LocalPort& port, Slot slot, uint32_t id);
 

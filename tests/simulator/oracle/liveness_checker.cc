@@ -37,22 +37,47 @@ void LivenessChecker::ObserveInput(size_t packet) {
   handshake_inputs_[sent.flow].push_back({context_.world.now(), packet});
 }
 
-void LivenessChecker::ObserveSend(size_t packet, const Connection& connection) {
-  const SentPacket& sent = context_.vms.record().sent[packet];
+std::optional<LivenessChecker::Conditions> LivenessChecker::FindConditions(const SentPacket& sent,
+                                                                           const Connection& connection) const {
   std::optional<Conditions> conditions = connection.protocol == Protocol::kTcp
                                              ? FindTcpConditions(sent, connection)
                                              : FindDatagramConditions(sent, connection);
-  if (!conditions || !IsRouteKnown(sent, connection)) return;
+  if (!conditions || !IsRouteKnown(sent, connection)) return std::nullopt;
   conditions->connection = &connection;
-  bool may_wait = false;
   for (const Side side : kSides) {
     const EndCondition& end = conditions->ends[side] = GetEndCondition(sent, *conditions, side);
-    may_wait |= end.is_restoring || end.needs_all_holders || end.needs_two_holders ||
-                !context_.fleet.IsConnected({sent.time, sent.time}, GetHost(connection, side));
+    conditions->may_wait |= end.is_restoring || end.needs_all_holders || end.needs_two_holders ||
+                            !context_.fleet.IsConnected({sent.time, sent.time}, GetHost(connection, side));
   }
-  context_.world.ScheduleAfter(may_wait ? kMaxDeliveryTime : kTransitTime, [this, packet, conditions = *conditions] {
-    if (!AreConditionsMet(context_.vms.record().sent[packet], conditions)) return;
-    required_packets_.emplace_back(packet, conditions.needs_admission ? "live" : "P2");
+  return conditions;
+}
+
+// A replica may lack the selection, and a packet of the other owner may have been held until after it.
+bool LivenessChecker::IsSurelyNewer(const SentPacket& sent, RealTime selection_time, const End& other) const {
+  const RealTime seen_at = std::max({other.datagram_seen_at, other.syn_ack_seen_at[0], other.syn_ack_seen_at[1]});
+  return selection_time >
+         std::max({other.retained_since, seen_at + kMaxHoldTime, replicas_.GetState(sent.port).restored_at});
+}
+
+void LivenessChecker::ObserveSend(size_t packet, const Connection& connection, const Connection* other) {
+  const SentPacket& sent = context_.vms.record().sent[packet];
+  const std::optional<Conditions> found = FindConditions(sent, connection);
+  if (!found) return;
+  // The SYN that it answers routes such a segment.
+  if (sent.segment.kind == kSynAck || sent.segment.kind == kRefusal) other = nullptr;
+  const std::optional<Conditions> other_conditions = other != nullptr ? FindConditions(sent, *other) : std::nullopt;
+  const RealTime selection_time = connection.ends[sent.side].GetSelectionTime();
+  const bool may_wait = found->may_wait || (other_conditions && other_conditions->may_wait);
+  context_.world.ScheduleAfter(may_wait ? kMaxDeliveryTime : kTransitTime, [=, this, conditions = *found] {
+    const SentPacket& sent = context_.vms.record().sent[packet];
+    if (!AreConditionsMet(sent, conditions)) return;
+    PortId wrong_receiver{};
+    if (other != nullptr && IsSurelyNewer(sent, selection_time, other->ends[sent.side])) {
+      wrong_receiver = other->ports[1 - sent.side];
+    } else if (other != nullptr && !(other_conditions && AreConditionsMet(sent, *other_conditions))) {
+      return;
+    }
+    required_packets_.push_back({packet, conditions.needs_admission ? "live" : "P2", wrong_receiver});
     restored_count_ += std::ranges::any_of(kSides, [&](Side side) {
       const End& end = conditions.connection->ends[side];
       return end.is_retained &&
@@ -236,8 +261,12 @@ bool LivenessChecker::AreNotesIntact(const SentPacket& sent, const Conditions& c
 }
 
 void LivenessChecker::CheckRequiredPackets() const {
-  for (const auto& [packet, check] : required_packets_) {
+  for (const auto& [packet, check, wrong_receiver] : required_packets_) {
     const SentPacket& sent = context_.vms.record().sent[packet];
+    if (wrong_receiver != PortId{} && sent.receiver == wrong_receiver) {
+      context_.world.ReportViolation("route", sent.time,
+                                     fmt::format("flow {} packet {} reached the previous owner", sent.flow, packet));
+    }
     if (sent.is_lost || sent.delivered_at <= sent.time + kMaxDeliveryTime) continue;
     context_.world.ReportViolation(check, sent.time,
                                    fmt::format("flow {} packet {} was {}", sent.flow, packet,

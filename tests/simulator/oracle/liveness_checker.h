@@ -3,6 +3,7 @@
 //   P2    A connection passes both ways while its orientation is allowed, either end retains a confirmed entry, its
 //         switches reach each other, and one of them is connected to a relay.
 //   live  An allowed connection opens, or is refused by the VM, while both switches are connected.
+//   route Of two owners of an address, such a packet reaches the one with the newer connection.
 //
 // A packet that waits for a restore, a deletion or replication must arrive if the holders that it needs are available.
 #pragma once
@@ -19,8 +20,8 @@ class LivenessChecker {
   LivenessChecker(const OracleContext& context, const ReplicaMonitor& replicas)
       : context_(context), replicas_(replicas) {}
 
-  // `connection` is the one that the packet is meant for.
-  void ObserveSend(size_t packet, const Connection& connection);
+  // `connection` is the one that the packet is meant for. `other`, unless null, is with another owner of the address.
+  void ObserveSend(size_t packet, const Connection& connection, const Connection* other);
   void ObserveInput(size_t packet);
   // Call when every packet has had time to arrive.
   void CheckRequiredPackets() const;
@@ -43,12 +44,20 @@ class LivenessChecker {
     bool needs_admission = false;
     std::optional<RealTime> syn_time;  // Both ends keep their notes of the SYN that was sent then.
     std::array<EndCondition, 2> ends;
+    bool may_wait = false;
+  };
+  struct RequiredPacket {
+    size_t packet = 0;
+    const char* check = nullptr;
+    PortId wrong_receiver{};
   };
   struct HandshakeInput {
     RealTime time{};
     size_t packet = 0;
   };
 
+  std::optional<Conditions> FindConditions(const SentPacket& sent, const Connection& connection) const;
+  bool IsSurelyNewer(const SentPacket& sent, RealTime selection_time, const End& other) const;
   std::optional<Conditions> FindTcpConditions(const SentPacket& sent, const Connection& connection) const;
   static std::optional<Conditions> FindDatagramConditions(const SentPacket& sent, const Connection& connection);
   EndCondition GetEndCondition(const SentPacket& sent, const Conditions& conditions, Side side) const;
@@ -63,7 +72,7 @@ class LivenessChecker {
   const ReplicaMonitor& replicas_;
   size_t restored_count_ = 0;
   std::map<size_t, std::vector<HandshakeInput>> handshake_inputs_;  // By flow: each SYN or answer that a switch got.
-  std::vector<std::pair<size_t, const char*>> required_packets_;    // With the check's name.
+  std::vector<RequiredPacket> required_packets_;
 };
 
 }  // namespace epochwall::simulator

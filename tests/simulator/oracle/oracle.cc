@@ -24,6 +24,9 @@ void Oracle::ObserveStep(const SwitchNode& node) {
     const SentPacket& sent = context_.vms.record().sent[packet];
     RecordActivity(connection->ends[sent.side], node.index(), sent);
   }
+  // So do the datagrams that a blocked entry refuses.
+  if (End* const end = std::exchange(refusing_end_, nullptr); end != nullptr && end->HasTableEntry(node.index()))
+    end->copies[node.index()]->active_at = context_.world.now();
 }
 
 // A tenant's first ports are acknowledged before any packet is sent. That of slot 0 is never unbound.
@@ -49,17 +52,39 @@ Connection* Oracle::FindDestination(const SentPacket& sent) {
   const Attachment* const owner = context_.editor.ResolveOwner(flow.tenant, address);
   if (owner == nullptr) return nullptr;
   Connection* destination = &ledger_.GetConnection(sent.flow, sent.side, sent.port, owner->port);
-  // A connection stays with its owner of a virtual address while that one is active.
+  // A connection stays with its owner of a virtual address while that one is active, and the newest has the tuple.
+  Connection* const other = FindOtherOwner(sent, *destination);
+  if (other == nullptr) return destination;
+  const End& end = destination->ends[sent.side];
+  if (!end.is_retained) return other;
+  if (sent.segment.kind == PacketKind::kSynAck || sent.segment.kind == PacketKind::kRefusal)
+    return sent.segment.peer == owner->port ? destination : other;
+  return other->ends[sent.side].GetSelectionTime() > end.GetSelectionTime() ? other : destination;
+}
+
+Connection* Oracle::FindOtherOwner(const SentPacket& sent, const Connection& destination) {
+  const VmAddress& receiver = destination.vms[1 - sent.side];
+  if (receiver.address != kVirtualAddress || sent.segment.kind == PacketKind::kSyn) return nullptr;
   for (const size_t slot : kVirtualSlots) {
-    if (address != kVirtualAddress || sent.segment.kind == PacketKind::kSyn || destination->ends[sent.side].is_retained)
-      break;
-    const Attachment& other = context_.editor.GetAttachment(flow.tenant, slot);
+    const Attachment& other = context_.editor.GetAttachment(receiver.vm.tenant, slot);
     Connection& connection = ledger_.GetConnection(sent.flow, sent.side, sent.port, other.port);
-    if (other.settings.IsActive() && other.settings.owns_virtual_address && connection.ends[sent.side].is_retained) {
-      destination = &connection;
+    if (&connection != &destination && other.settings.IsActive() && other.settings.owns_virtual_address &&
+        connection.ends[sent.side].is_retained) {
+      return &connection;
     }
   }
-  return destination;
+  return nullptr;
+}
+
+// Whether `node` has the table of the end that `sent` is for, and must know that its flow is denied.
+bool Oracle::IsBlockedAtReceiver(const SentPacket& sent, const Connection& connection, const SwitchNode& node) const {
+  const End& end = connection.ends[1 - sent.side];
+  const RealTime now = context_.world.now();
+  return connection.vms[1 - sent.side].address != kVirtualAddress && end.HasTableEntry(node.index()) &&
+         context_.placements.GetPlacement(connection.ports[1 - sent.side]).binding ==
+             end.copies[node.index()]->binding &&
+         end.retained_since < sent.time && context_.fleet.GetSyncTime(node, now) >= now - kDeadline &&
+         (ledger_.GetPossiblyAllowed(connection, now) & end.datagram_opener) == 0;
 }
 
 // Whether `node` may not know of a change of the virtual address's owners, or has an entry from before one.
@@ -97,7 +122,7 @@ void Oracle::ObserveSend(size_t packet) {
   const PortId peer =
       sent.segment.kind == PacketKind::kChallengeAck ? sent.segment.answered_syn.port : sent.segment.peer;
   if (peer == PortId{} || peer == connection->ports[1 - sent.side]) {
-    liveness_.ObserveSend(packet, *connection);
+    liveness_.ObserveSend(packet, *connection, FindOtherOwner(sent, *connection));
   }
 }
 
@@ -113,13 +138,13 @@ void Oracle::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm
       if (end.HasTableEntry(node.index())) end.copies[node.index()]->syn_ack_openers |= GetOpener(opener);
     }
   }
-  if (!is_from_vm) return;
-  safety_.ObserveInputFromVm(packet);
-  Connection* const connection = FindDestination(sent);
-  if (connection != nullptr && sent.segment.kind == PacketKind::kDatagram &&
-      !MayChooseOtherOwner(*connection, sent.side, node)) {
-    processed_datagram_ = {connection, packet};
-  }
+  if (is_from_vm) safety_.ObserveInputFromVm(packet);
+  Connection* const connection = sent.segment.kind == PacketKind::kDatagram ? FindDestination(sent) : nullptr;
+  if (connection == nullptr) return;
+  End& receiver = connection->ends[1 - sent.side];
+  receiver.datagram_seen_at = context_.world.now();
+  if (is_from_vm && !MayChooseOtherOwner(*connection, sent.side, node)) processed_datagram_ = {connection, packet};
+  if (!is_from_vm && IsBlockedAtReceiver(sent, *connection, node)) refusing_end_ = &receiver;
 }
 
 Openers Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId port) {

@@ -36,6 +36,9 @@ class Oracle final : private PacketObserver {
   void RegisterNewPort(Editor& editor, PortId id) const;
   // The connection to whose other port the sender's switch must route the packet, or null.
   Connection* FindDestination(const SentPacket& sent);
+  // The connection that the sender retains with another active owner of the address, or null.
+  Connection* FindOtherOwner(const SentPacket& sent, const Connection& destination);
+  bool IsBlockedAtReceiver(const SentPacket& sent, const Connection& connection, const SwitchNode& node) const;
   bool MayChooseOtherOwner(const Connection& connection, Side side, const SwitchNode& node) const;
   void RecordActivity(End& end, size_t host, const SentPacket& sent) const;
 
@@ -47,6 +50,7 @@ class Oracle final : private PacketObserver {
   SafetyChecker safety_{context_};
   LivenessChecker liveness_{context_, replicas_};
   std::pair<Connection*, size_t> processed_datagram_;  // From a VM, in a switch's current step.
+  End* refusing_end_ = nullptr;                        // Of a datagram from the tunnel, in that step.
 };
 
 }  // namespace epochwall::simulator

@@ -1,0 +1,88 @@
+// A connection's packets stay in order when some of them wait.
+#include "tests/fixtures/pipeline/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+class OrderingTest : public FleetTest {
+ protected:
+  // Each packet ends in its index. They arrive faster than a long queue is replayed.
+  void SendPackets(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      Bytes payload(sizeof(uint32_t));
+      packet::Store<uint32_t>(payload.data(), sent_count++);
+      const packet::PacketBuilder builder = client.BuildTo(server);
+      Send(client, GetParam().is_tcp ? builder.BuildTcp({kClientPort, kServerPort}, payload)
+                                     : builder.BuildUdp(kClientPort, kServerPort, payload));
+      fleet.Run(1us);
+    }
+  }
+  void ExpectAllInOrder() {
+    fleet.Run(100ms);
+    std::vector<uint32_t> indexes;
+    for (const Delivery& delivery : fleet.TakeDeliveries())
+      indexes.push_back(packet::Load<uint32_t>(&delivery.frame[delivery.frame.size() - sizeof(uint32_t)]));
+    EXPECT_EQ(indexes.size(), sent_count);
+    EXPECT_TRUE(std::ranges::is_sorted(indexes));
+  }
+
+  uint32_t sent_count = 0;
+};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(OrderingTest, !scenario.is_ipv6);
+
+TEST_P(OrderingTest, NoPacketOvertakesThoseThatWaitedForTheFirstLease) {
+  ASSERT_TRUE(Connect());
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kLeaseGrant; });
+  fleet.GetHost(server.host_index).has_relay = false;
+  Restart(server.host_index);
+  SendPackets(3000);
+  fleet.SetRelay(server.host_index, true);
+  SendPackets(3000);
+  ExpectAllInOrder();
+}
+
+TEST_P(OrderingTest, NoPacketOvertakesThoseThatWaitedForHolders) {
+  if (GetParam().is_tcp || !GetParam().is_same_host) {
+    ASSERT_TRUE(Connect());
+    fleet.Run(200ms);
+    WipeAndStart({server.host_index});
+  }
+  SendPackets(10'000);
+  ExpectAllInOrder();
+}
+
+TEST_P(OrderingTest, NoPacketOvertakesThoseThatWaitedForTheBinding) {
+  ASSERT_TRUE(Connect());
+  fleet.SetRelay(2, false);
+  Migrate(server, 2);
+  SendPackets(3000);
+  fleet.SetRelay(2, true);
+  SendPackets(6000);
+  ExpectAllInOrder();
+}
+
+class HeadOfLineTest : public OrderingTest {};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(HeadOfLineTest, scenario.is_tcp && !scenario.is_same_host && !scenario.is_ipv6);
+
+TEST_P(HeadOfLineTest, SegmentOfAnotherConnectionDoesNotStallTheCurrentOne) {
+  Bytes stray;
+  fleet.filter = [&](const TunnelSend& send) {
+    if (packet::HasInnerPacket(send.bytes) && stray.empty()) stray = send.bytes;
+    return true;
+  };
+  ASSERT_FALSE(PassesToServer());
+  ASSERT_TRUE(Connect());
+  fleet.has_controller = false;
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kOpen; });
+  WipeAndStart({server.host_index});
+  fleet.SendTunnel(server.host_index, stray);
+  SendPackets(100);
+  ExpectAllInOrder();
+  fleet.Run(2s);
+  EXPECT_EQ(CountDrops(DropReason::kRestoreTimeout), 1);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

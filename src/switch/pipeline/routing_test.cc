@@ -1,0 +1,122 @@
+// Which port, and which tunnel address, a connection's packets go to.
+#include "tests/fixtures/pipeline/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+using packet::kTcpAck;
+
+// The server shares its address with `preferred`, which receives new connections.
+class SharedAddressTest : public FleetTest {
+ protected:
+  SharedAddressTest() {
+    fleet.Commit(
+        1, {preferred.PutPort(), preferred.PutRule(kIngress), preferred.PutRule(kEgress), client.PutRule(kIngress)});
+  }
+
+  bool ConnectFromPreferred() {
+    std::swap(server, preferred);
+    const bool is_connected = ConnectInReverse() && PassesToServer();
+    std::swap(server, preferred);
+    return is_connected;
+  }
+  void SetPreferredEnabled(bool is_enabled) {
+    proto::Change change = preferred.PutPort();
+    change.mutable_put_port()->set_disabled(!is_enabled);
+    fleet.Commit(1, {change});
+  }
+
+  Vm preferred{5, 2, server.address};
+};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(SharedAddressTest, !scenario.is_ipv6);
+
+TEST_P(SharedAddressTest, RepliesGoToTheOwnerThatOpenedLast) {
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_TRUE(ConnectFromPreferred());
+    EXPECT_TRUE(ConnectInReverse() && PassesToServer());
+  }
+}
+
+TEST_P(SharedAddressTest, CurrentOwnerSurvivesAWipeAndAMigration) {
+  ASSERT_TRUE(ConnectFromPreferred());
+  fleet.Run(200ms);
+  ASSERT_TRUE(ConnectInReverse());
+  fleet.Run(200ms);
+  WipeAndStart({0});
+  EXPECT_TRUE(PassesToServer());
+  fleet.Run(200ms);
+  Migrate(client, 3);
+  EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(SharedAddressTest, ConnectionToTheStandbySurvivesAFailback) {
+  std::swap(server, preferred);
+  ASSERT_TRUE(Connect());
+  std::swap(server, preferred);
+  SetPreferredEnabled(false);
+  ASSERT_TRUE(Connect());
+  SetPreferredEnabled(true);
+  EXPECT_TRUE(PassesToServer());
+}
+
+class SharedTcpAddressTest : public SharedAddressTest {};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(SharedTcpAddressTest, scenario.is_tcp && !scenario.is_ipv6);
+
+TEST_P(SharedTcpAddressTest, LateSynAckOfAnotherOwnerDoesNotTakeTheConnection) {
+  ASSERT_TRUE(Passes(client, preferred, Build(client, preferred, {kClientPort, kServerPort, packet::kTcpSyn})));
+  SetPreferredEnabled(false);
+  ASSERT_TRUE(Connect());
+  SetPreferredEnabled(true);
+  EXPECT_FALSE(Passes(preferred, client, Build(preferred, client, {kServerPort, kClientPort, kTcpSynAck, 7, 1})));
+  EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(SharedAddressTest, PacketWaitsForItsEntryAlthoughThePreferredOwnerDeniesIt) {
+  fleet.Commit(1, {preferred.DeleteRule(kIngress), preferred.DeleteRule(kEgress)});
+  ASSERT_TRUE(ConnectInReverse());
+  fleet.Run(200ms);
+  WipeAndStart({0});
+  EXPECT_TRUE(PassesToServer());
+}
+
+EPOCHWALL_FLEET_SUITE(RoutingTest, !scenario.is_same_host);
+
+TEST_P(RoutingTest, OnlyADatagramFlowMovesToANewOwnerWithALongerPrefix) {
+  proto::Change gateway = policy::testing::PutPort(server.port, server.network, GetHostNumber(server.host_index),
+                                                   {GetParam().is_ipv6 ? "::/0" : "0.0.0.0/0"}, {server.port});
+  gateway.mutable_put_port()->set_udp_address(kVmAddress.ToString());
+  fleet.Commit(1, {gateway});
+  ASSERT_TRUE(Connect());
+  const Vm owner{13, 2, server.address};
+  proto::Change disabled = owner.PutPort();
+  disabled.mutable_put_port()->set_disabled(true);
+  fleet.Commit(1, {disabled, owner.PutRule(kIngress)});
+  EXPECT_TRUE(PassesToServer());
+  fleet.Commit(1, {owner.PutPort()});
+  if (!GetParam().is_tcp) server = owner;
+  EXPECT_TRUE(PassesToServer() && PassesToClient() && PassesToServer());
+}
+
+TEST_P(RoutingTest, NewTunnelAddressIsUsedAlthoughItsUpdateAlsoEditsTheTenant) {
+  ASSERT_TRUE(Connect());
+  fleet.SetRelay(0, false);
+  fleet.Commit(1, {policy::testing::PutRule(77, 78, kIngress)});
+  proto::Change first = PutHost(1);
+  proto::Change second = PutHost(4);
+  first.mutable_put_host()->mutable_tunnel_address()->swap(*second.mutable_put_host()->mutable_tunnel_address());
+  fleet.Commit(0, {first, second});
+  fleet.SetRelay(0, true);
+  std::vector<size_t> destinations;
+  fleet.filter = [&](const TunnelSend& send) {
+    if (packet::HasInnerPacket(send.bytes)) destinations.push_back(send.destination);
+    return false;
+  };
+  Send(client, Build(client, server, {kClientPort, kServerPort, kTcpAck}));
+  fleet.Run(10ms);
+  EXPECT_EQ(destinations, std::vector<size_t>{4});
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

@@ -1,0 +1,82 @@
+"""The upgrade from version 0.2.0: its etcd store, backups, cluster directory, policy caches and connection tables."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from support.cluster import Cluster
+from support.connection import Connection
+from support.programs import BUILD_DIRECTORY
+from support.traffic import Traffic, edit_continuously
+from support.vm import Tenant
+from support.vm_pair import VmPair
+from support.waiting import wait_until
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> Cluster:
+    return start_cluster(5, "--leaves", 1, build_directory=previous_build_directory)
+
+
+def list_resources(tenant: Tenant) -> list[Any]:
+    return [tenant.api.call("GET", f"/v2.0/{path}") for path in ("networks", "subnets", "ports", "security-groups")]
+
+
+def open_revoked_pair(tenant: Tenant, client_host_index: int, server_host_index: int) -> VmPair:
+    pair = VmPair(tenant, client_host_index, server_host_index).open_connections()
+    pair.revoke()
+    return pair
+
+
+def test_one_node_at_a_time_loses_no_packet(cluster: Cluster, tenant: Tenant) -> None:
+    pairs = [open_revoked_pair(tenant, 0, index) for index in (0, 1, 0, 4, 0, 1)]
+    allowed = pairs[0].allowed + pairs[1].allowed
+    cluster.build_directory = BUILD_DIRECTORY
+
+    with (edit_continuously(tenant, tenant.create_security_group()),
+          Traffic(pairs[2].revocable + pairs[3].revocable) as denied_traffic):
+        for name in cluster.get_node_names("etcd", "relay", "controller", "leaf", "switch"):
+            with Traffic(allowed) as traffic:
+                cluster.run_command("node", "restart", name)
+            assert traffic.count_lost_packets() == 0, name
+            pairs.append(open_revoked_pair(tenant, 0, 4))
+    assert denied_traffic.count_lost_packets() == denied_traffic.sent_count
+    wait_until(lambda: cluster.run_command("status", check=False).returncode == 0, "status reports no problem")
+
+    cluster.wait_until_replicated()
+    cluster.restart_nodes("switch-0", "switch-1", wipe=True)
+    for pair in pairs:
+        pair.assert_orientations_kept()
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_stopped_cluster_resumes_whole(cluster: Cluster, tenant: Tenant, is_killed: bool) -> None:
+    pairs = [open_revoked_pair(tenant, 0, index) for index in (0, 1)]
+    expected_state = list_resources(tenant), tenant.api.call("GET", "/v1/history")
+    if is_killed:
+        cluster.kill_nodes(*cluster.get_node_names("etcd", "relay", "controller", "leaf", "switch"))
+    else:
+        cluster.stop()
+
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.start()
+    assert (list_resources(tenant), tenant.api.call("GET", "/v1/history")) == expected_state
+    for pair in pairs:
+        pair.assert_orientations_kept()
+        Connection(pair.client, pair.server).open()
+
+
+def test_an_earlier_backup_is_restored(cluster: Cluster, tenant: Tenant, tmp_path: Path) -> None:
+    pair = open_revoked_pair(tenant, 0, 1)
+    expected_resources = list_resources(tenant)
+    cluster.run_command("backup", tmp_path / "backup")
+
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart")
+    tenant.create_security_group("discarded")
+    cluster.run_command("restore", tmp_path / "backup")
+    assert list_resources(tenant) == expected_resources
+    pair.allowed[0].wait_until_flowing()
+    pair.assert_orientations_kept()

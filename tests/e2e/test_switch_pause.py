@@ -1,6 +1,7 @@
 """A switch that is stopped with a packet in hand does not deliver it after a deny's deadline."""
 
 import subprocess
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -10,7 +11,7 @@ import pytest
 from support.cluster import Cluster
 from support.connection import Connection
 from support.namespace_vm import AttachVm
-from support.vm import Tenant
+from support.vm import Tenant, Vm
 from support.waiting import wait_until
 
 
@@ -58,13 +59,9 @@ def test_pause_between_the_gate_and_the_send_delivers_nothing(
     assert cluster.fetch_metrics("switch-1")['epochwall_switch_voided_packets_total{link="vm"}'] == 1
 
 
-# Of two workers, worker 0 reads the tunnel and worker 1 the VM link. Of four, worker 2 reads the tunnel.
-@pytest.mark.parametrize("thread_name, worker_count, client_host_index", [
-    ("epochwall-switc", 2, 0), ("worker-1", 2, 1), ("worker-2", 4, 0), ("worker-3", 4, 0)])
-def test_worker_that_is_paused_alone_delivers_nothing_after_the_deadline(
-        start_cluster: Callable[..., Cluster], preload_library: Path, tmp_path: Path, thread_name: str,
-        worker_count: int, client_host_index: int) -> None:
-    cluster, pause_file = start_cluster(2, "--workers", worker_count), tmp_path / "paused"
+def pause_worker_with_packets(cluster: Cluster, preload_library: Path, pause_file: Path, thread_name: str,
+                              client_host_index: int) -> tuple[Tenant, Vm, str]:
+    """Returns the tenant, the packets' destination and the rule that allows them."""
     tenant = Tenant(cluster)
     group = tenant.create_security_group()
     rule = tenant.create_rule(group, protocol="tcp", dst_port=80)
@@ -80,12 +77,41 @@ def test_worker_that_is_paused_alone_delivers_nothing_after_the_deadline(
         return pause_file.exists()
 
     wait_until(send_until_paused, f"{thread_name} has paused", interval=0.001)
+    return tenant, server, rule
+
+
+# Of two workers, worker 0 reads the tunnel and worker 1 the VM link. Of four, worker 2 reads the tunnel.
+@pytest.mark.parametrize("thread_name, worker_count, client_host_index", [
+    ("epochwall-switc", 2, 0), ("worker-1", 2, 1), ("worker-2", 4, 0), ("worker-3", 4, 0)])
+def test_worker_that_is_paused_alone_delivers_nothing_after_the_deadline(
+        start_cluster: Callable[..., Cluster], preload_library: Path, tmp_path: Path, thread_name: str,
+        worker_count: int, client_host_index: int) -> None:
+    cluster, pause_file = start_cluster(2, "--workers", worker_count), tmp_path / "paused"
+    tenant, server, rule = pause_worker_with_packets(cluster, preload_library, pause_file, thread_name,
+                                                     client_host_index)
     tenant.api.delete_resource("security_group_rule", rule)
     time.sleep(2)
     server.receive_all(timeout=0)
     pause_file.unlink()
     wait_until(lambda: cluster.fetch_metrics("switch-1")['epochwall_switch_voided_packets_total{link="vm"}'] > 0,
                "the worker's batch is voided")
+    assert not server.receive_all()
+
+
+@pytest.mark.parametrize("deletes_rule", [True, False], ids=["rule", "connections"])
+def test_deletion_is_not_confirmed_while_a_worker_has_its_packets(
+        cluster: Cluster, preload_library: Path, tmp_path: Path, deletes_rule: bool) -> None:
+    pause_file = tmp_path / "paused"
+    # Worker 1 reads only the VM link, so the holders' acknowledgements still arrive.
+    tenant, server, rule = pause_worker_with_packets(cluster, preload_library, pause_file, "worker-1", 1)
+    resumption = threading.Timer(0.7, pause_file.unlink)
+    resumption.start()
+    if deletes_rule:
+        tenant.delete_rule(rule)
+    else:
+        tenant.api.call("DELETE", "/v1/connections?l4_port=80")
+    server.receive_all(timeout=0)
+    resumption.join()
     assert not server.receive_all()
 
 

@@ -51,8 +51,16 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
 }
 
 void Subscriber::FinishUpdate(Instant now) {
-  if (updates_.FinishUpdate(now)) SendReport();
+  if (updates_.FinishUpdate(now)) {
+    requested_report_epoch_ = updates_.applied_epoch();
+    if (requested_report_epoch_ <= max_report_epoch_) SendReport();
+  }
   ApplyQueuedUpdate(now);
+}
+
+void Subscriber::LimitReports(Epoch max_epoch) {
+  const Epoch old_epoch = std::exchange(max_report_epoch_, max_epoch);
+  if (old_epoch < std::min(max_epoch, requested_report_epoch_)) SendReport();
 }
 
 void Subscriber::FailUpdate(Instant now) {
@@ -313,7 +321,7 @@ void Subscriber::AddRenewal(Instant now, LinkId link, proto::ControlMessage& mes
 }
 
 void Subscriber::AddReport(proto::ControlMessage& message) {
-  message.mutable_report()->set_applied_epoch(updates_.applied_epoch());
+  message.mutable_report()->set_applied_epoch(std::min(updates_.applied_epoch(), max_report_epoch_));
   message.mutable_report()->set_connection_count(owner_.GetConnectionCount());
   for (const uint64_t scope : updates_.pending_scopes()) message.mutable_report()->add_pending_scopes(scope);
   message.mutable_report()->set_preload_id(GetBuiltPreloadId());

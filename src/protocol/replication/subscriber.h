@@ -76,6 +76,8 @@ class Subscriber final : public LinkEndpoint {
   void FinishUpdate(Instant now);
   // The update could not be applied, and the applied epoch stays. Snapshots of all scopes will follow.
   void FailUpdate(Instant now);
+  // No report names a later epoch. One that the relay has asked for is sent once the limit allows it.
+  void LimitReports(Epoch max_epoch);
   void SendAnswer(uint64_t query_id, std::string payload);
   // May be lost or ignored. The result arrives as an update.
   void RequestPlacement(const policy::PlacementRequest& request);
@@ -154,6 +156,8 @@ class Subscriber final : public LinkEndpoint {
 
   UpdateQueue updates_;
   bool has_received_update_ = false;
+  Epoch max_report_epoch_ = lease::kInfiniteEpoch;
+  Epoch requested_report_epoch_ = 0;
   enum class PreloadState { kReceiving, kBuilding, kBuilt };
   std::shared_ptr<Preload> preload_;
   PreloadState preload_state_ = PreloadState::kReceiving;

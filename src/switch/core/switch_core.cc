@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kWatermarkCacheInterval = 5s;
 // About the encoded size of a rule or a port.
 constexpr size_t kBytesPerChange = 32;
+constexpr Duration kBarrierPollInterval = 100us;
 
 }  // namespace
 
@@ -35,6 +36,7 @@ struct SwitchCore::PendingUpdate {
 SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& dependencies,
                        std::unique_ptr<CachedPolicy> policy)
     : environment_(dependencies.environment),
+      output_(dependencies.output),
       host_id_(options.datapath.host_id),
       max_inline_update_size_(options.max_inline_update_size),
       start_time_(now),
@@ -93,7 +95,9 @@ Instant SwitchCore::Poll(Instant now) {
   if (const auto request = datapath_.TakePlacementRequest()) subscriber_.RequestPlacement(*request);
   queries_.RunSlice(now);
   paths_.Poll(now);
+  if (!unsent_epochs_.empty()) UpdateReportLimit();
   subscriber_deadline_ = subscriber_.Poll(now);
+  if (!unsent_epochs_.empty()) subscriber_deadline_ = std::min(subscriber_deadline_, now + kBarrierPollInterval);
   return std::max(now, GetNextDeadline());
 }
 
@@ -149,6 +153,7 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
   policy::CommitResult result;
   {
     const ExclusiveAccess access(datapath_);
+    unsent_epochs_.push_back({output_.StartDeliveryBarrier(), store_.applied_epoch()});
     result = store_.Commit(epoch, std::move(pending.prepared));
     if (!result.port_changes.empty()) environment_.CheckAttachedDevices();
     datapath_.HandlePolicyChange(MakeTime(now), result);
@@ -163,7 +168,15 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
   if (!result.garbage.empty()) {
     environment_.RunInBackground(BackgroundQueue::kStorage, [garbage = std::move(result.garbage)] {}, {});
   }
+  UpdateReportLimit();
   subscriber_.FinishUpdate(now);
+}
+
+// Workers send without the lock, so an applied epoch is enforced only once their earlier frames have left.
+void SwitchCore::UpdateReportLimit() {
+  const auto has_passed = [&](const UnsentEpoch& unsent) { return output_.HasPassedBarrier(unsent.barrier); };
+  unsent_epochs_.erase(unsent_epochs_.begin(), std::ranges::find_if_not(unsent_epochs_, has_passed));
+  subscriber_.LimitReports(unsent_epochs_.empty() ? lease::kInfiniteEpoch : unsent_epochs_.front().epoch);
 }
 
 void SwitchCore::AppendToCache(Instant now, replication::QueuedUpdate queued) {

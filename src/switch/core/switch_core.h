@@ -90,6 +90,11 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
  private:
   using ExclusiveAccess = datapath::Datapath::ExclusiveAccess;
   struct PendingUpdate;
+  // Until `barrier` passes, a worker may still send frames that were judged at `epoch`.
+  struct UnsentEpoch {
+    uint64_t barrier = 0;
+    Epoch epoch = 0;
+  };
 
   void ApplyUpdate(Instant now, replication::QueuedUpdate queued) override;
   void RunPreloadWork(Instant now, std::function<void()> work, std::function<void(Instant)> finish) override;
@@ -102,11 +107,13 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   replication::Subscriber::Options MakeSubscriberOptions(const Options& options) const;
   void ApplyWatermark(Instant now, proto::PolicyUpdate update);
   void CommitUpdate(Instant now, PendingUpdate& pending);
+  void UpdateReportLimit();
   void AppendToCache(Instant now, replication::QueuedUpdate queued);
   proto::StatusAnswer GetStatus(Instant now) const;
   datapath::Time MakeTime(Instant now) const { return {now, environment_.GetWallTime()}; }
 
   Environment& environment_;
+  datapath::Output& output_;
   const std::string host_id_;
   const size_t max_inline_update_size_;
   const Instant start_time_;
@@ -120,6 +127,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   datapath::Datapath datapath_;
   replication::Subscriber subscriber_;
   Instant subscriber_deadline_ = Instant::min();
+  std::vector<UnsentEpoch> unsent_epochs_;  // Oldest first.
   PathQueries paths_{store_, datapath_, environment_};
   QueryService queries_;
   std::function<void(proto::StatusAnswer&)> status_source_;

@@ -8,6 +8,7 @@
 #include "common/process.h"
 #include "switch/conntrack/prepared_index.h"
 #include "switch/daemon/switch_daemon.h"
+#include "switch/io/flow_class.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -42,6 +43,7 @@ bool SwitchDaemon::ExportState(proto::HandoverState& state, DescriptorList& desc
   state.set_lock_descriptor(descriptors.Add(lock_));
   if (keeper_.connection().is_open()) state.set_keeper_descriptor(descriptors.Add(keeper_.connection()));
   io_->ExportSockets(*state.mutable_sockets(), descriptors);
+  state.set_fragment_classes(ExportFragmentClasses());
   attach_server_->ExportState(*state.mutable_attachments(), descriptors);
   core_->ExportState(BootClock::now(), *state.mutable_core());
   return segment_->IsPersistent() && !core_->datapath().GetStatus().has_pending_import;
@@ -80,6 +82,7 @@ void SwitchDaemon::TakeOver() {
   segment_->RefreshSize();
   if (state.has_keeper_descriptor()) keeper_.AdoptConnection(message.TakeDescriptor(state.keeper_descriptor()));
   OpenPacketIo(state.sockets(), &message);
+  ImportFragmentClasses(state.fragment_classes());
   SwitchCore::Options options = options_;
   options.datapath.prepared_index = index.get();
   core_.emplace(BootClock::now(), options, GetCoreDependencies(), std::move(policy));

@@ -6,7 +6,8 @@
 //   - A later pause that outlasts the lease leaves the timer's signal pending. The kernel runs the handler before the
 //     thread's next instruction, and the handler nulls the iovecs, so the system call fails with EFAULT.
 // Once the system call has begun, the packets count as handed over: it does not block, and a stop takes effect only
-// after it returns. journal/pause-before-send.md has the measurements.
+// after it returns. UdpSender limits what one call takes near the deadline. journal/pause-before-send.md has the
+// measurements.
 #pragma once
 
 #include <sys/uio.h>

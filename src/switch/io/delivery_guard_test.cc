@@ -102,6 +102,20 @@ TEST(DeliveryGuardTest, ClockCheckAloneDeliversAfterTheDeadline) {
   EXPECT_GT(result.late_packet_count, 0);
 }
 
+TEST(DeliveryGuardTest, PauseAfterOneMessageVoidsTheRestOfABatchNearItsDeadline) {
+  const FileDescriptor socket = OpenUdpSocket(kLoopback);
+  const Instant deadline = BootClock::now() + 100ms;
+  DeliveryGuard guard;
+  UdpSender sender(100, &guard, [&](SendResult, size_t) { std::this_thread::sleep_for(deadline - BootClock::now()); });
+  sender.SetSocket(socket);
+  sender.SetDeadline(deadline);
+  std::array<uint8_t, 8> bytes{};
+  for (int count = 0; count < 3; ++count)
+    sender.Add(GetLocalEndpoint(socket), std::array{std::span<uint8_t>(bytes)}, bytes.size());
+  sender.Flush();
+  EXPECT_LE(DrainSocket(socket), 1);
+}
+
 TEST(DeliveryGuardTest, ExpiryOfAnEarlierDeadlineDoesNotVoidALaterBatch) {
   DeliveryGuard guard;
   char byte = 0;

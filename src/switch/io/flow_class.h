@@ -1,6 +1,9 @@
 // Divides the flows of a port into a few classes, each with its own lane (lane_queue.h) and tunnel source port.
 #pragma once
 
+#include <string>
+#include <string_view>
+
 #include "switch/packet/ip_packet.h"
 
 namespace epochwall::vswitch {
@@ -15,7 +18,11 @@ inline uint32_t ReduceToFlowClass(uint64_t addresses, uint32_t l4_ports) {
 // For any packet, also a malformed one. A later fragment gets the class of its first fragment, if that was seen lately.
 uint32_t ParseFlowClass(packet::ByteSpan ip_packet);
 
-// The same, but faster for whole TCP and UDP packets over IPv4.
+// What ParseFlowClass has recorded of first fragments, for a successor. Empty if it has seen none.
+std::string ExportFragmentClasses();
+void ImportFragmentClasses(std::string_view classes);
+
+// As ParseFlowClass, but faster for whole TCP and UDP packets over IPv4.
 inline uint32_t GetFlowClass(packet::ByteSpan ip_packet) {
   if (ip_packet.size() < packet::kIpv4HeaderSize + packet::kUdpHeaderSize || ip_packet[0] != 0x45 ||
       (packet::Load<uint16_t>(&ip_packet[6]) & ~packet::kIpv4DontFragment) != 0 ||

@@ -22,5 +22,18 @@ TEST(FlowClassTest, FlowsSpreadEvenlyAndFragmentsStayWithTheirFlow) {
   }
 }
 
+TEST(FlowClassTest, ImportedClassesApplyToLaterFragments) {
+  const packet::PacketBuilder builder(*IpAddress::Parse("10.0.0.1"), *IpAddress::Parse("10.0.0.2"));
+  for (uint16_t src_port = 0; src_port < 32; ++src_port) {
+    const auto fragments = packet::SplitIntoFragments(builder.BuildUdp(src_port, 1, packet::Bytes(2000)), 1280, 7);
+    const uint32_t expected = GetFlowClass(fragments[0]);
+    const std::string classes = ExportFragmentClasses();
+    ImportFragmentClasses(std::string(classes.size(), '\0'));
+    ASSERT_EQ(GetFlowClass(fragments[1]), 0);
+    ImportFragmentClasses(classes);
+    EXPECT_EQ(GetFlowClass(fragments[1]), expected);
+  }
+}
+
 }  // namespace
 }  // namespace epochwall::vswitch

@@ -26,9 +26,12 @@ class SlowForwarder : public PacketProcessor {
     }
     usleep(random_() % (10 * frames.size()));
   }
-  void ProcessTunnelDatagrams(Instant /*now*/, std::span<const datapath::Datagram> /*datagrams*/) override {}
+  void ProcessTunnelDatagrams(Instant /*now*/, std::span<const datapath::Datagram> datagrams) override {
+    tunnel_datagram_count += datagrams.size();
+  }
   void FinishPass() override {}
 
+  static inline std::atomic<size_t> tunnel_datagram_count;
   datapath::Output* output = nullptr;
   Endpoint peer;
 
@@ -139,6 +142,21 @@ TEST_P(IoWorkerTest, ReaderDoesNotOvertakeAnotherWorkersReplay) {
   EXPECT_FALSE(has_arrived && BootClock::now() < deadline);
   io_->Flush();
   EXPECT_TRUE(WaitUntilOutstanding(0));
+}
+
+TEST_P(IoWorkerTest, LaterFragmentTakesTheLaneOfAFirstThatBypassedTheLanes) {
+  const packet::PacketBuilder builder(*IpAddress::Parse("10.0.0.1"), *IpAddress::Parse("10.0.0.2"));
+  for (uint16_t flow = 0; flow < kFlowCount; ++flow) {
+    const packet::Bytes datagram = builder.BuildUdp(flow, 1, packet::Bytes(2000));
+    const std::vector<packet::Bytes> fragments = packet::SplitIntoFragments(datagram, 1280, 7);
+    const size_t old_count = SlowForwarder::tunnel_datagram_count;
+    uint8_t* const bytes = sender_.Reserve(options_.tunnel_address, packet::kPacketHeaderSize + fragments[0].size(), 0);
+    std::ranges::copy(fragments[0], std::fill_n(bytes, packet::kPacketHeaderSize, 0));
+    sender_.Flush();
+    const auto has_arrived = [&] { return SlowForwarder::tunnel_datagram_count > old_count; };
+    for (int attempt = 0; attempt < 30'000 && !has_arrived(); ++attempt) loop_->RunUntil(has_arrived, 1ms);
+    ASSERT_EQ(GetFlowClass(fragments[1]), GetFlowClass(datagram));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(WorkerCounts, IoWorkerTest, testing::Values(2, 3, 8));

@@ -165,6 +165,17 @@ DeviceState PacketIo::GetDeviceState(PortId port, Endpoint udp_address) {
   return ports_.at(port).was_attached ? DeviceState::kLost : DeviceState::kAbsent;
 }
 
+uint64_t PacketIo::StartDeliveryBarrier() {
+  ++last_barrier_;
+  for (const auto& worker : workers_) worker->vm_output().StartBarrier(last_barrier_);
+  return last_barrier_;
+}
+
+bool PacketIo::HasPassedBarrier(uint64_t barrier) const {
+  return std::ranges::all_of(workers_,
+                             [&](const auto& worker) { return worker->vm_output().HasPassedBarrier(barrier); });
+}
+
 void PacketIo::Flush() {
   const Instant now = first_worker_->Flush();
   for (SocketGroup* link : {&tunnel_, &vm_link_}) link->UpdateSteering();

@@ -43,6 +43,8 @@ class PacketIo final : public datapath::Output {
   void AddPort(TenantId tenant, NetworkId network, PortId port) override;
   void RemovePort(PortId port) override;
   datapath::DeviceState GetDeviceState(PortId port, Endpoint udp_address) override;
+  uint64_t StartDeliveryBarrier() override;
+  bool HasPassedBarrier(uint64_t barrier) const override;
   Instant GetTunnelReadTime(Instant now) const override { return first_worker_->GetTunnelReadTime(now); }
   // Sends what was reserved outside a pass, and does periodic work. Call it at least once a second.
   void Flush();
@@ -95,6 +97,7 @@ class PacketIo final : public datapath::Output {
   std::vector<std::unique_ptr<IoWorker>> workers_;
   std::vector<std::jthread> threads_;
   absl::flat_hash_map<PortId, Port> ports_;
+  uint64_t last_barrier_ = 0;
   uint64_t tun_overflow_count_ = 0;
   // Reported by a device before the switch knew its port's tenant, as at a start.
   absl::flat_hash_map<PortId, uint64_t> early_overflow_counts_;

@@ -50,6 +50,7 @@ void VmOutput::Flush() {
     SendFrames();
   }
   frame_count_ = 0;
+  passed_barrier_.store(UINT64_MAX, std::memory_order_release);
 }
 
 // Once the deadline has passed, the rest of the batch is voided too, so the frames stay in order.

@@ -7,6 +7,7 @@
 // batch is limited by how long its frames took last time.
 #pragma once
 
+#include <atomic>
 #include <vector>
 
 #include "common/prefetch_list.h"
@@ -30,13 +31,16 @@ class VmOutput final : private SendListener {
       grants_.push_back({tenant, lease});
       deadline_ = std::min(deadline_, lease.expiry);
     }
-    ++frame_count_;
+    if (frame_count_++ == 0) passed_barrier_.store(last_barrier_, std::memory_order_release);
     const uint32_t tag = grants_.size() - 1;
     return udp_address == Endpoint{} ? tun_writer_.Reserve(size, flow_hash, tag)
                                      : queue_.Reserve(udp_address, size, flow_hash, tag);
   }
   void Flush();
   bool IsFull() const;
+  // As in datapath::Output, with rising numbers. Any thread may call these two.
+  void StartBarrier(uint64_t barrier) { last_barrier_ = barrier; }
+  bool HasPassedBarrier(uint64_t barrier) const { return passed_barrier_ >= barrier; }
 
   // The account whose frames dominate the batches from now on.
   void SetHeavyAccount(TenantId account);
@@ -85,6 +89,8 @@ class VmOutput final : private SendListener {
   Instant deadline_ = Instant::max();
   std::vector<VoidedFrame> voided_frames_;
   int64_t frame_count_ = 0;
+  std::atomic<uint64_t> last_barrier_ = 0;
+  std::atomic<uint64_t> passed_barrier_ = UINT64_MAX;  // The last before the first unsent frame.
   TenantId heavy_account_{};
   Duration frame_time_{};  // Of that account.
   absl::flat_hash_map<TenantId, Duration> other_frame_times_;

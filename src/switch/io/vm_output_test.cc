@@ -62,6 +62,17 @@ TEST_F(VmOutputTest, ExpiredFramePassesOnlyUnderALaterLeaseForItsEpoch) {
   EXPECT_THAT(drops_, ElementsAre(Pair(1, DropReason::kLeaseExpired)));
 }
 
+TEST_F(VmOutputTest, BarrierWaitsOnlyForEarlierFrames) {
+  output_.StartBarrier(1);
+  Enqueue(1, vm_address_, {8, now_ + 1h});
+  output_.StartBarrier(2);
+  Enqueue(1, vm_address_, {9, now_ + 1h});
+  EXPECT_TRUE(output_.HasPassedBarrier(1));
+  EXPECT_FALSE(output_.HasPassedBarrier(2));
+  output_.Flush();
+  EXPECT_TRUE(output_.HasPassedBarrier(2));
+}
+
 TEST_F(VmOutputTest, FramesWithoutADeviceAreDropsAndNotDelivered) {
   vm_ = FileDescriptor();
   if (output_.listeners().HasListener(vm_address_)) GTEST_SKIP() << "the kernel has no udp_diag";

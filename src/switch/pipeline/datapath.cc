@@ -242,9 +242,10 @@ std::vector<TableVersion> Datapath::ListTableVersions(Time time, TenantId tenant
   std::vector<TableVersion> versions;
   const Tenant* const state = dispatcher_->shared.ports.FindTenant(tenant);
   if (state == nullptr) return versions;
+  const uint64_t barrier = dispatcher_->workers.front().output.StartDeliveryBarrier();
   for (const LocalPort* port : state->ports) {
     dispatcher_->RunOnShard(port->id, time, [&](const Shard&) {
-      versions.push_back({port->id, port->binding, port->partition->header->version});
+      versions.push_back({port->id, port->binding, port->partition->header->version, barrier});
     });
   }
   return versions;
@@ -257,7 +258,7 @@ void Datapath::AwaitDeletions(Time time, std::vector<TableVersion>& versions) {
     bool is_acknowledged = false;
     dispatcher_->RunOnShard(table.port, time,
                             [&](const Shard&) { is_acknowledged = port->replicas->AwaitDeletions(table.version); });
-    return is_acknowledged;
+    return is_acknowledged && dispatcher_->workers.front().output.HasPassedBarrier(table.delivery_barrier);
   });
 }
 

@@ -44,6 +44,7 @@ struct TableVersion {
   PortId port{};
   Epoch binding = 0;
   uint64_t version = 0;
+  uint64_t delivery_barrier = 0;  // Follows the frames that earlier versions allowed.
 };
 
 class Datapath {
@@ -132,8 +133,8 @@ class Datapath {
                              absl::FunctionRef<bool(const ConnectionView&)> should_delete);
   // The current versions of the tables of `tenant`.
   std::vector<TableVersion> ListTableVersions(Time time, TenantId tenant);
-  // Removes each of `versions` whose deletions every holder has acknowledged. Until it is empty, call again at least
-  // every 50 ms; silent holders are delisted meanwhile.
+  // Removes each of `versions` whose deletions every holder has acknowledged, and whose barrier has passed. Until it is
+  // empty, call again at least every 50 ms; silent holders are delisted meanwhile.
   void AwaitDeletions(Time time, std::vector<TableVersion>& versions);
   // What would happen to a packet with `tuple` from the VM at `source_port`. A TCP packet is taken to be mid-stream if
   // its connection has an entry, and a SYN otherwise. Changes nothing.

@@ -55,6 +55,10 @@ class Output {
   virtual void AddPort(TenantId /*tenant*/, NetworkId /*network*/, PortId /*port*/) {}
   virtual void RemovePort(PortId /*port*/) {}
   virtual DeviceState GetDeviceState(PortId /*port*/, Endpoint /*udp_address*/) { return DeviceState::kPresent; }
+  // A barrier has passed once the VM frames that any worker had reserved at its start are sent or dropped. Both are
+  // called only on worker 0's Output.
+  virtual uint64_t StartDeliveryBarrier() { return 0; }
+  virtual bool HasPassedBarrier(uint64_t /*barrier*/) const { return true; }
   // Every tunnel packet that arrived before the returned time has been passed to the datapath, or has overflowed.
   virtual Instant GetTunnelReadTime(Instant now) const { return now; }
 };

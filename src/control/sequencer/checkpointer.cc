@@ -5,7 +5,8 @@
 namespace epochwall::sequencer {
 namespace {
 
-constexpr size_t kMaxChunkBytes = size_t{256} << 10;
+// Above the parts and records of one write, so that the scan advances as fast as the log grows.
+constexpr size_t kMaxChunkBytes = size_t{1} << 20;
 // In units of min_log_bytes. By default a controller replays that much log in about 0.3 s.
 constexpr size_t kMinPolicyLogFactor = 4;
 // etcd applies a deletion key by key, and later writes wait meanwhile.
@@ -46,10 +47,12 @@ bool AddChunk(auto& series, CheckpointKind kind, const api::Catalog& catalog, si
     checkpoint.set_end_chunk_index(series.end_chunk_index());
     checkpoint.set_first_entry_index(head.end_entry_index());
     checkpoint.set_log_byte_offset(head.log_byte_count());
+    checkpoint.set_first_logged_epoch(head.epoch() + 1);
   }
   size_t value_offset = checkpoint.next_value_offset();
-  write.puts.push_back(AppendChunk(
-      checkpoint, ScanChunk(catalog, *checkpoint.mutable_next_key(), chunk_bytes, &value_offset, kind), kind));
+  const proto::CheckpointChunk chunk = ScanChunk(catalog, *checkpoint.mutable_next_key(), chunk_bytes, &value_offset,
+                                                 kind, checkpoint.first_logged_epoch());
+  write.puts.push_back(AppendChunk(checkpoint, chunk, kind));
   checkpoint.set_next_value_offset(value_offset);
   series.set_end_chunk_index(checkpoint.end_chunk_index());
   if (!checkpoint.next_key().empty()) return false;

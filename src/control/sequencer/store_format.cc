@@ -52,7 +52,7 @@ ParsedLogEntry ParseLogEntry(const KeyValue& entry, std::optional<replication::P
 }
 
 proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes,
-                                 size_t* value_offset, CheckpointKind kind) {
+                                 size_t* value_offset, CheckpointKind kind, Epoch first_logged_epoch) {
   constexpr size_t kRowOverheadBytes = 8;
   proto::CheckpointChunk chunk;
   size_t byte_count = 0;
@@ -62,6 +62,12 @@ proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_
     if (byte_count >= max_bytes) {
       next_key = key;
       return false;
+    }
+    // A busy project appends these just ahead of the scan, which would never pass it.
+    if (first_logged_epoch != 0 && api::IsImmutableRow(key) &&
+        api::RetainedKey::Decode(key).epoch >= first_logged_epoch) {
+      byte_count += kRowOverheadBytes;
+      return true;
     }
     const size_t offset = key == first_key ? first_offset : 0;
     value = value.substr(offset);

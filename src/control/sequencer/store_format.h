@@ -66,8 +66,10 @@ ParsedLogEntry ParseLogEntry(const KeyValue& entry, std::optional<replication::P
 
 // Copies about `max_bytes` of rows, from `next_key` on. Sets `next_key` for the next call; empty after the last row.
 // With `value_offset`, which goes with `next_key`, a chunk may begin and end inside a large row.
+// `first_logged_epoch` is that of proto::Checkpoint.
 proto::CheckpointChunk ScanChunk(const api::Catalog& catalog, std::string& next_key, size_t max_bytes,
-                                 size_t* value_offset = nullptr, CheckpointKind kind = CheckpointKind::kFull);
+                                 size_t* value_offset = nullptr, CheckpointKind kind = CheckpointKind::kFull,
+                                 Epoch first_logged_epoch = 0);
 // Adds `chunk` to the end of `checkpoint`, and returns what to store.
 KeyValue AppendChunk(proto::Checkpoint& checkpoint, const proto::CheckpointChunk& chunk,
                      CheckpointKind kind = CheckpointKind::kFull);

@@ -79,6 +79,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void WaitForClient() {
     MoveTo(server_->waiting);
+    deadline_ = BootClock::now() + server_->options.io_timeout;
     timer_.StartAfter(server_->options.io_timeout, [this] { Close(); });
   }
 
@@ -149,6 +150,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void Dispatch() {
+    // After a pause of this process, input is handled before the timer. Its client has long repeated it elsewhere.
+    if (BootClock::now() >= deadline_) return Close();
     is_idle_ = false;
     MoveTo(server_->handling);
     timer_.Cancel();
@@ -195,6 +198,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ConnectionList::iterator position_;
   Stream stream_;
   Timer timer_;
+  Instant deadline_;  // Of `timer_`.
   HttpReader<true> reader_;
   std::array<char, 16384> input_;
   std::string output_;

@@ -179,6 +179,24 @@ TEST_F(TransportTest, HttpReportsLimitsAndTimeouts) {
   EXPECT_EQ(client.SendAndWait({"GET", "/"}, 30s).status, 200);
 }
 
+TEST_F(TransportTest, HttpServerDropsARequestThatWaitedThroughALongPause) {
+  const HttpServer server(loop_, {.address = kLoopback, .io_timeout = 1s}, EchoRequest);
+  EventLoop client_loop;
+  HttpClient client(client_loop, {.server = server.GetLocalEndpoint()});
+  const auto send_request = [&](Duration server_pause) {
+    std::optional<int> status;
+    client.Send({"POST", "/"}, 30s, [&](const HttpResponse& response) { status = response.status; });
+    client_loop.RunFor(server_pause);
+    while (!status) {
+      loop_.RunFor(1ms);
+      client_loop.RunFor(1ms);
+    }
+    return *status;
+  };
+  EXPECT_EQ(send_request(0s), 200);
+  EXPECT_EQ(send_request(1s), 0);
+}
+
 TEST(HttpReaderTest, LimitsChunkExtensionsAndTrailers) {
   for (const char* prefix : {"1;extension=", "0\r\nTrailer: "}) {
     const std::string request = fmt::format("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n{}{}\r\n\r\n", prefix,

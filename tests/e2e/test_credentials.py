@@ -54,7 +54,8 @@ def test_operator_token_is_rotated(start_cluster: Callable[..., Cluster]) -> Non
             401, 200, 200]
     assert admin.create_project().call("GET", "/v2.0/networks") == {"networks": []}
     # The replay must not present a secret that was derived from the new token, and so is not the project's.
-    assert "rotated" in admin.send(*creation).body["NeutronError"]["message"]
+    replay = admin.send(*creation)
+    assert (replay.status, replay.body["project"]["token"]) == (201, None)
     assert "source openrc again" in cluster.run_command("status", check=False).stderr
 
 

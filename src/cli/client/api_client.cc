@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/client/output.h"
+#include "control/api/request/api_error.h"
 #include "control/api/request/call.h"
 #include "control/api/store/caller.h"
 #include "control/api/store/resource_ids.h"
@@ -97,10 +98,16 @@ json::value ApiClient::GetOnce(const std::string& target) {
 HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
   const Instant deadline = BootClock::now() + FromSeconds(options_.timeout_seconds);
   std::string failure;
+  size_t unknown_outcome_count = 0;
   for (size_t attempt = 1;; ++attempt) {
     const Duration timeout = std::clamp<Duration>(deadline - BootClock::now(), kProbeTimeout, kAttemptTimeout);
-    HttpResponse response = SendHedged(request, timeout);
+    HttpResponse response = SendHedged(request, timeout, unknown_outcome_count);
     if (!IsRetryable(response.status)) {
+      if (request.method != "GET" && unknown_outcome_count > 0 && response.status >= 300 &&
+          !api::IsFinalRefusal(response.status)) {
+        throw CommandError(ExitCode::kUnavailable,
+                           "the request may or may not take effect: " + DescribeFailure(response));
+      }
       PreferActiveController(response);
       return response;
     }
@@ -117,8 +124,9 @@ HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
 }
 
 // Also sends `request` to the next controller whenever the latest fails a liveness check, so a request that is merely
-// slow is sent once. Leaves client_index_ at the controller whose response it returns.
-HttpResponse ApiClient::SendHedged(const HttpRequest& request, Duration timeout) {
+// slow is sent once. Leaves client_index_ at the controller whose response it returns. Adds the copies that got a 5xx
+// or no response to `unknown_outcome_count`.
+HttpResponse ApiClient::SendHedged(const HttpRequest& request, Duration timeout, size_t& unknown_outcome_count) {
   struct Attempts {
     size_t pending_count = 0;
     size_t responder_index = 0;
@@ -129,6 +137,7 @@ HttpResponse ApiClient::SendHedged(const HttpRequest& request, Duration timeout)
   for (size_t count = 0; count < clients_.size() && (count == 0 || !is_done()); ++count) {
     const size_t index = (client_index_ + count) % clients_.size();
     ++attempts->pending_count;
+    ++unknown_outcome_count;
     clients_[index]->Send(request, timeout, [attempts, index](HttpResponse response) {
       *attempts = {attempts->pending_count - 1, index, std::move(response)};
     });
@@ -142,6 +151,7 @@ HttpResponse ApiClient::SendHedged(const HttpRequest& request, Duration timeout)
   }
   while (!loop_.RunUntil(is_done, timeout)) continue;
   client_index_ = attempts->responder_index;
+  if (attempts->response.status != 0 && attempts->response.status < 500) --unknown_outcome_count;
   return std::move(attempts->response);
 }
 

@@ -1,6 +1,7 @@
 // The CLI's connection to the API: credentials, failover between controllers, and lookups by name or ID.
 //
-// Failures are CommandErrors: kFailure for a refusal (4xx), kUnavailable if no controller completes a request in time.
+// Failures are CommandErrors: kFailure for a refusal (4xx), kUnavailable if no controller completes a request in time
+// or a write's outcome is unknown.
 #pragma once
 
 #include <memory>
@@ -80,7 +81,7 @@ class ApiClient {
  private:
   HttpRequest MakeRequest(const std::string& method, const std::string& target) const;
   HttpResponse SendWithFailover(const HttpRequest& request);
-  HttpResponse SendHedged(const HttpRequest& request, Duration timeout);
+  HttpResponse SendHedged(const HttpRequest& request, Duration timeout, size_t& unknown_outcome_count);
   void PreferActiveController(const HttpResponse& response);
 
   ConnectionOptions options_;

@@ -19,6 +19,11 @@ struct TokenOptions : CommandOptions {
 
 // Only the secret goes to standard output, so that a shell can capture it.
 void PrintSecret(const CommandOptions& options, const json::value& resource, const std::string& message) {
+  if (GetText(resource, "token").empty()) {
+    throw CommandError(
+        ExitCode::kUnavailable,
+        message + " The operator's token was rotated meanwhile, so the secret cannot be shown; create another token.");
+  }
   if (options.prints_json) return PrintJson(resource);
   fmt::print(stderr, "{} The token is shown only now.\n", message);
   fmt::print("{}\n", GetText(resource, "token"));

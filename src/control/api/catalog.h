@@ -39,6 +39,9 @@ namespace epochwall::api {
 inline constexpr size_t kMaxChangeBytes = 8 << 20;
 // The largest key plus value of one row.
 inline constexpr size_t kMaxRowBytes = 4 << 20;
+// A rollback has this multiple of both limits, so that it can undo any one epoch. It logs the rows and deltas of what
+// a deletion logged only in the history.
+inline constexpr size_t kRollbackSizeFactor = 2;
 
 using ResourceKind = proto::Resource::KindCase;
 
@@ -79,7 +82,7 @@ struct Execution {
   uint64_t lock = 0;
   HttpResponse response;
   Epoch epoch = 0;  // Hold `response` until this epoch has committed.
-  // Present for a write, and already applied. The owner sets format_version and previous_hash.
+  // Present for a write or a stored refusal, and already applied. The owner sets format_version and previous_hash.
   // For a background write it holds only what follows Job::TakeRecordParts().
   std::optional<proto::LogRecord> record;
   Deltas deltas;                    // Of a dry run.

@@ -53,9 +53,8 @@ void Job::RunStep(absl::FunctionRef<void()> step) {
     result_ = {.outcome = Execution::Outcome::kNeedsHistory};
   } catch (const WriteCancelled&) {
     result_ = {.outcome = Execution::Outcome::kCancelled};
-  } catch (...) {
-    result_.emplace();
-    failure_ = std::current_exception();
+  } catch (const std::exception& error) {
+    result_ = {.response = ReportInternalError(error)};
   }
 }
 
@@ -129,37 +128,57 @@ void Job::Run() {
   store_->SetThread(false);
 }
 
-// A dry run takes the same path, so that every limit applies, including those of the record and the response.
 void Job::RunWrite() {
-  const Router& router = state_->router;
   const std::optional<IdempotencyKey>& key = request_.GetIdempotencyKey();
   if (const auto result = key ? key->FindResult(*edit_) : std::nullopt) {
-    result_ = {.response = router.RenderReplay(*store_, *result)};
+    result_ = {.response = state_->router.RenderReplay(*store_, *result)};
     return;
   }
+  if (request_.response_to_store) return RespondWithoutChange(*request_.response_to_store);
   if (refusal_) throw ApiError(*refusal_);
+  if (request_.is_key_lookup) {
+    result_ = {.response = {.status = kUnusedKeyStatus}};
+    return;
+  }
 
   Call& call = request_.GetCall();
   json::value body_storage;
   call.body = &request_.GetJsonBody(body_storage);
+  try {
+    PrepareWrite(call, key ? &*key : nullptr);
+  } catch (const ApiError& error) {
+    // No later state lets this token make a request that got a 403, but another token may.
+    if (!IsFinalRefusal(error.status) || error.status == 403 || request_.StartsDeletionInSteps(error.status)) throw;
+    RespondWithoutChange(error.MakeResponse());
+  }
+}
+
+// A dry run takes the same path, so that every limit applies, including those of the record and the response.
+void Job::PrepareWrite(const Call& call, const IdempotencyKey* key) {
+  const Router& router = state_->router;
   if (request_.deletion_phase != DeletionPhase::kAtomic) edit_->StartDeletionStep();
-  // The first step has checked the revision, and has advanced it.
-  if (request_.deletion_phase == DeletionPhase::kLaterStep) call.if_match.clear();
   proto::WriteResult result = router.ExecuteWrite(*edit_, call);
   if (edit_->Settle().empty() && call.HasPath({"v1", "hosts"})) {  // Registered already.
     result.set_epoch(head_epoch_);
     for (const Resource& host : result.operations(0).resources())
       result.set_epoch(std::max(result.epoch(), host.epoch()));
-    result_ = {.response = router.RenderWriteResult(*store_, result)};
-    return;
+    return RespondWithoutChange(router.RenderWriteResult(&*store_, result));
   }
   // A retry of an interrupted deletion must continue it, so only the last step stores the key.
-  const bool stores_key = key && !edit_->NeedsAnotherStep();
-  prepared_.emplace(router, *edit_, placeholder_, call, stores_key ? &*key : nullptr, std::move(result));
+  prepared_.emplace(router, *edit_, placeholder_, call, edit_->NeedsAnotherStep() ? nullptr : key, std::move(result));
   if (is_dry_run_) {
     result_ = {.response = {.status = 200}, .deltas = prepared_->TakeDeltas()};
   } else if (is_background_) {
     record_parts_ = prepared_->ExtractParts(state_->record_part_bytes);
+  }
+}
+
+void Job::RespondWithoutChange(HttpResponse response) {
+  edit_->Discard();
+  if (request_.GetIdempotencyKey() && !is_dry_run_) {
+    response_to_store_ = std::move(response);
+  } else {
+    result_ = {.response = std::move(response)};
   }
 }
 
@@ -169,7 +188,8 @@ void Job::CommitWrite(Instant now) {
     const Epoch head_epoch = state_->head_epoch;
     edit_->AssignEpoch(placeholder_, head_epoch + 1, state_->log_clock.Read(*store_, now));
   }
-  result_ = prepared_->Commit();
+  result_ = response_to_store_ ? CommitResponse(*edit_, *request_.GetIdempotencyKey(), std::move(*response_to_store_))
+                               : prepared_->Commit();
   state_->Keep(*edit_);
 }
 
@@ -179,7 +199,6 @@ Execution Job::Finish(Instant now) {
   edit_.reset();
   if (store_) store_->Publish();
   guard_.reset();
-  if (failure_) std::rethrow_exception(failure_);
   if (caller_ && result_->outcome == Execution::Outcome::kDone && result_->response.status != 429) {
     const uint64_t cost = ComputeCost(request_, result_->response, store_ ? store_->GetAccessedBytes() : 0);
     (IsRead() ? state_->read_limiter : state_->write_limiter).Charge(caller_->tenant, cost);

@@ -3,8 +3,6 @@
 // run on any thread, while the catalog serves other requests; store/database.h explains their isolation.
 #pragma once
 
-#include <exception>
-
 #include "control/api/prepared_write.h"
 #include "control/api/request/api_error.h"
 
@@ -33,6 +31,9 @@ class Job {
   void StartWrite(const RequestTime& time, const std::vector<LockId>& locks);
   void Admit(Instant now);
   void RunWrite();
+  void PrepareWrite(const Call& call, const IdempotencyKey* key);
+  // Undoes the write, and answers it with `response`, which is stored if the request has a key.
+  void RespondWithoutChange(HttpResponse response);
   void CommitWrite(Instant now);
   bool IsRead() const { return IsReadRequest(request_); }
 
@@ -50,10 +51,10 @@ class Job {
   std::optional<Edit> edit_;
   std::optional<ApiError> refusal_;  // Applies unless the write turns out to be a retry.
   std::optional<PreparedWrite> prepared_;
+  std::optional<HttpResponse> response_to_store_;  // In place of `prepared_`.
   std::vector<std::string> record_parts_;
 
   std::optional<Execution> result_;
-  std::exception_ptr failure_;  // Not caused by the request. Finish() rethrows it.
 };
 
 }  // namespace epochwall::api

@@ -50,6 +50,13 @@ TEST_F(JobTest, ABackgroundWriteIsInvisibleUntilItTakesTheNextEpoch) {
   EXPECT_EQ(Call("GET /v1/history").at_pointer("/history/0/changes/0/after/epoch"), epoch);
 }
 
+TEST_F(JobTest, ARuleThatCommitsDuringAWriteIsNotOneOfItsOwn) {
+  BackgroundRequest write = StartJob(admin_, FormatRule(R"("protocol": "tcp")"));
+  Call(FormatRule(R"("protocol": "tcp", "id": "$20")"));
+  write.job.Run();
+  EXPECT_THAT(FinishJob(write), IsError(409, "Rule id is $20"));
+}
+
 TEST_F(JobTest, ASnapshotHidesLaterWritesAndThoseInProgress) {
   Call(FormatRule(R"("id": "$20")"));
   const std::string expected_body = Send(admin_, "GET /v2.0/security-groups").body;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/url/authority_view.hpp>
+
 #include "common/crypto.h"
 #include "control/api/request/api_error.h"
 
@@ -24,7 +26,7 @@ std::string GetSecret(const HttpRequest& request) {
   if (!IsLogin(request)) return GetHeader(request, "x-auth-token");
   try {
     return Login::Parse(request.body).secret;
-  } catch (const ApiError&) {
+  } catch (const std::exception&) {
     return "";  // ParseCall reports the error.
   }
 }
@@ -37,7 +39,9 @@ Call ParseCall(const HttpRequest& request) {
   call.if_match = GetHeader(request, "if-match");
   call.subject_token = GetHeader(request, "x-subject-token");
   if (IsLogin(request)) call.login = std::make_shared<const Login>(Login::Parse(request.body));
-  call.base_url = "https://" + GetHeader(request, "host");
+  const std::string host = GetHeader(request, "host");
+  if (!boost::urls::parse_authority(host)) ThrowInvalidInput("Host", host, "is not a host with an optional port");
+  call.base_url = "https://" + host;
   return call;
 }
 
@@ -45,6 +49,10 @@ Call ParseCall(const HttpRequest& request) {
 
 bool IsReadRequest(const HttpRequest& request) {
   return request.method == "GET" || request.method == "HEAD" || IsLogin(request);
+}
+
+bool IsKeyedWrite(const HttpRequest& request) {
+  return !IsReadRequest(request) && request.headers.contains("idempotency-key");
 }
 
 ParsedRequest::ParsedRequest(HttpRequest request)
@@ -56,7 +64,7 @@ void ParsedRequest::Preparse() {
     GetCall();
     GetIdempotencyKey();
     json_body_ = ParseBody(body);
-  } catch (const ApiError&) {  // NOLINT(bugprone-empty-catch): the part throws again when the catalog asks for it.
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the part throws again at its next use.
   }
 }
 

@@ -15,10 +15,15 @@ inline constexpr size_t kMaxRequestBodyBytes = 8 << 20;
 
 // True if `request` cannot change anything. That includes a login.
 bool IsReadRequest(const HttpRequest& request);
+// True for a write with an Idempotency-Key. It may have other copies, of which no one attempt knows.
+bool IsKeyedWrite(const HttpRequest& request);
 
 // A DELETE is first tried under one epoch. If what depends on its resource is too large for that, the sequencer
 // executes it repeatedly, and each step deletes a part of the dependent resources.
-enum class DeletionPhase { kAtomic, kFirstStep, kLaterStep };
+enum class DeletionPhase { kAtomic, kInSteps };
+
+// Answers ParsedRequest::is_key_lookup if no response is stored. Clients never see this status.
+inline constexpr int kUnusedKeyStatus = 100;
 
 class ParsedRequest : public HttpRequest {
  public:
@@ -34,8 +39,18 @@ class ParsedRequest : public HttpRequest {
   const std::optional<IdempotencyKey>& GetIdempotencyKey();
   // A body that was not preparsed goes into `storage`, so that it is freed before the response is due.
   const json::value& GetJsonBody(json::value& storage) const;
+  // Whether an execution that ended with `status` is not the request's answer, but the start of its steps.
+  bool StartsDeletionInSteps(int status) const {
+    return method == "DELETE" && status == 413 && deletion_phase == DeletionPhase::kAtomic;
+  }
 
+  // The token's project, or 0, as the controller that received it knows. Only for sharing links fairly.
+  TenantId sender{};
   DeletionPhase deletion_phase = DeletionPhase::kAtomic;
+  // For a keyed request that is decided outside the catalog. With either, the catalog replays the key's response if it
+  // has one, and executes nothing.
+  bool is_key_lookup = false;
+  std::optional<HttpResponse> response_to_store;
 
  private:
   std::string token_digest_;

@@ -41,7 +41,20 @@ void AddRows(const RowStore& store, std::span<const UndoEntry> changed_rows, pro
   }
 }
 
+void ExpireKeysAndStoreClock(Edit& edit) {
+  ExpireRows(edit, kIdempotencyRetention, {ToNumber(edit.GetCaller().tenant)});
+  edit.SetRow(MakeKey(RowType::kLogClock), edit.GetLogClock().SerializeAsString());
+}
+
 }  // namespace
+
+Execution CommitResponse(Edit& edit, const IdempotencyKey& key, HttpResponse response) {
+  key.StoreResponse(edit, response);
+  ExpireKeysAndStoreClock(edit);
+  Execution execution{.response = std::move(response)};
+  CompleteRecord(edit, 0, execution.record.emplace());
+  return execution;
+}
 
 void CompleteRecord(const Edit& edit, size_t first_row_index, proto::LogRecord& record,
                     std::span<const size_t> extracted_value_sizes) {
@@ -58,10 +71,11 @@ PreparedWrite::PreparedWrite(const Router& router, Edit& edit, const EpochPlaceh
     : edit_(edit),
       placeholder_(placeholder),
       key_(key),
-      response_(router.RenderWriteResult(edit.GetStore(), result)),
+      response_(router.RenderWriteResult(&edit.GetStore(), result)),
       prepared_row_count_(edit.GetUndoLog().size()) {
   if (key != nullptr) {
-    idempotency_entry_ = placeholder.MakeMessageTemplate(key->EncodeEntry(std::move(result), response_, placeholder));
+    idempotency_entry_ =
+        placeholder.MakeMessageTemplate(key->EncodeEntry(edit.GetCaller(), std::move(result), response_, placeholder));
   }
   body_ = placeholder.MakeJsonTemplate(std::move(response_.body));
   std::vector<proto::ResourceChange> changes = ListResourceChanges(edit.GetStore(), edit.GetUndoLog());
@@ -74,10 +88,10 @@ PreparedWrite::PreparedWrite(const Router& router, Edit& edit, const EpochPlaceh
     history_entries_[project] = placeholder.MakeMessageTemplate(entry.SerializeAsString());
   }
   AddRows(edit.GetStore(), edit.GetUndoLog(), record_);
-  CheckRecordSize();
+  CheckRecordSize(call.HasPath({"v1", "rollback"}));
 }
 
-void PreparedWrite::CheckRecordSize() const {
+void PreparedWrite::CheckRecordSize(bool is_rollback) const {
   size_t record_bytes = record_.ByteSizeLong() + kCommitBytes;
   size_t largest_row_bytes = 0;
   const auto add_retained_row = [&](const EpochTemplate& value) {
@@ -86,9 +100,10 @@ void PreparedWrite::CheckRecordSize() const {
   };
   for (const auto& [project, entry] : history_entries_) add_retained_row(entry);
   if (key_ != nullptr) add_retained_row(idempotency_entry_);
-  if (largest_row_bytes > kMaxRowBytes || record_bytes > kMaxChangeBytes) {
-    ThrowTooLarge(fmt::format("The change takes {} bytes to log, too many for one epoch; make it in several steps.",
-                              record_bytes));
+  const size_t factor = is_rollback ? kRollbackSizeFactor : 1;
+  if (largest_row_bytes > factor * kMaxRowBytes || record_bytes > factor * kMaxChangeBytes) {
+    ThrowTooLarge(fmt::format("The change takes {} bytes to log, too many for one epoch; {}.", record_bytes,
+                              is_rollback ? "roll back to a later epoch first" : "make it in several steps"));
   }
 }
 
@@ -125,8 +140,7 @@ Execution PreparedWrite::Commit() {
   }
   ExpireRows(edit_, kHistoryRetention, projects);
   if (key_ != nullptr) key_->StoreEntry(edit_, std::move(idempotency_entry_).FillMessage(epoch));
-  ExpireRows(edit_, kIdempotencyRetention, {ToNumber(edit_.GetCaller().tenant)});
-  edit_.SetRow(MakeKey(RowType::kLogClock), edit_.GetLogClock().SerializeAsString());
+  ExpireKeysAndStoreClock(edit_);
 
   if (!epoch_dependent_deltas_.bytes.empty()) {
     record_ = ParseRow<proto::LogRecord>(std::move(epoch_dependent_deltas_).FillMessage(epoch));

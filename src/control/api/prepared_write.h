@@ -23,7 +23,7 @@ class PreparedWrite {
   Deltas TakeDeltas() { return std::move(*record_.mutable_deltas()); }
 
  private:
-  void CheckRecordSize() const;
+  void CheckRecordSize(bool is_rollback) const;
 
   Edit& edit_;
   const EpochPlaceholder& placeholder_;
@@ -38,6 +38,9 @@ class PreparedWrite {
   EpochTemplate epoch_dependent_deltas_;  // A LogRecord.
   std::vector<size_t> extracted_value_sizes_;
 };
+
+// Commits `edit`, which has no changes and has its real epoch, only to store `response` under `key`.
+Execution CommitResponse(Edit& edit, const IdempotencyKey& key, HttpResponse response);
 
 // Sets the epoch, and adds the rows of `edit` from `first_row_index` on, with the deltas of the placements among them.
 // `extracted_value_sizes`, unless empty, take the place of the values of the new history and idempotency rows.

@@ -148,7 +148,12 @@ proto::OperationResult Router::WriteVersion1(Edit& edit, const Call& call) const
   call.ThrowUnknownPath();
 }
 
-void Router::AppendOperationResult(const RowStore& store, const proto::OperationResult& result,
+json::value Router::RenderSecret(std::string_view nonce) const {
+  const std::optional<std::string> secret = authority_.GetOperatorTokens().FindSecret(nonce);
+  return secret ? json::value(*secret) : json::value();
+}
+
+void Router::AppendOperationResult(const RowStore* store, const proto::OperationResult& result,
                                    std::string& body) const {
   if (result.resources().empty()) {
     if (result.token_nonces().empty()) {
@@ -157,8 +162,7 @@ void Router::AppendOperationResult(const RowStore& store, const proto::Operation
     }
     json::value issued = json::parse(result.json());
     auto& entry = *issued.as_object().begin();
-    entry.value().as_object()[entry.key() == "token" ? "token" : "secret"] =
-        authority_.GetOperatorTokens().DeriveSecret(result.token_nonces(0));
+    entry.value().as_object()[entry.key() == "token" ? "token" : "secret"] = RenderSecret(result.token_nonces(0));
     body += json::serialize(issued);
     return;
   }
@@ -169,13 +173,15 @@ void Router::AppendOperationResult(const RowStore& store, const proto::Operation
   for (int index = 0; index < result.resources_size(); ++index) {
     const Resource& resource = result.resources(index);
     if (index > 0) body += ',';
-    if (result.token_nonces().empty()) {
-      AppendResource(type, store, resource, selection, body);
-    } else {
-      json::object project = RenderResource(type, &store, resource, selection);
-      project["token"] = authority_.GetOperatorTokens().DeriveSecret(result.token_nonces(index));
+    if (!result.token_nonces().empty()) {
+      json::object project = RenderResource(type, store, resource, selection);
+      project["token"] = RenderSecret(result.token_nonces(index));
       project["token_id"] = resource.project_settings().tokens(0).id();
       body += json::serialize(project);
+    } else if (store != nullptr) {
+      AppendResource(type, *store, resource, selection, body);
+    } else {
+      body += json::serialize(RenderResource(type, nullptr, resource, selection));
     }
     if (body.size() > kMaxWriteResponseBytes) {
       ThrowTooLarge(
@@ -185,7 +191,7 @@ void Router::AppendOperationResult(const RowStore& store, const proto::Operation
   body += result.is_list() ? "]}" : "}";
 }
 
-HttpResponse Router::RenderWriteResult(const RowStore& store, const proto::WriteResult& result) const {
+HttpResponse Router::RenderWriteResult(const RowStore* store, const proto::WriteResult& result) const {
   std::string body;
   if (result.is_transaction()) {
     body = fmt::format(R"({{"epoch":{},"results":[)", result.epoch());
@@ -201,19 +207,19 @@ HttpResponse Router::RenderWriteResult(const RowStore& store, const proto::Write
   }
   HttpResponse response =
       MakeJsonResponse(result.is_transaction() ? 200 : result.operations(0).status(), std::move(body));
-  response.headers["X-Epochwall-Epoch"] = std::to_string(result.epoch());
+  if (result.epoch() != 0) response.headers["X-Epochwall-Epoch"] = std::to_string(result.epoch());
   return response;
 }
 
 HttpResponse Router::RenderReplay(const RowStore& store, const proto::WriteResult& result) const {
+  HttpResponse response;
   try {
-    HttpResponse response = RenderWriteResult(store, result);
-    response.headers["Idempotent-Replayed"] = "true";
-    return response;
-  } catch (const ApiError& error) {
-    // The groups in the response have grown past its limit. A 4xx would deny that the write took effect.
-    throw ApiError(500, "ReplayFailed", fmt::format("The write is epoch {}. {}", result.epoch(), error.what()));
+    response = RenderWriteResult(&store, result);
+  } catch (const ApiError&) {  // The groups in the response have grown past its limit.
+    response = RenderWriteResult(nullptr, result);
   }
+  response.headers["Idempotent-Replayed"] = "true";
+  return response;
 }
 
 }  // namespace epochwall::api

@@ -3,30 +3,34 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <list>
 #include <map>
 
+#include "common/ids.h"
 #include "common/message_link.h"
 #include "proto/forwarding.pb.h"
 
 namespace epochwall::controller {
 
 // `Outgoing` is ForwardedRequest or ForwardedResponse.
-template <typename Outgoing>
+template <typename Outgoing, typename Link = MessageLink>
 class BodyTransfers {
  public:
-  void Send(MessageLink& link, Outgoing message, const std::shared_ptr<const std::string>& body) {
+  void Send(Link& link, TenantId tenant, Outgoing message, const std::shared_ptr<const std::string>& body) {
     if (body->size() <= kChunkBytes) {
       message.set_body(*body);
       return link.Send(message.SerializeAsString());
     }
-    transfers_.push_back({std::move(message), *body, body});
+    auto queue = std::ranges::find(queues_, tenant, &TenantQueue::tenant);
+    if (queue == queues_.end()) queue = queues_.insert(queue, {tenant});
+    queue->transfers.push_back({std::move(message), *body, body});
     SendChunks(link);
   }
 
   // Returns true if `message` is a request or a response, and then gives it its whole body.
   template <typename Incoming>
-  bool Receive(MessageLink& link, Incoming& message) {
+  bool Receive(Link& link, Incoming& message) {
     if (message.acknowledges_chunk()) {
       --unacknowledged_count_;
       SendChunks(link);
@@ -55,11 +59,17 @@ class BodyTransfers {
     std::shared_ptr<const std::string> body;
   };
 
-  // The transfer that is closest to completion goes first.
-  void SendChunks(MessageLink& link) {
-    for (; unacknowledged_count_ < kMaxUnacknowledgedCount && !transfers_.empty(); ++unacknowledged_count_) {
-      const auto transfer =
-          std::ranges::min_element(transfers_, {}, [](const Transfer& other) { return other.unsent_bytes.size(); });
+  struct TenantQueue {
+    TenantId tenant;
+    std::deque<Transfer> transfers;
+  };
+
+  // The tenants take turns, one chunk each. A tenant's own bodies go in order.
+  void SendChunks(Link& link) {
+    for (; unacknowledged_count_ < kMaxUnacknowledgedCount && !queues_.empty(); ++unacknowledged_count_) {
+      queues_.splice(queues_.end(), queues_, queues_.begin());
+      std::deque<Transfer>& transfers = queues_.back().transfers;
+      const auto transfer = transfers.begin();
       Outgoing chunk;
       chunk.set_request_id(transfer->message.request_id());
       chunk.set_chunked_body_size(transfer->body->size());
@@ -68,11 +78,12 @@ class BodyTransfers {
       transfer->unsent_bytes.remove_prefix(chunk.body().size());
       if (!transfer->unsent_bytes.empty()) continue;
       link.Send(transfer->message.SerializeAsString());
-      transfers_.erase(transfer);
+      transfers.pop_front();
+      if (transfers.empty()) queues_.pop_back();
     }
   }
 
-  std::list<Transfer> transfers_;
+  std::list<TenantQueue> queues_;  // None is empty.
   int unacknowledged_count_ = 0;
   std::map<uint64_t, std::string> received_bodies_;  // By request_id.
 };

@@ -119,6 +119,10 @@ void Controller::HandleClientRequest(SharedRequest request, HttpServer::Responde
 }
 
 void Controller::Route(SharedRequest request, HttpServer::Responder respond) {
+  if (sequencer::ReplicatedLog& log = sequencer_.log(); !log.IsActive()) {
+    if (const auto caller = log.replica().catalog().Authenticate(*request, WallClock::now()))
+      request->sender = caller->tenant;
+  }
   router_.Route(std::move(request), std::move(respond), BootClock::now() + kRoutingTimeout);
 }
 

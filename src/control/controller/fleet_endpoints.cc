@@ -94,16 +94,12 @@ sequencer::Sequencer::Extension MakeFleetEndpoints(sequencer::ReplicatedLog& log
     if (request.method != "GET") return false;
     const auto url = boost::urls::parse_origin_form(request.target);
     if (!url) return false;
-    try {
-      if (url->path() == "/v1/hosts") {
-        respond(time.monotonic, ListHosts(log, caller, time.monotonic));
-      } else if (url->path().starts_with(kEpochsPrefix)) {
-        GetEpoch(log, *url, caller, time.monotonic, respond);
-      } else {
-        return false;
-      }
-    } catch (const api::ApiError& error) {
-      respond(time.monotonic, error.MakeResponse());
+    if (url->path() == "/v1/hosts") {
+      respond(time.monotonic, ListHosts(log, caller, time.monotonic));
+    } else if (url->path().starts_with(kEpochsPrefix)) {
+      GetEpoch(log, *url, caller, time.monotonic, respond);
+    } else {
+      return false;
     }
     return true;
   };

@@ -72,7 +72,7 @@ void ForwardingClient::Send(const SharedRequest& request, Callback callback) {
   message.set_target(request->target);
   EncodeHeaders(request->headers, message);
   callbacks_.emplace(last_request_id_, std::move(callback));
-  transfers_.Send(*link_, std::move(message), {request, &request->body});
+  transfers_.Send(*link_, request->sender, std::move(message), {request, &request->body});
 }
 
 void ForwardingClient::Close() {
@@ -150,18 +150,18 @@ void ForwardingServer::HandleMessage(uint64_t link_id, std::string_view message)
     peers_.erase(link_id);
     return;
   }
-  HttpRequest request{fields.method(), fields.target(), DecodeHeaders(fields), std::move(*fields.mutable_body())};
-  handler_(std::make_shared<api::ParsedRequest>(std::move(request)),
-           [this, link_id, request_id = fields.request_id()](HttpResponse response) {
-             const auto peer = peers_.find(link_id);
-             if (peer == peers_.end()) return;
-             proto::ForwardedResponse answer;
-             answer.set_request_id(request_id);
-             answer.set_status(response.status);
-             EncodeHeaders(response.headers, answer);
-             peer->second.transfers.Send(*peer->second.link, std::move(answer),
-                                         std::make_shared<std::string>(std::move(response.body)));
-           });
+  const auto request = std::make_shared<api::ParsedRequest>(
+      HttpRequest{fields.method(), fields.target(), DecodeHeaders(fields), std::move(*fields.mutable_body())});
+  handler_(request, [this, link_id, request, request_id = fields.request_id()](HttpResponse response) {
+    const auto peer = peers_.find(link_id);
+    if (peer == peers_.end()) return;
+    proto::ForwardedResponse answer;
+    answer.set_request_id(request_id);
+    answer.set_status(response.status);
+    EncodeHeaders(response.headers, answer);
+    peer->second.transfers.Send(*peer->second.link, request->sender, std::move(answer),
+                                std::make_shared<std::string>(std::move(response.body)));
+  });
 }
 
 }  // namespace epochwall::controller

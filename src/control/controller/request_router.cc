@@ -9,13 +9,11 @@ constexpr Duration kRetryInterval = 10ms;
 // A demoted controller that is alive answers within this time, and often knows that a request had no effect.
 constexpr Duration kDemotedPeerTimeout = 50ms;
 
-bool IsRepeatable(const HttpRequest& request) {
-  return api::IsReadRequest(request) || request.headers.contains("idempotency-key");
-}
+bool IsRepeatable(const HttpRequest& request) { return api::IsReadRequest(request) || api::IsKeyedWrite(request); }
 
 // Such a response speaks only for its own attempt, and would deny the effect of an earlier one.
 bool CanPrecedeKeyLookup(int status) {
-  return status == 401 || status == 429 || status == sequencer::kUnavailableStatus;
+  return (status / 100 == 4 && !api::IsFinalRefusal(status)) || status == sequencer::kUnavailableStatus;
 }
 
 }  // namespace
@@ -62,7 +60,8 @@ void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) 
     return ScheduleRetry();
   }
   if (had_no_effect || response.status == 0 || hides_effect) {
-    response = sequencer::MakeUnavailableResponse(log_.DescribeProblem(now), routed.may_have_effect);
+    response = sequencer::MakeUnavailableResponse(log_.DescribeProblem(now),
+                                                  routed.may_have_effect || api::IsKeyedWrite(*routed.request));
   }
   // A client that follows this saves a round trip.
   if (const auto peer = peers_.find(log_.GetActiveController()); peer != peers_.end() && response.status < 500) {
@@ -89,7 +88,11 @@ void RequestRouter::RetryRequests() {
       peer.client->Close();
     }
   }
-  for (RoutedRequest& routed : std::exchange(waiting_requests_, {})) Dispatch(std::move(routed));
+  for (RoutedRequest& routed : std::exchange(waiting_requests_, {})) {
+    // After a long pause of this process, the request's key may have expired.
+    now < routed.deadline ? Dispatch(std::move(routed))
+                          : HandleResponse(std::move(routed), sequencer::MakeNotActiveResponse());
+  }
 }
 
 }  // namespace epochwall::controller

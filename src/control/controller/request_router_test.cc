@@ -70,6 +70,12 @@ TEST_F(RequestRouterTest, ARefusalIsPassedOnIfNoAttemptCanHaveHadAnEffect) {
   EXPECT_THAT(Route(kKeyedWrite, {MakeUnavailableResponse("", false)}, 0s).body, HasSubstr("was not executed"));
 }
 
+TEST_F(RequestRouterTest, AKeyedWriteThatReachesNoActiveControllerDeniesNoEarlierCopy) {
+  const HttpResponse not_active = sequencer::MakeNotActiveResponse();
+  EXPECT_THAT(Route(kKeyedWrite, {not_active}, 0s).body, HasSubstr("may or may not take effect"));
+  EXPECT_THAT(Route({"POST", "/v2.0/networks"}, {not_active}, 0s).body, HasSubstr("was not executed"));
+}
+
 TEST_F(RequestRouterTest, OnlyAKeyedWriteIsRepeatedAfterAnUnknownOutcome) {
   EXPECT_EQ(Route(kKeyedWrite, {MakeUnavailableResponse("", true), {201}}).status, 201);
   EXPECT_THAT(Route({"POST", "/v2.0/networks"}, {{.status = 0}}).body, HasSubstr("may or may not take effect"));

@@ -55,19 +55,33 @@ void RespondWithDeniedConnections(const Inspection& inspection, const Answers& a
 
 void QuerySwitches(Inspection& inspection, api::Deltas deltas, uint32_t limit) {
   const policy::Store& store = inspection.replicator().store();
-  proto::SwitchQuery query;
-  query.set_tenant(ToNumber(FindAffectedTenant(inspection, deltas)));
-  proto::DryRunQuery& dry_run = *query.mutable_dry_run();
-  for (const ScopeId group : ListNewSharedGroups(store, deltas)) *dry_run.add_deltas() = store.ExportScope(group);
+  std::vector<policy::Scope> shared_groups;  // A copy takes constant time, and an export 20 ms for 100,000 members.
+  for (const ScopeId id : ListNewSharedGroups(store, deltas)) {
+    if (const policy::Scope* const group = store.FindScope(id)) shared_groups.push_back(*group);
+  }
   std::set<std::string> hosts;
-  for (proto::ScopeDelta& delta : deltas) {
+  for (const proto::ScopeDelta& delta : deltas) {
     const HostIds scope_hosts = inspection.SelectHosts(ScopeId{delta.scope()});
     hosts.insert(scope_hosts.begin(), scope_hosts.end());
-    *dry_run.add_deltas() = std::move(delta);
   }
-  dry_run.set_sample_limit(GetLimitPerHost(limit, hosts.size()));
-  inspection.SendQuery({hosts.begin(), hosts.end()}, std::move(query), [&inspection, limit](const Answers& answers) {
-    RespondWithDeniedConnections(inspection, answers, limit);
+  if (hosts.empty()) return RespondWithDeniedConnections(inspection, {}, limit);
+  const auto query = std::make_shared<proto::SwitchQuery>();
+  query->set_tenant(ToNumber(FindAffectedTenant(inspection, deltas)));
+  query->mutable_dry_run()->set_sample_limit(GetLimitPerHost(limit, hosts.size()));
+  auto add_deltas = [query, shared_groups = std::move(shared_groups), deltas = std::move(deltas)]() mutable {
+    for (const policy::Scope& group : shared_groups) {
+      proto::ScopeDelta& snapshot = *query->mutable_dry_run()->add_deltas();
+      snapshot.set_scope(ToNumber(group.id()));
+      snapshot.set_kind(proto::ScopeDelta::SNAPSHOT);
+      policy::ExportCursor cursor;
+      group.Export(cursor, SIZE_MAX, snapshot);
+    }
+    for (proto::ScopeDelta& delta : deltas) *query->mutable_dry_run()->add_deltas() = std::move(delta);
+  };
+  inspection.RunDetached(/*is_large=*/true, std::move(add_deltas), [&inspection, query, hosts, limit] {
+    inspection.SendQuery({hosts.begin(), hosts.end()}, std::move(*query), [&inspection, limit](const Answers& answers) {
+      RespondWithDeniedConnections(inspection, answers, limit);
+    });
   });
 }
 

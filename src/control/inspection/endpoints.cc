@@ -52,15 +52,20 @@ class Dispatcher {
         kRoutes, [&](const Route& candidate) { return candidate.method == request.method && candidate.path == path; });
     // A transaction without a query is an ordinary write, and is not parsed twice.
     if (route == kRoutes.end() || (route->handle == RunDryRun && path == request.target)) return false;
-    try {
-      api::Call call = api::Call::Parse(request.method, request.target);
-      if (route->handle == RunDryRun && !IsDryRun(call)) return false;
-      CheckLimits(caller, time.monotonic);
-      const auto inspection = std::make_shared<Inspection>(environment_, caller, std::move(call), respond);
+    const api::Call call = api::Call::Parse(request.method, request.target);
+    if (route->handle == RunDryRun && !IsDryRun(call)) return false;
+    const auto start = [this, route, caller, call](const HttpRequest& started_request,
+                                                   const api::RequestTime& start_time,
+                                                   const sequencer::Sequencer::Responder& finish) {
+      CheckLimits(caller, start_time.monotonic);
+      const auto inspection = std::make_shared<Inspection>(environment_, caller, call, finish);
       inspections_[caller.tenant].push_back(inspection);
-      inspection->RunCharged([&] { route->handle(*inspection, request, time); });
-    } catch (const api::ApiError& error) {
-      respond(time.monotonic, error.MakeResponse());
+      inspection->RunCharged([&] { route->handle(*inspection, started_request, start_time); });
+    };
+    if (request.method == "DELETE") {
+      environment_->sequencer.RunOnce(request, caller, time, std::bind_front(start, request), respond);
+    } else {
+      start(request, time, respond);
     }
     return true;
   }

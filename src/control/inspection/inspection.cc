@@ -160,7 +160,7 @@ void Inspection::RunCharged(absl::FunctionRef<void()> task) {
     environment_->cpu_limiter.Charge(caller_.tenant, (GetThreadCpuTime() - start) / 1us);
     is_charging_ = false;
   };
-  task();
+  sequencer::RunOrFail(BootClock::now(), respond_, task);
 }
 
 void Inspection::Schedule(std::function<void()> task) {

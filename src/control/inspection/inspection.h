@@ -59,18 +59,18 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   void SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle);
   // Executes and undoes `write`. Calls `handle` with its deltas, or answers with its error.
   void ExecuteDryRun(HttpRequest write, const api::RequestTime& time, std::function<void(api::Deltas)> handle);
-  // Runs `task` now, and charges its CPU time to the caller's project.
+  // Runs `task` now, and charges its CPU time to the caller's project. What it throws fails the request.
   void RunCharged(absl::FunctionRef<void()> task);
   // The same in a later turn of the event loop.
   void Schedule(std::function<void()> task);
+  // Runs `task`, which may use only what it captures, off the sequencer's thread if `is_large`. Then runs `next` on it.
+  void RunDetached(bool is_large, std::function<void()> task, std::function<void()> next);
 
   // Adds `unanswered_hosts` to `body`, and then `more_fields`: serialized JSON that starts with a comma.
   void Respond(json::object body, const Answers& answers, std::string_view more_fields = "") const;
   void Respond(HttpResponse response) const { respond_(BootClock::now(), std::move(response)); }
 
  private:
-  // Runs `task`, which may use only what it captures, off the sequencer's thread if `is_large`. Then runs `next` on it.
-  void RunDetached(bool is_large, std::function<void()> task, std::function<void()> next);
   void HandleResult(replication::QueryResult result, proto::SwitchQuery::KindCase kind,
                     const std::function<void(Answers)>& handle);
 

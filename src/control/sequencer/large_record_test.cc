@@ -65,6 +65,16 @@ TEST_F(LargeRecordTest, ALaterEditCommitsBetweenItsParts) {
   ExpectAgreement();
 }
 
+TEST_F(LargeRecordTest, APollWithChangedSinceShowsAWriteThatBeganBeforeIt) {
+  const PendingResponse write = SubmitLargeWrite(0);
+  RunUntilPartsAreStored();
+  const std::string target = "/v2.0/address-groups?fields=id&changed_since=1970-01-01T00:00:00Z";
+  EXPECT_EQ(WaitForResponse(Submit(GetActiveIndex(), "GET", target, "", tokens[1])).status, 200);
+  EXPECT_FALSE(*write);
+  const HttpResponse poll = WaitForResponse(Submit(GetActiveIndex(), "GET", target, "", tokens[0]));
+  EXPECT_THAT(poll.body, ::testing::HasSubstr(api::ReadResponseText(WaitForResponse(write), "/address_group/id")));
+}
+
 TEST_F(LargeRecordTest, RelaysThatMissedPartsFetchTheWholeRecord) {
   const PendingResponse write = SubmitLargeWrite(0);
   RunUntilPartsAreStored();
@@ -120,6 +130,34 @@ TEST_F(LargeRecordTest, CheckpointsAreTakenAndLoadedDuringOverlappingUploads) {
   EXPECT_GT(GetHead().checkpoint().first_chunk_index(), 0);
   ExpectAgreement();
   StartController((GetActiveIndex() + 1) % kNodeCount);
+  ExpectAgreement();
+}
+
+TEST_F(LargeRecordTest, CheckpointsKeepPaceWithConsecutiveBulkUpdates) {
+  const auto send = [&](const std::string& text) {
+    ASSERT_LT(WaitForResponse(Submit(GetActiveIndex(), api::MakeTestRequest("secret", text))).status, 300);
+  };
+  json::array tags;
+  for (int index = 0; index < 50; ++index) tags.emplace_back(fmt::format("{:x>255}", index));
+  constexpr int kNetworkCount = 100;
+  for (int index = 0; index < kNetworkCount; ++index) {
+    send(fmt::format(R"(POST /v2.0/networks {{"network": {{"id": "${}", "tags": {}}}}})", index, serialize(tags)));
+  }
+  // Each round logs 3.7 MiB. The catalog stays below 26 MiB, nearly all of it history.
+  for (int round = 0; round < 40; ++round) {
+    json::array operations;
+    for (int index = 0; index < kNetworkCount; ++index) {
+      operations.push_back({{"method", "PUT"},
+                            {"path", fmt::format("/v2.0/networks/${}?fields=id", index)},
+                            {"body", {{"network", {{"name", std::to_string(round)}}}}}});
+    }
+    send("POST /v1/transactions " + serialize(json::object{{"operations", operations}}));
+    const proto::StoreHead head = GetHead();
+    ASSERT_LT(head.checkpoint().byte_count(), 27 << 20) << round;
+    ASSERT_LT(head.log_byte_count() - head.checkpoint().log_byte_offset(), 64 << 20) << round;
+  }
+  StartController((GetActiveIndex() + 1) % kNodeCount);
+  RunFor(2s);
   ExpectAgreement();
 }
 
@@ -197,15 +235,43 @@ TEST_F(LargeDeletionTest, FailoverLeavesTheDenyRulesAndARetryFinishes) {
   EXPECT_EQ(CountRules("allow") + CountRules("deny"), 0);
 }
 
+TEST_F(LargeDeletionTest, AConditionalDeletionContinuesAfterAFailover) {
+  CreateLargeGroup();
+  const HttpHeaders headers = {{"if-match", fmt::format("revision_number={}", 1 + kRuleCount / 2)}};
+  SubmitAsProject("DELETE /v2.0/security-groups/$1", headers);
+  RunUntilNextEpochIsStored();
+  StartController(GetActiveIndex());
+  ExpectAgreement();
+  EXPECT_EQ(
+      Send(
+          R"(POST /v2.0/security-group-rules {"security_group_rule": {"security_group_id": "$1", "direction": "ingress"}})")
+          .status,
+      409);
+  EXPECT_EQ(Send(R"(PUT /v2.0/security-groups/$1 {"security_group": {"name": "kept"}})").status, 409);
+  EXPECT_EQ(Send("DELETE /v2.0/security-groups/$1", {{"if-match", "revision_number=1"}}).status, 412);
+  EXPECT_EQ(Send("DELETE /v2.0/security-groups/$1", headers).status, 204);
+}
+
 TEST_F(LargeDeletionTest, RefusalOfALaterStepIsNoClientError) {
+  CreateLargeGroup();
+  const Epoch epoch = GetHead().epoch();
+  const HttpHeaders headers = {{"if-match", fmt::format("revision_number={}", 1 + kRuleCount / 2)}};
+  const PendingResponse deletion = SubmitAsProject("DELETE /v2.0/security-groups/$1", headers);
+  RunUntilPartsAreStored();
+  EXPECT_EQ(Send(fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch)).status, 200);
+  EXPECT_EQ(WaitForResponse(deletion).status, 503);
+  EXPECT_EQ(Send("DELETE /v2.0/security-groups/$1", headers).status, 412);
+  EXPECT_EQ(CountRules("allow") + CountRules("deny"), kRuleCount);
+}
+
+TEST_F(LargeDeletionTest, NoPortJoinsAPartlyDeletedGroup) {
   CreateLargeGroup();
   Send(R"(POST /v2.0/networks {"network": {"id": "$3"}})");
   Send(R"(POST /v2.0/subnets {"subnet": {"network_id": "$3", "cidr": "10.0.0.0/24"}})");
   const PendingResponse deletion = SubmitAsProject("DELETE /v2.0/security-groups/$1");
   RunUntilPartsAreStored();
-  EXPECT_EQ(Send(R"(POST /v2.0/ports {"port": {"network_id": "$3", "security_groups": ["$1"]}})").status, 201);
-  EXPECT_EQ(WaitForResponse(deletion).status, 503);
-  EXPECT_EQ(Send("DELETE /v2.0/security-groups/$1").status, 409);
+  EXPECT_EQ(Send(R"(POST /v2.0/ports {"port": {"network_id": "$3", "security_groups": ["$1"]}})").status, 409);
+  EXPECT_EQ(WaitForResponse(deletion).status, 204);
 }
 
 TEST_F(LargeDeletionTest, NetworkIsDeletedWithItsSubnets) {

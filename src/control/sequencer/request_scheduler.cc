@@ -18,8 +18,10 @@ constexpr Duration kMaxTurnTime = 500us;
 constexpr Duration kRequestOverheadTime = 30us;
 // Each may hold tens of megabytes.
 constexpr size_t kMaxUnfinishedJobCount = 32;
+// An operator's write that has waited this long keeps every project from starting a large write.
+constexpr Duration kFullReservationDelay = 1s;
 
-enum BlockingCause { kReadSlot, kWriteSlot, kLock, kHistory };
+enum BlockingCause { kReadSlot, kWriteSlot, kLock, kReservation, kEarlierWrites, kHistory };
 
 void RefuseRequest(Instant now, const ScheduledRequest& request, HttpResponse response) {
   request.finish(now, {.outcome = Outcome::kCancelled, .response = std::move(response)}, nullptr);
@@ -39,6 +41,7 @@ void RequestScheduler::Submit(ScheduledRequest request) {
   // Requests without a valid token share one queue.
   const auto caller = log_.replica().catalog().Authenticate(*request.request, request.arrival.wall);
   const TenantId tenant = caller ? caller->tenant : TenantId{};
+  request.request->sender = tenant;
   const size_t byte_count = kRequestOverheadBytes + request.request->target.size() + request.request->body.size();
   if (!queue_.HasRoom(tenant, byte_count)) {
     return RefuseRequest(now, request,
@@ -71,6 +74,7 @@ void RequestScheduler::Execute(Instant now, Entry entry) {
   if (queued.needs_history && !log_.replica().catalog().IsHistoryLoaded()) {
     return HandleExecution(now, std::move(entry), {.outcome = Outcome::kNeedsHistory});
   }
+  if (MustAwaitEarlierWrites(entry)) return queue_.Block(std::move(entry), {kEarlierWrites, 0});
   const api::RequestTime time{now, queued.arrival.wall + wait};
   if (queued.is_large) return StartJob(time, std::move(entry));
   if (queued.intercept && std::exchange(queued.intercept, nullptr)(time)) return;
@@ -86,12 +90,42 @@ void RequestScheduler::Execute(Instant now, Entry entry) {
 void RequestScheduler::HandleExecution(Instant now, Entry entry, api::Execution execution, SharedPrefix prefix) {
   if (execution.outcome == Outcome::kCancelled) execution.response = MakeNotActiveResponse();
   if (execution.outcome == Outcome::kNeedsHistory) {
+    ReleaseReservation(entry.item);
     awaits_history_ = entry.item.needs_history = true;
     return queue_.Block(std::move(entry), {kHistory, 0});
   }
-  if (execution.outcome != Outcome::kLocked) return entry.item.finish(now, std::move(execution), std::move(prefix));
-  entry.item.locks.push_back(execution.lock);
+  if (execution.outcome != Outcome::kLocked) {
+    ReleaseReservation(entry.item);
+    return entry.item.finish(now, std::move(execution), std::move(prefix));
+  }
+  std::vector<api::LockId>& locks = entry.item.locks;
+  if (std::ranges::find(locks, execution.lock) == locks.end()) locks.push_back(execution.lock);
+  if (entry.tenant == api::kOperatorTenant) ReserveLocks(now, entry);
   queue_.Block(std::move(entry), {kLock, execution.lock});
+}
+
+void RequestScheduler::ReserveLocks(Instant now, Entry& entry) {
+  const std::multiset<TenantId>& writers = GetSlots(entry).owners;
+  const bool has_project_writers = writers.size() > writers.count(api::kOperatorTenant);
+  const bool is_overdue = now >= entry.item.arrival.monotonic + kFullReservationDelay;
+  entry.item.reservation = entry.sequence;
+  reservations_.Reserve(entry.sequence, {entry.item.locks, is_overdue && has_project_writers});
+}
+
+void RequestScheduler::ReleaseReservation(const QueuedRequest& queued) {
+  if (reservations_.Release(queued.reservation)) queue_.Unblock();
+}
+
+// A background write's `updated_at` is its start. If a poll with `changed_since` overtook it, no later poll would show
+// it.
+bool RequestScheduler::MustAwaitEarlierWrites(const Entry& entry) const {
+  const api::ParsedRequest& request = *entry.item.request;
+  if (request.method != "GET" || request.target.find("changed_since=") == std::string::npos) return false;
+  return std::ranges::any_of(slots_.front().start_times, [&](const auto& write) {
+    const auto& [start_time, writer] = write;
+    return start_time <= entry.item.arrival.monotonic &&
+           (writer == entry.tenant || writer == api::kOperatorTenant || entry.tenant == api::kOperatorTenant);
+  });
 }
 
 bool RequestScheduler::CanStartJob(const JobSlots& slots, TenantId tenant) const {
@@ -104,6 +138,9 @@ bool RequestScheduler::CanStartJob(const JobSlots& slots, TenantId tenant) const
 
 void RequestScheduler::StartJob(const api::RequestTime& time, Entry entry) {
   const QueuedRequest& queued = entry.item;
+  if (!api::IsReadRequest(*queued.request) && reservations_.IsBlocked(entry.tenant, entry.sequence, queued.locks)) {
+    return queue_.Block(std::move(entry), {kReservation, 0});
+  }
   JobSlots& slots = GetSlots(entry);
   if (!CanStartJob(slots, entry.tenant)) {
     const BlockingCause cause = api::IsReadRequest(*queued.request) ? kReadSlot : kWriteSlot;
@@ -115,6 +152,7 @@ void RequestScheduler::StartJob(const api::RequestTime& time, Entry entry) {
       api::ExecutionOptions{.is_dry_run = queued.is_dry_run, .is_background = true, .locks = queued.locks});
   if (job->HasResult()) return HandleExecution(time.monotonic, std::move(entry), job->Finish(time.monotonic));
   slots.owners.insert(entry.tenant);
+  slots.start_times.emplace(time.monotonic, entry.tenant);
   ++slots.running_count;
   auto prefix = std::make_shared<replication::RecordPrefix>();
   prefix->id = job->GetId();
@@ -122,16 +160,17 @@ void RequestScheduler::StartJob(const api::RequestTime& time, Entry entry) {
     job->Run();
     for (std::string& part : job->TakeRecordParts()) prefix->AddPart(std::move(part));
   };
-  executor_.Run(run, [this, background = BackgroundJob{std::move(entry), log_.undo_count(), std::move(job), prefix}](
-                         Instant now, Duration cpu_time) mutable {
-    queue_.Charge(background.entry.tenant, cpu_time);
-    job_time_.Observe(cpu_time);
-    --GetSlots(background.entry).running_count;
-    queue_.Unblock();
-    if (completed_jobs_.empty()) writable_time_ = now;
-    if (log_.IsActive()) log_.uploader().AddPrefix(background.prefix);
-    completed_jobs_.push_back(std::move(background));
-  });
+  executor_.Run(run,
+                [this, background = BackgroundJob{std::move(entry), time.monotonic, log_.undo_count(), std::move(job),
+                                                  prefix}](Instant now, Duration cpu_time) mutable {
+                  queue_.Charge(background.entry.tenant, cpu_time);
+                  job_time_.Observe(cpu_time);
+                  --GetSlots(background.entry).running_count;
+                  queue_.Unblock();
+                  if (completed_jobs_.empty()) writable_time_ = now;
+                  if (log_.IsActive()) log_.uploader().AddPrefix(background.prefix);
+                  completed_jobs_.push_back(std::move(background));
+                });
 }
 
 // Appending a record must wait for the log. A job that will be discarded need not.
@@ -142,10 +181,11 @@ RequestScheduler::Jobs::iterator RequestScheduler::FindFinishableJob(Instant now
 }
 
 void RequestScheduler::FinishJob(Instant now, Jobs::iterator position) {
-  auto [entry, undo_count, job, prefix] = std::move(*position);
+  auto [entry, start_time, undo_count, job, prefix] = std::move(*position);
   completed_jobs_.erase(position);
   log_.uploader().RemovePrefix(*prefix);
   GetSlots(entry).owners.extract(entry.tenant);
+  GetSlots(entry).start_times.extract({start_time, entry.tenant});
   // Undoing the catalog cancels the writes in progress, and what the other jobs have read may never commit.
   api::Execution execution = job->Finish(now);
   if (log_.undo_count() != undo_count) execution = {.outcome = Outcome::kCancelled};
@@ -154,15 +194,18 @@ void RequestScheduler::FinishJob(Instant now, Jobs::iterator position) {
   executor_.Run([job = std::move(job)] {}, nullptr);  // Freeing its memory takes time too.
 }
 
-void RequestScheduler::FinishWithTimeout(Instant now, const QueuedRequest& queued) const {
+void RequestScheduler::FinishWithTimeout(Instant now, const QueuedRequest& queued) {
+  ReleaseReservation(queued);
   std::string problem = log_.DescribeProblem(now);
   if (problem.empty() && queued.needs_history) problem = "loading the history from etcd";
-  RefuseRequest(now, queued, MakeUnavailableResponse(problem, false));
+  RefuseRequest(now, queued,
+                MakeUnavailableResponse(problem, !queued.is_dry_run && api::IsKeyedWrite(*queued.request)));
 }
 
 Instant RequestScheduler::Poll(Instant now) {
   if (!log_.IsActive()) {
     for (const QueuedRequest& queued : queue_.ExtractIf([](const QueuedRequest&) { return true; })) {
+      ReleaseReservation(queued);
       RefuseRequest(now, queued, MakeNotActiveResponse());
     }
   }

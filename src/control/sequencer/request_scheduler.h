@@ -12,6 +12,7 @@
 #include "control/api/job.h"
 #include "control/sequencer/executor.h"
 #include "control/sequencer/fair_queue.h"
+#include "control/sequencer/lock_reservations.h"
 #include "control/sequencer/replicated_log.h"
 #include "control/sequencer/responses.h"
 
@@ -47,28 +48,34 @@ class RequestScheduler {
     bool is_large = false;
     bool needs_history = false;
     std::vector<api::LockId> locks;  // Those that aborted an earlier job. The next one takes them before it starts.
+    uint64_t reservation = 0;        // Its sequence in `reservations_`, or 0.
   };
   using Entry = FairQueue<QueuedRequest>::Entry;
   struct BackgroundJob {
     Entry entry;
+    Instant start_time;
     uint64_t undo_count;  // Of the log, at the start.
     std::shared_ptr<api::Job> job;
     std::shared_ptr<replication::RecordPrefix> prefix;  // Has no parts unless the job has a record.
   };
   struct JobSlots {
-    std::multiset<TenantId> owners;  // Of the jobs that have not finished.
-    size_t running_count = 0;        // The others wait for the log, and need no thread.
+    std::multiset<TenantId> owners;                           // Of the jobs that have not finished.
+    std::multiset<std::pair<Instant, TenantId>> start_times;  // Of the same jobs.
+    size_t running_count = 0;                                 // The others wait for the log, and need no thread.
   };
   using Jobs = std::list<BackgroundJob>;
 
   void Execute(Instant now, Entry entry);
   void HandleExecution(Instant now, Entry entry, api::Execution execution, SharedPrefix prefix = nullptr);
+  bool MustAwaitEarlierWrites(const Entry& entry) const;
   bool CanStartJob(const JobSlots& slots, TenantId tenant) const;
   void StartJob(const api::RequestTime& time, Entry entry);
   // Returns the end of `completed_jobs_` if none can finish.
   Jobs::iterator FindFinishableJob(Instant now);
   void FinishJob(Instant now, Jobs::iterator position);
-  void FinishWithTimeout(Instant now, const QueuedRequest& queued) const;
+  void FinishWithTimeout(Instant now, const QueuedRequest& queued);
+  void ReserveLocks(Instant now, Entry& entry);
+  void ReleaseReservation(const QueuedRequest& queued);
   JobSlots& GetSlots(const Entry& entry) { return slots_[api::IsReadRequest(*entry.item.request)]; }
 
   ReplicatedLog& log_;
@@ -77,6 +84,7 @@ class RequestScheduler {
   FairQueue<QueuedRequest> queue_;
   std::array<JobSlots, 2> slots_;  // Of writes, and of reads.
   Jobs completed_jobs_;
+  LockReservations reservations_;
   bool awaits_history_ = false;  // Some blocked request does.
   Instant writable_time_;        // When the log last took records, or no job was waiting for it.
   Instant next_expiry_time_ = Instant::min();

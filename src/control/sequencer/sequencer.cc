@@ -13,7 +13,28 @@ HttpResponse MakeInterruptedDeletionResponse() {
                                 "Only a part of the resource may have been deleted; repeat the request.");
 }
 
+api::RequestTime AdvanceTime(const api::RequestTime& time, Instant now) {
+  return {now, time.wall + (now - time.monotonic)};
+}
+
+// Passes on only the first response: an extension that fails may have given one already.
+Sequencer::Responder MakeSingleResponder(Sequencer::Responder respond) {
+  return [shared = std::make_shared<Sequencer::Responder>(std::move(respond))](Instant now, HttpResponse response) {
+    if (*shared) std::exchange(*shared, nullptr)(now, std::move(response));
+  };
+}
+
 }  // namespace
+
+void RunOrFail(Instant now, const Sequencer::Responder& respond, absl::FunctionRef<void()> task) {
+  try {
+    task();
+  } catch (const api::ApiError& error) {
+    respond(now, error.MakeResponse());
+  } catch (const std::exception& error) {
+    respond(now, api::ReportInternalError(error));
+  }
+}
 
 Sequencer::Sequencer(const LogOptions& options, LogStore& store, replication::LinkTransport& transport,
                      Executor& executor)
@@ -23,15 +44,16 @@ Sequencer::Sequencer(const LogOptions& options, LogStore& store, replication::Li
 
 void Sequencer::Submit(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request, Responder respond) {
   ScheduledRequest scheduled{std::move(request), time};
-  if (!extensions_.empty() && scheduled.request->target.starts_with("/v1/")) {
+  const bool is_key_access = scheduled.request->is_key_lookup || scheduled.request->response_to_store;
+  if (!extensions_.empty() && !is_key_access && scheduled.request->target.starts_with("/v1/")) {
     scheduled.intercept = [this, request = scheduled.request, respond](const api::RequestTime& execution_time) {
-      return RunExtensions(*request, execution_time, respond);
+      return RunExtensions(request, execution_time, respond);
     };
   }
   scheduled.finish = [this, time, request = scheduled.request, respond = std::move(respond)](
                          Instant now, api::Execution execution, SharedPrefix prefix) mutable {
     if (request->method == "DELETE") respond = ChainDeletionStep(time, request, execution, std::move(respond));
-    FinishExecution(now, std::move(execution), std::move(prefix), std::move(respond));
+    FinishExecution(AdvanceTime(time, now), *request, std::move(execution), std::move(prefix), std::move(respond));
   };
   scheduler_.Submit(std::move(scheduled));
 }
@@ -44,6 +66,40 @@ void Sequencer::SubmitDryRun(const api::RequestTime& time, std::shared_ptr<api::
   };
   scheduler_.Submit(
       {.request = std::move(request), .arrival = time, .finish = finish_without_prefix, .is_dry_run = true});
+}
+
+void Sequencer::RunOnce(const HttpRequest& request, const api::Caller& caller, const api::RequestTime& time,
+                        std::function<void(const api::RequestTime&, const Responder&)> run, Responder respond) {
+  if (!api::IsKeyedWrite(request)) return run(time, respond);
+  const auto [running_key, is_first] = running_keys_.emplace(caller.tenant, request.headers.at("idempotency-key"));
+  if (!is_first) return respond(time.monotonic, MakeUnavailableResponse("an earlier attempt is still running", true));
+  const Responder finish = [this, running_key, respond = std::move(respond)](Instant now, HttpResponse response) {
+    running_keys_.erase(running_key);
+    respond(now, std::move(response));
+  };
+  const Responder store = MakeSingleResponder([=, this](Instant now, HttpResponse response) {
+    if (response.status == kNotActiveStatus || (response.status >= 400 && !api::IsFinalRefusal(response.status))) {
+      return finish(now, std::move(response));
+    }
+    StoreResponse(AdvanceTime(time, now), request, std::move(response), finish);
+  });
+  const auto lookup = std::make_shared<api::ParsedRequest>(request);
+  lookup->is_key_lookup = true;
+  // The lookup's response is held like any other, so a controller that was replaced before it began runs nothing.
+  Submit(time, lookup, [=, run = std::move(run)](Instant now, HttpResponse response) {
+    if (response.status != api::kUnusedKeyStatus) return finish(now, std::move(response));
+    RunOrFail(now, store, [&] { run(AdvanceTime(time, now), store); });
+  });
+}
+
+void Sequencer::StoreResponse(const api::RequestTime& time, const HttpRequest& request, HttpResponse response,
+                              Responder respond) {
+  const auto write = std::make_shared<api::ParsedRequest>(request);
+  write->response_to_store = std::move(response);
+  Submit(time, write, [respond = std::move(respond)](Instant now, HttpResponse result) {
+    const bool denies_effect = result.status / 100 == 4 && !api::IsFinalRefusal(result.status);
+    respond(now, denies_effect ? MakeUnavailableResponse("its response could not be stored", true) : std::move(result));
+  });
 }
 
 void Sequencer::HandleMessage(Instant now, replication::LinkId link, std::string_view message) {
@@ -59,7 +115,9 @@ Instant Sequencer::Poll(Instant now) {
   return std::min(deadline, scheduler_.Poll(now));
 }
 
-void Sequencer::FinishExecution(Instant now, api::Execution execution, SharedPrefix prefix, Responder respond) {
+void Sequencer::FinishExecution(const api::RequestTime& time, const HttpRequest& request, api::Execution execution,
+                                SharedPrefix prefix, Responder respond) {
+  const Instant now = time.monotonic;
   if (execution.outcome != api::Execution::Outcome::kDone) return respond(now, std::move(execution.response));
   const bool has_record = execution.record.has_value();
   if (has_record && log_.IsOutOfSpace()) {
@@ -69,7 +127,9 @@ void Sequencer::FinishExecution(Instant now, api::Execution execution, SharedPre
   if (has_record) {
     const std::string refusal = log_.Append(now, std::move(*execution.record), std::move(prefix));
     if (!refusal.empty()) {
-      return HoldResponse(now, api::MakeErrorResponse(409, "Conflict", refusal), false, std::move(respond));
+      HttpResponse response = api::MakeErrorResponse(409, "Conflict", refusal);
+      if (api::IsKeyedWrite(request)) return StoreResponse(time, request, std::move(response), std::move(respond));
+      return HoldResponse(now, std::move(response), false, std::move(respond));
     }
   }
   HoldResponse(now, std::move(execution.response), has_record, std::move(respond));
@@ -80,29 +140,47 @@ Sequencer::Responder Sequencer::ChainDeletionStep(const api::RequestTime& time,
                                                   const api::Execution& execution, Responder respond) {
   const int expected_status = execution.response.status;
   const bool has_deleted_part = execution.needs_another_step;
-  const bool is_too_large = expected_status == 413 && request->deletion_phase == api::DeletionPhase::kAtomic;
-  if (!has_deleted_part && !is_too_large) return respond;
+  if (!has_deleted_part && !request->StartsDeletionInSteps(expected_status)) return respond;
   return [=, this](Instant now, HttpResponse response) {
     if (response.status != expected_status) return respond(now, std::move(response));  // It has not committed.
-    request->deletion_phase = has_deleted_part ? api::DeletionPhase::kLaterStep : api::DeletionPhase::kFirstStep;
-    Submit({now, time.wall + (now - time.monotonic)}, request, [=](Instant end, HttpResponse result) {
+    request->deletion_phase = api::DeletionPhase::kInSteps;
+    Submit(AdvanceTime(time, now), request, [=](Instant end, HttpResponse result) {
       // Any other error would claim that the request had no effect.
       respond(end, has_deleted_part && result.status >= 400 ? MakeInterruptedDeletionResponse() : std::move(result));
     });
   };
 }
 
-bool Sequencer::RunExtensions(const api::ParsedRequest& request, const api::RequestTime& time,
+bool Sequencer::RunExtensions(const std::shared_ptr<api::ParsedRequest>& request, const api::RequestTime& time,
                               const Responder& respond) {
-  const std::optional<api::Caller> caller = log_.replica().catalog().Authenticate(request, time.wall);
+  const std::optional<api::Caller> caller = log_.replica().catalog().Authenticate(*request, time.wall);
   if (!caller) return false;
-  // If the catalog is undone or reloaded before the extension responds, what it read may never commit.
-  const Responder hold = [this, respond, undo_count = log_.undo_count()](Instant now, HttpResponse response) {
-    if (!log_.IsActive() || log_.undo_count() != undo_count) return respond(now, MakeNotActiveResponse());
-    HoldResponse(now, std::move(response), false, respond);
+  // Until the first commit after a takeover, the replicator's epochs are older than acknowledged edits.
+  if (request->method == "GET" && committed_undo_count_ != log_.undo_count()) {
+    log_.AwaitCommit(time.monotonic, [=, this](Instant now, CommitOutcome outcome) {
+      if (outcome != CommitOutcome::kCommitted) return respond(now, MakeNotActiveResponse());
+      committed_undo_count_ = log_.undo_count();
+      Submit(AdvanceTime(time, now), request, respond);
+    });
+    return true;
+  }
+  const bool has_effect = request->method == "DELETE";
+  const Responder finish = [has_effect, respond](Instant now, HttpResponse response) {
+    if (has_effect && response.status == kNotActiveStatus) response = MakeUnavailableResponse("", true);
+    respond(now, std::move(response));
   };
-  return std::ranges::any_of(extensions_,
-                             [&](const Extension& extension) { return extension(request, *caller, time, hold); });
+  // If the catalog is undone or reloaded before the extension responds, what it read may never commit.
+  const Responder hold =
+      MakeSingleResponder([this, finish, undo_count = log_.undo_count()](Instant now, HttpResponse response) {
+        if (!log_.IsActive() || log_.undo_count() != undo_count) return finish(now, MakeNotActiveResponse());
+        HoldResponse(now, std::move(response), false, finish);
+      });
+  bool is_taken = true;
+  RunOrFail(time.monotonic, hold, [&] {
+    is_taken = std::ranges::any_of(
+        extensions_, [&](const Extension& extension) { return extension(*request, *caller, time, hold); });
+  });
+  return is_taken;
 }
 
 void Sequencer::HoldResponse(Instant now, HttpResponse response, bool has_record, Responder respond) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "control/sequencer/placement_writer.h"
 #include "control/sequencer/request_scheduler.h"
@@ -18,6 +19,7 @@ class Sequencer final : public replication::LinkEndpoint {
   using Responder = std::function<void(Instant now, HttpResponse response)>;
   // Serves paths that write nothing to the log, for authenticated callers, on the active controller. Returns false for
   // a request that is not its own. It may respond later; the response is then held like any other.
+  // What it throws fails the request. Only a DELETE may have an effect.
   using Extension = std::function<bool(const HttpRequest& request, const api::Caller& caller,
                                        const api::RequestTime& time, const Responder& respond)>;
 
@@ -28,6 +30,10 @@ class Sequencer final : public replication::LinkEndpoint {
   // For extensions. Schedules a write like any other, but undoes it. `finish` gets the deltas or an error response.
   void SubmitDryRun(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request,
                     std::function<void(Instant now, api::Execution)> finish);
+  // For an extension's request that has an effect. Calls `run`, unless the request's Idempotency-Key has a response
+  // already, and stores the response under that key.
+  void RunOnce(const HttpRequest& request, const api::Caller& caller, const api::RequestTime& time,
+               std::function<void(const api::RequestTime&, const Responder&)> run, Responder respond);
 
   void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;
   void HandleClose(Instant now, replication::LinkId link) override;
@@ -38,11 +44,16 @@ class Sequencer final : public replication::LinkEndpoint {
   Executor& executor() { return executor_; }
 
  private:
-  void FinishExecution(Instant now, api::Execution execution, SharedPrefix prefix, Responder respond);
+  void FinishExecution(const api::RequestTime& time, const HttpRequest& request, api::Execution execution,
+                       SharedPrefix prefix, Responder respond);
+  // Stores `response` under the key of `request`. If another copy was first, `respond` gets that one's response.
+  void StoreResponse(const api::RequestTime& time, const HttpRequest& request, HttpResponse response,
+                     Responder respond);
   // Returns `respond`, or a responder that starts the next step of the DELETE `request`; see api::DeletionPhase.
   Responder ChainDeletionStep(const api::RequestTime& time, const std::shared_ptr<api::ParsedRequest>& request,
                               const api::Execution& execution, Responder respond);
-  bool RunExtensions(const api::ParsedRequest& request, const api::RequestTime& time, const Responder& respond);
+  bool RunExtensions(const std::shared_ptr<api::ParsedRequest>& request, const api::RequestTime& time,
+                     const Responder& respond);
   void HoldResponse(Instant now, HttpResponse response, bool has_record, Responder respond);
 
   Executor& executor_;
@@ -50,6 +61,11 @@ class Sequencer final : public replication::LinkEndpoint {
   PlacementWriter placement_writer_{log_};
   RequestScheduler scheduler_;
   std::vector<Extension> extensions_;
+  std::set<std::pair<TenantId, std::string>> running_keys_;  // Of RunOnce().
+  std::optional<uint64_t> committed_undo_count_;  // The log's undo_count() when an extension last saw a commit.
 };
+
+// Runs `task`, and answers its request with an error if it throws.
+void RunOrFail(Instant now, const Sequencer::Responder& respond, absl::FunctionRef<void()> task);
 
 }  // namespace epochwall::sequencer

@@ -11,6 +11,27 @@ namespace {
 
 constexpr size_t kDigestBytes = 16;
 
+bool HasSecret(const proto::WriteResult& result) {
+  return !result.is_transaction() && !result.operations(0).token_nonces().empty();
+}
+
+proto::WriteResult MakeRenderedResult(Epoch epoch, const HttpResponse& response) {
+  proto::WriteResult result;
+  result.set_epoch(epoch);
+  proto::OperationResult& rendered = *result.add_operations();
+  rendered.set_status(response.status);
+  rendered.set_json(response.body);
+  return result;
+}
+
+// Before 0.3.0 only the history named the issuer. Returns an empty string if that has expired.
+std::string FindIssuerTokenId(const RowStore& store, uint64_t project, const proto::IdempotencyEntry& entry) {
+  if (!entry.issuer_token_id().empty()) return entry.issuer_token_id();
+  const Epoch epoch = entry.result().epoch();
+  const auto row = store.FindHistoryRow(project, epoch, epoch + 1, /*is_newest=*/true);
+  return row ? ParseRow<proto::HistoryEntry>(row->value).actor() : "";
+}
+
 }  // namespace
 
 std::optional<IdempotencyKey> IdempotencyKey::FromRequest(const HttpRequest& request) {
@@ -24,18 +45,27 @@ std::optional<IdempotencyKey> IdempotencyKey::FromRequest(const HttpRequest& req
   key.key_digest_ = ComputeSha256(key.key_).substr(0, kDigestBytes);
   key.request_digest_ =
       ComputeSha256(fmt::format("{} {}\n{}", request.method, request.target, request.body)).substr(0, kDigestBytes);
+  const auto if_match = request.headers.find("if-match");
+  key.refusal_tag_ = ReadNumber(ComputeSha256(key.key_digest_ + key.request_digest_ +
+                                              (if_match == request.headers.end() ? "" : if_match->second)));
   return key;
 }
 
 std::optional<proto::WriteResult> IdempotencyKey::FindResult(const View& view) const {
   const uint64_t project = ToNumber(view.GetCaller().tenant);
-  const RowValue value = view.GetStore().FindIdempotencyEntry(project, ReadNumber(key_digest_));
+  RowValue value = view.GetStore().FindIdempotencyEntry(project, refusal_tag_);
+  if (!value) value = view.GetStore().FindIdempotencyEntry(project, ReadNumber(key_digest_));
   if (!value) return std::nullopt;
   auto entry = ParseRow<proto::IdempotencyEntry>(*value);
   // Two of a project's keys whose digests share the 64 bits of the tag count as one key.
   if (entry.key_digest() != key_digest_ || entry.request_digest() != request_digest_) {
     throw ApiError(409, "IdempotencyKeyReused",
                    fmt::format("Idempotency-Key {} was used for a different request.", Quote(key_)));
+  }
+  if (HasSecret(entry.result()) && !view.GetCaller().IsOperator() &&
+      FindIssuerTokenId(view.GetStore(), project, entry) != view.GetCaller().token_id) {
+    throw ApiError(403, "PolicyNotAuthorized",
+                   fmt::format("Idempotency-Key {} issued a secret to another token.", Quote(key_)));
   }
   const EpochPlaceholder placeholder(entry.epoch_placeholder());
   for (proto::OperationResult& operation : *entry.mutable_result()->mutable_operations()) {
@@ -44,28 +74,37 @@ std::optional<proto::WriteResult> IdempotencyKey::FindResult(const View& view) c
   return std::move(*entry.mutable_result());
 }
 
-std::string IdempotencyKey::EncodeEntry(proto::WriteResult result, const HttpResponse& response,
-                                        const EpochPlaceholder& placeholder) const {
-  // With `fields`, the body is usually smaller than the resources that it was rendered from. A secret is never stored.
-  const bool has_secret = !result.is_transaction() && !result.operations(0).token_nonces().empty();
-  if (!has_secret && response.body.size() < result.ByteSizeLong()) {
-    result.clear_is_transaction();
-    result.clear_operations();
-    proto::OperationResult& rendered = *result.add_operations();
-    rendered.set_status(response.status);
-    rendered.set_json(response.body);
-  }
+proto::IdempotencyEntry IdempotencyKey::MakeEntry(proto::WriteResult result) const {
   proto::IdempotencyEntry entry;
-  entry.set_epoch_placeholder(placeholder.value());
   entry.set_key_digest(key_digest_);
   entry.set_request_digest(request_digest_);
   *entry.mutable_result() = std::move(result);
+  return entry;
+}
+
+std::string IdempotencyKey::EncodeEntry(const Caller& caller, proto::WriteResult result, const HttpResponse& response,
+                                        const EpochPlaceholder& placeholder) const {
+  // With `fields`, the body is usually smaller than the resources that it was rendered from. A secret is never stored.
+  const bool has_secret = HasSecret(result);
+  if (!has_secret && response.body.size() < result.ByteSizeLong())
+    result = MakeRenderedResult(result.epoch(), response);
+  proto::IdempotencyEntry entry = MakeEntry(std::move(result));
+  entry.set_epoch_placeholder(placeholder.value());
+  if (has_secret) entry.set_issuer_token_id(caller.token_id);
   return entry.SerializeAsString();
 }
 
 void IdempotencyKey::StoreEntry(Edit& edit, std::string entry) const {
   edit.AddRetainedRow(RowType::kIdempotency, ToNumber(edit.GetCaller().tenant), ReadNumber(key_digest_),
                       std::move(entry));
+}
+
+void IdempotencyKey::StoreResponse(Edit& edit, const HttpResponse& response) const {
+  const auto header = response.headers.find("X-Epochwall-Epoch");
+  const Epoch epoch = header == response.headers.end() ? 0 : std::stoull(header->second);
+  edit.AddRetainedRow(RowType::kIdempotency, ToNumber(edit.GetCaller().tenant),
+                      response.status >= 400 ? refusal_tag_ : ReadNumber(key_digest_),
+                      MakeEntry(MakeRenderedResult(epoch, response)).SerializeAsString());
 }
 
 }  // namespace epochwall::api

@@ -1,4 +1,6 @@
 // Idempotency-Key. A write's result is a row of the write's own epoch, so it survives exactly when the write does.
+// A response without a change, such as a refusal, is stored too, under an epoch of its own: a delayed copy of the
+// request could otherwise succeed after its client has acted on that response.
 #pragma once
 
 #include <optional>
@@ -15,16 +17,22 @@ class IdempotencyKey {
   // Returns nothing if the request has no such header.
   static std::optional<IdempotencyKey> FromRequest(const HttpRequest& request);
 
-  // Returns the result of the first request with this key. Throws a 409 if that was a different request.
+  // Returns the result of the first request with this key. Throws a 409 if that was a different request, or if
+  // it issued a secret to another token.
   std::optional<proto::WriteResult> FindResult(const View& view) const;
-  std::string EncodeEntry(proto::WriteResult result, const HttpResponse& response,
+  std::string EncodeEntry(const Caller& caller, proto::WriteResult result, const HttpResponse& response,
                           const EpochPlaceholder& placeholder) const;
   void StoreEntry(Edit& edit, std::string entry) const;
+  // For a request that changed no resource.
+  void StoreResponse(Edit& edit, const HttpResponse& response) const;
 
  private:
+  proto::IdempotencyEntry MakeEntry(proto::WriteResult result) const;
+
   std::string key_;
   std::string key_digest_;
   std::string request_digest_;
+  uint64_t refusal_tag_ = 0;  // Also depends on the request, so a refusal leaves the key free for a corrected one.
 };
 
 }  // namespace epochwall::api

@@ -36,7 +36,11 @@ class Expiry {
   }
 
   void EnforceTotalLimit() {
-    while (ExpireForSize(rows_.FindLargestProject(), rows_.GetTotalBytes(), &SizeLimits::total_bytes) ||
+    // This edit's own rows cannot expire yet, which must not shift the loss to the project with the oldest row.
+    const auto has_earlier_row = [&](uint64_t project) {
+      return rows_.FindOldest(project)->key.epoch != edit_.GetEpoch();
+    };
+    while (ExpireForSize(rows_.FindLargestProject(has_earlier_row), rows_.GetTotalBytes(), &SizeLimits::total_bytes) ||
            ExpireToAvoidRefusal()) {
     }
   }

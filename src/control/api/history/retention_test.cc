@@ -148,6 +148,24 @@ TEST_F(RetentionTest, IdleProjectsOldKeysDoNotGetABusyProjectRefused) {
   write_repeatedly(20);
 }
 
+TEST(ExpiryTest, ALargestProjectWithOnlyItsNewRowCostsAQuietOneNothing) {
+  constexpr RetentionPolicy kPolicy = {RowType::kHistory, 24h, {1 << 20, 10'000}, {1 << 20, 10'000}, true};
+  Database database;
+  RowStore store(database, {});
+  RandomSource random("seed");
+  const Caller caller{kOperatorTenant};
+  for (const auto& [project, byte_count] : std::map<uint64_t, size_t>{{2, 10}, {3, 5'000}, {4, 6'000}}) {
+    Edit::Stamp stamp{.epoch = project};
+    stamp.log_clock.set_time_ms(static_cast<int64_t>(project) * (kProtectedAge / 1ms));
+    Edit edit(store, caller, random, stamp);
+    edit.AddRetainedRow(RowType::kHistory, project, 0, std::string(byte_count, 'x'));
+    ExpireRows(edit, kPolicy, {project});
+    edit.Keep();
+  }
+  EXPECT_NE(store.GetRetainedRows(RowType::kHistory).FindOldest(2), nullptr);
+  EXPECT_EQ(store.GetRetainedRows(RowType::kHistory).FindOldest(3), nullptr);
+}
+
 TEST_F(RetentionTest, AScanResumesAtAnyKeyInKeyOrder) {
   for (const std::string& token : {CreateProject("first"), CreateProject("second")}) {
     for (int count = 0; count < 3; ++count) Send(token, kCreateNetwork);

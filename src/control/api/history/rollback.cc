@@ -4,10 +4,12 @@
 
 #include "control/api/history/changes.h"
 #include "control/api/history/history.h"
+#include "control/api/history/rollback_quotas.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
 #include "control/api/store/member_page.h"
 #include "control/api/store/members.h"
+#include "control/api/store/reserved_ids.h"
 #include "control/api/store/resource_names.h"
 
 namespace epochwall::api {
@@ -43,6 +45,7 @@ void RestoreResource(Edit& edit, const NetChange& net) {
   ChangeMembers(edit, GetSubject(change), DecodePage(change.added_members()), false);
   ChangeMembers(edit, GetSubject(change), DecodePage(change.removed_members()), true);
   if (!change.has_before()) {
+    ReserveIdIfShared(edit, change.after());
     edit.Delete(number);
     return;
   }
@@ -106,6 +109,7 @@ proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
   fields.Finish();
   CheckEpochExists(edit.GetStore(), "epoch", target, edit.GetHeadEpoch());
 
+  edit.RemoveAccessLimit();  // The project's history bounds the work.
   // The project may have changed between the start of the edit and its lock.
   const NetChanges changes = MergeHistory(edit.GetStore(), project, target, INT64_MAX, "epoch");
   if (const auto own = changes.find(project); own != changes.end() && !own->second.change.has_before()) {
@@ -121,6 +125,7 @@ proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
     if (GetSubject(*change).has_rule()) edit.Touch(GetSubject(*change).rule().rule().security_group());
     summaries.push_back(SummarizeChange(InvertSummary(*change)));
   }
+  CheckRollbackQuotas(edit, project, reverted);
   return MakeResult(200, json::object{{"epoch", edit.GetEpoch()}, {"changes", std::move(summaries)}});
 }
 

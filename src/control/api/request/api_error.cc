@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 
 #include "absl/strings/escaping.h"
+#include "common/logging.h"
 
 namespace epochwall::api {
 
@@ -26,6 +27,11 @@ HttpResponse ApiError::MakeResponse() const { return MakeErrorResponse(status, t
 HttpResponse MakeUnauthorizedResponse() {
   return MakeErrorResponse(401, "HTTPUnauthorized",
                            "The token (X-Auth-Token, or the secret of a login) is missing, unknown or expired.");
+}
+
+HttpResponse ReportInternalError(const std::exception& error) {
+  spdlog::error("a request failed with an unexpected exception: {}", absl::CHexEscape(error.what()));
+  return MakeErrorResponse(500, "HTTPInternalServerError", "The request failed; the controller's log has the cause.");
 }
 
 std::string Quote(std::string_view text) {

@@ -22,6 +22,12 @@ struct ApiError : std::runtime_error {
 HttpResponse MakeJsonResponse(int status, std::string body);
 HttpResponse MakeErrorResponse(int status, std::string_view type, std::string_view message);
 HttpResponse MakeUnauthorizedResponse();
+// Logs an exception that no request should cause, and returns a 500.
+HttpResponse ReportInternalError(const std::exception& error);
+
+// True for a 4xx that holds for every copy of a request with an Idempotency-Key. A 401 or a 429 refuses only one
+// attempt: another may have taken effect, or still may.
+constexpr bool IsFinalRefusal(int status) { return status / 100 == 4 && status != 401 && status != 429; }
 
 // Returns the client's `text` in single quotes: shortened, with bytes other than printable ASCII escaped.
 std::string Quote(std::string_view text);

@@ -6,6 +6,7 @@
 #include "control/api/resources/quotas.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/store/members.h"
+#include "control/api/store/reserved_ids.h"
 
 namespace epochwall::api {
 namespace {
@@ -46,7 +47,7 @@ void PrepareAddressGroupDelete(Edit& edit, const Resource& group) {
   size_t deleted_count = 0;
   while (deleted_count < members.size() && edit.ReserveDeletion(sizeof(IpPrefix))) ++deleted_count;
   ChangeMembers(edit, group, std::span(members).first(deleted_count), false);
-  if (deleted_count == members.size()) return;
+  if (deleted_count == members.size()) return ReserveIdIfShared(edit, group);
   Resource remainder = group;
   remainder.mutable_address_group()->set_member_count(members.size() - deleted_count);
   edit.Put(remainder);

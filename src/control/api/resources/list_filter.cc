@@ -7,6 +7,8 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
+#include "common/ip_protocol.h"
+#include "control/api/protocols.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/rendering.h"
 
@@ -53,6 +55,16 @@ bool MatchesValue(const json::value& actual, const Values& values) {
   return std::ranges::binary_search(values, actual.is_null() ? "" : json::serialize(actual));
 }
 
+// A rule shows its protocol as it was entered, so this compares what each value would mean in that rule.
+bool MatchesProtocol(const proto::Rule& rule, const Values& values) {
+  return std::ranges::any_of(values, [&](const std::string& value) {
+    if (value.empty() || IsAnyProtocol(value)) return !rule.has_protocol();
+    const std::optional<uint8_t> protocol = ParseProtocol(value);
+    if (!protocol || !rule.has_protocol()) return false;
+    return rule.protocol() == (rule.ipv6() && IsIcmp(*protocol) ? uint8_t{IPPROTO_ICMPV6} : *protocol);
+  });
+}
+
 bool MatchesField(const std::string& name, const Values& values, const json::object& object) {
   if (name == "changed_since") return std::string_view(object.at("updated_at").get_string()) >= values.back();
   if (name == "fixed_ips") return MatchesFixedIps(object.at(name).get_array(), values);
@@ -74,7 +86,6 @@ std::string CanonicalizeText(const std::string& name, const std::string& value) 
   if (name == "mac_address") return CanonicalizeMacAddress(value).value_or(value);
   if (IsOneOf(name, {"cidr", "normalized_cidr", "remote_ip_prefix"})) return CanonicalizePrefix(value).value_or(value);
   const std::string lower_case = absl::AsciiStrToLower(value);
-  if (name == "protocol" && lower_case == "any") return "";
   if (name == "ethertype" && lower_case.starts_with("ip")) return "IP" + lower_case.substr(2);
   return IsOneOf(name, {"protocol", "direction", "action"}) ? lower_case : value;
 }
@@ -196,6 +207,7 @@ bool ListFilter::Matches(const Resource& resource) const {
       rendered_fields_.empty() ? json::object() : RenderResource(type_, &view_.GetStore(), resource, rendered_fields_);
   return std::ranges::all_of(conditions_, [&](const auto& condition) {
     const auto& [name, values] = condition;
+    if (name == "protocol") return MatchesProtocol(resource.rule().rule(), values);
     return IsTagFilter(name) ? MatchesTags(name, values, resource) : MatchesField(name, values, object);
   });
 }

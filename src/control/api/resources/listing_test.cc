@@ -125,5 +125,17 @@ TEST_F(ListingTest, OnlyVersionDiscoveryNeedsNoToken) {
   EXPECT_EQ(Send("PATCH /v2.0/ports/$10").status, 405);
 }
 
+TEST_F(CatalogTest, AProtocolFilterMatchesEverySpelling) {
+  for (const char* protocol : {"17", "tcp", "0", "hopopt"}) {
+    Call(FormatRule(fmt::format(R"("protocol": "{0}", "description": "{0}")", protocol)));
+  }
+  Call(FormatRule(R"("protocol": "icmp", "ethertype": "IPv6", "description": "icmp")"));
+  for (const auto& [value, expected] : std::map<std::string, std::string>{
+           {"udp", "17"}, {"17", "17"}, {"6", "tcp"}, {"any", "0"}, {"hopopt", "hopopt"}, {"58", "icmp"}, {"x", ""}}) {
+    const std::string target = "/v2.0/security-group-rules?security_group_id=$3&direction=ingress&protocol=" + value;
+    EXPECT_EQ(ListField(tenant_, target, "description"), expected) << value;
+  }
+}
+
 }  // namespace
 }  // namespace epochwall::api

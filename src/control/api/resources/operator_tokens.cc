@@ -62,13 +62,18 @@ std::string OperatorTokens::MakeNonce(const std::string& random_bytes) const {
   return random_bytes + state_->tokens.front().tag;
 }
 
-std::string OperatorTokens::DeriveSecret(std::string_view nonce) const {
+std::optional<std::string> OperatorTokens::FindSecret(std::string_view nonce) const {
   const std::lock_guard lock(state_->mutex);
   for (const Token& token : state_->tokens) {
     if (nonce.size() != kUntaggedNonceBytes && !nonce.ends_with(token.tag)) continue;
     return absl::BytesToHexString(ComputeSha256(token.derivation_key + std::string(nonce)));
   }
-  throw ApiError(503, "OperatorTokenRotated", "The operator's token was rotated, so the issued token cannot be shown.");
+  return std::nullopt;
+}
+
+std::string OperatorTokens::DeriveSecret(std::string_view nonce) const {
+  if (std::optional<std::string> secret = FindSecret(nonce)) return std::move(*secret);
+  throw ApiError(503, "OperatorTokenRotated", "The operator's token was rotated during the request; repeat it.");
 }
 
 }  // namespace epochwall::api

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,6 +27,8 @@ class OperatorTokens {
   std::string MakeNonce(const std::string& random_bytes) const;
   // Throws ApiError if the token that `nonce` selects is no longer accepted.
   std::string DeriveSecret(std::string_view nonce) const;
+  // The same, but returns nothing instead of throwing.
+  std::optional<std::string> FindSecret(std::string_view nonce) const;
 
  private:
   struct State;

@@ -172,7 +172,9 @@ void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
   ReadPortFields(edit, fields, resource);
   if (fields.Peek("fixed_ips") == nullptr) AssignDefaultFixedIps(edit, resource);
   if (fields.Peek("security_groups") == nullptr && !port.port_security_disabled()) {
-    *port.add_security_groups() = EnsureDefaultSecurityGroup(edit, resource.project());
+    const Resource group = EnsureDefaultSecurityGroup(edit, resource.project());
+    RefuseIfPartlyDeleted(group);
+    *port.add_security_groups() = MakeReference(group);
   }
 }
 

@@ -175,10 +175,13 @@ void DeleteProject(Edit& edit, const Resource& project) {
   for (const ResourceKind kind : {Resource::kNetwork, Resource::kAddressGroup}) {
     RefuseIfUsed(edit, project, index.FindFirst(Index::kProject, kind, project.number()));
   }
+  std::optional<Resource> default_group;
   for (const uint64_t number : index.List(Index::kProject, Resource::kSecurityGroup, project.number())) {
-    const Resource group = edit.GetStore().GetResource(number);
-    RefuseIfUsed(edit, project, group.security_group().is_default() ? 0 : number);
-    if (!DeleteWithDependents(edit, kSecurityGroupType, group)) return;
+    default_group = edit.GetStore().GetResource(number);
+    RefuseIfUsed(edit, project, default_group->security_group().is_default() ? 0 : number);
+  }
+  if (default_group && !DeleteWithDependents(edit, kSecurityGroupType, *default_group)) {
+    return MarkPartlyDeleted(edit, project.number());
   }
   edit.Delete(project.number());
 }

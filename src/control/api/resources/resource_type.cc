@@ -9,11 +9,19 @@ namespace epochwall::api {
 bool DeleteWithDependents(Edit& edit, const ResourceType& type, const Resource& resource) {
   if (type.prepare_delete != nullptr) type.prepare_delete(edit, resource);
   if (edit.NeedsAnotherStep()) {
-    edit.Touch(resource.number());
+    MarkPartlyDeleted(edit, resource.number());
     return false;
   }
   edit.Delete(resource.number());
   return true;
+}
+
+void MarkPartlyDeleted(Edit& edit, uint64_t number) {
+  Resource remainder = edit.GetStore().GetResource(number);
+  if (remainder.deletion_revision() == 0) {
+    remainder.set_deletion_revision(remainder.revision_number() - (remainder.epoch() == edit.GetEpoch() ? 1 : 0));
+  }
+  edit.Put(remainder);
 }
 
 void RefuseIfUsed(const View& view, const Resource& resource, uint64_t user) {

@@ -30,6 +30,10 @@ struct ResourceType {
 // Returns false if `resource` remains, because `edit` is a step that could not delete all that depends on it.
 bool DeleteWithDependents(Edit& edit, const ResourceType& type, const Resource& resource);
 
+// Ends a step of a deletion that the resource with `number` outlives. From then on it can only be deleted or rolled
+// back: a group without some of its deny rules or members would allow what the whole group denied.
+void MarkPartlyDeleted(Edit& edit, uint64_t number);
+
 // Throws the 409 "CLASSInUse" if `user`, a resource's number, is not 0.
 void RefuseIfUsed(const View& view, const Resource& resource, uint64_t user);
 

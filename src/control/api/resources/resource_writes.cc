@@ -10,16 +10,18 @@
 #include "control/api/resources/address_groups.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/resources/tags.h"
+#include "control/api/store/reserved_ids.h"
 #include "control/api/store/resource_ids.h"
 
 namespace epochwall::api {
 namespace {
 
-std::string ReadClientId(const View& view, const ResourceType& type, FieldReader& fields) {
+std::string ReadClientId(const View& view, const ResourceType& type, uint64_t project, FieldReader& fields) {
   std::string id = fields.TakeNonEmptyText("id").value_or("");
   if (id.empty()) return {};
   if (!IsUuid(id)) ThrowInvalidInput("id", id, "is not a valid UUID");
-  if (view.GetStore().FindResource(type.names.kind, id)) {
+  if (view.GetStore().FindResource(type.names.kind, id) ||
+      (project != ToNumber(kOperatorTenant) && IsIdReserved(view.GetStore(), type.names.kind, id))) {
     throw ApiError(409, "IdInUse", fmt::format("id {} is not available for a new {}.", Quote(id), type.names.singular));
   }
   return id;
@@ -47,9 +49,10 @@ void ReadStandardFields(const ResourceType& type, FieldReader& fields, Resource&
 
 Resource CreateResource(Edit& edit, const ResourceType& type, FieldReader& fields) {
   const proto::Reference project = ChooseProject(edit, type, fields);
+  RefuseIfPartlyDeleted(*edit.GetStore().GetProject(project.number()));
   CheckQuota(edit, project.number(), type.names.singular,
              edit.GetIndex().CountResources(project.number(), type.names.kind) + 1);
-  Resource resource = edit.MakeResource(project, ReadClientId(edit, type, fields));
+  Resource resource = edit.MakeResource(project, ReadClientId(edit, type, project.number(), fields));
   ReadStandardFields(type, fields, resource);
   if (const json::value* tags = fields.TakeUnlessNull("tags")) SetTags(*tags, resource);
   type.create(edit, fields, resource);
@@ -65,6 +68,7 @@ void CheckRevision(const std::string& if_match, const Resource& resource) {
     ThrowInvalidInput("If-Match", if_match, "is not revision_number=N");
   }
   if (expected == resource.revision_number()) return;
+  if (expected != 0 && expected == resource.deletion_revision()) return;  // Only the deletion has advanced it since.
   throw ApiError(
       412, "RevisionNumberConstraintFailed",
       fmt::format("If-Match requires revision_number {}, but it is {}.", expected, resource.revision_number()));
@@ -74,6 +78,7 @@ Resource GetForWrite(Edit& edit, const ResourceType& type, const Call& call) {
   edit.CountResources(1);
   Resource resource = edit.Get(type.names.kind, call.segments[2]);
   if (resource.address_group().shared()) edit.RequireOperator("change a shared address group");
+  if (call.method != "DELETE" || call.segments.size() != 3) RefuseIfPartlyDeleted(resource);
   CheckRevision(call.if_match, resource);
   return resource;
 }

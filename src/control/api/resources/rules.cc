@@ -80,8 +80,7 @@ void ReadPortRange(FieldReader& fields, proto::Rule& rule) {
   };
   const auto minimum = take_bound("port_range_min");
   const auto maximum = take_bound("port_range_max");
-  // Neutron stores the full range as no range.
-  if ((!minimum && !maximum) || (minimum == 1 && maximum == kMaxPort)) return;
+  if (!minimum && !maximum) return;
   const auto refuse = [&](const char* type, std::string_view problem) {
     const auto format = [](std::optional<int64_t> bound) { return bound ? std::to_string(*bound) : "null"; };
     throw ApiError(
@@ -91,6 +90,7 @@ void ReadPortRange(FieldReader& fields, proto::Rule& rule) {
   if (!rule.has_protocol()) {
     refuse("SecurityGroupProtocolRequiredWithPorts", "a port range needs a protocol");
   } else if (HasPorts(rule.protocol())) {
+    if (minimum == 1 && maximum == kMaxPort) return;  // Neutron stores the full range as no range.
     if (minimum == 0 || maximum == 0) refuse("SecurityGroupInvalidPortValue", "Invalid value for port 0");
     if (!minimum || !maximum || *minimum > *maximum) {
       refuse("SecurityGroupInvalidPortRange", "both are required, and port_range_min must be <= port_range_max");

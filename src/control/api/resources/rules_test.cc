@@ -177,5 +177,13 @@ TEST_F(RuleTest, ASharedGroupIsReadableByAllAndWritableByTheOperator) {
   EXPECT_EQ(catalog_.GetPolicy().FindScope(ScopeId{scope}), nullptr);
 }
 
+TEST_F(CatalogTest, TheFullPortRangeNeedsAProtocolWithPorts) {
+  for (const char* protocol : {"null", "1", "47"}) {
+    EXPECT_THAT(
+        Send(FormatRule(fmt::format(R"("protocol": {}, "port_range_min": 1, "port_range_max": 65535)", protocol))),
+        IsError(400, "port_range_max 65535"));
+  }
+}
+
 }  // namespace
 }  // namespace epochwall::api

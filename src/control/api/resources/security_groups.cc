@@ -67,8 +67,7 @@ void PrepareSecurityGroupDelete(Edit& edit, const Resource& group) {
   if (group.security_group().is_default() && !edit.GetCaller().IsOperator()) {
     throw ApiError(409, "SecurityGroupCannotRemoveDefault", "Only the operator may delete the group 'default'.");
   }
-  // A port may join the group if a deletion in steps is interrupted. Deny rules are deleted last, so that the remaining
-  // rules never allow more than all of them did.
+  // Deny rules are deleted last, so that a copy of a partly deleted group, as in an export, keeps them longest.
   std::set<uint64_t> deny_rules;
   const auto delete_allow_rules = [&](const std::vector<uint64_t>& numbers) {
     for (const uint64_t number : numbers) {
@@ -103,11 +102,11 @@ void RenderSecurityGroup(const Resource& resource, FieldWriter& fields) {
 
 }  // namespace
 
-proto::Reference EnsureDefaultSecurityGroup(Edit& edit, const proto::Reference& project) {
+Resource EnsureDefaultSecurityGroup(Edit& edit, const proto::Reference& project) {
   const uint64_t name_hash = HashText(kDefaultName, Resource::kSecurityGroup);
   for (const uint64_t number : edit.GetIndex().List(Index::kName, name_hash, project.number())) {
-    const Resource group = edit.GetStore().GetResource(number);
-    if (group.security_group().is_default()) return MakeReference(group);
+    Resource group = edit.GetStore().GetResource(number);
+    if (group.security_group().is_default()) return group;
   }
   Resource group = edit.MakeResource(project);
   group.set_name(kDefaultName);
@@ -116,7 +115,7 @@ proto::Reference EnsureDefaultSecurityGroup(Edit& edit, const proto::Reference& 
   edit.Put(group);
   AddInitialRules(edit, group, proto::Rule::EGRESS);
   AddInitialRules(edit, group, proto::Rule::INGRESS);
-  return MakeReference(group);
+  return group;
 }
 
 constinit const ResourceType kSecurityGroupType = {

@@ -9,6 +9,6 @@ namespace epochwall::api {
 extern const ResourceType kSecurityGroupType;
 
 // Returns the project's group `default`, which it creates if the project has none.
-proto::Reference EnsureDefaultSecurityGroup(Edit& edit, const proto::Reference& project);
+Resource EnsureDefaultSecurityGroup(Edit& edit, const proto::Reference& project);
 
 }  // namespace epochwall::api

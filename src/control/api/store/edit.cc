@@ -66,8 +66,7 @@ void Edit::Touch(uint64_t number) {
 void Edit::Delete(uint64_t number) { SetRow(MakeKey(RowType::kResource, number), std::nullopt); }
 
 void Edit::SetRow(std::string key, RowValue value) {
-  if (!is_settled_ && !step_byte_count_ &&
-      GetStore().GetAccessedBytes() - initial_accessed_bytes_ > kMaxAccessedBytesPerEdit) {
+  if (has_access_limit_ && GetStore().GetAccessedBytes() - initial_accessed_bytes_ > kMaxAccessedBytesPerEdit) {
     ThrowTooLarge(fmt::format("The request reads and writes more than {} bytes of resources; make it in several steps.",
                               kMaxAccessedBytesPerEdit));
   }
@@ -96,18 +95,28 @@ void Edit::CountMembers(size_t count) {
   }
 }
 
+void Edit::StartDeletionStep() {
+  RemoveAccessLimit();
+  step_byte_count_ = 0;
+}
+
 bool Edit::ReserveDeletion(size_t byte_count) {
   if (step_byte_count_) *step_byte_count_ += byte_count;
   return !NeedsAnotherStep();
 }
 
 const UndoLog& Edit::Settle() {
-  is_settled_ = true;
+  RemoveAccessLimit();
   std::ranges::stable_sort(undo_log_, {}, &UndoEntry::key);
   const auto repeated = std::ranges::unique(undo_log_, {}, &UndoEntry::key);
   undo_log_.erase(repeated.begin(), repeated.end());
   std::erase_if(undo_log_, [&](const UndoEntry& entry) { return entry.value == GetStore().Find(entry.key); });
   return undo_log_;
+}
+
+void Edit::Discard() {
+  RemoveAccessLimit();
+  mutable_store_.Undo(std::exchange(undo_log_, {}));
 }
 
 void Edit::AssignEpoch(const EpochPlaceholder& placeholder, Epoch epoch, proto::LogClockReading log_clock) {

@@ -50,7 +50,9 @@ class Edit : public View {
   // Returns a resource that is not stored yet. An empty `id` is generated.
   Resource MakeResource(const proto::Reference& project, std::string id = {});
   // True if this edit made `resource`.
-  bool IsNew(const Resource& resource) const { return resource.number() >= initial_next_number_; }
+  bool IsNew(const Resource& resource) const {
+    return resource.number() >= initial_next_number_ && resource.epoch() == stamp_.epoch;
+  }
   // Stores `resource`, and advances its revision once in each epoch.
   void Put(Resource& resource);
   // Advances the revision of a resource whose children changed.
@@ -66,8 +68,11 @@ class Edit : public View {
   void CountResources(size_t count);
   void CountMembers(size_t count);
 
+  // Lifts kMaxAccessedBytesPerEdit, for an edit whose work has another bound.
+  void RemoveAccessLimit() { has_access_limit_ = false; }
+
   // Makes this edit one step of a deletion that is too large for one epoch.
-  void StartDeletionStep() { step_byte_count_ = 0; }
+  void StartDeletionStep();
   // Call this before deleting a dependent resource of `byte_count` bytes. False means that a later step must delete it.
   bool ReserveDeletion(size_t byte_count);
   bool NeedsAnotherStep() const { return step_byte_count_ > kMaxDeletedBytesPerStep; }
@@ -75,6 +80,8 @@ class Edit : public View {
   // Returns the rows that differ from the start of the edit, with their original values, in key
   // order. Rows may be set afterwards, each once; they are appended, and count toward no limit.
   const UndoLog& Settle();
+  // Undoes every change, and settles the edit.
+  void Discard();
   // Replaces the placeholder in the settled rows, and dates the rows that are added from now on.
   void AssignEpoch(const EpochPlaceholder& placeholder, Epoch epoch, proto::LogClockReading log_clock);
   // Call this when the edit commits: other edits may have advanced the counter since it began.
@@ -90,7 +97,7 @@ class Edit : public View {
   uint64_t next_number_;
   uint64_t initial_accessed_bytes_;
   UndoLog undo_log_;
-  bool is_settled_ = false;
+  bool has_access_limit_ = true;
   size_t resource_count_ = 0;
   size_t member_count_ = 0;
   std::optional<size_t> step_byte_count_;  // Set in a step of a deletion.

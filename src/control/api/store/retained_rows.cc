@@ -86,6 +86,12 @@ std::ranges::subrange<RetainedRows::Queue::const_iterator> RetainedRows::FindRan
   return {FindPosition(rows, first), FindPosition(rows, std::max(first, end))};
 }
 
+uint64_t RetainedRows::FindLargestProject(absl::FunctionRef<bool(uint64_t project)> is_candidate) const {
+  const auto largest =
+      std::find_if(by_size_.rbegin(), by_size_.rend(), [&](const auto& entry) { return is_candidate(entry.second); });
+  return largest == by_size_.rend() ? 0 : largest->second;
+}
+
 const RetainedRow* RetainedRows::FindByTag(uint64_t project, uint64_t tag) const {
   const auto& epochs = GetProject(project).epochs_by_tag;
   const auto entry = epochs.find(tag);

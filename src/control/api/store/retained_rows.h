@@ -45,7 +45,7 @@ class RetainedRows {
   int64_t GetTotalBytes() const { return total_bytes_; }
   int64_t GetProjectBytes(uint64_t project) const { return GetProject(project).byte_count; }
   // These return a project's number, or 0 if there are no rows.
-  uint64_t FindLargestProject() const { return by_size_.empty() ? 0 : by_size_.rbegin()->second; }
+  uint64_t FindLargestProject(absl::FunctionRef<bool(uint64_t project)> is_candidate) const;
   uint64_t FindOldestProject() const { return by_age_.empty() ? 0 : by_age_.begin()->second; }
 
  private:

@@ -20,6 +20,7 @@ using RowVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view
 enum class RowType : char {
   kCounter = 'c',           // No more key. Value: CatalogCounter.
   kRemovedProject = 'd',    // Index. Value: Resource, with the tokens of a project that a restore removed.
+  kReservedId = 'a',        // Digest of an ID. Value: an epoch. See reserved_ids.h.
   kHistoryFloor = 'f',      // Project. Value: the epoch of its newest expired history entry.
   kRestoreRecord = 'g',     // No more key. Value: RestoreRecord.
   kHistory = 'h',           // RetainedKey. Value: HistoryEntry.

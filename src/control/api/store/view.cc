@@ -24,6 +24,13 @@ proto::Reference MakeReference(const Resource& resource) {
   return reference;
 }
 
+void RefuseIfPartlyDeleted(const Resource& resource) {
+  if (resource.deletion_revision() == 0) return;
+  throw ApiError(409, "DeletionInProgress",
+                 fmt::format("{} {} is partly deleted; if its DELETE was interrupted, repeat it.",
+                             GetNames(resource.kind_case()).class_name, Quote(resource.id())));
+}
+
 bool View::IsVisible(const Resource& resource) const {
   return caller_.IsOperator() || resource.project().number() == ToNumber(caller_.tenant) ||
          resource.address_group().shared();
@@ -44,6 +51,7 @@ Resource View::Get(ResourceKind kind, std::string_view id, std::string_view fiel
 Resource View::GetReferenced(uint64_t project, ResourceKind kind, std::string_view id, std::string_view field) const {
   Resource resource = Get(kind, id, field);
   if (resource.project().number() != project && !resource.address_group().shared()) ThrowNotFound(kind, id, field);
+  RefuseIfPartlyDeleted(resource);
   return resource;
 }
 

@@ -11,6 +11,8 @@
 namespace epochwall::api {
 
 proto::Reference MakeReference(const Resource& resource);
+// Throws a 409 if `resource` is what remains between two steps of its deletion.
+void RefuseIfPartlyDeleted(const Resource& resource);
 
 class View {
  public:
@@ -24,7 +26,7 @@ class View {
   std::optional<Resource> Find(ResourceKind kind, std::string_view id) const;
   // These throw a 404. `field` is the request's field that holds `id`, or empty if it came from the path.
   Resource Get(ResourceKind kind, std::string_view id, std::string_view field = {}) const;
-  // Returns what a resource of `project` may refer to. That holds for the operator too.
+  // Returns what a resource of `project` may refer to. That holds for the operator too. Refuses a partly deleted one.
   Resource GetReferenced(uint64_t project, ResourceKind kind, std::string_view id, std::string_view field) const;
   // Returns the project that a `project_id` field or parameter selects; by default the caller's.
   proto::Reference SelectProject(const std::optional<std::string>& project_id) const;

@@ -1,0 +1,14 @@
+# A small dry run stalled the controller
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A dry run of ten rules that named shared groups of 100,000 prefixes stopped all edits for 200 to 480 ms and caused takeovers.
+
+**Cause.** Each group was exported into the query on the sequencer's thread.
+
+**Fix.** That thread only copies the scopes, which takes constant time. The export runs in the pool, is charged to the project, and is
+skipped if no host would get it.
+
+**Cost.** None.
+
+**Test.** `test_dry_run_that_names_large_shared_groups_spares_the_sequencer`.

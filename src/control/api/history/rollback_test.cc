@@ -1,0 +1,74 @@
+// The limits of a rollback, and what other projects can do to one.
+#include "control/api/history/retention.h"
+#include "tests/fixtures/api/catalog_fixture.h"
+
+namespace epochwall::api {
+namespace {
+
+using RollbackTest = CatalogTest;
+
+std::string FormatRollback(Epoch epoch) { return fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch); }
+
+// Without CheckedCatalog, which copies every row after each request.
+TEST(LargeRollbackTest, TheDeletionOfTheLargestAddressGroupIsUndone) {
+  Catalog catalog(MakeTestOptions());
+  const auto call = [&](const std::string& text) {
+    const HttpResponse response = catalog.Execute(MakeTestRequest(kTestAdminToken, text), MakeTestTime({})).response;
+    EXPECT_LT(response.status, 300) << response.body;
+    return response.body;
+  };
+  call(R"(POST /v2.0/address-groups {"address_group": {"id": "$1"}})");
+  for (int batch = 0; batch < 4; ++batch) {
+    json::array addresses;
+    for (int index = 0; index < 50'000; ++index) addresses.emplace_back(fmt::format("fd00:{}::{:x}", batch, index));
+    call("PUT /v2.0/address-groups/$1/add_addresses?fields=id " + serialize(json::object{{"addresses", addresses}}));
+  }
+  const Epoch epoch = catalog.GetHeadEpoch();
+  call("DELETE /v2.0/address-groups/$1");
+  call(FormatRollback(epoch));
+  EXPECT_EQ(call("GET /v2.0/address-groups/$1?fields=address_count"), R"({"address_group":{"address_count":200000}})");
+}
+
+TEST_F(RollbackTest, NoCountGrowsPastItsQuota) {
+  Create("address_group", R"("id": "$20", "addresses": ["10.0.0.1", "10.0.0.2"])");
+  const Epoch epoch = GetHead();
+  Call("DELETE /v2.0/address-groups/$20");
+  Call("DELETE /v2.0/security-groups/$3");
+  for (const char* name : {"security_group", "security_group_rule", "rules_per_security_group", "address_group",
+                           "address", "addresses_per_address_group"}) {
+    SetQuota(name, 0);
+    EXPECT_THAT(Send(FormatRollback(epoch)), IsError(409, fmt::format("['{}']", name)));
+    SetQuota(name, -1);
+  }
+  Call(FormatRollback(epoch));
+}
+
+TEST_F(RollbackTest, ACountAboveItsQuotaMayStayThere) {
+  const Epoch epoch = GetHead();
+  Call("DELETE /v2.0/security-groups/$3");
+  Create("security_group", "");
+  SetQuota("security_group", 0);
+  Call(FormatRollback(epoch));
+  EXPECT_EQ(ListNames("/v2.0/security-groups"), "default web");
+}
+
+TEST_F(RollbackTest, ADeletedSharedGroupsIdIsReservedWhileItsHistoryLasts) {
+  const std::string create_shared = FormatCreate("address_group", R"("id": "$20", "shared": true)");
+  const std::string create = FormatCreate("address_group", R"("id": "$20")");
+  Call(admin_, create_shared);
+  const Epoch epoch = GetHead();
+  for (const std::string& deletion : {FormatRollback(epoch - 1), std::string("DELETE /v2.0/address-groups/$20")}) {
+    Call(admin_, deletion);
+    EXPECT_THAT(Send(create), IsError(409, "IdInUse"));
+    Call(admin_, FormatRollback(epoch));
+  }
+  Call(admin_, "DELETE /v2.0/address-groups/$20");
+  Call(admin_, create_shared);
+  Call(admin_, "DELETE /v2.0/address-groups/$20");
+  catalog_.AdvanceTime(kHistoryRetention.max_age);
+  for (int count = 0; count < 2; ++count) Create("network", "");
+  Call(create);
+}
+
+}  // namespace
+}  // namespace epochwall::api

@@ -1,0 +1,66 @@
+"""A request of which several copies exist takes effect once, or never."""
+
+import http.server
+import json
+import ssl
+import subprocess
+import threading
+from pathlib import Path
+
+import pytest
+
+from support.connection import Connection
+from support.programs import run_epochwall
+from support.vm import Tenant
+
+
+def test_repeated_deletion_spares_newer_connections(tenant: Tenant) -> None:
+    group_id = tenant.create_open_security_group()
+    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])
+    deletion = ("DELETE", "/v1/connections?l4_port=80", None, {"Idempotency-Key": "key"})
+    Connection(client, server).open()
+    response = tenant.api.request(*deletion)
+    assert response.body["initiator_count"] == 1
+    reconnection = Connection(client, server).open()
+    replay = tenant.api.request(*deletion)
+    reconnection.assert_flowing()
+    assert (replay.body, replay.headers["Idempotent-Replayed"]) == (response.body, "true")
+
+
+def test_refused_deletion_stays_refused(tenant: Tenant) -> None:
+    deletion = ("DELETE", "/v1/connections?network=later", None, {"Idempotency-Key": "key"})
+    assert tenant.api.request(*deletion).status == 404
+    tenant.api.create_resource("network", name="later")
+    assert tenant.api.request(*deletion).status == 404
+
+
+@pytest.mark.parametrize("statuses, expected_exit_code", [
+    ([401], 1), ([429, 401], 1), ([None, 409], 1), ([None, 401], 3), ([503, 401], 3), ([507], 3)])
+def test_exit_code_1_means_that_no_attempt_had_an_effect(tmp_path: Path, statuses: list[int | None],
+                                                         expected_exit_code: int) -> None:
+    """A server answers the attempts with `statuses`, where None closes the connection."""
+    remaining_statuses = list(statuses)
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_DELETE(self) -> None:
+            if status := remaining_statuses.pop(0):
+                body = json.dumps({"NeutronError": {"message": "scripted"}}).encode()
+                self.send_response(status)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+
+    certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test", "-addext",
+                    "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key],
+                   check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        result = run_epochwall("delete-connections", "--all", check=False, environment={
+            "OS_ENDPOINT": f"https://127.0.0.1:{server.server_port}", "OS_CACERT": str(certificate),
+            "OS_TOKEN": "token"})
+        server.shutdown()
+    assert (result.returncode, remaining_statuses) == (expected_exit_code, []), result.stderr

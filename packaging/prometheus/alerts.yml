@@ -15,17 +15,17 @@ groups:
         annotations:
           summary: "{{ $labels.node }} reports a problem at /healthz."
       - alert: EpochwallSwitchesUnhealthy
-        expr: avg(epochwall_healthy{role="switch"}) < 0.95
+        expr: (sum(epochwall_healthy{role="switch"}) or vector(0)) / count(up{job="epochwall", role="switch"}) < 0.95
         for: 10s
         labels: {severity: critical}
         annotations:
           summary: "More than 5% of the switches are unhealthy."
       - alert: EpochwallEtcdQuorumLost
-        expr: avg(up{job="epochwall", role="etcd"}) <= 0.5
+        expr: (sum(etcd_server_has_leader{job="epochwall"}) or vector(0)) / count(up{job="epochwall", role="etcd"}) <= 0.5
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "No majority of etcd members is up, so edits are refused."
+          summary: "No majority of etcd members has a leader, so edits are refused."
       - alert: EpochwallRelayQuorumLost
         expr: avg(up{job="epochwall", role="relay"}) <= 0.5
         for: 10s

@@ -14,6 +14,8 @@ inline constexpr char kSwitchRole[] = "switch";
 inline constexpr char kHostRole[] = "host";
 inline constexpr char kOperatorRole[] = "operator";  // In certificates only.
 
+inline constexpr size_t kMaxRelayCount = 15;
+
 // The switch of host "host-X" is named "switch-X"; any other is named by its host_id.
 inline std::string GetHostIdOfSwitch(std::string_view node_name) {
   constexpr std::string_view kSwitchPrefix = "switch-";

@@ -325,7 +325,9 @@ bool Stream::AreCredentialsWithdrawn() {
   const X509* const presented = SSL_get_certificate(connection);
   const bool is_replaced =
       presented != nullptr && X509_cmp(presented, SSL_CTX_get0_certificate(context->native_handle())) != 0;
-  if (is_replaced || !IsPeerTrusted(connection, context->native_handle())) return true;
+  // A peer whose certificate has expired could not open another connection.
+  const bool can_reconnect = GetExpiryTime(SSL_get0_peer_certificate(connection)) > WallClock::now();
+  if ((is_replaced && can_reconnect) || !IsPeerTrusted(connection, context->native_handle())) return true;
   tls_context_ = std::move(context);  // The connection keeps its own reference.
   return false;
 }

@@ -87,7 +87,18 @@ TlsFingerprints TlsContext::GetFingerprints() {
 }
 
 WallTime TlsContext::GetCertificateExpiry() {
-  return GetExpiryTime(SSL_CTX_get0_certificate(GetAsioContext()->native_handle()));
+  const std::shared_ptr<ssl::context> context = GetAsioContext();
+  X509* const certificate = SSL_CTX_get0_certificate(context->native_handle());
+  WallTime expiry = GetExpiryTime(certificate);
+  if (certificate == nullptr) return expiry;
+  // A certificate stops working when its authority expires.
+  STACK_OF(X509)* const authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context->native_handle()));
+  for (int index = 0; index < sk_X509_num(authorities); ++index) {
+    X509* const authority = sk_X509_value(authorities, index);
+    if (X509_check_issued(authority, certificate) == X509_V_OK) expiry = std::min(expiry, GetExpiryTime(authority));
+  }
+  sk_X509_pop_free(authorities, X509_free);
+  return expiry;
 }
 
 WallTime GetExpiryTime(const X509* certificate) {

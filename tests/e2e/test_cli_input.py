@@ -1,5 +1,6 @@
 """Files, numbers and IDs that a command could misread."""
 
+import json
 import subprocess
 import uuid
 from pathlib import Path
@@ -49,3 +50,14 @@ def test_a_deny_rule_for_protocol_41_covers_ipv4(tenant: Tenant, cli: Cli) -> No
     assert_delivered(client, server, packet)
     cli.run("rule", "add", group_id, "--action", "deny", "--protocol", 41, "--wait")
     assert_dropped(client, server, packet)
+
+
+def test_lost_output_is_neither_a_success_nor_a_refusal(tenant: Tenant, tmp_path: Path) -> None:
+    path = tmp_path / "policy.json"
+    rules = [{"protocol": "tcp", "dst_port": port} for port in range(1, 200)]  # Their lines exceed stdio's buffer.
+    path.write_text(json.dumps({"security_groups": {"web": {"rules": rules}}}))
+    for arguments in (["export"], ["token", "create"], ["apply", "-f", str(path)]):
+        with open("/dev/full", "w") as output:
+            result = subprocess.run([str(BUILD_DIRECTORY / "bin/epochwall"), *arguments], stdout=output,
+                                    env=tenant.cluster.get_environment(tenant.api.token), timeout=120)
+        assert result.returncode == 3, arguments

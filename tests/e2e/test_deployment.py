@@ -12,46 +12,11 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.deployment import Deployment
 from support.namespace_vm import NamespaceVm
 from support.programs import run_epochwall
 from support.traffic import Traffic
 from support.vm import Tenant
-
-# Local clusters never use 127.5.0.0/16, and only this module does.
-TOPOLOGY = """
-machines:
-  - addresses: 127.5.{subnet}.{{1..3}}
-    roles: [etcd, controller, relay]
-  - addresses: [127.5.{subnet}.10, 127.5.{subnet}.11]
-    hosts: 2
-"""
-
-
-class Deployment:
-    def __init__(self, root: Path, subnet: int, adopt_cluster: Callable[[Path], Cluster]) -> None:
-        self.root = root
-        self.adopt_cluster = adopt_cluster
-        self.machines: dict[str, Cluster] = {}
-        self.operator = Cluster(root / "operator")
-        (root / "topology.yaml").write_text(TOPOLOGY.format(subnet=subnet))
-        run_epochwall("deploy", root / "topology.yaml", "--state-dir", self.operator.directory)
-
-    def copy_directories(self) -> None:
-        for source in sorted((self.operator.directory / "machines").iterdir()):
-            shutil.copytree(source, self.root / source.name, dirs_exist_ok=True)
-            if source.name not in self.machines:
-                self.machines[source.name] = self.adopt_cluster(self.root / source.name)
-
-    def start(self) -> None:
-        self.copy_directories()
-        for name, machine in self.machines.items():
-            machine.start("--data-dir", self.root / "data" / name)
-        self.operator.start()
-
-    def run_on_machines(self, *arguments: str) -> None:
-        for machine in self.machines.values():
-            # As from a shell that has sourced the operator's openrc: --state-dir takes precedence.
-            self.operator.run_command(*arguments, "--state-dir", machine.directory)
 
 
 @pytest.fixture

@@ -8,14 +8,15 @@
 #include "cli/client/command.h"
 #include "cli/client/commands.h"
 #include "cli/client/output.h"
+#include "cli/cluster/certificate_authority.h"
 #include "cli/cluster/key_survey.h"
+#include "cli/cluster/node_monitor.h"
 
 namespace epochwall::client {
 namespace {
 
 constexpr Duration kHealthTimeout = 2s;
 constexpr Duration kKeySurveyTimeout = 1s;
-constexpr std::chrono::days kCertificateWarningPeriod(30);
 // Of each kind: a partition can produce one problem for each of 2,000 hosts.
 constexpr int kMaxPrintedProblemCount = 10;
 
@@ -83,6 +84,15 @@ class StatusReport {
     }
   }
 
+  // A node that a controller has already reported is not repeated.
+  void AddHealthProblems(const std::map<std::string, std::string>& problems) {
+    std::set<std::string> reported_names;
+    for (const json::value& problem : problems_) reported_names.insert(GetText(problem, "node"));
+    for (const auto& [name, message] : problems) {
+      if (!reported_names.contains(name)) AddProblem(name, "control_plane", "fails its health check: " + message);
+    }
+  }
+
   void PrintText() const {
     fmt::print("{}\n", problems_.empty() ? "OK: no problems." : FormatCount(problems_.size(), "problem") + ":");
     std::map<std::string, int> counts;
@@ -139,7 +149,7 @@ class StatusReport {
   void CheckCertificate(std::string_view node, const json::value& expiry) {
     if (expiry.is_null()) return;
     const auto remaining = WallClock::from_time_t(expiry.to_number<int64_t>()) - WallClock::now();
-    if (remaining >= kCertificateWarningPeriod) return;
+    if (remaining >= cluster::kCertificateWarningPeriod) return;
     const auto day_count = std::chrono::floor<std::chrono::days>(remaining).count();
     AddProblem(node, "certificate",
                fmt::format("a certificate {}; run `epochwall rotate certificates`",
@@ -156,10 +166,32 @@ class StatusReport {
   json::value switches_;
 };
 
+std::optional<cluster::ClusterDirectory> FindOperatorDirectory(const ConnectionOptions& options) {
+  std::optional<cluster::ClusterDirectory> directory = FindClusterDirectory(options);
+  if (directory && access(directory->GetOperatorIdentityFile().c_str(), R_OK) != 0) directory.reset();
+  return directory;
+}
+
+// By node name. Controllers know no leaves, nor whether a relay or an etcd member reaches its peers.
+std::map<std::string, std::string> FindHealthProblems(const ConnectionOptions& options) {
+  const std::optional<cluster::ClusterDirectory> directory = FindOperatorDirectory(options);
+  if (!directory) return {};
+  cluster::NodeList nodes = directory->GetNodes();
+  std::erase_if(nodes, [](const cluster::Node* node) {
+    return !cluster::IsControlPlaneNode(*node) || node->role() == kControllerRole;
+  });
+  const std::vector<std::string> messages = cluster::FetchProblems(nodes, cluster::NodeCondition::kHealthy);
+  std::map<std::string, std::string> problems;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!messages[index].empty()) problems[nodes[index]->name()] = messages[index];
+  }
+  return problems;
+}
+
 // Only the operator directory knows which keys are current.
 std::vector<cluster::KeyProblem> FindKeyProblems(const ConnectionOptions& options) {
-  const std::optional<cluster::ClusterDirectory> directory = FindClusterDirectory(options);
-  if (!directory || access(directory->GetOperatorIdentityFile().c_str(), R_OK) != 0) return {};
+  const std::optional<cluster::ClusterDirectory> directory = FindOperatorDirectory(options);
+  if (!directory) return {};
   using enum cluster::Secret;
   try {
     return cluster::SurveyKeys(*directory, {kAuthority, kCertificates, kTunnelKey, kOperatorToken}, kKeySurveyTimeout);
@@ -170,6 +202,7 @@ std::vector<cluster::KeyProblem> FindKeyProblems(const ConnectionOptions& option
 
 void ShowStatus(ApiClient& client, const CommandOptions& options) {
   StatusReport report;
+  auto health_problems = std::async(std::launch::async, FindHealthProblems, std::cref(options.connection));
   const std::vector<HttpResponse> responses = client.GetFromEach("/v1/health", kHealthTimeout);
   if (std::ranges::count(responses, 200, &HttpResponse::status) == 0 &&
       std::ranges::count(responses, 401, &HttpResponse::status) > 0) {
@@ -181,6 +214,7 @@ void ShowStatus(ApiClient& client, const CommandOptions& options) {
   report.CheckControlPlane();
   auto key_problems = std::async(std::launch::async, FindKeyProblems, std::cref(options.connection));
   report.QuerySwitches(client);
+  report.AddHealthProblems(health_problems.get());
   report.AddKeyProblems(key_problems.get());
   options.prints_json ? PrintJson(report.Render()) : report.PrintText();
   if (report.GetProblemCount() == 0) return;

@@ -11,6 +11,7 @@
 
 #include "absl/strings/escaping.h"
 #include "common/crypto.h"
+#include "common/tls_context.h"
 
 namespace epochwall::cluster {
 namespace {
@@ -111,6 +112,8 @@ CertificateAuthority::CertificateAuthority(const std::string& identity) {
 }
 
 std::string CertificateAuthority::FormatCertificate() const { return FormatPem(certificate_.get(), nullptr); }
+
+WallTime CertificateAuthority::GetExpiry() const { return GetExpiryTime(certificate_.get()); }
 
 std::string CertificateAuthority::IssueIdentity(const CertificateSubject& subject) const {
   const auto key = GenerateKey();

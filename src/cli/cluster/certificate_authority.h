@@ -7,7 +7,11 @@
 #include <string>
 #include <vector>
 
+#include "common/clock.h"
+
 namespace epochwall::cluster {
+
+inline constexpr std::chrono::days kCertificateWarningPeriod(30);
 
 struct CertificateSubject {
   std::string name;                            // The common name.
@@ -24,6 +28,7 @@ class CertificateAuthority {
   explicit CertificateAuthority(const std::string& identity);
 
   std::string FormatCertificate() const;
+  WallTime GetExpiry() const;
   // Returns an identity that is valid for TLS servers and clients. Thread-safe.
   std::string IssueIdentity(const CertificateSubject& subject) const;
 

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -16,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kManifestFileName[] = "cluster.json";
+constexpr char kMachineSettingsFileName[] = "machine-settings.json";
 
 void RequireCluster(const fs::path& path) {
   if (!ClusterDirectory::ContainsCluster(path)) {
@@ -25,7 +28,23 @@ void RequireCluster(const fs::path& path) {
   }
 }
 
+proto::ClusterSettings ReadMachineSettings(const fs::path& path) {
+  proto::ClusterSettings settings;
+  if (fs::exists(path / kMachineSettingsFileName)) ReadJsonFile(path / kMachineSettingsFileName, settings);
+  return settings;
+}
+
 }  // namespace
+
+void RequireNodeOwner(const NodeList& nodes) {
+  for (const Node* node : nodes) {
+    struct stat status{};
+    if (stat(node->state_dir().c_str(), &status) != 0 || status.st_uid == geteuid()) continue;
+    throw CommandError(ExitCode::kFailure,
+                       fmt::format("{} belongs to user {}, who owns {}; run this command as that user", node->name(),
+                                   status.st_uid, node->state_dir()));
+  }
+}
 
 bool IsControlPlaneNode(const Node& node) { return node.role() != kSwitchRole && node.role() != kHostRole; }
 
@@ -40,6 +59,7 @@ ClusterDirectory ClusterDirectory::Open(const fs::path& path) {
                        fmt::format("{}: format_version is {}, expected {}", (path / kManifestFileName).string(),
                                    manifest.format_version(), kManifestFormatVersion));
   }
+  manifest.mutable_settings()->MergeFrom(ReadMachineSettings(path));
   return {path, std::move(manifest)};
 }
 
@@ -69,6 +89,13 @@ ClusterDirectory::ClusterDirectory(const fs::path& path, proto::ClusterManifest 
 
 void ClusterDirectory::WriteManifest() const {
   WriteFileAtomically(path_ / kManifestFileName, FormatJson(manifest_), 0644);
+}
+
+void ClusterDirectory::SaveMachineSettings(const proto::ClusterSettings& changes) const {
+  if (changes.ByteSizeLong() == 0) return;
+  proto::ClusterSettings settings = ReadMachineSettings(path_);
+  settings.MergeFrom(changes);
+  WriteFileAtomically(path_ / kMachineSettingsFileName, FormatJson(settings), 0644);
 }
 
 const Node& ClusterDirectory::GetNode(std::string_view name) const {

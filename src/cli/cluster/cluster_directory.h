@@ -31,6 +31,8 @@ using NodeList = std::vector<const Node*>;
 inline constexpr uint32_t kManifestFormatVersion = 1;
 
 bool IsControlPlaneNode(const Node& node);
+// Throws CommandError if another user owns a node's state. A switch that this user starts would not find its table.
+void RequireNodeOwner(const NodeList& nodes);
 
 class ClusterDirectory {
  public:
@@ -44,6 +46,8 @@ class ClusterDirectory {
   ClusterDirectory(const std::filesystem::path& path, proto::ClusterManifest manifest);
 
   void WriteManifest() const;
+  // Makes `changes` override the settings of cluster.json, which each copy of a machine's directory replaces.
+  void SaveMachineSettings(const proto::ClusterSettings& changes) const;
 
   // Throws CommandError if there is no such node.
   const Node& GetNode(std::string_view name) const;

@@ -33,14 +33,21 @@ struct UpOptions : CommonOptions {
   std::string data_directory;
 };
 
+// Has only the settings that `options` gives.
+proto::ClusterSettings GetRequestedSettings(const UpOptions& options) {
+  proto::ClusterSettings settings;
+  settings.set_max_connections(options.max_connections);
+  if (options.worker_count) settings.set_workers(*options.worker_count);
+  settings.set_etcd_quota_bytes(options.etcd_quota_bytes);
+  settings.set_log_level(options.log_level);
+  return settings;
+}
+
 ClusterDirectory OpenOrCreateCluster(const UpOptions& options) {
   if (options.host_count && !ClusterDirectory::ContainsCluster(options.state_directory)) {
     LocalClusterOptions cluster{
         .host_count = *options.host_count, .relay_count = options.relay_count, .leaf_count = options.leaf_count};
-    cluster.settings.set_max_connections(options.max_connections);
-    if (options.worker_count) cluster.settings.set_workers(*options.worker_count);
-    cluster.settings.set_etcd_quota_bytes(options.etcd_quota_bytes);
-    cluster.settings.set_log_level(options.log_level);
+    cluster.settings = GetRequestedSettings(options);
     return CreateLocalCluster(options.state_directory, cluster);
   }
   const ClusterDirectory directory = ClusterDirectory::Open(options.state_directory);
@@ -56,11 +63,7 @@ ClusterDirectory OpenOrCreateCluster(const UpOptions& options) {
   if (options.relay_count != 0) check_count("--relays", kRelayRole, options.relay_count);
   if (options.leaf_count != 0) check_count("--leaves", kLeafRole, options.leaf_count);
   proto::ClusterManifest manifest = directory.manifest();
-  proto::ClusterSettings& settings = *manifest.mutable_settings();
-  if (options.max_connections != 0) settings.set_max_connections(options.max_connections);
-  if (options.worker_count) settings.set_workers(*options.worker_count);
-  if (options.etcd_quota_bytes != 0) settings.set_etcd_quota_bytes(options.etcd_quota_bytes);
-  if (!options.log_level.empty()) settings.set_log_level(options.log_level);
+  manifest.mutable_settings()->MergeFrom(GetRequestedSettings(options));
   return {directory.path(), std::move(manifest)};
 }
 
@@ -85,6 +88,8 @@ void RunUp(const UpOptions& options) {
   if (options.host_count) fs::create_directories(options.state_directory);
   const FileDescriptor lock = ClusterDirectory::Lock(options.state_directory);
   const ClusterDirectory directory = OpenOrCreateCluster(options);
+  RequireNodeOwner(directory.GetLocalNodes());
+  if (!directory.IsOperatorDirectory()) directory.SaveMachineSettings(GetRequestedSettings(options));
   if (!options.data_directory.empty()) LinkDataDirectory(directory, options.data_directory);
   // Otherwise a cluster that has reached its old quota would never become ready.
   if (directory.IsOperatorDirectory() && HasNewQuota(directory))

@@ -37,11 +37,11 @@ class KeyChecker {
     };
     switch (secret) {
       case Secret::kCertificates:
-        return check_metric("certificate_fingerprint", TlsFingerprints::Compute(GetTlsFiles(node)).certificate,
-                            "identity.pem");
+        return check_metric("certificate_fingerprint",
+                            TlsFingerprints::Compute(GetTlsFiles(directory_, node)).certificate, "identity.pem");
       case Secret::kAuthority:
-        return check_metric("authorities_fingerprint", TlsFingerprints::Compute(GetTlsFiles(node)).authorities,
-                            "ca.pem");
+        return check_metric("authorities_fingerprint",
+                            TlsFingerprints::Compute(GetTlsFiles(directory_, node)).authorities, "ca.pem");
       case Secret::kTunnelKey:
         return check_metric("tunnel_keys_fingerprint",
                             packet::ComputeKeysFingerprint(ReadTunnelKeys(directory_.GetTunnelKeyFile())),
@@ -53,14 +53,6 @@ class KeyChecker {
   }
 
  private:
-  proto::TlsFiles GetTlsFiles(const Node& node) const {
-    proto::TlsFiles files;
-    files.set_ca_file(directory_.GetCaFile());
-    files.set_certificate_file(ClusterDirectory(GetMachinePath(directory_, node.machine()), {}).GetIdentityFile(node));
-    files.set_key_file(files.certificate_file());
-    return files;
-  }
-
   KeyProblem ReportOutdated(const Node& node, std::string_view file_name, std::string_view command = "reload") const {
     const std::string copy_step =
         directory_.IsLocalNode(node) ? "" : fmt::format("copy machines/{} to its machine and there ", node.machine());
@@ -73,7 +65,7 @@ class KeyChecker {
     const auto actual =
         ProbeServerCredentials(Endpoint::ParseField("service_address", node.service_address()), timeout_);
     if (!actual) return ReportSilence(node, node.service_address());
-    const ServerCredentials expected = ReadServerCredentials(GetTlsFiles(node));
+    const ServerCredentials expected = ReadServerCredentials(GetTlsFiles(directory_, node));
     if (secret == Secret::kAuthority) {
       return actual->authority_names == expected.authority_names ? Finding()
                                                                  : ReportOutdated(node, "ca.pem", "restart");
@@ -101,6 +93,14 @@ class KeyChecker {
 };
 
 }  // namespace
+
+proto::TlsFiles GetTlsFiles(const ClusterDirectory& directory, const Node& node) {
+  proto::TlsFiles files;
+  files.set_ca_file(directory.GetCaFile());
+  files.set_certificate_file(ClusterDirectory(GetMachinePath(directory, node.machine()), {}).GetIdentityFile(node));
+  files.set_key_file(files.certificate_file());
+  return files;
+}
 
 bool UsesSecret(const Node& node, Secret secret) {
   if (secret == Secret::kTunnelKey) return node.role() == kSwitchRole;

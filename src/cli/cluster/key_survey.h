@@ -14,6 +14,8 @@ struct KeyProblem {
   std::string message;
 };
 
+// The files of `node` in the operator directory.
+proto::TlsFiles GetTlsFiles(const ClusterDirectory& directory, const Node& node);
 bool UsesSecret(const Node& node, Secret secret);
 // Asks the nodes that use any of `secrets`, and returns at most one problem for each. `timeout` is for one node.
 std::vector<KeyProblem> SurveyKeys(const ClusterDirectory& operator_directory, const std::vector<Secret>& secrets,

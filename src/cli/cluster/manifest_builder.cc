@@ -71,6 +71,9 @@ ManifestBuilder::ManifestBuilder(proto::ClusterManifest manifest)
 }
 
 std::string ManifestBuilder::AddNode(const std::string& role, const Machine& machine) {
+  if (role == kRelayRole &&
+      std::cmp_greater_equal(std::ranges::count(manifest_.nodes(), role, &Node::role), kMaxRelayCount))
+    throw std::invalid_argument(fmt::format("a cluster has at most {} relays", kMaxRelayCount));
   const uint32_t number = (*manifest_.mutable_next_node_numbers())[role]++;
   Node& node = AppendNode(role, number, machine);
   if (role == kSwitchRole || role == kLeafRole) node.set_rack(machine.rack);

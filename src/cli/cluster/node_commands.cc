@@ -64,6 +64,7 @@ void RunList(const ClusterDirectory& directory, const NodeOptions&) {
 
 void RunStart(const ClusterDirectory& directory, const NodeOptions& options) {
   const NodeList nodes = SelectNodes(directory, options.names);
+  RequireNodeOwner(nodes);
   const Instant exit_deadline = BootClock::now() + kExitTimeout;
   for (const Node* node : nodes) {
     // Only `up` and `node restart` apply changes of cluster.json.
@@ -86,6 +87,7 @@ void RunRestart(const ClusterDirectory& directory, const NodeOptions& options) {
   // Simulated hosts are left out: their VMs would lose their connections.
   if (roles.empty() && options.names.empty()) roles = {kEtcdRole, kRelayRole, kControllerRole, kLeafRole, kSwitchRole};
   const NodeList nodes = SelectNodes(directory, options.names, roles);
+  RequireNodeOwner(nodes);
   WriteNodeConfigs(directory, nodes);
   // Otherwise stopping the first of a role could leave it without a majority.
   NodeList stopped_nodes = nodes;
@@ -114,6 +116,7 @@ void RunReload(const ClusterDirectory& directory, const NodeOptions& options) {
 
 void RunInForeground(const ClusterDirectory& directory, const NodeOptions& options) {
   const NodeList nodes = SelectNodes(directory, options.names);
+  RequireNodeOwner(nodes);
   WriteNodeConfigs(directory, nodes);
   ExecuteNode(*nodes.front());
 }

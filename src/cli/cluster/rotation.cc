@@ -10,6 +10,7 @@
 #include "cli/cluster/tunnel_keys.h"
 #include "common/atomic_file.h"
 #include "common/command_error.h"
+#include "common/tls_context.h"
 #include "common/token_files.h"
 
 namespace epochwall::cluster {
@@ -21,6 +22,26 @@ namespace fs = std::filesystem;
 constexpr Duration kPacketLifetime = 500ms;
 
 fs::path GetNextCaKeyFile(const ClusterDirectory& directory) { return directory.GetSecretsDirectory() / "ca.next.key"; }
+
+// Exists from before the second step until the last has been applied. The keys alone do not show that end.
+fs::path GetProgressFile(const ClusterDirectory& directory, Secret secret) {
+  return directory.GetSecretsDirectory() / fmt::format("rotation-{}.pending", static_cast<int>(secret));
+}
+
+// Its etcd members can then not restart one at a time, and no node can be cut off any further.
+bool HasEtcdCertificateExpired(const ClusterDirectory& directory) {
+  return std::ranges::any_of(directory.GetNodes(kEtcdRole), [&](const Node* member) {
+    return TlsContext(GetTlsFiles(directory, *member)).GetCertificateExpiry() <= WallClock::now();
+  });
+}
+
+void RequireLastingAuthority(const ClusterDirectory& directory) {
+  if (LoadCertificateAuthority(directory).GetExpiry() - WallClock::now() >= kCertificateWarningPeriod) return;
+  throw CommandError(ExitCode::kFailure,
+                     fmt::format("the certificate authority has less than {} days left, and new certificates "
+                                 "would expire with it; run `epochwall rotate ca`",
+                                 kCertificateWarningPeriod.count()));
+}
 
 bool IsInProgress(const ClusterDirectory& directory, Secret secret) {
   switch (secret) {
@@ -106,13 +127,19 @@ void RequireCurrentKeys(const ClusterDirectory& directory, const RotationOptions
                   IsInProgress(directory, options.secret) ? "continue" : "start", lines));
 }
 
-void ApplyToLocalNodes(const ClusterDirectory& directory, const RotationOptions& options) {
+void ApplyToLocalNodes(const ClusterDirectory& directory, const RotationOptions& options, bool has_expired = false) {
   NodeList nodes = directory.GetNodes();
   std::erase_if(
       nodes, [&](const Node* node) { return !UsesSecret(*node, options.secret) || IsSkipped(options, node->name()); });
   ReloadNodes(nodes, options.timeout);
   if (options.secret == Secret::kTunnelKey) std::this_thread::sleep_for(kPacketLifetime);
-  if (options.secret == Secret::kAuthority) RestartRunningEtcdMembers(directory, options.timeout);
+  if (options.secret != Secret::kAuthority) return;
+  std::erase_if(nodes, [](const Node* node) { return node->role() != kEtcdRole; });
+  if (has_expired) StopNodes(nodes);
+  // An interrupted restart leaves a member stopped, and then each further restart would take the quorum down.
+  StartNodes(nodes, options.timeout);
+  WaitForNodes(nodes, NodeCondition::kHealthy, BootClock::now() + options.timeout);
+  if (!has_expired) RestartRunningEtcdMembers(directory, options.timeout);
 }
 
 }  // namespace
@@ -120,17 +147,31 @@ void ApplyToLocalNodes(const ClusterDirectory& directory, const RotationOptions&
 bool RotateSecret(const ClusterDirectory& operator_directory, const RotationOptions& options) {
   RequireOperatorDirectory(operator_directory);
   for (const std::string& name : options.skipped_nodes) operator_directory.GetNode(name);
+  if (options.secret == Secret::kAuthority) RequireNodeOwner(operator_directory.GetLocalNodes());
+  if (options.secret == Secret::kCertificates) RequireLastingAuthority(operator_directory);
   const bool is_local = !operator_directory.GetLocalNodes().empty();
-  if (IsInProgress(operator_directory, options.secret)) {  // The last call may have been interrupted.
+  const fs::path progress_file = GetProgressFile(operator_directory, options.secret);
+  bool is_complete = fs::exists(progress_file) && !IsInProgress(operator_directory, options.secret);
+  if (is_complete || IsInProgress(operator_directory, options.secret)) {  // The last call may have been interrupted.
     ProvisionMachines(operator_directory);
     if (is_local) ApplyToLocalNodes(operator_directory, options);
   }
-  do {
-    RequireCurrentKeys(operator_directory, options);
+  while (!is_complete) {
+    // After the expiry, the first step's state has no working certificate, so the second step follows at once.
+    const bool has_expired = options.secret == Secret::kAuthority && HasEtcdCertificateExpired(operator_directory);
+    if (!has_expired) {
+      RequireCurrentKeys(operator_directory, options);
+    } else if (!IsInProgress(operator_directory, options.secret)) {
+      WriteNextStep(operator_directory, options.secret);
+    }
+    if (IsInProgress(operator_directory, options.secret)) WriteFileAtomically(progress_file, "");
     WriteNextStep(operator_directory, options.secret);
-    if (is_local) ApplyToLocalNodes(operator_directory, options);
-  } while (is_local && IsInProgress(operator_directory, options.secret));
-  return !IsInProgress(operator_directory, options.secret);
+    if (is_local) ApplyToLocalNodes(operator_directory, options, has_expired);
+    is_complete = !IsInProgress(operator_directory, options.secret);
+    if (!is_local) break;
+  }
+  if (is_complete) fs::remove(progress_file);
+  return is_complete;
 }
 
 }  // namespace epochwall::cluster

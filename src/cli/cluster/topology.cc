@@ -49,9 +49,8 @@ uint64_t ReadInteger(const YAML::Node& parent, const std::string& field, uint64_
   return value;
 }
 
-// Returns true if `field` is absent.
-bool ReadFlag(const YAML::Node& parent, const std::string& field) {
-  bool value = true;
+bool ReadFlag(const YAML::Node& parent, const std::string& field, bool default_value) {
+  bool value = default_value;
   if (const YAML::Node node = parent[field]; node && !YAML::convert<bool>::decode(node, value)) {
     Reject(node, fmt::format("{} is '{}', expected true or false", field, node.Scalar()));
   }
@@ -99,7 +98,7 @@ proto::ClusterSettings ReadSettings(const YAML::Node& root) {
     }
     settings.set_load_balancer(address.Scalar());
   }
-  settings.set_simulated_hosts(ReadFlag(root, "simulated_hosts"));
+  settings.set_simulated_hosts(ReadFlag(root, "simulated_hosts", true));
   return settings;
 }
 
@@ -226,7 +225,8 @@ proto::ClusterManifest ParseTopology(const std::string& yaml_text) {
       Reject(root, fmt::format("no machine has the role {}", role));
     }
   }
-  if (ReadFlag(root, "automatic_leaves")) parser.AddAutomaticLeaves();
+  // A leaf's key can act as any switch, so a compute machine gets one only on request.
+  if (ReadFlag(root, "automatic_leaves", false)) parser.AddAutomaticLeaves();
   return parser.manifest();
 }
 

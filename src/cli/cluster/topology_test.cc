@@ -33,16 +33,21 @@ TEST(TopologyTest, ExpandsRangesAndNumbersHostsInOrder) {
 
 TEST(TopologyTest, GivesLeavesOnlyToUnservedMachinesOfLargeFleets) {
   const auto count_leaves = [](const std::string& text) {
-    return ParseWithControlPlane(text).GetNodes(kLeafRole).size();
+    return ParseWithControlPlane(text + "automatic_leaves: true\n").GetNodes(kLeafRole).size();
   };
   const std::string fleet = "  - {addresses: '10.0.1.{1..10}', hosts: 10, rack: a}\n";
   EXPECT_EQ(count_leaves(fleet), 10);
-  EXPECT_EQ(count_leaves(fleet + "automatic_leaves: false\n"), 0);
+  EXPECT_EQ(ParseWithControlPlane(fleet).GetNodes(kLeafRole).size(), 0);
   EXPECT_EQ(count_leaves(fleet + "  - {addresses: 10.0.1.1, roles: leaf}\n"), 10);
   EXPECT_EQ(count_leaves(fleet + "  - {addresses: 10.0.1.200, roles: leaf, rack: a}\n"), 1);
   EXPECT_EQ(count_leaves(fleet + "  - {addresses: 10.0.1.200, roles: leaf, rack: b}\n"), 11);
   EXPECT_EQ(count_leaves("  - {addresses: '10.0.1.{1..9}', hosts: 10}\n"), 0);
   EXPECT_EQ(count_leaves("  - {addresses: '10.0.1.{1..200}', hosts: 1}\n"), 0);
+}
+
+TEST(TopologyTest, RefusesMoreRelaysThanTheApiAccepts) {
+  EXPECT_EQ(ParseWithControlPlane("  - {addresses: '10.0.1.{1..12}', roles: relay}\n").GetNodes(kRelayRole).size(), 15);
+  EXPECT_THROW(ParseWithControlPlane("  - {addresses: '10.0.1.{1..13}', roles: relay}\n"), std::invalid_argument);
 }
 
 TEST(TopologyTest, GivesDistinctLowPortsOnTheFullestMachine) {

@@ -15,7 +15,7 @@ namespace {
 
 constexpr char kExitCodeHelp[] =
     "Exit codes: 0 success; 1 refused, or a check found a problem; 2 bad arguments or input file;\n"
-    "3 no answer (whether a write took effect is unknown); 4 committed, but not enforced in time.";
+    "3 unknown or partial effect; 4 committed, but not enforced in time.";
 
 ExitCode RunCommand(int argc, char** argv) {
   ReserveDescriptors(kServerDescriptorCount);
@@ -39,7 +39,14 @@ ExitCode RunCommand(int argc, char** argv) {
   }
 }
 
+// Lost output is no success, and no refusal either: a write may have committed before it.
+ExitCode CheckOutput(ExitCode exit_code) {
+  if (fflush(stdout) == 0 && ferror(stdout) == 0) return exit_code;
+  return ReportCommandError(
+      CommandError(ExitCode::kUnavailable, "cannot write to standard output; the command may have taken effect"));
+}
+
 }  // namespace
 }  // namespace epochwall
 
-int main(int argc, char** argv) { return static_cast<int>(epochwall::RunCommand(argc, argv)); }
+int main(int argc, char** argv) { return static_cast<int>(epochwall::CheckOutput(epochwall::RunCommand(argc, argv))); }

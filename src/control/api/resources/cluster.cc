@@ -6,6 +6,7 @@
 #include <set>
 
 #include "absl/strings/ascii.h"
+#include "common/roles.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
 #include "control/api/resources/rendering.h"
@@ -13,8 +14,6 @@
 
 namespace epochwall::api {
 namespace {
-
-constexpr size_t kMaxRelayCount = 15;
 
 // Node names appear in paths, logs and metric labels.
 std::string ReadNodeName(std::string_view field, const json::value& value) {

@@ -11,7 +11,7 @@ from support.connection import Connection
 from support.control_plane import EditStream, edit_configs, find_etcd_leader
 from support.etcd import (MEMBERS, bind_source_addresses, copy_state, get_state_directory, replace_state,
                           start_with_source_address, try_create_network, wait_for_log, wait_for_promotion,
-                          wait_for_switches, wait_until_outdated)
+                          wait_for_refusal, wait_for_switches, wait_until_outdated)
 from support.network import PrivateNetwork
 from support.traffic import Traffic
 from support.vm import Tenant
@@ -82,9 +82,10 @@ def test_recovery_is_refused_without_the_relays_log(start_cluster: Callable[...,
     Cluster(cluster.directory, environment={"ETCD_FORCE_NEW_CLUSTER": "true"}).start_nodes("etcd-2")
     wait_for_promotion(cluster, "etcd-0")
     wait_for_promotion(cluster, "etcd-1")
-    assert cluster.admin.get_resource("network", network["id"]) == network
+    wait_for_refusal(cluster, "ETCD_FORCE_NEW_CLUSTER")
     cluster.run_command("backup", tmp_path / "backup")
     cluster.run_command("restore", tmp_path / "backup")
+    assert cluster.admin.get_resource("network", network["id"]) == network
     cluster.kill_nodes("etcd-2")
     assert cluster.admin.create_resource("network")["epoch"] >> 44 == 1
 
@@ -133,7 +134,10 @@ def test_two_outdated_copies_beside_a_lagging_member(start_cluster: Callable[...
     cluster.run_command("node", "stop", "etcd-2")
     Cluster(cluster.directory, environment={"ETCD_FORCE_NEW_CLUSTER": "true"}).start_nodes("etcd-2")
     cluster.wait_until_healthy(*MEMBERS)
-    cluster.admin.create_resource("network")
+    wait_for_refusal(cluster, "ETCD_FORCE_NEW_CLUSTER")
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("restore", tmp_path / "backup")
+    assert cluster.admin.create_resource("network")["epoch"] > network["epoch"]
 
 
 def test_a_copy_of_a_replaced_member_counts_as_empty(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:

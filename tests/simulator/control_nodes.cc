@@ -1,6 +1,7 @@
 #include "control_nodes.h"
 
 #include "control/sequencer/store_format.h"
+#include "protocol/lease/timings.h"
 
 namespace epochwall::simulator {
 namespace {
@@ -99,6 +100,7 @@ RelayNode::RelayNode(Deployment& deployment, const std::string& name)
 
 void RelayNode::CreateProcess() {
   relay::Relay::Options options{kClusterId, name(), deployment_.relays, world().random().DrawNumber()};
+  options.switch_reconnect_time = lease::kSwitchReconnectTime;
   if (deployment_.has_small_limits && !deployment_.rolls_back_etcd) options.log_limits.record_count = 8;
   transport_.emplace(deployment_.network, *this, deployment_.listeners);
   relay_.emplace(options, *transport_);

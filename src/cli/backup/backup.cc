@@ -82,7 +82,9 @@ bool StoreArchiver::CatchUp(sequencer::CatalogReplica& replica, std::string curr
   for (int restart_count = 0; !replica.IsLoaded() || replica.position().epoch < min_epoch;) {
     const sequencer::CatalogReplica::Progress progress = replica.ConsumeRead(ReadAndWait(replica.GetNextRange()));
     if (visit) visit(progress);
-    if (!replica.problem().empty() && ++restart_count > kMaxRestartCount) return false;
+    if (replica.problem().empty()) continue;
+    store_.AvoidLastReadMember();
+    if (++restart_count > kMaxRestartCount) return false;
   }
   return true;
 }

@@ -6,6 +6,7 @@
 #include "common/ip_address.h"
 #include "control/etcd/restore_lock.h"
 #include "protocol/replication/compression.h"
+#include "protocol/replication/head_encoding.h"
 
 namespace epochwall::controller {
 namespace {
@@ -27,6 +28,8 @@ constexpr int kMaxWriteAttemptCount = 18;
 // A barrier is rare and cheap, and a takeover waits for it.
 constexpr Duration kBarrierHedgeDelay = 15ms;
 constexpr int kMaxBarrierAttemptCount = 60;
+// Longer than loading the largest store takes.
+constexpr Duration kAvoidanceDuration = 2min;
 
 void SetHeadRange(rpc::RangeRequest& request) {
   request.set_key(sequencer::kHeadKey);
@@ -142,7 +145,9 @@ class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Res
   void SendAttempt(int member_index) {
     if (!callback_) return;
     ++outstanding_count_;
-    attempt_(member_index, [self = this->shared_from_this(), member_index](std::optional<Result> result) {
+    attempt_(member_index, [self = this->shared_from_this(), member_index,
+                            start_time = BootClock::now()](std::optional<Result> result) {
+      if (result) self->NoteAnswer(start_time);
       self->FinishAttempt(member_index, std::move(result));
     });
     timer_.StartAfter(delay_, [this] { attempt_count_ < max_attempt_count_ ? StartAttempt() : HandleLastDelay(); });
@@ -151,12 +156,19 @@ class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Res
  private:
   // A slow read is still useful. A dropped write never answers, so its caller should start again.
   void HandleLastDelay() {
-    if constexpr (std::is_same_v<Result, StoreWriteResult>) Finish({});
+    if constexpr (std::is_same_v<Result, StoreWriteResult>) Finish(std::move(damaged_result_));
+  }
+
+  void NoteAnswer(Instant start_time) {
+    if (std::is_same_v<Result, StoreWriteResult> && !std::exchange(has_answer_, true)) {
+      store_.slow_commits_.NoteAnswer(BootClock::now(), start_time);
+    }
   }
 
   void FinishAttempt(int member_index, std::optional<Result> result) {
     --outstanding_count_;
     if (!callback_) return;
+    if (result && replication::IsHeadDamaged(result->head)) damaged_result_ = *std::exchange(result, std::nullopt);
     if (result) {
       if (member_index != member_indexes_.front() && member_index != initial_preferred_index_) {
         store_.preferred_member_index_ = member_index;
@@ -165,7 +177,7 @@ class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Res
     } else if (attempt_count_ < store_.client_.members().size()) {
       StartAttempt();
     } else if (outstanding_count_ == 0) {
-      Finish({});
+      Finish(std::move(damaged_result_));
     }
   }
 
@@ -185,6 +197,8 @@ class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Res
   Timer timer_;
   int attempt_count_ = 0;
   int outstanding_count_ = 0;
+  bool has_answer_ = false;
+  Result damaged_result_;  // If no member has an intact head, the caller reports the damage or replaces the head.
 };
 
 EtcdStore::EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::function<void()> after_callback)
@@ -193,6 +207,7 @@ EtcdStore::EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::func
       client_(loop, config.controller().etcd_members(), config.tls(),
               Endpoint::ParseField("address", config.address() + ":1").address),
       local_member_index_(FindLocalMember(config)),
+      avoidance_ends_(client_.members().size(), Instant::min()),
       member_statuses_(client_.members().size()),
       has_outstanding_poll_(client_.members().size()) {
   for (int index = 0; index < client_.members().size(); ++index) {
@@ -211,20 +226,29 @@ std::vector<int> EtcdStore::ListMemberIndexes() const {
 void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback) {
   const bool is_barrier = write.puts.empty() && write.deletions.empty();
   auto request = std::make_shared<rpc::TxnRequest>(BuildTransaction(write));
-  const Duration delay = is_barrier ? kBarrierHedgeDelay
-                                    : kHedgeDelay + kHedgeDelayPerByte * static_cast<int64_t>(request->ByteSizeLong());
+  Duration delay = is_barrier ? kBarrierHedgeDelay
+                              : kHedgeDelay + kHedgeDelayPerByte * static_cast<int64_t>(request->ByteSizeLong());
   // On the sequencer's thread, compression would lower the highest edit rate by a tenth.
   client_.Post([request] { CompressPuts(*request); });
   auto attempt = [this, is_barrier, request = std::move(request)](int member_index, const auto& finish) {
     is_barrier ? AttemptBarrier(member_index, StoreWriteResult::Status::kOrdered, finish)
                : AttemptWrite(member_index, request, finish);
   };
-  const auto call = std::make_shared<HedgedCall<StoreWriteResult>>(
-      *this, ListMemberIndexes(), delay, is_barrier ? kMaxBarrierAttemptCount : kMaxWriteAttemptCount,
-      std::move(attempt), std::move(callback));
+  int max_attempt_count = is_barrier ? kMaxBarrierAttemptCount : kMaxWriteAttemptCount;
+  // The usual attempts would all end before the first answer, and add to etcd's load.
+  if (const std::optional<Duration> latency = slow_commits_.FindSlowLatency(BootClock::now())) {
+    delay = 2 * *latency;
+    max_attempt_count = 1;
+  }
+  const auto call = std::make_shared<HedgedCall<StoreWriteResult>>(*this, ListMemberIndexes(), delay, max_attempt_count,
+                                                                   std::move(attempt), std::move(callback));
   std::erase_if(writes_, [](const auto& other) { return other.expired(); });
   writes_.push_back(call);
   call->StartAttempt();
+}
+
+void EtcdStore::AvoidLastReadMember() {
+  avoidance_ends_[last_read_member_index_] = BootClock::now() + kAvoidanceDuration;
 }
 
 void EtcdStore::AttemptWrite(int member_index, const std::shared_ptr<const rpc::TxnRequest>& request,
@@ -275,17 +299,20 @@ void EtcdStore::Read(const sequencer::KeyRange& range, ReadCallback callback) {
       local_member_index_ && local_member_index_ != preferred_member_index_ && member_statuses_[*local_member_index_];
   if (is_local_first)
     std::ranges::stable_partition(member_indexes, [&](int index) { return index == local_member_index_; });
+  std::ranges::stable_sort(member_indexes, {},
+                           [this, now = BootClock::now()](int index) { return std::max(now, avoidance_ends_[index]); });
   // A local member that is cut off answers for ever with its last state.
   auto attempt = [this, request = std::make_shared<const rpc::TxnRequest>(std::move(request)),
                   min_local_revision = is_local_first ? last_revision_ : 0](int member_index, const auto& finish) {
     const int64_t min_revision = member_index == local_member_index_ ? min_local_revision : 0;
     client_.CallShared(
         member_index, etcd::kTxn, request, kReadTimeout,
-        [this, finish, min_revision](const etcd::CallStatus& status, rpc::TxnResponse& response) {
+        [this, finish, member_index, min_revision](const etcd::CallStatus& status, rpc::TxnResponse& response) {
           if (!status.IsOk() || response.responses_size() != 2 || response.header().revision() < min_revision) {
             return finish(std::nullopt);
           }
           last_revision_ = response.header().revision();
+          last_read_member_index_ = member_index;
           finish(ParseReadResponse(response));
         },
         DecompressRanges);

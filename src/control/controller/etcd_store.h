@@ -6,11 +6,13 @@
 // That is safe because reads may be stale and every write is a compare-and-swap or idempotent.
 //
 // Reads go first to the member on this machine, so that they do not compete with commits for the leader's network link.
+// A member whose copy is damaged is passed over.
 #pragma once
 
 #include <deque>
 
 #include "common/metrics.h"
+#include "control/controller/slow_commit_detector.h"
 #include "control/etcd/client.h"
 #include "control/sequencer/log_store.h"
 
@@ -25,6 +27,7 @@ class EtcdStore final : public sequencer::LogStore {
 
   void Write(const sequencer::StoreWrite& write, WriteCallback callback) override;
   void Read(const sequencer::KeyRange& range, ReadCallback callback) override;
+  void AvoidLastReadMember() override;
 
   void WriteMetrics(MetricsWriter& writer) const;
   // By index in the configuration; empty for a member that did not answer its last poll.
@@ -59,6 +62,9 @@ class EtcdStore final : public sequencer::LogStore {
   std::optional<int> local_member_index_;
   int preferred_member_index_ = 0;
   int64_t last_revision_ = 0;  // Of the latest result.
+  int last_read_member_index_ = 0;
+  std::vector<Instant> avoidance_ends_;  // By member. Until then, reads try it last.
+  SlowCommitDetector slow_commits_;
   MemberStatuses member_statuses_;
   uint64_t repeated_attempt_count_ = 0;
   int outstanding_read_count_ = 0;

@@ -1,2 +1,2 @@
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
-epochwall_component(etcd PROGRAM epochwall-etcd DEPENDS epochwall_common PkgConfig::nghttp2 TEST_DEPENDS epochwall_cluster)
+epochwall_component(etcd PROGRAM epochwall-etcd DEPENDS epochwall_common epochwall_replication PkgConfig::nghttp2 TEST_DEPENDS epochwall_cluster)

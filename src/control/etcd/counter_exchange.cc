@@ -29,7 +29,10 @@ void CounterExchange::Update(PeerSurvey& survey, StampCounters& known) {
   for (const auto& [index, report] : survey.reports) known.Merge(report.known_counters);
   for (const int index : member_.ListAllIndexes()) {
     MemberState& state = survey.members[index];
-    state.is_outdated = state.stamp_counter < known.GetCounter(member_.config().etcd().members(index).name());
+    const uint64_t published_counter = known.GetCounter(member_.config().etcd().members(index).name());
+    state.is_outdated = state.stamp_counter < published_counter;
+    // The cluster has continued without this disk, whose log may have other entries and later terms.
+    if (state.stamp_counter < known.GetBase() && published_counter >= known.GetBase()) state.stamp_counter = 0;
   }
 
   if (!deadline_ && survey.IsMajorityPresent()) deadline_ = BootClock::now() + kMissingMemberTimeout;

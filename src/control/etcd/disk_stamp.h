@@ -16,7 +16,7 @@ struct DiskStamp {
   uint64_t counter = 0;      // 0 if the file is missing or damaged.
   uint64_t member_id = 0;    // 0 if unknown.
   bool is_original = false;  // False for a copy, and for a disk that is known to be outdated.
-  // etcd was started beside a serving member, and has not served since.
+  // etcd was started, and has not served since.
   bool is_start_pending = false;
   // Kept here too, because etcd cannot be read until it has had a quorum.
   StampCounters published;

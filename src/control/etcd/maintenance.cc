@@ -1,11 +1,17 @@
 #include "control/etcd/maintenance.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <csignal>
+#include <map>
 #include <thread>
 
 #include "common/logging.h"
+#include "control/etcd/bootstrap.h"
 #include "control/etcd/client.h"
 #include "control/etcd/disk_stamp.h"
+#include "control/etcd/membership.h"
 #include "control/etcd/restore_lock.h"
 
 namespace epochwall::etcd {
@@ -14,6 +20,8 @@ namespace {
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kStartupInterval = 50ms;
 constexpr Duration kSteadyInterval = 1s;
+constexpr Duration kComparisonTimeout = 200ms;  // A silent member must not delay the next stamp much.
+constexpr Duration kRemovalCheckInterval = 3s;
 constexpr Duration kDefragmentTimeout = 60s;
 // etcd allocates its log in 64 MiB files, one in advance, and grows its database in 16 MiB steps.
 constexpr int64_t kAlarmFreeBytes = int64_t{192} << 20;
@@ -29,17 +37,19 @@ class Maintenance {
   // Returns the time until the next step.
   Duration RunStep() {
     const auto status = CallSelf(kStatus, {});
+    CheckRemoval(status && status->leader() != 0);
     if (!status) {
       client_.Reconnect();  // Also picks up rotated certificates.
       return kStartupInterval;
     }
-    std::filesystem::remove(config_.etcd().bootstrap_marker_file());
+    EndBootstrap(member_);
     AdvanceDiskStamp(status->header());
     if (status->is_learner()) {
       RequestPromotion(status->header().member_id());
       return kStartupInterval;
     }
     if (status->leader() != 0) restore_lock_watchdog_.CheckLock(client_, member_.index());
+    CheckRevision();
     ManageSpaceAlarm(*status);
     return kSteadyInterval;
   }
@@ -65,15 +75,58 @@ class Maintenance {
 
   // The disk is written first, so the published counter exceeds the disk's only if the disk went back in time.
   void AdvanceDiskStamp(const rpc::ResponseHeader& header) {
-    const auto published = FetchStampCounters(client_, member_.index(), kCallTimeout);
+    auto published = FetchStampCounters(client_, member_.index(), kCallTimeout);
     if (!published) return;
     const DiskStamp previous = ReadDiskStamp(config_.state_dir());
-    const uint64_t counter =
-        1 + std::max({previous.counter, previous.published.GetCounter(config_.name()),
-                      published->GetCounter(config_.name()), static_cast<uint64_t>(header.revision())});
+    if (previous.published.GetBase() > published->GetBase())
+      CallSelf(kPut, MakePublishBaseRequest(previous.published.GetBase()));
+    published->Merge(previous.published);
+    const uint64_t counter = 1 + std::max({previous.counter, published->GetCounter(config_.name()),
+                                           published->GetBase() + static_cast<uint64_t>(header.revision())});
     WriteDiskStamp(config_.state_dir(),
                    {.counter = counter, .member_id = header.member_id(), .is_original = true, .published = *published});
     CallSelf(kPut, MakePublishRequest(config_.name(), counter));
+  }
+
+  // A member of an earlier cluster finds no leader, and etcd itself would wait for ever.
+  void CheckRemoval(bool has_leader) {
+    if (!has_leader && BootClock::now() < next_removal_check_) return;
+    const auto is_removed = [this](int index) {
+      return MembershipClient(member_, client_).IsRemoved(index, ReadDiskStamp(config_.state_dir()));
+    };
+    if (!has_leader && std::ranges::any_of(member_.ListOtherIndexes(), is_removed)) {
+      EndMember("a quorum of the other members has replaced this one");
+    }
+    next_removal_check_ = BootClock::now() + kRemovalCheckInterval;
+  }
+
+  // Each member evaluates a transaction's comparison on its own copy. One whose copy is damaged skips writes that it
+  // has voted for, and from then on gives each write another revision than the others do.
+  void CheckRevision() {
+    rpc::RangeRequest request;
+    request.set_key(MakePublishRequest(config_.name(), 0).key());
+    request.set_serializable(true);
+    const auto own = CallSelf(kRange, request);
+    if (!own || own->kvs().empty()) return;
+    std::map<int64_t, int> member_counts;  // By their revision of this member's latest stamp.
+    for (const int index : member_.ListOtherIndexes()) {
+      const auto other = client_.CallAndWait(index, kRange, request, kComparisonTimeout);
+      if (!other || other->kvs().empty() || other->kvs(0).value() != own->kvs(0).value()) continue;
+      const int64_t revision = other->kvs(0).mod_revision();
+      if (revision == own->kvs(0).mod_revision()) return;
+      spdlog::error("a write has revision {} here and {} on {}: one of the databases is damaged",
+                    own->kvs(0).mod_revision(), revision, config_.etcd().members(index).name());
+      if (2 * ++member_counts[revision] > config_.etcd().members_size())
+        EndMember("its database differs from the majority's");
+    }
+  }
+
+  // A disk without a stamp counts as empty.
+  [[noreturn]] void EndMember(std::string_view reason) {
+    spdlog::critical("ending this member, which rejoins as a learner at its next start: {}", reason);
+    RemoveDiskStamp(config_.state_dir());
+    kill(etcd_process_id_, SIGKILL);
+    _exit(1);
   }
 
   // The NOSPACE alarm, which etcd also raises at its quota, makes every member refuse writes until it is cleared.
@@ -81,19 +134,24 @@ class Maintenance {
     if (status.leader() == 0) return;  // `errors` then lists that too.
     const uint64_t member_id = status.header().member_id();
     const auto free_bytes = static_cast<int64_t>(std::filesystem::space(config_.state_dir()).available);
-    if (status.errors().empty()) {
-      if (free_bytes >= kAlarmFreeBytes) return;
+    // Also beside another member's alarm, which that member may clear at any time.
+    if (free_bytes < kAlarmFreeBytes && !HasOwnSpaceAlarm(status)) {
       spdlog::error("only {} MiB are free in {}: refusing writes", free_bytes >> 20, config_.state_dir());
       SetSpaceAlarm(rpc::AlarmRequest::ACTIVATE, member_id);
-      return;
     }
-    if (free_bytes < kResumeFreeBytes) return;
+    if (status.errors().empty() || free_bytes < kResumeFreeBytes) return;
     const int64_t resume_bytes = member_.GetQuotaBytes() / 10 * 9;
     if (status.db_size() < resume_bytes) {
       ClearSpaceAlarms(member_id);
     } else if (status.db_size_in_use() < resume_bytes && free_bytes > status.db_size_in_use() + kAlarmFreeBytes) {
       Defragment(status);
     }
+  }
+
+  bool HasOwnSpaceAlarm(const rpc::StatusResponse& status) {
+    const auto alarms = status.errors().empty() ? std::nullopt : CallSelf(kAlarm, {});
+    return alarms &&
+           std::ranges::count(alarms->alarms(), status.header().member_id(), &rpc::AlarmResponse::Alarm::member_id) > 0;
   }
 
   // etcd before 3.4.38 can corrupt its database if it installs a snapshot meanwhile, so the member must be caught up.
@@ -129,6 +187,8 @@ class Maintenance {
   EventLoop loop_;
   Client client_;
   RestoreLockWatchdog restore_lock_watchdog_;
+  pid_t etcd_process_id_ = getppid();
+  Instant next_removal_check_ = BootClock::now() + kRemovalCheckInterval;
 };
 
 }  // namespace

@@ -49,7 +49,7 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
       fmt::format("--initial-cluster-state={}",
                   initial_cluster.mode == InitialCluster::Mode::kNew ? "new" : "existing"),
       fmt::format("--force-new-cluster={}", initial_cluster.mode == InitialCluster::Mode::kForceNew),
-      "--initial-cluster-token=" + config_.cluster_id(),
+      "--initial-cluster-token=" + initial_cluster.token,
       "--logger=zap",
       "--log-outputs=stderr",
       "--enable-grpc-gateway=false",

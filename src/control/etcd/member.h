@@ -18,6 +18,7 @@ struct InitialCluster {
 
   Mode mode = Mode::kExisting;
   std::vector<int> member_indexes;
+  std::string token;  // For kNew. etcd derives the cluster's and the members' IDs from it.
 };
 
 class Member {
@@ -31,17 +32,17 @@ class Member {
   std::optional<int> FindIndex(std::string_view peer_url) const;
   std::vector<int> ListAllIndexes() const;
   std::vector<int> ListOtherIndexes() const;
+  std::filesystem::path GetDataDirectory() const;
   bool HasData() const;
   void DiscardData() const;
   int64_t GetQuotaBytes() const;
 
   const proto::NodeConfig& config() const { return config_; }
+  int minor_version() const { return minor_version_; }
   int index() const { return index_; }
   uint32_t local_address() const { return local_address_; }
 
  private:
-  std::filesystem::path GetDataDirectory() const;
-
   proto::NodeConfig config_;
   int minor_version_;  // Of the installed etcd 3.x.
   int index_ = 0;

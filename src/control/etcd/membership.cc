@@ -8,9 +8,13 @@ constexpr Duration kChangeTimeout = 2s;
 
 }  // namespace
 
-bool MembershipClient::IsRemoved(int other_index) {
+bool MembershipClient::IsRemoved(int other_index, const DiskStamp& stamp) {
   const std::optional<rpc::MemberListResponse> list = FetchCurrentMembers(other_index);
-  return list && !FindOwnId(*list);
+  if (!list) return false;
+  const std::optional<uint64_t> listed_id = FindOwnId(*list);
+  if (listed_id && (stamp.member_id == 0 || stamp.member_id == *listed_id)) return false;
+  const std::optional<StampCounters> counters = FetchStampCounters(client_, other_index, kReadTimeout);
+  return counters && counters->GetBase() >= stamp.published.GetBase();
 }
 
 bool MembershipClient::RemoveSelf(int other_index) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/etcd/client.h"
+#include "control/etcd/disk_stamp.h"
 #include "control/etcd/member.h"
 
 namespace epochwall::etcd {
@@ -20,8 +21,9 @@ class MembershipClient {
   MembershipClient(const Member& member, Client& client) : member_(member), client_(client) {}
 
   bool HasQuorum(int other_index) { return FetchCurrentMembers(other_index).has_value(); }
-  // False without a quorum.
-  bool IsRemoved(int other_index);
+  // Whether a quorum has removed or replaced the member that wrote `stamp`. False for a quorum from before that disk's
+  // cluster, which must not displace it.
+  bool IsRemoved(int other_index, const DiskStamp& stamp);
   // Returns true once a quorum does not list this member.
   bool RemoveSelf(int other_index);
   std::optional<Learner> AddSelfAsLearner(int other_index);

@@ -103,10 +103,11 @@ bool PeerSurvey::IsMajorityPresent() const {
 }
 
 HttpResponse MakeSurveyResponse(const MemberState& state, const ExchangeReport& report) {
-  const json::object body{
+  json::object body{
       {"format_version", kSurveyFormatVersion},      {"has_own_disk", state.phase == Phase::kStarting},
       {"stamp_counter", state.stamp_counter},        {"member_id", state.member_id},
       {"published", report.known_counters.Format()}, {"sources", json::value_from(report.source_indexes)}};
+  if (report.bootstrap_token) body["bootstrap_token"] = *report.bootstrap_token;
   return {kNotRunningStatus, {}, json::serialize(body)};
 }
 
@@ -122,6 +123,9 @@ PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, c
     if (state.phase != Phase::kUnreachable && body.as_object().contains("sources")) {
       survey.reports[index] = {StampCounters::Parse(body.at("published").as_string()),
                                json::value_to<std::set<int>>(body.at("sources"))};
+      if (const json::value* token = body.as_object().if_contains("bootstrap_token")) {
+        survey.reports[index].bootstrap_token = token->as_string();
+      }
     }
     if (response.status != 200 || !body.is_array()) continue;
     state.phase = Phase::kRunning;

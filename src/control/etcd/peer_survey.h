@@ -19,7 +19,8 @@ namespace epochwall::etcd {
 // What a member that has not started etcd has learnt.
 struct ExchangeReport {
   StampCounters known_counters;
-  std::set<int> source_indexes;  // The members whose counters it has received.
+  std::set<int> source_indexes;                // The members whose counters it has received.
+  std::optional<std::string> bootstrap_token;  // Present if it may form a new cluster: see bootstrap.h.
 };
 
 struct PeerSurvey {

@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::string_view kKeyPrefix = "disk-stamp/";
 constexpr char kKeyRangeEnd[] = "disk-stamp0";  // '0' follows '/'.
+constexpr char kBaseName[] = "@base";
+constexpr uint64_t kMinBaseStep = uint64_t{1} << 30;
 
 uint64_t ParseCounter(const std::string& text) {
   uint64_t counter = 0;
@@ -39,6 +41,14 @@ void StampCounters::RaiseCounter(const std::string& member_name, uint64_t counte
   if (counter > GetCounter(member_name)) counters_[member_name] = counter;
 }
 
+uint64_t StampCounters::GetBase() const { return GetCounter(kBaseName); }
+
+void StampCounters::RaiseBase(WallTime now) {
+  uint64_t base = now.time_since_epoch() / 1ns;
+  for (const auto& [member_name, counter] : counters_) base = std::max(base, counter + kMinBaseStep);
+  RaiseCounter(kBaseName, base);
+}
+
 void StampCounters::Merge(const StampCounters& other) {
   for (const auto& [member_name, counter] : other.counters_) RaiseCounter(member_name, counter);
 }
@@ -54,6 +64,8 @@ rpc::PutRequest MakePublishRequest(const std::string& member_name, uint64_t coun
   request.set_value(std::to_string(counter));
   return request;
 }
+
+rpc::PutRequest MakePublishBaseRequest(uint64_t base) { return MakePublishRequest(kBaseName, base); }
 
 std::optional<StampCounters> FetchStampCounters(Client& client, int member_index, Duration timeout) {
   rpc::RangeRequest request;

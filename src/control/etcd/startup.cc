@@ -5,11 +5,13 @@
 
 #include "common/http_server.h"
 #include "common/logging.h"
+#include "control/etcd/bootstrap.h"
 #include "control/etcd/catch_up.h"
 #include "control/etcd/client.h"
 #include "control/etcd/counter_exchange.h"
 #include "control/etcd/disk_stamp.h"
 #include "control/etcd/environment.h"
+#include "control/etcd/forced_start.h"
 #include "control/etcd/membership.h"
 #include "control/etcd/monitoring.h"
 #include "control/etcd/peer_survey.h"
@@ -20,7 +22,6 @@ namespace {
 
 using Phase = MemberState::Phase;
 
-constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kBindTimeout = 1s;
 constexpr Duration kRetryInterval = 100ms;
 // Lets a member that has just started replay its membership, and a leader without a quorum step down: while it leads,
@@ -37,28 +38,30 @@ class Startup {
         stamp_(member.HasData() ? ReadDiskStamp(config_.state_dir()) : DiskStamp{}) {}
 
   InitialCluster Prepare(bool is_new_cluster_forced) {
-    if (member_.HasData() && is_new_cluster_forced) {
-      spdlog::warn("{} is set: this member becomes a cluster of one", kForceNewClusterVariable);
-      return {InitialCluster::Mode::kForceNew, member_.ListAllIndexes()};
-    }
-    if (!member_.HasData() && std::filesystem::exists(config_.etcd().bootstrap_marker_file()) &&
-        !HasPublishedCounter()) {
-      spdlog::info("forming a new etcd cluster");
-      WriteDiskStamp(config_.state_dir(), {.counter = 1, .is_original = true});
-      return {InitialCluster::Mode::kNew, member_.ListAllIndexes()};
-    }
     std::unique_ptr<HttpServer> monitoring_server;
     if (!config_.monitoring_address().empty()) {
       monitoring_server = Serve({Endpoint::ParseField("monitoring_address", config_.monitoring_address())},
                                 [this] { return HttpResponse{503, {}, problem_ + "\n"}; });
     }
-    while (true) {
-      InitialCluster cluster{InitialCluster::Mode::kExisting, WaitForStart()};
-      problem_ = "copying the data from the other members";
-      if (member_.HasData() || CatchUp(loop_, tls_, client_, member_, cluster, learner_id_)) return cluster;
-      spdlog::warn("etcd did not catch up: starting again from an empty state_dir");
-      DiscardDisk();
-      std::this_thread::sleep_for(kRepairDelay);
+    if (member_.HasData() && (is_new_cluster_forced || IsForcedStartUnfinished(member_))) {
+      spdlog::warn("{} was set: this member becomes a cluster of one, and edits stop until a restore",
+                   kForceNewClusterVariable);
+      RaiseCounterBase();
+      ForceNewCluster(loop_, member_);
+      return {InitialCluster::Mode::kExisting, member_.ListAllIndexes()};
+    }
+    for (;; loop_.RunFor(kRepairDelay)) {
+      InitialCluster cluster = WaitForStart();
+      if (cluster.mode == InitialCluster::Mode::kNew || (member_.HasData() && !needs_trial_start_)) return cluster;
+      if (!needs_trial_start_) problem_ = "copying the data from the other members";
+      if (CatchUp(loop_, tls_, client_, member_, cluster, learner_id_)) return cluster;
+      if (needs_trial_start_) {
+        ReportProblem(
+            "etcd exits on this state_dir: waiting for a quorum of the other members, to rejoin as a learner");
+      } else {
+        spdlog::warn("etcd did not catch up: starting again from an empty state_dir");
+        DiscardDisk();
+      }
     }
   }
 
@@ -66,12 +69,13 @@ class Startup {
   // The members of the cluster that etcd may start in, or nothing while it must wait.
   using Decision = std::optional<std::vector<int>>;
 
-  std::vector<int> WaitForStart() {
+  InitialCluster WaitForStart() {
     repair_action_ = RepairAction::kWaitForPeers;
     learner_id_.reset();
+    needs_trial_start_ = false;
     CounterExchange exchange(member_, client_);
     const auto peer_server = Serve({.address = member_.GetPeerEndpoint(member_.index()), .tls = &tls_}, [&] {
-      return MakeSurveyResponse(GetState(), {stamp_.published, exchange.source_indexes()});
+      return MakeSurveyResponse(GetState(), {stamp_.published, exchange.source_indexes(), bootstrap_.FindToken()});
     });
     for (;; loop_.RunFor(kRetryInterval)) {
       PeerSurvey survey = SurveyPeers(loop_, tls_, member_, GetState());
@@ -82,10 +86,27 @@ class Startup {
       const bool was_original = stamp_.is_original;
       SaveStamp(stamp);  // The next start may find no member to ask.
       if (was_original != stamp_.is_original) continue;
-      if (Decision decision = was_original ? CheckOwnDisk(survey, exchange) : RecoverDisk(survey, exchange)) {
-        return *decision;
+      const Bootstrap::Step step = bootstrap_.Update(survey);
+      if (step == Bootstrap::Step::kStart) return FormNewCluster();
+      if (step == Bootstrap::Step::kWait) {
+        ReportProblem(kAwaitingMajorityProblem);
+      } else if (Decision decision = was_original ? CheckOwnDisk(survey, exchange) : RecoverDisk(survey, exchange)) {
+        return {InitialCluster::Mode::kExisting, *decision};
       }
     }
+  }
+
+  InitialCluster FormNewCluster() {
+    spdlog::info("forming a new etcd cluster");
+    stamp_ = {.counter = 1, .is_original = true};
+    RaiseCounterBase();
+    return {InitialCluster::Mode::kNew, member_.ListAllIndexes(), bootstrap_.token()};
+  }
+
+  // The maintenance process publishes it.
+  void RaiseCounterBase() {
+    stamp_.published.RaiseBase(WallClock::now());
+    WriteDiskStamp(config_.state_dir(), stamp_);
   }
 
   void SaveStamp(const DiskStamp& stamp) {
@@ -123,23 +144,19 @@ class Startup {
     }
     DiskStamp stamp = stamp_;
     stamp.is_original = !IsRemoved(survey);
-    stamp.is_start_pending = exchange.is_any_member_serving();
+    stamp.is_start_pending = true;
+    // This member may be needed for a quorum, or may have to outlive etcd until the others have formed one.
+    needs_trial_start_ = stamp.is_original && stamp_.is_start_pending && !exchange.is_any_member_serving();
     SaveStamp(stamp);
     return stamp.is_original ? Decision(member_.ListAllIndexes()) : std::nullopt;
   }
 
-  // If so, the cluster has formed and this member's disk was lost, whatever the bootstrap marker says.
-  bool HasPublishedCounter() {
-    return std::ranges::any_of(member_.ListOtherIndexes(), [this](int index) {
-      const std::optional<StampCounters> counters = FetchStampCounters(client_, index, kProbeTimeout);
-      return counters && counters->GetCounter(config_.name()) != 0;
-    });
-  }
-
   // etcd would exit at every start.
   bool IsRemoved(const PeerSurvey& survey) {
-    if (survey.listed_indexes && std::ranges::count(*survey.listed_indexes, member_.index()) > 0) return false;
-    return std::ranges::any_of(survey.ListRunningIndexes(), [this](int index) { return membership_.IsRemoved(index); });
+    const bool is_listed = survey.listed_indexes && std::ranges::count(*survey.listed_indexes, member_.index()) > 0;
+    if (is_listed && survey.members[member_.index()].stamp_counter != 0) return false;  // Under this disk's ID.
+    return std::ranges::any_of(survey.ListRunningIndexes(),
+                               [this](int index) { return membership_.IsRemoved(index, stamp_); });
   }
 
   Decision RecoverDisk(const PeerSurvey& survey, const CounterExchange& exchange) {
@@ -170,6 +187,7 @@ class Startup {
       }
     }
     if (action == RepairAction::kStartEmpty) DiscardDisk();
+    RaiseCounterBase();
     spdlog::warn("a majority of the members have empty or copied disks: starting, to complete a quorum");
     return survey.listed_indexes.value_or(member_.ListAllIndexes());
   }
@@ -212,6 +230,9 @@ class Startup {
   MembershipClient membership_{member_, client_};
   DiskStamp stamp_;
   std::optional<uint64_t> learner_id_;  // If the latest WaitForStart ended in a rejoin.
+  bool needs_trial_start_ =
+      false;  // The latest WaitForStart chose a disk on which etcd has not served since its last start.
+  Bootstrap bootstrap_{member_};
   std::string problem_ = "starting";
   RepairAction repair_action_ = RepairAction::kWaitForPeers;
   Instant repair_time_;

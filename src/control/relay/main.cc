@@ -5,6 +5,7 @@
 #include "common/logging.h"
 #include "control/relay/leaf.h"
 #include "control/relay/relay.h"
+#include "protocol/lease/timings.h"
 #include "protocol/replication/link_driver.h"
 
 namespace epochwall::relay {
@@ -59,7 +60,9 @@ void RunRelay(Daemon& daemon) {
     return RunCore<Leaf>(daemon, {config.cluster_id(), config.name(), relays, has_hedging},
                          TrySetRealTimePriority() ? 1 : kMaxSendThreadCount);
   }
-  RunCore<Relay>(daemon, {config.cluster_id(), config.name(), relays, GenerateRandomNumber()}, kMaxSendThreadCount);
+  RunCore<Relay>(daemon,
+                 {config.cluster_id(), config.name(), relays, GenerateRandomNumber(), {}, lease::kSwitchReconnectTime},
+                 kMaxSendThreadCount);
 }
 
 }  // namespace

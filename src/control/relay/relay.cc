@@ -14,6 +14,7 @@ using replication::LinkId;
 Relay::Relay(const Options& options, replication::LinkTransport& transport)
     : cluster_id_(options.cluster_id),
       name_(options.name),
+      switch_reconnect_time_(options.switch_reconnect_time),
       transport_(transport),
       replica_(options.relays, options.log_limits),
       sender_(transport_),
@@ -300,6 +301,8 @@ void Relay::ReleaseLink(LinkId link) {
 }
 
 void Relay::StartRound(Instant now) {
+  if (!start_time_) start_time_ = now;
+  awaits_switches_ = now < *start_time_ + switch_reconnect_time_;
   proto::ControlMessage message;
   *message.mutable_head_request() = quorum_leases_.StartRound(now);
   peers_.Broadcast(message);
@@ -338,6 +341,8 @@ void Relay::CloseSilentLinks(Instant now) {
 void Relay::SendToControllers(proto::ControlMessage message) {
   acknowledged_epoch_ = head().epoch;
   *message.mutable_head() = replication::EncodePosition(head());
+  message.set_awaits_switches(awaits_switches_);
+  switches_.AddUnmatchedSwitch(message);
   for (const LinkId link : controller_links_) replication::SendMessage(transport_, link, message);
 }
 

@@ -30,6 +30,7 @@ class Relay final : public replication::LinkEndpoint {
     std::vector<proto::Relay> relays;  // The configured set, until a put_relay_set replaces it.
     uint64_t seed = 0;                 // Must differ between starts.
     replication::LogLimits log_limits;
+    Duration switch_reconnect_time{};  // For this long after its start, the relay reports `awaits_switches`.
   };
 
   Relay(const Options& options, replication::LinkTransport& transport);
@@ -75,6 +76,7 @@ class Relay final : public replication::LinkEndpoint {
 
   std::string cluster_id_;
   std::string name_;
+  Duration switch_reconnect_time_;
   LeafTransport transport_;
   replication::Replica replica_;
   replication::FragmentSender sender_;
@@ -89,6 +91,8 @@ class Relay final : public replication::LinkEndpoint {
 
   absl::node_hash_map<replication::LinkId, AcceptedLink> accepted_links_;
   std::set<replication::LinkId> controller_links_;
+  std::optional<Instant> start_time_;
+  bool awaits_switches_ = switch_reconnect_time_ > Duration::zero();
   Instant next_round_ = Instant::min();
   Instant next_silence_check_ = Instant::min();
   replication::RateLimiter round_limiter_{5ms, 4};  // Of rounds on demand. Switches that restart together share them.

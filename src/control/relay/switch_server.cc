@@ -196,6 +196,7 @@ std::string SwitchServer::HandleSubscription(Session& session, proto::Subscripti
 std::string SwitchServer::StartStream(Instant now, LinkId link, Session& session) {
   if (!session.is_verified) {
     const Comparison comparison = replica_.Compare(session.position);
+    if (replica_.LacksPosition(session.position)) NoteUnmatchedSwitch(session);
     if (comparison == Comparison::kDiverged) {
       return fmt::format("the switch's history has diverged from the relay's at or before epoch {}",
                          session.position.epoch);
@@ -207,6 +208,25 @@ std::string SwitchServer::StartStream(Instant now, LinkId link, Session& session
   if (previous_link != LinkId::kNone) RemoveSwitch(previous_link);
   fan_out_.AddStream(now, link, *std::exchange(session.waiting_subscription, nullptr), session.supports_placements);
   return "";
+}
+
+void SwitchServer::NoteUnmatchedSwitch(const Session& session) {
+  ForgetMatchedSwitch();
+  if (unmatched_switch_ && unmatched_switch_->position().epoch() >= session.position.epoch) return;
+  proto::SwitchPosition& unmatched = unmatched_switch_.emplace();
+  unmatched.set_switch_name(session.certificate_name);
+  *unmatched.mutable_position() = replication::EncodePosition(session.position);
+}
+
+void SwitchServer::ForgetMatchedSwitch() {
+  if (unmatched_switch_ && !replica_.LacksPosition(replication::DecodePosition(unmatched_switch_->position()))) {
+    unmatched_switch_.reset();
+  }
+}
+
+void SwitchServer::AddUnmatchedSwitch(proto::ControlMessage& message) {
+  ForgetMatchedSwitch();
+  if (unmatched_switch_) *message.mutable_unmatched_switch() = *unmatched_switch_;
 }
 
 void SwitchServer::HandleReport(Instant now, LinkId link, Session& session, const proto::SwitchReport& report) {

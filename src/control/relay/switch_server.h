@@ -42,6 +42,8 @@ class SwitchServer {
   void AddReportsSince(Instant since, proto::ControlMessage& message) const;
   // The same, since the previous call.
   void AddNewReports(proto::ControlMessage& message);
+  // Sets `unmatched_switch` for as long as the replica lacks that position, even if the switch has left.
+  void AddUnmatchedSwitch(proto::ControlMessage& message);
   // Placement requests, and the reports that a controller is waiting for.
   proto::ControlMessage TakeControllerMessage() { return std::exchange(controller_message_, {}); }
 
@@ -67,6 +69,8 @@ class SwitchServer {
 
   std::string HandleSubscription(Session& session, proto::Subscription& subscription);
   std::string StartStream(Instant now, replication::LinkId link, Session& session);
+  void NoteUnmatchedSwitch(const Session& session);
+  void ForgetMatchedSwitch();
   void HandleReport(Instant now, replication::LinkId link, Session& session, const proto::SwitchReport& report);
   // Returns GrantMessage::shared_bytes.
   std::string SerializeGrant(Instant now) const;
@@ -84,6 +88,7 @@ class SwitchServer {
   absl::node_hash_map<replication::LinkId, Session> sessions_;
   std::vector<replication::LinkId> links_with_new_reports_;
   proto::ControlMessage controller_message_;
+  std::optional<proto::SwitchPosition> unmatched_switch_;
   CommitNotifier commit_notifier_{replica_};
   std::map<replication::LinkId, StartRequest> start_requests_;
   uint64_t needed_round_number_ = 0;

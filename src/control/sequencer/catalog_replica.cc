@@ -73,17 +73,21 @@ void CatalogReplica::ConsumeCurrentHead(std::string head_bytes) {
   }
 }
 
-void CatalogReplica::ConsumeOwnWrite(Head head, const std::vector<replication::SealedRecord>& records) {
+void CatalogReplica::ConsumeOwnWrite(Head head, const std::vector<replication::SealedRecord>& records,
+                                     const replication::PartBatch& batch) {
   head_ = std::move(head);
   next_entry_index_ = head_.fields.end_entry_index();
   position_ = head_.GetPosition();
   for (const replication::SealedRecord& sealed : records) {
+    if (sealed.prefix != nullptr) prefixes_.RemovePrefix(sealed.prefix->id);
     if (sealed.position.epoch <= catalog_.GetHeadEpoch()) continue;
     replication::SealedRecord parsed = replication::ParseRecord(sealed.bytes, sealed.prefix).value();
     applier_.AddRecord(parsed);
     while (ApplyRows()) {
     }
   }
+  // If the result of a later write is lost, this replica reads the record that names these parts.
+  prefixes_.AddWrittenParts(batch);
   catalog_.Confirm(position_.epoch);
 }
 

@@ -34,8 +34,9 @@ class CatalogReplica {
   // `head_bytes` were returned by a write.
   void ConsumeCurrentHead(std::string head_bytes);
   // The owner has written `head` on top of head(), with `records`, which it may have executed in the catalog already.
-  // Their parsed form need not have the rows.
-  void ConsumeOwnWrite(Head head, const std::vector<replication::SealedRecord>& records);
+  // Their parsed form need not have the rows. `batch` has the parts of later records in that write.
+  void ConsumeOwnWrite(Head head, const std::vector<replication::SealedRecord>& records,
+                       const replication::PartBatch& batch);
 
   bool IsLoaded() const { return is_loaded_; }
   bool IsCaughtUp() const { return is_loaded_ && next_entry_index_ == head_.fields.end_entry_index(); }

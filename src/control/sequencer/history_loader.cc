@@ -62,6 +62,7 @@ Instant HistoryLoader::Poll(Instant now) {
   }
   if (attempt_ && !attempt_->error.empty()) {
     problem_ = "the history cannot be loaded: " + attempt_->error;
+    store_.AvoidLastReadMember();
     retry_time_ = now + kFailedAttemptDelay;
     EndAttempt();
   }

@@ -65,6 +65,8 @@ class LogStore {
 
   virtual void Write(const StoreWrite& write, WriteCallback callback) = 0;
   virtual void Read(const KeyRange& range, ReadCallback callback) = 0;
+  // The latest read returned damaged values, so a store with several members reads from another one next.
+  virtual void AvoidLastReadMember() {}
 };
 
 }  // namespace epochwall::sequencer

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "common/crypto.h"
+#include "control/sequencer/history_loss.h"
 
 namespace epochwall::sequencer {
 namespace {
@@ -55,7 +56,7 @@ ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replica
       write_id_base_(DeriveWriteIdBase(options.catalog.random_seed)) {}
 
 bool ReplicatedLog::CanExecute(Instant now) const {
-  return is_active_ && !standby_.is_resigning() && replicator_.CanWrite() && !HasRecordsFromRelay() &&
+  return is_active_ && !standby_.is_resigning() && CanWriteRecords() && !HasRecordsFromRelay() &&
          unwritten_byte_count_ < kMaxBatchBytes &&
          (pipeline_.empty() || now < pipeline_.oldest().start_time + kStalledWriteTimeout);
 }
@@ -119,7 +120,7 @@ Instant ReplicatedLog::PollActive(Instant now) {
     return now;
   }
   const Instant repeat_time = pipeline_.Poll(now);
-  const bool has_work = (!unwritten_records_.empty() && (replicator_.CanWrite() || HasRecordsFromRelay())) ||
+  const bool has_work = (!unwritten_records_.empty() && (CanWriteRecords() || HasRecordsFromRelay())) ||
                         CanWriteParts() || !lease_write_ids_.empty() ||
                         waiters_.NeedsWriteAfter(GetCoveredWriteNumber());
   const Instant idle_time = pipeline_.empty() ? heartbeat_time_ : Instant::max();
@@ -131,7 +132,7 @@ Instant ReplicatedLog::PollActive(Instant now) {
 
 // One write with parts at a time: etcd then sets the pace, and an edit waits behind at most one.
 bool ReplicatedLog::CanWriteParts() const {
-  return replicator_.CanWrite() && !standby_.is_resigning() && !pipeline_.HasParts() &&
+  return CanWriteRecords() && !standby_.is_resigning() && !pipeline_.HasParts() &&
          uploader_.HasParts(!uploader_.HasBegunUpload() || MayBeginUpload());
 }
 
@@ -150,6 +151,7 @@ void ReplicatedLog::StartWrite(Instant now) {
   head.set_write_id(write_id_base_ + write.number);
   head.set_active_controller(controller_name_);
   head.set_requests_takeover(is_active_ && relay_monitor_.ShouldRequestTakeover(now, replicator_.relays().size()));
+  UpdateHistoryLoss(replicator_, head);
   const size_t log_byte_count = AddRecords(head, write);
   if (store_health_.is_out_of_space) uploader_.Clear();
   if (is_active_ && !store_health_.is_out_of_space) {
@@ -163,7 +165,7 @@ void ReplicatedLog::StartWrite(Instant now) {
 // Returns the size of the log entry that it added.
 size_t ReplicatedLog::AddRecords(proto::StoreHead& head, PendingWrite& write) {
   if (CanWriteParts()) write.batch = uploader_.TakeParts(write.start_time, MayBeginUpload());
-  const bool has_records = !unwritten_records_.empty() && (HasRecordsFromRelay() || replicator_.CanWrite());
+  const bool has_records = !unwritten_records_.empty() && (HasRecordsFromRelay() || CanWriteRecords());
   if (!has_records && write.batch.parts.empty()) return 0;
   write.records = std::exchange(unwritten_records_, {});
   unwritten_byte_count_ = 0;
@@ -189,7 +191,7 @@ void ReplicatedLog::HandleAppliedWrite(Instant now, PendingWrite write, bool is_
   statistics_.store_write.Observe(now - write.start_time);
   statistics_.written_record_count += write.records.size();
   const bool follows_takeover_request = replica_.head().fields.requests_takeover();
-  replica_.ConsumeOwnWrite(std::move(write.head), write.records);
+  replica_.ConsumeOwnWrite(std::move(write.head), write.records, write.batch);
   if (!write.records.empty() || !write.batch.parts.empty()) {
     replicator_.Append(now, std::move(write.records), std::move(write.batch));
   }
@@ -298,7 +300,9 @@ std::string ReplicatedLog::DescribeProblem(Instant now) const {
   if (!replica_.IsLoaded() || replica_.GetUnreadEntryCount() > kMaxHealthyLagEntryCount)
     return "loading the policy from etcd";
   if (!history_loader_.problem().empty()) return history_loader_.problem();
-  if (is_active_) return replicator_.DescribeProblem(now);
+  if (std::string problem = replicator_.DescribeProblem(now); !problem.empty()) return problem;
+  if (replica_.head().fields.has_history_loss()) return DescribeHistoryLoss(replica_.head().fields.history_loss());
+  if (is_active_) return "";
   const std::string& active_controller = GetActiveController();
   return active_controller.empty() || active_controller == controller_name_ ? "no controller is active" : "";
 }

@@ -77,6 +77,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   const Head& GetNewestHead() const { return pipeline_.empty() ? replica_.head() : pipeline_.newest().head; }
   // A checkpoint cannot begin between the parts of a record, so no upload begins while one waits.
   bool MayBeginUpload() const { return !checkpointer_.IsReadyToBegin(replica_.catalog(), GetNewestHead().fields); }
+  bool CanWriteRecords() const { return replicator_.CanWrite() && !GetNewestHead().fields.has_history_loss(); }
   bool CanWriteParts() const;
   void StartWrite(Instant now);
   size_t AddRecords(proto::StoreHead& head, PendingWrite& write);

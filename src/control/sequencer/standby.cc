@@ -91,6 +91,7 @@ void Standby::HandleRead(Instant now, StoreReadResult result) {
     failure_detector_.NoteHeadChange(now);  // Repeats the barrier, which shows whether the store went back in time.
   }
   if (!replica_.problem().empty()) {
+    store_.AvoidLastReadMember();
     next_call_time_ = now + kDamagedStoreRetryInterval;
   } else if (is_stale || (replica_.IsCaughtUp() && !FindTakeoverCause(now))) {
     next_call_time_ = GetNextReadTime(now);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/crypto.h"
+#include "protocol/replication/head_encoding.h"
 
 namespace epochwall::sequencer {
 
@@ -16,6 +17,7 @@ Head Head::Parse(std::string bytes, const std::string& cluster_id) {
   Head head{{}, std::move(bytes)};
   if (head.bytes.empty()) return head;
   if (!head.fields.ParseFromString(head.bytes)) throw StoreError("the log head in etcd is malformed");
+  if (replication::IsHeadDamaged(head.bytes)) throw StoreError("the log head in etcd has a wrong checksum");
   if (head.fields.format_version() == 0 || head.fields.format_version() > kStoreFormatVersion) {
     throw StoreError(fmt::format("etcd holds format_version {}, but this controller reads only 1 to {}",
                                  head.fields.format_version(), kStoreFormatVersion));
@@ -28,7 +30,7 @@ Head Head::Parse(std::string bytes, const std::string& cluster_id) {
 
 Head Head::Serialize(proto::StoreHead fields) {
   fields.set_format_version(kStoreFormatVersion);
-  std::string bytes = fields.SerializeAsString();
+  std::string bytes = replication::EncodeHead(fields);
   return {std::move(fields), std::move(bytes)};
 }
 

@@ -44,6 +44,8 @@ inline constexpr Duration kRelayLinkTimeout = 1s;
 // A switch waits this long on a new link, since a relay with a backlog of handshakes gains nothing from another.
 inline constexpr Duration kFirstAnswerTimeout = 2s;
 inline constexpr Duration kReconnectDelay = 50ms;
+// By this time after a relay's start, the switches and leaves that had no relay have connected.
+inline constexpr Duration kSwitchReconnectTime = kRelayLinkTimeout + kRenewalInterval;
 // A relay closes an accepted link after this much silence.
 inline constexpr Duration kAcceptedLinkTimeout = 5s;
 // A host is reachable if a relay has heard from it this recently.

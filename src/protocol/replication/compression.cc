@@ -21,8 +21,10 @@ void CompressValue(std::string& value) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
   if (value.size() > kMaxValueBytes) return;
   std::string frame(ZSTD_compressBound(value.size()), '\0');
-  const size_t size =
-      ZSTD_compressCCtx(context.get(), frame.data(), frame.size(), value.data(), value.size(), kCompressionLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  // The hash chain reveals a damaged record only at the next one, when a reader may have applied it already.
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  const size_t size = ZSTD_compress2(context.get(), frame.data(), frame.size(), value.data(), value.size());
   if (ZSTD_isError(size) == 0) value = frame.substr(0, size);
 }
 

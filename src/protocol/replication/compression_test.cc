@@ -22,6 +22,19 @@ TEST(CompressionTest, Version1ValuesAreReadAsTheyAreAndSurviveCompression) {
   }
 }
 
+TEST(CompressionTest, InvertedBitNeverGivesAnotherValue) {
+  const std::string expected = "a value that is too short to be compressed";
+  std::string frame = expected;
+  CompressValue(frame);
+  for (size_t index = 0; index < frame.size(); ++index) {
+    std::string damaged_frame = frame;
+    damaged_frame[index] ^= 1;
+    std::string value = damaged_frame;
+    DecompressValue(value);
+    EXPECT_TRUE(value == damaged_frame || value == expected) << index;
+  }
+}
+
 TEST(CompressionTest, TruncatedFrameIsLeftUnchanged) {
   std::string value(10'000, 'x');
   CompressValue(value);

@@ -47,9 +47,16 @@ class PrefixCollector {
   std::optional<std::shared_ptr<const RecordPrefix>> TakePrefix(const proto::RecordParts& message, size_t record_index);
   // Returns the parts that it added. One that follows a missing part is ignored.
   std::vector<PartReference> AddParts(proto::RecordParts& message);
+  // In place of the two above, for an entry that this process has written itself. They copy and hash nothing.
+  void RemovePrefix(uint64_t prefix_id);
+  void AddWrittenParts(const PartBatch& batch);
 
  private:
+  void RemoveDeadPrefixes(const proto::RecordParts& message);
+  void CopyWrittenParts();
+
   std::map<uint64_t, std::shared_ptr<RecordPrefix>> prefixes_;
+  std::map<uint64_t, PartReference> last_written_parts_;  // By prefix ID.
 };
 
 }  // namespace epochwall::replication

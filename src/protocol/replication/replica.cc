@@ -104,6 +104,11 @@ Replica::Comparison Replica::Compare(const Position& position) const {
   return *own == position ? Comparison::kMatches : Comparison::kDiverged;
 }
 
+bool Replica::LacksPosition(const Position& position) const {
+  const Comparison comparison = Compare(position);
+  return comparison == Comparison::kAhead || comparison == Comparison::kDiverged;
+}
+
 void Replica::ReadRecords(Epoch epoch, size_t byte_limit, proto::LogAnswer& answer) const {
   size_t byte_count = 0;
   for (size_t index = epoch - base_.epoch; index < log_.size() && byte_count < byte_limit; ++index) {

@@ -54,6 +54,8 @@ class Replica {
   // Returns null if `epoch` is older than the log. It must not be above the head.
   const Position* FindPosition(Epoch epoch) const;
   Comparison Compare(const Position& position) const;
+  // Whether `position` is ahead or diverged.
+  bool LacksPosition(const Position& position) const;
   // Adds the records after `epoch`, which must match, up to about `byte_limit`.
   void ReadRecords(Epoch epoch, size_t byte_limit, proto::LogAnswer& answer) const;
 

@@ -114,11 +114,25 @@ void Replicator::FinishLeaseWrite(Instant /*now*/, uint64_t write_id, Epoch head
   if (write_id == last_write_id_) next_lease_write_ = Instant::min();
 }
 
-bool Replicator::CanWrite() const {
-  return is_reconciled_ && std::ranges::none_of(followers_, [&](const auto& entry) {
-           const Comparison comparison = CompareFollower(entry.second);
-           return comparison == Comparison::kAhead || comparison == Comparison::kDiverged;
-         });
+bool Replicator::CanWrite() const { return is_reconciled_ && !FindWitness(); }
+
+std::optional<HistoryWitness> Replicator::FindWitness() const {
+  std::optional<HistoryWitness> witness;
+  const auto add_candidate = [&](const std::string& name, const Position& position, Comparison comparison) {
+    if (comparison != Comparison::kAhead && comparison != Comparison::kDiverged) return;
+    if (witness && witness->position.epoch >= position.epoch) return;
+    witness = HistoryWitness{name, position, comparison == Comparison::kDiverged};
+  };
+  for (const RelayLinks::Peer& peer : links_.peers()) {
+    const auto found = followers_.find(peer.link);
+    if (found == followers_.end()) continue;
+    const Follower& follower = found->second;
+    if (follower.head) add_candidate(peer.relay.name(), *follower.head, CompareFollower(follower));
+    if (const auto& other = follower.unmatched_switch) {
+      add_candidate(other->name, other->position, replica_.Compare(other->position));
+    }
+  }
+  return witness;
 }
 
 bool Replicator::CanCommit(Instant now) const {
@@ -201,7 +215,14 @@ void Replicator::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   if (!message) return;
   Follower& follower = followers_[link];
   follower.heard_at = now;
-  if (message->has_head()) follower.head = DecodePosition(message->head());
+  if (message->has_head()) {
+    follower.head = DecodePosition(message->head());
+    follower.awaits_switches = message->awaits_switches();
+  }
+  if (message->has_unmatched_switch()) {
+    const proto::SwitchPosition& reported = message->unmatched_switch();
+    follower.unmatched_switch = HistoryWitness{reported.switch_name(), DecodePosition(reported.position())};
+  }
   if (message->has_head_request()) {
     if (follower.head_requests.size() == kMaxHeadRequestCount) follower.head_requests.pop_front();
     follower.head_requests.emplace_back(message->head_request().nonce(), last_write_id_ + 1);
@@ -274,18 +295,22 @@ void Replicator::UpdateCommit(Instant now) {
 }
 
 // A majority has every committed record unless one of it has just restarted, so the others are given a moment too.
+// If a majority may have just restarted, only the switches can show that etcd has lost records.
 bool Replicator::CheckReconciliation(Instant now) const {
   size_t reported_count = 0;
+  size_t uninformed_count = relays().size();
   size_t awaited_count = 0;
   for (const RelayLinks::Peer& peer : links_.peers()) {
     const auto follower = followers_.find(peer.link);
     if (follower != followers_.end() && follower->second.head) {
       ++reported_count;
+      if (!follower->second.awaits_switches) --uninformed_count;
     } else if (peer.link != LinkId::kNone) {
       ++awaited_count;
     }
   }
-  return reported_count >= replica_.GetMajorityCount() && (awaited_count == 0 || now >= reconciliation_deadline_);
+  return reported_count >= replica_.GetMajorityCount() && uninformed_count < replica_.GetMajorityCount() &&
+         (awaited_count == 0 || now >= reconciliation_deadline_);
 }
 
 void Replicator::RequestMissingRecords(Instant now) {

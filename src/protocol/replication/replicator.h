@@ -25,6 +25,13 @@ struct RelayStatus {
   Epoch head_epoch = 0;
 };
 
+// A relay or a switch whose position the controller's history lacks.
+struct HistoryWitness {
+  std::string name;
+  Position position;
+  bool is_diverged = false;
+};
+
 class Replicator final : public LinkEndpoint {
  public:
   class Owner {
@@ -62,9 +69,14 @@ class Replicator final : public LinkEndpoint {
   void ShortenReconciliation(Instant now);
   void FinishLeaseWrite(Instant now, uint64_t write_id, Epoch head_epoch);
 
-  // Whether new records may be written to etcd: a majority of the relays have reported since activation, and none is
-  // ahead or diverged. The first HandleCommit comes when this first holds.
+  // Whether new records may be written to etcd: a majority of the relays have reported since activation, and no relay
+  // or switch is ahead or diverged. The first HandleCommit comes when this first holds.
   bool CanWrite() const;
+  // Returns the one with the highest epoch. Either etcd has lost records, or another controller is active.
+  std::optional<HistoryWitness> FindWitness() const;
+  bool HasPosition(const Position& position) const {
+    return replica_.Compare(position) == Replica::Comparison::kMatches;
+  }
   // Whether a record written now would probably commit at once.
   bool CanCommit(Instant now) const;
   // Why `relays` may not be the next relay set, or an empty string. Write it before checking another.
@@ -90,6 +102,8 @@ class Replicator final : public LinkEndpoint {
   // What has been heard on one open link.
   struct Follower {
     std::optional<Position> head;
+    std::optional<HistoryWitness> unmatched_switch;  // As of the relay's history, which may be behind.
+    bool awaits_switches = false;
     Instant heard_at = Instant::min();
     bool has_diverged_log = false;  // Found by asking a relay that is ahead for its records.
     bool has_trimmed_log = false;   // Likewise: it no longer has the record that follows the head.

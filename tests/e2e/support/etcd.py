@@ -113,6 +113,16 @@ def try_create_network(cluster: Cluster) -> Response:
         "POST", "/v2.0/networks", {"network": {}})
 
 
+def wait_for_refusal(cluster: Cluster, cause: str) -> None:
+    """Wait until the refusal of an edit names `cause`. No edit may succeed meanwhile."""
+    def is_cause_named() -> bool:
+        response = try_create_network(cluster)
+        assert response.status == 503, response.body
+        return cause in response.body["NeutronError"]["message"]
+
+    wait_until(is_cause_named, f"edits are refused with '{cause}'")
+
+
 def start_with_source_address(cluster: Cluster, name: str) -> None:
     """Start a member whose connections to its peers come from its own address, so that a partition cuts them.
 

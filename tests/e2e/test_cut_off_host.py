@@ -1,5 +1,6 @@
 """Established connections of a host that misses an operator's change."""
 
+import socket
 from collections.abc import Callable
 from pathlib import Path
 
@@ -27,3 +28,23 @@ def test_restore_keeps_the_connections_of_a_cut_off_host(
     wait_until(lambda: cluster.fetch_metrics("switch-0")["epochwall_switch_applied_epoch"] >= 2**44,
                "switch-0 has applied the restore")
     connection.wait_until_flowing()
+
+
+def test_cut_off_host_does_not_serve_a_previous_udp_address(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    connection = open_connection_to_cut_off_host(cluster, private_network)
+    with socket.socket(type=socket.SOCK_DGRAM) as new_socket:
+        new_socket.bind(("127.0.0.1", 0))
+        profile = {"udp_address": f"127.0.0.1:{new_socket.getsockname()[1]}"}
+        cluster.admin.update_resource("port", connection.server.id, **{"binding:profile": profile})
+        assert cluster.admin.wait_until_enforced()["fenced_hosts"] == ["host-1"]
+        connection.assert_blocked()
+
+        private_network.heal()
+        connection.server.socket = new_socket
+        connection.wait_until_flowing()
+        cluster.wait_until_switches_recovered()
+        connection.server.receive_all()
+        connection.client.receive_all()
+        Connection(connection.client, connection.server).open().assert_flowing()

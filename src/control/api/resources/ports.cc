@@ -136,7 +136,12 @@ void CheckPortSecurity(const proto::PortResource& port, bool request_names_group
 void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::PortResource& port = *resource.mutable_port();
   if (const auto host_id = fields.TakeText("binding:host_id")) SetHost(edit, *host_id, port);
-  if (const json::value* profile = fields.Take("binding:profile")) SetProfile(edit, *profile, port);
+  if (const json::value* profile = fields.Take("binding:profile")) {
+    const std::string old_address = port.udp_address();
+    SetProfile(edit, *profile, port);
+    // No verdict covers udp_address, so only a new binding keeps a cut-off host from serving the previous VM.
+    if (port.has_host() && port.udp_address() != old_address) port.set_binding(edit.GetEpoch());
+  }
   if (const auto is_up = fields.TakeBoolean("admin_state_up")) port.set_admin_state_down(!*is_up);
   if (const auto enabled = fields.TakeBoolean("port_security_enabled")) port.set_port_security_disabled(!*enabled);
   if (const auto device_id = fields.TakeText("device_id")) port.set_device_id(*device_id);

@@ -11,6 +11,8 @@ namespace epochwall::vswitch {
 namespace {
 
 constexpr Duration kCacheTime = 50ms;
+// Of every network namespace. Without it the kernel would skip the sockets with SO_BINDTODEVICE.
+constexpr uint32_t kLoopbackInterfaceIndex = 1;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ bool ListenerProbe::HasListener(Endpoint address) {
                     .idiag_dport = htons(address.port),
                     .idiag_src = {htonl(source_.address)},
                     .idiag_dst = {htonl(address.address)},
+                    .idiag_if = kLoopbackInterfaceIndex,
                     .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
   struct {
     nlmsghdr header;

@@ -1,7 +1,8 @@
 // Asks the kernel, through sock_diag, whether a socket receives at a VM's UDP address.
 //
 // A send to a closed port succeeds. IP_RECVERR would report it, but on any socket of the group, and by failing the
-// next send, which is another tenant's.
+// next send, which is another tenant's. The lookup does not follow NAT rules, so it only decides how a frame is
+// counted.
 #pragma once
 
 #include "absl/container/flat_hash_map.h"

@@ -190,6 +190,7 @@ void PacketIo::Drain() {
   }
   Flush();
   first_worker_->Drain();
+  tun_ports_.slow_writers().WaitUntilEmpty();
   loop_.Post([this] { StartThreads(); });
 }
 

@@ -114,12 +114,9 @@ void SendQueue::SendGroup(const Group& group) {
     if (list.count == 0) continue;
     if (run_length_ > kMaxPromotedPacketCount) SendRun(group.destination);
     for (uint32_t index = list.first; index != kNoPacket; index = packets_[index].next) {
-      if (has_receiver) [[likely]] {
-        send_order_.push_back(index);
-        AddToRun(packets_[index]);
-      } else {
-        ReportUnsent(packets_[index], SendResult::kNoDevice);
-      }
+      packets_[index].has_receiver = has_receiver;
+      send_order_.push_back(index);
+      AddToRun(packets_[index]);
       GetMinClass(packets_[index]) = 0;
     }
   }
@@ -146,6 +143,7 @@ void SendQueue::SendRun(Endpoint destination) {
 void SendQueue::ReportMessage(SendResult result, size_t packet_count) {
   const std::span indexes = std::span(send_order_).subspan(reported_packet_count_, packet_count);
   reported_packet_count_ += packet_count;
+  if (result == SendResult::kSent && !packets_[indexes.front()].has_receiver) result = SendResult::kNoDevice;
   if (result != SendResult::kSent) {
     for (const uint32_t index : indexes) ReportUnsent(packets_[index], result);
   } else if (options_.listener != nullptr) {

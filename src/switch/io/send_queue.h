@@ -27,7 +27,7 @@ class SendQueue {
     SendListener* listener = nullptr;
     // If set, it replaces the queue's socket, and packets with different tags never share a message.
     std::function<const FileDescriptor*(uint32_t tag, uint32_t flow_class)> select_socket;
-    // If set, packets for a destination that it rejects end as SendResult::kNoDevice.
+    // If set, packets for a destination that it rejects are still sent, but reported as SendResult::kNoDevice.
     std::function<bool(Endpoint destination)> has_receiver;
     bool copies_ecn = false;  // The packets are tunnel datagrams, and leave with their inner packets' ECN field.
     bool separates_flow_classes = false;  // Also for tunnel datagrams. Otherwise all are of class 0.
@@ -73,6 +73,7 @@ class SendQueue {
     uint32_t tag;
     uint32_t next = kNoPacket;  // In the same list.
     packet::Ecn ecn = packet::Ecn::kNotEct;
+    bool has_receiver = true;
   };
   struct List {
     uint32_t first = kNoPacket;

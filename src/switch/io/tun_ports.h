@@ -13,6 +13,7 @@
 
 #include "common/adaptive_mutex.h"
 #include "common/files.h"
+#include "switch/io/slow_tun_writers.h"
 #include "switch/pipeline/io.h"
 
 namespace epochwall::vswitch {
@@ -26,7 +27,7 @@ struct AttachedDevice {
 
 class TunReader;
 
-// For worker 0's thread, except ShareDevice.
+// For worker 0's thread, except ShareDevice and slow_writers.
 class TunPorts {
  public:
   struct Handlers {
@@ -53,6 +54,7 @@ class TunPorts {
   bool IsUp(PortId port) const;
   // A queue of the device was full, and dropped `message_count` more messages from the VM.
   void ReportOverflow(PortId port, uint64_t message_count) const { handlers_.on_overflow(port, message_count); }
+  SlowTunWriters& slow_writers() const { return slow_writers_; }
 
  private:
   struct ReaderLoad {
@@ -68,6 +70,7 @@ class TunPorts {
   std::vector<ReaderLoad> readers_;
   mutable AdaptiveMutex mutex_;  // For changing `attachments_`, and for reading it on other threads.
   std::map<PortId, Attachment> attachments_;
+  mutable SlowTunWriters slow_writers_;
 };
 
 }  // namespace epochwall::vswitch

@@ -125,6 +125,38 @@ TEST_F(TunPortsTest, QueuesWithABacklogMoveOnceTheirFramesAreSentAndReturnLater)
   EXPECT_THAT(readable_ids_, ElementsAre(SizeIs(3), IsEmpty(), IsEmpty()));
 }
 
+// The second read returns a message's size and writes none of its bytes, as older kernels do for a header's padding.
+TEST(TunReaderTest, BytesThatTheKernelSkipsAreNotFromAnotherDevice) {
+  constexpr size_t kMessageSize = 200;
+  constexpr uint8_t kSecret = 0x45;
+  const auto read_message = [](int descriptor, void* buffer, size_t) -> ssize_t {
+    uint8_t value = 0;
+    if (read(descriptor, &value, 1) != 1) return -1;
+    if (value != 0) std::memset(buffer, value, kMessageSize);
+    std::memset(buffer, 0, sizeof(OffloadHeader));
+    return kMessageSize;
+  };
+  EventLoop loop;
+  std::vector<uint64_t> readable_ids;
+  TunReader reader(
+      loop, {.on_readable = [&](TenantId, uint64_t id) { readable_ids.push_back(id); }, .read_message = read_message});
+  const auto receive_packet = [&](PortId port, uint8_t value) {
+    std::array<int, 2> descriptors{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+    const FileDescriptor vm_socket(descriptors[0]);
+    EXPECT_EQ(write(vm_socket.get(), &value, 1), 1);
+    std::vector<FileDescriptor> queues;
+    queues.emplace_back(descriptors[1]);
+    reader.AddQueue({std::make_shared<AttachedDevice>(port, std::move(queues)), 0, &reader, &reader});
+    EXPECT_TRUE(loop.RunUntil([&] { return !readable_ids.empty(); }, 30s));
+    std::vector<datapath::Datagram> frames;
+    reader.Receive(std::exchange(readable_ids, {}).at(0), frames);
+    return packet::Bytes(frames.at(0).bytes.begin() + packet::kVmLinkHeaderSize, frames.at(0).bytes.end());
+  };
+  EXPECT_THAT(receive_packet(PortId{1}, kSecret), testing::Each(kSecret));
+  EXPECT_THAT(receive_packet(PortId{2}, 0), testing::Each(0));
+}
+
 TEST_F(TunPortsTest, DetachedDeviceIsNotReadAndThenClosed) {
   AttachDevice(PortId{1}, 3);
   PollQueues();

@@ -1,7 +1,5 @@
 #include "switch/io/tun_reader.h"
 
-#include <unistd.h>
-
 #include "common/logging.h"
 #include "switch/io/tun_offload.h"
 #include "switch/packet/ip_packet.h"
@@ -51,7 +49,7 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
   bool is_empty = false;
   for (size_t read_count = 0; !is_empty && read_count < kFramesPerReceive && frames.size() < kFramesPerReceive;
        ++read_count) {
-    const ssize_t size = read(device.queues[queue.index].get(), read_buffer_.data(), read_buffer_.size());
+    const ssize_t size = ReadMessage(queue_id, queue);
     if (size < 0 && errno == EBADFD) {
       if (queue.index == 0) spdlog::warn("the TUN device of port {} was deleted", ToNumber(device.port));
       queues_.erase(found);
@@ -68,6 +66,17 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
   if (!is_moving && !is_empty) return true;
   (is_moving ? moving_queue_ids_ : emptied_queue_ids_).push_back(queue_id);
   return false;
+}
+
+// A VM can enlarge its device's header with TUNSETVNETHDRSZ, and some kernels skip the extra bytes instead of writing
+// them. What the buffer held there is then taken for the VM's packet, so it must not be from another device.
+ssize_t TunReader::ReadMessage(uint64_t queue_id, const Queue& queue) {
+  if (std::exchange(dirty_queue_id_, queue_id) != queue_id)
+    std::memset(read_buffer_.data(), 0, std::exchange(dirty_byte_count_, 0));
+  const ssize_t size =
+      handlers_.read_message(queue.device->queues[queue.index].get(), read_buffer_.data(), read_buffer_.size());
+  if (size > 0) dirty_byte_count_ = std::max<size_t>(dirty_byte_count_, size);
+  return size;
 }
 
 const TunReader* TunReader::SelectReader(Queue& queue, size_t frame_count) const {

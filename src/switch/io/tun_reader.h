@@ -4,6 +4,8 @@
 // backlog moves to a reader that none of the others would move to, and returns once it is light again.
 #pragma once
 
+#include <unistd.h>
+
 #include <list>
 
 #include "common/event_loop.h"
@@ -24,6 +26,7 @@ class TunReader {
     // The owner then calls Receive until it returns false, and then MoveQueues and ResumeWatchers.
     std::function<void(TenantId tenant, uint64_t queue_id)> on_readable;
     std::function<void(const AttachedDevice& device)> on_malformed_message;
+    ssize_t (*read_message)(int descriptor, void* buffer, size_t size) = read;  // A test imitates other kernels.
   };
 
   TunReader(EventLoop& loop, Handlers handlers) : loop_(loop), handlers_(std::move(handlers)) {}
@@ -54,6 +57,8 @@ class TunReader {
 
   // Records a Receive of `frame_count` frames, and returns the reader for the next one.
   const TunReader* SelectReader(Queue& queue, size_t frame_count) const;
+  // Reads into `read_buffer_`, and returns as `read` does.
+  ssize_t ReadMessage(uint64_t queue_id, const Queue& queue);
   void TakePendingPackets(Queue& queue, std::vector<datapath::Datagram>& frames);
   // Returns the space for the packet.
   uint8_t* AddFrame(PortId port, size_t packet_size, std::vector<datapath::Datagram>& frames);
@@ -66,6 +71,9 @@ class TunReader {
   std::map<uint64_t, Queue> queues_;  // IDs are never reused, so a turn may outlive its queue.
   uint64_t next_queue_id_ = 0;
   std::vector<uint8_t> read_buffer_;
+  // `read_buffer_` is zero except for this many leading bytes, which are from this queue.
+  size_t dirty_byte_count_ = 0;
+  uint64_t dirty_queue_id_ = 0;
   packet::PacketArena frame_arena_;
   std::atomic<uint64_t> malformed_message_count_ = 0;
 };

@@ -15,7 +15,9 @@ uint8_t* TunWriter::Reserve(size_t size, uint32_t flow_hash, uint32_t tag) {
   return frame;
 }
 
-void TunWriter::Flush(DeliveryGuard& guard, Instant deadline, SendListener& listener) {
+void TunWriter::Flush(DeliveryGuard& guard, Instant deadline, std::span<const DeliveryGrant> grants,
+                      uint64_t passed_barrier, SendListener& listener) {
+  SlowTunWriters& slow_writers = ports_.slow_writers();
   for (std::span frames(output_frames_); !frames.empty();) {
     const PortId port = GetPort(frames.front());
     const auto device = ports_.ShareDevice(port);
@@ -24,30 +26,58 @@ void TunWriter::Flush(DeliveryGuard& guard, Instant deadline, SendListener& list
       port_packets_.push_back(frames[index].bytes.subspan(packet::kVmLinkHeaderSize));
     }
     for (std::span<const packet::ByteSpan> remaining = port_packets_; !remaining.empty();) {
-      const size_t packet_count = builder_.Build(remaining);
-      // Workers that write different flows then seldom share a descriptor's reference count and memory account.
-      const FileDescriptor* const queue =
-          device ? &device->queues[frames.front().flow_hash % device->queues.size()] : nullptr;
-      if (const SendResult result = WriteMessage(queue, guard, deadline); result == SendResult::kSent) {
-        listener.HandleSent(frames.front().tag, {}, packet_count);
-      } else {
-        for (const OutgoingPacket& frame : frames.first(packet_count)) listener.HandleUnsent(frame, result);
+      const std::span joined = frames.first(builder_.Build(remaining));
+      remaining = remaining.subspan(joined.size());
+      frames = frames.subspan(joined.size());
+      const TenantId tenant = grants[joined.front().tag].tenant;
+      SendResult result = SendResult::kNoDevice;
+      if (device) {
+        if (slow_writers.TryEnqueue(tenant, [&] { return CopyMessage(device, joined, grants, passed_barrier); }))
+          continue;
+        detector_.StartWrite();
+        result = WriteTunMessage(*device, joined.front().flow_hash, builder_.GetBuffers(), guard, deadline);
+        const Duration write_time = detector_.FinishWrite(tenant, joined.size());
+        if (write_time != Duration::zero()) slow_writers.StartWriter(tenant, write_time);
       }
-      remaining = remaining.subspan(packet_count);
-      frames = frames.subspan(packet_count);
+      if (result == SendResult::kSent) {
+        listener.HandleSent(joined.front().tag, {}, joined.size());
+      } else {
+        for (const OutgoingPacket& frame : joined) listener.HandleUnsent(frame, result);
+      }
     }
   }
   output_frames_.clear();
   output_arena_.Reset();
 }
 
+SlowTunWriters::Message TunWriter::CopyMessage(std::shared_ptr<const AttachedDevice> device,
+                                               std::span<const OutgoingPacket> frames,
+                                               std::span<const DeliveryGrant> grants, uint64_t passed_barrier) {
+  const OutgoingPacket& first = frames.front();
+  SlowTunWriters::Message message{.tenant = grants[first.tag].tenant,
+                                  .device = std::move(device),
+                                  .flow_hash = first.flow_hash,
+                                  .first_frame = {first.bytes.begin(), first.bytes.end()},
+                                  .packet_count = frames.size(),
+                                  .lease_expiry = Instant::max(),
+                                  .passed_barrier = passed_barrier};
+  for (const OutgoingPacket& frame : frames)
+    message.lease_expiry = std::min(message.lease_expiry, grants[frame.tag].lease.expiry);
+  for (const iovec& buffer : builder_.GetBuffers()) {
+    const auto* const bytes = static_cast<const uint8_t*>(buffer.iov_base);
+    message.bytes.insert(message.bytes.end(), bytes, bytes + buffer.iov_len);
+  }
+  return message;
+}
+
 // The kernel refuses with EBADFD if the device was deleted, and with EIO if it is down.
-SendResult TunWriter::WriteMessage(const FileDescriptor* device, DeliveryGuard& guard, Instant deadline) {
-  if (device == nullptr) return SendResult::kNoDevice;
-  const std::span<iovec> buffers = builder_.GetBuffers();
+SendResult WriteTunMessage(const AttachedDevice& device, uint32_t flow_hash, std::span<iovec> buffers,
+                           DeliveryGuard& guard, Instant deadline) {
+  // Workers that write different flows then seldom share a descriptor's reference count and memory account.
+  const FileDescriptor& queue = device.queues[flow_hash % device.queues.size()];
   int error = 0;
   guard.RunGuarded(buffers, deadline, [&] {
-    if (writev(device->get(), buffers.data(), static_cast<int>(buffers.size())) < 0) error = errno;
+    if (writev(queue.get(), buffers.data(), static_cast<int>(buffers.size())) < 0) error = errno;
   });
   if (error == 0) return SendResult::kSent;
   return error == EBADFD || error == EIO ? SendResult::kNoDevice : ClassifyFailure(buffers[0]);

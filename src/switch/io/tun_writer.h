@@ -9,28 +9,43 @@
 
 namespace epochwall::vswitch {
 
+// Shared by consecutive frames.
+struct DeliveryGrant {
+  TenantId tenant{};
+  lease::Lease lease;
+};
+
+SendResult WriteTunMessage(const AttachedDevice& device, uint32_t flow_hash, std::span<iovec> buffers,
+                           DeliveryGuard& guard, Instant deadline);
+
 class TunWriter {
  public:
   explicit TunWriter(const TunPorts& ports) : ports_(ports) {}
 
   // Returns `size` bytes for a VM-link frame.
   uint8_t* Reserve(size_t size, uint32_t flow_hash, uint32_t tag);
-  // What has not been written at `deadline` is voided.
-  void Flush(DeliveryGuard& guard, Instant deadline, SendListener& listener);
+  // What has not been written at `deadline` is voided. The frames' tags index `grants`. `listener` is not told of
+  // the frames that go to SlowTunWriters.
+  void Flush(DeliveryGuard& guard, Instant deadline, std::span<const DeliveryGrant> grants, uint64_t passed_barrier,
+             SendListener& listener);
+  void ForgetTenants() { detector_.ForgetTenants(); }
 
   bool IsFull() const { return output_arena_.GetUsedByteCount() >= kMaxBatchBytes; }
 
  private:
   static constexpr size_t kMaxBatchBytes = 128 << 10;
 
-  // Writes what `builder_` holds. `device` may be null.
-  SendResult WriteMessage(const FileDescriptor* device, DeliveryGuard& guard, Instant deadline);
+  // Copies what `builder_` has built from `frames`.
+  SlowTunWriters::Message CopyMessage(std::shared_ptr<const AttachedDevice> device,
+                                      std::span<const OutgoingPacket> frames, std::span<const DeliveryGrant> grants,
+                                      uint64_t passed_barrier);
 
   const TunPorts& ports_;
   packet::PacketArena output_arena_;
   std::vector<OutgoingPacket> output_frames_;
   std::vector<packet::ByteSpan> port_packets_;
   TunMessageBuilder builder_;
+  SlowWriteDetector detector_;
 };
 
 }  // namespace epochwall::vswitch

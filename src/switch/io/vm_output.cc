@@ -12,6 +12,11 @@ constexpr Duration kMaxFlushTime = 400us;
 // Smaller batches would raise the time per frame, which would make them smaller still.
 constexpr int64_t kMinTimedFrameCount = 64;
 
+DropReason GetDropReason(SendResult result) {
+  if (result == SendResult::kVoided) return DropReason::kLeaseExpired;
+  return result == SendResult::kNoDevice ? DropReason::kNoDevice : DropReason::kSendFailed;
+}
+
 }  // namespace
 
 // The VM link's frames are smaller than the tunnel's datagrams.
@@ -19,6 +24,7 @@ VmOutput::VmOutput(const FileDescriptor& socket, const TunPorts& tun_ports, Fair
                    PacketProcessor& processor)
     : scheduler_(scheduler),
       processor_(processor),
+      slow_writers_(tun_ports.slow_writers()),
       listeners_(GetLocalEndpoint(socket)),
       queue_(socket, {.max_segment_size = packet::kMaxTunnelDatagramSize,
                       .guard = &guard_,
@@ -39,6 +45,7 @@ void VmOutput::SetHeavyAccount(TenantId account) {
 void VmOutput::ClearCaches() {
   other_frame_times_.clear();
   listeners_.ClearCache();
+  tun_writer_.ForgetTenants();
 }
 
 void VmOutput::Flush() {
@@ -51,6 +58,19 @@ void VmOutput::Flush() {
   }
   frame_count_ = 0;
   passed_barrier_.store(UINT64_MAX, std::memory_order_release);
+  if (slow_writers_.has_finished_messages()) [[unlikely]]
+    CountSlowWrites();
+}
+
+void VmOutput::CountSlowWrites() {
+  for (const SlowTunWriters::Message& message : slow_writers_.TakeFinishedMessages()) {
+    if (message.result) tun_counters_.CountMessage(*message.result, message.packet_count);
+    if (message.result == SendResult::kSent) continue;
+    processor_.RecordIoDrop({.reason = message.result ? GetDropReason(*message.result) : DropReason::kReceiveOverflow,
+                             .tenant = message.tenant,
+                             .packet_count = message.packet_count,
+                             .bytes = message.first_frame});
+  }
 }
 
 // Once the deadline has passed, the rest of the batch is voided too, so the frames stay in order.
@@ -59,7 +79,7 @@ void VmOutput::SendFrames() {
     const Instant deadline = std::exchange(deadline_, Instant::max());
     queue_.SetDeadline(deadline);
     queue_.Flush();
-    tun_writer_.Flush(guard_, deadline, *this);
+    tun_writer_.Flush(guard_, deadline, grants_, passed_barrier_.load(std::memory_order_relaxed), *this);
     grants_.clear();
     for (const VoidedFrame& frame : std::exchange(voided_frames_, {})) {
       std::ranges::copy(frame.bytes, Reserve(frame.grant.tenant, frame.udp_address, frame.bytes.size(), frame.flow_hash,
@@ -74,8 +94,7 @@ void VmOutput::HandleSent(uint32_t tag, Endpoint destination, size_t packet_coun
 }
 
 void VmOutput::HandleUnsent(const OutgoingPacket& packet, SendResult result) {
-  Grant grant = grants_[packet.tag];
-  DropReason reason = result == SendResult::kNoDevice ? DropReason::kNoDevice : DropReason::kSendFailed;
+  DeliveryGrant grant = grants_[packet.tag];
   if (result == SendResult::kVoided) {
     grant.lease.expiry = std::max(grant.lease.expiry, processor_.GetDeliveryExpiry(grant.lease.epoch));
     if (grant.lease.expiry > BootClock::now()) {
@@ -83,11 +102,10 @@ void VmOutput::HandleUnsent(const OutgoingPacket& packet, SendResult result) {
           {grant, packet.destination, packet.flow_hash, {packet.bytes.begin(), packet.bytes.end()}});
       return;
     }
-    reason = DropReason::kLeaseExpired;
   }
   GetCounters(packet.destination).CountMessage(result, 1);
   scheduler_.CountMessage(grant.tenant);
-  processor_.RecordIoDrop({.reason = reason, .tenant = grant.tenant, .bytes = packet.bytes});
+  processor_.RecordIoDrop({.reason = GetDropReason(result), .tenant = grant.tenant, .bytes = packet.bytes});
 }
 
 }  // namespace epochwall::vswitch

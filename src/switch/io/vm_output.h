@@ -40,7 +40,9 @@ class VmOutput final : private SendListener {
   bool IsFull() const;
   // As in datapath::Output, with rising numbers. Any thread may call these two.
   void StartBarrier(uint64_t barrier) { last_barrier_ = barrier; }
-  bool HasPassedBarrier(uint64_t barrier) const { return passed_barrier_ >= barrier; }
+  bool HasPassedBarrier(uint64_t barrier) const {
+    return passed_barrier_ >= barrier && slow_writers_.HasPassedBarrier(barrier);
+  }
 
   // The account whose frames dominate the batches from now on.
   void SetHeavyAccount(TenantId account);
@@ -62,30 +64,27 @@ class VmOutput final : private SendListener {
   }
 
  private:
-  // Shared by consecutive frames.
-  struct Grant {
-    TenantId tenant{};
-    lease::Lease lease;
-  };
   struct VoidedFrame {
-    Grant grant;
+    DeliveryGrant grant;
     Endpoint udp_address;
     uint32_t flow_hash = 0;
     packet::Bytes bytes;
   };
 
   void SendFrames();
+  void CountSlowWrites();
   void HandleSent(uint32_t tag, Endpoint destination, size_t packet_count) override;
   void HandleUnsent(const OutgoingPacket& packet, SendResult result) override;
   SendCounters& GetCounters(Endpoint udp_address) { return udp_address == Endpoint{} ? tun_counters_ : udp_counters_; }
 
   FairScheduler& scheduler_;
   PacketProcessor& processor_;
+  SlowTunWriters& slow_writers_;
   DeliveryGuard guard_;
   ListenerProbe listeners_;
   SendQueue queue_;
   TunWriter tun_writer_;
-  std::vector<Grant> grants_;  // Indexed by the frames' tags.
+  std::vector<DeliveryGrant> grants_;  // Indexed by the frames' tags.
   Instant deadline_ = Instant::max();
   std::vector<VoidedFrame> voided_frames_;
   int64_t frame_count_ = 0;

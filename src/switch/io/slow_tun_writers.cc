@@ -1,0 +1,158 @@
+#include "switch/io/slow_tun_writers.h"
+
+#include "common/cpu_time.h"
+#include "common/logging.h"
+#include "switch/io/tun_writer.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+// An ordinary VM takes less than this for a write.
+constexpr Duration kWriteAllowance = 10us;
+constexpr Duration kPacketAllowance = 2us;
+// A tenant is slow once the rest exceeds half of the thread's time by kMaxExcessTime. An interrupt can prolong any
+// write, so that takes several writes, or one of kMaxWriteTime.
+constexpr int kLeakDivisor = 2;
+constexpr Duration kMaxExcessTime = 5ms;
+constexpr Duration kMaxExcessPerWrite = 2ms;
+constexpr Duration kMaxWriteTime = 20ms;
+constexpr Duration kCpuReadInterval = 1ms;
+
+// A VM that alternates between slow and fast writes gets about one part in this many of a worker.
+constexpr int kWriterTimeFactor = 100;
+constexpr Duration kMaxWriterTime = 60s;
+// The switch reports an epoch as enforced only when the messages from before it are finished.
+constexpr Duration kMaxQueueTime = 250ms;
+constexpr size_t kMaxQueuedMessageCount = 4096;
+constexpr size_t kMaxQueuedByteCount = 8 << 20;
+
+Instant GetStopTime(Duration write_time) {
+  return BootClock::now() + std::min(std::max(write_time, kMaxExcessTime) * kWriterTimeFactor, kMaxWriterTime);
+}
+
+}  // namespace
+
+void SlowWriteDetector::StartWrite() {
+  start_time_ = BootClock::now();
+  if (start_time_ < cpu_read_time_ + kCpuReadInterval) return;
+  cpu_read_time_ = start_time_;
+  cpu_time_ = GetThreadCpuTime();
+}
+
+Duration SlowWriteDetector::FinishWrite(TenantId tenant, size_t packet_count) {
+  const Duration allowance = kWriteAllowance + static_cast<int>(packet_count) * kPacketAllowance;
+  if (BootClock::now() - start_time_ <= kLeakDivisor * allowance) [[likely]]
+    return {};
+  // A lower bound: it assumes that the thread ran from the last reading to the start of the write.
+  const Duration start_cpu_time = cpu_time_ + (start_time_ - cpu_read_time_);
+  cpu_read_time_ = BootClock::now();
+  cpu_time_ = GetThreadCpuTime();
+  const Duration write_time = std::max(cpu_time_ - start_cpu_time, Duration::zero());
+
+  Load& load = loads_[tenant];
+  load.excess_time = std::max(load.excess_time - (start_time_ - load.update_time) / kLeakDivisor, Duration::zero()) +
+                     std::min(write_time - write_time / kLeakDivisor - allowance, kMaxExcessPerWrite);
+  load.update_time = cpu_read_time_;
+  if (load.excess_time < kMaxExcessTime && write_time < kMaxWriteTime) return {};
+  load.excess_time = {};
+  return write_time;
+}
+
+SlowTunWriters::~SlowTunWriters() {
+  std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  for (auto& [tenant, writer] : writers_) writer.has_work.notify_one();
+  has_progress_.wait(lock, [&] { return writers_.empty(); });
+}
+
+void SlowTunWriters::StartWriter(TenantId tenant, Duration write_time) {
+  const std::lock_guard lock(mutex_);
+  Writer& writer = writers_[tenant];
+  writer.stop_time = std::max(writer.stop_time, GetStopTime(write_time));
+  if (writer.thread.joinable()) return;
+  try {
+    writer.thread = std::jthread([this, tenant, &writer] { RunWriter(tenant, writer); });
+    ++writer_count_;
+  } catch (const std::system_error& error) {
+    spdlog::error("cannot start a thread for the TUN devices of tenant {}: {}", ToNumber(tenant), error.what());
+    writers_.erase(tenant);
+  }
+}
+
+bool SlowTunWriters::TryEnqueue(TenantId tenant, absl::FunctionRef<Message()> make_message) {
+  if (writer_count_ == 0) [[likely]]
+    return false;
+  const std::lock_guard lock(mutex_);
+  const auto found = writers_.find(tenant);
+  if (found == writers_.end()) return false;
+  Writer& writer = found->second;
+  Message message = make_message();
+  passed_barriers_.insert(message.passed_barrier);
+  if (writer.messages.size() >= kMaxQueuedMessageCount || writer.byte_count >= kMaxQueuedByteCount) {
+    FinishMessage(std::move(message));
+    return true;
+  }
+  message.enqueue_time = BootClock::now();
+  writer.byte_count += message.bytes.size();
+  writer.messages.push_back(std::move(message));
+  writer.has_work.notify_one();
+  return true;
+}
+
+void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
+  pthread_setname_np(pthread_self(), "slow-tun-writer");
+  DeliveryGuard guard;
+  SlowWriteDetector detector;
+  std::unique_lock lock(mutex_);
+  const auto has_work = [&] { return is_stopping_ || !writer.messages.empty(); };
+  while (writer.has_work.wait_for(lock, writer.stop_time - BootClock::now(), has_work) && !is_stopping_) {
+    Message message = std::move(writer.messages.front());
+    writer.messages.pop_front();
+    writer.byte_count -= message.bytes.size();
+    lock.unlock();
+    Duration write_time{};
+    if (message.device->is_detached) {
+      message.result = SendResult::kNoDevice;
+    } else if (BootClock::now() < message.enqueue_time + kMaxQueueTime) {
+      iovec buffer{message.bytes.data(), message.bytes.size()};
+      detector.StartWrite();
+      message.result = WriteTunMessage(*message.device, message.flow_hash, {&buffer, 1}, guard, message.lease_expiry);
+      write_time = detector.FinishWrite(tenant, message.packet_count);
+    }
+    message.device.reset();  // Closing a queue may block.
+    lock.lock();
+    if (write_time != Duration::zero()) writer.stop_time = std::max(writer.stop_time, GetStopTime(write_time));
+    FinishMessage(std::move(message));
+  }
+  const std::jthread previous_thread = std::exchange(stopped_thread_, std::move(writer.thread));
+  writers_.erase(tenant);
+  --writer_count_;
+  has_progress_.notify_all();
+  lock.unlock();
+}
+
+void SlowTunWriters::FinishMessage(Message message) {
+  passed_barriers_.erase(passed_barriers_.find(message.passed_barrier));
+  if (passed_barriers_.empty()) has_progress_.notify_all();
+  finished_messages_.push_back(std::move(message));
+  has_finished_messages_ = true;
+}
+
+std::vector<SlowTunWriters::Message> SlowTunWriters::TakeFinishedMessages() {
+  const std::lock_guard lock(mutex_);
+  has_finished_messages_ = false;
+  return std::exchange(finished_messages_, {});
+}
+
+bool SlowTunWriters::HasPassedBarrier(uint64_t barrier) const {
+  if (writer_count_ == 0) return true;
+  const std::lock_guard lock(mutex_);
+  return passed_barriers_.empty() || *passed_barriers_.begin() >= barrier;
+}
+
+void SlowTunWriters::WaitUntilEmpty() {
+  std::unique_lock lock(mutex_);
+  has_progress_.wait_for(lock, kMaxQueueTime, [&] { return passed_barriers_.empty(); });
+}
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,101 @@
+// Takes the TUN writes of tenants with slow VMs off the workers.
+//
+// A write runs the VM's receive path, including its firewall, on the calling thread, so the VM decides how long it
+// takes. A tenant whose writes are slow gets a queue and a thread of its own, until they have been fast for a while.
+// All workers then add to that queue, which keeps flows in order. See
+// journal/bug-guests-guest-firewall-hangs-switch.md.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <thread>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
+#include "common/clock.h"
+#include "common/ids.h"
+#include "switch/io/send_counters.h"
+#include "switch/packet/bytes.h"
+
+namespace epochwall::vswitch {
+
+struct AttachedDevice;
+
+// Times one thread's writes. Only CPU time counts, because the thread may be preempted or paused during a write.
+class SlowWriteDetector {
+ public:
+  void StartWrite();
+  // Returns the write's CPU time if it shows that the tenant is slow, and otherwise zero.
+  Duration FinishWrite(TenantId tenant, size_t packet_count);
+  void ForgetTenants() { loads_.clear(); }
+
+ private:
+  // A leaky bucket.
+  struct Load {
+    Duration excess_time{};
+    Instant update_time{};
+  };
+
+  Instant start_time_{};
+  // Reading the CPU time is a system call, so one reading serves several writes.
+  Duration cpu_time_{};
+  Instant cpu_read_time_{};
+  absl::flat_hash_map<TenantId, Load> loads_;
+};
+
+// Thread-safe.
+class SlowTunWriters {
+ public:
+  struct Message {
+    TenantId tenant{};
+    std::shared_ptr<const AttachedDevice> device;
+    uint32_t flow_hash = 0;
+    packet::Bytes bytes;        // Of one write.
+    packet::Bytes first_frame;  // Describes a drop.
+    size_t packet_count = 0;
+    Instant lease_expiry{};
+    uint64_t passed_barrier = 0;  // The last delivery barrier that started before the packets were reserved.
+    Instant enqueue_time{};
+    std::optional<SendResult> result;  // Stays empty if the queue was too long.
+  };
+
+  ~SlowTunWriters();
+
+  // `write_time` is from a SlowWriteDetector. Does nothing if no thread can be created.
+  void StartWriter(TenantId tenant, Duration write_time);
+  // Returns false if the tenant has no writer, and then all of its earlier messages are finished.
+  bool TryEnqueue(TenantId tenant, absl::FunctionRef<Message()> make_message);
+  bool has_finished_messages() const { return has_finished_messages_.load(std::memory_order_relaxed); }
+  std::vector<Message> TakeFinishedMessages();
+  bool HasPassedBarrier(uint64_t barrier) const;
+  // Gives up after the time for which a message may be queued.
+  void WaitUntilEmpty();
+
+ private:
+  struct Writer {
+    std::deque<Message> messages;
+    size_t byte_count = 0;
+    Instant stop_time{};
+    std::condition_variable has_work;
+    std::jthread thread;
+  };
+
+  void RunWriter(TenantId tenant, Writer& writer);
+  void FinishMessage(Message message);
+
+  std::atomic<size_t> writer_count_ = 0;
+  std::atomic<bool> has_finished_messages_ = false;
+  mutable std::mutex mutex_;
+  std::condition_variable has_progress_;
+  bool is_stopping_ = false;
+  std::map<TenantId, Writer> writers_;
+  std::multiset<uint64_t> passed_barriers_;  // Of the unfinished messages.
+  std::vector<Message> finished_messages_;
+  std::jthread stopped_thread_;  // The next one to stop joins it.
+};
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,120 @@
+#include "switch/io/slow_tun_writers.h"
+
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include "common/cpu_time.h"
+#include "common/local_socket.h"
+#include "switch/io/tun_ports.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr TenantId kTenant{1};
+
+// A blocking socket stands in for the device. Writing kLargeSize bytes lasts until the test reads them.
+class SlowTunWritersTest : public testing::Test {
+ protected:
+  static constexpr size_t kLargeSize = 1 << 16;
+
+  SlowTunWritersTest() {
+    std::array<int, 2> descriptors{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors.data()), 0);
+    const int buffer_size = 4096;
+    setsockopt(descriptors[1], SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof buffer_size);
+    vm_socket_ = FileDescriptor(descriptors[0]);
+    std::vector<FileDescriptor> queues;
+    queues.emplace_back(descriptors[1]);
+    device_ = std::make_shared<AttachedDevice>(PortId{1}, std::move(queues));
+    writers_.StartWriter(kTenant, 1s);
+  }
+
+  bool Enqueue(TenantId tenant, size_t size, Instant lease_expiry = Instant::max()) {
+    return writers_.TryEnqueue(tenant, [&] {
+      return SlowTunWriters::Message{
+          .device = device_, .bytes = packet::Bytes(size), .lease_expiry = lease_expiry, .passed_barrier = 4};
+    });
+  }
+  // On a loaded machine, a message may expire before the thread runs.
+  void BlockWriter() {
+    while (!WaitUntilReadable(vm_socket_, BootClock::now() + 1ms)) {
+      if (writers_.HasPassedBarrier(5)) Enqueue(kTenant, kLargeSize);
+    }
+    writers_.TakeFinishedMessages();
+  }
+  std::vector<std::optional<SendResult>> UnblockWriter() {
+    packet::Bytes buffer(kLargeSize);
+    EXPECT_EQ(recv(vm_socket_.get(), buffer.data(), buffer.size(), MSG_WAITALL), kLargeSize);
+    while (!writers_.HasPassedBarrier(5)) writers_.WaitUntilEmpty();
+    std::vector<std::optional<SendResult>> results;
+    for (const SlowTunWriters::Message& message : writers_.TakeFinishedMessages()) results.push_back(message.result);
+    return results;
+  }
+  bool HasUnreadBytes() { return WaitUntilReadable(vm_socket_, BootClock::now()); }
+
+  FileDescriptor vm_socket_;
+  std::shared_ptr<AttachedDevice> device_;
+  SlowTunWriters writers_;
+};
+
+TEST_F(SlowTunWritersTest, UnfinishedMessageDelaysOnlyLaterBarriersAndNoOtherTenant) {
+  BlockWriter();
+  EXPECT_TRUE(writers_.HasPassedBarrier(4));
+  EXPECT_FALSE(writers_.HasPassedBarrier(5));
+  EXPECT_FALSE(Enqueue(TenantId{2}, 1));
+  EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent));
+}
+
+TEST_F(SlowTunWritersTest, MessageIsNotWrittenAfterItsLease) {
+  BlockWriter();
+  Enqueue(kTenant, 1, BootClock::now());
+  EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, testing::Ne(SendResult::kSent)));
+  EXPECT_FALSE(HasUnreadBytes());
+}
+
+TEST_F(SlowTunWritersTest, MessageIsNotWrittenToADetachedDevice) {
+  BlockWriter();
+  Enqueue(kTenant, 1);
+  device_->is_detached = true;
+  EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, SendResult::kNoDevice));
+  EXPECT_FALSE(HasUnreadBytes());
+}
+
+TEST_F(SlowTunWritersTest, MessageThatADrainHasGivenUpOnIsDropped) {
+  BlockWriter();
+  Enqueue(kTenant, 1);
+  writers_.WaitUntilEmpty();
+  EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, std::nullopt));
+  EXPECT_FALSE(HasUnreadBytes());
+}
+
+TEST_F(SlowTunWritersTest, FullQueueDropsAtOnce) {
+  BlockWriter();
+  for (int count = 0; count < 5000; ++count) Enqueue(kTenant, 1, BootClock::now());
+  EXPECT_EQ(writers_.TakeFinishedMessages().size(), 5000 - 4096);
+  EXPECT_EQ(UnblockWriter().size(), 1 + 4096);
+}
+
+TEST_F(SlowTunWritersTest, WriterStopsOnceTheWritesAreFast) {
+  writers_.StartWriter(TenantId{2}, 1ms);
+  const Instant deadline = BootClock::now() + 30s;
+  while (Enqueue(TenantId{2}, 1, BootClock::now())) {
+    ASSERT_LT(BootClock::now(), deadline);
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+TEST(SlowWriteDetectorTest, CountsCpuTimeButNotPauses) {
+  SlowWriteDetector detector;
+  detector.StartWrite();
+  std::this_thread::sleep_for(30ms);
+  EXPECT_EQ(detector.FinishWrite(kTenant, 1), Duration::zero());
+  detector.StartWrite();
+  for (const Duration end_time = GetThreadCpuTime() + 30ms; GetThreadCpuTime() < end_time;) continue;
+  EXPECT_GE(detector.FinishWrite(kTenant, 1), 29ms);
+}
+
+}  // namespace
+}  // namespace epochwall::vswitch

@@ -1,5 +1,6 @@
 // GET and DELETE /v1/connections.
 #include "control/inspection/handlers.h"
+#include "control/inspection/missed_ports.h"
 #include "control/inspection/renderer.h"
 
 namespace epochwall::inspection {
@@ -55,23 +56,32 @@ HostIds SelectHostsWithMoreRecords(const Answers& answers, uint32_t limit) {
   return hosts;
 }
 
-using EpochsByHost = std::map<std::string, Epoch>;
+void RespondToDeletion(const Inspection& inspection, const proto::SwitchQuery& query, Answers answers) {
+  uint64_t initiator_count = 0;
+  uint64_t responder_count = 0;
+  for (const auto& [host_id, answer] : answers.by_host) {
+    initiator_count += answer.deletion().initiator_count();
+    responder_count += answer.deletion().responder_count();
+    if (answer.deletion().is_unacknowledged())
+      answers.failures.try_emplace(host_id, "one of its holders has not acknowledged the deletion");
+  }
+  ReportUnboundPorts(inspection, TenantId{query.tenant()}, query.deletion().filter(), answers);
+  inspection.Respond({{"initiator_count", initiator_count}, {"responder_count", responder_count}}, answers);
+}
 
-// A port's new host that scanned its table before it applied the migration restores the port's entries afterwards.
-// `applied_epochs` are from before the query, and lack the hosts that did not get it.
-void ReportMigrations(const policy::Store& store, TenantId tenant, const EpochsByHost& applied_epochs,
-                      Answers& answers) {
-  const policy::Scope* const scope = store.FindScope(tenant);
-  if (scope == nullptr) return;
-  scope->ports().VisitAll([&](const auto& entry) {
-    const policy::Port& port = *entry.second;
-    const policy::Host* const host = port.previous_host == HostNumber{} ? nullptr : store.FindHost(port.host_number);
-    if (host == nullptr) return;
-    const auto applied = applied_epochs.find(host->host_id);
-    if (applied == applied_epochs.end() || applied->second < port.binding) {
-      answers.failures.try_emplace(host->host_id, "a port is migrating to it");
-    }
-  });
+// The second round, for the hosts that have answered the announcement. See switch/core/query_registry.h.
+void SendDeletion(Inspection& inspection, const proto::SwitchQuery& query, Answers announced) {
+  HostIds hosts;
+  replication::QueryOptions options{.awaits_unreachable_hosts = true};
+  for (const auto& [host_id, answer] : announced.by_host) {
+    hosts.push_back(host_id);
+    options.is_repeatable &= answer.accepts_deletion();
+  }
+  auto respond = [&inspection, query, failures = std::move(announced.failures)](Answers answers) {
+    answers.failures.insert(failures.begin(), failures.end());
+    RespondToDeletion(inspection, query, std::move(answers));
+  };
+  inspection.SendQuery(hosts, query, std::move(respond), replication::kDeletionQueryTimeout, options);
 }
 
 class Listing : public std::enable_shared_from_this<Listing> {
@@ -122,7 +132,15 @@ void ListConnections(Inspection& inspection) {
     query.mutable_connections()->set_limit(limit);
     inspection.SendQuery(hosts_with_more, query,
                          [&inspection, answers = std::move(answers), limit](Answers more) mutable {
-                           for (auto& [host_id, answer] : more.by_host) answers.by_host[host_id] = std::move(answer);
+                           // A count that is complete stays, whatever has happened to the host since.
+                           for (auto& [host_id, answer] : more.by_host) {
+                             if (more.failures.empty() || answers.failures.contains(host_id)) {
+                               answers.by_host[host_id] = std::move(answer);
+                             } else {
+                               answers.by_host[host_id].mutable_connections()->mutable_records()->Swap(
+                                   answer.mutable_connections()->mutable_records());
+                             }
+                           }
                            std::make_shared<Listing>(inspection, std::move(answers), limit)->Render(0);
                          });
   });
@@ -145,24 +163,15 @@ void DeleteConnections(Inspection& inspection) {
   if (has_filter == api::ReadBoolean("all", json::value(inspection.call().FindParameter("all").value_or("false")))) {
     throw api::ApiError(400, "BadRequest", "Deleting connections requires either a filter or all=true.");
   }
-  const HostIds hosts = inspection.ListHosts(tenant);
-  EpochsByHost applied_epochs;
-  for (const std::string& host_id : hosts) {
-    applied_epochs[host_id] = inspection.replicator().hosts().GetStatus(BootClock::now(), host_id).applied_epoch;
-  }
-  inspection.SendQuery(hosts, query, [&inspection, tenant, applied_epochs](Answers answers) {
-    ReportMigrations(inspection.replicator().store(), tenant, applied_epochs, answers);
-    uint64_t initiator_count = 0;
-    uint64_t responder_count = 0;
-    for (const auto& [host_id, answer] : answers.by_host) {
-      initiator_count += answer.deletion().initiator_count();
-      responder_count += answer.deletion().responder_count();
-      if (answer.deletion().is_unacknowledged())
-        answers.failures[host_id] = "one of its holders has not acknowledged the deletion";
-      if (answer.deletion().was_restoring()) answers.failures[host_id] = "it is restoring connections";
-    }
-    inspection.Respond({{"initiator_count", initiator_count}, {"responder_count", responder_count}}, answers);
-  });
+  query.set_nonce(GenerateNonce());
+  proto::SwitchQuery announcement;
+  announcement.set_tenant(query.tenant());
+  announcement.set_announced_deletion(query.nonce());
+  announcement.mutable_drops();  // A kind that every release answers at once.
+  inspection.SendQuery(
+      inspection.ListHosts(tenant), announcement,
+      [&inspection, query](Answers announced) { SendDeletion(inspection, query, std::move(announced)); },
+      replication::kDeletionAnnouncementTimeout);
 }
 
 }  // namespace epochwall::inspection

@@ -47,8 +47,7 @@ void RespondWithDeniedConnections(const Inspection& inspection, const Answers& a
       sample.push_back(std::move(connection));
     }
   }
-  json::object body{{"denied_connection_count", denied_count},
-                    {"host_count", answers.by_host.size() + answers.failures.size()}};
+  json::object body{{"denied_connection_count", denied_count}, {"host_count", answers.CountHosts()}};
   body["sample"] = std::move(sample);
   inspection.Respond(std::move(body), answers);
 }

@@ -2,18 +2,19 @@
 
 #include <fmt/format.h>
 
+#include <random>
+
 #include "absl/cleanup/cleanup.h"
 #include "common/cpu_time.h"
 #include "control/api/protocols.h"
 #include "control/api/store/resource_ids.h"
 #include "control/api/store/resource_names.h"
+#include "control/inspection/missed_ports.h"
 
 namespace epochwall::inspection {
 namespace {
 
 constexpr uint32_t kQueryFormatVersion = 1;
-// Only a switch that is paused or overloaded uses this up: the controller does not wait for unreachable ones.
-constexpr Duration kQueryTimeout = 5s;
 constexpr size_t kMaxForegroundAnswerBytes = 32 << 10;
 constexpr size_t kRecordBudget = 2000;
 // An estimate of what routing a query and receiving its answer costs, which happens outside RunCharged.
@@ -31,6 +32,8 @@ Answers DecodeAnswers(const replication::QueryResult& result, proto::SwitchQuery
   for (const auto& [host_id, bytes] : result.answers) {
     proto::SwitchAnswer answer;
     if (answer.ParseFromString(bytes) && IsAnswerTo(answer, kind)) {
+      if (answer.was_restoring() || answer.deletion().was_restoring())
+        answers.failures[host_id] = "it is restoring connections";
       answers.by_host[host_id] = std::move(answer);
     } else {
       answers.failures[host_id] = answer.has_error() ? answer.error() : "malformed answer";
@@ -40,6 +43,11 @@ Answers DecodeAnswers(const replication::QueryResult& result, proto::SwitchQuery
 }
 
 }  // namespace
+
+size_t Answers::CountHosts() const {
+  return by_host.size() +
+         std::ranges::count_if(failures, [&](const auto& item) { return !by_host.contains(item.first); });
+}
 
 std::optional<uint8_t> Inspection::FindProtocol() const {
   const std::optional<std::string> text = call_.FindParameter("protocol");
@@ -102,10 +110,19 @@ HostIds Inspection::SelectHosts(TenantId tenant) const {
                          tenant == TenantId{} ? "is not a registered host" : "does not hold the project");
 }
 
-void Inspection::SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle) {
+void Inspection::SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle,
+                           Duration timeout, replication::QueryOptions options) {
   if (hosts.empty()) return handle({});  // To the relays, no host would mean every host.
   environment_->cpu_limiter.Charge(caller_.tenant, hosts.size() * kTransportMicrosecondsPerHost);
   query.set_format_version(kQueryFormatVersion);
+  query.set_min_epoch(replicator().store().applied_epoch());
+  if (query.nonce() == 0) query.set_nonce(GenerateNonce());
+  if (query.has_connections() || query.has_deletion() || query.has_dry_run()) {
+    handle = [this, tenant = TenantId{query.tenant()}, next = std::move(handle)](Answers answers) {
+      ReportMigrations(replicator().store(), tenant, start_epoch_, answers);
+      next(std::move(answers));
+    };
+  }
   const auto payload = std::make_shared<std::string>();
   auto receive = [self = shared_from_this(), kind = query.kind_case(),
                   handle = std::move(handle)](std::optional<replication::QueryResult> result) {
@@ -115,9 +132,9 @@ void Inspection::SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::
   const bool is_large = query.has_dry_run();
   RunDetached(
       is_large, [payload, query = std::move(query)] { *payload = query.SerializeAsString(); },
-      [this, hosts, payload, receive = std::move(receive)] {
-        replicator().hosts().SendQuery(BootClock::now(), {.host_ids = hosts}, std::move(*payload), kQueryTimeout,
-                                       receive);
+      [this, hosts, payload, timeout, options, receive = std::move(receive)] {
+        replicator().hosts().SendQuery(BootClock::now(), {.host_ids = hosts}, std::move(*payload), timeout, receive,
+                                       options);
       });
 }
 
@@ -175,6 +192,11 @@ void Inspection::Respond(json::object body, const Answers& answers, std::string_
   std::string text = json::serialize(body);
   text.insert(text.size() - 1, more_fields);
   Respond(api::MakeJsonResponse(200, std::move(text)));
+}
+
+uint64_t GenerateNonce() {
+  thread_local std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1)(device);
 }
 
 uint32_t GetLimitPerHost(uint32_t limit, size_t host_count) {

@@ -10,6 +10,7 @@
 #include "control/api/request/call.h"
 #include "control/inspection/endpoints.h"
 #include "proto/query.pb.h"
+#include "protocol/replication/query_timings.h"
 
 namespace epochwall::inspection {
 
@@ -18,8 +19,10 @@ namespace json = boost::json;
 using HostIds = std::vector<std::string>;
 
 struct Answers {
+  size_t CountHosts() const;
+
   std::map<std::string, proto::SwitchAnswer> by_host;  // All of the query's kind.
-  std::map<std::string, std::string> failures;         // Why each other host is missing.
+  std::map<std::string, std::string> failures;         // Why a host's answer is missing or incomplete.
 };
 
 // What all inspections share.
@@ -56,7 +59,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   HostIds SelectHosts(TenantId tenant) const;
 
   // Calls `handle` once, unless this controller stops being active, which is answered here.
-  void SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle);
+  void SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle,
+                 Duration timeout = replication::kQueryTimeout, replication::QueryOptions options = {});
   // Executes and undoes `write`. Calls `handle` with its deltas, or answers with its error.
   void ExecuteDryRun(HttpRequest write, const api::RequestTime& time, std::function<void(api::Deltas)> handle);
   // Runs `task` now, and charges its CPU time to the caller's project. What it throws fails the request.
@@ -78,8 +82,12 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   api::Caller caller_;
   api::Call call_;
   sequencer::Sequencer::Responder respond_;
+  Epoch start_epoch_ = replicator().store().applied_epoch();
   bool is_charging_ = false;
 };
+
+// For proto::SwitchQuery.
+uint64_t GenerateNonce();
 
 // How many records to ask of each host for a response of `limit`, so that a large fleet sends few that go unused.
 uint32_t GetLimitPerHost(uint32_t limit, size_t host_count);

@@ -40,12 +40,9 @@ class StatusReport {
   }
 
   json::object Render(const Answers& answers) && {
-    json::object body{{"problems", std::move(problems_)},
-                      {"epoch", epoch_},
-                      {"host_count", answers.by_host.size() + answers.failures.size()},
-                      {"answered_host_count", answers.by_host.size()},
-                      {"entry_count", entry_count_},
-                      {"versions", json::value_from(versions_)},
+    json::object body{{"problems", std::move(problems_)},      {"epoch", epoch_},
+                      {"host_count", answers.CountHosts()},    {"answered_host_count", answers.by_host.size()},
+                      {"entry_count", entry_count_},           {"versions", json::value_from(versions_)},
                       {"earliest_certificate_expiry", nullptr}};
     if (certificate_expiry_ != INT64_MAX) body["earliest_certificate_expiry"] = certificate_expiry_;
     return body;

@@ -83,7 +83,7 @@ void FanOut::ResumeStream(Instant now, LinkId link) {
 }
 
 void FanOut::FlushStream(Instant now, LinkId link) {
-  if (Stream* stream = FindStream(link)) SendUpdate(now, *stream);
+  if (Stream* stream = FindStream(link)) SendUpdate(now, *stream, {}, /*sends_watermark=*/true);
 }
 
 void FanOut::WatchEpoch(Instant now, LinkId link, Epoch epoch) {
@@ -131,7 +131,7 @@ Instant FanOut::Poll(Instant now, std::string_view grant) {
     if (stream == nullptr) continue;
     stream->is_queued = false;
     const GrantMessage answer{grant, std::exchange(stream->nonce, 0)};
-    if (SendUpdate(now, *stream, answer)) {
+    if (SendUpdate(now, *stream, answer, answer.nonce != 0)) {
       update_limiter_.TakeToken(now, token_count);
     } else if (answer.nonce != 0) {
       transport_.Send(link, answer.Serialize());
@@ -290,15 +290,15 @@ void FanOut::DistributeChangedScopes() {
   changed_scopes_.clear();
 }
 
-bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant) {
+bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark) {
   if (kind_ == Kind::kHedges) return SendHedge(now, stream);
   if (!CanSend(stream)) return false;
   if (LeafTransport::IsChannel(stream.link)) {
-    const Listing listing = SendSharedUpdate(now, stream, grant);
+    const Listing listing = SendSharedUpdate(now, stream, grant, sends_watermark);
     if (listing != Listing::kNeedsBuildUpdate) return listing == Listing::kListed;
   }
   std::vector<ScopeId> missing_scopes;
-  std::optional<absl::Cord> update = stream.state.BuildUpdate(replica_, grant.nonce != 0, missing_scopes);
+  std::optional<absl::Cord> update = stream.state.BuildUpdate(replica_, sends_watermark, missing_scopes);
   if (!update) {
     stream.awaits_snapshots = true;
     // A running switch that gained a tenant has edits waiting behind it, so it passes those that are starting.
@@ -312,9 +312,9 @@ bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant) 
   return carries_grant;
 }
 
-Listing FanOut::SendSharedUpdate(Instant now, Stream& stream, const GrantMessage& grant) {
+Listing FanOut::SendSharedUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark) {
   if (!changed_scopes_.empty()) DistributeChangedScopes();
-  const Listing listing = stream.state.ListDeltas(replica_, grant.nonce != 0, delta_update_);
+  const Listing listing = stream.state.ListDeltas(replica_, sends_watermark, delta_update_);
   if (listing == Listing::kNothingToSend) stream.marked_at.reset();
   if (listing != Listing::kListed) return listing;
   transport_.SendUpdate(stream.link, replica_, delta_update_, grant);
@@ -324,7 +324,7 @@ Listing FanOut::SendSharedUpdate(Instant now, Stream& stream, const GrantMessage
 
 bool FanOut::SendHedge(Instant now, Stream& stream) {
   if (!recent_epochs_.empty()) stream.state.SkipThrough(recent_epochs_.front().second - 1);
-  const Listing listing = SendSharedUpdate(now, stream, {});
+  const Listing listing = SendSharedUpdate(now, stream, {}, /*sends_watermark=*/false);
   stream.state.SkipToHead(replica_);
   return listing == Listing::kListed;
 }

@@ -45,7 +45,7 @@ class FanOut {
   void ReindexHosts(Instant now);
   // Call when something that held the stream back may have ended.
   void ResumeStream(Instant now, replication::LinkId link);
-  // Sends the edits that the switch lacks now, if the stream can take an update.
+  // Sends the edits that the switch lacks now, or a watermark, if the stream can take an update.
   void FlushStream(Instant now, replication::LinkId link);
   void WatchEpoch(Instant now, replication::LinkId link, Epoch epoch);
   // Returns true if a controller is waiting for this report.
@@ -102,8 +102,8 @@ class FanOut {
   bool CanSend(const Stream& stream) const;
   void DistributeChangedScopes();
   // Returns true if an update went out at once, with `grant` appended.
-  bool SendUpdate(Instant now, Stream& stream, const GrantMessage& grant = {});
-  SwitchStream::Listing SendSharedUpdate(Instant now, Stream& stream, const GrantMessage& grant);
+  bool SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark);
+  SwitchStream::Listing SendSharedUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark);
   bool SendHedge(Instant now, Stream& stream);
   void SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update);
   void CountUpdate(Instant now, Stream& stream, size_t byte_count);

@@ -222,5 +222,14 @@ TEST_F(StreamingTest, QueriesReachTheirTargetsAndNameThoseThatDoNotAnswer) {
   EXPECT_THAT(result.unanswered_hosts, ElementsAre("host-2", "unknown"));
 }
 
+TEST_F(StreamingTest, QueryIsRepeatedWhenItsSwitchChangesRelay) {
+  network.GetNode(switches[1]->subscriber.GetRelayName()).is_paused = true;
+  std::optional<QueryResult> result;
+  replicator().hosts().SendQuery(now(), {.host_ids = {"host-1"}}, "q", 5s,
+                                 [&](auto done) { result = std::move(done); });
+  ASSERT_TRUE(RunUntil(6s, [&] { return result.has_value(); }));
+  EXPECT_THAT(result->answers, ElementsAre(Pair("host-1", "answer to q")));
+}
+
 }  // namespace
 }  // namespace epochwall::relay::testing

@@ -5,6 +5,14 @@
 #include "protocol/lease/timings.h"
 
 namespace epochwall::replication {
+namespace {
+
+// Grows with each copy, because a switch may merely be slow.
+constexpr Duration kResendInterval = 250ms;
+// A copy is not repeated before 100 Mbit/s could have carried it to every pending host.
+constexpr Duration kTransferTimePerByte = std::chrono::nanoseconds(80);
+
+}  // namespace
 
 HostStatus HostDirectory::GetStatus(Instant now, const std::string& host_id) const {
   const auto found = reports_.find(host_id);
@@ -35,7 +43,7 @@ void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, Enfor
 }
 
 void HostDirectory::SendQuery(Instant now, QueryTargets targets, std::string payload, Duration timeout,
-                              QueryCallback callback) {
+                              QueryCallback callback, QueryOptions options) {
   if (!is_active_) return callback(std::nullopt);
   std::set<std::string> hosts(std::make_move_iterator(targets.host_ids.begin()),
                               std::make_move_iterator(targets.host_ids.end()));
@@ -44,13 +52,24 @@ void HostDirectory::SendQuery(Instant now, QueryTargets targets, std::string pay
   } else if (hosts.empty()) {
     hosts = GetHostIds(replica_.GetPolicy().ListAllHosts());
   }
-  proto::ControlMessage message;
-  message.mutable_query()->set_request_id(++last_request_id_);
-  message.mutable_query()->mutable_host_ids()->Assign(hosts.begin(), hosts.end());
-  message.mutable_query()->set_payload(std::move(payload));
-  links_.Broadcast(message);
-  queries_[last_request_id_] = {{}, std::move(hosts), now + timeout, std::move(callback)};
+  Query& query = queries_[++last_request_id_] = {{}, std::move(hosts), now + timeout, std::move(callback), options};
+  query.message.mutable_query()->set_request_id(last_request_id_);
+  query.message.mutable_query()->set_payload(std::move(payload));
+  BroadcastQuery(now, query);
   FinishQueries(now);
+}
+
+void HostDirectory::BroadcastQuery(Instant now, Query& query) {
+  query.message.mutable_query()->mutable_host_ids()->Assign(query.pending_hosts.begin(), query.pending_hosts.end());
+  links_.Broadcast(query.message);
+  query.send_time = now;
+  ++query.send_count;
+}
+
+Instant HostDirectory::GetResendTime(const Query& query) {
+  if (!query.options.is_repeatable) return Instant::max();
+  const int64_t byte_count = std::ssize(query.message.query().payload()) * std::ssize(query.pending_hosts);
+  return query.send_time + query.send_count * kResendInterval + byte_count * kTransferTimePerByte;
 }
 
 void HostDirectory::SetActive(bool is_active) {
@@ -136,9 +155,12 @@ Instant HostDirectory::FinishQueries(Instant now) {
   Instant next = Instant::max();
   std::vector<Query> finished;
   for (auto& [request_id, query] : queries_) {
-    const auto is_reachable = [&](const std::string& host_id) { return IsReachable(now, host_id); };
-    if (now < query.deadline && std::ranges::any_of(query.pending_hosts, is_reachable)) {
-      next = std::min(next, query.deadline);
+    const auto is_awaited = [&, options = query.options](const std::string& host_id) {
+      return options.awaits_unreachable_hosts || IsReachable(now, host_id);
+    };
+    if (now < query.deadline && std::ranges::any_of(query.pending_hosts, is_awaited)) {
+      if (now >= GetResendTime(query)) BroadcastQuery(now, query);
+      next = std::min({next, query.deadline, GetResendTime(query)});
     } else {
       finished.push_back(std::exchange(query, {}));
     }

@@ -36,6 +36,12 @@ struct QueryTargets {
   std::vector<std::string> host_ids;
 };
 
+struct QueryOptions {
+  // A query or its answer is lost when a switch or leaf changes relay, so it is sent again to the pending hosts.
+  bool is_repeatable = true;
+  bool awaits_unreachable_hosts = false;
+};
+
 struct QueryResult {
   std::map<std::string, std::string> answers;  // By host_id.
   std::vector<std::string> unanswered_hosts;   // Sorted.
@@ -54,7 +60,8 @@ class HostDirectory {
   // An epoch that has left the recent log counts as affecting every host.
   void CheckEnforcement(Instant now, Epoch epoch, bool waits, EnforcementCallback callback);
   // Calls back once every reachable target has answered, or after `timeout`.
-  void SendQuery(Instant now, QueryTargets targets, std::string payload, Duration timeout, QueryCallback callback);
+  void SendQuery(Instant now, QueryTargets targets, std::string payload, Duration timeout, QueryCallback callback,
+                 QueryOptions options = {});
 
  private:
   friend class Replicator;
@@ -76,6 +83,10 @@ class HostDirectory {
     std::set<std::string> pending_hosts;
     Instant deadline;
     QueryCallback callback;
+    QueryOptions options;
+    proto::ControlMessage message;
+    Instant send_time;
+    int send_count = 0;
   };
 
   void SetActive(bool is_active);
@@ -91,6 +102,8 @@ class HostDirectory {
   std::set<std::string> GetHostIds(const std::vector<HostNumber>& hosts) const;
   Instant FinishWaiters(Instant now);
   Instant FinishQueries(Instant now);
+  void BroadcastQuery(Instant now, Query& query);
+  static Instant GetResendTime(const Query& query);
 
   const Replica& replica_;
   RelayLinks& links_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/policy/partial_parse.h"
+#include "protocol/replication/query_timings.h"
 #include "switch/core/query_encoding.h"
 
 namespace epochwall::vswitch {
@@ -15,7 +16,7 @@ constexpr size_t kMaxLargeQueryCountPerTenant = 8;
 constexpr size_t kMaxDropSampleCount = 1000;
 // Enough to delist a silent holder, and below the controller's timeout for the query.
 constexpr Duration kDeletionTimeout = 2s;
-constexpr Duration kDeletionPollInterval = 10ms;
+constexpr Duration kPollInterval = 5ms;
 
 // Defers a dry run's deltas, which can be as large as any edit.
 bool ParseQuery(std::string_view payload, proto::SwitchQuery& query) {
@@ -30,6 +31,11 @@ bool ParseQuery(std::string_view payload, proto::SwitchQuery& query) {
          std::ranges::all_of(dry_runs, merge_dry_run) && std::ranges::all_of(deltas, add_delta);
 }
 
+// The other kinds read only counters, which are as true on a switch that is behind.
+bool ReadsConnections(const proto::SwitchQuery& query) {
+  return query.has_trace() || query.has_connections() || query.has_deletion() || query.has_dry_run();
+}
+
 }  // namespace
 
 QueryService::QueryService(std::string host_id, Dependencies dependencies)
@@ -38,44 +44,85 @@ QueryService::QueryService(std::string host_id, Dependencies dependencies)
 void QueryService::StartQuery(uint64_t query_id, std::string_view payload) {
   const auto query = std::make_shared<proto::SwitchQuery>();
   if (!ParseQuery(payload, *query)) return SendError(query_id, "the query is not a SwitchQuery");
+  if (!registry_.AddQuery(query_id, query->nonce())) return;
   const TenantId tenant{query->tenant()};
   if (scheduler_.GetTaskCount(tenant) >= kMaxQueryCountPerTenant) {
     return SendError(query_id, fmt::format("too many queries are waiting; the limit is {} for each tenant",
                                            kMaxQueryCountPerTenant));
   }
-  scheduler_.AddTask(tenant, [this, query_id, query](Instant now, absl::FunctionRef<bool()> /*has_time*/) {
-    try {
-      if (auto answer = Dispatch(now, query_id, std::move(*query))) SendAnswer(query_id, *answer);
-    } catch (const std::invalid_argument& error) {
-      SendError(query_id, error.what());
-    }
+  ScheduleQuery({query_id, query});
+}
+
+void QueryService::ScheduleQuery(WaitingQuery waiting) {
+  const TenantId tenant{waiting.query->tenant()};
+  scheduler_.AddTask(tenant,
+                     [this, waiting = std::move(waiting)](Instant now, absl::FunctionRef<bool()> /*has_time*/) mutable {
+                       if (!TryStartQuery(now, waiting)) waiting_queries_.push_back(std::move(waiting));
+                       return true;
+                     });
+}
+
+bool QueryService::TryStartQuery(Instant now, WaitingQuery& waiting) {
+  proto::SwitchQuery& query = *waiting.query;
+  const bool is_behind = ReadsConnections(query) && dependencies_.store.applied_epoch() < query.min_epoch();
+  const bool is_restoring = ReadsConnections(query) && !is_behind && IsRestoring(TenantId{query.tenant()});
+  if (!waiting.deadline) waiting.deadline = now + replication::kQueryReadinessTimeout;
+  if ((is_behind || is_restoring) && now < *waiting.deadline) return false;
+  if (is_behind) {
+    SendError(waiting.query_id, fmt::format("it has not applied epoch {}", query.min_epoch()));
     return true;
+  }
+  try {
+    if (auto answer = Dispatch(now, waiting.query_id, std::move(query), is_restoring))
+      SendAnswer(waiting.query_id, *answer);
+  } catch (const std::invalid_argument& error) {
+    SendError(waiting.query_id, error.what());
+  }
+  return true;
+}
+
+bool QueryService::IsRestoring(TenantId tenant) const {
+  const policy::Store& store = dependencies_.store;
+  if (!dependencies_.datapath.IsActive()) return true;
+  const datapath::Datapath::ExclusiveAccess access(dependencies_.datapath);
+  return std::ranges::any_of(dependencies_.datapath.GetTable().partitions(), [&](const auto& item) {
+    const auto& [port, partition] = item;
+    if (!partition.IsTable() || (partition.header->is_restored && store.FindPort(port) != nullptr)) return false;
+    const std::optional<policy::Placement> placement = store.FindPlacement(port);
+    return tenant == TenantId{} || !placement || placement->tenant == tenant;
   });
 }
 
 void QueryService::RunSlice(Instant now) {
   scheduler_.RunSlice(now);
   if (now < GetNextDeadline()) return;
-  next_deletion_poll_ = now + kDeletionPollInterval;
+  next_poll_ = now + kPollInterval;
+  for (WaitingQuery& waiting : std::exchange(waiting_queries_, {})) ScheduleQuery(std::move(waiting));
   for (PendingDeletion& deletion : std::exchange(pending_deletions_, {})) {
     if (!PollDeletion(now, deletion)) pending_deletions_.push_back(std::move(deletion));
   }
 }
 
-std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t query_id, proto::SwitchQuery query) {
+std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t query_id, proto::SwitchQuery query,
+                                                          bool is_restoring) {
   if (query.format_version() != kQueryFormatVersion) {
     throw std::invalid_argument(
         fmt::format("format_version is {}; expected {}", query.format_version(), kQueryFormatVersion));
   }
   const TenantId tenant{query.tenant()};
   proto::SwitchAnswer answer;
+  answer.set_was_restoring(is_restoring);
+  if (query.announced_deletion() != 0) {
+    registry_.AnnounceDeletion(now, query.announced_deletion());
+    answer.set_accepts_deletion(true);
+  }
+  RunningScan running{.query_id = query_id, .tenant = tenant, .was_restoring = is_restoring};
   switch (query.kind_case()) {
     case proto::SwitchQuery::kTrace:
       dependencies_.paths.CompleteTrace(now, tenant, AnswerTrace(now, tenant, query.trace()),
-                                        [this, query_id](proto::TraceAnswer trace) {
-                                          proto::SwitchAnswer completed;
-                                          *completed.mutable_trace() = std::move(trace);
-                                          SendAnswer(query_id, completed);
+                                        [this, query_id, answer](proto::TraceAnswer trace) mutable {
+                                          *answer.mutable_trace() = std::move(trace);
+                                          SendAnswer(query_id, answer);
                                         });
       return std::nullopt;
     case proto::SwitchQuery::kDrops:
@@ -94,15 +141,17 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
       *answer.mutable_peers() = dependencies_.paths.AnswerPeers(now);
       return answer;
     case proto::SwitchQuery::kConnections:
-      AddScan(query_id, tenant, MakeListingScan(query.connections()));
+      running.scan = MakeListingScan(query.connections());
+      AddScan(std::move(running));
       return std::nullopt;
     case proto::SwitchQuery::kDeletion:
       if (query.tenant() == 0) throw std::invalid_argument("a deletion needs a tenant");
-      AddScan(query_id, tenant,
-              MakeDeletionScan(query.deletion(), dependencies_.store, dependencies_.datapath.GetStatus().is_restoring));
+      running.scan = MakeDeletionScan(query.deletion(), dependencies_.store, is_restoring);
+      running.deadline = registry_.GetDeletionDeadline(query.nonce());
+      AddScan(std::move(running));
       return std::nullopt;
     case proto::SwitchQuery::kDryRun:
-      StartDryRun(query_id, tenant, std::move(*query.mutable_dry_run()));
+      StartDryRun(std::move(running), std::move(*query.mutable_dry_run()));
       return std::nullopt;
     case proto::SwitchQuery::KIND_NOT_SET:
       break;
@@ -172,7 +221,7 @@ void QueryService::FinishLargeQuery(uint64_t query_id, TenantId tenant,
       },
       [this, query_id, tenant, payload](Instant) {
         if (--large_query_counts_.at(tenant) == 0) large_query_counts_.erase(tenant);
-        dependencies_.send_answer(query_id, std::move(*payload));
+        registry_.SendAnswer(query_id, std::move(*payload));
       });
 }
 
@@ -188,14 +237,14 @@ void QueryService::StartRuleHits(uint64_t query_id, TenantId tenant) {
   FinishLargeQuery(query_id, tenant, std::move(fill_answer));
 }
 
-void QueryService::AddScan(uint64_t query_id, TenantId tenant, std::unique_ptr<ConnectionScan> scan) {
-  AdmitLargeQuery(tenant);
-  ScheduleScan(std::make_shared<RunningScan>(RunningScan{query_id, tenant, std::move(scan)}));
+void QueryService::AddScan(RunningScan running) {
+  AdmitLargeQuery(running.tenant);
+  ScheduleScan(std::make_shared<RunningScan>(std::move(running)));
 }
 
-void QueryService::StartDryRun(uint64_t query_id, TenantId tenant, proto::DryRunQuery query) {
-  AdmitLargeQuery(tenant);
-  const auto running = std::make_shared<RunningScan>(RunningScan{query_id, tenant});
+void QueryService::StartDryRun(RunningScan scan, proto::DryRunQuery query) {
+  AdmitLargeQuery(scan.tenant);
+  const auto running = std::make_shared<RunningScan>(std::move(scan));
   const auto error = std::make_shared<std::string>();
   dependencies_.environment.RunInBackground(
       BackgroundQueue::kQuery,
@@ -209,13 +258,16 @@ void QueryService::StartDryRun(uint64_t query_id, TenantId tenant, proto::DryRun
       },
       [this, running, error](Instant) {
         if (running->scan) return ScheduleScan(running);
-        FinishLargeQuery(running->query_id, running->tenant,
-                         [error](proto::SwitchAnswer& answer) { answer.set_error(*error); });
+        FailScan(*running, *error);
       });
 }
 
 void QueryService::ScheduleScan(const std::shared_ptr<RunningScan>& running) {
   scheduler_.AddTask(running->tenant, [this, running](Instant now, absl::FunctionRef<bool()> has_time) {
+    if (now >= running->deadline) {
+      FailScan(*running, "it restarted, or could not finish the deletion in time");
+      return true;
+    }
     for (uint32_t slot_count = 1;; ++slot_count) {
       const bool has_visited = ScanNextSlot(now, *running);
       if (running->cursor == 0) break;
@@ -227,11 +279,7 @@ void QueryService::ScheduleScan(const std::shared_ptr<RunningScan>& running) {
 }
 
 void QueryService::FinishScan(Instant now, const std::shared_ptr<RunningScan>& running) {
-  if (!running->scan->IsDeletion()) {
-    return FinishLargeQuery(running->query_id, running->tenant, [running](proto::SwitchAnswer& answer) {
-      std::exchange(running->scan, nullptr)->MoveResultTo(answer);
-    });
-  }
+  if (!running->scan->IsDeletion()) return AnswerScan(running, /*is_unacknowledged=*/false);
   const datapath::Time time{now, dependencies_.environment.GetWallTime()};
   PendingDeletion deletion{running, dependencies_.datapath.ListTableVersions(time, running->tenant),
                            now + kDeletionTimeout};
@@ -242,12 +290,21 @@ bool QueryService::PollDeletion(Instant now, PendingDeletion& deletion) {
   dependencies_.datapath.AwaitDeletions({now, dependencies_.environment.GetWallTime()}, deletion.versions);
   const bool is_unacknowledged = !deletion.versions.empty();
   if (is_unacknowledged && now < deletion.deadline) return false;
-  const std::shared_ptr<RunningScan>& running = deletion.running;
+  AnswerScan(deletion.running, is_unacknowledged);
+  return true;
+}
+
+void QueryService::AnswerScan(const std::shared_ptr<RunningScan>& running, bool is_unacknowledged) {
   FinishLargeQuery(running->query_id, running->tenant, [running, is_unacknowledged](proto::SwitchAnswer& answer) {
     std::exchange(running->scan, nullptr)->MoveResultTo(answer);
-    answer.mutable_deletion()->set_is_unacknowledged(is_unacknowledged);
+    answer.set_was_restoring(running->was_restoring);
+    if (is_unacknowledged) answer.mutable_deletion()->set_is_unacknowledged(true);
   });
-  return true;
+}
+
+void QueryService::FailScan(const RunningScan& running, std::string message) {
+  FinishLargeQuery(running.query_id, running.tenant,
+                   [message = std::move(message)](proto::SwitchAnswer& answer) { answer.set_error(message); });
 }
 
 // One slot at a time, because each connection needs verdicts, whose cost the tenant chooses. Returns whether the slot
@@ -277,12 +334,12 @@ proto::SwitchAnswer QueryService::MakeEmptyAnswer() const {
   return answer;
 }
 
-void QueryService::SendAnswer(uint64_t query_id, proto::SwitchAnswer& answer) const {
+void QueryService::SendAnswer(uint64_t query_id, proto::SwitchAnswer& answer) {
   answer.MergeFrom(MakeEmptyAnswer());
-  dependencies_.send_answer(query_id, answer.SerializeAsString());
+  registry_.SendAnswer(query_id, answer.SerializeAsString());
 }
 
-void QueryService::SendError(uint64_t query_id, const std::string& message) const {
+void QueryService::SendError(uint64_t query_id, const std::string& message) {
   proto::SwitchAnswer answer;
   answer.set_error(message);
   SendAnswer(query_id, answer);

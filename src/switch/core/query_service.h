@@ -12,6 +12,7 @@
 #include "switch/core/connection_scan.h"
 #include "switch/core/environment.h"
 #include "switch/core/path_queries.h"
+#include "switch/core/query_registry.h"
 #include "switch/core/query_scheduler.h"
 #include "switch/pipeline/datapath.h"
 
@@ -30,12 +31,14 @@ class QueryService {
 
   QueryService(std::string host_id, Dependencies dependencies);
 
-  // Exactly one answer follows, inside this call or later.
+  // One answer follows, inside this call or later. Copies of a query that is still running share one.
   void StartQuery(uint64_t query_id, std::string_view payload);
   bool HasWork() const { return scheduler_.HasWork(); }
   void RunSlice(Instant now);
   // When RunSlice is due although there is no work.
-  Instant GetNextDeadline() const { return pending_deletions_.empty() ? Instant::max() : next_deletion_poll_; }
+  Instant GetNextDeadline() const {
+    return waiting_queries_.empty() && pending_deletions_.empty() ? Instant::max() : next_poll_;
+  }
 
  private:
   struct RunningScan {
@@ -43,6 +46,14 @@ class QueryService {
     TenantId tenant{};
     std::unique_ptr<ConnectionScan> scan;
     uint32_t cursor = 0;
+    bool was_restoring = false;
+    Instant deadline = Instant::max();
+  };
+  // For its epoch, or for the end of a restore.
+  struct WaitingQuery {
+    uint64_t query_id = 0;
+    std::shared_ptr<proto::SwitchQuery> query;
+    std::optional<Instant> deadline;
   };
   // A holder that missed a deletion would return the entry at the next wipe or migration, so the answer waits.
   struct PendingDeletion {
@@ -51,8 +62,14 @@ class QueryService {
     Instant deadline;
   };
 
+  void ScheduleQuery(WaitingQuery waiting);
+  // Returns false if the query has to wait.
+  bool TryStartQuery(Instant now, WaitingQuery& waiting);
+  // Whether a port of `tenant` (0: any) is bound to this host, but lacks its policy or some of its entries.
+  bool IsRestoring(TenantId tenant) const;
   // Returns nothing if the answer follows later. Throws std::invalid_argument.
-  std::optional<proto::SwitchAnswer> Dispatch(Instant now, uint64_t query_id, proto::SwitchQuery query);
+  std::optional<proto::SwitchAnswer> Dispatch(Instant now, uint64_t query_id, proto::SwitchQuery query,
+                                              bool is_restoring);
   proto::TraceAnswer AnswerTrace(Instant now, TenantId tenant, const proto::TraceQuery& query) const;
   proto::DropAnswer AnswerDrops(TenantId tenant, const proto::DropQuery& query) const;
   // Scans, dry runs and rule hits hold much memory, so a tenant has few at a time. Throws std::invalid_argument.
@@ -60,23 +77,27 @@ class QueryService {
   // Runs and destroys `fill_answer` on the query queue.
   void FinishLargeQuery(uint64_t query_id, TenantId tenant, std::function<void(proto::SwitchAnswer&)> fill_answer);
   void StartRuleHits(uint64_t query_id, TenantId tenant);
-  void AddScan(uint64_t query_id, TenantId tenant, std::unique_ptr<ConnectionScan> scan);
+  void AddScan(RunningScan running);
   void ScheduleScan(const std::shared_ptr<RunningScan>& running);
   void FinishScan(Instant now, const std::shared_ptr<RunningScan>& running);
+  void AnswerScan(const std::shared_ptr<RunningScan>& running, bool is_unacknowledged);
+  void FailScan(const RunningScan& running, std::string message);
   // Returns true once it has answered.
   bool PollDeletion(Instant now, PendingDeletion& deletion);
   bool ScanNextSlot(Instant now, RunningScan& running);
-  void StartDryRun(uint64_t query_id, TenantId tenant, proto::DryRunQuery query);
+  void StartDryRun(RunningScan scan, proto::DryRunQuery query);
   proto::SwitchAnswer MakeEmptyAnswer() const;
-  void SendAnswer(uint64_t query_id, proto::SwitchAnswer& answer) const;
-  void SendError(uint64_t query_id, const std::string& message) const;
+  void SendAnswer(uint64_t query_id, proto::SwitchAnswer& answer);
+  void SendError(uint64_t query_id, const std::string& message);
 
   const std::string host_id_;
   const Dependencies dependencies_;
+  QueryRegistry registry_{dependencies_.send_answer};
   QueryScheduler scheduler_;
   std::map<TenantId, size_t> large_query_counts_;
   std::vector<PendingDeletion> pending_deletions_;
-  Instant next_deletion_poll_{};
+  std::vector<WaitingQuery> waiting_queries_;
+  Instant next_poll_{};
 };
 
 }  // namespace epochwall::vswitch

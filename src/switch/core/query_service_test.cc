@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "protocol/replication/query_timings.h"
 #include "switch/packet/builder.h"
 #include "tests/fixtures/pipeline/test_fleet.h"
 
@@ -77,13 +78,30 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
     return last_query_id_;
   }
 
-  proto::SwitchAnswer Ask(const proto::SwitchQuery& query) {
-    const uint64_t query_id = Start(query);
-    for (slice_count_ = 0; service_.HasWork() || !completions_.empty(); ++slice_count_) {
-      service_.RunSlice(kNow);
-      for (const auto& finish : std::exchange(completions_, {})) finish(kNow);
+  void RunUntilIdle(Instant now) {
+    for (slice_count_ = 0; service_.HasWork() || service_.GetNextDeadline() <= now || !completions_.empty();
+         ++slice_count_) {
+      service_.RunSlice(now);
+      for (const auto& finish : std::exchange(completions_, {})) finish(now);
     }
+  }
+
+  proto::SwitchAnswer Ask(const proto::SwitchQuery& query, Instant now = kNow) {
+    const uint64_t query_id = Start(query);
+    RunUntilIdle(now);
     return answers_.at(query_id);
+  }
+
+  // Returns the deletion, of all of the small tenant's connections.
+  proto::SwitchQuery AnnounceDeletion(uint64_t nonce) {
+    proto::SwitchQuery query = MakeListing(kSmallTenant);
+    query.mutable_drops();
+    query.set_announced_deletion(nonce);
+    EXPECT_TRUE(Ask(query).accepts_deletion());
+    query.clear_announced_deletion();
+    query.set_nonce(nonce);
+    query.mutable_deletion();
+    return query;
   }
 
   std::array<uint8_t, 2048> discarded_{};
@@ -139,6 +157,61 @@ TEST_F(QueryServiceTest, DeletionAndItsRepetitionReportASilentHolder) {
     for (const auto& finish : std::exchange(completions_, {})) finish(start_time + 2s);
     EXPECT_TRUE(answers_.at(query_id).deletion().is_unacknowledged());
   }
+}
+
+TEST_F(QueryServiceTest, DeletionOfBlockedConnectionsWaitsForTheEditThatAllowsThem) {
+  proto::Change revocation;
+  revocation.set_delete_rule(kSmallTenant + 4);
+  Apply(MakeDeltas(kSmallTenant, {revocation}));
+  proto::SwitchQuery query = MakeListing(kSmallTenant);
+  query.mutable_deletion()->mutable_filter()->set_blocked(true);
+  query.set_min_epoch(store_.applied_epoch() + 1);
+  const uint64_t expired_id = Start(query);
+  RunUntilIdle(kNow);
+  const Instant later = kNow + replication::kQueryReadinessTimeout;
+  const uint64_t query_id = Start(query);
+  RunUntilIdle(later);
+  EXPECT_THAT(answers_.at(expired_id).error(), HasSubstr("has not applied epoch"));
+  ASSERT_FALSE(answers_.contains(query_id));
+
+  Apply(MakeDeltas(kSmallTenant, {policy::testing::PutRule(kSmallTenant + 4, kSmallTenant, proto::Rule::INGRESS)}));
+  RunUntilIdle(later + 50ms);
+  EXPECT_TRUE(answers_.at(query_id).has_deletion());
+  EXPECT_EQ(Ask(MakeListing(kSmallTenant)).connections().count(), 3);
+}
+
+TEST_F(QueryServiceTest, OnlyTheTenantThatIsLoadingGetsAnIncompleteAnswer) {
+  constexpr uint64_t kLoadingTenant = 30;
+  const Epoch epoch = store_.applied_epoch() + 1;
+  policy::Deltas placements;
+  for (const proto::ScopeDelta& delta : datapath::testing::AddPlacements(
+           placements_, epoch,
+           MakeDeltas(kLoadingTenant, {policy::testing::PutPort(31, kLoadingTenant, kHost, {"10.0.0.1"}, {})}))) {
+    if (delta.is_placement()) *placements.Add() = delta;
+  }
+  datapath_.HandlePolicyChange({kNow, GetWallTime()}, store_.Apply(epoch, placements));
+  const uint64_t query_id = Start(MakeListing(kLoadingTenant));
+  EXPECT_FALSE(Ask(MakeListing(kSmallTenant)).was_restoring());
+  ASSERT_FALSE(answers_.contains(query_id));
+  RunUntilIdle(kNow + replication::kQueryReadinessTimeout);
+  EXPECT_TRUE(answers_.at(query_id).was_restoring());
+}
+
+TEST_F(QueryServiceTest, LateOrUnannouncedDeletionDeletesNothing) {
+  proto::SwitchQuery deletion = AnnounceDeletion(7);
+  EXPECT_THAT(Ask(deletion, kNow + replication::kDeletionLifetime).error(), HasSubstr("in time"));
+  deletion.set_nonce(8);
+  EXPECT_THAT(Ask(deletion).error(), HasSubstr("restarted"));
+  EXPECT_EQ(Ask(MakeListing(kSmallTenant)).connections().count(), 3);
+}
+
+TEST_F(QueryServiceTest, CopiesOfADeletionRunOnce) {
+  const proto::SwitchQuery deletion = AnnounceDeletion(7);
+  Start(deletion);
+  EXPECT_EQ(Ask(deletion).deletion().initiator_count(), 3);
+  AddTenant(kSmallTenant, 2);
+  EXPECT_EQ(Ask(deletion).deletion().initiator_count(), 3);
+  EXPECT_EQ(Ask(MakeListing(kSmallTenant)).connections().count(), 2);
 }
 
 TEST_F(QueryServiceTest, TenantLearnsNothingAboutAnother) {

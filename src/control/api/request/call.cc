@@ -77,6 +77,9 @@ std::vector<std::string> Call::ListParameters(std::string_view name) const {
 std::optional<std::string> Call::FindParameter(std::string_view name) const {
   std::vector<std::string> values = ListParameters(name);
   if (values.empty()) return std::nullopt;
+  if (std::ranges::count(values, values.back()) != std::ssize(values)) {
+    ThrowBadRequest(fmt::format("The query parameter {} has {} values; expected one.", Quote(name), values.size()));
+  }
   return std::move(values.back());
 }
 

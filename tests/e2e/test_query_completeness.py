@@ -1,0 +1,107 @@
+"""A query's answer covers every acknowledged edit and every entry, or it says what it lacks."""
+
+import ipaddress
+import itertools
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from support.api import Json, get_path
+from support.cli import Cli
+from support.cluster import Cluster
+from support.connection import Connection
+from support.network import PrivateNetwork
+from support.vm import Tenant
+from support.waiting import wait_until
+
+
+def open_connection(tenant: Tenant) -> Connection:
+    group_id = tenant.create_open_security_group()
+    return Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])).open()
+
+
+def run_dry_run(tenant: Tenant, method: str, path: str, body: Json) -> Json:
+    return tenant.api.call("POST", "/v1/transactions?dry_run=true",
+                           {"operations": [{"method": method, "path": path, "body": body}]})
+
+
+def test_deletion_of_blocked_connections_sees_the_large_edit_before_it(tenant: Tenant) -> None:
+    connection = open_connection(tenant)
+    blocklist_id = tenant.api.create_resource("address_group", name="blocklist")["id"]
+    tenant.create_rule(connection.server.port["security_groups"][0], action="deny", priority=1,
+                       remote_address_group_id=blocklist_id)
+    addresses = [str(ipaddress.ip_address("11.0.0.0") + 7 * index) for index in range(100_000)]
+    for operation in ("add_addresses", "remove_addresses") * 3:
+        tenant.api.wait_until_enforced()
+        tenant.api.call("PUT", f"/v2.0/address-groups/{blocklist_id}/{operation}?fields=id",
+                        {"addresses": [connection.client.address, *addresses]})
+        if operation == "remove_addresses":
+            assert tenant.api.call("DELETE", "/v1/connections?blocked=true")["initiator_count"] == 0
+    connection.wait_until_flowing()
+
+
+def test_scans_name_a_host_that_is_restoring(private_network: PrivateNetwork,
+                                             start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(3)
+    tenant = Tenant(cluster)
+    connection = open_connection(tenant)
+    cluster.wait_until_replicated()
+    failure = {"host_id": "host-0", "reason": "it is restoring connections"}
+    with private_network.partition(cluster, ["switch-0"], ["switch-1", "switch-2"]):
+        cluster.kill_nodes("switch-0")
+        cluster.wipe_nodes("switch-0")
+        cluster.run_command("node", "start", "--no-wait", "switch-0", "--state-dir", cluster.directory)
+        wait_until(lambda: failure in tenant.api.call("GET", "/v1/connections")["unanswered_hosts"],
+                   "the listing names the restoring host")
+        result = run_dry_run(tenant, "PUT", get_path("port", connection.server.id), {"port": {"admin_state_up": False}})
+        assert failure in result["unanswered_hosts"] and result["host_count"] == 2
+    cluster.wait_until_switches_recovered()
+    result = tenant.api.call("GET", "/v1/connections")
+    assert (result["count"], result["unanswered_hosts"]) == (1, [])
+
+
+def test_deletion_is_incomplete_while_a_port_is_unbound(tenant: Tenant, cli: Cli) -> None:
+    connection = open_connection(tenant)
+    other_network = tenant.api.create_resource("network", name="other")
+    tenant.api.create_resource("port", network_id=other_network["id"])
+    tenant.cluster.admin.update_resource("port", connection.server.id, **{"binding:host_id": ""})
+    assert f"unbound port {connection.server.id}" in cli.run_failing(3, "delete-connections", "--all").stderr
+    cli.run("delete-connections", "--network", "other")
+    tenant.migrate_vm(connection.server, 1)
+    cli.run("delete-connections", "--all")
+    connection.assert_blocked()
+
+
+def test_paused_switch_runs_no_deletion_after_its_response(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    tenant = Tenant(cluster)
+    connection = open_connection(tenant)
+    with cluster.keep_paused("switch-0", "switch-1"):
+        assert len(tenant.api.call("DELETE", "/v1/connections?all=true")["unanswered_hosts"]) == 2
+    wait_until(lambda: not tenant.api.call("GET", "/v1/connections")["unanswered_hosts"], "both switches answer")
+    assert tenant.api.call("GET", "/v1/connections")["count"] == 1
+    connection.wait_until_flowing()
+
+
+def test_scans_name_the_new_host_of_a_port_that_migrates_meanwhile(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(3)
+    tenant = Tenant(cluster)
+    port_id = open_connection(tenant).server.id
+    host_ids = itertools.cycle(["host-2", "host-1"])
+
+    def is_migration_reported(method: str, parameter: str) -> bool:
+        with ThreadPoolExecutor(1) as pool:
+            scan = pool.submit(tenant.api.call, method, f"/v1/connections?{parameter}")
+            for _ in range(3):
+                cluster.admin.update_resource("port", port_id, **{"binding:host_id": next(host_ids)})
+        return any(host["reason"] == "a port is migrating to it" for host in scan.result()["unanswered_hosts"])
+
+    wait_until(lambda: is_migration_reported("GET", "limit=0"), "a listing overlaps a migration")
+    wait_until(lambda: is_migration_reported("DELETE", "all=true"), "a deletion overlaps a migration")
+
+
+def test_repeated_parameter_is_refused(tenant: Tenant) -> None:
+    connection = open_connection(tenant)
+    for method, path in (("GET", "/v1/connections?l4_port=22&l4_port=80"), ("GET", "/v1/history?limit=1&limit=2"),
+                         ("DELETE", "/v1/connections?l4_port=22&l4_port=80")):
+        assert tenant.api.request(method, path).status == 400
+    connection.assert_flowing()

@@ -32,6 +32,7 @@ FairScheduler::Turn FairScheduler::TakeTurn(Instant now) {
   const auto next = std::ranges::min_element(active_, {}, &Account::virtual_time);
   Account& account = **next;
   virtual_time_ = std::max(virtual_time_, account.virtual_time);
+  if (account.id == kSharedAccount || account.id == datapath::kUnknownTenant) fallback_account_ = account.id;
   const Turn turn{account.id, account.sources.front(), account.GetLoad(now) > kHeavyLoad};
   account.sources.erase(account.sources.begin());
   if (account.sources.empty()) active_.erase(next);
@@ -39,7 +40,8 @@ FairScheduler::Turn FairScheduler::TakeTurn(Instant now) {
 }
 
 void FairScheduler::ChargeTime(Instant now, TenantId account_id, Duration time) {
-  const auto found = accounts_.find(account_id);
+  auto found = accounts_.find(account_id);
+  if (found == accounts_.end() && account_id != kSharedAccount) found = accounts_.find(fallback_account_);
   Account& account = found != accounts_.end() ? found->second : shared_account_;
   const Duration load = account.GetLoad(now);
   // A preemption that falls into a light account's turn must not make it wait as long again, for each heavy account.

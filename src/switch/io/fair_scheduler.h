@@ -42,6 +42,8 @@ class FairScheduler {
   bool HasSource() const { return !active_.empty(); }
   // Removes the source: the caller adds it again if it holds more.
   Turn TakeTurn(Instant now);
+  // A tenant without an account is read under kSharedAccount, or under kUnknownTenant if its GSO messages start with
+  // a frame of an unknown port. Its time is charged to the one of those that had the later turn.
   void ChargeTime(Instant now, TenantId account_id, Duration time);
 
   // A flush sends for several tenants, so its time is divided by their message counts.
@@ -70,6 +72,7 @@ class FairScheduler {
   absl::node_hash_map<TenantId, Account> accounts_;
   absl::InlinedVector<Account*, 4> active_;  // Those with a source.
   Duration virtual_time_{};
+  TenantId fallback_account_ = kSharedAccount;
   std::vector<std::pair<TenantId, int64_t>> message_counts_;
 };
 

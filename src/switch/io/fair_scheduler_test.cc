@@ -42,5 +42,22 @@ TEST_F(FairSchedulerTest, IdleTenantGoesFirstButHasSavedNoTime) {
   EXPECT_NEAR(ToSeconds(times[TenantId{1}]) / ToSeconds(times[TenantId{2}]), 1, 0.01);
 }
 
+// A batch is steered by its first frame, so that of a deleted port takes its tenant's other frames with it.
+TEST_F(FairSchedulerTest, FloodInTheUnknownTenantsQueueDoesNotStarveTheSharedQueue) {
+  for (const TenantId account : {kSharedAccount, datapath::kUnknownTenant}) scheduler_.AddSource(account, {});
+  std::map<TenantId, Duration> times;
+  for (int index = 0; index < 20'000; ++index) {
+    const FairScheduler::Turn turn = scheduler_.TakeTurn(now_);
+    const bool is_flood = turn.account == datapath::kUnknownTenant;
+    const Duration send_time = is_flood ? 380us : 20us;
+    scheduler_.AddSource(turn.account, turn.source);
+    scheduler_.ChargeTime(now_ += 20us, turn.account, 20us);
+    scheduler_.CountMessage(TenantId{is_flood ? 1U : 2U});
+    scheduler_.ChargeMessages(now_ += send_time, send_time);
+    times[turn.account] += 20us + send_time;
+  }
+  EXPECT_NEAR(ToSeconds(times[kSharedAccount]) / ToSeconds(times[datapath::kUnknownTenant]), 1, 0.01);
+}
+
 }  // namespace
 }  // namespace epochwall::vswitch

@@ -66,7 +66,8 @@ void LaneBatch::Fill(std::span<const datapath::Datagram> input, bool is_tunnel, 
   if (byte_count_ >= kMinUncopiedSize) {
     for (size_t index = 0; index < input.size(); ++index) datagrams_[indexes[input_lanes_[index]]++] = input[index];
     if (!receive_buffers_) receive_buffers_ = UdpReceiver::AllocateBuffers();
-    return receive_buffers_.swap(buffers);
+    receive_buffers_.swap(buffers);
+    return UpdateResidentSize();
   }
   if (byte_count_ >= byte_capacity_) {
     byte_capacity_ = std::bit_ceil(byte_count_ + 1);
@@ -80,6 +81,12 @@ void LaneBatch::Fill(std::span<const datapath::Datagram> input, bool is_tunnel, 
     datagrams_[indexes[lane]++] = {source, {copy, bytes.size()}, outer_ecn};
     std::memcpy(copy, bytes.data(), bytes.size());
   }
+  UpdateResidentSize();
+}
+
+void LaneBatch::UpdateResidentSize() {
+  resident_size_ = sizeof(*this) + byte_capacity_ + datagrams_.capacity() * sizeof(datapath::Datagram) +
+                   (receive_buffers_ ? receive_buffers_->GetResidentSize() : 0);
 }
 
 std::span<const datapath::Datagram> LaneBatch::TakeDatagrams(size_t lane, size_t max_count) {

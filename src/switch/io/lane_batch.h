@@ -31,6 +31,8 @@ class LaneBatch {
   std::span<const datapath::Datagram> TakeDatagrams(size_t lane, size_t max_count);
 
   size_t GetMemorySize() const { return byte_count_ + datagrams_.size() * sizeof(datapath::Datagram); }
+  // As of the last Fill. Includes the memory that only earlier reads have used.
+  size_t resident_size() const { return resident_size_; }
 
  private:
   struct Range {
@@ -38,9 +40,12 @@ class LaneBatch {
     uint16_t end = 0;
   };
 
+  void UpdateResidentSize();
+
   LaneMask lanes_ = 0;
   std::vector<datapath::Datagram> datagrams_;
   size_t byte_count_ = 0;
+  size_t resident_size_ = 0;
   std::array<Range, kLaneCount> ranges_;
   std::vector<uint8_t> input_lanes_;
   std::unique_ptr<uint8_t[]> bytes_;

@@ -15,7 +15,9 @@ constexpr Duration kMaxPacketTime = 20us;
 
 }  // namespace
 
-bool LaneQueue::IsFull() const { return memory_size_ >= kMaxMemorySize || batches_.size() >= kMaxBatchCount; }
+bool LaneQueue::IsFull() const {
+  return memory_size_ >= kMaxMemorySize || resident_size_ >= kMaxResidentSize || batches_.size() >= kMaxBatchCount;
+}
 
 size_t LaneQueue::CountPackets(LaneMask lanes) const {
   size_t count = 0;
@@ -33,6 +35,7 @@ void LaneQueue::AddBatch(std::unique_ptr<Batch> batch) {
   ready_packet_count_ = CountPackets(~claimed_lanes_);
   unsent_packet_count_ += batch->unsent_count;
   memory_size_ += batch->packets.GetMemorySize();
+  resident_size_ += batch->packets.resident_size();
   batches_.push_back(std::move(batch));
   ++added_batch_count_;
 }
@@ -82,6 +85,7 @@ void LaneQueue::ReleaseLanes(Instant now, Claim& claim, BatchList& finished_batc
 
   for (; !batches_.empty() && batches_.front()->unsent_count == 0; batches_.pop_front()) {
     memory_size_ -= batches_.front()->packets.GetMemorySize();
+    resident_size_ -= batches_.front()->packets.resident_size();
     finished_batches.push_back(std::move(batches_.front()));
   }
   finished_batch_count_.store(added_batch_count_ - batches_.size(), std::memory_order_release);

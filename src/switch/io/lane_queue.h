@@ -13,6 +13,8 @@ namespace epochwall::vswitch {
 
 class LaneQueue {
  public:
+  static constexpr size_t kMaxResidentSize = 8 << 20;
+
   struct Batch {
     size_t unsent_count = 0;
     Instant min_arrival_time{};
@@ -70,6 +72,7 @@ class LaneQueue {
   size_t ready_packet_count_ = 0;
   size_t unsent_packet_count_ = 0;
   size_t memory_size_ = 0;
+  size_t resident_size_ = 0;
   Duration packet_time_ = 2us;
   Duration recent_time_{};  // These two sums decay.
   int64_t recent_packet_count_ = 0;

@@ -17,6 +17,8 @@ constexpr int64_t kMinTurnPacketCount = 64;
 constexpr int64_t kMaxTurnPacketCount = 1024;
 // Each of these wakes others in turn.
 constexpr int64_t kMaxWakeCount = 2;
+// Lets a queue of each link fill and empty without an allocation.
+constexpr size_t kMaxUnusedSize = 2 * LaneQueue::kMaxResidentSize;
 
 size_t GetMinShareSize(const LaneQueue& queue) {
   return (queue.packet_time() < kMaxBatchedPacketTime ? kMinBatchedShareTime : kMinShareTime) / queue.packet_time();
@@ -50,6 +52,13 @@ void LaneScheduler::WakeWorkers(WorkerMask workers) const {
   for (; workers != 0; workers &= workers - 1) wake_worker_(std::countr_zero(workers));
 }
 
+std::unique_ptr<LaneQueue::Batch> LaneScheduler::TakeUnusedBatch() {
+  std::unique_ptr<LaneQueue::Batch> batch = std::move(unused_batches_.back());
+  unused_batches_.pop_back();
+  unused_size_ -= batch->packets.resident_size();
+  return batch;
+}
+
 LaneScheduler::Barrier LaneScheduler::AddBatch(const QueuePointer& queue, TenantId account,
                                                std::unique_ptr<LaneQueue::Batch>& batch) {
   Barrier barrier;
@@ -61,10 +70,7 @@ LaneScheduler::Barrier LaneScheduler::AddBatch(const QueuePointer& queue, Tenant
     const uint64_t finished_count = queue->finished_batch_count();
     barrier = {queue, finished_count + 1 + (queue->added_batch_count() - finished_count) / 8};
   }
-  if (!unused_batches_.empty()) {
-    batch = std::move(unused_batches_.back());
-    unused_batches_.pop_back();
-  }
+  if (!unused_batches_.empty()) batch = TakeUnusedBatch();
   const WorkerMask workers = SelectIdleWorkers(1, WorkerMask{1} << queue->reader_index);
   lock.unlock();
   WakeWorkers(workers);
@@ -112,8 +118,13 @@ bool LaneScheduler::TakePackets(Instant now, LaneQueue& queue, LaneQueue::Claim&
 }
 
 void LaneScheduler::ReleaseLanes(Instant now, LaneQueue& queue, LaneQueue::Claim& claim) {
+  LaneQueue::BatchList excess_batches;  // Freed after the lock is released.
   std::unique_lock lock(mutex_);
+  const size_t old_count = unused_batches_.size();
   queue.ReleaseLanes(now, claim, unused_batches_);
+  for (const auto& batch : std::span(unused_batches_).subspan(old_count))
+    unused_size_ += batch->packets.resident_size();
+  while (unused_size_ > kMaxUnusedSize) excess_batches.push_back(TakeUnusedBatch());
   if (queue.IsEmpty()) std::erase_if(queues_, [&](const QueuePointer& each) { return each.get() == &queue; });
   if (queue.finished_batch_count() < queue.awaited_batch_count) return;
   queue.awaited_batch_count = UINT64_MAX;
@@ -133,7 +144,7 @@ Instant LaneScheduler::GetMinTunnelArrivalTime() {
 void LaneScheduler::FreeUnusedBatches() {
   LaneQueue::BatchList batches;
   const std::lock_guard lock(mutex_);
-  if (queues_.empty()) batches.swap(unused_batches_);
+  while (queues_.empty() && !unused_batches_.empty()) batches.push_back(TakeUnusedBatch());
 }
 
 }  // namespace epochwall::vswitch

@@ -49,6 +49,7 @@ class LaneScheduler {
   // Of the waiting work, the caller does `own_share_count` shares.
   WorkerMask SelectIdleWorkers(int own_share_count, WorkerMask excluded_workers);
   void WakeWorkers(WorkerMask workers) const;
+  std::unique_ptr<LaneQueue::Batch> TakeUnusedBatch();
 
   const std::vector<size_t> wake_order_;
   const std::function<void(size_t)> wake_worker_;
@@ -57,6 +58,7 @@ class LaneScheduler {
   WorkerMask idle_workers_ = 0;
   WorkerMask waking_workers_ = 0;
   LaneQueue::BatchList unused_batches_;
+  size_t unused_size_ = 0;  // Their resident size.
 };
 
 }  // namespace epochwall::vswitch

@@ -2,8 +2,10 @@
 
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
+#include <sys/mman.h>
 
 #include <algorithm>
+#include <numeric>
 
 namespace epochwall::vswitch {
 namespace {
@@ -15,6 +17,8 @@ constexpr size_t kMaxMessageBytes = 65536;
 constexpr size_t kBytesPerReceive = 128 << 10;
 // The odd number of cache lines keeps the buffers' first lines out of each other's cache sets.
 constexpr size_t kBufferStride = kMaxMessageBytes + 5 * 64;
+constexpr size_t kBufferSetSize = UdpReceiver::kMaxMessageCount * kBufferStride;
+constexpr size_t kPageSize = 4096;
 
 bool SetOption(const FileDescriptor& socket, int level, int name, int value) {
   return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
@@ -76,9 +80,25 @@ uint32_t GetReceiveDropCount(const FileDescriptor& socket) {
   return values[SK_MEMINFO_DROPS];
 }
 
-UdpReceiver::Buffers UdpReceiver::AllocateBuffers() {
-  return std::make_unique_for_overwrite<uint8_t[]>(kMaxMessageCount * kBufferStride);
+// Memory from malloc could be resident already, and could stay so after it is freed.
+UdpReceiver::BufferSet::BufferSet()
+    : data_(static_cast<uint8_t*>(
+          mmap(nullptr, kBufferSetSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0))) {
+  if (data_ == MAP_FAILED) throw std::bad_alloc();
+  madvise(data_, kBufferSetSize, MADV_NOHUGEPAGE);
 }
+
+UdpReceiver::BufferSet::~BufferSet() { munmap(data_, kBufferSetSize); }
+
+void UdpReceiver::BufferSet::RecordMessage(size_t index, uint32_t size) {
+  if (size > kPageSize) max_message_sizes_[index] = std::max(max_message_sizes_[index], size);
+}
+
+size_t UdpReceiver::BufferSet::GetResidentSize() const {
+  return std::reduce(max_message_sizes_.begin(), max_message_sizes_.end(), kMaxMessageCount * kPageSize);
+}
+
+UdpReceiver::Buffers UdpReceiver::AllocateBuffers() { return std::make_shared<BufferSet>(); }
 
 UdpReceiver::UdpReceiver(const Buffers& buffers, bool reports_source) : reports_source_(reports_source) {
   SetBuffers(buffers);
@@ -88,7 +108,7 @@ void UdpReceiver::SetBuffers(const Buffers& buffers) {
   if (buffers_ == buffers) return;
   buffers_ = buffers;
   for (size_t index = 0; index < kMaxMessageCount; ++index) {
-    slots_[index].buffer = {buffers_.get() + index * kBufferStride, kMaxMessageBytes};
+    slots_[index].buffer = {buffers_->data() + index * kBufferStride, kMaxMessageBytes};
   }
 }
 
@@ -120,7 +140,10 @@ size_t UdpReceiver::ReceiveMessages(const FileDescriptor& socket, size_t request
   const int count = recvmmsg(socket.get(), messages_.data(), requested_count, MSG_DONTWAIT, nullptr);
   used_message_count_ = count > 0 ? count : 0;
   size_t byte_count = 0;
-  for (const mmsghdr& message : std::span(messages_).first(used_message_count_)) byte_count += message.msg_len;
+  for (size_t index = 0; index < used_message_count_; ++index) {
+    byte_count += messages_[index].msg_len;
+    buffers_->RecordMessage(index, messages_[index].msg_len);
+  }
   if (byte_count > 0) {
     message_limit_ = std::clamp<size_t>(kBytesPerReceive * used_message_count_ / byte_count, 2, kMaxMessageCount);
   }

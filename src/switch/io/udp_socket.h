@@ -40,7 +40,22 @@ class UdpReceiver {
   static constexpr size_t kMaxMessageCount = 32;
 
   // Only pages that datagrams reach become resident. Receivers that share the buffers use less of the cache.
-  using Buffers = std::shared_ptr<uint8_t[]>;
+  class BufferSet {
+   public:
+    BufferSet();
+    BufferSet(const BufferSet&) = delete;
+    ~BufferSet();
+
+    uint8_t* data() const { return data_; }
+    void RecordMessage(size_t index, uint32_t size);
+    // Approximately the memory of the pages that messages have reached.
+    size_t GetResidentSize() const;
+
+   private:
+    uint8_t* data_;
+    std::array<uint32_t, kMaxMessageCount> max_message_sizes_{};  // Only of messages larger than a page.
+  };
+  using Buffers = std::shared_ptr<BufferSet>;
   static Buffers AllocateBuffers();
 
   // Without `reports_source`, every source is zero, and a small datagram costs a tenth less.
@@ -73,7 +88,7 @@ class UdpReceiver {
   void ListHotMemory(PrefetchList& list) const {
     list.AddObjects(reports_source_, message_limit_, used_message_count_);
     for (const size_t index : {0, 1}) list.AddObjects(slots_[index], messages_[index]);
-    list.AddBytes(buffers_.get(), 2 * PrefetchList::kLineSize);
+    list.AddBytes(buffers_->data(), 2 * PrefetchList::kLineSize);
   }
 
  private:

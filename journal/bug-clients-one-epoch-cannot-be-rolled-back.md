@@ -6,8 +6,8 @@
 
 **Cause.** A deletion logs a resource in the history alone. Its inverse logs the history, the rows and the deltas, under the same limit.
 
-**Fix.** A rollback may log twice as much as another write, and has no limit on what it reads: the project's history bounds that. A
-history row has at most 4 MiB, so three copies of it fit. A rollback over several large epochs may still get 413, which now
+**Fix.** A rollback may log twice as much as another write, and has no limit on what it reads: the project's history bounds that. One
+epoch removes at most 4 MiB, so three copies of that fit. A rollback over several large epochs may still get 413, which now
 says to roll back to a later epoch first.
 
 **Cost.** A record of up to 16 MiB, in parts as before.

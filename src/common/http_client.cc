@@ -15,6 +15,7 @@ using boost::system::error_code;
 constexpr size_t kMaxResponseBodyBytes = size_t{2} << 30;
 // Below the server's io_timeout, so that a request is never sent on a connection that the server is closing.
 constexpr Duration kMaxIdleTime = 30s;
+constexpr int kChecksPerStallTimeout = 16;
 
 struct Connection {
   Connection(EventLoop& loop, TlsContext* tls, HandshakePool* pool) : stream(loop, tls, pool) {}
@@ -28,10 +29,18 @@ struct Connection {
 struct Exchange {
   explicit Exchange(EventLoop& loop) : timer(loop) {}
 
+  int64_t GetProgress() const {
+    return connection ? connection->stream.GetAcknowledgedByteCount() + read_byte_count : 0;
+  }
+
   std::string request;
   bool is_head = false;
   HttpClient::Callback callback;  // Empty once finished or dropped.
   Timer timer;
+  Instant start_time = BootClock::now();
+  int64_t read_byte_count = 0;
+  int64_t checked_progress = 0;
+  Instant progress_time = start_time;
   std::shared_ptr<Connection> connection;  // Null while queued.
   std::list<std::shared_ptr<Exchange>>::iterator position;
 };
@@ -99,6 +108,7 @@ struct HttpClient::State {
     connection.stream.ReadSome(
         connection.input.data(), connection.input.size(), [this, exchange, &connection](error_code error, size_t size) {
           if (!exchange->callback) return;
+          exchange->read_byte_count += static_cast<int64_t>(size);
           if (!error) error = connection.reader.Feed({connection.input.data(), size});
           if (error) return Fail(exchange, error.message());
           if (!connection.reader.parser().is_done()) return Read(exchange);
@@ -108,6 +118,22 @@ struct HttpClient::State {
           Finish(exchange,
                  {static_cast<int>(message.result_int()), connection.reader.GetHeaders(), std::move(message.body())});
         });
+  }
+
+  void StartTimer(const ExchangePointer& exchange, Duration timeout) {
+    const Duration remaining = timeout - (BootClock::now() - exchange->start_time);
+    exchange->timer.StartAfter(
+        std::min(remaining, options.stall_timeout / kChecksPerStallTimeout),
+        [this, weak = std::weak_ptr(exchange), timeout] { CheckTimeouts(weak.lock(), timeout); });
+  }
+
+  void CheckTimeouts(const ExchangePointer& exchange, Duration timeout) {
+    const Instant now = BootClock::now();
+    const int64_t progress = exchange->GetProgress();
+    if (std::exchange(exchange->checked_progress, progress) != progress) exchange->progress_time = now;
+    const bool has_stalled = now - exchange->progress_time >= options.stall_timeout;
+    if (!has_stalled && now - exchange->start_time < timeout) return StartTimer(exchange, timeout);
+    Fail(exchange, fmt::format("no response within {:g} s", ToSeconds(has_stalled ? options.stall_timeout : timeout)));
   }
 
   void Fail(const ExchangePointer& exchange, std::string_view reason) {
@@ -139,16 +165,15 @@ HttpClient::HttpClient(EventLoop& loop, const Options& options) : state_(new Sta
 HttpClient::~HttpClient() = default;
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): callers hand over temporaries.
-void HttpClient::Send(HttpRequest request, Duration timeout, Callback callback) {
+HttpClient::ProgressReader HttpClient::Send(HttpRequest request, Duration timeout, Callback callback) {
   const auto exchange = std::make_shared<Exchange>(state_->loop);
   exchange->request = SerializeRequest(request, state_->options.server.ToString());
   exchange->is_head = request.method == "HEAD";
   exchange->callback = std::move(callback);
   exchange->position = state_->queued.insert(state_->queued.end(), exchange);
-  exchange->timer.StartAfter(timeout, [state = state_.get(), weak = std::weak_ptr(exchange), timeout] {
-    state->Fail(weak.lock(), fmt::format("no response within {:g} s", ToSeconds(timeout)));
-  });
+  state_->StartTimer(exchange, timeout);
   state_->StartQueued();
+  return [weak = std::weak_ptr(exchange)] { return weak.expired() ? 0 : weak.lock()->GetProgress(); };
 }
 
 HttpResponse HttpClient::SendAndWait(HttpRequest request, Duration timeout) {

@@ -14,6 +14,8 @@ namespace epochwall {
 class HttpClient {
  public:
   using Callback = std::function<void(HttpResponse)>;
+  // Returns a number that changes while bytes of a request or of its response are being transferred.
+  using ProgressReader = std::function<int64_t()>;
 
   struct Options {
     Endpoint server;
@@ -23,6 +25,8 @@ class HttpClient {
     // Computes handshakes on threads of its own. Only a client that opens many connections while it times others needs
     // that: journal/controller-throughput.md.
     bool offloads_handshakes = false;
+    // A request also fails once it has made no progress for this long.
+    Duration stall_timeout = Duration::max();
   };
 
   HttpClient(EventLoop& loop, const Options& options);
@@ -30,7 +34,7 @@ class HttpClient {
   ~HttpClient();
 
   // Calls `callback` once, never inside this call. A request is never retried; see HttpResponse::status for failures.
-  void Send(HttpRequest request, Duration timeout, Callback callback);
+  ProgressReader Send(HttpRequest request, Duration timeout, Callback callback);
   // Runs the loop until the response arrives. For command-line tools; not for use inside a handler.
   HttpResponse SendAndWait(HttpRequest request, Duration timeout);
 

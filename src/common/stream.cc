@@ -1,8 +1,10 @@
 #include "common/stream.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl/context.hpp>
@@ -288,7 +290,9 @@ size_t Stream::ReadBuffered(char* data, size_t size) {
 
 void Stream::Write(std::string_view data, Handler handler) {
   error_code error;
-  data.remove_prefix(WritePlaintext(data.substr(0, kMaxWriteBytesPerTurn), error));
+  const size_t byte_count = WritePlaintext(data.substr(0, kMaxWriteBytesPerTurn), error);
+  written_byte_count_ += static_cast<int64_t>(byte_count);
+  data.remove_prefix(byte_count);
   const bool is_blocked = error == asio::error::would_block;
   if (!is_blocked && (error || data.empty())) {
     return loop_.Post([error, handler = std::move(handler)] { handler(error); });
@@ -335,6 +339,12 @@ bool Stream::AreCredentialsWithdrawn() {
 bool Stream::IsReadable() {
   pollfd request{socket_.get(), POLLIN, 0};
   return poll(&request, 1, 0) != 0;
+}
+
+int64_t Stream::GetAcknowledgedByteCount() const {
+  int unacknowledged_count = 0;
+  ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_count);
+  return written_byte_count_ - unacknowledged_count;
 }
 
 Acceptor::Acceptor(EventLoop& loop, Endpoint address, std::function<void(FileDescriptor)> on_accept)

@@ -53,6 +53,8 @@ class Stream {
   bool AreCredentialsWithdrawn();
   // Whether the peer has closed the connection or sent data, checked without blocking.
   bool IsReadable();
+  // About how many written bytes the peer's kernel has acknowledged. It changes whenever it acknowledges more.
+  int64_t GetAcknowledgedByteCount() const;
 
  private:
   using Step = std::function<void()>;
@@ -82,6 +84,7 @@ class Stream {
   // False from a read that emptied the socket until its next event. The pool's threads use these two as well.
   std::atomic<bool> may_have_input_ = false;
   std::atomic<bool> has_hung_up_ = false;
+  int64_t written_byte_count_ = 0;
   boost::system::error_code socket_error_;  // Of the last system call that failed for `connection_`.
   boost::system::error_code read_error_;
   // These wait for the socket's next event.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <filesystem>
+#include <thread>
 
 #include "common/atomic_file.h"
 #include "common/http_client.h"
@@ -195,6 +196,20 @@ TEST_F(TransportTest, HttpServerDropsARequestThatWaitedThroughALongPause) {
   };
   EXPECT_EQ(send_request(0s), 200);
   EXPECT_EQ(send_request(1s), 0);
+}
+
+TEST_F(TransportTest, HttpStallTimeoutEndsOnlyARequestWithoutProgress) {
+  const HttpServer server(loop_, {.address = kLoopback}, [](const HttpRequest& request, const auto& respond) {
+    if (request.target != "/never") respond({200, {}, std::string(1'500'000, 'x')});
+  });
+  HttpClient client(loop_, {.server = server.GetLocalEndpoint(), .stall_timeout = 500ms});
+  EXPECT_TRUE(client.SendAndWait({"GET", "/never"}, 30s).body.ends_with("no response within 0.5 s"));
+  // Each turn of the loop reads 16 KiB.
+  Timer throttle(loop_);
+  throttle.StartPeriodic(1us, [] { std::this_thread::sleep_for(10ms); });
+  const Instant start = BootClock::now();
+  EXPECT_EQ(client.SendAndWait({"GET", "/"}, 30s).status, 200);
+  EXPECT_GT(BootClock::now() - start, 500ms);
 }
 
 TEST(HttpReaderTest, LimitsChunkExtensionsAndTrailers) {

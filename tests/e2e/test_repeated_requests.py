@@ -5,6 +5,9 @@ import json
 import ssl
 import subprocess
 import threading
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -34,33 +37,58 @@ def test_refused_deletion_stays_refused(tenant: Tenant) -> None:
     assert tenant.api.request(*deletion).status == 404
 
 
-@pytest.mark.parametrize("statuses, expected_exit_code", [
-    ([401], 1), ([429, 401], 1), ([None, 409], 1), ([None, 401], 3), ([503, 401], 3), ([507], 3)])
-def test_exit_code_1_means_that_no_attempt_had_an_effect(tmp_path: Path, statuses: list[int | None],
-                                                         expected_exit_code: int) -> None:
-    """A server answers the attempts with `statuses`, where None closes the connection."""
-    remaining_statuses = list(statuses)
-
+def run_with_scripted_controllers(directory: Path, controller_count: int, get_status: Callable[[str], int | None],
+                                  *arguments: object) -> int:
+    """Return the command's exit code. `get_status` takes a request's method, and returns None to disconnect."""
     class Handler(http.server.BaseHTTPRequestHandler):
-        def do_DELETE(self) -> None:
-            if status := remaining_statuses.pop(0):
-                body = json.dumps({"NeutronError": {"message": "scripted"}}).encode()
+        def do_GET(self) -> None:
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if status := get_status(self.command):
+                body = json.dumps({"projects": [{"id": "project"}], "NeutronError": {"message": "scripted"}}).encode()
                 self.send_response(status)
                 self.send_header("Content-Length", str(len(body)))
                 self.end_headers()
                 self.wfile.write(body)
 
-    certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
+        do_DELETE = do_OPTIONS = do_POST = do_GET
+
+    certificate, key = directory / "certificate.pem", directory / "key.pem"
     subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test", "-addext",
                     "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key],
                    check=True, capture_output=True)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(certificate, key)
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
-        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
-        result = run_epochwall("delete-connections", "--all", check=False, environment={
-            "OS_ENDPOINT": f"https://127.0.0.1:{server.server_port}", "OS_CACERT": str(certificate),
-            "OS_TOKEN": "token"})
-        server.shutdown()
-    assert (result.returncode, remaining_statuses) == (expected_exit_code, []), result.stderr
+    with ExitStack() as stack:
+        urls = []
+        for _ in range(controller_count):
+            server = stack.enter_context(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+            server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+            threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+            stack.callback(server.shutdown)
+            urls.append(f"https://127.0.0.1:{server.server_port}")
+        result = run_epochwall(*arguments, check=False, environment={
+            "OS_ENDPOINT": ",".join(urls), "OS_CACERT": str(certificate), "OS_TOKEN": "token"})
+    return result.returncode
+
+
+@pytest.mark.parametrize("statuses, expected_exit_code", [
+    ([401], 1), ([429, 401], 1), ([None, 409], 1), ([None, 401], 3), ([503, 401], 3), ([507], 3)])
+def test_exit_code_1_means_that_no_attempt_had_an_effect(tmp_path: Path, statuses: list[int | None],
+                                                         expected_exit_code: int) -> None:
+    remaining_statuses = list(statuses)
+    exit_code = run_with_scripted_controllers(
+        tmp_path, 1, lambda method: remaining_statuses.pop(0) if method == "DELETE" else 200,
+        "delete-connections", "--all")
+    assert (exit_code, remaining_statuses) == (expected_exit_code, [])
+
+
+def test_write_to_a_distant_controller_is_sent_once(tmp_path: Path) -> None:
+    methods = []
+
+    def get_status(method: str) -> int:
+        methods.append(method)
+        time.sleep(1 if method == "POST" else 0.5)
+        return 409 if method == "POST" else 200
+
+    assert run_with_scripted_controllers(tmp_path, 2, get_status, "token", "create") == 1
+    assert methods.count("POST") == 1

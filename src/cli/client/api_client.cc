@@ -23,6 +23,8 @@ constexpr Duration kRetryDelay = 100ms;
 // While a request is unanswered, its controller gets a liveness check after each interval.
 constexpr Duration kLivenessInterval = 50ms;
 constexpr Duration kLivenessTimeout = 120ms;
+// The check may need a new connection: the TCP handshake, the TLS handshake and the request.
+constexpr int kRoundTripsPerLivenessCheck = 3;
 
 bool IsRetryable(int status) {
   constexpr int kTooManyRequests = 429;
@@ -66,7 +68,8 @@ ApiClient::ApiClient(ConnectionOptions options, Credentials credentials) : optio
   tls_ = std::make_unique<TlsContext>(files);
   tls_->Reload();
   for (const Endpoint& endpoint : endpoints_) {
-    clients_.push_back(std::make_unique<HttpClient>(loop_, HttpClient::Options{.server = endpoint, .tls = tls_.get()}));
+    clients_.push_back(std::make_unique<HttpClient>(
+        loop_, HttpClient::Options{.server = endpoint, .tls = tls_.get(), .stall_timeout = kAttemptTimeout}));
   }
 }
 
@@ -100,7 +103,7 @@ HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
   std::string failure;
   size_t unknown_outcome_count = 0;
   for (size_t attempt = 1;; ++attempt) {
-    const Duration timeout = std::clamp<Duration>(deadline - BootClock::now(), kProbeTimeout, kAttemptTimeout);
+    const Duration timeout = std::max<Duration>(deadline - BootClock::now(), kProbeTimeout);
     HttpResponse response = SendHedged(request, timeout, unknown_outcome_count);
     if (!IsRetryable(response.status)) {
       if (request.method != "GET" && unknown_outcome_count > 0 && response.status >= 300 &&
@@ -138,21 +141,34 @@ HttpResponse ApiClient::SendHedged(const HttpRequest& request, Duration timeout,
     const size_t index = (client_index_ + count) % clients_.size();
     ++attempts->pending_count;
     ++unknown_outcome_count;
-    clients_[index]->Send(request, timeout, [attempts, index](HttpResponse response) {
+    const auto read_progress = SendTimed(index, request, timeout, [attempts, index](HttpResponse response) {
       *attempts = {attempts->pending_count - 1, index, std::move(response)};
     });
     for (bool is_alive = true; is_alive && !loop_.RunUntil(is_done, kLivenessInterval);) {
       const auto status = std::make_shared<std::optional<int>>();
-      clients_[index]->Send({"OPTIONS", "*"}, kProbeTimeout,
-                            [status](const HttpResponse& response) { *status = response.status; });
-      loop_.RunUntil([&] { return status->has_value() || is_done(); }, kLivenessTimeout);
-      is_alive = status->value_or(0) != 0;
+      const int64_t progress = read_progress();
+      SendTimed(index, {"OPTIONS", "*"}, kProbeTimeout,
+                [status](const HttpResponse& response) { *status = response.status; });
+      loop_.RunUntil([&] { return status->has_value() || is_done(); },
+                     kLivenessTimeout + kRoundTripsPerLivenessCheck * min_response_time_.value_or(0s));
+      is_alive = status->value_or(0) != 0 || read_progress() != progress;
     }
   }
   while (!loop_.RunUntil(is_done, timeout)) continue;
   client_index_ = attempts->responder_index;
   if (attempts->response.status != 0 && attempts->response.status < 500) --unknown_outcome_count;
   return std::move(attempts->response);
+}
+
+HttpClient::ProgressReader ApiClient::SendTimed(size_t index, const HttpRequest& request, Duration timeout,
+                                                HttpClient::Callback callback) {
+  return clients_[index]->Send(
+      request, timeout, [this, start = BootClock::now(), callback = std::move(callback)](HttpResponse response) {
+        if (response.status != 0) {
+          min_response_time_ = std::min<Duration>(BootClock::now() - start, min_response_time_.value_or(kProbeTimeout));
+        }
+        callback(std::move(response));
+      });
 }
 
 // Later requests then skip the standby that forwarded this one.

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -82,6 +83,9 @@ class ApiClient {
   HttpRequest MakeRequest(const std::string& method, const std::string& target) const;
   HttpResponse SendWithFailover(const HttpRequest& request);
   HttpResponse SendHedged(const HttpRequest& request, Duration timeout, size_t& unknown_outcome_count);
+  // Sends to the controller with `index`, and updates min_response_time_.
+  HttpClient::ProgressReader SendTimed(size_t index, const HttpRequest& request, Duration timeout,
+                                       HttpClient::Callback callback);
   void PreferActiveController(const HttpResponse& response);
 
   ConnectionOptions options_;
@@ -92,6 +96,7 @@ class ApiClient {
   std::unique_ptr<TlsContext> tls_;
   std::vector<std::unique_ptr<HttpClient>> clients_;
   size_t client_index_ = 0;
+  std::optional<Duration> min_response_time_;  // Bounds the round trip, also through a proxy.
 };
 
 }  // namespace epochwall::client

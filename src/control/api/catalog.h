@@ -37,8 +37,8 @@ namespace epochwall::api {
 // A write whose serialized record would be larger is refused with 413. Usual records are under 1 KiB. Placements and
 // the keys of the rows that expire with it do not count; they add at most 4 MiB.
 inline constexpr size_t kMaxChangeBytes = 8 << 20;
-// The largest key plus value of one row.
-inline constexpr size_t kMaxRowBytes = 4 << 20;
+// Of the resources and addresses that one epoch removes from a project.
+inline constexpr size_t kMaxRemovedBytes = 4 << 20;
 // A rollback has this multiple of both limits, so that it can undo any one epoch. It logs the rows and deltas of what
 // a deletion logged only in the history.
 inline constexpr size_t kRollbackSizeFactor = 2;

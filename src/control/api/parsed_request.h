@@ -13,10 +13,14 @@ namespace epochwall::api {
 
 inline constexpr size_t kMaxRequestBodyBytes = 8 << 20;
 
+// Marks an Idempotency-Key that a controller has added, and of which only that controller makes copies.
+inline constexpr const char* kGeneratedKeyHeader = "x-epochwall-generated-key";
+
 // True if `request` cannot change anything. That includes a login.
 bool IsReadRequest(const HttpRequest& request);
-// True for a write with an Idempotency-Key. It may have other copies, of which no one attempt knows.
 bool IsKeyedWrite(const HttpRequest& request);
+// True for a write with its client's Idempotency-Key. No controller knows whether an earlier copy was executed.
+bool MayBeClientRetry(const HttpRequest& request);
 
 // A DELETE is first tried under one epoch. If what depends on its resource is too large for that, the sequencer
 // executes it repeatedly, and each step deletes a part of the dependent resources.

@@ -41,6 +41,15 @@ void AddRows(const RowStore& store, std::span<const UndoEntry> changed_rows, pro
   }
 }
 
+size_t CountRemovedBytes(const proto::HistoryEntry& entry) {
+  size_t byte_count = 0;
+  for (const proto::ResourceChange& change : entry.changes()) {
+    const size_t old_size = change.before().ByteSizeLong();
+    byte_count += old_size - std::min(old_size, change.after().ByteSizeLong()) + change.removed_members().size();
+  }
+  return byte_count;
+}
+
 void ExpireKeysAndStoreClock(Edit& edit) {
   ExpireRows(edit, kIdempotencyRetention, {ToNumber(edit.GetCaller().tenant)});
   edit.SetRow(MakeKey(RowType::kLogClock), edit.GetLogClock().SerializeAsString());
@@ -84,27 +93,28 @@ PreparedWrite::PreparedWrite(const Router& router, Edit& edit, const EpochPlaceh
   }
   std::ranges::copy_if(changes, std::back_inserter(placement_changes_),
                        std::bind_front(AffectsPlacement, std::cref(edit)));
+  size_t removed_bytes = 0;
   for (const auto& [project, entry] : BuildHistoryEntries(edit.GetCaller(), call, std::move(changes))) {
+    removed_bytes = std::max(removed_bytes, CountRemovedBytes(entry));
     history_entries_[project] = placeholder.MakeMessageTemplate(entry.SerializeAsString());
   }
   AddRows(edit.GetStore(), edit.GetUndoLog(), record_);
-  CheckRecordSize(call.HasPath({"v1", "rollback"}));
+  CheckRecordSize(call.HasPath({"v1", "rollback"}), removed_bytes);
 }
 
-void PreparedWrite::CheckRecordSize(bool is_rollback) const {
+void PreparedWrite::CheckRecordSize(bool is_rollback, size_t removed_bytes) const {
   size_t record_bytes = record_.ByteSizeLong() + kCommitBytes;
-  size_t largest_row_bytes = 0;
-  const auto add_retained_row = [&](const EpochTemplate& value) {
-    record_bytes += value.bytes.size() + kRetainedRowOverheadBytes;
-    largest_row_bytes = std::max(largest_row_bytes, value.bytes.size() + kCommitBytes);
-  };
-  for (const auto& [project, entry] : history_entries_) add_retained_row(entry);
-  if (key_ != nullptr) add_retained_row(idempotency_entry_);
-  const size_t factor = is_rollback ? kRollbackSizeFactor : 1;
-  if (largest_row_bytes > factor * kMaxRowBytes || record_bytes > factor * kMaxChangeBytes) {
-    ThrowTooLarge(fmt::format("The change takes {} bytes to log, too many for one epoch; {}.", record_bytes,
+  for (const auto& [project, entry] : history_entries_) record_bytes += entry.bytes.size() + kRetainedRowOverheadBytes;
+  if (key_ != nullptr) record_bytes += idempotency_entry_.bytes.size() + kRetainedRowOverheadBytes;
+  const auto check_limit = [&](std::string_view verb, size_t byte_count, size_t limit) {
+    if (is_rollback) limit *= kRollbackSizeFactor;
+    if (byte_count <= limit) return;
+    ThrowTooLarge(fmt::format("The change {} {} bytes, too many for one epoch, whose limit is {}; {}.", verb,
+                              byte_count, limit,
                               is_rollback ? "roll back to a later epoch first" : "make it in several steps"));
-  }
+  };
+  check_limit("logs", record_bytes, kMaxChangeBytes);
+  check_limit("removes", removed_bytes, kMaxRemovedBytes);
 }
 
 std::vector<std::string> PreparedWrite::ExtractParts(size_t part_bytes) {

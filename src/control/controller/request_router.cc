@@ -1,10 +1,13 @@
 #include "control/controller/request_router.h"
 
+#include "absl/strings/escaping.h"
+#include "common/crypto.h"
 #include "control/sequencer/sequencer.h"
 
 namespace epochwall::controller {
 namespace {
 
+constexpr size_t kGeneratedKeyBytes = 16;
 constexpr Duration kRetryInterval = 10ms;
 // A demoted controller that is alive answers within this time, and often knows that a request had no effect.
 constexpr Duration kDemotedPeerTimeout = 50ms;
@@ -14,6 +17,14 @@ bool IsRepeatable(const HttpRequest& request) { return api::IsReadRequest(reques
 // Such a response speaks only for its own attempt, and would deny the effect of an earlier one.
 bool CanPrecedeKeyLookup(int status) {
   return (status / 100 == 4 && !api::IsFinalRefusal(status)) || status == sequencer::kUnavailableStatus;
+}
+
+bool HasGeneratedKey(const HttpRequest& request) { return request.headers.contains(api::kGeneratedKeyHeader); }
+
+SharedRequest CopyWithoutKey(HttpRequest request) {
+  request.headers.erase("idempotency-key");
+  request.headers.erase(api::kGeneratedKeyHeader);
+  return std::make_shared<api::ParsedRequest>(std::move(request));
 }
 
 }  // namespace
@@ -26,6 +37,11 @@ void RequestRouter::AddPeer(const std::string& name, std::unique_ptr<ForwardingC
 }
 
 void RequestRouter::Route(SharedRequest request, HttpServer::Responder respond, Instant deadline) {
+  request->headers.erase(api::kGeneratedKeyHeader);
+  if (!IsRepeatable(*request)) {
+    request->headers["idempotency-key"] = absl::BytesToHexString(GenerateRandomBytes(kGeneratedKeyBytes));
+    request->headers[api::kGeneratedKeyHeader] = "true";
+  }
   Dispatch({std::move(request), std::move(respond), deadline});
 }
 
@@ -51,6 +67,11 @@ void RequestRouter::Dispatch(RoutedRequest routed) {
 
 void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) {
   const Instant now = BootClock::now();
+  // The stored response counts toward limits that must not apply to a client that sent no key.
+  if (HasGeneratedKey(*routed.request) &&
+      (response.status == 413 || (response.status == 429 && !routed.may_have_effect))) {
+    return Dispatch({CopyWithoutKey(*routed.request), std::move(routed.respond), routed.deadline});
+  }
   const bool had_no_effect = response.status == sequencer::kNotActiveStatus;
   const bool is_unknown = response.status == 0 || response.status == sequencer::kUnavailableStatus;
   const bool hides_effect = routed.may_have_effect && CanPrecedeKeyLookup(response.status);
@@ -60,9 +81,11 @@ void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) 
     return ScheduleRetry();
   }
   if (had_no_effect || response.status == 0 || hides_effect) {
-    response = sequencer::MakeUnavailableResponse(log_.DescribeProblem(now),
-                                                  routed.may_have_effect || api::IsKeyedWrite(*routed.request));
+    // Before the deadline the cause is the loss of another controller, and this one may only just have taken over.
+    response = sequencer::MakeUnavailableResponse(now < routed.deadline ? "" : log_.DescribeProblem(now),
+                                                  routed.may_have_effect || api::MayBeClientRetry(*routed.request));
   }
+  if (HasGeneratedKey(*routed.request)) response.headers.erase("Idempotent-Replayed");
   // A client that follows this saves a round trip.
   if (const auto peer = peers_.find(log_.GetActiveController()); peer != peers_.end() && response.status < 500) {
     response.headers.emplace("X-Epochwall-Active-Url", peer->second.api_url);

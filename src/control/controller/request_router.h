@@ -1,5 +1,6 @@
 // Takes each client's request to the active controller, wherever that is, and hides a failover where it safely can:
-// a request is sent again if it is known to have had no effect, is a read, or has an Idempotency-Key.
+// a request is sent again if it is known to have had no effect, is a read, or has an Idempotency-Key. A write
+// without a key gets one here, because Terraform and other OpenStack clients cannot repeat a write safely.
 #pragma once
 
 #include <deque>

@@ -21,7 +21,8 @@ class RequestRouterTest : public sequencer::testing::VirtualControlPlane {
   HttpResponse Route(const HttpRequest& request, std::deque<HttpResponse> responses, Duration timeout = 60s) {
     EventLoop loop;
     RequestRouter router(loop, controllers[GetActiveIndex()]->sequencer.log(),
-                         [&](const SharedRequest&, const HttpServer::Responder& respond) {
+                         [&](const SharedRequest& attempt, const HttpServer::Responder& respond) {
+                           keys.push_back(api::IsKeyedWrite(*attempt) ? attempt->headers.at("idempotency-key") : "");
                            const HttpResponse response = responses.at(0);
                            responses.pop_front();
                            respond(response);
@@ -34,6 +35,8 @@ class RequestRouterTest : public sequencer::testing::VirtualControlPlane {
     EXPECT_TRUE(responses.empty());
     return result.value();
   }
+
+  std::vector<std::string> keys;  // Of each attempt.
 };
 
 TEST_F(RequestRouterTest, ARefusalAfterAnUnknownOutcomeDoesNotDenyTheWrite) {
@@ -78,7 +81,34 @@ TEST_F(RequestRouterTest, AKeyedWriteThatReachesNoActiveControllerDeniesNoEarlie
 
 TEST_F(RequestRouterTest, OnlyAKeyedWriteIsRepeatedAfterAnUnknownOutcome) {
   EXPECT_EQ(Route(kKeyedWrite, {MakeUnavailableResponse("", true), {201}}).status, 201);
-  EXPECT_THAT(Route({"POST", "/v2.0/networks"}, {{.status = 0}}).body, HasSubstr("may or may not take effect"));
+  EXPECT_THAT(Route({"POST", "/v2.0/networks"}, {{413}, {.status = 0}}).body, HasSubstr("may or may not take effect"));
+  EXPECT_EQ(keys.back(), "");
+}
+
+TEST_F(RequestRouterTest, AWriteWithoutAKeyIsRepeatedUnderOneOfItsOwn) {
+  for (int count = 0; count < 2; ++count) {
+    const HttpResponse response =
+        Route({"POST", "/v2.0/networks"}, {{.status = 0}, {201, {{"Idempotent-Replayed", "true"}}}});
+    EXPECT_EQ(response.status, 201);
+    EXPECT_TRUE(response.headers.empty());
+  }
+  EXPECT_THAT(keys, ::testing::ElementsAre(keys[1], ::testing::Ne(keys[2]), keys[3], ::testing::Ne("")));
+}
+
+TEST_F(RequestRouterTest, AGeneratedKeyIsDroppedOnlyIfNoCopyCanUseIt) {
+  EXPECT_EQ(Route({"POST", "/v2.0/networks"}, {{429}, {201}}).status, 201);
+  EXPECT_EQ(keys.back(), "");
+  EXPECT_EQ(Route({"POST", "/v2.0/networks"}, {{.status = 0}, {429}}).status, 503);
+}
+
+TEST_F(RequestRouterTest, TheLossOfAnotherControllerIsNotExplainedByThisOnesRelays) {
+  for (const proto::Relay& relay : configured_relays) network.GetNode(relay.name()).SetEndpoint(nullptr);
+  RunFor(10ms);
+  const auto route = [&](Duration timeout, std::deque<HttpResponse> responses) {
+    return Route(kKeyedWrite, std::move(responses), timeout).body;
+  };
+  EXPECT_THAT(route(60s, {{.status = 0}, {401}}), HasSubstr("the active controller was replaced"));
+  EXPECT_THAT(route(0s, {{.status = 0}}), ::testing::Not(HasSubstr("the active controller was replaced")));
 }
 
 }  // namespace

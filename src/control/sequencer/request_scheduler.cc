@@ -199,7 +199,7 @@ void RequestScheduler::FinishWithTimeout(Instant now, const QueuedRequest& queue
   std::string problem = log_.DescribeProblem(now);
   if (problem.empty() && queued.needs_history) problem = "loading the history from etcd";
   RefuseRequest(now, queued,
-                MakeUnavailableResponse(problem, !queued.is_dry_run && api::IsKeyedWrite(*queued.request)));
+                MakeUnavailableResponse(problem, !queued.is_dry_run && api::MayBeClientRetry(*queued.request)));
 }
 
 Instant RequestScheduler::Poll(Instant now) {

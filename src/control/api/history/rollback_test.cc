@@ -10,23 +10,46 @@ using RollbackTest = CatalogTest;
 std::string FormatRollback(Epoch epoch) { return fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch); }
 
 // Without CheckedCatalog, which copies every row after each request.
-TEST(LargeRollbackTest, TheDeletionOfTheLargestAddressGroupIsUndone) {
-  Catalog catalog(MakeTestOptions());
-  const auto call = [&](const std::string& text) {
+class LargeRollbackTest : public testing::Test {
+ protected:
+  std::string Call(const std::string& text) {
     const HttpResponse response = catalog.Execute(MakeTestRequest(kTestAdminToken, text), MakeTestTime({})).response;
     EXPECT_LT(response.status, 300) << response.body;
     return response.body;
-  };
-  call(R"(POST /v2.0/address-groups {"address_group": {"id": "$1"}})");
+  }
+
+  Catalog catalog{MakeTestOptions()};
+};
+
+// The history has each group twice, and thus takes 5 MB of the record's 7.5 MB.
+TEST_F(LargeRollbackTest, AnUpdateThatFillsTheRecordCommitsAndIsUndone) {
+  json::array tags;
+  for (int index = 0; index < 50; ++index) tags.emplace_back(fmt::format("{:x>255}", index));
+  std::vector<std::string> operations;
+  for (int index = 0; index < 190; ++index) {
+    Call(fmt::format(R"(POST /v2.0/address-groups {{"address_group": {{"id": "${}", "tags": {}}}}})", index,
+                     serialize(tags)));
+    operations.push_back(fmt::format(
+        R"({{"method": "PUT", "path": "/v2.0/address-groups/${}", "body": {{"address_group": {{"name": "new"}}}}}})",
+        index));
+  }
+  const Epoch epoch = catalog.GetHeadEpoch();
+  Call(fmt::format(R"(POST /v1/transactions {{"operations": [{}]}})", fmt::join(operations, ",")));
+  Call(FormatRollback(epoch));
+  EXPECT_EQ(Call("GET /v2.0/address-groups?name=new"), R"({"address_groups":[]})");
+}
+
+TEST_F(LargeRollbackTest, TheDeletionOfTheLargestAddressGroupIsUndone) {
+  Call(R"(POST /v2.0/address-groups {"address_group": {"id": "$1"}})");
   for (int batch = 0; batch < 4; ++batch) {
     json::array addresses;
     for (int index = 0; index < 50'000; ++index) addresses.emplace_back(fmt::format("fd00:{}::{:x}", batch, index));
-    call("PUT /v2.0/address-groups/$1/add_addresses?fields=id " + serialize(json::object{{"addresses", addresses}}));
+    Call("PUT /v2.0/address-groups/$1/add_addresses?fields=id " + serialize(json::object{{"addresses", addresses}}));
   }
   const Epoch epoch = catalog.GetHeadEpoch();
-  call("DELETE /v2.0/address-groups/$1");
-  call(FormatRollback(epoch));
-  EXPECT_EQ(call("GET /v2.0/address-groups/$1?fields=address_count"), R"({"address_group":{"address_count":200000}})");
+  Call("DELETE /v2.0/address-groups/$1");
+  Call(FormatRollback(epoch));
+  EXPECT_EQ(Call("GET /v2.0/address-groups/$1?fields=address_count"), R"({"address_group":{"address_count":200000}})");
 }
 
 TEST_F(RollbackTest, NoCountGrowsPastItsQuota) {

@@ -1,14 +1,17 @@
 """`epochwall backup` and `epochwall restore`."""
 
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
+from support.cli import Cli
 from support.cluster import Cluster
 from support.connection import Connection
-from support.etcd import wait_for_switches
+from support.etcd import MEMBERS, copy_state, make_etcdctl_command, wait_for_switches
 from support.vm import Tenant
+from support.waiting import wait_until
 
 GENERATION_SHIFT = 44
 
@@ -119,20 +122,33 @@ def restore_without_live_bindings(cluster: Cluster, backup_file: Path, *options:
     assert "Neither etcd nor a relay" in cluster.run_command("restore", backup_file, *options).stdout
 
 
+@pytest.mark.parametrize("has_lagging_relay", [False, True])
 def test_restore_revives_no_entry_of_a_switch_that_missed_a_migration(start_cluster: Callable[..., Cluster],
-                                                                      tmp_path: Path) -> None:
+                                                                      tmp_path: Path, has_lagging_relay: bool) -> None:
     cluster = start_cluster(4)
     tenant = Tenant(cluster)
     client_group = tenant.create_security_group()
     client, server = tenant.create_vm(0, [client_group]), tenant.create_vm(0, [tenant.create_open_security_group()])
     first = Connection(client, server).open()
-    cluster.run_command("backup", tmp_path / "backup")
+    backup_epoch = int(cluster.run_command("backup", tmp_path / "backup").stdout.split()[2])
+    if has_lagging_relay:
+        wait_until(lambda: cluster.fetch_metrics("relay-2")["epochwall_relay_head_epoch"] >= backup_epoch,
+                   "relay-2 has the backup's epoch")
+        cluster.pause_nodes("relay-2")
+        # Its sockets would otherwise queue the later records.
+        cluster.restart_nodes(*cluster.get_node_names("controller"))
     cluster.kill_nodes("switch-0")
     tenant.migrate_vms((client, 1), (server, 1))
     tenant.create_rule(client_group)
     opposite = first.reverse().open()  # The backup's rules deny it.
 
-    restore_without_live_bindings(cluster, tmp_path / "backup")
+    if has_lagging_relay:
+        replace_every_etcd_disk(cluster)
+        cluster.restart_nodes("relay-0", "relay-1")
+        cluster.resume_nodes("relay-2")
+        assert "may be outdated" in cluster.run_command("restore", tmp_path / "backup").stdout
+    else:
+        restore_without_live_bindings(cluster, tmp_path / "backup")
     cluster.start()
     tenant.migrate_vms((client, 1), (server, 1))
     Connection(client, server).open()
@@ -198,3 +214,57 @@ def test_backup_of_another_cluster_runs_on_the_live_hosts(start_cluster: Callabl
     tenant = Tenant(cluster)
     group = tenant.create_open_security_group()
     Connection(tenant.create_vm(0, [group]), tenant.create_vm(2, [group])).open()
+
+
+def test_backup_of_an_empty_or_older_etcd_spares_the_file(start_cluster: Callable[..., Cluster],
+                                                          tmp_path: Path) -> None:
+    cluster = start_cluster(1)
+    for name in MEMBERS:
+        copy_state(cluster, name, tmp_path / name)
+    cluster.admin.create_resource("network")
+    cluster.run_command("backup", tmp_path / "backup")
+    contents = (tmp_path / "backup").read_bytes()
+    cluster.kill_nodes(*MEMBERS, *cluster.get_node_names("controller"))
+    for name in MEMBERS:
+        cluster.replace_state(name, tmp_path / name)
+    cluster.start_nodes(*MEMBERS)
+    cluster.wait_until_healthy(*MEMBERS)
+    assert "which relay-" in Cli(cluster).run_failing(1, "backup", tmp_path / "incomplete").stderr
+
+    cluster.kill_nodes(*cluster.get_node_names("relay"))
+    assert "was not replaced" in Cli(cluster).run_failing(1, "backup", tmp_path / "backup").stderr
+    subprocess.run(make_etcdctl_command(cluster, "etcd-0", "del", "head", "log0"), check=True)
+    assert "holds no policy" in Cli(cluster).run_failing(1, "backup", tmp_path / "incomplete").stderr
+    assert (tmp_path / "backup").read_bytes() == contents and not (tmp_path / "incomplete").exists()
+
+
+def test_recovery_uses_the_relays_and_tunnel_addresses_of_the_directory(start_cluster: Callable[..., Cluster],
+                                                                        tmp_path: Path) -> None:
+    cluster = start_cluster(3)
+    tenant = Tenant(cluster)
+    vm = tenant.create_vm(1, [])
+    # In the backup, host-1 has the address that host-2 gets later.
+    cluster.run_command("node", "stop", "switch-1", "switch-2")
+    cluster.run_command("host", "remove", "host-2")
+    address = cluster.get_node("switch-2")["tunnel_address"]
+    cluster.admin.call("PUT", "/v1/hosts/host-1", {"host": {"tunnel_address": address}})
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("port", "migrate", vm.id, "host-0")
+    cluster.run_command("node", "remove", "switch-1")
+    for name in ("relay-0", "relay-1"):
+        cluster.run_command("node", "add", "relay")
+        cluster.run_command("node", "remove", name)
+    hosts, relays = list_hosts(cluster), cluster.admin.call("GET", "/v1/relays")
+
+    restore_without_live_bindings(cluster, tmp_path / "backup")
+    assert vm.id in cluster.run_command("up").stderr
+    assert (list_hosts(cluster), cluster.admin.call("GET", "/v1/relays")) == (hosts, relays)
+    assert hosts["host-2"] == address
+
+
+def test_recovery_is_refused_while_the_relays_are_silent(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(1)
+    cluster.run_command("backup", tmp_path / "backup")
+    replace_every_etcd_disk(cluster)
+    with cluster.keep_paused(*cluster.get_node_names("relay")):
+        assert "do not answer" in Cli(cluster).run_failing(1, "restore", tmp_path / "backup").stderr

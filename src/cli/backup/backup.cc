@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "cli/backup/relay_reader.h"
-#include "common/command_error.h"
+#include "cli/backup/store_errors.h"
 #include "common/crypto.h"
+#include "control/etcd/restore_lock.h"
 
 namespace epochwall::backup {
 namespace {
@@ -15,8 +15,8 @@ constexpr uint32_t kBackupFormatVersion = 2;  // Version 1 has no placements.
 constexpr size_t kChecksumBytes = 32;
 constexpr size_t kChunkBytes = size_t{256} << 10;
 constexpr uint64_t kMaxChunkOffset = uint64_t{1} << (kGenerationShift - 1);
-constexpr Duration kStoreTimeout = 10s;
-constexpr Duration kRetryInterval = 50ms;
+// How long an epoch may take from etcd to a relay.
+constexpr Duration kReplicationTimeout = 3s;
 
 std::vector<proto::CheckpointChunk> ScanChunks(const api::Catalog& catalog) {
   std::vector<proto::CheckpointChunk> chunks;
@@ -38,7 +38,7 @@ Result CallUntilValid(EventLoop& loop, const auto& start, const auto& is_valid) 
     if (is_valid(*result)) return std::move(*result);
     loop.RunFor(kRetryInterval);
   }
-  throw CommandError(ExitCode::kUnavailable, "etcd does not answer; a majority of its members must be running");
+  ThrowStoreUnavailable();
 }
 
 // A store that is damaged is the usual reason to restore.
@@ -47,8 +47,11 @@ proto::StoreHead ParseStoredHead(const std::string& head_bytes) {
   return head.ParseFromString(head_bytes) ? head : proto::StoreHead();
 }
 
-uint64_t GetStoredGeneration(const std::string& head_bytes) {
-  return GetGeneration(ParseStoredHead(head_bytes).epoch());
+[[noreturn]] void ThrowIncompleteStore(const std::string& witness, Epoch epoch) {
+  throw CommandError(ExitCode::kFailure,
+                     fmt::format("etcd lacks epoch {}, which {} has, so nothing was saved. Restore a newer backup, or "
+                                 "pass --accept-loss to save the policy without the lost edits",
+                                 epoch, witness));
 }
 
 }  // namespace
@@ -74,14 +77,12 @@ proto::Backup DecodeBackup(std::string_view bytes) {
   return backup;
 }
 
-bool StoreArchiver::CatchUp(sequencer::CatalogReplica& replica, std::string current_head,
-                            const std::function<void(const sequencer::CatalogReplica::Progress&)>& visit) {
+bool StoreArchiver::CatchUp(sequencer::CatalogReplica& replica, std::string current_head) {
   constexpr int kMaxRestartCount = 5;  // A load starts again if the controller trims what it is reading.
   replica.ConsumeCurrentHead(std::move(current_head));
   const Epoch min_epoch = replica.head().fields.epoch();
   for (int restart_count = 0; !replica.IsLoaded() || replica.position().epoch < min_epoch;) {
-    const sequencer::CatalogReplica::Progress progress = replica.ConsumeRead(ReadAndWait(replica.GetNextRange()));
-    if (visit) visit(progress);
+    replica.ConsumeRead(ReadAndWait(replica.GetNextRange()));
     if (replica.problem().empty()) continue;
     store_.AvoidLastReadMember();
     if (++restart_count > kMaxRestartCount) return false;
@@ -89,9 +90,32 @@ bool StoreArchiver::CatchUp(sequencer::CatalogReplica& replica, std::string curr
   return true;
 }
 
-proto::Backup StoreArchiver::CreateBackup() {
+proto::Backup StoreArchiver::CreateBackup(bool accepts_loss) {
   sequencer::CatalogReplica replica(config_.cluster_id(), MakeCatalogOptions());
-  if (!CatchUp(replica, WriteAndWait({}))) throw sequencer::StoreError(replica.problem());
+  const auto read_store = [&] {
+    const Epoch previous_epoch = replica.position().epoch;
+    if (!CatchUp(replica, FetchHead())) throw sequencer::StoreError(replica.problem());
+    return replica.position().epoch != previous_epoch;
+  };
+  // Never an empty policy: even a new cluster has registered its relays.
+  if (!read_store()) {
+    throw CommandError(ExitCode::kFailure, "etcd holds no policy, so nothing was saved; restore a backup first");
+  }
+  // If etcd has lost records, the active controller copies them back from the relays.
+  const RelaySurvey survey(config_, replica.catalog().GetRelays());
+  const RelayStatus relay = survey.FindNewestRelay();
+  const bool ignores_switches = accepts_loss || replica.head().fields.history_loss().is_forced();
+  const Witness newest = ignores_switches ? Witness{relay.relay.name(), relay.head.epoch} : survey.newest_witness();
+  Instant deadline = BootClock::now() + kStoreTimeout;
+  while (replica.position().epoch < newest.epoch && BootClock::now() < deadline) {
+    loop_.RunFor(kRetryInterval);
+    if (read_store()) deadline = BootClock::now() + kStoreTimeout;
+  }
+  if (const proto::HistoryLoss& loss = replica.head().fields.history_loss(); !accepts_loss) {
+    if (replica.position().epoch < newest.epoch) ThrowIncompleteStore(newest.name, newest.epoch);
+    if (!loss.is_forced() && loss.epoch() != 0) ThrowIncompleteStore(loss.witness(), loss.epoch());
+  }
+
   proto::Backup backup;
   backup.set_format_version(kBackupFormatVersion);
   backup.set_cluster_id(config_.cluster_id());
@@ -101,32 +125,82 @@ proto::Backup StoreArchiver::CreateBackup() {
 }
 
 RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const RestoreOptions& options) {
-  constexpr int kMaxAttemptCount = 5;
-  // Asked before the store, so a relay is ahead only if the store has lost records.
-  const RelayHead relay_head = FindNewestRelay(config_);
+  if (backup.epoch() == 0)
+    throw CommandError(ExitCode::kFailure, "the backup is of an empty etcd, and holds no policy");
+  // The slow steps come before the fence.
+  const Epoch initial_epoch = ParseStoredHead(FetchHead()).epoch();
   sequencer::CatalogReplica replica(config_.cluster_id(), MakeCatalogOptions());
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    FleetState fleet = CatchUp(replica, WriteAndWait({})) ? FleetState::FromCatalog(replica.catalog()) : FleetState();
-    if (relay_head.epoch > fleet.epoch) fleet = FetchFleetState(config_, relay_head);
-    const uint64_t used_generation =
-        std::max({GetGeneration(backup.epoch()), GetGeneration(fleet.epoch), GetStoredGeneration(WriteAndWait({}))});
-    RestoredCatalog restored =
-        BuildRestoredCatalog(backup, config_.cluster_id(), fleet, std::max(used_generation + 1, options.min_generation),
-                             options.keeps_connections);
-    if (options.is_dry_run) return restored;
-    const proto::Checkpoint checkpoint = WriteCheckpoint(restored.catalog);
-    if (ReplaceHead(checkpoint, replica, fleet)) return restored;
-    WriteAndWait({.deletions = {sequencer::kCheckpointChunks.GetRange(checkpoint.first_chunk_index(),
-                                                                      checkpoint.end_chunk_index())}});
+  bool is_readable = CatchUp(replica, FetchHead());
+  RelaySurvey survey(config_, replica.catalog().GetRelays());
+
+  const std::unique_ptr<ControllerFence> fence = options.is_dry_run ? nullptr : fence_controllers_(config_);
+  std::string head_bytes = FetchHead();
+  const proto::StoreHead head = ParseStoredHead(head_bytes);
+  if (GetGeneration(head.epoch()) != GetGeneration(initial_epoch)) {
+    throw CommandError(ExitCode::kFailure, "another restore has replaced the policy meanwhile");
   }
-  throw CommandError(ExitCode::kUnavailable, fmt::format("hosts or ports changed during each of {} attempts, so "
-                                                         "nothing was restored; stop the controllers and try again",
-                                                         kMaxAttemptCount));
+  is_readable = is_readable && CatchUp(replica, head_bytes);
+  const LiveCluster live = InspectCluster(head, is_readable ? &replica.catalog() : nullptr, survey);
+  if (!live.IsFleetCurrent(backup) && !live.has_relay_quorum && survey.HasSilentMajority(live.configured_relays)) {
+    throw CommandError(ExitCode::kFailure,
+                       "etcd lacks the current hosts and port bindings, and a majority of the relays, which may have "
+                       "them, do not answer. Nothing was restored; try again once they run");
+  }
+  const Epoch used_epoch = std::max(
+      {backup.epoch(), live.fleet.epoch, head.epoch(), head.history_loss().epoch(), survey.newest_witness().epoch});
+  RestoredCatalog restored = BuildRestoredCatalog(
+      backup, live, std::max(GetGeneration(used_epoch) + 1, options.min_generation), options.keeps_connections);
+  if (fence) ReplaceHead(WriteCheckpoint(restored.catalog, *fence), std::move(head_bytes), *fence);
+  if (fence && !head.active_controller().empty()) WaitForTakeover(restored.catalog.GetHeadEpoch());
+  return restored;
 }
 
-// A generation numbers its keys from its first epoch, so these writes cannot collide with the active controller's. They
-// are unconditional, and a random offset keeps them apart from those of a concurrent or an interrupted restore.
-proto::Checkpoint StoreArchiver::WriteCheckpoint(const api::Catalog& catalog) {
+// Until its next heartbeat the previous controller accepts edits, whose outcome it then cannot tell. It may not be
+// running.
+void StoreArchiver::WaitForTakeover(Epoch restored_epoch) {
+  constexpr Duration kTakeoverTimeout = 1s;
+  const auto has_taken_over = std::make_shared<bool>(false);  // A read may outlive this call.
+  for (const Instant deadline = BootClock::now() + kTakeoverTimeout; !*has_taken_over && BootClock::now() < deadline;) {
+    store_.Read(sequencer::kLogEntries.GetRange(0, 1), [=](Instant, const sequencer::StoreReadResult& result) {
+      const proto::StoreHead head = ParseStoredHead(result.head);
+      *has_taken_over |= head.epoch() >= restored_epoch && !head.active_controller().empty();
+    });
+    loop_.RunUntil([&] { return *has_taken_over; }, kRetryInterval);
+  }
+}
+
+LiveCluster StoreArchiver::InspectCluster(const proto::StoreHead& head, const api::Catalog* catalog,
+                                          RelaySurvey& survey) {
+  LiveCluster live{.cluster_id = config_.cluster_id(), .catalog = catalog};
+  *live.configured_relays.mutable_relays() = config_.relays();
+  // The controller may still acknowledge the epochs that it wrote just before the fence.
+  for (const Instant deadline = BootClock::now() + kReplicationTimeout;
+       catalog == nullptr && survey.FindNewestRelay().head.epoch < head.epoch() && BootClock::now() < deadline;) {
+    loop_.RunFor(kRetryInterval);
+    survey = RelaySurvey(config_, {});
+  }
+  const RelayStatus newest = survey.FindNewestRelay();
+  const bool is_from_relay = newest.head.epoch > (catalog == nullptr ? 0 : catalog->GetHeadEpoch());
+  if (is_from_relay) {
+    live.fleet = FetchFleetState(config_, newest);
+  } else if (catalog != nullptr) {
+    live.fleet = FleetState::FromCatalog(*catalog);
+  }
+
+  const proto::RelaySet relays = live.fleet.relays.value_or(live.configured_relays);
+  live.has_relay_quorum = survey.HasVotingMajority(relays);
+  const proto::HistoryLoss& loss = head.history_loss();
+  const bool has_store_proof = live.fleet.epoch >= head.epoch() && newest.head.epoch <= head.epoch() &&
+                               !head.has_history_loss() && !survey.HasDivergedRelay({head.epoch(), head.hash()});
+  const bool has_relay_proof = is_from_relay && live.has_relay_quorum && !loss.is_forced() && !loss.is_diverged() &&
+                               live.fleet.epoch > head.epoch() && live.fleet.epoch >= loss.epoch();
+  live.is_fleet_proved = (has_store_proof || has_relay_proof) && survey.newest_witness().epoch <= live.fleet.epoch;
+  return live;
+}
+
+// A generation numbers its keys from its first epoch, so these writes leave the current policy intact. A random offset
+// keeps them apart from those of an aborted restore, whose deletion may be late.
+proto::Checkpoint StoreArchiver::WriteCheckpoint(const api::Catalog& catalog, ControllerFence& fence) {
   const Epoch epoch = catalog.GetHeadEpoch();
   proto::Checkpoint checkpoint;
   checkpoint.set_epoch(epoch);
@@ -135,8 +209,13 @@ proto::Checkpoint StoreArchiver::WriteCheckpoint(const api::Catalog& catalog) {
   checkpoint.set_end_entry_index(epoch);
   checkpoint.set_first_chunk_index(epoch + GenerateRandomNumber() % kMaxChunkOffset);
   checkpoint.set_end_chunk_index(checkpoint.first_chunk_index());
-  for (const proto::CheckpointChunk& chunk : ScanChunks(catalog)) {
-    WriteAndWait({.puts = {sequencer::AppendChunk(checkpoint, chunk)}});
+  const std::vector<proto::CheckpointChunk> chunks = ScanChunks(catalog);
+  fence.DeclareWrittenKeys(sequencer::kCheckpointChunks.GetRange(checkpoint.first_chunk_index(),
+                                                                 checkpoint.first_chunk_index() + chunks.size()));
+  for (const proto::CheckpointChunk& chunk : chunks) {
+    const sequencer::StoreWrite write{.puts = {sequencer::AppendChunk(checkpoint, chunk)},
+                                      .restore_lock_revision = fence.GetLockRevision()};
+    if (WriteAndWait(write).status == StoreWriteResult::Status::kOutOfSpace) ThrowOutOfSpace();
   }
   return checkpoint;
 }
@@ -156,48 +235,47 @@ sequencer::StoreWrite StoreArchiver::MakeHeadWrite(const proto::Checkpoint& chec
   head.mutable_policy()->set_first_chunk_index(epoch);
   head.mutable_policy()->set_end_chunk_index(epoch);
   return {.puts = {{sequencer::kHeadKey, sequencer::Head::Serialize(head).bytes}},
-          .deletions = {sequencer::kLogEntries.GetRange(0, epoch), sequencer::kPolicyChunks.GetRange(0, epoch),
-                        sequencer::kCheckpointChunks.GetRange(0, checkpoint.first_chunk_index())}};
+          .deletions = {sequencer::kLogEntries.GetRange(0, UINT64_MAX),
+                        sequencer::kPolicyChunks.GetRange(0, UINT64_MAX),
+                        sequencer::kCheckpointChunks.GetRange(0, checkpoint.first_chunk_index()),
+                        sequencer::kCheckpointChunks.GetRange(checkpoint.end_chunk_index(), UINT64_MAX),
+                        {etcd::kRestoreLockKey, std::string(etcd::kRestoreLockKey) + '\0'}}};
 }
 
-bool StoreArchiver::ReplaceHead(const proto::Checkpoint& checkpoint, sequencer::CatalogReplica& replica,
-                                FleetState& fleet) {
+// A controller before version 0.3.0 ignores the fence. Its heartbeats only cost an attempt each.
+void StoreArchiver::ReplaceHead(const proto::Checkpoint& checkpoint, std::string expected_head,
+                                const ControllerFence& fence) {
+  constexpr int kMaxAttemptCount = 50;
+  const Epoch fenced_epoch = ParseStoredHead(expected_head).epoch();
   sequencer::StoreWrite write = MakeHeadWrite(checkpoint);
-  bool has_fleet_changed = false;
-  const auto check_progress = [&](const sequencer::CatalogReplica::Progress& progress) {
-    has_fleet_changed |= progress.has_loaded_checkpoint;
-    for (const sequencer::ParsedLogEntry& entry : progress.entries) {
-      for (const replication::SealedRecord& sealed : entry.records) {
-        proto::LogRecord record;
-        record.ParseFromString(sealed.prefix ? replication::JoinParts(sealed.prefix->parts, sealed.bytes)
-                                             : sealed.bytes);
-        for (const proto::ScopeDelta& delta : record.deltas()) has_fleet_changed |= fleet.ApplyDelta(delta);
-      }
-    }
-  };
-  // This races with the active controller's writes. Only a compare-and-swap is safe to repeat.
-  std::string current_head = WriteAndWait({});
-  while (GetStoredGeneration(current_head) < GetGeneration(checkpoint.epoch())) {
-    const bool is_readable = replica.IsLoaded() && CatchUp(replica, current_head, check_progress);
-    if (has_fleet_changed) return false;
-    write.expected_head = is_readable && replica.IsCaughtUp() ? replica.head().bytes : current_head;
-    current_head = WriteAndWait(write);
+  write.restore_lock_revision = fence.GetLockRevision();
+  write.expected_head = std::move(expected_head);
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    StoreWriteResult result = WriteAndWait(write);
+    const proto::StoreHead head = ParseStoredHead(result.head);
+    // First, because etcd applies the write that exceeds its quota. The restored checkpoint stays for at least 5 s,
+    // even if a controller replaces it at once.
+    if (head.first_chunk_index() == checkpoint.first_chunk_index()) return;
+    if (result.status == StoreWriteResult::Status::kOutOfSpace) ThrowOutOfSpace();
+    if (head.epoch() != fenced_epoch) break;
+    write.expected_head = std::move(result.head);
   }
-  // The restored checkpoint stays for at least 5 s, even if a controller replaces it at once.
-  if (ParseStoredHead(current_head).first_chunk_index() != checkpoint.first_chunk_index()) {
-    throw CommandError(ExitCode::kFailure, "another restore has replaced the policy meanwhile");
-  }
-  return true;
+  throw CommandError(ExitCode::kFailure,
+                     "a controller has written meanwhile, so nothing was restored: this command was stalled, or the "
+                     "controller is older than version 0.3.0. Stop such controllers and try again");
 }
 
-std::string StoreArchiver::WriteAndWait(const sequencer::StoreWrite& write) {
+StoreWriteResult StoreArchiver::WriteAndWait(const sequencer::StoreWrite& write) {
   StoreWriteResult result = CallUntilValid<StoreWriteResult>(
       loop_, [&](auto callback) { store_.Write(write, callback); },
-      [](const StoreWriteResult& value) { return value.status != StoreWriteResult::Status::kUnknown; });
-  if (result.status == StoreWriteResult::Status::kOutOfSpace) {
-    throw CommandError(ExitCode::kFailure, "etcd is out of disk space or has reached its quota");
+      [](const StoreWriteResult& value) {
+        return value.status != StoreWriteResult::Status::kUnknown || value.has_lock_conflict;
+      });
+  if (result.has_lock_conflict) {
+    throw CommandError(ExitCode::kFailure,
+                       "the restore's lock in etcd has expired, so nothing was restored; try again");
   }
-  return std::move(result.head);
+  return result;
 }
 
 sequencer::StoreReadResult StoreArchiver::ReadAndWait(const sequencer::KeyRange& range) {

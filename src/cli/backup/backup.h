@@ -5,6 +5,8 @@
 #include <optional>
 #include <string>
 
+#include "cli/backup/controller_fence.h"
+#include "cli/backup/relay_reader.h"
 #include "cli/backup/restored_catalog.h"
 #include "common/event_loop.h"
 #include "control/sequencer/catalog_replica.h"
@@ -19,39 +21,43 @@ proto::Backup DecodeBackup(std::string_view bytes);
 struct RestoreOptions {
   uint64_t min_generation = 0;
   bool is_dry_run = false;
-  // By default, established connections are kept only if the live bindings are known, because a switch that missed a
-  // migration would revive stale entries. Set it to true once such switches are wiped, and to false if etcd may have
-  // lost a migration (journal/placements.md).
+  // By default, established connections are kept only if the bindings are proved to be current, because a switch that
+  // missed a migration would revive stale entries. Set it to true once such switches are wiped (journal/placements.md).
   std::optional<bool> keeps_connections;
 };
 
 // The methods run `loop` until they finish, and throw CommandError or sequencer::StoreError.
 class StoreArchiver {
  public:
-  // `config` is a controller's.
-  StoreArchiver(EventLoop& loop, sequencer::LogStore& store, proto::NodeConfig config)
-      : loop_(loop), store_(store), config_(std::move(config)) {}
+  using FenceFactory = std::function<std::unique_ptr<ControllerFence>(const proto::NodeConfig&)>;
 
-  // Includes every edit that was acknowledged before the call.
-  proto::Backup CreateBackup();
+  // `config` is a controller's.
+  StoreArchiver(EventLoop& loop, sequencer::LogStore& store, proto::NodeConfig config,
+                FenceFactory fence_controllers = FenceControllers)
+      : loop_(loop), store_(store), config_(std::move(config)), fence_controllers_(std::move(fence_controllers)) {}
+
+  // Includes every edit that was acknowledged before the call, unless the operator has accepted its loss.
+  proto::Backup CreateBackup(bool accepts_loss = false);
   // Starts a generation above the backup's, the store's and the relays'.
   RestoredCatalog Restore(const proto::Backup& backup, const RestoreOptions& options);
 
  private:
-  // Reads up to `current_head`, and passes each step to `visit`. Returns false if the store is damaged.
-  bool CatchUp(sequencer::CatalogReplica& replica, std::string current_head,
-               const std::function<void(const sequencer::CatalogReplica::Progress&)>& visit = nullptr);
-  proto::Checkpoint WriteCheckpoint(const api::Catalog& catalog);
+  // Reads up to `current_head`. Returns false if the store is damaged.
+  bool CatchUp(sequencer::CatalogReplica& replica, std::string current_head);
+  // `catalog` is the store's, at `head` or later, or null if that is damaged.
+  LiveCluster InspectCluster(const proto::StoreHead& head, const api::Catalog* catalog, RelaySurvey& survey);
+  proto::Checkpoint WriteCheckpoint(const api::Catalog& catalog, ControllerFence& fence);
   sequencer::StoreWrite MakeHeadWrite(const proto::Checkpoint& checkpoint) const;
-  // Returns false, with the head unchanged, if a record that `replica` has yet to read changes `fleet`.
-  bool ReplaceHead(const proto::Checkpoint& checkpoint, sequencer::CatalogReplica& replica, FleetState& fleet);
-  // Returns the head after the write.
-  std::string WriteAndWait(const sequencer::StoreWrite& write);
+  void ReplaceHead(const proto::Checkpoint& checkpoint, std::string expected_head, const ControllerFence& fence);
+  void WaitForTakeover(Epoch restored_epoch);
+  std::string FetchHead() { return WriteAndWait({}).head; }
+  sequencer::StoreWriteResult WriteAndWait(const sequencer::StoreWrite& write);
   sequencer::StoreReadResult ReadAndWait(const sequencer::KeyRange& range);
 
   EventLoop& loop_;
   sequencer::LogStore& store_;
   proto::NodeConfig config_;
+  FenceFactory fence_controllers_;
 };
 
 }  // namespace epochwall::backup

@@ -18,29 +18,57 @@ class LoopStore final : public sequencer::LogStore {
 
   void Write(const sequencer::StoreWrite& write, WriteCallback callback) override {
     if (!write.puts.empty() && before_next_put) std::exchange(before_next_put, nullptr)();
-    loop_.Post([=, this] { callback(BootClock::now(), contents_.ApplyWrite(write)); });
+    loop_.Post([=, this] {
+      sequencer::StoreWriteResult result = contents_.ApplyWrite(write);
+      if (write.expected_head) result.status = head_write_status;
+      callback(BootClock::now(), result);
+    });
   }
   void Read(const sequencer::KeyRange& range, ReadCallback callback) override {
     loop_.Post([=, this] { callback(BootClock::now(), contents_.ReadRange(range)); });
   }
 
   std::function<void()> before_next_put;
+  sequencer::StoreWriteResult::Status head_write_status = sequencer::StoreWriteResult::Status::kOrdered;
 
  private:
   EventLoop& loop_;
   sequencer::MemoryStore contents_;
 };
 
-proto::NodeConfig MakeConfig() {
+// Stops no writer, as with those before version 0.3.0.
+class IgnoredFence final : public ControllerFence {
+ public:
+  void DeclareWrittenKeys(const sequencer::KeyRange& /*keys*/) override {}
+  int64_t GetLockRevision() const override { return 0; }
+};
+
+StoreArchiver MakeArchiver(EventLoop& loop, LoopStore& store) {
   proto::NodeConfig config;
   config.set_cluster_id("cluster");
-  return config;
+  return {loop, store, config, [](const proto::NodeConfig&) { return std::make_unique<IgnoredFence>(); }};
+}
+
+TEST(BackupTest, EmptyStoreIsNeitherSavedNorRestored) {
+  EventLoop loop;
+  LoopStore store(loop);
+  EXPECT_THROW(MakeArchiver(loop, store).CreateBackup(), CommandError);
+  EXPECT_THROW(MakeArchiver(loop, store).Restore({}, {}), CommandError);
+}
+
+TEST(BackupTest, RestoreSucceedsIfEtcdAppliesTheWriteThatExceedsItsQuota) {
+  EventLoop loop;
+  LoopStore store(loop);
+  store.head_write_status = sequencer::StoreWriteResult::Status::kOutOfSpace;
+  StoreArchiver archiver = MakeArchiver(loop, store);
+  EXPECT_NO_THROW(archiver.Restore(DecodeBackup(ReadFile(kVersion1File)), {}));
+  EXPECT_EQ(GetGeneration(archiver.CreateBackup().epoch()), 1);
 }
 
 TEST(BackupTest, Version1IsRestoredUnderRisingGenerations) {
   EventLoop loop;
   LoopStore store(loop);
-  StoreArchiver archiver(loop, store, MakeConfig());
+  StoreArchiver archiver = MakeArchiver(loop, store);
   const proto::Backup backup = DecodeBackup(ReadFile(kVersion1File));
   EXPECT_EQ(archiver.Restore(backup, {0}).catalog.GetHeadEpoch(), Epoch{1} << kGenerationShift);
   EXPECT_EQ(archiver.Restore(backup, {0}).catalog.GetHeadEpoch(), Epoch{2} << kGenerationShift);
@@ -53,7 +81,7 @@ TEST(BackupTest, Version1IsRestoredUnderRisingGenerations) {
 TEST(BackupTest, BoundPortsOfVersion1GetPlacements) {
   EventLoop loop;
   LoopStore store(loop);
-  StoreArchiver archiver(loop, store, MakeConfig());
+  StoreArchiver archiver = MakeArchiver(loop, store);
   archiver.Restore(DecodeBackup(ReadFile("src/cli/backup/testdata/backup-v1-ports.bin")), {.keeps_connections = true});
   const proto::Backup restored = archiver.CreateBackup();
   api::Catalog catalog({});
@@ -68,8 +96,9 @@ TEST(BackupTest, BoundPortsOfVersion1GetPlacements) {
 TEST(BackupTest, TheSlowerOfTwoRestoresFailsAndDamagesNothing) {
   EventLoop loop;
   LoopStore store(loop);
-  StoreArchiver archiver(loop, store, MakeConfig());
-  const proto::Backup empty_backup = archiver.CreateBackup();
+  StoreArchiver archiver = MakeArchiver(loop, store);
+  proto::Backup empty_backup;
+  empty_backup.set_epoch(1);
   store.before_next_put = [&] { archiver.Restore(DecodeBackup(ReadFile(kVersion1File)), {}); };
   EXPECT_THROW(archiver.Restore(empty_backup, {}), CommandError);
   EXPECT_THAT(EncodeBackup(archiver.CreateBackup()), ::testing::HasSubstr("saved"));

@@ -17,6 +17,7 @@ struct Options : cluster::CommonOptions {
   bool allows_other_cluster = false;
   std::optional<bool> keeps_connections;
   bool is_dry_run = false;
+  bool accepts_loss = false;
 };
 
 // Only a controller's certificate gives access to etcd.
@@ -40,9 +41,10 @@ std::string FindControllerConfig(const cluster::ClusterDirectory& directory, boo
   const std::string connections_option =
       options.keeps_connections ? fmt::format("--keep-connections={}", *options.keeps_connections) : "--";
   const std::string dry_run_option = fmt::format("--dry-run={}", options.is_dry_run);
+  const std::string loss_option = fmt::format("--accept-loss={}", options.accepts_loss);
   const std::string backup_file = std::filesystem::absolute(options.backup_file);
   execl(program.c_str(), program.c_str(), config_option.c_str(), generation_option.c_str(), cluster_option.c_str(),
-        dry_run_option.c_str(), connections_option.c_str(), action, backup_file.c_str(), nullptr);
+        dry_run_option.c_str(), loss_option.c_str(), connections_option.c_str(), action, backup_file.c_str(), nullptr);
   ThrowSystemError("exec " + program);
 }
 
@@ -53,6 +55,7 @@ void RegisterCommands(CLI::App& app) {
 
   CLI::App& backup = *app.add_subcommand("backup", "Save the policy, projects and tokens to a file");
   backup.add_option("file", options->backup_file, "The file to write")->required();
+  backup.add_flag("--accept-loss", options->accepts_loss, "Save the policy even if etcd has lost acknowledged edits");
   options->AddStateDirectoryOption(backup);
   backup.callback([options] { ExecuteBackupProgram("backup", *options); });
 
@@ -63,12 +66,12 @@ void RegisterCommands(CLI::App& app) {
   restore.add_flag("--other-cluster", options->allows_other_cluster, "Accept a backup of another cluster");
   restore.add_flag_callback(
       "--keep-connections", [options] { options->keeps_connections = true; },
-      "If etcd and the relays were lost: keep established connections. First wipe every switch that "
+      "If a migration may have been lost: keep established connections. First wipe every switch that "
       "was down or cut off while one of its ports migrated");
   restore
       .add_flag_callback(
           "--end-connections", [options] { options->keeps_connections = false; },
-          "End every established connection. Needed if etcd may have lost an acknowledged migration")
+          "End every established connection. The default if an acknowledged migration may have been lost")
       ->excludes("--keep-connections");
   restore.add_flag("--dry-run", options->is_dry_run, "Change nothing; show what would become of the hosts and ports");
   options->AddStateDirectoryOption(restore);

@@ -12,19 +12,21 @@ namespace epochwall::backup {
 
 struct FleetState {
   struct PortBinding {
-    bool operator==(const PortBinding&) const = default;
-
+    uint64_t fingerprint = 0;
     uint64_t network = 0;
     uint64_t host = 0;
     Epoch binding = 0;
     std::string udp_address;
     uint64_t previous_host = 0;
+    // The backup's is newer.
+    bool is_host_outdated = false;
+    bool is_udp_address_outdated = false;
   };
 
   static FleetState FromCatalog(const api::Catalog& catalog);
 
-  // `delta` is incremental, or the first snapshot of its scope. Returns whether anything changed.
-  bool ApplyDelta(const proto::ScopeDelta& delta);
+  // `delta` is incremental, or the first snapshot of its scope.
+  void ApplyDelta(const proto::ScopeDelta& delta);
 
   Epoch epoch = 0;
   std::string source;  // For messages.

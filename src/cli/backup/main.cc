@@ -20,7 +20,24 @@ struct Arguments {
   std::string backup_file;
   RestoreOptions restore;
   bool allows_other_cluster = false;
+  bool accepts_loss = false;
 };
+
+// A cluster's epoch goes back only if it has lost edits, and then the file may be their last copy.
+void RefuseToReplaceNewerBackup(const std::string& path, const proto::Backup& backup) {
+  if (!std::filesystem::is_regular_file(path)) return;
+  proto::Backup existing;
+  try {
+    existing = DecodeBackup(ReadFile(path));
+  } catch (const std::invalid_argument&) {
+    return;
+  }
+  if (existing.cluster_id() != backup.cluster_id() || existing.epoch() <= backup.epoch()) return;
+  throw CommandError(ExitCode::kFailure,
+                     fmt::format("{} has epoch {}, but etcd only epoch {}, so it was not replaced. Restore it, or save "
+                                 "to another file",
+                                 path, existing.epoch(), backup.epoch()));
+}
 
 void RunAction(const Arguments& arguments) {
   const proto::NodeConfig config = ReadConfigFile(arguments.config_file);
@@ -28,7 +45,8 @@ void RunAction(const Arguments& arguments) {
   controller::EtcdStore store(loop, config);
   StoreArchiver archiver(loop, store, config);
   if (arguments.action == "backup") {
-    const proto::Backup backup = archiver.CreateBackup();
+    const proto::Backup backup = archiver.CreateBackup(arguments.accepts_loss);
+    RefuseToReplaceNewerBackup(arguments.backup_file, backup);
     WriteFileAtomically(arguments.backup_file, EncodeBackup(backup));
     fmt::print("Saved epoch {} to {}\n", backup.epoch(), arguments.backup_file);
     return;
@@ -56,6 +74,7 @@ int RunProgram(int argc, char** argv) {
   app.add_option("--min-generation", arguments.restore.min_generation)->check(CLI::Range(0, 511));
   app.add_flag("--other-cluster", arguments.allows_other_cluster);
   app.add_option("--keep-connections", arguments.restore.keeps_connections);
+  app.add_flag("--accept-loss", arguments.accepts_loss);
   app.add_flag("--dry-run", arguments.restore.is_dry_run);
   app.set_version_flag("--version", EPOCHWALL_VERSION);
   CLI11_PARSE(app, argc, argv);

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <future>
+
 #include "common/command_error.h"
+#include "common/event_loop.h"
 #include "protocol/replication/link_driver.h"
 #include "protocol/replication/messages.h"
 
@@ -24,6 +27,8 @@ class RelayClient final : public replication::LinkEndpoint {
     link_ = driver_.Connect(relay);
     Send(replication::MakeHello(config.cluster_id()));
   }
+
+  bool is_closed() const { return is_closed_; }
 
   void Send(const proto::ControlMessage& message) { replication::SendMessage(driver_, link_, message); }
 
@@ -79,21 +84,80 @@ bool ApplyAnswer(const proto::ControlMessage& message, replication::Position& po
   return position.epoch > initial_epoch;
 }
 
+struct RelayAnswer {
+  RelayStatus status;
+  std::vector<proto::Relay> named_relays;
+  Witness newest_switch;
+};
+
+RelayAnswer AskRelay(const proto::NodeConfig& config, const proto::Relay& relay) {
+  RelayClient client(config, relay);
+  auto message = client.WaitForMessage(&proto::ControlMessage::has_head, kHeadTimeout);
+  if (!message) return {{.relay = relay, .is_silent = !client.is_closed()}};
+  while (message->awaits_switches()) {
+    auto next_message = client.WaitForMessage(&proto::ControlMessage::has_head, kHeadTimeout);
+    if (!next_message) break;
+    *next_message->mutable_head_answer() = message->head_answer();
+    message = std::move(next_message);
+  }
+  const proto::HeadAnswer& vote = message->head_answer();
+  RelayAnswer answer{
+      {.relay = relay, .is_voting = vote.is_voting(), .head = replication::DecodePosition(message->head())}};
+  for (int index = 0; index < std::min(vote.relay_names_size(), vote.relay_addresses_size()); ++index) {
+    proto::Relay& named_relay = answer.named_relays.emplace_back();
+    named_relay.set_name(vote.relay_names(index));
+    named_relay.set_address(vote.relay_addresses(index));
+  }
+  answer.newest_switch = {message->unmatched_switch().switch_name(), message->unmatched_switch().position().epoch()};
+  return answer;
+}
+
 }  // namespace
 
-RelayHead FindNewestRelay(const proto::NodeConfig& config) {
-  RelayHead newest;
-  for (const proto::Relay& relay : config.relays()) {
-    const auto message = RelayClient(config, relay).WaitForMessage(&proto::ControlMessage::has_head, kHeadTimeout);
-    if (message && message->head().epoch() > newest.epoch) newest = {relay, message->head().epoch()};
+RelaySurvey::RelaySurvey(const proto::NodeConfig& config, const proto::RelaySet& stored_relays) {
+  std::vector<proto::Relay> relays(config.relays().begin(), config.relays().end());
+  relays.insert(relays.end(), stored_relays.relays().begin(), stored_relays.relays().end());
+  while (!relays.empty()) {
+    std::vector<std::future<RelayAnswer>> answers;
+    for (const proto::Relay& relay : std::exchange(relays, {})) {
+      if (!statuses_.try_emplace({relay.name(), relay.address()}).second) continue;
+      answers.push_back(std::async(std::launch::async, AskRelay, std::cref(config), relay));
+    }
+    for (std::future<RelayAnswer>& future : answers) {
+      const auto [status, named_relays, newest_switch] = future.get();
+      newest_witness_ = std::ranges::max(
+          {newest_witness_, Witness{status.relay.name(), status.head.epoch}, newest_switch}, {}, &Witness::epoch);
+      statuses_[{status.relay.name(), status.relay.address()}] = status;
+      relays.insert(relays.end(), named_relays.begin(), named_relays.end());
+    }
+  }
+}
+
+RelayStatus RelaySurvey::FindNewestRelay() const {
+  RelayStatus newest;
+  for (const auto& [key, status] : statuses_) {
+    if (status.head.epoch > newest.head.epoch) newest = status;
   }
   return newest;
 }
 
-FleetState FetchFleetState(const proto::NodeConfig& config, const RelayHead& head) {
-  RelayClient client(config, head.relay);
-  FleetState state{.source = head.relay.name()};
-  for (replication::Position position; position.epoch < head.epoch;) {
+bool RelaySurvey::HasDivergedRelay(const replication::Position& head) const {
+  return std::ranges::any_of(
+      statuses_, [&](const auto& entry) { return entry.second.head.epoch == head.epoch && entry.second.head != head; });
+}
+
+bool RelaySurvey::HasMajority(const proto::RelaySet& relays, bool RelayStatus::* property) const {
+  const auto has_property = [&](const proto::Relay& relay) {
+    const auto entry = statuses_.find({relay.name(), relay.address()});
+    return entry != statuses_.end() && entry->second.*property;
+  };
+  return 2 * std::ranges::count_if(relays.relays(), has_property) > relays.relays_size();
+}
+
+FleetState FetchFleetState(const proto::NodeConfig& config, const RelayStatus& source) {
+  RelayClient client(config, source.relay);
+  FleetState state{.source = source.relay.name()};
+  for (replication::Position position; position.epoch < source.head.epoch;) {
     proto::ControlMessage request;
     *request.mutable_log_request()->mutable_position() = replication::EncodePosition(position);
     request.mutable_log_request()->set_allows_snapshot(true);
@@ -103,7 +167,7 @@ FleetState FetchFleetState(const proto::NodeConfig& config, const RelayHead& hea
       throw CommandError(
           ExitCode::kUnavailable,
           fmt::format("{} has the newest hosts and bindings (epoch {}) but did not send them; nothing was restored",
-                      head.relay.name(), head.epoch));
+                      source.relay.name(), source.head.epoch));
     }
   }
   return state;

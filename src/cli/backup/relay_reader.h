@@ -1,20 +1,47 @@
-// Reads the fleet's state from a relay, for a restore after etcd has lost it.
+// Asks the relays what they hold, which shows whether etcd has lost records and can replace the fleet's state.
 #pragma once
 
 #include "cli/backup/fleet_state.h"
-#include "common/event_loop.h"
 #include "proto/config.pb.h"
+#include "protocol/replication/record.h"
 
 namespace epochwall::backup {
 
-struct RelayHead {
+struct RelayStatus {
   proto::Relay relay;
-  Epoch epoch = 0;  // 0 also if no relay answers.
+  bool is_silent = false;  // Unlike a relay that refuses the connection, it may hold anything.
+  bool is_voting = false;
+  replication::Position head;
 };
 
-// `config` is a controller's.
-RelayHead FindNewestRelay(const proto::NodeConfig& config);
+// A relay or a switch.
+struct Witness {
+  std::string name;
+  Epoch epoch = 0;
+};
+
+class RelaySurvey {
+ public:
+  // Asks the relays of `config`, which is a controller's, those of `stored_relays`, and any that their answers name.
+  RelaySurvey(const proto::NodeConfig& config, const proto::RelaySet& stored_relays);
+
+  // Its epoch is 0 if no relay has answered.
+  RelayStatus FindNewestRelay() const;
+  const Witness& newest_witness() const { return newest_witness_; }
+  // If `relays` is the newest relay's set, that relay has every acknowledged epoch. A restarted relay does not count,
+  // because it may have copied a lagging one.
+  bool HasVotingMajority(const proto::RelaySet& relays) const { return HasMajority(relays, &RelayStatus::is_voting); }
+  bool HasSilentMajority(const proto::RelaySet& relays) const { return HasMajority(relays, &RelayStatus::is_silent); }
+  bool HasDivergedRelay(const replication::Position& head) const;
+
+ private:
+  bool HasMajority(const proto::RelaySet& relays, bool RelayStatus::* property) const;
+
+  std::map<std::pair<std::string, std::string>, RelayStatus> statuses_;  // By name and address.
+  Witness newest_witness_;
+};
+
 // Throws CommandError.
-FleetState FetchFleetState(const proto::NodeConfig& config, const RelayHead& head);
+FleetState FetchFleetState(const proto::NodeConfig& config, const RelayStatus& source);
 
 }  // namespace epochwall::backup

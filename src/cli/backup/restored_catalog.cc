@@ -1,10 +1,8 @@
 #include "cli/backup/restored_catalog.h"
 
-#include <fmt/format.h>
-
-#include <span>
-
-#include "common/command_error.h"
+#include "cli/backup/catalog_rows.h"
+#include "cli/backup/restored_fleet.h"
+#include "cli/backup/restored_tokens.h"
 #include "common/crypto.h"
 
 namespace epochwall::backup {
@@ -13,202 +11,209 @@ namespace {
 using api::MakeKey;
 using api::RowType;
 using proto::Resource;
+using Recovery = proto::RestoreRecord::Recovery;
 
 class CatalogBuilder {
  public:
-  CatalogBuilder(const proto::Backup& backup, const FleetState& fleet, uint64_t generation)
-      : backup_(backup), fleet_(fleet), generation_(generation), next_number_((generation << kGenerationShift) + 1) {
-    for (const proto::CheckpointChunk& chunk : backup.chunks()) {
-      for (const proto::RowChange& row : chunk.rows()) LoadBackupRow(row);
-    }
+  CatalogBuilder(const proto::Backup& backup, const LiveCluster& live, uint64_t generation)
+      : backup_(backup), live_(live), epoch_(generation << kGenerationShift) {
+    if (live.catalog != nullptr) record_ = ReadSingleRow<proto::RestoreRecord>(*live.catalog, RowType::kRestoreRecord);
+    record_.clear_restores();  // The history is the backup's.
   }
 
-  RestoredCatalog Build(const std::string& cluster_id, std::optional<bool> keeps_connections) && {
-    const bool is_foreign = backup_.cluster_id() != cluster_id;
-    const bool is_fleet_known = fleet_.epoch != 0 && (is_foreign || fleet_.epoch >= backup_.epoch());
-    const bool shares_numbers = is_fleet_known && !is_foreign && !HasConflictingNumbers();
-    if (is_fleet_known) {
-      result_.notes.push_back(fmt::format("The hosts{} stay as {} has them at epoch {}.",
-                                          shares_numbers ? ", relays and port bindings" : " and relays", fleet_.source,
-                                          fleet_.epoch));
-      if (fleet_.relays) result_.catalog.LoadRow(MakeKey(RowType::kRelays), fleet_.relays->SerializeAsString());
-      RefuseReusedPortNumbers();
-      ReplaceHosts(shares_numbers);
-      if (shares_numbers) KeepBindings();
-      ResolvePortHosts();
-    } else {
-      result_.notes.emplace_back(
-          "Neither etcd nor a relay is as new as the backup, so its hosts, relays and port bindings apply. "
-          "Afterwards run `epochwall up`, and `epochwall port migrate` for each VM that has moved since.");
-    }
-    for (const auto& [id, host] : hosts_) LoadResource(result_.catalog, host);
-    for (const auto& [number, port] : ports_) LoadResource(result_.catalog, port);
-    if (counter_) {
-      counter_->set_next_number(next_number_);
-      result_.catalog.LoadRow(MakeKey(RowType::kCounter), counter_->SerializeAsString());
-    }
+  RestoredCatalog Build(std::optional<bool> keeps_connections) && {
+    VisitBackupRows(&CatalogBuilder::ReadSavedRow);
+    MergeFleet();
+    ChooseRelays();
+    MergeTokens();
+    VisitBackupRows(&CatalogBuilder::LoadSavedRow);
+    fleet_.LoadResources(result_.catalog);
+    proto::RestoreRecord::Restore& restore = *record_.add_restores();
+    restore.set_backup_epoch(backup_.epoch());
+    restore.set_epoch(epoch_);
+    result_.catalog.LoadRow(MakeKey(RowType::kRestoreRecord), record_.SerializeAsString());
     result_.catalog.FinishLoading(backup_.epoch());
-    result_.catalog.RaiseGeneration(generation_);
-    const std::optional<api::Catalog> live =
-        shares_numbers && keeps_connections != false ? std::optional(BuildLivePlacements()) : std::nullopt;
-    result_.catalog.RestorePlacements(live ? &*live : nullptr, keeps_connections == true);
-    if (!live && keeps_connections != true) {
-      result_.notes.emplace_back(
-          "Every established connection ends, because a switch that missed a migration may have stale entries. "
-          "--keep-connections keeps them, and is safe once every such switch has been wiped.");
-    }
+    result_.catalog.RaiseGeneration(GetGeneration(epoch_));
+    RestorePlacements(keeps_connections);
     return std::move(result_);
   }
 
  private:
-  static void LoadResource(api::Catalog& catalog, const Resource& resource) {
-    catalog.LoadRow(MakeKey(RowType::kResource, resource.number()), resource.SerializeAsString());
+  bool IsForeign() const { return backup_.cluster_id() != live_.cluster_id; }
+  bool IsAsNewAsBackup(Epoch epoch) const { return live_.IsAsNewAs(epoch, backup_); }
+  bool IsFleetCurrent() const { return live_.IsFleetCurrent(backup_); }
+
+  // A recovery raises the epoch, but knows nothing of what happened between its source and itself.
+  bool IsBackupNewerThan(const Recovery& recovery) const {
+    return !IsForeign() && recovery.source_epoch() < backup_.epoch() && backup_.epoch() < recovery.epoch();
   }
 
-  // Hosts and ports are held back until they have been adjusted.
-  void LoadBackupRow(const proto::RowChange& row) {
-    if (api::GetRowType(row.key()) == RowType::kCounter) counter_ = api::ParseRow<proto::CatalogCounter>(row.value());
-    if (api::GetRowType(row.key()) != RowType::kResource) return result_.catalog.LoadRow(row.key(), row.value());
-    const auto resource = api::ParseRow<Resource>(row.value());
-    ids_[resource.number()] = resource.id();
-    if (resource.has_host()) {
-      hosts_[resource.id()] = resource;
-    } else if (resource.has_port()) {
-      ports_[resource.number()] = resource;
-    } else {
+  void RecordRecovery(Recovery& recovery, Epoch live_epoch) const {
+    recovery.set_source_epoch(IsForeign() ? live_epoch : std::max(live_epoch, backup_.epoch()));
+    recovery.set_epoch(epoch_);
+  }
+
+  void VisitBackupRows(void (CatalogBuilder::*visit)(const proto::RowChange&)) {
+    for (const proto::CheckpointChunk& chunk : backup_.chunks()) {
+      for (const proto::RowChange& row : chunk.rows()) (this->*visit)(row);
+    }
+  }
+
+  // Hosts, ports and projects are held back until they have been adjusted.
+  void ReadSavedRow(const proto::RowChange& row) {
+    if (api::GetRowType(row.key()) != RowType::kResource) return;
+    auto resource = api::ParseRow<Resource>(row.value());
+    fleet_.AddSavedResource(resource);
+    if (resource.has_project_settings()) {
+      projects_.push_back(std::move(resource));
+    } else if (!resource.has_host() && !resource.has_port()) {
       result_.catalog.LoadRow(row.key(), row.value());
     }
   }
 
-  void AddNote(std::string_view subject, const std::vector<std::string>& names) {
-    constexpr size_t kMaxNameCount = 20;
-    if (names.empty()) return;
-    const std::span shown(names.data(), std::min(names.size(), kMaxNameCount));
-    result_.notes.push_back(fmt::format("{} ({}): {}{}", subject, names.size(), fmt::join(shown, ", "),
-                                        shown.size() < names.size() ? ", ..." : ""));
-  }
-
-  // A running VM is attached by its port's number, and would join another network.
-  void RefuseReusedPortNumbers() const {
-    for (const auto& [number, live_port] : fleet_.ports) {
-      const auto saved = ports_.find(number);
-      if (saved == ports_.end() || saved->second.port().network().number() == live_port.network) continue;
-      throw CommandError(
-          ExitCode::kFailure,
-          fmt::format("port_number {} belongs to another port in the backup; delete this cluster's ports first",
-                      number));
-    }
-  }
-
-  // As after an earlier restore of another cluster's backup.
-  bool HasConflictingNumbers() const {
-    const auto is_other_host = [&](const auto& entry) {
-      return ids_.contains(entry.first) && ids_.at(entry.first) != entry.second.host_id();
-    };
-    const auto is_other_port = [&](const auto& entry) {
-      return ids_.contains(entry.first) && !ports_.contains(entry.first);
-    };
-    return std::ranges::any_of(fleet_.hosts, is_other_host) || std::ranges::any_of(fleet_.ports, is_other_port);
-  }
-
-  void ReplaceHosts(bool keeps_numbers) {
-    std::map<std::string, Resource> saved_hosts = std::exchange(hosts_, {});
-    std::vector<std::string> added_ids;
-    for (const auto& [number, live_host] : fleet_.hosts) {
-      Resource& host = hosts_[live_host.host_id()];
-      if (auto saved = saved_hosts.extract(live_host.host_id())) {
-        host = std::move(saved.mapped());
-      } else {
-        added_ids.push_back(live_host.host_id());
-        host.set_id(live_host.host_id());
-        host.mutable_project()->set_number(ToNumber(api::kOperatorTenant));
-        host.mutable_project()->set_id(std::string(api::kOperatorProjectId));
-        host.set_epoch(generation_ << kGenerationShift);
+  void LoadSavedRow(const proto::RowChange& row) {
+    switch (api::GetRowType(row.key())) {
+      case RowType::kResource:
+      case RowType::kRelays:
+      case RowType::kRemovedProject:
+        return;
+      case RowType::kRestoreRecord:
+        *record_.mutable_restores() = api::ParseRow<proto::RestoreRecord>(row.value()).restores();
+        return;
+      case RowType::kCounter: {
+        auto counter = api::ParseRow<proto::CatalogCounter>(row.value());
+        counter.set_next_number(fleet_.next_number());
+        return result_.catalog.LoadRow(row.key(), counter.SerializeAsString());
       }
-      host.set_number(keeps_numbers || !ids_.contains(number) || ids_.at(number) == host.id() ? number
-                                                                                              : next_number_++);
-      *host.mutable_host() = live_host;
-      host.mutable_host()->set_number(host.number());
+      case RowType::kPortPlacement:
+        if (!fleet_.IsRenumbered(api::ReadNumber(row.key(), 1))) result_.catalog.LoadRow(row.key(), row.value());
+        return;
+      default:
+        return result_.catalog.LoadRow(row.key(), fleet_.HasRenumberedPorts() ? RenumberPorts(row) : row.value());
     }
-    std::vector<std::string> removed_ids;
-    removed_ids.reserve(saved_hosts.size());
-    for (const auto& [id, host] : saved_hosts) removed_ids.push_back(id);
-    AddNote("Hosts that are not in the backup, and stay", added_ids);
-    AddNote("Hosts that are only in the backup, and do not return", removed_ids);
   }
 
-  void KeepBindings() {
-    std::vector<std::string> moved_ids;
-    std::vector<std::string> lost_numbers;
-    for (const auto& [number, live_port] : fleet_.ports) {
-      const auto saved = ports_.find(number);
-      if (saved == ports_.end()) {
-        lost_numbers.push_back(std::to_string(number));
-        continue;
+  std::string RenumberPorts(const proto::RowChange& row) const {
+    if (api::GetRowType(row.key()) == RowType::kHistory) {
+      auto entry = api::ParseRow<proto::HistoryEntry>(row.value());
+      for (proto::ResourceChange& change : *entry.mutable_changes()) {
+        if (change.has_before()) fleet_.RenumberPort(*change.mutable_before());
+        if (change.has_after()) fleet_.RenumberPort(*change.mutable_after());
       }
-      proto::PortResource& port = *saved->second.mutable_port();
-      if (port.host().number() != live_port.host) moved_ids.push_back(saved->second.id());
-      port.set_udp_address(live_port.udp_address);
-      port.clear_previous_hosts();
-      if (live_port.previous_host != 0) port.add_previous_hosts(live_port.previous_host);
-      port.clear_host();
-      if (live_port.host != 0) port.mutable_host()->set_id(fleet_.hosts.at(live_port.host).host_id());
+      return entry.SerializeAsString();
     }
-    AddNote("Ports that have moved since the backup, and stay where they are", moved_ids);
-    AddNote("Ports that are newer than the backup, and are deleted, by port_number", lost_numbers);
+    if (api::GetRowType(row.key()) != RowType::kIdempotency) return row.value();
+    auto entry = api::ParseRow<proto::IdempotencyEntry>(row.value());
+    for (proto::OperationResult& operation : *entry.mutable_result()->mutable_operations()) {
+      for (Resource& resource : *operation.mutable_resources()) fleet_.RenumberPort(resource);
+    }
+    return entry.SerializeAsString();
   }
 
-  void ResolvePortHosts() {
-    std::vector<std::string> unbound_ids;
-    for (auto& [number, resource] : ports_) {
-      proto::PortResource& port = *resource.mutable_port();
-      if (const auto host = hosts_.find(port.host().id()); host != hosts_.end()) {
-        port.mutable_host()->set_number(host->second.number());
-      } else if (port.has_host()) {
-        port.clear_host();
-        unbound_ids.push_back(resource.id());
-      }
+  void MergeFleet() {
+    const FleetState& live_fleet = live_.fleet;
+    const bool is_from_catalog = live_.catalog != nullptr && live_.catalog->GetHeadEpoch() == live_fleet.epoch;
+    Recovery& recovery = *record_.mutable_fleet_recovery();
+    const bool is_backup_newer = is_from_catalog && IsBackupNewerThan(recovery);
+    if (IsAsNewAsBackup(live_fleet.epoch)) {
+      fleet_.SetLiveFleet(live_fleet,
+                          !IsForeign() && GetGeneration(live_fleet.epoch) == GetGeneration(backup_.epoch()));
     }
-    AddNote("Ports whose host no longer exists, and that are unbound", unbound_ids);
+    result_.notes.push_back(DescribeFleetSource(is_backup_newer));
+    if (is_backup_newer) {
+      fleet_.DiscardOutdatedState(*live_.catalog, recovery.epoch());
+      recovery.set_source_epoch(backup_.epoch());
+    }
+    if (!IsFleetCurrent()) RecordRecovery(recovery, live_fleet.epoch);
+
+    uint64_t min_unused_number = IsForeign() ? UINT64_MAX : 0;
+    if (IsForeign() && IsFleetCurrent() && is_from_catalog) {
+      min_unused_number = ReadSingleRow<proto::CatalogCounter>(*live_.catalog, RowType::kCounter).next_number();
+    }
+    fleet_.MergeResources(min_unused_number);
   }
 
-  // A relay has no catalog, so this one has only what RestorePlacements reads.
-  api::Catalog BuildLivePlacements() const {
-    api::Catalog live(MakeCatalogOptions());
-    for (const auto& [number, port] : ports_) {
-      if (fleet_.ports.contains(number)) LoadResource(live, port);
+  std::string DescribeFleetSource(bool is_backup_newer) const {
+    const std::string advice =
+        " Afterwards run `epochwall up`, and `epochwall port migrate` for each VM that has moved since.";
+    if (!IsAsNewAsBackup(live_.fleet.epoch)) {
+      return "Neither etcd nor a relay is as new as the backup, so its hosts and port bindings apply." + advice;
     }
-    for (const auto& [number, placement] : fleet_.host_placements) {
-      live.LoadRow(MakeKey(RowType::kHostPlacement, number), placement.SerializeAsString());
+    if (is_backup_newer) {
+      return "An earlier restore used older hosts and port bindings, so the backup's apply, except for those that have "
+             "changed since that restore." +
+             advice;
     }
-    for (const auto& [number, record] : fleet_.port_placements) {
-      live.LoadRow(MakeKey(RowType::kPortPlacement, number), record.SerializeAsString());
+    const std::string source = fmt::format("The hosts and port bindings stay as {} has them at epoch {}.",
+                                           live_.fleet.source, live_.fleet.epoch);
+    return IsFleetCurrent() ? source : source + " They may be outdated: later epochs may have been lost." + advice;
+  }
+
+  // No edit can correct a set whose majority is gone. So a recovery uses the directory's, and so does its repetition.
+  void ChooseRelays() {
+    const bool repeats_recovery = backup_.epoch() < record_.fleet_recovery().epoch();
+    const bool keeps_relays = live_.has_relay_quorum || (IsFleetCurrent() && !repeats_recovery);
+    const proto::RelaySet relays =
+        keeps_relays ? live_.fleet.relays.value_or(live_.configured_relays) : live_.configured_relays;
+    result_.catalog.LoadRow(MakeKey(RowType::kRelays), relays.SerializeAsString());
+    std::vector<std::string> names;
+    for (const proto::Relay& relay : relays.relays()) names.push_back(relay.name());
+    AddListNote(result_.notes, keeps_relays ? "Relays, which stay" : "Relays, from this cluster directory", names);
+  }
+
+  void MergeTokens() {
+    RestoredTokens tokens(IsForeign());
+    Recovery& recovery = *record_.mutable_token_recovery();
+    const Epoch live_epoch = live_.catalog == nullptr ? 0 : live_.catalog->GetHeadEpoch();
+    if (live_.catalog != nullptr && IsAsNewAsBackup(live_epoch)) {
+      const bool is_backup_newer = IsBackupNewerThan(recovery);
+      tokens.ReadLiveTokens(*live_.catalog, is_backup_newer ? std::optional(recovery.epoch()) : std::nullopt);
+      if (is_backup_newer) recovery.set_source_epoch(backup_.epoch());
     }
-    for (const uint64_t number : fleet_.pending_delistings)
-      live.LoadRow(MakeKey(RowType::kPendingDelisting, number), "");
-    live.FinishLoading(fleet_.epoch);
-    return live;
+    if (!IsFleetCurrent() || live_epoch != live_.fleet.epoch) {
+      RecordRecovery(recovery, live_epoch);
+      result_.notes.emplace_back(
+          "etcd may lack revocations, so tokens that were revoked since the backup may be valid again. "
+          "Run `epochwall token rotate` for the projects concerned.");
+    }
+    std::vector<std::string> ids_without_tokens;
+    for (Resource& project : projects_) {
+      if (!tokens.UpdateProject(project)) ids_without_tokens.push_back(project.id());
+      result_.catalog.LoadRow(MakeKey(RowType::kResource, project.number()), project.SerializeAsString());
+    }
+    tokens.SaveRemovedProjects(result_.catalog);
+    AddListNote(result_.notes, "Projects that return without their tokens", ids_without_tokens);
+  }
+
+  void RestorePlacements(std::optional<bool> keeps_connections) {
+    if (fleet_.CanKeepPlacements() && keeps_connections.value_or(IsFleetCurrent())) {
+      api::Catalog live(MakeCatalogOptions());
+      fleet_.LoadLivePlacements(live);
+      return result_.catalog.RestorePlacements(&live, /*keeps_saved_bindings=*/false);
+    }
+    result_.catalog.RestorePlacements(nullptr, keeps_connections == true);
+    if (keeps_connections == true) return;
+    result_.notes.emplace_back(
+        "Every established connection ends, because a switch that missed a migration may have stale entries. "
+        "--keep-connections keeps them, and is safe once every such switch has been wiped.");
   }
 
   const proto::Backup& backup_;
-  const FleetState& fleet_;
-  uint64_t generation_;
-  uint64_t next_number_;
+  const LiveCluster& live_;
+  Epoch epoch_;
   RestoredCatalog result_{api::Catalog(MakeCatalogOptions())};
-  std::optional<proto::CatalogCounter> counter_;
-  std::map<uint64_t, std::string> ids_;    // Of the backup's resources, by number.
-  std::map<std::string, Resource> hosts_;  // By host_id.
-  std::map<uint64_t, Resource> ports_;
+  RestoredFleet fleet_{epoch_, result_.notes};
+  std::vector<Resource> projects_;
+  proto::RestoreRecord record_;
 };
 
 }  // namespace
 
 api::CatalogOptions MakeCatalogOptions() { return {.random_seed = GenerateRandomBytes(32)}; }
 
-RestoredCatalog BuildRestoredCatalog(const proto::Backup& backup, const std::string& cluster_id,
-                                     const FleetState& fleet, uint64_t generation,
+RestoredCatalog BuildRestoredCatalog(const proto::Backup& backup, const LiveCluster& live, uint64_t generation,
                                      std::optional<bool> keeps_connections) {
-  return CatalogBuilder(backup, fleet, generation).Build(cluster_id, keeps_connections);
+  return CatalogBuilder(backup, live, generation).Build(keeps_connections);
 }
 
 }  // namespace epochwall::backup

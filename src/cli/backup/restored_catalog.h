@@ -2,19 +2,34 @@
 #pragma once
 
 #include "cli/backup/fleet_state.h"
+#include "cli/backup/restore_notes.h"
 #include "proto/store.pb.h"
 
 namespace epochwall::backup {
 
+// What is known of the cluster that is restored.
+struct LiveCluster {
+  // `epoch` is one of this cluster's.
+  bool IsAsNewAs(Epoch epoch, const proto::Backup& backup) const {
+    return epoch != 0 && (backup.cluster_id() != cluster_id || epoch >= backup.epoch());
+  }
+  bool IsFleetCurrent(const proto::Backup& backup) const { return is_fleet_proved && IsAsNewAs(fleet.epoch, backup); }
+
+  std::string cluster_id;
+  proto::RelaySet configured_relays;
+  const api::Catalog* catalog = nullptr;  // Null if the store is damaged.
+  FleetState fleet;
+  bool is_fleet_proved = false;   // An intact etcd, or a quorum of the relays, has no epoch after that of `fleet`.
+  bool has_relay_quorum = false;  // A majority of the relays of `fleet` vote.
+};
+
 struct RestoredCatalog {
   api::Catalog catalog;
-  std::vector<std::string> notes;  // Sentences for the operator: what differs from the backup or from the fleet.
+  Notes notes;
 };
 
 api::CatalogOptions MakeCatalogOptions();
-// `cluster_id` and `fleet` are those of the cluster that is restored.
-RestoredCatalog BuildRestoredCatalog(const proto::Backup& backup, const std::string& cluster_id,
-                                     const FleetState& fleet, uint64_t generation,
+RestoredCatalog BuildRestoredCatalog(const proto::Backup& backup, const LiveCluster& live, uint64_t generation,
                                      std::optional<bool> keeps_connections);
 
 }  // namespace epochwall::backup

@@ -52,7 +52,45 @@ void RequireRunningMajority(const ClusterDirectory& directory, json::array& rela
 RegistrationClient::RegistrationClient(const ClusterDirectory& operator_directory, Instant deadline)
     : directory_(operator_directory), deadline_(deadline), tls_(operator_directory.GetOperatorTlsFiles()) {}
 
+// A disaster recovery can bring back a removed host whose address `node add` has since reused. Its ports had all left
+// it before its removal, perhaps for the very host that it blocks.
+void RegistrationClient::UnregisterReplacedHosts() {
+  std::set<std::string> removed_ids;
+  std::set<std::string> addresses;
+  const NodeList switches = directory_.GetNodes(kSwitchRole);
+  if (switches.empty()) return;
+  for (uint32_t number = 0; number < directory_.manifest().next_node_numbers().at(kSwitchRole); ++number) {
+    removed_ids.insert(fmt::format("{}-{}", kHostRole, number));
+  }
+  for (const Node* node : switches) {
+    removed_ids.erase(node->host_id());
+    addresses.insert(node->tunnel_address());
+  }
+  for (const json::value& host : FetchList("/v1/hosts", "hosts")) {
+    const std::string host_id(host.at("host_id").as_string());
+    const std::string address(host.at("tunnel_address").as_string());
+    if (!removed_ids.contains(host_id) || !addresses.contains(address) || host.at("reachable").as_bool()) continue;
+    UnbindPorts(host_id);
+    const HttpResponse response = Send("DELETE", "/v1/hosts/" + host_id);
+    if (response.status != 404) CheckSuccess(response, "remove " + host_id);
+  }
+}
+
+void RegistrationClient::UnbindPorts(const std::string& host_id) {
+  const json::object body{{"port", json::object{{"binding:host_id", ""}}}};
+  while (true) {
+    const json::array ports = FetchList("/v2.0/ports?fields=id&binding:host_id=" + host_id, "ports");
+    if (ports.empty()) return;
+    for (const json::value& port : ports) {
+      const std::string id(port.at("id").as_string());
+      CheckSuccess(Send("PUT", "/v2.0/ports/" + id, body), "unbind port " + id);
+      fmt::print(stderr, "Unbound port {} from the removed {}: bind it with `epochwall port migrate`.\n", id, host_id);
+    }
+  }
+}
+
 void RegistrationClient::RegisterHosts() {
+  UnregisterReplacedHosts();
   const NodeList switches = directory_.GetNodes(kSwitchRole);
   json::array hosts;
   for (const Node* node : switches) {

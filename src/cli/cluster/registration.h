@@ -29,6 +29,8 @@ class RegistrationClient {
   void UnregisterNode(const Node& node);
 
  private:
+  void UnregisterReplacedHosts();
+  void UnbindPorts(const std::string& host_id);
   // Returns the first response whose status is below 500.
   HttpResponse Send(const std::string& method, const std::string& target, const boost::json::value& body = nullptr);
   boost::json::array FetchList(const std::string& target, const std::string& field);

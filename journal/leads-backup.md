@@ -1,0 +1,24 @@
+# Leads about backup and restore
+
+Independent testers (models) suspected these, or saw them once.
+
+| Lead | Verdict |
+| --- | --- |
+| An edit right after `restore` gets 503 | Real: 23 of 30 tries. The previous controller executed it before it had noticed the restore. `restore` now waits up to 1 s for a takeover. `test_edit_right_after_a_restore_succeeds`. |
+| `restore` exits with 1 although etcd applied the write that crossed its quota | Real, by reading; it needs a narrow race in etcd. The resulting head now decides. `BackupTest.RestoreSucceedsIfEtcdAppliesTheWriteThatExceedsItsQuota`. |
+| `restore` while the relays are merely slow | Real: after 3 s it used the backup's bindings and ended every connection. It now refuses if etcd is not current and a majority of the relays neither answer nor refuse. `test_recovery_is_refused_while_the_relays_are_silent`. |
+| Edits stop for 4 to 7 s after a restore of 80,000 ports and 300,000 rules | Not measured again, and not changed. Controllers and relays must load the new policy before an edit can be checked or committed. The manual now says so. |
+| Stale entries after a restore over a damaged store, or after `--other-cluster` | The same causes as [undone migrations](bug-tools-damaged-store-restore-undoes-migrations.md) and [matching by number](bug-tools-own-restore-keeps-foreign-bindings.md). A port without a live match gets a new binding. |
+| A lagging relay, an empty backup, discarded epochs, the dry run's list | Real; each has its own entry. |
+| A restore revives revoked tokens | Real; see below. |
+
+## Revoked tokens
+
+A project now keeps the tokens that etcd has for it. Keeping only those that are in the backup too would lock out every project that has rotated.
+A deleted project returns with the tokens in the history entry of its deletion, or with none if that has expired. A restore saves the tokens of the projects that it removes,
+so that a second restore, of the right file, neither revives nor loses any. `RestoredCatalogTest.RevokedTokensStayRevoked` shows it.
+
+If etcd is lost or unreadable, nothing records the revocations: relays hold no tokens. The alternative to the backup's tokens would be to revoke every tenant's in each disaster recovery,
+which breaks the promise that a backup has them. So in that case they return, and `restore` says so.
+
+My first version also took another cluster's projects for deleted ones, and removed their tokens. A unit test found that.

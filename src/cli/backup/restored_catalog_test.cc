@@ -1,0 +1,223 @@
+#include "cli/backup/restored_catalog.h"
+
+#include <gmock/gmock.h>
+
+#include "control/sequencer/store_format.h"
+#include "tests/fixtures/api/catalog_client.h"
+
+namespace epochwall::backup {
+namespace {
+
+using ::testing::Contains;
+using ::testing::HasSubstr;
+
+// Has three hosts, and a project whose port $2 is on host-0. All instances use the same numbers.
+struct TestCluster {
+  explicit TestCluster(const std::string& cluster_id) : id(cluster_id), catalog(api::MakeTestOptions(cluster_id)) {
+    for (int index = 0; index < 3; ++index) AddHost(index);
+    const HttpResponse project = Call(R"(POST /v1/projects {"project": {"name": "shop"}})");
+    project_id = api::ReadResponseText(project, "/project/id");
+    token = api::ReadResponseText(project, "/project/token");
+    token_id = api::ReadResponseText(project, "/project/tokens/0/id");
+    EXPECT_EQ(Send(token, R"(POST /v2.0/networks {"network": {"id": "$1"}})").status, 201);
+    EXPECT_EQ(Send(token, R"(POST /v2.0/ports {"port": {"id": "$2", "network_id": "$1"}})").status, 201);
+    MigratePort(0);
+  }
+
+  HttpResponse Send(const std::string& secret, std::string_view text, HttpHeaders headers = {}) {
+    return catalog.Execute(api::MakeTestRequest(secret, text, std::move(headers)), api::MakeTestTime(time += 1s))
+        .response;
+  }
+  HttpResponse Call(std::string_view text) {
+    HttpResponse response = Send(api::kTestAdminToken, text);
+    EXPECT_LT(response.status, 300) << text << ": " << response.body;
+    return response;
+  }
+  void AddHost(int index) {
+    Call(fmt::format(R"(POST /v1/hosts {{"host": {{"host_id": "host-{0}", "tunnel_address": "127.0.{0}.1:6081"}}}})",
+                     index));
+  }
+  void MigratePort(int index) {
+    Call(fmt::format(R"(PUT /v2.0/ports/$2 {{"port": {{"binding:host_id": "host-{}"}}}})", index));
+  }
+  std::string GetPortHost() { return api::ReadResponseText(Call("GET /v2.0/ports/$2"), "/port/binding:host_id"); }
+  proto::Resource GetPort() const {
+    return catalog.FindResource(api::Caller{api::kOperatorTenant}, proto::Resource::kPort, api::MakeTestId(2)).value();
+  }
+  bool IsValidToken(const std::string& secret) { return Send(secret, "GET /v1/projects").status == 200; }
+  // Returns the new secret.
+  std::string RotateToken() {
+    const HttpResponse response = Call(fmt::format("POST /v1/projects/{}/tokens {{}}", project_id));
+    Call(fmt::format("DELETE /v1/projects/{}/tokens/{}", project_id,
+                     std::exchange(token_id, api::ReadResponseText(response, "/token/id"))));
+    return api::ReadResponseText(response, "/token/token");
+  }
+
+  proto::Backup CreateBackup() const {
+    proto::Backup backup;
+    backup.set_cluster_id(id);
+    backup.set_epoch(catalog.GetHeadEpoch());
+    std::string next_key;
+    *backup.add_chunks() = sequencer::ScanChunk(catalog, next_key, SIZE_MAX);
+    return backup;
+  }
+  LiveCluster Inspect() const {
+    return {id, api::MakeTestOptions().initial_relays, &catalog, FleetState::FromCatalog(catalog), true};
+  }
+  Notes Restore(const proto::Backup& backup) { return Restore(backup, Inspect()); }
+  Notes Restore(const proto::Backup& backup, const LiveCluster& live) {
+    const RestoredCatalog restored = BuildRestoredCatalog(backup, live, ++generation, std::nullopt);
+    LoseStore();
+    restored.catalog.VisitRowsFrom("", [&](std::string_view key, std::string_view value) {
+      catalog.LoadRow(key, value);
+      return true;
+    });
+    catalog.FinishLoading(restored.catalog.GetHeadEpoch());
+    return restored.notes;
+  }
+  void LoseStore() { catalog = api::Catalog(api::MakeTestOptions(id + std::to_string(generation))); }
+
+  std::string id;
+  api::Catalog catalog;
+  Duration time{};
+  uint64_t generation = 0;
+  std::string project_id;
+  std::string token;
+  std::string token_id;
+};
+
+TEST(RestoredCatalogTest, ForeignPortNeverGetsTheNumberOfALiveOrDeletedPort) {
+  for (const bool deletes_port : {false, true}) {
+    TestCluster cluster("own");
+    const TestCluster other("other");
+    const uint64_t used_number = cluster.GetPort().number();
+    ASSERT_EQ(other.GetPort().number(), used_number);
+    if (deletes_port) cluster.Call("DELETE /v2.0/ports/$2");
+    cluster.Restore(other.CreateBackup());
+    const uint64_t new_number = cluster.GetPort().number();
+    EXPECT_NE(new_number, used_number);
+    EXPECT_THAT(cluster.catalog.GetPlacements().ListNumbers(api::RowType::kPortPlacement),
+                testing::ElementsAre(new_number));
+    cluster.Restore(other.CreateBackup());
+    EXPECT_EQ(cluster.GetPort().number(), new_number);
+  }
+}
+
+TEST(RestoredCatalogTest, RenumberedPortKeepsItsHistory) {
+  TestCluster cluster("own");
+  TestCluster other("other");
+  const Epoch epoch = other.catalog.GetHeadEpoch();
+  other.Call(R"(PUT /v2.0/ports/$2 {"port": {"security_groups": []}})");
+  cluster.Restore(other.CreateBackup());
+  EXPECT_EQ(cluster.Send(other.token, fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch)).status, 200);
+  EXPECT_EQ(cluster.GetPort().port().security_groups_size(), 1);
+}
+
+TEST(RestoredCatalogTest, OwnPortDoesNotInheritTheBindingOfAnotherPortWithItsNumber) {
+  for (const bool was_renumbered : {false, true}) {
+    TestCluster cluster("own");
+    TestCluster other("other");
+    other.MigratePort(2);
+    const proto::Backup backup = cluster.CreateBackup();
+    const uint64_t number = cluster.GetPort().number();
+    cluster.Restore(other.CreateBackup());
+    if (!was_renumbered) cluster.catalog = std::move(other.catalog);  // As version 0.2.0 restored it.
+    cluster.Restore(backup);
+    EXPECT_EQ(cluster.GetPortHost(), "host-0");
+    EXPECT_EQ(cluster.GetPort().number() == number, was_renumbered);
+    EXPECT_EQ(cluster.IsValidToken(cluster.token), was_renumbered);  // Otherwise nothing shows its revocation.
+  }
+}
+
+TEST(RestoredCatalogTest, RelayWithoutFingerprintsGivesTheBindingsOfItsGeneration) {
+  TestCluster cluster("own");
+  const proto::Backup backup = cluster.CreateBackup();
+  cluster.MigratePort(1);
+  const proto::Resource port = cluster.GetPort();
+  LiveCluster live = cluster.Inspect();
+  live.catalog = nullptr;
+  live.fleet.ports.at(port.number()).fingerprint = 0;
+  cluster.Restore(backup, live);
+  EXPECT_EQ(cluster.GetPort().number(), port.number());
+  EXPECT_EQ(cluster.GetPort().port().binding(), port.port().binding());
+}
+
+TEST(RestoredCatalogTest, NewerBackupCorrectsARecoveryFromAnOlderOne) {
+  for (const bool migrates_in_between : {false, true}) {
+    TestCluster cluster("own");
+    const proto::Backup older = cluster.CreateBackup();
+    cluster.AddHost(3);
+    cluster.MigratePort(3);
+    const std::string new_token = cluster.RotateToken();
+    const proto::Backup newer = cluster.CreateBackup();
+    cluster.LoseStore();
+    cluster.Restore(older);
+    if (migrates_in_between) cluster.MigratePort(2);
+    const Epoch binding = cluster.GetPort().port().binding();
+    cluster.Restore(newer);
+    EXPECT_EQ(cluster.GetPortHost(), migrates_in_between ? "host-2" : "host-3");
+    EXPECT_EQ(cluster.GetPort().port().binding() == binding, migrates_in_between);
+    EXPECT_EQ(cluster.catalog.ListHosts().size(), 4);
+    EXPECT_FALSE(cluster.IsValidToken(cluster.token));
+    EXPECT_TRUE(cluster.IsValidToken(new_token));
+  }
+}
+
+TEST(RestoredCatalogTest, RecoveryAndItsRepetitionUseTheConfiguredRelays) {
+  TestCluster cluster("own");
+  cluster.Call(R"(PUT /v1/relays {"relays": [{"name": "relay-0", "address": "127.0.0.1:1"}]})");
+  const proto::Backup backup = cluster.CreateBackup();
+  cluster.LoseStore();
+  for (const char* name : {"relay-1", "relay-2"}) {
+    LiveCluster live = cluster.Inspect();
+    live.configured_relays.mutable_relays(0)->set_name(name);
+    cluster.Restore(backup, live);
+    EXPECT_EQ(cluster.catalog.GetRelays().relays(0).name(), name);
+  }
+}
+
+TEST(RestoredCatalogTest, DiscardedEpochsAndRevisionsAreRefused) {
+  TestCluster cluster("own");
+  const proto::Backup backup = cluster.CreateBackup();
+  constexpr char kEdit[] = R"(PUT /v2.0/ports/$2 {"port": {"name": "web"}})";
+  cluster.Call(kEdit);
+  const Epoch epoch = cluster.catalog.GetHeadEpoch();
+  const std::string condition = fmt::format("revision_number={}", cluster.GetPort().revision_number());
+  cluster.Restore(backup);
+  cluster.Restore(cluster.CreateBackup());
+  for (const char* text : {"GET /v1/diff?from={}", "GET /v1/diff?from=0&to={}", "GET /v1/history?since={}",
+                           R"(POST /v1/rollback {{"epoch": {}}})"}) {
+    EXPECT_EQ(cluster.Send(cluster.token, fmt::format(fmt::runtime(text), epoch)).status, 410) << text;
+    EXPECT_EQ(cluster.Send(cluster.token, fmt::format(fmt::runtime(text), backup.epoch())).status, 200) << text;
+  }
+  EXPECT_ANY_THROW(cluster.catalog.IsEpochVisible(api::Caller{api::kOperatorTenant}, epoch));
+  cluster.MigratePort(1);
+  EXPECT_EQ(cluster.Send(cluster.token, kEdit, {{"if-match", condition}}).status, 412);
+}
+
+TEST(RestoredCatalogTest, NotesListDeletedPortsThatReturn) {
+  TestCluster cluster("own");
+  const proto::Backup backup = cluster.CreateBackup();
+  cluster.Call("DELETE /v2.0/ports/$2");
+  EXPECT_THAT(cluster.Restore(backup), Contains(HasSubstr("and return (1): " + api::MakeTestId(2))));
+}
+
+TEST(RestoredCatalogTest, RevokedTokensStayRevoked) {
+  for (const bool deletes_project : {false, true}) {
+    TestCluster cluster("own");
+    const proto::Backup backup = cluster.CreateBackup();
+    const std::string new_token = cluster.RotateToken();
+    if (deletes_project) {
+      cluster.Call("DELETE /v2.0/ports/$2");
+      cluster.Call("DELETE /v2.0/networks/$1");
+      cluster.Call("DELETE /v1/projects/" + cluster.project_id);
+      cluster.Restore(TestCluster("other").CreateBackup());
+    }
+    cluster.Restore(backup);
+    EXPECT_FALSE(cluster.IsValidToken(cluster.token));
+    EXPECT_TRUE(cluster.IsValidToken(new_token));
+  }
+}
+
+}  // namespace
+}  // namespace epochwall::backup

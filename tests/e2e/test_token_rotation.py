@@ -15,3 +15,16 @@ def test_rotation_with_the_project_option_revokes_every_old_token(cluster: Clust
     tokens.append(cli.run("token", "rotate", "--project", project.project_id).strip())
     assert [ApiClient(project.urls, project.ca_file, token).request("GET", "/v1/projects").status
             for token in tokens] == [401, 401, 401, 200]
+
+
+@pytest.mark.parametrize("token_count", [3, 32])
+def test_rotation_revokes_the_other_tokens_in_one_epoch(cluster: Cluster, token_count: int) -> None:
+    """Otherwise one of them could issue a successor. 32 is a project's limit."""
+    project = cluster.admin.create_project()
+    path = f"/v1/projects/{project.project_id}/tokens"
+    for _ in range(token_count - 1):
+        project.call("POST", path, {})
+    project.token = Cli(cluster, project.token).run("token", "rotate").strip()
+    history = project.call("GET", f"/v1/history?since={project.last_epoch}")["history"]
+    assert [len(entry["changes"][0]["after"]["tokens"]) for entry in reversed(history) if entry["changes"]] == (
+        [1, 2, 1] if token_count == 32 else [4, 1])

@@ -75,42 +75,29 @@ void RevokeToken(ApiClient& client, const NameOptions& options) {
   FinishWrite(client, options, client.Send("DELETE", JoinPath(GetTokensPath(client), options.name)).epoch, {});
 }
 
-// Returns once a listing has shown no other token, because an old token can create more until it is revoked.
-void RevokeOtherTokens(ApiClient& client, const TokenOptions& options, const std::string& kept_id) {
-  constexpr int kMaxListingCount = 10;
-  const std::string path = GetTokensPath(client);
-  for (int listing_count = 0; listing_count < kMaxListingCount; ++listing_count) {
-    const json::value tokens = client.Get(path).at("tokens");
-    std::vector<std::string> ids;
-    for (const json::value& token : tokens.as_array()) ids.push_back(GetText(token, "id"));
-    if (std::erase(ids, kept_id) == 0) throw std::runtime_error("another client has revoked it");
-    if (ids.empty()) return;
-    for (const std::string& id : ids) {
-      try {
-        client.Send("DELETE", JoinPath(path, id));
-        if (!options.prints_json) fmt::print(stderr, "Revoked token {}.\n", id);
-      } catch (const RefusedRequest& refusal) {
-        if (refusal.status() != 404) throw;
-      }
-    }
-  }
-  throw std::runtime_error("another client keeps creating tokens");
-}
-
-// The new token is printed before any old one is revoked, so a failure midway never locks the project out.
+// The caller's token stays valid until the new one is printed, so a failure midway never locks the caller out.
 void RotateTokens(ApiClient& client, const TokenOptions& options) {
   const bool revokes_own_token = client.GetProjectId() == client.FetchOwnProjectId();
-  const json::value token = IssueToken(client, options);
+  const std::string revocation_path = GetTokensPath(client) + "/revoke-others";
+  json::value token;
   try {
-    if (fflush(stdout) != 0) throw std::runtime_error("writing it to standard output failed");
+    token = IssueToken(client, options);
+  } catch (const RefusedRequest& refusal) {
+    if (refusal.status() != 409) throw;
+    client.Send("POST", revocation_path, json::object());  // The project is at its limit of tokens.
+  }
+  try {
+    if (token.is_null()) token = IssueToken(client, options);
+    if (fflush(stdout) != 0) throw std::runtime_error("writing the new token failed");
     if (revokes_own_token) client.UseToken(GetText(token, "token"));
-    RevokeOtherTokens(client, options, GetText(token, "id"));
+    client.Send("POST", revocation_path, json::object{{"except", token.at("id")}});
   } catch (const std::runtime_error& error) {
     // kFailure would say that the command had no effect.
     throw CommandError(
         ExitCode::kUnavailable,
-        fmt::format("token {} was created, but older ones may still be valid: {}", GetText(token, "id"), error.what()));
+        fmt::format("the rotation is incomplete, and older tokens may still be valid: {}", error.what()));
   }
+  if (!options.prints_json) fmt::print(stderr, "Revoked the project's other tokens.\n");
 }
 
 }  // namespace

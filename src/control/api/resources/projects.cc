@@ -76,6 +76,18 @@ proto::OperationResult CreateToken(Edit& edit, const TokenAuthority& authority, 
   return result;
 }
 
+// In one write, because a token that outlived another could issue a successor.
+void RevokeOtherTokens(Edit& edit, const Call& call, Resource project) {
+  AuthorizeTokenChange(edit, project);
+  FieldReader fields("the request body", *call.body);
+  const std::optional<std::string> kept_id = fields.TakeText("except");
+  fields.Finish();
+  if (kept_id) GetToken(project, *kept_id);
+  RemoveTokens(project,
+               [&](const Token& token) { return token.id() != kept_id && token.id() != edit.GetCaller().token_id; });
+  edit.Put(project);
+}
+
 void RenderProject(const Resource& project, FieldWriter& fields) {
   fields.Set("id", project.id());
   fields.Set("name", project.name());
@@ -220,6 +232,10 @@ proto::OperationResult WriteProjects(Edit& edit, const TokenAuthority& authority
   Resource project = GetWritableProject(edit, call.segments[2]);
   if (call.method == "POST" && call.HasPath({"v1", "projects", "*", "tokens"})) {
     return CreateToken(edit, authority, call, std::move(project));
+  }
+  if (call.method == "POST" && call.HasPath({"v1", "projects", "*", "tokens", "revoke-others"})) {
+    RevokeOtherTokens(edit, call, std::move(project));
+    return MakeResult(204);
   }
   if (call.method != "DELETE") call.ThrowUnsupportedMethod();
   if (call.HasPath({"v1", "projects", "*", "tokens", "*"})) {

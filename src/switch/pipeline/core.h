@@ -21,7 +21,7 @@ struct Core {
   replica::Replicator& replicator;
   Tracker tracker;
   DropLog drops{context, ports};
-  HoldQueue held{context};
+  HoldQueue held{context, ports};
   PeerExchange exchange{context, ports, tracker, held};
 };
 

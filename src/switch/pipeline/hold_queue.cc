@@ -8,10 +8,20 @@ using Stage = HeldPacket::Stage;
 // Packets that may be denied have the same limits again, so that they never take the room of allowed ones.
 constexpr size_t kMaxBytesPerPort = 8 << 20;
 constexpr size_t kMaxBytesPerTenant = 24 << 20;
+// Ports whose tenant is not known yet share this. Each takes at most a fraction of what is free, so that any number of
+// busy ports leave room for the others.
+constexpr size_t kMaxBytesWithoutTenant = 192 << 20;
+constexpr size_t kFreeBytesDivisor = 16;
 constexpr size_t kOverheadPerPacket = 192;
 constexpr size_t kMaxPacketsPerSlice = 512;
 // Spaces a queue's passes so that they take a small part of the time, however long it is.
 constexpr Duration kPassIntervalPerPacket = 2us;
+
+bool IsWithinLimits(TenantId tenant, size_t port_byte_count, size_t tenant_byte_count) {
+  if (port_byte_count > kMaxBytesPerPort) return false;
+  return tenant != TenantId{} ? tenant_byte_count <= kMaxBytesPerTenant
+                              : tenant_byte_count + kFreeBytesDivisor * port_byte_count <= kMaxBytesWithoutTenant;
+}
 
 }  // namespace
 
@@ -28,7 +38,8 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
     Schedule(port, queue, context_.now + refusal.retry_interval);
     size_t& port_byte_count = queue.byte_counts[refusal.may_be_denied];
     size_t& tenant_byte_count = tenant_byte_counts_[tenant][refusal.may_be_denied];
-    if (port_byte_count + byte_count > kMaxBytesPerPort || tenant_byte_count + byte_count > kMaxBytesPerTenant) {
+    if (!IsWithinLimits(tenant, port_byte_count + byte_count, tenant_byte_count + byte_count)) {
+      if (tenant == TenantId{}) ++queue.unattributed_drop_count;
       refusal.reason = DropReason::kQueueFull;
       return false;
     }
@@ -106,6 +117,14 @@ void HoldQueue::RemoveAtCursor(Queue& queue) {
   queue.cursor = queue.items.erase(queue.cursor);
 }
 
+// The host's total has them already.
+void HoldQueue::AttributeDrops(PortId id, Queue& queue) const {
+  if (const LocalPort* port = queue.unattributed_drop_count > 0 ? ports_.Find(id) : nullptr) {
+    port->tenant_shard->drop_counts[static_cast<size_t>(DropReason::kQueueFull)] +=
+        std::exchange(queue.unattributed_drop_count, 0);
+  }
+}
+
 // A frame that reaches a later stage moves to the end of its queue, behind frames that the VM sent after it.
 void HoldQueue::VisitPackets(Visitor visit) const {
   for (const bool visits_frames : {false, true}) {
@@ -123,6 +142,7 @@ void HoldQueue::ReplayIfDue(Visitor process) {
     const PortId port = due_ports_.extract(due_ports_.begin()).value().second;
     Queue& queue = queues_.at(port);
     queue.due_time = Instant::max();
+    AttributeDrops(port, queue);
     if (queue.remaining_count == 0) {
       queue.cursor = queue.items.begin();
       queue.remaining_count = queue.items.size();

@@ -31,7 +31,7 @@ class HoldQueue {
  public:
   using Visitor = absl::FunctionRef<void(const HeldPacket&, packet::ByteSpan)>;
 
-  explicit HoldQueue(const Context& context) : context_(context) {}
+  HoldQueue(const Context& context, const PortTable& ports) : context_(context), ports_(ports) {}
 
   // Returns false if the packet must be dropped instead, for the reason that `refusal` then has. `tenant` may be 0.
   bool TryHold(PortId port, TenantId tenant, const HeldPacket& packet, packet::ByteSpan bytes, Refusal& refusal);
@@ -76,6 +76,7 @@ class HoldQueue {
     size_t held_again_count = 0;  // In the last pass.
     absl::flat_hash_map<std::pair<HeldPacket::Stage, uint64_t>, Flow> flows;
     ByteCounts byte_counts{};
+    uint64_t unattributed_drop_count = 0;  // Packets that found no room while the port's tenant was unknown.
     Instant due_time = Instant::max();
     Instant earliest_pass = Instant::min();
     Duration retry_interval = Refusal().retry_interval;  // The shortest since the last pass began.
@@ -84,8 +85,10 @@ class HoldQueue {
 
   void Schedule(PortId port, Queue& queue, Instant time);
   void RemoveAtCursor(Queue& queue);
+  void AttributeDrops(PortId id, Queue& queue) const;
 
   const Context& context_;
+  const PortTable& ports_;
   std::map<PortId, Queue> queues_;
   absl::flat_hash_map<TenantId, ByteCounts> tenant_byte_counts_;
   absl::btree_set<std::pair<Instant, PortId>> due_ports_;

@@ -2,9 +2,7 @@
 
 import json
 import operator
-import os
 import shutil
-import signal
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -13,8 +11,9 @@ from pathlib import Path
 import pytest
 
 from support import numbered_datagrams
+from support.attachment import kill_holder
 from support.cluster import Cluster
-from support.namespace_vm import AttachVm, NamespaceVm, Stream, list_holder_processes
+from support.namespace_vm import AttachVm, NamespaceVm, Stream
 from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
 from support.waiting import wait_until
@@ -42,9 +41,7 @@ def read_tun_settings(vm: NamespaceVm) -> dict[str, object]:
 
 
 def reattach_vm(cluster: Cluster, vm: NamespaceVm) -> None:
-    [holder] = list_holder_processes(vm)
-    os.kill(holder, signal.SIGKILL)
-    wait_until(lambda: "NO-CARRIER" in vm.run("ip", "link", "show", vm.device).stdout, "every queue is closed")
+    kill_holder(vm)
     cluster.run_command("port", "attach", vm.id, "--netns", vm.name)
 
 

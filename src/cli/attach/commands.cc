@@ -1,14 +1,16 @@
 #include "cli/attach/commands.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 
+#include "cli/attach/background_process.h"
 #include "cli/attach/device_holder.h"
+#include "cli/attach/shared_namespace.h"
 #include "cli/client/api_client.h"
+#include "cli/client/output.h"
 #include "control/api/store/resource_ids.h"
+#include "switch/io/attach_socket.h"
 #include "switch/packet/ip_packet.h"
 
 namespace epochwall::attach {
@@ -76,29 +78,32 @@ PortDescription DescribePort(const AttachOptions& options) {
   return description;
 }
 
-// The child keeps none of the caller's standard streams open, so a caller that reads them to their end returns.
-void RunInBackground(DeviceHolder& holder) {
-  std::fflush(nullptr);
-  const pid_t process = fork();
-  if (process < 0) ThrowSystemError("start the process that holds the device");
-  if (process > 0) return;
-  const int null_device = open("/dev/null", O_RDWR);
-  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null_device, stream);
-  if (setsid() < 0 || chdir("/") != 0) _exit(1);
-  holder.KeepLending();
-  _exit(0);
+// True if the port can be attached to a running switch of this machine.
+bool IsPortServed(AttachOptions options, const std::string& port_id) try {
+  options.port = port_id;
+  options.connection.project.clear();
+  return api::IsUuid(port_id) && vswitch::ConnectForAttachment(DescribePort(options).tunnel_address).is_open();
+} catch (const CommandError& error) {
+  if (error.exit_code() == ExitCode::kUnavailable) throw;
+  return false;
 }
 
 void AttachPort(const AttachOptions& options) {
+  ReserveStandardStreams();
   const PortDescription port = DescribePort(options);
-  TunDevice device(options.namespace_name, port.number);
+  const std::optional<cluster::ClusterDirectory> directory = client::FindClusterDirectory(options.connection);
+  TunDevice device(options.namespace_name, port.number, port.id);
   device.Configure(port.settings);
+  const SharedNamespace shared_namespace(device, port.settings, std::bind_front(IsPortServed, options));
   const uint64_t fingerprint = port.id.empty() ? 0 : api::ComputePortFingerprint(port.project_id, port.id);
-  DeviceHolder holder(device, port.number, fingerprint, port.tunnel_address, port.epoch);
+  DeviceHolder holder(device, TrustedUsers(directory ? directory->path() : ""), port.number, fingerprint,
+                      port.tunnel_address, port.epoch);
   holder.LendToSwitch();
-  RunInBackground(holder);
+  shared_namespace.SeparateRoutes();
+  RunInBackground([&] { holder.KeepLending(); });
+  device.MakePersistent();
   fmt::print("Attached port {} on {} as device {} in namespace {}. It belongs to project {}.\n", options.port,
-             port.host_id, device.name(), options.namespace_name, port.project_id);
+             port.host_id, client::EscapeText(device.name()), options.namespace_name, port.project_id);
 }
 
 }  // namespace

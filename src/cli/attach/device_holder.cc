@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/command_error.h"
+#include "common/local_socket.h"
 #include "switch/io/attach_socket.h"
 #include "switch/keeper/keeper_process.h"
 
@@ -19,12 +20,14 @@ constexpr Duration kAcceptTimeout = 5s;
 constexpr Duration kReconnectInterval = 5ms;
 // The descriptor keeps a deleted namespace alive, for at most this long.
 constexpr Duration kExistenceCheckInterval = 250ms;
+// From a notice's connection to its message. Senders repeat their notices.
+constexpr Duration kNoticeTimeout = 100ms;
 
 }  // namespace
 
-DeviceHolder::DeviceHolder(TunDevice& device, PortId port, uint64_t port_fingerprint, Endpoint tunnel_address,
-                           Epoch epoch)
-    : device_(device), tunnel_address_(tunnel_address) {
+DeviceHolder::DeviceHolder(TunDevice& device, TrustedUsers trusted_users, PortId port, uint64_t port_fingerprint,
+                           Endpoint tunnel_address, Epoch epoch)
+    : device_(device), tunnel_address_(tunnel_address), trusted_users_(std::move(trusted_users)) {
   offer_.set_format_version(vswitch::kAttachFormatVersion);
   offer_.set_port(ToNumber(port));
   offer_.set_port_fingerprint(port_fingerprint);
@@ -33,19 +36,33 @@ DeviceHolder::DeviceHolder(TunDevice& device, PortId port, uint64_t port_fingerp
 
 void DeviceHolder::LendToSwitch() {
   const std::string subject = "the switch at " + tunnel_address_.ToString();
-  if (!Connect()) throw CommandError(ExitCode::kUnavailable, subject + " is not running on this machine");
-  const std::optional<proto::TunStatus> status = WaitForStatus(kAcceptTimeout);
+  offer_.set_attach_time(vswitch::ReadAttachTime());
+  const ConnectResult result = Connect();
+  if (result == ConnectResult::kAbsent)
+    throw CommandError(ExitCode::kUnavailable, subject + " is not running on this machine");
+  if (result == ConnectResult::kUntrusted) {
+    throw CommandError(
+        ExitCode::kFailure,
+        fmt::format(
+            "the process that listens as {} belongs to neither root, the user epochwall nor the owner of --state-dir",
+            subject));
+  }
+  std::optional<proto::TunStatus> status = WaitForStatus(kAcceptTimeout);
+  // From the shutdown on, the switch cannot send an acceptance, and so keeps the port's current device.
+  if (!status && shutdown(socket_.get(), SHUT_RDWR) == 0) status = WaitForStatus(0s);
   if (!status) throw CommandError(ExitCode::kUnavailable, subject + " did not answer");
   if (!status->has_accepted_in_cluster()) {
     throw CommandError(ExitCode::kFailure, fmt::format("{} refused the device: {}", subject, status->refusal()));
   }
   offer_.set_cluster_id(status->accepted_in_cluster());
+  ClaimNoticeSocket();
 }
 
 void DeviceHolder::KeepLending() {
-  while (device_.Exists()) {
+  while (device_.Exists() && ReceiveNotices()) {
+    ClaimNoticeSocket();
     if (!socket_.is_open() && !outage_start_time_) outage_start_time_ = BootClock::now();
-    if (!socket_.is_open() && !Connect()) {
+    if (!socket_.is_open() && Connect() != ConnectResult::kConnected) {
       DiscardStalePackets();
       std::this_thread::sleep_for(kReconnectInterval);
       continue;
@@ -54,12 +71,41 @@ void DeviceHolder::KeepLending() {
     const std::optional<proto::TunStatus> status = WaitForStatus(kExistenceCheckInterval);
     if (status && status->has_refusal()) return;
     if (status && status->has_accepted_in_cluster()) outage_start_time_.reset();
-    if (status && status->has_moved()) {
-      tunnel_address_ = Endpoint::ParseField("moved.tunnel_address", status->moved().tunnel_address());
-      offer_.set_epoch(status->moved().epoch());
-      socket_ = FileDescriptor();
-    }
+    if (status && status->has_moved()) FollowPort(status->moved());
   }
+}
+
+void DeviceHolder::ClaimNoticeSocket() {
+  if (notice_listener_.is_open()) return;
+  notice_listener_ = vswitch::ListenForNotices(offer_.cluster_id(), PortId{offer_.port()});
+  if (notice_listener_.is_open()) return;
+  proto::TunNotice notice;
+  notice.set_attach_time(offer_.attach_time());
+  vswitch::SendNotice(offer_.cluster_id(), PortId{offer_.port()}, notice);
+}
+
+bool DeviceHolder::ReceiveNotices() {
+  for (int count = 0; count < SOMAXCONN; ++count) {
+    const FileDescriptor socket = AcceptLocally(notice_listener_);
+    if (!socket.is_open()) break;
+    proto::TunNotice notice;
+    if (!trusted_users_.IncludesPeer(socket) || !WaitUntilReadable(socket, BootClock::now() + kNoticeTimeout) ||
+        vswitch::ReceiveAttachMessage(socket, notice) != vswitch::ReceiveResult::kReceived) {
+      continue;
+    }
+    if (notice.attach_time() > offer_.attach_time()) return false;
+    // A switch that is cut off still claims the ports that have left it.
+    if (notice.moved().epoch() > offer_.epoch()) FollowPort(notice.moved());
+  }
+  return true;
+}
+
+void DeviceHolder::FollowPort(const proto::TunStatus::Move& move) {
+  const Endpoint address = Endpoint::ParseField("moved.tunnel_address", move.tunnel_address());
+  offer_.set_epoch(move.epoch());
+  if (std::exchange(tunnel_address_, address) == address) return;
+  shutdown(socket_.get(), SHUT_RDWR);  // The parent process may still have the socket open.
+  socket_ = FileDescriptor();
 }
 
 // The queues are non-blocking. A short read discards the rest of its packet.
@@ -84,20 +130,18 @@ void DeviceHolder::ReportOverflow() {
   if (vswitch::SendAttachMessage(socket_, overflow)) reported_overflow_count_ = count;
 }
 
-// Any user can listen at an abstract address while the switch is down, so the first switch's user is pinned.
-bool DeviceHolder::Connect() {
+DeviceHolder::ConnectResult DeviceHolder::Connect() {
   FileDescriptor socket = vswitch::ConnectForAttachment(tunnel_address_);
-  const std::optional<uid_t> user = vswitch::GetPeerUser(socket);
-  if (!switch_user_) switch_user_ = user;
-  if (!user || (user != switch_user_ && user != 0)) return false;
-  if (!vswitch::SendAttachMessage(socket, offer_, device_.queues())) return false;
+  if (!socket.is_open()) return ConnectResult::kAbsent;
+  if (!trusted_users_.IncludesPeer(socket)) return ConnectResult::kUntrusted;
+  if (!vswitch::SendAttachMessage(socket, offer_, device_.queues())) return ConnectResult::kAbsent;
   socket_ = std::move(socket);
-  return true;
+  return ConnectResult::kConnected;
 }
 
 std::optional<proto::TunStatus> DeviceHolder::WaitForStatus(Duration timeout) {
-  pollfd request{socket_.get(), POLLIN};
-  if (poll(&request, 1, static_cast<int>(timeout / 1ms)) <= 0) return std::nullopt;
+  std::array requests{pollfd{socket_.get(), POLLIN}, pollfd{notice_listener_.get(), POLLIN}};
+  if (poll(requests.data(), requests.size(), static_cast<int>(timeout / 1ms)) <= 0) return std::nullopt;
   proto::TunStatus status;
   const vswitch::ReceiveResult result = vswitch::ReceiveAttachMessage(socket_, status);
   if (result == vswitch::ReceiveResult::kReceived) {

@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "cli/attach/trusted_users.h"
 #include "cli/attach/tun_device.h"
 #include "common/clock.h"
 #include "proto/attach.pb.h"
@@ -16,18 +17,27 @@ namespace epochwall::attach {
 class DeviceHolder {
  public:
   // The port was on the host with `tunnel_address` at `epoch`.
-  DeviceHolder(TunDevice& device, PortId port, uint64_t port_fingerprint, Endpoint tunnel_address, Epoch epoch);
+  DeviceHolder(TunDevice& device, TrustedUsers trusted_users, PortId port, uint64_t port_fingerprint,
+               Endpoint tunnel_address, Epoch epoch);
 
   // Returns once the switch has accepted the device. Throws CommandError.
   void LendToSwitch();
-  // Returns when the device or its namespace is deleted, or a switch refuses it.
+  // Returns when the device or its namespace is deleted, a switch refuses it, or the port is attached again.
   void KeepLending();
 
  private:
-  bool Connect();
+  enum class ConnectResult : uint8_t { kConnected, kAbsent, kUntrusted };
+
+  ConnectResult Connect();
+  // Listens for TunNotices, or asks the holder that does to exit.
+  void ClaimNoticeSocket();
+  // Returns false if the port has a newer device.
+  bool ReceiveNotices();
+  void FollowPort(const proto::TunStatus::Move& move);
   void DiscardStalePackets();
   void ReportOverflow();
-  // Closes the connection at its end, and the queues that an accepting switch does not read.
+  // Closes the connection at its end, and the queues that an accepting switch does not read. A notice ends the
+  // wait.
   std::optional<proto::TunStatus> WaitForStatus(Duration timeout);
 
   TunDevice& device_;
@@ -36,8 +46,9 @@ class DeviceHolder {
   std::optional<Instant> outage_start_time_;  // Set while no switch has accepted the device.
   Endpoint tunnel_address_;
   proto::TunOffer offer_;
-  std::optional<uid_t> switch_user_;
+  TrustedUsers trusted_users_;
   FileDescriptor socket_;
+  FileDescriptor notice_listener_;
 };
 
 }  // namespace epochwall::attach

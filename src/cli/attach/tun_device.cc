@@ -7,18 +7,18 @@
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sched.h>
-#include <spawn.h>
 #include <sys/ioctl.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <future>
-#include <set>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
+#include "cli/attach/iproute.h"
 #include "cli/attach/queue_steering.h"
+#include "cli/client/output.h"
 #include "common/command_error.h"
 #include "switch/io/attach_socket.h"
 
@@ -36,7 +36,9 @@ constexpr int kTransmitQueueLength = 4096;
 }
 
 [[noreturn]] void ThrowAlreadyAttached(const std::string& name) {
-  throw CommandError(ExitCode::kFailure, fmt::format("device {} is already attached", name));
+  throw CommandError(ExitCode::kFailure, fmt::format("device {} is already attached; to attach it again, first end the "
+                                                     "background process of the earlier `port attach`",
+                                                     client::EscapeText(name)));
 }
 
 std::string GetNamespacePath(const std::string& name) { return "/run/netns/" + name; }
@@ -72,9 +74,8 @@ FileDescriptor OpenQueue(const std::string& name, int& flags) {
   ThrowDeviceError("create device " + name);
 }
 
-// Moves the calling thread into the namespace.
-std::vector<FileDescriptor> OpenQueues(const FileDescriptor& network_namespace, const std::string& name) {
-  if (setns(network_namespace.get(), CLONE_NEWNET) != 0) ThrowDeviceError("enter the network namespace");
+// In the calling thread's network namespace.
+std::vector<FileDescriptor> OpenQueues(const std::string& name) {
   if (HasCarrier(name)) ThrowAlreadyAttached(name);
   // Without the program, only a single queue keeps flows in order.
   const FileDescriptor steering = LoadQueueSteeringProgram();
@@ -83,7 +84,7 @@ std::vector<FileDescriptor> OpenQueues(const FileDescriptor& network_namespace, 
   const int device = queues.emplace_back(OpenQueue(name, flags)).get();
   // Without an owner, any user in the namespace could open a further queue.
   if (ioctl(device, TUNSETOWNER, uintptr_t{geteuid()}) != 0 ||
-      ioctl(device, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6) != 0 || ioctl(device, TUNSETPERSIST, 1) != 0) {
+      ioctl(device, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6) != 0) {
     ThrowDeviceError("set up device " + name);
   }
   if (!steering.is_open() || (flags & IFF_MULTI_QUEUE) == 0) return queues;
@@ -91,27 +92,6 @@ std::vector<FileDescriptor> OpenQueues(const FileDescriptor& network_namespace, 
     ThrowDeviceError("set the steering program of device " + name);
   while (queues.size() < vswitch::kMaxTunQueueCount) queues.push_back(OpenQueue(name, flags));
   return queues;
-}
-
-// `command` has no argument with a space in it. `program` is from iproute2, and reports its own errors on stderr.
-void RunNetworkCommand(const char* program, std::string namespace_name, const std::string& command) {
-  std::vector<std::string> words = absl::StrSplit(command, ' ');
-  words.insert(words.begin(), {program, "-netns", std::move(namespace_name)});
-  std::vector<char*> arguments;
-  arguments.reserve(words.size() + 1);
-  for (std::string& word : words) arguments.push_back(word.data());
-  arguments.push_back(nullptr);
-  pid_t process = 0;
-  errno = posix_spawnp(&process, program, nullptr, nullptr, arguments.data(), environ);
-  if (errno == ENOENT) {  // Even root's PATH may lack the directory of `tc`.
-    errno =
-        posix_spawn(&process, fmt::format("/sbin/{}", program).c_str(), nullptr, nullptr, arguments.data(), environ);
-  }
-  if (errno != 0) ThrowDeviceError(fmt::format("run {}, from the package iproute2", program));
-  int status = 0;
-  if (waitpid(process, &status, 0) != process || status != 0) {
-    throw CommandError(ExitCode::kFailure, fmt::format("'{} {}' failed", program, command));
-  }
 }
 
 // "ew" and the number in decimal or, where that exceeds the kernel's 15 characters, "e" and the number in hexadecimal.
@@ -122,8 +102,21 @@ std::string GetDeviceName(PortId port) {
 
 }  // namespace
 
-TunDevice::TunDevice(std::string namespace_name, PortId port)
-    : namespace_name_(std::move(namespace_name)), name_(GetDeviceName(port)) {
+bool IsDeviceName(std::string_view name) {
+  if (name.starts_with("ew")) return name.size() > 2 && std::ranges::all_of(name.substr(2), absl::ascii_isdigit);
+  constexpr size_t kMinHexadecimalSize = 12;
+  return name.starts_with('e') && name.size() >= kMinHexadecimalSize &&
+         std::ranges::all_of(name.substr(1), absl::ascii_isxdigit);
+}
+
+std::set<IpFamily> ListFamilies(const std::vector<IpAddress>& addresses) {
+  std::set<IpFamily> families;
+  for (const IpAddress& address : addresses) families.insert(address.family);
+  return families;
+}
+
+TunDevice::TunDevice(std::string namespace_name, PortId port_number, std::string port_id)
+    : namespace_name_(std::move(namespace_name)), name_(GetDeviceName(port_number)), port_id_(std::move(port_id)) {
   const FileDescriptor network_namespace(open(GetNamespacePath(namespace_name_).c_str(), O_RDONLY | O_CLOEXEC));
   if (namespace_name_.find('/') != std::string::npos || fstat(network_namespace.get(), &namespace_status_) != 0) {
     throw CommandError(ExitCode::kUsage,
@@ -131,31 +124,50 @@ TunDevice::TunDevice(std::string namespace_name, PortId port)
                                    namespace_name_));
   }
   std::async(std::launch::async, [&] {
-    queues_ = OpenQueues(network_namespace, name_);
+    if (setns(network_namespace.get(), CLONE_NEWNET) != 0) ThrowDeviceError("enter the network namespace");
+    for (const TunLink& link : ListTunLinks(namespace_name_)) {  // The VM may have renamed the device.
+      if (!port_id_.empty() && link.port_id == port_id_) name_ = link.name;
+    }
+    queues_ = OpenQueues(name_);
+    index_ = if_nametoindex(name_.c_str());
     statistics_ = FileDescriptor(open("/proc/thread-self/net/dev", O_RDONLY | O_CLOEXEC));
   }).get();
+}
+
+// Closing the queues is not enough while an offer waits in the socket of a paused switch.
+TunDevice::~TunDevice() {
+  ifreq request{};
+  if (ioctl(queues_.front().get(), TUNGETIFF, &request) != 0 || (request.ifr_flags & IFF_PERSIST) != 0) return;
+  try {
+    RunNetworkCommand("ip", namespace_name_, "link delete dev " + name_);
+  } catch (const std::exception& error) {
+    ReportCommandError(error);
+  }
+}
+
+void TunDevice::MakePersistent() const {
+  if (ioctl(queues_.front().get(), TUNSETPERSIST, 1) != 0) ThrowDeviceError("set up device " + name_);
 }
 
 void TunDevice::Configure(const DeviceSettings& settings) const {
   const auto run = [this](const std::string& command) { RunNetworkCommand("ip", namespace_name_, command); };
   run("link set lo up");
-  run(fmt::format("link set {} mtu {} txqueuelen {}", name_, settings.mtu, kTransmitQueueLength));
+  if (!port_id_.empty()) run(fmt::format("link set dev {} alias {}", name_, MakeLinkAlias(port_id_)));
+  run(fmt::format("link set dev {} mtu {} txqueuelen {}", name_, settings.mtu, kTransmitQueueLength));
   // The device's own queues hold the backlog. Default qdiscs for all 256 possible queues would take up to 25 MB.
   RunNetworkCommand("tc", namespace_name_, fmt::format("qdisc replace dev {} root noqueue", name_));
-  std::set<IpFamily> families;
-  for (const IpAddress& address : settings.addresses) families.insert(address.family);
+  const std::set<IpFamily> families = ListFamilies(settings.addresses);
   // A link-local address would only send router solicitations, which the switch drops as spoofed.
-  if (std::filesystem::exists("/proc/sys/net/ipv6")) run(fmt::format("link set {} addrgenmode none", name_));
-  run(fmt::format("link set {} up", name_));
+  if (std::filesystem::exists("/proc/sys/net/ipv6")) run(fmt::format("link set dev {} addrgenmode none", name_));
+  run(fmt::format("link set dev {} up", name_));
   for (const IpAddress& address : settings.addresses) {
     const auto subnet = std::ranges::find_if(settings.subnets, [&](auto& prefix) { return prefix.Contains(address); });
     run(fmt::format("address replace {}/{} dev {}{}", address.ToString(),
                     subnet == settings.subnets.end() ? GetBitCount(address.family) : subnet->length, name_,
                     address.family == IpFamily::kV6 ? " nodad" : ""));
   }
-  // The metric differs between devices, so several ports can share a namespace.
-  const std::string route_suffix =
-      fmt::format("dev {} metric {}", name_, 1024 + std::hash<std::string>()(name_) % 65536);
+  // Of several ports in a namespace, the one with the oldest device has the lowest metric.
+  const std::string route_suffix = fmt::format("dev {} metric {}", name_, 1024 + index_);
   for (const IpPrefix& subnet : settings.subnets) {
     if (families.contains(subnet.address.family))
       run(fmt::format("route replace {} {}", subnet.ToString(), route_suffix));
@@ -174,6 +186,8 @@ bool TunDevice::Exists() const {
 
 uint64_t TunDevice::ReadOverflowCount() const {
   constexpr size_t kTransmitDropColumn = 12;
+  ifreq request{};  // Gets the current name.
+  if (ioctl(queues_.front().get(), TUNGETIFF, &request) != 0) return 0;
   std::string text;
   std::array<char, 4096> buffer;
   for (ssize_t size = 0; (size = pread(statistics_.get(), buffer.data(), buffer.size(), std::ssize(text))) > 0;) {
@@ -182,7 +196,7 @@ uint64_t TunDevice::ReadOverflowCount() const {
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     const std::vector<absl::string_view> columns = absl::StrSplit(line, absl::ByAnyChar(" :"), absl::SkipEmpty());
     uint64_t count = 0;
-    if (columns.size() > kTransmitDropColumn && columns[0] == name_ &&
+    if (columns.size() > kTransmitDropColumn && columns[0] == request.ifr_name &&
         absl::SimpleAtoi(columns[kTransmitDropColumn], &count)) {
       return count;
     }

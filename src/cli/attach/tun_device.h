@@ -3,6 +3,7 @@
 
 #include <sys/stat.h>
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,13 +19,20 @@ struct DeviceSettings {
   size_t mtu = 0;
 };
 
-// The device is persistent: it keeps its addresses and its connections when the last descriptor closes.
+// True if `port attach` gives `name` to some port's device.
+bool IsDeviceName(std::string_view name);
+std::set<IpFamily> ListFamilies(const std::vector<IpAddress>& addresses);
+
 class TunDevice {
  public:
   // Creates the device in the namespace that `ip netns` calls `namespace_name`, or opens the one that is there.
-  // Throws CommandError.
-  TunDevice(std::string namespace_name, PortId port);
+  // `port_id` may be empty. Throws CommandError.
+  TunDevice(std::string namespace_name, PortId port_number, std::string port_id);
+  // Deletes a device that is not persistent.
+  ~TunDevice();
 
+  // The device then keeps its addresses and its connections when the last descriptor closes.
+  void MakePersistent() const;
   // Sets the addresses, routes and MTU with iproute2's `ip`. Throws CommandError.
   void Configure(const DeviceSettings& settings) const;
   // Closes the queues after the first `count`. Their flows move to the others.
@@ -36,10 +44,13 @@ class TunDevice {
 
   const std::vector<FileDescriptor>& queues() const { return queues_; }
   const std::string& name() const { return name_; }
+  const std::string& namespace_name() const { return namespace_name_; }
 
  private:
   std::string namespace_name_;
   std::string name_;
+  std::string port_id_;
+  uint32_t index_ = 0;
   struct stat namespace_status_{};
   std::vector<FileDescriptor> queues_;
   FileDescriptor statistics_;  // The namespace's /proc/net/dev.

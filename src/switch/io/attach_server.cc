@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -13,6 +14,14 @@ namespace {
 
 constexpr char kReplacedReason[] = "the port was attached again";
 constexpr char kOtherPortReason[] = "the port_number belongs to another port";
+constexpr Duration kNoticeInterval = 250ms;
+// A notice takes a few microseconds of worker 0.
+constexpr int kMaxNoticesPerInterval = 64;
+
+bool HasPeerClosed(const FileDescriptor& socket) {
+  pollfd request{socket.get(), POLLRDHUP};
+  return poll(&request, 1, 0) == 1;
+}
 
 bool IsOffloadingTunDevice(const FileDescriptor& device) {
   constexpr int kExpectedFlags = IFF_TUN | IFF_VNET_HDR;
@@ -32,6 +41,7 @@ AttachServer::AttachServer(EventLoop& loop, FileDescriptor listener, std::string
       listener_(std::move(listener)),
       listener_watcher_(loop, listener_.get(), [this] { AcceptConnections(); }) {
   AcceptConnections();
+  ScheduleNotices();
 }
 
 void AttachServer::ExportState(proto::AttachmentState& state, DescriptorList& descriptors) const {
@@ -43,6 +53,7 @@ void AttachServer::ExportState(proto::AttachmentState& state, DescriptorList& de
     encoded.set_port(ToNumber(holder.port));
     encoded.set_epoch(holder.epoch);
     encoded.set_port_fingerprint(holder.port_fingerprint);
+    encoded.set_attach_time(holder.attach_time);
     if (!device) continue;
     for (const FileDescriptor& queue : device->queues) encoded.add_queue_descriptors(descriptors.Add(queue));
   }
@@ -55,7 +66,13 @@ void AttachServer::ImportHolders(const proto::AttachmentState& state, LocalMessa
 void AttachServer::ImportHolder(const proto::AttachmentState::Holder& encoded, LocalMessage& message) {
   const PortId port{encoded.port()};
   const auto holder = AddHolder(message.TakeDescriptor(encoded.socket_descriptor()));
-  if (ports_.ShareDevice(port)) return Refuse(holder, kReplacedReason);
+  if (ports_.ShareDevice(port)) {  // From an offer that was waiting during the handover.
+    const auto other = std::ranges::find(holders_, port, &Holder::port);
+    if (other->attach_time > encoded.attach_time() || HasPeerClosed(holder->socket))
+      return Refuse(holder, kReplacedReason);
+    Refuse(other, kReplacedReason);
+  }
+  holder->attach_time = encoded.attach_time();
   holder->port = port;
   holder->epoch = encoded.epoch();
   holder->port_fingerprint = encoded.port_fingerprint();
@@ -86,24 +103,39 @@ void AttachServer::HandleReadable(HolderList::iterator holder) {
   std::vector<FileDescriptor> queues;
   const ReceiveResult result = ReceiveAttachMessage(holder->socket, offer, &queues);
   if (result == ReceiveResult::kWouldBlock) return;
-  if (result == ReceiveResult::kClosed) return Close(holder, nullptr);
+  if (result == ReceiveResult::kClosed || HasPeerClosed(holder->socket)) return Close(holder, nullptr);
   if (const std::string reason = CheckOffer(offer, queues); !reason.empty()) return Refuse(holder, reason);
   const PortId port{offer.port()};
   holder->port_fingerprint = offer.port_fingerprint();
   if (!MatchFingerprint(port, holder->port_fingerprint)) return Refuse(holder, kOtherPortReason);
-  if (const auto previous = std::ranges::find(holders_, port, &Holder::port); previous != holders_.end()) {
+  AcceptOffer(holder, offer, std::move(queues));
+}
+
+void AttachServer::AcceptOffer(HolderList::iterator holder, const proto::TunOffer& offer,
+                               std::vector<FileDescriptor> queues) {
+  const PortId port{offer.port()};
+  const bool is_first_offer = offer.cluster_id().empty();
+  holder->attach_time = is_first_offer && offer.attach_time() == 0 ? ReadAttachTime() : offer.attach_time();
+  // Only a first offer is reduced, because closing a queue discards its packets.
+  if (is_first_offer) queues.resize(std::min(queues.size(), ports_.reader_count()));
+  proto::TunStatus status;
+  status.set_queue_count(queues.size());
+  status.set_accepted_in_cluster(cluster_id_);
+
+  const auto previous = std::ranges::find(holders_, port, &Holder::port);
+  const bool replaces_device = previous != holders_.end();
+  if (replaces_device) {
+    if (holder->attach_time <= previous->attach_time && !HasPeerClosed(previous->socket))
+      return Refuse(holder, kReplacedReason);
+    // A `port attach` that has just timed out must not take the port from a working device.
+    if (!SendAttachMessage(holder->socket, status)) return Close(holder, nullptr);
     Refuse(previous, kReplacedReason);
   }
   holder->port = port;
   holder->epoch = offer.epoch();
-  // Only a first offer is reduced, because closing a queue discards its packets.
-  if (offer.cluster_id().empty()) queues.resize(std::min(queues.size(), ports_.reader_count()));
-  proto::TunStatus status;
-  status.set_queue_count(queues.size());
   ports_.Attach(port, std::move(queues));
   spdlog::info("attached the TUN device of port {}; queue count: {}", offer.port(), status.queue_count());
-  status.set_accepted_in_cluster(cluster_id_);
-  SendAttachMessage(holder->socket, status);
+  if (!replaces_device) SendAttachMessage(holder->socket, status);
   RedirectMovedPorts();
 }
 
@@ -141,7 +173,33 @@ void AttachServer::RefuseReplacedPorts() {
   }
 }
 
+void AttachServer::ScheduleNotices() {
+  if (!std::exchange(are_notices_scheduled_, true))
+    notice_timer_.StartAfter(kNoticeInterval, [this] { NotifyHolders(); });
+}
+
+void AttachServer::NotifyHolders() {
+  are_notices_scheduled_ = false;
+  const PortId previous_port = std::exchange(last_notified_port_, PortId{});
+  if (previous_port != PortId{}) ScheduleNotices();
+  proto::TunNotice notice;
+  notice.mutable_moved()->set_tunnel_address(tunnel_address_.ToString());
+  notice.mutable_moved()->set_epoch(store_.applied_epoch());
+  const std::set<PortId>& local_ports = ports_.local_ports();
+  int notice_count = 0;
+  for (const PortId id : std::ranges::subrange(local_ports.upper_bound(previous_port), local_ports.end())) {
+    const policy::Port* const port = store_.FindPort(id);
+    if (port == nullptr || port->udp_address != Endpoint{} || ports_.ShareDevice(id)) continue;
+    SendNotice(cluster_id_, id, notice);
+    ScheduleNotices();
+    if (++notice_count < kMaxNoticesPerInterval) continue;
+    last_notified_port_ = id;
+    return;
+  }
+}
+
 void AttachServer::RedirectMovedPorts() {
+  ScheduleNotices();
   for (auto next = holders_.begin(); next != holders_.end();) {
     const auto holder = next++;
     const policy::Port* port = store_.FindPort(holder->port);
@@ -165,6 +223,7 @@ void AttachServer::Close(HolderList::iterator holder, const proto::TunStatus* la
   ports_.Detach(holder->port);
   if (last_status != nullptr) SendAttachMessage(holder->socket, *last_status);
   holders_.erase(holder);
+  ScheduleNotices();
 }
 
 }  // namespace epochwall::vswitch

@@ -3,6 +3,9 @@
 // An offer is accepted even if the policy does not know its port yet, as after a wipe. That is safe because the
 // datapath checks every frame against the port's binding, and port numbers are never reused within a cluster. In case
 // a lost history breaks that rule, a device is refused once its number belongs to a port with another fingerprint.
+//
+// The switch that a port leaves redirects its holder. It may be down or lack the port, so the switch that has a port
+// without a device also notifies the holder, if this machine has one.
 #pragma once
 
 #include <list>
@@ -22,7 +25,7 @@ class AttachServer {
   AttachServer(EventLoop& loop, FileDescriptor listener, std::string cluster_id, Endpoint tunnel_address,
                const policy::Store& store, TunPorts& ports);
 
-  // Sends the holder of each port that has migrated on to the port's new switch.
+  // Sends the holder of each port that has migrated on to the port's new switch. Must follow a change of the ports.
   void RedirectMovedPorts();
   // Must follow a change of the ports before any packet is processed.
   void RefuseReplacedPorts();
@@ -38,6 +41,7 @@ class AttachServer {
     PortId port{};  // 0 until the offer is accepted.
     Epoch epoch = 0;
     uint64_t port_fingerprint = 0;
+    uint64_t attach_time = 0;
   };
   using HolderList = std::list<Holder>;
 
@@ -45,6 +49,9 @@ class AttachServer {
   void AcceptConnections();
   HolderList::iterator AddHolder(FileDescriptor socket);
   void HandleReadable(HolderList::iterator holder);
+  void AcceptOffer(HolderList::iterator holder, const proto::TunOffer& offer, std::vector<FileDescriptor> queues);
+  void ScheduleNotices();
+  void NotifyHolders();
   void ReceiveOverflow(HolderList::iterator holder);
   std::string CheckOffer(const proto::TunOffer& offer, std::span<const FileDescriptor> queues) const;
   // Sets a `fingerprint` of 0, as offered by a version before 0.3.0, to that of the port.
@@ -60,6 +67,9 @@ class AttachServer {
   FileDescriptor listener_;
   ReadWatcher listener_watcher_;
   HolderList holders_;
+  Timer notice_timer_{loop_};
+  bool are_notices_scheduled_ = false;
+  PortId last_notified_port_{};  // Of an unfinished round.
 };
 
 }  // namespace epochwall::vswitch

@@ -12,6 +12,10 @@ namespace {
 
 std::string GetSocketName(Endpoint tunnel_address) { return "epochwall/attach/" + tunnel_address.ToString(); }
 
+std::string GetNoticeSocketName(const std::string& cluster_id, PortId port) {
+  return "epochwall/device/" + std::to_string(ToNumber(port)) + "/" + cluster_id;
+}
+
 struct DescriptorControl {
   // Leaves room for exactly `count` descriptors, so the kernel closes any others that a peer sends.
   void AddTo(msghdr& header, size_t count) {
@@ -33,6 +37,17 @@ FileDescriptor ListenForAttachments(Endpoint tunnel_address) {
 FileDescriptor ConnectForAttachment(Endpoint tunnel_address) {
   return ConnectLocally(GetSocketName(tunnel_address), SOCK_SEQPACKET);
 }
+
+FileDescriptor ListenForNotices(const std::string& cluster_id, PortId port) {
+  return ListenLocally(GetNoticeSocketName(cluster_id, port), SOCK_SEQPACKET);
+}
+
+void SendNotice(const std::string& cluster_id, PortId port, const proto::TunNotice& notice) {
+  const FileDescriptor socket = ConnectLocally(GetNoticeSocketName(cluster_id, port), SOCK_SEQPACKET);
+  if (socket.is_open()) SendAttachMessage(socket, notice);
+}
+
+uint64_t ReadAttachTime() { return BootClock::now().time_since_epoch().count(); }
 
 std::optional<uid_t> GetPeerUser(const FileDescriptor& socket) {
   const std::optional<ucred> peer = GetPeerCredentials(socket);
@@ -64,7 +79,10 @@ ReceiveResult ReceiveAttachMessage(const FileDescriptor& socket, google::protobu
   DescriptorControl control;
   msghdr header{.msg_iov = &buffer, .msg_iovlen = 1};
   control.AddTo(header, kMaxTunQueueCount);
-  const ssize_t size = recvmsg(socket.get(), &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  ssize_t size = 0;
+  do {  // If the peer closed with unread messages, one ECONNRESET precedes the messages that it had sent.
+    size = recvmsg(socket.get(), &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  } while (size < 0 && errno == ECONNRESET);
   if (size < 0) return errno == EAGAIN ? ReceiveResult::kWouldBlock : ReceiveResult::kClosed;
   std::vector<FileDescriptor> received;
   TakeReceivedDescriptors(header, received);

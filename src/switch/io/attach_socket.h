@@ -1,5 +1,5 @@
-// The local socket of proto/attach.proto. It is in the abstract namespace and named after the switch's tunnel address,
-// so the API alone tells where it is, and it is independent of state_dir.
+// The local sockets of proto/attach.proto, in the abstract namespace. A switch's is named after its tunnel address,
+// so the API alone tells where it is, and it is independent of state_dir. A holder's is named after its port.
 #pragma once
 
 #include <sys/types.h>
@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/files.h"
+#include "common/ids.h"
 #include "common/ip_address.h"
 #include "proto/attach.pb.h"
 
@@ -21,6 +22,12 @@ inline constexpr size_t kMaxTunQueueCount = 8;
 FileDescriptor ListenForAttachments(Endpoint tunnel_address);
 // Not open if no switch listens.
 FileDescriptor ConnectForAttachment(Endpoint tunnel_address);
+// Non-blocking. Not open if the name is taken.
+FileDescriptor ListenForNotices(const std::string& cluster_id, PortId port);
+// Never blocks, and does nothing if no holder listens.
+void SendNotice(const std::string& cluster_id, PortId port, const proto::TunNotice& notice);
+// The current time, as in TunOffer.attach_time.
+uint64_t ReadAttachTime();
 std::optional<uid_t> GetPeerUser(const FileDescriptor& socket);
 
 // Passes up to kMaxTunQueueCount `descriptors` too. Never blocks, and returns false on failure.

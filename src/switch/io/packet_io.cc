@@ -145,6 +145,7 @@ void PacketIo::AddPort(TenantId tenant, NetworkId network, PortId port) {
   RemovePort(port);
   ports_[port] = {tenant, network, tun_ports_.IsUp(port)};
   tun_ports_.SetTenant(port, tenant);
+  tun_ports_.SetLocal(port, /*is_local=*/true);
   vm_link_.AddKey(static_cast<uint32_t>(ToNumber(port)), tenant);
   tunnel_.AddKey(static_cast<uint32_t>(ToNumber(network)), tenant);
 }
@@ -152,6 +153,7 @@ void PacketIo::AddPort(TenantId tenant, NetworkId network, PortId port) {
 void PacketIo::RemovePort(PortId port) {
   const auto removed = ports_.extract(port);
   if (!removed) return;
+  tun_ports_.SetLocal(port, /*is_local=*/false);
   vm_link_.RemoveKey(static_cast<uint32_t>(ToNumber(port)));
   tunnel_.RemoveKey(static_cast<uint32_t>(ToNumber(removed.mapped().network)));
 }

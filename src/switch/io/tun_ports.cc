@@ -40,6 +40,14 @@ void TunPorts::SetTenant(PortId port, TenantId tenant) {
   if (const auto found = attachments_.find(port); found != attachments_.end()) found->second.device->tenant = tenant;
 }
 
+void TunPorts::SetLocal(PortId port, bool is_local) {
+  if (is_local) {
+    local_ports_.insert(port);
+  } else {
+    local_ports_.erase(port);
+  }
+}
+
 std::shared_ptr<const AttachedDevice> TunPorts::ShareDevice(PortId port) const {
   const std::lock_guard lock(mutex_);
   const auto found = attachments_.find(port);

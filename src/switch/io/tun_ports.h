@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "common/adaptive_mutex.h"
@@ -47,6 +48,9 @@ class TunPorts {
   void Detach(PortId port);
   // The account that pays for reading the port's device, if it has one.
   void SetTenant(PortId port, TenantId tenant);
+  // Records whether the port is bound to this host.
+  void SetLocal(PortId port, bool is_local);
+  const std::set<PortId>& local_ports() const { return local_ports_; }
 
   // Returns null without a device.
   std::shared_ptr<const AttachedDevice> ShareDevice(PortId port) const;
@@ -70,6 +74,7 @@ class TunPorts {
   std::vector<ReaderLoad> readers_;
   mutable AdaptiveMutex mutex_;  // For changing `attachments_`, and for reading it on other threads.
   std::map<PortId, Attachment> attachments_;
+  std::set<PortId> local_ports_;
   mutable SlowTunWriters slow_writers_;
 };
 

@@ -11,4 +11,4 @@ skipped if no host would get it.
 
 **Cost.** None.
 
-**Test.** `test_dry_run_that_names_large_shared_groups_spares_the_sequencer`.
+**Test.** `LargeDryRunTest.SharedGroupsAreExportedOffTheSequencersThread`.

@@ -3,7 +3,7 @@ import bisect
 from collections.abc import Callable
 
 from .failure_table import ENFORCEMENT_DEADLINE, FailureTable
-from .record import Json, Record, parse_host_id
+from .record import Json, Record
 from .report import Allowances, Report
 
 MIN_HOLDER_COUNT = 2
@@ -111,7 +111,7 @@ class ApiChecker:
                 self._report.add_violation("wait_returned_early", wait["end"], str(status))
             for host_id in status["fenced_hosts"]:
                 self._report.counts["fenced hosts"] += 1
-                host = parse_host_id(host_id)
+                host = int(host_id.removeprefix("host-"))
                 if not (self._table.is_unreachable(host, wait["start"], wait["end"])
                         or any(self._table.covers(outage, wait["start"], wait["end"])
                                for outage in self._table.edit_outages)):
@@ -123,23 +123,14 @@ class ApiChecker:
                     self._report.add_violation("wait_too_long", wait["end"], f"{seconds:.3f} s for {status}")
 
     def _check_holders(self) -> None:
-        """A host delists a holder only once it has filled a replacement, or has read two complete replicas.
-
-        It may list fewer only while too few other switches are up (docs/connections.md).
-        """
+        """A host delists a holder only once it has filled a replacement, or has read two complete replicas."""
         protected_hosts = set()
         for poll in self._list_successes("hosts"):
             for host_id, holders in poll["response"]["holders"].items():
                 if len(holders) >= MIN_HOLDER_COUNT:
                     protected_hosts.add(host_id)
-                elif host_id in protected_hosts and len(holders) < self._count_candidates(host_id, poll):
+                elif host_id in protected_hosts:
                     self._report.add_violation("holders_abandoned", poll["end"], f"{host_id} lists only {holders}")
-
-    def _count_candidates(self, host_id: str, poll: Json) -> int:
-        """Counts the other switches that could answer `host_id` during `poll`."""
-        return sum(not any(self._table.covers(outage, poll["start"], poll["end"])
-                           for outage in outages if not outage.is_cut_off)
-                   for host, outages in self._table.outages.items() if host != parse_host_id(host_id))
 
     def _check_availability(self) -> None:
         times = sorted(write["end"] for write in self._writes)

@@ -20,7 +20,6 @@ NEIGHBOUR_ADDRESSES = ("10.0.1.2", "10.0.1.3")  # By host.
 FIRST_BURST_OFFSET = 6
 BURST_INTERVAL = 14
 BURST_SECONDS = 0.06
-UPGRADE_SECONDS = 40  # From the start of a run until its switches have been upgraded.
 LONG_IDLE_INTERVALS = {UDP: 170, TCP: 200}  # Just within the timeout of a replied UDP flow, and past it.
 REUSED_CLIENT_PORTS = range(19000, 19002)
 COLLIDING_CLIENT_PORTS = range(19100, 19106)
@@ -84,7 +83,6 @@ class Parameters:
     duration: float
     neighbour_flow_count: int = 0
     neighbour_packet_rate: int = 50_000
-    is_upgrade: bool = False
     packet_interval: float = 0.2
 
 
@@ -186,17 +184,12 @@ class Plan:
             self.deletions += [
                 (burst_time - UDP_DELETION_LEAD, REUSED_UDP_CLIENT_PORT),
                 (burst_time + generator.uniform(-BURST_SECONDS, BURST_SECONDS / 4), FIRST_DELETED_CLIENT_PORT + index)]
-        # Version 0.1.0 has no such call.
-        self.deletions = [deletion for deletion in self.deletions if not self._precedes_upgrade(deletion[0])]
         for pair in self.pairs:
             self._add_variants(pair, generator)
             self._add_deleted_flows(pair, generator)
 
     def make_id(self, *parts: object) -> str:
         return str(uuid.uuid5(uuid.NAMESPACE_OID, f"{self.name}/{parts}"))
-
-    def _precedes_upgrade(self, time: float) -> bool:
-        return self.parameters.is_upgrade and time < self.parameters.start_time + UPGRADE_SECONDS
 
     def _add_tenant(self, tenant: int, placement: random.Random, generator: random.Random) -> None:
         host_count = self.parameters.host_count
@@ -246,9 +239,8 @@ class Plan:
         for burst_time in self.burst_times:
             variants.append((generator.choice((Variant.STRAY_RESET, Variant.STRAY_FINISH)), TCP,
                              burst_time - generator.random(), self.end_time, CLOSED_IDLE_INTERVAL))
-            # It may be judged in either direction, so both must be allowed. Version 0.1.0 drops its second SYN-ACK.
-            if (pair.allows_opposite_direction and pair.mechanism in (Mechanism.NONE, Mechanism.REWRITE)
-                    and not self._precedes_upgrade(burst_time)):
+            # It may be judged in either direction, so both must always be allowed.
+            if pair.allows_opposite_direction and pair.mechanism in (Mechanism.NONE, Mechanism.REWRITE):
                 variants.append((Variant.SIMULTANEOUS_OPEN, TCP, burst_time + generator.uniform(0, BURST_SECONDS),
                                  min(burst_time + 2 * BURST_INTERVAL, self.end_time), 0))
         for client_port, (variant, protocol, start, end, idle_interval) in enumerate(variants,
@@ -289,9 +281,7 @@ class Plan:
             stray_time = burst_time - generator.uniform(0, 3)
             stray = Flow(len(self.flows), pair, TCP, self.flows[first_flow].client_port, SERVICE_PORT, stray_time,
                          stray_time + 0.3, 0, generator.choice((CLIENT, SERVER, SERVER)), stray_target=first_flow)
-            # In version 0.1.0 a stray SYN and a migration reverse a connection, and the upgrade imports the result.
-            if not (self._precedes_upgrade(stray_time) and pair.migrates):
-                self.flows.append(stray)
+            self.flows.append(stray)
         if pair.mechanism is Mechanism.NONE:
             add_flow(TCP, generator.random(), duration,
                      strides=generator.choice(((BULK_STRIDE, 0), (0, BULK_STRIDE), (BULK_STRIDE, BULK_STRIDE))))

@@ -329,13 +329,3 @@ def test_power_loss_may_truncate_a_log(kind: str, send_time: float, is_unsent: b
     add_packet(record, STABLE_FLOW, send_time)
     del record.packet_logs[0].sent[-1]
     assert list_violations(record) == ["unsent_packet_delivered"] * is_unsent
-
-
-@pytest.mark.parametrize("kind, failed_count, is_abandoned", [
-    ("kill", 5, False), ("kill", 4, True), ("cut_off", 5, True)])
-def test_host_lists_no_holder_only_while_all_others_are_down(kind: str, failed_count: int, is_abandoned: bool) -> None:
-    record = make_record()
-    record.faults.append(Fault(kind, [f"switch-{1 + index}" for index in range(failed_count)], 20, 25))
-    record.calls.append(make_host_poll() | {"start": 22, "end": 22.1})
-    record.calls[-1]["response"]["holders"]["host-0"] = []
-    assert list_violations(record) == ["holders_abandoned"] * is_abandoned

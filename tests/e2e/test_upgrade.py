@@ -80,6 +80,31 @@ def test_upgrade_keeps_allowed_and_blocked_connections(cluster: Cluster, tenant:
         pair.assert_orientations_kept()
 
 
+def test_state_file_that_returns_revives_no_connection_of_a_migrated_port(cluster: Cluster, tenant: Tenant,
+                                                                          tmp_path: Path) -> None:
+    pair = VmPair(tenant, 0, 1)
+    connection = pair.open_revocable("tcp")
+    cluster.stop()
+    cluster.copy_state("switch-0", tmp_path / "old")
+    cluster.start()
+    # A previous host that is also a holder of the new host keeps its listing.
+    new_host = next(host["host_id"] for host in cluster.admin.call("GET", "/v1/hosts")["hosts"]
+                    if "host-0" in host["holders"])
+    tenant.migrate_vm(pair.client, int(new_host.removeprefix("host-")))
+    cluster.wait_until_replicated()
+    cluster.run_command("delete-connections", "--all", token=tenant.api.token)
+    cluster.restart_nodes(new_host.replace("host", "switch"), wipe=True)  # Discards the tombstone.
+    cluster.wait_until_replicated()
+
+    cluster.kill_nodes("switch-0")
+    cluster.replace_state("switch-0", tmp_path / "old")
+    cluster.start_nodes("switch-0")
+    cluster.wait_until_replicated()
+    tenant.migrate_vm(pair.client, 0)
+    cluster.wait_until_replicated()
+    connection.assert_blocked()
+
+
 def test_state_file_that_returns_after_the_upgrade_is_not_imported(cluster: Cluster, tenant: Tenant,
                                                                    tmp_path: Path) -> None:
     pair = VmPair(tenant, 0, 0).open_connections()

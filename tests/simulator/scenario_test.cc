@@ -239,7 +239,7 @@ TEST_P(ScenarioTest, TupleReusedAtOldSequenceNumbersSurvivesWipes) {
     DamageSwitches({0, 1});
     ExpectOpener(flow, opener);
     editor.SetDenials([](size_t, size_t) { return false; });
-    world.RunFor(200ms);
+    world.RunFor(kDeadline + 200ms);
   }
 }
 

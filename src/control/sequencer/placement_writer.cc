@@ -74,23 +74,12 @@ std::vector<HostNumber> PlacementWriter::FindSilentHosts(Instant now) {
   return silent_hosts;
 }
 
-bool PlacementWriter::HasReachableHolder(Instant now, const std::string& host_id) const {
-  const policy::Store& store = log_.replicator().store();
-  const policy::Host* host = store.FindHostById(host_id);
-  return host != nullptr &&
-         std::ranges::any_of(store.GetHostPlacement(host->number).holders, [&](const policy::Listing& listing) {
-           const policy::Host* holder = store.FindHost(listing.host);
-           return holder != nullptr && log_.replicator().hosts().GetStatus(now, holder->host_id).is_reachable;
-         });
-}
-
 void PlacementWriter::WriteBatch(Instant now) {
   api::PlacementBatch batch{.silent_hosts = FindSilentHosts(now), .fenced_epoch = state_.fenced_epoch};
   for (const auto& routed : log_.replicator().placement_queue().TakeRequests(now, kChangesPerEpoch)) {
     policy::PlacementRequest request = policy::DecodePlacementRequest(routed.request());
-    // A host that reaches none of its live holders is cut off itself, and would lose every replica.
-    if (request.holders && request.holders->empty() && HasReachableHolder(now, routed.host_id()))
-      request.holders.reset();
+    // The host would lose every replica. Switches of version 0.2.0 ask for that.
+    if (request.holders && request.holders->empty()) request.holders.reset();
     batch.requests.push_back({routed.host_id(), std::move(request)});
   }
   state_.next_idle_check_time = now + kIdleCheckInterval;

@@ -23,7 +23,6 @@ class PlacementWriter {
  private:
   void UpdateFencedEpoch(Instant now);
   std::vector<HostNumber> FindSilentHosts(Instant now);
-  bool HasReachableHolder(Instant now, const std::string& host_id) const;
   void WriteBatch(Instant now);
 
   ReplicatedLog& log_;

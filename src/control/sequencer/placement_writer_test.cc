@@ -94,7 +94,7 @@ TEST_F(PlacementWriterTest, SimultaneousRequestsShareAnEpoch) {
   }
 }
 
-TEST_F(PlacementWriterTest, LastHolderIsDelistedOnlyIfTheRelaysDoNotHearIt) {
+TEST_F(PlacementWriterTest, HostCannotDelistItsLastHolder) {
   RequestHolder(0, 1);
   RunFor(100ms);
   const policy::PlacementRequest removal{.holders = std::vector<HostNumber>(), .holders_epoch = GetStoredEpoch()};
@@ -103,7 +103,7 @@ TEST_F(PlacementWriterTest, LastHolderIsDelistedOnlyIfTheRelaysDoNotHearIt) {
     RunFor(3s);
     switches_[0].subscriber.RequestPlacement(removal);
     RunFor(100ms);
-    EXPECT_THAT(ListHolders(0), SizeIs(is_paused ? 0 : 1));
+    EXPECT_THAT(ListHolders(0), SizeIs(1));
   }
 }
 

@@ -91,4 +91,11 @@ bool DelistHost(PlacementRecord& record, HostNumber holder, Epoch epoch) {
   return true;
 }
 
+bool AddException(PlacementRecord& record, HostNumber holder, Epoch epoch) {
+  if (FindListing(record.exceptions, holder)) return false;
+  InsertIfAbsent(record.exceptions, {holder, epoch, true});
+  record.epoch = epoch;
+  return true;
+}
+
 }  // namespace epochwall::policy

@@ -90,5 +90,7 @@ bool DelistException(PlacementRecord& record, HostNumber requester, const Placem
                      Epoch epoch);
 bool DelistHost(HostPlacement& host_placement, HostNumber holder, Epoch epoch);
 bool DelistHost(PlacementRecord& record, HostNumber holder, Epoch epoch);
+// For an unbound port, which has no host that would replace a delisted holder.
+bool AddException(PlacementRecord& record, HostNumber holder, Epoch epoch);
 
 }  // namespace epochwall::policy

@@ -23,6 +23,7 @@ class PageStore {
  public:
   static constexpr size_t kPageSize = Storage::kPageSize;
   static constexpr uint32_t kFreeTag = 0;
+  static constexpr uint32_t kPlacementTag = UINT32_MAX - 1;
   static constexpr uint32_t kPeerCounterTag = UINT32_MAX;  // All other tags are the Table's.
 
   // What a switch must remember besides its partitions.
@@ -51,6 +52,9 @@ class PageStore {
 
   uint8_t* GetPage(PageNumber page) const { return base_ + page * kPageSize; }
   uint32_t GetTag(PageNumber page) const { return IsReserved(page) ? kFreeTag : *LocateTag(page); }
+  bool IsAllocated(PageNumber page) const {
+    return page < page_count() && (IsReserved(page) || GetTag(page) != kFreeTag);
+  }
   PageNumber page_count() const { return header_->page_count; }
   size_t GetMaxPageCount() const { return storage_.GetMaxSize() / kPageSize; }
   Progress& progress() const { return header_->progress; }

@@ -27,6 +27,13 @@ Entry MakeEntry(const Record& record, uint32_t clock) {
 
 void MergeState(Table& table, Partition& partition, Slot slot, const Record& record) {
   Entry& entry = table.GetEntry(slot);
+  if (record.Has(Record::kInitiator) != entry.IsInitiator()) {
+    // Only entries of release 0.1 can disagree: it kept a departed port's entries without updating them.
+    if (record.admission_epoch < table.GetProvenance(slot).admission_epoch) return;
+    table.MarkChanged(partition, slot);
+    StoreRecord(table, partition, record);
+    return;
+  }
   if (record.Has(Record::kConfirmed) && !entry.HasAny(Entry::kConfirmed)) {
     table.MarkChanged(partition, slot);
     entry.flags |= Entry::kConfirmed;

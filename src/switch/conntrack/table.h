@@ -53,6 +53,7 @@ class Table {
 
   static size_t GetStorageSize(size_t entry_count);
 
+  const PageStore& pages() const { return pages_; }
   size_t shard_count() const { return shards_.size(); }
   size_t GetShardIndex(PortId port) const { return conntrack::GetShardIndex(port, shard_count()); }
 
@@ -62,6 +63,7 @@ class Table {
   Partition* CreatePartition(PortId port, bool is_table);
   // Takes effect at once. RunMaintenance frees the pages.
   void DiscardPartition(PortId port);
+  void AttachPartition(Partition& partition) { AttachPages(partition, SIZE_MAX); }
   // Attaches the whole partition, and charges its entries to `tenant_usage` and usage(). Null ends that.
   void SetTenantUsage(Partition& partition, SharedUsage* tenant_usage);
   // Adds the shard's changes to those two. Doing so for each entry would make threads contend for the counters.

@@ -215,6 +215,7 @@ std::vector<std::string> SwitchCore::ListProblems(Instant now) const {
     problems.emplace_back("the connection table was full within the last minute");
   }
   if (status.is_restoring) problems.emplace_back("connections are being restored from the holders of their replicas");
+  if (status.is_refilling) problems.emplace_back("the replicas that this switch holds are being refilled");
   if (status.awaits_first_holders) problems.emplace_back("the controller has not listed this host's holders yet");
   if (is_cache_behind_) problems.emplace_back("the policy cache in state_dir cannot be written");
   return problems;

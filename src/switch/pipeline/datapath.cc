@@ -183,6 +183,7 @@ Status Datapath::GetStatus() const {
           .missing_replica_count = shared.replicator.CountMissingReplicas(),
           .awaits_first_holders = shared.replicator.planner().AwaitsFirstHolders(),
           .is_restoring = !shared.replicator.is_active() || shared.replicator.CountRestoringPorts() > 0,
+          .is_refilling = shared.replicator.IsRefilling(),
           .has_pending_import = shared.replicator.HasPendingImport()};
 }
 

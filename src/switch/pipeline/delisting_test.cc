@@ -52,6 +52,33 @@ TEST_P(DelistingTest, HolderServesItsReplicaUntilTheDelistingIsCommitted) {
   EXPECT_EQ(FindReplica(holder), nullptr);
 }
 
+TEST_P(DelistingTest, ReversalUsesTheCommittedHoldersAfterRestarts) {
+  const size_t holder = ListHolders(0)[0];
+  SuspendCommits();
+  fleet.DelistHost(holder);
+  Restart(holder);
+  DeleteConnections({0});
+  EXPECT_TRUE(ConnectInReverse());
+  Restart(0);
+  DeleteConnections({0});
+  EXPECT_TRUE(Connect());
+  // The departing holder still counts.
+  CutTunnels({holder});
+  Restart(0);
+  AttemptReversal(500ms);
+}
+
+TEST_P(DelistingTest, HostLearnsOfACommitFromTheDepartedHolder) {
+  const size_t holder = ListHolders(0)[0];
+  SuspendCommits();
+  fleet.DelistHost(holder);
+  fleet.GetDatapath(holder).SetCommittedEpoch(fleet.GetTime(), fleet.max_committed_epoch + 1);
+  ASSERT_EQ(FindReplica(holder), nullptr);
+  AttemptReversal(100ms);
+  fleet.Run(200ms);
+  EXPECT_FALSE(fleet.TakeDeliveries().empty());
+}
+
 TEST_P(DelistingTest, RelistedHolderFollowsAHostThatLearnsOfTheCommitFirst) {
   const size_t holder = ListHolders(0)[0];
   const Epoch old_listing = FindReplica(holder)->header->listing;
@@ -94,23 +121,92 @@ TEST_P(DelistingTest, DelistedHolderIsListedAgainSoonAfterItsOutage) {
   for (size_t index = 1; index < kHostCount; ++index) {
     if (std::ranges::count(holders, index) == 0) fleet.Kill(index);
   }
-  CutTunnels({holders[0], holders[1]});
+  CutTunnels({holders[0]});
   AttemptReversal(100ms);
   fleet.Run(500ms);
-  ASSERT_EQ(ListHolders(0).size(), 1);
+  ASSERT_EQ(ListHolders(0).size(), 2);
   CutTunnels({});
   fleet.Run(300ms);
   EXPECT_EQ(ListHolders(0), holders);
 }
 
-TEST_P(DelistingTest, ThreeDeadHoldersAreReplaced) {
+TEST_P(DelistingTest, ThreeDeadHoldersStayListedUntilTwoOthersAreFilled) {
   const std::vector<size_t> holders = ListHolders(0);
   for (const size_t holder : holders) fleet.Kill(holder);
   AttemptReversal(100ms);
   fleet.Run(500ms);
+  EXPECT_EQ(ListHolders(0).size(), 4);
+  fleet.Start(holders[0]);
+  fleet.Run(500ms);
   EXPECT_FALSE(fleet.TakeDeliveries().empty());
-  ASSERT_EQ(ListHolders(0).size(), 1);
-  EXPECT_EQ(std::ranges::count(holders, ListHolders(0)[0]), 0);
+  EXPECT_EQ(ListHolders(0).size(), 2);
+}
+
+TEST_P(DelistingTest, WaitingPacketDoesNotDiscardTheReplicasOfKilledHolders) {
+  for (size_t index = 1; index < kHostCount; ++index) fleet.Kill(index);
+  for (uint16_t client_port = 1; client_port < 50; ++client_port) EXPECT_FALSE(Connect(client_port));
+  fleet.Wipe(0);
+  for (size_t index = 0; index < kHostCount; ++index) fleet.Start(index);
+  fleet.Run(1s);
+  ExpectOpener(client);
+}
+
+TEST_P(DelistingTest, ReplacementIsListedFirstAfterAControllerOutage) {
+  uint16_t client_port = 0;
+  // The outage ends in each phase of the ping timer.
+  for (Duration outage = 1s; outage < 2500ms; outage += 60ms) {
+    const std::vector<size_t> holders = ListHolders(0);
+    ASSERT_EQ(holders.size(), 3);
+    CutTunnels({holders[0], holders[1]});
+    for (const Instant start = fleet.now(); fleet.now() < start + outage + 300ms; fleet.Run(5ms)) {
+      fleet.has_controller = fleet.now() >= start + outage;
+      if (!fleet.has_controller) Connect(++client_port);
+      ASSERT_GE(ListHolders(0).size(), 2) << outage / 1ms << " ms";
+    }
+    EXPECT_EQ(ListHolders(0).size(), 2);
+    CutTunnels({});
+    fleet.Run(5s);
+    fleet.TakeDeliveries();
+  }
+}
+
+TEST_P(DelistingTest, ReversalDoesNotWaitUntilAnotherTenantsReplacementIsFilled) {
+  const Vm sender{21, 0, MakeAddress(1), 5, 6};
+  const Vm receiver{22, 0, MakeAddress(2), 5, 6};
+  fleet.Commit(5, {sender.PutPort(), receiver.PutPort(), sender.PutRule(kEgress), receiver.PutRule(kIngress)});
+  for (uint16_t port = 1; port <= 50'000; ++port) {
+    Send(sender, sender.BuildTo(receiver).BuildUdp(port, kServerPort));
+    if (port % 500 == 0) fleet.Run(10ms);
+  }
+  fleet.Run(200ms);
+  fleet.TakeDeliveries();
+  fleet.latency = 9ms;  // The other tenant's replicas then take a second to fill.
+  const std::vector<size_t> holders = ListHolders(0);
+  CutTunnels({holders[0], holders[1]});
+  fleet.GetDatapath(0).DeleteConnections(fleet.GetTime(), TenantId{client.tenant}, 0, UINT32_MAX,
+                                         [](const ConnectionView&) { return true; });
+  ASSERT_FALSE(ConnectInReverse());
+  fleet.Run(400ms);
+  EXPECT_FALSE(fleet.TakeDeliveries().empty());
+  const conntrack::Table& table = fleet.GetDatapath(holders[0]).GetTable();
+  EXPECT_NE(table.FindPartition(PortId{sender.port}), nullptr);
+}
+
+TEST_P(DelistingTest, ManyPortsThatLeaveADeadHostAreRestoredSoonAfterItsLeaseEnds) {
+  constexpr uint32_t kPortCount = 3000;
+  const auto bind_ports = [&](size_t host_index) {
+    std::vector<proto::Change> changes(kPortCount);
+    for (uint32_t index = 0; index < kPortCount; ++index) {
+      changes[index] = Vm{100 + index, host_index, IpAddress::FromV4(0x0a010000 + index).ToString()}.PutPort();
+    }
+    fleet.Commit(1, changes);
+  };
+  bind_ports(1);
+  fleet.Run(200ms);
+  fleet.Kill(1);
+  bind_ports(2);
+  fleet.Run(lease::kLeaseDuration + 600ms);
+  EXPECT_FALSE(fleet.GetDatapath(2).GetStatus().is_restoring);
 }
 
 TEST_P(DelistingTest, SilentExceptionKeepsItsListingUntilAReplacementIsFilled) {

@@ -45,7 +45,8 @@ bool HostServices::HandleMessage(Endpoint peer, MessageType type, packet::Reader
     case MessageType::kPing:
       // A switch without its relays would not learn that it has been listed.
       if (shared_.replicator.is_active() && context.CanAdmit(context.now)) {
-        context.outbox.Add(peer, MessageWriter(MessageType::kPong, {ToNumber(context.host)}));
+        context.outbox.Add(peer, MessageWriter(MessageType::kPong,
+                                               {ToNumber(context.host), context.pages.progress().committed_epoch}));
       }
       return true;
     default:
@@ -59,6 +60,8 @@ bool HostServices::HandleDeferredMessage(Endpoint peer, MessageType type, packet
       return peer_leases_.HandleMessage(peer, type, body);
     case MessageType::kPong:
       shared_.replicator.planner().HandlePong(HostNumber{body.Read<uint64_t>()});
+      // Version 0.2.0 omits the epoch.
+      if (!body.rest().empty()) shared_.replicator.AdoptCommittedEpoch(body.Read<uint64_t>());
       return body.is_valid();
     case MessageType::kOpen:
       return shared_.replicator.HandleMessage(peer, type, body);
@@ -83,6 +86,7 @@ void HostServices::RefreshHost() {
     each.host = host != nullptr ? host->number : HostNumber{};
     if (host != nullptr) each.address = host->tunnel;
   }
+  shared_.replicator.planner().MarkCandidatesOutdated();
   if (host != nullptr) ranking_time_ = std::max(context.now, earliest_ranking_time_);
 }
 

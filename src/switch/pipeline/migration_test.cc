@@ -68,7 +68,7 @@ TEST_P(MigrationTest, StraySynDoesNotReverseABlockedConnection) {
 TEST_P(MigrationTest, ImportedEntriesFollowAPortThatLeftDuringTheUpgrade) {
   const Epoch epoch = fleet.Commit(0, {});
   const packet::Tuple tuple = ListConnections(0).front().tuple;
-  for (size_t index = 0; index < kHostCount; ++index) fleet.Wipe(index);
+  fleet.DiscardAllReplication();
   Migrate(client, 2);
   Migrate(server, 3);
   for (size_t index = 1; index < kHostCount; ++index) fleet.Start(index);

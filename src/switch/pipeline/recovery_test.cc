@@ -368,7 +368,7 @@ TEST_P(SameHostTest, OpenDuringAShortPartitionDoesNotDiscardTheReplicasOfOtherCo
   ExpectOpener(client);
 }
 
-TEST_P(SameHostTest, OpenNeedsTwoHoldersOrTheirDelisting) {
+TEST_P(SameHostTest, OpenNeedsTwoHolders) {
   const std::vector<size_t> holders = ListHolders(0);
   fleet.has_controller = false;
   fleet.Kill(holders[0]);
@@ -380,6 +380,10 @@ TEST_P(SameHostTest, OpenNeedsTwoHoldersOrTheirDelisting) {
   EXPECT_FALSE(Connect(3));
   fleet.has_controller = true;
   fleet.Run(500ms);
+  EXPECT_TRUE(fleet.TakeDeliveries().empty());
+  EXPECT_EQ(ListHolders(0), holders);
+  for (const size_t holder : {holders[0], holders[1]}) fleet.Start(holder);
+  fleet.Run(200ms);
   EXPECT_EQ(fleet.TakeDeliveries().size(), 2);
 }
 

@@ -140,7 +140,8 @@ struct Status {
   // Holders that are not listed or not filled, and replicas here that their hosts have not begun to fill.
   size_t missing_replica_count = 0;
   bool awaits_first_holders = false;
-  bool is_restoring = false;  // The switch does not know its ports yet, or one of them has a holder left to read.
+  bool is_restoring = false;  // The switch does not know its ports yet, or one of them lacks its policy or a replica.
+  bool is_refilling = false;  // The replicas that it held before a wipe are still arriving.
   bool has_pending_import = false;
 };
 

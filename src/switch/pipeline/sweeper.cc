@@ -14,6 +14,7 @@ void Sweeper::Tick() {
     next_round_ = core_.context.now + kRoundInterval;
     remaining_slot_count_ = table_.GetSlotLimit() / kRoundsPerPass;
     next_compacted_port_ = next_compacted_port_.value_or(PortId{});
+    AwaitExcessTombstones();
     ExpireFragments();
   }
   table_.RunMaintenance(core_.context.shard_index);
@@ -45,6 +46,14 @@ void Sweeper::SweepEntry(conntrack::Partition& partition, Slot slot) {
     if (port->replicas->IsDeletedEverywhere(entry)) table_.Delete(partition, slot);
   } else if (core_.tracker.NeedsSweep(*port, slot)) {
     core_.tracker.Revalidate(*port, slot);
+  }
+}
+
+// A silent holder keeps every tombstone in the table, so it must be replaced before they take the room of entries.
+void Sweeper::AwaitExcessTombstones() {
+  for (auto& [id, port] : core_.ports.ports()) {
+    if (core_.context.IsInShard(id) && core_.tracker.HasExcessTombstones(port))
+      port.replicas->AwaitAllHolders(2 * kRoundInterval);
   }
 }
 

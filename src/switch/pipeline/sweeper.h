@@ -25,6 +25,7 @@ class Sweeper {
 
   void SweepSlots();
   void SweepEntry(conntrack::Partition& partition, Slot slot);
+  void AwaitExcessTombstones();
   void ExpireFragments();
   void CompactPartitions();
 

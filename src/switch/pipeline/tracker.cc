@@ -10,6 +10,11 @@ using policy::VerdictReason;
 constexpr uint32_t kMaxDeliveryDelaySeconds = 2;
 // More entries than a shard creates between two calls of Table::PublishUsage.
 constexpr size_t kMaxUnpublishedEntryCount = 1024;
+// A tenant below this fraction of the table may use the reserve.
+constexpr size_t kSmallTenantDivisor = 32;
+
+// Besides one for each entry that has just ended.
+size_t GetTombstoneAllowance(size_t entry_limit) { return entry_limit / 4; }
 
 }  // namespace
 
@@ -173,12 +178,13 @@ std::optional<Refusal> Tracker::CheckAdmission() const {
 std::optional<Refusal> Tracker::CheckCapacity(const LocalPort& port) const {
   const auto check = [&](size_t margin) -> std::optional<Refusal> {
     const auto is_exhausted = [&](conntrack::Usage usage, size_t limit) {
-      return usage.entry_count + margin >= limit || usage.entry_count + usage.tombstone_count + margin >= 2 * limit;
+      return usage.entry_count + margin >= limit ||
+             usage.entry_count + usage.tombstone_count + margin >= 2 * limit + GetTombstoneAllowance(limit);
     };
     const conntrack::Usage usage = port.tenant->usage.Load();
     if (is_exhausted(usage, port.tenant->quota)) return Refusal{DropReason::kQuotaExceeded};
     // Quotas may add up to more than the table.
-    const bool may_use_reserve = !is_exhausted(usage, max_entries_ / 32);
+    const bool may_use_reserve = !is_exhausted(usage, max_entries_ / kSmallTenantDivisor);
     if (is_exhausted(table_.GetUsage(), max_entries_ + (may_use_reserve ? GetReserveSize(max_entries_) : 0))) {
       return Refusal{DropReason::kTableFull};
     }
@@ -187,6 +193,13 @@ std::optional<Refusal> Tracker::CheckCapacity(const LocalPort& port) const {
   if (!check(kMaxUnpublishedEntryCount * table_.shard_count())) return std::nullopt;
   table_.PublishUsage(port.partition->shard_index);
   return check(0);
+}
+
+bool Tracker::HasExcessTombstones(const LocalPort& port) const {
+  if (port.partition->usage.tombstone_count == 0) return false;
+  const size_t tenant_limit = std::min<size_t>(port.tenant->quota, max_entries_ / kSmallTenantDivisor);
+  return port.tenant->usage.Load().tombstone_count > GetTombstoneAllowance(tenant_limit) ||
+         table_.GetUsage().tombstone_count > GetTombstoneAllowance(max_entries_);
 }
 
 std::optional<Refusal> Tracker::Insert(LocalPort& port, const HashedKey& key, FlowSlots& flow, EntryType type,

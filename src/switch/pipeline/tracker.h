@@ -74,6 +74,8 @@ class Tracker {
   // The admission gate.
   std::optional<Refusal> CheckAdmission() const;
   std::optional<Refusal> CheckCapacity(const LocalPort& port) const;
+  // Whether the port's tombstones must be freed soon for CheckCapacity to admit every entry within the limits.
+  bool HasExcessTombstones(const LocalPort& port) const;
   // These four update `flow`, which is that of `key` and the remote port.
   // Replaces a connection that has the opposite orientation. May take the slot of `answered_note`, and then clears it.
   std::optional<Refusal> CreateConnection(LocalPort& port, const HashedKey& key, FlowSlots& flow, const NewEntry& entry,

@@ -7,26 +7,83 @@ constexpr Duration kMinFillRequestInterval = 20ms;
 // Each lost request leaves the replica empty for this long.
 constexpr Duration kMaxFillRequestInterval = 250ms;
 constexpr Duration kFullStorageSilence = 2s;
+// A run visits every refill.
+constexpr Duration kMinRefillRunInterval = 10ms;
+// Several fill requests. A port whose host is down must not keep this switch unhealthy.
+constexpr Duration kFillProgressTimeout = 1s;
 constexpr size_t kMaxPagesPerMessage = 16;
 
 }  // namespace
 
+struct Holder::Push {
+  static Push Read(const Table& table, const Partition& partition, packet::Reader& body) {
+    const auto [sequence, is_last, filled_version] = ReadFields<3>(body);
+    return {sequence, is_last != 0, filled_version, ReadRecords(table, partition, body)};
+  }
+
+  uint64_t sequence = 0;
+  bool is_last = false;
+  uint64_t filled_version = 0;
+  conntrack::RecordList records;
+};
+
 void Holder::PutReplica(Partition& partition, const policy::Placement& placement) {
   const conntrack::PartitionHeader& header = *partition.header;
   Replica& replica = replicas_[header.port];
-  if (replica.binding == placement.binding && replica.listing == header.listing) return;
-  replica = {&partition, placement.host, placement.binding, header.listing};
-  unfilled_ports_.erase(header.port);
-  if (header.is_complete || placement.host == HostNumber{}) return;
-  unfilled_ports_.insert(header.port);
-  next_fill_request_ = context_.now;
-  fill_request_interval_ = kMinFillRequestInterval;
+  if (replica.binding != placement.binding || replica.listing != header.listing) {
+    replica = {&partition, placement.host, placement.binding, header.listing};
+    RecordFillProgress(replica);
+    refills_.erase(header.port);
+    unfilled_ports_.erase(header.port);
+    if (!header.is_complete && placement.host != HostNumber{}) {
+      unfilled_ports_.insert(header.port);
+      next_fill_request_ = context_.now;
+      fill_request_interval_ = kMinFillRequestInterval;
+    }
+  }
+  if (header.is_complete || placement.host != HostNumber{} || !context_.IsCommitted(placement.epoch) ||
+      std::ranges::count(placement.holders, context_.host, &policy::Listing::host) == 0)
+    return;
+  refills_.try_emplace(header.port, context_, refill_window_, partition).first->second.SetPlacement(placement);
+  next_refill_run_ = context_.now;
 }
 
 void Holder::EraseReplica(PortId port) {
   replicas_.erase(port);
+  refills_.erase(port);
   early_opens_.erase(port);
   unfilled_ports_.erase(port);
+}
+
+size_t Holder::CountIncompleteReplicas() const {
+  return std::ranges::count_if(replicas_, [](const auto& item) { return !item.second.partition->header->is_complete; });
+}
+
+bool Holder::IsRefilling() const {
+  return context_.now < fill_progress_deadline_ &&
+         std::ranges::any_of(replicas_, [&](const auto& item) { return IsEmptiedByWipe(item.second); });
+}
+
+bool Holder::IsEmptiedByWipe(const Replica& replica) const {
+  return !replica.partition->header->is_complete && replica.listing <= context_.pages.progress().start_epoch;
+}
+
+void Holder::RecordFillProgress(const Replica& replica) {
+  if (IsEmptiedByWipe(replica)) fill_progress_deadline_ = context_.now + kFillProgressTimeout;
+}
+
+bool Holder::RunRefill(PortId port, ReplicaRefill& refill) {
+  next_refill_run_ = std::min(next_refill_run_, std::max(refill.Run(), context_.now + kMinRefillRunInterval));
+  return replicas_.at(port).partition->header->is_complete;
+}
+
+bool Holder::HandleAnswer(Endpoint peer, MessageType type, PortId port, packet::Reader body) {
+  const auto found = refills_.find(port);
+  if (found == refills_.end()) return true;
+  if (!found->second.HandleMessage(peer, type, body)) return false;
+  RecordFillProgress(replicas_.at(port));
+  if (RunRefill(port, found->second)) refills_.erase(found);
+  return true;
 }
 
 bool Holder::CanServe(PortId port, Epoch binding) const {
@@ -43,7 +100,7 @@ Instant Holder::GetNextDeadline() const {
   if (std::ranges::any_of(early_opens_, [&](const auto& open) { return CanServe(open.first, open.second); })) {
     return context_.now;
   }
-  return unfilled_ports_.empty() ? Instant::max() : next_fill_request_;
+  return std::min(next_refill_run_, unfilled_ports_.empty() ? Instant::max() : next_fill_request_);
 }
 
 void Holder::Tick() {
@@ -52,7 +109,13 @@ void Holder::Tick() {
     SendFillRequest(open.first);
     return true;
   });
-  if (context_.now < GetNextDeadline()) return;
+  if (next_refill_run_ <= context_.now) {
+    next_refill_run_ = Instant::max();
+    for (auto refill = refills_.begin(); refill != refills_.end();) {
+      refill = RunRefill(refill->first, refill->second) ? refills_.erase(refill) : std::next(refill);
+    }
+  }
+  if (unfilled_ports_.empty() || context_.now < next_fill_request_) return;
   next_fill_request_ = context_.now + fill_request_interval_;
   fill_request_interval_ = std::min(2 * fill_request_interval_, kMaxFillRequestInterval);
   for (const PortId port : unfilled_ports_) SendFillRequest(port);
@@ -71,7 +134,8 @@ bool Holder::HandleMessage(Endpoint peer, MessageType type, packet::Reader body)
     }
   }
   // A replica has no token until it is attached.
-  if (peer != context_.FindTunnel(replica.host)) return true;
+  if (replica.host == HostNumber{} ? type == MessageType::kPush : peer != context_.FindTunnel(replica.host))
+    return true;
   if (type == MessageType::kOpen) return HandleOpen(peer, port, replica, token, body);
   const bool have_entries_moved = replica.layout_version != replica.partition->layout_version;
   if (token == 0 || token != replica.token || (type == MessageType::kRead && have_entries_moved)) {
@@ -87,46 +151,63 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
   if (!body.is_valid() || nonce == 0) return false;
   if (binding != replica.binding || listing != replica.listing || context_.now < silent_until_) return true;
   const Partition& partition = *replica.partition;
-  if (std::exchange(replica.nonce, nonce) != nonce) {
+  const bool is_bound = replica.host != HostNumber{};
+  if (is_bound ? std::exchange(replica.nonce, nonce) != nonce
+               : replica.token == 0 || replica.layout_version != partition.layout_version) {
     replica.token = context_.GenerateNonzero();
     replica.writer = writer;
     replica.next_sequence = 0;
+    replica.early_pushes.clear();
     replica.layout_version = partition.layout_version;
   }
   const conntrack::PartitionHeader& header = *partition.header;
-  const uint64_t version = header.source_writer == writer ? header.source_version : 0;
+  const uint64_t version = is_bound && header.source_writer == writer ? header.source_version : 0;
   context_.outbox.Add(peer, MessageWriter(MessageType::kOpened, {ToNumber(port), nonce, replica.token, version,
                                                                  header.is_complete, partition.usage.entry_count}));
   return true;
 }
 
 bool Holder::HandlePush(Endpoint peer, PortId port, Replica& replica, packet::Reader body) {
-  const auto [sequence, is_last, filled_version] = ReadFields<3>(body);
-  const conntrack::RecordList records = ReadRecords(context_.table, *replica.partition, body);
+  const packet::ByteSpan bytes = body.rest();
+  const Push push = Push::Read(context_.table, *replica.partition, body);
   if (!body.is_valid()) return false;
-  if (sequence == replica.next_sequence) {
-    for (const Record& record : records) {
-      if (!StoreRecord(context_.table, *replica.partition, record)) {
-        silent_until_ = context_.now + kFullStorageSilence;
-        return true;
-      }
-    }
-    ++replica.next_sequence;
-    unfilled_ports_.erase(port);
-    if (filled_version != 0) {
-      conntrack::PartitionHeader& header = *replica.partition->header;
-      // An earlier writer never returns, so it does not matter that its version changes first.
-      conntrack::OrderStores();
-      header.source_version = filled_version;
-      header.is_complete = true;
-      conntrack::OrderStores();
-      header.source_writer = replica.writer;
-    }
+  if (push.sequence == replica.next_sequence) {
+    if (!ApplyPush(replica, push)) return true;
+  } else if (push.sequence - replica.next_sequence < kMaxMessagesPerRound) {
+    replica.early_pushes.try_emplace(push.sequence, bytes.begin(), bytes.end());
   }
-  if (is_last != 0) {
+  bool acknowledges = push.is_last;
+  while (const auto early = replica.early_pushes.extract(replica.next_sequence)) {
+    packet::Reader early_body(early.mapped());
+    const Push early_push = Push::Read(context_.table, *replica.partition, early_body);
+    if (!ApplyPush(replica, early_push)) return true;
+    acknowledges |= early_push.is_last;
+  }
+  if (acknowledges) {
     context_.outbox.Add(peer,
                         MessageWriter(MessageType::kPushAck, {ToNumber(port), replica.token, replica.next_sequence}));
   }
+  return true;
+}
+
+bool Holder::ApplyPush(Replica& replica, const Push& push) {
+  for (const Record& record : push.records) {
+    if (!StoreRecord(context_.table, *replica.partition, record)) {
+      silent_until_ = context_.now + kFullStorageSilence;
+      return false;
+    }
+  }
+  ++replica.next_sequence;
+  if (!push.records.empty()) RecordFillProgress(replica);
+  conntrack::PartitionHeader& header = *replica.partition->header;
+  unfilled_ports_.erase(header.port);
+  if (push.filled_version == 0) return true;
+  // An earlier writer never returns, so it does not matter that its version changes first.
+  conntrack::OrderStores();
+  header.source_version = push.filled_version;
+  header.is_complete = true;
+  conntrack::OrderStores();
+  header.source_writer = replica.writer;
   return true;
 }
 

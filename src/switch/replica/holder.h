@@ -2,13 +2,14 @@
 //
 // A holder fences writers. It serves only the last binding that it applied, each stream's token invalidates
 // the earlier ones, and pushes apply in order. So once a port's host has read a replica, nothing else changes it.
+// An unbound port has no writer, and its other holders read with one shared token.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "absl/container/flat_hash_map.h"
-#include "switch/replica/context.h"
+#include "switch/replica/replica_refill.h"
 
 namespace epochwall::replica {
 
@@ -22,10 +23,13 @@ class Holder {
 
   // Returns false if `body` is malformed.
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
+  // For another holder's answer to a ReplicaRefill. `body` follows the port's number.
+  bool HandleAnswer(Endpoint peer, MessageType type, PortId port, packet::Reader body);
   void Tick();
   Instant GetNextDeadline() const;
-  // Incomplete replicas that their ports' hosts have not begun to fill.
-  size_t CountUnfilledReplicas() const { return unfilled_ports_.size(); }
+  size_t CountIncompleteReplicas() const;
+  // Replicas that a wipe has emptied are incomplete, and still arriving.
+  bool IsRefilling() const;
 
  private:
   struct Replica {
@@ -39,12 +43,21 @@ class Holder {
     uint64_t writer = 0;
     uint64_t next_sequence = 0;
     uint64_t layout_version = 0;
+    std::map<uint64_t, packet::Bytes> early_pushes;  // Bodies that have overtaken an earlier one, by sequence number.
   };
 
+  struct Push;
+
   bool CanServe(PortId port, Epoch binding) const;
+  bool IsEmptiedByWipe(const Replica& replica) const;
+  void RecordFillProgress(const Replica& replica);
+  // Returns true if the replica is complete.
+  bool RunRefill(PortId port, ReplicaRefill& refill);
   void SendFillRequest(PortId port);
   bool HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t nonce, packet::Reader body);
   bool HandlePush(Endpoint peer, PortId port, Replica& replica, packet::Reader body);
+  // Returns false if the storage is full.
+  bool ApplyPush(Replica& replica, const Push& push);
   bool HandleRead(Endpoint peer, PortId port, const Replica& replica, packet::Reader body);
   bool HandleLookup(Endpoint peer, PortId port, const Replica& replica, packet::Reader body);
   // Skips notes and tombstones. Returns false if `message` has no room.
@@ -52,7 +65,11 @@ class Holder {
 
   Context& context_;
   absl::flat_hash_map<PortId, Replica> replicas_;
-  std::set<PortId> unfilled_ports_;
+  std::set<PortId> unfilled_ports_;  // Incomplete replicas that their ports' hosts have not begun to fill.
+  Stream::Window refill_window_;
+  std::map<PortId, ReplicaRefill> refills_;
+  Instant next_refill_run_ = Instant::max();
+  Instant fill_progress_deadline_ = Instant::min();
   // The bindings of opens that came before this switch could serve them. It asks for them again when it can.
   std::map<PortId, Epoch> early_opens_;
   Instant next_fill_request_ = Instant::max();

@@ -15,7 +15,7 @@ constexpr Duration kPlanIntervalPerPort = 10us;
 // After this many quick rounds of pings, the candidates that have not answered count as unavailable.
 constexpr int kQuickPingCount = 3;
 constexpr Duration kQuickPingInterval = 20ms;
-// While fewer than kHolderCount candidates are usable.
+// While fewer than kHolderCount candidates are usable and listed.
 constexpr Duration kShortagePingInterval = 250ms;
 constexpr Duration kPingInterval = 1s;
 // A failed holder may still answer pings, for example while its policy lags.
@@ -25,6 +25,7 @@ constexpr size_t kMaxDelistingsPerRequest = 256;
 }  // namespace
 
 void HolderPlanner::SetCandidates(std::vector<HostNumber> candidates) {
+  needs_plan_ |= !std::exchange(are_candidates_current_, true);
   if (candidates == candidates_) return;
   candidates_ = std::move(candidates);
   std::erase_if(probes_, [&](const auto& item) { return std::ranges::count(candidates_, item.first) == 0; });
@@ -48,11 +49,37 @@ bool HolderPlanner::HasFailed(const Stream& stream) const {
          (!stream.IsRead() || context_.now < stream.awaited_until || stream.GetSilence() >= kMaxSilence);
 }
 
+void HolderPlanner::FindSilentHosts() {
+  silent_hosts_.clear();
+  for (const auto& [id, port] : ports_) {
+    for (const auto& [host, stream] : port.streams()) {
+      if (stream.IsSilent()) silent_hosts_.insert(host);
+    }
+  }
+}
+
+// One failed host must not block a cluster of three.
+size_t HolderPlanner::GetMinHolderCount() const {
+  return are_candidates_current_ && candidates_.size() < kHolderCount ? 1 : kHolderCount - 1;
+}
+
+// Whether `port` can do without the holder of `stream`.
+bool HolderPlanner::IsDispensable(const ReplicatedPort& port, const Stream& stream) const {
+  if (!stream.IsRead()) return port.CanAbandonHolder();
+  const size_t other_count = std::ranges::count_if(port.streams() | std::views::values, [&](const Stream& other) {
+    return &other != &stream && !silent_hosts_.contains(other.listing.host) && (other.IsFilled() || !port.IsRestored());
+  });
+  return other_count >= GetMinHolderCount();
+}
+
 HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPlacement& placement) const {
   HolderStates states;
   for (const policy::Listing& listing : placement.holders) {
     HolderState& state = states[listing.host];
     state.is_filled = context_.IsCommitted(listing.since);
+    std::ranges::copy_if(unallocated_ports_, std::back_inserter(state.dependent_ports), [&](PortId id) {
+      return context_.store.FindPlacement(id).value_or(policy::Placement()).host == context_.host;
+    });
     for (const auto& [id, port] : ports_) {
       const auto found = port.streams().find(listing.host);
       if (found == port.streams().end()) {
@@ -60,12 +87,12 @@ HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPl
         continue;
       }
       const Stream& stream = found->second;
-      state.is_silent |= stream.IsSilent();
+      state.is_lagging |= stream.IsLagging();
       state.has_failed |= HasFailed(stream);
       state.is_filled &= stream.IsFilled() || !port.IsRestored();
       if (stream.listing.is_exception && !stream.IsRead()) continue;
-      state.delays_restore |= !stream.IsRead();
-      if (stream.IsRead() || port.CanAbandonHolder()) {
+      if (IsDispensable(port, stream)) {
+        state.blocks_restore |= HasFailed(stream) && !stream.IsRead();
         state.blocks_other_port |= HasFailed(stream);
       } else {
         state.dependent_ports.push_back(id);
@@ -80,13 +107,17 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
   const Instant now = context_.now;
   std::vector<HostNumber> chosen;
   std::vector<HostNumber> unproven;
+  bool has_unlisted_choice = false;
   for (const HostNumber host : candidates_) {
     if (chosen.size() == kHolderCount) break;
     Probe& probe = probes_[host];
     const auto found = listed.find(host);
     if (found == listed.end()) {
       const bool is_usable = is_first_choice || (probe.avoided_until <= now && now < probe.usable_until);
-      (is_usable ? chosen : unproven).push_back(host);
+      if (is_usable) chosen.push_back(host);
+      has_unlisted_choice |= is_usable;
+      // It must stay usable for as long as the request waits for a controller.
+      if (!is_first_choice) unproven.push_back(host);
     } else if (!found->second.has_failed) {
       chosen.push_back(host);
     } else {
@@ -103,7 +134,8 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
   }
   if (next_ping_ <= now) {
     ping_count_ = std::min(ping_count_ + 1, kQuickPingCount);
-    const Duration interval = chosen.size() < kHolderCount ? kShortagePingInterval : kPingInterval;
+    const Duration interval =
+        chosen.size() < kHolderCount || has_unlisted_choice ? kShortagePingInterval : kPingInterval;
     next_ping_ = now + (ping_count_ < kQuickPingCount ? kQuickPingInterval : interval);
     for (const HostNumber host : unproven) {
       ++probes_[host].unanswered_ping_count;
@@ -119,22 +151,21 @@ std::vector<HostNumber> HolderPlanner::PlanHolders(const HolderStates& listed, b
   const bool is_choice_final = chosen.size() == kHolderCount || ping_count_ == kQuickPingCount;
   const bool are_ports_restored =
       std::ranges::all_of(ports_, [](const auto& item) { return item.second.IsRestored(); });
-  const size_t filled_count =
-      std::ranges::count_if(listed, [](const auto& item) { return item.second.is_filled && !item.second.is_silent; });
+  const bool is_choice_filled =
+      are_candidates_current_ && is_choice_final && are_ports_restored && chosen.size() >= GetMinHolderCount() &&
+      std::ranges::all_of(chosen, [&](HostNumber host) { return listed.contains(host) && listed.at(host).is_filled; });
+  const auto is_chosen = [&](HostNumber host) { return std::ranges::count(chosen, host) != 0; };
+  const size_t working_count = chosen.size() + std::ranges::count_if(listed, [&](const auto& item) {
+                                 return !item.second.has_failed && !is_chosen(item.first) && !is_choice_filled;
+                               });
   std::vector<HostNumber> holders;
   for (const auto& [host, state] : listed) {
-    const bool is_replaced =
-        is_choice_final && std::ranges::all_of(chosen, [&, &state = state](HostNumber other) {
-          const auto found = listed.find(other);
-          return found != listed.end() && (found->second.is_filled || (state.has_failed && found->second.is_silent));
-        });
-    // One waiting packet must not cost the other connections their last replica. The controller lets the last holders
-    // go only if the relays do not hear them either, since otherwise the fault is likely to be this host's.
-    const bool is_dispensable = filled_count >= 2 || (is_replaced && (filled_count == 1 || chosen.empty()));
+    // A failed holder may return with its replicas, so it stays unless enough others are listed. A restore that has
+    // read the only other holder need not wait for that.
+    const size_t min_count = state.blocks_restore && is_choice_final ? 1 : GetMinHolderCount();
     const bool is_removed =
-        state.has_failed
-            ? (state.dependent_ports.empty() || state.blocks_other_port) && (state.delays_restore || is_dispensable)
-            : std::ranges::count(chosen, host) == 0 && are_ports_restored && is_replaced;
+        state.has_failed ? (state.dependent_ports.empty() || state.blocks_other_port) && working_count >= min_count
+                         : !is_chosen(host) && is_choice_filled;
     if (!is_removed) holders.push_back(host);
   }
   for (const HostNumber host : chosen) {
@@ -144,36 +175,31 @@ std::vector<HostNumber> HolderPlanner::PlanHolders(const HolderStates& listed, b
   return holders;
 }
 
-// Whether `port` can do without a failed exception that it has read.
-bool HolderPlanner::HasEnoughReplicas(const ReplicatedPort& port,
-                                      const std::vector<HostNumber>& planned_holders) const {
-  const auto streams = port.streams() | std::views::values;
-  if (!port.IsRestored()) return !std::ranges::all_of(streams, &Stream::IsSilent);
-  const auto is_replacement_pending = [&](HostNumber host) {
-    const auto found = port.streams().find(host);
-    if (found == port.streams().end()) return true;
-    return found->second.IsSilent() ? context_.now < found->second.awaited_until : !found->second.IsFilled();
-  };
-  const auto filled_count = std::ranges::count_if(streams, &Stream::IsFilled);
-  return filled_count >= 2 || (filled_count == 1 && std::ranges::none_of(planned_holders, is_replacement_pending));
-}
-
 void HolderPlanner::PlanDelistings(const ReplicatedPort& port, const HolderStates& listed,
                                    policy::PlacementRequest& request) const {
-  const bool is_replaced = port.IsRestored() && !listed.empty() && std::ranges::all_of(listed, [&](const auto& item) {
-                             const auto found = port.streams().find(item.first);
-                             return found != port.streams().end() && found->second.IsFilled();
-                           });
-  const bool has_enough_replicas = listed.empty() || HasEnoughReplicas(port, *request.holders);
+  const bool is_replaced =
+      port.IsRestored() && listed.size() >= GetMinHolderCount() && std::ranges::all_of(listed, [&](const auto& item) {
+        const auto found = port.streams().find(item.first);
+        return found != port.streams().end() && found->second.IsFilled();
+      });
   const conntrack::PartitionHeader& header = *port.partition().header;
   for (const auto& [host, stream] : port.streams()) {
     if (!stream.listing.is_exception || request.delistings.size() == kMaxDelistingsPerRequest) continue;
     // Delisting the exception of one of the host's holders would only make it discard a good replica.
     const bool remains_holder = std::ranges::count(*request.holders, host) != 0;
-    if (HasFailed(stream) ? (stream.IsRead() ? has_enough_replicas && !remains_holder : port.CanAbandonHolder())
+    if (HasFailed(stream) ? IsDispensable(port, stream) && !(stream.IsRead() && remains_holder)
                           : is_replaced && !listed.contains(host)) {
       request.delistings.push_back({header.port, header.binding, stream.listing, port.IsRestored()});
     }
+  }
+}
+
+// A departing holder falls silent once it knows of the commit. Its pong has the committed epoch.
+void HolderPlanner::PingSilentHosts() {
+  if (context_.IsCommitted(context_.pages.progress().placement_epoch) || context_.now < next_commit_ping_) return;
+  for (const HostNumber host : silent_hosts_) {
+    context_.outbox.Add(context_.FindTunnel(host), MessageWriter(MessageType::kPing));
+    next_commit_ping_ = context_.now + kQuickPingInterval;
   }
 }
 
@@ -184,6 +210,8 @@ void HolderPlanner::Tick() {
   earliest_plan_ = now + kMinPlanInterval + kPlanIntervalPerPort * ports_.size();
   next_plan_ = Instant::max();
   const policy::HostPlacement placement = context_.store.GetHostPlacement(context_.host);
+  FindSilentHosts();
+  PingSilentHosts();
   if (!context_.IsCommitted(placement.epoch)) return;
 
   const HolderStates listed = SummarizeHolders(placement);
@@ -196,7 +224,8 @@ void HolderPlanner::Tick() {
   for (const auto& [id, port] : ports_) PlanDelistings(port, listed, request);
   if (std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host)) request.holders.reset();
   if (!request.holders && request.delistings.empty()) return;
-  if (std::exchange(last_request_epoch_, placement.epoch) != placement.epoch || next_request_ <= now) {
+  const std::pair key(placement.epoch, request.delistings.empty() ? PortId{} : request.delistings.front().port);
+  if (std::exchange(last_request_key_, key) != key || next_request_ <= now) {
     request_ = std::move(request);
     next_request_ = now + kRequestInterval;
   }
@@ -205,7 +234,8 @@ void HolderPlanner::Tick() {
 
 size_t HolderPlanner::CountMissingHolders() const {
   const HolderStates listed = SummarizeHolders(context_.store.GetHostPlacement(context_.host));
-  const size_t filled_count = std::ranges::count_if(listed, [](const auto& item) { return item.second.is_filled; });
+  const size_t filled_count =
+      std::ranges::count_if(listed, [](const auto& item) { return item.second.is_filled && !item.second.is_lagging; });
   const size_t expected_count = std::min(candidates_.size(), kHolderCount);
   return expected_count - std::min(filled_count, expected_count);
 }

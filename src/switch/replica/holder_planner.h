@@ -1,13 +1,14 @@
 // Decides which listings this switch asks the controller to add and to remove.
 //
 // The host's holders converge on the best-ranked hosts that answer. A holder has failed if it is silent while a packet
-// or a restore waits for it, or for 5 minutes. Unless two others are filled, its replacement is filled first. A
-// migrated port's exceptions are delisted once the host's own holders are filled. A port that may need a failed
-// holder's replica keeps that holder as an exception, so that it does not delay the other ports.
+// or a restore waits for it, or for 5 minutes. A port gives up a failed holder's replica only once two others are
+// filled, or one if the cluster has at most three hosts. Until then it keeps that holder as an exception, so that it
+// does not delay the other ports. A port's exceptions are delisted once the host's own holders are filled.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "switch/replica/replicated_port.h"
@@ -16,15 +17,19 @@ namespace epochwall::replica {
 
 class HolderPlanner {
  public:
-  HolderPlanner(Context& context, std::map<PortId, ReplicatedPort>& ports) : context_(context), ports_(ports) {}
+  // `unallocated_ports` have a placement, but no partition.
+  HolderPlanner(Context& context, std::map<PortId, ReplicatedPort>& ports, const std::set<PortId>& unallocated_ports)
+      : context_(context), ports_(ports), unallocated_ports_(unallocated_ports) {}
 
+  // The hosts have changed. No working holder is delisted until SetCandidates.
+  void MarkCandidatesOutdated() { are_candidates_current_ = false; }
   void SetCandidates(std::vector<HostNumber> candidates);
   void HandlePong(HostNumber host);
   void RequestPlan() { needs_plan_ = true; }
   void Tick();
   Instant GetNextDeadline() const { return needs_plan_ ? earliest_plan_ : next_plan_; }
   std::optional<policy::PlacementRequest> TakeRequest() { return std::exchange(request_, std::nullopt); }
-  // Hosts that should be holders, but are not listed or not filled.
+  // Hosts that should be holders, but are not listed, not filled or lagging.
   size_t CountMissingHolders() const;
   // The host has never had holders, although there are candidates.
   bool AwaitsFirstHolders() const;
@@ -32,12 +37,12 @@ class HolderPlanner {
  private:
   // A listed host, over all ports.
   struct HolderState {
-    bool is_silent = false;
     bool has_failed = false;
     bool is_filled = true;
-    bool delays_restore = false;
+    bool is_lagging = false;
+    bool blocks_restore = false;          // It has failed unread, for a port that can do without it.
     bool blocks_other_port = false;       // It has failed for a port that can do without it.
-    std::vector<PortId> dependent_ports;  // For these it is unread, and may have the only copy of an entry.
+    std::vector<PortId> dependent_ports;  // These have too few other replicas.
   };
   using HolderStates = std::map<HostNumber, HolderState>;
   struct Probe {
@@ -46,24 +51,32 @@ class HolderPlanner {
     int unanswered_ping_count = 0;
   };
 
+  void PingSilentHosts();
   bool HasFailed(const Stream& stream) const;
   HolderStates SummarizeHolders(const policy::HostPlacement& placement) const;
   std::vector<HostNumber> ChooseHolders(const HolderStates& listed, bool is_first_choice);
   std::vector<HostNumber> PlanHolders(const HolderStates& listed, bool is_first_choice);
-  bool HasEnoughReplicas(const ReplicatedPort& port, const std::vector<HostNumber>& planned_holders) const;
+  void FindSilentHosts();
+  size_t GetMinHolderCount() const;
+  bool IsDispensable(const ReplicatedPort& port, const Stream& stream) const;
   void PlanDelistings(const ReplicatedPort& port, const HolderStates& listed, policy::PlacementRequest& request) const;
 
   Context& context_;
   std::map<PortId, ReplicatedPort>& ports_;
+  const std::set<PortId>& unallocated_ports_;
   std::vector<HostNumber> candidates_;
+  bool are_candidates_current_ = false;
   std::map<HostNumber, Probe> probes_;
+  std::set<HostNumber> silent_hosts_;  // For any port, at the last plan. An idle port's stream would not notice.
   bool needs_plan_ = false;
   int ping_count_ = 0;  // Rounds since a holder last failed.
   Instant next_ping_ = Instant::min();
+  Instant next_commit_ping_ = Instant::min();
   Instant earliest_plan_ = Instant::min();
   Instant next_plan_ = Instant::max();
   Instant next_request_ = Instant::min();
-  Epoch last_request_epoch_ = 0;
+  // The last request's holders_epoch and first delisted port. Both stay the same until it takes effect.
+  std::pair<Epoch, PortId> last_request_key_;
   std::optional<policy::PlacementRequest> request_;
 };
 

@@ -10,13 +10,8 @@ constexpr Duration kMinAttemptRestartInterval = 500ms;
 
 }  // namespace
 
-ReplicatedPort::ReplicatedPort(Context& context, Scheduler& scheduler, Partition& partition,
-                               std::vector<Record> imported_records)
-    : context_(context),
-      scheduler_(scheduler),
-      partition_(partition),
-      id_(partition.header->port),
-      imported_records_(std::move(imported_records)) {}
+ReplicatedPort::ReplicatedPort(Context& context, Scheduler& scheduler, Partition& partition)
+    : context_(context), scheduler_(scheduler), partition_(partition), id_(partition.header->port) {}
 
 ReplicatedPort::~ReplicatedPort() {
   scheduler_.due_ports.erase({due_time_, id_});
@@ -66,8 +61,12 @@ bool ReplicatedPort::IsDeletedEverywhere(const Entry& tombstone) const {
          CountStreams([&](const Stream& stream) { return !stream.HasVersion(tombstone.version); }) == 0;
 }
 
-void ReplicatedPort::MarkAwaited(Stream& stream) {
-  stream.awaited_until = context_.now + 4 * kAwaitInterval;
+void ReplicatedPort::AwaitAllHolders(Duration duration) {
+  for (auto& [host, stream] : streams_) MarkAwaited(stream, duration);
+}
+
+void ReplicatedPort::MarkAwaited(Stream& stream, Duration duration) {
+  stream.awaited_until = std::max(stream.awaited_until, context_.now + duration);
   scheduler_.needs_plan |= stream.IsSilent();
 }
 
@@ -109,8 +108,9 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
     // Otherwise only this table can have written to the replica.
     const bool had_other_writer =
         listing.since < placement.binding || listing.since <= context_.pages.progress().start_epoch;
-    const auto [position, is_new] = streams_.try_emplace(listing.host, context_, scheduler_.window, partition_,
-                                                         lookups_, listing, had_other_writer && !IsRestored());
+    const auto [position, is_new] =
+        streams_.try_emplace(listing.host, context_, scheduler_.window, partition_, lookups_, placement.binding,
+                             listing, had_other_writer && !IsRestored());
     position->second.listing = listing;
   }
   has_placement_ = is_committed;

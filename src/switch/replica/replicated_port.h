@@ -20,8 +20,7 @@ struct Scheduler {
 
 class ReplicatedPort {
  public:
-  // `imported_records` are installed at the end of the restore, unless a holder had a complete replica.
-  ReplicatedPort(Context& context, Scheduler& scheduler, Partition& partition, std::vector<Record> imported_records);
+  ReplicatedPort(Context& context, Scheduler& scheduler, Partition& partition);
   ReplicatedPort(const ReplicatedPort&) = delete;
   ~ReplicatedPort();
 
@@ -37,6 +36,8 @@ class ReplicatedPort {
   bool AwaitDeletion(Slot slot);
   // For every holder to delete each connection that the table had deleted by `version`.
   bool AwaitDeletions(uint64_t version);
+  // Lets the planner replace the holders that are silent within `duration`, as if a packet waited for them.
+  void AwaitAllHolders(Duration duration);
   bool IsDeletedEverywhere(const Entry& tombstone) const;
   // Pushes every change so far without waiting for more.
   void Flush();
@@ -46,6 +47,9 @@ class ReplicatedPort {
 
   // For Replicator.
   void SetPlacement(const policy::Placement& placement);
+  // `records` are installed at the end of the restore, unless a holder had a complete replica.
+  void SetImportedRecords(std::vector<Record> records) { imported_records_ = std::move(records); }
+  std::vector<Record> TakeImportedRecords() { return std::exchange(imported_records_, {}); }
   void HandleChange();
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
   void Run();
@@ -68,7 +72,7 @@ class ReplicatedPort {
   }
   size_t CountCompleteReplicas() const;
   size_t GetRequiredAckCount() const { return std::min<size_t>(streams_.size(), 2); }
-  void MarkAwaited(Stream& stream);
+  void MarkAwaited(Stream& stream, Duration duration = 4 * kAwaitInterval);
   void ExpediteEntry(Slot slot, bool awaits_every_holder);
   void HandleReadProgress();
   void ScheduleRun(Instant time);

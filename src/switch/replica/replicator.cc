@@ -39,6 +39,12 @@ void Replicator::SetCommittedEpoch(Epoch epoch) {
   for (const PortId id : std::exchange(uncommitted_ports_, {})) ApplyPlacement(id);
 }
 
+void Replicator::AdoptCommittedEpoch(Epoch epoch) {
+  // A restore may have discarded the end of this switch's generation.
+  if (GetGeneration(epoch) == GetGeneration(context_.GetAppliedEpoch()))
+    SetCommittedEpoch(std::min(epoch, context_.GetAppliedEpoch()));
+}
+
 bool Replicator::CanActivate() const {
   const conntrack::PageStore::Progress& progress = context_.pages.progress();
   return !NeedsStartEpoch() && context_.host != HostNumber{} &&
@@ -49,6 +55,7 @@ void Replicator::ActivateIfReady() {
   if (is_active_) return;
   if (!CanActivate()) return ServeUnchangedTables();
   is_active_ = true;
+  if (HasHadEarlierTable()) imported_records_.clear();
   planner_.RequestPlan();
   std::vector<PortId> ids = context_.store.ListPlacedPorts();
   for (const auto& [id, partition] : context_.table.partitions()) {
@@ -81,7 +88,7 @@ void Replicator::HandlePolicyChange(const policy::CommitResult& result) {
   for (const PortId id : result.placement_changes) ApplyPlacement(id);
   // A port's tenant may arrive or leave apart from its placement.
   for (const policy::PortChange& change : result.port_changes) {
-    if ((change.new_host == context_.host) != ports_.contains(change.port)) ApplyPlacement(change.port);
+    if ((change.new_host == context_.host) != served_ports_.contains(change.port)) ApplyPlacement(change.port);
   }
 }
 
@@ -103,7 +110,9 @@ void Replicator::ApplyPlacement(PortId id) {
     if (listing == 0 || listing > std::max(partition->header->binding, partition->header->listing)) {
       if (binding == 0 && DeferDelisting(*partition, placement)) return;
       GetShard(id).holder.EraseReplica(id);
+      saved_placements_.ErasePlacement(id);
       context_.table.DiscardPartition(id);
+      imported_records_.erase(id);
       partition = nullptr;
     }
   }
@@ -117,31 +126,48 @@ void Replicator::ApplyPlacement(PortId id) {
     GetShard(id).holder.EraseReplica(id);
     BindPort(*partition, placement);
   } else {
-    if (partition->header->listing == 0 && !partition->IsTable() && listing <= import_epoch_ &&
-        placement.binding > import_epoch_) {
-      ImportAsReplica(*partition);
-    }
+    ImportAsReplica(*partition, listing, placement.binding);
     partition->header->listing = listing;
     conntrack::OrderStores();
     partition->header->binding = 0;
-    GetShard(id).holder.PutReplica(*partition, placement);
+    PutReplica(*partition, placement);
+    if (placement.host == HostNumber{} && !context_.IsCommitted(placement.epoch)) uncommitted_ports_.insert(id);
   }
 }
 
-// The port has migrated since the state file was written, so the file's entries become a replica, as a table would.
-void Replicator::ImportAsReplica(Partition& partition) {
+// Only a switch that keeps a table asks for holders, and release 0.1 kept none. So a state file is then outdated.
+bool Replicator::HasHadEarlierTable() const {
+  const policy::HostPlacement placement = context_.store.GetHostPlacement(context_.host);
+  Epoch first_epoch = placement.epoch;
+  for (const policy::Listing& listing : placement.holders) first_epoch = std::min(first_epoch, listing.since);
+  return first_epoch != 0 && first_epoch <= context_.pages.progress().start_epoch;
+}
+
+// The port has left, and its new host may not have fetched the file's entries. They become a replica, as a table would.
+void Replicator::ImportAsReplica(Partition& partition, Epoch listing, Epoch binding) {
   const auto imported = imported_records_.extract(partition.header->port);
-  if (!imported) return;
-  for (const Record& record : imported.mapped()) StoreRecord(context_.table, partition, record);
+  // The port's host reads only a listing from before its binding, and only once.
+  const bool is_new_replica = partition.IsTable() ? !partition.header->is_restored : partition.header->listing == 0;
+  if (!imported || !is_new_replica || listing >= binding || listing > import_epoch_) return;
+  for (const Record& record : imported.mapped()) MergeRecord(context_.table, partition, record, 0);
+}
+
+void Replicator::PutReplica(Partition& partition, const policy::Placement& placement) {
+  saved_placements_.PutPlacement(partition.header->port, {.host = placement.host, .binding = placement.binding});
+  GetShard(partition.header->port).holder.PutReplica(partition, placement);
 }
 
 // Returns true if `partition` is a replica whose listing ends in an epoch that is not known to be committed.
 bool Replicator::DeferDelisting(Partition& partition, const policy::Placement& placement) {
   const PortId id = partition.header->port;
-  if (!GetShard(id).holder.HasReplica(id)) return false;
+  if (!GetShard(id).holder.HasReplica(id)) {
+    const std::optional<policy::Placement> saved = saved_placements_.FindPlacement(id);
+    if (!saved || partition.IsTable() || saved->host == context_.host) return false;
+    GetShard(id).holder.PutReplica(partition, *saved);
+  }
   if (context_.IsCommitted(deferred_delistings_.try_emplace(id, placement.epoch).first->second)) return false;
   uncommitted_ports_.insert(id);
-  if (placement.binding != 0) GetShard(id).holder.PutReplica(partition, placement);
+  if (placement.binding != 0) PutReplica(partition, placement);
   return true;
 }
 
@@ -157,9 +183,14 @@ void Replicator::AcceptNewListing(packet::Reader open_body) {
   ApplyPlacement(id);
 }
 
+void Replicator::StopServing(PortId id) {
+  if (served_ports_.erase(id) != 0) listener_.HandleUnbinding(id);
+}
+
 void Replicator::ErasePort(PortId id) {
   if (!ports_.contains(id)) return;
-  listener_.HandleUnbinding(id);
+  StopServing(id);
+  if (ports_.at(id).HasPendingImport()) imported_records_[id] = ports_.at(id).TakeImportedRecords();
   ports_.erase(id);
   planner_.RequestPlan();
 }
@@ -176,23 +207,37 @@ void Replicator::BindPort(Partition& partition, const policy::Placement& placeme
     conntrack::OrderStores();
     header.binding = placement.binding;
   }
-  if (context_.store.FindPort(header.port) == nullptr) return ErasePort(header.port);
-  if (!context_.IsCommitted(placement.epoch)) uncommitted_ports_.insert(header.port);
-  AddPort(partition).SetPlacement(placement);
-  listener_.HandleProgress(header.port);
+  auto imported = imported_records_.extract(header.port);
+  // A port that has left and returned lists this host since its earlier binding.
+  const Epoch own_listing = FindListing(placement, context_.host);
+  const bool imports =
+      imported && !header.is_restored && (own_listing != 0 ? own_listing : header.binding) <= import_epoch_;
+  ReplicatedPort& port = AddPort(partition);
+  if (imports) port.SetImportedRecords(std::move(imported.mapped()));
+  if (context_.IsCommitted(placement.epoch)) {
+    saved_placements_.PutPlacement(header.port, placement);
+  } else {
+    uncommitted_ports_.insert(header.port);
+    const std::optional<policy::Placement> saved = saved_placements_.FindPlacement(header.port);
+    if (!port.has_placement() && saved && saved->binding == placement.binding) port.SetPlacement(*saved);
+  }
+  port.SetPlacement(placement);
+  if (served_ports_.contains(header.port)) listener_.HandleProgress(header.port);
 }
 
-// Changes nothing if the port exists.
+// Keeps an existing port. Its replication needs no policy, so it is restored and refilled while its tenant loads.
 ReplicatedPort& Replicator::AddPort(Partition& partition) {
   conntrack::PartitionHeader& header = *partition.header;
-  auto imported = imported_records_.extract(header.port);
-  const bool imports = imported && header.binding <= import_epoch_ && !header.is_restored;
   Shard& shard = GetShard(header.port);
-  const auto [position, is_new] = ports_.try_emplace(header.port, shard.context, shard.scheduler, partition,
-                                                     imports ? std::move(imported.mapped()) : std::vector<Record>());
-  // Until now the switch lacked the port's policy, so its VM's packets could not extend any timeout.
-  if (is_new && context_.now > start_time_) header.binding_clock = context_.pages.progress().clock;
-  if (is_new) listener_.HandleBinding(header.port, position->second);
+  const auto [position, is_new] = ports_.try_emplace(header.port, shard.context, shard.scheduler, partition);
+  if (is_new) context_.table.AttachPartition(partition);
+  if (context_.store.FindPort(header.port) == nullptr) {
+    StopServing(header.port);
+  } else if (served_ports_.insert(header.port).second) {
+    // Until now the switch lacked the port's policy, so its VM's packets could not extend any timeout.
+    if (context_.now > start_time_) header.binding_clock = context_.pages.progress().clock;
+    listener_.HandleBinding(header.port, position->second);
+  }
   return position->second;
 }
 
@@ -200,13 +245,15 @@ bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader b
   if (type == MessageType::kOpen) AcceptNewListing(body);
   if (type >= MessageType::kOpen && type <= MessageType::kLookup)
     return GetShard(PortId{packet::Reader(body).Read<uint64_t>()}).holder.HandleMessage(peer, type, body);
-  const auto found = ports_.find(PortId{body.Read<uint64_t>()});
+  const PortId id{body.Read<uint64_t>()};
+  const auto found = ports_.find(id);
   if (type < MessageType::kOpened || type > MessageType::kFillRequest || !body.is_valid()) return false;
-  if (found == ports_.end()) return true;
+  if (found == ports_.end()) return GetShard(id).holder.HandleAnswer(peer, type, id, body);
   // A replay costs as much as the port's held packets, so one for each message would starve a restore.
   const uint64_t old_progress_count = found->second.GetProgressCount();
   const bool is_valid = found->second.HandleMessage(peer, type, body);
-  if (found->second.GetProgressCount() != old_progress_count) listener_.HandleProgress(found->first);
+  if (found->second.GetProgressCount() != old_progress_count && served_ports_.contains(id))
+    listener_.HandleProgress(id);
   return is_valid;
 }
 
@@ -252,12 +299,17 @@ Instant Replicator::GetShardDeadline(size_t shard_index) const {
 
 size_t Replicator::CountMissingReplicas() const {
   size_t count = planner_.CountMissingHolders();
-  for (const Shard& shard : shards_) count += shard.holder.CountUnfilledReplicas();
+  for (const Shard& shard : shards_) count += shard.holder.CountIncompleteReplicas();
   return count;
 }
 
 size_t Replicator::CountRestoringPorts() const {
-  return std::ranges::count_if(ports_, [](const auto& item) { return !item.second.IsRestored(); });
+  return std::ranges::count_if(
+      ports_, [&](const auto& item) { return !item.second.IsRestored() || !served_ports_.contains(item.first); });
+}
+
+bool Replicator::IsRefilling() const {
+  return std::ranges::any_of(shards_, [](const Shard& shard) { return shard.holder.IsRefilling(); });
 }
 
 bool Replicator::HasPendingImport() const {

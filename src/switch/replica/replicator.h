@@ -19,6 +19,7 @@
 #include "switch/conntrack/imported_entry.h"
 #include "switch/replica/holder.h"
 #include "switch/replica/holder_planner.h"
+#include "switch/replica/saved_placements.h"
 
 namespace epochwall::replica {
 
@@ -42,6 +43,8 @@ class Replicator {
   bool NeedsStartEpoch() const { return context_.pages.progress().start_epoch == 0; }
   void SetStartEpoch(Epoch epoch);
   void SetCommittedEpoch(Epoch epoch);
+  // For another switch's committed epoch, which this switch's relay may not know.
+  void AdoptCommittedEpoch(Epoch epoch);
   void HandlePolicyChange(const policy::CommitResult& result);
   // Until the policy is new enough for the table, this switch serves no replicas and changes no partition's role.
   bool is_active() const { return is_active_; }
@@ -64,7 +67,9 @@ class Replicator {
   // Whether HolderPlanner::RequestPlan is due.
   bool TakePlanRequest(size_t shard_index) { return std::exchange(shards_[shard_index].scheduler.needs_plan, false); }
 
+  // Includes the ports whose tenant's policy has not arrived.
   size_t CountRestoringPorts() const;
+  bool IsRefilling() const;
   size_t CountMissingReplicas() const;
   bool HasPendingImport() const;
   HolderPlanner& planner() { return planner_; }
@@ -87,9 +92,12 @@ class Replicator {
   bool CanActivate() const;
   void ServeUnchangedTables();
   void ApplyPlacement(PortId id);
-  void ImportAsReplica(Partition& partition);
+  bool HasHadEarlierTable() const;
+  void ImportAsReplica(Partition& partition, Epoch listing, Epoch binding);
+  void PutReplica(Partition& partition, const policy::Placement& placement);
   bool DeferDelisting(Partition& partition, const policy::Placement& placement);
   void AcceptNewListing(packet::Reader open_body);
+  void StopServing(PortId id);
   void ErasePort(PortId id);
   void BindPort(Partition& partition, const policy::Placement& placement);
   ReplicatedPort& AddPort(Partition& partition);
@@ -102,11 +110,13 @@ class Replicator {
   Epoch import_epoch_ = policy::kInitialBinding;
   std::deque<Shard> shards_;
   std::map<PortId, ReplicatedPort> ports_;
+  std::set<PortId> served_ports_;  // Those that the listener has. The others are replicated, but lack their policy.
+  SavedPlacements saved_placements_{context_.pages};
   std::set<PortId> uncommitted_ports_;
   std::map<PortId, Epoch> deferred_delistings_;  // Each replica is served until this epoch is committed.
   std::set<PortId> unallocated_ports_;           // The storage had no room for their partitions.
   Instant next_allocation_ = Instant::max();
-  HolderPlanner planner_{context_, ports_};
+  HolderPlanner planner_{context_, ports_, unallocated_ports_};
 };
 
 }  // namespace epochwall::replica

@@ -5,6 +5,11 @@ namespace {
 
 // The fifth attempt is made after 240 ms. Counting attempts, not time, keeps a paused switch from blaming its holders.
 constexpr int kSilentAttemptCount = 5;
+// After these, about 2.3 s, attempts become rarer, and the stream no longer holds back the partition's log.
+constexpr int kFrequentAttemptCount = 25;
+constexpr Duration kMaxRoundTripEstimate = 2s;
+// About four rounds.
+constexpr uint64_t kMaxBacklogChangeCount = 4096;
 // An idle stream sends an empty push this often, to notice a silent holder.
 constexpr Duration kProbeInterval = 10s;
 // A round of this size needs no room in the window.
@@ -15,18 +20,19 @@ constexpr size_t kMaxScannedPagesPerMessage = 16;
 
 Duration GetRetryTimeout(int attempt_count) {
   if (attempt_count <= 3) return 10ms * (1 << attempt_count);
-  return attempt_count <= 25 ? Duration(100ms) : Duration(500ms);
+  return attempt_count <= kFrequentAttemptCount ? Duration(100ms) : Duration(500ms);
 }
 
 }  // namespace
 
-Stream::Stream(Context& context, Window& window, Partition& partition, const LookupQueue& lookups,
+Stream::Stream(Context& context, Window& window, Partition& partition, const LookupQueue& lookups, Epoch binding,
                policy::Listing listing, bool needs_read)
     : listing(listing),
       context_(context),
       window_(window),
       partition_(partition),
       lookups_(lookups),
+      binding_(binding),
       needs_read_(needs_read),
       deadline_(context.now),
       read_cursor_(needs_read ? 0 : Table::kScanEnd) {}
@@ -34,6 +40,8 @@ Stream::Stream(Context& context, Window& window, Partition& partition, const Loo
 bool Stream::IsSilent() const { return attempt_count_ >= kSilentAttemptCount; }
 
 bool Stream::HasExhaustedAttempts() const { return IsSilent() && recent_attempt_count_ >= kSilentAttemptCount; }
+
+bool Stream::IsLagging() const { return partition_.header->version - sent_version_ > kMaxBacklogChangeCount; }
 
 void Stream::RestartAttempts() {
   recent_attempt_count_ = 0;
@@ -43,7 +51,7 @@ void Stream::RestartAttempts() {
 bool Stream::Run(bool may_scan) {
   if (round_ != Round::kNone) {
     if (context_.now < deadline_) return true;
-    if (round_ == Round::kOpen || attempt_count_ + 1 < kSilentAttemptCount) {
+    if (attempt_count_ < kFrequentAttemptCount || GetSentVersion() >= partition_.header->version) {
       SendRequests();
       return true;
     }
@@ -68,17 +76,16 @@ bool Stream::Run(bool may_scan) {
   for (int count = 0; count < 3 && round_ == Round::kNone; ++count) {
     const int turn = std::exchange(next_turn_, (next_turn_ + 1) % 3);
     if (turn == 0 && has_lookups) StartLookup();
-    if (turn == 1 && (has_changes || can_scan || needs_probe_)) StartPush(can_scan);
+    if (turn == 1 && partition_.IsTable() && (has_changes || can_scan || needs_probe_)) StartPush(can_scan);
     if (turn == 2 && can_read) StartRead();
   }
   return round_ != Round::kNone || (IsRead() && !needs_scan);
 }
 
 void Stream::StartOpen() {
-  const conntrack::PartitionHeader& header = *partition_.header;
   nonce_ = context_.GenerateNonzero();
   AddRequest(
-      MessageWriter(MessageType::kOpen, {GetPortNumber(), nonce_, header.binding, listing.since, header.writer}));
+      MessageWriter(MessageType::kOpen, {GetPortNumber(), nonce_, binding_, listing.since, partition_.header->writer}));
   BeginRound(Round::kOpen, false);
 }
 
@@ -95,8 +102,15 @@ void Stream::StartLookup() {
 }
 
 void Stream::StartRead() {
-  AddRequest(MessageWriter(MessageType::kRead, {GetPortNumber(), token_, ++round_number_, read_cursor_}));
+  ++round_number_;
+  round_end_cursor_ = 0;
+  SetReadRequest();
   BeginRound(Round::kRead, replica_entry_count_ > kSmallRoundRecordCount);
+}
+
+void Stream::SetReadRequest() {
+  requests_.clear();
+  AddRequest(MessageWriter(MessageType::kRead, {GetPortNumber(), token_, round_number_, read_cursor_}));
 }
 
 void Stream::StartPush(bool scans) {
@@ -141,25 +155,44 @@ void Stream::AddRequest(const MessageWriter& message) {
 
 void Stream::BeginRound(Round round, bool uses_window) {
   round_ = round;
+  is_round_answered_ = false;
   uses_window_ = uses_window;
   if (uses_window) ++window_.round_count;
   SendRequests();
 }
 
 void Stream::SendRequests() {
-  const Endpoint peer = context_.FindTunnel(listing.host);
-  for (const packet::Bytes& request : requests_) {
-    if (!request.empty()) context_.outbox.Add(peer, request);
-  }
   if (attempt_count_++ == 0) first_attempt_time_ = context_.now;
   recent_attempt_count_ = std::min(recent_attempt_count_ + 1, attempt_count_);
   deadline_ = context_.now + GetRetryTimeout(recent_attempt_count_);
+  if (recent_attempt_count_ == 1) deadline_ += std::ranges::min(answer_delays_);
+  // A silent holder must not delay other streams. The first request advances the round, and the last is answered.
+  if (IsSilent()) ReleaseWindow();
+  const Endpoint peer = context_.FindTunnel(listing.host);
+  bool is_first = true;
+  for (const packet::Bytes& request : requests_) {
+    if (request.empty()) continue;
+    if (std::exchange(is_first, false) || !IsSilent() || &request == &requests_.back())
+      context_.outbox.Add(peer, request);
+  }
+}
+
+void Stream::RecordAnswer() {
+  attempt_count_ = 0;
+  if (std::exchange(is_round_answered_, true)) return;
+  std::shift_right(answer_delays_.begin(), answer_delays_.end(), 1);
+  // Time beyond `deadline_` was a pause of this switch.
+  answer_delays_.front() = std::min(std::min(context_.now, deadline_) - first_attempt_time_, kMaxRoundTripEstimate);
+}
+
+void Stream::ReleaseWindow() {
+  if (std::exchange(uses_window_, false)) --window_.round_count;
 }
 
 void Stream::EndRound() {
   round_ = Round::kNone;
   requests_.clear();
-  if (std::exchange(uses_window_, false)) --window_.round_count;
+  ReleaseWindow();
   deadline_ = Instant::max();
 }
 
@@ -193,8 +226,8 @@ bool Stream::HandleMessage(MessageType type, packet::Reader body) {
 bool Stream::HandleOpened(packet::Reader body) {
   const auto [token, version, is_complete, entry_count] = ReadFields<4>(body);
   if (!body.is_valid() || token == 0 || version > partition_.header->version) return false;
+  RecordAnswer();
   EndRound();
-  attempt_count_ = 0;
   ++progress_count_;
   token_ = token;
   next_sequence_ = 0;
@@ -206,6 +239,7 @@ bool Stream::HandleOpened(packet::Reader body) {
   if (IsRead()) return true;
   // The holder's entries may have moved since an earlier token.
   read_cursor_ = entry_count == 0 ? Table::kScanEnd : 0;
+  merged_ranges_.clear();
   replica_entry_count_ = entry_count;
   was_complete_ = is_complete != 0;
   return true;
@@ -214,7 +248,7 @@ bool Stream::HandleOpened(packet::Reader body) {
 bool Stream::HandlePushAck(packet::Reader body) {
   const uint64_t missing_count = next_sequence_ - body.Read<uint64_t>();
   if (!body.is_valid() || missing_count >= requests_.size()) return body.is_valid();
-  attempt_count_ = 0;
+  RecordAnswer();
   if (missing_count > 0) {
     requests_.erase(requests_.begin(), requests_.end() - static_cast<ptrdiff_t>(missing_count));
     SendRequests();
@@ -235,12 +269,23 @@ bool Stream::MergeRecords(packet::Reader& body) {
 bool Stream::HandleReadAnswer(packet::Reader body) {
   const auto [round, cursor, next_cursor, is_last] = ReadFields<4>(body);
   if (!body.is_valid() || round != round_number_) return body.is_valid();
-  attempt_count_ = 0;
-  if (cursor == read_cursor_) {
+  RecordAnswer();
+  if (next_cursor > read_cursor_) {
     if (!MergeRecords(body)) return body.is_valid();
-    read_cursor_ = next_cursor;
+    merged_ranges_[cursor] = std::min<uint64_t>(next_cursor, Table::kScanEnd);
   }
-  if (is_last == 0) return true;
+  for (auto range = merged_ranges_.begin(); range != merged_ranges_.end() && range->first <= read_cursor_;
+       range = merged_ranges_.erase(range)) {
+    read_cursor_ = std::max<uint64_t>(read_cursor_, range->second);
+  }
+  if (is_last != 0 && round_end_cursor_ == 0) round_end_cursor_ = next_cursor;
+  if (!IsRead() && (round_end_cursor_ == 0 || read_cursor_ < round_end_cursor_)) {
+    if (is_last == 0) return true;
+    // An answer is lost or overtaken. The round keeps its number, so that a late one still counts.
+    SetReadRequest();
+    SendRequests();
+    return true;
+  }
   EndRound();
   // Otherwise lookups bring the entries for which packets wait.
   if (IsRead() || !can_look_up_) ++progress_count_;
@@ -250,7 +295,8 @@ bool Stream::HandleReadAnswer(packet::Reader body) {
 bool Stream::HandleLookupAnswer(packet::Reader body) {
   const auto [round, index, is_whole] = ReadFields<3>(body);
   if (!body.is_valid() || round != round_number_ || index >= requests_.size()) return body.is_valid();
-  attempt_count_ = 0;
+  if (IsSilent()) deadline_ = context_.now;  // The holder was sent only a part of the round.
+  RecordAnswer();
   if (!MergeRecords(body)) return body.is_valid();
   requests_[index].clear();
   can_look_up_ = is_whole != 0;

@@ -1,7 +1,8 @@
-// The exchange between a port's host and one of its holders.
+// The exchange between a port's host and one of its holders. A holder of an unbound port uses it too, but only reads.
 //
 // One round is outstanding at a time, and is repeated until it is answered. Only answers to the current round count, so
-// what the holder returns is never older than a push that it has acknowledged.
+// what the holder returns is never older than a push that it has acknowledged. A round's messages may arrive in any
+// order, and its answer still counts once the holder is considered silent.
 //
 //   open     takes the holder's token, and learns up to which version the holder is filled
 //   lookup   during a restore, fetches the entries for which packets wait
@@ -12,6 +13,8 @@
 // the table lacks without a tombstone: its replica started empty or was read into the table.
 #pragma once
 
+#include <array>
+#include <map>
 #include <vector>
 
 #include "switch/replica/context.h"
@@ -31,8 +34,8 @@ class Stream {
     size_t round_count = 0;
   };
 
-  Stream(Context& context, Window& window, Partition& partition, const LookupQueue& lookups, policy::Listing listing,
-         bool needs_read);
+  Stream(Context& context, Window& window, Partition& partition, const LookupQueue& lookups, Epoch binding,
+         policy::Listing listing, bool needs_read);
   Stream(const Stream&) = delete;
   ~Stream() { EndRound(); }
 
@@ -58,7 +61,9 @@ class Stream {
   bool HasAnsweredLookup(uint64_t number) const { return IsRead() || number < answered_lookup_end_; }
   bool IsRead() const { return read_cursor_ == Table::kScanEnd; }
   bool HasReadCompleteReplica() const { return needs_read_ && IsRead() && was_complete_; }
-  bool IsFilled() const { return is_filled_; }
+  bool IsFilled() const { return is_filled_ && !IsSilent(); }
+  // The table changes faster than this holder acknowledges.
+  bool IsLagging() const;
   // The partition's entries must not move meanwhile.
   bool IsScanning() const { return token_ != 0 && scan_cursor_ != 0 && scan_cursor_ != Table::kScanEnd; }
   bool IsSilent() const;
@@ -81,11 +86,14 @@ class Stream {
   void StartOpen();
   void StartLookup();
   void StartRead();
+  void SetReadRequest();
   void StartPush(bool scans);
   void WriteChanges(MessageWriter& message, bool scans);
   void AddRequest(const MessageWriter& message);
   void BeginRound(Round round, bool uses_window);
   void SendRequests();
+  void RecordAnswer();
+  void ReleaseWindow();
   void EndRound();
   void Close();
 
@@ -100,6 +108,7 @@ class Stream {
   Window& window_;
   Partition& partition_;
   const LookupQueue& lookups_;
+  const Epoch binding_;
   const bool needs_read_;
 
   uint64_t nonce_ = 0;
@@ -114,8 +123,13 @@ class Stream {
   int attempt_count_ = 0;         // Since the holder last answered.
   int recent_attempt_count_ = 0;  // Of those, since RestartAttempts.
   Instant first_attempt_time_;
+  bool is_round_answered_ = false;
+  // Of the last rounds. A loss or an outage lengthens single ones, so their minimum estimates the round trip.
+  std::array<Duration, 3> answer_delays_{};
 
   uint32_t read_cursor_;
+  std::map<uint64_t, uint64_t> merged_ranges_;  // Start and end cursors of the answers beyond `read_cursor_`.
+  uint64_t round_end_cursor_ = 0;               // 0 until the last answer of the read round has arrived.
   uint64_t replica_entry_count_ = 0;
   bool was_complete_ = false;
   uint64_t answered_lookup_end_ = 0;

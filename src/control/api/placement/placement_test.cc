@@ -130,6 +130,15 @@ TEST_F(PlacementTest, OperatorDelistsAHostOnce) {
   EXPECT_THAT(ListHolders(), ElementsAre(Listing{hosts_[2], GetHead()}));
 }
 
+TEST_F(PlacementTest, DelistedHolderOfAnUnboundPortIsReplaced) {
+  const Epoch unbinding = BindPort("");
+  EXPECT_TRUE(SetHolders({hosts_[1], hosts_[2]}));
+  Call(admin_, "DELETE /v1/hosts/host-2");
+  EXPECT_TRUE(catalog_.ExecutePlacementBatch({.fenced_epoch = unbinding}));
+  EXPECT_THAT(ListHolders(),
+              ElementsAre(Listing{hosts_[0], first_binding_, true}, Listing{hosts_[1], GetHead(), true}));
+}
+
 TEST_F(PlacementTest, RestoreKeepsLivePlacements) {
   const RowMap backup = CopyRows(catalog_.GetCatalog());
   BindPort("host-1");

@@ -58,6 +58,20 @@ void ApplyRequest(Edit& edit, const PlacementBatch::Request& item, Epoch fenced_
   }
 }
 
+// The holders that the port's remaining holders have chosen answer, and are on other machines if possible.
+void ReplaceHolderOfUnboundPort(const Edit& edit, PlacementRecord& record) {
+  const PlacementRows& placements = edit.GetStore().GetPlacements();
+  const std::vector<uint64_t> departing_hosts = placements.ListNumbers(RowType::kPendingDelisting);
+  for (const policy::Listing& remaining : record.exceptions) {
+    for (const policy::Listing& candidate : placements.GetHostPlacement(remaining.host).holders) {
+      const std::optional<Resource> host = edit.GetStore().FindResource(ToNumber(candidate.host));
+      if (!host || host->host().draining() || std::ranges::count(departing_hosts, ToNumber(candidate.host)) != 0)
+        continue;
+      if (policy::AddException(record, candidate.host, edit.GetEpoch())) return;
+    }
+  }
+}
+
 // Returns true once no listing of `holder` is left.
 bool ContinueDelisting(Edit& edit, HostNumber holder, Epoch fenced_epoch, size_t row_limit) {
   const PlacementRows& placements = edit.GetStore().GetPlacements();
@@ -70,6 +84,7 @@ bool ContinueDelisting(Edit& edit, HostNumber holder, Epoch fenced_epoch, size_t
       PutHostPlacement(edit, HostNumber{number}, host_placement);
     } else if (PlacementRecord record = placements.FindRecord(PortId{number}).value(); record.binding <= fenced_epoch) {
       policy::DelistHost(record, holder, edit.GetEpoch());
+      if (!record.is_bound) ReplaceHolderOfUnboundPort(edit, record);
       PutPlacementRecord(edit, PortId{number}, record);
     } else {
       is_finished = false;

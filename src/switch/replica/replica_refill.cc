@@ -1,0 +1,42 @@
+#include "switch/replica/replica_refill.h"
+
+#include <ranges>
+
+namespace epochwall::replica {
+
+void ReplicaRefill::SetPlacement(const policy::Placement& placement) {
+  std::erase_if(streams_,
+                [&](const auto& item) { return std::ranges::count(placement.holders, item.second.listing) == 0; });
+  for (const policy::Listing& listing : placement.holders) {
+    if (listing.host == context_.host) continue;
+    streams_.try_emplace(listing.host, context_, window_, partition_, lookups_, placement.binding, listing,
+                         /*needs_read=*/true);
+  }
+}
+
+bool ReplicaRefill::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
+  return std::ranges::all_of(streams_, [&](auto& item) {
+    return context_.FindTunnel(item.first) != peer || item.second.HandleMessage(type, body);
+  });
+}
+
+Instant ReplicaRefill::Run() {
+  if (!partition_.IsAttached()) return context_.now;
+  Instant deadline = Instant::max();
+  for (auto& [host, stream] : streams_) {
+    if (stream.IsRead()) continue;
+    const bool has_window = stream.Run(/*may_scan=*/false);
+    deadline = std::min(deadline, has_window ? stream.deadline() : context_.now);
+  }
+  // As in a restore, two complete replicas make up for the silent holders.
+  const auto streams = streams_ | std::views::values;
+  const bool can_abandon = std::ranges::count_if(streams, &Stream::HasReadCompleteReplica) >= 2;
+  if (std::ranges::all_of(
+          streams, [&](const Stream& stream) { return stream.IsRead() || (can_abandon && stream.IsSilent()); })) {
+    conntrack::OrderStores();
+    partition_.header->is_complete = true;
+  }
+  return deadline;
+}
+
+}  // namespace epochwall::replica

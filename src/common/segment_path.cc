@@ -8,12 +8,10 @@
 
 namespace epochwall {
 
-std::filesystem::path GetSegmentDirectory() { return fmt::format("/dev/shm/epochwall-{}", geteuid()); }
-
 std::filesystem::path GetSegmentPath(std::string_view cluster_id, std::string_view host_id) {
   constexpr size_t kHashByteCount = 16;
   const std::string hash = ComputeSha256(fmt::format("{}\n{}", cluster_id, host_id)).substr(0, kHashByteCount);
-  return GetSegmentDirectory() / (absl::BytesToHexString(hash) + kSegmentExtension);
+  return fmt::format("/dev/shm/epochwall-{}/{}.segment", geteuid(), absl::BytesToHexString(hash));
 }
 
 }  // namespace epochwall

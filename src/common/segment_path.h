@@ -6,10 +6,11 @@
 
 namespace epochwall {
 
-inline constexpr char kSegmentExtension[] = ".segment";
+// Part of /healthz while the table would not outlive the process. `node restart` looks for it, also in older switches.
+inline constexpr char kPrivateTableProblem[] =
+    "/dev/shm or state_dir was full or unusable: a restart will restore the connections from their replicas";
 
-// This user's directory in /dev/shm.
-std::filesystem::path GetSegmentDirectory();
+// In this user's directory in /dev/shm.
 std::filesystem::path GetSegmentPath(std::string_view cluster_id, std::string_view host_id);
 
 }  // namespace epochwall

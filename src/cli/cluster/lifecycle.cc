@@ -57,6 +57,10 @@ void StopUnlistedNodes(const ClusterDirectory& directory) {
     node.set_name(pid_file.stem());
     node.set_pid_file(pid_file);
     StopNodes({&node});
+    if (std::string_view suffix = node.name(); suffix.starts_with(kSwitchRole)) {
+      suffix.remove_prefix(std::string_view(kSwitchRole).size());  // switch-N serves host-N.
+      fs::remove(GetSegmentPath(directory.manifest().cluster_id(), fmt::format("{}{}", kHostRole, suffix)));
+    }
   }
 }
 
@@ -76,6 +80,20 @@ void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, Node
   WaitForNodes(directory.GetNodes(), NodeCondition::kHealthy, deadline);
   registration.WaitForHostReports(directory.GetNodes(kSwitchRole));
   registration.WaitForEtcdVotes();
+}
+
+// Whether a running switch's next process would start without its table.
+bool IsWipedByRestart(const Node& node) {
+  return node.role() == kSwitchRole && IsRunningNode(node) &&
+         (fs::is_empty(node.state_dir()) ||
+          FetchProblems({&node}, NodeCondition::kHealthy).front().find(kPrivateTableProblem) != std::string::npos);
+}
+
+void RestartWithWipe(const Node& node, Duration timeout) {
+  WaitForNodes({&node}, NodeCondition::kReplicated, BootClock::now() + timeout);
+  StopNodes({&node});
+  StartNodes({&node}, timeout);
+  WaitForNodes({&node}, NodeCondition::kReplicated, BootClock::now() + timeout);
 }
 
 // Takes the next step of reloading `node`, whose metrics are `page`. Returns true once the node has confirmed.
@@ -178,7 +196,11 @@ void RestartNodes(const NodeList& nodes, size_t batch_size, Duration timeout) {
            !IsControlPlaneNode(**next)) {
       batch.push_back(*next++);
     }
-    const NodeList remaining_nodes = HandOverSwitches(batch, timeout, /*inherits_output=*/false);
+    NodeList remaining_nodes = HandOverSwitches(batch, timeout, /*inherits_output=*/false);
+    for (const Node* node : SelectNodes(remaining_nodes, IsWipedByRestart)) {
+      RestartWithWipe(*node, timeout);
+      std::erase(remaining_nodes, node);
+    }
     StopNodes(remaining_nodes);
     StartNodes(remaining_nodes, timeout);
     WaitForNodes(batch, NodeCondition::kHealthy, BootClock::now() + timeout);

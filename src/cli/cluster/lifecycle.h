@@ -24,6 +24,7 @@ void StopNodes(const NodeList& nodes);
 // if a successor fails.
 NodeList HandOverSwitches(const NodeList& nodes, Duration timeout, bool inherits_output);
 // Restarts `nodes` in order, each once the one before is healthy; switches and hosts `batch_size` at a time.
+// A switch that will lose its table restarts alone, and only while its replicas are complete.
 void RestartNodes(const NodeList& nodes, size_t batch_size = 1, Duration timeout = kDefaultStartTimeout);
 // Restarts the local etcd members one at a time, for a setting that etcd reads only when it starts.
 void RestartRunningEtcdMembers(const ClusterDirectory& directory, Duration timeout);

@@ -10,6 +10,7 @@
 #include "cli/cluster/node_process.h"
 #include "common/command_error.h"
 #include "common/http_client.h"
+#include "common/metrics.h"
 #include "control/etcd/monitoring.h"
 
 namespace epochwall::cluster {
@@ -61,6 +62,7 @@ void CheckRunning(const Node& node) {
 }
 
 std::string GetProbeTarget(const Node& node, NodeCondition condition) {
+  if (condition == NodeCondition::kReplicated) return "/metrics";
   if (node.role() != kEtcdRole) return "/healthz";
   if (condition != NodeCondition::kHealthy) return "/metrics";  // Without a quorum, /health blocks.
   // One member's space alarm fails every member's check, and would stop the rolling restart that raises their quota.
@@ -70,6 +72,11 @@ std::string GetProbeTarget(const Node& node, NodeCondition condition) {
 
 std::string DescribeProblem(const Node& node, const HttpResponse& response, NodeCondition condition) {
   if (response.status != 0 && condition == NodeCondition::kListening) return "";
+  if (response.status == 200 && condition == NodeCondition::kReplicated) {
+    const bool is_replicated = FindMetricValue(response.body, "switch_restoring") == 0 &&
+                               FindMetricValue(response.body, "switch_missing_backups") == 0;
+    return is_replicated ? "" : "replicas are incomplete, so wiping a switch could end connections";
+  }
   const bool is_local_member = node.role() == kEtcdRole && !node.config_file().empty();
   if (response.status == 200) return is_local_member ? DescribeVotingProblem(node) : "";
   const std::string problem = response.body.substr(0, response.body.find('\n'));

@@ -13,6 +13,7 @@ enum class NodeCondition {
   kListening,  // Answers, perhaps with a problem.
   kJoined,     // The same, and an etcd member has its data and its vote, with or without a quorum.
   kHealthy,
+  kReplicated,  // A switch has restored its table, and its replicas and those that it holds are complete.
 };
 
 inline constexpr Duration kMonitoringTimeout = 3s;

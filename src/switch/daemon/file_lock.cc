@@ -5,17 +5,10 @@
 
 #include <thread>
 
-#include "common/clock.h"
-
 namespace epochwall::vswitch {
-namespace {
 
-constexpr Duration kLockTimeout = 2s;
-
-}  // namespace
-
-bool WaitForFileLock(const FileDescriptor& file) {
-  const Instant deadline = BootClock::now() + kLockTimeout;
+bool WaitForFileLock(const FileDescriptor& file, Duration timeout) {
+  const Instant deadline = BootClock::now() + timeout;
   while (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
     if (BootClock::now() >= deadline) return false;
     std::this_thread::sleep_for(1ms);

@@ -2,12 +2,16 @@
 
 #include <filesystem>
 
+#include "common/clock.h"
 #include "common/files.h"
 
 namespace epochwall::vswitch {
 
-// Takes an exclusive lock until `file` closes. Waits briefly for a killed predecessor to exit, then returns false.
-bool WaitForFileLock(const FileDescriptor& file);
+// Long enough for a killed predecessor to exit.
+inline constexpr Duration kLockTimeout = 2s;
+
+// Takes an exclusive lock until `file` closes. Returns false after `timeout`.
+bool WaitForFileLock(const FileDescriptor& file, Duration timeout = kLockTimeout);
 
 // As WaitForFileLock, but throws.
 FileDescriptor LockStateDirectory(const std::filesystem::path& directory);

@@ -1,18 +1,18 @@
 #include "switch/daemon/shared_segment.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <climits>
 
+#include "absl/cleanup/cleanup.h"
 #include "absl/strings/escaping.h"
 #include "common/atomic_file.h"
 #include "common/crypto.h"
 #include "common/logging.h"
-#include "common/segment_path.h"
 #include "switch/daemon/file_lock.h"
 
 namespace epochwall::vswitch {
@@ -20,10 +20,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Each can add two of the 65,530 mappings that a process may have.
+constexpr size_t kMaxPrivateMappingCount = 8192;
+
 struct Header {
   std::array<char, 8> magic = {'E', 'W', 'S', 'E', 'G', 'M', 'T', '\n'};
   uint32_t version = 1;
-  uint32_t is_orphan = 0;  // At the last scan.
+  uint32_t reserved = 0;
   std::array<char, 32> token{};
   std::array<char, PATH_MAX> token_path{};
 };
@@ -36,10 +39,6 @@ Header ReadHeader(const FileDescriptor& file) {
     return {};
   }
   return header;
-}
-
-bool WriteHeader(const FileDescriptor& file, const Header& header) {
-  return pwrite(file.get(), &header, sizeof(header), 0) == sizeof(header);
 }
 
 bool ContainsToken(const fs::path& path, const Header& header) {
@@ -66,24 +65,30 @@ void CreatePrivateDirectory(const fs::path& directory) {
   }
 }
 
-// Returns false if a scan has started within `interval`. Otherwise `marker` stays locked.
-bool StartScan(const FileDescriptor& marker, Duration interval) {
-  struct stat status{};
-  return flock(marker.get(), LOCK_EX | LOCK_NB) == 0 && fstat(marker.get(), &status) == 0 &&
-         std::chrono::abs(WallClock::now() - WallClock::from_time_t(status.st_mtime)) >= interval &&
-         futimens(marker.get(), nullptr) == 0;
+// The contents are destroyed before a new token is written, so a kill at any point leaves them current or absent.
+Header ResetFile(const FileDescriptor& file, const fs::path& token_path) {
+  if (ftruncate(file.get(), 0) != 0) ThrowSystemError("truncate");
+  Header header;
+  std::ranges::copy(absl::BytesToHexString(GenerateRandomBytes(header.token.size() / 2)), header.token.begin());
+  fs::remove(token_path);
+  WriteFileAtomically(token_path, {header.token.begin(), header.token.end()}, 0600, /*sync=*/false);
+  return header;
 }
 
-void RemoveIfOrphaned(const fs::path& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
-  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return;
-  Header header = ReadHeader(file);
-  const bool was_orphan = std::exchange(header.is_orphan, !ContainsToken(header.token_path.data(), header)) != 0;
-  if (was_orphan && header.is_orphan != 0) {
-    unlink(path.c_str());
-  } else {
-    WriteHeader(file, header);
+void WriteHeader(const FileDescriptor& file, Header header, const fs::path& token_path) {
+  header = {.token = header.token};
+  token_path.native().copy(header.token_path.data(), header.token_path.size() - 1);
+  if (!CallFallocate(file, 0, 0, SharedSegment::kPageSize) ||
+      pwrite(file.get(), &header, sizeof(header), 0) != sizeof(header)) {
+    ThrowSystemError("write the header");
   }
+}
+
+// A tmpfs without a size limit reports no blocks.
+bool HasRoom(const fs::path& directory, size_t byte_count) {
+  struct statvfs status{};
+  return statvfs(directory.c_str(), &status) == 0 &&
+         (status.f_blocks == 0 || status.f_bavail * status.f_frsize >= byte_count);
 }
 
 }  // namespace
@@ -95,28 +100,17 @@ SharedSegment::SharedSegment(fs::path path, const fs::path& token_path, size_t m
       max_size_(max_size) {
   try {
     if (!file_.is_open()) {
-      LockFile();
+      file_ = LockFile(kLockTimeout);
       CheckToken();
     }
   } catch (const std::system_error& error) {
     Invalidate(error.what());
     file_ = FileDescriptor();
   }
-  MapMemory();
+  mapping_ = MapMemory(file_);
 }
 
 SharedSegment::~SharedSegment() { munmap(mapping_, kHeaderSize + max_size_); }
-
-void SharedSegment::RemoveOrphans(const fs::path& directory, Duration interval) try {
-  CreatePrivateDirectory(directory);
-  const FileDescriptor marker = OpenFile(directory / "scan-time", O_RDWR | O_CREAT);
-  if (!StartScan(marker, interval)) return;
-  for (const fs::path& path : fs::directory_iterator(directory)) {
-    if (path.extension() == kSegmentExtension) RemoveIfOrphaned(path);
-  }
-} catch (const std::system_error& error) {
-  spdlog::debug("cannot scan for orphaned segments: {}", error.what());
-}
 
 bool SharedSegment::Allocate(size_t offset, size_t size) {
   if (offset + size > max_size_) return false;
@@ -124,6 +118,7 @@ bool SharedSegment::Allocate(size_t offset, size_t size) {
     Invalidate(std::generic_category().message(errno));
     has_abandoned_file_ = true;
   }
+  if (has_abandoned_file_ && offset < size_) ++private_mapping_count_;
   // Other workers may be writing to the pages that the file has, so those stay where they are.
   if (has_abandoned_file_ && mmap(mapping_ + kHeaderSize + offset, size, PROT_READ | PROT_WRITE,
                                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED) {
@@ -147,41 +142,83 @@ void SharedSegment::RefreshSize() {
   size_ = status.st_size - kHeaderSize;
 }
 
-void SharedSegment::LockFile() {
-  CreatePrivateDirectory(path_.parent_path());
-  // A scan may remove the file between open and flock.
-  for (struct stat status{}; status.st_nlink == 0;) {
-    file_ = OpenFile(path_, O_RDWR | O_CREAT);
-    if (!WaitForFileLock(file_)) throw std::runtime_error("another switch of this host is using " + path_.string());
-    if (fstat(file_.get(), &status) != 0) ThrowSystemError("read the status");
-  }
+bool SharedSegment::IsLinked() const {
+  struct stat status{};
+  return IsPersistent() && fstat(file_.get(), &status) == 0 && status.st_nlink > 0;
 }
 
-// The contents are destroyed before a new token is written, so a kill at any point leaves them current or absent.
+bool SharedSegment::Recreate(PageFilter is_allocated) {
+  size_t byte_count = kHeaderSize;
+  for (size_t page = 0; page < size_ / kPageSize; ++page) byte_count += is_allocated(page) ? kPageSize : 0;
+  bool has_new_file = false;
+  try {
+    if (private_mapping_count_ > kMaxPrivateMappingCount) MovePages(FileDescriptor(), is_allocated);
+    CreatePrivateDirectory(path_.parent_path());
+    // With less room a private table would soon be private again, and each move pauses forwarding.
+    if (!HasRoom(path_.parent_path(), IsPersistent() ? byte_count : 2 * byte_count)) return false;
+    FileDescriptor file = LockFile(Duration());
+    const Header header = ResetFile(file, token_path_);
+    has_new_file = true;
+    MovePages(std::move(file), is_allocated);
+    WriteHeader(file_, header, token_path_);  // Last, because it makes the contents valid.
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("cannot recreate {}: {}", path_.string(), error.what());
+    if (has_new_file) Invalidate(error.what());
+    return false;
+  }
+  spdlog::info("the connection table is in {} again", path_.string());
+  return true;
+}
+
+void SharedSegment::MovePages(FileDescriptor file, PageFilter is_allocated) {
+  if (file.is_open() && ftruncate(file.get(), static_cast<off_t>(kHeaderSize + size_)) != 0) ThrowSystemError("extend");
+  const size_t mapping_size = kHeaderSize + max_size_;
+  uint8_t* const copy = MapMemory(file);
+  absl::Cleanup unmap_copy = [&] { munmap(copy, mapping_size); };
+  for (size_t page = 0; page < size_ / kPageSize; ++page) {
+    if (!is_allocated(page)) continue;
+    const size_t offset = kHeaderSize + page * kPageSize;
+    if (file.is_open() && !CallFallocate(file, 0, offset, kPageSize)) ThrowSystemError("allocate");
+    std::copy_n(mapping_ + offset, kPageSize, copy + offset);
+  }
+  if (mremap(copy, mapping_size, mapping_size, MREMAP_MAYMOVE | MREMAP_FIXED, mapping_) == MAP_FAILED) {
+    ThrowSystemError("remap the connection table");
+  }
+  std::move(unmap_copy).Cancel();
+  file_ = std::move(file);
+  has_abandoned_file_ = false;
+  private_mapping_count_ = 0;
+}
+
+FileDescriptor SharedSegment::LockFile(Duration timeout) const {
+  CreatePrivateDirectory(path_.parent_path());
+  FileDescriptor file;
+  // The file may be removed between open and flock.
+  for (struct stat status{}; status.st_nlink == 0;) {
+    file = OpenFile(path_, O_RDWR | O_CREAT);
+    if (!WaitForFileLock(file, timeout))
+      throw std::runtime_error("another switch of this host is using " + path_.string());
+    if (fstat(file.get(), &status) != 0) ThrowSystemError("read the status");
+  }
+  return file;
+}
+
 void SharedSegment::CheckToken() {
   Header header = ReadHeader(file_);
   const fs::path previous_path = header.token_path.data();
   std::error_code ignored;
   const bool is_copy = !fs::equivalent(previous_path, token_path_, ignored) && ContainsToken(previous_path, header);
-  if (previous_path.empty() || is_copy || !ContainsToken(token_path_, header)) {
-    if (ftruncate(file_.get(), 0) != 0) ThrowSystemError("truncate");
-    std::ranges::copy(absl::BytesToHexString(GenerateRandomBytes(header.token.size() / 2)), header.token.begin());
-    fs::remove(token_path_);
-    WriteFileAtomically(token_path_, {header.token.begin(), header.token.end()}, 0600, /*sync=*/false);
-  }
-  header = {.token = header.token};
-  token_path_.native().copy(header.token_path.data(), header.token_path.size() - 1);
-  if (!CallFallocate(file_, 0, 0, kHeaderSize) || !WriteHeader(file_, header)) ThrowSystemError("write the header");
+  if (previous_path.empty() || is_copy || !ContainsToken(token_path_, header)) header = ResetFile(file_, token_path_);
+  WriteHeader(file_, header, token_path_);
   RefreshSize();
   max_size_ = std::max(max_size_, size_);
 }
 
-// Replaces any earlier mapping.
-void SharedSegment::MapMemory() {
-  const int flags = IsPersistent() ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
-  void* const address = mmap(nullptr, kHeaderSize + max_size_, PROT_READ | PROT_WRITE, flags, file_.get(), 0);
+uint8_t* SharedSegment::MapMemory(const FileDescriptor& file) const {
+  const int flags = file.is_open() ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+  void* const address = mmap(nullptr, kHeaderSize + max_size_, PROT_READ | PROT_WRITE, flags, file.get(), 0);
   if (address == MAP_FAILED) ThrowSystemError("map the connection table");
-  mapping_ = static_cast<uint8_t*>(address);
+  return static_cast<uint8_t*>(address);
 }
 
 // Either deletion is enough to keep the next process from attaching.

@@ -3,16 +3,18 @@
 // A host has one segment, named after its identity, so no second table of it can exist and become stale. state_dir has
 // only a random token, which the segment's header repeats. A start keeps the contents only if the two match, so
 // emptying state_dir wipes the switch. The header also names the token's file. That tells a copied state_dir, which is
-// a wipe, from a moved one, and lets any switch remove the segments of deleted clusters.
+// a wipe, from a moved one. No switch removes another's segment: a state_dir that seems deleted may have been moved,
+// or be in another mount namespace.
 //
 // Pages are allocated before they are used, because a store to a page for which tmpfs has no room raises SIGBUS. If
-// that or anything else fails, the segment and the token are deleted and the table grows in private memory.
-// See journal/shared-segment.md.
+// that or anything else fails, the segment and the token are deleted and the table grows in private memory until
+// Recreate succeeds. See journal/shared-segment.md.
 #pragma once
 
 #include <atomic>
 #include <filesystem>
 
+#include "absl/functional/function_ref.h"
 #include "common/clock.h"
 #include "common/files.h"
 #include "switch/conntrack/storage.h"
@@ -21,6 +23,8 @@ namespace epochwall::vswitch {
 
 class SharedSegment final : public conntrack::Storage {
  public:
+  using PageFilter = absl::FunctionRef<bool(size_t)>;
+
   // Throws if another process has the segment at `path`, or if a segment is unusable and cannot be invalidated.
   // `shared_file`, if open, is the locked segment of a running switch. Nothing is then checked or written, and only
   // GetMapping may be called until that switch has stopped writing and RefreshSize has been called.
@@ -28,11 +32,6 @@ class SharedSegment final : public conntrack::Storage {
                 FileDescriptor shared_file = FileDescriptor());
   SharedSegment(const SharedSegment&) = delete;
   ~SharedSegment() override;
-
-  // Removes the segments in `directory` that have had neither a process nor a token since a scan at least `interval`
-  // ago. The delay spares a state_dir that was moved, or that is in another mount namespace, while its switch restarts.
-  // Does nothing within `interval` of the previous scan by any process.
-  static void RemoveOrphans(const std::filesystem::path& directory, Duration interval);
 
   std::span<uint8_t> GetBytes() override { return {mapping_ + kHeaderSize, size_}; }
   size_t GetMaxSize() const override { return max_size_; }
@@ -45,19 +44,27 @@ class SharedSegment final : public conntrack::Storage {
   const FileDescriptor& file() const { return file_; }
   // False once the table is in private memory.
   bool IsPersistent() const { return file_.is_open() && !has_abandoned_file_; }
+  // Whether the next start would find this table. False also if the file was unlinked, as by systemd's RemoveIPC.
+  bool IsLinked() const;
+  // Moves the table to a new file at the segment's path, without changing its address. Returns false if that is not
+  // possible yet. `is_allocated` takes a page's index. No other thread may write to the table meanwhile.
+  bool Recreate(PageFilter is_allocated);
 
  private:
   static constexpr size_t kHeaderSize = kPageSize;
 
-  void LockFile();
+  FileDescriptor LockFile(Duration timeout) const;
   void CheckToken();
-  void MapMemory();
+  // Maps private memory if `file` is not open.
+  uint8_t* MapMemory(const FileDescriptor& file) const;
+  void MovePages(FileDescriptor file, PageFilter is_allocated);
   void Invalidate(std::string_view reason) const;
 
   std::filesystem::path path_;
   std::filesystem::path token_path_;
   FileDescriptor file_;
   std::atomic<bool> has_abandoned_file_ = false;  // It is deleted, but still mapped.
+  size_t private_mapping_count_ = 0;              // An upper bound on those that split the abandoned file's mapping.
   size_t size_ = 0;
   size_t max_size_;
   uint8_t* mapping_ = nullptr;

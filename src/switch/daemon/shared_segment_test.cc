@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "common/atomic_file.h"
 
@@ -65,7 +66,6 @@ class SharedSegmentTest : public testing::Test {
     stat(path_.c_str(), &status);
     return status.st_blocks * S_BLKSIZE;
   }
-  void Scan(Duration interval = 0s) const { SharedSegment::RemoveOrphans(segment_directory_, interval); }
 
   const fs::path directory_ = CreateTemporaryDirectory(testing::TempDir());
   const fs::path segment_directory_ = CreateTemporaryDirectory("/dev/shm/");
@@ -176,28 +176,56 @@ TEST_F(SharedSegmentTest, SegmentThatWasUnreachableForOneProcessIsDestroyed) {
   EXPECT_EQ(ReadMark(token_path_), kEmpty);
 }
 
-TEST_F(SharedSegmentTest, OrphanIsRemovedByTheSecondScan) {
-  fs::remove(token_path_);
-  Scan();
-  Scan(1h);
-  EXPECT_TRUE(fs::exists(path_));
-  Scan();
-  EXPECT_FALSE(fs::exists(path_));
+TEST_F(SharedSegmentTest, UnlinkedFileIsRecreatedWithoutItsFreePages) {
+  {
+    SharedSegment segment = Open(token_path_);
+    ASSERT_TRUE(segment.Allocate(kPageSize, kPageSize));
+    segment.Release(kPageSize, kPageSize);
+    const size_t allocated_size = GetAllocatedSize();
+    const std::span<uint8_t> bytes = segment.GetBytes();
+    fs::remove_all(segment_directory_);
+    EXPECT_FALSE(segment.IsLinked());
+    ASSERT_TRUE(segment.Recreate([](size_t page) { return page == 0; }));
+    EXPECT_TRUE(segment.IsLinked());
+    EXPECT_EQ(GetAllocatedSize(), allocated_size);
+    ++bytes.front();
+  }
+  EXPECT_EQ(ReadMark(token_path_), 8);
+  EXPECT_EQ(Open(token_path_).GetBytes().size(), 2 * kPageSize);
 }
 
-TEST_F(SharedSegmentTest, ScansKeepASegmentWithAProcessOrAToken) {
-  for (int round = 0; round < 2; ++round) {
-    fs::rename(token_path_, other_token_path_);
-    Scan();
-    fs::rename(other_token_path_, token_path_);
-    Scan();
+TEST_F(SharedSegmentTest, PrivateTableReturnsToAFileOnceThereIsRoom) {
+  const auto is_allocated = [](size_t) { return true; };
+  {
+    SharedSegment segment = Open(token_path_);
+    {
+      const FileSizeLimit limit(fs::file_size(path_));
+      ASSERT_TRUE(segment.Allocate(kPageSize, kPageSize));
+      segment.GetBytes().back() = 9;
+      EXPECT_FALSE(segment.Recreate(is_allocated));
+      EXPECT_FALSE(fs::exists(token_path_));
+    }
+    ASSERT_TRUE(segment.Recreate(is_allocated));
+    EXPECT_TRUE(segment.IsPersistent());
   }
-  SharedSegment segment = Open(token_path_);
-  EXPECT_EQ(segment.GetBytes().size(), kPageSize);
-  fs::remove(token_path_);
-  Scan();
-  Scan();
-  EXPECT_TRUE(fs::exists(path_));
+  EXPECT_EQ(ReadMark(token_path_), 7);
+  EXPECT_EQ(Open(token_path_).GetBytes().back(), 9);
+}
+
+TEST_F(SharedSegmentTest, ReusedPagesOfAnAbandonedFileDoNotExhaustTheMappings) {
+  constexpr size_t kPageCount = 20'000;
+  const auto count_mappings = [] {
+    std::ifstream maps("/proc/self/maps");
+    return std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
+  };
+  SharedSegment segment = Open(token_path_, (kPageCount + 1) * kPageSize);
+  fs::permissions(segment_directory_, fs::perms::all);
+  const FileSizeLimit limit(fs::file_size(path_));
+  for (size_t page = kPageCount; page > 0; page -= 2) ASSERT_TRUE(segment.Allocate(page * kPageSize, kPageSize));
+  const auto peak_count = count_mappings();
+  EXPECT_FALSE(segment.Recreate([](size_t page) { return page % 2 == 0; }));
+  EXPECT_GT(peak_count - count_mappings(), ptrdiff_t{kPageCount / 2});
+  EXPECT_EQ(segment.GetBytes().front(), 7);
 }
 
 TEST_F(SharedSegmentTest, SignalsDoNotFailAnAllocation) {

@@ -24,7 +24,7 @@ std::vector<packet::TunnelKey> ReadTunnelKeys(const proto::SwitchConfig& config)
 // Waking the storage thread for every edit would double the wake-ups that an edit causes across the fleet. It is woken
 // by the first poll after this delay instead, at the latest by a lease renewal.
 constexpr Duration kStorageDelay = 100ms;
-constexpr Duration kOrphanScanInterval = 60s;
+constexpr Duration kSegmentCheckInterval = 1s;
 constexpr Duration kImportPollInterval = 50ms;
 constexpr char kTokenFileName[] = "token";
 constexpr char kStateFileName[] = "connections";
@@ -100,7 +100,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
       cache_file_(GetStatePath(daemon, "policy")),
       links_(daemon.loop(), daemon.tls(), daemon.local_address()),
       import_timer_(daemon.loop()),
-      orphan_scan_timer_(daemon.loop()),
+      segment_check_timer_(daemon.loop()),
       poll_timer_(daemon.loop()) {
   arguments.takes_over ? TakeOver() : StartAlone();
   keeper_.Start();
@@ -119,17 +119,14 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
   });
   RegisterMonitoring();
   links_.Start(*this);
-  const auto remove_orphans = [this] {
-    storage_thread_->Post([] { SharedSegment::RemoveOrphans(GetSegmentDirectory(), kOrphanScanInterval); });
-  };
-  remove_orphans();
-  orphan_scan_timer_.StartPeriodic(kOrphanScanInterval, remove_orphans);
+  segment_check_timer_.StartPeriodic(kSegmentCheckInterval, [this] { RecreateSegmentIfLost(); });
   if (arguments.takes_over) FinishTakeover(arguments.pid_file);
 }
 
 void SwitchDaemon::Run() {
   const int signal_number = daemon_.Run();
   io_->Drain();
+  RecreateSegmentIfLost();
   signal_number == SIGINT ? keeper_.StoreSockets() : keeper_.StopKeeper();
 }
 
@@ -191,6 +188,14 @@ void SwitchDaemon::OpenSegment(FileDescriptor shared_file, size_t min_mapping_si
   segment_.emplace(GetSegmentPath(config.cluster_id, config.host_id), GetStatePath(daemon_, kTokenFileName),
                    std::max(min_mapping_size, datapath::Datapath::GetMaxStorageSize(config.max_entries)),
                    std::move(shared_file));
+}
+
+void SwitchDaemon::RecreateSegmentIfLost() {
+  if (segment_->IsLinked()) return;
+  const datapath::Datapath::ExclusiveAccess access(core_->datapath());
+  const conntrack::PageStore& pages = core_->datapath().GetTable().pages();
+  segment_->Recreate([&](size_t page) { return pages.IsAllocated(page); });
+  is_offered_segment_current_ = false;
 }
 
 void SwitchDaemon::StartAttachServer(FileDescriptor listener) {
@@ -310,8 +315,8 @@ void SwitchDaemon::RegisterMonitoring() {
 }
 
 std::vector<std::string> SwitchDaemon::ListOwnProblems() const {
-  if (segment_->IsPersistent()) return {};
-  return {"/dev/shm or state_dir was full or unusable: a restart will restore the connections from their replicas"};
+  if (segment_->IsLinked()) return {};
+  return {kPrivateTableProblem};
 }
 
 }  // namespace epochwall::vswitch

@@ -62,6 +62,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   // The arguments are a predecessor's.
   void OpenSegment(FileDescriptor shared_file = FileDescriptor(), size_t min_mapping_size = 0);
   SwitchCore::Dependencies GetCoreDependencies() { return {*segment_, cache_file_, *io_, links_, *this}; }
+  void RecreateSegmentIfLost();
   void StartAttachServer(FileDescriptor listener);
   void StartHandoverServer(FileDescriptor listener);
   void RemoveStateFileAfterImport();
@@ -92,7 +93,8 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   std::vector<packet::TunnelKey> reloaded_keys_;
   Timer import_timer_;
   uint64_t keys_fingerprint_ = 0;
-  Timer orphan_scan_timer_;
+  Timer segment_check_timer_;
+  bool is_offered_segment_current_ = false;
   Timer poll_timer_;
   std::atomic<Instant> poll_deadline_ = Instant::max();
   std::atomic<bool> is_finish_posted_ = false;

@@ -21,6 +21,7 @@ constexpr Duration kMaxFlushWait = 500us;
 void SwitchDaemon::MakeOffer(proto::HandoverOffer& offer, DescriptorList& descriptors) {
   offer.set_identity(identity_);
   if (segment_->IsPersistent()) offer.set_segment_descriptor(descriptors.Add(segment_->file()));
+  is_offered_segment_current_ = true;
   offer.set_max_segment_size(segment_->GetMapping().size());
   core_->TrackPageChanges();
 }
@@ -46,7 +47,7 @@ bool SwitchDaemon::ExportState(proto::HandoverState& state, DescriptorList& desc
   state.set_fragment_classes(ExportFragmentClasses());
   attach_server_->ExportState(*state.mutable_attachments(), descriptors);
   core_->ExportState(BootClock::now(), *state.mutable_core());
-  return segment_->IsPersistent() && !core_->datapath().GetStatus().has_pending_import;
+  return segment_->IsPersistent() && is_offered_segment_current_ && !core_->datapath().GetStatus().has_pending_import;
 }
 
 void SwitchDaemon::TakeOver() {

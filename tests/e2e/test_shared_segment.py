@@ -82,7 +82,7 @@ def test_restart_wipes_private_tables_one_by_one_and_only_with_replicas(start_cl
     process_id = cluster.get_process_id("switch-0")
     with cluster.keep_paused("switch-1"):
         pair.client.send(Connection(pair.client, pair.server, "udp").build_packet(True))
-        wait_until(lambda: cluster.fetch_metrics("switch-0")["epochwall_switch_missing_backups"], "a replica is missing")
+        wait_until(lambda: cluster.fetch_metrics("switch-0")["epochwall_switch_missing_backups"], "a replica lags")
         result = cluster.run_command("node", "restart", "switch-0", "--timeout", 3, check=False)
     assert result.returncode == 3 and "replicas" in result.stderr
     assert cluster.get_process_id("switch-0") == process_id

@@ -1,5 +1,6 @@
 """etcd members that fail or run out of space."""
 
+import json
 import os
 import shutil
 import ssl
@@ -12,7 +13,8 @@ import pytest
 
 from support.cluster import Cluster
 from support.control_plane import EditStream, edit_configs, find_etcd_leader
-from support.etcd import MEMBERS, bind_source_addresses, get_state_directory, try_create_network, wait_for_promotion
+from support.etcd import (MEMBERS, bind_source_addresses, fetch_members, get_state_directory, make_etcdctl_command,
+                          try_create_network, wait_for_promotion)
 from support.network import PrivateNetwork
 from support.waiting import wait_until
 
@@ -113,3 +115,25 @@ def test_edits_resume_when_disk_space_returns(small_disk: Path, start_cluster: C
     (small_disk / "filler").unlink()
     cluster.admin.create_resource("network")
     cluster.wait_until_healthy(*MEMBERS)
+
+
+def test_each_member_without_disk_space_raises_its_own_alarm(small_disk: Path,
+                                                             start_cluster: Callable[..., Cluster]) -> None:
+    """Otherwise writes resume on its full disk as soon as another member clears its alarm."""
+    cluster = start_cluster(0)
+    cluster.kill_nodes("etcd-0")
+    shutil.rmtree(get_state_directory(cluster, "etcd-0"))
+    get_state_directory(cluster, "etcd-0").symlink_to(small_disk)
+    cluster.run_command("node", "start", "etcd-0")
+    config_file = Path(cluster.get_node("etcd-1")["config_file"])
+    config = json.loads(config_file.read_text())
+    config["etcd"]["quota_bytes"] = 4096
+    config_file.write_text(json.dumps(config))
+    cluster.restart_nodes("etcd-1")
+    wait_until(lambda: try_create_network(cluster).status == 507, "etcd-1 has raised its alarm")
+
+    with open(small_disk / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(small_disk).free - (8 << 20))
+    list_alarms = make_etcdctl_command(cluster, "etcd-2", "alarm", "list")
+    member_id = next(member["id"] for member in fetch_members(cluster, "etcd-2") if member["name"] == "etcd-0")
+    wait_until(lambda: str(member_id) in subprocess.check_output(list_alarms, text=True), "etcd-0 raises its alarm")

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from support.api import Json
 from support.cluster import Cluster
 from support.connection import Connection
 from support.etcd import (MEMBERS, copy_state, fetch_members, get_state_directory, read_stamp_counter,
@@ -68,6 +69,39 @@ def test_switches_that_are_ahead_of_etcd_stop_edits_until_a_restore(start_cluste
     epoch = cluster.admin.create_resource("network")["epoch"]
     assert epoch > lost_epoch
     wait_for_switches(cluster, epoch)
+
+
+def test_a_diverged_switch_stops_edits_and_follows_the_restore(start_cluster: Callable[..., Cluster],
+                                                               tmp_path: Path) -> None:
+    """The only switch is down while etcd loses a port, so nothing keeps its number from going to another project."""
+    cluster = start_cluster(1)
+    first_tenant, second_tenant = Tenant(cluster), Tenant(cluster)
+    others = cluster.get_node_names("controller", "relay")
+
+    def create_port(tenant: Tenant) -> Json:
+        return cluster.admin.create_resource("port", **{
+            "project_id": tenant.api.project_id, "network_id": tenant.network_id, "binding:host_id": "host-0"})
+
+    wait_for_stamp(cluster, "etcd-2")
+    cluster.run_command("node", "stop", "etcd-2")
+    with run_on_second_disk(cluster, "etcd-0"):
+        lost_port = create_port(first_tenant)
+        wait_for_switches(cluster, lost_port["epoch"])
+        cluster.run_command("node", "stop", "switch-0")
+        cluster.kill_nodes("etcd-1", *others)
+    cluster.start_nodes("etcd-0", "etcd-2", *others)
+    port_number = create_port(second_tenant)["binding:vif_details"]["port_number"]
+    assert port_number == lost_port["binding:vif_details"]["port_number"]
+
+    cluster.start_nodes("switch-0")
+    wait_until(lambda: "the history of switch-0 has diverged" in cluster.run_command("status", check=False).stdout,
+               "status names the switch")
+    cluster.run_command("backup", tmp_path / "backup", "--accept-loss")
+    cluster.run_command("restore", tmp_path / "backup")
+    wait_for_switches(cluster, cluster.admin.create_resource("network")["epoch"])
+    cluster.wait_until_healthy("switch-0")
+    cluster.restart_nodes("switch-0")
+    cluster.wait_until_healthy("switch-0")
 
 
 def test_a_disk_from_before_a_bootstrap_rejoins(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:

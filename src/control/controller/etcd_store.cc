@@ -236,8 +236,8 @@ void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback
   };
   int max_attempt_count = is_barrier ? kMaxBarrierAttemptCount : kMaxWriteAttemptCount;
   // The usual attempts would all end before the first answer, and add to etcd's load.
-  if (const std::optional<Duration> latency = slow_commits_.FindSlowLatency(BootClock::now())) {
-    delay = 2 * *latency;
+  if (slow_commits_.IsSlow(BootClock::now())) {
+    delay = kWriteTimeout;
     max_attempt_count = 1;
   }
   const auto call = std::make_shared<HedgedCall<StoreWriteResult>>(*this, ListMemberIndexes(), delay, max_attempt_count,

@@ -1,8 +1,6 @@
 // Tells an etcd whose every commit is slow from one that has dropped a write or was paused once.
 #pragma once
 
-#include <optional>
-
 #include "common/clock.h"
 
 namespace epochwall::controller {
@@ -17,14 +15,14 @@ class SlowCommitDetector {
     }
     if (now >= expiry_time_) {
       first_answer_time_ = now;
-      latency_.reset();
+      is_slow_ = false;
     }
-    if (start_time >= first_answer_time_) latency_ = now - start_time;
+    is_slow_ |= start_time >= first_answer_time_;
     expiry_time_ = now + kExpiryDelay;
   }
 
-  // Returns nothing unless a write that started after a slow answer was slow too.
-  std::optional<Duration> FindSlowLatency(Instant now) const { return now < expiry_time_ ? latency_ : std::nullopt; }
+  // Whether a write that started after a slow answer was slow too.
+  bool IsSlow(Instant now) const { return is_slow_ && now < expiry_time_; }
 
  private:
   static constexpr Duration kMinSlowLatency = 500ms;
@@ -32,7 +30,7 @@ class SlowCommitDetector {
 
   Instant first_answer_time_;
   Instant expiry_time_ = Instant::min();
-  std::optional<Duration> latency_;
+  bool is_slow_ = false;
 };
 
 }  // namespace epochwall::controller

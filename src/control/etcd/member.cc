@@ -5,12 +5,17 @@
 #include <algorithm>
 #include <numeric>
 
+#include "common/clock.h"
 #include "control/etcd/certificate_names.h"
 
 namespace epochwall::etcd {
 namespace {
 
 constexpr int64_t kDefaultQuotaBytes = int64_t{8} << 30;
+
+Duration GetElectionTimeout(const proto::EtcdConfig& config) {
+  return config.election_timeout_milliseconds() == 0 ? 100ms : config.election_timeout_milliseconds() * 1ms;
+}
 
 }  // namespace
 
@@ -68,9 +73,9 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
       // etcd cannot bind its outgoing sockets, so a peer's source address need not be the one in its certificate.
       format_flag(6, "peer-skip-client-san-verification"),
 
-      // A new leader 100 to 200 ms after the last heartbeat. Pre-vote keeps a slow member from demoting a live leader.
+      // Pre-vote keeps a slow member from demoting a live leader.
       "--heartbeat-interval=20",
-      "--election-timeout=100",
+      fmt::format("--election-timeout={}", GetElectionTimeout(config_.etcd()) / 1ms),
       "--pre-vote",
       // The check refuses membership changes for 5 s after any peer connects. Adding a learner never changes the
       // quorum, and a member removes only itself, while it is down.

@@ -12,8 +12,7 @@ using ::testing::Contains;
 using ::testing::HasSubstr;
 using ::testing::Not;
 
-std::vector<std::string> BuildArguments(std::string_view version_output) {
-  proto::NodeConfig config;
+std::vector<std::string> BuildArguments(std::string_view version_output, proto::NodeConfig config = {}) {
   config.set_name("etcd-0");
   proto::EtcdMember& member = *config.mutable_etcd()->add_members();
   member.set_name("etcd-0");
@@ -27,6 +26,13 @@ TEST(MemberTest, FlagsFollowTheVersion) {
                                                               Contains("--experimental-compaction-batch-limit=200")));
   EXPECT_THAT(BuildArguments("etcd Version: 3.6.0-rc.1\n"), Not(Contains(HasSubstr("experimental"))));
   EXPECT_THAT(BuildArguments("etcd Version: 3.10.1\n"), Contains("--peer-skip-client-san-verification"));
+}
+
+TEST(MemberTest, ElectionTimeoutFollowsTheConfiguration) {
+  proto::NodeConfig config;
+  EXPECT_THAT(BuildArguments("etcd Version: 3.4.23\n", config), Contains("--election-timeout=100"));
+  config.mutable_etcd()->set_election_timeout_milliseconds(500);
+  EXPECT_THAT(BuildArguments("etcd Version: 3.4.23\n", config), Contains("--election-timeout=500"));
 }
 
 TEST(MemberTest, UnsupportedVersionIsNamed) {

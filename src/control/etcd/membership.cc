@@ -41,6 +41,17 @@ std::optional<Learner> MembershipClient::AddSelfAsLearner(int other_index) {
   return learner;
 }
 
+void MembershipClient::RemoveLearner(int other_index, int learner_index) {
+  const std::optional<rpc::MemberListResponse> list = FetchCurrentMembers(other_index);
+  if (!list) return;
+  for (const rpc::Member& listed : list->members()) {
+    if (!listed.is_learner() || member_.FindIndex(listed.peer_urls(0)) != learner_index) continue;
+    rpc::MemberRequest request;
+    request.set_id(listed.id());
+    client_.CallAndWait(other_index, kMemberRemove, request, kChangeTimeout);
+  }
+}
+
 // MemberList alone is answered from the member's own state, which may be stale.
 std::optional<rpc::MemberListResponse> MembershipClient::FetchCurrentMembers(int other_index) {
   if (!client_.CallAndWait(other_index, kDeleteRange, MakeBarrierRequest(), kReadTimeout)) return std::nullopt;

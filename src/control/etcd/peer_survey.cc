@@ -62,6 +62,15 @@ MemberState ParseMemberState(const json::value& body) {
           .member_id = body.at("member_id").to_number<uint64_t>()};
 }
 
+// Whether `view` has missed the rejoin of a running voter. Without a leader, it never catches up.
+bool IsViewOutdated(const Membership& view, const std::map<int, Membership>& views) {
+  return std::ranges::any_of(views, [&](const auto& entry) {
+    const auto& [index, own_view] = entry;
+    return view.contains(index) && own_view.contains(index) && view.at(index).is_voter && own_view.at(index).is_voter &&
+           view.at(index).id != own_view.at(index).id;
+  });
+}
+
 // `views` has each running member's. A learner that has not caught up does not know yet that it is one.
 std::optional<Membership> FindAgreedMembership(const std::map<int, Membership>& views) {
   std::optional<Membership> agreed;
@@ -69,7 +78,7 @@ std::optional<Membership> FindAgreedMembership(const std::map<int, Membership>& 
     const bool is_learner = std::ranges::any_of(views, [&](const auto& other) {
       return other.second.contains(view.first) && !other.second.at(view.first).is_voter;
     });
-    if (is_learner) continue;
+    if (is_learner || IsViewOutdated(view.second, views)) continue;
     if (agreed && *agreed != view.second) return std::nullopt;
     agreed = view.second;
   }

@@ -1,6 +1,7 @@
 #include "control/etcd/startup.h"
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "common/http_server.h"
@@ -27,6 +28,8 @@ constexpr Duration kRetryInterval = 100ms;
 // Lets a member that has just started replay its membership, and a leader without a quorum step down: while it leads,
 // it sends a commit index beyond the end of a shortened log, at which etcd panics.
 constexpr Duration kRepairDelay = 1s;
+// Much longer than a live learner is unreachable between its two etcd processes.
+constexpr Duration kSilentLearnerTimeout = 5s;
 
 class Startup {
  public:
@@ -79,6 +82,7 @@ class Startup {
     });
     for (;; loop_.RunFor(kRetryInterval)) {
       PeerSurvey survey = SurveyPeers(loop_, tls_, member_, GetState());
+      for (const int index : survey.ListRunningIndexes()) silence_start_times_.erase(index);
       DiskStamp stamp = stamp_;
       exchange.Update(survey, stamp.published);
       // Not by `survey`, in which a peer's stale membership can make a current disk look obsolete.
@@ -198,12 +202,24 @@ class Startup {
       if (!membership_.RemoveSelf(index)) continue;
       DiscardDisk();
       const std::optional<Learner> learner = membership_.AddSelfAsLearner(index);
-      if (!learner) continue;
+      if (!learner) {
+        RemoveSilentLearners(survey, index);
+        continue;
+      }
       spdlog::warn("state_dir {} was empty or old: rejoining as learner {:x}", config_.state_dir(), learner->member_id);
       learner_id_ = learner->member_id;
       return learner->member_indexes;
     }
     return std::nullopt;
+  }
+
+  // etcd accepts one learner at a time. A learner has no vote, and one that is removed rejoins at its next start.
+  void RemoveSilentLearners(const PeerSurvey& survey, int running_index) {
+    for (const int index : member_.ListOtherIndexes()) {
+      if (survey.members[index].phase != Phase::kUnreachable) continue;
+      const Instant silence_start = silence_start_times_.try_emplace(index, BootClock::now()).first->second;
+      if (BootClock::now() >= silence_start + kSilentLearnerTimeout) membership_.RemoveLearner(running_index, index);
+    }
   }
 
   void DiscardDisk() {
@@ -232,6 +248,7 @@ class Startup {
   std::optional<uint64_t> learner_id_;  // If the latest WaitForStart ended in a rejoin.
   bool needs_trial_start_ =
       false;  // The latest WaitForStart chose a disk on which etcd has not served since its last start.
+  std::map<int, Instant> silence_start_times_;  // By member index.
   Bootstrap bootstrap_{member_};
   std::string problem_ = "starting";
   RepairAction repair_action_ = RepairAction::kWaitForPeers;

@@ -64,10 +64,16 @@ void Subscriber::LimitReports(Epoch max_epoch) {
 }
 
 void Subscriber::FailUpdate(Instant now) {
+  const bool follows_restore =
+      GetGeneration(updates_.received().position.epoch) > GetGeneration(updates_.applied_epoch());
   updates_.DiscardUpdates();
   last_refusal_ = fmt::format("an update after epoch {} could not be applied", updates_.applied_epoch());
   if (subscribed_link_ != LinkId::kNone) CloseLink(now, subscribed_link_);
   next_attempt_ = now + lease::kRenewalInterval;  // The snapshots may fail too.
+  if (!follows_restore) return;
+  // If this switch's history had diverged, the restored policy may give one of its port numbers to another tenant.
+  updates_.AddRemovalOfTenants(now);
+  ApplyQueuedUpdate(now);
 }
 
 void Subscriber::SendAnswer(uint64_t query_id, std::string payload) {

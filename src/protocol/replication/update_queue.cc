@@ -75,4 +75,13 @@ void UpdateQueue::DiscardUpdates() {
   received_ = {applied_.position, {}};
 }
 
+void UpdateQueue::AddRemovalOfTenants(Instant now) {
+  if (applied_.scopes.size() <= 1) return;
+  QueuedUpdate queued;
+  *queued.update.mutable_position() = EncodePosition(applied_.position);
+  queued.update.set_base_epoch(applied_.position.epoch);
+  queued.update.mutable_scope_list()->add_scopes(ToNumber(ScopeId::kCluster));
+  Add(now, std::move(queued));
+}
+
 }  // namespace epochwall::replication

@@ -31,6 +31,8 @@ class UpdateQueue {
   bool FinishUpdate(Instant now);
   // Goes back to the applied position with no scope, so that a new subscription gets snapshots of all.
   void DiscardUpdates();
+  // After DiscardUpdates: queues an update that keeps the position, and removes every scope but the cluster's.
+  void AddRemovalOfTenants(Instant now);
 
   Epoch applied_epoch() const { return applied_.position.epoch; }
   const std::vector<uint64_t>& pending_scopes() const { return applied_.pending_scopes; }

@@ -54,4 +54,4 @@ Refusing it would end every connection of which one end lost its entry, which a 
 
 **An end that has lost its entry never gets it back.** The other end's entry may be that of an earlier connection on the
 tuple, and a copy would make it permanent. `tests/model` finds that fault both for asking and for learning from a header. The
-connection works on the remaining entry, which has three replicas.
+connection works on the remaining entry, which has three replicas. Its route is [learned](bug-core-one-wipe-ends-second-owner-connection.md).

@@ -6,9 +6,7 @@
 namespace epochwall::policy {
 namespace {
 
-std::pair<bool, PortId> GetRank(const Port& port) {
-  return {port.disabled || port.host_number == HostNumber{}, port.id};
-}
+std::pair<bool, PortId> GetRank(const Port& port) { return {!IsActive(port), port.id}; }
 
 uint64_t HashPrefix(NetworkId network, const IpPrefix& prefix) {
   return absl::HashOf(ToNumber(network) ^ uint64_t{prefix.length} << 56, prefix.address.high, prefix.address.low);
@@ -38,18 +36,25 @@ const Port* AddressIndex::Find(NetworkId network, const IpAddress& address) cons
   return nullptr;
 }
 
-bool AddressIndex::MayHaveSeveralOwners(NetworkId network, const IpAddress& address) const {
-  size_t owner_count = 0;
-  const auto count_owners = [&](uint8_t length) {
+std::vector<PortId> AddressIndex::ListOtherOwners(NetworkId network, const IpAddress& address, PortId excluded) const {
+  std::vector<PortId> ids;
+  const auto add_owners = [&](uint8_t length) {
     const uint64_t hash = HashPrefix(network, IpPrefix::FromAddress(address, length));
-    owners_.VisitFrom({hash, nullptr}, [&](const Owner& owner) { return owner.hash == hash && ++owner_count < 2; });
+    owners_.VisitFrom({hash, nullptr}, [&](const Owner& owner) {
+      if (owner.hash != hash || ids.size() == kMaxListedOwnerCount) return false;
+      const Port& port = *owner.port;
+      if (port.id != excluded && IsActive(port) && port.network == network && GetMatchLength(port, address) == length) {
+        ids.push_back(port.id);
+      }
+      return true;
+    });
   };
   const auto bit_count = static_cast<uint8_t>(GetBitCount(address.family));
-  count_owners(bit_count);
+  add_owners(bit_count);
   for (const auto& [length, count] : prefix_counts_) {
-    if (length < bit_count) count_owners(length);
+    if (length < bit_count) add_owners(length);
   }
-  return owner_count > 1;
+  return ids;
 }
 
 void AddressIndex::Update(std::span<const Port* const> removed, std::span<const Port* const> added) {

@@ -13,14 +13,18 @@
 
 namespace epochwall::policy {
 
+inline bool IsActive(const Port& port) { return !port.disabled && port.host_number != HostNumber{}; }
+
 // Of the longest of the port's prefixes that contains `address`, or -1.
 int GetMatchLength(const Port& port, const IpAddress& address);
 
 class AddressIndex {
  public:
+  static constexpr size_t kMaxListedOwnerCount = 16;
+
   const Port* Find(NetworkId network, const IpAddress& address) const;
-  // Also true if one port owns `address` through several prefixes.
-  bool MayHaveSeveralOwners(NetworkId network, const IpAddress& address) const;
+  // Up to kMaxListedOwnerCount bound and enabled owners other than `excluded`, by descending prefix length.
+  std::vector<PortId> ListOtherOwners(NetworkId network, const IpAddress& address, PortId excluded) const;
   // A port must outlive every copy of the index that has it.
   void Update(std::span<const Port* const> removed, std::span<const Port* const> added);
 

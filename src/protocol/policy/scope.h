@@ -47,8 +47,8 @@ class Scope {
   const Port* FindPortByAddress(NetworkId network, const IpAddress& address) const {
     return address_index_.Find(network, address);
   }
-  bool MayHaveSeveralOwners(NetworkId network, const IpAddress& address) const {
-    return address_index_.MayHaveSeveralOwners(network, address);
+  std::vector<PortId> ListOtherOwners(NetworkId network, const IpAddress& address, PortId excluded) const {
+    return address_index_.ListOtherOwners(network, address, excluded);
   }
   const Port* FindPort(PortId id) const;
   RuleMatch FindMatch(const RuleQuery& query) const {

@@ -177,9 +177,23 @@ std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlot
   if (has_connection) {
     core_.tracker.RecordPacket(port, slot, Sender::kRemote, packet.ip);
     if (!packet.key.key.IsTcp() && !packet.ip.is_icmp_error) core_.tracker.SelectOwner(port, packet.key, slot);
+    port.owner_hints.EraseHint(packet.key.key);
+  } else if (slot == kNoSlot && packet.header.Has(PacketHeader::kConfirmed) && !packet.ip.is_icmp_error) {
+    RecordOwner(packet);
   }
   Deliver(packet, {epoch, core_.context.leases.GetDeliveryExpiry(epoch)});
   return std::nullopt;
+}
+
+// For a packet that only its sender's entry has admitted.
+void Inbound::RecordOwner(const InboundPacket& packet) {
+  LocalPort& port = *packet.port;
+  const PortId owner = packet.header.source_port;
+  if (packet.ip.fragment == packet::FragmentKind::kLater ||
+      port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.source, owner).empty())
+    return;
+  port.owner_hints.RecordOwner(core_.context.now, packet.key.key, owner, packet.ip);
+  for (const Slot slot : table_.FindAll(*port.partition, packet.key)) table_.GetEntry(slot).flags |= Entry::kSharesKey;
 }
 
 std::optional<Refusal> Inbound::AwaitEarlierPackets(const InboundPacket& packet) {

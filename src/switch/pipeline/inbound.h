@@ -35,6 +35,7 @@ class Inbound {
   bool TryFastPath(const InboundPacket& packet);
   void ProcessSlowPath(const InboundPacket& packet);
   std::optional<Refusal> TryDeliver(const InboundPacket& packet, FlowSlots& flow);
+  void RecordOwner(const InboundPacket& packet);
   std::optional<Refusal> AwaitEarlierPackets(const InboundPacket& packet);
   std::optional<Refusal> CheckRestore(const InboundPacket& packet, const FlowSlots& flow);
   Requirement FindRequirement(const InboundPacket& packet, const FlowSlots& flow) const;

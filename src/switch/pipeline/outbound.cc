@@ -27,11 +27,14 @@ bool RefusesSyn(const conntrack::Table& table, const FlowSlots& flow, const IpPa
   return IsEmptyReset(ip) && AcknowledgesSyn(table, flow[EntryType::kReceivedSyn], ip);
 }
 
+bool IsActiveOwner(const Context& context, PortId id, const IpAddress& address) {
+  const policy::Port* remote = context.store.FindPort(id);
+  return remote != nullptr && policy::IsActive(*remote) && remote->OwnsAddress(address);
+}
+
 bool CanReceive(const Context& context, const LocalPort& port, const Entry& entry, const IpAddress& address) {
   if (entry.GetVerdictEpoch() > context.GetAppliedEpoch()) return entry.IsAllowed();
-  const policy::Port* remote = context.store.FindPort(entry.remote_port);
-  return remote != nullptr && !remote->disabled && remote->host_number != HostNumber{} &&
-         remote->OwnsAddress(address) && !HasLongerPrefixOwner(context, port, entry, address);
+  return IsActiveOwner(context, entry.remote_port, address) && !HasLongerPrefixOwner(context, port, entry, address);
 }
 
 }  // namespace
@@ -42,6 +45,11 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
     return context.table.GetEntry(slot).GetType() == EntryType::kReceivedSyn && MayConcernNote(ip) &&
            AcknowledgesSyn(context.table, slot, ip);
   };
+  if (const PortId hinted = port.owner_hints.FindOwner(context.now, ip);
+      hinted != PortId{} && (ip.tcp_flags & packet::kTcpSyn) == 0 && std::ranges::none_of(slots, answers_syn) &&
+      IsActiveOwner(context, hinted, ip.tuple.destination)) {
+    return hinted;
+  }
   // The usual case needs no address lookup.
   if (slots.size() == 1 && !ip.IsSyn()) {
     const Entry& entry = context.table.GetEntry(slots.front());
@@ -289,6 +297,11 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
     return;
   } else {
     refusal = TrySend(packet, flow, remote_port);
+    const bool has_owner = slot != kNoSlot || flow[EntryType::kSentSyn] != kNoSlot ||
+                           flow[EntryType::kReceivedSyn] != kNoSlot ||
+                           port.owner_hints.FindOwner(core_.context.now, ip) == remote_port;
+    const bool waits = refusal && refusal->timeout != Duration();
+    if (packet.key.key.IsTcp() && !has_owner && !waits && SendToOtherOwners(packet, remote_port)) return;
   }
   if (!refusal) return;
   refusal->may_be_overtaken = may_be_stray;
@@ -314,6 +327,7 @@ std::optional<Refusal> Outbound::TryOpen(const OutboundPacket& packet, FlowSlots
   const bool may_wait = refusal && refusal->timeout != Duration();
   if (!may_wait && ip.fragment != FragmentKind::kLater) port.tenant_shard->CountRuleHits(verdict.verdict);
   if (refusal) return refusal;
+  port.owner_hints.EraseHint(packet.key.key);
   PacketHeader header{.stamp = verdict.epoch,
                       .destination_port = remote_port,
                       .destination_binding = verdict.remote_binding,
@@ -338,13 +352,24 @@ std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, Flo
   return TrySend(packet, flow, remote_port);
 }
 
+// If this end has lost its entry, any owner of the address may have the connection. The others' switches drop the
+// segment.
+bool Outbound::SendToOtherOwners(const OutboundPacket& packet, PortId chosen_port) {
+  const LocalPort& port = *packet.port;
+  bool is_sent = false;
+  for (const PortId owner :
+       port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.destination, chosen_port))
+    is_sent |= !TrySend(packet, {}, owner);
+  return is_sent;
+}
+
 // The entry that a restore has yet to return may be that of the chosen port, or of another owner of the address.
-bool Outbound::NeedsRestoredEntry(const OutboundPacket& packet, Slot slot, bool may_pass) const {
+bool Outbound::NeedsRestoredEntry(const OutboundPacket& packet, Slot slot, PortId remote_port, bool may_pass) const {
   const LocalPort& port = *packet.port;
   if (port.replicas->IsRestored()) return false;
   if (may_pass && slot == kNoSlot) return true;
   if (may_pass && !table_.GetEntry(slot).HasMark(Entry::kPreviousOwner)) return false;
-  return port.policy->tenant->MayHaveSeveralOwners(port.network, packet.ip.tuple.destination);
+  return !port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.destination, remote_port).empty();
 }
 
 // Sends the packet with this end's entry, if there is one, unless the other end would certainly drop it.
@@ -376,7 +401,7 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
     }
     if (verdict.epoch == newest.epoch && verdict.IsAllowed()) allowed |= orientation;
   }
-  if (NeedsRestoredEntry(packet, slot, may_pass) && !RefusesSyn(table_, flow, packet.ip) &&
+  if (NeedsRestoredEntry(packet, slot, remote_port, may_pass) && !RefusesSyn(table_, flow, packet.ip) &&
       !port.replicas->AwaitRestore(packet.key.key)) {
     Refusal refusal = kRestoreWait;
     refusal.may_be_denied = (allowed & kSourceOpened) == 0;

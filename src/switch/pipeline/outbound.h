@@ -34,7 +34,9 @@ class Outbound {
   void ProcessSlowPath(const OutboundPacket& packet);
   std::optional<Refusal> TryOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port);
   std::optional<Refusal> TrySendSynAck(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port);
-  bool NeedsRestoredEntry(const OutboundPacket& packet, Slot slot, bool may_pass) const;
+  bool NeedsRestoredEntry(const OutboundPacket& packet, Slot slot, PortId remote_port, bool may_pass) const;
+  // Returns true if it sent the packet to any.
+  bool SendToOtherOwners(const OutboundPacket& packet, PortId chosen_port);
   std::optional<Refusal> TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port);
   void Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer);
   // Returns true if the packet waits.

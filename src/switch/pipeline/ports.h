@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "switch/pipeline/context.h"
 #include "switch/pipeline/fragments.h"
+#include "switch/pipeline/owner_hints.h"
 #include "switch/pipeline/tenant_classifier.h"
 #include "switch/replica/replicated_port.h"
 
@@ -54,6 +55,7 @@ struct LocalPort {
   const policy::Port* policy = nullptr;
   replica::ReplicatedPort* replicas = nullptr;
   std::unique_ptr<FragmentTracker> fragments;
+  OwnerHints owner_hints;
   Instant no_device_time = Instant::min();  // Of the last such drop.
 };
 

@@ -20,6 +20,14 @@ class SharedAddressTest : public FleetTest {
     std::swap(server, preferred);
     return is_connected;
   }
+  void ConnectAndLoseClientEntry() {
+    fleet.Run(200ms);
+    LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kPush; });
+    ASSERT_TRUE(ConnectInReverse());
+    WipeAndStart({0});
+    CutTunnels({});
+    fleet.Run(200ms);
+  }
   void SetPreferredEnabled(bool is_enabled) {
     proto::Change change = preferred.PutPort();
     change.mutable_put_port()->set_disabled(!is_enabled);
@@ -79,6 +87,41 @@ TEST_P(SharedAddressTest, PacketWaitsForItsEntryAlthoughThePreferredOwnerDeniesI
   fleet.Run(200ms);
   WipeAndStart({0});
   EXPECT_TRUE(PassesToServer());
+}
+
+class LostOwnerTest : public SharedAddressTest {};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(LostOwnerTest, !scenario.is_same_host);
+
+TEST_P(LostOwnerTest, RepliesReachTheOwnerThatRetainsTheConnection) {
+  ConnectAndLoseClientEntry();
+  ASSERT_TRUE(ListConnections(0).empty());
+  // A datagram that comes first looks like a new flow.
+  EXPECT_TRUE(Passes(client, GetParam().is_tcp ? server : preferred,
+                     Build(client, server, {kClientPort, kServerPort, kTcpAck})));
+  EXPECT_TRUE(PassesToClient());
+  const uint64_t drop_count = CountDrops(DropReason::kNoConnection);
+  EXPECT_TRUE(PassesToServer() && PassesToServer());
+  EXPECT_EQ(CountDrops(DropReason::kNoConnection), drop_count);
+  fleet.Commit(1, {client.DeleteRule(kIngress)});
+  EXPECT_FALSE(PassesToServer() || PassesToClient());
+}
+
+TEST_P(LostOwnerTest, RestoredEntryOfThePreviousOwnerDoesNotTakeTheReplies) {
+  ASSERT_TRUE(ConnectFromPreferred());
+  Revoke();
+  ConnectAndLoseClientEntry();
+  EXPECT_TRUE(PassesToClient() && PassesToServer() && PassesToServer());
+}
+
+TEST_P(LostOwnerTest, NewConnectionWithAnotherOwnerTakesTheReplies) {
+  ConnectAndLoseClientEntry();
+  ASSERT_TRUE(PassesToClient());
+  ASSERT_TRUE(ConnectFromPreferred());
+  if (!GetParam().is_tcp) return;
+  ASSERT_TRUE(Passes(server, client, Build(server, client, {kServerPort, kClientPort, kTcpAck, 7, 8})));
+  EXPECT_TRUE(
+      Passes(client, preferred, Build(client, server, {kClientPort, kServerPort, kTcpAck, sequence, sequence})));
 }
 
 EPOCHWALL_FLEET_SUITE(RoutingTest, !scenario.is_same_host);

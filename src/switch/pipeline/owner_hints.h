@@ -1,0 +1,48 @@
+// Which owner of a shared address a port's connection is with, where the port has lost its entry.
+//
+// A hint is learned from a delivered packet, and only routes the replies. It records no orientation, so it has no part
+// in a verdict. It may be forgotten at any time, because that owner's next packet brings it back.
+#pragma once
+
+#include "absl/container/flat_hash_map.h"
+#include "common/clock.h"
+#include "switch/conntrack/lifetime.h"
+
+namespace epochwall::datapath {
+
+class OwnerHints {
+ public:
+  void RecordOwner(Instant now, const conntrack::Key& key, PortId owner, const packet::IpPacket& received) {
+    if (hints_.size() == kMaxHintCount) hints_.clear();
+    hints_[key] = {owner, received.tcp_sequence, now + std::chrono::seconds(conntrack::kRepliedTimeoutSeconds)};
+  }
+  void EraseHint(const conntrack::Key& key) {
+    if (!hints_.empty()) hints_.erase(key);
+  }
+  // For a packet from the local VM. Returns 0 without a hint.
+  PortId FindOwner(Instant now, const packet::IpPacket& ip) const {
+    if (hints_.empty()) [[likely]]
+      return {};
+    const auto found = hints_.find(conntrack::Key::FromTuple(ip.tuple));
+    if (found == hints_.end() || found->second.expiry <= now) return {};
+    // A late segment from a previous owner must not divert the current connection.
+    const bool is_other_connection =
+        ip.tuple.protocol == IPPROTO_TCP &&
+        ip.tcp_acknowledgement - found->second.sequence + kMaxWindowSize > 2 * kMaxWindowSize;
+    return is_other_connection ? PortId{} : found->second.owner;
+  }
+
+ private:
+  static constexpr size_t kMaxHintCount = 7168;  // Fills a table of 8,192 slots, about 0.5 MB.
+  static constexpr uint32_t kMaxWindowSize = 1 << 20;
+
+  struct Hint {
+    PortId owner{};
+    uint32_t sequence = 0;
+    Instant expiry;
+  };
+
+  absl::flat_hash_map<conntrack::Key, Hint> hints_;
+};
+
+}  // namespace epochwall::datapath

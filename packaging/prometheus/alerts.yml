@@ -27,7 +27,7 @@ groups:
         annotations:
           summary: "No majority of etcd members has a leader, so edits are refused."
       - alert: EpochwallRelayQuorumLost
-        expr: avg(up{job="epochwall", role="relay"}) <= 0.5
+        expr: avg(up{job="epochwall", role="relay"}) <= 0.5 or avg(epochwall_controller_relay_up) <= 0.5
         for: 10s
         labels: {severity: critical}
         annotations:

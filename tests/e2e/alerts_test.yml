@@ -27,3 +27,31 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No controller is active, so edits are refused."}
+  # A partition among running nodes, and a dead switch.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="epochwall", role="relay", node="relay-0"}', values: 1 1 1}
+      - {series: 'epochwall_controller_relay_up{relay="relay-0"}', values: 1 0 0}
+      - {series: 'up{job="epochwall", role="etcd", node="etcd-0"}', values: 1 1 1}
+      - {series: 'etcd_server_has_leader{job="epochwall", node="etcd-0"}', values: 1 0 0}
+      - {series: 'up{job="epochwall", role="switch", node="switch-0"}', values: 1 0 0}
+      - {series: 'epochwall_healthy{role="switch", node="switch-0"}', values: 1 stale}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: EpochwallRelayQuorumLost}
+      - eval_time: 2m
+        alertname: EpochwallRelayQuorumLost
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No majority of relays is up, so edits wait."}
+      - {eval_time: 30s, alertname: EpochwallEtcdQuorumLost}
+      - eval_time: 2m
+        alertname: EpochwallEtcdQuorumLost
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No majority of etcd members has a leader, so edits are refused."}
+      - {eval_time: 30s, alertname: EpochwallSwitchesUnhealthy}
+      - eval_time: 2m
+        alertname: EpochwallSwitchesUnhealthy
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "More than 5% of the switches are unhealthy."}

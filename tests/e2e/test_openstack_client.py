@@ -3,10 +3,8 @@
 import json
 import os
 import shlex
-import socket
 import subprocess
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from typing import Any
 
 import openstack
@@ -16,6 +14,7 @@ from openstack.connection import Connection
 
 from support.api import ApiClient
 from support.cluster import Cluster
+from support.load_balancer import run_load_balancer
 from support.programs import BUILD_DIRECTORY, run_client
 
 
@@ -184,25 +183,12 @@ def test_sdk_manages_quotas(cluster: Cluster, project: ApiClient, network_api: A
 
 def test_command_works_through_haproxy_while_any_controller_is_down(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(1)
-    config_file = Path(__file__).resolve().parents[2] / "packaging" / "haproxy.cfg"
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"localhost:{listener.getsockname()[1]}"
-        cluster.run_command("rotate", "certificates", "--load-balancer", address)
-        assert f"OS_ENDPOINT=https://{address}\n" in (cluster.directory / "openrc").read_text()
-        environment = {"LISTEN_ADDRESS": f"fd@{listener.fileno()}", "CA_FILE": str(cluster.admin.ca_file),
-                       **{f"CONTROLLER_{index}": node["service_address"]
-                          for index, node in enumerate(cluster.get_nodes("controller"))}}
-        haproxy = subprocess.Popen(["/usr/sbin/haproxy", "-f", config_file], env=environment,
-                                   pass_fds=[listener.fileno()])
-    try:
+    with run_load_balancer(cluster):
         for name in cluster.get_node_names("controller"):
             cluster.kill_nodes(name)
             assert OpenStackCommand(cluster, None).run(f"network create {name} -f json")[0]["name"] == name
             cluster.start_nodes(name)
             cluster.wait_until_healthy(name)
-    finally:
-        haproxy.kill()
-        haproxy.wait()
     # The product's own client reads the same openrc, and needs no load balancer.
     subprocess.run(["bash", "-c", 'source "$0" && "$1" project list', cluster.directory / "openrc",
                     BUILD_DIRECTORY / "bin" / "epochwall"], check=True)

@@ -40,3 +40,33 @@ def test_a_machines_settings_survive_a_copy_of_its_directory(
     deployment.copy_directories()
     deployment.operator.run_command("node", "restart", "switch-0", "--state-dir", machine.directory)
     assert deployment.operator.fetch_metrics("switch-0")["epochwall_switch_max_connections"] == 6_000_000
+
+
+def list_relay_names(cluster: Cluster) -> set[str]:
+    return {relay["name"] for relay in cluster.admin.call("GET", "/v1/relays")["relays"]}
+
+
+def test_adding_a_switch_registers_no_removed_node(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2, "--relays", 5)
+    cluster.run_command("node", "stop", "relay-0", "switch-1")
+    cluster.run_command("relay", "remove", "relay-0")
+    cluster.run_command("host", "remove", "host-1")
+    cluster.run_command("node", "add", "switch")
+    assert "relay-0" not in list_relay_names(cluster)
+    assert [host["host_id"] for host in cluster.admin.call("GET", "/v1/hosts")["hosts"]] == ["host-0", "host-2"]
+
+
+def test_nodes_join_a_deployment_beside_stopped_ones(
+        private_network: PrivateNetwork, tmp_path: Path, adopt_cluster: Callable[[Path], Cluster]) -> None:
+    deployment = Deployment(tmp_path, 0, adopt_cluster, "  - {addresses: 127.5.0.3, roles: leaf}\n")
+    deployment.start()
+    operator = deployment.operator
+    deployment.machines["127.5.0.3"].stop()
+    for role, machine in (("switch", "127.5.0.20"), ("relay", "127.5.0.20"), ("relay", "127.5.0.21")):
+        operator.run_command("node", "add", role, "--machine", machine)
+    deployment.copy_directories()
+    deployment.machines["127.5.0.20"].start()
+
+    assert "etcd-2" in Cli(operator).run_failing(3, "up", "--timeout", 15).stderr
+    assert "host-4" in [host["host_id"] for host in operator.admin.call("GET", "/v1/hosts")["hosts"]]
+    assert list_relay_names(operator) == {f"relay-{index}" for index in range(4)}

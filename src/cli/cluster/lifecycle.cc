@@ -68,14 +68,23 @@ void StopUnlistedNodes(const ClusterDirectory& directory) {
 void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, NodeList& spawned_nodes) {
   const NodeList local_nodes = directory.GetLocalNodes();
   SpawnNodes(SelectNodes(local_nodes, IsControlPlaneNode), spawned_nodes);
-  WaitForNodes(SelectNodes(directory.GetNodes(), IsControlPlaneNode), NodeCondition::kListening, deadline);
+  WaitForNodes(SelectNodes(local_nodes, IsControlPlaneNode), NodeCondition::kListening, deadline);
+  RegistrationClient registration(directory, deadline);
+  const auto register_nodes = [&] {
+    registration.RegisterRelays(directory.GetNodes(kRelayRole));
+    registration.RegisterHosts(directory.GetNodes(kSwitchRole));
+  };
+  // A deployment's new nodes must join even if the wait for a stopped one fails below.
+  if (const NodeList controllers = directory.GetNodes(kControllerRole); local_nodes.empty()) {
+    WaitForNodes(controllers, NodeCondition::kHealthy, deadline, controllers.size() - 1);
+    register_nodes();
+  }
   NodeList storage_nodes = directory.GetNodes(kEtcdRole);
   std::ranges::copy(directory.GetNodes(kControllerRole), std::back_inserter(storage_nodes));
   WaitForNodes(storage_nodes, NodeCondition::kHealthy, deadline);
   RemoveRemoteBootstrapMarkers(directory);
-  RegistrationClient registration(directory, deadline);
-  registration.RegisterRelays();
-  registration.RegisterHosts();
+  WaitForNodes(SelectNodes(directory.GetNodes(), IsControlPlaneNode), NodeCondition::kListening, deadline);
+  register_nodes();
   SpawnNodes(SelectNodes(local_nodes, IsControlPlaneNode, false), spawned_nodes);
   WaitForNodes(directory.GetNodes(), NodeCondition::kHealthy, deadline);
   registration.WaitForHostReports(directory.GetNodes(kSwitchRole));

@@ -47,8 +47,10 @@ void StartAddedNodes(const ClusterDirectory& directory, const NodeList& nodes, D
   WriteNodeConfigs(directory, directory.GetLocalNodes());
   StartNodes(nodes, timeout);
   RegistrationClient registration(directory, deadline);
-  registration.RegisterRelays();
-  registration.RegisterHosts();
+  if (nodes.front()->role() == kRelayRole) registration.RegisterRelays(nodes);
+  NodeList switches = nodes;
+  std::erase_if(switches, [](const Node* node) { return node->role() != kSwitchRole; });
+  registration.RegisterHosts(switches);
   WaitForNodes(nodes, NodeCondition::kHealthy, deadline);
 }
 

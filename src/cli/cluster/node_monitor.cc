@@ -101,7 +101,7 @@ std::vector<HttpResponse> FetchMetrics(const NodeList& nodes, Duration timeout) 
   return FetchAll(nodes, [](const Node&) -> std::string { return "/metrics"; }, timeout);
 }
 
-void WaitForNodes(NodeList nodes, NodeCondition condition, Instant deadline) {
+void WaitForNodes(NodeList nodes, NodeCondition condition, Instant deadline, size_t tolerated_count) {
   Instant progress_time = BootClock::now() + kProgressDelay;
   while (true) {
     const std::vector<std::string> node_problems = FetchProblems(nodes, condition);
@@ -114,7 +114,7 @@ void WaitForNodes(NodeList nodes, NodeCondition condition, Instant deadline) {
       if (pending_nodes.size() > kMaxReportedNodes) continue;
       problems += fmt::format("\n  {} ({}): {}", nodes[i]->name(), nodes[i]->monitoring_address(), node_problems[i]);
     }
-    if (pending_nodes.empty()) return;
+    if (pending_nodes.size() <= tolerated_count) return;
     if (BootClock::now() >= deadline) {
       throw CommandError(ExitCode::kUnavailable,
                          fmt::format("{} nodes were not ready at the timeout:{}", pending_nodes.size(), problems));

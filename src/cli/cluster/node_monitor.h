@@ -24,6 +24,7 @@ std::vector<std::string> FetchProblems(const NodeList& nodes, NodeCondition cond
 std::vector<HttpResponse> FetchMetrics(const NodeList& nodes, Duration timeout = kMonitoringTimeout);
 
 // Throws CommandError at `deadline`, or as soon as one of `nodes` that is local has exited, quoting its log.
-void WaitForNodes(NodeList nodes, NodeCondition condition, Instant deadline);
+// Up to `tolerated_count` of them need not meet `condition`.
+void WaitForNodes(NodeList nodes, NodeCondition condition, Instant deadline, size_t tolerated_count = 0);
 
 }  // namespace epochwall::cluster

@@ -89,9 +89,8 @@ void RegistrationClient::UnbindPorts(const std::string& host_id) {
   }
 }
 
-void RegistrationClient::RegisterHosts() {
+void RegistrationClient::RegisterHosts(const NodeList& switches) {
   UnregisterReplacedHosts();
-  const NodeList switches = directory_.GetNodes(kSwitchRole);
   json::array hosts;
   for (const Node* node : switches) {
     hosts.push_back(
@@ -102,13 +101,14 @@ void RegistrationClient::RegisterHosts() {
   }
 }
 
-void RegistrationClient::RegisterRelays() {
+void RegistrationClient::RegisterRelays(const NodeList& nodes) {
   json::array relays = FetchRelays();
   // Until the set is stored it comes from the configuration files, which adding a relay rewrites.
   ReplaceRelays(relays);
   // One at a time, so that any majority of the old set overlaps any majority of the new.
-  for (const Node* node : directory_.GetNodes(kRelayRole)) {
+  for (const Node* node : nodes) {
     if (FindRelay(relays, *node) != relays.end()) continue;
+    if (!FetchProblems({node}, NodeCondition::kListening).front().empty()) continue;
     relays.push_back({{"name", node->name()}, {"address", node->service_address()}});
     ReplaceRelays(relays);
   }

@@ -16,9 +16,10 @@ class RegistrationClient {
  public:
   RegistrationClient(const ClusterDirectory& operator_directory, Instant deadline);
 
-  // Adds those of the directory's hosts and relays that the API lacks.
-  void RegisterHosts();
-  void RegisterRelays();
+  // These add those of the given nodes that the API lacks. A silent relay is left out: it would only enlarge the
+  // majority.
+  void RegisterHosts(const NodeList& switches);
+  void RegisterRelays(const NodeList& nodes);
   // Waits until the controller has heard from each of `switches`, which takes a moment after they are healthy.
   void WaitForHostReports(const NodeList& switches);
   // Waits until a controller finds that every etcd member votes. Only a member's own machine can ask it directly.

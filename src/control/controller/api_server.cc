@@ -30,9 +30,10 @@ void ApiServer::Drain(std::function<void()> callback) {
 }
 
 void ApiServer::HandleRequest(HttpRequest request, HttpServer::Responder respond) {
-  // HTTP's ping (RFC 9110, section 9.3.7). It passes through the sequencer's thread, which every request needs.
-  if (request.method == "OPTIONS" && request.target == "*") {
-    return daemon_loop_.Post([respond = std::move(respond)] { respond({.status = 200}); });
+  // A ping passes through the sequencer's thread, which every request needs.
+  if (IsPingRequest(request)) {
+    return daemon_loop_.Post([this, ping = std::make_shared<api::ParsedRequest>(std::move(request)),
+                              respond = std::move(respond)] { handler_(ping, respond); });
   }
   const auto exchange = std::make_shared<Exchange>(
       Exchange{api::ParsedRequest(std::move(request)), std::move(respond), BootClock::now()});

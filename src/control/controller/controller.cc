@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/cpu_time.h"
 #include "common/crypto.h"
 #include "common/logging.h"
 #include "common/token_files.h"
@@ -39,6 +40,7 @@ sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const api:
     options.checkpoint.min_log_bytes = config.controller().checkpoint_log_bytes();
   }
   options.is_controller_silent = [router](const std::string& name) { return router->IsControllerSilent(name); };
+  options.read_cpu_time = GetThreadCpuTime;
   return options;
 }
 
@@ -77,7 +79,10 @@ Controller::Controller(Daemon& daemon)
     });
   }));
   daemon.SetHealthCheck([this] { return sequencer_.log().DescribeProblem(BootClock::now()); });
-  daemon.AddMetricsSource([this](MetricsWriter& writer) { WriteMetrics(writer); });
+  daemon.AddMetricsSource([this](MetricsWriter& writer) {
+    WriteMetrics(writer);
+    WriteRelayMetrics(sequencer_.log(), writer);
+  });
   daemon.AddReloadHandler([this] { store_.client().Reconnect(); });
   daemon.AddReloadHandler([this] { LoadOperatorTokens(); });
   LoadOperatorTokens();
@@ -109,6 +114,7 @@ void Controller::LoadOperatorTokens() {
 }
 
 void Controller::HandleClientRequest(SharedRequest request, HttpServer::Responder respond) {
+  if (IsPingRequest(*request)) return respond(AnswerPing(sequencer_.log()));
   if (IsAttachmentRequest(*request)) return attachment_endpoint_.Serve(*request, std::move(respond));
   if (!IsHealthRequest(*request)) return Route(std::move(request), std::move(respond));
   // The operator's token is configuration, so checking it needs no current catalog.

@@ -46,6 +46,20 @@ json::array ListRelays(const replication::Replicator& replicator, const Certific
 
 }  // namespace
 
+bool IsPingRequest(const HttpRequest& request) { return request.method == "OPTIONS" && request.target == "*"; }
+
+HttpResponse AnswerPing(const sequencer::ReplicatedLog& log) {
+  return {.status = 200, .headers = {{"X-Epochwall-Ready", log.IsReady(BootClock::now()) ? "true" : "false"}}};
+}
+
+void WriteRelayMetrics(sequencer::ReplicatedLog& log, MetricsWriter& writer) {
+  if (!log.IsActive()) return;
+  for (const replication::RelayStatus& relay : log.replicator().ListRelayStatuses(BootClock::now())) {
+    writer.AddGauge("controller_relay_up", "1 if the active controller reaches the relay", relay.is_reachable,
+                    {{"relay", relay.name}});
+  }
+}
+
 bool IsHealthRequest(const HttpRequest& request) { return request.method == "GET" && request.target == "/v1/health"; }
 
 HttpResponse DescribeHealth(Daemon& daemon, sequencer::ReplicatedLog& log, const EtcdStore::MemberStatuses& statuses,

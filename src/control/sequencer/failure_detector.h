@@ -28,10 +28,15 @@ class FailureDetector {
   }
   // A barrier returned the same head.
   void NoteBarrier(Instant now) { barrier_time_ = now; }
+  // The active controller's thread used `cpu_time` without starting a write.
+  void NoteComputation(Instant now, Duration cpu_time) {
+    if (cpu_time >= kSuspicionTimeout) computation_end_ = now;
+  }
   // This controller was replaced although it is alive. If the cause is a long computation that every successor
-  // repeats, only a longer grace period ends the cycle.
+  // repeats, only a longer grace period ends the cycle. After a pause or a partition, a takeover must stay within 1 s.
   void NoteDemotion(Instant now) {
-    backoff_grace_period_ = std::min(2 * GetGracePeriod(now), kMaxGracePeriod);
+    const Duration limit = now < computation_end_ + kDemotionNoticeTime ? kMaxGracePeriod : 2 * kGracePeriod;
+    backoff_grace_period_ = std::min(2 * GetGracePeriod(now), limit);
     backoff_end_ = now + kBackoffDuration;
   }
 
@@ -47,12 +52,14 @@ class FailureDetector {
   static constexpr Duration kGracePeriod = 230ms;
   static constexpr Duration kMaxGracePeriod = 4800ms;
   static constexpr Duration kBackoffDuration = 10s;
+  static constexpr Duration kDemotionNoticeTime = 1s;
 
   Duration GetGracePeriod(Instant now) const { return now < backoff_end_ ? backoff_grace_period_ : kGracePeriod; }
 
   Instant head_change_time_;
   uint64_t term_ = 0;  // Of the last head change.
   std::optional<Instant> barrier_time_;
+  Instant computation_end_ = Instant::min();
   Instant backoff_end_ = Instant::min();
   Duration backoff_grace_period_{};
 };

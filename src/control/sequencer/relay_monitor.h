@@ -22,8 +22,14 @@ class RelayMonitor {
     if (message_times_.size() > relay_count / 2) request_time_ = now + kTakeoverDelay;
     return now >= request_time_;
   }
+  // A takeover must name the current head, so it loses to a stream of writes. Those pause for half of the time; in the
+  // other half reads are served, in case no standby runs.
+  bool ShouldPauseWrites(Instant now) const {
+    return now >= request_time_ && (now - request_time_) % (2 * kWritePause) < kWritePause;
+  }
 
  private:
+  static constexpr Duration kWritePause = 1s;
   // Relays report every 100 ms. The delay lets their messages catch up after a pause of this process.
   static constexpr Duration kSilenceTimeout = 250ms;
   static constexpr Duration kTakeoverDelay = 200ms;

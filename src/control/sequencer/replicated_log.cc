@@ -53,9 +53,11 @@ ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replica
       checkpointer_(options.checkpoint),
       standby_(options.controller_name, options.is_controller_silent, store, store_health_, replica_, replicator_),
       pipeline_(store, *this, options.max_outstanding_writes),
-      write_id_base_(DeriveWriteIdBase(options.catalog.random_seed)) {}
+      write_id_base_(DeriveWriteIdBase(options.catalog.random_seed)),
+      read_cpu_time_(options.read_cpu_time) {}
 
 bool ReplicatedLog::CanExecute(Instant now) const {
+  if (GetNewestHead().fields.requests_takeover() && relay_monitor_.ShouldPauseWrites(now)) return false;
   return is_active_ && !standby_.is_resigning() && CanWriteRecords() && !HasRecordsFromRelay() &&
          unwritten_byte_count_ < kMaxBatchBytes &&
          (pipeline_.empty() || now < pipeline_.oldest().start_time + kStalledWriteTimeout);
@@ -136,7 +138,14 @@ bool ReplicatedLog::CanWriteParts() const {
          uploader_.HasParts(!uploader_.HasBegunUpload() || MayBeginUpload());
 }
 
+void ReplicatedLog::MeasureComputation(Instant now) {
+  if (!read_cpu_time_) return;
+  const Duration previous_time = std::exchange(cpu_time_, read_cpu_time_());
+  if (is_active_) standby_.failure_detector().NoteComputation(now, cpu_time_ - previous_time);
+}
+
 void ReplicatedLog::StartWrite(Instant now) {
+  MeasureComputation(now);
   const Head& previous = GetNewestHead();
   PendingWrite write{.request = {.expected_head = previous.bytes},
                      .number = ++started_write_count_,
@@ -215,6 +224,7 @@ void ReplicatedLog::HandleRejectedWrite(Instant now, PendingWrite write, Epoch a
     return ConfirmActive(now, write, was_takeover_requested);
   }
   if (is_active_) {
+    MeasureComputation(now);
     SetActive(now, false);
     DiscardUnwritten(now, attempted_epoch);
     // A full store stops the heartbeat, so a takeover then does not show that the grace period is too short.
@@ -292,9 +302,17 @@ const std::string& ReplicatedLog::GetActiveController() const {
   return is_active_ ? controller_name_ : replica_.head().fields.active_controller();
 }
 
+bool ReplicatedLog::IsStoreSilent(Instant now) const {
+  return !store_health_.response_time || now >= *store_health_.response_time + kStoreSilenceTimeout;
+}
+
+bool ReplicatedLog::IsReady(Instant now) const {
+  return !IsStoreSilent(now) && (is_active_ || !standby_.IsActiveControllerUnreachable());
+}
+
 std::string ReplicatedLog::DescribeProblem(Instant now) const {
   if (!replica_.problem().empty()) return replica_.problem();
-  if (!store_health_.response_time || now >= *store_health_.response_time + kStoreSilenceTimeout)
+  if (IsStoreSilent(now))
     return is_active_ && pipeline_.has_lock_conflict() ? "a backup is being restored" : "etcd does not answer";
   if (store_health_.is_out_of_space) return "etcd is out of disk space or has reached its quota";
   if (!replica_.IsLoaded() || replica_.GetUnreadEntryCount() > kMaxHealthyLagEntryCount)
@@ -304,7 +322,8 @@ std::string ReplicatedLog::DescribeProblem(Instant now) const {
   if (replica_.head().fields.has_history_loss()) return DescribeHistoryLoss(replica_.head().fields.history_loss());
   if (is_active_) return "";
   const std::string& active_controller = GetActiveController();
-  return active_controller.empty() || active_controller == controller_name_ ? "no controller is active" : "";
+  if (active_controller.empty() || active_controller == controller_name_) return "no controller is active";
+  return standby_.IsActiveControllerUnreachable() ? "cannot reach the active controller, " + active_controller : "";
 }
 
 void ReplicatedLog::WriteMetrics(MetricsWriter& writer) const {

@@ -28,6 +28,7 @@ struct LogOptions {
   size_t max_outstanding_writes = 4;
   Standby::SilenceCheck is_controller_silent;  // Optional. It speeds up a takeover.
   replication::Worker* worker = nullptr;       // Optional. It raises the highest edit rate.
+  std::function<Duration()> read_cpu_time;     // Optional. Of the calling thread.
   // A request that needs more runs in the background. The default is about 0.3 ms, or 40 rules read or 15 written.
   uint64_t max_foreground_work = 12 << 10;
 };
@@ -58,6 +59,8 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   const std::string& GetActiveController() const;
   // What keeps this controller from serving edits, or an empty string.
   std::string DescribeProblem(Instant now) const;
+  // False while this controller can serve no request although another one might.
+  bool IsReady(Instant now) const;
   void WriteMetrics(MetricsWriter& writer) const;
 
   // Rises whenever the catalog is returned to the store's epoch, as it is at the end of each active period.
@@ -79,6 +82,8 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   bool MayBeginUpload() const { return !checkpointer_.IsReadyToBegin(replica_.catalog(), GetNewestHead().fields); }
   bool CanWriteRecords() const { return replicator_.CanWrite() && !GetNewestHead().fields.has_history_loss(); }
   bool CanWriteParts() const;
+  bool IsStoreSilent(Instant now) const;
+  void MeasureComputation(Instant now);
   void StartWrite(Instant now);
   size_t AddRecords(proto::StoreHead& head, PendingWrite& write);
   void ConfirmActive(Instant now, const PendingWrite& write, bool follows_takeover_request);
@@ -113,6 +118,8 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   Epoch relay_set_change_epoch_ = 0;
   uint64_t undo_count_ = 0;
   uint64_t write_id_base_;
+  std::function<Duration()> read_cpu_time_;
+  Duration cpu_time_{};  // At the start of the last write.
   uint64_t started_write_count_ = 0;
   uint64_t finished_write_number_ = 0;
   Instant heartbeat_time_;

@@ -10,6 +10,7 @@ constexpr Duration kExitReportLifetime = 500ms;
 // Gives precedence to a standby that has loaded the history.
 constexpr Duration kIncompleteStandbyDelay = 10ms;
 constexpr Duration kMaxRecentWriteAge = 500ms;
+constexpr Duration kUnreachableTimeout = 500ms;
 constexpr Duration kDamagedStoreRetryInterval = 500ms;
 
 }  // namespace
@@ -51,7 +52,7 @@ std::optional<TakeoverCause> Standby::FindTakeoverCause(Instant now) const {
   // Without a read after the exit, the write would probably expect an outdated head.
   const Instant min_read_time = exit_time_ + (replica_.catalog().IsHistoryLoaded() ? 0ms : kIncompleteStandbyDelay);
   if (HasActiveControllerExited(now) && read_start_time_ >= min_read_time) return TakeoverCause::kExit;
-  const bool is_silent = is_controller_silent_ && is_controller_silent_(head.active_controller());
+  const bool is_silent = IsActiveControllerSilent();
   if (!failure_detector_.HasFailed(now, is_silent)) return std::nullopt;
   return is_silent ? TakeoverCause::kSilence : TakeoverCause::kStall;
 }
@@ -68,6 +69,15 @@ bool Standby::HasActiveControllerExited(Instant now) const {
 
 bool Standby::HasSeenRecentWrite(Instant now) const { return now < head_advance_time_ + kMaxRecentWriteAge; }
 
+bool Standby::IsActiveControllerSilent() const {
+  return is_controller_silent_ && is_controller_silent_(replica_.head().fields.active_controller());
+}
+
+bool Standby::IsActiveControllerUnreachable() const {
+  return silence_start_time_ && head_advance_time_ >= *silence_start_time_ + kUnreachableTimeout &&
+         IsActiveControllerSilent();
+}
+
 Instant Standby::GetNextReadTime(Instant now) const {
   if (HasActiveControllerExited(now)) return now + kFailoverReadInterval;
   return std::clamp(failure_detector_.GetSuspicionTime(), now + kFailoverReadInterval, now + kReadInterval);
@@ -79,9 +89,15 @@ void Standby::HandleRead(Instant now, StoreReadResult result) {
   const uint64_t term = result.term;
   const std::string read_head = result.head;
   const uint64_t previous_sequence = replica_.head().fields.sequence();
+  const std::string previous_controller = replica_.head().fields.active_controller();
   const bool was_caught_up = replica_.IsCaughtUp();
   UpdateReplicator(now, replica_.ConsumeRead(std::move(result), /*defers_rows=*/true));
 
+  if (!IsActiveControllerSilent() || replica_.head().fields.active_controller() != previous_controller) {
+    silence_start_time_.reset();
+  } else if (!silence_start_time_) {
+    silence_start_time_ = now;
+  }
   const bool is_stale = !is_ok || read_head != replica_.head().bytes;
   if (replica_.head().fields.sequence() != previous_sequence) {
     failure_detector_.NoteHeadChange(now, term);

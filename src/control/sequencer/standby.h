@@ -46,6 +46,8 @@ class Standby {
   void Resign() { is_resigning_ = true; }
   // Whether reads have just shown the head advancing, so that etcd cannot have restarted from older disks since.
   bool HasSeenRecentWrite(Instant now) const;
+  // The active controller goes on writing, but does not answer this one.
+  bool IsActiveControllerUnreachable() const;
 
   bool is_resigning() const { return is_resigning_; }
   FailureDetector& failure_detector() { return failure_detector_; }
@@ -53,6 +55,7 @@ class Standby {
  private:
   Instant GetNextCallTime() const { return has_outstanding_barrier_ ? Instant::max() : next_call_time_; }
   std::optional<TakeoverCause> FindTakeoverCause(Instant now) const;
+  bool IsActiveControllerSilent() const;
   bool HasActiveControllerExited(Instant now) const;
   Instant GetNextReadTime(Instant now) const;
   void HandleRead(Instant now, StoreReadResult result);
@@ -72,6 +75,7 @@ class Standby {
   Instant next_call_time_ = Instant::min();
   Instant read_start_time_ = Instant::min();  // Of the last consumed read.
   Instant head_advance_time_ = Instant::min();
+  std::optional<Instant> silence_start_time_;  // Of the link to the active controller.
   std::string exited_controller_;
   Instant exit_time_ = Instant::min();
 };

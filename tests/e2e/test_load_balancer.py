@@ -1,0 +1,57 @@
+"""The packaged load balancer, and the health checks, beside a controller that has partly failed."""
+
+import http.client
+import ssl
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+from support.cluster import Cluster
+from support.control_plane import find_active_controller
+from support.load_balancer import run_load_balancer
+from support.network import PrivateNetwork
+from support.waiting import wait_until
+
+REQUEST_COUNT = 9
+
+
+def find_standby(cluster: Cluster) -> str:
+    active = find_active_controller(cluster)
+    return next(name for name in cluster.get_node_names("controller") if name != active)
+
+
+def send_requests(cluster: Cluster, url: str) -> set[int]:
+    """Return the statuses, with 0 for a closed connection. Raise TimeoutError if a request is left hanging."""
+    context = ssl.create_default_context(cafile=cluster.admin.ca_file)
+
+    def send_request(_: int) -> int:
+        with closing(http.client.HTTPSConnection(url.removeprefix("https://"), timeout=20, context=context)) as client:
+            try:
+                client.request("GET", "/v2.0/networks", headers={"X-Auth-Token": cluster.admin.token})
+                return client.getresponse().status
+            except (ConnectionError, ssl.SSLError):
+                return 0
+
+    with ThreadPoolExecutor(REQUEST_COUNT) as pool:
+        return set(pool.map(send_request, range(REQUEST_COUNT)))
+
+
+def test_a_paused_standby_leaves_no_client_hanging(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    with run_load_balancer(cluster) as url:
+        wait_until(lambda: send_requests(cluster, url) == {200}, "the load balancer serves requests")
+        with cluster.keep_paused(find_standby(cluster)):
+            wait_until(lambda: send_requests(cluster, url) == {200}, "the other controllers get every request")
+
+
+@pytest.mark.parametrize("unreachable_roles", [["controller"], ["controller", "etcd", "relay"]])
+def test_a_cut_off_standby_reports_it_and_gets_no_requests(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], unreachable_roles: list[str]) -> None:
+    cluster = start_cluster(1)
+    with run_load_balancer(cluster) as url:
+        standby = find_standby(cluster)
+        with private_network.partition(cluster, [standby], cluster.get_node_names(*unreachable_roles)):
+            wait_until(lambda: not cluster.is_healthy(standby), "the standby reports a problem")
+            wait_until(lambda: send_requests(cluster, url) == {200}, "the other controllers get every request")

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
 #include <thread>
 
 #include "absl/functional/function_ref.h"
+#include "absl/strings/str_split.h"
 #include "cli/cluster/etcd_votes.h"
 #include "cli/cluster/node_process.h"
 #include "common/command_error.h"
@@ -87,6 +89,14 @@ std::string DescribeProblem(const Node& node, const HttpResponse& response, Node
   return problem.empty() ? fmt::format("HTTP status {}", response.status) : problem;
 }
 
+// Tenants cause that, and a restart keeps the table, so no command can wait for it to end.
+bool IsOnlyTableFull(const std::string& problems) {
+  const std::vector<std::string> parts = absl::StrSplit(problems, "; ");
+  return std::ranges::all_of(parts, [](const std::string& part) {
+    return part.starts_with("the connection table is full") || part.starts_with("the connection table was full");
+  });
+}
+
 }  // namespace
 
 std::vector<std::string> FetchProblems(const NodeList& nodes, NodeCondition condition) {
@@ -109,7 +119,7 @@ void WaitForNodes(NodeList nodes, NodeCondition condition, Instant deadline, siz
     std::string problems;
     for (size_t i = 0; i < nodes.size(); ++i) {
       CheckRunning(*nodes[i]);
-      if (node_problems[i].empty()) continue;
+      if (node_problems[i].empty() || IsOnlyTableFull(node_problems[i])) continue;
       pending_nodes.push_back(nodes[i]);
       if (pending_nodes.size() > kMaxReportedNodes) continue;
       problems += fmt::format("\n  {} ({}): {}", nodes[i]->name(), nodes[i]->monitoring_address(), node_problems[i]);

@@ -19,7 +19,7 @@ class SourceSockets {
   SourceSockets(uint32_t address, bool separates_flow_classes)
       : address_(address), separates_flow_classes_(separates_flow_classes) {}
 
-  // The socket is closed with its last reference. It is not open if no port could be bound.
+  // The socket is closed with its last reference. It is not open if there is no port or descriptor to spare.
   std::shared_ptr<const FileDescriptor> ShareSocket(TenantId tenant, uint32_t flow_class);
   bool separates_flow_classes() const { return separates_flow_classes_; }
 

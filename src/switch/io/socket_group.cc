@@ -17,6 +17,10 @@ using datapath::kUnknownTenant;
 constexpr uint64_t kMinBacklog = 128;
 constexpr uint64_t kBacklogPerOverflowCheck = 4096;
 constexpr uint64_t kMaxMixedBacklog = 4096;
+// A tenant floods the shared queue if it sends this many times as much as another there.
+constexpr uint64_t kFloodRatio = 16;
+// The kernel charges a message more than this besides its bytes: its sk_buff and skb_shared_info.
+constexpr int64_t kMinMessageOverhead = 256;
 constexpr Duration kMaxBatchTime = 500us;
 constexpr Duration kRetryDelay = 10s;
 
@@ -145,15 +149,31 @@ bool SocketGroup::Receive(Instant now, size_t queue_index, std::vector<Datagram>
       [&](Endpoint source, packet::ByteSpan bytes) { datagrams.push_back({source, bytes, queue->receiver.ecn()}); },
       message_limit);
   message_count_ += queue->receiver.message_count();
-  last_read_ = {queue->index, successor != nullptr && !has_more};
-  if (last_read_.has_emptied_predecessor) successor->predecessor = nullptr;
   const std::span received = std::span(datagrams).subspan(old_size);
+  last_read_ = {queue->index, successor != nullptr && AdvancePredecessor(*successor, received, has_more)};
+  if (last_read_.has_emptied_predecessor) successor->predecessor = nullptr;
   // Other switches never mix tenants.
   if (!layout_.has_peer_messages && received.size() > queue->receiver.message_count()) FindMixedTenants(now, received);
   TrackBacklog(now, *queue, received, has_more);
-  if (has_more && queue == &GetSharedQueue()) ShedSharedBacklog(datagrams, old_size);
+  if (has_more && queue == &GetSharedQueue()) {
+    ShedSharedBacklog(datagrams, old_size);
+    ShedUnisolatedFloods(datagrams, old_size);
+  }
   CallOverflowHandler(std::move(lock));
   return has_more || successor != nullptr;
+}
+
+// Returns true once all that the predecessor held at its first read has been read. A flood may never let it run empty.
+bool SocketGroup::AdvancePredecessor(Queue& successor, std::span<const Datagram> datagrams, bool has_more) {
+  if (!has_more) return true;
+  std::optional<int64_t>& byte_count = successor.predecessor_byte_count;
+  if (!byte_count) {
+    byte_count = GetReceiveQueueSize(successor.predecessor->socket);
+    return false;
+  }
+  *byte_count -= kMinMessageOverhead * static_cast<int64_t>(successor.predecessor->receiver.message_count());
+  for (const Datagram& datagram : datagrams) *byte_count -= std::ssize(datagram.bytes);
+  return *byte_count <= 0;
 }
 
 void SocketGroup::CallOverflowHandler(std::unique_lock<AdaptiveMutex> lock) {
@@ -170,11 +190,39 @@ void SocketGroup::ShedSharedBacklog(std::vector<Datagram>& datagrams, size_t fir
         GetReceiveDropCount(queue->socket) == queue->reported_overflow_count) {
       continue;
     }
-    const auto is_shed = [&](const Datagram& datagram) { return FindTenant(datagram.bytes) == queue->account; };
-    const auto end = std::remove_if(datagrams.begin() + static_cast<ptrdiff_t>(first_index), datagrams.end(), is_shed);
-    if (end != datagrams.end()) overflows_.emplace_back(queue->account, datagrams.end() - end);
-    datagrams.erase(end, datagrams.end());
+    ShedTenant(queue->account, datagrams, first_index);
   }
+}
+
+// For a flooder that shares GSO messages, or whose keys do not fit the program. A queue that only shrinks, as after a
+// pause, needs no drops, so they start once it has grown by three quarters of the room that it had.
+void SocketGroup::ShedUnisolatedFloods(std::vector<Datagram>& datagrams, size_t first_index) {
+  uint64_t min_backlog = UINT64_MAX;
+  uint64_t max_backlog = 0;
+  for (const auto& [tenant, backlog] : shared_backlogs_) {
+    if (isolated_.contains(tenant)) continue;
+    min_backlog = std::min(min_backlog, backlog);
+    max_backlog = std::max(max_backlog, backlog);
+  }
+  // A light tenant's first datagram may still be far back in the queue.
+  const auto has_backlog = [&](const auto& entry) { return shared_backlogs_.contains(entry.first); };
+  if (max_backlog < kIsolationBacklog ||
+      (max_backlog / kFloodRatio < min_backlog && std::ranges::all_of(mixed_times_, has_backlog))) {
+    return;
+  }
+  const double usage = GetReceiveBufferUsage(GetSharedQueue().socket);
+  min_shared_usage_ = std::min(min_shared_usage_, usage);
+  if (usage < (3 + min_shared_usage_) / 4) return;
+  for (const auto& [tenant, backlog] : shared_backlogs_) {
+    if (backlog > max_backlog / 2 && !isolated_.contains(tenant)) ShedTenant(tenant, datagrams, first_index);
+  }
+}
+
+void SocketGroup::ShedTenant(TenantId tenant, std::vector<Datagram>& datagrams, size_t first_index) {
+  const auto is_shed = [&](const Datagram& datagram) { return FindTenant(datagram.bytes) == tenant; };
+  const auto end = std::remove_if(datagrams.begin() + static_cast<ptrdiff_t>(first_index), datagrams.end(), is_shed);
+  if (end != datagrams.end()) overflows_.emplace_back(tenant, datagrams.end() - end);
+  datagrams.erase(end, datagrams.end());
 }
 
 void SocketGroup::RecordBatchTime(size_t queue_index, Duration time) {
@@ -201,6 +249,7 @@ void SocketGroup::TrackBacklog(Instant now, Queue& queue, std::span<const Datagr
   if (!is_shared) return;
   shared_backlogs_.clear();
   mixed_backlog_ = 0;
+  min_shared_usage_ = 1;
 }
 
 TenantId SocketGroup::FindTenant(packet::ByteSpan datagram) const {
@@ -270,6 +319,7 @@ void SocketGroup::IsolateTenant(Instant now, TenantId tenant) try {
   free_indexes_.pop_back();
   queue.account = tenant;
   queue.predecessor = &GetSharedQueue();
+  queue.predecessor_byte_count.reset();
   queue.backlog_time = now;
 } catch (const std::system_error& error) {
   spdlog::warn("tenant {} stays in the shared queue: {}", ToNumber(tenant), error.what());
@@ -306,6 +356,7 @@ void SocketGroup::ReleaseTenant(TenantId tenant) {
   AttachStaleProgram();
   queue.predecessor = nullptr;
   GetSharedQueue().predecessor = &queue;
+  GetSharedQueue().predecessor_byte_count.reset();
 }
 
 void SocketGroup::ReportOverflow(Queue& queue) {
@@ -321,6 +372,7 @@ void SocketGroup::ReportOverflow(Queue& queue) {
   const uint64_t packet_count = std::llround(message_count * queue.mean_batch_size);
   const auto add_overflow = [&](TenantId tenant, uint64_t count) { overflows_.emplace_back(tenant, count); };
   if (&queue != &GetSharedQueue()) return add_overflow(queue.account, packet_count);
+  min_shared_usage_ = 0;  // A flooder loses datagrams anyway, so it may lose more to make room.
   if (!Apportion(packet_count, shared_backlogs_, add_overflow)) add_overflow(kUnknownTenant, packet_count);
 }
 

@@ -7,7 +7,8 @@
 // one.
 //
 // The kernel steers a GSO message whole. A tenant whose hypervisor puts its frames in one message with another's
-// therefore stays in the shared queue, or they would be reordered. If such tenants flood, the others leave instead.
+// therefore stays in the shared queue, or they would be reordered. If such tenants flood, the others leave instead,
+// and the reader drops the flooders' datagrams before the queue is full.
 // See journal/tenant-queues.md.
 //
 // One thread reads the queues. Another may export them, change the keys, maintain them and read the counts.
@@ -41,8 +42,8 @@ class SocketGroup {
   using OverflowHandler = std::function<void(TenantId tenant, uint64_t packet_count)>;
 
   struct Read {
-    size_t queue_index = 0;  // Of the queue that was asked for, or of a predecessor.
-    bool has_emptied_predecessor = false;
+    size_t queue_index = 0;                // Of the queue that was asked for, or of a predecessor.
+    bool has_emptied_predecessor = false;  // Of the datagrams that had to be read first.
   };
 
   using QueueList = google::protobuf::RepeatedPtrField<proto::ReceiveQueue>;
@@ -99,8 +100,9 @@ class SocketGroup {
     FileDescriptor socket;
     size_t index;
     TenantId account = kSharedAccount;
-    // Holds earlier datagrams of a tenant that has moved here, and is emptied first to keep them in order.
+    // Holds earlier datagrams of a tenant that has moved here, and is read first to keep them in order.
     Queue* predecessor = nullptr;
+    std::optional<int64_t> predecessor_byte_count;  // Bounds the buffer memory of those that are still unread.
     size_t message_limit = UdpReceiver::kMaxMessageCount;
     uint64_t backlog = 0;  // Since the queue was empty, or its overflow was reported.
     Instant backlog_time{};
@@ -121,10 +123,13 @@ class SocketGroup {
   Queue& AddQueue(FileDescriptor socket);
   Queue& GetSharedQueue() const { return *queues_[kSharedQueueIndex]; }
   TenantId FindTenant(packet::ByteSpan datagram) const;
+  static bool AdvancePredecessor(Queue& successor, std::span<const datapath::Datagram> datagrams, bool has_more);
   void TrackBacklog(Instant now, Queue& queue, std::span<const datapath::Datagram> datagrams, bool has_more);
   void FindMixedTenants(Instant now, std::span<const datapath::Datagram> datagrams);
   void AttributeSharedBacklog(Instant now, std::span<const datapath::Datagram> datagrams);
   void ShedSharedBacklog(std::vector<datapath::Datagram>& datagrams, size_t first_index);
+  void ShedUnisolatedFloods(std::vector<datapath::Datagram>& datagrams, size_t first_index);
+  void ShedTenant(TenantId tenant, std::vector<datapath::Datagram>& datagrams, size_t first_index);
   void IsolatePeerMessages(Instant now);
   void IsolateTenant(Instant now, TenantId tenant);
   void ReleaseTenant(TenantId tenant);
@@ -148,6 +153,7 @@ class SocketGroup {
   absl::flat_hash_map<TenantId, Instant> mixed_times_;  // When each was last in a message with another tenant.
   Backlogs shared_backlogs_;
   uint64_t mixed_backlog_ = 0;
+  double min_shared_usage_ = 1;  // The shared queue's least buffer usage, since it was empty.
   bool isolates_peer_messages_ = false;
   bool has_program_ = false;
   Instant retry_time_{};  // After a failure to isolate.

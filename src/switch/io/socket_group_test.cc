@@ -35,6 +35,15 @@ class SocketGroupTest : public testing::Test {
                 0);
     }
   }
+  void SendGsoMessage(const std::vector<uint32_t>& keys) {
+    SendQueue sender(client_, {.max_segment_size = 100});
+    for (const uint32_t key : keys) {
+      uint8_t* const bytes = sender.Reserve(GetLocalEndpoint(group_.GetSocket(0)), 12, 0);
+      std::fill_n(bytes, 12, 0);
+      packet::Store<uint32_t>(&bytes[4], key);
+    }
+    sender.Flush();
+  }
   bool ReceiveBatch(size_t queue_index) {
     std::vector<datapath::Datagram> datagrams;
     const bool has_more = group_.Receive(now_, queue_index, datagrams);
@@ -148,13 +157,7 @@ TEST_F(SocketGroupTest, TenantsThatShareGsoMessagesShareAQueueAndTheOthersLeaveI
   constexpr TenantId kThirdTenant{3};
   group_.AddKey(13, kThirdTenant);
   Flood(10);
-  SendQueue sender(client_, {.max_segment_size = 100});
-  for (const uint32_t key : {13, 10}) {
-    uint8_t* const bytes = sender.Reserve(GetLocalEndpoint(group_.GetSocket(0)), 12, 0);
-    std::fill_n(bytes, 12, 0);
-    packet::Store<uint32_t>(&bytes[4], key);
-  }
-  sender.Flush();
+  SendGsoMessage({13, 10});
   ASSERT_EQ(DrainQueue(kSharedQueueIndex), 2);
   Send(10, UdpReceiver::kMaxMessageCount);
   for (int round = 0; round < 200; ++round) {
@@ -166,6 +169,46 @@ TEST_F(SocketGroupTest, TenantsThatShareGsoMessagesShareAQueueAndTheOthersLeaveI
   EXPECT_EQ(FindAccount(10), kSharedAccount);
   EXPECT_EQ(FindAccount(13), kSharedAccount);
   EXPECT_EQ(FindAccount(11), kNeighbour);
+}
+
+TEST_F(SocketGroupTest, FlooderThatSharesGsoMessagesLosesOnlyItsOwnDatagrams) {
+  const int buffer_size = 2 << 20;
+  ASSERT_EQ(setsockopt(group_.GetSocket(0).get(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof buffer_size), 0);
+  std::vector<uint32_t> keys(64, 10);
+  keys.back() = 11;
+  size_t message_count = 0;
+  std::vector<datapath::Datagram> datagrams;
+  // Two datagrams arrive for each that is forwarded.
+  while (datagrams.size() < 400'000) {
+    for (; message_count < UdpReceiver::kMaxMessageCount + 2 * datagrams.size() / keys.size(); ++message_count)
+      SendGsoMessage(keys);
+    group_.Receive(now_, kSharedQueueIndex, datagrams);
+  }
+  while (group_.Receive(now_, kSharedQueueIndex, datagrams)) {
+  }
+  const auto get_key = [](const datapath::Datagram& datagram) { return packet::Load<uint32_t>(&datagram.bytes[4]); };
+  EXPECT_EQ(std::ranges::count(datagrams, 11, get_key), message_count);
+  EXPECT_THAT(overflow_counts_,
+              testing::ElementsAre(testing::Pair(kFlooder, message_count * keys.size() - datagrams.size())));
+}
+
+TEST_F(SocketGroupTest, TenantThatLeavesIsReadAlthoughTheSharedQueueNeverEmpties) {
+  group_.AddKey(13, TenantId{3});
+  SendGsoMessage({13, 10});
+  Send(10, kFloodSize);
+  while (group_.GetIsolatedTenantCount() == 0) {
+    Send(11);
+    Send(10, UdpReceiver::kMaxMessageCount - 1);
+    ASSERT_TRUE(ReceiveBatch(kSharedQueueIndex));
+  }
+  const uint32_t neighbour_sequence = sent_count_;
+  Send(11);
+  for (int round = 0; round < 200 && sequences_.back() != neighbour_sequence; ++round) {
+    Send(10, UdpReceiver::kMaxMessageCount);
+    ReceiveBatch(group_.queue_count() - 1);
+  }
+  ASSERT_EQ(sequences_.back(), neighbour_sequence);
+  EXPECT_THAT(sequences_, testing::Contains(neighbour_sequence - 1));
 }
 
 TEST_F(SocketGroupTest, OverflowIsChargedToTheFlooderAndSparesItsNeighbour) {

@@ -31,6 +31,13 @@ void SetBufferSize(const FileDescriptor& socket, int forcing_name, int plain_nam
   }
 }
 
+std::array<uint32_t, SK_MEMINFO_VARS> GetMemoryInfo(const FileDescriptor& socket) {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t length = sizeof values;
+  getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &length);
+  return values;
+}
+
 }  // namespace
 
 FileDescriptor OpenUdpSocket(Endpoint address, SocketRole role) {
@@ -73,11 +80,13 @@ Endpoint GetLocalEndpoint(const FileDescriptor& socket) {
   return Endpoint::FromSocketAddress(address);
 }
 
-uint32_t GetReceiveDropCount(const FileDescriptor& socket) {
-  std::array<uint32_t, SK_MEMINFO_VARS> values{};
-  socklen_t length = sizeof values;
-  getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &length);
-  return values[SK_MEMINFO_DROPS];
+uint32_t GetReceiveDropCount(const FileDescriptor& socket) { return GetMemoryInfo(socket)[SK_MEMINFO_DROPS]; }
+
+uint32_t GetReceiveQueueSize(const FileDescriptor& socket) { return GetMemoryInfo(socket)[SK_MEMINFO_RMEM_ALLOC]; }
+
+double GetReceiveBufferUsage(const FileDescriptor& socket) {
+  const auto values = GetMemoryInfo(socket);
+  return static_cast<double>(values[SK_MEMINFO_RMEM_ALLOC]) / std::max(values[SK_MEMINFO_RCVBUF], 1U);
 }
 
 // Memory from malloc could be resident already, and could stay so after it is freed.

@@ -33,6 +33,9 @@ size_t GetReceiveBufferSize(const FileDescriptor& socket);
 Endpoint GetLocalEndpoint(const FileDescriptor& socket);
 // Datagrams, or whole GRO messages, that the kernel dropped because the receive buffer was full.
 uint32_t GetReceiveDropCount(const FileDescriptor& socket);
+// The part of the receive buffer that is in use, in bytes and as a fraction.
+uint32_t GetReceiveQueueSize(const FileDescriptor& socket);
+double GetReceiveBufferUsage(const FileDescriptor& socket);
 
 // Reads one socket with recvmmsg, and adapts the number of messages per call to their size.
 class UdpReceiver {

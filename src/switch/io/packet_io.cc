@@ -15,8 +15,8 @@ constexpr Duration kDefaultCoalescingInterval = 200us;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kCleanupInterval = 60s;
 
-constexpr LinkLayout kVmLinkLayout{.key_offset = packet::kVmLinkHeaderSize - sizeof(uint32_t)};
-constexpr LinkLayout kTunnelLayout{.key_offset = packet::kNetworkLowBitsOffset, .has_peer_messages = true};
+constexpr LinkLayout kVmLinkLayout{.key_offset = packet::kVmLinkHeaderSize - kSteeringKeySize};
+constexpr LinkLayout kTunnelLayout{.key_offset = packet::kNetworkOffset, .has_peer_messages = true};
 
 Duration GetCoalescingInterval(const PacketIo::Options& options, size_t worker_count) {
   if (options.busy_poll_time > 0us) return 0us;
@@ -146,16 +146,16 @@ void PacketIo::AddPort(TenantId tenant, NetworkId network, PortId port) {
   ports_[port] = {tenant, network, tun_ports_.IsUp(port)};
   tun_ports_.SetTenant(port, tenant);
   tun_ports_.SetLocal(port, /*is_local=*/true);
-  vm_link_.AddKey(static_cast<uint32_t>(ToNumber(port)), tenant);
-  tunnel_.AddKey(static_cast<uint32_t>(ToNumber(network)), tenant);
+  vm_link_.AddKey(ToNumber(port), tenant);
+  tunnel_.AddKey(ToNumber(network), tenant);
 }
 
 void PacketIo::RemovePort(PortId port) {
   const auto removed = ports_.extract(port);
   if (!removed) return;
   tun_ports_.SetLocal(port, /*is_local=*/false);
-  vm_link_.RemoveKey(static_cast<uint32_t>(ToNumber(port)));
-  tunnel_.RemoveKey(static_cast<uint32_t>(ToNumber(removed.mapped().network)));
+  vm_link_.RemoveKey(ToNumber(port));
+  tunnel_.RemoveKey(ToNumber(removed.mapped().network));
 }
 
 DeviceState PacketIo::GetDeviceState(PortId port, Endpoint udp_address) {

@@ -23,6 +23,7 @@ constexpr uint64_t kFloodRatio = 16;
 constexpr int64_t kMinMessageOverhead = 256;
 constexpr Duration kMaxBatchTime = 500us;
 constexpr Duration kRetryDelay = 10s;
+constexpr uint64_t kKeyMask = (uint64_t{1} << 8 * kSteeringKeySize) - 1;
 
 uint64_t GetBacklogUnits(const Datagram& datagram) { return 1 + datagram.bytes.size() / 1024; }
 
@@ -86,16 +87,16 @@ SocketGroup::Queue& SocketGroup::AddQueue(FileDescriptor socket) {
                                                        /*reports_source=*/!layout_.has_peer_messages));
 }
 
-void SocketGroup::AddKey(uint32_t key, TenantId tenant) {
+void SocketGroup::AddKey(uint64_t key, TenantId tenant) {
   const std::lock_guard lock(mutex_);
-  if (keys_.try_emplace(key, Key{tenant}).first->second.reference_count++ == 0 && !isolated_.empty())
+  if (keys_.try_emplace(key & kKeyMask, Key{tenant}).first->second.reference_count++ == 0 && !isolated_.empty())
     is_program_stale_ = true;
 }
 
-void SocketGroup::RemoveKey(uint32_t key) {
+void SocketGroup::RemoveKey(uint64_t key) {
   const std::lock_guard lock(mutex_);
-  if (--keys_.at(key).reference_count > 0) return;
-  keys_.erase(key);
+  if (--keys_.at(key & kKeyMask).reference_count > 0) return;
+  keys_.erase(key & kKeyMask);
   if (!isolated_.empty()) is_program_stale_ = true;
 }
 
@@ -253,10 +254,11 @@ void SocketGroup::TrackBacklog(Instant now, Queue& queue, std::span<const Datagr
 }
 
 TenantId SocketGroup::FindTenant(packet::ByteSpan datagram) const {
-  if (datagram.size() < layout_.key_offset + sizeof(uint32_t)) return kUnknownTenant;
+  const size_t key_end = layout_.key_offset + kSteeringKeySize;
+  if (datagram.size() < key_end) return kUnknownTenant;
   if (layout_.has_peer_messages && (datagram[packet::kGeneveFlagsOffset] & packet::kGeneveControl) != 0)
     return kPeerMessageAccount;
-  const auto found = keys_.find(packet::Load<uint32_t>(&datagram[layout_.key_offset]));
+  const auto found = keys_.find(packet::Load<uint64_t>(&datagram[key_end - sizeof(uint64_t)]) & kKeyMask);
   return found != keys_.end() ? found->second.tenant : kUnknownTenant;
 }
 

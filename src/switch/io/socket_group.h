@@ -60,8 +60,8 @@ class SocketGroup {
   bool TakeExportChange() { return has_export_changed_ && has_export_changed_.exchange(false); }
 
   // A key may be added several times, and must then be removed as often.
-  void AddKey(uint32_t key, TenantId tenant);
-  void RemoveKey(uint32_t key);
+  void AddKey(uint64_t key, TenantId tenant);
+  void RemoveKey(uint64_t key);
   // Must follow those two.
   void UpdateSteering();
 
@@ -148,7 +148,7 @@ class SocketGroup {
   const OverflowHandler on_overflow_;
   std::vector<std::unique_ptr<Queue>> queues_;
   std::vector<uint32_t> free_indexes_;
-  absl::flat_hash_map<uint32_t, Key> keys_;
+  absl::flat_hash_map<uint64_t, Key> keys_;
   absl::flat_hash_map<TenantId, uint32_t> isolated_;    // To the queue's index.
   absl::flat_hash_map<TenantId, Instant> mixed_times_;  // When each was last in a message with another tenant.
   Backlogs shared_backlogs_;

@@ -15,21 +15,21 @@ constexpr TenantId kFlooder{1};
 constexpr TenantId kNeighbour{2};
 constexpr size_t kFloodSize = SocketGroup::kIsolationBacklog + 100;
 
-// A datagram is Geneve's first two bytes, 2 unused ones, the key and a sequence number.
+// A datagram is Geneve's first two bytes, 3 unused ones, the key and a sequence number.
 class SocketGroupTest : public testing::Test {
  protected:
-  explicit SocketGroupTest(bool has_peer_messages = false) : layout_{4, has_peer_messages} {
+  explicit SocketGroupTest(bool has_peer_messages = false) : layout_{5, has_peer_messages} {
     group_.AddKey(10, kFlooder);
     group_.AddKey(11, kNeighbour);
     group_.AddKey(12, kFlooder);
   }
 
-  void Send(uint32_t key, size_t count = 1, uint8_t flags = 0) {
+  void Send(uint64_t key, size_t count = 1, uint8_t flags = 0) {
     const sockaddr_in address = GetLocalEndpoint(group_.GetSocket(0)).ToSocketAddress();
     for (size_t index = 0; index < count; ++index) {
-      std::array<uint8_t, 12> bytes{0, flags};
-      packet::Store<uint32_t>(&bytes[4], key);
-      packet::Store<uint32_t>(&bytes[8], sent_count_++);
+      std::array<uint8_t, 16> bytes{0, flags};
+      packet::Store<uint64_t>(&bytes[4], key);
+      packet::Store<uint32_t>(&bytes[12], sent_count_++);
       ASSERT_GT(sendto(client_.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&address),
                        sizeof address),
                 0);
@@ -38,16 +38,16 @@ class SocketGroupTest : public testing::Test {
   void SendGsoMessage(const std::vector<uint32_t>& keys) {
     SendQueue sender(client_, {.max_segment_size = 100});
     for (const uint32_t key : keys) {
-      uint8_t* const bytes = sender.Reserve(GetLocalEndpoint(group_.GetSocket(0)), 12, 0);
-      std::fill_n(bytes, 12, 0);
-      packet::Store<uint32_t>(&bytes[4], key);
+      uint8_t* const bytes = sender.Reserve(GetLocalEndpoint(group_.GetSocket(0)), 16, 0);
+      std::fill_n(bytes, 16, 0);
+      packet::Store<uint64_t>(&bytes[4], key);
     }
     sender.Flush();
   }
   bool ReceiveBatch(size_t queue_index) {
     std::vector<datapath::Datagram> datagrams;
     const bool has_more = group_.Receive(now_, queue_index, datagrams);
-    for (const auto& datagram : datagrams) sequences_.push_back(packet::Load<uint32_t>(&datagram.bytes[8]));
+    for (const auto& datagram : datagrams) sequences_.push_back(packet::Load<uint32_t>(&datagram.bytes[12]));
     return has_more;
   }
   size_t DrainQueue(size_t queue_index) {
@@ -56,12 +56,12 @@ class SocketGroupTest : public testing::Test {
     }
     return sequences_.size() - old_size;
   }
-  void Flood(uint32_t key) {
+  void Flood(uint64_t key) {
     Send(key, kFloodSize);
     DrainQueue(kSharedQueueIndex);
   }
   // Of the queue that receives a datagram with this key.
-  TenantId FindAccount(uint32_t key, uint8_t flags = 0) {
+  TenantId FindAccount(uint64_t key, uint8_t flags = 0) {
     Send(key, 1, flags);
     size_t index = 0;
     while (index < group_.queue_count() && DrainQueue(index) == 0) ++index;
@@ -110,6 +110,16 @@ TEST_F(SocketGroupTest, FloodOfUnknownKeysLeavesTheSharedQueue) {
   Flood(99);
   EXPECT_EQ(FindAccount(5), datapath::kUnknownTenant);
   EXPECT_EQ(FindAccount(11), kSharedAccount);
+}
+
+TEST_F(SocketGroupTest, KeysOfDifferentGenerationsDoNotCollide) {
+  constexpr uint64_t kGeneration = uint64_t{1} << 44;
+  group_.AddKey(kGeneration + 10, kNeighbour);
+  group_.AddKey(kGeneration + 11, kFlooder);
+  Flood(kGeneration + 11);
+  for (const uint64_t key : {uint64_t{10}, kGeneration + 11}) EXPECT_EQ(FindAccount(key), kFlooder) << key;
+  for (const uint64_t key : {uint64_t{11}, kGeneration + 10, kGeneration + 12, 2 * kGeneration + 10})
+    EXPECT_EQ(FindAccount(key), kSharedAccount) << key;
 }
 
 TEST_F(SocketGroupTest, NoneOfManyInterleavedKeysIsInAnotherTenantsQueue) {
@@ -186,7 +196,7 @@ TEST_F(SocketGroupTest, FlooderThatSharesGsoMessagesLosesOnlyItsOwnDatagrams) {
   }
   while (group_.Receive(now_, kSharedQueueIndex, datagrams)) {
   }
-  const auto get_key = [](const datapath::Datagram& datagram) { return packet::Load<uint32_t>(&datagram.bytes[4]); };
+  const auto get_key = [](const datapath::Datagram& datagram) { return packet::Load<uint64_t>(&datagram.bytes[4]); };
   EXPECT_EQ(std::ranges::count(datagrams, 11, get_key), message_count);
   EXPECT_THAT(overflow_counts_,
               testing::ElementsAre(testing::Pair(kFlooder, message_count * keys.size() - datagrams.size())));

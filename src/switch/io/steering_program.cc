@@ -15,7 +15,9 @@ struct Range {
   uint32_t queue_index;
 };
 
-// The result covers every key.
+uint32_t GetHighWord(const SteeringRule& rule) { return rule.key >> 32; }
+
+// `rules` have the same high word. The result covers every low word.
 std::vector<Range> MergeIntoRanges(std::span<const SteeringRule> rules, std::optional<uint32_t> default_index) {
   std::vector<Range> ranges;
   const auto extend_to = [&](uint32_t last_key, uint32_t queue_index) {
@@ -24,8 +26,9 @@ std::vector<Range> MergeIntoRanges(std::span<const SteeringRule> rules, std::opt
     ranges.push_back({last_key, queue_index});
   };
   for (const SteeringRule& rule : rules) {
-    if (default_index && rule.key > 0) extend_to(rule.key - 1, *default_index);
-    extend_to(rule.key, rule.queue_index);
+    const auto low_word = static_cast<uint32_t>(rule.key);
+    if (default_index && low_word > 0) extend_to(low_word - 1, *default_index);
+    extend_to(low_word, rule.queue_index);
   }
   extend_to(UINT32_MAX, default_index.value_or(kSharedQueueIndex));
   return ranges;
@@ -50,18 +53,29 @@ std::vector<sock_filter> BuildSteeringProgram(LinkLayout layout, std::span<const
     add(BPF_JMP | BPF_JSET, packet::kGeneveControl, 0, 1);
     add(BPF_RET, kPeerMessageQueueIndex);
   }
-  require_size(layout.key_offset + sizeof(uint32_t));
+  require_size(layout.key_offset + kSteeringKeySize);
   add(BPF_LD | BPF_ABS, layout.key_offset);
-  const std::vector<Range> ranges = MergeIntoRanges(rules, default_index);
-  for (size_t first = 0; first < ranges.size(); first += kRangesPerBlock) {
-    const std::span block = std::span(ranges).subspan(first, std::min(kRangesPerBlock, ranges.size() - first));
-    add(BPF_JMP | BPF_JGT, block.back().last_key, 2 * block.size());
-    for (const Range& range : block) {
-      add(BPF_JMP | BPF_JGT, range.last_key, 1);
-      add(BPF_RET, range.queue_index);
+  add(BPF_ALU | BPF_RSH, 8 * (sizeof(uint64_t) - kSteeringKeySize));
+  while (!rules.empty()) {
+    const uint32_t high_word = GetHighWord(rules.front());
+    const size_t rule_count = std::ranges::upper_bound(rules, high_word, {}, GetHighWord) - rules.begin();
+    const std::vector<Range> ranges = MergeIntoRanges(rules.first(rule_count), default_index);
+    rules = rules.subspan(rule_count);
+    add(BPF_JMP | BPF_JEQ, high_word, 1);
+    const size_t jump_index = program.size();
+    add(BPF_JMP | BPF_JA, 0);
+    add(BPF_LD | BPF_ABS, layout.key_offset + kSteeringKeySize - sizeof(uint32_t));
+    for (size_t first = 0; first < ranges.size(); first += kRangesPerBlock) {
+      const std::span block = std::span(ranges).subspan(first, std::min(kRangesPerBlock, ranges.size() - first));
+      add(BPF_JMP | BPF_JGT, block.back().last_key, 2 * block.size());
+      for (const Range& range : block) {
+        add(BPF_JMP | BPF_JGT, range.last_key, 1);
+        add(BPF_RET, range.queue_index);
+      }
     }
+    program[jump_index].k = program.size() - jump_index - 1;
   }
-  add(BPF_RET, kSharedQueueIndex);  // Unreachable, but every jump needs a target.
+  add(BPF_RET, default_index.value_or(kSharedQueueIndex));
   return program;
 }
 

@@ -12,14 +12,16 @@ namespace epochwall::vswitch {
 
 inline constexpr uint32_t kSharedQueueIndex = 0;
 inline constexpr uint32_t kPeerMessageQueueIndex = 1;
+// The tunnel header has this many bytes of a network's number. After a restore, only the high ones differ.
+inline constexpr uint32_t kSteeringKeySize = 7;
 
 struct LinkLayout {
-  uint32_t key_offset = 0;         // Of the 32 bits that imply the tenant: a port's or a network's low bits.
+  uint32_t key_offset = 0;         // Of the key, which implies the tenant: a port's or a network's number.
   bool has_peer_messages = false;  // Datagrams with Geneve's O bit go to kPeerMessageQueueIndex.
 };
 
 struct SteeringRule {
-  uint32_t key = 0;
+  uint64_t key = 0;
   uint32_t queue_index = 0;
 };
 

@@ -27,7 +27,7 @@ static_assert(kPacketHeaderSize + kOverlayMtu <= kMaxTunnelDatagramSize);
 // What the kernel reads to choose a datagram's receive queue.
 inline constexpr size_t kGeneveFlagsOffset = 1;
 inline constexpr uint8_t kGeneveControl = 0x80;
-inline constexpr size_t kNetworkLowBitsOffset = 67;
+inline constexpr size_t kNetworkOffset = 64;
 // What a switch reads to choose a datagram's worker.
 inline constexpr size_t kSenderOffset = 22;
 inline constexpr size_t kDestinationPortOffset = 44;

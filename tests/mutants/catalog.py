@@ -106,7 +106,7 @@ MUTANTS = [
     Mutant("receiver_entry_decides_alone", "recovery",
            [Edit(INBOUND, "const bool is_local_confirmed =", "if (ACTIVE && local != 0) return {local}; ORIGINAL")]),
     Mutant("refused_datagram_not_forwarded", "recovery",
-           [Edit(OUTBOUND, "refusal->reason != DropReason::kNoRoute", ALWAYS_FALSE)]),
+           [Edit(OUTBOUND, "!ip.IsSyn() && refusal->reason != DropReason::kNoRoute", ALWAYS_FALSE)]),
     Mutant("open_before_restore", "recovery",
            [Edit(REPLICATED_PORT, "if (lookups_.Add(key))", "if (ACTIVE) return true; ORIGINAL")]),
     Mutant("reverse_before_deletion", "collisions",

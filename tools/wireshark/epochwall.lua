@@ -28,7 +28,7 @@ local OPTION_FIELDS = {
     {56, 4, ProtoField.uint32("epochwall.destination_binding_distance", "Stamp less the destination port's binding")},
     {60, 4, ProtoField.uint32("epochwall.entry_id", "Entry ID, or a later fragment's L4 ports", base.HEX)},
     {64, 7, ProtoField.uint64("epochwall.network", "Network number")},
-    {71, 1, ProtoField.uint8("epochwall.protocol", "IP protocol")},
+    {71, 1, ProtoField.uint8("epochwall.protocol", "IP protocol or send time")},
     define_flag("has_entry", "The sender has an entry", 0x01),
     define_flag("confirmed", "The entry is confirmed", 0x02),
     define_flag("from_initiator", "The source is the initiator", 0x04),

@@ -1,6 +1,7 @@
 // GET and POST /v1/drops. The POST form changes nothing: its body carries the cursors of the previous response.
 #include <fmt/format.h>
 
+#include "control/inspection/counter_hosts.h"
 #include "control/inspection/handlers.h"
 #include "control/inspection/paths.h"
 #include "control/inspection/renderer.h"
@@ -82,12 +83,14 @@ void ListDrops(Inspection& inspection, const HttpRequest& request, const api::Re
     drops.set_reason(*reason);
   }
   const uint32_t limit = inspection.call().FindIntegerParameter("limit", kMaxLimit).value_or(kDefaultLimit);
-  const HostIds hosts = inspection.SelectHosts(TenantId{query.tenant()});
-  drops.set_limit(GetLimitPerHost(limit, hosts.size()));
-  ReadCursors(request.body, hosts, drops);
-  inspection.SendQuery(hosts, query, [&inspection, drops, limit](const Answers& answers) {
-    RespondWithDrops(inspection, answers, drops, limit);
-  });
+  FindCounterHosts(inspection, TenantId{query.tenant()},
+                   [&inspection, query, limit, body = request.body](const HostIds& hosts) mutable {
+                     query.mutable_drops()->set_limit(GetLimitPerHost(limit, hosts.size()));
+                     ReadCursors(body, hosts, *query.mutable_drops());
+                     inspection.SendQuery(hosts, query, [&inspection, query, limit](const Answers& answers) {
+                       RespondWithDrops(inspection, answers, query.drops(), limit);
+                     });
+                   });
 }
 
 }  // namespace epochwall::inspection

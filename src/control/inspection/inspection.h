@@ -25,11 +25,18 @@ struct Answers {
   std::map<std::string, std::string> failures;         // Why a host's answer is missing or incomplete.
 };
 
+// The tenants whose counters a switch kept at `epoch`.
+struct CountedTenants {
+  Epoch epoch = 0;
+  std::vector<uint64_t> tenants;  // Sorted.
+};
+
 // What all inspections share.
 struct Environment {
   sequencer::Sequencer& sequencer;
   Scheduler schedule;
   api::RateLimiter cpu_limiter;  // In microseconds.
+  std::map<HostNumber, CountedTenants> counted_tenants;
 };
 
 // Lives until the last of its queries and tasks has finished.
@@ -46,6 +53,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   const api::Caller& caller() const { return caller_; }
   api::Catalog& catalog() const { return environment_->sequencer.log().replica().catalog(); }
   replication::Replicator& replicator() const { return environment_->sequencer.log().replicator(); }
+
+  std::map<HostNumber, CountedTenants>& counted_tenants() const { return environment_->counted_tenants; }
 
   // These return nothing if the query parameter is absent, and throw api::ApiError if it is invalid.
   std::optional<uint8_t> FindProtocol() const;

@@ -1,4 +1,5 @@
 // GET /v1/rule-hits.
+#include "control/inspection/counter_hosts.h"
 #include "control/inspection/handlers.h"
 
 namespace epochwall::inspection {
@@ -58,8 +59,10 @@ void CountRuleHits(Inspection& inspection) {
   query.set_tenant(ToNumber(inspection.SelectTenant()));
   if (query.tenant() == 0) api::ThrowBadRequest("The operator must select a project with project_id.");
   query.mutable_rule_hits();
-  inspection.SendQuery(inspection.SelectHosts(TenantId{query.tenant()}), query, [&inspection](Answers answers) {
-    std::make_shared<HitCounter>(inspection, std::move(answers))->RunSlice();
+  FindCounterHosts(inspection, TenantId{query.tenant()}, [&inspection, query](const HostIds& hosts) {
+    inspection.SendQuery(hosts, query, [&inspection](Answers answers) {
+      std::make_shared<HitCounter>(inspection, std::move(answers))->RunSlice();
+    });
   });
 }
 

@@ -1,4 +1,6 @@
 // GET /v1/trace. The switches at both ends run their forwarding code on the described packet.
+#include "switch/pipeline/trace.h"
+
 #include <fmt/format.h>
 
 #include "common/ip_protocol.h"
@@ -69,11 +71,24 @@ proto::FiveTuple ReadTuple(const Inspection& inspection, const proto::Resource& 
   if (IsIcmp(protocol)) {
     tuple.set_dst_port(
         policy::MakeIcmpService(icmp_type.value_or(is_v6 ? kEchoRequestV6 : kEchoRequestV4), icmp_code.value_or(0)));
+    if (!datapath::ParseTracedTuple({source,
+                                     destination,
+                                     static_cast<uint8_t>(tuple.protocol()),
+                                     {0, static_cast<uint16_t>(tuple.dst_port())}})) {
+      api::ThrowInvalidInput("icmp_type", std::to_string(tuple.dst_port() >> 8),
+                             "is an ICMP error, which matches no rule; trace a reply to the packet that it quotes");
+    }
   } else if (icmp_type || icmp_code) {
     api::ThrowInvalidInput("protocol", protocol_name, "has no icmp_type or icmp_code");
   }
   if (dst_port) tuple.set_dst_port(*dst_port);
   return tuple;
+}
+
+// The packet belongs to a connection that its destination retains, so it need not open one.
+void ClearRefusalToOpen(proto::TraceAnswer& source) {
+  if (source.drop_reason() != datapath::GetDropReasonName(datapath::DropReason::kTunnelLoss))
+    source.clear_drop_reason();
 }
 
 class TraceRenderer {
@@ -149,8 +164,15 @@ void TracePacket(Inspection& inspection) {
       const std::string& host_id = resource->port().host().id();
       if (!host_id.empty() && host_id != source_host) other_hosts.push_back(host_id);
     }
+    proto::SwitchQuery next_query = query;
+    const bool is_sent = !answers.by_host.empty() && answers.by_host.begin()->second.trace().has_header();
+    if (is_sent) *next_query.mutable_trace()->mutable_header() = answers.by_host.begin()->second.trace().header();
     inspection.SendQuery(
-        other_hosts, query, [&inspection, query, destination, answers = std::move(answers)](Answers other) mutable {
+        other_hosts, next_query,
+        [&inspection, query, destination, is_sent, answers = std::move(answers)](Answers other) mutable {
+          if (is_sent && !other.by_host.empty() && other.by_host.begin()->second.trace().has_connection()) {
+            ClearRefusalToOpen(*answers.by_host.begin()->second.mutable_trace());
+          }
           answers.by_host.merge(other.by_host);
           answers.failures.merge(other.failures);
           inspection.Respond(TraceRenderer(inspection).Render(query.trace(), destination, answers), answers);

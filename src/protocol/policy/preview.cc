@@ -31,9 +31,10 @@ Verdict Preview::ComputeVerdict(TenantId tenant, PortId initiator, PortId respon
                : Verdict();
 }
 
-bool Preview::HasRule(TenantId tenant, RuleId rule) const {
+bool Preview::IsPortBound(TenantId tenant, PortId id) const {
   const Scope* const scope = FindScope(tenant);
-  return scope && scope->HasRule(rule);
+  const Port* const port = scope ? scope->FindPort(id) : nullptr;
+  return port && port->host_number != HostNumber{};
 }
 
 const Scope* Preview::FindScope(ScopeId id) const {

@@ -15,7 +15,7 @@ class Preview {
   // Deltas of the cluster scope and of placement scopes change no verdict, and are ignored. Throws InvalidDelta.
   void Apply(const Deltas& deltas);
   Verdict ComputeVerdict(TenantId tenant, PortId initiator, PortId responder, const Flow& flow) const;
-  bool HasRule(TenantId tenant, RuleId rule) const;
+  bool IsPortBound(TenantId tenant, PortId id) const;
   Epoch base_epoch() const { return base_epoch_; }
 
  private:

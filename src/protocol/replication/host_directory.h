@@ -56,6 +56,7 @@ class HostDirectory {
   HostDirectory(const Replica& replica, RelayLinks& links) : replica_(replica), links_(links) {}
 
   HostStatus GetStatus(Instant now, const std::string& host_id) const;
+  Epoch GetLastRemovalEpoch(HostNumber host) const { return replica_.GetPolicy().GetLastRemovalEpoch(host); }
   // With `waits`, calls back once no host is pending or the deadline has fenced them.
   // An epoch that has left the recent log counts as affecting every host.
   void CheckEnforcement(Instant now, Epoch epoch, bool waits, EnforcementCallback callback);

@@ -214,7 +214,13 @@ void PolicyHistory::AddDelta(Epoch epoch, ScopeId scope, absl::Cord message) {
   if (history.snapshot->message.size() > history.snapshot->byte_limit) history.snapshot.reset();
 }
 
+Epoch PolicyHistory::GetLastRemovalEpoch(HostNumber host) const {
+  const auto found = last_removals_.find(host);
+  return found == last_removals_.end() ? loaded_epoch_ : found->second;
+}
+
 void PolicyHistory::RecordSubscriptions(const policy::CommitResult& result, Entry& entry) {
+  for (const policy::Subscription& removed : result.removed_subscriptions) last_removals_[removed.host] = entry.epoch;
   entry.added_subscriptions = result.added_subscriptions;
   entry.removed_subscriptions = result.removed_subscriptions;
   for (const policy::HostChange& change : result.host_changes) {

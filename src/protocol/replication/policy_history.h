@@ -44,6 +44,8 @@ class PolicyHistory {
   std::vector<HostNumber> ListAllHosts() const;
   // Also true if `epoch` is older than the log.
   bool ChangesScope(Epoch epoch, ScopeId scope) const;
+  // No later epoch has taken a scope from `host`.
+  Epoch GetLastRemovalEpoch(HostNumber host) const;
   // Sorted. The hosts that hold `scope` now.
   const std::vector<HostNumber>& GetHostsOfScope(ScopeId scope);
 
@@ -92,6 +94,7 @@ class PolicyHistory {
   absl::node_hash_map<ScopeId, ScopeHistory> histories_;  // A missing scope has not changed since loaded_epoch_.
   // Most of a switch's scopes are unchanged at each update. This table says so from the processor's cache.
   absl::flat_hash_map<ScopeId, Epoch> last_changes_;
+  absl::flat_hash_map<HostNumber, Epoch> last_removals_;
 };
 
 }  // namespace epochwall::replication

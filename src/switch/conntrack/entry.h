@@ -59,6 +59,9 @@ struct Entry {
     // That FIN came in a first fragment, so its segment may end later than the entry says.
     kFragmentedLocalFin = 1 << 11,
     kFragmentedRemoteFin = 1 << 12,
+    // Listings show the initiator's entry. They do the opposite for a responder's whose initiator has none, and for a
+    // tentative one that the other end's overrides. This decides no verdict.
+    kInvertsListing = 1 << 13,
   };
 
   bool HasMark(Mark mark) const { return (kind & mark) != 0; }

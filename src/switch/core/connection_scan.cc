@@ -104,14 +104,16 @@ class DeletionScan final : public ConnectionScan {
 
 class DryRunScan final : public ConnectionScan {
  public:
-  DryRunScan(policy::Preview edited_policy, uint32_t sample_limit)
-      : policy_(std::move(edited_policy)), sample_limit_(std::min(sample_limit, kMaxRecordCount)) {}
+  DryRunScan(policy::Preview current_policy, policy::Preview edited_policy, uint32_t sample_limit)
+      : current_policy_(std::move(current_policy)),
+        policy_(std::move(edited_policy)),
+        sample_limit_(std::min(sample_limit, kMaxRecordCount)) {}
 
   void Visit(const ConnectionView& connection) override {
     if (!connection.verdict.allowed || connection.state == "closed") return;
     const policy::Verdict verdict = policy_.ComputeVerdict(connection.tenant, connection.initiator_port,
                                                            connection.responder_port, connection.flow);
-    if (verdict.IsAllowed()) return;
+    if (verdict.IsAllowed() && (IsBound(policy_, connection) || !IsBound(current_policy_, connection))) return;
     // A connection admitted after the copy of the policy was taken may use ports that the copy lacks.
     if (verdict.reason == policy::VerdictReason::kPortMissing && connection.admission.epoch > policy_.base_epoch()) {
       return;
@@ -126,6 +128,12 @@ class DryRunScan final : public ConnectionScan {
   void MoveResultTo(proto::SwitchAnswer& answer) override { *answer.mutable_dry_run() = std::move(result_); }
 
  private:
+  static bool IsBound(const policy::Preview& policy, const ConnectionView& connection) {
+    return policy.IsPortBound(connection.tenant, connection.initiator_port) &&
+           policy.IsPortBound(connection.tenant, connection.responder_port);
+  }
+
+  const policy::Preview current_policy_;
   const policy::Preview policy_;
   const uint32_t sample_limit_;
   proto::DryRunAnswer result_;
@@ -142,8 +150,9 @@ std::unique_ptr<ConnectionScan> MakeDeletionScan(const proto::DeletionQuery& que
   return std::make_unique<DeletionScan>(query, store, is_restoring);
 }
 
-std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Preview edited_policy, uint32_t sample_limit) {
-  return std::make_unique<DryRunScan>(std::move(edited_policy), sample_limit);
+std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Preview current_policy, policy::Preview edited_policy,
+                                               uint32_t sample_limit) {
+  return std::make_unique<DryRunScan>(std::move(current_policy), std::move(edited_policy), sample_limit);
 }
 
 }  // namespace epochwall::vswitch

@@ -13,7 +13,7 @@ class ConnectionScan {
  public:
   virtual ~ConnectionScan() = default;
 
-  // A scan that only reads is given the initiator's end of each connection, once.
+  // A scan that only reads is given one end of each connection.
   virtual void Visit(const datapath::ConnectionView& /*connection*/) {}
   // A deletion is given every end instead.
   virtual bool IsDeletion() const { return false; }
@@ -27,6 +27,7 @@ std::unique_ptr<ConnectionScan> MakeListingScan(const proto::ConnectionQuery& qu
 std::unique_ptr<ConnectionScan> MakeDeletionScan(const proto::DeletionQuery& query, const policy::Store& store,
                                                  bool is_restoring);
 // `edited_policy` is the policy after the edit.
-std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Preview edited_policy, uint32_t sample_limit);
+std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Preview current_policy, policy::Preview edited_policy,
+                                               uint32_t sample_limit);
 
 }  // namespace epochwall::vswitch

@@ -90,6 +90,11 @@ proto::TraceAnswer EncodeTrace(const datapath::TraceResult& result, Epoch applie
   *answer.mutable_verdict() = EncodeVerdict(result.verdict, applied_epoch);
   if (result.drop_reason) answer.set_drop_reason(std::string(datapath::GetDropReasonName(*result.drop_reason)));
   if (result.connection) *answer.mutable_connection() = EncodeConnection(*result.connection);
+  if (result.header) {
+    answer.mutable_header()->set_destination_port(ToNumber(result.header->destination_port));
+    answer.mutable_header()->set_flags(result.header->flags);
+    answer.mutable_header()->set_is_syn(result.header->is_syn);
+  }
   answer.set_verdict_reason(std::string(policy::GetReasonName(result.verdict.reason)));
   answer.set_is_source_local(result.is_source_local);
   answer.set_is_destination_local(result.is_destination_local);

@@ -5,6 +5,7 @@
 #include "protocol/policy/partial_parse.h"
 #include "protocol/replication/query_timings.h"
 #include "switch/core/query_encoding.h"
+#include "switch/pipeline/trace.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -127,6 +128,9 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
       return std::nullopt;
     case proto::SwitchQuery::kDrops:
       *answer.mutable_drops() = AnswerDrops(tenant, query.drops());
+      if (query.lists_counted_tenants()) {
+        for (const TenantId id : dependencies_.datapath.ListCountedTenants()) answer.add_counted_tenants(ToNumber(id));
+      }
       dependencies_.paths.AddFailures(now, tenant, *answer.mutable_drops());
       return answer;
     case proto::SwitchQuery::kRuleHits:
@@ -164,7 +168,13 @@ proto::TraceAnswer QueryService::AnswerTrace(Instant now, TenantId tenant, const
   if (port == nullptr || (tenant != TenantId{} && port->tenant->id() != tenant)) {
     throw std::invalid_argument(fmt::format("source_port {} is unknown to this switch", query.source_port()));
   }
-  return EncodeTrace(dependencies_.datapath.TracePacket(now, port->id, DecodeTuple(query.tuple())),
+  const std::optional<packet::Tuple> tuple = datapath::ParseTracedTuple(DecodeTuple(query.tuple()));
+  if (!tuple) throw std::invalid_argument("an ICMP error cannot be traced");
+  std::optional<datapath::TracedHeader> header;
+  if (query.has_header())
+    header = {PortId{query.header().destination_port()}, static_cast<uint8_t>(query.header().flags()),
+              query.header().is_syn()};
+  return EncodeTrace(dependencies_.datapath.TracePacket(now, port->id, *tuple, header),
                      dependencies_.store.applied_epoch());
 }
 
@@ -227,12 +237,10 @@ void QueryService::FinishLargeQuery(uint64_t query_id, TenantId tenant,
 
 void QueryService::StartRuleHits(uint64_t query_id, TenantId tenant) {
   AdmitLargeQuery(tenant);
-  auto fill_answer = [all_hits = dependencies_.datapath.ListRuleHits(tenant),
-                      policy = policy::Preview(dependencies_.store)](proto::SwitchAnswer& answer) {
+  // The controller omits deleted rules: a switch that the tenant has left cannot tell which they are.
+  auto fill_answer = [all_hits = dependencies_.datapath.ListRuleHits(tenant)](proto::SwitchAnswer& answer) {
     auto& counts = *answer.mutable_rule_hits()->mutable_hit_counts();
-    for (const datapath::RuleHits& hits : all_hits) {
-      if (policy.HasRule(hits.tenant, hits.rule)) counts[ToNumber(hits.rule)] = hits.count;
-    }
+    for (const datapath::RuleHits& hits : all_hits) counts[ToNumber(hits.rule)] = hits.count;
   };
   FinishLargeQuery(query_id, tenant, std::move(fill_answer));
 }
@@ -250,8 +258,9 @@ void QueryService::StartDryRun(RunningScan scan, proto::DryRunQuery query) {
       BackgroundQueue::kQuery,
       [running, error, query = std::move(query), preview = policy::Preview(dependencies_.store)]() mutable {
         try {
-          preview.Apply(query.deltas());
-          running->scan = MakeDryRunScan(std::move(preview), query.sample_limit());
+          policy::Preview edited = preview;
+          edited.Apply(query.deltas());
+          running->scan = MakeDryRunScan(std::move(preview), std::move(edited), query.sample_limit());
         } catch (const policy::InvalidDelta& invalid_delta) {
           *error = invalid_delta.what();
         }
@@ -317,7 +326,7 @@ bool QueryService::ScanNextSlot(Instant now, RunningScan& running) {
   };
   const auto visit = [&](const datapath::ConnectionView& connection) {
     has_visited = true;
-    if (connection.is_initiator_local) running.scan->Visit(connection);
+    if (connection.is_listed) running.scan->Visit(connection);
   };
   datapath::Datapath& datapath = dependencies_.datapath;
   running.cursor = running.scan->IsDeletion()

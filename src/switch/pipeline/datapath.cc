@@ -4,6 +4,7 @@
 #include "switch/pipeline/inspection.h"
 #include "switch/pipeline/io_drops.h"
 #include "switch/pipeline/pending_packets.h"
+#include "switch/pipeline/trace.h"
 #include "switch/replica/holder_ranking.h"
 
 namespace epochwall::datapath {
@@ -214,6 +215,12 @@ std::vector<RuleHits> Datapath::ListRuleHits(TenantId tenant) const {
   return hits;
 }
 
+std::vector<TenantId> Datapath::ListCountedTenants() const {
+  std::vector<TenantId> ids;
+  for (const auto& [id, state] : dispatcher_->shared.ports.tenants()) ids.push_back(id);
+  return ids;
+}
+
 uint32_t Datapath::ScanConnections(TenantId tenant, uint32_t cursor, uint32_t slot_count,
                                    absl::FunctionRef<void(const ConnectionView&)> visit) const {
   ++dispatcher_->shared.scan_call_count;
@@ -233,7 +240,13 @@ uint32_t Datapath::DeleteConnections(Time time, TenantId tenant, uint32_t cursor
     dispatcher_->RunOnShard(port.id, time, [&](const Shard& shard) {
       const std::optional<ConnectionView> view = DescribeConnection(shard.core, port, slot);
       if (!view || !should_delete(*view)) return;
-      dispatcher_->shared.table.Delete(*port.partition, slot);
+      // A note that the connection hid from the scan would let a repeated SYN-ACK create it again.
+      conntrack::Table& table = dispatcher_->shared.table;
+      const FlowSlots flow = table.FindFlow(*port.partition, table.Hash(*port.partition, table.GetKey(slot)),
+                                            table.GetEntry(slot).remote_port);
+      for (const EntryType type : {EntryType::kSentSyn, EntryType::kReceivedSyn, EntryType::kConnection}) {
+        if (flow[type] != kNoSlot) table.Delete(*port.partition, flow[type]);
+      }
       port.replicas->Flush();
     });
   });
@@ -263,9 +276,10 @@ void Datapath::AwaitDeletions(Time time, std::vector<TableVersion>& versions) {
   });
 }
 
-TraceResult Datapath::TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple) const {
+TraceResult Datapath::TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple,
+                                  const std::optional<TracedHeader>& header) const {
   const ExclusiveAccess access(*this);
-  return datapath::TracePacket(dispatcher_->GetShard(source_port).core, now, source_port, tuple);
+  return datapath::TracePacket(dispatcher_->GetShard(source_port).core, now, source_port, tuple, header);
 }
 
 }  // namespace epochwall::datapath

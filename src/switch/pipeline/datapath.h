@@ -120,9 +120,11 @@ class Datapath {
   DropCounts GetDropCounts(TenantId tenant = {}) const;
   // The last 64 drops of each tenant, less those up to `after_sequence`; oldest first.
   std::vector<DropSample> ListDrops(TenantId tenant, uint64_t after_sequence) const;
-  // Attempts to open a connection that each rule decided. Only the initiator's host counts one.
+  // The connections that each rule admitted, refused, blocked or unblocked. Only one host counts each.
   // In no order, and possibly with deleted rules.
   std::vector<RuleHits> ListRuleHits(TenantId tenant) const;
+  // Those with a port here, and those that had one and have drops or rule hits.
+  std::vector<TenantId> ListCountedTenants() const;
 
   // Visits the entries of `tenant` (0: all) in the next `slot_count` slots. Start with `cursor` 0; returns the next
   // cursor, or 0 at the end. Packets may be processed between calls. 2,000 slots take well under a millisecond.
@@ -137,8 +139,10 @@ class Datapath {
   // empty, call again at least every 50 ms; silent holders are delisted meanwhile.
   void AwaitDeletions(Time time, std::vector<TableVersion>& versions);
   // What would happen to a packet with `tuple` from the VM at `source_port`. A TCP packet is taken to be mid-stream if
-  // its connection has an entry, and a SYN otherwise. Changes nothing.
-  TraceResult TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple) const;
+  // its connection has an entry and is not closed, and a SYN otherwise. Changes nothing. `header` is from the source's
+  // switch; without it, both ends are taken to agree.
+  TraceResult TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple,
+                          const std::optional<TracedHeader>& header = {}) const;
   void ListHotMemory(PrefetchList& list) const;
 
  private:

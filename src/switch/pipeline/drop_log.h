@@ -39,7 +39,7 @@ class DropLog {
   DropLog(const Context& context, PortTable& ports) : context_(context), ports_(ports) {}
 
   void Record(Refusal refusal, const DroppedPacket& packet = {});
-  // Sets the sample's sequence, time and epoch. A tenant without a port here becomes 0.
+  // Sets the sample's sequence, time and epoch. A tenant that has had no port here becomes 0.
   void RecordSample(const DropSample& sample) { AddSample(ports_.GetTenant(sample.tenant), sample); }
 
   bool HasRecentTableFullDrop() const { return context_.now < last_table_full_time_ + 1min; }

@@ -13,8 +13,8 @@ constexpr size_t kMaxDeferredMessageCount = 65536;
 }  // namespace
 
 void HostServices::ProcessInbox(HostInbox& inbox) {
-  for (const auto& [peer, packet_count] : inbox.received_counts) paths.RecordReceived(peer, packet_count);
-  if (!inbox.received_counts.empty()) peer_leases_.NoteActivePeer(inbox.received_counts.back().first);
+  for (const ReceivedPackets& packets : inbox.received_counts) paths.RecordReceived(packets);
+  if (!inbox.received_counts.empty()) peer_leases_.NoteActivePeer(inbox.received_counts.back().peer);
   for (const Endpoint peer : inbox.lease_senders) peer_leases_.RequestFromSender(peer);
   for (const auto& [peer, type, body] : inbox.messages) {
     if (!HandleMessage(peer, type, packet::Reader(body))) drops.Record({DropReason::kMalformedTunnel});

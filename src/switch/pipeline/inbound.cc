@@ -133,6 +133,7 @@ void Inbound::ProcessSlowPath(const InboundPacket& packet) {
   if (packet.port->tenant_shard->classifier.IsThrottled(core_.context.now)) return Refuse(packet, kClassifierWait);
   const conntrack::SlotList slots = core_.tracker.FindAll(*packet.port, packet.key);
   FlowSlots flow = table_.SelectFlow(slots, packet.header.source_port);
+  SelectListedEnd(packet, flow);
   if (const std::optional<Refusal> refusal = TryDeliver(packet, flow)) {
     core_.tracker.RecordRefusedPacket(flow[EntryType::kConnection], packet.ip);
     return Refuse(packet, *refusal);
@@ -149,10 +150,9 @@ void Inbound::ProcessSlowPath(const InboundPacket& packet) {
 std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlots& flow) {
   LocalPort& port = *packet.port;
   if (auto refusal = CheckRestore(packet, flow)) return refusal;
-  const Requirement requirement = FindRequirement(packet, flow);
-  // A datagram without an entry is a refused open, which its sender has counted.
+  const Requirement requirement = FindRequirement(table_, packet, flow);
   if (requirement.orientations == 0) {
-    return CanOpenFlow(packet.ip) ? std::nullopt : std::optional(Refusal{DropReason::kNoConnection});
+    return CanOpenFlow(packet.ip) ? CountRefusedDatagram(packet) : Refusal{DropReason::kNoConnection};
   }
   VersionedVerdict verdict;
   Epoch epoch = lease::kInfiniteEpoch;
@@ -222,21 +222,21 @@ std::optional<Refusal> Inbound::CheckRestore(const InboundPacket& packet, const 
   return is_denied ? ResolveVerdict(packet, flow, claimed).GetRefusal() : refusal;
 }
 
-Inbound::Requirement Inbound::FindRequirement(const InboundPacket& packet, const FlowSlots& flow) const {
+Requirement FindRequirement(const conntrack::Table& table, const InboundPacket& packet, const FlowSlots& flow) {
   const IpPacket& ip = packet.ip;
   if (ip.IsSyn()) return {kSourceOpened};
   const Slot slot = flow[EntryType::kConnection];
   const Slot sent_syn = flow[EntryType::kSentSyn];
   const Slot received_syn = flow[EntryType::kReceivedSyn];
-  const Orientations local = slot != kNoSlot ? GetOrientation(table_.GetEntry(slot)) : 0;
+  const Orientations local = slot != kNoSlot ? GetOrientation(table.GetEntry(slot)) : 0;
   const Orientations remote = GetOrientation(packet.header);
 
   // An end that is changing to responder has no entry while its holders delete the old one.
   const bool is_simultaneous_open =
-      ip.IsSynAck() && received_syn != kNoSlot && table_.GetEntry(received_syn).sequence_or_id == ip.tcp_sequence &&
-      (local == 0 ? table_.GetEntry(received_syn).HasAny(Entry::kSimultaneousOpen) : local == kSourceOpened);
+      ip.IsSynAck() && received_syn != kNoSlot && table.GetEntry(received_syn).sequence_or_id == ip.tcp_sequence &&
+      (local == 0 ? table.GetEntry(received_syn).HasAny(Entry::kSimultaneousOpen) : local == kSourceOpened);
   const bool is_syn_ack = ip.IsSynAck() && !is_simultaneous_open;
-  if ((is_syn_ack || IsEmptyReset(ip)) && AcknowledgesSyn(table_, sent_syn, ip)) return {kDestinationOpened, true};
+  if ((is_syn_ack || IsEmptyReset(ip)) && AcknowledgesSyn(table, sent_syn, ip)) return {kDestinationOpened, true};
   if (is_syn_ack) return {static_cast<Orientations>(local & kDestinationOpened)};
   if (local == 0 && remote == 0) {
     // A challenge ACK or an ICMP error for the local VM's SYN, and the RST that answers its own challenge ACK.
@@ -245,9 +245,42 @@ Inbound::Requirement Inbound::FindRequirement(const InboundPacket& packet, const
   }
   if (local == 0 && IsTentative(packet.header) && !CanOpenFlow(ip)) return {};
 
-  const bool is_local_confirmed = local != 0 && table_.GetEntry(slot).HasAny(Entry::kConfirmed);
+  const bool is_local_confirmed = local != 0 && table.GetEntry(slot).HasAny(Entry::kConfirmed);
   if (is_local_confirmed != packet.header.Has(PacketHeader::kConfirmed)) return {is_local_confirmed ? local : remote};
   return {static_cast<Orientations>(local | remote)};
+}
+
+Refusal GetDenial(const InboundPacket& packet, const FlowSlots& flow, const VersionedVerdict& verdict) {
+  const bool is_established = flow[EntryType::kConnection] != kNoSlot || packet.header.Has(PacketHeader::kConfirmed);
+  return is_established && !packet.ip.IsSyn() ? Refusal{DropReason::kConnectionBlocked} : verdict.GetRefusal();
+}
+
+// Keeps one end of the connection listed although an end has lost its entry.
+void Inbound::SelectListedEnd(const InboundPacket& packet, const FlowSlots& flow) {
+  const PacketHeader& header = packet.header;
+  if (MayConcernNote(packet.ip) || packet.ip.tuple.IsIcmp()) return;
+  const bool is_remote_confirmed = header.Has(PacketHeader::kConfirmed);
+  if (const Slot slot = flow[EntryType::kConnection]; slot != kNoSlot) {
+    Entry& entry = table_.GetEntry(slot);
+    const bool is_overridden =
+        !entry.HasAny(Entry::kConfirmed) && is_remote_confirmed && GetOrientation(header) == kSourceOpened;
+    entry.SetMark(Entry::kInvertsListing, entry.IsInitiator() ? is_overridden : !header.Has(PacketHeader::kHasEntry));
+  } else if (GetOrientation(header) == kDestinationOpened && flow[EntryType::kSentSyn] == kNoSlot &&
+             packet.port->replicas->IsRestored()) {
+    core_.exchange.ReportMissingEntry(header.sender, header.source_port, header.destination_port, packet.ip.tuple);
+  }
+}
+
+// Neither end has an entry, so the sender has refused to open a flow. It has counted any refusal but a denial.
+std::optional<Refusal> Inbound::CountRefusedDatagram(const InboundPacket& packet) {
+  const PacketHeader& header = packet.header;
+  if (header.Has(PacketHeader::kSourceMayOpen)) return std::nullopt;
+  Context& context = core_.context;
+  const VersionedVerdict verdict =
+      Classify(context, *packet.port, packet.key.key.ToTuple(), context.store.FindPort(header.source_port), false);
+  if (verdict.IsAllowed()) return Refusal{DropReason::kPolicyDenied};  // At the sender's epoch.
+  packet.port->tenant_shard->CountRefusedOpen(context.now, header.source_port, packet.ip, verdict.verdict);
+  return verdict.GetRefusal();
 }
 
 // The newer of this switch's verdict and the packet's stamp. Entries with that orientation adopt the stamp.
@@ -288,8 +321,7 @@ std::optional<Refusal> Inbound::CheckDeliveryGate(const InboundPacket& packet, c
     return Refusal{.reason = DropReason::kLeaseExpired, .timeout = timeout, .may_be_denied = !verdict.IsAllowed()};
   }
   if (verdict.IsAllowed()) return Refusal{DropReason::kFormerHost};
-  const bool is_established = flow[EntryType::kConnection] != kNoSlot || header.Has(PacketHeader::kConfirmed);
-  return is_established && !packet.ip.IsSyn() ? Refusal{DropReason::kConnectionBlocked} : verdict.GetRefusal();
+  return GetDenial(packet, flow, verdict);
 }
 
 // For a packet that has passed the delivery gate.

@@ -14,6 +14,15 @@
 
 namespace epochwall::datapath {
 
+struct Requirement {
+  Orientations orientations = 0;  // All must be allowed. None if the packet belongs to no connection.
+  bool is_admitted_by_note = false;
+};
+
+Requirement FindRequirement(const conntrack::Table& table, const InboundPacket& packet, const FlowSlots& flow);
+// For a packet that needs an orientation which `verdict` denies.
+Refusal GetDenial(const InboundPacket& packet, const FlowSlots& flow, const VersionedVerdict& verdict);
+
 class Inbound {
  public:
   explicit Inbound(Core& core) : core_(core), table_(core.context.table) {}
@@ -25,11 +34,6 @@ class Inbound {
   void WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease);
 
  private:
-  struct Requirement {
-    Orientations orientations = 0;  // All must be allowed. None if the packet belongs to no connection.
-    bool is_admitted_by_note = false;
-  };
-
   bool Locate(InboundPacket& packet);
   void ProcessForOtherBinding(const InboundPacket& packet);
   bool TryFastPath(const InboundPacket& packet);
@@ -38,7 +42,8 @@ class Inbound {
   void RecordOwner(const InboundPacket& packet);
   std::optional<Refusal> AwaitEarlierPackets(const InboundPacket& packet);
   std::optional<Refusal> CheckRestore(const InboundPacket& packet, const FlowSlots& flow);
-  Requirement FindRequirement(const InboundPacket& packet, const FlowSlots& flow) const;
+  void SelectListedEnd(const InboundPacket& packet, const FlowSlots& flow);
+  std::optional<Refusal> CountRefusedDatagram(const InboundPacket& packet);
   VersionedVerdict ResolveVerdict(const InboundPacket& packet, const FlowSlots& flow, Orientations orientation);
   std::optional<Refusal> CheckDeliveryGate(const InboundPacket& packet, const FlowSlots& flow, Orientations orientation,
                                            const VersionedVerdict& verdict);

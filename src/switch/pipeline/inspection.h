@@ -12,6 +12,4 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPo
 uint32_t ScanSlots(const SharedState& shared, TenantId tenant, uint32_t cursor, uint32_t slot_count,
                    absl::FunctionRef<void(LocalPort&, Slot)> visit);
 
-TraceResult TracePacket(const Core& core, Instant now, PortId source_port, const packet::Tuple& tuple);
-
 }  // namespace epochwall::datapath

@@ -10,13 +10,40 @@ class InspectionTest : public FleetTest {
   }
   std::optional<DropReason> TraceOnBothHosts(const Vm& source, const packet::Tuple& tuple) {
     const size_t other_host = source.host_index == client.host_index ? server.host_index : client.host_index;
-    for (const size_t index : {source.host_index, other_host}) {
-      const TraceResult result = fleet.GetDatapath(index).TracePacket(fleet.now(), PortId{source.port}, tuple);
-      if (result.drop_reason) return result.drop_reason;
+    const TraceResult first = fleet.GetDatapath(source.host_index).TracePacket(fleet.now(), PortId{source.port}, tuple);
+    if (!first.header || other_host == source.host_index) return first.drop_reason;
+    const TraceResult second =
+        fleet.GetDatapath(other_host).TracePacket(fleet.now(), PortId{source.port}, tuple, first.header);
+    return first.drop_reason && !second.connection ? first.drop_reason : second.drop_reason;
+  }
+  void DeleteEntry(const Vm& vm) {
+    fleet.GetDatapath(vm.host_index)
+        .DeleteConnections(fleet.GetTime(), {}, 0, UINT32_MAX,
+                           [&](const ConnectionView& view) { return view.is_initiator_local == (&vm == &client); });
+    fleet.Run(100ms);
+  }
+  size_t CountListedConnections() {
+    size_t count = 0;
+    for (size_t index = 0; index < kHostCount; ++index)
+      count += std::ranges::count_if(ListConnections(index), &ConnectionView::is_listed);
+    return count;
+  }
+  uint64_t CountHits(uint64_t rule) {
+    uint64_t count = 0;
+    for (size_t index = 0; index < kHostCount; ++index) {
+      for (const RuleHits& hits : fleet.GetDatapath(index).ListRuleHits(TenantId{1}))
+        count += hits.rule == RuleId{rule} ? hits.count : 0;
     }
-    return std::nullopt;
+    return count;
+  }
+  void AddDenyRule() {
+    proto::Change deny = server.PutRule(kIngress);
+    deny.mutable_put_rule()->set_number(kDenyRule);
+    deny.mutable_put_rule()->set_action(proto::Rule::DENY);
+    fleet.Commit(1, {deny});
   }
 
+  static constexpr uint64_t kDenyRule = 666;
   const packet::Tuple request = GetTuple(client, server, kClientPort, kServerPort);
   const packet::Tuple reply = request.Reverse();
 };
@@ -54,10 +81,7 @@ TEST_P(InspectionTest, ScanShowsWhatTheNextPacketWouldGet) {
 
 TEST_P(InspectionTest, CountsRuleHitsAndSamplesDrops) {
   ASSERT_TRUE(Connect(1) && Connect(2));
-  proto::Change deny = server.PutRule(kIngress);
-  deny.mutable_put_rule()->set_number(666);
-  deny.mutable_put_rule()->set_action(proto::Rule::DENY);
-  fleet.Commit(1, {deny});
+  AddDenyRule();
   ASSERT_FALSE(Connect());
 
   const Datapath& datapath = fleet.GetDatapath(client.host_index);
@@ -72,6 +96,74 @@ TEST_P(InspectionTest, CountsRuleHitsAndSamplesDrops) {
   EXPECT_EQ(samples[0].tuple, request);
   EXPECT_TRUE(datapath.ListDrops(TenantId{1}, samples.back().sequence).empty());
   EXPECT_TRUE(datapath.ListDrops(TenantId{5}, 0).empty());
+}
+
+TEST_P(InspectionTest, RuleHitsCountConnectionsAndNotPackets) {
+  for (int count = 0; count < 3; ++count) ASSERT_TRUE(PassesToServer(packet::kTcpSyn));
+  ASSERT_TRUE(Connect());
+  EXPECT_EQ(CountHits(server.GetRuleNumber(kIngress)), 1);
+  AddDenyRule();
+  for (int count = 0; count < 3; ++count) ASSERT_FALSE(PassesToServer() || PassesToServer(packet::kTcpSyn, 1));
+  EXPECT_EQ(CountHits(kDenyRule), 2);
+  AllowReverse();  // A denied datagram now reaches the other switch.
+  for (int count = 0; count < 3; ++count) ASSERT_FALSE(PassesToServer(packet::kTcpSyn, 2));
+  EXPECT_EQ(CountHits(kDenyRule), 3);
+  EXPECT_EQ(CountDrops(DropReason::kPolicyDenied), 6);
+}
+
+TEST_P(InspectionTest, ConnectionWithoutTheInitiatorsEntryIsListedOnce) {
+  ASSERT_TRUE(Connect());
+  DeleteEntry(client);
+  ASSERT_TRUE(PassesToClient());
+  EXPECT_EQ(CountListedConnections(), 1);
+  EXPECT_EQ(TraceOnBothHosts(server, reply), std::nullopt);
+  ASSERT_TRUE(PassesToServer());
+  EXPECT_EQ(CountListedConnections(), 1);
+}
+
+TEST_P(InspectionTest, ConnectionWithoutTheRespondersEntryHasNoDrops) {
+  ASSERT_TRUE(Connect());
+  DeleteEntry(server);
+  ASSERT_TRUE(PassesToClient());
+  EXPECT_EQ(CountDrops(DropReason::kPolicyDenied), 0);
+  EXPECT_EQ(CountHits(server.GetRuleNumber(kEgress)), 0);
+  EXPECT_EQ(TraceOnBothHosts(server, reply), std::nullopt);
+  AllowReverse();
+  ASSERT_TRUE(PassesToClient() && PassesToServer());
+  EXPECT_EQ(CountListedConnections(), 1);
+}
+
+TEST_P(InspectionTest, BlockedFlowStaysListedWhileOnlyItsResponderSends) {
+  ASSERT_TRUE(Connect());
+  Revoke();
+  ASSERT_FALSE(PassesToServer());
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_FALSE(PassesToClient());
+    fleet.Run(30s);
+  }
+  EXPECT_EQ(CountListedConnections(), 1);
+}
+
+TEST_P(InspectionTest, IdleTimeStartsAgainAtAMigrationToAHolder) {
+  fleet.Run(15s);
+  ASSERT_TRUE(Connect());
+  fleet.Run(200ms);
+  Migrate(client, ListHolders(client.host_index).front());
+  fleet.Run(200ms);
+  const std::vector<ConnectionView> views = ListConnections(client.host_index);
+  ASSERT_FALSE(views.empty());
+  EXPECT_LE(views.front().idle_seconds, 1);
+}
+
+TEST_P(InspectionTest, DeletionCountsAConnectionWithADuplicateSynOnce) {
+  ASSERT_TRUE(Connect() && PassesToServer(packet::kTcpSyn));
+  size_t deleted_count = 0;
+  for (size_t index = 0; index < kHostCount; ++index) {
+    fleet.GetDatapath(index).DeleteConnections(fleet.GetTime(), {}, 0, UINT32_MAX,
+                                               [&](const ConnectionView&) { return ++deleted_count > 0; });
+  }
+  EXPECT_EQ(deleted_count, 2);
+  EXPECT_EQ(CountEntries(), 0);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "switch/pipeline/outbound.h"
 
 #include "switch/packet/builder.h"
+#include "switch/pipeline/send_time.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -280,8 +281,8 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   std::optional<Refusal> refusal;
   if (remote_port == PortId{}) {
     refusal = AwaitCurrentPolicy({DropReason::kNoRoute});
-  } else if (ip.IsSyn()) {
-    refusal = TryOpen(packet, flow, remote_port);
+  } else if (ip.IsSyn() || (slot == kNoSlot && CanOpenFlow(ip) && port.replicas->AwaitRestore(packet.key.key))) {
+    return ProcessOpen(packet, flow, remote_port, may_be_stray);
   } else if (ip.IsSynAck()) {
     refusal = TrySendSynAck(packet, flow, remote_port);
   } else if (RefusesSyn(table_, flow, ip)) {
@@ -289,12 +290,6 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
     if (slot != kNoSlot && table_.GetEntry(slot).IsInitiator()) flow[EntryType::kConnection] = kNoSlot;
     refusal = TrySend(packet, flow, remote_port);
     if (!refusal) core_.tracker.DeleteNote(port, flow, EntryType::kReceivedSyn);
-  } else if (slot == kNoSlot && CanOpenFlow(ip) && port.replicas->AwaitRestore(packet.key.key)) {
-    refusal = TryOpen(packet, flow, remote_port);
-    // The refused open is counted, but the datagram may yet belong to a flow that only the other end retains.
-    if (refusal && !Refuse(packet, *refusal, remote_port) && refusal->reason != DropReason::kNoRoute)
-      TrySend(packet, flow, remote_port);
-    return;
   } else {
     refusal = TrySend(packet, flow, remote_port);
     const bool has_owner = slot != kNoSlot || flow[EntryType::kSentSyn] != kNoSlot ||
@@ -309,11 +304,35 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
 }
 
 // For a SYN, which is always judged as a new connection, and for a datagram without an entry.
-std::optional<Refusal> Outbound::TryOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port) {
+void Outbound::ProcessOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port, bool may_be_stray) {
+  LocalPort& port = *packet.port;
+  const IpPacket& ip = packet.ip;
+  const Context& context = core_.context;
+  const VersionedVerdict verdict = Classify(context, port, ip.tuple, context.store.FindPort(remote_port), true);
+  const Slot note = flow[EntryType::kSentSyn];
+  const bool is_retransmission = note != kNoSlot && table_.GetEntry(note).sequence_or_id == ip.tcp_sequence;
+  std::optional<Refusal> refusal = TryOpen(packet, flow, remote_port, verdict);
+  if (!refusal) {
+    if (!is_retransmission) port.tenant_shard->CountRuleHits(verdict.verdict);
+    return;
+  }
+  // A datagram may yet belong to a flow that only the other end retains.
+  const bool may_have_flow = !ip.IsSyn() && refusal->reason != DropReason::kNoRoute;
+  const bool has_verdict = refusal->reason != DropReason::kNoRoute && !is_retransmission;
+  refusal->may_be_overtaken = may_be_stray;
+  if (TryHold(packet, *refusal)) return;
+  const bool is_sent = may_have_flow && !TrySend(packet, flow, remote_port);
+  // Every reply of such a flow is denied as an open, so the other end counts those that it does not deliver.
+  if (is_sent && !verdict.IsAllowed()) return;
+  if (has_verdict) port.tenant_shard->CountRefusedOpen(context.now, port.id, ip, verdict.verdict);
+  Drop(port, ip, *refusal, remote_port);
+}
+
+std::optional<Refusal> Outbound::TryOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port,
+                                         const VersionedVerdict& verdict) {
   LocalPort& port = *packet.port;
   const IpPacket& ip = packet.ip;
   Context& context = core_.context;
-  const VersionedVerdict verdict = Classify(context, port, ip.tuple, context.store.FindPort(remote_port), true);
   if (verdict.peer == Endpoint{}) return AwaitCurrentPolicy({DropReason::kNoRoute});
   const NewEntry entry{remote_port, Entry::kInitiator,
                        ip.IsSyn() ? ip.tcp_sequence : static_cast<uint32_t>(context.random()), verdict};
@@ -324,8 +343,6 @@ std::optional<Refusal> Outbound::TryOpen(const OutboundPacket& packet, FlowSlots
   } else {
     refusal = AwaitCurrentPolicy(verdict.GetRefusal());
   }
-  const bool may_wait = refusal && refusal->timeout != Duration();
-  if (!may_wait && ip.fragment != FragmentKind::kLater) port.tenant_shard->CountRuleHits(verdict.verdict);
   if (refusal) return refusal;
   port.owner_hints.EraseHint(packet.key.key);
   PacketHeader header{.stamp = verdict.epoch,
@@ -372,15 +389,12 @@ bool Outbound::NeedsRestoredEntry(const OutboundPacket& packet, Slot slot, PortI
   return !port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.destination, remote_port).empty();
 }
 
-// Sends the packet with this end's entry, if there is one, unless the other end would certainly drop it.
-std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port) {
-  LocalPort& port = *packet.port;
-  const Slot slot = flow[EntryType::kConnection];
+SendPlan PlanSend(const Core& core, const LocalPort& port, const IpPacket& ip, const HashedKey& key, Slot slot,
+                  const FlowSlots& flow, PortId remote_port) {
   PacketHeader header{.destination_port = remote_port};
-  Orientations possible = GetPossibleOrientations(packet.ip);
+  Orientations possible = GetPossibleOrientations(ip);
   if (slot != kNoSlot) {
-    core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);
-    const Entry& entry = table_.GetEntry(slot);
+    const Entry& entry = core.context.table.GetEntry(slot);
     header.entry_id = entry.sequence_or_id;
     header.flags = DescribeEntry(entry);
     // The other end's entry may override a tentative one.
@@ -391,30 +405,39 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
   bool may_pass = false;
   for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
     if ((possible & orientation) == 0) continue;
-    const VersionedVerdict verdict = core_.tracker.FindVerdict(port, packet.key, flow, remote_port,
-                                                               orientation == kSourceOpened, /*needs_rules=*/false);
+    const VersionedVerdict verdict =
+        core.tracker.FindVerdict(port, key, flow, remote_port, orientation == kSourceOpened, /*needs_rules=*/false);
     // Without a lease a denial may be outdated, so the receiver decides.
-    may_pass |= verdict.IsAllowed() || !core_.context.HasLease(verdict.epoch);
+    may_pass |= verdict.IsAllowed() || !core.context.HasLease(verdict.epoch);
     if (verdict.epoch > newest.epoch) {
       newest = verdict;
       allowed = 0;
     }
     if (verdict.epoch == newest.epoch && verdict.IsAllowed()) allowed |= orientation;
   }
-  if (NeedsRestoredEntry(packet, slot, remote_port, may_pass) && !RefusesSyn(table_, flow, packet.ip) &&
-      !port.replicas->AwaitRestore(packet.key.key)) {
-    Refusal refusal = kRestoreWait;
-    refusal.may_be_denied = (allowed & kSourceOpened) == 0;
-    return refusal;
-  }
-  if (!may_pass) return Refusal{slot != kNoSlot ? DropReason::kConnectionBlocked : DropReason::kNoConnection};
-  if (core_.routes.Resolve(remote_port, {newest.remote_binding, newest.peer}).peer == Endpoint{})
-    return AwaitCurrentPolicy({DropReason::kNoRoute});
   header.stamp = newest.epoch;
   header.destination_binding = newest.remote_binding;
   header.flags |= allowed;
+  return {header, newest.peer, may_pass};
+}
+
+// Sends the packet with this end's entry, if there is one, unless the other end would certainly drop it.
+std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port) {
+  LocalPort& port = *packet.port;
+  const Slot slot = flow[EntryType::kConnection];
+  if (slot != kNoSlot) core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);
+  SendPlan plan = PlanSend(core_, port, packet.ip, packet.key, slot, flow, remote_port);
+  if (NeedsRestoredEntry(packet, slot, remote_port, plan.may_pass) && !RefusesSyn(table_, flow, packet.ip) &&
+      !port.replicas->AwaitRestore(packet.key.key)) {
+    Refusal refusal = kRestoreWait;
+    refusal.may_be_denied = !plan.header.Has(PacketHeader::kSourceMayOpen);
+    return refusal;
+  }
+  if (!plan.may_pass) return plan.GetRefusal();
+  if (core_.routes.Resolve(remote_port, {plan.header.destination_binding, plan.peer}).peer == Endpoint{})
+    return AwaitCurrentPolicy({DropReason::kNoRoute});
   if (slot == kNoSlot) ++core_.context.counters.unverified_packets;
-  Send(packet, header, newest.peer);
+  Send(packet, plan.header, plan.peer);
   return std::nullopt;
 }
 
@@ -431,17 +454,20 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
     if (context.IsInShard(header.destination_port)) return inbound_.ProcessPacket(header, packet.ip);
     return context.worker->QueueLocalPacket(header, packet.ip.bytes);
   }
+  if (!packet.ip.HasInferredPorts()) header.protocol = EncodeSendTime(context.now);
   context.worker->SendPacket(port.tenant->id, peer, header, packet.ip.bytes, packet.key.hash);
 }
 
-bool Outbound::Refuse(const OutboundPacket& packet, Refusal refusal, PortId destination) {
+bool Outbound::TryHold(const OutboundPacket& packet, Refusal& refusal) {
   const LocalPort& port = *packet.port;
   HeldPacket held{
       HeldPacket::Stage::kOutbound, {.source_port = port.id, .source_binding = port.binding}, packet.key.hash};
   CopyFlowToHeader(packet.ip, held.header);
-  if (core_.held.TryHold(port.id, port.tenant->id, held, packet.ip.bytes, refusal)) return true;
-  Drop(port, packet.ip, refusal, destination);
-  return false;
+  return core_.held.TryHold(port.id, port.tenant->id, held, packet.ip.bytes, refusal);
+}
+
+void Outbound::Refuse(const OutboundPacket& packet, Refusal refusal, PortId destination) {
+  if (!TryHold(packet, refusal)) Drop(*packet.port, packet.ip, refusal, destination);
 }
 
 void Outbound::Drop(const LocalPort& port, const IpPacket& ip, Refusal refusal, PortId destination) {

@@ -10,6 +10,22 @@ namespace epochwall::datapath {
 PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
                         const conntrack::SlotList& slots);
 
+// For a packet that opens no connection.
+struct SendPlan {
+  // Unless `may_pass`.
+  Refusal GetRefusal() const {
+    return {header.Has(PacketHeader::kHasEntry) ? DropReason::kConnectionBlocked : DropReason::kNoConnection};
+  }
+
+  PacketHeader header;
+  Endpoint peer;
+  bool may_pass = false;  // False if the other end would certainly drop it.
+};
+
+// `slot` is the packet's connection, or kNoSlot. The entries of `flow` have current verdicts.
+SendPlan PlanSend(const Core& core, const LocalPort& port, const IpPacket& ip, const HashedKey& key, Slot slot,
+                  const FlowSlots& flow, PortId remote_port);
+
 class Outbound {
  public:
   Outbound(Core& core, Inbound& inbound) : core_(core), table_(core.context.table), inbound_(inbound) {}
@@ -32,15 +48,17 @@ class Outbound {
   void ProcessFragment(LocalPort& port, IpPacket& ip);
   void Process(const OutboundPacket& packet);
   void ProcessSlowPath(const OutboundPacket& packet);
-  std::optional<Refusal> TryOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port);
+  void ProcessOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port, bool may_be_stray);
+  std::optional<Refusal> TryOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port,
+                                 const VersionedVerdict& verdict);
   std::optional<Refusal> TrySendSynAck(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port);
   bool NeedsRestoredEntry(const OutboundPacket& packet, Slot slot, PortId remote_port, bool may_pass) const;
   // Returns true if it sent the packet to any.
   bool SendToOtherOwners(const OutboundPacket& packet, PortId chosen_port);
   std::optional<Refusal> TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port);
   void Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer);
-  // Returns true if the packet waits.
-  bool Refuse(const OutboundPacket& packet, Refusal refusal, PortId destination = {});
+  bool TryHold(const OutboundPacket& packet, Refusal& refusal);
+  void Refuse(const OutboundPacket& packet, Refusal refusal, PortId destination = {});
   void Drop(const LocalPort& port, const IpPacket& ip, Refusal refusal, PortId destination = {});
 
   Core& core_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/apportion.h"
+#include "switch/pipeline/send_time.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -52,6 +53,13 @@ void PathMonitor::RecordSent(TenantId tenant, Endpoint peer, uint64_t packet_cou
   tick_time_ = std::min(tick_time_, context_.now + kRetryInterval);
 }
 
+void PathMonitor::RecordReceived(const ReceivedPackets& packets) {
+  Path& path = GetPath(packets.peer);
+  path.counters->received_count += packets.packet_count;
+  if (path.clock_offset && IsDelayed(packets.send_time, context_.now + *path.clock_offset))
+    path.delayed_packet_time = context_.now;
+}
+
 void PathMonitor::RecordOverflow(uint64_t packet_count) {
   context_.pages.progress().tunnel_overflow_count += packet_count;
   disturbance_time_ = context_.now;
@@ -69,17 +77,21 @@ bool PathMonitor::HandleMessage(Endpoint peer, MessageType type, packet::Reader 
   const Instant now = context_.now;
   const auto [time, sent_count] = ReadFields<2>(body);
   if (type == MessageType::kCountRequest) {
-    if (!body.is_valid()) return false;
+    if (!body.is_valid() || time > INT64_MAX / 2) return false;
+    Path& path = GetPath(peer);
+    path.clock_offset = Instant(Duration(time)) - now;
     const auto get_age = [&](Instant instant) { return static_cast<uint64_t>((now - instant).count()); };
-    context_.outbox.Add(
-        peer, MessageWriter(MessageType::kCountAnswer,
-                            {time, sent_count, GetPath(peer).counters->received_count, get_age(disturbance_time_),
-                             get_age(context_.worker->output.GetTunnelReadTime(now))}));
+    context_.outbox.Add(peer,
+                        MessageWriter(MessageType::kCountAnswer,
+                                      {time, sent_count, path.counters->received_count, get_age(disturbance_time_),
+                                       get_age(context_.worker->output.GetTunnelReadTime(now)),
+                                       path.delayed_packet_time && now < *path.delayed_packet_time + kMaxDelay}));
     return true;
   }
   const auto [received_count, disturbance_age, backlog_age] = ReadFields<3>(body);
   if (!body.is_valid() || std::max({time, sent_count, received_count, disturbance_age, backlog_age}) > INT64_MAX / 2)
     return false;
+  const bool delays_packets = body.Read<uint64_t>() != 0;  // 0.2.0 omits it.
   Path& path = GetPath(peer);
   const Instant request_time{Duration(time)};
   if (request_time < std::max(path.answer_time, context_.start_time) || request_time > now) return true;
@@ -87,7 +99,7 @@ bool PathMonitor::HandleMessage(Endpoint peer, MessageType type, packet::Reader 
   path.answer_time = now;
   path.unanswered_count = 0;
   if (request_time - Duration(backlog_age) < path.checkpoint_time + kMaxReorderingTime) return true;
-  CompareCounts(path, received_count, now - Duration(disturbance_age));
+  CompareCounts(path, received_count, now - Duration(disturbance_age), delays_packets);
   path.checkpoint_time = now;
   path.checkpoint_count = std::min(sent_count, path.counters->sent_count);
   path.previous_counts.swap(path.counts);
@@ -95,21 +107,24 @@ bool PathMonitor::HandleMessage(Endpoint peer, MessageType type, packet::Reader 
   return true;
 }
 
-void PathMonitor::CompareCounts(Path& path, uint64_t received_count, Instant disturbance_time) {
+void PathMonitor::CompareCounts(Path& path, uint64_t received_count, Instant disturbance_time, bool delays_packets) {
   const auto min_gap = static_cast<int64_t>(path.checkpoint_count - received_count);
   const auto max_gap = static_cast<int64_t>(path.counters->sent_count - received_count);
   const bool is_disturbed = disturbance_time >= std::exchange(path.explained_time, context_.now);
   std::vector<SuspectedLoss>& losses = path.suspected_losses;
-  for (SuspectedLoss& loss : losses) loss.gap = std::min(loss.gap, max_gap);
+  // While the path delays packets, any that has arrived since may be a suspected one, and newer ones fill the gap.
+  for (SuspectedLoss& loss : losses) {
+    loss.gap = std::min(loss.gap, delays_packets ? static_cast<int64_t>(loss.sent_count - received_count) : max_gap);
+  }
   while (!losses.empty() && (is_disturbed || context_.now >= losses.front().deadline)) {
     RecordLoss(path, losses.front());
     losses.erase(losses.begin());
   }
   if (is_disturbed || max_gap < path.explained_gap) path.explained_gap = max_gap;
-  if (min_gap <= (losses.empty() ? path.explained_gap : losses.back().gap)) return;
+  if (min_gap <= path.explained_gap || (!losses.empty() && min_gap <= losses.back().gap)) return;
   // What a silence lost is found by the first two answers after it, and says nothing about the path as it is now.
-  losses.push_back(
-      {min_gap, context_.now + kMaxDelay, path.previous_counts, path.recovery_time >= path.checkpoint_time});
+  losses.push_back({min_gap, context_.now + kMaxDelay, path.previous_counts, path.recovery_time >= path.checkpoint_time,
+                    path.checkpoint_count});
 }
 
 void PathMonitor::RecordLoss(Path& path, const SuspectedLoss& loss) {

@@ -3,7 +3,8 @@
 // An idle switch asks nothing, and a busy one asks one peer per interval however many it has, starting with those that
 // send nothing back. A request overtakes queued packets, so an answer is compared with what had been sent before the
 // previous answer. The difference counts as lost only if the peer neither restarted nor overflowed a socket meanwhile,
-// and if a later answer shows that the packets were not merely delayed. See journal/peer-counters.md.
+// and if a later answer shows that the packets were not merely delayed. Under steady traffic, counts alone cannot show
+// that, so the peer also reports when it last received a delayed packet. See journal/peer-counters.md.
 #pragma once
 
 #include <map>
@@ -20,7 +21,7 @@ class PathMonitor {
   PathMonitor(Context& context, DropLog& drops);
 
   void RecordSent(TenantId tenant, Endpoint peer, uint64_t packet_count);
-  void RecordReceived(Endpoint peer, uint64_t packet_count) { GetPath(peer).counters->received_count += packet_count; }
+  void RecordReceived(const ReceivedPackets& packets);
   void RecordOverflow(uint64_t packet_count);
 
   void SendRequest(Endpoint peer);
@@ -41,6 +42,7 @@ class PathMonitor {
     Instant deadline;
     TenantCounts counts;
     bool follows_silence = false;
+    uint64_t sent_count = 0;  // Up to the last of those packets.
   };
 
   struct Path {
@@ -58,6 +60,10 @@ class PathMonitor {
     Instant explained_time = Instant::min();
     std::vector<SuspectedLoss> suspected_losses;  // With rising gaps and deadlines.
 
+    // The peer's clock less this switch's, as its last request showed it.
+    std::optional<Duration> clock_offset;
+    std::optional<Instant> delayed_packet_time;
+
     Instant request_time{};
     uint64_t seen_received_count = 0;  // At the last tick.
     Instant receive_time{};            // Of the tick that saw it change.
@@ -71,7 +77,7 @@ class PathMonitor {
   static bool IsSilent(Instant now, const Path& path);
   static bool NeedsConfirmation(Instant now, const Path& path);
   Path& GetPath(Endpoint peer);
-  void CompareCounts(Path& path, uint64_t received_count, Instant disturbance_time);
+  void CompareCounts(Path& path, uint64_t received_count, Instant disturbance_time, bool delays_packets);
   void RecordLoss(Path& path, const SuspectedLoss& loss);
 
   Context& context_;

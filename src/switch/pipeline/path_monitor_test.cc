@@ -32,5 +32,45 @@ TEST_P(PathMonitorTest, CountsLostPacketsButNotDelayedOnes) {
   EXPECT_EQ(CountDrops(DropReason::kTunnelLoss, TenantId{client.tenant}), 3);
 }
 
+// The peer's messages are prompt. Returns the tunnel_loss that is counted while the traffic continues.
+class SteadyTrafficTest : public FleetTest {
+ protected:
+  uint64_t CountReportedLoss(size_t delayed_packet_count, int lost_packet_count) {
+    const auto record_sent = [&](uint64_t packet_count) {
+      fleet.GetDatapath(0).RecordSentPackets(
+          std::array{SentPackets{TenantId{client.tenant}, GetTunnelAddress(1), packet_count}});
+    };
+    EXPECT_TRUE(Connect());
+    record_sent(2);
+    std::deque<Bytes> withheld;
+    const packet::TunnelCodec codec(fleet.config.cluster_id, fleet.config.keys);
+    fleet.filter = [&](const TunnelSend& send) {
+      if (codec.Decode(send.bytes).kind != packet::TunnelDatagram::Kind::kPacket) return true;
+      withheld.push_back(send.bytes);
+      return false;
+    };
+    for (int index = 0; index < 1000; ++index) {
+      Send(client, Build(client, server, {kClientPort, kServerPort, packet::kTcpAck}));
+      record_sent(1);
+      fleet.Run(1ms);
+      for (; withheld.size() > delayed_packet_count; withheld.pop_front()) {
+        if (index < 300 || index >= 300 + lost_packet_count) fleet.SendTunnel(1, withheld.front());
+      }
+      fleet.Run(9ms);
+    }
+    fleet.filter = nullptr;
+    return CountDrops(DropReason::kTunnelLoss, TenantId{client.tenant});
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(SteadyTrafficTest, scenario.is_tcp && !scenario.is_ipv6 && !scenario.is_same_host);
+
+TEST_P(SteadyTrafficTest, DelayedPacketsAreNotLost) { EXPECT_EQ(CountReportedLoss(80, 0), 0); }
+
+TEST_P(SteadyTrafficTest, LossIsCountedWithoutAPause) {
+  const uint64_t lost_count = CountReportedLoss(0, 150);
+  EXPECT_GT(lost_count, 0);
+  EXPECT_LE(lost_count, 150);
+}
+
 }  // namespace
 }  // namespace epochwall::datapath::testing

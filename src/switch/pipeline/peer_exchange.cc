@@ -1,5 +1,7 @@
 #include "switch/pipeline/peer_exchange.h"
 
+#include "absl/hash/hash.h"
+
 namespace epochwall::datapath {
 
 // Every type has all fields.
@@ -9,7 +11,8 @@ struct PeerExchange::Message {
   conntrack::Key key;         // As the receiving port has it.
   uint64_t id = 0;            // kConfirmation.
   bool is_initiator = false;  // The other two: whether the receiving port opened the connection.
-  // kVerdict: it is allowed at this epoch, with these bindings.
+  // kVerdict: it is allowed at this epoch, with these bindings. A kConfirmation with a stamp reports a missing entry;
+  // that has no type of its own, because 0.2.0 would discard the datagram's other messages.
   Epoch stamp = 0;
   Epoch receiving_binding = 0;
   Epoch sending_binding = 0;
@@ -25,6 +28,19 @@ void PeerExchange::SendConfirmation(const PacketHeader& header, const packet::Tu
 void PeerExchange::RequestVerdict(const PacketHeader& header, const packet::Tuple& tuple, bool is_local_initiator) {
   Send(header.sender, MessageType::kVerdictRequest,
        {header.source_port, header.destination_port, conntrack::Key::FromTuple(tuple), 0, !is_local_initiator});
+}
+
+void PeerExchange::ReportMissingEntry(Endpoint peer, PortId responder, PortId initiator, const packet::Tuple& tuple) {
+  const Message message{.receiving_port = responder,
+                        .sending_port = initiator,
+                        .key = conntrack::Key::FromTuple(tuple),
+                        .stamp = context_.GetAppliedEpoch()};
+  const uint64_t hash = absl::HashOf(responder, initiator, message.key, context_.now.time_since_epoch() / 1s);
+  // Each ICMP request creates the initiator's entry again.
+  if (tuple.IsIcmp() || !reported_flows_.Add(context_.now, hash)) return;
+  if (peer == context_.address && context_.IsInShard(responder))
+    return Process(peer, MessageType::kConfirmation, message);
+  Send(peer, MessageType::kConfirmation, message);
 }
 
 void PeerExchange::Send(Endpoint peer, MessageType type, const Message& message) {
@@ -63,6 +79,12 @@ void PeerExchange::Process(Endpoint peer, MessageType type, const Message& messa
   conntrack::Table& table = context_.table;
   const FlowSlots flow =
       table.FindFlow(*port->partition, table.Hash(*port->partition, message.key), message.sending_port);
+  if (type == MessageType::kConfirmation && message.stamp != 0) {
+    const Slot slot = flow[EntryType::kConnection];
+    if (slot != kNoSlot && !table.GetEntry(slot).IsInitiator())
+      table.GetEntry(slot).SetMark(Entry::kInvertsListing, true);
+    return;
+  }
   if (type == MessageType::kConfirmation) return tracker_.ConfirmEntry(*port, flow[EntryType::kConnection], message.id);
   if (message.receiving_binding != port->binding) return;
   const VersionedVerdict verdict{{policy::VerdictReason::kAllowed}, message.stamp, message.sending_binding, peer};

@@ -1,4 +1,4 @@
-// The two things that one end of a connection tells the other outside a packet's header. Neither creates an entry.
+// What one end of a connection tells the other outside a packet's header. No message creates an entry.
 #pragma once
 
 #include "switch/pipeline/hold_queue.h"
@@ -20,6 +20,10 @@ class PeerExchange {
   const VersionedVerdict* FindAnswer(const PacketHeader& header, const conntrack::Key& key,
                                      bool is_local_initiator) const;
 
+  // Tells a responder, at most once a second, that its initiator has no entry, so that it lists the connection itself.
+  // `tuple` is as the responder sends it.
+  void ReportMissingEntry(Endpoint peer, PortId responder, PortId initiator, const packet::Tuple& tuple);
+
   // Returns false if `body` is malformed.
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
 
@@ -37,6 +41,7 @@ class PeerExchange {
   HoldQueue& held_;
   // A packet may need an orientation that no local entry has.
   absl::flat_hash_map<AnswerKey, VersionedVerdict> answers_;
+  RecentFlows reported_flows_;
 };
 
 }  // namespace epochwall::datapath

@@ -1,11 +1,21 @@
 #include "switch/pipeline/ports.h"
 
+#include "absl/hash/hash.h"
+
 namespace epochwall::datapath {
 
 void TenantShard::CountRuleHits(const policy::Verdict& verdict) {
   for (const RuleId rule : {verdict.egress_rule, verdict.ingress_rule}) {
     if (rule != RuleId{}) ++rule_hits[rule];
   }
+}
+
+void TenantShard::CountRefusedOpen(Instant now, PortId source_port, const IpPacket& ip,
+                                   const policy::Verdict& verdict) {
+  if (verdict.egress_rule == RuleId{} && verdict.ingress_rule == RuleId{}) return;
+  const uint64_t hash = absl::HashOf(source_port, conntrack::Key::FromTuple(ip.tuple), ip.tcp_sequence,
+                                     verdict.egress_rule, verdict.ingress_rule);
+  if (refused_opens.Add(now, hash)) CountRuleHits(verdict);
 }
 
 LocalPort* PortTable::FindInIndex(PortId id) const {
@@ -16,11 +26,13 @@ LocalPort* PortTable::FindInIndex(PortId id) const {
 Tenant& PortTable::AddTenant(TenantId id) {
   Tenant& tenant = tenants_[id];
   tenant.id = id;
+  if (tenant.ports.empty()) std::erase(departed_tenants_, id);
   tenant.shards.resize(context_.table.shard_count() + 1);
   return tenant;
 }
 
 LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
+  RefreshGeneration();
   conntrack::Partition& partition = replicas.partition();
   LocalPort& port =
       ports_[id] = {.id = id, .partition = &partition, .binding = partition.header->binding, .replicas = &replicas};
@@ -41,13 +53,39 @@ void PortTable::Erase(PortId id) {
   context_.table.SetTenantUsage(*port.partition, nullptr);
   context_.worker->output.RemovePort(id);
   port.tenant->ports.erase(&port);
-  if (port.tenant->ports.empty()) tenants_.erase(TenantId{port.tenant->id});
+  if (port.tenant->ports.empty()) RetainCounters(*port.tenant);
   if (cache_[GetCacheIndex(id)] == &port) cache_[GetCacheIndex(id)] = nullptr;
   index_.erase(id);
   ports_.erase(id);
 }
 
+void PortTable::RetainCounters(Tenant& tenant) {
+  const auto has_counts = [](const TenantShard& shard) {
+    return shard.drop_sample_count > 0 || !shard.rule_hits.empty();
+  };
+  if (std::ranges::none_of(tenant.shards, has_counts) || generation_ != GetGeneration(context_.GetAppliedEpoch())) {
+    tenants_.erase(TenantId{tenant.id});
+    return;
+  }
+  for (TenantShard& shard : tenant.shards) {
+    shard.classifier = {};
+    shard.refused_opens = {};
+  }
+  departed_tenants_.push_back(tenant.id);
+  if (departed_tenants_.size() <= kMaxDepartedTenantCount) return;
+  tenants_.erase(departed_tenants_.front());
+  departed_tenants_.erase(departed_tenants_.begin());
+}
+
+// After a restore, a departed tenant's number may belong to another project.
+void PortTable::RefreshGeneration() {
+  const uint64_t generation = GetGeneration(context_.GetAppliedEpoch());
+  if (std::exchange(generation_, generation) == generation) return;
+  for (const TenantId id : std::exchange(departed_tenants_, {})) tenants_.erase(id);
+}
+
 void PortTable::Refresh(const policy::CommitResult& result) {
+  RefreshGeneration();
   if (std::exchange(has_inherited_verdicts_, false)) {
     for (auto& [id, port] : ports_) RefreshPort(port);
   }

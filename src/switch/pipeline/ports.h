@@ -10,6 +10,7 @@
 #include "switch/pipeline/context.h"
 #include "switch/pipeline/fragments.h"
 #include "switch/pipeline/owner_hints.h"
+#include "switch/pipeline/recent_flows.h"
 #include "switch/pipeline/tenant_classifier.h"
 #include "switch/replica/replicated_port.h"
 
@@ -18,8 +19,11 @@ namespace epochwall::datapath {
 // The part of a tenant's state that belongs to one Context.
 struct alignas(64) TenantShard {
   void CountRuleHits(const policy::Verdict& verdict);
+  // Counts only the first of a flow's refused packets, and of a SYN's copies.
+  void CountRefusedOpen(Instant now, PortId source_port, const IpPacket& ip, const policy::Verdict& verdict);
 
   TenantClassifier classifier;
+  RecentFlows refused_opens;
   absl::flat_hash_map<RuleId, uint64_t> rule_hits;
   size_t rule_hit_prune_size = 0;
   DropCounts drop_counts{};
@@ -29,6 +33,7 @@ struct alignas(64) TenantShard {
 
 struct LocalPort;
 
+// It outlives its last port on this host, so that its counters do.
 struct Tenant {
   TenantId id{};
   size_t quota = 0;
@@ -76,7 +81,7 @@ class PortTable {
   void Refresh(const policy::CommitResult& result);
 
   const Tenant* FindTenant(TenantId id) const;
-  // The tenant with ID 0 stands for all that have no port here.
+  // The tenant with ID 0 stands for all that have had no port here.
   Tenant& GetTenant(TenantId id) { return tenants_.at(tenants_.contains(id) ? id : TenantId{}); }
   Tenant& GetTenant(const LocalPort* port) { return port != nullptr ? *port->tenant : tenants_.at(TenantId{}); }
 
@@ -87,11 +92,14 @@ class PortTable {
   const std::map<TenantId, Tenant>& tenants() const { return tenants_; }
 
  private:
+  static constexpr size_t kMaxDepartedTenantCount = 8192;
   static constexpr int kCacheIndexBits = 9;
 
   static size_t GetCacheIndex(PortId id) { return ToNumber(id) * 0x9e3779b97f4a7c15 >> (64 - kCacheIndexBits); }
   LocalPort* FindInIndex(PortId id) const;
   Tenant& AddTenant(TenantId id);
+  void RetainCounters(Tenant& tenant);
+  void RefreshGeneration();
   void RefreshPort(LocalPort& port);
   void RefreshTenant(Tenant& tenant) const;
 
@@ -103,6 +111,8 @@ class PortTable {
   // Direct-mapped, in front of `index_`.
   std::array<LocalPort*, 1 << kCacheIndexBits> cache_{};
   std::map<TenantId, Tenant> tenants_;
+  std::vector<TenantId> departed_tenants_;  // Those without a port, oldest first.
+  uint64_t generation_ = 0;
   alignas(64) std::atomic<uint64_t> drop_count_ = 0;
 };
 

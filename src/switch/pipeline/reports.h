@@ -152,13 +152,14 @@ struct VerdictRecord {
   RuleId ingress_rule{};
 };
 
-// One end of a connection. Each connection has exactly one end with `is_initiator_local`.
+// One end of a connection.
 struct ConnectionView {
   TenantId tenant{};
   NetworkId network{};
   PortId initiator_port{};
   PortId responder_port{};
   bool is_initiator_local = false;
+  bool is_listed = false;  // This end stands for the connection in listings and dry runs.
   packet::Tuple tuple;     // In the original direction.
   policy::Flow flow;       // The same, as ComputeVerdict takes it.
   std::string_view state;  // "opening", "established", "closing" or "closed".
@@ -176,11 +177,20 @@ struct RuleHits {
   uint64_t count = 0;
 };
 
+// How the source's switch would pass a traced packet on.
+struct TracedHeader {
+  PortId destination_port{};
+  uint8_t flags = 0;  // Of packet::PacketHeader.
+  bool is_syn = false;
+};
+
 struct TraceResult {
   PortId destination_port{};  // 0 if no port of the network owns the destination address.
   policy::Verdict verdict;    // For a new connection in the packet's direction, at the applied epoch.
   // The packet's fate at this switch. Absent if it would pass, or if neither port is here.
   std::optional<DropReason> drop_reason;
+  // With a `drop_reason`, the packet opens no connection, but may belong to one that only its destination retains.
+  std::optional<TracedHeader> header;
   std::optional<ConnectionView> connection;
   bool is_source_local = false;
   bool is_destination_local = false;

@@ -45,7 +45,13 @@ void Sweeper::SweepEntry(conntrack::Partition& partition, Slot slot) {
   } else if (entry.GetType() == EntryType::kTombstone) {
     if (port->replicas->IsDeletedEverywhere(entry)) table_.Delete(partition, slot);
   } else if (core_.tracker.NeedsSweep(*port, slot)) {
-    core_.tracker.Revalidate(*port, slot);
+    // The other VM can keep its own blocked entry alive with packets that never arrive here.
+    const bool is_blocked_initiator =
+        entry.GetType() == EntryType::kConnection && entry.HasAll(Entry::kInitiator | Entry::kBlocked);
+    const auto [key, remote_port, peer] = std::tuple(table_.GetKey(slot), entry.remote_port, entry.GetPeer());
+    if (!core_.tracker.Revalidate(*port, slot) && is_blocked_initiator) {
+      core_.exchange.ReportMissingEntry(peer, remote_port, port->id, key.ToTuple().Reverse());
+    }
   }
 }
 

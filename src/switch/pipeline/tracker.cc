@@ -16,6 +16,14 @@ constexpr size_t kSmallTenantDivisor = 32;
 // Besides one for each entry that has just ended.
 size_t GetTombstoneAllowance(size_t entry_limit) { return entry_limit / 4; }
 
+// The rules that admitted the connection have counted it already.
+[[gnu::noinline]] void CountChangedVerdict(TenantShard& shard, policy::Verdict verdict,
+                                           conntrack::Provenance provenance) {
+  if (verdict.egress_rule == RuleId{provenance.egress_rule}) verdict.egress_rule = {};
+  if (verdict.ingress_rule == RuleId{provenance.ingress_rule}) verdict.ingress_rule = {};
+  shard.CountRuleHits(verdict);
+}
+
 }  // namespace
 
 bool HasLongerPrefixOwner(const Context& context, const LocalPort& port, const Entry& entry, const IpAddress& address) {
@@ -30,12 +38,9 @@ bool HasLongerPrefixOwner(const Context& context, const LocalPort& port, const E
          policy::GetMatchLength(*owner, address) > length;
 }
 
-// The partition may have been a replica until its binding, and a replica sees no packets.
 bool Tracker::IsExpired(const LocalPort& port, Slot slot) const {
-  const uint32_t idle_seconds = GetIdleSeconds(slot);
-  return idle_seconds > conntrack::kMinTimeoutSeconds &&
-         std::min(idle_seconds, clock_ - port.partition->header->binding_clock) >
-             conntrack::GetTimeoutSeconds(table_.GetEntry(slot)) + kMaxDeliveryDelaySeconds;
+  return GetIdleSeconds(slot) > conntrack::kMinTimeoutSeconds &&
+         GetIdleSeconds(port, slot) > conntrack::GetTimeoutSeconds(table_.GetEntry(slot)) + kMaxDeliveryDelaySeconds;
 }
 
 bool Tracker::MayResume(Slot slot) const {
@@ -85,6 +90,10 @@ std::optional<VersionedVerdict> Tracker::Evaluate(const LocalPort& port, Slot sl
     if (Entry& entry = table_.GetEntry(slot);
         !entry.IsTcp() && HasLongerPrefixOwner(context_, port, entry, table_.GetKey(slot).ToTuple().destination)) {
       entry.flags |= Entry::kSharesKey;
+    }
+    if (const Entry& entry = table_.GetEntry(slot);
+        verdict->IsAllowed() == entry.HasAny(Entry::kBlocked) && entry.IsInitiator()) [[unlikely]] {
+      CountChangedVerdict(*port.tenant_shard, verdict->verdict, table_.GetProvenance(slot));
     }
     SetVerdict(table_.GetEntry(slot), *verdict);
     return true;

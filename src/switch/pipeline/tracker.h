@@ -102,6 +102,10 @@ class Tracker {
   // Whether Revalidate would end the entry or change its timeout, although no packet has come.
   bool NeedsSweep(const LocalPort& port, Slot slot) const;
   uint32_t GetIdleSeconds(Slot slot) const { return clock_ - table_.GetEntry(slot).last_seen; }
+  // The partition may have been a replica until its binding, and a replica sees no packets.
+  uint32_t GetIdleSeconds(const LocalPort& port, Slot slot) const {
+    return std::min(GetIdleSeconds(slot), clock_ - port.partition->header->binding_clock);
+  }
   uint32_t max_entries() const { return max_entries_; }
   // Beyond max_entries, for tenants that hold little of the table.
   static size_t GetReserveSize(size_t max_entries) { return max_entries / 8; }

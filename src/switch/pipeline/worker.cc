@@ -46,8 +46,10 @@ void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
   // A redirected packet does not name the switch that passed it on, so neither end counts that hop.
   if (is_packet && !header.Has(packet::PacketHeader::kRedirected)) [[likely]] {
     auto& counts = host_inbox.received_counts;
-    if (counts.empty() || counts.back().first != header.sender) counts.emplace_back(header.sender, 0);
-    ++counts.back().second;
+    if (counts.empty() || counts.back().peer != header.sender || counts.back().send_time != header.protocol) {
+      counts.push_back({header.sender, header.protocol});
+    }
+    ++counts.back().packet_count;
   } else if (datagram.kind == TunnelDatagram::Kind::kMessage) {
     const auto sort_message = [&](MessageType type, packet::Reader body) {
       SortMessage({header.sender, type, body.rest()});

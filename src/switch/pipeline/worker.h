@@ -27,12 +27,18 @@ struct Inbox {
   std::vector<Datagram> frames;
 };
 
+struct ReceivedPackets {
+  Endpoint peer;
+  uint8_t send_time = 0;  // See send_time.h.
+  uint32_t packet_count = 0;
+};
+
 // A worker's input for the HostServices.
 struct HostInbox {
   bool IsEmpty() const { return messages.empty() && received_counts.empty() && lease_senders.empty() && !needs_plan; }
 
   std::vector<PeerMessage> messages;
-  std::vector<std::pair<Endpoint, uint64_t>> received_counts;
+  std::vector<ReceivedPackets> received_counts;
   std::vector<Endpoint> lease_senders;  // Their packets failed the delivery gate.
   bool needs_plan = false;              // As in replica::Scheduler.
 };

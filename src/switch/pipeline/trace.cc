@@ -1,0 +1,165 @@
+#include "switch/pipeline/trace.h"
+
+#include "switch/packet/builder.h"
+#include "switch/pipeline/inspection.h"
+#include "switch/pipeline/outbound.h"
+
+namespace epochwall::datapath {
+namespace {
+
+class Tracer {
+ public:
+  Tracer(const Core& core, Instant now, const policy::Port& source, const packet::Tuple& tuple, TraceResult& result)
+      : core_(core), table_(core.context.table), now_(now), source_(source), tuple_(tuple), result_(result) {}
+
+  void TraceOutbound(const LocalPort& port) {
+    const IpPacket ip = MakePacket(/*is_syn=*/false);
+    const HashedKey key = Hash(port, tuple_);
+    const conntrack::SlotList slots = FindConnections(port, key);
+    const PortId remote_port = result_.destination_port = ChooseRemotePort(core_.context, port, ip, slots);
+    const FlowSlots flow = table_.SelectFlow(slots, remote_port);
+    const Slot slot = flow[EntryType::kConnection];
+    result_.connection = DescribeConnection(core_, port, slot);
+    const SendPlan plan = PlanSend(core_, port, ip, key, slot, OmitStaleVerdict(port, flow), remote_port);
+    if (slot == kNoSlot && !port.policy->OwnsAddress(tuple_.source)) {
+      result_.drop_reason = DropReason::kSpoofedSource;
+      return;
+    }
+    if (plan.peer == Endpoint{} && (slot == kNoSlot || plan.may_pass)) {
+      result_.drop_reason = DropReason::kNoRoute;
+      return;
+    }
+    if (plan.may_pass) result_.header = {remote_port, plan.header.flags};
+    if (slot == kNoSlot && CanOpen()) {
+      result_.drop_reason =
+          result_.verdict.IsAllowed() ? CheckOpen(port) : VersionedVerdict{result_.verdict}.GetRefusal().reason;
+      if (!result_.drop_reason) result_.header = MakeOpeningHeader(remote_port);
+    } else if (!plan.may_pass) {
+      result_.drop_reason = plan.GetRefusal().reason;
+    }
+  }
+
+  void TraceInbound(const LocalPort& port, std::optional<TracedHeader> header) {
+    const HashedKey key = Hash(port, tuple_.Reverse());
+    const FlowSlots flow = table_.SelectFlow(FindConnections(port, key), source_.id);
+    const std::optional<ConnectionView> connection = DescribeConnection(core_, port, flow[EntryType::kConnection]);
+    if (result_.drop_reason && !connection) return;
+    if (!result_.connection) result_.connection = connection;
+    const bool lacks_entries = !connection && (!header || (header->flags & PacketHeader::kHasEntry) == 0);
+    if (lacks_entries && CanOpen()) header = MakeOpeningHeader(port.id);
+    InboundPacket packet{{.flags = header ? header->flags : uint8_t{0}}, MakePacket(header && header->is_syn)};
+    packet.key = key;
+    result_.drop_reason = CheckDelivery(port, packet, flow);
+  }
+
+ private:
+  bool IsTcp() const { return tuple_.protocol == IPPROTO_TCP; }
+  bool CanOpen() const { return IsTcp() || CanOpenFlow({.tuple = tuple_}); }
+  IpPacket MakePacket(bool is_syn) const {
+    return {.tuple = tuple_, .tcp_flags = !IsTcp() ? uint8_t{0} : is_syn ? packet::kTcpSyn : packet::kTcpAck};
+  }
+  TracedHeader MakeOpeningHeader(PortId destination) const {
+    if (IsTcp()) return {destination, kSourceOpened, /*is_syn=*/true};
+    return {destination, PacketHeader::kHasEntry | PacketHeader::kFromInitiator | kSourceOpened};
+  }
+  HashedKey Hash(const LocalPort& port, const packet::Tuple& tuple) const {
+    return table_.Hash(*port.partition, conntrack::Key::FromTuple(tuple));
+  }
+
+  // The next packet on the tuple of a closed connection is a SYN.
+  conntrack::SlotList FindConnections(const LocalPort& port, const HashedKey& key) const {
+    conntrack::SlotList slots;
+    for (const Slot slot : table_.FindAll(*port.partition, key)) {
+      const Entry& entry = table_.GetEntry(slot);
+      if (entry.GetType() == EntryType::kConnection && !conntrack::IsClosed(entry) &&
+          core_.tracker.Evaluate(port, slot)) {
+        slots.push_back(slot);
+      }
+    }
+    return slots;
+  }
+
+  // A packet would revalidate the entry first.
+  FlowSlots OmitStaleVerdict(const LocalPort& port, const FlowSlots& flow) const {
+    const Slot slot = flow[EntryType::kConnection];
+    return slot != kNoSlot && core_.tracker.IsStale(port, slot) ? FlowSlots() : flow;
+  }
+
+  std::optional<DropReason> CheckOpen(const LocalPort& port) const {
+    if (!core_.context.CanAdmit(now_)) return DropReason::kAdmissionClosed;
+    const std::optional<Refusal> refusal = core_.tracker.CheckCapacity(port);
+    return refusal ? std::optional(refusal->reason) : std::nullopt;
+  }
+
+  std::optional<DropReason> CheckDelivery(const LocalPort& port, const InboundPacket& packet,
+                                          const FlowSlots& flow) const {
+    const Orientations orientations = FindRequirement(table_, packet, flow).orientations;
+    if (orientations == 0) return DropReason::kNoConnection;
+    for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
+      if ((orientations & orientation) == 0) continue;
+      const VersionedVerdict verdict =
+          core_.tracker.FindVerdict(port, packet.key, OmitStaleVerdict(port, flow), source_.id,
+                                    orientation == kDestinationOpened, /*needs_rules=*/false);
+      if (!verdict.IsAllowed()) return GetDenial(packet, flow, verdict).reason;
+      if (core_.context.leases.GetDeliveryExpiry(verdict.epoch) <= now_ && !CreatesEntry(packet, flow))
+        return DropReason::kLeaseExpired;
+    }
+    return CreatesEntry(packet, flow) ? CheckOpen(port) : std::nullopt;
+  }
+
+  static bool CreatesEntry(const InboundPacket& packet, const FlowSlots& flow) {
+    return packet.ip.IsSyn() ||
+           (flow[EntryType::kConnection] == kNoSlot && !packet.header.Has(PacketHeader::kConfirmed));
+  }
+
+  const Core& core_;
+  const conntrack::Table& table_;
+  Instant now_;
+  const policy::Port& source_;
+  const packet::Tuple& tuple_;
+  TraceResult& result_;
+};
+
+}  // namespace
+
+std::optional<packet::Tuple> ParseTracedTuple(const packet::Tuple& tuple) {
+  if (!tuple.IsIcmp()) return tuple;
+  const packet::Bytes bytes =
+      packet::PacketBuilder(tuple.source, tuple.destination)
+          .BuildIcmp(tuple.ports.dst_port >> 8, tuple.ports.dst_port & 0xff, uint32_t{tuple.ports.src_port} << 16);
+  const std::optional<IpPacket> ip = packet::ParseIpPacket(bytes);
+  return ip ? std::optional(ip->tuple) : std::nullopt;
+}
+
+TraceResult TracePacket(const Core& core, Instant now, PortId source_port, const packet::Tuple& tuple,
+                        const std::optional<TracedHeader>& header) {
+  TraceResult result{.admits_connections = core.context.CanAdmit(now)};
+  const policy::Port* source = core.context.store.FindPort(source_port);
+  if (source == nullptr) {
+    result.drop_reason = DropReason::kUnknownPort;
+    return result;
+  }
+  const policy::Port* owner = source->tenant->FindPortByAddress(source->network, tuple.destination);
+  if (owner != nullptr) result.destination_port = owner->id;
+  if (header) result.destination_port = header->destination_port;
+  result.verdict = policy::ComputeVerdict(source, owner, MakeFlow(tuple));
+
+  Tracer tracer(core, now, *source, tuple, result);
+  const LocalPort* local_source = core.ports.Find(source_port);
+  if (local_source != nullptr) tracer.TraceOutbound(*local_source);
+  const LocalPort* local_destination = core.ports.Find(result.destination_port);
+  if (local_destination != nullptr && (local_source == nullptr || result.header)) {
+    tracer.TraceInbound(*local_destination, local_source != nullptr ? result.header : header);
+  }
+  result.is_source_local = local_source != nullptr;
+  result.is_destination_local = local_destination != nullptr;
+  const auto lacks_device = [&](const LocalPort* port) {
+    return port != nullptr &&
+           core.context.worker->output.GetDeviceState(port->id, port->udp_address) != DeviceState::kPresent;
+  };
+  result.source_lacks_device = lacks_device(local_source);
+  if (!result.drop_reason && lacks_device(local_destination)) result.drop_reason = DropReason::kNoDevice;
+  return result;
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,16 @@
+// What would happen to a packet. Routing, the header and the required orientations come from the forwarding code.
+#pragma once
+
+#include "switch/pipeline/core.h"
+
+namespace epochwall::datapath {
+
+// `tuple` has an ICMP packet's own identifier, type and code. Returns it as the forwarding parser would, or nothing for
+// an ICMP error, whose tuple is in the packet that it quotes.
+std::optional<packet::Tuple> ParseTracedTuple(const packet::Tuple& tuple);
+
+// As Datapath::TracePacket.
+TraceResult TracePacket(const Core& core, Instant now, PortId source_port, const packet::Tuple& tuple,
+                        const std::optional<TracedHeader>& header);
+
+}  // namespace epochwall::datapath

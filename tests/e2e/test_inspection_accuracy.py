@@ -1,0 +1,97 @@
+"""trace, dry runs and counters agree with what happens to the packets."""
+
+from collections.abc import Callable
+
+import pytest
+
+from support.api import get_path
+from support.cluster import Cluster
+from support.connection import Connection
+from support.packets import ACK, RST
+from support.vm import Tenant, Vm
+from support.waiting import wait_until
+
+
+def trace_packet(tenant: Tenant, source: Vm, destination: str, parameters: str) -> set[str]:
+    """Return the drop reasons."""
+    trace = tenant.api.call("GET", f"/v1/trace?port={source.id}&destination={destination}&{parameters}")
+    assert not trace["unanswered_hosts"]
+    return {host["drop_reason"] for host in trace["hosts"]} - {None}
+
+
+def create_client_and_server(tenant: Tenant, server_host_index: int = 1) -> tuple[Vm, Vm]:
+    return (tenant.create_vm(0, [tenant.create_security_group()]),
+            tenant.create_vm(server_host_index, [tenant.create_open_security_group()]))
+
+
+@pytest.mark.parametrize("server_host_index", [0, 1])
+@pytest.mark.parametrize(("ipv6", "reply_type"), [(False, 0), (True, 129)])
+def test_trace_passes_only_the_reply_to_a_ping(tenant: Tenant, server_host_index: int, ipv6: bool,
+                                               reply_type: int) -> None:
+    client, server = create_client_and_server(tenant, server_host_index)
+    ping = Connection(client, server, "icmp", ipv6=ipv6).open()
+    reply = f"protocol=icmp&icmp_type={reply_type}&src_port={ping.src_port}"
+    assert not trace_packet(tenant, server, ping.addresses[0], reply)
+    assert trace_packet(tenant, client, ping.addresses[1], reply) == {"no_connection"}
+    error = f"/v1/trace?port={client.id}&destination={ping.addresses[1]}&protocol=icmp&icmp_type=3"
+    assert tenant.api.request("GET", error).status == 400
+
+
+def test_trace_on_the_tuple_of_a_reset_connection_is_a_new_one(tenant: Tenant) -> None:
+    connection = Connection(*create_client_and_server(tenant)).open()
+    reply = f"src_port=80&dst_port={connection.src_port}"
+    connection.assert_flowing()
+    assert not trace_packet(tenant, connection.server, connection.client.address, reply)
+    connection.assert_delivered(False, RST | ACK)
+    connection.reverse().assert_refused()
+    assert trace_packet(tenant, connection.server, connection.client.address, reply) == {"policy_denied"}
+
+
+def test_trace_follows_a_connection_whose_address_has_a_new_owner(tenant: Tenant) -> None:
+    address = "10.0.9.9"
+    client = tenant.create_vm(0, [tenant.create_security_group()])
+    router = tenant.create_vm(1, [tenant.create_open_security_group()],
+                              allowed_address_pairs=[{"ip_address": "10.0.9.0/24"}])
+    connection = Connection(client, router)
+    connection.addresses = client.address, address
+    connection.open()
+    tenant.create_vm(1, [], address)
+    connection.assert_flowing()
+    trace = tenant.api.call(
+        "GET", f"/v1/trace?port={client.id}&destination={address}&src_port={connection.src_port}&dst_port=80")
+    assert [(host["drop_reason"], bool(host["connection"])) for host in trace["hosts"]] == [(None, True)] * 2
+
+
+def test_dry_run_counts_the_connections_of_a_port_that_it_unbinds(tenant: Tenant) -> None:
+    connection = Connection(*create_client_and_server(tenant)).open()
+    for vm, host_id, expected_count in ((connection.client, "", 1), (connection.server, "", 1),
+                                        (connection.server, "host-0", 0)):
+        result = tenant.cluster.admin.call("POST", "/v1/transactions?dry_run=true", {"operations": [
+            {"method": "PUT", "path": get_path("port", vm.id), "body": {"port": {"binding:host_id": host_id}}}]})
+        assert (result["denied_connection_count"], result["unanswered_hosts"]) == (expected_count, [])
+
+
+def test_counters_outlive_the_projects_last_port_on_a_host(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(3)
+    tenant = Tenant(cluster)
+    client, server = create_client_and_server(tenant)
+    tenant.create_rule(server.port["security_groups"][0], protocol="tcp", dst_port=22, action="deny", priority=1)
+
+    def fetch_counters() -> tuple[dict[str, int], list[int]]:
+        return (tenant.api.call("GET", "/v1/drops")["counts"],
+                sorted(tenant.api.call("GET", "/v1/rule-hits")["hit_counts"].values()))
+
+    assert fetch_counters() == ({}, [])
+    tenant.migrate_vm(client, 2)
+    Connection(client, server).open()
+    Connection(client, server, dst_port=22).assert_refused()
+    expected = ({"policy_denied": 1}, [1, 1, 2])
+    wait_until(lambda: fetch_counters() == expected, "the refusal is counted")
+    for host_index in (0, 1):
+        tenant.migrate_vm(client, host_index)
+        assert fetch_counters() == expected
+    tenant.api.delete_resource("port", client.id)
+    assert fetch_counters() == expected
+    assert len(tenant.api.call("GET", "/v1/drops?host_id=host-2")["drops"]) == 1
+    cluster.restart_nodes(*cluster.get_node_names("controller"))
+    wait_until(lambda: fetch_counters() == expected, "the new controller has found the counters")

@@ -1,0 +1,15 @@
+"""Marks the tests of README.md's known issues."""
+
+import pytest
+
+
+class KnownIssue(AssertionError):
+    """The issue's own symptom. Any other failure, and a pass, fails the test."""
+
+
+known_issue = pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a known issue of README.md")
+
+
+def check_promise(is_kept: bool, symptom: str) -> None:
+    if not is_kept:
+        raise KnownIssue(symptom)

@@ -49,6 +49,7 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
     queue.items.push_back({packet, {bytes.begin(), bytes.end()}, arrival_time, tenant, refusal.may_be_denied});
   } else {
     is_held_again_ = true;
+    queue.awaits_classifier |= refusal.reason == DropReason::kClassificationLimit;
   }
   Flow& flow = queue.flows[{packet.stage, packet.flow_hash}];
   // The pass in progress may release the packets before this one, and would then leave it to the retry interval.
@@ -147,7 +148,6 @@ void HoldQueue::ReplayIfDue(Visitor process) {
       queue.cursor = queue.items.begin();
       queue.remaining_count = queue.items.size();
       queue.needs_pass = false;
-      queue.held_again_count = 0;
       queue.retry_interval = Refusal().retry_interval;
       ++queue.pass;
     }
@@ -168,7 +168,9 @@ void HoldQueue::ReplayIfDue(Visitor process) {
       queues_.erase(port);
       continue;
     }
-    if (queue.remaining_count == 0) queue.earliest_pass = now + kPassIntervalPerPacket * queue.held_again_count;
+    // A tenant cannot save its time for verdicts through a long pause, so it gets a short one after each slice.
+    if (std::exchange(queue.awaits_classifier, false) || queue.remaining_count == 0)
+      queue.earliest_pass = now + kPassIntervalPerPacket * std::exchange(queue.held_again_count, 0);
     Schedule(port, queue, queue.remaining_count > 0 || queue.needs_pass ? now : now + queue.retry_interval);
   }
 }

@@ -73,7 +73,7 @@ class HoldQueue {
     std::list<Item>::iterator cursor;  // Of the pass in progress.
     size_t remaining_count = 0;        // Likewise.
     uint64_t pass = 0;
-    size_t held_again_count = 0;  // In the last pass.
+    size_t held_again_count = 0;  // Since the last pause.
     absl::flat_hash_map<std::pair<HeldPacket::Stage, uint64_t>, Flow> flows;
     ByteCounts byte_counts{};
     uint64_t unattributed_drop_count = 0;  // Packets that found no room while the port's tenant was unknown.
@@ -81,6 +81,7 @@ class HoldQueue {
     Instant earliest_pass = Instant::min();
     Duration retry_interval = Refusal().retry_interval;  // The shortest since the last pass began.
     bool needs_pass = false;
+    bool awaits_classifier = false;  // Since the last pause.
   };
 
   void Schedule(PortId port, Queue& queue, Instant time);

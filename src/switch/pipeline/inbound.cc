@@ -31,6 +31,13 @@ Epoch GetGateEpoch(const PacketHeader& header, const VersionedVerdict& verdict) 
   return verdict.remote_binding > header.stamp ? header.stamp : verdict.epoch;
 }
 
+// Such a packet needs no verdict. It may have waited for its entry's revalidation, which has just used up the time.
+bool IsAllowedByEntry(const conntrack::Table& table, const InboundPacket& packet, const FlowSlots& flow) {
+  const Slot slot = flow[EntryType::kConnection];
+  return slot != kNoSlot && !packet.ip.IsSyn() && table.GetEntry(slot).IsAllowed() &&
+         FindRequirement(table, packet, flow).orientations == GetOrientation(table.GetEntry(slot));
+}
+
 }  // namespace
 
 void Inbound::ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams) {
@@ -130,9 +137,11 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
 }
 
 void Inbound::ProcessSlowPath(const InboundPacket& packet) {
-  if (packet.port->tenant_shard->classifier.IsThrottled(core_.context.now)) return Refuse(packet, kClassifierWait);
-  const conntrack::SlotList slots = core_.tracker.FindAll(*packet.port, packet.key);
+  conntrack::SlotList slots;
+  if (const auto wait = core_.tracker.FindAll(*packet.port, packet.key, slots)) return Refuse(packet, *wait);
   FlowSlots flow = table_.SelectFlow(slots, packet.header.source_port);
+  if (packet.port->tenant_shard->classifier.IsThrottled(core_.context.now) && !IsAllowedByEntry(table_, packet, flow))
+    return Refuse(packet, kClassifierWait);
   SelectListedEnd(packet, flow);
   if (const std::optional<Refusal> refusal = TryDeliver(packet, flow)) {
     core_.tracker.RecordRefusedPacket(flow[EntryType::kConnection], packet.ip);

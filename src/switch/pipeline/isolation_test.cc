@@ -1,7 +1,7 @@
 // Spoofing, forgery, quotas and floods.
 #include "switch/packet/tunnel.h"
 #include "switch/pipeline/fragments.h"
-#include "tests/fixtures/pipeline/test_fixture.h"
+#include "tests/fixtures/pipeline/costly_rules.h"
 
 namespace epochwall::datapath::testing {
 namespace {
@@ -46,22 +46,6 @@ TEST_P(IsolationTest, DropsSpoofedAndMisdirectedFrames) {
   fleet.SendFrame(0, frame);
   fleet.Run(5ms);
   EXPECT_EQ(fleet.TakeDeliveries().at(0).frame, packet::BuildVmFrame(PortId{server.port}, syn));
-}
-
-// Each verdict must read every rule: those that cover its port alternate with those that name a group of the client.
-std::vector<proto::Change> MakeCostlyRules(const Vm& client, const Vm& server, bool is_tcp) {
-  std::vector changes = {client.PutPort()};
-  for (uint64_t index = 0; index < 5000; ++index) {
-    changes.front().mutable_put_port()->add_security_groups(100'000 + 2 * index);
-    proto::Rule& rule = *changes.emplace_back(server.PutRule(kIngress)).mutable_put_rule();
-    rule.set_number(200'000 + index);
-    rule.set_priority(1);
-    rule.set_remote_security_group(100'000 + index);
-    rule.set_protocol(is_tcp ? 6 : 17);
-    rule.set_port_range_min(index % 2 == 0 ? 500 : 1);
-    rule.set_port_range_max(600);
-  }
-  return changes;
 }
 
 TEST_P(IsolationTest, CostlyVerdictsAreSpreadOverTimeAndFollowEdits) {

@@ -257,13 +257,14 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
 
 void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   LocalPort& port = *packet.port;
-  if (port.tenant_shard->classifier.IsThrottled(core_.context.now)) {
+  conntrack::SlotList slots;
+  const std::optional<Refusal> wait = core_.tracker.FindAll(port, packet.key, slots);
+  if (wait || port.tenant_shard->classifier.IsThrottled(core_.context.now)) {
     core_.tracker.ExtendTimeouts(*port.partition, packet.ip);
-    Refuse(packet, kClassifierWait);
+    Refuse(packet, wait.value_or(kClassifierWait));
     return;
   }
   const IpPacket& ip = packet.ip;
-  const conntrack::SlotList slots = core_.tracker.FindAll(port, packet.key);
   const PortId remote_port = ChooseRemotePort(core_.context, port, ip, slots);
   FlowSlots flow = table_.SelectFlow(slots, remote_port);
   const Slot slot = flow[EntryType::kConnection];

@@ -18,7 +18,7 @@ constexpr size_t kMaxCachedVerdictCount = 7168;  // Fills a table of 8,192 slots
 
 policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Port* initiator,
                                                  const policy::Port* responder, const policy::Flow& flow,
-                                                 CostlyTenants& costly_tenants) {
+                                                 CostlyTenants& costly_tenants, VerdictUse use) {
   const auto make_key = [&] {
     return Key(initiator->id, responder->id, flow.initiator_address, flow.responder_address, flow.protocol,
                flow.service);
@@ -31,14 +31,18 @@ policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Port
   }
   const policy::Verdict verdict = policy::ComputeVerdict(initiator, responder, flow);
   if (verdict.visit_count < kMinCostlyVisitCount || initiator == nullptr || responder == nullptr) return verdict;
+  if (costly_verdicts_.size() >= kMaxCachedVerdictCount) costly_verdicts_.clear();
+  costly_verdicts_[make_key()] = {verdict, initiator->tenant->last_change()};
+  if (use == VerdictUse::kQuery) return verdict;
   costly_tenants.last_times[initiator->tenant->id()] = now;
   absl::erase_if(costly_tenants.last_times,
                  [&](const auto& tenant) { return tenant.second + kCostlyTenantTimeout < now; });
   const Duration cost = kTimePerVisit * verdict.visit_count * costly_tenants.shards_per_worker;
-  ready_time_ =
-      std::max(ready_time_, now - kBurstCredit) + cost * kInverseTimeShare * std::ssize(costly_tenants.last_times);
-  if (costly_verdicts_.size() >= kMaxCachedVerdictCount) costly_verdicts_.clear();
-  costly_verdicts_[make_key()] = {verdict, initiator->tenant->last_change()};
+  const auto charge = [&](Instant& time) {
+    time = std::max(time, now - kBurstCredit) + cost * kInverseTimeShare * std::ssize(costly_tenants.last_times);
+  };
+  charge(ready_time_);
+  if (use == VerdictUse::kRevalidation) charge(revalidation_ready_time_);
   return verdict;
 }
 

@@ -14,6 +14,12 @@
 
 namespace epochwall::datapath {
 
+enum class VerdictUse : uint8_t {
+  kPacket,        // That has no entry's verdict to use.
+  kRevalidation,  // Comes first within the tenant's share, so that a flood of opens cuts no established connection.
+  kQuery,         // Not charged: queries have a share of their own.
+};
+
 class TenantClassifier {
  public:
   // Of one shard.
@@ -24,8 +30,9 @@ class TenantClassifier {
 
   // As policy::ComputeVerdict.
   policy::Verdict ComputeVerdict(Instant now, const policy::Port* initiator, const policy::Port* responder,
-                                 const policy::Flow& flow, CostlyTenants& costly_tenants);
+                                 const policy::Flow& flow, CostlyTenants& costly_tenants, VerdictUse use);
   bool IsThrottled(Instant now) const { return now < ready_time_; }
+  bool IsRevalidationThrottled(Instant now) const { return now < revalidation_ready_time_; }
 
  private:
   using Key = std::tuple<PortId, PortId, IpAddress, IpAddress, uint8_t, uint16_t>;
@@ -35,6 +42,7 @@ class TenantClassifier {
   };
 
   Instant ready_time_ = Instant::min();
+  Instant revalidation_ready_time_ = Instant::min();
   absl::flat_hash_map<Key, CachedVerdict> costly_verdicts_;
 };
 

@@ -99,7 +99,7 @@ class Tracer {
       if ((orientations & orientation) == 0) continue;
       const VersionedVerdict verdict =
           core_.tracker.FindVerdict(port, packet.key, OmitStaleVerdict(port, flow), source_.id,
-                                    orientation == kDestinationOpened, /*needs_rules=*/false);
+                                    orientation == kDestinationOpened, /*needs_rules=*/false, VerdictUse::kQuery);
       if (!verdict.IsAllowed()) return GetDenial(packet, flow, verdict).reason;
       if (core_.context.leases.GetDeliveryExpiry(verdict.epoch) <= now_ && !CreatesEntry(packet, flow))
         return DropReason::kLeaseExpired;

@@ -62,17 +62,18 @@ bool Tracker::NeedsSweep(const LocalPort& port, Slot slot) const {
          (MayResume(slot) || IsObsolete(port, slot, context_.store.FindPort(table_.GetEntry(slot).remote_port)));
 }
 
-std::optional<VersionedVerdict> Tracker::Reclassify(const LocalPort& port, Slot slot) const {
+std::optional<VersionedVerdict> Tracker::Reclassify(const LocalPort& port, Slot slot, VerdictUse use) const {
   const Entry& entry = table_.GetEntry(slot);
   const bool is_expired = IsExpired(port, slot);
   const policy::Port* remote = context_.store.FindPort(entry.remote_port);
   if ((is_expired && !MayResume(slot)) || IsObsolete(port, slot, remote)) return std::nullopt;
-  const VersionedVerdict verdict = Classify(context_, port, table_.GetKey(slot).ToTuple(), remote, entry.IsInitiator());
+  const VersionedVerdict verdict =
+      Classify(context_, port, table_.GetKey(slot).ToTuple(), remote, entry.IsInitiator(), use);
   return is_expired && !verdict.IsAllowed() ? std::nullopt : std::optional(verdict);
 }
 
 std::optional<VersionedVerdict> Tracker::Evaluate(const LocalPort& port, Slot slot) const {
-  std::optional<VersionedVerdict> verdict = Reclassify(port, slot);
+  std::optional<VersionedVerdict> verdict = Reclassify(port, slot, VerdictUse::kQuery);
   if (!verdict || IsStale(port, slot)) return verdict;
   // The entry may have adopted a stamp from an epoch whose rules this switch does not have yet.
   VersionedVerdict cached = GetVerdict(slot);
@@ -85,7 +86,7 @@ std::optional<VersionedVerdict> Tracker::Evaluate(const LocalPort& port, Slot sl
     conntrack::ResetProtocolState(entry);
   const bool is_expired = IsExpired(port, slot);
   if (!is_expired && !IsStale(port, slot)) return true;
-  if (const std::optional<VersionedVerdict> verdict = Reclassify(port, slot)) {
+  if (const std::optional<VersionedVerdict> verdict = Reclassify(port, slot, VerdictUse::kRevalidation)) {
     ++context_.counters.revalidations;
     if (Entry& entry = table_.GetEntry(slot);
         !entry.IsTcp() && HasLongerPrefixOwner(context_, port, entry, table_.GetKey(slot).ToTuple().destination)) {
@@ -103,17 +104,21 @@ std::optional<VersionedVerdict> Tracker::Evaluate(const LocalPort& port, Slot sl
   return false;
 }
 
-conntrack::SlotList Tracker::FindAll(LocalPort& port, const HashedKey& key) {
-  conntrack::SlotList slots;
+std::optional<Refusal> Tracker::FindAll(LocalPort& port, const HashedKey& key, conntrack::SlotList& slots) {
   for (const Slot slot : table_.FindAll(*port.partition, key)) {
     const EntryType type = table_.GetEntry(slot).GetType();
+    if (type != EntryType::kTombstone && IsRevalidationThrottled(port, slot)) {
+      Refusal refusal = kClassifierWait;
+      refusal.may_be_denied = table_.GetEntry(slot).HasAny(Entry::kBlocked);
+      return refusal;
+    }
     // A connection that ends stays as its tombstone.
     if (type == EntryType::kTombstone || IsCurrent(port, slot) || Revalidate(port, slot) ||
         type == EntryType::kConnection) {
       slots.push_back(slot);
     }
   }
-  return slots;
+  return std::nullopt;
 }
 
 VersionedVerdict Tracker::GetVerdict(Slot slot) const {
@@ -125,7 +130,7 @@ VersionedVerdict Tracker::GetVerdict(Slot slot) const {
 }
 
 VersionedVerdict Tracker::FindVerdict(const LocalPort& port, const HashedKey& key, const FlowSlots& flow,
-                                      PortId remote_port, bool is_initiator, bool needs_rules) const {
+                                      PortId remote_port, bool is_initiator, bool needs_rules, VerdictUse use) const {
   VersionedVerdict newest;
   for (const Slot slot :
        {flow[EntryType::kConnection], flow[is_initiator ? EntryType::kSentSyn : EntryType::kReceivedSyn]}) {
@@ -134,7 +139,7 @@ VersionedVerdict Tracker::FindVerdict(const LocalPort& port, const HashedKey& ke
   }
   if (newest.epoch > context_.GetAppliedEpoch() || (!needs_rules && newest.epoch != 0 && newest.IsAllowed()))
     return newest;
-  return Classify(context_, port, key.key.ToTuple(), context_.store.FindPort(remote_port), is_initiator);
+  return Classify(context_, port, key.key.ToTuple(), context_.store.FindPort(remote_port), is_initiator, use);
 }
 
 void Tracker::AdoptVerdict(const FlowSlots& flow, bool is_initiator, const VersionedVerdict& verdict) {

@@ -33,13 +33,15 @@ class Tracker {
   Tracker(Context& context, uint32_t max_entries)
       : context_(context), table_(context.table), max_entries_(max_entries), clock_(context.pages.progress().clock) {}
 
-  // For the fast path. One of the key's connections, with a verdict that holds at its effective epoch, or kNoSlot.
+  // For the fast path. One of the key's connections, with a verdict that holds at its effective epoch. kNoSlot if
+  // there is none, or its revalidation has to wait.
   [[gnu::always_inline]] Slot FindCurrent(LocalPort& port, const HashedKey& key) {
     const Slot slot = table_.FindConnection(*port.partition, key);
-    return slot == kNoSlot || IsCurrent(port, slot) || Revalidate(port, slot) ? slot : kNoSlot;
+    if (slot == kNoSlot || IsCurrent(port, slot)) return slot;
+    return !IsRevalidationThrottled(port, slot) && Revalidate(port, slot) ? slot : kNoSlot;
   }
-  // All of the key's entries, likewise brought up to date.
-  conntrack::SlotList FindAll(LocalPort& port, const HashedKey& key);
+  // Appends all of the key's entries, likewise brought up to date, or returns the wait for one's revalidation.
+  std::optional<Refusal> FindAll(LocalPort& port, const HashedKey& key, conntrack::SlotList& slots);
   // Deletes a connection or note that has ended and returns false, or else brings its verdict up to date.
   bool Revalidate(LocalPort& port, Slot slot);
   // What Revalidate would decide, with the deciding rules, without changing anything. Nothing if the entry has ended.
@@ -51,7 +53,7 @@ class Tracker {
   // The verdict for this orientation at the applied epoch, or a newer one that an entry of `flow` has adopted.
   // Unless `needs_rules`, it may be an entry's cached allow, which lacks them.
   VersionedVerdict FindVerdict(const LocalPort& port, const HashedKey& key, const FlowSlots& flow, PortId remote_port,
-                               bool is_initiator, bool needs_rules) const;
+                               bool is_initiator, bool needs_rules, VerdictUse use = VerdictUse::kPacket) const;
   // Gives `verdict` to those of `flow`'s entries that have this orientation and an older one.
   void AdoptVerdict(const FlowSlots& flow, bool is_initiator, const VersionedVerdict& verdict);
   // For every packet from the local VM, also a dropped one, and for each that is delivered to it.
@@ -114,13 +116,18 @@ class Tracker {
   bool IsCurrent(const LocalPort& port, Slot slot) const {
     return !IsStale(port, slot) && GetIdleSeconds(slot) <= conntrack::kMinTimeoutSeconds;
   }
+  // Revalidate needs a verdict, and the tenant has used its share of the time.
+  bool IsRevalidationThrottled(const LocalPort& port, Slot slot) const {
+    return port.tenant_shard->classifier.IsRevalidationThrottled(context_.now) &&
+           (IsExpired(port, slot) ? MayResume(slot) : IsStale(port, slot));
+  }
   VersionedVerdict GetVerdict(Slot slot) const;
   void SetVerdict(Entry& entry, const VersionedVerdict& verdict) const;
   bool IsExpired(const LocalPort& port, Slot slot) const;
   // A blocked entry that starts afresh if the policy allows it again, even once it has expired.
   bool MayResume(Slot slot) const;
   bool IsObsolete(const LocalPort& port, Slot slot, const policy::Port* remote) const;
-  std::optional<VersionedVerdict> Reclassify(const LocalPort& port, Slot slot) const;
+  std::optional<VersionedVerdict> Reclassify(const LocalPort& port, Slot slot, VerdictUse use) const;
   std::optional<Refusal> Insert(LocalPort& port, const HashedKey& key, FlowSlots& flow, EntryType type,
                                 const NewEntry& entry);
 

@@ -24,13 +24,13 @@ inline policy::Flow MakeFlow(const packet::Tuple& tuple) {
 
 // At the applied epoch. `tuple` is as the VM of `port` sends it, and `remote` is null if it does not exist.
 inline VersionedVerdict Classify(const Context& context, const LocalPort& port, const packet::Tuple& tuple,
-                                 const policy::Port* remote, bool is_initiator) {
+                                 const policy::Port* remote, bool is_initiator, VerdictUse use = VerdictUse::kPacket) {
   const policy::Port* initiator = is_initiator ? port.policy : remote;
   const policy::Port* responder = is_initiator ? remote : port.policy;
   const policy::Flow flow = MakeFlow(is_initiator ? tuple : tuple.Reverse());
-  VersionedVerdict result{
-      port.tenant_shard->classifier.ComputeVerdict(context.now, initiator, responder, flow, context.costly_tenants),
-      context.GetAppliedEpoch()};
+  VersionedVerdict result{port.tenant_shard->classifier.ComputeVerdict(context.now, initiator, responder, flow,
+                                                                       context.costly_tenants, use),
+                          context.GetAppliedEpoch()};
   if (remote == nullptr) return result;
   result.remote_binding = remote->binding;
   result.peer = remote->host->tunnel;

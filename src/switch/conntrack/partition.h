@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "absl/container/btree_set.h"
@@ -81,6 +82,7 @@ struct Partition {
   bool is_in_change_list = false;
   // Rises when entries move, which makes a scan in progress miss some.
   uint64_t layout_version = 0;
+  std::weak_ptr<void> scan_pin;        // No entry may move while a query holds it.
   uint64_t inherited_entry_count = 0;  // Entries from before the binding that a restore has added.
 
   // The rest is Table's. The arrays are indexed by Key::IsIpv6.

@@ -279,7 +279,7 @@ void QueryService::ScheduleScan(const std::shared_ptr<RunningScan>& running) {
     }
     for (uint32_t slot_count = 1;; ++slot_count) {
       const bool has_visited = ScanNextSlot(now, *running);
-      if (running->cursor == 0) break;
+      if (!running->cursor) break;
       if (slot_count == kMaxSlotsPerSlice || (has_visited && !has_time())) return false;
     }
     FinishScan(now, running);

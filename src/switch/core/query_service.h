@@ -45,7 +45,7 @@ class QueryService {
     uint64_t query_id = 0;
     TenantId tenant{};
     std::unique_ptr<ConnectionScan> scan;
-    uint32_t cursor = 0;
+    datapath::ScanCursor cursor;
     bool was_restoring = false;
     Instant deadline = Instant::max();
   };

@@ -221,10 +221,9 @@ std::vector<TenantId> Datapath::ListCountedTenants() const {
   return ids;
 }
 
-uint32_t Datapath::ScanConnections(TenantId tenant, uint32_t cursor, uint32_t slot_count,
-                                   absl::FunctionRef<void(const ConnectionView&)> visit) const {
-  ++dispatcher_->shared.scan_call_count;
-  return ScanSlots(dispatcher_->shared, tenant, cursor, slot_count, [&](const LocalPort& port, Slot slot) {
+ScanCursor Datapath::ScanConnections(TenantId tenant, ScanCursor cursor, uint32_t slot_count,
+                                     absl::FunctionRef<void(const ConnectionView&)> visit) const {
+  return ScanSlots(dispatcher_->shared, tenant, std::move(cursor), slot_count, [&](const LocalPort& port, Slot slot) {
     const Core& core = dispatcher_->GetShard(port.id).core;
     std::unique_lock lock(core.context.mutex);
     const std::optional<ConnectionView> view = DescribeConnection(core, port, slot);
@@ -233,10 +232,9 @@ uint32_t Datapath::ScanConnections(TenantId tenant, uint32_t cursor, uint32_t sl
   });
 }
 
-uint32_t Datapath::DeleteConnections(Time time, TenantId tenant, uint32_t cursor, uint32_t slot_count,
-                                     absl::FunctionRef<bool(const ConnectionView&)> should_delete) {
-  ++dispatcher_->shared.scan_call_count;
-  return ScanSlots(dispatcher_->shared, tenant, cursor, slot_count, [&](LocalPort& port, Slot slot) {
+ScanCursor Datapath::DeleteConnections(Time time, TenantId tenant, ScanCursor cursor, uint32_t slot_count,
+                                       absl::FunctionRef<bool(const ConnectionView&)> should_delete) {
+  return ScanSlots(dispatcher_->shared, tenant, std::move(cursor), slot_count, [&](LocalPort& port, Slot slot) {
     dispatcher_->RunOnShard(port.id, time, [&](const Shard& shard) {
       const std::optional<ConnectionView> view = DescribeConnection(shard.core, port, slot);
       if (!view || !should_delete(*view)) return;

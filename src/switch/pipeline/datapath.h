@@ -31,6 +31,7 @@
 #include "switch/pipeline/config.h"
 #include "switch/pipeline/io.h"
 #include "switch/pipeline/reports.h"
+#include "switch/pipeline/scan_cursor.h"
 
 namespace epochwall::proto {
 class PendingPackets;
@@ -126,13 +127,13 @@ class Datapath {
   // Those with a port here, and those that had one and have drops or rule hits.
   std::vector<TenantId> ListCountedTenants() const;
 
-  // Visits the entries of `tenant` (0: all) in the next `slot_count` slots. Start with `cursor` 0; returns the next
-  // cursor, or 0 at the end. Packets may be processed between calls. 2,000 slots take well under a millisecond.
-  uint32_t ScanConnections(TenantId tenant, uint32_t cursor, uint32_t slot_count,
-                           absl::FunctionRef<void(const ConnectionView&)> visit) const;
+  // Visits the entries of `tenant` (0: all) in the next `slot_count` slots. Start with a null `cursor`; returns the
+  // next cursor, or null at the end. Packets may be processed between calls. 2,000 slots take well under a millisecond.
+  ScanCursor ScanConnections(TenantId tenant, ScanCursor cursor, uint32_t slot_count,
+                             absl::FunctionRef<void(const ConnectionView&)> visit) const;
   // The same, but deletes this end of each connection for which `should_delete` returns true.
-  uint32_t DeleteConnections(Time time, TenantId tenant, uint32_t cursor, uint32_t slot_count,
-                             absl::FunctionRef<bool(const ConnectionView&)> should_delete);
+  ScanCursor DeleteConnections(Time time, TenantId tenant, ScanCursor cursor, uint32_t slot_count,
+                               absl::FunctionRef<bool(const ConnectionView&)> should_delete);
   // The current versions of the tables of `tenant`.
   std::vector<TableVersion> ListTableVersions(Time time, TenantId tenant);
   // Removes each of `versions` whose deletions every holder has acknowledged, and whose barrier has passed. Until it is

@@ -183,7 +183,7 @@ TEST_P(DelistingTest, ReversalDoesNotWaitUntilAnotherTenantsReplacementIsFilled)
   fleet.latency = 9ms;  // The other tenant's replicas then take a second to fill.
   const std::vector<size_t> holders = ListHolders(0);
   CutTunnels({holders[0], holders[1]});
-  fleet.GetDatapath(0).DeleteConnections(fleet.GetTime(), TenantId{client.tenant}, 0, UINT32_MAX,
+  fleet.GetDatapath(0).DeleteConnections(fleet.GetTime(), TenantId{client.tenant}, {}, UINT32_MAX,
                                          [](const ConnectionView&) { return true; });
   ASSERT_FALSE(ConnectInReverse());
   fleet.Run(400ms);

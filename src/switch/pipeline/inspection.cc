@@ -1,6 +1,26 @@
 #include "switch/pipeline/inspection.h"
 
 namespace epochwall::datapath {
+namespace {
+
+// Advances `position` past the port's next entry, or else to the next page, and then returns kNoSlot.
+Slot FindNextEntry(SharedState& shared, const LocalPort& port, ScanPosition& position) {
+  conntrack::Partition& partition = *port.partition;
+  const std::lock_guard lock(shared.contexts[partition.shard_index].mutex);
+  if (position.partition_id != partition.id) {
+    position = {port.id, partition.id, 0, partition.scan_pin.lock()};
+    if (!position.pin) partition.scan_pin = position.pin = std::make_shared<char>();
+  }
+  Slot next = kNoSlot;
+  position.offset = shared.table.Scan(partition, position.offset, 1, [&](Slot slot) {
+    next = slot;
+    return false;
+  });
+  if (next != kNoSlot) ++position.offset;
+  return next;
+}
+
+}  // namespace
 
 std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPort& port, Slot slot) {
   const conntrack::Table& table = core.context.table;
@@ -37,19 +57,22 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPo
   };
 }
 
-uint32_t ScanSlots(const SharedState& shared, TenantId tenant, uint32_t cursor, uint32_t slot_count,
-                   absl::FunctionRef<void(LocalPort&, Slot)> visit) {
-  const conntrack::Table& table = shared.table;
-  for (; slot_count > 0 && cursor < table.GetSlotLimit(); --slot_count, ++cursor) {
-    const conntrack::Partition* partition = table.FindPageOwner(cursor);
-    LocalPort* port = partition != nullptr ? shared.ports.Find(partition->header->port) : nullptr;
-    if (port == nullptr || (tenant != TenantId{} && port->tenant->id != tenant)) {
-      cursor |= (1 << conntrack::Table::kSlotBits) - 1;  // The rest of the page has the same owner.
-    } else {
-      visit(*port, cursor);
+// One port at a time, so that the pages of all others can be compacted meanwhile.
+ScanCursor ScanSlots(SharedState& shared, TenantId tenant, ScanCursor cursor, uint32_t slot_count,
+                     absl::FunctionRef<void(LocalPort&, Slot)> visit) {
+  if (!cursor) cursor = std::make_shared<ScanPosition>();
+  std::map<PortId, LocalPort>& ports = shared.ports.ports();
+  for (auto position = ports.lower_bound(cursor->port); position != ports.end(); ++position) {
+    LocalPort& port = position->second;
+    if (tenant != TenantId{} && port.tenant->id != tenant) continue;
+    for (;; --slot_count) {
+      const Slot slot = FindNextEntry(shared, port, *cursor);
+      if (cursor->offset == conntrack::Table::kScanEnd) break;
+      if (slot != kNoSlot) visit(port, slot);
+      if (slot_count <= 1) return cursor;
     }
   }
-  return cursor < table.GetSlotLimit() ? cursor : 0;
+  return nullptr;
 }
 
 }  // namespace epochwall::datapath

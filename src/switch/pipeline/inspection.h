@@ -2,14 +2,15 @@
 #pragma once
 
 #include "switch/pipeline/core.h"
+#include "switch/pipeline/scan_cursor.h"
 
 namespace epochwall::datapath {
 
 // Nothing if the slot has no entry of `port`, or the next packet would find the entry ended.
 std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPort& port, Slot slot);
 
-// As Datapath::ScanConnections, but takes no lock, and so also visits slots that are free.
-uint32_t ScanSlots(const SharedState& shared, TenantId tenant, uint32_t cursor, uint32_t slot_count,
-                   absl::FunctionRef<void(LocalPort&, Slot)> visit);
+// As Datapath::ScanConnections, but holds no lock during `visit`, so the slot may be free by then.
+ScanCursor ScanSlots(SharedState& shared, TenantId tenant, ScanCursor cursor, uint32_t slot_count,
+                     absl::FunctionRef<void(LocalPort&, Slot)> visit);
 
 }  // namespace epochwall::datapath

@@ -18,7 +18,7 @@ class InspectionTest : public FleetTest {
   }
   void DeleteEntry(const Vm& vm) {
     fleet.GetDatapath(vm.host_index)
-        .DeleteConnections(fleet.GetTime(), {}, 0, UINT32_MAX,
+        .DeleteConnections(fleet.GetTime(), {}, {}, UINT32_MAX,
                            [&](const ConnectionView& view) { return view.is_initiator_local == (&vm == &client); });
     fleet.Run(100ms);
   }
@@ -159,7 +159,7 @@ TEST_P(InspectionTest, DeletionCountsAConnectionWithADuplicateSynOnce) {
   ASSERT_TRUE(Connect() && PassesToServer(packet::kTcpSyn));
   size_t deleted_count = 0;
   for (size_t index = 0; index < kHostCount; ++index) {
-    fleet.GetDatapath(index).DeleteConnections(fleet.GetTime(), {}, 0, UINT32_MAX,
+    fleet.GetDatapath(index).DeleteConnections(fleet.GetTime(), {}, {}, UINT32_MAX,
                                                [&](const ConnectionView&) { return ++deleted_count > 0; });
   }
   EXPECT_EQ(deleted_count, 2);

@@ -187,7 +187,7 @@ void SweepAfterEdit(benchmark::State& state) {
   testbed.EditCoveringRule();
   for (auto _ : state) {
     size_t allowed_count = 0;
-    testbed.GetDatapath(0).ScanConnections({}, 0, kMaxEntries,
+    testbed.GetDatapath(0).ScanConnections({}, {}, kMaxEntries,
                                            [&](const ConnectionView& view) { allowed_count += view.verdict.allowed; });
     if (allowed_count != 250'000) state.SkipWithError("a connection was denied");
   }

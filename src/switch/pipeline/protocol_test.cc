@@ -85,7 +85,7 @@ TEST_P(TcpTest, SynFromAnotherOwnerTakesOnlyItsAnswer) {
   Handshake();
   // Only the owner's end retains an entry.
   fleet.GetDatapath(client.host_index)
-      .DeleteConnections(fleet.GetTime(), {}, 0, UINT32_MAX,
+      .DeleteConnections(fleet.GetTime(), {}, {}, UINT32_MAX,
                          [](const ConnectionView& view) { return view.is_initiator_local; });
   server = standby;
   AllowReverse();

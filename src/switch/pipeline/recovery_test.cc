@@ -279,7 +279,7 @@ TEST_P(RecoveryTest, ConnectionFollowsTheOneEndThatRetainsIt) {
     DeleteConnections({0, 1});
     ASSERT_TRUE(Connect());
     for (const size_t index : {0, 1}) {
-      fleet.GetDatapath(index).DeleteConnections(fleet.GetTime(), {}, 0, UINT32_MAX, [&](const ConnectionView& view) {
+      fleet.GetDatapath(index).DeleteConnections(fleet.GetTime(), {}, {}, UINT32_MAX, [&](const ConnectionView& view) {
         return view.is_initiator_local == is_initiator_lost;
       });
     }

@@ -10,8 +10,7 @@ namespace epochwall::datapath {
 // Its caller has the context's mutex, or exclusive access.
 class alignas(64) Shard {
  public:
-  Shard(SharedState& shared, size_t index, uint32_t max_entries)
-      : core(shared, index, max_entries), sweeper(core, shared) {}
+  Shard(SharedState& shared, size_t index, uint32_t max_entries) : core(shared, index, max_entries), sweeper(core) {}
 
   // Empties `inbox`.
   void ProcessInbox(Inbox& inbox);

@@ -34,8 +34,6 @@ struct SharedState {
   PortTable ports;
   Routes routes;
   replica::Replicator replicator;
-  // While this rises, a scan of the slots is in progress, and would miss an entry that moved.
-  alignas(64) Relaxed<uint64_t> scan_call_count;
 
  private:
   std::deque<Context> MakeContexts(const Config& config, const Dependencies& dependencies, Time time) {

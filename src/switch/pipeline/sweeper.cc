@@ -76,13 +76,11 @@ void Sweeper::ExpireFragments() {
 // Stops after the first partition in which it has freed pages, and continues there in the next tick.
 void Sweeper::CompactPartitions() {
   const std::optional<PortId> first = std::exchange(next_compacted_port_, std::nullopt);
-  if (const uint64_t count = shared_.scan_call_count; std::exchange(seen_scan_call_count_, count) != count) {
-    earliest_compaction_ = core_.context.now + 2 * kRoundInterval;
-  }
-  if (!first || core_.context.now < earliest_compaction_) return;
+  if (!first) return;
   for (auto position = table_.partitions().lower_bound(*first); position != table_.partitions().end(); ++position) {
     const LocalPort* port = core_.ports.Find(position->first);
     if (!core_.context.IsInShard(position->first) || position->second.pages.empty() ||
+        !position->second.scan_pin.expired() ||
         (port != nullptr && (port->replicas->IsScanning() || core_.routes.IsScanning(port->id))))
       continue;
     if (!table_.CompactPartition(*table_.FindPartition(position->first))) continue;

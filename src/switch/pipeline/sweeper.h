@@ -8,8 +8,8 @@ namespace epochwall::datapath {
 
 class Sweeper {
  public:
-  Sweeper(Core& core, const SharedState& shared)
-      : core_(core), shared_(shared), table_(core.context.table), next_round_(core.context.now + kRoundInterval) {}
+  explicit Sweeper(Core& core)
+      : core_(core), table_(core.context.table), next_round_(core.context.now + kRoundInterval) {}
 
   void Tick();
   Instant GetNextDeadline() const {
@@ -30,11 +30,8 @@ class Sweeper {
   void CompactPartitions();
 
   Core& core_;
-  const SharedState& shared_;
   conntrack::Table& table_;
   Instant next_round_;
-  Instant earliest_compaction_ = Instant::min();
-  uint64_t seen_scan_call_count_ = 0;
   Slot cursor_ = 0;
   Slot remaining_slot_count_ = 0;
   std::optional<PortId> next_compacted_port_;

@@ -6,6 +6,10 @@
 
 namespace epochwall {
 
+// In a switch's state_dir: the token of its segment, and the table of release 0.1.0.
+inline constexpr char kTokenFileName[] = "token";
+inline constexpr char kStateFileName[] = "connections";
+
 // Part of /healthz while the table would not outlive the process. `node restart` looks for it, also in older switches.
 inline constexpr char kPrivateTableProblem[] =
     "/dev/shm or state_dir was full or unusable: a restart will restore the connections from their replicas";

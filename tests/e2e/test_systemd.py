@@ -10,6 +10,7 @@ import pytest
 from support.cluster import Cluster
 from support.connection import Connection
 from support.network import PrivateNetwork
+from support.packets import ACK, SYN
 from support.programs import BUILD_DIRECTORY, run_epochwall
 from support.systemd import Systemd, boot_systemd
 from support.traffic import Traffic
@@ -19,6 +20,7 @@ from support.waiting import wait_until
 MACHINE = "127.5.255.1"
 TOPOLOGY = f"machines: [{{addresses: {MACHINE}, roles: [etcd, controller, relay], hosts: 2}}]\nsimulated_hosts: false"
 NODES = ("etcd-0", "controller-0", "relay-0", "switch-0", "switch-1")
+UNITS = [f"epochwall@{name}.service" for name in NODES]
 
 
 @pytest.fixture
@@ -31,30 +33,34 @@ def systemd(private_network: PrivateNetwork, tmp_path: Path) -> Iterator[Systemd
     shutil.rmtree(root)
 
 
-def test_units_start_restart_reload_and_stop_the_nodes(systemd: Systemd, tmp_path: Path) -> None:
+@pytest.fixture
+def operator(systemd: Systemd, tmp_path: Path) -> Cluster:
     operator = Cluster(tmp_path / "operator")
     (tmp_path / "topology.yaml").write_text(TOPOLOGY)
     run_epochwall("deploy", tmp_path / "topology.yaml", "--state-dir", operator.directory)
     shutil.copytree(operator.directory / "machines" / MACHINE, tmp_path / "root/var/lib/epochwall")
-    units = [f"epochwall@{name}.service" for name in NODES]
     systemd.run("systemd-sysusers", "epochwall.conf")
     systemd.run("chown", "-R", "epochwall:", "/var/lib/epochwall")
-    assert systemd.run("systemd-analyze", "verify", "--man=no", "epochwall.target", units[0]) == ""
-    systemd.run("systemctl", "enable", "--now", "epochwall.target", *units)
+    assert systemd.run("systemd-analyze", "verify", "--man=no", "epochwall.target", UNITS[0]) == ""
+    systemd.run("systemctl", "enable", "--now", "epochwall.target", *UNITS)
     operator.start()
+    return operator
+
+
+def test_units_start_restart_reload_and_stop_the_nodes(systemd: Systemd, operator: Cluster, tmp_path: Path) -> None:
     tenant = Tenant(operator)
     group = tenant.create_open_security_group()
     connection = Connection(tenant.create_vm(0, [group]), tenant.create_vm(1, [group])).open()
-    assert [systemd.get_property(unit, "NRestarts") for unit in units] == ["0"] * len(units)
-    assert "started, version" in systemd.run("journalctl", "--no-pager", "--unit", units[-1])
+    assert [systemd.get_property(unit, "NRestarts") for unit in UNITS] == ["0"] * len(UNITS)
+    assert "started, version" in systemd.run("journalctl", "--no-pager", "--unit", UNITS[-1])
     # ProtectSystem=strict must leave /dev/shm writable.
     assert "token" in systemd.run("ls", "/var/lib/epochwall/state/switch-0")
 
-    systemd.run("systemctl", "reload", *units)
+    systemd.run("systemctl", "reload", *UNITS)
     assert [operator.fetch_metrics(name)["epochwall_reloads_total"] for name in NODES[1:]] == [1] * len(NODES[1:])
 
     # A package manager replaces the file, and the reload then hands over to the new one.
-    program, switch_unit = tmp_path / "root/local/bin/epochwall-switch", units[-1]
+    program, switch_unit = tmp_path / "root/local/bin/epochwall-switch", UNITS[-1]
     shutil.copy(program, program.with_suffix(".new")).replace(program)
     old_process_id = systemd.get_property(switch_unit, "MainPID")
     with Traffic([connection]) as traffic:
@@ -65,17 +71,50 @@ def test_units_start_restart_reload_and_stop_the_nodes(systemd: Systemd, tmp_pat
         systemd.run("systemctl", "restart", switch_unit)
         operator.wait_until_healthy(*NODES)
     assert traffic.count_lost_packets() == 0
-    assert "took over" in systemd.run("journalctl", "--no-pager", "--unit", switch_unit)
+    journal = systemd.run("journalctl", "--no-pager", "--unit", switch_unit)
+    assert "took over" in journal and "not our child" not in journal and "SIGKILL" not in journal
 
-    systemd.run("systemctl", "kill", "--signal=KILL", "--kill-whom=main", *units)
-    wait_until(lambda: all(systemd.get_property(unit, "NRestarts") == "1" for unit in units), "the units restart")
+    systemd.run("systemctl", "kill", "--signal=KILL", "--kill-whom=main", *UNITS)
+    wait_until(lambda: all(systemd.get_property(unit, "NRestarts") == "1" for unit in UNITS), "the units restart")
     operator.wait_until_healthy(*NODES)
     connection.wait_until_flowing()
 
     systemd.run("systemctl", "stop", "epochwall.target")
-    wait_until(lambda: all(systemd.get_property(unit, "ActiveState") == "inactive" for unit in units),
+    wait_until(lambda: all(systemd.get_property(unit, "ActiveState") == "inactive" for unit in UNITS),
                "the units stop without a failure")
     systemd.run("systemctl", "start", "epochwall.target")
     operator.wait_until_healthy(*NODES)
     connection.wait_until_flowing()
     tenant.create_open_security_group()
+
+
+def test_restart_keeps_held_packets(systemd: Systemd, operator: Cluster) -> None:
+    tenant = Tenant(operator)
+    groups = [tenant.create_open_security_group()]
+    established = Connection(tenant.create_vm(0, groups), tenant.create_vm(0, groups)).open()
+    handshake = Connection(established.client, established.server)
+    operator.wait_until_replicated()
+    systemd.run("systemctl", "kill", "--signal=STOP", "--kill-whom=main", "epochwall@switch-1")
+    handshake.assert_delivered(True, SYN)
+    held_packet = handshake.build_packet(False, SYN | ACK)  # It waits for the paused holder.
+    handshake.server.send(held_packet)
+    systemd.run("systemctl", "restart", "epochwall@switch-0")
+    systemd.run("systemctl", "kill", "--signal=CONT", "--kill-whom=main", "epochwall@switch-1")
+    operator.wait_until_healthy("switch-0")
+    assert handshake.client.is_received(held_packet)
+
+
+def test_nodes_read_new_files_that_root_has_copied(systemd: Systemd, operator: Cluster, tmp_path: Path) -> None:
+    operator.run_command("rotate", "operator-token")
+    for action in ("reload", "restart"):
+        subprocess.run(["cp", "-rT", "--preserve=mode", "--remove-destination",
+                        operator.directory / "machines" / MACHINE, tmp_path / "root/var/lib/epochwall"], check=True)
+        systemd.run("systemctl", action, "epochwall@controller-0")
+        operator.wait_until_healthy("controller-0")
+
+
+def test_units_restart_on_a_full_file_system(systemd: Systemd, operator: Cluster) -> None:
+    systemd.run("mount", "-t", "tmpfs", "-o", "size=4k", "tmpfs", "/var/lib/epochwall/run")
+    systemd.run("fallocate", "--length=4k", "/var/lib/epochwall/run/other.log")
+    systemd.run("systemctl", "restart", *UNITS[1:])
+    operator.wait_until_healthy(*NODES)

@@ -37,10 +37,10 @@ bool IsEtcdNode(const Node& node) { return node.role() == kEtcdRole; }
 
 bool IsRunningNode(const Node& node) { return FindProcessId(node).has_value(); }
 
-void SpawnNodes(const NodeList& nodes, NodeList& spawned_nodes) {
+void SpawnNodes(const NodeList& nodes, NodeList& spawned_nodes, Duration timeout = kDefaultStartTimeout) {
   std::mutex mutex;
   ParallelFor(nodes, [&](const Node* node) {
-    if (!SpawnNode(*node)) return;
+    if (!SpawnNode(*node, timeout)) return;
     const std::scoped_lock lock(mutex);
     spawned_nodes.push_back(node);
   });
@@ -91,27 +91,58 @@ void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, Node
   registration.WaitForEtcdVotes();
 }
 
+void StopProcesses(const NodeList& nodes) {
+  for (const Node* node : nodes) {
+    if (SignalNode(*node, SIGTERM)) SignalNode(*node, SIGCONT);
+  }
+  const Instant deadline = BootClock::now() + kStopGracePeriod;
+  for (const Node* node : nodes) {
+    if (!WaitForExit(*node, deadline - BootClock::now())) KillNode(*node);
+    if (node->role() == kSwitchRole) keeper::StopKeeper(node->tunnel_address(), node->state_dir());
+  }
+}
+
+// Keeps the pid files, because a full file system has no room for new ones.
+void StopAndStartNodes(const NodeList& nodes, Duration timeout) {
+  for (const Node* node : nodes) RequireWritablePidFile(*node);
+  StopProcesses(nodes);
+  StartNodes(nodes, timeout);
+}
+
 // Whether a running switch's next process would start without its table.
 bool IsWipedByRestart(const Node& node) {
+  const auto has_file = [&](const char* name) { return fs::exists(fs::path(node.state_dir()) / name); };
   return node.role() == kSwitchRole && IsRunningNode(node) &&
-         (fs::is_empty(node.state_dir()) ||
+         ((!has_file(kTokenFileName) && !has_file(kStateFileName)) ||
           FetchProblems({&node}, NodeCondition::kHealthy).front().find(kPrivateTableProblem) != std::string::npos);
 }
 
 void RestartWithWipe(const Node& node, Duration timeout) {
   WaitForNodes({&node}, NodeCondition::kReplicated, BootClock::now() + timeout);
-  StopNodes({&node});
-  StartNodes({&node}, timeout);
+  StopAndStartNodes({&node}, timeout);
   WaitForNodes({&node}, NodeCondition::kReplicated, BootClock::now() + timeout);
 }
 
-// Takes the next step of reloading `node`, whose metrics are `page`. Returns true once the node has confirmed.
-bool AdvanceReload(const Node& node, const std::string& page, std::optional<double>& initial_count) {
-  const std::optional<double> count = FindMetricValue(page, "reloads_total");
-  if (initial_count) return count > initial_count;
-  // A node that answers has installed its signal handler.
-  if (count && SignalNode(node, SIGHUP)) initial_count = count;
-  return false;
+struct ReloadCounts {
+  std::optional<double> completed;
+  std::optional<double> failed;
+};
+
+enum class ReloadState : uint8_t { kPending, kDone, kFailed };
+
+// Takes the next step of reloading `node`, whose metrics are `page`.
+ReloadState AdvanceReload(const Node& node, const std::string& page, ReloadCounts& initial_counts) {
+  const ReloadCounts counts{FindMetricValue(page, "reloads_total"), FindMetricValue(page, "reload_failures_total")};
+  if (!initial_counts.completed) {
+    // A node that answers has installed its signal handler.
+    if (counts.completed && SignalNode(node, SIGHUP)) initial_counts = counts;
+  } else if (counts.completed > initial_counts.completed) {
+    return ReloadState::kDone;
+  } else if (counts.failed > initial_counts.failed) {
+    return ReloadState::kFailed;
+  }
+  // systemd restarts no node while its reload runs.
+  return IsRunningNode(node) ? ReloadState::kPending : ReloadState::kFailed;
 }
 
 }  // namespace
@@ -164,33 +195,28 @@ void RemoveConnectionTables(const ClusterDirectory& directory, const NodeList& n
 
 void StartNodes(const NodeList& nodes, Duration timeout) {
   NodeList spawned_nodes;
-  SpawnNodes(nodes, spawned_nodes);
+  SpawnNodes(nodes, spawned_nodes, timeout);
   WaitForNodes(nodes, NodeCondition::kListening, BootClock::now() + timeout);
 }
 
 void StopNodes(const NodeList& nodes) {
-  for (const Node* node : nodes) {
-    if (SignalNode(*node, SIGTERM)) SignalNode(*node, SIGCONT);
-  }
-  const Instant deadline = BootClock::now() + kStopGracePeriod;
-  for (const Node* node : nodes) {
-    if (!WaitForExit(*node, deadline - BootClock::now())) KillNode(*node);
-    if (node->role() == kSwitchRole) keeper::StopKeeper(node->tunnel_address(), node->state_dir());
-    RemovePidFile(*node);
-  }
+  StopProcesses(nodes);
+  for (const Node* node : nodes) RemovePidFile(*node);
 }
 
-NodeList HandOverSwitches(const NodeList& nodes, Duration timeout, bool inherits_output) {
+NodeList HandOverSwitches(const NodeList& nodes, Duration timeout, bool is_supervised) {
   NodeList remaining_nodes;
   std::mutex mutex;
   ParallelFor(nodes, [&](const Node* node) {
     const HandoverResult result =
-        node->role() == kSwitchRole ? HandOverSwitch(*node, timeout, inherits_output) : HandoverResult::kUnavailable;
+        node->role() == kSwitchRole ? HandOverSwitch(*node, timeout, is_supervised) : HandoverResult::kUnavailable;
     if (result == HandoverResult::kFailed) {
-      throw CommandError(ExitCode::kFailure,
-                         fmt::format("the successor of {} failed, and the previous process {}. See {}", node->name(),
-                                     FindProcessId(*node) ? "is still running" : "has exited",
-                                     inherits_output ? "its log above" : node->log_file()));
+      throw CommandError(
+          ExitCode::kFailure,
+          fmt::format(
+              "the successor of {} failed, and the previous process {}. See {}", node->name(),
+              FindProcessId(*node) ? "is still running" : "has exited",
+              is_supervised ? "its log above. If that says \"cannot take over\", restart the unit" : node->log_file()));
     }
     const std::scoped_lock lock(mutex);
     if (result == HandoverResult::kUnavailable) remaining_nodes.push_back(node);
@@ -205,13 +231,12 @@ void RestartNodes(const NodeList& nodes, size_t batch_size, Duration timeout) {
            !IsControlPlaneNode(**next)) {
       batch.push_back(*next++);
     }
-    NodeList remaining_nodes = HandOverSwitches(batch, timeout, /*inherits_output=*/false);
+    NodeList remaining_nodes = HandOverSwitches(batch, timeout, /*is_supervised=*/false);
     for (const Node* node : SelectNodes(remaining_nodes, IsWipedByRestart)) {
       RestartWithWipe(*node, timeout);
       std::erase(remaining_nodes, node);
     }
-    StopNodes(remaining_nodes);
-    StartNodes(remaining_nodes, timeout);
+    StopAndStartNodes(remaining_nodes, timeout);
     WaitForNodes(batch, NodeCondition::kHealthy, BootClock::now() + timeout);
   }
 }
@@ -226,11 +251,14 @@ void ReloadNodes(NodeList nodes, Duration timeout) {
   const Instant deadline = BootClock::now() + timeout;
   // etcd rereads its identity at each handshake.
   nodes = SelectNodes(SelectNodes(std::move(nodes), IsEtcdNode, false), IsRunningNode);
-  std::map<const Node*, std::optional<double>> initial_counts;
+  std::map<const Node*, ReloadCounts> initial_counts;
+  NodeList failed_nodes;
   while (!nodes.empty()) {
     const std::vector<HttpResponse> responses = FetchMetrics(nodes);
     for (size_t index = 0; const Node* node : std::exchange(nodes, {})) {
-      if (!AdvanceReload(*node, responses[index++].body, initial_counts[node])) nodes.push_back(node);
+      const ReloadState state = AdvanceReload(*node, responses[index++].body, initial_counts[node]);
+      if (state == ReloadState::kPending) nodes.push_back(node);
+      if (state == ReloadState::kFailed) failed_nodes.push_back(node);
     }
     if (!nodes.empty() && BootClock::now() >= deadline) {
       throw CommandError(ExitCode::kUnavailable, fmt::format("{} nodes did not confirm the reload; see {}",
@@ -238,6 +266,13 @@ void ReloadNodes(NodeList nodes, Duration timeout) {
     }
     std::this_thread::sleep_for(kReloadPollInterval);
   }
+  if (failed_nodes.empty()) return;
+  const Node& node = *failed_nodes.front();
+  throw CommandError(
+      ExitCode::kUnavailable,
+      fmt::format("{} nodes failed to reload: {} {}; see {}, or the journal under systemd", failed_nodes.size(),
+                  node.name(), IsRunningNode(node) ? "cannot use a key or certificate file" : "has exited",
+                  node.log_file()));
 }
 
 }  // namespace epochwall::cluster

@@ -3,11 +3,10 @@
 #pragma once
 
 #include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/node_process.h"
 #include "common/clock.h"
 
 namespace epochwall::cluster {
-
-inline constexpr Duration kDefaultStartTimeout = 120s;
 
 // Writes the configuration and starts each local node that is not running. From an operator directory it also
 // registers the hosts and waits until the whole cluster is ready.
@@ -22,7 +21,7 @@ void StartNodes(const NodeList& nodes, Duration timeout = kDefaultStartTimeout);
 void StopNodes(const NodeList& nodes);
 // Calls HandOverSwitch for each switch. Returns the nodes that must be stopped to be restarted, and throws CommandError
 // if a successor fails.
-NodeList HandOverSwitches(const NodeList& nodes, Duration timeout, bool inherits_output);
+NodeList HandOverSwitches(const NodeList& nodes, Duration timeout, bool is_supervised);
 // Restarts `nodes` in order, each once the one before is healthy; switches and hosts `batch_size` at a time.
 // A switch that will lose its table restarts alone, and only while its replicas are complete.
 void RestartNodes(const NodeList& nodes, size_t batch_size = 1, Duration timeout = kDefaultStartTimeout);

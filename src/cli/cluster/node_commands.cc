@@ -107,8 +107,8 @@ void RunReload(const ClusterDirectory& directory, const NodeOptions& options) {
   const NodeList nodes = SelectNodes(directory, options.names, roles);
   for (const Node* node : nodes) {
     if (!options.upgrades_switches || node->role() != kSwitchRole || RunsInstalledProgram(*node)) continue;
-    if (!HandOverSwitches({node}, options.GetTimeout(), /*inherits_output=*/true).empty()) {
-      throw CommandError(ExitCode::kFailure, node->name() + " cannot hand over to the installed program; restart it");
+    if (!HandOverSwitches({node}, options.GetTimeout(), /*is_supervised=*/true).empty()) {
+      throw CommandError(ExitCode::kFailure, node->name() + " exited during its handover");
     }
   }
   ReloadNodes(nodes, options.GetTimeout());
@@ -117,7 +117,12 @@ void RunReload(const ClusterDirectory& directory, const NodeOptions& options) {
 void RunInForeground(const ClusterDirectory& directory, const NodeOptions& options) {
   const NodeList nodes = SelectNodes(directory, options.names);
   RequireNodeOwner(nodes);
-  WriteNodeConfigs(directory, nodes);
+  try {
+    WriteNodeConfigs(directory, nodes);
+  } catch (const std::system_error& error) {  // A full file system must not keep a node down.
+    if (!std::filesystem::exists(nodes.front()->config_file())) throw;
+    fmt::print(stderr, "{} starts with its previous settings: {}\n", nodes.front()->name(), error.what());
+  }
   ExecuteNode(*nodes.front());
 }
 

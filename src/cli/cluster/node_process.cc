@@ -1,5 +1,6 @@
 #include "cli/cluster/node_process.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -9,6 +10,7 @@
 #include <sstream>
 
 #include "common/command_error.h"
+#include "common/file_lock.h"
 #include "common/local_socket.h"
 
 namespace epochwall::cluster {
@@ -19,6 +21,8 @@ namespace fs = std::filesystem;
 constexpr Duration kKillTimeout = 60s;
 constexpr Duration kHandoverPollInterval = 10ms;
 constexpr Duration kPredecessorExitTimeout = 1s;
+// For a successor whose predecessor has exited. Less than keeper::kMaxOutage, so that the next start gets the packets.
+constexpr Duration kSoleSuccessorTimeout = 1s;
 
 // Returns an empty string if the file is missing.
 std::string ReadOptionalFile(const fs::path& path) {
@@ -53,7 +57,8 @@ class ProcessHandle {
       if (errno == ESRCH || errno == EINVAL || errno == ENOENT) return std::nullopt;
       ThrowSystemError("open the process of " + node.name());
     }
-    if (DescribeProcess(handle.process_id_) != record || handle.WaitForExit(0s)) return std::nullopt;
+    const std::string description = DescribeProcess(handle.process_id_);
+    if (description.empty() || !record.starts_with(description) || handle.WaitForExit(0s)) return std::nullopt;
     return handle;
   }
 
@@ -84,20 +89,26 @@ bool IsRunning(const Node& node) {
 }
 
 // Excludes a concurrent start of the same node, and creates the directories that the node writes to.
-FileDescriptor PrepareStart(const Node& node) {
+FileDescriptor PrepareStart(const Node& node, Duration timeout) {
   fs::create_directories(GetRecordFile(node).parent_path());
   fs::create_directories(fs::path(node.log_file()).parent_path());
   CreateOwnerOnlyDirectory(node.state_dir());
-  return ClusterDirectory::Lock(fs::path(node.config_file()).parent_path());
+  FileDescriptor lock = OpenFile(fs::path(node.config_file()).parent_path(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (!WaitForFileLock(lock, timeout)) {
+    throw CommandError(ExitCode::kUnavailable, fmt::format("another command is still starting {} after {:.0f} s",
+                                                           node.name(), ToSeconds(timeout)));
+  }
+  return lock;
 }
 
 fs::path GetProgramPath(const Node& node) {
   return GetProgramDirectory() / ("epochwall-" + (node.role() == kLeafRole ? kRelayRole : node.role()));
 }
 
-pid_t SpawnDaemon(const Node& node, const std::string& output_path, std::vector<std::string> options = {}) try {
+pid_t SpawnDaemon(const Node& node, std::vector<std::string> options = {}, bool is_supervised = false) try {
   options.insert(options.begin(), {GetProgramPath(node), "--config", node.config_file()});
-  return SpawnProcess(std::move(options), nullptr, output_path);
+  // systemd sends SIGKILL right after the stop signal to a main process that it has adopted from another parent.
+  return is_supervised ? SpawnOrphanProcess(options) : SpawnProcess(options, nullptr, node.log_file());
 } catch (const std::system_error& error) {
   throw CommandError(ExitCode::kFailure, fmt::format("cannot start {} for {}: {}", GetProgramPath(node).string(),
                                                      node.name(), error.code().message()));
@@ -112,40 +123,52 @@ void RequireLocalNode(const Node& node) {
   }
 }
 
-bool SpawnNode(const Node& node) {
-  const FileDescriptor lock = PrepareStart(node);
+bool SpawnNode(const Node& node, Duration timeout) {
+  const FileDescriptor lock = PrepareStart(node, timeout);
   if (IsRunning(node)) return false;
-  WritePidFile(node.pid_file(), SpawnDaemon(node, node.log_file()));
+  const pid_t process_id = SpawnDaemon(node);
+  try {
+    WritePidFile(node.pid_file(), process_id);
+  } catch (const std::system_error&) {
+    kill(process_id, SIGKILL);  // No command could find it.
+    throw;
+  }
   return true;
 }
 
 void ExecuteNode(const Node& node) {
-  const FileDescriptor lock = PrepareStart(node);
+  const FileDescriptor lock = PrepareStart(node, kDefaultStartTimeout);
   if (IsRunning(node)) throw CommandError(ExitCode::kFailure, node.name() + " is already running");
-  WritePidFile(node.pid_file(), getpid());
+  try {
+    WritePidFile(node.pid_file(), getpid());
+  } catch (const std::system_error& error) {  // The service manager knows the process ID.
+    fmt::print(stderr, "{} starts without a pid file: {}\n", node.name(), error.what());
+  }
   const std::string program = GetProgramPath(node);
   execl(program.c_str(), program.c_str(), "--config", node.config_file().c_str(), nullptr);
   ThrowSystemError("execute " + program);
 }
 
 // The successor writes the pid file itself, so that the file is right even if this command is interrupted.
-HandoverResult HandOverSwitch(const Node& node, Duration timeout, bool inherits_output) {
-  const FileDescriptor lock = PrepareStart(node);
+HandoverResult HandOverSwitch(const Node& node, Duration timeout, bool is_supervised) {
+  Instant deadline = BootClock::now() + timeout;
+  const FileDescriptor lock = PrepareStart(node, timeout);
   const auto predecessor = ProcessHandle::Open(node);
   if (!predecessor || !predecessor->SendSignal(SIGCONT)) return HandoverResult::kUnavailable;
-  const pid_t successor_id =
-      SpawnDaemon(node, inherits_output ? "" : node.log_file(), {"--take-over", "--pid-file", node.pid_file()});
+  RequireWritablePidFile(node);
+  const pid_t successor_id = SpawnDaemon(node, {"--take-over", "--pid-file", node.pid_file()}, is_supervised);
   const FileDescriptor successor = OpenProcess(successor_id);
-  const Instant deadline = BootClock::now() + timeout;
-  while (!WaitUntilReadable(successor, BootClock::now() + kHandoverPollInterval)) {
+  while (successor.is_open() && !WaitUntilReadable(successor, BootClock::now() + kHandoverPollInterval)) {
     const bool is_late = BootClock::now() >= deadline;
-    if (FindProcessId(node) == successor_id && (is_late || predecessor->WaitForExit(0s))) return HandoverResult::kDone;
+    const bool has_predecessor_exited = predecessor->WaitForExit(0s);
+    if (FindProcessId(node) == successor_id && (is_late || has_predecessor_exited)) return HandoverResult::kDone;
+    if (has_predecessor_exited) deadline = std::min(deadline, BootClock::now() + kSoleSuccessorTimeout);
     if (is_late) SignalProcess(successor, SIGKILL);
   }
   int status = 0;
   waitpid(successor_id, &status, 0);
   const bool is_unavailable = WIFEXITED(status) && WEXITSTATUS(status) == kHandoverUnavailableExitCode;
-  // A predecessor exits if its successor died after claiming the table.
+  // A predecessor of 0.2.0 exits if its successor died after claiming the table.
   return is_unavailable || predecessor->WaitForExit(kPredecessorExitTimeout) ? HandoverResult::kUnavailable
                                                                              : HandoverResult::kFailed;
 }
@@ -176,6 +199,12 @@ void KillNode(const Node& node) {
     throw CommandError(ExitCode::kFailure,
                        fmt::format("{} is still running {} s after SIGKILL", node.name(), ToSeconds(kKillTimeout)));
   }
+}
+
+void RequireWritablePidFile(const Node& node) try {
+  if (const std::optional<pid_t> process_id = FindProcessId(node)) WritePidFile(node.pid_file(), *process_id);
+} catch (const std::system_error& error) {
+  throw CommandError(ExitCode::kFailure, fmt::format("{} was left running: {}", node.name(), error.what()));
 }
 
 void RemovePidFile(const Node& node) {

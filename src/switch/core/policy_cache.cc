@@ -173,6 +173,11 @@ bool PolicyCache::Append(const proto::PolicyUpdate& update) {
     for (const proto::ScopeDelta& delta : update.deltas()) policy::AppendDeltaField(kDeltasField, delta, output);
   });
   if (base_size_ == 0) base_size_ = unwritten_.size();
+  return Flush();
+}
+
+bool PolicyCache::Flush() {
+  if (is_lost_ || is_rebuilding_) return false;
   const size_t size = written_size_ + unwritten_.size();
   if (size > base_size_ + GetCompactionThreshold(header_, base_size_) && !Compact()) {
     is_lost_ = true;
@@ -181,6 +186,24 @@ bool PolicyCache::Append(const proto::PolicyUpdate& update) {
   if (!(written_size_ == 0 ? file_.Replace(unwritten_) : file_.WriteAt(written_size_, unwritten_))) return false;
   written_size_ += std::exchange(unwritten_, std::string()).size();
   return true;
+}
+
+void PolicyCache::VerifyFile() {
+  if (is_lost_ || written_size_ == 0 || !unwritten_.empty()) return;
+  const Contents contents = Parse(file_.Read(), header_);
+  is_lost_ = contents.valid_size != written_size_ || contents.checksum != checksum_;
+}
+
+void PolicyCache::StartRebuild() {
+  Clear();
+  is_lost_ = false;
+  is_rebuilding_ = true;
+}
+
+// Compaction drops the deltas that precede their scope's snapshot.
+void PolicyCache::FinishRebuild() {
+  is_rebuilding_ = false;
+  is_lost_ = !Compact();
 }
 
 PolicyCache::Contents PolicyCache::Parse(std::string_view bytes, std::string_view header) {

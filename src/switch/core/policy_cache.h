@@ -53,6 +53,15 @@ class PolicyCache {
   void Clear();
   // Returns false if the file is now behind; a later call catches up.
   bool Append(const proto::PolicyUpdate& update);
+  // Repeats the failed writes. Returns false if the file is still behind.
+  bool Flush();
+  // Sets is_lost unless the file still has all that was written to it.
+  void VerifyFile();
+  // The file was unreadable or has changed while in use, so nothing is written until it has been rebuilt.
+  bool is_lost() const { return is_lost_; }
+  // Between these two, the caller appends a snapshot of every scope. Flush then replaces the file.
+  void StartRebuild();
+  void FinishRebuild();
 
  private:
   struct Contents {
@@ -74,7 +83,8 @@ class PolicyCache {
   std::string unwritten_;
   size_t base_size_ = 0;
   uint32_t checksum_ = 0;
-  bool is_lost_ = false;  // The file changed while in use, and cannot be continued until the next start.
+  bool is_lost_ = false;
+  bool is_rebuilding_ = false;
 };
 
 }  // namespace epochwall::vswitch

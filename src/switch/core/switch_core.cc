@@ -70,7 +70,7 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .fallback_relays = options.relays,
           .max_decoded_size = kBytesPerChange * options.max_inline_update_size,
           .needs_start_epoch = datapath_.NeedsStartEpoch(),
-          .needs_snapshots = cache_.needs_snapshots(),
+          .needs_snapshots = policy_->cache.needs_snapshots(),
           .min_preload_item_count = options.min_preload_item_count,
           .leaves = options.leaves};
 }
@@ -95,6 +95,7 @@ Instant SwitchCore::Poll(Instant now) {
   if (const auto request = datapath_.TakePlacementRequest()) subscriber_.RequestPlacement(*request);
   queries_.RunSlice(now);
   paths_.Poll(now);
+  cache_writer_.Poll(now);
   if (!unsent_epochs_.empty()) UpdateReportLimit();
   subscriber_deadline_ = subscriber_.Poll(now);
   if (!unsent_epochs_.empty()) subscriber_deadline_ = std::min(subscriber_deadline_, now + kBarrierPollInterval);
@@ -181,12 +182,7 @@ void SwitchCore::UpdateReportLimit() {
 
 void SwitchCore::AppendToCache(Instant now, replication::QueuedUpdate queued) {
   last_cache_time_ = now;
-  ++queued_cache_write_count_;
-  auto append = [this, queued = std::move(queued)]() mutable {
-    is_cache_behind_ = !cache_.Append(queued.TakeWholeUpdate());
-    --queued_cache_write_count_;
-  };
-  environment_.RunInBackground(BackgroundQueue::kStorage, std::move(append), {});
+  cache_writer_.Append(std::move(queued));
 }
 
 void SwitchCore::AddLease(Instant now, lease::Lease lease) {
@@ -217,7 +213,7 @@ std::vector<std::string> SwitchCore::ListProblems(Instant now) const {
   if (status.is_restoring) problems.emplace_back("connections are being restored from the holders of their replicas");
   if (status.is_refilling) problems.emplace_back("the replicas that this switch holds are being refilled");
   if (status.awaits_first_holders) problems.emplace_back("the controller has not listed this host's holders yet");
-  if (is_cache_behind_) problems.emplace_back("the policy cache in state_dir cannot be written");
+  if (cache_writer_.is_behind()) problems.emplace_back("the policy cache in state_dir cannot be written");
   return problems;
 }
 

@@ -6,13 +6,13 @@
 // file.
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "common/prefetch_list.h"
 #include "protocol/replication/subscriber.h"
+#include "switch/core/cache_writer.h"
 #include "switch/core/cached_policy.h"
 #include "switch/core/query_service.h"
 #include "switch/pipeline/datapath.h"
@@ -49,12 +49,16 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   // A handover. The predecessor calls TrackPageChanges before its successor reads the table, and ExportState while no
   // cache write is queued.
   void TrackPageChanges() { datapath_.TrackPageChanges(); }
-  bool HasQueuedCacheWrites() const { return queued_cache_write_count_ > 0; }
+  void VerifyCacheFile() { cache_writer_.VerifyFile(); }
   void ExportState(Instant now, proto::CoreState& state);
   // The successor advances `policy` to the applied epoch, which fails unless it has loaded every applied change. It
   // constructs its core from `policy`, and imports `state`, for which it asked at `request_time`.
   static bool AdoptPosition(const proto::CoreState& state, CachedPolicy& policy);
   void ImportState(Instant now, Instant request_time, const proto::CoreState& state);
+  // For what the previous process has left with the socket keeper.
+  void ImportPendingPackets(Instant now, const proto::PendingPackets& packets) {
+    datapath_.ImportPendingPackets(MakeTime(now), packets);
+  }
 
   // Methods with a `worker_index` are for that worker's thread. After these two, Poll is due at GetNextDeadline or,
   // for other workers than 0, by TakeWorkerDeadline.
@@ -81,6 +85,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   void SetStatusSource(std::function<void(proto::StatusAnswer&)> source) { status_source_ = std::move(source); }
 
   const policy::Store& store() const { return store_; }
+  const CacheWriter& cache_writer() const { return cache_writer_; }
   const lease::LeaseSet& leases() const { return leases_; }
   const datapath::Datapath& datapath() const { return datapath_; }
   const PathQueries& paths() const { return paths_; }
@@ -120,9 +125,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   const std::unique_ptr<CachedPolicy> policy_;
   policy::Store& store_ = policy_->store;
   lease::LeaseSet leases_;
-  PolicyCache& cache_ = policy_->cache;  // After construction, used only on the storage queue.
-  std::atomic<bool> is_cache_behind_ = false;
-  std::atomic<size_t> queued_cache_write_count_ = 0;
+  CacheWriter cache_writer_{*policy_};
   Instant last_cache_time_;
   datapath::Datapath datapath_;
   replication::Subscriber subscriber_;

@@ -6,7 +6,7 @@ namespace epochwall::vswitch {
 
 void SwitchCore::ExportState(Instant now, proto::CoreState& state) {
   const ExclusiveAccess access(datapath_);
-  if (!is_cache_behind_) state.set_cache_checksum(cache_.checksum());
+  if (!cache_writer_.is_behind()) state.set_cache_checksum(policy_->cache.checksum());
   state.set_applied_position(replication::EncodePosition(policy_->position).SerializeAsString());
   for (lease::Lease lease = leases_.GetFloor(now); lease.expiry > now; lease = leases_.GetFloor(lease.expiry)) {
     proto::CoreState::Lease& encoded = *state.add_leases();

@@ -22,11 +22,19 @@ constexpr Duration kOfferTimeout = 5s;
 // The policy cache may have to be compacted first.
 constexpr Duration kStateTimeout = 30s;
 constexpr Duration kExitTimeout = 1s;
+constexpr Duration kProgressTimeout = 5 * HandoverClient::kProgressInterval;
+constexpr Duration kAcceptRetryDelay = 100ms;
 
 std::string GetSocketName(Endpoint tunnel_address) { return "epochwall/handover/" + tunnel_address.ToString(); }
 
 int64_t CountChangedPages(const proto::HandoverState& state) {
   return std::ranges::count(state.core().unchanged_pages(), 0);
+}
+
+bool IsAtEndOfStream(const FileDescriptor& socket) {
+  char byte = 0;
+  const ssize_t size = recv(socket.get(), &byte, 1, MSG_PEEK | MSG_DONTWAIT);
+  return size == 0 || (size < 0 && errno == ECONNRESET);
 }
 
 bool TakeToken(const FileDescriptor& token) {
@@ -42,11 +50,17 @@ HandoverServer::HandoverServer(EventLoop& loop, FileDescriptor listener, Owner& 
     : loop_(loop),
       owner_(owner),
       listener_(std::move(listener)),
-      listener_watcher_(loop, listener_.get(), [this] { AcceptSuccessor(); }) {}
+      listener_watcher_(loop, listener_.get(), [this] { AcceptSuccessor(); }),
+      accept_timer_(loop) {}
 
 void HandoverServer::AcceptSuccessor() {
   FileDescriptor socket = AcceptLocally(listener_);
-  if (!IsPeerOfSameUser(socket)) return;
+  if (!socket.is_open()) {  // After EMFILE the listener stays readable.
+    listener_watcher_.Suspend();
+    return accept_timer_.StartAfter(kAcceptRetryDelay, [this] { listener_watcher_.Resume(); });
+  }
+  const std::optional<ucred> peer = GetPeerCredentials(socket);
+  if (!peer || peer->uid != geteuid()) return;
   successor_.reset();  // The new offer restarts the tracking of changed pages.
   const FileDescriptor process = OpenProcess(getpid());
   proto::HandoverOffer offer;
@@ -56,6 +70,7 @@ void HandoverServer::AcceptSuccessor() {
   if (!SendLocalMessage(socket, offer.SerializeAsString(), descriptors, Instant())) return;
   successor_ = std::make_shared<Successor>();
   successor_->socket = std::move(socket);
+  successor_->process = OpenProcess(peer->pid);
   successor_->watcher.emplace(loop_, successor_->socket.get(), [this] { ReceiveRequest(); });
 }
 
@@ -77,6 +92,7 @@ void HandoverServer::SendState() {
   DescriptorList descriptors;
   state.set_token_descriptor(descriptors.Add(token));
   state.set_listener_descriptor(descriptors.Add(listener_));
+  state.set_expects_progress(true);
   if (!token.is_open() || !owner_.ExportState(state, descriptors)) return successor_.reset();
   const FileDescriptor& socket = successor_->socket;
   const std::string bytes = state.SerializeAsString();
@@ -85,13 +101,23 @@ void HandoverServer::SendState() {
       BootClock::now() + kClaimTimeout + bytes.size() * 10ns + CountChangedPages(state) * kClaimTimeoutPerChangedPage;
   const bool is_sent = SendLocalMessage(socket, bytes, descriptors, deadline);
   const bool is_answered = is_sent && WaitUntilReadable(socket, deadline);
-  if (!TakeToken(token)) {
-    // A service manager must find the successor in the pid file when this process exits.
-    WaitUntilReadable(socket, Instant::max());
-    return owner_.ExitAfterHandover();
-  }
+  if (!TakeToken(token)) return WaitForDismissal();
   if (!is_answered) spdlog::warn("a successor did not take over before the timeout; forwarding continues");
   if (!is_sent) successor_.reset();
+}
+
+// A service manager must find the successor in the pid file when this process exits.
+void HandoverServer::WaitForDismissal() {
+  proto::HandoverProgress progress;
+  while (const auto message = ReceiveLocalMessage(successor_->socket, BootClock::now() + kProgressTimeout)) {
+    if (progress.ParseFromString(message->bytes) && progress.is_complete()) return owner_.ExitAfterHandover();
+  }
+  // A failing successor logs its error after it has closed the socket. One of 0.2.0 closes it when it is complete, and
+  // ends this process after kExitTimeout.
+  if (IsAtEndOfStream(successor_->socket)) WaitUntilReadable(successor_->process, BootClock::now() + kProgressTimeout);
+  SignalProcess(successor_->process, SIGKILL);
+  WaitUntilReadable(successor_->process, BootClock::now() + kProgressTimeout);
+  owner_.RestartAfterHandover(progress.pid_file());
 }
 
 HandoverClient::HandoverClient(Endpoint tunnel_address, std::string_view identity)
@@ -118,8 +144,13 @@ HandoverClient::State HandoverClient::ClaimState(const std::function<void(const 
     std::optional<LocalMessage> message;
     if (SendLocalMessage(socket_, "", {}, deadline)) message = ReceiveLocalMessage(socket_, deadline);
     if (!message || !state.fields.ParseFromString(message->bytes)) {
-      throw HandoverUnavailable("the running switch did not send its state");
+      if (IsAtEndOfStream(socket_)) throw HandoverUnavailable("the running switch did not send its state");
+      throw std::runtime_error(
+          BootClock::now() < deadline
+              ? "cannot receive the running switch's descriptors; check RLIMIT_NOFILE"
+              : fmt::format("the running switch has not written its policy cache within {} s", kStateTimeout / 1s));
     }
+    expects_progress_ = state.fields.expects_progress();
     state.message = *std::move(message);
     const bool declines = count < kMaxDeclineCount && CountChangedPages(state.fields) > kMaxChangedPageCount &&
                           SendLocalMessage(socket_, kDeclineMessage, {}, deadline);
@@ -130,7 +161,16 @@ HandoverClient::State HandoverClient::ClaimState(const std::function<void(const 
       fmt::format("{} attempts to take over each took more than {} ms", kMaxClaimCount, kClaimTimeout / 1ms));
 }
 
+void HandoverClient::ReportProgress(const std::string& pid_file) {
+  proto::HandoverProgress progress;
+  progress.set_pid_file(pid_file);
+  if (expects_progress_) SendLocalMessage(socket_, progress.SerializeAsString(), {}, Instant());
+}
+
 void HandoverClient::DismissPredecessor(EventLoop& loop) {
+  proto::HandoverProgress progress;
+  progress.set_is_complete(true);
+  SendLocalMessage(socket_, progress.SerializeAsString(), {}, Instant());
   socket_ = FileDescriptor();
   bool has_exited = false;
   const ReadWatcher watcher(loop, predecessor_.get(), [&] { has_exited = true; });

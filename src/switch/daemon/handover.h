@@ -6,6 +6,8 @@
 //      leases and held packets, with a token that can be read only once.
 //   3. The successor catches up and reads the token. If it has died or takes too long, the running switch reads it.
 //      A successor that is far behind declines instead, catches up while the running switch forwards, and asks again.
+//   4. The successor forwards, writes the pid file and dismisses its predecessor. If it dies or hangs before that, the
+//      predecessor kills it and starts again, because its own index of the table is no longer current.
 //
 // The process that has read the token owns the table. So one system call decides, and a kill or a pause of either
 // process at any instant leaves at most one writer, with a current index. See journal/switch-handover.md.
@@ -35,6 +37,8 @@ class HandoverServer {
     virtual bool ExportState(proto::HandoverState& state, DescriptorList& descriptors) = 0;
     // Ends the process without touching the table or the sockets.
     virtual void ExitAfterHandover() = 0;
+    // Likewise, but then starts again with the same process ID, which it writes to `pid_file` unless that is empty.
+    virtual void RestartAfterHandover(const std::string& pid_file) = 0;
   };
 
   // The result is not open if the name is taken.
@@ -45,17 +49,20 @@ class HandoverServer {
  private:
   struct Successor {
     FileDescriptor socket;
+    FileDescriptor process;
     std::optional<ReadWatcher> watcher;
   };
 
   void AcceptSuccessor();
   void ReceiveRequest();
   void SendState();
+  void WaitForDismissal();
 
   EventLoop& loop_;
   Owner& owner_;
   FileDescriptor listener_;
   ReadWatcher listener_watcher_;
+  Timer accept_timer_;
   std::shared_ptr<Successor> successor_;  // The last one that connected.
 };
 
@@ -73,6 +80,8 @@ class HandoverClient {
     Instant request_time;
   };
 
+  static constexpr Duration kProgressInterval = 1s;
+
   // Throws HandoverUnavailable.
   HandoverClient(Endpoint tunnel_address, std::string_view identity);
 
@@ -82,6 +91,8 @@ class HandoverClient {
   // Returns once this process owns the table. Calls `catch_up` before each attempt to read the token. After an
   // exception the predecessor, if it is alive, still owns the table.
   State ClaimState(const std::function<void(const proto::HandoverState&)>& catch_up);
+  // Call this before `pid_file` is written, and then every kProgressInterval until DismissPredecessor.
+  void ReportProgress(const std::string& pid_file);
   // Tells the predecessor to exit, and runs `loop` until it has.
   void DismissPredecessor(EventLoop& loop);
 
@@ -90,6 +101,7 @@ class HandoverClient {
   FileDescriptor predecessor_;
   FileDescriptor segment_;
   size_t max_segment_size_ = 0;
+  bool expects_progress_ = false;
 };
 
 }  // namespace epochwall::vswitch

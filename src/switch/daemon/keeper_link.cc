@@ -37,13 +37,18 @@ void KeeperLink::Start() try {
   ScheduleStart(kRetryDelay);
 }
 
-void KeeperLink::StoreSockets() {
+void KeeperLink::StoreSockets() { SendSockets({}, Instant()); }
+
+void KeeperLink::StoreBeforeExit(proto::KeptSockets kept) {
+  SendSockets(std::move(kept), BootClock::now() + kAnswerTimeout);
+}
+
+void KeeperLink::SendSockets(proto::KeptSockets sockets, Instant deadline) {
   if (!watcher_) return;
-  proto::KeptSockets sockets;
   DescriptorList descriptors;
   sockets.set_identity(options_.identity);
   options_.export_sockets(sockets, descriptors);
-  if (!SendLocalMessage(connection_, sockets.SerializeAsString(), descriptors, Instant())) ScheduleStart(kRestartDelay);
+  if (!SendLocalMessage(connection_, sockets.SerializeAsString(), descriptors, deadline)) ScheduleStart(kRestartDelay);
 }
 
 void KeeperLink::StopKeeper() {

@@ -28,11 +28,14 @@ class KeeperLink {
   void Start();
   // Never blocks.
   void StoreSockets();
+  // Stores the sockets together with the packets in `kept`, and may wait for the keeper.
+  void StoreBeforeExit(proto::KeptSockets kept);
   void StopKeeper();
 
   const FileDescriptor& connection() const { return connection_; }
 
  private:
+  void SendSockets(proto::KeptSockets sockets, Instant deadline);
   void ScheduleStart(Duration delay);
 
   EventLoop& loop_;

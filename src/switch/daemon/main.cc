@@ -1,3 +1,5 @@
+#include <sys/prctl.h>
+
 #include <CLI/CLI.hpp>
 
 #include "common/daemon.h"
@@ -6,8 +8,10 @@
 #include "switch/daemon/switch_daemon.h"
 
 int main(int argc, char** argv) {
+  prctl(PR_SET_NAME, program_invocation_short_name);  // After ExecuteOwnProgram it is "exe".
   epochwall::vswitch::SwitchDaemon::Arguments arguments;
   const auto add_options = [&](CLI::App& application) {
+    application.get_option("--config")->each([&](const std::string& path) { arguments.config_file = path; });
     CLI::Option* take_over =
         application.add_flag("--take-over", arguments.takes_over, "Replace the running switch without losing a packet");
     application.add_option("--pid-file", arguments.pid_file, "Write this file after taking over")->needs(take_over);

@@ -12,8 +12,8 @@
 #include "absl/strings/escaping.h"
 #include "common/atomic_file.h"
 #include "common/crypto.h"
+#include "common/file_lock.h"
 #include "common/logging.h"
-#include "switch/daemon/file_lock.h"
 
 namespace epochwall::vswitch {
 namespace {

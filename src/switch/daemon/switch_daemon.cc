@@ -7,10 +7,10 @@
 #include "absl/strings/str_join.h"
 #include "common/core_count.h"
 #include "common/crypto.h"
+#include "common/file_lock.h"
 #include "common/files.h"
 #include "common/logging.h"
 #include "common/segment_path.h"
-#include "switch/daemon/file_lock.h"
 #include "switch/daemon/state_file_import.h"
 #include "switch/daemon/switch_metrics.h"
 
@@ -26,8 +26,8 @@ std::vector<packet::TunnelKey> ReadTunnelKeys(const proto::SwitchConfig& config)
 constexpr Duration kStorageDelay = 100ms;
 constexpr Duration kSegmentCheckInterval = 1s;
 constexpr Duration kImportPollInterval = 50ms;
-constexpr char kTokenFileName[] = "token";
-constexpr char kStateFileName[] = "connections";
+// Longer than a compaction.
+constexpr Duration kMaxCacheStallTime = 10s;
 // Well below the timeouts of the messages between switches, which wait too.
 constexpr uint32_t kMaxCoalescingMicroseconds = 5000;
 constexpr size_t kMaxDefaultWorkerCount = 8;
@@ -90,6 +90,7 @@ std::string FormatIdentity(const proto::NodeConfig& node) {
 
 SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
     : daemon_(daemon),
+      config_file_(arguments.config_file),
       options_(MakeCoreOptions(daemon.config())),
       io_options_(MakeIoOptions(daemon.config().switch_(), options_.datapath.tunnel_address)),
       identity_(FormatIdentity(daemon.config())),
@@ -119,7 +120,10 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
   });
   RegisterMonitoring();
   links_.Start(*this);
-  segment_check_timer_.StartPeriodic(kSegmentCheckInterval, [this] { RecreateSegmentIfLost(); });
+  segment_check_timer_.StartPeriodic(kSegmentCheckInterval, [this] {
+    RecreateSegmentIfLost();
+    CheckCacheProgress();
+  });
   if (arguments.takes_over) FinishTakeover(arguments.pid_file);
 }
 
@@ -127,7 +131,10 @@ void SwitchDaemon::Run() {
   const int signal_number = daemon_.Run();
   io_->Drain();
   RecreateSegmentIfLost();
-  signal_number == SIGINT ? keeper_.StoreSockets() : keeper_.StopKeeper();
+  if (signal_number != SIGINT) return keeper_.StopKeeper();
+  proto::KeptSockets kept;
+  core_->datapath().ExportPendingPackets(*kept.mutable_packets());
+  keeper_.StoreBeforeExit(std::move(kept));
 }
 
 void SwitchDaemon::ExitAfterHandover() {
@@ -173,6 +180,9 @@ void SwitchDaemon::StartAlone() {
   if (imported_entries) RemoveStateFileAfterImport();
   StartAttachServer(std::move(attach_listener));
   StartHandoverServer(HandoverServer::Listen(tunnel_address));
+  if (!message || !kept.has_packets()) return;
+  core_->ImportPendingPackets(BootClock::now(), kept.packets());
+  io_->Flush();
 }
 
 KeeperLink::Options SwitchDaemon::MakeKeeperOptions() {
@@ -196,6 +206,14 @@ void SwitchDaemon::RecreateSegmentIfLost() {
   const conntrack::PageStore& pages = core_->datapath().GetTable().pages();
   segment_->Recreate([&](size_t page) { return pages.IsAllocated(page); });
   is_offered_segment_current_ = false;
+}
+
+// Counts checks instead of reading the clock, so that a pause of the process is no stall.
+void SwitchDaemon::CheckCacheProgress() {
+  const uint64_t write_count = core_->cache_writer().completed_write_count();
+  const bool is_stalled =
+      std::exchange(checked_cache_write_count_, write_count) == write_count && core_->cache_writer().HasQueuedWrites();
+  cache_stall_time_ = is_stalled ? cache_stall_time_ + kSegmentCheckInterval : Duration();
 }
 
 void SwitchDaemon::StartAttachServer(FileDescriptor listener) {
@@ -315,8 +333,13 @@ void SwitchDaemon::RegisterMonitoring() {
 }
 
 std::vector<std::string> SwitchDaemon::ListOwnProblems() const {
-  if (segment_->IsLinked()) return {};
-  return {kPrivateTableProblem};
+  std::vector<std::string> problems;
+  if (!segment_->IsLinked()) problems.emplace_back(kPrivateTableProblem);
+  if (cache_stall_time_ >= kMaxCacheStallTime) {
+    problems.push_back(
+        fmt::format("a write to the policy cache in state_dir has taken over {} s", kMaxCacheStallTime / 1s));
+  }
+  return problems;
 }
 
 }  // namespace epochwall::vswitch

@@ -22,6 +22,7 @@ namespace epochwall::vswitch {
 class SwitchDaemon final : private Environment, private replication::LinkEndpoint, private HandoverServer::Owner {
  public:
   struct Arguments {
+    std::string config_file;
     bool takes_over = false;
     std::string pid_file;  // Written after taking over, unless empty.
   };
@@ -31,7 +32,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   SwitchDaemon(Daemon& daemon, const Arguments& arguments);
   ~SwitchDaemon() override { StopThreads(); }
 
-  // SIGTERM closes the sockets. SIGINT leaves them with the keeper, for a start that follows at once.
+  // SIGTERM closes the sockets. SIGINT leaves them and the held packets with the keeper, for an immediate start.
   void Run();
 
  private:
@@ -49,6 +50,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   void FlushCache(std::function<void()> on_flushed) override;
   bool ExportState(proto::HandoverState& state, DescriptorList& descriptors) override;
   void ExitAfterHandover() override;
+  void RestartAfterHandover(const std::string& pid_file) override;
 
   // The arguments are as for PacketIo.
   void OpenPacketIo(const proto::SwitchSockets& sockets, LocalMessage* message);
@@ -63,6 +65,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   void OpenSegment(FileDescriptor shared_file = FileDescriptor(), size_t min_mapping_size = 0);
   SwitchCore::Dependencies GetCoreDependencies() { return {*segment_, cache_file_, *io_, links_, *this}; }
   void RecreateSegmentIfLost();
+  void CheckCacheProgress();
   void StartAttachServer(FileDescriptor listener);
   void StartHandoverServer(FileDescriptor listener);
   void RemoveStateFileAfterImport();
@@ -72,6 +75,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   std::vector<std::string> ListOwnProblems() const;
 
   Daemon& daemon_;
+  const std::string config_file_;
   const SwitchCore::Options options_;
   const PacketIo::Options io_options_;
   const std::string identity_;  // As in proto::KeptSockets.
@@ -95,6 +99,8 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   uint64_t keys_fingerprint_ = 0;
   Timer segment_check_timer_;
   bool is_offered_segment_current_ = false;
+  uint64_t checked_cache_write_count_ = 0;
+  Duration cache_stall_time_{};
   Timer poll_timer_;
   std::atomic<Instant> poll_deadline_ = Instant::max();
   std::atomic<bool> is_finish_posted_ = false;

@@ -1,11 +1,14 @@
 // SwitchDaemon's two roles in a handover. See handover.h.
+#include <fcntl.h>
 #include <malloc.h>
+#include <unistd.h>
 
 #include <future>
 
 #include "common/crypto.h"
 #include "common/logging.h"
 #include "common/process.h"
+#include "common/segment_path.h"
 #include "switch/conntrack/prepared_index.h"
 #include "switch/daemon/switch_daemon.h"
 #include "switch/io/flow_class.h"
@@ -15,6 +18,24 @@ namespace {
 
 // How long the loop waits for the cache writes that were queued during a flush.
 constexpr Duration kMaxFlushWait = 500us;
+// What a successor opens after it has taken the token: event loops, listeners, source sockets and links to the relays.
+constexpr size_t kSpareDescriptorCount = 32;
+constexpr size_t kSpareDescriptorCountPerWorker = 8;
+
+void RequireSpareDescriptors(size_t worker_count) {
+  std::vector<FileDescriptor> descriptors(kSpareDescriptorCount + kSpareDescriptorCountPerWorker * worker_count);
+  for (FileDescriptor& descriptor : descriptors) {
+    descriptor = FileDescriptor(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0));
+    if (!descriptor.is_open())
+      ThrowSystemError(fmt::format("a takeover needs {} free descriptors", descriptors.size()));
+  }
+}
+
+void WriteOwnPidFile(const std::filesystem::path& pid_file) try {
+  if (!pid_file.empty()) WritePidFile(pid_file, getpid());
+} catch (const std::system_error& error) {
+  spdlog::error("cannot write the pid file: {}", error.what());
+}
 
 }  // namespace
 
@@ -24,15 +45,16 @@ void SwitchDaemon::MakeOffer(proto::HandoverOffer& offer, DescriptorList& descri
   is_offered_segment_current_ = true;
   offer.set_max_segment_size(segment_->GetMapping().size());
   core_->TrackPageChanges();
+  core_->VerifyCacheFile();
 }
 
 void SwitchDaemon::FlushCache(std::function<void()> on_flushed) {
-  if (core_->HasQueuedCacheWrites()) {
+  if (core_->cache_writer().HasQueuedWrites()) {
     const auto barrier = std::make_shared<std::promise<void>>();
     storage_thread_->Post([barrier] { barrier->set_value(); });
     barrier->get_future().wait_for(kMaxFlushWait);
   }
-  if (!core_->HasQueuedCacheWrites()) return on_flushed();
+  if (!core_->cache_writer().HasQueuedWrites()) return on_flushed();
   RunInBackground(
       BackgroundQueue::kStorage, [] {},
       [this, on_flushed = std::move(on_flushed)](Instant) { FlushCache(on_flushed); });
@@ -50,8 +72,20 @@ bool SwitchDaemon::ExportState(proto::HandoverState& state, DescriptorList& desc
   return segment_->IsPersistent() && is_offered_segment_current_ && !core_->datapath().GetStatus().has_pending_import;
 }
 
+// The keeper holds the sockets meanwhile, as after a kill.
+void SwitchDaemon::RestartAfterHandover(const std::string& pid_file) {
+  spdlog::warn("starting again, because a successor failed after it had taken over");
+  StopThreads();
+  WriteOwnPidFile(pid_file);
+  ExecuteOwnProgram({"--config", config_file_});
+}
+
 void SwitchDaemon::TakeOver() {
   daemon_.tls().GetAsioContext();  // Invalid files must fail this process while the predecessor still runs.
+  RequireSpareDescriptors(options_.datapath.worker_count);
+  if (!std::filesystem::exists(std::filesystem::path(daemon_.config().state_dir()) / kTokenFileName)) {
+    throw HandoverUnavailable("state_dir has no token for the running switch's table");
+  }
   HandoverClient& client = handover_client_.emplace(options_.datapath.tunnel_address, identity_);
   OpenSegment(client.TakeSegment(), client.max_segment_size());
 
@@ -72,6 +106,11 @@ void SwitchDaemon::TakeOver() {
   load_policy();
 
   auto [state, message, request_time] = client.ClaimState([&](const proto::HandoverState& offered) {
+    RequireSpareDescriptors(options_.datapath.worker_count);
+    // A switch of 0.2.0 may never write its cache again, so it is stopped instead.
+    if (offered.expects_progress() && !offered.core().has_cache_checksum()) {
+      throw std::runtime_error("the running switch cannot write its policy cache; check the file system of state_dir");
+    }
     load_policy();
     // The leases would otherwise let an older policy undo an edit that has been reported as enforced.
     if (!SwitchCore::AdoptPosition(offered.core(), *policy)) {
@@ -98,16 +137,14 @@ void SwitchDaemon::TakeOver() {
 
 // Packets are forwarded meanwhile.
 void SwitchDaemon::FinishTakeover(const std::filesystem::path& pid_file) try {
-  const auto write_pid_file = [&] {
-    try {
-      if (!pid_file.empty()) WritePidFile(pid_file, getpid());
-    } catch (const std::system_error& error) {
-      spdlog::error("cannot write the pid file: {}", error.what());
-    }
-  };
+  const auto write_pid_file = [pid_file] { WriteOwnPidFile(pid_file); };
   bool is_written = false;
+  handover_client_->ReportProgress(pid_file);
   RunInBackground(BackgroundQueue::kStorage, write_pid_file, [&](Instant) { is_written = true; });
-  while (!is_written) daemon_.loop().RunUntil([&] { return is_written; }, 1s);
+  while (!is_written) {
+    daemon_.loop().RunUntil([&] { return is_written; }, HandoverClient::kProgressInterval);
+    handover_client_->ReportProgress(pid_file);
+  }
   handover_client_->DismissPredecessor(daemon_.loop());
   handover_client_.reset();
 } catch (...) {

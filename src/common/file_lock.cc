@@ -1,11 +1,11 @@
-#include "switch/daemon/file_lock.h"
+#include "common/file_lock.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
 
 #include <thread>
 
-namespace epochwall::vswitch {
+namespace epochwall {
 
 bool WaitForFileLock(const FileDescriptor& file, Duration timeout) {
   const Instant deadline = BootClock::now() + timeout;
@@ -22,4 +22,4 @@ FileDescriptor LockStateDirectory(const std::filesystem::path& directory) {
   return lock;
 }
 
-}  // namespace epochwall::vswitch
+}  // namespace epochwall

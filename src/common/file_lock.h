@@ -5,7 +5,7 @@
 #include "common/clock.h"
 #include "common/files.h"
 
-namespace epochwall::vswitch {
+namespace epochwall {
 
 // Long enough for a killed predecessor to exit.
 inline constexpr Duration kLockTimeout = 2s;
@@ -16,4 +16,4 @@ bool WaitForFileLock(const FileDescriptor& file, Duration timeout = kLockTimeout
 // As WaitForFileLock, but throws.
 FileDescriptor LockStateDirectory(const std::filesystem::path& directory);
 
-}  // namespace epochwall::vswitch
+}  // namespace epochwall

@@ -1,0 +1,106 @@
+#include "switch/core/cache_writer.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "switch/core/memory_cache_file.h"
+#include "tests/fixtures/policy/changes.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+using policy::testing::MakeDeltas;
+
+class CacheWriterTest : public testing::Test, public Environment {
+ protected:
+  WallTime GetWallTime() override { return {}; }
+  void RunInBackground(BackgroundQueue, std::function<void()> work, std::function<void(Instant)> finish) override {
+    work();
+    if (finish) completions_.push_back(std::move(finish));
+  }
+
+  bool RunNextCompletion() {
+    if (completions_.empty()) return false;
+    completions_.front()(Instant());
+    completions_.pop_front();
+    return true;
+  }
+
+  void Apply(const policy::Deltas& deltas) {
+    proto::PolicyUpdate update;
+    update.mutable_position()->set_epoch(++policy_.position.epoch);
+    *update.mutable_deltas() = deltas;
+    policy_.store.Apply(policy_.position.epoch, deltas);
+    writer_.Append({std::move(update)});
+  }
+
+  // The ports' addresses differ in each epoch.
+  void PutPorts(uint64_t tenant, uint64_t port_count) {
+    std::vector<proto::Change> changes;
+    for (uint64_t index = 0; index < port_count; ++index) {
+      const std::string address = fmt::format("10.{}.{}.{}", policy_.position.epoch, index / 256, index % 256);
+      changes.push_back(policy::testing::PutPort(tenant * 10'000 + index, tenant, 1, {address}, {}));
+    }
+    Apply(MakeDeltas(tenant, changes));
+  }
+
+  void ExpectCurrentFile() {
+    EXPECT_FALSE(writer_.is_behind());
+    EXPECT_FALSE(writer_.HasQueuedWrites());
+    const CachedPolicy loaded(file_, "cluster", "host", *this);
+    EXPECT_EQ(loaded.position.epoch, policy_.position.epoch);
+    EXPECT_EQ(loaded.cache.checksum(), policy_.cache.checksum());
+    ASSERT_EQ(loaded.store.ListScopes(), policy_.store.ListScopes());
+    for (const ScopeId scope : loaded.store.ListScopes()) {
+      EXPECT_TRUE(loaded.store.ExportScope(scope).SerializeAsString() ==
+                  policy_.store.ExportScope(scope).SerializeAsString());
+    }
+  }
+
+  MemoryCacheFile file_;
+  CachedPolicy policy_{file_, "cluster", "host", *this};
+  CacheWriter writer_{policy_};
+  std::deque<std::function<void(Instant)>> completions_;
+};
+
+TEST_F(CacheWriterTest, RepeatsAFailedWriteWithoutAnotherEdit) {
+  file_.is_disk_full = true;
+  PutPorts(10, 1);
+  writer_.Poll(Instant(1s));
+  RunNextCompletion();
+  ASSERT_TRUE(writer_.is_behind());
+  file_.is_disk_full = false;
+  writer_.Poll(Instant(2s));
+  RunNextCompletion();
+  ExpectCurrentFile();
+}
+
+TEST_F(CacheWriterTest, RebuildsAnUnreadableFileWhileScopesChange) {
+  PutPorts(10, 1);
+  file_.contents.clear();
+  for (const uint64_t tenant : {10, 11, 12}) PutPorts(tenant, 5000);
+  ASSERT_TRUE(writer_.is_behind());
+  writer_.Poll(Instant(1s));
+  uint64_t step_count = 0;
+  while (RunNextCompletion()) {
+    EXPECT_TRUE(!writer_.is_behind() || file_.contents.empty()) << "a partial policy was written";
+    PutPorts(10 + step_count % 2, 5000);
+    PutPorts(100 + step_count, 1);
+    if (++step_count == 2) Apply(MakeDeltas(12, {}, proto::ScopeDelta::REMOVAL));
+  }
+  EXPECT_GT(step_count, 8);
+  ExpectCurrentFile();
+}
+
+TEST_F(CacheWriterTest, VerificationRepairsDamageThatNoWriteHasNoticed) {
+  PutPorts(10, 10);
+  file_.contents.back() ^= 1;
+  writer_.VerifyFile();
+  while (writer_.HasQueuedWrites()) ASSERT_TRUE(RunNextCompletion());
+  ExpectCurrentFile();
+}
+
+}  // namespace
+}  // namespace epochwall::vswitch

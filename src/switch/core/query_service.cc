@@ -85,12 +85,19 @@ bool QueryService::TryStartQuery(Instant now, WaitingQuery& waiting) {
 bool QueryService::IsRestoring(TenantId tenant) const {
   const policy::Store& store = dependencies_.store;
   if (!dependencies_.datapath.IsActive()) return true;
+  const policy::Host* const host = store.FindHostById(host_id_);
+  if (host == nullptr) return false;
+  const std::vector<PortId> ports = store.ListPlacedPorts();
   const datapath::Datapath::ExclusiveAccess access(dependencies_.datapath);
-  return std::ranges::any_of(dependencies_.datapath.GetTable().partitions(), [&](const auto& item) {
-    const auto& [port, partition] = item;
-    if (!partition.IsTable() || (partition.header->is_restored && store.FindPort(port) != nullptr)) return false;
+  const auto& partitions = dependencies_.datapath.GetTable().partitions();
+  return std::ranges::any_of(ports, [&](PortId port) {
+    // A port has no partition while the storage is full.
+    if (const auto found = partitions.find(port); found != partitions.end()) {
+      const conntrack::Partition& partition = found->second;
+      if (!partition.IsTable() || (partition.header->is_restored && store.FindPort(port) != nullptr)) return false;
+    }
     const std::optional<policy::Placement> placement = store.FindPlacement(port);
-    return tenant == TenantId{} || !placement || placement->tenant == tenant;
+    return placement && placement->host == host->number && (tenant == TenantId{} || placement->tenant == tenant);
   });
 }
 

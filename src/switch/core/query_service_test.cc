@@ -197,6 +197,18 @@ TEST_F(QueryServiceTest, OnlyTheTenantThatIsLoadingGetsAnIncompleteAnswer) {
   EXPECT_TRUE(answers_.at(query_id).was_restoring());
 }
 
+TEST_F(QueryServiceTest, PortWithoutAPartitionMakesTheAnswerIncomplete) {
+  // The datapath is not told of the port, so it has no partition, as if the storage were full.
+  const Epoch epoch = store_.applied_epoch() + 1;
+  store_.Apply(epoch,
+               datapath::testing::AddPlacements(
+                   placements_, epoch, MakeDeltas(30, {policy::testing::PutPort(31, 30, kHost, {"10.0.0.1"}, {})})));
+  const uint64_t query_id = Start(MakeListing(30));
+  RunUntilIdle(kNow);
+  RunUntilIdle(kNow + replication::kQueryReadinessTimeout);
+  EXPECT_TRUE(answers_.at(query_id).was_restoring());
+}
+
 TEST_F(QueryServiceTest, LateOrUnannouncedDeletionDeletesNothing) {
   proto::SwitchQuery deletion = AnnounceDeletion(7);
   EXPECT_THAT(Ask(deletion, kNow + replication::kDeletionLifetime).error(), HasSubstr("in time"));

@@ -44,15 +44,19 @@ HttpResponse ListHosts(sequencer::ReplicatedLog& log, const api::Caller& caller,
   return api::MakeJsonResponse(200, json::serialize(body));
 }
 
-HttpResponse FormatEnforcement(Epoch epoch, const std::optional<replication::Enforcement>& enforcement) {
+HttpResponse FormatEnforcement(Epoch epoch, bool waits, const std::optional<replication::Enforcement>& enforcement) {
   if (!enforcement) return sequencer::MakeUnavailableResponse("no relay listed the affected hosts", false);
-  const json::value pending_hosts = json::value_from(enforcement->pending_hosts);
-  const json::value no_hosts = json::array();
+  std::vector<std::string> pending_hosts;
+  std::ranges::set_difference(enforcement->pending_hosts, enforcement->fenced_hosts, std::back_inserter(pending_hosts));
+  if (waits && !pending_hosts.empty()) {
+    return sequencer::MakeUnavailableResponse(
+        fmt::format("host '{}' is still loading a policy that epoch {} affects", pending_hosts.front(), epoch), false);
+  }
   const json::object body{{"epoch", epoch},
                           {"host_count", enforcement->host_count},
                           {"enforced_host_count", enforcement->host_count - enforcement->pending_hosts.size()},
-                          {"fenced_hosts", enforcement->is_fenced ? pending_hosts : no_hosts},
-                          {"pending_hosts", enforcement->is_fenced ? no_hosts : pending_hosts}};
+                          {"fenced_hosts", json::value_from(enforcement->fenced_hosts)},
+                          {"pending_hosts", json::value_from(pending_hosts)}};
   return api::MakeJsonResponse(200, json::serialize(body));
 }
 
@@ -78,8 +82,8 @@ void GetEpoch(sequencer::ReplicatedLog& log, const boost::urls::url_view& url, c
   }
   const auto check = [&log, epoch, waits, respond](Instant time, sequencer::CommitOutcome outcome) {
     if (outcome != sequencer::CommitOutcome::kCommitted) return respond(time, {.status = sequencer::kNotActiveStatus});
-    log.replicator().hosts().CheckEnforcement(time, epoch, waits, [epoch, respond](const auto& enforcement) {
-      respond(BootClock::now(), FormatEnforcement(epoch, enforcement));
+    log.replicator().hosts().CheckEnforcement(time, epoch, waits, [epoch, waits, respond](const auto& enforcement) {
+      respond(BootClock::now(), FormatEnforcement(epoch, waits, enforcement));
     });
   };
   if (epoch <= log.replicator().committed_epoch()) return check(now, sequencer::CommitOutcome::kCommitted);

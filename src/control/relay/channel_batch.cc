@@ -16,6 +16,13 @@ proto::ChannelFrame& ChannelBatch::AddMessage(uint64_t channel, std::string_view
   return frame;
 }
 
+size_t ChannelBatch::AddChunkedMessage(uint64_t channel, proto::ChunkedMessage message) {
+  const size_t size = message.ByteSizeLong();
+  byte_count_ += size;
+  *AddFrame(channel).mutable_chunked_message() = std::move(message);
+  return size;
+}
+
 void ChannelBatch::AddUpdate(uint64_t channel, const replication::Replica& replica, const DeltaUpdate& update,
                              const GrantMessage& grant) {
   auto& frames = *batch_.mutable_frames();

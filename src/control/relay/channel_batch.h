@@ -1,7 +1,8 @@
 // The messages of many switches as one message between a leaf and a voting relay.
 //
-// Ordinary updates and grants go into shared updates (shared_update.h). The frame of any other message omits the prefix
-// that it shares with the previous one, so a query also crosses the network once for each leaf.
+// Ordinary updates and grants go into shared updates (shared_update.h), and large messages into chunks (chunk_cache.h).
+// The frame of any other message omits the prefix that it shares with the previous one, so a query also crosses the
+// network once for each leaf.
 #pragma once
 
 #include <string>
@@ -16,6 +17,8 @@ namespace epochwall::relay {
 class ChannelBatch {
  public:
   proto::ChannelFrame& AddMessage(uint64_t channel, std::string_view message);
+  // Returns the size of `message`.
+  size_t AddChunkedMessage(uint64_t channel, proto::ChunkedMessage message);
   void AddUpdate(uint64_t channel, const replication::Replica& replica, const DeltaUpdate& update,
                  const GrantMessage& grant);
   void AnnounceUpdate(uint64_t channel) { AddFrame(channel).set_announces_update(true); }

@@ -129,8 +129,9 @@ TEST_F(FailureTest, RelayCutOffFromTheControllerFollowsTheOthers) {
   network.Cut("relay-0", "controller");
   EXPECT_TRUE(RunEdits(3s));
   AppendEdit();
-  EXPECT_TRUE(WaitForConvergence(lease::kQuorumLeaseInterval + 20ms));
-  EXPECT_GT(CountSwitchesOn("relay-0"), 0);
+  EXPECT_TRUE(RunUntil(lease::kQuorumLeaseInterval + 20ms,
+                       [&] { return relays["relay-0"]->head() == replicator().head() && HasConverged(); }));
+  EXPECT_EQ(CountSwitchesOn("relay-0"), 0);
 }
 
 TEST_F(FailureTest, RelaysServeRestartedSwitchesWithoutAController) {

@@ -24,7 +24,10 @@ Leaf::Leaf(const Options& options, replication::LinkTransport& transport)
     : name_(options.name),
       has_hedging_(options.has_hedging),
       transport_(transport),
-      relays_(options.cluster_id, transport, [this](LinkId link) { candidates_.erase(link); }) {
+      relays_(options.cluster_id, transport, [this](LinkId link) {
+        candidates_.erase(link);
+        chunk_decoders_.erase(link);
+      }) {
   if (options.relays.empty()) throw std::invalid_argument("relays must not be empty");
   SetRelays(options.relays);
   proto::ControlMessage hello = replication::MakeHello(options.cluster_id);
@@ -56,6 +59,7 @@ Instant Leaf::Poll(Instant now) {
     next_ping_ = now + lease::kRenewalInterval;
     proto::ControlMessage ping;
     ping.set_ping(true);
+    ping.set_reads_chunked_messages(true);
     relays_.Broadcast(ping);
     for (auto& [link, candidate] : candidates_) ++candidate.unanswered_ping_count;
     CloseSilentSwitchLinks(now);
@@ -196,8 +200,15 @@ void Leaf::HandlePong(Instant now, LinkId link, const proto::Pong& pong) {
   }
   candidate.unanswered_ping_count = 0;
   if (pong.relay_set_epoch() <= relay_set_epoch_ || pong.relay_set().relays().empty()) return;
-  relay_set_epoch_ = pong.relay_set_epoch();
-  SetRelays({pong.relay_set().relays().begin(), pong.relay_set().relays().end()});
+  std::vector<proto::Relay> relays(pong.relay_set().relays().begin(), pong.relay_set().relays().end());
+  if (pong.has_fresh_lease()) {
+    relay_set_epoch_ = pong.relay_set_epoch();
+  } else {  // The relay may be replaying the log, and name only relays that have since been removed.
+    for (const replication::RelayLinks::Peer& peer : relays_.peers()) {
+      if (!replication::ContainsRelay(relays, peer.relay)) relays.push_back(peer.relay);
+    }
+  }
+  SetRelays(std::move(relays));
 }
 
 void Leaf::HandleOverload(Instant now, LinkId link) {
@@ -226,13 +237,18 @@ bool Leaf::QueueFrames(LinkId relay_link, const proto::ControlMessage& batch) {
   for (const proto::ChannelFrame& frame : batch.frames()) {
     if (!ExpandFrame(frame, message) || !IsWellFormed(frame.shared_update())) return false;
     if (frame.has_shared_update()) QueueSharedUpdate(relay_link, frame.shared_update());
+    std::optional<std::string> decoded;
+    if (frame.has_chunked_message()) {  // Also for a closed channel, because later messages may name its chunks.
+      decoded = chunk_decoders_[relay_link].DecodeMessage(frame.chunked_message());
+      if (!decoded) return false;
+    }
     const auto found = links_by_channel_.find(frame.channel());
     if (relay_link != upstream_ || found == links_by_channel_.end()) continue;
     const LinkId link = found->second;
     if (frame.is_close()) {
       CloseSwitchLink(link);
     } else if (!frame.announces_update()) {
-      deliveries_.emplace_back(link, message);
+      deliveries_.emplace_back(link, std::move(decoded).value_or(message));
     } else if (!switches_.at(link).assembler.HandleAnnouncedUpdate()) {
       RestartSession(link);
     }

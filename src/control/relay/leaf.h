@@ -21,6 +21,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "common/metrics.h"
 #include "control/relay/channel_batch.h"
+#include "control/relay/chunk_cache.h"
 #include "protocol/replication/liveness_probe.h"
 #include "protocol/replication/relay_links.h"
 
@@ -93,6 +94,7 @@ class Leaf final : public replication::LinkEndpoint {
   bool has_hedging_;
   std::string hedge_hello_;
   replication::LinkTransport& transport_;
+  std::map<replication::LinkId, ChunkDecoder> chunk_decoders_;
   std::map<replication::LinkId, Candidate> candidates_;  // The relays that have answered on their current links.
   replication::RelayLinks relays_;                       // In order of preference.
   Epoch relay_set_epoch_ = 0;

@@ -5,14 +5,24 @@
 #include "protocol/replication/messages.h"
 
 namespace epochwall::relay {
+namespace {
 
 using replication::LinkId;
 
-void LeafTransport::Send(LinkId link, std::string_view message) {
-  if (!IsChannel(link)) return transport_.Send(link, message);
+constexpr size_t kMinChunkedMessageBytes = 8192;
+
+}  // namespace
+
+size_t LeafTransport::SendAndCountBytes(LinkId link, std::string_view message) {
+  if (!IsChannel(link)) return transport_.SendAndCountBytes(link, message);
   const auto found = channels_.find(link);
-  if (found == channels_.end()) return;
-  PrepareBatch(*found->second.leaf).AddMessage(found->second.number, message);
+  if (found == channels_.end()) return 0;
+  LeafState& leaf = *found->second.leaf;
+  const uint64_t channel = found->second.number;
+  if (leaf.reads_chunked_messages && message.size() >= kMinChunkedMessageBytes) {
+    return PrepareBatch(leaf).AddChunkedMessage(channel, chunk_encoder_.EncodeMessage(message, leaf.sent_chunk_ids));
+  }
+  return PrepareBatch(leaf).AddMessage(channel, message).suffix().size();
 }
 
 void LeafTransport::SendUpdate(LinkId link, const replication::Replica& replica, const DeltaUpdate& update,
@@ -65,6 +75,7 @@ std::vector<LinkId> LeafTransport::RemoveLeaf(LinkId leaf_link) {
 bool LeafTransport::DispatchFrames(Instant now, LinkId leaf_link, const proto::ControlMessage& batch,
                                    replication::LinkEndpoint& endpoint) {
   LeafState& leaf = leaves_.at(leaf_link);
+  leaf.reads_chunked_messages |= batch.reads_chunked_messages();
   if (batch.batch_ack()) PrepareBatch(leaf).AddBatchAck();
   auto& links = leaf.links_by_channel;
   std::string message;

@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "common/ids.h"
 #include "control/relay/channel_batch.h"
+#include "control/relay/chunk_cache.h"
 
 namespace epochwall::relay {
 
@@ -18,7 +19,8 @@ class LeafTransport final : public replication::LinkTransport {
   static bool IsChannel(replication::LinkId link) { return ToNumber(link) >= kFirstChannelLink; }
 
   replication::LinkId Connect(const proto::Relay& relay) override { return transport_.Connect(relay); }
-  void Send(replication::LinkId link, std::string_view message) override;
+  void Send(replication::LinkId link, std::string_view message) override { SendAndCountBytes(link, message); }
+  size_t SendAndCountBytes(replication::LinkId link, std::string_view message) override;
   void Close(replication::LinkId link) override;
   // For these two, `link` must be a channel.
   void SendUpdate(replication::LinkId link, const replication::Replica& replica, const DeltaUpdate& update,
@@ -47,6 +49,8 @@ class LeafTransport final : public replication::LinkTransport {
     absl::flat_hash_map<uint64_t, replication::LinkId> links_by_channel;
     ChannelBatch batch;
     bool is_unflushed = false;
+    bool reads_chunked_messages = false;
+    ChunkEncoder::ChunkIds sent_chunk_ids;
   };
   struct Channel {
     LeafState* leaf;
@@ -57,6 +61,7 @@ class LeafTransport final : public replication::LinkTransport {
   ChannelBatch& PrepareBatch(LeafState& leaf);
 
   replication::LinkTransport& transport_;
+  ChunkEncoder chunk_encoder_;
   std::map<replication::LinkId, LeafState> leaves_;
   absl::flat_hash_map<replication::LinkId, Channel> channels_;
   std::vector<LeafState*> unflushed_leaves_;

@@ -1,6 +1,7 @@
 #include "control/relay/preloader.h"
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/replication/messages.h"
 
@@ -12,8 +13,13 @@ constexpr size_t kPieceBytes = 250'000;
 
 size_t GetItemCount(const policy::Store& store, ScopeId id) {
   const policy::Scope* const scope = store.FindScope(id);
-  // A shared group has no ports. It must arrive in the same update as the rules that name it.
-  return scope == nullptr || scope->ports().empty() ? 0 : scope->GetItemCount();
+  return scope == nullptr ? 0 : scope->GetItemCount();
+}
+
+// `groups` is sorted.
+bool NamesAnyGroup(const policy::Store& store, ScopeId tenant, const std::vector<ScopeId>& groups) {
+  return std::ranges::any_of(store.ListSharedGroups(tenant),
+                             [&](ScopeId group) { return std::ranges::binary_search(groups, group); });
 }
 
 }  // namespace
@@ -23,9 +29,15 @@ std::vector<ScopeId> Preloader::SelectPendingScopes(const policy::Store& store, 
   std::vector<ScopeId> pending;
   // A switch that names no scope may still serve outdated ones, which one update must replace.
   if (min_item_count_ == 0 || held_scopes.empty()) return pending;
+  std::set<ScopeId> included_scopes;
+  for (const ScopeId scope : required_scopes) {
+    if (!std::ranges::binary_search(held_scopes, scope) && !FindBuiltEpoch(scope)) continue;
+    included_scopes.insert(scope);
+    for (const ScopeId group : store.ListSharedGroups(scope)) included_scopes.insert(group);
+  }
   size_t included_count = 0;
   for (const ScopeId scope : required_scopes) {
-    if (std::ranges::binary_search(held_scopes, scope) || FindBuiltEpoch(scope)) continue;
+    if (included_scopes.contains(scope)) continue;
     const size_t item_count = GetItemCount(store, scope);
     if (included_count + item_count < min_item_count_) {
       included_count += item_count;
@@ -33,27 +45,47 @@ std::vector<ScopeId> Preloader::SelectPendingScopes(const policy::Store& store, 
       pending.push_back(scope);
     }
   }
-  return pending;
+  std::vector<ScopeId> with_tenants;
+  std::ranges::copy_if(required_scopes, std::back_inserter(with_tenants), [&](ScopeId scope) {
+    return std::ranges::binary_search(pending, scope) || NamesAnyGroup(store, scope, pending);
+  });
+  return with_tenants;
 }
 
 void Preloader::SetPendingScopes(std::vector<ScopeId> scopes) {
   pending_scopes_ = std::move(scopes);
-  if (transfer_ && !std::ranges::binary_search(pending_scopes_, transfer_->scope)) transfer_.reset();
+  std::erase_if(transfers_,
+                [&](const auto& entry) { return !std::ranges::binary_search(pending_scopes_, entry.first); });
+}
+
+// The switch builds and installs one scope at a time.
+bool Preloader::HasWork() const {
+  return !pending_scopes_.empty() &&
+         std::ranges::none_of(transfers_, [](const auto& entry) { return entry.second.unsent.empty(); });
+}
+
+// A tenant follows its shared groups, which the update that installs it would otherwise have to carry.
+ScopeId Preloader::SelectNextScope(const policy::Store& store) const {
+  if (!can_suspend_ && !transfers_.empty()) return transfers_.begin()->first;
+  return std::ranges::min(pending_scopes_, {}, [&](ScopeId scope) {
+    return std::pair(NamesAnyGroup(store, scope, pending_scopes_), GetItemCount(store, scope));
+  });
 }
 
 absl::Cord Preloader::BuildPiece(replication::PolicyHistory& policy) {
-  const bool is_first = !transfer_;
+  const ScopeId scope = SelectNextScope(policy.store());
+  const bool is_first = !transfers_.contains(scope);
   if (is_first) {
-    const ScopeId scope =
-        std::ranges::min(pending_scopes_, {}, [&](ScopeId id) { return GetItemCount(policy.store(), id); });
     if (!policy.CacheSnapshots({&scope, 1})) return {};
-    transfer_ = {scope, policy.store().applied_epoch(), *policy.FindSnapshot(scope)};
-    ++last_id_;
+    transfers_[scope] = {++last_id_, policy.store().applied_epoch(), *policy.FindSnapshot(scope)};
   }
-  absl::Cord& unsent = transfer_->unsent;
+  absl::Cord& unsent = transfers_.at(scope).unsent;
   proto::ControlMessage message;
   proto::PreloadPiece& piece = *message.mutable_preload_piece();
-  piece.set_preload_id(last_id_);
+  piece.set_preload_id(GetPreloadId(scope));
+  for (const auto& [other_scope, transfer] : transfers_) {
+    if (other_scope != scope) piece.add_suspended_ids(transfer.id);
+  }
   absl::CopyCordToString(unsent.Subcord(0, kPieceBytes), piece.mutable_data());
   unsent.RemovePrefix(piece.data().size());
   piece.set_is_first(is_first);
@@ -62,13 +94,16 @@ absl::Cord Preloader::BuildPiece(replication::PolicyHistory& policy) {
 }
 
 bool Preloader::HandleReport(const proto::SwitchReport& report) {
-  return transfer_ && transfer_->unsent.empty() && report.preload_id() == last_id_ &&
-         !std::exchange(transfer_->is_built, true);
+  for (auto& [scope, transfer] : transfers_) {
+    if (transfer.id == report.preload_id() && transfer.unsent.empty()) return !std::exchange(transfer.is_built, true);
+  }
+  return false;
 }
 
 std::optional<Epoch> Preloader::FindBuiltEpoch(ScopeId scope) const {
-  if (!transfer_ || !transfer_->is_built || transfer_->scope != scope) return std::nullopt;
-  return transfer_->epoch;
+  const auto found = transfers_.find(scope);
+  if (found == transfers_.end() || !found->second.is_built) return std::nullopt;
+  return found->second.epoch;
 }
 
 }  // namespace epochwall::relay

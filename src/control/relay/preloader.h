@@ -1,7 +1,8 @@
-// Decides which of a switch's new tenants it loads beside its updates (protocol/replication/preload.h), and cuts their
-// snapshots into pieces, for one tenant at a time.
+// Decides which of a switch's new scopes it loads beside its updates (protocol/replication/preload.h), and cuts their
+// snapshots into pieces. The smallest scope goes first, and suspends the transfer of a larger one.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -12,35 +13,40 @@ namespace epochwall::relay {
 
 class Preloader {
  public:
-  explicit Preloader(size_t min_item_count) : min_item_count_(min_item_count) {}
+  explicit Preloader(const proto::Subscription& subscription)
+      : min_item_count_(subscription.min_preload_item_count()), can_suspend_(subscription.can_suspend_preloads()) {}
 
   // Of the scopes that the switch must hold, those that the next update leaves out. All three lists are sorted.
+  // A tenant is never held without the shared groups that its rules name.
   std::vector<ScopeId> SelectPendingScopes(const policy::Store& store, const std::vector<ScopeId>& held_scopes,
                                            const std::vector<ScopeId>& required_scopes) const;
   // Follows the update, and ends the preload of a scope that is no longer pending.
   void SetPendingScopes(std::vector<ScopeId> scopes);
   const std::vector<ScopeId>& pending_scopes() const { return pending_scopes_; }
 
-  bool HasWork() const { return !pending_scopes_.empty() && (!transfer_ || !transfer_->unsent.empty()); }
+  bool HasWork() const;
   // Does a bounded slice of work. Returns a serialized ControlMessage, empty while the snapshot is being exported.
   absl::Cord BuildPiece(replication::PolicyHistory& policy);
-  // Returns true if the switch has just finished building the scope.
+  // Returns true if the switch has just finished building a scope.
   bool HandleReport(const proto::SwitchReport& report);
   // If the switch has built `scope`, the epoch of its snapshot.
   std::optional<Epoch> FindBuiltEpoch(ScopeId scope) const;
-  uint64_t last_id() const { return last_id_; }
+  uint64_t GetPreloadId(ScopeId scope) const { return transfers_.at(scope).id; }
 
  private:
   struct Transfer {
-    ScopeId scope{};
+    uint64_t id = 0;
     Epoch epoch = 0;
     absl::Cord unsent;
     bool is_built = false;
   };
 
+  ScopeId SelectNextScope(const policy::Store& store) const;
+
   size_t min_item_count_;  // 0 never preloads.
+  bool can_suspend_;
   std::vector<ScopeId> pending_scopes_;
-  std::optional<Transfer> transfer_;
+  std::map<ScopeId, Transfer> transfers_;
   uint64_t last_id_ = 0;
 };
 

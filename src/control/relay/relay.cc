@@ -15,6 +15,7 @@ Relay::Relay(const Options& options, replication::LinkTransport& transport)
     : cluster_id_(options.cluster_id),
       name_(options.name),
       switch_reconnect_time_(options.switch_reconnect_time),
+      fallback_relays_(options.relays),
       transport_(transport),
       replica_(options.relays, options.log_limits),
       sender_(transport_),
@@ -22,7 +23,7 @@ Relay::Relay(const Options& options, replication::LinkTransport& transport)
       peers_(options.cluster_id, transport_, [this](LinkId link) { ReleaseLink(link); }),
       quorum_leases_(options.name, replica_, options.seed),
       gap_filler_(replica_, transport_),
-      switches_(replica_, quorum_leases_, transport_, sender_) {
+      switches_(replica_, quorum_leases_, controller_monitor_, transport_, sender_) {
   if (options.relays.empty()) throw std::invalid_argument("relays must not be empty");
   UpdatePeers();
 }
@@ -84,7 +85,13 @@ std::string Relay::DescribeProblem(Instant now) const {
   if (gap_filler_.IsDiverged()) {
     return fmt::format("the history up to epoch {} has diverged from another node's; restart the relay", head().epoch);
   }
-  if (quorum_leases_.FindGrant(now)) return "";
+  if (quorum_leases_.FindGrant(now)) {
+    // No controller connects to a new relay before it has joined the set.
+    const bool is_member = std::ranges::count(replica_.relays(), name_, &proto::Relay::name) > 0;
+    return is_member && controller_monitor_.HasLostController()
+               ? "the active controller reaches other relays, but not this one"
+               : "";
+  }
   for (const replication::RelayLinks::Peer& peer : peers_.peers()) {
     if (!peer.refusal.empty()) return fmt::format("no lease; {} refuses: {}", peer.relay.name(), peer.refusal);
   }
@@ -180,7 +187,7 @@ void Relay::SendPong(Instant now, LinkId link, bool is_leaf) {
   proto::ControlMessage message;
   proto::Pong& pong = *message.mutable_pong();
   if (is_leaf) {
-    const std::optional<lease::Grant> grant = quorum_leases_.FindGrant(now);
+    const std::optional<lease::Grant> grant = switches_.FindGrant(now);
     pong.set_has_fresh_lease(grant && grant->remaining >= lease::kFreshGrantRemaining);
     if (const auto& relay_set = replica_.store().GetRelaySet()) *pong.mutable_relay_set() = *relay_set;
     pong.set_relay_set_epoch(replica_.relay_set_epoch());
@@ -189,6 +196,7 @@ void Relay::SendPong(Instant now, LinkId link, bool is_leaf) {
 }
 
 void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMessage& message) {
+  controller_monitor_.HandleControllerMessage(message);
   if (message.records_size() > 0) {
     AppendRecords(now, *message.mutable_records(), message.record_parts());
     SendToControllers({});  // Now, so that the commit does not wait for the fan-out.
@@ -211,12 +219,15 @@ void Relay::HandleRelayRequest(LinkId link, const proto::ControlMessage& message
   if (!message.has_head_request()) return;
   proto::ControlMessage answer;
   *answer.mutable_head_answer() = quorum_leases_.AnswerRequest(message.head_request());
+  answer.set_has_working_controller(controller_monitor_.HasWorkingController());
   replication::SendMessage(transport_, link, answer);
 }
 
 void Relay::HandleRelayAnswer(Instant now, LinkId link, proto::ControlMessage& message) {
-  if (message.has_head_answer()) {
-    quorum_leases_.HandleRelayAnswer(now, peers_.FindPeer(link)->relay.name(), message.head_answer());
+  if (const proto::Relay& relay = peers_.FindPeer(link)->relay;
+      message.has_head_answer() && replication::ContainsRelay(replica_.relays(), relay)) {
+    quorum_leases_.HandleRelayAnswer(now, relay.name(), message.head_answer());
+    controller_monitor_.HandleRelayAnswer(message);
   }
   gap_filler_.HandleHead(now, link, message.head_answer().epoch());
   if (message.has_log_answer()) HandleLogAnswer(now, link, message);
@@ -282,6 +293,9 @@ void Relay::AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::s
 
 void Relay::UpdatePeers() {
   std::vector<proto::Relay> others = replica_.relays();
+  for (const proto::Relay& relay : fallback_relays_) {
+    if (!replication::ContainsRelay(others, relay)) others.push_back(relay);
+  }
   std::erase_if(others, [&](const proto::Relay& relay) { return relay.name() == name_; });
   peers_.SetRelays(others);
   quorum_leases_.HandleRelaySetChange();
@@ -303,6 +317,11 @@ void Relay::ReleaseLink(LinkId link) {
 void Relay::StartRound(Instant now) {
   if (!start_time_) start_time_ = now;
   awaits_switches_ = now < *start_time_ + switch_reconnect_time_;
+  if (!fallback_relays_.empty() && quorum_leases_.FindGrant(now)) {
+    fallback_relays_.clear();
+    UpdatePeers();
+  }
+  controller_monitor_.StartRound();
   proto::ControlMessage message;
   *message.mutable_head_request() = quorum_leases_.StartRound(now);
   peers_.Broadcast(message);

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "absl/container/node_hash_map.h"
+#include "control/relay/controller_monitor.h"
 #include "control/relay/failure_detector.h"
 #include "control/relay/gap_filler.h"
 #include "control/relay/leaf_transport.h"
@@ -42,7 +43,7 @@ class Relay final : public replication::LinkEndpoint {
 
   const replication::Position& head() const { return replica_.head(); }
   bool IsRecovered() const { return quorum_leases_.IsRecovered(); }
-  // Why the relay cannot grant leases, or an empty string.
+  // Why the relay cannot serve switches fully, or an empty string.
   std::string DescribeProblem(Instant now) const;
   void WriteMetrics(Instant now, MetricsWriter& writer) const;
 
@@ -77,6 +78,8 @@ class Relay final : public replication::LinkEndpoint {
   std::string cluster_id_;
   std::string name_;
   Duration switch_reconnect_time_;
+  // The configured set. These stay peers until the first lease, because the log's earlier sets may all be gone.
+  std::vector<proto::Relay> fallback_relays_;
   LeafTransport transport_;
   replication::Replica replica_;
   replication::FragmentSender sender_;
@@ -84,6 +87,7 @@ class Relay final : public replication::LinkEndpoint {
   replication::RelayLinks peers_;
   FailureDetector failure_detector_{transport_, peers_};
   QuorumLeaseFinder quorum_leases_;
+  ControllerMonitor controller_monitor_;
   replication::PrefixCollector prefixes_;
   std::deque<replication::PartReference> unstaged_parts_;
   GapFiller gap_filler_;

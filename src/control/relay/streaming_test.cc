@@ -197,7 +197,7 @@ TEST_F(StreamingTest, CutOffHostIsFencedAtTheDeadline) {
   EXPECT_FALSE(RunUntil(lease::kEnforcementDeadline - 1ms, [&] { return result.has_value(); }));
   ASSERT_TRUE(RunUntil(1ms, [&] { return result.has_value(); }));
   EXPECT_THAT(result->pending_hosts, ElementsAre("host-2"));
-  EXPECT_TRUE(result->is_fenced);
+  EXPECT_THAT(result->fenced_hosts, ElementsAre("host-2"));
   EXPECT_FALSE(switches[2]->CanAdmit(now()));
   EXPECT_FALSE(replicator().hosts().GetStatus(now(), "host-2").is_reachable);
   const replication::HostStatus status = replicator().hosts().GetStatus(now(), "host-1");

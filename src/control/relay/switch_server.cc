@@ -21,9 +21,11 @@ constexpr uint64_t kMaxUpdatesBesideHedges = 16;
 }  // namespace
 
 SwitchServer::SwitchServer(replication::Replica& replica, const QuorumLeaseFinder& quorum_leases,
-                           LeafTransport& transport, replication::FragmentSender& sender)
+                           const ControllerMonitor& controller_monitor, LeafTransport& transport,
+                           replication::FragmentSender& sender)
     : replica_(replica),
       quorum_leases_(quorum_leases),
+      controller_monitor_(controller_monitor),
       transport_(transport),
       sender_(sender),
       fan_out_(FanOut::Kind::kSubscriptions, replica, transport, sender),
@@ -237,8 +239,17 @@ void SwitchServer::HandleReport(Instant now, LinkId link, Session& session, cons
   if (fan_out_.HandleReport(now, link, report)) *controller_message_.add_host_reports() = session.report;
 }
 
+// A grant that is not fresh makes switches and leaves move to another relay, and still serves those that reach none.
+std::optional<lease::Grant> SwitchServer::FindGrant(Instant now) const {
+  std::optional<lease::Grant> grant = quorum_leases_.FindGrant(now);
+  if (grant && controller_monitor_.HasLostController()) {
+    grant->remaining = std::min<Duration>(grant->remaining, lease::kFreshGrantRemaining - 1ms);
+  }
+  return grant;
+}
+
 std::string SwitchServer::SerializeGrant(Instant now) const {
-  const std::optional<lease::Grant> grant = quorum_leases_.FindGrant(now);
+  const std::optional<lease::Grant> grant = FindGrant(now);
   proto::ControlMessage message;
   message.set_committed_epoch(quorum_leases_.committed_epoch());
   message.set_placement_nonce(placement_nonce_);

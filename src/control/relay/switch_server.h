@@ -7,6 +7,7 @@
 
 #include "absl/container/node_hash_map.h"
 #include "control/relay/commit_notifier.h"
+#include "control/relay/controller_monitor.h"
 #include "control/relay/fan_out.h"
 #include "control/relay/quorum_lease_finder.h"
 #include "protocol/replication/query_routes.h"
@@ -15,7 +16,8 @@ namespace epochwall::relay {
 
 class SwitchServer {
  public:
-  SwitchServer(replication::Replica& replica, const QuorumLeaseFinder& quorum_leases, LeafTransport& transport,
+  SwitchServer(replication::Replica& replica, const QuorumLeaseFinder& quorum_leases,
+               const ControllerMonitor& controller_monitor, LeafTransport& transport,
                replication::FragmentSender& sender);
 
   void AddSwitch(replication::LinkId link, std::string certificate_name, const proto::Hello& hello);
@@ -31,6 +33,8 @@ class SwitchServer {
   Instant SendUpdates(Instant now);
   // Sends the start epochs and committed epochs that switches wait for.
   void SendAwaitedEpochs(Instant now);
+  // The lease that a switch would get now.
+  std::optional<lease::Grant> FindGrant(Instant now) const;
   // Whether a switch waits for the quorum lease of a round that has yet to start.
   bool NeedsRound() const { return needed_round_number_ > quorum_leases_.round_count(); }
 
@@ -80,6 +84,7 @@ class SwitchServer {
 
   const replication::Replica& replica_;
   const QuorumLeaseFinder& quorum_leases_;
+  const ControllerMonitor& controller_monitor_;
   LeafTransport& transport_;
   replication::FragmentSender& sender_;
   FanOut fan_out_;

@@ -15,7 +15,7 @@ constexpr size_t kWindowBytes = size_t{1} << 20;
 SwitchStream::SwitchStream(const proto::Subscription& subscription, bool supports_placements)
     : supports_placements_(supports_placements),
       sent_epoch_(subscription.position().epoch()),
-      preloader_(subscription.min_preload_item_count()),
+      preloader_(subscription),
       host_id_(subscription.host_id()),
       start_position_(replication::DecodePosition(subscription.position())) {
   for (const uint64_t scope : subscription.scopes()) scopes_.push_back(ScopeId{scope});
@@ -32,6 +32,8 @@ bool SwitchStream::CanSend(const replication::Replica& replica) const {
 std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& replica, bool sends_watermark,
                                                     std::vector<ScopeId>& missing_scopes) {
   std::vector<ScopeId> listed_scopes, pending_scopes;
+  // A held tenant's new rule may name a pending shared group, which changes no subscription.
+  if (!preloader_.pending_scopes().empty()) InvalidateScopes();
   if (!has_current_scopes_) {
     listed_scopes = ListScopes(replica);
     pending_scopes = preloader_.SelectPendingScopes(replica.store(), scopes_, listed_scopes);
@@ -139,7 +141,7 @@ bool SwitchStream::AppendScopes(const replication::Replica& replica, const std::
     if (is_held && replica.GetPolicy().AppendDeltas(scope, sent_epoch_, message)) continue;
     if (const std::optional<Epoch> epoch = preloader_.FindBuiltEpoch(scope);
         epoch && replica.GetPolicy().AppendDeltas(scope, *epoch, message)) {
-      trailer.set_preload_id(preloader_.last_id());
+      trailer.set_preload_id(preloader_.GetPreloadId(scope));
     } else if (const absl::Cord* snapshot = replica.GetPolicy().FindSnapshot(scope)) {
       message.Append(*snapshot);
     } else {

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kResendInterval = 250ms;
 // A copy is not repeated before 100 Mbit/s could have carried it to every pending host.
 constexpr Duration kTransferTimePerByte = std::chrono::nanoseconds(80);
+// Below the clients' timeout for one attempt.
+constexpr Duration kWaitTimeout = 8s;
 
 }  // namespace
 
@@ -30,16 +32,14 @@ void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, Enfor
     const auto found = reports_.find(host_id);
     return found != reports_.end() && IsEnforced(found->second.report, epoch);
   });
-  const Instant fence_time = GetFenceTime(epoch);
-  if (!waits || hosts.empty() || now >= fence_time) {
-    return callback(Enforcement{host_count, {hosts.begin(), hosts.end()}, now >= fence_time});
-  }
+  Waiter waiter{epoch, host_count, std::move(hosts), GetFenceTime(epoch), now + kWaitTimeout, std::move(callback)};
+  if (!waits || now >= GetFinishTime(now, waiter)) return waiter.callback(GetEnforcement(now, waiter));
   // Switches otherwise report only with their renewals. Those also make up for a watch that is lost.
   proto::ControlMessage message;
   message.mutable_epoch_watch()->set_epoch(epoch);
-  message.mutable_epoch_watch()->mutable_host_ids()->Assign(hosts.begin(), hosts.end());
+  message.mutable_epoch_watch()->mutable_host_ids()->Assign(waiter.pending_hosts.begin(), waiter.pending_hosts.end());
   links_.Broadcast(message);
-  waiters_.push_back({epoch, host_count, std::move(hosts), fence_time, std::move(callback)});
+  waiters_.push_back(std::move(waiter));
 }
 
 void HostDirectory::SendQuery(Instant now, QueryTargets targets, std::string payload, Duration timeout,
@@ -88,11 +88,26 @@ void HostDirectory::HandleCommit(Instant now, Epoch epoch) {
 
 void HostDirectory::HandleReports(Instant now, const std::string& relay_name, const proto::ControlMessage& message) {
   for (const proto::HostReport& host : message.host_reports()) {
-    reports_[host.host_id()] = {host.report(), relay_name, now};
+    if (IsOutdated(now, host)) continue;
+    Report& last = reports_[host.host_id()];
+    const bool has_restarted = last.report.process_nonce() != host.report().process_nonce();
+    last = {host.report(), relay_name, now, has_restarted ? last.report.process_nonce() : last.previous_process_nonce};
     for (Waiter& waiter : waiters_) {
       if (IsEnforced(host.report(), waiter.epoch)) waiter.pending_hosts.erase(host.host_id());
     }
   }
+}
+
+// When a partition heals, a relay reads the reports that are left in links which their switches closed long ago.
+bool HostDirectory::IsOutdated(Instant now, const proto::HostReport& host) const {
+  const auto found = reports_.find(host.host_id());
+  const proto::SwitchReport& report = host.report();
+  if (found == reports_.end() || report.sequence_number() == 0) return false;
+  const Report& last = found->second;
+  if (report.process_nonce() == last.report.process_nonce())
+    return report.sequence_number() <= last.report.sequence_number();
+  // Only the order of arrival says which process is the later one, so that holds only while it keeps reporting.
+  return report.process_nonce() == last.previous_process_nonce && IsReachable(now, host.host_id());
 }
 
 void HostDirectory::HandleAnswer(proto::RoutedQuery& answer) {
@@ -123,6 +138,29 @@ Instant HostDirectory::GetFenceTime(Epoch epoch) const {
   return std::ranges::lower_bound(fence_times_, epoch, {}, &std::pair<Epoch, Instant>::first)->second;
 }
 
+// A pending host that has applied the epoch is preloading, and admits connections for as long as it has a lease.
+Instant HostDirectory::GetHostFenceTime(const Waiter& waiter, const std::string& host_id) const {
+  const auto found = reports_.find(host_id);
+  if (found == reports_.end() || found->second.report.applied_epoch() < waiter.epoch) return waiter.fence_time;
+  return std::max(waiter.fence_time, found->second.received_at + lease::kEnforcementDeadline);
+}
+
+Instant HostDirectory::GetFinishTime(Instant now, const Waiter& waiter) const {
+  if (waiter.pending_hosts.empty()) return now;
+  if (now < waiter.fence_time) return waiter.fence_time;
+  for (const std::string& host_id : waiter.pending_hosts) {
+    if (const Instant time = GetHostFenceTime(waiter, host_id); time > now) return std::min(time, waiter.deadline);
+  }
+  return now;
+}
+
+Enforcement HostDirectory::GetEnforcement(Instant now, const Waiter& waiter) const {
+  Enforcement enforcement{waiter.host_count, {waiter.pending_hosts.begin(), waiter.pending_hosts.end()}};
+  std::ranges::copy_if(waiter.pending_hosts, std::back_inserter(enforcement.fenced_hosts),
+                       [&](const std::string& host_id) { return now >= GetHostFenceTime(waiter, host_id); });
+  return enforcement;
+}
+
 std::set<std::string> HostDirectory::GetHostIds(const std::vector<HostNumber>& hosts) const {
   std::set<std::string> host_ids;
   for (const HostNumber number : hosts) {
@@ -137,17 +175,14 @@ Instant HostDirectory::FinishWaiters(Instant now) {
   Instant next = Instant::max();
   std::vector<Waiter> finished;
   for (Waiter& waiter : waiters_) {
-    if (waiter.pending_hosts.empty() || now >= waiter.fence_time) {
+    if (const Instant finish_time = GetFinishTime(now, waiter); now >= finish_time) {
       finished.push_back(std::exchange(waiter, {}));
     } else {
-      next = std::min(next, waiter.fence_time);
+      next = std::min(next, finish_time);
     }
   }
   std::erase_if(waiters_, [](const Waiter& waiter) { return !waiter.callback; });
-  for (const Waiter& waiter : finished) {
-    waiter.callback(Enforcement{
-        waiter.host_count, {waiter.pending_hosts.begin(), waiter.pending_hosts.end()}, now >= waiter.fence_time});
-  }
+  for (const Waiter& waiter : finished) waiter.callback(GetEnforcement(now, waiter));
   return next;
 }
 

@@ -27,7 +27,8 @@ struct HostStatus {
 struct Enforcement {
   size_t host_count = 0;
   std::vector<std::string> pending_hosts;  // Sorted. The affected hosts that have not reported the epoch.
-  bool is_fenced = false;                  // The deadline has passed, so pending hosts act on no older verdict.
+  // Once the deadline has passed: those of `pending_hosts` that are not merely preloading a scope of the epoch.
+  std::vector<std::string> fenced_hosts;
 };
 
 // The hosts that hold `tenant` if it is set, or else `host_ids` if there are any, or else all.
@@ -57,7 +58,7 @@ class HostDirectory {
 
   HostStatus GetStatus(Instant now, const std::string& host_id) const;
   Epoch GetLastRemovalEpoch(HostNumber host) const { return replica_.GetPolicy().GetLastRemovalEpoch(host); }
-  // With `waits`, calls back once no host is pending or the deadline has fenced them.
+  // With `waits`, calls back once every pending host is fenced, or after a timeout if one is still preloading.
   // An epoch that has left the recent log counts as affecting every host.
   void CheckEnforcement(Instant now, Epoch epoch, bool waits, EnforcementCallback callback);
   // Calls back once every reachable target has answered, or after `timeout`.
@@ -71,12 +72,14 @@ class HostDirectory {
     proto::SwitchReport report;
     std::string relay_name;
     Instant received_at;
+    uint32_t previous_process_nonce = 0;
   };
   struct Waiter {
     Epoch epoch = 0;
     size_t host_count = 0;
     std::set<std::string> pending_hosts;
     Instant fence_time;
+    Instant deadline;
     EnforcementCallback callback;
   };
   struct Query {
@@ -100,6 +103,11 @@ class HostDirectory {
   bool IsReachable(Instant now, const std::string& host_id) const;
   bool IsEnforced(const proto::SwitchReport& report, Epoch epoch) const;
   Instant GetFenceTime(Epoch epoch) const;
+  Instant GetHostFenceTime(const Waiter& waiter, const std::string& host_id) const;
+  // A lower bound, unless another report arrives. At most `now` once the wait is over.
+  Instant GetFinishTime(Instant now, const Waiter& waiter) const;
+  Enforcement GetEnforcement(Instant now, const Waiter& waiter) const;
+  bool IsOutdated(Instant now, const proto::HostReport& host) const;
   std::set<std::string> GetHostIds(const std::vector<HostNumber>& hosts) const;
   Instant FinishWaiters(Instant now);
   Instant FinishQueries(Instant now);

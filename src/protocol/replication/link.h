@@ -25,6 +25,11 @@ class LinkTransport {
   // Send may follow at once. The link closes unless the peer proves to be the relay of that name.
   virtual LinkId Connect(const proto::Relay& relay) = 0;
   virtual void Send(LinkId link, std::string_view message) = 0;
+  // Returns how many bytes that puts on the network, which may be fewer if the receiver has some of them.
+  virtual size_t SendAndCountBytes(LinkId link, std::string_view message) {
+    Send(link, message);
+    return message.size();
+  }
   // A transport that queues messages can keep one copy for all of `links`.
   virtual void SendToAll(const std::vector<LinkId>& links, std::string&& message) {
     for (const LinkId link : links) Send(link, message);

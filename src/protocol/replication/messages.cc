@@ -1,6 +1,7 @@
 #include "protocol/replication/messages.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "common/crypto.h"
 #include "common/message_link.h"
@@ -15,6 +16,9 @@ constexpr int kFragmentWindow = 4;
 constexpr size_t kSharedFragmentWindow = 6;
 // So slow or distant receivers cannot hold a sender below 25 MB/s.
 constexpr Duration kSharedWindowTimeout = 15ms;
+// Three relays then queue 126 ms on a shared link of 100 Mbit/s, and stalled receivers leave each of them 21 Mbit/s.
+constexpr size_t kBackgroundFragmentWindow = 8;
+constexpr Duration kBackgroundWindowTimeout = 200ms;
 // One turn of each round goes to links without an update, so that large edits cannot starve them.
 constexpr uint64_t kTurnsPerRound = 4;
 
@@ -44,6 +48,10 @@ void AddRemovals(std::span<const ScopeId> held_scopes, std::span<const ScopeId> 
     removal.set_scope(ToNumber(scope));
     removal.set_kind(proto::ScopeDelta::REMOVAL);
   }
+}
+
+bool ContainsRelay(std::span<const proto::Relay> relays, const proto::Relay& relay) {
+  return std::ranges::any_of(relays, [&](const proto::Relay& other) { return IsSameRelay(relay, other); });
 }
 
 void SortByPreference(const std::string& client_name, std::vector<proto::Relay>& relays) {
@@ -77,6 +85,31 @@ std::optional<proto::ControlMessage> MessageDecoder::Decode(LinkTransport& trans
   return message;
 }
 
+void FragmentSender::SharedWindow::AddFragment(Instant now, LinkId link, size_t byte_count) {
+  fragments_.push_back({link, now + timeout_, byte_count});
+  byte_count_ += byte_count;
+}
+
+void FragmentSender::SharedWindow::HandleAck(LinkId link, int unacknowledged_count) {
+  // Acknowledgements come in order, so this one may be for a fragment that has stopped counting.
+  if (std::ranges::count(fragments_, link, &Fragment::link) != unacknowledged_count) return;
+  const auto fragment = std::ranges::find(fragments_, link, &Fragment::link);
+  byte_count_ -= fragment->byte_count;
+  fragments_.erase(fragment);
+}
+
+Instant FragmentSender::SharedWindow::ExpireFragments(Instant now) {
+  for (; !fragments_.empty() && fragments_.front().expiry <= now; fragments_.pop_front()) {
+    byte_count_ -= fragments_.front().byte_count;
+  }
+  return byte_count_ + kFragmentBytes <= max_byte_count_ ? now : fragments_.front().expiry;
+}
+
+FragmentSender::FragmentSender(LinkTransport& transport)
+    : transport_(transport),
+      shared_window_(kSharedFragmentWindow * kFragmentBytes, kSharedWindowTimeout),
+      background_window_(kBackgroundFragmentWindow * kFragmentBytes, kBackgroundWindowTimeout) {}
+
 void FragmentSender::Enqueue(LinkId link, Message message) {
   if (message.unsent.size() > kFragmentBytes) {
     Transfer& transfer = transfers_[link];
@@ -94,33 +127,35 @@ void FragmentSender::Enqueue(LinkId link, Message message) {
 void FragmentSender::HandleAck(LinkId link) {
   const auto found = transfers_.find(link);
   if (found == transfers_.end() || found->second.unacknowledged_count == 0) return;
-  // Acknowledgements come in order, so this one may be for a fragment that has stopped counting.
-  const auto get_link = &std::pair<LinkId, Instant>::first;
-  if (std::ranges::count(shared_window_, link, get_link) == found->second.unacknowledged_count) {
-    shared_window_.erase(std::ranges::find(shared_window_, link, get_link));
-  }
+  shared_window_.HandleAck(link, found->second.unacknowledged_count);
+  background_window_.HandleAck(link, found->second.unacknowledged_count);
   if (--found->second.unacknowledged_count == 0 && found->second.messages.empty()) transfers_.erase(found);
 }
 
 Instant FragmentSender::Poll(Instant now) {
-  while (!shared_window_.empty() && shared_window_.front().second <= now) shared_window_.pop_front();
-  if (shared_window_.size() >= kSharedFragmentWindow) return shared_window_.front().second;
+  if (const Instant ready_time = shared_window_.ExpireFragments(now); ready_time > now) return ready_time;
+  const Instant background_ready_time = background_window_.ExpireFragments(now);
   LinkId best_link = LinkId::kNone;
   Transfer* best = nullptr;
   const bool prefers_updates = fragment_count_ % kTurnsPerRound != 0;
   const auto get_rank = [&](const Transfer& transfer) {
-    return std::pair((transfer.update_count > 0) != prefers_updates, transfer.messages.front().unsent.size());
+    const size_t size = transfer.messages.front().unsent.size();
+    if (transfer.update_count > 0) return std::tuple(!prefers_updates, size, uint64_t{0});
+    // All preloads have pieces of about one size, and a few large ones must not keep the window from the others.
+    return std::tuple(prefers_updates, size / kFragmentBytes, transfer.last_turn);
   };
   for (auto& [link, transfer] : transfers_) {
     if (transfer.messages.empty() || transfer.unacknowledged_count == kFragmentWindow) continue;
+    if (transfer.update_count == 0 && background_ready_time > now) continue;
     if (best == nullptr || get_rank(transfer) < get_rank(*best)) {
       best_link = link;
       best = &transfer;
     }
   }
-  if (best == nullptr) return Instant::max();
+  if (best == nullptr) return background_ready_time > now ? background_ready_time : Instant::max();
 
-  ++fragment_count_;
+  best->last_turn = ++fragment_count_;
+  const bool has_update = best->update_count > 0;
   best->messages.front().is_started = true;
   absl::Cord& remaining = best->messages.front().unsent;
   const size_t byte_count = std::min(remaining.size(), kFragmentBytes);
@@ -133,8 +168,10 @@ Instant FragmentSender::Poll(Instant now) {
     best->messages.pop_front();
   }
   ++best->unacknowledged_count;
-  shared_window_.emplace_back(best_link, now + kSharedWindowTimeout);
-  SendMessage(transport_, best_link, message);
+  const size_t sent_byte_count =
+      std::min(byte_count, transport_.SendAndCountBytes(best_link, message.SerializeAsString()));
+  shared_window_.AddFragment(now, best_link, sent_byte_count);
+  background_window_.AddFragment(now, best_link, has_update ? 0 : sent_byte_count);
   return now;
 }
 

@@ -29,6 +29,8 @@ inline bool IsSameRelay(const proto::Relay& one, const proto::Relay& other) {
   return one.name() == other.name() && one.address() == other.address();
 }
 
+bool ContainsRelay(std::span<const proto::Relay> relays, const proto::Relay& relay);
+
 // Rendezvous hashing: a relay's clients scatter evenly when it fails, and a change of the set moves no others.
 void SortByPreference(const std::string& client_name, std::vector<proto::Relay>& relays);
 
@@ -51,12 +53,13 @@ class MessageDecoder {
   std::string joined_;
 };
 
-// Sends large messages a fragment at a time. The sender's loop stays responsive, and two small windows of
-// unacknowledged fragments keep queues short: one for each link, ahead of its lease grants, and one for all links,
-// ahead of the edits that share the machine's network interface.
+// Sends large messages a fragment at a time. The sender's loop stays responsive, and three small windows of
+// unacknowledged fragments keep queues short: one for each link, ahead of its lease grants; one for all links, ahead of
+// the edits that share the machine's network interface; and one for all messages but updates, ahead of the edits that
+// share a slow link further on.
 class FragmentSender {
  public:
-  explicit FragmentSender(LinkTransport& transport) : transport_(transport) {}
+  explicit FragmentSender(LinkTransport& transport);
 
   // A message of at most kFragmentBytes goes at once, and so may pass larger ones.
   void Send(LinkId link, absl::Cord message) { Enqueue(link, {std::move(message), false}); }
@@ -80,6 +83,30 @@ class FragmentSender {
     std::deque<Message> messages;
     int update_count = 0;
     int unacknowledged_count = 0;
+    uint64_t last_turn = 0;  // `fragment_count_` after the link's last fragment.
+  };
+  // The unacknowledged bytes of all links. A fragment stops counting after a timeout, since its receiver may be down.
+  class SharedWindow {
+   public:
+    SharedWindow(size_t max_byte_count, Duration timeout) : max_byte_count_(max_byte_count), timeout_(timeout) {}
+
+    void AddFragment(Instant now, LinkId link, size_t byte_count);
+    // `unacknowledged_count` includes the acknowledged fragment.
+    void HandleAck(LinkId link, int unacknowledged_count);
+    // Returns `now` if a whole fragment fits, and otherwise when to call again.
+    Instant ExpireFragments(Instant now);
+
+   private:
+    struct Fragment {
+      LinkId link;
+      Instant expiry;
+      size_t byte_count;
+    };
+
+    size_t max_byte_count_;
+    Duration timeout_;
+    std::deque<Fragment> fragments_;
+    size_t byte_count_ = 0;
   };
 
   void Enqueue(LinkId link, Message message);
@@ -87,8 +114,8 @@ class FragmentSender {
   LinkTransport& transport_;
   std::map<LinkId, Transfer> transfers_;
   uint64_t fragment_count_ = 0;
-  // The unacknowledged fragments that count toward the shared window, each with the time at which it stops counting.
-  std::deque<std::pair<LinkId, Instant>> shared_window_;
+  SharedWindow shared_window_;
+  SharedWindow background_window_;  // The fragments of a link with an update count as empty here.
 };
 
 }  // namespace epochwall::replication

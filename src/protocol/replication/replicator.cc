@@ -259,6 +259,7 @@ void Replicator::SendHeartbeat(Instant now) {
   proto::ControlMessage heartbeat;
   *heartbeat.mutable_head() = EncodePosition(head());
   heartbeat.set_committed_epoch(committed_epoch_);
+  heartbeat.set_has_working_controller(CanCommit(now));
   heartbeat.set_placement_nonce(placement_queue_.IssueNonce(now));
   links_.Broadcast(heartbeat);
 }

@@ -44,7 +44,7 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
   options_.leaves.resize(std::min(options_.leaves.size(), kMaxLeafCount));
   SetRelays(std::move(options_.relays));
   for (const proto::Relay& relay : options_.fallback_relays) {
-    if (std::ranges::any_of(options_.relays, std::bind_front(IsSameRelay, relay))) continue;
+    if (ContainsRelay(options_.relays, relay)) continue;
     options_.relays.push_back(relay);
     ++fallback_count_;
   }
@@ -111,13 +111,17 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
     return CloseLink(now, link);
   }
   if (message->restarts_session()) return RestartSession(now, link);
+  if (message->has_lease_grant()) {
+    found->second.has_fresh_lease =
+        Duration(message->lease_grant().remaining_nanoseconds()) >= lease::kFreshGrantRemaining;
+  }
   if (link == subscribed_link_) {
-    // Another relay would have to start a large update again.
-    if (found->second.decoder.is_between_fragments()) fresh_until_ = now + lease::kFailoverTimeout;
-    // Moving would add to the load, so it waits until the lease has time for just one failover.
-    if (message->is_overloaded() && lease_expiry_) {
-      fresh_until_ =
-          std::max(fresh_until_, std::min(now + lease::kFailoverTimeout, *lease_expiry_ - lease::kFailoverTimeout));
+    // Moving would start a large message again, or add to the load. So if the relay's grants are merely late, the
+    // switch stays until its lease has time for just one failover.
+    const bool is_receiving = found->second.decoder.is_between_fragments() && found->second.has_fresh_lease;
+    if (is_receiving || (message->is_overloaded() && lease_expiry_)) {
+      const Instant last_failover_time = lease_expiry_.value_or(Instant::max()) - lease::kFailoverTimeout;
+      fresh_until_ = std::max(fresh_until_, std::min(now + lease::kFailoverTimeout, last_failover_time));
     }
     if (message->has_preload_piece() && !HandlePreloadPiece(now, *message->mutable_preload_piece()))
       return CloseLink(now, link);
@@ -277,6 +281,7 @@ void Subscriber::RestartSession(Instant now, LinkId link) {
   if (link == subscribed_link_) {
     subscribed_link_ = LinkId::kNone;
     DiscardPreload(now);
+    DiscardSuspendedPreloads(now);
   }
   const proto::Relay leaf = links_.at(link).relay;
   StartSession(now, link, leaf);
@@ -316,6 +321,7 @@ void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
   proto::Subscription& subscription = *message.mutable_subscription();
   subscription.set_host_id(options_.host_id);
   subscription.set_min_preload_item_count(options_.min_preload_item_count);
+  subscription.set_can_suspend_preloads(true);
   *subscription.mutable_position() = EncodePosition(updates_.received().position);
   for (const ScopeId scope : updates_.received().scopes) subscription.add_scopes(ToNumber(scope));
 }
@@ -331,6 +337,8 @@ void Subscriber::AddReport(proto::ControlMessage& message) {
   message.mutable_report()->set_connection_count(owner_.GetConnectionCount());
   for (const uint64_t scope : updates_.pending_scopes()) message.mutable_report()->add_pending_scopes(scope);
   message.mutable_report()->set_preload_id(GetBuiltPreloadId());
+  message.mutable_report()->set_process_nonce(static_cast<uint32_t>(options_.seed ^ options_.seed >> 32));
+  message.mutable_report()->set_sequence_number(++report_count_);
 }
 
 void Subscriber::SendReport() {
@@ -421,7 +429,10 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
   QueuedUpdate queued{std::move(update)};
   if (queued.update.preload_id() != 0) queued.preloads.push_back(std::exchange(preload_, nullptr));
   updates_.Add(now, std::move(queued));
-  if (updates_.received().pending_scopes.empty()) DiscardPreload(now);
+  if (updates_.received().pending_scopes.empty()) {
+    DiscardPreload(now);
+    DiscardSuspendedPreloads(now);
+  }
   ApplyQueuedUpdate(now);
   return true;
 }
@@ -440,10 +451,20 @@ void Subscriber::ApplyQueuedUpdate(Instant now) {
 
 bool Subscriber::HandlePreloadPiece(Instant now, proto::PreloadPiece& piece) {
   if (!preload_ || preload_->link != subscribed_link_ || preload_->id != piece.preload_id()) {
+    if (preload_ && preload_state_ == PreloadState::kReceiving)
+      suspended_preloads_.push_back(std::exchange(preload_, nullptr));
     DiscardPreload(now);
-    // The update that abandons a preload can pass its last piece.
-    if (!piece.is_first()) return true;
-    preload_ = std::make_shared<Preload>(Preload{subscribed_link_, piece.preload_id()});
+    const auto resumed = std::ranges::find_if(suspended_preloads_, [&](const auto& preload) {
+      return preload->link == subscribed_link_ && preload->id == piece.preload_id();
+    });
+    if (resumed != suspended_preloads_.end()) {
+      preload_ = std::move(*resumed);
+      suspended_preloads_.erase(resumed);
+    } else if (piece.is_first()) {
+      preload_ = std::make_shared<Preload>(Preload{subscribed_link_, piece.preload_id()});
+    }
+    DiscardSuspendedPreloads(now, {piece.suspended_ids().data(), static_cast<size_t>(piece.suspended_ids_size())});
+    if (!preload_) return true;  // The update that abandons a preload can pass its last piece.
     preload_state_ = PreloadState::kReceiving;
   }
   if (preload_state_ != PreloadState::kReceiving) {
@@ -476,6 +497,14 @@ void Subscriber::FinishPreload(Instant now) {
 // Freeing a large tenant takes as long as many packet batches.
 void Subscriber::DiscardPreload(Instant now) {
   if (preload_) owner_.RunPreloadWork(now, [preload = std::exchange(preload_, nullptr)] {}, {});
+}
+
+void Subscriber::DiscardSuspendedPreloads(Instant now, std::span<const uint64_t> kept_ids) {
+  for (std::shared_ptr<Preload>& suspended : suspended_preloads_) {
+    if (suspended->link == subscribed_link_ && std::ranges::count(kept_ids, suspended->id) > 0) continue;
+    owner_.RunPreloadWork(now, [preload = std::exchange(suspended, nullptr)] {}, {});
+  }
+  std::erase(suspended_preloads_, nullptr);
 }
 
 uint64_t Subscriber::GetBuiltPreloadId() const {

@@ -101,6 +101,7 @@ class Subscriber final : public LinkEndpoint {
     // The relay has granted a lease, but has not shown that it has the switch's epoch. It sends no update until it has.
     bool is_behind = false;
     bool has_sent_update = false;
+    bool has_fresh_lease = true;  // As of its last answer to a renewal, however late that arrived.
   };
 
   void SetRelays(std::vector<proto::Relay> relays);
@@ -130,6 +131,7 @@ class Subscriber final : public LinkEndpoint {
   bool HandlePreloadPiece(Instant now, proto::PreloadPiece& piece);
   void FinishPreload(Instant now);
   void DiscardPreload(Instant now);
+  void DiscardSuspendedPreloads(Instant now, std::span<const uint64_t> kept_ids = {});
   uint64_t GetBuiltPreloadId() const;
 
   Options options_;  // `relays` is in order of preference, and starts with `leaves`.
@@ -161,6 +163,8 @@ class Subscriber final : public LinkEndpoint {
   enum class PreloadState { kReceiving, kBuilding, kBuilt };
   std::shared_ptr<Preload> preload_;
   PreloadState preload_state_ = PreloadState::kReceiving;
+  std::vector<std::shared_ptr<Preload>> suspended_preloads_;
+  uint64_t report_count_ = 0;
   QueryRoutes query_routes_;
   Epoch committed_epoch_ = 0;
   Epoch reported_committed_epoch_ = 0;

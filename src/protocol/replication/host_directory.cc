@@ -107,7 +107,7 @@ bool HostDirectory::IsOutdated(Instant now, const proto::HostReport& host) const
   if (report.process_nonce() == last.report.process_nonce())
     return report.sequence_number() <= last.report.sequence_number();
   // Only the order of arrival says which process is the later one, so that holds only while it keeps reporting.
-  return report.process_nonce() == last.previous_process_nonce && IsReachable(now, host.host_id());
+  return report.process_nonce() == last.previous_process_nonce && now < last.received_at + lease::kFailoverTimeout;
 }
 
 void HostDirectory::HandleAnswer(proto::RoutedQuery& answer) {

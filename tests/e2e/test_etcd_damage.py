@@ -8,8 +8,8 @@ from pathlib import Path
 
 from support.cluster import Cluster
 from support.control_plane import EditStream, find_etcd_leader
-from support.etcd import (fetch_members, get_state_directory, make_etcdctl_command, wait_for_log,
-                          wait_for_promotion)
+from support.etcd import (MEMBERS, fetch_members, get_state_directory, make_etcdctl_command, wait_for_log,
+                          wait_for_promotion, wait_for_stamp)
 from support.waiting import wait_until
 
 
@@ -63,3 +63,24 @@ def test_a_damaged_log_entry_is_read_from_another_member(start_cluster: Callable
     cluster.run_command("backup", tmp_path / "backup")
     cluster.start_nodes(*controllers)
     assert cluster.admin.get_resource("network", network["id"]) == network
+
+
+def test_up_recovers_a_member_with_a_damaged_raft_log(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    network = cluster.admin.create_resource("network")
+    for name in MEMBERS:
+        wait_for_stamp(cluster, name)
+    cluster.stop()
+    with next(get_state_directory(cluster, "etcd-1").glob("data/member/wal/*.wal")).open("r+b") as log_file:
+        log_file.seek(1024)
+        log_file.write(b"\xff" * 512)
+    cluster.start()
+    wait_for_promotion(cluster, "etcd-1")
+    assert cluster.admin.get_resource("network", network["id"]) == network
+
+
+def test_failed_up_of_an_existing_cluster_stops_no_node(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(0)
+    cluster.stop()
+    assert cluster.run_command("up", "--timeout", 0, check=False).returncode == 3
+    cluster.wait_until_healthy(*cluster.get_node_names("etcd", "controller", "relay"))

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
@@ -130,6 +131,27 @@ struct ReloadCounts {
 
 enum class ReloadState : uint8_t { kPending, kDone, kFailed };
 
+// etcd exits on a damaged disk, and the member rejoins at its next start.
+void RetryIfMemberExits(const ClusterDirectory& directory, NodeList& spawned_nodes,
+                        const std::function<void()>& run_step) {
+  try {
+    run_step();
+  } catch (const CommandError&) {
+    const NodeList exited_members =
+        SelectNodes(SelectNodes(directory.GetLocalNodes(), IsEtcdNode), IsRunningNode, false);
+    if (exited_members.empty()) throw;
+    SpawnNodes(exited_members, spawned_nodes);
+    run_step();
+  }
+}
+
+bool IsFirstStart(const ClusterDirectory& directory) {
+  const NodeList nodes = directory.GetLocalNodes();
+  return SelectNodes(nodes, IsRunningNode).empty() &&
+         std::ranges::any_of(SelectNodes(nodes, IsEtcdNode),
+                             [&](const Node* member) { return fs::exists(directory.GetBootstrapMarkerFile(*member)); });
+}
+
 // Takes the next step of reloading `node`, whose metrics are `page`.
 ReloadState AdvanceReload(const Node& node, const std::string& page, ReloadCounts& initial_counts) {
   const ReloadCounts counts{FindMetricValue(page, "reloads_total"), FindMetricValue(page, "reload_failures_total")};
@@ -159,23 +181,24 @@ void StartCluster(const ClusterDirectory& directory, Duration timeout) {
   StopUnlistedNodes(directory);
   WriteNodeConfigs(directory, directory.GetLocalNodes());
   NodeList spawned_nodes;
+  const bool is_first_start = IsFirstStart(directory);
   try {
-    if (directory.IsOperatorDirectory()) {
-      StartWholeCluster(directory, deadline, spawned_nodes);
-    } else {
+    RetryIfMemberExits(directory, spawned_nodes, [&] {
+      if (directory.IsOperatorDirectory()) return StartWholeCluster(directory, deadline, spawned_nodes);
       SpawnNodes(directory.GetLocalNodes(), spawned_nodes);
       WaitForNodes(directory.GetLocalNodes(), NodeCondition::kListening, deadline);
-    }
+    });
   } catch (const std::exception&) {
-    // A first start that fails leaves nothing behind. One that repairs a running cluster keeps what it has gained.
-    if (SelectNodes(directory.GetLocalNodes(), IsRunningNode).size() <= spawned_nodes.size()) StopNodes(spawned_nodes);
+    // A first start that fails leaves nothing behind. After any other, the healthy nodes keep running.
+    if (is_first_start) StopNodes(spawned_nodes);
     throw;
   }
   // After these failures the nodes keep running, because the repair needs them.
   if (directory.IsOperatorDirectory()) {
     RegistrationClient(directory, deadline).CheckForStrandedPorts();
   } else {
-    WaitForNodes(directory.GetLocalNodes(), NodeCondition::kJoined, deadline);
+    RetryIfMemberExits(directory, spawned_nodes,
+                       [&] { WaitForNodes(directory.GetLocalNodes(), NodeCondition::kJoined, deadline); });
   }
 }
 

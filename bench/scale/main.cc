@@ -63,7 +63,8 @@ class Swarm {
     proto::NodeConfig leaf = ReadConfigFile(directory.GetNode("leaf-0").config_file());
     leaf.mutable_relay()->set_hedging(options.has_hedging);
     const proto::NodeConfig controller = ReadConfigFile(directory.GetNode("controller-0").config_file());
-    const backup::FleetState fleet = backup::FetchFleetState(controller, backup::FindNewestRelay(controller));
+    const backup::FleetState fleet =
+        backup::FetchFleetState(controller, backup::RelaySurvey(controller, {}).FindNewestRelay());
     const replication::Position position = FetchHead(leaf);
     std::map<uint64_t, std::set<ScopeId>> scopes;
     for (const auto& [port, placement] : fleet.port_placements) {

@@ -32,7 +32,7 @@ void SwitchNode::CreateProcess() {
     options.max_inline_update_size = 0;
     options.min_preload_item_count = 1;
   }
-  storage_.emplace(datapath::Datapath::GetMaxStorageSize(kMaxEntryCount), table_bytes_);
+  storage_.emplace(datapath::Datapath::GetMaxStorageSize(kMaxEntryCount, /*partition_count=*/0), table_bytes_);
   transport_.emplace(deployment_.network, *this, deployment_.listeners);
   core_.emplace(ReadClock(), options, vswitch::SwitchCore::Dependencies{*storage_, *this, *this, *transport_, *this});
   traced_drop_sequence_ = 0;

@@ -36,11 +36,13 @@ Datapath::Datapath(const Config& config, const policy::Store& store, lease::Leas
 
 Datapath::~Datapath() = default;
 
-size_t Datapath::GetMaxStorageSize(uint32_t max_entries) {
-  // Each entry may have a tombstone, a switch may hold more than its share of replicas, and every port takes a page.
+size_t Datapath::GetMaxStorageSize(uint32_t max_entries, size_t partition_count) {
+  // Each entry may have a tombstone, and a switch may hold more than its share of replicas.
   constexpr size_t kCopyCount = 2 + 3 * replica::kHolderCount;
   constexpr size_t kMinEntryCount = 100'000;
-  return conntrack::Table::GetStorageSize(kCopyCount * (max_entries + Tracker::GetReserveSize(max_entries)) +
+  // A partition has a partly filled page for each address family.
+  return 2 * partition_count * conntrack::Storage::kPageSize +
+         conntrack::Table::GetStorageSize(kCopyCount * (max_entries + Tracker::GetReserveSize(max_entries)) +
                                           kMinEntryCount);
 }
 

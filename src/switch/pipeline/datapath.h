@@ -70,7 +70,8 @@ class Datapath {
   ~Datapath();
 
   // The most that a datapath with `max_entries` asks of its Storage, including the replicas that it holds for others.
-  static size_t GetMaxStorageSize(uint32_t max_entries);
+  // It suffices for `partition_count` ports and replicas, however few entries each has.
+  static size_t GetMaxStorageSize(uint32_t max_entries, size_t partition_count = 65'536);
 
   void ProcessVmFrames(Time time, std::span<const Datagram> frames, size_t worker_index = 0);
   void ProcessTunnelDatagrams(Time time, std::span<const Datagram> datagrams, size_t worker_index = 0);

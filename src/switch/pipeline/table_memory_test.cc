@@ -36,5 +36,21 @@ TEST_P(TableMemoryTest, SlowScanMissesNoEntry) {
   EXPECT_EQ(count, 30);
 }
 
+TEST(TableStorageTest, SmallTableHasPagesForManyPorts) {
+  constexpr uint32_t kMaxEntries = 10'000;
+  conntrack::MemoryStorage storage(Datapath::GetMaxStorageSize(kMaxEntries));
+  conntrack::PageStore pages(storage, "host");
+  conntrack::Table table(pages, 1);
+  for (uint64_t port = 1; port <= kMaxEntries / 2; ++port) {
+    conntrack::Partition* partition = table.CreatePartition(PortId{port}, /*is_table=*/false);
+    ASSERT_NE(partition, nullptr) << port;
+    for (const char* text : {"10.0.0.1", "fd00::1"}) {
+      const IpAddress address = IpAddress::Parse(text).value();
+      const auto key = conntrack::Key::FromTuple({.source = address, .destination = address});
+      ASSERT_NE(table.Insert(*partition, table.Hash(*partition, key), {}, {}), kNoSlot) << port;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace epochwall::datapath::testing

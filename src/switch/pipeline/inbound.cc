@@ -142,6 +142,8 @@ void Inbound::ProcessSlowPath(const InboundPacket& packet) {
   FlowSlots flow = table_.SelectFlow(slots, packet.header.source_port);
   if (packet.port->tenant_shard->classifier.IsThrottled(core_.context.now) && !IsAllowedByEntry(table_, packet, flow))
     return Refuse(packet, kClassifierWait);
+  if (IsKeyFull(slots, flow) && (packet.ip.IsSyn() || IsTentative(packet.header)))
+    return Refuse(packet, {DropReason::kQuotaExceeded});
   SelectListedEnd(packet, flow);
   if (const std::optional<Refusal> refusal = TryDeliver(packet, flow)) {
     core_.tracker.RecordRefusedPacket(flow[EntryType::kConnection], packet.ip);

@@ -142,6 +142,23 @@ TEST_P(IsolationTest, FloodOfFragmentsIsBoundedPerPort) {
   EXPECT_EQ(CountDrops(DropReason::kQueueFull, TenantId{5}), 1000 - FragmentTracker::kMaxWaitingFragments);
 }
 
+// Each packet reads all entries of its tuple.
+TEST_P(IsolationTest, OwnersOfOneAddressHaveALimitedNumberOfEntriesForOneTuple) {
+  std::vector<Vm> owners;
+  std::vector<proto::Change> changes;
+  for (uint64_t port = 1000; port < 1300; ++port) {
+    owners.push_back({port, flooder.host_index, flooder.address, flooder.tenant, flooder.network});
+    changes.insert(changes.end(), {owners.back().PutPort(), owners.back().PutRule(kEgress)});
+  }
+  fleet.Commit(5, changes);
+  const Bytes syn = Build(flooder, target, {1, 2, kTcpSyn});
+  for (const Vm& owner : owners) Send(owner, syn);
+  fleet.Run(30ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 256);
+  EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{5}), owners.size() - 256);
+  EXPECT_TRUE(Passes(owners.front(), target, syn));
+}
+
 EPOCHWALL_FLEET_SUITE(ThrottledTenantTest, !scenario.is_tcp);
 
 TEST_P(ThrottledTenantTest, PacketThatNeverGetsVerdictExtendsTimeout) {

@@ -282,6 +282,8 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   std::optional<Refusal> refusal;
   if (remote_port == PortId{}) {
     refusal = AwaitCurrentPolicy({DropReason::kNoRoute});
+  } else if (IsKeyFull(slots, flow) && (ip.IsSyn() || CanOpenFlow(ip))) {
+    refusal = Refusal{DropReason::kQuotaExceeded};
   } else if (ip.IsSyn() || (slot == kNoSlot && CanOpenFlow(ip) && port.replicas->AwaitRestore(packet.key.key))) {
     return ProcessOpen(packet, flow, remote_port, may_be_stray);
   } else if (ip.IsSynAck()) {

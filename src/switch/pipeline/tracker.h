@@ -28,6 +28,13 @@ struct NewEntry {
 // connection cannot move, and replies go to the port that opened their flow.
 bool HasLongerPrefixOwner(const Context& context, const LocalPort& port, const Entry& entry, const IpAddress& address);
 
+// Whether `slots`, a key's entries, leave no room for the remote port of `flow`. Each packet with the key reads them
+// all, and every port that owns the remote address may have its own.
+inline bool IsKeyFull(const conntrack::SlotList& slots, const FlowSlots& flow) {
+  constexpr size_t kMaxEntriesPerKey = 256;
+  return slots.size() >= kMaxEntriesPerKey && flow.slots == FlowSlots().slots;
+}
+
 class Tracker {
  public:
   Tracker(Context& context, uint32_t max_entries)

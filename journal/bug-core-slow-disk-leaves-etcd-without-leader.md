@@ -16,4 +16,4 @@ any split vote, which breaks the promise that edits resume within 1 s.
 needs it. Restarting leaderless members with a longer one: the process ID is etcd's, so without systemd nothing restarts it, and a one-way partition
 would trigger it too.
 
-**Test.** `ElectionTimeoutFollowsTheConfiguration` covers only the setting.
+**Test.** `ElectionTimeoutFollowsTheConfiguration` covers the setting. `test_members_with_slow_disks_elect_a_leader` is expected to fail.

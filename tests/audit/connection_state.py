@@ -82,8 +82,9 @@ class PortHistory:
                 if (len(self._hosts) > 1 or not outage.is_cut_off) and self._table.covers(outage, start, end)]
 
     def _list_blocked_open_windows(self, silent_count: int) -> list[Window]:
-        """While edits commit, a delisting takes less time than a packet may wait, so it excuses no loss."""
-        windows = []
+        """While edits commit and two other switches are up, a delisting takes less time than a packet may wait."""
+        windows = [window for host in self._hosts
+                   for window in self._table.list_peer_shortages(host, SAME_HOST_REPLICA_COUNT)]
         for start, end, _ in self._table.edit_outages:
             outages = self._list_holder_outages(None, start, end)
             if count_hosts(outages) >= silent_count:

@@ -82,6 +82,15 @@ class FailureTable:
                                       for host in hosts for outage in self.outages[host]
                                       if not outage.is_cut_off and not outage.keeps_packets]
 
+    def list_peer_shortages(self, host: int, required_count: int) -> list[Window]:
+        """Returns the periods in which fewer than `required_count` switches besides that of `host` are up."""
+        peers = [[outage for outage in outages if not outage.is_cut_off]
+                 for other, outages in self.outages.items() if other != host]
+        times = sorted({time for outages in peers for outage in outages for time in outage[:2]})
+        return [Window(start, end, "too few switches to hold a replica") for start, end in zip(times, times[1:])
+                if sum(not any(outage.start <= start < outage.end for outage in outages)
+                       for outages in peers) < required_count]
+
     def list_short_kills(self, hosts: Iterable[int]) -> list[Outage]:
         return sorted(outage for host in hosts for outage in self.outages[host] if outage.keeps_packets)
 

@@ -329,3 +329,25 @@ def test_power_loss_may_truncate_a_log(kind: str, send_time: float, is_unsent: b
     add_packet(record, STABLE_FLOW, send_time)
     del record.packet_logs[0].sent[-1]
     assert list_violations(record) == ["unsent_packet_delivered"] * is_unsent
+
+
+def test_host_keeps_its_holders_while_all_others_are_down() -> None:
+    record = make_record()
+    record.faults.append(Fault("kill", [f"switch-{index}" for index in range(1, 6)], 20, 25))
+    record.calls.append(make_host_poll() | {"start": 22, "end": 22.1})
+    record.calls[-1]["response"]["holders"]["host-0"] = []
+    assert list_violations(record) == ["holders_abandoned"]
+
+
+@pytest.mark.parametrize("kind, failed_count, is_same_host, is_excused", [
+    ("kill", 4, True, True), ("kill", 3, True, False), ("cut_off", 4, True, False), ("kill", 4, False, False)])
+def test_open_within_a_host_waits_for_two_other_switches(kind: str, failed_count: int, is_same_host: bool,
+                                                         is_excused: bool) -> None:
+    flow = STABLE_FLOW if not is_same_host else next(
+        flow for flow in PLAN.flows if flow.pair.mechanism is Mechanism.NONE and flow.protocol == TCP
+        and not flow.reuses_tuple and flow.pair.vms[CLIENT].hosts == flow.pair.vms[SERVER].hosts)
+    others = [f"switch-{host}" for host in range(6) if all(host not in vm.hosts for vm in flow.pair.vms)]
+    record = make_record()
+    record.faults.append(Fault(kind, others[:failed_count], 20, 25))
+    add_packet(record, flow, 22, False, Kind.ACCEPT)
+    assert list_violations(record) == ["allowed_packet_lost"] * (not is_excused)

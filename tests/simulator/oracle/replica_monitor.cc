@@ -118,7 +118,11 @@ bool ReplicaMonitor::AreCommittedHoldersAvailable(PortId port, Interval interval
   const std::span<const PortPlacement> placements = context_.placements.GetPlacementsSinceCommit(port);
   const PortPlacement& committed = placements.front();
   if (placements.size() == 1 || committed.binding != placements.back().binding) return false;
-  return FindAvailableHolders(committed, {placements[1].changed_at, interval.end}) == committed.holders &&
+  const RealTime change_time = placements[1].changed_at;
+  const bool has_wipe = std::ranges::any_of(context_.fleet.switches, [&](const SwitchNode& node) {
+    return (committed.holders[node.index()] || committed.host == node.index()) && node.wiped_at() >= change_time;
+  });
+  return !has_wipe && FindAvailableHolders(committed, {change_time, change_time}) == committed.holders &&
          FindAvailableHolders(committed, interval) == committed.holders;
 }
 

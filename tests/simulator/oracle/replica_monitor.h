@@ -35,7 +35,7 @@ class ReplicaMonitor {
   // to a relay and know the placement.
   std::optional<SwitchSet> FindAvailableHolders(PortId port, Interval interval) const;
   // Whether the port's host must follow its committed holders while a change of them is uncommitted, and all of those
-  // had to answer. A switch that has restarted since the change knows only the uncommitted holders.
+  // had to answer. A switch that was wiped since the change knows only the uncommitted holders.
   bool AreCommittedHoldersAvailable(PortId port, Interval interval) const;
 
  private:

@@ -1,5 +1,7 @@
 """Connection tables in /dev/shm that are unlinked, do not fit, or belong to a directory that is out of sight."""
 
+import os
+import select
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -10,7 +12,7 @@ from support.cluster import Cluster
 from support.connection import Connection
 from support.vm import Tenant
 from support.vm_pair import VmPair
-from support.waiting import wait_until
+from support.waiting import DEFAULT_TIMEOUT, wait_until
 
 
 def open_revoked_pair(cluster: Cluster) -> VmPair:
@@ -54,6 +56,17 @@ def test_unlinked_tables_survive_a_kill_of_every_switch(start_cluster: Callable[
     pair.allowed.append(Connection(pair.client, pair.server).open())
     cluster.run_command("node", "restart", "switch-0")
     cluster.restart_nodes(*names)
+    pair.assert_orientations_kept()
+
+
+def test_truncated_table_is_restored_from_its_replicas(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    pair = open_revoked_pair(cluster)
+    process = os.pidfd_open(cluster.get_process_id("switch-0"))
+    os.truncate(cluster.get_segment_path("switch-0"), 0)
+    assert select.select([process], [], [], DEFAULT_TIMEOUT)[0], "switch-0 still runs without its table"
+    os.close(process)
+    cluster.start_nodes("switch-0")
     pair.assert_orientations_kept()
 
 

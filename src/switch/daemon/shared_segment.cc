@@ -7,6 +7,8 @@
 #include <unistd.h>
 
 #include <climits>
+#include <csignal>
+#include <utility>
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/strings/escaping.h"
@@ -114,6 +116,11 @@ SharedSegment::~SharedSegment() { munmap(mapping_, kHeaderSize + max_size_); }
 
 bool SharedSegment::Allocate(size_t offset, size_t size) {
   if (offset + size > max_size_) return false;
+  if (struct stat status{};
+      IsPersistent() && fstat(file_.get(), &status) == 0 && std::cmp_less(status.st_size, kHeaderSize + size_)) {
+    // Extending the file would replace the lost pages by zeros, which the next start would take for a current table.
+    std::raise(SIGBUS);
+  }
   if (IsPersistent() && !CallFallocate(file_, 0, kHeaderSize + offset, size)) {
     Invalidate(std::generic_category().message(errno));
     has_abandoned_file_ = true;

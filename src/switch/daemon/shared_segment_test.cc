@@ -228,6 +228,13 @@ TEST_F(SharedSegmentTest, ReusedPagesOfAnAbandonedFileDoNotExhaustTheMappings) {
   EXPECT_EQ(segment.GetBytes().front(), 7);
 }
 
+TEST_F(SharedSegmentTest, AllocationDoesNotHideATruncation) {
+  SharedSegment segment = Open(token_path_);
+  fs::resize_file(path_, kPageSize);
+  EXPECT_DEATH(segment.Allocate(kPageSize, kPageSize), "");
+  EXPECT_EQ(fs::file_size(path_), kPageSize);
+}
+
 TEST_F(SharedSegmentTest, SignalsDoNotFailAnAllocation) {
   constexpr size_t kSize = 32 << 20;
   SharedSegment segment = Open(token_path_, kSize);

@@ -47,25 +47,18 @@ void PlacementWriter::UpdateFencedEpoch(Instant now) {
   }
 }
 
-// Time counts only while the controller would have been told of the host: its last relay is reachable or, if that is
-// unknown, all are.
+// Time counts only while a majority of the relays answer. A live switch then moves to one of those, and is reported.
 std::vector<HostNumber> PlacementWriter::FindSilentHosts(Instant now) {
   const Instant previous_check_time = state_.silence_check_time.emplace(state_.silence_check_time.value_or(now));
   if (now < previous_check_time + kSilenceCheckInterval) return {};
   state_.silence_check_time = now;
   replication::Replicator& replicator = log_.replicator();
-  const std::vector<replication::RelayStatus> relays = replicator.ListRelayStatuses(now);
   std::map<HostNumber, Duration> previous_silences = std::exchange(state_.silences, {});
   std::vector<HostNumber> silent_hosts;
   for (const policy::Host* host : replicator.store().ListHosts()) {
     const replication::HostStatus status = replicator.hosts().GetStatus(now, host->host_id);
     if (status.report_time >= previous_check_time) continue;
-    const bool is_observable = std::ranges::all_of(relays, [&](const replication::RelayStatus& relay) {
-      return relay.is_reachable || (!status.relay_name.empty() && relay.name != status.relay_name);
-    });
-    Duration& silence = state_.silences[host->number] = previous_silences[host->number];
-    if (!is_observable) continue;
-    silence += kSilenceCheckInterval;
+    const Duration silence = state_.silences[host->number] = previous_silences[host->number] + kSilenceCheckInterval;
     if (silence >= lease::kSilentHostTimeout) silent_hosts.push_back(host->number);
     if (silence == lease::kSilentHostTimeout) {
       spdlog::warn("no relay has heard {} for {} s; delisting it as a holder", host->host_id, silence / 1s);

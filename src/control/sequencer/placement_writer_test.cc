@@ -158,5 +158,17 @@ TEST_F(PlacementWriterTest, OnlyAHostThatItsRelayHasNotHeardIsDelisted) {
   EXPECT_THAT(switches_[2].store.GetHostPlacement(hosts_[1]).holders, SizeIs(1));
 }
 
+TEST_F(PlacementWriterTest, HostThatFailsWithItsRelayIsDelistedAlsoAfterAFailover) {
+  RequestHolder(0, 1);
+  RunFor(1s);
+  network.GetNode(switches_[1].subscriber.GetRelayName()).is_paused = true;
+  network.GetNode("switch-1").is_paused = true;
+  controllers[GetActiveIndex()].reset();
+  RunFor(lease::kSilentHostTimeout - 1s);
+  EXPECT_THAT(ListHolders(0), SizeIs(1));
+  RunFor(30s);
+  EXPECT_THAT(ListHolders(0), IsEmpty());
+}
+
 }  // namespace
 }  // namespace epochwall::sequencer

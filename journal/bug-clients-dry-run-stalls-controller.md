@@ -7,8 +7,9 @@
 **Cause.** Each group was exported into the query on the sequencer's thread.
 
 **Fix.** That thread only copies the scopes, which takes constant time. The export runs in the pool, is charged to the project, and is
-skipped if no host would get it.
+skipped if no host would get it. That alone still delayed other edits by 130 to 310 ms, behind the query on the links to the relays.
+So a large query now goes in fragments, which records pass.
 
-**Cost.** None.
+**Cost.** Such a query is no longer compressed.
 
-**Test.** `LargeDryRunTest.SharedGroupsAreExportedOffTheSequencersThread`.
+**Test.** `LargeDryRunTest.SharedGroupsAreExportedOffTheSequencersThread`, `QueryRoutingTest.AnEditCommitsWhileALargeQueryIsSent`.

@@ -72,7 +72,7 @@ void RespondToDeletion(const Inspection& inspection, const proto::SwitchQuery& q
 // The second round, for the hosts that have answered the announcement. See switch/core/query_registry.h.
 void SendDeletion(Inspection& inspection, const proto::SwitchQuery& query, Answers announced) {
   HostIds hosts;
-  replication::QueryOptions options{.awaits_unreachable_hosts = true};
+  replication::QueryOptions options{.awaits_unreachable_hosts = true, .is_fenced = true};
   for (const auto& [host_id, answer] : announced.by_host) {
     hosts.push_back(host_id);
     options.is_repeatable &= answer.accepts_deletion();

@@ -211,7 +211,9 @@ void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMess
   }
   if (message.placement_nonce() != 0) switches_.set_placement_nonce(message.placement_nonce());
   if (message.has_epoch_watch()) switches_.HandleEpochWatch(now, message.epoch_watch());
-  if (message.has_query()) switches_.HandleQuery(now, link, *message.mutable_query());
+  const Epoch fencing_epoch = message.query().fencing_epoch();
+  const bool is_fenced = fencing_epoch != 0 && fencing_epoch < replica_.head().epoch;
+  if (message.has_query() && !is_fenced) switches_.HandleQuery(now, link, *message.mutable_query());
   gap_filler_.HandleHead(now, link, message.head().epoch());
 }
 

@@ -13,6 +13,8 @@ constexpr Duration kResendInterval = 250ms;
 constexpr Duration kTransferTimePerByte = std::chrono::nanoseconds(80);
 // Below the clients' timeout for one attempt.
 constexpr Duration kWaitTimeout = 8s;
+// Of large queries on one relay's link. Further ones wait for their next copy.
+constexpr size_t kMaxQueuedQueryCount = 16;
 
 }  // namespace
 
@@ -61,7 +63,16 @@ void HostDirectory::SendQuery(Instant now, QueryTargets targets, std::string pay
 
 void HostDirectory::BroadcastQuery(Instant now, Query& query) {
   query.message.mutable_query()->mutable_host_ids()->Assign(query.pending_hosts.begin(), query.pending_hosts.end());
-  links_.Broadcast(query.message);
+  if (query.options.is_fenced) query.message.mutable_query()->set_fencing_epoch(replica_.head().epoch);
+  if (query.message.query().payload().size() <= kFragmentBytes) {
+    links_.Broadcast(query.message);
+  } else {  // In fragments, which other projects' records pass.
+    const absl::Cord bytes = SerializeToCord(query.message);
+    for (const RelayLinks::Peer& peer : links_.peers()) {
+      if (peer.link == LinkId::kNone || sender_.GetQueuedMessageCount(peer.link) >= kMaxQueuedQueryCount) continue;
+      sender_.Send(peer.link, bytes);
+    }
+  }
   query.send_time = now;
   ++query.send_count;
 }

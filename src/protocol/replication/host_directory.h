@@ -41,6 +41,7 @@ struct QueryOptions {
   // A query or its answer is lost when a switch or leaf changes relay, so it is sent again to the pending hosts.
   bool is_repeatable = true;
   bool awaits_unreachable_hosts = false;
+  bool is_fenced = false;  // See RoutedQuery.fencing_epoch.
 };
 
 struct QueryResult {
@@ -54,7 +55,8 @@ class HostDirectory {
   using EnforcementCallback = std::function<void(std::optional<Enforcement>)>;
   using QueryCallback = std::function<void(std::optional<QueryResult>)>;
 
-  HostDirectory(const Replica& replica, RelayLinks& links) : replica_(replica), links_(links) {}
+  HostDirectory(const Replica& replica, RelayLinks& links, FragmentSender& sender)
+      : replica_(replica), links_(links), sender_(sender) {}
 
   HostStatus GetStatus(Instant now, const std::string& host_id) const;
   Epoch GetLastRemovalEpoch(HostNumber host) const { return replica_.GetPolicy().GetLastRemovalEpoch(host); }
@@ -116,6 +118,7 @@ class HostDirectory {
 
   const Replica& replica_;
   RelayLinks& links_;
+  FragmentSender& sender_;
   bool is_active_ = false;
   Epoch committed_epoch_ = 0;
   Epoch fenced_epoch_ = 0;

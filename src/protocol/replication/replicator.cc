@@ -39,7 +39,7 @@ Replicator::Replicator(Options options, LinkTransport& transport, Owner& owner)
              }),
       sender_(transport),
       log_server_(replica_, sender_),
-      hosts_(replica_, links_),
+      hosts_(replica_, links_, sender_),
       placement_queue_(options.seed) {}
 
 void Replicator::Reset(Instant now, Position head, const policy::Deltas& snapshots) {

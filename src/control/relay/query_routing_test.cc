@@ -1,0 +1,58 @@
+// Queries on their way from a controller to the relays.
+#include <gmock/gmock.h>
+
+#include "tests/fixtures/relay/virtual_cluster.h"
+
+namespace epochwall::relay::testing {
+namespace {
+
+class QueryRoutingTest : public VirtualCluster {
+ protected:
+  void SetUp() override { StartCluster(3, 1); }
+
+  void SendQuery(replication::Replicator& sender, std::string payload, replication::QueryOptions options = {}) {
+    result_.reset();
+    sender.hosts().SendQuery(
+        now(), {.host_ids = {"host-1"}}, std::move(payload), 2s, [this](auto result) { result_ = std::move(result); },
+        options);
+  }
+  size_t WaitForAnswerCount() {
+    RunUntil(3s, [&] { return result_.has_value(); });
+    return result_.value().answers.size();
+  }
+
+ private:
+  std::optional<replication::QueryResult> result_;
+};
+
+TEST_F(QueryRoutingTest, AnEditCommitsWhileALargeQueryIsSent) {
+  for (const proto::Relay& relay : configured_relays) network.GetNode(relay.name()).cost_per_received_byte = 10ns;
+  SendQuery(replicator(), std::string(8'000'000, 'q'));
+  RunFor(5ms);
+  Append({PutPort(1000, 2000, 1)});
+  EXPECT_TRUE(WaitForCommit(20ms));
+  EXPECT_EQ(WaitForAnswerCount(), 1);
+}
+
+TEST_F(QueryRoutingTest, AFencedQueryOfAControllerThatIsBehindReachesNoSwitch) {
+  SendQuery(replicator(), "q", {.is_fenced = true});
+  EXPECT_EQ(WaitForAnswerCount(), 1);
+
+  proto::ControlMessage successor_message;
+  successor_message.add_records(replication::SealRecord(replicator().head(), {}).bytes);
+  VirtualNetwork::Node& successor = network.GetNode("successor", "controller");
+  for (const proto::Relay& relay : configured_relays) {
+    const replication::LinkId link = successor.Connect(relay);
+    replication::SendMessage(successor, link, replication::MakeHello("cluster"));
+    replication::SendMessage(successor, link, successor_message);
+    successor.Close(link);
+  }
+  RunFor(VirtualNetwork::kDelay);
+  SendQuery(replicator(), "q", {.is_fenced = true});
+  EXPECT_EQ(WaitForAnswerCount(), 0);
+  SendQuery(replicator(), "q");
+  EXPECT_EQ(WaitForAnswerCount(), 1);
+}
+
+}  // namespace
+}  // namespace epochwall::relay::testing

@@ -6,13 +6,17 @@
 namespace epochwall::vswitch {
 namespace {
 
-constexpr Duration kRepairInterval = 1s;
+constexpr Duration kCheckInterval = 1s;
+// Bounds the memory that a stalled disk costs.
+constexpr Duration kMaxLag = 30s;
 // Worker 0's packets wait while a slice is exported.
 constexpr size_t kSliceBytes = size_t{32} << 10;
 
 }  // namespace
 
 void CacheWriter::Append(replication::QueuedUpdate queued) {
+  is_skipping_updates_ |= lag_ >= kMaxLag;
+  if (is_skipping_updates_) return;
   QueueWrite([this, queued = std::move(queued)]() mutable { return policy_.cache.Append(queued.TakeWholeUpdate()); });
 }
 
@@ -24,15 +28,21 @@ void CacheWriter::VerifyFile() {
         return is_behind_ ? policy_.cache.Flush() : !policy_.cache.is_lost();
       },
       [this](Instant) {
-        is_repairing_ = is_lost_;
+        is_repairing_ = is_lost_ || is_skipping_updates_;
         if (is_repairing_) StartRebuild();
       });
 }
 
 void CacheWriter::Poll(Instant now) {
-  if (!is_behind_ || now < next_repair_time_) return;
-  next_repair_time_ = now + kRepairInterval;
-  VerifyFile();
+  if (now < next_check_time_) return;
+  next_check_time_ = now + kCheckInterval;
+  // Counts checks instead of reading the clock, so that a pause of the process is no lag.
+  lag_ += kCheckInterval;
+  if (completed_write_count_ >= timed_write_count_) {
+    timed_write_count_ = write_count_;
+    lag_ = {};
+  }
+  if (is_behind()) VerifyFile();
 }
 
 void CacheWriter::QueueWrite(std::function<bool()> write, std::function<void(Instant)> finish) {
@@ -46,7 +56,9 @@ void CacheWriter::QueueWrite(std::function<bool()> write, std::function<void(Ins
 }
 
 void CacheWriter::StartRebuild() {
-  spdlog::warn("the policy cache is unreadable or damaged, so it is written again");
+  spdlog::warn("the policy cache is unreadable, damaged or incomplete, so it is written again");
+  is_skipping_updates_ = false;
+  lag_ = {};
   unexported_scopes_ = policy_.store.ListScopes();
   QueueWrite(
       [this] {
@@ -57,6 +69,7 @@ void CacheWriter::StartRebuild() {
 }
 
 void CacheWriter::AppendNextSlice() {
+  if (is_skipping_updates_) return StartRebuild();
   if (unexported_scopes_.empty()) {
     return QueueWrite(
         [this] {

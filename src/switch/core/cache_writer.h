@@ -17,13 +17,16 @@ class CacheWriter {
   void Append(replication::QueuedUpdate queued);
   // Reads the file, and repairs it if necessary. HasQueuedWrites is true until then.
   void VerifyFile();
-  // Starts a repair, at most once a second, while the file is behind.
+  // Once a second, measures the lag, and starts a repair if the file is behind.
   void Poll(Instant now);
 
   bool HasQueuedWrites() const { return is_repairing_ || completed_write_count_ != write_count_; }
-  uint64_t completed_write_count() const { return completed_write_count_; }
-  // The last write has failed.
-  bool is_behind() const { return is_behind_; }
+  // A lower bound on how long the oldest queued write has waited.
+  Duration lag() const { return lag_; }
+  // The queue has lagged for so long that it takes no more updates. The file is rebuilt once it moves again.
+  bool is_skipping_updates() const { return is_skipping_updates_; }
+  // The last write has failed or was skipped.
+  bool is_behind() const { return is_behind_ || is_skipping_updates_; }
 
  private:
   // `write` returns whether the file is current.
@@ -37,7 +40,10 @@ class CacheWriter {
   uint64_t write_count_ = 0;
   std::atomic<uint64_t> completed_write_count_ = 0;
   bool is_repairing_ = false;
-  Instant next_repair_time_ = Instant::min();
+  bool is_skipping_updates_ = false;
+  Instant next_check_time_ = Instant::min();
+  uint64_t timed_write_count_ = 0;  // `lag_` grows until this many writes have completed.
+  Duration lag_{};
   std::vector<ScopeId> unexported_scopes_;
   policy::ExportCursor cursor_;  // In the last of `unexported_scopes_`.
 };

@@ -17,7 +17,7 @@ class CacheWriterTest : public testing::Test, public Environment {
  protected:
   WallTime GetWallTime() override { return {}; }
   void RunInBackground(BackgroundQueue, std::function<void()> work, std::function<void(Instant)> finish) override {
-    work();
+    is_stalled_ ? stalled_work_.push_back(std::move(work)) : work();
     if (finish) completions_.push_back(std::move(finish));
   }
 
@@ -63,6 +63,8 @@ class CacheWriterTest : public testing::Test, public Environment {
   CachedPolicy policy_{file_, "cluster", "host", *this};
   CacheWriter writer_{policy_};
   std::deque<std::function<void(Instant)>> completions_;
+  bool is_stalled_ = false;
+  std::vector<std::function<void()>> stalled_work_;
 };
 
 TEST_F(CacheWriterTest, RepeatsAFailedWriteWithoutAnotherEdit) {
@@ -99,6 +101,20 @@ TEST_F(CacheWriterTest, VerificationRepairsDamageThatNoWriteHasNoticed) {
   file_.contents.back() ^= 1;
   writer_.VerifyFile();
   while (writer_.HasQueuedWrites()) ASSERT_TRUE(RunNextCompletion());
+  ExpectCurrentFile();
+}
+
+TEST_F(CacheWriterTest, StalledQueueStopsGrowingAndCatchesUp) {
+  is_stalled_ = true;
+  for (int second = 0; second < 200; ++second) {
+    PutPorts(10 + second, 1);
+    writer_.Poll(Instant(second * 1s));
+  }
+  EXPECT_LT(stalled_work_.size(), 40);
+  EXPECT_TRUE(writer_.is_behind());
+  is_stalled_ = false;
+  for (const auto& work : stalled_work_) work();
+  while (RunNextCompletion()) PutPorts(10, 0);
   ExpectCurrentFile();
 }
 

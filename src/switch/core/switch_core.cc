@@ -167,7 +167,9 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
         host != nullptr && std::ranges::count(result.port_changes, host->number, &policy::PortChange::new_host) != 0);
   }
   if (!result.garbage.empty()) {
-    environment_.RunInBackground(BackgroundQueue::kStorage, [garbage = std::move(result.garbage)] {}, {});
+    const BackgroundQueue queue =
+        cache_writer_.is_skipping_updates() ? BackgroundQueue::kPolicy : BackgroundQueue::kStorage;
+    environment_.RunInBackground(queue, [garbage = std::move(result.garbage)] {}, {});
   }
   UpdateReportLimit();
   subscriber_.FinishUpdate(now);

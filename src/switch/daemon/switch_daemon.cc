@@ -120,10 +120,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
   });
   RegisterMonitoring();
   links_.Start(*this);
-  segment_check_timer_.StartPeriodic(kSegmentCheckInterval, [this] {
-    RecreateSegmentIfLost();
-    CheckCacheProgress();
-  });
+  segment_check_timer_.StartPeriodic(kSegmentCheckInterval, [this] { RecreateSegmentIfLost(); });
   if (arguments.takes_over) FinishTakeover(arguments.pid_file);
 }
 
@@ -206,14 +203,6 @@ void SwitchDaemon::RecreateSegmentIfLost() {
   const conntrack::PageStore& pages = core_->datapath().GetTable().pages();
   segment_->Recreate([&](size_t page) { return pages.IsAllocated(page); });
   is_offered_segment_current_ = false;
-}
-
-// Counts checks instead of reading the clock, so that a pause of the process is no stall.
-void SwitchDaemon::CheckCacheProgress() {
-  const uint64_t write_count = core_->cache_writer().completed_write_count();
-  const bool is_stalled =
-      std::exchange(checked_cache_write_count_, write_count) == write_count && core_->cache_writer().HasQueuedWrites();
-  cache_stall_time_ = is_stalled ? cache_stall_time_ + kSegmentCheckInterval : Duration();
 }
 
 void SwitchDaemon::StartAttachServer(FileDescriptor listener) {
@@ -335,7 +324,7 @@ void SwitchDaemon::RegisterMonitoring() {
 std::vector<std::string> SwitchDaemon::ListOwnProblems() const {
   std::vector<std::string> problems;
   if (!segment_->IsLinked()) problems.emplace_back(kPrivateTableProblem);
-  if (cache_stall_time_ >= kMaxCacheStallTime) {
+  if (core_->cache_writer().lag() >= kMaxCacheStallTime) {
     problems.push_back(
         fmt::format("a write to the policy cache in state_dir has taken over {} s", kMaxCacheStallTime / 1s));
   }

@@ -65,7 +65,6 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   void OpenSegment(FileDescriptor shared_file = FileDescriptor(), size_t min_mapping_size = 0);
   SwitchCore::Dependencies GetCoreDependencies() { return {*segment_, cache_file_, *io_, links_, *this}; }
   void RecreateSegmentIfLost();
-  void CheckCacheProgress();
   void StartAttachServer(FileDescriptor listener);
   void StartHandoverServer(FileDescriptor listener);
   void RemoveStateFileAfterImport();
@@ -99,8 +98,6 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   uint64_t keys_fingerprint_ = 0;
   Timer segment_check_timer_;
   bool is_offered_segment_current_ = false;
-  uint64_t checked_cache_write_count_ = 0;
-  Duration cache_stall_time_{};
   Timer poll_timer_;
   std::atomic<Instant> poll_deadline_ = Instant::max();
   std::atomic<bool> is_finish_posted_ = false;

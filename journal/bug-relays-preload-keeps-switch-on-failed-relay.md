@@ -13,3 +13,6 @@ left, as an overload notice does. So a slow link still does not restart a transf
 **Cost.** The transfer starts again on the next relay.
 
 **Test.** `PreloadingSwitchLeavesARelayWithoutLeases`. Its first version passed without the fix, because the standby link moved the switch.
+
+**Failed attempt.** The limit of 400 ms at first applied to every transfer. At about 1.5 Mbit/s, with a queue for each sender, the fragments delay
+every grant by more than that, so the switch moved for ever. It now moves once: `LargeUpdateArrivesAlthoughItDelaysEveryRelaysGrants`.

@@ -121,6 +121,14 @@ TEST_P(DirectPartialFailureTest, PreloadingSwitchLeavesARelayWithoutLeases) {
   EXPECT_TRUE(HasConverged());
 }
 
+TEST_P(DirectPartialFailureTest, LargeUpdateArrivesAlthoughItDelaysEveryRelaysGrants) {
+  network.GetNode("switch-1").is_behind_bottleneck = true;
+  network.bottleneck_time_per_byte = 5500ns;  // One fragment takes just under kFailoverTimeout.
+  network.has_queue_per_sender = true;
+  Append({AddAddresses(kTenant, 0, 150'000)});
+  EXPECT_TRUE(WaitForConvergence(20s));
+}
+
 TEST_P(DirectPartialFailureTest, DelayedReportsReplaceNoNewerOne) {
   for (uint32_t round = 0; round < 4; ++round) {
     const std::string relay = GetServingRelay();

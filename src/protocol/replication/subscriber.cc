@@ -117,10 +117,12 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   }
   if (link == subscribed_link_) {
     // Moving would start a large message again, or add to the load. So if the relay's grants are merely late, the
-    // switch stays until its lease has time for just one failover.
+    // switch stays until its lease has time for just one failover. If it has moved once for that reason, its own
+    // link is the slow part, and it stays until the message has arrived.
     const bool is_receiving = found->second.decoder.is_between_fragments() && found->second.has_fresh_lease;
     if (is_receiving || (message->is_overloaded() && lease_expiry_)) {
-      const Instant last_failover_time = lease_expiry_.value_or(Instant::max()) - lease::kFailoverTimeout;
+      const bool stays = !lease_expiry_ || (is_receiving && has_abandoned_transfer_);
+      const Instant last_failover_time = stays ? Instant::max() : *lease_expiry_ - lease::kFailoverTimeout;
       fresh_until_ = std::max(fresh_until_, std::min(now + lease::kFailoverTimeout, last_failover_time));
     }
     if (message->has_preload_piece() && !HandlePreloadPiece(now, *message->mutable_preload_piece()))
@@ -400,7 +402,10 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
 }
 
 void Subscriber::MoveSubscription(LinkId link) {
-  if (links_.erase(subscribed_link_) > 0) transport_.Close(subscribed_link_);
+  if (const auto previous = links_.extract(subscribed_link_)) {
+    has_abandoned_transfer_ |= previous.mapped().decoder.is_between_fragments();
+    transport_.Close(subscribed_link_);
+  }
   proto::ControlMessage message;
   AddSubscription(link, message);
   AddReport(message);
@@ -430,6 +435,7 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
   if (queued.update.preload_id() != 0) queued.preloads.push_back(std::exchange(preload_, nullptr));
   updates_.Add(now, std::move(queued));
   if (updates_.received().pending_scopes.empty()) {
+    has_abandoned_transfer_ = false;
     DiscardPreload(now);
     DiscardSuspendedPreloads(now);
   }

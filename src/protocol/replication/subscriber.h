@@ -144,9 +144,10 @@ class Subscriber final : public LinkEndpoint {
   LinkId subscribed_link_ = LinkId::kNone;
   size_t fallback_count_ = 0;  // At the end of `options_.relays`.
   size_t next_relay_index_ = 0;
-  size_t closed_link_count_ = 0;       // Since the last fresh grant.
-  bool has_fresh_grant_ = false;       // Since the last renewal was sent.
-  bool may_extend_freshness_ = false;  // No renewal has been late since the last fresh grant.
+  size_t closed_link_count_ = 0;         // Since the last fresh grant.
+  bool has_fresh_grant_ = false;         // Since the last renewal was sent.
+  bool may_extend_freshness_ = false;    // No renewal has been late since the last fresh grant.
+  bool has_abandoned_transfer_ = false;  // A move has restarted a large message that has yet to arrive.
   Instant fresh_until_ = Instant::min();
   Instant next_attempt_ = Instant::min();
   std::optional<Instant> search_deadline_;  // Set from the first attempt until a fresh grant.

@@ -127,8 +127,12 @@ void Outbound::ProcessBatch(std::span<const Datagram> frames) {
 
 // One source's frames wait, in order, until the switch knows their port.
 std::optional<Refusal> Outbound::CheckFrame(PortId id, const LocalPort* port, Endpoint source) const {
-  if (port == nullptr)
-    return core_.replicator.is_active() ? AwaitCurrentPolicy({DropReason::kUnknownPort}) : kRestoreWait;
+  if (port == nullptr) {
+    const conntrack::Partition* partition = table_.FindPartition(id);
+    const bool is_tenant_loading = partition != nullptr && partition->IsTable();
+    return core_.replicator.is_active() && !is_tenant_loading ? AwaitCurrentPolicy({DropReason::kUnknownPort})
+                                                              : kRestoreWait;
+  }
   if (port->udp_address != source) return AwaitCurrentPolicy({DropReason::kWrongVmAddress});
   const auto refusal = core_.held.FindEarlierWait(id, HeldPacket::Stage::kFrame, HashSource(source));
   return refusal && !refusal->may_be_overtaken ? refusal : std::nullopt;

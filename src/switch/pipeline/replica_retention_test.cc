@@ -106,6 +106,16 @@ TEST_P(ReplicaRetentionTest, HoldersThatChangeWhileTheTenantLoadsGetItsEntries) 
   ExpectOpener(client);
 }
 
+TEST_P(ReplicaRetentionTest, PacketsFromAPortWaitWhileItsTenantLoads) {
+  fleet.Wipe(0);
+  StartWithoutTenant();
+  fleet.Run(3s);
+  EXPECT_FALSE(PassesToServer());
+  fleet.Commit(1, {client.PutPort(), server.PutPort(), client.PutRule(kEgress), server.PutRule(kIngress)});
+  fleet.Run(30ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+}
+
 TEST_P(ReplicaRetentionTest, DeadHoldersTombstonesDoNotExhaustTheQuota) {
   proto::Change quota;
   quota.mutable_put_quota()->set_connections_per_host(100);

@@ -55,3 +55,11 @@ def test_a_cut_off_standby_reports_it_and_gets_no_requests(
         with private_network.partition(cluster, [standby], cluster.get_node_names(*unreachable_roles)):
             wait_until(lambda: not cluster.is_healthy(standby), "the standby reports a problem")
             wait_until(lambda: send_requests(cluster, url) == {200}, "the other controllers get every request")
+
+
+def test_requests_are_answered_while_no_controller_is_ready(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    with run_load_balancer(cluster) as url:
+        wait_until(lambda: send_requests(cluster, url) == {200}, "the load balancer serves requests")
+        with cluster.keep_paused("etcd-0", "etcd-1"):
+            assert send_requests(cluster, url) == {503}

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 from support.cli import Cli
 from support.cluster import Cluster
 from support.connection import Connection
+from support.control_plane import find_etcd_leader
 from support.deployment import Deployment
 from support.network import PrivateNetwork
 from support.programs import BUILD_DIRECTORY
@@ -96,3 +97,15 @@ def test_renewing_a_relay_keeps_its_links_to_expired_switches(
             operator.run_command("node", "reload", "--state-dir", deployment.machines[relay["machine"]].directory)
         time.sleep(8)  # A reloaded node checks its links within 5 s, and a lease lasts 2 s.
     assert traffic.count_lost_packets() == 0
+
+
+def test_a_rotation_continues_while_a_member_is_still_exiting(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    leader = find_etcd_leader(cluster)  # It exits slowly, because it first hands over.
+    with subprocess.Popen([BUILD_DIRECTORY / "bin/epochwall", "rotate", "ca",
+                           "--state-dir", cluster.directory]) as rotation:
+        wait_until(lambda: "received signal" in cluster.read_log(leader), f"{leader} is stopping", timeout=120,
+                   interval=0.005)
+        rotation.kill()
+    cluster.run_command("rotate", "ca")
+    wait_until_without_problems(cluster)

@@ -6,6 +6,7 @@
 
 #include "cli/cluster/lifecycle.h"
 #include "cli/cluster/node_monitor.h"
+#include "cli/cluster/node_process.h"
 #include "cli/cluster/provisioning.h"
 #include "cli/cluster/tunnel_keys.h"
 #include "common/atomic_file.h"
@@ -20,6 +21,7 @@ namespace fs = std::filesystem;
 
 // Lets packets that were signed under the previous step arrive.
 constexpr Duration kPacketLifetime = 500ms;
+constexpr Duration kMemberExitTimeout = 5s;
 
 fs::path GetNextCaKeyFile(const ClusterDirectory& directory) { return directory.GetSecretsDirectory() / "ca.next.key"; }
 
@@ -127,6 +129,12 @@ void RequireCurrentKeys(const ClusterDirectory& directory, const RotationOptions
                   IsInProgress(directory, options.secret) ? "continue" : "start", lines));
 }
 
+// An interrupted call may have told a member to stop, and nothing shows that before it has exited.
+void WaitForStoppingMembers(const ClusterDirectory& directory) {
+  const Instant deadline = BootClock::now() + kMemberExitTimeout;
+  for (const Node* member : directory.GetNodes(kEtcdRole)) WaitForExit(*member, deadline - BootClock::now());
+}
+
 void ApplyToLocalNodes(const ClusterDirectory& directory, const RotationOptions& options, bool has_expired = false) {
   NodeList nodes = directory.GetNodes();
   std::erase_if(
@@ -154,6 +162,7 @@ bool RotateSecret(const ClusterDirectory& operator_directory, const RotationOpti
   bool is_complete = fs::exists(progress_file) && !IsInProgress(operator_directory, options.secret);
   if (is_complete || IsInProgress(operator_directory, options.secret)) {  // The last call may have been interrupted.
     ProvisionMachines(operator_directory);
+    if (is_local && options.secret == Secret::kAuthority) WaitForStoppingMembers(operator_directory);
     if (is_local) ApplyToLocalNodes(operator_directory, options);
   }
   while (!is_complete) {

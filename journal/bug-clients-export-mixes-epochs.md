@@ -6,12 +6,12 @@
 
 **Cause.** Groups, addresses and pages of rules came from separate requests.
 
-**Fix.** A group's `epoch` advances with its contents. `ProjectPolicy::FetchSnapshot` lists the groups, fetches the
-contents of those that changed, and repeats until two lists agree. A 404 for a deleted group or page marker causes
-another pass. `apply` plans from the same snapshot.
+**Fix.** `export` notes the project's newest epoch, reads everything once, and replays the history since that epoch onto the result.
+`apply` lists the groups, fetches those whose `epoch` changed, and repeats until two lists agree; it could not commit beside such changes anyway.
 
-**Alternative.** Comparing the project's newest history epoch would restart the whole read at any edit, also of a port.
+**First attempt.** `export` also repeated until two lists agreed. An independent tester (a model) showed that it never ended beside 30 edits a
+second of a large group (`test_export_ends_while_a_large_group_keeps_changing`).
 
-**Cost.** Three more list requests. If groups change during every pass until `--timeout`, the command exits with 1.
+**Cost.** Two or three more requests. `export` waits while a new controller loads the history.
 
 **Test.** `test_export_prints_only_committed_policies` in `tests/e2e/test_cli_policy_races.py`.

@@ -1,6 +1,7 @@
 """apply and export beside other clients, lagging hosts and quotas."""
 
 import ipaddress
+import itertools
 import json
 import threading
 from collections.abc import Callable
@@ -119,3 +120,14 @@ def test_prune_deletes_more_groups_than_one_transaction_holds(cli: Cli, tmp_path
     cli.run("apply", "-f", write_policy(tmp_path / "policy.json", security_groups=groups))
     cli.run("apply", "-f", write_policy(tmp_path / "policy.json", security_groups={}), "--prune")
     assert cli.run("export") == expected_export
+
+
+def test_export_ends_while_a_large_group_keeps_changing(tenant: Tenant, cli: Cli) -> None:
+    addresses = map(str, ipaddress.ip_network("11.0.0.0/8").hosts())
+    group = tenant.api.create_resource("address_group", addresses=list(itertools.islice(addresses, 100_000)))
+    with ThreadPoolExecutor() as pool:
+        export = pool.submit(cli.run, "export")
+        while not export.done():
+            tenant.api.call("PUT", f"/v2.0/address-groups/{group['id']}/add_addresses?fields=id",
+                            {"addresses": [next(addresses)]})
+    assert export.result().count("/32") > 100_000

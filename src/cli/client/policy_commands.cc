@@ -9,6 +9,7 @@
 #include "cli/client/execution.h"
 #include "cli/client/input_file.h"
 #include "cli/client/output.h"
+#include "cli/client/policy_replay.h"
 
 namespace epochwall::client {
 namespace {
@@ -45,8 +46,7 @@ void ApplyPolicy(ApiClient& client, const ApplyOptions& options) {
 void ExportPolicy(const ConnectionOptions& options) {
   using Remote = RuleSpec::Remote;
   ApiClient client(options);
-  ProjectPolicy policy =
-      ProjectPolicy::FetchSnapshot(client, [](const std::string&) { return true; }, ComputeDeadline(options));
+  ProjectPolicy policy = FetchWholePolicy(client, ComputeDeadline(options));
   GroupNames keys;
   const auto assign_keys = [&](Remote kind, const auto& groups) {
     std::map<std::string, int> key_counts = {{"", 1}};

@@ -122,6 +122,11 @@ class PolicyFetcher {
 
 }  // namespace
 
+void ThrowGroupsKeptChanging() {
+  throw CommandError(ExitCode::kFailure,
+                     "other clients kept changing the groups while they were read, until --timeout");
+}
+
 ProjectPolicy ProjectPolicy::Fetch(ApiClient& client, const std::function<bool(const std::string&)>& needs_contents) {
   PolicyFetcher fetcher(client, needs_contents);
   fetcher.Refresh();
@@ -138,10 +143,7 @@ ProjectPolicy ProjectPolicy::FetchSnapshot(ApiClient& client,
     } catch (const RefusedRequest& refusal) {
       if (refusal.status() != 404) throw;  // Otherwise a listed group or a page's marker has been deleted.
     }
-    if (!is_first_pass && BootClock::now() >= deadline) {
-      throw CommandError(ExitCode::kFailure,
-                         "other clients kept changing the groups while they were read, until --timeout");
-    }
+    if (!is_first_pass && BootClock::now() >= deadline) ThrowGroupsKeptChanging();
   }
 }
 

@@ -26,4 +26,6 @@ struct ProjectPolicy {
   std::vector<AddressGroupSpec> shared_groups;  // The operator's, without their addresses.
 };
 
+[[noreturn]] void ThrowGroupsKeptChanging();
+
 }  // namespace epochwall::client

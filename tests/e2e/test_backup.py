@@ -9,7 +9,7 @@ import pytest
 from support.cli import Cli
 from support.cluster import Cluster
 from support.connection import Connection
-from support.etcd import MEMBERS, copy_state, make_etcdctl_command, wait_for_switches
+from support.etcd import MEMBERS, copy_state, make_etcdctl_command, replace_every_etcd_disk, wait_for_switches
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -22,16 +22,6 @@ def list_network_names(cluster: Cluster) -> list[str]:
 
 def list_hosts(cluster: Cluster) -> dict[str, str]:
     return {host["host_id"]: host["tunnel_address"] for host in cluster.admin.call("GET", "/v1/hosts")["hosts"]}
-
-
-def replace_every_etcd_disk(cluster: Cluster) -> None:
-    """Leave the controllers stopped."""
-    members = cluster.get_node_names("etcd")
-    cluster.kill_nodes(*members, *cluster.get_node_names("controller"))
-    cluster.wipe_nodes(*members)
-    for name in members:
-        (cluster.directory / "nodes" / name / "bootstrap").touch()
-    cluster.start_nodes(*members)
 
 
 def test_restore_into_a_running_cluster_raises_the_generation(start_cluster: Callable[..., Cluster],

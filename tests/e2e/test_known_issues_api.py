@@ -33,3 +33,16 @@ def test_another_projects_epoch_stays_hidden_after_history_has_expired(start_clu
             ("PUT", f"/v2.0/networks/{network['id']}?fields=id", {"network": {"name": str(index)}})
             for network in networks])
     check_promise(project.request("GET", path).status == 404, "the epoch's hosts were counted")
+
+
+@known_issue
+def test_another_projects_use_of_a_deleted_id_blocks_no_rollback(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    project, neighbour = cluster.admin.create_project(), cluster.admin.create_project()
+    group = project.create_resource("address_group")
+    project.delete_resource("address_group", group["id"])
+    neighbour.request("POST", "/v2.0/address-groups", {"address_group": {"id": group["id"]}})
+
+    response = project.request("POST", "/v1/rollback", {"epoch": group["epoch"]})
+    check_promise(response.status != 409, "the rollback conflicts with the neighbour's group")
+    assert response.status == 200

@@ -1,7 +1,10 @@
 """The installed units under a running systemd, as docs/deployment.md describes them."""
 
+import fcntl
+import os
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,6 +12,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.known_issues import check_promise, intermittent_known_issue
 from support.network import PrivateNetwork
 from support.packets import ACK, SYN
 from support.programs import BUILD_DIRECTORY, run_epochwall
@@ -118,3 +122,25 @@ def test_units_restart_on_a_full_file_system(systemd: Systemd, operator: Cluster
     systemd.run("fallocate", "--length=4k", "/var/lib/epochwall/run/other.log")
     systemd.run("systemctl", "restart", *UNITS[1:])
     operator.wait_until_healthy(*NODES)
+
+
+@intermittent_known_issue
+def test_restart_during_an_upgrading_reload_does_not_time_out(systemd: Systemd, operator: Cluster,
+                                                              tmp_path: Path) -> None:
+    program, switch_unit = tmp_path / "root/local/bin/epochwall-switch", UNITS[-1]
+    pid_file = tmp_path / "root/var/lib/epochwall/run/switch-1.pid"
+    program.rename(program.with_suffix(".real"))
+    program.write_text('#!/bin/sh\nsleep 0.5\nexec "$0.real" "$@"\n')  # The successor starts after the lock below.
+    program.chmod(0o755)
+    write_time = pid_file.stat().st_mtime_ns
+    systemd.run("systemctl", "reload", "--no-block", switch_unit)
+    wait_until(lambda: pid_file.stat().st_mtime_ns != write_time, "the reload has checked that pid_file is writable")
+    with open(pid_file.with_name(".switch-1.pid.epochwall.tmp"), "a") as temporary_file:
+        os.fchmod(temporary_file.fileno(), 0o666)
+        fcntl.flock(temporary_file, fcntl.LOCK_EX)  # Blocks the successor's write, which prolongs the handover.
+        time.sleep(1.5)
+        systemd.run("systemctl", "restart", "--no-block", switch_unit)
+        time.sleep(0.2)
+    wait_until(lambda: "No jobs" in systemd.run("systemctl", "list-jobs"), "the restart has ended")
+    journal = systemd.run("journalctl", "--no-pager", "--unit", switch_unit)
+    check_promise("timed out" not in journal, "the successor got no signal until TimeoutStopSec")

@@ -92,6 +92,16 @@ def replace_state(cluster: Cluster, name: str, source: Path) -> None:
     shutil.copytree(source, get_state_directory(cluster, name), dirs_exist_ok=True)
 
 
+def replace_every_etcd_disk(cluster: Cluster) -> None:
+    """Leave the controllers stopped."""
+    members = cluster.get_node_names("etcd")
+    cluster.kill_nodes(*members, *cluster.get_node_names("controller"))
+    cluster.wipe_nodes(*members)
+    for name in members:
+        (cluster.directory / "nodes" / name / "bootstrap").touch()
+    cluster.start_nodes(*members)
+
+
 def wait_for_log(cluster: Cluster, name: str, text: str, count: int = 1) -> None:
     wait_until(lambda: cluster.read_log(name).count(text) >= count, f"{name} logs '{text}' {count} times")
 

@@ -8,6 +8,8 @@ class KnownIssue(AssertionError):
 
 
 known_issue = pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a known issue of README.md")
+# For a test that needs a race, and so may pass.
+intermittent_known_issue = pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a known issue of README.md")
 
 
 def check_promise(is_kept: bool, symptom: str) -> None:

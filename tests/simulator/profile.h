@@ -83,7 +83,7 @@ inline constexpr std::array kProfiles{
     MakeCollisionsProfile(),
     MakeWorkersProfile(),
     Profile{.name = "leases",
-            .min_required_share = 0.14,
+            .min_required_share = 0.16,
             .min_forbidden_share = 0.2,
             .fault_mix = FaultMix::kLeases,
             .idle_probability = 0,

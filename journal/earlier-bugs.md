@@ -55,7 +55,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | 211c4b3 | A cut-off former host may pass a new connection's segments on an old entry. | **Still looser,** rightly: other hosts admitted the connection, and a segment does not show which one it is in. Eight cases bound the excuse. |
 | d5a3b25 | An entry that expires at its lookup counts as none. A former host may delete an entry for a SYN-ACK that it got. | **Still looser,** rightly: the first is limit 2, and that host cannot know of the later handshake. Each has a scenario test. |
 | a17508f, 5daa639 | A packet is required only if lost messages and pauses left time. A preload may stall. | **Still looser.** The first is right, since no deadline survives arbitrary loss. The second excuses K19's open part, and must go when that is fixed. |
-| d18b831, 0560c70 | The least share of required packets fell from 16% to 14% in `leases`, and to 15% in `recovery`. | **Restored** for `leases`, whose seeds in CI require 24.5%. **Still looser** for `recovery`. |
+| d18b831, 0560c70 | The least share of required packets fell from 16% to 14% in `leases`, and to 15% in `recovery`. | **Restored.** CI's seeds require 24.5% in `leases`, and 18.5 to 19.2% in `recovery` and the two profiles derived from it. |
 | 4cea157 | Two tests of the benchmark have an outage of 2.5 s. | **As strict.** They need a loss to report, and their assertions are the same. |
 | 843bec2 | A switch is paused between two renewals. | **As strict** since 3938a7b, whose `PausedRenewalTest` has the original timing. |
 | 2683b1a | The flood test sends until a socket overflows. | **As strict.** It now also proves the overflow. |

@@ -44,7 +44,7 @@ struct Profile {
 };
 
 inline constexpr Profile kRecoveryProfile{.name = "recovery",
-                                          .min_required_share = 0.15,
+                                          .min_required_share = 0.16,
                                           .min_forbidden_share = 0.29,
                                           .min_restored_share = 0.085,
                                           .fault_mix = FaultMix::kRecovery,

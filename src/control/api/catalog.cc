@@ -123,7 +123,10 @@ void Catalog::VisitPolicyRowsFrom(std::string_view first_key, RowVisitor visit) 
   };
   VisitRowsFrom(first_key, visit_until_history);
   if (has_reached_history) VisitRowsFrom(MakeKey(RowType::kIdempotency, UINT64_MAX, UINT64_MAX), visit_until_history);
-  if (continues) state_->store.GetRetainedRows(RowType::kIdempotency).VisitTagsFrom(first_key, visit);
+  if (!continues) return;
+  const RetainedRows& generated_keys =
+      state_->store.GetRetainedRows(RowType::kIdempotency, /*are_generated_keys=*/true);
+  state_->store.GetRetainedRows(RowType::kIdempotency).VisitTagsFrom(first_key, visit, generated_keys);
 }
 
 void Catalog::DeferHistory(Epoch last_epoch) { state_->database.tables().deferred_history().emplace(last_epoch); }

@@ -39,9 +39,11 @@ namespace epochwall::api {
 inline constexpr size_t kMaxChangeBytes = 8 << 20;
 // Of the resources and addresses that one epoch removes from a project.
 inline constexpr size_t kMaxRemovedBytes = 4 << 20;
-// A rollback has this multiple of both limits, so that it can undo any one epoch. It logs the rows and deltas of what
-// a deletion logged only in the history.
-inline constexpr size_t kRollbackSizeFactor = 2;
+// Of the resources and addresses that a rollback changes, before plus after. That sum is the same for its inverse, and
+// smaller for any other write, so every epoch can be undone.
+inline constexpr size_t kMaxRollbackBytes = kMaxChangeBytes;
+// A rollback logs what it restores in the history, the rows, the deltas and its stored response.
+inline constexpr size_t kMaxRollbackRecordBytes = 4 * kMaxRollbackBytes;
 
 using ResourceKind = proto::Resource::KindCase;
 

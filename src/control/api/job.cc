@@ -97,8 +97,12 @@ void Job::StartWrite(const RequestTime& time, const std::vector<LockId>& locks) 
                             ToUnixSeconds(time.wall), state_->log_clock.Read(*store_, time.monotonic)});
   // A retry is answered before these limits apply: a 429 would claim that the write had no effect.
   try {
-    if (request_.deletion_phase == DeletionPhase::kAtomic) Admit(time.monotonic);
-    if (request_.headers.contains("idempotency-key")) CheckRetentionCapacity(*edit_, kIdempotencyRetention);
+    if (request_.deletion_phase == DeletionPhase::kAtomic && !request_.headers.contains(kAdmittedHeader)) {
+      Admit(time.monotonic);
+    }
+    if (request_.headers.contains("idempotency-key")) {
+      CheckRetentionCapacity(*edit_, HasGeneratedKey(request_) ? kGeneratedKeyRetention : kIdempotencyRetention);
+    }
   } catch (const ApiError& error) {
     refusal_ = error;
   }
@@ -147,6 +151,13 @@ void Job::RunWrite() {
   try {
     PrepareWrite(call, key ? &*key : nullptr);
   } catch (const ApiError& error) {
+    if (request_.deletion_phase == DeletionPhase::kAfterFirstStep && IsFinalRefusal(error.status)) {
+      // A 4xx, whether replayed or from a new execution, would deny the effect of the earlier steps.
+      return RespondWithoutChange(MakeErrorResponse(
+          503, "DeletionInterrupted",
+          fmt::format("The deletion stopped after a part of the resource; repeat it as a new request. {}",
+                      error.what())));
+    }
     // No later state lets this token make a request that got a 403, but another token may.
     if (!IsFinalRefusal(error.status) || error.status == 403 || request_.StartsDeletionInSteps(error.status)) throw;
     RespondWithoutChange(error.MakeResponse());

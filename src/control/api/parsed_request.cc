@@ -55,9 +55,7 @@ bool IsKeyedWrite(const HttpRequest& request) {
   return !IsReadRequest(request) && request.headers.contains("idempotency-key");
 }
 
-bool MayBeClientRetry(const HttpRequest& request) {
-  return IsKeyedWrite(request) && !request.headers.contains(kGeneratedKeyHeader);
-}
+bool MayBeClientRetry(const HttpRequest& request) { return IsKeyedWrite(request) && !HasGeneratedKey(request); }
 
 ParsedRequest::ParsedRequest(HttpRequest request)
     : HttpRequest(std::move(request)), token_digest_(ComputeSha256(GetSecret(*this))) {}

@@ -15,16 +15,19 @@ inline constexpr size_t kMaxRequestBodyBytes = 8 << 20;
 
 // Marks an Idempotency-Key that a controller has added, and of which only that controller makes copies.
 inline constexpr const char* kGeneratedKeyHeader = "x-epochwall-generated-key";
+// Marks the second attempt of a write whose first one has passed the rate limit. No HTTP client can send this name.
+inline constexpr const char* kAdmittedHeader = ":admitted";
 
 // True if `request` cannot change anything. That includes a login.
 bool IsReadRequest(const HttpRequest& request);
 bool IsKeyedWrite(const HttpRequest& request);
+inline bool HasGeneratedKey(const HttpRequest& request) { return request.headers.contains(kGeneratedKeyHeader); }
 // True for a write with its client's Idempotency-Key. No controller knows whether an earlier copy was executed.
 bool MayBeClientRetry(const HttpRequest& request);
 
 // A DELETE is first tried under one epoch. If what depends on its resource is too large for that, the sequencer
 // executes it repeatedly, and each step deletes a part of the dependent resources.
-enum class DeletionPhase { kAtomic, kInSteps };
+enum class DeletionPhase { kAtomic, kInSteps, kAfterFirstStep };
 
 // Answers ParsedRequest::is_key_lookup if no response is stored. Clients never see this status.
 inline constexpr int kUnusedKeyStatus = 100;

@@ -1,6 +1,7 @@
 #include "control/api/prepared_write.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/io/coded_stream.h>
 
 #include "control/api/delta_builder.h"
 #include "control/api/history/changes.h"
@@ -50,8 +51,25 @@ size_t CountRemovedBytes(const proto::HistoryEntry& entry) {
   return byte_count;
 }
 
+// Omits the fields that a rollback advances, so that an entry and its inverse have the same count.
+size_t CountChangedBytes(const proto::HistoryEntry& entry) {
+  using google::protobuf::io::CodedOutputStream;
+  size_t byte_count = 0;
+  for (const proto::ResourceChange& change : entry.changes()) {
+    byte_count += change.added_members().size() + change.removed_members().size();
+    for (const Resource* resource : {&change.before(), &change.after()}) {
+      if (resource->number() == 0) continue;
+      byte_count += resource->ByteSizeLong() - CodedOutputStream::VarintSize64(resource->epoch()) -
+                    CodedOutputStream::VarintSize64(resource->revision_number());
+    }
+  }
+  return byte_count;
+}
+
 void ExpireKeysAndStoreClock(Edit& edit) {
-  ExpireRows(edit, kIdempotencyRetention, {ToNumber(edit.GetCaller().tenant)});
+  const std::vector<uint64_t> projects = {ToNumber(edit.GetCaller().tenant)};
+  ExpireRows(edit, kIdempotencyRetention, projects);
+  ExpireRows(edit, kGeneratedKeyRetention, projects);
   edit.SetRow(MakeKey(RowType::kLogClock), edit.GetLogClock().SerializeAsString());
 }
 
@@ -93,28 +111,33 @@ PreparedWrite::PreparedWrite(const Router& router, Edit& edit, const EpochPlaceh
   }
   std::ranges::copy_if(changes, std::back_inserter(placement_changes_),
                        std::bind_front(AffectsPlacement, std::cref(edit)));
-  size_t removed_bytes = 0;
+  const bool is_rollback = call.HasPath({"v1", "rollback"});
+  size_t resource_bytes = 0;
   for (const auto& [project, entry] : BuildHistoryEntries(edit.GetCaller(), call, std::move(changes))) {
-    removed_bytes = std::max(removed_bytes, CountRemovedBytes(entry));
+    resource_bytes = std::max(resource_bytes, is_rollback ? CountChangedBytes(entry) : CountRemovedBytes(entry));
     history_entries_[project] = placeholder.MakeMessageTemplate(entry.SerializeAsString());
   }
   AddRows(edit.GetStore(), edit.GetUndoLog(), record_);
-  CheckRecordSize(call.HasPath({"v1", "rollback"}), removed_bytes);
+  CheckRecordSize(is_rollback, resource_bytes);
 }
 
-void PreparedWrite::CheckRecordSize(bool is_rollback, size_t removed_bytes) const {
+void PreparedWrite::CheckRecordSize(bool is_rollback, size_t resource_bytes) const {
   size_t record_bytes = record_.ByteSizeLong() + kCommitBytes;
   for (const auto& [project, entry] : history_entries_) record_bytes += entry.bytes.size() + kRetainedRowOverheadBytes;
   if (key_ != nullptr) record_bytes += idempotency_entry_.bytes.size() + kRetainedRowOverheadBytes;
   const auto check_limit = [&](std::string_view verb, size_t byte_count, size_t limit) {
-    if (is_rollback) limit *= kRollbackSizeFactor;
     if (byte_count <= limit) return;
     ThrowTooLarge(fmt::format("The change {} {} bytes, too many for one epoch, whose limit is {}; {}.", verb,
                               byte_count, limit,
                               is_rollback ? "roll back to a later epoch first" : "make it in several steps"));
   };
-  check_limit("logs", record_bytes, kMaxChangeBytes);
-  check_limit("removes", removed_bytes, kMaxRemovedBytes);
+  if (is_rollback) {
+    check_limit("replaces", resource_bytes, kMaxRollbackBytes);
+    check_limit("logs", record_bytes, kMaxRollbackRecordBytes);
+  } else {
+    check_limit("logs", record_bytes, kMaxChangeBytes);
+    check_limit("removes", resource_bytes, kMaxRemovedBytes);
+  }
 }
 
 std::vector<std::string> PreparedWrite::ExtractParts(size_t part_bytes) {

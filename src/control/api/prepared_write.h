@@ -23,7 +23,7 @@ class PreparedWrite {
   Deltas TakeDeltas() { return std::move(*record_.mutable_deltas()); }
 
  private:
-  void CheckRecordSize(bool is_rollback, size_t removed_bytes) const;
+  void CheckRecordSize(bool is_rollback, size_t resource_bytes) const;
 
   Edit& edit_;
   const EpochPlaceholder& placeholder_;

@@ -19,9 +19,8 @@ bool CanPrecedeKeyLookup(int status) {
   return (status / 100 == 4 && !api::IsFinalRefusal(status)) || status == sequencer::kUnavailableStatus;
 }
 
-bool HasGeneratedKey(const HttpRequest& request) { return request.headers.contains(api::kGeneratedKeyHeader); }
-
-SharedRequest CopyWithoutKey(HttpRequest request) {
+SharedRequest CopyWithoutKey(HttpRequest request, bool is_admitted) {
+  if (is_admitted) request.headers[api::kAdmittedHeader] = "true";
   request.headers.erase("idempotency-key");
   request.headers.erase(api::kGeneratedKeyHeader);
   return std::make_shared<api::ParsedRequest>(std::move(request));
@@ -68,9 +67,11 @@ void RequestRouter::Dispatch(RoutedRequest routed) {
 void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) {
   const Instant now = BootClock::now();
   // The stored response counts toward limits that must not apply to a client that sent no key.
-  if (HasGeneratedKey(*routed.request) &&
+  if (api::HasGeneratedKey(*routed.request) &&
       (response.status == 413 || (response.status == 429 && !routed.may_have_effect))) {
-    return Dispatch({CopyWithoutKey(*routed.request), std::move(routed.respond), routed.deadline});
+    // The cost of the attempt that got the 413 may have exhausted edits_per_second.
+    return Dispatch({CopyWithoutKey(*routed.request, /*is_admitted=*/response.status == 413), std::move(routed.respond),
+                     routed.deadline});
   }
   const bool had_no_effect = response.status == sequencer::kNotActiveStatus;
   const bool is_unknown = response.status == 0 || response.status == sequencer::kUnavailableStatus;
@@ -85,7 +86,7 @@ void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) 
     response = sequencer::MakeUnavailableResponse(now < routed.deadline ? "" : log_.DescribeProblem(now),
                                                   routed.may_have_effect || api::MayBeClientRetry(*routed.request));
   }
-  if (HasGeneratedKey(*routed.request)) response.headers.erase("Idempotent-Replayed");
+  if (api::HasGeneratedKey(*routed.request)) response.headers.erase("Idempotent-Replayed");
   // A client that follows this saves a round trip.
   if (const auto peer = peers_.find(log_.GetActiveController()); peer != peers_.end() && response.status < 500) {
     response.headers.emplace("X-Epochwall-Active-Url", peer->second.api_url);

@@ -264,6 +264,19 @@ TEST_F(LargeDeletionTest, RefusalOfALaterStepIsNoClientError) {
   EXPECT_EQ(CountRules("allow") + CountRules("deny"), kRuleCount);
 }
 
+TEST_F(LargeDeletionTest, RefusalOfALaterStepIsNotReplayedAsAClientError) {
+  CreateLargeGroup();
+  const Epoch epoch = GetHead().epoch();
+  const HttpHeaders headers = {{"if-match", fmt::format("revision_number={}", 1 + kRuleCount / 2)},
+                               {"idempotency-key", "key"}};
+  const PendingResponse deletion = SubmitAsProject("DELETE /v2.0/security-groups/$1", headers);
+  RunUntilPartsAreStored();
+  EXPECT_EQ(Send(fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch)).status, 200);
+  EXPECT_EQ(WaitForResponse(deletion).status, 503);
+  EXPECT_EQ(Send("DELETE /v2.0/security-groups/$1", headers).status, 503);
+  EXPECT_EQ(CountRules("allow") + CountRules("deny"), kRuleCount);
+}
+
 TEST_F(LargeDeletionTest, NoPortJoinsAPartlyDeletedGroup) {
   CreateLargeGroup();
   Send(R"(POST /v2.0/networks {"network": {"id": "$3"}})");

@@ -143,7 +143,7 @@ Sequencer::Responder Sequencer::ChainDeletionStep(const api::RequestTime& time,
   if (!has_deleted_part && !request->StartsDeletionInSteps(expected_status)) return respond;
   return [=, this](Instant now, HttpResponse response) {
     if (response.status != expected_status) return respond(now, std::move(response));  // It has not committed.
-    request->deletion_phase = api::DeletionPhase::kInSteps;
+    request->deletion_phase = has_deleted_part ? api::DeletionPhase::kAfterFirstStep : api::DeletionPhase::kInSteps;
     Submit(AdvanceTime(time, now), request, [=](Instant end, HttpResponse result) {
       // Any other error would claim that the request had no effect.
       respond(end, has_deleted_part && result.status >= 400 ? MakeInterruptedDeletionResponse() : std::move(result));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/crypto.h"
+#include "control/api/parsed_request.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/field_reader.h"
 
@@ -42,6 +43,7 @@ std::optional<IdempotencyKey> IdempotencyKey::FromRequest(const HttpRequest& req
   }
   IdempotencyKey key;
   key.key_ = header->second;
+  key.is_generated_ = HasGeneratedKey(request);
   key.key_digest_ = ComputeSha256(key.key_).substr(0, kDigestBytes);
   key.request_digest_ =
       ComputeSha256(fmt::format("{} {}\n{}", request.method, request.target, request.body)).substr(0, kDigestBytes);
@@ -96,7 +98,7 @@ std::string IdempotencyKey::EncodeEntry(const Caller& caller, proto::WriteResult
 
 void IdempotencyKey::StoreEntry(Edit& edit, std::string entry) const {
   edit.AddRetainedRow(RowType::kIdempotency, ToNumber(edit.GetCaller().tenant), ReadNumber(key_digest_),
-                      std::move(entry));
+                      std::move(entry), is_generated_);
 }
 
 void IdempotencyKey::StoreResponse(Edit& edit, const HttpResponse& response) const {
@@ -104,7 +106,7 @@ void IdempotencyKey::StoreResponse(Edit& edit, const HttpResponse& response) con
   const Epoch epoch = header == response.headers.end() ? 0 : std::stoull(header->second);
   edit.AddRetainedRow(RowType::kIdempotency, ToNumber(edit.GetCaller().tenant),
                       response.status >= 400 ? refusal_tag_ : ReadNumber(key_digest_),
-                      MakeEntry(MakeRenderedResult(epoch, response)).SerializeAsString());
+                      MakeEntry(MakeRenderedResult(epoch, response)).SerializeAsString(), is_generated_);
 }
 
 }  // namespace epochwall::api

@@ -32,6 +32,7 @@ class IdempotencyKey {
   std::string key_;
   std::string key_digest_;
   std::string request_digest_;
+  bool is_generated_ = false;
   uint64_t refusal_tag_ = 0;  // Also depends on the request, so a refusal leaves the key free for a corrected one.
 };
 

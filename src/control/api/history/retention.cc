@@ -17,9 +17,14 @@ constexpr int kRowsPerBurstEdit = 32'768;
 // A project that holds less is never refused because of its neighbours' rows.
 constexpr int64_t kReservedProjectBytes = 1 << 20;
 
+const RetainedRows& GetRows(const Edit& edit, const RetentionPolicy& policy) {
+  return edit.GetStore().GetRetainedRows(policy.type, policy.is_for_generated_keys);
+}
+
 // Returns the project's oldest row if it has reached `min_age` and an earlier edit wrote it, or null.
-const RetainedRow* FindExpirableRow(const Edit& edit, RowType type, uint64_t project, Duration min_age) {
-  const RetainedRow* row = edit.GetStore().GetRetainedRows(type).FindOldest(project);
+const RetainedRow* FindExpirableRow(const Edit& edit, const RetentionPolicy& policy, uint64_t project,
+                                    Duration min_age) {
+  const RetainedRow* row = GetRows(edit, policy).FindOldest(project);
   return row != nullptr && row->key.epoch != edit.GetEpoch() && ComputeAge(edit.GetLogClock(), row->key) >= min_age
              ? row
              : nullptr;
@@ -27,8 +32,7 @@ const RetainedRow* FindExpirableRow(const Edit& edit, RowType type, uint64_t pro
 
 class Expiry {
  public:
-  Expiry(Edit& edit, const RetentionPolicy& policy)
-      : edit_(edit), policy_(policy), rows_(edit.GetStore().GetRetainedRows(policy.type)) {}
+  Expiry(Edit& edit, const RetentionPolicy& policy) : edit_(edit), policy_(policy), rows_(GetRows(edit, policy)) {}
 
   void EnforceProjectLimit(uint64_t project) {
     while (ExpireForSize(project, rows_.GetProjectBytes(project), &SizeLimits::project_bytes)) {
@@ -81,7 +85,7 @@ class Expiry {
   }
 
   bool ExpireOldestRow(uint64_t project, Duration min_age) {
-    const RetainedRow* row = FindExpirableRow(edit_, policy_.type, project, min_age);
+    const RetainedRow* row = FindExpirableRow(edit_, policy_, project, min_age);
     if (row == nullptr) return false;
     newest_expired_[project] = row->key.epoch;
     edit_.SetRow(row->key.Encode(), std::nullopt);
@@ -100,11 +104,11 @@ class Expiry {
 
 void CheckRetentionCapacity(const Edit& edit, const RetentionPolicy& policy) {
   const uint64_t project = ToNumber(edit.GetCaller().tenant);
-  const RetainedRows& rows = edit.GetStore().GetRetainedRows(policy.type);
+  const RetainedRows& rows = GetRows(edit, policy);
   const bool is_full = rows.GetTotalBytes() > policy.burst_limits.total_bytes &&
-                       !FindExpirableRow(edit, policy.type, rows.FindOldestProject(), kProtectedAge);
+                       !FindExpirableRow(edit, policy, rows.FindOldestProject(), kProtectedAge);
   const int64_t limit = is_full ? kReservedProjectBytes : policy.burst_limits.project_bytes;
-  if (rows.GetProjectBytes(project) <= limit || FindExpirableRow(edit, policy.type, project, kProtectedAge)) return;
+  if (rows.GetProjectBytes(project) <= limit || FindExpirableRow(edit, policy, project, kProtectedAge)) return;
   throw ApiError(429, "RateLimitExceeded",
                  fmt::format("The project's writes of the last {} s have stored {} bytes for retries; the limit is {}.",
                              ToSeconds(kProtectedAge), rows.GetProjectBytes(project), limit));

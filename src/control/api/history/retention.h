@@ -24,6 +24,7 @@ struct RetentionPolicy {
   SizeLimits burst_limits;
   // Past `burst_limits`: whether younger rows expire too. If not, CheckRetentionCapacity() refuses new rows.
   bool expires_protected_rows;
+  bool is_for_generated_keys = false;
 };
 
 // A client may be about to retry or roll back a younger write.
@@ -34,6 +35,13 @@ inline constexpr RetentionPolicy kHistoryRetention = {
 // and 12,000 in all.
 inline constexpr RetentionPolicy kIdempotencyRetention = {
     RowType::kIdempotency, 1h, {8 << 20, 32 << 20}, {128 << 20, 320 << 20}, false};
+// Keys that controllers generate have limits of their own, so that they neither expire nor block the clients' keys.
+inline constexpr RetentionPolicy kGeneratedKeyRetention = {.type = RowType::kIdempotency,
+                                                           .max_age = 1h,
+                                                           .usual_limits = {2 << 20, 8 << 20},
+                                                           .burst_limits = {32 << 20, 64 << 20},
+                                                           .expires_protected_rows = false,
+                                                           .is_for_generated_keys = true};
 
 // Throws a 429 if the caller's project is past the burst limits and none of its rows can expire.
 void CheckRetentionCapacity(const Edit& edit, const RetentionPolicy& policy);

@@ -10,7 +10,9 @@ constexpr const char* kCreateNetwork = R"(POST /v2.0/networks {"network": {}})";
 class RetentionTest : public testing::Test {
  protected:
   Execution Execute(Catalog& catalog, const std::string& token, std::string_view text, const std::string& key) {
-    Execution execution = catalog.Execute(MakeTestRequest(token, text, {{"idempotency-key", key}}), time_);
+    HttpHeaders headers = {{"idempotency-key", key}};
+    if (key.starts_with("generated")) headers[kGeneratedKeyHeader] = "true";
+    Execution execution = catalog.Execute(MakeTestRequest(token, text, headers), time_);
     catalog.Confirm(execution.epoch);
     return execution;
   }
@@ -123,6 +125,54 @@ TEST_F(RetentionTest, PastTheBurstLimitNewKeysAreRefusedAndNoYoungKeyIsLost) {
   EXPECT_EQ(Send(quiet_token, kCreateNetwork).status, 201);
   time_.monotonic += kProtectedAge;
   EXPECT_EQ(Send(kTestAdminToken, large_write).status, 200);
+}
+
+TEST_F(RetentionTest, GeneratedKeysNeitherBlockNorExpireAClientsKeys) {
+  ASSERT_FALSE(IsReplayed("key"));
+  ASSERT_FALSE(IsReplayed("generated"));
+  const std::string large_write = PrepareLargeWrite(kTestAdminToken, "$1");
+  int status = 0;
+  for (int count = 0; count < 50 && status != 429; ++count) {
+    status = Execute(catalog_, kTestAdminToken, large_write, fmt::format("generated-{}", count)).response.status;
+  }
+  EXPECT_EQ(status, 429);
+  EXPECT_EQ(Send(kTestAdminToken, kCreateNetwork).status, 201);
+  EXPECT_TRUE(IsReplayed("generated"));
+  time_.monotonic += kProtectedAge;
+  EXPECT_TRUE(IsReplayed("key"));
+  EXPECT_FALSE(IsReplayed("generated"));
+}
+
+TEST_F(RetentionTest, DeferredHistoryKeepsAClientsKeyThatPrecedesAnExpiredGeneratedKey) {
+  const std::string large_write = PrepareLargeWrite(kTestAdminToken, "$1");
+  Execute(catalog_, kTestAdminToken, large_write, "generated-large");
+  for (const char* key : {"first", "generated", "last"}) Execute(catalog_, kTestAdminToken, kCreateNetwork, key);
+  std::vector<std::string> keys;
+  catalog_.VisitRowsFrom("", [&](std::string_view key, std::string_view) {
+    keys.emplace_back(key);
+    return true;
+  });
+  EXPECT_TRUE(std::ranges::is_sorted(keys));
+  EXPECT_EQ(keys.size(), catalog_.GetRowCount());
+
+  const RowMap old_rows = CopyRows(catalog_);
+  Catalog standby(MakeTestOptions("standby"));
+  standby.DeferHistory(catalog_.GetHeadEpoch());
+  catalog_.VisitPolicyRowsFrom("", [&](std::string_view key, std::string_view value) {
+    standby.LoadRow(key, value);
+    return true;
+  });
+  standby.FinishLoading(catalog_.GetHeadEpoch());
+  time_.monotonic += kProtectedAge;
+  standby.Apply(Execute(catalog_, kTestAdminToken, kCreateNetwork, "expires generated-large").record.value());
+  for (const char* key : {"first", "generated", "last"}) {
+    EXPECT_EQ(Execute(standby, kTestAdminToken, kCreateNetwork, key).outcome, Execution::Outcome::kNeedsHistory);
+  }
+  for (const auto& [key, value] : old_rows) {
+    if (IsImmutableRow(key)) standby.LoadHistoryRow(key, value);
+  }
+  standby.FinishLoadingHistory();
+  EXPECT_TRUE(CopyRows(standby) == CopyRows(catalog_));
 }
 
 // The busy project is the largest by the time that the others' keys may expire.

@@ -73,13 +73,18 @@ bool RevertChange(Edit& edit, const NetChange& net) {
 void CheckConsistency(const View& view, const proto::ResourceChange& change) {
   const RowStore& store = view.GetStore();
   const Resource& subject = GetSubject(change);
-  if (!change.has_before()) {
+  if (!change.has_before() || change.before().deletion_revision() != 0) {
     uint64_t user = view.GetIndex().FindFirst(Index::kReference, subject.number(), Resource::kPort);
-    if (user == 0) user = view.GetIndex().FindFirst(Index::kRemote, subject.number(), 0);
-    if (user == 0) return;
-    const Resource dependent = store.GetResource(user);
-    ThrowConflict(subject, fmt::format("did not exist then, and is in use by {} {}",
-                                       GetNames(dependent.kind_case()).singular, Quote(dependent.id())));
+    // The rules that name a partly deleted security group belong to its remainder.
+    if (user == 0 && !change.before().has_security_group()) {
+      user = view.GetIndex().FindFirst(Index::kRemote, subject.number(), 0);
+    }
+    if (user != 0) {
+      const Resource dependent = store.GetResource(user);
+      ThrowConflict(subject, fmt::format("{} then, and is in use by {} {}",
+                                         change.has_before() ? "was partly deleted" : "did not exist",
+                                         GetNames(dependent.kind_case()).singular, Quote(dependent.id())));
+    }
   }
   if (change.has_after()) return;
   for (const uint64_t number : view.GetIndex().List(Index::kId, subject.kind_case(), HashText(subject.id()))) {
@@ -87,9 +92,12 @@ void CheckConsistency(const View& view, const proto::ResourceChange& change) {
     ThrowConflict(subject, "cannot be restored, because its id is no longer available");
   }
   const uint64_t remote = GetRemoteNumber(subject.rule().rule());
-  if (remote != 0 && !store.FindResource(remote)) {
+  if (remote == 0) return;
+  const std::optional<Resource> remote_group = store.FindResource(remote);
+  if (!remote_group) {
     ThrowConflict(subject, fmt::format("refers to the deleted shared address group {}", subject.rule().remote_id()));
   }
+  if (remote_group->has_address_group()) RefuseIfPartlyDeleted(*remote_group);
 }
 
 proto::ResourceChange InvertSummary(const proto::ResourceChange& change) {

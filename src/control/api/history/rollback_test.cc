@@ -52,6 +52,58 @@ TEST_F(LargeRollbackTest, TheDeletionOfTheLargestAddressGroupIsUndone) {
   EXPECT_EQ(Call("GET /v2.0/address-groups/$1?fields=address_count"), R"({"address_group":{"address_count":200000}})");
 }
 
+TEST_F(LargeRollbackTest, ARollbackThatRemovesSevenMegabytesIsUndone) {
+  std::vector<Epoch> epochs;
+  for (int group = 0; group < 8; ++group) {
+    json::array addresses;
+    for (int index = 0; index < 60'000; ++index) addresses.emplace_back(fmt::format("fd00:{}::{:x}", group, index));
+    Call("POST /v2.0/address-groups?fields=id " +
+         serialize(json::object{{"address_group", {{"addresses", addresses}}}}));
+    epochs.push_back(catalog.GetHeadEpoch());
+  }
+  const std::string list = "GET /v2.0/address-groups?fields=id&fields=address_count";
+  const std::string expected = Call(list);
+  Call(FormatRollback(epochs.front()));
+  EXPECT_NE(Call(list), expected);
+  Call(FormatRollback(epochs.back()));
+  EXPECT_EQ(Call(list), expected);
+}
+
+TEST_F(LargeRollbackTest, NoRuleNamesTheRemainderOfASharedGroup) {
+  const auto send = [&](const std::string& token, const std::string& text) {
+    return catalog.Execute(MakeTestRequest(token, text), MakeTestTime({})).response;
+  };
+  const std::string token =
+      ReadResponseText(send(kTestAdminToken, R"(POST /v1/projects {"project": {"name": "a"}})"), "/project/token");
+  Call(R"(PUT /v2.0/quotas/operator {"quota": {"addresses_per_address_group": -1}})");
+  Call(R"(POST /v2.0/address-groups {"address_group": {"id": "$1", "shared": true}})");
+  for (int batch = 0; batch < 4; ++batch) {
+    json::array addresses;
+    for (int index = 0; index < 65'000; ++index) addresses.emplace_back(fmt::format("fd00:{}::{:x}", batch, index));
+    Call("PUT /v2.0/address-groups/$1/add_addresses?fields=id " + serialize(json::object{{"addresses", addresses}}));
+  }
+  send(token, R"(POST /v2.0/security-groups {"security_group": {"id": "$2"}})");
+  send(token, R"(POST /v2.0/security-group-rules {"security_group_rule":
+      {"id": "$3", "security_group_id": "$2", "direction": "ingress", "remote_address_group_id": "$1"}})");
+  const Epoch rule_epoch = catalog.GetHeadEpoch();
+  ASSERT_EQ(send(token, "DELETE /v2.0/security-group-rules/$3").status, 204);
+
+  ParsedRequest deletion(MakeTestRequest(kTestAdminToken, "DELETE /v2.0/address-groups/$1"));
+  deletion.deletion_phase = DeletionPhase::kInSteps;
+  Job first_step(catalog, deletion, MakeTestTime({}), {.is_background = true});
+  first_step.Run();
+  EXPECT_EQ(catalog.Execute(MakeTestRequest(token, FormatRollback(rule_epoch)), MakeTestTime({}), {.is_dry_run = true})
+                .outcome,
+            Execution::Outcome::kLocked);
+  ASSERT_TRUE(first_step.Finish(MakeTestTime({}).monotonic).needs_another_step);
+  const Epoch remainder_epoch = catalog.GetHeadEpoch();
+  EXPECT_THAT(send(token, FormatRollback(rule_epoch)), IsError(409, "DeletionInProgress"));
+
+  Call(FormatRollback(rule_epoch));
+  EXPECT_EQ(send(token, FormatRollback(rule_epoch)).status, 200);
+  EXPECT_THAT(send(kTestAdminToken, FormatRollback(remainder_epoch)), IsError(409, "was partly deleted then"));
+}
+
 TEST_F(RollbackTest, NoCountGrowsPastItsQuota) {
   Create("address_group", R"("id": "$20", "addresses": ["10.0.0.1", "10.0.0.2"])");
   const Epoch epoch = GetHead();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <exception>
+#include <tuple>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
@@ -23,20 +24,23 @@ class DeferredHistory {
       tags_.emplace(ReadNumber(key, 1), ReadNumber(value, offset));
     }
   }
-  // A replayed record has deleted the row, and so all of the project's older ones.
-  void NoteExpiry(const RetainedKey& key) { expired_epochs_[{key.type, key.project}] = key.epoch; }
+  // A replayed record has deleted the row, and so all of the project's older ones under the same retention policy.
+  void NoteExpiry(const RetainedKey& key) { expired_epochs_[GetQueueId(key)] = key.epoch; }
 
   bool MayHaveTag(uint64_t project, uint64_t tag) const { return tags_.contains({project, tag}); }
   bool MayHaveEpoch(Epoch epoch) const { return epoch <= last_epoch_; }
   bool MayHaveRow(const RetainedKey& key) const {
-    const auto expired = expired_epochs_.find({key.type, key.project});
+    const auto expired = expired_epochs_.find(GetQueueId(key));
     return MayHaveEpoch(key.epoch) && (expired == expired_epochs_.end() || key.epoch > expired->second);
   }
 
  private:
+  using QueueId = std::tuple<RowType, bool, uint64_t>;
+  static QueueId GetQueueId(const RetainedKey& key) { return {key.type, key.IsGeneratedKey(), key.project}; }
+
   Epoch last_epoch_;
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> tags_;  // With their projects.
-  absl::flat_hash_map<std::pair<RowType, uint64_t>, Epoch> expired_epochs_;
+  absl::flat_hash_map<QueueId, Epoch> expired_epochs_;
 };
 
 }  // namespace epochwall::api

@@ -74,9 +74,9 @@ void Edit::SetRow(std::string key, RowValue value) {
   undo_log_.push_back({std::move(key), std::move(previous)});
 }
 
-void Edit::AddRetainedRow(RowType type, uint64_t project, uint64_t tag, std::string value) {
-  SetRow(RetainedKey{type, project, stamp_.epoch, stamp_.time, tag, stamp_.log_clock.time_ms()}.Encode(),
-         std::move(value));
+void Edit::AddRetainedRow(RowType type, uint64_t project, uint64_t tag, std::string value, bool is_generated_key) {
+  const int64_t time = is_generated_key ? RetainedKey::kGeneratedKeyMarker : stamp_.time;
+  SetRow(RetainedKey{type, project, stamp_.epoch, time, tag, stamp_.log_clock.time_ms()}.Encode(), std::move(value));
 }
 
 void Edit::SkipNumbersBelow(uint64_t number) { next_number_ = std::max(next_number_, number); }

@@ -60,7 +60,7 @@ class Edit : public View {
   void Delete(uint64_t number);
   void SetRow(std::string key, RowValue value);
   // Adds a row that expires, dated by this edit.
-  void AddRetainedRow(RowType type, uint64_t project, uint64_t tag, std::string value);
+  void AddRetainedRow(RowType type, uint64_t project, uint64_t tag, std::string value, bool is_generated_key = false);
   // Makes all later numbers at least `number`.
   void SkipNumbersBelow(uint64_t number);
 

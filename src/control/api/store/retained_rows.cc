@@ -98,32 +98,77 @@ const RetainedRow* RetainedRows::FindByTag(uint64_t project, uint64_t tag) const
   return entry == epochs.end() ? nullptr : Find(project, entry->second);
 }
 
-bool RetainedRows::VisitFrom(std::string_view first_key, RowVisitor visit) const {
-  const auto is_before = [&](const RetainedRow& row) { return row.key.Encode() < first_key; };
-  auto entry =
-      std::ranges::partition_point(projects_, [&](const auto& other) { return is_before(other.second->rows.back()); });
-  for (bool is_first = true; entry != projects_.end(); ++entry, is_first = false) {
-    const Queue& rows = entry->second->rows;
-    for (auto row = is_first ? std::ranges::partition_point(rows, is_before) : rows.begin(); row != rows.end(); ++row) {
-      if (!visit(row->key.Encode(), row->value)) return false;
+// Iterates over the union of two sets of rows, by project and epoch.
+class RetainedRows::MergeCursor {
+ public:
+  using Predicate = absl::FunctionRef<bool(const RetainedRow&)>;
+
+  // Starts at the first row for which `is_before` is false.
+  MergeCursor(const RetainedRows& left, const RetainedRows& right, Predicate is_before)
+      : current_(left, is_before), other_(right, is_before) {
+    SelectLowerRow();
+  }
+
+  // Returns null at the end.
+  const RetainedRow* GetRow() const { return current_.IsAtEnd() ? nullptr : &*current_.row; }
+  void AdvanceRow() {
+    ++current_.row;
+    if (current_.row == current_.entry->second->rows.end()) {
+      ++current_.entry;
+      if (!current_.IsAtEnd()) current_.row = current_.entry->second->rows.begin();
     }
+    SelectLowerRow();
+  }
+
+ private:
+  struct Position {
+    Position(const RetainedRows& rows, Predicate is_before)
+        : entry(std::ranges::partition_point(
+              rows.projects_, [&](const auto& project) { return is_before(project.second->rows.back()); })),
+          end(rows.projects_.end()) {
+      if (!IsAtEnd()) row = std::ranges::partition_point(entry->second->rows, is_before);
+    }
+    bool IsAtEnd() const { return entry == end; }
+    std::pair<uint64_t, Epoch> GetSortKey() const { return {entry->first, row->key.epoch}; }
+
+    decltype(projects_)::const_iterator entry;
+    decltype(projects_)::const_iterator end;
+    Queue::const_iterator row;
+  };
+
+  void SelectLowerRow() {
+    if (other_.IsAtEnd()) return;
+    if (current_.IsAtEnd() || other_.GetSortKey() < current_.GetSortKey()) std::swap(current_, other_);
+  }
+
+  Position current_;
+  Position other_;
+};
+
+bool RetainedRows::VisitFrom(std::string_view first_key, RowVisitor visit, const RetainedRows& other) const {
+  const auto is_before = [&](const RetainedRow& row) { return row.key.Encode() < first_key; };
+  for (MergeCursor cursor(*this, other, is_before); const RetainedRow* row = cursor.GetRow(); cursor.AdvanceRow()) {
+    if (!visit(row->key.Encode(), row->value)) return false;
   }
   return true;
 }
 
-void RetainedRows::VisitTagsFrom(std::string_view first_key, RowVisitor visit) const {
+void RetainedRows::VisitTagsFrom(std::string_view first_key, RowVisitor visit, const RetainedRows& other) const {
   constexpr size_t kMaxValueBytes = 2048;
   const bool resumes = GetRowType(first_key) == RowType::kIdempotencyTags;
   const uint64_t first_project = resumes ? ReadNumber(first_key, 1) : 0;
   const Epoch first_epoch = resumes ? ReadNumber(first_key, kNumberedKeyBytes) : 0;
-  for (auto entry = projects_.lower_bound(first_project); entry != projects_.end(); ++entry) {
-    const Queue& rows = entry->second->rows;
-    for (auto row = FindPosition(rows, entry->first == first_project ? first_epoch : 0); row != rows.end();) {
-      const std::string key = MakeKey(RowType::kIdempotencyTags, entry->first, row->key.epoch);
-      std::string tags;
-      for (; row != rows.end() && tags.size() < kMaxValueBytes; ++row) AppendNumber(tags, row->key.tag);
-      if (!visit(key, tags)) return;
+  MergeCursor cursor(*this, other, [&](const RetainedRow& row) {
+    return std::pair(row.key.project, row.key.epoch) < std::pair(first_project, first_epoch);
+  });
+  for (const RetainedRow* row = cursor.GetRow(); row != nullptr;) {
+    const RetainedKey& first = row->key;
+    std::string tags;
+    for (; row != nullptr && row->key.project == first.project && tags.size() < kMaxValueBytes; row = cursor.GetRow()) {
+      AppendNumber(tags, row->key.tag);
+      cursor.AdvanceRow();
     }
+    if (!visit(MakeKey(RowType::kIdempotencyTags, first.project, first.epoch), tags)) return;
   }
 }
 

@@ -37,9 +37,11 @@ class RetainedRows {
   // Returns the project's rows from `first` up to, but not including, `end`.
   std::ranges::subrange<Queue::const_iterator> FindRange(uint64_t project, Epoch first, Epoch end) const;
   // Visits the rows in key order, from `first_key` on. Returns false if `visit` did.
-  bool VisitFrom(std::string_view first_key, RowVisitor visit) const;
+  bool VisitFrom(std::string_view first_key, RowVisitor visit) const { return VisitFrom(first_key, visit, {}); }
+  // The same for the union with `other`.
+  bool VisitFrom(std::string_view first_key, RowVisitor visit, const RetainedRows& other) const;
   // The same for kIdempotencyTags rows, each of which lists the tags of a project's rows from its epoch on.
-  void VisitTagsFrom(std::string_view first_key, RowVisitor visit) const;
+  void VisitTagsFrom(std::string_view first_key, RowVisitor visit, const RetainedRows& other) const;
 
   size_t GetRowCount() const { return row_count_; }
   int64_t GetTotalBytes() const { return total_bytes_; }
@@ -49,6 +51,7 @@ class RetainedRows {
   uint64_t FindOldestProject() const { return by_age_.empty() ? 0 : by_age_.begin()->second; }
 
  private:
+  class MergeCursor;
   struct Project {
     Queue rows;
     absl::flat_hash_map<uint64_t, Epoch> epochs_by_tag;  // Only of idempotency results.

@@ -75,6 +75,9 @@ inline std::optional<uint64_t> GetFirstNumber(RowType type, std::string_view fir
 
 // The key of a row that expires. It holds all that retention and lookup need, so neither parses a large value.
 struct RetainedKey {
+  // The `time` of an idempotency row whose key a controller has generated.
+  static constexpr int64_t kGeneratedKeyMarker = -1;
+
   RowType type{};
   uint64_t project = 0;
   Epoch epoch = 0;
@@ -82,6 +85,7 @@ struct RetainedKey {
   uint64_t tag = 0;                    // The start of the Idempotency-Key's digest.
   std::optional<int64_t> log_time_ms;  // Absent in a version 1 key, which ends after `tag`.
 
+  bool IsGeneratedKey() const { return type == RowType::kIdempotency && time == kGeneratedKeyMarker; }
   static RetainedKey Decode(std::string_view key) {
     constexpr size_t kLogTimeOffset = 33;
     return {GetRowType(key),

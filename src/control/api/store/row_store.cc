@@ -78,7 +78,8 @@ void RowStore::LockForUpdate(const Access& access, const RowUpdate& update) {
   if (!update.before && !update.after) return;
   const Resource& resource = update.before ? *update.before : *update.after;
   access.Lock(resource.has_host() ? kClusterLock : resource.project().number(), true);
-  if (update.before && update.after) return;
+  // A step of a deletion excludes new references, as the whole deletion does.
+  if (update.before && update.after && update.after->deletion_revision() == 0) return;
   access.Lock(GetIdLock(resource), true);
   if (resource.has_project_settings()) {
     access.Lock(GetKeyLock(Index::kName, HashText(resource.name(), Resource::kProjectSettings), 0), true);
@@ -264,6 +265,9 @@ RowValue RowStore::FindIdempotencyEntry(uint64_t project, uint64_t tag) const {
   const Access access(*this);
   access.Lock(absl::HashOf(project, tag), true);
   const RetainedRow* row = access.tables().GetRetainedRows(RowType::kIdempotency).FindByTag(project, tag);
+  if (row == nullptr) {
+    row = access.tables().GetRetainedRows(RowType::kIdempotency, /*are_generated_keys=*/true).FindByTag(project, tag);
+  }
   const auto& deferred = access.tables().deferred_history();
   if (row == nullptr && deferred && deferred->MayHaveTag(project, tag)) throw HistoryNotLoaded();
   if (row == nullptr) return std::nullopt;

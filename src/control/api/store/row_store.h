@@ -109,7 +109,9 @@ class RowStore {
   void AppendMembersJson(uint64_t group, std::string& output) const;
 
   // Only for the foreground thread, which alone changes these rows.
-  const RetainedRows& GetRetainedRows(RowType type) const { return database_.tables().GetRetainedRows(type); }
+  const RetainedRows& GetRetainedRows(RowType type, bool are_generated_keys = false) const {
+    return database_.tables().GetRetainedRows(type, are_generated_keys);
+  }
   const PlacementRows& GetPlacements() const { return database_.tables().GetPlacements(); }
   bool IsHistoryLoaded() const { return !database_.tables().deferred_history(); }
   // See RowVersion. A snapshot's `end` must not exceed the epoch after its head.

@@ -39,8 +39,10 @@ RowValue RowTables::Apply(RowUpdate& update) {
   switch (GetRowType(key)) {
     case RowType::kHistory:
       return history_.Set(RetainedKey::Decode(key), std::move(value));
-    case RowType::kIdempotency:
-      return idempotency_.Set(RetainedKey::Decode(key), std::move(value));
+    case RowType::kIdempotency: {
+      const RetainedKey fields = RetainedKey::Decode(key);
+      return (fields.IsGeneratedKey() ? generated_keys_ : idempotency_).Set(fields, std::move(value));
+    }
     case RowType::kMemberPage:
       return SetMemberPage(key, std::move(value));
     case RowType::kResource:
@@ -87,7 +89,7 @@ const Rows& RowTables::GetMemberPages(uint64_t group) const {
 
 size_t RowTables::GetRowCount() const {
   size_t row_count = resources_.GetRowCount() + placements_.GetRowCount() + other_rows_.size() +
-                     history_.GetRowCount() + idempotency_.GetRowCount();
+                     history_.GetRowCount() + idempotency_.GetRowCount() + generated_keys_.GetRowCount();
   for (const auto& [group, pages] : member_pages_) row_count += pages.size();
   return row_count;
 }
@@ -102,7 +104,8 @@ void RowTables::VisitRowsFrom(std::string_view first_key, RowVisitor visit) cons
   };
   if (first_key < MakeKey(RowType::kMemberPage)) {
     if (!visit_others_before(RowType::kHistory) || !history_.VisitFrom(first_key, visit)) return;
-    if (!visit_others_before(RowType::kIdempotency) || !idempotency_.VisitFrom(first_key, visit)) return;
+    if (!visit_others_before(RowType::kIdempotency) || !idempotency_.VisitFrom(first_key, visit, generated_keys_))
+      return;
   }
   if (!visit_others_before(RowType::kMemberPage) || !VisitMemberPagesFrom(first_key, visit)) return;
   if (!visit_others_before(RowType::kHostPlacement) || !placements_.VisitFrom(first_key, visit)) return;
@@ -126,7 +129,7 @@ const std::string* RowTables::Find(std::string_view key) const {
     case RowType::kHistory:
     case RowType::kIdempotency: {
       const RetainedKey fields = RetainedKey::Decode(key);
-      const RetainedRow* row = GetRetainedRows(fields.type).Find(fields.project, fields.epoch);
+      const RetainedRow* row = GetRetainedRows(fields.type, fields.IsGeneratedKey()).Find(fields.project, fields.epoch);
       return row == nullptr ? nullptr : &row->value;
     }
     case RowType::kMemberPage:

@@ -52,7 +52,8 @@ class RowTables {
   const Rows& GetMemberPages(uint64_t group) const;
   // Returns FormatPage() of `page`, the current value of `key`.
   const std::string& GetPageText(std::string_view key, std::string_view page);
-  const RetainedRows& GetRetainedRows(RowType type) const {
+  const RetainedRows& GetRetainedRows(RowType type, bool are_generated_keys = false) const {
+    if (are_generated_keys) return generated_keys_;
     return type == RowType::kHistory ? history_ : idempotency_;
   }
   const PlacementRows& GetPlacements() const { return placements_; }
@@ -75,6 +76,7 @@ class RowTables {
   Rows other_rows_;
   RetainedRows history_;
   RetainedRows idempotency_;
+  RetainedRows generated_keys_;  // The idempotency rows for which RetainedKey::IsGeneratedKey() holds.
   std::optional<DeferredHistory> deferred_history_;
   ResourceIndex index_;
   // Each request reads its project several times.

@@ -38,8 +38,12 @@ void MergeState(Table& table, Partition& partition, Slot slot, const Record& rec
     table.MarkChanged(partition, slot);
     entry.flags |= Entry::kConfirmed;
   }
-  if (record.Has(Record::kPreviousOwner) && entry.version == kInitialVersion)
-    entry.SetMark(Entry::kPreviousOwner, true);
+  // Copies that disagree on the mark have no order. If every owner ends up marked, sequence numbers choose among them.
+  if (record.Has(Record::kPreviousOwner)) {
+    if (entry.version == kInitialVersion) entry.SetMark(Entry::kPreviousOwner, true);
+  } else if (entry.IsTcp() && entry.HasMark(Entry::kPreviousOwner) && entry.local_sequence == 0) {
+    entry.sequence_or_id = record.id;
+  }
   if (!record.Has(Record::kClosed) && (entry.flags & kResetFlags) == kCopiedClose) entry.flags &= ~kCopiedClose;
 }
 

@@ -175,13 +175,14 @@ proto::TraceAnswer QueryService::AnswerTrace(Instant now, TenantId tenant, const
   if (port == nullptr || (tenant != TenantId{} && port->tenant->id() != tenant)) {
     throw std::invalid_argument(fmt::format("source_port {} is unknown to this switch", query.source_port()));
   }
-  const std::optional<packet::Tuple> tuple = datapath::ParseTracedTuple(DecodeTuple(query.tuple()));
+  const packet::Tuple queried_tuple = DecodeTuple(query.tuple());
+  const std::optional<packet::Tuple> tuple = datapath::ParseTracedTuple(queried_tuple);
   if (!tuple) throw std::invalid_argument("an ICMP error cannot be traced");
   std::optional<datapath::TracedHeader> header;
   if (query.has_header())
     header = {PortId{query.header().destination_port()}, static_cast<uint8_t>(query.header().flags()),
               query.header().is_syn()};
-  return EncodeTrace(dependencies_.datapath.TracePacket(now, port->id, *tuple, header),
+  return EncodeTrace(dependencies_.datapath.TracePacket(now, port->id, *tuple, header, queried_tuple.ports.dst_port),
                      dependencies_.store.applied_epoch());
 }
 

@@ -277,9 +277,10 @@ void Datapath::AwaitDeletions(Time time, std::vector<TableVersion>& versions) {
 }
 
 TraceResult Datapath::TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple,
-                                  const std::optional<TracedHeader>& header) const {
+                                  const std::optional<TracedHeader>& header, uint16_t icmp_type_and_code) const {
   const ExclusiveAccess access(*this);
-  return datapath::TracePacket(dispatcher_->GetShard(source_port).core, now, source_port, tuple, header);
+  return datapath::TracePacket(dispatcher_->GetShard(source_port).core, now, source_port, tuple, header,
+                               icmp_type_and_code);
 }
 
 }  // namespace epochwall::datapath

@@ -1,6 +1,7 @@
 #include "switch/pipeline/inbound.h"
 
 #include "absl/hash/hash.h"
+#include "switch/pipeline/owner_sequences.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -36,6 +37,15 @@ bool IsAllowedByEntry(const conntrack::Table& table, const InboundPacket& packet
   const Slot slot = flow[EntryType::kConnection];
   return slot != kNoSlot && !packet.ip.IsSyn() && table.GetEntry(slot).IsAllowed() &&
          FindRequirement(table, packet, flow).orientations == GetOrientation(table.GetEntry(slot));
+}
+
+// A sender without an entry sends a segment to every owner of the address. A previous owner would answer it with a RST.
+bool IsForOtherOwner(const conntrack::Table& table, const InboundPacket& packet, const FlowSlots& flow) {
+  const Slot slot = flow[EntryType::kConnection];
+  const LocalPort& port = *packet.port;
+  return !packet.header.Has(PacketHeader::kHasEntry) && slot != kNoSlot && flow[EntryType::kSentSyn] == kNoSlot &&
+         IsFromOtherConnection(table.GetEntry(slot), packet.ip) &&
+         !port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.destination, port.id).empty();
 }
 
 }  // namespace
@@ -161,6 +171,7 @@ void Inbound::ProcessSlowPath(const InboundPacket& packet) {
 std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlots& flow) {
   LocalPort& port = *packet.port;
   if (auto refusal = CheckRestore(packet, flow)) return refusal;
+  if (IsForOtherOwner(table_, packet, flow)) return Refusal{DropReason::kNoConnection};
   const Requirement requirement = FindRequirement(table_, packet, flow);
   if (requirement.orientations == 0) {
     return CanOpenFlow(packet.ip) ? CountRefusedDatagram(packet) : Refusal{DropReason::kNoConnection};
@@ -189,6 +200,7 @@ std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlot
     core_.tracker.RecordPacket(port, slot, Sender::kRemote, packet.ip);
     if (!packet.key.key.IsTcp() && !packet.ip.is_icmp_error) core_.tracker.SelectOwner(port, packet.key, slot);
     port.owner_hints.EraseHint(packet.key.key);
+    if (HasUnverifiedOwner(table_.GetEntry(slot)) && HasConnectionNumbers(packet.ip)) RecordOwner(packet);
   } else if (slot == kNoSlot && packet.header.Has(PacketHeader::kConfirmed) && !packet.ip.is_icmp_error) {
     RecordOwner(packet);
   }
@@ -196,7 +208,7 @@ std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlot
   return std::nullopt;
 }
 
-// For a packet that only its sender's entry has admitted.
+// For a packet that only its sender's entry has admitted, or whose local entry has an unverified owner.
 void Inbound::RecordOwner(const InboundPacket& packet) {
   LocalPort& port = *packet.port;
   const PortId owner = packet.header.source_port;

@@ -1,6 +1,7 @@
 #include "switch/pipeline/outbound.h"
 
 #include "switch/packet/builder.h"
+#include "switch/pipeline/owner_sequences.h"
 #include "switch/pipeline/send_time.h"
 
 namespace epochwall::datapath {
@@ -10,7 +11,7 @@ using conntrack::Sender;
 using packet::FragmentKind;
 
 bool IsIrregular(const IpPacket& ip) {
-  return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || ip.IsNodeInformationReply() ||
+  return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || MayBeUnsolicitedReply(ip.tuple) ||
          ip.bytes.size() > packet::kOverlayMtu;
 }
 
@@ -64,7 +65,7 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
   const policy::Port* owner = port.policy->tenant->FindPortByAddress(port.network, ip.tuple.destination);
   PortId chosen = owner != nullptr ? owner->id : PortId{};
   if (ip.IsSyn()) return chosen;
-  std::tuple best(owner != nullptr ? kOwner : kNone, Epoch{0}, true);
+  std::tuple best(owner != nullptr ? kOwner : kNone, Epoch{0}, uint32_t{0}, true);
   for (const Slot slot : slots) {
     const Entry& entry = context.table.GetEntry(slot);
     const bool can_receive = CanReceive(context, port, entry, ip.tuple.destination);
@@ -78,13 +79,32 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
     } else if (entry.GetType() == EntryType::kSentSyn && can_receive) {
       rank = ip.tcp_flags == packet::kTcpRst && entry.HasChallenge(ip.tcp_sequence) ? kAnsweredNote : kNone;
     }
-    const std::tuple score(rank, std::max(entry.GetVerdictEpoch(), context.GetAppliedEpoch()),
+    const uint32_t proximity = rank == kPreviousConnection ? UINT32_MAX - GetAcknowledgementDistance(entry, ip) : 0;
+    const std::tuple score(rank, std::max(entry.GetVerdictEpoch(), context.GetAppliedEpoch()), proximity,
                            owner != nullptr && entry.remote_port == owner->id);
     if (rank == kNone || score < best || (score == best && entry.remote_port > chosen)) continue;
     best = score;
     chosen = entry.remote_port;
   }
   return chosen;
+}
+
+bool IsUnsolicitedReply(const Core& core, const LocalPort& port, const packet::Tuple& reply,
+                        packet::FlowPorts unsolicited_ports, VerdictUse use) {
+  const Context& context = core.context;
+  const auto has_entry = [&](const packet::Tuple& tuple) {
+    const conntrack::Table& table = context.table;
+    return std::ranges::any_of(
+        table.FindAll(*port.partition, table.Hash(*port.partition, conntrack::Key::FromTuple(tuple))), [&](Slot slot) {
+          return table.GetEntry(slot).GetType() == EntryType::kConnection && !core.tracker.IsExpired(port, slot);
+        });
+  };
+  if (has_entry(reply)) return false;
+  const packet::Tuple tuple{reply.source, reply.destination, reply.protocol, unsolicited_ports};
+  // While the tenant is throttled, the packet waits for its verdict as an open.
+  if (use == VerdictUse::kPacket && port.tenant_shard->classifier.IsThrottled(context.now)) return true;
+  const policy::Port* owner = port.policy->tenant->FindPortByAddress(port.network, tuple.destination);
+  return Classify(core.context, port, tuple, owner, true, use).IsAllowed();
 }
 
 void Outbound::ProcessBatch(std::span<const Datagram> frames) {
@@ -172,9 +192,16 @@ void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
     return;
   }
   if (ip.bytes.size() > packet::kOverlayMtu) return ProcessOversized(port, ip);
-  if (ip.IsNodeInformationReply()) InferQueryCode(port, ip.tuple);
   if (ip.fragment != FragmentKind::kNone) return ProcessFragment(port, ip);
+  ResolveIcmpReply(port, ip);
   ProcessPacket(port, ip);
+}
+
+void Outbound::ResolveIcmpReply(const LocalPort& port, IpPacket& ip) const {
+  if (!MayBeUnsolicitedReply(ip.tuple) || ip.is_icmp_error) return;
+  if (ip.IsNodeInformationReply()) InferQueryCode(port, ip.tuple);
+  const packet::FlowPorts ports = GetUnsolicitedPorts(ip);
+  if (IsUnsolicitedReply(core_, port, ip.tuple, ports, VerdictUse::kPacket)) ip.tuple.ports = ports;
 }
 
 // Takes the code of the latest node information query whose entry is not blocked.
@@ -216,6 +243,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
   const Instant now = core_.context.now;
   if (!port.fragments) port.fragments = std::make_unique<FragmentTracker>();
   if (ip.fragment == FragmentKind::kFirst) {
+    ResolveIcmpReply(port, ip);
     ProcessPacket(port, ip);
     for (const packet::Bytes& bytes : port.fragments->AddFirstFragment(now, ip)) {
       IpPacket later;
@@ -297,8 +325,13 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
     if (slot != kNoSlot && table_.GetEntry(slot).IsInitiator()) flow[EntryType::kConnection] = kNoSlot;
     refusal = TrySend(packet, flow, remote_port);
     if (!refusal) core_.tracker.DeleteNote(port, flow, EntryType::kReceivedSyn);
+  } else if (slot != kNoSlot && HasUnverifiedOwner(table_.GetEntry(slot)) && HasConnectionNumbers(ip) &&
+             GetAcknowledgementDistance(table_.GetEntry(slot), ip) > kMaxSequenceDistance &&
+             !port.replicas->AwaitRestore(packet.key.key)) {
+    refusal = kRestoreWait;  // Another holder may know of a later owner.
   } else {
     refusal = TrySend(packet, flow, remote_port);
+    if (!refusal && slot != kNoSlot) UpdateOwner(packet, slot);
     const bool has_owner = slot != kNoSlot || flow[EntryType::kSentSyn] != kNoSlot ||
                            flow[EntryType::kReceivedSyn] != kNoSlot ||
                            port.owner_hints.FindOwner(core_.context.now, ip) == remote_port;
@@ -376,6 +409,18 @@ std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, Flo
   return TrySend(packet, flow, remote_port);
 }
 
+// A datagram flow stays with the owner that it has fallen back to. A TCP connection cannot move, so only a segment that
+// acknowledges an owner's numbers selects it.
+void Outbound::UpdateOwner(const OutboundPacket& packet, Slot slot) {
+  LocalPort& port = *packet.port;
+  const IpPacket& ip = packet.ip;
+  if (ip.is_icmp_error || !table_.GetEntry(slot).IsAllowed()) return;
+  if (!packet.key.key.IsTcp() || (HasConnectionNumbers(ip) && port.owner_hints.FindOwner(core_.context.now, ip) ==
+                                                                  table_.GetEntry(slot).remote_port)) {
+    core_.tracker.SelectOwner(port, packet.key, slot);
+  }
+}
+
 // If this end has lost its entry, any owner of the address may have the connection. The others' switches drop the
 // segment.
 bool Outbound::SendToOtherOwners(const OutboundPacket& packet, PortId chosen_port) {
@@ -440,7 +485,13 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
     refusal.may_be_denied = !plan.header.Has(PacketHeader::kSourceMayOpen);
     return refusal;
   }
-  if (!plan.may_pass) return plan.GetRefusal();
+  if (!plan.may_pass) {
+    if (slot != kNoSlot && !packet.key.key.IsTcp() && !packet.ip.is_icmp_error) {
+      core_.exchange.ReportBlockedDatagram(
+          port, slot, core_.routes.Resolve(remote_port, {plan.header.destination_binding, plan.peer}).peer);
+    }
+    return plan.GetRefusal();
+  }
   if (core_.routes.Resolve(remote_port, {plan.header.destination_binding, plan.peer}).peer == Endpoint{})
     return AwaitCurrentPolicy({DropReason::kNoRoute});
   if (slot == kNoSlot) ++core_.context.counters.unverified_packets;
@@ -470,6 +521,7 @@ bool Outbound::TryHold(const OutboundPacket& packet, Refusal& refusal) {
   HeldPacket held{
       HeldPacket::Stage::kOutbound, {.source_port = port.id, .source_binding = port.binding}, packet.key.hash};
   CopyFlowToHeader(packet.ip, held.header);
+  if (CanOpenFlow(packet.ip)) held.header.flags |= kSourceOpened;  // ParseWithHeader needs it for an unsolicited reply.
   return core_.held.TryHold(port.id, port.tenant->id, held, packet.ip.bytes, refusal);
 }
 

@@ -10,6 +10,10 @@ namespace epochwall::datapath {
 PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
                         const conntrack::SlotList& slots);
 
+// Whether the ICMP `reply` from the VM of `port` answers no query, and is allowed as a flow with `unsolicited_ports`.
+bool IsUnsolicitedReply(const Core& core, const LocalPort& port, const packet::Tuple& reply,
+                        packet::FlowPorts unsolicited_ports, VerdictUse use);
+
 // For a packet that opens no connection.
 struct SendPlan {
   // Unless `may_pass`.
@@ -43,6 +47,7 @@ class Outbound {
   Refusal AwaitCurrentPolicy(Refusal refusal) const;
   void ExtendTimeouts(PortId id, const Datagram& frame);
   void ProcessIrregular(LocalPort& port, IpPacket ip);
+  void ResolveIcmpReply(const LocalPort& port, IpPacket& ip) const;
   void InferQueryCode(const LocalPort& port, packet::Tuple& reply) const;
   void ProcessOversized(LocalPort& port, const IpPacket& ip);
   void ProcessFragment(LocalPort& port, IpPacket& ip);
@@ -53,6 +58,7 @@ class Outbound {
                                  const VersionedVerdict& verdict);
   std::optional<Refusal> TrySendSynAck(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port);
   bool NeedsRestoredEntry(const OutboundPacket& packet, Slot slot, PortId remote_port, bool may_pass) const;
+  void UpdateOwner(const OutboundPacket& packet, Slot slot);
   // Returns true if it sent the packet to any.
   bool SendToOtherOwners(const OutboundPacket& packet, PortId chosen_port);
   std::optional<Refusal> TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port);

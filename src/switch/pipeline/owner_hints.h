@@ -1,4 +1,4 @@
-// Which owner of a shared address a port's connection is with, where the port has lost its entry.
+// Which owner of a shared address a port's connection is with, where the port has lost or restored its entry.
 //
 // A hint is learned from a delivered packet, and only routes the replies. It records no orientation, so it has no part
 // in a verdict. It may be forgotten at any time, because that owner's next packet brings it back.

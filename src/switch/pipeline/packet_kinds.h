@@ -1,6 +1,9 @@
 // What a packet shows about the connection that it may belong to.
 #pragma once
 
+#include <netinet/icmp6.h>
+#include <netinet/ip_icmp.h>
+
 #include "switch/pipeline/context.h"
 
 namespace epochwall::datapath {
@@ -18,6 +21,21 @@ inline Orientations GetPossibleOrientations(const IpPacket& ip) {
 // Without an entry, such a datagram opens a flow.
 inline bool CanOpenFlow(const IpPacket& ip) {
   return ip.tuple.protocol != IPPROTO_TCP && !ip.is_icmp_error && !ip.tuple.ports.is_icmp_reply;
+}
+
+// Whether `tuple` is that of an ICMP reply which a rule for its own type may admit without a query, such as the answer
+// to a query of an anycast address. Echo and timestamp replies match no rule.
+inline bool MayBeUnsolicitedReply(const packet::Tuple& tuple) {
+  if (!tuple.ports.is_icmp_reply) [[likely]]
+    return false;
+  const int query_type = tuple.ports.src_port >> 8;
+  return tuple.source.family == IpFamily::kV6 ? query_type != ICMP6_ECHO_REQUEST
+                                              : query_type != ICMP_ECHO && query_type != ICMP_TIMESTAMP;
+}
+
+// The ports of such a reply as a flow of its own. `ip` has its ICMP header.
+inline packet::FlowPorts GetUnsolicitedPorts(const IpPacket& ip) {
+  return {0, packet::Load<uint16_t>(&ip.bytes[ip.payload_offset - packet::kIcmpHeaderSize])};
 }
 
 // Even with a connection, such a segment may create, answer or refuse a noted SYN.
@@ -55,6 +73,9 @@ inline bool ParseWithHeader(packet::ByteSpan bytes, const PacketHeader& header, 
     ip.tuple.protocol = header.protocol;
     ip.tuple.ports = {static_cast<uint16_t>(header.entry_id >> 16), static_cast<uint16_t>(header.entry_id),
                       header.Has(PacketHeader::kIcmpReply)};
+  } else if (MayBeUnsolicitedReply(ip.tuple) && !ip.is_icmp_error &&
+             (header.flags & (PacketHeader::kFromInitiator | kSourceOpened)) != 0) {
+    ip.tuple.ports = GetUnsolicitedPorts(ip);
   }
   return true;
 }

@@ -12,7 +12,8 @@ struct PeerExchange::Message {
   uint64_t id = 0;            // kConfirmation.
   bool is_initiator = false;  // The other two: whether the receiving port opened the connection.
   // kVerdict: it is allowed at this epoch, with these bindings. A kConfirmation with a stamp reports a missing entry;
-  // that has no type of its own, because 0.2.0 would discard the datagram's other messages.
+  // that has no type of its own, because 0.2.0 would discard the datagram's other messages. Likewise, a
+  // kVerdictRequest with a stamp reports a blocked datagram.
   Epoch stamp = 0;
   Epoch receiving_binding = 0;
   Epoch sending_binding = 0;
@@ -43,6 +44,20 @@ void PeerExchange::ReportMissingEntry(Endpoint peer, PortId responder, PortId in
   Send(peer, MessageType::kConfirmation, message);
 }
 
+void PeerExchange::ReportBlockedDatagram(const LocalPort& port, Slot slot, Endpoint peer) {
+  const Entry& entry = context_.table.GetEntry(slot);
+  const Message message{.receiving_port = entry.remote_port,
+                        .sending_port = port.id,
+                        .key = conntrack::Key::FromTuple(context_.table.GetKey(slot).ToTuple().Reverse()),
+                        .is_initiator = !entry.IsInitiator(),
+                        .stamp = context_.GetAppliedEpoch()};
+  const uint64_t hash = absl::HashOf(port.id, slot, context_.now.time_since_epoch() / 1s);
+  if (peer == Endpoint{} || !reported_flows_.Add(context_.now, hash)) return;
+  if (peer == context_.address && context_.IsInShard(entry.remote_port))
+    return Process(peer, MessageType::kVerdictRequest, message);
+  Send(peer, MessageType::kVerdictRequest, message);
+}
+
 void PeerExchange::Send(Endpoint peer, MessageType type, const Message& message) {
   MessageWriter writer(type, {ToNumber(message.receiving_port), ToNumber(message.sending_port), message.id,
                               message.is_initiator, message.stamp, message.receiving_binding, message.sending_binding});
@@ -66,7 +81,7 @@ bool PeerExchange::HandleMessage(Endpoint peer, MessageType type, packet::Reader
 void PeerExchange::Process(Endpoint peer, MessageType type, const Message& message) {
   LocalPort* port = ports_.Find(message.receiving_port);
   if (port == nullptr) return;
-  if (type == MessageType::kVerdictRequest) {
+  if (type == MessageType::kVerdictRequest && message.stamp == 0) {
     if (port->tenant_shard->classifier.IsThrottled(context_.now)) return;
     const packet::Tuple tuple = message.key.ToTuple();
     const VersionedVerdict verdict =
@@ -79,6 +94,8 @@ void PeerExchange::Process(Endpoint peer, MessageType type, const Message& messa
   conntrack::Table& table = context_.table;
   const FlowSlots flow =
       table.FindFlow(*port->partition, table.Hash(*port->partition, message.key), message.sending_port);
+  if (type == MessageType::kVerdictRequest)
+    return tracker_.RecordBlockedDatagram(*port, flow[EntryType::kConnection], message.is_initiator);
   if (type == MessageType::kConfirmation && message.stamp != 0) {
     const Slot slot = flow[EntryType::kConnection];
     if (slot != kNoSlot && !table.GetEntry(slot).IsInitiator())

@@ -23,6 +23,8 @@ class PeerExchange {
   // Tells a responder, at most once a second, that its initiator has no entry, so that it lists the connection itself.
   // `tuple` is as the responder sends it.
   void ReportMissingEntry(Endpoint peer, PortId responder, PortId initiator, const packet::Tuple& tuple);
+  // Tells the other end, at most once a second, that the local VM still sends on the denied datagram flow in `slot`.
+  void ReportBlockedDatagram(const LocalPort& port, Slot slot, Endpoint peer);
 
   // Returns false if `body` is malformed.
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);

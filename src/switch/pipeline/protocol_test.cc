@@ -517,6 +517,30 @@ TEST_P(DatagramTest, ReplyToEveryIcmpQueryFollowsItsVerdict) {
   }
 }
 
+TEST_P(DatagramTest, IcmpReplyWithoutAQueryFollowsTheRuleForItsType) {
+  for (const uint8_t type : GetParam().is_ipv6 ? Bytes{140, 145, 161} : Bytes{16, 18, 38, 43}) {
+    SCOPED_TRACE(int{type});
+    proto::Change rule = server.PutRule(kIngress);
+    rule.mutable_put_rule()->set_protocol(GetParam().is_ipv6 ? uint32_t{IPPROTO_ICMPV6} : uint32_t{IPPROTO_ICMP});
+    rule.mutable_put_rule()->set_port_range_min(type);
+    rule.mutable_put_rule()->set_port_range_max(1);
+    fleet.Commit(1, {rule});
+    const Bytes reply = client.BuildTo(server).BuildIcmp(type, 1, 7 << 16);
+    const packet::Tuple tuple = packet::ParseIpPacket(reply).value().tuple;
+    EXPECT_EQ(fleet.GetDatapath(0).TracePacket(fleet.now(), PortId{client.port}, tuple, {}, type << 8 | 1).drop_reason,
+              std::nullopt);
+    EXPECT_TRUE(Passes(client, server, reply) && Passes(client, server, reply));
+    const Bytes large_reply = client.BuildTo(server).BuildIcmp(type, 1, 7 << 16, Bytes(2000));
+    for (const Bytes& fragment : packet::SplitIntoFragments(large_reply, 1280, type))
+      EXPECT_TRUE(Passes(client, server, fragment));
+    EXPECT_FALSE(Passes(client, server, client.BuildTo(server).BuildIcmp(type, 0, 7 << 16)));
+    WipeAndStart({0});
+    EXPECT_TRUE(Passes(client, server, reply, 200ms));
+    Revoke();
+    EXPECT_FALSE(Passes(client, server, reply));
+  }
+}
+
 TEST_P(DatagramTest, FragmentCannotRewriteTheTcpHeader) {
   const Bytes syn = client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpSyn}, Bytes(2000));
   const size_t header_size = GetParam().is_ipv6 ? 48 : 20;

@@ -98,7 +98,7 @@ TEST_P(LostOwnerTest, RepliesReachTheOwnerThatRetainsTheConnection) {
   ASSERT_TRUE(ListConnections(0).empty());
   // A datagram that comes first looks like a new flow.
   EXPECT_TRUE(Passes(client, GetParam().is_tcp ? server : preferred,
-                     Build(client, server, {kClientPort, kServerPort, kTcpAck})));
+                     Build(client, server, {kClientPort, kServerPort, kTcpAck, sequence, sequence})));
   EXPECT_TRUE(PassesToClient());
   const uint64_t drop_count = CountDrops(DropReason::kNoConnection);
   EXPECT_TRUE(PassesToServer() && PassesToServer());
@@ -122,6 +122,82 @@ TEST_P(LostOwnerTest, NewConnectionWithAnotherOwnerTakesTheReplies) {
   ASSERT_TRUE(Passes(server, client, Build(server, client, {kServerPort, kClientPort, kTcpAck, 7, 8})));
   EXPECT_TRUE(
       Passes(client, preferred, Build(client, server, {kClientPort, kServerPort, kTcpAck, sequence, sequence})));
+}
+
+class SharedUdpAddressTest : public SharedAddressTest {};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(SharedUdpAddressTest, !scenario.is_tcp && !scenario.is_ipv6);
+
+TEST_P(SharedUdpAddressTest, EnablingTheStandbyDoesNotMoveAOneWayFlow) {
+  const Bytes datagram = Build(client, server, {kClientPort, kServerPort});
+  ASSERT_TRUE(Passes(client, preferred, datagram));
+  for (int round = 0; round < 2; ++round) {
+    for (const bool is_enabled : {false, true}) {
+      SetPreferredEnabled(is_enabled);
+      EXPECT_TRUE(Passes(client, server, datagram));
+    }
+    std::swap(server, preferred);
+  }
+}
+
+class ReusedTupleTest : public SharedAddressTest {
+ protected:
+  // Both VMs start at `initial_sequence`.
+  void ConnectFrom(const Vm& owner, uint32_t initial_sequence) {
+    ASSERT_TRUE(
+        Passes(owner, client, Build(owner, client, {kServerPort, kClientPort, packet::kTcpSyn, initial_sequence})));
+    ASSERT_TRUE(
+        Passes(client, owner,
+               Build(client, owner, {kClientPort, kServerPort, kTcpSynAck, initial_sequence, initial_sequence + 1})));
+    ASSERT_TRUE(PassesFrom(owner, initial_sequence + 1));
+    fleet.Run(100ms);
+  }
+  bool PassesFrom(const Vm& owner, uint32_t number) {
+    return Passes(owner, client, Build(owner, client, {kServerPort, kClientPort, kTcpAck, number, number}));
+  }
+  bool PassesTo(const Vm& owner, uint32_t number) {
+    return Passes(client, owner, Build(client, owner, {kClientPort, kServerPort, kTcpAck, number, number}));
+  }
+  void ReconnectAndWipe(const std::set<size_t>& lagging_holders) {
+    ConnectFrom(server, 100'000'000);
+    ConnectFrom(preferred, 200'000'000);
+    LoseMessages([&](MessageType type, const TunnelSend& send) {
+      return type == MessageType::kPush && lagging_holders.contains(send.destination);
+    });
+    ConnectFrom(server, 300'000'000);
+    WipeAndStart({0});
+    CutTunnels({});
+  }
+};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(ReusedTupleTest, scenario.is_tcp && !scenario.is_same_host);
+
+TEST_P(ReusedTupleTest, LaggingHolderDoesNotRestoreThePreviousOwner) {
+  for (size_t index = 0; index < 3; ++index) {
+    ReconnectAndWipe({ListHolders(0).at(index)});
+    EXPECT_TRUE(PassesTo(server, 300'000'001));
+    fleet.Run(1s);
+    EXPECT_TRUE(PassesTo(server, 300'000'001));
+  }
+}
+
+TEST_P(ReusedTupleTest, CurrentOwnerRegainsTheRepliesIfEveryHolderLagged) {
+  ReconnectAndWipe({1, 2, 3, 4});
+  fleet.Run(1s);
+  EXPECT_TRUE(PassesFrom(server, 300'000'001) && PassesTo(server, 300'000'001));
+  EXPECT_TRUE(PassesFrom(server, 400'000'000) && PassesTo(server, 400'000'000));
+}
+
+TEST_P(ReusedTupleTest, SegmentWithoutAnEntryDoesNotReachThePreviousOwner) {
+  fleet.Run(200ms);
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kPush; });
+  ConnectFrom(server, 100'000'000);
+  ConnectFrom(preferred, 200'000'000);
+  WipeAndStart({0});
+  CutTunnels({});
+  fleet.Run(1s);
+  ASSERT_TRUE(ListConnections(0).empty());
+  EXPECT_TRUE(PassesTo(preferred, 200'000'001));
 }
 
 EPOCHWALL_FLEET_SUITE(RoutingTest, !scenario.is_same_host);

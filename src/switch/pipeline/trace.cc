@@ -131,8 +131,8 @@ std::optional<packet::Tuple> ParseTracedTuple(const packet::Tuple& tuple) {
   return ip ? std::optional(ip->tuple) : std::nullopt;
 }
 
-TraceResult TracePacket(const Core& core, Instant now, PortId source_port, const packet::Tuple& tuple,
-                        const std::optional<TracedHeader>& header) {
+TraceResult TracePacket(const Core& core, Instant now, PortId source_port, packet::Tuple tuple,
+                        const std::optional<TracedHeader>& header, uint16_t icmp_type_and_code) {
   TraceResult result{.admits_connections = core.context.CanAdmit(now)};
   const policy::Port* source = core.context.store.FindPort(source_port);
   if (source == nullptr) {
@@ -142,10 +142,16 @@ TraceResult TracePacket(const Core& core, Instant now, PortId source_port, const
   const policy::Port* owner = source->tenant->FindPortByAddress(source->network, tuple.destination);
   if (owner != nullptr) result.destination_port = owner->id;
   if (header) result.destination_port = header->destination_port;
+  const LocalPort* local_source = core.ports.Find(source_port);
+  if (const packet::FlowPorts ports{0, icmp_type_and_code};
+      MayBeUnsolicitedReply(tuple) &&
+      (local_source != nullptr ? IsUnsolicitedReply(core, *local_source, tuple, ports, VerdictUse::kQuery)
+                               : header && (header->flags & kSourceOpened) != 0)) {
+    tuple.ports = ports;
+  }
   result.verdict = policy::ComputeVerdict(source, owner, MakeFlow(tuple));
 
   Tracer tracer(core, now, *source, tuple, result);
-  const LocalPort* local_source = core.ports.Find(source_port);
   if (local_source != nullptr) tracer.TraceOutbound(*local_source);
   const LocalPort* local_destination = core.ports.Find(result.destination_port);
   if (local_destination != nullptr && (local_source == nullptr || result.header)) {

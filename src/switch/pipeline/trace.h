@@ -9,8 +9,8 @@ namespace epochwall::datapath {
 // an ICMP error, whose tuple is in the packet that it quotes.
 std::optional<packet::Tuple> ParseTracedTuple(const packet::Tuple& tuple);
 
-// As Datapath::TracePacket.
-TraceResult TracePacket(const Core& core, Instant now, PortId source_port, const packet::Tuple& tuple,
-                        const std::optional<TracedHeader>& header);
+// As Datapath::TracePacket. `icmp_type_and_code` is the packet's own, which the `tuple` of an ICMP reply lacks.
+TraceResult TracePacket(const Core& core, Instant now, PortId source_port, packet::Tuple tuple,
+                        const std::optional<TracedHeader>& header, uint16_t icmp_type_and_code);
 
 }  // namespace epochwall::datapath

@@ -173,6 +173,13 @@ void Tracker::RecordRefusedPacket(Slot slot, const IpPacket& packet) {
   if (!entry.IsTcp() && entry.HasAny(Entry::kBlocked)) entry.last_seen = clock_;
 }
 
+void Tracker::RecordBlockedDatagram(LocalPort& port, Slot slot, bool is_initiator) {
+  if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator() != is_initiator) return;
+  table_.GetEntry(slot).last_seen = clock_;
+  // Only a revalidation gives the entry the timeout of a blocked one.
+  if (!IsRevalidationThrottled(port, slot)) Revalidate(port, slot);
+}
+
 void Tracker::ExtendTimeouts(const conntrack::Partition& partition, const IpPacket& packet) {
   if (packet.is_icmp_error || packet.fragment == packet::FragmentKind::kLater) return;
   for (const Slot slot : table_.FindAll(partition, table_.Hash(partition, conntrack::Key::FromTuple(packet.tuple)))) {

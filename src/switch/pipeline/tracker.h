@@ -72,6 +72,8 @@ class Tracker {
   }
   // For a received packet that is not delivered. A denied flow stays blocked while either VM keeps sending.
   void RecordRefusedPacket(Slot slot, const IpPacket& packet);
+  // For a datagram that the other end's switch has dropped, on a flow with this orientation.
+  void RecordBlockedDatagram(LocalPort& port, Slot slot, bool is_initiator);
   // For a packet from the local VM that may be dropped without a verdict. Does the part of RecordPacket that
   // lengthens a timeout, and needs no policy.
   void ExtendTimeouts(const conntrack::Partition& partition, const IpPacket& packet);
@@ -108,6 +110,7 @@ class Tracker {
     const Entry& entry = table_.GetEntry(slot);
     return entry.GetVerdictEpoch() < (entry.HasAny(Entry::kAdopted) ? context_.GetAppliedEpoch() : port.last_change);
   }
+  bool IsExpired(const LocalPort& port, Slot slot) const;
   // Whether Revalidate would end the entry or change its timeout, although no packet has come.
   bool NeedsSweep(const LocalPort& port, Slot slot) const;
   uint32_t GetIdleSeconds(Slot slot) const { return clock_ - table_.GetEntry(slot).last_seen; }
@@ -130,7 +133,6 @@ class Tracker {
   }
   VersionedVerdict GetVerdict(Slot slot) const;
   void SetVerdict(Entry& entry, const VersionedVerdict& verdict) const;
-  bool IsExpired(const LocalPort& port, Slot slot) const;
   // A blocked entry that starts afresh if the policy allows it again, even once it has expired.
   bool MayResume(Slot slot) const;
   bool IsObsolete(const LocalPort& port, Slot slot, const policy::Port* remote) const;

@@ -76,7 +76,7 @@ TEST_P(VerdictTest, BlockedEntryLastsWhileItsOwnVmSends) {
     ASSERT_FALSE(PassesToClient());
     fleet.Run(timeout / 2);
   }
-  EXPECT_EQ(CountEntries(), 1);
+  EXPECT_EQ(CountEntries(), GetParam().is_tcp ? 1 : 2);  // A datagram extends both ends' entries.
   fleet.Run(timeout / 2 + 20s);
   EXPECT_EQ(CountEntries(), 0);
 }

@@ -46,8 +46,8 @@ struct End {
            (syn_ack_seen_at[1] > syn_ack_passed_at[0] ? GetOpener(1) : 0);
   }
 
-  // Of several owners of an address, a VM's packets go to the one with the latest open, handshake or received datagram.
-  // This is the last of those that surely happened.
+  // Of several owners of an address, a VM's packets go to the one with the latest open, handshake or datagram in either
+  // direction. This is the last of those that surely happened.
   RealTime GetSelectionTime() const {
     return std::max({retained_since, datagram_passed_at, syn_ack_passed_at[0], syn_ack_passed_at[1]});
   }
@@ -80,7 +80,8 @@ struct End {
   std::array<RealTime, 2> syn_ack_passed_at{RealTime::min(), RealTime::min()};
   RealTime syn_ack_sent_at = RealTime::min();  // By this end's VM.
 
-  // Other protocols: when a switch last got a datagram for this end's VM, and when one was last delivered.
+  // Other protocols: when a switch last got a datagram that may belong to this connection, and when the last one that
+  // was delivered through this end's entry was sent.
   RealTime datagram_seen_at = RealTime::min();
   RealTime datagram_passed_at = RealTime::min();
 

@@ -1,5 +1,7 @@
 #include "liveness_checker.h"
 
+#include "copy_scanner.h"
+
 namespace epochwall::simulator {
 namespace {
 
@@ -59,6 +61,13 @@ bool LivenessChecker::IsSurelyNewer(const SentPacket& sent, RealTime selection_t
          std::max({other.retained_since, seen_at + kMaxHoldTime, replicas_.GetState(sent.port).restored_at});
 }
 
+bool LivenessChecker::IsSuperseded(const SentPacket& sent, const Connection& connection,
+                                   const Connection& other) const {
+  const SwitchNode& node = context_.fleet.switches[sent.host];
+  return HasPreviousOwnerMark(context_, node, connection, sent.side) &&
+         !HasPreviousOwnerMark(context_, node, other, sent.side);
+}
+
 void LivenessChecker::ObserveSend(size_t packet, const Connection& connection, const Connection* other) {
   const SentPacket& sent = context_.vms.record().sent[packet];
   const std::optional<Conditions> found = FindConditions(sent, connection);
@@ -74,8 +83,9 @@ void LivenessChecker::ObserveSend(size_t packet, const Connection& connection, c
     PortId wrong_receiver{};
     if (other != nullptr && IsSurelyNewer(sent, selection_time, other->ends[sent.side])) {
       wrong_receiver = other->ports[1 - sent.side];
-    } else if (other != nullptr && !(other_conditions && AreConditionsMet(sent, *other_conditions))) {
-      return;
+    } else if (other != nullptr && IsSuperseded(sent, *conditions.connection, *other) &&
+               !(other_conditions && AreConditionsMet(sent, *other_conditions))) {
+      return;  // The other owner took the tuple while the packet was in transit.
     }
     required_packets_.push_back({packet, conditions.needs_admission ? "live" : "P2", wrong_receiver});
     restored_count_ += std::ranges::any_of(kSides, [&](Side side) {

@@ -23,6 +23,10 @@ class LivenessChecker {
   // `connection` is the one that the packet is meant for. `other`, unless null, is with another owner of the address.
   void ObserveSend(size_t packet, const Connection& connection, const Connection* other);
   void ObserveInput(size_t packet);
+  // Whether the VMs' packets show that a selection at `selection_time` is later than any of `other`.
+  bool IsSurelyNewer(const SentPacket& sent, RealTime selection_time, const End& other) const;
+  // Whether the sender's table ranks `connection` below `other`. This decides only where neither is surely newer.
+  bool IsSuperseded(const SentPacket& sent, const Connection& connection, const Connection& other) const;
   // Call when every packet has had time to arrive.
   void CheckRequiredPackets() const;
 
@@ -57,7 +61,6 @@ class LivenessChecker {
   };
 
   std::optional<Conditions> FindConditions(const SentPacket& sent, const Connection& connection) const;
-  bool IsSurelyNewer(const SentPacket& sent, RealTime selection_time, const End& other) const;
   std::optional<Conditions> FindTcpConditions(const SentPacket& sent, const Connection& connection) const;
   static std::optional<Conditions> FindDatagramConditions(const SentPacket& sent, const Connection& connection);
   EndCondition GetEndCondition(const SentPacket& sent, const Conditions& conditions, Side side) const;

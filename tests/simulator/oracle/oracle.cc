@@ -59,7 +59,10 @@ Connection* Oracle::FindDestination(const SentPacket& sent) {
   if (!end.is_retained) return other;
   if (sent.segment.kind == PacketKind::kSynAck || sent.segment.kind == PacketKind::kRefusal)
     return sent.segment.peer == owner->port ? destination : other;
-  return other->ends[sent.side].GetSelectionTime() > end.GetSelectionTime() ? other : destination;
+  const End& other_end = other->ends[sent.side];
+  if (liveness_.IsSurelyNewer(sent, end.GetSelectionTime(), other_end)) return destination;
+  if (liveness_.IsSurelyNewer(sent, other_end.GetSelectionTime(), end)) return other;
+  return liveness_.IsSuperseded(sent, *destination, *other) ? other : destination;
 }
 
 Connection* Oracle::FindOtherOwner(const SentPacket& sent, const Connection& destination) {
@@ -87,8 +90,8 @@ bool Oracle::IsBlockedAtReceiver(const SentPacket& sent, const Connection& conne
          (ledger_.GetPossiblyAllowed(connection, now) & end.datagram_opener) == 0;
 }
 
-// Whether `node` may not know of a change of the virtual address's owners, or has an entry from before one.
-bool Oracle::MayChooseOtherOwner(const Connection& connection, Side side, const SwitchNode& node) const {
+// Whether `node` may not know of a change of the virtual address's owners.
+bool Oracle::MayHaveStaleOwners(const Connection& connection, Side side, const SwitchNode& node) const {
   const VmAddress& destination = connection.vms[1 - side];
   if (destination.address != kVirtualAddress) return false;
   const Timeline<TenantPolicy>& timeline = context_.editor.history().tenants[destination.vm.tenant];
@@ -102,7 +105,13 @@ bool Oracle::MayChooseOtherOwner(const Connection& connection, Side side, const 
   };
   const RealTime now = context_.world.now();
   const RealTime sync_time = std::max(RealTime(), context_.fleet.GetSyncTime(node, now));
-  return timeline.HasEnforceableVersion(sync_time, now, has_other_owners) ||
+  return timeline.HasEnforceableVersion(sync_time, now, has_other_owners);
+}
+
+// Whether `node` may have stale owners, or has an entry from before a change of the owners.
+bool Oracle::MayChooseOtherOwner(const Connection& connection, Side side, const SwitchNode& node) const {
+  if (connection.vms[1 - side].address != kVirtualAddress) return false;
+  return MayHaveStaleOwners(connection, side, node) ||
          std::ranges::any_of(ledger_.ListConnections(connection.flow, side, connection.ports[side]),
                              [&](const Connection* other) {
                                return other != &connection && other->ends[side].HasTableEntry(node.index());
@@ -139,7 +148,12 @@ void Oracle::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm
     }
   }
   if (is_from_vm) safety_.ObserveInputFromVm(packet);
-  Connection* const connection = sent.segment.kind == PacketKind::kDatagram ? FindDestination(sent) : nullptr;
+  if (sent.segment.kind != PacketKind::kDatagram) return;
+  Connection* const connection = FindDestination(sent);
+  for (const Connection* const each : ledger_.ListConnections(sent.flow, sent.side, sent.port)) {
+    if (!is_from_vm || (each != connection && !MayHaveStaleOwners(*each, sent.side, node))) continue;
+    ledger_.connections().at(*each).ends[sent.side].datagram_seen_at = context_.world.now();
+  }
   if (connection == nullptr) return;
   End& receiver = connection->ends[1 - sent.side];
   receiver.datagram_seen_at = context_.world.now();
@@ -163,6 +177,11 @@ Openers Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId po
     }
   }
   End& end = connection.ends[receiver];
+  if (segment.kind == PacketKind::kDatagram) {
+    for (End& each : connection.ends) {
+      if (each.is_retained) each.datagram_passed_at = std::max(each.datagram_passed_at, sent.time);
+    }
+  }
   if (segment.kind == PacketKind::kSyn || segment.kind == PacketKind::kRefusal || !end.HadEntryAtDelivery(node))
     return openers;
   RecordActivity(end, node.index(), sent);

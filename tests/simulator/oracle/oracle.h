@@ -39,6 +39,7 @@ class Oracle final : private PacketObserver {
   // The connection that the sender retains with another active owner of the address, or null.
   Connection* FindOtherOwner(const SentPacket& sent, const Connection& destination);
   bool IsBlockedAtReceiver(const SentPacket& sent, const Connection& connection, const SwitchNode& node) const;
+  bool MayHaveStaleOwners(const Connection& connection, Side side, const SwitchNode& node) const;
   bool MayChooseOtherOwner(const Connection& connection, Side side, const SwitchNode& node) const;
   void RecordActivity(End& end, size_t host, const SentPacket& sent) const;
 

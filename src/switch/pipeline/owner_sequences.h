@@ -1,0 +1,37 @@
+// Tells apart, by sequence numbers, the TCP connections that several owners of an address have had on one tuple.
+#pragma once
+
+#include "switch/pipeline/packet_kinds.h"
+
+namespace epochwall::datapath {
+
+// Numbers that are further apart belong to different connections.
+inline constexpr uint32_t kMaxSequenceDistance = 16 << 20;
+
+inline uint32_t GetSequenceDistance(uint32_t first, uint32_t second) {
+  return std::min(first - second, second - first);
+}
+
+// Whether `ip` is a segment after the handshake, whose numbers are those of its connection.
+inline bool HasConnectionNumbers(const IpPacket& ip) {
+  return (ip.tcp_flags & packet::kTcpAck) != 0 && !MayConcernNote(ip);
+}
+
+// For a packet from the local VM. UINT32_MAX if it acknowledges nothing.
+inline uint32_t GetAcknowledgementDistance(const Entry& entry, const IpPacket& sent) {
+  return HasConnectionNumbers(sent) ? GetSequenceDistance(sent.tcp_acknowledgement, entry.sequence_or_id) : UINT32_MAX;
+}
+
+// The local VM has not used the entry since it was restored, and its replica may have missed a change of owner.
+inline bool HasUnverifiedOwner(const Entry& entry) {
+  return entry.IsTcp() && entry.HasAny(Entry::kSharesKey) && entry.local_sequence == 0;
+}
+
+// Whether neither number of a segment for the local VM fits the entry's connection.
+inline bool IsFromOtherConnection(const Entry& entry, const IpPacket& received) {
+  return HasConnectionNumbers(received) && entry.local_sequence != 0 &&
+         GetSequenceDistance(received.tcp_acknowledgement, entry.local_sequence) > kMaxSequenceDistance &&
+         GetSequenceDistance(received.tcp_sequence, entry.sequence_or_id) > kMaxSequenceDistance;
+}
+
+}  // namespace epochwall::datapath

@@ -10,5 +10,6 @@
 own cluster and generation, where they are unique.
 
 **Cost.** If such a relay is the only source and a restore has happened since the backup, the ports get new numbers and the backup's bindings.
+That was [a bug of its own](bug-storage-upgraded-restore-renumbers-ports.md), whose fix replaced the rule about generations.
 
 **Test.** `RestoredCatalogTest.OwnPortDoesNotInheritTheBindingOfAnotherPortWithItsNumber`.

@@ -7,9 +7,13 @@ void ApplyChange(FleetState& state, uint64_t scope, const proto::Change& change)
   switch (change.kind_case()) {
     case proto::Change::kPutPort: {
       const proto::Port& port = change.put_port();
-      state.ports[port.number()] = {port.fingerprint(), port.network(),
-                                    port.host(),        port.binding(),
-                                    port.udp_address(), port.previous_hosts().empty() ? 0 : port.previous_hosts(0)};
+      state.ports[port.number()] = {port.fingerprint(),
+                                    port.network(),
+                                    port.host(),
+                                    port.binding(),
+                                    port.udp_address(),
+                                    port.previous_hosts().empty() ? 0 : port.previous_hosts(0),
+                                    scope};
       return;
     }
     case proto::Change::kDeletePort:

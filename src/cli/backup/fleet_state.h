@@ -18,6 +18,7 @@ struct FleetState {
     Epoch binding = 0;
     std::string udp_address;
     uint64_t previous_host = 0;
+    uint64_t tenant = 0;
     // The backup's is newer.
     bool is_host_outdated = false;
     bool is_udp_address_outdated = false;

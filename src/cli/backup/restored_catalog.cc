@@ -115,13 +115,13 @@ class CatalogBuilder {
     const bool is_from_catalog = live_.catalog != nullptr && live_.catalog->GetHeadEpoch() == live_fleet.epoch;
     Recovery& recovery = *record_.mutable_fleet_recovery();
     const bool is_backup_newer = is_from_catalog && IsBackupNewerThan(recovery);
-    if (IsAsNewAsBackup(live_fleet.epoch)) {
-      fleet_.SetLiveFleet(live_fleet,
-                          !IsForeign() && GetGeneration(live_fleet.epoch) == GetGeneration(backup_.epoch()));
-    }
+    if (IsAsNewAsBackup(live_fleet.epoch)) fleet_.SetLiveFleet(live_fleet);
+    if (!IsForeign()) fleet_.InferMissingFingerprints();
+    if (live_.catalog != nullptr && recovery.epoch() != 0)
+      fleet_.ReadEditsSinceRecovery(*live_.catalog, recovery.epoch());
     result_.notes.push_back(DescribeFleetSource(is_backup_newer));
     if (is_backup_newer) {
-      fleet_.DiscardOutdatedState(*live_.catalog, recovery.epoch());
+      fleet_.DiscardOutdatedState();
       recovery.set_source_epoch(backup_.epoch());
     }
     if (!IsFleetCurrent()) RecordRecovery(recovery, live_fleet.epoch);

@@ -163,6 +163,51 @@ TEST(RestoredCatalogTest, NewerBackupCorrectsARecoveryFromAnOlderOne) {
   }
 }
 
+TEST(RestoredCatalogTest, RelayWithoutFingerprintsGivesTheBindingsOfALaterGenerationOfOneHistory) {
+  for (const bool has_other_history : {false, true}) {
+    TestCluster cluster("own");
+    const proto::Backup backup = cluster.CreateBackup();
+    cluster.Restore(backup);
+    cluster.MigratePort(1);
+    const proto::Resource port = cluster.GetPort();
+    LiveCluster live = cluster.Inspect();
+    live.catalog = nullptr;
+    live.fleet.ports.at(port.number()).fingerprint = 0;
+    if (has_other_history) live.fleet.ports[port.port().network().number()] = {};
+    cluster.Restore(backup, live);
+    EXPECT_EQ(cluster.GetPort().number() != port.number(), has_other_history);
+    EXPECT_EQ(cluster.GetPortHost(), has_other_history ? "host-0" : "host-1");
+  }
+}
+
+TEST(RestoredCatalogTest, EditsAfterARecoverySurviveRepeatedRestores) {
+  for (const bool edits_after_recovery : {false, true}) {
+    TestCluster cluster("own");
+    const proto::Backup older = cluster.CreateBackup();
+    const auto set_udp_address = [&](int port) {
+      cluster.Call(fmt::format(
+          R"(PUT /v2.0/ports/$2 {{"port": {{"binding:profile": {{"udp_address": "127.0.0.1:{}"}}}}}})", port));
+    };
+    set_udp_address(5000);
+    const proto::Backup newer = cluster.CreateBackup();
+    cluster.LoseStore();
+    cluster.Restore(older);
+    std::string token = cluster.token;
+    if (edits_after_recovery) {
+      token = cluster.RotateToken();
+      cluster.AddHost(3);
+      set_udp_address(6000);
+    }
+    cluster.Restore(older);
+    cluster.Restore(older);
+    cluster.Restore(newer);
+    EXPECT_TRUE(cluster.IsValidToken(token));
+    EXPECT_EQ(cluster.IsValidToken(cluster.token), !edits_after_recovery);
+    EXPECT_EQ(cluster.catalog.ListHosts().size(), edits_after_recovery ? 4 : 3);
+    EXPECT_EQ(cluster.GetPort().port().udp_address(), edits_after_recovery ? "127.0.0.1:6000" : "127.0.0.1:5000");
+  }
+}
+
 TEST(RestoredCatalogTest, RecoveryAndItsRepetitionUseTheConfiguredRelays) {
   TestCluster cluster("own");
   cluster.Call(R"(PUT /v1/relays {"relays": [{"name": "relay-0", "address": "127.0.0.1:1"}]})");

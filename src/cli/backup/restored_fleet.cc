@@ -3,6 +3,8 @@
 #include <ranges>
 #include <set>
 
+#include "cli/backup/catalog_rows.h"
+#include "cli/backup/edit_epochs.h"
 #include "control/api/store/resource_ids.h"
 
 namespace epochwall::backup {
@@ -28,29 +30,46 @@ void RestoredFleet::AddSavedResource(const Resource& resource) {
   if (resource.has_port()) ports_.push_back(resource);
 }
 
-void RestoredFleet::SetLiveFleet(FleetState fleet, bool has_same_generation) {
-  live_ = std::move(fleet);
-  if (!has_same_generation) return;
+void RestoredFleet::InferMissingFingerprints() {
+  std::map<uint64_t, uint64_t> fingerprints;  // By number.
   for (const Resource& port : ports_) {
     const auto live_port = live_.ports.find(port.number());
-    if (live_port != live_.ports.end() && live_port->second.fingerprint == 0 &&
+    if (live_port != live_.ports.end() && live_port->second.tenant == port.project().number() &&
         live_port->second.network == port.port().network().number()) {
-      live_port->second.fingerprint = ComputePortFingerprint(port);
+      fingerprints[port.number()] = ComputePortFingerprint(port);
     }
+  }
+  // One history never reuses a number, and never changes a port's project or network.
+  for (const auto& [number, port] : live_.ports) {
+    if (saved_ids_.contains(number) && !fingerprints.contains(number)) return;
+  }
+  for (const auto& [number, fingerprint] : fingerprints) {
+    if (FleetState::PortBinding& port = live_.ports.at(number); port.fingerprint == 0) port.fingerprint = fingerprint;
   }
 }
 
-void RestoredFleet::DiscardOutdatedState(const api::Catalog& catalog, Epoch recovery_epoch) {
-  // The first epoch of a generation is another restore.
-  const auto is_later_edit = [&](Epoch epoch) {
-    return epoch > recovery_epoch && epoch != GetGeneration(epoch) << kGenerationShift;
-  };
-  const auto was_edited = [&](uint64_t number) {
-    return is_later_edit(catalog.FindResource(api::Caller{api::kOperatorTenant}, number).value().epoch());
-  };
+void RestoredFleet::ReadEditsSinceRecovery(const api::Catalog& catalog, Epoch recovery_epoch) {
+  VisitRows(catalog, RowType::kResource, [&](std::string_view, std::string_view value) {
+    const auto resource = api::ParseRow<Resource>(value);
+    if ((resource.has_host() || resource.has_port()) && GetEditEpoch(resource) > recovery_epoch) {
+      const Epoch migration_epoch = GetMigrationEpoch(resource);
+      live_edits_[resource.number()] = {GetEditEpoch(resource), migration_epoch > recovery_epoch ? migration_epoch : 0};
+    }
+  });
+}
+
+void RestoredFleet::KeepEditEpochs(uint64_t live_number, Resource& resource) const {
+  if (const auto edit = live_edits_.find(live_number); edit != live_edits_.end()) {
+    resource.set_kept_edit_epoch(edit->second.edit_epoch);
+    resource.set_kept_migration_epoch(edit->second.migration_epoch);
+  }
+}
+
+void RestoredFleet::DiscardOutdatedState() {
+  const auto was_edited = [&](uint64_t number) { return live_edits_.contains(number); };
   std::set<uint64_t> used_hosts;
   for (auto& [number, port] : live_.ports) {
-    port.is_host_outdated = !is_later_edit(port.binding);
+    port.is_host_outdated = !was_edited(number) || live_edits_.at(number).migration_epoch == 0;
     port.is_udp_address_outdated = !was_edited(number);
     if (!port.is_host_outdated) used_hosts.insert(port.host);
   }
@@ -93,6 +112,7 @@ void RestoredFleet::ReplaceHosts() {
       host.set_epoch(epoch_);
     }
     host.set_number(IsNumberAvailable(number, host.id()) ? number : next_number_++);
+    KeepEditEpochs(number, host);
     has_renumbered_hosts_ |= host.number() != number;
     *host.mutable_host() = live_host;
     host.mutable_host()->set_number(host.number());
@@ -114,6 +134,7 @@ void RestoredFleet::MatchPorts(uint64_t min_unused_number) {
     bool needs_new_number = false;
     if (const auto match = unmatched_numbers.extract(ComputePortFingerprint(port))) {
       number = match.mapped();
+      KeepEditEpochs(number, port);
       needs_new_number = !IsNumberAvailable(number, port.id());
       if (KeepBinding(live_.ports.at(number), *port.mutable_port())) moved_ids.push_back(port.id());
     } else {

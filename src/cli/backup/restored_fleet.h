@@ -16,13 +16,15 @@ class RestoredFleet {
 
   // Call these in the order of their declarations. The first takes every resource of the backup.
   void AddSavedResource(const proto::Resource& resource);
-  // Optional: without it, the backup's hosts and bindings apply. A relay has no fingerprints for the ports that it
-  // copied from version 0.2.0. Their numbers identify them only if `fleet` and the backup are of one cluster and
-  // generation.
-  void SetLiveFleet(FleetState fleet, bool has_same_generation);
-  // Optional: `catalog`, the source of the live fleet, descends from an older backup that was restored as
-  // `recovery_epoch`. Only what has changed since then is newer than this backup.
-  void DiscardOutdatedState(const api::Catalog& catalog, Epoch recovery_epoch);
+  // Optional: without it, the backup's hosts and bindings apply.
+  void SetLiveFleet(FleetState fleet) { live_ = std::move(fleet); }
+  // For a backup of this cluster. A relay has no fingerprints for the ports that it copied from version 0.2.0. Their
+  // numbers identify them, unless one shows that the live fleet has another history than the backup.
+  void InferMissingFingerprints();
+  // Optional: the live `catalog` descends from a backup that was restored as `recovery_epoch`.
+  void ReadEditsSinceRecovery(const api::Catalog& catalog, Epoch recovery_epoch);
+  // Optional: that backup was older than this one, so only those edits are newer than this one.
+  void DiscardOutdatedState();
   // This cluster may have given any number below `min_unused_number` to a port that is not in the backup.
   void MergeResources(uint64_t min_unused_number);
   void LoadResources(api::Catalog& catalog) const;
@@ -37,6 +39,12 @@ class RestoredFleet {
   uint64_t next_number() const { return next_number_; }
 
  private:
+  struct EditEpochs {
+    Epoch edit_epoch = 0;
+    Epoch migration_epoch = 0;
+  };
+
+  void KeepEditEpochs(uint64_t live_number, proto::Resource& resource) const;
   bool IsNumberAvailable(uint64_t number, const std::string& id) const;
   void ReplaceHosts();
   void MatchPorts(uint64_t min_unused_number);
@@ -48,6 +56,7 @@ class RestoredFleet {
   uint64_t next_number_;
   Notes& notes_;
   FleetState live_;
+  std::map<uint64_t, EditEpochs> live_edits_;     // Since the recovery, by number.
   std::map<uint64_t, std::string> saved_ids_;     // Of all the backup's resources, by number.
   std::map<std::string, proto::Resource> hosts_;  // By host_id.
   std::vector<proto::Resource> ports_;

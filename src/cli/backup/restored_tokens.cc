@@ -1,6 +1,7 @@
 #include "cli/backup/restored_tokens.h"
 
 #include "cli/backup/catalog_rows.h"
+#include "cli/backup/edit_epochs.h"
 #include "control/api/resources/projects.h"
 
 namespace epochwall::backup {
@@ -10,6 +11,7 @@ using proto::Resource;
 
 void RestoredTokens::ReadLiveTokens(const api::Catalog& catalog, std::optional<Epoch> recovery_epoch) {
   recovery_epoch_ = recovery_epoch;
+  live_epoch_ = catalog.GetHeadEpoch();
   next_live_number_ = ReadSingleRow<proto::CatalogCounter>(catalog, RowType::kCounter).next_number();
   const auto add_row = [&](std::string_view, std::string_view value) { AddProject(api::ParseRow<Resource>(value)); };
   // From the oldest source to the newest.
@@ -35,9 +37,12 @@ bool RestoredTokens::UpdateProject(Resource& project) {
   if (live.empty()) {
     if (is_foreign_backup_ || recovery_epoch_ || project.number() >= next_live_number_ || tokens.empty()) return true;
     tokens.Clear();  // The project was deleted, and that history has expired.
+    project.set_kept_edit_epoch(live_epoch_);
     return false;
   }
-  if (recovery_epoch_ && live.mapped().epoch() <= *recovery_epoch_) return true;
+  const Epoch edit_epoch = GetEditEpoch(live.mapped());
+  if (recovery_epoch_ && edit_epoch <= *recovery_epoch_) return true;
+  if (edit_epoch > GetEditEpoch(project)) project.set_kept_edit_epoch(edit_epoch);
   proto::ProjectResource kept;
   for (const api::Token& token : live.mapped().project_settings().tokens()) {
     const bool was_revoked_before_backup = recovery_epoch_ && token.created_at() <= project.updated_at() &&

@@ -25,6 +25,7 @@ class RestoredTokens {
   bool is_foreign_backup_;
   std::map<std::string, proto::Resource> live_projects_;  // By ID.
   uint64_t next_live_number_ = 0;
+  Epoch live_epoch_ = 0;
   std::optional<Epoch> recovery_epoch_;
 };
 

@@ -11,6 +11,8 @@ std::string EncodeOwnFields(Resource resource) {
   resource.clear_revision_number();
   resource.clear_updated_at();
   resource.clear_epoch();
+  resource.clear_kept_edit_epoch();
+  resource.clear_kept_migration_epoch();
   if (resource.has_port()) resource.mutable_port()->clear_network_admin_state_down();
   return resource.SerializeAsString();
 }

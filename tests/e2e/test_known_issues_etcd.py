@@ -2,8 +2,7 @@
 
 import subprocess
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 
 import pytest
 
@@ -11,21 +10,8 @@ from support.cluster import Cluster
 from support.control_plane import edit_configs, find_etcd_leader
 from support.etcd import MEMBERS, make_etcdctl_command, try_create_network
 from support.known_issues import check_promise, intermittent_known_issue, known_issue
+from support.slow_disk import delay_syncs
 from support.waiting import wait_until
-
-
-@contextmanager
-def delay_syncs(cluster: Cluster, name: str) -> Iterator[None]:
-    with subprocess.Popen(["strace", "--follow-forks", f"--attach={cluster.get_process_id(name)}", "--output=/dev/null",
-                           "--trace=fsync,fdatasync", "--inject=fsync,fdatasync:delay_enter=600ms"],
-                          stderr=subprocess.PIPE, text=True) as tracer:
-        try:
-            assert tracer.stderr
-            if "attached" not in (message := tracer.stderr.readline()):
-                pytest.skip(message)
-            yield
-        finally:
-            tracer.terminate()
 
 
 def has_leader(cluster: Cluster, *names: str) -> bool:

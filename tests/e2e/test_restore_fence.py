@@ -9,8 +9,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 from support.cluster import Cluster
-from support.control_plane import edit_configs
+from support.control_plane import edit_configs, find_etcd_leader
 from support.etcd import MEMBERS, make_etcdctl_command
+from support.slow_disk import delay_syncs
 from support.traffic import BackgroundTask
 from support.vm import Tenant
 from support.waiting import wait_until
@@ -101,6 +102,19 @@ def test_restore_whose_lock_has_expired_changes_nothing(start_cluster: Callable[
         finally:
             restore.send_signal(signal.SIGCONT)
     assert restore.returncode == 1 and not list_restored_chunks(cluster)
+
+
+def test_stalled_follower_does_not_create_the_lock_after_the_restore(start_cluster: Callable[..., Cluster],
+                                                                     tmp_path: Path) -> None:
+    cluster = start_cluster(0)
+    cluster.run_command("backup", tmp_path / "backup")
+    while find_etcd_leader(cluster) == "etcd-0":
+        cluster.run_command("node", "restart", "etcd-0")
+    with delay_syncs(cluster, "etcd-0", 60_000):  # The end of the block ends the delay.
+        cluster.admin.create_resource("network")
+        cluster.run_command("restore", tmp_path / "backup")
+    put_key(cluster, "after-stall", b"1")  # etcd-0 forwards this after the requests that it has queued.
+    assert not list_keys(cluster, "restore-lock")
 
 
 def test_edit_right_after_a_restore_succeeds(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:

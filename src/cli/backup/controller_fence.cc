@@ -14,6 +14,21 @@ namespace {
 
 namespace rpc = etcd::rpc;
 
+bool HasOwner(const rpc::KeyValue& lock, uint64_t owner) {
+  rpc::RestoreLock value;
+  return value.ParseFromString(lock.value()) && value.owner() == owner;
+}
+
+rpc::TxnRequest MakeLockWrite(int64_t create_revision, const std::string& value) {
+  rpc::TxnRequest request;
+  *request.add_compare() = etcd::MakeRestoreLockCompare(create_revision);
+  rpc::PutRequest& put = *request.add_success()->mutable_request_put();
+  put.set_key(etcd::kRestoreLockKey);
+  put.set_value(value);
+  put.set_ignore_value(value.empty());
+  return request;
+}
+
 // Blocking calls, for one thread.
 class LockClient {
  public:
@@ -21,15 +36,46 @@ class LockClient {
       : client_(loop_, config.controller().etcd_members(), config.tls(),
                 Endpoint::ParseField("address", config.address() + ":1").address) {}
 
-  // Writes the lock if it has `create_revision`, and returns it. An empty `value` keeps the current one.
-  rpc::KeyValue PutLock(int64_t create_revision, const std::string& value) {
-    constexpr Duration kCallTimeout = 1s;
-    rpc::TxnRequest request;
-    *request.add_compare() = etcd::MakeRestoreLockCompare(create_revision);
+  // Creates the lock if it is missing. Returns the current lock, which may be another's.
+  rpc::KeyValue CreateLock(const std::string& value) {
+    const rpc::KeyValue last_restore = FetchKey(etcd::kLastRestoreKey);
+    if (rpc::KeyValue lock = FetchKey(etcd::kRestoreLockKey); lock.create_revision() != 0) return lock;
+    rpc::TxnRequest request = MakeLockWrite(0, value);
+    *request.add_compare() = etcd::MakeUnchangedCompare(last_restore);
     rpc::PutRequest& put = *request.add_success()->mutable_request_put();
-    put.set_key(etcd::kRestoreLockKey);
+    put.set_key(etcd::kLastRestoreKey);
     put.set_value(value);
-    put.set_ignore_value(value.empty());
+    RunTransaction(request);
+    return FetchKey(etcd::kRestoreLockKey);
+  }
+
+  // Writes the lock if it has `create_revision`. An empty `value` keeps the current one.
+  void PutLock(int64_t create_revision, const std::string& value) {
+    RunTransaction(MakeLockWrite(create_revision, value));
+  }
+
+  void AbortRestore(uint64_t owner) {
+    CallUntilSuccess([&] {
+      const std::optional<rpc::KeyValue> lock = etcd::FetchKey(client_, member_index_, etcd::kRestoreLockKey);
+      return lock && (!HasOwner(*lock, owner) || etcd::AbortRestore(client_, member_index_, *lock));
+    });
+  }
+
+  void ExpireAbandonedLock() { watchdog_.CheckLock(client_, member_index_); }
+
+ private:
+  rpc::KeyValue FetchKey(const std::string& key) {
+    rpc::KeyValue entry;
+    CallUntilSuccess([&] {
+      const std::optional<rpc::KeyValue> result = etcd::FetchKey(client_, member_index_, key);
+      if (result) entry = *result;
+      return result.has_value();
+    });
+    return entry;
+  }
+
+  void RunTransaction(const rpc::TxnRequest& request) {
+    constexpr Duration kCallTimeout = 1s;
     CallUntilSuccess([&] {
       std::optional<etcd::CallStatus> status;
       client_.Call(member_index_, etcd::kTxn, request, kCallTimeout,
@@ -38,26 +84,8 @@ class LockClient {
       if (status->IsOutOfSpace()) ThrowOutOfSpace();
       return status->IsOk();
     });
-    return FetchLock();
   }
 
-  rpc::KeyValue FetchLock() {
-    rpc::KeyValue lock;
-    CallUntilSuccess([&] {
-      const std::optional<rpc::KeyValue> result = etcd::FetchRestoreLock(client_, member_index_);
-      if (result) lock = *result;
-      return result.has_value();
-    });
-    return lock;
-  }
-
-  void AbortRestore() {
-    CallUntilSuccess([&] { return etcd::AbortRestore(client_, member_index_); });
-  }
-
-  void ExpireAbandonedLock() { watchdog_.CheckLock(client_, member_index_); }
-
- private:
   void CallUntilSuccess(const std::function<bool()>& call) {
     for (const Instant deadline = BootClock::now() + kStoreTimeout; !call(); loop_.RunFor(kRetryInterval)) {
       if (BootClock::now() >= deadline) ThrowStoreUnavailable();
@@ -80,7 +108,7 @@ class EtcdFence final : public ControllerFence {
   ~EtcdFence() override {
     stop_signal_.release();
     try {
-      if (IsOwnLock(client_.FetchLock())) client_.AbortRestore();
+      client_.AbortRestore(value_.owner());
     } catch (const CommandError& error) {
       spdlog::warn("the restore's lock stays until it expires: {}", error.what());
     }
@@ -90,7 +118,7 @@ class EtcdFence final : public ControllerFence {
   void AcquireLock() {
     rpc::KeyValue previous;
     rpc::KeyValue lock;
-    while (!IsOwnLock(lock = client_.PutLock(0, value_.SerializeAsString()))) {
+    while (!HasOwner(lock = client_.CreateLock(value_.SerializeAsString()), value_.owner())) {
       if (lock.create_revision() == previous.create_revision() && lock.mod_revision() != previous.mod_revision()) {
         throw CommandError(ExitCode::kFailure, "another restore is running");
       }
@@ -112,11 +140,6 @@ class EtcdFence final : public ControllerFence {
   int64_t GetLockRevision() const override { return revision_; }
 
  private:
-  bool IsOwnLock(const rpc::KeyValue& lock) const {
-    rpc::RestoreLock value;
-    return value.ParseFromString(lock.value()) && value.owner() == value_.owner();
-  }
-
   void KeepRenewing() {
     while (!stop_signal_.try_acquire_for(etcd::kRestoreLockRenewalInterval)) {
       try {

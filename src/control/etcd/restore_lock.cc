@@ -8,6 +8,31 @@ namespace {
 constexpr Duration kReadTimeout = 1s;
 constexpr Duration kDeletionTimeout = 5s;
 
+bool IsOutOfSpace(Client& client, int member_index) {
+  const auto status = client.CallAndWait(member_index, kStatus, {}, kReadTimeout);
+  return status && std::ranges::any_of(status->errors(), [](const std::string& error) {
+           return error.find("NOSPACE") != std::string::npos;
+         });
+}
+
+// Returns the deleted value. The comparison keeps a delayed request from deleting the lock of a later restore.
+std::optional<std::string> DeleteLock(Client& client, int member_index, const rpc::KeyValue& lock) {
+  rpc::TxnRequest transaction;
+  *transaction.add_compare() = MakeUnchangedCompare(lock);
+  rpc::DeleteRangeRequest& request = *transaction.add_success()->mutable_request_delete_range();
+  request.set_key(kRestoreLockKey);
+  if (const auto response = client.CallAndWait(member_index, kTxn, transaction, kDeletionTimeout)) {
+    return response->succeeded() ? std::optional(lock.value()) : std::nullopt;
+  }
+  if (!IsOutOfSpace(client, member_index)) return std::nullopt;
+  // etcd refuses transactions while its database is above the quota.
+  constexpr Method<rpc::DeleteRangeRequest, rpc::DeleteRangeResponse> kDeleteAndReturn{kDeleteRange.path};
+  request.set_prev_kv(true);
+  const auto response = client.CallAndWait(member_index, kDeleteAndReturn, request, kDeletionTimeout);
+  if (!response || response->prev_kvs().empty()) return std::nullopt;
+  return response->prev_kvs(0).value();
+}
+
 }  // namespace
 
 rpc::Compare MakeRestoreLockCompare(int64_t create_revision) {
@@ -18,29 +43,32 @@ rpc::Compare MakeRestoreLockCompare(int64_t create_revision) {
   return compare;
 }
 
-std::optional<rpc::KeyValue> FetchRestoreLock(Client& client, int member_index) {
-  rpc::RangeRequest request;
-  request.set_key(kRestoreLockKey);
-  const auto response = client.CallAndWait(member_index, kRange, request, kReadTimeout);
-  if (!response) return std::nullopt;
-  return response->kvs().empty() ? rpc::KeyValue() : response->kvs(0);
+rpc::Compare MakeUnchangedCompare(const rpc::KeyValue& entry) {
+  rpc::Compare compare = MakeRestoreLockCompare(0);
+  compare.set_key(entry.key());
+  if (entry.create_revision() != 0) {
+    compare.set_target(rpc::Compare::VALUE);
+    compare.set_value(entry.value());
+  }
+  return compare;
 }
 
-// Not one transaction, because etcd refuses those while its database is above the quota.
-bool AbortRestore(Client& client, int member_index) {
-  constexpr Method<rpc::DeleteRangeRequest, rpc::DeleteRangeResponse> kDeleteAndReturn{kDeleteRange.path};
+std::optional<rpc::KeyValue> FetchKey(Client& client, int member_index, const std::string& key) {
+  rpc::RangeRequest request;
+  request.set_key(key);
+  auto response = client.CallAndWait(member_index, kRange, request, kReadTimeout);
+  if (!response) return std::nullopt;
+  if (response->kvs().empty()) response->add_kvs()->set_key(key);
+  return response->kvs(0);
+}
+
+bool AbortRestore(Client& client, int member_index, const rpc::KeyValue& lock) {
   constexpr Method<rpc::CompactionRequest, rpc::BasicResponse> kCompact{"/etcdserverpb.KV/Compact"};
-  rpc::DeleteRangeRequest request;
-  request.set_key(kRestoreLockKey);
-  request.set_prev_kv(true);
-  const auto response = client.CallAndWait(member_index, kDeleteAndReturn, request, kDeletionTimeout);
-  if (!response) return false;
-  rpc::RestoreLock lock;
-  if (response->prev_kvs().empty() || !lock.ParseFromString(response->prev_kvs(0).value()) ||
-      !lock.has_written_keys()) {
-    return true;
-  }
-  const auto deletion = client.CallAndWait(member_index, kDeleteRange, lock.written_keys(), kDeletionTimeout);
+  const std::optional<std::string> deleted_value = DeleteLock(client, member_index, lock);
+  if (!deleted_value) return false;
+  rpc::RestoreLock value;
+  if (!value.ParseFromString(*deleted_value) || !value.has_written_keys()) return true;
+  const auto deletion = client.CallAndWait(member_index, kDeleteRange, value.written_keys(), kDeletionTimeout);
   if (!deletion) return false;
   // If those keys have filled etcd, edits would otherwise wait for its periodic compaction.
   rpc::CompactionRequest compaction;
@@ -50,12 +78,13 @@ bool AbortRestore(Client& client, int member_index) {
 }
 
 void RestoreLockWatchdog::CheckLock(Client& client, int member_index) {
-  const int64_t mod_revision = FetchRestoreLock(client, member_index).value_or(rpc::KeyValue()).mod_revision();
+  const rpc::KeyValue lock = FetchKey(client, member_index, kRestoreLockKey).value_or(rpc::KeyValue());
+  const int64_t mod_revision = lock.mod_revision();
   if (std::exchange(mod_revision_, mod_revision) != mod_revision) {
     deadline_ = BootClock::now() + kRestoreLockTimeout;
   } else if (mod_revision != 0 && BootClock::now() >= deadline_) {
     spdlog::warn("aborting a restore that has not renewed its lock for {} s", ToSeconds(kRestoreLockTimeout));
-    AbortRestore(client, member_index);
+    AbortRestore(client, member_index, lock);
   }
 }
 

@@ -10,14 +10,19 @@
 namespace epochwall::etcd {
 
 inline constexpr char kRestoreLockKey[] = "restore-lock";
+// Every acquisition compares and changes this key, so a delayed copy of its request cannot create the lock again.
+inline constexpr char kLastRestoreKey[] = "last-restore";
 inline constexpr Duration kRestoreLockRenewalInterval = 500ms;
 inline constexpr Duration kRestoreLockTimeout = 5s;
 
 rpc::Compare MakeRestoreLockCompare(int64_t create_revision);
-// Returns nothing if the member has no quorum. A missing lock has the create_revision 0.
-std::optional<rpc::KeyValue> FetchRestoreLock(Client& client, int member_index);
-// Deletes the lock and its RestoreLock.written_keys, also if etcd is out of space. Returns false if a call fails.
-bool AbortRestore(Client& client, int member_index);
+// Holds while the key has the value of `entry`, or is missing like it.
+rpc::Compare MakeUnchangedCompare(const rpc::KeyValue& entry);
+// Returns nothing if the member has no quorum. A missing key has the create_revision 0.
+std::optional<rpc::KeyValue> FetchKey(Client& client, int member_index, const std::string& key);
+// Deletes `lock` and its RestoreLock.written_keys, also if etcd is out of space. Returns false if a call fails, or if
+// the key no longer has the value of `lock`.
+bool AbortRestore(Client& client, int member_index, const rpc::KeyValue& lock);
 
 // Aborts a restore that has stopped renewing its lock.
 class RestoreLockWatchdog {

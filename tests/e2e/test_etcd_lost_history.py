@@ -128,6 +128,27 @@ def test_a_disk_from_before_a_bootstrap_rejoins(start_cluster: Callable[..., Clu
     assert cluster.admin.get_resource("network", network["id"]) == network
 
 
+def test_a_majority_forms_a_cluster_beside_an_empty_member_of_the_previous_version(
+        start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> None:
+    cluster = start_cluster(0)
+    cluster.kill_nodes(*MEMBERS, *cluster.get_node_names("controller"))
+    cluster.wipe_nodes(*MEMBERS)
+    create_bootstrap_markers(cluster, *MEMBERS)
+    Cluster(cluster.directory, previous_build_directory).start_nodes("etcd-2")
+
+    def is_running() -> bool:
+        try:
+            return bool(fetch_members(cluster, "etcd-2"))
+        except OSError:
+            return False
+
+    wait_until(is_running, "etcd-2 runs etcd")
+    cluster.start_nodes(*MEMBERS[:2])
+    cluster.wait_until_healthy(*MEMBERS[:2])
+    cluster.run_command("node", "restart", "etcd-2")
+    wait_for_promotion(cluster, "etcd-2")
+
+
 def test_a_member_that_outlives_its_cluster_ends_and_rejoins(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(0)
     controllers = cluster.get_node_names("controller")

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "common/atomic_file.h"
 #include "common/crypto.h"
@@ -14,14 +15,18 @@ namespace {
 constexpr Duration kCreationDelay = 1s;
 // A member that starts later joins as a learner.
 constexpr Duration kMissingCandidateTimeout = 3s;
+// A member with data looks empty too, until it has replayed the first entries of its log.
+constexpr Duration kReplayDelay = 2s;
 
 // A candidate that restarts needs the token with which the others may have started.
 std::filesystem::path GetTokenFile(const Member& member) {
   return std::filesystem::path(member.config().state_dir()) / "bootstrap-token";
 }
 
-bool HasData(const MemberState& state) {
-  return state.phase == MemberState::Phase::kRunning || state.stamp_counter != 0;
+// A member before version 0.3.0 starts etcd at once if it has a marker, so a running one may be empty.
+bool HasData(const PeerSurvey& survey) {
+  return survey.ListRunningIndexes().size() > survey.empty_indexes.size() ||
+         std::ranges::any_of(survey.members, [](const MemberState& state) { return state.stamp_counter != 0; });
 }
 
 }  // namespace
@@ -37,8 +42,11 @@ std::optional<std::string> Bootstrap::FindToken() const {
 }
 
 Bootstrap::Step Bootstrap::Update(const PeerSurvey& survey) {
-  if (!FindToken() || (token_.empty() && std::ranges::any_of(survey.members, HasData))) return Step::kNone;
+  if (!FindToken() || (token_.empty() && HasData(survey))) return Step::kNone;
   const Instant now = BootClock::now();
+  if (std::exchange(empty_indexes_, survey.empty_indexes) != survey.empty_indexes)
+    replay_deadline_ = now + kReplayDelay;
+  if (token_.empty() && now < replay_deadline_) return Step::kWait;
   const size_t member_count = survey.members.size();
   std::string token = token_;
   size_t candidate_count = 1;
@@ -48,8 +56,10 @@ Bootstrap::Step Bootstrap::Update(const PeerSurvey& survey) {
     if (token.empty()) token = *report.bootstrap_token;
     if (!token.empty() && token == *report.bootstrap_token) holder_indexes_.insert(index);
   }
-  // If one has started with another token, etcd refuses it.
-  for (const int index : survey.ListRunningIndexes()) holder_indexes_.insert(index);
+  // If one has started with another token, etcd refuses it. None can adopt a token that is yet to be created.
+  if (!token.empty()) {
+    for (const int index : survey.ListRunningIndexes()) holder_indexes_.insert(index);
+  }
   if (2 * std::max(candidate_count, holder_indexes_.size()) <= member_count) return Step::kWait;
   if (!majority_time_) majority_time_ = now;
   if (token.empty() && now >= *majority_time_ + member_.index() * kCreationDelay) {

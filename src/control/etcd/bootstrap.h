@@ -35,6 +35,8 @@ class Bootstrap {
   std::string token_;
   std::set<int> holder_indexes_;  // The members that have reported `token_`, and this one.
   std::optional<Instant> majority_time_;
+  std::set<int> empty_indexes_;  // Of the previous survey.
+  Instant replay_deadline_;
 };
 
 // Once the member has served, it must never form a cluster again unless the operator says so.

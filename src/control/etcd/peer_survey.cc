@@ -53,6 +53,12 @@ Membership ParseMembership(const Member& member, const json::value& body) {
   return membership;
 }
 
+// Each member publishes its client URL through Raft before it serves.
+bool HasPublishedMember(const json::value& body) {
+  return std::ranges::any_of(body.as_array(),
+                             [](const json::value& listed) { return listed.as_object().contains("clientURLs"); });
+}
+
 // Anything that this version cannot read leaves the member unreachable.
 MemberState ParseMemberState(const json::value& body) {
   const json::value* version = body.is_object() ? body.get_object().if_contains("format_version") : nullptr;
@@ -139,6 +145,7 @@ PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, c
     if (response.status != 200 || !body.is_array()) continue;
     state.phase = Phase::kRunning;
     views[index] = ParseMembership(member, body);
+    if (!HasPublishedMember(body)) survey.empty_indexes.insert(index);
   }
   survey.members[member.index()] = own_state;
   if (const std::optional<Membership> membership = FindAgreedMembership(views)) ApplyMembership(*membership, survey);

@@ -30,6 +30,8 @@ struct PeerSurvey {
   std::vector<MemberState> members;  // By index in the configuration.
   // The voters and learners that the running members list. Absent if none runs or they disagree.
   std::optional<std::vector<int>> listed_indexes;
+  // The running members that have applied nothing that a quorum has committed.
+  std::set<int> empty_indexes;
   // By index, of the other members that have not started etcd. An earlier version reports nothing.
   std::map<int, ExchangeReport> reports;
 };

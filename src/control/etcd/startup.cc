@@ -30,6 +30,7 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kRepairDelay = 1s;
 // Much longer than a live learner is unreachable between its two etcd processes.
 constexpr Duration kSilentLearnerTimeout = 5s;
+constexpr uint64_t kInitialStampCounter = 1;
 
 class Startup {
  public:
@@ -102,7 +103,7 @@ class Startup {
 
   InitialCluster FormNewCluster() {
     spdlog::info("forming a new etcd cluster");
-    stamp_ = {.counter = 1, .is_original = true};
+    stamp_ = {.counter = kInitialStampCounter, .is_original = true};
     RaiseCounterBase();
     return {InitialCluster::Mode::kNew, member_.ListAllIndexes(), bootstrap_.token()};
   }
@@ -141,7 +142,9 @@ class Startup {
     if (!exchange.is_complete()) return std::nullopt;
     if (exchange.has_timed_out()) spdlog::warn("starting without the stamp counters of every member");
     // etcd exits on a damaged disk, and on one that lacks entries that its leader knows it to have acknowledged.
-    if (stamp_.is_start_pending && exchange.is_any_member_serving()) {
+    // It finds no leader on a disk that began a cluster with another token than the majority's.
+    const bool has_never_served = stamp_.counter == kInitialStampCounter && stamp_.member_id == 0;
+    if ((stamp_.is_start_pending || has_never_served) && exchange.is_any_member_serving()) {
       spdlog::warn("etcd did not serve after its last start: rejoining if the other members have a quorum");
       if (Decision decision = RejoinAsLearner(survey)) return decision;
       if (!member_.HasData()) return std::nullopt;

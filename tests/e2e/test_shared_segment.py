@@ -10,6 +10,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
 from support.vm_pair import VmPair
 from support.waiting import DEFAULT_TIMEOUT, wait_until
@@ -101,6 +102,20 @@ def test_restart_wipes_private_tables_one_by_one_and_only_with_replicas(start_cl
     assert cluster.get_process_id("switch-0") == process_id
 
     cluster.run_command("node", "restart", "--role", "switch", "--batch-size", 20)
+    pair.assert_orientations_kept()
+
+
+def test_upgrade_refills_an_unbound_port_on_a_wiped_switch(start_cluster: Callable[..., Cluster],
+                                                           previous_build_directory: Path) -> None:
+    cluster = start_cluster(2, build_directory=previous_build_directory)
+    pair = open_revoked_pair(cluster)
+    restart_with_own_shared_memory(cluster, "switch-0", "ro")
+    for vm in (pair.client, pair.server):
+        cluster.admin.update_resource("port", vm.id, **{"binding:host_id": ""})
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart", "--role", "switch", "--timeout", 30)
+    cluster.restart_nodes("switch-1", wipe=True)
+    pair.tenant.migrate_vms((pair.client, 0), (pair.server, 0))
     pair.assert_orientations_kept()
 
 

@@ -122,6 +122,7 @@ void RestartWithWipe(const Node& node, Duration timeout) {
   WaitForNodes({&node}, NodeCondition::kReplicated, BootClock::now() + timeout);
   StopAndStartNodes({&node}, timeout);
   WaitForNodes({&node}, NodeCondition::kReplicated, BootClock::now() + timeout);
+  WaitForNodes({&node}, NodeCondition::kHealthy, BootClock::now() + timeout);
 }
 
 struct ReloadCounts {
@@ -248,6 +249,7 @@ NodeList HandOverSwitches(const NodeList& nodes, Duration timeout, bool is_super
 }
 
 void RestartNodes(const NodeList& nodes, size_t batch_size, Duration timeout) {
+  NodeList wiped_nodes;
   for (auto next = nodes.begin(); next != nodes.end();) {
     NodeList batch = {*next++};
     while (next != nodes.end() && batch.size() < batch_size && !IsControlPlaneNode(*batch.front()) &&
@@ -256,12 +258,15 @@ void RestartNodes(const NodeList& nodes, size_t batch_size, Duration timeout) {
     }
     NodeList remaining_nodes = HandOverSwitches(batch, timeout, /*is_supervised=*/false);
     for (const Node* node : SelectNodes(remaining_nodes, IsWipedByRestart)) {
-      RestartWithWipe(*node, timeout);
+      wiped_nodes.push_back(node);
+      std::erase(batch, node);
       std::erase(remaining_nodes, node);
     }
     StopAndStartNodes(remaining_nodes, timeout);
     WaitForNodes(batch, NodeCondition::kHealthy, BootClock::now() + timeout);
   }
+  // Last, because switches of version 0.2.0 cannot refill the replicas of unbound ports.
+  for (const Node* node : wiped_nodes) RestartWithWipe(*node, timeout);
 }
 
 void RestartRunningEtcdMembers(const ClusterDirectory& directory, Duration timeout) {

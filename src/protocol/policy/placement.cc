@@ -22,7 +22,7 @@ bool EraseListing(std::vector<Listing>& listings, HostNumber host) {
 }  // namespace
 
 Placement ResolvePlacement(const PlacementRecord& record, const HostPlacement& host_placement) {
-  Placement placement{record.tenant, {}, record.binding, record.epoch, record.exceptions};
+  Placement placement{record.tenant, {}, record.binding, record.epoch, record.exceptions, record.first_binding};
   if (!record.is_bound) return placement;
   placement.host = record.host;
   placement.epoch = std::max(record.epoch, host_placement.epoch);
@@ -40,6 +40,11 @@ void ChangeHost(PlacementRecord& record, const HostPlacement& host_placement, Ho
   record.exceptions = ResolvePlacement(record, host_placement).holders;
   if (record.is_bound) InsertIfAbsent(record.exceptions, {record.host, record.binding});
   for (Listing& listing : record.exceptions) listing.is_exception = true;
+  if (!record.is_bound || new_host != record.host) {
+    record.first_binding = 0;
+  } else if (record.first_binding == 0) {
+    record.first_binding = record.binding;
+  }
   record.is_bound = new_host != HostNumber{};
   if (record.is_bound) record.host = new_host;
   record.binding = record.epoch = epoch;

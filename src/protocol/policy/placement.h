@@ -44,6 +44,7 @@ struct PlacementRecord {
   Epoch binding = 0;
   Epoch epoch = 0;                  // Of the last change.
   std::vector<Listing> exceptions;  // Sorted by host.
+  Epoch first_binding = 0;  // If nonzero, `host` has had the port without interruption since this earlier binding.
 };
 
 // A record combined with its host's holders.
@@ -55,6 +56,7 @@ struct Placement {
   Epoch binding = 0;
   Epoch epoch = 0;               // Of the last change to the record or, if bound, to its host's holders.
   std::vector<Listing> holders;  // Effective, sorted by host.
+  Epoch first_binding = 0;
 };
 
 // What a switch asks the controller to change.

@@ -48,6 +48,7 @@ proto::PlacementRecord EncodePlacementRecord(PortId port, const PlacementRecord&
   message.set_host(ToNumber(record.host));
   message.set_is_unbound(!record.is_bound);
   message.set_binding(record.binding);
+  message.set_first_binding(record.first_binding);
   message.set_epoch(record.epoch);
   for (const Listing& listing : record.exceptions) EncodeListing(listing, *message.add_exceptions());
   return message;
@@ -63,7 +64,8 @@ PlacementRecord DecodePlacementRecord(const proto::PlacementRecord& message) {
           .is_bound = !message.is_unbound(),
           .binding = message.binding(),
           .epoch = message.epoch(),
-          .exceptions = DecodeListings("placement.exceptions", message.exceptions(), true)};
+          .exceptions = DecodeListings("placement.exceptions", message.exceptions(), true),
+          .first_binding = message.first_binding()};
 }
 
 proto::PlacementRequest EncodePlacementRequest(const PlacementRequest& request) {

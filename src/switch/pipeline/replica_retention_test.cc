@@ -116,6 +116,47 @@ TEST_P(ReplicaRetentionTest, PacketsFromAPortWaitWhileItsTenantLoads) {
   EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
 }
 
+TEST_P(ReplicaRetentionTest, NewBindingOnTheSameHostNeedsNoRestore) {
+  CutTunnels({0});
+  for (int count = 0; count < 2; ++count) fleet.RenewBinding(1, client.PutPort());
+  EXPECT_FALSE(GetStatus(0).is_restoring);
+  // The holders still have the old orientation.
+  AllowReverse();
+  DeleteConnections({0});
+  EXPECT_FALSE(ConnectInReverse());
+  CutTunnels({});
+  fleet.Run(1s);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+  WipeAndStart({0});
+  ExpectOpener(server);
+}
+
+TEST_P(ReplicaRetentionTest, HostThatMissedAMigrationAndTheReturnRestores) {
+  fleet.SetRelay(0, false);
+  for (const size_t host_index : {1, 0}) Migrate(client, host_index);
+  fleet.RenewBinding(1, client.PutPort());
+  CutTunnels({0});
+  fleet.SetRelay(0, true);
+  EXPECT_TRUE(GetStatus(0).is_restoring);
+}
+
+TEST_P(ReplicaRetentionTest, RestoredPortDoesNotListItsOwnHost) {
+  fleet.RenewBinding(1, client.PutPort());
+  Migrate(server, ListHolders(0)[0]);
+  fleet.Run(1s);
+  for (const Vm* vm : {&client, &server}) {
+    const policy::Placement placement = fleet.GetHost(0).store.FindPlacement(PortId{vm->port}).value();
+    EXPECT_EQ(std::ranges::count(placement.holders, placement.host, &policy::Listing::host), 0);
+  }
+}
+
+TEST_P(ReplicaRetentionTest, OpenSucceedsWithTwoOfFourHostsDown) {
+  fleet.Commit(0, {PutHost(4, /*is_draining=*/true)});
+  fleet.Run(3s);
+  for (const size_t index : {2, 3, 4}) fleet.Kill(index);
+  EXPECT_TRUE(Passes(client, server, Build(client, server, {1, kServerPort}), 500ms));
+}
+
 TEST_P(ReplicaRetentionTest, DeadHoldersTombstonesDoNotExhaustTheQuota) {
   proto::Change quota;
   quota.mutable_put_quota()->set_connections_per_host(100);

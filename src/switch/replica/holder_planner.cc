@@ -58,9 +58,9 @@ void HolderPlanner::FindSilentHosts() {
   }
 }
 
-// One failed host must not block a cluster of three.
+// The failure of half of a cluster's hosts must not block the others.
 size_t HolderPlanner::GetMinHolderCount() const {
-  return are_candidates_current_ && candidates_.size() < kHolderCount ? 1 : kHolderCount - 1;
+  return are_candidates_current_ && candidates_.size() <= kHolderCount ? 1 : kHolderCount - 1;
 }
 
 // Whether `port` can do without the holder of `stream`.
@@ -222,6 +222,11 @@ void HolderPlanner::Tick() {
     std::ranges::copy(state.dependent_ports, std::back_inserter(request.exempt_ports));
   }
   for (const auto& [id, port] : ports_) PlanDelistings(port, listed, request);
+  // After a wipe, this host's own listing would count as a holder without a replica. No packet waits for these.
+  for (const auto& [id, port] : ports_) {
+    if (!port.own_listing() || !port.IsRestored() || request.delistings.size() == kMaxDelistingsPerRequest) continue;
+    request.delistings.push_back({id, port.partition().header->binding, *port.own_listing(), /*is_restored=*/true});
+  }
   if (std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host)) request.holders.reset();
   if (!request.holders && request.delistings.empty()) return;
   const std::pair key(placement.epoch, request.delistings.empty() ? PortId{} : request.delistings.front().port);

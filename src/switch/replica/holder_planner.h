@@ -2,7 +2,7 @@
 //
 // The host's holders converge on the best-ranked hosts that answer. A holder has failed if it is silent while a packet
 // or a restore waits for it, or for 5 minutes. A port gives up a failed holder's replica only once two others are
-// filled, or one if the cluster has at most three hosts. Until then it keeps that holder as an exception, so that it
+// filled, or one if the cluster has at most four hosts. Until then it keeps that holder as an exception, so that it
 // does not delay the other ports. A port's exceptions are delisted once the host's own holders are filled.
 #pragma once
 

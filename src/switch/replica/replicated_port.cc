@@ -102,7 +102,8 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
     const auto listing = std::ranges::find(placement.holders, item.first, &policy::Listing::host);
     return listing == placement.holders.end() || listing->since != item.second.listing.since;
   });
-  is_own_holder_ = std::ranges::count(placement.holders, context_.host, &policy::Listing::host) != 0;
+  const auto own_listing = std::ranges::find(placement.holders, context_.host, &policy::Listing::host);
+  own_listing_ = own_listing != placement.holders.end() ? std::optional(*own_listing) : std::nullopt;
   for (const policy::Listing& listing : placement.holders) {
     if (listing.host == context_.host || !context_.IsCommitted(listing.since)) continue;
     // Otherwise only this table can have written to the replica.
@@ -154,7 +155,7 @@ size_t ReplicatedPort::CountCompleteReplicas() const {
 }
 
 bool ReplicatedPort::CanAbandonHolder() const {
-  const size_t holder_count = CountStreams(&Stream::needs_read) + (is_own_holder_ ? 1 : 0);
+  const size_t holder_count = CountStreams(&Stream::needs_read) + (own_listing_ ? 1 : 0);
   return has_placement_ && CountCompleteReplicas() >= (holder_count > 2 ? 2 : 1);
 }
 

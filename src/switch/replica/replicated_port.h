@@ -59,6 +59,7 @@ class ReplicatedPort {
   // Another switch has answered. If every holder is silent, this switch may have been cut off, so all are tried again.
   void HandleContact();
   bool HasPendingImport() const { return !imported_records_.empty(); }
+  const std::optional<policy::Listing>& own_listing() const { return own_listing_; }
   bool has_placement() const { return has_placement_; }
   // Enough complete replicas have been read to do without a silent holder's.
   bool CanAbandonHolder() const;
@@ -85,7 +86,7 @@ class ReplicatedPort {
   LookupQueue lookups_;
   std::map<HostNumber, Stream> streams_;  // One for each holder but this switch.
   bool has_placement_ = false;
-  bool is_own_holder_ = false;
+  std::optional<policy::Listing> own_listing_;
   bool awaits_window_ = false;
   Instant due_time_ = Instant::max();
   Instant flush_time_ = Instant::max();

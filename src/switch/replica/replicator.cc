@@ -199,9 +199,13 @@ void Replicator::ErasePort(PortId id) {
 void Replicator::BindPort(Partition& partition, const policy::Placement& placement) {
   conntrack::PartitionHeader& header = *partition.header;
   if (header.binding != placement.binding) {
-    header.is_restored = header.is_announced = false;
-    header.writer = context_.GenerateNonzero();
-    header.replicated_version = header.version;
+    // A restored table needs no second restore if no other host has had the port since.
+    if (!header.is_restored || placement.first_binding == 0 || header.binding < placement.first_binding) {
+      header.is_restored = false;
+      header.writer = context_.GenerateNonzero();
+      header.replicated_version = header.version;
+    }
+    header.is_announced = false;
     header.source_writer = 0;
     header.binding_clock = context_.pages.progress().clock;
     conntrack::OrderStores();

@@ -34,6 +34,18 @@ TEST_F(QueryRoutingTest, AnEditCommitsWhileALargeQueryIsSent) {
   EXPECT_EQ(WaitForAnswerCount(), 1);
 }
 
+TEST_F(QueryRoutingTest, AnAnswerShowsThatItsHostIsReachable) {
+  const auto get_status = [&] { return replicator().hosts().GetStatus(now(), "host-1"); };
+  ASSERT_TRUE(RunUntil(1s, [&] { return get_status().report_time <= now() - 100ms; }));
+  SendQuery(replicator(), "q");
+  ASSERT_EQ(WaitForAnswerCount(), 1);
+  network.Isolate("controller");
+  RunFor(lease::kReachableTimeout - 50ms);
+  EXPECT_TRUE(get_status().is_reachable);
+  RunFor(100ms);
+  EXPECT_FALSE(get_status().is_reachable);
+}
+
 TEST_F(QueryRoutingTest, AFencedQueryOfAControllerThatIsBehindReachesNoSwitch) {
   SendQuery(replicator(), "q", {.is_fenced = true});
   EXPECT_EQ(WaitForAnswerCount(), 1);

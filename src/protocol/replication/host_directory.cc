@@ -121,10 +121,12 @@ bool HostDirectory::IsOutdated(Instant now, const proto::HostReport& host) const
   return report.process_nonce() == last.previous_process_nonce && now < last.received_at + lease::kFailoverTimeout;
 }
 
-void HostDirectory::HandleAnswer(proto::RoutedQuery& answer) {
+void HostDirectory::HandleAnswer(Instant now, proto::RoutedQuery& answer) {
   const auto query = queries_.find(answer.request_id());
   if (query == queries_.end() || answer.host_ids_size() != 1) return;
   if (query->second.pending_hosts.erase(answer.host_ids(0)) == 0) return;
+  // A switch that has resumed answers before its next report, and the next query must wait for it too.
+  if (const auto found = reports_.find(answer.host_ids(0)); found != reports_.end()) found->second.answered_at = now;
   query->second.result.answers[answer.host_ids(0)] = std::move(*answer.mutable_payload());
 }
 
@@ -135,7 +137,7 @@ Instant HostDirectory::Poll(Instant now) {
 
 bool HostDirectory::IsReachable(Instant now, const std::string& host_id) const {
   const auto found = reports_.find(host_id);
-  return found != reports_.end() && now - found->second.received_at < lease::kReachableTimeout;
+  return found != reports_.end() && now - std::max(found->second.received_at, found->second.answered_at) < lease::kReachableTimeout;
 }
 
 bool HostDirectory::IsEnforced(const proto::SwitchReport& report, Epoch epoch) const {

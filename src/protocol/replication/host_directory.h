@@ -75,6 +75,7 @@ class HostDirectory {
     std::string relay_name;
     Instant received_at;
     uint32_t previous_process_nonce = 0;
+    Instant answered_at = Instant::min();
   };
   struct Waiter {
     Epoch epoch = 0;
@@ -98,7 +99,7 @@ class HostDirectory {
   void SetActive(bool is_active);
   void HandleCommit(Instant now, Epoch epoch);
   void HandleReports(Instant now, const std::string& relay_name, const proto::ControlMessage& message);
-  void HandleAnswer(proto::RoutedQuery& answer);
+  void HandleAnswer(Instant now, proto::RoutedQuery& answer);
   // Calls back the waiters and queries that are complete, and returns the next deadline.
   Instant Poll(Instant now);
 

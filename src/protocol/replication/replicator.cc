@@ -231,7 +231,7 @@ void Replicator::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   if (message->fragment_ack()) sender_.HandleAck(link);
   if (message->has_log_request()) log_server_.HandleRequest(link, message->log_request());
   if (message->host_reports_size() > 0) hosts_.HandleReports(now, links_.FindPeer(link)->relay.name(), *message);
-  if (message->has_query_answer()) hosts_.HandleAnswer(*message->mutable_query_answer());
+  if (message->has_query_answer()) hosts_.HandleAnswer(now, *message->mutable_query_answer());
   for (auto& request : *message->mutable_placement_requests()) placement_queue_.AddRequest(now, std::move(request));
   // The owner may close any link from here on.
   if (message->has_log_answer()) HandleLogAnswer(now, link, *message->mutable_log_answer());

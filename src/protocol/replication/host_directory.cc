@@ -137,7 +137,8 @@ Instant HostDirectory::Poll(Instant now) {
 
 bool HostDirectory::IsReachable(Instant now, const std::string& host_id) const {
   const auto found = reports_.find(host_id);
-  return found != reports_.end() && now - std::max(found->second.received_at, found->second.answered_at) < lease::kReachableTimeout;
+  return found != reports_.end() &&
+         now - std::max(found->second.received_at, found->second.answered_at) < lease::kReachableTimeout;
 }
 
 bool HostDirectory::IsEnforced(const proto::SwitchReport& report, Epoch epoch) const {

@@ -12,6 +12,7 @@ import pytest
 
 from support.attachment import attach_port, send_datagrams, wait_for_ping
 from support.cluster import Cluster
+from support.known_issues import check_promise, known_issue
 from support.namespace_vm import AttachVm, Namespace, NamespaceVm, list_holder_processes
 from support.network import PrivateNetwork
 from support.vm import Tenant
@@ -133,3 +134,13 @@ def test_replaced_holder_with_unread_reports_does_not_take_the_port_back(
     attachment.result()
     assert wait_for_only_holder(vm) != old_holder
     wait_for_ping(new_namespace, peer.address)
+
+
+@known_issue
+def test_port_of_a_paused_switch_is_attached_again(cluster: Cluster, vm: NamespaceVm, peer: NamespaceVm) -> None:
+    with cluster.keep_paused("switch-0"):
+        os.kill(wait_for_only_holder(vm), signal.SIGKILL)
+        bind_port(cluster, vm, "host-1")
+        result = attach_port(cluster, vm.id, vm, check=False)
+        check_promise("already attached" not in result.stderr, result.stderr)
+        wait_for_ping(vm, peer.address)

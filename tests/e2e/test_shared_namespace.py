@@ -53,6 +53,26 @@ def test_two_ports_of_one_subnet_answer_and_the_first_opens_connections(
         assert f"dev {vm.device} " in vm.run("ip", "route", "get", address).stdout
 
 
+def test_live_device_without_its_alias_keeps_its_routes(
+        cluster: Cluster, vm: NamespaceVm, peer: NamespaceVm, second: NamespaceVm) -> None:
+    vm.run("sh", "-c", f"ip link set {vm.device} alias uplink && ip route delete default && "
+           f"ip route add default dev {vm.device} metric 50000")  # Version 0.2.0 derived the metric from a hash.
+    attach_port(cluster, second.id, vm)
+    wait_for_ping(peer, vm.address, second.address)
+    for address in (peer.address, peer.address6, "198.18.0.1"):
+        assert f"dev {vm.device} " in vm.run("ip", "route", "get", address).stdout
+
+
+def test_demoted_device_regains_its_routes(
+        cluster: Cluster, vm: NamespaceVm, peer: NamespaceVm, second: NamespaceVm) -> None:
+    kill_holder(vm)
+    for port in (second, vm):
+        attach_port(cluster, port.id, vm)
+    wait_for_ping(peer, vm.address, vm.address6, second.address, second.address6)
+    for address in (peer.address, peer.address6, "198.18.0.1"):
+        assert f"dev {vm.device} " in vm.run("ip", "route", "get", address).stdout
+
+
 def test_renamed_device_is_attached_again(cluster: Cluster, vm: NamespaceVm, peer: NamespaceVm) -> None:
     vm.run("sh", "-c", f"ip link set {vm.device} down && ip link set {vm.device} name eth0 up")
     kill_holder(vm)

@@ -25,9 +25,15 @@ SharedNamespace::SharedNamespace(const TunDevice& device, DeviceSettings setting
     : namespace_name_(device.namespace_name()), settings_(std::move(settings)) {
   for (TunLink& link : ListTunLinks(namespace_name_)) {
     const bool is_own = link.name == device.name();
-    const bool is_live = is_own || (link.has_carrier && !link.port_id.empty() && is_port_served(link.port_id));
-    const bool is_stale = !is_live && (!link.port_id.empty() || IsDeviceName(link.name));
+    if (is_own) device_index_ = link.index;
     const auto duplicate = std::ranges::find_first_of(link.addresses, settings_.addresses);
+    // `port_id` is empty if version 0.2.0 created the device, or the VM has replaced its alias.
+    const auto is_served = [&] {
+      return link.port_id.empty() ? IsDeviceName(link.name) && duplicate == link.addresses.end()
+                                  : is_port_served(link.port_id);
+    };
+    const bool is_live = is_own || (link.has_carrier && is_served());
+    const bool is_stale = !is_live && (!link.port_id.empty() || IsDeviceName(link.name));
     if (!is_own && !is_stale && duplicate != link.addresses.end()) {
       throw CommandError(ExitCode::kFailure,
                          fmt::format("device {} in namespace {} already has the address {}; delete it first",
@@ -42,6 +48,7 @@ void SharedNamespace::SeparateRoutes() const {
   for (const TunLink& link : live_links_) {
     CopyRoutes(link);
     for (const IpAddress& address : link.addresses) SetRule(link, address, /*is_present=*/true);
+    OrderRoutesByAge(link);
   }
   // Their ports may return, or may never have left.
   for (const TunLink& link : stale_links_) {
@@ -88,6 +95,20 @@ void SharedNamespace::SetRule(const TunLink& link, const IpAddress& source, bool
     if (!is_done()) RunIp(source.family, fmt::format("rule {} {}", is_present ? "add" : "delete", rule));
   } catch (const CommandError&) {
     if (!is_done()) throw;  // Otherwise a concurrent `port attach` has done it.
+  }
+}
+
+// Version 0.2.0 used other metrics. A newer device's kernel routes would precede those of a device that was demoted.
+void SharedNamespace::OrderRoutesByAge(const TunLink& link) const {
+  const bool is_newer = link.index > device_index_;
+  if (!is_newer && !link.port_id.empty()) return;
+  for (const IpFamily family : ListFamilies(settings_.addresses)) {
+    for (const IpPrefix& destination : ListDestinations(link, family)) {
+      if (destination.length != 0 && std::ranges::count(settings_.subnets, destination) == 0) continue;
+      const std::string route = fmt::format("{} dev {}", destination.ToString(), link.name);
+      RunIp(family, fmt::format("route replace {} metric {}", route, GetRouteMetric(link.index)));
+      if (is_newer) RunIp(family, fmt::format("route flush exact {} proto kernel", route));
+    }
   }
 }
 

@@ -27,10 +27,12 @@ class SharedNamespace {
   std::set<IpPrefix> ListDestinations(const TunLink& link, IpFamily family) const;
   void CopyRoutes(const TunLink& link) const;
   void SetRule(const TunLink& link, const IpAddress& source, bool is_present) const;
+  void OrderRoutesByAge(const TunLink& link) const;
   void DemoteCompetingRoutes(const TunLink& link) const;
 
   std::string namespace_name_;
   DeviceSettings settings_;
+  uint32_t device_index_ = 0;
   std::vector<TunLink> live_links_;   // Including the new device.
   std::vector<TunLink> stale_links_;  // Not known to serve a port.
 };

@@ -37,7 +37,8 @@ constexpr int kTransmitQueueLength = 4096;
 
 [[noreturn]] void ThrowAlreadyAttached(const std::string& name) {
   throw CommandError(ExitCode::kFailure, fmt::format("device {} is already attached; to attach it again, first end the "
-                                                     "background process of the earlier `port attach`",
+                                                     "background process of the earlier `port attach`, and resume or "
+                                                     "kill any paused switch that has the device open",
                                                      client::EscapeText(name)));
 }
 
@@ -166,8 +167,7 @@ void TunDevice::Configure(const DeviceSettings& settings) const {
                     subnet == settings.subnets.end() ? GetBitCount(address.family) : subnet->length, name_,
                     address.family == IpFamily::kV6 ? " nodad" : ""));
   }
-  // Of several ports in a namespace, the one with the oldest device has the lowest metric.
-  const std::string route_suffix = fmt::format("dev {} metric {}", name_, 1024 + index_);
+  const std::string route_suffix = fmt::format("dev {} metric {}", name_, GetRouteMetric(index_));
   for (const IpPrefix& subnet : settings.subnets) {
     if (families.contains(subnet.address.family))
       run(fmt::format("route replace {} {}", subnet.ToString(), route_suffix));

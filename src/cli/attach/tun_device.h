@@ -21,6 +21,8 @@ struct DeviceSettings {
 
 // True if `port attach` gives `name` to some port's device.
 bool IsDeviceName(std::string_view name);
+// Of several ports in a namespace, the one with the oldest device has the lowest metric.
+inline uint32_t GetRouteMetric(uint32_t device_index) { return 1024 + device_index; }
 std::set<IpFamily> ListFamilies(const std::vector<IpAddress>& addresses);
 
 class TunDevice {

@@ -154,8 +154,14 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
   policy::CommitResult result;
   {
     const ExclusiveAccess access(datapath_);
-    unsent_epochs_.push_back({output_.StartDeliveryBarrier(), store_.applied_epoch()});
+    const Epoch previous_epoch = store_.applied_epoch();
     result = store_.Commit(epoch, std::move(pending.prepared));
+    // Only `port_changes` names a tenant that the update removes.
+    const auto is_affected = [&](TenantId tenant) {
+      return std::ranges::count(result.changed_scopes, tenant) != 0 ||
+             std::ranges::count(result.port_changes, tenant, &policy::PortChange::tenant) != 0;
+    };
+    unsent_epochs_.push_back({output_.StartTenantBarrier(is_affected), previous_epoch});
     if (!result.port_changes.empty()) environment_.CheckAttachedDevices();
     datapath_.HandlePolicyChange(MakeTime(now), result);
   }

@@ -168,7 +168,11 @@ DeviceState PacketIo::GetDeviceState(PortId port, Endpoint udp_address) {
 }
 
 uint64_t PacketIo::StartDeliveryBarrier() {
-  ++last_barrier_;
+  return StartTenantBarrier([](TenantId) { return true; });
+}
+
+uint64_t PacketIo::StartTenantBarrier(absl::FunctionRef<bool(TenantId)> is_affected) {
+  tun_ports_.slow_writers().StartBarrier(++last_barrier_, is_affected);
   for (const auto& worker : workers_) worker->vm_output().StartBarrier(last_barrier_);
   return last_barrier_;
 }

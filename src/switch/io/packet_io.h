@@ -44,6 +44,7 @@ class PacketIo final : public datapath::Output {
   void RemovePort(PortId port) override;
   datapath::DeviceState GetDeviceState(PortId port, Endpoint udp_address) override;
   uint64_t StartDeliveryBarrier() override;
+  uint64_t StartTenantBarrier(absl::FunctionRef<bool(TenantId)> is_affected) override;
   bool HasPassedBarrier(uint64_t barrier) const override;
   Instant GetTunnelReadTime(Instant now) const override { return first_worker_->GetTunnelReadTime(now); }
   // Sends what was reserved outside a pass, and does periodic work. Call it at least once a second.

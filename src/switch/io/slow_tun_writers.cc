@@ -1,5 +1,7 @@
 #include "switch/io/slow_tun_writers.h"
 
+#include <algorithm>
+
 #include "common/cpu_time.h"
 #include "common/logging.h"
 #include "switch/io/tun_writer.h"
@@ -21,10 +23,11 @@ constexpr Duration kCpuReadInterval = 1ms;
 // A VM that alternates between slow and fast writes gets about one part in this many of a worker.
 constexpr int kWriterTimeFactor = 100;
 constexpr Duration kMaxWriterTime = 60s;
-// The switch reports an epoch as enforced only when the messages from before it are finished.
+// For messages that a delivery barrier or a handover waits for. Only its lease limits the wait of any other.
 constexpr Duration kMaxQueueTime = 250ms;
-constexpr size_t kMaxQueuedMessageCount = 4096;
-constexpr size_t kMaxQueuedByteCount = 8 << 20;
+// A worker moves its whole backlog here after a pause or a restart.
+constexpr size_t kMaxQueuedMessageCount = 32768;
+constexpr size_t kMaxQueuedByteCount = 32 << 20;
 
 Instant GetStopTime(Duration write_time) {
   return BootClock::now() + std::min(std::max(write_time, kMaxExcessTime) * kWriterTimeFactor, kMaxWriterTime);
@@ -73,6 +76,8 @@ void SlowTunWriters::StartWriter(TenantId tenant, Duration write_time) {
   try {
     writer.thread = std::jthread([this, tenant, &writer] { RunWriter(tenant, writer); });
     ++writer_count_;
+    // A worker may still have frames from before that barrier. StartBarrier accesses the two atomics in reverse order.
+    writer.last_barrier = last_barrier_;
   } catch (const std::system_error& error) {
     spdlog::error("cannot start a thread for the TUN devices of tenant {}: {}", ToNumber(tenant), error.what());
     writers_.erase(tenant);
@@ -87,9 +92,9 @@ bool SlowTunWriters::TryEnqueue(TenantId tenant, absl::FunctionRef<Message()> ma
   if (found == writers_.end()) return false;
   Writer& writer = found->second;
   Message message = make_message();
-  passed_barriers_.insert(message.passed_barrier);
+  writer.passed_barriers.insert(message.passed_barrier);
   if (writer.messages.size() >= kMaxQueuedMessageCount || writer.byte_count >= kMaxQueuedByteCount) {
-    FinishMessage(std::move(message));
+    FinishMessage(writer, std::move(message));
     return true;
   }
   message.enqueue_time = BootClock::now();
@@ -109,11 +114,12 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
     Message message = std::move(writer.messages.front());
     writer.messages.pop_front();
     writer.byte_count -= message.bytes.size();
+    const bool is_awaited = message.passed_barrier < writer.last_barrier || message.enqueue_time <= drain_time_;
     lock.unlock();
     Duration write_time{};
     if (message.device->is_detached) {
       message.result = SendResult::kNoDevice;
-    } else if (BootClock::now() < message.enqueue_time + kMaxQueueTime) {
+    } else if (!is_awaited || BootClock::now() < message.enqueue_time + kMaxQueueTime) {
       iovec buffer{message.bytes.data(), message.bytes.size()};
       detector.StartWrite();
       message.result = WriteTunMessage(*message.device, message.flow_hash, {&buffer, 1}, guard, message.lease_expiry);
@@ -122,7 +128,7 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
     message.device.reset();  // Closing a queue may block.
     lock.lock();
     if (write_time != Duration::zero()) writer.stop_time = std::max(writer.stop_time, GetStopTime(write_time));
-    FinishMessage(std::move(message));
+    FinishMessage(writer, std::move(message));
   }
   const std::jthread previous_thread = std::exchange(stopped_thread_, std::move(writer.thread));
   writers_.erase(tenant);
@@ -131,9 +137,9 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
   lock.unlock();
 }
 
-void SlowTunWriters::FinishMessage(Message message) {
-  passed_barriers_.erase(passed_barriers_.find(message.passed_barrier));
-  if (passed_barriers_.empty()) has_progress_.notify_all();
+void SlowTunWriters::FinishMessage(Writer& writer, Message message) {
+  writer.passed_barriers.erase(writer.passed_barriers.find(message.passed_barrier));
+  if (writer.passed_barriers.empty()) has_progress_.notify_all();
   finished_messages_.push_back(std::move(message));
   has_finished_messages_ = true;
 }
@@ -144,15 +150,30 @@ std::vector<SlowTunWriters::Message> SlowTunWriters::TakeFinishedMessages() {
   return std::exchange(finished_messages_, {});
 }
 
+void SlowTunWriters::StartBarrier(uint64_t barrier, absl::FunctionRef<bool(TenantId)> is_affected) {
+  last_barrier_ = barrier;
+  if (writer_count_ == 0) return;
+  const std::lock_guard lock(mutex_);
+  for (auto& [tenant, writer] : writers_) {
+    if (is_affected(tenant)) writer.last_barrier = barrier;
+  }
+}
+
 bool SlowTunWriters::HasPassedBarrier(uint64_t barrier) const {
   if (writer_count_ == 0) return true;
   const std::lock_guard lock(mutex_);
-  return passed_barriers_.empty() || *passed_barriers_.begin() >= barrier;
+  return std::ranges::all_of(writers_, [&](const auto& item) {
+    const Writer& writer = item.second;
+    return writer.passed_barriers.empty() || *writer.passed_barriers.begin() >= std::min(barrier, writer.last_barrier);
+  });
 }
 
 void SlowTunWriters::WaitUntilEmpty() {
   std::unique_lock lock(mutex_);
-  has_progress_.wait_for(lock, kMaxQueueTime, [&] { return passed_barriers_.empty(); });
+  drain_time_ = BootClock::now();
+  has_progress_.wait_for(lock, kMaxQueueTime, [&] {
+    return std::ranges::all_of(writers_, [](const auto& item) { return item.second.passed_barriers.empty(); });
+  });
 }
 
 }  // namespace epochwall::vswitch

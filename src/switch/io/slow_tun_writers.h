@@ -71,29 +71,33 @@ class SlowTunWriters {
   bool TryEnqueue(TenantId tenant, absl::FunctionRef<Message()> make_message);
   bool has_finished_messages() const { return has_finished_messages_.load(std::memory_order_relaxed); }
   std::vector<Message> TakeFinishedMessages();
+  void StartBarrier(uint64_t barrier, absl::FunctionRef<bool(TenantId)> is_affected);
   bool HasPassedBarrier(uint64_t barrier) const;
-  // Gives up after the time for which a message may be queued.
+  // Gives up after a timeout. The messages that are still queued then are dropped.
   void WaitUntilEmpty();
 
  private:
   struct Writer {
     std::deque<Message> messages;
     size_t byte_count = 0;
+    std::multiset<uint64_t> passed_barriers;  // Of the unfinished messages.
+    uint64_t last_barrier = 0;                // That may affect the tenant.
     Instant stop_time{};
     std::condition_variable has_work;
     std::jthread thread;
   };
 
   void RunWriter(TenantId tenant, Writer& writer);
-  void FinishMessage(Message message);
+  void FinishMessage(Writer& writer, Message message);
 
   std::atomic<size_t> writer_count_ = 0;
+  std::atomic<uint64_t> last_barrier_ = 0;
   std::atomic<bool> has_finished_messages_ = false;
   mutable std::mutex mutex_;
   std::condition_variable has_progress_;
   bool is_stopping_ = false;
+  Instant drain_time_ = Instant::min();  // Of the last call of WaitUntilEmpty.
   std::map<TenantId, Writer> writers_;
-  std::multiset<uint64_t> passed_barriers_;  // Of the unfinished messages.
   std::vector<Message> finished_messages_;
   std::jthread stopped_thread_;  // The next one to stop joins it.
 };

@@ -33,27 +33,31 @@ class SlowTunWritersTest : public testing::Test {
 
   bool Enqueue(TenantId tenant, size_t size, Instant lease_expiry = Instant::max()) {
     return writers_.TryEnqueue(tenant, [&] {
+      ++enqueued_count_;
       return SlowTunWriters::Message{
           .device = device_, .bytes = packet::Bytes(size), .lease_expiry = lease_expiry, .passed_barrier = 4};
     });
   }
-  // On a loaded machine, a message may expire before the thread runs.
-  void BlockWriter() {
-    while (!WaitUntilReadable(vm_socket_, BootClock::now() + 1ms)) {
-      if (writers_.HasPassedBarrier(5)) Enqueue(kTenant, kLargeSize);
-    }
-    writers_.TakeFinishedMessages();
+  void StartBarrier(uint64_t barrier, TenantId affected_tenant = kTenant) {
+    writers_.StartBarrier(barrier, [&](TenantId tenant) { return tenant == affected_tenant; });
   }
-  std::vector<std::optional<SendResult>> UnblockWriter() {
+  void BlockWriter() {
+    Enqueue(kTenant, kLargeSize);
+    ASSERT_TRUE(WaitUntilReadable(vm_socket_, BootClock::now() + 30s));
+  }
+  std::vector<std::optional<SendResult>> UnblockWriter(size_t taken_count = 0) {
     packet::Bytes buffer(kLargeSize);
     EXPECT_EQ(recv(vm_socket_.get(), buffer.data(), buffer.size(), MSG_WAITALL), kLargeSize);
-    while (!writers_.HasPassedBarrier(5)) writers_.WaitUntilEmpty();
     std::vector<std::optional<SendResult>> results;
-    for (const SlowTunWriters::Message& message : writers_.TakeFinishedMessages()) results.push_back(message.result);
+    while (taken_count + results.size() < enqueued_count_) {
+      std::this_thread::sleep_for(1ms);
+      for (const SlowTunWriters::Message& message : writers_.TakeFinishedMessages()) results.push_back(message.result);
+    }
     return results;
   }
   bool HasUnreadBytes() { return WaitUntilReadable(vm_socket_, BootClock::now()); }
 
+  size_t enqueued_count_ = 0;
   FileDescriptor vm_socket_;
   std::shared_ptr<AttachedDevice> device_;
   SlowTunWriters writers_;
@@ -61,10 +65,14 @@ class SlowTunWritersTest : public testing::Test {
 
 TEST_F(SlowTunWritersTest, UnfinishedMessageDelaysOnlyLaterBarriersAndNoOtherTenant) {
   BlockWriter();
+  StartBarrier(5);
+  StartBarrier(6, TenantId{2});
   EXPECT_TRUE(writers_.HasPassedBarrier(4));
   EXPECT_FALSE(writers_.HasPassedBarrier(5));
+  EXPECT_FALSE(writers_.HasPassedBarrier(6));
   EXPECT_FALSE(Enqueue(TenantId{2}, 1));
   EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent));
+  EXPECT_TRUE(writers_.HasPassedBarrier(6));
 }
 
 TEST_F(SlowTunWritersTest, MessageIsNotWrittenAfterItsLease) {
@@ -90,11 +98,29 @@ TEST_F(SlowTunWritersTest, MessageThatADrainHasGivenUpOnIsDropped) {
   EXPECT_FALSE(HasUnreadBytes());
 }
 
+TEST_F(SlowTunWritersTest, OldMessageIsWrittenIfNoBarrierWaitsForIt) {
+  StartBarrier(4);
+  BlockWriter();
+  Enqueue(kTenant, 1);
+  StartBarrier(5, TenantId{2});
+  EXPECT_TRUE(writers_.HasPassedBarrier(5));
+  std::this_thread::sleep_for(300ms);
+  EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, SendResult::kSent));
+}
+
+TEST_F(SlowTunWritersTest, OldMessageIsDroppedIfABarrierWaitsForIt) {
+  BlockWriter();
+  Enqueue(kTenant, 1);
+  StartBarrier(5);
+  std::this_thread::sleep_for(300ms);
+  EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, std::nullopt));
+}
+
 TEST_F(SlowTunWritersTest, FullQueueDropsAtOnce) {
   BlockWriter();
-  for (int count = 0; count < 5000; ++count) Enqueue(kTenant, 1, BootClock::now());
-  EXPECT_EQ(writers_.TakeFinishedMessages().size(), 5000 - 4096);
-  EXPECT_EQ(UnblockWriter().size(), 1 + 4096);
+  for (int count = 0; count < 40000; ++count) Enqueue(kTenant, 1, BootClock::now());
+  EXPECT_EQ(writers_.TakeFinishedMessages().size(), 40000 - 32768);
+  EXPECT_EQ(UnblockWriter(40000 - 32768).size(), 1 + 32768);
 }
 
 TEST_F(SlowTunWritersTest, WriterStopsOnceTheWritesAreFast) {

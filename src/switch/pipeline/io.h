@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "absl/functional/function_ref.h"
 #include "common/clock.h"
 #include "common/ip_address.h"
 #include "protocol/lease/lease_set.h"
@@ -55,9 +56,13 @@ class Output {
   virtual void AddPort(TenantId /*tenant*/, NetworkId /*network*/, PortId /*port*/) {}
   virtual void RemovePort(PortId /*port*/) {}
   virtual DeviceState GetDeviceState(PortId /*port*/, Endpoint /*udp_address*/) { return DeviceState::kPresent; }
-  // A barrier has passed once the VM frames that any worker had reserved at its start are sent or dropped. Both are
-  // called only on worker 0's Output.
+  // A barrier has passed once the VM frames that any worker had reserved at its start are sent or dropped. All three
+  // are called only on worker 0's Output.
   virtual uint64_t StartDeliveryBarrier() { return 0; }
+  // A barrier that need only wait for the frames of tenants for which `is_affected` returns true.
+  virtual uint64_t StartTenantBarrier(absl::FunctionRef<bool(TenantId)> /*is_affected*/) {
+    return StartDeliveryBarrier();
+  }
   virtual bool HasPassedBarrier(uint64_t /*barrier*/) const { return true; }
   // Every tunnel packet that arrived before the returned time has been passed to the datapath, or has overflowed.
   virtual Instant GetTunnelReadTime(Instant now) const { return now; }

@@ -18,6 +18,8 @@ unless its entry is blocked. Three details keep that wait short for established 
 **Cost.** None for verdicts under about 8 µs. A tenant whose edit needs over half a second of costlier ones at once loses
 its own packets as `classification_limit` after 2 s, and keeps its entries. It used to get the whole worker.
 
+`bug-tenants-edit-drops-established-packets.md` replaced that share with slices.
+
 **Not chosen.** One limit for both uses. A port scan inside the tenant would then starve its established connections after
 any edit.
 

@@ -31,6 +31,14 @@ TEST_P(CostlyVerdictTest, RevalidationsAreSpreadOverTime) {
   EXPECT_EQ(CountDeliveries(1s), 2 * kFlowCount);
 }
 
+// Verdicts take no simulated time, so any delay here is time for which a worker would idle.
+TEST_P(CostlyVerdictTest, RevalidationsUseIdleTime) {
+  OpenFlowsAndAddCostlyRules();
+  SendOnFlows(kFlowCount);
+  EXPECT_EQ(CountDeliveries(15ms), kFlowCount);
+  EXPECT_TRUE(Passes(client, server, client.BuildTo(server).BuildTcp({1, 2, packet::kTcpSyn}), 5ms));
+}
+
 TEST_P(CostlyVerdictTest, RevalidationDoesNotWaitForTheTenantsOpens) {
   OpenFlowsAndAddCostlyRules();
   SendOnFlows(kFlowCount - 1, /*src_port=*/2);

@@ -16,6 +16,8 @@ constexpr size_t kOverheadPerPacket = 192;
 constexpr size_t kMaxPacketsPerSlice = 512;
 // Spaces a queue's passes so that they take a small part of the time, however long it is.
 constexpr Duration kPassIntervalPerPacket = 2us;
+// Less than a slice of revalidations takes, so the worker does not idle.
+constexpr Duration kRevalidationSliceInterval = 10us;
 
 bool IsWithinLimits(TenantId tenant, size_t port_byte_count, size_t tenant_byte_count) {
   if (port_byte_count > kMaxBytesPerPort) return false;
@@ -139,11 +141,21 @@ void HoldQueue::VisitPackets(Visitor visit) const {
 
 void HoldQueue::ReplayIfDue(Visitor process) {
   const Instant now = context_.now;
+  int skipped_queue_count = 0;
   for (size_t budget = kMaxPacketsPerSlice; budget > 0 && GetNextDeadline() <= now;) {
     const PortId port = due_ports_.extract(due_ports_.begin()).value().second;
     Queue& queue = queues_.at(port);
     queue.due_time = Instant::max();
     AttributeDrops(port, queue);
+    const LocalPort* const local_port = ports_.Find(port);
+    TenantClassifier* const classifier = local_port != nullptr ? &local_port->tenant_shard->classifier : nullptr;
+    if (classifier != nullptr) classifier->StartReplaySlice(now);
+    const auto is_slice_exhausted = [&] { return classifier != nullptr && classifier->IsRevalidationThrottled(now); };
+    if (is_slice_exhausted()) {
+      // Round robin: skipped queues keep their order, ahead of the queue that used the tenant's slice.
+      Schedule(port, queue, now + ++skipped_queue_count * 1ns);
+      continue;
+    }
     if (queue.remaining_count == 0) {
       queue.cursor = queue.items.begin();
       queue.remaining_count = queue.items.size();
@@ -151,7 +163,7 @@ void HoldQueue::ReplayIfDue(Visitor process) {
       queue.retry_interval = Refusal().retry_interval;
       ++queue.pass;
     }
-    for (; budget > 0 && queue.remaining_count > 0; --budget, --queue.remaining_count) {
+    for (; budget > 0 && queue.remaining_count > 0 && !is_slice_exhausted(); --budget, --queue.remaining_count) {
       replayed_ = &*queue.cursor;
       process(replayed_->packet, replayed_->bytes);
       if (!is_held_again_) context_.worker->output.RequestOrderedSend();
@@ -171,6 +183,7 @@ void HoldQueue::ReplayIfDue(Visitor process) {
     // A tenant cannot save its time for verdicts through a long pause, so it gets a short one after each slice.
     if (std::exchange(queue.awaits_classifier, false) || queue.remaining_count == 0)
       queue.earliest_pass = now + kPassIntervalPerPacket * std::exchange(queue.held_again_count, 0);
+    if (is_slice_exhausted()) queue.earliest_pass = std::max(queue.earliest_pass, now + kRevalidationSliceInterval);
     Schedule(port, queue, queue.remaining_count > 0 || queue.needs_pass ? now : now + queue.retry_interval);
   }
 }

@@ -32,7 +32,7 @@ Epoch GetGateEpoch(const PacketHeader& header, const VersionedVerdict& verdict) 
   return verdict.remote_binding > header.stamp ? header.stamp : verdict.epoch;
 }
 
-// Such a packet needs no verdict. It may have waited for its entry's revalidation, which has just used up the time.
+// Such a packet needs no verdict.
 bool IsAllowedByEntry(const conntrack::Table& table, const InboundPacket& packet, const FlowSlots& flow) {
   const Slot slot = flow[EntryType::kConnection];
   return slot != kNoSlot && !packet.ip.IsSyn() && table.GetEntry(slot).IsAllowed() &&

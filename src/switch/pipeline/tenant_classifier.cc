@@ -34,15 +34,17 @@ policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Port
   if (costly_verdicts_.size() >= kMaxCachedVerdictCount) costly_verdicts_.clear();
   costly_verdicts_[make_key()] = {verdict, initiator->tenant->last_change()};
   if (use == VerdictUse::kQuery) return verdict;
+  const Duration cost = kTimePerVisit * verdict.visit_count * costly_tenants.shards_per_worker;
+  if (use == VerdictUse::kRevalidation) {
+    if (std::exchange(slice_time_, now) != now) slice_cost_ = {};
+    slice_cost_ += cost;
+    return verdict;
+  }
   costly_tenants.last_times[initiator->tenant->id()] = now;
   absl::erase_if(costly_tenants.last_times,
                  [&](const auto& tenant) { return tenant.second + kCostlyTenantTimeout < now; });
-  const Duration cost = kTimePerVisit * verdict.visit_count * costly_tenants.shards_per_worker;
-  const auto charge = [&](Instant& time) {
-    time = std::max(time, now - kBurstCredit) + cost * kInverseTimeShare * std::ssize(costly_tenants.last_times);
-  };
-  charge(ready_time_);
-  if (use == VerdictUse::kRevalidation) charge(revalidation_ready_time_);
+  ready_time_ =
+      std::max(ready_time_, now - kBurstCredit) + cost * kInverseTimeShare * std::ssize(costly_tenants.last_times);
   return verdict;
 }
 

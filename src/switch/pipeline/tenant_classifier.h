@@ -3,10 +3,12 @@
 // Nearly every verdict takes about a microsecond, but no index rules out rules that are arranged against it, and then
 // one can take milliseconds. Such verdicts are cached, since many connections differ only in their source port, and
 // their cost is charged to the tenant, whose packets that need a verdict wait once it has used its share of the time.
+// Revalidations may use all free time instead, in slices between which the worker serves other packets.
 // The cost is counted in visits and not measured, so the simulator stays deterministic. See journal/classifier.md.
 #pragma once
 
 #include <tuple>
+#include <utility>
 
 #include "absl/container/flat_hash_map.h"
 #include "common/clock.h"
@@ -16,7 +18,7 @@ namespace epochwall::datapath {
 
 enum class VerdictUse : uint8_t {
   kPacket,        // That has no entry's verdict to use.
-  kRevalidation,  // Comes first within the tenant's share, so that a flood of opens cuts no established connection.
+  kRevalidation,  // Not limited by the tenant's share, so that a flood of opens cuts no established connection.
   kQuery,         // Not charged: queries have a share of their own.
 };
 
@@ -32,7 +34,11 @@ class TenantClassifier {
   policy::Verdict ComputeVerdict(Instant now, const policy::Port* initiator, const policy::Port* responder,
                                  const policy::Flow& flow, CostlyTenants& costly_tenants, VerdictUse use);
   bool IsThrottled(Instant now) const { return now < ready_time_; }
-  bool IsRevalidationThrottled(Instant now) const { return now < revalidation_ready_time_; }
+  bool IsRevalidationThrottled(Instant now) const { return now == slice_time_ && slice_cost_ >= kMaxSliceCost; }
+  // Gives held packets a slice of their own, once for each `now`, so that arriving packets cannot starve them.
+  void StartReplaySlice(Instant now) {
+    if (std::exchange(replay_time_, now) != now) slice_cost_ = {};
+  }
 
  private:
   using Key = std::tuple<PortId, PortId, IpAddress, IpAddress, uint8_t, uint16_t>;
@@ -41,8 +47,12 @@ class TenantClassifier {
     Epoch last_change;
   };
 
+  static constexpr Duration kMaxSliceCost = 500us;
+
   Instant ready_time_ = Instant::min();
-  Instant revalidation_ready_time_ = Instant::min();
+  Instant slice_time_ = Instant::min();  // A worker reads the clock for each batch, so a later time starts a new slice.
+  Instant replay_time_ = Instant::min();
+  Duration slice_cost_{};
   absl::flat_hash_map<Key, CachedVerdict> costly_verdicts_;
 };
 

@@ -56,7 +56,9 @@ bool Tracker::IsObsolete(const LocalPort& port, Slot slot, const policy::Port* r
 }
 
 bool Tracker::NeedsSweep(const LocalPort& port, Slot slot) const {
-  if (MayResume(slot) && port.tenant_shard->classifier.IsThrottled(context_.now)) return false;  // It needs a verdict.
+  const TenantClassifier& classifier = port.tenant_shard->classifier;
+  if (MayResume(slot) && (classifier.IsThrottled(context_.now) || classifier.IsRevalidationThrottled(context_.now)))
+    return false;  // It needs a verdict.
   if (IsExpired(port, slot)) return true;
   return IsStale(port, slot) &&
          (MayResume(slot) || IsObsolete(port, slot, context_.store.FindPort(table_.GetEntry(slot).remote_port)));

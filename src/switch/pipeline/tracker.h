@@ -126,7 +126,7 @@ class Tracker {
   bool IsCurrent(const LocalPort& port, Slot slot) const {
     return !IsStale(port, slot) && GetIdleSeconds(slot) <= conntrack::kMinTimeoutSeconds;
   }
-  // Revalidate needs a verdict, and the tenant has used its share of the time.
+  // Revalidate needs a verdict, and the tenant has used its slice.
   bool IsRevalidationThrottled(const LocalPort& port, Slot slot) const {
     return port.tenant_shard->classifier.IsRevalidationThrottled(context_.now) &&
            (IsExpired(port, slot) ? MayResume(slot) : IsStale(port, slot));

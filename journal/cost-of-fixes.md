@@ -1,0 +1,73 @@
+# What the fixes of 0.3.0 cost
+
+Version 0.2.0 (`39eb41c`) and the fixed code ran alternately, 0.2.0 first, three times each and without a warm-up. Each of the two
+series had a new virtual machine of 32 AMD EPYC vCPUs that ran nothing else. Values in a cell are in the order of the runs.
+Later fixes, some of them in the packet path, were not measured.
+
+```sh
+make programs EXTRA_TARGETS=datapath-load
+tools/install_packages.sh test bench
+build/bin/epochwall bench --workload bench/workloads/baseline.json --report report.json
+sudo bench/datapath/run.py --suites small --systems epochwall --workers 1 8 --repetitions 1
+sudo bench/datapath/run.py --suites tcp --systems epochwall --workers 8 --repetitions 1
+```
+
+## Results
+
+- **16 TCP streams through TUN ports have half their former rate** between 8 pairs of VMs, and about 35% less between one pair. One stream is unchanged.
+- The peak of small packets with 8 workers is about 12% lower. The search for a peak has steps of about 4%.
+- `baseline` and one worker show no clear change, but the fixed code had only one undisturbed run of them.
+
+## First series, at `710c041`
+
+The hypervisor withheld much CPU time from the last three runs: the second and third of the fixed code, and the third of 0.2.0. All three **failed**
+`baseline`'s limit of 250 ms for a packet's delay. No run broke a promise, or lost a packet in `baseline` or at a peak.
+
+| Measure | 0.2.0 | `710c041` |
+| --- | --- | --- |
+| seconds that the vCPUs waited for the hypervisor, in about 100 s | 22, 1, 490 | 3, 291, 682 |
+| `baseline`: stolen CPU time, % | 1.7, 0.1, 18 | 0.2, 11, 43 |
+| outcome | passed, passed, **failed** | passed, **failed**, **failed** |
+| enforcement on 100+ hosts, p50 / p99 / max ms | 11.7 / 23 / 23, 8.7 / 17 / 23, 20.5 / 373 / 377 | 10.8 / 25 / 31, 9.9 / 379 / 396, 782 / 2,194 / 2,382 |
+| revoking / restoring the group, ms | 23 / 10, 9.5 / 8.9, 30 / 17 | 25 / 17, 13 / 11, 686 / 182 |
+| acknowledgement, p50 / p99 / max ms | 6.1 / 16 / 26, 5.2 / 12 / 24, 11.1 / 393 / 484 | 5.9 / 17 / 39, 5.8 / 313 / 414, 769 / 3,003 / 3,623 |
+| retried edits, of 8,960 | 0, 0, 47 | 0, 0, 213 |
+| forwarding, p50 / p99 / max ms | 2.3 / 4.6 / 18, 2.3 / 4.6 / 14, 2.6 / 74 / 301 | 2.3 / 4.6 / 15, 2.6 / 27 / 340, 13.3 / 123 / 659 |
+| control-plane cores | 1.69, 1.60, 1.50 | 1.70, 1.60, 1.02 |
+| switches' cores | 8.53, 7.78, 9.81 | 8.19, 7.94, 10.28 |
+| switches' memory, MiB | 3,936, 3,933, 4,036 | 4,013, 4,076, 4,183 |
+| `small`, one worker: peak Mpps | 3.48, 4.41, 4.35 | 4.32, 3.33, 3.05 |
+| its p99 latency, ms | 6.6, 61, 80 | 12, 42, 22 |
+| `small`, 8 workers: peak Mpps | 15.8, 18.8, 15.8 | 15.8, 1.7, 14.5 |
+| its p99 latency, ms | 30, 22, 7.9 | 22, 76, 18 |
+| `tcp`, Gbit/s: one stream | 8.9, 8.7, 4.8 | 8.8, 3.8, 8.1 |
+| 16 streams, one pair | 15.9, 17.4, 8.1 | 12.8, 5.3, 9.9 |
+| 16 streams, 8 pairs | 27.6, 28.6, 9.1 | 12.0, 4.7, 11.4 |
+| the same without offloads | 16.5, 16.7, 5.6 | 12.0, 2.9, 12.0 |
+
+## Second series, at `96fec8b`
+
+This repeated only `tcp` and `small` with 8 workers, to check the fall in the TCP rate. During `tcp`, a wrapper read the two switches' thread names every
+0.2 s, and their CPU time and page faults. The vCPUs waited under 2 s in each run.
+
+| Measure | 0.2.0 | `96fec8b` |
+| --- | --- | --- |
+| `small`: peak Mpps | 16.5, 18.0, 16.5 | 15.1, 14.5, 14.5 |
+| its p99 latency, ms | 25, 20, 21 | 27, 21, 20 |
+| its lost packets; a peak may lose 0.1% | 7,861, 0, 0 | 12,480, 0, 0 |
+| `tcp`, Gbit/s: one stream | 8.3, 7.9, 7.9 | 7.9, 9.4, 8.0 |
+| 16 streams, one pair | 17.3, 20.4, 17.4 | 11.2, 9.9, 11.2 |
+| 16 streams, 8 pairs | 25.6, 25.7, 25.7 | 13.6, 11.6, 13.1 |
+| the same without offloads | 12.2, 14.7, 12.7 | 10.9, 10.7, 11.3 |
+| 8 pairs with offloads: CPU seconds of the sending / receiving switch | 19 / 23, 18 / 24, 18 / 23 | 13 / 18, 9 / 14, 12 / 16 |
+| the receiving switch's page faults | 1,456, 1,343, 1,070 | 461, 559, 339 |
+
+## The cause of the lower TCP rate
+
+It is not established.
+
+| Hypothesis | Evidence |
+| --- | --- |
+| Bulk TCP counts as [a slow VM](bug-guests-guest-firewall-hangs-switch.md), and gets one thread | Ruled out: no sample had such a thread. |
+| The limited pool maps and unmaps receive buffers all the time | Ruled out: there are fewer page faults than before. |
+| [A queue's limit of 8 MiB of resident memory](bug-guests-lane-buffers-take-gigabytes.md) leaves too few batches for 8 workers | Fits, because the switches use less CPU time than before and one stream is unaffected. Not tested. |

@@ -60,6 +60,7 @@ void CacheWriter::StartRebuild() {
   is_skipping_updates_ = false;
   lag_ = {};
   unexported_scopes_ = policy_.store.ListScopes();
+  cursor_ = {};
   QueueWrite(
       [this] {
         policy_.cache.StartRebuild();

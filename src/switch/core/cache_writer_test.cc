@@ -79,6 +79,19 @@ TEST_F(CacheWriterTest, RepeatsAFailedWriteWithoutAnotherEdit) {
   ExpectCurrentFile();
 }
 
+TEST_F(CacheWriterTest, RebuildsAFileThatIsLostWhileAnAppendFails) {
+  PutPorts(10, 1);
+  file_.contents.clear();
+  file_.is_disk_full = true;
+  PutPorts(11, 1);
+  writer_.Poll(Instant(1s));
+  while (writer_.HasQueuedWrites()) ASSERT_TRUE(RunNextCompletion());
+  file_.is_disk_full = false;
+  writer_.Poll(Instant(2s));
+  while (writer_.HasQueuedWrites()) ASSERT_TRUE(RunNextCompletion());
+  ExpectCurrentFile();
+}
+
 TEST_F(CacheWriterTest, RebuildsAnUnreadableFileWhileScopesChange) {
   PutPorts(10, 1);
   file_.contents.clear();
@@ -115,6 +128,22 @@ TEST_F(CacheWriterTest, StalledQueueStopsGrowingAndCatchesUp) {
   is_stalled_ = false;
   for (const auto& work : stalled_work_) work();
   while (RunNextCompletion()) PutPorts(10, 0);
+  ExpectCurrentFile();
+}
+
+TEST_F(CacheWriterTest, RebuildThatStallsWithinAScopeExportsAllOfItAgain) {
+  PutPorts(10, 5000);
+  file_.contents.clear();
+  writer_.VerifyFile();
+  ASSERT_TRUE(RunNextCompletion());  // Starts the rebuild.
+  is_stalled_ = true;
+  ASSERT_TRUE(RunNextCompletion());  // Exports the first slice.
+  for (int second = 0; second < 40; ++second) writer_.Poll(Instant(second * 1s));
+  PutPorts(10, 1);
+  ASSERT_TRUE(writer_.is_skipping_updates());
+  is_stalled_ = false;
+  for (const auto& work : stalled_work_) work();
+  while (writer_.HasQueuedWrites()) ASSERT_TRUE(RunNextCompletion());
   ExpectCurrentFile();
 }
 

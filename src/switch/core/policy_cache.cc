@@ -189,7 +189,13 @@ bool PolicyCache::Flush() {
 }
 
 void PolicyCache::VerifyFile() {
-  if (is_lost_ || written_size_ == 0 || !unwritten_.empty()) return;
+  if (written_size_ != 0 && !unwritten_.empty()) Flush();
+  if (is_lost_ || written_size_ == 0) return;
+  if (!unwritten_.empty()) {
+    // The append has failed again. After a compaction, the next Flush replaces the file instead.
+    is_lost_ = !Compact();
+    return;
+  }
   const Contents contents = Parse(file_.Read(), header_);
   is_lost_ = contents.valid_size != written_size_ || contents.checksum != checksum_;
 }

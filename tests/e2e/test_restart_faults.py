@@ -3,6 +3,7 @@
 import fcntl
 import os
 import resource
+import select
 import signal
 import socket
 import subprocess
@@ -117,6 +118,24 @@ def test_switch_returns_if_its_successor_fails_after_the_token(cluster: Cluster,
     assert cluster.fetch_metrics("switch-0")["epochwall_switch_restored_connections_total"] == 0
 
 
+def test_stop_late_in_a_handover_ends_both_processes(cluster: Cluster) -> None:
+    node, predecessor = cluster.get_node("switch-0"), os.pidfd_open(cluster.get_process_id("switch-0"))
+    with block_replacement(Path(node["pid_file"])), subprocess.Popen(
+            [cluster.build_directory / "bin/epochwall-switch", "--config", node["config_file"], "--take-over",
+             "--pid-file", node["pid_file"]]) as successor:
+        try:
+            record_file = Path(node["pid_file"]).with_suffix(".process")
+            wait_until(lambda: record_file.read_text().startswith(f"{successor.pid} "), "the successor has the token")
+            cluster.run_command("node", "stop", "switch-0")
+            assert successor.poll() is not None
+            assert select.select([predecessor], [], [], 0)[0], "the predecessor is still running"
+        finally:
+            successor.kill()
+            with suppress(ProcessLookupError):
+                signal.pidfd_send_signal(predecessor, signal.SIGKILL)
+            os.close(predecessor)
+
+
 def test_paused_successor_does_not_keep_a_killed_switch_down(cluster: Cluster, tenant: Tenant,
                                                              connection: Connection) -> None:
     with block_replacement(get_cache_path(cluster)):
@@ -189,6 +208,16 @@ def test_cache_is_rebuilt_after_a_failed_read(cluster: Cluster, tenant: Tenant, 
         cluster.run_command("node", "restart", "switch-0")
     assert traffic.count_lost_packets() == 0 and "took over" in cluster.read_log("switch-0")
     Connection(connection.client, connection.server).open()
+
+
+def test_cache_is_rebuilt_after_a_failed_append(cluster: Cluster, tenant: Tenant, connection: Connection) -> None:
+    cluster.run_command("node", "restart", "switch-0")  # The successor has not opened the file for writing.
+    get_cache_path(cluster).unlink()
+    tenant.create_open_security_group()
+    tenant.api.wait_until_enforced()
+    with Traffic([connection]) as traffic:
+        cluster.run_command("node", "restart", "switch-0")
+    assert traffic.count_lost_packets() == 0 and get_cache_path(cluster).exists()
 
 
 def test_failed_reload_is_reported_before_the_timeout(cluster: Cluster) -> None:

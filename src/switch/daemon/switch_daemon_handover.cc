@@ -3,6 +3,7 @@
 #include <malloc.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <future>
 
 #include "common/crypto.h"
@@ -138,15 +139,25 @@ void SwitchDaemon::TakeOver() {
 // Packets are forwarded meanwhile.
 void SwitchDaemon::FinishTakeover(const std::filesystem::path& pid_file) try {
   const auto write_pid_file = [pid_file] { WriteOwnPidFile(pid_file); };
-  bool is_written = false;
+  // The predecessor would take an exit for a failure and start again, so SIGTERM is deferred until it has exited.
+  // Daemon::Run replaces this handler before it runs the loop, and receives the signal that is raised again.
+  const auto raise_stop_signal = [] { kill(getpid(), SIGTERM); };
+  const auto is_stopping = std::make_shared<bool>(false);
+  daemon_.loop().HandleSignal(SIGTERM, [this, is_stopping, raise_stop_signal] {
+    *is_stopping = true;
+    if (!handover_client_) raise_stop_signal();
+  });
+  const auto is_written = std::make_shared<bool>(false);
   handover_client_->ReportProgress(pid_file);
-  RunInBackground(BackgroundQueue::kStorage, write_pid_file, [&](Instant) { is_written = true; });
-  while (!is_written) {
-    daemon_.loop().RunUntil([&] { return is_written; }, HandoverClient::kProgressInterval);
+  RunInBackground(BackgroundQueue::kStorage, write_pid_file, [is_written](Instant) { *is_written = true; });
+  const auto is_done = [&] { return *is_written || *is_stopping; };
+  while (!is_done()) {
+    daemon_.loop().RunUntil(is_done, HandoverClient::kProgressInterval);
     handover_client_->ReportProgress(pid_file);
   }
   handover_client_->DismissPredecessor(daemon_.loop());
   handover_client_.reset();
+  if (*is_stopping) daemon_.loop().Post(raise_stop_signal);
 } catch (...) {
   StopThreads();  // The destructor will not run.
   throw;

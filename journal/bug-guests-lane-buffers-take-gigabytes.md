@@ -14,7 +14,8 @@ memory. The pool keeps at most 16 MiB. The sets are mapped directly and without 
 and a freed set returns its memory. The same floods now take at most 83 MiB.
 
 **Cost.** A comparison for each received message, and a sum of 32 numbers for each batch. After large messages a queue
-holds fewer batches, and the rest of the backlog stays in its socket.
+holds fewer batches, and the rest of the backlog stays in its socket. That is the likely, unconfirmed reason why parallel TCP
+streams through TUN devices fell from 26 to 13 Gbit/s ([cost-of-fixes.md](cost-of-fixes.md)).
 
 **Not chosen.** Charging every set at its full 2 MiB, which leaves a queue of bulk traffic a few batches deep.
 

@@ -6,11 +6,11 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 
 | | Fault | State |
 | --- | --- | --- |
-| K1 | The simulator delivered a denied UDP packet after its opener had been silent for 200 s. | **[Fixed](bug-switch-denied-udp-flow-passes-while-sending.md).** It was the switch's fault, and the oracle was not relaxed. |
+| K1 | The simulator delivered a denied UDP packet after its opener had been silent for 200 s. | **[Fixed](bug-switch-denied-udp-flow-passes-while-sending.md).** It was the switch's fault, and the oracle was not relaxed. A variant with a partition is [fixed too](bug-forwarding-denied-udp-flow-passes-after-partition.md). **Open** if the switches cannot communicate during either VM's turn, a known issue. |
 | K2 | A test once got a revoked packet after a paused switch was restarted. | **[Not real](leads-forwarding.md#not-faults):** its fixture had not waited for every thread to stop. |
 | K3 | With every copy of an entry lost, a denied UDP flow passes and a TCP connection ends. | **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 1 and 4. The known avoidable ways to lose every copy are fixed. |
 | K4 | `delete-connections` succeeded although an unbound port kept its connections. | **[Fixed](bug-review-deletion-misses-unbound-port.md):** it reports the deletion as incomplete. It still cannot delete them. |
-| K5 | A host could delist all of its holders. | **[Fixed](bug-review-last-holder-delisted.md).** |
+| K5 | A host could delist all of its holders. | **[Fixed](bug-review-last-holder-delisted.md).** In exchange, reversals and opens within a host wait while it reaches fewer than two other switches, or [none in a cluster of up to four](bug-forwarding-two-dead-hosts-block-same-host-opens.md). **Open,** not attempted: `/healthz` does not show that wait, a known issue. |
 | K6 | `restore` revived stale entries. | **[Fixed](bug-review-forced-recovery-crosses-tenants.md)** after a forced recovery of etcd. **Impossible** with `--keep-connections`, since nothing records the lost migration: limit 10. |
 | K7 | The upgrade from 0.1.0 gave wrong verdicts. | **[Fixed](bug-upgrade-gives-wrong-verdicts.md)** for a port that migrates meanwhile. **Impossible** for a connection that 0.1.0 had reversed: limit 7. |
 | K8 | After etcd lost edits, their epochs were silently reused. | **[Fixed](bug-review-lost-log-reuses-epochs.md)** if a reachable node can show the loss. **Impossible** otherwise. |
@@ -20,17 +20,17 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K12 | A simulated connection resumed 0.7 s late. | **Fixed:** K10's cause. |
 | K13 | The only run at full size lost 62,049 allowed packets. | **Open,** [untraced](fleet.md). The current code has not run at that size. |
 | K14 | A host that lost two holders briefly listed only one. | **[Fixed](bug-review-last-holder-delisted.md).** |
-| K15 | Packets to a virtual IP went to the wrong owner. | **[Fixed](bug-review-virtual-ip-replies-to-wrong-owner.md).** **Open** for a UDP reply from an end without its entry, a known issue: asking every owner first [was rejected](bug-core-one-wipe-ends-second-owner-connection.md). |
-| K16 | After a restart, reopening a 5-tuple in reverse waited for a whole relay outage. | **[Fixed](bug-reversal-stalls-after-restart.md).** **Open,** and not attempted, after a wipe, for a port with over 14 listings, or if two changes of holders arrive together: a known issue. |
+| K15 | Packets to a virtual IP went to the wrong owner. | **[Fixed](bug-review-virtual-ip-replies-to-wrong-owner.md),** also for [a one-way flow](bug-forwarding-standby-takes-one-way-flow.md) and for TCP after a restore from [a lagging holder](bug-forwarding-lagging-holder-restores-previous-owner.md). **Open,** as three known issues: UDP after such a restore; a segment that goes to every owner, if a previous owner's entry was just restored; and a UDP reply from an end without its entry, for which asking every owner first [was rejected](bug-core-one-wipe-ends-second-owner-connection.md). |
+| K16 | After a restart, reopening a 5-tuple in reverse waited for a whole relay outage. | **[Fixed](bug-reversal-stalls-after-restart.md).** **Open,** and not attempted, after a wipe, for a port with over 14 listings, or if two changes of holders arrive together: known issues, of which only the first has a test. |
 | K17 | A reversal waited until another tenant's replica was filled. | **[Fixed](bug-review-last-holder-delisted.md).** |
 | K18 | New connections waited for a silent holder, for minutes or without end. | **[Fixed](bug-silent-host-timer-never-runs.md):** the timer that never ran. The wait itself is **[impossible](leads-connection-state.md#impossible-to-fix)** to avoid, and a failover still restarts its 10 minutes. |
-| K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. **Open,** not attempted: a preload that [lasts a whole partition](simulator.md), a known issue. |
+| K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. **Open,** not attempted: a preload that [lasts a whole partition](simulator.md), a known issue without a test. |
 | K20 | Under CPU overload, packets were lost, leases lapsed and edits stopped. | **Open,** [partly untraced](audit.md), and not attempted: a known issue. |
 | K21 | Packets of a new same-host flow were reordered. | **[Fixed](bug-history-restart-reorders-established-connection.md).** **Open** for those that a previous host redirects, a known issue: the header has no sequence number. |
 | K22 | One tenant costs a neighbour packets or time. | **Open,** as known issues. Loss in a shared queue is [narrowed](bug-flood-in-the-shared-queue.md), but remains beyond the switch's capacity, and [during a pause](leads-isolation.md#open). Of the delays, only [revalidation's](bug-switch-revalidation-storm.md) was fixed or attempted. A full link is **impossible** to help. |
 | K23 | Compute machines got a leaf's key, which can act as any switch. | **[Fixed](bug-leaf-key-on-compute-machines.md)** as a default. A leaf's key still has that power. |
 | K24 | A local user could take a VM's TUN device. | **[Fixed](bug-k24-local-user-takes-device.md).** |
-| K25 | Credentials outlive their removal. | **[Fixed](leads-backup.md#revoked-tokens):** `restore` revives no token while etcd is readable. **Open** after etcd's loss, a known issue. Not attempted, and stated in the manual: certificates cannot be revoked, a login returns the permanent secret, and the tunnel has no replay window. Nobody examined that etcd's recovery [trusts unauthenticated metrics](etcd-member-recovery.md). |
+| K25 | Credentials outlive their removal. | **[Fixed](leads-backup.md#revoked-tokens):** `restore` revives no token while etcd is readable, also when it is [repeated after a recovery](bug-storage-repeated-restore-revives-token.md). **Open** after etcd's loss, a known issue. Not attempted, and stated in the manual: certificates cannot be revoked, a login returns the permanent secret, and the tunnel has no replay window. etcd's recovery still [reads unauthenticated metrics](etcd-member-recovery.md), but only after two members have reported empty disks over mutual TLS. Nobody tested forged ones. |
 | K26 | An etcd 3.4 member can panic at its start. | **Open,** [in etcd itself](leads-etcd.md): a known issue. `up` now starts it again. |
 | K27 | Truncating the table's file kills the switch. | **[Not a fault](leads-connection-state.md):** the table is gone. A way to miss the truncation was found and fixed. |
 | K28 | Edits stop in cases that the failure table omitted. | **[Impossible](leads-etcd.md)** without a quorum or the history. The table lists them now. |
@@ -50,7 +50,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | Commit | Change | Verdict |
 | --- | --- | --- |
 | 39eb41c | The pause fixture waits for every thread. | **As strict.** No assertion changed. |
-| cedee3c | The audit accepted an empty list of holders, and began deletions and simultaneous opens after the upgrade. | **Restored.** K5's fix needed a new excuse: same-host opens and reversals may be lost while fewer than two other switches are up. That is the documented wait, but too lenient for an audit of under four hosts. |
+| cedee3c | The audit accepted an empty list of holders, and began deletions and simultaneous opens after the upgrade. | **Restored.** K5's fix needed a new excuse: same-host opens and reversals may be lost while fewer than two other switches are up. That is the documented wait, but too lenient for an audit of up to four hosts, where one other switch suffices. |
 | 95da319 | No stray SYN on migrating pairs before the upgrade. | **Restored.** The audit of an upgrade from 0.1.0 [now fails](bug-upgrade-gives-wrong-verdicts.md), on that version's faults. |
 | 211c4b3 | A cut-off former host may pass a new connection's segments on an old entry. | **Still looser,** rightly: other hosts admitted the connection, and a segment does not show which one it is in. Eight cases bound the excuse. |
 | d5a3b25 | An entry that expires at its lookup counts as none. A former host may delete an entry for a SYN-ACK that it got. | **Still looser,** rightly: the first is limit 2, and that host cannot know of the later handshake. Each has a scenario test. |

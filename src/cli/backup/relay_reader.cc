@@ -43,7 +43,8 @@ class RelayClient final : public replication::LinkEndpoint {
   void HandleMessage(Instant /*now*/, LinkId link, std::string_view bytes) override {
     std::optional<proto::ControlMessage> message = decoder_.Decode(driver_, link, bytes);
     is_closed_ |= !message || !message->refusal().empty();
-    if (!is_closed_ && (*message.*has_awaited_field_)()) awaited_message_ = std::move(message);
+    // One read can deliver several messages, and only the first on the link has the relay's vote.
+    if (!is_closed_ && !awaited_message_ && (*message.*has_awaited_field_)()) awaited_message_ = std::move(message);
   }
 
   void HandleClose(Instant /*now*/, LinkId /*link*/) override { is_closed_ = true; }

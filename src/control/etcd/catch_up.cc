@@ -12,7 +12,9 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kStatusTimeout = 500ms;
 constexpr Duration kPublishTimeout = 200ms;
-constexpr Duration kQuorumLossTimeout = 2s;
+constexpr Duration kQuorumCheckInterval = 1s;
+// Longer than one round of checks, which an election can fail: giving up discards the learner's data.
+constexpr Duration kQuorumLossTimeout = 6s;
 
 bool WaitUntilServing(Client& client, const Member& member, Duration timeout) {
   return client.CallAndWait(member.index(), kStatus, {}, timeout).has_value();
@@ -37,7 +39,7 @@ bool CatchUp(EventLoop& loop, TlsContext& tls, Client& client, const Member& mem
       WaitUntilServing(client, member, kPublishTimeout);
       return true;
     }
-    if (BootClock::now() < quorum_time + kQuorumLossTimeout / 2) continue;
+    if (BootClock::now() < quorum_time + kQuorumCheckInterval) continue;
     if (std::ranges::any_of(member.ListOtherIndexes(), has_quorum)) quorum_time = BootClock::now();
     if (BootClock::now() >= quorum_time + kQuorumLossTimeout) break;
   }

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <map>
 #include <thread>
+#include <utility>
 
 #include "common/logging.h"
 #include "control/etcd/bootstrap.h"
@@ -42,6 +43,8 @@ class Maintenance {
       client_.Reconnect();  // Also picks up rotated certificates.
       return kStartupInterval;
     }
+    // MemberPromote can take effect after its timeout.
+    if (has_requested_promotion_ && !status->is_learner()) LogPromotion(status->header().member_id());
     EndBootstrap(member_);
     AdvanceDiskStamp(status->header());
     if (status->is_learner()) {
@@ -64,13 +67,18 @@ class Maintenance {
   // etcd itself would promote a learner that has 90% of the log. But a member serves Status only once it has applied
   // its own announcement, which follows every earlier entry.
   void RequestPromotion(uint64_t member_id) {
+    has_requested_promotion_ = true;
     rpc::MemberRequest request;
     request.set_id(member_id);
     for (const int index : member_.ListOtherIndexes()) {
       if (!client_.CallAndWait(index, kMemberPromote, request, kCallTimeout)) continue;
-      spdlog::info("learner {:x} has caught up and now votes", member_id);
+      LogPromotion(member_id);
       return;
     }
+  }
+
+  void LogPromotion(uint64_t member_id) {
+    if (!std::exchange(is_promotion_logged_, true)) spdlog::info("learner {:x} has caught up and now votes", member_id);
   }
 
   // The disk is written first, so the published counter exceeds the disk's only if the disk went back in time.
@@ -187,6 +195,8 @@ class Maintenance {
   EventLoop loop_;
   Client client_;
   RestoreLockWatchdog restore_lock_watchdog_;
+  bool has_requested_promotion_ = false;
+  bool is_promotion_logged_ = false;
   pid_t etcd_process_id_ = getppid();
   Instant next_removal_check_ = BootClock::now() + kRemovalCheckInterval;
 };

@@ -54,8 +54,12 @@ void MembershipClient::RemoveLearner(int other_index, int learner_index) {
 
 // MemberList alone is answered from the member's own state, which may be stale.
 std::optional<rpc::MemberListResponse> MembershipClient::FetchCurrentMembers(int other_index) {
-  if (!client_.CallAndWait(other_index, kDeleteRange, MakeBarrierRequest(), kReadTimeout)) return std::nullopt;
-  return client_.CallAndWait(other_index, kMemberList, {}, kReadTimeout);
+  const auto status = client_.CallAndWait(other_index, kStatus, {}, kReadTimeout);
+  if (!status) return std::nullopt;
+  // A leader without a quorum steps down, so a write that is pending under a leader is probably only slow.
+  const Duration timeout = status->leader() == 0 ? kReadTimeout : kChangeTimeout;
+  if (!client_.CallAndWait(other_index, kDeleteRange, MakeBarrierRequest(), timeout)) return std::nullopt;
+  return client_.CallAndWait(other_index, kMemberList, {}, timeout);
 }
 
 std::optional<uint64_t> MembershipClient::FindOwnId(const rpc::MemberListResponse& list) const {

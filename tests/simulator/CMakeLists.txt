@@ -1,4 +1,5 @@
-epochwall_component(simulator PROGRAM epochwall-simulator DEVELOPMENT_ONLY DEPENDS epochwall_relay epochwall_sequencer epochwall_core)
+epochwall_component(simulator PROGRAM epochwall-simulator DEVELOPMENT_ONLY DEPENDS epochwall_relay epochwall_sequencer epochwall_core
+                    TEST_SHARD_COUNT 8)
 
 function(add_simulator_test profile seed_count)
   add_test(NAME simulator_${profile} COMMAND epochwall-simulator --profile ${profile} --seeds ${seed_count})

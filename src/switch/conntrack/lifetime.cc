@@ -111,6 +111,10 @@ void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack
   }
 }
 
+bool RepeatsOpeningSyn(const Entry& entry, const packet::IpPacket& syn_ack) {
+  return entry.IsInitiator() && !entry.HasAny(Entry::kEstablished) && entry.local_sequence == syn_ack.tcp_sequence + 1;
+}
+
 void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment) {
   if ((segment.tcp_flags & packet::kTcpRst) != 0) return TrackReset(entry, sender, segment.tcp_sequence);
   if (segment.IsSynAck()) return TrackSynAck(entry, sender, segment);

@@ -44,6 +44,8 @@ uint32_t GetTimeoutSeconds(const Entry& entry);
 std::string_view GetStateName(const Entry& entry);
 // For a SYN-ACK that answers a noted SYN.
 void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack);
+// Whether the local VM's `syn_ack` has the number of its own SYN, whose answer was the last segment of `entry`.
+bool RepeatsOpeningSyn(const Entry& entry, const packet::IpPacket& syn_ack);
 // For a segment that starts or ends something, or follows one that did.
 void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment);
 

@@ -325,6 +325,17 @@ TEST_P(TcpTest, AnswerToEarlierSynDoesNotUndoWaitingReversal) {
   EXPECT_FALSE(SendToClient(kTcpSynAck, 600, 201));
 }
 
+TEST_P(TcpTest, SimultaneousOpenWithALateSynPassesASynAckDuringTheReversal) {
+  AllowReverse();
+  ASSERT_TRUE(SendToServer(kTcpSyn, 100, 0) && SendToClient(kTcpSynAck, 500, 101));
+  // The client has missed that SYN-ACK, and answers the SYN that it overtook.
+  ASSERT_TRUE(SendToClient(kTcpSyn, 500, 0));
+  fleet.Run(200ms);
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kPush; });
+  ASSERT_FALSE(SendToServer(kTcpSynAck, 100, 501));
+  EXPECT_TRUE(SendToClient(kTcpSynAck, 500, 101));
+}
+
 TEST_P(TcpTest, RefusalOfReversalDoesNotWaitForRestore) {
   Handshake();
   AllowReverse();

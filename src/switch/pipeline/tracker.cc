@@ -301,6 +301,9 @@ std::optional<Refusal> Tracker::CompleteHandshake(LocalPort& port, const HashedK
   const Slot& slot = flow[EntryType::kConnection];
   const Slot& received_syn = flow[EntryType::kReceivedSyn];
   MarkSimultaneousOpen(flow);
+  // A SYN-ACK that overtook the other VM's SYN has replaced the note of the local one with an entry.
+  if (!is_initiator && slot != kNoSlot && conntrack::RepeatsOpeningSyn(table_.GetEntry(slot), syn_ack))
+    table_.GetEntry(note).flags |= Entry::kSimultaneousOpen;
   // Before any wait, so that an answer to the VM's earlier SYN cannot undo a reversal.
   if (!is_initiator) DeleteNote(port, flow, EntryType::kSentSyn);
   if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator() != is_initiator) {

@@ -11,4 +11,4 @@ Suspicions of independent testers (models), most of them from reading the code.
 | The queue of cache writes has no bound: 5.7 kB for each edit on a stalled disk. | Real, and fixed: once a write has waited for 30 s, updates are skipped and what they replace is freed on the policy thread. The file is rebuilt when the disk resumes. `CacheWriterTest.StalledQueueStopsGrowingAndCatchesUp`. |
 | A paused keeper delays the next start by 1 s, and its queues are discarded. | True by reading, and intended. It takes a kill of the switch too. A paused keeper cannot pass its sockets on, and they hold the addresses, so it is killed. That loses packets, as any kill may, and no connection: `test_switch_survives_faults_of_its_keeper`. |
 | A kill during an upgrading `systemctl reload` leaves the unit reloading. | By reading, the cause of [the failed reload](bug-deployment-failed-reload-delays-restart.md): the command waited for a process that had exited. Not reproduced separately. |
-| `systemctl restart` during that reload leaves the unit stopping, with the successor running. | Narrowed, and open: `test_restart_during_an_upgrading_reload_does_not_time_out`. systemd signals the predecessor and then follows the pid file to the successor, which forwards until the stop times out. That timeout is now 10 s instead of 90 s, and the kill that follows leaves the sockets with the keeper. |
+| `systemctl restart` during that reload leaves the unit stopping, with the successor running. | Real, and [fixed](bug-stop-signal-lost-in-handover.md). The first step only cut the stop timeout from 90 s to 10 s. |

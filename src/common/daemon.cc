@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
+#include <algorithm>
 
 #include "absl/cleanup/cleanup.h"
 #include "common/config_file.h"
@@ -51,11 +51,16 @@ void ReserveDescriptors(size_t count) {
       fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(std::min<rlim_t>(count, limit.rlim_max) - 1)));
 }
 
+int GetReceivedStopSignal() {
+  const auto* const found = std::ranges::find_if(kStopSignals, EventLoop::WasSignalReceived);
+  return found != kStopSignals.end() ? *found : 0;
+}
+
 Daemon::Daemon(proto::NodeConfig config)
     : config_(std::move(config)), local_address_(ParseNodeAddress(config_.address())), tls_(config_.tls()) {}
 
 int Daemon::Run() {
-  for (const int signal_number : {SIGTERM, SIGINT}) {
+  for (const int signal_number : kStopSignals) {
     loop_.HandleSignal(signal_number, [this, signal_number] {
       stop_signal_ = signal_number;
       loop_.Stop();

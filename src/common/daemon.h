@@ -1,6 +1,8 @@
 // What every daemon shares: --config, logging, signals, the TLS identity, /metrics and /healthz.
 #pragma once
 
+#include <array>
+#include <csignal>
 #include <functional>
 #include <future>
 #include <memory>
@@ -18,6 +20,12 @@ class App;
 }
 
 namespace epochwall {
+
+// A daemon exits on either. SIGTERM takes precedence.
+inline constexpr std::array kStopSignals{SIGTERM, SIGINT};
+
+// The stop signal that this process has received, even if its loop is blocked, or 0.
+int GetReceivedStopSignal();
 
 class Daemon {
  public:

@@ -43,14 +43,18 @@ class SignalWatcher {
     descriptors_.at(signal_number) = event_.get();
     std::signal(signal_number, [](int number) {
       const int saved_error = errno;
+      received_[number] = true;
       eventfd_write(descriptors_[number], 1);
       errno = saved_error;
     });
   }
   ~SignalWatcher() { std::signal(signal_number_, SIG_DFL); }
 
+  static bool WasReceived(int signal_number) { return received_.at(signal_number); }
+
  private:
   static inline std::array<std::atomic<int>, NSIG> descriptors_;
+  static inline std::array<std::atomic<bool>, NSIG> received_;
 
   const int signal_number_;
   const FileDescriptor event_ = CreateEventDescriptor();
@@ -305,6 +309,8 @@ void EventLoop::Dispatch(Handler handler) { running_loop == state_.get() ? handl
 void EventLoop::HandleSignal(int signal_number, Handler handler) {
   state_->signal_watchers.emplace_back(*this, signal_number, std::move(handler));
 }
+
+bool EventLoop::WasSignalReceived(int signal_number) { return SignalWatcher::WasReceived(signal_number); }
 
 void EventLoop::SetWakeupPrefetch(PrefetchList list) {
   list.AddMembers(state_->epoll, state_->ready_events);

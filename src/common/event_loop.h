@@ -36,6 +36,8 @@ class EventLoop {
   void Dispatch(std::function<void()> handler);
   // Calls `handler` on the loop each time the process receives the signal.
   void HandleSignal(int signal_number, std::function<void()> handler);
+  // Whether the process has ever received a signal that has a handler, which may not have run yet.
+  static bool WasSignalReceived(int signal_number);
   // The loop prefetches `list`, and its own state, whenever it has waited.
   void SetWakeupPrefetch(PrefetchList list);
 

@@ -8,7 +8,7 @@ import signal
 import socket
 import subprocess
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -118,22 +118,49 @@ def test_switch_returns_if_its_successor_fails_after_the_token(cluster: Cluster,
     assert cluster.fetch_metrics("switch-0")["epochwall_switch_restored_connections_total"] == 0
 
 
-def test_stop_late_in_a_handover_ends_both_processes(cluster: Cluster) -> None:
-    node, predecessor = cluster.get_node("switch-0"), os.pidfd_open(cluster.get_process_id("switch-0"))
-    with block_replacement(Path(node["pid_file"])), subprocess.Popen(
-            [cluster.build_directory / "bin/epochwall-switch", "--config", node["config_file"], "--take-over",
-             "--pid-file", node["pid_file"]]) as successor:
+@contextmanager
+def start_successor(cluster: Cluster) -> Iterator[subprocess.Popen[bytes]]:
+    """Yield a successor of switch-0 once it has the token."""
+    node = cluster.get_node("switch-0")
+    with subprocess.Popen([cluster.build_directory / "bin/epochwall-switch", "--config", node["config_file"],
+                           "--take-over", "--pid-file", node["pid_file"]]) as successor:
         try:
             record_file = Path(node["pid_file"]).with_suffix(".process")
             wait_until(lambda: record_file.read_text().startswith(f"{successor.pid} "), "the successor has the token")
-            cluster.run_command("node", "stop", "switch-0")
-            assert successor.poll() is not None
-            assert select.select([predecessor], [], [], 0)[0], "the predecessor is still running"
+            yield successor
         finally:
             successor.kill()
-            with suppress(ProcessLookupError):
-                signal.pidfd_send_signal(predecessor, signal.SIGKILL)
-            os.close(predecessor)
+
+
+@pytest.fixture
+def predecessor(cluster: Cluster) -> Iterator[int]:
+    """A pidfd of switch-0, which its pid file may no longer name at the end."""
+    descriptor = os.pidfd_open(cluster.get_process_id("switch-0"))
+    yield descriptor
+    with suppress(ProcessLookupError):
+        signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+    os.close(descriptor)
+
+
+def test_stop_late_in_a_handover_ends_both_processes(cluster: Cluster, predecessor: int) -> None:
+    with block_replacement(Path(cluster.get_node("switch-0")["pid_file"])), start_successor(cluster) as successor:
+        cluster.run_command("node", "stop", "switch-0")
+        assert successor.poll() is not None
+        assert select.select([predecessor], [], [], 0)[0], "the predecessor is still running"
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGINT])
+@pytest.mark.parametrize("successor_fails", [False, True])
+def test_stop_signal_to_a_waiting_predecessor_ends_both_processes(
+        cluster: Cluster, predecessor: int, stop_signal: signal.Signals, successor_fails: bool) -> None:
+    with ExitStack() as stack:
+        with block_replacement(Path(cluster.get_node("switch-0")["pid_file"])):
+            successor = stack.enter_context(start_successor(cluster))
+            signal.pidfd_send_signal(predecessor, stop_signal)
+            if successor_fails:
+                successor.kill()
+        assert select.select([predecessor], [], [], 10)[0], "the predecessor is still running"
+        assert successor.wait(10) == (-signal.SIGKILL if successor_fails else 0)
 
 
 def test_paused_successor_does_not_keep_a_killed_switch_down(cluster: Cluster, tenant: Tenant,

@@ -12,7 +12,6 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, intermittent_known_issue
 from support.network import PrivateNetwork
 from support.packets import ACK, SYN
 from support.programs import BUILD_DIRECTORY, run_epochwall
@@ -124,7 +123,6 @@ def test_units_restart_on_a_full_file_system(systemd: Systemd, operator: Cluster
     operator.wait_until_healthy(*NODES)
 
 
-@intermittent_known_issue
 def test_restart_during_an_upgrading_reload_does_not_time_out(systemd: Systemd, operator: Cluster,
                                                               tmp_path: Path) -> None:
     program, switch_unit = tmp_path / "root/local/bin/epochwall-switch", UNITS[-1]
@@ -143,4 +141,4 @@ def test_restart_during_an_upgrading_reload_does_not_time_out(systemd: Systemd, 
         time.sleep(0.2)
     wait_until(lambda: "No jobs" in systemd.run("systemctl", "list-jobs"), "the restart has ended")
     journal = systemd.run("journalctl", "--no-pager", "--unit", switch_unit)
-    check_promise("timed out" not in journal, "the successor got no signal until TimeoutStopSec")
+    assert "timed out" not in journal, "the successor got no signal until TimeoutStopSec"

@@ -110,7 +110,8 @@ void HandoverServer::SendState() {
 void HandoverServer::WaitForDismissal() {
   proto::HandoverProgress progress;
   while (const auto message = ReceiveLocalMessage(successor_->socket, BootClock::now() + kProgressTimeout)) {
-    if (progress.ParseFromString(message->bytes) && progress.is_complete()) return owner_.ExitAfterHandover();
+    if (progress.ParseFromString(message->bytes) && progress.is_complete())
+      return owner_.ExitAfterHandover(successor_->process);
   }
   // A failing successor logs its error after it has closed the socket. One of 0.2.0 closes it when it is complete, and
   // ends this process after kExitTimeout.

@@ -35,9 +35,10 @@ class HandoverServer {
     virtual void FlushCache(std::function<void()> on_flushed) = 0;
     // Returns false if the table can no longer be handed over. Must leave the switch able to continue.
     virtual bool ExportState(proto::HandoverState& state, DescriptorList& descriptors) = 0;
-    // Ends the process without touching the table or the sockets.
-    virtual void ExitAfterHandover() = 0;
-    // Likewise, but then starts again with the same process ID, which it writes to `pid_file` unless that is empty.
+    // Ends the process without touching the table or the sockets, and passes a stop signal on to `successor`.
+    virtual void ExitAfterHandover(const FileDescriptor& successor) = 0;
+    // Likewise, but unless it has a stop signal, starts again with the same process ID, which it writes to `pid_file`
+    // unless that is empty.
     virtual void RestartAfterHandover(const std::string& pid_file) = 0;
   };
 

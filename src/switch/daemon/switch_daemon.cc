@@ -10,6 +10,7 @@
 #include "common/file_lock.h"
 #include "common/files.h"
 #include "common/logging.h"
+#include "common/process.h"
 #include "common/segment_path.h"
 #include "switch/daemon/state_file_import.h"
 #include "switch/daemon/switch_metrics.h"
@@ -134,9 +135,11 @@ void SwitchDaemon::Run() {
   keeper_.StoreBeforeExit(std::move(kept));
 }
 
-void SwitchDaemon::ExitAfterHandover() {
+void SwitchDaemon::ExitAfterHandover(const FileDescriptor& successor) {
   spdlog::info("stopping, because a successor has taken over");
   StopThreads();
+  // A service manager signals only the process that it knew before the handover.
+  if (const int stop_signal = GetReceivedStopSignal()) SignalProcess(successor, stop_signal);
   std::_Exit(0);  // Returning to the loop would run its queued handlers.
 }
 

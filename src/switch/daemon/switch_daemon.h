@@ -49,7 +49,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   void MakeOffer(proto::HandoverOffer& offer, DescriptorList& descriptors) override;
   void FlushCache(std::function<void()> on_flushed) override;
   bool ExportState(proto::HandoverState& state, DescriptorList& descriptors) override;
-  void ExitAfterHandover() override;
+  void ExitAfterHandover(const FileDescriptor& successor) override;
   void RestartAfterHandover(const std::string& pid_file) override;
 
   // The arguments are as for PacketIo.

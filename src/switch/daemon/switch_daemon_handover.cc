@@ -78,6 +78,10 @@ void SwitchDaemon::RestartAfterHandover(const std::string& pid_file) {
   spdlog::warn("starting again, because a successor failed after it had taken over");
   StopThreads();
   WriteOwnPidFile(pid_file);
+  if (const int stop_signal = GetReceivedStopSignal()) {
+    if (stop_signal != SIGINT) keeper_.StopKeeper();
+    std::_Exit(0);
+  }
   ExecuteOwnProgram({"--config", config_file_});
 }
 
@@ -139,25 +143,25 @@ void SwitchDaemon::TakeOver() {
 // Packets are forwarded meanwhile.
 void SwitchDaemon::FinishTakeover(const std::filesystem::path& pid_file) try {
   const auto write_pid_file = [pid_file] { WriteOwnPidFile(pid_file); };
-  // The predecessor would take an exit for a failure and start again, so SIGTERM is deferred until it has exited.
-  // Daemon::Run replaces this handler before it runs the loop, and receives the signal that is raised again.
-  const auto raise_stop_signal = [] { kill(getpid(), SIGTERM); };
-  const auto is_stopping = std::make_shared<bool>(false);
-  daemon_.loop().HandleSignal(SIGTERM, [this, is_stopping, raise_stop_signal] {
-    *is_stopping = true;
-    if (!handover_client_) raise_stop_signal();
-  });
+  // The predecessor would take an exit for a failure and start again, so a stop is deferred until it has exited.
+  // Daemon::Run replaces these handlers before it runs the loop, and receives the signal that is raised again.
+  const auto raise_stop_signal = [] { kill(getpid(), GetReceivedStopSignal()); };
+  for (const int signal_number : kStopSignals) {
+    daemon_.loop().HandleSignal(signal_number, [this, raise_stop_signal] {
+      if (!handover_client_) raise_stop_signal();
+    });
+  }
   const auto is_written = std::make_shared<bool>(false);
   handover_client_->ReportProgress(pid_file);
   RunInBackground(BackgroundQueue::kStorage, write_pid_file, [is_written](Instant) { *is_written = true; });
-  const auto is_done = [&] { return *is_written || *is_stopping; };
+  const auto is_done = [&] { return *is_written || GetReceivedStopSignal() != 0; };
   while (!is_done()) {
     daemon_.loop().RunUntil(is_done, HandoverClient::kProgressInterval);
     handover_client_->ReportProgress(pid_file);
   }
   handover_client_->DismissPredecessor(daemon_.loop());
   handover_client_.reset();
-  if (*is_stopping) daemon_.loop().Post(raise_stop_signal);
+  if (GetReceivedStopSignal() != 0) daemon_.loop().Post(raise_stop_signal);
 } catch (...) {
   StopThreads();  // The destructor will not run.
   throw;

@@ -3,17 +3,29 @@
 import json
 import re
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from support.cluster import Cluster
+from support.connection import Connection
+from support.known_issues import check_promise, known_issue
 from support.programs import CLIENTS_DIRECTORY, run_client
+from support.vm import Tenant
 
 PROGRAM = CLIENTS_DIRECTORY / "bin/ansible-playbook"
 PLAYBOOK = Path(__file__).parent / "clients/playbook.yml"
 
+pytestmark = pytest.mark.skipif(not PROGRAM.exists(), reason="Ansible is missing: run tools/install_clients.sh")
 
-@pytest.mark.skipif(not PROGRAM.exists(), reason="Ansible is missing: run tools/install_clients.sh")
+
+def run_task(tenant: Tenant, directory: Path, module: str, **arguments: Any) -> None:
+    play = {"hosts": "localhost", "gather_facts": False, "tasks": [{f"openstack.cloud.{module}": arguments}]}
+    (directory / "playbook.yml").write_text(json.dumps([play]))
+    run_client(PROGRAM, "playbook.yml", directory=directory,
+               environment=tenant.cluster.get_environment(tenant.api.token))
+
+
 def test_playbook_creates_updates_and_deletes(cluster: Cluster, tmp_path: Path) -> None:
     project = cluster.admin.create_project("shop")
     (tmp_path / "clouds.yaml").write_text(json.dumps({"clouds": {
@@ -44,3 +56,45 @@ def test_playbook_creates_updates_and_deletes(cluster: Cluster, tmp_path: Path) 
     assert run_playbook("absent") == 7
     assert (project.call("GET", "/v2.0/networks")["networks"], get_network_quota()) == ([], 1000)
     assert [group["name"] for group in project.call("GET", "/v2.0/security-groups")["security_groups"]] == ["default"]
+
+
+def test_revoking_an_allow_rule_keeps_the_matching_deny_rule(tenant: Tenant, tmp_path: Path) -> None:
+    def list_actions() -> list[str]:
+        rules = tenant.api.call("GET", "/v2.0/security-group-rules?protocol=udp")["security_group_rules"]
+        return [rule["action"] for rule in rules]
+
+    group_id = tenant.create_security_group("web")
+    tenant.create_rule(group_id)
+    tenant.create_rule(group_id, protocol="udp", action="deny")
+    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])
+    Connection(client, server, "udp").assert_refused()
+    run_task(tenant, tmp_path, "security_group_rule", security_group="web", protocol="udp", state="absent")
+    assert list_actions() == ["deny"]
+    run_task(tenant, tmp_path, "security_group", name="web", security_group_rules=[{"protocol": "udp"}])
+    assert list_actions() == ["deny", "allow"]
+    run_task(tenant, tmp_path, "security_group_rule", security_group="web", protocol="udp", state="absent")
+    assert list_actions() == ["deny"]
+
+
+def test_a_rerun_keeps_a_rule_without_a_prefix_length(tenant: Tenant, tmp_path: Path) -> None:
+    rules = [{"protocol": "udp", "remote_ip_prefix": "10.0.0.9"},
+             {"protocol": "icmp", "ether_type": "IPv6", "remote_ip_prefix": "FD00:0:0::/48"},
+             *({"protocol": name, "port_range_min": 1, "port_range_max": 65535} for name in ("tcp", "sctp", "UDP"))]
+    listings = []
+    for _ in range(2):
+        run_task(tenant, tmp_path, "security_group", name="web", security_group_rules=rules)
+        group, = tenant.api.call("GET", "/v2.0/security-groups?name=web")["security_groups"]
+        listings.append([rule["id"] for rule in group["security_group_rules"]])
+    assert len(listings[0]) == len(rules)
+    assert listings[0] == listings[1]
+
+
+@known_issue
+def test_a_rerun_keeps_a_rule_whose_ports_end_at_65535(tenant: Tenant, tmp_path: Path) -> None:
+    rule_ids = []
+    for _ in range(2):
+        run_task(tenant, tmp_path, "security_group", name="web",
+                 security_group_rules=[{"protocol": "tcp", "port_range_min": 1024, "port_range_max": 65535}])
+        rule, = tenant.api.call("GET", "/v2.0/security-group-rules?protocol=tcp")["security_group_rules"]
+        rule_ids.append(rule["id"])
+    check_promise(rule_ids[0] == rule_ids[1], "the rule was replaced")

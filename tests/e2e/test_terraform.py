@@ -57,6 +57,20 @@ def test_project_applies_changes_and_destroys(cluster: Cluster, tmp_path: Path) 
     assert list_service_ports() == project.call("GET", "/v2.0/networks")["networks"] == []
 
 
+def test_second_plan_keeps_rules_that_neutron_spells_differently(cluster: Cluster, tmp_path: Path) -> None:
+    rules: dict[str, dict[str, object]] = {
+        "address": {"remote_ip_prefix": "10.0.0.1"},
+        "prefix": {"ethertype": "IPv6", "remote_ip_prefix": "FD00:0:0::/48"},
+        "ports": {"protocol": "tcp", "port_range_min": 1, "port_range_max": 65535},
+        "icmp": {"ethertype": "IPv6", "protocol": "icmp"}}
+    project = cluster.admin.create_project()
+    defaults = {"security_group_id": project.create_resource("security_group")["id"], "direction": "ingress",
+                "ethertype": "IPv4"}
+    (tmp_path / "main.tf.json").write_text(json.dumps({"resource": {
+        "openstack_networking_secgroup_rule_v2": {name: defaults | fields for name, fields in rules.items()}}}))
+    assert "4 added" in Workspace(tmp_path, **cluster.get_environment(project.token)).apply_changes()
+
+
 def test_operator_creates_a_project_with_the_clouds_file(cluster: Cluster, tmp_path: Path) -> None:
     resources = {
         "openstack_identity_project_v3": {"shop": {"name": "shop"}},

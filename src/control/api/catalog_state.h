@@ -27,7 +27,9 @@ struct CatalogState {
         random(std::move(options.random_seed)) {}
 
   std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const {
-    return router.GetAuthority().Authenticate(store, request.token_digest(), ToUnixSeconds(now));
+    auto caller = router.GetAuthority().Authenticate(store, request.token_digest(), ToUnixSeconds(now));
+    if (caller) caller->client = IdentifyClientLibrary(request);
+    return caller;
   }
 
   void Keep(Edit& edit) {

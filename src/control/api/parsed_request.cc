@@ -4,6 +4,7 @@
 
 #include <boost/url/authority_view.hpp>
 
+#include "absl/strings/match.h"
 #include "common/crypto.h"
 #include "control/api/request/api_error.h"
 
@@ -56,6 +57,14 @@ bool IsKeyedWrite(const HttpRequest& request) {
 }
 
 bool MayBeClientRetry(const HttpRequest& request) { return IsKeyedWrite(request) && !HasGeneratedKey(request); }
+
+proto::ClientLibrary IdentifyClientLibrary(const HttpRequest& request) {
+  const std::string user_agent = GetHeader(request, "user-agent");
+  // Ansible's collection needs version 1. Debian 12's `openstack` command has an older one, and needs no adaptation.
+  if (absl::StrContains(user_agent, "openstacksdk/0.")) return proto::OTHER_CLIENT;
+  if (absl::StrContains(user_agent, "openstacksdk/")) return proto::OPENSTACKSDK;
+  return absl::StrContains(user_agent, "gophercloud/") ? proto::GOPHERCLOUD : proto::OTHER_CLIENT;
+}
 
 ParsedRequest::ParsedRequest(HttpRequest request)
     : HttpRequest(std::move(request)), token_digest_(ComputeSha256(GetSecret(*this))) {}

@@ -8,6 +8,7 @@
 #include "common/http_message.h"
 #include "control/api/history/idempotency.h"
 #include "control/api/request/call.h"
+#include "proto/catalog.pb.h"
 
 namespace epochwall::api {
 
@@ -24,6 +25,7 @@ bool IsKeyedWrite(const HttpRequest& request);
 inline bool HasGeneratedKey(const HttpRequest& request) { return request.headers.contains(kGeneratedKeyHeader); }
 // True for a write with its client's Idempotency-Key. No controller knows whether an earlier copy was executed.
 bool MayBeClientRetry(const HttpRequest& request);
+proto::ClientLibrary IdentifyClientLibrary(const HttpRequest& request);
 
 // A DELETE is first tried under one epoch. If what depends on its resource is too large for that, the sequencer
 // executes it repeatedly, and each step deletes a part of the dependent resources.

@@ -45,7 +45,9 @@ proto::OperationResult WriteNeutron(Edit& edit, const Call& call) {
   if (segments[1] == "extensions") call.ThrowUnsupportedMethod();
   const ResourceType* type = FindNeutronType(segments[1]);
   if (type == nullptr) call.ThrowUnknownPath();
-  return WriteResources(edit, *type, call);
+  proto::OperationResult result = WriteResources(edit, *type, call);
+  result.set_client(edit.GetCaller().client);
+  return result;
 }
 
 void AddOperationResult(proto::OperationResult operation, const Call& call, proto::WriteResult& result) {
@@ -179,9 +181,9 @@ void Router::AppendOperationResult(const RowStore* store, const proto::Operation
       project["token_id"] = resource.project_settings().tokens(0).id();
       body += json::serialize(project);
     } else if (store != nullptr) {
-      AppendResource(type, *store, resource, selection, body);
+      AppendResource(type, *store, resource, selection, result.client(), body);
     } else {
-      body += json::serialize(RenderResource(type, nullptr, resource, selection));
+      body += json::serialize(RenderResource(type, nullptr, resource, selection, {}, result.client()));
     }
     if (body.size() > kMaxWriteResponseBytes) {
       ThrowTooLarge(

@@ -81,7 +81,7 @@ Page CollectPage(const View& view, const ResourceType& type, const ListFilter& f
     if (!filter.Matches(resource)) continue;
     if (page.items.empty()) page.first_id = resource.id();
     page.last_id = resource.id();
-    AppendResource(type, view.GetStore(), resource, selection, page.items.emplace_back());
+    AppendResource(type, view.GetStore(), resource, selection, view.GetCaller().client, page.items.emplace_back());
     byte_count += page.items.back().size();
     page.is_full = page.items.size() == page_size || byte_count >= kMaxPageBytes;
     if (page.is_full) break;
@@ -115,7 +115,7 @@ json::array MakeLinks(const Call& call, const Page& page, bool is_reversed) {
 std::string ShowResource(const View& view, const ResourceType& type, const Call& call) {
   std::string body = fmt::format(R"({{"{}":)", type.names.singular);
   AppendResource(type, view.GetStore(), view.Get(type.names.kind, call.segments[2]), call.ListParameters("fields"),
-                 body);
+                 view.GetCaller().client, body);
   body += '}';
   return body;
 }

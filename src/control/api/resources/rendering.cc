@@ -13,8 +13,8 @@ std::string FormatTime(int64_t seconds) {
 }
 
 json::object RenderResource(const ResourceType& type, const RowStore* store, const Resource& resource,
-                            FieldSelection selection, json::storage_ptr storage) {
-  FieldWriter fields(store, selection, std::move(storage));
+                            FieldSelection selection, json::storage_ptr storage, proto::ClientLibrary client) {
+  FieldWriter fields(store, selection, std::move(storage), client);
   if (!type.names.path.empty()) {
     fields.Set("id", resource.id());
     if (!resource.has_rule()) fields.Set("name", resource.name());
@@ -32,10 +32,10 @@ json::object RenderResource(const ResourceType& type, const RowStore* store, con
 }
 
 void AppendResource(const ResourceType& type, const RowStore& store, const Resource& resource, FieldSelection selection,
-                    std::string& output) {
+                    proto::ClientLibrary client, std::string& output) {
   unsigned char buffer[8192];  // Holds a usual resource, which otherwise takes some 60 allocations.
   json::monotonic_resource arena(buffer);
-  const json::object object = RenderResource(type, &store, resource, selection, &arena);
+  const json::object object = RenderResource(type, &store, resource, selection, &arena, client);
   output += json::serialize(object);
   if (!resource.has_address_group() || !FieldWriter(&store, selection).IsSelected("addresses")) return;
   output.pop_back();

@@ -19,8 +19,11 @@ using FieldSelection = std::span<const std::string>;
 class FieldWriter {
  public:
   // Without `store`, fields that list other rows (subnets, rules, addresses) are left out.
-  FieldWriter(const RowStore* store, FieldSelection selection, json::storage_ptr storage = {})
-      : store_(store), selection_(selection), object_(std::move(storage)) {}
+  FieldWriter(const RowStore* store, FieldSelection selection, json::storage_ptr storage = {},
+              proto::ClientLibrary client = proto::OTHER_CLIENT)
+      : store_(store), selection_(selection), client_(client), object_(std::move(storage)) {}
+
+  proto::ClientLibrary GetClient() const { return client_; }
 
   bool IsSelected(std::string_view field) const {
     return selection_.empty() || std::ranges::find(selection_, field) != selection_.end();
@@ -43,6 +46,7 @@ class FieldWriter {
  private:
   const RowStore* store_;
   FieldSelection selection_;
+  proto::ClientLibrary client_;
   json::object object_;
 };
 
@@ -50,9 +54,10 @@ class FieldWriter {
 std::string FormatTime(int64_t seconds);
 // Leaves out the `addresses` of an address group.
 json::object RenderResource(const ResourceType& type, const RowStore* store, const Resource& resource,
-                            FieldSelection selection = {}, json::storage_ptr storage = {});
+                            FieldSelection selection = {}, json::storage_ptr storage = {},
+                            proto::ClientLibrary client = proto::OTHER_CLIENT);
 void AppendResource(const ResourceType& type, const RowStore& store, const Resource& resource, FieldSelection selection,
-                    std::string& output);
+                    proto::ClientLibrary client, std::string& output);
 
 template <typename Strings>
 json::array RenderStrings(const Strings& strings) {

@@ -152,6 +152,30 @@ void ReadRemote(const View& view, FieldReader& fields, Resource& resource) {
   }
 }
 
+// Call this after the fields are read. A client that got Neutron's spelling back would replace the rule in every run.
+void KeepSpelling(proto::ClientLibrary client, const FieldReader& fields, proto::RuleResource& entry) {
+  if (client == proto::OTHER_CLIENT) return;
+  const auto get_text = [&](std::string_view field) {
+    const json::value* value = fields.Peek(field);
+    return value != nullptr && value->is_string() ? std::string(value->get_string()) : "";
+  };
+  const std::string protocol = get_text("protocol");
+  std::string prefix = get_text("remote_ip_prefix");
+  if (client == proto::GOPHERCLOUD) absl::AsciiStrToLower(&prefix);  // Terraform compares with the lower-case form.
+
+  proto::RuleResource::Spelling spelling;
+  if (protocol != entry.protocol()) spelling.set_protocol(protocol);
+  if (prefix != entry.remote_ip_prefix()) spelling.set_remote_ip_prefix(prefix);
+  // Ansible expects Neutron's null bounds for these two names only.
+  if (client != proto::OPENSTACKSDK || (protocol != "tcp" && protocol != "udp")) {
+    const json::value* minimum = fields.Peek("port_range_min");
+    spelling.set_has_full_port_range(minimum != nullptr && !minimum->is_null() && !entry.rule().has_port_range_min());
+  }
+  if (spelling.ByteSizeLong() == 0) return;
+  spelling.set_client(client);
+  *entry.mutable_spelling() = std::move(spelling);
+}
+
 void RefuseDuplicate(const Edit& edit, const proto::Rule& rule) {
   const std::string match = EncodeRuleMatch(rule);
   const auto duplicate = edit.GetStore().FindByUniqueKey(rule.security_group(), match, [&](const Resource& other) {
@@ -189,6 +213,7 @@ void CreateRule(Edit& edit, FieldReader& fields, Resource& resource) {
   ReadPortRange(fields, rule);
   ReadRemote(edit, fields, resource);
   fields.Finish();  // A misspelled field is the cause to report, not the duplicate that it produces.
+  KeepSpelling(edit.GetCaller().client, fields, entry);
 
   RefuseDuplicate(edit, rule);
   CheckQuota(edit, project, kRulesPerGroupQuota, edit.GetIndex().CountResources(group.number(), Resource::kRule) + 1);
@@ -205,10 +230,19 @@ void RenderRule(const Resource& resource, FieldWriter& fields) {
   fields.Set("security_group_id", entry.security_group_id());
   fields.Set("direction", rule.direction() == proto::Rule::EGRESS ? "egress" : "ingress");
   fields.Set("ethertype", rule.ipv6() ? "IPv6" : "IPv4");
-  fields.SetTextOrNull("protocol", entry.protocol());
-  fields.Set("port_range_min", rule.has_port_range_min() ? json::value(rule.port_range_min()) : json::value());
-  fields.Set("port_range_max", rule.has_port_range_max() ? json::value(rule.port_range_max()) : json::value());
-  fields.SetTextOrNull("remote_ip_prefix", entry.remote_ip_prefix());
+  const auto& spelling = entry.spelling().client() == fields.GetClient()
+                             ? entry.spelling()
+                             : proto::RuleResource::Spelling::default_instance();
+  fields.SetTextOrNull("protocol", spelling.protocol().empty() ? entry.protocol() : spelling.protocol());
+  if (spelling.has_full_port_range()) {
+    fields.Set("port_range_min", 1);
+    fields.Set("port_range_max", kMaxPort);
+  } else {
+    fields.Set("port_range_min", rule.has_port_range_min() ? json::value(rule.port_range_min()) : json::value());
+    fields.Set("port_range_max", rule.has_port_range_max() ? json::value(rule.port_range_max()) : json::value());
+  }
+  fields.SetTextOrNull("remote_ip_prefix",
+                       spelling.remote_ip_prefix().empty() ? entry.remote_ip_prefix() : spelling.remote_ip_prefix());
   fields.SetTextOrNull("normalized_cidr", prefix ? prefix->ToString() : "");
   fields.SetTextOrNull("remote_group_id", rule.has_remote_security_group() ? remote_id : "");
   fields.SetTextOrNull("remote_address_group_id", rule.has_remote_security_group() ? "" : remote_id);

@@ -45,6 +45,38 @@ TEST_F(RuleTest, NormalizesAsNeutronDoes) {
       HasFields(R"({"protocol": "17", "port_range_min": null, "remote_ip_prefix": "10.0.0.1/32"})"));
 }
 
+TEST_F(RuleTest, OnlyTheCreatingClientLibrarySeesItsSpelling) {
+  const HttpHeaders terraform = {{"user-agent", "HashiCorp Terraform/1.11.5 gophercloud/2.0.0"}};
+  const auto get_rule = [&](std::string_view request, const HttpHeaders& headers) -> json::value {
+    return json::parse(Send(request, headers).body).at("security_group_rule");
+  };
+  const std::string create = FormatRule(
+      R"("id": "$20", "protocol": "tcp", "port_range_min": 1, "port_range_max": 65535, "remote_ip_prefix": "10.0.0.1")");
+  const std::string show = "GET /v2.0/security-group-rules/$20";
+  for (const std::string& request : {create, show}) {
+    EXPECT_THAT(get_rule(request, terraform), HasFields(R"({"port_range_min": 1, "port_range_max": 65535,
+        "remote_ip_prefix": "10.0.0.1", "normalized_cidr": "10.0.0.1/32"})"));
+  }
+  EXPECT_FALSE(GetOnlyChange().put_rule().has_port_range_min());
+  for (const HttpHeaders& headers : {HttpHeaders{}, HttpHeaders{{"user-agent", "openstacksdk/4.10.0"}}}) {
+    EXPECT_THAT(get_rule(show, headers), HasFields(R"({"port_range_min": null, "remote_ip_prefix": "10.0.0.1/32"})"));
+  }
+}
+
+TEST_F(RuleTest, OpenstacksdkGetsAGroupsDenyRulesInASeparateField) {
+  CreateRule(R"("id": "$20", "action": "deny")");
+  for (const char* request :
+       {"GET /v2.0/security-groups/$3", R"(PUT /v2.0/security-groups/$3 {"security_group": {}})"}) {
+    const json::value body = json::parse(Send(request, {{"user-agent", "openstacksdk/4.10.0"}}).body);
+    EXPECT_EQ(body.at_pointer("/security_group/security_group_rules").as_array().size(), 2);
+    EXPECT_THAT(body.at_pointer("/security_group/security_group_deny_rules/0"), HasFields(R"({"id": "$20"})"));
+    for (const char* user_agent : {"curl/7.88.1", "openstacksdk/0.101.0"}) {
+      const json::value other = json::parse(Send(request, {{"user-agent", user_agent}}).body);
+      EXPECT_EQ(other.at_pointer("/security_group/security_group_rules").as_array().size(), 3);
+    }
+  }
+}
+
 TEST_F(RuleTest, AnyAndZeroMeanEveryProtocol) {
   EXPECT_THAT(CreateRule(R"("protocol": "Any")"), HasFields(R"({"protocol": null})"));
   EXPECT_FALSE(GetOnlyChange().put_rule().has_protocol());

@@ -91,13 +91,20 @@ void PrepareSecurityGroupDelete(Edit& edit, const Resource& group) {
 void RenderSecurityGroup(const Resource& resource, FieldWriter& fields) {
   fields.Set("stateful", true);
   fields.Set("shared", false);
-  if (const RowStore* store = fields.GetStoreFor("security_group_rules")) {
-    json::array rules(fields.GetStorage());
-    for (const uint64_t rule : store->GetIndex().List(Index::kReference, resource.number(), Resource::kRule)) {
-      rules.push_back(RenderResource(kRuleType, store, store->GetResource(rule), {}, fields.GetStorage()));
-    }
-    fields.Set("security_group_rules", std::move(rules));
+  // Ansible searches security_group_rules without regard to `action`, and would take a deny rule for an allow rule.
+  const bool separates_deny_rules = fields.GetClient() == proto::OPENSTACKSDK;
+  const RowStore* store = fields.GetStoreFor("security_group_rules");
+  if (store == nullptr && separates_deny_rules) store = fields.GetStoreFor("security_group_deny_rules");
+  if (store == nullptr) return;
+  json::array rules(fields.GetStorage());
+  json::array deny_rules(fields.GetStorage());
+  for (const uint64_t number : store->GetIndex().List(Index::kReference, resource.number(), Resource::kRule)) {
+    const Resource rule = store->GetResource(number);
+    (separates_deny_rules && rule.rule().rule().action() == proto::Rule::DENY ? deny_rules : rules)
+        .push_back(RenderResource(kRuleType, store, rule, {}, fields.GetStorage(), fields.GetClient()));
   }
+  fields.Set("security_group_rules", std::move(rules));
+  if (separates_deny_rules) fields.Set("security_group_deny_rules", std::move(deny_rules));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "common/ids.h"
+#include "proto/catalog.pb.h"
 
 namespace epochwall::api {
 
@@ -17,6 +18,7 @@ struct Caller {
   std::string project_id;
   std::string token_id;          // "operator" for the operator.
   int64_t authenticated_at = 0;  // Seconds since 1970.
+  proto::ClientLibrary client = proto::OTHER_CLIENT;
 
   bool IsOperator() const { return tenant == kOperatorTenant; }
 };

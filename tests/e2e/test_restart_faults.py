@@ -7,7 +7,9 @@ import select
 import signal
 import socket
 import subprocess
+import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -118,15 +120,20 @@ def test_switch_returns_if_its_successor_fails_after_the_token(cluster: Cluster,
     assert cluster.fetch_metrics("switch-0")["epochwall_switch_restored_connections_total"] == 0
 
 
+def get_record_path(cluster: Cluster) -> Path:
+    return Path(cluster.get_node("switch-0")["pid_file"]).with_suffix(".process")
+
+
 @contextmanager
 def start_successor(cluster: Cluster) -> Iterator[subprocess.Popen[bytes]]:
-    """Yield a successor of switch-0 once it has the token."""
+    """Yield a successor of switch-0 once it has taken over and is recording itself."""
     node = cluster.get_node("switch-0")
     with subprocess.Popen([cluster.build_directory / "bin/epochwall-switch", "--config", node["config_file"],
                            "--take-over", "--pid-file", node["pid_file"]]) as successor:
         try:
-            record_file = Path(node["pid_file"]).with_suffix(".process")
-            wait_until(lambda: record_file.read_text().startswith(f"{successor.pid} "), "the successor has the token")
+            list_files = ["ls", "-l", f"/proc/{successor.pid}/fd"]
+            wait_until(lambda: b"/run/.switch-0." in subprocess.run(list_files, capture_output=True).stdout,
+                       "the successor writes its record or pid file")
             yield successor
         finally:
             successor.kill()
@@ -144,7 +151,19 @@ def predecessor(cluster: Cluster) -> Iterator[int]:
 
 def test_stop_late_in_a_handover_ends_both_processes(cluster: Cluster, predecessor: int) -> None:
     with block_replacement(Path(cluster.get_node("switch-0")["pid_file"])), start_successor(cluster) as successor:
+        wait_until(lambda: get_record_path(cluster).read_text().startswith(f"{successor.pid} "), "it is recorded")
         cluster.run_command("node", "stop", "switch-0")
+        assert successor.poll() is not None
+        assert select.select([predecessor], [], [], 0)[0], "the predecessor is still running"
+
+
+def test_stop_before_the_successor_is_recorded_ends_both_processes(cluster: Cluster, predecessor: int) -> None:
+    with ExitStack() as stack:
+        with block_replacement(get_record_path(cluster)):
+            successor = stack.enter_context(start_successor(cluster))
+            stop = stack.enter_context(ThreadPoolExecutor()).submit(cluster.run_command, "node", "stop", "switch-0")
+            time.sleep(1)  # The command signals the predecessor, which shows no effect yet.
+        stop.result()
         assert successor.poll() is not None
         assert select.select([predecessor], [], [], 0)[0], "the predecessor is still running"
 

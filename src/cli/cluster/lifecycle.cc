@@ -98,7 +98,11 @@ void StopProcesses(const NodeList& nodes) {
   }
   const Instant deadline = BootClock::now() + kStopGracePeriod;
   for (const Node* node : nodes) {
-    if (!WaitForExit(*node, deadline - BootClock::now())) KillNode(*node);
+    const auto wait_for_exit = [&] { return WaitForExit(*node, deadline - BootClock::now()); };
+    bool has_exited = wait_for_exit();
+    // A switch that was handing over has passed the signal to its successor, which the record now names.
+    if (has_exited && node->role() == kSwitchRole) has_exited = wait_for_exit();
+    if (!has_exited) KillNode(*node);
     if (node->role() == kSwitchRole) keeper::StopKeeper(node->tunnel_address(), node->state_dir());
   }
 }

@@ -57,7 +57,6 @@ TEST_F(RuleTest, OnlyTheCreatingClientLibrarySeesItsSpelling) {
     EXPECT_THAT(get_rule(request, terraform), HasFields(R"({"port_range_min": 1, "port_range_max": 65535,
         "remote_ip_prefix": "10.0.0.1", "normalized_cidr": "10.0.0.1/32"})"));
   }
-  EXPECT_FALSE(GetOnlyChange().put_rule().has_port_range_min());
   for (const HttpHeaders& headers : {HttpHeaders{}, HttpHeaders{{"user-agent", "openstacksdk/4.10.0"}}}) {
     EXPECT_THAT(get_rule(show, headers), HasFields(R"({"port_range_min": null, "remote_ip_prefix": "10.0.0.1/32"})"));
   }

@@ -12,6 +12,6 @@ from the header's orientation, as 0.2.0 sends it too. `trace` uses the same func
 
 **Cost.** A verdict for each such packet, and a flag test for each inbound packet.
 
-**Not covered.** An ICMP error that quotes such a reply is still looked up under the query's tuple, and dropped.
+**Not covered.** An ICMP error that quotes such a reply, which was [fixed later](bug-icmp-error-about-reply-dropped.md).
 
 **Test.** `DatagramTest.IcmpReplyWithoutAQueryFollowsTheRuleForItsType`.

@@ -8,6 +8,6 @@
 
 **Fix.** The placement record names the first of consecutive bindings to one host. A restored table whose binding is not older stays restored, with its versions and tombstones.
 
-**Cost.** An optional field, `first_binding`. Without it the switch restores, as before. Fragments in progress at the change are still lost.
+**Cost.** An optional field, `first_binding`. Without it the switch restores, as before. Fragments in progress at the change were [fixed later](bug-new-udp-address-loses-fragments.md).
 
 **Tests.** `ReplicaRetentionTest.NewBindingOnTheSameHostNeedsNoRestore` and `HostThatMissedAMigrationAndTheReturnRestores`.

@@ -141,6 +141,7 @@ bool ParseIcmpError(ByteSpan quote, IpPacket& packet) {
   if (!ParsePorts(quote.subspan(offset), quoted.tuple) || quoted.tuple.source != packet.tuple.destination) return false;
   packet.tuple = quoted.tuple.Reverse();
   packet.is_icmp_error = true;
+  if (quoted.tuple.IsIcmp()) packet.quoted_type_and_code = Load<uint16_t>(&quote[offset]);
   return true;
 }
 

@@ -64,8 +64,11 @@ enum class FragmentKind : uint8_t { kNone, kFirst, kLater };
 struct IpPacket {
   bool IsSyn() const { return (tcp_flags & (kTcpSyn | kTcpAck | kTcpRst)) == kTcpSyn; }
   bool IsSynAck() const { return (tcp_flags & (kTcpSyn | kTcpAck | kTcpRst)) == (kTcpSyn | kTcpAck); }
+  // Or an error that quotes one.
   bool IsNodeInformationReply() const {
-    return tuple.ports.is_icmp_reply && tuple.ports.src_port >> 8 == kNodeInformationQuery && !is_icmp_error;
+    const FlowPorts& ports = tuple.ports;
+    return ports.is_icmp_reply != is_icmp_error && tuple.IsIcmp() &&
+           (is_icmp_error ? ports.dst_port : ports.src_port) >> 8 == kNodeInformationQuery;
   }
   // The packet alone does not show `tuple.ports`.
   bool HasInferredPorts() const { return fragment == FragmentKind::kLater || IsNodeInformationReply(); }
@@ -78,7 +81,8 @@ struct IpPacket {
   FragmentKind fragment = FragmentKind::kNone;
   bool has_more_fragments = false;
   uint8_t tcp_flags = 0;
-  uint16_t payload_offset = 0;  // Where the L4 header ends, in `bytes`.
+  uint16_t payload_offset = 0;        // Where the L4 header ends, in `bytes`.
+  uint16_t quoted_type_and_code = 0;  // Of the ICMP packet that an error quotes.
   uint32_t tcp_sequence = 0;
   uint32_t tcp_acknowledgement = 0;
   uint32_t fragment_id = 0;

@@ -31,8 +31,9 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
                         Refusal& refusal) {
   const Instant arrival_time = replayed_ != nullptr ? replayed_->arrival_time : context_.now;
   if (arrival_time + refusal.timeout <= context_.now) return false;
-  // A replayed packet stays where it is, unless it has reached a later stage.
-  const bool is_new = replayed_ == nullptr || replayed_->packet.stage != packet.stage;
+  // A replayed packet stays where it is, unless it has reached a later stage or waits with another flow.
+  const bool is_new = replayed_ == nullptr || replayed_->packet.stage != packet.stage ||
+                      replayed_->packet.flow_hash != packet.flow_hash;
   const size_t byte_count = bytes.size() + kOverheadPerPacket;
   Queue& queue = queues_[port];
   queue.retry_interval = std::min(queue.retry_interval, refusal.retry_interval);

@@ -17,14 +17,14 @@ namespace epochwall::datapath {
 
 struct HeldPacket {
   enum class Stage : uint8_t {
-    kFrame,     // From a VM, before the switch knew its ports. `header.sender` is the frame's source address.
+    kFrame,     // From a VM, before the switch knew its key. `header.sender` is the frame's source address.
     kOutbound,  // From a VM. `header` has only the source port and the L4 fields.
     kInbound,
   };
 
   Stage stage{};
   PacketHeader header;
-  uint64_t flow_hash = 0;  // For kFrame, of the source address.
+  uint64_t flow_hash = 0;  // For kFrame, of the source address, or of the tuple of an ambiguous ICMP packet.
 };
 
 class HoldQueue {

@@ -1,6 +1,7 @@
 #include "switch/pipeline/inbound.h"
 
 #include "absl/hash/hash.h"
+#include "switch/pipeline/icmp_queries.h"
 #include "switch/pipeline/owner_sequences.h"
 
 namespace epochwall::datapath {
@@ -134,7 +135,7 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
   if (header.flags != expected_flags || entry.remote_port != header.source_port ||
       (entry.flags & (required_flags | Entry::kSharesKey)) != required_flags || !entry.IsAllowed() ||
       entry.GetRemoteBinding() > header.stamp || header.source_binding > epoch || MayConcernNote(packet.ip) ||
-      expiry <= context.now) [[unlikely]] {
+      MayHaveUnsolicitedPorts(packet.ip) || expiry <= context.now) [[unlikely]] {
     return false;
   }
   if (!core_.held.empty() && core_.held.HasInboundFlow(packet.port->id, HashFlow(packet))) [[unlikely]]
@@ -171,6 +172,7 @@ void Inbound::ProcessSlowPath(const InboundPacket& packet) {
 std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlots& flow) {
   LocalPort& port = *packet.port;
   if (auto refusal = CheckRestore(packet, flow)) return refusal;
+  if (auto refusal = CheckUnsolicitedReply(packet)) return refusal;
   if (IsForOtherOwner(table_, packet, flow)) return Refusal{DropReason::kNoConnection};
   const Requirement requirement = FindRequirement(table_, packet, flow);
   if (requirement.orientations == 0) {
@@ -243,6 +245,20 @@ std::optional<Refusal> Inbound::CheckRestore(const InboundPacket& packet, const 
   refusal.may_be_denied = !is_allowed(claimed);
   const bool is_denied = refusal.may_be_denied && (is_confirmed || !is_allowed(kDestinationOpened));
   return is_denied ? ResolveVerdict(packet, flow, claimed).GetRefusal() : refusal;
+}
+
+// A sender that has lost a denied query's entry takes the reply for a flow of its own.
+std::optional<Refusal> Inbound::CheckUnsolicitedReply(const InboundPacket& packet) {
+  IpPacket parsed;
+  if (!MayHaveUnsolicitedPorts(packet.ip) || !packet::ParseIpPacket(packet.ip.bytes, parsed) ||
+      !MayBeUnsolicitedReply(parsed.tuple))
+    return std::nullopt;
+  const packet::Tuple tuple = parsed.tuple.Reverse();
+  if (auto wait = AwaitQueryEntries(core_, *packet.port, tuple)) return wait;
+  const std::optional<QueryEntry> query = FindQueryEntry(core_, *packet.port, tuple, packet.header.source_port);
+  if (!query || query->is_allowed) return std::nullopt;
+  core_.tracker.RecordRefusedPacket(query->slot, packet.ip);
+  return Refusal{DropReason::kConnectionBlocked};
 }
 
 Requirement FindRequirement(const conntrack::Table& table, const InboundPacket& packet, const FlowSlots& flow) {

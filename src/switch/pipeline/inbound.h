@@ -41,6 +41,7 @@ class Inbound {
   std::optional<Refusal> TryDeliver(const InboundPacket& packet, FlowSlots& flow);
   void RecordOwner(const InboundPacket& packet);
   std::optional<Refusal> AwaitEarlierPackets(const InboundPacket& packet);
+  std::optional<Refusal> CheckUnsolicitedReply(const InboundPacket& packet);
   std::optional<Refusal> CheckRestore(const InboundPacket& packet, const FlowSlots& flow);
   void SelectListedEnd(const InboundPacket& packet, const FlowSlots& flow);
   std::optional<Refusal> CountRefusedDatagram(const InboundPacket& packet);

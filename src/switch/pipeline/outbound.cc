@@ -1,6 +1,7 @@
 #include "switch/pipeline/outbound.h"
 
 #include "switch/packet/builder.h"
+#include "switch/pipeline/icmp_queries.h"
 #include "switch/pipeline/owner_sequences.h"
 #include "switch/pipeline/send_time.h"
 
@@ -89,24 +90,6 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
   return chosen;
 }
 
-bool IsUnsolicitedReply(const Core& core, const LocalPort& port, const packet::Tuple& reply,
-                        packet::FlowPorts unsolicited_ports, VerdictUse use) {
-  const Context& context = core.context;
-  const auto has_entry = [&](const packet::Tuple& tuple) {
-    const conntrack::Table& table = context.table;
-    return std::ranges::any_of(
-        table.FindAll(*port.partition, table.Hash(*port.partition, conntrack::Key::FromTuple(tuple))), [&](Slot slot) {
-          return table.GetEntry(slot).GetType() == EntryType::kConnection && !core.tracker.IsExpired(port, slot);
-        });
-  };
-  if (has_entry(reply)) return false;
-  const packet::Tuple tuple{reply.source, reply.destination, reply.protocol, unsolicited_ports};
-  // While the tenant is throttled, the packet waits for its verdict as an open.
-  if (use == VerdictUse::kPacket && port.tenant_shard->classifier.IsThrottled(context.now)) return true;
-  const policy::Port* owner = port.policy->tenant->FindPortByAddress(port.network, tuple.destination);
-  return Classify(core.context, port, tuple, owner, true, use).IsAllowed();
-}
-
 void Outbound::ProcessBatch(std::span<const Datagram> frames) {
   const std::span batch(core_.context.worker->outbound_batch);
   size_t packet_count = 0;
@@ -193,30 +176,23 @@ void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
   }
   if (ip.bytes.size() > packet::kOverlayMtu) return ProcessOversized(port, ip);
   if (ip.fragment != FragmentKind::kNone) return ProcessFragment(port, ip);
-  ResolveIcmpReply(port, ip);
-  ProcessPacket(port, ip);
+  if (TryResolveIcmpFlow(port, ip)) ProcessPacket(port, ip);
 }
 
-void Outbound::ResolveIcmpReply(const LocalPort& port, IpPacket& ip) const {
-  if (!MayBeUnsolicitedReply(ip.tuple) || ip.is_icmp_error) return;
-  if (ip.IsNodeInformationReply()) InferQueryCode(port, ip.tuple);
-  const packet::FlowPorts ports = GetUnsolicitedPorts(ip);
-  if (IsUnsolicitedReply(core_, port, ip.tuple, ports, VerdictUse::kPacket)) ip.tuple.ports = ports;
-}
-
-// Takes the code of the latest node information query whose entry is not blocked.
-void Outbound::InferQueryCode(const LocalPort& port, packet::Tuple& reply) const {
-  packet::Tuple candidate = reply;
-  uint32_t min_idle_seconds = UINT32_MAX;
-  for (int code = 0; code < packet::kNodeInformationCodeCount; ++code, ++candidate.ports.src_port) {
-    const Slot slot =
-        table_.FindConnection(*port.partition, table_.Hash(*port.partition, conntrack::Key::FromTuple(candidate)));
-    if (slot == kNoSlot || table_.GetEntry(slot).HasAny(Entry::kBlocked) ||
-        core_.tracker.GetIdleSeconds(slot) >= min_idle_seconds)
-      continue;
-    min_idle_seconds = core_.tracker.GetIdleSeconds(slot);
-    reply = candidate;
+// The packet waits as a frame, because its key is not known yet. Only those with the same parsed tuple wait behind it.
+bool Outbound::TryResolveIcmpFlow(LocalPort& port, IpPacket& ip) {
+  if (!HasAmbiguousIcmpFlow(ip)) return true;
+  const uint64_t hash = table_.Hash(*port.partition, conntrack::Key::FromTuple(ip.tuple)).hash;
+  std::optional<Refusal> wait = core_.held.FindEarlierWait(port.id, HeldPacket::Stage::kFrame, hash);
+  if (!wait) wait = AwaitQueryEntries(core_, port, ip.tuple);
+  if (!wait) {
+    ip.tuple.ports = ResolveIcmpPorts(core_, port, ip.tuple, GetUnsolicitedPorts(ip), VerdictUse::kPacket);
+    return true;
   }
+  const HeldPacket held{HeldPacket::Stage::kFrame, {.sender = port.udp_address}, hash};
+  if (!core_.held.TryHold(port.id, port.tenant->id, held, packet::BuildVmFrame(port.id, ip.bytes), *wait))
+    Drop(port, ip, *wait);
+  return false;
 }
 
 void Outbound::ProcessOversized(LocalPort& port, const IpPacket& ip) {
@@ -243,7 +219,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
   const Instant now = core_.context.now;
   if (!port.fragments) port.fragments = std::make_unique<FragmentTracker>();
   if (ip.fragment == FragmentKind::kFirst) {
-    ResolveIcmpReply(port, ip);
+    if (!TryResolveIcmpFlow(port, ip)) return;
     ProcessPacket(port, ip);
     for (const packet::Bytes& bytes : port.fragments->AddFirstFragment(now, ip)) {
       IpPacket later;
@@ -521,7 +497,8 @@ bool Outbound::TryHold(const OutboundPacket& packet, Refusal& refusal) {
   HeldPacket held{
       HeldPacket::Stage::kOutbound, {.source_port = port.id, .source_binding = port.binding}, packet.key.hash};
   CopyFlowToHeader(packet.ip, held.header);
-  if (CanOpenFlow(packet.ip)) held.header.flags |= kSourceOpened;  // ParseWithHeader needs it for an unsolicited reply.
+  // ParseWithHeader needs it for an unsolicited reply.
+  if (packet.ip.tuple.IsIcmp()) held.header.flags |= GetPossibleOrientations(packet.ip);
   return core_.held.TryHold(port.id, port.tenant->id, held, packet.ip.bytes, refusal);
 }
 

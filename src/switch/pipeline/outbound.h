@@ -10,10 +10,6 @@ namespace epochwall::datapath {
 PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
                         const conntrack::SlotList& slots);
 
-// Whether the ICMP `reply` from the VM of `port` answers no query, and is allowed as a flow with `unsolicited_ports`.
-bool IsUnsolicitedReply(const Core& core, const LocalPort& port, const packet::Tuple& reply,
-                        packet::FlowPorts unsolicited_ports, VerdictUse use);
-
 // For a packet that opens no connection.
 struct SendPlan {
   // Unless `may_pass`.
@@ -47,8 +43,8 @@ class Outbound {
   Refusal AwaitCurrentPolicy(Refusal refusal) const;
   void ExtendTimeouts(PortId id, const Datagram& frame);
   void ProcessIrregular(LocalPort& port, IpPacket ip);
-  void ResolveIcmpReply(const LocalPort& port, IpPacket& ip) const;
-  void InferQueryCode(const LocalPort& port, packet::Tuple& reply) const;
+  // Completes `ip.tuple`. Returns false, after disposing of the packet, if that has to wait.
+  bool TryResolveIcmpFlow(LocalPort& port, IpPacket& ip);
   void ProcessOversized(LocalPort& port, const IpPacket& ip);
   void ProcessFragment(LocalPort& port, IpPacket& ip);
   void Process(const OutboundPacket& packet);

@@ -33,9 +33,20 @@ inline bool MayBeUnsolicitedReply(const packet::Tuple& tuple) {
                                               : query_type != ICMP_ECHO && query_type != ICMP_TIMESTAMP;
 }
 
-// The ports of such a reply as a flow of its own. `ip` has its ICMP header.
+// Whether `ip` is such a reply, or an error that quotes one.
+inline bool HasAmbiguousIcmpFlow(const IpPacket& ip) {
+  return ip.is_icmp_error ? MayBeUnsolicitedReply(ip.tuple.Reverse()) : MayBeUnsolicitedReply(ip.tuple);
+}
+
+// The ports of such a packet if the reply is a flow of its own. `ip` has its ICMP header.
 inline packet::FlowPorts GetUnsolicitedPorts(const IpPacket& ip) {
+  if (ip.is_icmp_error) return {ip.quoted_type_and_code, 0, true};
   return {0, packet::Load<uint16_t>(&ip.bytes[ip.payload_offset - packet::kIcmpHeaderSize])};
+}
+
+// False for nearly every packet that GetUnsolicitedPorts has not changed.
+inline bool MayHaveUnsolicitedPorts(const IpPacket& ip) {
+  return ip.tuple.ports.src_port == 0 && ip.tuple.IsIcmp() && !ip.tuple.ports.is_icmp_reply;
 }
 
 // Even with a connection, such a segment may create, answer or refuse a noted SYN.
@@ -67,15 +78,25 @@ inline void CopyFlowToHeader(const IpPacket& ip, PacketHeader& header) {
   if (ports.is_icmp_reply) header.flags |= PacketHeader::kIcmpReply;
 }
 
+// Whether the orientation in `header` is impossible for a query's flow. `ip` has an ambiguous flow.
+inline bool HasUnsolicitedOrientation(const PacketHeader& header, const IpPacket& ip) {
+  const bool is_from_initiator = header.Has(PacketHeader::kFromInitiator);
+  if (!ip.is_icmp_error) return is_from_initiator || header.Has(PacketHeader::kSourceMayOpen);
+  return header.Has(PacketHeader::kHasEntry) ? !is_from_initiator : header.Has(PacketHeader::kDestinationMayOpen);
+}
+
 inline bool ParseWithHeader(packet::ByteSpan bytes, const PacketHeader& header, IpPacket& ip) {
   if (!packet::ParseIpPacket(bytes, ip)) return false;
   if (ip.fragment == packet::FragmentKind::kLater || header.Has(PacketHeader::kIcmpReply)) {
     ip.tuple.protocol = header.protocol;
     ip.tuple.ports = {static_cast<uint16_t>(header.entry_id >> 16), static_cast<uint16_t>(header.entry_id),
                       header.Has(PacketHeader::kIcmpReply)};
-  } else if (MayBeUnsolicitedReply(ip.tuple) && !ip.is_icmp_error &&
-             (header.flags & (PacketHeader::kFromInitiator | kSourceOpened)) != 0) {
-    ip.tuple.ports = GetUnsolicitedPorts(ip);
+  } else if (HasAmbiguousIcmpFlow(ip)) [[unlikely]] {
+    if (HasUnsolicitedOrientation(header, ip)) {
+      ip.tuple.ports = GetUnsolicitedPorts(ip);
+    } else if (ip.is_icmp_error && ip.IsNodeInformationReply()) {
+      ip.tuple.ports.dst_port = static_cast<uint16_t>(header.entry_id);
+    }
   }
   return true;
 }

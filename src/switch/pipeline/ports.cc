@@ -36,6 +36,7 @@ LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
   conntrack::Partition& partition = replicas.partition();
   LocalPort& port =
       ports_[id] = {.id = id, .partition = &partition, .binding = partition.header->binding, .replicas = &replicas};
+  if (auto fragments = rebound_fragments_.extract(id)) port.fragments = std::move(fragments.mapped());
   index_[id] = cache_[GetCacheIndex(id)] = &port;
   port.inherited_epoch = std::max<Epoch>(port.binding, context_.pages.progress().max_applied_epoch);
   RefreshPort(port);
@@ -49,7 +50,11 @@ LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
 }
 
 void PortTable::Erase(PortId id) {
-  const LocalPort& port = ports_.at(id);
+  LocalPort& port = ports_.at(id);
+  if (const policy::Port* current = context_.store.FindPort(id);
+      port.fragments && current != nullptr && current->host_number == context_.host) {
+    rebound_fragments_[id] = std::move(port.fragments);
+  }
   context_.table.SetTenantUsage(*port.partition, nullptr);
   context_.worker->output.RemovePort(id);
   port.tenant->ports.erase(&port);
@@ -77,15 +82,17 @@ void PortTable::RetainCounters(Tenant& tenant) {
   departed_tenants_.erase(departed_tenants_.begin());
 }
 
-// After a restore, a departed tenant's number may belong to another project.
+// After a restore, the number of a departed tenant or of a port may belong to another project.
 void PortTable::RefreshGeneration() {
   const uint64_t generation = GetGeneration(context_.GetAppliedEpoch());
   if (std::exchange(generation_, generation) == generation) return;
+  rebound_fragments_.clear();
   for (const TenantId id : std::exchange(departed_tenants_, {})) tenants_.erase(id);
 }
 
 void PortTable::Refresh(const policy::CommitResult& result) {
   RefreshGeneration();
+  rebound_fragments_.clear();
   if (std::exchange(has_inherited_verdicts_, false)) {
     for (auto& [id, port] : ports_) RefreshPort(port);
   }

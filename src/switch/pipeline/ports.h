@@ -110,6 +110,8 @@ class PortTable {
   absl::flat_hash_map<PortId, LocalPort*> index_;
   // Direct-mapped, in front of `index_`.
   std::array<LocalPort*, 1 << kCacheIndexBits> cache_{};
+  // From Erase to Add, for the ports whose new binding is on this host too.
+  std::map<PortId, std::unique_ptr<FragmentTracker>> rebound_fragments_;
   std::map<TenantId, Tenant> tenants_;
   std::vector<TenantId> departed_tenants_;  // Those without a port, oldest first.
   uint64_t generation_ = 0;

@@ -552,6 +552,17 @@ TEST_P(DatagramTest, IcmpReplyWithoutAQueryFollowsTheRuleForItsType) {
   }
 }
 
+TEST_P(DatagramTest, NewBindingOnTheSameHostKeepsFragmentsInProgress) {
+  const Bytes datagram = client.BuildTo(server).BuildUdp(kClientPort, kServerPort, Bytes(3000));
+  const std::vector<Bytes> fragments = packet::SplitIntoFragments(datagram, 1280, 1);
+  ASSERT_TRUE(Passes(client, server, fragments[0]));
+  fleet.RenewBinding(1, client.PutPort());
+  EXPECT_TRUE(Passes(client, server, fragments[1]));
+  Migrate(client, 2);
+  Migrate(client, 0);
+  EXPECT_FALSE(Passes(client, server, fragments[2], 1s));
+}
+
 TEST_P(DatagramTest, FragmentCannotRewriteTheTcpHeader) {
   const Bytes syn = client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpSyn}, Bytes(2000));
   const size_t header_size = GetParam().is_ipv6 ? 48 : 20;

@@ -1,6 +1,7 @@
 #include "switch/pipeline/trace.h"
 
 #include "switch/packet/builder.h"
+#include "switch/pipeline/icmp_queries.h"
 #include "switch/pipeline/inspection.h"
 #include "switch/pipeline/outbound.h"
 
@@ -143,11 +144,19 @@ TraceResult TracePacket(const Core& core, Instant now, PortId source_port, packe
   if (owner != nullptr) result.destination_port = owner->id;
   if (header) result.destination_port = header->destination_port;
   const LocalPort* local_source = core.ports.Find(source_port);
-  if (const packet::FlowPorts ports{0, icmp_type_and_code};
-      MayBeUnsolicitedReply(tuple) &&
-      (local_source != nullptr ? IsUnsolicitedReply(core, *local_source, tuple, ports, VerdictUse::kQuery)
-                               : header && (header->flags & kSourceOpened) != 0)) {
-    tuple.ports = ports;
+  const packet::Tuple parsed_tuple = tuple;
+  const auto find_destination_query = [&]() -> std::optional<QueryEntry> {
+    const LocalPort* port = core.ports.Find(result.destination_port);
+    return port != nullptr ? FindQueryEntry(core, *port, parsed_tuple.Reverse(), source_port) : std::nullopt;
+  };
+  if (const packet::FlowPorts ports{0, icmp_type_and_code}; MayBeUnsolicitedReply(tuple)) {
+    if (local_source != nullptr) {
+      tuple.ports = ResolveIcmpPorts(core, *local_source, tuple, ports, VerdictUse::kQuery);
+    } else if (header && (header->flags & kSourceOpened) != 0) {
+      tuple.ports = ports;
+    } else if (const std::optional<QueryEntry> query = find_destination_query()) {
+      tuple.ports.src_port = query->ports.dst_port;
+    }
   }
   result.verdict = policy::ComputeVerdict(source, owner, MakeFlow(tuple));
 
@@ -156,6 +165,10 @@ TraceResult TracePacket(const Core& core, Instant now, PortId source_port, packe
   const LocalPort* local_destination = core.ports.Find(result.destination_port);
   if (local_destination != nullptr && (local_source == nullptr || result.header)) {
     tracer.TraceInbound(*local_destination, local_source != nullptr ? result.header : header);
+    if (parsed_tuple.ports.is_icmp_reply && !tuple.ports.is_icmp_reply) {
+      const std::optional<QueryEntry> query = find_destination_query();
+      if (query && !query->is_allowed) result.drop_reason = DropReason::kConnectionBlocked;
+    }
   }
   result.is_source_local = local_source != nullptr;
   result.is_destination_local = local_destination != nullptr;

@@ -16,8 +16,8 @@ constexpr size_t kMaxPageBytes = 8 << 20;
 
 struct Page {
   std::vector<std::string> items;
-  std::string first_id;
-  std::string last_id;
+  std::string first_marker;
+  std::string last_marker;
   bool is_full = false;
 };
 
@@ -63,10 +63,16 @@ void SortCandidates(const View& view, const ResourceType& type, const Call& call
   std::ranges::transform(entries, numbers.begin(), [](const auto& entry) { return entry.second; });
 }
 
+// The ID alone could later be that of a new resource, whose position in the list is another.
+std::string FormatMarker(const Resource& resource) { return fmt::format("{}.{}", resource.id(), resource.number()); }
+
+// Accepts a link's marker or an ID.
 std::optional<uint64_t> FindMarker(const View& view, const ResourceType& type, const Call& call) {
-  const std::string id = call.FindParameter("marker").value_or("");
-  if (id.empty()) return std::nullopt;
-  return view.Get(type.names.kind, id, "marker").number();
+  const std::string marker = call.FindParameter("marker").value_or("");
+  if (marker.empty()) return std::nullopt;
+  const std::optional<Resource> linked = view.Find(type.names.kind, marker.substr(0, marker.find('.')));
+  if (linked && FormatMarker(*linked) == marker) return linked->number();
+  return view.Get(type.names.kind, marker, "marker").number();
 }
 
 Page CollectPage(const View& view, const ResourceType& type, const ListFilter& filter, const Call& call,
@@ -79,8 +85,8 @@ Page CollectPage(const View& view, const ResourceType& type, const ListFilter& f
   for (const uint64_t number : numbers) {
     const Resource resource = view.GetStore().GetResource(number);
     if (!filter.Matches(resource)) continue;
-    if (page.items.empty()) page.first_id = resource.id();
-    page.last_id = resource.id();
+    page.last_marker = FormatMarker(resource);
+    if (page.items.empty()) page.first_marker = page.last_marker;
     AppendResource(type, view.GetStore(), resource, selection, view.GetCaller().client, page.items.emplace_back());
     byte_count += page.items.back().size();
     page.is_full = page.items.size() == page_size || byte_count >= kMaxPageBytes;
@@ -105,8 +111,8 @@ json::array MakeLinks(const Call& call, const Page& page, bool is_reversed) {
   json::array links;
   const bool is_paginated = page.is_full || call.FindParameter("limit") || call.FindParameter("marker");
   if (!is_paginated) return links;
-  if (is_reversed || page.is_full) links.push_back(MakeLink(call, page.last_id, false));
-  if (!is_reversed || page.is_full) links.push_back(MakeLink(call, page.first_id, true));
+  if (is_reversed || page.is_full) links.push_back(MakeLink(call, page.last_marker, false));
+  if (!is_reversed || page.is_full) links.push_back(MakeLink(call, page.first_marker, true));
   return links;
 }
 
@@ -132,7 +138,7 @@ std::string ListResources(const View& view, const ResourceType& type, const Call
   Page page = CollectPage(view, type, filter, call, {first, numbers.end()});
   if (is_reversed) {
     std::ranges::reverse(page.items);
-    std::swap(page.first_id, page.last_id);
+    std::swap(page.first_marker, page.last_marker);
   }
   std::string body = fmt::format(R"({{"{}":[{}])", type.names.plural, fmt::join(page.items, ","));
   if (const json::array links = MakeLinks(call, page, is_reversed); !links.empty()) {

@@ -87,6 +87,13 @@ TEST_F(ListingTest, APageFollowsAMarkerThatNoLongerMatches) {
   EXPECT_EQ(ListNames("/v2.0/ports?security_groups=$3&sort_key=name&sort_dir=asc&marker=$11"), "b");
 }
 
+TEST_F(ListingTest, ALinkIsRefusedIfItsMarkerWasCreatedAgain) {
+  const std::string next = FindLink("/v2.0/ports?limit=1", "next");
+  Call("DELETE /v2.0/ports/$10");
+  Call(R"(POST /v2.0/ports {"port": {"id": "$10", "network_id": "$1"}})");
+  EXPECT_THAT(Send("GET " + next), IsError(404, "marker"));
+}
+
 TEST_F(ListingTest, AddressFiltersAcceptAnySpellingAndEachFixedIp) {
   Create("subnet", R"("name": "v6", "network_id": "$1", "cidr": "fd00::/64")");
   Create("port", R"("name": "dual", "network_id": "$1", "mac_address": "02-00-00-00-00-AB")");

@@ -131,3 +131,15 @@ def test_export_ends_while_a_large_group_keeps_changing(tenant: Tenant, cli: Cli
             tenant.api.call("PUT", f"/v2.0/address-groups/{group['id']}/add_addresses?fields=id",
                             {"addresses": [next(addresses)]})
     assert export.result().count("/32") > 100_000
+
+
+def test_export_ends_while_address_groups_keep_being_deleted(tenant: Tenant, cli: Cli) -> None:
+    for index in range(300):
+        tenant.api.create_resource("address_group", name=f"kept-{index}", addresses=["11.0.0.1"])
+    with ThreadPoolExecutor() as pool:
+        newest = tenant.api.create_resource("address_group")
+        export = pool.submit(cli.run, "export")
+        while not export.done():
+            previous, newest = newest, tenant.api.create_resource("address_group")
+            tenant.api.call("DELETE", f"/v2.0/address-groups/{previous['id']}")
+    assert export.result().count("11.0.0.1/32") == 300

@@ -125,7 +125,7 @@ ProjectPolicy FetchWholePolicy(ApiClient& client, Instant deadline) {
         return policy;
       }
     } catch (const RefusedRequest& refusal) {
-      if (refusal.status() != 404) throw;  // Otherwise a listed group or a page's marker has been deleted.
+      if (refusal.status() != 404) throw;  // Otherwise a page's marker has been deleted.
     }
     if (BootClock::now() >= deadline) ThrowGroupsKeptChanging();
   }

@@ -19,7 +19,8 @@ AddressGroupSpec ParseAddressGroup(const json::value& group) {
   return {GetText(group, "name"), GetText(group, "id"), GetText(group, "description"), group.at("shared").as_bool()};
 }
 
-std::vector<IpPrefix> FetchAddresses(ApiClient& client, const std::string& id) {
+// A group that was deleted since it was listed has none. The next list, or the history, shows that deletion.
+std::vector<IpPrefix> FetchAddresses(ApiClient& client, const std::string& id) try {
   const json::value body = client.Get(MakeTarget(JoinPath(kAddressGroups.path, id), {{"fields", "addresses"}}));
   std::vector<IpPrefix> addresses;
   for (const json::value& text : body.at(kAddressGroups.singular).at("addresses").as_array()) {
@@ -27,6 +28,9 @@ std::vector<IpPrefix> FetchAddresses(ApiClient& client, const std::string& id) {
   }
   std::ranges::sort(addresses);
   return addresses;
+} catch (const RefusedRequest& refusal) {
+  if (refusal.status() != 404) throw;
+  return {};
 }
 
 // A group's `epoch` advances with its rules and addresses. So if two successive lists show the same epochs, the
@@ -141,7 +145,7 @@ ProjectPolicy ProjectPolicy::FetchSnapshot(ApiClient& client,
     try {
       if (!fetcher.Refresh()) return std::move(fetcher).TakePolicy();
     } catch (const RefusedRequest& refusal) {
-      if (refusal.status() != 404) throw;  // Otherwise a listed group or a page's marker has been deleted.
+      if (refusal.status() != 404) throw;  // Otherwise a page's marker has been deleted.
     }
     if (!is_first_pass && BootClock::now() >= deadline) ThrowGroupsKeptChanging();
   }

@@ -14,6 +14,8 @@ namespace {
 using boost::system::error_code;
 
 constexpr size_t kMaxCopiedBodyBytes = 64 << 10;
+// A connection that has been idle for less is in use, so its next request may be on its way.
+constexpr Duration kMinIdleTimeForDrain = 1s;
 
 class Connection;
 using ConnectionList = std::list<std::shared_ptr<Connection>>;
@@ -67,8 +69,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     server->ReportIfDrained();
   }
 
-  // Whether it is between two requests. A client expects only such a connection to close.
-  bool IsIdle() const { return is_idle_; }
+  // A client expects only a connection that is between two requests to close.
+  void CloseOnceIdle() {
+    if (!is_idle_) return;
+    timer_.StartAfter(idle_time_ + kMinIdleTimeForDrain - BootClock::now(),
+                      [this] { is_idle_ ? Close() : WaitForClient(); });
+  }
+
   size_t buffered_bytes() const { return buffered_bytes_; }
 
  private:
@@ -93,7 +100,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     sent_continue_ = false;
     reader_.StartMessage(server_->options.max_body_bytes);
     is_idle_ = keep_alive_;
-    if (is_idle_ && server_->IsDraining()) return Close();
+    idle_time_ = BootClock::now();
+    if (server_->IsDraining()) CloseOnceIdle();
     Parse({});
   }
 
@@ -198,7 +206,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ConnectionList::iterator position_;
   Stream stream_;
   Timer timer_;
-  Instant deadline_;  // Of `timer_`.
+  Instant deadline_;   // Of `timer_`.
+  Instant idle_time_;  // When `is_idle_` was last set.
   HttpReader<true> reader_;
   std::array<char, 16384> input_;
   std::string output_;
@@ -250,9 +259,7 @@ Endpoint HttpServer::GetLocalEndpoint() const { return state_->acceptor.value().
 
 void HttpServer::Drain(std::function<void()> callback) {
   state_->acceptor.reset();
-  for (const auto& connection : ConnectionList(state_->waiting)) {
-    if (connection->IsIdle()) connection->Close();
-  }
+  for (const auto& connection : state_->waiting) connection->CloseOnceIdle();
   state_->drain_callback = std::move(callback);
   state_->ReportIfDrained();
 }

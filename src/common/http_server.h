@@ -35,7 +35,8 @@ class HttpServer {
 
   // Only before Drain.
   Endpoint GetLocalEndpoint() const;
-  // Stops listening, closes each connection once its current request is answered, and then calls `callback`.
+  // Stops listening, closes each connection once its current request is answered or it has been idle for 1 s, and then
+  // calls `callback`.
   void Drain(std::function<void()> callback);
 
   struct State;

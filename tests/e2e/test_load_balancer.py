@@ -2,6 +2,7 @@
 
 import http.client
 import ssl
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -63,3 +64,21 @@ def test_requests_are_answered_while_no_controller_is_ready(start_cluster: Calla
         wait_until(lambda: send_requests(cluster, url) == {200}, "the load balancer serves requests")
         with cluster.keep_paused("etcd-0", "etcd-1"):
             assert send_requests(cluster, url) == {503}
+
+
+def test_a_stopping_controller_answers_the_next_request_of_a_busy_connection(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    controller = find_active_controller(cluster)
+    context = ssl.create_default_context(cafile=cluster.admin.ca_file)
+    with (closing(http.client.HTTPSConnection(cluster.get_node(controller)["service_address"], context=context,
+                                              timeout=20)) as client, ThreadPoolExecutor() as pool):
+        stop = None
+        while stop is None or client.sock is not None:  # Until a response has `Connection: close`.
+            client.request("GET", "/v2.0/networks", headers={"X-Auth-Token": cluster.admin.token})
+            response = client.getresponse()
+            assert response.status == 200, response.read()
+            response.read()
+            stop = stop or pool.submit(cluster.run_command, "node", "stop", controller)
+            time.sleep(0.05)  # As if the next request were on its way.
+        stop.result()

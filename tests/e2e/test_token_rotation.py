@@ -28,3 +28,19 @@ def test_rotation_revokes_the_other_tokens_in_one_epoch(cluster: Cluster, token_
     history = project.call("GET", f"/v1/history?since={project.last_epoch}")["history"]
     assert [len(entry["changes"][0]["after"]["tokens"]) for entry in reversed(history) if entry["changes"]] == (
         [1, 2, 1] if token_count == 32 else [4, 1])
+
+
+@pytest.mark.parametrize("options", [[], ["--expires-in", 86400]])
+def test_an_expiring_token_cannot_rotate_away_a_permanent_one(cluster: Cluster, options: list[object]) -> None:
+    project = cluster.admin.create_project()
+    cli = Cli(cluster, Cli(cluster, project.token).run("token", "create", "--expires-in", 3600).strip())
+    result = cli.run_failing(1, "token", "rotate", *options)
+    assert "cannot outlive" in result.stderr and not result.stdout
+    assert len(project.call("GET", f"/v1/projects/{project.project_id}/tokens")["tokens"]) == 2
+
+
+def test_a_projects_only_token_is_rotated_only_within_its_lifetime(cluster: Cluster) -> None:
+    cli = Cli(cluster, cluster.admin.create_project().token)
+    first = cli.run_json("token", "rotate", "--expires-in", 3600)
+    Cli(cluster, first["token"]).run_failing(1, "token", "rotate", "--expires-in", 86400)
+    assert Cli(cluster, first["token"]).run_json("token", "rotate")["expires_at"] == first["expires_at"]

@@ -5,6 +5,7 @@
 #include "cli/client/commands.h"
 #include "cli/client/execution.h"
 #include "cli/client/output.h"
+#include "control/api/request/field_reader.h"
 
 namespace epochwall::client {
 namespace {
@@ -54,12 +55,39 @@ std::string GetTokensPath(ApiClient& client) { return JoinPath(kProjects.path, c
 json::value IssueToken(ApiClient& client, const TokenOptions& options) {
   json::object fields;
   if (options.lifetime_seconds) fields["expires_in"] = *options.lifetime_seconds;
-  json::value token = client.Send("POST", GetTokensPath(client), {{"token", fields}}).body.at("token");
-  PrintSecret(options, token, fmt::format("Created token {}.", GetText(token, "id")));
-  return token;
+  return client.Send("POST", GetTokensPath(client), {{"token", fields}}).body.at("token");
 }
 
-void CreateToken(ApiClient& client, const TokenOptions& options) { IssueToken(client, options); }
+void PrintToken(const TokenOptions& options, const json::value& token) {
+  const std::string expiry =
+      token.at("expires_at").is_null() ? "" : ", which expires at " + GetText(token, "expires_at");
+  PrintSecret(options, token, fmt::format("Created token {}{}.", GetText(token, "id"), expiry));
+}
+
+void CreateToken(ApiClient& client, const TokenOptions& options) { PrintToken(options, IssueToken(client, options)); }
+
+int64_t GetExpiry(const json::value& token) {
+  return token.at("expires_at").is_null() ? INT64_MAX : api::ReadTime("expires_at", token.at("expires_at"));
+}
+
+// A token expires with its issuer at the latest, so a rotation could lock the project out earlier than was asked for.
+void RefuseShortenedToken(ApiClient& client, const TokenOptions& options, const json::value& token) {
+  int64_t expected_expiry = 0;
+  if (options.lifetime_seconds) {
+    expected_expiry = api::ReadTime("created_at", token.at("created_at")) + *options.lifetime_seconds;
+  } else if (!token.at("expires_at").is_null()) {
+    const json::value body = client.Get(GetTokensPath(client));
+    for (const json::value& other : body.at("tokens").as_array())
+      expected_expiry = std::max(expected_expiry, GetExpiry(other));
+  }
+  if (GetExpiry(token) >= expected_expiry) return;
+  client.Send("DELETE", JoinPath(GetTokensPath(client), GetText(token, "id")));
+  throw CommandError(
+      ExitCode::kFailure,
+      fmt::format("a new token cannot outlive the caller's, which expires at {}. Rotate with a token that "
+                  "lasts longer, or use `token revoke`",
+                  GetText(token, "expires_at")));
+}
 
 void ListTokens(ApiClient& client, const CommandOptions& options) {
   const json::value body = client.Get(GetTokensPath(client));
@@ -86,8 +114,10 @@ void RotateTokens(ApiClient& client, const TokenOptions& options) {
     if (refusal.status() != 409) throw;
     client.Send("POST", revocation_path, json::object());  // The project is at its limit of tokens.
   }
+  if (!token.is_null()) RefuseShortenedToken(client, options, token);
   try {
     if (token.is_null()) token = IssueToken(client, options);
+    PrintToken(options, token);
     if (fflush(stdout) != 0) throw std::runtime_error("writing the new token failed");
     if (revokes_own_token) client.UseToken(GetText(token, "token"));
     client.Send("POST", revocation_path, json::object{{"except", token.at("id")}});

@@ -17,8 +17,8 @@ unblocks a connection.
 
 **Cost.** A switch keeps up to 8,192 departed tenants, each with its hit counts and drop samples, and forgets them at a restore,
 which may reuse their numbers. A refused flow counts again after 60 s of silence, or after 3,500 other refused flows of its
-tenant. A former host that has been unreachable since a takeover, or since before the first query after the port left, is not known
-to have counts, so no warning names it (`test_drops_name_a_silent_former_host`, expected to fail).
+tenant. A former host that has been unreachable since a takeover, or since before the first query after the port left, was not known
+to have counts. That is [fixed](bug-api-silent-former-host-is-not-named.md).
 
 **Test.** `InspectionTest.RuleHitsCountConnectionsAndNotPackets`, and `test_counters_outlive_the_projects_last_port_on_a_host` in
 `tests/e2e/test_inspection_accuracy.py`.

@@ -8,6 +8,7 @@
 
 **Fix.** Deleting a shared group leaves a row that reserves its ID for the operator's project until that deletion leaves the history.
 Other IDs are shown to no other project. If their owner reuses one elsewhere, the 409 is right: both cannot have it.
+[A later fix](bug-api-deleted-id-blocks-rollback.md) reserves those too, and replaces this row.
 
 **Cost.** A new type of row, of 41 bytes. Earlier releases keep it without reading it.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing recorded the gap between the backup's epoch and the new generation.
 
-**Fix.** The catalog records each gap. `diff`, `rollback`, `history?since` and `/v1/epochs` give 410 inside one. The gaps of restores by earlier versions are not known.
+**Fix.** The catalog records each gap. `diff`, `rollback`, `history?since` and `/v1/epochs` give 410 inside one. The gaps of restores by earlier versions are [inferred](bug-api-unrecorded-restore-gap.md).
 
 Revision numbers went back too, so a stale `If-Match` could match other contents. A restored resource's next revision is now `GENERATION * 2^32`.
 

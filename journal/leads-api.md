@@ -17,5 +17,5 @@ Independent testers (models) noted these by reading, or saw them once.
 | A full etcd gets no trimming | True, and unchanged: [bug-control-checkpoint-never-finishes.md](bug-control-checkpoint-never-finishes.md) says why. |
 | The policy checkpoint retains 32 MiB of log | True, bounded, and stated in docs/storage.md. |
 | A deleted page marker gets 404 | True, and no wrong answer: a list cannot continue from an unknown position. `apply` and `export` start again. |
-| A project can ask about any epoch below its history floor | Real, and open: `test_another_projects_epoch_stays_hidden_after_history_has_expired`. Nothing records whose those epochs were, and the project may ask about its own. The answer has a host count and lagging hosts' IDs, and nothing of another project's resources. |
+| A project can ask about any epoch below its history floor | Real: [bug-api-expired-history-reveals-epochs.md](bug-api-expired-history-reveals-epochs.md). |
 | `admin_state_up` gets 413 above about 15,000 ports | Real, and open: `test_a_large_network_can_be_disabled`. The refusal has no effect. Lifting it needs the network's state in the switches' policy format. |

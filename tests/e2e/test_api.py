@@ -7,6 +7,9 @@ from support.cluster import Cluster
 from support.connection import Connection
 from support.vm import Tenant
 
+# These make a resource about 13 KB, so that few reach a limit.
+TAGS = [f"{index:x>255}" for index in range(50)]
+
 
 def test_rollback_resumes_a_blocked_connection(tenant: Tenant) -> None:
     group = tenant.create_security_group()
@@ -72,3 +75,31 @@ def test_http_limits_are_neutron_errors(cluster: Cluster) -> None:
                                            (b"{}", {"Content-Length": "two"}, 400)):
         response = cluster.admin.send("POST", "/v2.0/networks", body, headers)
         assert response.status == expected_status and response.body["NeutronError"]["message"]
+
+
+def test_another_projects_epoch_stays_hidden_after_history_has_expired(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    project, neighbour = cluster.admin.create_project(), cluster.admin.create_project()
+    neighbour.create_resource("network")
+    path = f"/v1/epochs/{neighbour.last_epoch}"
+    assert project.request("GET", path).status == 404
+    networks = project.call("POST", "/v2.0/networks?fields=id", {"networks": [{"tags": TAGS}] * 175})["networks"]
+    own_epoch = project.last_epoch
+    for index in range(7):
+        cluster.admin.run_transaction(*[
+            ("PUT", f"/v2.0/networks/{network['id']}?fields=id", {"network": {"name": str(index)}})
+            for network in networks])
+    assert project.call("GET", "/v1/history?before=1")["oldest_epoch"] > own_epoch
+    assert project.request("GET", path).status == 404
+    assert project.request("GET", f"/v1/epochs/{own_epoch}").status == 200
+
+
+def test_another_projects_use_of_a_deleted_id_blocks_no_rollback(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    project, neighbour = cluster.admin.create_project(), cluster.admin.create_project()
+    group = project.create_resource("address_group")
+    project.delete_resource("address_group", group["id"])
+    neighbour.request("POST", "/v2.0/address-groups", {"address_group": {"id": group["id"]}})
+
+    assert project.request("POST", "/v1/rollback", {"epoch": group["epoch"]}).status == 200
+    assert project.request("GET", f"/v2.0/address-groups/{group['id']}").status == 200

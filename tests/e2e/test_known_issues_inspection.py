@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, intermittent_known_issue, known_issue
+from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.tunnel import read_tunnel_address
 from support.vm import Tenant
@@ -72,18 +72,3 @@ def test_duplicates_hide_no_tunnel_loss(private_network: PrivateNetwork, start_c
         time.sleep(0.5)
     time.sleep(5)
     check_promise(tenant.api.call("GET", "/v1/drops")["counts"].get("tunnel_loss") == 10, "the loss is not counted")
-
-
-@intermittent_known_issue
-def test_drops_name_a_silent_former_host(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(3)
-    tenant = Tenant(cluster)
-    client, server = (tenant.create_vm(index, []) for index in (0, 1))
-    Connection(client, server).assert_refused()
-    wait_until(lambda: tenant.api.call("GET", "/v1/drops")["counts"], "the refusal is counted")
-    tenant.api.delete_resource("port", client.id)
-    tenant.api.wait_until_enforced()
-    with cluster.keep_paused("switch-0"):
-        drops = tenant.api.call("GET", "/v1/drops")
-    check_promise(bool(drops["counts"] or drops["unanswered_hosts"]),
-                  "the counts of host-0 are missing, and unanswered_hosts is empty")

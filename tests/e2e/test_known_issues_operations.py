@@ -10,7 +10,6 @@ from support.cluster import Cluster
 from support.etcd import replace_every_etcd_disk
 from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.load_balancer import run_load_balancer
-from support.programs import BUILD_DIRECTORY
 from support.waiting import wait_until
 
 
@@ -25,22 +24,6 @@ def test_a_token_stays_revoked_after_the_loss_of_etcd(start_cluster: Callable[..
     cluster.run_command("restore", tmp_path / "backup")
     cluster.start_nodes(*cluster.get_node_names("controller"))
     check_promise(project.request("GET", "/v2.0/networks").status != 200, "the revoked token is valid again")
-
-
-@known_issue
-def test_an_epoch_that_version_0_2_0_discarded_is_refused(start_cluster: Callable[..., Cluster],
-                                                          previous_build_directory: Path, tmp_path: Path) -> None:
-    cluster = start_cluster(1, build_directory=previous_build_directory)
-    project = cluster.admin.create_project()
-    cluster.run_command("backup", tmp_path / "backup")
-    discarded_epoch = project.create_resource("security_group", name="discarded")["epoch"]
-    cluster.run_command("restore", tmp_path / "backup")
-    cluster.stop()
-    cluster.build_directory = BUILD_DIRECTORY
-    cluster.start()
-    response = project.request("POST", "/v1/rollback", {"epoch": discarded_epoch})
-    check_promise(response.status != 200, "the rollback to discarded_epoch succeeded")
-    assert response.status == 410
 
 
 @intermittent_known_issue

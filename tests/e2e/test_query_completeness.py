@@ -105,3 +105,18 @@ def test_repeated_parameter_is_refused(tenant: Tenant) -> None:
                          ("DELETE", "/v1/connections?l4_port=22&l4_port=80")):
         assert tenant.api.request(method, path).status == 400
     connection.assert_flowing()
+
+
+def test_drops_name_a_silent_former_host(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(3)
+    tenant = Tenant(cluster)
+    client, server = (tenant.create_vm(index, []) for index in (0, 1))
+    Connection(client, server).assert_refused()
+    wait_until(lambda: tenant.api.call("GET", "/v1/drops")["counts"], "the refusal is counted")
+    neighbour = Tenant(cluster)
+    neighbour.api.delete_resource("port", neighbour.create_vm(2, []).id)
+    tenant.api.delete_resource("port", client.id)
+    tenant.api.wait_until_enforced()
+    with cluster.keep_paused("switch-0"), cluster.keep_paused("switch-2"):
+        drops = tenant.api.call("GET", "/v1/drops")
+    assert [host["host_id"] for host in drops["unanswered_hosts"]] == ["host-0"]

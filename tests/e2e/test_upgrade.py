@@ -120,3 +120,19 @@ def test_state_file_that_returns_after_the_upgrade_is_not_imported(cluster: Clus
     cluster.start_nodes("switch-0")
     cluster.wait_until_switches_recovered()
     pair.assert_orientations_kept()
+
+
+def test_an_epoch_that_version_0_2_0_discarded_is_refused(start_cluster: Callable[..., Cluster],
+                                                          previous_build_directory: Path, tmp_path: Path) -> None:
+    cluster = start_cluster(1, build_directory=previous_build_directory)
+    project = cluster.admin.create_project()
+    kept_epoch = project.create_resource("security_group", name="kept")["epoch"]
+    cluster.run_command("backup", tmp_path / "backup")
+    discarded_epoch = project.create_resource("security_group", name="discarded")["epoch"]
+    cluster.run_command("restore", tmp_path / "backup")
+    cluster.stop()
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.start()
+    assert project.request("POST", "/v1/rollback", {"epoch": discarded_epoch}).status == 410
+    assert project.request("GET", f"/v1/diff?from={discarded_epoch}").status == 410
+    assert project.request("POST", "/v1/rollback", {"epoch": kept_epoch}).status == 200

@@ -8,8 +8,26 @@
 #include "control/api/placement/placement_restore.h"
 #include "control/api/placement/placement_upgrade.h"
 #include "control/api/request/api_error.h"
+#include "control/api/store/former_hosts.h"
+#include "protocol/policy/partial_parse.h"
 
 namespace epochwall::api {
+namespace {
+
+// Whether the encoded LogRecord `record` adds the history row of `project` for `epoch`.
+bool HasHistoryRow(std::string_view record, uint64_t project, Epoch epoch) {
+  const std::string key_prefix = MakeKey(RowType::kHistory, project, epoch);
+  bool is_found = false;
+  policy::VisitFields(record, [&](const policy::EncodedField& row) {
+    if (!row.IsLengthDelimited(proto::LogRecord::kRowsFieldNumber)) return;
+    policy::VisitFields(row.value, [&](const policy::EncodedField& field) {
+      is_found |= field.IsLengthDelimited(proto::RowChange::kKeyFieldNumber) && field.value.starts_with(key_prefix);
+    });
+  });
+  return is_found;
+}
+
+}  // namespace
 
 Catalog::Catalog(CatalogOptions options) : state_(std::make_shared<CatalogState>(std::move(options))) {}
 Catalog::Catalog(Catalog&&) noexcept = default;
@@ -164,18 +182,26 @@ std::optional<Caller> Catalog::Authenticate(const ParsedRequest& request, WallTi
   return state_->Authenticate(request, now);
 }
 
-bool Catalog::IsEpochVisible(const Caller& caller, Epoch epoch) const {
-  RefuseDiscardedEpoch(state_->store, "Epoch", epoch);
+bool Catalog::IsEpochVisible(const Caller& caller, Epoch epoch, std::optional<std::string_view> record) const {
+  const RowStore& store = state_->store;
   const uint64_t project = ToNumber(caller.tenant);
-  if (caller.IsOperator() || epoch <= GetHistoryFloor(state_->store, project) ||
-      state_->store.GetRetainedRows(RowType::kHistory).Find(project, epoch) != nullptr) {
-    return true;
-  }
-  const auto& deferred = state_->database.tables().deferred_history();
-  if (deferred && deferred->MayHaveEpoch(epoch)) {
+  RefuseDiscardedEpoch(store, "Epoch", epoch);
+  try {
+    if (caller.IsOperator()) {
+      RefuseUnrecordedEpoch(store, project, "Epoch", epoch, state_->head_epoch);
+      return true;
+    }
+    // Without its record, an epoch counts as affecting every host, so the answer reveals nothing about it.
+    if (epoch <= GetHistoryFloor(store, project)) return !record || HasHistoryRow(*record, project, epoch);
+    return store.GetRetainedRows(RowType::kHistory).Find(project, epoch) != nullptr ||
+           store.FindHistoryRow(project, epoch, epoch + 1, /*is_newest=*/true);  // Throws if the row may be unloaded.
+  } catch (const HistoryNotLoaded&) {
     throw ApiError(503, "ServiceUnavailable", "The controller is loading the history from etcd.");
   }
-  return false;
+}
+
+std::vector<uint64_t> Catalog::ListFormerHosts(TenantId tenant) const {
+  return ReadFormerHosts(state_->store, ToNumber(tenant));
 }
 
 std::optional<proto::Resource> Catalog::FindResource(const Caller& caller, uint64_t number) const {

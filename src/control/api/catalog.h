@@ -153,9 +153,12 @@ class Catalog {
 
   // Checks X-Auth-Token. On failure, answer with MakeUnauthorizedResponse() of api/request/api_error.h.
   std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const;
-  // True for the operator, and for a project that made or was changed by `epoch` (or whose history no longer says).
+  // True for the operator, and for a project that made or was changed by `epoch`, or if nothing says any more.
   // Throws a 503 if that part of the history is not loaded yet, and a 410 if a restore has discarded `epoch`.
-  bool IsEpochVisible(const Caller& caller, Epoch epoch) const;
+  // `record` is the end of the epoch's encoded LogRecord, while the log has it.
+  bool IsEpochVisible(const Caller& caller, Epoch epoch, std::optional<std::string_view> record = {}) const;
+  // The hosts that a port of `tenant` has left.
+  std::vector<uint64_t> ListFormerHosts(TenantId tenant) const;
   // These find only what `caller` may see. The ID of a host is its host_id.
   std::optional<proto::Resource> FindResource(const Caller& caller, uint64_t number) const;
   std::optional<proto::Resource> FindResource(const Caller& caller, ResourceKind kind, std::string_view id) const;

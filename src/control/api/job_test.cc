@@ -64,7 +64,8 @@ TEST_F(JobTest, ASnapshotHidesLaterWritesAndThoseInProgress) {
   write.job.Run();
   BackgroundRequest read = StartJob(admin_, "GET /v2.0/security-groups");
   EXPECT_EQ(FinishJob(write).status, 204);
-  Call(neighbour_, FormatCreate("security_group", R"("id": "$3")"));
+  Call(FormatCreate("security_group", R"("id": "$3")"));
+  Call(neighbour_, FormatCreate("security_group", ""));
   read.job.Run();
   EXPECT_EQ(FinishJob(read).body, expected_body);
 }

@@ -10,6 +10,8 @@
 #include "control/api/record_parts.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/cluster.h"
+#include "control/api/store/former_hosts.h"
+#include "control/api/store/reserved_ids.h"
 
 namespace epochwall::api {
 namespace {
@@ -111,6 +113,7 @@ PreparedWrite::PreparedWrite(const Router& router, Edit& edit, const EpochPlaceh
   }
   std::ranges::copy_if(changes, std::back_inserter(placement_changes_),
                        std::bind_front(AffectsPlacement, std::cref(edit)));
+  reserved_ids_ = EncodeReservedIds(changes);
   const bool is_rollback = call.HasPath({"v1", "rollback"});
   size_t resource_bytes = 0;
   for (const auto& [project, entry] : BuildHistoryEntries(edit.GetCaller(), call, std::move(changes))) {
@@ -124,6 +127,7 @@ PreparedWrite::PreparedWrite(const Router& router, Edit& edit, const EpochPlaceh
 void PreparedWrite::CheckRecordSize(bool is_rollback, size_t resource_bytes) const {
   size_t record_bytes = record_.ByteSizeLong() + kCommitBytes;
   for (const auto& [project, entry] : history_entries_) record_bytes += entry.bytes.size() + kRetainedRowOverheadBytes;
+  for (const auto& [project, ids] : reserved_ids_) record_bytes += ids.size() + kRetainedRowOverheadBytes;
   if (key_ != nullptr) record_bytes += idempotency_entry_.bytes.size() + kRetainedRowOverheadBytes;
   const auto check_limit = [&](std::string_view verb, size_t byte_count, size_t limit) {
     if (byte_count <= limit) return;
@@ -171,6 +175,9 @@ Execution PreparedWrite::Commit() {
     edit_.AddRetainedRow(RowType::kHistory, project, 0, std::move(entry).FillMessage(epoch));
     projects.push_back(project);
   }
+  for (auto& [project, ids] : reserved_ids_)
+    edit_.SetRow(MakeKey(RowType::kReservedIds, project, epoch), std::move(ids));
+  UpdateFormerHosts(edit_, placement_changes_, projects);
   ExpireRows(edit_, kHistoryRetention, projects);
   if (key_ != nullptr) key_->StoreEntry(edit_, std::move(idempotency_entry_).FillMessage(epoch));
   ExpireKeysAndStoreClock(edit_);

@@ -31,6 +31,7 @@ class PreparedWrite {
   HttpResponse response_;  // Without its body.
   EpochTemplate body_;
   std::map<uint64_t, EpochTemplate> history_entries_;  // By project.
+  std::map<uint64_t, std::string> reserved_ids_;       // By project.
   EpochTemplate idempotency_entry_;
   std::vector<proto::ResourceChange> placement_changes_;
   proto::LogRecord record_;

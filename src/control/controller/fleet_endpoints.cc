@@ -77,7 +77,8 @@ void GetEpoch(sequencer::ReplicatedLog& log, const boost::urls::url_view& url, c
   if (!absl::SimpleAtoi(epoch_text, &epoch)) api::ThrowInvalidInput("epoch", epoch_text, "is not an epoch number");
   const bool waits = ParseWaitParameter(url);
   const api::Catalog& catalog = log.replica().catalog();
-  if (epoch > catalog.GetHeadEpoch() || !catalog.IsEpochVisible(caller, epoch)) {
+  if (epoch > catalog.GetHeadEpoch() ||
+      !catalog.IsEpochVisible(caller, epoch, log.replicator().FindRecordSuffix(epoch))) {
     throw api::ApiError(404, "EpochNotFound", fmt::format("Epoch {} could not be found.", epoch));
   }
   const auto check = [&log, epoch, waits, respond](Instant time, sequencer::CommitOutcome outcome) {

@@ -8,13 +8,16 @@ namespace {
 // Most of these switches have nothing to do with the tenant, so an overloaded one must not delay it for long.
 constexpr Duration kSurveyTimeout = 2s;
 
+bool IsOutdated(const Inspection& inspection, HostNumber host) {
+  return inspection.counted_tenants()[host].epoch < inspection.replicator().hosts().GetLastRemovalEpoch(host);
+}
+
 HostIds ListOutdatedHosts(const Inspection& inspection) {
   replication::Replicator& replicator = inspection.replicator();
   const Instant now = BootClock::now();
   HostIds hosts;
   for (const policy::Host* const host : replicator.store().ListHosts()) {
-    if (inspection.counted_tenants()[host->number].epoch < replicator.hosts().GetLastRemovalEpoch(host->number) &&
-        replicator.hosts().GetStatus(now, host->host_id).is_reachable) {
+    if (IsOutdated(inspection, host->number) && replicator.hosts().GetStatus(now, host->host_id).is_reachable) {
       hosts.push_back(host->host_id);
     }
   }
@@ -24,9 +27,12 @@ HostIds ListOutdatedHosts(const Inspection& inspection) {
 HostIds SelectCounterHosts(const Inspection& inspection, TenantId tenant) {
   const HostIds current_hosts = inspection.ListHosts(tenant);
   std::set<std::string> hosts(current_hosts.begin(), current_hosts.end());
+  const std::vector<uint64_t> former_hosts = inspection.catalog().ListFormerHosts(tenant);
   for (const policy::Host* const host : inspection.replicator().store().ListHosts()) {
-    if (std::ranges::binary_search(inspection.counted_tenants()[host->number].tenants, ToNumber(tenant)))
+    if (std::ranges::binary_search(inspection.counted_tenants()[host->number].tenants, ToNumber(tenant)) ||
+        (IsOutdated(inspection, host->number) && std::ranges::binary_search(former_hosts, ToNumber(host->number)))) {
       hosts.insert(host->host_id);
+    }
   }
   const std::optional<std::string> selected = inspection.call().FindParameter("host_id");
   if (!selected) return {hosts.begin(), hosts.end()};

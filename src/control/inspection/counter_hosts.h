@@ -1,7 +1,8 @@
 // Finds the switches that have a tenant's drop and hit counters, which outlive its ports there.
 //
 // Asking the whole fleet each time would not scale, so the controller caches each switch's list of tenants. It asks
-// again only after the switch has stopped holding a scope.
+// again only after the switch has stopped holding a scope. A switch that does not answer that is included if the
+// catalog says that a port of the tenant has left it.
 #pragma once
 
 #include "control/inspection/inspection.h"

@@ -97,6 +97,12 @@ const Position* Replica::FindPosition(Epoch epoch) const {
   return epoch == base_.epoch ? &base_ : &log_[epoch - base_.epoch - 1].position;
 }
 
+std::optional<std::string_view> Replica::FindRecordSuffix(Epoch epoch) const {
+  if (epoch <= base_.epoch) return std::nullopt;
+  if (epoch > head().epoch) return std::string_view();
+  return log_[epoch - base_.epoch - 1].bytes;
+}
+
 Replica::Comparison Replica::Compare(const Position& position) const {
   if (position.epoch > head().epoch) return Comparison::kAhead;
   const Position* const own = FindPosition(position.epoch);

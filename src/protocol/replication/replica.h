@@ -53,6 +53,8 @@ class Replica {
 
   // Returns null if `epoch` is older than the log. It must not be above the head.
   const Position* FindPosition(Epoch epoch) const;
+  // The record's fields that follow its parts. Nothing if `epoch` is older than the log, and empty above the head.
+  std::optional<std::string_view> FindRecordSuffix(Epoch epoch) const;
   Comparison Compare(const Position& position) const;
   // Whether `position` is ahead or diverged.
   bool LacksPosition(const Position& position) const;

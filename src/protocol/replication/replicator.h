@@ -85,6 +85,7 @@ class Replicator final : public LinkEndpoint {
   const Position& head() const { return replica_.head(); }
   Epoch committed_epoch() const { return committed_epoch_; }
   // These two are as of the head, which may not be committed yet.
+  std::optional<std::string_view> FindRecordSuffix(Epoch epoch) const { return replica_.FindRecordSuffix(epoch); }
   const policy::Store& store() const { return replica_.store(); }
   const std::vector<proto::Relay>& relays() const { return replica_.relays(); }
   HostDirectory& hosts() { return hosts_; }

@@ -119,8 +119,9 @@ NetChanges MergeHistory(const RowStore& store, uint64_t project, Epoch from, Epo
   return net_changes;
 }
 
-void CheckEpochExists(const RowStore& store, std::string_view field, Epoch epoch, Epoch head) {
+void CheckEpochExists(const RowStore& store, uint64_t project, std::string_view field, Epoch epoch, Epoch head) {
   RefuseDiscardedEpoch(store, field, epoch);
+  RefuseUnrecordedEpoch(store, project, field, epoch, head);
   if (epoch > head) ThrowInvalidInput(field, std::to_string(epoch), fmt::format("is after epoch {}", head));
 }
 
@@ -139,6 +140,7 @@ std::string ReadHistory(const View& view, const Call& call, Epoch head) {
   const uint64_t project = view.SelectProject(call.FindParameter("project_id")).number();
   const Epoch first = call.FindIntegerParameter("since").value_or(0) + 1;
   RefuseDiscardedEpoch(store, "since", first - 1);
+  RefuseUnrecordedEpoch(store, project, "since", first - 1, head);
   const Epoch end = std::min<Epoch>(head + 1, call.FindIntegerParameter("before").value_or(INT64_MAX));
   const size_t limit =
       std::clamp<int64_t>(call.FindIntegerParameter("limit").value_or(kDefaultPageSize), 1, kMaxPageSize);
@@ -167,8 +169,8 @@ std::string ReadDiff(const View& view, const Call& call, Epoch head) {
   const auto from = call.FindIntegerParameter("from");
   if (!from) ThrowBadRequest("The query parameter 'from' is required.");
   const Epoch to = call.FindIntegerParameter("to").value_or(head);
-  CheckEpochExists(view.GetStore(), "to", to, head);
-  CheckEpochExists(view.GetStore(), "from", *from, to);
+  CheckEpochExists(view.GetStore(), project, "to", to, head);
+  CheckEpochExists(view.GetStore(), project, "from", *from, to);
   json::array changes;
   for (const auto& [number, net] : MergeHistory(view.GetStore(), project, *from, to, "from")) {
     changes.push_back(RenderChange(net.change));

@@ -24,7 +24,7 @@ std::map<uint64_t, proto::HistoryEntry> BuildHistoryEntries(const Caller& caller
 // Merges the epochs after `from`, up to and including `to`. Throws a 410, naming `from_field`, if some have expired.
 NetChanges MergeHistory(const RowStore& store, uint64_t project, Epoch from, Epoch to, std::string_view from_field);
 // Throws a 400 if `epoch` is after `head`, and a 410 if a restore has discarded it.
-void CheckEpochExists(const RowStore& store, std::string_view field, Epoch epoch, Epoch head);
+void CheckEpochExists(const RowStore& store, uint64_t project, std::string_view field, Epoch epoch, Epoch head);
 // "action", "type", "id" and "name".
 json::object SummarizeChange(const proto::ResourceChange& change);
 

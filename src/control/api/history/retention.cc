@@ -6,6 +6,7 @@
 
 #include "control/api/history/log_clock.h"
 #include "control/api/request/api_error.h"
+#include "control/api/store/reserved_ids.h"
 
 namespace epochwall::api {
 namespace {
@@ -59,6 +60,7 @@ class Expiry {
       if (IsDeleted(project)) edit_.SetRow(MakeKey(RowType::kHistoryFloor, project), std::nullopt);
     }
     for (const auto& [project, epoch] : newest_expired_) {
+      ReleaseReservedIds(edit_, project, epoch);
       if (IsDeleted(project)) continue;
       std::string value;
       AppendNumber(value, epoch);

@@ -15,10 +15,6 @@
 namespace epochwall::api {
 namespace {
 
-bool IsRestorable(const Resource& resource) {
-  return resource.has_security_group() || resource.has_rule() || resource.has_address_group();
-}
-
 [[noreturn]] void ThrowConflict(const Resource& resource, const std::string& problem) {
   throw ApiError(409, "RollbackConflict",
                  fmt::format("{} {} {}.", GetNames(resource.kind_case()).singular, Quote(resource.id()), problem));
@@ -45,7 +41,6 @@ void RestoreResource(Edit& edit, const NetChange& net) {
   ChangeMembers(edit, GetSubject(change), DecodePage(change.added_members()), false);
   ChangeMembers(edit, GetSubject(change), DecodePage(change.removed_members()), true);
   if (!change.has_before()) {
-    ReserveIdIfShared(edit, change.after());
     edit.Delete(number);
     return;
   }
@@ -59,7 +54,7 @@ void RestoreResource(Edit& edit, const NetChange& net) {
 // Returns false if the change is of a kind that a rollback leaves alone.
 bool RevertChange(Edit& edit, const NetChange& net) {
   const proto::ResourceChange& change = net.change;
-  if (IsRestorable(GetSubject(change))) {
+  if (IsRestorable(GetSubject(change).kind_case())) {
     RestoreResource(edit, net);
     return true;
   }
@@ -115,7 +110,7 @@ proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
   const Epoch target = ReadInteger("epoch", fields.TakeRequired("epoch"), 0, INT64_MAX);
   const uint64_t project = edit.SelectProject(fields.TakeNonEmptyText("project_id")).number();
   fields.Finish();
-  CheckEpochExists(edit.GetStore(), "epoch", target, edit.GetHeadEpoch());
+  CheckEpochExists(edit.GetStore(), project, "epoch", target, edit.GetHeadEpoch());
 
   edit.RemoveAccessLimit();  // The project's history bounds the work.
   // The project may have changed between the start of the edit and its lock.

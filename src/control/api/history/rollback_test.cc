@@ -145,5 +145,27 @@ TEST_F(RollbackTest, ADeletedSharedGroupsIdIsReservedWhileItsHistoryLasts) {
   Call(create);
 }
 
+TEST_F(RollbackTest, DeletedIdsAreReservedForTheirProjectWhileItsHistoryLasts) {
+  Call(FormatRule(R"("id": "$20")"));
+  Call(neighbour_, FormatCreate("security_group", R"("id": "$4")"));
+  const Epoch epoch = GetHead();
+  const std::string create_group = FormatCreate("security_group", R"("id": "$3")");
+  const std::string create_rule =
+      FormatCreate("security_group_rule", R"("id": "$20", "security_group_id": "$4", "direction": "ingress")");
+  Call("DELETE /v2.0/security-groups/$3");
+  catalog_.FailOver();
+  EXPECT_THAT(Send(neighbour_, create_group), IsError(409, "IdInUse"));
+  EXPECT_THAT(Send(neighbour_, create_rule), IsError(409, "IdInUse"));
+  Call(create_group);
+  Call(FormatRollback(epoch));
+  Call("DELETE /v2.0/security-groups/$3");
+
+  catalog_.AdvanceTime(kHistoryRetention.max_age);
+  for (int count = 0; count < 2; ++count) Create("network", "");
+  for (const auto& [key, value] : CopyRows(catalog_.GetCatalog())) EXPECT_NE(GetRowType(key), RowType::kReservedIds);
+  Call(neighbour_, create_group);
+  Call(neighbour_, create_rule);
+}
+
 }  // namespace
 }  // namespace epochwall::api

@@ -6,7 +6,6 @@
 #include "control/api/resources/quotas.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/store/members.h"
-#include "control/api/store/reserved_ids.h"
 
 namespace epochwall::api {
 namespace {
@@ -47,7 +46,7 @@ void PrepareAddressGroupDelete(Edit& edit, const Resource& group) {
   size_t deleted_count = 0;
   while (deleted_count < members.size() && edit.ReserveDeletion(sizeof(IpPrefix))) ++deleted_count;
   ChangeMembers(edit, group, std::span(members).first(deleted_count), false);
-  if (deleted_count == members.size()) return ReserveIdIfShared(edit, group);
+  if (deleted_count == members.size()) return;
   Resource remainder = group;
   remainder.mutable_address_group()->set_member_count(members.size() - deleted_count);
   edit.Put(remainder);

@@ -21,7 +21,7 @@ std::string ReadClientId(const View& view, const ResourceType& type, uint64_t pr
   if (id.empty()) return {};
   if (!IsUuid(id)) ThrowInvalidInput("id", id, "is not a valid UUID");
   if (view.GetStore().FindResource(type.names.kind, id) ||
-      (project != ToNumber(kOperatorTenant) && IsIdReserved(view.GetStore(), type.names.kind, id))) {
+      IsIdReserved(view.GetStore(), project, type.names.kind, id)) {
     throw ApiError(409, "IdInUse", fmt::format("id {} is not available for a new {}.", Quote(id), type.names.singular));
   }
   return id;

@@ -1,47 +1,47 @@
 #include "control/api/store/reserved_ids.h"
 
+#include <fmt/format.h>
+
 #include "common/crypto.h"
 
 namespace epochwall::api {
 namespace {
 
-// The keys are uniformly distributed, so checking this many with each new row bounds the share of expired ones.
-constexpr size_t kCheckedRowCount = 8;
-
-std::string MakeReservationKey(const std::string& id) { return MakeKey(RowType::kReservedId) + ComputeSha256(id); }
-
-// The deletion is the operator's first epoch after the one in `value`.
-bool HasExpired(const RowStore& store, std::string_view value) {
-  const RowValue floor = store.Find(MakeKey(RowType::kHistoryFloor, ToNumber(kOperatorTenant)));
-  return floor && ReadNumber(*floor) > ReadNumber(value);
+uint64_t ComputeIdFingerprint(ResourceKind kind, const std::string& id) {
+  return ComputeFingerprint(fmt::format("{}/{}", static_cast<int>(kind), id));
 }
 
 }  // namespace
 
-void ReserveIdIfShared(Edit& edit, const Resource& resource) {
-  if (!resource.address_group().shared()) return;
-  std::string new_key = MakeReservationKey(resource.id());
-  std::vector<std::pair<std::string, std::string>> rows;
-  edit.GetStore().VisitRowsFrom(new_key, [&](std::string_view key, std::string_view value) {
-    if (GetRowType(key) != RowType::kReservedId) return false;
-    rows.emplace_back(key, value);
-    return rows.size() < kCheckedRowCount;
-  });
-  for (auto& [key, value] : rows) {
-    if (HasExpired(edit.GetStore(), value)) edit.SetRow(std::move(key), std::nullopt);
+std::map<uint64_t, std::string> EncodeReservedIds(std::span<const proto::ResourceChange> changes) {
+  std::map<uint64_t, std::string> values;
+  for (const proto::ResourceChange& change : changes) {
+    const Resource& resource = change.before();
+    if (change.has_after() || !IsRestorable(resource.kind_case())) continue;
+    AppendNumber(values[resource.project().number()], ComputeIdFingerprint(resource.kind_case(), resource.id()));
   }
-  // The operator's project may have changed between the start of the edit and its lock.
-  const auto newest_row =
-      edit.GetStore().FindHistoryRow(ToNumber(kOperatorTenant), edit.GetHeadEpoch() + 1, INT64_MAX, /*is_newest=*/true);
-  std::string value;
-  AppendNumber(value, newest_row ? newest_row->key.epoch : edit.GetHeadEpoch());
-  edit.SetRow(std::move(new_key), std::move(value));
+  return values;
 }
 
-bool IsIdReserved(const RowStore& store, ResourceKind kind, const std::string& id) {
-  if (kind != Resource::kAddressGroup) return false;
-  const RowValue value = store.Find(MakeReservationKey(id));
-  return value && !HasExpired(store, *value);
+void ReleaseReservedIds(Edit& edit, uint64_t project, Epoch epoch) {
+  const std::string last_key = MakeKey(RowType::kReservedIds, project, epoch);
+  std::vector<std::string> keys;
+  edit.GetStore().VisitRowsFrom(MakeKey(RowType::kReservedIds, project), [&](std::string_view key, std::string_view) {
+    if (key <= last_key) keys.emplace_back(key);
+    return key < last_key;
+  });
+  for (std::string& key : keys) edit.SetRow(std::move(key), std::nullopt);
+}
+
+bool IsIdReserved(const RowStore& store, uint64_t project, ResourceKind kind, const std::string& id) {
+  if (!IsRestorable(kind)) return false;
+  return std::ranges::any_of(store.ListReservations(ComputeIdFingerprint(kind, id)), [&](const auto& reservation) {
+    const auto& [owner, epoch] = reservation;
+    if (owner == project || !store.Contains(MakeKey(RowType::kResource, owner))) return false;
+    // A controller of version 0.2.0 expires history and leaves these rows.
+    const RowValue floor = store.Find(MakeKey(RowType::kHistoryFloor, owner));
+    return !floor || ReadNumber(*floor) < epoch;
+  });
 }
 
 }  // namespace epochwall::api

@@ -1,14 +1,24 @@
-// The IDs of deleted shared address groups. Every project has seen them, and one that took such an ID would keep the
-// operator from rolling the deletion back.
+// The IDs of deleted security groups, rules and address groups. Another project that took one would keep its owner from
+// rolling the deletion back. Each epoch's deletions share one row, which expires with the epoch's history row.
 #pragma once
+
+#include <map>
+#include <span>
 
 #include "control/api/store/edit.h"
 
 namespace epochwall::api {
 
-// Call this for each address group that `edit` deletes.
-void ReserveIdIfShared(Edit& edit, const Resource& resource);
-// True while the operator's history may still restore a resource with this ID.
-bool IsIdReserved(const RowStore& store, ResourceKind kind, const std::string& id);
+// Whether a rollback restores resources of this kind.
+inline bool IsRestorable(ResourceKind kind) {
+  return kind == Resource::kSecurityGroup || kind == Resource::kRule || kind == Resource::kAddressGroup;
+}
+
+// Returns the value of the kReservedIds row for each project in which `changes` delete such a resource.
+std::map<uint64_t, std::string> EncodeReservedIds(std::span<const proto::ResourceChange> changes);
+// Deletes the rows of `project` up to and including `epoch`.
+void ReleaseReservedIds(Edit& edit, uint64_t project, Epoch epoch);
+// True while the history of another project than `project` can restore a resource with this ID.
+bool IsIdReserved(const RowStore& store, uint64_t project, ResourceKind kind, const std::string& id);
 
 }  // namespace epochwall::api

@@ -7,6 +7,7 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "common/ids.h"
@@ -20,7 +21,8 @@ using RowVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view
 enum class RowType : char {
   kCounter = 'c',           // No more key. Value: CatalogCounter.
   kRemovedProject = 'd',    // Index. Value: Resource, with the tokens of a project that a restore removed.
-  kReservedId = 'a',        // Digest of an ID. Value: an epoch. See reserved_ids.h.
+  kReservedIds = 'a',       // Project, epoch. Value: fingerprints of IDs. See reserved_ids.h.
+  kFormerHosts = 'b',       // Project. Value: host numbers, ascending. See former_hosts.h.
   kHistoryFloor = 'f',      // Project. Value: the epoch of its newest expired history entry.
   kRestoreRecord = 'g',     // No more key. Value: RestoreRecord.
   kHistory = 'h',           // RetainedKey. Value: HistoryEntry.
@@ -46,6 +48,13 @@ inline void AppendNumber(std::string& output, uint64_t number) {
 inline uint64_t ReadNumber(std::string_view bytes, size_t offset = 0) {
   if (offset + sizeof(uint64_t) > bytes.size()) throw std::out_of_range("a catalog row ends inside a number");
   return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes.data() + offset));
+}
+
+inline std::vector<uint64_t> ReadNumbers(std::string_view bytes) {
+  std::vector<uint64_t> numbers;
+  for (size_t offset = 0; offset < bytes.size(); offset += sizeof(uint64_t))
+    numbers.push_back(ReadNumber(bytes, offset));
+  return numbers;
 }
 
 template <typename... Numbers>

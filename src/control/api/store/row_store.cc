@@ -261,6 +261,10 @@ std::optional<RetainedRow> RowStore::FindHistoryRow(uint64_t project, Epoch firs
   return RetainedRow{key, *value};
 }
 
+std::vector<std::pair<uint64_t, Epoch>> RowStore::ListReservations(uint64_t fingerprint) const {
+  return Access(*this).tables().ListReservations(fingerprint);
+}
+
 RowValue RowStore::FindIdempotencyEntry(uint64_t project, uint64_t tag) const {
   const Access access(*this);
   access.Lock(absl::HashOf(project, tag), true);

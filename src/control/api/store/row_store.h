@@ -117,6 +117,8 @@ class RowStore {
   // See RowVersion. A snapshot's `end` must not exceed the epoch after its head.
   std::optional<RetainedRow> FindHistoryRow(uint64_t project, Epoch first, Epoch end, bool is_newest) const;
   RowValue FindIdempotencyEntry(uint64_t project, uint64_t tag) const;
+  // See RowTables. Only for a write that has looked up the ID, and so excludes its deletion.
+  std::vector<std::pair<uint64_t, Epoch>> ListReservations(uint64_t fingerprint) const;
 
   // The bytes parsed and written so far, which rate limits use as a measure of work.
   uint64_t GetAccessedBytes() const { return accessed_bytes_; }

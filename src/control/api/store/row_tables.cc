@@ -47,6 +47,8 @@ RowValue RowTables::Apply(RowUpdate& update) {
       return SetMemberPage(key, std::move(value));
     case RowType::kResource:
       return SetResource(update);
+    case RowType::kReservedIds:
+      return SetReservedIds(key, std::move(value));
     case RowType::kHostPlacement:
     case RowType::kPortPlacement:
     case RowType::kPendingDelisting:
@@ -79,6 +81,27 @@ RowValue RowTables::SetMemberPage(std::string_view key, RowValue value) {
   RowValue previous = SetRow(pages->second, key, std::move(value));
   if (pages->second.empty()) member_pages_.erase(pages);
   return previous;
+}
+
+RowValue RowTables::SetReservedIds(std::string_view key, RowValue value) {
+  const uint64_t project = ReadNumber(key, 1);
+  const Epoch epoch = ReadNumber(key, kNumberedKeyBytes);
+  if (const std::string* previous = FindRow(other_rows_, key)) {
+    for (const uint64_t fingerprint : ReadNumbers(*previous)) reservations_.erase({fingerprint, project, epoch});
+  }
+  for (const uint64_t fingerprint : ReadNumbers(value.value_or(""))) reservations_.emplace(fingerprint, project, epoch);
+  return SetRow(other_rows_, key, std::move(value));
+}
+
+std::vector<std::pair<uint64_t, Epoch>> RowTables::ListReservations(uint64_t fingerprint) const {
+  std::vector<std::pair<uint64_t, Epoch>> reservations;
+  auto entry = reservations_.lower_bound({fingerprint, 0, 0});
+  while (entry != reservations_.end() && std::get<0>(*entry) == fingerprint) {
+    const uint64_t project = std::get<1>(*entry);
+    entry = reservations_.upper_bound({fingerprint, project, UINT64_MAX});
+    reservations.emplace_back(project, std::get<2>(*std::prev(entry)));
+  }
+  return reservations;
 }
 
 const Rows& RowTables::GetMemberPages(uint64_t group) const {

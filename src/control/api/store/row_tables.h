@@ -5,8 +5,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "control/api/store/deferred_history.h"
 #include "control/api/store/placement_rows.h"
@@ -58,6 +60,8 @@ class RowTables {
   }
   const PlacementRows& GetPlacements() const { return placements_; }
   const ResourceIndex& GetIndex() const { return index_; }
+  // Each project whose kReservedIds rows have `fingerprint`, with the epoch of the newest such row.
+  std::vector<std::pair<uint64_t, Epoch>> ListReservations(uint64_t fingerprint) const;
   size_t GetRowCount() const;
   // Visits rows of every type, in key order.
   void VisitRowsFrom(std::string_view first_key, RowVisitor visit) const;
@@ -67,6 +71,7 @@ class RowTables {
  private:
   RowValue SetResource(RowUpdate& update);
   RowValue SetMemberPage(std::string_view key, RowValue value);
+  RowValue SetReservedIds(std::string_view key, RowValue value);
   bool VisitMemberPagesFrom(std::string_view first_key, RowVisitor visit) const;
 
   // One container for each numerous type, so that no edit compares keys among all rows.
@@ -79,6 +84,7 @@ class RowTables {
   RetainedRows generated_keys_;  // The idempotency rows for which RetainedKey::IsGeneratedKey() holds.
   std::optional<DeferredHistory> deferred_history_;
   ResourceIndex index_;
+  absl::btree_set<std::tuple<uint64_t, uint64_t, Epoch>> reservations_;  // Fingerprint, project, epoch.
   // Each request reads its project several times.
   absl::flat_hash_map<uint64_t, std::shared_ptr<const Resource>> projects_;
   // Neutron answers add_addresses with the whole group, so the JSON text of each member page is cached by key.

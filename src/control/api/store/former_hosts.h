@@ -1,0 +1,17 @@
+// The hosts that a project's ports have left. Their switches keep its counters, so a query must name one that is
+// silent.
+#pragma once
+
+#include <span>
+
+#include "control/api/store/edit.h"
+
+namespace epochwall::api {
+
+// Ascending. A deleted host stays until the project's next new one.
+std::vector<uint64_t> ReadFormerHosts(const RowStore& store, uint64_t project);
+// Adds the hosts that ports leave in `changes`, and forgets those of `changed_projects` that no longer exist.
+void UpdateFormerHosts(Edit& edit, std::span<const proto::ResourceChange> changes,
+                       std::span<const uint64_t> changed_projects);
+
+}  // namespace epochwall::api

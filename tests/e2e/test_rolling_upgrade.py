@@ -80,3 +80,50 @@ def test_an_earlier_backup_is_restored(cluster: Cluster, tenant: Tenant, tmp_pat
     assert list_resources(tenant) == expected_resources
     pair.allowed[0].wait_until_flowing()
     pair.assert_orientations_kept()
+
+
+def fetch_store_version(cluster: Cluster, name: str) -> float:
+    return cluster.fetch_metrics(name)["epochwall_controller_store_format_version"]
+
+
+def test_the_store_changes_its_version_with_the_last_controller(
+        start_cluster: Callable[..., Cluster], previous_build_directory: Path, tmp_path: Path) -> None:
+    cluster = start_cluster(1, build_directory=previous_build_directory)
+    previous_cluster = Cluster(cluster.directory, previous_build_directory)
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart", "controller-0", "controller-1")
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.kill_nodes("controller-2")
+    cluster.run_command("restore", tmp_path / "backup")
+    network = cluster.admin.create_resource("network")
+    assert fetch_store_version(cluster, "controller-0") == 2
+
+    cluster.kill_nodes("controller-0", "controller-1")
+    previous_cluster.start_nodes("controller-2")
+    assert cluster.admin.get_resource("network", network["id"]) == network
+    cluster.admin.create_resource("network")
+    cluster.start_nodes("controller-0", "controller-1")
+    cluster.run_command("node", "restart", "controller-2")
+    wait_until(lambda: fetch_store_version(cluster, "controller-0") == 3, "the store has version 3")
+
+    cluster.kill_nodes("controller-2")
+    previous_cluster.start_nodes("controller-2")
+    wait_until(lambda: "etcd holds format_version 3" in cluster.read_log("controller-2"), "0.2.0 refuses the store")
+    result = previous_cluster.run_command("restore", tmp_path / "backup", check=False)
+    assert result.returncode != 0 and "format_version is 3" in result.stderr
+    assert cluster.admin.get_resource("network", network["id"]) == network
+
+
+def test_an_earlier_switch_restores_its_table_instead_of_reading_it(start_cluster: Callable[..., Cluster],
+                                                                    previous_build_directory: Path) -> None:
+    cluster = start_cluster(3, build_directory=previous_build_directory)
+    pair = open_revoked_pair(Tenant(cluster), 0, 0)
+    for build_directory in (BUILD_DIRECTORY, previous_build_directory):
+        assert "discarded" not in cluster.read_log("switch-0")
+        cluster.wait_until_replicated()
+        cluster.build_directory = build_directory
+        cluster.run_command("node", "restart", "switch-0")
+        pair.assert_orientations_kept()
+        pair.revoke()
+    assert "discarded" in cluster.read_log("switch-0")
+    assert cluster.read_log("switch-0").count("took over") == 1

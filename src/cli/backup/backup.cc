@@ -11,7 +11,7 @@ namespace {
 
 using sequencer::StoreWriteResult;
 
-constexpr uint32_t kBackupFormatVersion = 2;  // Version 1 has no placements.
+constexpr uint32_t kBackupFormatVersion = 3;  // See docs/formats.md, "Versions".
 constexpr size_t kChecksumBytes = 32;
 constexpr size_t kChunkBytes = size_t{256} << 10;
 constexpr uint64_t kMaxChunkOffset = uint64_t{1} << (kGenerationShift - 1);
@@ -220,9 +220,10 @@ proto::Checkpoint StoreArchiver::WriteCheckpoint(const api::Catalog& catalog, Co
   return checkpoint;
 }
 
-sequencer::StoreWrite StoreArchiver::MakeHeadWrite(const proto::Checkpoint& checkpoint) const {
+sequencer::StoreWrite StoreArchiver::MakeHeadWrite(const proto::Checkpoint& checkpoint, uint32_t format_version) const {
   const Epoch epoch = checkpoint.epoch();
   proto::StoreHead head;
+  head.set_format_version(format_version);  // The active controller raises it, once the others can read that.
   head.set_cluster_id(config_.cluster_id());
   head.set_sequence(epoch);
   head.set_epoch(epoch);
@@ -234,7 +235,7 @@ sequencer::StoreWrite StoreArchiver::MakeHeadWrite(const proto::Checkpoint& chec
   *head.mutable_checkpoint() = checkpoint;
   head.mutable_policy()->set_first_chunk_index(epoch);
   head.mutable_policy()->set_end_chunk_index(epoch);
-  return {.puts = {{sequencer::kHeadKey, sequencer::Head::Serialize(head).bytes}},
+  return {.puts = {{sequencer::kHeadKey, sequencer::Head::Serialize(head, /*has_outdated_controller=*/true).bytes}},
           .deletions = {sequencer::kLogEntries.GetRange(0, UINT64_MAX),
                         sequencer::kPolicyChunks.GetRange(0, UINT64_MAX),
                         sequencer::kCheckpointChunks.GetRange(0, checkpoint.first_chunk_index()),
@@ -247,7 +248,7 @@ void StoreArchiver::ReplaceHead(const proto::Checkpoint& checkpoint, std::string
                                 const ControllerFence& fence) {
   constexpr int kMaxAttemptCount = 50;
   const Epoch fenced_epoch = ParseStoredHead(expected_head).epoch();
-  sequencer::StoreWrite write = MakeHeadWrite(checkpoint);
+  sequencer::StoreWrite write = MakeHeadWrite(checkpoint, ParseStoredHead(expected_head).format_version());
   write.restore_lock_revision = fence.GetLockRevision();
   write.expected_head = std::move(expected_head);
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {

@@ -47,7 +47,7 @@ class StoreArchiver {
   // `catalog` is the store's, at `head` or later, or null if that is damaged.
   LiveCluster InspectCluster(const proto::StoreHead& head, const api::Catalog* catalog, RelaySurvey& survey);
   proto::Checkpoint WriteCheckpoint(const api::Catalog& catalog, ControllerFence& fence);
-  sequencer::StoreWrite MakeHeadWrite(const proto::Checkpoint& checkpoint) const;
+  sequencer::StoreWrite MakeHeadWrite(const proto::Checkpoint& checkpoint, uint32_t format_version) const;
   void ReplaceHead(const proto::Checkpoint& checkpoint, std::string expected_head, const ControllerFence& fence);
   void WaitForTakeover(Epoch restored_epoch);
   std::string FetchHead() { return WriteAndWait({}).head; }

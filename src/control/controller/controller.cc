@@ -40,6 +40,7 @@ sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const api:
     options.checkpoint.min_log_bytes = config.controller().checkpoint_log_bytes();
   }
   options.is_controller_silent = [router](const std::string& name) { return router->IsControllerSilent(name); };
+  options.has_outdated_controller = [router] { return router->HasOutdatedController(); };
   options.read_cpu_time = GetThreadCpuTime;
   return options;
 }

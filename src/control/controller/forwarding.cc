@@ -1,6 +1,7 @@
 #include "control/controller/forwarding.h"
 
 #include "common/logging.h"
+#include "control/sequencer/store_layout.h"
 #include "proto/forwarding.pb.h"
 #include "protocol/replication/link.h"
 
@@ -79,6 +80,7 @@ void ForwardingClient::Close() {
   link_.reset();
   transfers_ = {};
   state_ = State::kClosed;
+  store_format_version_ = 0;
   silent_interval_count_ = 0;
   for (const auto& [request_id, callback] : std::exchange(callbacks_, {})) callback({});
 }
@@ -88,6 +90,7 @@ void ForwardingClient::HandleMessage(std::string_view message) {
   has_received_message_ = true;
   proto::ForwardedResponse response;
   if (!response.ParseFromArray(message.data(), message.size())) return Close();
+  store_format_version_ = std::max(store_format_version_, response.store_format_version());
   if (!transfers_.Receive(*link_, response)) return;
   if (const auto callback = callbacks_.extract(response.request_id())) {
     callback.mapped()({response.status(), DecodeHeaders(response), std::move(*response.mutable_body())});
@@ -114,7 +117,9 @@ ForwardingServer::ForwardingServer(Daemon& daemon, Endpoint address, Handler han
 }
 
 void ForwardingServer::SendHeartbeats() {
-  for (const auto& [link_id, peer] : peers_) peer.link->Send("");
+  proto::ForwardedResponse heartbeat;
+  heartbeat.set_store_format_version(sequencer::kStoreFormatVersion);
+  for (const auto& [link_id, peer] : peers_) peer.link->Send(heartbeat.SerializeAsString());
   // Tells a takeover that this process's stall caused from one that the network caused.
   const Instant now = BootClock::now();
   if (const Duration gap = now - std::exchange(heartbeat_time_, now);

@@ -26,6 +26,8 @@ class ForwardingClient {
 
   bool IsOpen() const { return state_ == State::kOpen; }
   bool IsSilent() const;
+  // The newest that the peer reads. 0 until it has sent a heartbeat on this link, and for version 0.2.0.
+  uint32_t store_format_version() const { return store_format_version_; }
   // Only while open.
   void Send(const SharedRequest& request, Callback callback);
   // Fails the outstanding requests, and connects again.
@@ -48,6 +50,7 @@ class ForwardingClient {
   State state_ = State::kClosed;
   bool has_received_message_ = false;
   int silent_interval_count_ = 0;
+  uint32_t store_format_version_ = 0;
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Callback> callbacks_;
   Timer timer_;

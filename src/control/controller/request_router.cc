@@ -49,6 +49,12 @@ bool RequestRouter::IsControllerSilent(const std::string& name) const {
   return peer == peers_.end() || peer->second.client->IsSilent();
 }
 
+bool RequestRouter::HasOutdatedController() const {
+  return std::ranges::any_of(peers_, [](const auto& peer) {
+    return peer.second.client->store_format_version() < sequencer::kStoreFormatVersion;
+  });
+}
+
 void RequestRouter::Dispatch(RoutedRequest routed) {
   const SharedRequest request = routed.request;
   const auto peer = peers_.find(log_.GetActiveController());

@@ -21,6 +21,8 @@ class RequestRouter {
   // Runs periodically. A call when the active controller changes saves the wait.
   void RetryRequests();
   bool IsControllerSilent(const std::string& name) const;
+  // Whether a peer has not announced kStoreFormatVersion. An unreachable one may be of version 0.2.0.
+  bool HasOutdatedController() const;
 
  private:
   struct RoutedRequest {

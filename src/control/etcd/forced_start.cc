@@ -6,7 +6,7 @@
 #include "common/atomic_file.h"
 #include "control/etcd/client.h"
 #include "control/etcd/process.h"
-#include "control/sequencer/log_store.h"
+#include "control/sequencer/store_layout.h"
 #include "protocol/replication/head_encoding.h"
 
 namespace epochwall::etcd {
@@ -46,11 +46,11 @@ bool WriteHistoryLoss(Client& client, const Member& member) {
   if (!stored) return false;
   proto::StoreHead head;
   if (stored->kvs().empty()) {
-    head.set_format_version(1);
     head.set_cluster_id(member.config().cluster_id());
   } else if (replication::IsHeadDamaged(stored->kvs(0).value()) || !head.ParseFromString(stored->kvs(0).value())) {
     return true;  // That stops edits until a restore too.
   }
+  head.set_format_version(std::max(head.format_version(), sequencer::kStoreFormatVersion));
   head.set_sequence(head.sequence() + 1);
   head.mutable_history_loss()->set_is_forced(true);
   rpc::PutRequest write;

@@ -137,7 +137,7 @@ void CatalogReplica::ApplyEntries(const std::vector<KeyValue>& entries, Progress
     throw StoreError(fmt::format("etcd key {} is missing", kLogEntries.GetKey(next_entry_index_)));
   }
   for (const KeyValue& entry : entries) {
-    kLogEntries.CheckKey(entry, next_entry_index_++);
+    CheckKey(kLogEntries, entry, next_entry_index_++);
     progress.entries.push_back(ParseLogEntry(entry, position_, prefixes_));
     for (replication::SealedRecord& sealed : progress.entries.back().records) {
       applier_.AddRecord(sealed);

@@ -28,7 +28,7 @@ void CheckpointLoader::ConsumeValues(const std::vector<KeyValue>& values) {
 }
 
 void CheckpointLoader::ConsumeEntry(const KeyValue& entry) {
-  kLogEntries.CheckKey(entry, next_entry_index_++);
+  CheckKey(kLogEntries, entry, next_entry_index_++);
   RecordApplier applier;
   for (replication::SealedRecord& sealed : ParseLogEntry(entry, position_, prefixes_).records) {
     position_ = sealed.position;
@@ -44,7 +44,7 @@ void CheckpointLoader::ConsumeEntry(const KeyValue& entry) {
 }
 
 void CheckpointLoader::ConsumeChunk(const KeyValue& chunk) {
-  chunk_keys_.CheckKey(chunk, next_chunk_index_++);
+  CheckKey(chunk_keys_, chunk, next_chunk_index_++);
   chunk_digest_ = ExtendChunkDigest(chunk_digest_, chunk.value);
   proto::CheckpointChunk fields;
   if (!fields.ParseFromString(chunk.value)) throw StoreError(fmt::format("etcd key {} is malformed", chunk.key));

@@ -9,34 +9,8 @@ namespace {
 constexpr size_t kMaxChunkBytes = size_t{1} << 20;
 // In units of min_log_bytes. By default a controller replays that much log in about 0.3 s.
 constexpr size_t kMinPolicyLogFactor = 4;
-// etcd applies a deletion key by key, and later writes wait meanwhile.
-constexpr uint64_t kDeletedKeysPerWrite = 32;
 
-// Returns the new first index.
-uint64_t DeleteSomeKeys(const KeySeries& series, uint64_t first_index, uint64_t end_index, StoreWrite& write) {
-  end_index = std::min(end_index, first_index + kDeletedKeysPerWrite);
-  if (first_index < end_index) write.deletions.push_back(series.GetRange(first_index, end_index));
-  return end_index;
-}
-
-uint64_t GetFirstNeededEntryIndex(const proto::StoreHead& head) {
-  const proto::PolicyCheckpoints& policy = head.policy();
-  return std::min(
-      {head.checkpoint().first_entry_index(),
-       policy.has_checkpoint() ? policy.checkpoint().first_entry_index() : UINT64_MAX,
-       policy.has_unfinished_checkpoint() ? policy.unfinished_checkpoint().first_entry_index() : UINT64_MAX});
-}
-
-// In these, `series` is the StoreHead for kFull, and its PolicyCheckpoints for kPolicy.
-bool HasObsoleteChunks(const auto& series) {
-  return series.first_chunk_index() < series.checkpoint().first_chunk_index();
-}
-
-void TrimChunks(auto& series, CheckpointKind kind, StoreWrite& write) {
-  series.set_first_chunk_index(
-      DeleteSomeKeys(GetChunkKeys(kind), series.first_chunk_index(), series.checkpoint().first_chunk_index(), write));
-}
-
+// `series` is the StoreHead for kFull, and its PolicyCheckpoints for kPolicy.
 // Returns whether the checkpoint is complete.
 bool AddChunk(auto& series, CheckpointKind kind, const api::Catalog& catalog, size_t chunk_bytes,
               const proto::StoreHead& head, StoreWrite& write) {
@@ -65,18 +39,6 @@ bool AddChunk(auto& series, CheckpointKind kind, const api::Catalog& catalog, si
   return true;
 }
 
-bool NeedsTrim(const proto::StoreHead& head) {
-  return head.first_entry_index() < GetFirstNeededEntryIndex(head) || HasObsoleteChunks(head) ||
-         HasObsoleteChunks(head.policy());
-}
-
-void AddTrim(proto::StoreHead& head, StoreWrite& write) {
-  head.set_first_entry_index(
-      DeleteSomeKeys(kLogEntries, head.first_entry_index(), GetFirstNeededEntryIndex(head), write));
-  TrimChunks(head, CheckpointKind::kFull, write);
-  TrimChunks(*head.mutable_policy(), CheckpointKind::kPolicy, write);
-}
-
 }  // namespace
 
 bool Checkpointer::IsReadyToBegin(const api::Catalog& catalog, const proto::StoreHead& head,
@@ -103,7 +65,7 @@ void Checkpointer::AddStep(Instant now, const api::Catalog& catalog, size_t log_
       head.has_unfinished_checkpoint() || (may_begin && IsReadyToBegin(catalog, head, CheckpointKind::kFull));
   const bool has_policy_chunk = head.policy().has_unfinished_checkpoint() ||
                                 (may_begin && IsReadyToBegin(catalog, head, CheckpointKind::kPolicy));
-  if (NeedsTrim(head) && now >= trim_start_) AddTrim(head, write);
+  if (NeedsTrim(head) && now >= trim_start_) AddTrim(head, write.deletions);
   // A chunk may hold only rows of epochs that are in the store once this write is.
   if (catalog.GetHeadEpoch() != head.epoch() || !catalog.IsHistoryLoaded()) return;
   const auto add_chunk = [&](auto& series, CheckpointKind kind) {

@@ -54,7 +54,8 @@ ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replica
       standby_(options.controller_name, options.is_controller_silent, store, store_health_, replica_, replicator_),
       pipeline_(store, *this, options.max_outstanding_writes),
       write_id_base_(DeriveWriteIdBase(options.catalog.random_seed)),
-      read_cpu_time_(options.read_cpu_time) {}
+      read_cpu_time_(options.read_cpu_time),
+      has_outdated_controller_(options.has_outdated_controller) {}
 
 bool ReplicatedLog::CanExecute(Instant now) const {
   if (GetNewestHead().fields.requests_takeover() && relay_monitor_.ShouldPauseWrites(now)) return false;
@@ -166,7 +167,7 @@ void ReplicatedLog::StartWrite(Instant now) {
   if (is_active_ && !store_health_.is_out_of_space) {
     checkpointer_.AddStep(now, replica_.catalog(), log_byte_count, !uploader_.HasBegunUpload(), head, write.request);
   }
-  write.head = Head::Serialize(std::move(head));
+  write.head = Head::Serialize(std::move(head), has_outdated_controller_ && has_outdated_controller_());
   write.request.puts.push_back({kHeadKey, write.head.bytes});
   pipeline_.StartWrite(std::move(write));
 }
@@ -331,6 +332,7 @@ void ReplicatedLog::WriteMetrics(MetricsWriter& writer) const {
   writer.AddGauge("controller_active", "1 on the active controller", is_active_);
   writer.AddGauge("controller_out_of_space", "1 while etcd refuses writes for lack of space",
                   store_health_.is_out_of_space);
+  writer.AddGauge("controller_store_format_version", "The format version of the store", head.format_version());
   writer.AddGauge("controller_epoch", "The newest durable epoch in the catalog", replica_.position().epoch);
   writer.AddGauge("controller_checkpoint_epoch", "The epoch of the newest checkpoint", head.checkpoint().epoch());
   writer.AddGauge("controller_checkpoint_bytes", "The size of the newest checkpoint", head.checkpoint().byte_count());

@@ -29,6 +29,8 @@ struct LogOptions {
   Standby::SilenceCheck is_controller_silent;  // Optional. It speeds up a takeover.
   replication::Worker* worker = nullptr;       // Optional. It raises the highest edit rate.
   std::function<Duration()> read_cpu_time;     // Optional. Of the calling thread.
+  // Optional. Whether another controller may be unable to read kStoreFormatVersion.
+  std::function<bool()> has_outdated_controller;
   // A request that needs more runs in the background. The default is about 0.3 ms, or 40 rules read or 15 written.
   uint64_t max_foreground_work = 12 << 10;
 };
@@ -120,6 +122,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   uint64_t write_id_base_;
   std::function<Duration()> read_cpu_time_;
   Duration cpu_time_{};  // At the start of the last write.
+  std::function<bool()> has_outdated_controller_;
   uint64_t started_write_count_ = 0;
   uint64_t finished_write_number_ = 0;
   Instant heartbeat_time_;

@@ -7,10 +7,8 @@
 
 namespace epochwall::sequencer {
 
-std::string KeySeries::GetKey(uint64_t index) const { return fmt::format("{}{:016x}", prefix, index); }
-
-void KeySeries::CheckKey(const KeyValue& value, uint64_t index) const {
-  if (value.key != GetKey(index)) throw StoreError(fmt::format("etcd key {} is missing", GetKey(index)));
+void CheckKey(const KeySeries& series, const KeyValue& value, uint64_t index) {
+  if (value.key != series.GetKey(index)) throw StoreError(fmt::format("etcd key {} is missing", series.GetKey(index)));
 }
 
 Head Head::Parse(std::string bytes, const std::string& cluster_id) {
@@ -28,8 +26,11 @@ Head Head::Parse(std::string bytes, const std::string& cluster_id) {
   return head;
 }
 
-Head Head::Serialize(proto::StoreHead fields) {
-  fields.set_format_version(kStoreFormatVersion);
+Head Head::Serialize(proto::StoreHead fields, bool has_outdated_controller) {
+  // A controller of 0.2.0 would issue epochs despite a history_loss.
+  const bool stays_compatible = has_outdated_controller && !fields.has_history_loss() && fields.format_version() != 0 &&
+                                fields.format_version() <= kCompatibleStoreFormatVersion;
+  fields.set_format_version(stays_compatible ? kCompatibleStoreFormatVersion : kStoreFormatVersion);
   std::string bytes = replication::EncodeHead(fields);
   return {std::move(fields), std::move(bytes)};
 }

@@ -6,34 +6,19 @@
 #include <vector>
 
 #include "control/api/catalog.h"
-#include "control/sequencer/log_store.h"
+#include "control/sequencer/store_layout.h"
 #include "proto/store.pb.h"
 #include "protocol/replication/record.h"
 
 namespace epochwall::sequencer {
-
-// Version 1 has no record parts or compression. Its controllers would move ports without their placements, so must not
-// take over.
-inline constexpr uint32_t kStoreFormatVersion = 2;
 
 // The store's contents are damaged, foreign, or changed while they were read.
 struct StoreError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// Keys that are numbered without gaps.
-struct KeySeries {
-  std::string GetKey(uint64_t index) const;
-  KeyRange GetRange(uint64_t first_index, uint64_t end_index) const { return {GetKey(first_index), GetKey(end_index)}; }
-  // Throws StoreError unless `value` has the key of `index`.
-  void CheckKey(const KeyValue& value, uint64_t index) const;
-
-  const char* prefix;
-};
-
-inline constexpr KeySeries kLogEntries{"log/"};
-inline constexpr KeySeries kCheckpointChunks{"checkpoint/"};
-inline constexpr KeySeries kPolicyChunks{"policy/"};
+// Throws StoreError unless `value` has the key of `index`.
+void CheckKey(const KeySeries& series, const KeyValue& value, uint64_t index);
 
 // See StoreHead.checkpoint and PolicyCheckpoints.
 enum class CheckpointKind { kFull, kPolicy };
@@ -46,7 +31,8 @@ inline const KeySeries& GetChunkKeys(CheckpointKind kind) {
 struct Head {
   // Empty `bytes` are the head of an empty store. Throws StoreError.
   static Head Parse(std::string bytes, const std::string& cluster_id);
-  static Head Serialize(proto::StoreHead fields);
+  // With `has_outdated_controller`, keeps kCompatibleStoreFormatVersion for as long as `fields` allow it.
+  static Head Serialize(proto::StoreHead fields, bool has_outdated_controller = false);
 
   replication::Position GetPosition() const { return {fields.epoch(), fields.hash()}; }
 

@@ -10,7 +10,8 @@ namespace epochwall::conntrack {
 namespace {
 
 constexpr std::array<char, 8> kMagic = {'E', 'W', 'S', 'T', 'A', 'T', 'E', '\n'};
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;  // See docs/formats.md, "Versions".
+constexpr uint32_t kMinFormatVersion = 2;
 constexpr PageNumber kInitialPageCount = 2;
 
 }  // namespace
@@ -21,9 +22,9 @@ PageStore::PageStore(Storage& storage, std::string_view identity) : storage_(sto
   const std::span<uint8_t> bytes = storage.GetBytes();
   const size_t stored_page_count = bytes.size() / kPageSize;
   const auto* stored = stored_page_count >= kInitialPageCount ? reinterpret_cast<Header*>(&bytes[kPageSize]) : nullptr;
-  const bool is_valid = stored != nullptr && stored->magic == kMagic && stored->version == kFormatVersion &&
-                        stored->identity_digest == initial.identity_digest && stored->page_count >= kInitialPageCount &&
-                        stored->page_count <= stored_page_count;
+  const bool is_valid = stored != nullptr && stored->magic == kMagic && stored->version >= kMinFormatVersion &&
+                        stored->version <= kFormatVersion && stored->identity_digest == initial.identity_digest &&
+                        stored->page_count >= kInitialPageCount && stored->page_count <= stored_page_count;
   was_discarded_ = !is_valid && !bytes.empty();
   if (was_discarded_) storage.Release(0, stored_page_count * kPageSize);
   if (!is_valid && !storage.Allocate(0, kInitialPageCount * kPageSize)) {
@@ -35,6 +36,11 @@ PageStore::PageStore(Storage& storage, std::string_view identity) : storage_(sto
   for (PageNumber page = page_count() - 1; page > 0; --page) {
     if (!IsReserved(page) && GetTag(page) == kFreeTag) free_pages_.push_back(page);
   }
+}
+
+void PageStore::RaiseFormatVersion() {
+  header_->version = kFormatVersion;
+  OrderStores();
 }
 
 PageNumber PageStore::AllocatePage(uint32_t tag) {

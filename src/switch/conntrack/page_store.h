@@ -45,6 +45,9 @@ class PageStore {
   // `storage` has no room for the header.
   PageStore(Storage& storage, std::string_view identity);
 
+  // Keeps earlier releases from reading the table. Call it before the first change.
+  void RaiseFormatVersion();
+
   // These two are thread-safe.
   // Returns a zeroed page, or 0 if the storage has no room.
   PageNumber AllocatePage(uint32_t tag);

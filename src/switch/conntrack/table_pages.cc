@@ -15,6 +15,7 @@ constexpr size_t kPagesPerSlice = 32;
 
 Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared, size_t shard_count)
     : pages_(pages), hasher_(prepared != nullptr ? prepared->hasher_ : Hasher(seed)), shards_(shard_count) {
+  pages.RaiseFormatVersion();
   page_state_storage_.reserve(std::max<size_t>(pages.GetMaxPageCount(), pages.page_count()));
   page_states_ = page_state_storage_.data();
   ExtendPageStates(pages.page_count());

@@ -77,7 +77,9 @@ class PolicyCache {
 
   CacheFile& file_;
   std::string header_;
+  std::string version2_header_;
   std::string version1_header_;
+  bool has_version2_header_ = false;  // The next Flush replaces the file.
   bool needs_snapshots_ = false;
   size_t written_size_ = 0;  // The cache is this prefix of the file followed by `unwritten_`.
   std::string unwritten_;

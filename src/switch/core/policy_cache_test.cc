@@ -58,19 +58,39 @@ TEST_F(PolicyCacheTest, TruncationOrCorruptionAtAnyByteLeavesAWholeEarlierEpoch)
   }
 }
 
+std::string EncodeCacheFile(int version, const proto::PolicyUpdate& update) {
+  std::string contents;
+  uint32_t checksum = 0;
+  for (const std::string& payload :
+       {"epochwall policy cache " + std::to_string(version) + "\ncluster\nhost", update.SerializeAsString()}) {
+    checksum = crc32_z(checksum, reinterpret_cast<const Bytef*>(payload.data()), payload.size());
+    const std::array<uint32_t, 2> header = {static_cast<uint32_t>(payload.size()), checksum};
+    contents.append(reinterpret_cast<const char*>(header.data()), sizeof header).append(payload);
+  }
+  return contents;
+}
+
+TEST_F(PolicyCacheTest, Version2IsLoadedAndReplacedByTheNextAppend) {
+  AppendEpoch();
+  proto::PolicyUpdate snapshots;
+  snapshots.mutable_position()->set_epoch(1);
+  *snapshots.add_deltas() = store_.ExportScope(ScopeId{kTenant});
+  file_.contents = EncodeCacheFile(2, snapshots);
+  EXPECT_TRUE(cache_.emplace(file_, "cluster", "host").Load());
+  EXPECT_FALSE(cache_->needs_snapshots());
+  cache_->VerifyFile();
+  EXPECT_FALSE(cache_->is_lost());
+  AppendEpoch();
+  EXPECT_NE(file_.contents.find("epochwall policy cache 3"), std::string::npos);
+  EXPECT_EQ(LoadEpoch(file_.contents), 2);
+}
+
 TEST_F(PolicyCacheTest, Version1IsLoadedAndKeptUntilSnapshotsReplaceIt) {
   AppendEpoch();
   proto::PolicyUpdate snapshots;
   snapshots.mutable_position()->set_epoch(1);
   *snapshots.add_deltas() = store_.ExportScope(ScopeId{kTenant});
-  const std::string update = snapshots.SerializeAsString();
-  file_.contents.clear();
-  uint32_t checksum = 0;
-  for (const std::string& payload : {std::string("epochwall policy cache 1\ncluster\nhost"), update}) {
-    checksum = crc32_z(checksum, reinterpret_cast<const Bytef*>(payload.data()), payload.size());
-    const std::array<uint32_t, 2> header = {static_cast<uint32_t>(payload.size()), checksum};
-    file_.contents.append(reinterpret_cast<const char*>(header.data()), sizeof header).append(payload);
-  }
+  file_.contents = EncodeCacheFile(1, snapshots);
   for (int start_count = 0; start_count < 2; ++start_count) {
     EXPECT_EQ(LoadEpoch(file_.contents), 1);
     EXPECT_TRUE(cache_.emplace(file_, "cluster", "host").Load());

@@ -121,6 +121,8 @@ void HandoverServer::WaitForDismissal() {
   owner_.RestartAfterHandover(progress.pid_file());
 }
 
+std::string FormatOfferIdentity(std::string_view identity) { return fmt::format("handover 2, {}", identity); }
+
 HandoverClient::HandoverClient(Endpoint tunnel_address, std::string_view identity)
     : socket_(ConnectLocally(GetSocketName(tunnel_address))) {
   std::optional<LocalMessage> message;
@@ -129,8 +131,9 @@ HandoverClient::HandoverClient(Endpoint tunnel_address, std::string_view identit
   if (!message || !offer.ParseFromString(message->bytes)) {
     throw HandoverUnavailable("no switch of this user answers at @" + GetSocketName(tunnel_address));
   }
-  if (offer.identity() != identity) {
-    throw HandoverUnavailable(fmt::format("the running switch has '{}'; expected '{}'", offer.identity(), identity));
+  if (offer.identity() != FormatOfferIdentity(identity) && offer.identity() != identity) {
+    throw HandoverUnavailable(
+        fmt::format("the running switch has '{}'; expected '{}'", offer.identity(), FormatOfferIdentity(identity)));
   }
   if (!offer.has_segment_descriptor()) throw HandoverUnavailable("the running switch's table is in private memory");
   predecessor_ = message->TakeDescriptor(offer.process_descriptor());

@@ -72,6 +72,10 @@ struct HandoverUnavailable : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// `identity` is that of proto::KeptSockets, which a switch of 0.2.0 offers unchanged. Such a switch cannot read this
+// version's table, so it must not take over.
+std::string FormatOfferIdentity(std::string_view identity);
+
 // The successor's end. Its calls block.
 class HandoverClient {
  public:

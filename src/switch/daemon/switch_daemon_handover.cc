@@ -41,7 +41,7 @@ void WriteOwnPidFile(const std::filesystem::path& pid_file) try {
 }  // namespace
 
 void SwitchDaemon::MakeOffer(proto::HandoverOffer& offer, DescriptorList& descriptors) {
-  offer.set_identity(identity_);
+  offer.set_identity(FormatOfferIdentity(identity_));
   if (segment_->IsPersistent()) offer.set_segment_descriptor(descriptors.Add(segment_->file()));
   is_offered_segment_current_ = true;
   offer.set_max_segment_size(segment_->GetMapping().size());

@@ -12,4 +12,4 @@ Independent testers (models) noted these by reading.
 | X3: etcd closes a connection that is pinged every 2 s. | Not real. | etcd 3.4.23 answered ten pings, 2 s apart, during one silent call. With TLS, Go's HTTP server serves gRPC, and has no ping policy (etcd-member-recovery.md). |
 | K26: etcd panics after a defragmentation during a snapshot, or a rollback of under a second. | Real, in etcd itself. | The panic keeps a wrong database from serving, and loses nothing. The member rejoins at its next start, which systemd makes. That now works also when all members start together, and `up` makes that start too. After `node start`, the operator must. |
 | K28: edits stop in cases that the failure table omits. | Real, and necessary. | Without a quorum, or without the history that a retry needs, an answer could be wrong. The table now lists these cases. A checkpoint that is damaged on only one member no longer stops anything. |
-| A full etcd gets no trimming. | True by reading; no promise is broken. | A trim replaces `head`, and a full etcd refuses puts. It matters only if the quota is below the documented two checkpoints and log, and then the next checkpoint would fill it again. Edits get the documented 507 until the quota is raised. |
+| A full etcd gets no trimming. | Real, fixed. | bug-full-etcd-keeps-replaced-log.md |

@@ -12,6 +12,7 @@
 #include "control/etcd/bootstrap.h"
 #include "control/etcd/client.h"
 #include "control/etcd/disk_stamp.h"
+#include "control/etcd/log_trimmer.h"
 #include "control/etcd/membership.h"
 #include "control/etcd/restore_lock.h"
 
@@ -54,6 +55,7 @@ class Maintenance {
     if (status->leader() != 0) restore_lock_watchdog_.CheckLock(client_, member_.index());
     CheckRevision();
     ManageSpaceAlarm(*status);
+    if (IsLeader(*status) && !status->errors().empty()) log_trimmer_.DeleteObsoleteKeys(client_, member_.index());
     return kSteadyInterval;
   }
 
@@ -195,6 +197,7 @@ class Maintenance {
   EventLoop loop_;
   Client client_;
   RestoreLockWatchdog restore_lock_watchdog_;
+  LogTrimmer log_trimmer_;
   bool has_requested_promotion_ = false;
   bool is_promotion_logged_ = false;
   pid_t etcd_process_id_ = getppid();

@@ -18,7 +18,6 @@ A project now keeps the tokens that etcd has for it. Keeping only those that are
 A deleted project returns with the tokens in the history entry of its deletion, or with none if that has expired. A restore saves the tokens of the projects that it removes,
 so that a second restore, of the right file, neither revives nor loses any. `RestoredCatalogTest.RevokedTokensStayRevoked` shows it.
 
-If etcd is lost or unreadable, nothing records the revocations: relays hold no tokens. The alternative to the backup's tokens would be to revoke every tenant's in each disaster recovery,
-which breaks the promise that a backup has them. So in that case they return, and `restore` says so.
+For an etcd that is lost or unreadable, see [the later fix](bug-restore-revives-token-after-etcd-loss.md).
 
 My first version also took another cluster's projects for deleted ones, and removed their tokens. A unit test found that.

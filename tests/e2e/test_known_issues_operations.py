@@ -3,27 +3,12 @@
 import http.client
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from support.api import ApiClient
 from support.cluster import Cluster
-from support.etcd import replace_every_etcd_disk
-from support.known_issues import check_promise, intermittent_known_issue, known_issue
+from support.known_issues import check_promise, intermittent_known_issue
 from support.load_balancer import run_load_balancer
 from support.waiting import wait_until
-
-
-@known_issue
-def test_a_token_stays_revoked_after_the_loss_of_etcd(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    cluster = start_cluster(1)
-    project = cluster.admin.create_project()
-    cluster.run_command("backup", tmp_path / "backup")
-    cluster.admin.call("POST", f"/v1/projects/{project.project_id}/tokens/revoke-others")
-    assert project.request("GET", "/v2.0/networks").status == 401
-    replace_every_etcd_disk(cluster)
-    cluster.run_command("restore", tmp_path / "backup")
-    cluster.start_nodes(*cluster.get_node_names("controller"))
-    check_promise(project.request("GET", "/v2.0/networks").status != 200, "the revoked token is valid again")
 
 
 @intermittent_known_issue

@@ -120,6 +120,7 @@ proto::Backup StoreArchiver::CreateBackup(bool accepts_loss) {
   backup.set_format_version(kBackupFormatVersion);
   backup.set_cluster_id(config_.cluster_id());
   backup.set_epoch(replica.position().epoch);
+  backup.set_hash(replica.position().hash);
   for (proto::CheckpointChunk& chunk : ScanChunks(replica.catalog())) *backup.add_chunks() = std::move(chunk);
   return backup;
 }
@@ -140,16 +141,22 @@ RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const Restor
     throw CommandError(ExitCode::kFailure, "another restore has replaced the policy meanwhile");
   }
   is_readable = is_readable && CatchUp(replica, head_bytes);
-  const LiveCluster live = InspectCluster(head, is_readable ? &replica.catalog() : nullptr, survey);
+  LiveCluster live = InspectCluster(head, is_readable ? &replica.catalog() : nullptr, survey);
   if (!live.IsFleetCurrent(backup) && !live.has_relay_quorum && survey.HasSilentMajority(live.configured_relays)) {
     throw CommandError(ExitCode::kFailure,
                        "etcd lacks the current hosts and port bindings, and a majority of the relays, which may have "
                        "them, do not answer. Nothing was restored; try again once they run");
   }
+  if (live.IsFleetCurrent(backup) && (live.HasCatalogAsNewAs(backup) || backup.cluster_id() == live.cluster_id)) {
+    const replication::Position start =
+        live.HasCatalogAsNewAs(backup) ? replica.position() : replication::Position{backup.epoch(), backup.hash()};
+    live.later_projects = FetchEditedProjects(config_, survey.FindNewestRelay().relay, start, live.fleet.epoch);
+  }
   const Epoch used_epoch = std::max(
       {backup.epoch(), live.fleet.epoch, head.epoch(), head.history_loss().epoch(), survey.newest_witness().epoch});
-  RestoredCatalog restored = BuildRestoredCatalog(
-      backup, live, std::max(GetGeneration(used_epoch) + 1, options.min_generation), options.keeps_connections);
+  RestoredCatalog restored =
+      BuildRestoredCatalog(backup, live, std::max(GetGeneration(used_epoch) + 1, options.min_generation),
+                           options.keeps_connections, options.keeps_tokens);
   if (fence) ReplaceHead(WriteCheckpoint(restored.catalog, *fence), std::move(head_bytes), *fence);
   if (fence && !head.active_controller().empty()) WaitForTakeover(restored.catalog.GetHeadEpoch());
   return restored;

@@ -24,6 +24,7 @@ struct RestoreOptions {
   // By default, established connections are kept only if the bindings are proved to be current, because a switch that
   // missed a migration would revive stale entries. Set it to true once such switches are wiped (journal/placements.md).
   std::optional<bool> keeps_connections;
+  bool keeps_tokens = false;  // Also those whose revocation may have been lost. By default they are suspended.
 };
 
 // The methods run `loop` until they finish, and throw CommandError or sequencer::StoreError.

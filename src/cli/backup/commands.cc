@@ -16,6 +16,7 @@ struct Options : cluster::CommonOptions {
   uint64_t min_generation = 0;
   bool allows_other_cluster = false;
   std::optional<bool> keeps_connections;
+  bool keeps_tokens = false;
   bool is_dry_run = false;
   bool accepts_loss = false;
 };
@@ -40,11 +41,13 @@ std::string FindControllerConfig(const cluster::ClusterDirectory& directory, boo
   const std::string cluster_option = fmt::format("--other-cluster={}", options.allows_other_cluster);
   const std::string connections_option =
       options.keeps_connections ? fmt::format("--keep-connections={}", *options.keeps_connections) : "--";
+  const std::string tokens_option = fmt::format("--keep-tokens={}", options.keeps_tokens);
   const std::string dry_run_option = fmt::format("--dry-run={}", options.is_dry_run);
   const std::string loss_option = fmt::format("--accept-loss={}", options.accepts_loss);
   const std::string backup_file = std::filesystem::absolute(options.backup_file);
   execl(program.c_str(), program.c_str(), config_option.c_str(), generation_option.c_str(), cluster_option.c_str(),
-        dry_run_option.c_str(), loss_option.c_str(), connections_option.c_str(), action, backup_file.c_str(), nullptr);
+        tokens_option.c_str(), dry_run_option.c_str(), loss_option.c_str(), connections_option.c_str(), action,
+        backup_file.c_str(), nullptr);
   ThrowSystemError("exec " + program);
 }
 
@@ -73,6 +76,9 @@ void RegisterCommands(CLI::App& app) {
           "--end-connections", [options] { options->keeps_connections = false; },
           "End every established connection. The default if an acknowledged migration may have been lost")
       ->excludes("--keep-connections");
+  restore.add_flag(
+      "--keep-tokens", options->keeps_tokens,
+      "If a revocation may have been lost: keep the projects' tokens valid, although that revives the revoked ones");
   restore.add_flag("--dry-run", options->is_dry_run, "Change nothing; show what would become of the hosts and ports");
   options->AddStateDirectoryOption(restore);
   restore.callback([options] { ExecuteBackupProgram("restore", *options); });

@@ -74,6 +74,7 @@ int RunProgram(int argc, char** argv) {
   app.add_option("--min-generation", arguments.restore.min_generation)->check(CLI::Range(0, 511));
   app.add_flag("--other-cluster", arguments.allows_other_cluster);
   app.add_option("--keep-connections", arguments.restore.keeps_connections);
+  app.add_flag("--keep-tokens", arguments.restore.keeps_tokens);
   app.add_flag("--accept-loss", arguments.accepts_loss);
   app.add_flag("--dry-run", arguments.restore.is_dry_run);
   app.set_version_flag("--version", EPOCHWALL_VERSION);

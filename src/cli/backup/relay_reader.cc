@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <ranges>
 
 #include "common/command_error.h"
 #include "common/event_loop.h"
+#include "control/sequencer/record_applier.h"
 #include "protocol/replication/link_driver.h"
 #include "protocol/replication/messages.h"
 
@@ -83,6 +85,19 @@ bool ApplyAnswer(const proto::ControlMessage& message, replication::Position& po
   }
   state.epoch = position.epoch;
   return position.epoch > initial_epoch;
+}
+
+void CollectProjects(replication::SealedRecord& sealed, std::map<uint64_t, proto::Resource>& projects) {
+  sequencer::RecordApplier applier;
+  applier.AddRecord(sealed);
+  while (!applier.empty()) {
+    const proto::LogRecord record = applier.TakeRows();
+    for (const proto::RowChange& row : record.rows()) {
+      if (!row.has_value() || api::GetRowType(row.key()) != api::RowType::kResource) continue;
+      const auto resource = api::ParseRow<proto::Resource>(row.value());
+      if (resource.has_project_settings()) projects[resource.number()] = resource;
+    }
+  }
 }
 
 struct RelayAnswer {
@@ -172,6 +187,29 @@ FleetState FetchFleetState(const proto::NodeConfig& config, const RelayStatus& s
     }
   }
   return state;
+}
+
+std::optional<std::vector<proto::Resource>> FetchEditedProjects(const proto::NodeConfig& config,
+                                                                const proto::Relay& relay, replication::Position start,
+                                                                Epoch end_epoch) {
+  if (start.epoch >= end_epoch) return std::vector<proto::Resource>();
+  RelayClient client(config, relay);
+  std::map<uint64_t, proto::Resource> projects;  // By number.
+  for (replication::Position position = std::move(start); position.epoch < end_epoch;) {
+    proto::ControlMessage request;
+    *request.mutable_log_request()->mutable_position() = replication::EncodePosition(position);
+    client.Send(request);
+    const auto answer = client.WaitForMessage(&proto::ControlMessage::has_log_answer, kSnapshotTimeout);
+    if (!answer || answer->log_answer().records().empty()) return std::nullopt;
+    for (const std::string& bytes : answer->log_answer().records()) {
+      std::optional<replication::SealedRecord> sealed = replication::ParseRecord(bytes);
+      if (!sealed || !sealed->Follows(position)) return std::nullopt;
+      position = sealed->position;
+      CollectProjects(*sealed, projects);
+    }
+  }
+  const auto values = std::views::values(projects);
+  return std::vector(values.begin(), values.end());
 }
 
 }  // namespace epochwall::backup

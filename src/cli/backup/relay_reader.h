@@ -43,5 +43,10 @@ class RelaySurvey {
 
 // Throws CommandError.
 FleetState FetchFleetState(const proto::NodeConfig& config, const RelayStatus& source);
+// Returns the last version of each project that a record after `start`, up to at least `end_epoch`, has written.
+// Returns nothing if the log of `relay` no longer reaches `start`, or has diverged from it.
+std::optional<std::vector<proto::Resource>> FetchEditedProjects(const proto::NodeConfig& config,
+                                                                const proto::Relay& relay, replication::Position start,
+                                                                Epoch end_epoch);
 
 }  // namespace epochwall::backup

@@ -21,11 +21,11 @@ class CatalogBuilder {
     record_.clear_restores();  // The history is the backup's.
   }
 
-  RestoredCatalog Build(std::optional<bool> keeps_connections) && {
+  RestoredCatalog Build(std::optional<bool> keeps_connections, bool keeps_tokens) && {
     VisitBackupRows(&CatalogBuilder::ReadSavedRow);
     MergeFleet();
     ChooseRelays();
-    MergeTokens();
+    MergeTokens(keeps_tokens);
     VisitBackupRows(&CatalogBuilder::LoadSavedRow);
     fleet_.LoadResources(result_.catalog);
     proto::RestoreRecord::Restore& restore = *record_.add_restores();
@@ -161,28 +161,25 @@ class CatalogBuilder {
     AddListNote(result_.notes, keeps_relays ? "Relays, which stay" : "Relays, from this cluster directory", names);
   }
 
-  void MergeTokens() {
-    RestoredTokens tokens(IsForeign());
+  void MergeTokens(bool keeps_tokens) {
+    RestoredTokens tokens(IsForeign(), epoch_, keeps_tokens);
     Recovery& recovery = *record_.mutable_token_recovery();
-    const Epoch live_epoch = live_.catalog == nullptr ? 0 : live_.catalog->GetHeadEpoch();
-    if (live_.catalog != nullptr && IsAsNewAsBackup(live_epoch)) {
+    if (live_.HasCatalogAsNewAs(backup_)) {
       const bool is_backup_newer = IsBackupNewerThan(recovery);
       tokens.ReadLiveTokens(*live_.catalog, is_backup_newer ? std::optional(recovery.epoch()) : std::nullopt);
       if (is_backup_newer) recovery.set_source_epoch(backup_.epoch());
     }
-    if (!IsFleetCurrent() || live_epoch != live_.fleet.epoch) {
-      RecordRecovery(recovery, live_epoch);
-      result_.notes.emplace_back(
-          "etcd may lack revocations, so tokens that were revoked since the backup may be valid again. "
-          "Run `epochwall token rotate` for the projects concerned.");
+    if (live_.later_projects) {
+      tokens.ReadLaterProjects(*live_.later_projects);
+    } else {
+      RecordRecovery(recovery, live_.catalog == nullptr ? 0 : live_.catalog->GetHeadEpoch());
     }
-    std::vector<std::string> ids_without_tokens;
     for (Resource& project : projects_) {
-      if (!tokens.UpdateProject(project)) ids_without_tokens.push_back(project.id());
+      tokens.UpdateProject(project);
       result_.catalog.LoadRow(MakeKey(RowType::kResource, project.number()), project.SerializeAsString());
     }
     tokens.SaveRemovedProjects(result_.catalog);
-    AddListNote(result_.notes, "Projects that return without their tokens", ids_without_tokens);
+    tokens.AddNotes(result_.notes);
   }
 
   void RestorePlacements(std::optional<bool> keeps_connections) {
@@ -212,8 +209,8 @@ class CatalogBuilder {
 api::CatalogOptions MakeCatalogOptions() { return {.random_seed = GenerateRandomBytes(32)}; }
 
 RestoredCatalog BuildRestoredCatalog(const proto::Backup& backup, const LiveCluster& live, uint64_t generation,
-                                     std::optional<bool> keeps_connections) {
-  return CatalogBuilder(backup, live, generation).Build(keeps_connections);
+                                     std::optional<bool> keeps_connections, bool keeps_tokens) {
+  return CatalogBuilder(backup, live, generation).Build(keeps_connections, keeps_tokens);
 }
 
 }  // namespace epochwall::backup

@@ -14,6 +14,9 @@ struct LiveCluster {
     return epoch != 0 && (backup.cluster_id() != cluster_id || epoch >= backup.epoch());
   }
   bool IsFleetCurrent(const proto::Backup& backup) const { return is_fleet_proved && IsAsNewAs(fleet.epoch, backup); }
+  bool HasCatalogAsNewAs(const proto::Backup& backup) const {
+    return catalog != nullptr && IsAsNewAs(catalog->GetHeadEpoch(), backup);
+  }
 
   std::string cluster_id;
   proto::RelaySet configured_relays;
@@ -21,6 +24,9 @@ struct LiveCluster {
   FleetState fleet;
   bool is_fleet_proved = false;   // An intact etcd, or a quorum of the relays, has no epoch after that of `fleet`.
   bool has_relay_quorum = false;  // A majority of the relays of `fleet` vote.
+  // The last versions of the projects that were edited after `catalog`, or after the backup if that is newer. Absent
+  // unless every acknowledged edit is known.
+  std::optional<std::vector<proto::Resource>> later_projects;
 };
 
 struct RestoredCatalog {
@@ -30,6 +36,6 @@ struct RestoredCatalog {
 
 api::CatalogOptions MakeCatalogOptions();
 RestoredCatalog BuildRestoredCatalog(const proto::Backup& backup, const LiveCluster& live, uint64_t generation,
-                                     std::optional<bool> keeps_connections);
+                                     std::optional<bool> keeps_connections, bool keeps_tokens);
 
 }  // namespace epochwall::backup

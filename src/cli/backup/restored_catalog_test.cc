@@ -62,11 +62,13 @@ struct TestCluster {
     return backup;
   }
   LiveCluster Inspect() const {
-    return {id, api::MakeTestOptions().initial_relays, &catalog, FleetState::FromCatalog(catalog), true};
+    LiveCluster live{id, api::MakeTestOptions().initial_relays, &catalog, FleetState::FromCatalog(catalog), true};
+    if (catalog.GetHeadEpoch() != 0) live.later_projects.emplace();
+    return live;
   }
   Notes Restore(const proto::Backup& backup) { return Restore(backup, Inspect()); }
   Notes Restore(const proto::Backup& backup, const LiveCluster& live) {
-    const RestoredCatalog restored = BuildRestoredCatalog(backup, live, ++generation, std::nullopt);
+    const RestoredCatalog restored = BuildRestoredCatalog(backup, live, ++generation, std::nullopt, keeps_tokens);
     LoseStore();
     restored.catalog.VisitRowsFrom("", [&](std::string_view key, std::string_view value) {
       catalog.LoadRow(key, value);
@@ -81,6 +83,7 @@ struct TestCluster {
   api::Catalog catalog;
   Duration time{};
   uint64_t generation = 0;
+  bool keeps_tokens = false;
   std::string project_id;
   std::string token;
   std::string token_id;
@@ -108,6 +111,7 @@ TEST(RestoredCatalogTest, RenumberedPortKeepsItsHistory) {
   TestCluster other("other");
   const Epoch epoch = other.catalog.GetHeadEpoch();
   other.Call(R"(PUT /v2.0/ports/$2 {"port": {"security_groups": []}})");
+  cluster.keeps_tokens = true;
   cluster.Restore(other.CreateBackup());
   EXPECT_EQ(cluster.Send(other.token, fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch)).status, 200);
   EXPECT_EQ(cluster.GetPort().port().security_groups_size(), 1);
@@ -145,6 +149,7 @@ TEST(RestoredCatalogTest, RelayWithoutFingerprintsGivesTheBindingsOfItsGeneratio
 TEST(RestoredCatalogTest, NewerBackupCorrectsARecoveryFromAnOlderOne) {
   for (const bool migrates_in_between : {false, true}) {
     TestCluster cluster("own");
+    cluster.keeps_tokens = true;
     const proto::Backup older = cluster.CreateBackup();
     cluster.AddHost(3);
     cluster.MigratePort(3);
@@ -183,6 +188,7 @@ TEST(RestoredCatalogTest, RelayWithoutFingerprintsGivesTheBindingsOfALaterGenera
 TEST(RestoredCatalogTest, EditsAfterARecoverySurviveRepeatedRestores) {
   for (const bool edits_after_recovery : {false, true}) {
     TestCluster cluster("own");
+    cluster.keeps_tokens = true;
     const proto::Backup older = cluster.CreateBackup();
     const auto set_udp_address = [&](int port) {
       cluster.Call(fmt::format(
@@ -261,6 +267,51 @@ TEST(RestoredCatalogTest, RevokedTokensStayRevoked) {
     cluster.Restore(backup);
     EXPECT_FALSE(cluster.IsValidToken(cluster.token));
     EXPECT_TRUE(cluster.IsValidToken(new_token));
+  }
+}
+
+TEST(RestoredCatalogTest, NoSeriesOfRestoresRevivesATokenWhoseRevocationMayBeLost) {
+  TestCluster cluster("own");
+  const proto::Backup older = cluster.CreateBackup();
+  const std::string second_token = cluster.RotateToken();
+  const proto::Backup newer = cluster.CreateBackup();
+  cluster.LoseStore();
+  EXPECT_THAT(cluster.Restore(older), Contains(HasSubstr("--keep-tokens (1): " + cluster.project_id)));
+  for (const proto::Backup& backup : {older, newer, cluster.CreateBackup(), newer}) {
+    EXPECT_FALSE(cluster.IsValidToken(cluster.token));
+    cluster.Restore(backup);
+    EXPECT_FALSE(cluster.IsValidToken(second_token));
+  }
+}
+
+TEST(RestoredCatalogTest, TokensOfAnOutdatedStoreOrAnotherClusterAreSuspended) {
+  TestCluster cluster("own");
+  const TestCluster other("other");
+  const proto::Backup backup = cluster.CreateBackup();
+  LiveCluster live = cluster.Inspect();
+  live.is_fleet_proved = false;
+  live.later_projects.reset();
+  cluster.Restore(other.CreateBackup(), live);
+  EXPECT_FALSE(cluster.IsValidToken(other.token));
+  cluster.Restore(backup);
+  EXPECT_FALSE(cluster.IsValidToken(cluster.token));
+
+  TestCluster intact("intact");
+  intact.Restore(other.CreateBackup());
+  EXPECT_FALSE(intact.IsValidToken(other.token));
+}
+
+TEST(RestoredCatalogTest, KeepTokensEndsASuspensionUnlessTheProjectWasEdited) {
+  for (const bool edits_project : {false, true}) {
+    TestCluster cluster("own");
+    const proto::Backup backup = cluster.CreateBackup();
+    cluster.LoseStore();
+    cluster.Restore(backup);
+    if (edits_project) cluster.Call(fmt::format("POST /v1/projects/{}/tokens {{}}", cluster.project_id));
+    cluster.Restore(backup);
+    cluster.keeps_tokens = true;
+    cluster.Restore(backup);
+    EXPECT_EQ(cluster.IsValidToken(cluster.token), !edits_project);
   }
 }
 

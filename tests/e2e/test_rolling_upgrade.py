@@ -126,4 +126,4 @@ def test_an_earlier_switch_restores_its_table_instead_of_reading_it(start_cluste
         pair.assert_orientations_kept()
         pair.revoke()
     assert "discarded" in cluster.read_log("switch-0")
-    assert cluster.read_log("switch-0").count("took over") == 1
+    assert cluster.read_log("switch-0").count("ms after the request") == 1, "only the upgrade is a handover"

@@ -116,7 +116,7 @@ TEST(BackupTest, AnyDamageIsDetected) {
 
 TEST(BackupTest, NewerVersionIsRefused) {
   proto::Backup backup = DecodeBackup(ReadFile(kVersion1File));
-  backup.set_format_version(3);
+  backup.set_format_version(4);
   EXPECT_THROW(DecodeBackup(EncodeBackup(backup)), std::invalid_argument);
 }
 

@@ -1,4 +1,4 @@
-# With syncs of 150 ms or more, etcd elects no leader (open)
+# With syncs of 150 ms or more, etcd elected no leader
 
 **Found by.** An independent tester (a model).
 
@@ -6,14 +6,16 @@
 
 **Cause.** A vote is synced before it is sent, so it arrives after the candidate's election timeout of 100 to 200 ms.
 
-**Fix.** Not fixed by default. The timeout is now the setting `etcd.election_timeout_milliseconds`; with 500, edits resumed after 3.3 s in two runs of
-two. etcd's timeout is fixed at its start, and every value fails at some latency. One of 500 ms would make an ordinary failover take 0.5 to 1 s before
-any split vote, which breaks the promise that edits resume within 1 s.
+**Fix.** A member that has had no leader for 4 s, and has synced three terms or votes meanwhile, restarts with a timeout of 2 s. Pre-vote keeps a partition from
+causing such syncs. Its own disk need not be slow: a fast member with a short timeout would keep interrupting the election. Once a commit through each
+member is fast ten or more times in a row, the members restart in turn with the configured timeout. systemd makes the restart; without it, the maintenance process
+replaces etcd in the pid file.
 
-**Cost.** None.
+**Cost.** With syncs of 600 ms, edits stop for about 25 s, most of it in the restart's own syncs. Until the members have returned to the short timeout, a failover takes 2 to 4 s.
+A member that another supervisor runs does not restart, since nothing may start it again.
 
-**Rejected.** Neither of these was built. A longer timeout on one member: a voter refuses votes for its own timeout, so it slows every failover that
-needs it. Restarting leaderless members with a longer one: the process ID is etcd's, so without systemd nothing restarts it, and a one-way partition
-would trigger it too.
+**Rejected.** A fixed timeout of 500 ms makes an ordinary failover take 0.5 to 1 s before any split vote, which breaks the promise that edits resume within 1 s. A longer timeout on one
+member: a voter refuses votes for its own timeout, so it slows every failover that needs it.
 
-**Test.** `ElectionTimeoutFollowsTheConfiguration` covers the setting. `test_members_with_slow_disks_elect_a_leader` is expected to fail.
+**Test.** `test_members_with_slow_disks_elect_a_leader`. The expected-to-fail version delayed only etcd's process, which a restart escapes, and allowed an arbitrary 8 s. It now
+delays the successor too, waits for the leader, and also requires an edit and the return to the short timeout. The restart by systemd has no test.

@@ -101,7 +101,8 @@ void StopProcesses(const NodeList& nodes) {
     const auto wait_for_exit = [&] { return WaitForExit(*node, deadline - BootClock::now()); };
     bool has_exited = wait_for_exit();
     // A switch that was handing over has passed the signal to its successor, which the record now names.
-    if (has_exited && node->role() == kSwitchRole) has_exited = wait_for_exit();
+    // An etcd member may have restarted itself.
+    if (has_exited) has_exited = wait_for_exit();
     if (!has_exited) KillNode(*node);
     if (node->role() == kSwitchRole) keeper::StopKeeper(node->tunnel_address(), node->state_dir());
   }

@@ -126,7 +126,8 @@ void RequireLocalNode(const Node& node) {
 bool SpawnNode(const Node& node, Duration timeout) {
   const FileDescriptor lock = PrepareStart(node, timeout);
   if (IsRunning(node)) return false;
-  const pid_t process_id = SpawnDaemon(node);
+  const pid_t process_id =
+      node.role() == kEtcdRole ? SpawnDaemon(node, {"--pid-file", node.pid_file()}) : SpawnDaemon(node);
   try {
     WritePidFile(node.pid_file(), process_id);
   } catch (const std::system_error&) {

@@ -23,7 +23,7 @@ constexpr size_t kEtcdDescriptorCount = 1024;
 
 // Forks before a client starts its thread. The child begins when this process calls exec, which closes the returned
 // descriptor, and is killed when this process ends.
-FileDescriptor ForkMaintenance(const Member& member) {
+FileDescriptor ForkMaintenance(const Member& member, const Arguments& arguments) {
   int descriptors[2];
   if (pipe2(descriptors, O_CLOEXEC) != 0) ThrowSystemError("pipe2");
   const FileDescriptor read_end(descriptors[0]);
@@ -37,11 +37,11 @@ FileDescriptor ForkMaintenance(const Member& member) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   char unused = 0;
   if (read(read_end.get(), &unused, 1) != 0 || getppid() != parent) _exit(0);
-  RunMaintenance(member);
+  RunMaintenance(member, arguments);
 }
 
-[[noreturn]] void RunMember(const std::string& config_path) {
-  const proto::NodeConfig config = ReadConfigFile(config_path);
+[[noreturn]] void RunMember(const Arguments& own_arguments) {
+  const proto::NodeConfig config = ReadConfigFile(own_arguments.config_file);
   InitializeLogging(config.name(), config.log_level());
   const bool is_new_cluster_forced = IsNewClusterForced();
   PrepareEnvironment();
@@ -52,7 +52,7 @@ FileDescriptor ForkMaintenance(const Member& member) {
   std::signal(SIGHUP, SIG_IGN);
   ReserveDescriptors(kEtcdDescriptorCount);  // The table survives exec.
 
-  const FileDescriptor exec_notifier = ForkMaintenance(member);
+  const FileDescriptor exec_notifier = ForkMaintenance(member, own_arguments);
   std::vector<std::string> arguments = member.BuildCommandLine(PrepareStartup(member, is_new_cluster_forced));
   // Not for the etcd that catches up, which would report a member without a vote as healthy.
   if (!config.monitoring_address().empty()) {
@@ -66,12 +66,13 @@ FileDescriptor ForkMaintenance(const Member& member) {
 
 int main(int argc, char** argv) {
   CLI::App app("Runs one member of Epochwall's etcd cluster.");
-  std::string config_path;
-  app.add_option("--config", config_path, "The node's configuration file")->required();
+  epochwall::etcd::Arguments arguments;
+  app.add_option("--config", arguments.config_file, "The node's configuration file")->required();
+  app.add_option("--pid-file", arguments.pid_file, "Where a member that restarts itself writes its new process ID");
   app.set_version_flag("--version", EPOCHWALL_VERSION);
   CLI11_PARSE(app, argc, argv);
   try {
-    epochwall::etcd::RunMember(config_path);
+    epochwall::etcd::RunMember(arguments);
   } catch (const std::exception& error) {
     spdlog::critical("{}", error.what());
     return 1;

@@ -1,5 +1,6 @@
 #include "control/etcd/maintenance.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,10 +9,12 @@
 #include <thread>
 #include <utility>
 
+#include "common/files.h"
 #include "common/logging.h"
 #include "control/etcd/bootstrap.h"
 #include "control/etcd/client.h"
 #include "control/etcd/disk_stamp.h"
+#include "control/etcd/election_tuner.h"
 #include "control/etcd/log_trimmer.h"
 #include "control/etcd/membership.h"
 #include "control/etcd/restore_lock.h"
@@ -31,14 +34,16 @@ constexpr int64_t kResumeFreeBytes = int64_t{256} << 20;
 
 class Maintenance {
  public:
-  explicit Maintenance(const Member& member)
+  Maintenance(const Member& member, const Arguments& arguments)
       : member_(member),
+        arguments_(arguments),
         config_(member.config()),
         client_(loop_, config_.etcd().members(), config_.tls(), member.local_address()) {}
 
   // Returns the time until the next step.
   Duration RunStep() {
     const auto status = CallSelf(kStatus, {});
+    if (CanRestart(arguments_, etcd_process_id_) && election_tuner_.NeedsRestart(status)) SwitchElectionTimeout();
     CheckRemoval(status && status->leader() != 0);
     if (!status) {
       client_.Reconnect();  // Also picks up rotated certificates.
@@ -131,6 +136,22 @@ class Maintenance {
     }
   }
 
+  // A failure is only logged, because the other steps must go on.
+  void SwitchElectionTimeout() try {
+    if (member_.has_long_election_timeout()) {
+      spdlog::info("commits are fast again: restarting with the configured election timeout");
+      std::filesystem::remove(member_.GetLongElectionMarkerFile());
+    } else {
+      spdlog::warn(
+          "elections keep failing, probably because a disk is slow: restarting with an election timeout of {} ms",
+          kLongElectionTimeout / 1ms);
+      OpenFile(member_.GetLongElectionMarkerFile(), O_WRONLY | O_CREAT | O_CLOEXEC);
+    }
+    RestartMember(arguments_, etcd_process_id_);
+  } catch (const std::system_error& error) {
+    spdlog::error("cannot restart etcd: {}", error.what());
+  }
+
   // A disk without a stamp counts as empty.
   [[noreturn]] void EndMember(std::string_view reason) {
     spdlog::critical("ending this member, which rejoins as a learner at its next start: {}", reason);
@@ -193,11 +214,13 @@ class Maintenance {
   }
 
   const Member& member_;
+  const Arguments& arguments_;
   const proto::NodeConfig& config_;
   EventLoop loop_;
   Client client_;
   RestoreLockWatchdog restore_lock_watchdog_;
   LogTrimmer log_trimmer_;
+  ElectionTuner election_tuner_{member_, loop_, client_};
   bool has_requested_promotion_ = false;
   bool is_promotion_logged_ = false;
   pid_t etcd_process_id_ = getppid();
@@ -206,8 +229,8 @@ class Maintenance {
 
 }  // namespace
 
-void RunMaintenance(const Member& member) {
-  Maintenance maintenance(member);
+void RunMaintenance(const Member& member, const Arguments& arguments) {
+  Maintenance maintenance(member, arguments);
   while (true) {
     Duration interval = kSteadyInterval;
     try {

@@ -4,9 +4,10 @@
 #pragma once
 
 #include "control/etcd/member.h"
+#include "control/etcd/restart.h"
 
 namespace epochwall::etcd {
 
-[[noreturn]] void RunMaintenance(const Member& member);
+[[noreturn]] void RunMaintenance(const Member& member, const Arguments& arguments);
 
 }  // namespace epochwall::etcd

@@ -5,17 +5,12 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/clock.h"
 #include "control/etcd/certificate_names.h"
 
 namespace epochwall::etcd {
 namespace {
 
 constexpr int64_t kDefaultQuotaBytes = int64_t{8} << 30;
-
-Duration GetElectionTimeout(const proto::EtcdConfig& config) {
-  return config.election_timeout_milliseconds() == 0 ? 100ms : config.election_timeout_milliseconds() * 1ms;
-}
 
 }  // namespace
 
@@ -28,6 +23,7 @@ Member::Member(proto::NodeConfig config, int minor_version)
   }
   index_ = static_cast<int>(self - members.begin());
   local_address_ = GetPeerEndpoint(index_).address;
+  has_long_election_timeout_ = std::filesystem::exists(GetLongElectionMarkerFile());
 }
 
 std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_cluster) const {
@@ -75,7 +71,7 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
 
       // Pre-vote keeps a slow member from demoting a live leader.
       "--heartbeat-interval=20",
-      fmt::format("--election-timeout={}", GetElectionTimeout(config_.etcd()) / 1ms),
+      fmt::format("--election-timeout={}", GetElectionTimeout() / 1ms),
       "--pre-vote",
       // The check refuses membership changes for 5 s after any peer connects. Adding a learner never changes the
       // quorum, and a member removes only itself, while it is down.
@@ -134,6 +130,16 @@ void Member::DiscardData() const {
 
 int64_t Member::GetQuotaBytes() const {
   return config_.etcd().quota_bytes() == 0 ? kDefaultQuotaBytes : static_cast<int64_t>(config_.etcd().quota_bytes());
+}
+
+Duration Member::GetElectionTimeout() const {
+  const uint32_t milliseconds = config_.etcd().election_timeout_milliseconds();
+  const Duration timeout = milliseconds == 0 ? 100ms : milliseconds * 1ms;
+  return has_long_election_timeout_ ? std::max(timeout, kLongElectionTimeout) : timeout;
+}
+
+std::filesystem::path Member::GetLongElectionMarkerFile() const {
+  return std::filesystem::path(config_.state_dir()) / "long-election-timeout";
 }
 
 }  // namespace epochwall::etcd

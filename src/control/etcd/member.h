@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/ip_address.h"
 #include "proto/config.pb.h"
 
@@ -20,6 +21,9 @@ struct InitialCluster {
   std::vector<int> member_indexes;
   std::string token;  // For kNew. etcd derives the cluster's and the members' IDs from it.
 };
+
+// Above this sync latency, no edit could commit before its request times out.
+inline constexpr Duration kLongElectionTimeout = 2s;
 
 class Member {
  public:
@@ -36,9 +40,13 @@ class Member {
   bool HasData() const;
   void DiscardData() const;
   int64_t GetQuotaBytes() const;
+  Duration GetElectionTimeout() const;
+  // If it exists when the member starts, the election timeout is at least kLongElectionTimeout.
+  std::filesystem::path GetLongElectionMarkerFile() const;
 
   const proto::NodeConfig& config() const { return config_; }
   int minor_version() const { return minor_version_; }
+  bool has_long_election_timeout() const { return has_long_election_timeout_; }
   int index() const { return index_; }
   uint32_t local_address() const { return local_address_; }
 
@@ -47,6 +55,7 @@ class Member {
   int minor_version_;  // Of the installed etcd 3.x.
   int index_ = 0;
   uint32_t local_address_ = 0;
+  bool has_long_election_timeout_ = false;
 };
 
 }  // namespace epochwall::etcd

@@ -23,6 +23,7 @@ struct PartitionHeader {
   uint8_t is_complete = 0;     // It once had all of the port's entries.
   uint8_t is_restored = 0;     // A table: every holder has been read or delisted since the binding.
   uint8_t is_announced = 0;    // A table: every peer has applied the binding.
+  uint8_t is_copyable = 0;     // A replica: the port's host has restored its table, and allows a ReplicaRefill.
   uint32_t binding_clock = 0;  // A table: the clock when it became one, or regained its port's policy.
   PortId port{};
   Epoch binding = 0;  // Nonzero for a table.
@@ -34,6 +35,7 @@ struct PartitionHeader {
   uint64_t source_writer = 0;
   uint64_t source_version = 0;
 };
+static_assert(sizeof(PartitionHeader) == 80);
 
 struct Usage {
   size_t entry_count = 0;  // Connections and notes.

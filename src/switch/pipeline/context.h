@@ -3,7 +3,6 @@
 
 #include <utility>
 
-#include "protocol/lease/lease_set.h"
 #include "switch/pipeline/config.h"
 #include "switch/pipeline/io.h"
 #include "switch/pipeline/reports.h"
@@ -28,9 +27,8 @@ using replica::ReadFields;
 struct Context : replica::Context {
   Context(const Config& config, replica::Resources resources, lease::LeaseSet& leases, size_t shard_index,
           uint64_t seed)
-      : replica::Context(resources, seed,
+      : replica::Context(resources, leases, seed,
                          [this](Endpoint peer, packet::ByteSpan payload) { SendMessages(peer, payload); }),
-        leases(leases),
         shard_index(shard_index),
         costly_tenants{.shards_per_worker = static_cast<int>(config.GetShardCount() / config.worker_count)} {}
 
@@ -41,7 +39,6 @@ struct Context : replica::Context {
     wall_time = time.wall;
   }
   bool IsInShard(PortId port) const { return table.GetShardIndex(port) == shard_index; }
-  bool CanAdmit(Instant time) const { return leases.CanAdmit(time, GetAppliedEpoch()); }
   bool HasLease(Epoch epoch) const { return leases.GetDeliveryExpiry(epoch) > now; }
 
   void SendMessages(Endpoint peer, packet::ByteSpan payload) const {
@@ -49,7 +46,6 @@ struct Context : replica::Context {
                                 worker->output.ReserveTunnel({}, peer, packet::kMessageHeaderSize + payload.size(), 0));
   }
 
-  lease::LeaseSet& leases;
   size_t shard_index;
   Endpoint address;  // This switch's tunnel endpoint, as other switches know it.
   Instant start_time;

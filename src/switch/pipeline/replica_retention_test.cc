@@ -31,6 +31,17 @@ class ReplicaRetentionTest : public FleetTest {
     fleet.Start(0);
   }
   Status GetStatus(size_t host_index) { return fleet.GetDatapath(host_index).GetStatus(); }
+  const conntrack::Partition& GetReplica(size_t holder) {
+    return fleet.GetDatapath(holder).GetTable().partitions().at(PortId{client.port});
+  }
+  size_t CountReplicaEntries(size_t holder) { return GetReplica(holder).usage.entry_count; }
+  // Loses the datagrams between switch 0 and `hosts`.
+  void CutFromHost(const std::set<size_t>& hosts) {
+    fleet.filter = [hosts](const TunnelSend& send) {
+      return !(send.source == 0 && hosts.contains(send.destination)) &&
+             !(send.destination == 0 && hosts.contains(send.source));
+    };
+  }
 };
 
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(ReplicaRetentionTest, scenario.is_same_host && !scenario.is_ipv6 && !scenario.is_tcp);
@@ -74,7 +85,7 @@ TEST_P(ReplicaRetentionTest, UncommittedUnbindingStartsNoRefill) {
   EXPECT_EQ(GetStatus(holder).missing_replica_count, 0);
 }
 
-TEST_P(ReplicaRetentionTest, WipedHolderReportsItsRefillUnlessThePortsHostIsDown) {
+TEST_P(ReplicaRetentionTest, WipedHolderReportsItsRefillUnlessNoSwitchCanFillIt) {
   ConnectMany(5000);
   const size_t holder = ListHolders(0)[0];
   WipeAndStart({holder});
@@ -85,9 +96,85 @@ TEST_P(ReplicaRetentionTest, WipedHolderReportsItsRefillUnlessThePortsHostIsDown
   EXPECT_FALSE(GetStatus(holder).is_refilling);
   fleet.Kill(0);
   WipeAndStart({holder});
-  fleet.Run(1500ms);
+  while (GetStatus(holder).is_refilling) fleet.Run(1ms);
+  EXPECT_EQ(CountReplicaEntries(holder), 5001);
+  CutTunnels({holder});
+  WipeAndStart({holder});
+  fleet.Run(3500ms);
   EXPECT_FALSE(GetStatus(holder).is_refilling);
   EXPECT_GT(GetStatus(holder).missing_replica_count, 0);
+}
+
+TEST_P(ReplicaRetentionTest, PortOfADeadHostSurvivesWipesOfItsHoldersInTurn) {
+  ConnectMany(2000);
+  fleet.Run(200ms);
+  const size_t entry_count = CountEntries();
+  const std::vector<size_t> holders = ListHolders(0);
+  fleet.Wipe(0);
+  fleet.RenewBinding(1, client.PutPort());
+  for (size_t index = 0; index < holders.size(); ++index) {
+    WipeAndStart({holders[index], holders[(index + 1) % holders.size()]});
+    fleet.Run(3s);
+    EXPECT_TRUE(GetReplica(holders[index]).header->is_complete);
+  }
+  fleet.Start(0);
+  fleet.Run(200ms);
+  EXPECT_EQ(CountEntries(), entry_count);
+  ExpectOpener(client);
+}
+
+TEST_P(ReplicaRetentionTest, HolderWithoutALeaseCopiesNothing) {
+  const size_t holder = ListHolders(0)[0];
+  fleet.Kill(0);
+  WipeAndStart({holder});
+  fleet.SetRelay(holder, false);
+  fleet.Run(4s);
+  EXPECT_EQ(CountReplicaEntries(holder), 0);
+  fleet.SetRelay(holder, true);
+  fleet.Run(500ms);
+  EXPECT_EQ(CountReplicaEntries(holder), 1);
+}
+
+TEST_P(ReplicaRetentionTest, ReversalWaitsForAHolderThatHasCopiedTheDeletedEntry) {
+  const std::vector<size_t> holders = ListHolders(0);
+  fleet.has_controller = false;
+  AllowReverse();
+  CutFromHost({holders[0]});
+  DeleteConnections({0});
+  fleet.Run(200ms);
+  ASSERT_EQ(CountReplicaEntries(holders[1]), 0);
+  CutFromHost({holders[0], holders[1]});
+  WipeAndStart({holders[1]});
+  fleet.Run(3s);
+  ASSERT_EQ(CountReplicaEntries(holders[1]), 1);
+  CutFromHost({holders[1]});
+  fleet.Run(20s);  // The tombstone must outlast a pass of the sweeper.
+  ASSERT_EQ(CountReplicaEntries(holders[0]), 0);
+  EXPECT_FALSE(ConnectInReverse());
+  CutFromHost({});
+  fleet.Run(1s);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+  WipeAndStart({0, holders[0], holders[2]});
+  fleet.Run(1s);
+  ExpectOpener(server);
+}
+
+TEST_P(ReplicaRetentionTest, RestoreReadsAgainAHolderThatHasCopiedAnUnreadReplica) {
+  const std::vector<size_t> holders = ListHolders(0);
+  fleet.has_controller = false;
+  CutFromHost({holders[0]});
+  WipeAndStart({0, holders[1], holders[2]});
+  fleet.Run(100ms);
+  CutFromHost({holders[0], holders[1]});
+  fleet.Run(4s);
+  ASSERT_EQ(CountReplicaEntries(holders[1]), 1);
+  fleet.DelistHost(holders[0]);
+  fleet.Run(1s);
+  EXPECT_TRUE(GetStatus(0).is_restoring);
+  CutFromHost({holders[0]});
+  fleet.Run(1s);
+  EXPECT_FALSE(GetStatus(0).is_restoring);
+  ExpectOpener(client);
 }
 
 TEST_P(ReplicaRetentionTest, HoldersThatChangeWhileTheTenantLoadsGetItsEntries) {

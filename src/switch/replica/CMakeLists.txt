@@ -1,1 +1,1 @@
-epochwall_component(replica DEPENDS epochwall_conntrack epochwall_policy)
+epochwall_component(replica DEPENDS epochwall_conntrack epochwall_lease epochwall_policy)

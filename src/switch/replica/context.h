@@ -4,6 +4,8 @@
 #include <random>
 
 #include "common/clock.h"
+#include "protocol/lease/lease_set.h"
+#include "protocol/lease/timings.h"
 #include "protocol/policy/store.h"
 #include "switch/conntrack/record.h"
 #include "switch/replica/messages.h"
@@ -20,6 +22,17 @@ using conntrack::Table;
 // Bounds the time that one request or answer takes, and the burst that the receiver's socket must hold.
 inline constexpr size_t kMaxMessagesPerRound = 24;
 
+// A holder copies a bound port's entries from other holders only after this long without a message from its host.
+inline constexpr Duration kRefillDelay = 2s;
+// So for this long after a request, on any clock, the holder that answered it has copied nothing.
+inline constexpr Duration kAnswerLifetime = kRefillDelay - 3 * kRefillDelay / lease::kDriftDivisor;
+static_assert(kRefillDelay >= lease::kDelistingDelay, "a leased holder must know each delisting before that request");
+
+// The binding since which the port has had its host without interruption.
+inline Epoch GetFirstBinding(const policy::Placement& placement) {
+  return placement.first_binding != 0 ? placement.first_binding : placement.binding;
+}
+
 // What all shards have in common.
 struct Resources {
   const policy::Store& store;
@@ -28,11 +41,12 @@ struct Resources {
 };
 
 struct Context : Resources {
-  Context(Resources resources, uint64_t seed, Outbox::SendFunction send)
-      : Resources(resources), outbox(std::move(send)), random(seed) {}
+  Context(Resources resources, lease::LeaseSet& leases, uint64_t seed, Outbox::SendFunction send)
+      : Resources(resources), leases(leases), outbox(std::move(send)), random(seed) {}
 
   Epoch GetAppliedEpoch() const { return store.applied_epoch(); }
   bool IsCommitted(Epoch epoch) const { return epoch <= pages.progress().committed_epoch; }
+  bool CanAdmit(Instant time) const { return leases.CanAdmit(time, GetAppliedEpoch()); }
   // Zero if the host is unknown.
   Endpoint FindTunnel(HostNumber number) const {
     const policy::Host* found = store.FindHost(number);
@@ -40,6 +54,7 @@ struct Context : Resources {
   }
   uint64_t GenerateNonzero() { return random() | 1; }
 
+  lease::LeaseSet& leases;
   Outbox outbox;
   HostNumber host{};             // 0 until the policy names this host.
   Instant now = Instant::min();  // Of the call in progress.

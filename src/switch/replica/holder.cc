@@ -9,9 +9,14 @@ constexpr Duration kMaxFillRequestInterval = 250ms;
 constexpr Duration kFullStorageSilence = 2s;
 // A run visits every refill.
 constexpr Duration kMinRefillRunInterval = 10ms;
-// Several fill requests. A port whose host is down must not keep this switch unhealthy.
+// Several attempts. A replica that no other switch can fill must not keep this switch unhealthy.
 constexpr Duration kFillProgressTimeout = 1s;
+// If the port's host makes no progress, a refill starts within this time.
+constexpr Duration kHostProgressTimeout = kRefillDelay + kFillProgressTimeout;
 constexpr size_t kMaxPagesPerMessage = 16;
+
+// `body` follows the nonce.
+OpenerRole ReadOpenerRole(packet::Reader body) { return static_cast<OpenerRole>(ReadFields<4>(body).back()); }
 
 }  // namespace
 
@@ -32,20 +37,43 @@ void Holder::PutReplica(Partition& partition, const policy::Placement& placement
   Replica& replica = replicas_[header.port];
   if (replica.binding != placement.binding || replica.listing != header.listing) {
     replica = {&partition, placement.host, placement.binding, header.listing};
-    RecordFillProgress(replica);
+    RecordFillProgress(replica, placement.host != HostNumber{} ? kHostProgressTimeout : kFillProgressTimeout);
     refills_.erase(header.port);
     unfilled_ports_.erase(header.port);
-    if (!header.is_complete && placement.host != HostNumber{}) {
+    // A host that has read this replica while it was empty must learn of the copy.
+    const bool is_copy = header.is_copyable && header.source_writer == 0;
+    if ((!header.is_complete || is_copy) && placement.host != HostNumber{}) {
       unfilled_ports_.insert(header.port);
       next_fill_request_ = context_.now;
       fill_request_interval_ = kMinFillRequestInterval;
     }
   }
-  if (header.is_complete || placement.host != HostNumber{} || !context_.IsCommitted(placement.epoch) ||
+  if (placement.host == HostNumber{}) UpdateRefill(replica, placement);
+}
+
+void Holder::UpdateRefill(Replica& replica, const policy::Placement& placement) {
+  if (replica.partition->header->is_complete || placement.binding != replica.binding ||
+      !context_.IsCommitted(placement.epoch) ||
       std::ranges::count(placement.holders, context_.host, &policy::Listing::host) == 0)
     return;
-  refills_.try_emplace(header.port, context_, refill_window_, partition).first->second.SetPlacement(placement);
+  const auto [refill, is_new] =
+      refills_.try_emplace(replica.partition->header->port, context_, refill_window_, *replica.partition);
+  if (is_new) RecordFillProgress(replica, kFillProgressTimeout);
+  replica.nonce = replica.token = 0;
+  refill->second.SetPlacement(placement);
   next_refill_run_ = context_.now;
+}
+
+void Holder::RequestFill(PortId port) {
+  Replica& replica = replicas_.at(port);
+  if (!replica.silence_start) {
+    replica.silence_start = context_.now;
+    if (replica.token != 0) return;  // The host is filling it.
+  }
+  SendFillRequest(port);
+  if (context_.now < *replica.silence_start + kRefillDelay || !context_.CanAdmit(context_.now)) return;
+  if (const std::optional<policy::Placement> placement = context_.store.FindPlacement(port))
+    UpdateRefill(replica, *placement);
 }
 
 void Holder::EraseReplica(PortId port) {
@@ -68,8 +96,8 @@ bool Holder::IsEmptiedByWipe(const Replica& replica) const {
   return !replica.partition->header->is_complete && replica.listing <= context_.pages.progress().start_epoch;
 }
 
-void Holder::RecordFillProgress(const Replica& replica) {
-  if (IsEmptiedByWipe(replica)) fill_progress_deadline_ = context_.now + kFillProgressTimeout;
+void Holder::RecordFillProgress(const Replica& replica, Duration timeout) {
+  if (IsEmptiedByWipe(replica)) fill_progress_deadline_ = std::max(fill_progress_deadline_, context_.now + timeout);
 }
 
 bool Holder::RunRefill(PortId port, ReplicaRefill& refill) {
@@ -81,7 +109,7 @@ bool Holder::HandleAnswer(Endpoint peer, MessageType type, PortId port, packet::
   const auto found = refills_.find(port);
   if (found == refills_.end()) return true;
   if (!found->second.HandleMessage(peer, type, body)) return false;
-  RecordFillProgress(replicas_.at(port));
+  RecordFillProgress(replicas_.at(port), kFillProgressTimeout);
   if (RunRefill(port, found->second)) refills_.erase(found);
   return true;
 }
@@ -118,7 +146,7 @@ void Holder::Tick() {
   if (unfilled_ports_.empty() || context_.now < next_fill_request_) return;
   next_fill_request_ = context_.now + fill_request_interval_;
   fill_request_interval_ = std::min(2 * fill_request_interval_, kMaxFillRequestInterval);
-  for (const PortId port : unfilled_ports_) SendFillRequest(port);
+  for (const PortId port : unfilled_ports_) RequestFill(port);
 }
 
 bool Holder::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
@@ -134,8 +162,9 @@ bool Holder::HandleMessage(Endpoint peer, MessageType type, packet::Reader body)
     }
   }
   // A replica has no token until it is attached.
-  if (replica.host == HostNumber{} ? type == MessageType::kPush : peer != context_.FindTunnel(replica.host))
-    return true;
+  if (replica.host == HostNumber{} || peer != context_.FindTunnel(replica.host))
+    return HandleCopyRequest(peer, type, replica, token, body);
+  replica.silence_start.reset();
   if (type == MessageType::kOpen) return HandleOpen(peer, port, replica, token, body);
   const bool have_entries_moved = replica.layout_version != replica.partition->layout_version;
   if (token == 0 || token != replica.token || (type == MessageType::kRead && have_entries_moved)) {
@@ -143,25 +172,56 @@ bool Holder::HandleMessage(Endpoint peer, MessageType type, packet::Reader body)
     return true;
   }
   if (type == MessageType::kPush) return HandlePush(peer, port, replica, body);
-  return type == MessageType::kRead ? HandleRead(peer, port, replica, body) : HandleLookup(peer, port, replica, body);
+  if (type == MessageType::kRead) return HandleRead(peer, *replica.partition, token, body);
+  return HandleLookup(peer, port, replica, body);
+}
+
+bool Holder::HandleCopyRequest(Endpoint peer, MessageType type, Replica& replica, uint64_t token, packet::Reader body) {
+  const Partition& partition = *replica.partition;
+  const conntrack::PartitionHeader& header = *partition.header;
+  const bool is_bound = replica.host != HostNumber{};
+  if (is_bound && !header.is_copyable) return true;
+  if (std::exchange(replica.copy_layout_version, partition.layout_version) != partition.layout_version)
+    replica.copy_token = 0;
+  if (type == MessageType::kOpen) {
+    if (is_bound && ReadOpenerRole(body) != OpenerRole::kHolder) return true;
+    const auto [binding, listing, writer] = ReadFields<3>(body);
+    if (!body.is_valid() || token == 0) return false;
+    if (binding != replica.binding || listing != replica.listing) return true;
+    if (replica.copy_token == 0) replica.copy_token = context_.GenerateNonzero();
+    context_.outbox.Add(peer, MessageWriter(MessageType::kOpened, {ToNumber(header.port), token, replica.copy_token, 0,
+                                                                   header.is_complete, partition.usage.entry_count}));
+    return true;
+  }
+  if (type != MessageType::kRead) return true;
+  if (token == 0 || token != replica.copy_token) {
+    context_.outbox.Add(peer, MessageWriter(MessageType::kReject, {ToNumber(header.port), token}));
+    return true;
+  }
+  // A host that resumes from a pause must not count a late answer together with the reader's earlier one.
+  replica.nonce = replica.token = 0;
+  return HandleRead(peer, partition, token, body);
 }
 
 bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t nonce, packet::Reader body) {
+  const OpenerRole role = ReadOpenerRole(body);
   const auto [binding, listing, writer] = ReadFields<3>(body);
   if (!body.is_valid() || nonce == 0) return false;
+  if (role == OpenerRole::kHolder) return true;
   if (binding != replica.binding || listing != replica.listing || context_.now < silent_until_) return true;
   const Partition& partition = *replica.partition;
-  const bool is_bound = replica.host != HostNumber{};
-  if (is_bound ? std::exchange(replica.nonce, nonce) != nonce
-               : replica.token == 0 || replica.layout_version != partition.layout_version) {
+  refills_.erase(port);
+  if (std::exchange(replica.nonce, nonce) != nonce) {
+    replica.allows_copies = role == OpenerRole::kHost;
     replica.token = context_.GenerateNonzero();
     replica.writer = writer;
     replica.next_sequence = 0;
     replica.early_pushes.clear();
     replica.layout_version = partition.layout_version;
   }
-  const conntrack::PartitionHeader& header = *partition.header;
-  const uint64_t version = is_bound && header.source_writer == writer ? header.source_version : 0;
+  conntrack::PartitionHeader& header = *partition.header;
+  const uint64_t version = header.source_writer == writer ? header.source_version : 0;
+  header.is_copyable = replica.allows_copies && (header.is_copyable || version != 0);
   context_.outbox.Add(peer, MessageWriter(MessageType::kOpened, {ToNumber(port), nonce, replica.token, version,
                                                                  header.is_complete, partition.usage.entry_count}));
   return true;
@@ -198,10 +258,11 @@ bool Holder::ApplyPush(Replica& replica, const Push& push) {
     }
   }
   ++replica.next_sequence;
-  if (!push.records.empty()) RecordFillProgress(replica);
+  if (!push.records.empty()) RecordFillProgress(replica, kHostProgressTimeout);
+  if (push.filled_version == 0) return true;
   conntrack::PartitionHeader& header = *replica.partition->header;
   unfilled_ports_.erase(header.port);
-  if (push.filled_version == 0) return true;
+  header.is_copyable = replica.allows_copies;
   // An earlier writer never returns, so it does not matter that its version changes first.
   conntrack::OrderStores();
   header.source_version = push.filled_version;
@@ -218,12 +279,12 @@ bool Holder::WriteConnection(MessageWriter& message, Slot slot) const {
   return true;
 }
 
-bool Holder::HandleRead(Endpoint peer, PortId port, const Replica& replica, packet::Reader body) {
+bool Holder::HandleRead(Endpoint peer, const Partition& partition, uint64_t token, packet::Reader body) {
   auto [round, cursor] = ReadFields<2>(body);
   if (!body.is_valid()) return false;
   for (size_t count = 1; count <= kMaxMessagesPerRound && cursor < Table::kScanEnd; ++count) {
-    MessageWriter answer(MessageType::kReadAnswer, {ToNumber(port), replica.token, round, cursor, 0, 0});
-    cursor = context_.table.Scan(*replica.partition, cursor, kMaxPagesPerMessage,
+    MessageWriter answer(MessageType::kReadAnswer, {ToNumber(partition.header->port), token, round, cursor, 0, 0});
+    cursor = context_.table.Scan(partition, cursor, kMaxPagesPerMessage,
                                  [&](Slot slot) { return WriteConnection(answer, slot); });
     answer.SetField(4, cursor);
     answer.SetField(5, count == kMaxMessagesPerRound || cursor == Table::kScanEnd);

@@ -2,7 +2,7 @@
 //
 // A holder fences writers. It serves only the last binding that it applied, each stream's token invalidates
 // the earlier ones, and pushes apply in order. So once a port's host has read a replica, nothing else changes it.
-// An unbound port has no writer, and its other holders read with one shared token.
+// The port's other holders read with a separate, shared token, to refill their own replicas.
 #pragma once
 
 #include <map>
@@ -43,29 +43,38 @@ class Holder {
     uint64_t writer = 0;
     uint64_t next_sequence = 0;
     uint64_t layout_version = 0;
+    bool allows_copies = false;                      // Its opener is an OpenerRole::kHost.
     std::map<uint64_t, packet::Bytes> early_pushes;  // Bodies that have overtaken an earlier one, by sequence number.
+    // Of the other holders' streams.
+    uint64_t copy_token = 0;
+    uint64_t copy_layout_version = 0;
+    // Set by the first fill request round after the host's last message, whose own time may precede a pause.
+    std::optional<Instant> silence_start;
   };
 
   struct Push;
 
   bool CanServe(PortId port, Epoch binding) const;
   bool IsEmptiedByWipe(const Replica& replica) const;
-  void RecordFillProgress(const Replica& replica);
+  void RecordFillProgress(const Replica& replica, Duration timeout);
+  void UpdateRefill(Replica& replica, const policy::Placement& placement);
+  void RequestFill(PortId port);
   // Returns true if the replica is complete.
   bool RunRefill(PortId port, ReplicaRefill& refill);
   void SendFillRequest(PortId port);
   bool HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t nonce, packet::Reader body);
+  bool HandleCopyRequest(Endpoint peer, MessageType type, Replica& replica, uint64_t token, packet::Reader body);
   bool HandlePush(Endpoint peer, PortId port, Replica& replica, packet::Reader body);
   // Returns false if the storage is full.
   bool ApplyPush(Replica& replica, const Push& push);
-  bool HandleRead(Endpoint peer, PortId port, const Replica& replica, packet::Reader body);
+  bool HandleRead(Endpoint peer, const Partition& partition, uint64_t token, packet::Reader body);
   bool HandleLookup(Endpoint peer, PortId port, const Replica& replica, packet::Reader body);
   // Skips notes and tombstones. Returns false if `message` has no room.
   bool WriteConnection(MessageWriter& message, Slot slot) const;
 
   Context& context_;
   absl::flat_hash_map<PortId, Replica> replicas_;
-  std::set<PortId> unfilled_ports_;  // Incomplete replicas that their ports' hosts have not begun to fill.
+  std::set<PortId> unfilled_ports_;  // Replicas that their ports' hosts have yet to fill.
   Stream::Window refill_window_;
   std::map<PortId, ReplicaRefill> refills_;
   Instant next_refill_run_ = Instant::max();

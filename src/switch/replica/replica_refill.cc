@@ -5,10 +5,11 @@
 namespace epochwall::replica {
 
 void ReplicaRefill::SetPlacement(const policy::Placement& placement) {
+  is_bound_ = placement.host != HostNumber{};
   std::erase_if(streams_,
                 [&](const auto& item) { return std::ranges::count(placement.holders, item.second.listing) == 0; });
   for (const policy::Listing& listing : placement.holders) {
-    if (listing.host == context_.host) continue;
+    if (listing.host == context_.host || listing.host == placement.host) continue;
     streams_.try_emplace(listing.host, context_, window_, partition_, lookups_, placement.binding, listing,
                          /*needs_read=*/true);
   }
@@ -30,7 +31,13 @@ Instant ReplicaRefill::Run() {
   }
   // As in a restore, two complete replicas make up for the silent holders.
   const auto streams = streams_ | std::views::values;
-  const bool can_abandon = std::ranges::count_if(streams, &Stream::HasReadCompleteReplica) >= 2;
+  const auto complete_count = std::ranges::count_if(streams, &Stream::HasReadCompleteReplica);
+  const bool can_abandon = complete_count >= 2;
+  if (is_bound_) {
+    // Only a copyable replica answers.
+    if (std::ranges::any_of(streams, &Stream::IsRead)) partition_.header->is_copyable = true;
+    if (complete_count == 0) return deadline;  // The host may have entries that no holder has.
+  }
   if (std::ranges::all_of(
           streams, [&](const Stream& stream) { return stream.IsRead() || (can_abandon && stream.IsSilent()); })) {
     conntrack::OrderStores();

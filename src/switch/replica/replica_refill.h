@@ -1,8 +1,12 @@
-// Fills an incomplete replica of an unbound port from the port's other holders, since it has no host that would.
+// Fills an incomplete replica from the port's other holders, if the port has no host or its host is silent.
 //
-// This is safe only because nobody writes: both holders have applied the committed unbinding, so they refuse the
-// previous host, and the next host reads every listed replica. A bound port's host could delete an entry at one holder
-// while another copies it.
+// An unbound port has no writer: both holders have applied the committed unbinding, so they refuse the previous host,
+// and the next host reads every listed replica.
+//
+// A silent host may be running, and may know that this holder lacks an entry which another still has. So it concludes
+// that no holder has an entry only while all of their answers are current (kAnswerLifetime). A refill starts later than
+// that, ends the host's streams to both holders, and stops at the host's next open. It also needs a lease, and so
+// knows each delisting that preceded this holder's last answer.
 #pragma once
 
 #include <map>
@@ -27,6 +31,7 @@ class ReplicaRefill {
   Context& context_;
   Stream::Window& window_;
   Partition& partition_;
+  bool is_bound_ = false;
   LookupQueue lookups_;  // Stays empty.
   std::map<HostNumber, Stream> streams_;
 };

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kFlushDelay = 100ms;
 // Longer than a stream's attempts take, so that repeated contact cannot keep dead holders listed.
 constexpr Duration kMinAttemptRestartInterval = 500ms;
+// Longer than a silent stream's retry interval, at which the restore renews it.
+constexpr Duration kRestoreAwaitDuration = 1s;
 
 }  // namespace
 
@@ -23,7 +25,8 @@ bool ReplicatedPort::AwaitRestore(const conntrack::Key& key) {
   if (lookups_.Add(key)) ScheduleRun(context_.now);
   const uint64_t number = *lookups_.FindNumber(key);
   return has_placement_ && imported_records_.empty() &&
-         CountStreams([&](const Stream& stream) { return !stream.HasAnsweredLookup(number); }) == 0;
+         CountStreams([&](const Stream& stream) { return !stream.HasAnsweredLookup(number); }) == 0 &&
+         (!had_earlier_table_ || AwaitCurrentAnswers());
 }
 
 bool ReplicatedPort::AwaitReplication(Slot slot) {
@@ -41,6 +44,8 @@ bool ReplicatedPort::AwaitReplication(Slot slot) {
 bool ReplicatedPort::AwaitDeletion(Slot slot) {
   if (IsDeletedEverywhere(context_.table.GetEntry(slot))) return true;
   ExpediteEntry(slot, true);
+  const uint64_t version = context_.table.GetEntry(slot).version;
+  if (CountStreams([&](const Stream& stream) { return !stream.HasVersion(version); }) == 0) AwaitCurrentAnswers();
   return false;
 }
 
@@ -53,12 +58,33 @@ bool ReplicatedPort::AwaitDeletions(uint64_t version) {
     MarkAwaited(stream);
   }
   if (!is_acknowledged) Flush();
-  return is_acknowledged;
+  return is_acknowledged && (version <= deleted_version_ || AwaitCurrentAnswers());
 }
 
 bool ReplicatedPort::IsDeletedEverywhere(const Entry& tombstone) const {
   return has_placement_ &&
-         CountStreams([&](const Stream& stream) { return !stream.HasVersion(tombstone.version); }) == 0;
+         CountStreams([&](const Stream& stream) { return !stream.HasVersion(tombstone.version); }) == 0 &&
+         (tombstone.version <= deleted_version_ || AreAnswersCurrent());
+}
+
+bool ReplicatedPort::IsAnswerCurrent(const Stream& stream) const {
+  return stream.answered_round_time() >= std::max(delisting_time_, context_.now - kAnswerLifetime);
+}
+
+bool ReplicatedPort::AreAnswersCurrent() const {
+  return CountStreams([&](const Stream& stream) { return !IsAnswerCurrent(stream); }) == 0;
+}
+
+// All holders are asked together, so that no answer expires while a later one is awaited.
+bool ReplicatedPort::AwaitCurrentAnswers(Duration duration) {
+  if (AreAnswersCurrent()) return true;
+  const bool is_requested = CountStreams(&Stream::AwaitsRequestedAnswer) > 0;
+  for (auto& [host, stream] : streams_) {
+    if (!is_requested) stream.RequestAnswer();
+    if (!IsAnswerCurrent(stream)) MarkAwaited(stream, duration);
+  }
+  if (!is_requested) ScheduleRun(context_.now);
+  return false;
 }
 
 void ReplicatedPort::AwaitAllHolders(Duration duration) {
@@ -98,10 +124,12 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
   // Until the whole is committed, its older listings can be used, but prove nothing about the others.
   const bool is_committed = context_.IsCommitted(placement.epoch);
   if (!context_.IsCommitted(placement.binding) || (has_placement_ && !is_committed)) return;
-  std::erase_if(streams_, [&](const auto& item) {
+  const size_t delisted_count = std::erase_if(streams_, [&](const auto& item) {
     const auto listing = std::ranges::find(placement.holders, item.first, &policy::Listing::host);
     return listing == placement.holders.end() || listing->since != item.second.listing.since;
   });
+  if (delisted_count > 0) delisting_time_ = context_.now;
+  had_earlier_table_ = GetFirstBinding(placement) <= context_.pages.progress().start_epoch;
   const auto own_listing = std::ranges::find(placement.holders, context_.host, &policy::Listing::host);
   own_listing_ = own_listing != placement.holders.end() ? std::optional(*own_listing) : std::nullopt;
   for (const policy::Listing& listing : placement.holders) {
@@ -136,7 +164,7 @@ bool ReplicatedPort::HandleMessage(Endpoint peer, MessageType type, packet::Read
     if (type == MessageType::kOpened) HandleContact();
     if (!stream.HandleMessage(type, body)) return false;
     scheduler_.needs_plan |= get_state() != old_state;
-    if (stream.IsRead() != std::get<0>(old_state)) HandleReadProgress();
+    stream.IsRead() != std::get<0>(old_state) ? HandleReadProgress() : FinishRestoreIfRead();
     ScheduleRun(context_.now);
   }
   return true;
@@ -162,7 +190,14 @@ bool ReplicatedPort::CanAbandonHolder() const {
 void ReplicatedPort::HandleReadProgress() {
   if (IsRestored()) return;
   for (auto& [host, stream] : streams_) stream.RestartScan();
-  if (!has_placement_ || CountStreams(&Stream::IsRead) < streams_.size()) return;
+  FinishRestoreIfRead();
+}
+
+void ReplicatedPort::FinishRestoreIfRead() {
+  if (IsRestored() || !has_placement_ || CountStreams(&Stream::IsRead) < streams_.size()) return;
+  if (had_earlier_table_ && !AwaitCurrentAnswers(kRestoreAwaitDuration)) return;
+  for (auto& [host, stream] : streams_) stream.RestartScan();
+  scheduler_.needs_plan = true;
   if (CountCompleteReplicas() == 0) {
     for (const Record& record : imported_records_) {
       MergeRecord(context_.table, partition_, record, context_.pages.progress().clock);
@@ -178,6 +213,7 @@ void ReplicatedPort::HandleReadProgress() {
 
 void ReplicatedPort::Run() {
   scheduler_.due_ports.erase({std::exchange(due_time_, Instant::max()), id_});
+  if (!IsRestored() && CountStreams(&Stream::IsSilent) > 0 && !AreAnswersCurrent()) FinishRestoreIfRead();
   const bool flushes = flush_time_ <= context_.now;
   if (flushes) flush_time_ = Instant::max();
   conntrack::PartitionHeader& header = *partition_.header;
@@ -199,6 +235,7 @@ void ReplicatedPort::Run() {
   std::ranges::sort(filled_versions, std::greater<>());
   if (has_placement_)
     header.replicated_version = std::max(header.replicated_version, filled_versions[GetRequiredAckCount()]);
+  if (has_placement_ && AreAnswersCurrent()) deleted_version_ = std::max(deleted_version_, filled_versions.back());
   ScheduleRun(deadline);
 }
 

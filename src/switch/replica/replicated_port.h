@@ -73,9 +73,14 @@ class ReplicatedPort {
   }
   size_t CountCompleteReplicas() const;
   size_t GetRequiredAckCount() const { return std::min<size_t>(streams_.size(), 2); }
+  // No holder has copied entries since its last answer, or can copy those of a delisted holder.
+  bool AreAnswersCurrent() const;
+  bool IsAnswerCurrent(const Stream& stream) const;
+  bool AwaitCurrentAnswers(Duration duration = 4 * kAwaitInterval);
   void MarkAwaited(Stream& stream, Duration duration = 4 * kAwaitInterval);
   void ExpediteEntry(Slot slot, bool awaits_every_holder);
   void HandleReadProgress();
+  void FinishRestoreIfRead();
   void ScheduleRun(Instant time);
 
   Context& context_;
@@ -87,6 +92,9 @@ class ReplicatedPort {
   std::map<HostNumber, Stream> streams_;  // One for each holder but this switch.
   bool has_placement_ = false;
   std::optional<policy::Listing> own_listing_;
+  bool had_earlier_table_ = false;  // A table that this host has lost may have made the replicas copyable.
+  Instant delisting_time_ = Instant::min() + 1ns;  // When a stream was last removed. Later than any missing answer.
+  uint64_t deleted_version_ = 0;                   // No holder has or can copy a connection that was deleted by then.
   bool awaits_window_ = false;
   Instant due_time_ = Instant::max();
   Instant flush_time_ = Instant::max();

@@ -153,6 +153,9 @@ void Replicator::ImportAsReplica(Partition& partition, Epoch listing, Epoch bind
 }
 
 void Replicator::PutReplica(Partition& partition, const policy::Placement& placement) {
+  const std::optional<policy::Placement> saved = saved_placements_.FindPlacement(partition.header->port);
+  if (!saved || saved->binding < GetFirstBinding(placement)) partition.header->is_copyable = false;
+  conntrack::OrderStores();
   saved_placements_.PutPlacement(partition.header->port, {.host = placement.host, .binding = placement.binding});
   GetShard(partition.header->port).holder.PutReplica(partition, placement);
 }

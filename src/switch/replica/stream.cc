@@ -62,7 +62,7 @@ bool Stream::Run(bool may_scan) {
     StartOpen();
     return true;
   }
-  needs_probe_ |= deadline_ <= context_.now;
+  needs_probe_ |= deadline_ <= context_.now || AwaitsRequestedAnswer();
   // Aligned, so that the probes of all ports share datagrams.
   deadline_ = context_.now + kProbeInterval - context_.now.time_since_epoch() % kProbeInterval;
 
@@ -84,8 +84,9 @@ bool Stream::Run(bool may_scan) {
 
 void Stream::StartOpen() {
   nonce_ = context_.GenerateNonzero();
-  AddRequest(
-      MessageWriter(MessageType::kOpen, {GetPortNumber(), nonce_, binding_, listing.since, partition_.header->writer}));
+  const OpenerRole role = partition_.IsTable() ? OpenerRole::kHost : OpenerRole::kHolder;
+  AddRequest(MessageWriter(MessageType::kOpen, {GetPortNumber(), nonce_, binding_, listing.since,
+                                                partition_.header->writer, static_cast<uint64_t>(role)}));
   BeginRound(Round::kOpen, false);
 }
 
@@ -155,6 +156,7 @@ void Stream::AddRequest(const MessageWriter& message) {
 
 void Stream::BeginRound(Round round, bool uses_window) {
   round_ = round;
+  round_time_ = context_.now;
   is_round_answered_ = false;
   uses_window_ = uses_window;
   if (uses_window) ++window_.round_count;
@@ -194,6 +196,12 @@ void Stream::EndRound() {
   requests_.clear();
   ReleaseWindow();
   deadline_ = Instant::max();
+}
+
+// Not for an open: `context_.now` may precede a pause, during which the holder lost a replica that another had copied.
+void Stream::EndAnsweredRound() {
+  answered_round_time_ = round_time_;
+  EndRound();
 }
 
 void Stream::Close() {
@@ -236,12 +244,14 @@ bool Stream::HandleOpened(packet::Reader body) {
   open_version_ = acknowledged_version_ = sent_version_ = partition_.header->version;
   is_filled_ = version == open_version_;
   scan_cursor_ = is_filled_ ? Table::kScanEnd : 0;
-  if (IsRead()) return true;
-  // The holder's entries may have moved since an earlier token.
+  if (partition_.IsTable() ? partition_.header->is_restored != 0 : IsRead()) return true;
+  // Since an earlier token the holder may have moved its entries, or copied those of a holder that is unread.
   read_cursor_ = entry_count == 0 ? Table::kScanEnd : 0;
+  answered_lookup_end_ = 0;
   merged_ranges_.clear();
   replica_entry_count_ = entry_count;
   was_complete_ = is_complete != 0;
+  has_read_complete_replica_ |= was_complete_ && IsRead();
   return true;
 }
 
@@ -254,7 +264,7 @@ bool Stream::HandlePushAck(packet::Reader body) {
     SendRequests();
     return true;
   }
-  EndRound();
+  EndAnsweredRound();
   ++progress_count_;
   acknowledged_version_ = sent_version_;
   is_filled_ = scan_cursor_ == Table::kScanEnd && partition_.header->is_restored;
@@ -286,7 +296,8 @@ bool Stream::HandleReadAnswer(packet::Reader body) {
     SendRequests();
     return true;
   }
-  EndRound();
+  EndAnsweredRound();
+  has_read_complete_replica_ |= was_complete_ && IsRead();
   // Otherwise lookups bring the entries for which packets wait.
   if (IsRead() || !can_look_up_) ++progress_count_;
   return true;
@@ -305,7 +316,7 @@ bool Stream::HandleLookupAnswer(packet::Reader body) {
     return true;
   if (can_look_up_) answered_lookup_end_ += requests_.size();
   ++progress_count_;
-  EndRound();
+  EndAnsweredRound();
   return true;
 }
 

@@ -1,4 +1,4 @@
-// The exchange between a port's host and one of its holders. A holder of an unbound port uses it too, but only reads.
+// The exchange between a port's host and one of its holders. A ReplicaRefill uses it too, but only reads.
 //
 // One round is outstanding at a time, and is repeated until it is answered. Only answers to the current round count, so
 // what the holder returns is never older than a push that it has acknowledged. A round's messages may arrive in any
@@ -10,7 +10,8 @@
 //   push     sends the changes since the open from the partition's log, and fills in older ones by a scan
 //
 // A push carries an entry's current state, so the log and the scan may interleave. The holder never has an entry that
-// the table lacks without a tombstone: its replica started empty or was read into the table.
+// the table lacks without a tombstone: its replica started empty, was read into the table, or is a copy of such
+// replicas.
 #pragma once
 
 #include <array>
@@ -50,6 +51,12 @@ class Stream {
   // Makes Run push every change so far.
   void RequestFlush() { flush_version_ = partition_.header->version; }
 
+  // Makes Run get an answer to a round that starts now or later.
+  void RequestAnswer() { min_answered_round_time_ = context_.now; }
+  bool AwaitsRequestedAnswer() const { return answered_round_time_ < min_answered_round_time_; }
+  // When the last answered round began. The holder's token was valid after that.
+  Instant answered_round_time() const { return answered_round_time_; }
+
   // Whether the holder has acknowledged the change with this version.
   bool HasVersion(uint64_t version) const {
     return version <= filled_version_ || (version > open_version_ && version <= acknowledged_version_);
@@ -60,7 +67,7 @@ class Stream {
   uint64_t GetSentVersion() const { return token_ != 0 ? sent_version_ : UINT64_MAX; }
   bool HasAnsweredLookup(uint64_t number) const { return IsRead() || number < answered_lookup_end_; }
   bool IsRead() const { return read_cursor_ == Table::kScanEnd; }
-  bool HasReadCompleteReplica() const { return needs_read_ && IsRead() && was_complete_; }
+  bool HasReadCompleteReplica() const { return needs_read_ && has_read_complete_replica_; }
   bool IsFilled() const { return is_filled_ && !IsSilent(); }
   // The table changes faster than this holder acknowledges.
   bool IsLagging() const;
@@ -95,6 +102,7 @@ class Stream {
   void RecordAnswer();
   void ReleaseWindow();
   void EndRound();
+  void EndAnsweredRound();
   void Close();
 
   bool HandleOpened(packet::Reader body);
@@ -123,6 +131,9 @@ class Stream {
   int attempt_count_ = 0;         // Since the holder last answered.
   int recent_attempt_count_ = 0;  // Of those, since RestartAttempts.
   Instant first_attempt_time_;
+  Instant round_time_;
+  Instant answered_round_time_ = Instant::min();
+  Instant min_answered_round_time_ = Instant::min();
   bool is_round_answered_ = false;
   // Of the last rounds. A loss or an outage lengthens single ones, so their minimum estimates the round trip.
   std::array<Duration, 3> answer_delays_{};
@@ -131,7 +142,8 @@ class Stream {
   std::map<uint64_t, uint64_t> merged_ranges_;  // Start and end cursors of the answers beyond `read_cursor_`.
   uint64_t round_end_cursor_ = 0;               // 0 until the last answer of the read round has arrived.
   uint64_t replica_entry_count_ = 0;
-  bool was_complete_ = false;
+  bool was_complete_ = false;  // At the last open.
+  bool has_read_complete_replica_ = false;
   uint64_t answered_lookup_end_ = 0;
   bool can_look_up_ = true;  // False once a key's entries did not fit one answer.
 

@@ -23,14 +23,17 @@ struct PartitionHeader {
   uint8_t is_complete = 0;     // It once had all of the port's entries.
   uint8_t is_restored = 0;     // A table: every holder has been read or delisted since the binding.
   uint8_t is_announced = 0;    // A table: every peer has applied the binding.
-  uint8_t is_copyable = 0;     // A replica: the port's host has restored its table, and allows a ReplicaRefill.
+  uint8_t is_copyable = 0;     // A replica: the port's host has restored its table, and `known_listing` is set.
   uint32_t binding_clock = 0;  // A table: the clock when it became one, or regained its port's policy.
   PortId port{};
   Epoch binding = 0;  // Nonzero for a table.
   Epoch listing = 0;  // The starting epoch of this switch's last listing as a holder.
   uint64_t version = kInitialVersion;
-  uint64_t writer = 0;              // A table: names its sequence of versions. Random, and new for each binding.
-  uint64_t replicated_version = 0;  // A table: entries up to this version count as Entry::kReplicated.
+  uint64_t writer = 0;  // A table: names its sequence of versions. Random, and new for each binding.
+  union {
+    uint64_t replicated_version = 0;  // A table: entries up to this version count as Entry::kReplicated.
+    Epoch known_listing;              // A replica: the port's host awaits every holder that was listed by this epoch.
+  };
   // A replica: it has every change of this writer up to this version.
   uint64_t source_writer = 0;
   uint64_t source_version = 0;

@@ -135,6 +135,19 @@ TEST_P(ReplicaRetentionTest, HolderWithoutALeaseCopiesNothing) {
   EXPECT_EQ(CountReplicaEntries(holder), 1);
 }
 
+TEST_P(ReplicaRetentionTest, HolderThatTheHostDoesNotKnowCopiesNothing) {
+  const std::vector<size_t> holders = ListHolders(0);
+  const size_t spare = 1 + 2 + 3 + 4 - holders[0] - holders[1] - holders[2];
+  fleet.max_committed_epoch = fleet.Commit(0, {PutHost(holders[0], /*is_draining=*/true)});
+  fleet.Run(500ms);
+  ASSERT_EQ(std::ranges::count(ListHolders(0), spare), 1);
+  fleet.SetRelay(0, false);
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kPong; });
+  fleet.max_committed_epoch = lease::kInfiniteEpoch;
+  fleet.Run(4s);
+  EXPECT_EQ(CountReplicaEntries(spare), 0);
+}
+
 TEST_P(ReplicaRetentionTest, ReversalWaitsForAHolderThatHasCopiedTheDeletedEntry) {
   const std::vector<size_t> holders = ListHolders(0);
   fleet.has_controller = false;

@@ -15,19 +15,23 @@ constexpr Duration kFillProgressTimeout = 1s;
 constexpr Duration kHostProgressTimeout = kRefillDelay + kFillProgressTimeout;
 constexpr size_t kMaxPagesPerMessage = 16;
 
-// `body` follows the nonce.
-OpenerRole ReadOpenerRole(packet::Reader body) { return static_cast<OpenerRole>(ReadFields<4>(body).back()); }
+// For the part of an open after the nonce. 0 if the port's host sent it, and nullopt if that runs version 0.2.0.
+std::optional<Epoch> ReadReaderListing(packet::Reader body) {
+  const Epoch listing = ReadFields<4>(body).back();
+  return body.is_valid() ? std::optional(listing) : std::nullopt;
+}
 
 }  // namespace
 
 struct Holder::Push {
   static Push Read(const Table& table, const Partition& partition, packet::Reader& body) {
-    const auto [sequence, is_last, filled_version] = ReadFields<3>(body);
-    return {sequence, is_last != 0, filled_version, ReadRecords(table, partition, body)};
+    const auto [sequence, known_listing, filled_version] = ReadFields<3>(body);
+    return {sequence, known_listing != 0, known_listing, filled_version, ReadRecords(table, partition, body)};
   }
 
   uint64_t sequence = 0;
   bool is_last = false;
+  Epoch known_listing = 0;  // In a round's last push. Version 0.2.0 sends kInitialBinding.
   uint64_t filled_version = 0;
   conntrack::RecordList records;
 };
@@ -184,13 +188,15 @@ bool Holder::HandleCopyRequest(Endpoint peer, MessageType type, Replica& replica
   if (std::exchange(replica.copy_layout_version, partition.layout_version) != partition.layout_version)
     replica.copy_token = 0;
   if (type == MessageType::kOpen) {
-    if (is_bound && ReadOpenerRole(body) != OpenerRole::kHolder) return true;
+    const Epoch reader_listing = ReadReaderListing(body).value_or(0);
+    if (is_bound && (reader_listing == 0 || reader_listing > header.known_listing)) return true;
     const auto [binding, listing, writer] = ReadFields<3>(body);
     if (!body.is_valid() || token == 0) return false;
     if (binding != replica.binding || listing != replica.listing) return true;
     if (replica.copy_token == 0) replica.copy_token = context_.GenerateNonzero();
-    context_.outbox.Add(peer, MessageWriter(MessageType::kOpened, {ToNumber(header.port), token, replica.copy_token, 0,
-                                                                   header.is_complete, partition.usage.entry_count}));
+    context_.outbox.Add(peer, MessageWriter(MessageType::kOpened,
+                                            {ToNumber(header.port), token, replica.copy_token, 0, header.is_complete,
+                                             partition.usage.entry_count, header.known_listing}));
     return true;
   }
   if (type != MessageType::kRead) return true;
@@ -204,15 +210,14 @@ bool Holder::HandleCopyRequest(Endpoint peer, MessageType type, Replica& replica
 }
 
 bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t nonce, packet::Reader body) {
-  const OpenerRole role = ReadOpenerRole(body);
+  const std::optional<Epoch> reader_listing = ReadReaderListing(body);
   const auto [binding, listing, writer] = ReadFields<3>(body);
   if (!body.is_valid() || nonce == 0) return false;
-  if (role == OpenerRole::kHolder) return true;
+  if (reader_listing.value_or(0) != 0) return true;
   if (binding != replica.binding || listing != replica.listing || context_.now < silent_until_) return true;
   const Partition& partition = *replica.partition;
   refills_.erase(port);
   if (std::exchange(replica.nonce, nonce) != nonce) {
-    replica.allows_copies = role == OpenerRole::kHost;
     replica.token = context_.GenerateNonzero();
     replica.writer = writer;
     replica.next_sequence = 0;
@@ -221,7 +226,7 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
   }
   conntrack::PartitionHeader& header = *partition.header;
   const uint64_t version = header.source_writer == writer ? header.source_version : 0;
-  header.is_copyable = replica.allows_copies && (header.is_copyable || version != 0);
+  if (!reader_listing) header.is_copyable = false;
   context_.outbox.Add(peer, MessageWriter(MessageType::kOpened, {ToNumber(port), nonce, replica.token, version,
                                                                  header.is_complete, partition.usage.entry_count}));
   return true;
@@ -262,7 +267,7 @@ bool Holder::ApplyPush(Replica& replica, const Push& push) {
   if (push.filled_version == 0) return true;
   conntrack::PartitionHeader& header = *replica.partition->header;
   unfilled_ports_.erase(header.port);
-  header.is_copyable = replica.allows_copies;
+  if (push.known_listing > policy::kInitialBinding) AllowCopies(header, push.known_listing);
   // An earlier writer never returns, so it does not matter that its version changes first.
   conntrack::OrderStores();
   header.source_version = push.filled_version;

@@ -43,7 +43,6 @@ class Holder {
     uint64_t writer = 0;
     uint64_t next_sequence = 0;
     uint64_t layout_version = 0;
-    bool allows_copies = false;                      // Its opener is an OpenerRole::kHost.
     std::map<uint64_t, packet::Bytes> early_pushes;  // Bodies that have overtaken an earlier one, by sequence number.
     // Of the other holders' streams.
     uint64_t copy_token = 0;

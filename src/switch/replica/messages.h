@@ -36,13 +36,6 @@ enum class MessageType : uint8_t {
   kFillRequest = 29,
 };
 
-// The last field of an open. Version 0.2.0 omits it.
-enum class OpenerRole : uint8_t {
-  kUnspecified = 0,
-  kHost = 1,    // The port's host. It observes kAnswerLifetime.
-  kHolder = 2,  // Another holder, which only reads.
-};
-
 // A base class, so that it exists before the Writer that points into it.
 struct MessageBuffer {
   MessageBuffer() {}  // NOLINT(modernize-use-equals-default): the default would zero `bytes`.

@@ -4,6 +4,12 @@
 
 namespace epochwall::replica {
 
+void AllowCopies(conntrack::PartitionHeader& header, Epoch known_listing) {
+  header.known_listing = header.is_copyable ? std::max(header.known_listing, known_listing) : known_listing;
+  conntrack::OrderStores();
+  header.is_copyable = true;
+}
+
 void ReplicaRefill::SetPlacement(const policy::Placement& placement) {
   is_bound_ = placement.host != HostNumber{};
   std::erase_if(streams_,
@@ -34,8 +40,9 @@ Instant ReplicaRefill::Run() {
   const auto complete_count = std::ranges::count_if(streams, &Stream::HasReadCompleteReplica);
   const bool can_abandon = complete_count >= 2;
   if (is_bound_) {
-    // Only a copyable replica answers.
-    if (std::ranges::any_of(streams, &Stream::IsRead)) partition_.header->is_copyable = true;
+    for (const Stream& stream : streams) {
+      if (stream.IsRead()) AllowCopies(*partition_.header, stream.source_known_listing());
+    }
     if (complete_count == 0) return deadline;  // The host may have entries that no holder has.
   }
   if (std::ranges::all_of(

@@ -6,7 +6,8 @@
 // A silent host may be running, and may know that this holder lacks an entry which another still has. So it concludes
 // that no holder has an entry only while all of their answers are current (kAnswerLifetime). A refill starts later than
 // that, ends the host's streams to both holders, and stops at the host's next open. It also needs a lease, and so
-// knows each delisting that preceded this holder's last answer.
+// knows each delisting that preceded this holder's last answer. A source answers only if the host has told it that it
+// awaits this holder, which version 0.2.0 never does.
 #pragma once
 
 #include <map>
@@ -14,6 +15,9 @@
 #include "switch/replica/stream.h"
 
 namespace epochwall::replica {
+
+// Lets the holders that were listed by `known_listing` read the replica.
+void AllowCopies(conntrack::PartitionHeader& header, Epoch known_listing);
 
 class ReplicaRefill {
  public:

@@ -143,9 +143,21 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
     position->second.listing = listing;
   }
   has_placement_ = is_committed;
+  if (is_committed) AnnounceListings();
   scheduler_.needs_plan = true;
   HandleReadProgress();
   ScheduleRun(context_.now);
+}
+
+// A holder may copy only if this host awaits it. Otherwise it would miss deletions.
+void ReplicatedPort::AnnounceListings() {
+  Epoch newest_listing = policy::kInitialBinding;
+  for (const auto& [host, stream] : streams_) newest_listing = std::max(newest_listing, stream.listing.since);
+  for (auto& [host, stream] : streams_) {
+    if (newest_listing <= stream.known_listing) continue;
+    stream.known_listing = newest_listing;
+    stream.RequestAnswer();
+  }
 }
 
 void ReplicatedPort::HandleChange() {

@@ -79,6 +79,7 @@ class ReplicatedPort {
   bool AwaitCurrentAnswers(Duration duration = 4 * kAwaitInterval);
   void MarkAwaited(Stream& stream, Duration duration = 4 * kAwaitInterval);
   void ExpediteEntry(Slot slot, bool awaits_every_holder);
+  void AnnounceListings();
   void HandleReadProgress();
   void FinishRestoreIfRead();
   void ScheduleRun(Instant time);

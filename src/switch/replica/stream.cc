@@ -84,9 +84,9 @@ bool Stream::Run(bool may_scan) {
 
 void Stream::StartOpen() {
   nonce_ = context_.GenerateNonzero();
-  const OpenerRole role = partition_.IsTable() ? OpenerRole::kHost : OpenerRole::kHolder;
+  const Epoch reader_listing = partition_.IsTable() ? 0 : partition_.header->listing;
   AddRequest(MessageWriter(MessageType::kOpen, {GetPortNumber(), nonce_, binding_, listing.since,
-                                                partition_.header->writer, static_cast<uint64_t>(role)}));
+                                                partition_.header->writer, reader_listing}));
   BeginRound(Round::kOpen, false);
 }
 
@@ -123,7 +123,7 @@ void Stream::StartPush(bool scans) {
     const bool is_scanned = scan_cursor_ == Table::kScanEnd;
     const bool has_more = sent_version_ < partition_.header->version || (scans && !is_scanned);
     is_last = !has_more || requests_.size() + 1 == max_message_count;
-    request.SetField(3, is_last);
+    request.SetField(3, is_last ? known_listing : 0);
     request.SetField(4, is_scanned && partition_.header->is_restored ? sent_version_ : 0);
     AddRequest(request);
   }
@@ -238,6 +238,7 @@ bool Stream::HandleOpened(packet::Reader body) {
   EndRound();
   ++progress_count_;
   token_ = token;
+  source_known_listing_ = body.rest().empty() ? 0 : body.Read<uint64_t>();
   next_sequence_ = 0;
   needs_probe_ = false;
   filled_version_ = version;

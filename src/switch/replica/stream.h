@@ -84,8 +84,12 @@ class Stream {
   bool needs_read() const { return needs_read_; }
   uint64_t filled_version() const { return filled_version_; }
 
+  // Of a replica that a ReplicaRefill has opened: PartitionHeader::known_listing.
+  Epoch source_known_listing() const { return source_known_listing_; }
+
   policy::Listing listing;
-  Instant awaited_until = Instant::min();  // A packet waits for this holder.
+  Epoch known_listing = policy::kInitialBinding;  // The newest listing for which the port has a stream.
+  Instant awaited_until = Instant::min();         // A packet waits for this holder.
 
  private:
   enum class Round : uint8_t { kNone, kOpen, kLookup, kRead, kPush };
@@ -142,6 +146,7 @@ class Stream {
   std::map<uint64_t, uint64_t> merged_ranges_;  // Start and end cursors of the answers beyond `read_cursor_`.
   uint64_t round_end_cursor_ = 0;               // 0 until the last answer of the read round has arrived.
   uint64_t replica_entry_count_ = 0;
+  Epoch source_known_listing_ = 0;
   bool was_complete_ = false;  // At the last open.
   bool has_read_complete_replica_ = false;
   uint64_t answered_lookup_end_ = 0;

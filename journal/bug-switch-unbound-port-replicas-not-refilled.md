@@ -14,8 +14,8 @@ The copy cannot be stale. Both holders have applied the committed unbinding, so 
 therefore cannot reverse an entry that the source still has. The next host reads both.
 
 **Other options.** Copying also for a bound port whose host seems down is unsafe. The host may only be cut off: it deletes an entry at holder A, A is wiped
-and copies the entry from B, B then acknowledges the deletion, and the host reverses the tuple while A has the old orientation. Such a replica counts
-as missing until the host returns, or the port is migrated or unbound.
+and copies the entry from B, B then acknowledges the deletion, and the host reverses the tuple while A has the old orientation. It became safe
+[once the host's knowledge of such deletions expired](bug-replicas-not-refilled-while-host-is-down.md).
 
 **Cost.** Switches of 0.2.0 do not answer such reads, so the replica stays missing until they are upgraded.
 

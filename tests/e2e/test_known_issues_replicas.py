@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 
 from support.cluster import Cluster
-from support.connection import Connection
+from support.connection import Connection, open_replicated_connection
 from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.network import PrivateNetwork
 from support.packets import ACK, SYN, build_tcp, build_udp
@@ -23,17 +23,6 @@ def create_server_and_owners(tenant: Tenant) -> tuple[Vm, Vm, Vm]:
         for index in (1, 2))
     tenant.cluster.wait_until_switches_recovered()
     return server, preferred_owner, second_owner
-
-
-def open_replicated_connection(tenant: Tenant, server_host_index: int) -> Connection:
-    """The client is on host 0."""
-    group_id = tenant.create_open_security_group()
-    connection = Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(server_host_index, [group_id]))
-    tenant.cluster.wait_until_switches_recovered()
-    for from_client, flags in ((True, SYN), (False, SYN | ACK), (True, ACK)):
-        send_until_delivered(*connection.get_ends(from_client), connection.build_packet(from_client, flags))
-    tenant.cluster.wait_until_replicated()
-    return connection
 
 
 @intermittent_known_issue  # The restore may delist the lagging holder without reading it.
@@ -103,10 +92,12 @@ def test_a_switch_whose_opens_wait_for_dead_holders_is_unhealthy(start_cluster: 
 
 
 @known_issue
-def test_replicas_are_refilled_while_their_ports_host_is_down(start_cluster: Callable[..., Cluster]) -> None:
+def test_replicas_are_refilled_after_a_migration_to_a_host_that_is_down(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(4)
-    connection = open_replicated_connection(Tenant(cluster), server_host_index=0)
+    tenant = Tenant(cluster)
+    connection = open_replicated_connection(tenant, server_host_index=1, client_host_index=1)
     cluster.kill_nodes("switch-0")
+    tenant.migrate_vms((connection.client, 0), (connection.server, 0))
     for holder in ("switch-1", "switch-2", "switch-3"):
         cluster.restart_nodes(holder, wipe=True)
         cluster.wait_until_healthy(holder)

@@ -21,6 +21,7 @@ class Mutant:
     profile: str | None  # Of the simulator, which must catch it. None: `unit_test` or the benchmark must.
     edits: list[Edit]
     unit_test: str | None = None  # A test program that must fail, for a rule that no VM can observe.
+    test_filter: str = "*"  # Of `unit_test`.
 
 
 ALWAYS_TRUE = "(ACTIVE || ORIGINAL)"
@@ -113,10 +114,10 @@ MUTANTS = [
            [Edit(TRACKER, "port.replicas->AwaitDeletion(tombstone)", ALWAYS_TRUE)]),
     Mutant("holder_answers_never_expire", None,
            [Edit(REPLICATED_PORT, "bool ReplicatedPort::IsAnswerCurrent(const Stream& stream) const {",
-                 "ORIGINAL if (ACTIVE) return true;")], unit_test="pipeline_test"),
+                 "ORIGINAL if (ACTIVE) return true;")], "pipeline_test", "ReplicaRetentionTest.*"),
     Mutant("unknown_holder_copies", None,
            [Edit("switch/replica/holder.cc", "reader_listing > header.known_listing", ALWAYS_FALSE)],
-           unit_test="pipeline_test"),
+           "pipeline_test", "ReplicaRetentionTest.*"),
     Mutant("deliver_before_replication", "recovery",
            [Edit(INBOUND, "port.replicas->AwaitReplication(slot)", ALWAYS_TRUE)]),
     Mutant("keep_delisted_replica", "recovery",

@@ -54,7 +54,7 @@ def run_mutants() -> None:
             command = [str(COPY / "build/bin/epochwall-simulator"), "--profile", mutant.profile,
                        "--seeds", str(SEED_COUNTS[mutant.profile]), "--max-failures", "1"]
         elif mutant.unit_test is not None:
-            command = [str(COPY / "build/tests" / mutant.unit_test)]
+            command = [str(COPY / "build/tests" / mutant.unit_test), f"--gtest_filter={mutant.test_filter}"]
         else:
             continue
         environment = {**os.environ, "EPOCHWALL_MUTANT": mutant.name}

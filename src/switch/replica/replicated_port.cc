@@ -156,7 +156,7 @@ void ReplicatedPort::AnnounceListings() {
   for (auto& [host, stream] : streams_) {
     if (newest_listing <= stream.known_listing) continue;
     stream.known_listing = newest_listing;
-    stream.RequestAnswer();
+    if (IsRestored()) stream.RequestAnswer();  // The end of a restore pushes anyway.
   }
 }
 

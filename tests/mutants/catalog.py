@@ -57,7 +57,7 @@ MUTANTS = [
            [Edit(LEASE_SET, "bool LeaseSet::NeedsPeerLease(Instant now, Epoch applied_epoch) const {",
                  "ORIGINAL if (ACTIVE) applied_epoch = kInfiniteEpoch;")], unit_test="lease_test"),
     Mutant("no_admission_gate", "default",
-           [Edit("switch/pipeline/context.h", "leases.CanAdmit(time, GetAppliedEpoch())", ALWAYS_TRUE)]),
+           [Edit("switch/replica/context.h", "leases.CanAdmit(time, GetAppliedEpoch())", ALWAYS_TRUE)]),
     Mutant("no_delivery_gate", "default",
            [Edit(INBOUND, "context.HasLease(GetGateEpoch(header, verdict))", ALWAYS_TRUE),
             Edit(INBOUND, FRAME_SIZE, "ORIGINAL if (ACTIVE) lease.expiry = Instant::max();")]),

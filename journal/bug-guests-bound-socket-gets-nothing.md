@@ -9,7 +9,6 @@ The lookup exists only to report losses, but the switch dropped frames on its an
 
 **Cost.** A frame for a closed address costs a send and the kernel's ICMP error, charged to its tenant.
 
-**Left.** Frames that a NAT rule forwards arrive, but still count as `no_device` unless a socket is also open at `udp_address`. The only other evidence is the
-ICMP error. On the link's own sockets it would fail other tenants' sends ([peer-counters.md](peer-counters.md)), and a probe from another socket would reach the hypervisor.
+**Left.** Frames that a NAT rule forwards arrived, but counted as `no_device` until [a later fix](bug-nat-frames-counted-as-drops.md).
 
 **Test.** `tests/e2e/test_vm_link_sockets.py`. Both cases fail with 0.2.0.

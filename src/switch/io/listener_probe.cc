@@ -6,11 +6,13 @@
 #include <sys/socket.h>
 
 #include "common/logging.h"
+#include "switch/io/nat_probe.h"
 
 namespace epochwall::vswitch {
 namespace {
 
 constexpr Duration kCacheTime = 50ms;
+constexpr Duration kTranslationCacheTime = 1s;
 // Of every network namespace. Without it the kernel would skip the sockets with SO_BINDTODEVICE.
 constexpr uint32_t kLoopbackInterfaceIndex = 1;
 
@@ -19,13 +21,22 @@ constexpr uint32_t kLoopbackInterfaceIndex = 1;
 // A kernel without udp_diag gives the same error as for a missing socket.
 ListenerProbe::ListenerProbe(Endpoint source)
     : source_(source), socket_(socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG)) {
-  if (socket_.is_open() && HasListener(source)) return;
+  if (socket_.is_open() && HasSocket(source)) return;
   socket_ = FileDescriptor();
   spdlog::info("sock_diag is unavailable for UDP, so frames for a closed udp_address count as delivered");
 }
 
 bool ListenerProbe::HasListener(Endpoint address) {
-  if (!socket_.is_open()) return true;
+  return !socket_.is_open() || HasSocket(address) ||
+         HasTranslatedListener(FindNatDestination(source_.address, address));
+}
+
+// Any but a loopback address may belong to another network namespace.
+bool ListenerProbe::HasTranslatedListener(const std::optional<Endpoint>& destination) {
+  return destination && (destination->address >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET || HasSocket(*destination));
+}
+
+bool ListenerProbe::HasSocket(Endpoint address) {
   const struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
@@ -50,9 +61,22 @@ bool ListenerProbe::HasListener(Endpoint address) {
 bool ListenerProbe::HasRecentListener(Endpoint address) {
   if (!socket_.is_open()) return true;
   const Instant now = BootClock::now();
-  Instant& expiry_time = expiry_times_[uint64_t{address.address} << 16 | address.port];
-  if (now >= expiry_time && HasListener(address)) expiry_time = now + kCacheTime;
-  return now < expiry_time;
+  const uint64_t key = uint64_t{address.address} << 16 | address.port;
+  Instant& expiry_time = expiry_times_[key];
+  if (now < expiry_time) return true;
+  if (!HasSocket(address)) {
+    Translation& translation = translations_[key];
+    if (now >= translation.expiry_time)
+      translation = {FindNatDestination(source_.address, address), now + kTranslationCacheTime};
+    if (!HasTranslatedListener(translation.destination)) return false;
+  }
+  expiry_time = now + kCacheTime;
+  return true;
+}
+
+void ListenerProbe::ClearCache() {
+  expiry_times_.clear();
+  translations_.clear();
 }
 
 }  // namespace epochwall::vswitch

@@ -1,9 +1,11 @@
 // Asks the kernel, through sock_diag, whether a socket receives at a VM's UDP address.
 //
 // A send to a closed port succeeds. IP_RECVERR would report it, but on any socket of the group, and by failing the
-// next send, which is another tenant's. The lookup does not follow NAT rules, so it only decides how a frame is
-// counted.
+// next send, which is another tenant's. The lookup can be wrong, as for a NAT rule that depends on the source port, so
+// it only decides how a frame is counted.
 #pragma once
+
+#include <optional>
 
 #include "absl/container/flat_hash_map.h"
 #include "common/clock.h"
@@ -20,17 +22,26 @@ class ListenerProbe {
 
   // True also if the kernel cannot tell.
   bool HasListener(Endpoint address);
-  // The same, but a listener that was found in the last 50 ms is not looked up again.
+  // The same, but a listener that was found in the last 50 ms is not looked up again, nor the NAT rules within 1 s.
   bool HasRecentListener(Endpoint address);
-  void ClearCache() { expiry_times_.clear(); }
+  void ClearCache();
   void ListHotMemory(PrefetchList& list) const {
     if (expiry_times_.size() == 1) list.AddObjects(*expiry_times_.begin());
   }
 
  private:
+  struct Translation {
+    std::optional<Endpoint> destination;
+    Instant expiry_time;
+  };
+
+  bool HasSocket(Endpoint address);
+  bool HasTranslatedListener(const std::optional<Endpoint>& destination);
+
   Endpoint source_;
   FileDescriptor socket_;
   absl::flat_hash_map<uint64_t, Instant> expiry_times_;
+  absl::flat_hash_map<uint64_t, Translation> translations_;  // Of the addresses without a socket.
 };
 
 }  // namespace epochwall::vswitch

@@ -18,4 +18,4 @@ Independent testers (models) noted these by reading, or saw them once.
 | The policy checkpoint retains 32 MiB of log | True, bounded, and stated in docs/storage.md. |
 | A deleted page marker gets 404 | True, and no wrong answer: a list cannot continue from an unknown position. `apply` and `export` start again. |
 | A project can ask about any epoch below its history floor | Real: [bug-api-expired-history-reveals-epochs.md](bug-api-expired-history-reveals-epochs.md). |
-| `admin_state_up` gets 413 above about 15,000 ports | Real, and open: `test_a_large_network_can_be_disabled`. The refusal has no effect. Lifting it needs the network's state in the switches' policy format. |
+| `admin_state_up` gets 413 above about 15,000 ports | Real: [bug-api-large-network-cannot-be-disabled.md](bug-api-large-network-cannot-be-disabled.md). |

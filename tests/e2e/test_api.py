@@ -103,3 +103,26 @@ def test_another_projects_use_of_a_deleted_id_blocks_no_rollback(start_cluster: 
 
     assert project.request("POST", "/v1/rollback", {"epoch": group["epoch"]}).status == 200
     assert project.request("GET", f"/v2.0/address-groups/{group['id']}").status == 200
+
+
+def test_a_large_network_can_be_disabled(tenant: Tenant) -> None:
+    group_id = tenant.create_open_security_group()
+    client = tenant.create_vm(0, [group_id])
+    network_id = tenant.api.call("GET", f"/v2.0/ports/{client.id}")["port"]["network_id"]
+    for _ in range(4):
+        tenant.cluster.admin.call("POST", "/v2.0/ports?fields=id",
+                                  {"ports": [{"network_id": network_id, "fixed_ips": [], "tags": TAGS}] * 175})
+    connection = Connection(client, tenant.create_vm(1, [group_id])).open()
+
+    def set_admin_state(is_up: bool) -> None:
+        response = tenant.api.request("PUT", f"/v2.0/networks/{network_id}", {"network": {"admin_state_up": is_up}})
+        assert response.status == 200
+        assert response.body["network"]["admin_state_up"] == is_up
+        tenant.api.wait_until_enforced()
+        ports = tenant.api.call("GET", "/v2.0/ports?fields=id&status=ACTIVE")["ports"]
+        assert len(ports) == (2 if is_up else 0)
+
+    set_admin_state(False)
+    connection.assert_blocked()
+    set_admin_state(True)
+    connection.assert_flowing()

@@ -155,7 +155,7 @@ void Job::RunWrite() {
       // A 4xx, whether replayed or from a new execution, would deny the effect of the earlier steps.
       return RespondWithoutChange(MakeErrorResponse(
           503, "DeletionInterrupted",
-          fmt::format("The deletion stopped after a part of the resource; repeat it as a new request. {}",
+          fmt::format("The request stopped after a part of the resource; repeat it as a new request. {}",
                       error.what())));
     }
     // No later state lets this token make a request that got a 403, but another token may.
@@ -167,7 +167,9 @@ void Job::RunWrite() {
 // A dry run takes the same path, so that every limit applies, including those of the record and the response.
 void Job::PrepareWrite(const Call& call, const IdempotencyKey* key) {
   const Router& router = state_->router;
-  if (request_.deletion_phase != DeletionPhase::kAtomic) edit_->StartDeletionStep();
+  if (request_.deletion_phase != DeletionPhase::kAtomic) {
+    edit_->StartDeletionStep(request_.deletion_phase == DeletionPhase::kAfterFirstStep);
+  }
   proto::WriteResult result = router.ExecuteWrite(*edit_, call);
   if (edit_->Settle().empty() && call.HasPath({"v1", "hosts"})) {  // Registered already.
     result.set_epoch(head_epoch_);

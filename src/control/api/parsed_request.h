@@ -28,7 +28,8 @@ bool MayBeClientRetry(const HttpRequest& request);
 proto::ClientLibrary IdentifyClientLibrary(const HttpRequest& request);
 
 // A DELETE is first tried under one epoch. If what depends on its resource is too large for that, the sequencer
-// executes it repeatedly, and each step deletes a part of the dependent resources.
+// executes it repeatedly, and each step deletes a part of the dependent resources. A network's update does the same
+// with the ports that a change of admin_state_up rewrites.
 enum class DeletionPhase { kAtomic, kInSteps, kAfterFirstStep };
 
 // Answers ParsedRequest::is_key_lookup if no response is stored. Clients never see this status.
@@ -50,7 +51,8 @@ class ParsedRequest : public HttpRequest {
   const json::value& GetJsonBody(json::value& storage) const;
   // Whether an execution that ended with `status` is not the request's answer, but the start of its steps.
   bool StartsDeletionInSteps(int status) const {
-    return method == "DELETE" && status == 413 && deletion_phase == DeletionPhase::kAtomic;
+    const bool allows_steps = method == "DELETE" || (method == "PUT" && target.starts_with("/v2.0/networks/"));
+    return allows_steps && status == 413 && deletion_phase == DeletionPhase::kAtomic;
   }
 
   // The token's project, or 0, as the controller that received it knows. Only for sharing links fairly.

@@ -294,6 +294,43 @@ TEST_F(LargeDeletionTest, NetworkIsDeletedWithItsSubnets) {
   ExpectDeletionInSteps("/v2.0/networks/$1");
 }
 
+class LargeNetworkTest : public LargeDeletionTest {
+ protected:
+  static constexpr size_t kPortCount = 400;
+
+  void CreateLargeNetwork() {
+    Send(R"(POST /v2.0/networks {"network": {"id": "$1"}})");
+    CreateLargeResources("ports", kPortCount, [](size_t) { return R"("network_id": "$1")"; });
+  }
+  static std::string FormatUpdate(bool is_up) {
+    return fmt::format(R"(PUT /v2.0/networks/$1 {{"network": {{"admin_state_up": {}}}}})", is_up);
+  }
+  std::string GetState() { return Send("GET /v2.0/networks/$1?fields=admin_state_up&fields=status").body; }
+  // Each change of a port's state advances its revision.
+  size_t CountPorts(int revision) {
+    const HttpResponse response = Send(fmt::format("GET /v2.0/ports?fields=id&revision_number={}", revision));
+    return json::parse(response.body).at("ports").as_array().size();
+  }
+};
+
+TEST_F(LargeNetworkTest, AnInterruptedConditionalUpdateIsRepeated) {
+  CreateLargeNetwork();
+  int port_revision = 1;
+  for (const bool is_up : {false, true}) {
+    const json::value network = json::parse(Send("GET /v2.0/networks/$1").body).at("network");
+    const HttpHeaders headers = {{"if-match", "revision_number=" + serialize(network.at("revision_number"))}};
+    SubmitAsProject(FormatUpdate(is_up), headers);
+    RunUntilNextEpochIsStored();
+    StartController(GetActiveIndex());
+    ExpectAgreement();
+    EXPECT_EQ(GetState(), R"({"network":{"admin_state_up":true,"status":"BUILD"}})");
+    EXPECT_EQ(Send(FormatUpdate(is_up), headers).status, 200);
+    EXPECT_EQ(GetState(), fmt::format(R"({{"network":{{"admin_state_up":{},"status":"ACTIVE"}}}})", is_up));
+    EXPECT_EQ(CountPorts(++port_revision), kPortCount);
+    EXPECT_EQ(Send(FormatUpdate(is_up), headers).status, 412);
+  }
+}
+
 TEST_F(LargeDeletionTest, AddressGroupAboveTheDefaultQuotaIsDeleted) {
   tokens[0] = "secret";
   Send(R"(PUT /v2.0/quotas/operator {"quota": {"addresses_per_address_group": -1}})");

@@ -10,7 +10,7 @@ HttpResponse MakeOutOfSpaceResponse() {
 
 HttpResponse MakeInterruptedDeletionResponse() {
   return api::MakeErrorResponse(kUnavailableStatus, "DeletionInterrupted",
-                                "Only a part of the resource may have been deleted; repeat the request.");
+                                "Only a part of the resource may have been deleted or changed; repeat the request.");
 }
 
 api::RequestTime AdvanceTime(const api::RequestTime& time, Instant now) {
@@ -52,7 +52,7 @@ void Sequencer::Submit(const api::RequestTime& time, std::shared_ptr<api::Parsed
   }
   scheduled.finish = [this, time, request = scheduled.request, respond = std::move(respond)](
                          Instant now, api::Execution execution, SharedPrefix prefix) mutable {
-    if (request->method == "DELETE") respond = ChainDeletionStep(time, request, execution, std::move(respond));
+    respond = ChainDeletionStep(time, request, execution, std::move(respond));
     FinishExecution(AdvanceTime(time, now), *request, std::move(execution), std::move(prefix), std::move(respond));
   };
   scheduler_.Submit(std::move(scheduled));

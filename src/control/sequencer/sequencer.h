@@ -49,7 +49,7 @@ class Sequencer final : public replication::LinkEndpoint {
   // Stores `response` under the key of `request`. If another copy was first, `respond` gets that one's response.
   void StoreResponse(const api::RequestTime& time, const HttpRequest& request, HttpResponse response,
                      Responder respond);
-  // Returns `respond`, or a responder that starts the next step of the DELETE `request`; see api::DeletionPhase.
+  // Returns `respond`, or a responder that starts the next step of `request`; see api::DeletionPhase.
   Responder ChainDeletionStep(const api::RequestTime& time, const std::shared_ptr<api::ParsedRequest>& request,
                               const api::Execution& execution, Responder respond);
   bool RunExtensions(const std::shared_ptr<api::ParsedRequest>& request, const api::RequestTime& time,

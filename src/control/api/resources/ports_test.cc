@@ -196,5 +196,28 @@ TEST_F(PortTest, APortKeepsWhatItUsesFromDeletion) {
   EXPECT_THAT(Send("GET /v2.0/subnets/$2"), IsError(404, "SubnetNotFound"));
 }
 
+TEST_F(PortTest, AnOppositeChangeOfALargeNetworksStateEndsTheEarlierOne) {
+  json::array tags;
+  for (int index = 0; index < 50; ++index) tags.emplace_back(fmt::format("{:x>255}", index));
+  const json::object port = {{"network_id", "$1"}, {"fixed_ips", json::array()}, {"tags", tags}};
+  const std::string ports = serialize(json::object{{"ports", json::array(200, port)}});
+  for (int count = 0; count < 2; ++count) Call(admin_, "POST /v2.0/ports?fields=id " + ports);
+  const auto run_step = [&](bool is_up, DeletionPhase phase) {
+    ParsedRequest request(MakeTestRequest(
+        tenant_.token, fmt::format(R"(PUT /v2.0/networks/$1 {{"network": {{"admin_state_up": {}}}}})", is_up)));
+    request.deletion_phase = phase;
+    Execution execution = catalog_.GetCatalog().Execute(request, MakeTestTime({}));
+    const std::pair result(execution.response.status, execution.needs_another_step);
+    if (execution.record) catalog_.CheckExecution(std::move(execution));
+    return result;
+  };
+  EXPECT_EQ(run_step(false, DeletionPhase::kInSteps), std::pair(200, true));
+  EXPECT_EQ(run_step(false, DeletionPhase::kAfterFirstStep), std::pair(200, true));
+  EXPECT_EQ(run_step(true, DeletionPhase::kInSteps), std::pair(200, true));
+  EXPECT_EQ(run_step(false, DeletionPhase::kAfterFirstStep), std::pair(503, false));
+  EXPECT_EQ(run_step(true, DeletionPhase::kAfterFirstStep), std::pair(200, false));
+  EXPECT_EQ(ListField(tenant_, "/v2.0/networks", "status"), "ACTIVE");
+}
+
 }  // namespace
 }  // namespace epochwall::api

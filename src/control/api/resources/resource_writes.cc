@@ -8,6 +8,7 @@
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
 #include "control/api/resources/address_groups.h"
+#include "control/api/resources/networks.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/resources/tags.h"
 #include "control/api/store/reserved_ids.h"
@@ -60,7 +61,7 @@ Resource CreateResource(Edit& edit, const ResourceType& type, FieldReader& field
   return resource;
 }
 
-void CheckRevision(const std::string& if_match, const Resource& resource) {
+void CheckRevision(const RowStore& store, const std::string& if_match, const Resource& resource) {
   if (if_match.empty() || if_match == "*") return;
   absl::string_view text = absl::StripSuffix(absl::StripPrefix(if_match, "\""), "\"");
   uint64_t expected = 0;
@@ -69,6 +70,7 @@ void CheckRevision(const std::string& if_match, const Resource& resource) {
   }
   if (expected == resource.revision_number()) return;
   if (expected != 0 && expected == resource.deletion_revision()) return;  // Only the deletion has advanced it since.
+  if (IsRevisionBeforeTransition(store, resource, expected)) return;
   throw ApiError(
       412, "RevisionNumberConstraintFailed",
       fmt::format("If-Match requires revision_number {}, but it is {}.", expected, resource.revision_number()));
@@ -79,7 +81,7 @@ Resource GetForWrite(Edit& edit, const ResourceType& type, const Call& call) {
   Resource resource = edit.Get(type.names.kind, call.segments[2]);
   if (resource.address_group().shared()) edit.RequireOperator("change a shared address group");
   if (call.method != "DELETE" || call.segments.size() != 3) RefuseIfPartlyDeleted(resource);
-  CheckRevision(call.if_match, resource);
+  CheckRevision(edit.GetStore(), call.if_match, resource);
   return resource;
 }
 

@@ -95,7 +95,8 @@ void Edit::CountMembers(size_t count) {
   }
 }
 
-void Edit::StartDeletionStep() {
+void Edit::StartDeletionStep(bool is_later_step) {
+  is_later_step_ = is_later_step;
   RemoveAccessLimit();
   step_byte_count_ = 0;
 }

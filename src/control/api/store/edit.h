@@ -71,9 +71,10 @@ class Edit : public View {
   // Lifts kMaxAccessedBytesPerEdit, for an edit whose work has another bound.
   void RemoveAccessLimit() { has_access_limit_ = false; }
 
-  // Makes this edit one step of a deletion that is too large for one epoch.
-  void StartDeletionStep();
-  // Call this before deleting a dependent resource of `byte_count` bytes. False means that a later step must delete it.
+  // Makes this edit one step of a request that is too large for one epoch. See DeletionPhase.
+  void StartDeletionStep(bool is_later_step);
+  bool IsLaterStep() const { return is_later_step_; }
+  // Call this before deleting or rewriting a dependent resource of `byte_count` bytes. False leaves it to a later step.
   bool ReserveDeletion(size_t byte_count);
   bool NeedsAnotherStep() const { return step_byte_count_ > kMaxDeletedBytesPerStep; }
 
@@ -98,6 +99,7 @@ class Edit : public View {
   uint64_t initial_accessed_bytes_;
   UndoLog undo_log_;
   bool has_access_limit_ = true;
+  bool is_later_step_ = false;
   size_t resource_count_ = 0;
   size_t member_count_ = 0;
   std::optional<size_t> step_byte_count_;  // Set in a step of a deletion.

@@ -233,13 +233,20 @@ def test_restart_is_refused_while_the_cache_cannot_be_written(cluster: Cluster, 
 
 
 def test_switch_without_descriptors_does_not_spin_on_a_successor(cluster: Cluster) -> None:
+    def read_cpu_seconds() -> float:
+        fields = Path(f"/proc/{process_id}/task/{process_id}/stat").read_text().split()
+        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
     def read_sleep_count() -> int:
         return int(Path(f"/proc/{process_id}/status").read_text().partition("\nvoluntary_ctxt_switches:")[2].split()[0])
 
     process_id = cluster.get_process_id("switch-0")
     with exhaust_descriptors(process_id), socket.socket(socket.AF_UNIX) as successor:
         successor.connect(f"\0epochwall/handover/{cluster.get_node('switch-0')['tunnel_address']}")
-        sleep_count = read_sleep_count()
+        cpu_seconds, sleep_count = read_cpu_seconds(), read_sleep_count()
+        time.sleep(1)
+        assert read_cpu_seconds() - cpu_seconds < 0.5, "the loop spins on the listener"
+        # On a loaded machine, even a spinning loop gets less than half of a core.
         wait_until(lambda: read_sleep_count() > sleep_count + 50, "the event loop sleeps between its events")
     cluster.run_command("node", "restart", "switch-0")
     assert "took over" in cluster.read_log("switch-0")

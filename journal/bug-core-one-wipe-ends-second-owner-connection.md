@@ -19,6 +19,7 @@ datagram that comes first is the same as a new flow's, and goes to the preferred
 as `no_connection`.
 
 **Not chosen.** Asking every owner before a datagram opens a flow. Each new flow to a shared address would wait for a
-round trip, and for any owner that is down.
+round trip, and for any owner that is down. A switch now [asks the owners](bug-shared-address-wrong-owner-after-entry-loss.md),
+but only while it may lack entries.
 
 **Test.** `LostOwnerTest`.

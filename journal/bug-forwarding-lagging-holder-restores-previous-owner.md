@@ -20,6 +20,7 @@ chosen one.
 
 **Not covered.** A datagram has no numbers, so after such a restore it goes to the preferred owner until the other one
 sends. A previous owner whose own entry was just restored does not know its numbers, and still delivers the segment.
+Both were fixed later: the switch now [asks the owners](bug-shared-address-wrong-owner-after-entry-loss.md).
 
 **Not chosen.** A selection counter in each record. The entry has no bits for it, and it would not help where every
 holder lags.

@@ -12,7 +12,8 @@ it marked as a previous owner's.
 
 The oracle never recorded a datagram as a selection, and now records both directions. Where neither connection is surely
 newer, it had required a packet only if both must work. It now requires it on the preferred owner's, as in 0.2.0, or on
-the other's if the sender's table ranks that one higher.
+the other's if the sender's table ranks that one higher. That trusted the product, and
+[was replaced](bug-oracle-trusts-previous-owner-mark.md).
 
 **Cost.** A flag test on the slow path.
 

@@ -14,7 +14,7 @@ Replays are spaced by the packets that stayed, not by new arrivals, so a busy fl
 
 A packet that still cannot pass in that replay, such as a segment of another connection, is overtaken. SYNs are ordered
 apart, for the same reason. Packets that a previous host passes on take another path, and the header has no sequence
-number, so a migration can still reorder those.
+number, so a migration could still reorder those ([fixed since](bug-redirected-packet-overtaken.md)).
 
 **Cost.** While a shard holds any packet, its inbound fast path hashes each packet's tuple once more.
 

@@ -22,7 +22,7 @@ Reconciling both ends in the controller was rejected: it needs every connection'
 slow path.
 
 Two gaps remain. If a wipe loses an initiator's entry before it is replicated, or a marked entry migrates, the connection is
-unlisted until its next delivered packet. And a datagram that is refused for a quota or a lease, yet delivered by the other end's
+unlisted until its next delivered packet ([fixed since](bug-idle-connection-unlisted.md)). And a datagram that is refused for a quota or a lease, yet delivered by the other end's
 entry, still counts as dropped.
 
 **Test.** `InspectionTest.ConnectionWithoutTheInitiatorsEntryIsListedOnce`, `ConnectionWithoutTheRespondersEntryHasNoDrops` and

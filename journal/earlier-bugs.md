@@ -20,13 +20,13 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K12 | A simulated connection resumed 0.7 s late. | **Fixed:** K10's cause. |
 | K13 | The only run at full size lost 62,049 allowed packets. | **Open,** [untraced](fleet.md). The current code has not run at that size. |
 | K14 | A host that lost two holders briefly listed only one. | **[Fixed](bug-review-last-holder-delisted.md).** |
-| K15 | Packets to a virtual IP went to the wrong owner. | **[Fixed](bug-review-virtual-ip-replies-to-wrong-owner.md),** also for [a one-way flow](bug-forwarding-standby-takes-one-way-flow.md) and for TCP after a restore from [a lagging holder](bug-forwarding-lagging-holder-restores-previous-owner.md). **Open,** as three known issues: UDP after such a restore; a segment that goes to every owner, if a previous owner's entry was just restored; and a UDP reply from an end without its entry, for which asking every owner first [was rejected](bug-core-one-wipe-ends-second-owner-connection.md). |
+| K15 | Packets to a virtual IP went to the wrong owner. | **[Fixed](bug-review-virtual-ip-replies-to-wrong-owner.md),** also for [a one-way flow](bug-forwarding-standby-takes-one-way-flow.md) and for TCP after a restore from [a lagging holder](bug-forwarding-lagging-holder-restores-previous-owner.md). Where one end has lost its entry, it now [asks the owners](bug-shared-address-wrong-owner-after-entry-loss.md). |
 | K16 | After a restart, reopening a 5-tuple in reverse waited for a whole relay outage. | **[Fixed](bug-reversal-stalls-after-restart.md).** **Open,** and not attempted, after a wipe, for a port with over 14 listings, or if two changes of holders arrive together: known issues, of which only the first has a test. |
 | K17 | A reversal waited until another tenant's replica was filled. | **[Fixed](bug-review-last-holder-delisted.md).** |
 | K18 | New connections waited for a silent holder, for minutes or without end. | **[Fixed](bug-silent-host-timer-never-runs.md):** the timer that never ran. The wait itself is **[impossible](leads-connection-state.md#impossible-to-fix)** to avoid, and a failover still restarts its 10 minutes. |
 | K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. **Open,** not attempted: a preload that [lasts a whole partition](simulator.md), a known issue without a test. |
 | K20 | Under CPU overload, packets were lost, leases lapsed and edits stopped. | **Open,** [partly untraced](audit.md), and not attempted: a known issue. |
-| K21 | Packets of a new same-host flow were reordered. | **[Fixed](bug-history-restart-reorders-established-connection.md).** **Open** for those that a previous host redirects, a known issue: the header has no sequence number. |
+| K21 | Packets of a new same-host flow were reordered. | **[Fixed](bug-history-restart-reorders-established-connection.md).** So are [those that a previous host redirects](bug-redirected-packet-overtaken.md). |
 | K22 | One tenant costs a neighbour packets or time. | **Open,** as known issues. Loss in a shared queue is [narrowed](bug-flood-in-the-shared-queue.md), but remains beyond the switch's capacity, and [during a pause](leads-isolation.md#open). Of the delays, only [revalidation's](bug-switch-revalidation-storm.md) was fixed or attempted. A full link is **impossible** to help. |
 | K23 | Compute machines got a leaf's key, which can act as any switch. | **[Fixed](bug-leaf-key-on-compute-machines.md)** as a default. A leaf's key still has that power. |
 | K24 | A local user could take a VM's TUN device. | **[Fixed](bug-k24-local-user-takes-device.md).** |

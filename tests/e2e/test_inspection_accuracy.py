@@ -95,3 +95,21 @@ def test_counters_outlive_the_projects_last_port_on_a_host(start_cluster: Callab
     assert len(tenant.api.call("GET", "/v1/drops?host_id=host-2")["drops"]) == 1
     cluster.restart_nodes(*cluster.get_node_names("controller"))
     wait_until(lambda: fetch_counters() == expected, "the new controller has found the counters")
+
+
+def test_an_idle_connection_without_its_initiators_entry_is_listed(start_cluster: Callable[..., Cluster]) -> None:
+    tenant = Tenant(start_cluster(4))
+    client, server = create_client_and_server(tenant)
+    connection = Connection(client, server).open()
+    with tenant.cluster.keep_paused("switch-1"):
+        assert tenant.api.call("DELETE", "/v1/connections?all=true")["initiator_count"] == 1
+    wait_until(lambda: not tenant.api.call("GET", "/v1/connections")["unanswered_hosts"], "both switches answer")
+    tenant.cluster.wait_until_healthy("switch-0", "switch-1")
+    Connection(client, server).open()  # Both ends have this one.
+    assert tenant.api.call("GET", "/v1/connections")["count"] == 2
+    assert tenant.api.call("GET", f"/v1/connections?l4_port={connection.src_port}")["count"] == 1
+    dry_run = tenant.api.call("POST", "/v1/transactions?dry_run=true", {"operations": [
+        {"method": "PUT", "path": get_path("port", server.id), "body": {"port": {"security_groups": []}}}]})
+    assert dry_run["denied_connection_count"] == 2
+    connection.wait_until_flowing()
+    assert tenant.api.call("GET", "/v1/connections")["count"] == 2

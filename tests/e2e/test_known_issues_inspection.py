@@ -29,17 +29,6 @@ def delete_initiator_entries(tenant: Tenant) -> None:
 
 
 @known_issue
-def test_an_idle_connection_without_its_initiators_entry_is_listed(start_cluster: Callable[..., Cluster]) -> None:
-    tenant = Tenant(start_cluster(4))
-    connection = open_connection(tenant, "tcp")
-    delete_initiator_entries(tenant)
-    idle_count = tenant.api.call("GET", "/v1/connections")["count"]
-    connection.wait_until_flowing()
-    assert tenant.api.call("GET", "/v1/connections")["count"] == 1
-    check_promise(idle_count == 1, "the connection was not listed until its next packet")
-
-
-@known_issue
 def test_a_delivered_datagram_is_no_drop_at_the_quota(start_cluster: Callable[..., Cluster]) -> None:
     tenant = Tenant(start_cluster(4))
     flow = open_connection(tenant, "udp")

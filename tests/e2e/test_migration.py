@@ -1,12 +1,15 @@
 """Changing a port's host keeps its connections."""
 
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import pytest
 
+from support.cluster import Cluster
 from support.connection import Connection
 from support.vm import Tenant, Vm, assert_dropped
+from support.waiting import wait_until
 
 # For this long, the old host passes packets on to the new one.
 REDIRECT_PERIOD = 2.0
@@ -68,3 +71,17 @@ def test_blocked_connection_stays_blocked_after_a_move(tenant: Tenant, pair: Pai
     tenant.migrate_vms((pair.client, 2), (pair.server, 3))
     pair.connections[0].assert_blocked()
     pair.connections[-1].assert_blocked()
+
+
+def test_a_redirected_packet_is_not_overtaken(start_cluster: Callable[..., Cluster]) -> None:
+    tenant = Tenant(start_cluster(4))
+    tenant.cluster.wait_until_switches_recovered()
+    group_id = tenant.create_open_security_group()
+    connection = Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])).open()
+    tenant.cluster.wait_until_replicated()
+    first_packet = connection.build_packet(from_client=True)
+    with tenant.cluster.keep_paused("switch-1"):
+        connection.client.send(first_packet)
+        tenant.migrate_vm(connection.server, 2)
+        wait_until(lambda: connection.try_send(from_client=True), "a later packet reaches the new host")
+    assert not connection.server.is_received(first_packet, 5), "first_packet arrived after a later packet"

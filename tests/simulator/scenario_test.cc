@@ -380,6 +380,26 @@ TEST_P(ScenarioTest, UdpFlowReachesStandbyOwnerOfVirtualAddress) {
   }
 }
 
+TEST_P(ScenarioTest, WipedEndRepliesOnlyToTheOwnerThatOpenedTheFlow) {
+  const auto set_enabled = [&](bool is_enabled) {
+    editor.EditTenant(kTenant,
+                      [=](TenantPolicy& policy) { policy.slots[kVirtualSlots[0]].port.is_enabled = is_enabled; });
+    world.RunFor(3s);
+  };
+  set_enabled(false);
+  const size_t flow = vms.AddFlow(kTenant, Protocol::kUdp, {kVirtualAddress, 0}, kManualAnswers);
+  set_enabled(true);
+  vms.Open(flow, kClient);
+  for (int count = 0; count < 1000 && vms.record().sent.back().delivered_at == RealTime::max(); ++count)
+    world.RunFor(100us);
+  DamageSwitches({0});
+  world.RunFor(3s);
+  EXPECT_TRUE(SendAndReceive(flow, kServer));
+  EXPECT_EQ(vms.record().sent.back().receiver, editor.GetAttachment(kTenant, kVirtualSlots[1]).port);
+  AllowOnlyFrom(0);
+  EXPECT_FALSE(SendAndReceive(flow, kServer));
+}
+
 TEST_P(ScenarioTest, NewConnectionToStandbyOwnerSurvivesFailback) {
   const auto set_enabled = [&](bool is_enabled) {
     editor.EditTenant(kTenant,

@@ -71,6 +71,7 @@ struct Entry {
   uint8_t GetProtocol() const { return static_cast<uint8_t>(kind); }
   bool IsTcp() const { return GetProtocol() == IPPROTO_TCP; }
   bool IsInitiator() const { return HasAny(kInitiator); }
+  bool IsListed() const { return IsInitiator() != HasMark(kInvertsListing); }
   EntryType GetType() const { return static_cast<EntryType>(kind >> kTypeShift); }
   void SetType(EntryType type) { kind = (kind & Key::kKindMask) | static_cast<unsigned>(type) << kTypeShift; }
 
@@ -111,7 +112,8 @@ struct Entry {
   uint64_t version : 48 = 0;
   // A note: the SYN's sequence number. TCP: the remote VM's next one. Other protocols: the opener's random ID.
   uint32_t sequence_or_id = 0;
-  uint32_t local_sequence = 0;  // TCP: the local VM's next sequence number, or 0 if it is unknown.
+  // TCP: the local VM's next sequence number. Other protocols: the time of the last allowed datagram. 0 if unknown.
+  uint32_t local_sequence = 0;
 };
 static_assert(sizeof(Entry) == 64);
 

@@ -51,8 +51,10 @@ class ListingScan final : public ConnectionScan {
   explicit ListingScan(const proto::ConnectionQuery& query)
       : matcher_(query.filter()), limit_(std::min(query.limit(), kMaxRecordCount)) {}
 
+  bool Matches(const ConnectionView& connection) const override { return matcher_.Matches(connection); }
+
   void Visit(const ConnectionView& connection) override {
-    if (!matcher_.Matches(connection)) return;
+    if (!Matches(connection)) return;
     if (result_.count() < limit_) *result_.add_records() = EncodeConnection(connection);
     result_.set_count(result_.count() + 1);
     if (!connection.verdict.allowed) result_.set_blocked_count(result_.blocked_count() + 1);
@@ -109,18 +111,14 @@ class DryRunScan final : public ConnectionScan {
         policy_(std::move(edited_policy)),
         sample_limit_(std::min(sample_limit, kMaxRecordCount)) {}
 
+  bool Matches(const ConnectionView& connection) const override { return FindDenial(connection).has_value(); }
+
   void Visit(const ConnectionView& connection) override {
-    if (!connection.verdict.allowed || connection.state == "closed") return;
-    const policy::Verdict verdict = policy_.ComputeVerdict(connection.tenant, connection.initiator_port,
-                                                           connection.responder_port, connection.flow);
-    if (verdict.IsAllowed() && (IsBound(policy_, connection) || !IsBound(current_policy_, connection))) return;
-    // A connection admitted after the copy of the policy was taken may use ports that the copy lacks.
-    if (verdict.reason == policy::VerdictReason::kPortMissing && connection.admission.epoch > policy_.base_epoch()) {
-      return;
-    }
+    const std::optional<policy::Verdict> verdict = FindDenial(connection);
+    if (!verdict) return;
     if (result_.denied_count() < sample_limit_) {
       proto::ConnectionRecord& sample = *result_.add_samples() = EncodeConnection(connection);
-      *sample.mutable_verdict() = EncodeVerdict(verdict, policy_.base_epoch());
+      *sample.mutable_verdict() = EncodeVerdict(*verdict, policy_.base_epoch());
     }
     result_.set_denied_count(result_.denied_count() + 1);
   }
@@ -128,6 +126,20 @@ class DryRunScan final : public ConnectionScan {
   void MoveResultTo(proto::SwitchAnswer& answer) override { *answer.mutable_dry_run() = std::move(result_); }
 
  private:
+  // The verdict after the edit, if that would end the connection.
+  std::optional<policy::Verdict> FindDenial(const ConnectionView& connection) const {
+    if (!connection.verdict.allowed || connection.state == "closed") return std::nullopt;
+    const policy::Verdict verdict = policy_.ComputeVerdict(connection.tenant, connection.initiator_port,
+                                                           connection.responder_port, connection.flow);
+    if (verdict.IsAllowed() && (IsBound(policy_, connection) || !IsBound(current_policy_, connection)))
+      return std::nullopt;
+    // A connection admitted after the copy of the policy was taken may use ports that the copy lacks.
+    if (verdict.reason == policy::VerdictReason::kPortMissing && connection.admission.epoch > policy_.base_epoch()) {
+      return std::nullopt;
+    }
+    return verdict;
+  }
+
   static bool IsBound(const policy::Preview& policy, const ConnectionView& connection) {
     return policy.IsPortBound(connection.tenant, connection.initiator_port) &&
            policy.IsPortBound(connection.tenant, connection.responder_port);

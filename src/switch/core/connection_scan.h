@@ -15,6 +15,8 @@ class ConnectionScan {
 
   // A scan that only reads is given one end of each connection.
   virtual void Visit(const datapath::ConnectionView& /*connection*/) {}
+  // Whether Visit would count the connection.
+  virtual bool Matches(const datapath::ConnectionView& /*connection*/) const { return false; }
   // A deletion is given every end instead.
   virtual bool IsDeletion() const { return false; }
   virtual bool ShouldDelete(const datapath::ConnectionView& /*connection*/) { return false; }

@@ -106,6 +106,7 @@ void QueryService::RunSlice(Instant now) {
   if (now < GetNextDeadline()) return;
   next_poll_ = now + kPollInterval;
   for (WaitingQuery& waiting : std::exchange(waiting_queries_, {})) ScheduleQuery(std::move(waiting));
+  for (const std::shared_ptr<RunningScan>& running : std::exchange(waiting_scans_, {})) ScheduleScan(running);
   for (PendingDeletion& deletion : std::exchange(pending_deletions_, {})) {
     if (!PollDeletion(now, deletion)) pending_deletions_.push_back(std::move(deletion));
   }
@@ -285,11 +286,17 @@ void QueryService::ScheduleScan(const std::shared_ptr<RunningScan>& running) {
       FailScan(*running, "it restarted, or could not finish the deletion in time");
       return true;
     }
-    for (uint32_t slot_count = 1;; ++slot_count) {
+    for (uint32_t slot_count = 1; !running->is_scanned; ++slot_count) {
       const bool has_visited = ScanNextSlot(now, *running);
-      if (!running->cursor) break;
-      if (slot_count == kMaxSlotsPerSlice || (has_visited && !has_time())) return false;
+      running->is_scanned = !running->cursor;
+      if (slot_count == kMaxSlotsPerSlice || (has_visited && !has_time())) break;
     }
+    if (!running->verifier.Poll({now, dependencies_.environment.GetWallTime()}, dependencies_.datapath, *running->scan,
+                                running->is_scanned)) {
+      waiting_scans_.push_back(running);
+      return true;
+    }
+    if (!running->is_scanned) return false;
     FinishScan(now, running);
     return true;
   });
@@ -334,7 +341,7 @@ bool QueryService::ScanNextSlot(Instant now, RunningScan& running) {
   };
   const auto visit = [&](const datapath::ConnectionView& connection) {
     has_visited = true;
-    if (connection.is_listed) running.scan->Visit(connection);
+    running.verifier.AddConnection(connection, *running.scan);
   };
   datapath::Datapath& datapath = dependencies_.datapath;
   running.cursor = running.scan->IsDeletion()

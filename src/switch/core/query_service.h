@@ -11,6 +11,7 @@
 
 #include "switch/core/connection_scan.h"
 #include "switch/core/environment.h"
+#include "switch/core/listing_verifier.h"
 #include "switch/core/path_queries.h"
 #include "switch/core/query_registry.h"
 #include "switch/core/query_scheduler.h"
@@ -37,7 +38,8 @@ class QueryService {
   void RunSlice(Instant now);
   // When RunSlice is due although there is no work.
   Instant GetNextDeadline() const {
-    return waiting_queries_.empty() && pending_deletions_.empty() ? Instant::max() : next_poll_;
+    return waiting_queries_.empty() && pending_deletions_.empty() && waiting_scans_.empty() ? Instant::max()
+                                                                                            : next_poll_;
   }
 
  private:
@@ -48,6 +50,8 @@ class QueryService {
     datapath::ScanCursor cursor;
     bool was_restoring = false;
     Instant deadline = Instant::max();
+    ListingVerifier verifier;
+    bool is_scanned = false;
   };
   // For its epoch, or for the end of a restore.
   struct WaitingQuery {
@@ -97,6 +101,7 @@ class QueryService {
   std::map<TenantId, size_t> large_query_counts_;
   std::vector<PendingDeletion> pending_deletions_;
   std::vector<WaitingQuery> waiting_queries_;
+  std::vector<std::shared_ptr<RunningScan>> waiting_scans_;  // For other switches' answers.
   Instant next_poll_{};
 };
 

@@ -1,6 +1,7 @@
 // The parts that both directions of one shard's pipeline use.
 #pragma once
 
+#include "switch/pipeline/entry_queries.h"
 #include "switch/pipeline/packet_kinds.h"
 #include "switch/pipeline/peer_exchange.h"
 #include "switch/pipeline/shared_state.h"
@@ -23,6 +24,7 @@ struct Core {
   DropLog drops{context, ports};
   HoldQueue held{context, ports};
   PeerExchange exchange{context, ports, tracker, held};
+  EntryQueries entry_queries{context, ports, routes, tracker, held};
 };
 
 // The index buckets of `packets` are on their way. Each pass is a short loop, so its cache misses overlap.

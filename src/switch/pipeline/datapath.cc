@@ -247,9 +247,23 @@ ScanCursor Datapath::DeleteConnections(Time time, TenantId tenant, ScanCursor cu
       for (const EntryType type : {EntryType::kSentSyn, EntryType::kReceivedSyn, EntryType::kConnection}) {
         if (flow[type] != kNoSlot) table.Delete(*port.partition, flow[type]);
       }
+      port.owner_hints.RecordEntryLoss(time.now);  // The other end's switch may miss the deletion.
       port.replicas->Flush();
     });
   });
+}
+
+void Datapath::SendListingQueries(Time time, const std::shared_ptr<ListingQueries>& queries) {
+  const std::vector<ConnectionView>& connections = queries->connections;
+  for (size_t index = 0; index < connections.size();) {
+    const PortId port = connections[index].responder_port;
+    dispatcher_->RunOnShard(port, time, [&](Shard& shard) {
+      for (; index < connections.size() && connections[index].responder_port == port; ++index) {
+        if (queries->answers[index] == ListingQueries::Answer::kNone)
+          shard.core.entry_queries.SendListingQuery(queries, index);
+      }
+    });
+  }
 }
 
 std::vector<TableVersion> Datapath::ListTableVersions(Time time, TenantId tenant) {

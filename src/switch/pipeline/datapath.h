@@ -135,6 +135,8 @@ class Datapath {
   // The same, but deletes this end of each connection for which `should_delete` returns true.
   ScanCursor DeleteConnections(Time time, TenantId tenant, ScanCursor cursor, uint32_t slot_count,
                                absl::FunctionRef<bool(const ConnectionView&)> should_delete);
+  // Sends those of `queries` that have no answer yet.
+  void SendListingQueries(Time time, const std::shared_ptr<ListingQueries>& queries);
   // The current versions of the tables of `tenant`.
   std::vector<TableVersion> ListTableVersions(Time time, TenantId tenant);
   // Removes each of `versions` whose deletions every holder has acknowledged, and whose barrier has passed. Until it is

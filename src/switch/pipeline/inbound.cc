@@ -40,12 +40,13 @@ bool IsAllowedByEntry(const conntrack::Table& table, const InboundPacket& packet
          FindRequirement(table, packet, flow).orientations == GetOrientation(table.GetEntry(slot));
 }
 
-// A sender without an entry sends a segment to every owner of the address. A previous owner would answer it with a RST.
+// A sender without an entry sends a segment to every owner of the address, unless their answers have shown which has
+// the connection. A previous owner would answer it with a RST.
 bool IsForOtherOwner(const conntrack::Table& table, const InboundPacket& packet, const FlowSlots& flow) {
   const Slot slot = flow[EntryType::kConnection];
   const LocalPort& port = *packet.port;
-  return !packet.header.Has(PacketHeader::kHasEntry) && slot != kNoSlot && flow[EntryType::kSentSyn] == kNoSlot &&
-         IsFromOtherConnection(table.GetEntry(slot), packet.ip) &&
+  return !packet.header.Has(PacketHeader::kHasEntry) && packet.header.entry_id != kKnownOwnerId && slot != kNoSlot &&
+         flow[EntryType::kSentSyn] == kNoSlot && IsFromOtherConnection(table.GetEntry(slot), packet.ip) &&
          !port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.destination, port.id).empty();
 }
 
@@ -148,6 +149,11 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
 }
 
 void Inbound::ProcessSlowPath(const InboundPacket& packet) {
+  if (const RedirectOrder* order = packet.port->redirect_order.get();
+      order != nullptr && packet.header.Has(PacketHeader::kRedirected) &&
+      order->IsOvertaken(packet.header, HashFlow(packet))) {
+    return Refuse(packet, {DropReason::kOvertaken});
+  }
   conntrack::SlotList slots;
   if (const auto wait = core_.tracker.FindAll(*packet.port, packet.key, slots)) return Refuse(packet, *wait);
   FlowSlots flow = table_.SelectFlow(slots, packet.header.source_port);
@@ -217,8 +223,7 @@ void Inbound::RecordOwner(const InboundPacket& packet) {
   if (packet.ip.fragment == packet::FragmentKind::kLater ||
       port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.source, owner).empty())
     return;
-  port.owner_hints.RecordOwner(core_.context.now, packet.key.key, owner, packet.ip);
-  for (const Slot slot : table_.FindAll(*port.partition, packet.key)) table_.GetEntry(slot).flags |= Entry::kSharesKey;
+  port.RecordOwner(core_.context, packet.key, owner, packet.ip.tcp_sequence);
 }
 
 std::optional<Refusal> Inbound::AwaitEarlierPackets(const InboundPacket& packet) {
@@ -400,6 +405,8 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
 
 // Every packet that reaches a VM from another VM passes here, under the lease that opened the delivery gate.
 [[gnu::always_inline]] inline void Inbound::Deliver(const InboundPacket& packet, lease::Lease lease) {
+  if (packet.port->redirect_order) [[unlikely]]
+    packet.port->redirect_order->RecordDelivery(packet.header, HashFlow(packet));
   WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease);
 }
 

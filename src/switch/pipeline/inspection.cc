@@ -47,7 +47,7 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPo
       .initiator_port = is_initiator ? port.id : entry.remote_port,
       .responder_port = is_initiator ? entry.remote_port : port.id,
       .is_initiator_local = is_initiator,
-      .is_listed = is_initiator != entry.HasMark(Entry::kInvertsListing),
+      .is_listed = entry.IsListed(),
       .tuple = tuple,
       .flow = MakeFlow(tuple),
       .state = conntrack::GetStateName(entry),

@@ -62,6 +62,31 @@ TEST_P(OrderingTest, NoPacketOvertakesThoseThatWaitedForTheBinding) {
   ExpectAllInOrder();
 }
 
+class RedirectOrderTest : public OrderingTest {};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(RedirectOrderTest, !scenario.is_same_host);
+
+TEST_P(RedirectOrderTest, OnlyAPacketThatItsOwnConnectionHasOvertakenIsDropped) {
+  ASSERT_TRUE(Connect() && Connect(1));
+  std::vector<Bytes> delayed;
+  fleet.filter = [&](const TunnelSend& send) {
+    if (packet::HasInnerPacket(send.bytes)) delayed.push_back(send.bytes);
+    return !packet::HasInnerPacket(send.bytes);
+  };
+  ASSERT_FALSE(PassesToServer() || PassesToServer(packet::kTcpAck, 1));
+  CutTunnels({1});  // The previous host does not acknowledge the new binding.
+  Migrate(server, 2);
+  fleet.Run(20s);
+  ASSERT_TRUE(PassesToServer());
+  CutTunnels({});
+  for (const size_t index : {0, 1}) {
+    fleet.SendTunnel(1, delayed.at(index));
+    fleet.Run(30ms);
+    EXPECT_EQ(fleet.TakeDeliveries().size(), index);
+  }
+  EXPECT_EQ(CountDrops(DropReason::kOvertaken), 1);
+}
+
 class HeadOfLineTest : public OrderingTest {};
 
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(HeadOfLineTest, scenario.is_tcp && !scenario.is_same_host && !scenario.is_ipv6);

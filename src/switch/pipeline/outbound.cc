@@ -40,6 +40,16 @@ bool CanReceive(const Context& context, const LocalPort& port, const Entry& entr
   return IsActiveOwner(context, entry.remote_port, address) && !HasLongerPrefixOwner(context, port, entry, address);
 }
 
+// Whether the entries in `flow`, those of the chosen port, leave open which owner of the address `ip` is for.
+bool MayHaveOtherOwner(const Context& context, const LocalPort& port, const IpPacket& ip, const FlowSlots& flow) {
+  const Slot slot = flow[EntryType::kConnection];
+  if (ip.is_icmp_error || (slot != kNoSlot && context.table.GetEntry(slot).local_sequence != 0)) return false;
+  if (ip.tuple.protocol != IPPROTO_TCP) return slot != kNoSlot || port.owner_hints.MayLackFlows(context.now);
+  if (!HasConnectionNumbers(ip) || flow[EntryType::kSentSyn] != kNoSlot || flow[EntryType::kReceivedSyn] != kNoSlot)
+    return false;
+  return slot == kNoSlot || GetAcknowledgementDistance(context.table.GetEntry(slot), ip) > kMaxSequenceDistance;
+}
+
 }  // namespace
 
 PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
@@ -250,8 +260,8 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
   const Slot slot = core_.tracker.FindCurrent(port, packet.key);
   if (slot == kNoSlot) return ProcessSlowPath(packet);
   const Entry& entry = table_.GetEntry(slot);
-  if (!entry.IsAllowed() || entry.HasAny(Entry::kSharesKey) || entry.peer_address == 0 || MayConcernNote(packet.ip))
-      [[unlikely]] {
+  if (!entry.IsAllowed() || entry.HasAny(Entry::kSharesKey) || entry.peer_address == 0 || entry.local_sequence == 0 ||
+      MayConcernNote(packet.ip)) [[unlikely]] {
     return ProcessSlowPath(packet);
   }
   core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);
@@ -273,7 +283,12 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
     return;
   }
   const IpPacket& ip = packet.ip;
-  const PortId remote_port = ChooseRemotePort(core_.context, port, ip, slots);
+  PortId remote_port = ChooseRemotePort(core_.context, port, ip, slots);
+  if (const std::optional<Refusal> refusal = VerifyOwner(packet, slots, remote_port)) {
+    core_.tracker.ExtendTimeouts(*port.partition, ip);
+    Refuse(packet, *refusal, remote_port);
+    return;
+  }
   FlowSlots flow = table_.SelectFlow(slots, remote_port);
   const Slot slot = flow[EntryType::kConnection];
   // A SYN changes no entry, and a stray one must not stall its tuple's connection.
@@ -317,6 +332,29 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   if (!refusal) return;
   refusal->may_be_overtaken = may_be_stray;
   Refuse(packet, *refusal, remote_port);
+}
+
+// Corrects `remote_port` if this end has lost or restored its entry, and another owner of the address has the tuple.
+std::optional<Refusal> Outbound::VerifyOwner(const OutboundPacket& packet, const conntrack::SlotList& slots,
+                                             PortId& remote_port) {
+  LocalPort& port = *packet.port;
+  const IpPacket& ip = packet.ip;
+  const FlowSlots flow = table_.SelectFlow(slots, remote_port);
+  const Slot slot = flow[EntryType::kConnection];
+  if (remote_port == PortId{} || !MayHaveOtherOwner(core_.context, port, ip, flow) ||
+      port.owner_hints.FindOwner(core_.context.now, ip) == remote_port || !port.policy->OwnsAddress(ip.tuple.source)) {
+    return std::nullopt;
+  }
+  const std::optional<PortId> owner = core_.entry_queries.FindOwner(port, ip, remote_port, slot);
+  if (!owner) {
+    Refusal refusal = kOwnerWait;
+    refusal.may_be_denied = slot == kNoSlot || !table_.GetEntry(slot).IsAllowed();
+    return refusal;
+  }
+  if (*owner == PortId{}) return std::nullopt;
+  remote_port = *owner;
+  port.RecordOwner(core_.context, packet.key, remote_port, ip.tcp_acknowledgement);
+  return std::nullopt;
 }
 
 // For a SYN, which is always judged as a new connection, and for a datagram without an entry.
@@ -366,7 +404,10 @@ std::optional<Refusal> Outbound::TryOpen(const OutboundPacket& packet, FlowSlots
                       .destination_binding = verdict.remote_binding,
                       .entry_id = entry.sequence_or_id,
                       .flags = kSourceOpened};
-  if (!ip.IsSyn()) header.flags |= DescribeEntry(table_.GetEntry(flow[EntryType::kConnection]));
+  if (!ip.IsSyn()) {
+    core_.tracker.RecordPacket(port, flow[EntryType::kConnection], Sender::kLocal, ip);
+    header.flags |= DescribeEntry(table_.GetEntry(flow[EntryType::kConnection]));
+  }
   Send(packet, header, verdict.peer);
   return std::nullopt;
 }
@@ -394,6 +435,7 @@ void Outbound::UpdateOwner(const OutboundPacket& packet, Slot slot) {
   if (!packet.key.key.IsTcp() || (HasConnectionNumbers(ip) && port.owner_hints.FindOwner(core_.context.now, ip) ==
                                                                   table_.GetEntry(slot).remote_port)) {
     core_.tracker.SelectOwner(port, packet.key, slot);
+    if (!packet.key.key.IsTcp()) port.owner_hints.EraseHint(packet.key.key);
   }
 }
 
@@ -470,7 +512,11 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
   }
   if (core_.routes.Resolve(remote_port, {plan.header.destination_binding, plan.peer}).peer == Endpoint{})
     return AwaitCurrentPolicy({DropReason::kNoRoute});
-  if (slot == kNoSlot) ++core_.context.counters.unverified_packets;
+  if (slot == kNoSlot) {
+    ++core_.context.counters.unverified_packets;
+    if (packet.key.key.IsTcp() && port.owner_hints.FindOwner(core_.context.now, packet.ip) == remote_port)
+      plan.header.entry_id = kKnownOwnerId;
+  }
   Send(packet, plan.header, plan.peer);
   return std::nullopt;
 }

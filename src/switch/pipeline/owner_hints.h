@@ -1,7 +1,7 @@
 // Which owner of a shared address a port's connection is with, where the port has lost or restored its entry.
 //
 // A hint is learned from a delivered packet, and only routes the replies. It records no orientation, so it has no part
-// in a verdict. It may be forgotten at any time, because that owner's next packet brings it back.
+// in a verdict. It may be forgotten at any time, because that owner's next packet or answer brings it back.
 #pragma once
 
 #include "absl/container/flat_hash_map.h"
@@ -12,10 +12,16 @@ namespace epochwall::datapath {
 
 class OwnerHints {
  public:
-  void RecordOwner(Instant now, const conntrack::Key& key, PortId owner, const packet::IpPacket& received) {
+  // For TCP, `sequence` is a current sequence number of `owner`.
+  void RecordOwner(Instant now, const conntrack::Key& key, PortId owner, uint32_t sequence) {
     if (hints_.size() == kMaxHintCount) hints_.clear();
-    hints_[key] = {owner, received.tcp_sequence, now + std::chrono::seconds(conntrack::kRepliedTimeoutSeconds)};
+    hints_[key] = {owner, sequence, now + kHintLifetime};
+    if (!key.IsTcp()) RecordEntryLoss(now);
   }
+  // The port may lack entries or hints for flows that their other ends retain.
+  void RecordEntryLoss(Instant time) { loss_time_ = std::max(loss_time_, time); }
+  // Whether such a flow may have outlived its hint, but not yet its own idle timeout.
+  bool MayLackFlows(Instant now) const { return now < loss_time_ + 2 * kHintLifetime; }
   void EraseHint(const conntrack::Key& key) {
     if (!hints_.empty()) hints_.erase(key);
   }
@@ -35,6 +41,7 @@ class OwnerHints {
  private:
   static constexpr size_t kMaxHintCount = 7168;  // Fills a table of 8,192 slots, about 0.5 MB.
   static constexpr uint32_t kMaxWindowSize = 1 << 20;
+  static constexpr Duration kHintLifetime = std::chrono::seconds(conntrack::kRepliedTimeoutSeconds);
 
   struct Hint {
     PortId owner{};
@@ -43,6 +50,7 @@ class OwnerHints {
   };
 
   absl::flat_hash_map<conntrack::Key, Hint> hints_;
+  Instant loss_time_ = Instant::min();
 };
 
 }  // namespace epochwall::datapath

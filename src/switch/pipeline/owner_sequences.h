@@ -8,6 +8,9 @@ namespace epochwall::datapath {
 // Numbers that are further apart belong to different connections.
 inline constexpr uint32_t kMaxSequenceDistance = 16 << 20;
 
+// As PacketHeader::entry_id of a segment without an entry: its sender knows the owner, and sends it to no other.
+inline constexpr uint32_t kKnownOwnerId = 1;
+
 inline uint32_t GetSequenceDistance(uint32_t first, uint32_t second) {
   return std::min(first - second, second - first);
 }

@@ -18,6 +18,13 @@ void TenantShard::CountRefusedOpen(Instant now, PortId source_port, const IpPack
   if (refused_opens.Add(now, hash)) CountRuleHits(verdict);
 }
 
+void LocalPort::RecordOwner(Context& context, const HashedKey& key, PortId owner, uint32_t sequence) {
+  owner_hints.RecordOwner(context.now, key.key, owner, sequence);
+  for (const Slot slot : context.table.FindAll(*partition, key)) {
+    if (Entry& entry = context.table.GetEntry(slot); entry.remote_port != owner) entry.flags |= Entry::kSharesKey;
+  }
+}
+
 LocalPort* PortTable::FindInIndex(PortId id) const {
   const auto found = index_.find(id);
   return found == index_.end() ? nullptr : found->second;
@@ -39,6 +46,11 @@ LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
   if (auto fragments = rebound_fragments_.extract(id)) port.fragments = std::move(fragments.mapped());
   index_[id] = cache_[GetCacheIndex(id)] = &port;
   port.inherited_epoch = std::max<Epoch>(port.binding, context_.pages.progress().max_applied_epoch);
+  port.owner_hints.RecordEntryLoss(replicas.IsRestored() ? context_.start_time : context_.now);
+  if (const std::optional<policy::Placement> placement = context_.store.FindPlacement(id);
+      placement && std::ranges::any_of(placement->holders, &policy::Listing::is_exception)) {
+    port.redirect_order = std::make_unique<RedirectOrder>(context_.now);
+  }
   RefreshPort(port);
   port.tenant = &AddTenant(port.policy->tenant->id());
   port.tenant_shard = &port.tenant->shards[partition.shard_index];

@@ -11,6 +11,7 @@
 #include "switch/pipeline/fragments.h"
 #include "switch/pipeline/owner_hints.h"
 #include "switch/pipeline/recent_flows.h"
+#include "switch/pipeline/redirect_order.h"
 #include "switch/pipeline/tenant_classifier.h"
 #include "switch/replica/replicated_port.h"
 
@@ -42,8 +43,11 @@ struct Tenant {
   conntrack::SharedUsage usage;
 };
 
-// No pointer but `fragments` is ever null.
+// Only `redirect_order` and `fragments` are ever null.
 struct LocalPort {
+  // Sends the VM's next packets with `key` to `owner`, although an entry may name another. See OwnerHints.
+  void RecordOwner(Context& context, const HashedKey& key, PortId owner, uint32_t sequence);
+
   PortId id{};
   conntrack::Partition* partition = nullptr;
   // Copies of the policy, for the fast path.
@@ -51,6 +55,7 @@ struct LocalPort {
   Epoch binding = 0;
   NetworkId network{};
   Endpoint udp_address;
+  std::unique_ptr<RedirectOrder> redirect_order;  // After a migration.
 
   // Until the port has been refreshed at `inherited_epoch` or later, each refresh invalidates its older verdicts.
   Epoch inherited_epoch = 0;

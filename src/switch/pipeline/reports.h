@@ -39,6 +39,7 @@ enum class DropReason : uint8_t {
   kAuthenticationFailed,
   kNetworkMismatch,
   kFormerHost,
+  kOvertaken,
   kCongestionMark,
   kReceiveOverflow,
   kSendFailed,
@@ -167,6 +168,19 @@ struct ConnectionView {
   VerdictRecord admission;
   VerdictRecord verdict;  // What the next packet would get.
   uint32_t idle_seconds = 0;
+};
+
+// Whether their initiators' switches list these connections, of which this host has the responders' ends.
+struct ListingQueries {
+  enum class Answer : uint8_t { kNone, kListed, kUnlisted };
+
+  explicit ListingQueries(std::vector<ConnectionView> views)
+      : connections(std::move(views)), peers(connections.size()), answers(connections.size()) {}
+
+  std::vector<ConnectionView> connections;
+  std::vector<Endpoint> peers;           // Where each query was sent. 0 if the initiator is unbound.
+  std::vector<Relaxed<Answer>> answers;  // Any worker may write them.
+  uint64_t nonce = 0;
 };
 
 struct RuleHits {

@@ -96,9 +96,7 @@ EPOCHWALL_INSTANTIATE_FLEET_SUITE(LostOwnerTest, !scenario.is_same_host);
 TEST_P(LostOwnerTest, RepliesReachTheOwnerThatRetainsTheConnection) {
   ConnectAndLoseClientEntry();
   ASSERT_TRUE(ListConnections(0).empty());
-  // A datagram that comes first looks like a new flow.
-  EXPECT_TRUE(Passes(client, GetParam().is_tcp ? server : preferred,
-                     Build(client, server, {kClientPort, kServerPort, kTcpAck, sequence, sequence})));
+  EXPECT_TRUE(PassesToServer());
   EXPECT_TRUE(PassesToClient());
   const uint64_t drop_count = CountDrops(DropReason::kNoConnection);
   EXPECT_TRUE(PassesToServer() && PassesToServer());
@@ -112,6 +110,24 @@ TEST_P(LostOwnerTest, RestoredEntryOfThePreviousOwnerDoesNotTakeTheReplies) {
   Revoke();
   ConnectAndLoseClientEntry();
   EXPECT_TRUE(PassesToClient() && PassesToServer() && PassesToServer());
+}
+
+TEST_P(LostOwnerTest, FirstReplyReachesTheOwnerWhoseEntryWasNotReplicated) {
+  ASSERT_TRUE(Passes(preferred, client, Build(preferred, client, {kServerPort, kClientPort, packet::kTcpSyn, 0})));
+  ASSERT_TRUE(Passes(client, preferred, Build(client, preferred, {kClientPort, kServerPort, kTcpSynAck, 0, 1})));
+  ConnectAndLoseClientEntry();
+  EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(LostOwnerTest, RepliesStayWithTheOwnerAfterARestartAndWhileItSendsNothing) {
+  ConnectAndLoseClientEntry();
+  fleet.Commit(1, {client.DeleteRule(kEgress)});  // No reply creates an entry.
+  ASSERT_TRUE(PassesToClient());
+  Restart(client.host_index);
+  for (int count = 0; count < 8; ++count) {
+    fleet.Run(100s);
+    EXPECT_TRUE(PassesToServer());
+  }
 }
 
 TEST_P(LostOwnerTest, NewConnectionWithAnotherOwnerTakesTheReplies) {
@@ -138,6 +154,36 @@ TEST_P(SharedUdpAddressTest, EnablingTheStandbyDoesNotMoveAOneWayFlow) {
     }
     std::swap(server, preferred);
   }
+}
+
+TEST_P(SharedUdpAddressTest, LaggingHolderDoesNotMoveAFlow) {
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(ConnectInReverse() && ConnectFromPreferred());
+    fleet.Run(200ms);
+    LoseMessages([lagging_holder = ListHolders(0).at(index)](MessageType type, const TunnelSend& send) {
+      return type == MessageType::kPush && send.destination == lagging_holder;
+    });
+    ASSERT_TRUE(ConnectInReverse());
+    fleet.Run(200ms);
+    WipeAndStart({0});
+    CutTunnels({});
+    fleet.Run(1s);
+    EXPECT_TRUE(PassesToServer() && PassesToServer());
+  }
+}
+
+TEST_P(SharedUdpAddressTest, DeadStandbyDelaysNewFlowsBrieflyAndOnlyAfterALoss) {
+  const auto opens_within = [&](uint16_t client_port, Duration timeout) {
+    return Passes(client, server, Build(client, server, {client_port, kServerPort}), timeout);
+  };
+  const Vm standby{20, 3, server.address};
+  SetPreferredEnabled(false);
+  fleet.Commit(1, {standby.PutPort()});
+  fleet.Kill(standby.host_index);
+  EXPECT_TRUE(opens_within(1, 300ms));
+  EXPECT_TRUE(opens_within(2, 50ms));
+  fleet.Run(400s);
+  EXPECT_TRUE(opens_within(3, 10ms));
 }
 
 class ReusedTupleTest : public SharedAddressTest {
@@ -198,6 +244,29 @@ TEST_P(ReusedTupleTest, SegmentWithoutAnEntryDoesNotReachThePreviousOwner) {
   fleet.Run(1s);
   ASSERT_TRUE(ListConnections(0).empty());
   EXPECT_TRUE(PassesTo(preferred, 200'000'001));
+}
+
+TEST_P(ReusedTupleTest, SegmentWithoutAnEntryDoesNotReachARestoredPreviousOwner) {
+  ConnectFrom(preferred, 100'000'000);
+  ConnectFrom(server, 200'000'000);
+  DeleteConnections({client.host_index});
+  fleet.Run(200ms);
+  WipeAndStart({preferred.host_index});
+  fleet.Run(1s);
+  EXPECT_TRUE(PassesTo(server, 200'000'001));
+}
+
+TEST_P(ReusedTupleTest, SegmentWithoutAnEntryReachesItsOwnerDespiteLargeWindows) {
+  ConnectFrom(preferred, 2'000'000'000);
+  ConnectFrom(server, 100'000'000);
+  DeleteConnections({client.host_index});
+  EXPECT_TRUE(PassesTo(server, 150'000'000));
+}
+
+TEST_P(ReusedTupleTest, FirstSegmentReachesTheCurrentOwnerIfEveryHolderLagged) {
+  ReconnectAndWipe({1, 2, 3, 4});
+  fleet.Run(1s);
+  EXPECT_TRUE(PassesTo(server, 300'000'001) && PassesTo(server, 300'000'001));
 }
 
 EPOCHWALL_FLEET_SUITE(RoutingTest, !scenario.is_same_host);

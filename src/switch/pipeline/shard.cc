@@ -17,6 +17,7 @@ void Shard::ProcessInbox(Inbox& inbox) {
 
 bool Shard::HandleMessage(const PeerMessage& message) {
   const packet::Reader body(message.body);
+  if (EntryQueries::IsQueryMessage(message.type, body)) return core.entry_queries.HandleMessage(message.peer, body);
   if (message.type < MessageType::kOpen) return core.exchange.HandleMessage(message.peer, message.type, body);
   const PortId id{packet::Reader(body).Read<uint64_t>()};
   if (core.replicator.NeedsExclusiveAccess(message.type, id)) {
@@ -50,6 +51,7 @@ void Shard::Tick() {
 
 void Shard::FinishCall() {
   core.held.ReplayIfDue([&](const HeldPacket& held, packet::ByteSpan bytes) { ReplayPacket(held, bytes); });
+  core.entry_queries.ReportOwnerChanges();
   core.replicator.RunStreams(core.context.shard_index);
   core.context.outbox.Flush();
 }

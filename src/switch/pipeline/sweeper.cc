@@ -16,6 +16,7 @@ void Sweeper::Tick() {
     next_compacted_port_ = next_compacted_port_.value_or(PortId{});
     AwaitExcessTombstones();
     ExpireFragments();
+    ExpireRoutingState();
   }
   table_.RunMaintenance(core_.context.shard_index);
   SweepSlots();
@@ -70,6 +71,18 @@ void Sweeper::ExpireFragments() {
       core_.drops.Record({DropReason::kFragmentTimeout}, {&port, id});
     }
     if (port.fragments->empty()) port.fragments.reset();
+  }
+}
+
+void Sweeper::ExpireRoutingState() {
+  const Instant now = core_.context.now;
+  core_.entry_queries.EraseExpired();
+  for (auto& [id, port] : core_.ports.ports()) {
+    if (!core_.context.IsInShard(id)) continue;
+    if (!port.replicas->IsRestored()) port.owner_hints.RecordEntryLoss(now);
+    if (!port.redirect_order) continue;
+    if (!port.partition->header->is_announced) port.redirect_order->ExtendLifetime(now);
+    if (port.redirect_order->IsExpired(now)) port.redirect_order.reset();
   }
 }
 

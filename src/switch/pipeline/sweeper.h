@@ -27,6 +27,7 @@ class Sweeper {
   void SweepEntry(conntrack::Partition& partition, Slot slot);
   void AwaitExcessTombstones();
   void ExpireFragments();
+  void ExpireRoutingState();
   void CompactPartitions();
 
   Core& core_;

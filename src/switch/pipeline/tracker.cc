@@ -344,6 +344,7 @@ void Tracker::SelectOwner(LocalPort& port, const HashedKey& key, Slot slot) {
     if (entry.GetType() == EntryType::kConnection && entry.HasMark(Entry::kPreviousOwner) != is_other_owner) {
       table_.MarkChanged(*port.partition, each);
       entry.SetMark(Entry::kPreviousOwner, is_other_owner);
+      if (is_other_owner && !entry.IsTcp()) owner_changes_.push_back({port.id, entry.remote_port, key.key});
     } else if (entry.GetType() == EntryType::kSentSyn && is_other_owner) {
       table_.Delete(*port.partition, each);  // That owner's late SYN-ACK must not take the VM's packets.
     }

@@ -24,6 +24,13 @@ struct NewEntry {
   VersionedVerdict verdict;
 };
 
+// The datagram flow with `key` at the local `port` has left `previous_owner` for another owner of the remote address.
+struct OwnerChange {
+  PortId port{};
+  PortId previous_owner{};
+  conntrack::Key key;
+};
+
 // Whether a port with a longer prefix now receives the datagrams of a flow that the local VM opened to `address`. A TCP
 // connection cannot move, and replies go to the port that opened their flow.
 bool HasLongerPrefixOwner(const Context& context, const LocalPort& port, const Entry& entry, const IpAddress& address);
@@ -34,6 +41,9 @@ inline bool IsKeyFull(const conntrack::SlotList& slots, const FlowSlots& flow) {
   constexpr size_t kMaxEntriesPerKey = 256;
   return slots.size() >= kMaxEntriesPerKey && flow.slots == FlowSlots().slots;
 }
+
+// For Entry::local_sequence: the time in ms, modulo 2^32 and always odd.
+inline uint32_t EncodeDatagramTime(Instant time) { return static_cast<uint32_t>(time.time_since_epoch() / 1ms) | 1; }
 
 class Tracker {
  public:
@@ -68,6 +78,7 @@ class Tracker {
     if (packet.is_icmp_error) return;
     Entry& entry = table_.GetEntry(slot);
     entry.last_seen = clock_;
+    if (!entry.IsTcp() && entry.IsAllowed()) entry.local_sequence = EncodeDatagramTime(context_.now);
     if (conntrack::TrackPacket(entry, sender, packet)) table_.MarkChanged(*port.partition, slot);
   }
   // For a received packet that is not delivered. A denied flow stays blocked while either VM keeps sending.
@@ -101,6 +112,7 @@ class Tracker {
   void MarkSimultaneousOpen(const FlowSlots& flow);
   // The local VM's packets with `key` now belong to the connection in `slot`, and to no other owner of the address.
   void SelectOwner(LocalPort& port, const HashedKey& key, Slot slot);
+  std::vector<OwnerChange> TakeOwnerChanges() { return std::exchange(owner_changes_, {}); }
   // Confirms the connection in `slot`, if there is one and it has this ID.
   void ConfirmEntry(LocalPort& port, Slot slot, uint32_t id);
 
@@ -144,6 +156,7 @@ class Tracker {
   conntrack::Table& table_;
   uint32_t max_entries_;
   const Relaxed<uint32_t>& clock_;  // The TableClock's.
+  std::vector<OwnerChange> owner_changes_;
 };
 
 }  // namespace epochwall::datapath

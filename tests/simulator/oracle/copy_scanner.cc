@@ -2,23 +2,6 @@
 
 namespace epochwall::simulator {
 
-bool HasPreviousOwnerMark(const OracleContext& context, const SwitchNode& node, const Connection& connection,
-                          Side side) {
-  if (!node.is_running()) return false;
-  const conntrack::Table& table = node.GetDatapath().GetTable();
-  const auto partition = table.partitions().find(connection.ports[side]);
-  if (partition == table.partitions().end() || !partition->second.IsAttached()) return false;
-  bool is_marked = false;
-  table.Scan(partition->second, 0, SIZE_MAX, [&](conntrack::Slot slot) {
-    const conntrack::Entry& entry = table.GetEntry(slot);
-    is_marked |=
-        entry.HasMark(conntrack::Entry::kPreviousOwner) && entry.remote_port == connection.ports[1 - side] &&
-        context.vms.FindFlow(connection.vms[side].vm.tenant, table.GetKey(slot)) == std::pair(connection.flow, side);
-    return true;
-  });
-  return is_marked;
-}
-
 std::vector<CopyChange> CopyScanner::ScanTable(const OracleContext& context, const SwitchNode& node) {
   const conntrack::Table* const table = node.is_running() ? &node.GetDatapath().GetTable() : nullptr;
   std::vector<CopyChange> changes;

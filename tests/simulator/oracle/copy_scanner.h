@@ -11,10 +11,6 @@ struct CopyChange {
   std::optional<Copy> copy;  // Absent if it has vanished.
 };
 
-// Whether the table of `node` marks the end's entry as that of an address's previous owner.
-bool HasPreviousOwnerMark(const OracleContext& context, const SwitchNode& node, const Connection& connection,
-                          Side side);
-
 class CopyScanner {
  public:
   // Returns the differences from the last call. A switch that is not running counts as empty.

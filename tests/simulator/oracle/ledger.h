@@ -49,7 +49,8 @@ struct End {
   // Of several owners of an address, a VM's packets go to the one with the latest open, handshake or datagram in either
   // direction. This is the last of those that surely happened.
   RealTime GetSelectionTime() const {
-    return std::max({retained_since, datagram_passed_at, syn_ack_passed_at[0], syn_ack_passed_at[1]});
+    return std::max({was_restored ? RealTime::min() : retained_since, datagram_passed_at, syn_ack_passed_at[0],
+                     syn_ack_passed_at[1]});
   }
 
   bool HasTableEntry(size_t host) const { return copies[host] && copies[host]->IsTable(); }
@@ -80,10 +81,11 @@ struct End {
   std::array<RealTime, 2> syn_ack_passed_at{RealTime::min(), RealTime::min()};
   RealTime syn_ack_sent_at = RealTime::min();  // By this end's VM.
 
-  // Other protocols: when a switch last got a datagram that may belong to this connection, and when the last one that
-  // was delivered through this end's entry was sent.
-  RealTime datagram_seen_at = RealTime::min();
+  // Each time that a switch got a SYN-ACK or a datagram that may select this connection, with that packet.
+  std::vector<std::pair<RealTime, size_t>> selecting_inputs;
+  // Other protocols: when the last delivered datagram was sent, and when the last arrived while this end had no entry.
   RealTime datagram_passed_at = RealTime::min();
+  RealTime passed_without_entry_at = RealTime::min();
 
   // Since `retained_since`.
   SwitchSet confirmed_copy_history;

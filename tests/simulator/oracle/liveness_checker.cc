@@ -1,7 +1,5 @@
 #include "liveness_checker.h"
 
-#include "copy_scanner.h"
-
 namespace epochwall::simulator {
 namespace {
 
@@ -13,6 +11,10 @@ constexpr Duration kMaxHoldTime = 2s;
 // The longest that a switch waits to repeat an announcement, and its request for a sender's lease and verdict.
 constexpr Duration kAnnouncementInterval = 640ms;
 constexpr Duration kLeaseRetryInterval = 100ms;
+// For the uncertainty of the times that owners report, and for a duplicate that follows a delivered packet.
+constexpr Duration kSelectionMargin = 20ms;
+// How long a switch may route by a delivered datagram for which it has no entry.
+constexpr Duration kRoutingHintLifetime = 181s;
 // Just under a handshake's idle timeout.
 constexpr Duration kNoteLifetime = 119s;
 
@@ -51,21 +53,58 @@ std::optional<LivenessChecker::Conditions> LivenessChecker::FindConditions(const
     conditions->may_wait |= end.is_restoring || end.needs_all_holders || end.needs_two_holders ||
                             !context_.fleet.IsConnected({sent.time, sent.time}, GetHost(connection, side));
   }
+  // An end that has lost or restored its entry first asks the address's owners, of which one may be silent.
+  const End& sender = connection.ends[sent.side];
+  conditions->may_wait |= connection.vms[1 - sent.side].address == kVirtualAddress && sent.segment.kind != kSyn &&
+                          (!sender.HasTableEntry(sent.host) || sender.was_restored);
   return conditions;
 }
 
-// A replica may lack the selection, and a packet of the other owner may have been held until after it.
-bool LivenessChecker::IsSurelyNewer(const SentPacket& sent, RealTime selection_time, const End& other) const {
-  const RealTime seen_at = std::max({other.datagram_seen_at, other.syn_ack_seen_at[0], other.syn_ack_seen_at[1]});
-  return selection_time >
-         std::max({other.retained_since, seen_at + kMaxHoldTime, replicas_.GetState(sent.port).restored_at});
+bool LivenessChecker::MayHaveTuple(const Connection& connection, Side side) const {
+  const End& end = connection.ends[side];
+  return end.is_retained || (connection.protocol != Protocol::kTcp &&
+                             (connection.ends[1 - side].confirmed_copies.any() ||
+                              end.passed_without_entry_at > context_.world.now() - kRoutingHintLifetime));
 }
 
-bool LivenessChecker::IsSuperseded(const SentPacket& sent, const Connection& connection,
-                                   const Connection& other) const {
-  const SwitchNode& node = context_.fleet.switches[sent.host];
-  return HasPreviousOwnerMark(context_, node, connection, sent.side) &&
-         !HasPreviousOwnerMark(context_, node, other, sent.side);
+// A packet selects an owner before it is delivered. One that was not delivered may have been held.
+bool LivenessChecker::MayBeSelectedAfter(const Connection& connection, Side side, RealTime time) const {
+  const End& end = connection.ends[side];
+  if (!end.was_restored && end.retained_since >= time) return true;
+  for (const auto& [input_time, packet] : end.selecting_inputs | std::views::reverse) {
+    if (input_time + kMaxHoldTime < time) break;
+    const SentPacket& sent = context_.vms.record().sent[packet];
+    if (sent.delivered_at == RealTime::max() || sent.delivered_at < input_time) return true;
+    if (sent.receiver == connection.ports[1 - sent.side] && sent.delivered_at + kSelectionMargin >= time) return true;
+  }
+  return false;
+}
+
+bool LivenessChecker::IsRecordedAsNewer(const SentPacket& sent, const Connection& connection, RealTime selection_time,
+                                        const Connection& other) const {
+  // A replica may lack the selection, and nothing records it without an entry.
+  const End& end = connection.ends[sent.side];
+  return end.is_retained && selection_time >= end.retained_since &&
+         selection_time > replicas_.GetState(sent.port).restored_at &&
+         !MayBeSelectedAfter(other, sent.side, selection_time);
+}
+
+// Both owners' switches have seen their last datagrams, and had to answer the sender's at once.
+bool LivenessChecker::IsReportedAsNewer(const SentPacket& sent, const Connection& connection, RealTime selection_time,
+                                        const Connection& other) const {
+  const Side receiver = 1 - sent.side;
+  const Interval interval = Interval{sent.time, context_.world.now()}.ExtendStart(kExchangeTime);
+  const SwitchNode& sender = context_.fleet.switches[sent.host];
+  const auto must_answer = [&](const Connection& each) {
+    const SwitchNode& host = GetHost(each, receiver);
+    return context_.fleet.CanCommunicate(interval, sender, host) &&
+           context_.fleet.HasTimeForRetries(interval, /*retry_interval=*/1h, sender, host) &&
+           replicas_.GetState(each.ports[receiver]).restored_at < selection_time;
+  };
+  const End& owner = connection.ends[receiver];
+  return connection.protocol != Protocol::kTcp && must_answer(connection) && must_answer(other) &&
+         owner.confirmed_copies[GetHost(connection, receiver).index()] && owner.changed_at < interval.start &&
+         !MayBeSelectedAfter(other, sent.side, selection_time);
 }
 
 void LivenessChecker::ObserveSend(size_t packet, const Connection& connection, const Connection* other) {
@@ -81,11 +120,13 @@ void LivenessChecker::ObserveSend(size_t packet, const Connection& connection, c
     const SentPacket& sent = context_.vms.record().sent[packet];
     if (!AreConditionsMet(sent, conditions)) return;
     PortId wrong_receiver{};
-    if (other != nullptr && IsSurelyNewer(sent, selection_time, other->ends[sent.side])) {
-      wrong_receiver = other->ports[1 - sent.side];
-    } else if (other != nullptr && IsSuperseded(sent, *conditions.connection, *other) &&
-               !(other_conditions && AreConditionsMet(sent, *other_conditions))) {
-      return;  // The other owner took the tuple while the packet was in transit.
+    if (other != nullptr) {
+      if (IsRecordedAsNewer(sent, *conditions.connection, selection_time, *other) ||
+          IsReportedAsNewer(sent, *conditions.connection, selection_time, *other)) {
+        wrong_receiver = other->ports[1 - sent.side];
+      } else if (!other_conditions || !AreConditionsMet(sent, *other_conditions)) {
+        return;  // The VMs' packets do not show which owner has the tuple, and the other need not get the packet.
+      }
     }
     required_packets_.push_back({packet, conditions.needs_admission ? "live" : "P2", wrong_receiver});
     restored_count_ += std::ranges::any_of(kSides, [&](Side side) {

@@ -23,10 +23,11 @@ class LivenessChecker {
   // `connection` is the one that the packet is meant for. `other`, unless null, is with another owner of the address.
   void ObserveSend(size_t packet, const Connection& connection, const Connection* other);
   void ObserveInput(size_t packet);
-  // Whether the VMs' packets show that a selection at `selection_time` is later than any of `other`.
-  bool IsSurelyNewer(const SentPacket& sent, RealTime selection_time, const End& other) const;
-  // Whether the sender's table ranks `connection` below `other`. This decides only where neither is surely newer.
-  bool IsSuperseded(const SentPacket& sent, const Connection& connection, const Connection& other) const;
+  // Whether the packets of the VM at `side` may go to this connection, although another owner is preferred.
+  bool MayHaveTuple(const Connection& connection, Side side) const;
+  // Whether the VMs' packets show that the sender's table has selected `connection`, at `selection_time`, over `other`.
+  bool IsRecordedAsNewer(const SentPacket& sent, const Connection& connection, RealTime selection_time,
+                         const Connection& other) const;
   // Call when every packet has had time to arrive.
   void CheckRequiredPackets() const;
 
@@ -60,6 +61,9 @@ class LivenessChecker {
     size_t packet = 0;
   };
 
+  bool MayBeSelectedAfter(const Connection& connection, Side side, RealTime time) const;
+  bool IsReportedAsNewer(const SentPacket& sent, const Connection& connection, RealTime selection_time,
+                         const Connection& other) const;
   std::optional<Conditions> FindConditions(const SentPacket& sent, const Connection& connection) const;
   std::optional<Conditions> FindTcpConditions(const SentPacket& sent, const Connection& connection) const;
   static std::optional<Conditions> FindDatagramConditions(const SentPacket& sent, const Connection& connection);

@@ -56,13 +56,10 @@ Connection* Oracle::FindDestination(const SentPacket& sent) {
   Connection* const other = FindOtherOwner(sent, *destination);
   if (other == nullptr) return destination;
   const End& end = destination->ends[sent.side];
-  if (!end.is_retained) return other;
+  if (!liveness_.MayHaveTuple(*destination, sent.side)) return other;
   if (sent.segment.kind == PacketKind::kSynAck || sent.segment.kind == PacketKind::kRefusal)
     return sent.segment.peer == owner->port ? destination : other;
-  const End& other_end = other->ends[sent.side];
-  if (liveness_.IsSurelyNewer(sent, end.GetSelectionTime(), other_end)) return destination;
-  if (liveness_.IsSurelyNewer(sent, other_end.GetSelectionTime(), end)) return other;
-  return liveness_.IsSuperseded(sent, *destination, *other) ? other : destination;
+  return other->ends[sent.side].GetSelectionTime() > end.GetSelectionTime() ? other : destination;
 }
 
 Connection* Oracle::FindOtherOwner(const SentPacket& sent, const Connection& destination) {
@@ -72,7 +69,7 @@ Connection* Oracle::FindOtherOwner(const SentPacket& sent, const Connection& des
     const Attachment& other = context_.editor.GetAttachment(receiver.vm.tenant, slot);
     Connection& connection = ledger_.GetConnection(sent.flow, sent.side, sent.port, other.port);
     if (&connection != &destination && other.settings.IsActive() && other.settings.owns_virtual_address &&
-        connection.ends[sent.side].is_retained) {
+        liveness_.MayHaveTuple(connection, sent.side)) {
       return &connection;
     }
   }
@@ -112,10 +109,11 @@ bool Oracle::MayHaveStaleOwners(const Connection& connection, Side side, const S
 bool Oracle::MayChooseOtherOwner(const Connection& connection, Side side, const SwitchNode& node) const {
   if (connection.vms[1 - side].address != kVirtualAddress) return false;
   return MayHaveStaleOwners(connection, side, node) ||
-         std::ranges::any_of(ledger_.ListConnections(connection.flow, side, connection.ports[side]),
-                             [&](const Connection* other) {
-                               return other != &connection && other->ends[side].HasTableEntry(node.index());
-                             });
+         std::ranges::any_of(
+             ledger_.ListConnections(connection.flow, side, connection.ports[side]), [&](const Connection* other) {
+               return other != &connection &&
+                      (other->ends[side].HasTableEntry(node.index()) || liveness_.MayHaveTuple(*other, side));
+             });
 }
 
 void Oracle::ObserveSend(size_t packet) {
@@ -142,7 +140,11 @@ void Oracle::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm
     Connection& connection = ledger_.GetConnection(sent.flow, sent.side, sent.port, sent.segment.peer);
     const Side opener = 1 - sent.side;
     connection.ends[opener].syn_ack_seen_at[opener] = context_.world.now();
-    if (is_from_vm) connection.ends[sent.side].syn_ack_seen_at[opener] = context_.world.now();
+    connection.ends[opener].selecting_inputs.emplace_back(context_.world.now(), packet);
+    if (is_from_vm) {
+      connection.ends[sent.side].syn_ack_seen_at[opener] = context_.world.now();
+      connection.ends[sent.side].selecting_inputs.emplace_back(context_.world.now(), packet);
+    }
     for (End& end : connection.ends) {
       if (end.HasTableEntry(node.index())) end.copies[node.index()]->syn_ack_openers |= GetOpener(opener);
     }
@@ -151,12 +153,16 @@ void Oracle::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm
   if (sent.segment.kind != PacketKind::kDatagram) return;
   Connection* const connection = FindDestination(sent);
   for (const Connection* const each : ledger_.ListConnections(sent.flow, sent.side, sent.port)) {
-    if (!is_from_vm || (each != connection && !MayHaveStaleOwners(*each, sent.side, node))) continue;
-    ledger_.connections().at(*each).ends[sent.side].datagram_seen_at = context_.world.now();
+    const bool is_excluded =
+        each != connection && !MayHaveStaleOwners(*each, sent.side, node) &&
+        (connection == nullptr ||
+         liveness_.IsRecordedAsNewer(sent, *connection, connection->ends[sent.side].GetSelectionTime(), *each));
+    if (is_from_vm && !is_excluded)
+      ledger_.connections().at(*each).ends[sent.side].selecting_inputs.emplace_back(context_.world.now(), packet);
   }
   if (connection == nullptr) return;
   End& receiver = connection->ends[1 - sent.side];
-  receiver.datagram_seen_at = context_.world.now();
+  receiver.selecting_inputs.emplace_back(context_.world.now(), packet);
   if (is_from_vm && !MayChooseOtherOwner(*connection, sent.side, node)) processed_datagram_ = {connection, packet};
   if (!is_from_vm && IsBlockedAtReceiver(sent, *connection, node)) refusing_end_ = &receiver;
 }
@@ -179,7 +185,8 @@ Openers Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId po
   End& end = connection.ends[receiver];
   if (segment.kind == PacketKind::kDatagram) {
     for (End& each : connection.ends) {
-      if (each.is_retained) each.datagram_passed_at = std::max(each.datagram_passed_at, sent.time);
+      each.datagram_passed_at = std::max(each.datagram_passed_at, sent.time);
+      if (!each.is_retained) each.passed_without_entry_at = context_.world.now();
     }
   }
   if (segment.kind == PacketKind::kSyn || segment.kind == PacketKind::kRefusal || !end.HadEntryAtDelivery(node))

@@ -36,7 +36,7 @@ class Oracle final : private PacketObserver {
   void RegisterNewPort(Editor& editor, PortId id) const;
   // The connection to whose other port the sender's switch must route the packet, or null.
   Connection* FindDestination(const SentPacket& sent);
-  // The connection that the sender retains with another active owner of the address, or null.
+  // The connection with another active owner of the address that may have the tuple, or null.
   Connection* FindOtherOwner(const SentPacket& sent, const Connection& destination);
   bool IsBlockedAtReceiver(const SentPacket& sent, const Connection& connection, const SwitchNode& node) const;
   bool MayHaveStaleOwners(const Connection& connection, Side side, const SwitchNode& node) const;

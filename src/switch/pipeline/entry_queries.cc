@@ -1,0 +1,281 @@
+#include "switch/pipeline/entry_queries.h"
+
+#include "switch/pipeline/owner_sequences.h"
+
+namespace epochwall::datapath {
+namespace {
+
+enum Kind : uint64_t { kOwnerQuery = 1, kOwnerAnswer, kListingQuery, kListingAnswer, kOwnerChange };
+// The flags of an owner's answer. Without kHasDistance the entry was restored, and its VM has not used it since.
+constexpr uint64_t kHasConnection = 1;
+constexpr uint64_t kIsInitiator = 2;
+constexpr uint64_t kHasDistance = 4;
+constexpr uint64_t kIsSuperseded = 8;
+// In place of a datagram's time: the other end has since used the tuple with another owner of the local address.
+constexpr uint32_t kSupersededTime = 2;
+
+constexpr size_t kFieldCount = 7;
+constexpr size_t kReceivingBindingField = 5;
+constexpr Duration kMaxResendInterval = 40ms;
+// For an owner that missed the previous query too, so that a dead standby hardly delays new flows.
+constexpr Duration kSilentOwnerTimeout = 20ms;
+constexpr Duration kSilenceLifetime = 60s;
+// For the packets that waited behind the first.
+constexpr Duration kResultLifetime = 250ms;
+constexpr size_t kMaxQueryCountPerPort = 3584;
+
+uint64_t EncodeTime(Instant time) { return time.time_since_epoch().count(); }
+
+}  // namespace
+
+struct EntryQueries::Message {
+  PortId receiving_port{};
+  PortId sending_port{};
+  uint64_t nonce = 0;
+  uint64_t kind = 0;
+  // An owner query: the segment's sequence and acknowledgement numbers. Its answer: Owner::flags and Owner::distance.
+  // A listing query: 0 and its index. Its answer: whether the entry is listed, and that index.
+  uint64_t first_value = 0;
+  uint64_t second_value = 0;
+  conntrack::Key key;  // As the receiving port has it.
+};
+
+std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port,
+                                              Slot slot) {
+  std::vector<PortId> owners = port.policy->tenant->ListOtherOwners(port.network, ip.tuple.destination, chosen_port);
+  const conntrack::Key key = conntrack::Key::FromTuple(ip.tuple);
+  // The caller waits for the holders first, whose entries may decide.
+  if (owners.empty() || (slot == kNoSlot && !port.replicas->AwaitRestore(key))) return PortId{};
+  owners.push_back(chosen_port);
+  OwnerQuery* const query = StartOwnerQuery(port.id, key, owners);
+  if (query == nullptr || !PollOwnerQuery(port, ip, *query)) return std::nullopt;
+  const PortId owner = key.IsTcp() ? SelectTcpOwner(*query, slot != kNoSlot)
+                                   : SelectDatagramOwner(*query, ip.tuple.destination, chosen_port, slot);
+  if (owner == PortId{}) return owner;
+  owner_queries_.at(port.id).by_key.erase(key);
+  // The owner may have been disabled since it answered.
+  return std::ranges::find(owners, owner) != owners.end() ? owner : PortId{};
+}
+
+EntryQueries::OwnerQuery* EntryQueries::StartOwnerQuery(PortId port, const conntrack::Key& key,
+                                                        std::span<const PortId> owners) {
+  const Instant now = context_.now;
+  auto& [queries, next_eviction_time] = owner_queries_[port];
+  if (const auto found = queries.find(key); found != queries.end() && now < found->second.expiry) return &found->second;
+  if (queries.size() >= kMaxQueryCountPerPort && now >= next_eviction_time) {
+    next_eviction_time = now + 1ms;
+    absl::erase_if(queries, [&](const auto& item) { return item.second.is_finished || now >= item.second.expiry; });
+  }
+  if (queries.size() >= kMaxQueryCountPerPort) return nullptr;
+  OwnerQuery& query = queries[key] = {now, now, now + kAnswerTimeout + kResultLifetime};
+  for (const PortId owner : owners)
+    query.owners.push_back({owner, now + (silent_owners_.contains(owner) ? kSilentOwnerTimeout : kAnswerTimeout)});
+  return &query;
+}
+
+bool EntryQueries::PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query) {
+  if (query.is_finished) return true;
+  const Instant now = context_.now;
+  const auto is_awaited = [&](const Owner& owner) { return !owner.answer_time && now < owner.deadline; };
+  if (now >= query.next_send_time) {
+    query.next_send_time = now + std::clamp(now - query.start_time, kOwnerWait.retry_interval, kMaxResendInterval);
+    for (const Owner& owner : query.owners) {
+      if (!is_awaited(owner)) continue;
+      Send(FindPeer(owner.port), {owner.port, port.id, EncodeTime(query.start_time), kOwnerQuery, ip.tcp_sequence,
+                                  ip.tcp_acknowledgement, conntrack::Key::FromTuple(ip.tuple.Reverse())});
+    }
+  }
+  if (std::ranges::any_of(query.owners, is_awaited)) return false;
+  for (const Owner& owner : query.owners) {
+    if (!owner.answer_time) silent_owners_[owner.port] = now;
+  }
+  query.is_finished = true;
+  query.expiry = now + kResultLifetime;
+  return true;
+}
+
+// The owner whose numbers are nearest. They may be far off, with large windows or after a restore, and then it wins
+// only if no other owner can have the connection.
+PortId EntryQueries::SelectTcpOwner(const OwnerQuery& query, bool has_entry) {
+  const bool may_eliminate =
+      !has_entry && std::ranges::all_of(query.owners, [](const Owner& owner) { return owner.answer_time.has_value(); });
+  PortId nearest{};
+  uint64_t min_distance = UINT64_MAX;
+  for (const Owner& owner : query.owners) {
+    const bool may_fit = may_eliminate || owner.distance <= kMaxSequenceDistance;
+    if ((owner.flags & kHasConnection) == 0 || !may_fit || owner.distance > min_distance) continue;
+    nearest = std::exchange(min_distance, owner.distance) != owner.distance ? owner.port : PortId{};
+  }
+  return nearest;
+}
+
+// The owner with the latest datagram. A current local entry keeps the flow unless another owner's is certainly later.
+PortId EntryQueries::SelectDatagramOwner(const OwnerQuery& query, const IpAddress& address, PortId chosen_port,
+                                         Slot slot) const {
+  constexpr Instant kSuperseded = Instant::min();
+  constexpr Instant kUnknown = kSuperseded + 1ns;
+  const auto get_match_length = [&](PortId id) {
+    const policy::Port* const owner = context_.store.FindPort(id);
+    return owner != nullptr ? policy::GetMatchLength(*owner, address) : 0;
+  };
+  // An owner answered between the query's start and the answer's arrival.
+  const auto get_datagram_time = [&](const Owner& owner) -> std::optional<Instant> {
+    if ((owner.flags & kHasConnection) == 0) return std::nullopt;
+    if ((owner.flags & kIsSuperseded) != 0) return kSuperseded;
+    if ((owner.flags & kHasDistance) == 0) return kUnknown;
+    return (owner.port == chosen_port ? *owner.answer_time : query.start_time) -
+           std::chrono::milliseconds(owner.distance);
+  };
+  const auto chosen = std::ranges::find(query.owners, chosen_port, &Owner::port);
+  std::optional<Instant> latest_time = chosen != query.owners.end() ? get_datagram_time(*chosen) : std::nullopt;
+  if (slot != kNoSlot) {
+    latest_time = latest_time.value_or(kUnknown);
+    if (latest_time == kUnknown && !context_.table.GetEntry(slot).HasMark(Entry::kPreviousOwner)) return {};
+  }
+  PortId latest{};
+  for (const Owner& owner : query.owners) {
+    // A flow that the local VM opened moves to an owner with a longer prefix.
+    if ((owner.flags & kIsInitiator) == 0 && get_match_length(owner.port) < get_match_length(chosen_port)) continue;
+    if (get_datagram_time(owner) <= latest_time) continue;
+    latest_time = get_datagram_time(owner);
+    latest = owner.port;
+  }
+  return latest;
+}
+
+void EntryQueries::SendListingQuery(const std::shared_ptr<ListingQueries>& queries, size_t index) {
+  const ConnectionView& connection = queries->connections[index];
+  const Endpoint peer = queries->peers[index] = FindPeer(connection.initiator_port);
+  if (queries->nonce == 0) queries->nonce = context_.random() | 1;
+  listing_queries_.try_emplace(queries->nonce, queries);
+  Send(peer, {connection.initiator_port, connection.responder_port, queries->nonce, kListingQuery, 0, index,
+              conntrack::Key::FromTuple(connection.tuple)});
+}
+
+void EntryQueries::ReportOwnerChanges() {
+  for (const auto& [port, previous_owner, key] : tracker_.TakeOwnerChanges()) {
+    Send(FindPeer(previous_owner), {.receiving_port = previous_owner,
+                                    .sending_port = port,
+                                    .kind = kOwnerChange,
+                                    .key = conntrack::Key::FromTuple(key.ToTuple().Reverse())});
+  }
+}
+
+void EntryQueries::EraseExpired() {
+  const Instant now = context_.now;
+  for (auto& [port, queries] : owner_queries_)
+    absl::erase_if(queries.by_key, [&](const auto& item) { return now >= item.second.expiry; });
+  absl::erase_if(owner_queries_, [](const auto& item) { return item.second.by_key.empty(); });
+  absl::erase_if(silent_owners_, [&](const auto& item) { return now >= item.second + kSilenceLifetime; });
+  absl::erase_if(listing_queries_, [](const auto& item) { return item.second.expired(); });
+}
+
+bool EntryQueries::IsQueryMessage(MessageType type, packet::Reader body) {
+  return type == MessageType::kVerdict && ReadFields<kFieldCount>(body)[kReceivingBindingField] == 0;
+}
+
+bool EntryQueries::HandleMessage(Endpoint peer, packet::Reader body) {
+  const auto [receiving_port, sending_port, nonce, kind, first_value, binding, second_value] =
+      ReadFields<kFieldCount>(body);
+  const conntrack::Key key = conntrack::ReadKey(body);
+  if (!body.is_valid() || second_value > UINT32_MAX) return false;
+  Process(peer, {PortId{receiving_port}, PortId{sending_port}, nonce, kind, first_value, second_value, key});
+  return true;
+}
+
+void EntryQueries::Process(Endpoint peer, const Message& message) {
+  if (message.kind == kOwnerAnswer) return RecordOwnerAnswer(message);
+  if (message.kind == kListingAnswer) {
+    const auto found = listing_queries_.find(message.nonce);
+    const std::shared_ptr<ListingQueries> queries = found != listing_queries_.end() ? found->second.lock() : nullptr;
+    if (queries == nullptr || message.second_value >= queries->answers.size()) return;
+    queries->answers[message.second_value] =
+        message.first_value != 0 ? ListingQueries::Answer::kListed : ListingQueries::Answer::kUnlisted;
+    return;
+  }
+  const LocalPort* const port = ports_.Find(message.receiving_port);
+  if (port == nullptr) return;
+  const FlowSlots flow = FindRetainedFlow(*port, message);
+  if (message.kind == kOwnerChange && !message.key.IsTcp() && flow[EntryType::kConnection] != kNoSlot)
+    context_.table.GetEntry(flow[EntryType::kConnection]).local_sequence = kSupersededTime;
+  if (message.kind != kOwnerQuery && message.kind != kListingQuery) return;
+  // The sender repeats its query. A listing's queries would fill the restore's lookups.
+  if (flow[EntryType::kConnection] == kNoSlot && !port->replicas->IsRestored() &&
+      (message.kind == kListingQuery || !port->replicas->AwaitRestore(message.key))) {
+    return;
+  }
+  Message answer{.receiving_port = message.sending_port,
+                 .sending_port = port->id,
+                 .nonce = message.nonce,
+                 .kind = message.kind == kOwnerQuery ? kOwnerAnswer : kListingAnswer,
+                 .key = conntrack::Key::FromTuple(message.key.ToTuple().Reverse())};
+  if (message.kind == kOwnerQuery) {
+    AnswerOwnerQuery(*port, flow[EntryType::kConnection], message, answer);
+  } else {
+    answer.first_value = IsListed(flow) ? 1 : 0;
+    answer.second_value = message.second_value;
+  }
+  Send(peer, answer);
+}
+
+FlowSlots EntryQueries::FindRetainedFlow(const LocalPort& port, const Message& query) const {
+  const conntrack::Table& table = context_.table;
+  FlowSlots flow = table.FindFlow(*port.partition, table.Hash(*port.partition, query.key), query.sending_port);
+  for (Slot& slot : flow.slots) {
+    if (slot != kNoSlot && tracker_.IsExpired(port, slot) && !tracker_.Evaluate(port, slot)) slot = kNoSlot;
+  }
+  return flow;
+}
+
+void EntryQueries::AnswerOwnerQuery(const LocalPort& port, Slot slot, const Message& query, Message& answer) const {
+  if (slot == kNoSlot) return;
+  const Entry& entry = context_.table.GetEntry(slot);
+  if (!entry.HasAny(Entry::kConfirmed)) return;  // None of its datagrams may have arrived.
+  const bool has_distance = entry.local_sequence != 0 && entry.GetVerdictEpoch() >= port.binding;
+  answer.first_value = kHasConnection | (entry.IsInitiator() ? kIsInitiator : 0) | (has_distance ? kHasDistance : 0);
+  if (entry.IsTcp()) {
+    answer.second_value =
+        std::min(GetSequenceDistance(query.first_value, entry.sequence_or_id),
+                 has_distance ? GetSequenceDistance(query.second_value, entry.local_sequence) : UINT32_MAX);
+  } else if (has_distance && entry.local_sequence == kSupersededTime) {
+    answer.first_value |= kIsSuperseded;
+  } else if (has_distance) {
+    answer.second_value = EncodeDatagramTime(context_.now) - entry.local_sequence;
+  }
+}
+
+bool EntryQueries::IsListed(const FlowSlots& flow) const {
+  if (flow[EntryType::kConnection] == kNoSlot) return flow[EntryType::kSentSyn] != kNoSlot;
+  return context_.table.GetEntry(flow[EntryType::kConnection]).IsListed();
+}
+
+void EntryQueries::RecordOwnerAnswer(const Message& answer) {
+  silent_owners_.erase(answer.sending_port);
+  const auto queries = owner_queries_.find(answer.receiving_port);
+  if (queries == owner_queries_.end()) return;
+  const auto found = queries->second.by_key.find(answer.key);
+  if (found == queries->second.by_key.end() || EncodeTime(found->second.start_time) != answer.nonce) return;
+  std::vector<Owner>& owners = found->second.owners;
+  const auto owner = std::ranges::find(owners, answer.sending_port, &Owner::port);
+  if (owner == owners.end() || owner->answer_time) return;
+  *owner = {owner->port, owner->deadline, context_.now, answer.first_value, answer.second_value};
+  if (std::ranges::all_of(owners, [](const Owner& each) { return each.answer_time.has_value(); }))
+    held_.RequestReplay(answer.receiving_port);
+}
+
+Endpoint EntryQueries::FindPeer(PortId port) const {
+  const policy::Port* const remote = context_.store.FindPort(port);
+  return routes_.Resolve(port, remote != nullptr ? Route{remote->binding, remote->host->tunnel} : Route{}).peer;
+}
+
+void EntryQueries::Send(Endpoint peer, const Message& message) {
+  if (peer == context_.address && context_.IsInShard(message.receiving_port)) return Process(peer, message);
+  MessageWriter writer(MessageType::kVerdict,
+                       {ToNumber(message.receiving_port), ToNumber(message.sending_port), message.nonce, message.kind,
+                        message.first_value, 0, message.second_value});
+  WriteKey(writer, message.key);
+  if (peer == context_.address) return context_.worker->QueueLocalMessage(peer, writer);
+  context_.outbox.Add(peer, writer);
+}
+
+}  // namespace epochwall::datapath

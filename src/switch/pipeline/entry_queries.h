@@ -1,0 +1,82 @@
+// Asks other ports' switches what their ends of a connection retain. An answer routes a packet or lists a connection.
+// It creates no entry and has no part in a verdict.
+//
+// An end that has lost or restored its entry cannot know which owner of a shared address has the 5-tuple, but the
+// owners' switches do. Likewise, only the initiator's switch knows whether it still lists a connection.
+#pragma once
+
+#include "switch/pipeline/hold_queue.h"
+#include "switch/pipeline/routes.h"
+#include "switch/pipeline/tracker.h"
+
+namespace epochwall::datapath {
+
+class EntryQueries {
+ public:
+  EntryQueries(Context& context, PortTable& ports, const Routes& routes, Tracker& tracker, HoldQueue& held)
+      : context_(context), ports_(ports), routes_(routes), tracker_(tracker), held_(held) {}
+
+  // The port that has the connection of `ip`, from the VM of `port`: `chosen_port`, whose entry is in `slot` or absent,
+  // or another owner of the address. 0 if no answer shows one. Absent while `ip` must wait for answers; call again
+  // after kOwnerWait's retry interval.
+  std::optional<PortId> FindOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port, Slot slot);
+  // Asks about `queries->connections[index]`, whose responder is a port of this shard.
+  void SendListingQuery(const std::shared_ptr<ListingQueries>& queries, size_t index);
+  // Tells the previous owners of datagram flows that they are. The current one may be wiped together with this end.
+  void ReportOwnerChanges();
+  void EraseExpired();
+
+  // These messages have the type kVerdict and a receiving binding of 0, which makes 0.2.0 ignore them.
+  static bool IsQueryMessage(MessageType type, packet::Reader body);
+  // Returns false if `body` is malformed.
+  bool HandleMessage(Endpoint peer, packet::Reader body);
+
+ private:
+  struct Message;
+  struct Owner {
+    PortId port{};
+    Instant deadline;
+    std::optional<Instant> answer_time;
+    uint64_t flags = 0;
+    // TCP: how far the segment's numbers are from the entry's. Otherwise the ms since the entry's last datagram.
+    uint64_t distance = 0;
+  };
+  struct OwnerQuery {
+    Instant start_time;
+    Instant next_send_time;
+    Instant expiry;
+    std::vector<Owner> owners;
+    bool is_finished = false;
+  };
+  struct PortQueries {
+    absl::flat_hash_map<conntrack::Key, OwnerQuery> by_key;
+    Instant next_eviction_time = Instant::min();
+  };
+
+  // Null if the port has too many.
+  OwnerQuery* StartOwnerQuery(PortId port, const conntrack::Key& key, std::span<const PortId> owners);
+  // Returns true once every owner has answered or timed out.
+  bool PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query);
+  static PortId SelectTcpOwner(const OwnerQuery& query, bool has_entry);
+  PortId SelectDatagramOwner(const OwnerQuery& query, const IpAddress& address, PortId chosen_port, Slot slot) const;
+  void Process(Endpoint peer, const Message& message);
+  void AnswerOwnerQuery(const LocalPort& port, Slot slot, const Message& query, Message& answer) const;
+  bool IsListed(const FlowSlots& flow) const;
+  void RecordOwnerAnswer(const Message& answer);
+  FlowSlots FindRetainedFlow(const LocalPort& port, const Message& query) const;
+  Endpoint FindPeer(PortId port) const;
+  void Send(Endpoint peer, const Message& message);
+
+  Context& context_;
+  PortTable& ports_;
+  const Routes& routes_;
+  Tracker& tracker_;
+  HoldQueue& held_;
+  absl::flat_hash_map<PortId, PortQueries> owner_queries_;
+  absl::flat_hash_map<PortId, Instant> silent_owners_;  // When a query to each last timed out.
+  absl::flat_hash_map<uint64_t, std::weak_ptr<ListingQueries>> listing_queries_;
+};
+
+inline constexpr Refusal kOwnerWait{.reason = DropReason::kRestoreTimeout, .timeout = kMaxWait, .retry_interval = 4ms};
+
+}  // namespace epochwall::datapath

@@ -216,9 +216,11 @@ std::optional<proto::Resource> Catalog::FindResource(const Caller& caller, Resou
 }
 
 std::vector<proto::Resource> Catalog::FindResourcesByName(const Caller& caller, ResourceKind kind,
-                                                          std::string_view name) const {
+                                                          std::string_view name, TenantId tenant,
+                                                          size_t max_count) const {
   std::vector<Resource> resources;
-  for (const uint64_t number : View(state_->store, caller).ListByName(kind, name)) {
+  const auto project = tenant != TenantId{} ? std::optional<uint64_t>(ToNumber(tenant)) : std::nullopt;
+  for (const uint64_t number : View(state_->store, caller).ListByName(kind, name, project, max_count)) {
     resources.push_back(state_->store.GetResource(number));
   }
   return resources;

@@ -162,8 +162,9 @@ class Catalog {
   // These find only what `caller` may see. The ID of a host is its host_id.
   std::optional<proto::Resource> FindResource(const Caller& caller, uint64_t number) const;
   std::optional<proto::Resource> FindResource(const Caller& caller, ResourceKind kind, std::string_view id) const;
-  std::vector<proto::Resource> FindResourcesByName(const Caller& caller, ResourceKind kind,
-                                                   std::string_view name) const;
+  // Tenant 0 means any.
+  std::vector<proto::Resource> FindResourcesByName(const Caller& caller, ResourceKind kind, std::string_view name,
+                                                   TenantId tenant, size_t max_count) const;
 
  private:
   friend class Job;

@@ -38,5 +38,44 @@ TEST_F(LargeDryRunTest, SharedGroupsAreExportedOffTheSequencersThread) {
   EXPECT_LT(2 * sequencer_time / 1us, active.real_task_time / 1us);
 }
 
+using LargeInspectionTest = LargeDryRunTest;
+
+TEST_F(LargeInspectionTest, AnAmbiguousNameIsRefusedWithoutReadingEveryMatch) {
+  StartAll();
+  sequencer::testing::VirtualController& active = *controllers[GetActiveIndex()];
+  active.sequencer.AddExtension(inspection::MakeEndpoints(active.sequencer, nullptr));
+  const auto measure_call = [&](const std::string& text, int expected_status) {
+    const Duration start = GetThreadCpuTime();
+    EXPECT_EQ(WaitForResponse(Submit(GetActiveIndex(), api::MakeTestRequest("secret", text))).status, expected_status);
+    return (GetThreadCpuTime() - start) / 1us;
+  };
+  measure_call(R"(POST /v2.0/networks {"network": {"id": "$1"}})", 201);
+  const std::vector<std::string> ports(5000, R"({"network_id": "$1", "name": "eth0"})");
+  measure_call(fmt::format(R"(POST /v2.0/ports?fields=id {{"ports": [{}]}})", fmt::join(ports, ",")), 201);
+  RunFor(1s);
+  // The list reads every match once.
+  const auto list_time = measure_call("GET /v2.0/ports?name=eth0&limit=1", 200);
+  EXPECT_LT(2 * measure_call("GET /v1/connections?port=eth0", 400), list_time);
+}
+
+TEST_F(LargeInspectionTest, CursorsOfDropsAreParsedOffTheSequencersThread) {
+  StartAll();
+  sequencer::testing::VirtualController& active = *controllers[GetActiveIndex()];
+  active.sequencer.AddExtension(inspection::MakeEndpoints(active.sequencer, nullptr));
+  boost::json::object cursors;
+  for (int index = 0; index < 200'000; ++index) cursors[std::to_string(index)] = "1";
+  const HttpRequest request =
+      api::MakeTestRequest("secret", fmt::format(R"(POST /v1/drops {{"cursors": {}}})", serialize(cursors)));
+  const auto pending = Submit(GetActiveIndex(), request);
+  active.real_task_time = 0s;
+  const Duration start = GetThreadCpuTime();
+  EXPECT_EQ(WaitForResponse(pending).status, 200);
+  const Duration sequencer_time = GetThreadCpuTime() - start - active.real_task_time;
+  EXPECT_LT(2 * sequencer_time / 1us, active.real_task_time / 1us);
+
+  const std::string invalid = fmt::format(R"(POST /v1/drops {{"unknown": {}}})", serialize(cursors));
+  EXPECT_EQ(WaitForResponse(Submit(GetActiveIndex(), api::MakeTestRequest("secret", invalid))).status, 400);
+}
+
 }  // namespace
 }  // namespace epochwall::controller

@@ -1,6 +1,8 @@
 // GET and POST /v1/drops. The POST form changes nothing: its body carries the cursors of the previous response.
 #include <fmt/format.h>
 
+#include <future>
+
 #include "control/inspection/counter_hosts.h"
 #include "control/inspection/handlers.h"
 #include "control/inspection/paths.h"
@@ -13,6 +15,7 @@ namespace {
 constexpr uint32_t kDefaultLimit = 20;
 constexpr uint32_t kMaxLimit = 1000;
 constexpr size_t kMaxFailingPathCount = 100;
+constexpr size_t kMaxForegroundBodyBytes = 32 << 10;
 
 // A misspelled reason would otherwise look like an absence of drops.
 void CheckDropReason(const std::string& reason) {
@@ -67,6 +70,25 @@ void RespondWithDrops(const Inspection& inspection, const Answers& answers, prot
   inspection.Respond(std::move(body), answers);
 }
 
+void QueryDrops(Inspection& inspection, const HostIds& hosts, proto::SwitchQuery query, std::string body,
+                uint32_t limit) {
+  query.mutable_drops()->set_limit(GetLimitPerHost(limit, hosts.size()));
+  const bool is_large = body.size() > kMaxForegroundBodyBytes;
+  const auto reading = std::make_shared<std::packaged_task<proto::SwitchQuery()>>(
+      [hosts, query = std::move(query), body = std::move(body)]() mutable {
+        ReadCursors(body, hosts, *query.mutable_drops());
+        return std::move(query);
+      });
+  inspection.RunDetached(
+      is_large, [reading] { (*reading)(); },
+      [&inspection, hosts, reading, limit] {
+        const proto::SwitchQuery query = reading->get_future().get();
+        inspection.SendQuery(hosts, query, [&inspection, query, limit](const Answers& answers) {
+          RespondWithDrops(inspection, answers, query.drops(), limit);
+        });
+      });
+}
+
 }  // namespace
 
 void ListDrops(Inspection& inspection, const HttpRequest& request, const api::RequestTime&) {
@@ -85,11 +107,7 @@ void ListDrops(Inspection& inspection, const HttpRequest& request, const api::Re
   const uint32_t limit = inspection.call().FindIntegerParameter("limit", kMaxLimit).value_or(kDefaultLimit);
   FindCounterHosts(inspection, TenantId{query.tenant()},
                    [&inspection, query, limit, body = request.body](const HostIds& hosts) mutable {
-                     query.mutable_drops()->set_limit(GetLimitPerHost(limit, hosts.size()));
-                     ReadCursors(body, hosts, *query.mutable_drops());
-                     inspection.SendQuery(hosts, query, [&inspection, query, limit](const Answers& answers) {
-                       RespondWithDrops(inspection, answers, query.drops(), limit);
-                     });
+                     QueryDrops(inspection, hosts, std::move(query), std::move(body), limit);
                    });
 }
 

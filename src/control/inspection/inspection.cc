@@ -59,14 +59,15 @@ std::optional<uint8_t> Inspection::FindProtocol() const {
 std::optional<proto::Resource> Inspection::FindResource(std::string_view parameter, api::ResourceKind kind) const {
   const std::optional<std::string> text = call_.FindParameter(parameter);
   if (!text) return std::nullopt;
+  const TenantId tenant = kind == proto::Resource::kProjectSettings ? TenantId{} : SelectTenant();
   std::vector<proto::Resource> matches;
   if (std::optional<proto::Resource> resource = catalog().FindResource(caller_, kind, *text)) {
     matches.push_back(std::move(*resource));
   } else if (!text->empty() &&
              !(kind == proto::Resource::kProjectSettings ? api::IsProjectId(*text) : api::IsUuid(*text))) {
-    matches = catalog().FindResourcesByName(caller_, kind, *text);
+    // This runs on the sequencer's thread, and all of a project's ports may have one name.
+    matches = catalog().FindResourcesByName(caller_, kind, *text, tenant, /*max_count=*/2);
   }
-  const TenantId tenant = kind == proto::Resource::kProjectSettings ? TenantId{} : SelectTenant();
   std::erase_if(matches, [&](const proto::Resource& match) {
     return tenant != TenantId{} && TenantId{match.project().number()} != tenant;
   });
@@ -76,7 +77,7 @@ std::optional<proto::Resource> Inspection::FindResource(std::string_view paramet
                         fmt::format("No {} has the ID or name {}.", names.singular, api::Quote(*text)));
   }
   if (matches.size() > 1) {
-    api::ThrowInvalidInput(parameter, *text, fmt::format("names {} {}; use an ID", matches.size(), names.plural));
+    api::ThrowInvalidInput(parameter, *text, fmt::format("names several {}; use an ID", names.plural));
   }
   return std::move(matches.front());
 }

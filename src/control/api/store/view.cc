@@ -77,16 +77,18 @@ std::vector<uint64_t> View::List(ResourceKind kind) const {
   return numbers;
 }
 
-std::vector<uint64_t> View::ListByName(ResourceKind kind, std::string_view name) const {
+std::vector<uint64_t> View::ListByName(ResourceKind kind, std::string_view name, std::optional<uint64_t> project,
+                                       size_t max_count) const {
   std::vector<uint64_t> numbers;
-  const auto add_matches = [&](std::optional<uint64_t> project) {
-    for (const uint64_t number : GetIndex().List(Index::kName, HashText(name, kind), project)) {
+  const auto add_matches = [&](std::optional<uint64_t> owner) {
+    for (const uint64_t number : GetIndex().List(Index::kName, HashText(name, kind), owner)) {
+      if (numbers.size() == max_count) return;
       const Resource resource = store_.GetResource(number);
       if (resource.kind_case() == kind && resource.name() == name && IsVisible(resource)) numbers.push_back(number);
     }
   };
-  if (caller_.IsOperator()) {
-    add_matches(std::nullopt);
+  if (project || caller_.IsOperator()) {
+    add_matches(project);
   } else {
     add_matches(ToNumber(caller_.tenant));
     if (kind == Resource::kAddressGroup) add_matches(ToNumber(kOperatorTenant));

@@ -33,7 +33,9 @@ class View {
 
   // These return the numbers of visible resources.
   std::vector<uint64_t> List(ResourceKind kind) const;
-  std::vector<uint64_t> ListByName(ResourceKind kind, std::string_view name) const;
+  // Reads no more than `max_count` matches, and only those of `project` unless that is empty.
+  std::vector<uint64_t> ListByName(ResourceKind kind, std::string_view name, std::optional<uint64_t> project = {},
+                                   size_t max_count = SIZE_MAX) const;
 
   void RequireOperator(std::string_view action) const;
 

@@ -82,3 +82,11 @@ def test_a_stopping_controller_answers_the_next_request_of_a_busy_connection(
             stop = stop or pool.submit(cluster.run_command, "node", "stop", controller)
             time.sleep(0.05)  # As if the next request were on its way.
         stop.result()
+
+
+def test_the_load_balancer_survives_a_rotation_of_the_authority(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    with run_load_balancer(cluster) as url:
+        cluster.run_command("rotate", "ca")
+        time.sleep(4)  # In which failing checks would mark every controller as down.
+        assert send_requests(cluster, url) == {200}

@@ -16,7 +16,7 @@ def run_load_balancer(cluster: Cluster) -> Iterator[str]:
         address = f"localhost:{listener.getsockname()[1]}"
         cluster.run_command("rotate", "certificates", "--load-balancer", address)
         assert f"OS_ENDPOINT=https://{address}\n" in (cluster.directory / "openrc").read_text()
-        environment = {"LISTEN_ADDRESS": f"fd@{listener.fileno()}", "CA_FILE": str(cluster.admin.ca_file),
+        environment = {"LISTEN_ADDRESS": f"fd@{listener.fileno()}",
                        **{f"CONTROLLER_{index}": node["service_address"]
                           for index, node in enumerate(cluster.get_nodes("controller"))}}
         haproxy = subprocess.Popen(["/usr/sbin/haproxy", "-f", REPOSITORY / "packaging" / "haproxy.cfg"],

@@ -105,6 +105,18 @@ TEST_F(InputFileTest, AnUnclosedQuoteIsRefused) {
   }
 }
 
+TEST_F(InputFileTest, AStrayQuoteDoesNotCloseAValueOfAnEarlierRule) {
+  const auto read = [&](const std::string& rules) {
+    return ReadPolicyFile(WriteInput("\xef\xbb\xbfsecurity_groups:\n  w\u00e9b:\n    rules:\n" + rules));
+  };
+  for (const char* const rules : {"    - description: \"a \\\" b\n    - action: deny\n      description: c\"\n",
+                                  "    - {description: 'it''s}\n    - {action: deny}\n    - {description: users'}\n"}) {
+    EXPECT_THAT([&] { read(rules); }, ThrowsMessage<CommandError>(HasSubstr("has no closing quote")));
+  }
+  EXPECT_NO_THROW(
+      read("    - description: \"a\n\n        b\"\n    - action: deny\n      description:\n        'c\n        d'\n"));
+}
+
 TEST_F(InputFileTest, ASectionWithoutAValueIsRefused) {
   for (const char* const text : {"security_groups:\n", "security_groups: {}\naddress_groups:\n"}) {
     EXPECT_THAT([&] { ReadPolicyFile(WriteInput(text)); },

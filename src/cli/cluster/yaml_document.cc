@@ -65,15 +65,39 @@ void DecodeSurrogatePairs(std::string& text) {
   text = decoded.append(position, text.cend());
 }
 
+// The parser lets a quoted value continue at any indentation, so a stray quote many rules later could close it.
+// `start` is the offset of a value in `text`.
+bool HasUnderindentedLine(std::string_view text, size_t start) {
+  const char quote = start < text.size() ? text[start] : ' ';
+  if (quote != '"' && quote != '\'') return false;
+  for (size_t offset = start + 1; offset < text.size(); ++offset) {
+    if (text.substr(offset).starts_with(quote == '"' ? "\\" : "''")) {
+      ++offset;
+    } else if (text[offset] == quote) {
+      break;
+    } else if (text[offset] == '\n') {
+      const size_t next = text.find_first_not_of(' ', offset + 1);
+      if (next == std::string_view::npos || text[next] == '\n') continue;
+      const size_t line_start = text.rfind('\n', start) + 1;
+      const size_t first = text.find_first_not_of(' ', line_start);
+      if (first < start && next - (offset + 1) <= first - line_start) return true;
+    }
+  }
+  return false;
+}
+
 // At a token that cannot begin a value, the parser returns empty documents without end, and consumes nothing.
 class ProgressChecker : public YAML::EventHandler {
  public:
+  explicit ProgressChecker(std::string_view text) : text_(text) {}
+
   void OnDocumentStart(const YAML::Mark& mark) override {
     if (std::exchange(document_position_, mark.pos) == mark.pos)
       throw YAML::Exception(mark, "unexpected character outside the top-level value");
   }
   void OnScalar(const YAML::Mark& mark, const std::string&, YAML::anchor_t, const std::string&) override {
     last_scalar_mark_ = mark;
+    if (HasUnderindentedLine(text_, mark.pos)) throw YAML::Exception(mark, YAML::ErrorMsg::DOC_IN_SCALAR);
   }
   void OnDocumentEnd() override {}
   void OnNull(const YAML::Mark&, YAML::anchor_t) override {}
@@ -86,6 +110,7 @@ class ProgressChecker : public YAML::EventHandler {
   const YAML::Mark& last_scalar_mark() const { return last_scalar_mark_; }
 
  private:
+  std::string_view text_;  // As the parser's positions count it.
   int document_position_ = -1;
   YAML::Mark last_scalar_mark_;
 };
@@ -95,7 +120,7 @@ void CheckSyntax(const std::string& text) {
   // The parser lets the end of the input close a quoted value, but not a document's end marker.
   std::istringstream stream(text + "\n...\n");
   YAML::Parser parser(stream);
-  ProgressChecker checker;
+  ProgressChecker checker(std::string_view(text).substr(text.starts_with("\xef\xbb\xbf") ? 3 : 0));
   try {
     while (parser.HandleNextDocument(checker)) continue;
   } catch (const YAML::Exception& error) {

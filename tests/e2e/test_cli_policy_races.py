@@ -97,6 +97,33 @@ def test_wait_covers_earlier_epochs(private_network: PrivateNetwork, start_clust
         assert result["enforcement"]["fenced_hosts"] == ["host-0", "host-1"]
 
 
+def test_a_repeated_rollback_waits_for_the_first(private_network: PrivateNetwork,
+                                                 start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_security_group()
+    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])
+    cli, denying_epoch = Cli(cluster, tenant.api.token), tenant.api.last_epoch
+    tenant.create_rule(group_id)
+    connection = Connection(client, server).open()
+    with private_network.partition(cluster, ["switch-0", "switch-1"], cluster.get_node_names("relay")):
+        cli.run("rollback", denying_epoch)
+        result = cli.run_json("rollback", denying_epoch, "--wait")
+        assert not connection.try_send(True)
+    assert result["enforcement"]["fenced_hosts"] == ["host-0", "host-1"]
+
+
+def test_a_repeated_migration_waits_for_the_first(private_network: PrivateNetwork,
+                                                  start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(3)
+    tenant = Tenant(cluster)
+    tenant.create_vm(0, [tenant.create_open_security_group()], name="moved")
+    with private_network.partition(cluster, ["switch-0"], cluster.get_node_names("relay")):
+        Cli(cluster).run("port", "migrate", "moved", "host-1")
+        result = Cli(cluster).run_json("port", "migrate", "moved", "host-1", "--wait")
+    assert result["enforcement"]["fenced_hosts"] == ["host-0"]
+
+
 def test_steps_that_would_exceed_a_quota_are_refused_before_the_first(cli: Cli, tmp_path: Path) -> None:
     path = tmp_path / "policy.json"
     cli.run("apply", "-f", write_policy(path, security_groups={"web": {"rules": make_deny_rules("11.0.0.0", 4900)}}))
@@ -112,6 +139,19 @@ def test_a_refusal_after_the_first_step_exits_with_3(tenant: Tenant, cli: Cli, t
     path = write_policy(tmp_path / "policy.json",
                         security_groups={"feed": {"rules": make_deny_rules("11.0.0.0", OVERSIZED_RULE_COUNT)}})
     assert "steps committed" in cli.run_failing(3, "apply", "-f", path, "--prune").stderr
+
+
+def test_apply_fills_the_group_that_an_interrupted_run_created(tenant: Tenant, cli: Cli, tmp_path: Path) -> None:
+    addresses = [str(ipaddress.IPv4Address((11 << 24) + index)) for index in range(110_000)]
+    groups = {name: tenant.api.create_resource("address_group", name=name)["id"] for name in ("feed", "new")}
+    rule_ids = [tenant.create_rule(tenant.create_security_group(name), remote_address_group_id=group_id)
+                for name, group_id in groups.items()]
+    path = write_policy(tmp_path / "policy.json", address_groups={name: {"addresses": addresses} for name in groups})
+    assert "220000 addresses of existing groups" in cli.run_failing(1, "apply", "-f", path, "--in-steps").stderr
+    tenant.api.delete_resource("security_group_rule", rule_ids[1])
+    cli.run("apply", "-f", path)
+    for group_id in groups.values():
+        assert len(tenant.api.get_resource("address_group", group_id)["addresses"]) == len(addresses)
 
 
 def test_prune_deletes_more_groups_than_one_transaction_holds(cli: Cli, tmp_path: Path) -> None:

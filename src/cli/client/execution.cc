@@ -68,8 +68,18 @@ void PrintFencedHosts(const json::value& enforcement) {
   fmt::print("Fenced, and passing nothing that it denies: {}.\n", EscapeText(JoinHosts(fenced_hosts)));
 }
 
-// Waits for `epoch`, unless it is 0, and for the project's earlier epochs, which may have made a part of the requested
-// change. The result's `fenced_hosts` are those of all these epochs.
+void ReportNoChanges(ApiClient& client, const CommandOptions& options) {
+  json::object result{{"changes", json::array()}};
+  if (options.is_dry_run) result["denied_connection_count"] = 0;
+  if (!options.is_dry_run) result["epoch"] = nullptr;
+  if (!options.is_dry_run && options.waits) result["enforcement"] = WaitForRequestedPolicy(client, 0);
+  if (options.prints_json) return PrintJson(result);
+  fmt::print("No changes.\n");
+  if (result.contains("enforcement")) PrintFencedHosts(result["enforcement"]);
+}
+
+}  // namespace
+
 json::value WaitForRequestedPolicy(ApiClient& client, Epoch epoch) {
   try {
     std::set<std::string> fenced_hosts = WaitForEarlierEpochs(client, epoch);
@@ -84,18 +94,6 @@ json::value WaitForRequestedPolicy(ApiClient& client, Epoch epoch) {
     throw CommandError(ExitCode::kWaitFailed, error.what());
   }
 }
-
-void ReportNoChanges(ApiClient& client, const CommandOptions& options) {
-  json::object result{{"changes", json::array()}};
-  if (options.is_dry_run) result["denied_connection_count"] = 0;
-  if (!options.is_dry_run) result["epoch"] = nullptr;
-  if (!options.is_dry_run && options.waits) result["enforcement"] = WaitForRequestedPolicy(client, 0);
-  if (options.prints_json) return PrintJson(result);
-  fmt::print("No changes.\n");
-  if (result.contains("enforcement")) PrintFencedHosts(result["enforcement"]);
-}
-
-}  // namespace
 
 void PrintEnforcement(const json::value& enforcement) {
   fmt::print("Epoch {} is enforced on {} of {}.\n", GetText(enforcement, "epoch"),

@@ -109,8 +109,16 @@ void MigratePort(ApiClient& client, const FleetOptions& options) {
   json::object fields{{"binding:host_id", options.host_id}};
   if (options.host_id.empty()) throw CommandError(ExitCode::kUsage, "HOST is empty");
   if (!options.address.empty()) fields["binding:profile"] = json::object{{"udp_address", options.address}};
-  const std::string id = GetText(client.Resolve(kPorts, options.name, {"id"}), "id");
-  SendEdit(client, options, "PUT", JoinPath(kPorts.path, id), {{kPorts.singular, fields}});
+  const json::object port = client.Resolve(kPorts, options.name, {"id", "project_id", "binding:host_id"});
+  const std::string path = JoinPath(kPorts.path, GetText(port, "id"));
+  if (GetText(port, "binding:host_id") != options.host_id)
+    return SendEdit(client, options, "PUT", path, {{kPorts.singular, fields}});
+  // An earlier epoch of the port's project has made the move, and this one does not concern the previous host.
+  ConnectionOptions connection = options.connection;
+  connection.project = GetText(port, "project_id");
+  ApiClient project_client(connection);
+  WriteResult result = client.Send("PUT", path, {{kPorts.singular, fields}});
+  FinishWrite(project_client, options, result.epoch, std::move(result.body.as_object()), WaitForRequestedPolicy);
 }
 
 Command<FleetOptions> AddEdit(CLI::App& group, const char* name, const char* description,

@@ -60,7 +60,7 @@ void RollBack(ApiClient& client, const EpochOptions& options) {
   } catch (const CommandError& error) {
     PrintWarning(fmt::format("the rollback's changes cannot be shown: {}", error.what()));
   }
-  FinishWrite(client, options, result.epoch, std::move(result.body.as_object()));
+  FinishWrite(client, options, result.epoch, std::move(result.body.as_object()), WaitForRequestedPolicy);
 }
 
 void WaitForEpoch(ApiClient& client, const EpochOptions& options) {

@@ -1,7 +1,5 @@
 #include "cli/client/plan_steps.h"
 
-#include <set>
-
 #include "control/api/parsed_request.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/store/edit.h"
@@ -44,7 +42,7 @@ void AppendOperation(PlanUnit& unit, json::value operation, const std::string& o
 
 class PlanDivider {
  public:
-  explicit PlanDivider(const Plan& plan) {
+  PlanDivider(const Plan& plan, const std::set<std::string>& unused_group_ids) : unused_group_ids_(unused_group_ids) {
     for (const json::value& change : plan.changes) changes_[{GetText(change, "type"), GetText(change, "id")}] = &change;
     for (size_t index = 0; index < plan.operations.size(); ++index)
       AddOperation(plan.operations[index], plan.origins[index]);
@@ -70,7 +68,10 @@ class PlanDivider {
       return AddRuleOperation(operation, origin, *changes_.at({std::string(kRules.singular), id}));
     }
     if (method == "DELETE") return AddUnit(Effect::kCleanup, operation, origin);
-    if (operation.at("body").as_object().contains("addresses")) return AppendOperation(mixed_unit_, operation, origin);
+    if (const std::string group_id = FindChangedAddressGroup(operation); !group_id.empty()) {
+      if (!unused_group_ids_.contains(group_id)) return AppendOperation(mixed_unit_, operation, origin);
+      return AddAddressChanges(path.substr(0, path.find('?')), operation.at("body").at("addresses").as_array(), origin);
+    }
     if (method == "POST" && path.starts_with(kAddressGroups.path)) return AddNewAddressGroup(operation, origin);
     AddUnit(Effect::kPreparation, operation, origin);
   }
@@ -80,12 +81,17 @@ class PlanDivider {
     const std::string path =
         JoinPath(kAddressGroups.path, GetText(creation.at("body").at(kAddressGroups.singular), "id"));
     AddUnit(Effect::kPreparation, std::move(creation), origin);
+    AddAddressChanges(path + "/add_addresses", addresses, origin);
+  }
+
+  // For a group that no rule names yet.
+  void AddAddressChanges(const std::string& path, const json::array& addresses, const std::string& origin) {
     for (size_t first = 0; first < addresses.size(); first += kAddressesPerOperation) {
       const json::array part(addresses.begin() + first,
                              addresses.begin() + std::min(addresses.size(), first + kAddressesPerOperation));
-      Plan addition;
-      addition.AddOperation("PUT", path + "/add_addresses", {{"addresses", part}}, origin);
-      AddUnit(Effect::kPreparation, std::move(addition.operations.front()), origin);
+      Plan change;
+      change.AddOperation("PUT", path, {{"addresses", part}}, origin);
+      AddUnit(Effect::kPreparation, std::move(change.operations.front()), origin);
     }
   }
 
@@ -106,6 +112,7 @@ class PlanDivider {
     CountUsage(unit, api::kRulesPerGroupQuota, is_creation ? 1 : -1, group_id);
   }
 
+  const std::set<std::string>& unused_group_ids_;
   std::map<std::pair<std::string, std::string>, const json::value*> changes_;  // By resource type and ID.
   std::map<std::string, size_t> rule_unit_indexes_;
   std::vector<PlanUnit> units_;
@@ -114,7 +121,15 @@ class PlanDivider {
 
 }  // namespace
 
-std::vector<PlanUnit> DividePlan(const Plan& plan) { return PlanDivider(plan).TakeUnits(); }
+std::string FindChangedAddressGroup(const json::value& operation) {
+  const json::value* const body = operation.as_object().if_contains("body");
+  if (body == nullptr || !body->as_object().contains("addresses")) return "";
+  return api::Call::Parse("PUT", GetText(operation, "path")).segments.at(2);
+}
+
+std::vector<PlanUnit> DividePlan(const Plan& plan, const std::set<std::string>& unused_group_ids) {
+  return PlanDivider(plan, unused_group_ids).TakeUnits();
+}
 
 size_t CountFittingUnits(std::span<const PlanUnit> units) {
   size_t operation_count = 0;

@@ -2,6 +2,7 @@
 // and the new policy deny.
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "cli/client/plan.h"
@@ -27,7 +28,11 @@ struct PlanUnit {
   std::vector<std::pair<QuotaUsage::key_type, int64_t>> usage_changes;  // In the order of the operations.
 };
 
-std::vector<PlanUnit> DividePlan(const Plan& plan);
+// The ID of the existing group whose addresses `operation` changes, or an empty string.
+std::string FindChangedAddressGroup(const json::value& operation);
+
+// `unused_group_ids` are existing address groups that no rule names, so that their changes have no effect.
+std::vector<PlanUnit> DividePlan(const Plan& plan, const std::set<std::string>& unused_group_ids = {});
 // How many of the first `units` are within the API's limits for one transaction.
 size_t CountFittingUnits(std::span<const PlanUnit> units);
 // Returns, by the quota's name, the highest usage to which any of `units` raises `usage`.

@@ -16,6 +16,18 @@ namespace {
                      "epochs, between which allowed connections may pause");
 }
 
+// Such as the groups that an interrupted run has created. The operator's list covers every project's rules.
+std::set<std::string> ListUnusedAddressGroups(ApiClient& client, const Plan& plan) {
+  std::set<std::string> ids;
+  for (const json::value& operation : plan.operations) ids.insert(FindChangedAddressGroup(operation));
+  std::erase_if(ids, [&](const std::string& id) {
+    const std::string target =
+        MakeTarget(kRules.path, {{"remote_address_group_id", id}, {"limit", "1"}, {"fields", "id"}});
+    return id.empty() || !client.Get(target).at(kRules.plural).as_array().empty();
+  });
+  return ids;
+}
+
 }  // namespace
 
 WriteResult SendTransaction(ApiClient& client, const std::string& target, const Plan& plan) {
@@ -41,7 +53,16 @@ StepExecutor::StepExecutor(ApiClient& client, const Plan& plan, bool allows_part
       precondition_(plan.precondition),
       allows_partial_states_(allows_partial_states) {
   CheckQuotas(plan);
-  CheckAddressChanges();
+  if (!DoAddressChangesFit()) {
+    units_ = DividePlan(plan, ListUnusedAddressGroups(client, plan));
+    CheckQuotas(plan);
+    if (!DoAddressChangesFit()) {
+      throw CommandError(ExitCode::kFailure,
+                         fmt::format("the file changes {} addresses of existing groups, more than "
+                                     "one transaction holds; declare the new lists under new names",
+                                     SelectUnits(Effect::kMixed, Effect::kMixed).front().address_count));
+    }
+  }
   const auto effective = SelectUnits(Effect::kRestriction, Effect::kRelaxation);
   if (!allows_partial_states && CountFittingUnits(effective) < effective.size()) ThrowNeedsSteps();
 }
@@ -64,20 +85,14 @@ void StepExecutor::CheckQuotas(const Plan& plan) const {
 }
 
 // They are never divided, and only the API knows the size of their log record.
-void StepExecutor::CheckAddressChanges() const {
+bool StepExecutor::DoAddressChangesFit() const try {
   const auto mixed = SelectUnits(Effect::kMixed, Effect::kMixed);
-  if (mixed.empty()) return;
-  try {
-    if (CountFittingUnits(mixed) == mixed.size()) {
-      SendTransaction(client_, "/v1/transactions?dry_run=true", JoinUnits(mixed));
-      return;
-    }
-  } catch (const RefusedRequest& refusal) {
-    if (refusal.status() != kTooLargeStatus) throw;
-  }
-  throw CommandError(ExitCode::kFailure, fmt::format("the file changes {} addresses of existing groups, more than "
-                                                     "one transaction holds; declare the new lists under new names",
-                                                     mixed.front().address_count));
+  if (CountFittingUnits(mixed) < mixed.size()) return false;
+  if (!mixed.empty()) SendTransaction(client_, "/v1/transactions?dry_run=true", JoinUnits(mixed));
+  return true;
+} catch (const RefusedRequest& refusal) {
+  if (refusal.status() != kTooLargeStatus) throw;
+  return false;
 }
 
 Epoch StepExecutor::Run() {

@@ -21,7 +21,7 @@ class StepExecutor {
 
  private:
   void CheckQuotas(const Plan& plan) const;
-  void CheckAddressChanges() const;
+  bool DoAddressChangesFit() const;
   std::span<const PlanUnit> SelectUnits(Effect first, Effect last) const;
   void SendUnits(std::span<const PlanUnit> units, bool is_divisible);
   void RecordStep(std::span<const PlanUnit> units, Epoch epoch);

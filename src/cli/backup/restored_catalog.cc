@@ -26,6 +26,7 @@ class CatalogBuilder {
     MergeFleet();
     ChooseRelays();
     MergeTokens(keeps_tokens);
+    if (IsForeign()) RecordImport();
     VisitBackupRows(&CatalogBuilder::LoadSavedRow);
     fleet_.LoadResources(result_.catalog);
     proto::RestoreRecord::Restore& restore = *record_.add_restores();
@@ -51,6 +52,23 @@ class CatalogBuilder {
   void RecordRecovery(Recovery& recovery, Epoch live_epoch) const {
     recovery.set_source_epoch(IsForeign() ? live_epoch : std::max(live_epoch, backup_.epoch()));
     recovery.set_epoch(epoch_);
+  }
+
+  bool RepeatsImport() const { return record_.imported_cluster_id() == backup_.cluster_id(); }
+
+  // The restore of an older backup of the same other cluster. Only the edits since then are newer than this backup.
+  std::optional<Epoch> FindOutdatedImportEpoch() const {
+    const bool is_outdated = RepeatsImport() && record_.last_import().source_epoch() < backup_.epoch();
+    return is_outdated ? std::optional(record_.last_import().epoch()) : std::nullopt;
+  }
+
+  // The import's epoch must exceed those of the imported resources, or they would count as edited here.
+  void RecordImport() {
+    Recovery& last_import = *record_.mutable_last_import();
+    if (!RepeatsImport()) last_import.Clear();
+    if (last_import.epoch() <= backup_.epoch()) last_import.set_epoch(epoch_);
+    last_import.set_source_epoch(std::max(last_import.source_epoch(), backup_.epoch()));
+    record_.set_imported_cluster_id(backup_.cluster_id());
   }
 
   void VisitBackupRows(void (CatalogBuilder::*visit)(const proto::RowChange&)) {
@@ -117,9 +135,20 @@ class CatalogBuilder {
     const bool is_backup_newer = is_from_catalog && IsBackupNewerThan(recovery);
     if (IsAsNewAsBackup(live_fleet.epoch)) fleet_.SetLiveFleet(live_fleet);
     if (!IsForeign()) fleet_.InferMissingFingerprints();
-    if (live_.catalog != nullptr && recovery.epoch() != 0)
-      fleet_.ReadEditsSinceRecovery(*live_.catalog, recovery.epoch());
+    const std::optional<Epoch> import_epoch = is_from_catalog ? FindOutdatedImportEpoch() : std::nullopt;
+    // Other restores only keep the epochs of the edits that a later one may ask for.
+    const Epoch any_epoch = recovery.epoch() == 0 || record_.last_import().epoch() == 0
+                                ? std::max(recovery.epoch(), record_.last_import().epoch())
+                                : std::min(recovery.epoch(), record_.last_import().epoch());
+    const Epoch recovery_epoch = is_backup_newer ? recovery.epoch() : import_epoch.value_or(any_epoch);
+    if (live_.catalog != nullptr && recovery_epoch != 0) fleet_.ReadEditsSinceRecovery(*live_.catalog, recovery_epoch);
     result_.notes.push_back(DescribeFleetSource(is_backup_newer));
+    if (import_epoch) {
+      fleet_.DiscardOutdatedBindings();
+      result_.notes.emplace_back(
+          "An earlier restore used an older backup of that cluster, so this one's port bindings "
+          "apply, except for those that have changed here since.");
+    }
     if (is_backup_newer) {
       fleet_.DiscardOutdatedState();
       recovery.set_source_epoch(backup_.epoch());
@@ -162,11 +191,11 @@ class CatalogBuilder {
   }
 
   void MergeTokens(bool keeps_tokens) {
-    RestoredTokens tokens(IsForeign(), epoch_, keeps_tokens);
+    RestoredTokens tokens(IsForeign(), keeps_tokens);
     Recovery& recovery = *record_.mutable_token_recovery();
     if (live_.HasCatalogAsNewAs(backup_)) {
       const bool is_backup_newer = IsBackupNewerThan(recovery);
-      tokens.ReadLiveTokens(*live_.catalog, is_backup_newer ? std::optional(recovery.epoch()) : std::nullopt);
+      tokens.ReadLiveTokens(*live_.catalog, is_backup_newer ? recovery.epoch() : FindOutdatedImportEpoch());
       if (is_backup_newer) recovery.set_source_epoch(backup_.epoch());
     }
     if (live_.later_projects) {

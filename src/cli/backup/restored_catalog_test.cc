@@ -301,17 +301,74 @@ TEST(RestoredCatalogTest, TokensOfAnOutdatedStoreOrAnotherClusterAreSuspended) {
   EXPECT_FALSE(intact.IsValidToken(other.token));
 }
 
-TEST(RestoredCatalogTest, KeepTokensEndsASuspensionUnlessTheProjectWasEdited) {
-  for (const bool edits_project : {false, true}) {
+TEST(RestoredCatalogTest, KeepTokensEndsASuspensionUnlessTheTokensWereRevoked) {
+  for (const bool revokes_tokens : {false, true}) {
     TestCluster cluster("own");
     const proto::Backup backup = cluster.CreateBackup();
     cluster.LoseStore();
     cluster.Restore(backup);
-    if (edits_project) cluster.Call(fmt::format("POST /v1/projects/{}/tokens {{}}", cluster.project_id));
+    cluster.Call(
+        fmt::format("POST /v1/projects/{}/tokens{} {{}}", cluster.project_id, revokes_tokens ? "/revoke-others" : ""));
     cluster.Restore(backup);
     cluster.keeps_tokens = true;
     cluster.Restore(backup);
-    EXPECT_EQ(cluster.IsValidToken(cluster.token), !edits_project);
+    EXPECT_EQ(cluster.IsValidToken(cluster.token), !revokes_tokens);
+  }
+}
+
+TEST(RestoredCatalogTest, ABackupsHistoryDoesNotReplaceTheNewerTokensOfARemovedProject) {
+  TestCluster cluster("own");
+  const proto::Backup with_project = cluster.CreateBackup();
+  cluster.Call("DELETE /v2.0/ports/$2");
+  cluster.Call("DELETE /v2.0/networks/$1");
+  cluster.Call("DELETE /v1/projects/" + cluster.project_id);
+  const proto::Backup without_project = cluster.CreateBackup();
+  cluster.Restore(with_project);
+  const std::string new_token = cluster.RotateToken();
+  cluster.Restore(without_project);
+  cluster.Restore(without_project);
+  cluster.Restore(with_project);
+  EXPECT_FALSE(cluster.IsValidToken(cluster.token));
+  EXPECT_TRUE(cluster.IsValidToken(new_token));
+}
+
+TEST(RestoredCatalogTest, AnotherEditAfterARecoveryKeepsTheTokensOfANewerBackup) {
+  TestCluster cluster("own");
+  cluster.keeps_tokens = true;
+  const proto::Backup older = cluster.CreateBackup();
+  const std::string new_token = cluster.RotateToken();
+  const proto::Backup newer = cluster.CreateBackup();
+  cluster.LoseStore();
+  cluster.Restore(older);
+  cluster.Call(fmt::format(R"(PUT /v2.0/quotas/{} {{"quota": {{"port": 77}}}})", cluster.project_id));
+  cluster.Restore(newer);
+  EXPECT_FALSE(cluster.IsValidToken(cluster.token));
+  EXPECT_TRUE(cluster.IsValidToken(new_token));
+}
+
+TEST(RestoredCatalogTest, NewerBackupOfAnotherClusterCorrectsWhatWasNotEditedHere) {
+  for (const bool edits_here : {false, true}) {
+    TestCluster cluster("own");
+    TestCluster other("other");
+    cluster.keeps_tokens = true;
+    cluster.Restore(other.CreateBackup());
+    std::string local_token;
+    if (edits_here) {
+      cluster.MigratePort(2);
+      local_token = api::ReadResponseText(
+          cluster.Call(fmt::format("POST /v1/projects/{}/tokens {{}}", other.project_id)), "/token/token");
+    }
+    other.time += 1h;
+    std::string previous_token = other.token;
+    for (const int host_index : {1, 0}) {
+      const std::string new_token = other.RotateToken();
+      other.MigratePort(host_index);
+      cluster.Restore(other.CreateBackup());
+      EXPECT_FALSE(cluster.IsValidToken(std::exchange(previous_token, new_token)));
+      EXPECT_TRUE(cluster.IsValidToken(new_token));
+      EXPECT_EQ(cluster.IsValidToken(local_token), edits_here);
+      EXPECT_EQ(cluster.GetPortHost(), fmt::format("host-{}", edits_here ? 2 : host_index));
+    }
   }
 }
 

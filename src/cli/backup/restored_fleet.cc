@@ -65,12 +65,18 @@ void RestoredFleet::KeepEditEpochs(uint64_t live_number, Resource& resource) con
   }
 }
 
+void RestoredFleet::DiscardOutdatedBindings() {
+  for (auto& [number, port] : live_.ports) {
+    port.is_udp_address_outdated = !live_edits_.contains(number);
+    port.is_host_outdated = port.is_udp_address_outdated || live_edits_.at(number).migration_epoch == 0;
+  }
+}
+
 void RestoredFleet::DiscardOutdatedState() {
+  DiscardOutdatedBindings();
   const auto was_edited = [&](uint64_t number) { return live_edits_.contains(number); };
   std::set<uint64_t> used_hosts;
-  for (auto& [number, port] : live_.ports) {
-    port.is_host_outdated = !was_edited(number) || live_edits_.at(number).migration_epoch == 0;
-    port.is_udp_address_outdated = !was_edited(number);
+  for (const auto& [number, port] : live_.ports) {
     if (!port.is_host_outdated) used_hosts.insert(port.host);
   }
   std::erase_if(live_.hosts,

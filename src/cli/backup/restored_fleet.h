@@ -25,6 +25,7 @@ class RestoredFleet {
   void ReadEditsSinceRecovery(const api::Catalog& catalog, Epoch recovery_epoch);
   // Optional: that backup was older than this one, so only those edits are newer than this one.
   void DiscardOutdatedState();
+  void DiscardOutdatedBindings();  // The same, but the live hosts stay.
   // This cluster may have given any number below `min_unused_number` to a port that is not in the backup.
   void MergeResources(uint64_t min_unused_number);
   void LoadResources(api::Catalog& catalog) const;

@@ -11,10 +11,14 @@ using proto::Resource;
 
 namespace {
 
-// A later edit of the project may have been meant to revoke them.
-void DeleteOutdatedSuspendedTokens(Resource& project) {
-  proto::ProjectResource& settings = *project.mutable_project_settings();
-  if (GetEditEpoch(project) > settings.suspension_epoch()) settings.clear_suspended_tokens();
+bool HasToken(const Resource& project, const std::string& id) {
+  const proto::ProjectResource& settings = project.project_settings();
+  return std::ranges::count(settings.tokens(), id, &api::Token::id) > 0 ||
+         std::ranges::count(settings.suspended_tokens(), id, &api::Token::id) > 0;
+}
+
+bool HasTokens(const Resource& project) {
+  return !project.project_settings().tokens().empty() || !project.project_settings().suspended_tokens().empty();
 }
 
 }  // namespace
@@ -23,18 +27,23 @@ void RestoredTokens::ReadLiveTokens(const api::Catalog& catalog, std::optional<E
   recovery_epoch_ = recovery_epoch;
   live_epoch_ = catalog.GetHeadEpoch();
   next_live_number_ = ReadSingleRow<proto::CatalogCounter>(catalog, RowType::kCounter).next_number();
-  const auto add_row = [&](std::string_view, std::string_view value) { AddProject(api::ParseRow<Resource>(value)); };
-  // From the oldest source to the newest.
-  VisitRows(catalog, RowType::kRemovedProject, add_row);
+  // After a restore the history is the backup's, which may be older or newer than the projects that it removed.
+  const auto add_if_newest = [&](const Resource& resource) {
+    const auto known = live_projects_.find(resource.id());
+    if (known == live_projects_.end() || GetEditEpoch(resource) >= GetEditEpoch(known->second)) AddProject(resource);
+  };
   const api::Caller caller{api::kOperatorTenant};
   VisitRows(catalog, RowType::kHistory, [&](std::string_view key, std::string_view value) {
     if (catalog.FindResource(caller, api::RetainedKey::Decode(key).project)) return;
     const auto entry = api::ParseRow<proto::HistoryEntry>(value);
     for (const proto::ResourceChange& change : entry.changes()) {
-      if (!change.has_after()) AddProject(change.before());
+      if (!change.has_after()) add_if_newest(change.before());
     }
   });
-  VisitRows(catalog, RowType::kResource, add_row);
+  VisitRows(catalog, RowType::kRemovedProject,
+            [&](std::string_view, std::string_view value) { add_if_newest(api::ParseRow<Resource>(value)); });
+  VisitRows(catalog, RowType::kResource,
+            [&](std::string_view, std::string_view value) { AddProject(api::ParseRow<Resource>(value)); });
 }
 
 void RestoredTokens::ReadLaterProjects(const std::vector<Resource>& projects) {
@@ -42,15 +51,12 @@ void RestoredTokens::ReadLaterProjects(const std::vector<Resource>& projects) {
   for (const Resource& project : projects) AddProject(project);
 }
 
-void RestoredTokens::AddProject(Resource resource) {
-  if (!resource.has_project_settings()) return;
-  DeleteOutdatedSuspendedTokens(resource);
-  live_projects_[resource.id()] = resource;
+void RestoredTokens::AddProject(const Resource& resource) {
+  if (resource.has_project_settings()) live_projects_[resource.id()] = resource;
 }
 
 void RestoredTokens::UpdateProject(Resource& project) {
-  DeleteOutdatedSuspendedTokens(project);
-  proto::ProjectResource& settings = *project.mutable_project_settings();
+  const bool had_tokens = HasTokens(project);
   Resource current;
   if (const auto live = live_projects_.extract(project.id())) {
     AdoptLiveTokens(live.mapped(), project);
@@ -59,11 +65,12 @@ void RestoredTokens::UpdateProject(Resource& project) {
     current = project;  // ReadLaterProjects has every edit since the backup, or was not called.
   } else if (!is_foreign_backup_ && !recovery_epoch_ && project.number() < next_live_number_) {
     // The project was deleted, and that history has expired.
-    if (!settings.tokens().empty()) ids_without_tokens_.push_back(project.id());
-    settings.clear_tokens();
-    settings.clear_suspended_tokens();
+    project.mutable_project_settings()->clear_tokens();
+    project.mutable_project_settings()->clear_suspended_tokens();
+    project.mutable_project_settings()->set_revocation_epoch(live_epoch_);
     project.set_kept_edit_epoch(live_epoch_);
   }
+  if (had_tokens && !HasTokens(project)) ids_without_tokens_.push_back(project.id());
   if (SuspendTokens(current, project)) ids_with_unverified_tokens_.push_back(project.id());
 }
 
@@ -72,9 +79,10 @@ void RestoredTokens::AdoptLiveTokens(const Resource& live, Resource& project) co
   if (recovery_epoch_ && edit_epoch <= *recovery_epoch_) return;
   if (edit_epoch > GetEditEpoch(project)) project.set_kept_edit_epoch(edit_epoch);
   const auto was_revoked_before_backup = [&](const api::Token& token) {
-    return recovery_epoch_ && token.created_at() <= project.updated_at() &&
-           api::FindToken(project, &api::Token::id, token.id()) == nullptr;
+    return recovery_epoch_ && token.creation_epoch() <= *recovery_epoch_ &&
+           token.created_at() <= project.updated_at() && !HasToken(project, token.id());
   };
+  proto::ProjectResource& settings = *project.mutable_project_settings();
   proto::ProjectResource kept;
   for (const api::Token& token : live.project_settings().tokens()) {
     if (!was_revoked_before_backup(token)) *kept.add_tokens() = token;
@@ -82,8 +90,18 @@ void RestoredTokens::AdoptLiveTokens(const Resource& live, Resource& project) co
   for (const api::Token& token : live.project_settings().suspended_tokens()) {
     if (!was_revoked_before_backup(token)) *kept.add_suspended_tokens() = token;
   }
-  project.mutable_project_settings()->mutable_tokens()->Swap(kept.mutable_tokens());
-  project.mutable_project_settings()->mutable_suspended_tokens()->Swap(kept.mutable_suspended_tokens());
+  // Without a revocation since the recovery, `live` lacks only the tokens that the older backup did.
+  const Epoch revocation_epoch = live.project_settings().revocation_epoch();
+  if (recovery_epoch_ && revocation_epoch <= *recovery_epoch_) {
+    for (const auto* tokens : {&settings.tokens(), &settings.suspended_tokens()}) {
+      for (const api::Token& token : *tokens) {
+        if (!HasToken(live, token.id())) *kept.add_suspended_tokens() = token;
+      }
+    }
+  }
+  settings.mutable_tokens()->Swap(kept.mutable_tokens());
+  settings.mutable_suspended_tokens()->Swap(kept.mutable_suspended_tokens());
+  settings.set_revocation_epoch(std::max(revocation_epoch, settings.revocation_epoch()));
 }
 
 bool RestoredTokens::SuspendTokens(const Resource& current, Resource& project) const {
@@ -99,7 +117,6 @@ bool RestoredTokens::SuspendTokens(const Resource& current, Resource& project) c
     settings.mutable_tokens()->MergeFrom(settings.suspended_tokens());
     settings.clear_suspended_tokens();
   }
-  settings.set_suspension_epoch(settings.suspended_tokens().empty() ? 0 : epoch_);
   return has_unverified_tokens;
 }
 

@@ -11,9 +11,9 @@ namespace epochwall::backup {
 
 class RestoredTokens {
  public:
-  // `epoch` is the restore's. With `keeps_tokens`, no token is or stays suspended.
-  RestoredTokens(bool is_foreign_backup, Epoch epoch, bool keeps_tokens)
-      : is_foreign_backup_(is_foreign_backup), epoch_(epoch), keeps_tokens_(keeps_tokens) {}
+  // With `keeps_tokens`, no token is or stays suspended.
+  RestoredTokens(bool is_foreign_backup, bool keeps_tokens)
+      : is_foreign_backup_(is_foreign_backup), keeps_tokens_(keeps_tokens) {}
 
   // Also finds the last tokens of deleted projects, and of those that an earlier restore removed.
   // With `recovery_epoch`, `catalog` descends from an older backup that was restored as that epoch.
@@ -27,13 +27,12 @@ class RestoredTokens {
   void AddNotes(Notes& notes) const;
 
  private:
-  void AddProject(proto::Resource resource);
+  void AddProject(const proto::Resource& resource);
   void AdoptLiveTokens(const proto::Resource& live, proto::Resource& project) const;
   // Suspends the tokens that `current` lacks. Returns whether `project` then has any that may have been revoked.
   bool SuspendTokens(const proto::Resource& current, proto::Resource& project) const;
 
   bool is_foreign_backup_;
-  Epoch epoch_;
   bool keeps_tokens_;
   std::map<std::string, proto::Resource> live_projects_;  // By ID.
   uint64_t next_live_number_ = 0;

@@ -85,6 +85,8 @@ void RevokeOtherTokens(Edit& edit, const Call& call, Resource project) {
   if (kept_id) GetToken(project, *kept_id);
   RemoveTokens(project,
                [&](const Token& token) { return token.id() != kept_id && token.id() != edit.GetCaller().token_id; });
+  project.mutable_project_settings()->clear_suspended_tokens();
+  project.mutable_project_settings()->set_revocation_epoch(edit.GetEpoch());
   edit.Put(project);
 }
 
@@ -143,6 +145,7 @@ std::string AddToken(Edit& edit, const TokenAuthority& authority, Token& token, 
   token.set_id(absl::BytesToHexString(edit.GetRandomSource().GenerateBytes()));
   token.set_digest(ComputeSha256(authority.GetOperatorTokens().DeriveSecret(nonce)));
   token.set_created_at(edit.GetTime());
+  token.set_creation_epoch(edit.GetEpoch());
   *project.mutable_project_settings()->add_tokens() = token;
   return nonce;
 }
@@ -151,6 +154,7 @@ void DeleteToken(Edit& edit, const std::string& token_id, Resource project) {
   AuthorizeTokenChange(edit, project);
   GetToken(project, token_id);
   RemoveTokens(project, [&](const Token& token) { return token.id() == token_id; });
+  project.mutable_project_settings()->set_revocation_epoch(edit.GetEpoch());
   edit.Put(project);
 }
 

@@ -162,6 +162,7 @@ class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Res
   void NoteAnswer(Instant start_time) {
     if (std::is_same_v<Result, StoreWriteResult> && !std::exchange(has_answer_, true)) {
       store_.slow_commits_.NoteAnswer(BootClock::now(), start_time);
+      store_.hedge_delay_.NoteAnswer(BootClock::now(), start_time);
     }
   }
 
@@ -235,6 +236,10 @@ void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback
                : AttemptWrite(member_index, request, finish);
   };
   int max_attempt_count = is_barrier ? kMaxBarrierAttemptCount : kMaxWriteAttemptCount;
+  // Fewer attempts then take about as long.
+  const Duration total_delay = delay * max_attempt_count;
+  delay = hedge_delay_.GetDelay(BootClock::now(), delay);
+  max_attempt_count = std::max(2, static_cast<int>(total_delay / delay));
   // The usual attempts would all end before the first answer, and add to etcd's load.
   if (slow_commits_.IsSlow(BootClock::now())) {
     delay = kWriteTimeout;

@@ -12,6 +12,7 @@
 #include <deque>
 
 #include "common/metrics.h"
+#include "control/controller/hedge_delay.h"
 #include "control/controller/slow_commit_detector.h"
 #include "control/etcd/client.h"
 #include "control/sequencer/log_store.h"
@@ -65,6 +66,7 @@ class EtcdStore final : public sequencer::LogStore {
   int last_read_member_index_ = 0;
   std::vector<Instant> avoidance_ends_;  // By member. Until then, reads try it last.
   SlowCommitDetector slow_commits_;
+  HedgeDelay hedge_delay_;
   MemberStatuses member_statuses_;
   uint64_t repeated_attempt_count_ = 0;
   int outstanding_read_count_ = 0;

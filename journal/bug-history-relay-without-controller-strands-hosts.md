@@ -13,10 +13,10 @@ controller's message, a relay shortens its grants to just below a fresh one, and
 0.2.0 too, then move in the usual way, 1.1 to 1.3 s after the cut. While no relay has a working controller, nothing moves.
 
 **Cost.** A switch that reaches only that relay still gets edits and leases, but of 1.3 s instead of up to 1.8 s, and reports itself
-unhealthy. No controller hears it, so the API still lists it as fenced. That takes two faults. One new message field.
+unhealthy. No controller heard it until [a proxy](bug-relay-without-controller-needs-proxy.md) was added. One new message field.
 
 **Rejected.** Refusing the switches would stop the new connections of those that reach no other relay. Routing reports, queries and requests
-through a peer would need a second path for each of them.
+through a peer needs a second path for each of them, so it was left for later.
 
 **Test.** `SwitchLeavesARelayWithoutControllerAndReturnsLater`, and the two tests after it, in `partial_failure_test.cc`.
 `RelayCutOffFromTheControllerFollowsTheOthers` required the switches to stay; it now requires the relay to follow as quickly, and the

@@ -4,7 +4,6 @@ import subprocess
 from collections.abc import Callable
 
 from support.cluster import Cluster
-from support.connection import Connection
 from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.vm import Tenant
@@ -29,18 +28,3 @@ def test_a_rule_with_a_large_shared_group_delays_no_neighbour_on_a_slow_link(
                                remote_address_group_id=shared_group["id"])
     neighbour.api.create_resource("security_group_rule", security_group_id=neighbour_group_id, direction="ingress")
     check_promise(not neighbour.api.wait_until_enforced()["fenced_hosts"], "the neighbour's edit took over 2 s")
-
-
-@known_issue
-def test_a_host_whose_only_relay_has_no_controller_is_not_called_fenced(
-        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(2)
-    tenant = Tenant(cluster)
-    group_id = tenant.create_open_security_group()
-    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])
-    private_network.cut_links(cluster, ["switch-0"], ["relay-1", "relay-2"])
-    private_network.cut_links(cluster, ["relay-0"], cluster.get_node_names("controller"))
-    tenant.api.create_resource("security_group_rule", security_group_id=group_id, direction="ingress", protocol="47")
-    fenced_hosts = tenant.api.wait_until_enforced()["fenced_hosts"]
-    Connection(client, server, "udp").wait_until_flowing()
-    check_promise("host-0" not in fenced_hosts, "a host that admits connections is listed as fenced")

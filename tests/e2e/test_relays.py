@@ -200,3 +200,17 @@ def test_leaf_is_added_and_removed(start_cluster: Callable[..., Cluster]) -> Non
     with workload.assert_undisturbed():
         cluster.run_command("node", "remove", "leaf-0")
         workload.assert_edit_is_enforced_everywhere()
+
+
+def test_a_host_whose_only_relay_has_no_controller_is_not_called_fenced(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])
+    private_network.cut_links(cluster, ["switch-0"], ["relay-1", "relay-2"])
+    private_network.cut_links(cluster, ["relay-0"], cluster.get_node_names("controller"))
+    tenant.api.create_resource("security_group_rule", security_group_id=group_id, direction="ingress", protocol="47")
+    fenced_hosts = tenant.api.wait_until_enforced()["fenced_hosts"]
+    Connection(client, server, "udp").wait_until_flowing()
+    assert "host-0" not in fenced_hosts

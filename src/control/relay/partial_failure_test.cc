@@ -88,6 +88,36 @@ TEST_P(DirectPartialFailureTest, RelayWithoutControllerServesASwitchThatReachesN
   EXPECT_TRUE(HasConverged());
 }
 
+TEST_P(PartialFailureTest, ControllerReachesASwitchThroughAProxyForItsOnlyRelay) {
+  const std::string serving_relay = GetServingRelay();
+  const std::string client = GetParam() == 0 ? "switch-1" : "leaf-0";
+  for (const auto& [name, relay] : relays) {
+    network.Cut(name, name == serving_relay ? "controller" : client);
+    if (name != serving_relay) network.Cut(name, "switch-1");
+  }
+  const Epoch epoch = Append({PutRule(kTenant, kRule, 1)});
+  ASSERT_TRUE(WaitForCommit(1s));
+  std::optional<replication::Enforcement> enforcement;
+  replicator().hosts().CheckEnforcement(now(), epoch, true, [&](auto result) { enforcement = std::move(result); });
+  EXPECT_FALSE(RunUntil(5s, [&] { return !GetHostStatus().is_reachable; }));
+  ASSERT_TRUE(enforcement);
+  EXPECT_THAT(enforcement->pending_hosts, ::testing::IsEmpty());
+  EXPECT_EQ(GetHostStatus().relay_name, serving_relay);
+  EXPECT_EQ(switches[1]->committed_epoch, epoch);
+
+  // Both the query and its answer are larger than a window of fragments.
+  const std::string payload(1'000'000, 'q');
+  std::optional<replication::QueryResult> result;
+  replicator().hosts().SendQuery(now(), {.host_ids = {"host-1"}}, payload, 2s,
+                                 [&](auto answers) { result = std::move(answers); });
+  ASSERT_TRUE(RunUntil(3s, [&] { return result.has_value(); }));
+  EXPECT_TRUE(result->answers["host-1"] == "answer to " + payload);
+
+  switches[1]->subscriber.RequestPlacement({});
+  RunFor(20ms);
+  EXPECT_EQ(replicator().placement_queue().TakeRequests(now(), 10).size(), 1);
+}
+
 TEST_P(PartialFailureTest, ControllerOutageMovesNoSwitch) {
   const std::string relay = GetServingRelay();
   const auto has_moved = [&] { return GetServingRelay() != relay || !relays[relay]->DescribeProblem(now()).empty(); };

@@ -68,7 +68,7 @@ Instant Relay::Poll(Instant now) {
   switches_.SendAwaitedEpochs(now);
   proto::ControlMessage message = switches_.TakeControllerMessage();
   if (acknowledged_epoch_ != head().epoch || message.host_reports_size() > 0 || message.placement_requests_size() > 0) {
-    SendToControllers(std::move(message));
+    SendHostMessages(std::move(message));
   }
   const Instant next = std::min({next_link_deadline, failure_detector_.Poll(now), next_round_, next_demanded_round,
                                  gap_filler_.Poll(now), switches_.SendUpdates(now)});
@@ -128,7 +128,8 @@ void Relay::WriteMetrics(Instant now, MetricsWriter& writer) const {
 std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink& state, std::string_view bytes) {
   std::optional<proto::ControlMessage> message = state.decoder.Decode(transport_, link, bytes);
   const bool is_controller = state.peer.role == kControllerRole;
-  if (!message || (state.decoder.is_between_fragments() && !is_controller)) return "malformed control message";
+  const bool may_send_fragments = is_controller || state.peer.role == kRelayRole;
+  if (!message || (state.decoder.is_between_fragments() && !may_send_fragments)) return "malformed control message";
   if (!state.is_greeted) {
     std::string refusal = HandleHello(now, link, state.peer, message->hello());
     if (!refusal.empty()) return refusal;
@@ -146,7 +147,7 @@ std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink&
   if (is_controller) {
     HandleControllerMessage(now, link, *message);
   } else {
-    HandleRelayRequest(link, *message);
+    HandleRelayRequest(now, link, *message);
   }
   return "";
 }
@@ -206,6 +207,12 @@ void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMess
   }
   if (message.has_log_answer()) HandleLogAnswer(now, link, message);
   if (message.has_head_answer()) quorum_leases_.HandleControllerAnswer(now, message.head_answer());
+  proxy_.ForwardToClients(now, link, message);
+  HandleMessageForSwitches(now, link, message);
+  gap_filler_.HandleHead(now, link, message.head().epoch());
+}
+
+void Relay::HandleMessageForSwitches(Instant now, LinkId link, proto::ControlMessage& message) {
   if (message.committed_epoch() != 0) {
     quorum_leases_.HandleCommit(replication::DecodePosition(message.head()), message.committed_epoch());
   }
@@ -214,10 +221,14 @@ void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMess
   const Epoch fencing_epoch = message.query().fencing_epoch();
   const bool is_fenced = fencing_epoch != 0 && fencing_epoch < replica_.head().epoch;
   if (message.has_query() && !is_fenced) switches_.HandleQuery(now, link, *message.mutable_query());
-  gap_filler_.HandleHead(now, link, message.head().epoch());
 }
 
-void Relay::HandleRelayRequest(LinkId link, const proto::ControlMessage& message) {
+void Relay::HandleRelayRequest(Instant now, LinkId link, proto::ControlMessage& message) {
+  if (message.needs_proxy()) {
+    proxy_.AddClient(now, link);
+    SendToControllers(ControllerProxy::TakeHostMessages(message));
+  }
+  if (message.has_query_answer()) proxy_.ForwardAnswer(*message.mutable_query_answer());
   if (!message.has_head_request()) return;
   proto::ControlMessage answer;
   *answer.mutable_head_answer() = quorum_leases_.AnswerRequest(message.head_request());
@@ -229,8 +240,10 @@ void Relay::HandleRelayAnswer(Instant now, LinkId link, proto::ControlMessage& m
   if (const proto::Relay& relay = peers_.FindPeer(link)->relay;
       message.has_head_answer() && replication::ContainsRelay(replica_.relays(), relay)) {
     quorum_leases_.HandleRelayAnswer(now, relay.name(), message.head_answer());
-    controller_monitor_.HandleRelayAnswer(message);
+    controller_monitor_.HandleRelayAnswer(link, message);
   }
+  if (message.fragment_ack()) sender_.HandleAck(link);
+  if (link == controller_monitor_.GetProxyLink()) HandleMessageForSwitches(now, link, message);
   gap_filler_.HandleHead(now, link, message.head_answer().epoch());
   if (message.has_log_answer()) HandleLogAnswer(now, link, message);
 }
@@ -305,6 +318,7 @@ void Relay::UpdatePeers() {
 
 void Relay::ReleaseLink(LinkId link) {
   controller_links_.erase(link);
+  proxy_.RemoveLink(link);
   sender_.RemoveLink(link);
   log_server_.RemoveLink(link);
   gap_filler_.RemoveLink(link);
@@ -329,7 +343,7 @@ void Relay::StartRound(Instant now) {
   peers_.Broadcast(message);
   if (!quorum_leases_.NeedsWriteBasedLease(now)) message.clear_head_request();
   switches_.AddNewReports(message);
-  SendToControllers(std::move(message));
+  SendHostMessages(std::move(message));
   next_round_ = now + lease::kQuorumLeaseInterval;
   if (now >= next_silence_check_) CloseSilentLinks(now);
 }
@@ -356,6 +370,18 @@ void Relay::CloseSilentLinks(Instant now) {
     transport_.Close(link);
     HandleClose(now, link);
   }
+}
+
+void Relay::SendHostMessages(proto::ControlMessage message) {
+  if (const LinkId link = controller_monitor_.GetProxyLink();
+      link != LinkId::kNone && peers_.FindPeer(link) != nullptr) {
+    proto::ControlMessage copy = message;
+    proto::ControlMessage request = ControllerProxy::TakeHostMessages(copy);
+    for (proto::HostReport& report : *request.mutable_host_reports()) report.set_relay_name(name_);
+    request.set_needs_proxy(true);
+    replication::SendMessage(transport_, link, request);
+  }
+  SendToControllers(std::move(message));
 }
 
 // Every such message also acknowledges the head.

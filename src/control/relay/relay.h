@@ -2,9 +2,9 @@
 // etcd to keep doing so, and stores nothing: after a restart it copies the policy from another relay or a controller.
 //
 // This class checks who is at the other end of each link and dispatches to the parts: QuorumLeaseFinder (leases),
-// GapFiller (catching up), LogServer (letting others catch up), FailureDetector and SwitchServer. All run on one
-// thread. Messages are handled at once and in bounded time; what is large (fan-out, then snapshots and their fragments)
-// is done by Poll in slices.
+// GapFiller (catching up), LogServer (letting others catch up), FailureDetector, ControllerProxy and SwitchServer. All
+// run on one thread. Messages are handled at once and in bounded time; what is large (fan-out, then snapshots and their
+// fragments) is done by Poll in slices.
 #pragma once
 
 #include <set>
@@ -13,6 +13,7 @@
 
 #include "absl/container/node_hash_map.h"
 #include "control/relay/controller_monitor.h"
+#include "control/relay/controller_proxy.h"
 #include "control/relay/failure_detector.h"
 #include "control/relay/gap_filler.h"
 #include "control/relay/leaf_transport.h"
@@ -61,7 +62,9 @@ class Relay final : public replication::LinkEndpoint {
   std::string HandleHello(Instant now, replication::LinkId link, const PeerIdentity& peer, const proto::Hello& hello);
   void SendPong(Instant now, replication::LinkId link, bool is_leaf);
   void HandleControllerMessage(Instant now, replication::LinkId link, proto::ControlMessage& message);
-  void HandleRelayRequest(replication::LinkId link, const proto::ControlMessage& message);
+  // What a controller sends for the switches, directly or through a proxy.
+  void HandleMessageForSwitches(Instant now, replication::LinkId link, proto::ControlMessage& message);
+  void HandleRelayRequest(Instant now, replication::LinkId link, proto::ControlMessage& message);
   void HandleRelayAnswer(Instant now, replication::LinkId link, proto::ControlMessage& message);
   void HandleLogAnswer(Instant now, replication::LinkId link, proto::ControlMessage& message);
   // Returns false if there was none.
@@ -74,6 +77,8 @@ class Relay final : public replication::LinkEndpoint {
   Instant StartRoundOnDemand(Instant now);
   void CloseSilentLinks(Instant now);
   void SendToControllers(proto::ControlMessage message);
+  // The same for a message with this relay's own reports and placement requests, which also go to its proxy.
+  void SendHostMessages(proto::ControlMessage message);
 
   std::string cluster_id_;
   std::string name_;
@@ -88,6 +93,7 @@ class Relay final : public replication::LinkEndpoint {
   FailureDetector failure_detector_{transport_, peers_};
   QuorumLeaseFinder quorum_leases_;
   ControllerMonitor controller_monitor_;
+  ControllerProxy proxy_{sender_};
   replication::PrefixCollector prefixes_;
   std::deque<replication::PartReference> unstaged_parts_;
   GapFiller gap_filler_;

@@ -45,7 +45,7 @@ void SwitchServer::AddHedge(Instant now, LinkId link, const std::string& certifi
 }
 
 void SwitchServer::RemoveSwitch(LinkId link) {
-  sessions_.erase(link);
+  if (sessions_.erase(link) == 0) query_routes_.RemoveLink(link);
   start_requests_.erase(link);
   fan_out_.RemoveStream(link);
   hedges_.RemoveStream(link);

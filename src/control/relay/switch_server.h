@@ -22,7 +22,7 @@ class SwitchServer {
 
   void AddSwitch(replication::LinkId link, std::string certificate_name, const proto::Hello& hello);
   void AddHedge(Instant now, replication::LinkId link, const std::string& certificate_name);
-  // Also removes a hedge.
+  // Also removes a hedge, or the link on which queries came.
   void RemoveSwitch(replication::LinkId link);
   // Returns why the switch is refused, or an empty string.
   std::string HandleMessage(Instant now, replication::LinkId link, proto::ControlMessage& message);

@@ -102,7 +102,8 @@ void HostDirectory::HandleReports(Instant now, const std::string& relay_name, co
     if (IsOutdated(now, host)) continue;
     Report& last = reports_[host.host_id()];
     const bool has_restarted = last.report.process_nonce() != host.report().process_nonce();
-    last = {host.report(), relay_name, now, has_restarted ? last.report.process_nonce() : last.previous_process_nonce};
+    last = {host.report(), host.relay_name().empty() ? relay_name : host.relay_name(), now,
+            has_restarted ? last.report.process_nonce() : last.previous_process_nonce};
     for (Waiter& waiter : waiters_) {
       if (IsEnforced(host.report(), waiter.epoch)) waiter.pending_hosts.erase(host.host_id());
     }

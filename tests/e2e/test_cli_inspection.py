@@ -156,3 +156,11 @@ def test_a_project_sees_only_its_own_data(cluster: Cluster, service: Service) ->
     assert operator.run("connections", "--count", "--project", project) == "1\n"
     assert "use an ID" in operator.run_failing(1, "trace", "client", "server", "--dst-port", 80).stderr
     assert ": passes" in operator.run("trace", "client", "server", "--dst-port", 80, "--project", project)
+
+
+def test_the_icmp_filter_matches_both_families(service: Service) -> None:
+    for ethertype in ("IPv4", "IPv6"):
+        service.tenant.create_rule(service.group_id, protocol="icmp", ethertype=ethertype)
+        Connection(service.client, service.server, "icmp", ipv6=ethertype == "IPv6").open()
+    assert [service.cli.run("connections", "--count", "--protocol", protocol).strip()
+            for protocol in ("icmp", "icmpv6")] == ["2", "1"]

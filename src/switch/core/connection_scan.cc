@@ -31,7 +31,9 @@ class ConnectionMatcher {
     if (filter_.network() != 0 && connection.network != NetworkId{filter_.network()}) return false;
     if (filter_.port() != 0 && connection.initiator_port != port && connection.responder_port != port) return false;
     if (prefix_ && !prefix_->Contains(tuple.source) && !prefix_->Contains(tuple.destination)) return false;
-    if (filter_.has_protocol() && tuple.protocol != filter_.protocol()) return false;
+    // As in a rule, `icmp` also stands for ICMPv6.
+    const bool matches_icmp = filter_.protocol() == IPPROTO_ICMP && tuple.IsIcmp();
+    if (filter_.has_protocol() && tuple.protocol != filter_.protocol() && !matches_icmp) return false;
     if (!filter_.has_l4_port()) return true;
     return !tuple.IsIcmp() && (tuple.ports.src_port == filter_.l4_port() || tuple.ports.dst_port == filter_.l4_port());
   }

@@ -43,6 +43,12 @@ def count_hosts(outages: list[Outage]) -> int:
     return len({outage.host for outage in outages})
 
 
+def list_holder_shortages(table: FailureTable, host: int) -> list[Window]:
+    """A host keeps its silent holders until it reaches two other switches, or one in a cluster of up to four hosts."""
+    is_small_cluster = len(table.outages) <= HOLDER_COUNT + 1
+    return table.list_peer_shortages(host, 1 if is_small_cluster else SAME_HOST_REPLICA_COUNT)
+
+
 class PortHistory:
     def __init__(self, pair: Pair, side: int, phases: list[Phase], table: FailureTable, holders: HolderLog) -> None:
         self._hosts = pair.vms[side].hosts
@@ -82,9 +88,8 @@ class PortHistory:
                 if (len(self._hosts) > 1 or not outage.is_cut_off) and self._table.covers(outage, start, end)]
 
     def _list_blocked_open_windows(self, silent_count: int) -> list[Window]:
-        """While edits commit and two other switches are up, a delisting takes less time than a packet may wait."""
-        windows = [window for host in self._hosts
-                   for window in self._table.list_peer_shortages(host, SAME_HOST_REPLICA_COUNT)]
+        """While edits commit and enough other switches are up, a delisting takes less time than a packet may wait."""
+        windows = [window for host in self._hosts for window in list_holder_shortages(self._table, host)]
         for start, end, _ in self._table.edit_outages:
             outages = self._list_holder_outages(None, start, end)
             if count_hosts(outages) >= silent_count:

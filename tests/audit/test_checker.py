@@ -5,6 +5,8 @@ from typing import Any
 import pytest
 
 from .checker import check_record
+from .connection_state import list_holder_shortages
+from .failure_table import FailureTable
 from .packets import Kind, Marker
 from .plan import CLIENT, FORBIDDEN_PORT, SERVER, TCP, UDP, Flow, Mechanism, Parameters, Plan, Variant
 from .record import Fault, Json, Packet, PacketLog, Record
@@ -351,3 +353,12 @@ def test_open_within_a_host_waits_for_two_other_switches(kind: str, failed_count
     record.faults.append(Fault(kind, others[:failed_count], 20, 25))
     add_packet(record, flow, 22, False, Kind.ACCEPT)
     assert list_violations(record) == ["allowed_packet_lost"] * (not is_excused)
+
+
+@pytest.mark.parametrize("host_count, failed_count, is_excused", [
+    (3, 1, False), (3, 2, True), (4, 2, False), (4, 3, True), (5, 2, False), (5, 3, True)])
+def test_small_cluster_needs_only_one_other_switch(host_count: int, failed_count: int, is_excused: bool) -> None:
+    plan = Plan(Parameters(seed=1, host_count=host_count, start_time=0, duration=DURATION))
+    fault = Fault("kill", [f"switch-{1 + index}" for index in range(failed_count)], 20, 25)
+    table = FailureTable(Record(plan, make_record().nodes, {}, [], [fault], []), Allowances())
+    assert bool(list_holder_shortages(table, host=0)) == is_excused

@@ -220,6 +220,8 @@ std::vector<std::string> SwitchCore::ListProblems(Instant now) const {
   }
   if (status.is_restoring) problems.emplace_back("connections are being restored from the holders of their replicas");
   if (status.is_refilling) problems.emplace_back("the replicas that this switch holds are being refilled");
+  if (status.has_blocking_holder)
+    problems.emplace_back("new connections wait for a holder that does not answer and has not been replaced");
   if (status.awaits_first_holders) problems.emplace_back("the controller has not listed this host's holders yet");
   if (cache_writer_.is_behind()) problems.emplace_back("the policy cache in state_dir cannot be written");
   return problems;

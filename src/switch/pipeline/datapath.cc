@@ -187,6 +187,7 @@ Status Datapath::GetStatus() const {
           .awaits_first_holders = shared.replicator.planner().AwaitsFirstHolders(),
           .is_restoring = !shared.replicator.is_active() || shared.replicator.CountRestoringPorts() > 0,
           .is_refilling = shared.replicator.IsRefilling(),
+          .has_blocking_holder = shared.replicator.HasBlockingHolder(),
           .has_pending_import = shared.replicator.HasPendingImport()};
 }
 

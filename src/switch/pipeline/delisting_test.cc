@@ -1,4 +1,5 @@
 // When a holder is delisted, and when that takes effect.
+#include "switch/replica/saved_placements.h"
 #include "tests/fixtures/pipeline/test_fixture.h"
 
 namespace epochwall::datapath::testing {
@@ -68,12 +69,68 @@ TEST_P(DelistingTest, ReversalUsesTheCommittedHoldersAfterRestarts) {
   AttemptReversal(500ms);
 }
 
+TEST_P(DelistingTest, ReversalDoesNotWaitForAWipedDepartingHolder) {
+  const size_t holder = ListHolders(0)[0];
+  SuspendCommits();
+  fleet.DelistHost(holder);
+  WipeAndStart({holder});
+  DeleteConnections({0});
+  EXPECT_TRUE(ConnectInReverse());
+  fleet.Run(20s);
+  DeleteConnections({0});
+  EXPECT_TRUE(Connect());
+}
+
+TEST_P(DelistingTest, ReversalDoesNotWaitIfACommittedDelistingArrivesWithAnUncommittedOne) {
+  const std::vector<size_t> holders = ListHolders(0);
+  fleet.has_controller = false;
+  fleet.SetRelay(0, false);
+  fleet.DelistHost(holders[0]);
+  ++(fleet.max_committed_epoch = fleet.GetHost(0).store.applied_epoch());
+  fleet.DelistHost(holders[1]);
+  fleet.SetRelay(0, true);
+  ASSERT_EQ(FindReplica(holders[0]), nullptr);
+  DeleteConnections({0});
+  EXPECT_TRUE(ConnectInReverse());
+}
+
+TEST(SavedPlacementsTest, KeepsAnyNumberOfListingsAcrossRestarts) {
+  conntrack::MemoryStorage storage(1 << 20);
+  conntrack::PageStore pages(storage, "host");
+  for (const uint64_t listing_count : {500, 15, 14, 0}) {
+    policy::Placement placement{.host = HostNumber{1}, .binding = 7};
+    for (uint64_t index = 0; index < listing_count; ++index)
+      placement.holders.push_back({HostNumber{2 + index}, index, index % 3 == 0});
+    replica::SavedPlacements(pages).PutPlacement(PortId{1}, placement);
+    EXPECT_EQ(replica::SavedPlacements(pages).FindPlacement(PortId{1}), placement);
+  }
+}
+
+TEST_P(DelistingTest, OnlyAHolderThatIsNotReplacedIsReportedAsBlocking) {
+  const auto is_blocked_after_open = [&](uint16_t client_port) {
+    Connect(client_port);
+    fleet.Run(10s);
+    fleet.TakeDeliveries();
+    return fleet.GetDatapath(0).GetStatus().has_blocking_holder;
+  };
+  const std::vector<size_t> holders = ListHolders(0);
+  CutTunnels({holders[0], holders[1]});
+  EXPECT_FALSE(is_blocked_after_open(1));
+  CutTunnels({0});
+  EXPECT_TRUE(is_blocked_after_open(2));
+  CutTunnels({});
+  fleet.Run(1s);
+  EXPECT_FALSE(fleet.GetDatapath(0).GetStatus().has_blocking_holder);
+}
+
 TEST_P(DelistingTest, HostLearnsOfACommitFromTheDepartedHolder) {
   const size_t holder = ListHolders(0)[0];
   SuspendCommits();
   fleet.DelistHost(holder);
   fleet.GetDatapath(holder).SetCommittedEpoch(fleet.GetTime(), fleet.max_committed_epoch + 1);
   ASSERT_EQ(FindReplica(holder), nullptr);
+  // Otherwise the holder's report that it has no replica ends the wait first.
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kReject; });
   AttemptReversal(100ms);
   fleet.Run(200ms);
   EXPECT_FALSE(fleet.TakeDeliveries().empty());

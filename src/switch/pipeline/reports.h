@@ -143,6 +143,7 @@ struct Status {
   bool awaits_first_holders = false;
   bool is_restoring = false;  // The switch does not know its ports yet, or one of them lacks its policy or a replica.
   bool is_refilling = false;  // The replicas that it held before a wipe are still arriving.
+  bool has_blocking_holder = false;  // Packets have recently waited for a silent holder that is still listed.
   bool has_pending_import = false;
 };
 

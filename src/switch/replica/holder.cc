@@ -113,7 +113,7 @@ bool Holder::HandleAnswer(Endpoint peer, MessageType type, PortId port, packet::
   const auto found = refills_.find(port);
   if (found == refills_.end()) return true;
   if (!found->second.HandleMessage(peer, type, body)) return false;
-  RecordFillProgress(replicas_.at(port), kFillProgressTimeout);
+  if (type != MessageType::kReject) RecordFillProgress(replicas_.at(port), kFillProgressTimeout);
   if (RunRefill(port, found->second)) refills_.erase(found);
   return true;
 }
@@ -180,6 +180,16 @@ bool Holder::HandleMessage(Endpoint peer, MessageType type, packet::Reader body)
   return HandleLookup(peer, port, replica, body);
 }
 
+bool Holder::ReportAbsence(Endpoint peer, packet::Reader body) {
+  const auto [port_number, token] = ReadFields<2>(body);
+  if (body.is_valid()) SendAbsence(peer, PortId{port_number}, token);
+  return body.is_valid();
+}
+
+void Holder::SendAbsence(Endpoint peer, PortId port, uint64_t token) {
+  context_.outbox.Add(peer, MessageWriter(MessageType::kReject, {ToNumber(port), token, ToNumber(context_.host)}));
+}
+
 bool Holder::HandleCopyRequest(Endpoint peer, MessageType type, Replica& replica, uint64_t token, packet::Reader body) {
   const Partition& partition = *replica.partition;
   const conntrack::PartitionHeader& header = *partition.header;
@@ -214,6 +224,11 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
   const auto [binding, listing, writer] = ReadFields<3>(body);
   if (!body.is_valid() || nonce == 0) return false;
   if (reader_listing.value_or(0) != 0) return true;
+  // The host has yet to learn that this switch is listed anew.
+  if (binding == replica.binding && listing < replica.listing && replica.partition->usage.entry_count == 0) {
+    refills_.erase(port);
+    SendAbsence(peer, port, nonce);
+  }
   if (binding != replica.binding || listing != replica.listing || context_.now < silent_until_) return true;
   const Partition& partition = *replica.partition;
   refills_.erase(port);

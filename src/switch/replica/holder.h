@@ -23,6 +23,8 @@ class Holder {
 
   // Returns false if `body` is malformed.
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
+  // Instead of HandleMessage, if this switch has no entry of the port.
+  bool ReportAbsence(Endpoint peer, packet::Reader body);
   // For another holder's answer to a ReplicaRefill. `body` follows the port's number.
   bool HandleAnswer(Endpoint peer, MessageType type, PortId port, packet::Reader body);
   void Tick();
@@ -61,6 +63,7 @@ class Holder {
   // Returns true if the replica is complete.
   bool RunRefill(PortId port, ReplicaRefill& refill);
   void SendFillRequest(PortId port);
+  void SendAbsence(Endpoint peer, PortId port, uint64_t token);
   bool HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t nonce, packet::Reader body);
   bool HandleCopyRequest(Endpoint peer, MessageType type, Replica& replica, uint64_t token, packet::Reader body);
   bool HandlePush(Endpoint peer, PortId port, Replica& replica, packet::Reader body);

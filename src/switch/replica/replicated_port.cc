@@ -9,6 +9,10 @@ constexpr Duration kFlushDelay = 100ms;
 constexpr Duration kMinAttemptRestartInterval = 500ms;
 // Longer than a silent stream's retry interval, at which the restore renews it.
 constexpr Duration kRestoreAwaitDuration = 1s;
+// A silent holder that can be replaced is delisted well within this time.
+constexpr Duration kMinBlockingWait = 1s;
+// Longer than the interval of a health check.
+constexpr Duration kBlockingReportTime = 1min;
 
 }  // namespace
 
@@ -45,7 +49,7 @@ bool ReplicatedPort::AwaitDeletion(Slot slot) {
   if (IsDeletedEverywhere(context_.table.GetEntry(slot))) return true;
   ExpediteEntry(slot, true);
   const uint64_t version = context_.table.GetEntry(slot).version;
-  if (CountStreams([&](const Stream& stream) { return !stream.HasVersion(version); }) == 0) AwaitCurrentAnswers();
+  if (CountStreams([&](const Stream& stream) { return !stream.HasDeletion(version); }) == 0) AwaitCurrentAnswers();
   return false;
 }
 
@@ -53,7 +57,7 @@ bool ReplicatedPort::AwaitDeletions(uint64_t version) {
   if (partition_.usage.tombstone_count == 0) return true;
   bool is_acknowledged = has_placement_;
   for (auto& [host, stream] : streams_) {
-    if (stream.filled_version() >= version) continue;
+    if (stream.GetDeletedVersion() >= version) continue;
     is_acknowledged = false;
     MarkAwaited(stream);
   }
@@ -63,7 +67,7 @@ bool ReplicatedPort::AwaitDeletions(uint64_t version) {
 
 bool ReplicatedPort::IsDeletedEverywhere(const Entry& tombstone) const {
   return has_placement_ &&
-         CountStreams([&](const Stream& stream) { return !stream.HasVersion(tombstone.version); }) == 0 &&
+         CountStreams([&](const Stream& stream) { return !stream.HasDeletion(tombstone.version); }) == 0 &&
          (tombstone.version <= deleted_version_ || AreAnswersCurrent());
 }
 
@@ -92,6 +96,9 @@ void ReplicatedPort::AwaitAllHolders(Duration duration) {
 }
 
 void ReplicatedPort::MarkAwaited(Stream& stream, Duration duration) {
+  if (stream.awaited_until < context_.now || !stream.IsSilent()) stream.awaited_since = context_.now;
+  if (context_.now - stream.awaited_since >= kMinBlockingWait)
+    stream.blocking_until = context_.now + kBlockingReportTime;
   stream.awaited_until = std::max(stream.awaited_until, context_.now + duration);
   scheduler_.needs_plan |= stream.IsSilent();
 }
@@ -112,6 +119,10 @@ void ReplicatedPort::Flush() {
   ScheduleRun(context_.now);
 }
 
+bool ReplicatedPort::HasBlockingHolder() const {
+  return CountStreams([&](const Stream& stream) { return context_.now < stream.blocking_until; }) > 0;
+}
+
 bool ReplicatedPort::IsScanning() const { return CountStreams(&Stream::IsScanning) > 0; }
 
 uint64_t ReplicatedPort::GetProgressCount() const {
@@ -123,6 +134,11 @@ uint64_t ReplicatedPort::GetProgressCount() const {
 void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
   // Until the whole is committed, its older listings can be used, but prove nothing about the others.
   const bool is_committed = context_.IsCommitted(placement.epoch);
+  for (auto& [host, stream] : streams_) {
+    stream.is_departing = std::ranges::none_of(placement.holders, [&, &old = stream.listing](const auto& listing) {
+      return listing.host == old.host && listing.since == old.since;
+    });
+  }
   if (!context_.IsCommitted(placement.binding) || (has_placement_ && !is_committed)) return;
   const size_t delisted_count = std::erase_if(streams_, [&](const auto& item) {
     const auto listing = std::ranges::find(placement.holders, item.first, &policy::Listing::host);
@@ -231,6 +247,7 @@ void ReplicatedPort::Run() {
   conntrack::PartitionHeader& header = *partition_.header;
   Instant deadline = flush_time_;
   uint64_t sent_version = header.version;
+  uint64_t deleted_version = header.version;
   absl::InlinedVector<uint64_t, 8> filled_versions{header.version};
   // A restore may wait long for a silent holder. What it has read meanwhile must not depend on this switch alone.
   const bool may_scan = CountStreams([](const Stream& stream) { return !stream.IsRead() && !stream.IsSilent(); }) == 0;
@@ -240,6 +257,8 @@ void ReplicatedPort::Run() {
     scheduler_.needs_plan |= stream.IsSilent();
     deadline = std::min(deadline, stream.deadline());
     sent_version = std::min(sent_version, stream.GetSentVersion());
+    deleted_version = std::min(deleted_version, stream.GetDeletedVersion());
+    if (!stream.IsSilent()) stream.blocking_until = Instant::min();
     filled_versions.push_back(stream.filled_version());
   }
   partition_.log.erase(partition_.log.begin(),
@@ -247,7 +266,7 @@ void ReplicatedPort::Run() {
   std::ranges::sort(filled_versions, std::greater<>());
   if (has_placement_)
     header.replicated_version = std::max(header.replicated_version, filled_versions[GetRequiredAckCount()]);
-  if (has_placement_ && AreAnswersCurrent()) deleted_version_ = std::max(deleted_version_, filled_versions.back());
+  if (has_placement_ && AreAnswersCurrent()) deleted_version_ = std::max(deleted_version_, deleted_version);
   ScheduleRun(deadline);
 }
 

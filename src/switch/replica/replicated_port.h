@@ -50,6 +50,8 @@ class ReplicatedPort {
   // `records` are installed at the end of the restore, unless a holder had a complete replica.
   void SetImportedRecords(std::vector<Record> records) { imported_records_ = std::move(records); }
   std::vector<Record> TakeImportedRecords() { return std::exchange(imported_records_, {}); }
+  // A holder that has not been replaced during a long, recent wait is still silent.
+  bool HasBlockingHolder() const;
   void HandleChange();
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
   void Run();

@@ -250,8 +250,13 @@ ReplicatedPort& Replicator::AddPort(Partition& partition) {
 
 bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
   if (type == MessageType::kOpen) AcceptNewListing(body);
-  if (type >= MessageType::kOpen && type <= MessageType::kLookup)
-    return GetShard(PortId{packet::Reader(body).Read<uint64_t>()}).holder.HandleMessage(peer, type, body);
+  if (type >= MessageType::kOpen && type <= MessageType::kLookup) {
+    const PortId id{packet::Reader(body).Read<uint64_t>()};
+    Holder& holder = GetShard(id).holder;
+    if (context_.table.FindPartition(id) != nullptr || imported_records_.contains(id))
+      return holder.HandleMessage(peer, type, body);
+    return holder.ReportAbsence(peer, body);
+  }
   const PortId id{body.Read<uint64_t>()};
   const auto found = ports_.find(id);
   if (type < MessageType::kOpened || type > MessageType::kFillRequest || !body.is_valid()) return false;
@@ -317,6 +322,10 @@ size_t Replicator::CountRestoringPorts() const {
 
 bool Replicator::IsRefilling() const {
   return std::ranges::any_of(shards_, [](const Shard& shard) { return shard.holder.IsRefilling(); });
+}
+
+bool Replicator::HasBlockingHolder() const {
+  return std::ranges::any_of(ports_, [](const auto& item) { return item.second.HasBlockingHolder(); });
 }
 
 bool Replicator::HasPendingImport() const {

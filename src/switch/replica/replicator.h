@@ -71,6 +71,7 @@ class Replicator {
   // Includes the ports whose tenant's policy has not arrived.
   size_t CountRestoringPorts() const;
   bool IsRefilling() const;
+  bool HasBlockingHolder() const;
   size_t CountMissingReplicas() const;
   bool HasPendingImport() const;
   HolderPlanner& planner() { return planner_; }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "protocol/policy/placement.h"
 #include "switch/conntrack/page_store.h"
 
@@ -26,9 +27,11 @@ class SavedPlacements {
   struct Row;
 
   void AttachPage(conntrack::PageNumber page);
+  // Returns null if the storage is full.
+  Row* AllocateRow();
 
   conntrack::PageStore& pages_;
-  absl::flat_hash_map<PortId, Row*> rows_;
+  absl::flat_hash_map<PortId, absl::InlinedVector<Row*, 1>> rows_;
   std::vector<Row*> free_rows_;
 };
 

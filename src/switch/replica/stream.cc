@@ -51,7 +51,10 @@ void Stream::RestartAttempts() {
 bool Stream::Run(bool may_scan) {
   if (round_ != Round::kNone) {
     if (context_.now < deadline_) return true;
-    if (attempt_count_ < kFrequentAttemptCount || GetSentVersion() >= partition_.header->version) {
+    // An absent holder's answer stays current only if each open has a new nonce.
+    const bool is_answered_absence = round_ == Round::kOpen && is_round_answered_;
+    if (!is_answered_absence &&
+        (attempt_count_ < kFrequentAttemptCount || GetSentVersion() >= partition_.header->version)) {
       SendRequests();
       return true;
     }
@@ -222,6 +225,7 @@ bool Stream::HandleMessage(MessageType type, packet::Reader body) {
     return true;
   }
   if (type == MessageType::kOpened) return round_ != Round::kOpen || token != nonce_ || HandleOpened(body);
+  if (type == MessageType::kReject && round_ == Round::kOpen && token == nonce_) HandleAbsence(body);
   if (token_ == 0 || token != token_) return true;
   if (type == MessageType::kPushAck) return round_ != Round::kPush || HandlePushAck(body);
   if (type == MessageType::kReadAnswer) return round_ != Round::kRead || HandleReadAnswer(body);
@@ -238,6 +242,7 @@ bool Stream::HandleOpened(packet::Reader body) {
   EndRound();
   ++progress_count_;
   token_ = token;
+  is_absent_ = false;
   source_known_listing_ = body.rest().empty() ? 0 : body.Read<uint64_t>();
   next_sequence_ = 0;
   needs_probe_ = false;
@@ -254,6 +259,20 @@ bool Stream::HandleOpened(packet::Reader body) {
   was_complete_ = is_complete != 0;
   has_read_complete_replica_ |= was_complete_ && IsRead();
   return true;
+}
+
+// The holder still counts as silent, since it stores nothing.
+void Stream::HandleAbsence(packet::Reader body) {
+  // Another host may have taken over the tunnel address.
+  if (HostNumber{body.Read<uint64_t>()} != listing.host || !is_departing || std::exchange(is_round_answered_, true))
+    return;
+  // As in EndAnsweredRound, the first answer does not count.
+  if (std::exchange(is_absent_, true)) {
+    answered_round_time_ = round_time_;
+    ++progress_count_;
+  } else {
+    deadline_ = context_.now;
+  }
 }
 
 bool Stream::HandlePushAck(packet::Reader body) {

@@ -61,6 +61,10 @@ class Stream {
   bool HasVersion(uint64_t version) const {
     return version <= filled_version_ || (version > open_version_ && version <= acknowledged_version_);
   }
+  // The holder is departing, and has answered that it has no replica. It lacks every deleted connection.
+  bool IsAbsent() const { return is_departing && is_absent_; }
+  bool HasDeletion(uint64_t version) const { return HasVersion(version) || IsAbsent(); }
+  uint64_t GetDeletedVersion() const { return IsAbsent() ? UINT64_MAX : filled_version_; }
   // Whether only the scan will send that change.
   bool IsLeftToScan(uint64_t version) const { return token_ != 0 && !HasVersion(version) && version <= open_version_; }
   // This stream needs no change up to this version from the log.
@@ -90,6 +94,9 @@ class Stream {
   policy::Listing listing;
   Epoch known_listing = policy::kInitialBinding;  // The newest listing for which the port has a stream.
   Instant awaited_until = Instant::min();         // A packet waits for this holder.
+  Instant awaited_since;                          // Without interruption.
+  Instant blocking_until = Instant::min();        // It has been silent throughout a long wait shortly before this.
+  bool is_departing = false;                      // A placement that is not known to be committed ends this listing.
 
  private:
   enum class Round : uint8_t { kNone, kOpen, kLookup, kRead, kPush };
@@ -110,6 +117,7 @@ class Stream {
   void Close();
 
   bool HandleOpened(packet::Reader body);
+  void HandleAbsence(packet::Reader body);
   bool HandlePushAck(packet::Reader body);
   bool HandleReadAnswer(packet::Reader body);
   bool HandleLookupAnswer(packet::Reader body);
@@ -138,6 +146,7 @@ class Stream {
   Instant round_time_;
   Instant answered_round_time_ = Instant::min();
   Instant min_answered_round_time_ = Instant::min();
+  bool is_absent_ = false;  // Since the last open that succeeded.
   bool is_round_answered_ = false;
   // Of the last rounds. A loss or an outage lengthens single ones, so their minimum estimates the round trip.
   std::array<Duration, 3> answer_delays_{};

@@ -12,7 +12,6 @@ uncommitted, and a departing holder goes on serving the saved binding. Both then
 pings its silent holders, and a pong carries the committed epoch.
 
 **Cost.** 256 bytes for each port and replica, in pages with a new tag. The format's version stays 2: such pages are optional, and 0.2.0 frees them.
-A port with over 14 listings has no saved placement. A departing holder that is wiped counts as silent, as does one whose delisting the host
-receives together with a later, uncommitted change.
+Three remaining cases were [fixed later](bug-reversal-waits-for-holder-without-replica.md).
 
 **Tests.** `DelistingTest.ReversalUsesTheCommittedHoldersAfterRestarts` and `HostLearnsOfACommitFromTheDepartedHolder`.

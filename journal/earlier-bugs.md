@@ -10,7 +10,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K2 | A test once got a revoked packet after a paused switch was restarted. | **[Not real](leads-forwarding.md#not-faults):** its fixture had not waited for every thread to stop. |
 | K3 | With every copy of an entry lost, a denied UDP flow passes and a TCP connection ends. | **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 1 and 4. The known avoidable ways to lose every copy are fixed. |
 | K4 | `delete-connections` succeeded although an unbound port kept its connections. | **[Fixed](bug-review-deletion-misses-unbound-port.md):** it reports the deletion as incomplete. It still cannot delete them. |
-| K5 | A host could delist all of its holders. | **[Fixed](bug-review-last-holder-delisted.md).** In exchange, reversals and opens within a host wait while it reaches fewer than two other switches, or [none in a cluster of up to four](bug-forwarding-two-dead-hosts-block-same-host-opens.md). **Open,** not attempted: `/healthz` does not show that wait, a known issue. |
+| K5 | A host could delist all of its holders. | **[Fixed](bug-review-last-holder-delisted.md).** In exchange, reversals and opens within a host wait while it reaches fewer than two other switches, or [none in a cluster of up to four](bug-forwarding-two-dead-hosts-block-same-host-opens.md). `/healthz` [shows that wait](bug-health-hides-wait-for-dead-holders.md). |
 | K6 | `restore` revived stale entries. | **[Fixed](bug-review-forced-recovery-crosses-tenants.md)** after a forced recovery of etcd. **Impossible** with `--keep-connections`, since nothing records the lost migration: limit 10. |
 | K7 | The upgrade from 0.1.0 gave wrong verdicts. | **[Fixed](bug-upgrade-gives-wrong-verdicts.md)** for a port that migrates meanwhile. **Impossible** for a connection that 0.1.0 had reversed: limit 7. |
 | K8 | After etcd lost edits, their epochs were silently reused. | **[Fixed](bug-review-lost-log-reuses-epochs.md)** if a reachable node can show the loss. **Impossible** otherwise. |
@@ -21,7 +21,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K13 | The only run at full size lost 62,049 allowed packets. | **Open,** [untraced](fleet.md). The current code has not run at that size. |
 | K14 | A host that lost two holders briefly listed only one. | **[Fixed](bug-review-last-holder-delisted.md).** |
 | K15 | Packets to a virtual IP went to the wrong owner. | **[Fixed](bug-review-virtual-ip-replies-to-wrong-owner.md),** also for [a one-way flow](bug-forwarding-standby-takes-one-way-flow.md) and for TCP after a restore from [a lagging holder](bug-forwarding-lagging-holder-restores-previous-owner.md). Where one end has lost its entry, it now [asks the owners](bug-shared-address-wrong-owner-after-entry-loss.md). |
-| K16 | After a restart, reopening a 5-tuple in reverse waited for a whole relay outage. | **[Fixed](bug-reversal-stalls-after-restart.md).** **Open,** and not attempted, after a wipe, for a port with over 14 listings, or if two changes of holders arrive together: known issues, of which only the first has a test. |
+| K16 | After a restart, reopening a 5-tuple in reverse waited for a whole relay outage. | **[Fixed](bug-reversal-stalls-after-restart.md).** [Also fixed](bug-reversal-waits-for-holder-without-replica.md) after the departing holder's wipe, for a port with over 14 listings, and if two changes of holders arrive together. |
 | K17 | A reversal waited until another tenant's replica was filled. | **[Fixed](bug-review-last-holder-delisted.md).** |
 | K18 | New connections waited for a silent holder, for minutes or without end. | **[Fixed](bug-silent-host-timer-never-runs.md):** the timer that never ran. The wait itself is **[impossible](leads-connection-state.md#impossible-to-fix)** to avoid, and a failover still restarts its 10 minutes. |
 | K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. **Open,** not attempted: a preload that [lasts a whole partition](simulator.md), a known issue without a test. |
@@ -50,7 +50,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | Commit | Change | Verdict |
 | --- | --- | --- |
 | 39eb41c | The pause fixture waits for every thread. | **As strict.** No assertion changed. |
-| cedee3c | The audit accepted an empty list of holders, and began deletions and simultaneous opens after the upgrade. | **Restored.** K5's fix needed a new excuse: same-host opens and reversals may be lost while fewer than two other switches are up. That is the documented wait, but too lenient for an audit of up to four hosts, where one other switch suffices. |
+| cedee3c | The audit accepted an empty list of holders, and began deletions and simultaneous opens after the upgrade. | **Restored.** K5's fix needed a new excuse: same-host opens and reversals may be lost while fewer than two other switches are up. That is the documented wait. It was too lenient for up to four hosts, which [is fixed](bug-audit-excuses-opens-in-small-clusters.md). |
 | 95da319 | No stray SYN on migrating pairs before the upgrade. | **Restored.** The audit of an upgrade from 0.1.0 [now fails](bug-upgrade-gives-wrong-verdicts.md), on that version's faults. |
 | 211c4b3 | A cut-off former host may pass a new connection's segments on an old entry. | **Still looser,** rightly: other hosts admitted the connection, and a segment does not show which one it is in. Eight cases bound the excuse. |
 | d5a3b25 | An entry that expires at its lookup counts as none. A former host may delete an entry for a SYN-ACK that it got. | **Still looser,** rightly: the first is limit 2, and that host cannot know of the later handshake. Each has a scenario test. |

@@ -10,4 +10,11 @@ an older connection within that host passed nothing.
 **Fix.** None yet. A minimum of 2 was tried, and [blocked such
 opens](bug-forwarding-two-dead-hosts-block-same-host-opens.md) while two hosts were down.
 
+A second attempt kept both holders listed, and let the open proceed with the third one's acknowledgement. The old connection survived, but a single wipe then
+ended the new one: the two holders returned with replicas that counted as complete, so the restore abandoned the third, which was briefly down. That is worse, and
+`ReplicaRetentionTest.ConnectionOpenedWithOneHolderSurvivesAWipeWhileThatHolderIsDown` now guards against it.
+
+A fix needs the log to mark a listing whose replica is kept, but counts neither as an acknowledgement nor as complete. That changes the placement format, and was
+not attempted. Exceptions cannot serve as the mark, because all holders of a migrated port are exceptions.
+
 **Test.** `test_an_old_connection_survives_two_wipes_after_two_holders_paused`, expected to fail.

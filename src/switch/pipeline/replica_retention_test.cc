@@ -257,6 +257,20 @@ TEST_P(ReplicaRetentionTest, OpenSucceedsWithTwoOfFourHostsDown) {
   EXPECT_TRUE(Passes(client, server, Build(client, server, {1, kServerPort}), 500ms));
 }
 
+TEST_P(ReplicaRetentionTest, ConnectionOpenedWithOneHolderSurvivesAWipeWhileThatHolderIsDown) {
+  fleet.Commit(0, {PutHost(4, /*is_draining=*/true)});
+  fleet.Run(3s);
+  for (const size_t index : {2, 3, 4}) fleet.Kill(index);
+  ASSERT_TRUE(Passes(client, server, Build(client, server, {1, kServerPort}), 500ms));
+  fleet.Wipe(0);
+  fleet.Kill(1);
+  for (const size_t index : {0, 2, 3}) fleet.Start(index);
+  fleet.Run(1s);
+  fleet.Start(1);
+  fleet.Run(1s);
+  EXPECT_TRUE(PassesToClient(packet::kTcpAck, 1));
+}
+
 TEST_P(ReplicaRetentionTest, DeadHoldersTombstonesDoNotExhaustTheQuota) {
   proto::Change quota;
   quota.mutable_put_quota()->set_connections_per_host(100);

@@ -117,6 +117,44 @@ TEST_P(IsolationTest, FloodOfOpensStopsAtTheQuota) {
   EXPECT_TRUE(Connect(kClientPort + 1));
 }
 
+TEST_P(IsolationTest, EndedConnectionsUseNoQuota) {
+  proto::Change quota;
+  quota.mutable_put_quota()->set_connections_per_host(100);
+  fleet.Commit(5, {quota});
+  Vm peer = target;
+  for (uint16_t round = 0; round < 8; ++round) {
+    for (const bool is_reply : {false, true}) {
+      for (uint16_t port = round * 100; port < round * 100 + 90; ++port) {
+        is_reply ? Send(peer, Build(peer, flooder, {1, port, kTcpSynAck, 0, 1}))
+                 : Send(flooder, Build(flooder, peer, {port, 1, kTcpSyn}));
+      }
+      fleet.Run(200ms);
+      ASSERT_EQ(fleet.TakeDeliveries().size(), 90) << round;
+    }
+    if (round < 5) {
+      DeleteConnections({client.host_index, server.host_index});
+      continue;
+    }
+    proto::Change deletion;
+    deletion.set_delete_port(peer.port);
+    peer.port += 100;
+    fleet.Commit(5, {deletion, peer.PutPort(), peer.PutRule(kIngress)});
+  }
+}
+
+TEST_P(IsolationTest, ExpiredConnectionsUseNoQuota) {
+  proto::Change quota;
+  quota.mutable_put_quota()->set_connections_per_host(100);
+  fleet.Commit(5, {quota});
+  for (uint16_t round = 0; round < 3; ++round) {
+    if (round > 0) fleet.Run(124s);  // The timeout of a handshake, its margin and one round of the sweeper.
+    for (uint16_t port = round * 100; port < round * 100 + 90; ++port)
+      Send(flooder, Build(flooder, target, {port, 1, kTcpSyn}));
+    fleet.Run(200ms);
+    ASSERT_EQ(fleet.TakeDeliveries().size(), 90) << round;
+  }
+}
+
 TEST_P(IsolationTest, FloodWithinALargeQuotaLeavesRoomForNeighbours) {
   fleet.config.max_entries = 4000;
   for (const size_t index : {0, 1}) {

@@ -1,6 +1,7 @@
 #include "switch/pipeline/ports.h"
 
 #include "absl/hash/hash.h"
+#include "switch/conntrack/lifetime.h"
 
 namespace epochwall::datapath {
 
@@ -57,6 +58,8 @@ LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
   port.tenant->ports.insert(&port);
   RefreshTenant(*port.tenant);
   context_.table.SetTenantUsage(partition, &port.tenant->usage);
+  MarkUnswept(port);
+  port.earliest_expiry = context_.now + std::chrono::seconds(conntrack::kMinTimeoutSeconds);
   context_.worker->output.AddPort(port.tenant->id, port.network, id);
   return port;
 }
@@ -69,11 +72,17 @@ void PortTable::Erase(PortId id) {
   }
   context_.table.SetTenantUsage(*port.partition, nullptr);
   context_.worker->output.RemovePort(id);
+  if (port.unswept_epoch) --port.tenant->unswept_port_count;
   port.tenant->ports.erase(&port);
   if (port.tenant->ports.empty()) RetainCounters(*port.tenant);
   if (cache_[GetCacheIndex(id)] == &port) cache_[GetCacheIndex(id)] = nullptr;
   index_.erase(id);
   ports_.erase(id);
+}
+
+void PortTable::MarkUnswept(LocalPort& port) const {
+  if (port.partition->usage.entry_count > 0 && !std::exchange(port.unswept_epoch, context_.GetAppliedEpoch()))
+    ++port.tenant->unswept_port_count;
 }
 
 void PortTable::RetainCounters(Tenant& tenant) {
@@ -113,6 +122,13 @@ void PortTable::Refresh(const policy::CommitResult& result) {
     if (tenant == tenants_.end()) continue;
     for (LocalPort* port : tenant->second.ports) RefreshPort(*port);
     RefreshTenant(tenant->second);
+  }
+  absl::flat_hash_set<TenantId> visited_tenants;
+  for (const policy::PortChange& change : result.port_changes) {
+    if (change.kind != policy::PortChange::Kind::kRemoved || !visited_tenants.insert(change.tenant).second) continue;
+    if (const Tenant* tenant = FindTenant(change.tenant)) {
+      for (LocalPort* port : tenant->ports) MarkUnswept(*port);
+    }
   }
 }
 

@@ -41,6 +41,7 @@ struct Tenant {
   absl::flat_hash_set<LocalPort*> ports;
   std::vector<TenantShard> shards;  // Indexed by Context::shard_index.
   conntrack::SharedUsage usage;
+  std::atomic<size_t> unswept_port_count = 0;  // Those with a `unswept_epoch`.
 };
 
 // Only `redirect_order` and `fragments` are ever null.
@@ -66,6 +67,9 @@ struct LocalPort {
   replica::ReplicatedPort* replicas = nullptr;
   std::unique_ptr<FragmentTracker> fragments;
   OwnerHints owner_hints;
+  // Set, to the applied epoch, when entries may have expired or lost their remote port. An urgent sweep clears it.
+  std::optional<Epoch> unswept_epoch;
+  Instant earliest_expiry{};                // A lower bound for all of its entries.
   Instant no_device_time = Instant::min();  // Of the last such drop.
 };
 
@@ -82,6 +86,7 @@ class PortTable {
   // The policy has the port.
   LocalPort& Add(PortId id, replica::ReplicatedPort& replicas);
   void Erase(PortId id);
+  void MarkUnswept(LocalPort& port) const;
   // Brings the ports and tenants up to date with the policy.
   void Refresh(const policy::CommitResult& result);
 

@@ -6,6 +6,9 @@ namespace {
 constexpr Slot kRoundsPerPass = 8;
 constexpr Slot kSlotsPerPage = 1 << conntrack::Table::kSlotBits;
 constexpr size_t kPagesPerTick = 12;
+// Urgent passes that free nothing, as beside a silent holder, take a small part of the time.
+constexpr Duration kMinUrgentPassInterval = 20ms;
+constexpr int kUrgentPauseFactor = 4;
 
 }  // namespace
 
@@ -15,12 +18,63 @@ void Sweeper::Tick() {
     remaining_slot_count_ = table_.GetSlotLimit() / kRoundsPerPass;
     next_compacted_port_ = next_compacted_port_.value_or(PortId{});
     AwaitExcessTombstones();
+    MarkPortsWithExpiries();
+    core_.tracker.awaits_sweep() = true;  // Another shard's packets may be waiting.
     ExpireFragments();
     ExpireRoutingState();
   }
   table_.RunMaintenance(core_.context.shard_index);
+  if (core_.tracker.awaits_sweep() && urgent_ports_.empty() && core_.context.now >= next_urgent_pass_)
+    StartUrgentPass();
+  if (!urgent_ports_.empty()) SweepUrgentPort();
   SweepSlots();
   CompactPartitions();
+}
+
+void Sweeper::MarkPortsWithExpiries() {
+  for (auto& [id, port] : core_.ports.ports()) {
+    if (core_.context.IsInShard(id) && !port.unswept_epoch && port.earliest_expiry <= core_.context.now)
+      core_.ports.MarkUnswept(port);
+  }
+}
+
+void Sweeper::StartUrgentPass() {
+  const Instant new_entry_expiry = core_.context.now + std::chrono::seconds(conntrack::kMinTimeoutSeconds);
+  core_.tracker.awaits_sweep() = false;
+  urgent_start_time_ = core_.context.now;
+  next_urgent_pass_ = core_.context.now + kMinUrgentPassInterval;
+  for (auto& [id, port] : core_.ports.ports()) {
+    if (!core_.context.IsInShard(id) || (!port.unswept_epoch && port.partition->usage.tombstone_count == 0)) continue;
+    const std::optional<Refusal> refusal = core_.tracker.CheckCapacity(port);
+    if (!refusal) continue;
+    const bool has_tombstones =
+        port.partition->usage.tombstone_count > 0 && core_.tracker.IsCausedByTombstones(port, *refusal);
+    if (has_tombstones) port.replicas->AwaitDeletions(port.partition->header->version);
+    if (has_tombstones || port.unswept_epoch) urgent_ports_.push_back({id, port.unswept_epoch, new_entry_expiry});
+  }
+}
+
+void Sweeper::SweepUrgentPort() {
+  UrgentPort& urgent = urgent_ports_.back();
+  if (LocalPort* const port = core_.ports.Find(urgent.id)) {
+    urgent.cursor = table_.Scan(*port->partition, urgent.cursor, kPagesPerTick, [&](Slot slot) {
+      SweepEntry(*port->partition, slot);
+      if (table_.HasEntry(*port->partition, slot) && table_.GetEntry(slot).GetType() != EntryType::kTombstone)
+        urgent.earliest_expiry = std::min(urgent.earliest_expiry, core_.tracker.GetEarliestExpiry(slot));
+      return true;
+    });
+    if (urgent.cursor != conntrack::Table::kScanEnd) return;
+    port->earliest_expiry = urgent.earliest_expiry;
+    if (port->unswept_epoch && port->unswept_epoch == urgent.unswept_epoch) {
+      port->unswept_epoch.reset();
+      --port->tenant->unswept_port_count;
+    }
+  }
+  urgent_ports_.pop_back();
+  if (!urgent_ports_.empty()) return;
+  const Instant now = core_.context.now;
+  next_urgent_pass_ = std::max(next_urgent_pass_, now + kUrgentPauseFactor * (now - urgent_start_time_));
+  core_.held.RequestReplayOfAll();
 }
 
 void Sweeper::SweepSlots() {
@@ -94,6 +148,7 @@ void Sweeper::CompactPartitions() {
     const LocalPort* port = core_.ports.Find(position->first);
     if (!core_.context.IsInShard(position->first) || position->second.pages.empty() ||
         !position->second.scan_pin.expired() ||
+        (!urgent_ports_.empty() && urgent_ports_.back().id == position->first) ||
         (port != nullptr && (port->replicas->IsScanning() || core_.routes.IsScanning(port->id))))
       continue;
     if (!table_.CompactPartition(*table_.FindPartition(position->first))) continue;

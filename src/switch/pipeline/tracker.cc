@@ -43,6 +43,11 @@ bool Tracker::IsExpired(const LocalPort& port, Slot slot) const {
          GetIdleSeconds(port, slot) > conntrack::GetTimeoutSeconds(table_.GetEntry(slot)) + kMaxDeliveryDelaySeconds;
 }
 
+Instant Tracker::GetEarliestExpiry(Slot slot) const {
+  return context_.now + std::chrono::seconds(conntrack::GetTimeoutSeconds(table_.GetEntry(slot))) -
+         std::chrono::seconds(GetIdleSeconds(slot));
+}
+
 bool Tracker::MayResume(Slot slot) const {
   const Entry& entry = table_.GetEntry(slot);
   return entry.HasAny(Entry::kBlocked) && conntrack::IsLongLived(entry);
@@ -218,6 +223,21 @@ std::optional<Refusal> Tracker::CheckCapacity(const LocalPort& port) const {
   return check(0);
 }
 
+bool Tracker::IsCausedByTombstones(const LocalPort& port, const Refusal& refusal) const {
+  return refusal.reason == DropReason::kQuotaExceeded ? port.tenant->usage.Load().entry_count < port.tenant->quota
+                                                      : table_.GetUsage().entry_count < max_entries_;
+}
+
+std::optional<Refusal> Tracker::AwaitCapacity(const LocalPort& port) {
+  std::optional<Refusal> refusal = CheckCapacity(port);
+  if (refusal && (port.tenant->unswept_port_count > 0 || IsCausedByTombstones(port, *refusal))) {
+    awaits_sweep_ = true;
+    refusal->timeout = kMaxWait;
+    refusal->may_be_denied = true;
+  }
+  return refusal;
+}
+
 bool Tracker::HasExcessTombstones(const LocalPort& port) const {
   if (port.partition->usage.tombstone_count == 0) return false;
   const size_t tenant_limit = std::min<size_t>(port.tenant->quota, max_entries_ / kSmallTenantDivisor);
@@ -244,7 +264,7 @@ std::optional<Refusal> Tracker::CreateConnection(LocalPort& port, const HashedKe
   if (auto refusal = CheckAdmission()) return refusal;
   if (!port.replicas->AwaitRestore(key.key)) return kRestoreWait;
   // A TCP connection replaces its note, which was counted.
-  if (auto refusal = key.key.IsTcp() ? std::nullopt : CheckCapacity(port)) return refusal;
+  if (auto refusal = key.key.IsTcp() ? std::nullopt : AwaitCapacity(port)) return refusal;
   Slot& tombstone = flow[EntryType::kTombstone];
   if (flow[EntryType::kConnection] != kNoSlot) {
     tombstone = std::exchange(flow[EntryType::kConnection], kNoSlot);
@@ -271,7 +291,7 @@ std::optional<Refusal> Tracker::NoteSyn(LocalPort& port, const HashedKey& key, F
   const EntryType type = (note.flags & Entry::kInitiator) != 0 ? EntryType::kSentSyn : EntryType::kReceivedSyn;
   if (auto refusal = CheckAdmission()) return refusal;
   if (flow[EntryType::kConnection] == kNoSlot && !port.replicas->AwaitRestore(key.key)) return kRestoreWait;
-  if (auto refusal = flow[type] == kNoSlot ? CheckCapacity(port) : std::nullopt) return refusal;
+  if (auto refusal = flow[type] == kNoSlot ? AwaitCapacity(port) : std::nullopt) return refusal;
   // A retransmission belongs to the same open.
   if (flow[type] != kNoSlot && table_.GetEntry(flow[type]).sequence_or_id == note.sequence_or_id) {
     note.flags |= table_.GetEntry(flow[type]).flags & Entry::kSimultaneousOpen;

@@ -93,9 +93,15 @@ class Tracker {
   bool AwaitsFirstLease() const {
     return context_.now < context_.start_time + kMaxWait && !context_.CanAdmit(context_.now);
   }
+  // A lower bound.
+  Instant GetEarliestExpiry(Slot slot) const;
   // The admission gate.
   std::optional<Refusal> CheckAdmission() const;
   std::optional<Refusal> CheckCapacity(const LocalPort& port) const;
+  // Whether CheckCapacity would admit an entry without the tombstones that it has refused it for.
+  bool IsCausedByTombstones(const LocalPort& port, const Refusal& refusal) const;
+  // Set when a packet waits for the sweeper, which clears it.
+  bool& awaits_sweep() { return awaits_sweep_; }
   // Whether the port's tombstones must be freed soon for CheckCapacity to admit every entry within the limits.
   bool HasExcessTombstones(const LocalPort& port) const;
   // These four update `flow`, which is that of `key` and the remote port.
@@ -143,6 +149,8 @@ class Tracker {
     return port.tenant_shard->classifier.IsRevalidationThrottled(context_.now) &&
            (IsExpired(port, slot) ? MayResume(slot) : IsStale(port, slot));
   }
+  // As CheckCapacity, but the packet waits if entries that have ended may be the cause.
+  std::optional<Refusal> AwaitCapacity(const LocalPort& port);
   VersionedVerdict GetVerdict(Slot slot) const;
   void SetVerdict(Entry& entry, const VersionedVerdict& verdict) const;
   // A blocked entry that starts afresh if the policy allows it again, even once it has expired.
@@ -155,6 +163,7 @@ class Tracker {
   Context& context_;
   conntrack::Table& table_;
   uint32_t max_entries_;
+  bool awaits_sweep_ = false;
   const Relaxed<uint32_t>& clock_;  // The TableClock's.
   std::vector<OwnerChange> owner_changes_;
 };

@@ -143,8 +143,9 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
     return false;
   core_.tracker.RecordPacket(*packet.port, slot, Sender::kRemote, packet.ip);
   // A newer stamp allows this packet too. On a cut-off host, the lease for `epoch` may expire before the frame is sent.
-  Deliver(packet, header.stamp > epoch ? lease::Lease{header.stamp, context.leases.GetDeliveryExpiry(header.stamp)}
-                                       : lease::Lease{epoch, expiry});
+  Deliver(packet, GetOrientation(entry),
+          header.stamp > epoch ? lease::Lease{header.stamp, context.leases.GetDeliveryExpiry(header.stamp)}
+                               : lease::Lease{epoch, expiry});
   return true;
 }
 
@@ -212,7 +213,7 @@ std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlot
   } else if (slot == kNoSlot && packet.header.Has(PacketHeader::kConfirmed) && !packet.ip.is_icmp_error) {
     RecordOwner(packet);
   }
-  Deliver(packet, {epoch, core_.context.leases.GetDeliveryExpiry(epoch)});
+  Deliver(packet, requirement.orientations, {epoch, core_.context.leases.GetDeliveryExpiry(epoch)});
   return std::nullopt;
 }
 
@@ -404,16 +405,24 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
 }
 
 // Every packet that reaches a VM from another VM passes here, under the lease that opened the delivery gate.
-[[gnu::always_inline]] inline void Inbound::Deliver(const InboundPacket& packet, lease::Lease lease) {
-  if (packet.port->redirect_order) [[unlikely]]
-    packet.port->redirect_order->RecordDelivery(packet.header, HashFlow(packet));
-  WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease);
+[[gnu::always_inline]] inline void Inbound::Deliver(const InboundPacket& packet, Orientations orientations,
+                                                    lease::Lease lease) {
+  const LocalPort& port = *packet.port;
+  if (port.redirect_order) [[unlikely]]
+    port.redirect_order->RecordDelivery(packet.header, HashFlow(packet));
+  std::optional<Admission> admission;
+  if (port.udp_address == Endpoint{})
+    admission = {port.id, port.binding, packet.header.source_port, packet.key.key, orientations, lease.epoch};
+  WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease, admission ? &*admission : nullptr);
 }
 
-void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease) {
+void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
+                         const Admission* admission) {
   const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();
-  packet::Writer writer(
-      core_.context.worker->output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease));
+  Output& output = core_.context.worker->output;
+  packet::Writer writer(admission != nullptr
+                            ? output.ReserveTun(port.tenant->id, size, flow_hash, lease, *admission)
+                            : output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease));
   writer.Write<uint64_t>(ToNumber(port.id));
   writer.WriteBytes(ip_packet);
 }

@@ -124,7 +124,7 @@ TEST_P(IsolationTest, EndedConnectionsUseNoQuota) {
   Vm peer = target;
   for (uint16_t round = 0; round < 8; ++round) {
     for (const bool is_reply : {false, true}) {
-      for (uint16_t port = round * 100; port < round * 100 + 90; ++port) {
+      for (uint16_t port = round * 100, end = port + 90; port < end; ++port) {
         is_reply ? Send(peer, Build(peer, flooder, {1, port, kTcpSynAck, 0, 1}))
                  : Send(flooder, Build(flooder, peer, {port, 1, kTcpSyn}));
       }
@@ -148,7 +148,7 @@ TEST_P(IsolationTest, ExpiredConnectionsUseNoQuota) {
   fleet.Commit(5, {quota});
   for (uint16_t round = 0; round < 3; ++round) {
     if (round > 0) fleet.Run(124s);  // The timeout of a handshake, its margin and one round of the sweeper.
-    for (uint16_t port = round * 100; port < round * 100 + 90; ++port)
+    for (uint16_t port = round * 100, end = port + 90; port < end; ++port)
       Send(flooder, Build(flooder, target, {port, 1, kTcpSyn}));
     fleet.Run(200ms);
     ASSERT_EQ(fleet.TakeDeliveries().size(), 90) << round;

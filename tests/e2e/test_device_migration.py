@@ -10,9 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from support.attachment import attach_port, send_datagrams, wait_for_ping
+from support.attachment import attach_port, kill_holder, send_datagrams, wait_for_ping
 from support.cluster import Cluster
-from support.known_issues import check_promise, known_issue
 from support.namespace_vm import AttachVm, Namespace, NamespaceVm, list_holder_processes
 from support.network import PrivateNetwork
 from support.vm import Tenant
@@ -136,11 +135,19 @@ def test_replaced_holder_with_unread_reports_does_not_take_the_port_back(
     wait_for_ping(new_namespace, peer.address)
 
 
-@known_issue
-def test_port_of_a_paused_switch_is_attached_again(cluster: Cluster, vm: NamespaceVm, peer: NamespaceVm) -> None:
+@pytest.mark.parametrize("has_single_queue", [False, True])
+def test_port_of_a_paused_switch_is_attached_again(
+        cluster: Cluster, vm: NamespaceVm, peer: NamespaceVm, has_single_queue: bool) -> None:
+    if has_single_queue:
+        kill_holder(vm)
+        vm.run("sh", "-c", f"ip link delete {vm.device} && ip tuntap add {vm.device} mode tun")
+        attach_port(cluster, vm.id, vm)
     with cluster.keep_paused("switch-0"):
+        assert "already attached" in attach_port(cluster, vm.id, vm, check=False).stderr
         os.kill(wait_for_only_holder(vm), signal.SIGKILL)
+        wait_until(lambda: not list_holder_processes(vm), "the holder has exited")
         bind_port(cluster, vm, "host-1")
-        result = attach_port(cluster, vm.id, vm, check=False)
-        check_promise("already attached" not in result.stderr, result.stderr)
+        attach_port(cluster, vm.id, vm)
         wait_for_ping(vm, peer.address)
+    cluster.wait_until_healthy("switch-0")
+    wait_for_ping(vm, peer.address)

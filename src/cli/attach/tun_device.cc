@@ -17,6 +17,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "cli/attach/iproute.h"
+#include "cli/attach/orphaned_queues.h"
 #include "cli/attach/queue_steering.h"
 #include "cli/client/output.h"
 #include "common/command_error.h"
@@ -76,8 +77,22 @@ FileDescriptor OpenQueue(const std::string& name, int& flags) {
 }
 
 // In the calling thread's network namespace.
-std::vector<FileDescriptor> OpenQueues(const std::string& name) {
-  if (HasCarrier(name)) ThrowAlreadyAttached(name);
+std::vector<FileDescriptor> OpenQueues(const std::string& name, const struct stat& namespace_status) {
+  if (HasCarrier(name)) {
+    std::vector<FileDescriptor> orphans = DuplicateOrphanedQueues(name, namespace_status);
+    ifreq request{};
+    if (orphans.empty() || ioctl(orphans.front().get(), TUNGETIFF, &request) != 0) ThrowAlreadyAttached(name);
+    if ((request.ifr_flags & IFF_MULTI_QUEUE) == 0) {  // The kernel can neither detach that queue nor add one.
+      orphans.resize(1);
+      return orphans;
+    }
+    request.ifr_flags = IFF_DETACH_QUEUE;
+    for (const FileDescriptor& queue : orphans) {
+      // EINVAL means that it is detached already.
+      if (ioctl(queue.get(), TUNSETQUEUE, &request) != 0 && errno != EINVAL)
+        ThrowDeviceError("detach a queue of device " + name);
+    }
+  }
   // Without the program, only a single queue keeps flows in order.
   const FileDescriptor steering = LoadQueueSteeringProgram();
   int flags = kDeviceFlags | (steering.is_open() ? IFF_MULTI_QUEUE : 0);
@@ -129,7 +144,7 @@ TunDevice::TunDevice(std::string namespace_name, PortId port_number, std::string
     for (const TunLink& link : ListTunLinks(namespace_name_)) {  // The VM may have renamed the device.
       if (!port_id_.empty() && link.port_id == port_id_) name_ = link.name;
     }
-    queues_ = OpenQueues(name_);
+    queues_ = OpenQueues(name_, namespace_status_);
     index_ = if_nametoindex(name_.c_str());
     statistics_ = FileDescriptor(open("/proc/thread-self/net/dev", O_RDONLY | O_CLOEXEC));
   }).get();

@@ -5,11 +5,14 @@ A paused switch stands for one that is over its capacity, so no test depends on 
 
 import socket
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
+from support.cluster import Cluster
 from support.connection import Connection
+from support.floods import create_interleaved_ports, is_isolated_after_a_first_flood, open_flow
 from support.namespace_vm import AttachVm
 from support.vm import Tenant
 from support.waiting import wait_until
@@ -87,3 +90,17 @@ def test_overflow_of_a_tun_device_is_charged_to_its_tenant(tenant: Tenant, attac
     expected_count = int(vm.run("cat", f"/sys/class/net/{vm.device}/statistics/tx_dropped").stdout)
     assert expected_count > 0
     wait_until(lambda: fetch_overflow_count(tenant) == expected_count, "the device's drops are reported")
+
+
+def test_flood_among_interleaved_ports_costs_a_neighbour_no_packet(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    tenants = [Tenant(cluster), Tenant(cluster)]
+    create_interleaved_ports(tenants)
+    flood, victim = map(open_flow, tenants)
+    flood_packet = flood.build_packet(from_client=True, payload=FLOOD_PAYLOAD)
+
+    def send_batch(victim_packet: bytes) -> None:
+        flood.client.send_burst([flood_packet] * 40)
+        victim.client.send(victim_packet)
+
+    assert is_isolated_after_a_first_flood(cluster, send_batch, flood, victim)

@@ -1,18 +1,14 @@
 """Known issues of the isolation between tenants' receive queues."""
 
+import itertools
 import socket
 import struct
 from collections.abc import Callable
 
 from support.cluster import Cluster
-from support.connection import Connection
+from support.floods import create_interleaved_ports, is_isolated_after_a_first_flood, open_flow
 from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.vm import UDP_SEGMENT, Tenant
-
-
-def open_flow(tenant: Tenant) -> Connection:
-    group_id = tenant.create_open_security_group()
-    return Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id]), "udp").open()
 
 
 @known_issue
@@ -24,20 +20,6 @@ def test_flood_that_begins_during_a_pause_costs_a_neighbour_no_packet(tenant: Te
             flood.client.send(flood_packet)
         victim.client.send(victim_packet)
     check_promise(victim.server.is_received(victim_packet, 2), "the neighbour's packet was lost")
-
-
-def check_isolation_after_a_first_flood(cluster: Cluster, send_batch: Callable[[bytes], None], flood: Connection,
-                                        victim: Connection) -> None:
-    """`send_batch` sends 40 packets of `flood`, and the given one of `victim`. A pause stands for an overload."""
-    for _ in range(2):
-        flood.server.receive_all()
-        victim.server.receive_all()
-        filler_packet, last_packet = (victim.build_packet(from_client=True) for _ in range(2))
-        with cluster.keep_paused("switch-0"):
-            for _ in range(1000):  # More than the largest receive buffer holds.
-                send_batch(filler_packet)
-            send_batch(last_packet)
-    check_promise(victim.server.is_received(last_packet, 2), "the neighbour's packet was lost in the second flood")
 
 
 @intermittent_known_issue
@@ -57,22 +39,23 @@ def test_flood_costs_a_neighbour_in_its_gso_batches_no_packet(start_cluster: Cal
     packet = victim.build_packet(from_client=True)
     send_batch(packet)
     assert victim.server.is_received(packet)
-    check_isolation_after_a_first_flood(cluster, send_batch, flood, victim)
+    check_promise(is_isolated_after_a_first_flood(cluster, send_batch, flood, victim),
+                  "the neighbour's packet was lost in the second flood")
 
 
 @intermittent_known_issue
-def test_flood_among_interleaved_ports_costs_a_neighbour_no_packet(start_cluster: Callable[..., Cluster]) -> None:
+def test_flood_from_thousands_of_ports_costs_a_neighbour_no_packet(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
     tenants = [Tenant(cluster), Tenant(cluster)]
-    for _ in range(6):
-        cluster.admin.call("POST", "/v2.0/ports?fields=id", {"ports": [
-            {"project_id": owner.api.project_id, "network_id": owner.network_id, "security_groups": [],
-             "binding:host_id": "host-0"} for owner in tenants] * 400})
+    port_numbers = itertools.cycle(create_interleaved_ports(tenants))
     flood, victim = map(open_flow, tenants)
     flood_packet = flood.build_packet(from_client=True, payload=bytes(1300))
+    address, port = flood.client.vm_link.split(":")
 
     def send_batch(victim_packet: bytes) -> None:
-        flood.client.send_burst([flood_packet] * 40)
+        for port_number in itertools.islice(port_numbers, 40):
+            flood.client.socket.sendto(port_number.to_bytes(8, "big") + flood_packet, (address, int(port)))
         victim.client.send(victim_packet)
 
-    check_isolation_after_a_first_flood(cluster, send_batch, flood, victim)
+    check_promise(is_isolated_after_a_first_flood(cluster, send_batch, flood, victim),
+                  "the neighbour's packet was lost in the second flood")

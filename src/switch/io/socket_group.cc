@@ -130,10 +130,15 @@ void SocketGroup::AttachProgram() {
   const LinkLayout layout{layout_.key_offset, isolates_peer_messages_};
   // The kernel limits a program by BPF_MAXINSNS and net.core.optmem_max.
   const FileDescriptor& socket = GetSharedQueue().socket;
-  if (!TryAttachProgram(socket, BuildSteeringProgram(layout, rules, find_index(kUnknownTenant))) &&
-      !TryAttachProgram(socket, BuildSteeringProgram(layout, rules, std::nullopt))) {
-    ThrowSystemError(fmt::format("attach a BPF program for {} keys to {}", rules.size(), address_.ToString()));
+  const bool lists_all_keys =
+      TryAttachProgram(socket, BuildSteeringProgram(layout, rules, find_index(kUnknownTenant))) ||
+      TryAttachProgram(socket, BuildSteeringProgram(layout, rules, std::nullopt));
+  if (!lists_all_keys) {
+    std::erase_if(rules, [&](const SteeringRule& rule) { return !keys_.at(rule.key).has_backlog; });
+    if (!TryAttachProgram(socket, BuildSteeringProgram(layout, rules, kSharedQueueIndex)))
+      ThrowSystemError(fmt::format("attach a BPF program for {} keys to {}", rules.size(), address_.ToString()));
   }
+  lists_all_keys_ = lists_all_keys;
   has_program_ = true;
 }
 
@@ -198,10 +203,11 @@ void SocketGroup::ShedSharedBacklog(std::vector<Datagram>& datagrams, size_t fir
 // For a flooder that shares GSO messages, or whose keys do not fit the program. A queue that only shrinks, as after a
 // pause, needs no drops, so they start once it has grown by three quarters of the room that it had.
 void SocketGroup::ShedUnisolatedFloods(std::vector<Datagram>& datagrams, size_t first_index) {
+  const auto has_left = [&](TenantId tenant) { return lists_all_keys_ && isolated_.contains(tenant); };
   uint64_t min_backlog = UINT64_MAX;
   uint64_t max_backlog = 0;
   for (const auto& [tenant, backlog] : shared_backlogs_) {
-    if (isolated_.contains(tenant)) continue;
+    if (has_left(tenant)) continue;
     min_backlog = std::min(min_backlog, backlog);
     max_backlog = std::max(max_backlog, backlog);
   }
@@ -215,7 +221,7 @@ void SocketGroup::ShedUnisolatedFloods(std::vector<Datagram>& datagrams, size_t 
   min_shared_usage_ = std::min(min_shared_usage_, usage);
   if (usage < (3 + min_shared_usage_) / 4) return;
   for (const auto& [tenant, backlog] : shared_backlogs_) {
-    if (backlog > max_backlog / 2 && !isolated_.contains(tenant)) ShedTenant(tenant, datagrams, first_index);
+    if (backlog > max_backlog / 2 && !has_left(tenant)) ShedTenant(tenant, datagrams, first_index);
   }
 }
 
@@ -253,12 +259,16 @@ void SocketGroup::TrackBacklog(Instant now, Queue& queue, std::span<const Datagr
   min_shared_usage_ = 1;
 }
 
+// `datagram` is long enough for a key.
+uint64_t SocketGroup::ReadKey(packet::ByteSpan datagram) const {
+  return packet::Load<uint64_t>(&datagram[layout_.key_offset + kSteeringKeySize - sizeof(uint64_t)]) & kKeyMask;
+}
+
 TenantId SocketGroup::FindTenant(packet::ByteSpan datagram) const {
-  const size_t key_end = layout_.key_offset + kSteeringKeySize;
-  if (datagram.size() < key_end) return kUnknownTenant;
+  if (datagram.size() < layout_.key_offset + kSteeringKeySize) return kUnknownTenant;
   if (layout_.has_peer_messages && (datagram[packet::kGeneveFlagsOffset] & packet::kGeneveControl) != 0)
     return kPeerMessageAccount;
-  const auto found = keys_.find(packet::Load<uint64_t>(&datagram[key_end - sizeof(uint64_t)]) & kKeyMask);
+  const auto found = keys_.find(ReadKey(datagram));
   return found != keys_.end() ? found->second.tenant : kUnknownTenant;
 }
 
@@ -282,6 +292,7 @@ void SocketGroup::FindMixedTenants(Instant now, std::span<const Datagram> datagr
 }
 
 void SocketGroup::AttributeSharedBacklog(Instant now, std::span<const Datagram> datagrams) {
+  std::vector<TenantId> unlisted_tenants;
   for (const Datagram& datagram : datagrams) {
     const TenantId tenant = FindTenant(datagram.bytes);
     if (tenant == kPeerMessageAccount) continue;
@@ -291,8 +302,28 @@ void SocketGroup::AttributeSharedBacklog(Instant now, std::span<const Datagram> 
       mixed_backlog_ += GetBacklogUnits(datagram);
     } else if (backlog >= kIsolationBacklog || mixed_backlog_ >= kMaxMixedBacklog) {
       IsolateTenant(now, tenant);
+      if (tenant != kUnknownTenant && now >= retry_time_ &&
+          !std::exchange(keys_.at(ReadKey(datagram.bytes)).has_backlog, true))
+        unlisted_tenants.push_back(tenant);
     }
   }
+  if (!lists_all_keys_ && !unlisted_tenants.empty()) IsolateKeys(now, unlisted_tenants);
+}
+
+// Further keys of `tenants` have a backlog.
+void SocketGroup::IsolateKeys(Instant now, std::span<const TenantId> tenants) try {
+  AttachProgram();
+  for (const TenantId tenant : tenants) {
+    const auto found = isolated_.find(tenant);
+    if (found == isolated_.end()) continue;
+    queues_[found->second]->predecessor = &GetSharedQueue();
+    queues_[found->second]->predecessor_byte_count.reset();
+  }
+} catch (const std::system_error& error) {
+  spdlog::warn("tenant {} stays in the shared queue: {}", ToNumber(tenants.front()), error.what());
+  // A program that has no room must not prevent the isolation of other tenants.
+  for (auto& [number, key] : keys_) key.has_backlog &= std::ranges::count(tenants, key.tenant) == 0;
+  retry_time_ = now + kRetryDelay;
 }
 
 void SocketGroup::IsolatePeerMessages(Instant now) try {
@@ -354,6 +385,7 @@ void SocketGroup::ReleaseTenant(TenantId tenant) {
   Queue& queue = *queues_[found->second];
   free_indexes_.push_back(found->second);
   isolated_.erase(found);
+  for (auto& [number, key] : keys_) key.has_backlog &= key.tenant != tenant;
   is_program_stale_ = true;
   AttachStaleProgram();
   queue.predecessor = nullptr;

@@ -3,8 +3,8 @@
 // A full queue drops blindly, so a tenant that floods must not share one. Tenants start in a shared queue, which costs
 // one system call for all of them. One whose backlog there reaches kIsolationBacklog gets a queue of its own, long
 // before the shared one is full, and keeps it until it has had no backlog for kIsolationTimeout. Nothing is hashed:
-// the program lists the keys. Peer messages get a queue when the whole backlog reaches that size, until no queue has
-// one.
+// the program lists the keys, or only those with a backlog if it cannot hold all. Peer messages get a queue when the
+// whole backlog reaches that size, until no queue has one.
 //
 // The kernel steers a GSO message whole. A tenant whose hypervisor puts its frames in one message with another's
 // therefore stays in the shared queue, or they would be reordered. If such tenants flood, the others leave instead,
@@ -116,12 +116,14 @@ class SocketGroup {
   struct Key {
     TenantId tenant{};
     size_t reference_count = 0;
+    bool has_backlog = false;  // It was in the shared queue's backlog while its tenant had a large one.
   };
   using Backlogs = std::map<TenantId, uint64_t>;
 
   Queue& AddQueue() { return AddQueue(OpenUdpSocket(address_, SocketRole::kGroupMember)); }
   Queue& AddQueue(FileDescriptor socket);
   Queue& GetSharedQueue() const { return *queues_[kSharedQueueIndex]; }
+  uint64_t ReadKey(packet::ByteSpan datagram) const;
   TenantId FindTenant(packet::ByteSpan datagram) const;
   static bool AdvancePredecessor(Queue& successor, std::span<const datapath::Datagram> datagrams, bool has_more);
   void TrackBacklog(Instant now, Queue& queue, std::span<const datapath::Datagram> datagrams, bool has_more);
@@ -132,6 +134,7 @@ class SocketGroup {
   void ShedTenant(TenantId tenant, std::vector<datapath::Datagram>& datagrams, size_t first_index);
   void IsolatePeerMessages(Instant now);
   void IsolateTenant(Instant now, TenantId tenant);
+  void IsolateKeys(Instant now, std::span<const TenantId> tenants);
   void ReleaseTenant(TenantId tenant);
   void AttachProgram();
   void AttachStaleProgram();
@@ -156,7 +159,8 @@ class SocketGroup {
   double min_shared_usage_ = 1;  // The shared queue's least buffer usage, since it was empty.
   bool isolates_peer_messages_ = false;
   bool has_program_ = false;
-  Instant retry_time_{};  // After a failure to isolate.
+  bool lists_all_keys_ = true;  // Otherwise the keys without `has_backlog` stay in the shared queue.
+  Instant retry_time_{};        // After a failure to isolate.
   size_t message_count_ = 0;
   Read last_read_;
   std::vector<std::pair<TenantId, uint64_t>> overflows_;  // For the handler.

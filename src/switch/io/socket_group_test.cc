@@ -132,6 +132,22 @@ TEST_F(SocketGroupTest, NoneOfManyInterleavedKeysIsInAnotherTenantsQueue) {
     ASSERT_EQ(FindAccount(key), tenant == kFlooder ? kFlooder : kSharedAccount) << key;
 }
 
+TEST_F(SocketGroupTest, FloodingKeysLeaveInOrderIfTheProgramCannotHoldAll) {
+  for (uint32_t key = 100; key < 10'000; ++key) group_.AddKey(key, key % 2 == 0 ? kFlooder : kNeighbour);
+  for (const uint32_t key : {100, 5000}) {
+    EXPECT_EQ(FindAccount(key), kSharedAccount);
+    Send(key, 4 * kFloodSize);
+    while (sequences_.size() + 2 * kFloodSize < sent_count_) ASSERT_TRUE(ReceiveBatch(kSharedQueueIndex));
+    Send(key, 5);
+    DrainQueue(group_.queue_count() - 1);
+    ASSERT_EQ(FindAccount(key), kFlooder);
+    EXPECT_EQ(FindAccount(key + 1), kSharedAccount);
+  }
+  EXPECT_EQ(FindAccount(100), kFlooder);
+  EXPECT_EQ(sequences_.size(), sent_count_);
+  EXPECT_TRUE(std::ranges::is_sorted(sequences_));
+}
+
 TEST_F(SocketGroupTest, DatagramsStayInOrderWhenATenantChangesQueue) {
   Send(10, kFloodSize);
   while (group_.GetIsolatedTenantCount() == 0) ASSERT_TRUE(ReceiveBatch(kSharedQueueIndex));

@@ -1,0 +1,36 @@
+"""Floods of one tenant beside another's flow."""
+
+from collections.abc import Callable
+
+from support.cluster import Cluster
+from support.connection import Connection
+from support.vm import Tenant
+
+
+def open_flow(tenant: Tenant) -> Connection:
+    group_id = tenant.create_open_security_group()
+    return Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id]), "udp").open()
+
+
+def create_interleaved_ports(tenants: list[Tenant]) -> list[int]:
+    """Gives each tenant 2,400 ports on host-0, and returns the port numbers of the first tenant's."""
+    ports = []
+    for _ in range(6):
+        ports += tenants[0].cluster.admin.call("POST", "/v2.0/ports?fields=binding:vif_details", {"ports": [
+            {"project_id": owner.api.project_id, "network_id": owner.network_id, "security_groups": [],
+             "binding:host_id": "host-0"} for owner in tenants] * 400})["ports"]
+    return [int(port["binding:vif_details"]["port_number"]) for port in ports[::len(tenants)]]
+
+
+def is_isolated_after_a_first_flood(cluster: Cluster, send_batch: Callable[[bytes], None], flood: Connection,
+                                    victim: Connection) -> bool:
+    """`send_batch` sends 40 packets of `flood`, and the given one of `victim`. A pause stands for an overload."""
+    for _ in range(2):
+        flood.server.receive_all()
+        victim.server.receive_all()
+        filler_packet, last_packet = (victim.build_packet(from_client=True) for _ in range(2))
+        with cluster.keep_paused("switch-0"):
+            for _ in range(1000):  # More than the largest receive buffer holds.
+                send_batch(filler_packet)
+            send_batch(last_packet)
+    return victim.server.is_received(last_packet, 2)

@@ -22,7 +22,9 @@ The third tenant now receives all 400 during either flood.
 
 **What remains.** A flood that is faster than the switch can read still overflows the queue for the tenants that share its
 batches. The kernel chooses the socket before it splits a batch, so only the hypervisor can separate them, as
-docs/attaching-vms.md asks.
+docs/attaching-vms.md asks. With `UDP_GRO` a full socket drops the batch whole, and without it the kernel splits the batch into that one socket.
+A socket filter could drop the flooder's segments there, but all of them, and only without `UDP_GRO`.
+`test_flood_costs_a_neighbour_in_its_gso_batches_no_packet` is expected to fail.
 
 **Cost.** A `getsockopt` for each read while the shared queue has an uneven backlog.
 

@@ -28,4 +28,5 @@ restart. It was not run again.
 **A flood that begins while the switch is paused or down** fills the shared queue, because only a running switch can move its tenant. The
 neighbours then lose packets until the switch runs, but no connection. The only fix is two sockets for every tenant at all times,
 which [was rejected](tenant-queues.md) for its system calls, and would reorder the frames of a hypervisor that mixes tenants. It
-was not attempted. `test_flood_that_begins_during_a_pause_costs_a_neighbour_no_packet` shows it.
+was not attempted. The kernel cannot detect the flood by itself: a classic BPF program has no state, and an eBPF program with counters needs a privilege
+that the switch does not have. `test_flood_that_begins_during_a_pause_costs_a_neighbour_no_packet` shows it.

@@ -27,7 +27,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. **Open,** not attempted: a preload that [lasts a whole partition](simulator.md), a known issue without a test. |
 | K20 | Under CPU overload, packets were lost, leases lapsed and edits stopped. | **Open,** [partly untraced](audit.md), and not attempted: a known issue. |
 | K21 | Packets of a new same-host flow were reordered. | **[Fixed](bug-history-restart-reorders-established-connection.md).** So are [those that a previous host redirects](bug-redirected-packet-overtaken.md). |
-| K22 | One tenant costs a neighbour packets or time. | **Open,** as known issues. Loss in a shared queue is [narrowed](bug-flood-in-the-shared-queue.md), but remains beyond the switch's capacity, and [during a pause](leads-isolation.md#open). Of the delays, only [revalidation's](bug-switch-revalidation-storm.md) was fixed or attempted. A full link is **impossible** to help. |
+| K22 | One tenant costs a neighbour packets or time. | **Open,** as known issues. Loss in a shared queue is [narrowed](bug-flood-in-the-shared-queue.md), also for [interleaved ports](bug-flood-among-interleaved-ports.md), but remains beyond the switch's capacity, and [during a pause](leads-isolation.md#open). Of the delays, only [revalidation's](bug-switch-revalidation-storm.md) was fixed or attempted. A full link is **impossible** to help. |
 | K23 | Compute machines got a leaf's key, which can act as any switch. | **[Fixed](bug-leaf-key-on-compute-machines.md)** as a default. A leaf's key still has that power. |
 | K24 | A local user could take a VM's TUN device. | **[Fixed](bug-k24-local-user-takes-device.md).** |
 | K25 | Credentials outlive their removal. | **[Fixed](leads-backup.md#revoked-tokens):** `restore` revives no token while etcd is readable, also when it is [repeated after a recovery](bug-storage-repeated-restore-revives-token.md). Also [after etcd's loss](bug-restore-revives-token-after-etcd-loss.md). Not attempted, and stated in the manual: certificates cannot be revoked, a login returns the permanent secret, and the tunnel has no replay window. etcd's recovery still [reads unauthenticated metrics](etcd-member-recovery.md), but only after two members have reported empty disks over mutual TLS. Nobody tested forged ones. |
@@ -38,7 +38,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K30 | In a large dry run, 7 of 500 hosts did not answer. | **Open,** untraced. [A likely cause](bug-tools-query-lost-at-relay-change.md) is fixed, but the run was not repeated. |
 | K31 | `apply` kept a rule that was added while it ran. | **[Fixed](bug-clients-concurrent-apply-duplicates-groups.md).** |
 | K32 | Requests within quota failed or applied in part. | **[Fixed](bug-replay-gets-permanent-500.md):** a retry's permanent 500. A large deletion still takes several epochs, but its [remainder is inert](bug-control-deletion-remainder-allows-more.md). **[Open](leads-api.md),** not attempted: the 413 for a large network's `admin_state_up`, a known issue. |
-| K33 | Loss reports can be estimates, or late. | **[Impossible](leads-inspection.md#limits-of-the-loss-reports)** for `receive_overflow` and for a closing socket. **Open,** not attempted: `tunnel_loss` is an estimate, and late with hundreds of peers. |
+| K33 | Loss reports can be estimates, or late. | **[Impossible](leads-inspection.md#limits-of-the-loss-reports)** for `receive_overflow` and for a closing socket. **Open,** not attempted: `tunnel_loss` is an estimate that [duplicates lower](bug-duplicates-hide-tunnel-loss.md), and late with hundreds of peers. |
 | K34 | A closed connection can hold its entry for 3 hours. | **[Fixed](leads-forwarding.md#fixed)** after a keepalive probe. Otherwise unchanged and documented, so that a stray RST cannot end a live connection. |
 | K35 | Clients' conformance. | **[Fixed](bug-json-surrogate-pairs-refused.md):** surrogate pairs. **Open,** not attempted: [6 Identity tests and 7 plugin tests fail](openstack-clients.md), 5 quota tests never ran, and `import aws` omits port 0 with a warning. |
 | K36 | After a pause, workers judge packets before the switch has read its edits. | **[No violation](leads-forwarding.md#not-faults):** leases keep that within the 2 s. 0.2.0's changelog holds only for worker 0. |
